@@ -48,6 +48,10 @@ type Config struct {
 	// CAFile is a certificate authority to trust in place of the system's: the
 	// ca.crt that `shardlog certs` made.
 	CAFile string
+	// Epoch, if set, is named in every write. After a restore or an accepted loss, that is your word that none of
+	// them is a harmful replay. Without it, the client names the epoch only in the calls whose keys it makes
+	// itself, which have never been acknowledged. One under your own key may get "epoch_required".
+	Epoch string
 	// HTTPClient replaces the default one, and CAFile with it. Redirects are never followed.
 	HTTPClient *http.Client
 }
@@ -56,6 +60,8 @@ type Config struct {
 type Client struct {
 	cfg           Config
 	writes, reads *endpoints
+	// epoch is the last that the cluster has asked for.
+	epoch *atomic.Pointer[string]
 }
 
 // endpoints sticks to one address until it fails.
@@ -105,7 +111,7 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{cfg: cfg, writes: writes, reads: reads}, nil
+	return &Client{cfg: cfg, writes: writes, reads: reads, epoch: new(atomic.Pointer[string])}, nil
 }
 
 var sharedHTTPClient = &http.Client{Transport: &http.Transport{
@@ -138,6 +144,21 @@ func (c *Client) WithToken(token string) *Client {
 	return &other
 }
 
+// WithEpoch returns a client of the same cluster with another Config.Epoch.
+func (c *Client) WithEpoch(epoch string) *Client {
+	other := *c
+	other.cfg.Epoch = epoch
+	return &other
+}
+
+// epochFor returns the epoch that a call may name, if any.
+func (c *Client) epochFor(k call) string {
+	if asked := c.epoch.Load(); asked != nil && k.unacknowledged {
+		return *asked
+	}
+	return c.cfg.Epoch
+}
+
 // Error is a refusal by the cluster.
 type Error struct {
 	Status int `json:"-"`
@@ -145,8 +166,8 @@ type Error struct {
 	Code          string `json:"code"`
 	Message       string `json:"message"`
 	MissingShards []int  `json:"missing_shards"`
-	// Unsaved goes with "key_expired". It says that the batch is not saved, and never will be under that key.
-	Unsaved bool `json:"unsaved"`
+	// Epoch goes with "epoch_required": see Config.Epoch.
+	Epoch string `json:"epoch"`
 	// First and Next go with "offset_mismatch": see OffsetMismatch.
 	First uint64 `json:"first"`
 	Next  uint64 `json:"next"`
@@ -166,6 +187,8 @@ type call struct {
 	header       http.Header
 	body         []byte
 	isRead       bool
+	// unacknowledged is set if the key was made for this call, which then can't be a replay.
+	unacknowledged bool
 	// extraTime is how long the cluster was told that it may take.
 	extraTime time.Duration
 	// stream, if set, reads a success in place of the JSON decoder.
@@ -208,7 +231,7 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 	mayHaveWritten, distrusts := false, 0
 	for tries, backoff := 1, 25*time.Millisecond; ; tries++ {
 		at := to.current.Load()
-		err := c.try(ctx, to.urls[int(at)%len(to.urls)], k, reply)
+		err := c.tryInEpoch(ctx, to.urls[int(at)%len(to.urls)], k, reply)
 		if err == nil {
 			return nil
 		}
@@ -272,7 +295,17 @@ func (e *Error) passes(k call) bool {
 	return e.Status >= 500 || e.Status == http.StatusTooManyRequests || e.Status == http.StatusRequestTimeout
 }
 
-func (c *Client) try(ctx context.Context, base string, k call, reply any) error {
+// tryInEpoch goes once more if it is asked for an epoch that the call may name.
+func (c *Client) tryInEpoch(ctx context.Context, base string, k call, reply any) error {
+	err := c.try(ctx, base, k, c.epochFor(k), reply)
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Epoch != "" && k.unacknowledged {
+		c.epoch.Store(&refusal.Epoch)
+		return c.try(ctx, base, k, refusal.Epoch, reply)
+	}
+	return err
+}
+
+func (c *Client) try(ctx context.Context, base string, k call, epoch string, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, c.cfg.TryTimeout+k.extraTime)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, k.method, base+k.path, bytes.NewReader(k.body))
@@ -285,6 +318,9 @@ func (c *Client) try(ctx context.Context, base string, k call, reply any) error 
 		req.Header = k.header.Clone()
 	}
 	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	if epoch != "" {
+		req.Header.Set("Shardlog-Epoch", epoch)
+	}
 	resp, err := c.cfg.HTTPClient.Do(req)
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"sync"
@@ -58,36 +57,20 @@ func datasetPath(dataset string) string { return "/v1/datasets/" + url.PathEscap
 
 // Send saves one batch. See Writer for a stream of events.
 func (c *Client) Send(ctx context.Context, dataset string, b Batch) (Receipt, error) {
-	if b.Key == "" {
-		b.Key = NewKey()
-		return c.sendNew(ctx, dataset, &b)
-	}
-	return c.send(ctx, dataset, b)
-}
-
-// sendNew is for a batch that has never been acknowledged, and leaves in it the last key that it tried.
-//
-// After an accepted loss the cluster refuses a key that is older than some delete, since it may have acknowledged
-// the batch before that. This one it has not, so the batch may follow the delete, under a new key.
-func (c *Client) sendNew(ctx context.Context, dataset string, b *Batch) (Receipt, error) {
-	giveUp := time.Now().Add(c.cfg.RetryFor)
-	for wait := time.Duration(0); ; wait = time.Second { // a clock that is behind makes keys that are too old for a while
-		r, err := c.send(ctx, dataset, *b)
-		refusal, refused := errors.AsType[*Error](err)
-		if !refused || !refusal.Unsaved || wait > 0 && time.Now().After(giveUp) || !sleep(ctx, wait) {
-			return r, err
-		}
+	isNew := b.Key == ""
+	if isNew {
 		b.Key = NewKey()
 	}
+	return c.send(ctx, dataset, b, isNew)
 }
 
-func (c *Client) send(ctx context.Context, dataset string, b Batch) (Receipt, error) {
-	return c.post(ctx, dataset, b, http.Header{"Idempotency-Key": {b.Key}})
+func (c *Client) send(ctx context.Context, dataset string, b Batch, unacknowledged bool) (Receipt, error) {
+	return c.post(ctx, dataset, b, http.Header{"Idempotency-Key": {b.Key}}, unacknowledged)
 }
 
 // post sends b's events with the header that identifies them.
-func (c *Client) post(ctx context.Context, dataset string, b Batch, header http.Header) (Receipt, error) {
-	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/events", body: b.Body, header: header}
+func (c *Client) post(ctx context.Context, dataset string, b Batch, header http.Header, unacknowledged bool) (Receipt, error) {
+	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/events", body: b.Body, header: header, unacknowledged: unacknowledged}
 	k.header.Set("Content-Type", cmp.Or(b.ContentType, NDJSON))
 	if b.Compressed {
 		k.header.Set("Content-Encoding", "zstd")
@@ -234,5 +217,5 @@ func (c *Client) Datasets(ctx context.Context) ([]string, error) {
 
 // DropDataset deletes a dataset and all of its events.
 func (c *Client) DropDataset(ctx context.Context, dataset string) error {
-	return c.remove(ctx, datasetPath(dataset))
+	return c.callJSON(ctx, call{method: http.MethodDelete, path: datasetPath(dataset), unacknowledged: true}, nil, nil)
 }

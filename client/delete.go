@@ -24,7 +24,7 @@ func (c *Client) Delete(ctx context.Context, dataset, where, key string) (map[in
 
 // DeleteEvents removes the events that match, and returns the delete's position in each shard.
 func (c *Client) DeleteEvents(ctx context.Context, dataset string, d Deletion) (map[int]uint64, error) {
-	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", header: http.Header{
+	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", unacknowledged: d.Key == "", header: http.Header{
 		"Idempotency-Key": {cmp.Or(d.Key, NewKey())},
 	}}
 	request := struct {

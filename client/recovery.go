@@ -34,8 +34,12 @@ type RecoveryPlan struct {
 	Loss string `json:"loss,omitempty"`
 	// Keyless is set by Reconcile, once every log serves.
 	Keyless []KeylessDataset `json:"keyless,omitempty"`
-	// Held and MembersBehind are set by Review, once every log serves.
+	// Held and the rest are set by Review, once every log serves.
 	Held []HeldRetention `json:"held,omitempty"`
+	// Epoch is set while requests that could be harmful replays must name it.
+	Epoch string `json:"epoch,omitempty"`
+	// GivenUp lists the shards that keep the blocks which an accepted loss gave up.
+	GivenUp []int `json:"given_up,omitempty"`
 	// MembersBehind means that batches are refused because the control log has gone back, and may have forgotten a forced removal.
 	MembersBehind bool `json:"members_behind,omitempty"`
 	// Unwitnessed is set by Review if events expire late.
@@ -49,7 +53,7 @@ type UnwitnessedTime struct {
 	Now time.Time `json:"now"`
 }
 
-// HeldRetention is that of a dataset in which nothing expires, because an accepted loss may have taken a later change of it.
+// HeldRetention is that of a dataset in which nothing expires, because a restore or an accepted loss may have taken a later change of it.
 type HeldRetention struct {
 	Tenant    string `json:"tenant"`
 	Dataset   string `json:"dataset"`
@@ -113,6 +117,10 @@ type Review struct {
 	ConfirmMembers bool `json:"confirm_members,omitempty"`
 	// ConfirmTime says that the log nodes' clocks are right. Events that are past their retention by them are deleted for good.
 	ConfirmTime bool `json:"confirm_time,omitempty"`
+	// EndReplays says that no sender will replay anything more from before the restore or the loss.
+	EndReplays bool `json:"end_replays,omitempty"`
+	// DiscardGivenUp has the blocks that accepted losses gave up deleted for good.
+	DiscardGivenUp bool `json:"discard_given_up,omitempty"`
 }
 
 // Recover makes a plan for the logs that do not serve, carries out as much of it

@@ -65,7 +65,7 @@ func (c *Client) SendSource(ctx context.Context, dataset, source string, b Sourc
 	if b.Follows != "" {
 		header.Set("Shardlog-Source-Follows", b.Follows)
 	}
-	return c.post(ctx, dataset, Batch{Body: b.Body, Compressed: b.Compressed, ContentType: b.ContentType}, header)
+	return c.post(ctx, dataset, Batch{Body: b.Body, Compressed: b.Compressed, ContentType: b.ContentType}, header, false)
 }
 
 // OffsetMismatch reports whether a batch was refused for not being its source's next. It returns the source's

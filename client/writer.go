@@ -168,7 +168,7 @@ func (w *Writer) dispatch(ctx context.Context) error {
 	w.inFlight[done] = true
 	w.mu.Unlock()
 	go func() {
-		receipt, err := w.client.sendNew(w.sending, w.dataset, &batch)
+		receipt, err := w.client.send(w.sending, w.dataset, batch, true)
 		if err == nil && w.cfg.OnReceipt != nil {
 			w.cfg.OnReceipt(receipt)
 		}

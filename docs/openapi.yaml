@@ -17,6 +17,7 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/dataset"}
         - {$ref: "#/components/parameters/key"}
+        - {$ref: "#/components/parameters/epoch"}
         - {$ref: "#/components/parameters/encoding"}
         - {name: Shardlog-Source, in: header, description: The source that the batch is from, schema: {type: string, minLength: 1, maxLength: 512}}
         - {name: Shardlog-Offsets, in: header, description: "FROM-TO, where TO is the first offset after the batch", schema: {type: string, pattern: "^[0-9]+-[0-9]+$"}}
@@ -74,7 +75,7 @@ paths:
     post:
       operationId: deleteEvents
       summary: Delete the events that match a condition (manage)
-      parameters: [{$ref: "#/components/parameters/dataset"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/dataset"}, {$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/epoch"}]
       requestBody:
         required: true
         content:
@@ -211,7 +212,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: dropDataset
-      parameters: [{$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/epoch"}]
       summary: Delete a dataset (manage)
       responses: &done
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
@@ -443,6 +444,8 @@ paths:
                     confirm_retention: {type: boolean}
                     confirm_members: {type: boolean}
                     confirm_time: {type: boolean, description: "The log nodes' clocks are right, so retention may go by them"}
+                    end_replays: {type: boolean}
+                    discard_given_up: {type: boolean}
       responses:
         "200": {description: The plan as it stood before, content: {application/json: {schema: {$ref: "#/components/schemas/RecoveryPlan"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -532,6 +535,7 @@ components:
       schema: {type: string}
     node: {name: node, in: path, required: true, schema: {type: string}}
     key: {name: Idempotency-Key, in: header, description: Makes a resend safe. An empty one is refused., schema: {type: string, minLength: 1, maxLength: 128}}
+    epoch: {name: Shardlog-Epoch, in: header, description: The epoch from an epoch_required error. It says that this is no harmful replay., schema: {type: string}}
     encoding: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, zstd, identity]}}
   responses:
     Error:
@@ -558,9 +562,10 @@ components:
             code:
               type: string
               enum: [bad_request, bad_event, bad_query, unauthorized, forbidden, not_found, request_timeout, conflict, too_large, unsupported_media_type,
-                key_reused, key_expired, offset_mismatch, quota_exceeded, cancelled, query_too_large, numeric_overflow, over_limit, unavailable, shards_unavailable, timeout, internal]
+                key_reused, key_expired, epoch_required, offset_mismatch, quota_exceeded, cancelled, query_too_large, numeric_overflow, over_limit, unavailable, shards_unavailable, timeout, internal]
             message: {type: string}
             missing_shards: {$ref: "#/components/schemas/Shards"}
+            epoch: {type: string}
             first: {$ref: "#/components/schemas/Count"}
             next: {$ref: "#/components/schemas/Count"}
     RecoveryPlan:
@@ -571,6 +576,10 @@ components:
           type: object
           description: How late events expire, and what the log nodes' clocks show
           properties: {seconds: {type: integer}, now: {type: string, format: date-time}}
+        held: {type: array, items: {type: object, properties: {tenant: {type: string}, dataset: {type: string}, retention: {type: string}}}}
+        members_behind: {type: boolean}
+        epoch: {type: string, description: Set during a replay period}
+        given_up: {$ref: "#/components/schemas/Shards"}
         disks:
           type: array
           items:

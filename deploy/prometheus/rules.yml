@@ -68,6 +68,10 @@ groups:
           or increase(shardlog_blob_disk_errors_total[1h]) > 0
         labels: {severity: ticket}
         annotations: {summary: "A disk has failed a read or a write. Replace it."}
+      - alert: ShardlogGivenUpBlocksKept
+        expr: shardlog_given_up_shards > 0
+        labels: {severity: ticket}
+        annotations: {summary: "No delete erases the blocks that an accepted loss gave up. Salvage or discard them."}
       - alert: ShardlogReplayBehind
         expr: shardlog_replay_lag_seconds > 5
         for: 5m

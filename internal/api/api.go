@@ -157,7 +157,7 @@ func (s *server) handleWith(pattern string, call func(*http.Request) (any, error
 	}
 	s.mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 		began := time.Now()
-		if reply, err := s.survive(route, call, r); err != nil {
+		if reply, err := s.survive(route, call, withEpoch(r)); err != nil {
 			s.requests.WithLabelValues(route, string(apierr.From(err).Code)).Inc()
 			fail(w, r, err)
 		} else if own, ok := reply.(http.Handler); ok {

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
@@ -175,7 +176,9 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 type Reconciler interface {
 	Reconcile(context.Context) error
 	Keyless(context.Context) (map[shard.DatasetID]logtypes.Time, error)
-	HeldRetentions(context.Context) (map[shard.DatasetID]time.Duration, error)
+	Aftermath(context.Context) (writer.Aftermath, error)
+	EndReplays(context.Context, shard.Epoch) error
+	DiscardGivenUp(context.Context, logtypes.Shard, []shard.CollectionHold) error
 	ResumeRetention(context.Context, shard.DatasetID) error
 }
 
@@ -358,4 +361,13 @@ func (s *server) sendOrders(ctx context.Context, node cluster.Member, orders rec
 		return fmt.Errorf("%s: %w", node.Name, err)
 	}
 	return nil
+}
+
+// withEpoch lets the writer see the epoch that a request names, in whatever protocol.
+func withEpoch(r *http.Request) *http.Request {
+	named := r.Header["Shardlog-Epoch"]
+	if len(named) != 1 {
+		return r
+	}
+	return r.WithContext(writer.WithEpoch(r.Context(), shard.ParseEpoch(named[0])))
 }

@@ -29,6 +29,7 @@ var statusOf = map[apierr.Code]int{
 	apierr.NotFound:             http.StatusNotFound,
 	apierr.RequestTimeout:       http.StatusRequestTimeout,
 	apierr.Conflict:             http.StatusConflict,
+	apierr.EpochRequired:        http.StatusConflict,
 	apierr.TooLarge:             http.StatusRequestEntityTooLarge,
 	apierr.UnsupportedMediaType: http.StatusUnsupportedMediaType,
 	apierr.KeyReused:            http.StatusUnprocessableEntity,
@@ -49,7 +50,7 @@ type errorReply struct {
 		Code          apierr.Code      `json:"code"`
 		Message       string           `json:"message"`
 		MissingShards []logtypes.Shard `json:"missing_shards,omitempty"`
-		Unsaved       bool             `json:"unsaved,omitempty"`
+		Epoch         string           `json:"epoch,omitempty"`
 		*apierr.Offsets
 	} `json:"error"`
 }
@@ -91,7 +92,7 @@ func writeFault(w http.ResponseWriter, f *apierr.Error) {
 	}
 	var reply errorReply
 	reply.Error.Code, reply.Error.Message, reply.Error.MissingShards = f.Code, f.Message, f.MissingShards
-	reply.Error.Unsaved = f.Unsaved
+	reply.Error.Epoch = f.Epoch
 	reply.Error.Offsets = f.Offsets
 	writeJSON(w, status, reply)
 }

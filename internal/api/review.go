@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -10,14 +11,19 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// resumptionsAtOnce bounds the datasets whose retention is being put in force.
-const resumptionsAtOnce = 32
+// confirmationsAtOnce bounds the datasets and shards in which the operator's word is being carried out.
+const confirmationsAtOnce = 32
 
 // review is what a recovery leaves to the operator once every log serves, because only a person can know what was forgotten.
 type review struct {
 	Held []heldRetention `json:"held,omitempty"`
+	// Epoch is set during a replay period.
+	Epoch string `json:"epoch,omitempty"`
+	// GivenUp lists the shards that hold given-up blocks.
+	GivenUp []logtypes.Shard `json:"given_up,omitempty"`
 	// MembersBehind means that some shard requires a later list of members than the control log has, and so refuses every batch.
 	MembersBehind bool `json:"members_behind,omitempty"`
 	// Unwitnessed is how late events expire, because no steady clock has seen that much time pass.
@@ -38,9 +44,11 @@ type heldRetention struct {
 
 // confirmations are the operator's word that what the logs have now is right.
 type confirmations struct {
-	Retention bool `json:"confirm_retention"`
-	Members   bool `json:"confirm_members"`
-	Time      bool `json:"confirm_time"`
+	Retention      bool `json:"confirm_retention"`
+	Members        bool `json:"confirm_members"`
+	Time           bool `json:"confirm_time"`
+	EndReplays     bool `json:"end_replays"`
+	DiscardGivenUp bool `json:"discard_given_up"`
 }
 
 // reviewRecovery acts on the confirmations, and returns what is left.
@@ -72,23 +80,22 @@ func (s *server) reviewRecovery(ctx context.Context, confirmed confirmations) (l
 		return left, err
 	}
 
-	held, err := s.Reconciler.HeldRetentions(ctx)
+	after, err := s.Reconciler.Aftermath(ctx)
+	if err == nil {
+		err = s.endAftermath(ctx, &after, confirmed)
+	}
 	if err != nil {
 		return left, err
 	}
-	if confirmed.Retention {
-		var resumptions errgroup.Group
-		resumptions.SetLimit(resumptionsAtOnce)
-		for id := range held {
-			resumptions.Go(func() error { return s.Reconciler.ResumeRetention(ctx, id) })
-		}
-		return left, resumptions.Wait()
+	if after.Epoch != 0 {
+		left.Epoch = after.Epoch.String()
 	}
+	left.GivenUp = slices.Sorted(maps.Keys(after.GivenUp))
 	names := map[shard.TenantID]string{}
 	for _, tenant := range s.View.Tenants() {
 		names[tenant.ID] = tenant.Name
 	}
-	for id, retention := range held {
+	for id, retention := range after.Retentions {
 		// The control log may have lost the tenant too.
 		left.Held = append(left.Held, heldRetention{cmp.Or(names[id.Tenant], "(unknown)"), id.Name, formatRetention(retention)})
 	}
@@ -106,6 +113,29 @@ func (s *server) reviewTime(ctx context.Context, confirmed bool) (*unwitnessedTi
 		return &unwitnessedTime{int64(gap / time.Second), s.View.Clock.Estimate().Truncate(time.Second)}, nil
 	}
 	return nil, nil
+}
+
+// endAftermath ends what the operator has confirmed, and takes it out of after.
+func (s *server) endAftermath(ctx context.Context, after *writer.Aftermath, confirmed confirmations) error {
+	var steps errgroup.Group
+	steps.SetLimit(confirmationsAtOnce)
+	if epoch := after.Epoch; confirmed.EndReplays && epoch != 0 {
+		steps.Go(func() error { return s.Reconciler.EndReplays(ctx, epoch) })
+		after.Epoch = 0
+	}
+	if confirmed.Retention {
+		for id := range after.Retentions {
+			steps.Go(func() error { return s.Reconciler.ResumeRetention(ctx, id) })
+		}
+		after.Retentions = nil
+	}
+	if confirmed.DiscardGivenUp {
+		for at, holds := range after.GivenUp {
+			steps.Go(func() error { return s.Reconciler.DiscardGivenUp(ctx, at, holds) })
+		}
+		after.GivenUp = nil
+	}
+	return steps.Wait()
 }
 
 // renumberMembers gives the list a version above one that the control log has forgotten: see fence.

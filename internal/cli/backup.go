@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/backup"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/launch"
@@ -109,9 +111,20 @@ func (c *Restore) Validate() error {
 	return nil
 }
 
-func reportRestored(manifest *backup.Manifest) {
+func reportRestored(manifest *backup.Manifest, restored node.Restored) {
 	fmt.Printf("Restored backup %d, which began at %s.\n\n", manifest.Number, manifest.Began.Format(time.RFC3339))
 	fmt.Println("This starts a new history. Later events are gone, and later deletes are undone, as are later revocations of tokens: repeat those.")
+	if restored.Epoch == 0 {
+		return // this host stores nothing
+	}
+	rows := [][]string{{"tenant", "token", "scopes", "created", "name"}}
+	for _, t := range restored.Tokens {
+		rows = append(rows, []string{t.Tenant, t.ID, strings.Trim(fmt.Sprint(t.Scopes), "[]"), t.Created.Std().Format(time.RFC3339), t.Name})
+	}
+	fmt.Print("The backup's admin token works again, and so do these unless they have expired. 'shardlog token revoke TENANT TOKEN' ends one.\n\n")
+	writeTable(os.Stdout, rows, nil)
+	fmt.Println("\nNothing expires until you put a dataset's retention again, or run 'shardlog recover --confirm-retention'.")
+	writeAftermath(os.Stdout, client.RecoveryPlan{Epoch: restored.Epoch.String()})
 }
 
 func (c *Restore) restoreHost(ctx context.Context, from *backup.Destination) error {
@@ -119,11 +132,11 @@ func (c *Restore) restoreHost(ctx context.Context, from *backup.Destination) err
 		bar := newByteBar(max(total, 1), "restoring")
 		return func(bytes int64) { _ = bar.Add64(bytes) }
 	}
-	manifest, err := launch.RestoreHost(ctx, c.Cluster, c.Host, from, progress, quietLogger())
+	manifest, restored, err := launch.RestoreHost(ctx, c.Cluster, c.Host, from, progress, quietLogger())
 	if err != nil {
 		return err
 	}
-	reportRestored(manifest)
+	reportRestored(manifest, restored)
 	fmt.Println("Unless the cluster file has mute_alerts, alert rules will notify their targets as soon as the cluster starts.")
 	fmt.Printf("Once every host has been restored, run on each:\n\n  %s host --cluster %s --host %s\n", os.Args[0], c.Cluster, c.Host)
 	return nil
@@ -143,7 +156,7 @@ func (c *Restore) Run(ctx context.Context) error {
 		return err
 	}
 	bar := newByteBar(max(manifest.Bytes, 1), "restoring")
-	err = launch.Restore(ctx, launch.RestoreConfig{
+	restored, err := launch.Restore(ctx, launch.RestoreConfig{
 		From: from, Manifest: manifest, Dir: c.Dir, Replicas: c.Replicas, BlobStore: c.BlobStore, MuteAlerts: c.MuteAlerts,
 		Counts: map[cluster.Role]int{
 			cluster.Log: c.Log, cluster.Blob: c.Blob, cluster.Ingest: c.Ingest,
@@ -155,7 +168,7 @@ func (c *Restore) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	reportRestored(manifest)
+	reportRestored(manifest, restored)
 	if c.MuteAlerts {
 		fmt.Println("Alerts are muted: rules are evaluated, and nobody is notified.")
 	} else {

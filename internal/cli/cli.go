@@ -29,6 +29,7 @@ type Connection struct {
 	Token    string        `env:"SHARDLOG_TOKEN" help:"Token to call with."`
 	CA       string        `name:"ca" env:"SHARDLOG_CA" placeholder:"FILE" help:"The ca.crt to trust, for https. --cluster finds it by itself."`
 	RetryFor time.Duration `placeholder:"DURATION" help:"How long to keep trying while the cluster is unavailable."`
+	Epoch    string        `help:"After a restore or an accepted loss, the epoch to name: your word that this is no harmful replay."`
 
 	// urlIsFlag and tokenIsFlag are set if those were on the command line, and so may not be passed over.
 	urlIsFlag, tokenIsFlag bool
@@ -119,7 +120,7 @@ func (c Connection) asAdmin() (*client.Client, error) {
 }
 
 func (c Connection) config(retryFor time.Duration) (client.Config, *cluster.File, error) {
-	cfg := client.Config{URLs: c.URL, Token: c.Token, CAFile: c.CA, RetryFor: retryFor}
+	cfg := client.Config{URLs: c.URL, Token: c.Token, CAFile: c.CA, Epoch: c.Epoch, RetryFor: retryFor}
 	if c.RetryFor > 0 {
 		cfg.RetryFor = c.RetryFor
 	}

@@ -48,6 +48,13 @@ func (c *Delete) Run(ctx context.Context) error {
 		}
 	}
 	positions, err := api.DeleteEvents(ctx, c.Dataset, d)
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Epoch != "" {
+		if c.Key != "" {
+			return fmt.Errorf("%w\nFor that, run this again with --epoch %s", err, refusal.Epoch)
+		}
+		// The key was made just now, so this is no replay.
+		positions, err = api.WithEpoch(refusal.Epoch).DeleteEvents(ctx, c.Dataset, d)
+	}
 	if refusal, ok := errors.AsType[*client.Error](err); err != nil && (!ok || refusal.Status >= 500) {
 		return fmt.Errorf("%w\nSome shards may have the delete already. To finish it, run this again with --key %s", err, d.Key)
 	}

@@ -28,15 +28,17 @@ type Recover struct {
 	Vouch      bool `help:"Give your word that no log node that answers was restored from a backup or a snapshot, or left behind by --accept-loss, and that the silent ones are stopped, as is any process that was replaced under its own name. Resumes the logs that then lose nothing."`
 	AcceptLoss bool `help:"Also resume the logs that may lose acknowledged writes, from the latest copy that is left. First make sure that the silent nodes are stopped."`
 
-	ConfirmRetention bool `help:"After an accepted loss, put every held retention in force as it is listed. Events that are past it are deleted for good."`
+	ConfirmRetention bool `help:"After a restore or an accepted loss, put every held retention in force as it is listed. Events that are past it are deleted for good."`
 	ConfirmMembers   bool `help:"After the control log came back on old disks, give your word that no blob node that 'status' lists was ever forced out."`
 	ConfirmTime      bool `help:"After all log nodes' machines were off, or their clocks were set ahead, give your word that those clocks are right. Events that are past their retention by them are deleted for good."`
+	EndReplays       bool `help:"After a restore or an accepted loss, give your word that senders have nothing more to replay, and that shippers hold no events which were deleted. Requests then need no epoch."`
+	DiscardGivenUp   bool `help:"Delete for good the blocks that accepted losses gave up. Until then no delete or drop erases them."`
 }
 
 // Run says what the cluster knows, and then does what the flags allow. It fails unless every log serves in the end.
 func (c *Recover) Run(ctx context.Context) error {
-	if c.AcceptLoss && c.ConfirmRetention {
-		return errors.New("give --confirm-retention in a later run, once you have seen which retentions --accept-loss has held")
+	if c.AcceptLoss && (c.ConfirmRetention || c.EndReplays || c.DiscardGivenUp) {
+		return errors.New("give --confirm-retention, --end-replays or --discard-given-up in a later run, once you have seen what --accept-loss has held")
 	}
 	api, err := c.asAdmin()
 	if err != nil {
@@ -68,11 +70,15 @@ func (c *Recover) Run(ctx context.Context) error {
 		fmt.Printf("%d logs have fewer replicas than they should. They regain them by themselves on log nodes that start on empty folders.\n", plan.ShortOfReplicas)
 	}
 	if len(plan.Waiting) == 0 {
-		plan, err = review(ctx, api, client.Review{ConfirmRetention: c.ConfirmRetention, ConfirmMembers: c.ConfirmMembers, ConfirmTime: c.ConfirmTime})
+		plan, err = review(ctx, api, client.Review{
+			ConfirmRetention: c.ConfirmRetention, ConfirmMembers: c.ConfirmMembers, ConfirmTime: c.ConfirmTime,
+			EndReplays: c.EndReplays, DiscardGivenUp: c.DiscardGivenUp,
+		})
 		if err != nil {
 			return err
 		}
 		writeHeld(os.Stdout, plan.Held)
+		writeAftermath(os.Stdout, plan)
 		if u := plan.Unwitnessed; u != nil {
 			fmt.Printf("Events expire %v late: the log nodes' machines were off for that long, or their clocks have leapt.\n"+
 				"  Those clocks show %s. If that is right, run this with --confirm-time.\n", time.Duration(u.Seconds)*time.Second, u.Now.Format(time.RFC3339))
@@ -104,8 +110,19 @@ func writeHeld(w io.Writer, held []client.HeldRetention) {
 		rows = append(rows, []string{h.Tenant, h.Dataset, h.Retention})
 	}
 	writeTable(w, rows, nil)
-	fmt.Fprint(w, "\nNOTHING EXPIRES in these datasets, so they keep growing: the records that were given up may have lengthened their retention.\n"+
+	fmt.Fprint(w, "\nNOTHING EXPIRES in these datasets, so they keep growing: a change that was lost may have lengthened their retention.\n"+
 		"  Put each one's latest retention again, under a new key or none. Or put those that are wrong, and then run this with --confirm-retention.\n")
+}
+
+func writeAftermath(w io.Writer, plan client.RecoveryPlan) {
+	if plan.Epoch != "" {
+		fmt.Fprintf(w, "The epoch is %s. For a key window, and at least an hour, deletes, drops and the batches that match one are refused unless they name it, and shippers get 503.\n"+
+			"  Once senders have nothing more to replay, 'shardlog recover --end-replays' ends that.\n", plan.Epoch)
+	}
+	if len(plan.GivenUp) > 0 {
+		fmt.Fprintf(w, "%s keep the blocks that an accepted loss gave up. NO DELETE OR DROP ERASES THOSE.\n"+
+			"  Once nobody hopes to salvage them, run 'shardlog recover --discard-given-up'.\n", nameLogs(client.WaitingLogs{Shards: plan.GivenUp}))
+	}
 }
 
 // resume carries out the plan, waits for the logs that it frees, and returns the plan that is left.
@@ -125,7 +142,7 @@ func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (c
 		if unannounced && err == nil && plan.Loss != allowed.AcceptLoss {
 			unannounced = false
 			fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
-			fmt.Println("Repeat drops and deletes before batches, and leave out the events that they took: see \"Sending lost calls again\" in docs/operations.md.")
+			fmt.Println("Repeat drops and deletes before batches: see \"Sending lost calls again\" in docs/operations.md.")
 		}
 		if err == nil && onlyReconciling(plan) {
 			continue // that call has done it, and the next shows the result

@@ -84,7 +84,7 @@ func (f *File) FixedSettings() string {
 type Backup struct {
 	Number int    `json:"number"`
 	Run    string `json:"run"`
-	// Planned is when the restore was. Calls from before it may have been answered by the old cluster, and lost.
+	// Planned is only in the files of earlier builds.
 	Planned time.Time `json:"planned,omitzero"`
 }
 

@@ -90,19 +90,3 @@ func (v *View) Audit() (entries []AuditEntry, dropped int64) {
 	defer v.mu.RUnlock()
 	return slices.Clone(v.machine.Audit), v.machine.AuditDropped
 }
-
-// LastDrop returns a time after which no tenant has been dropped, as far as the view knows. It is zero if none ever was.
-func (v *View) LastDrop() logtypes.Time {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	entries := v.machine.Audit
-	for _, e := range slices.Backward(entries) {
-		if e.Action == dropTenantAction {
-			return e.Time
-		}
-	}
-	if len(v.machine.Dropped) > 0 && len(entries) > 0 {
-		return entries[0].Time // its entry has left the audit log
-	}
-	return 0
-}

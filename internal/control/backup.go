@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -88,4 +89,11 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 		m.Calls[name] = c
 	}
 	return m, nil
+}
+
+// AllTokens lists the tokens by tenant, and then by age.
+func (m *Machine) AllTokens() []Token {
+	return slices.SortedFunc(maps.Values(m.Tokens), func(a, b Token) int {
+		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Created, b.Created), cmp.Compare(a.ID, b.ID))
+	})
 }

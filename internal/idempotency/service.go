@@ -22,6 +22,9 @@ func TickFor(window time.Duration) time.Duration {
 	return min(max(window/120, time.Second), 30*time.Second)
 }
 
+// LongestTick is the most service that one record can add.
+func LongestTick(window time.Duration) time.Duration { return ticksPerBreak * TickFor(window) }
+
 // Service counts the time in which a log took writes, or could have. Keys age by it, and not by stamps, since
 // a sender can't retry during an outage, and no time has passed in a leap of the clocks.
 //

@@ -176,8 +176,12 @@ func encode(events *block.Builder, batches []*batch) (*writer.Block, error) {
 	if err != nil {
 		return nil, err
 	}
+	out.Epoch = batches[0].epoch
 	for _, b := range batches {
 		out.Batches = append(out.Batches, b.Batch)
+		if b.epoch != out.Epoch {
+			out.Epoch = 0
+		}
 	}
 	return out, nil
 }

@@ -144,7 +144,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 func (b *batch) appendHead(dst []byte) []byte {
 	dst = wire.AppendString(wire.AppendUvarint(dst, b.tenant.ID), b.dataset.Name)
 	dst = append(wire.AppendBool(dst, b.prepaid), b.Key[:]...)
-	dst = wire.AppendUvarint(dst, b.selection)
+	dst = wire.AppendUvarint(wire.AppendUvarint(dst, b.selection), b.epoch)
 	dst = wire.AppendVarint(wire.AppendVarint(dst, b.KeyTime), b.arrival)
 	dst = wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(dst, b.Date.Earliest), b.Date.Latest), b.Date.Life)
 	dst = wire.AppendBool(append(dst, byte(b.format), byte(b.encoding)), b.Source != nil)
@@ -160,7 +160,7 @@ func readHead(r *wire.Reader) *batch {
 	b.tenant = Tenant{ID: b.dataset.Tenant}
 	b.prepaid = r.Bool()
 	copy(b.Key[:], r.Raw(len(b.Key)))
-	b.selection = r.Uvarint()
+	b.selection, b.epoch = r.Uvarint(), shard.Epoch(r.Uvarint())
 	b.Keyed, b.KeyTime, b.arrival = true, logtypes.Time(r.Varint()), r.Varint()
 	b.Date = logtypes.Date{Earliest: logtypes.Time(r.Varint()), Latest: logtypes.Time(r.Varint()), Life: time.Duration(r.Varint())}
 	b.format, b.encoding = event.Format(r.Byte()), Encoding(r.Byte())
@@ -185,7 +185,7 @@ func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error)
 	receipt, err := n.gather(ctx, b, sent)
 	if err != nil {
 		switch f := apierr.From(err); f.Code {
-		case apierr.OverLimit, apierr.BadEvent, apierr.BadRequest, apierr.TooLarge, apierr.KeyReused, apierr.KeyExpired, apierr.QuotaExceeded, apierr.OffsetMismatch:
+		case apierr.OverLimit, apierr.BadEvent, apierr.BadRequest, apierr.TooLarge, apierr.KeyReused, apierr.KeyExpired, apierr.EpochRequired, apierr.QuotaExceeded, apierr.OffsetMismatch:
 			return rpc.Reply{}, rpc.Errorf(codeDeclined, "%v", f)
 		}
 		return rpc.Reply{}, err

@@ -42,8 +42,10 @@ type batch struct {
 	format   event.Format
 	encoding Encoding
 	arrival  int64
-	held     *memory.Reservation
-	sent     buffer
+	// epoch is the one that its request named, or zero.
+	epoch shard.Epoch
+	held  *memory.Reservation
+	sent  buffer
 	// queueTimeout is how long it may wait in each queue.
 	queueTimeout time.Duration
 	// received is when it was whole, and hungUp is closed when its sender hangs up.
@@ -110,7 +112,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	held.Beside(r.ConversionBytes)
 	b := &batch{
 		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly,
-		held: held, sent: buffer{held: held},
+		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx),
 	}
 	defer b.sent.free()
 	// The whole body comes before a processor, so that a slow sender holds
@@ -246,11 +248,6 @@ func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
 	case shard.Keyless:
 		return Receipt{}, apierr.New(apierr.KeyExpired, "this dataset was recovered from a checkpoint or a backup that had batches without their keys, and this may be one of them: "+
 			"if you know that it is not, send it without a key, or under a UUIDv7 made over 5 minutes after that copy was")
-	case shard.Outdated:
-		refusal := apierr.New(apierr.KeyExpired, "this batch is not saved, and may be one that a recovery gave up. A delete or a drop from after its key was made has survived, "+
-			"and saving it would bring back what that took: leave those events out, and send the rest under a new key. If it was never acknowledged, all of it may be sent so")
-		refusal.Unsaved = true
-		return Receipt{}, refusal
 	case shard.Reused:
 		return Receipt{}, apierr.New(apierr.KeyReused, "this key was used for a batch with other content")
 	}

@@ -58,19 +58,19 @@ func (cfg RestoreConfig) shape() cluster.Shape {
 
 // Restore founds a cluster for Up in an empty folder, with a backup's contents. After a
 // failure the folder is as it was.
-func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (err error) {
+func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (restored node.Restored, err error) {
 	dir, err := filepath.Abs(cfg.Dir)
 	if err != nil {
-		return err
+		return restored, err
 	}
 	_, statErr := os.Stat(dir)
 	lock, err := lockDir(ctx, dir)
 	if err != nil {
-		return err
+		return restored, err
 	}
 	defer lock.Close()
 	if entries, err := os.ReadDir(dir); err != nil || len(entries) > 0 {
-		return cmp.Or(err, fmt.Errorf("%s is not empty, and a restore never replaces anything", dir))
+		return restored, cmp.Or(err, fmt.Errorf("%s is not empty, and a restore never replaces anything", dir))
 	}
 
 	// The new cluster has an id and a secret of its own, so that its nodes and the old one's refuse each other.
@@ -93,69 +93,70 @@ func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (err erro
 	claims := portClaims{}
 	defer claims.release()
 	if err := claims.assign(file); err != nil {
-		return err
+		return restored, err
 	}
 	if err := file.Validate(); err != nil {
-		return err
+		return restored, err
 	}
 	if err := cluster.WriteJSON(unfinished, "A restore into this folder did not finish. Empty the folder, and restore again."); err != nil {
-		return err
+		return restored, err
 	}
-	if err := node.FormatFrom(ctx, file, file.Nodes, cfg.From, cfg.Manifest, cfg.Copied, log); err != nil {
-		return err
+	restored, err = node.FormatFrom(ctx, file, file.Nodes, cfg.From, cfg.Manifest, cfg.Copied, log)
+	if err != nil {
+		return restored, err
 	}
 	if err := file.Save(topology); err != nil {
-		return err
+		return restored, err
 	}
-	return os.Remove(unfinished)
+	return restored, os.Remove(unfinished)
 }
 
 // PlanRestore makes a new cluster's file one for the backup: RestoreHost then takes the place of Init.
 // The file names the backup, since hosts that restored different ones would have logs that disagree.
 func PlanRestore(file *cluster.File, m *backup.Manifest) {
 	file.Shards, file.KeyWindow, file.AdminToken = m.Shards, m.KeyWindow, m.AdminToken
-	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run, Planned: time.Now().UTC()}
+	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run}
 }
 
 // RestoreHost fills the empty folders of a host's founders from the backup that the cluster file
 // names. After a failure they are empty again. progress is given the backup's size, and returns
 // what is told of each block's bytes.
-func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Destination, progress func(total int64) func(int64), log *slog.Logger) (*backup.Manifest, error) {
+func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Destination, progress func(total int64) func(int64), log *slog.Logger) (_ *backup.Manifest, restored node.Restored, _ error) {
 	file, nodes, err := nodesOn(clusterPath, host)
 	if err != nil {
-		return nil, err
+		return nil, restored, err
 	}
 	if file.Restores == nil {
-		return nil, fmt.Errorf("%s was not planned for a restore: make a new one with 'shardlog plan --from'", clusterPath)
+		return nil, restored, fmt.Errorf("%s was not planned for a restore: make a new one with 'shardlog plan --from'", clusterPath)
 	}
 	manifest, err := from.Manifest(ctx, file.Restores.Number)
 	if err != nil {
-		return nil, err
+		return nil, restored, err
 	}
 	if manifest.Run != file.Restores.Run {
-		return nil, fmt.Errorf("backup %d there is not the one that %s was planned for", manifest.Number, clusterPath)
+		return nil, restored, fmt.Errorf("backup %d there is not the one that %s was planned for", manifest.Number, clusterPath)
 	}
 	err = checkNotFounded(ctx, clusterPath, file, nodes)
 	if err != nil {
-		return nil, err
+		return nil, restored, err
 	}
 	nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return !n.Role.Stores() || n.Joins })
 	for _, n := range nodes {
 		entries, _ := os.ReadDir(n.Dir) // it need not exist yet
 		if len(entries) > 0 {
-			return nil, fmt.Errorf("%s is not empty, and a restore never replaces anything", n.Dir)
+			return nil, restored, fmt.Errorf("%s is not empty, and a restore never replaces anything", n.Dir)
 		}
 	}
 	if len(nodes) == 0 {
-		return manifest, nil
+		return manifest, restored, nil
 	}
 	if err := checkNeverFormatted(clusterPath, file, host); err != nil {
-		return nil, err
+		return nil, restored, err
 	}
-	err = node.FormatFrom(ctx, file, nodes, from, manifest, progress(manifest.Bytes), log)
+	restored, err = node.FormatFrom(ctx, file, nodes, from, manifest, progress(manifest.Bytes), log)
 	if err == nil {
 		noteFormatted(clusterPath, file, host)
-		return manifest, nil
+		return manifest, restored, nil
 	}
 	for _, n := range nodes {
 		entries, _ := os.ReadDir(n.Dir)
@@ -163,5 +164,5 @@ func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Des
 			err = errors.Join(err, os.RemoveAll(filepath.Join(n.Dir, entry.Name())))
 		}
 	}
-	return nil, err
+	return nil, restored, err
 }

@@ -22,29 +22,36 @@ import (
 
 const concurrentRestores = 16
 
+// Restored is what the operator must know of a restore.
+type Restored struct {
+	Epoch shard.Epoch
+	// Tokens work again, even if they have been revoked since the backup.
+	Tokens []control.Token
+}
+
 // FormatFrom is Format for those of a new cluster's founders that are on this machine, and fills their
 // folders from a backup. They may not run meanwhile. copied is told of each block's bytes.
 //
 // If the file was planned for the restore, what this writes depends only on that and the backup, so each host can do its own part.
-func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, from *backup.Destination, m *backup.Manifest, copied func(int64), logger *slog.Logger) error {
+func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, from *backup.Destination, m *backup.Manifest, copied func(int64), logger *slog.Logger) (Restored, error) {
 	machines := make([]*shard.Machine, m.Shards)
 	for s := range machines {
 		var err error
 		machines[s], err = from.Machine(ctx, m, logtypes.Shard(s))
 		if err != nil {
-			return err
+			return Restored{}, err
 		}
 	}
 	snapshot, err := from.ControlState(ctx, m)
 	if err != nil {
-		return err
+		return Restored{}, err
 	}
 	tenants, err := control.ForNewCluster(snapshot)
 	if err != nil {
-		return err
+		return Restored{}, err
 	}
 	if err := restoreBlocks(ctx, file, nodes, from, machines, copied, logger); err != nil {
-		return err
+		return Restored{}, err
 	}
 
 	if !m.RewindTo.IsZero() {
@@ -52,16 +59,9 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 			machine.Rewind(logtypes.TimeOf(m.RewindTo))
 		}
 	}
-	start := shard.StartHistory(machines)
-	restoredAt := time.Now()
-	if file.Restores != nil {
-		restoredAt = file.Restores.Planned
-	}
-	if !restoredAt.IsZero() { // as it is in a file that an earlier build planned
-		for _, machine := range machines {
-			machine.DateRestore(logtypes.TimeOf(restoredAt))
-		}
-	}
+	// The new cluster's id is random, and every host has it.
+	epoch := shard.EpochFrom(file.ID)
+	start := shard.StartHistory(machines, epoch, time.Duration(file.KeyWindow))
 	initial := func(s logtypes.Shard) log.Initial {
 		if s == logtypes.Control {
 			return log.Initial{Position: m.Control, Machine: tenants}
@@ -78,10 +78,10 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 			err = logserver.FormatWith(dir, logCluster(file), n.Name, initial)
 		}
 		if err != nil {
-			return fmt.Errorf("%s: %w", n.Name, err)
+			return Restored{}, fmt.Errorf("%s: %w", n.Name, err)
 		}
 	}
-	return ctx.Err()
+	return Restored{epoch, tenants.AllTokens()}, ctx.Err()
 }
 
 // restoreBlocks copies the blocks that the nodes are to have. To S3 it copies them all, so that

@@ -101,7 +101,7 @@ func (n *node) beIngest() error {
 	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, dryRuns.SetMembers)
 	n.api.DryRuns = dryRuns
-	shards := writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), Now: n.clock.Estimate, Clock: n.clock})
+	shards := writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Now: n.clock.Estimate, Clock: n.clock})
 	n.api.Reconciler, n.api.Shards = shards, shards
 	n.api.Alerts = n.alertStore(queryNodes)
 	n.api.Alerts.Charge = func(t control.Tenant) error {
@@ -205,7 +205,7 @@ func (n *node) beRetention() error {
 	}
 	role := retention.New(retention.Config{
 		Name: n.self.Name, Members: retentionMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
-		MemoryBytes: n.memory, Dropped: n.view.Dropped, LastDrop: n.view.LastDrop,
+		MemoryBytes: n.memory, Dropped: n.view.Dropped,
 		PartitionRate: n.file.PartitionRate, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)
 	n.add(role)

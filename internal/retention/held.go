@@ -2,19 +2,36 @@ package retention
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// Warning says whether events are piling up because their retention is held, in the shards that this node follows.
+// Warning says what a rollback has left on the disks until an operator decides, in the shards that this node follows.
 func (n *Node) Warning() string {
-	held := 0
-	for s := range logtypes.Shard(n.cfg.Layout.Shards) {
-		n.worker.Reader.Peek(s, func(c *shard.Catalog) { held += c.HeldRetentions() })
+	datasets, shards := n.countHeld()
+	var held []string
+	if datasets > 0 {
+		held = append(held, fmt.Sprintf("nothing expires in %d datasets, whose retention is held after a restore or an accepted loss", datasets))
 	}
-	if held == 0 {
+	if shards > 0 {
+		held = append(held, fmt.Sprintf("%d shards keep the blocks that an accepted loss gave up, which no delete or drop erases", shards))
+	}
+	if len(held) == 0 {
 		return ""
 	}
-	return fmt.Sprintf("nothing expires in %d datasets, whose retention is held after an accepted loss: 'shardlog recover' lists them, and says what to do", held)
+	return strings.Join(held, ", and ") + ": 'shardlog recover' lists them, and says what to do"
+}
+
+func (n *Node) countHeld() (retentions, givenUp int) {
+	for s := range logtypes.Shard(n.cfg.Layout.Shards) {
+		n.worker.Reader.Peek(s, func(c *shard.Catalog) {
+			retentions += c.HeldRetentions()
+			if c.HoldsOrphans() {
+				givenUp++
+			}
+		})
+	}
+	return retentions, givenUp
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -84,9 +85,9 @@ func (a *lostRetention) expectAfter(wait time.Duration, eventsKept, held bool) {
 			a.Fatalf("shard %d has %d blocks, and its event should be kept: %v", s, q.Blocks, eventsKept)
 		}
 	}
-	listed, err := a.writer.HeldRetentions(a.Context())
+	listed, err := a.writer.Aftermath(a.Context())
 	a.must(err)
-	if warning := a.node.Warning(); (listed[a.id] == time.Hour) != held || (warning != "") != held {
+	if warning := a.node.Warning(); (listed.Retentions[a.id] == time.Hour) != held || strings.Contains(warning, "nothing expires") != held {
 		a.Fatalf("the retention should be held: %v, but the list is %v and the warning %q", held, listed, warning)
 	}
 }
@@ -109,7 +110,7 @@ func TestARetentionThatMayBeStaleIsHeldUntilSomeoneEndsTheHold(t *testing.T) {
 			a.expectAfter(time.Minute, false, false)
 		},
 		"the dataset is dropped": func(a *lostRetention) {
-			a.must(a.writer.Drop(a.Context(), a.id, ""))
+			a.must(a.writer.Drop(a.inEpoch(), a.id, ""))
 			a.put(writer.Change{})
 			a.expectAfter(time.Minute, false, false)
 		},

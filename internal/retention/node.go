@@ -58,7 +58,6 @@ type timing struct {
 	recent      time.Duration // between searches for recent ones, if that is not often enough: see recent.go
 	late        time.Duration // between searches for those that turn up later still, in a store of up to smallStore blobs
 	smallStore  int
-	sparing     time.Duration // between checks that the orphans of an accepted loss may still be spared
 	audit       time.Duration // between audits of one shard's blocks
 	auditRest   time.Duration // before each page that an audit lists
 	shrink      time.Duration // how long load must stay low before a dataset shrinks
@@ -68,12 +67,12 @@ var (
 	defaultTiming = timing{
 		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, grace: 2 * time.Minute,
 		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, recent: time.Minute, shrink: 30 * time.Minute,
-		audit: 20 * time.Second, auditRest: 250 * time.Millisecond, sparing: 30 * time.Second, late: 2 * time.Minute, smallStore: 500_000,
+		audit: 20 * time.Second, auditRest: 250 * time.Millisecond, late: 2 * time.Minute, smallStore: 500_000,
 	}
 	hurryTiming = timing{
 		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, grace: 8 * time.Second,
 		expire: time.Second, orphans: 3 * time.Second, shrink: 20 * time.Second,
-		audit: 3 * time.Second, auditRest: 20 * time.Millisecond, sparing: time.Second,
+		audit: 3 * time.Second, auditRest: 20 * time.Millisecond,
 	}
 )
 
@@ -92,9 +91,7 @@ type Config struct {
 	// Dropped reports whether a tenant is known for certain to have been dropped.
 	// Its data is then destroyed. Call TenantsChanged when the answers change.
 	Dropped func(shard.TenantID) bool
-	// LastDrop, if set, returns a time after which no tenant has been dropped.
-	LastDrop func() logtypes.Time
-	Now      func() time.Time
+	Now     func() time.Time
 	// Clock, if set, paces the work. Without it the last stamp does.
 	Clock *clock.Clock
 }
@@ -114,7 +111,6 @@ type Node struct {
 	images     *semaphore.Weighted
 	imageBytes int64
 	missing    missingBlocks
-	sparing    sparing
 
 	checkpoints, collected, orphans, evictions, expiries prometheus.Counter
 	resizes                                              *prometheus.CounterVec
@@ -185,6 +181,12 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
 	}, cfg.Members)
+	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardlog_given_up_shards", Help: "Shards that keep the blocks which an accepted loss gave up, until an operator discards them.",
+	}, func() float64 {
+		_, shards := n.countHeld()
+		return float64(shards)
+	})
 	return n
 }
 

@@ -17,13 +17,6 @@ import (
 
 // No checkpoint is left to say that the orphan was merged from the block that has gone.
 func TestOrphansAreKeptWhileAShardThatWentBackLacksABlock(t *testing.T) {
-	// Here the delete alone must free the orphan, although it is spared as well.
-	t.Run("while orphans are spared", func(t *testing.T) { testOrphanOfALackingBlock(t, &shard.Mark{}) })
-	// Here the lacking block alone must keep it.
-	t.Run("after an erasure elsewhere", func(t *testing.T) { testOrphanOfALackingBlock(t, &shard.Purge{Dataset: shard.DatasetID{Tenant: 2}}) })
-}
-
-func testOrphanOfALackingBlock(t *testing.T, afterRecovery shard.Record) {
 	ctx, layout, store := t.Context(), shard.Layout{Shards: 1}, blobtest.NewStore()
 	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
 	n := New(Config{Name: "retention-1", Log: logs, Blobs: store, Layout: layout}, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
@@ -36,13 +29,14 @@ func testOrphanOfALackingBlock(t *testing.T, afterRecovery shard.Record) {
 	err := cmp.Or(
 		write(&shard.Data{Dataset: id, Batches: []shard.Batch{{}}, Block: shard.Upload{Blob: gone, Rows: 1}, KeyWindow: time.Hour}),
 		store.Put(ctx, orphan.Name(0), []byte("SLB")), logs.Lose(0, 1<<20), n.client.Reconcile(ctx), write(&shard.Release{}),
-		write(afterRecovery), n.collectOrphans(ctx, 0, []shard.BlobID{orphan}))
+		write(&shard.DiscardGivenUp{Through: logtypes.StartOfHistory(2)}), n.collectOrphans(ctx, 0, []shard.BlobID{orphan}))
 	if err != nil || len(store.Names()) != 1 {
 		t.Fatalf("the store has %v: %v", store.Names(), err)
 	}
 
-	err = cmp.Or(
-		write(&shard.Delete{Dataset: id, Where: "true", Covers: shard.Always, KeyWindow: time.Hour}),
+	after, err := n.client.Aftermath(ctx)
+	err = cmp.Or(err,
+		write(&shard.Delete{Dataset: id, Epoch: after.Epoch, Where: "true", Covers: shard.Always, KeyWindow: time.Hour}),
 		n.collectOrphans(ctx, 0, []shard.BlobID{orphan}))
 	if err != nil || len(store.Names()) != 0 {
 		t.Errorf("once the range is deleted, the store has %v: %v", store.Names(), err)

@@ -107,7 +107,7 @@ func (n *Node) searchErasUpTo(ctx context.Context, from shard.Era, names int) (f
 	return ctx.Err()
 }
 
-// collectRecentOrphans leaves whatever an accepted loss may have orphaned to collectOrphans, which knows how long that is spared.
+// collectRecentOrphans is collectOrphans for a search that has no time for a second pass.
 func (n *Node) collectRecentOrphans(ctx context.Context, s logtypes.Shard, blobs []shard.BlobID) error {
 	q := shard.AskOrphans{Blobs: blobs}
 	at, err := shard.Ask(ctx, n.cfg.Log, s, &q)
@@ -127,14 +127,6 @@ func (n *Node) collectRecentOrphans(ctx context.Context, s logtypes.Shard, blobs
 	}
 	orphans := q.Orphans
 	if at.History() > 0 {
-		// A shard answers none of these questions until a recovery has noted what it spares.
-		var spared shard.AskSpared
-		if _, err := shard.Ask(ctx, n.cfg.Log, s, &spared); err != nil {
-			return err
-		}
-		orphans = slices.DeleteFunc(orphans, spared.Has)
-	}
-	if len(orphans) > 0 && at.History() > 0 {
 		if lacks, err := n.client.LacksBlocks(ctx, s); lacks || err != nil {
 			return err
 		}

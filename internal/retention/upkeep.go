@@ -201,7 +201,6 @@ func (n *Node) collect(ctx context.Context, v worker.View) error {
 		n.lastCollected[v.Shard] = batch[len(batch)-1]
 		n.mu.Unlock()
 	}
-	n.clearBeforeCollecting(ctx, v)
 	_, err := n.append(ctx, v.Shard, &shard.Collected{Through: through})
 	if err == nil {
 		n.mu.Lock()
@@ -228,12 +227,10 @@ func (n *Node) delete(ctx context.Context, s logtypes.Shard, blobs []shard.BlobI
 // searchForOrphans finds uploads that never committed, and copies that an old
 // disk brought back. It falls to the workers of shard 0.
 func (n *Node) searchForOrphans(ctx context.Context) {
-	for round := 1; ctx.Err() == nil; round++ {
-		urgent := n.awaitSearch(ctx)
-		if place, mine := n.worker.Place(0); !urgent && (!mine || round%(1+2*place) != 0) {
+	for round := 1; beat.Sleep(ctx, n.timing.orphans); round++ {
+		if place, mine := n.worker.Place(0); !mine || round%(1+2*place) != 0 {
 			continue
 		}
-		n.sparing.beginSearch()
 		for after, more, rest := "", true, listRest; more && beat.Sleep(ctx, rest); {
 			var err error
 			began := time.Now()
@@ -286,12 +283,10 @@ func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []sha
 	}
 	// A log that has gone back names none of the blocks into which its lost records merged its own.
 	// If those are gone, and no checkpoint could be found to say so, an orphan has their events' last copy.
-	var undecided error
 	if len(q.Orphans) > 0 && at.History() > 0 {
 		if lacks, err := n.client.LacksBlocks(ctx, s); lacks || err != nil {
 			return err
 		}
-		q.Orphans, undecided = n.withoutSpared(ctx, s, q.Orphans)
 	}
 	if err := n.delete(ctx, s, q.Orphans); err != nil {
 		return err
@@ -300,7 +295,7 @@ func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []sha
 	if slices.ContainsFunc(blobs, func(b shard.BlobID) bool { return b.Era >= q.OpenEra }) {
 		// The shard is idle. Close the era, and the next search can tell.
 		_, err := n.client.Append(ctx, s, n.release())
-		return errors.Join(undecided, err)
+		return err
 	}
-	return undecided
+	return nil
 }

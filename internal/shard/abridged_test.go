@@ -15,7 +15,7 @@ func TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem(t *testing.T)
 	busy, quiet, blobs := DatasetID{Tenant: 1, Name: "busy"}, DatasetID{Tenant: 1, Name: "quiet"}, uint32(0)
 	send := func(m *Machine, id DatasetID, key byte) Verdict {
 		blobs++
-		data := &Data{Dataset: id, Batches: []Batch{{Key: Key{key}, Keyed: true}}, Block: Upload{Blob: BlobID{Era: EraOf(now)}, Rows: 1}, KeyWindow: time.Hour}
+		data := &Data{Clearance: Clearance{Epoch: 1, Named: true}, Dataset: id, Batches: []Batch{{Key: Key{key}, Keyed: true}}, Block: Upload{Blob: BlobID{Era: EraOf(now)}, Rows: 1}, KeyWindow: time.Hour}
 		binary.LittleEndian.PutUint32(data.Block.Blob.Unique[:], blobs)
 		encoded, err := m.Apply(m.catalog.Position+1, now, Encode(data))
 		if err != nil {
@@ -33,7 +33,7 @@ func TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem(t *testing.T)
 	if err := restored.Restore(m.abridged(m.SnapshotBytes() - 5*perReceipt).Freeze()(nil)); err != nil || !bytes.Equal(before, m.Snapshot(nil)) {
 		t.Fatalf("the running shard has changed, or: %v", err)
 	}
-	StartHistory([]*Machine{restored})
+	StartHistory([]*Machine{restored}, 1, time.Hour)
 
 	now = now.Add(time.Hour)
 	for key := range byte(20) {

@@ -88,6 +88,9 @@ func (m *Machine) configure(r *Configure) Verdict {
 		if r.Settings.Version == m.catalog.lookup(r.Dataset).Settings.Version+1 && m.yieldsToTwin(&r.Call) {
 			return void(Late)
 		}
+		if outcome := m.guard.judge(r.Epoch, r.Call.Date); outcome != Applied && r.Settings.Dropping {
+			return void(outcome)
+		}
 		return r.apply(m.catalog)
 	})
 	if v.changedState() {

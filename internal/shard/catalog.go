@@ -83,6 +83,8 @@ type Catalog struct {
 	// textBound the shortest erase_within that the shard had then.
 	textDropped logtypes.Position
 	textBound   time.Duration
+	// holds are ascending, and do not overlap.
+	holds []CollectionHold
 }
 
 // NewCatalog returns the state before a shard's first record.

@@ -90,8 +90,8 @@ type Field struct {
 type Settings struct {
 	Version   uint64
 	Retention time.Duration // zero keeps events for ever
-	// RetentionHeld stops expiry. It is set after an accepted loss in the home shard, whose lost records
-	// may have lengthened Retention, or ended it with a drop. Expiry can't be undone, so only a person
+	// RetentionHeld stops expiry. It is set after a restore, or an accepted loss in the home shard, since the lost
+	// records may have lengthened Retention, or ended it with a drop. Expiry can't be undone, so only a person
 	// clears it, by putting the retention again or by confirming it, and no lapse of time does.
 	RetentionHeld bool
 	Autoscale     bool
@@ -107,13 +107,11 @@ type Settings struct {
 	LastDrop  uint64
 	Dropping  bool
 	DroppedBy string
-	// DropKey is that drop's Call.Key. It and Doubts are for a home that has lost records: see drops.go.
+	// DropKey is that drop's Call.Key. It is for a home that has lost records: see drops.go.
 	DropKey Key
-	Doubts  Doubts
-	// BarsBatches has every shard answer new batches with Busy. It is for a drop that may be the repeat of a lost
-	// one, so that no batch comes between its last check (see setbacks.go) and its delete. Until that drop has
-	// begun, any writer that meets the bar lifts it. That raises Version, so the drop must check again.
-	// Once it has begun, the bar ends with its delete in the home, and AfterDrop clears it.
+	// doubts and BarsBatches were set only by cluster version 1: see recovery_v1.go. The bar makes new
+	// batches Busy until a drop's delete. The writer that meets one which was left up lifts it.
+	doubts      doubts
 	BarsBatches bool
 }
 

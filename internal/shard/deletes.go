@@ -109,6 +109,10 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if r.UnlessResumed != 0 && m.resumed(r.Dataset) >= r.UnlessResumed && !leftToADrop {
 		return void(Stale)
 	}
+	// A drop was judged when it began.
+	if outcome := m.guard.judge(r.Epoch, r.Call.Date); outcome != Applied && r.DropVersion == 0 && !leftToADrop {
+		return void(outcome)
+	}
 	if m.isSuperseded(r) || m.mayBeRepeated(r) {
 		return void(Late)
 	}
@@ -121,7 +125,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 	})
 	if v.Outcome == Applied {
 		if m.sparing.bySearch && r.Meaning.Dialect == 0 && !m.isClearOfLosses(r.Dataset) {
-			m.endSparingOf(r.Dataset) // it is a drop's
+			m.noteErasure() // it is a drop's
 		}
 		v.Span = m.rememberKeyless(r, v.Span)
 		key, content := r.identity()

@@ -7,7 +7,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -42,77 +41,18 @@ func (p Part) Predates(latest Settings) bool {
 // AfterDrop returns the settings that a finished drop leaves, with s's version.
 func (s Settings) AfterDrop() Settings {
 	fresh := DefaultSettings
-	fresh.Version, fresh.LastDrop, fresh.DropKey, fresh.Doubts = s.Version, s.LastDrop, s.DropKey, s.Doubts
+	fresh.Version, fresh.LastDrop, fresh.DropKey, fresh.doubts = s.Version, s.LastDrop, s.DropKey, s.doubts
 	return fresh
 }
 
-// Doubts says which calls the home shard may have forgotten, although events that came after them are left.
-// Their repeats would look new and take those events, so unknown keys that may be that old are refused.
-// Each is zero, or the latest time that such a call's UUIDv7 key can tell.
-type Doubts struct {
-	Deletes, Drops logtypes.Time
-	// Batches is the reverse: the time of a delete or a drop that has survived, although batches from before it may be lost.
-	// Sent again, they would land above it and bring its events back. So unknown UUIDv7 keys up to then are refused.
-	Batches logtypes.Time
-}
-
-func (d Doubts) conflicts(batches []Batch) (out []Conflict) {
-	for i, b := range batches {
-		if d.Batches != 0 && b.Keyed && b.KeyTime != 0 && b.KeyTime <= d.Batches {
-			out = append(out, Conflict{Batch: uint32(i), Clash: Outdated})
+// deleteSpan returns the most shards that any delete or drop which the home remembers went to. It is zero in other shards.
+func (m *Machine) deleteSpan(id DatasetID) (span uint32) {
+	if mem := m.memories[id]; mem != nil && m.catalog.isHome(id) {
+		for _, r := range mem.deletes.receipts {
+			span = max(span, uint32(r.Shard))
 		}
 	}
-	return out
-}
-
-// Remembered sums up the deletes and drops of a dataset that a shard has receipts for. Each field is the highest of any.
-type Remembered struct {
-	Origin logtypes.Position
-	Kept   logtypes.Time
-	// Span is known only in the home.
-	Span uint32
-}
-
-func (m *Machine) remembered(id DatasetID) (all Remembered) {
-	mem, isHome := m.memories[id], m.catalog.isHome(id)
-	for i := 0; mem != nil && i < len(mem.deletes.receipts); i++ {
-		r := &mem.deletes.receipts[i]
-		origin := logtypes.Position(r.Content)
-		if isHome {
-			origin, all.Span = r.Position, max(all.Span, uint32(r.Shard))
-		}
-		all.Origin, all.Kept = max(all.Origin, origin), max(all.Kept, r.Kept)
-	}
-	return all
-}
-
-func (r *Remembered) section() codec.Section {
-	return codec.Optional(tagRemembered, *r != Remembered{}, func(c *codec.Codec) {
-		codec.Number(c, &r.Origin)
-		codec.Signed(c, &r.Kept)
-		codec.Number(c, &r.Span)
-	})
-
-}
-
-// Raise covers the calls up to now: deletes, and drops if the home has lost one of those.
-//
-// The home is not alone in knowing a delete's key (see Delete.ByKey). But a shard that joined the
-// dataset afterwards never had the delete, and a checkpoint keeps no such keys. The last drop's key is in
-// the settings, but there may have been others before it.
-func (d *Doubts) Raise(now logtypes.Time, drops bool) {
-	d.Deletes = max(d.Deletes, now.Add(maxKeyLead))
-	if drops {
-		d.Drops = d.Deletes
-	}
-}
-
-// MayHaveJoined reports whether the part, which is so many shards after its home, may have joined the read set after
-// the home had that route. A shard that takes batches by the route stays in the read set until a change has ended
-// that, and takes no more until a second one.
-func (p Part) MayHaveJoined(offset uint32, home Route) bool {
-	change := p.Metadata.Route.Change
-	return change > home.Change+1 || change > home.Change && offset >= uint32(home.To)
+	return span
 }
 
 // Parts returns the shard's part of each dataset that it has had a share in.
@@ -132,7 +72,7 @@ func (p Part) IsNameOnly() bool {
 
 func (m *Machine) part(id DatasetID) Part {
 	d := m.catalog.lookup(id)
-	p := Part{Dataset: id, Metadata: d.Metadata, HasBlocks: len(d.Blocks) > 0, RowsIngested: d.RowsIngested}
+	p := Part{Dataset: id, Metadata: d.Metadata, HasBlocks: len(d.Blocks) > 0}
 	if mem := m.memories[id]; mem != nil && d.Settings.Dropping {
 		_, p.Swept = mem.deletes.find(DeleteOfDrop(id, d.Settings.Version).Key)
 	}

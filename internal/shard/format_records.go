@@ -74,7 +74,7 @@ func (r *Data) code(c *codec.Codec) {
 			for i := range r.Batches {
 				c.Raw(r.Batches[i].Tail[:])
 			}
-		}),
+		}), r.Clearance.section(),
 		witnessedSection(&r.Witnessed),
 		codec.Optional(tagSources, slices.ContainsFunc(r.Batches, hasOffsets), r.codeOffsets),
 	)
@@ -122,7 +122,7 @@ func (r *Delete) code(c *codec.Codec) {
 		r.Call.seenSection(), codec.Optional(tagLastDrop, r.LastDrop != 0, func(c *codec.Codec) { codec.Number(c, &r.LastDrop) }),
 		codec.FlagSection(tagWholeHash, &r.WholeHash), codec.FlagSection(tagByKey, &r.ByKey),
 		codec.Optional(tagUnlessAfter, r.UnlessAfter != 0, func(c *codec.Codec) { codec.Number(c, &r.UnlessAfter) }), timeSection(tagSetbacks, &r.UnlessResumed),
-		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan))
+		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), r.Epoch.section())
 }
 
 func (m *Meaning) section() codec.Section { return codec.Optional(tagMeaning, m.Dialect != 0, m.code) }
@@ -139,7 +139,7 @@ func (r *Configure) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	r.Settings.code(c)
 	r.Width.code(c)
-	c.Sections(codec.ByTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection()))...)
+	c.Sections(codec.ByTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection(), r.Epoch.section()))...)
 }
 
 func (r *Adopt) code(c *codec.Codec) {
@@ -257,11 +257,11 @@ func (s *Settings) sections() []codec.Section {
 		codec.Optional(tagDropKey, s.DropKey != Key{}, func(c *codec.Codec) {
 			c.Raw(s.DropKey[:])
 		}),
-		codec.Optional(tagDoubts, s.Doubts.Deletes != 0 || s.Doubts.Drops != 0, func(c *codec.Codec) {
-			codec.Signed(c, &s.Doubts.Deletes)
-			codec.Signed(c, &s.Doubts.Drops)
+		codec.Optional(tagDoubts, s.doubts.deletes != 0 || s.doubts.drops != 0, func(c *codec.Codec) {
+			codec.Signed(c, &s.doubts.deletes)
+			codec.Signed(c, &s.doubts.drops)
 		}),
-		codec.FlagSection(tagRetentionHeld, &s.RetentionHeld), timeSection(tagDoubtedBatches, &s.Doubts.Batches),
+		codec.FlagSection(tagRetentionHeld, &s.RetentionHeld), timeSection(tagDoubtedBatches, &s.doubts.batches),
 		codec.FlagSection(tagBarsBatches, &s.BarsBatches),
 		codec.FlagSection(tagKeepsEqual, &s.KeepsEqual)}
 }
@@ -347,4 +347,8 @@ func codeAscending[T BlockID | logtypes.Shard | logtypes.Position](c *codec.Code
 	if c.Decoding() {
 		c.Require(slices.IsSorted(*p) && len(slices.Compact(slices.Clone(*p))) == len(*p))
 	}
+}
+
+func timeSection(t codec.Tag, at *logtypes.Time) codec.Section {
+	return codec.Optional(t, *at != 0, func(c *codec.Codec) { codec.Signed(c, at) })
 }

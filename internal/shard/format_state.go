@@ -135,6 +135,7 @@ func (cat *Catalog) sections() []codec.Section {
 			codec.Number(c, &cat.textDropped)
 			codec.Signed(c, &cat.textBound)
 		}),
+		codec.Optional(tagHolds, len(cat.holds) > 0, func(c *codec.Codec) { codeHolds(c, &cat.holds) }),
 	}
 }
 
@@ -189,9 +190,8 @@ func (m *Machine) code(c *codec.Codec) {
 	codec.List(c, &m.marks, codeCheckpoint)
 	all := append(m.catalog.sections(), perDataset(tagMemories, m.memories, (*memory).sections))
 	all = append(all, codec.Optional(tagTenants, len(m.tenants) > 0, m.codeTenants), codec.Optional(tagAudits, len(m.audits) > 0, m.codeAudits))
-	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses), m.callsSection(), m.callHashesSection(), listSection(&m.requiredList), m.sparing.section())
-	all = append(all, codec.Optional(tagSetbacks, len(m.setbacks) > 0, m.setbacks.code), m.sparing.searchSection(), m.sparing.datasetSection())
-	all = append(all, m.serviceSection())
+	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses), m.callsSection(), m.callHashesSection(), listSection(&m.requiredList))
+	all = append(append(all, codec.Optional(tagEpoch, m.guard.Epoch != 0, m.guard.code), m.serviceSection()), m.recoveryV1Sections()...)
 	c.Sections(codec.ByTag(all)...)
 }
 
@@ -202,7 +202,7 @@ func (m *memory) sections() []codec.Section {
 			meaning.code(c)
 		})
 	}),
-		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagSetbacks, &m.resumed)}
+		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagSetbacks, &m.resumed), extentSection(&m.extent)}
 }
 
 func compareBlobs(a, b BlobID) int {

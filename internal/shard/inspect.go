@@ -263,7 +263,7 @@ func (q *AskCatalog) reply(c *codec.Codec) {
 func (q *AskOrphans) ask(c *codec.Codec) { codec.List(c, &q.Blobs, codeBlob) }
 
 func (q *AskOrphans) answer(m *Machine) {
-	q.Orphans, q.OpenEra = m.catalog.Orphans(q.Blobs), m.catalog.OpenEra
+	q.Orphans, q.OpenEra = m.withoutHeld(m.catalog.Orphans(q.Blobs)), m.catalog.OpenEra
 }
 
 func (q *AskOrphans) reply(c *codec.Codec) {

@@ -134,7 +134,9 @@ type memory struct {
 	// which a salvage or a backup did without. It goes wherever the dataset's keys go.
 	keyless logtypes.Time
 
-	// resumed is the time of the last setback that a batch has followed here, or an earlier one: see noteBatches.
+	// extent, in the home, is the most shards that a rollback found the dataset on. Those past the read set may have deletes that the rest lost.
+	extent uint32
+	// resumed is only for stored records: see recovery_v1.go.
 	resumed logtypes.Time
 
 	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it

@@ -34,8 +34,9 @@ type Machine struct {
 	requiredList logtypes.Position
 
 	reconciliation Reconciliation
+	guard          ReplayGuard
 	sparing        sparing
-	setbacks       Setbacks
+	setbacks       []setback
 	// salvage has the parts that this round's Salvage records have brought.
 	salvage []byte
 
@@ -72,6 +73,7 @@ func (m *Machine) applyBy(judge func(Record) Verdict, pos logtypes.Position, at 
 	m.catalog.advance(pos, at)
 	m.dateRestore()
 	m.countService(record)
+	defer m.expireGuard()
 	defer m.noteApplied(record, len(encoded))
 
 	name, uploads := uploadOf(record)
@@ -164,19 +166,12 @@ func (m *Machine) judge(record Record) Verdict {
 		if r.UnlessUnreconciled && m.reconciliation.Unreconciled {
 			return void(Stale)
 		}
-	case *Spare:
-		m.spare(r)
-		if r.IsSetback {
-			m.setbacks = append(m.setbacks, Setback{Position: c.Position, At: r.Now, Lost: m.reconciliation.Unreconciled})
-		}
-	case *Cleared:
-		return Verdict{Outcome: m.noteCleared(r)}
 	case *Collected:
 		if r.Through <= c.Floor {
 			m.forgetRetired(r.Through)
 		}
 	case *Purge:
-		m.endSparingOf(r.Dataset)
+		m.noteErasure()
 		delete(m.memories, r.Dataset)
 		delete(m.audits, r.Dataset)
 		m.reconciliation.Salvaged = without(m.reconciliation.Salvaged, func(s Salvaged) bool { return s.Dataset == r.Dataset })
@@ -228,7 +223,7 @@ func (m *Machine) data(r *Data, record Record) Verdict {
 	if conflicts := m.reconciliation.keyless(r); conflicts != nil {
 		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 	}
-	if conflicts := c.lookup(r.Dataset).Settings.Doubts.conflicts(r.Batches); conflicts != nil {
+	if conflicts := c.lookup(r.Dataset).Settings.doubts.conflicts(r.Batches); conflicts != nil {
 		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
 	}
 	if _, hasEvents := record.(*Data); hasEvents {
@@ -240,6 +235,9 @@ func (m *Machine) data(r *Data, record Record) Verdict {
 		}
 		if c.lookup(r.Dataset).Settings.BarsBatches && !m.part(r.Dataset).Swept {
 			return void(Busy)
+		}
+		if !m.isCleared(r) {
+			return void(EpochRequired)
 		}
 	}
 	return m.saveBatches(r, record)

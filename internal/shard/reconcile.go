@@ -103,6 +103,8 @@ type Reconcile struct {
 	Horizon, Keyless logtypes.Time
 	// HomeLosses are those of the dataset's home shard.
 	HomeLosses []Loss
+	// Extent, in the home, counts the shards that the round found the dataset on.
+	Extent uint32
 	Mending
 }
 
@@ -112,8 +114,7 @@ type Mending struct {
 	Clear bool
 	// RecallDrop is set for a home that may have lost the key of that drop.
 	RecallDrop bool
-	// UnknownThrough is set if the part was salvaged, to the home's position. Such a part may
-	// have had any delete up to there, and batches after it, so it takes no more copies of those.
+	// UnknownThrough is only in stored records. The shard takes no more copies of the deletes up to that origin.
 	UnknownThrough logtypes.Position
 }
 
@@ -153,7 +154,7 @@ func (r *Reconcile) judgeRound(m *Machine) Outcome {
 			return slices.ContainsFunc(r.Forget, func(l Loss) bool { return l.Took(receipt) })
 		})
 	}
-	mem.lostOrigin = max(mem.lostOrigin, r.UnknownThrough)
+	mem.lostOrigin, mem.extent = max(mem.lostOrigin, r.UnknownThrough), max(mem.extent, r.Extent)
 	if r.Clear && m.catalog.isHome(r.Dataset) {
 		m.noteCarriedDrop(r.Dataset, r.Metadata.Settings, m.catalog.Position)
 	}
@@ -199,19 +200,21 @@ func (r *Reconcile) apply(c *Catalog) Verdict {
 // AskRoutes asks a shard what a round needs to know of it. An unreconciled shard answers it.
 type AskRoutes struct {
 	Reconciliation
+	Guard ReplayGuard
+	Holds []CollectionHold
 	// Parts has those that are only a name too, since a round must skip the versions of such a dataset.
 	Parts []Part
 }
 
 // Part is one shard's part of a dataset, in brief.
 type Part struct {
-	Dataset      DatasetID
-	Metadata     Metadata
-	HasBlocks    bool
-	RowsIngested uint64
+	Dataset   DatasetID
+	Metadata  Metadata
+	HasBlocks bool
 	// Swept is set in a home that has had the delete of a drop which is unfinished.
-	Swept   bool
-	Deletes Remembered
+	Swept bool
+	// DeleteSpan is set in AskRoutes: see Machine.deleteSpan.
+	DeleteSpan uint32
 }
 
 // AskStrayReceipts asks for a page of the receipts that a round may have to drop or move: those
@@ -237,10 +240,10 @@ func isPartOfARound(q Question) bool {
 }
 
 func (q *AskRoutes) answer(m *Machine) {
-	q.Reconciliation, q.Parts = m.reconciliation, nil
+	q.Reconciliation, q.Guard, q.Holds, q.Parts = m.reconciliation, m.guard, m.holds(), nil
 	for _, id := range m.catalog.Datasets() {
 		p := m.part(id)
-		p.Deletes = m.remembered(id)
+		p.DeleteSpan = m.deleteSpan(id)
 		q.Parts = append(q.Parts, p)
 	}
 }
@@ -274,7 +277,11 @@ func (r *Reconcile) code(c *codec.Codec) {
 		codec.Number(c, &r.UnknownThrough)
 	})
 
-	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), mending))...)
+	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), mending, extentSection(&r.Extent)))...)
+}
+
+func extentSection(extent *uint32) codec.Section {
+	return codec.Optional(tagExtent, *extent != 0, func(c *codec.Codec) { codec.Number(c, extent) })
 }
 
 func lossesSection(losses *[]Loss) codec.Section {
@@ -302,13 +309,15 @@ func (*AskRoutes) ask(*codec.Codec) {}
 
 func (q *AskRoutes) reply(c *codec.Codec) {
 	q.Reconciliation.code(c)
+	q.Guard.code(c)
+	codeHolds(c, &q.Holds)
 	codec.List(c, &q.Salvaged, codeSalvaged)
 	codec.List(c, &q.Parts, func(c *codec.Codec, p *Part) {
 		p.Dataset.code(c)
 		p.Metadata.code(c)
 		c.Flag(&p.HasBlocks)
-		codec.Number(c, &p.RowsIngested)
-		c.InnerSections(codec.ByTag(append(p.Metadata.Settings.sections(), codec.FlagSection(tagMend, &p.Swept), p.Deletes.section()))...)
+		codec.Number(c, &p.DeleteSpan)
+		c.InnerSections(codec.ByTag(append(p.Metadata.Settings.sections(), codec.FlagSection(tagMend, &p.Swept)))...)
 	})
 }
 

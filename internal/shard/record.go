@@ -34,7 +34,7 @@ type Batch struct {
 // Data adds one fresh block, which holds all the events of its batches. No two
 // of them may share a key, but for a source's, in order. It counts for all of them or for none.
 //
-// Outcomes: Applied, WrongShard, StaleFields, KeyConflict, EraClosed, OldList.
+// Outcomes: Applied, WrongShard, StaleFields, KeyConflict, EraClosed, OldList, EpochRequired.
 type Data struct {
 	Dataset   DatasetID
 	Batches   []Batch
@@ -49,6 +49,7 @@ type Data struct {
 	ListVersion logtypes.Position
 	// Witnessed is the sender's witnessed time: see clock.Witness. It is zero in the records of earlier builds.
 	Witnessed logtypes.Time
+	Clearance Clearance
 }
 
 // Compaction swaps blocks for others that hold the same visible rows.
@@ -77,7 +78,7 @@ type Restamp struct {
 // no Origin. That verdict fixes the Span, and its Position is the Origin for
 // the copies that go to the rest of that span.
 //
-// Outcomes: Applied, NoDataset, Busy, KeyConflict, Stale, Late.
+// Outcomes: Applied, NoDataset, Busy, KeyConflict, Stale, Late, EpochRequired.
 type Delete struct {
 	Dataset   DatasetID
 	Where     string
@@ -106,8 +107,9 @@ type Delete struct {
 	// UnlessAfter, if set, makes a new delete Busy if the home shard has another of the dataset above that
 	// position. So of several that come together to slow logs, only one has to be copied to every shard.
 	UnlessAfter logtypes.Position
-	// UnlessResumed, if set, says that the shard may have lost an earlier try in a setback at or after that time. If
-	// it has taken a batch of the dataset since such a setback, and does not know the delete, that is Stale: see setbacks.go.
+	// Epoch is the one that the request named, or zero.
+	Epoch Epoch
+	// UnlessResumed is only in stored records: see recovery_v1.go.
 	UnlessResumed logtypes.Time
 	// RenewsSpan has the home shard remember a span that the delete inherits for the delete's own life: see
 	// rememberKeyless. Only earlier builds left it out of a delete without a key.
@@ -149,7 +151,7 @@ type Reexpire struct {
 //
 // With Settings.Dropping it begins a drop.
 //
-// Outcomes: Applied, Stale, Busy, Late, KeyConflict.
+// Outcomes: Applied, Stale, Busy, Late, KeyConflict, EpochRequired.
 type Configure struct {
 	Dataset  DatasetID
 	Settings Settings
@@ -157,6 +159,8 @@ type Configure struct {
 	// Caller, if set, is for the audit trail.
 	Caller string
 	Call   Call
+	// Epoch is the one that a drop's request named, or zero.
+	Epoch Epoch
 }
 
 // Adopt copies the home shard's settings and route to another shard. It is

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -58,8 +59,8 @@ func (m *Machine) Follow(e logtypes.Entry) error {
 		return err
 	}
 	verdict, err := m.applyBy(func(record Record) Verdict {
-		// A batch gets Busy only once its key has been found new.
-		if r := keysOf(record); r != nil && (logged.Outcome == Applied || logged.Outcome == KeyConflict || logged.Outcome == Busy) {
+		// A batch gets Busy or EpochRequired only once its key has been found new.
+		if r := keysOf(record); r != nil && (logged.Outcome == Applied || logged.Outcome == KeyConflict || logged.Outcome == Busy || logged.Outcome == EpochRequired) {
 			m.forgetKeys(r.Dataset, m.memory(r.Dataset), r.KeyWindow)
 			if logged.Outcome != Applied {
 				return logged
@@ -112,7 +113,7 @@ func (m *Machine) LiveBlocks() (blocks []Upload) {
 // Positions skip to a new history. A shard may remember a delete that its home's snapshot is
 // too early for, by its position in the home. If the home used that position again, for a new
 // delete, the shard would take it for a repeat and not apply it.
-func StartHistory(machines []*Machine) logtypes.Position {
+func StartHistory(machines []*Machine, epoch Epoch, keyWindow time.Duration) logtypes.Position {
 	var history uint64
 	var now logtypes.Time
 	holders := map[DatasetID][]*Machine{}
@@ -136,8 +137,7 @@ func StartHistory(machines []*Machine) logtypes.Position {
 			return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Kept, b.Kept), cmp.Compare(a.Resumed, b.Resumed))
 		})
 		m.startAt(start)
-		m.dateRestore() // an earlier one, after which the shard had no record
-		m.setbacks = append(m.setbacks, Setback{Position: start, BackedUp: max(now, 1)})
+		m.beginEpoch(epoch, 0, keyWindow)
 	}
 	return start
 }
@@ -171,6 +171,9 @@ func reconcile(machines []*Machine, id DatasetID, holders []*Machine, start logt
 	var keyless logtypes.Time
 	for _, m := range holders {
 		concerned[m], keyless = true, max(keyless, m.keyless(id))
+		if !m.part(id).IsNameOnly() {
+			home.memory(id).extent = max(home.memory(id).extent, layout.Offset(id, m.catalog.shard)+1)
+		}
 	}
 	for _, s := range layout.ReadSet(id, metadata.Span) {
 		concerned[machines[s]] = true
@@ -218,13 +221,12 @@ func settledMetadata(home *Machine, id DatasetID, holders []*Machine, latest Met
 	layout := home.catalog.layout
 	metadata := home.catalog.lookup(id).Metadata
 	lacksDrop := metadata.Settings.Version < latest.Settings.LastDrop
-	var hasBlocks, spread bool
+	var hasBlocks bool
 	var change uint64
 	for _, m := range holders {
 		d := m.catalog.lookup(id)
 		change = max(change, d.Route.Change)
 		if len(d.Blocks) > 0 {
-			spread = spread || m.part(id).MayHaveJoined(layout.Offset(id, m.catalog.shard), metadata.Route)
 			offset := (uint32(m.catalog.shard) + layout.Shards - uint32(layout.Home(id))) % layout.Shards
 			metadata.Span, hasBlocks = max(metadata.Span, offset+1), true
 		}
@@ -243,9 +245,7 @@ func settledMetadata(home *Machine, id DatasetID, holders []*Machine, latest Met
 		// It was created after the home's snapshot.
 		metadata.Exists, metadata.Settings, metadata.Route = true, latest.Settings, latest.Route
 	}
-	if spread {
-		metadata.Settings.Doubts.Raise(now, lacksDrop)
-	}
+	metadata.Settings.RetentionHeld = metadata.Settings.Retention != 0
 	metadata.Settings.Version = latest.Settings.Version
 	metadata.Route = Route{Change: change, From: metadata.Route.To, To: metadata.Route.To}
 	metadata.Span = max(metadata.Span, layout.Span(metadata.Route.To))
@@ -287,7 +287,7 @@ func (m *Machine) startAt(start logtypes.Position) {
 	if c.Changed != 0 {
 		c.Changed = start
 	}
-	c.Checkpoints, c.Pins, c.Garbage = nil, nil, nil
+	c.Checkpoints, c.Pins, c.Garbage, c.holds = nil, nil, nil, nil
 	c.textDropped, c.textBound = 0, 0
 	for _, d := range c.datasets {
 		d.hidden, d.Retired, d.Slices = nil, nil, nil
@@ -322,8 +322,7 @@ func (m *Machine) Rewind(now logtypes.Time) {
 	for _, d := range c.datasets {
 		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), 0))
 		d.Announcement = nil
-		back(&d.sources.dropped)
-		back(&d.Settings.Doubts.Deletes, &d.Settings.Doubts.Drops, &d.Settings.Doubts.Batches)
+		back(&d.sources.dropped, &d.Settings.doubts.batches)
 		for i, b := range d.Blocks {
 			rewound := *b
 			back(&rewound.Added)
@@ -335,10 +334,7 @@ func (m *Machine) Rewind(now logtypes.Time) {
 	}
 	for _, mem := range m.memories {
 		// Keys from before now may have been forgotten, so those that tell their age stay refused.
-		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless, &mem.resumed)
-	}
-	for i := range m.setbacks {
-		back(&m.setbacks[i].At, &m.setbacks[i].BackedUp)
+		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless)
 	}
 	for i := range m.reconciliation.Salvaged {
 		back(&m.reconciliation.Salvaged[i].KeylessUntil)

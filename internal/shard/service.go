@@ -66,7 +66,7 @@ func (m *Machine) awaitsService() bool {
 			return true
 		}
 	}
-	return len(m.calls) > 0
+	return m.guard.Active || len(m.calls) > 0
 }
 
 // AskService asks whether a shard needs heartbeats.

@@ -47,13 +47,15 @@ const (
 	tagSetbacks           codec.Tag = 46
 	tagDoubtedBatches     codec.Tag = 47
 	tagCleared            codec.Tag = 48
-	tagRemembered         codec.Tag = 49
 	tagSettingsVersion    codec.Tag = 50
 	tagSets               codec.Tag = 60
 	tagConfirms           codec.Tag = 61
 	tagByDataset          codec.Tag = 70
 	tagRenewsSpan         codec.Tag = 71
 	tagBarsBatches        codec.Tag = 72
+	tagEpoch              codec.Tag = 80
+	tagExtent             codec.Tag = 81
+	tagHolds              codec.Tag = 82
 	tagService            codec.Tag = 90
 	tagWitnessed          codec.Tag = 91
 	tagKeepsEqual         codec.Tag = 92

@@ -42,12 +42,14 @@ const (
 	Late
 	// OldList: the blobs were put by a list of blob nodes from before a forced removal. Put them again by a later one.
 	OldList
+	// EpochRequired: the request may be a harmful replay from before a rollback: see epoch.go.
+	EpochRequired
 	outcomes
 )
 
 var outcomeNames = [outcomes]string{
 	"applied", "stale", "busy", "no_dataset", "wrong_shard", "stale_fields", "key_conflict",
-	"era_closed", "input_gone", "delete_forgotten", "wrong_digest", "over_quota", "suspended", "late", "old_list",
+	"era_closed", "input_gone", "delete_forgotten", "wrong_digest", "over_quota", "suspended", "late", "old_list", "epoch_required",
 }
 
 func (o Outcome) String() string { return outcomeNames[o] }
@@ -71,7 +73,7 @@ const (
 	Outlived
 	// Keyless: the batch may be one that a checkpoint or a backup has brought back without its key.
 	Keyless
-	// Outdated: the batch may be a lost one, from before a delete or a drop that has survived: see Doubts.Batches.
+	// Outdated follows only a recovery by cluster version 1: see doubts.
 	Outdated
 	// Misplaced: the batch is not the next of its source.
 	Misplaced

@@ -117,7 +117,7 @@ func TestNoTryOfADropStrikesAfterAnotherWasRefused(t *testing.T) {
 			err := s.repeat(lost)
 			later := s.do("batch", 1)
 			_ = held.finish()
-			if apierr.Is(err, apierr.KeyExpired) {
+			if needsEpoch(err) {
 				refusals++
 			}
 			if !slices.Contains(s.batches(), later) {

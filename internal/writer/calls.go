@@ -174,7 +174,7 @@ func (c *Client) stepOfCall(ctx context.Context, id shard.DatasetID, r shard.Rec
 		return err
 	case result.Outcome == shard.NoDataset:
 		return notFound(id)
-	case result.Outcome == shard.Late:
+	case result.Outcome == shard.Late || result.Outcome == shard.EpochRequired: // an epoch has begun since the check
 		return clock.ErrLate
 	case result.Outcome == shard.KeyConflict:
 		return apierr.New(apierr.KeyReused, "this key was used for another change")

@@ -28,7 +28,6 @@ type Checked struct {
 	at logtypes.Position
 	// mayLoseDigits is as in sql.Condition.
 	mayLoseDigits bool
-	doubts        shard.Doubts
 	// finishedDrop is the settings' LastDrop, or zero if that was unfinished.
 	finishedDrop uint64
 }
@@ -82,7 +81,7 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 		return Checked{}, err
 	}
 	settings := home.Metadata.Settings
-	checked := Checked{meaning, covers(condition), shards, at, condition.MayLoseDigits, settings.Doubts, settings.LastDrop}
+	checked := Checked{meaning, covers(condition), shards, at, condition.MayLoseDigits, settings.LastDrop}
 	if settings.Dropping {
 		checked.finishedDrop = 0
 	}

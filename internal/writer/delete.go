@@ -43,7 +43,7 @@ type Positions = map[logtypes.Shard]logtypes.Position
 
 // Delete returns the delete's position in each shard, once all of them have it.
 func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Positions, error) {
-	record := shard.Delete{Dataset: id, Where: d.Where, Key: shard.KeyOf(d.Key), KeyTime: d.KeyTime, KeyWindow: c.KeyWindow, Caller: d.Caller, WholeHash: true}
+	record := shard.Delete{Dataset: id, Where: d.Where, Key: shard.KeyOf(d.Key), KeyTime: d.KeyTime, KeyWindow: c.KeyWindow, Caller: d.Caller, WholeHash: true, Epoch: NamedEpoch(ctx)}
 	date, err := c.Date(ctx)
 	if err != nil {
 		return nil, err
@@ -156,14 +156,10 @@ func (c *Client) voidCopies(ctx context.Context, id shard.DatasetID, call shard.
 
 // admitDelete completes the record of a new delete, or says why it must not be written.
 func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Delete) (refund func(), err error) {
+	if err := c.checkEpoch(ctx, record.Dataset); err != nil {
+		return nil, err
+	}
 	checked, err := c.Check(ctx, record.Dataset, d)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.refuseInDoubt("delete", d.Key, d.KeyTime, checked.doubts.Deletes); err != nil {
-		return nil, err
-	}
-	record.UnlessResumed, err = c.refuseIfResumed(ctx, "delete", record.AskSetbacks(), checked.shards, d.Key, d.KeyTime)
 	if err != nil {
 		return nil, err
 	}
@@ -195,64 +191,6 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	return refund, nil
 }
 
-// refuseInDoubt refuses a call whose key the home does not know, if it may have lost that: see shard.Doubts.
-func (c *Client) refuseInDoubt(call, key string, keyTime, doubt logtypes.Time) error {
-	if key == "" || doubt == 0 || c.earliestTry(keyTime) > doubt {
-		return nil
-	}
-	return apierr.New(apierr.KeyExpired, "this may be the repeat of a %s that a recovery or a restore has lost track of, and the dataset has events "+
-		"that may have come after that. Nothing was deleted. If the %[1]s is meant for all that is there now, send it without a key, or under a UUIDv7 made after %s",
-		call, time.Unix(0, int64(doubt)).UTC().Add(time.Second).Format(time.RFC3339))
-}
-
-// earliestTry returns how long ago the first try under a key can have been, if this one is to count as its repeat.
-func (c *Client) earliestTry(keyTime logtypes.Time) logtypes.Time {
-	return cmp.Or(keyTime, c.LogTime().Add(-max(c.KeyWindow, clock.CallKeyWindow)))
-}
-
-// refuseIfResumed refuses a call whose key the home does not know, if it may have lost that, and the call would take
-// events from after the recovery (see shard/setbacks.go). shards is the read set. Otherwise it returns Delete.UnlessResumed.
-func (c *Client) refuseIfResumed(ctx context.Context, call string, q shard.AskSetbacks, shards []logtypes.Shard, key string, keyTime logtypes.Time) (logtypes.Time, error) {
-	if key == "" {
-		return 0, nil
-	}
-	home, earliest := q, c.earliestTry(keyTime)
-	if _, err := shard.Ask(ctx, c.Log, shards[0], &home); err != nil {
-		return 0, err
-	}
-	lost := home.Setbacks.MayHaveLostCall(earliest, keyTime != 0, 0)
-	if call == "drop" {
-		lost = home.Setbacks.MayHaveLostDrop(earliest)
-	}
-	if !lost {
-		return 0, nil
-	}
-	return earliest, forEach(shards, func(_ int, s logtypes.Shard) error {
-		q := q
-		if _, err := shard.Ask(ctx, c.Log, s, &q); err != nil || q.Resumed < earliest {
-			return err
-		}
-		return errResumed(call)
-	})
-}
-
-func errResumed(call string) error {
-	return apierr.New(apierr.KeyExpired, "this may be the repeat of a %s that was lost in a recovery or a restore, and the dataset has taken events since. "+
-		"Nothing was deleted. Delete by a condition that spares those, or if the %[1]s is meant for all that is there now, send it again: either without a key, or under a new UUIDv7", call)
-}
-
-// suspectCopies prepares the copies of a repeated delete that the home has at an origin. It returns the time
-// of the first accepted loss since, in which another shard may have lost its copy, or zero.
-func (c *Client) suspectCopies(ctx context.Context, record *shard.Delete) (logtypes.Time, error) {
-	home, earliest := record.AskSetbacks(), c.earliestTry(record.KeyTime)
-	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &home)
-	record.UnlessResumed = 0
-	if home.Setbacks.MayHaveLostCall(earliest, record.KeyTime != 0, record.Origin) { // the origin may itself be a repeat
-		record.UnlessResumed = earliest
-	}
-	return home.Setbacks.FirstLossAfter(record.Origin), err
-}
-
 // recall returns the verdict that a shard would give a repeat, if it knows the key.
 // Unlike an append, that writes nothing, and cannot count as a new delete.
 func (c *Client) recall(ctx context.Context, at logtypes.Shard, record *shard.Delete) (r Result, known bool, err error) {
@@ -267,7 +205,7 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 		return nil, err
 	}
 	if home.Outcome != shard.Applied {
-		return nil, refusal(record.Dataset, home, record.UnlessResumed)
+		return nil, refusal(record.Dataset, home)
 	}
 	repeat := home.First != 0
 	shards := c.Layout.ReadSet(record.Dataset, home.Span)
@@ -287,17 +225,10 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 		}
 		record.Meaning, record.Covers = home.Meaning, covers(condition)
 	}
-	var lossSince logtypes.Time
-	if repeat && len(shards) > 1 && record.ByKey {
-		lossSince, err = c.suspectCopies(ctx, &record)
-		if err != nil {
-			return nil, err
-		}
-	}
 	positions := make([]logtypes.Position, len(shards))
 	positions[0] = home.Position
 	err = forEach(shards[1:], func(i int, to logtypes.Shard) (err error) {
-		positions[i+1], err = c.copyDelete(ctx, to, record, repeat, lossSince)
+		positions[i+1], err = c.copyDelete(ctx, to, record, repeat)
 		return err
 	})
 	if err != nil {
@@ -351,26 +282,25 @@ func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Resu
 	return s.Settings.LastDrop, nil
 }
 
-// copyDelete returns no position if the shard knows of a later drop. lossSince is from suspectCopies.
-func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard.Delete, repeat bool, lossSince logtypes.Time) (logtypes.Position, error) {
+// copyDelete returns no position if the shard knows of a later drop.
+func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard.Delete, repeat bool) (logtypes.Position, error) {
 	if repeat {
 		first, known, err := c.recall(ctx, to, &record)
 		if known || err != nil {
 			return first.Position, err
 		}
 	}
-	if lossSince != 0 && record.UnlessResumed == 0 {
-		q := record.AskSetbacks()
-		if _, err := shard.Ask(ctx, c.Log, to, &q); err != nil {
-			return 0, err
-		}
-		record.UnlessResumed = q.Setbacks.FirstOwnLossFrom(lossSince)
-	}
 	result, err := c.appendCall(ctx, to, &record)
+	if err == nil && result.Outcome == shard.EpochRequired {
+		record.Epoch, err = c.epochForCopy(ctx, &record)
+		if err == nil {
+			result, err = c.appendCall(ctx, to, &record)
+		}
+	}
 	if err == nil && result.Outcome == shard.NoDataset {
 		return 0, nil
 	}
-	if err == nil && result.Outcome == shard.Late {
+	if err == nil && (result.Outcome == shard.Late || result.Outcome == shard.EpochRequired) {
 		return 0, clock.ErrLate
 	}
 	if err == nil && result.Outcome != shard.Applied {
@@ -426,11 +356,11 @@ func (c *Client) Unerased(ctx context.Context, id shard.DatasetID) ([]shard.Pred
 	return deletes, nil
 }
 
-func refusal(id shard.DatasetID, r Result, unlessResumed logtypes.Time) error {
+func refusal(id shard.DatasetID, r Result) error {
 	switch {
 	case r.Outcome == shard.KeyConflict && r.Conflicts[0].Clash == shard.Reused:
 		return apierr.New(apierr.KeyReused, "this key was used for a delete with another condition")
-	case r.Outcome == shard.Late:
+	case r.Outcome == shard.Late || r.Outcome == shard.EpochRequired: // an epoch has begun since the check
 		return clock.ErrLate
 	case r.Resent:
 		// A copy that is still on its way may meet another state, and count.
@@ -439,8 +369,6 @@ func refusal(id shard.DatasetID, r Result, unlessResumed logtypes.Time) error {
 		return apierr.New(apierr.KeyExpired, "this key's time is outside the key window")
 	case r.Outcome == shard.NoDataset:
 		return notFound(id)
-	case r.Outcome == shard.Stale && unlessResumed != 0:
-		return errResumed("delete")
 	default:
 		return apierr.New(apierr.OverLimit, "too many deletes are waiting to be compacted away").After(10 * time.Second)
 	}
@@ -455,6 +383,10 @@ func notFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no
 func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) error {
 	call, err := c.callOn(ctx, id, shard.DropContent, logtypes.AllAspects)
 	if err != nil {
+		return err
+	}
+	if refused := c.checkEpoch(ctx, id); refused != nil {
+		_, err := c.unlessMade(ctx, id, call, refused)
 		return err
 	}
 	s, err := c.Metadata(ctx, id)
@@ -483,37 +415,8 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 			}
 			return err
 		}
-		key := clock.ArrivalOf(ctx).Key
-		refused := c.refuseInDoubt("drop", key, clock.KeyTime(key), s.Settings.Doubts.Drops)
-		var doubt logtypes.Time
-		if refused == nil {
-			doubt, refused = c.refuseIfResumed(ctx, "drop", shard.AskSetbacks{Dataset: id}, c.Layout.ReadSet(id, s.Span), key, clock.KeyTime(key))
-		}
-		if refused != nil {
-			_, refused = c.unlessMade(ctx, id, call, refused)
-			if !apierr.Is(refused, apierr.KeyExpired) {
-				return refused
-			}
-			s.Settings.BarsBatches = false
-			err = c.fence(ctx, id, s)
-			if err == nil {
-				return refused
-			}
-			continue
-		}
-		if doubt != 0 && !s.Settings.BarsBatches {
-			// A batch could still come after the shards' answers, and be taken. So bar batches, and ask again.
-			// A drop that has been made already will take nothing, and would leave the bar behind.
-			_, err = c.unlessMade(ctx, id, call, errOvertaken)
-			if !errors.Is(err, errOvertaken) {
-				return err
-			}
-			s.Settings.BarsBatches = true
-			err = c.fence(ctx, id, s)
-			continue
-		}
 		// With one partition the home shard alone can tell whether anything is left.
-		begin := &shard.Configure{Dataset: id, Settings: s.Settings, Width: 1, Call: call}
+		begin := &shard.Configure{Dataset: id, Settings: s.Settings, Width: 1, Call: call, Epoch: NamedEpoch(ctx)}
 		begin.Settings.Version++
 		begin.Settings.LastDrop, begin.Settings.Dropping, begin.Settings.DroppedBy = begin.Settings.Version, true, caller
 		begin.Settings.DropKey = call.Key
@@ -525,34 +428,6 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 			return nil
 		}
 	}
-	return err
-}
-
-// liftBar is for a batch that has met Settings.BarsBatches. It waits for nobody, since the drop's node may have died:
-// it lifts the bar if the drop has not begun, and otherwise finishes the drop.
-//
-// It settles the dataset only afterwards, so that one shard that is down does not keep the bar up in the others.
-func (c *Client) liftBar(ctx context.Context, id shard.DatasetID) error {
-	s, err := c.Metadata(ctx, id)
-	if err == nil && s.Settings.BarsBatches && !s.Settings.Dropping {
-		s.Settings.Version++
-		s.Settings.BarsBatches = false
-		err = c.step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To})
-	}
-	if err == nil || errors.Is(err, errOvertaken) {
-		_, err = c.Settle(ctx, id)
-	}
-	return err
-}
-
-// fence gives the dataset the settings of the settled metadata s, under the next version. A try that has
-// passed its checks by s, and is held up, must then make them again. It may return errOvertaken.
-func (c *Client) fence(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
-	s.Settings.Version++
-	if err := c.step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To}); err != nil {
-		return err
-	}
-	_, err := c.Settle(ctx, id)
 	return err
 }
 

@@ -47,7 +47,7 @@ func (s *story) checkARestoreKeepsNewBatches(after string) {
 		machines = append(machines, shard.NewMachine(s.Layout, i))
 		must(0, machines[i].Restore(q.Snapshot))
 	}
-	shard.StartHistory(machines)
+	shard.StartHistory(machines, 1, time.Hour)
 	if got, want := len(machines[s.Layout.Home(id)].LiveBlocks()), len(s.batches()); got != want {
 		s.t.Errorf("after %s, the restored cluster has %d of %d batches", after, got, want)
 	}

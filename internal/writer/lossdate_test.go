@@ -32,10 +32,8 @@ func TestALossIsDatedByTheAgreedTime(t *testing.T) {
 		go config.Clock.Run(t.Context())
 		lostAt := logtypes.TimeOf(time.Now().Add(trail))
 		must(0, New(config).Reconcile(t.Context()))
-		q := shard.AskSetbacks{Dataset: id}
-		must(shard.Ask(t.Context(), s.logs, home, &q))
-		if len(q.Setbacks) != 1 || q.Setbacks[0].At < lostAt {
-			t.Errorf("a loss at %v is noted as %+v", lostAt, q.Setbacks)
+		if holds := must(s.Aftermath(t.Context())).GivenUp[home]; len(holds) != 1 || holds[0].To <= shard.EraOf(lostAt) {
+			t.Errorf("a loss at %v is noted as %+v", lostAt, holds)
 		}
 	})
 }

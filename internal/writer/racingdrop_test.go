@@ -1,16 +1,13 @@
 package writer
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -69,7 +66,7 @@ func TestTheRepeatOfADropSparesABatchThatOvertakesIt(t *testing.T) {
 			s.nextKeyOf(partition)
 			s.do("batch", 1)
 			err := resume(nil)
-			if len(s.batches()) != 1 || err != nil && !apierr.Is(err, apierr.KeyExpired) {
+			if len(s.batches()) != 1 || err != nil && !needsEpoch(err) {
 				s.t.Errorf("in partition %d the repeat got %v, and left %v", partition, err, s.batches())
 			}
 			if m := must(s.Metadata(s.t.Context(), id)); m.Settings.BarsBatches || err != nil && m.Route.To != 2 {
@@ -92,7 +89,7 @@ func TestBatchesGoOnIfTheRepeatOfADropDies(t *testing.T) {
 }
 
 // Each partition goes back to any record since the bar went up, after which it was lifted or its drop was made.
-// A story can go back only once, so the bar is put up by hand.
+// Only an earlier build puts one up.
 func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
 	const records = 10 // more than either shard gets
 	for _, lifted := range []bool{false, true} {
@@ -102,9 +99,11 @@ func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
 				s.widen(2)
 				before, m := s.now(), must(s.Metadata(ctx, id))
 				m.Settings.BarsBatches = true
-				must(0, s.fence(ctx, id, m))
+				m.Settings.Version++
+				must(s.Append(ctx, s.Layout.Home(id), &shard.Configure{Dataset: id, Settings: m.Settings, Width: m.Route.To}))
+				must(s.Settle(ctx, id))
 				if lifted {
-					must(0, s.liftBar(ctx, id))
+					must(0, s.clearFlag(ctx, id, func(s *shard.Settings) *bool { return &s.BarsBatches }))
 				} else {
 					s.do("drop", 1)
 				}
@@ -123,34 +122,14 @@ func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
 	}
 }
 
-func TestAShardThatIsDownKeepsNoBarUpInTheOthers(t *testing.T) {
-	atEachStepOfARepeatedDrop(t, func(s *story, resume func(error) error) {
-		_ = resume(log.ErrUnavailable)
-		ctx := s.t.Context()
-		if m := must(s.Metadata(ctx, id)); !m.Settings.BarsBatches || m.Settings.Dropping {
-			return
-		}
-		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
-			if call.Shard == s.Layout.Partition(id, 1) {
-				return log.ErrUnavailable
-			}
-			return nil
-		})
-		if s.liftBar(ctx, id) == nil {
-			s.t.Error("the shard's failure went unreported")
-		}
-		s.nextKeyOf(0)
-		s.do("batch", 1)
-	})
-}
-
 func TestTheSecondRepeatOfADropLeavesTheNextDatasetAlone(t *testing.T) {
 	eachSetback(t, func(s *story, goBack func(cut)) {
 		s.widen(2)
 		before := s.now()
 		n := s.do("drop", 1)
 		goBack(before)
-		must(0, s.repeat(n))
+		must(0, s.insist(n))
+		clear(s.named) // the home recognizes it now
 		s.widen(4)
 		want := must(s.Metadata(s.t.Context(), id))
 		must(0, s.repeat(n))

@@ -2,6 +2,7 @@ package writer
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -28,25 +28,20 @@ const (
 // settings that any shard has. It needs every shard, and the blob store. After an error, call it again: some shards may
 // refuse batches until a call has succeeded.
 func (c *Client) Reconcile(ctx context.Context) error {
-	// The loss is dated by LogTime, and keys from later pass for new calls. So that must not go by stamps, which may trail.
+	// The hold on orphans ends at LogTime, so that must not go by stamps, which may trail.
 	if c.Clock != nil {
 		if _, err := c.Clock.Now(ctx); err != nil {
 			return err
 		}
 	}
-	r := &reconciler{Client: c, suspended: map[logtypes.Shard]bool{}, unsalvaged: map[shard.DatasetID]map[logtypes.Shard]shard.Part{}}
-	datasets, err := r.suspend(ctx)
-	if err != nil {
+	r := &reconciler{Client: c, suspended: map[logtypes.Shard]bool{}}
+	if _, err := r.suspend(ctx); err != nil {
 		return err
-	}
-	for _, d := range datasets {
-		maps.DeleteFunc(d.parts, func(s logtypes.Shard, _ shard.Part) bool { return r.wasSalvaged(s, d.id) })
-		r.unsalvaged[d.id] = d.parts
 	}
 	if err := r.salvage(ctx); err != nil {
 		return err
 	}
-	datasets, err = r.suspend(ctx) // a salvaged dataset may have spread further
+	datasets, err := r.suspend(ctx) // a salvaged dataset may have spread further
 	if err != nil {
 		return err
 	}
@@ -92,11 +87,8 @@ func (r *reconciler) mendNarrow(ctx context.Context, datasets []*spreadDataset) 
 type reconciler struct {
 	*Client
 	round     uint64
-	shards    []shard.AskRoutes   // the latest answer of each
-	positions []logtypes.Position // at which each gave it
+	shards    []shard.AskRoutes // the latest answer of each
 	suspended map[logtypes.Shard]bool
-	// unsalvaged has the parts from before this round's salvage.
-	unsalvaged map[shard.DatasetID]map[logtypes.Shard]shard.Part
 }
 
 // spreadDataset is what all the shards say of one dataset.
@@ -137,7 +129,7 @@ func (r *reconciler) suspend(ctx context.Context) ([]*spreadDataset, error) {
 		var lastRound uint64
 		for s, q := range r.shards {
 			wanted[logtypes.Shard(s)] = q.Unreconciled || q.Suspended
-			lastRound = max(lastRound, q.Round)
+			lastRound = max(lastRound, q.Round, q.Guard.Round)
 		}
 		for _, d := range datasets {
 			if r.needsMending(d) {
@@ -165,9 +157,9 @@ func (r *reconciler) stepAll(ctx context.Context, shards []logtypes.Shard, recor
 }
 
 func (r *reconciler) survey(ctx context.Context) ([]*spreadDataset, error) {
-	r.shards, r.positions = make([]shard.AskRoutes, r.Layout.Shards), make([]logtypes.Position, r.Layout.Shards)
+	r.shards = make([]shard.AskRoutes, r.Layout.Shards)
 	err := forEach(make([]struct{}, r.Layout.Shards), func(s int, _ struct{}) (err error) {
-		r.positions[s], err = shard.Ask(ctx, r.Log, logtypes.Shard(s), &r.shards[s])
+		_, err = shard.Ask(ctx, r.Log, logtypes.Shard(s), &r.shards[s])
 		return err
 	})
 	if err != nil {
@@ -204,7 +196,7 @@ func (d *spreadDataset) add(layout shard.Layout, at logtypes.Shard, part shard.P
 		d.latest = s
 	}
 	d.lastChange = max(d.lastChange, s.Route.Change)
-	d.extent = max(d.extent, offset+1, s.Span, part.Deletes.Span, layout.Span(s.Route.From), layout.Span(s.Route.To))
+	d.extent = max(d.extent, offset+1, s.Span, part.DeleteSpan, layout.Span(s.Route.From), layout.Span(s.Route.To))
 	d.parts[at] = part
 }
 
@@ -223,58 +215,11 @@ func (r *reconciler) wasSalvaged(s logtypes.Shard, id shard.DatasetID) bool {
 	return q.Unreconciled && q.SalvagedAt(id) > q.Losses[len(q.Losses)-1].Kept
 }
 
-// survivor returns what a shard's log kept of a dataset, without any salvage. That is not known if an earlier round did the salvage.
-func (r *reconciler) survivor(d *spreadDataset, s logtypes.Shard) (part shard.Part, known bool) {
-	if !r.wasSalvaged(s, d.id) {
-		return d.parts[s], true
-	}
-	part, known = r.unsalvaged[d.id][s]
-	return part, known
-}
-
-// gotBatchesBack reports whether a salvage may have brought batches, and not just merged blocks.
-func (r *reconciler) gotBatchesBack(d *spreadDataset, s logtypes.Shard) bool {
-	part, known := r.survivor(d, s)
-	return !known || d.parts[s].RowsIngested > part.RowsIngested
-}
-
-// doubts returns the dataset's, raised if it keeps events that came after a delete or a drop which no shard can recognize.
-func (r *reconciler) doubts(d *spreadDataset) shard.Doubts {
-	doubts, at := d.latest.Settings.Doubts, r.Layout.Home(d.id)
-	home, known := r.survivor(d, at)
-	for s, part := range d.parts {
-		if r.shards[at].Unreconciled && d.keepsBlocks(s) &&
-			(!known || r.gotBatchesBack(d, s) || part.MayHaveJoined(r.Layout.Offset(d.id, s), home.Metadata.Route)) {
-			doubts.Raise(r.LogTime(), home.Metadata.Settings.Version < d.latest.Settings.LastDrop)
-		}
-	}
-	doubts.Batches = max(doubts.Batches, r.outlivedBatches(d))
-	return doubts
-}
-
-// outlivedBatches returns the time of the dataset's last delete or drop that any shard has, if a shard that lost
-// records lacks that. Otherwise it is zero: a shard that has the call also has every batch that it acknowledged before.
-func (r *reconciler) outlivedBatches(d *spreadDataset) logtypes.Time {
-	var last shard.Remembered
-	for _, part := range d.parts {
-		last.Origin, last.Kept = max(last.Origin, part.Deletes.Origin), max(last.Kept, part.Deletes.Kept)
-	}
-	if !slices.ContainsFunc(r.Layout.ReadSet(d.id, d.extent), func(s logtypes.Shard) bool {
-		return r.shards[s].Unreconciled && d.parts[s].Deletes.Origin < last.Origin
-	}) {
-		return 0
-	}
-	// A receipt's window starts two lives after the call arrived, and a few seconds more for the error of clocks.
-	return min(last.Kept.Add(-2*clock.LifeFor(r.KeyWindow)), r.LogTime())
-}
-
 func (r *reconciler) mending(d *spreadDataset, s logtypes.Shard) shard.Mending {
 	home := r.Layout.Home(d.id)
 	m := shard.Mending{Clear: d.parts[s].Predates(d.latest.Settings)}
 	if s == home {
 		m.RecallDrop = d.homeLacksDrop() || r.wasSalvaged(home, d.id)
-	} else if d.keepsBlocks(s) && r.gotBatchesBack(d, s) {
-		m.UnknownThrough = r.positions[home]
 	}
 	return m
 }
@@ -302,7 +247,6 @@ func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 	if metadata.Settings.Retention != 0 && r.mustHold(d) {
 		metadata.Settings.RetentionHeld = true
 	}
-	metadata.Settings.Doubts = r.doubts(d)
 	strays := make([]shard.AskStrayReceipts, len(shards))
 	err := forEach(shards, func(i int, s logtypes.Shard) (err error) {
 		strays[i], err = r.strayReceipts(ctx, s, d.id, metadata.Route.To)
@@ -329,6 +273,9 @@ func (r *reconciler) mend(ctx context.Context, d *spreadDataset) error {
 	err = forEach(shards, func(_ int, s logtypes.Shard) error {
 		record := shard.Reconcile{Round: r.round, Dataset: d.id, Metadata: metadata, Forget: forget[s], Horizon: horizon, Keyless: keyless}
 		record.HomeLosses, record.Mending = r.shards[shards[0]].Losses, r.mending(d, s)
+		if s == shards[0] {
+			record.Extent = d.extent
+		}
 		for rest := arriving[s]; ; record.Forget = nil {
 			count := min(len(rest), receiptsPerRecord)
 			record.Receipts, rest = rest[:count], rest[count:]
@@ -377,11 +324,14 @@ func (r *reconciler) resume(ctx context.Context) error {
 		}
 	}
 	if len(unreconciled) > 0 {
-		spare := shard.Spare{Now: r.LogTime(), IsSetback: true, ByDataset: true}
-		err := forEach(r.shards, func(s int, _ shard.AskRoutes) error { return r.step(ctx, logtypes.Shard(s), &spare) })
+		begin := shard.BeginEpoch{Round: r.round, Epoch: shard.EpochFrom(rand.Text()), KeyWindow: r.KeyWindow}
+		err := forEach(r.shards, func(s int, _ shard.AskRoutes) error { return r.step(ctx, logtypes.Shard(s), &begin) })
 		if err != nil {
 			return err
 		}
+	}
+	if err := r.stepAll(ctx, unreconciled, &shard.HoldOrphans{Round: r.round, Now: r.LogTime()}); err != nil {
+		return err
 	}
 	// A RequireList may have been among the lost records.
 	if version := r.ListVersion(); version > 0 {

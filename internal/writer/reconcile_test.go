@@ -248,7 +248,7 @@ func TestABackupKeepsTheRefusalOfSalvagedKeys(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	start, home := shard.StartHistory(machines), c.Layout.Home(id)
+	start, home := shard.StartHistory(machines, 1, time.Hour), c.Layout.Home(id)
 	resent := &shard.Data{
 		Dataset: id, Batches: []shard.Batch{{Key: shard.KeyOf("10"), Keyed: true}},
 		Block: shard.Upload{Blob: must(c.NewBlob(ctx, home, 0)), Rows: 1}, KeyWindow: time.Hour,

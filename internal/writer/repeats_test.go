@@ -3,27 +3,25 @@ package writer
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 const storyShards = 4
-
-var errOutdated = errors.New("the batch was refused, since a later call has survived")
 
 // A story is calls on one dataset, one after another, each under its number as a key.
 // Its deletes match every event, and a batch has its number plus one as its count of rows.
@@ -33,10 +31,12 @@ type story struct {
 	logs  *logtest.Log
 	calls []string
 	// interrupts has some first rounds of reconciliation cut short.
-	// Which ones depends on a position, so a new record can shift that. Cutting one short at the home may have a repeat refused (CK8).
+	// Which ones depends on a position, so a new record can shift that.
 	interrupts bool
 	// made, unless nil, has the keys be UUIDv7s, with these times.
 	made map[int]logtypes.Time
+	// named has the epoch that each call named when it was last acknowledged.
+	named map[int]shard.Epoch
 }
 
 // cut is the position that each shard goes back to.
@@ -45,7 +45,7 @@ type cut [storyShards]logtypes.Position
 func newStory(t *testing.T) *story {
 	c, logs := newClient(storyShards)
 	c.Clock = clocktest.Run(t, 0)
-	return &story{Client: c, t: t, logs: logs, interrupts: true}
+	return &story{Client: c, t: t, logs: logs, interrupts: true, named: map[int]shard.Epoch{}}
 }
 
 func (s *story) widen(width shard.Width) {
@@ -60,31 +60,56 @@ func (s *story) do(call string, times int) int {
 			time.Sleep(10 * time.Second)
 			s.made[len(s.calls)-1] = logtypes.TimeOf(time.Now())
 		}
-		if err := s.repeat(len(s.calls) - 1); err != nil {
+		if err := s.insist(len(s.calls) - 1); err != nil {
 			s.t.Fatal(call, err)
 		}
 	}
 	return len(s.calls) - 1
 }
 
+// insist sends a call, and names the epoch if it is asked to.
+func (s *story) insist(n int) error {
+	err := s.repeat(n)
+	if needsEpoch(err) {
+		s.named[n] = shard.ParseEpoch(apierr.From(err).Epoch)
+		return s.repeat(n)
+	}
+	return err
+}
+
+func needsEpoch(err error) bool { return apierr.Is(err, apierr.EpochRequired) }
+
+// inEpoch returns the context of a request that names the present epoch.
+func (s *story) inEpoch() context.Context {
+	var q shard.AskGuard
+	must(shard.Ask(s.t.Context(), s.logs, 0, &q))
+	return WithEpoch(s.t.Context(), q.Epoch)
+}
+
+// repeat replays a call blindly, with the very headers that it had. "batch of U" and "delete of U" are of one user's events.
 func (s *story) repeat(n int) (err error) {
-	ctx, key := s.t.Context(), fmt.Sprint(n)
+	ctx, key := WithEpoch(s.t.Context(), s.named[n]), fmt.Sprint(n)
+	call, user, _ := strings.Cut(s.calls[n], " of ")
 	if s.made[n] != 0 {
 		ms := int64(s.made[n]) / 1e6
 		key = fmt.Sprintf("%08x-%04x-7000-8000-%012x", ms>>16, ms&0xffff, n)
 	}
-	switch s.calls[n] {
+	switch call {
 	case "drop":
 		err = s.Drop(clocktest.Arrive(ctx, key), id, "")
 	case "delete":
-		_, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: "true", Key: key, KeyTime: clock.KeyTime(key)})
+		_, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: conditionOf(s.calls[n]), Force: true, Key: key, KeyTime: clock.KeyTime(key)})
 	default:
 		batch := shard.Batch{Key: shard.KeyOf(key), Keyed: true, KeyTime: clock.KeyTime(key)}
-		block := Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: uint32(n + 1)}, Batches: []shard.Batch{batch}}
+		events := must(block.Build([]block.Row{{Time: 1}, {Time: 1, Fields: map[string]any{"who": user}}}, block.Fast))
+		block := Block{Bytes: events, Epoch: s.named[n], Upload: shard.Upload{Rows: uint32(n + 1)}, Batches: []shard.Batch{batch}}
 		for saved := (Saved{}); saved.Position == 0 && len(saved.Conflicts) == 0; {
-			saved = must(s.Save(ctx, id, must(s.Route(ctx, id, batch.Key)), block))
-			if len(saved.Conflicts) > 0 && saved.Conflicts[0].Clash == shard.Outdated {
-				return errOutdated
+			saved, err = s.Save(ctx, id, must(s.Route(ctx, id, batch.Key)), block)
+			if err != nil {
+				if _, known, _ := s.Receipt(ctx, id, batch.Key); known && IsRefusal(err) {
+					return nil // as ingest does
+				}
+				return err
 			}
 		}
 	}
@@ -138,7 +163,7 @@ func (s *story) restore(to cut) {
 	for i, at := range to {
 		machines = append(machines, s.machine(i, at))
 	}
-	shard.StartHistory(machines)
+	shard.StartHistory(machines, shard.Epoch(rand.Uint64()|1), s.KeyWindow)
 	s.logs = logtest.New(func(i logtypes.Shard) log.Machine {
 		m := shard.NewMachine(s.Layout, i)
 		must(0, cmp.Or(m.Restore(machines[i].Snapshot(nil)), m.CheckInvariants()))
@@ -152,18 +177,31 @@ func (s *story) restore(to cut) {
 	s.Client = New(config)
 }
 
-// batches returns the numbers of those that any shard has.
+// batches returns the numbers of those that any shard has, and that no delete hides.
 func (s *story) batches() (numbers []int) {
+	blocks := 0
 	for i := range logtypes.Shard(storyShards) {
-		for _, b := range must(s.takeStock(s.t.Context(), i)).catalog.Dataset(id).Blocks {
-			numbers = append(numbers, int(b.Rows)-1)
+		d := must(s.takeStock(s.t.Context(), i)).catalog.Dataset(id)
+		blocks += len(d.Blocks)
+		for _, b := range d.Blocks {
+			n := int(b.Rows) - 1
+			if !slices.ContainsFunc(d.DeletesFor(b), func(p shard.Predicate) bool { return p.Where == conditionOf(s.calls[n]) }) {
+				numbers = append(numbers, n)
+			}
 		}
 	}
-	if got := visibleBatches(s.t.Context(), s.Client); got != len(numbers) {
+	if got := visibleBatches(s.t.Context(), s.Client); got != blocks {
 		s.t.Errorf("queries would read %d of the batches %v", got, numbers)
 	}
 	slices.Sort(numbers)
 	return numbers
+}
+
+func conditionOf(call string) string {
+	if _, user, isOfUser := strings.Cut(call, " of "); isOfUser {
+		return fmt.Sprintf("who = '%s'", user)
+	}
+	return "true"
 }
 
 func after(n int, batches []int) []int {
@@ -223,7 +261,7 @@ func TestTheRepeatOfALostCallIsFinishedAtItsOldPlace(t *testing.T) {
 			want := s.batches()
 			goBack(s.but(s.now(), 0, before))
 			for ; n < len(s.calls); n++ {
-				must(0, s.repeat(n))
+				must(0, s.insist(n))
 			}
 			if got := s.batches(); !slices.Equal(got, want) {
 				s.t.Errorf("after a %s, the batches are %v, and not %v", call, got, want)
@@ -232,25 +270,19 @@ func TestTheRepeatOfALostCallIsFinishedAtItsOldPlace(t *testing.T) {
 	}
 }
 
-// CK2. The shards that joined later never had the delete.
-func TestOnlyKeysThatALostCallMayHaveHadAreRefused(t *testing.T) {
+// CK2. The shards that joined later never had the delete, and keep later events.
+func TestALostDeleteIsRefusedBeforeSendersResume(t *testing.T) {
 	eachSetback(t, func(s *story, goBack func(cut)) {
-		ctx := s.t.Context()
 		s.do("batch", 1)
 		before := s.now()
 		lost := s.do("delete", 1)
 		s.widen(4)
 		s.do("batch", 12)
 		goBack(s.but(s.now(), 0, before))
-		if err := s.repeat(lost); !apierr.Is(err, apierr.KeyExpired) {
+		if err := s.repeat(lost); !needsEpoch(err) {
 			s.t.Errorf("the repeat got %v", err)
 		}
-		later := logtypes.TimeOf(time.Now().Add(6 * time.Minute))
-		must(s.Delete(ctx, id, Deletion{Where: "true"}))
-		time.Sleep(6 * time.Minute)
-		must(s.Delete(ctx, id, Deletion{Where: "true", Key: "UUIDv7", KeyTime: later}))
-		time.Sleep(time.Hour)
-		s.do("delete", 1)
+		s.wantNewCallsToWork("delete")
 	})
 }
 
@@ -272,7 +304,7 @@ func TestARepeatSparesTheBatchesOfASalvage(t *testing.T) {
 				must(0, cmp.Or(s.Blobs.Put(ctx, must(s.NewBlob(ctx, lossy, 0)).Name(lossy), checkpoint), s.Blobs.Delete(ctx, []string{collected})))
 				s.lose(s.but(s.now(), partition, before))
 				err := s.repeat(n)
-				if got := s.batches(); !slices.Equal(got, want) || err != nil && (call == "drop" || !apierr.Is(err, apierr.KeyExpired)) {
+				if got := s.batches(); !slices.Equal(got, want) || err != nil && (call == "drop" || !needsEpoch(err)) {
 					t.Errorf("partition %d, %s: the repeat got %v, and left %v of %v", partition, call, err, got, want)
 				}
 			})
@@ -326,8 +358,8 @@ func TestRepeatsAfterAnySetbackTakeNoLaterBatch(t *testing.T) {
 			refused := false
 			for _, n := range removals {
 				err := s.repeat(n)
-				refused = refused || apierr.Is(err, apierr.KeyExpired)
-				if err != nil && !apierr.Is(err, apierr.KeyExpired) && !apierr.Is(err, apierr.NotFound) {
+				refused = refused || needsEpoch(err)
+				if err != nil && !needsEpoch(err) && !apierr.Is(err, apierr.NotFound) {
 					s.t.Errorf("seed %d: %s %d got %v", seed, s.calls[n], n, err)
 				}
 				if got := s.batches(); !slices.Equal(after(n, got), after(n, left)) {
@@ -335,7 +367,7 @@ func TestRepeatsAfterAnySetbackTakeNoLaterBatch(t *testing.T) {
 				}
 			}
 			for _, n := range want {
-				must(0, s.repeat(n))
+				must(0, s.insist(n))
 			}
 			if got := s.batches(); !slices.Equal(after(want[0], got), want) || !refused && len(got) != len(want) {
 				s.t.Errorf("seed %d: in the end there are %v, and not %v", seed, got, want)
@@ -344,24 +376,24 @@ func TestRepeatsAfterAnySetbackTakeNoLaterBatch(t *testing.T) {
 	}
 }
 
-// To the shards that are left, a key that does not tell its age may as well be that of a new batch, which must count.
+// CK5, under keys that do not tell their age.
 func TestALostBatchThatIsSentAgainStaysDeleted(t *testing.T) {
-	isolate.ExpectFailure(t, "CK5", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			s := newStory(t)
-			s.widen(2)
-			before := s.now()
-			s.do("batch", 12)
-			s.do("delete", 1)
-			s.widen(1)
-			s.lose(s.but(s.now(), 1, before))
-			for n := range s.calls {
-				must(0, s.repeat(n))
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.widen(2)
+		before := s.now()
+		s.do("batch", 12)
+		s.do("delete", 1)
+		s.widen(1)
+		s.lose(s.but(s.now(), 1, before))
+		for n := range s.calls {
+			if err := s.repeat(n); err != nil && !needsEpoch(err) {
+				t.Error(err)
 			}
-			if got := s.batches(); len(got) > 0 {
-				t.Errorf("the batches %v are back", got)
-			}
-		})
+		}
+		if got := s.batches(); len(got) > 0 {
+			t.Errorf("the batches %v are back", got)
+		}
 	})
 }
 
@@ -391,11 +423,14 @@ func TestALostBatchThatTellsItsAgeStaysDeleted(t *testing.T) {
 				s.lose(s.but(s.now(), partition, before))
 				refused := 0
 				for n := range s.calls {
-					if err := s.repeat(n); err == errOutdated {
+					if err := s.repeat(n); needsEpoch(err) {
 						refused++
 					} else if err != nil && !apierr.Is(err, apierr.NotFound) {
 						t.Errorf("%s lost a %s: call %d got %v", lost, call, n, err)
 					}
+				}
+				for _, n := range want { // no call took these
+					must(0, s.insist(n))
 				}
 				want = append(want, s.do("batch", 1))
 				if got := s.batches(); refused == 0 || !slices.Equal(got, want) {
@@ -404,22 +439,6 @@ func TestALostBatchThatTellsItsAgeStaysDeleted(t *testing.T) {
 			})
 		}
 	}
-}
-
-// What CK5's fix must not cost. The shard that goes back still has the delete, and so all that preceded it.
-func TestAnOldKeyIsNotRefusedWithoutCause(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"batch"}
-		s.widen(2)
-		s.do("delete", 1)
-		before := s.now()
-		s.do("batch", 12)
-		s.lose(s.but(s.now(), 1, before))
-		for n := range s.calls {
-			must(0, s.repeat(n))
-		}
-	})
 }
 
 // CK2. Senders resume before the call is repeated. In some runs the dataset spreads first, or there is a second recovery.
@@ -450,7 +469,7 @@ func TestARepeatSparesBatchesFromAfterTheRecovery(t *testing.T) {
 						s.lose(to)
 					}
 					for range 2 {
-						if err := s.repeat(n); len(s.batches()) != 12 || err != nil && !apierr.Is(err, apierr.KeyExpired) {
+						if err := s.repeat(n); len(s.batches()) != 12 || err != nil && !needsEpoch(err) {
 							t.Errorf("partitions %v lost a %s, variant %d: its repeat got %v, and left %v", lost, call, variant, err, s.batches())
 						}
 					}
@@ -487,7 +506,7 @@ func TestNoOrderOfRepeatsTakesABatchFromAfterALoss(t *testing.T) {
 			s.do("batch", 6)
 			for n := range old {
 				err := s.repeat(n)
-				if got := after(old, s.batches()); len(got) != 6 || err != nil && err != errOutdated && !apierr.Is(err, apierr.KeyExpired) {
+				if got := after(old, s.batches()); len(got) != 6 || err != nil && !needsEpoch(err) {
 					t.Fatalf("seed %d: %s %d got %v, and of the new batches %v are left", seed, s.calls[n], n, err, got)
 				}
 			}
@@ -504,9 +523,9 @@ func (s *story) wantNewCallsToWork(call string) {
 	}
 	s.do("batch", 1)
 	if call == "drop" {
-		must(0, drop(s.t.Context(), s.Client))
+		must(0, drop(s.inEpoch(), s.Client))
 	} else {
-		must(0, deleteAll(s.t.Context(), s.Client))
+		must(0, deleteAll(s.inEpoch(), s.Client))
 	}
 	if left := s.batches(); len(left) > 0 {
 		s.t.Errorf("a %s without a key left %v", call, left)
@@ -527,7 +546,7 @@ func TestARepeatSparesABatchThatOvertakesIt(t *testing.T) {
 			stopped, result = w.stopAt(step, fmt.Sprint(n), deleteAll, func() error { <-wake; return nil })
 			s.do("batch", 12)
 			close(wake)
-			if err := <-result; len(s.batches()) != 12 || err != nil && !apierr.Is(err, apierr.KeyExpired) {
+			if err := <-result; len(s.batches()) != 12 || err != nil && !needsEpoch(err) {
 				t.Errorf("from step %d the repeat got %v, and left %v", step, err, s.batches())
 			}
 		})
@@ -551,7 +570,7 @@ func TestARepeatSparesBatchesFromAfterARestore(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
 			s := newStory(t)
 			s.made = map[int]logtypes.Time{}
-			if err := s.repeat(undoneByARestore(s, call)); !apierr.Is(err, apierr.KeyExpired) || len(s.batches()) != 14 {
+			if err := s.repeat(undoneByARestore(s, call)); !needsEpoch(err) || len(s.batches()) != 14 {
 				t.Errorf("the repeat of a %s got %v, and left %v", call, err, s.batches())
 			}
 			s.wantNewCallsToWork(call)
@@ -577,10 +596,10 @@ func TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore(t *testing.T)
 			s.restore(before)
 			if variant&2 != 0 {
 				s.do("batch", 12)
-				if err := s.repeat(n); !apierr.Is(err, apierr.KeyExpired) || len(s.batches()) != 24 {
+				if err := s.repeat(n); !needsEpoch(err) || len(s.batches()) != 24 {
 					t.Errorf("variant %d: the repeat got %v, and left %v", variant, err, s.batches())
 				}
-			} else if err := s.repeat(n); err != nil || len(s.batches()) != 0 {
+			} else if err := s.insist(n); err != nil || len(s.batches()) != 0 {
 				t.Errorf("variant %d: before any batch, the repeat got %v, and left %v", variant, err, s.batches())
 			}
 			s.do("batch", 1)
@@ -589,7 +608,7 @@ func TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore(t *testing.T)
 	}
 }
 
-// A repeat is promised to finish a delete that a backup has in no shard, or in some, because it was under way.
+// A repeat that names the epoch is promised to finish a delete that a backup has in no shard, or in some, because it was under way.
 func TestARepeatFinishesADeleteThatWasUnderWayInTheBackup(t *testing.T) {
 	for variant := range 4 {
 		simtime.Test(t, func(t *testing.T) {
@@ -608,27 +627,25 @@ func TestARepeatFinishesADeleteThatWasUnderWayInTheBackup(t *testing.T) {
 			}
 			s.restore(to)
 			s.do("batch", 12)
-			if err := s.repeat(n); err != nil || len(after(n, s.batches())) != len(s.batches()) {
+			if err := s.insist(n); err != nil || len(after(n, s.batches())) != len(s.batches()) {
 				t.Errorf("variant %d: the repeat got %v, and left %v", variant, err, s.batches())
 			}
 		})
 	}
 }
 
-// To the restored cluster, a key that does not tell its age may as well be that of a delete which was under way.
+// CK2, under a key that does not tell its age.
 func TestARepeatUnderAnyKeySparesBatchesFromAfterARestore(t *testing.T) {
-	isolate.ExpectFailure(t, "CK2", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			s := newStory(t)
-			n := undoneByARestore(s, "delete")
-			if err := s.repeat(n); len(after(n, s.batches())) != 12 {
-				t.Errorf("the repeat got %v, and left the batches %v", err, s.batches())
-			}
-		})
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		n := undoneByARestore(s, "delete")
+		if err := s.repeat(n); len(after(n, s.batches())) != 12 {
+			t.Errorf("the repeat got %v, and left the batches %v", err, s.batches())
+		}
 	})
 }
 
-// CK8. Neither a narrowing that is lost nor a salvage without new batches can hide a later event from a repeat.
+// CK8. A repeat that names the epoch is finished, also after a narrowing that is lost or a salvage.
 func TestARepeatIsNotRefusedWithoutCause(t *testing.T) {
 	for name, setback := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore, "salvage": (*story).lose} {
 		simtime.Test(t, func(t *testing.T) {
@@ -652,14 +669,14 @@ func TestARepeatIsNotRefusedWithoutCause(t *testing.T) {
 			n := s.do("delete", 1)
 			s.interrupts = false
 			setback(s, to)
-			if err := s.repeat(n); err != nil || len(s.batches()) > 0 {
+			if err := s.insist(n); err != nil || len(s.batches()) > 0 {
 				t.Errorf("after a %s the repeat got %v, and left the batches %v", name, err, s.batches())
 			}
 		})
 	}
 }
 
-// SJ1. All that followed the backup is sent again in its old order. In some runs a batch from after the call comes too soon.
+// SJ1. All that followed the backup is sent again in its old order, naming the epoch. In some runs a batch from after the call comes too soon.
 func TestARestoreIsReplayedInItsOldOrder(t *testing.T) {
 	for _, call := range []string{"delete", "drop"} {
 		for _, tooSoon := range []bool{false, true} {
@@ -679,13 +696,13 @@ func TestARestoreIsReplayedInItsOldOrder(t *testing.T) {
 				s.restore(before)
 				if tooSoon {
 					must(0, cmp.Or(s.repeat(last), s.repeat(first-1)))
-					if err := s.repeat(first); !apierr.Is(err, apierr.KeyExpired) || !slices.Contains(s.batches(), last) {
+					if err := s.repeat(first); !needsEpoch(err) || !slices.Contains(s.batches(), last) {
 						t.Errorf("a %s from before batch %d got %v, and left %v", call, last, err, s.batches())
 					}
 					return
 				}
 				for n := range s.calls {
-					if err := s.repeat(n); err != nil {
+					if err := s.insist(n); err != nil {
 						t.Errorf("%s %d got %v", s.calls[n], n, err)
 					}
 				}

@@ -29,7 +29,7 @@ type keyWatch struct {
 // IsRefusal reports whether Save has turned a block away for a quota, or for lack of room.
 // Nothing was saved then, but an earlier try under the same key may have been.
 func IsRefusal(err error) bool {
-	return apierr.Is(err, apierr.QuotaExceeded) || errors.Is(err, shard.ErrNoRoom)
+	return apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.EpochRequired) || errors.Is(err, shard.ErrNoRoom)
 }
 
 // admitKeys returns a shard.ErrNoRoom unless the shard's log node has room for a block's keys.

@@ -30,6 +30,9 @@ type knowledge struct {
 	route   atomic.Pointer[seenRoute]
 	asking  chan struct{} // a lock that a caller can give up on
 	helping atomic.Bool
+	// screen is nil unless a shard has lately asked for the epoch. screening is a lock like asking.
+	screen    atomic.Pointer[screen]
+	screening chan struct{}
 	// born is a time by which the name had been a dataset's. Only Age sets it.
 	born atomic.Pointer[time.Time]
 
@@ -51,7 +54,7 @@ func (c *Client) knowledge(id shard.DatasetID) *knowledge {
 		if len(c.known) >= maxKnown {
 			clear(c.known)
 		}
-		k = &knowledge{asking: make(chan struct{}, 1)}
+		k = &knowledge{asking: make(chan struct{}, 1), screening: make(chan struct{}, 1)}
 		c.known[id] = k
 	}
 	return k

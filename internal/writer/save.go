@@ -24,6 +24,8 @@ type Block struct {
 	Fields []shard.Field
 	// Batches have keys that Route sent to the same shard. Only a source's may share one.
 	Batches []shard.Batch
+	// Epoch is the one that all of their requests named, or zero.
+	Epoch shard.Epoch
 	// BeforeAppend, if set, is called once the block is stored. Save returns its error, and appends no record then.
 	BeforeAppend func(context.Context) error
 }
@@ -50,6 +52,10 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 	admitted := false
 	var outcome shard.Outcome
 	for range maxUploads {
+		record.Clearance, err = c.clearance(ctx, id, k, to, &b)
+		if err != nil {
+			return Saved{}, err
+		}
 		record.Fields, record.FieldsSince = k.unlisted(to, b.Fields)
 		if !admitted && (len(record.Fields) > 0 || record.FieldsSince == 0) {
 			cl, err := c.admitFields(ctx, id, to, b.Fields)
@@ -93,7 +99,9 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			k.route.Store(nil)
 			return Saved{}, nil
 		case shard.Busy:
-			return Saved{}, c.liftBar(ctx, id)
+			return Saved{}, c.clearFlag(ctx, id, func(s *shard.Settings) *bool { return &s.BarsBatches })
+		case shard.EpochRequired:
+			k.screen.Store(&screen{})
 		case shard.StaleFields:
 			k.noteListed(to, nil, 0)
 		case shard.OldList:

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -29,7 +30,7 @@ func sendNext(ctx context.Context, c *Client, source int) {
 			must(c.AllowStart(ctx, q, o, logtypes.Date{}))
 		}
 		upload := shard.Upload{Rows: 1, Level: uint8(source), MinTime: logtypes.Time(o.From), MaxTime: logtypes.Time(o.From)}
-		if must(c.Save(ctx, id, to, Block{Bytes: []byte("x"), Upload: upload, Batches: []shard.Batch{{Key: key, Source: o}}})).Position != 0 {
+		if must(c.Save(ctx, id, to, Block{Bytes: []byte("x"), Epoch: NamedEpoch(ctx), Upload: upload, Batches: []shard.Batch{{Key: key, Source: o}}})).Position != 0 {
 			return
 		}
 	}
@@ -129,6 +130,7 @@ func TestAfterALossSourcesHaveTheOffsetsThatAreLeft(t *testing.T) {
 			}
 			logs.SetHook(nil)
 			gaps += checkSources(t, logs, true)
+			ctx = WithEpoch(ctx, must(c.Aftermath(ctx)).Epoch)
 			for range 3 {
 				churnSources(ctx, c, rng, 1)
 				checkSources(t, logs, true)
@@ -163,7 +165,7 @@ func TestAfterARestoreSourcesHaveTheOffsetsThatAreHeld(t *testing.T) {
 				}
 				machines = append(machines, m)
 			}
-			shard.StartHistory(machines)
+			shard.StartHistory(machines, 1, time.Hour)
 			checkSources(t, machines, true)
 		}
 	}

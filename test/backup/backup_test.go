@@ -168,6 +168,9 @@ func checkRestored(t *testing.T, api *client.Client, batches []*batch, began tim
 		resends.Go(func() {
 			defer func() { <-slots }()
 			got, err := api.Send(t.Context(), "d", b.request())
+			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Epoch != "" && !held { // an erased condition matches all
+				got, err = api.WithEpoch(refusal.Epoch).Send(t.Context(), "d", b.request())
+			}
 			if err != nil || held && (!got.Duplicate || got.Shard != shard || got.Position != b.receipt.Position) {
 				t.Errorf("batch %d (%+v) is held: %v, and a resend got %+v, %v", b.id, b.receipt, held, got, err)
 			}

@@ -45,7 +45,7 @@ func TestALostDeletesRepeatIsRefusedWhileStampsTrail(t *testing.T) {
 			}
 		}
 		send(api)
-		if _, err := api.Delete(t.Context(), "d", "n = 1", key); !strings.Contains(fmt.Sprint(err), "key_expired") {
+		if _, err := api.Delete(t.Context(), "d", "n = 1", key); !strings.Contains(fmt.Sprint(err), "epoch_required") {
 			t.Errorf("%s: the repeat got %v", where, err)
 		}
 		expectCount("[[2]]")

@@ -118,6 +118,9 @@ func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 		Dataset: b.Dataset, Key: b.Key, Format: event.NDJSON, Body: bytes.NewBuffer(b.Lines), Length: int64(len(b.Lines)), Prepaid: b.Prepaid,
 		Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(), HomeOnly: b.HomeOnly,
 	})
+	if apierr.Is(err, apierr.EpochRequired) { // a shipper drops a batch on 409, and keeps it on 503
+		return receipt, apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message).After(5 * time.Second)
+	}
 	reused := apierr.Is(err, apierr.KeyReused)
 	if apierr.Is(err, apierr.TooLarge) { // which is final, and a node with more memory may have saved an earlier try
 		first, failure := in.Recall(ctx, b)

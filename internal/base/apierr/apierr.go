@@ -28,6 +28,7 @@ const (
 	UnsupportedMediaType Code = "unsupported_media_type"
 	KeyReused            Code = "key_reused"
 	KeyExpired           Code = "key_expired"
+	EpochRequired        Code = "epoch_required"
 	QueryTooLarge        Code = "query_too_large"
 	NumericOverflow      Code = "numeric_overflow"
 	OverLimit            Code = "over_limit"
@@ -49,7 +50,7 @@ const (
 // Prometheus's increase() misses the first burst of a series that did not exist.
 var Codes = []Code{
 	BadRequest, BadEvent, BadQuery, Unauthorized, Forbidden, NotFound, Conflict, TooLarge, UnsupportedMediaType,
-	KeyReused, KeyExpired, QueryTooLarge, NumericOverflow, OverLimit, RequestTimeout, QuotaExceeded, Cancelled, OffsetMismatch,
+	KeyReused, KeyExpired, EpochRequired, QueryTooLarge, NumericOverflow, OverLimit, RequestTimeout, QuotaExceeded, Cancelled, OffsetMismatch,
 	Unavailable, ShardsUnavailable, Timeout, Internal,
 }
 
@@ -59,8 +60,8 @@ type Error struct {
 	Message string
 	// MissingShards goes with ShardsUnavailable.
 	MissingShards []logtypes.Shard
-	// Unsaved goes with KeyExpired. It says that the batch is not saved, and never will be under that key.
-	Unsaved bool
+	// Epoch goes with EpochRequired.
+	Epoch string
 	// Offsets goes with OffsetMismatch.
 	Offsets *Offsets
 	// RetryAfter is a hint for codes worth retrying. Zero means soon.

@@ -1,0 +1,261 @@
+package retention
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/worker"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// afterALoss is two shards at the pace of production, an hour after the recovery. The dataset's home has lost
+// nothing. The other has lost the records of two blocks, and does not know whose they are.
+type afterALoss struct {
+	*testing.T
+	id         shard.DatasetID
+	home, lost logtypes.Shard
+	store      *blobtest.Store
+	writer     *writer.Client
+	logs       *logtest.Log
+	// young and old are those blocks, whose events were an hour and ten days old.
+	young, old string
+}
+
+func testAfterALoss(t *testing.T, test func(*afterALoss)) {
+	simtime.Test(t, func(t *testing.T) {
+		a, logs := beforeALoss(t, 2)
+		a.logs = logs
+		earlier, _ := a.upload(a.lost, 0)
+		time.Sleep(time.Minute)
+		a.young, a.old = a.loseBlocks()
+		defer a.run(a.newWorker(logs, 0))()
+		time.Sleep(2 * time.Minute)
+		later, _ := a.upload(a.lost, 0)
+		time.Sleep(time.Hour)
+		a.expect(true, a.young, a.old)
+		a.expect(false, earlier, later) // no lost record can have named these
+		test(a)
+	})
+}
+
+func (a *afterALoss) loseBlocks() (young, old string) {
+	last := a.append(a.lost, &shard.Release{})
+	young, _ = a.upload(a.lost, time.Hour)
+	old, _ = a.upload(a.lost, 240*time.Hour)
+	a.must(cmp.Or(a.logs.Lose(a.lost, last), a.writer.Reconcile(a.Context())))
+	return young, old
+}
+
+func (a *afterALoss) holds() []shard.CollectionHold {
+	after, err := a.writer.Aftermath(a.Context())
+	a.must(err)
+	return after.GivenUp[a.lost]
+}
+
+func (a *afterALoss) must(err error) {
+	a.Helper()
+	if err != nil {
+		a.Fatal(err)
+	}
+}
+
+func (a *afterALoss) upload(s logtypes.Shard, age time.Duration) (name string, u shard.Upload) {
+	at := logtypes.TimeOf(time.Now().Add(-age))
+	data, err := block.Build([]block.Row{{Time: int64(at), Fields: map[string]any{"a": "b", "age": age.String()}}}, block.Fast)
+	a.must(err)
+	u = shard.Upload{Rows: 1, MinTime: at, MaxTime: at}
+	u.Blob, err = a.writer.NewBlob(a.Context(), s, 0)
+	a.must(err)
+	a.must(a.store.Put(a.Context(), u.Blob.Name(s), data))
+	return u.Blob.Name(s), u
+}
+
+func (a *afterALoss) append(s logtypes.Shard, r shard.Record) logtypes.Position {
+	a.Helper()
+	result, err := a.writer.Append(a.Context(), s, r)
+	if err != nil || result.Outcome != shard.Applied {
+		a.Fatalf("%T is %v: %v", r, result.Outcome, err)
+	}
+	return result.Position
+}
+
+func (a *afterALoss) expect(kept bool, names ...string) {
+	a.Helper()
+	for _, name := range names {
+		if slices.Contains(a.store.Names(), name) != kept {
+			a.Fatalf("at %v, %s should be kept: %v", time.Now(), name, kept)
+		}
+	}
+}
+
+func (a *afterALoss) configure(retention, eraseWithin time.Duration) {
+	now, err := a.writer.Metadata(a.Context(), a.id)
+	a.must(err)
+	settings := shard.DefaultSettings
+	settings.Version, settings.Retention, settings.EraseWithin = now.Settings.Version+1, retention, eraseWithin
+	a.append(a.home, &shard.Configure{Dataset: a.id, Settings: settings, Width: now.Route.To})
+}
+
+func (a *afterALoss) resize(width shard.Width) {
+	now, err := a.writer.Metadata(a.Context(), a.id)
+	a.must(err)
+	now.Settings.Version, now.Settings.Autoscale, now.Settings.Requested = now.Settings.Version+1, false, width
+	a.append(a.home, &shard.Configure{Dataset: a.id, Settings: now.Settings, Width: width})
+	_, err = a.writer.Settle(a.Context(), a.id)
+	a.must(err)
+}
+
+func (a *afterALoss) retire(at logtypes.Position) {
+	a.append(a.home, &shard.Restamp{Dataset: a.id, Stamp: at, Blocks: []shard.BlockID{1}})
+}
+
+func (a *afterALoss) deleteWhere(where string, covers shard.Interval) logtypes.Position {
+	return a.append(a.home, &shard.Delete{Dataset: a.id, Where: where, Key: shard.KeyOf(where), Covers: covers, KeyWindow: time.Hour, Meaning: shard.Meaning{Dialect: 1}, Epoch: writer.NamedEpoch(a.inEpoch())})
+}
+
+// beforeALoss is a dataset on two shards with one block in its home, before any worker runs.
+func beforeALoss(t *testing.T, shards uint32) (*afterALoss, *logtest.Log) {
+	layout := shard.Layout{Shards: shards}
+	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+	a := &afterALoss{T: t, id: shard.DatasetID{Tenant: 1, Name: "d"}, store: blobtest.NewStore()}
+	a.home, a.lost = layout.Home(a.id), layout.Partition(a.id, 1)
+	a.writer = writer.New(writer.Config{Log: logs, Blobs: a.store, Layout: layout, KeyWindow: time.Hour})
+	_, kept := a.upload(a.home, 0)
+	a.append(a.home, &shard.Data{Dataset: a.id, Batches: []shard.Batch{{}}, Block: kept, KeyWindow: time.Hour})
+	a.resize(2)
+	return a, logs
+}
+
+// newWorker returns one of two workers: the one that has that place for the search for orphans.
+func (a *afterALoss) newWorker(logs log.Log, place int) *Node {
+	members := []worker.Member{{Name: "r1", Host: "1"}, {Name: "r2", Host: "2"}}
+	for _, m := range members {
+		n := New(Config{Name: m.Name, Members: members, Log: logs, Blobs: a.store, Layout: a.writer.Layout}, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+		if got, _ := n.worker.Place(0); got == place {
+			return n
+		}
+		n.worker.Reader.Close()
+	}
+	a.Fatal("no worker has that place")
+	return nil
+}
+
+func (a *afterALoss) run(n *Node) (stop func()) {
+	ctx, cancel := context.WithCancel(a.Context())
+	var running sync.WaitGroup
+	running.Go(func() { n.Run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// saveToLost returns the name that a real writer gives the block.
+func (a *afterALoss) saveToLost(id shard.DatasetID, width shard.Width) string {
+	var batch shard.Batch
+	for a.writer.Layout.Owner(id, batch.Key, width) != a.lost {
+		batch.Key[0]++
+	}
+	before := a.store.Names()
+	_, err := a.writer.Save(a.Context(), id, a.lost, writer.Block{Bytes: []byte("SLB"), Upload: shard.Upload{Rows: 1, HeaderBytes: 1}, Batches: []shard.Batch{batch}})
+	a.must(err)
+	return slices.DeleteFunc(a.store.Names(), func(name string) bool { return slices.Contains(before, name) })[0]
+}
+
+// NZ2.
+func TestOnlyAnOperatorDiscardsGivenUpBlocks(t *testing.T) {
+	for what, happen := range map[string]func(*afterALoss){
+		"a delete that matches": func(a *afterALoss) { a.retire(a.deleteWhere("a = 'b'", shard.Interval{})) },
+		"a drop":                func(a *afterALoss) { a.must(a.writer.Drop(a.inEpoch(), a.id, "token")) },
+		"a purged tenant": func(a *afterALoss) {
+			a.append(a.home, &shard.Purge{Dataset: a.id})
+			a.append(a.lost, &shard.Purge{Dataset: a.id})
+		},
+		"expiry":               func(a *afterALoss) { a.configure(time.Minute, 0) },
+		"a short erase_within": func(a *afterALoss) { a.configure(0, shard.MinEraseWithin) },
+	} {
+		t.Run(what, func(t *testing.T) {
+			testAfterALoss(t, func(a *afterALoss) {
+				happen(a)
+				time.Sleep(30 * time.Minute)
+				a.expect(true, a.young, a.old)
+				if left, _ := a.writer.Unerased(a.Context(), a.id); len(left) > 0 {
+					a.Errorf("the hold keeps %v from being erased", left)
+				}
+				a.must(a.writer.DiscardGivenUp(a.Context(), a.lost, a.holds()))
+				time.Sleep(15 * time.Minute)
+				a.expect(false, a.young, a.old)
+			})
+		})
+	}
+}
+
+func (a *afterALoss) inEpoch() context.Context {
+	after, err := a.writer.Aftermath(a.Context())
+	a.must(err)
+	return writer.WithEpoch(a.Context(), after.Epoch)
+}
+
+// NZ2. The operator's word was given before the second loss, and is held up until after it.
+func TestASecondLossAWeekLaterAddsItsOwnHold(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		a, logs := beforeALoss(t, 2)
+		a.logs = logs
+		search := func() (warning string) {
+			n := a.newWorker(logs, 0)
+			defer a.run(n)()
+			time.Sleep(25 * time.Minute)
+			return n.Warning()
+		}
+		first, _ := a.loseBlocks()
+		time.Sleep(time.Hour)
+		between, _ := a.upload(a.lost, 0)
+		seen := a.holds()
+		time.Sleep(7 * 24 * time.Hour)
+		second, _ := a.loseBlocks()
+		search()
+		a.expect(true, first, second)
+		a.expect(false, between)
+		a.must(a.writer.DiscardGivenUp(a.Context(), a.lost, seen))
+		if warning := search(); !strings.Contains(warning, "gave up") {
+			t.Errorf("the warning is %q", warning)
+		}
+		a.expect(false, first)
+		a.expect(true, second)
+	})
+}
+
+// NZ2. No shard has heard of the dataset.
+func TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		a, logs := beforeALoss(t, 2)
+		forgotten := shard.DatasetID{Tenant: 2, Name: "new"}
+		for a.writer.Layout.Home(forgotten) != a.lost || a.writer.Layout.Directory(forgotten.Tenant) != a.lost {
+			forgotten.Tenant++
+		}
+		a.saveToLost(a.id, 2)
+		time.Sleep(10 * time.Minute)
+		last := a.append(a.lost, &shard.Release{})
+		block := a.saveToLost(forgotten, 1)
+		a.must(cmp.Or(logs.Lose(a.lost, last), a.writer.Reconcile(t.Context())))
+		defer a.run(a.newWorker(logs, 0))()
+		a.must(a.writer.Drop(a.inEpoch(), a.id, "token"))
+		time.Sleep(time.Hour)
+		a.expect(true, block)
+	})
+}

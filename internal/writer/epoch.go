@@ -1,0 +1,200 @@
+package writer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// This is the writer's side of the replay period that follows a rollback: see shard/epoch.go.
+
+// screenLife is how long a screen may refuse batches after the period has ended. What it lets through, the shard checks.
+const screenLife = time.Second
+
+type epochKey struct{}
+
+// WithEpoch returns the context of a request that names an epoch.
+func WithEpoch(ctx context.Context, e shard.Epoch) context.Context {
+	return context.WithValue(ctx, epochKey{}, e)
+}
+
+// NamedEpoch returns the epoch that ctx's request names, or zero.
+func NamedEpoch(ctx context.Context) shard.Epoch {
+	e, _ := ctx.Value(epochKey{}).(shard.Epoch)
+	return e
+}
+
+// What a replay would do, and when its sender may name the epoch.
+const (
+	removalHarm = "and take events that were saved after it. If it is meant for all that is there now"
+	batchHarm   = "and bring back events that a delete or a drop took. If it has never been acknowledged, or has none of those"
+)
+
+func epochRequired(e shard.Epoch, harm string) error {
+	refusal := apierr.New(apierr.EpochRequired, "this may be the replay of a request from before a restore or an accepted loss, %s, send it with the header Shardlog-Epoch: %v", harm, e)
+	refusal.Epoch = e.String()
+	return refusal
+}
+
+// checkEpoch refuses a delete or a drop that the home would refuse if it did not recognize it. That comes
+// before other checks: a sender takes "no such dataset" as the end of the matter, and the dataset may yet be replayed.
+func (c *Client) checkEpoch(ctx context.Context, id shard.DatasetID) error {
+	var home shard.AskGuard
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil || home.Admits(NamedEpoch(ctx)) {
+		return err
+	}
+	return epochRequired(home.Epoch, removalHarm)
+}
+
+// epochForCopy is for the copy of a delete that a shard has refused. Periods end a little apart, so if the
+// home has taken the delete as new since the rollback, the others must finish it. If not, the shard may have lost it.
+func (c *Client) epochForCopy(ctx context.Context, record *shard.Delete) (shard.Epoch, error) {
+	var home shard.AskGuard
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &home); err != nil || record.Origin > home.Began {
+		return home.Epoch, err
+	}
+	return 0, epochRequired(home.Epoch, removalHarm)
+}
+
+// A screen has the conditions of all of a dataset's deletes and drops. It never changes. The zero screen is out of date.
+type screen struct {
+	until time.Time
+	epoch shard.Epoch
+	// version is that of the home's settings, and guarded has the position of each shard that was in its replay period.
+	version uint64
+	guarded map[logtypes.Shard]logtypes.Position
+	// criteria are by origin. They are all that there are, unless matchesAll is set.
+	criteria   map[logtypes.Position]*engine.Criterion
+	matchesAll bool
+}
+
+// clearance returns what a block's record needs to be taken, or refuses the block. A dataset
+// has a screen only from when a shard asks for the epoch, so at other times this costs nothing.
+func (c *Client) clearance(ctx context.Context, id shard.DatasetID, k *knowledge, to logtypes.Shard, b *Block) (shard.Clearance, error) {
+	named := shard.Clearance{Epoch: b.Epoch, Named: b.Epoch != 0}
+	if s := k.screen.Load(); s == nil || named.Named && b.Epoch == s.epoch {
+		return named, nil
+	}
+	s, err := c.freshScreen(ctx, id, k)
+	if err != nil {
+		return named, err
+	}
+	through, isGuarded := s.guarded[to]
+	if !isGuarded || b.Epoch == s.epoch {
+		return named, nil
+	}
+	matches := s.matchesAll
+	if !matches && len(s.criteria) > 0 {
+		err = c.planning(ctx, id.Tenant, func() (err error) {
+			matches, err = matchesAny(ctx, b.Bytes, slices.Collect(maps.Values(s.criteria)))
+			return err
+		})
+	}
+	if matches {
+		err = epochRequired(s.epoch, batchHarm)
+	}
+	return shard.Clearance{Epoch: s.epoch, Through: through, Version: s.version}, err
+}
+
+// freshScreen has one caller ask the shards while the others wait.
+func (c *Client) freshScreen(ctx context.Context, id shard.DatasetID, k *knowledge) (*screen, error) {
+	select {
+	case k.screening <- struct{}{}:
+		defer func() { <-k.screening }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if s := k.screen.Load(); s == nil {
+		return &screen{}, nil
+	} else if time.Now().Before(s.until) {
+		return s, nil
+	}
+	s, err := c.readScreen(ctx, id)
+	if err != nil || len(s.guarded) == 0 {
+		k.screen.Store(nil) // until a shard asks again
+	} else {
+		k.screen.Store(s)
+	}
+	return s, err
+}
+
+func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, error) {
+	began, home := time.Now(), shard.AskConditions{Dataset: id}
+	homeAt, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home)
+	if err != nil {
+		return nil, err
+	}
+	deletes := map[logtypes.Position]shard.Predicate{}
+	for _, d := range home.Deletes {
+		deletes[d.Origin] = d
+	}
+	shards, inHome := c.Layout.ReadSet(id, home.Extent), slices.Sorted(maps.Keys(deletes))
+	answers, positions := make([]shard.AskConditions, len(shards)), make([]logtypes.Position, len(shards))
+	answers[0], positions[0] = home, homeAt
+	err = forEach(shards[1:], func(i int, at logtypes.Shard) (err error) {
+		answers[i+1] = shard.AskConditions{Dataset: id, Except: inHome}
+		positions[i+1], err = shard.Ask(ctx, c.Log, at, &answers[i+1])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s := &screen{epoch: home.Guard.Epoch, version: home.Version, guarded: Positions{}, criteria: map[logtypes.Position]*engine.Criterion{}}
+	var erased []logtypes.Position
+	for i, q := range answers {
+		if q.Guard.Active {
+			s.guarded[shards[i]] = positions[i]
+		}
+		for _, d := range q.Deletes {
+			deletes[d.Origin] = d
+		}
+		s.matchesAll, erased = s.matchesAll || q.MatchesAll, append(erased, q.Erased...)
+	}
+	s.matchesAll = s.matchesAll || slices.ContainsFunc(erased, func(origin logtypes.Position) bool { return deletes[origin].Origin == 0 })
+	if !s.matchesAll && len(s.guarded) > 0 && len(deletes) > 0 {
+		err = c.planning(ctx, id.Tenant, func() error {
+			for origin, d := range deletes {
+				condition, err := parse(d.Where, d.Meaning)
+				if err != nil {
+					return fmt.Errorf("this node cannot read the delete at %d: %v", origin, err) // not %w: it is not the sender's fault
+				}
+				s.criteria[origin] = engine.NewCriterion(condition)
+			}
+			return nil
+		})
+	}
+	// Thousands of shards or of deletes take a while, and must leave the batches most of the time.
+	s.until = time.Now().Add(min(max(screenLife, 5*time.Since(began)), 5*screenLife))
+	return s, err
+}
+
+func matchesAny(ctx context.Context, data []byte, criteria []*engine.Criterion) (bool, error) {
+	header, err := block.ReadHeader(data)
+	if err != nil {
+		return false, err
+	}
+	rows, err := engine.Search(ctx, engine.Block{Header: header, Columns: wholeBlock{header, data, map[int]*block.Column{}}}, criteria)
+	return slices.ContainsFunc(rows, func(matching []uint32) bool { return len(matching) > 0 }), err
+}
+
+// wholeBlock decodes each column of a block in memory once.
+type wholeBlock struct {
+	header  *block.Header
+	data    []byte
+	decoded map[int]*block.Column
+}
+
+func (b wholeBlock) Column(i int) (_ *block.Column, err error) {
+	if info := b.header.Info(i); b.decoded[i] == nil {
+		b.decoded[i], err = b.header.Decode(i, b.data[info.Offset:][:info.Length])
+	}
+	return b.decoded[i], err
+}
