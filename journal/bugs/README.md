@@ -30,6 +30,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
 | [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed | | `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention | After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time` |
+| [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed | 376594f | `TestThePageShowsTheRightFigures` in test/browser | a read of the fields for a search that names any |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | fixed | | `TestAnOutageAgesNoKeyOfABatchOrADelete` in internal/ingest | An idle shard that holds keys gets a heartbeat twice a minute |
 | [A5](a5-one-node-counts-as-two.md) | One blob node counted as two copies when a dead host's address led to it | lost data | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestPeersAreDialledByName` in internal/node, `TestANodeDoesNotAnswerForAnother` in internal/api | the protocol is `shardlog-rpc/4` |
 | [A7, NR1](a7-copy-destroys-the-original.md) | `up` on a copy of a cluster's folder destroyed the original's blobs, and a copy's backup replaced the original's | lost data | fixed | 251f4a5 | `TestACopyOfAFolderCannotReachTheOriginalsBlobs` in internal/launch, `TestACopyOfAClusterDoesNotReplaceItsBackups` in internal/backup | one flag after a move; `DIR/folder.json`; the field `copy` in a copy's cluster file, which earlier builds refuse |
