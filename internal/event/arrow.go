@@ -323,7 +323,7 @@ func (w *arrowWalk) timeOf(a *ipc.Array, i int) (int64, error) {
 	case a.Type == ipc.Timestamp || a.Type == ipc.Date:
 		return scaleTime(a.Int(i), a.Unit)
 	case a.Type == ipc.Int:
-		return UnixNanos(a.Int(i))
+		return unixNanos(a.Int(i))
 	case a.Type == ipc.Text && w.visit(len(a.Text(i))/8):
 		return w.textTime(a.Text(i))
 	case a.Type == ipc.Uint || a.Type == ipc.Float || a.Type == ipc.Decimal:

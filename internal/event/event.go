@@ -89,6 +89,9 @@ func (p *parser) add(body Body) (err error) {
 	if len(body.Data) > MaxBodyBytes {
 		return ErrTooLarge
 	}
+	if mark := string(body.Data[:min(2, len(body.Data))]); mark == "\xff\xfe" || mark == "\xfe\xff" {
+		return &Error{1, "the body is UTF-16, and must be UTF-8"}
+	}
 	p.arrival, p.time, p.firstRow = body.Arrival, body.Arrival, p.row
 	p.timeSource, p.doubtful = fromArrival, doubtfulTime{}
 	switch body.Format {

@@ -102,7 +102,7 @@ func (p *parser) addLiteral(f *block.Field, literal []byte) bool {
 }
 
 func (p *parser) addInteger(f *block.Field, digits []byte) {
-	const intChars, floatChars = 20, 310
+	const intChars = 20
 	text := unsafe.String(&digits[0], len(digits))
 	if len(text) <= intChars {
 		if n, err := strconv.ParseInt(text, 10, 64); err == nil {
@@ -110,14 +110,21 @@ func (p *parser) addInteger(f *block.Field, digits []byte) {
 			return
 		}
 	}
-	if len(text) <= floatChars {
-		var exact [floatChars]byte
-		if v, err := strconv.ParseFloat(text, 64); err == nil && string(strconv.AppendFloat(exact[:0], v, 'f', 0, 64)) == text {
-			f.AddFloat(p.row, v)
-			return
-		}
+	if v, ok := ExactFloat(text); ok {
+		f.AddFloat(p.row, v)
+	} else {
+		f.AddText(p.row, digits)
 	}
-	f.AddText(p.row, digits)
+}
+
+// ExactFloat returns the float64 that an integer is, if there is one.
+func ExactFloat(digits string) (float64, bool) {
+	var exact [310]byte // for the largest, with its sign
+	if len(digits) > len(exact) {
+		return 0, false
+	}
+	v, err := strconv.ParseFloat(digits, 64)
+	return v, err == nil && string(strconv.AppendFloat(exact[:0], v, 'f', 0, 64)) == digits
 }
 
 func isInteger(literal []byte) bool {

@@ -55,8 +55,8 @@ func scaleTime(n, unit int64) (int64, error) {
 	return n * unit, nil
 }
 
-// UnixNanos reads a Unix time in seconds, ms, µs or ns, which it tells apart by size.
-func UnixNanos(n int64) (int64, error) {
+// unixNanos reads a Unix time in seconds, ms, µs or ns, which it tells apart by size.
+func unixNanos(n int64) (int64, error) {
 	switch {
 	case n < 1e11:
 		return scaleTime(n, 1e9)
@@ -68,13 +68,21 @@ func UnixNanos(n int64) (int64, error) {
 	return scaleTime(n, 1)
 }
 
+// MendNanos corrects a Unix time that should be in nanoseconds, but is from 2000 on only in a coarser unit.
+func MendNanos(n int64) int64 {
+	if nanos, err := unixNanos(n); err == nil && nanos >= Year2000 {
+		return nanos
+	}
+	return n
+}
+
 // numberTime reads a valid JSON number digit by digit, since a float64 would
 // lose the nanoseconds. What is finer than those is cut off.
 func (p *parser) numberTime(literal []byte) (int64, error) {
 	const nanoDigits = 19
 	if n, end := digitRun(literal, 0, 0); end == len(literal) && end <= nanoDigits {
 		// Nineteen digits can wrap only to a negative number, which is refused.
-		return UnixNanos(n)
+		return unixNanos(n)
 	}
 	d := p.split(literal)
 	places := d.point

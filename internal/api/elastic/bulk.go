@@ -55,6 +55,8 @@ type item struct {
 	// tooLong is set if the document was refused on being read for its length. That depends
 	// on the present limit, so it stays among its index's items, which an earlier try may have saved.
 	tooLong bool
+	// mended is set if the document was not valid text.
+	mended bool
 	// savedNow is set if this try has saved it, and not an earlier one. ambiguous is as in intake.Saved.
 	savedNow, ambiguous bool
 	// refusal says why it was not saved.
@@ -182,6 +184,8 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 		if it.action != "delete" {
 			line, body, _ = bytes.Cut(body, []byte("\n"))
 			it.document = bytes.TrimSpace(line)
+			// Mending must not add to an index's items, since cut goes by their places.
+			it.mended = bytes.HasPrefix(it.document, []byte("{")) && intake.MendJSON(it.document)
 			number++
 		}
 		it.refusal = b.check(&it)
@@ -198,7 +202,7 @@ func parseAction(line []byte) (it item, ok bool) {
 		Index string          `json:"_index"`
 		ID    json.RawMessage `json:"_id"`
 	}
-	if json.Unmarshal(line, &action) != nil || len(action) != 1 {
+	if json.Unmarshal(bytes.TrimPrefix(line, []byte(intake.ByteOrderMark)), &action) != nil || len(action) != 1 {
 		return item{}, false
 	}
 	for name, target := range action {

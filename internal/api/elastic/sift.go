@@ -166,7 +166,7 @@ func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err e
 		return receipt, err
 	}
 	if refusal == nil || slices.ContainsFunc(x.items, (*item).refused) {
-		receipt, refusal = x.send(ctx, x.key, x.items, intake.Within(x.limits))
+		receipt, refusal = x.send(ctx, x.key, x.items, intake.WithinLenient(x.limits))
 	}
 	if mayBeOneItemsFault(refusal) {
 		receipt, refusal = x.beginParts(ctx)
@@ -268,6 +268,9 @@ func (x *index) followFirst(ctx context.Context) (ingest.Receipt, error) {
 	}
 	if parts := cut(x.items); inParts && number < len(parts) {
 		return ingest.Receipt{}, x.finishParts(ctx, parts, number, events)
+	}
+	if !selection.IsLenient() {
+		x.refuseAsEarlierBuildsDid()
 	}
 	return first.Receipt, nil
 }

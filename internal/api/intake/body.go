@@ -11,6 +11,7 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zlib"
@@ -118,7 +119,7 @@ func (h *Reservation) decompressor(sent io.Reader, encoding string) (r io.Reader
 	case encoding == "gzip":
 		r, err = gzip.NewReader(sent)
 	case encoding == "deflate" || encoding == "zlib":
-		r, err = zlib.NewReader(sent)
+		r, err = inflater(bufio.NewReader(sent))
 	case isSnappy(encoding):
 		r = snappy.NewReader(sent)
 	case encoding == "zstd":
@@ -134,6 +135,15 @@ func (h *Reservation) decompressor(sent io.Reader, encoding string) (r io.Reader
 		err = apierr.New(apierr.UnsupportedMediaType, "the compression may be gzip, zstd, snappy or deflate")
 	}
 	return r, func() {}, err
+}
+
+// inflater reads deflate with zlib's header, as HTTP means it, or without, as Loki does.
+func inflater(sent *bufio.Reader) (io.Reader, error) {
+	const deflateMethod, headerCheck = 8, 31
+	if h, _ := sent.Peek(2); len(h) == 2 && (h[0]&0xf != deflateMethod || (int(h[0])<<8|int(h[1]))%headerCheck != 0) {
+		return flate.NewReader(sent), nil
+	}
+	return zlib.NewReader(sent)
 }
 
 func (h *Reservation) snappyBlock(sent []byte) ([]byte, error) {
@@ -190,6 +200,22 @@ func MendUTF8(text []byte) {
 	}
 }
 
+// MendJSON blanks a byte order mark, and mends stray bytes and surrogates, all in place. It reports whether it had to.
+func MendJSON(text []byte) (mended bool) {
+	if bytes.HasPrefix(text, []byte(ByteOrderMark)) {
+		copy(text, "   ")
+		mended = true
+	}
+	if !utf8.Valid(text) {
+		MendUTF8(text)
+		mended = true
+	}
+	return mendSurrogates(text) || mended
+}
+
+// ByteOrderMark begins the text files that some editors save.
+const ByteOrderMark = "\uFEFF"
+
 // CountOutsideStrings counts a character in JSON, to tell what decoding will take. It leaves
 // out strings, since log lines are often JSON themselves.
 func CountOutsideStrings(text []byte, wanted byte) (n int) {
@@ -207,9 +233,9 @@ func CountOutsideStrings(text []byte, wanted byte) (n int) {
 	return n
 }
 
-// MendSurrogates puts U+FFFD for each escape in JSON that is half of a surrogate pair, and keeps lengths.
+// mendSurrogates puts U+FFFD for each escape in JSON that is half of a surrogate pair, and keeps lengths.
 // JavaScript writes those when it cuts a string inside an emoji.
-func MendSurrogates(text []byte) {
+func mendSurrogates(text []byte) (mended bool) {
 	const width = len(`\ud83d`)
 	unit := func(at int) rune {
 		if at+width > len(text) || text[at] != '\\' || text[at+1] != 'u' {
@@ -221,7 +247,7 @@ func MendSurrogates(text []byte) {
 	for i := 0; i < len(text); i += 2 {
 		next := bytes.IndexByte(text[i:], '\\')
 		if next < 0 {
-			return
+			break
 		}
 		i += next
 		switch first := unit(i); {
@@ -230,6 +256,8 @@ func MendSurrogates(text []byte) {
 			i += width
 		default:
 			copy(text[i:], `\ufffd`)
+			mended = true
 		}
 	}
+	return mended
 }

@@ -22,6 +22,7 @@ type Selection uint64
 // A selection's highest bits tell its kind, and tell it from a hash.
 const (
 	limitTag, limitBits = 0x5e1ec7ed, 32
+	lenientTag          = 0x5e1ec7ee
 	partTag, partBits   = 0x2d17, 18
 
 	// PartEvents is the most events that OfPart can choose among.
@@ -35,9 +36,18 @@ func Within(limits quota.Limits) Selection {
 	return limitTag<<limitBits | Selection(min(limits.Get(quota.ValueBytes), 1<<limitBits-1))
 }
 
-// Limits undoes Within. For any other selection it returns present.
+// WithinLenient is Within for bulk items. It tells their receipts from those of builds
+// that mended no text and read fewer forms of time.
+func WithinLenient(limits quota.Limits) Selection {
+	return lenientTag<<limitBits | Selection(uint32(Within(limits)))
+}
+
+// IsLenient reports whether s came from WithinLenient.
+func (s Selection) IsLenient() bool { return s>>limitBits == lenientTag }
+
+// Limits undoes Within and WithinLenient. For any other selection it returns present.
 func (s Selection) Limits(present quota.Limits) quota.Limits {
-	if s>>limitBits == limitTag {
+	if s>>limitBits == limitTag || s.IsLenient() {
 		present[quota.ValueBytes] = int64(uint32(s))
 	}
 	return present

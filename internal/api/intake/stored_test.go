@@ -32,3 +32,8 @@ func TestStoredKeysAndSelections(t *testing.T) {
 	}
 	fixture.Lines(t, "selections.txt", lines)
 }
+
+func TestStoredLenientSelection(t *testing.T) {
+	s := WithinLenient(quota.Limits{quota.ValueBytes: 100})
+	fixture.Lines(t, "lenient.txt", []string{fmt.Sprintf("%016x has value_bytes %d", uint64(s), s.Limits(quota.Limits{})[quota.ValueBytes])})
+}

@@ -100,8 +100,13 @@ const maxItems = 4 * event.MaxEventFields
 
 var errTooManyFields = apierr.New(apierr.BadEvent, "an entry has more than %d labels or items of metadata", maxItems)
 
-// badTime stands for a time that is not one from 1970 to 2261. Ingest refuses it, and so the entry is salvaged.
-const badTime = -1
+// timeOf takes what should be nanoseconds. Zero stands for no time.
+func timeOf(nanos int64) value.Value {
+	if nanos == 0 {
+		return value.Value{}
+	}
+	return value.Time(event.MendNanos(nanos))
+}
 
 // eventWriter writes each entry as a line of JSON. What it writes depends on the request alone.
 type eventWriter struct {
@@ -140,12 +145,15 @@ func (w *eventWriter) startStream(labels []field) error {
 }
 
 // addEntry takes the line as a JSON string. An entry with no time gets that of its arrival.
-func (w *eventWriter) addEntry(nanos int64, line json.RawMessage, metadata []field) (err error) {
+func (w *eventWriter) addEntry(at value.Value, line json.RawMessage, metadata []field) (err error) {
 	const (
 		fixedBytes   = 64 // for the time, and the names time and body
 		maxEscapeLen = len(`\u0000`)
 	)
 	size := fixedBytes + len(line) + len(w.labels)
+	if at.Kind() == value.KindString {
+		size += maxEscapeLen * len(at.Str())
+	}
 	for _, f := range metadata {
 		size += len(`,"metadata._10000":`) + maxEscapeLen*len(f.name) + len(f.value)
 	}
@@ -154,8 +162,8 @@ func (w *eventWriter) addEntry(nanos int64, line json.RawMessage, metadata []fie
 		return err
 	}
 	w.out = append(append(w.out, `{"body":`...), line...)
-	if nanos != 0 {
-		w.out = value.AppendJSON(append(w.out, `,"time":`...), value.Time(nanos))
+	if !at.IsNull() {
+		w.out = value.AppendJSON(append(w.out, `,"time":`...), at)
 	}
 	w.out = append(w.out, w.labels...)
 	names := map[string]bool{}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/event"
 )
 
@@ -187,10 +188,11 @@ func readEntry(entry []byte, events *eventWriter) error {
 	if err != nil {
 		return err
 	}
-	if seconds < 0 || seconds >= endOfTime {
-		seconds, nanos = 0, badTime
+	at := timeOf(seconds*int64(time.Second) + nanos)
+	if seconds < 0 || seconds >= endOfTime { // ingest reads that in a finer unit, or refuses it
+		at = value.String(strconv.FormatInt(seconds, 10))
 	}
-	return events.addEntry(seconds*int64(time.Second)+nanos, textField("", line).value, metadata)
+	return events.addEntry(at, textField("", line).value, metadata)
 }
 
 func readPair(pair []byte) (field, error) {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -38,8 +37,8 @@ func salvage(line []byte, fault *apierr.Error, valueBytes int) []byte {
 		switch name {
 		case "body":
 		case "time":
-			at, err := time.Parse(time.RFC3339Nano, text)
-			fits = err == nil && at.Unix() >= 0 && at.Unix() < endOfTime
+			_, err := event.ParseTime(fields[name])
+			fits = err == nil
 		default:
 			fits = fits && fault != intake.ErrTooManyNames && len(name) <= maxNameBytes && kept < event.MaxEventFields/2 && name != errorField && name != restField
 		}

@@ -45,6 +45,8 @@ type flattener struct {
 
 	rejected    int
 	firstReason string
+	// ignored is the first thing in the request that was not understood.
+	ignored error
 	// identified is set by a span id, or by a time finer than a second that the lines may not show.
 	identified bool
 
@@ -60,7 +62,7 @@ func newFlattener(held *intake.Reservation) *flattener {
 	return &flattener{held: held, names: map[string]bool{}}
 }
 
-func (f *flattener) addAll(request proto.Message) error {
+func (f *flattener) addAll(request proto.Message, spelt form) error {
 	logData, _ := request.(*logs.LogsData)
 	for _, resource := range logData.GetResourceLogs() {
 		for _, scope := range resource.ScopeLogs {
@@ -75,6 +77,9 @@ func (f *flattener) addAll(request proto.Message) error {
 		for _, scope := range resource.ScopeSpans {
 			for _, s := range scope.Spans {
 				f.addSpan(s)
+				if spelt != jsonForm && len(s.TraceId) != traceIDBytes && len(s.SpanId) != spanIDBytes {
+					f.reject("it has no trace id and no span id: " + signalAdvice)
+				}
 				f.finish(s.Attributes, scope.Scope, resource.Resource.GetAttributes())
 			}
 		}
@@ -85,8 +90,8 @@ func (f *flattener) addAll(request proto.Message) error {
 var severities = [...]string{"TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL"}
 
 func (f *flattener) addLog(r *logs.LogRecord) {
-	f.begin(logNames, cmp.Or(r.TimeUnixNano, r.ObservedTimeUnixNano))
-	f.noteIdentity(r.SpanId, r.ObservedTimeUnixNano)
+	f.begin(logNames, mendNanos(cmp.Or(r.TimeUnixNano, r.ObservedTimeUnixNano)))
+	f.noteIdentity(r.SpanId, mendNanos(r.ObservedTimeUnixNano))
 	severity := r.SeverityText
 	if n := int(r.SeverityNumber); n > 0 {
 		f.scalar("severity_number", value.Int(int64(n)))
@@ -107,6 +112,12 @@ var (
 )
 
 func (f *flattener) addSpan(s *traces.Span) {
+	if start := mendNanos(s.StartTimeUnixNano); start >= event.Year2000 {
+		s.StartTimeUnixNano, s.EndTimeUnixNano = start, mendNanos(s.EndTimeUnixNano)
+	}
+	if f.ignored == nil && (statusCodes[s.Status.GetCode()] == "" || s.Kind != 0 && spanKinds[s.Kind] == "") {
+		f.ignored = fmt.Errorf("a span's status code %d or kind %d is unknown", s.Status.GetCode(), s.Kind)
+	}
 	f.begin(spanNames, s.StartTimeUnixNano)
 	f.noteIdentity(s.SpanId, s.EndTimeUnixNano)
 	f.text("name", s.Name)
@@ -123,7 +134,7 @@ func (f *flattener) addSpan(s *traces.Span) {
 	if len(s.Events) > 0 && f.key("events") {
 		f.list('[', len(s.Events), ']', func(i int) {
 			e := s.Events[i]
-			f.part("time", time.Unix(0, int64(e.TimeUnixNano)).UTC().Format(time.RFC3339Nano), "name", e.Name, e.Attributes)
+			f.part("time", time.Unix(0, int64(mendNanos(e.TimeUnixNano))).UTC().Format(time.RFC3339Nano), "name", e.Name, e.Attributes)
 		})
 	}
 	if len(s.Links) > 0 && f.key("links") {
@@ -133,6 +144,8 @@ func (f *flattener) addSpan(s *traces.Span) {
 		})
 	}
 }
+
+func mendNanos(n uint64) uint64 { return uint64(event.MendNanos(int64(n))) }
 
 func (f *flattener) noteIdentity(spanID []byte, nanos uint64) {
 	f.identified = f.identified || idText(spanID) != "" || nanos >= 1e17 && nanos%1e9 != 0

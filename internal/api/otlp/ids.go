@@ -10,6 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
+const traceIDBytes, spanIDBytes = 16, 8
+
 // readHexIDs corrects the one way in which OTLP's JSON is not protobuf's: its ids
 // are hex. They were read as base64, which loses nothing of 16 or 32 hex digits.
 // An id that really was base64 has its right length already, and is left alone.
@@ -26,7 +28,6 @@ func readHexIDs(request proto.Message) (err error) {
 			}
 		}
 	}
-	const traceIDBytes, spanIDBytes = 16, 8
 	logData, _ := request.(*logs.LogsData)
 	for _, resource := range logData.GetResourceLogs() {
 		for _, scope := range resource.ScopeLogs {

@@ -2,9 +2,11 @@ package otlp
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"regexp"
 	"strconv"
+	"strings"
 
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	traces "go.opentelemetry.io/proto/otlp/trace/v1"
@@ -61,6 +63,7 @@ func cutDeepJSON(text []byte) {
 var intValue = regexp.MustCompile(`"int(?:Value|_value)"\s*:\s*("?([-+.\deE]+)"?)`)
 
 // widenIntegers makes a double of each intValue past int64, which is how JavaScript's SDK writes 1e19.
+// One that a double would round becomes the string of its digits.
 func widenIntegers(text []byte) []byte {
 	return intValue.ReplaceAllFunc(text, func(member []byte) []byte {
 		parts := intValue.FindSubmatch(member)
@@ -69,7 +72,33 @@ func widenIntegers(text []byte) []byte {
 		if notInt == nil || err != nil || math.Abs(number) < 0x1p63 {
 			return member
 		}
+		if _, exact := event.ExactFloat(string(parts[2])); !exact && !bytes.ContainsAny(parts[2], ".eE") {
+			return fmt.Appendf(nil, `"stringValue":"%s"`, parts[2])
+		}
 		return append([]byte(`"doubleValue":`), parts[1]...)
+	})
+}
+
+var namedEnum = regexp.MustCompile(`"(kind|code|severityNumber|severity_number)"\s*:\s*"(\w+)"`)
+
+// numberEnums reads the names that people write where OTLP has numbers, such as "ERROR" or "2" for a status.
+func numberEnums(text []byte) []byte {
+	return namedEnum.ReplaceAllFunc(text, func(member []byte) []byte {
+		parts := namedEnum.FindSubmatch(member)
+		prefix, numbers := "SEVERITY_NUMBER_", logs.SeverityNumber_value
+		switch string(parts[1]) {
+		case "kind":
+			prefix, numbers = "SPAN_KIND_", traces.Span_SpanKind_value
+		case "code":
+			prefix, numbers = "STATUS_CODE_", traces.Status_StatusCode_value
+		}
+		if n, known := numbers[prefix+strings.ToUpper(string(parts[2]))]; known {
+			return fmt.Appendf(nil, `"%s":%d`, parts[1], n)
+		}
+		if n, err := strconv.ParseInt(string(parts[2]), 10, 32); err == nil {
+			return fmt.Appendf(nil, `"%s":%d`, parts[1], n)
+		}
+		return member
 	})
 }
 

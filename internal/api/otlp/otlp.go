@@ -38,12 +38,15 @@ var Signals = []Signal{{
 	dataset: "traces", rejectedName: "rejectedSpans", newRequest: func() proto.Message { return new(traces.TracesData) },
 }}
 
+const signalAdvice = "send logs to /v1/logs and spans to /v1/traces; metrics are not taken"
+
 // Outcome is what came of a request that did not fail. It is an http.Handler that says so.
 type Outcome struct {
 	signal   Signal
 	receipt  ingest.Receipt
 	rejected int
-	reason   string
+	// reason is a warning if none was rejected.
+	reason string
 }
 
 // Export saves one request as one batch. Answer an error with WriteError.
@@ -67,10 +70,13 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 		if err := decode(body, form, request, events); err != nil {
 			return err
 		}
-		return events.addAll(request)
+		return events.addAll(request, form)
 	})
 	if err != nil {
 		return nil, err
+	}
+	if events.ignored != nil && len(events.out) == 0 && events.rejected == 0 {
+		return nil, apierr.New(apierr.BadRequest, "the request has no %s (%.200s): %s", signal.dataset, events.ignored.Error(), signalAdvice)
 	}
 	held.ShrinkTo(cap(events.out))
 	var saved intake.Saved
@@ -86,6 +92,9 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 	}
 	if saved.Ambiguous {
 		events.rejected, events.firstReason = unconverted+bytes.Count(events.out, []byte("\n")), intake.ErrRepeat.Message
+	}
+	if events.ignored != nil && events.rejected == 0 {
+		events.firstReason = fmt.Sprintf("a part of the request was ignored: %.200s", events.ignored.Error())
 	}
 	return &Outcome{signal: signal, receipt: saved.Receipt, rejected: events.rejected, reason: events.firstReason}, err
 }

@@ -261,7 +261,7 @@ func BenchmarkConvert(b *testing.B) {
 	for b.Loop() {
 		held, request := in.Reserve(ingest.Tenant{ID: 1}), new(logs.LogsData)
 		intake.Key(intake.OTLP, "", r, body)
-		if err := errors.Join(decode(body, protobufForm, request, newFlattener(held)), newFlattener(held).addAll(request)); err != nil {
+		if err := errors.Join(decode(body, protobufForm, request, newFlattener(held)), newFlattener(held).addAll(request, protobufForm)); err != nil {
 			b.Fatal(err)
 		}
 		held.Release()

@@ -53,14 +53,14 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 
 func (o *Outcome) encode(f form) []byte {
 	switch {
-	case f == jsonForm && o.rejected == 0:
+	case f == jsonForm && o.reason == "":
 		return []byte("{}")
 	case f == jsonForm:
 		body, _ := json.Marshal(map[string]any{
 			"partialSuccess": map[string]string{o.signal.rejectedName: strconv.Itoa(o.rejected), "errorMessage": o.reason},
 		})
 		return body
-	case o.rejected == 0:
+	case o.reason == "":
 		return nil
 	}
 	return protowire.AppendBytes(protowire.AppendTag(nil, 1, protowire.BytesType), appendNumberAndText(nil, o.rejected, o.reason))

@@ -86,8 +86,7 @@ func decode(body []byte, f form, into proto.Message, events *flattener) (err err
 	held := events.held
 	var messages int
 	if f == jsonForm {
-		intake.MendUTF8(body)
-		intake.MendSurrogates(body)
+		intake.MendJSON(body)
 		cutDeepJSON(body)
 		messages = intake.CountOutsideStrings(body, '{') + countListedStrings(body)
 	} else {
@@ -105,20 +104,20 @@ func decode(body []byte, f form, into proto.Message, events *flattener) (err err
 	if f != jsonForm {
 		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(body, into)
 	} else if len(body) > 0 {
-		err = decodeJSON(body, into)
+		events.ignored, err = decodeJSON(body, into)
 	}
-	if err != nil && f == jsonForm {
+	if f == jsonForm && (err != nil || events.ignored != nil && namedEnum.Match(body)) {
 		// Only now is each record read alone. That takes a copy of the body, and a second decoding.
 		if err := held.Grow(3 * len(body)); err != nil {
 			return err
 		}
-		body = widenIntegers(body)
+		body = numberEnums(widenIntegers(body))
 		kept, dropped, reason := dropUnreadable(body)
 		if dropped > 0 {
 			events.noteRejected(dropped, fmt.Sprintf("it can't be read: %.200s", reason.Error()))
 		}
 		if kept > 0 {
-			err = decodeJSON(body, into)
+			events.ignored, err = decodeJSON(body, into)
 		}
 	}
 	if err != nil {
@@ -150,17 +149,28 @@ func countListedStrings(text []byte) (n int) {
 
 var jsonDecoder = protojson.UnmarshalOptions{DiscardUnknown: true, RecursionLimit: maxJSONNesting + 1}
 
-func decodeJSON(body []byte, into proto.Message) error {
-	if err := jsonDecoder.Unmarshal(body, into); err != nil {
-		return err
+// decodeJSON passes over unknown names, as OTLP says to. ignored is the first of them.
+func decodeJSON(body []byte, into proto.Message) (ignored, err error) {
+	strict := jsonDecoder
+	strict.DiscardUnknown = false
+	ignored = strict.Unmarshal(body, into)
+	if ignored != nil {
+		if err := jsonDecoder.Unmarshal(body, into); err != nil {
+			return nil, err
+		}
 	}
-	return readHexIDs(into)
+	return ignored, readHexIDs(into)
 }
 
 // discardedTag is that of field 15, with a length. No part of a value has that field, so the decoder passes over it.
 const discardedTag = 15<<3 | byte(protowire.BytesType)
 
-// survey counts the messages in an encoded one, mends its strings, and cuts off what is too deep.
+func hasLength(k protoreflect.Kind) bool {
+	return k == protoreflect.StringKind || k == protoreflect.BytesKind || k == protoreflect.MessageKind
+}
+
+// survey counts the messages in an encoded one, mends its strings, and cuts off what is too deep. It refuses a field
+// of the wrong type, which the decoder would pass over: the signals' requests are alike down to their records.
 func survey(data []byte, message protoreflect.MessageDescriptor, depth int) (count int, err error) {
 	fields := message.Fields()
 	for len(data) > 0 && count <= maxMessages {
@@ -169,6 +179,9 @@ func survey(data []byte, message protoreflect.MessageDescriptor, depth int) (cou
 			return 0, errMalformed
 		}
 		field := fields.ByNumber(number)
+		if field != nil && !field.IsPacked() && hasLength(field.Kind()) != (wireType == protowire.BytesType) {
+			return 0, apierr.New(apierr.BadRequest, "field %d is not a %s: %s", number, field.FullName(), signalAdvice)
+		}
 		if field != nil && wireType == protowire.BytesType {
 			_, _, tag := protowire.ConsumeTag(data)
 			content, _ := protowire.ConsumeBytes(data[tag:])
