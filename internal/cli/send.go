@@ -4,24 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"github.com/schollz/progressbar/v3"
-	"golang.org/x/term"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/eventfile"
+	"github.com/lanternwatch/shardlog/internal/filesource"
 )
 
 // Send is `shardlog send`.
 type Send struct {
 	Connection
 	Dataset string   `arg:"" help:"Dataset to add to. The first batch creates it."`
-	Files   []string `arg:"" optional:"" help:"NDJSON, JSON, CSV or Arrow files, plain, gzip or zstd, or Parquet files. Standard input by default."`
+	Files   []string `arg:"" optional:"" help:"NDJSON, JSON, CSV or Arrow files, plain, gzip or zstd, or Parquet files. Each is checked first, and only what the dataset lacks of it is sent. By default standard input, all of which is sent."`
+	Again   bool     `help:"Send all of each file anew, even if it was sent before."`
+	Growing bool     `help:"The files are still being written: leave a last line that has no line end for the next run."`
 	eventfile.Options
 }
 
@@ -34,79 +37,33 @@ func (c *Send) Run(ctx context.Context) error {
 	if len(c.Files) == 0 {
 		c.Files = []string{"-"}
 	}
-	bar, err := newProgressBar(c.Files)
-	if err != nil {
-		return err
+	for _, name := range c.Files {
+		if _, err := os.Stat(name); err != nil && name != "-" {
+			return err
+		}
 	}
-	s := &sender{api: api, dataset: c.Dataset, options: c.Options}
 	if len(c.Text) > 0 && !slices.ContainsFunc(c.Files, c.IsCSV) {
 		return errors.New("--text is for CSV: give --format csv, or a file whose name ends in .csv")
 	}
-	began := time.Now()
+	s, began := &sender{Send: c, api: api}, time.Now()
 	for _, name := range c.Files {
-		err = s.sendFile(ctx, name, bar)
+		err = s.send(ctx, name)
 		if err != nil {
 			err = fmt.Errorf("%s: %w", name, err)
 			break
 		}
 	}
-	_ = bar.Finish() // it is only decoration
 	fmt.Fprintf(os.Stderr, "%s events saved to %s in %s\n", humanize.Comma(s.saved.Load()), c.Dataset, time.Since(began).Round(time.Millisecond))
 	return err
 }
 
-func newProgressBar(files []string) (*progressbar.ProgressBar, error) {
-	var total int64
-	known := true
-	for _, name := range files {
-		info, err := os.Stdin.Stat()
-		if name != "-" {
-			info, err = os.Stat(name)
-		}
-		if err != nil {
-			return nil, err
-		}
-		total, known = total+info.Size(), known && info.Mode().IsRegular()
-	}
-	if !known || total == 0 {
-		total = -1
-	}
-	return newByteBar(total, "sending"), nil
-}
-
-// newByteBar shows only on a terminal. A total of -1 is unknown.
-func newByteBar(total int64, description string) *progressbar.ProgressBar {
-	return progressbar.NewOptions64(total,
-		progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
-		progressbar.OptionSetWriter(os.Stderr),
-		progressbar.OptionSetDescription(description),
-		progressbar.OptionShowBytes(true),
-		progressbar.OptionShowCount(),
-		progressbar.OptionThrottle(100*time.Millisecond),
-		progressbar.OptionClearOnFinish(),
-		// Otherwise a goroutine of the bar's own draws it, and races with its end.
-		progressbar.OptionSetSpinnerChangeInterval(0),
-	)
-}
-
-// progress never fails a read, as the bar would if a file grew past its first size.
-type progress struct{ bar *progressbar.ProgressBar }
-
-func (p progress) Write(b []byte) (int, error) {
-	_ = p.bar.Add(len(b))
-	return len(b), nil
-}
-
 type sender struct {
-	api     *client.Client
-	dataset string
-	options eventfile.Options
-	saved   atomic.Int64
+	*Send
+	api   *client.Client
+	saved atomic.Int64
 }
 
-func (s *sender) count(r client.Receipt) { s.saved.Add(int64(r.Events)) }
-
-func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.ProgressBar) error {
+func (s *sender) send(ctx context.Context, name string) error {
 	file := os.Stdin
 	if name != "-" {
 		var err error
@@ -115,16 +72,29 @@ func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.Pro
 			return err
 		}
 		defer file.Close()
+		// An empty file is read as a pipe is, since those in /proc claim to be. What it got meanwhile would be in no source.
+		if _, err := file.ReadAt(make([]byte, 1), 0); err == io.EOF {
+			return nil
+		}
 	}
-	events, err := eventfile.Open(file, s.options)
+	events, err := eventfile.Open(file, s.Options)
 	if err != nil {
 		return err
 	}
-	events.Progress = progress{bar}
 	events.Warn = func(warning string) { fmt.Fprintf(os.Stderr, "warning: %s: %s\n", name, warning) }
+	if name != "-" && events.IsRegular() {
+		return s.sendFile(ctx, name, events)
+	}
+	total := int64(-1)
+	if events.IsRegular() {
+		total = events.Size()
+	}
+	bar := newByteBar(total, "sending")
+	defer bar.Finish()
+	events.Progress = progress{bar}
 	// A read from a pipe or a terminal cannot be interrupted, so don't wait for one.
 	result := make(chan error, 1)
-	go func() { result <- s.send(ctx, events) }()
+	go func() { result <- s.sendStream(ctx, events) }()
 	select {
 	case err := <-result:
 		return err
@@ -133,14 +103,62 @@ func (s *sender) sendFile(ctx context.Context, name string, bar *progressbar.Pro
 	}
 }
 
-func (s *sender) send(ctx context.Context, events *eventfile.File) error {
-	w := s.api.NewWriter(s.dataset, client.WriterConfig{OnReceipt: s.count})
+func (s *sender) sendStream(ctx context.Context, events *eventfile.File) error {
+	w := s.api.NewWriter(s.Dataset, client.WriterConfig{OnReceipt: func(r client.Receipt) { s.saved.Add(int64(r.Events)) }})
 	err := events.Each(func(e eventfile.Event) error { return w.WriteJSON(ctx, e.JSON) })
 	if err != nil {
 		_ = w.Discard(ctx) // so that a short input is saved whole or not at all. If ctx has ended, Close says so
 	}
 	if closeErr := w.Close(ctx); closeErr != nil {
 		return closeErr
+	}
+	return err
+}
+
+// sendFile sends a regular file as a source. The bar is only decoration, so its errors are ignored.
+func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.File) error {
+	path, err := filepath.Abs(name)
+	if err != nil {
+		return err
+	}
+	bar := newByteBar(events.Size(), "checking")
+	defer func() { _ = bar.Finish() }()
+	events.Progress = progress{bar}
+	say := func(news string) {
+		_ = bar.Clear()
+		fmt.Fprintf(os.Stderr, "%s: %s\n", name, news)
+	}
+	if events.EndsInMidLine() && (s.Growing || events.IsGrowing()) {
+		say("its last line is still being written, and is left for the next run")
+		if err := events.OmitLastLine(); err != nil {
+			return err
+		}
+	}
+	source := filesource.Sender{Client: s.api, Dataset: s.Dataset, Again: s.Again, Say: say}
+	source.Sending = func(skipped, total int64) error {
+		_ = bar.Finish()
+		bar, events.Progress = newCountBar(total-skipped, "sending"), nil
+		if skipped == 0 {
+			return nil
+		}
+		retyped, err := events.Retyped(skipped)
+		for _, warning := range retyped {
+			events.Warn(warning)
+		}
+		return err
+	}
+	source.Saved = func(events int64) {
+		s.saved.Add(events)
+		_ = bar.Add64(events)
+	}
+	err = source.Send(ctx, filesource.File{Path: path, Each: func(visit func(json, content []byte) error) error {
+		return events.Each(func(e eventfile.Event) error { return visit(e.JSON, e.Raw) })
+	}})
+	switch {
+	case err != nil && ctx.Err() != nil:
+		return errors.New("interrupted: to go on, send it once more, without --again")
+	case errors.Is(err, filesource.ErrBadFile) && events.EndsInMidLine():
+		return fmt.Errorf("%w. If the fault is in a last line that is still being written, give --growing", err)
 	}
 	return err
 }

@@ -32,7 +32,7 @@ func (f *File) readCSV(text io.Reader, emit func(Event) error) error {
 		}
 		f.columns = columns
 	}
-	w := rowWriter{columns: f.columns, emit: emit}
+	w := rowWriter{names: t.header.raw, columns: f.columns, emit: emit}
 	return t.each(allRows, w.write)
 }
 
@@ -78,7 +78,7 @@ const windowWait, windowBytes = time.Second, 16 << 20
 
 // streamCSV types each window of rows by all the rows so far.
 func (f *File) streamCSV(t *table, emit func(Event) error) error {
-	s, w := newSurvey(t, f.options), rowWriter{emit: emit}
+	s, w := newSurvey(t, f.options), rowWriter{names: t.header.raw, emit: emit}
 	rows, stop := make(chan row, 1024), make(chan struct{})
 	defer close(stop)
 	var readErr error
@@ -158,6 +158,8 @@ func (f *File) sendWindow(s *survey, w *rowWriter, window []row, isWhole bool) e
 
 // rowWriter makes events of rows.
 type rowWriter struct {
+	// names is the header's raw form, until it has led the first event's.
+	names   string
 	columns []column
 	emit    func(Event) error
 	event   Event
@@ -168,7 +170,8 @@ func (w *rowWriter) write(r row) error {
 	for i, c := range r.cells {
 		json = w.columns[i].appendMember(json, c)
 	}
-	w.event = Event{append(json, '}'), append(w.event.Raw[:0], r.raw...)}
+	raw := append(append(w.event.Raw[:0], w.names...), r.raw[:len(r.raw)-1]...)
+	w.event, w.names = Event{append(json, '}'), raw}, ""
 	if err := w.emit(w.event); err != nil {
 		return atLine(r.line, err)
 	}

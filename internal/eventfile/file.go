@@ -52,6 +52,7 @@ type Event struct {
 	// JSON is one object, with no line end.
 	JSON []byte
 	// Raw is its content in a form that does not depend on the rest of the file, as a CSV's types do.
+	// That of half a line begins that of the whole. Files' sources keep hashes of it, so it must not change.
 	Raw []byte
 }
 
@@ -144,7 +145,7 @@ func (f *File) read(emit func(Event) error) error {
 	case format == "csv":
 		return f.readCSV(text, emit)
 	case format == "lines":
-		return f.readLines(text, whole)
+		return f.readLines(text, emit)
 	}
 	return readJSON(text, whole)
 }

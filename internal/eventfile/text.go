@@ -122,7 +122,7 @@ func trimLineEnd(line []byte) []byte {
 func beginsAsUTF16(line []byte) bool { return bytes.IndexByte(line[:min(len(line), 2)], 0) >= 0 }
 
 // readLines makes each line that is not blank the body of an event.
-func (f *File) readLines(in io.Reader, emit func([]byte) error) error {
+func (f *File) readLines(in io.Reader, emit func(Event) error) error {
 	lines := newLineReader(in)
 	lines.keepCR = true // progress bars write those
 	var json []byte
@@ -137,6 +137,6 @@ func (f *File) readLines(in io.Reader, emit func([]byte) error) error {
 			f.warn("encoding", "line %d: %v. Its stray bytes become U+FFFD", lines.number, errNotUTF8)
 		}
 		json = append(appendString(append(json[:0], `{"body":`...), string(line)), '}')
-		return emit(json)
+		return emit(Event{json, line})
 	})
 }

@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"worker", "balance"},
 	{"control", "replay", "writer"},
 	{"log", "blob"},
-	{"relational", "eventfile"},
+	{"relational", "eventfile", "filesource"},
 	{"shard", "engine", "event"},
 	{"sql", "block", "exact", "sketch", "quota", "idempotency"},
 	{"clock", "flight", "pressure", "rpc", "certs", "disk", "cluster", "place"},

@@ -1,0 +1,31 @@
+# A file's identity
+
+**Problem.** `send` must find [its source](sources.md) again with only the ingest scope, perhaps from another machine. A wrong match skips events, and a missed one doubles them.
+The options were weighed by their failures, and only the last was built.
+
+| Known by | Fails when |
+| --- | --- |
+| Path | A rotated log is skipped up to the old length, and is doubled under its new name. |
+| Inode | Inodes are reused, and a copy or an editor's save gets a new one. |
+| A hash of all of it | A file that has grown is doubled. |
+| A hash of its start | Logs with one banner skip each other, and an edit further on goes unseen. |
+| A state file beside it | That can't be written in one step with the batch, and containers lose it. |
+| **Its start finds candidates, and a hash of all that is saved decides** | See below. |
+
+So a source keeps a few bytes of metadata with its offset, as a Kafka commit does. Each batch also names the metadata that it follows. Without that,
+two senders of files that differ late could interleave: one's batch 7 is refused, and its batch 8, already in flight, fits.
+
+**Offsets count events, not bytes,** so that they mean the same for gzip, Parquet and a JSON array, and a log that was rotated and compressed still resumes. Resuming reads the file from its start, which the check does anyway.
+
+**The name hashes 16 events.** With one, every log that has a banner would join one chain of candidates, and a thousand such files would cost half a million reads. A shorter file is named by all of its events, so 16 names are tried at once.
+
+**An edit in the first lines changes the name,** and would look like a rotation. A second source, named by the path, points at the last one sent from there. The first idea was to search the file for that source's last few events.
+A MinHash of six events is no larger, and also recognises a file that was sorted, trimmed or changed at both ends. If half of them are there, `send` refuses.
+
+**What can't be told.** An edited copy at another path looks just like another file that begins alike. Refusing both would stop scripts that work today, so it is sent, with a remark if its first 16 events agree.
+Two files with the very same events look like a copy, and the second is skipped with a remark.
+
+**Half a last line.** Leaving it out by default would let a truncated download succeed, and would never send the last row of the many CSV files that lack a final line end.
+Asking whether the file is open for writing fails for a script that holds its temporary file open. So it is left out only with `--growing`, or if the file grows within half a second.
+
+**Idle files are forgotten only at the quota.** Forgetting them on day 31 would double every file that is sent again after that, for no gain while there is room.

@@ -1,0 +1,85 @@
+package contract
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+// sendStep writes a file and sends it. The command must say something, or for "" only how many events it saved.
+type sendStep struct {
+	file, content, flag string
+	status              int
+	says                string
+	// rows is how many the dataset has afterwards.
+	rows int
+}
+
+func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "4")
+	admin, owner := caller{t, c.URL, c.AdminToken}, c.Tenant("acme")
+	ingestOnly := decode[struct{ Token string }](admin.call("POST", "/v1/tenants/acme/tokens", `{"scopes": ["ingest"]}`)).Token
+	const other, banner = "{\"n\": -1}\n", "{\"starting\": true}\n"
+	hundred := numbered(0, 100)
+	first := sendStep{"a", hundred, "", 0, "", 100}
+	edited := func(content string) []sendStep {
+		return []sendStep{first, {"a", content, "", 1, "--again", 100}, {"a", numbered(0, 101), "", 0, "resuming", 101}}
+	}
+	for name, steps := range map[string][]sendStep{
+		"grown": {
+			{"a", numbered(0, 1), "", 0, "", 1}, {"a", numbered(0, 12_000), "", 0, "1 of its 12,000", 12_000},
+			{"a", numbered(0, 12_000), "", 0, "already saved", 12_000}, {"b", numbered(0, 12_001), "", 0, "resuming", 12_001},
+		},
+		"bad_line": {first, {"b", numbered(100, 12_000) + "{\"a\": 1, \"a\": 2}\n" + other, "", 1, "line 12001", 100}},
+		"again":    {first, {"a", hundred, "--again", 0, "", 200}, {"a", numbered(0, 101), "", 0, "resuming", 201}, {"b", numbered(0, 101), "", 0, "already saved", 201}},
+		"copied":   {first, {"b", hundred, "", 0, "already saved", 100}, {"c", strings.ReplaceAll(hundred, "\n", "\r\n"), "", 0, "already saved", 100}},
+		"rotated": {
+			{"a", banner + hundred, "", 0, "", 101}, {"a", banner + numbered(200, 150), "", 0, "not the file", 252},
+			{"a.1.gz", gzipped(banner + numbered(0, 110)), "", 0, "resuming", 262},
+		},
+		"replaced":      {first, {"a", numbered(100, 3), "", 0, "not the file", 103}, {"a", hundred, "", 0, "already saved", 103}},
+		"edited_first":  edited(other + numbered(1, 99)),
+		"edited_middle": edited(numbered(0, 50) + other + numbered(51, 60)),
+		"edited_last":   edited(numbered(0, 99) + other),
+		"reordered":     edited(numbered(50, 50) + numbered(0, 50)),
+		"truncated":     edited(numbered(0, 5)),
+		"alike": {
+			first, {"b", numbered(0, 99) + other, "", 0, "as a new file", 200}, {"a", numbered(0, 101), "", 0, "resuming", 201},
+			{"c", numbered(0, 99) + other + other, "", 0, "resuming", 202},
+		},
+		"older_copy":   {first, {"b", numbered(0, 70), "", 1, "--again", 100}},
+		"sample_first": {first, {"b", numbered(0, 300), "", 0, "resuming", 300}, {"a", hundred, "", 0, "already saved", 300}},
+		"half_written": {
+			first, {"a", numbered(0, 101) + `{"n": 1`, "", 1, "--growing", 100}, {"a", numbered(0, 101) + `{"n": 1`, "--growing", 0, "last line", 101},
+			{"a", strings.TrimSpace(numbered(0, 102)), "", 0, "resuming", 102}, {"a", numbered(0, 103), "", 0, "resuming", 103},
+		},
+		"half_written_csv": {
+			{"a.csv", "n,s\n1,one\n2,t", "--growing", 0, "last line", 1}, {"a.csv", "n,s\n1,one\n2,two\n3,thr", "", 0, "resuming", 3},
+			{"a.csv", "n,s\n1,one\n2,two\n3,three\n", "", 1, "event 3", 3}, {"a.csv", "n,s\n1,one\n2,two\n3,three\n4,four\n", "", 0, "resuming", 4},
+		},
+		"half_written_text":  {{"a", "one\ntw", "--format=lines", 0, "", 2}, {"a", "one\ntwo\nthree\n", "--format=lines", 1, "event 2", 3}},
+		"half_written_moved": {{"a", hundred + "tw", "--format=lines", 0, "", 101}, {"b", hundred + "two\nthree\n", "--format=lines", 1, "event 101", 102}},
+		"other_columns":      {{"a.csv", "n\n1\n", "", 0, "", 1}, {"b.csv", "m\n1\n", "", 0, "", 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			me, dir := caller{t, c.URL, owner}, t.TempDir()
+			for i, step := range steps {
+				path := filepath.Join(dir, step.file)
+				if err := os.WriteFile(path, []byte(step.content), 0o600); err != nil {
+					t.Fatal(err)
+				}
+				_, said := me.as(ingestOnly).shardlog(step.status, "", append([]string{"send", name, path}, strings.Fields(step.flag)...)...)
+				if !strings.Contains(said, step.says) || step.says == "" && strings.Count(said, "\n") != 1 {
+					t.Errorf("step %d said %q, want %q", i+1, said, step.says)
+				}
+				me.wantRows("SELECT count(*) FROM "+name, fmt.Sprintf("[[%d]]", step.rows))
+			}
+		})
+	}
+}
