@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -59,7 +60,7 @@ func TestConfirmingTheMembersEndsTheRefusalsAfterTheControlLogWentBack(t *testin
 	afterARemoval(t, func(t *testing.T, s *server, _ *notingShards, _ logtypes.Position) {
 		ctx, layout, forgotten := t.Context(), shard.Layout{Shards: 2}, logtypes.StartOfHistory(9)+7
 		shards := writer.New(writer.Config{Log: logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }), Layout: layout})
-		s.Shards, s.Reconciler = shards, shards
+		s.Shards, s.Reconciler = shards, &rollback.Cluster{Log: shards.Log, Layout: layout}
 		expect := func(confirmed confirmations, behind bool) {
 			t.Helper()
 			if left, err := s.reviewRecovery(ctx, confirmed); err != nil || left.MembersBehind != behind {

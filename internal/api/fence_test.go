@@ -20,6 +20,7 @@ import (
 // notingShards remembers the list that was required, and what that was when they were reconciled.
 type notingShards struct {
 	Reconciler
+	Shards
 	required, resumedWith logtypes.Position
 }
 

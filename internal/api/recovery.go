@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log/recovery"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -172,14 +173,12 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 	return reply, nil
 }
 
-// Reconciler is a writer.Client.
+// Reconciler is a rollback.Cluster.
 type Reconciler interface {
 	Reconcile(context.Context) error
-	Keyless(context.Context) (map[shard.DatasetID]logtypes.Time, error)
-	Aftermath(context.Context) (writer.Aftermath, error)
+	Aftermath(context.Context) (rollback.Aftermath, error)
 	EndReplays(context.Context, shard.Epoch) error
 	DiscardGivenUp(context.Context, logtypes.Shard, []shard.CollectionHold) error
-	ResumeRetention(context.Context, shard.DatasetID) error
 }
 
 // keylessDataset was taken from a checkpoint, and has got back batches without their keys.
@@ -192,9 +191,9 @@ type keylessDataset struct {
 func (s *server) keylessDatasets(ctx context.Context) (list []keylessDataset, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	until, err := s.Reconciler.Keyless(ctx)
+	after, err := s.Reconciler.Aftermath(ctx)
 	for _, tenant := range s.View.Tenants() {
-		for id, at := range until {
+		for id, at := range after.Keyless {
 			if id.Tenant == tenant.ID {
 				list = append(list, keylessDataset{tenant.Name, id.Name, at.Std()})
 			}

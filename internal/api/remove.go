@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 const (
@@ -203,6 +204,7 @@ type ListRequirer interface {
 type Shards interface {
 	ListRequirer
 	RequiredList(context.Context) (logtypes.Position, error)
+	ResumeRetention(context.Context, shard.DatasetID) error
 }
 
 // fence is fenceWriters, and sees to it that the current list meets what the shards require. It does not if the

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // confirmationsAtOnce bounds the datasets and shards in which the operator's word is being carried out.
@@ -116,7 +116,7 @@ func (s *server) reviewTime(ctx context.Context, confirmed bool) (*unwitnessedTi
 }
 
 // endAftermath ends what the operator has confirmed, and takes it out of after.
-func (s *server) endAftermath(ctx context.Context, after *writer.Aftermath, confirmed confirmations) error {
+func (s *server) endAftermath(ctx context.Context, after *rollback.Aftermath, confirmed confirmations) error {
 	var steps errgroup.Group
 	steps.SetLimit(confirmationsAtOnce)
 	if epoch := after.Epoch; confirmed.EndReplays && epoch != 0 {
@@ -125,7 +125,7 @@ func (s *server) endAftermath(ctx context.Context, after *writer.Aftermath, conf
 	}
 	if confirmed.Retention {
 		for id := range after.Retentions {
-			steps.Go(func() error { return s.Reconciler.ResumeRetention(ctx, id) })
+			steps.Go(func() error { return s.Shards.ResumeRetention(ctx, id) })
 		}
 		after.Retentions = nil
 	}

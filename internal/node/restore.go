@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logserver"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -61,7 +62,7 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 	}
 	// The new cluster's id is random, and every host has it.
 	epoch := shard.EpochFrom(file.ID)
-	start := shard.StartHistory(machines, epoch, time.Duration(file.KeyWindow))
+	start := rollback.Restore(machines, epoch, time.Duration(file.KeyWindow))
 	initial := func(s logtypes.Shard) log.Initial {
 		if s == logtypes.Control {
 			return log.Initial{Position: m.Control, Machine: tenants}

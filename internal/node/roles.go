@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
 	"github.com/lanternwatch/shardlog/internal/retention"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -101,8 +102,8 @@ func (n *node) beIngest() error {
 	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, dryRuns.SetMembers)
 	n.api.DryRuns = dryRuns
-	shards := writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Now: n.clock.Estimate, Clock: n.clock})
-	n.api.Reconciler, n.api.Shards = shards, shards
+	n.api.Shards = writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), Now: n.clock.Estimate, Clock: n.clock})
+	n.api.Reconciler = &rollback.Cluster{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Clock: n.clock}
 	n.api.Alerts = n.alertStore(queryNodes)
 	n.api.Alerts.Charge = func(t control.Tenant) error {
 		return role.Take(ingest.Tenant{ID: t.ID}, quota.DefinitionChangesPerMinute, 1)

@@ -51,7 +51,7 @@ func TestGivenUpBlocksOutlastAWorkerThatWaitedForTheRecovery(t *testing.T) {
 			s.config.Log = log.WatchHistory(logs, 1, func(logtypes.Shard) {})
 			defer s.startWorker()()
 			time.Sleep(3 * time.Minute)
-			if err := cmp.Or(err, s.writer.Reconcile(t.Context())); err != nil {
+			if err := cmp.Or(err, clusterOf(s.writer).Reconcile(t.Context())); err != nil {
 				t.Fatal(err)
 			}
 			time.Sleep(15 * time.Minute)

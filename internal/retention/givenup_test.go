@@ -57,12 +57,12 @@ func (a *afterALoss) loseBlocks() (young, old string) {
 	last := a.append(a.lost, &shard.Release{})
 	young, _ = a.upload(a.lost, time.Hour)
 	old, _ = a.upload(a.lost, 240*time.Hour)
-	a.must(cmp.Or(a.logs.Lose(a.lost, last), a.writer.Reconcile(a.Context())))
+	a.must(cmp.Or(a.logs.Lose(a.lost, last), clusterOf(a.writer).Reconcile(a.Context())))
 	return young, old
 }
 
 func (a *afterALoss) holds() []shard.CollectionHold {
-	after, err := a.writer.Aftermath(a.Context())
+	after, err := clusterOf(a.writer).Aftermath(a.Context())
 	a.must(err)
 	return after.GivenUp[a.lost]
 }
@@ -197,7 +197,7 @@ func TestOnlyAnOperatorDiscardsGivenUpBlocks(t *testing.T) {
 				if left, _ := a.writer.Unerased(a.Context(), a.id); len(left) > 0 {
 					a.Errorf("the hold keeps %v from being erased", left)
 				}
-				a.must(a.writer.DiscardGivenUp(a.Context(), a.lost, a.holds()))
+				a.must(clusterOf(a.writer).DiscardGivenUp(a.Context(), a.lost, a.holds()))
 				time.Sleep(15 * time.Minute)
 				a.expect(false, a.young, a.old)
 			})
@@ -206,7 +206,7 @@ func TestOnlyAnOperatorDiscardsGivenUpBlocks(t *testing.T) {
 }
 
 func (a *afterALoss) inEpoch() context.Context {
-	after, err := a.writer.Aftermath(a.Context())
+	after, err := clusterOf(a.writer).Aftermath(a.Context())
 	a.must(err)
 	return writer.WithEpoch(a.Context(), after.Epoch)
 }
@@ -231,7 +231,7 @@ func TestASecondLossAWeekLaterAddsItsOwnHold(t *testing.T) {
 		search()
 		a.expect(true, first, second)
 		a.expect(false, between)
-		a.must(a.writer.DiscardGivenUp(a.Context(), a.lost, seen))
+		a.must(clusterOf(a.writer).DiscardGivenUp(a.Context(), a.lost, seen))
 		if warning := search(); !strings.Contains(warning, "gave up") {
 			t.Errorf("the warning is %q", warning)
 		}
@@ -252,7 +252,7 @@ func TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		last := a.append(a.lost, &shard.Release{})
 		block := a.saveToLost(forgotten, 1)
-		a.must(cmp.Or(logs.Lose(a.lost, last), a.writer.Reconcile(t.Context())))
+		a.must(cmp.Or(logs.Lose(a.lost, last), clusterOf(a.writer).Reconcile(t.Context())))
 		defer a.run(a.newWorker(logs, 0))()
 		a.must(a.writer.Drop(a.inEpoch(), a.id, "token"))
 		time.Sleep(time.Hour)

@@ -5,7 +5,9 @@ import (
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // Warning says what a rollback has left on the disks until an operator decides, in the shards that this node follows.
@@ -34,4 +36,8 @@ func (n *Node) countHeld() (retentions, givenUp int) {
 		})
 	}
 	return retentions, givenUp
+}
+
+func clusterOf(c *writer.Client) *rollback.Cluster {
+	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout}
 }

@@ -62,7 +62,7 @@ func testLostRetention(t *testing.T, width shard.Width, losers []int, test func(
 			_ = a.node.expire(limited, s, a.id) // it has no reader yet to wait for
 			cancel()
 		}
-		a.must(a.writer.Reconcile(ctx))
+		a.must(clusterOf(a.writer).Reconcile(ctx))
 		running.Go(func() { a.node.Run(ctx) })
 		test(a)
 	})
@@ -85,7 +85,7 @@ func (a *lostRetention) expectAfter(wait time.Duration, eventsKept, held bool) {
 			a.Fatalf("shard %d has %d blocks, and its event should be kept: %v", s, q.Blocks, eventsKept)
 		}
 	}
-	listed, err := a.writer.Aftermath(a.Context())
+	listed, err := clusterOf(a.writer).Aftermath(a.Context())
 	a.must(err)
 	if warning := a.node.Warning(); (listed.Retentions[a.id] == time.Hour) != held || strings.Contains(warning, "nothing expires") != held {
 		a.Fatalf("the retention should be held: %v, but the list is %v and the warning %q", held, listed, warning)

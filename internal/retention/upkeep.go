@@ -284,7 +284,7 @@ func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []sha
 	// A log that has gone back names none of the blocks into which its lost records merged its own.
 	// If those are gone, and no checkpoint could be found to say so, an orphan has their events' last copy.
 	if len(q.Orphans) > 0 && at.History() > 0 {
-		if lacks, err := n.client.LacksBlocks(ctx, s); lacks || err != nil {
+		if lacks, err := clusterOf(n.client).LacksBlocks(ctx, s); lacks || err != nil {
 			return err
 		}
 	}

@@ -33,7 +33,7 @@ func TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem(t *testing.T)
 	if err := restored.Restore(m.abridged(m.SnapshotBytes() - 5*perReceipt).Freeze()(nil)); err != nil || !bytes.Equal(before, m.Snapshot(nil)) {
 		t.Fatalf("the running shard has changed, or: %v", err)
 	}
-	StartHistory([]*Machine{restored}, 1, time.Hour)
+	RestoreCluster([]*Machine{restored}, 1, time.Hour)
 
 	now = now.Add(time.Hour)
 	for key := range byte(20) {

@@ -46,6 +46,6 @@ func TestStoredHistoryOfLists(t *testing.T) {
 
 	// A cluster that is restored from a backup begins with version zero.
 	h.last = logtypes.StartOfHistory(1)
-	restored.startAt(h.last)
+	restored.StartHistory(h.last, 1, window)
 	h.add(home, Applied, data(keyIn(2), 0))
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A stored checkpoint ends with the receipts of the shard's latest batches. Readers skip them.
-// They are for a salvage (see salvage.go), after which those batches will be sent again.
+// They are for a salvage (see rollback_salvage.go), after which those batches will be sent again.
 
 // MaxCheckpointKeys bounds that trailer to about 550 KB. The keys of a whole window
 // can be hundreds of megabytes, and a busy shard has a checkpoint every few seconds.

@@ -89,7 +89,7 @@ func TestStoredHistoryOfWholeHashes(t *testing.T) {
 	}
 	all := []*Machine{NewMachine(h.layout, 0), NewMachine(h.layout, 1), NewMachine(h.layout, 2), NewMachine(h.layout, 3)}
 	all[home] = restored
-	StartHistory(all, 1, time.Hour)
+	RestoreCluster(all, 1, time.Hour)
 	if r, _ := restored.memories[id].batches.find(newKey); r.Tail != receipts[1].Tail {
 		t.Errorf("a restored cluster has %+v", r)
 	}

@@ -55,16 +55,6 @@ func (m *Machine) deleteSpan(id DatasetID) (span uint32) {
 	return span
 }
 
-// Parts returns the shard's part of each dataset that it has had a share in.
-func (m *Machine) Parts() (parts []Part) {
-	for _, id := range m.catalog.Datasets() {
-		if p := m.part(id); !p.IsNameOnly() {
-			parts = append(parts, p)
-		}
-	}
-	return parts
-}
-
 // IsNameOnly reports whether the shard only lists the dataset, or has been told that it is about to spread there.
 func (p Part) IsNameOnly() bool {
 	return !p.Metadata.Exists && p.Metadata.Route.Change == 0 && p.Metadata.Settings.Version == 0 && !p.HasBlocks

@@ -190,8 +190,8 @@ func (m *Machine) code(c *codec.Codec) {
 	codec.List(c, &m.marks, codeCheckpoint)
 	all := append(m.catalog.sections(), perDataset(tagMemories, m.memories, (*memory).sections))
 	all = append(all, codec.Optional(tagTenants, len(m.tenants) > 0, m.codeTenants), codec.Optional(tagAudits, len(m.audits) > 0, m.codeAudits))
-	all = append(all, m.reconciliation.section(), m.salvageSection(), lossesSection(&m.reconciliation.homeLosses), m.callsSection(), m.callHashesSection(), listSection(&m.requiredList))
-	all = append(append(all, codec.Optional(tagEpoch, m.guard.Epoch != 0, m.guard.code), m.serviceSection()), m.recoveryV1Sections()...)
+	all = append(all, m.callsSection(), m.callHashesSection(), listSection(&m.requiredList))
+	all = append(append(all, m.serviceSection()), m.rollbackSections()...)
 	c.Sections(codec.ByTag(all)...)
 }
 

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -12,7 +13,7 @@ import (
 // every receipt for that key; and every live block lies in its dataset's read set.
 func (m *Machine) CheckInvariants() error {
 	c := m.catalog
-	if broken := c.brokenInvariant(); broken != "" {
+	if broken := cmp.Or(c.brokenInvariant(), m.brokenRollbackInvariant()); broken != "" {
 		return fmt.Errorf("shard %d breaks the invariant that %s", c.shard, broken)
 	}
 	for id, d := range c.datasets {

@@ -136,7 +136,7 @@ type memory struct {
 
 	// extent, in the home, is the most shards that a rollback found the dataset on. Those past the read set may have deletes that the rest lost.
 	extent uint32
-	// resumed is only for stored records: see recovery_v1.go.
+	// resumed is only for stored records: see rollback_v1.go.
 	resumed logtypes.Time
 
 	// deletes holds the home shard's keys, with the span in Shard. Elsewhere it

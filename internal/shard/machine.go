@@ -33,12 +33,7 @@ type Machine struct {
 	// requiredList is the highest Version of any RequireList.
 	requiredList logtypes.Position
 
-	reconciliation Reconciliation
-	guard          ReplayGuard
-	sparing        sparing
-	setbacks       []setback
-	// salvage has the parts that this round's Salvage records have brought.
-	salvage []byte
+	rollbacks
 
 	// entry is set on a log node, and is no part of the state: see room.go.
 	entry *ledgerEntry

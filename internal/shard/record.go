@@ -109,7 +109,7 @@ type Delete struct {
 	UnlessAfter logtypes.Position
 	// Epoch is the one that the request named, or zero.
 	Epoch Epoch
-	// UnlessResumed is only in stored records: see recovery_v1.go.
+	// UnlessResumed is only in stored records: see rollback_v1.go.
 	UnlessResumed logtypes.Time
 	// RenewsSpan has the home shard remember a span that the delete inherits for the delete's own life: see
 	// rememberKeyless. Only earlier builds left it out of a delete without a key.

@@ -47,7 +47,7 @@ func TestStoredHistoryOfServiceAndWitnessedTime(t *testing.T) {
 		machines[s] = NewMachine(h.layout, logtypes.Shard(s))
 	}
 	machines[home] = h.machines[home]
-	h.last, h.now = StartHistory(machines, 1, window), h.now.Add(time.Hour)
+	h.last, h.now = RestoreCluster(machines, 1, window), h.now.Add(time.Hour)
 	send(KeyConflict, witnessed())
 	if len(machines[home].memories[id].batches.receipts) != 1 {
 		t.Error("the key went in a restore")

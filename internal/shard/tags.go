@@ -39,7 +39,7 @@ const (
 	tagTwins              codec.Tag = 33
 	tagDropKey            codec.Tag = 34
 	tagDoubts             codec.Tag = 35
-	tagMend               codec.Tag = 36
+	tagCarriedDrop        codec.Tag = 36
 	tagByKey              codec.Tag = 37
 	tagUnlessAfter        codec.Tag = 39
 	tagRetentionHeld      codec.Tag = 44

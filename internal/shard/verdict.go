@@ -42,7 +42,7 @@ const (
 	Late
 	// OldList: the blobs were put by a list of blob nodes from before a forced removal. Put them again by a later one.
 	OldList
-	// EpochRequired: the request may be a harmful replay from before a rollback: see epoch.go.
+	// EpochRequired: the request may be a harmful replay from before a rollback: see rollback_epoch.go.
 	EpochRequired
 	outcomes
 )

@@ -49,7 +49,7 @@ func TestAShardThatHasLostARequireListGetsItAgain(t *testing.T) {
 		store := blobtest.NewStore()
 		store.SetListVersion(7)
 		current := New(Config{Log: logs, Blobs: store, Layout: stale.Layout})
-		err := errors.Join(saveOne(t.Context(), stale, 0), current.RequireList(t.Context(), 7), logs.Lose(0, 1), current.Reconcile(t.Context()))
+		err := errors.Join(saveOne(t.Context(), stale, 0), current.RequireList(t.Context(), 7), logs.Lose(0, 1), current.cluster().Reconcile(t.Context()))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// This is the writer's side of the replay period that follows a rollback: see shard/epoch.go.
+// This is the writer's side of the replay period that follows a rollback: see shard/rollback_epoch.go.
 
 // screenLife is how long a screen may refuse batches after the period has ended. What it lets through, the shard checks.
 const screenLife = time.Second

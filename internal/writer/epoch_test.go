@@ -35,7 +35,7 @@ func (s *story) want(refused bool, call string) {
 
 // The shortcut of judging only in the home fails: that recognizes the delete, and another shard has lost it.
 func TestEachShardJudgesAReplayedDelete(t *testing.T) {
-	eachSetback(t, func(s *story, goBack func(cut)) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
 		s.widen(2)
 		before := s.now()
 		n := s.do("delete", 1)
@@ -51,7 +51,7 @@ func TestEachShardJudgesAReplayedDelete(t *testing.T) {
 // Those go to shards that have joined since, too.
 func TestADeleteThatCameSinceGuardsAsWell(t *testing.T) {
 	for _, call := range []string{"delete of ann", "drop"} {
-		eachSetback(t, func(s *story, goBack func(cut)) {
+		eachRollback(t, func(s *story, goBack func(cut)) {
 			s.widen(1)
 			before := s.now()
 			s.do("batch of ann", 12)
@@ -72,7 +72,7 @@ func TestADeleteThatCameSinceGuardsAsWell(t *testing.T) {
 
 // The shortcut of counting epochs fails: both rollbacks go to one state, and so would get one number.
 func TestAReplayCannotNameTheEpochOfASecondRollback(t *testing.T) {
-	eachSetback(t, func(s *story, goBack func(cut)) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
 		s.do("batch", 1)
 		before, original := s.now(), s.logs
 		s.do("batch", 1)
@@ -124,7 +124,7 @@ func (s *story) erase(partition uint32) {
 }
 
 func TestAConditionThatEveryShardHasErasedMatchesAll(t *testing.T) {
-	eachSetback(t, func(s *story, goBack func(cut)) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
 		s.widen(2)
 		before := s.now()
 		s.do("batch", 1)
@@ -141,7 +141,7 @@ func TestAConditionThatEveryShardHasErasedMatchesAll(t *testing.T) {
 // The delete comes between the search of the block and its record.
 func TestADeleteThatOvertakesAReplayedBatchStopsIt(t *testing.T) {
 	for _, call := range []string{"delete of ann", "drop"} {
-		eachSetback(t, func(s *story, goBack func(cut)) {
+		eachRollback(t, func(s *story, goBack func(cut)) {
 			s.widen(1)
 			before := s.now()
 			batch, removal := s.do("batch of ann", 1), s.do(call, 1)
@@ -164,7 +164,7 @@ func TestADeleteThatOvertakesAReplayedBatchStopsIt(t *testing.T) {
 
 func TestADatasetThatTheRollbackTookIsGuardedToo(t *testing.T) {
 	for _, call := range []string{"delete", "drop"} {
-		eachSetback(t, func(s *story, goBack func(cut)) {
+		eachRollback(t, func(s *story, goBack func(cut)) {
 			before := s.now()
 			s.do("batch", 1)
 			n := s.do(call, 1)
@@ -182,7 +182,7 @@ func TestADatasetThatTheRollbackTookIsGuardedToo(t *testing.T) {
 
 // Periods end a little apart. A delete that the home has taken must not stop halfway.
 func TestADeleteAfterTheHomesPeriodIsFinishedEverywhere(t *testing.T) {
-	eachSetback(t, func(s *story, goBack func(cut)) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
 		s.widen(2)
 		s.do("batch", 12)
 		before := s.now()
@@ -197,7 +197,7 @@ func TestADeleteAfterTheHomesPeriodIsFinishedEverywhere(t *testing.T) {
 }
 
 func TestAnOperatorEndsThePeriodButNotForTriesThatWereHeldUp(t *testing.T) {
-	eachSetback(t, func(s *story, goBack func(cut)) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
 		ctx := s.t.Context()
 		s.widen(2)
 		s.do("delete", 1)
@@ -207,16 +207,16 @@ func TestAnOperatorEndsThePeriodButNotForTriesThatWereHeldUp(t *testing.T) {
 		s.want(true, "batch")
 		arrived := time.Now()
 		heldUp := clocktest.Arrive(ctx, "held up")
-		if s.EndReplays(ctx, NamedEpoch(s.inEpoch())+1) == nil {
+		if s.cluster().EndReplays(ctx, NamedEpoch(s.inEpoch())+1) == nil {
 			s.t.Error("the word for another epoch was taken")
 		}
-		must(0, s.EndReplays(ctx, must(s.Aftermath(ctx)).Epoch))
+		must(0, s.cluster().EndReplays(ctx, must(s.cluster().Aftermath(ctx)).Epoch))
 		s.want(false, "batch")
 		if _, err := s.Delete(heldUp, id, Deletion{Where: "true", Key: "held up"}); err == nil || len(s.batches()) != 12 {
 			s.t.Errorf("a try from %v ago got %v, and left %v", time.Since(arrived), err, s.batches())
 		}
 		s.want(false, "delete")
-		if e := must(s.Aftermath(ctx)).Epoch; e != 0 {
+		if e := must(s.cluster().Aftermath(ctx)).Epoch; e != 0 {
 			s.t.Errorf("%v is still asked for", e)
 		}
 	})

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -47,7 +48,7 @@ func (s *story) checkARestoreKeepsNewBatches(after string) {
 		machines = append(machines, shard.NewMachine(s.Layout, i))
 		must(0, machines[i].Restore(q.Snapshot))
 	}
-	shard.StartHistory(machines, 1, time.Hour)
+	rollback.Restore(machines, 1, time.Hour)
 	if got, want := len(machines[s.Layout.Home(id)].LiveBlocks()), len(s.batches()); got != want {
 		s.t.Errorf("after %s, the restored cluster has %d of %d batches", after, got, want)
 	}

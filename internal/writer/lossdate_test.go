@@ -31,8 +31,8 @@ func TestALossIsDatedByTheAgreedTime(t *testing.T) {
 		})
 		go config.Clock.Run(t.Context())
 		lostAt := logtypes.TimeOf(time.Now().Add(trail))
-		must(0, New(config).Reconcile(t.Context()))
-		if holds := must(s.Aftermath(t.Context())).GivenUp[home]; len(holds) != 1 || holds[0].To <= shard.EraOf(lostAt) {
+		must(0, New(config).cluster().Reconcile(t.Context()))
+		if holds := must(s.cluster().Aftermath(t.Context())).GivenUp[home]; len(holds) != 1 || holds[0].To <= shard.EraOf(lostAt) {
 			t.Errorf("a loss at %v is noted as %+v", lostAt, holds)
 		}
 	})

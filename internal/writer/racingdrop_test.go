@@ -14,14 +14,14 @@ import (
 // atEachStepOfARepeatedDrop loses the drop of a dataset with two partitions, and stops its repeat at each step in turn.
 // The test calls resume, with nil to let the repeat go on or with the error for all its further steps, and gets its result.
 func atEachStepOfARepeatedDrop(t *testing.T, test func(s *story, resume func(error) error)) {
-	for name, setback := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore} {
+	for name, goBack := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore} {
 		for step, stopped := 0, true; stopped; step++ {
 			simtime.Test(t, func(t *testing.T) {
 				s := newStory(t)
 				s.widen(2)
 				before := s.now()
 				n := s.do("drop", 1)
-				setback(s, before)
+				goBack(s, before)
 				w, wake := &wide{t: t, logs: s.logs, first: New(s.Config)}, make(chan struct{})
 				var result chan error
 				var fate error
@@ -94,7 +94,7 @@ func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
 	const records = 10 // more than either shard gets
 	for _, lifted := range []bool{false, true} {
 		for kept := range logtypes.Position(records * records) {
-			eachSetback(t, func(s *story, goBack func(cut)) {
+			eachRollback(t, func(s *story, goBack func(cut)) {
 				ctx := s.t.Context()
 				s.widen(2)
 				before, m := s.now(), must(s.Metadata(ctx, id))
@@ -123,7 +123,7 @@ func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
 }
 
 func TestTheSecondRepeatOfADropLeavesTheNextDatasetAlone(t *testing.T) {
-	eachSetback(t, func(s *story, goBack func(cut)) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
 		s.widen(2)
 		before := s.now()
 		n := s.do("drop", 1)

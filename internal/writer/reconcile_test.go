@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -72,7 +73,7 @@ func TestReconcilingKeepsEveryBatchThatIsLeftJustOnce(t *testing.T) {
 					}
 					return nil
 				})
-				if c.Reconcile(ctx) == nil {
+				if c.cluster().Reconcile(ctx) == nil {
 					break
 				}
 			}
@@ -104,7 +105,7 @@ func TestACopyOfALostDeleteRemovesNothing(t *testing.T) {
 	kept := must(logs.Committed(ctx, home))
 	late := shard.Delete{Dataset: id, Where: "true", Covers: shard.Always, KeyWindow: c.KeyWindow}
 	late.Origin = must(c.Append(ctx, home, &late)).Position
-	if err := cmp.Or(logs.Lose(home, kept), c.Reconcile(ctx)); err != nil {
+	if err := cmp.Or(logs.Lose(home, kept), c.cluster().Reconcile(ctx)); err != nil {
 		t.Fatal(err)
 	}
 
@@ -125,13 +126,13 @@ func loseAMerge(t *testing.T, c *Client, logs *logtest.Log, lostBatches int, wit
 	sendAll(t, c, 10+lostBatches, first)
 
 	merged = shard.Upload{Blob: must(c.NewBlob(ctx, home, 0)), Rows: uint32(10 + lostBatches), Level: 1}
-	before := must(c.takeStock(ctx, home)).catalog
+	before := c.catalog(ctx, home)
 	merge := shard.Compaction{Dataset: id, Stamp: before.Position, Outputs: []shard.Upload{merged}}
 	for _, b := range before.Dataset(id).Blocks {
 		merge.Inputs = append(merge.Inputs, b.ID)
 	}
 	must(c.Append(ctx, home, &merge))
-	later := must(c.takeStock(ctx, home)).catalog
+	later := c.catalog(ctx, home)
 	checkpoint, _ := later.Encode()
 	send(ctx, c, "after the checkpoint")
 	if withKeys {
@@ -141,7 +142,7 @@ func loseAMerge(t *testing.T, c *Client, logs *logtest.Log, lostBatches int, wit
 	}
 	err := cmp.Or(
 		c.Blobs.Put(ctx, merged.Blob.Name(home), []byte("SLB")), c.Blobs.Put(ctx, must(c.NewBlob(ctx, home, 0)).Name(home), checkpoint),
-		c.Blobs.Delete(ctx, []string{before.Dataset(id).Blocks[0].Blob.Name(home)}), logs.Lose(home, kept), c.Reconcile(ctx))
+		c.Blobs.Delete(ctx, []string{before.Dataset(id).Blocks[0].Blob.Name(home)}), logs.Lose(home, kept), c.cluster().Reconcile(ctx))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -153,11 +154,10 @@ func TestADatasetWhoseBlocksWereCollectedIsTakenFromACheckpoint(t *testing.T) {
 		ctx := t.Context()
 		c, logs := newClient(1)
 		first, merged := loseAMerge(t, c, logs, lostBatches, false)
-		st := must(c.takeStock(ctx, 0))
-		if blocks := st.catalog.Dataset(id).Blocks; len(blocks) != 1 || blocks[0].Upload != merged || len(st.gone) > 0 {
+		if blocks := c.catalog(ctx, 0).Dataset(id).Blocks; len(blocks) != 1 || blocks[0].Upload != merged || must(c.cluster().LacksBlocks(ctx, 0)) {
 			t.Fatalf("the dataset has %d blocks, and not just the merged one", len(blocks))
 		}
-		if _, keyless := must(c.Keyless(ctx))[id]; keyless != (lostBatches > 0) {
+		if _, keyless := must(c.cluster().Aftermath(ctx)).Keyless[id]; keyless != (lostBatches > 0) {
 			t.Errorf("with %d batches back, keyless is %v", lostBatches, keyless)
 		}
 		sendAll(t, New(c.Config), 10, first) // the survivor's keys still count
@@ -177,7 +177,7 @@ func TestASalvagedBatchThatIsSentAgainCountsOnce(t *testing.T) {
 		first, _ := loseAMerge(t, c, logs, tc.lostBatches, true)
 		must(c.Configure(ctx, id, Change{Partitions: &tc.width}))
 		sendAll(t, New(c.Config), 10+tc.lostBatches+5, first)
-		if _, refused := send(ctx, c, "after the checkpoint"); refused || len(must(c.Keyless(ctx))) > 0 {
+		if _, refused := send(ctx, c, "after the checkpoint"); refused || len(must(c.cluster().Aftermath(ctx)).Keyless) > 0 {
 			t.Errorf("%+v: a batch that is lost can't be sent again", tc)
 		}
 		if got := visibleBatches(ctx, c); got != 1+5+1 {
@@ -189,7 +189,7 @@ func TestASalvagedBatchThatIsSentAgainCountsOnce(t *testing.T) {
 func TestASalvageKnowsThatACheckpointHasTooFewKeys(t *testing.T) {
 	c, logs := newClient(1)
 	loseAMerge(t, c, logs, shard.MaxCheckpointKeys+1, true)
-	if _, refused := send(t.Context(), c, "10"); !refused || len(must(c.Keyless(t.Context()))) != 1 {
+	if _, refused := send(t.Context(), c, "10"); !refused || len(must(c.cluster().Aftermath(t.Context())).Keyless) != 1 {
 		t.Error("the batch whose key the checkpoint had no room for counts twice")
 	}
 }
@@ -248,7 +248,7 @@ func TestABackupKeepsTheRefusalOfSalvagedKeys(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	start, home := shard.StartHistory(machines, 1, time.Hour), c.Layout.Home(id)
+	start, home := rollback.Restore(machines, 1, time.Hour), c.Layout.Home(id)
 	resent := &shard.Data{
 		Dataset: id, Batches: []shard.Batch{{Key: shard.KeyOf("10"), Keyed: true}},
 		Block: shard.Upload{Blob: must(c.NewBlob(ctx, home, 0)), Rows: 1}, KeyWindow: time.Hour,
@@ -257,4 +257,14 @@ func TestABackupKeepsTheRefusalOfSalvagedKeys(t *testing.T) {
 	if verdict.Outcome != shard.KeyConflict {
 		t.Errorf("the restored cluster's verdict is %+v", verdict)
 	}
+}
+
+func (c *Client) cluster() *rollback.Cluster {
+	return &rollback.Cluster{Log: c.Log, Blobs: c.Blobs, Layout: c.Layout, KeyWindow: c.KeyWindow, Clock: c.Clock}
+}
+
+func (c *Client) catalog(ctx context.Context, s logtypes.Shard) *shard.Catalog {
+	var q shard.AskSurvivor
+	must(shard.Ask(ctx, c.Log, s, &q))
+	return must(shard.LoadCatalog(c.Layout, s, q.Encoded, q.Digest))
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -151,10 +152,10 @@ func (s *story) lose(to cut) {
 			}
 			return nil
 		})
-		_ = s.Reconcile(s.t.Context())
+		_ = s.cluster().Reconcile(s.t.Context())
 	}
 	s.logs.SetHook(nil)
-	must(0, s.Reconcile(s.t.Context()))
+	must(0, s.cluster().Reconcile(s.t.Context()))
 }
 
 // restore goes on in a new cluster, from a backup that has each shard up to its own position.
@@ -163,7 +164,7 @@ func (s *story) restore(to cut) {
 	for i, at := range to {
 		machines = append(machines, s.machine(i, at))
 	}
-	shard.StartHistory(machines, shard.Epoch(rand.Uint64()|1), s.KeyWindow)
+	rollback.Restore(machines, shard.Epoch(rand.Uint64()|1), s.KeyWindow)
 	s.logs = logtest.New(func(i logtypes.Shard) log.Machine {
 		m := shard.NewMachine(s.Layout, i)
 		must(0, cmp.Or(m.Restore(machines[i].Snapshot(nil)), m.CheckInvariants()))
@@ -181,7 +182,7 @@ func (s *story) restore(to cut) {
 func (s *story) batches() (numbers []int) {
 	blocks := 0
 	for i := range logtypes.Shard(storyShards) {
-		d := must(s.takeStock(s.t.Context(), i)).catalog.Dataset(id)
+		d := s.catalog(s.t.Context(), i).Dataset(id)
 		blocks += len(d.Blocks)
 		for _, b := range d.Blocks {
 			n := int(b.Rows) - 1
@@ -208,13 +209,13 @@ func after(n int, batches []int) []int {
 	return slices.DeleteFunc(slices.Clone(batches), func(b int) bool { return b < n })
 }
 
-// eachSetback runs a test once with an accepted loss, and once with a restore.
-func eachSetback(t *testing.T, test func(s *story, goBack func(cut))) {
-	for name, setback := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore} {
+// eachRollback runs a test once with an accepted loss, and once with a restore.
+func eachRollback(t *testing.T, test func(s *story, goBack func(cut))) {
+	for name, goBack := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore} {
 		t.Run(name, func(t *testing.T) {
 			simtime.Test(t, func(t *testing.T) {
 				s := newStory(t)
-				test(s, func(to cut) { setback(s, to) })
+				test(s, func(to cut) { goBack(s, to) })
 			})
 		})
 	}
@@ -230,7 +231,7 @@ func (s *story) but(at cut, partition uint32, other cut) cut {
 // CK1 and CK6.
 func TestADropReachesTheShardsThatLackIt(t *testing.T) {
 	for partition := range uint32(2) {
-		eachSetback(t, func(s *story, goBack func(cut)) {
+		eachRollback(t, func(s *story, goBack func(cut)) {
 			s.widen(4)
 			s.do("batch", 12)
 			before := s.now()
@@ -251,7 +252,7 @@ func TestADropReachesTheShardsThatLackIt(t *testing.T) {
 // CK2. The home loses the call, and the other shards keep later batches.
 func TestTheRepeatOfALostCallIsFinishedAtItsOldPlace(t *testing.T) {
 	for _, call := range []string{"drop", "delete"} {
-		eachSetback(t, func(s *story, goBack func(cut)) {
+		eachRollback(t, func(s *story, goBack func(cut)) {
 			s.widen(4)
 			s.do("batch", 12)
 			before := s.now()
@@ -272,7 +273,7 @@ func TestTheRepeatOfALostCallIsFinishedAtItsOldPlace(t *testing.T) {
 
 // CK2. The shards that joined later never had the delete, and keep later events.
 func TestALostDeleteIsRefusedBeforeSendersResume(t *testing.T) {
-	eachSetback(t, func(s *story, goBack func(cut)) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
 		s.do("batch", 1)
 		before := s.now()
 		lost := s.do("delete", 1)
@@ -295,12 +296,12 @@ func TestARepeatSparesTheBatchesOfASalvage(t *testing.T) {
 				s.widen(2)
 				s.do("batch", 12)
 				before, lossy := s.now(), s.Layout.Partition(id, partition)
-				collected := must(s.takeStock(ctx, lossy)).catalog.Dataset(id).Blocks[0].Blob.Name(lossy)
+				collected := s.catalog(ctx, lossy).Dataset(id).Blocks[0].Blob.Name(lossy)
 				n := s.do(call, 1)
 				s.widen(2)
 				s.do("batch", 12)
 				want := s.batches()
-				checkpoint, _ := must(s.takeStock(ctx, lossy)).catalog.Encode()
+				checkpoint, _ := s.catalog(ctx, lossy).Encode()
 				must(0, cmp.Or(s.Blobs.Put(ctx, must(s.NewBlob(ctx, lossy, 0)).Name(lossy), checkpoint), s.Blobs.Delete(ctx, []string{collected})))
 				s.lose(s.but(s.now(), partition, before))
 				err := s.repeat(n)
@@ -315,7 +316,7 @@ func TestARepeatSparesTheBatchesOfASalvage(t *testing.T) {
 // Each shard goes back to any record of a random story. The steps are those of docs/operations.md.
 func TestRepeatsAfterAnySetbackTakeNoLaterBatch(t *testing.T) {
 	for seed := range uint64(200) {
-		eachSetback(t, func(s *story, goBack func(cut)) {
+		eachRollback(t, func(s *story, goBack func(cut)) {
 			rng := rand.New(rand.NewPCG(seed, 0))
 			var removals, drops []int
 			for range 1 + rng.IntN(4) {
@@ -647,7 +648,7 @@ func TestARepeatUnderAnyKeySparesBatchesFromAfterARestore(t *testing.T) {
 
 // CK8. A repeat that names the epoch is finished, also after a narrowing that is lost or a salvage.
 func TestARepeatIsNotRefusedWithoutCause(t *testing.T) {
-	for name, setback := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore, "salvage": (*story).lose} {
+	for name, goBack := range map[string]func(*story, cut){"loss": (*story).lose, "restore": (*story).restore, "salvage": (*story).lose} {
 		simtime.Test(t, func(t *testing.T) {
 			s, ctx := newStory(t), t.Context()
 			s.widen(4)
@@ -659,16 +660,16 @@ func TestARepeatIsNotRefusedWithoutCause(t *testing.T) {
 				to = s.but(to, 1, before)
 				for p := range uint32(2) {
 					at := s.Layout.Partition(id, p)
-					input := must(s.takeStock(ctx, at)).catalog.Dataset(id).Blocks[0]
+					input := s.catalog(ctx, at).Dataset(id).Blocks[0]
 					output := shard.Upload{Blob: must(s.NewBlob(ctx, at, 0)), Rows: input.Rows}
 					must(s.Append(ctx, at, &shard.Compaction{Dataset: id, Stamp: s.now()[at], Inputs: []shard.BlockID{input.ID}, Outputs: []shard.Upload{output}}))
-					checkpoint, _ := must(s.takeStock(ctx, at)).catalog.Encode()
+					checkpoint, _ := s.catalog(ctx, at).Encode()
 					must(0, cmp.Or(s.Blobs.Put(ctx, must(s.NewBlob(ctx, at, 0)).Name(at), checkpoint), s.Blobs.Delete(ctx, []string{input.Blob.Name(at)})))
 				}
 			}
 			n := s.do("delete", 1)
 			s.interrupts = false
-			setback(s, to)
+			goBack(s, to)
 			if err := s.insist(n); err != nil || len(s.batches()) > 0 {
 				t.Errorf("after a %s the repeat got %v, and left the batches %v", name, err, s.batches())
 			}

@@ -434,3 +434,23 @@ func (c *Client) Narrow(ctx context.Context, id shard.DatasetID, s shard.Metadat
 	_, err = c.Append(ctx, c.Layout.Home(id), &shard.Narrow{Dataset: id, Change: s.Route.Change, Span: span, Fields: fields, Version: s.Settings.Version})
 	return err
 }
+
+// ResumeRetention puts a held retention in force as it stands.
+func (c *Client) ResumeRetention(ctx context.Context, id shard.DatasetID) error {
+	return c.clearFlag(ctx, id, func(s *shard.Settings) *bool { return &s.RetentionHeld })
+}
+
+// clearFlag clears one of a dataset's settings. It can't undo a change that is made meanwhile.
+func (c *Client) clearFlag(ctx context.Context, id shard.DatasetID, flag func(*shard.Settings) *bool) error {
+	for {
+		s, err := c.Settle(ctx, id)
+		if err != nil || !s.Exists || !*flag(&s.Settings) {
+			return err
+		}
+		s.Settings.Version, *flag(&s.Settings) = s.Settings.Version+1, false
+		err = c.step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To})
+		if err != nil && !errors.Is(err, errOvertaken) {
+			return err
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -126,11 +127,11 @@ func TestAfterALossSourcesHaveTheOffsetsThatAreLeft(t *testing.T) {
 			c = New(c.Config)
 			for calls, err := int64(0), log.ErrUnavailable; err != nil; calls += 1 + rng.Int64N(20) {
 				failAfter(logs, calls)
-				err = c.Reconcile(ctx)
+				err = c.cluster().Reconcile(ctx)
 			}
 			logs.SetHook(nil)
 			gaps += checkSources(t, logs, true)
-			ctx = WithEpoch(ctx, must(c.Aftermath(ctx)).Epoch)
+			ctx = WithEpoch(ctx, must(c.cluster().Aftermath(ctx)).Epoch)
 			for range 3 {
 				churnSources(ctx, c, rng, 1)
 				checkSources(t, logs, true)
@@ -165,7 +166,7 @@ func TestAfterARestoreSourcesHaveTheOffsetsThatAreHeld(t *testing.T) {
 				}
 				machines = append(machines, m)
 			}
-			shard.StartHistory(machines, 1, time.Hour)
+			rollback.Restore(machines, 1, time.Hour)
 			checkSources(t, machines, true)
 		}
 	}
@@ -232,19 +233,19 @@ func TestASalvagedDatasetHasTheSourcesOfItsCheckpoint(t *testing.T) {
 	c, logs := newClient(modelShards)
 	home := c.Layout.Home(id)
 	sendNext(ctx, c, 0)
-	kept := must(c.takeStock(ctx, home)).catalog
+	kept := c.catalog(ctx, home)
 	sendNext(ctx, c, 0)
 	sendNext(ctx, c, 1)
 	input := kept.Dataset(id).Blocks[0]
 	output := input.Upload
 	output.Blob = must(c.NewBlob(ctx, home, 0))
 	must(c.Append(ctx, home, &shard.Compaction{Dataset: id, Stamp: kept.Position, Inputs: []shard.BlockID{input.ID}, Outputs: []shard.Upload{output}}))
-	checkpoint, _ := must(c.takeStock(ctx, home)).catalog.Encode()
+	checkpoint, _ := c.catalog(ctx, home).Encode()
 	sendNext(ctx, c, 0)
 	must(0, c.Blobs.Put(ctx, must(c.NewBlob(ctx, home, 0)).Name(home), checkpoint))
 	must(0, c.Blobs.Delete(ctx, []string{input.Blob.Name(home)}))
 	must(0, logs.Lose(home, kept.Position))
-	must(0, c.Reconcile(ctx))
+	must(0, c.cluster().Reconcile(ctx))
 	checkSources(t, logs, false)
 	if next := must(ReadSource(ctx, logs, c.Layout, id, sourceKey(0))).Last().Next; next != 2 {
 		t.Errorf("the source is at %d, and was at 2 in the checkpoint", next)

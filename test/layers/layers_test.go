@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"alert", "export", "backup"},
 	{"ingest", "query", "compactor", "retention", "web"},
 	{"worker", "balance"},
-	{"control", "replay", "writer"},
+	{"control", "replay", "writer", "rollback"},
 	{"log", "blob"},
 	{"relational", "eventfile", "filesource"},
 	{"shard", "engine", "event"},
@@ -62,7 +62,7 @@ func innerLayerOf(pkg string) (layer int, listed bool) {
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan"}
+var pure = []string{"shard", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")

@@ -1,4 +1,4 @@
-package writer
+package rollback
 
 import (
 	"context"
@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -22,19 +20,17 @@ const (
 	salvagePartBytes = 1 << 20
 )
 
-// salvage brings forward the datasets whose blocks were collected by records that are lost (see shard/salvage.go).
-func (r *reconciler) salvage(ctx context.Context) error {
-	var shards errgroup.Group
-	shards.SetLimit(salvagesAtOnce)
-	for _, q := range r.shards {
-		if q.Unreconciled {
-			shards.Go(func() error { return r.salvageShard(ctx, q.Losses[len(q.Losses)-1]) })
+// salvage brings forward the datasets whose blocks were collected by records that are lost: see shard/rollback_salvage.go.
+func (r *round) salvage(ctx context.Context) error {
+	return each(r.shards, salvagesAtOnce, func(_ int, q shard.AskRoutes) error {
+		if !q.Unreconciled {
+			return nil
 		}
-	}
-	return shards.Wait()
+		return r.salvageShard(ctx, q.LastLoss())
+	})
 }
 
-func (r *reconciler) salvageShard(ctx context.Context, loss shard.Loss) error {
+func (r *round) salvageShard(ctx context.Context, loss shard.Loss) error {
 	survivor, err := r.takeStock(ctx, loss.Shard)
 	if err != nil || len(survivor.gone) == 0 {
 		return err
@@ -49,12 +45,12 @@ func (r *reconciler) salvageShard(ctx context.Context, loss shard.Loss) error {
 	}
 	for offset := 0; len(rest) > 0; {
 		size := min(len(rest), salvagePartBytes)
-		record := shard.Salvage{Round: r.round, Offset: uint64(offset), Part: rest[:size]}
+		record := shard.Salvage{Round: r.number, Offset: uint64(offset), Part: rest[:size]}
 		offset, rest = offset+size, rest[size:]
 		if len(rest) == 0 {
 			record.Digest = digest
 		}
-		if err := r.step(ctx, loss.Shard, &record); err != nil {
+		if err := r.append(ctx, loss.Shard, &record); err != nil {
 			return err
 		}
 	}
@@ -69,7 +65,7 @@ type stock struct {
 	others []shard.BlobID
 }
 
-func (c *Client) takeStock(ctx context.Context, s logtypes.Shard) (stock, error) {
+func (c *Cluster) takeStock(ctx context.Context, s logtypes.Shard) (stock, error) {
 	var q shard.AskSurvivor
 	if _, err := shard.Ask(ctx, c.Log, s, &q); err != nil {
 		return stock{}, err
@@ -104,13 +100,13 @@ func (c *Client) takeStock(ctx context.Context, s logtypes.Shard) (stock, error)
 
 // LacksBlocks reports whether the blob store does not list some block that a shard needs.
 // It may also say so of a block that is collected during the call.
-func (c *Client) LacksBlocks(ctx context.Context, s logtypes.Shard) (bool, error) {
+func (c *Cluster) LacksBlocks(ctx context.Context, s logtypes.Shard) (bool, error) {
 	st, err := c.takeStock(ctx, s)
 	return len(st.gone) > 0, err
 }
 
 // lastCheckpoint returns the latest that the lost records wrote, or nil, and its trailer. Its name does not tell it from a block.
-func (c *Client) lastCheckpoint(ctx context.Context, loss shard.Loss, st stock) (last *shard.Catalog, trailer []byte, err error) {
+func (c *Cluster) lastCheckpoint(ctx context.Context, loss shard.Loss, st stock) (last *shard.Catalog, trailer []byte, err error) {
 	oldest := st.catalog.OpenEra
 	for _, b := range slices.Backward(st.others) {
 		if b.Era < oldest {
@@ -134,22 +130,4 @@ func (c *Client) lastCheckpoint(ctx context.Context, loss shard.Loss, st stock) 
 		}
 	}
 	return last, trailer, nil
-}
-
-// Keyless returns the datasets that the shards' latest losses have left with batches whose keys
-// are unknown, each with the time of its last such batch.
-func (c *Client) Keyless(ctx context.Context) (map[shard.DatasetID]logtypes.Time, error) {
-	r := &reconciler{Client: c}
-	if _, err := r.survey(ctx); err != nil {
-		return nil, err
-	}
-	until := map[shard.DatasetID]logtypes.Time{}
-	for _, q := range r.shards {
-		for _, s := range q.Salvaged {
-			if s.KeylessUntil != 0 && s.At > q.Losses[len(q.Losses)-1].Kept {
-				until[s.Dataset] = max(until[s.Dataset], s.KeylessUntil)
-			}
-		}
-	}
-	return until, nil
 }

@@ -206,7 +206,7 @@ func (r *Cleared) code(c *codec.Codec) {
 	c.Require(len(r.Blobs) <= maxCleared && slices.IsSortedFunc(r.Blobs, compareBlobs))
 }
 
-func (m *Machine) recoveryV1Sections() []codec.Section {
+func (m *Machine) rollbackV1Sections() []codec.Section {
 	s := &m.sparing
 	return []codec.Section{
 		codec.Optional(tagSparing, s.Since != 0, func(c *codec.Codec) {

@@ -63,7 +63,7 @@ func TestStoredHistoryOfAnEpoch(t *testing.T) {
 func TestTheReplayPeriodIsAKeyWindowOfService(t *testing.T) {
 	for keyWindow, want := range map[time.Duration]time.Duration{time.Minute: time.Hour, 3 * time.Hour: 3 * time.Hour} {
 		m, tick := NewMachine(Layout{Shards: 1}, 0), idempotency.TickFor(keyWindow)
-		position, now, served := StartHistory([]*Machine{m}, 1, keyWindow), start, -2*tick
+		position, now, served := RestoreCluster([]*Machine{m}, 1, keyWindow), start, -2*tick
 		for ; m.awaitsService() && served < 2*want; served += tick {
 			position, now = position+1, now.Add(tick)
 			if served == want/2 {

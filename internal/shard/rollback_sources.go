@@ -75,25 +75,3 @@ func (r *ReconcileSources) apply(c *Catalog) Verdict {
 	}
 	return c.commit(r.Dataset, d)
 }
-
-// restoreSources is for a dataset whose read set has its settled route.
-func restoreSources(machines []*Machine, id DatasetID, holders []*Machine, w Width) {
-	isLost := func(s Segment) bool {
-		return int(s.Shard) >= len(machines) || s.Position > machines[s.Shard].catalog.Position
-	}
-	latest := LatestSources{}
-	for _, m := range holders {
-		table := &m.catalog.lookup(id).sources
-		var kept []*Source
-		for _, s := range table.byKey {
-			if left := s.Surviving(isLost); left != nil {
-				kept = append(kept, left)
-				latest.Add(left)
-			}
-		}
-		table.byKey = kept
-	}
-	for key, s := range latest {
-		machines[machines[0].catalog.layout.Owner(id, key, w)].catalog.lookup(id).sources.put(s)
-	}
-}

@@ -70,7 +70,7 @@ func TestEveryPairOfSnapshotsRestoresSoundly(t *testing.T) {
 				t.Fatal(pair)
 			}
 			cut := map[logtypes.Shard]logtypes.Position{home: machines[home].catalog.Position, second: machines[second].catalog.Position}
-			position := StartHistory(machines, 1, time.Hour)
+			position := RestoreCluster(machines, 1, time.Hour)
 			apply := func(s logtypes.Shard, r Record) Verdict {
 				// Through a snapshot, as the new cluster's replicas get it.
 				if err := machines[s].Restore(machines[s].Snapshot(nil)); err != nil {
@@ -128,7 +128,7 @@ func TestARestoredBlockHasNoVector(t *testing.T) {
 		machines[s] = NewMachine(h.layout, logtypes.Shard(s))
 	}
 	machines[home] = h.machines[home]
-	StartHistory(machines, 1, time.Hour)
+	RestoreCluster(machines, 1, time.Hour)
 	d := machines[home].catalog.Dataset(id)
 	if b := d.Blocks[0]; b.Vector != nil || d.FirstUnsearched(b) == nil {
 		t.Errorf("the block has the vector %+v", b.Vector)

@@ -15,7 +15,7 @@ import (
 // a lost batch a duplicate.
 //
 // So such a shard is unreconciled: it answers no question and takes no batch until the
-// datasets that lie on it have been made consistent. Package writer does that in a round:
+// datasets that lie on it have been made consistent. Package rollback does that in a round:
 // it suspends the shards concerned, reads them, appends a Reconcile record for each dataset
 // to each of its shards, and resumes them. A later round voids the records of an earlier one.
 
@@ -35,18 +35,21 @@ func (l Loss) Took(r Receipt) bool {
 
 // Reconciliation is a shard's part in all this. It is zero in a cluster that has never had a loss.
 type Reconciliation struct {
-	// Losses are this shard's own. They are kept for good, since another shard may
+	// Losses are this shard's own, oldest first. They are kept for good, since another shard may
 	// later go back to a state that still had receipts from them.
 	Losses []Loss
-	// Unreconciled is set by a loss, and Suspended by a round. Resume clears both.
+	// Unreconciled is set by a loss, and Suspended by a round. Resume clears both. An unreconciled shard has a loss.
 	Unreconciled, Suspended bool
-	// Round is the latest that has suspended the shard.
+	// Round is the latest that has suspended the shard. It falls only in a rollback.
 	Round uint64
 	// Salvaged lists the datasets that have got some of the lost records back.
 	Salvaged []Salvaged
 	// homeLosses are those of the home shards of the datasets that lie here.
 	homeLosses []Loss
 }
+
+// LastLoss is for a shard that has had one.
+func (r *Reconciliation) LastLoss() Loss { return r.Losses[len(r.Losses)-1] }
 
 // originWasLost reports whether a dataset's home has lost the delete at a position. The user may have sent that
 // again long ago, under a new origin, so a copy from a node that was paused would remove later events.
@@ -88,7 +91,7 @@ type Suspend struct{ Round uint64 }
 // Outcomes: Applied, Stale.
 type Resume struct{ Round uint64 }
 
-// Reconcile sets a dataset's settings and route in one suspended shard, and mends its receipts.
+// Reconcile sets a dataset's settings and route in one suspended shard, and corrects its receipts.
 //
 // Outcomes: Applied, Stale.
 type Reconcile struct {
@@ -105,12 +108,7 @@ type Reconcile struct {
 	HomeLosses []Loss
 	// Extent, in the home, counts the shards that the round found the dataset on.
 	Extent uint32
-	Mending
-}
-
-// Mending is what a round does in one shard about drops and deletes: see drops.go.
-type Mending struct {
-	// Clear is set if the shard's part predates the last drop.
+	// Clear is set if the shard's part predates the last drop: see drops.go.
 	Clear bool
 	// RecallDrop is set for a home that may have lost the key of that drop.
 	RecallDrop bool
@@ -139,20 +137,26 @@ func (r *Resume) judgeRound(m *Machine) Outcome {
 	return Applied
 }
 
+func (r *Reconciliation) addHomeLosses(losses []Loss) {
+	for _, l := range losses {
+		if !slices.Contains(r.homeLosses, l) {
+			r.homeLosses = append(r.homeLosses, l)
+		}
+	}
+}
+
+func (r *Reconcile) forgets(receipt Receipt) bool {
+	return slices.ContainsFunc(r.Forget, func(l Loss) bool { return l.Took(receipt) })
+}
+
 func (r *Reconcile) judgeRound(m *Machine) Outcome {
 	if !m.reconciliation.inRound(r.Round) {
 		return Stale
 	}
-	for _, l := range r.HomeLosses {
-		if !slices.Contains(m.reconciliation.homeLosses, l) {
-			m.reconciliation.homeLosses = append(m.reconciliation.homeLosses, l)
-		}
-	}
+	m.reconciliation.addHomeLosses(r.HomeLosses)
 	mem := m.memory(r.Dataset)
 	if len(r.Forget) > 0 {
-		mem.batches.remove(func(receipt Receipt) bool {
-			return slices.ContainsFunc(r.Forget, func(l Loss) bool { return l.Took(receipt) })
-		})
+		mem.batches.remove(r.forgets)
 	}
 	mem.lostOrigin, mem.extent = max(mem.lostOrigin, r.UnknownThrough), max(mem.extent, r.Extent)
 	if r.Clear && m.catalog.isHome(r.Dataset) {
@@ -271,13 +275,13 @@ func (r *Reconcile) code(c *codec.Codec) {
 	codec.List(c, &r.Receipts, codeReceipt)
 	codec.Signed(c, &r.Horizon)
 	c.Require(!r.Metadata.Route.Changing())
-	mending := codec.Optional(tagMend, r.Mending != Mending{}, func(c *codec.Codec) {
+	drops := codec.Optional(tagCarriedDrop, r.Clear || r.RecallDrop || r.UnknownThrough != 0, func(c *codec.Codec) {
 		c.Flag(&r.Clear)
 		c.Flag(&r.RecallDrop)
 		codec.Number(c, &r.UnknownThrough)
 	})
 
-	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), mending, extentSection(&r.Extent)))...)
+	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), drops, extentSection(&r.Extent)))...)
 }
 
 func extentSection(extent *uint32) codec.Section {
@@ -317,7 +321,7 @@ func (q *AskRoutes) reply(c *codec.Codec) {
 		p.Metadata.code(c)
 		c.Flag(&p.HasBlocks)
 		codec.Number(c, &p.DeleteSpan)
-		c.InnerSections(codec.ByTag(append(p.Metadata.Settings.sections(), codec.FlagSection(tagMend, &p.Swept)))...)
+		c.InnerSections(codec.ByTag(append(p.Metadata.Settings.sections(), codec.FlagSection(tagCarriedDrop, &p.Swept)))...)
 	})
 }
 

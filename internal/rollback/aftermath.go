@@ -1,0 +1,62 @@
+package rollback
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Aftermath is what rollbacks have left that an operator must know of, or end.
+type Aftermath struct {
+	// Retentions has those that are held.
+	Retentions map[shard.DatasetID]time.Duration
+	// Epoch is set while any shard is in its replay period.
+	Epoch shard.Epoch
+	// GivenUp has the shards that hold given-up blocks.
+	GivenUp map[logtypes.Shard][]shard.CollectionHold
+	// Keyless has the datasets to which the latest salvages brought batches without their keys, each with the time of the last.
+	Keyless map[shard.DatasetID]logtypes.Time
+}
+
+// Aftermath asks every shard.
+func (c *Cluster) Aftermath(ctx context.Context) (Aftermath, error) {
+	shards, datasets, err := c.survey(ctx)
+	a := Aftermath{Retentions: map[shard.DatasetID]time.Duration{}, GivenUp: map[logtypes.Shard][]shard.CollectionHold{}, Keyless: map[shard.DatasetID]logtypes.Time{}}
+	for _, d := range datasets {
+		if d.Home.Exists && d.Home.Settings.RetentionHeld {
+			a.Retentions[d.ID] = d.Home.Settings.Retention
+		}
+	}
+	for s, q := range shards {
+		if q.Guard.Active {
+			a.Epoch = q.Guard.Epoch
+		}
+		if len(q.Holds) > 0 {
+			a.GivenUp[logtypes.Shard(s)] = q.Holds
+		}
+		for _, salvaged := range q.Salvaged {
+			if salvaged.KeylessUntil != 0 && salvaged.At > q.LastLoss().Kept {
+				a.Keyless[salvaged.Dataset] = max(a.Keyless[salvaged.Dataset], salvaged.KeylessUntil)
+			}
+		}
+	}
+	return a, err
+}
+
+// EndReplays ends an epoch's replay period in every shard.
+func (c *Cluster) EndReplays(ctx context.Context, e shard.Epoch) error {
+	err := c.appendToAll(ctx, c.allShards(), &shard.EndReplays{Epoch: e})
+	// The operator's next request must be known to have arrived after the end.
+	if err == nil && !beat.Sleep(ctx, logtypes.RepeatAfter) {
+		return ctx.Err()
+	}
+	return err
+}
+
+// DiscardGivenUp lifts a shard's holds, which must be in order. The next search for orphans then collects their blobs.
+func (c *Cluster) DiscardGivenUp(ctx context.Context, s logtypes.Shard, holds []shard.CollectionHold) error {
+	return c.append(ctx, s, &shard.DiscardGivenUp{Through: holds[len(holds)-1].Placed})
+}

@@ -1,0 +1,36 @@
+package shard
+
+import "github.com/lanternwatch/shardlog/internal/base/codec"
+
+// rollbacks is what a shard keeps because logs have gone back, in a restore or an accepted loss. It is zero in a cluster
+// that has had neither. Collection holds are in the catalog instead, so that readers see them.
+type rollbacks struct {
+	reconciliation Reconciliation
+	// salvage has the parts that this round's Salvage records have brought. Each Suspend and Resume empties it.
+	salvage []byte
+	guard   ReplayGuard
+	// Only stored records add to sparing and setbacks: see rollback_v1.go.
+	sparing  sparing
+	setbacks []setback
+}
+
+func (m *Machine) brokenRollbackInvariant() string {
+	r, g := &m.reconciliation, &m.guard
+	switch {
+	case (r.Unreconciled || len(r.Salvaged) > 0) && len(r.Losses) == 0:
+		return "only a shard that has had a loss is unreconciled or salvaged"
+	case g.Active && (g.Epoch == 0 || m.service.Total >= g.endsAt):
+		return "a replay period has an epoch, and some service left"
+	}
+	for i, h := range m.catalog.holds {
+		if i > 0 && h.From <= m.catalog.holds[i-1].To {
+			return "collection holds are ascending, and do not overlap"
+		}
+	}
+	return ""
+}
+
+func (m *Machine) rollbackSections() []codec.Section {
+	return append(m.rollbackV1Sections(), m.reconciliation.section(), lossesSection(&m.reconciliation.homeLosses),
+		m.salvageSection(), codec.Optional(tagEpoch, m.guard.Epoch != 0, m.guard.code))
+}

@@ -1,0 +1,152 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// A restore changes a backup's snapshots directly, before any log has them: see rollback.Restore.
+
+// Parts returns the shard's part of each dataset that it has heard of, or has keys of, in no order.
+func (m *Machine) Parts() (parts []Part) {
+	for id := range m.catalog.datasets {
+		parts = append(parts, m.part(id))
+	}
+	for id := range m.memories {
+		if !m.catalog.Has(id) {
+			parts = append(parts, m.part(id))
+		}
+	}
+	return parts
+}
+
+// ReconcileSnapshot does for a history that is to begin at start what the records do in a log. now is the latest stamp
+// in the backup. It leaves the shard only the receipts of its own keys, since no old position can be lost again.
+func (m *Machine) ReconcileSnapshot(r *Reconcile, sources *ReconcileSources, start logtypes.Position, now logtypes.Time) {
+	c, mem := m.catalog, m.memory(r.Dataset)
+	if c.isHome(r.Dataset) && r.Clear {
+		m.noteCarriedDrop(r.Dataset, r.Metadata.Settings, start)
+		m.recallDrop(r.Metadata.Settings, now)
+	}
+	// No copy of a delete is on its way, so the home's loss matters only if one from it is here.
+	m.reconciliation.addHomeLosses(without(r.HomeLosses, func(l Loss) bool {
+		return c.isHome(r.Dataset) || !slices.ContainsFunc(mem.deletes.receipts, func(d Receipt) bool { return logtypes.Position(d.Content) > l.Kept })
+	}))
+	r.apply(c)
+	sources.apply(c)
+	c.Changed = max(c.Changed, 1) // also in a shard that has had no record
+
+	latest := map[Key]Receipt{}
+	for _, receipt := range slices.Concat(mem.batches.receipts, r.Receipts) {
+		isOwn := c.layout.Owner(r.Dataset, receipt.Key, r.Metadata.Route.To) == c.shard
+		if isOwn && !r.forgets(receipt) && receipt.Kept >= latest[receipt.Key].Kept {
+			latest[receipt.Key] = receipt
+		}
+	}
+	mem.batches, mem.horizon, mem.keyless, mem.extent = keyTable{}, r.Horizon, r.Keyless, max(mem.extent, r.Extent)
+	oldestFirst := func(a, b Receipt) int { return cmp.Or(cmp.Compare(a.Kept, b.Kept), bytes.Compare(a.Key[:], b.Key[:])) }
+	for _, receipt := range slices.SortedFunc(maps.Values(latest), oldestFirst) {
+		if receipt.Shard != c.shard && m.service.Started() {
+			receipt.Kept = max(receipt.Kept, now) // as in a handover: this shard's service has not aged it
+		}
+		mem.batches.add(receipt)
+	}
+}
+
+// EnlistInSnapshot does what an Enlist does in a log.
+func (m *Machine) EnlistInSnapshot(id DatasetID) {
+	(&Enlist{Dataset: id}).apply(m.catalog)
+	m.catalog.Changed = max(m.catalog.Changed, 1)
+}
+
+// StartHistory begins an epoch, and drops all that refers to the old cluster's readers, or to blobs that a backup lacks.
+// With a floor and no checkpoint, readers ask the log for the catalog until retention writes one.
+func (m *Machine) StartHistory(start logtypes.Position, epoch Epoch, keyWindow time.Duration) {
+	c := m.catalog
+	c.Position, c.Floor = start, start
+	if c.Changed != 0 {
+		c.Changed = start
+	}
+	c.Checkpoints, c.Pins, c.Garbage, c.holds = nil, nil, nil, nil
+	c.textDropped, c.textBound = 0, 0
+	for _, d := range c.datasets {
+		d.hidden, d.Retired, d.Slices = nil, nil, nil
+		for i, b := range d.Blocks {
+			bare := *b
+			bare.Vector = nil // compactors search again
+			d.Blocks[i] = &bare
+		}
+	}
+	m.uploads, m.marks = nil, nil
+	m.requiredList = 0                                                                                // the new cluster numbers its lists afresh
+	homeLosses := slices.SortedFunc(slices.Values(m.reconciliation.homeLosses), func(a, b Loss) int { // they were added in no fixed order
+		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Kept, b.Kept), cmp.Compare(a.Resumed, b.Resumed))
+	})
+	m.rollbacks = rollbacks{reconciliation: Reconciliation{homeLosses: homeLosses}}
+	m.beginEpoch(epoch, 0, keyWindow)
+}
+
+// Rewind takes a snapshot whose stamps followed clocks that were ahead back to the true time, before
+// StartHistory. A running log can't do that, since its readers rely on stamps that never fall.
+//
+// Events keep their times. Those that were expired too early return if their blocks still hold them.
+func (m *Machine) Rewind(now logtypes.Time) {
+	c := m.catalog
+	if c.Time <= now {
+		return
+	}
+	back := func(times ...*logtypes.Time) {
+		for _, t := range times {
+			*t = min(*t, now)
+		}
+	}
+	back(&c.Time, &c.ChangedAt, &c.Released)
+	m.service.Rewind(now)
+	c.OpenEra = min(c.OpenEra, EraOf(now))
+	for _, d := range c.datasets {
+		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), 0))
+		d.Announcement = nil
+		back(&d.sources.dropped, &d.Settings.doubts.batches)
+		for i, b := range d.Blocks {
+			rewound := *b
+			back(&rewound.Added)
+			d.Blocks[i] = &rewound
+		}
+		for i := range d.Deletes {
+			back(&d.Deletes[i].Time)
+		}
+	}
+	for _, mem := range m.memories {
+		// Keys from before now may have been forgotten, so those that tell their age stay refused.
+		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless)
+	}
+	for i := range m.reconciliation.Salvaged {
+		back(&m.reconciliation.Salvaged[i].KeylessUntil)
+	}
+	for _, trail := range m.audits {
+		for _, entries := range [][]AuditEntry{trail.deletes, trail.others} {
+			for i := range entries {
+				back(&entries[i].Time)
+			}
+		}
+	}
+	for _, t := range m.tenants {
+		for _, rule := range t.rules {
+			back(&rule.DefinedAt, &rule.Now)
+			for i := range rule.Targets {
+				rule.Targets[i].RepeatUntil = min(rule.Targets[i].RepeatUntil, now.Add(longestRepeat))
+			}
+			for i := range rule.ends {
+				rule.ends[i].Until = min(rule.ends[i].Until, now.Add(longestRepeat))
+			}
+			for i := range rule.Alerts {
+				back(&rule.Alerts[i].Since)
+			}
+		}
+	}
+}
