@@ -47,5 +47,6 @@ func TestStoredHistoryOfLists(t *testing.T) {
 	// A cluster that is restored from a backup begins with version zero.
 	h.last = logtypes.StartOfHistory(1)
 	restored.StartHistory(h.last, 1, window)
+	restored.guard = ReplayGuard{} // only the list is to judge the next batch
 	h.add(home, Applied, data(keyIn(2), 0))
 }
