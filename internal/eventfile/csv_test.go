@@ -27,6 +27,7 @@ func TestCSVLayouts(t *testing.T) {
 		"CR":                 {content: with("\n", "\r"), events: events},
 		"spaces":             {content: with(",", ", "), events: events},
 		"empty rows":         {content: with("\n", "\n,,\n  \n\n"), events: events},
+		"a rule":             {content: with("status\n", "status\n----,,-\n"), events: events},
 		"an empty column":    {content: with("\n", ",\n"), events: events},
 		"a mark and quotes":  {content: "\uFEFF" + allQuoted, events: events},
 		"spaces and quotes":  {content: strings.ReplaceAll(allQuoted, ",", " , "), events: events},

@@ -61,10 +61,10 @@ func (t *table) readNames(trusted bool) (err error) {
 	return nil
 }
 
-// next skips repeats of the header, which files that were joined have.
+// next skips repeats of the header, which files that were joined have, and rules.
 func (t *table) next() (row, error) {
 	r, err := t.rows.next()
-	for err == nil && len(t.names) > 1 && r.raw == t.header.raw {
+	for err == nil && len(t.names) > 1 && (r.raw == t.header.raw || isRule(r)) {
 		r, err = t.rows.next()
 	}
 	if err != nil {
@@ -77,6 +77,9 @@ func (t *table) next() (row, error) {
 	}
 	return r, nil
 }
+
+// isRule reports whether a row has only dashes, as some tools write below the header.
+func isRule(r row) bool { return strings.TrimLeft(r.raw, "- \xff") == "" }
 
 // each visits so many rows at most, or all if that is negative.
 func (t *table) each(most int64, visit func(row) error) error {

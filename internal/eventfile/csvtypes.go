@@ -97,7 +97,7 @@ func (s *survey) doubt(p *profile, c *column) string {
 	case c.kind == texts:
 	case p.missing.line != 0:
 		return fmt.Sprintf("has %s, so %v is taken for no value: --text keeps it", c.kind, p.missing)
-	case c.kind == pointNumbers && p.any(marked):
+	case c.kind == pointNumbers && strings.Contains(p.notPlain.text, ","):
 		return fmt.Sprintf("is read as %s, such as %v: --text keeps it text", c.kind, p.notPlain)
 	case p.respelt.line != 0:
 		return fmt.Sprintf("is read as numbers, so %v equals one that is spelt otherwise: --text keeps them apart", p.respelt)

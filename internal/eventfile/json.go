@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"unicode/utf8"
+
+	"github.com/lanternwatch/shardlog/internal/event"
 )
 
 // readJSON reads NDJSON, or else JSON objects and arrays of them laid out in
@@ -35,6 +37,12 @@ func readJSON(in *bufio.Reader, emit func([]byte) error) error {
 	}
 	all := io.MultiReader(bytes.NewReader(first), in)
 	if !json.Valid(first) {
+		if line := bytes.TrimSpace(first); bytes.HasSuffix(line, []byte("}")) && bytes.Count(line, []byte("{")) == 1 {
+			// It is one bad event, of which the parser can say more than the decoder, as of Python's NaN.
+			if err := event.Members(line, func(_, _ []byte) {}); err != nil {
+				return atLine(blankLines+1, err)
+			}
+		}
 		return readDocuments(all, blankLines, false, emit)
 	}
 	lines := newLineReader(all)

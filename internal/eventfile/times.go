@@ -73,10 +73,12 @@ func (t *timeReader) settle(object []byte) ([]byte, error) {
 	}
 	best, nanos, err := t.choose(found[:])
 	switch {
-	case err != nil:
+	case err != nil && (found[0].name == block.TimeField || best.value != nil):
 		return nil, err
+	case err != nil:
+		return object, t.loseTime(err)
 	case best.value == nil:
-		return object, t.withoutTime(object)
+		return object, t.loseTime(t.withoutTime(object))
 	case nanos < event.Year2000 && best.value[0] != '"' && t.format == "":
 		t.warn("1970", "time %s is taken for a Unix time, in %d: if it is none, give --time-field FIELD, or --time-field none", best.value, time.Unix(0, nanos).UTC().Year())
 	}
@@ -85,6 +87,16 @@ func (t *timeReader) settle(object []byte) ([]byte, error) {
 		return object, nil
 	}
 	return t.rewrite(object, &nanos, best.name)
+}
+
+// loseTime is for an event that would get the time of arrival although it seems to have its own.
+// A pipe goes on, since it may be a live log, for which that time is nearly right.
+func (t *timeReader) loseTime(refusal error) error {
+	if refusal != nil && t.onePass {
+		t.warn("arrival", "events get the time of arrival: %v", refusal)
+		return nil
+	}
+	return refusal
 }
 
 func isAbsent(value []byte) bool { return string(value) == "null" || string(value) == "{}" }

@@ -1,6 +1,10 @@
 package eventfile
 
-import "testing"
+import (
+	"os"
+	"strings"
+	"testing"
+)
 
 func TestTimesInFiles(t *testing.T) {
 	const at = `"time":"2026-01-06T09:00:00Z"`
@@ -41,5 +45,23 @@ func TestDigitsOfAnHourAreNotTakenForAFarFutureTime(t *testing.T) {
 	f.times.horizon = 1800000000e9 // as in 2026, whenever this runs
 	if got, err := eventsOf(f); err == nil {
 		t.Errorf("got %s", got)
+	}
+}
+
+func TestAPipeIsWarnedOfTimesThatAFileIsRefusedFor(t *testing.T) {
+	for _, line := range []string{`{"ts":1767690000.5}`, `{"timestamp":"Jan  6 09:00:00"}`} {
+		in, out, err := os.Pipe()
+		must(0, err)
+		defer in.Close()
+		must(out.WriteString(line))
+		out.Close()
+		f, warning := must(Open(in, Options{})), ""
+		f.Warn = func(w string) { warning = w }
+		if got, err := eventsOf(f); got != line || err != nil || !strings.Contains(warning, "--time-field") {
+			t.Errorf("got %s, %v and the warning %q", got, err, warning)
+		}
+		if _, err := eventsOf(open(t, "in.json", line, Options{})); err == nil {
+			t.Errorf("a file with %s was accepted", line)
+		}
 	}
 }
