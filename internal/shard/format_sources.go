@@ -97,7 +97,10 @@ func (r *ForgetSource) code(c *codec.Codec) {
 	c.Sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection())
 }
 
-func (r *ExpireSources) code(c *codec.Codec) { r.Dataset.code(c) }
+func (r *ExpireSources) code(c *codec.Codec) {
+	r.Dataset.code(c)
+	c.Sections(witnessedSection(&r.Witnessed))
+}
 
 func (r *ReconcileSources) code(c *codec.Codec) {
 	codec.Number(c, &r.Round)

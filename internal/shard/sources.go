@@ -279,7 +279,11 @@ func (r *ForgetSource) apply(c *Catalog) Verdict {
 // ExpireSources forgets the sources of a dataset that expire, and have been idle for SourceIdleLimit.
 //
 // Outcomes: Applied, Stale.
-type ExpireSources struct{ Dataset DatasetID }
+type ExpireSources struct {
+	Dataset DatasetID
+	// Witnessed is as in Data.
+	Witnessed logtypes.Time
+}
 
 func (s *Source) isIdleAt(now logtypes.Time) bool {
 	return s.Expires && s.Active < now.Add(-SourceIdleLimit)
@@ -287,7 +291,7 @@ func (s *Source) isIdleAt(now logtypes.Time) bool {
 
 func (r *ExpireSources) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
-	isIdle := func(s *Source) bool { return s.isIdleAt(c.Time) }
+	isIdle := func(s *Source) bool { return s.isIdleAt(c.expiryTime(r.Witnessed)) }
 	if !slices.ContainsFunc(d.sources.byKey, isIdle) {
 		return void(Stale)
 	}

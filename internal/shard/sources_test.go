@@ -64,10 +64,22 @@ func TestStoredHistoryOfSources(t *testing.T) {
 	h.add(home, Applied, restored)
 	h.add(home, Applied, &Resume{Round: 1})
 
-	h.add(home, Stale, &ExpireSources{id})
+	h.add(home, Stale, &ExpireSources{Dataset: id})
 	h.now = h.now.Add(SourceIdleLimit)
-	h.add(home, Applied, &ExpireSources{id})
-	h.add(second, Stale, &ExpireSources{id})
+	h.add(home, Applied, &ExpireSources{Dataset: id})
+	h.add(second, Stale, &ExpireSources{Dataset: id})
 	h.add(home, KeyConflict, &Advance{id, batch(stays, Offsets{From: 1, To: 2})})
 	fixture.Lines(t, "sources.history", h.lines)
+}
+
+func TestStoredHistoryOfASourceThatOutlivesALeapOfTheClocks(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	h.add(home, Applied, &Advance{id, Batch{Source: &Offsets{To: 1, Starts: true, Expires: true}}})
+	witnessed := h.now
+	h.now = h.now.Add(2 * SourceIdleLimit)
+	h.add(home, Stale, &ExpireSources{id, witnessed})
+	h.add(home, Applied, &ExpireSources{id, h.now})
+	fixture.Lines(t, "sources-witnessed.history", h.lines)
 }

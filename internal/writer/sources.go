@@ -214,7 +214,7 @@ func (c *Client) expireSources(ctx context.Context, tenant shard.TenantID) (foun
 		for _, h := range holdings {
 			if h.HasIdleSources {
 				// If this fails, the batch is refused after all, and the next one tries again.
-				_, _ = c.Append(ctx, at, &shard.ExpireSources{Dataset: shard.DatasetID{Tenant: tenant, Name: h.Name}})
+				_, _ = c.Append(ctx, at, &shard.ExpireSources{Dataset: shard.DatasetID{Tenant: tenant, Name: h.Name}, Witnessed: c.Clock.Witnessed()})
 				found = true
 			}
 		}
