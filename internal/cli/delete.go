@@ -48,10 +48,7 @@ func (c *Delete) Run(ctx context.Context) error {
 		}
 	}
 	positions, err := api.DeleteEvents(ctx, c.Dataset, d)
-	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Epoch != "" {
-		if c.Key != "" {
-			return fmt.Errorf("%w\nFor that, run this again with --epoch %s", err, refusal.Epoch)
-		}
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Epoch != "" && c.Key == "" {
 		// The key was made just now, so this is no replay.
 		positions, err = api.WithEpoch(refusal.Epoch).DeleteEvents(ctx, c.Dataset, d)
 	}

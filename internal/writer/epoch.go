@@ -39,7 +39,7 @@ const (
 )
 
 func epochRequired(e shard.Epoch, harm string) error {
-	refusal := apierr.New(apierr.EpochRequired, "this may be the replay of a request from before a restore or an accepted loss, %s, send it with the header Shardlog-Epoch: %v", harm, e)
+	refusal := apierr.New(apierr.EpochRequired, "this may be the replay of a request from before a restore or an accepted loss, %s, send it with the header Shardlog-Epoch: %v, or --epoch %[2]v", harm, e)
 	refusal.Epoch = e.String()
 	return refusal
 }

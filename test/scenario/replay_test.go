@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -74,7 +75,7 @@ func eventOf(dataset, who string, n int) request {
 // followTheRunbook takes the steps of docs/operations.md, "Sending lost calls again", while senders replay
 // all that they ever sent. prepare marks the moment to go back to, and returns the function that goes there.
 func followTheRunbook(t *testing.T, prepare func(*ledger) (rollBack func())) *ledger {
-	l := start(t, client.Settings{Partitions: 4, Autoscale: fixed}, "--shards=4", "--query=1")
+	l := start(t, client.Settings{Partitions: 4, Autoscale: fixed}, "--shards=4", "--query=1", "--ingest=2")
 	const byWho = "SELECT who, count(*) FROM events GROUP BY 1 ORDER BY 1"
 	var sent []request
 	send := func(r request) { l.call(http.StatusOK, r); sent = append(sent, r) }
@@ -101,8 +102,26 @@ func followTheRunbook(t *testing.T, prepare func(*ledger) (rollBack func())) *le
 		send(eventOf(name, "ann", 1+n))
 		send(eventOf(name, "bob", 1+n))
 	}
-	shipped := request{method: "POST", path: "/loki/api/v1/push", body: fmt.Sprintf(`{"streams": [{"stream": {"a": "b"}, "values": [["%d", "dropped"]]}]}`, time.Now().UnixNano()|1)}
-	l.call(http.StatusNoContent, shipped)
+	now := time.Now().UnixNano() | 1
+	ship := func(refused bool) { // all go to the dataset logs
+		for path, body := range map[string]string{
+			"/loki/api/v1/push": `{"streams": [{"stream": {"a": "b"}, "values": [["%d", "dropped"]]}]}`,
+			"/logs/_bulk":       "{\"create\": {}}\n{\"time\": %d}\n",
+			"/v1/logs":          `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "%d"}]}]}]}`,
+		} {
+			want := http.StatusOK
+			if refused {
+				want = http.StatusServiceUnavailable
+			} else if strings.Contains(path, "loki") {
+				want = http.StatusNoContent
+			}
+			l.call(want, request{method: "POST", path: path, body: fmt.Sprintf(body, now)})
+		}
+	}
+	ship(false)
+	file := filepath.Join(t.TempDir(), "ann.ndjson")
+	l.ok(os.WriteFile(file, []byte(`{"who": "ann"}`+"\n"), 0o600))
+	l.operate(true, "send events "+file+" --token "+l.token)
 	removals := []request{{"DELETE", "/v1/datasets/logs", "drop", "", ""}, {"POST", "/v1/datasets/events/deletes", "delete", "", `{"where": "who = 'ann'", "force": true}`}}
 	for _, r := range removals {
 		send(r)
@@ -146,7 +165,8 @@ func followTheRunbook(t *testing.T, prepare func(*ledger) (rollBack func())) *le
 		}
 	}
 	l.call(http.StatusConflict, eventOf(name, "ann", 100))
-	l.call(http.StatusServiceUnavailable, shipped)
+	ship(true)
+	l.operate(false, "send events "+file+" --token "+l.token, epoch)
 	stop()
 	l.ok(l.answersWith(byWho, "[[ann 5] [bob 12]]"))
 	l.call(http.StatusNotFound, request{method: "GET", path: "/v1/datasets/logs"})
@@ -162,7 +182,7 @@ func followTheRunbook(t *testing.T, prepare func(*ledger) (rollBack func())) *le
 	l.operate(true, "delete events --yes --force who=2 --token "+l.token)
 	l.operate(true, "recover --end-replays --confirm-retention")
 	l.call(http.StatusOK, eventOf(name, "ann", 100))
-	l.call(http.StatusNoContent, shipped)
+	ship(false)
 	l.call(http.StatusOK, request{method: "POST", path: "/v1/datasets/events/deletes", body: `{"where": "who = 'bob'"}`})
 	l.ok(l.answersWith(byWho, "[[ann 6]]"))
 	harness.Eventually(t, "the confirmed retention acts", func() error { return l.answersWith("SELECT count(*) FROM kept", "[[0]]") })
