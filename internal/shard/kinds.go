@@ -56,6 +56,7 @@ var kinds = [256]kindInfo{
 	43: record[EndReplays](logtypes.Reclaims),
 	44: record[HoldOrphans](logtypes.Reclaims),
 	45: record[DiscardGivenUp](logtypes.Reclaims),
+	46: record[NoteRemoval](logtypes.Removes),
 	48: record[Heartbeat](logtypes.Adds),
 	58: record[Advance](logtypes.Adds),
 	59: record[TakeSources](logtypes.Removes), // a step of a drop

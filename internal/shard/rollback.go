@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/lanternwatch/shardlog/internal/base/codec"
+import (
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
 
 // rollbacks is what a shard keeps because logs have gone back, in a restore or an accepted loss. It is zero in a cluster
 // that has had neither. Collection holds are in the catalog instead, so that readers see them.
@@ -9,6 +12,8 @@ type rollbacks struct {
 	// salvage has the parts that this round's Salvage records have brought. Each Suspend and Resume empties it.
 	salvage []byte
 	guard   ReplayGuard
+	// removedInAbsence has the position of each dataset's last NoteRemoval. It is empty outside a replay period.
+	removedInAbsence map[DatasetID]logtypes.Position
 	// Only stored records add to sparing and setbacks: see rollback_v1.go.
 	sparing  sparing
 	setbacks []setback
@@ -32,5 +37,6 @@ func (m *Machine) brokenRollbackInvariant() string {
 
 func (m *Machine) rollbackSections() []codec.Section {
 	return append(m.rollbackV1Sections(), m.reconciliation.section(), lossesSection(&m.reconciliation.homeLosses),
-		m.salvageSection(), codec.Optional(tagEpoch, m.guard.Epoch != 0, m.guard.code))
+		m.salvageSection(), codec.Optional(tagEpoch, m.guard.Epoch != 0, m.guard.code),
+		codec.Optional(tagRemovedInAbsence, len(m.removedInAbsence) > 0, m.codeRemovedInAbsence))
 }

@@ -62,14 +62,11 @@ type ReplayGuard struct {
 	endedAt logtypes.Time
 }
 
-// Admits reports whether a request that names an epoch, or none, can't be a replay that the guard must stop.
-func (g *ReplayGuard) Admits(named Epoch) bool { return !g.Active || named == g.Epoch }
-
 // judge is for a delete or a drop that the shard does not recognize. A try that arrived
 // during the period does not count after it either, since its sender may have given up on a refusal.
 func (g *ReplayGuard) judge(named Epoch, arrival logtypes.Date) Outcome {
 	switch {
-	case !g.Admits(named):
+	case named != g.Epoch && g.Active:
 		return EpochRequired
 	case named != g.Epoch && arrival.Earliest != 0 && arrival.Earliest < g.endedAt:
 		return Late
@@ -86,7 +83,7 @@ func (m *Machine) beginEpoch(e Epoch, round uint64, keyWindow time.Duration) {
 // expireGuard follows every record, since any may add to the service time.
 func (m *Machine) expireGuard() {
 	if g := &m.guard; g.Active && m.service.Total >= g.endsAt {
-		g.Active, g.endedAt = false, m.catalog.Time
+		g.Active, g.endedAt, m.removedInAbsence = false, m.catalog.Time, nil
 	}
 }
 
@@ -123,6 +120,23 @@ func (r *EndReplays) judgeRound(m *Machine) Outcome {
 	return Applied
 }
 
+// NoteRemoval comes before a delete or a drop that names the epoch. If the rollback took the whole dataset, that
+// call finds nothing to do, and replays could then bring its events back. So it counts as matching every row.
+//
+// Outcomes: Applied; Stale, if the dataset exists or the period is over.
+type NoteRemoval struct {
+	Dataset DatasetID
+	Epoch   Epoch
+}
+
+func (r *NoteRemoval) judgeRound(m *Machine) Outcome {
+	if !m.guard.Active || r.Epoch != m.guard.Epoch || m.catalog.lookup(r.Dataset).Exists {
+		return Stale
+	}
+	put(&m.removedInAbsence, r.Dataset, m.catalog.Position)
+	return Applied
+}
+
 // Clearance is why a block may be saved during a replay period. Log nodes can't read blocks, so the writer searches
 // it for the rows of the dataset's deletes (see AskConditions), and the shard checks that it has had no other since.
 type Clearance struct {
@@ -145,6 +159,7 @@ func (m *Machine) isCleared(r *Data) bool {
 	if len(d.Deletes) > 0 {
 		lastDelete = d.Deletes[len(d.Deletes)-1].Position
 	}
+	lastDelete = max(lastDelete, m.removedInAbsence[r.Dataset])
 	return c.Epoch == m.guard.Epoch && (c.Named || d.Settings.Version <= c.Version && lastDelete <= c.Through)
 }
 
@@ -174,7 +189,7 @@ func (q *AskConditions) answer(m *Machine) {
 		mem = &memory{}
 	}
 	q.Guard, q.Version, q.Extent = m.guard, d.Settings.Version, max(d.Span, mem.extent, 1)
-	q.MatchesAll = d.Settings.LastDrop != 0
+	q.MatchesAll = d.Settings.LastDrop != 0 || m.removedInAbsence[q.Dataset] != 0
 	deletes, hasText := slices.Clone(d.Deletes), map[logtypes.Position]bool{}
 	for _, r := range d.Retired {
 		deletes = append(deletes, r.Predicate)
@@ -212,6 +227,20 @@ func (r *EndReplays) code(c *codec.Codec)  { codec.Number(c, &r.Epoch) }
 func (*AskGuard) ask(*codec.Codec)         {}
 func (q *AskGuard) answer(m *Machine)      { q.ReplayGuard = m.guard }
 func (q *AskGuard) reply(c *codec.Codec)   { q.code(c) }
+
+func (*NoteRemoval) apply(*Catalog) Verdict { return Verdict{} }
+
+func (r *NoteRemoval) code(c *codec.Codec) {
+	r.Dataset.code(c)
+	codec.Number(c, &r.Epoch)
+}
+
+func (m *Machine) codeRemovedInAbsence(c *codec.Codec) {
+	codec.Table(c, &m.removedInAbsence, DatasetID.compare, func(c *codec.Codec, id *DatasetID, at *logtypes.Position) {
+		id.code(c)
+		codec.Number(c, at)
+	})
+}
 
 func (r *BeginEpoch) code(c *codec.Codec) {
 	codec.Number(c, &r.Round)

@@ -78,3 +78,19 @@ func TestTheReplayPeriodIsAKeyWindowOfService(t *testing.T) {
 		}
 	}
 }
+
+func TestStoredHistoryOfARemovalFromAnAbsentDataset(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	data := func(want Outcome, c Clearance) {
+		h.add(home, want, &Data{Dataset: id, Batches: []Batch{{}}, Block: h.upload(byte(h.last), 0, 0), KeyWindow: window, Clearance: c})
+	}
+	h.add(home, Applied, &BeginEpoch{Round: 1, Epoch: 1, KeyWindow: window})
+	h.add(home, Stale, &NoteRemoval{Dataset: id, Epoch: 2})
+	h.add(home, Applied, &NoteRemoval{Dataset: id, Epoch: 1})
+	data(EpochRequired, Clearance{Epoch: 1, Through: h.last - 1})
+	data(Applied, Clearance{Epoch: 1, Named: true})
+	h.add(home, Stale, &NoteRemoval{Dataset: id, Epoch: 1})
+	h.pinState("absent", home)
+	fixture.Lines(t, "absent.history", h.lines)
+}

@@ -56,6 +56,7 @@ const (
 	tagEpoch              codec.Tag = 80
 	tagExtent             codec.Tag = 81
 	tagHolds              codec.Tag = 82
+	tagRemovedInAbsence   codec.Tag = 83
 	tagService            codec.Tag = 90
 	tagWitnessed          codec.Tag = 91
 	tagKeepsEqual         codec.Tag = 92

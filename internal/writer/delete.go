@@ -156,7 +156,7 @@ func (c *Client) voidCopies(ctx context.Context, id shard.DatasetID, call shard.
 
 // admitDelete completes the record of a new delete, or says why it must not be written.
 func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Delete) (refund func(), err error) {
-	if err := c.checkEpoch(ctx, record.Dataset); err != nil {
+	if err := c.checkEpoch(ctx, record.Dataset, d.ChargeRefusal); err != nil {
 		return nil, err
 	}
 	checked, err := c.Check(ctx, record.Dataset, d)
@@ -385,7 +385,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	if err != nil {
 		return err
 	}
-	if refused := c.checkEpoch(ctx, id); refused != nil {
+	if refused := c.checkEpoch(ctx, id, nil); refused != nil {
 		_, err := c.unlessMade(ctx, id, call, refused)
 		return err
 	}

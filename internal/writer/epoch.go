@@ -46,12 +46,24 @@ func epochRequired(e shard.Epoch, harm string) error {
 
 // checkEpoch refuses a delete or a drop that the home would refuse if it did not recognize it. That comes
 // before other checks: a sender takes "no such dataset" as the end of the matter, and the dataset may yet be replayed.
-func (c *Client) checkEpoch(ctx context.Context, id shard.DatasetID) error {
+// charge, if set, bounds the names of absent datasets that a tenant has shards remember.
+func (c *Client) checkEpoch(ctx context.Context, id shard.DatasetID, charge func() error) error {
 	var home shard.AskGuard
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil || home.Admits(NamedEpoch(ctx)) {
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil || !home.Active {
 		return err
 	}
-	return epochRequired(home.Epoch, removalHarm)
+	if NamedEpoch(ctx) != home.Epoch {
+		return epochRequired(home.Epoch, removalHarm)
+	}
+	s, err := c.Metadata(ctx, id)
+	if err == nil && !s.Exists && charge != nil {
+		err = charge()
+	}
+	if err != nil || s.Exists {
+		return err
+	}
+	_, err = c.Append(ctx, c.Layout.Home(id), &shard.NoteRemoval{Dataset: id, Epoch: home.Epoch})
+	return err
 }
 
 // epochForCopy is for the copy of a delete that a shard has refused. Periods end a little apart, so if the

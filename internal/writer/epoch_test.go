@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -178,6 +179,46 @@ func TestADatasetThatTheRollbackTookIsGuardedToo(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestACallThatFindsNoDatasetStillGuardsIt(t *testing.T) {
+	for _, call := range []string{"delete of ann", "drop"} {
+		eachRollback(t, func(s *story, goBack func(cut)) {
+			before := s.now()
+			batch, removal := s.do("batch of ann", 1), s.do(call, 1)
+			goBack(before)
+			if err := s.insist(removal); !apierr.Is(err, apierr.NotFound) {
+				s.t.Errorf("the %s got %v", call, err)
+			}
+			if err := s.repeat(batch); len(s.batches()) > 0 || !needsEpoch(err) {
+				s.t.Errorf("after a %s, the replay got %v, and there are %v", call, err, s.batches())
+			}
+		})
+	}
+}
+
+// The batch's shard never hears of the delete: it leaves the dataset before that, and joins it again.
+func TestADeleteStopsAReplayInAShardThatWasAway(t *testing.T) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		s.widen(2)
+		before := s.now()
+		s.nextKeyOf(1)
+		batch, removal := s.do("batch of ann", 1), s.do("delete of ann", 1)
+		goBack(before)
+		s.logs.SetHook(func(ctx context.Context, c logtest.Call) error {
+			r, _ := shard.Decode(c.Record)
+			if data, isBatch := r.(*shard.Data); isBatch && data.Clearance.Epoch != 0 {
+				s.logs.SetHook(nil)
+				s.widen(1)
+				must(0, cmp.Or(s.Narrow(ctx, id, must(s.Metadata(ctx, id))), s.insist(removal)))
+				s.widen(2)
+			}
+			return nil
+		})
+		if err := s.repeat(batch); len(s.batches()) > 0 || !needsEpoch(err) {
+			s.t.Errorf("the replay got %v, and there are %v", err, s.batches())
+		}
+	})
 }
 
 // Periods end a little apart. A delete that the home has taken must not stop halfway.

@@ -147,10 +147,10 @@ func followTheRunbook(t *testing.T, prepare func(*ledger) (rollBack func())) *le
 		epoch = l.call(http.StatusConflict, r).Error.Epoch
 	}
 	l.operate(true, "recover", "The epoch is "+epoch, "kept", "NOTHING EXPIRES")
-	keep("logs", "forever") // the rollback took this dataset
-	for _, r := range removals {
+	for i, want := range []int{http.StatusNotFound, http.StatusOK} { // the rollback took the dataset logs
+		r := removals[i]
 		r.epoch = epoch
-		l.call(http.StatusOK, r)
+		l.call(want, r)
 	}
 	// The Go client names the epoch by itself.
 	for range 5 {
@@ -160,6 +160,8 @@ func followTheRunbook(t *testing.T, prepare func(*ledger) (rollBack func())) *le
 	for _, r := range sent[1:] {
 		if strings.HasPrefix(r.key, "ann") {
 			l.try(r) // it is refused, unless a replay came before the delete and this is its duplicate
+		} else if r.key == "drop" {
+			l.call(http.StatusConflict, r)
 		} else {
 			l.call(http.StatusOK, r)
 		}
