@@ -97,6 +97,7 @@ These are one story, oldest first.
 | [Old disks](log-old-disks.md) | Treat every start as a possible rollback. | Stands, extended by the next two pages. |
 | [Pledges](log-pledges.md) | A promise between two replicas lets one restart while the third is dead. | Stands. Since [NJ2](bugs/nj2-ended-pledge-and-an-empty-disk.md), an empty or old disk takes one command. |
 | [Recovery by an operator](log-operator-recovery.md) | `shardlog recover` parts vouching from accepting a loss. | Stands. It replaced `node vouch`. |
+| [Replays after a rollback](recovery-epoch.md) | Requests that could do harm name a random epoch, and only an operator discards given-up blocks. | Stands. It replaced the dating of keys, and sparing. |
 | [Service and witnessed time](service-and-witnessed-time.md) | Keys age only while their shard could take a retry, and events only by time that steady clocks saw. | Stands. |
 | [The control log](control-log.md) | Check tokens against a local copy, and make late repeats harmless. | Stands, extended by the next page. |
 | [The control log down](control-log-down.md) | A starting node takes the latest control state from running ones. | Stands. |

@@ -8,9 +8,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
-| [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | partly fixed | f12d92f | `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropSparesABatchThatOvertakesIt`, `TestBatchesGoOnIfTheRepeatOfADropDies`, `TestBatchesGoOnAfterASetbackInTheRepeatOfADrop`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail | New sections in shard records (34 to 37, 46 and 72), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes. A drop that may be the repeat of a lost one takes one more change of settings and one more round of questions. Batches that meet it are uploaded again, and may get 503 while one of the dataset's shards is down |
-| [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed | 9275952 | `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents`, `TestGivenUpBlocksOutlastErasuresInAnotherDataset`, `TestGivenUpBlocksGoWithErasuresInTheirOwnDataset`, `TestADropFromBeforeTheRecoveryTakesOnlyItsOwnGivenUpBlocks` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfSparingByDataset`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard, `TestACompactedBlocksNameTellsItsDataset` in internal/compactor; `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention is expected to fail | two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent; a blob's name has 28 fewer random bits (56 or more are left); a given-up blob that an earlier build named passes for a known dataset's with a chance of 1 in 268 million for each dataset, and may then outlast its own erasure by up to 3.5 days |
-| [CK5](ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | partly fixed | 68f199a | `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat`, `TestABackupFindsACutOrFails`, `TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut` and `TestARefusedRunLeavesNoStates` in internal/backup. `TestALostBatchThatTellsItsAgeStaysDeleted` and `TestAnOldKeyIsNotRefusedWithoutCause` in internal/writer. `TestALostBatchThatIsSentAgainStaysDeleted` there is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order | A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots four times and fails. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s. After an accepted loss, a lost batch whose UUIDv7 is older than a delete that outlived it is refused, even if that took none of its events, and must be sent under a new key. New sections in shard records (47 and 49) |
 | [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
 | [CM8](cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | partly fixed | ae67e3c | `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure` there is expected to fail | an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute, and a store of up to 500,000 blobs whole every 2 minutes, which is up to about ten times the listing of before (S3 charges for it) |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there | Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open. |
@@ -29,6 +26,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
+| [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | fixed | 024816e | `TestOnlyAnOperatorDiscardsGivenUpBlocks`, `TestASecondLossAWeekLaterAddsItsOwnHold` and `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention | Given-up blocks are outside `erase_within` until `recover --discard-given-up` |
+| [CK5](ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | fixed | 024816e | `TestALostBatchThatIsSentAgainStaysDeleted` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestABackupHoldsAllThatPrecededACallInIt` in internal/backup, `TestSendersReplayBlindlyAfterAnAcceptedLoss` in test/scenario | For a key window after a rollback, batches that match a delete or a drop must name the epoch, and shippers get 503 |
+| [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | fixed | 024816e | `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestSendersReplayBlindlyAfterARestore` in test/scenario | For a key window after a rollback, new deletes and drops must name the epoch |
 | [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed | | `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention | After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time` |
 | [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed | 376594f | `TestThePageShowsTheRightFigures` in test/browser | a read of the fields for a search that names any |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | fixed | | `TestAnOutageAgesNoKeyOfABatchOrADelete` in internal/ingest | An idle shard that holds keys gets a heartbeat twice a minute |

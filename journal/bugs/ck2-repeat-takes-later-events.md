@@ -1,10 +1,11 @@
 # CK2: After an accepted loss or a restore, the repeat of a drop or a delete took later events
 
-- Status: partly fixed
+- Status: fixed
 - Kind: lost data
-- Test: `TestTheRepeatOfALostCallIsFinishedAtItsOldPlace`, `TestOnlyKeysThatALostCallMayHaveHadAreRefused`, `TestARepeatSparesTheBatchesOfASalvage`, `TestRepeatsAfterAnySetbackTakeNoLaterBatch`, `TestARepeatSparesBatchesFromAfterTheRecovery`, `TestNoOrderOfRepeatsTakesABatchFromAfterALoss`, `TestARepeatSparesABatchThatOvertakesIt`, `TestTheRepeatOfADropSparesABatchThatOvertakesIt`, `TestBatchesGoOnIfTheRepeatOfADropDies`, `TestBatchesGoOnAfterASetbackInTheRepeatOfADrop`, `TestTheRepeatOfADropUnderAnyKeySparesBatchesFromAfterARestore` and `TestARepeatSparesBatchesFromAfterARestore` in internal/writer. `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` is expected to fail
-- Cost: New sections in shard records (34 to 37, 46 and 72), a second receipt for each keyed delete in each shard but the home, and one more question to the home for each keyed delete or drop. Once a dataset has taken a batch after a loss or a restore, the repeat of a lost call is refused, and after a loss in its home so are new deletes and drops under keys that are not UUIDv7s, for a key window (at least an hour). After a restore that goes for drops alone. A few datasets refuse UUIDv7 keys too, for 5 minutes. A drop that may be the repeat of a lost one takes one more change of settings and one more round of questions. Batches that meet it are uploaded again, and may get 503 while one of the dataset's shards is down
-- Known issue: After a restore, the repeat of a delete that was under way during the backup, or of any lost delete whose key is not a UUIDv7, takes matching events that were saved since the restore. So does any repeat of a delete or a drop if their batch's UUIDv7 is older than its own. After `recover --accept-loss` such repeats are refused. After either, a repeat is taken for a new call if its key is a UUIDv7 from a clock so far ahead that it dates from after the recovery, or the old cluster answered it after `plan --from` or `restore --dir` had run. A call without a key is always a new one. Repeat deletes and drops before senders resume, or narrow the condition by time.
+- Test: `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestSendersReplayBlindlyAfterARestore` in test/scenario
+- Cost: For a key window after a rollback, new deletes and drops must name the epoch
+
+A delete or a drop that a shard does not recognize must now [name the epoch](../recovery-epoch.md). The rest of this page is the partial fix of ab18a17, which that replaced.
 
 **How it showed.** In the check from outside. The home shard lost a drop, and later batches survived in other shards or came back by a salvage. The repeat under the old key dropped them, and their own repeats were called duplicates.
 

@@ -1,10 +1,11 @@
 # CK5: A lost batch that is sent again lands above the delete or the drop that took it
 
-- Status: partly fixed
+- Status: fixed
 - Kind: wrong answer
-- Test: `TestABackupHoldsAllThatPrecededACallInIt`, `TestACopyInTheCutBringsItsCallAndWhatPrecededThat`, `TestABackupFindsACutOrFails`, `TestShardsWhoseSnapshotsLeaveKeysOutAreBroughtToACut` and `TestARefusedRunLeavesNoStates` in internal/backup. `TestALostBatchThatTellsItsAgeStaysDeleted` and `TestAnOldKeyIsNotRefusedWithoutCause` in internal/writer. `TestALostBatchThatIsSentAgainStaysDeleted` there is expected to fail. `TestRepeatsAfterAnySetbackTakeNoLaterBatch` checks the runbook's order
-- Cost: A backup reads twice what each log has taken since its snapshot, writes a busy shard's state twice, and keeps every shard's catalog in memory meanwhile. It needs every log to serve until the cut is made, and one that finds none takes its snapshots four times and fails. Over a link that lost 45% of its packets, small backups took about 7 s instead of 3 s. After an accepted loss, a lost batch whose UUIDv7 is older than a delete that outlived it is refused, even if that took none of its events, and must be sent under a new key. New sections in shard records (47 and 49)
-- Known issue: After `recover --accept-loss`, a lost batch is saved anew when it is sent again, even if a later delete or drop that took its events has survived, unless its key is a UUIDv7 that dates from before that call. The same holds under any key for a lost call that is repeated before the batch, and after the restore of a backup that an earlier build made without a consistent cut. Follow docs/operations.md: repeat drops and deletes first, and leave out of the batches the events that those took.
+- Test: `TestALostBatchThatIsSentAgainStaysDeleted` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestABackupHoldsAllThatPrecededACallInIt` in internal/backup, `TestSendersReplayBlindlyAfterAnAcceptedLoss` in test/scenario
+- Cost: For a key window after a rollback, batches that match a delete or a drop must name the epoch, and shippers get 503
+
+An unknown batch that matches a delete or a drop must now [name the epoch](../recovery-epoch.md). Backups still make the cut that is described below. The rest of this page is the partial fix of ab18a17, which that replaced.
 
 **How it showed.** In the check from outside. A shard lost a batch, the home kept a later delete, and the dataset had been narrowed. All was sent again in order, as the runbook then said. The batch was saved in the home, above the delete, whose repeat changed nothing.
 

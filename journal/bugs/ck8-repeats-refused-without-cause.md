@@ -1,6 +1,6 @@
 # CK8: After an accepted loss, the repeat of a delete was refused although no event could have come after it
 
-- Status: fixed
+- Status: fixed, in code that [epochs and collection holds](../recovery-epoch.md) have since replaced, along with some of these tests
 - Kind: wrong answer
 - Test: `TestARepeatIsNotRefusedWithoutCause` in internal/writer
 - Cost: none

@@ -1,6 +1,6 @@
 # CQ1: A restore was dated by stamps that trail, so the repeats of lost deletes and drops took later events
 
-- Status: fixed
+- Status: fixed, in code that [epochs and collection holds](../recovery-epoch.md) have since replaced, along with some of these tests
 - Kind: lost data
 - Test: `TestALostDeletesRepeatIsRefusedWhileStampsTrail` in test/backup, `TestALossIsDatedByTheAgreedTime` in internal/writer
 - Cost: A cluster file that is planned for a restore has `restores.planned`, which earlier builds refuse. If the clock of the machine that plans or restores is ahead, new deletes and drops under UUIDv7 keys are refused for that long, in datasets that have taken a batch since. Shards are reconciled after an accepted loss only once the log nodes agree on the time, which writes need too

@@ -1,6 +1,6 @@
 # NK1: Given-up blocks outlasted an erasure that should have ended their sparing
 
-- Status: fixed
+- Status: fixed, in code that [epochs and collection holds](../recovery-epoch.md) have since replaced, along with some of these tests
 - Kind: security
 - Test: `TestGivenUpBlocksOfADatasetThatWasDroppedBeforeTheRecoveryAreErased`, `TestAStandbyErasesGivenUpBlocksWithoutWaitingForItsTurn` and `TestDeadShardsHideNoErasureInALiveOne` in internal/retention
 - Cost: a dataset that was dropped since the earliest time that a shard may have lost, even before the recovery, ends the sparing of that shard's given-up blocks; a standby retention worker also asks every shard each 30 s while it spares any

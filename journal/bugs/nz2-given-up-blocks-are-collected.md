@@ -1,11 +1,11 @@
 # NZ2: Blocks that only given-up records name are collected, although the node that has those records may return
 
-- Status: partly fixed
+- Status: fixed
 - Kind: lost data
-- Test: `TestBlocksThatOnlyGivenUpRecordsNameAreKept`, `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem`, `TestGivenUpBlocksOutlastErasuresInADatasetThatWasNeverNearThem`, `TestGivenUpBlocksOutlastADeleteOfOtherEvents`, `TestGivenUpBlocksOutlastErasuresInAnotherDataset`, `TestGivenUpBlocksGoWithErasuresInTheirOwnDataset`, `TestADropFromBeforeTheRecoveryTakesOnlyItsOwnGivenUpBlocks` and `TestOnlyBlocksThatWereSearchedOutlastADelete` in internal/retention, `TestStoredHistoryOfSparing`, `TestStoredHistoryOfSparingByDataset`, `TestStoredHistoryOfASetback` and `TestOnlyAnIntactHomeVouchesThatItsDatasetHasNoGivenUpBlocks` in internal/shard, `TestACompactedBlocksNameTellsItsDataset` in internal/compactor; `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention is expected to fail
-- Cost: two new kinds of shard record, of which a recovery appends one to every shard; the given-up blocks take room for up to 3.5 days, and meanwhile a retention worker asks every shard a question each 30 s, and searches those blocks for each delete, which may hold up its erasure by 10 s, or by 25 s if a shard is silent; a blob's name has 28 fewer random bits (56 or more are left); a given-up blob that an earlier build named passes for a known dataset's with a chance of 1 in 268 million for each dataset, and may then outlast its own erasure by up to 3.5 days
-- Upgrade: The protocol is `shardlog-rpc/7`, so this build can't run beside an earlier one: stop every host, and then start the new build. Earlier builds can't read the record that its `recover --accept-loss` appends
-- Known issue: After `recover --accept-loss`, the blocks of the events that were given up are kept for 3.5 days at most (half of their dataset's `erase_within`). A block goes sooner if its dataset or tenant is dropped, its retention reaches its oldest event, or a delete of that dataset matches any of its rows or can't be checked against it within 10 s. If an earlier build wrote it, or no shard that answers has heard of its dataset, or there is a second loss, other datasets' drops, deletes and retentions can take it too. If you hope to salvage them, copy the blob nodes' folders, or the bucket, first.
+- Test: `TestOnlyAnOperatorDiscardsGivenUpBlocks`, `TestASecondLossAWeekLaterAddsItsOwnHold` and `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention
+- Cost: Given-up blocks are outside `erase_within` until `recover --discard-given-up`
+
+Now [only an operator discards them](../recovery-epoch.md#given-up-blocks-and-retention). The rest of this page is the partial fix of ab18a17, which that replaced.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # RH1: The tests of sparing no longer needed another shard's retention or erase_within
 
-- Status: fixed
+- Status: fixed, in code that [epochs and collection holds](../recovery-epoch.md) have since replaced, along with some of these tests
 - Kind: test
 - Test: `TestGivenUpBlocksAreSparedUntilAnErasureMayConcernThem` in internal/retention
 - Cost: none

@@ -1,6 +1,6 @@
 # SJ1: After a restore, calls that were sent again in their old order were refused
 
-- Status: fixed
+- Status: fixed, in code that [epochs and collection holds](../recovery-epoch.md) have since replaced, along with some of these tests
 - Kind: wrong answer
 - Test: `TestARestoreIsReplayedInItsOldOrder` in internal/writer
 - Cost: After a restore, the repeat of a delete or a drop takes the events of a batch whose UUIDv7 is older than its own, even if that was first sent later, as by a sender that makes its keys long before it uses them

@@ -1,6 +1,6 @@
 # SJ3: Go writers that had only waited out a recovery stopped for good
 
-- Status: fixed
+- Status: fixed, in code that [epochs and collection holds](../recovery-epoch.md) have since replaced, along with some of these tests
 - Kind: lost data
 - Test: `TestABatchThatWaitedOutARecoveryGetsANewKey` in client, `TestOnlyAnOutdatedBatchIsCalledUnsaved` in internal/ingest, `TestAnErrorSaysIfItsBatchIsUnsaved` in internal/api
 - Cost: One more member in an error, `unsaved`

@@ -1,6 +1,6 @@
 # TJ3: A failed search for one dataset's delete took the given-up blocks of another
 
-- Status: fixed
+- Status: fixed, in code that [epochs and collection holds](../recovery-epoch.md) have since replaced, along with some of these tests
 - Kind: lost data
 - Test: `TestGivenUpBlocksOutlastAFailedSearchForAnotherDatasetsDelete` in internal/retention, `TestABlockStaysClearedJustIfEverySearchThatConcernsItClearedIt` in internal/shard
 - Cost: None
