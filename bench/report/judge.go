@@ -210,10 +210,12 @@ func (r *Result) judgeOverload(d Disturbance) Verdict {
 }
 
 // judgeIsolation compares the other tenants' p99 during a disturbance with theirs
-// outside all disturbances. A class with too few requests to have a p99 is left out.
+// before the first, since nothing says when an aftermath is over.
+// A class with too few requests to have a p99 is left out.
 func (r *Result) judgeIsolation(d Disturbance) Verdict {
 	during := r.waits(func(s int, c Cohort) bool { return c&Noisy == 0 && s >= d.At && s < d.At+d.For })
-	calm := r.waits(func(s int, c Cohort) bool { return c&Noisy == 0 && r.judged(s, Noisy) })
+	first := slices.MinFunc(r.Plan.Disturbances, func(a, b Disturbance) int { return a.At - b.At })
+	calm := r.waits(func(s int, c Cohort) bool { return c&Noisy == 0 && s >= 0 && s < first.At })
 	v := Verdict{Limit: d.String() + " others' p99<=2x", Status: Unknown}
 	var parts []string
 	for _, class := range []Class{Alert, ShortPanel, LongPanel, FirstTime, Ack} {

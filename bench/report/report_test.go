@@ -59,6 +59,7 @@ func TestVerdicts(t *testing.T) {
 		"back too late":        {"kill:log@20s", "kill", during(20, 31, Never), Missed},
 		"trouble that follows": {"pause:log@20s", "pause", during(28, 35, time.Second), Missed},
 		"a burst doubles":      {"burst@20s", "burst", during(20, 50, 20*ms), Held},
+		"a burst's aftermath":  {"burst@20s", "burst", during(20, 70, 30*ms), Missed},
 		"a burst triples":      {"burst@20s", "burst", during(20, 50, 30*ms), Missed},
 	} {
 		var got Verdict
