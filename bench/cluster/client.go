@@ -20,12 +20,14 @@ type Request struct {
 	Key          string // the Idempotency-Key
 	Type         string // the Content-Type; JSON if empty
 	Encoding     string
+	Dataset      string // for OTLP
 	Body         []byte
 }
 
 // A Reply is the last reply to a request, and what happened to the tries before it.
 type Reply struct {
 	Status int // 0 if no node replied
+	Header http.Header
 	Body   []byte
 	// Refusal is the first error that a node replied with, even if a later try worked.
 	Refusal error
@@ -169,6 +171,7 @@ func exchange(ctx context.Context, client *http.Client, url string, r *Request) 
 	set("Content-Type", "application/json")
 	set("Content-Type", r.Type)
 	set("Content-Encoding", r.Encoding)
+	set("Shardlog-Dataset", r.Dataset)
 	set("Idempotency-Key", r.Key)
 	if r.Token != "" {
 		set("Authorization", "Bearer "+r.Token)
@@ -182,7 +185,7 @@ func exchange(ctx context.Context, client *http.Client, url string, r *Request) 
 	if _, err := body.ReadFrom(resp.Body); err != nil {
 		return Reply{}, err
 	}
-	reply := Reply{Status: resp.StatusCode, Body: body.Bytes()}
+	reply := Reply{Status: resp.StatusCode, Header: resp.Header, Body: body.Bytes()}
 	if reply.Status == http.StatusOK {
 		return reply, nil
 	}

@@ -11,6 +11,23 @@ import (
 // Confine moves every node to one part in divisor of the cores that it may use, until restore is called.
 // The nodes must be on this machine.
 func (c *Cluster) Confine(divisor float64) (restore func() error, err error) {
+	return c.move(func(cores string) (string, error) {
+		first, _, isRange := strings.Cut(cores, "-")
+		from, _ := strconv.Atoi(first)
+		if !isRange || strings.Contains(cores, ",") {
+			return "", fmt.Errorf("it must be on one range of cores, not %q", cores)
+		}
+		left := max(int(float64(CountCores(cores))/divisor), 1)
+		return fmt.Sprintf("%d-%d", from, from+left-1), nil
+	})
+}
+
+// MoveTo is Confine for the given cores.
+func (c *Cluster) MoveTo(cores string) (restore func() error, err error) {
+	return c.move(func(string) (string, error) { return cores, nil })
+}
+
+func (c *Cluster) move(choose func(cores string) (string, error)) (restore func() error, err error) {
 	before := map[int]string{}
 	restore = func() (err error) {
 		for pid, cores := range before {
@@ -25,14 +42,12 @@ func (c *Cluster) Confine(divisor float64) (restore func() error, err error) {
 		}
 		out, err := exec.Command("taskset", "-p", "-c", strconv.Itoa(process.Pid)).Output()
 		_, cores, _ := strings.Cut(strings.TrimSpace(string(out)), ": ")
-		first, _, isRange := strings.Cut(cores, "-")
-		from, _ := strconv.Atoi(first)
-		if err != nil || !isRange || strings.Contains(cores, ",") {
-			return nil, errors.Join(fmt.Errorf("%s must be on one range of cores, not %q", node.Name, cores), err, restore())
+		to, unfit := choose(cores)
+		if err != nil || unfit != nil {
+			return nil, fmt.Errorf("%s: %w", node.Name, errors.Join(err, unfit, restore()))
 		}
 		before[process.Pid] = cores
-		left := max(int(float64(CountCores(cores))/divisor), 1)
-		if err := setCores(process.Pid, fmt.Sprintf("%d-%d", from, from+left-1)); err != nil {
+		if err := setCores(process.Pid, to); err != nil {
 			return nil, errors.Join(err, restore())
 		}
 	}

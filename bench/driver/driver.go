@@ -34,6 +34,8 @@ type Config struct {
 	Retention  [2]time.Duration // of the tenants of even and of odd rank
 	Partitions int              // at the start; 0 leaves the default
 	DeleteGap  time.Duration    // the mean time between two deletes of one tenant
+	// FillCores, if set, are the cluster's cores while the history is filled in.
+	FillCores string
 	// Backfilled, if set, is the file of a Backfill, whose tenant is run in place of the plan's.
 	Backfilled string
 
@@ -141,9 +143,15 @@ func (d *driver) addTenant(w *workload.Tenant, retention time.Duration) *tenant 
 
 func (d *driver) chooseTenants() {
 	all := workload.Tenants(d.Plan.Seed, d.Plan.Rate)
+	if d.Plan.Whale {
+		all = []*workload.Tenant{workload.Whale(d.Plan.Seed, d.Plan.Rate)}
+	}
 	d.allTenants = len(all)
 	for _, w := range workload.Slice(all, d.Slice, d.Plan.Generators) {
 		w.ExtraFields = d.Plan.ExtraFields
+		if d.Plan.Varied {
+			w.Vary()
+		}
 		t := d.addTenant(w, d.Retention[w.Rank%2])
 		if w.Rank <= 10 {
 			t.cohort |= report.Top

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -36,7 +37,14 @@ func (d *driver) encode(b workload.Batch) []byte {
 }
 
 // fillHistory sends the thin history, and then the dense one.
-func (d *driver) fillHistory(ctx context.Context) error {
+func (d *driver) fillHistory(ctx context.Context) (err error) {
+	if d.FillCores != "" {
+		restore, moveErr := d.client.Cluster.MoveTo(d.FillCores)
+		if moveErr != nil {
+			return moveErr
+		}
+		defer func() { err = errors.Join(err, restore()) }()
+	}
 	d.denseEnd = time.Now()
 	if d.Plan.Start != 0 && d.DenseSpan > 0 {
 		d.denseEnd = time.Unix(d.Plan.Start, 0)
@@ -45,7 +53,7 @@ func (d *driver) fillHistory(ctx context.Context) error {
 	for _, t := range d.tenants {
 		t.historyRows = int64(d.HistoryRows * t.Rate / d.Plan.Rate)
 	}
-	err := d.fill(ctx, d.historyEnd.Add(-d.HistorySpan), d.historyEnd, d.HistoryRows)
+	err = d.fill(ctx, d.historyEnd.Add(-d.HistorySpan), d.historyEnd, d.HistoryRows)
 	if err != nil || d.DenseSpan == 0 {
 		return err
 	}
@@ -124,16 +132,29 @@ func (d *driver) sendLive(ctx context.Context, t *tenant, b workload.Batch, due 
 // send insists on a batch, and records its outcome.
 func (d *driver) send(ctx context.Context, t *tenant, b workload.Batch, body []byte, giveUp time.Time) (cluster.Reply, error) {
 	w := oracle.Write{Batch: b, Sent: time.Now()}
-	reply, err := d.client.Insist(ctx, &cluster.Request{
+	request := &cluster.Request{
 		Method: http.MethodPost, Path: datasetPath + "/events", Token: t.token, Key: newKey(),
 		Type: "application/x-ndjson", Encoding: "zstd", Body: body,
-	}, giveUp)
+	}
+	if b.OTLP() {
+		request.Path, request.Type, request.Dataset = "/v1/logs", "application/x-protobuf", workload.Dataset
+	}
+	reply, err := d.client.Insist(ctx, request, giveUp)
 	w.Acked, w.Outcome = time.Now(), outcome(reply)
-	if err == nil && (json.Unmarshal(reply.Body, &w.Receipt) != nil || w.Receipt.Events != b.Rows) {
+	if err == nil && !readReceipt(reply, &w) {
 		d.wrong(fmt.Errorf("%s: a batch of %d events got the receipt %.200s", t.Name, b.Rows, reply.Body))
 	}
 	t.ledger.AddWrite(w)
 	return reply, err
+}
+
+// readReceipt reports whether the reply says that the whole batch was saved.
+func readReceipt(reply cluster.Reply, w *oracle.Write) bool {
+	if !w.Batch.OTLP() {
+		return json.Unmarshal(reply.Body, &w.Receipt) == nil && w.Receipt.Events == w.Batch.Rows
+	}
+	_, err := fmt.Sscan(reply.Header.Get("Shardlog-Shard")+" "+reply.Header.Get("Shardlog-Position"), &w.Receipt.Shard, &w.Receipt.Position)
+	return err == nil && len(reply.Body) == 0 // Only a partial success has a body.
 }
 
 func newKey() string { return uuid.Must(uuid.NewV7()).String() }
@@ -149,7 +170,7 @@ func outcome(reply cluster.Reply) oracle.Outcome {
 }
 
 func (d *driver) sendDelete(ctx context.Context, t *tenant, where workload.Condition) error {
-	body, _ := json.Marshal(map[string]string{"where": where.SQL()}) // strings always encode
+	body, _ := json.Marshal(map[string]string{"where": where.SQL(t.Tenant)}) // strings always encode
 	record := oracle.Delete{Where: where, Sent: time.Now()}
 	reply, err := d.client.Insist(ctx, &cluster.Request{
 		Method: http.MethodPost, Path: datasetPath + "/deletes", Token: t.token, Key: newKey(), Body: body,
@@ -173,6 +194,7 @@ func (t *tenant) queryRequest(sql string, timeout time.Duration) *cluster.Reques
 
 // ask sends a query to another node only if one does not reply. A refusal is final.
 func (d *driver) ask(ctx context.Context, t *tenant, q workload.Query, timeout time.Duration) (*oracle.Read, error) {
+	q.Tenant = t.Tenant
 	read := &oracle.Read{Query: q, Sent: time.Now()}
 	reply, err := d.client.Call(ctx, t.queryRequest(q.SQL(), timeout))
 	read.Returned = time.Now()

@@ -15,6 +15,9 @@ import (
 
 var errBacklog = errors.New("too many of the tenant's requests are unanswered")
 
+// whalePeriod is how often a whale deletes a user and opens a dashboard. The two come at different moments, to tell their costs apart.
+const whalePeriod = time.Minute
+
 // schedule starts all that a tenant does regularly. No schedule waits for a reply.
 func (d *driver) schedule(ctx context.Context, t *tenant) {
 	phases := t.Rand("phases")
@@ -29,7 +32,12 @@ func (d *driver) schedule(ctx context.Context, t *tenant) {
 	alerts := t.SomeAlerts(cmp.Or(d.Plan.Rules, workload.Rules))
 	d.running.Go(func() { d.alert(ctx, t, alerts) })
 	for _, board := range t.Dashboards() {
-		d.running.Go(func() { d.refresh(ctx, t, board) })
+		d.running.Go(func() { d.refresh(ctx, t, board, d.start) })
+	}
+	rng := t.Rand("new dashboards")
+	for opened := d.start.Add(whalePeriod * 3 / 4); d.Plan.Whale && opened.Before(d.end); opened = opened.Add(whalePeriod) {
+		board := t.NewDashboard(rng)
+		d.running.Go(func() { d.refresh(ctx, t, board, opened) })
 	}
 }
 
@@ -98,9 +106,9 @@ func (d *driver) alert(ctx context.Context, t *tenant, alerts []workload.Alert) 
 	}
 }
 
-func (d *driver) refresh(ctx context.Context, t *tenant, board workload.Dashboard) {
+func (d *driver) refresh(ctx context.Context, t *tenant, board workload.Dashboard, opened time.Time) {
 	scaled := func(span time.Duration) time.Duration { return seconds(span.Seconds() / d.Plan.QueryScale) }
-	for due := d.start.Add(scaled(board.Phase)); d.await(ctx, due); due = due.Add(scaled(board.Period)) {
+	for due := opened.Add(scaled(board.Phase)); d.await(ctx, due); due = due.Add(scaled(board.Period)) {
 		for _, panel := range board.Panels {
 			class := report.ShortPanel
 			if panel.Range == 0 {
@@ -145,7 +153,11 @@ func (d *driver) explore(ctx context.Context, t *tenant) {
 func (d *driver) erase(ctx context.Context, t *tenant) {
 	rng := t.Rand(d.ofThisRun("deletes"))
 	for due := d.start; d.DeleteGap > 0; {
-		due = due.Add(seconds(rng.ExpFloat64() * d.DeleteGap.Seconds()))
+		if d.Plan.Whale {
+			due = due.Add(whalePeriod)
+		} else {
+			due = due.Add(seconds(rng.ExpFloat64() * d.DeleteGap.Seconds()))
+		}
 		if !d.await(ctx, due) {
 			return
 		}

@@ -1,9 +1,11 @@
 package oracle
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/bench/workload"
@@ -147,7 +149,24 @@ events:
 }
 
 func holds(c workload.Condition, value workload.Code) bool {
-	return value == c.Value || value > c.Value && c.Op == workload.AtLeast
+	switch {
+	case value == workload.Absent:
+		return false
+	case c.Op == workload.Equal:
+		return value == c.Value
+	case c.Op == workload.AtLeast:
+		return value >= c.Value
+	case c.Op == workload.In:
+		return slices.Contains(c.Values, value)
+	}
+	text := bytes.Trim(c.Field.AppendJSON(make([]byte, 0, 256), value), `"`)
+	switch c.Op {
+	case workload.Matches:
+		return c.Pattern.Match(text)
+	case workload.ContainsFolded:
+		text = bytes.ToLower(text)
+	}
+	return bytes.Contains(text, []byte(c.Text))
 }
 
 // A matcher tests an event against many conditions. Nearly all deletes name one

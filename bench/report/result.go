@@ -69,6 +69,9 @@ type Plan struct {
 	ExtraFields int           `json:"extra_fields,omitempty"`
 	// Rules is how many alert rules each tenant has, if not the standard number.
 	Rules int `json:"rules,omitempty"`
+	// Whale has one tenant send all of Rate. Varied is as in workload.Tenant.Vary.
+	Whale  bool `json:"whale,omitempty"`
+	Varied bool `json:"varied,omitempty"`
 	// WithoutHuge leaves out the first-time queries past a billion rows.
 	WithoutHuge bool `json:"without_huge,omitempty"`
 }

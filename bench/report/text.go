@@ -60,6 +60,12 @@ func (r *Result) Summary() string {
 	if p.Rules != 0 {
 		head += fmt.Sprintf("NOT STANDARD: %d alert rules a tenant\n", p.Rules)
 	}
+	if p.Whale {
+		head += "WHALE: a delete and a new dashboard each minute\n"
+	}
+	if p.Varied {
+		head += "VARIED: own names, free text, harder queries, half OTLP\n"
+	}
 	if p.WithoutHuge {
 		head += "WITHOUT the first-time queries past a billion rows\n"
 	}

@@ -47,17 +47,20 @@ type runCommand struct {
 	HistorySpan time.Duration `default:"2h" help:"The time that they are spread over."`
 	Dense       time.Duration `help:"Also fill in this much history at the full rate, up to the start. With 1h, all windows are full."`
 	Backfilled  string        `type:"existingfile" help:"The record from bench/backfill. Run only its tenant, with --long-retention, and add to the record."`
+	Whale       bool          `help:"One tenant sends all of the rate. Each minute it deletes a user and opens a new dashboard."`
+	Varied      bool          `help:"Tenants have field names of their own and free text. A third of the queries have patterns or many values, and half of the events come as OTLP."`
 	WithoutHuge bool          `help:"Leave out the first-time queries past a billion rows, to tell what they cost."`
 	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, pause:ROLE, burst[:RANK], monster[:RANK], overload[:FACTOR], or mark for a fault made elsewhere. AT counts from the end of the warm-up."`
 	output
 
-	Cluster  string   `group:"Cluster" type:"existingfile" help:"The cluster.json of a running cluster. Without it, one is started."`
-	Binary   string   `group:"Cluster" help:"The shardlog to start. By default it is built."`
-	Dir      string   `group:"Cluster" help:"Where to put its data and log, and keep them. By default a temporary folder."`
-	Cores    string   `group:"Cluster" placeholder:"0-9" help:"Its cores."`
-	GenCores string   `group:"Cluster" placeholder:"10-11" help:"The generator's cores."`
-	Copies   int      `group:"Cluster" default:"3" help:"Its copies of each blob, for counting uncollected ones."`
-	UpFlags  []string `arg:"" optional:"" help:"After --, flags for shardlog up."`
+	Cluster   string   `group:"Cluster" type:"existingfile" help:"The cluster.json of a running cluster. Without it, one is started."`
+	Binary    string   `group:"Cluster" help:"The shardlog to start. By default it is built."`
+	Dir       string   `group:"Cluster" help:"Where to put its data and log, and keep them. By default a temporary folder."`
+	Cores     string   `group:"Cluster" placeholder:"0-9" help:"Its cores."`
+	FillCores string   `group:"Cluster" placeholder:"0-31" help:"Its cores while the history is filled in."`
+	GenCores  string   `group:"Cluster" placeholder:"10-11" help:"The generator's cores."`
+	Copies    int      `group:"Cluster" default:"3" help:"Its copies of each blob, for counting uncollected ones."`
+	UpFlags   []string `arg:"" optional:"" help:"After --, flags for shardlog up."`
 
 	Generators int    `group:"Several generators" default:"1" help:"How many share the tenants."`
 	Slice      int    `group:"Several generators" help:"Which one this is, from 0."`
@@ -98,12 +101,12 @@ func (c *runCommand) config() (driver.Config, error) {
 			SendEvery: max(c.SendEvery, 0), ExtraFields: min(max(c.ExtraFields, 0), workload.MaxExtraFields),
 			Start: c.StartAt, Warmup: int(c.Warmup.Seconds()), Duration: int(c.Duration.Seconds()),
 			Generators: c.Generators, Copies: c.Copies, Cores: cluster.CountCores(c.Cores),
-			Rules: c.Rules, WithoutHuge: c.WithoutHuge,
+			Rules: c.Rules, WithoutHuge: c.WithoutHuge, Whale: c.Whale, Varied: c.Varied,
 		},
 		Slice:       c.Slice,
 		HistoryRows: 60 * float64(c.Rate) * c.EventScale, HistorySpan: c.HistorySpan, DenseSpan: c.Dense,
 		Retention:  [2]time.Duration{c.ShortRetention, c.LongRetention},
-		Partitions: c.Partitions, DeleteGap: c.DeleteGap, Backfilled: c.Backfilled,
+		Partitions: c.Partitions, DeleteGap: c.DeleteGap, Backfilled: c.Backfilled, FillCores: c.FillCores,
 		SamplePerKind: c.Sample, CheckFor: c.CheckFor,
 		Logf: log.Printf,
 	}

@@ -12,7 +12,14 @@ func TestAShortRunIsCheckedAndRight(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
+	t.Run("standard", func(t *testing.T) { checkShortRun(t, false) })
+	t.Run("a varied whale", func(t *testing.T) { checkShortRun(t, true) })
+}
+
+func checkShortRun(t *testing.T, variedWhale bool) {
+	t.Parallel()
 	command := runCommand{
+		Whale: variedWhale, Varied: variedWhale,
 		Rate: 50e3, EventScale: 0.05, QueryScale: 1, Duration: 8 * time.Second, HistorySpan: 2 * time.Hour, Dense: time.Minute,
 		Dir: t.TempDir(), UpFlags: []string{"--hurry", "--shards", "8"}, Copies: 3, Generators: 1,
 		ShortRetention: 90 * time.Minute, LongRetention: 336 * time.Hour, DeleteGap: 5 * time.Second,
@@ -33,7 +40,7 @@ func TestAShortRunIsCheckedAndRight(t *testing.T) {
 	}
 	const kindsOfQuery = 10
 	c, summary := result.Checks, result.Summary()
-	if c.Wrong > 0 || c.Totals != result.Tenants || len(c.Rows) != kindsOfQuery || len(summary) >= 1800 {
+	if c.Wrong > 0 || c.Totals != result.Tenants || len(c.Rows) < kindsOfQuery || (len(c.Rows) > kindsOfQuery) != variedWhale || len(summary) >= 1800 {
 		t.Error(result.Details(), summary)
 	}
 }

@@ -55,6 +55,8 @@ func (e *Event) Get(f *Field) Code {
 		return statuses[e.outcome()]
 	case Level:
 		return statusLevel[e.outcome()]
+	case Message:
+		return Code(draw(e.id, Message.salt) >> 1)
 	case User:
 		return e.user()
 	}

@@ -30,6 +30,8 @@ type Encoder struct {
 	stampSecond  int64
 	stampAt      int
 	scratch      [32]byte
+
+	varied variedEncoder
 }
 
 type word struct {
@@ -44,6 +46,9 @@ type phrase struct {
 
 // Encode builds the body of a batch in buf's memory. It also returns the length of the text.
 func (c *Encoder) Encode(buf []byte, b *Batch) (body []byte, textBytes int) {
+	if b.Tenant.varied() {
+		return c.varied.encode(buf, b)
+	}
 	if c.keyAt == nil {
 		c.keyAt, c.choiceAt, c.base = make([]int, len(fields)), make([]int, slotCount), 1
 	}

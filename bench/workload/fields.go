@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math"
 	"strconv"
@@ -23,6 +25,7 @@ const (
 	KindUser                // N in "user-N"
 	KindID                  // 64 bits, written in hex
 	KindTime                // Unix milliseconds
+	KindText                // the seed of a message
 )
 
 // A Field is one name that events may have.
@@ -44,20 +47,25 @@ type Field struct {
 }
 
 // JSON returns the value of a code as an answer shows it. It is not for times.
-func (f *Field) JSON(c Code) string {
+func (f *Field) JSON(c Code) string { return string(f.AppendJSON(nil, c)) }
+
+// AppendJSON appends what JSON returns. No string needs escapes.
+func (f *Field) AppendJSON(text []byte, c Code) []byte {
 	switch {
 	case c == Absent:
-		return "null"
+		return append(text, "null"...)
 	case f.Kind == KindChoice:
-		return f.choices[c]
+		return append(text, f.choices[c]...)
 	case f.Kind == KindDecimal:
-		return strconv.FormatFloat(float64(c)/1000, 'f', -1, 64)
+		return strconv.AppendFloat(text, float64(c)/1000, 'f', -1, 64)
 	case f.Kind == KindUser:
-		return fmt.Sprintf(`"user-%d"`, c)
+		return append(strconv.AppendInt(append(text, `"user-`...), int64(c), 10), '"')
 	case f.Kind == KindID:
-		return fmt.Sprintf(`"%016x"`, uint64(c))
+		return append(hex.AppendEncode(append(text, '"'), binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(c))), '"')
+	case f.Kind == KindText:
+		return append(appendMessage(append(text, '"'), c), '"')
 	}
-	return strconv.FormatInt(int64(c), 10)
+	return strconv.AppendInt(text, int64(c), 10)
 }
 
 // MarshalText gives the field's name, so that a condition can be saved.

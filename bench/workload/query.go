@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/json"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,8 @@ import (
 // Its columns are the time bucket and By, where present, and then the aggregates.
 type Query struct {
 	Kind string // what it measures, such as "ratio"
+	// Tenant, if set, is whose names the fields go by.
+	Tenant *Tenant
 
 	Window   time.Duration // if set, only events after now() - Window
 	UpToNow  bool          // leaves out events after now()
@@ -35,19 +38,40 @@ type Condition struct {
 	Field *Field
 	Op    Op
 	Value Code
+
+	Values  []Code         `json:",omitempty"` // for In
+	Text    string         `json:",omitempty"` // for Contains and ContainsFolded, in lower case
+	Pattern *regexp.Regexp `json:",omitempty"` // for Matches
 }
 
 // An Op is a comparison, as SQL writes it.
 type Op string
 
 const (
-	Equal   Op = "="
-	AtLeast Op = ">="
+	Equal          Op = "="
+	AtLeast        Op = ">="
+	In             Op = "IN"
+	Contains       Op = "LIKE"
+	ContainsFolded Op = "ILIKE"
+	Matches        Op = "~"
 )
 
-// SQL writes the condition.
-func (c Condition) SQL() string {
-	return c.Field.Name + " " + string(c.Op) + " " + c.Field.literal(c.Value)
+// SQL writes the condition, for a tenant or nil.
+func (c Condition) SQL(t *Tenant) string {
+	text := t.column(c.Field) + " " + string(c.Op) + " "
+	switch c.Op {
+	case In:
+		var literals []string
+		for _, v := range c.Values {
+			literals = append(literals, c.Field.literal(v))
+		}
+		return text + "(" + strings.Join(literals, ", ") + ")"
+	case Contains, ContainsFolded:
+		return text + "'%" + c.Text + "%'"
+	case Matches:
+		return text + "'" + c.Pattern.String() + "'"
+	}
+	return text + c.Field.literal(c.Value)
 }
 
 // UnmarshalJSON looks the field up by its name, since fields are compared by identity.
@@ -64,7 +88,7 @@ func (c *Condition) UnmarshalJSON(text []byte) error {
 	if i < 0 {
 		return fmt.Errorf("the workload has no field %q", saved.Field)
 	}
-	*c = Condition{fields[i], saved.Op, saved.Value}
+	*c = Condition{Field: fields[i], Op: saved.Op, Value: saved.Value}
 	return nil
 }
 
@@ -93,10 +117,10 @@ type Aggregate struct {
 	Approx bool      // for Percentile and Distinct
 }
 
-func (a Aggregate) sql() string {
-	text := a.call()
+func (a Aggregate) sql(t *Tenant) string {
+	text := a.call(t)
 	if a.Filter.Field != nil {
-		text += " FILTER (WHERE " + a.Filter.SQL() + ")"
+		text += " FILTER (WHERE " + a.Filter.SQL(t) + ")"
 	}
 	if a.Func == Ratio {
 		text += " / count(*)"
@@ -104,24 +128,24 @@ func (a Aggregate) sql() string {
 	return text
 }
 
-func (a Aggregate) call() string {
+func (a Aggregate) call(t *Tenant) string {
 	switch {
 	case a.Func == Count, a.Func == Ratio:
 		return "count(*)"
 	case a.Func == Sum && a.Less != 0:
-		return fmt.Sprintf("sum(%s - %d)", a.Field.Name, a.Less)
+		return fmt.Sprintf("sum(%s - %d)", t.column(a.Field), a.Less)
 	case a.Func == Interpolated:
-		return fmt.Sprintf("percentile_cont(%v) WITHIN GROUP (ORDER BY %s)", a.P, a.Field.Name)
+		return fmt.Sprintf("percentile_cont(%v) WITHIN GROUP (ORDER BY %s)", a.P, t.column(a.Field))
 	case a.Func == Percentile && a.Approx:
-		return fmt.Sprintf("approx_percentile(%s, %v)", a.Field.Name, a.P)
+		return fmt.Sprintf("approx_percentile(%s, %v)", t.column(a.Field), a.P)
 	case a.Func == Percentile:
-		return fmt.Sprintf("percentile_disc(%v) WITHIN GROUP (ORDER BY %s)", a.P, a.Field.Name)
+		return fmt.Sprintf("percentile_disc(%v) WITHIN GROUP (ORDER BY %s)", a.P, t.column(a.Field))
 	case a.Func == Distinct && a.Approx:
-		return "approx_count_distinct(" + a.Field.Name + ")"
+		return "approx_count_distinct(" + t.column(a.Field) + ")"
 	case a.Func == Distinct:
-		return "count(DISTINCT " + a.Field.Name + ")"
+		return "count(DISTINCT " + t.column(a.Field) + ")"
 	}
-	return [...]string{Sum: "sum", Avg: "avg", Min: "min", Max: "max"}[a.Func] + "(" + a.Field.Name + ")"
+	return [...]string{Sum: "sum", Avg: "avg", Min: "min", Max: "max"}[a.Func] + "(" + t.column(a.Field) + ")"
 }
 
 // Approximate returns the query with estimates for its percentiles and distinct counts.
@@ -144,13 +168,13 @@ func (q *Query) SQL() string {
 		columns = append(columns, "date_bin('"+interval(q.Bucket)+"', time, '1970-01-01') AS t")
 	}
 	if q.By != nil {
-		columns = append(columns, q.By.Name)
+		columns = append(columns, q.Tenant.column(q.By))
 	}
 	for i := range columns {
 		keys = append(keys, strconv.Itoa(i+1))
 	}
 	for i, a := range q.Aggregates {
-		columns = append(columns, a.sql()+" AS v"+strconv.Itoa(i))
+		columns = append(columns, a.sql(q.Tenant)+" AS v"+strconv.Itoa(i))
 	}
 	text := "SELECT " + strings.Join(columns, ", ") + " FROM " + Dataset
 	if where := q.conditions(); len(where) > 0 {
@@ -192,7 +216,7 @@ func (q *Query) conditions() (where []string) {
 		where = append(where, "time >= '"+stamp(q.From)+"'", "time < '"+stamp(q.To)+"'")
 	}
 	for _, c := range q.Where {
-		where = append(where, c.SQL())
+		where = append(where, c.SQL(q.Tenant))
 	}
 	return where
 }

@@ -33,6 +33,7 @@ func (t *Tenant) SomeAlerts(rules int) []Alert {
 		if q.By == nil && rng.IntN(3) == 0 {
 			q.By = oneOf(rng, Region, Shape, Service)
 		}
+		t.harden(rng, &q)
 		if seen[q.SQL()] {
 			continue
 		}
@@ -45,6 +46,9 @@ func (t *Tenant) SomeAlerts(rules int) []Alert {
 	}
 	return alerts
 }
+
+// refresh is about the seconds between two showings of a dashboard.
+const refresh = 30
 
 // A Dashboard is a set of panels that are asked for at once, again and again.
 type Dashboard struct {
@@ -70,28 +74,13 @@ func (p Panel) At(now time.Time) Query {
 // Dashboards returns the tenant's open dashboards. They refresh about every
 // 30 seconds, at a period that gives exactly PanelRate.
 func (t *Tenant) Dashboards() []Dashboard {
-	const refresh, meanPanels = 30, 15
+	const meanPanels = 15
 	rng := t.Rand("dashboards")
 	boards := make([]Dashboard, max(1, int(math.Round(t.PanelRate*refresh/meanPanels))))
 	panels := 0
 	for i := range boards {
-		span := oneOf(rng, 15*time.Minute, 30*time.Minute, time.Hour)
-		for range 10 + rng.IntN(11) {
-			p := Panel{measure(rng, rng.Int()), span}
-			bucket, splits := time.Minute, []*Field{nil, nil, Service, Region, Status, Shape}
-			panels++
-			if (panels+t.Rank)%5 == 0 {
-				p.Range, bucket, splits = 0, time.Hour, []*Field{nil, nil, Region, Level}
-			}
-			p.query.Where = t.scope(rng, 0.4)
-			if p.query.Top == 0 {
-				p.query.By = oneOf(rng, splits...)
-				if rng.IntN(4) > 0 {
-					p.query.Bucket = bucket
-				}
-			}
-			boards[i].Panels = append(boards[i].Panels, p)
-		}
+		boards[i].Panels = t.panels(rng, panels)
+		panels += len(boards[i].Panels)
 	}
 	period := time.Duration(float64(panels) / t.PanelRate * float64(time.Second))
 	for i := range boards {
@@ -100,15 +89,43 @@ func (t *Tenant) Dashboards() []Dashboard {
 	return boards
 }
 
+// panels returns those of one dashboard, given how many the tenant had before.
+func (t *Tenant) panels(rng *rand.Rand, before int) (panels []Panel) {
+	span := oneOf(rng, 15*time.Minute, 30*time.Minute, time.Hour)
+	for range 10 + rng.IntN(11) {
+		p := Panel{measure(rng, rng.Int()), span}
+		bucket, splits := time.Minute, []*Field{nil, nil, Service, Region, Status, Shape}
+		if (before+len(panels)+1+t.Rank)%5 == 0 {
+			p.Range, bucket, splits = 0, time.Hour, []*Field{nil, nil, Region, Level}
+		}
+		p.query.Where = t.scope(rng, 0.4)
+		if p.query.Top == 0 {
+			p.query.By = oneOf(rng, splits...)
+			if rng.IntN(4) > 0 {
+				p.query.Bucket = bucket
+			}
+		}
+		t.harden(rng, &p.query)
+		panels = append(panels, p)
+	}
+	return panels
+}
+
+// NewDashboard returns one that somebody opens during a run.
+func (t *Tenant) NewDashboard(rng *rand.Rand) Dashboard {
+	return Dashboard{Panels: t.panels(rng, rng.IntN(5)), Period: refresh * time.Second}
+}
+
 // FirstTime returns a query that a person exploring might type. A random
 // threshold, which most events pass, keeps it from having been seen before.
 func (t *Tenant) FirstTime(rng *rand.Rand) Query {
 	q := measure(rng, rng.Int())
 	q.Window = oneOf(rng, 15*time.Minute, time.Hour, 24*time.Hour, 0)
-	q.Where = append(t.scope(rng, 0.5), Condition{Duration, AtLeast, 1 + Code(rng.IntN(20_000))})
+	q.Where = append(t.scope(rng, 0.5), Condition{Field: Duration, Op: AtLeast, Value: 1 + Code(rng.IntN(20_000))})
 	if q.Top == 0 {
 		q.By = oneOf(rng, nil, Service, Host, Status, oneOf(rng, oneOf(rng, shapes...)...), t.attribute(rng))
 	}
+	t.harden(rng, &q)
 	return q
 }
 
@@ -136,7 +153,7 @@ func (t *Tenant) Audit() []Query {
 
 // Erasure returns the condition of a delete: one user asks to be forgotten.
 func Erasure(rng *rand.Rand) Condition {
-	return Condition{User, Equal, Code(100 + rng.IntN(10_000))}
+	return Condition{Field: User, Op: Equal, Value: Code(100 + rng.IntN(10_000))}
 }
 
 // Monster is a query that keeps several values for every event of a dataset.
@@ -152,7 +169,7 @@ func measure(rng *rand.Rand, kind int) Query {
 	case 0:
 		return one("count", Aggregate{Func: Count})
 	case 1:
-		bad := oneOf(rng, Condition{Status, AtLeast, 500}, Condition{Level, Equal, levelWarn}, Condition{Duration, AtLeast, 250_000})
+		bad := oneOf(rng, Condition{Field: Status, Op: AtLeast, Value: 500}, Condition{Field: Level, Op: Equal, Value: levelWarn}, Condition{Field: Duration, Op: AtLeast, Value: 250_000})
 		return one("ratio", Aggregate{Func: Ratio, Filter: bad})
 	case 2:
 		return one("sum", Aggregate{Func: Sum, Field: oneOf(rng, Bytes, Duration)})
@@ -178,9 +195,9 @@ func (t *Tenant) scope(rng *rand.Rand, whole float64) []Condition {
 	}
 	is := func(f *Field) Condition {
 		if f.Kind == KindChoice {
-			return Condition{f, Equal, f.pick.of(rng.Uint64())}
+			return Condition{Field: f, Op: Equal, Value: f.pick.of(rng.Uint64())}
 		}
-		return Condition{f, AtLeast, f.spread.of(rng.Uint64())}
+		return Condition{Field: f, Op: AtLeast, Value: f.spread.of(rng.Uint64())}
 	}
 	switch rng.IntN(10) {
 	case 0:
@@ -190,7 +207,7 @@ func (t *Tenant) scope(rng *rand.Rand, whole float64) []Condition {
 	case 2:
 		return []Condition{is(t.attribute(rng))}
 	case 3, 4:
-		return []Condition{is(Service), {Level, Equal, levelError}}
+		return []Condition{is(Service), {Field: Level, Op: Equal, Value: levelError}}
 	case 5:
 		return []Condition{is(Service), is(Shape)}
 	}

@@ -35,6 +35,7 @@ type Tenant struct {
 	ExtraFields int
 
 	seed     uint64
+	names    []string // by Field.index, if it is varied
 	services [serviceCount]service
 	feeds    [Producers][servicesPerFeed]uint8 // the services behind each producer
 	owner    []int8                            // by Field.index: the service that has the attribute, or -1
@@ -73,6 +74,14 @@ func Tenants(seed uint64, rate float64) []*Tenant {
 		t.design()
 	}
 	return all
+}
+
+// Whale returns one tenant that sends all of rate. Like any other, it asks by the square root of its size.
+func Whale(seed uint64, rate float64) *Tenant {
+	t := Tenants(seed, GroupRate)[0]
+	interest := math.Sqrt(rate / t.Rate)
+	t.Rate, t.PanelRate, t.FirstTimeRate = rate, t.PanelRate*interest, t.FirstTimeRate*interest
+	return t
 }
 
 // groupSizes thins out the Zipf sizes 1, 1/2, ... 1/75 evenly, until about share of their sum is left.

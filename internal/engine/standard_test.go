@@ -171,7 +171,7 @@ func BenchmarkSubtract(b *testing.B) {
 	var deletes []*sql.Condition
 	var hidden []RowSet
 	for range 20 {
-		by, _ := sql.CurrentDialect.ParseCondition(workload.Erasure(rng).SQL(), nil)
+		by, _ := sql.CurrentDialect.ParseCondition(workload.Erasure(rng).SQL(nil), nil)
 		rows, _ := Hide(b.Context(), whole, by)
 		deletes, hidden = append(deletes, by), append(hidden, rows)
 	}

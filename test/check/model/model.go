@@ -153,7 +153,7 @@ func WhereSQL(w *history.Where) string {
 	case Misspelt:
 		return "tga IS NULL"
 	}
-	return StandardCondition(w).SQL()
+	return StandardCondition(w).SQL(nil)
 }
 
 // SQL writes a query.
