@@ -38,7 +38,7 @@ func NewCriterion(c *sql.Condition) *Criterion {
 	for _, t := range types {
 		for _, constant := range readingFor(c.Filter, t).Args[1:] {
 			if constant.Value.Type() == t {
-				criterion.values = value.AppendBinary(criterion.values, constant.Value)
+				criterion.values = value.AppendBinary(criterion.values, asInEvents(constant.Value))
 			}
 		}
 	}
@@ -72,6 +72,14 @@ func (c *Criterion) eachValue() iter.Seq[value.Value] {
 	}
 }
 
+// asInEvents returns the value that an event has for a numeric such as 7.0 or 0.1, if there is one.
+func asInEvents(v value.Value) value.Value {
+	if v.IsNumeric() {
+		return v.Canonical()
+	}
+	return v
+}
+
 func readingFor(e *sql.Expr, t value.Type) *sql.Expr {
 	if e.Op == sql.OpByType {
 		return e.For(t)
@@ -87,6 +95,6 @@ func isEquality(e *sql.Expr) bool {
 	}
 	return !slices.ContainsFunc(e.Args[1:], func(arg *sql.Expr) bool {
 		kinds := [...]value.Kind{value.KindNull, value.KindBool, value.KindInt, value.KindFloat, value.KindString}
-		return arg.Op != sql.OpConst || !slices.Contains(kinds[:], arg.Value.Kind())
+		return arg.Op != sql.OpConst || !slices.Contains(kinds[:], asInEvents(arg.Value).Kind())
 	})
 }

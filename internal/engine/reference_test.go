@@ -8,6 +8,8 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
+
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
@@ -106,7 +108,7 @@ func (r *reference) scan(events []block.Row) []*referenceRow {
 		for i, agg := range r.plan.Aggs {
 			if v := value.Int(1); r.passes(agg.Filter, slots) {
 				if agg.Arg != nil {
-					v = agg.Arg.Eval(slots, &r.warnings)
+					v = agg.Input(agg.Arg.Eval(slots, &r.warnings))
 				}
 				row.args[i] = append(row.args[i], v)
 			}
@@ -122,7 +124,7 @@ func (r *reference) scan(events []block.Row) []*referenceRow {
 
 func (r *reference) aggregate(agg *sql.Agg, values []value.Value) value.Value {
 	values = slices.DeleteFunc(values, value.Value.IsNull)
-	slices.SortFunc(values, value.Order)
+	slices.SortFunc(values, value.OrderForms)
 	switch agg.Func {
 	case sql.AggCountRows, sql.AggCount:
 		return value.Int(int64(len(values)))
@@ -156,7 +158,7 @@ func (r *reference) aggregate(agg *sql.Agg, values []value.Value) value.Value {
 	case n == 0:
 		return value.Null
 	case agg.Func == sql.AggSum || agg.Func == sql.AggAvg:
-		return r.sum(values, agg.Func == sql.AggAvg)
+		return r.sum(agg, values)
 	case agg.Func == sql.AggPercentileCont:
 		place := float64(agg.Fraction * (n - 1))
 		from, to := values[int(place)], values[int(math.Ceil(place))]
@@ -178,29 +180,30 @@ func (r *reference) aggregate(agg *sql.Agg, values []value.Value) value.Value {
 	return v
 }
 
-func (r *reference) sum(values []value.Value, mean bool) value.Value {
-	total, whole := new(big.Float).SetPrec(2300), true
+func (r *reference) sum(agg *sql.Agg, values []value.Value) value.Value {
+	total, n, mean := new(big.Rat), int64(len(values)), agg.Func == sql.AggAvg
+	scale, isDouble, isPlain := 0, mean && agg.OfFloats(), !agg.Arg.Declared.MayBeNumeric()
 	for _, v := range values {
-		if v.Kind() == value.KindInt {
-			total.Add(total, new(big.Float).SetInt64(v.Int()))
-		} else {
-			total.Add(total, big.NewFloat(v.Float()))
-			whole = false
-		}
+		total.Add(total, v.Rat())
+		scale, isDouble, isPlain = max(scale, v.Scale()), isDouble || v.IsDouble(), isPlain && !v.IsNumeric() && v.Kind() != value.KindBig
 	}
 	f, _ := total.Float64()
 	switch {
 	case math.IsInf(f, 0):
 		r.overflow = true
+	case !isDouble && mean:
+		return value.Numeric(numeric.FromRat(total, scale).Quo(numeric.New(n, 0)))
+	case !isDouble && scale == 0:
+		return value.Big(total.Num())
+	case !isDouble:
+		return value.Numeric(numeric.FromRat(total, scale))
+	case mean && isPlain:
+		excess, _ := total.Sub(total, new(big.Rat).SetFloat64(f)).Float64()
+		f = f/float64(n) + (math.FMA(-f/float64(n), float64(n), f)+excess)/float64(n)
 	case mean:
-		n := float64(len(values))
-		excess, _ := total.Sub(total, big.NewFloat(f)).Float64()
-		f = f/n + (math.FMA(-f/n, n, f)+excess)/n
-	case whole:
-		n, _ := total.Int(nil)
-		return value.Big(n)
+		f, _ = total.Quo(total, big.NewRat(n, 1)).Float64()
 	}
-	return value.Float(f)
+	return value.Double(f)
 }
 
 func (r *reference) compare(a, b *referenceRow) int {

@@ -110,6 +110,12 @@ func (s *Sums) AddFloat(g uint32, x float64) {
 	s.wideOf(b).addFloat(x)
 }
 
+// AddDouble is AddFloat, except that the group is no longer Whole whatever x is.
+func (s *Sums) AddDouble(g uint32, x float64) {
+	s.AddFloat(g, x)
+	s.allRests()[g].rounded = true
+}
+
 // split returns x as w + f/2^63, if that is exact.
 func split(x float64) (w, f int64, ok bool) {
 	w = int64(x)
@@ -252,6 +258,17 @@ func (s *Sums) Float(g uint32) float64 {
 	}
 	total := s.total(&a)
 	return total.float()
+}
+
+// Rat returns group g's sum.
+func (s *Sums) Rat(g uint32) *big.Rat {
+	a, one := s.at(g), big.NewInt(1)
+	if a.wide == 0 {
+		whole := a.whole.big()
+		return new(big.Rat).SetFrac(whole.Add(whole.Lsh(whole, fractionBits), a.fraction.big()), one.Lsh(one, fractionBits))
+	}
+	total := s.total(&a)
+	return new(big.Rat).SetFrac(total.big(), one.Lsh(one, wideScale))
 }
 
 // Mean returns group g's sum divided by Count, which must not be zero. It is

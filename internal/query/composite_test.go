@@ -127,8 +127,8 @@ func (s busySession) OtherZone() string {
 	return ""
 }
 
-// SU1. Each statement has one scan, and is planned again when that meets a quotient with too many digits.
-func TestAStatementThatIsPlannedAgainEndsWhileEventsArrive(t *testing.T) {
+// SU1. Each statement has one scan, which meets a quotient with more digits than a float64 has.
+func TestAStatementWithLongQuotientsEndsWhileEventsArrive(t *testing.T) {
 	c := newCluster(t, 1, 1)
 	c.send(events(10, 0))
 	const relation = "(SELECT max((v::bigint * 0 + 1799020800500000030) / 1e9) OVER () AS x FROM d) t"
@@ -140,7 +140,7 @@ func TestAStatementThatIsPlannedAgainEndsWhileEventsArrive(t *testing.T) {
 		t.Errorf("got %v at %v, and then %v at %v", a.Rows, a.Positions, all.Rows, all.Positions)
 	}
 	_, err = c.try(Request{SQL: "SELECT x FROM " + relation + " WHERE x > 5 ORDER BY x", Session: busySession{c: c}})
-	wantCode(t, err, apierr.BadQuery)
+	c.must(err)
 	c.expectNoHolds()
 }
 

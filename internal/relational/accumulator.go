@@ -6,9 +6,10 @@ import (
 	"math/big"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
+
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sketch"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -58,7 +59,7 @@ type argument struct {
 }
 
 func (a argument) value() value.Value {
-	v := a.x.eval(a.agg.Arg)
+	v := a.agg.Input(a.x.eval(a.agg.Arg))
 	a.x.work(rowWork + len(v.Str())/4) // for comparing or hashing it
 	a.x.warnings |= a.agg.RankWarning(v)
 	return v
@@ -83,13 +84,47 @@ func (c *counter) result() value.Value { return value.Int(c.count) }
 // exactBits is enough to hold any sum of float64s and large integers without rounding.
 const exactBits = 2400
 
-// summer is sum and avg. It adds exactly, and rounds once at the end.
+// scales counts numbers by their sql.ScaleOf, so that the greatest is still known once some have left a frame.
+type scales map[int]int64
+
+func (s *scales) add(scale int, count int64, memory *reservation) {
+	if scale == 0 {
+		return
+	}
+	if *s == nil {
+		*s = scales{}
+	}
+	if _, isKnown := (*s)[scale]; !isKnown {
+		memory.grow(3 * mapEntryBytes)
+	}
+	(*s)[scale] += count
+}
+
+func (s scales) greatest() (greatest int) {
+	for scale, count := range s {
+		if count > 0 {
+			greatest = max(greatest, scale)
+		}
+	}
+	return greatest
+}
+
+// addTimes adds term to a total so many times.
+func addTimes(total *numeric.Decimal, term numeric.Decimal, count int64, memory *reservation) {
+	before := total.HeapBytes()
+	*total = total.Add(term.Mul(numeric.New(count, 0)))
+	if grown := total.HeapBytes() - before; grown != 0 {
+		memory.grow(grown)
+	}
+}
+
+// summer is sum and avg. It adds exactly.
 type summer struct {
 	argument
-	count     int64
-	fractions int64 // how many of the values are not integers
-	small     int64
-	rest      *big.Float // what small could not take
+	count    int64
+	scales   scales
+	decimals numeric.Decimal // the sum of the integers and numerics
+	doubles  *big.Float
 }
 
 func (s *summer) add(count int64) {
@@ -101,72 +136,46 @@ func (s *summer) add(count int64) {
 		return
 	}
 	s.count = plus(s.count, count)
-	const safe = 1 << 31
-	if n := v.Int(); v.Kind() == value.KindInt && max(n, -n-1) < safe && count < safe && max(s.small, -s.small) < safe*safe {
-		s.small += n * count
-		return
-	}
-	term := new(big.Float).SetPrec(exactBits)
-	if v.Kind() == value.KindFloat {
-		s.fractions += count
-		term.SetFloat64(v.Float())
+	s.scales.add(sql.ScaleOf(v), count, s.memory)
+	if v.IsDouble() {
+		s.addDouble(new(big.Float).SetPrec(exactBits).SetFloat64(v.Float()), count)
 	} else {
-		term.SetInt(v.Big())
+		addTimes(&s.decimals, v.Decimal(), count, s.memory)
 	}
-	s.addExactly(term, count)
 }
 
 // addPartial takes a result of sql.PartialSumFunction so many times.
 func (s *summer) addPartial(packed value.Value, count int64) {
-	numbers, sum, whole := sql.UnpackSum(packed, s.agg)
+	numbers, sum, scale := sql.UnpackSum(packed)
 	s.count = plus(s.count, times(numbers, count))
-	if !whole {
-		s.fractions++
+	s.scales.add(scale, count, s.memory)
+	if scale == sql.DoubleScale {
+		s.addDouble(new(big.Float).SetPrec(exactBits).SetRat(sum), count)
+	} else {
+		addTimes(&s.decimals, numeric.FromRat(sum, scale), count, s.memory)
 	}
-	s.addExactly(new(big.Float).SetPrec(exactBits).SetRat(sum), count)
 }
 
-func (s *summer) addExactly(term *big.Float, count int64) {
+func (s *summer) addDouble(term *big.Float, count int64) {
 	s.x.work(8 * rowWork)
-	if s.rest == nil {
+	if s.doubles == nil {
 		s.memory.grow(exactBits / 4)
-		s.rest = new(big.Float).SetPrec(exactBits)
+		s.doubles = new(big.Float).SetPrec(exactBits)
 	}
 	if count != 1 {
 		term.Mul(term, new(big.Float).SetInt64(count))
 	}
-	s.rest.Add(s.rest, term)
+	s.doubles.Add(s.doubles, term)
 }
 
 func (s *summer) result() value.Value {
-	mean := s.agg.Func == sql.AggAvg
-	switch {
-	case s.count == 0:
-		return value.Null
-	case s.rest == nil && !mean:
-		return value.Int(s.small)
-	case s.rest == nil && max(s.small, -s.small, s.count) < 1<<53:
-		return value.Float(float64(s.small) / float64(s.count))
+	total := sql.Total{Count: s.count, Decimal: s.decimals}
+	if scale := s.scales.greatest(); scale == sql.DoubleScale {
+		total.Doubles, _ = s.doubles.Rat(nil)
+	} else {
+		total.Decimal = s.decimals.Round(scale, numeric.Nearest) // It drops only zeros.
 	}
-	total := new(big.Float).SetPrec(exactBits).SetInt64(s.small)
-	if s.rest != nil {
-		total.Add(total, s.rest)
-	}
-	if mean {
-		total = new(big.Float).SetPrec(53).Quo(total, new(big.Float).SetInt64(s.count))
-	}
-	rounded, _ := total.Float64()
-	if math.IsInf(rounded, 0) {
-		check(apierr.New(apierr.NumericOverflow, "a sum is too large for a float64"))
-	}
-	if !mean && s.fractions == 0 {
-		whole, _ := total.Int(nil)
-		return value.Big(whole)
-	}
-	if mean && s.fractions == 0 {
-		s.x.warnings |= s.agg.MeanWarning(value.Float(rounded))
-	}
-	return value.Float(rounded)
+	return must(s.agg.ResultOf(total))
 }
 
 // extreme is min and max. In a sliding frame it keeps the values that may yet
@@ -185,7 +194,7 @@ func (e *extreme) add(count int64) {
 	switch {
 	case v.IsNull():
 	case count < 0:
-		if value.Order(e.queue[0], v) == 0 {
+		if value.OrderForms(e.queue[0], v) == 0 {
 			e.drop(0)
 			e.queue = e.queue[1:]
 		}
@@ -193,7 +202,7 @@ func (e *extreme) add(count int64) {
 		if len(e.queue) > 0 && e.queue[0].Type() != v.Type() {
 			e.x.warnings |= e.agg.Warn
 		}
-		for len(e.queue) > 0 && value.Order(v, e.queue[len(e.queue)-1]) == better {
+		for len(e.queue) > 0 && value.OrderForms(v, e.queue[len(e.queue)-1]) == better {
 			e.drop(len(e.queue) - 1)
 			e.queue = e.queue[:len(e.queue)-1]
 		}
@@ -219,8 +228,7 @@ func (e *extreme) result() value.Value {
 // bag counts each distinct value, for the aggregates that need them all.
 type bag struct {
 	argument
-	counts   map[value.Value]int64
-	doubtful doubtfulKeys
+	counts map[value.Value]int64
 }
 
 func (b *bag) add(count int64) {
@@ -231,12 +239,6 @@ func (b *bag) add(count int64) {
 	case !v.IsNumber() && (b.agg.Func == sql.AggPercentileCont || b.agg.Func == sql.AggApproxPercentile):
 		b.skip(v)
 		return
-	}
-	if f := b.agg.Func; f == sql.AggCountDistinct || f == sql.AggApproxCountDistinct || f == sql.AggMode {
-		v = b.agg.Arg.Key(v)
-		if sure, isDoubtful := b.agg.Arg.DoubtfulKey(v); isDoubtful && count > 0 {
-			b.doubtful.add(sure.String(), false, b.memory)
-		}
 	}
 	before := b.counts[v]
 	b.counts[v] = plus(before, count)
@@ -275,7 +277,7 @@ func (b *bag) result() value.Value {
 func (b *bag) percentile() value.Value {
 	values := slices.SortedFunc(maps.Keys(b.counts), func(v, w value.Value) int {
 		b.x.countRow()
-		return value.Order(v, w)
+		return value.OrderForms(v, w)
 	})
 	if len(values) == 0 {
 		return value.Null

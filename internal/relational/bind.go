@@ -53,9 +53,6 @@ func newBinder(x *execution) *binder {
 	b := &binder{execution: x, datasets: map[string]bool{}, ownColumns: map[*pg.Node]int{}}
 	b.planning = sql.NewPlanningMeter(x.ctx, x.reserve)
 	b.compiler = sql.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot })
-	if x.coarse {
-		b.compiler.AssumeCoarse()
-	}
 	b.compiler.LearnTypesFrom(b.typeForLiteral)
 	return b
 }

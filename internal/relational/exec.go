@@ -42,22 +42,19 @@ type execution struct {
 	used, charged int64 // bytes
 	longestKey    int
 	longest       map[*sql.Expr]int // see chargeBuilt
-	origins       map[doubtfulValue]origin
 
 	// The rest outlasts an attempt.
 	results   map[string]*scanResult // of scans, by their text and parameters
 	scanned   map[string]bool
 	described map[string]*Dataset
 	large     map[*pg.SubLink]bool // see largeSubquery
-	doubles   map[field]bool       // see errNewDouble
-	coarse    bool                 // see sql.RowCompiler.AssumeCoarse
 	listed    *catalog.Database
 	onlyScan  bool
 }
 
 func newExecution(ctx context.Context, req Request) *execution {
 	return &execution{Request: req, ctx: ctx, meter: sql.NewMeter(ctx), results: map[string]*scanResult{}, scanned: map[string]bool{},
-		described: map[string]*Dataset{}, large: map[*pg.SubLink]bool{}, doubles: map[field]bool{}}
+		described: map[string]*Dataset{}, large: map[*pg.SubLink]bool{}}
 }
 
 // rowWork is about how many nanoseconds an operator spends on a row, apart from its expressions.
@@ -327,7 +324,7 @@ func (d direction) String() string {
 
 func (d direction) compare(a, b value.Value) int {
 	order, comparable := value.Compare(a, b)
-	if !comparable {
+	if !comparable || order == 0 && a.Kind() != b.Kind() {
 		order = value.Order(a, b) // which puts NULL last
 	}
 	reverse := d.descending
@@ -349,7 +346,7 @@ type sortKey struct {
 func (k *sortKey) compareValues(a, b value.Value) int {
 	declared := &k.of.slot.Declared
 	if declared.Kind < sql.JSON || a.IsNull() || b.IsNull() {
-		return k.compare(k.of.slot.Key(a), k.of.slot.Key(b))
+		return k.compare(a, b)
 	}
 	return k.compare(value.Int(int64(declared.Order(a, b))), value.Int(0))
 }
@@ -406,9 +403,6 @@ func isStructured(e *sql.Expr) bool { return e.Declared.Kind >= sql.JSON }
 
 // keysAgree reports whether appendKey tells when a = b, as far as JSON, arrays and rounding bear on that.
 func keysAgree(a, b *sql.Expr) bool {
-	if a.Drifts() || b.Drifts() {
-		return false // Only a comparison checks their rounding.
-	}
 	return a.Declared == b.Declared || !isStructured(a) && !isStructured(b) && !sql.ComparesAsFloats(a, b)
 }
 
@@ -444,7 +438,7 @@ func (x *execution) appendKey(key []byte, of *sql.Expr, v value.Value) []byte {
 		}
 		return value.AppendKey(value.AppendKey(append(key, byte(value.KindInterval)), value.Int(days)), value.Int(nanos))
 	}
-	return value.AppendKey(key, of.Key(v))
+	return value.AppendKey(key, v)
 }
 
 // keyOf returns the key of the variables' current values, in the given buffer.
@@ -475,9 +469,7 @@ const mapEntryBytes = 64
 type keyTable struct {
 	reservation
 	numbers map[string]int
-	// These are for numberRow.
-	key      []byte
-	doubtful doubtfulKeys
+	key     []byte // for numberRow
 }
 
 func (x *execution) newKeyTable() *keyTable {
@@ -492,6 +484,12 @@ func (t *keyTable) number(key []byte) (n int, added bool) {
 	n = len(t.numbers)
 	t.numbers[string(key)] = n
 	return n, true
+}
+
+// numberRow is number for the variables' current values.
+func (t *keyTable) numberRow(vars []*variable) (n int, added bool) {
+	t.key = t.x.keyOf(t.key, vars)
+	return t.number(t.key)
 }
 
 // collect returns a statement's rows.

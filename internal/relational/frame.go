@@ -39,8 +39,6 @@ type edge struct {
 	// limit, for RANGE with an offset, is the current row's key moved by the offset.
 	limit *expression
 	key   sortKey
-	// isInDoubt is the key's sql.Expr.EdgeCheck.
-	isInDoubt func(from, limit, other value.Value) bool
 }
 
 func (p *planner) compileFrame(over *pg.WindowDef, orderBy []sortKey) frame {
@@ -59,7 +57,7 @@ func (p *planner) compileFrame(over *pg.WindowDef, orderBy []sortKey) frame {
 		case len(orderBy) != 1:
 			refuse("a frame of RANGE with an offset needs an ORDER BY of one column")
 		}
-		e.key, e.isInDoubt = orderBy[0], orderBy[0].of.slot.EdgeCheck()
+		e.key = orderBy[0]
 		if t := e.key.of.slot.Type; isQuoted(offset) && (t == value.TypeTime || t == value.TypeInterval) {
 			offset = castNode(offset, "interval")
 		} else if isQuoted(offset) {
@@ -150,15 +148,9 @@ func (e *edge) search(w *partition, offset value.Value) (at int, found bool) {
 	}
 	keyOf := w.buffer.column(e.key.of)
 	at = sort.Search(len(w.rows), func(i int) bool {
-		order := e.key.compare(e.key.of.slot.Key(keyOf(w.rows[i])), e.key.of.slot.Key(limit))
+		order := e.key.compare(keyOf(w.rows[i]), limit)
 		return order > 0 || order == 0 && !e.isEnd
 	})
-	for _, row := range w.rows[max(at-1, 0):min(at+1, len(w.rows))] {
-		if e.isInDoubt(key, limit, keyOf(row)) {
-			refuse("a row lies within a rounding error of the edge of a frame of RANGE, whose key is a recurring decimal. " +
-				"Order by the integer itself, as in ORDER BY seconds RANGE 300 PRECEDING, or cast the key to float8")
-		}
-	}
 	return at, true
 }
 

@@ -95,7 +95,7 @@ func (p *planner) compileAggregate(out *variable, node *pg.Node, rowsHaveOrder b
 		node = withoutWindow(written)
 		node.GetFuncCall().AggOrder = []*pg.Node{direction{}.node(call.position.node)}
 	}
-	call.result = must(p.compiler.CompileAggregate(p.filling(out, node), out.slot, func(part *sql.Agg) int {
+	call.result = must(p.compiler.CompileAggregate(node, func(part *sql.Agg) int {
 		call.parts, call.partVars = append(call.parts, part), append(call.partVars, p.newVariable(out.name))
 		return len(p.variables) - 1
 	}))
@@ -170,7 +170,7 @@ func (p *planner) newGrouping(q *query, aggregates []*variable) *grouping {
 	calls := make([]*pg.Node, len(aggregates))
 	need, partials := p.reads(keys...), make([]*partial, len(aggregates))
 	for i, v := range aggregates {
-		partials[i], calls[i] = p.pushPartial(q.from, p.withFilledArgument(v), false), v.def
+		partials[i], calls[i] = p.pushPartial(q.from, v.def, false), v.def
 		if partials[i] == nil {
 			calls[i] = p.pushOperands(q.from, v.def)
 			need = need.union(p.reads(calls[i]))
@@ -181,7 +181,7 @@ func (p *planner) newGrouping(q *query, aggregates []*variable) *grouping {
 			partials[i], calls[i] = nil, functionNode(name, partials[i].result.node)
 		}
 	}
-	g := &grouping{input: p.joinSet(q.from, need, nil, nil), keys: q.keys, keyExprs: p.compileAll(p.fillings(q.keys, keys))}
+	g := &grouping{input: p.joinSet(q.from, need, nil, nil), keys: q.keys, keyExprs: p.compileAll(keys)}
 	for i, v := range aggregates {
 		g.calls = append(g.calls, p.compileAggregate(v, calls[i], hasOrder(q.from)))
 		g.calls[i].partial = partials[i]

@@ -132,7 +132,7 @@ func (p *planner) newIndex(input *operator, keep, free varSet, bounds []bound) *
 	sortedBy := ""
 	for _, b := range bounds {
 		if b.op == "=" {
-			ix.inner, ix.outer = append(ix.inner, p.compileHashed(b.inner)), append(ix.outer, p.compileHashed(b.outer))
+			ix.inner, ix.outer = append(ix.inner, p.compile(b.inner)), append(ix.outer, p.compile(b.outer))
 			equalities = append(equalities, operatorNode("=", b.outer, b.inner))
 			continue
 		}

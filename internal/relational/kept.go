@@ -52,7 +52,7 @@ func (b *binder) quoted(node *pg.Node) *pg.Node {
 
 // reusable reports whether the plan would be the same next time. What it has learnt of datasets, or of the session, may not be.
 func (p *plan) reusable() bool {
-	learnt := p.catalogTables > 0 || p.settingChanges != nil || p.listed != nil || len(p.described) > 0 || len(p.large) > 0 || len(p.doubles) > 0
+	learnt := p.catalogTables > 0 || p.settingChanges != nil || p.listed != nil || len(p.described) > 0 || len(p.large) > 0
 	return !learnt && !p.compiler.Folded().Now && !p.compiler.TypedByValue() && p.Statement.Explain() == sql.NoExplain && p.planningBytes <= KeptBytes
 }
 

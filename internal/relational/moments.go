@@ -3,6 +3,8 @@ package relational
 import (
 	"math/big"
 
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
+
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -13,8 +15,11 @@ const productBits = 2 * exactBits
 // moments holds the exact sums from which stddev, corr and their like are worked out.
 type moments struct {
 	argument
-	count int64
-	sums  []big.Float // in the order of sql.PackMoments
+	count  int64
+	scales scales
+	// decimals has the sums of x and x² for the numerics. Pairs are double precision, and have none.
+	decimals [2]numeric.Decimal
+	sums     []big.Float // in the order of sql.PackMoments
 }
 
 func newMoments(in argument) *moments {
@@ -31,7 +36,7 @@ func newMoments(in argument) *moments {
 
 func exactFloat(v value.Value) *big.Float {
 	f := new(big.Float).SetPrec(productBits)
-	if v.Kind() == value.KindFloat {
+	if v.Kind() != value.KindInt {
 		return f.SetFloat64(v.Float())
 	}
 	return f.SetInt(v.Big())
@@ -49,6 +54,13 @@ func (m *moments) add(count int64) {
 		return
 	}
 	m.count = plus(m.count, count)
+	m.scales.add(sql.ScaleOf(first), count, m.memory)
+	if second.IsNull() && (first.IsNumeric() || first.Kind() == value.KindBig) {
+		x := first.Decimal()
+		addTimes(&m.decimals[0], x, count, m.memory)
+		addTimes(&m.decimals[1], x.Mul(x), count, m.memory)
+		return
+	}
 	x, one, times := exactFloat(first), big.NewFloat(1), exactFloat(value.Int(count))
 	factors := [][2]*big.Float{{x, one}, {x, x}}
 	if second.IsNumber() {
@@ -66,5 +78,10 @@ func (m *moments) result() value.Value {
 	for i := range sums {
 		sums[i], _ = m.sums[i].Rat(nil)
 	}
-	return sql.PackMoments(uint64(m.count), sums)
+	for i, d := range m.decimals {
+		if d.Sign() != 0 {
+			sums[i].Add(sums[i], d.Rat())
+		}
+	}
+	return sql.PackMoments(m.scales.greatest(), uint64(m.count), sums)
 }

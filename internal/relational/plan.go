@@ -49,7 +49,6 @@ func (p *planner) query(q *query, wanted []*variable) *operator {
 		return scan
 	}
 
-	p.noteTies(q)
 	op := p.pushFirstRows(q, columns)
 	if op == nil {
 		op = p.selectList(q, columns)
@@ -108,7 +107,7 @@ func (p *planner) beforeSelectList(q *query, need varSet) *operator {
 
 // compute sets variables from their definitions.
 func (p *planner) compute(input *operator, vars []*variable) *operator {
-	exprs := p.compileAll(p.fillings(vars, definitions(vars)))
+	exprs := p.compileAll(definitions(vars))
 	return p.operator(nil, func(yield func(int64) bool) {
 		for count := range input.rows {
 			p.assign(vars, exprs)
@@ -122,9 +121,6 @@ func (p *planner) compute(input *operator, vars []*variable) *operator {
 func (p *planner) assign(vars []*variable, exprs []*expression) {
 	for i, v := range vars {
 		p.registers[v.id] = exprs[i].eval()
-		if p.tracesOrigins(v) {
-			p.noteComputed(v, exprs[i])
-		}
 	}
 }
 
@@ -191,12 +187,8 @@ func (p *planner) sort(input *operator, keys []sortKey, keep varSet) *operator {
 		for count := range input.rows {
 			rows.add(count)
 		}
-		order, checkTie := rows.order(keys), rows.tieCheck(keys[:max(len(keys)-1, 0)]) // The order of ties in the last is open.
-		for at, i := range order {
+		for _, i := range rows.order(keys) {
 			p.yield()
-			if at+1 < len(order) {
-				checkTie(i, order[at+1])
-			}
 			if !yield(rows.restore(i)) {
 				return
 			}
@@ -260,7 +252,7 @@ func (p *planner) limit(input *operator, q *query) *operator {
 func (p *planner) values(s *valuesSource) *operator {
 	rows := make([][]*expression, len(s.rows))
 	for i, row := range s.rows {
-		rows[i] = p.compileAll(p.fillings(s.vars, row))
+		rows[i] = p.compileAll(row)
 	}
 	return p.operator(func() string { return "Values: " + names(s.vars) }, func(yield func(int64) bool) {
 		for _, row := range rows {
@@ -289,9 +281,6 @@ func (p *planner) setOperation(s *setOperation, need varSet) *operator {
 			vars = append(vars, v)
 			columns[0], columns[1] = append(columns[0], s.left.columns[i].out), append(columns[1], s.right.columns[i].out)
 		}
-	}
-	if !union || !s.all {
-		p.needDistinct(vars...)
 	}
 	sides := []*operator{p.query(s.left, columns[0]), p.query(s.right, columns[1])}
 	// each yields one side's rows under the operation's own variables.

@@ -186,8 +186,6 @@ func (p *planner) boundsIn(condition *pg.Node, right varSet) (bounds []bound, ha
 		if sql.ComparesAsFloats(p.typed(a), p.typed(b)) {
 			a, b = widenedNode(a, sql.Float), widenedNode(b, sql.Float)
 		}
-		p.compiler.NeedDistinct(p.typed(a))
-		p.compiler.NeedDistinct(p.typed(b))
 		if !keysAgree(p.typed(a), p.typed(b)) || op != "=" && isStructured(p.typed(a)) {
 			return
 		}

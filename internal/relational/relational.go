@@ -148,13 +148,6 @@ func Run(ctx context.Context, req Request) (*Table, error) {
 		}
 		table, err := p.run()
 		x.warnings = 0 // Their bits mean nothing to another plan.
-		if errors.Is(err, errNewDouble) {
-			continue
-		}
-		if !x.coarse && sql.IsOfCoarseNumber(err) {
-			x.coarse, x.Kept = true, nil // The next run may have no such number, and a tie to answer.
-			continue
-		}
 		large, again := errors.AsType[*largeSubquery](err)
 		if !again {
 			return table, err
@@ -172,7 +165,7 @@ func (x *execution) plan() (p *plan, err error) {
 	p.root = p.planner.query(p.query, p.query.outputs())
 	check(b.compiler.ZoneRefusal(OtherZone(x.Session)))
 	x.registers, p.planningBytes = make([]value.Value, len(b.variables)), x.used
-	x.onlyScan = p.scans == 1 && len(x.described) == 0 && len(b.datasets) == 1 && !p.mayReplan && !b.compiler.TurnsOnTypes()
+	x.onlyScan = p.scans == 1 && len(x.described) == 0 && len(b.datasets) == 1 && !p.mayReplan
 	return p, nil
 }
 

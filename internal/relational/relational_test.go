@@ -48,7 +48,7 @@ func (r *recorder) Scan(s Scan) (*Table, error) {
 		case c.Expr.Declared.Kind >= sql.JSON:
 			row = append(row, value.String("[1]"))
 		case c.Name == sql.PartialSumFunction:
-			row = append(row, value.String("1 1 false"))
+			row = append(row, value.String("0 1 1 1"))
 		case c.Expr.Type == value.TypeAny:
 			row = append(row, value.Int(1+r.number))
 		default:

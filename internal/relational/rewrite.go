@@ -85,7 +85,7 @@ func (p *planner) pushFirstRows(q *query, columns []*variable) *operator {
 	var ordered []*variable
 	for _, key := range slices.Concat(q.order, ascending(columns)) {
 		if varies(key.of) && !slices.Contains(ordered, key.of) {
-			order, ordered = append(order, key.node(p.filling(key.of, key.of.def))), append(ordered, key.of)
+			order, ordered = append(order, key.node(key.of.def)), append(ordered, key.of)
 		}
 	}
 	s := &scan{table: t, into: columns, where: q.from.conditions, grouped: true, groupBy: definitions(q.distinctOn)}

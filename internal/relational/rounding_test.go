@@ -1,28 +1,26 @@
 package relational
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
-// mustHoldOrBeRefused takes statements that give true in PostgreSQL.
-func mustHoldOrBeRefused(t *testing.T, statements ...string) {
+// mustHold takes statements that give true in PostgreSQL.
+func mustHold(t *testing.T, statements ...string) {
 	t.Helper()
 	for _, statement := range statements {
 		_, table, err := run(t, statement)
-		if _, isRefused := errors.AsType[*sql.Error](err); !isRefused && (err != nil || !table.Rows[0][0].Bool()) {
-			t.Errorf("%s is not true, and is not refused: %v", statement, err)
+		if err != nil || !table.Rows[0][0].Bool() {
+			t.Errorf("%s is not true: %v", statement, err)
 		}
 	}
 }
 
 func TestRoundingDecidesNothingAboveAnAggregate(t *testing.T) {
-	mustHoldOrBeRefused(t,
+	mustHold(t,
 		"SELECT (max(ns / 1e6) - min(ns / 1e6))::float8 > 0.99 FROM (VALUES (1799020800000000513), (1799020800000990600)) v (ns)",
 		"SELECT (max(ns / 1e6) - min(ns / 1e6))::float8 < 0.0001 FROM (VALUES (1799020800000000600), (1799020800000000620)) v (ns)",
 		"SELECT (max(us / 1e6) - min(us / 1e6))::float8 > 0 FROM (VALUES (1799020800000001), (1799020800000002)) v (us)",
@@ -41,15 +39,15 @@ func TestRoundingDecidesNoTotalOrKey(t *testing.T) {
 		"thirds of both signs":   "SELECT x < 0 FROM (SELECT sum(n / 3.0) AS x FROM (VALUES (1), (1), (-2)) v (n)) t",
 		"a spread":               "SELECT stddev(ns * 0.000001) BETWEEN 0.000231 AND 0.000232" + times,
 		"sixteen equal digits":   "SELECT count(DISTINCT ns * 0.000001) = 2 FROM (VALUES (1799020800000000513), (1799020800000000514)) v (ns)",
-		"in a subquery's column": "SELECT count(*) = 1 FROM (SELECT x, min(x) OVER () AS least FROM (SELECT ns / 1e9 AS x" + times + " LIMIT 3) t) u WHERE x = least",
+		"in a subquery's column": "SELECT count(*) = 2 FROM (SELECT x, min(x) OVER () AS least FROM (SELECT ns / 1e9 AS x" + times + " LIMIT 3) t) u WHERE x = least",
 		"recurring decimals":     "SELECT count(DISTINCT x % 0.1) = 1 FROM (SELECT n / 3.0 AS x FROM (VALUES (4), (7), (115)) v (n) LIMIT 3) t",
 		"that are ranked by":     "SELECT max(r) = 1 FROM (SELECT rank() OVER (ORDER BY x % 0.1) AS r FROM (SELECT n / 3.0 AS x FROM (VALUES (4), (7), (115)) v (n) LIMIT 3) t) u",
 	} {
-		t.Run(name, func(t *testing.T) { mustHoldOrBeRefused(t, statement) })
+		t.Run(name, func(t *testing.T) { mustHold(t, statement) })
 	}
 }
 
-func TestACoarseNumberIsRefusedOnlyNearATie(t *testing.T) {
+func TestAScaledTimeKeepsItsDigits(t *testing.T) {
 	const times = " FROM (VALUES (1799020800500000030), (1799020700000000513)) v (ns)"
 	for _, relation := range []string{"SELECT max(ns / 1e9) AS x" + times, "SELECT max(ns) / 1e9 AS x" + times, "SELECT ns * 1e-9 AS x" + times + " ORDER BY ns DESC LIMIT 1"} {
 		over := func(condition string) string { return "SELECT " + condition + " FROM (" + relation + ") t" }
@@ -58,7 +56,7 @@ func TestACoarseNumberIsRefusedOnlyNearATie(t *testing.T) {
 				t.Errorf("%s is not true: %v", over(condition), err)
 			}
 		}
-		mustHoldOrBeRefused(t, over("x > 1799020800.5"), over("x <> 1799020800.5"), over("1799020860.5 - x < 60"),
+		mustHold(t, over("x > 1799020800.5"), over("x <> 1799020800.5"), over("1799020860.5 - x < 60"),
 			over("ceil(x * 2) = 3598041602"), over("sign(x - 1799020800.5) = 1"))
 	}
 }
@@ -81,9 +79,9 @@ func TestATieOfEqualOperandsIsAnswered(t *testing.T) {
 }
 
 // In PostgreSQL 4 / 3.0 - 1 has 16 places, and 1 / 3.0 has 20.
-func TestATieOfDifferentOperandsIsRefused(t *testing.T) {
+func TestQuotientsWithOtherPlacesDoNotTie(t *testing.T) {
 	const differences = "(SELECT a - b AS x FROM (SELECT n / 3.0 AS a, b FROM (VALUES (4, 1), (4, 1), (1, 0)) v (n, b) LIMIT 3) s LIMIT 3) t"
-	mustHoldOrBeRefused(t,
+	mustHold(t,
 		"SELECT count(*) = 2 FROM (SELECT DISTINCT x FROM "+differences+") u",
 		"SELECT count(*) = 2 FROM (SELECT DISTINCT x * 2 FROM "+differences+") u",
 		"SELECT max(r) = 3 FROM (SELECT rank() OVER (ORDER BY x) AS r FROM "+differences+") u",
@@ -93,9 +91,9 @@ func TestATieOfDifferentOperandsIsRefused(t *testing.T) {
 }
 
 // SU2. Both means seem to be 1.5. In PostgreSQL the second is 1.50000000000000001667.
-func TestATieOverTotalsThatOnlySeemEqualIsRefused(t *testing.T) {
+func TestTotalsThatOnlySeemEqualDoNotTie(t *testing.T) {
 	const means = "(SELECT avg(n / 3.0) AS a, avg(11) AS b FROM (VALUES (1, 4), (1, 5), (2, 1), (2, 8)) v (g, n) GROUP BY g) t"
-	mustHoldOrBeRefused(t,
+	mustHold(t,
 		"SELECT count(*) = 2 FROM (SELECT DISTINCT a / b * 1.0 FROM "+means+") u",
 		"SELECT max(r) = 2 FROM (SELECT rank() OVER (ORDER BY a - b / 7) AS r FROM "+means+") u",
 	)
@@ -107,7 +105,7 @@ func TestRoundingDecidesNoEdgeOfAFrame(t *testing.T) {
 	}
 	for n := 4; n < 30; n++ {
 		rows := fmt.Sprintf("(%d), (%d)", n, n+3)
-		mustHoldOrBeRefused(t, frames(rows, "n / 3.0 RANGE 1 PRECEDING"), frames(rows, "n / 3.0 DESC RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING"))
+		mustHold(t, frames(rows, "n / 3.0 RANGE 1 PRECEDING"), frames(rows, "n / 3.0 DESC RANGE BETWEEN CURRENT ROW AND 1 FOLLOWING"))
 	}
 	for _, statement := range []string{
 		frames("(1), (4)", "n * 0.1 RANGE 0.3 PRECEDING"),
@@ -127,25 +125,23 @@ func TestLastDigitsDecideNoKeyOrEdge(t *testing.T) {
 		"rounded times":   "SELECT count(*) = 2 FROM (SELECT round(ns / 1e9, 8) FROM (VALUES (1700000000000000010), (1700000000000000030)) v (ns) GROUP BY 1) t",
 		"edge of a frame": "SELECT max(c) = 1 FROM (SELECT count(*) OVER (ORDER BY n / 3.0 + 100 RANGE 1 PRECEDING) AS c FROM (VALUES (2), (5)) v (n)) t",
 	} {
-		t.Run(name, func(t *testing.T) { mustHoldOrBeRefused(t, statement) })
+		t.Run(name, func(t *testing.T) { mustHold(t, statement) })
 	}
 }
 
 // PostgreSQL cuts a third after 20 digits, and four thirds after 16.
-func TestWhatRoundingStillDecides(t *testing.T) {
+func TestRecurringDecimalsAreCutAsInPostgreSQL(t *testing.T) {
 	for name, statement := range map[string]string{
 		"three thirds":    "SELECT x < 1 FROM (SELECT sum(n / 3.0) AS x FROM (VALUES (1), (1), (1)) v (n)) t",
 		"equal fractions": "SELECT count(DISTINCT a * 1.0 / b) = 2 FROM (VALUES (4, 3), (16000, 12000)) v (a, b)",
 		"a short span":    "SELECT (max(ns / 1e9) - min(ns / 1e9))::float8 > 0 FROM (VALUES (1799020800000000010), (1799020800000000030)) v (ns)",
 		"whole product":   "SELECT count(*) = 2 FROM (SELECT DISTINCT k * avg FROM (SELECT k, avg(n) FROM (VALUES (7, 6), (9, 4), (9, 5), (9, 5)) v (k, n) GROUP BY k) t) u",
 	} {
-		t.Run(name, func(t *testing.T) {
-			isolate.ExpectFailure(t, "RB1", isolate.Limits{}, func(t *testing.T) { mustHoldOrBeRefused(t, statement) })
-		})
+		t.Run(name, func(t *testing.T) { mustHold(t, statement) })
 	}
 }
 
-// prices answers each scan with one row of price * 1.5, for a price of 0.3, and with the marks that say it has a fraction.
+// prices answers each scan with one row of price * 1.5, for a price of 0.3.
 type prices struct{ recorder }
 
 func (p *prices) Scan(s Scan) (*Table, error) {
@@ -153,15 +149,7 @@ func (p *prices) Scan(s Scan) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	var row []value.Value
-	for _, column := range p.plans[len(p.plans)-1].Columns {
-		if column.Expr.Type == value.TypeBool {
-			row = append(row, value.Bool(true))
-		} else {
-			row = append(row, value.Float(0.44999999999999996))
-		}
-	}
-	table.Rows = [][]value.Value{row}
+	table.Rows = [][]value.Value{{value.Float(0.44999999999999996)}}
 	return table, nil
 }
 

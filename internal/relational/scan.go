@@ -1,7 +1,6 @@
 package relational
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,8 +21,6 @@ type scan struct {
 	into    []*variable
 	// counted has it select count(*) as well, which is how often each row occurs.
 	counted bool
-	// marked are the fields for which it selects, after its columns, whether they have fractions.
-	marked []*variable
 
 	distinct      bool
 	where, having []*pg.Node
@@ -43,52 +40,6 @@ type largeSubquery struct{ link *pg.SubLink }
 const maxLargeSubqueries = 8
 
 func (*largeSubquery) Error() string { return "a subquery has too many rows to be a filter" }
-
-// errNewDouble ends an attempt that took a field for an integer column, and then met a fraction
-// in it. The statement is planned again, with what is computed from that field as double precision.
-var errNewDouble = errors.New("a field is double precision")
-
-type field struct{ dataset, name string }
-
-// fieldsToMark includes those that are known to be double precision, so that a second attempt can use the first one's scan.
-func (p *planner) fieldsToMark(s *scan) (marked []*variable) {
-	for _, v := range s.table.vars {
-		isKnown := p.doubles[field{s.table.dataset, v.name}]
-		// A mark makes equal rows distinct, so such a scan may have one only in an attempt that ends if the mark is true.
-		if v.def == nil && (p.compiler.TurnsOnTypeOf(v.slot) || isKnown) && (!s.distinct || !isKnown) {
-			marked = append(marked, v)
-		}
-	}
-	return marked
-}
-
-// marksApart reports whether the marks need a scan of their own. The rows that they have made distinct could be among those that OFFSET skips unseen.
-func (s *scan) marksApart() bool { return s.distinct && s.offset != nil }
-
-// scanMarks makes that scan.
-func (p *planner) scanMarks(s *scan) {
-	marks := &scan{table: s.table, where: s.where, grouped: true, marked: p.fieldsToMark(s)}
-	if marks.marked == nil {
-		return
-	}
-	w := &scanWriter{planner: p, scan: marks}
-	text := w.statement()
-	result, _ := p.fetch(Scan{Dataset: s.table.dataset, SQL: text, Params: w.params})
-	p.checkMarks(marks, result.Rows)
-}
-
-func (p *planner) checkMarks(s *scan, rows [][]value.Value) {
-	before := len(p.doubles)
-	for i, v := range s.marked {
-		p.work(len(rows))
-		if slices.ContainsFunc(rows, func(row []value.Value) bool { return row[len(s.columns)+i].Bool() }) {
-			p.doubles[field{s.table.dataset, v.name}] = true
-		}
-	}
-	if len(p.doubles) > before {
-		check(errNewDouble)
-	}
-}
 
 // pushable reports whether a scan can compute the expressions, given that it has the variables.
 func (p *planner) pushable(has varSet, nodes ...*pg.Node) bool {
@@ -121,7 +72,7 @@ func (p *planner) isConstant(sub *subquery) bool {
 			return false
 		}
 		return sub.isMembership() && len(sub.query.columns) == 1 && !isStructured(sub.query.columns[0].out.slot) &&
-			!sub.query.columns[0].out.slot.Drifts() && !p.large[sub.link] && len(p.large) < maxLargeSubqueries
+			!p.large[sub.link] && len(p.large) < maxLargeSubqueries
 	}
 	return false
 }
@@ -279,9 +230,6 @@ func (p *planner) scan(s *scan) *operator {
 	for _, node := range slices.Concat(s.columns, s.where, s.having, s.groupBy, []*pg.Node{s.offset, s.limit}) {
 		hasSubquery := p.planConstants(node)
 		independent = independent && !hasSubquery
-		if hasSubquery {
-			check(p.compiler.NotePushed(node))
-		}
 	}
 	var result *Table
 	var op *operator
@@ -294,9 +242,6 @@ func (p *planner) scan(s *scan) *operator {
 	})
 	write := func() Scan {
 		if written.SQL == "" {
-			if !s.marksApart() {
-				s.marked = p.fieldsToMark(s)
-			}
 			w := &scanWriter{planner: p, scan: s}
 			text := w.statement()
 			written = Scan{Dataset: s.table.dataset, SQL: text, Params: w.params, Rows: s.counted, Only: p.onlyScan}
@@ -314,16 +259,9 @@ func (p *planner) scan(s *scan) *operator {
 	}
 	op = p.operator(label, func(yield func(int64) bool) {
 		if result == nil {
-			if s.marksApart() {
-				p.scanMarks(s)
-			}
 			result, op.cost = p.fetch(write())
-			p.checkMarks(s, result.Rows)
 			for i, v := range s.into {
 				v.likely, v.likelyKnown = result.Columns[i].Type, true
-				if p.tracesOrigins(v) {
-					p.noteScanned(v, result, i)
-				}
 			}
 		}
 		for _, row := range result.Rows {
@@ -406,8 +344,6 @@ type scanWriter struct {
 	params []value.Value
 	// unrun is set for EXPLAIN, which has no values for subqueries and join keys.
 	unrun bool
-	// inLimit is set for LIMIT and OFFSET, which take only constants.
-	inLimit bool
 }
 
 // tableAlias qualifies every field, so that none can be taken for an output or for the dataset's name.
@@ -420,19 +356,7 @@ func (w *scanWriter) statement() string {
 	if w.scan.distinct {
 		f.text("DISTINCT ")
 	}
-	columns, _ := mapList(w.fillings(w.into, w.columns), w.onlySaved)
-	for i, v := range w.into {
-		if w.grouped && v.slot.MayBeSpan() {
-			columns[i] = functionNode(sql.RoundedSpan, columns[i])
-		}
-	}
-	for _, v := range w.marked {
-		mark := functionNode(sql.FractionMark, v.node)
-		if w.grouped {
-			mark = functionNode("bool_or", mark)
-		}
-		columns = append(columns, mark)
-	}
+	columns, _ := mapList(slices.Clone(w.columns), w.asWritten)
 	if w.counted {
 		columns = append(columns, countRowsNode())
 	}
@@ -448,10 +372,18 @@ func (w *scanWriter) statement() string {
 	for i, key := range w.order {
 		f.text([]string{" ORDER BY ", ", "}[min(i, 1)], strconv.Itoa(slices.Index(w.into, key.of)+1), key.String())
 	}
-	w.inLimit = true
 	f.optional(" LIMIT ", w.scan.limit, "")
 	f.optional(" OFFSET ", w.offset, "")
 	return f.String()
+}
+
+// asWritten keeps 1.0 and 1.00 apart in a scan that groups only to send equal rows once, since what is computed from them may differ.
+func (w *scanWriter) asWritten(node *pg.Node) *pg.Node {
+	v := w.variableOf(node)
+	if w.counted && v != nil && v.def != nil && !v.partial && (v.slot.Declared.MayBeNumeric() || v.slot.Type == value.TypeNumber && v.slot.Declared.Kind == sql.Undeclared) {
+		return functionNode(sql.AsWrittenFunction, node)
+	}
+	return node
 }
 
 func (w *scanWriter) whereClause() {
@@ -479,7 +411,7 @@ func (w *scanWriter) groupClause() {
 		if w.reads(key).empty() { // A bare constant would be read as a position.
 			key = coalesceNode(key)
 		}
-		w.f.write(w.onlySaved(key))
+		w.f.write(w.asWritten(key))
 	}
 }
 
@@ -541,11 +473,7 @@ func (w *scanWriter) subquery(v *variable, node *pg.SubPlan) {
 			f.text("(subquery)")
 			return
 		}
-		constant := w.compiler.Constant
-		if w.inLimit {
-			constant = w.compiler.Literal
-		}
-		f.write(constant(v.slot, sub.planned.scalar(v.column), w.param))
+		f.write(w.compiler.Constant(v.slot, sub.planned.scalar(v.column), w.param))
 		return
 	}
 	test := node.Testexpr.GetList().Items[0]
@@ -575,8 +503,7 @@ func (w *scanWriter) membership(test *pg.Node, values *valueSet, withNull bool) 
 	w.f.text("(false OR false") // Alone, it would be a constant, which GROUP BY takes for a position.
 	for len(sorted) > 0 {
 		t := sorted[0].Type()
-		before, after := w.typed(test).RoundedOnce()
-		w.f.write(" OR ", before, test, after, " = ANY (ARRAY[")
+		w.f.write(" OR ", test, " = ANY (ARRAY[")
 		var list []string
 		for ; len(sorted) > 0 && sorted[0].Type() == t; sorted = sorted[1:] {
 			list = append(list, w.param(sorted[0]))

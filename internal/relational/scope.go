@@ -73,9 +73,6 @@ func (b *binder) fieldVariable(t *table, name string) *variable {
 		}
 		v = b.newVariable(name, like...)
 		v.table, t.byName[name], t.vars = t, v, append(t.vars, v)
-		if b.doubles[field{t.dataset, name}] {
-			b.compiler.DeclareDouble(v.slot)
-		}
 	}
 	return v
 }

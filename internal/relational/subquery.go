@@ -171,14 +171,7 @@ func (p *planner) subqueriesIn(node *pg.Node) (runs []func()) {
 // quantified compiles tests op ANY (subquery), or ALL.
 func (s *subplan) quantified(tests []*pg.Node) func() value.Value {
 	comparison := s.sub.comparison(tests)
-	compare, left := s.compile(comparison), make([]*expression, len(tests))
-	for i, test := range tests {
-		if s.sub.isMembership() {
-			left[i] = s.compileHashed(test)
-		} else {
-			left[i] = s.compile(test)
-		}
-	}
+	compare, left := s.compile(comparison), s.compileAll(tests)
 	decisive := s.sub.kind == pg.SubLinkType_ANY_SUBLINK
 	// Keys tell equality only between values as they are. A quoted literal, or a string beside a time, may be read as something else.
 	hashed := s.sub.isMembership()

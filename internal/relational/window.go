@@ -179,7 +179,6 @@ func (p *planner) window(input *operator, vars []*variable, keep varSet) *operat
 		keyVars = append(keyVars, key.of)
 	}
 	partitionBy, orderBy := keys[:len(over.PartitionClause)], keys[len(over.PartitionClause):]
-	p.needDistinct(keyVars...)
 	input, keep = p.compute(input, keyVars), keep.union(setOf(keyVars...))
 
 	calls := make([]*windowCall, len(vars))
@@ -187,11 +186,7 @@ func (p *planner) window(input *operator, vars []*variable, keep varSet) *operat
 		call := v.def.GetFuncCall()
 		calls[i] = &windowCall{out: v, frame: p.compileFrame(call.Over, orderBy), function: windowFunctions[lastName(call.Funcname)]}
 		if calls[i].function != nil {
-			args := slices.Clone(call.Args)
-			if calls[i].function.takesValue {
-				args[0] = p.filling(v, args[0])
-			}
-			calls[i].args = p.compileAll(args)
+			calls[i].args = p.compileAll(call.Args)
 		} else {
 			calls[i].aggregate = p.compileAggregate(v, withoutWindow(call), true)
 		}
@@ -211,10 +206,6 @@ func (p *planner) window(input *operator, vars []*variable, keep varSet) *operat
 		lastRows = rows.len()
 		rows.grow(rows.len() * rowOverhead) // for the partition's lists
 		order, differ := rows.order(keys), rows.comparer(partitionBy)
-		checkTie := rows.tieCheck(keys)
-		for i := 1; i < len(order); i++ {
-			checkTie(order[i-1], order[i])
-		}
 		for len(order) > 0 {
 			end := 1
 			for end < len(order) && differ(order[0], order[end]) == 0 {

@@ -92,16 +92,10 @@ func (t *translator) aggregateCall(name string, n *pg.FuncCall) aggregateCall {
 		if name == "count" {
 			c.args[0] = t.canonical(written)
 		}
-		c.args[0] = t.distinctly(c.args[0])
 		for i, key := range c.order {
 			if key.expr == written {
 				c.order[i].expr = c.args[0]
 			}
-		}
-	}
-	if !c.distinct && !n.AggWithinGroup && name != FirstValueFunction {
-		for i, key := range c.order {
-			c.order[i].expr = t.distinctly(key.expr)
 		}
 	}
 	if n.AggFilter != nil {
@@ -131,6 +125,8 @@ func (b *builder) plainAggregate(form aggregateForm, c aggregateCall) *Expr {
 		return b.totalOfDistinct(c, form.fn == AggAvg)
 	case isTotal && arg.Type == tInterval:
 		return b.totalOfIntervals(arg, c.filter, form.fn == AggAvg)
+	case isTotal && arg.Declared.Kind == NumericOrFloat:
+		return b.totalByType(form.fn, arg, c.filter)
 	case c.name == "min" && arg.Declared.Kind == Array:
 		return b.firstInOrder(c, []orderKey{{arg, sortNoNulls}})
 	case c.name == "max" && arg.Declared.Kind == Array:
@@ -199,15 +195,15 @@ func (b *builder) aggregated(f AggFunc, arg, filter *Expr) *Expr {
 
 func (b *builder) aggregateNode(agg *Agg) *Expr {
 	if agg.Func == AggMode {
-		agg.Arg = b.distinctly(b.beforeGrouping(agg.Arg))
+		agg.Arg = b.beforeGrouping(agg.Arg)
 	}
 	if agg.Func == AggApproxCountDistinct {
-		agg.Arg = b.distinctly(b.canonical(agg.Arg))
+		agg.Arg = b.canonical(agg.Arg)
 	}
 	if agg.Func == AggSum && agg.Arg.Declared.Kind == Real {
 		b.warnOfText(RealWarning)
 	}
-	agg.Arg = b.overEvents(b.usable(agg.Arg))
+	agg.Arg = b.usable(agg.Arg)
 	always := b.constant(value.Bool(true))
 	arg, filter, result := agg.Arg, cmp.Or(agg.Filter, always), tNumber
 	if filter == always {
@@ -273,9 +269,9 @@ func (b *builder) hypotheticalRank(c aggregateCall) *Expr {
 	preceding, all := b.aggregated(AggCount, one, precedes), b.aggregated(AggCount, one, c.filter)
 	switch c.name {
 	case "percent_rank":
-		return b.declareAs(b.arithmetic(OpDiv, preceding, b.extreme(true, []*Expr{all, one})), Float)
+		return b.arithmetic(OpDiv, b.widened(preceding), b.extreme(true, []*Expr{all, one}))
 	case "cume_dist":
-		return b.declareAs(b.arithmetic(OpDiv, b.arithmetic(OpAdd, preceding, one), b.arithmetic(OpAdd, all, one)), Float)
+		return b.arithmetic(OpDiv, b.widened(b.arithmetic(OpAdd, preceding, one)), b.arithmetic(OpAdd, all, one))
 	case "dense_rank":
 		anyNull := b.aggregated(AggCount, one, b.logic(OpAnd, precedes, b.isNull(by.expr)))
 		preceding = b.arithmetic(OpAdd, b.aggregated(AggCountDistinct, b.canonical(by.expr), precedes), b.extreme(false, []*Expr{anyNull, one}))

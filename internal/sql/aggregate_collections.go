@@ -2,7 +2,6 @@ package sql
 
 import (
 	"cmp"
-	"math/big"
 	"slices"
 	"strings"
 
@@ -40,7 +39,7 @@ func init() {
 	for name, order := range map[string]sortOrder{"min_by": sortNoNulls, "max_by": sortNoNulls | sortDescending} {
 		composedAggregates[name] = func(t *translator, c aggregateCall) *Expr {
 			t.expectArguments(c, 2)
-			return t.firstInOrder(c, []orderKey{{t.distinctly(c.args[1]), order}})
+			return t.firstInOrder(c, []orderKey{{c.args[1], order}})
 		}
 	}
 	for name, op := range map[string]string{"bit_and": "bitand", "bit_or": "bitor", "bit_xor": "bitxor"} {
@@ -154,7 +153,7 @@ var collectedString = limited(takes(tString, tBool, tString), tString, nil, func
 
 var collectedObject = limited(oneString, tString, nil, func(collection, _, _ value.Value) (value.Value, problem) {
 	var members []jsontext.Pair
-	for pair := range collected(collection, true) {
+	for pair := range collectedCounts(collection) {
 		if pair.IsNull() {
 			return value.Null, unsuitableValue
 		}
@@ -197,23 +196,21 @@ func (t *translator) stringAgg(c aggregateCall) *Expr {
 // totalOfDistinct is sum(DISTINCT x) or avg(DISTINCT x).
 func (b *builder) totalOfDistinct(c aggregateCall, mean bool) *Expr {
 	item := b.only(c.args[0], tNumber, c.name)
-	result := item.declared()
+	plain := &Agg{Func: AggSum, Arg: item}
 	if mean {
-		result = declaredOfMean(result)
+		plain.Func = AggAvg
 	}
+	result := declaredOfAggregate(plain)
 	eval := func(collection, _, _ value.Value) value.Value {
-		total, n := new(big.Rat), int64(0)
+		var total Total
 		for v := range collected(collection, true) {
-			total, n = total.Add(total, v.Rat()), n+1
+			total.add(plain.Input(v))
 		}
-		if mean {
-			total.Quo(total, big.NewRat(n, 1))
-		}
-		return fromRat(total)
+		v, _ := plain.ResultOf(total) // Out of range it is NULL, with a warning.
+		return v
 	}
 	entries := b.aggregated(AggCollect, b.entry(nil, item, sortNoNulls, item), c.filter)
-	total := &packedTotal{terms: item, size: sizeOfDistinct(mean)}
-	return b.call(c.name+"_of_distinct", &function{params: oneString, result: tNumber, declares: always(result), eval: eval, total: total}, entries)
+	return b.call(c.name+"_of_distinct", &function{params: oneString, result: tNumber, declares: always(result), eval: eval}, entries)
 }
 
 // bitAggregate folds the values with a bitwise operator, which must be one whose order does not matter.
@@ -226,7 +223,7 @@ func (b *builder) bitAggregate(c aggregateCall, operator *function) *Expr {
 			case c.name == "bit_xor" && count%2 == 0:
 				result = cmp.Or(result, value.Int(0))
 			case result.IsNull():
-				result = v
+				result = v.Canonical()
 			default:
 				result = operator.eval(result, v, value.Null)
 			}

@@ -4,12 +4,16 @@ import (
 	"math/big"
 	"strings"
 
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // moments are a group's count and exact sums. Every statistic is a quotient of
 // their products, or the root of one, so it is exact until it is rounded at the end.
-type moments struct{ n, x, xx, y, yy, xy *big.Rat }
+type moments struct {
+	n, x, xx, y, yy, xy *big.Rat
+	scale               int // the greatest ScaleOf any x
+}
 
 // These return nil where a statistic is not defined.
 
@@ -65,6 +69,24 @@ var statistics = map[string]func(moments) *big.Rat{
 	"stddev_pop":  func(m moments) *big.Rat { return squareRoot(m.populationVariance()) },
 }
 
+// spread is one of statistics for integers and numerics, where that is defined. PostgreSQL
+// rounds the variance as it does any quotient, and gives its root as many places.
+func (m moments) spread(name string) numeric.Decimal {
+	n, x, xx := numeric.FromRat(m.n, 0), numeric.FromRat(m.x, m.scale), numeric.FromRat(m.xx, 2*m.scale)
+	above, below := n.Mul(xx).Sub(x.Mul(x)), n.Mul(n)
+	if above.Sign() == 0 {
+		return numeric.Decimal{}
+	}
+	if strings.HasSuffix(name, "_samp") {
+		below = below.Sub(n)
+	}
+	variance := above.Quo(below)
+	if strings.HasPrefix(name, "stddev") {
+		return variance.SqrtTo(variance.Scale())
+	}
+	return variance
+}
+
 // pairStatistics are written f(y, x).
 var pairStatistics = map[string]func(moments) *big.Rat{
 	"covar_samp":     func(m moments) *big.Rat { return quotient(m.sxy(), m.freedom()) },
@@ -97,15 +119,7 @@ func init() {
 		composedAggregates[name] = func(t *translator, c aggregateCall) *Expr {
 			t.expectArguments(c, 1)
 			arg := t.coerce(c.args[0], tNumber, name)
-			total, isDeviation := &packedTotal{terms: arg, size: sizeOfVariance}, strings.HasPrefix(name, "stddev")
-			if isDeviation {
-				total.size = sizeOfDeviation
-			}
-			result := t.statistic(name, of, declaredOfMean(arg.declared()), total, t.aggregated(AggMoments, arg, c.filter))
-			if isDeviation && result.Declared.Kind != Float {
-				return t.withCaveat(result, roundedDeviation)
-			}
-			return result
+			return t.statistic(name, of, declaredOfMean(arg.declared()), t.aggregated(AggMoments, arg, c.filter))
 		}
 	}
 	for name, of := range pairStatistics {
@@ -115,25 +129,31 @@ func init() {
 		}
 		composedAggregates[name] = func(t *translator, c aggregateCall) *Expr {
 			t.expectArguments(c, 2)
-			return t.statistic(name, of, result, nil, t.aggregated(AggPairMoments, t.call("pair", packPair, c.args[1], c.args[0]), c.filter))
+			return t.statistic(name, of, result, t.aggregated(AggPairMoments, t.call("pair", packPair, c.args[1], c.args[0]), c.filter))
 		}
 	}
 }
 
-func (b *builder) statistic(name string, of func(moments) *big.Rat, result Declared, total *packedTotal, packed *Expr) *Expr {
+func (b *builder) statistic(name string, of func(moments) *big.Rat, result Declared, packed *Expr) *Expr {
 	eval := func(packed, _, _ value.Value) (value.Value, problem) {
-		exact := of(unpackMoments(packed))
+		m := unpackMoments(packed)
+		exact := of(m)
 		if exact == nil {
 			return value.Null, noProblem
 		}
 		rounded, _ := exact.Float64()
-		v := value.Float(rounded)
+		v := value.Double(rounded)
+		if result.Kind == Integer {
+			v = v.AsStored()
+		} else if result.MayBeNumeric() && m.scale != DoubleScale {
+			v = value.Numeric(m.spread(name))
+		}
 		if v.IsNull() {
 			return v, unsuitableValue
 		}
 		return v, noProblem
 	}
-	return b.call(name, &function{params: oneString, result: tNumber, declares: always(result), evalChecked: eval, total: total}, packed)
+	return b.call(name, &function{params: oneString, result: tNumber, declares: always(result), evalChecked: eval}, packed)
 }
 
 // totalOfIntervals is sum or avg of intervals, which are added up in their three parts.

@@ -32,6 +32,8 @@ func (d Declared) ElementValue(text string) value.Value {
 		return value.Bool(text == "true")
 	case kind == jsontext.Number && d.ElementKind == Float:
 		return value.Float(parseNumber(text).Float())
+	case kind == jsontext.Number && d.Scale == scaleOfValue:
+		return parseExactly(text)
 	case kind == jsontext.Number:
 		return parseNumber(text)
 	case d.ElementType == tTime:

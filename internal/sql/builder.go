@@ -48,6 +48,8 @@ type builder struct {
 	earlier bool
 	// beforeDecimal selects one before DialectDecimal.
 	beforeDecimal bool
+	// floating selects one before DialectNumeric.
+	floating bool
 
 	// hasGaps is set once a delete's condition has left out a caveat that a query would have.
 	hasGaps bool
@@ -58,17 +60,11 @@ type builder struct {
 	// comparedQuotient is the first of quotients that a delete compares.
 	comparedQuotient *Expr
 
-	quotients map[*Expr]bool // those by an integer literal, which do not truncate
-	// needsDigits is set once a number that may have been rounded is compared, cut to a whole one, or written as text.
-	needsDigits bool
-	// lostDigits is set once arithmetic on constants has been rounded.
-	lostDigits   bool
-	textWarnings []string // about how the statement is written
+	quotients    map[*Expr]bool // those by an integer literal, which do not truncate
+	textWarnings []string       // about how the statement is written
 
 	zoneUses []zoneUse
 	zoneless bool // none are being noted
-	// roundsSpans is set by RoundedSpan.
-	roundsSpans bool
 }
 
 func (b *builder) fail(format string, args ...any) { panic(errorf(format, args...)) }
@@ -97,6 +93,9 @@ func (b *builder) spend(bytes int) {
 
 // intern returns the one node that is like e.
 func (b *builder) intern(e Expr) *Expr {
+	if !b.floating && (e.Declared.MayBeNumeric() || e.Declared.Element().MayBeNumeric()) {
+		e.Declared.Scale = scaleOfValue
+	}
 	key := append(b.key[:0], byte(e.Op), byte(e.Type), byte(e.Declared.Kind), byte(e.Declared.Scale),
 		byte(e.Declared.ElementType), byte(e.Declared.ElementKind))
 	key = value.AppendBinary(key, e.Value)
@@ -120,12 +119,10 @@ func (b *builder) intern(e Expr) *Expr {
 		e.weight += arg.weight
 		e.aggregated = e.aggregated || arg.aggregated
 		e.temporal = e.temporal || e.Type == tAny && arg.temporal
-		e.rounds = e.rounds || mayBeNumber(&e) && arg.rounds
 	}
-	e.rounds = (e.rounds || e.Op >= OpAdd && e.Op <= OpDiv && e.Type == tNumber || e.fn != nil && e.fn.check != nil && e.Type == tNumber) &&
-		e.Declared.Kind != Float
-	e.rounds = e.rounds || e.isRemainderOfFractions() && !b.beforeDecimal
-	b.noteRounding(&e)
+	if b.floating {
+		b.noteRounding(&e)
+	}
 	e.temporal = e.temporal || e.Type == tTime || e.Type == tInterval
 	if e.depth > maxDepth {
 		b.fail("an expression is nested too deeply")
@@ -163,23 +160,11 @@ func (b *builder) usable(e *Expr) *Expr {
 	return e
 }
 
-// overEvents returns e for use beside fields, where an integer past int64 is
-// the nearest float64, as it is in an event.
-func (b *builder) overEvents(e *Expr) *Expr {
-	if e.isConst() && e.Value.Kind() == value.KindBig {
-		return b.constant(value.Float(e.Value.Float()))
-	}
-	return e
-}
-
 // operator makes an operator's node, or the constant that it comes to.
 func (b *builder) operator(e Expr) *Expr {
-	constant, aggregated := true, false
-	for _, arg := range e.Args {
-		constant, aggregated = constant && arg.isConst(), aggregated || arg.aggregated
-	}
+	constant := !slices.ContainsFunc(e.Args, func(arg *Expr) bool { return !arg.isConst() })
 	b.noteZoneOf(&e)
-	e.Declared = b.inferDeclared(&e)
+	e.Declared, e.legacy.floating = b.inferDeclared(&e), b.floating
 	if e.Op >= OpAdd && e.Op <= OpDiv && e.Declared.Kind == Float && !b.beforeDecimal {
 		e.Name = inDoubles
 	}
@@ -194,11 +179,8 @@ func (b *builder) operator(e Expr) *Expr {
 			b.usable(arg)
 		}
 		e.Args[i] = b.typed(arg)
-		if !constant && !aggregated {
-			e.Args[i] = b.overEvents(e.Args[i])
-			if arg.Value.Kind() == value.KindBig && (comparing || e.fn == notDistinct) {
-				b.refuseRounding(arg.Value.String(), e.Args[i].Value)
-			}
+		if b.floating && !constant && arg.Value.Kind() == value.KindBig {
+			e.Args[i] = b.constant(value.Float(arg.Value.Float()))
 		}
 	}
 	if e.Op == OpIn {
@@ -213,9 +195,6 @@ func (b *builder) operator(e Expr) *Expr {
 		b.work(0)
 		if w&TooLarge != 0 {
 			b.fail("a constant string is too large for what is done to it")
-		}
-		if w&roundedDecimal != 0 && e.Declared.Kind != Float {
-			b.refuseLostDigits()
 		}
 		if w&^roundedDecimal == 0 {
 			return b.folded(&e, v)
@@ -258,6 +237,12 @@ func (b *builder) coerce(e *Expr, want value.Type, context string) *Expr {
 func (b *builder) parseLiteral(text string, want value.Type) *Expr {
 	if want == tTime {
 		text = b.isoTime(text)
+	}
+	if want == tNumber && !b.floating {
+		if e := b.numberLiteral(text); e != nil {
+			return e
+		}
+		b.fail("%s is not a valid number", abbreviate(literal(value.String(text))))
 	}
 	v := b.definition("to_"+want.String(), casts[want]).eval(value.String(text), value.Null, value.Null)
 	if want == tNumber && !b.earlier {
@@ -305,6 +290,9 @@ func (b *builder) call(name string, f *function, args ...*Expr) *Expr {
 		} else {
 			all[i] = b.constant(f.optional[len(f.optional)-len(f.params)+i])
 		}
+	}
+	if f.overNumerics != nil && !b.floating && f.declares(all).MayBeNumeric() {
+		f = f.forNumerics(all)
 	}
 	result := f.result
 	if result == tAny && !f.resultVaries {
@@ -367,6 +355,7 @@ func (b *builder) isNull(e *Expr) *Expr {
 // comparable reads a quoted literal as the other side's type, and refuses two
 // sides that could never compare.
 func (b *builder) comparable(left, right *Expr) (*Expr, *Expr) {
+	left, right = b.besideField(left, right), b.besideField(right, left)
 	left, right = b.literalLike(left, right), b.literalLike(right, left)
 	b.expectComparable(left, right)
 	b.expectComparable(right, left)
@@ -408,6 +397,10 @@ func (b *builder) compare(op Op, left, right *Expr) *Expr {
 
 // compareAsWritten is compare for a test whose sides may be any quotients, as in a / nullif(b / 1000, 0).
 func (b *builder) compareAsWritten(op Op, left, right *Expr) *Expr {
+	if op != OpEq && op != OpNe {
+		b.refuseOrderOfDigits(left, right)
+		b.refuseOrderOfDigits(right, left)
+	}
 	order := b.structuredOrder(left, right)
 	if order != nil {
 		left, right = order, b.constant(value.Int(0))
@@ -465,7 +458,10 @@ func (b *builder) in(e *Expr, list []*Expr) *Expr {
 		if isRounded {
 			right = b.widened(right)
 		}
-		needsOwnTest := isRounded || mayMissDecimal(e) || e.isStructured() || item.isStructured() || !b.inDelete && spellsArray(item)
+		if isFloat && e.Declared.MayBeNumeric() && !b.floating {
+			left = b.widened(left)
+		}
+		needsOwnTest := isRounded || e.isStructured() || item.isStructured() || !b.inDelete && spellsArray(item)
 		if left == e && right.isConst() && len(list) > 1 && !needsOwnTest {
 			args = append(args, right)
 		} else {
@@ -474,7 +470,6 @@ func (b *builder) in(e *Expr, list []*Expr) *Expr {
 	}
 	if len(args) > 1 {
 		b.refuseQuotients(e)
-		b.needDigits(e)
 		alternatives = append(alternatives, b.comparison(Expr{Op: OpIn, Type: tBool, Args: args}))
 	}
 	return b.logic(OpOr, alternatives...)

@@ -90,7 +90,7 @@ func (t *translator) scalar(name string, args []*Expr) *Expr {
 	case name == "extract" && n == 2:
 		return t.extract(args[0], args[1])
 	case name == "date_part" && n == 2:
-		return t.declareAs(t.extract(args[0], args[1]), Float)
+		return t.declareAs(t.extractWith(args[0], args[1], false), Float)
 	case name == "pg_typeof" && n == 1:
 		return t.scalar("typeof", []*Expr{t.withCaveat(args[0], otherTypeNames)})
 	case name == "date_trunc" && n == 2:
@@ -109,10 +109,8 @@ func (t *translator) scalar(name string, args []*Expr) *Expr {
 		return t.inZone(args[0], args[1])
 	case name == "floor" && n == 1:
 		return t.floor(args[0])
-	case name == "ceil" && n == 1:
-		return t.call(name, mathFunctions[name], t.beforeTruncating(args[0]))
 	case name == "trunc" && n == 1:
-		return t.declare(t.call(name, mathFunctions[name], t.beforeTruncating(args[0])), numericOrFloat(0)(args))
+		return t.truncateToWhole(args[0])
 	case name == "round" && n == 1:
 		return t.roundToWhole(args[0])
 	case name == "log" && n == 1:
@@ -167,6 +165,9 @@ func (b *builder) widthBucket(x, low, high, n *Expr) *Expr {
 	inside := b.floor(b.typedArithmetic(OpDiv, b.typedArithmetic(OpMul, offset, n), width))
 	number := b.choose([]*Expr{b.compare(OpLt, inside, zero), b.compare(OpGe, inside, n)},
 		[]*Expr{zero, b.arithmetic(OpAdd, n, one), b.arithmetic(OpAdd, inside, one)})
+	if !b.floating {
+		return b.call("to_integer", toInteger, number)
+	}
 	return b.declareAs(number, Integer)
 }
 

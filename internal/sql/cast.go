@@ -1,8 +1,6 @@
 package sql
 
 import (
-	"math"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -12,7 +10,7 @@ import (
 var casts = [...]*function{
 	tBool: converting(tBool, nil, func(v value.Value) value.Value {
 		if v.IsNumber() {
-			return value.Bool(v != value.Int(0))
+			return value.Bool(!v.IsZero())
 		}
 		return fromText(v, tBool, parseBool)
 	}),
@@ -25,28 +23,21 @@ var casts = [...]*function{
 var (
 	toInteger = converting(tNumber, alwaysInteger, func(v value.Value) value.Value {
 		v = toNumber(v)
-		if v.Kind() == value.KindFloat {
-			v = value.Float(math.RoundToEven(v.Float()))
+		if v.IsNumber() {
+			v = nearestWhole.eval(v, value.Null, value.Null)
 		}
 		if v.Kind() != value.KindInt {
 			return value.Null
 		}
-		return v
+		return value.Int(v.Int())
 	})
 	toDouble = throughFloat(Float, func(f float64) float64 { return f })
 	toReal   = throughFloat(Real, func(f float64) float64 { return float64(float32(f)) })
 )
 
-var jsonToNumber = &function{params: takes(tAny), result: tNumber, eval: casts[tNumber].eval, check: checkReadDigits}
-
 // numericLiteral reads a number that is of type numeric.
 func (b *builder) numericLiteral(text string) *Expr {
-	number := b.parseLiteral(text, tNumber)
-	b.refuseRounding(text, number.Value)
-	if losesDigits(text, number.Value) {
-		b.warnOfText(roundedDecimalWarning)
-	}
-	return b.declare(number, numeric(scaleOfLiteral(text)))
+	return b.declare(b.parseLiteral(text, tNumber), numericType(scaleOfLiteral(text)))
 }
 
 func converting(to value.Type, declares declaration, convert func(value.Value) value.Value) *function {
@@ -128,8 +119,10 @@ func (t *translator) cast(n *pg.TypeCast) *Expr {
 
 // castTo casts e to the type that PostgreSQL has this name for.
 func (b *builder) castTo(e *Expr, name string, to value.Type) *Expr {
-	if e.isJSON() && to == tNumber {
-		e = b.declare(b.call("to_number", jsonToNumber, e), numeric(ScaleUnknown))
+	if e.isJSON() && to == tNumber && b.floating {
+		e = b.declare(b.call("to_number", floatingJSONToNumber, e), numericType(ScaleUnknown))
+	} else if e.isJSON() && to == tNumber {
+		e = b.call("to_numeric", anyToNumeric, e)
 	}
 	if name == "uuid" || name == "time" {
 		b.expectTypes(e, TypesOf(tString))
@@ -186,7 +179,6 @@ func (b *builder) converted(e *Expr, name string, to value.Type) *Expr {
 	case name == "int2" || name == "int4" || name == "int8":
 		// toInteger takes a half to the even neighbour, as PostgreSQL does for floats.
 		kind := e.declared().Kind
-		b.needDigits(e)
 		if b.original && e.isConst() && e.Type == tNumber || kind == Numeric || kind == NumericOrFloat {
 			e = b.roundToWhole(e)
 		}

@@ -2,7 +2,6 @@ package sql
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"unicode/utf8"
 
@@ -65,52 +64,6 @@ func caveatAt(s site) string {
 }
 
 func anyValue(_, _ value.Value) bool { return true }
-
-var ambiguousHalf = &caveat{
-	name: "maybe_half",
-	applies: func(v, _ value.Value) bool {
-		return v.Kind() == value.KindFloat && math.Round(v.Float()) != math.RoundToEven(v.Float())
-	},
-	sentence: "%s lies on a half, which PostgreSQL rounds away from zero for integer columns, and to even for double precision ones. " +
-		"Cast to numeric or float8 to choose",
-}
-
-// halfOfWholes only warns: 3 and 3.0 are one number, so fields that are whole are an integer column.
-var halfOfWholes = &caveat{
-	name: "half_of_wholes", applies: ambiguousHalf.applies, onlyWarns: true,
-	sentence: "a half in %s was rounded away from zero, as PostgreSQL does for integer columns. To round to even, cast to float8",
-}
-
-var nearlyWhole = &caveat{
-	name: "maybe_whole",
-	applies: func(v, _ value.Value) bool {
-		return narrowlyDiffer(v, value.Float(math.Round(v.Float()))) || math.Abs(v.Float()) >= largestExact
-	},
-	sentence: "%s misses a whole number by a rounding error of float64, which PostgreSQL would not make for integer columns. " +
-		"Cast the field to numeric to compute in decimal, or to float8",
-}
-
-var nearlyEqual = &caveat{
-	name:    "maybe_equal",
-	applies: narrowlyDiffer,
-	sentence: "%s misses what it is compared with by a rounding error of float64, which PostgreSQL would not make for integer columns. " +
-		"Cast the field to numeric to compute in decimal, or to float8",
-}
-
-// narrowlyDiffer reports whether two numbers differ, but only in the last bits of a float64.
-func narrowlyDiffer(a, b value.Value) bool {
-	gap := math.Abs(a.Float() - b.Float())
-	return a.IsNumber() && b.IsNumber() && gap > 0 && gap <= math.Abs(a.Float())*0x1p-51
-}
-
-var unknownScale = &caveat{
-	name:     "any_scale",
-	applies:  anyValue,
-	sentence: "%s would be written with the digits that it needs, where PostgreSQL may write more. Use round(x::numeric, 2) or to_char to choose",
-}
-
-// unknownScaleInJSON only warns, since 2.5 and 2.5000000000000000 are one number in JSON.
-var unknownScaleInJSON = &caveat{name: "any_json_scale", applies: anyValue, sentence: unknownScale.sentence, onlyWarns: true}
 
 var paddedCharacters = &caveat{
 	name: "unpadded",

@@ -1,8 +1,6 @@
 package sql
 
 import (
-	"math"
-
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
 )
@@ -70,6 +68,8 @@ func (b *builder) canonical(e *Expr) *Expr {
 		return b.call("reduced_json", reducedJSON, e)
 	case e.Type == tInterval || e.Type == tAny && e.temporal:
 		return b.call("interval_by_length", intervalByLength, e)
+	case e.hasForms():
+		return b.call("canonical_number", canonicalNumber, e)
 	}
 	return e
 }
@@ -79,7 +79,7 @@ var reducedJSON = writing(tString, func(v value.Value) string { return jsontext.
 // intervalByLength has every 30 days as a month, as value.Compare counts them, and less than a month left over.
 var intervalByLength = &function{params: takes(tAny), result: tAny, eval: func(v, _, _ value.Value) value.Value {
 	if v.Kind() != value.KindInterval {
-		return v
+		return v.Canonical()
 	}
 	const month = 30 * value.Day
 	months, rest := int64(v.Months())+v.Nanos()/month, v.Nanos()%month
@@ -107,36 +107,4 @@ var rebuiltObject = &caveat{
 	applies:   anyValue,
 	sentence: "%s is an object that was put together from dotted fields. It lacks any null or {} that the event had, " +
 		"and a key with a dot in it has become two levels",
-}
-
-// PostgreSQL keeps 16 digits of the variance of integers, and as many places of its root.
-// From a million on, that leaves a deviation no more than four places.
-var roundedDeviation = &caveat{
-	name:      "maybe_rounded",
-	onlyWarns: true,
-	applies:   func(v, _ value.Value) bool { return v.Float() >= 1e6 },
-	sentence:  "%s has all the digits of a float64, where PostgreSQL rounds it to four places or fewer for an integer column. Cast the argument to float8",
-}
-
-// MeanWarning returns the warning, if any, for a result of a, which is an avg of whole numbers.
-func (a *Agg) MeanWarning(mean value.Value) Warnings {
-	if math.Abs(mean.Float()) < 1<<53 || declaredOfMean(a.Arg.declared()).Kind == Float {
-		return 0
-	}
-	return roundedMean
-}
-
-var nearlyEqualTotal = &caveat{
-	name:     "maybe_equal_total",
-	applies:  narrowlyDiffer,
-	sentence: "%s adds decimals up as float64, and missed what it is compared with by a rounding error that PostgreSQL would not make. Round it first",
-}
-
-// totalsDecimals reports whether e is a sum or an avg of numerics that may have fractions.
-func (e *Expr) totalsDecimals() bool {
-	if e.Op != opAggregate || e.agg.Func != AggSum && e.agg.Func != AggAvg {
-		return false
-	}
-	d := e.agg.Arg.declared()
-	return d.Kind == Numeric && d.Scale != 0
 }

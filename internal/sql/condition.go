@@ -3,8 +3,6 @@ package sql
 import (
 	"context"
 	"slices"
-
-	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 // Condition is a delete's WHERE. It matches an event whose time is in Range
@@ -25,7 +23,7 @@ type Condition struct {
 	Uses []FieldUse
 	// ComparedQuotient, if set, is a quotient by an integer literal that is compared, and that its writer may have expected to truncate.
 	ComparedQuotient *Expr
-	// MayLoseDigits is set if some values would make it depend on more digits than a float64 has, or on
+	// MayLoseDigits is set if some values would make a number overflow, or make it depend on
 	// a result that is not computed here (withQueryCaveat). A query with the same condition is refused when it meets one.
 	MayLoseDigits bool
 }
@@ -95,35 +93,13 @@ func (d Dialect) parseCondition(text string, resolved map[string]string, m *Mete
 
 	defer catch(&err)
 	t := translator{statement: s, builder: builder{original: d == DialectOriginal, earlier: d < DialectStrict,
-		beforeDecimal: d < DialectDecimal, inDelete: true, meter: m}}
+		beforeDecimal: d < DialectDecimal, floating: d < DialectNumeric, inDelete: true, meter: m}}
 	times, filter := t.where(tree.WhereClause)
-	mayLoseDigits := t.needsDigits && filter != nil && roundsFractions(filter)
-	if filter != nil && !t.beforeDecimal {
-		asWritten := filter
+	if filter != nil && d == DialectDecimal {
 		filter = t.keepDigits(filter, map[*Expr]keptDigits{}).expr
-		mayLoseDigits = mayLoseDigits || holdsUnannouncedDecision(filter)
-		if isNew := m != nil; isNew {
-			t.refuseWhatADryRunSettles(new(settler).whole(asWritten))
-		}
 	}
 	var scan layout
 	scan.place(filter)
 	return &Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.fields), ComparedQuotient: t.comparedQuotient,
-		Bytes: t.spent, Dialect: d, Named: t.namedFields(), Uses: t.uses, MayLoseDigits: mayLoseDigits || t.hasGaps && filter != nil}, nil
-}
-
-// roundsFractions reports whether e has arithmetic that PostgreSQL may do in numeric, rather than in bigint or double precision.
-func roundsFractions(e *Expr) bool {
-	return e.mayRound() || slices.ContainsFunc(e.Args, roundsFractions)
-}
-
-// mayRound is roundsFractions for e's own operator.
-func (e *Expr) mayRound() bool {
-	isFraction := func(arg *Expr) bool { return arg.Value.Kind() == value.KindFloat || arg.declared().Kind == Numeric }
-	return e.fn != nil && e.fn.check != nil && e.Type != tBool || e.rounds && (e.Op == OpDiv || e.isRemainderOfFractions() || slices.ContainsFunc(e.Args, isFraction))
-}
-
-// isRemainderOfFractions reports whether e is computed in float64, where PostgreSQL's % would take numerics.
-func (e *Expr) isRemainderOfFractions() bool {
-	return e.Op == OpMod && e.Declared.Kind == NumericOrFloat
+		Bytes: t.spent, Dialect: d, Named: t.namedFields(), Uses: t.uses, MayLoseDigits: filter != nil && (t.hasGaps || mayOverflow(filter))}, nil
 }

@@ -3,6 +3,9 @@ package sql
 import (
 	"math"
 	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
@@ -32,9 +35,10 @@ const (
 
 // costCheck adds up the cost of a delete's condition, and fails if that is unbounded.
 type costCheck struct {
-	builder *builder
-	total   int
-	exact   int // the cost of its arithmetic with all digits
+	builder    *builder
+	total      int
+	exact      int // the cost of its arithmetic with all digits
+	mostDigits int // of any number
 }
 
 // checkCost fails unless filter, which may be nil, is fit for a delete.
@@ -44,6 +48,7 @@ func (b *builder) checkCost(filter *Expr) {
 	}
 	c := costCheck{builder: b}
 	c.add(filter)
+	c.addExact(filter)
 	if c.total > maxDeleteCost {
 		b.fail("the condition would cost too much over long values: use fewer functions or simpler patterns, or split it into several deletes")
 	}
@@ -52,31 +57,49 @@ func (b *builder) checkCost(filter *Expr) {
 	}
 }
 
-// addExact adds the cost of computing e with all digits, and returns about how many it may have.
+// addExact adds the cost of e's arithmetic, and returns about how many digits its value may have.
 func (c *costCheck) addExact(e *Expr) (digits int) {
-	const ofInteger = 20
-	if e.isConst() && e.Value.Kind() == value.KindFloat {
-		return ofInteger + int(math.Abs(math.Log10(math.Abs(e.Value.Float()))))
+	const ofInteger, ofText = 20, 1100
+	if e.isConst() && e.Value.IsNumber() {
+		return len(literal(e.Value))
 	}
 	sum, longest := 0, ofInteger
 	for _, arg := range e.Args {
 		ofArg := c.addExact(arg)
 		sum, longest = sum+ofArg, max(longest, ofArg)
 	}
-	switch op := e.arithmeticOp(); {
-	case op >= OpAdd && op <= OpMod:
+	toPlaces := (e.isCall("round") || e.isCall("trunc")) && len(e.Args) > 1
+	switch {
+	case !mayBeNumber(e) || e.Declared.isFloat():
+		return ofInteger
+	case e.Op == OpMul:
 		digits = sum
-	case (e.isCall("round") || e.isCall("trunc")) && e.Args[len(e.Args)-1].isConst():
-		digits = longest + int(min(math.Abs(e.Args[len(e.Args)-1].Value.Float()), maxExactScale))
-	case (e.isCall("round") || e.isCall("trunc")) && len(e.Args) > 1, e.isCall("to_numeric"):
-		digits = longest + maxExactScale
-	case len(e.Args) == 0:
-		return longest
+	case e.Op == OpDiv:
+		digits = sum + ofInteger
+	case e.Op >= OpAdd && e.Op <= OpMod:
+		digits = longest + 1
+	case toPlaces && e.Args[1].isConst():
+		digits = longest + int(min(math.Abs(e.Args[1].Value.Float()), numeric.MaxScale))
+	case toPlaces || e.Op == OpCall && (e.fn.isSeries || strings.HasSuffix(e.Name, "to_numeric")):
+		digits = longest + ofText
 	default:
 		digits = longest
 	}
-	c.exact += exactStepCost + exactDigitCost*digits
+	if e.Op == OpCall && e.fn.isSeries {
+		c.exact += maxExactCost / 8
+	}
+	if e.Declared.MayBeNumeric() || digits > 2*ofInteger {
+		c.exact += exactStepCost + exactDigitCost*digits
+	}
+	c.mostDigits = max(c.mostDigits, digits)
 	return digits
+}
+
+// mayOverflow reports whether a number in e could grow out of range.
+func mayOverflow(e *Expr) bool {
+	var c costCheck
+	c.addExact(e)
+	return c.mostDigits >= numeric.MaxWholeDigits
 }
 
 // add adds the cost of e. It returns the length of e's value, counted in long values.
@@ -86,9 +109,7 @@ func (c *costCheck) add(e *Expr) (length int) {
 		argLength := c.add(arg)
 		sum, longest = sum+argLength, max(longest, argLength)
 	}
-	if e.fn == withAllDigits {
-		c.addExact(e.Args[0])
-	} else if e.Op == OpCall {
+	if e.Op == OpCall {
 		c.total += c.ofCall(e) * sum
 		longest = sum
 	}

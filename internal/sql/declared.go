@@ -8,13 +8,14 @@ import (
 )
 
 // Declared is the type that PostgreSQL would give an expression, where that says
-// more than its value.Type. Values don't carry it: a date is just its midnight,
-// and 2.5 is one value whether it is numeric or double precision. But PostgreSQL
+// more than its value.Type. Values need not carry it: a date is just its midnight,
+// and a real is just a float64. But PostgreSQL
 // rounds, writes and subtracts them differently, so the planner picks functions
 // by it. Nothing is declared in DialectOriginal.
 type Declared struct {
 	Kind DeclaredKind
-	// Scale is the number of digits that a Numeric has after its point, or ScaleAsWritten or ScaleUnknown.
+	// Scale is scaleOfValue, since each numeric has its own. Before DialectNumeric it was the
+	// number of digits that a Numeric has after its point, or ScaleAsWritten or ScaleUnknown.
 	Scale int8
 	// ElementType, ElementKind and Scale describe the elements of an Array.
 	ElementType value.Type
@@ -51,10 +52,11 @@ const (
 const (
 	ScaleAsWritten = -1 // as many digits as the value needs
 	ScaleUnknown   = -2 // PostgreSQL would choose, as it does for a quotient
+	scaleOfValue   = -3
 	maxScale       = 100
 )
 
-func numeric(scale int) Declared {
+func numericType(scale int) Declared {
 	if scale > maxScale {
 		scale = ScaleUnknown
 	}
@@ -72,6 +74,9 @@ func scaleOfLiteral(text string) int {
 // isDecimal reports whether PostgreSQL computes exactly with this type.
 func (d Declared) isDecimal() bool { return d.Kind == Integer || d.Kind == Numeric }
 
+// MayBeNumeric reports whether it may be numeric, if only for some columns.
+func (d Declared) MayBeNumeric() bool { return d.Kind == Numeric || d.Kind == NumericOrFloat }
+
 // isFloat reports whether it computes in binary floating point.
 func (d Declared) isFloat() bool { return d.Kind == Float || d.Kind == Real }
 
@@ -81,7 +86,7 @@ func (e *Expr) declared() Declared {
 	case e.Declared.Kind != Undeclared || !e.isConst():
 		return e.Declared
 	case e.Value.Kind() == value.KindFloat:
-		return numeric(ScaleAsWritten)
+		return numericType(ScaleAsWritten)
 	case e.Value.IsNumber():
 		return Declared{Kind: Integer}
 	}
@@ -124,6 +129,8 @@ func (b *builder) inferDeclared(e *Expr) Declared {
 		if isWallClock(e.Args[0]) || isWallClock(e.Args[1]) {
 			return Declared{Kind: Timestamp}
 		}
+	case e.Op == OpCall && e.fn.givesWholes:
+		return b.declaredOfWhole(e.Args[0])
 	case e.Op == OpCall && e.fn.declares != nil:
 		return e.fn.declares(e.Args)
 	}
@@ -139,17 +146,17 @@ func declaredOfArithmetic(op Op, a, b Declared) Declared {
 	case d.Kind == Real && a.Kind != b.Kind:
 		return Declared{Kind: Float}
 	case op == OpDiv && d.Kind == Integer:
-		return numeric(ScaleAsWritten) // PostgreSQL would have truncated it
+		return numericType(ScaleAsWritten) // PostgreSQL would have truncated it
 	case op == OpDiv && d.Kind == Undeclared:
 		return Declared{Kind: NumericOrFloat}
 	case d.Kind != Numeric:
 		return d
 	case op == OpDiv || a.Scale < 0 || b.Scale < 0:
-		return numeric(ScaleUnknown)
+		return numericType(ScaleUnknown)
 	case op == OpMul:
-		return numeric(int(a.Scale) + int(b.Scale))
+		return numericType(int(a.Scale) + int(b.Scale))
 	}
-	return numeric(int(max(a.Scale, b.Scale)))
+	return numericType(int(max(a.Scale, b.Scale)))
 }
 
 // widerNumber returns the kind that two numbers are both converted to.
@@ -193,7 +200,7 @@ func mayBeNumber(e *Expr) bool { return e.Type == tNumber || e.Type == tAny }
 func commonNumber(a, b Declared) Declared {
 	wider := widerNumber(a, b)
 	if wider.Kind == Numeric && a.Scale != b.Scale {
-		return numeric(ScaleUnknown) // each alternative keeps its own
+		return numericType(ScaleUnknown) // each alternative keeps its own
 	}
 	if wider.Kind == Numeric {
 		wider.Scale = a.Scale
@@ -208,6 +215,7 @@ func always(d Declared) declaration { return func([]*Expr) Declared { return d }
 
 var (
 	alwaysInteger = always(Declared{Kind: Integer})
+	alwaysNumeric = always(numericType(scaleOfValue))
 	alwaysFloat   = always(Declared{Kind: Float})
 )
 
@@ -231,9 +239,7 @@ func numericOrFloat(scale int) declaration {
 		}
 		switch {
 		case common.Kind == Numeric:
-			return numeric(scale)
-		case common.Kind == NumericOrFloat && scale == 0:
-			return Declared{} // whole, and so the same as either
+			return numericType(scale)
 		case common.Kind == NumericOrFloat:
 			return common
 		}
@@ -246,12 +252,7 @@ func declaredOfAggregate(agg *Agg) Declared {
 	switch agg.Func {
 	case AggCountRows, AggCount, AggCountDistinct, AggApproxCountDistinct:
 		return Declared{Kind: Integer}
-	case AggSum:
-		if agg.Arg.declared() == numeric(ScaleAsWritten) {
-			return numeric(ScaleUnknown) // 1.5 + 2.5 is 4.0
-		}
-		return agg.Arg.declared()
-	case AggMin, AggMax, AggPercentileDisc, AggMode:
+	case AggSum, AggMin, AggMax, AggPercentileDisc, AggMode:
 		return agg.Arg.declared()
 	case AggAvg:
 		return declaredOfMean(agg.Arg.declared())
@@ -265,7 +266,7 @@ func declaredOfAggregate(agg *Agg) Declared {
 func declaredOfMean(arg Declared) Declared {
 	switch {
 	case arg.isDecimal():
-		return numeric(ScaleUnknown)
+		return numericType(ScaleUnknown)
 	case arg.Kind == Float || arg.Kind == Real:
 		return Declared{Kind: Float}
 	}

@@ -27,9 +27,12 @@ const (
 	// DialectDecimal keeps all the digits of a delete's arithmetic, and rounds an integer that meets
 	// a double precision, as PostgreSQL does: builder.beforeDecimal marks each difference.
 	DialectDecimal Dialect = 3
+	// DialectNumeric has PostgreSQL's numeric where the others had float64, and never
+	// rounds an integer: builder.floating marks each difference.
+	DialectNumeric Dialect = 4
 
 	// CurrentDialect is that of queries and of new deletes.
-	CurrentDialect = DialectDecimal
+	CurrentDialect = DialectNumeric
 )
 
 // ErrUnknownDialect is returned for a delete that a later version accepted. The
@@ -50,6 +53,9 @@ func (b *builder) definition(name string, current *function) *function {
 		return earlier
 	}
 	if earlier := exactFunctions[name]; b.earlier && earlier != nil {
+		return earlier
+	}
+	if earlier := floatingFunctions[name]; b.floating && earlier != nil {
 		return earlier
 	}
 	if b.inExactDelete() && current == concatenate {

@@ -126,7 +126,7 @@ func TestADeleteIsExactHoweverLongTheValue(t *testing.T) {
 		"s ILIKE '%" + strings.Repeat("A_", 200) + "%.COM'",
 		"length(s || s) > 2000000",
 	} {
-		for d, want := range map[Dialect]bool{DialectOriginal: false, DialectExact: true, DialectStrict: true, DialectDecimal: true} {
+		for d, want := range map[Dialect]bool{DialectOriginal: false, DialectExact: true, DialectStrict: true, DialectDecimal: true, DialectNumeric: true} {
 			c, err := d.ParseCondition(where, nil)
 			if err == nil && d == CurrentDialect {
 				err = c.CheckCost()
@@ -216,16 +216,20 @@ func TestADeleteComputesWithAllDigits(t *testing.T) {
 	if matches, _ := matchesEvent(c, event{TimeField: value.Time(testNow), "big": value.Int(1<<60 + 1)}); !matches {
 		t.Error("a half was lost")
 	}
-	for _, where := range []string{"sqrt(n / 2) > 5", "power(n / 2, 2) > 5", "to_char(n::numeric, '9') = ' 1'", "n" + strings.Repeat(" / m", 100) + " > 1"} {
-		if _, err := CurrentDialect.ParseCondition(where, nil); err == nil || !strings.Contains(err.Error(), "float8") {
-			t.Errorf("%s: got %v", abbreviate(where), err)
+	for _, where := range []string{"sqrt(n / 2.0) = 1.5", "power(n / 2.0, 2) = 5.0625", "to_char(n::numeric, '9') = ' 5'", "m" + strings.Repeat(" / 2.0", 20) + " = 1"} {
+		c, err := CurrentDialect.ParseCondition(where, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if matches, _ := matchesEvent(c, event{TimeField: value.Time(testNow), "n": value.Float(4.5), "m": value.Int(1 << 20)}); !matches {
+			t.Errorf("%s does not match", abbreviate(where))
 		}
 	}
 }
 
 func TestWhichDeletesMayLoseDigits(t *testing.T) {
 	for where, want := range map[string]bool{
-		"n + 0.5 > n": true, "n / 1000 > 5": true, "floor(n / m) = 5": true, "s::numeric = 5": true, "n::numeric * 0.1 > 3": true,
+		"n + 0.5 > n": false, "n / 1000 > 5": false, "floor(n / m) = 5": false, "n * 1e300 > 5": true, "s::numeric = 5": true, "n::numeric * 0.1 > 3": true,
 		"n = 5": false, "n > 0.5": false, "n + m > 5": false, "n * 2 > m": false, "n % 7 = 0": false, "div(n, 100) = 4": false,
 		"n::float8 / 3 > 5": false, "s LIKE 'a%'": false, "s = 'a'": false, "s || 'a' = 'ba'": false, "true": false, "length(s) > 5": false,
 	} {

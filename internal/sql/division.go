@@ -75,11 +75,11 @@ func (t *translator) isIntegerLiteral(node *pg.Node) bool {
 	return e.Value.IsNumber() && e.Value.Kind() != value.KindFloat && (isHex || !strings.ContainsAny(written, ".eE"))
 }
 
-// integerDivision truncates toward zero. A side that outgrew int64 is a whole float64.
+// integerDivision truncates toward zero.
 var integerDivision = &function{params: takes(tNumber, tNumber), result: tNumber, declares: alwaysInteger, onNull: justNull,
 	eval: func(a, b, _ value.Value) value.Value {
 		switch {
-		case b == value.Int(0):
+		case b.IsZero():
 			return value.Null
 		case a.Kind() == value.KindInt && b.Kind() == value.KindInt && a.Int() != math.MinInt64:
 			return value.Int(a.Int() / b.Int())
@@ -97,13 +97,21 @@ func (t *translator) divide(n *pg.A_Expr, left, right *Expr) *Expr {
 		return t.call("integer_division", integerDivision, left, right)
 	}
 	quotient := t.typedArithmetic(OpDiv, left, right)
-	if quotient.Type == tNumber && quotient.Value.Kind() != value.KindInt && !quotient.isNull() && right.isConst() && t.integerForm(n.Rexpr) != notInteger {
+	if quotient.Type == tNumber && quotient.Value.Kind() != value.KindInt && !quotient.isNull() && right.isConst() && mayBeIntegerInPostgres(left) && t.integerForm(n.Rexpr) != notInteger {
 		if t.quotients == nil {
 			t.quotients = map[*Expr]bool{}
 		}
 		t.quotients[quotient] = true
 	}
 	return quotient
+}
+
+// mayBeIntegerInPostgres is false for such as avg(n) and n * 0.5, whose quotients nobody expects to truncate.
+func mayBeIntegerInPostgres(e *Expr) bool {
+	if e.Op >= OpAdd && e.Op <= OpMod && e.redeclares == nil {
+		return mayBeIntegerInPostgres(e.Args[0]) && mayBeIntegerInPostgres(e.Args[1])
+	}
+	return e.Declared.Kind == Undeclared || e.Declared.Kind == Integer
 }
 
 // quotientIn returns a quotient by an integer literal that reaches e's value unrounded, or nil.

@@ -6,7 +6,7 @@ import (
 )
 
 // Eval computes e over row, and adds any warnings to w. It reads only the
-// elements of row that Slots lists. Over events it never gives a Big.
+// elements of row that Slots lists.
 //
 // Evaluation can't fail, which lets a delete mean the same wherever and
 // whenever it is applied. Nor can it be cancelled: for a tenant's values use Meter.Eval.
@@ -53,22 +53,10 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	case OpAdd, OpSub, OpMul, OpDiv:
 		// The commonest work per row, so it goes round the general dispatch.
 		a, b := e.Args[0].eval(row, w, m), e.Args[1].eval(row, w, m)
-		if e.cancels {
-			return e.mended(e.calculate(a, b, w, m), row, w, m)
-		}
 		return e.calculate(a, b, w, m)
 	}
 	if e.fn == withAllDigits {
 		return e.Args[0].evalWithAllDigits(row, w, m)
-	}
-	if e.fn == settled || e.fn == settledFormula || e.fn == settledTotal {
-		return e.evalSettled(row, w, m)
-	}
-	if e.fn == coarseness {
-		return e.evalCoarseness(row, m)
-	}
-	if e.fn == distinctNumber || e.fn == nearestNumber || e.fn == restOfNumber {
-		return e.evalDistinct(row, w, m)
 	}
 	var args [3]value.Value
 	if !e.evalArgs(args[:], row, w, m) {
@@ -79,19 +67,11 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 
 // calculate is apply for + - * and /.
 func (e *Expr) calculate(a, b value.Value, w *Warnings, m *Meter) value.Value {
-	if ka, kb := a.Kind(), b.Kind(); e.Name == inDoubles && a.IsNumber() && b.IsNumber() {
-		if v := value.Float(floatArithmetic(e.Op, a.Float(), b.Float())); !v.IsNull() {
-			return v
-		}
-	} else if ka == value.KindInt && kb == value.KindInt {
-		if v := intArithmetic(e.Op, a.Int(), b.Int()); !v.IsNull() {
-			return v
-		}
-	} else if (ka == value.KindFloat || ka == value.KindInt) && (kb == value.KindFloat || kb == value.KindInt) {
-		if v := value.Float(floatArithmetic(e.Op, a.Float(), b.Float())); !v.IsNull() {
-			*w |= roundedDecimal.when(v.Kind() == value.KindInt && (isLongInteger(a) || isLongInteger(b)))
-			return v
-		}
+	switch {
+	case e.legacy.floating:
+		return e.calculateFloating(a, b, w, m)
+	case a.IsNumber() && b.IsNumber() && !b.IsZero():
+		return e.compute(a, b, w, m)
 	}
 	return e.apply(a, b, value.Null, w, m)
 }
@@ -142,8 +122,10 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 			}
 			return value.Bool(holds)
 		}
-	case e.Op >= OpDiv && b == value.Int(0) && (a.IsNumber() || a.Kind() == value.KindInterval):
+	case e.Op >= OpDiv && b.IsZero() && (a.IsNumber() || a.Kind() == value.KindInterval):
 		return value.Null // by definition, so without a warning
+	case a.IsNumber() && b.IsNumber() && !e.legacy.floating:
+		return e.compute(a, b, w, m)
 	default:
 		if v := e.fit(arithmetic(e.Op, a, b)); !v.IsNull() {
 			*w |= roundedDecimal.when(e.Op == OpDiv && roundedToWhole(a, b, v) || e.outgrewInteger(a, b, v))
@@ -171,14 +153,6 @@ func (op Op) holds(order int) bool {
 	return order >= 0
 }
 
-// fit rounds a Big where e may not give one.
-func (e *Expr) fit(v value.Value) value.Value {
-	if v.Kind() == value.KindBig && !e.aggregated {
-		return value.Float(v.Float())
-	}
-	return v
-}
-
 // valueSet is the constants of an IN list.
 type valueSet struct {
 	members map[value.Value]struct{}
@@ -190,11 +164,17 @@ type valueSet struct {
 func newValueSet(constants []*Expr) *valueSet {
 	s := &valueSet{members: make(map[value.Value]struct{}, len(constants))}
 	for _, c := range constants {
-		s.members[c.Value] = struct{}{}
+		member := c.Value.Canonical()
+		s.members[member] = struct{}{}
 		s.types |= 1 << c.Value.Type()
-		s.inexact = s.inexact || c.Value.Kind() == value.KindBig || c.Value.Kind() == value.KindInterval
+		s.inexact = s.inexact || mayEqualOthers(member)
 	}
 	return s
+}
+
+// mayEqualOthers reports whether a canonical value may equal one that it is not == to.
+func mayEqualOthers(v value.Value) bool {
+	return v.Kind() == value.KindBig || v.Kind() == value.KindNumeric || v.Kind() == value.KindInterval
 }
 
 // in gives what v = a OR v = b OR ... would.
@@ -202,10 +182,11 @@ func (e *Expr) in(v value.Value, w *Warnings) value.Value {
 	if v.IsNull() {
 		return v
 	}
-	if _, found := e.set.members[v]; found {
+	key := v.Canonical()
+	if _, found := e.set.members[key]; found {
 		return value.Bool(true)
 	}
-	if e.set.inexact || v.Kind() == value.KindBig {
+	if e.set.inexact || mayEqualOthers(key) {
 		for _, member := range e.Args[1:] {
 			if order, ok := value.Compare(v, member.Value); ok && order == 0 {
 				return value.Bool(true)

@@ -61,58 +61,20 @@ type Expr struct {
 
 	Value value.Value // OpConst
 	Slot  int         // OpSlot
-	Name  string      // OpSlot in a scan: the field. OpCall: the function. Arithmetic: inDoubles or nothing.
+	Name  string      // OpSlot in a scan: the field. OpCall: the function. Arithmetic: inDoubles or nothing. OpConst: see numberLiteral.
 
 	// Slots lists the slots that the whole expression reads, in ascending order.
 	Slots []int
 	// Warn is raised when this node turns an unsuitable value into NULL.
 	Warn Warnings
 
-	fn       *function // OpCall
-	set      *valueSet // OpIn
-	readings *readings // OpByType
-	agg      *Agg      // opAggregate
-	source   site      // OpSlot in the result part: the key or aggregate that fills it
-	// aggregated says that an aggregate lies below. Only such nodes compute with
-	// integers past int64; those over events round them to float64.
-	aggregated bool
-	// rounds says that it may raise roundedDecimal, where PostgreSQL would not compute in double precision.
-	rounds bool
-	// fractional says that mayRound holds here or below. decides and cancels have Expr.checked look at its result.
-	fractional, decides, cancels bool
-	// approximate says that what it decides on or settles may be computed from an approximate number.
-	approximate bool
-	// takesAllDigits says that where rounding would decide, it gives the exact result and is not refused.
-	takesAllDigits bool
-	// provenance is set for a RowCompiler's slots, and for approximate numbers.
-	provenance provenance
-	// isTerm says that what it settles is only added up.
-	isTerm bool
-	// isKey says that what it settles is a key, which may be taken for a simpleFraction.
-	isKey bool
-	// doubleIf is for a slot of a group's row. It is double precision if any of these slots is true.
-	doubleIf []int
-	// sizes, if set, is the slot of the same total over the absolute values of its terms.
-	sizes int
-	// recurs, if set, is the slot that is 1 if any of its terms is a recurring decimal.
-	recurs int
-	// unscaled, if set, is the slot of the same min or max over the field alone. isSpan says that what it settles has those.
-	unscaled int
-	isSpan   bool
-	// zeroIsDoubtful is set by doubtZeros.
-	zeroIsDoubtful bool
-	// typedBy has the typingFields of a RowCompiler's slot.
-	typedBy []*Expr
-	// A decision refuses a near tie if assumesCoarse is set, or one of the slots in coarseMarks holds 1. It does so by raising warnOfTie.
-	assumesCoarse bool
-	warnOfTie     Warnings
-	coarseMarks   []int
-	// filledFrom has the expressions whose values a RowCompiler's slot takes.
-	filledFrom []*Expr
-	// recurring says that one of those mayRecur.
-	recurring bool
-	// steps counts its operators, until they are more than maxCheckedSteps.
-	steps uint16
+	fn         *function // OpCall
+	set        *valueSet // OpIn
+	readings   *readings // OpByType
+	agg        *Agg      // opAggregate
+	source     site      // OpSlot in the result part: the key or aggregate that fills it
+	aggregated bool      // an aggregate lies below
+	legacy     legacyNotes
 	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.
 	integerCast bool
 	// clockSpan likewise says that it is filled from intervals without days or months.
@@ -283,6 +245,9 @@ func literal(v value.Value) string {
 		return "timestamp '" + v.String() + "'"
 	case value.KindInterval:
 		return "interval '" + v.String() + "'"
+	}
+	if v.IsNumeric() {
+		return v.Decimal().String()
 	}
 	return v.String()
 }

@@ -30,7 +30,7 @@ var (
 // mayBeLong reports whether a double precision may be unable to hold e.
 func mayBeLong(e *Expr) bool {
 	if e.isConst() {
-		return e.Value.IsNumber() && math.Abs(e.Value.Float()) >= largestExact
+		return e.Value.IsNumeric() || e.Value.IsNumber() && math.Abs(e.Value.Float()) >= largestExact
 	}
 	return mayBeNumber(e) && !e.temporal && !e.isCall("to_double") && !e.isCall("as_double") && e.Declared.Kind != Real
 }
@@ -72,10 +72,11 @@ func CommonFloat(alternatives []*Expr) DeclaredKind {
 	return common.Kind
 }
 
-// ComparesAsFloats reports whether comparing a with b rounds integers that would otherwise differ.
+// ComparesAsFloats reports whether comparing a with b rounds numbers that would otherwise differ.
 // Their values can then not be matched as they are, as the keys of a join would be.
 func ComparesAsFloats(a, b *Expr) bool {
-	return a.Declared.isFloat() != b.Declared.isFloat() && mayBeNumber(a) && mayBeNumber(b) && !a.isShortConst() && !b.isShortConst()
+	mayMatter := !a.isShortConst() && !b.isShortConst() || a.Declared.MayBeNumeric() || b.Declared.MayBeNumeric()
+	return a.Declared.isFloat() != b.Declared.isFloat() && mayBeNumber(a) && mayBeNumber(b) && mayMatter
 }
 
 func (e *Expr) isShortConst() bool { return e.isConst() && !mayBeLong(e) }
@@ -83,11 +84,11 @@ func (e *Expr) isShortConst() bool { return e.isConst() && !mayBeLong(e) }
 // inDoubles is the Name of an operator of arithmetic whose result is declared a double precision.
 const inDoubles = "float8"
 
-// fieldModulo is a field modulo a numeric. PostgreSQL has % only for integers and numerics, so a whole value is divided exactly.
-var fieldModulo = &function{params: takes(tNumber, tNumber), result: tNumber, declares: always(Declared{Kind: NumericOrFloat}),
-	eval: func(a, b, _ value.Value) value.Value {
-		if a.Kind() == value.KindFloat {
-			return arithmetic(OpMod, a, b)
-		}
-		return decimalArithmetic(OpMod, a, b)
-	}}
+// largestExact is the size below which a float64 holds every whole number.
+const largestExact = 1 << 53
+
+// RealWarning is for a result of type real, and for a sum of such.
+const RealWarning = "a real is added up and returned with all the digits of a float64, where PostgreSQL keeps about 7: cast to float8 instead"
+
+// HasReals reports whether d is real, or an array of those.
+func (d Declared) HasReals() bool { return d.Kind == Real || d.ElementKind == Real }

@@ -292,9 +292,8 @@ func init() {
 }
 
 func (b *builder) beforeWritingArray(array *Expr) *Expr {
-	d := array.Declared
-	if d.ElementKind == NumericOrFloat || d.ElementKind == Numeric && d.Scale == ScaleUnknown && !array.isConst() {
-		return b.withCaveat(array, unknownScale)
+	if array.Declared.ElementKind == NumericOrFloat {
+		return b.withCaveat(array, placesOfWholes)
 	}
 	return array
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
+
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql/formatting"
 )
@@ -153,6 +155,12 @@ func scalingIntervals(op Op) *function {
 		if op == OpMul && by.Kind() == value.KindInt {
 			return scaleInterval(op, span, by)
 		}
+		if by.Kind() == value.KindNumeric {
+			by = value.Float(by.Float()) // as PostgreSQL does
+		}
+		if op == OpDiv && by.IsZero() {
+			return value.Null
+		}
 		factor := decimal(by)
 		if op == OpDiv {
 			factor.Inv(factor)
@@ -241,21 +249,13 @@ func (b *builder) intervalToChar(e, template *Expr, compiled *formatting.Time) *
 }
 
 func (b *builder) numberToChar(e, template *Expr, compiled *formatting.Number) *Expr {
-	name, places := "float_to_char", compiled.Places()
-	write := func(v value.Value) string { return floatToPlaces(v, places) }
-	if e.Declared.Kind == NumericOrFloat {
-		if isFloat := b.readsFractions(e); isFloat != nil && !b.earlier {
-			asFloat := b.numberToChar(b.declareAs(e, Float), template, compiled)
-			return b.choose([]*Expr{isFloat}, []*Expr{asFloat, b.numberToChar(b.declare(b.withCaveat(e, lastDigitOfWholes, b.constant(value.Int(int64(places)))), numeric(ScaleUnknown)), template, compiled)})
-		}
-		e = b.withCaveat(e, ambiguousLastDigit, b.constant(value.Int(int64(places))))
+	if b.floating {
+		return b.floatingToChar(e, template, compiled)
 	}
-	if kind := e.declared().Kind; kind == Numeric || kind == NumericOrFloat {
-		b.needsDigits = true
-		name, write = "numeric_to_char", func(v value.Value) string { return decimalToPlaces(v, places) }
-	}
-	eval := func(v, _, _ value.Value) value.Value { return value.String(compiled.Format(write(v))) }
-	return b.call(name, &function{params: takes(tNumber, tString), result: tString, eval: eval, check: checkWrittenDigits(places)}, e, template)
+	places := compiled.Places()
+	eval := func(v, _, _ value.Value) value.Value { return value.String(compiled.Format(floatToPlaces(v, places))) }
+	e = b.warnOfWholes(e, lastDigitOfWholes, b.constant(value.Int(int64(places))))
+	return b.call("number_to_char", &function{params: takes(tNumber, tString), result: tString, eval: eval}, e, template)
 }
 
 // floatToPlaces rounds a float by its exact value, as PostgreSQL does for double precision.
@@ -268,19 +268,7 @@ func floatToPlaces(v value.Value, places int) string {
 
 // decimalToPlaces rounds a number as it is written, as PostgreSQL does for numeric.
 func decimalToPlaces(v value.Value, places int) string {
-	text := decimal(v).FloatString(places)
-	if strings.Trim(text, "-0.") == "" {
-		return strings.TrimPrefix(text, "-")
-	}
-	return text
-}
-
-var ambiguousLastDigit = &caveat{
-	name: "maybe_last_digit",
-	applies: func(v, places value.Value) bool {
-		return floatToPlaces(v, int(places.Int())) != decimalToPlaces(v, int(places.Int()))
-	},
-	sentence: ambiguousHalf.sentence,
+	return v.Decimal().Round(places, numeric.Nearest).String()
 }
 
 // readTime is to_timestamp(text, template). Without applyOffset it gives the time as written.
@@ -305,5 +293,3 @@ func (b *builder) readTime(name string, text, template *Expr, applyOffset bool) 
 	text = b.withQueryCaveat(text, looseTemplate(compiled), template)
 	return b.call(name, &function{params: twoStrings, result: tTime, eval: eval}, text, template)
 }
-
-var lastDigitOfWholes = &caveat{name: "whole_last_digit", applies: ambiguousLastDigit.applies, sentence: halfOfWholes.sentence, onlyWarns: true}

@@ -1,51 +1,62 @@
 package sql
 
 import (
+	"cmp"
 	"math"
 	"math/big"
-	"strconv"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
 var mathFunctions = map[string]*function{
 	"abs": {params: takes(tNumber), result: tNumber, declares: likeArgument, eval: func(a, _, _ value.Value) value.Value {
-		if a.Float() < 0 {
-			return arithmetic(OpSub, value.Int(0), a)
+		switch {
+		case value.Order(a, value.Int(0)) >= 0:
+			return a
+		case a.IsDouble():
+			return value.Double(-a.Float())
+		case a.IsNumeric():
+			return value.Numeric(a.Decimal().Neg())
 		}
-		return a
+		return arithmetic(OpSub, value.Int(0), a)
 	}},
-	"sign": {params: takes(tNumber), result: tNumber, declares: numericOrFloat(0), eval: func(a, _, _ value.Value) value.Value {
+	"sign": {params: takes(tNumber), result: tNumber, givesWholes: true, eval: func(a, _, _ value.Value) value.Value {
 		order, _ := value.Compare(a, value.Int(0))
+		if a.IsDouble() {
+			return value.Double(float64(order))
+		}
 		return value.Int(int64(order))
 	}},
-	"floor": toWhole(math.Floor),
-	"ceil":  toWhole(math.Ceil),
-	"round": toPlaces(math.Round, roundRat),
-	"trunc": toPlaces(math.Trunc, truncRat),
-	"power": {params: takes(tNumber, tNumber), result: tNumber, declares: numericOrFloat(ScaleUnknown), eval: power},
-	"div": {params: takes(tNumber, tNumber), result: tNumber, declares: always(numeric(0)), onNull: justNull, eval: func(a, b, _ value.Value) value.Value {
-		if b == value.Int(0) {
+	"floor": toWhole(math.Floor, numeric.Down),
+	"ceil":  toWhole(math.Ceil, numeric.Up),
+	"round": toPlaces(math.Round, numeric.Nearest),
+	"trunc": toPlaces(math.Trunc, numeric.TowardZero),
+	"power": {params: takes(tNumber, tNumber), result: tNumber, declares: numericOrFloat(ScaleUnknown), eval: power, overNumerics: numeric.Decimal.Pow},
+	"div": {params: takes(tNumber, tNumber), result: tNumber, declares: always(numericType(0)), onNull: justNull, eval: func(a, b, _ value.Value) value.Value {
+		if b.IsZero() {
 			return value.Null
 		}
 		quotient := decimal(a)
 		return fromBig(truncRat(quotient.Quo(quotient, decimal(b))))
 	}},
-	"log": {params: takes(tNumber, tNumber), result: tNumber, declares: always(numeric(ScaleUnknown)), eval: func(base, x, _ value.Value) value.Value {
+	"log": {params: takes(tNumber, tNumber), result: tNumber, declares: always(numericType(ScaleUnknown)), eval: func(base, x, _ value.Value) value.Value {
 		if base.Float() <= 0 {
 			return value.Null
 		}
 		return value.Float(logarithm(base.Float(), x.Float()))
-	}},
+	}, overNumerics: func(base, x numeric.Decimal) (numeric.Decimal, bool) { return x.Log(base) }},
 	"atan2": {params: takes(tNumber, tNumber), result: tNumber, declares: alwaysFloat, eval: func(y, x, _ value.Value) value.Value {
 		return value.Float(math.Atan2(y.Float(), x.Float()))
 	}},
 	"pi":          {result: tNumber, declares: alwaysFloat, eval: func(_, _, _ value.Value) value.Value { return value.Float(math.Pi) }},
-	"log10":       overReals(func(x float64) float64 { return logarithm(10, x) }),
+	"log10":       overReals(func(x float64) float64 { return logarithm(10, x) }, func(x numeric.Decimal) (numeric.Decimal, bool) { return x.Log(numeric.New(10, 0)) }),
 	"log2":        overFloats(math.Log2),
-	"ln":          overReals(naturalLog),
-	"exp":         overReals(math.Exp),
-	"sqrt":        overReals(math.Sqrt),
+	"ln":          overReals(naturalLog, numeric.Decimal.Ln),
+	"exp":         overReals(math.Exp, numeric.Decimal.Exp),
+	"sqrt":        overReals(math.Sqrt, numeric.Decimal.Sqrt),
 	"cbrt":        overFloats(math.Cbrt),
 	"sin":         overFloats(math.Sin),
 	"cos":         overFloats(math.Cos),
@@ -72,10 +83,41 @@ var mathFunctions = map[string]*function{
 }
 
 // overReals is overFloats for a function that PostgreSQL also has for numeric.
-func overReals(f func(float64) float64) *function {
+func overReals(f func(float64) float64, exact func(numeric.Decimal) (numeric.Decimal, bool)) *function {
 	made := overFloats(f)
 	made.declares = numericOrFloat(ScaleUnknown)
+	made.overNumerics = func(x, _ numeric.Decimal) (numeric.Decimal, bool) { return exact(x) }
 	return made
+}
+
+// forNumerics returns f for a call that PostgreSQL may compute in numeric.
+func (f *function) forNumerics(args []*Expr) *function {
+	made := *f
+	made.isSeries = true
+	if slices.ContainsFunc(args, func(arg *Expr) bool { return !arg.declared().isDecimal() }) {
+		made.declares = always(Declared{Kind: NumericOrFloat})
+	}
+	made.eval = func(a, b, c value.Value) value.Value {
+		if a.IsDouble() || b.IsDouble() {
+			v := f.eval(value.Float(a.Float()), value.Float(b.Float()), c)
+			if v.IsNull() {
+				return v
+			}
+			return value.Double(v.Float())
+		}
+		d, ok := f.overNumerics(a.Decimal(), cmp.Or(b, a).Decimal())
+		if !ok {
+			return value.Null
+		}
+		return value.Numeric(d)
+	}
+	return &made
+}
+
+// seriesWork is what such a call costs.
+func seriesWork(a, b value.Value) int {
+	digits := 32 + a.Scale() + b.Scale() + 2*(len(a.Str())+len(b.Str()))
+	return 4 * digits * digits
 }
 
 func overFloats(f func(float64) float64) *function {
@@ -107,57 +149,37 @@ func shifting(shift func(n, by int64) value.Value) *function {
 	}}
 }
 
-func toWhole(f func(float64) float64) *function {
-	return &function{params: takes(tNumber), result: tNumber, declares: numericOrFloat(0), eval: func(a, _, _ value.Value) value.Value {
-		if a.Kind() != value.KindFloat {
-			return a
+// toWhole rounds a double precision by f, and a numeric in the given direction.
+func toWhole(f func(float64) float64, how numeric.Rounding) *function {
+	return &function{params: takes(tNumber), result: tNumber, givesWholes: true, eval: func(a, _, _ value.Value) value.Value {
+		switch {
+		case a.IsDouble():
+			return value.Double(f(a.Float()))
+		case a.IsNumeric():
+			return value.Numeric(a.Decimal().Round(0, how))
 		}
-		return value.Float(f(a.Float()))
+		return a
 	}}
 }
 
-// toPlaces rounds the number as it is written, as PostgreSQL's numeric does:
+// toPlaces gives a numeric. It rounds a double precision as that is written:
 // round(1.005, 2) is 1.01, though the float64 lies just below 1.005.
-func toPlaces(whole func(float64) float64, exact func(*big.Rat) *big.Int) *function {
+func toPlaces(whole func(float64) float64, how numeric.Rounding) *function {
 	eval := func(a, b, _ value.Value) value.Value {
 		if b.Kind() != value.KindInt {
 			return value.Null
 		}
-		places := max(-400, min(b.Int(), 400))
-		if a.Kind() != value.KindFloat && places >= 0 {
-			return a
-		}
-		if places == 0 {
-			return value.Float(whole(a.Float()))
-		}
-		if places > 0 && places <= 15 {
+		places := int(max(-numeric.MaxScale, min(b.Int(), numeric.MaxScale)))
+		if a.Kind() == value.KindFloat && places >= 0 && places <= 15 {
 			// Away from a whole or a half, rounding errors can't change the outcome.
-			scale := math.Pow10(int(places))
-			scaled := float64(a.Float() * scale)
+			scaled := float64(a.Float() * math.Pow10(places))
 			if math.Abs(scaled) < 1e9 && math.Abs(math.Remainder(scaled, 0.5)) > 1e-5 {
-				return value.Float(whole(scaled) / scale)
+				return value.Numeric(numeric.New(int64(whole(scaled)), places))
 			}
 		}
-		scale := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(magnitude(places))), nil))
-		if places < 0 {
-			scale.Inv(scale)
-		}
-		r := decimal(a)
-		r.SetInt(exact(r.Mul(r, scale))).Quo(r, scale)
-		if a.Kind() == value.KindFloat {
-			f, _ := r.Float64()
-			return value.Float(f)
-		}
-		return fromRat(r)
+		return value.Numeric(asExact(a).Round(places, how))
 	}
-	declares := func(args []*Expr) Declared {
-		places := args[1].Value
-		if places.Kind() != value.KindInt {
-			return numeric(ScaleUnknown)
-		}
-		return numeric(int(max(0, min(places.Int(), maxScale+1))))
-	}
-	return &function{params: takes(tNumber, tNumber), optional: []value.Value{value.Int(0)}, result: tNumber, declares: declares, eval: eval}
+	return &function{params: takes(tNumber, tNumber), optional: []value.Value{value.Int(0)}, result: tNumber, declares: alwaysNumeric, eval: eval}
 }
 
 // decimal returns a number as it is written: 0.1 is one tenth.
@@ -165,8 +187,7 @@ func decimal(v value.Value) *big.Rat {
 	if v.Kind() != value.KindFloat {
 		return v.Rat()
 	}
-	r, _ := new(big.Rat).SetString(strconv.FormatFloat(v.Float(), 'e', -1, 64))
-	return r
+	return v.Decimal().Rat()
 }
 
 func truncRat(r *big.Rat) *big.Int { return new(big.Int).Quo(r.Num(), r.Denom()) }
@@ -190,7 +211,7 @@ func leastCommonMultiple(a, b, _ value.Value) value.Value {
 
 func power(base, exponent, _ value.Value) value.Value {
 	approximate := value.Float(math.Pow(base.Float(), exponent.Float()))
-	whole := base.Kind() != value.KindFloat && exponent.Kind() == value.KindInt
+	whole := base.Kind() != value.KindFloat && base.Kind() != value.KindNumeric && exponent.Kind() == value.KindInt
 	if whole && !approximate.IsNull() && math.Abs(approximate.Float()) >= 1<<53 {
 		return fromBig(new(big.Int).Exp(base.Big(), exponent.Big(), nil))
 	}

@@ -5,6 +5,7 @@ import (
 	"math/big"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
@@ -27,7 +28,7 @@ var bucket = &function{params: takes(tTime, tInterval, tTime), result: tTime, de
 
 // bucketNumber is floor(extract(epoch FROM time) / width). Computed in floats,
 // that would put the last hundred nanoseconds of a bucket into the next one.
-var bucketNumber = &function{params: takes(tTime, tInterval), result: tNumber, declares: always(numeric(0)), rising: true,
+var bucketNumber = &function{params: takes(tTime, tInterval), result: tNumber, declares: always(numericType(0)), rising: true,
 	grid: func(e *Expr) Grid { return Grid{Width: e.Args[1].Value.Nanos()} },
 	eval: func(t, width, _ value.Value) value.Value {
 		n := t.Nanos() / width.Nanos()
@@ -110,9 +111,7 @@ func partOfInterval(part func(span value.Value) value.Value) *function {
 // intervalParts are what extract takes from an interval.
 var intervalParts = map[string]*function{
 	"epoch": partOfInterval(func(v value.Value) value.Value {
-		const day = 86400 // PostgreSQL's year has 365.25 of them, and its month 30
-		months := int64(v.Months())
-		return inSeconds(months/12*(365.25*day)+months%12*30*day, v.Nanos())
+		return inSeconds(secondsInMonths(v.Months()), v.Nanos())
 	}),
 	"microsecond": partOfInterval(func(v value.Value) value.Value { return value.Float(float64(v.Clock()%value.Minute) / 1e3) }),
 	"millisecond": partOfInterval(func(v value.Value) value.Value { return value.Float(float64(v.Clock()%value.Minute) / 1e6) }),
@@ -124,8 +123,8 @@ var intervalParts = map[string]*function{
 	"year":        partOfInterval(func(v value.Value) value.Value { return value.Int(int64(v.Months() / 12)) }),
 }
 
-// scalesOfParts are the digits that extract gives after the point, where there are any.
-var scalesOfParts = map[string]int{"epoch": 6, "second": 6, "millisecond": 3}
+// scalesOfParts are the digits that extract gives after the point, for the parts that may have a fraction.
+var scalesOfParts = map[string]int{"epoch": 6, "second": 6, "millisecond": 3, "microsecond": 0}
 
 // unitArgument returns the unit that a constant such as 'minutes' names.
 func (b *builder) unitArgument(function string, e *Expr) string {
@@ -135,7 +134,37 @@ func (b *builder) unitArgument(function string, e *Expr) string {
 	return unitName(e.Value.Str())
 }
 
-func (b *builder) extract(part, from *Expr) *Expr {
+// exactPart is the function for one of scalesOfParts that gives a numeric. That has more places than in PostgreSQL only for nanoseconds.
+func exactPart(name string, of value.Type, scale int) *function {
+	places := map[string]int{"epoch": 9, "second": 9, "millisecond": 6, "microsecond": 3}[name]
+	eval := func(v, _, _ value.Value) value.Value {
+		nanos, seconds := v.Nanos(), int64(0)
+		switch {
+		case name == "epoch":
+			seconds = secondsInMonths(v.Months())
+		case of == tTime:
+			nanos -= Grid{Width: value.Minute}.Floor(nanos)
+		default:
+			nanos = v.Clock() % value.Minute
+		}
+		kept := places
+		for ; kept > scale && nanos%10 == 0; kept-- {
+			nanos /= 10
+		}
+		return value.Numeric(numeric.New(nanos, kept).Add(numeric.New(seconds, 0)))
+	}
+	return &function{params: takes(of), result: tNumber, declares: alwaysNumeric, rising: name == "epoch" && of == tTime, eval: eval}
+}
+
+func secondsInMonths(months int32) int64 {
+	const day = 86400 // PostgreSQL's year has 365.25 of them, and its month 30
+	return int64(months)/12*(365.25*day) + int64(months)%12*30*day
+}
+
+func (b *builder) extract(part, from *Expr) *Expr { return b.extractWith(part, from, !b.floating) }
+
+// extractWith rounds a fraction to float64, as date_part does, unless allDigits is set.
+func (b *builder) extractWith(part, from *Expr, allDigits bool) *Expr {
 	name := b.unitArgument("extract", part)
 	parts, prefix := timeParts, "extract_"
 	if from.Type == tInterval {
@@ -144,11 +173,14 @@ func (b *builder) extract(part, from *Expr) *Expr {
 	if parts[name] == nil {
 		b.fail("extract does not support the unit %s here", abbreviate(part.String()))
 	}
-	scale := scalesOfParts[name]
+	scale, mayHaveFraction := scalesOfParts[name]
 	if from.Declared.Kind == Date {
 		scale = 0
 	}
-	return b.declare(b.call(prefix+name, parts[name], from), numeric(scale))
+	if mayHaveFraction && allDigits {
+		return b.call(prefix+name, exactPart(name, parts[name].params[0], scale), from)
+	}
+	return b.declare(b.call(prefix+name, parts[name], from), numericType(scale))
 }
 
 func (b *builder) dateTrunc(to, t *Expr) *Expr {
@@ -224,10 +256,10 @@ func (b *builder) floor(x *Expr) *Expr {
 		width := fromRat(nanos.Mul(nanos, big.NewRat(value.Second, 1)))
 		if nanos.IsInt() && width.Kind() == value.KindInt && width.Int() > 0 && width.Int() <= maxBucketWidth {
 			number := b.call("epoch_bucket", bucketNumber, epoch.Args[0], b.constant(value.Interval(0, width.Int())))
-			return b.declare(number, numericOrFloat(0)([]*Expr{x}))
+			return b.declare(number, b.declaredOfWhole(x))
 		}
 	}
-	return b.call("floor", mathFunctions["floor"], b.beforeTruncating(x))
+	return b.call("floor", mathFunctions["floor"], x)
 }
 
 // clampedTime stands for a time too early or too late for int64. It compares

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql/zone"
 )
@@ -26,17 +27,15 @@ type function struct {
 	resultVaries bool
 	// passesOn, if set, is the expression whose value the function unpacks.
 	passesOn *Expr
-	// total is set if it works out a sum, a mean or a spread from a packed aggregate.
-	total *packedTotal
-	// measure is set if it measures a term of a total.
-	measure func(float64) float64
-	eval    evalFunc
+	eval     evalFunc
 	// evalChecked is in place of eval where the result does not tell what went wrong.
 	evalChecked func(a, b, c value.Value) (value.Value, problem)
 	// check, if set, returns the general warnings that a result calls for.
 	check resultCheck
 	// declares, if set, gives the result's declared type.
 	declares declaration
+	// givesWholes is in its place for floor and its like: see declaredOfWhole.
+	givesWholes bool
 	// caveat is set for a function that only warns.
 	caveat *caveat
 	// optional are values for the last params, where a call leaves them out.
@@ -44,6 +43,10 @@ type function struct {
 	// acceptsNull has eval called even if an argument is NULL.
 	acceptsNull bool
 	onNull      nullMeaning
+	// overNumerics, if set, is the function for arguments that are numerics. It fails where there is no result.
+	overNumerics func(a, b numeric.Decimal) (numeric.Decimal, bool)
+	// isSeries says that its work grows with the square of its arguments' digits.
+	isSeries bool
 	// patternSteps, if set, is what each byte of the first argument may cost.
 	patternSteps *int
 	// patternWork is what each byte costs this function alone, and matchLong, if set,
@@ -103,6 +106,10 @@ func (e *Expr) call(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 		}
 	}
 	if f.patternSteps != nil && *f.patternSteps*len(a.Str()) > maxPatternWork {
+		*w |= TooLarge
+		return value.Null
+	}
+	if f.isSeries && !m.Spend(seriesWork(a, b)) {
 		*w |= TooLarge
 		return value.Null
 	}

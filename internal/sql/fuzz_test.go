@@ -64,8 +64,8 @@ func checkNode(t *testing.T, e *Expr, row []value.Value, seen map[*Expr]bool) {
 	switch {
 	case !v.IsNull() && e.Type != tAny && v.Type() != e.Type:
 		t.Fatalf("%s is of type %s but gave %s over %v", e, e.Type, literal(v), row)
-	case v.Kind() == value.KindBig && !e.isConst() && len(e.Slots) > 0:
-		t.Fatalf("%s gave the big integer %s over %v", e, v, row)
+	case v.IsDouble() && e.Declared.isDecimal(), v.IsNumeric() && e.Declared.Kind == Integer:
+		t.Fatalf("%s gave %s, which is not of its declared type, over %v", e, literal(v), row)
 	case v.Kind() == value.KindString && !utf8.ValidString(v.Str()):
 		t.Fatalf("%s gave invalid UTF-8 over %v", e, row)
 	}

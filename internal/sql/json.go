@@ -78,7 +78,7 @@ func scalarToJSON(v value.Value) string {
 	case tBool:
 		return v.String()
 	case tNumber:
-		return numericText(v, 0)
+		return v.Decimal().String()
 	case tTime:
 		return goTime(v).Format(`"2006-01-02T15:04:05.999999999-07:00"`)
 	}
@@ -136,10 +136,8 @@ func (b *builder) toJSON(e *Expr) *Expr {
 		return b.memberAt(b.useAsObject(e))
 	case e.Type == tAny:
 		return b.call("field_to_json", fieldAsJSON, e)
-	case e.Declared.Kind == NumericOrFloat || e.Declared == numeric(ScaleUnknown):
-		return b.scalarJSON(b.withCaveat(e, unknownScaleInJSON))
 	}
-	return b.scalarJSON(e)
+	return b.scalarJSON(b.warnOfWholes(e, placesOfWholes))
 }
 
 // scalarJSON writes e as one JSON scalar, by its declared type.

@@ -17,8 +17,7 @@ type layout struct {
 	// reused has the warning bit of each node that was met again. Two nodes that differ
 	// only in their declared types have one String but two bits, so Strings can't tell.
 	reused []byte
-	// operands has the declared types in arithmetic with fractions and in decisions on approximate numbers, which decide how rounding is checked.
-	// Strings lack those too.
+	// operands has the types of numbers, which decide how they are computed with. Strings lack those too.
 	operands []byte
 }
 
@@ -67,24 +66,18 @@ func (l *layout) place(e *Expr) {
 	}
 	for _, arg := range e.Args {
 		l.place(arg)
-		e.Slots = append(append(e.Slots, arg.Slots...), arg.doubleIf...)
-		for _, slot := range []int{arg.sizes, arg.recurs, arg.unscaled} {
-			if slot > 0 {
-				e.Slots = append(e.Slots, slot)
-			}
-		}
-		if e.fractional || e.approximate {
-			l.operands = append(l.operands, byte(arg.Declared.Kind), byte(arg.Declared.Scale))
+		e.Slots = append(e.Slots, arg.Slots...)
+		if arg.Type == tNumber {
+			l.operands = append(l.operands, byte(arg.Declared.Kind), byte(arg.Value.Kind()))
 		}
 	}
-	e.Slots = append(e.Slots, e.coarseMarks...)
+	if e.Type == tNumber {
+		l.operands = append(l.operands, byte(e.Declared.Kind))
+	}
 	slices.Sort(e.Slots)
 	e.Slots = slices.Clone(slices.Compact(e.Slots))
 	if e.Op == OpIn || e.Op == OpByType || e.Op > OpNot {
 		e.Warn = l.warning(e)
-	}
-	if e.assumesCoarse || e.coarseMarks != nil {
-		e.warnOfTie = l.warning(&Expr{Op: OpCall, Name: "near_tie", Args: []*Expr{e}, fn: coarseTie})
 	}
 }
 
@@ -121,9 +114,13 @@ func (p *planner) finish() *Plan {
 		for i, key := range out.Keys {
 			out.BadKey = cmp.Or(out.BadKey, p.quotientRefusal(key))
 			out.Keys[i] = p.canonical(key)
-			if out.Keys[i] != key {
+			if out.Keys[i] != key && (out.Keys[i].fn != canonicalNumber || key.mayHavePlaces()) {
 				// Of the equal values in a group, the least is shown.
-				least := *p.overRows(p.aggregated(AggMin, p.declareAs(key, Undeclared), nil), &out, over)
+				shown := key
+				if !mayBeNumber(key) {
+					shown = p.declareAs(key, Undeclared)
+				}
+				least := *p.overRows(p.aggregated(AggMin, shown, nil), &out, over)
 				least.Declared = key.Declared
 				over[key] = &least
 			}
@@ -140,53 +137,8 @@ func (p *planner) finish() *Plan {
 	if slices.ContainsFunc(out.Columns, func(c Column) bool { return c.Expr != nil && c.Expr.Declared.HasReals() }) {
 		p.warnOfText(RealWarning)
 	}
-	s := settler{marksCoarse: true}
-	out.Filter = s.whole(out.Filter)
-	for i, key := range out.Keys {
-		out.Keys[i] = s.whole(key)
-	}
-	for _, agg := range out.Aggs {
-		s.aggregate(agg)
-	}
-	for i, key := range out.OrderBy {
-		if i < len(out.OrderBy)-1 { // The order of ties in the last is open anyway.
-			out.OrderBy[i].Expr = s.sortKey(s.visit(key.Expr)).expr
-		}
-		if out.Grouped {
-			s.needDistinct(key.Expr)
-		}
-	}
-	for _, e := range results {
-		if out.Distinct {
-			*e = s.distinct(s.sortKey(s.visit(*e))).expr
-		}
-		*e = s.whole(*e)
-	}
-	s.checkDistinctSlots(&out)
-	if out.Grouped {
-		p.markFractions(&out, results, over)
-		add := func(agg *Agg) int {
-			out.Aggs = append(out.Aggs, agg)
-			return len(out.Keys) + len(out.Aggs) - 1
-		}
-		for _, e := range results {
-			totalSizes(*e, add)
-			markRecurrence(*e, add)
-		}
-		for _, column := range out.Columns {
-			if !p.roundsSpans {
-				s.keepExtremes(column.Expr, add)
-			}
-		}
-		marks := map[int]int{}
-		for _, e := range results {
-			s.markCoarseness(*e, marks, add)
-		}
-	}
 	out.SortedFields = sortedFields(&out)
-	s.sortExactly(&out)
 	out.textWarnings, out.zoneUses, out.Bytes = p.textWarnings, p.zoneUses, p.spent
-	out.needsDigits, out.lostDigits = p.needsDigits || s.needsDigits, p.lostDigits
 
 	var l layout
 	l.place(out.Filter)
@@ -201,9 +153,6 @@ func (p *planner) finish() *Plan {
 	inScan := l
 	for _, e := range results {
 		l.place(*e)
-	}
-	for _, key := range out.OrderBy { // sortExactly may have added some.
-		l.place(key.Expr)
 	}
 	out.Fields, out.sites, out.Fingerprint = l.fields, l.sites, fingerprint(&out, inScan.reused, inScan.operands)
 	return &out

@@ -29,13 +29,13 @@ func appendSortKey(dst []byte, v value.Value) []byte {
 	dst = append(dst, byte(v.Type()))
 	switch v.Type() {
 	case tNumber:
-		// The nearest float, and then what an integer has beyond that.
-		nearest, beyond := v.Float(), 0.0
-		if v.Kind() != value.KindFloat && math.Abs(nearest) >= 1<<53 {
-			exact := v.Rat()
-			beyond, _ = exact.Sub(exact, new(big.Rat).SetFloat64(nearest)).Float64()
+		// The nearest float, on which side of that the number lies, and if on either, all of its digits.
+		side := value.Order(v, value.Float(v.Float()))
+		dst = append(float(dst, v.Float()), byte(1+side))
+		if side == 0 {
+			return dst
 		}
-		return float(float(dst, nearest), beyond)
+		return v.Decimal().AppendSortKey(dst)
 	case tString:
 		return append(append(dst, strings.ReplaceAll(v.Str(), "\x00", "\x00\xff")...), 0, 0)
 	case tInterval:
@@ -150,21 +150,45 @@ var withPayload = &function{params: takes(tString, tAny), result: tString, accep
 		return value.String(string(binary.BigEndian.AppendUint32(entry, uint32(len(entry)-len(keys.Str())))))
 	}}
 
-func payloadOf(entry string) value.Value {
+func keysOf(entry string) string {
 	end := len(entry) - 4
 	if end < 0 {
-		return value.Null
+		return ""
 	}
-	length := int(binary.BigEndian.Uint32([]byte(entry[end:])))
-	v, _, _ := value.Decode([]byte(entry[max(0, end-length):end]))
+	return entry[:max(0, end-int(binary.BigEndian.Uint32([]byte(entry[end:]))))]
+}
+
+func payloadOf(entry string) value.Value {
+	v, _, _ := value.Decode([]byte(entry[len(keysOf(entry)):]))
 	return v
 }
 
 // MostFrequent returns the result of an AggMode, given the count of each value. Of
 // equally frequent values it takes the least, or the greatest if descending.
 func MostFrequent[N int64 | uint64](counts map[value.Value]N, descending bool) (best value.Value) {
+	type tally struct {
+		least value.Value
+		times N
+	}
+	// Equal numbers count together, whatever their forms. Most values have only the canonical one.
+	forms := map[value.Value]tally{}
+	for v, times := range counts {
+		if key := v.Canonical(); key != v {
+			t, isKnown := forms[key]
+			if !isKnown {
+				t = tally{key, counts[key]}
+			}
+			if t.times == 0 || value.OrderForms(v, t.least) < 0 {
+				t.least = v
+			}
+			forms[key] = tally{t.least, t.times + times}
+		}
+	}
 	var most N
 	for v, times := range counts {
+		if t, hasForms := forms[v.Canonical()]; hasForms {
+			v, times = t.least, t.times
+		}
 		if times > most || times == most && (value.Order(v, best) > 0) == descending {
 			best, most = v, times
 		}
@@ -178,8 +202,14 @@ func PackCollection[N int64 | uint64](counts map[value.Value]N) value.Value {
 		return value.Null
 	}
 	var packed []byte
+	var lastKeys string
 	for _, entry := range slices.SortedFunc(maps.Keys(counts), value.Order) {
-		packed = value.AppendBinary(packed, value.Int(int64(counts[entry])))
+		count, keys := int64(counts[entry]), keysOf(entry.Str())
+		if keys == lastKeys {
+			count = -count // It is the one before in another form, as 1.00 is 1.0.
+		}
+		lastKeys = keys
+		packed = value.AppendBinary(packed, value.Int(count))
 		packed = value.AppendBinary(packed, payloadOf(entry.Str()))
 	}
 	return value.String(string(packed))
@@ -190,9 +220,9 @@ func collected(collection value.Value, distinct bool) iter.Seq[value.Value] {
 	return func(yield func(value.Value) bool) {
 		for v, count := range collectedCounts(collection) {
 			if distinct {
-				count = 1
+				count = min(max(count, 0), 1)
 			}
-			for range count {
+			for range max(count, -count) {
 				if !yield(v) {
 					return
 				}
@@ -201,7 +231,8 @@ func collected(collection value.Value, distinct bool) iter.Seq[value.Value] {
 	}
 }
 
-// collectedCounts yields each payload of a collection once, with how often it occurs.
+// collectedCounts yields each payload of a collection once, with how often it occurs. That is
+// negated if it equals the one before.
 func collectedCounts(collection value.Value) iter.Seq2[value.Value, int64] {
 	return func(yield func(value.Value, int64) bool) {
 		for rest := []byte(collection.Str()); len(rest) > 0; {
@@ -227,10 +258,10 @@ func UnpackPair(pair value.Value) (x, y value.Value) {
 	return x, y
 }
 
-// PackMoments returns the result of an AggMoments, given the count and the sums of
+// PackMoments returns the result of an AggMoments, given the greatest ScaleOf any x, the count and the sums of
 // x and x². That of an AggPairMoments also has those of y, y² and xy.
-func PackMoments(count uint64, sums []*big.Rat) value.Value {
-	packed := strconv.FormatUint(count, 10)
+func PackMoments(scale int, count uint64, sums []*big.Rat) value.Value {
+	packed := strconv.Itoa(scale) + " " + strconv.FormatUint(count, 10)
 	for _, sum := range sums {
 		packed += " " + sum.RatString()
 	}
@@ -239,7 +270,9 @@ func PackMoments(count uint64, sums []*big.Rat) value.Value {
 
 func unpackMoments(packed value.Value) (m moments) {
 	parts := []**big.Rat{&m.n, &m.x, &m.xx, &m.y, &m.yy, &m.xy}
-	for i, text := range strings.Fields(packed.Str()) {
+	texts := strings.Fields(packed.Str())
+	m.scale, _ = strconv.Atoi(texts[0])
+	for i, text := range texts[1:] {
 		*parts[i], _ = new(big.Rat).SetString(text)
 	}
 	return m

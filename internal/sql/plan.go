@@ -80,8 +80,6 @@ type Plan struct {
 	Pass *Pass
 
 	sites        []site   // what each bit of Warnings stands for
-	needsDigits  bool     // roundedDecimal refuses the answer
-	lostDigits   bool     // it is refused whatever is raised
 	textWarnings []string // about how the statement is written, whatever the events
 	zoneUses     []zoneUse
 }
@@ -192,7 +190,7 @@ func (r Range) Overlaps(first, last int64) bool { return max(r.Min, first) <= mi
 func (r Range) Intersect(s Range) Range { return Range{max(r.Min, s.Min), min(r.Max, s.Max)} }
 
 // Error says why SQL is bad or unsupported, in words for whoever wrote it.
-// Every error from this package but ErrUnknownDialect is an *Error.
+// Every error from this package but ErrUnknownDialect and a numeric_overflow is an *Error.
 type Error struct{ Message string }
 
 func (e *Error) Error() string { return e.Message }

@@ -120,7 +120,7 @@ func TestShape(t *testing.T) {
 		}
 	}
 	check("SELECT a / 100 AS class, count(*), count(*) + 1 FROM d GROUP BY class ORDER BY 2 DESC LIMIT 3 OFFSET 1",
-		`[class count ?column?] true [distinct_number(("a" / 100))] [count(*)] [{count(*) true true}] 1 3`)
+		`[class count ?column?] true [canonical_number(("a" / 100))] [min(("a" / 100)) count(*)] [{count(*) true true}] 1 3`)
 	check("SELECT lower(a) AS a FROM d GROUP BY a ORDER BY a NULLS FIRST", `[a] true ["a"] [] [{lower("a") false true}] 0 -1`)
 	check("SELECT DISTINCT a.b, 1 FROM d LIMIT ALL", `[a.b ?column?] true ["a.b" 1] [] [] 0 -1`)
 	check("SELECT * FROM d ORDER BY time DESC FETCH FIRST 5 ROWS ONLY;", `[*] false ["time"] [] [{"time" true true}] 0 5`)

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strconv"
@@ -61,6 +62,9 @@ func (b *builder) beside(e *Expr, t value.Type) *Expr {
 		return e
 	}
 	if v := readAs(e.Value.Str(), t); !v.IsNull() {
+		if t == tNumber && !b.floating {
+			return cmp.Or(b.numberLiteral(e.Value.Str()), e)
+		}
 		if !b.earlier {
 			v = exactlyWhole(e.Value.Str(), v)
 		}
@@ -87,7 +91,7 @@ func (b *builder) comparison(e Expr) *Expr {
 		reading := e
 		reading.Args = []*Expr{operand}
 		for _, literal := range e.Args[1:] {
-			reading.Args = append(reading.Args, b.beside(literal, t))
+			reading.Args = append(reading.Args, b.readingOf(literal, t, operand))
 		}
 		own := *b.operator(reading)
 		own.Warn = 1 // Any bit will do: compareByType raises its own in its place.
@@ -104,6 +108,15 @@ func (b *builder) comparison(e Expr) *Expr {
 		name = symbols[e.Op]
 	}
 	return b.intern(Expr{Op: OpByType, Name: name, Type: tBool, Args: e.Args, readings: &all})
+}
+
+// readingOf is beside for a literal that is compared with operand.
+func (b *builder) readingOf(literal *Expr, t value.Type, operand *Expr) *Expr {
+	read := b.beside(literal, t)
+	if stored := b.besideField(read, operand); !stored.quoted {
+		return stored
+	}
+	return read
 }
 
 // For returns the plain comparison that e, an OpByType, is wherever its operand

@@ -2,7 +2,6 @@ package sql
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"strconv"
 
@@ -17,10 +16,7 @@ import (
 type RowCompiler struct {
 	t       translator
 	layout  layout
-	settler settler
 	nowSlot *Expr
-	// ambiguous and doubles are slots of fields: see TurnsOnTypeOf and DeclareDouble.
-	ambiguous, doubles []*Expr
 }
 
 // NewRowCompiler returns a compiler. slotOf gives what Slot returned for a Var or a SubPlan.
@@ -41,16 +37,13 @@ func (n slotName) String() string { return string(n) }
 func (c *RowCompiler) Slot(slot int, name string, like []*Expr) *Expr {
 	// Name only has to differ from any field's, and to lead back to the slot.
 	e := &Expr{Op: OpSlot, Slot: slot, Name: strconv.Itoa(slot), source: slotName(name), Type: commonType(like), Declared: commonDeclared(like),
-		weight: nodeWeight + len(name), aggregated: true, integerCast: len(like) > 0, clockSpan: len(like) > 0, filledFrom: like}
+		weight: nodeWeight + len(name), aggregated: true, integerCast: len(like) > 0, clockSpan: len(like) > 0}
 	c.t.noteMixedTimes(like)
 	for _, from := range like {
 		e.temporal = e.temporal || from.temporal
 		e.integerCast, e.clockSpan = e.integerCast && from.integerCast, e.clockSpan && from.isClockSpan()
-		e.provenance, e.recurring = e.provenance|c.settler.visit(from).provenance, e.recurring || from.mayRecur()
-		e.quotient, e.rounds = cmp.Or(e.quotient, from.quotient), e.rounds || from.rounds
+		e.quotient = cmp.Or(e.quotient, from.quotient)
 	}
-	e.provenance |= coarse.when(c.settler.assumesCoarse && e.Declared.mayHaveFraction())
-	c.typeByFields(e, like)
 	if c.t.nodes == nil {
 		c.t.nodes = map[string]*Expr{}
 	}
@@ -66,7 +59,6 @@ func (c *RowCompiler) Check(node *pg.Node) (e *Expr, err error) {
 	translated := c.t.expr(node)
 	checked := *translated
 	checked.quotient = c.t.quotientIn(translated)
-	checked.provenance = c.settler.visit(translated).provenance
 	checked.integerCast = c.t.integerForm(node) == integerCasts
 	return &checked, nil
 }
@@ -75,8 +67,6 @@ func (c *RowCompiler) Check(node *pg.Node) (e *Expr, err error) {
 func (c *RowCompiler) Compile(node *pg.Node) (e *Expr, err error) {
 	defer catch(&err)
 	e = c.translate(func() *Expr { return c.t.usable(c.t.typed(c.t.expr(node))) })
-	e = c.settler.marked(e)
-	c.noteAmbiguous(e)
 	c.layout.place(e)
 	return e, nil
 }
@@ -85,8 +75,6 @@ func (c *RowCompiler) Compile(node *pg.Node) (e *Expr, err error) {
 func (c *RowCompiler) CompileCondition(node *pg.Node) (e *Expr, err error) {
 	defer catch(&err)
 	e = c.translate(func() *Expr { return c.t.only(c.t.expr(node), tBool, "a condition") })
-	e = c.settler.marked(e)
-	c.noteAmbiguous(e)
 	c.layout.place(e)
 	return e, nil
 }
@@ -100,8 +88,8 @@ func (c *RowCompiler) NoteKey(node *pg.Node) (err error) {
 }
 
 // CompileAggregate translates a call of an aggregate into an expression over the
-// results of one or more Aggs. slotFor gives the slot that will hold each, and into is the one for the expression.
-func (c *RowCompiler) CompileAggregate(node *pg.Node, into *Expr, slotFor func(*Agg) int) (e *Expr, err error) {
+// results of one or more Aggs. slotFor gives the slot that will hold each.
+func (c *RowCompiler) CompileAggregate(node *pg.Node, slotFor func(*Agg) int) (e *Expr, err error) {
 	defer catch(&err)
 	slots := map[*Expr]*Expr{}
 	var replace func(*Expr) *Expr
@@ -113,12 +101,6 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, into *Expr, slotFor func(*
 		made.Slots, made.Args = nil, slices.Clone(e.Args)
 		if e.Op == opAggregate {
 			made = Expr{Op: OpSlot, Type: e.Type, Declared: e.Declared, Slot: slotFor(e.agg), source: e.agg}
-			c.settler.aggregate(e.agg)
-			if c.MustBeDistinct(into) && e.Declared.mayHaveFraction() {
-				c.settler.checkDistinctArgument(e.agg)
-			}
-			c.noteAmbiguous(e.agg.Arg)
-			c.noteAmbiguous(e.agg.Filter)
 			c.layout.place(e.agg.Arg)
 			c.layout.place(e.agg.Filter)
 			if e.agg.Warn == 0 {
@@ -128,19 +110,10 @@ func (c *RowCompiler) CompileAggregate(node *pg.Node, into *Expr, slotFor func(*
 		for i, arg := range made.Args {
 			made.Args[i] = replace(arg)
 		}
-		if (made.summed() != nil || made.isPackedTotal()) && c.isKnownDouble(&made) {
-			made.Declared = Declared{Kind: Float}
-		}
 		slots[e] = &made
 		return &made
 	}
 	e = replace(c.translate(func() *Expr { return c.t.expr(node) }))
-	e = c.settler.marked(e)
-	c.noteAmbiguous(e)
-	totalSizes(e, func(sizes *Agg) int {
-		c.layout.place(sizes.Arg)
-		return slotFor(sizes)
-	})
 	c.layout.place(e)
 	return e, nil
 }
@@ -178,7 +151,7 @@ func (c *RowCompiler) translate(build func() *Expr) *Expr {
 
 // Refusal is [Plan.Refusal] for the compiled expressions.
 func (c *RowCompiler) Refusal(w Warnings) error {
-	return (&Plan{sites: c.layout.sites, needsDigits: c.t.needsDigits || c.settler.needsDigits, lostDigits: c.t.lostDigits}).Refusal(w)
+	return (&Plan{sites: c.layout.sites}).Refusal(w)
 }
 
 // Explain returns a sentence for each warning in w.
@@ -188,20 +161,6 @@ func (c *RowCompiler) Explain(w Warnings) []string {
 
 // Constant returns SQL for a value that is like the slot in every way. param returns a parameter that holds a value.
 func (c *RowCompiler) Constant(slot *Expr, v value.Value, param func(value.Value) string) string {
-	if !slot.isApproximate() || !v.IsNumber() {
-		return c.Literal(slot, v, param)
-	}
-	var text string
-	if slot.Declared.Kind == Numeric {
-		text = c.Literal(slot, v, param)
-	} else {
-		text = param(v)
-	}
-	return fmt.Sprintf("%s(%s, %d)", RoundedNumber, text, slot.provenance)
-}
-
-// Literal is Constant for a place that needs the value while planning. It forgets that a number is approximate.
-func (c *RowCompiler) Literal(slot *Expr, v value.Value, param func(value.Value) string) string {
 	t := slot.Type
 	if t == tAny {
 		t = v.Type()
@@ -217,13 +176,11 @@ func (c *RowCompiler) Literal(slot *Expr, v value.Value, param func(value.Value)
 		return "array_cat(" + text + "::text, NULL)" // which leaves each element its own type
 	case d.Kind == Array:
 		return text + "::text::" + cmp.Or(castsByDeclared[d.ElementKind], castsByType[d.ElementType]) + "[]"
-	case d.Kind == Numeric && d.Scale >= 0:
-		return text + "::numeric(1000, " + strconv.Itoa(int(d.Scale)) + ")"
 	case castsByDeclared[d.Kind] != "" && (t == slot.Type || t == tNumber):
 		return text + "::" + castsByDeclared[d.Kind]
-	case v.Kind() == value.KindFloat:
+	case v.IsDouble():
 		return text + "::float8"
-	case t == tNumber && !v.IsNull():
+	case t == tNumber && !v.IsNull() && d.Kind != NumericOrFloat:
 		return "coalesce(" + text + ")" // which, unlike a literal, makes no quotient truncate
 	}
 	if t == tAny {

@@ -208,7 +208,7 @@ func AliasRefusal(name string) error {
 }
 
 func (p *planner) addKey(key *Expr) {
-	key = p.overEvents(p.usable(p.typed(key)))
+	key = p.usable(p.typed(key))
 	if !slices.Contains(p.out.Keys, key) {
 		p.out.Keys = append(p.out.Keys, key)
 	}

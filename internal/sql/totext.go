@@ -4,7 +4,6 @@ import (
 	"math"
 	"math/big"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -12,11 +11,13 @@ import (
 
 // textOf writes a value of no declared type as PostgreSQL's cast to text does.
 func textOf(v value.Value) string {
-	switch v.Kind() {
-	case value.KindTime:
+	switch {
+	case v.Kind() == value.KindTime:
 		return goTime(v).Format(timestampLayout + "-07")
-	case value.KindFloat:
+	case v.IsDouble():
 		return floatText(v.Float(), 64)
+	case v.IsNumeric():
+		return v.Decimal().String()
 	}
 	return v.String()
 }
@@ -57,19 +58,6 @@ func isNearest(f float64, decimal string, bits int) bool {
 	return math.Abs(twiceMiss) < math.Abs(neighbour-f)
 }
 
-// numericText writes a number without an exponent, and with at least scale digits after its point.
-func numericText(v value.Value, scale int) string {
-	text := v.String()
-	if v.Kind() == value.KindFloat {
-		text = strconv.FormatFloat(v.Float(), 'f', -1, 64)
-	}
-	whole, fraction, _ := strings.Cut(text, ".")
-	if len(fraction) >= scale {
-		return text
-	}
-	return whole + "." + fraction + strings.Repeat("0", scale-len(fraction))
-}
-
 func writing(from value.Type, write func(value.Value) string) *function {
 	return &function{params: takes(from), result: tString, eval: func(v, _, _ value.Value) value.Value { return value.String(write(v)) }}
 }
@@ -80,9 +68,6 @@ var (
 	timestampToText = writing(tTime, func(t value.Value) string { return goTime(t).Format(timestampLayout) })
 	floatToText     = writing(tNumber, func(v value.Value) string { return floatText(v.Float(), 64) })
 	realToText      = writing(tNumber, func(v value.Value) string { return floatText(v.Float(), 32) })
-	numericToText   = &function{params: takes(tNumber, tNumber), result: tString,
-		check: func(v, scale, text value.Value) Warnings { return checkWrittenDigits(int(scale.Int()))(v, scale, text) },
-		eval:  func(v, scale, _ value.Value) value.Value { return value.String(numericText(v, int(scale.Int()))) }}
 	// toOutput is how concat and format write a value, which differs from a cast only for booleans.
 	toOutput = writing(tAny, func(v value.Value) string {
 		if v.Kind() == value.KindBool {
@@ -110,18 +95,10 @@ func (b *builder) asText(e *Expr) *Expr {
 		return b.call("float_to_text", floatToText, e)
 	case d.Kind == Real:
 		return b.call("real_to_text", realToText, e)
-	case d.Kind == NumericOrFloat:
-		e = b.withCaveat(e, unknownScale)
-	case d.Kind == Numeric:
-		if d.Scale == ScaleUnknown {
-			e = b.withCaveat(e, unknownScale)
-		} else if e.isCall("to_numeric") && e.Args[0].Type == tAny {
-			e = b.withCaveat(e, scaleOfText, e.Args[0])
-		}
-		b.needsDigits = true
-		return b.call("numeric_to_text", numericToText, e, b.constant(value.Int(int64(max(0, d.Scale)))))
+	case d.Kind == Numeric && b.floating:
+		return b.call("numeric_to_text", floatingToText, e, b.constant(value.Int(int64(max(0, d.Scale)))))
 	}
-	b.needDigits(e)
+	e = b.warnOfWholes(e, placesOfWholes)
 	return b.callOnText("to_string", casts[tString], e)
 }
 

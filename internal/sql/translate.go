@@ -155,6 +155,12 @@ func (t *translator) param(v value.Value) *Expr {
 	if v.Kind() == value.KindString {
 		return t.quoted(v.Str())
 	}
+	switch {
+	case v.IsNumeric():
+		return t.declareAs(t.constant(v), Numeric)
+	case v.IsNumber():
+		return t.numberLiteral(v.String())
+	}
 	return t.constant(v)
 }
 
@@ -315,7 +321,7 @@ func (t *translator) infix(n *pg.A_Expr) *Expr {
 		return t.notIf(n.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT, t.notDistinct(left, t.expr(n.Rexpr)))
 	case pg.A_Expr_Kind_AEXPR_NULLIF:
 		left, right := t.comparable(left, t.expr(n.Rexpr))
-		if right.Value != value.Int(0) { // nullif(x / 1000, 0) only guards a divisor.
+		if !right.Value.IsZero() { // nullif(x / 1000, 0) only guards a divisor.
 			t.refuseQuotients(left)
 		}
 		result := []*Expr{left, right}

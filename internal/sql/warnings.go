@@ -3,6 +3,9 @@ package sql
 import (
 	"fmt"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
 )
 
 // Warnings is the set of places in a plan where a value was of the wrong type,
@@ -19,10 +22,10 @@ const TooLarge Warnings = 1 << 63
 // the times that they hold would have given the opposite result.
 const timesAsStrings Warnings = 1 << 62
 
-// roundedMean is raised when an avg is too large for a float64 to hold all its whole digits.
-const roundedMean Warnings = 1 << 61
+// overflow is raised when an integer or a numeric has grown out of range. It refuses the answer.
+const overflow Warnings = 1 << 61
 
-// roundedDecimal is raised when a numeric has lost digits that could show.
+// roundedDecimal is raised only within a stored delete, when a float64 has lost digits of a numeric.
 const roundedDecimal Warnings = 1 << 60
 
 // arrayAsString is raised when an event's array was written out or sorted as a string.
@@ -41,17 +44,10 @@ var generalWarnings = []struct {
 }{
 	{numberAsText, numberAsTextWarning},
 	{timesAsStrings, "strings that hold times were compared as strings, which put some in another order: cast one side with ::timestamptz"},
-	{roundedMean, "an avg past 2^53 was rounded to float64, where PostgreSQL keeps every digit for an integer column: " +
-		"cast its argument to float8, or use div(sum(x), count(x))"},
-	{roundedDecimal, roundedDecimalWarning},
 	{arrayAsString, "in a sort, a min or max, or a conversion to text, " + arrayAsStringAdvice},
 }
 
-const roundedDecimalWarning = "a number was rounded to the 15 to 17 digits of a float64, where PostgreSQL's numeric keeps more: " +
-	"round it to fewer places, cast it to float8, or use div(x, y) for whole quotients"
-
-const lostDigits = "the result would depend on more than the 15 to 17 digits of a float64, where PostgreSQL's numeric keeps more: " +
-	"round to fewer places, cast to float8, or use div(x, y) for whole quotients"
+var errOverflow = apierr.New(apierr.NumericOverflow, "a number is past 1.8e308, or has more than %d digits after its point", numeric.MaxScale)
 
 // when returns w if the condition holds, and otherwise no warnings.
 func (w Warnings) when(condition bool) Warnings {
@@ -98,8 +94,8 @@ func (p *Plan) Explain(w Warnings) []string {
 // Refusal returns an error if w says that the rows may not be PostgreSQL's. They must then not be
 // returned: nobody reads an alert's warnings, and Grafana shows none.
 func (p *Plan) Refusal(w Warnings) error {
-	if w&roundedDecimal != 0 && p.needsDigits || p.lostDigits {
-		return errorf("%s", lostDigits)
+	if w&overflow != 0 {
+		return errOverflow
 	}
 	for i, s := range p.sites {
 		if w&(1<<i) != 0 && refuses(s) {

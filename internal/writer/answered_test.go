@@ -136,7 +136,7 @@ func TestADeleteThatFailsItsRehearsalIsToldSo(t *testing.T) {
 		w := newWide(t)
 		var inexact atomic.Bool
 		try := func() error {
-			_, err := w.Delete(clocktest.Arrive(t.Context(), ""), id, Deletion{Where: "x / 3 > 1", Force: true, Rehearse: func(context.Context, shard.Meaning) error {
+			_, err := w.Delete(clocktest.Arrive(t.Context(), ""), id, Deletion{Where: "x::numeric > 1", Force: true, Rehearse: func(context.Context, shard.Meaning) error {
 				if inexact.Load() {
 					return apierr.New(apierr.BadQuery, "inexact")
 				}

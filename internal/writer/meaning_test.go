@@ -83,7 +83,7 @@ func TestASecondCheckGivesNoRefusalThatCopiesOutlive(t *testing.T) {
 		for i := range 8 { // so that both shards have events
 			save(fmt.Sprint("before", i), shard.Number)
 		}
-		d := Deletion{Where: "n / 3 > 1 AND greatest(n, '3') = 10"}
+		d := Deletion{Where: "n::numeric > 3 AND greatest(n, '3') = 10"}
 		first := startStepped(t, w.logs, w.Config, "", func(ctx context.Context, c *Client) error {
 			_, err := c.Delete(ctx, id, d)
 			return err

@@ -245,7 +245,7 @@ func TestNoTryOfADeleteStrikesAfterAnotherFailedItsRehearsal(t *testing.T) {
 			simtime.Test(t, func(t *testing.T) {
 				w := pair{state: "present", width: 2}.prepare(t)
 				try := func(rehearse func() error) error {
-					_, err := w.Delete(clocktest.Arrive(t.Context(), key), id, Deletion{Where: "x / 3 > 1", Force: true, Key: key,
+					_, err := w.Delete(clocktest.Arrive(t.Context(), key), id, Deletion{Where: "x::numeric > 1", Force: true, Key: key,
 						Rehearse: func(context.Context, shard.Meaning) error { return rehearse() }})
 					return err
 				}

@@ -8,7 +8,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
-| [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | partly fixed | 8ed9953 | `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
+| [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | fixed | 8ed9953 | `TestRecurringDecimalsAreCutAsInPostgreSQL` in internal/relational, with `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
 | [CM8](cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | partly fixed | ae67e3c | `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure` there is expected to fail | an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute, and a store of up to 500,000 blobs whole every 2 minutes, which is up to about ten times the listing of before (S3 charges for it) |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed | fac33c1 | `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there | Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open. |
 | [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | dcc761e | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there is expected to fail | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant's rules and dashboards get 429 once their text is about a tenth of a log node's budget |
@@ -165,18 +165,18 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SG1](sg1-narrowing-beside-a-drop.md) | A new dataset could inherit the fields of the one that was dropped under its name | wrong answer | fixed | 0207d48 | `TestANarrowingBesideADropLeavesNothingToTheNextDataset` in internal/writer | A Narrow record has a new section (tag 50), which earlier builds can't read. One that meets a change of settings is void, and empty shards leave the read set a round later |
 | [SG2](sg2-distinct-over-named-fields.md) | A rule's `SELECT DISTINCT` lost its keys where a subquery named the fields | wrong answer | fixed | f129575 | `TestGroupingKeysOfDistinctOverNamedFields` in internal/sql | none |
 | [SJ1](sj1-a-restore-could-not-be-replayed-in-order.md) | After a restore, calls that were sent again in their old order were refused | wrong answer | fixed | e5e68cc | `TestARestoreIsReplayedInItsOldOrder` in internal/writer | After a restore, the repeat of a delete or a drop takes the events of a batch whose UUIDv7 is older than its own, even if that was first sent later, as by a sender that makes its keys long before it uses them |
-| [SM1](sm1-ties-of-equal-operands-refused.md) | A top N by z-score, deviation or share was refused if two rows had the same value | wrong answer | fixed | 4c3befe | `TestATieOfEqualOperandsIsAnswered` and `TestATieOfDifferentOperandsIsRefused` in internal/relational; `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` in test/reference | 64 bytes of the query's memory for each different recurring decimal in such a key, and in each column that it is computed from. |
+| [SM1](sm1-ties-of-equal-operands-refused.md) | A top N by z-score, deviation or share was refused if two rows had the same value | wrong answer | fixed | 4c3befe | `TestATieOfEqualOperandsIsAnswered` and `TestQuotientsWithOtherPlacesDoNotTie` in internal/relational; `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` in test/reference | 64 bytes of the query's memory for each different recurring decimal in such a key, and in each column that it is computed from. |
 | [SM2](sm2-rounding-at-the-edge-of-a-frame.md) | Rounding decided whether a row at the edge of a frame of `RANGE` was in it | wrong answer | fixed | e9daf41 | `TestRoundingDecidesNoEdgeOfAFrame` in internal/relational | two more rows are looked at for each edge |
 | [SN1](sn1-a-view-brings-back-expired-rows-after-a-drop.md) | After a drop, a view could count expired rows of the dropped dataset in the next one | wrong answer | fixed | 9f30f6b | `TestAViewKeepsNoExpiredRowsOfADroppedDataset` in internal/query | A drop has the dataset's views built again, and each node that had some logs one warning |
 | [SN2](sn2-a-pane-over-expired-times.md) | After a pause longer than retention, a view opened panes over expired times | wrong answer | fixed | 9f30f6b | `TestAnAdvanceOpensNoPaneOverExpiredTimes` in internal/query | none |
 | [SN4](sn4-a-pause-at-the-end-of-an-evaluation.md) | A pause at the end of an evaluation counted towards an alert's `for` | wrong answer | fixed | cd0dd87 | `TestAPauseAtTheEndOfAnEvaluationIsAGap` in internal/alert | A rule's two periods count from before its answer is recorded, so a slow log can make it unknown that much sooner |
 | [SN5](sn5-another-repositorys-revision.md) | Builds from archives within another repository shared saved slices | wrong answer | fixed | 8d3e8f4 | `TestAnotherRepositorysRevisionDoesNotNameABuild` in internal/query/views | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
-| [SQ1](sq1-heartbeat-thresholds-refused.md) | A threshold on epoch nanoseconds divided into seconds was refused, however far from a tie | wrong answer | fixed | 21a35d8 | `TestACoarseNumberIsRefusedOnlyNearATie` in internal/relational; `TestAgainstPostgreSQL/heartbeats` in test/reference | an aggregate of fractional arithmetic that is compared or rounded has another beside it, in place of a check of its terms. A statement with a join, a subquery or a window that meets such a long quotient is planned and run twice, and its plan is not kept. |
+| [SQ1](sq1-heartbeat-thresholds-refused.md) | A threshold on epoch nanoseconds divided into seconds was refused, however far from a tie | wrong answer | fixed | 21a35d8 | `TestAScaledTimeKeepsItsDigits` in internal/relational; `TestAgainstPostgreSQL/heartbeats` in test/reference | an aggregate of fractional arithmetic that is compared or rounded has another beside it, in place of a check of its terms. A statement with a join, a subquery or a window that meets such a long quotient is planned and run twice, and its plan is not kept. |
 | [SS4](ss4-too-large-request-voided-no-other-try.md) | A `_bulk` got 413 while another try went on to save it, so its halves would count twice | wrong answer | fixed | 6a0907e | `TestARequestThatIsTooLargeVoidsTheTryThatIsUnderWay` in internal/api/elastic | A 413 for a batch writes one record for each of the request's indexes, which count against the 16,384 of [SL3](sl3-refusals-took-unbounded-keys.md). A resend within about a second may get 503 |
 | [ST1](st1-names-resolved-at-other-positions.md) | Names and types were resolved at other positions than the answer's | wrong answer | fixed | 1b59f1c | `TestNamesAndTypesAreResolvedAtTheAnswersPositions`, `TestAMiscasedNameIsRefusedAtTheAnswersPositions` and `TestAPartialAnswerResolvesNamesOverAllShards` in internal/query | A statement that races the first batch of a field that it depends on, or a drop, runs again, and is 503 after 8 runs. A partial answer with such names reads the known fields twice. A node looks through its shards' field names when a query names one that they lack. Replies between query nodes say more, within `shardlog-rpc/6` |
 | [ST2](st2-a-padded-number-taken-for-a-time.md) | A padded number was taken for a time when a statement repeated | wrong answer | fixed | 1b59f1c | `TestAPaddedNumberIsNotTakenForATime` in internal/sql | none |
 | [ST3](st3-a-stamped-version-hides-changes.md) | A patched build with a release's version shared that release's saved slices | wrong answer | fixed | d1775a4 | `TestAStampedVersionDoesNotHideUncommittedChanges` in internal/query/views | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
-| [SU2](su2-tie-over-totals-that-seem-equal.md) | A tie was answered although its operands were totals of recurring decimals that only seemed equal | wrong answer | fixed | aeeadcc | `TestATieOverTotalsThatOnlySeemEqualIsRefused` in internal/relational | such a tie is refused again, also where PostgreSQL happens to see it too |
+| [SU2](su2-tie-over-totals-that-seem-equal.md) | A tie was answered although its operands were totals of recurring decimals that only seemed equal | wrong answer | fixed | aeeadcc | `TestTotalsThatOnlySeemEqualDoNotTie` in internal/relational | such a tie is refused again, also where PostgreSQL happens to see it too |
 | [SW1](sw1-an-exports-condition-resolved-at-other-positions.md) | An export's condition was resolved at other positions than the file's | wrong answer | fixed | 6db24d8 | `TestAConditionMeansWhatItDoesAtTheExportsPositions` in internal/export | An export that races the first batch of a field that its condition depends on, or a drop that takes such a field away, is 503 before its first byte |
 | [SW2](sw2-a-miscased-dotted-name-in-a-race.md) | A miscased dotted name was NULL, and not refused, just after its field's first batch | wrong answer | fixed | 6db24d8 | `TestAMiscasedDottedNameIsRefusedAtTheAnswersPositions` and `TestAMiscasedDottedNameIsRefusedThoughItsFieldIsDropped` in internal/query | A node looks through its shards' field names for each name that a decision rests on and that they lack, such as `requests.status` |
 | [SX1](sx1-names-resolved-by-a-full-list-of-fields.md) | A field that a shard had no room to list was taken to be absent | wrong answer | fixed | 8b4c61a | `TestNothingIsDecidedByAFieldsAbsenceFromAFullList` and `TestOneFullShardLeavesNamesInDoubtForAll` in internal/query, and `TestAConditionIsNotResolvedByAFullList` in internal/export | Once a shard has more than 16,384 fields of a dataset, statements, deletes and exports whose meaning depends on the list are 400 until they are rewritten: `dataset.name` without an alias, a quoted literal that takes a field's type, and in joins and subqueries `*` and names that could be from several tables. Replies between query nodes say more, within `shardlog-rpc/6` |
@@ -281,7 +281,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SK1](sk1-aged-keys-keep-batches-out.md) | Keys that had aged out kept a full log node refusing batches | hang | fixed | b088951 | `TestKeysThatHaveAgedOutKeepNoBatchOut` in internal/ingest | A log node no longer counts keys that have aged out but are not yet forgotten. It holds those on top of its bound until the shard's next batch or `Release` |
 | [SP1](sp1-a-window-refused-senders-that-were-being-served.md) | With slow storage, a congestion window refused the senders that were being served | hang | fixed | bcf0b7f | `TestHastySendersDoNotGetPatientOnesRefused` and `TestADeadShardDoesNotGetSlowBatchesForOthersRefused` in internal/ingest | In a true overload a window aims at the timeout of the most patient senders, so more of the hasty ones time out. With a third of them hasty, a simulated overload acknowledged about 65% of what fits, where it was 91%, and none without windows. |
 | [SS3](ss3-failed-rehearsal-told-as-503.md) | A delete without a key whose rehearsal failed got 503 again and again | hang | fixed | d6b231d | `TestADeleteThatFailsItsRehearsalIsToldSo` in internal/writer | It still gets 503 for up to 2 minutes after the same delete was made, since that may be a try of it which is still under way |
-| [SU1](su1-replanned-statement-unavailable-during-ingest.md) | A statement that was planned again for a long quotient was 503 while events arrived | hang | fixed | aefb582 | `TestAStatementThatIsPlannedAgainEndsWhileEventsArrive` in internal/query | during ingest such a statement may start again once, which makes four scans in all and counts in `shardlog_query_restarts_total` |
+| [SU1](su1-replanned-statement-unavailable-during-ingest.md) | A statement that was planned again for a long quotient was 503 while events arrived | hang | fixed | aefb582 | `TestAStatementWithLongQuotientsEndsWhileEventsArrive` in internal/query | during ingest such a statement may start again once, which makes four scans in all and counts in `shardlog_query_restarts_total` |
 | [SV3](sv3-bulk-repeat-voided-itself.md) | A bulk request that was partly saved and partly too large got 503 for ever | hang | fixed | f4eb10c | `TestARepeatThatIsPartlyTooLargeSavesTheRest` in internal/api/elastic | A request of several indexes that gets 413 reads each one's receipt twice |
 | [T1](t1-costly-rows-outlive-their-timeout.md) | Costly expressions over one value outlived their timeout and stopped all queries | hang | fixed | 4ed0e53 | `TestOneRowCanBeCancelled` and `TestOneRowCannotPileUpStrings` in internal/sql | none |
 | [T2](t2-costly-deletes-stop-compaction.md) | Costly deletes stopped all compaction | hang | fixed | 4ed0e53 | `TestWhichConditionsANewDeleteMayHave` in internal/sql, `TestACostlySearchStopsAndItsTenantGoesToTheSlowQueue` in internal/compactor | none |

@@ -1,11 +1,10 @@
 # RB1: The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL
 
-- Status: partly fixed
+- Status: fixed
 - Kind: wrong answer
-- Test: `TestWhatRoundingStillDecides` (expected to fail) in internal/relational. For what is fixed: `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference
-- Cost: a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it.
-- Upgrade: A query or an alert rule is refused if it groups by a quotient of an integer of 16 digits or more, or sorts or matches by one above an aggregate or a subquery, as in `ORDER BY max(ns / 1e9)`. A threshold such as `HAVING max(ns / 1e9) < …` is refused only within some microseconds of a tie, unless a total or a difference of such quotients comes out of a subquery, a join or a window. Also refused is `stddev(ns / 1e6)` of close times, and a total of recurring decimals at a tie. Aggregate the integers and divide last: `max(ns) / 1e9`. `sum(n / 10.0)` of 1, 2 and -3 is now 0. A quotient that is rounded to more digits than a float64 has, as in `round(ns / 1e9, 8)`, is refused where the quotient itself is.
-- Known issue: PostgreSQL cuts a recurring decimal after 16 to 20 digits, and a float64 can't hold where. So at an exact tie a query can give the result of true fractions where PostgreSQL's differs, without being refused. 4 / 3.0 and 16000 / 12000.0 are one key, where PostgreSQL has two, and a product such as `9 * avg(n)` that comes to a short decimal ties with that decimal. Different means or ratios that agree in 16 digits count as equal, and so does a `sum(ns) / 1e9` of 16 digits or more with a number that near. A difference of aggregated quotients may have as few as four right digits, or count as 0 if it is within its error of that, unless it is a `max` less a `min` that a statement without subqueries, joins or windows returns as it is. Such a difference is not checked for a tie once it has gone through a cast to `float8`, a function such as `sqrt`, or an array. A `sum` is one float64, as the API says, so above a subquery `sum(n / 3.0)` of 1, 1 and 1 equals 1, where PostgreSQL has 0.99999999999999999999. Aggregate the integers and divide last, and round keys with `round(x, 6)`. Deletes are not affected.
+- Test: `TestRecurringDecimalsAreCutAsInPostgreSQL` in internal/relational, with `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference
+
+[A real `numeric`](../numeric.md) closed this, and replaced the first fix. The rest of this page is about that first fix.
 
 ## How it showed
 
@@ -24,7 +23,7 @@ An aggregate keeps one float64 and no bound on its error, and a key has no neigh
 
 ## Fix
 
-[docs/sql.md](../../docs/sql.md#where-digits-are-kept) has the rules.
+[docs/sql.md](../../docs/sql.md#numbers) has the rules.
 
 1. The marks that tell a float from an integer get a scan of their own there.
 2. A total is mended or refused where it is computed, so that no bound need travel with it (`internal/sql/totals.go`). Every total of rounded terms has the total of their sizes beside it, in scans, joins and windows.

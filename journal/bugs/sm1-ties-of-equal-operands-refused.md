@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: wrong answer
-- Test: `TestATieOfEqualOperandsIsAnswered` and `TestATieOfDifferentOperandsIsRefused` in internal/relational; `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` in test/reference
+- Test: `TestATieOfEqualOperandsIsAnswered` and `TestQuotientsWithOtherPlacesDoNotTie` in internal/relational; `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie` in test/reference
 - Cost: 64 bytes of the query's memory for each different recurring decimal in such a key, and in each column that it is computed from.
 
 **How it showed.** `SELECT id, ms - avg(ms) OVER () AS d FROM requests ORDER BY d, id LIMIT 10` was `bad_query` as soon as two requests took equally long. So were a ranking of `100 * x / sum(x) OVER ()`,

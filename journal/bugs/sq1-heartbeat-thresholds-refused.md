@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: wrong answer
-- Test: `TestACoarseNumberIsRefusedOnlyNearATie` in internal/relational; `TestAgainstPostgreSQL/heartbeats` in test/reference
+- Test: `TestAScaledTimeKeepsItsDigits` in internal/relational; `TestAgainstPostgreSQL/heartbeats` in test/reference
 - Cost: an aggregate of fractional arithmetic that is compared or rounded has another beside it, in place of a check of its terms. A statement with a join, a subquery or a window that meets such a long quotient is planned and run twice, and its plan is not kept.
 
 **How it showed.** `HAVING max(ns / 1e9) < extract(epoch FROM now()) - 60` was `bad_query`, and so was `x < …` over a subquery's `max(ns) / 1e9`. No rows were wrong, but a heartbeat rule would have gone `unknown` after an upgrade.

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: hang
-- Test: `TestAStatementThatIsPlannedAgainEndsWhileEventsArrive` in internal/query
+- Test: `TestAStatementWithLongQuotientsEndsWhileEventsArrive` in internal/query
 - Cost: during ingest such a statement may start again once, which makes four scans in all and counts in `shardlog_query_restarts_total`
 
 **How it showed.** `SELECT count(*) FROM (SELECT max(ns / 1e9) OVER () AS x FROM live) t WHERE x > 5` was `unavailable` in 9 of 22 tries on a healthy cluster with four senders,

@@ -2,7 +2,7 @@
 
 - Status: fixed
 - Kind: wrong answer
-- Test: `TestATieOverTotalsThatOnlySeemEqualIsRefused` in internal/relational
+- Test: `TestTotalsThatOnlySeemEqualDoNotTie` in internal/relational
 - Cost: such a tie is refused again, also where PostgreSQL happens to see it too
 
 **How it showed.** Over a subquery with `avg(n / 3.0) AS a`, `SELECT DISTINCT a / b` gave one row where PostgreSQL has two. The mean of 4 and 5 thirds is 1.5 there, and that of 1 and 8 thirds is 1.50000000000000001667.

@@ -80,9 +80,9 @@ func testTypes(a asker) {
 		"SELECT typeof(code) FROM (SELECT code FROM m UNION SELECT code FROM n) u ORDER BY code", "[[boolean] [number] [string]]",
 		"SELECT sum(code) OVER () FROM m LIMIT 1", "[[200]] warns",
 		// Sums are exact wherever they are worked out.
-		"SELECT sum(x), sum(big), avg(big) FROM m, n", "[[1.5 18446744073709551617 6148914691236516864]] warns",
-		"SELECT sum(x), sum(big), avg(big) FROM (SELECT * FROM m LIMIT 9) s", "[[1.5 18446744073709551617 6148914691236516864]] warns",
-		"SELECT sum(x), sum(big), avg(big) FROM m", "[[1.5 18446744073709551617 6148914691236516864]] warns",
+		"SELECT sum(x), sum(big), avg(big) FROM m, n", "[[1.5 18446744073709551617 6148914691236517206]]",
+		"SELECT sum(x), sum(big), avg(big) FROM (SELECT * FROM m LIMIT 9) s", "[[1.5 18446744073709551617 6148914691236517206]]",
+		"SELECT sum(x), sum(big), avg(big) FROM m", "[[1.5 18446744073709551617 6148914691236517206]]",
 		"SELECT sum(x) OVER (ORDER BY time ROWS 1 PRECEDING) FROM m WHERE x < 1e17 ORDER BY time", "[[10000000000000000] [10000000000000002] [-9999999999999998]]",
 		"SELECT sum(total) + 1 FROM (SELECT sum(big) AS total FROM m GROUP BY big) s", "[[18446744073709551618]]",
 		"SELECT sum(big) + 1 - (SELECT sum(big) FROM m) FROM m", "[[1]]",

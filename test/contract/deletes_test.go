@@ -116,9 +116,10 @@ func testDeletesThatWouldLoseDigits(_ *testing.T, me caller) {
 	me.send("d", `{"n": 1}`+"\n"+`{"n": 7000}`).ok()
 	first := me.remove("n / 1000.0 > 5", "Idempotency-Key", "k").ok()
 	me.send("d", `{"n": 1152921504606846977, "s": "0.10000000000000000001"}`).ok()
-	for _, where := range []string{"n + 0.5 <= n", "n / 2.0 > 5", "s::numeric = 0.1", "floor(n / 10) > 5", "n::numeric * n - 1 < n::numeric * n"} {
-		me.post("/v1/datasets/d/deletes", object{"where": where, "force": true}).refusedNaming("digits")
+	for _, where := range []string{"n + 0.5 <= n", "s::numeric = 0.1", "floor(n / 10.0) = 115292150460684698", "n::numeric * n - 1 >= n::numeric * n", "n * 16 = n * 16 + 1"} {
+		me.post("/v1/datasets/d/deletes", object{"where": where, "force": true}).ok()
 	}
+	me.post("/v1/datasets/d/deletes", object{"where": "n * 1e300 > 5", "force": true}).refused(422, "numeric_overflow")
 	me.wantCount(2)
 	if again := me.remove("n / 1000.0 > 5", "Idempotency-Key", "k").ok(); !bytes.Equal(again.body, first.body) {
 		me.t.Errorf("a repeat got %s after %s", again.body, first.body)

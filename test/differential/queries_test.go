@@ -18,12 +18,14 @@ type text struct{ ours, duck string }
 var forms = map[byte]struct{ leaves, branches []string }{
 	'N': {
 		[]string{"small", "small", `http.status => "http.status"`, "bytes", "ms", "ms", "ratio", "(mixed + 0) => mixed_number", "(nosuch + 0) => NULL::DOUBLE"},
-		[]string{"({N} + {N})", "({N} - {n})", "({N} * {n})", "({N} / {N}) => ({N} / nullif({N}, 0))", "({N} % 7)", "(- {N})", "abs({N})",
-			"floor({N})", "ceil({N})", "round(({N})::float8) => round_even(({N})::double, 0)", "length({S})", "strpos({S}, {s})", "coalesce({N}, {n})", "nullif({N}, {n})", "greatest({N}, {N})",
-			"CASE WHEN {B} THEN {N} ELSE {n} END", "CASE WHEN {B} THEN {N} WHEN {B} THEN {N} END", "CASE small WHEN 1 THEN {N} WHEN 2 THEN {n} END",
-			"({B})::int::bigint", "ms::bigint", "sqrt(abs({N}))", "extract(minute FROM {T})", "extract(dow FROM {T})", "(floor(extract(epoch FROM {T}) / 300) % 50)"},
+		[]string{"({N} + {N})", "({N} - {f})", "({N} * {f})", "(({N})::float8 / {N}) => ({N} / nullif({N}, 0))", "({N} % 7)", "(- {N})", "abs({N})",
+			"floor({N})", "ceil({N})", "round(({N})::float8) => round_even(({N})::double, 0)", "length({S})", "strpos({S}, {s})", "coalesce({N}, {f})", "nullif({N}, {n})", "greatest({N}, {N})",
+			"CASE WHEN {B} THEN {N} ELSE {f} END", "CASE WHEN {B} THEN {N} WHEN {B} THEN {N} END", "CASE small WHEN 1 THEN {N} WHEN 2 THEN {f} END",
+			"({B})::int::bigint", "ms::bigint", "sqrt(abs({N})::float8)", "extract(minute FROM {T})", "extract(dow FROM {T})", "(floor(extract(epoch FROM {T}) / 300) % 50)"},
 	},
 	'n': {leaves: []string{"0", "1", "2", "5", "(-1)", "200", "404", "500", "50000", "0.5 => 0.5::DOUBLE", "100.125 => 100.125::DOUBLE", "0.1 => 0.1::DOUBLE", "2.0 => 2::DOUBLE"}},
+	// DuckDB has no numeric of PostgreSQL's kind, so what is computed with is a float on both sides. test/reference has numerics.
+	'f': {leaves: []string{"0", "1", "2", "5", "(-1)", "200", "404", "500", "50000", "0.5::float8", "100.125::float8", "0.1::float8", "2.0::float8"}},
 	'H': {leaves: []string{"huge"}},
 	'h': {leaves: []string{"9223372036854775807", "9223372036854775806", "(-9223372036854775808)", "9007199254740992", "9007199254740993", "0"}},
 	'C': {leaves: []string{"cancels"}},
@@ -83,7 +85,7 @@ func (r random) expand(form string, depth int) text {
 	return text{ours, withoutNow(duck)}
 }
 
-const kinds = "NnHhCcSspTtoBVX"
+const kinds = "NnfHhCcSspTtoBVX"
 
 // aggregate is an aggregate's form, and how to check it. Where DuckDB would
 // round on the way or estimate, it only collects the values.

@@ -46,8 +46,9 @@ var innerLayers = map[string][][]string{
 	},
 	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
 	"base": {
-		{"apierr", "codec", "elastic"},
-		{"beat", "crc32c", "duration", "grow", "intern", "login", "logtypes", "simtime", "value", "version", "wire", "words"},
+		{"apierr", "codec", "elastic", "value"},
+		{"numeric"},
+		{"beat", "crc32c", "duration", "grow", "intern", "login", "logtypes", "simtime", "version", "wire", "words"},
 	},
 }
 

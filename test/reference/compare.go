@@ -17,15 +17,14 @@ import (
 )
 
 // tolerance is the relative error allowed between numbers that are not both
-// whole. PostgreSQL rounds a sum of floats at every step, and computes in decimal
-// where Shardlog uses float64.
+// whole. PostgreSQL rounds a sum of floats at every step.
 const tolerance = 1e-11
 
 // Values are compared in one form: nil, bool, string, json.Number, and for
 // arrays and JSON, []any and map[string]any of those. Times are RFC 3339 strings.
 
 // firstDifference describes how two answers differ, or returns "".
-func firstDifference(ours *client.Answer, theirs *pgconn.Result, ordered bool) string {
+func firstDifference(ours *client.Answer, theirs *pgconn.Result, q Query) string {
 	fields := theirs.FieldDescriptions
 	if len(ours.Rows) != len(theirs.Rows) {
 		return fmt.Sprintf("%d rows, but PostgreSQL has %d", len(ours.Rows), len(theirs.Rows))
@@ -40,19 +39,28 @@ func firstDifference(ours *client.Answer, theirs *pgconn.Result, ordered bool) s
 			want[i] = append(want[i], fromPostgres(theirs.Rows[i][j], field.DataTypeOID))
 		}
 	}
-	if !ordered {
+	if !q.Ordered {
 		sortRows(got)
 		sortRows(want)
 	}
 	for i := range got {
 		for j := range got[i] {
-			if !same(got[i][j], want[i][j]) {
+			if !same(got[i][j], want[i][j]) || q.AllDigits && fields[j].DataTypeOID == pgtype.NumericOID && trimmed(got[i][j]) != trimmed(want[i][j]) {
 				return fmt.Sprintf("row %d, column %d (%s): %.300s, but PostgreSQL has %.300s",
 					i+1, j+1, fields[j].Name, show(got[i][j]), show(want[i][j]))
 			}
 		}
 	}
 	return ""
+}
+
+// trimmed shows a numeric without the zeros at the end of its fraction.
+func trimmed(v any) string {
+	text := show(v)
+	if !strings.Contains(text, ".") {
+		return text
+	}
+	return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
 }
 
 func show(v any) string {
@@ -71,7 +79,10 @@ func sortRows(rows [][]any) {
 			}
 			key.WriteString(show(v) + ",")
 		}
-		return key.String() + show(row)
+		for _, v := range row {
+			key.WriteString(trimmed(v) + ",")
+		}
+		return key.String()
 	}
 	type keyed struct {
 		key string

@@ -173,7 +173,7 @@ func testDashboards(t *testing.T, pair *Pair, r random) {
 	}
 }
 
-// testCompositions allows no difference, with or without a warning, and few refusals.
+// testCompositions allows no difference, with or without a warning, and no refusal.
 func testCompositions(t *testing.T, pair *Pair) {
 	for s := *seed; s < *seed+*seeds; s++ {
 		r := random{rand.New(rand.NewPCG(s, 5))}
@@ -182,9 +182,9 @@ func testCompositions(t *testing.T, pair *Pair) {
 		counts := map[Verdict]int{}
 		for range *compositions {
 			statement := strings.ReplaceAll(r.composition(), "ledger", name)
-			outcome := pair.Compare(t, Query{SQL: statement})
+			outcome := pair.Compare(t, Query{SQL: statement, AllDigits: true})
 			counts[outcome.Verdict]++
-			if outcome.Verdict == Differs || outcome.Verdict == Warned {
+			if outcome.Verdict != Agrees && outcome.Verdict != NoReference {
 				t.Errorf("%s\n\t%s", statement, outcome)
 			} else if *verbose && outcome.Verdict != Agrees {
 				t.Logf("%s\n\t%s", statement, outcome)

@@ -44,6 +44,8 @@ var agreeing = []string{
 	"time::text LIKE '2027-01-04 %'", "concat(ok, '') = 't'", "price::numeric(10, 2)::text = '2.50'", "price::real::text = '0.1'",
 	"coalesce(price, '.5') = 0.5", "coalesce(ok, 'yes')", "greatest(time::date, '2027-01-04 23:00') = '2027-01-04'",
 	"big::float8 = 9007199254740993", "big = 9007199254740993::float8",
+	"big > 9007199254740992.5", "big < 1.00000000000000000001", "n * 0.1 > 0.3", "(n * 0.5)::text = '18.0'",
+	"big::numeric * big > big::numeric * big - 1", "big IN (-9223372036854775809, 1)",
 	"n::numeric * 0.1 > 0.3", "n::float8 * 0.1 > 0.3",
 	"time::timestamp - '2027-01-04 02:00+03' > interval '0'", "'2027-01-04 02:00+03' - time::timestamp > interval '0'",
 	"date_bin('1 day', time::timestamp, '2027-01-01 02:00+03') = '2027-01-04 02:00'",
@@ -53,8 +55,8 @@ var agreeing = []string{
 var unanswerable = []string{
 	"status / 100 = 4", "status / 100 IN (4, 5)", "status / 100 <> 4", "(status / 100) * 100 = 400", "status / 100 IS NOT DISTINCT FROM 4",
 	"status / (50 + 50) = 4", "status / 100::int = 4",
-	"CASE status / 100 WHEN 4 THEN true END", "big > 9007199254740992.5", "big < 1.00000000000000000001",
-	"name::char(5) = 'bob'", "name::bpchar = 'bob'", "n * 0.1 > 0.3", "(n * 0.5)::text = '18.0'", "pg_typeof(n)::text = 'bigint'",
+	"CASE status / 100 WHEN 4 THEN true END",
+	"name::char(5) = 'bob'", "name::bpchar = 'bob'", "pg_typeof(n)::text = 'bigint'",
 	"substring(name FROM '2' FOR '3') IS NULL",
 }
 
@@ -105,10 +107,8 @@ func testConditions(t *testing.T, pair *Pair) {
 		pair.MustAgree(t, sql)
 	}
 	for _, sql := range []string{
-		"SELECT id FROM traps WHERE big::numeric * big > big::numeric * big - 1",
 		`SELECT name::"char" FROM traps`,
 		"SELECT count(*) FROM traps GROUP BY ARRAY[" + span + "]",
-		"SELECT id FROM traps WHERE big IN (-9223372036854775809, 1)",
 		"SELECT DISTINCT status / 100, count(*) OVER () FROM traps",
 		"SELECT DISTINCT status / 100, count(*) FROM traps GROUP BY status",
 		"SELECT status / 100, count(*) FROM traps GROUP BY 1",

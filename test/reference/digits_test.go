@@ -129,9 +129,7 @@ func testIntegersBesideFloats(t *testing.T, pair *Pair) {
 	}
 	for _, where := range []string{"id = 3 AND big / 1024.0 < next / 1024.0", "id = 5 AND big + 0.5 > big"} {
 		for _, from := range []string{"longs", "(SELECT * FROM longs ORDER BY id LIMIT 100) t"} {
-			if outcome := pair.Compare(t, Query{SQL: "SELECT id FROM " + from + " WHERE " + where}); outcome.Verdict != Refused {
-				t.Errorf("FROM %s WHERE %s\n\t%s", from, where, outcome)
-			}
+			pair.MustAgree(t, "SELECT id FROM "+from+" WHERE "+where)
 		}
 	}
 	pair.MustAgree(t, "SELECT id FROM longs WHERE id = 3 AND big / 1024.0 = (next - 1) / 1024.0")

@@ -43,7 +43,7 @@ func testTiesOfFloatsAndOfIntegers(t *testing.T, pair *Pair) {
 	const term = "(CASE WHEN id = 0 THEN -3 ELSE id END) / 10.0"
 	for _, use := range []string{"sum(X) > 0", "avg(X) = 0", "ceil(sum(X))", "sum(X) FILTER (WHERE hits = 1) <= 0", "sum((X)::numeric(5, 1)) > 0"} {
 		statement := "SELECT " + strings.ReplaceAll(use, "X", term) + " FROM loads WHERE id < 3"
-		if outcome := pair.Compare(t, Query{SQL: statement}); outcome.Verdict != Agrees && outcome.Verdict != Refused {
+		if outcome := pair.Compare(t, Query{SQL: statement}); outcome.Verdict != Agrees {
 			t.Errorf("%s\n\t%s", statement, outcome)
 		}
 	}

@@ -14,8 +14,8 @@ func testHeartbeats(t *testing.T, pair *Pair) {
 		events = append(events, Event{"id": 2 * g, "g": g, "ns": second + offset}, Event{"id": 2*g + 1, "g": g, "ns": second + offset - 100_000_000_007})
 	}
 	pair.Load(t, "beats", "id bigint, g bigint, ns bigint", events)
-	check := func(text string, mayBeRefused bool) {
-		if outcome := pair.Compare(t, Query{SQL: text}); outcome.Verdict != Agrees && (outcome.Verdict != Refused || !mayBeRefused) {
+	check := func(text string) {
+		if outcome := pair.Compare(t, Query{SQL: text, AllDigits: true}); outcome.Verdict != Agrees {
 			t.Errorf("%s\n\t%s", text, outcome)
 		}
 	}
@@ -37,36 +37,39 @@ func testHeartbeats(t *testing.T, pair *Pair) {
 			return strings.NewReplacer("?", strings.ReplaceAll(condition, "@", way.number), "#", groups).Replace(way.text)
 		}
 		for _, condition := range far {
-			check(write(condition, "true"), false)
+			check(write(condition, "true"))
 		}
 		for _, condition := range near {
-			for g := range 3 { // Each by itself, so that one refusal hides no other's wrong answer.
-				check(write(condition, fmt.Sprint("g = ", g)), true)
+			if strings.HasPrefix(condition, "EXISTS") && way.number != "x" {
+				continue // A subquery may not hold an aggregate of the outer query.
+			}
+			for g := range 3 {
+				check(write(condition, fmt.Sprint("g = ", g)))
 			}
 		}
-		check(write("@ >= 1799020800.5", "id = 4"), false) // No digit is lost here.
+		check(write("@ >= 1799020800.5", "id = 4")) // No digit is lost here.
 	}
-	check("SELECT id FROM beats WHERE ns / 1e9 > (SELECT max(ns) / 1e9 - 60 FROM beats)", false)
-	check("SELECT id FROM beats WHERE ns / 1e9 >= (SELECT max(ns) / 1e9 FROM beats WHERE g = 0)", true)
-	check("SELECT id FROM beats WHERE 1799020800.5 + g < (SELECT max(ns) / 1e9 FROM beats WHERE g = 0)", true)
+	check("SELECT id FROM beats WHERE ns / 1e9 > (SELECT max(ns) / 1e9 - 60 FROM beats)")
+	check("SELECT id FROM beats WHERE ns / 1e9 >= (SELECT max(ns) / 1e9 FROM beats WHERE g = 0)")
+	check("SELECT id FROM beats WHERE 1799020800.5 + g < (SELECT max(ns) / 1e9 FROM beats WHERE g = 0)")
 	// TF1. The second statement's scan is written like the first one's, and was given its cached result.
 	for _, seconds := range []string{"ns::numeric / 1000000000", "ns / 1e9"} {
 		for range 3 {
-			check("SELECT id FROM beats WHERE g = 2 AND ns < (SELECT max(x) * 1e9 FROM (SELECT "+seconds+" AS x FROM beats WHERE g = 0 LIMIT 9) t)", true)
+			check("SELECT id FROM beats WHERE g = 2 AND ns < (SELECT max(x) * 1e9 FROM (SELECT " + seconds + " AS x FROM beats WHERE g = 0 LIMIT 9) t)")
 		}
 	}
 	// TF2.
 	const firstRows = "SELECT count(*) FROM (SELECT ns FROM beats WHERE g = 0 LIMIT 9) t "
-	check(firstRows+"JOIN (VALUES (1799020800.5)) v (k) ON ns / 1e9 = k", true)
-	check(firstRows+"WHERE ns / 1e9 IN (SELECT 1799020800.5)", true)
-	check(firstRows+"JOIN (VALUES (1799020800.5)) v (k) ON round(ns / 1e9, 6) = k", false)
+	check(firstRows + "JOIN (VALUES (1799020800.5)) v (k) ON ns / 1e9 = k")
+	check(firstRows + "WHERE ns / 1e9 IN (SELECT 1799020800.5)")
+	check(firstRows + "JOIN (VALUES (1799020800.5)) v (k) ON round(ns / 1e9, 6) = k")
 	for _, over := range []string{"", " OVER ()"} {
 		const latest = " FROM (SELECT max(ns) OVER () / 1e9 AS x FROM beats WHERE g = 0) t"
-		check("SELECT count(*) FILTER (WHERE x > 1799020800.5)"+over+latest, true)
-		check("SELECT count(*) FILTER (WHERE x > 1799020800.4)"+over+latest, false)
+		check("SELECT count(*) FILTER (WHERE x > 1799020800.5)" + over + latest)
+		check("SELECT count(*) FILTER (WHERE x > 1799020800.4)" + over + latest)
 	}
-	check("SELECT g FROM beats WHERE g > 3 GROUP BY g HAVING avg(ns * 0.000000001) < 1799020750.7", false)
-	check("SELECT avg(ns * 0.000000001) > 1799020800.5 FROM beats WHERE id = 0", true)
-	check("SELECT g FROM beats GROUP BY g HAVING max(ns / 1e9) > min(ns / 1e9) + 60", false)
-	check("SELECT max(ns / 1e9) > min(ns / 1e9), sign(max(ns / 1e9) - min(ns / 1e9)) FROM beats WHERE id IN (0, 2)", true)
+	check("SELECT g FROM beats WHERE g > 3 GROUP BY g HAVING avg(ns * 0.000000001) < 1799020750.7")
+	check("SELECT avg(ns * 0.000000001) > 1799020800.5 FROM beats WHERE id = 0")
+	check("SELECT g FROM beats GROUP BY g HAVING max(ns / 1e9) > min(ns / 1e9) + 60")
+	check("SELECT max(ns / 1e9) > min(ns / 1e9), sign(max(ns / 1e9) - min(ns / 1e9)) FROM beats WHERE id IN (0, 2)")
 }

@@ -17,6 +17,8 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	r := random{rand.New(rand.NewPCG(*seed, 0))}
 	pair.Load(t, "e", columns, r.events())
 	t.Run("known cases", func(t *testing.T) { testCases(t, pair) })
+	t.Run("numerics", func(t *testing.T) { testNumerics(t, pair, random{rand.New(rand.NewPCG(*seed, 11))}) })
+	t.Run("numerics through views", func(t *testing.T) { testNumericsThroughViews(t, pair, random{rand.New(rand.NewPCG(*seed, 12))}) })
 	t.Run("conditions", func(t *testing.T) { testConditions(t, pair) })
 	pair.Load(t, "longs", longColumns, longEvents)
 	t.Run("deletes of late events", func(t *testing.T) { testDeletesOfLateEvents(t, pair) })

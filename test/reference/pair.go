@@ -128,6 +128,8 @@ type Query struct {
 	Postgres string
 	// Ordered has the rows compared in order. It needs an ORDER BY without ties.
 	Ordered bool
+	// AllDigits allows no difference in a column that is numeric in PostgreSQL.
+	AllDigits bool
 }
 
 // Outcome is the result of a comparison.
@@ -157,7 +159,7 @@ func (p *Pair) Compare(t testing.TB, q Query) Outcome {
 	case refused:
 		return Outcome{Verdict: Refused, Detail: refusal.Message}
 	}
-	difference := firstDifference(ours, theirs, q.Ordered)
+	difference := firstDifference(ours, theirs, q)
 	switch {
 	case difference == "":
 		return Outcome{Verdict: Agrees, Answer: ours}
@@ -174,7 +176,7 @@ func (p *Pair) Judge(t testing.TB, q Query, answer *client.Answer) string {
 	if theirs.Err != nil {
 		t.Fatalf("PostgreSQL: %.200s: %v", q.SQL, theirs.Err)
 	}
-	return firstDifference(answer, theirs, q.Ordered)
+	return firstDifference(answer, theirs, q)
 }
 
 // MustAgree fails the test unless both answer sql with the same rows, in any order.

@@ -8,7 +8,7 @@ import (
 	"testing"
 )
 
-var recurring = flag.Bool("recurring", false, "also generate the ties of recurring decimals that RB1 leaves open")
+var recurring = flag.Bool("recurring", false, "generate ties of recurring decimals only")
 
 const tieColumns = "id bigint, g bigint, d bigint, n bigint, k bigint, ns bigint, sec bigint, price float8"
 
@@ -55,7 +55,7 @@ var tieUses = append([]string{
 func (r random) tie() Query {
 	terms := []string{"d / 10.0", "d * 0.1", "d / 1000.0", "d::numeric / 100", "d * 0.07", "n / 1000.0", "n * 0.1 - 0.3", "d * price",
 		"ns / 1e6", "ns * 0.000001", "ns / 1e9", "sign(d)::bigint * ns / 1e9", "sec + n / 1e9"}
-	if *recurring {
+	if *recurring || r.IntN(3) == 0 {
 		terms = []string{"d / 3.0", "n * 100.0 / k", "n / 3.0"}
 	}
 	term := pick(r, terms...)
@@ -64,9 +64,6 @@ func (r random) tie() Query {
 	switch r.IntN(6) {
 	case 0:
 	case 1: // Arithmetic over recurring decimals.
-		if !*recurring {
-			use = pick(r, keyUses...)
-		}
 		relation = "SELECT id, " + pick(r, "a % 0.1", "a - b", "a + b", "abs(a - 2)", "a * 100") + " AS x FROM (" +
 			pick(r, "SELECT id, n / 3.0 AS a, k / 7.0 AS b FROM ties ORDER BY id LIMIT 100", "SELECT g AS id, avg(n) AS a, avg(k) / 7 AS b FROM ties GROUP BY g") + ") q"
 	default:
@@ -87,13 +84,11 @@ func testTies(t *testing.T, pair *Pair) {
 		pair.Load(t, name, tieColumns, r.tieEvents())
 		counts := map[Verdict]int{}
 		check := func(q Query) {
-			q.SQL = strings.ReplaceAll(q.SQL, "ties", name)
+			q.SQL, q.AllDigits = strings.ReplaceAll(q.SQL, "ties", name), true
 			outcome := pair.Compare(t, q)
 			counts[outcome.Verdict]++
-			if outcome.Verdict != Agrees && outcome.Verdict != Refused {
+			if outcome.Verdict != Agrees {
 				t.Errorf("%s\n\t%s", q.SQL, outcome)
-			} else if *verbose && outcome.Verdict != Agrees {
-				t.Logf("%s\n\t%s", q.SQL, outcome)
 			}
 		}
 		for range *compositions / 2 {
@@ -102,7 +97,6 @@ func testTies(t *testing.T, pair *Pair) {
 		for _, way := range tieAggregations {
 			check(Query{SQL: "SELECT id FROM (" + strings.ReplaceAll(way, "A ", "sum(d / 3.0) ") + ") t WHERE x = 0"})
 		}
-		// A spread is not tested for ties, since PostgreSQL rounds it to few places.
 		for _, way := range tieAggregations {
 			for _, spread := range []string{"stddev(ns / 1e6)", "var_pop(ns * 0.000001)", "stddev_pop(sec + n * 0.001)", "variance(d / 10.0)", "stddev(n * 0.1)"} {
 				check(Query{SQL: "SELECT id, x * 1000 FROM (" + strings.ReplaceAll(way, "A ", spread+" ") + ") t"})
@@ -115,9 +109,6 @@ func testTies(t *testing.T, pair *Pair) {
 			}
 		}
 		t.Log(s, counts)
-		if counts[Agrees]*3 < counts[Refused]*2 {
-			t.Errorf("seed %d: too few statements agree: %v", s, counts)
-		}
 		for _, text := range []string{
 			"SELECT id FROM ties ORDER BY ns / 1e6, id DESC", "SELECT id FROM ties ORDER BY ns * 0.000001 DESC, id LIMIT 5", "SELECT id FROM ties ORDER BY sec + n / 1e9, id",
 			"SELECT g FROM ties GROUP BY g ORDER BY avg(n / 1000.0), g", "SELECT g FROM ties GROUP BY g ORDER BY avg(d * 0.1) DESC, g",

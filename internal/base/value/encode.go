@@ -5,6 +5,9 @@ import (
 	"errors"
 	"math"
 	"math/big"
+
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
 // ErrMalformed means that bytes given to Decode did not come from AppendBinary.
@@ -16,8 +19,15 @@ const maxBigDigits = 310
 // AppendBinary appends v's self-delimiting encoding. Values that are == encode
 // alike, so encodings joined together serve as a GROUP BY key.
 func AppendBinary(dst []byte, v Value) []byte {
-	dst = append(dst, byte(v.kind))
-	switch v.kind {
+	switch {
+	case v.tag < uint32(KindNumeric):
+	case v.IsDouble():
+		return binary.LittleEndian.AppendUint64(append(dst, byte(KindFloat)), math.Float64bits(v.Float()))
+	default:
+		return v.Decimal().Encode(append(dst, byte(KindNumeric)))
+	}
+	dst = append(dst, byte(v.Kind()))
+	switch v.Kind() {
 	case KindNull:
 		return dst
 	case KindString, KindBig:
@@ -31,15 +41,16 @@ func AppendBinary(dst []byte, v Value) []byte {
 	return binary.AppendVarint(dst, v.n)
 }
 
-// AppendKey is AppendBinary for DISTINCT over final results: a Big that equals
-// a Float encodes as that Float.
-func AppendKey(dst []byte, v Value) []byte {
-	if v.kind == KindBig {
-		if f, accuracy := v.Big().Float64(); accuracy == big.Exact {
-			v = Float(f)
-		}
+// AppendKey is AppendBinary, but the same for all numbers that are equal.
+func AppendKey(dst []byte, v Value) []byte { return AppendBinary(dst, v.Canonical()) }
+
+func decodeNumeric(src []byte) (Value, []byte, error) {
+	r := wire.NewReader(src)
+	v := Numeric(numeric.Read(r))
+	if r.Err() != nil || v.IsNull() {
+		return Null, nil, ErrMalformed
 	}
-	return AppendBinary(dst, v)
+	return v, r.Rest(), nil
 }
 
 // Decode reads one value from the front of src, and returns what follows it.
@@ -54,11 +65,11 @@ func Decode(src []byte) (v Value, rest []byte, err error) {
 		return Null, src, nil
 	case KindBool, KindInt:
 		if n, size := binary.Varint(src); size > 0 && (kind == KindInt || n == 0 || n == 1) {
-			return Value{kind: kind, n: n}, src[size:], nil
+			return Value{tag: uint32(kind), n: n}, src[size:], nil
 		}
 	case KindFloat:
 		if len(src) >= 8 {
-			if v := Float(math.Float64frombits(binary.LittleEndian.Uint64(src))); !v.IsNull() {
+			if v := Double(math.Float64frombits(binary.LittleEndian.Uint64(src))); !v.IsNull() {
 				return v, src[8:], nil
 			}
 		}
@@ -70,6 +81,8 @@ func Decode(src []byte) (v Value, rest []byte, err error) {
 		return decodeText(kind, src)
 	case KindInterval:
 		return decodeInterval(src)
+	case KindNumeric:
+		return decodeNumeric(src)
 	}
 	return Null, nil, ErrMalformed
 }

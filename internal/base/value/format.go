@@ -11,7 +11,7 @@ import (
 
 // String returns v as AppendText writes it.
 func (v Value) String() string {
-	if v.kind == KindString {
+	if v.Kind() == KindString {
 		return v.s
 	}
 	var buf [40]byte
@@ -23,7 +23,7 @@ func (v Value) MarshalJSON() ([]byte, error) { return AppendJSON(nil, v), nil }
 
 // AppendJSON appends v as it appears in an answer's rows.
 func AppendJSON(dst []byte, v Value) []byte {
-	switch v.kind {
+	switch v.Kind() {
 	case KindNull:
 		return append(dst, "null"...)
 	case KindString:
@@ -34,11 +34,11 @@ func AppendJSON(dst []byte, v Value) []byte {
 	return AppendText(dst, v)
 }
 
-// AppendText appends v without quotes: integers in full, floats with the fewest
-// digits that read back the same, times in RFC 3339, intervals as PostgreSQL
+// AppendText appends v without quotes: integers and numerics in full but for zeros at the end of
+// a fraction, floats with the fewest digits that read back the same, times in RFC 3339, intervals as PostgreSQL
 // writes them.
 func AppendText(dst []byte, v Value) []byte {
-	switch v.kind {
+	switch v.Kind() {
 	case KindNull:
 		return append(dst, "NULL"...)
 	case KindBool:
@@ -52,6 +52,8 @@ func AppendText(dst []byte, v Value) []byte {
 			format = 'e'
 		}
 		return strconv.AppendFloat(dst, f, format, -1, 64)
+	case KindNumeric:
+		return v.Decimal().AppendTrimmed(dst)
 	case KindTime:
 		return time.Unix(0, v.n).UTC().AppendFormat(dst, time.RFC3339Nano)
 	case KindInterval:

@@ -8,7 +8,7 @@ import (
 	"strconv"
 )
 
-// Kind is a value's representation. Int, Float and Big are all numbers.
+// Kind is a value's representation. Int, Float, Big and Numeric are all numbers.
 type Kind uint8
 
 // The kinds. Their numbers appear in keys and encoded values, so they never change.
@@ -21,19 +21,21 @@ const (
 	KindString
 	KindTime
 	KindInterval
+	KindNumeric
 )
 
 // Value is one scalar. The zero Value is NULL.
 //
-// The constructors keep values canonical: a whole number within int64 is
-// always an Int, so 1 and 1.0, or 0 and -0, are the same Value, and a Float is
-// always finite. Values can therefore be compared with == and used as map keys.
-// The one exception is a Big, which may equal a Float; Bigs arise only from sums.
+// A whole number within int64 is always an Int, so an event's 1 and 1.0, or 0 and -0, are the
+// same Value, and a Float is always finite. Events' values can therefore be compared with == and
+// used as map keys. Computed numbers can once they are Canonical.
+//
+// It has only four fields, the most that the compiler keeps in registers.
 type Value struct {
-	kind   Kind
-	months int32  // Interval
+	tag    uint32 // the Kind, and a number's form
+	months int32  // Interval; with n, a Numeric's coefficient of up to 96 bits
 	n      int64  // Bool, Int, Float bits, Time and Interval nanoseconds
-	s      string // String; Big in decimal; an Interval's days in decimal, unless they are n / Day
+	s      string // String; Big in decimal; a longer coefficient's bytes; an Interval's days in decimal, unless they are n / Day
 }
 
 // Null is SQL's NULL.
@@ -42,13 +44,13 @@ var Null Value
 // Bool returns b as a value.
 func Bool(b bool) Value {
 	if b {
-		return Value{kind: KindBool, n: 1}
+		return Value{tag: uint32(KindBool), n: 1}
 	}
-	return Value{kind: KindBool}
+	return Value{tag: uint32(KindBool)}
 }
 
 // Int returns n as a value.
-func Int(n int64) Value { return Value{kind: KindInt, n: n} }
+func Int(n int64) Value { return Value{tag: uint32(KindInt), n: n} }
 
 // Float returns the number f: an Int if it is whole and within int64, and NULL
 // if it is not finite.
@@ -60,7 +62,7 @@ func Float(f float64) Value {
 	} else if f-f != 0 {
 		return Null
 	}
-	return Value{kind: KindFloat, n: int64(math.Float64bits(f))}
+	return Value{tag: uint32(KindFloat), n: int64(math.Float64bits(f))}
 }
 
 // Big returns the integer n: an Int if it is within int64.
@@ -68,19 +70,19 @@ func Big(n *big.Int) Value {
 	if n.IsInt64() {
 		return Int(n.Int64())
 	}
-	return Value{kind: KindBig, s: n.String()}
+	return Value{tag: uint32(KindBig), s: n.String()}
 }
 
 // String returns s as a value.
-func String(s string) Value { return Value{kind: KindString, s: s} }
+func String(s string) Value { return Value{tag: uint32(KindString), s: s} }
 
 // Time returns the instant that lies nanos after the Unix epoch.
-func Time(nanos int64) Value { return Value{kind: KindTime, n: nanos} }
+func Time(nanos int64) Value { return Value{tag: uint32(KindTime), n: nanos} }
 
 // Interval returns a span of calendar months plus nanoseconds, of which every
 // 24 hours are written as a day.
 func Interval(months int32, nanos int64) Value {
-	return Value{kind: KindInterval, months: months, n: nanos}
+	return Value{tag: uint32(KindInterval), months: months, n: nanos}
 }
 
 // WithDays returns the Interval v with just so many days of it written as days,
@@ -110,39 +112,36 @@ func (v Value) Days() int64 {
 func (v Value) Clock() int64 { return v.n - v.Days()*Day }
 
 // Kind returns v's representation.
-func (v Value) Kind() Kind { return v.kind }
+func (v Value) Kind() Kind { return Kind(v.tag) }
 
 // IsNull reports whether v is NULL.
-func (v Value) IsNull() bool { return v.kind == KindNull }
+func (v Value) IsNull() bool { return v.Kind() == KindNull }
 
-// IsNumber reports whether v is an Int, a Float or a Big.
-func (v Value) IsNumber() bool { return v.kind >= KindInt && v.kind <= KindBig }
+// IsNumber reports whether v is a number of any kind.
+func (v Value) IsNumber() bool { return v.Type() == TypeNumber }
 
 // Bool reports whether v is the boolean true.
-func (v Value) Bool() bool { return v.kind == KindBool && v.n != 0 }
+func (v Value) Bool() bool { return v.Kind() == KindBool && v.n != 0 }
 
 // Int returns an Int's value.
 func (v Value) Int() int64 { return v.n }
 
 // Float returns the float64 nearest to a number of any kind.
 func (v Value) Float() float64 {
-	switch v.kind {
+	switch v.Kind() {
 	case KindFloat:
 		return math.Float64frombits(uint64(v.n))
-	case KindBig:
-		return v.bigFloat()
+	case KindBig, KindNumeric:
+		return v.nearestFloat()
 	}
 	return float64(v.n)
 }
 
-func (v Value) bigFloat() float64 {
-	f, _ := v.Big().Float64()
-	return f
-}
+func (v Value) nearestFloat() float64 { return v.Decimal().Float64() }
 
 // Big returns an Int's or a Big's value, newly allocated.
 func (v Value) Big() *big.Int {
-	if v.kind != KindBig {
+	if v.Kind() != KindBig {
 		return big.NewInt(v.n)
 	}
 	n, _ := new(big.Int).SetString(v.s, 10)
@@ -151,8 +150,11 @@ func (v Value) Big() *big.Int {
 
 // Rat returns the exact value of a number of any kind, newly allocated.
 func (v Value) Rat() *big.Rat {
-	if v.kind == KindFloat {
+	switch v.Kind() {
+	case KindFloat:
 		return new(big.Rat).SetFloat64(v.Float())
+	case KindNumeric:
+		return v.Decimal().Rat()
 	}
 	return new(big.Rat).SetInt(v.Big())
 }
@@ -185,10 +187,10 @@ const (
 	TypeInterval
 )
 
-var typeOfKind = [8]Type{TypeAny, TypeBool, TypeNumber, TypeNumber, TypeNumber, TypeString, TypeTime, TypeInterval}
+var typeOfKind = [16]Type{TypeAny, TypeBool, TypeNumber, TypeNumber, TypeNumber, TypeString, TypeTime, TypeInterval, TypeNumber}
 
 // Type returns v's type.
-func (v Value) Type() Type { return typeOfKind[v.kind&7] }
+func (v Value) Type() Type { return typeOfKind[v.Kind()&15] }
 
 // String returns the type's name.
 func (t Type) String() string {

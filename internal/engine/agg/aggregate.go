@@ -10,8 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -176,22 +176,28 @@ func (c *RowCounter) Add(s *vector.Scanner, rows vector.Selection, groupOf *vect
 
 // summer is sum and avg.
 type summer struct {
-	agg    *sql.Agg
-	sums   exact.Sums
-	groups int
-	mean   bool
+	agg  *sql.Agg
+	sums exact.Sums
+	// decimals is part of the encoding only if isComputed.
+	decimals decimalSums
+	groups   int
+	mean     bool
 }
 
 func (a *summer) Grow(n int) { a.groups = n; a.sums.Grow(n) }
-func (a *summer) Reset()     { a.sums.Reset() }
-func (a *summer) Size() int  { return a.sums.Size() }
+func (a *summer) Reset()     { a.sums.Reset(); a.decimals.reset() }
+func (a *summer) Size() int  { return a.sums.Size() + a.decimals.size() }
+
+func (a *summer) isComputed() bool { return a.agg.Arg.Op != sql.OpSlot }
 
 func (a *summer) addValue(g uint32, v value.Value) bool {
-	switch v.Kind() {
-	case value.KindInt:
+	switch {
+	case v == value.Int(v.Int()):
 		a.sums.AddInt(g, v.Int())
-	case value.KindFloat:
-		a.sums.AddFloat(g, v.Float())
+	case v.IsDouble():
+		a.sums.AddDouble(g, v.Float())
+	case v.IsNumber():
+		a.decimals.add(g, v.Decimal(), 1)
 	default:
 		return false
 	}
@@ -221,33 +227,47 @@ func (a *summer) Append(dst []byte, how Encoding) []byte {
 	for g := range how.Groups(a.groups) {
 		dst = a.sums.Append(dst, g)
 	}
+	if a.isComputed() {
+		return a.decimals.append(dst, how)
+	}
 	return dst
 }
 
-func (a *summer) Merge(in *Input, ids []uint32) { a.sums.MergeAll(ids, &in.Reader) }
+func (a *summer) Merge(in *Input, ids []uint32) {
+	a.sums.MergeAll(ids, &in.Reader)
+	if a.isComputed() {
+		a.decimals.merge(in, ids)
+	}
+}
 
-func (a *summer) Result(g uint32, w *sql.Warnings) (value.Value, error) {
-	switch {
-	case a.sums.Count(g) == 0:
+func (a *summer) Result(g uint32, _ *sql.Warnings) (value.Value, error) {
+	decimals := a.decimals.of(g)
+	total := sql.Total{Count: int64(a.sums.Count(g) + decimals.count), Decimal: decimals.total}
+	// Which part has a whole numeric depends on how its row was stored, so the result must not.
+	isPlain := decimals.count == 0 && !a.agg.Arg.Declared.MayBeNumeric()
+	switch whole := a.sums.Whole(g); {
+	case total.Count == 0:
 		return value.Null, nil
-	case a.mean:
-		mean := value.Float(a.sums.Mean(g))
-		if a.sums.Whole(g) {
-			*w |= a.agg.MeanWarning(mean)
+	case isPlain && a.mean && (!whole || a.agg.OfFloats()):
+		return value.Double(a.sums.Mean(g)), nil
+	case isPlain && !whole:
+		if sum := value.Double(a.sums.Float(g)); !sum.IsNull() {
+			return sum, nil
 		}
-		return mean, nil
-	case a.sums.Whole(g):
-		small, large := a.sums.Int(g)
-		if large != nil {
-			return value.Big(large), nil
-		}
+		return value.Null, sql.ErrSumOverflows
+	case !whole:
+		total.Doubles = a.sums.Rat(g)
+		return a.agg.ResultOf(total)
+	}
+	switch small, large := a.sums.Int(g); {
+	case large != nil:
+		total.Decimal = total.Decimal.Add(numeric.FromBig(large, 0))
+	case isPlain && !a.mean:
 		return value.Int(small), nil
+	default:
+		total.Decimal = total.Decimal.Add(numeric.New(small, 0))
 	}
-	sum := a.sums.Float(g)
-	if math.IsInf(sum, 0) {
-		return value.Null, apierr.New(apierr.NumericOverflow, "a sum is too large for a float64")
-	}
-	return value.Float(sum), nil
+	return a.agg.ResultOf(total)
 }
 
 // extreme is min and max.
@@ -282,7 +302,7 @@ func (a *extreme) addValue(g uint32, v value.Value) bool {
 	if !best.IsNull() && v.Type() != best.Type() {
 		a.mixed[g] = true
 	}
-	if !best.IsNull() && value.Order(v, *best) != a.side {
+	if !best.IsNull() && value.OrderForms(v, *best) != a.side {
 		return true
 	}
 	a.textBytes += v.Size() - best.Size()
@@ -347,6 +367,13 @@ func ScoreOf(a accumulator, nullsFirst bool) func(group uint32) float64 {
 		return func(g uint32) float64 { return float64(a.Counts[g]) }
 	case *summer:
 		return func(g uint32) float64 {
+			if a.decimals.of(g).count > 0 {
+				sum, err := a.Result(g, nil)
+				if err != nil {
+					return math.Inf(1)
+				}
+				return sum.Float()
+			}
 			if nullsFirst && a.sums.Count(g) == 0 {
 				return math.Inf(1)
 			}

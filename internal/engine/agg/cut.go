@@ -101,17 +101,23 @@ func (a *counter) SubtractFrom(c *Cut) bool {
 }
 
 func (a *summer) SubtractFrom(c *Cut) bool {
-	return c.States(exact.SkipSum, func(g uint32) (sure bool) {
+	sure := c.States(exact.SkipSum, func(g uint32) (sure bool) {
 		c.Out, sure = a.sums.AppendWithout(c.Out, &c.Reader, g)
-		return sure // A mean needs it too, for its warning.
+		return sure
 	})
+	if !sure || !a.isComputed() {
+		return sure
+	}
+	// A sum of numerics has the greatest of their scales, and which that is of the rest is not known.
+	c.Out = append(c.Out, 0)
+	return c.Uvarint() == 0
 }
 
 func (a *extreme) SubtractFrom(c *Cut) bool {
 	return c.States(func(*wire.Reader) { c.value(); c.Bool() }, func(g uint32) bool {
 		best, mixed := c.value(), c.Bool()
 		c.Out = wire.AppendBool(value.AppendBinary(c.Out, best), mixed)
-		return a.best[g].IsNull() || !mixed && value.Order(best, a.best[g]) == a.side
+		return a.best[g].IsNull() || !mixed && value.OrderForms(best, a.best[g]) == a.side
 	})
 }
 

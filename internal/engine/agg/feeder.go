@@ -1,8 +1,10 @@
 package agg
 
 import (
+	"math"
+
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -19,8 +21,8 @@ const (
 // feeder gives a collector the values of an aggregate's argument.
 type feeder struct {
 	collector
-	agg       *sql.Agg
-	isFormula bool
+	agg                    *sql.Agg
+	isFormula, hasNumerics bool
 
 	memo vector.Memo
 	// values is what the argument came to, by the memo's classes. floats is the
@@ -32,7 +34,7 @@ type feeder struct {
 }
 
 func newFeeder(c collector, agg *sql.Agg) *feeder {
-	f := &feeder{collector: c, agg: agg, isFormula: vector.IsFormula(agg.Arg)}
+	f := &feeder{collector: c, agg: agg, isFormula: vector.IsFormula(agg.Arg), hasNumerics: vector.HasNumerics(agg.Arg)}
 	if agg.Arg.Op != sql.OpSlot {
 		f.memo = vector.NewMemo(agg.Arg)
 	}
@@ -68,17 +70,53 @@ func (f *feeder) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.P
 		}
 		return
 	}
-	if arg.MarksFractions() {
-		f.giveMarks(s, rows, groupOf)
+	switch {
+	case f.isFormula && f.hasNumerics:
+		f.giveByType(s, rows, groupOf)
+	case f.isFormula:
+		f.giveFormula(s, rows, groupOf)
+	default:
+		f.giveEvaluated(s, rows, groupOf)
+	}
+}
+
+// giveByType is for a formula that is a numeric for some rows, and may be a double precision for others.
+func (f *feeder) giveByType(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
+	doubles, rest := s.SplitDoubles(f.agg.Arg, rows)
+	if len(doubles) > 0 {
+		f.giveFormula(s, doubles, groupOf)
+	}
+	if sum, isSum := f.collector.(*summer); isSum && len(rest) > 0 && f.agg.Arg.Declared.MayBeNumeric() {
+		rest = s.Numerics(f.agg.Arg, rest, func(rows vector.Selection, terms []numeric.Decimal) {
+			groups := s.GroupsOf(groupOf, rows)
+			for i, term := range terms {
+				sum.decimals.add(vector.GroupAt(groups, i), term, 1)
+			}
+		})
+	}
+	if len(rest) > 0 {
+		f.giveEvaluated(s, rest, groupOf)
+	}
+}
+
+func (f *feeder) giveFormula(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
+	l, ok := s.Formula(f.agg.Arg, rows)
+	if !ok {
+		f.giveEvaluated(s, rows, groupOf)
 		return
 	}
-	if f.isFormula {
-		if l, ok := s.Formula(arg, rows); ok {
-			f.giveColumn(s, l, groupOf)
-			return
+	if f.agg.Arg.Declared.Kind == sql.NumericOrFloat {
+		// In a column a whole number is an integer, and these are double precisions.
+		floats, groups := l.Column.Floats, s.GroupsOf(groupOf, l.Rows)
+		for i, x := range floats {
+			if x == math.Trunc(x) {
+				f.addValue(vector.GroupAt(groups, i), value.Double(x))
+				floats[i] = math.NaN()
+			}
 		}
+		l = s.AsColumn(l.Rows, floats)
 	}
-	f.giveEvaluated(s, rows, groupOf)
+	f.giveColumn(s, l, groupOf)
 }
 
 func (f *feeder) give(s *vector.Scanner, g uint32, v value.Value) {
@@ -99,22 +137,6 @@ func (f *feeder) giveColumn(s *vector.Scanner, l vector.Located, groupOf *vector
 		v := vector.ValueAt(l.Column, l.First+int(l.At[i]))
 		f.give(s, vector.GroupAt(groups, i), v)
 		s.NoteBuilt(len(v.Str()))
-	}
-}
-
-// giveMarks is giveEvaluated for sql.FractionMark, which is NULL in all but a column of floats.
-func (f *feeder) giveMarks(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
-	for _, c := range s.Fields[f.agg.Arg.Args[0].Slot].Parts() {
-		if c.Kind != block.Float {
-			continue
-		}
-		l := s.Locate(c, rows)
-		groups := s.GroupsOf(groupOf, l.Rows)
-		for i, at := range l.At {
-			if vector.ValueAt(l.Column, l.First+int(at)).Kind() == value.KindFloat {
-				f.give(s, vector.GroupAt(groups, i), value.Bool(true))
-			}
-		}
 	}
 }
 
@@ -140,16 +162,16 @@ func (f *feeder) giveEvaluated(s *vector.Scanner, rows vector.Selection, groupOf
 		if class := s.ClassOf[r]; remembers && class != notRemembered {
 			f.give(s, vector.GroupAt(groups, i), f.values[class])
 		} else {
-			f.give(s, vector.GroupAt(groups, i), s.Eval(f.agg.Arg, r))
+			f.give(s, vector.GroupAt(groups, i), f.agg.Input(s.Eval(f.agg.Arg, r)))
 		}
 	}
 }
 
 func (f *feeder) remember(s *vector.Scanner, rows vector.Selection) {
 	for _, r := range rows {
-		v := s.Eval(f.agg.Arg, r)
+		v := f.agg.Input(s.Eval(f.agg.Arg, r))
 		x, ok := vector.AsFloat(v)
-		f.notFloats = f.notFloats || !ok
+		f.notFloats = f.notFloats || !ok || v != value.Float(x)
 		s.ClassOf[r] = notRemembered
 		if v.Size() <= maxRememberedValue {
 			s.ClassOf[r] = uint32(len(f.values))

@@ -4,6 +4,8 @@ import (
 	"math"
 	"unsafe"
 
+	"github.com/lanternwatch/shardlog/internal/base/numeric"
+
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
@@ -24,10 +26,10 @@ type histogramBucket struct {
 }
 
 func (b *histogramBucket) add(other histogramBucket) {
-	if b.count == 0 || value.Order(other.least, b.least) < 0 {
+	if b.count == 0 || value.OrderForms(other.least, b.least) < 0 {
 		b.least = other.least
 	}
-	if b.count == 0 || value.Order(other.greatest, b.greatest) > 0 {
+	if b.count == 0 || value.OrderForms(other.greatest, b.greatest) > 0 {
 		b.greatest = other.greatest
 	}
 	b.count += other.count
@@ -51,11 +53,23 @@ func (h *groupHistogram) bucketOf(v value.Value) int {
 		return last
 	}
 	low, at, high := exact.FloatKey(h.low), exact.FloatKey(v.Float()), exact.FloatKey(h.high)
-	// Past 2^53 many integers have one float. There every number in between is an integer too.
+	// Past 2^53 many integers have one float, and many numerics do anywhere.
 	if h.window.Low.Kind() == value.KindInt && h.window.High.Kind() == value.KindInt && (h.low > 1<<53 || h.high < -1<<53) {
 		low, at, high = h.window.Low.Int(), v.Int(), h.window.High.Int()
+		if v.Kind() == value.KindNumeric {
+			at, _ = v.Decimal().Round(0, numeric.Down).Int64()
+		}
+	} else if low == high && value.Order(h.window.Low, h.window.High) < 0 {
+		return h.bucketByDigits(v, last)
 	}
 	return int(uint64(at-low) / (uint64(high-low)/uint64(last) + 1))
+}
+
+// bucketByDigits is bucketOf for a window whose different ends have one float.
+func (h *groupHistogram) bucketByDigits(v value.Value, buckets int) int {
+	low, at, high := h.window.Low.Rank(), v.Rank(), h.window.High.Rank()
+	share, _ := at.Quo(at.Sub(at, low), high.Sub(high, low)).Float64()
+	return min(int(share*float64(buckets)), buckets-1)
 }
 
 // histogram stands in for an exact percentile in a pass. Its result is a string for PercentileSearch.
@@ -110,7 +124,7 @@ func (a *histogram) addValue(g uint32, v value.Value) bool {
 		h.others++
 		return a.agg.Func == sql.AggPercentileDisc
 	case h.buckets == nil:
-	case len(h.buckets) == 1 || value.Order(h.window.Low, v) <= 0 && value.Order(v, h.window.High) <= 0:
+	case len(h.buckets) == 1 || value.OrderForms(h.window.Low, v) <= 0 && value.OrderForms(v, h.window.High) <= 0:
 		h.buckets[h.bucketOf(v)].add(histogramBucket{1, v, v})
 	}
 	return true

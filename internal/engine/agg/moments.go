@@ -19,6 +19,10 @@ type moments struct {
 	sums      []exact.ProductSum
 	perGroup  int
 	heapBytes int
+	// decimals has the sums of x and x² for the numbers that are no int64 or float64. Pairs are double precision, and have none.
+	decimals [2]decimalSums
+	// doubles counts the x that are double precision.
+	doubles counter
 }
 
 func newMoments(agg *sql.Agg) *moments {
@@ -32,17 +36,21 @@ func (m *moments) of(g uint32) []exact.ProductSum { return m.sums[int(g)*m.perGr
 
 func (m *moments) Grow(n int) {
 	m.counter.Grow(n)
+	m.doubles.Grow(n)
 	m.sums = Extend(m.sums, n*m.perGroup)
 }
 
 func (m *moments) Reset() {
 	m.counter.Reset()
+	m.doubles.Reset()
+	m.decimals[0].reset()
+	m.decimals[1].reset()
 	clear(m.sums)
 	m.sums, m.heapBytes = m.sums[:0], 0
 }
 
 func (m *moments) Size() int {
-	return m.counter.Size() + len(m.sums)*exact.ProductSumSize + m.heapBytes
+	return 2*m.counter.Size() + m.decimals[0].size() + m.decimals[1].size() + len(m.sums)*exact.ProductSumSize + m.heapBytes
 }
 
 var one = exact.IntFactor(1)
@@ -62,8 +70,13 @@ func (m *moments) addNumber(g uint32, x exact.Factor) {
 
 func (m *moments) addValue(g uint32, v value.Value) bool {
 	if m.perGroup == 2 {
-		if v.IsNumber() {
+		if v.IsNumeric() || v.Kind() == value.KindBig {
+			x := v.Decimal()
+			m.decimals[0].add(g, x, 1)
+			m.decimals[1].add(g, x.Mul(x), 1)
+		} else if v.IsNumber() {
 			m.addNumber(g, factorOf(v))
+			m.doubles.Counts[g] += uint64(vector.OneIf(v.IsDouble()))
 		}
 		return v.IsNumber()
 	}
@@ -82,7 +95,9 @@ func (m *moments) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 		}
 	case block.Float:
 		for i, x := range s.FloatsOf(l) {
-			m.addNumber(vector.GroupAt(groups, i), exact.FloatFactor(x))
+			g := vector.GroupAt(groups, i)
+			m.addNumber(g, exact.FloatFactor(x))
+			m.doubles.Counts[g] += uint64(vector.OneIf(value.Float(x).IsDouble()))
 		}
 	default:
 		return false
@@ -91,7 +106,8 @@ func (m *moments) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 }
 
 func (m *moments) Append(dst []byte, how Encoding) []byte {
-	dst = m.counter.Append(dst, how)
+	dst = m.doubles.Append(m.counter.Append(dst, how), how)
+	dst = m.decimals[1].append(m.decimals[0].append(dst, how), how)
 	for g := range how.Groups(len(m.Counts)) {
 		for i := range m.perGroup {
 			dst = m.of(g)[i].Append(dst)
@@ -102,6 +118,9 @@ func (m *moments) Append(dst []byte, how Encoding) []byte {
 
 func (m *moments) Merge(in *Input, ids []uint32) {
 	m.counter.Merge(in, ids)
+	m.doubles.Merge(in, ids)
+	m.decimals[0].merge(in, ids)
+	m.decimals[1].merge(in, ids)
 	for _, g := range ids {
 		for i := range m.perGroup {
 			m.heapBytes += m.of(g)[i].Merge(&in.Reader)
@@ -114,7 +133,16 @@ func (m *moments) Result(g uint32, _ *sql.Warnings) (value.Value, error) {
 	for i := range sums {
 		sums[i] = m.of(g)[i].Rat()
 	}
-	return sql.PackMoments(m.Counts[g], sums), nil
+	decimals := m.decimals[0].of(g)
+	if decimals.count > 0 {
+		sums[0].Add(sums[0], decimals.total.Rat())
+		sums[1].Add(sums[1], m.decimals[1].of(g).total.Rat())
+	}
+	scale := decimals.total.Scale()
+	if m.doubles.Counts[g] > 0 {
+		scale = sql.DoubleScale
+	}
+	return sql.PackMoments(scale, m.Counts[g]+decimals.count, sums), nil
 }
 
 func (m *moments) SubtractFrom(*Cut) bool { return false }

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"slices"
+	"sort"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
@@ -37,7 +38,7 @@ type percentile struct {
 	numbers exact.Bags
 	place   int // of numbers in the partial's bags
 	groups  int
-	// others counts the values of other types, by group.
+	// others counts, by group, the values of other types, and the computed numbers whose forms a bag would lose.
 	others     map[uint32]map[value.Value]uint64
 	otherBytes int
 	// windows has, for a group that came clamped, where its numbers are still true.
@@ -62,7 +63,7 @@ func ranksTimes(agg *sql.Agg) bool {
 
 func (a *percentile) addValue(g uint32, v value.Value) bool {
 	switch {
-	case v.Kind() == value.KindInt || a.ofTimes():
+	case v == value.Int(v.Int()) || a.ofTimes():
 		a.numbers.Add(g, exact.Integers, v.Int())
 	case v.Kind() == value.KindFloat:
 		a.numbers.Add(g, exact.Floats, exact.FloatKey(v.Float()))
@@ -142,7 +143,7 @@ func (a *percentile) Append(dst []byte, how Encoding) []byte {
 // of it. Batches go to shards at random, so the parts are much alike. The margin is
 // six standard deviations, and some more since the events of a batch are not independent.
 func (a *percentile) likelyWindow(g uint32, how *Encoding) (w exact.Window, ok bool) {
-	if !how.Ask.Pruned || how.Whole[g] {
+	if !how.Ask.Pruned || how.Whole[g] || a.agg.Func == sql.AggPercentileDisc && a.agg.Arg.Declared.MayBeNumeric() {
 		return w, false
 	}
 	n, p := float64(a.numbers.Count(g)), a.agg.Fraction
@@ -201,8 +202,13 @@ func (a *percentile) Merge(in *Input, ids []uint32) {
 }
 
 func (a *percentile) Result(g uint32, w *sql.Warnings) (value.Value, error) {
-	n := a.numbers.Count(g)
+	n, computed := a.numbers.Count(g), a.computedNumbers(g)
 	switch {
+	case computed != nil:
+		if len(computed) < len(a.others[g]) {
+			*w |= a.agg.Warn
+		}
+		return a.rankWithComputed(g, computed), nil
 	case n == 0:
 		ranked := a.rankOthers(a.others[g])
 		for v := range a.others[g] {
@@ -218,6 +224,37 @@ func (a *percentile) Result(g uint32, w *sql.Warnings) (value.Value, error) {
 		*w |= a.agg.Warn
 	}
 	return a.at(g, discreteIndex(a.agg, n)), nil
+}
+
+// computedNumbers returns the numbers among a group's others, in order.
+func (a *percentile) computedNumbers(g uint32) (numbers []value.Value) {
+	for v := range a.others[g] {
+		if v.IsNumber() {
+			numbers = append(numbers, v)
+		}
+	}
+	slices.SortFunc(numbers, value.OrderForms)
+	return numbers
+}
+
+// rankWithComputed returns the percentile of those and the group's bag together.
+func (a *percentile) rankWithComputed(g uint32, computed []value.Value) value.Value {
+	if _, clamped := a.windows[g]; clamped {
+		a.env.Unproven.Add(g)
+	}
+	inBag, before := a.numbers.Count(g), make([]uint64, len(computed)+1)
+	for i, v := range computed {
+		before[i+1] = before[i] + a.others[g][v]
+	}
+	bagBelow := func(v value.Value) uint64 {
+		return uint64(sort.Search(int(inBag), func(i int) bool { return value.OrderForms(a.at(g, uint64(i)), v) > 0 }))
+	}
+	index := discreteIndex(a.agg, inBag+before[len(computed)])
+	next := sort.Search(len(computed), func(i int) bool { return bagBelow(computed[i])+before[i+1] > index })
+	if next < len(computed) && bagBelow(computed[next])+before[next] <= index {
+		return computed[next]
+	}
+	return a.at(g, index-before[next])
 }
 
 func (a *percentile) at(g uint32, index uint64) value.Value {

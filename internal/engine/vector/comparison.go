@@ -64,7 +64,7 @@ func specialize(general evaluated) Predicate {
 	case left.Op == sql.OpSlot:
 		return c
 	case IsFormula(left) && v.IsNumber():
-		return &formulaComparison{general, c.lower.Float(1), c.upper.Float(-1), c.outside}
+		return &formulaComparison{general, c.lower.Float(1), c.upper.Float(-1), c.outside, HasNumerics(e)}
 	}
 	return nil
 }

@@ -9,14 +9,16 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// A formula is + - * and / over fields and constants, perhaps within a check that package sql adds, and can be worked out a
-// column at a time in float64, with NaN for NULL. While every number on the way
-// is below exactBelow in size, that gives just what Eval gives, and Eval raises
-// no warning. A chunk in which one is not is left to Eval. So is one where a long
-// integer meets a fraction, since Eval may keep more of its digits.
+// A formula is + - * and / over fields and constants, and can be worked out a column at a time in
+// float64, with NaN for NULL. While every number on the way is below exactBelow in size, Eval raises
+// no warning, and for integers and double precisions gives the same. A chunk in which one is not is left to Eval.
+// For numerics the float64 is only near, which is enough for most comparisons. numerics.go has the rest.
 const (
 	exactBelow      = 1 << 53
 	maxFormulaDepth = 8
+	// roundingError bounds what one operation in float64 differs by from the same in numeric, relative
+	// to its result. It is over twice the truth, which leaves room for the error of computing the bounds.
+	roundingError = 0x1p-50
 )
 
 // IsFormula reports whether e is arithmetic that Scanner.Formula can try.
@@ -31,7 +33,7 @@ func isTerm(e *sql.Expr, depth int) bool {
 	case sql.OpAdd, sql.OpSub, sql.OpMul, sql.OpDiv:
 		return depth < maxFormulaDepth && isTerm(e.Args[0], depth+1) && isTerm(e.Args[1], depth+1)
 	}
-	return (e.Measure() != nil || e.IsDistinctNumber()) && isTerm(e.Args[0], depth)
+	return false
 }
 
 // AsFloat returns v as a formula has it, if it can.
@@ -50,7 +52,7 @@ func (s *Scanner) ScratchFloats(level, n int) []float64 {
 	return s.terms[level][:n]
 }
 
-// Formula works out a formula for the rows, if it can.
+// Formula works out a formula for the rows, if it can. If it HasNumerics, they must have come from SplitDoubles.
 func (s *Scanner) Formula(e *sql.Expr, rows Selection) (Located, bool) {
 	l, _, ok := s.formula(e, rows)
 	return l, ok
@@ -58,23 +60,20 @@ func (s *Scanner) Formula(e *sql.Expr, rows Selection) (Located, bool) {
 
 // formula also returns the most that rounding has put any result off by.
 func (s *Scanner) formula(e *sql.Expr, rows Selection) (l Located, slack float64, ok bool) {
-	if !s.Load(e.Slots) {
+	if !s.loadNumbers(e.Slots) {
 		return Located{}, 0, false
 	}
-	for _, slot := range e.Slots {
-		if slices.ContainsFunc(s.Fields[slot].Parts(), func(c *block.Column) bool { return TypeOfColumn[c.Kind] != value.TypeNumber }) {
-			return Located{}, 0, false
-		}
-	}
-	limit := float64(exactBelow)
-	if e.RoundsFractions() {
-		limit = sql.LeastLongInteger
-	}
-	t, ok := s.term(e, rows, 0, limit)
+	t, ok := s.term(e, rows, 0)
 	if !ok {
 		return Located{}, 0, false
 	}
 	return s.AsColumn(rows, t.floats), t.slack, true
+}
+
+// loadNumbers loads the slots, and reports whether they hold only numbers in this block.
+func (s *Scanner) loadNumbers(slots []int) bool {
+	isOther := func(c *block.Column) bool { return TypeOfColumn[c.Kind] != value.TypeNumber }
+	return s.Load(slots) && !slices.ContainsFunc(slots, func(slot int) bool { return slices.ContainsFunc(s.Fields[slot].Parts(), isOther) })
 }
 
 // AsColumn makes a Float column of one number for each row, leaving out NaNs.
@@ -96,32 +95,24 @@ type term struct {
 	most, least, slack float64
 }
 
-// term fails if a number is limit or more in size.
-func (s *Scanner) term(e *sql.Expr, rows Selection, level int, limit float64) (t term, ok bool) {
+// term fails if a number is exactBelow or more in size.
+func (s *Scanner) term(e *sql.Expr, rows Selection, level int) (t term, ok bool) {
 	t = term{floats: s.ScratchFloats(level, len(rows)), least: math.Inf(1)}
 	var left, right term
 	switch e.Op {
 	case sql.OpConst:
 		x, ok := AsFloat(e.Value)
 		fill(t.floats, x)
-		return term{t.floats, math.Abs(x), math.Abs(x), math.Abs(x) * sql.RoundingError}, ok
+		return term{t.floats, math.Abs(x), math.Abs(x), math.Abs(x) * roundingError}, ok
 	case sql.OpSlot:
 		s.spread(t.floats, e.Slot, rows)
-	case sql.OpCall:
-		t, ok = s.term(e.Args[0], rows, level, limit)
-		if measure := e.Measure(); measure != nil {
-			for i, x := range t.floats {
-				t.floats[i] = measure(x)
-			}
-		}
-		return t, ok
 	default:
-		left, ok = s.term(e.Args[0], rows, level, limit)
+		left, ok = s.term(e.Args[0], rows, level)
 		if !ok {
 			return term{}, false
 		}
-		right, ok = s.term(e.Args[1], rows, level+1, limit)
-		if !ok {
+		right, ok = s.term(e.Args[1], rows, level+1)
+		if !ok || e.Op == sql.OpDiv && HasNumerics(e.Args[1]) && slices.Contains(right.floats, 0) { // As a numeric, it may not be zero.
 			return term{}, false
 		}
 		combine(e.Op, t.floats, right.floats)
@@ -136,7 +127,7 @@ func (s *Scanner) term(e *sql.Expr, rows Selection, level int, limit float64) (t
 			least = size
 		}
 	}
-	t.most, t.least, t.slack = most, least, most*sql.RoundingError
+	t.most, t.least, t.slack = most, least, most*roundingError
 	switch {
 	case e.Op == sql.OpMul:
 		t.slack += left.slack*(right.most+right.slack) + right.slack*left.most
@@ -147,7 +138,7 @@ func (s *Scanner) term(e *sql.Expr, rows Selection, level int, limit float64) (t
 	default:
 		t.slack = math.Inf(1)
 	}
-	return t, most < limit
+	return t, most < exactBelow
 }
 
 func fill[T any](out []T, x T) {
@@ -207,17 +198,20 @@ type formulaComparison struct {
 	evaluated
 	lo, hi  float64
 	outside bool
+	// isRounded says that either side may be a numeric.
+	isRounded bool
 }
 
 func (c *formulaComparison) Keep(s *Scanner, rows Selection) Selection {
 	l, slack, ok := s.formula(c.expr.Args[0], rows)
-	if !ok || c.expr.RoundsFractions() && anyNear(l.Column.Floats, c.expr.Args[1].Value.Float(), slack) {
+	if !ok || c.isRounded && anyNear(l.Column.Floats, c.expr.Args[1].Value.Float(), slack) {
 		return c.evaluated.Keep(s, rows) // Only Eval can tell whether rounding has decided.
 	}
 	return s.KeepFloats(l, c.lo, c.hi, c.outside)
 }
 
 func anyNear(floats []float64, to, slack float64) bool {
-	reach := 2 * (slack + math.Abs(to)*sql.RoundingError)
+	const underflow = 1e-200 // Errors are relative only well above zero.
+	reach := 2 * (slack + math.Abs(to)*roundingError + underflow)
 	return math.IsNaN(reach) || slices.ContainsFunc(floats, func(x float64) bool { return math.Abs(x-to) <= reach })
 }

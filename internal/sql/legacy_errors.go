@@ -7,23 +7,17 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
-// Arithmetic over integers and numerics is done in float64, and a difference can make its
-// rounding error as large as its result. So whatever turns such a number into a decision, by
-// comparing it or cutting it to a whole one, first bounds that error. Only if the number is within
-// the bound of where the decision changes is it computed again with all digits. A query is refused if
-// that decides otherwise, and a delete takes the second result.
+// A stored delete of DialectDecimal computes in float64, and bounds the error of each number that it
+// compares or cuts. Only if that leaves the result in doubt does it compute again with all digits.
+// The two ways don't always agree where there is no doubt, so the bounds are part of the dialect.
 
-// RoundingError is the most that one operation, or a decimal's conversion to float64, is off by, relative
+// roundingError is the most that one operation, or a decimal's conversion to float64, is off by, relative
 // to its result. It is over twice the truth, which leaves room for the error of computing the bounds, and for
 // PostgreSQL's own rounding of a quotient to 16 digits.
-const RoundingError = 0x1p-50
+const roundingError = 0x1p-50
 
-// maxCheckedSteps is the most operators that a query computes again for one decision. With more, a
-// number within the bound is refused unseen. It is more than a vector's formula can have.
+// maxCheckedSteps is the most operators that are computed again for one decision. With more, any doubt counts as a difference.
 const maxCheckedSteps = 300
-
-// RoundsFractions reports whether e has a quotient or a fraction, without which numbers below 2^53 need no checks.
-func (e *Expr) RoundsFractions() bool { return e.fractional }
 
 // estimate is a number and the most that it is off by. Both are NaN for NULL, and for what is not to be checked.
 type estimate struct {
@@ -40,13 +34,13 @@ func estimateOf(v value.Value) estimate {
 	case v.Kind() == value.KindInt:
 		return estimate{x: v.Float(), whole: v}
 	}
-	return estimate{x: v.Float(), slack: math.Abs(v.Float()) * RoundingError}
+	return estimate{x: v.Float(), slack: math.Abs(v.Float()) * roundingError}
 }
 
 // offBy is slack, with the error of holding a long integer in x.
 func (a estimate) offBy() float64 {
 	if isLongInteger(a.whole) {
-		return math.Abs(a.x) * RoundingError
+		return math.Abs(a.x) * roundingError
 	}
 	return a.slack
 }
@@ -84,22 +78,13 @@ func (a estimate) combine(op Op, b estimate) estimate {
 	if math.IsNaN(slack) || math.IsInf(x, 0) {
 		return estimate{slack: math.Inf(1)}
 	}
-	return estimate{x: x, slack: slack + math.Abs(x)*RoundingError}
+	return estimate{x: x, slack: slack + math.Abs(x)*roundingError}
 }
 
 // estimator bounds the errors of expressions over one row.
 type estimator struct {
 	row []value.Value
 	m   *Meter
-	// approximate has it allow for the errors of approximate numbers. unknown counts those whose digits are not all known.
-	approximate bool
-	unknown     int
-	// decides says that the bounds are for a decision, and compares that it is a comparison, which can afford wide ones.
-	decides, compares bool
-	// coarse has it take no approximate number for known.
-	coarse bool
-	// cancelled says that it has met a total whose terms cancel, and tooFewDigits that one is off by more than magnifiedSlack, or may not be the zero that it seems.
-	cancelled, tooFewDigits bool
 }
 
 // eval computes e again. With their warnings raised, the decisions within it are not checked again too.
@@ -113,10 +98,6 @@ func (s *estimator) of(e *Expr) estimate {
 	switch {
 	case e.Op == OpConst:
 		return estimateOf(e.Value)
-	case s.coarse && e.isApproximate():
-		return s.ofCoarse(e)
-	case s.approximate && e.isApproximate():
-		return s.ofApproximate(e)
 	case e.Op == OpSlot:
 		return estimateOf(s.row[e.Slot])
 	case e.widensRounded():
@@ -125,7 +106,7 @@ func (s *estimator) of(e *Expr) estimate {
 	case !mayBeNumber(e) || e.Declared.isFloat():
 		return estimateOf(s.eval(e))
 	case e.Op >= OpAdd && e.Op <= OpMod:
-		return s.arithmetic(e)
+		return s.of(e.Args[0]).combine(e.arithmeticOp(), s.of(e.Args[1]))
 	case e.Op == OpCase:
 		args := e.Args
 		for len(args) > 1 && !s.eval(args[0]).Bool() {
@@ -143,7 +124,7 @@ func (s *estimator) of(e *Expr) estimate {
 	case e.fn.caveat != nil, e.Name == "as_number":
 		return s.of(e.Args[0])
 	case e.arithmeticOp() != OpCall:
-		return s.arithmetic(e)
+		return s.of(e.Args[0]).combine(e.arithmeticOp(), s.of(e.Args[1]))
 	case e.Name == "extract_epoch":
 		if s.eval(e.Args[0]).Nanos()%1000 != 0 {
 			return noEstimate // PostgreSQL would have rounded the time itself, and by more.
@@ -204,89 +185,66 @@ func (s *estimator) isNearAny(a estimate, others []*Expr) (isNear bool) {
 
 // decidesOnDigits reports whether e compares or cuts a number that may have been rounded.
 func (e *Expr) decidesOnDigits() bool {
-	compares := e.compares()
-	return (compares || e.cutsDigits() && !e.Declared.isFloat()) && (e.Args[0].rounds || len(e.Args) > 1 && e.Args[1].rounds) ||
+	compares := e.Op >= OpEq && e.Op <= OpGe || e.Op == OpIn || e.Op == OpByType || e.isCall("not_distinct")
+	return (compares || e.cutsDigits() && !e.Declared.isFloat()) && (e.Args[0].legacy.rounds || len(e.Args) > 1 && e.Args[1].legacy.rounds) ||
 		compares && slices.ContainsFunc(e.Args, (*Expr).widensRounded)
 }
 
 // widensRounded reports whether e converts arithmetic with fractions to meet a double precision. PostgreSQL
 // does that only after it has computed with all digits. A delete has withAllDigits around such a conversion.
 func (e *Expr) widensRounded() bool {
-	return e.isCall("as_double") && e.Args[0].rounds && e.Args[0].fractional
+	return e.isCall("as_double") && e.Args[0].legacy.rounds && e.Args[0].legacy.fractional
 }
 
-// noteRounding sets what e's evaluation needs to know of its arguments. keepDigits does that for a delete.
+// noteRounding fills in e's legacyNotes, but for what keepDigits adds.
 func (b *builder) noteRounding(e *Expr) {
-	steps := 0
+	notes, steps := &e.legacy, 0
 	for _, arg := range e.Args {
-		steps, e.fractional = steps+int(arg.steps), e.fractional || arg.fractional
+		steps += int(arg.legacy.steps)
+		notes.rounds = notes.rounds || mayBeNumber(e) && arg.legacy.rounds
+		notes.fractional = notes.fractional || arg.legacy.fractional
 	}
 	if len(e.Args) > 0 {
-		e.steps = uint16(min(steps, maxCheckedSteps) + 1)
+		notes.steps = uint16(min(steps, maxCheckedSteps) + 1)
 	}
-	op := e.arithmeticOp()
-	e.cancels = !b.inDelete && e.fractional && mayBeNumber(e) && !e.Declared.isFloat() && (op == OpAdd || op == OpSub || op == OpMod)
-	e.decides = !b.inDelete && e.decidesOnDigits()
-	e.fractional = e.fractional || e.mayRound()
+	roundsHere := e.Type == tNumber && (e.Op >= OpAdd && e.Op <= OpDiv || e.fn != nil && e.fn.check != nil)
+	notes.rounds = (notes.rounds || roundsHere) && e.Declared.Kind != Float || e.isRemainderOfFractions() && !b.beforeDecimal
+	notes.floating, notes.fractional = true, notes.fractional || e.mayRound()
 }
 
 // checked returns the result that e gave. It raises roundedDecimal if e would decide otherwise with all digits.
 func (e *Expr) checked(result value.Value, row []value.Value, w *Warnings, m *Meter) value.Value {
-	if e.cancels {
-		return e.mended(result, row, w, m)
+	if e.legacy.decides {
+		e.checkDecision(result, row, w, m)
 	}
-	if e.warnOfTie&^*w != 0 && !result.IsNull() && m.Spend(nodeWork*int(e.steps)) {
-		*w |= e.warnOfTie.when(e.turnsOnCoarseDigits(row, m))
+	return result
+}
+
+func (e *Expr) checkDecision(result value.Value, row []value.Value, w *Warnings, m *Meter) {
+	const stepWork = 1024
+	steps := int(e.legacy.steps)
+	if *w&roundedDecimal != 0 || result.IsNull() || !m.Spend(nodeWork*steps) || !(&estimator{row: row, m: m}).isInDoubt(e) {
+		return
 	}
-	if !e.decides || *w&roundedDecimal != 0 && !e.takesAllDigits || result.IsNull() || !m.Spend(nodeWork*int(e.steps)) {
-		return result
-	}
-	s := estimator{row: row, m: m, approximate: e.approximate, decides: true, compares: e.compares()}
-	if !s.isInDoubt(e) {
-		return result
-	}
-	if s.unknown > 0 {
-		*w |= roundedDecimal.when(s.turnsOnUnknownDigits(e))
-		return result
-	}
-	exact, isAffordable := e.exactRunOver(row, m)
+	raised := roundedDecimal
+	exact := exactRun{row: row, w: &raised, m: m}
 	switch {
-	case !isAffordable:
+	case steps > maxCheckedSteps || !m.Spend(stepWork*(steps+len(e.Args))*(1+steps/8)):
 		*w |= roundedDecimal
-	case e.takesAllDigits:
-		return e.fit(exact.value(e).kept())
 	case e.cutsDigits() && e.Name != "to_integer":
-		*w |= roundedDecimal.when(exact.value(e).rounded() != new(Expr).fit(result))
+		*w |= roundedDecimal.when(exact.value(e).rounded() != result)
 	default:
 		*w |= roundedDecimal.when(exact.consume(e) != result)
 	}
-	return result
 }
 
-// mended returns the result of a sum, a difference or a remainder. If that is little more than what
-// was rounded off an integer of 16 digits or more, it is computed again with all digits, and rounded once.
-func (e *Expr) mended(result value.Value, row []value.Value, w *Warnings, m *Meter) value.Value {
-	if !result.IsNumber() || !slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) || !m.Spend(nodeWork*int(e.steps)) {
-		return result
-	}
-	const tolerable = 32 * RoundingError
-	if isOff := (&estimator{row: row, m: m}).of(e).slack > math.Abs(result.Float())*tolerable; !isOff {
-		return result
-	}
-	exact, isAffordable := e.exactRunOver(row, m)
-	if !isAffordable {
-		*w |= roundedDecimal
-		return result
-	}
-	if v := exact.value(e).rounded(); v.IsNumber() && result.Kind() != value.KindBig {
-		return v
-	}
-	return result
+// mayRound reports whether e's own operator is one that PostgreSQL may do in numeric.
+func (e *Expr) mayRound() bool {
+	isFraction := func(arg *Expr) bool { return arg.Value.Kind() == value.KindFloat || arg.declared().Kind == Numeric }
+	return e.fn != nil && e.fn.check != nil && e.Type != tBool || e.legacy.rounds && (e.Op == OpDiv || e.isRemainderOfFractions() || slices.ContainsFunc(e.Args, isFraction))
 }
 
-// exactRunOver charges for computing e with all digits, whose cost grows with the square of its steps.
-func (e *Expr) exactRunOver(row []value.Value, m *Meter) (run exactRun, isAffordable bool) {
-	const stepWork = 1024
-	steps, raised := int(e.steps), roundedDecimal
-	return exactRun{row: row, w: &raised, m: m, approximate: e.approximate}, steps <= maxCheckedSteps && m.Spend(stepWork*(steps+len(e.Args))*(1+steps/8))
+// isRemainderOfFractions reports whether e is computed in float64, where PostgreSQL's % would take numerics.
+func (e *Expr) isRemainderOfFractions() bool {
+	return e.Op == OpMod && e.Declared.Kind == NumericOrFloat
 }

@@ -9,19 +9,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
-// A query whose arithmetic loses digits is refused when it meets the value. A delete is accepted
-// before it meets its events, and can't fail afterwards. So from DialectDecimal on, whatever
-// consumes such arithmetic in a delete is computed a second time, with math/big, for just the
-// events where the first time may have rounded. What can't be computed so is refused.
-//
-// All of this is part of the dialect: it decides which events a stored delete matches.
+// In a stored delete of DialectDecimal, whatever consumes arithmetic is computed a second time,
+// with math/big, for just the events where the first time may have rounded.
 
-const (
-	// maxExactSteps bounds the operators under one comparison, and so the size of their numbers.
-	maxExactSteps = 128
-	// maxExactScale is the most digits after its point that a string may have. With more it is out of range.
-	maxExactScale = 1100
-)
+// maxExactScale is the most digits after its point that a string may have. With more it is out of range.
+const maxExactScale = 1100
 
 // withAllDigits passes on its argument, whose value is computed by Expr.evalWithAllDigits.
 var withAllDigits = &function{params: takes(tAny), acceptsNull: true}
@@ -31,7 +23,6 @@ type keptDigits struct {
 	expr *Expr
 	// inexact says that its value may have more digits than a value.Value holds.
 	inexact bool
-	steps   int
 }
 
 // keepDigits rewrites a delete's condition so that no rounded number decides it.
@@ -48,64 +39,39 @@ func (b *builder) keepDigits(e *Expr, done map[*Expr]keptDigits) keptDigits {
 		if of.expr != arg {
 			made.Args[i], kept.expr = of.expr, &made
 		}
-		takesInexact, kept.steps = takesInexact || of.inexact, kept.steps+of.steps
+		takesInexact = takesInexact || of.inexact
 	}
 	if takesInexact && e.decidesOnDigits() {
-		made.decides, kept.expr = true, &made
+		made.legacy.decides, kept.expr = true, &made
 	}
 	// PostgreSQL itself rounds the arguments of these to double precision.
 	takesDoubles := e.Declared.isFloat() || e.temporal
 	switch {
 	case e.isCall("to_integer") || !mayBeNumber(e) || takesDoubles:
 		if takesInexact && e.Op != OpIsNull {
-			if !takesDoubles && !e.consumesExactly() {
-				b.refuseInexact(e)
-			}
-			kept.steps = 2*kept.steps + 1 // It may be computed twice.
-			if kept.steps > maxExactSteps {
-				b.fail("a delete must keep all digits at a bounded cost, and %s has too much arithmetic for that: cast to float8", abbreviate(e.String()))
-			}
 			kept.expr = &Expr{Op: OpCall, Name: "with_all_digits", Type: e.Type, Declared: e.Declared, Args: []*Expr{kept.expr}, fn: withAllDigits}
 		}
 	case takesInexact || e.mayRound():
-		if !e.passesOnExactly() && e.exactOperator() == nil {
-			b.refuseInexact(e)
-		}
 		kept.inexact = true
-		kept.steps++
-	case e.exactOperator() != nil:
-		kept.steps++
 	}
 	done[e] = kept
 	return kept
 }
 
-// refuseInexact lets e pass if its result is only used as a double precision, as in sqrt(n / 2)::float8 > 5.
-func (b *builder) refuseInexact(e *Expr) {
-	if !b.needsDigits {
-		return
-	}
-	b.fail("a delete must be exact for any event, and for some %s would depend on more than the 15 to 17 digits of a float64: "+
-		"cast its argument to float8 or to bigint", abbreviate(e.String()))
-}
-
-// evalWithAllDigits computes e as a query would, if e checks its own result and nothing may have been rounded.
+// evalWithAllDigits computes e in float64, if e checks its own result and nothing may have been rounded.
 func (e *Expr) evalWithAllDigits(row []value.Value, w *Warnings, m *Meter) value.Value {
 	var raised Warnings
 	v := e.eval(row, &raised, m)
-	if !e.decides || raised&roundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) {
+	if !e.legacy.decides || raised&roundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) {
 		v = exactRun{row: row, w: &raised, m: m}.consume(e)
 	}
 	*w |= raised &^ roundedDecimal
 	return v
 }
 
-// LeastLongInteger has one more digit than a float64 always keeps.
-const LeastLongInteger = 1e15
-
 // hasNoRoomForFraction reports whether v is an integer of more than the 15 digits that a float64 always keeps.
 func hasNoRoomForFraction(v value.Value) bool {
-	return v.Kind() == value.KindInt && magnitude(v.Int()) >= LeastLongInteger
+	return v.Kind() == value.KindInt && magnitude(v.Int()) >= 1e15
 }
 
 // exactValue is a bigint or a numeric if rat is set. Otherwise it is other, where a number is a double precision.
@@ -145,14 +111,6 @@ func (x exactValue) rounded() value.Value {
 	return value.Float(f)
 }
 
-// kept is rounded, except that it keeps an integer of any size.
-func (x exactValue) kept() value.Value {
-	if x.rat == nil {
-		return x.other
-	}
-	return fromRat(x.rat)
-}
-
 // compare is for two numbers. Beside a double precision, a numeric is rounded.
 func (x exactValue) compare(y exactValue) int {
 	if x.rat != nil && y.rat != nil {
@@ -166,15 +124,6 @@ type exactRun struct {
 	row []value.Value
 	w   *Warnings
 	m   *Meter
-	// approximate has it take approximate numbers for numerics. A delete never does.
-	approximate bool
-	// hasExtremes says that those are all for scaledExtreme.
-	hasExtremes bool
-}
-
-func (e *Expr) consumesExactly() bool {
-	return e.Op == OpIn || e.Op == OpByType || e.Op >= OpEq && e.Op <= OpGe ||
-		e.isCall("not_distinct") || e.isCall("to_integer") || e.isCall("numeric_to_text") || e.isCall("to_string")
 }
 
 // consume computes an expression whose arguments may be inexact, but whose result is not.
@@ -220,7 +169,7 @@ func (r exactRun) values(exprs []*Expr) []exactValue {
 // applyToRounded computes e in the usual way, from arguments that are rounded only now.
 func (r exactRun) applyToRounded(e *Expr, args []exactValue) value.Value {
 	over := *e
-	over.decides, over.cancels, over.warnOfTie = false, false, 0
+	over.legacy.decides = false
 	over.Args = make([]*Expr, len(args))
 	for i, arg := range args {
 		over.Args[i] = &Expr{Op: OpConst, Value: arg.rounded()}
@@ -237,8 +186,6 @@ func (r exactRun) value(e *Expr) exactValue {
 	case e.widensRounded():
 		return exactValue{other: r.applyToRounded(e, r.values(e.Args))}
 	case !mayBeNumber(e) || e.Declared.isFloat():
-	case r.approximate && e.isApproximate():
-		return r.approximateValue(e)
 	case e.isConst() && mayBeLong(e):
 		return exactValueOf(e.Value, e.Declared) // An integer past int64 is the nearest float64, as in an event.
 	case e.Op == OpCase:
