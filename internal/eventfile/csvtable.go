@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -79,7 +80,9 @@ func (t *table) next() (row, error) {
 }
 
 // isRule reports whether a row has only dashes, as some tools write below the header.
-func isRule(r row) bool { return strings.TrimLeft(r.raw, "- \xff") == "" }
+func isRule(r row) bool {
+	return !slices.ContainsFunc(r.cells, func(c cell) bool { return strings.Trim(c.text, "- ") != "" })
+}
 
 // each visits so many rows at most, or all if that is negative.
 func (t *table) each(most int64, visit func(row) error) error {
