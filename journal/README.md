@@ -63,6 +63,7 @@ These are one story, oldest first.
 | [Repartitioning](repartitioning.md) | At most one shard accepts a key, and receipts are handed over. | Stands. |
 | [Sources](sources.md) | Keep offsets in the catalog, move them with their key, and put batches in order at the ingest node. | Stands. |
 | [A file's identity](file-identity.md) | Know a file by its events, and use its path only to notice an edit. | Stands. |
+| [Ordinary inputs](ordinary-inputs.md) | Read what has one meaning, and name what has two. One reader of times, and CSV types by column. | Stands. |
 | [Parsing events](event-parser.md) | One scanner of our own, tested against a library. A cache of whole members lost. | Stands. |
 | [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Stands. |
 | [The write path's cost](write-path-cost.md) | Share wake-ups and fsyncs, merge an event only once, and keep no idle processors. | Stands. |

@@ -30,6 +30,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CK5](ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | fixed | 024816e | `TestALostBatchThatIsSentAgainStaysDeleted` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestABackupHoldsAllThatPrecededACallInIt` in internal/backup, `TestSendersReplayBlindlyAfterAnAcceptedLoss` in test/scenario | For a key window after a rollback, batches that match a delete or a drop must name the epoch, and shippers get 503 |
 | [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | fixed | 024816e | `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestSendersReplayBlindlyAfterARestore` in test/scenario | For a key window after a rollback, new deletes and drops must name the epoch |
 | [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed | | `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention | After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time` |
+| [IN1](in1-ordinary-inputs-misread.md) | Ordinary files, shippers' requests and S3's replies were misread in silence | lost data | fixed | 1919033 | `TestSendersMistakesAreMendedOrNamed` in test/contract | `send` takes 1.3 µs more for each event of NDJSON |
 | [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed | 376594f | `TestThePageShowsTheRightFigures` in test/browser | a read of the fields for a search that names any |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | fixed | | `TestAnOutageAgesNoKeyOfABatchOrADelete` in internal/ingest | An idle shard that holds keys gets a heartbeat twice a minute |
 | [A5](a5-one-node-counts-as-two.md) | One blob node counted as two copies when a dead host's address led to it | lost data | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestPeersAreDialledByName` in internal/node, `TestANodeDoesNotAnswerForAnother` in internal/api | the protocol is `shardlog-rpc/4` |
