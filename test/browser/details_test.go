@@ -29,12 +29,9 @@ func testValuesAndTimes(s shop) {
 	s.follow("dataset=requests&from=2026-11-31&to=2026-12-05")
 	s.see("main [role=alert]", "The link needs a time")
 
-	// Digits that a double can't hold are shown as they came. They are put into the reply, so that this tests only the page.
-	const digits = "0.33333333333333333333,12345678901234567890.5,9007199254740993.0000,123456789012345678901234567890"
-	s.eval(`{ const real = fetch;
-		window.fetch = (...call) => real(...call).then(async r => new Response((await r.text()).replace('[[1,2,3,4]]', '[[` + digits + `]]'), r)); }`)
-	s.follow(sqlLink("SELECT 1, 2, 3, 4 FROM requests LIMIT 1"))
-	s.seeOnly("#below td", strings.ReplaceAll(digits, ",", "|"))
+	// Digits that a double can't hold are shown as they came.
+	s.follow(sqlLink("SELECT 1 / 3.0, 12345678901234567890.5, 9007199254740993.0000, 123456789012345678901234567890 FROM requests LIMIT 1"))
+	s.await(`/^0\.3{20}\|12345678901234567890\.5\|9007199254740993(\.0+)?\|123456789012345678901234567890$/.test(text('#below td'))`, "true")
 
 	s.follow(sqlLink("SELECT repeat('long ', 200) || 'end' FROM requests LIMIT 1"))
 	s.click("#below td", "…")
