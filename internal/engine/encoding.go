@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	formatVersion = 8
+	formatVersion = 9
 	// prunedMark is added to the version of an encoding that says what it leaves
 	// out, and numberedMark to that of one with sets in the reader's numbers.
 	prunedMark   = 0x80
