@@ -47,6 +47,8 @@ var benchQueries = []struct{ name, text string }{
 	{"numWholes", "SELECT service, sum(bytes / 1024) FROM e GROUP BY service"},
 	{"numMax", "SELECT service, max(bytes / 3.0), max(duration_ms / 1000) FROM e GROUP BY service"},
 	{"numRank", "SELECT service, percentile_disc(0.99) WITHIN GROUP (ORDER BY bytes / 1000.0) FROM e GROUP BY service"},
+	{"numMixedRank", "SELECT service, percentile_disc(0.99) WITHIN GROUP (ORDER BY duration_ms / 1000) FROM e GROUP BY service"},
+	{"numCont", "SELECT service, percentile_cont(0.99) WITHIN GROUP (ORDER BY bytes / 1000.0) FROM e GROUP BY service"},
 	{"numFilter", "SELECT count(*) FROM e WHERE bytes * 100.0 / status > 700.3"},
 	{"numKey", "SELECT floor(duration_ms / 10) * 10, count(*) FROM e GROUP BY 1"},
 	{"numLog", "SELECT floor(log(2, bytes)), count(*) FROM e GROUP BY 1"},

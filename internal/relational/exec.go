@@ -406,6 +406,14 @@ func keysAgree(a, b *sql.Expr) bool {
 	return a.Declared == b.Declared || !isStructured(a) && !isStructured(b) && !sql.ComparesAsFloats(a, b)
 }
 
+// mayRound reports whether a = b may round a numeric beside a double precision, by their values. Equal ones may then have different keys.
+func mayRound(a, b *sql.Expr) bool {
+	mayBeDouble := func(e *sql.Expr) bool {
+		return e.Declared.Kind == sql.Undeclared || e.Declared.Kind == sql.NumericOrFloat
+	}
+	return a.Declared.MayBeNumeric() && mayBeDouble(b) || b.Declared.MayBeNumeric() && mayBeDouble(a)
+}
+
 // keyCopies allows for the old buffer while a key grows, and for its copy in a table.
 const keyCopies = 2
 

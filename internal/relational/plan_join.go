@@ -195,7 +195,12 @@ func (p *planner) boundsIn(condition *pg.Node, right varSet) (bounds []bound, ha
 		if aIsTime != bIsTime {
 			a, b = castNode(a, "timestamptz"), castNode(b, "timestamptz")
 		}
-		bounds, hashed = append(bounds, bound{a, b, op}), op == "=" && aIsTime == bIsTime
+		// Likewise, numbers with the same float64 are candidates.
+		rounds := op == "=" && mayRound(p.typed(a), p.typed(b))
+		if rounds {
+			a, b = widenedNode(a, sql.Float), widenedNode(b, sql.Float)
+		}
+		bounds, hashed = append(bounds, bound{a, b, op}), op == "=" && aIsTime == bIsTime && !rounds
 	}
 	switch e := condition.GetAExpr(); {
 	case e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && e.Lexpr != nil && mirroredOperators[lastName(e.Name)] != "":

@@ -1,6 +1,7 @@
 package relational
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -500,19 +501,29 @@ func (w *scanWriter) subquery(v *variable, node *pg.SubPlan) {
 // can equal a number, and a cast for each would pass the parser's limits.
 func (w *scanWriter) membership(test *pg.Node, values *valueSet, withNull bool) {
 	sorted := slices.SortedFunc(maps.Keys(values.members), value.Order)
+	// A parameter is a numeric, so beside another the floats need a list of their own.
+	besideNumeric := w.typed(test).Declared.MayBeNumeric()
+	cast := func(v value.Value) string {
+		switch {
+		case v.Kind() == value.KindString:
+			return "::text[]"
+		case v.IsDouble() && besideNumeric:
+			return "::float8[]"
+		}
+		return ""
+	}
+	slices.SortStableFunc(sorted, func(a, b value.Value) int {
+		return cmp.Or(cmp.Compare(a.Type(), b.Type()), cmp.Compare(cast(a), cast(b)))
+	})
 	w.f.text("(false OR false") // Alone, it would be a constant, which GROUP BY takes for a position.
 	for len(sorted) > 0 {
-		t := sorted[0].Type()
+		first := sorted[0]
 		w.f.write(" OR ", test, " = ANY (ARRAY[")
 		var list []string
-		for ; len(sorted) > 0 && sorted[0].Type() == t; sorted = sorted[1:] {
+		for ; len(sorted) > 0 && sorted[0].Type() == first.Type() && cast(sorted[0]) == cast(first); sorted = sorted[1:] {
 			list = append(list, w.param(sorted[0]))
 		}
-		w.f.text(strings.Join(list, ","), "]")
-		if t == value.TypeString {
-			w.f.text("::text[]")
-		}
-		w.f.text(")")
+		w.f.text(strings.Join(list, ","), "]", cast(first), ")")
 	}
 	if withNull {
 		w.f.text(" OR NULL")

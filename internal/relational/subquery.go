@@ -23,6 +23,8 @@ type subplan struct {
 	free    []*variable
 	// singleton is the array of the current row's value, for ARRAY(...).
 	singleton *expression
+	// rounds is set if mayRound holds for a column and what is tested against it.
+	rounds bool
 
 	results map[string]*subresult // by the values of free
 	memory  reservation
@@ -34,6 +36,8 @@ type subresult struct {
 	rows  [][]value.Value
 	keys  map[string]bool
 	types []typeSet // of each column
+	// floats has the float64 of each number, if the subplan rounds.
+	floats map[float64]bool
 }
 
 func (p *planner) subplanOf(sub *subquery) *subplan {
@@ -103,7 +107,13 @@ func (s *subplan) run(r *subresult) {
 				continue
 			}
 			if r.keys == nil {
-				r.keys = map[string]bool{}
+				r.keys, r.floats = map[string]bool{}, map[float64]bool{}
+			}
+			for _, column := range s.columns {
+				if v := s.registers[column.id]; s.rounds && v.IsNumber() {
+					s.memory.grow(mapEntryBytes)
+					r.floats[v.Float()] = true
+				}
 			}
 			s.memory.grow(len(key) + mapEntryBytes)
 			r.keys[string(key)] = true
@@ -178,6 +188,7 @@ func (s *subplan) quantified(tests []*pg.Node) func() value.Value {
 	for i, test := range tests {
 		hashed = hashed && !s.reads(test).empty() && (left[i].compiled.Type == value.TypeTime) == (s.columns[i].slot.Type == value.TypeTime)
 		hashed = hashed && keysAgree(left[i].compiled, s.columns[i].slot)
+		s.rounds = s.rounds || mayRound(left[i].compiled, s.columns[i].slot)
 	}
 	mismatch := s.warnOfTypes(func() string { return s.describe(comparison) })
 	var key []byte
@@ -187,14 +198,17 @@ func (s *subplan) quantified(tests []*pg.Node) func() value.Value {
 		if hashed && r.rows != nil {
 			key = key[:0]
 			var own, others typeSet // the types of the tests, and those of the columns that differ from them
+			isNear := false
 			for i, e := range left {
 				v := e.eval()
+				isNear = isNear || s.rounds && v.IsNumber() && r.floats[v.Float()]
 				key, own, others = s.appendKey(key, e.compiled, v), own|typeOf(v), others|r.types[i]&^typeOf(v)
 			}
 			s.work(len(key))
 			switch {
 			case own&nullType == 0 && r.keys[string(key)]:
 				return value.Bool(decisive)
+			case isNear: // Only comparing can tell.
 			case own&nullType == 0 && others == 0:
 				return value.Bool(!decisive)
 			case len(left) == 1:

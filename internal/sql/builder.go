@@ -450,6 +450,9 @@ var notDistinct = &function{params: takes(tAny, tAny), result: tBool, acceptsNul
 func (b *builder) in(e *Expr, list []*Expr) *Expr {
 	// PostgreSQL gives a list of constants one type.
 	isFloat := slices.ContainsFunc(list, func(item *Expr) bool { return item.isConst() && item.Declared.Kind == Float })
+	if isFloat && e.Declared.MayBeNumeric() && !b.floating {
+		e = b.widened(e)
+	}
 	args := []*Expr{e}
 	var alternatives []*Expr
 	for _, item := range list {
@@ -457,9 +460,6 @@ func (b *builder) in(e *Expr, list []*Expr) *Expr {
 		isRounded := (isFloat || e.Declared.isFloat()) && right.isConst() && mayBeLong(right) && !b.beforeDecimal
 		if isRounded {
 			right = b.widened(right)
-		}
-		if isFloat && e.Declared.MayBeNumeric() && !b.floating {
-			left = b.widened(left)
 		}
 		needsOwnTest := isRounded || e.isStructured() || item.isStructured() || !b.inDelete && spellsArray(item)
 		if left == e && right.isConst() && len(list) > 1 && !needsOwnTest {

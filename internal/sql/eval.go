@@ -157,24 +157,22 @@ func (op Op) holds(order int) bool {
 type valueSet struct {
 	members map[value.Value]struct{}
 	types   uint8 // a bit for each value.Type present; TypeAny's stands for NULL
-	// inexact says that a member may equal a value that it is not == to.
-	inexact bool
+	// doubles and numerics have the float64s of such members, since one kind is rounded beside the other.
+	doubles, numerics map[float64]bool
 }
 
 func newValueSet(constants []*Expr) *valueSet {
-	s := &valueSet{members: make(map[value.Value]struct{}, len(constants))}
+	s := &valueSet{members: make(map[value.Value]struct{}, len(constants)), doubles: map[float64]bool{}, numerics: map[float64]bool{}}
 	for _, c := range constants {
-		member := c.Value.Canonical()
-		s.members[member] = struct{}{}
+		s.members[c.Value.Canonical()] = struct{}{}
 		s.types |= 1 << c.Value.Type()
-		s.inexact = s.inexact || mayEqualOthers(member)
+		if c.Value.IsDouble() {
+			s.doubles[c.Value.Float()] = true
+		} else if c.Value.Kind() == value.KindNumeric {
+			s.numerics[c.Value.Float()] = true
+		}
 	}
 	return s
-}
-
-// mayEqualOthers reports whether a canonical value may equal one that it is not == to.
-func mayEqualOthers(v value.Value) bool {
-	return v.Kind() == value.KindBig || v.Kind() == value.KindNumeric || v.Kind() == value.KindInterval
 }
 
 // in gives what v = a OR v = b OR ... would.
@@ -182,11 +180,11 @@ func (e *Expr) in(v value.Value, w *Warnings) value.Value {
 	if v.IsNull() {
 		return v
 	}
-	key := v.Canonical()
-	if _, found := e.set.members[key]; found {
+	_, found := e.set.members[v.Canonical()]
+	if found || v.IsDouble() && e.set.numerics[v.Float()] || v.Kind() == value.KindNumeric && e.set.doubles[v.Float()] {
 		return value.Bool(true)
 	}
-	if e.set.inexact || mayEqualOthers(key) {
+	if v.Kind() == value.KindInterval { // '1 month' equals '30 days'.
 		for _, member := range e.Args[1:] {
 			if order, ok := value.Compare(v, member.Value); ok && order == 0 {
 				return value.Bool(true)

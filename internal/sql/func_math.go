@@ -35,13 +35,7 @@ var mathFunctions = map[string]*function{
 	"round": toPlaces(math.Round, numeric.Nearest),
 	"trunc": toPlaces(math.Trunc, numeric.TowardZero),
 	"power": {params: takes(tNumber, tNumber), result: tNumber, declares: numericOrFloat(ScaleUnknown), eval: power, overNumerics: numeric.Decimal.Pow},
-	"div": {params: takes(tNumber, tNumber), result: tNumber, declares: always(numericType(0)), onNull: justNull, eval: func(a, b, _ value.Value) value.Value {
-		if b.IsZero() {
-			return value.Null
-		}
-		quotient := decimal(a)
-		return fromBig(truncRat(quotient.Quo(quotient, decimal(b))))
-	}},
+	"div":   wholeQuotient(func(v value.Value) *big.Rat { return asExact(v).Rat() }),
 	"log": {params: takes(tNumber, tNumber), result: tNumber, declares: always(numericType(ScaleUnknown)), eval: func(base, x, _ value.Value) value.Value {
 		if base.Float() <= 0 {
 			return value.Null
@@ -80,6 +74,17 @@ var mathFunctions = map[string]*function{
 	"bitand":      overInts(func(a, b int64) int64 { return a & b }),
 	"bitor":       overInts(func(a, b int64) int64 { return a | b }),
 	"bitxor":      overInts(func(a, b int64) int64 { return a ^ b }),
+}
+
+// wholeQuotient is div, for numbers that stand for what read returns.
+func wholeQuotient(read func(value.Value) *big.Rat) *function {
+	return &function{params: takes(tNumber, tNumber), result: tNumber, declares: always(numericType(0)), onNull: justNull, eval: func(a, b, _ value.Value) value.Value {
+		if b.IsZero() {
+			return value.Null
+		}
+		quotient := read(a)
+		return fromBig(truncRat(quotient.Quo(quotient, read(b))))
+	}}
 }
 
 // overReals is overFloats for a function that PostgreSQL also has for numeric.

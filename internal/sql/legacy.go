@@ -29,6 +29,7 @@ type legacyNotes struct {
 var floatingFunctions = map[string]*function{
 	"round":           floatingToPlaces(math.Round, roundRat),
 	"trunc":           floatingToPlaces(math.Trunc, truncRat),
+	"div":             wholeQuotient(decimal),
 	"to_numeric":      floatingToNumeric(15),
 	"real_to_numeric": floatingToNumeric(6),
 }

@@ -20,7 +20,7 @@ func TestKnownFields(t *testing.T) {
 		"mistaken_deletes": testMistakenDeletes, "forced_deletes": testForcedDeletes, "dry_runs": testDryRuns,
 		"unknown_fields": testUnknownFields, "qualified_names": testQualifiedNames, "qualified_deletes": testQualifiedDeletes,
 		"fields_stay_known": testFieldsStayKnown, "erase_within": testEraseWithin, "commands": testDeleteCommands,
-		"lost_digits": testDeletesThatWouldLoseDigits,
+		"lost_digits": testDeletesThatWouldLoseDigits, "long_integers": testLongIntegers,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -87,6 +87,13 @@ func testNumerics(t *testing.T, pair *Pair, r random) {
 	for _, statement := range pastFloat64 {
 		mustHaveAllDigits(t, pair, statement)
 	}
+	pair.Load(t, "thirds", "id bigint, n bigint, f float8", []Event{{"id": 1, "n": 1, "f": 2.0 / 3}, {"id": 2, "n": 2, "f": 1.0 / 3}, {"id": 3, "n": 4, "f": 0.5}})
+	for _, from := range []string{"thirds", "(SELECT * FROM thirds LIMIT 9)"} {
+		for _, rest := range []string{"JOIN thirds b ON a.n / 3.0 = b.f", "JOIN thirds b ON a.f * 1.0 = b.n / 3.0", "JOIN thirds b ON a.n / 3.0 >= b.f", "JOIN thirds b ON a.f >= b.n / 3.0",
+			"WHERE n / 3.0 IN (SELECT f FROM thirds)", "WHERE f NOT IN (SELECT n / 3.0 FROM thirds)", "WHERE f IN (1 / 3.0, 0.50)"} {
+			mustHaveAllDigits(t, pair, "SELECT a.id FROM "+from+" a "+rest)
+		}
+	}
 	pair.Load(t, "wholes", wholeColumns, r.wholeEvents(0))
 	for range *compositions {
 		depth := r.IntN(4)

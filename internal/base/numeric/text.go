@@ -54,6 +54,9 @@ func FromFloat(f float64, digits int) Decimal {
 // Float64 returns the nearest float64.
 func (d Decimal) Float64() (f float64) {
 	const exactPowers = 22
+	if d.small.hi != 0 || d.small.lo > 1<<53 {
+		d = d.Trim() // Most quotients end in zeros.
+	}
 	if d.large == nil && d.small.hi == 0 && d.small.lo <= 1<<53 && d.scale <= exactPowers {
 		f = float64(d.small.lo) / math.Pow10(d.Scale())
 	} else {

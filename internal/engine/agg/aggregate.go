@@ -332,6 +332,22 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 	return true
 }
 
+// contenders returns the rows for which a formula's float64 leaves open that its numeric is their group's best.
+func (a *extreme) contenders(s *vector.Scanner, formula *sql.Expr, rows vector.Selection, groupOf *vector.PerRow) vector.Selection {
+	l, slack, ok := s.Estimate(formula, rows)
+	if !ok {
+		return rows
+	}
+	kept, groups := s.Buffer()[:0], s.GroupsOf(groupOf, l.Rows)
+	for i, x := range l.Column.Floats {
+		g := vector.GroupAt(groups, i)
+		if loses := x*float64(a.side)+slack < a.threshold[g]; !loses || !a.best[g].IsNumber() {
+			kept = append(kept, l.Rows[i])
+		}
+	}
+	return kept
+}
+
 func (a *extreme) Append(dst []byte, how Encoding) []byte {
 	for g := range how.Groups(len(a.best)) {
 		dst = wire.AppendBool(value.AppendBinary(dst, a.best[g]), a.mixed[g])

@@ -94,6 +94,9 @@ func (f *feeder) giveByType(s *vector.Scanner, rows vector.Selection, groupOf *v
 			}
 		})
 	}
+	if best, isExtreme := f.collector.(*extreme); isExtreme && len(rest) > 0 {
+		rest = best.contenders(s, f.agg.Arg, rest, groupOf)
+	}
 	if len(rest) > 0 {
 		f.giveEvaluated(s, rest, groupOf)
 	}

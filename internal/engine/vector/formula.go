@@ -19,6 +19,8 @@ const (
 	// roundingError bounds what one operation in float64 differs by from the same in numeric, relative
 	// to its result. It is over twice the truth, which leaves room for the error of computing the bounds.
 	roundingError = 0x1p-50
+	// underflow is added to that, since errors are relative only well above zero.
+	underflow = 1e-200
 )
 
 // IsFormula reports whether e is arithmetic that Scanner.Formula can try.
@@ -54,12 +56,12 @@ func (s *Scanner) ScratchFloats(level, n int) []float64 {
 
 // Formula works out a formula for the rows, if it can. If it HasNumerics, they must have come from SplitDoubles.
 func (s *Scanner) Formula(e *sql.Expr, rows Selection) (Located, bool) {
-	l, _, ok := s.formula(e, rows)
+	l, _, ok := s.Estimate(e, rows)
 	return l, ok
 }
 
-// formula also returns the most that rounding has put any result off by.
-func (s *Scanner) formula(e *sql.Expr, rows Selection) (l Located, slack float64, ok bool) {
+// Estimate is Formula for any rows. It also returns the most that any result may be off from Eval's.
+func (s *Scanner) Estimate(e *sql.Expr, rows Selection) (l Located, slack float64, ok bool) {
 	if !s.loadNumbers(e.Slots) {
 		return Located{}, 0, false
 	}
@@ -67,7 +69,7 @@ func (s *Scanner) formula(e *sql.Expr, rows Selection) (l Located, slack float64
 	if !ok {
 		return Located{}, 0, false
 	}
-	return s.AsColumn(rows, t.floats), t.slack, true
+	return s.AsColumn(rows, t.floats), t.slack + underflow, true
 }
 
 // loadNumbers loads the slots, and reports whether they hold only numbers in this block.
@@ -203,7 +205,7 @@ type formulaComparison struct {
 }
 
 func (c *formulaComparison) Keep(s *Scanner, rows Selection) Selection {
-	l, slack, ok := s.formula(c.expr.Args[0], rows)
+	l, slack, ok := s.Estimate(c.expr.Args[0], rows)
 	if !ok || c.isRounded && anyNear(l.Column.Floats, c.expr.Args[1].Value.Float(), slack) {
 		return c.evaluated.Keep(s, rows) // Only Eval can tell whether rounding has decided.
 	}
@@ -211,7 +213,6 @@ func (c *formulaComparison) Keep(s *Scanner, rows Selection) Selection {
 }
 
 func anyNear(floats []float64, to, slack float64) bool {
-	const underflow = 1e-200 // Errors are relative only well above zero.
-	reach := 2 * (slack + math.Abs(to)*roundingError + underflow)
+	reach := 2 * (slack + math.Abs(to)*roundingError)
 	return math.IsNaN(reach) || slices.ContainsFunc(floats, func(x float64) bool { return math.Abs(x-to) <= reach })
 }
