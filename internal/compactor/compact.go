@@ -220,7 +220,7 @@ func (t *task) erase(ctx context.Context, blocks []*shard.Block) error {
 		}
 		delete(t.hiddenRows, b.ID)
 		failure = cmp.Or(failure, t.setAside(b, err))
-		if errors.Is(err, errCostly) {
+		if needsReplanning(err) {
 			break
 		}
 	}

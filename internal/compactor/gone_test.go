@@ -103,3 +103,30 @@ func testSlowJob(t *testing.T, inMerge bool) {
 		t.Errorf("%d blocks that were collected are set aside as lost", len(n.busy))
 	}
 }
+
+// V2. The search stands for a costly delete, which would run until its job timed out.
+func TestADropEndsTheSearchOfItsBlocks(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		layout, store, id := shard.Layout{Shards: 1}, blobtest.NewStore(), shard.DatasetID{Tenant: 1, Name: "d"}
+		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+		n := New(Config{Name: "c", Members: []worker.Member{{Name: "c"}}, Log: logs, Blobs: store, Layout: layout}, slog.New(slog.DiscardHandler), nil)
+		defer n.worker.Reader.Close()
+		client := writer.New(writer.Config{Log: logs, Blobs: store, Layout: layout, KeyWindow: time.Hour})
+		_, err := client.Save(t.Context(), id, 0, writer.Block{Bytes: []byte("b"), Upload: shard.Upload{Rows: 1, HeaderBytes: 1}, Batches: make([]shard.Batch, 1)})
+		time.Sleep(time.Second)
+		snap, snapErr := n.worker.Reader.AtLeast(t.Context(), 0, id, 0)
+		if err != nil || snapErr != nil {
+			t.Fatal(err, snapErr)
+		}
+		snap.Release()
+		const droppedAfter = 10 * time.Second
+		time.AfterFunc(droppedAfter, func() { _, _ = n.client.Append(t.Context(), 0, &shard.Purge{Dataset: id}) })
+		ctx, cancel := context.WithTimeout(t.Context(), jobTimeout)
+		defer cancel()
+		job, began := task{Node: n, dataset: id, snap: snap, slow: true}, time.Now()
+		_ = job.metered(ctx, snap.Blocks[0], new(block.Header), func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() })
+		if took := time.Since(began); took < droppedAfter || took > droppedAfter+2*time.Second {
+			t.Errorf("the search ended after %v", took)
+		}
+	})
+}

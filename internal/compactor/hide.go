@@ -2,8 +2,10 @@ package compactor
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/replay"
@@ -16,6 +18,15 @@ const maxConditionBytes = 12 << 20
 
 // vectorTimeout is how long a deletion vector is waited for.
 const vectorTimeout = 5 * time.Second
+
+// removalPoll is how often a search sees whether its block is still live. It may have minutes to go.
+const removalPoll = time.Second
+
+// errRemoved ends a job, whose other blocks are then planned again.
+var errRemoved = errors.New("the block was removed while it was searched")
+
+// needsReplanning reports whether a job has stopped without failing.
+func needsReplanning(err error) bool { return errors.Is(err, errCostly) || errors.Is(err, errRemoved) }
 
 // searchAhead finds the hidden rows of a slow job's first blocks before it takes any
 // memory, and returns those blocks. The rest are left to another job.
@@ -78,7 +89,17 @@ func (t *task) columnsOf(header *block.Header, from engine.Columns) engine.Block
 
 // metered runs a search of b on a processor, or in the slow queue. Outside that queue it
 // ends with errCostly once the job has searched for longer than its rows should take.
+// In either it ends with errRemoved once b is gone.
 func (t *task) metered(ctx context.Context, b *shard.Block, header *block.Header, work func(context.Context) error) (err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for beat.Sleep(ctx, removalPoll) {
+			if now, _ := t.current(); now.Block(b.ID) == nil {
+				cancel(errRemoved)
+			}
+		}
+	}()
 	exceeded := func() error {
 		t.markSlow(t.dataset)
 		if t.slow {
@@ -101,6 +122,9 @@ func (t *task) metered(ctx context.Context, b *shard.Block, header *block.Header
 		withNiceness(t.cfg.Yield, backgroundNiceness, func() { err = catchPanic(limited) })
 	} else {
 		err = t.compute(ctx, header.TextBytes, limited)
+	}
+	if err != nil && context.Cause(ctx) == errRemoved {
+		return errRemoved
 	}
 	return err
 }

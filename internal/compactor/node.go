@@ -295,8 +295,8 @@ func (n *Node) take(j *job) bool {
 }
 
 func (n *Node) finish(j job, err error) {
-	if errors.Is(err, errCostly) {
-		err = nil // it is planned again, for the slow queue
+	if needsReplanning(err) {
+		err = nil
 	}
 	n.mu.Lock()
 	switch {

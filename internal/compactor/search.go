@@ -3,7 +3,6 @@ package compactor
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -38,7 +37,7 @@ func (t *task) saveVectors(ctx context.Context, blocks []*shard.Block, helped bo
 	var failure error
 	began := time.Now()
 	for _, b := range blocks {
-		if len(out.Record.Blocks) > 0 && time.Since(began) > t.policy.Fresh/2 || len(out.Blob) > maxVectorBytes || errors.Is(failure, errCostly) {
+		if len(out.Record.Blocks) > 0 && time.Since(began) > t.policy.Fresh/2 || len(out.Blob) > maxVectorBytes || needsReplanning(failure) {
 			break
 		}
 		failure = cmp.Or(failure, t.setAside(b, t.searchBlock(ctx, b, &out)))
