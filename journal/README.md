@@ -80,6 +80,7 @@ These are one story, oldest first.
 | [Compaction against deletes](compaction-against-deletes.md) | A compaction commits past a delete, and is not redone. | Stands. Its schedule of erasure was **replaced** by the next page. |
 | [Lazy erasure](lazy-erasure.md) | Erase within a set time, a week by default, and the delete's text too. | Stands. |
 | [Deletion vectors](deletion-vectors.md) | Search for a delete's rows once, and save them. Regrouping blocks was tried and removed. | Stands. |
+| [Proving erasure](proving-erasure.md) | A delete is listed until every blob node has erased it. Only names that may be data are forgotten. | Stands. |
 | [Trimming and collection](trimming-and-collection.md) | One floor in the shard's state, from checkpoints and pins. | Stands. |
 | [Long histories](long-histories.md) | A two-level blob index, and digests computed in pieces. | Its pace of erasure was **replaced** by lazy erasure, and queries now have an index by time. |
 | [Two weeks of one tenant](two-weeks.md) | Share the building of long views, and the search for a delete's rows, between query nodes. | Stands. A delete's cost still grows with history. |

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // MaxObjectBytes bounds one object.
@@ -31,6 +32,9 @@ type Store interface {
 	List(ctx context.Context, prefix, after string, limit int) (Listing, error)
 	// Delete removes objects. Names that are already gone are no error.
 	Delete(ctx context.Context, names []string) error
+	// Erase returns nil once no disk has the bytes of the objects under a shard's prefix that
+	// its node has deleted. It needs every node. They would otherwise go within minutes.
+	Erase(ctx context.Context, prefix string) error
 }
 
 // Advisor is a Store to which some names are cheaper to write than others.
@@ -81,6 +85,11 @@ type Listing struct {
 	More bool
 	// Incomplete is set if objects in this range may have been left out.
 	Incomplete bool
+	// Partial is set if any node did not answer. That one may hold the only copy of a put that failed.
+	Partial bool
+	// OldestArrival is the oldest era among all the names that were put in the last few minutes, or zero.
+	// S3 tells none, but it refuses a request that was signed over 15 minutes ago.
+	OldestArrival shard.Era
 }
 
 // Member is one node of our own blob service.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,7 +18,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // The worker's calls wait for the silent shard, so they are the first to reach it once the loss is accepted.
@@ -104,21 +104,18 @@ func TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure(t *testing
 	}
 }
 
-// CM8. Pages of ten names, and a limit of as many, stand for a store that is too large to be searched every few minutes.
+// CM8. Pages of ten names stand for a large store.
 func TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure(t *testing.T) {
-	isolate.ExpectFailure(t, "CM8", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			s := newOneShard(t, nil)
-			for range 20 {
-				s.mustSave(10, 0)
-			}
-			s.config.Blobs = shortPages{s.store}
-			n := New(s.config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
-			n.timing.smallStore = 10
-			defer (&afterALoss{T: t}).run(n)()
-			time.Sleep(time.Hour + 5*time.Second)
-			s.mustCollect(s.mustOrphan(time.Hour), orphanBound)
-		})
+	simtime.Test(t, func(t *testing.T) {
+		s := newOneShard(t, nil)
+		for range 20 {
+			s.mustSave(10, 0)
+		}
+		s.config.Blobs = shortPages{s.store}
+		n := New(s.config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+		defer (&afterALoss{T: t}).run(n)()
+		time.Sleep(time.Hour + 5*time.Second)
+		s.mustCollect(s.mustOrphan(time.Hour), orphanBound)
 	})
 }
 
@@ -126,4 +123,46 @@ type shortPages struct{ blob.Store }
 
 func (s shortPages) List(ctx context.Context, prefix, after string, limit int) (blob.Listing, error) {
 	return s.Store.List(ctx, prefix, after, min(limit, 10))
+}
+
+// withANodeAway lists nothing while away is set. It counts the pages of whole searches.
+type withANodeAway struct {
+	blob.Store
+	away     atomic.Bool
+	searches atomic.Int64
+}
+
+func (s *withANodeAway) List(ctx context.Context, prefix, after string, limit int) (blob.Listing, error) {
+	if s.away.Load() {
+		return blob.Listing{Partial: true}, nil
+	}
+	if after != "" && shard.EraOfName(after) <= 1 {
+		s.searches.Add(1)
+	}
+	return s.Store.List(ctx, prefix, after, limit)
+}
+
+// CM8. A search of the whole store stands for one that takes too long, so only a worker that knows no better may begin one.
+func TestTheOrphanOfANodeThatWasAwayForDaysGoesInTime(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		simtime.Test(t, func(t *testing.T) {
+			s := newOneShard(t, nil)
+			store := &withANodeAway{Store: s.store}
+			s.config.Blobs = store
+			s.mustSave(10, 0)
+			n := New(s.config, slog.New(slog.DiscardHandler), prometheus.NewRegistry())
+			n.timing.orphans = 1000 * time.Hour
+			store.away.Store(restart)
+			defer (&afterALoss{T: t}).run(n)()
+			time.Sleep(5 * time.Minute)
+			store.away.Store(true)
+			orphan := s.mustOrphan(map[bool]time.Duration{true: 48 * time.Hour}[restart])
+			time.Sleep(time.Hour)
+			store.away.Store(false)
+			s.mustCollect(orphan, orphanBound)
+			if searches := store.searches.Load(); searches > 0 && !restart {
+				t.Errorf("the whole store was searched %d times", searches)
+			}
+		})
+	}
 }

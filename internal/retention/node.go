@@ -56,8 +56,6 @@ type timing struct {
 	expireShare time.Duration
 	orphans     time.Duration // between searches for orphans
 	recent      time.Duration // between searches for recent ones, if that is not often enough: see recent.go
-	late        time.Duration // between searches for those that turn up later still, in a store of up to smallStore blobs
-	smallStore  int
 	audit       time.Duration // between audits of one shard's blocks
 	auditRest   time.Duration // before each page that an audit lists
 	shrink      time.Duration // how long load must stay low before a dataset shrinks
@@ -67,7 +65,7 @@ var (
 	defaultTiming = timing{
 		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, grace: 2 * time.Minute,
 		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, recent: time.Minute, shrink: 30 * time.Minute,
-		audit: 20 * time.Second, auditRest: 250 * time.Millisecond, late: 2 * time.Minute, smallStore: 500_000,
+		audit: 20 * time.Second, auditRest: 250 * time.Millisecond,
 	}
 	hurryTiming = timing{
 		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, grace: 8 * time.Second,
@@ -134,6 +132,8 @@ type Node struct {
 	lastCollected map[logtypes.Shard]shard.Garbage
 	// uncollected has the shards whose last try at deleting garbage failed.
 	uncollected map[logtypes.Shard]failedCollection
+	// erasures has those that have begun. Each belongs to its shard's chore.
+	erasures map[logtypes.Shard]*erasure
 }
 
 // chore is work that is not started twice at once.
@@ -164,6 +164,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		notBefore:     map[chore]time.Time{},
 		lastCollected: map[logtypes.Shard]shard.Garbage{},
 		uncollected:   map[logtypes.Shard]failedCollection{},
+		erasures:      map[logtypes.Shard]*erasure{},
 	}
 	n.resizes.WithLabelValues("grow")
 	n.resizes.WithLabelValues("shrink")
@@ -242,7 +243,6 @@ func (n *Node) Run(ctx context.Context) error {
 	defer n.running.Store(false)
 	n.work.Go(func() { n.searchForOrphans(ctx) })
 	n.work.Go(func() { n.searchForRecentOrphans(ctx) })
-	n.work.Go(func() { n.searchForLateOrphans(ctx) })
 	n.work.Go(func() { n.auditBlocks(ctx) })
 
 	ticker := time.NewTicker(tick)
@@ -343,19 +343,20 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 	} else if dueByResult(collect, true, first, v.Released) {
 		n.start(ctx, collect, func(ctx context.Context) error { return n.collect(ctx, v) })
 	}
+	erase := chore{what: "erase", shard: v.Shard}
+	if through := erasable(v).through; through == 0 {
+		delete(n.overdue, erase)
+	} else if dueByResult(erase, true, through, v.Released) {
+		n.start(ctx, erase, func(ctx context.Context) error { return n.finishErasure(ctx, erase, v) })
+	}
 }
 
-// firstCollectable returns the position of something that a collection would remove, or zero. That may be just a delete's text.
-func firstCollectable(v worker.View) (first logtypes.Position) {
+// firstCollectable returns the position of something that a collection would remove, or zero.
+func firstCollectable(v worker.View) logtypes.Position {
 	if i := slices.IndexFunc(v.Garbage, func(g shard.Garbage) bool { return g.Removed <= v.Floor }); i >= 0 {
 		return v.Garbage[i].Removed
 	}
-	for _, d := range v.Datasets {
-		if len(d.Retired) > 0 && d.Retired[0].At <= v.Floor {
-			first = max(first, d.Retired[0].At)
-		}
-	}
-	return first
+	return 0
 }
 
 // overdue says since when a chore has been due, with its result still at one position.
@@ -389,7 +390,7 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 	most := maxChores
 	if c.what == "resize" || c.what == "settle" {
 		most *= 2
-	} else if c.what == lookForADrop { // these may all be waiting for one home that is down
+	} else if c.what == lookForADrop || c.what == "erase" { // these may all be waiting for one node that is down
 		most /= 2
 	}
 	if len(n.chores) >= most {

@@ -201,7 +201,7 @@ func (n *Node) collect(ctx context.Context, v worker.View) error {
 		n.lastCollected[v.Shard] = batch[len(batch)-1]
 		n.mu.Unlock()
 	}
-	_, err := n.append(ctx, v.Shard, &shard.Collected{Through: through})
+	_, err := n.append(ctx, v.Shard, &shard.Collected{Through: through, KeepRetired: true})
 	if err == nil {
 		n.mu.Lock()
 		delete(n.lastCollected, v.Shard)

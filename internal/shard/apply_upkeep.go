@@ -67,7 +67,9 @@ func (r *Collected) apply(c *Catalog) Verdict {
 	}
 	c.Garbage = without(c.Garbage, func(g Garbage) bool { return g.Removed <= r.Through })
 	for id, d := range c.datasets {
-		c.dropRetired(id, d, r.Through)
+		if !r.KeepRetired {
+			c.dropRetired(id, d, r.Through)
+		}
 		d.hidden = without(d.hidden, func(h hiddenBlock) bool { return h.at <= r.Through })
 	}
 	return Verdict{}

@@ -109,13 +109,16 @@ func (c *Catalog) Datasets() []DatasetID {
 }
 
 // Orphans returns those of the given blobs that nothing refers to or ever can.
-func (c *Catalog) Orphans(blobs []BlobID) []BlobID {
+func (c *Catalog) Orphans(blobs []BlobID) []BlobID { return c.unnamed(blobs, c.OpenEra) }
+
+// unnamed returns those of the blobs, from before an era, that the catalog does not name.
+func (c *Catalog) unnamed(blobs []BlobID, before Era) []BlobID {
 	if len(blobs) == 0 {
 		return nil
 	}
 	suspects := make(map[BlobID]bool, len(blobs))
 	for _, b := range blobs {
-		suspects[b] = b.Era < c.OpenEra
+		suspects[b] = b.Era < before
 	}
 	// A log node serves nothing else meanwhile. The blobs are a page of a sorted listing, so
 	// nearly all that the catalog names is of other eras, which is quicker to see than to look up.

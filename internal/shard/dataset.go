@@ -183,9 +183,11 @@ type Dataset struct {
 	// keepsFields is set by every record of this build that can remove the last block.
 	// Earlier builds forgot Fields with that block, and their records replay as they did.
 	keepsFields bool
-	fieldsSince logtypes.Position // the record that started Fields; zero if empty
+	fieldsSince logtypes.Position // since when no field has been doubted or dropped; zero before the first batch
 	opened      []logtypes.Shard  // givers whose keys have arrived in this Route.Change
 	forgotten   logtypes.Position // the latest delete dropped from Deletes
+	// doubtedFields, ascending, are among Fields, and no batch since fieldsSince has had them: see ForgetFields.
+	doubtedFields []string
 	// hidden lists blocks that left because all their rows were deleted, so
 	// that a compaction which read them can still commit.
 	hidden []hiddenBlock // by ID
@@ -288,6 +290,10 @@ func (d *Dataset) whollyExpired(b *Block) bool { return d.ExpiredIn(b) && b.MaxT
 
 // addFields merges a sorted list into Fields.
 func (d *Dataset) addFields(fields []Field) {
+	if len(fields) == 0 {
+		return
+	}
+	d.liftDoubts(fields)
 	var added []Field
 	merged, shared := d.Fields, true
 	for _, f := range fields {
@@ -324,5 +330,5 @@ func (d *Dataset) tidy(at logtypes.Position) {
 }
 
 func (d *Dataset) forgetFields() {
-	d.Fields, d.FieldsTruncated, d.fieldsSince = nil, false, 0
+	d.Fields, d.FieldsTruncated, d.fieldsSince, d.doubtedFields = nil, false, 0, nil
 }

@@ -217,6 +217,8 @@ type AskUnerased struct {
 
 	// Deletes have only their Time, Where and Origin.
 	Deletes []Predicate
+	// HadEvents is false if the shard has had none since the last drop.
+	HadEvents bool
 }
 
 func (q *AskUnerased) ask(c *codec.Codec) {
@@ -226,6 +228,7 @@ func (q *AskUnerased) ask(c *codec.Codec) {
 
 func (q *AskUnerased) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
+	q.HadEvents = d.fieldsSince != 0
 	for _, r := range d.Retired {
 		q.Deletes = append(q.Deletes, r.Predicate)
 	}
@@ -234,6 +237,7 @@ func (q *AskUnerased) answer(m *Machine) {
 }
 
 func (q *AskUnerased) reply(c *codec.Codec) {
+	c.Flag(&q.HadEvents)
 	codec.List(c, &q.Deletes, func(c *codec.Codec, p *Predicate) {
 		codec.Signed(c, &p.Time)
 		c.Text(&p.Where)

@@ -16,7 +16,7 @@ const (
 )
 
 // Retired is a delete that no live block needs any more. The blocks that had its
-// rows are garbage, and it is kept until they have been collected.
+// rows are garbage, and it is kept until their bytes have left the disks.
 type Retired struct {
 	Predicate
 	At logtypes.Position

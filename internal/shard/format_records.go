@@ -187,10 +187,13 @@ func (r *Expire) code(c *codec.Codec) {
 	c.Sections(codec.FlagSection(tagKeepFields, &r.KeepFields), codec.FlagSection(tagUnlessUnreconciled, &r.UnlessUnreconciled), witnessedSection(&r.Witnessed))
 }
 
-func (r *Enlist) code(c *codec.Codec)    { r.Dataset.code(c) }
-func (r *Purge) code(c *codec.Codec)     { r.Dataset.code(c) }
-func (*Mark) code(*codec.Codec)          {}
-func (r *Collected) code(c *codec.Codec) { codec.Number(c, &r.Through) }
+func (r *Enlist) code(c *codec.Codec) { r.Dataset.code(c) }
+func (r *Purge) code(c *codec.Codec)  { r.Dataset.code(c) }
+func (*Mark) code(*codec.Codec)       {}
+func (r *Collected) code(c *codec.Codec) {
+	codec.Number(c, &r.Through)
+	c.Sections(codec.FlagSection(tagKeepRetired, &r.KeepRetired))
+}
 
 func (r *Reexpire) code(c *codec.Codec) {
 	r.Dataset.code(c)

@@ -62,6 +62,7 @@ func (d *Dataset) sections() []codec.Section {
 			})
 		}),
 		codec.Optional(tagHastened, d.Hastened != 0, func(c *codec.Codec) { codec.Number(c, &d.Hastened) }),
+		d.doubtedFieldsSection(),
 	)
 	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section()))
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
@@ -85,10 +86,13 @@ type AskCatalog struct {
 
 // AskOrphans asks which blobs can be deleted: see [Catalog.Orphans].
 type AskOrphans struct {
-	Blobs []BlobID
+	Blobs      []BlobID
+	OpenBefore Era
 
 	Orphans []BlobID
 	OpenEra Era
+	// Uncommitted says that some blob of an open era below OpenBefore would be an orphan if that era were closed.
+	Uncommitted bool
 }
 
 // AskBacklog asks how far compaction is behind.
@@ -260,15 +264,22 @@ func (q *AskCatalog) reply(c *codec.Codec) {
 	c.Raw(q.Digest[:])
 }
 
-func (q *AskOrphans) ask(c *codec.Codec) { codec.List(c, &q.Blobs, codeBlob) }
+func (q *AskOrphans) ask(c *codec.Codec) {
+	codec.List(c, &q.Blobs, codeBlob)
+	codec.Number(c, &q.OpenBefore)
+}
 
 func (q *AskOrphans) answer(m *Machine) {
+	if c := m.catalog; q.OpenBefore > c.OpenEra {
+		q.Uncommitted = slices.ContainsFunc(c.unnamed(q.Blobs, q.OpenBefore), func(b BlobID) bool { return b.Era >= c.OpenEra })
+	}
 	q.Orphans, q.OpenEra = m.withoutHeld(m.catalog.Orphans(q.Blobs)), m.catalog.OpenEra
 }
 
 func (q *AskOrphans) reply(c *codec.Codec) {
 	codec.List(c, &q.Orphans, codeBlob)
 	codec.Number(c, &q.OpenEra)
+	c.Flag(&q.Uncommitted)
 }
 
 func (q *AskBacklog) ask(c *codec.Codec) { codec.Number(c, &q.Tenant) }

@@ -65,6 +65,7 @@ var kinds = [256]kindInfo{
 	62: record[ReconcileSources](logtypes.Reclaims),
 
 	52: record[ForgetEnds](logtypes.Removes),
+	53: record[ForgetFields](logtypes.Reclaims),
 
 	128: question[AskMetadata](),
 	129: question[AskHandover](),

@@ -162,7 +162,7 @@ func (m *Machine) judge(record Record) Verdict {
 			return void(Stale)
 		}
 	case *Collected:
-		if r.Through <= c.Floor {
+		if r.Through <= c.Floor && !r.KeepRetired {
 			m.forgetRetired(r.Through)
 		}
 	case *Purge:

@@ -155,6 +155,16 @@ func (b BlobID) Name(s logtypes.Shard) string {
 	return fmt.Sprintf("%s%05x/%08x/%x", BlobPrefix, uint32(s), uint32(b.Era), b.Unique[:])
 }
 
+// EraOfName returns the era in a blob's name, or zero for another name. It is far cheaper than ParseBlobName.
+func EraOfName(name string) Era {
+	const from, to = len(BlobPrefix + "00000/"), len(BlobPrefix + "00000/00000000")
+	if len(name) < to || !strings.HasPrefix(name, BlobPrefix) {
+		return 0
+	}
+	era, _ := strconv.ParseUint(name[from:to], 16, 32)
+	return Era(era)
+}
+
 // ParseBlobName undoes [BlobID.Name].
 func ParseBlobName(name string) (s logtypes.Shard, b BlobID, ok bool) {
 	parts := strings.Split(name, "/")

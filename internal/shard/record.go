@@ -270,7 +270,11 @@ type Release struct {
 }
 
 // Collected says that garbage removed at or below Through has been deleted.
-type Collected struct{ Through logtypes.Position }
+type Collected struct {
+	Through logtypes.Position
+	// KeepRetired leaves the retired deletes listed, since their events' bytes may still be on the disks.
+	KeepRetired bool
+}
 
 // Receipt is what a shard remembers of a keyed batch.
 type Receipt struct {

@@ -62,6 +62,8 @@ const (
 	tagKeepsEqual         codec.Tag = 92
 	tagSources            codec.Tag = 110
 
-	tagWithStarts codec.Tag = 100
-	tagRepeatFor  codec.Tag = 101
+	tagWithStarts    codec.Tag = 100
+	tagRepeatFor     codec.Tag = 101
+	tagKeepRetired   codec.Tag = 102
+	tagDoubtedFields codec.Tag = 103
 )

@@ -202,7 +202,7 @@ func (w *world) collect() {
 			delete(w.blobs, g.Blob)
 		}
 	}
-	w.append(w.home, &Collected{c.Floor})
+	w.append(w.home, &Collected{Through: c.Floor})
 	for b := range w.blobs {
 		if len(c.Orphans([]BlobID{b})) > 0 {
 			delete(w.blobs, b)

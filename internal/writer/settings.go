@@ -409,7 +409,11 @@ func (c *Client) Narrow(ctx context.Context, id shard.DatasetID, s shard.Metadat
 		err := forEach(c.Layout.ReadSet(id, span)[from:], func(i int, at logtypes.Shard) error {
 			q := shard.AskMetadata{Dataset: id}
 			_, err := shard.Ask(ctx, c.Log, at, &q)
-			inUse[i] = q.Blocks > 0
+			unerased := shard.AskUnerased{Dataset: id} // only the read set's deletes are listed
+			if err == nil && q.Blocks == 0 {
+				_, err = shard.Ask(ctx, c.Log, at, &unerased)
+			}
+			inUse[i] = q.Blocks > 0 || unerased.HadEvents && len(unerased.Deletes) > 0
 			return err
 		})
 		if err != nil {

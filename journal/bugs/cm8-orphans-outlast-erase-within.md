@@ -1,10 +1,11 @@
 # CM8: Deleted events outlasted erase_within in an upload that had never committed
 
-- Status: partly fixed
+- Status: fixed
 - Kind: security
-- Test: `TestAnUploadThatNeverCommittedGoesInTimeForTheShortestErasure`, `TestAnUploadThatTurnsUpAnHourLateGoesInTimeForTheShortestErasure`, `TestTheSearchForRecentOrphansSkipsOtherEras` and `TestTheSearchForRecentOrphansLeavesGivenUpBlocks` in internal/retention; `TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure` there is expected to fail
-- Cost: an upload must be committed within 2 minutes, not 5, or is made again; up to three workers each list about a page for each shard every minute, and a store of up to 500,000 blobs whole every 2 minutes, which is up to about ten times the listing of before (S3 charges for it)
-- Known issue: An upload that never committed may have copies of deleted events. If the store has over 500,000 blobs (or had, in the last 6 hours) and the upload turns up more than 30 minutes after it was named, as from a node that was paused or away for that long, or if it was named in the minutes around an accepted loss, it waits for the search of the whole store. Its bytes then stay for 15 minutes more (25 in an idle shard, and several times that while the first retention worker is down) and the time that the search takes, which can outlast a short `erase_within`. No query sees them. If the deadline is binding, set `erase_within` that much shorter than it.
+- Test: those in internal/retention/eras_test.go and recent_test.go
+- Cost: A search of the recent eras each minute, and of older ones after a late upload or a blob node's return
+
+[The store now tells of late uploads](../proving-erasure.md#uploads-that-turn-up-late). That has replaced the search of small stores, and closed the gap, that this page describes.
 
 **How it showed.** An ingest node was killed during an upload, and the batch was sent again. Once the cluster was whole, one of its events was deleted, under an `erase_within` of 10 minutes. After 13 minutes it was still on all three blob nodes. That breaks promise 75.
 

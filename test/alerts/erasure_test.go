@@ -2,6 +2,7 @@ package alerts
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io/fs"
 	"net/http"
@@ -18,14 +19,19 @@ import (
 // fileWith returns a node's file that has the text, or "".
 func fileWith(c *harness.Cluster, text string) (found string) {
 	for _, n := range c.Nodes {
-		_ = filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, _ error) error {
-			content, _ := os.ReadFile(path)
-			if bytes.Contains(content, []byte(text)) {
-				found = path
-			}
-			return nil // a running node may remove files
-		})
+		found = cmp.Or(found, fileOf(n, text))
 	}
+	return found
+}
+
+func fileOf(n *harness.Node, text string) (found string) {
+	_ = filepath.WalkDir(n.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path)
+		if bytes.Contains(content, []byte(text)) {
+			found = path
+		}
+		return nil // a running node may remove files
+	})
 	return found
 }
 

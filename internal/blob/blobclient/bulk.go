@@ -65,10 +65,6 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 	// Twice a node's fair share nearly always fills the page.
 	share := 2*min(limit, 1<<20)*v.Replicas/len(v.nodes) + 16
 	req := protocol.List{Prefix: prefix, After: after, Limit: min(limit, share, protocol.MaxNames)}.Encode()
-	requests := map[placement.Node][]byte{}
-	for n := range v.nodes {
-		requests[placement.Node(n)] = req
-	}
 
 	var pages []protocol.ListReply
 	var errs []error
@@ -77,7 +73,7 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 	ctx, cancel := context.WithTimeout(parent, protocol.SearchTimeout)
 	defer cancel()
 	began := time.Now()
-	c.gather(ctx, v, protocol.MethodList, requests, func(_ placement.Node, b []byte, err error) {
+	c.gather(ctx, v, protocol.MethodList, v.toAll(req), func(_ placement.Node, b []byte, err error) {
 		var page protocol.ListReply
 		if err == nil {
 			page, err = protocol.DecodeListReply(b)
@@ -98,7 +94,7 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 		return blob.Listing{}, unavailable("list "+prefix, errs)
 	}
 	listing := merge(pages, limit)
-	listing.Incomplete = !complete()
+	listing.Incomplete, listing.Partial = !complete(), len(pages) < len(v.nodes)
 	return listing, nil
 }
 
@@ -107,6 +103,7 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 func merge(pages []protocol.ListReply, limit int) (listing blob.Listing) {
 	for _, page := range pages {
 		listing.Names = append(listing.Names, page.Names...)
+		listing.OldestArrival = blob.EarlierEra(listing.OldestArrival, page.OldestArrival)
 	}
 	slices.Sort(listing.Names)
 	listing.Names = slices.Compact(listing.Names)
@@ -207,4 +204,27 @@ func (v *view) deleteTargets(g placement.Group) []placement.Node {
 		}
 	}
 	return targets
+}
+
+// Erase implements blob.Store.
+func (c *Client) Erase(ctx context.Context, prefix string) error {
+	v := c.view.Load()
+	var errs []error
+	c.gather(ctx, v, protocol.MethodErase, v.toAll([]byte(prefix)), func(_ placement.Node, _ []byte, err error) {
+		if err != nil {
+			errs = append(errs, err)
+		}
+	}, func() bool { return false })
+	if len(errs) > 0 {
+		return unavailable("erase "+prefix, errs)
+	}
+	return nil
+}
+
+func (v *view) toAll(req []byte) map[placement.Node][]byte {
+	requests := map[placement.Node][]byte{}
+	for n := range v.nodes {
+		requests[placement.Node(n)] = req
+	}
+	return requests
 }

@@ -214,6 +214,9 @@ func (s *Store) ListSizes(ctx context.Context, prefix, after string, limit int) 
 	return page, sizes, nil
 }
 
+// Erase implements blob.Store. When a deleted object's bytes go is up to the service.
+func (*Store) Erase(context.Context, string) error { return nil }
+
 // Delete implements blob.Store.
 func (s *Store) Delete(ctx context.Context, names []string) error {
 	if err := blob.CheckNames(names); err != nil {

@@ -19,6 +19,7 @@ func (s *Server) newRPCServer() *rpc.Server {
 		protocol.MethodGet:       s.handleGet,
 		protocol.MethodList:      s.handleList,
 		protocol.MethodDelete:    s.handleDelete,
+		protocol.MethodErase:     s.handleErase,
 		protocol.MethodRetract:   s.handleRetract,
 		protocol.MethodMembers:   s.handleMembers,
 		protocol.MethodCompare:   s.handleCompare,
@@ -80,6 +81,7 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 		results[i] = o.Err
 		if o.Err == nil {
 			s.metrics.storedCopies.Inc()
+			s.arrivals.Note(o.Name)
 		} else if o.Err != protocol.ErrOldList { // which is routine, and is sent again
 			s.metrics.refusedCopies.Inc()
 		}
@@ -161,7 +163,7 @@ func (s *Server) handleList(_ context.Context, req []byte) (rpc.Reply, error) {
 	}
 	before := s.syncState()
 	entries := s.volume.List(m.Prefix, m.After, m.Limit+1)
-	reply := protocol.ListReply{SyncState: s.syncStateSince(before), More: len(entries) > m.Limit}
+	reply := protocol.ListReply{SyncState: s.syncStateSince(before), More: len(entries) > m.Limit, OldestArrival: s.arrivals.Oldest()}
 	for _, e := range entries[:min(len(entries), m.Limit)] {
 		reply.Names = append(reply.Names, e.Name)
 	}
@@ -178,6 +180,17 @@ func (s *Server) handleDelete(_ context.Context, req []byte) (rpc.Reply, error) 
 		return rpc.Reply{}, protocol.ErrOldList
 	}
 	return rpc.Reply{}, nil
+}
+
+func (s *Server) handleErase(ctx context.Context, prefix []byte) (rpc.Reply, error) {
+	// Calls wait here, where one that is given up leaves, and not behind a slow disk.
+	select {
+	case s.erasing <- struct{}{}:
+		defer func() { <-s.erasing }()
+		return rpc.Reply{}, s.volume.Erase(string(prefix))
+	case <-ctx.Done():
+		return rpc.Reply{}, ctx.Err()
+	}
 }
 
 func (s *Server) handleMembers(context.Context, []byte) (rpc.Reply, error) {

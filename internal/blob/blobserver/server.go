@@ -111,6 +111,10 @@ type Server struct {
 	handedOffFrom atomic.Pointer[time.Time]
 
 	smallPuts, largePuts, mediumReads, largeReads gate
+
+	arrivals blob.Arrivals
+	// erasing is held during a call to erase.
+	erasing chan struct{}
 }
 
 // New reads the node's disk. The registerer may be nil.
@@ -125,7 +129,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{cfg: cfg, pace: cfg.pace(), logger: logger, handOffNow: make(chan struct{}, 1)}
+	s := &Server{cfg: cfg, pace: cfg.pace(), logger: logger, handOffNow: make(chan struct{}, 1), erasing: make(chan struct{}, 1)}
 	s.handedOffFrom.Store(new(time.Time))
 	s.volume, err = volume.Open(volume.Config{Dir: cfg.Dir, EraseAfter: s.pace.EraseAfter}, logger)
 	if err != nil {

@@ -36,6 +36,7 @@ type Store struct {
 	objects       map[string][]byte
 	before, after Hook
 	listVersion   logtypes.Position
+	arrivals      blob.Arrivals
 }
 
 var _ blob.Store = (*Store)(nil)
@@ -110,6 +111,7 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 			return fmt.Errorf("%w: %s", blob.ErrConflict, name)
 		}
 		s.objects[name] = bytes.Clone(data)
+		s.arrivals.Note(name)
 		return nil
 	})
 }
@@ -142,7 +144,7 @@ func (s *Store) List(ctx context.Context, prefix, after string, limit int) (blob
 	if err := blob.CheckLimit(limit); err != nil {
 		return blob.Listing{}, err
 	}
-	var page blob.Listing
+	page := blob.Listing{OldestArrival: s.arrivals.Oldest()}
 	err := s.do(ctx, List, prefix, func() error {
 		for name := range s.objects {
 			if name > after && strings.HasPrefix(name, prefix) {
@@ -177,3 +179,6 @@ func (s *Store) Delete(ctx context.Context, names []string) error {
 	}
 	return nil
 }
+
+// Erase implements blob.Store.
+func (*Store) Erase(ctx context.Context, _ string) error { return ctx.Err() }

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // The methods that clients call. Nodes call MethodGet too.
@@ -21,6 +22,7 @@ const (
 	MethodGet     = "blob.get"     // Get, answered by GetReply
 	MethodList    = "blob.list"    // List, answered by ListReply
 	MethodDelete  = "blob.delete"  // Delete
+	MethodErase   = "blob.erase"   // a prefix
 	MethodRetract = "blob.retract" // Retract
 	MethodMembers = "blob.members" // nothing, answered by Members
 )
@@ -250,17 +252,19 @@ type ListReply struct {
 	SyncState SyncState
 	Names     Names
 	More      bool
+	// OldestArrival is as in blob.Listing.
+	OldestArrival shard.Era
 }
 
 // Encode returns the message's bytes.
 func (m ListReply) Encode() []byte {
-	return wire.AppendBool(m.Names.append(m.SyncState.append(nil)), m.More)
+	return wire.AppendUvarint(wire.AppendBool(m.Names.append(m.SyncState.append(nil)), m.More), m.OldestArrival)
 }
 
 // DecodeListReply is the inverse of Encode.
 func DecodeListReply(b []byte) (ListReply, error) {
 	r := wire.NewReader(b)
-	m := ListReply{SyncState: readSyncState(r), Names: readNames(r), More: r.Bool()}
+	m := ListReply{SyncState: readSyncState(r), Names: readNames(r), More: r.Bool(), OldestArrival: shard.Era(r.Uvarint32())}
 	if m.More && len(m.Names) == 0 {
 		r.Fail()
 	}

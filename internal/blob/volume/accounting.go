@@ -44,6 +44,8 @@ type segment struct {
 	unerased              []extent
 	marked                int
 	firstDeath, lastDeath time.Time
+	// areas has that of each record in unerased.
+	areas []area
 	// unaccounted is set if the file may hold bytes that we cannot account for, and
 	// so could not erase. Such a segment is rewritten.
 	unaccounted bool
@@ -119,7 +121,7 @@ func (v *Volume) markDead(name string, at location) {
 		v.toRemove = append(v.toRemove, at.file)
 	} else if seg := v.segments[at.file]; seg != nil {
 		seg.noteDeath(v.cfg.Now())
-		seg.unerased = append(seg.unerased, extentOf(name, at))
+		seg.unerased, seg.areas = append(seg.unerased, extentOf(name, at)), append(seg.areas, areaOf(name))
 		v.unmarked[seg] = struct{}{}
 	}
 }

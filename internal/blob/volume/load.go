@@ -191,7 +191,7 @@ func (v *Volume) loadSegment(id fileID) error {
 	}
 	dead, unerased := parseMarks(marks, id)
 	seg.unerased, seg.marked, seg.markBytes = unerased, len(unerased), int64(len(marks)/markBytes*markBytes)
-	seg.marksUnsynced = len(unerased) > 0
+	seg.marksUnsynced, seg.areas = len(unerased) > 0, slices.Repeat([]area{anyArea}, len(unerased))
 	if seg.unaccounted || len(unerased) > 0 {
 		// Nothing says how long these bytes have waited. If the wait began again at each
 		// start, a node that restarts often would never erase them.

@@ -241,6 +241,13 @@ func (v *Volume) erase(seg *segment, now time.Time) error {
 	v.mu.RLock()
 	extents := slices.Clone(seg.unerased)
 	v.mu.RUnlock()
+	if err := v.zero(seg, extents); err != nil {
+		return err
+	}
+	return v.noteErased(seg, len(extents), now)
+}
+
+func (v *Volume) zero(seg *segment, extents []extent) error {
 	f, err := v.cfg.Dir.Open(seg.id.name(segmentSuffix))
 	if err != nil {
 		return err
@@ -261,10 +268,7 @@ func (v *Volume) erase(seg *segment, now time.Time) error {
 		}
 		v.counters.erasedBytes.Add(int64(e.length))
 	}
-	if err := v.sync(f); err != nil {
-		return err
-	}
-	return v.noteErased(seg, len(extents), now)
+	return v.sync(f)
 }
 
 // noteErased forgets the first count dead records. The mark that it writes
@@ -283,6 +287,7 @@ func (v *Volume) noteErased(seg *segment, count int, now time.Time) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	seg.unerased, seg.marked = slices.Clone(seg.unerased[count:]), total-count
+	seg.areas = slices.Clone(seg.areas[count:])
 	if len(seg.unerased) > 0 {
 		seg.firstDeath = now
 	} else if !seg.unaccounted {

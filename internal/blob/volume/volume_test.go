@@ -365,3 +365,35 @@ func FuzzFiles(f *testing.F) {
 		parseMarks(b, 1)
 	})
 }
+
+func TestEraseTakesOneShardsDeletedBytesAtOnce(t *testing.T) {
+	for _, restart := range []bool{false, true} {
+		f := open(t, newDisk(1))
+		names := f.fill(40, 3000)
+		f.Delete(names[:2])
+		if restart {
+			if err := f.Close(); err != nil {
+				t.Fatal(err)
+			}
+			f = open(t, f.dir.Clone())
+		}
+		if err := f.Erase("o/0000/"); err != nil || f.onDisk(names[0]) || !restart && !f.onDisk(names[1]) {
+			t.Errorf("%v: on disk are %v and %v", err, f.onDisk(names[0]), f.onDisk(names[1]))
+		}
+		f.mustHave(names[2:]...)
+
+		// After a kill, a segment may end in bytes that no record accounts for.
+		if err := f.put(nameOf(50, 10)); err != nil {
+			t.Fatal(err)
+		}
+		f = open(t, f.dir.Crash())
+		if err := f.Erase("o/0000/"); !errors.Is(err, errUnaccounted) {
+			t.Errorf("got %v", err)
+		}
+		f.upkeepAfter(0)
+		if err := f.Erase("o/0000/"); err != nil || f.onDisk(names[0]) {
+			t.Errorf("got %v", err)
+		}
+		f.mustHave(names[2:]...)
+	}
+}

@@ -1,0 +1,44 @@
+package retention
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// V1. The upload may be an earlier try at the deleted batch.
+func TestADeleteIsListedWhileAnUploadThatNeverCommittedIsStored(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newOneShard(t, nil)
+		defer s.startWorker()()
+		copies := []string{s.mustOrphan(0), s.mustSave(10, 0)}
+		if _, err := s.writer.Append(t.Context(), 0, &shard.Delete{Dataset: s.id, Where: "true", Covers: shard.Always, Meaning: shard.Meaning{Dialect: 1}}); err != nil {
+			t.Fatal(err)
+		}
+		for began := time.Now(); time.Since(began) < orphanBound; time.Sleep(time.Second) {
+			if listed, err := s.writer.Unerased(t.Context(), s.id); err == nil && len(listed) == 0 {
+				for _, name := range copies {
+					s.mustCollect(name, 0)
+				}
+				return
+			}
+		}
+		t.Error("the delete is still listed")
+	})
+}
+
+func TestWhichNamesMayBeData(t *testing.T) {
+	schema := strings.Fields("status error_code http.route requestDuration @timestamp k8s.pod.name p99 x-request-id größe ada rare1")
+	data := append(strings.Fields("ada@example.org seen.ada seen.7 user_1234 hits.10.0.0.1 /home/ada QWERTYUIOPASDFGHJKLZXC"), "Ada Lovelace")
+	d := shard.Dataset{Retired: []shard.Retired{{Predicate: shard.Predicate{Where: "name = 'ada'"}}}}
+	for _, name := range slices.Concat(schema, data) {
+		d.Fields = append(d.Fields, shard.Field{Name: name})
+	}
+	if got := newFieldSearch(&d).missing; !slices.Equal(got, data) {
+		t.Errorf("got %q, want %q", got, data)
+	}
+}
