@@ -382,14 +382,9 @@ func Room(ctx context.Context, log Inspector, at logtypes.Shard, tenant TenantID
 func (q *AskRoom) NodeIsNearlyFull() bool { return q.Node.All > q.NodeBound-q.NodeBound/8 }
 
 // CheckNode returns an ErrNoRoom unless the log node has room for that many more bytes of the tenant's.
-//
-// Rules and dashboards must fit even if the tenant is alone, since its default quotas for them are more than a small node holds.
+// They must fit even if the tenant is alone, since its quotas may be more than the node holds.
 func (q *AskRoom) CheckNode(adding int64) error {
-	hasRoom := q.Node.admits
-	if q.Stock == StockRules || q.Stock == StockDashboards {
-		hasRoom = q.Node.fits
-	}
-	if adding <= 0 || hasRoom(q.Stock.weigh(adding), q.NodeBound) {
+	if adding <= 0 || q.Node.fits(q.Stock.weigh(adding), q.NodeBound) {
 		return nil
 	}
 	return apierr.New(apierr.OverLimit, "%w: a log node keeps %d KiB for them, and this tenant has more than its share of %s. "+

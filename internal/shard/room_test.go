@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // RE1. Each tenant in turn takes all that it may.
@@ -92,11 +91,9 @@ func TestALoneTenantsDefinitionsAreHeldToTheNodesBudget(t *testing.T) {
 }
 
 func TestALoneTenantsKeysAreHeldToTheNodesBudget(t *testing.T) {
-	isolate.ExpectFailure(t, "RE1", isolate.Limits{}, func(t *testing.T) {
-		const budget = 512 << 20
-		q := AskRoom{Stock: StockKeys, Node: Share{All: budget, Largest: budget, Own: budget}, NodeBound: NewLedger(budget).bound}
-		if q.CheckNode(KeyBytes) == nil {
-			t.Fatal("a tenant whose keys take the whole budget may add more")
-		}
-	})
+	const budget = 512 << 20
+	q := AskRoom{Stock: StockKeys, Node: Share{All: budget, Largest: budget, Own: budget}, NodeBound: NewLedger(budget).bound}
+	if q.CheckNode(KeyBytes) == nil {
+		t.Fatal("a tenant whose keys take the whole budget may add more")
+	}
 }
