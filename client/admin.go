@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
+	"strings"
 	"time"
 )
 
@@ -104,9 +107,9 @@ func (c *Client) Tenants(ctx context.Context) ([]Tenant, error) {
 	return reply.Tenants, err
 }
 
-// DropTenant deletes a tenant with its tokens and data.
+// DropTenant deletes a tenant with its tokens and data. It may return ErrUnconfirmed, as RevokeToken does.
 func (c *Client) DropTenant(ctx context.Context, name string) error {
-	return c.remove(ctx, tenantPath(name))
+	return c.revoke(ctx, tenantPath(name))
 }
 
 // CreateToken makes a token. If a reply is lost, a token that nobody knows may stay in the list.
@@ -137,9 +140,21 @@ func (c *Client) Tokens(ctx context.Context, tenant string) ([]Token, error) {
 	return reply.Tokens, err
 }
 
-// RevokeToken ends a token on every connected node within seconds.
+// RevokeToken ends a token on every node, or returns ErrUnconfirmed.
 func (c *Client) RevokeToken(ctx context.Context, tenant, id string) error {
-	return c.remove(ctx, tenantPath(tenant)+"/tokens/"+url.PathEscape(id))
+	return c.revoke(ctx, tenantPath(tenant)+"/tokens/"+url.PathEscape(id))
+}
+
+// ErrUnconfirmed means that tokens are revoked for good, but that some nodes honour them until they hear of it. Don't repeat the call.
+var ErrUnconfirmed = errors.New("the revocation is recorded, but some nodes have not confirmed it")
+
+func (c *Client) revoke(ctx context.Context, path string) error {
+	var reply struct{ Unconfirmed []string }
+	err := c.callJSON(ctx, call{method: http.MethodDelete, path: path}, nil, &reply)
+	if err == nil && len(reply.Unconfirmed) > 0 {
+		err = fmt.Errorf("%w: %s. If they are running, see that they can reach the log nodes, or stop them", ErrUnconfirmed, strings.Join(reply.Unconfirmed, ", "))
+	}
+	return err
 }
 
 // Status asks every node how it is doing.

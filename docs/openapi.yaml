@@ -367,7 +367,7 @@ paths:
       responses:
         "200": {description: The tenant, content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
         default: {$ref: "#/components/responses/Error"}
-    delete: {operationId: dropTenant, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a tenant and all that it has (admin), responses: *done}
+    delete: {operationId: dropTenant, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a tenant and all that it has (admin), responses: &revoked {"200": {description: Recorded, content: {application/json: {schema: {type: object, properties: {unconfirmed: {type: array, items: {type: string}, description: The nodes that may still honour the tokens}}}}}}, default: {$ref: "#/components/responses/Error"}}}
   /v1/tenants/{tenant}/tokens:
     parameters: [{$ref: "#/components/parameters/tenant"}]
     get:
@@ -389,7 +389,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/tenants/{tenant}/tokens/{id}:
     parameters: [{$ref: "#/components/parameters/tenant"}, {name: id, in: path, required: true, schema: {type: string}}]
-    delete: {operationId: revokeToken, parameters: [{$ref: "#/components/parameters/key"}], summary: Revoke a token (admin), responses: *done}
+    delete: {operationId: revokeToken, parameters: [{$ref: "#/components/parameters/key"}], summary: Revoke a token (admin), responses: *revoked}
 
   /v1/cluster:
     get:

@@ -37,11 +37,11 @@ const drainRoute = "POST /v1/cluster/nodes/{node}/drain"
 func (s *server) routeAdminWrites() {
 	s.handleAdmin("PUT /v1/tenants/{tenant}", s.putTenant)
 	s.handleAdmin("DELETE /v1/tenants/{tenant}", func(r *http.Request) (any, error) {
-		return done{}, s.admin.DropTenant(r.Context(), r.PathValue("tenant"))
+		return s.confirmRevocation(r.Context(), s.admin.DropTenant(r.Context(), r.PathValue("tenant")))
 	})
 	s.handleAdmin("POST /v1/tenants/{tenant}/tokens", s.createToken)
 	s.handleAdmin("DELETE /v1/tenants/{tenant}/tokens/{id}", func(r *http.Request) (any, error) {
-		return done{}, s.admin.RevokeToken(r.Context(), r.PathValue("tenant"), r.PathValue("id"))
+		return s.confirmRevocation(r.Context(), s.admin.RevokeToken(r.Context(), r.PathValue("tenant"), r.PathValue("id")))
 	})
 	s.handleAdmin("PUT /v1/cluster/nodes/{node}", s.addNode)
 	s.handleAdmin(drainRoute, func(r *http.Request) (any, error) {

@@ -12,10 +12,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/rpc"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // never is the lag of a control log that is down.
@@ -23,6 +23,7 @@ const never = time.Hour
 
 // A laggard is a node that can be paused, and whose calls to the control log take a while. It knows two tokens.
 type laggard struct {
+	revoker *View
 	*View
 	t            *testing.T
 	lag          atomic.Int64
@@ -33,7 +34,8 @@ type laggard struct {
 
 func newLaggard(t *testing.T, coreWait float64) *laggard {
 	n, l := &laggard{t: t}, newLog()
-	admin := NewAdmin(runView(t, l, ignore), 3)
+	n.revoker = runView(t, l, ignore)
+	admin := NewAdmin(n.revoker, 3)
 	_, err := admin.PutTenant(t.Context(), "acme", nil)
 	wantCode(t, err, "")
 	id, doomed, err := admin.CreateToken(t.Context(), "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
@@ -252,7 +254,28 @@ func TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate(t *testing.T) {
 	revokeAsAnswersTurnLate(t, 3500*time.Millisecond)
 }
 
-// Until that answer comes, this node sees just what the one in TestKnownTokensStayGoodWhileTheControlLogIsDown does.
-func TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer(t *testing.T) {
-	isolate.ExpectFailure(t, "RQ1", isolate.Limits{}, func(t *testing.T) { revokeAsAnswersTurnLate(t, 7*time.Second) })
+// RQ1. Until its first late answer comes, the node sees just what the one in TestKnownTokensStayGoodWhileTheControlLogIsDown
+// does. So it can't be made to refuse. But unless the call names it, it must refuse at once, and not only 5 s later.
+func TestARevocationReachesANodeOrNamesIt(t *testing.T) {
+	for lag, named := range map[time.Duration]bool{0: false, time.Second: false, 7 * time.Second: true, never: true} {
+		for phase := time.Duration(0); phase < confirmEvery; phase += confirmEvery / 4 {
+			synctest.Test(t, func(t *testing.T) {
+				n := newLaggard(t, 0)
+				node := logNode("q")
+				node.Role = cluster.Query
+				wantCode(t, NewAdmin(n.revoker, 3).AddMember(t.Context(), node), "")
+				time.Sleep(phase)
+				n.setLag(lag)
+				n.revoke()
+				names, err := n.revoker.Unconfirmed(t.Context(), func(context.Context, cluster.Member) (logtypes.Position, error) { return n.Position(), nil })
+				wantCode(t, err, "")
+				if len(names) == 0 {
+					n.wantRevokedRefused()
+				}
+				if named != (len(names) > 0) {
+					t.Errorf("at a lag of %v the call names %q", lag, names)
+				}
+			})
+		}
+	}
 }

@@ -1,10 +1,9 @@
 # RQ1: A paused or starved node honoured a revoked token
 
-- Status: partly fixed
+- Status: fixed
 - Kind: security
-- Test: `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; expected to fail: `TestARevocationReachesANodeThatAwaitsItsFirstLateAnswer` there
+- Test: `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; `TestARevocationReachesANodeOrNamesIt` there
 - Cost: Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open.
-- Known issue: When the control log's answers to a node suddenly take more than about 3.5 s, the node can't tell that from an outage until the first of them arrives. Until then it honours the tokens that it knows, so one that is revoked just then can be accepted for up to 1.25 s longer than that answer takes. A node that gets no answer within a minute counts as cut off. After revoking a token on an overloaded cluster, check that `status` calls every node ready 15 s later, and stop any that it does not.
 
 ## How it showed
 
@@ -33,11 +32,17 @@ For twice its delay and 4 s more, or until a prompt answer, the second case does
 
 The run of 300 processes was not repeated with the fix.
 
-## What is left
+## The call asks each node
+
+That left the first late answer, below. So [the revoking call](../../internal/control/revocation.go) waits up to 5 s for every ingest and query node to show that it has read the record, and names those that have not, dead ones too.
+A plain `{}` thus means that every node refuses the token. The commands and the Go client make any name an error.
+
+The reply is 200 either way. A 503 would have clients repeat a call that has succeeded, for as long as one of up to 1,500 nodes is down.
+
+## What cannot be done
 
 **The first late answer.** Take two runs that are alike until some moment. In one the log then goes down. In the other a token is revoked, and from then on everything takes 7 s to reach the node, from the log and from its peers.
 For those 7 s the node sees the same in both, so it does the same. Row 136 has it serve a request at the sixth second, and row 64 has it refuse. No rule keeps both.
 Holding requests back until the doubt is settled would stop all ingest and queries at the start of each outage, for as long as the latest answer that is allowed for.
-Nor can the revoking call wait for every node, since it could not tell a slow node from a dead one either.
 
 Stalls are measured by the monotonic clock. If a suspended machine's stands still, the node notices none, and is out of date until its next confirmation, which is due within a second. No test covers that.
