@@ -25,8 +25,8 @@ type postedAlert struct {
 	StartsAt, EndsAt time.Time
 }
 
-func (m *postOnly) ServeHTTP(w http.ResponseWriter, request *http.Request) {
-	w.Header().Set("Connection", "close") // An idle connection would stop the test's clock.
+func (m *postOnly) RoundTrip(request *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
 	var alerts []postedAlert
 	if request.Method != http.MethodPost || json.NewDecoder(request.Body).Decode(&alerts) != nil {
 		w.WriteHeader(http.StatusForbidden)
@@ -34,6 +34,7 @@ func (m *postOnly) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	for _, a := range alerts {
 		m.last.Store(a.Labels["host"], a)
 	}
+	return w.Result(), nil
 }
 
 func (m *postOnly) alert(host string) postedAlert {
@@ -55,16 +56,10 @@ func (m *postOnly) endsALateFiring(host string) bool {
 // withPostOnly runs a test in which the alert of host a has fired and ended.
 func withPostOnly(t *testing.T, definition string, test func(*testing.T, sendingRule, *postOnly)) {
 	m := new(postOnly)
-	server := httptest.NewServer(m)
-	defer server.Close()
 	synctest.Test(t, func(t *testing.T) {
-		policy, err := notify.NewPolicy([]string{"127.0.0.1"}, func() []string { return nil })
-		if err != nil {
-			t.Fatal(err)
-		}
 		r := newSendingRule(t, false)
-		r.directory.evaluator.cfg.Notifier = notify.NewClient(policy)
-		r.put(definition, shard.Address{Type: notify.Alertmanager, URL: server.URL})
+		r.directory.evaluator.cfg.Notifier = notify.NewClientOver(m)
+		r.put(definition, shard.Address{Type: notify.Alertmanager, URL: "http://manager"})
 		r.flap("a")
 		test(t, r, m)
 	})

@@ -123,7 +123,7 @@ var plantedBugs = []plantedBug{
 	{history.Delivered, "a change that a webhook refused counts as taken", "alert/notify/client.go",
 		"if reply.StatusCode/100 != 2 {", "if reply.StatusCode/100 == 4 {", kills},
 	{history.Timely, "a sender is slow to start", "alert/sender.go",
-		"	repeatAt := time.Now()\n", "	repeatAt := time.Now()\ntime.Sleep(8 * time.Second)\n", kills},
+		"	defer s.stop()\n", "	defer s.stop()\ntime.Sleep(8 * time.Second)\n", kills},
 	{history.Once, "a shipper's resend gets another key", "api/intake/intake.go",
 		"h.Write(body)", "h.Write(body)\nif len(body) > 0 && body[0] == '{' && body[2] == 'c' {\nfmt.Fprintf(h, \"%p\", r)\n}", kills + " --also=bulk"},
 	{history.Deleted, "an export ignores deletes", "export/blocks.go",

@@ -61,17 +61,22 @@ type slots struct {
 // NewClient returns a client that connects only where the policy allows. It uses no proxy,
 // which would connect for it unchecked, and follows no redirect.
 func NewClient(policy *Policy) *Client {
+	return NewClientOver(&http.Transport{
+		DialContext:            policy.dial,
+		TLSHandshakeTimeout:    10 * time.Second,
+		DisableCompression:     true,
+		MaxIdleConns:           1024,
+		MaxIdleConnsPerHost:    64,
+		IdleConnTimeout:        30 * time.Second,
+		MaxResponseHeaderBytes: maxReplyBytes,
+	})
+}
+
+// NewClientOver is for tests in virtual time, which a real connection would stop.
+func NewClientOver(transport http.RoundTripper) *Client {
 	return &Client{slots: map[slotKey]*slots{}, http: &http.Client{
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		Transport: &http.Transport{
-			DialContext:            policy.dial,
-			TLSHandshakeTimeout:    10 * time.Second,
-			DisableCompression:     true,
-			MaxIdleConns:           1024,
-			MaxIdleConnsPerHost:    64,
-			IdleConnTimeout:        30 * time.Second,
-			MaxResponseHeaderBytes: maxReplyBytes,
-		},
+		Transport:     transport,
 	}}
 }
 
