@@ -35,7 +35,7 @@ func (l *Ledger) expect(ctx context.Context, r *Read) ([]row, error) {
 		}
 	}
 	s := newScan(&r.Query, r.Answer.Now)
-	var erased []workload.Condition
+	deleted := map[Shard]*matcher{}
 	for i := range l.writes {
 		w := &l.writes[i]
 		if w.Outcome == Unknown && !w.Sent.After(r.Returned) {
@@ -49,19 +49,39 @@ func (l *Ledger) expect(ctx context.Context, r *Read) ([]row, error) {
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		erased = erased[:0]
-		for _, d := range l.deletes {
-			if at, ok := d.Positions[shard]; ok && pos < at && at <= reported {
-				erased = append(erased, d.Where)
-			}
-		}
 		from := s.from
 		if e, ok := r.Answer.Expired[shard]; ok && pos < e.Position {
 			from = max(from, ceilMilli(e.Before))
 		}
-		s.add(&w.Batch, from, erased)
+		if from > w.Batch.End && (w.Batch.Latest() < from || w.latest() < from) {
+			continue
+		}
+		if deleted[shard] == nil {
+			deleted[shard] = l.deletesThrough(shard, reported)
+		}
+		s.add(w, from, deleted[shard])
 	}
 	return s.rows(), nil
+}
+
+func (l *Ledger) deletesThrough(shard Shard, through Position) *matcher {
+	m := newMatcher()
+	for _, d := range l.deletes {
+		if at, ok := d.Positions[shard]; ok && at <= through {
+			m.add(d.Where, at)
+		}
+	}
+	return m
+}
+
+func latestEvent(b workload.Batch) int64 {
+	var e workload.Event
+	latest := int64(math.MinInt64)
+	for row := range b.Rows {
+		b.Event(row, &e)
+		latest = max(latest, int64(e.Get(workload.Time)))
+	}
+	return latest
 }
 
 // survives reports whether a batch has an event that no delete matches and retention must keep until then.
@@ -70,13 +90,13 @@ func (l *Ledger) survives(w *Write, then time.Time) bool {
 	if l.Retention > 0 {
 		from = then.Add(clockSlack - l.Retention).UnixMilli()
 	}
-	var erased []workload.Condition
+	deleted := newMatcher()
 	for _, d := range l.deletes {
-		erased = append(erased, d.Where)
+		deleted.add(d.Where, math.MaxUint64)
 	}
 	total := workload.Total()
 	s := newScan(&total, then)
-	s.add(&w.Batch, from, erased)
+	s.add(w, from, deleted)
 	return s.groups[groupKey{}].rows > 0
 }
 
@@ -109,12 +129,8 @@ func newScan(q *workload.Query, now time.Time) *scan {
 	return s
 }
 
-func (s *scan) add(b *workload.Batch, from int64, erased []workload.Condition) {
-	if b.Latest() < from {
-		return
-	}
-	q, width := s.query, workload.Code(s.query.Bucket.Milliseconds())
-	deleted := newMatcher(erased)
+func (s *scan) add(w *Write, from int64, deleted *matcher) {
+	b, q, width := &w.Batch, s.query, workload.Code(s.query.Bucket.Milliseconds())
 	var e workload.Event
 	var last *group
 	var lastKey groupKey
@@ -127,7 +143,7 @@ events:
 			}
 		}
 		at := e.Get(workload.Time)
-		if int64(at) < from || int64(at) >= s.to || deleted.matches(&e) {
+		if int64(at) < from || int64(at) >= s.to || deleted.matches(&e, w.Receipt.Position) {
 			continue
 		}
 		var key groupKey
@@ -169,35 +185,36 @@ func holds(c workload.Condition, value workload.Code) bool {
 	return bytes.Contains(text, []byte(c.Text))
 }
 
-// A matcher tests an event against many conditions. Nearly all deletes name one
-// user, and hundreds may be pending, so those are kept as a set.
+// A matcher tests an event against many deletes of one shard. Nearly all deletes name one
+// user, and hundreds may be pending, so those are kept by user.
 type matcher struct {
-	users  []bool // by code
-	others []workload.Condition
+	users    map[workload.Code]Position // of the last delete of each
+	lastUser Position                   // the highest of those
+	others   []placedCondition
 }
 
-func newMatcher(conditions []workload.Condition) (m matcher) {
-	for _, c := range conditions {
-		if c.Field != workload.User || c.Op != workload.Equal {
-			m.others = append(m.others, c)
-			continue
-		}
-		if short := int(c.Value) + 1 - len(m.users); short > 0 {
-			m.users = append(m.users, make([]bool, short)...)
-		}
-		m.users[c.Value] = true
-	}
-	return m
+type placedCondition struct {
+	workload.Condition
+	at Position
 }
 
-func (m *matcher) matches(e *workload.Event) bool {
-	if len(m.users) > 0 {
-		if user := e.Get(workload.User); int(user) < len(m.users) && m.users[user] {
-			return true
-		}
+func newMatcher() *matcher { return &matcher{users: map[workload.Code]Position{}} }
+
+func (m *matcher) add(c workload.Condition, at Position) {
+	if c.Field == workload.User && c.Op == workload.Equal {
+		m.users[c.Value], m.lastUser = max(m.users[c.Value], at), max(m.lastUser, at)
+	} else {
+		m.others = append(m.others, placedCondition{c, at})
 	}
-	for _, c := range m.others {
-		if holds(c, e.Get(c.Field)) {
+}
+
+// matches reports whether an event that was saved at a position is taken by a later delete.
+func (m *matcher) matches(e *workload.Event, saved Position) bool {
+	if saved < m.lastUser && saved < m.users[e.Get(workload.User)] {
+		return true
+	}
+	for i := range m.others {
+		if c := &m.others[i]; saved < c.at && holds(c.Condition, e.Get(c.Field)) {
 			return true
 		}
 	}

@@ -43,6 +43,9 @@ type Write struct {
 	Sent, Acked time.Time
 	Outcome     Outcome
 	Receipt     Receipt
+
+	// latest gives the time of the batch's last event, so that a short window need not go through all earlier batches.
+	latest func() int64
 }
 
 // A Delete is one delete over all its tries.
@@ -93,6 +96,8 @@ type Ledger struct {
 
 // AddWrite records a batch.
 func (l *Ledger) AddWrite(w Write) {
+	batch := w.Batch
+	w.latest = sync.OnceValue(func() int64 { return latestEvent(batch) })
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.writes = append(l.writes, w)
