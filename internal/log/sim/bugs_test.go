@@ -127,14 +127,22 @@ func expectCaught(t *testing.T, bugs []plantedBug, tests string) {
 	for _, bug := range bugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			cmd := exec.Command("go", "test", "-overlay", bug.overlay(t), "-vet=off", "-count=1", "-timeout=0", "-failfast", "-run="+tests, ".")
-			cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS=10000", "SHARDLOG_SIM_MEMBER_SEEDS=10000")
-			output, _ := cmd.CombinedOutput()
-			if found := finding.Find(output); found != nil {
-				t.Logf("%.200s", found)
-			} else {
-				t.Errorf("not caught:\n%s", output)
+			binary := filepath.Join(t.TempDir(), "sim.test")
+			output, err := exec.Command("go", "test", "-overlay", bug.overlay(t), "-vet=off", "-ldflags=-s", "-c", "-o", binary).CombinedOutput()
+			if err != nil {
+				t.Fatalf("%v\n%s", err, output)
 			}
+			// The short pass is a part of the long one. It spares a bug that only a script finds from waiting for all the seeds.
+			for _, seeds := range []string{"200", "10000"} {
+				cmd := exec.Command(binary, "-test.failfast", "-test.run="+tests)
+				cmd.Env = append(os.Environ(), "SHARDLOG_SIM_SEEDS="+seeds, "SHARDLOG_SIM_MEMBER_SEEDS="+seeds)
+				output, _ = cmd.CombinedOutput()
+				if found := finding.Find(output); found != nil {
+					t.Logf("%.200s", found)
+					return
+				}
+			}
+			t.Errorf("not caught:\n%s", output)
 		})
 	}
 }
