@@ -194,6 +194,11 @@ func TestFoundersOnOldDisksServeNothing(t *testing.T) {
 
 	f.enlist(cluster.Log)
 	f.start(1, 2, 3, 4, 5, 6)
+	// An operator's command gives up within seconds, which a busy machine may need to start the hosts.
+	harness.Eventually(t, "the cluster serves again", func() error {
+		_, err := f.admin.Tenants(t.Context())
+		return err
+	})
 	for i := 1; i <= 3; i++ {
 		f.drain(fmt.Sprint("log-", i), fmt.Sprint("log-", i+3))
 	}

@@ -102,8 +102,11 @@ func TestAFullDiskIsFreedWithNoOtherHelp(t *testing.T) {
 				t.Error("no warning came before")
 			}
 			if c.left > 0 {
-				l.ok(os.WriteFile(filepath.Join(l.Dir, "ballast"), make([]byte, l.freeBytes()-c.left), 0o600))
 				harness.Eventually(t, "the logs are full", func() error {
+					// Garbage may still be collected, and the other program takes that room too.
+					if excess := l.freeBytes() - c.left; excess > 0 {
+						l.ok(os.WriteFile(filepath.Join(l.Dir, "ballast-"+rand.Text()), make([]byte, excess), 0o600))
+					}
 					if err := l.Node("log-1").Ready(); err == nil || !strings.Contains(err.Error(), "disk is full") {
 						return fmt.Errorf("log-1 says %v", err)
 					}

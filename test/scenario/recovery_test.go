@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -202,13 +203,7 @@ func TestAcceptedLoss(t *testing.T) {
 	l.Node("compactor-1").Kill() // so that no block of the surviving copy is collected
 	l.send(1000, time.Now)
 	survivor, kept := l.Node("log-3"), slices.Clone(l.batches)
-	harness.Eventually(t, "log-3 has the batch", func() error {
-		retained, _ := survivor.Metric("shardlog_log_retained_records")
-		other, _ := l.Node("log-1").Metric("shardlog_log_retained_records")
-		third, _ := l.Node("log-2").Metric("shardlog_log_retained_records")
-		return above(retained+1, max(other, third))
-	})
-	time.Sleep(time.Second) // for its fsync
+	l.awaitOnDisk(survivor)
 	l.writeBehind(survivor)
 	lostTenant := l.Client(l.Tenant("lost"))
 	_, err := lostTenant.Send(t.Context(), "secrets", client.Batch{Body: []byte(`{"n": 1}`)})
@@ -277,7 +272,7 @@ func TestVouchingDoesNotReviveWhatWasGivenUp(t *testing.T) {
 	t.Parallel()
 	l := start(t, client.Settings{Autoscale: fixed}, "--shards=2", "--query=1")
 	l.send(10, time.Now)
-	time.Sleep(time.Second) // for log-3's fsync
+	l.awaitOnDisk(l.Node("log-3"))
 	l.Node("log-1").Kill()
 	l.Node("log-2").Kill()
 	l.refuses()
@@ -496,5 +491,22 @@ func TestAcceptedLossKeepsWhatRunningNodesKnow(t *testing.T) {
 		})
 		_, err := os.Stat(filepath.Join(query.Dir, "histories.json"))
 		return err
+	})
+}
+
+// awaitOnDisk waits until a log node has synced all that its peers have committed. A receipt says that only of a majority.
+func (l *ledger) awaitOnDisk(n *harness.Node) {
+	harness.Eventually(l.T, n.Name+" has every record on its disk", func() error {
+		own, err := n.Metric("shardlog_log_retained_records")
+		for _, peer := range l.Role("log") {
+			theirs, peerErr := peer.Metric("shardlog_log_retained_records")
+			if err := errors.Join(err, peerErr); err != nil || theirs != own {
+				return fmt.Errorf("it has %v records, and %s %v (%v)", own, peer.Name, theirs, err)
+			}
+		}
+		if unsynced, err := n.Metric("shardlog_log_unsynced_bytes"); err != nil || unsynced > 0 {
+			return fmt.Errorf("%v bytes wait for an fsync (%v)", unsynced, err)
+		}
+		return nil
 	})
 }

@@ -43,6 +43,8 @@ type Status struct {
 	Retained  uint64 `json:"retained_records"`
 	DiskBytes int64  `json:"disk_bytes"`
 	DiskFull  bool   `json:"disk_full"`
+	// UnsyncedBytes have been accepted, and are not yet safely on the disk.
+	UnsyncedBytes int `json:"-"`
 	// Slow means that the node is much slower than its peers, or lately was, and has them order its logs.
 	Slow bool `json:"slow"`
 	// Rewriting means that the files are being, or are about to be, written afresh.
@@ -61,7 +63,7 @@ type Status struct {
 // Status looks at every replica.
 func (n *Node) Status() Status {
 	s := Status{DiskBytes: n.wal.Bytes(), DiskFull: n.self.health&lowOnSpace != 0, Counters: n.counters}
-	s.Slow = !n.self.keepsUp()
+	s.Slow, s.UnsyncedBytes = !n.self.keepsUp(), n.wal.Backlog()
 	s.Rewriting = n.space.rewrite != nil || n.space.rewriteWanted
 	n.each(func(r *replica) {
 		if r.givenUp {

@@ -53,6 +53,7 @@ var statusMetrics = []metric{
 	newMetric(gauge, "retained_records", "Untrimmed positions, over all replicas here.",
 		func(s *Status) uint64 { return s.Retained }),
 	newMetric(gauge, "disk_bytes", "Size of the write-ahead log.", func(s *Status) int64 { return s.DiskBytes }),
+	newMetric(gauge, "unsynced_bytes", "Bytes of the write-ahead log that wait for an fsync.", func(s *Status) int { return s.UnsyncedBytes }),
 	newMetric(gauge, "slow", "1 while this node has its peers order its logs, because it is much slower than they are.",
 		func(s *Status) int { return map[bool]int{true: 1}[s.Slow] }),
 	newMetric(gauge, "unreachable_peers", "Members that have gone silent.",
