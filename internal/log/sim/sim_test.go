@@ -11,6 +11,11 @@ import (
 	"testing"
 )
 
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(1000) // the heap is tiny and the garbage is not
+	m.Run()
+}
+
 func envNumber(t *testing.T, name string, otherwise uint64) uint64 {
 	text := os.Getenv(name)
 	if text == "" {
@@ -39,7 +44,6 @@ func runWorlds(t *testing.T, build func(*world), count uint64, variations ...fun
 		}
 		return
 	}
-	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // the heap is tiny and the garbage is not
 	first := envNumber(t, "SHARDLOG_SIM_FIRST", 1)
 	maxFailures := envNumber(t, "SHARDLOG_SIM_FAILURES", 1)
 	var (
