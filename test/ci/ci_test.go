@@ -67,6 +67,7 @@ func TestANewPackageOrModuleNeedsNoList(t *testing.T) {
 		"[go test] . ./internal/log/sim false",
 		"[go test] . ./internal/novel/deep true",
 		"[go test] . ./internal/query true",
+		"[go test] . ./test/check false",
 		"[go test] . ./test/check true",
 		"[go test] . ./test/heavyweight true",
 		"[go test] ./test/heavy ./... false",

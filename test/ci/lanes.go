@@ -18,16 +18,20 @@ type lane struct {
 	steps func(setting) []step
 }
 
-// lanes start in this order, as cores come free.
+// lanes start in this order, as cores come free. On 32 cores the first five start at once.
+//
+// The checker's promise of fresh answers is for nodes that have the cores they need,
+// so each of its three lanes runs nothing else.
 var lanes = []lane{
-	{"faults", "the promises under every kind of fault", 4, []program{shardlog}, checkFaults},
-	{"race-cluster", "the packages under test/, with the race detector", 12, []program{shardlogRace, versitygw}, raceClusters},
-	{"race-faults", "the fault checker's own tests, with the race detector", 8, []program{shardlogRace, versitygw}, raceChecker},
-	{"race", "the other packages, with the race detector", 8, nil, raceOthers},
-	{"test", "go test ./...", 8, []program{shardlog, versitygw}, testAll},
-	{"sim", "the log's simulator on more seeds, and its planted bugs", 8, nil, simulate},
-	{"modules", "the tests in nested modules", 4, []program{shardlog, versitygw}, testModules},
-	{"lint", "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files", 4, []program{staticcheck}, lint},
+	{"faults", "the checker, under every kind of fault", 4, []program{shardlog}, checkFaults},
+	{"race-cluster", "the packages under test/, with the race detector", 8, []program{shardlogRace, versitygw}, raceClusters},
+	{"race", "the other packages, with the race detector", 7, nil, raceOthers},
+	{"test", "go test ./...", 5, []program{shardlog, versitygw}, testAll},
+	{"race-checker", "the checker's short runs, with the race detector", 8, []program{shardlogRace, versitygw}, raceChecker},
+	{"checker", "the checker's short runs", 3, []program{shardlog, versitygw}, testChecker},
+	{"sim", "the log's simulator on more seeds, and its planted bugs", 5, nil, simulate},
+	{"lint", "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files", 2, []program{staticcheck}, lint},
+	{"modules", "the tests in nested modules", 2, []program{shardlog, versitygw}, testModules},
 }
 
 // A program is built once, into the scratch folder, before the lanes start.
@@ -54,19 +58,27 @@ func (p program) forHarness(s setting) string { return "SHARDLOG_BINARY=" + p.pa
 
 const (
 	checker = "./test/check"
+	// shortRuns are the checker's tests that check freshness.
+	shortRuns = "^(TestPromises|TestPromisesOnS3|TestRecoveryByAnOperator)$"
 	// The simulator runs each seed on one goroutine, so the race detector has nothing to find there.
 	simulator = "./internal/log/sim"
 )
 
 // slowest start first, so that no lane ends with one long package. The summary of a run names them.
-var slowest = []string{"./test/scenario", "./test/alerts", "./test/contract", "./internal/query", "./internal/writer"}
+var slowest = []string{
+	"./test/scenario", "./test/reference", "./test/composite", "./test/backup", "./test/simulation", "./test/contract",
+	"./internal/query", "./internal/engine", "./internal/blob/blobserver", "./internal/sql", "./internal/event", "./internal/ingest",
+}
 
 func checkFaults(s setting) []step {
 	return []step{command("go", "run", checker, "--seed", "2", "--duration", "0s", "--hold", "2s", "--rate", "1000", "--doom", "blobs-lost",
 		"--binary", shardlog.path(s))}
 }
 
-// The checker's promise of fresh answers is for nodes that have the cores they need, so it shares them with no other package.
+func testChecker(s setting) []step {
+	return []step{s.goTest(1, checker).with(shardlog.forHarness(s))}
+}
+
 func raceChecker(s setting) []step {
 	return []step{s.goTest(1, "-race", checker).with(shardlogRace.forHarness(s))}
 }
@@ -75,7 +87,7 @@ func raceChecker(s setting) []step {
 // in time. With go test's default of one package for each core, they starve each other.
 func raceClusters(s setting) []step {
 	clusters, _ := racePackages(s.tree)
-	return []step{s.goTest(len(s.cores)/4, append([]string{"-race"}, clusters...)...).with(shardlogRace.forHarness(s))}
+	return []step{s.goTest(len(s.cores)/2, append([]string{"-race"}, clusters...)...).with(shardlogRace.forHarness(s))}
 }
 
 func raceOthers(s setting) []step {
@@ -102,12 +114,12 @@ func simulate(s setting) []step {
 }
 
 func testAll(s setting) []step {
-	return []step{s.goTest(len(s.cores)/2, "./...").with(shardlog.forHarness(s))}
+	return []step{s.goTest(len(s.cores)*4/5, "./...", "-skip="+shortRuns).with(shardlog.forHarness(s))}
 }
 
 func testModules(s setting) (steps []step) {
 	for _, module := range s.tree.modules {
-		steps = append(steps, testAll(s)[0].in(module))
+		steps = append(steps, s.goTest(len(s.cores), "./...").with(shardlog.forHarness(s)).in(module))
 	}
 	return steps
 }
