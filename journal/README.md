@@ -127,7 +127,17 @@ These are one story, oldest first.
 | [Degraded nodes](degraded-nodes.md) | "Degraded" is a state apart from "starting". | Stands. |
 | [Placement](placement.md) | Hash hosts, and move shards by load through the control log. | Stands. Views now put a group of shards on one node. |
 | [Large fleets](large-fleets.md) | Let subscriptions rest, and put timers in step. | Stands. |
-| [Real machines](real-machines.md) | What runs on many machines showed, up to 40M events/s. | Findings. [Scaling](../docs/scaling.md) has the latest runs. |
+| [Real machines](real-machines.md) | What runs on many machines showed, up to 40M events/s. | Findings. [Scaling](runs/scaling.md) has the runs. |
 | [The benchmark](benchmark.md) | Events are a pure function of a seed, so the oracle keeps none. | Stands. |
 | [The checker](checker.md) | Record what clients see under faults, and judge it against the contract. | Stands. |
 | [Tests that fail by chance](tests-that-fail-by-chance.md) | Repeat tests under load, and mend the cause. Never retry a test. | Stands. |
+
+## Past runs
+
+| Page | What |
+| --- | --- |
+| [Benchmarks](runs/benchmarks.md) | Build against build on one machine, and against ClickHouse, DuckDB and VictoriaLogs |
+| [On real machines](runs/scaling.md) | 18 to 1,020 cores, and up to 40M events/s |
+| [Large fleets](runs/scale.md) | Up to 1,500 processes under a light load |
+| [Sizing](runs/sizing.md) | Two weeks of one tenant, and what was extrapolated from it |
+| [Checks under faults](runs/fault-checks.md) | Every run of the fault checker, and ten independent checks |

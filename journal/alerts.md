@@ -45,7 +45,7 @@ A rule grouped by `email` keeps addresses in its history, which `erase_within` d
 The evaluator learns of deletes from the audit trail in the dataset's home shard. The list of unerased deletes would not do, since a drop leaves it at once. Erasing the state is not enough, either:
 the log's files have the labels of alerts that were only ever pending, so a record is appended even when no history changes.
 
-This was first on for every rule. A review objected: the API promises each change "as it was sent", and whoever reconciles a history with a webhook's record would find differences that they never asked for.
+This was first on for every rule. A model's review objected: the API promises each change "as it was sent", and whoever reconciles a history with a webhook's record would find differences that they never asked for.
 It also erased computed labels after any delete. So a rule now asks for it, with `erase_labels`. The price is that a careless owner keeps up to a history's worth of deleted values.
 
 That was reversed: a leak under default settings is worse than a history that says `[erased]`. Erasure is on unless a rule has `erase_labels: false`.

@@ -22,7 +22,7 @@ them who is calling. A cut holds bytes back and delivers them on healing, as TCP
   it passed, but that only hid the weakness: an overloaded query node answered almost nothing. b2b97ba makes it refuse some queries instead, and e8a6b7c
   gave the test its workload back.
 
-**A wrong guess.** I expected the faults to find lost or doubled events. They found none; see [the results](../docs/promises.md).
+**A wrong guess.** I expected the faults to find lost or doubled events. They found none; see [the results](../docs/testing.md).
 
 ## The scrub that was not late
 
@@ -69,9 +69,9 @@ I tried two scratch builds on the same seeds and 4 cores, once each, on other ma
 
 | Build | 15 processes | 128 MiB |
 | --- | --- | --- |
-| As it is | failed `fresh` | saturated, and stopped by hand |
-| No work ahead while the processors are over 90% busy | passed | over a minute between some faults; stopped by hand |
-| That, and compaction never yields | passed | failed `fresh`; stopped by hand |
+| As it is | failed `fresh` | saturated, and stopped early |
+| No work ahead while the processors are over 90% busy | passed | over a minute between some faults; stopped early |
+| That, and compaction never yields | passed | failed `fresh`; stopped early |
 
 The first change looks worth having, and neither is a cure. Neither was measured under the standard load, where it could cost latency just when it matters, so neither is in.
 

@@ -68,7 +68,7 @@ fixed limit would refuse a healthy node that has thousands of shards to load, or
 
 `TestEveryAnswerIsExactFreshAndMonotonic` asks four nodes while writes, deletes, growth from 1 to 16 partitions, compaction and
 a collector that ignores pins all run, and a node dies. Each of its 1,500 or more answers is compared with the rule in the API.
-To see that it can fail, three faults were put in by hand, and it caught each in under 2 s:
+To see that it can fail, three faults were planted, and it caught each in under 2 s:
 
 | Fault | What it said |
 | --- | --- |

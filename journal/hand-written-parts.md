@@ -1,6 +1,6 @@
 # Three hand-written parts, against libraries
 
-**Problem.** The rule is to prefer a well-kept library. The RPC layer, the codecs of records and messages, and the sets of ids were written by hand, and nobody had measured what that buys.
+**Problem.** The rule is to prefer a well-kept library. The RPC layer, the codecs of records and messages, and the sets of ids were written without libraries, and nobody had measured what that buys.
 
 `cd bench/libraries && go test -run - -bench . -cpu 2`, three runs on two cores of a busy Xeon. Each library was given its best case.
 

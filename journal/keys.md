@@ -20,7 +20,7 @@ cannot check that part of a verdict.
 
 **Their digest.** So the replicas check each other. Each table keeps a running sum of its receipts' hashes: hashing millions of them at a mark would stop the
 node. A mark's verdict has the digest. At first (dbf72b6) the checkpoint record repeated it, and a replica whose own differed raised an alarm. It could not halt: the
-digest in the record may be the wrong one, and then every good replica would halt on a committed record, again after each restart. But a review showed what
+digest in the record may be the wrong one, and then every good replica would halt on a committed record, again after each restart. But a model's review showed what
 an alarm leaves open: the odd replica can be or become the sequencer, whose verdicts alone reach writers and readers, and it would count repeats until a person
 came. Only a majority can tell who is odd, and only the log can ask one. So the log now compares a running hash of all verdicts, which covers the catalog and the
 control log too, and rebuilds the minority ([log.md](../docs/log.md#replicas-that-disagree)). Holding each reply until a follower had applied the record

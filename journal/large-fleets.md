@@ -1,7 +1,7 @@
 # What grew faster than the fleet
 
 Every figure is from 8 cores of a machine that others were loading too, one run each. Most causes were found by reading the code with
-1,500 nodes in mind, and then measured with `bench/fleet`. [docs/scale.md](../docs/scale.md) has the results.
+1,500 nodes in mind, and then measured with `bench/fleet`. [docs/scale.md](runs/scale.md) has the results.
 
 ## Every record went to every follower at once
 
@@ -78,5 +78,5 @@ a fleet of 1,500 may take 2 s longer to learn of a revoked token. A longer time 
 - **A cold start asking every log node about every log.** The number of shards is fixed, so each node's part is too: a log node with more peers has fewer replicas. It is a safety check, and log nodes on their own cores were ready in 2 s.
 - **Blob comparisons.** They were not among the first entries of an idle blob node's profile at 64 nodes. Making them rarer would leave missing copies missing for longer.
 
-**Wrong guess.** I blamed the 1 s waits of 1,500 query nodes on their low priority. At normal priority, on two machines fewer, queries and acknowledgements were far worse. More cores mended it ([figures](../docs/scale.md#with-more-cores)).
+**Wrong guess.** I blamed the 1 s waits of 1,500 query nodes on their low priority. At normal priority, on two machines fewer, queries and acknowledgements were far worse. More cores mended it ([figures](runs/scale.md#with-more-cores)).
 On the small machines, the worst seconds came just after the benchmark had read every process's metrics.

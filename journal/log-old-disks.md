@@ -80,7 +80,7 @@ The price is that two dead log nodes, not yet retired, hold up logs whose voters
 With the asking switched off it revives a log in 11 of 200 seeds; with it, in none of 8,000. It also found that a rolled-back former voter whose peers were all wiped waited for ever, which harmed only its
 own readiness. It now asks the others too. My first two tests of the removal rule could not fail, since other rules held the voter in place; planting the bug showed that.
 
-**A review found that the file can be old too.** A node reads it only as it starts. B is restored from a backup and cut off; E, F and G are then added and take the log; C, which has left,
+**A model's review found that the file can be old too.** A node reads it only as it starts. B is restored from a backup and cut off; E, F and G are then added and take the log; C, which has left,
 is wiped and shut in with A and B. B asks the nodes that it knows, needs all but one, and revives the log: in 20 of 20 seeds. The simulator gave every node the final file from the first.
 C had read the new file, and so has anyone who forgets a move, since forgetting takes a restart. So frames now carry the sender's roll, a round needs those on its witnesses' rolls too,
 and any change of a roll restarts the round. My first version heeded every node that answered, and one that was no member and held a stale list then undid an operator's retirement of a
@@ -99,6 +99,6 @@ I guessed that the scans of a round's reports were the cost. The last column had
 and proposed it as a voter, and emptied it. With two more disks lost, three of six voters were damaged and the log refused for good. A retirement now carries the sequencer's
 count of attempts, and loses to any later one (`38e0d9f`). With both changes, seeds 1 to 90,000 pass and all 16 planted bugs are caught.
 
-**Two more, found by others.** A reviewer broke the first version within minutes: a node that was started before later ones were listed asked only its own old roll. Frames now carry each
+**Two more, found by other models.** A reviewing model broke the first version within minutes: a node that was started before later ones were listed asked only its own old roll. Frames now carry each
 sender's roll (80a1720). And seed 52055780, one of 100,000 new ones, had two sequencers in one epoch of a log with a single replica: a sole voter led before its vote was synced, and a power cut freed
 that vote. It had committed nothing. It now waits for the sync.

@@ -25,7 +25,7 @@ and stamped records three hours ahead, which would have expired events. It now r
 
 **Noticed.** "Readers get a gap" had never worked: a reader answered a gap by loading a checkpoint from before it, for ever. It now takes the log's own state when no checkpoint is recent enough.
 
-**What review found**, each on real processes.
+**What a model's review found**, each on real processes.
 
 - *A true word still lost writes.* A loss is accepted on log-3, which takes writes and then goes silent. log-1 and log-2 return, and `--vouch` said "loses nothing" and revived the old logs. The plan now compares them with what the ingest node has read of the control log.
 - *`init` lost writes.* On two replaced disks it made an intact majority, and the logs resumed from the stale third in silence. It now asks the running log nodes first.

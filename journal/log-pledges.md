@@ -39,7 +39,7 @@ replaced the serial numbers that could not be compared across runs. `TestAPledge
 Seven bugs are planted in the pledge's rules, and each is caught. On real processes under load
 (`TestALogNodeRestartsWhileAnotherIsDead`, one run, 16 shards), a query and a write succeeded 0.4 s and 0.5 s after a restart on the node's own disk, 0.6 s on an old one, and 2.5 s on an empty one.
 
-**What review found.** Each is now a script in `sim/pledge_test.go`.
+**What a model's review found.** Each is now a script in `sim/pledge_test.go`.
 
 - *A pledge from a run that had ended.* B hears of an earlier run whose clock was ahead, raises its incarnation, answers A's request, and dies. Its next run has a lower incarnation, and is not bound, since A holds nothing yet.
   Then the answer arrives, and passes for the newest. B and C committed behind A's back, and after B's next restart, on an old disk, two nodes ordered one epoch. 300,000 random seeds had missed it. A now asks anew whenever B restarts.

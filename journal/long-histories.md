@@ -1,7 +1,7 @@
 # Weeks of metadata
 
 50 trillion events are 48 to 185 million blocks. Autoscaling keeps a partition under 100,000 events a second, so in two weeks one shard gets at most 125,000 full
-blocks, or 500,000 of the smallest that are kept. `bench/history` fills a shard and a blob index to such sizes. [docs/sizing.md](../docs/sizing.md) has
+blocks, or 500,000 of the smallest that are kept. `bench/history` fills a shard and a blob index to such sizes. [docs/sizing.md](runs/sizing.md) has
 the table. Figures are CPU time on a shared machine.
 
 I expected checkpoints and takeover to be the trouble. They were not: 30 MB and under a second at worst. These were.

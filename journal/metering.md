@@ -29,7 +29,7 @@ It is a phase of the checker. Its first run, with budgets of 128 MiB, came after
 | First run | 2.67 | 2.50 | 2.41 | 2.18 | 1.91 |
 | 0d42e92, with four more attacks | 1.35 | 1.10 | 1.31 | 0.93 | 1.23 |
 
-The promise is 1.25, so [it still fails](../docs/promises.md#known-weaknesses). [Built strings](built-strings.md) were a cause of their own.
+The promise is 1.25, so [it still fails](runs/fault-checks.md#known-weaknesses). [Built strings](built-strings.md) were a cause of their own.
 
 None of the first run's excess was in the paths that I had metered. It was PostgreSQL messages, allocated at the length that they announce; the parser's C heap, with an arena for each thread; one copy of a delete's text for each shard;
 checkpoints, all built at once; and the rule that one request may pass its budget so that the largest body can be served. A node with a small budget now refuses such a body.

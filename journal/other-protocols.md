@@ -44,10 +44,10 @@ test got a count of 0 for 1. The API says that such a comparison is NULL with a 
 
 **Another wrong guess:** the test that a sliding Grafana panel reuses results first used three events, and none was cached. With 200,000 the fifth refresh scans no rows.
 
-Besides the tests' psql and pgx, JDBC 42.5.5 (server-side statements, a fetch size of 1) and node-postgres were each tried once by hand, and worked.
+Besides the tests' psql and pgx, JDBC 42.5.5 (server-side statements, a fetch size of 1) and node-postgres were each tried once, and worked.
 
 ## Loki: a retry need not have the same bytes
 
 The key was the request's hash, as for OTLP, and our own sender counted once through killed ingest nodes. The OpenTelemetry Collector's Loki exporter (0.129) did not: through 22 kills,
 with four streams in a request, 423,280 events were saved of 422,400. With one stream the count was right. It keeps a batch's streams in a Go map, and so sends them in a new order at each try.
-The key of a protobuf request now ignores the streams' order, and the same run saved 201,120 of 201,120. That was by hand, since the exporter brings most of Prometheus with it; the contract test permutes a request.
+The key of a protobuf request now ignores the streams' order, and the same run saved 201,120 of 201,120. That was a one-off run, since the exporter brings most of Prometheus with it; the contract test permutes a request.

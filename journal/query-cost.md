@@ -1,7 +1,7 @@
 # The cost of queries, with full windows
 
 **Problem.** With [views](views.md), query nodes still took 0.64 to 0.85 of bc6673b's CPU, where the goal was 0.4. The one run with a full hour behind each panel missed the limit on panels.
-The aim was that a refresh should cost in proportion to what changed and to the size of its answer. [The benchmarks](../docs/benchmarks.md#query-nodes-against-their-goals) have the figures against each goal.
+The aim was that a refresh should cost in proportion to what changed and to the size of its answer. [The benchmarks](runs/benchmarks.md#query-nodes-against-their-goals) have the figures against each goal.
 
 The tail improved, and the mean did not: **panels' p99 fell to a third, and the CPU for an event stayed where it was.** In the same period [saved slices](saved-slices.md) added a second scan of each event for long windows.
 The two were not measured apart.

@@ -1,6 +1,6 @@
 # What real machines showed
 
-**Problem.** 40M events/s on 512 cores leaves 12.8 µs for each event, the network's cost included. The figures are in [docs/scaling.md](../docs/scaling.md).
+**Problem.** 40M events/s on 512 cores leaves 12.8 µs for each event, the network's cost included. The figures are in [docs/scaling.md](runs/scaling.md).
 
 ## The first runs
 
@@ -65,7 +65,7 @@ rows pile up: the slowest scanned 806M rows in 22 s, since a shard is read by on
 
 ## 40M events/s (c98cad7)
 
-It was run on 1,020 cores, and [the figures](../docs/scaling.md#40-million-events-a-second) are in the docs. All events were saved and nothing was wrong, but alerts and panels missed their limits. What it and the smaller runs before it showed:
+It was run on 1,020 cores, and [the figures](runs/scaling.md#40-million-events-a-second) are in the docs. All events were saved and nothing was wrong, but alerts and panels missed their limits. What it and the smaller runs before it showed:
 
 **At 78,000 events/s a core the cluster does not degrade; it collapses.** 5M events/s on 64 cores (ee97d77) ran the machines at 97%, a third of it in the tunnel, and about 3% of queries were answered. Two loops kept it there.
 

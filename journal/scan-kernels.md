@@ -98,7 +98,7 @@ three shared cores, one minute), scans were 56% of the time, nearly all of it ov
 ## How it is checked
 
 Generated queries over generated events are compared with a row-at-a-time reference, rows and warnings both, with the
-events cut three ways and merged by every route. `-datasets 120` passes. Of ten faults that I then planted by hand,
+events cut three ways and merged by every route. `-datasets 120` passes. Of ten faults that I then planted,
 the tests missed one, in `max` of integers past 2^53, which now has its own case.
 
 ## Widening by vectors

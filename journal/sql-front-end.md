@@ -19,7 +19,7 @@ The larger price is that it is C, written for clients who have logged in to thei
 Counting brackets is no guard, since chains such as `a::t::t…` need none. An estimate of the true depth would have to follow the grammar (`BETWEEN`'s `AND`,
 `UNION`, `JOIN`), so we count tokens, which is safe whatever the grammar does.
 
-My wrong guess was that the scanner is linear, and so safe to run first as the guard. A list of hostile inputs, timed by hand, hung there; no fuzzer would have
+My wrong guess was that the scanner is linear, and so safe to run first as the guard. A list of hostile inputs, timed one by one, hung there; no fuzzer would have
 grown an input that long. The same list found that RE2's "linear time" is the pattern's size times the text's: three queries over `repeat('a', 1000000)` or a tenth of it ran
 past 4 s while being planned. Patterns now have a work bound. The worst inputs left take 1.0 s to refuse (a 95,000-item list under 4,000 casts) and 1.6 s (`regexp_replace`).
 One evaluation still can't be interrupted, and an expression may hold many slow calls.

@@ -6,11 +6,11 @@ All figures are single runs of the checker's seed 52022 (21 processes of 128 MiB
 
 | Build | Blocks waiting for compaction | Cores of query nodes; of compactors | |
 | --- | --: | --: | --- |
-| bc6673b | 3,250 | 2.6; 0.17 | stopped by hand after 10 minutes |
-| With priorities, admission by the wait for a core, and caches that follow the heap | 2,100 after 2 minutes, then 3,300 | 2.7; 0.14 | stopped by hand after 7 |
+| bc6673b | 3,250 | 2.6; 0.17 | stopped after 10 minutes |
+| With priorities, admission by the wait for a core, and caches that follow the heap | 2,100 after 2 minutes, then 3,300 | 2.7; 0.14 | stopped after 7 |
 | And merging while erasure is behind | 300 after 80 s | 2.0; 0.21 | failed `recovers` by a bug of that change, since mended |
-| And views, in place of results by block | 600 to 700 | 1.8 to 2.1; 0.3 | 70 to 90 s between many faults; stopped by hand after 17 minutes |
-| And the changes under Admission (1f400eb) | not read | not read | no progress after 14 minutes; stopped by hand after 20 |
+| And views, in place of results by block | 600 to 700 | 1.8 to 2.1; 0.3 | 70 to 90 s between many faults; stopped after 17 minutes |
+| And the changes under Admission (1f400eb) | not read | not read | no progress after 14 minutes; stopped after 20 |
 
 On 4 cores of a shared machine, a43542f failed `recovers` after 6 minutes. So this run still fails, but no longer by compaction: the query nodes answered about 20 of 100 queries a second, and
 over half of their time went on collecting garbage in the one profile that I took of an earlier build. Seed 52021, with 15 processes, passed on each of three builds from the second row on.
@@ -83,4 +83,4 @@ to twice its rate and the machine was full. One run each:
 | 8 | 1 s | Nothing |
 | 8 | 19 s | Acknowledgements, with a p99 of 810 ms. Queries were back at once |
 
-The backlog takes that long to save whoever waits for it, so the priority stays at 4. A later run at that priority took 39 s, for [another cause](../docs/benchmarks.md#faults-noisy-tenants-and-overload). Not tried: asking refused batches back sooner, so that more of them are in before the ten seconds end, or later, so that they never fill the machine.
+The backlog takes that long to save whoever waits for it, so the priority stays at 4. A later run at that priority took 39 s, for [another cause](runs/benchmarks.md#faults-noisy-tenants-and-overload). Not tried: asking refused batches back sooner, so that more of them are in before the ten seconds end, or later, so that they never fill the machine.

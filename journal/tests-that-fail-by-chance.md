@@ -23,8 +23,8 @@ so a few that each fail once in fifty runs are enough to make a pass a matter of
 
 ## What failed
 
-**The first mend of a test that races a timer is usually a weaker test.** Of 59 changes to tests that day, an independent reader found 13 weaker. Most retried on any error, where only one was legitimate.
-They now retry for a named reason, and a second reader went over that. One relaxation stays: the balancer may make one late move, which it does in about 2 runs in 100.
+**The first mend of a test that races a timer is usually a weaker test.** Of 59 changes to tests that day, a model's independent review found 13 weaker. Most retried on any error, where only one was legitimate.
+They now retry for a named reason, and that was model-reviewed again. One relaxation stays: the balancer may make one late move, which it does in about 2 runs in 100.
 
 **A new file replaced an old one of the same name,** and took the test of every answer against a model with it. Nothing failed. Comparing the lists of test names between two commits shows such a loss at once.
 

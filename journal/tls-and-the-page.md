@@ -24,7 +24,7 @@ the load's queries follow the clock: about 900 answers against 1,400, on one see
 - **`plan` refuses to choose** between `--tls` and `--insecure-network`. Either default would surprise someone only later, on another machine.
 - **At the connection limit, the longest idle one is closed.** A limit on accepting is less code, but idle connections last 3 minutes, and would shut out health checks.
 - **Replay lag is the longest recent wait for replay.** The age of the last record replayed would show hours for a quiet shard, and would mix two clocks.
-- **The page had no libraries** ([it has now](the-page.md)). Charts were SVG made by hand, so that the policy could forbid all markup from strings (Trusted Types), and no escaping could be forgotten.
+- **The page had no libraries** ([it has now](the-page.md)). Charts were SVG made without a library, so that the policy could forbid all markup from strings (Trusted Types), and no escaping could be forgotten.
   The view is in the address's fragment, which no server logs. Only the demo's link has a token, and the page takes it out at once.
 - **The OpenAPI test learns the routes from `/metrics`,** where each has a series from the start, so a new call fails it until it is described.
 

@@ -1,7 +1,7 @@
 # Two weeks of one tenant
 
 **Problem.** The longest history ever tried was two hours. A median tenant keeps 6.5 billion rows in one shard, and what breaks there was known only on paper. So we stored that, ran it, and mended what broke.
-[docs/sizing.md](../docs/sizing.md#two-weeks-of-one-tenant) has the results. This page has how we got to them.
+[docs/sizing.md](runs/sizing.md#two-weeks-of-one-tenant) has the results. This page has how we got to them.
 
 ## Getting the rows in
 
@@ -57,7 +57,7 @@ Query nodes had the budgets, and a helper that reads no log can't be stale. The 
 
 ## What is still not flat
 
-A lone delete reads one column of all history. It is now quick enough, since many nodes share it, but not cheap: see [the cost](../docs/sizing.md#what-weeks-of-history-will-strain). These were weighed, and none was built into the product:
+A lone delete reads one column of all history. It is now quick enough, since many nodes share it, but not cheap: see [the cost](runs/sizing.md#what-weeks-of-history-will-strain). These were weighed, and none was built into the product:
 
 | Design | What it would leave |
 | --- | --- |

@@ -195,7 +195,7 @@ Then four builds of 392dac1 ran side by side on a quiet machine, on six cores ea
 It saves 7 to 8%. **It is not free:** the median alert takes 0.3 ms longer, and over the nine elastic runs the alerts' p99 averaged 48 ms against 43. A read can now wait behind an fsync until the runtime takes the processor back.
 The longer linger gains 4% for about 100 ms of the acknowledgements' p99, and loses for the third time.
 
-**The result** with [the parser's changes](event-parser.md#three-more-tries) is [0.73 to 0.76 of bc6673b](../docs/benchmarks.md#the-write-path). **The goal of 0.65 is missed.** What is left, in µs an event:
+**The result** with [the parser's changes](event-parser.md#three-more-tries) is [0.73 to 0.76 of bc6673b](runs/benchmarks.md#the-write-path). **The goal of 0.65 is missed.** What is left, in µs an event:
 
 | | | Of which |
 | --- | --- | --- |

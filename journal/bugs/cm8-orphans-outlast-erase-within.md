@@ -24,5 +24,5 @@ Such a blob's era has long been closed, so with the blob service's 5 min 1 s tha
 
 **What it leaves to the search of the whole store,** which still comes every 10 minutes: in a larger store, a blob that turns up more than half an hour after it was named, as from a node that was away for that long, and the eras that [an accepted loss spares](nz2-given-up-blocks-are-collected.md).
 
-**Why that is left.** A name says when an upload was begun, and nothing says when it arrived, so only a listing of the whole store finds every late one. That takes minutes to hours on a large store ([sizing](../../docs/sizing.md)).
+**Why that is left.** A name says when an upload was begun, and nothing says when it arrived, so only a listing of the whole store finds every late one. That takes minutes to hours on a large store ([sizing](../runs/sizing.md)).
 A longer look back, or a higher count of blobs, only moves the limit, and costs in proportion. What is left to try is for blob nodes to list by arrival, which S3 can't do.

@@ -9,4 +9,4 @@
 
 **Cause.** The allowance for a level was wider than such growth over a short run.
 
-**Fix.** A level is now a slope, and the verdict is `unknown` if the run is too short to tell. [The benchmarks](../../docs/benchmarks.md) give each run's commit and how full its windows were, and compare at three sizes of batch. Commits between bc6673b and 8f3940e were folded into the latter, so their hashes identify a run but can't be checked out.
+**Fix.** A level is now a slope, and the verdict is `unknown` if the run is too short to tell. [The benchmarks](../runs/benchmarks.md) give each run's commit and how full its windows were, and compare at three sizes of batch. Commits between bc6673b and 8f3940e were folded into the latter, so their hashes identify a run but can't be checked out.

@@ -15,4 +15,4 @@ Each had been found by one seed in tens of thousands, and a seed means another h
 
 ## Fix
 
-Each now has a test that sets up its moment by hand, and fails with the fix undone. One of the planted bugs was found as rarely, and has a script too (`TestASnapshotArrivesWhileAStateIsBeingWrittenInParts`).
+Each now has a test that sets up its moment directly, and fails with the fix undone. One of the planted bugs was found as rarely, and has a script too (`TestASnapshotArrivesWhileAStateIsBeingWrittenInParts`).

@@ -28,13 +28,13 @@ Compaction was behind too, by about three blocks a shard, but scanning took unde
 
 ## Fix
 
-1. In a fleet of over 48 query nodes, one node [keeps each tenant's turns](../../internal/query/turns.go), and limits them once one of the queries has timed out on a coordinator that is short of processors. No answer depends on it: if the keeper is dead, silent or of an older build, the query goes ahead.
+1. In a fleet of over 48 query nodes, one node keeps each tenant's turns (`internal/query/turns.go`), and limits them once one of the queries has timed out on a coordinator that is short of processors. No answer depends on it: if the keeper is dead, silent or of an older build, the query goes ahead.
 2. A statement whose timeout is within one lease gets no renewals, since its holds outlast it. Without `--hurry` that covers the default timeout. Statements with longer ones still renew on every node.
 3. From a wait for a core of 5, pings are spaced and silence is tolerated in proportion.
 4. A wide delete, most of whose shards did not say within a second what they hold, asks the home shard to take it only if no other delete of the dataset has got in since it began. The rest get 429 and have changed nothing. The log decides, so it holds across ingest nodes: a random wait and a second look, tried first, let two through once in 100 tries.
 5. The pause between scrubs grows by 1 ms for each copy, up to 15 s.
 6. Starved writers no longer take healthy storage nodes for silent so soon ([RF1](rf1-starved-nodes-gave-healthy-peers-up.md)).
-7. Each ingest node keeps a [congestion window](../../internal/ingest/congestion.go) for a tenant whose batches are saved ever more slowly while their senders give up. In a simulated overload of two to four times, about nine tenths of what fits is then
+7. Each ingest node keeps a congestion window (`internal/ingest/congestion.go`) for a tenant whose batches are saved ever more slowly while their senders give up. In a simulated overload of two to four times, about nine tenths of what fits is then
    acknowledged in time, where none was. It takes two or three of the senders' timeouts to set in. With 60 nodes and senders that wait for the node's own 15 s, 8 to 20% of batches still timed out over the following two minutes.
    A node that is starved itself keeps no window, so **this does not help the run above**.
 
@@ -44,7 +44,7 @@ The checker could not end such a run. It now asks nodes for their counters, and 
 
 All were on 8 cores and tmpfs, and had the command above unless their row says otherwise. All but the first and the last had a counter of calls built in. Each is a single run. Other work took up to 2.5 of the cores in the third and some in the fourth.
 
-| Build | Stopped by hand after | Reads answered, at first and at last | Reads timed out, at last | Verdict |
+| Build | Stopped after | Reads answered, at first and at last | Reads timed out, at last | Verdict |
 | --- | --: | --- | --: | --- |
 | 247c09f | 8 min | 56%, 1% | 82% | None. Never got past the first fault |
 | 510b2b9 | 1.5 min | 89%, 8% | 64% | None. The same |
@@ -59,17 +59,17 @@ None of those ended, so none was judged. These had the checker that keeps up, an
 | --- | --: | --- | --- | --- |
 | c1f1f1e, so without 4 to 6 | 6 min | 9,009, all exact | Keyed requests were through in 15 s, and the audit passed | **Failed** `recovers`: a blob node was not in sync 2 minutes after `old-disk`, so `pause` was never reached. Failed `valid-run`: 27% of reads, 14% of those in several scans and 29% of changes of settings succeeded. Compilers and tests shared the cores at times |
 | ae3e8b6 with 4 to 6 | 11 min | 14,159, all exact | Through in 7 s. Both audits, expiry and erasure passed | Recovered from all nine faults, within 72 s. **Failed** `tokens` once (below), `fresh` twice, and `valid-run`: 25%, 19% and 26%. Of about 3,000 tries to delete, 2% got the new 429 and about half timed out |
-| 8a315d3 with 4 to 6, and short turns of the scheduler for ingest nodes | Stopped by hand after 3 min | None | | None. Writes timed out more often, not less, so that change was dropped |
+| 8a315d3 with 4 to 6, and short turns of the scheduler for ingest nodes | Stopped after 3 min | None | | None. Writes timed out more often, not less, so that change was dropped |
 
 The documents' own recipe for 300 processes had been eased after a failure, and is restored: `--nodes 9,9,60,150,40,32 --shards 64 --rate 1500`, without `--ease`, and with `--alike` for proxies on every link and one priority for all.
 It ran twice on f12d92f, on the same 8 cores, and neither time for its 30 minutes:
 
 | Further flags | Took | Verdict |
 | --- | --: | --- |
-| `--alike --duration 1m --faults cut-minority,kill-all,pause` | Stopped by hand after 1 min | None. The checker's proxies used up its hard limit of 20,000 open files |
+| `--alike --duration 1m --faults cut-minority,kill-all,pause` | Stopped after 1 min | None. The checker's proxies used up its hard limit of 20,000 open files |
 | `--duration 0s`, which is every kind of fault once. Without `--alike`, so partitions missed most nodes | 17 min | **Passed:** 2,611,726 events, 40,221 answers, 40% of reads served. Recovered from every fault within 39 s |
 
-Later runs, with the command above, are in [the results](../../docs/promises.md#full-size-runs-from-f18f650-on). All failed. The same build saved a fifth fewer batches when the rest of the machine was busier, so single runs say little about a change.
+Later runs, with the command above, are in [the results](../runs/fault-checks.md#full-size-runs-from-f18f650-on). All failed. The same build saved a fifth fewer batches when the rest of the machine was busier, so single runs say little about a change.
 
 ## Tried and left out
 

@@ -21,4 +21,4 @@ That was not enough. After 18,000 seeds the simulator restarted every node while
 
 With both fixes, 67,000 new seeds of those worlds passed, from 2,000,000.
 
-A review then showed a third way, with both processes alive. The replacement outbid the first process and froze. The other nodes restarted, the first process thawed, and they committed with it. When the replacement thawed, its old bid still named that process, so it was believed, and committed records were replaced. Now a bid counts only if it was made in the knowledge of the receiver's run, or answers the receiver's own bid. The second rule keeps nodes that restart together from doubting each other for ever.
+A model's review then showed a third way, with both processes alive. The replacement outbid the first process and froze. The other nodes restarted, the first process thawed, and they committed with it. When the replacement thawed, its old bid still named that process, so it was believed, and committed records were replaced. Now a bid counts only if it was made in the knowledge of the receiver's run, or answers the receiver's own bid. The second rule keeps nodes that restart together from doubting each other for ever.

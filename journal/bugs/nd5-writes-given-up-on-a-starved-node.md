@@ -17,11 +17,11 @@ The proxy gave a node's calls up after 3 s of silence if another node was ready.
 
 Writes wait for 8 s, which still lets a client's next try come within 10 s of a pause.
 
-From outside a longer stall looks like a pause, but `up` started the nodes and can ask the kernel. When its patience with a node ends, it looks at that process's threads ([`pressure.Starved`](../../internal/pressure/starved.go)).
+From outside a longer stall looks like a pause, but `up` started the nodes and can ask the kernel. When its patience with a node ends, it looks at that process's threads (`pressure.Starved` (`internal/pressure/starved.go`)).
 While they are runnable and get no core, it goes on waiting, for up to 30 s. A node that is stopped, blocked or spinning is given up as before. `host` does not do this.
 
 The same goes for `/metrics`, which left a node out after 3 s, and so once failed `TestMetricsAreWholeFromTheStart`. A scraper that sends `X-Prometheus-Scrape-Timeout-Seconds` still gets its page after 3 s, since it would otherwise lose all nodes for one.
-Neither test was changed. An earlier version of that one, which scraped again, was found looser by its reviewer and taken back.
+Neither test was changed. An earlier version of that one, which scraped again, was found looser when it was model-reviewed, and taken back.
 
 ## Runs
 

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-In a review of the fix of [NZ2](nz2-given-up-blocks-are-collected.md), and then in the three tests. Each case breaks promises 26 and 75 after `recover --accept-loss`.
+In a model's review of the fix of [NZ2](nz2-given-up-blocks-are-collected.md), and then in the three tests. Each case breaks promises 26 and 75 after `recover --accept-loss`.
 
 1. A dataset had an `erase_within` of 10 minutes, and was dropped. One shard then lost its records of the dataset's blocks and of the drop. The blocks were spared for 3.5 days, and nobody could drop the dataset again, since its home knew it to be gone.
 2. With the first retention worker dead, an erasure left the spared blocks for up to 30 minutes, and not 30 s.

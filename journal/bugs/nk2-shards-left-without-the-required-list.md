@@ -7,7 +7,7 @@
 
 ## How it showed
 
-In a review of the fix of [NY3](ny3-three-silent-nodes-forced-out.md), and then in the two tests. Both leave NY3 possible again, which takes a writer and all of its blob nodes waking with one old list.
+In a model's review of the fix of [NY3](ny3-three-silent-nodes-forced-out.md), and then in the two tests. Both leave NY3 possible again, which takes a writer and all of its blob nodes waking with one old list.
 
 1. After a power cut and an accepted loss, a shard that had lost its `RequireList` was not given it again.
 2. `node remove --force` failed after the node was removed and before every shard was told. `node remove` then succeeded, and marked the node as retired.

@@ -5,7 +5,7 @@
 - Test: `TestRoundingDecidesNoRemainder` in internal/sql
 - Cost: that of [NM1](nm1-rounding-decides.md), for such remainders too. Deletes of dialects 0 to 2 keep their meaning.
 
-**How it showed.** Random conditions were evaluated as a delete and with all digits, in a review of the fix of [NM1](nm1-rounding-decides.md). `n % coalesce(step, 0.1) = 0` was false for 10, in a query too.
+**How it showed.** Random conditions were evaluated as a delete and with all digits, in a model's review of the fix of [NM1](nm1-rounding-decides.md). `n % coalesce(step, 0.1) = 0` was false for 10, in a query too.
 
 **Cause.** Only `+ - * /` and the decimal operators were marked as rounding. A remainder becomes a decimal operator only where its divisor is certain to be a `numeric`.
 

@@ -10,4 +10,4 @@
 **Cause.** The checker asked the nodes only as it healed the fault, when a second fault had killed them all.
 
 **Fix.** It asks throughout the fault. The evidence that it wants is the same: a node that says its disk is full, or a disk that is full at healing.
-Someone else read the change and found it as strict. That seed then passed, with the same two faults overlapping. The Go test has a node say so and then go down before the healing, and also one that never says so.
+The change was model-reviewed, and found as strict. That seed then passed, with the same two faults overlapping. The Go test has a node say so and then go down before the healing, and also one that never says so.

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-Some 200 statements were written by hand near [W4, W5, E5 and E6](w4-w5-e5-e6-sql-differs.md), and 1,500 random ones with outer joins, subqueries, grouping sets and windows. The random ones all gave PostgreSQL's rows, or were refused.
+Some 200 statements were model-written near [W4, W5, E5 and E6](w4-w5-e5-e6-sql-differs.md), and 1,500 random ones with outer joins, subqueries, grouping sets and windows. The random ones all gave PostgreSQL's rows, or were refused.
 
 | What differed | Cause | Now |
 | --- | --- | --- |

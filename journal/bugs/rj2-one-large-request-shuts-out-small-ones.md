@@ -5,7 +5,7 @@
 - Test: `TestAConvertedRequestLeavesRoomForOtherTenants` and `TestAMisjudgedRequestLeavesRoomForOtherTenants` in internal/ingest/memory
 - Cost: While one request holds an ingest node past its ceiling, tenants that hold little may add a sixteenth of the ceiling to that
 
-**How it showed.** In a review of [NA9](na9-attacks-at-once-pass-the-budget.md)'s fix, which brought it in. One tenant sent one request at a time to an ingest node, while another sent single events.
+**How it showed.** In a model's review of [NA9](na9-attacks-at-once-pass-the-budget.md)'s fix, which brought it in. One tenant sent one request at a time to an ingest node, while another sent single events.
 
 | The large request | Budget | Single events that got 429 | With the fix |
 | --- | --: | --: | --: |

@@ -5,7 +5,7 @@
 - Test: `TestLateWordOfALostDropClearsNothing` in internal/writer
 - Cost: After an accepted loss, reconciling writes a record for every dataset whose home went back, 64 at a time. It used to skip those of one partition without a retention. Widening a dataset whose name was dropped before asks each new shard one more question
 
-**How it showed.** In a review of [the fix that carries drops](ck1-ck6-drop-in-some-shards-only.md), on fake logs. A dataset of one partition was dropped. A node that was widening the next one paused, just before it told a second shard of the drop.
+**How it showed.** In a model's review of [the fix that carries drops](ck1-ck6-drop-in-some-shards-only.md), on fake logs. A dataset of one partition was dropped. A node that was widening the next one paused, just before it told a second shard of the drop.
 The home lost the drop, and the dataset went on. The node woke and told the second shard, which had lost nothing, and so did not refuse it. A later backup then restored none of the dataset's batches, not even those acknowledged after the recovery.
 
 **Cause.** A restore and a round of reconciliation finish the last drop in the settings with the highest version. A round skips versions, so that nothing from lost records can outrank the home. But it passed over datasets that lay in their home alone.

@@ -18,7 +18,7 @@ A token that the view held was accepted however old the view was. That is meant 
 
 ## Fix
 
-[A view vouches for a token](../../internal/control/trust.go) in two cases only:
+A view vouches for a token (`internal/control/trust.go`) in two cases only:
 
 1. A majority confirmed it less than 4 s ago, counted from when the question was sent.
 2. The log is out of reach: the view is older than that, although the process has run for the last 3 s with no stall of over a second. Starvation stretches both times up to fourfold, as in [RF1](rf1-starved-nodes-gave-healthy-peers-up.md), and so the timeout of the periodic confirmation.

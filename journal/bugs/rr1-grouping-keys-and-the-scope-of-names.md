@@ -8,7 +8,7 @@
 
 ## How it showed
 
-In a review of RP2. A numeric key was a value, so that two alerts passed for one or the rule was `unknown`, in `SELECT d.status % 100 … GROUP BY status % 100`,
+In a model's review of RP2. A numeric key was a value, so that two alerts passed for one or the rule was `unknown`, in `SELECT d.status % 100 … GROUP BY status % 100`,
 behind a join's alias (`(a JOIN b ON …) j`), when a `LATERAL` subquery passed it on, and after `VALUES … UNION ALL`.
 A value was a label, so that each change of it was a new alert, in `SELECT n AS size, sum(n) AS n … GROUP BY n`, and for `b.n` in `SELECT DISTINCT ON (a.n) * FROM x a, x b`.
 

@@ -5,7 +5,7 @@
 - Test: `TestManyDatasetsAreMadeAtOnceWhileShardsAreSlow` in internal/ingest
 - Cost: A create beside a silent shard that has queued behind others may be refused one survey later than before
 
-**How it showed.** In a review of [RJ1](rj1-slow-shards-stop-new-datasets.md)'s fix, and then on fake logs. With reads of 300 ms, 16 of 60 first batches that came at once timed out.
+**How it showed.** In a model's review of [RJ1](rj1-slow-shards-stop-new-datasets.md)'s fix, and then on fake logs. With reads of 300 ms, 16 of 60 first batches that came at once timed out.
 
 **Cause.** A tenant's checks take turns on each node, and share surveys. But each first batch then read its own dataset's field names, twice over, during its turn.
 And a check had 10 s for its tries, which could go by in waiting for others' surveys before it had given a slow shard its 4 s even once.

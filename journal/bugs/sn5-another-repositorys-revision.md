@@ -5,7 +5,7 @@
 - Test: `TestAnotherRepositorysRevisionDoesNotNameABuild` in internal/query/views
 - Cost: As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file
 
-**How it showed.** In a review of [RK3](rk3-builds-without-a-revision-share-slices.md)'s fix. For source that is unpacked within another repository, as a package's often is, Go records that repository's revision and the version `(devel)`, with no `+dirty`.
+**How it showed.** In a model's review of [RK3](rk3-builds-without-a-revision-share-slices.md)'s fix. For source that is unpacked within another repository, as a package's often is, Go records that repository's revision and the version `(devel)`, with no `+dirty`.
 Two builds of different source then had the same name, and would have read each other's results. That was shown with a small module; no wrong answer was produced with two real releases.
 
 **Cause.** Any revision was taken to be this project's.

@@ -5,7 +5,7 @@
 - Test: `TestAStampedVersionDoesNotHideUncommittedChanges` in internal/query/views
 - Cost: As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file
 
-**How it showed.** In a review of [SN5](sn5-another-repositorys-revision.md)'s fix. A version that is set by the linker replaces the one that ends in `+dirty`, so a build with uncommitted patches had the name of the release that it was patched from.
+**How it showed.** In a model's review of [SN5](sn5-another-repositorys-revision.md)'s fix. A version that is set by the linker replaces the one that ends in `+dirty`, so a build with uncommitted patches had the name of the release that it was patched from.
 `deploy/release` refuses such a tree, so it takes a build by hand. No wrong answer was produced with two real builds.
 
 **Cause.** Uncommitted changes were told only by the version.

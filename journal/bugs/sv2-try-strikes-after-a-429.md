@@ -5,7 +5,7 @@
 - Test: `TestNoTryOfADeleteStrikesAfterAnotherWasOverARate`, `TestNoTryStrikesAfterAnotherWasAnswered`, `TestA429VoidsTheCopiesForShardsThatHaveLeft` and `TestA429ThatCannotBeNotedIsAnUnknownOutcome` in internal/writer, `TestNoTryStrikesAfterAnotherWasOverTheRateOfDefinitions` in internal/ingest, `TestACallThatIsShedUnreadHasAnUnknownOutcome` in internal/api
 - Cost: A 429 takes 2 s for a delete, and 4 s for a drop or a `PUT` of a dataset, and writes a record. For a delete without a key that was also made in the last 2 minutes, it writes one to each of the dataset's shards. These calls get 503 in place of 429 if the node is too busy to read them, if the record can't be written, and past 16,384 such records for a tenant through one node in a minute. Log nodes answer a new question (221)
 
-**How it showed.** In a review, and then for a delete on fake logs. The first try was paused, the repeat was over `deletes_per_second`, a batch was acknowledged, and the first try woke and deleted it.
+**How it showed.** In a model's review, and then for a delete on fake logs. The first try was paused, the repeat was over `deletes_per_second`, a batch was acknowledged, and the first try woke and deleted it.
 Drops and `PUT`s left no trace of a 429 either.
 
 **Cause.** A 429 wrote nothing, so nothing overtook the first try.

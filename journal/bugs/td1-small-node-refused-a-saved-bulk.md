@@ -15,7 +15,7 @@
 Some encoders go further, such as klauspost/compress. And a node may have no room for a decompressor, which for zstd takes 8 MiB. Such a node has not looked for other tries, so it says 503, which claims nothing.
 That holds up a shipper which no node has room for, although 413 would be true there. But a node can't know what memory the others have, or had at the first try.
 
-**Other refusals of a batch** were reviewed with it, and left as they are. A 4xx says that *this* try changed nothing, and an earlier one whose outcome is unknown may still be saved.
+**Other refusals of a batch** were model-reviewed with it, and left as they are. A 4xx says that *this* try changed nothing, and an earlier one whose outcome is unknown may still be saved.
 
 - *A native batch* is saved at most once under its key whichever try gets in, and takes nothing else away. So only a sender that puts the same events under a new key, after an unknown outcome, can count them twice.
   The Go client keeps `ErrOutcomeUnknown` in such an error for that reason.

@@ -5,7 +5,7 @@
 - Test: `TestAStepOfTheProxysClockMakesNoRequestYounger` and `TestASleepOfTheNodesMachineMakesNoRequestYounger` in internal/api
 - Cost: When `host`'s wall clock steps forward, or its machine sleeps, its connections to ingest nodes on other machines are replaced after one more write. After a sleep that write counts as older by as much, and may get 503. When an ingest node's wall clock steps forward, the next write on each open connection from a `host` counts as older by the step, and may get 503
 
-**How it showed.** In a review of [CP1's fix](cp1-a-paused-front-sends-an-old-try.md), and then in a test of the header. It was not shown on real processes, since that takes a step of the machine's clock.
+**How it showed.** In a model's review of [CP1's fix](cp1-a-paused-front-sends-an-old-try.md), and then in a test of the header. It was not shown on real processes, since that takes a step of the machine's clock.
 
 **Cause.** The proxy took a connection's age from whichever of its clocks said more. That is the safe side for a request's age, and the wrong one here. Once the wall clock had been set forward by under 10 minutes,
 every request on an open connection was said to have come that much later than it had. So a pause of up to that length went unseen, as before CP1's fix.

@@ -5,7 +5,7 @@
 - Test: `TestOneWritersBlocksNeverShareAName` in internal/writer
 - Cost: None
 
-**How it showed.** By calculation, in a review of [NZ2](nz2-given-up-blocks-are-collected.md)'s fix. It was in no release. The store takes two blobs of one name for the same blob.
+**How it showed.** By calculation, in a model's review of [NZ2](nz2-given-up-blocks-are-collected.md)'s fix. It was in no release. The store takes two blobs of one name for the same blob.
 With 56 random bits, a dataset that wrote 200 blocks a second to one shard had about one chance in 100,000 a year of such a pair.
 
 **Cause.** The hash took 28 of the random bits, and is the same in all of a dataset's names.

@@ -5,7 +5,7 @@
 - Test: `TestStoredHistoryOfAnInheritedSpan` and `TestStoredHistoryOfARenewedSpan` in internal/shard
 - Cost: A delete without a key has one more byte in the log, which earlier builds can't read
 
-**How it showed.** In a review of [TH1](th1-an-inherited-span-was-forgotten.md)'s fix. It was in no release. The same delete was made without a key every 40 s, and its dataset shrank from four shards to one after the first.
+**How it showed.** In a model's review of [TH1](th1-an-inherited-span-was-forgotten.md)'s fix. It was in no release. The same delete was made without a key every 40 s, and its dataset shrank from four shards to one after the first.
 The build before gave those records the spans 4, 4, 1 and 1. Replayed with the fix, they got 4, 4, 4 and 4.
 
 A span is in the verdict, the receipt and the digest of the keys. So after an upgrade, replicas that replay from different snapshots would [disagree](../../docs/log.md#replicas-that-disagree), and a log with no majority for either side takes no records.

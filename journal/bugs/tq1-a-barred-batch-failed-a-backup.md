@@ -5,7 +5,7 @@
 - Test: `TestAnAbridgedStateFollowsABatchThatWasBarred` in internal/shard
 - Cost: None
 
-**How it showed.** In a review of the bar on batches that [CK2](ck2-repeat-takes-later-events.md) brought, and then in a test of the shard. It was in no release.
+**How it showed.** In a model's review of the bar on batches that [CK2](ck2-repeat-takes-later-events.md) brought, and then in a test of the shard. It was in no release.
 The backup would have stopped with "judged record 3 differently: run the build that the cluster runs". No data was at risk, and the next backup would have worked.
 
 **Cause.** A backup brings a shard's snapshot forward to its cut by replaying the log. A snapshot that is too large leaves out receipts, and refuses the keys that those may have had.

@@ -1,5 +1,7 @@
 # On real machines
 
+These are past runs, as they were reported then. Commits between bc6673b and 8f3940e can't be checked out. [Performance and sizing](../../docs/performance.md) has the current figures.
+
 **The target, every limit at 40M events/s on 512 cores, is missed.** On 1,020 cores all 40M events a second were saved and no answer was wrong, but alerts and panels missed their limits.
 The highest rate that held every limit on waits is **3.3M events/s on 66 cores**. The highest for each core is 61,000, on 18 cores, and the target needs 78,000.
 
@@ -43,7 +45,7 @@ Events per CPU-second and memory count our processes. The machines' CPU is their
 | First-time queries, p50 and p99 | 1 s, 10 s | 62 ms, 2.0 s | 460 ms, 4.4 s |
 | Answered | 99.9% | 99.95% | **99.35%** |
 | The lost machine | Back in 10 s | Panels at once. **Alerts missed before it and after.** | |
-| The burst | Others' p99 at most doubles | Alerts 196 to 290 ms, **panels 310 ms to 13.8 s** | |
+| The burst | Others' p99 at most doubles | Withdrawn: the benchmark counted the aftermath as calm. Panels took **13.8 s** during it | |
 
 The waits of many seconds began when the largest tenants passed 100M rows, and all their panels turned to `approx_*` at once. That was also when the burst began, so the run does not show what the burst alone costs.
 Their new views held up their alerts. 15c94f4 mends one cause of that, but has not been run at this size.
@@ -80,13 +82,13 @@ and live blocks from 8,400 to 10,600.
 
 - **CPU.** The machines are half busy at 40,000 to 60,000 events/s a core, and the tails go soon after. A third of a saturated machine's time was the tunnel's.
 - **The largest tenants,** which grow with the load. They are the only ones that miss at 10M. Building a large tenant's new views takes tens of seconds.
-- **The slowest machine.** In these runs shards left it, but its log node stayed. Since then [sequencers](log.md#slow-nodes), [blob clients and forwarded batches](../journal/slow-peers.md) leave it too, which has not been tried on real machines. Outside clients go on sending it their share of requests.
+- **The slowest machine.** In these runs shards left it, but its log node stayed. Since then [sequencers](../../docs/log.md#slow-nodes), [blob clients and forwarded batches](../slow-peers.md) leave it too, which has not been tried on real machines. Outside clients go on sending it their share of requests.
 
-[The journal](../journal/real-machines.md) has the evidence.
+[The journal](../real-machines.md) has the evidence.
 
 ## Earlier code
 
-At 37b6d10, before [views](../journal/views.md), on like machines. This page at bc6673b has all of those runs, and older ones.
+At 37b6d10, before [views](../views.md), on like machines. This page at bc6673b has all of those runs, and older ones.
 
 | Cores | Events/s | A core | Alerts | Panels to 1 h | Events per CPU-s | |
 | --: | --: | --: | --- | --- | --: | --- |

@@ -1,128 +1,16 @@
-# Promises, and how they are checked
+# Checks under faults
 
-This list comes from [the API](api.md) and the other documents. It and its checker, `test/check`, were written without reading the code that they check, except that the checks of `one-position`, `isolated`
-and the alerts are by the authors of those features, and were reviewed by someone else.
-[The list of promises](promise-list.md) is the full one, with a number for each. This page has those that the checker tests.
+Past runs, newest first, as they were reported then. [Testing](../../docs/testing.md) has the checker as it is now.
+Each independent check was made by a model that wrote none of the code. Its scripts (`r`, `rig.py`, `rig_ops.py`, `aimed.py`) and reproductions are not in the repository, so those runs can't be repeated from it.
 
-```sh
-go run ./test/check                                   # 15 processes, every kind of fault at least once; give it 8 cores and 9 minutes
-go run ./test/check --also all                        # with shippers, exports, dry runs, rare fields, passes and backups
-go run ./test/check --tls --faults replace-log,replace-blob,kill-all,cut-minority
-go run ./test/check --duration 40s --rest 12s --hold 1s --faults kill-sequencer,pause,cut-one-way,empty-disk,kill-all --rate 500 --watch-rate 10000 \
-    --require query_shortcuts_total:pages,query_shortcuts_total:candidates,query_shortcuts_total:windows,query_pruning_retries_total,query_view_events_total:served,query_view_events_total:pane_repaired,query_view_events_total:pane_rolled_up,query_view_events_total:converted,query_view_events_total:audited   # for a change to views
-go run ./test/check --duration 100s --rest 12s --hold 1s --faults kill-all,kill,rolling-restart --rate 500 --watch-rate 10000 \
-    --require query_view_events_total:slice_saved,query_view_events_total:slice_read,query_view_events_total:slice_repaired   # for a change to their saved slices
-taskset -c 0-3 go run ./test/check --nodes 4,5,3,4,3,2 --key-window 80s --memory 128MiB --rate 2000 --doom blobs-damaged   # a starved cluster
-go run ./test/check --seed 7 --doom blobs-lost        # and then a loss that can't be survived
-go run ./test/check --faults power-cut-and-vouch,restart-beside-dead-log --doom log-majority-silent-or-lost   # recovery; these run only when named
-go run ./test/check --faults clock-skew,clock-skew-beside-dead-log,pause-all --key-window 60s   # time; the last two run only when named
-go run ./test/check --faults late-tries,kill-in-a-drop --duration 0s   # first tries that wake after their repeats; these and the next run only when named
-go run ./test/check --faults pause-with-backlog,pause-at-start --hold 14s --key-window 100s --duration 0s   # thousands of tries wait past the key window to be accepted
-go run ./test/check --faults clock-skew-watched,clock-skew-moves,clock-skew-across-restarts --hold 8s --key-window 60s --duration 0s
-SHARDLOG_CHECK_BUGS=1 go test ./test/check -run ClocksStep -v   # a build whose clocks can be set while it runs
-go run ./test/check --faults long-pause --hold 14s --key-window 100s   # a pause that outlasts the key window
-go run ./test/check --attacks all --attack-for 10s --memory 128MiB --faults kill-all --duration 0s --rate 500 --watch-rate 200 --ease 2 --nodes 3,3,2,2,1,1   # a hostile tenant
-SHARDLOG_CHECK_BUGS=1 go test ./test/check -run AreSpread -timeout 30m -v   # a build that spreads short scans as others do long ones
-go run ./test/check --nodes 9,9,60,150,40,32 --shards 64 --duration 30m --rate 1500 --alike   # 300 processes; --alike needs over 20,000 open files, and has not been run to an end (K9)
-go run ./test/check drive --cluster FILE --duration 5m   # against a cluster that is already running, while something else breaks it
-go run ./test/check judge history.jsonl --faults FILE
-```
-
-It starts real processes, and plays writers that retry and repeat, deleters, readers, and an operator who repartitions and changes
-retention. They use HTTP, OTLP (JSON, protobuf and gRPC) and the PostgreSQL wire, with TLS if asked. One tenant is created, used and dropped over and over, under one name.
-Each try goes to any node, well or not. Every request and reply is recorded, and the whole record is judged afterwards.
-
-Four datasets take the standard load's events and queries, repeated and over sliding ranges, and every answer is computed again at its
-positions. In four more, an answer shows each event by itself. Those are also judged by the order of requests in time, which trusts no position.
-Two more are each watched by [22 queries](../test/check/model/watch.go) that repeat at a steady pace, which is when a query node reuses the most: top Ns of users,
-exact distinct counts and percentiles, float sums, extremes, `FILTER` and `date_bin`. Meanwhile batches come late, the leaders are deleted, and in one of them events expire.
-
-`--also` adds clients, which are off by default so that earlier seeds keep their workloads. `bulk` writes by Elasticsearch's protocol. What `exports`, `dry-runs` and `backups` return is judged as an answer, by every promise below.
-`known-fields` has fields that one batch alone brings, and deletes with a typo. `passes` is a tenant with 1 MiB for a query, whose top Ns, distinct counts and percentiles don't fit in that.
-
-The faults are in the table of recovery below. `replace-*` adds a node and drains and removes another, or loses one for good first. A second fault always lands in the middle of that.
-Four more end each round. `passing-read-errors` has one blob node miss writes and another lose its disk while the reads of the rest fail, and needs root and `strace`. `removed-nodes-run-on` replaces two blob nodes under a paused ingest node and compactor, and leaves the removed ones running.
-`pause-across-changes` has a log node sleep, with an ingest and a query node, while two other log nodes are replaced in turn. Half of the time it is removed too before it wakes. It counts only if it had replicas and was still stopped after both changes.
-`lose-host` gives two hosts a second log node and blob node, and then kills and wipes one of those hosts, with a node of every other role. Clients must be served without it, and it returns empty. It counts only if all its storage nodes held data.
-`late-tries` pauses an ingest node with first tries of changes, deletes and drops, with keys and without, before or between their steps. Each is repeated elsewhere and undone or refilled, and the node is woken at once. `kill-in-a-drop` kills it instead.
-Those and the two faults with a backlog run [scripts](../test/check/drive/late.go) on tenants of their own, which judge their own answers. The faults of clocks in the last two lines above also check that no stamp is ahead, and that an event without a time is dated during its call.
-Of the histories of [time](time.md), the checker does not stage a steady clock that stops, a pause of `up`, a late call on a member, or a majority of clocks that is ahead.
-`overload` has 500 callers flood one query node. It may refuse them, and what it answers is judged like the rest.
-
-## The failure model
-
-**Any:** whatever nodes crash, pause or are cut off, while disks are lost, damaged or rolled back on at most a minority of each log's replicas
-and of each blob's copies between repairs. Any clock may be wrong, but not on a majority of a log's replicas: those decide when keys are forgotten and events expire.
-If most of them are wrong for [under 10 minutes](time.md), that costs keys and retention no more time than it lasts. An answer's `now` must be a time during its call, whichever other clocks are wrong.
-**Healthy:** no fault is in force. **Beyond:** more is lost or damaged than that.
-Nothing is promised if a majority is rolled back together.
-
-A disk that holds no replica of a log may be lost or rolled back too. That rests on every host's cluster file naming every log node ([log.md](log.md#old-disks)).
-
-## The list
-
-| Name | Promise | Holds | Check |
-| --- | --- | --- | --- |
-| `durable` | An acknowledged event is never lost. Nor is one that an answer has shown. | any | It is in every later answer that reads its shard, and in a last audit of everything. |
-| `once` | No event counts twice, through retries, compaction and repartitioning. | any | Each event has a bit of its own, and counts must match the bits. |
-| `whole` | A batch is saved whole or not at all. | any | Of the events that nothing could have deleted, an answer has all or none. The receipt counts them all. |
-| `exact` | An answer is the exact result at its positions, whatever was compacted or cached, and whether a view, its saved slices, a deletion vector, a spread scan or passes made it. So are an export and a dry run. Estimates keep their bounds. | any | Every answer is computed again. Two audits of the same events must agree to the last digit. |
-| `one-position` | A statement reads each shard at one position, however many scans it makes, and of however many datasets. With a subquery or a set operation it is never partial. | any | Batches are counted a quarter at a time, through `IN (SELECT …)`, and beside another dataset. Each must be whole, and as the positions say. |
-| `covers` | An answer covers all that was acknowledged before it was sent, on any node. | any | Its positions against every earlier receipt and delete. |
-| `forward` | No shard's position goes back, across nodes and datasets. | any | Its positions against every earlier answer. No new batch lands at a reported position. |
-| `deleted` | What was deleted, or dropped with its dataset, never returns. | any | No answer has an event that was acknowledged before an acknowledged delete that matches it. |
-| `names` | An answer reads or names every shard that holds events, and is partial only if allowed and marked. | any | The two lists against receipts and each other. |
-| `keys` | Every try under a key gets one place, at most one is first, other content is refused, and a UUIDv7 key expires only past the window. A resend by OTLP or a shipper counts once. | any | Tries at the same time on two nodes, after lost replies, and long after deletes and repartitioning. |
-| `deletes` | A delete lies above every batch acknowledged before it, shares its position with none, and a repeat reports the same positions. | any | Its replies against receipts and each other. |
-| `refusals` | A 4xx changed nothing. One bad event refuses its batch, and an unknown field its delete. A dry run changes nothing. | any | Refused batches never show, and make no later try a duplicate. Refused deletes take nothing, and leave their key free. |
-| `known-fields` | A field that a saved batch has is never called unknown, through deletes, expiry and repartitioning. | any | Queries that make an unknown field an error name fields that one batch had. Deletes are not forced. |
-| `backups` | A finished backup can be restored, has all that was acknowledged before it began, and is exact at its positions. A run that fails harms no other. | any | Backups are taken throughout the faults, and every fourth is killed. Up to ten are restored, and all their events are judged as answers at the manifest's positions. |
-| `retention` | `expired.before` never falls, and takes nothing that retention keeps. Expiry comes within a minute. | any; healthy | Each answer against earlier ones and the clock. A wait for old events to go. |
-| `settings` | Settings are in force once their call returns. | any | A description shows a change that no later one has surely replaced. |
-| `tenants` | A tenant sees only its own events. | any | Tenants share dataset names, and no two batches share an id. A dropped tenant's name is used again, while its old token is still tried. |
-| `erased` | Deleted events with the delete's text, and a dropped tenant's events, leave the disks. | healthy | Every node's files are searched for a mark in those events, which must be gone within two minutes. Without `--hurry` a delete is held to an `erase_within` of 10 minutes, and a tenant to the sum of the [documented timers](../test/check/drive/guest.go): 8.5 minutes, or 23.5 if a fault may have orphaned an upload. |
-| `tokens` | A new token is good on every node at once, and a good one never gets 401. A revocation takes at most 5 s. | any; healthy | Tokens are made, used and revoked throughout. After each fault, those revoked or dropped with their tenant must get 401. A PostgreSQL session must end with its token. |
-| `errors` | A refusal has its code, `Retry-After` and missing shards. No node panics or says 500. | any | Every reply, and the nodes' logs. |
-| `fresh` | Acknowledged events can be queried within 5 s. | healthy | A batch and then a complete answer, on each dataset, before and after the faults. |
-| `alerts` | An alert fires and resolves only on a whole, exact answer, in turn, and no position goes back. A rule's state is never stale. | any | Each change and each `GET` is computed again at its positions, for three rules, one of which is put and deleted over and over. |
-| `delivered` | A change is recorded once, and keeps its id and body. A target gets it only after taking the one before. | any | Every call to two webhooks, one of which fails at times, against each other and the histories. |
-| `timely` | A change is sent within `every` + `for` + 5 s, or 30 s after a fault. | healthy | A new alert must reach the webhooks, before and after the faults. |
-| `isolated` | No tenant, and no caller without a token, can stop the others. | healthy | With `--attacks`, one tenant makes [each attack](../test/check/hostile/attacks.go) in turn. None of the others' requests may fail, and no process may pass its memory budget by over a quarter. Its queries must stop within 2 s of its leaving, and a bystander's blocks must be merged and its deletes erased. |
-| `recovers` | After healing, service comes back and copies are repaired, with no operator. | healthy | After each fault, every dataset must take a batch and give a complete answer, and every node be whole, within two minutes. At the end, with `--hurry` and the writers still going, no dataset may stay above 120 small blocks for each shard. |
-| `no-guess` | The cluster refuses or names the missing shards. It never answers as if the data had not existed. | beyond | All of the above still apply to whatever is answered, and something must be refused. |
-
-A run also fails, as `valid-run`, if under 30% of any kind of request succeeded at the first try, a kind of fault never took effect, no client noticed any fault,
-a dataset had under 20 saved batches or 20 answers, or nothing was compacted, checkpointed, trimmed or collected. A short run goes on with more faults until it has those batches and answers.
-A sound cluster can hide `restart-beside-dead-log` and the steps of clocks from its clients. So a run of those alone needs no failed request, but each time the nodes must say that they served without the dead one, or that their clocks moved.
-A run that has failed `recovers` still ends its load, waits while keyed requests go on being acknowledged, and audits, so that its answers are judged.
-
-Without `--alike`, only a role's first 12 nodes have proxies, so partitions miss the rest, and in a cluster of over 50 the nodes that store nothing run at a lower priority. The runs of 300 processes that passed below had that, and `--shards 24 --rate 1000 --ease 4`.
-
-These are checked under faults by tests of their own, with less load and fewer kinds of fault:
-
-| Promise | Where |
-| --- | --- |
-| A backup has a batch's key just when it has the batch, also during repartitioning, and has settings, tokens, rules and dashboards. A damaged one is refused. Collection waits for a run, and one that is evicted fails. A restore onto several hosts is as exact. | `test/backup` |
-| A rule is `unknown` while its log is down. An Alertmanager gets the changes. A full backlog loses none. Labels of deleted events leave the disks. | `test/alerts` |
-| An upgrade, rolling or with a stop, loses nothing and gives no wrong answer. Builds that can't work together say so. | `test/upgrade` |
-| Vouching gives up no acknowledged write. Nor does `init` on replaced disks. After an accepted loss no position goes back, what was given up stays so, and a batch that is sent again counts once, also across a change of width. Nodes start while the control log is down. Dropping data frees a full disk. | `test/scenario` |
-| A saved slice that is lost or damaged costs only a scan. Slices take in late events and deletes, and leave the disks with their blocks. One from positions that an operator gave up is void. | `internal/query`, `internal/shard` |
-| The audit log outlives every process. | `test/contract` |
-| Real OpenTelemetry and Elasticsearch clients count each event once while ingest nodes are killed. | `test/otel` |
-| A log is linearizable, pledges and erasure lose nothing, replicas that disagree are rebuilt, disks that are formatted again are no majority, and sequencers leave a slow node. | `internal/log/sim`, `test/linearizable` |
-
-Promises that involve no failure are checked elsewhere: formats, limits and errors in `test/contract`, and SQL in `test/differential` and `test/reference`.
-
-## Results
-
-### The tenth independent check of 5 January 2027, on 8b5e6d6 to 57ad399
+## The tenth independent check of 5 January 2027, on 8b5e6d6 to 57ad399
 
 Every node was its own process. Up to four clusters shared 12 cores of a busy machine, all on tmpfs, so timings say little. The scripts are not in the repository.
 **One new bug was found, and it lost acknowledged events.** It has been fixed since (9df9eba, 57ad399).
 
 | | Rows | What |
 | --- | --- | --- |
-| [CQ1](../journal/bugs/cq1-a-restore-was-dated-by-trailing-stamps.md) | 1 | After a restore, the repeat of a delete or a drop under a UUIDv7 from after the backup was not refused, and took batches that had been acknowledged since. It needed no race, and 68327a8 has it too |
+| [CQ1](../bugs/cq1-a-restore-was-dated-by-trailing-stamps.md) | 1 | After a restore, the repeat of a delete or a drop under a UUIDv7 from after the backup was not refused, and took batches that had been acknowledged since. It needed no race, and 68327a8 has it too |
 
 | Run | Verdict |
 | --- | --- |
@@ -142,14 +30,14 @@ Every node was its own process. Up to four clusters shared 12 cores of a busy ma
 - Two more runs gave no verdict, through mistakes in the scripts. The ninth check's 400s from a paused `up` did not come back in 160 tries, and are still not explained.
 - **Not checked:** the 24 runs above on the last three commits, apart from the repeats named; `test/check`; the other 35 reproductions and 12 cases of `rig_ops.py`; real disks; a restore planned by a wrong clock; this round's fixes to SQL, alerts and `_bulk` requests that are too large; the other known issues; HTTP/2 through `host`, 300 processes, the web page and AWS itself.
 
-### The ninth independent check of 5 January 2027, on 68327a8
+## The ninth independent check of 5 January 2027, on 68327a8
 
 68327a8 has the product code of 19acc7e. Every node was its own process. Up to about ten clusters shared 5 cores of a busy machine, on tmpfs but for `rig.py`, so timings say little. The scripts are not in the repository.
 **One new bug was found, and it lost acknowledged events.** It has been fixed since (00a4386).
 
 | | Rows | What |
 | --- | --- | --- |
-| [CP1](../journal/bugs/cp1-a-paused-front-sends-an-old-try.md) | 1, 4, 12, 32 | If `host` was paused just after it had read a request, that try looked new when it woke. A delete or a drop without a key took batches that were acknowledged after its repeat, as did a keyed delete whose repeat got 404. A batch counted twice after the key window, and a late `PUT` of a member ended a later drain |
+| [CP1](../bugs/cp1-a-paused-front-sends-an-old-try.md) | 1, 4, 12, 32 | If `host` was paused just after it had read a request, that try looked new when it woke. A delete or a drop without a key took batches that were acknowledged after its repeat, as did a keyed delete whose repeat got 404. A batch counted twice after the key window, and a late `PUT` of a member ended a later drain |
 
 | Run | Verdict |
 | --- | --- |
@@ -169,7 +57,7 @@ Every node was its own process. Up to four clusters shared 12 cores of a busy ma
 - **Not explained:** in three early runs of `frontstop`, 31 first tries that a paused `up` held got 400. Their bodies were not kept, and aimed runs did not bring it back.
 - **Not checked:** anything else on code after 68327a8, CP1 over HTTP/2, the other 37 reproductions, the other known issues, SQL against PostgreSQL, memory under the worst inputs, 300 processes, the web page and AWS itself.
 
-### The eighth independent check of 5 January 2027, on 21a35d8 to 19acc7e
+## The eighth independent check of 5 January 2027, on 21a35d8 to 19acc7e
 
 19acc7e has the last change to the product that was checked. Every node was its own process. Up to about ten clusters shared 8 cores beside a run of CI, all on tmpfs, so timings say little. The scripts are not in the repository.
 Within the failure model no event was lost or counted twice, and on 19acc7e no answer was wrong. **Two promises were found broken.** Both were open at 19acc7e.
@@ -198,15 +86,15 @@ Within the failure model no event was lost or counted twice, and on 19acc7e no a
 | `r loss five,interrupt,old 204006`, `drops delete,all 204032`, `lossmisc five,backup 204013`, `multirestore x` 204010 and 204042 | 21a35d8, 6a0907e, a55ed61 | **All five failed** with 422 `key_expired`, the recorded cost of CK2 and CK5: they don't send lost calls again in the runbook's order |
 | By the runbook: `backdrop lag,calm,delete`, `lossmisc five,power`, `lossmisc five,backup`, `multirestore` | 21a35d8, 6db24d8, 8b4c61a | Held |
 
-- **A cost of CK2.** For an hour after an accepted loss a *new* delete can be refused if its key is no UUIDv7, as M2's was. [The list of promises](promise-list.md#where-a-fix-has-cost-a-promise) now names it under rows 22 and 74, and [the runbook](operations.md#sending-lost-calls-again) says so too.
+- **A cost of CK2.** For an hour after an accepted loss a *new* delete can be refused if its key is no UUIDv7, as M2's was. [The list of promises](../../docs/promise-list.md#where-a-fix-has-cost-a-promise) now names it under rows 22 and 74, and [the runbook](../../docs/operations.md#sending-lost-calls-again) says so too.
 - **Not checked:** the other 64 reproductions on 19acc7e, a real disk, 300 processes, `rig_ops.py`, the web page, an Alertmanager and AWS itself. The README's known issues were not aimed at, nor were the fixes of SQL's rounding, of memory and overload, or of full lists of fields.
   The races are random, and were not shown to reach SL1, SL2, SS1, SS2 or SV1.
 
-### The seventh independent check of 5 January 2027, from f18f650 on
+## The seventh independent check of 5 January 2027, from f18f650 on
 
 Every node was its own process. Up to seven clusters shared 8 cores of a busy machine, so timings say little. The checker and `rig.py` had real fsyncs, and the scripts' hosts had ext4 on tmpfs.
 The scripts are not in the repository. S3 was versitygw, behind a proxy that refused, cut short, spoiled and held up requests. No event was lost or counted twice, and no query was answered wrongly, within the failure model.
-**Eight promises were found broken,** all on f18f650. [The index of bugs](../journal/bugs/README.md) has what became of each.
+**Eight promises were found broken,** all on f18f650. [The index of bugs](../bugs/README.md) has what became of each.
 
 | | Rows | What | Run again |
 | --- | --- | --- | --- |
@@ -237,7 +125,7 @@ The scripts are not in the repository. S3 was versitygw, behind a proxy that ref
 - **Runs that failed or showed nothing through a mistake in a script:** 13, which the table leaves out.
 - **Not checked:** SQL against PostgreSQL, the web page, an Alertmanager, hostile tenants and memory, wrong clocks beyond the checker's, 300 processes, the 102 reproductions, AWS itself, and anything after dd75f67.
 
-### Full-size runs from f18f650 on
+## Full-size runs from f18f650 on
 
 These were by a developer, on 5 January 2027, on 8 cores and tmpfs of a machine whose other cores were busy. The commands were not changed:
 
@@ -249,12 +137,12 @@ These were by a developer, on 5 January 2027, on 8 cores and tmpfs of a machine 
 | The scenarios | f18f650 | Passed: 3,073 collisions, answers from 8,192 shards, and 2,002,042 batches. The node that took over started its replay again once, which the test allows |
 | | 4181fbc | Passed: 1,575 collisions, answers from 8,192 shards, and 2,001,971 batches. The replay was started again once here too; why was not traced |
 | 300 processes | f18f650 | **Failed** `fresh` and `valid-run`, four times each: 23% of reads and 21% of changes of settings succeeded. Of tries to write, 46% succeeded and 37% timed out. All 13,755 answers were exact, and `tokens` held. Compilers and profiling shared the cores at times |
-| | f129575 with windows on starved nodes too, and wide changes left to their first node | **Failed** `recovers` after `kill-all`. Stopped by hand in its audit, unjudged. 10% of tries to write succeeded. [Left out](../journal/bugs/k9-collapse-of-a-starved-fleet.md#tried-and-left-out) |
-| | f129575 with no windows on starved nodes, the same for wide changes, and wide deletes paced | None. Stopped by hand after 4 minutes, since as many writes timed out. The last two were left out |
+| | f129575 with windows on starved nodes too, and wide changes left to their first node | **Failed** `recovers` after `kill-all`. Stopped early in its audit, unjudged. 10% of tries to write succeeded. [Left out](../bugs/k9-collapse-of-a-starved-fleet.md#tried-and-left-out) |
+| | f129575 with no windows on starved nodes, the same for wide changes, and wide deletes paced | None. Stopped after 4 minutes, since as many writes timed out. The last two were left out |
 | | 6e46087 with the windows, and the fixes of ND5 and NV5, as they were kept | **Failed** `recovers`: 2 minutes after `empty-disk` a node did not answer the checker in time, so `old-disk` and `pause` were not reached. Failed `valid-run` six times: 21% of reads and 18% of writes succeeded. All 8,643 answers were exact. No window refused a batch. Builds and tests shared the cores for most of the run |
-| | f18f650 and then that build, for 68 s each with the cores to themselves | None; stopped by hand. In 35 s they saved 1,928 and 2,286 batches, and 2,187 and 1,467 tries timed out. The first run above had 2,429 and 1,112 |
+| | f18f650 and then that build, for 68 s each with the cores to themselves | None; stopped early. In 35 s they saved 1,928 and 2,286 batches, and 2,187 and 1,467 tries timed out. The first run above had 2,429 and 1,112 |
 
-### The sixth independent check of 5 January 2027, on 4a696df and 4de4e76
+## The sixth independent check of 5 January 2027, on 4a696df and 4de4e76
 
 4de4e76 has the last change to the product. Every node was its own process. Two clusters at a time shared 8 cores, beside a run of CI. No cluster had real fsyncs, so timings say little.
 No promise was found broken beyond the known issues and recorded costs. From 4a696df to 4de4e76 the product changed only in a rule's grouping keys and in puts to S3.
@@ -293,7 +181,7 @@ No promise was found broken beyond the known issues and recorded costs. From 4a6
 - The rest of `rig_ops.py`. A cluster on a real disk, with TLS or on S3, or of 300 processes. No comparison with PostgreSQL.
 - The fixes RP1, RP2, RR1, RV1, RV2 and RS1 were not aimed at from outside.
 
-### Repeats and long runs of 5 January 2027
+## Repeats and long runs of 5 January 2027
 
 | What | Commit | Verdict |
 | --- | --- | --- |
@@ -305,9 +193,9 @@ No promise was found broken beyond the known issues and recorded costs. From 4a6
 | `.ci/run` | b4d27c7, d703e8a, 5736e5d | **Each failed:** by RU1, by a planted bug whose pattern RQ1's fix had changed, and by RU2 |
 | The tests under `-race`, on an overloaded machine | f7e2364 | **One failed** (ND5) |
 
-### The fifth independent check of 5 January 2027, from c1f1f1e on
+## The fifth independent check of 5 January 2027, from c1f1f1e on
 
-Someone who wrote none of the code ran it from the documents, and aimed at recovery and backups. **It found eight broken promises,** each of which has a page in [the journal](../journal/bugs/README.md). CK8 was fixed after it ended.
+A model that wrote none of the code ran it from the documents, and aimed at recovery and backups. **It found eight broken promises,** each of which has a page in [the journal](../bugs/README.md). CK8 was fixed after it ended.
 
 | | Rows | What | On f12d92f |
 | --- | --- | --- | --- |
@@ -395,9 +283,9 @@ Around an accepted loss it excuses batches and deletes that had a failed try, an
 (some are touched by the 102 reproductions). The new SQL changes were not compared with PostgreSQL. No TLS, S3, 300 processes or `rig_ops.py`. Shippers' datasets had no deletes.
 On f12d92f only the rows above ran: neither the checker nor the 102 reproductions.
 
-### The fourth independent check of 5 January 2027, on df25c77
+## The fourth independent check of 5 January 2027, on df25c77
 
-**No promise was broken in these runs,** which were not aimed at the [known issues](../README.md#known-issues). The scripts named are not in the repository.
+**No promise was broken in these runs,** which were not aimed at the [known issues](../../README.md#known-issues). The scripts named are not in the repository.
 
 | Command | Commit | Cores, data | Verdict |
 | --- | --- | --- | --- |
@@ -417,12 +305,12 @@ On f12d92f only the rows above ran: neither the checker nor the 102 reproduction
 Each ran once, and none was cut off. Shared cores ran two clusters at a time. Only the first run had real fsyncs. `race` has one dropper for each dataset, so it does not aim at what remains of NQ2.
 Not run: K8, K9, `rig_ops.py` (NP14, NP15), and bugs that have only Go tests or written steps.
 
-### The third independent check of 5 January 2027
+## The third independent check of 5 January 2027
 
-Two people who wrote none of the product's code ran it, while the day's last bugs were being fixed. **No run that was judged lost, doubled or brought back an event, or gave a wrong answer.**
+Two models that wrote none of the product's code ran it, while the day's last bugs were being fixed. **No run that was judged lost, doubled or brought back an event, or gave a wrong answer.**
 It found NP12 and NP14 to NP16, and showed that K8 and K9 are still open. The scripts that it names are not in the repository.
 
-#### The checker, and the known bugs
+### The checker, and the known bugs
 
 | Command | Commit | Cores, data | Verdict |
 | --- | --- | --- | --- |
@@ -443,7 +331,7 @@ Other work loaded the machine's other 24 cores and its disk throughout. Not run:
 
 The rest had 8 cores, and its data on tmpfs, so fsyncs were fast.
 
-#### 300 processes (K9)
+### 300 processes (K9)
 
 K9's report has no command, seed or rate, and the checker has no flag for its 30 tenants. This follows its description, with the checker's defaults for the rest:
 
@@ -454,9 +342,9 @@ K9's report has no command, seed or rate, and the checker has no flag for its 30
 | 247c09f | **Failed; cut off after 8 minutes, unjudged.** Only compactors and retention nodes had been killed, and the checker was still trying revoked tokens after that. 56% of reads were answered in the first 20 s, 7% after a minute, and 1 to 2% from the third minute on. The cores were full: query nodes 4.3, log nodes 1.6 (16,000 confirmed reads a second), blob nodes 1.0, compactors 0.3. Query nodes waited 60 to 210 times as long as they ran, and 55% of queries ran to their timeout |
 | 9f7fbdb, with K9's partial fix | **Failed; cut off after 16 minutes, unjudged.** Most reads were now shed with 429, and about 3% timed out. 36% were answered in the first two minutes, roughly, 10 to 19% after a kill of all nodes, and 1 to 5% at the end. Often over half of the tries to write timed out. The checker was still trying revoked tokens 12 minutes after that kill, so pauses, wipes and rollbacks were never reached. Simulator runs shared six of the cores, for an unknown part of the run |
 
-Later runs ended and were judged. All their answers were exact, and they still failed: see [the bug's page](../journal/bugs/k9-collapse-of-a-starved-fleet.md#runs).
+Later runs ended and were judged. All their answers were exact, and they still failed: see [the bug's page](../bugs/k9-collapse-of-a-starved-fleet.md#runs).
 
-#### Hosts with networks and disks of their own
+### Hosts with networks and disks of their own
 
 | Command | Commit | Verdict |
 | --- | --- | --- |
@@ -470,11 +358,11 @@ Later runs ended and were judged. All their answers were exact, and they still f
 | `rig_ops.py status` | 247c09f | **Failed 56 and 57** (NP15, NP14). `status` succeeded 12 s after a blob node was closed off from the other hosts. A query node that restarted with all logs down answered 503 without moving `query_requests_total` |
 | `rig_ops.py` `erasure`, `slow-erasure`, `revocation`, `limits`, `keys`, `doors`, `folders`, `timeouts`, `first-power-cut`, `setup-power-cut` | ecaa77f | Held |
 | `rig_ops.py` `members`, `limits`, `erasure` | e1f4da3 | Held |
-| `rig_ops.py keys` | e1f4da3 | **Failed its control:** it wants some resend to get `key_expired`, and none did (on ecaa77f, 1 of 815). All 815 were duplicates at their first place, and 140 of 140 events counted once. The control holds only by luck. A shard forgets keys in the order that they came, and the case mixes UUIDv7 keys with plain ones, which are [kept 34 s longer](time.md#dates) than its window of 20 s and hold up those behind them. Its oldest resend is under 30 s old. On c1f1f1e, four variants gave 0 or 1 `key_expired`, and one with only UUIDv7 keys gave 171 |
+| `rig_ops.py keys` | e1f4da3 | **Failed its control:** it wants some resend to get `key_expired`, and none did (on ecaa77f, 1 of 815). All 815 were duplicates at their first place, and 140 of 140 events counted once. The control holds only by luck. A shard forgets keys in the order that they came, and the case mixes UUIDv7 keys with plain ones, which are [kept 34 s longer](../../docs/time.md#dates) than its window of 20 s and hold up those behind them. Its oldest resend is under 30 s old. On c1f1f1e, four variants gave 0 or 1 `key_expired`, and one with only UUIDv7 keys gave 171 |
 
 `rig_ops.py` had two changes: `slow-erasure` sets `erase_within` to 10m, and `limits` raises the rate of deletes and sets `pending_deletes` to the 1,024 that it expects.
 
-#### Aimed histories
+### Aimed histories
 
 `aimed.py BINARY CASE VARIANT SEED`, with seed 1 unless given, under the rig's recorder (but for `unreachable idle` and `lag`). `paused`, `host`, `stale` and `forced` also ran `check drive --rate 1000 --watch-rate 200 --ease 2` and `check judge`.
 
@@ -496,9 +384,9 @@ Later runs ended and were judged. All their answers were exact, and they still f
 | `unreachable idle`, `unreachable load`: no other host can call a blob node | 56 | ecaa77f | Held: `status` failed from 10 s on |
 | `lag idle`: how soon it does, six times | 56 | 31bda0f | **Failed:** 6.3 to 12.6 s, where rig_ops.py allows 12 |
 
-### The second independent check of 5 January 2027, on ccf7013
+## The second independent check of 5 January 2027, on ccf7013
 
-**It failed, and was not finished.** Several clusters ran at once on one disk, where an fsync then took 0.4 to 3.4 s. That showed [NP11](../journal/bugs/np11-no-sequencer-on-very-slow-disks.md). No run showed a wrong answer or a loss.
+**It failed, and was not finished.** Several clusters ran at once on one disk, where an fsync then took 0.4 to 3.4 s. That showed [NP11](../bugs/np11-no-sequencer-on-very-slow-disks.md). No run showed a wrong answer or a loss.
 Its outputs were lost with its machine, so this is from notes.
 
 | Run | Data on | Verdict |
@@ -510,11 +398,11 @@ Its outputs were lost with its machine, so this is from notes.
 | Seed 52022, `--also all`, and `TestPromises` under `-race` | that disk | Not finished |
 | 21 reproductions of bugs that lost data or answered wrongly, and W6's | tmpfs | Held |
 | The upgrade, statements of several parts, top Ns, conditions, and the cases of NP8 and NP9 | tmpfs | Held |
-| Alert rules and their labels | tmpfs | **Failed** row 110: part of [NP5](../journal/bugs/np5-alertmanager-merges-alerts.md) was left |
+| Alert rules and their labels | tmpfs | **Failed** row 110: part of [NP5](../bugs/np5-alertmanager-merges-alerts.md) was left |
 
-### The first independent check of 5 January 2027
+## The first independent check of 5 January 2027
 
-It was made against [the list of promises](promise-list.md), from outside, by someone who wrote none of the product's code. **It found ten bugs, NP1 to NP10,** which have [pages in the journal](../journal/README.md).
+It was made against [the list of promises](../../docs/promise-list.md), from outside, by a model that wrote none of the product's code. **It found ten bugs, NP1 to NP10,** which have [pages in the journal](../README.md).
 All came from aimed histories, and none from random faults. Every run is here, the failures too. Several ran at once on four cores of a machine that had at times seven times as many runnable threads as cores, so their timings say little.
 aef0638 is the code before that day's fixes.
 
@@ -553,14 +441,14 @@ The rest were scripts that are not in the repository. Each started real processe
 | A backup while a delete, a drop or a repartitioning is frozen halfway | 118 | 21a4c4c, 04dd8e7 | Held |
 | Awkward values through an export and back | 117, 123 | aef0638, 3e7764c, 36bca47 | Held |
 | aef0638's folder and its backup, under a new build, with every call repeated | 138 | 3e7764c, 36bca47 | Held |
-| All nodes, or all log nodes, stopped or frozen for 330 s, and in the second run 200 s | 25, 39 | 3e7764c, 924bf50 | **The first failed:** expiry was over a minute late. The second held, after 696b331. [Time](time.md) admits the same delay when the machines restart too |
+| All nodes, or all log nodes, stopped or frozen for 330 s, and in the second run 200 s | 25, 39 | 3e7764c, 924bf50 | **The first failed:** expiry was over a minute late. The second held, after 696b331. [Time](../../docs/time.md) admits the same delay when the machines restart too |
 
 - **Unexplained.** Once, on aef0638, a retention node ended some seconds after its start, with no fault in force. Its output was not kept, and it did not happen again.
 - **Runs that failed through a mistake in the script,** which was then mended. On aef0638, one took a 429 for an export as a failure, and one expected a sound backup not to restore. On 36bca47, one had a race of its own, one restarted a node before the killed one had ended,
   one gave `up` the wrong `--shards`, and one expected a drop that was under way to be atomic across shards.
 - **Not run:** 300 processes, for want of memory and cores; S3; the web page; a real Alertmanager.
 
-### Version 0.1.0
+## Version 0.1.0
 
 4 January 2027. **1b36fa9 is that version's code.** 16e9b80 differs from it only in that erasing alerts' labels was not yet optional (`internal/alert`, and its form on the web page). b0a14a5 and 25770f9 are 16 and 11 minutes older than that.
 **Every run passed,** and none is left out, apart from those with [planted bugs](#the-checker-can-fail). Seeds from 91000 on were new, and the lower ones repeat [runs that had failed](#earlier-failures).
@@ -609,7 +497,7 @@ Partitions lasted 12 to 24 s. The longest, which had the power loss in it, stall
 - **Erasure reaches saved slices.** A script that is not in the repository had slices saved of five datasets, each with a marked value, and found the copies on the disks. After a delete, an expiry, a dropped dataset and a dropped tenant,
   those four values were gone within 19 s under `--hurry`, and the fifth stayed. All 706 answers were right, across three restarts of the query nodes. It passed on b0a14a5 and on 16e9b80.
 
-### Recovery
+## Recovery
 
 Seconds from healing until every dataset had taken a batch and given a complete answer, and until every node was whole, at worst, with seeds 92029 and 92301. Many faults had
 a second one on top, and count under both. The first figure includes the wait for a client to try.
@@ -644,24 +532,24 @@ a second one on top, and count under both. The first figure includes the wait fo
 | `rolling-restart` | 3 | 1.0 | 0.7 | 4 | 12.0 | 8.8 |
 | `slow-disk` | 2 | 0.8 | 1.2 | 5 | 7.8 | 13.1 |
 
-### Earlier failures
+## Earlier failures
 
 All on 4 January 2027. No earlier run lost or brought back an event, or gave a wrong answer to a query.
 
 | Run | Commit | Seed | What failed | Since then |
 | --- | --- | --- | --- | --- |
-| 15 and 21 processes on 4 cores | 37b6d10, a43542f | 52021, 52022 | `fresh` or `recovers`: the machine stayed saturated | [Mended](../journal/starvation.md). Both seeds pass |
-| 21 processes of 128 MiB, 60 s key window | a832416, f5df1c2 | 71022, 73022 | `fresh`, with 60% of reads answered on f5df1c2 | [Mended](../journal/starvation.md#views-that-do-not-pay) |
+| 15 and 21 processes on 4 cores | 37b6d10, a43542f | 52021, 52022 | `fresh` or `recovers`: the machine stayed saturated | [Mended](../starvation.md). Both seeds pass |
+| 21 processes of 128 MiB, 60 s key window | a832416, f5df1c2 | 71022, 73022 | `fresh`, with 60% of reads answered on f5df1c2 | [Mended](../starvation.md#views-that-do-not-pay) |
 | The same | 964f406 | 73022 | `once`: one resend by OTLP sat in a paused node until 63 s after the first try, and counted again | The flags were wrong: see below |
 | 5 two-core machines | f5df1c2 | 73205 | `fresh`, saturated | A new seed passes, with a layout that may differ |
 | Under the race detector | a832416, f5df1c2 | 71025, 73035 | `alerts` once (bug 5). `fresh` each time, and `valid-run` twice, with 27% of reads answered in one | 71025 passes, with 83%. 73035 was not run again |
-| A hostile tenant | a832416, f5df1c2 | 71032, 73032, 71033 | `isolated`: up to 1.36 budgets of memory, up to 49 failed requests of others, and a bystander's erasure that waited | Mended by [small budgets](../journal/small-budgets.md) and [leases](../journal/held-snapshots.md). 73032 passes |
+| A hostile tenant | a832416, f5df1c2 | 71032, 73032, 71033 | `isolated`: up to 1.36 budgets of memory, up to 49 failed requests of others, and a bystander's erasure that waited | Mended by [small budgets](../small-budgets.md) and [leases](../held-snapshots.md). 73032 passes |
 | `TestTakeoverAgainstTrimming` at full size | a832416 | | A query timed out during the replay | It has passed since, but is a known weakness |
 
-The checker's rule then was that the key window is at least twice as long as a write can be held up, so later runs used 80 s. [Late tries are now void](time.md), and a pause may outlast the window.
+The checker's rule then was that the key window is at least twice as long as a write can be held up, so later runs used 80 s. [Late tries are now void](../../docs/time.md), and a pause may outlast the window.
 The window must still exceed a client's longest wait, 45 s, and its repeats.
 
-### Bugs found
+## Bugs found
 
 | | Bug | Regression test |
 | --- | --- | --- |
@@ -671,18 +559,18 @@ The window must still exceed a client's longest wait, 45 s, and its repeats.
 | 4 | A log's only voter led before its vote was durable. After a power cut it could vote again, so two nodes led one epoch, though the first had sent and answered nothing. | `TestASoleVoterNeverLeadsOneEpochTwice`. Its seed, 52055780, no longer reaches it |
 | 5 | When two readings of the log's clock differed by a quarter of a second, as on a busy machine, a query node trusted its own. It evaluated rules with `now()` five hours ahead, and a change with that time was recorded and sent. A rule over a window would have resolved all its alerts. | `TestTheTimeIsRightOrUnknownHoweverSlowTheLogIs` |
 
-### Known weaknesses
+## Known weaknesses
 
-- **A large tenant that starts cold on a small query node may not recover** ([NV5](../journal/bugs/nv5-scans-starve-views.md), partly fixed since). At 408,000 events/s on 4 cores, its scans held the memory that its views needed, and alerts took seconds for as long as the run lasted ([journal](../journal/query-cost.md#not-done)).
-- **Saturation delays recovery.** [K8](../journal/bugs/k8-checker-under-race-on-four-cores.md) and [K9](../journal/bugs/k9-collapse-of-a-starved-fleet.md) still fail for want of processors. Seeds 52021 and 52022 pass, but on 16e9b80, with 15 or 21 processes on 4 cores service took up to 11 s to return after a fault, where 15 on 8 cores took under 4 s. Expect a heavier load to fail it still.
-- **The hostile tenant passes `isolated` with little to spare at 128 MiB,** of which the binary's pages take 26 to 39 ([journal](../journal/small-budgets.md)). The highest peaks were 1.23, 1.17 and 1.17 budgets in the three runs above, where 1.25 is allowed.
+- **A large tenant that starts cold on a small query node may not recover** ([NV5](../bugs/nv5-scans-starve-views.md), partly fixed since). At 408,000 events/s on 4 cores, its scans held the memory that its views needed, and alerts took seconds for as long as the run lasted ([journal](../query-cost.md#not-done)).
+- **Saturation delays recovery.** [K8](../bugs/k8-checker-under-race-on-four-cores.md) and [K9](../bugs/k9-collapse-of-a-starved-fleet.md) still fail for want of processors. Seeds 52021 and 52022 pass, but on 16e9b80, with 15 or 21 processes on 4 cores service took up to 11 s to return after a fault, where 15 on 8 cores took under 4 s. Expect a heavier load to fail it still.
+- **The hostile tenant passes `isolated` with little to spare at 128 MiB,** of which the binary's pages take 26 to 39 ([journal](../small-budgets.md)). The highest peaks were 1.23, 1.17 and 1.17 budgets in the three runs above, where 1.25 is allowed.
   It is not in CI, since a busy machine can fail the others' requests. The attacks are by one tenant at a time. Enough tenants at their quotas could still fill a shard or a node.
 - **A lagging view can delay collection in its shards,** and so others' erasure, by two minutes. A query or export does so for 30 s at most.
 - **`TestTakeoverAgainstTrimming` at full size needs a replay of two million records within 30 s,** by a node that is paused for three quarters of the time. That took 11 s with no other scenario beside it, so a machine that is three times slower would fail it.
   Beside the others it passed on 16e9b80, with no gap. In two passes on a busy machine (ec09054, 46c4845) the node met one gap and started again, which the test allows and nobody has traced.
-- After retention is lengthened, a retention delete that would also take an event which is now kept is put off past the API's minute, as [upkeep.md](upkeep.md) explains.
+- After retention is lengthened, a retention delete that would also take an event which is now kept is put off past the API's minute, as [upkeep.md](../../docs/upkeep.md) explains.
 
-### The checker can fail
+## The checker can fail
 
 `SHARDLOG_CHECK_BUGS=1 go test ./test/check -run AreCaught -v` plants over 50 bugs, at least one for each promise but `isolated`, in builds that never ship. They are listed in `test/check/bugs_test.go`.
 On 16e9b80, with the test's own seed and four clusters to a machine, **49 of the 51 were caught** under the name of the promise that they break. The two others:
@@ -692,14 +580,14 @@ On 16e9b80, with the test's own seed and four clusters to a machine, **49 of the
 
 Two more were not caught when they were written, and are not kept: see below.
 
-### Not checked
+## Not checked
 
 This is about the checker and the tests in the repository. The scripts above tried some of it.
 
 Under faults: quotas, usage, listing and cancelling queries, dashboards, Loki's protocol, bulk requests for several datasets, backups with TLS or of datasets that expire, and joins and windows beyond the subquery and the union above.
 Two paths that the checker seldom reaches, as bugs planted in them were not caught: a field's only shard leaving its dataset, and a pass that proves too wide. Both have tests without faults.
 Saved slices at their real sizes, of which one run saved only eight, and their erasure while nodes fail. Erasure of alerts' labels, and the audit log, under the checker's faults. An alert's pace of retries, its 24 hours, and its resends to an Alertmanager. Deletes that await erasure for longer than a run. A cluster of two versions under faults: `test/upgrade` has one under load.
-Faults of the S3 server itself. (`TestPromisesOnS3` kills and pauses nodes over a real one. By hand, seed 81001 passed on one with 23 kinds of fault: all but `drain`, `full-disk`, those of blob nodes and those that must be named.) OTLP traces, renewing certificates, replacing ingest nodes, and overloading them.
+Faults of the S3 server itself. (`TestPromisesOnS3` kills and pauses nodes over a real one. In a one-off run, seed 81001 passed on one with 23 kinds of fault: all but `drain`, `full-disk`, those of blob nodes and those that must be named.) OTLP traces, renewing certificates, replacing ingest nodes, and overloading them.
 That deleted values leave memory. Log replicas that disagree, which only the simulator makes. How long a failover takes, which is for [the benchmarks](benchmarks.md).
 Caches' paths for blocks of more than about 100,000 rows, unless the rates are raised. Past 12 nodes of a role, the others' links
 have no proxy, so partitions miss them, as they do the nodes that join a cluster of more than 50. A full, slow or failing disk needs root, and the last two need `strace`; otherwise they are skipped, visibly.

@@ -1,6 +1,8 @@
 # Benchmarks
 
-[bench/README.md](../bench/README.md) describes the loads and their limits. The baseline is 2631253. Each section names the commit that it measured, and **several are from before [views](../journal/views.md)**.
+These are past runs, as they were reported then. Commits between bc6673b and 8f3940e can't be checked out. [Performance and sizing](../../docs/performance.md) has the current figures.
+
+[bench/README.md](../../bench/README.md) describes the loads and their limits. The baseline is 2631253. Each section names the commit that it measured, and **several are from before [views](../views.md)**.
 Unless it says otherwise, a run had new data, three fsynced copies, and each role as its own process. None had a wrong answer, or a lost or doubled event.
 
 Alerts cover five minutes and reach their full size only then, so most runs of the standard load warm up that long. Shorter ones flatter. Panels cover up to an hour, and **only the runs under [full windows](#full-windows-and-longer-history) filled them**.
@@ -31,7 +33,7 @@ Processor time, writes and alerts show no cost beyond the spread of the runs. Sh
 | Short panel p99, ms (limit 250) | 89, 71, 112 | 102, 138, 59 |
 | Levels held, of 4 | 1, 3, 2 | 2, 3, 2 |
 
-All six runs held all nine limits. Processor time and writes show no cost, and alerts may be a few milliseconds slower. What exact arithmetic costs the formulas that need it is in [the journal](../journal/bugs/README.md), under NF2 and RM2.
+All six runs held all nine limits. Processor time and writes show no cost, and alerts may be a few milliseconds slower. What exact arithmetic costs the formulas that need it is in [the journal](../bugs/README.md), under NF2 and RM2.
 
 ## 16e9b80 against earlier builds
 
@@ -114,7 +116,7 @@ Three 8-core virtual machines each ran all three builds, in a different order, w
 | Query nodes' µs an event | 8.5, 7.5, 7.7 | 2.5, 2.8, 2.5 | 2.0, 2.3, 2.0 |
 | Peak memory, GB | 10.9, 11.5, 11.1 | 9.7, 10.2, 10.4 | 9.3, 9.3, 9.3 |
 
-0613df8 does 1.18 to 1.24 times the events of bc6673b for the same CPU. Its query nodes take 0.78 to 0.81 of the CPU, which is a smaller gain than [views showed with one copy](../journal/views.md#against-shelves).
+0613df8 does 1.18 to 1.24 times the events of bc6673b for the same CPU. Its query nodes take 0.78 to 0.81 of the CPU, which is a smaller gain than [views showed with one copy](../views.md#against-shelves).
 A minute is too short for most checks on levels. It missed that on memory in two runs, where bc6673b missed none.
 
 ## Query nodes against their goals
@@ -137,7 +139,7 @@ Three pairs, with seeds 5 to 7, on a quiet AMD EPYC virtual machine. The builds 
 Both builds' largest nodes were near their budget of 4 GiB, so this says little of what they would take with more. With the default budget, views took up to 1.4 times as much.
 
 **1,000 alert rules a tenant cost query nodes 3.7 times as much as 100, where the goal is 3:** 6.95 against 1.87 µs an event. Over all roles it is 1.9 times. Alerts' p99 went from 13 to 14 ms, and the limits held. That is one run each of c120425, at 100,000 events/s with `--rules`.
-Each rule has its own view and its own refresh, and only the decoding and sorting of events are shared. [The journal](../journal/query-cost.md#where-the-time-goes) has the profiles of the standard load.
+Each rule has its own view and its own refresh, and only the decoding and sorting of events are shared. [The journal](../query-cost.md#where-the-time-goes) has the profiles of the standard load.
 
 ## Full windows, and longer history
 
@@ -153,7 +155,7 @@ That run missed the limit on panels. It held the other eight limits, and all fou
 go run ./bench/standard --rate 100k --dense 1h --history 6M --warmup 2m --duration 5m --seed 5 --cores 0-3 --gen-cores 4 --copies 1 -- --replicas 1 --log 1 --blob 1
 ```
 
-**With full windows, one run of 7dfbc9a held all nine limits and all four levels,** at a quarter of the goal's rate for each core and with one copy. It had 392M rows of history and four deletes. [The journal](../journal/query-cost.md) has the cause of the miss.
+**With full windows, one run of 7dfbc9a held all nine limits and all four levels,** at a quarter of the goal's rate for each core and with one copy. It had 392M rows of history and four deletes. [The journal](../query-cost.md) has the cause of the miss.
 
 | 100,000 events/s on 4 cores | Alert p99 | Panel p99 | Longer panels | First-time p99 | Query nodes' µs an event |
 | --- | --- | --- | --- | --- | --- |
@@ -232,7 +234,7 @@ The largest tenants' alerts only just hold. Memory and live blocks passed as lev
 Of the 7.5 µs that an event costs, queries take 3.2, ingest 1.8, blobs 1.1, compaction 1.0 and the log 0.4.
 
 **What misses.** In the runs that I looked into, the slowest panels were exact distinct users by minute, for the two largest tenants. Late events touch every minute, so each refresh unites all of the window's
-sets and translates them for another node. [Shelves](../journal/shelves.md) and [abridged replies](../journal/abridged-replies.md) have the profiles and the designs tried.
+sets and translates them for another node. [Shelves](../shelves.md) and [abridged replies](../abridged-replies.md) have the profiles and the designs tried.
 Long history costs more: see [the half-hour run](scaling.md#thirty-minutes-over-2-billion-rows).
 
 **For the full five minutes,** one run of 1412f75 at 600,000 events/s on 10 Xeon cores held all 13 limits: alerts 27 (41) ms, panels 86 (124) ms, with 4.8 cores busy. The disk had no room for a higher rate.
@@ -271,18 +273,18 @@ It keeps 2 of the 4 cores busy. Windows were thin: up to 75% full for alerts, an
 | A log, blob, compactor or retention node killed | Back in 10 s | 0 s | not run | met |
 | An ingest node killed | The same | 1 s | not run | met |
 | A query node killed | The same | 6 s | not run | met |
-| A monstrous query | Others' p99 at most doubles | alerts 88 to 34 ms, panels 126 to 80 | 77 to 98, and 255 to 68 | met |
-| A 50-fold burst | The same | alerts 88 to 36 ms, panels 126 to 154 | 77 to 51, and 255 to 118 | met |
+| A monstrous query | Others' p99 at most doubles | withdrawn | withdrawn | **not shown** |
+| A 50-fold burst | The same | withdrawn | withdrawn | **not shown** |
 | Twice the events for 30 s, of which none was refused | Back in 10 s | 0 s | 10 s | met, just |
 | A minute on a quarter of the cores | The same | 16 s, and 15 s in a run of its own | 39 s | **missed** |
 
-The figures before a monstrous query or a burst are over all of a run's undisturbed seconds. Those include the end of the recovery from starvation, so they flatter the comparison. Over those seconds the first run also missed
+**The figures on isolation are withdrawn.** The benchmark counted each disturbance's aftermath as calm, so they showed nothing about a burst or a monstrous query. Over those seconds the first run also missed
 the alerts' p99 for the ten largest (114 ms), and the second missed the panels' (2.9 s).
 
 **Why starvation is missed.** On one core 80 to 86% of batches are refused, and their senders try again for up to 30 s. Queries were within their limits 1 s after the cores came back, and then left them again while those batches returned,
-at 1.6 to 2 times the usual rate for about 15 s. [Giving ingest a lower priority](../journal/starvation.md#the-batches-that-come-back) moves the wait to the acknowledgements.
+at 1.6 to 2 times the usual rate for about 15 s. [Giving ingest a lower priority](../starvation.md#the-batches-that-come-back) moves the wait to the acknowledgements.
 At 46c4845 there was a second cause: 25 s after the cores came back, a dashboard of the largest tenant found no views, scanned 40M rows for each panel, and slowed the rest for 14 s. I don't know whether they had been given up during the starvation, or never built. A larger overload ends the same way: on earlier code, refusals went on for
-40 to 53 s after one of twelve times the load ([journal](../journal/overload.md)).
+40 to 53 s after one of twelve times the load ([journal](../overload.md)).
 
 **Growing to 8,192 partitions.** In `TestSplitAnswers` at full size the slowest answer during the growth took 0.9 and 2.2 s when it was asked for, and 1.1 and 1.9 s by autoscaling, where the goal is 5. While it shrank again, 2.4 s at most.
 Those are runs at ec09054 and 46c4845 on a busy machine, with query nodes being paused, at about 32,000 events/s and not under the standard load.
@@ -303,7 +305,7 @@ The runs are short, and their windows thin.
 | Large batches, 100k/s (`--send-every 10s`) | 4.28, 3.82, 3.92 | 3.50, 3.18, 3.12 | 0.82, 0.83, 0.80 | 160k, 181k, 174k to 183k, 201k, 207k |
 | Wide events, 50k/s (`--extra-fields 100`) | 15.7, 13.9, 12.9 | 11.3, 10.9, 10.3 | 0.72, 0.78, 0.80 | 56k, 63k, 68k to 71k, 77k, 81k |
 
-Under the standard load ingest went from 2.0 to 1.6 µs, blob nodes from 1.0 to 0.56, the compactor from 0.83 to 0.65 and the log from 0.51 to 0.43. [The journal](../journal/write-path-cost.md#a-fourth-look-fewer-threads) has the profile, and the designs that lost.
+Under the standard load ingest went from 2.0 to 1.6 µs, blob nodes from 1.0 to 0.56, the compactor from 0.83 to 0.65 and the log from 0.51 to 0.43. [The journal](../write-path-cost.md#a-fourth-look-fewer-threads) has the profile, and the designs that lost.
 In the third run with small batches, blob and log nodes cost more than before, and I don't know why.
 
 Acknowledgements' p99 was 222 to 270 ms in both builds, and with small batches 250 to 310 against 216 to 260. Alerts' p99 over all tenants was 22 to 71 ms, against 16 to 43.
@@ -359,10 +361,10 @@ the peers keep one. The table is from before bc6673b. It is the first of three r
 | Sliding Q2 and Q3: 100x ClickHouse | 19x, 25x, 23x; and 9x, 13x, 13x | **missed** |
 | At most 22 bytes per event | 20.7, 20.1, 20.0 | met |
 
-On a quiet machine DuckDB has reached 120,000 events per CPU-second, and on another kind Shardlog only 297,000 to 401,000, so the margin on ingest is less sure than it looks ([journal](../journal/write-path-cost.md)).
+On a quiet machine DuckDB has reached 120,000 events per CPU-second, and on another kind Shardlog only 297,000 to 401,000, so the margin on ingest is less sure than it looks ([journal](../write-path-cost.md)).
 A sliding query scans almost nothing, and its profile is flat, with a third or more in waking threads and system calls. Even Q8 costs 6 ms over all processes, and 100x would be 4 ms for Q3.
 
-With [views](../journal/views.md), at ad234d9, one run on four busy cores gave 23.5 ms for each sliding query: 44 and 19 times less than ClickHouse with LZ4. That still misses the goal.
+With [views](../views.md), at ad234d9, one run on four busy cores gave 23.5 ms for each sliding query: 44 and 19 times less than ClickHouse with LZ4. That still misses the goal.
 At c120425, three runs on five quiet cores gave 22, 21 and 21 ms for sliding Q2: **52, 56 and 54 times less, which misses it too.** One run on five busy cores gave 49 times for Q2, and **24 times for Q3** (17.8 ms against 423).
 
 ### Q1 to Q8, against the higher goal
@@ -381,7 +383,7 @@ in CPU ms. ClickHouse's figure is the better of its two tables.
 | Q7 | 4.1, 10, 5.6 | 15, 16, 16 | A read of each block's filter from a blob node; nothing is scanned |
 | Q8 | 2.8, 5.1, 3.8 | 5.0, 6.2, 5.8 | 31% in scanning. The rest is what any fresh answer costs: HTTP, two nodes and a round of the log |
 
-The profiles are from a quiet machine. [The journal](../journal/scan-kernels.md) has the designs that were tried.
+The profiles are from a quiet machine. [The journal](../scan-kernels.md) has the designs that were tried.
 
 ### The standard load on ClickHouse
 
@@ -417,8 +419,8 @@ It had no materialized views, which keep deleted rows; projections were tried fo
 
 ## The parts alone
 
-Figures, misses included, are in the journals of [the log](../journal/log-storage.md), [the blob service](../journal/blob-layout.md) and [the joining of small batches](../journal/joining-batches.md).
-So are those of [long scans](../journal/long-scans.md), [large results](../journal/large-results.md), [deletes](../journal/deletion-vectors.md), [the write path](../journal/write-path-cost.md) and [alert rules](../journal/alerts.md#measurements).
+Figures, misses included, are in the journals of [the log](../log-storage.md), [the blob service](../blob-layout.md) and [the joining of small batches](../joining-batches.md).
+So are those of [long scans](../long-scans.md), [large results](../large-results.md), [deletes](../deletion-vectors.md), [the write path](../write-path-cost.md) and [alert rules](../alerts.md#measurements).
 
 ## On many machines
 

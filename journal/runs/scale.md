@@ -1,8 +1,10 @@
 # Large fleets
 
+These are past runs, as they were reported then. Commits between bc6673b and 8f3940e can't be checked out. [Performance and sizing](../../docs/performance.md) has the current figures.
+
 What happens with hundreds of processes, tried on **8 cores of one machine that other work kept busy too**, unless it says otherwise. So CPU time and memory mean
-something here, and waits mean little. [bench/README.md](../bench/README.md#large-fleets-and-long-histories) has the commands,
-[the journal](../journal/large-fleets.md) the causes and the failed runs, [placement](placement.md) how evenly the load is shared, and [sizing](sizing.md) what weeks of history cost.
+something here, and waits mean little. [bench/README.md](../../bench/README.md#large-fleets-and-long-histories) has the commands,
+[the journal](../large-fleets.md) the causes and the failed runs, [placement](../../docs/placement.md) how evenly the load is shared, and [sizing](sizing.md) what weeks of history cost.
 
 All but one of these runs are from before bc6673b, so without views, alert rules or cluster-wide rates.
 
