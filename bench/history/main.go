@@ -1,5 +1,5 @@
 // Command history measures what weeks of events cost in metadata, without the
-// events: it fills one shard's state, and one blob node's index. See docs/sizing.md.
+// events: it fills one shard's state, and one blob node's index. See docs/performance.md.
 package main
 
 import (

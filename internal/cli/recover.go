@@ -142,7 +142,7 @@ func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (c
 		if unannounced && err == nil && plan.Loss != allowed.AcceptLoss {
 			unannounced = false
 			fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
-			fmt.Println("Repeat drops and deletes before batches: see \"Sending lost calls again\" in docs/operations.md.")
+			fmt.Println("Repeat drops and deletes before batches: see \"Sending lost calls again\" in docs/recovery.md.")
 		}
 		if err == nil && onlyReconciling(plan) {
 			continue // that call has done it, and the next shows the result

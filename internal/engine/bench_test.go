@@ -21,7 +21,7 @@ var largeBlocks = flag.Int("large-blocks", 4, "how many blocks of a million rows
 var benchNodes = flag.Int("nodes", 3, "how many nodes BenchmarkNodes has")
 var useDictionaries = flag.Bool("dictionaries", true, "whether the benchmarks share dictionaries between queries")
 
-// benchQueries are the eight of docs/benchmarks.md and some other common shapes.
+// benchQueries are the eight of bench/peers and some other common shapes.
 var benchQueries = []struct{ name, text string }{
 	{"Q1", "SELECT count(*) FROM e WHERE status >= 500"},
 	{"Q2", "SELECT date_trunc('minute', time) m, service, count(*), avg(duration_ms) FROM e GROUP BY m, service"},

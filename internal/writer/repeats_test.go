@@ -313,7 +313,7 @@ func TestARepeatSparesTheBatchesOfASalvage(t *testing.T) {
 	}
 }
 
-// Each shard goes back to any record of a random story. The steps are those of docs/operations.md.
+// Each shard goes back to any record of a random story. The steps are those of docs/recovery.md.
 func TestRepeatsAfterAnySetbackTakeNoLaterBatch(t *testing.T) {
 	for seed := range uint64(200) {
 		eachRollback(t, func(s *story, goBack func(cut)) {

@@ -34,7 +34,7 @@ The run of 300 processes was not repeated with the fix.
 
 ## The call asks each node
 
-That left the first late answer, below. So [the revoking call](../../internal/control/revocation.go) waits up to 5 s for every ingest and query node to show that it has read the record, and names those that have not, dead ones too.
+That left the first late answer, below. So the revoking call (`internal/control/revocation.go`) waits up to 5 s for every ingest and query node to show that it has read the record, and names those that have not, dead ones too.
 A plain `{}` thus means that every node refuses the token. The commands and the Go client make any name an error.
 
 The reply is 200 either way. A 503 would have clients repeat a call that has succeeded, for as long as one of up to 1,500 nodes is down.

@@ -86,7 +86,7 @@ Within the failure model no event was lost or counted twice, and on 19acc7e no a
 | `r loss five,interrupt,old 204006`, `drops delete,all 204032`, `lossmisc five,backup 204013`, `multirestore x` 204010 and 204042 | 21a35d8, 6a0907e, a55ed61 | **All five failed** with 422 `key_expired`, the recorded cost of CK2 and CK5: they don't send lost calls again in the runbook's order |
 | By the runbook: `backdrop lag,calm,delete`, `lossmisc five,power`, `lossmisc five,backup`, `multirestore` | 21a35d8, 6db24d8, 8b4c61a | Held |
 
-- **A cost of CK2.** For an hour after an accepted loss a *new* delete can be refused if its key is no UUIDv7, as M2's was. [The list of promises](../../docs/promise-list.md#where-a-fix-has-cost-a-promise) now names it under rows 22 and 74, and [the runbook](../../docs/operations.md#sending-lost-calls-again) says so too.
+- **A cost of CK2.** For an hour after an accepted loss a *new* delete can be refused if its key is no UUIDv7, as M2's was. [The list of promises](../../docs/promise-list.md#where-a-fix-has-cost-a-promise) now names it under rows 22 and 74, and [the runbook](../../docs/recovery.md#sending-lost-calls-again) says so too.
 - **Not checked:** the other 64 reproductions on 19acc7e, a real disk, 300 processes, `rig_ops.py`, the web page, an Alertmanager and AWS itself. The README's known issues were not aimed at, nor were the fixes of SQL's rounding, of memory and overload, or of full lists of fields.
   The races are random, and were not shown to reach SL1, SL2, SS1, SS2 or SV1.
 

@@ -1,7 +1,7 @@
 //go:build linux
 
 // Check tests Shardlog's promises from outside, while nodes fail under load.
-// docs/promises.md lists the promises, and says how to run it.
+// docs/testing.md lists its checks, and says how to run it.
 package main
 
 import (

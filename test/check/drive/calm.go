@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/test/check/model"
 )
 
-// The times that docs/promises.md allows a healthy cluster.
+// The times that docs/promise-list.md allows a healthy cluster.
 const (
 	freshWithin   = 5 * time.Second
 	revokedWithin = 5 * time.Second

@@ -1,6 +1,6 @@
 package history
 
-// A Promise is a row of docs/promises.md.
+// A Promise is one of the checks in docs/testing.md.
 type Promise string
 
 const (

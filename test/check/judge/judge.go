@@ -1,4 +1,4 @@
-// Package judge checks a whole record against docs/promises.md. It knows the
+// Package judge checks a whole record against docs/promise-list.md. It knows the
 // public contract and nothing of how the cluster works.
 package judge
 
