@@ -13,9 +13,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	agreed "github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
@@ -39,16 +41,30 @@ type Store struct {
 }
 
 func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q shard.Question) (logtypes.Position, error) {
+	return shard.Ask(ctx, boundedLog{s.Log}, s.Layout.Directory(tenant), q)
+}
+
+// boundedLog gives each read a timeout, and an error that is fit for the client.
+type boundedLog struct{ log.Log }
+
+func (l boundedLog) Inspect(ctx context.Context, at logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	position, err := shard.Ask(ctx, s.Log, s.Layout.Directory(tenant), q)
-	if err != nil {
-		return 0, unreadable(err)
-	}
-	return position, nil
+	answer, position, err := l.Log.Inspect(ctx, at, question)
+	return answer, position, unreadable(err)
+}
+
+func (l boundedLog) Committed(ctx context.Context, at logtypes.Shard) (logtypes.Position, error) {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	position, err := l.Log.Committed(ctx, at)
+	return position, unreadable(err)
 }
 
 func unreadable(err error) error {
+	if err == nil {
+		return nil
+	}
 	return apierr.New(apierr.Unavailable, "cannot read the tenant's rules and dashboards: %v", err)
 }
 
@@ -60,63 +76,24 @@ func (s *Store) checkRoom(ctx context.Context, tenant shard.TenantID, of shard.S
 	return shard.Room(ctx, s.Log, s.Layout.Directory(tenant), tenant, of).CheckNode(int64(adding))
 }
 
+// calls returns what takes a call through its steps. The key window gives it the longest life.
+func (s *Store) calls() *writer.Client {
+	return writer.New(writer.Config{Log: boundedLog{s.Log}, Layout: s.Layout, Clock: s.Clock, KeyWindow: idempotency.CallKeyWindow})
+}
+
 // callOn describes ctx's request, which gives a rule or a dashboard some content, or deletes it.
 func (s *Store) callOn(ctx context.Context, tenant control.Tenant, kind, name, content string) (shard.Call, error) {
-	date, err := s.Clock.DateOfCall(ctx, agreed.MaxLife)
-	call := shard.NewCall(date, tenant.ID, kind, name, agreed.ArrivalOf(ctx).Key, content)
-	ctx, cancel := context.WithTimeout(ctx, readTimeout)
-	defer cancel()
-	if err := shard.UnlessRemembered(ctx, s.Log, s.Layout.Directory(tenant.ID), call, err); err != nil {
-		return shard.Call{}, err
-	}
-	outset, err := agreed.OutsetOf(ctx, date, func() (logtypes.Position, error) { return s.Log.Committed(ctx, s.Layout.Directory(tenant.ID)) })
-	if err != nil {
-		return shard.Call{}, unreadable(err)
-	}
-	return call.WithTwins(content, outset).Setting(logtypes.AllAspects), nil
+	return s.calls().BeginCall(ctx, s.Layout.Directory(tenant.ID), tenant.ID, kind, name, content, idempotency.AllAspects)
 }
 
-// unlessMade returns a call's refusal, unless an earlier try under its key has succeeded.
 func (s *Store) unlessMade(ctx context.Context, tenant shard.TenantID, call shard.Call, refusal error) error {
-	if call.Key == (shard.Key{}) {
-		return refusal
-	}
-	q := shard.AskCall{Call: call}
-	if _, err := s.ask(ctx, tenant, &q); err != nil || q.Succeeded {
-		return err
-	}
-	return refusal
-}
-
-// awaitKeyless holds a call back until no first try without a key can undo it: see logtypes.Keyless. It returns what
-// a note of the call Confirms, if anything. The call's target must then be read again.
-func (s *Store) awaitKeyless(ctx context.Context, tenant shard.TenantID, call *shard.Call, changes bool) (confirms logtypes.Position, err error) {
-	if call.Earliest == 0 {
-		return 0, nil
-	}
-	q := shard.AskKeyless{Target: call.Target}
-	position, err := s.ask(ctx, tenant, &q)
-	if err != nil {
-		return 0, err
-	}
-	wait, confirm := q.WaitToConfirm(call)
-	if changes {
-		wait = q.Keyless.Wait(call.Date, logtypes.AllAspects, q.Last)
-	}
-	call.Waited = wait
-	if wait > 0 {
-		return position, agreed.Postpone(ctx, &call.Date, wait)
-	}
-	if confirm {
-		return position, nil
-	}
-	return 0, nil
+	return s.calls().UnlessSucceeded(ctx, s.Layout.Directory(tenant), call, refusal)
 }
 
 // write appends the record that next makes from a fresh reading, until one counts or
 // next finds nothing to do. If that is so from the start, a call that deletes returns missing.
 func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Call, missing error, next func(context.Context) (shard.Record, error)) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout+logtypes.RepeatAfter)
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout+idempotency.RepeatAfter)
 	defer cancel()
 	unknownOutcome := func(err error) error {
 		return apierr.New(apierr.Unavailable, "the change may not have been saved, so send it again: %v", err)
@@ -127,9 +104,13 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 	}
 	existed, confirms := record != nil, logtypes.Position(0)
 	if err == nil {
-		confirms, err = s.awaitKeyless(ctx, tenant.ID, &call, record != nil)
+		changes := idempotency.AllAspects
+		if record == nil {
+			changes = 0
+		}
+		confirms, err = s.calls().AwaitKeyless(ctx, s.Layout.Directory(tenant.ID), &call, changes, true)
 	}
-	// What has passed is forgotten with the next change, which may be the first try itself.
+	// Concurrent calls are forgotten with the next change, which may be the first try itself.
 	if err == nil && (confirms != 0 || record == nil && call.Earliest != 0) {
 		record, err = next(ctx)
 	}
@@ -150,25 +131,15 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 		default:
 			return nil
 		}
-		appended, err := s.Log.Append(ctx, s.Layout.Directory(tenant.ID), shard.Encode(record))
+		result, err := s.calls().AppendCall(ctx, s.Layout.Directory(tenant.ID), record)
 		if err != nil {
 			return unknownOutcome(err)
 		}
-		switch verdict, err := shard.DecodeVerdict(appended.Verdict); {
-		case err != nil || verdict.Outcome == shard.Applied:
-			return err
-		case verdict.Outcome == shard.NoDataset:
-			return missing
-		case verdict.Outcome == shard.Late && shard.CallOf(record).Seen == 0 && s.Clock.IsAlive(call.Date):
-			shard.CallOf(record).Seen = appended.Position // what overtook it may be misdated
-			continue
-		case verdict.Outcome == shard.Late:
-			return agreed.ErrLate
-		case verdict.Outcome == shard.KeyConflict:
-			return apierr.New(apierr.KeyReused, "this key was used for another change")
+		if refusal := writer.RefusalOfCall(result.Outcome, missing); refusal != nil || result.Outcome == shard.Applied {
+			return refusal
 		}
 		if confirms != 0 {
-			confirms = appended.Position
+			confirms = result.Position
 		}
 		// A refusal would promise that nothing changed, and an earlier copy may have counted.
 		record, err = next(ctx)

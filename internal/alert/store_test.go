@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -131,7 +132,7 @@ func TestACallThatWasDatedFarAheadKeepsNoDefinitionOut(t *testing.T) {
 			Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
 		}
 		ahead := logtypes.TimeOf(time.Now().AddDate(1, 0, 0))
-		call := shard.NewCall(logtypes.Date{Earliest: ahead, Latest: ahead, Life: time.Minute}, tenant.ID, "dashboard", "d", "", "")
+		call := shard.NewCall(idempotency.Date{Earliest: ahead, Latest: ahead, Life: time.Minute}, tenant.ID, "dashboard", "d", "", "")
 		if _, err := s.Log.Append(ctx, 0, shard.Encode(&shard.NoteCall{Call: call})); err != nil {
 			t.Fatal(err)
 		}

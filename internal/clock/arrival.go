@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 const (
@@ -17,8 +18,6 @@ const (
 	UnnoticedStall = time.Second
 	// MaxLife is how long after its date a request may still take effect.
 	MaxLife = 2 * time.Minute
-	// CallKeyWindow is how long the key of a call that changes settings or definitions, or drops, is remembered.
-	CallKeyWindow = time.Hour
 	// minLife is that under a short key window. It leaves a slow save time to finish.
 	minLife = 15 * time.Second
 )
@@ -61,9 +60,9 @@ func ArrivalOf(ctx context.Context) Arrival {
 // Date returns the date of ctx's request, whose body must have been read. The error is
 // apierr.Unavailable if the time is unknown, or the request has outlived its life.
 // A nil Clock gives the zero Date.
-func (c *Clock) Date(ctx context.Context, life time.Duration) (logtypes.Date, error) {
+func (c *Clock) Date(ctx context.Context, life time.Duration) (idempotency.Date, error) {
 	if c == nil {
-		return logtypes.Date{}, nil
+		return idempotency.Date{}, nil
 	}
 	earliest, latest := ArrivalOf(ctx).Between()
 	// In this order, a stall in between only widens the bounds.
@@ -71,39 +70,39 @@ func (c *Clock) Date(ctx context.Context, life time.Duration) (logtypes.Date, er
 	now, err := c.Now(ctx)
 	most := Age(earliest) + UnnoticedStall
 	if err != nil {
-		return logtypes.Date{}, err
+		return idempotency.Date{}, err
 	}
 	if most > life {
-		return logtypes.Date{}, ErrLate
+		return idempotency.Date{}, ErrLate
 	}
-	return logtypes.Date{Earliest: now.Add(-most), Latest: now.Add(-least), Life: life}, nil
+	return idempotency.Date{Earliest: now.Add(-most), Latest: now.Add(-least), Life: life}, nil
 }
 
-// DateOfCall is Date for a call whose key is remembered for CallKeyWindow. A key that
+// DateOfCall is Date for a call whose key is remembered for idempotency.CallKeyWindow. A key that
 // tells its age is refused once it may have been forgotten, wherever the call was held up.
 // The date is then Lapsed, and the caller may go on with it if the log still has the key.
-func (c *Clock) DateOfCall(ctx context.Context, life time.Duration) (logtypes.Date, error) {
+func (c *Clock) DateOfCall(ctx context.Context, life time.Duration) (idempotency.Date, error) {
 	date, err := c.Date(ctx, life)
-	if made := KeyTime(ArrivalOf(ctx).Key); made != 0 && made < date.Latest.Add(-CallKeyWindow) {
+	if made := KeyTime(ArrivalOf(ctx).Key); made != 0 && made < date.Latest.Add(-idempotency.CallKeyWindow) {
 		return date.Lapsed(), apierr.New(apierr.KeyExpired, "this key was made over an hour ago, so a repeat could not be told from a new call: use a new key, and check the sender's clock")
 	}
 	return date, err
 }
 
-// OutsetOf returns the outset of ctx's request, which has that date, or zero if it has a key or no date.
+// BaselineOf returns the baseline of ctx's request, which has that date, or zero if it has a key or no date.
 // It must come before the request reads the state that it will change. committed is as in log.Log.
-func OutsetOf(ctx context.Context, date logtypes.Date, committed func() (logtypes.Position, error)) (logtypes.Outset, error) {
+func BaselineOf(ctx context.Context, date idempotency.Date, committed func() (logtypes.Position, error)) (idempotency.Baseline, error) {
 	a := ArrivalOf(ctx)
 	if a.Key != "" || date.Earliest == 0 {
-		return logtypes.Outset{}, nil
+		return idempotency.Baseline{}, nil
 	}
 	reached, err := committed()
 	earliest, _ := a.Between()
-	return logtypes.Outset{Reached: reached, Earliest: date.Earliest, HeldUp: Age(earliest) > UnnoticedStall}, err
+	return idempotency.Baseline{Reached: reached, Earliest: date.Earliest, HeldUp: Age(earliest) > UnnoticedStall}, err
 }
 
 // IsAlive reports whether the request of that date is surely still within its life.
-func (c *Clock) IsAlive(d logtypes.Date) bool {
+func (c *Clock) IsAlive(d idempotency.Date) bool {
 	if c == nil {
 		return false
 	}
@@ -120,7 +119,7 @@ func (c *Clock) Outwait(ctx context.Context) (context.Context, error) {
 	}
 	a := ArrivalOf(ctx)
 	earliest, latest := a.Between()
-	latest = latest.Add(logtypes.RepeatAfter)
+	latest = latest.Add(idempotency.RepeatAfter)
 	if err := sleepUntil(ctx, latest); err != nil {
 		return ctx, err
 	}
@@ -129,8 +128,8 @@ func (c *Clock) Outwait(ctx context.Context) (context.Context, error) {
 }
 
 // Postpone holds ctx's request until some time after its arrival, and moves its date as if
-// the network had held it up. Its key or its outset still tells its repeat.
-func Postpone(ctx context.Context, date *logtypes.Date, wait time.Duration) error {
+// the network had held it up. Its key or its baseline still tells its repeat.
+func Postpone(ctx context.Context, date *idempotency.Date, wait time.Duration) error {
 	_, latest := ArrivalOf(ctx).Between()
 	date.Earliest, date.Latest = date.Earliest.Add(wait), date.Latest.Add(wait)
 	return sleepUntil(ctx, latest.Add(wait))

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
@@ -198,7 +199,7 @@ func (a *Admin) submit(ctx context.Context, r record) error {
 func (a *Admin) submitFresh(parent context.Context, r record, refresh func(context.Context, *record) error) error {
 	timeout, waits := appendTimeout, r.Op == opDropTenant && clock.ArrivalOf(parent).Key == "" && a.view.Clock != nil
 	if waits {
-		timeout += logtypes.RepeatAfter
+		timeout += idempotency.RepeatAfter
 	}
 	ctx, cancel := context.WithTimeout(parent, timeout)
 	defer cancel()

@@ -9,11 +9,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
-// A paused node may hold the first try of a call until its repeat has been answered, and the
-// tenant or member has been changed again. So the state remembers when the last call on each
-// arrived, and the calls' idempotency keys, as a shard does: see shard/calls.go.
+// Calls on tenants and members are judged by the rules in idempotency/call.go. This file stores their histories as JSON.
 
 const forgetCallsEvery = time.Minute
 
@@ -21,44 +20,39 @@ var membersChanged = refuse(apierr.Unavailable, "the members changed meanwhile: 
 
 // call is one try of an admin's request. The records of nodes themselves have none.
 type call struct {
-	logtypes.Date
+	idempotency.Date
 	// Key is a hash of the idempotency key, and Content the SHA-256 of what is asked for, in hexadecimal.
 	// Earlier builds kept only the first 16 digits of that, and their keys are compared by those.
 	Key     string `json:"key,omitempty"`
 	Content string `json:"content,omitempty"`
 	// Unchanged says that the member is as the call wants it already.
 	Unchanged bool `json:"unchanged,omitempty"`
-	// Twins names the calls that ask the same of the target. A try without a key has an Outset too.
-	Twins  string          `json:"twins,omitempty"`
-	Outset logtypes.Outset `json:"outset,omitzero"`
-	// Sets is what it asks for. Waited is how far a wait has moved its Date: see logtypes.Keyless.
-	Sets   logtypes.Aspects `json:"sets,omitempty"`
-	Waited time.Duration    `json:"waited,omitempty"`
+	// The rest are as in idempotency.Call.
+	Identical string               `json:"twins,omitempty"`
+	Baseline  idempotency.Baseline `json:"outset,omitzero"`
+	Sets      idempotency.Aspects  `json:"sets,omitempty"`
+	Waited    time.Duration        `json:"waited,omitempty"`
 }
 
-// callMemory is what is remembered of a target, of twins, or of a key.
+func (c call) try() *idempotency.Call {
+	return &idempotency.Call{Date: c.Date, Baseline: c.Baseline, Sets: c.Sets, Waited: c.Waited}
+}
+
+// callMemory is what is remembered of a target, of identical calls, or of a key.
 type callMemory struct {
 	Until   logtypes.Time `json:"until"`
 	Arrived logtypes.Time `json:"arrived,omitempty"`
-	// Position is that of the record that set Arrived, or of the last twin.
+	// Position is that of the record that set Arrived, or of the last identical call.
 	Position logtypes.Position `json:"position,omitempty"`
 	Content  string            `json:"content,omitempty"`
 	Verdict  verdict           `json:"verdict,omitzero"`
 	// A target has these too.
-	Keyless logtypes.Keyless    `json:"keyless,omitzero"`
-	Change  logtypes.LastChange `json:"change,omitzero"`
+	Keyless idempotency.Keyless `json:"keyless,omitzero"`
+	Change  idempotency.Change  `json:"change,omitzero"`
 }
 
-// after returns what is remembered of a target once a dated call on it has been recorded at pos.
-func (last callMemory) after(c call, pos logtypes.Position) callMemory {
-	if arrived := c.Latest.Add(-c.Waited); arrived > last.Arrived {
-		last.Arrived, last.Position = arrived, pos
-	}
-	last.Until = max(last.Until, c.Latest.Add(c.Life))
-	if c.Sets != 0 && c.Outset.Earliest != 0 {
-		last.Keyless = last.Keyless.With(c.Date, c.Outset, c.Sets)
-	}
-	return last
+func (c callMemory) history() idempotency.History {
+	return idempotency.History{Last: c.Arrived, Keyless: c.Keyless, Change: c.Change}
 }
 
 // target is empty for tokens: neither making nor revoking one can undo a later call.
@@ -73,12 +67,12 @@ func (r *record) target() string {
 }
 
 // sets returns the aspects of its target that a record names.
-func (r *record) sets() (named logtypes.Aspects) {
+func (r *record) sets() (named idempotency.Aspects) {
 	if r.Op != opPutTenant {
-		return logtypes.AllAspects
+		return idempotency.AllAspects
 	}
 	for limit := range r.Limits {
-		named |= logtypes.Existence << (1 + limit%63) // limits that share a bit only wait for each other
+		named |= idempotency.Existence << (1 + limit%63) // limits that share a bit only wait for each other
 	}
 	return named
 }
@@ -100,9 +94,9 @@ func (a *Admin) date(ctx context.Context, r *record) (err error) {
 	case r.target() != "":
 		r.Call.Date, err = a.view.Clock.DateOfCall(ctx, clock.MaxLife)
 		if err == nil && r.Call.Earliest != 0 {
-			r.Call.Twins = hashToken("twins " + asked)[:32]
-			r.Call.Sets = r.sets() | logtypes.Existence
-			r.Call.Outset, err = clock.OutsetOf(ctx, r.Call.Date, func() (logtypes.Position, error) { return r.After, nil })
+			r.Call.Identical = hashToken("twins " + asked)[:32]
+			r.Call.Sets = r.sets() | idempotency.Existence
+			r.Call.Baseline, err = clock.BaselineOf(ctx, r.Call.Date, func() (logtypes.Position, error) { return r.After, nil })
 		}
 	}
 	// A new token's secret is not kept, so a repeat could not be told it.
@@ -140,12 +134,12 @@ func (a *Admin) outwait(ctx context.Context, r *record) error {
 		return unreachable(err)
 	}
 	date, err := a.view.Clock.Date(ctx, clock.MaxLife)
-	// Its outset tells this call's repeat, so others that came during the wait need not overtake it.
-	r.Call.Earliest, r.Call.Latest = r.Call.Earliest.Add(logtypes.RepeatAfter), max(r.Call.Latest, date.Latest)
+	// Its baseline tells this call's repeat, so others that came during the wait need not overtake it.
+	r.Call.Earliest, r.Call.Latest = r.Call.Earliest.Add(idempotency.RepeatAfter), max(r.Call.Latest, date.Latest)
 	return err
 }
 
-// keylessWait returns how long a dated call must wait, so that no first try without a key can undo it: see logtypes.Keyless.
+// keylessWait returns how long a dated call must wait, so that no first try without a key can undo it: see idempotency.Keyless.
 func (v *View) keylessWait(ctx context.Context, r *record) (time.Duration, error) {
 	// No call brings a removed member back.
 	if r.Call.Earliest == 0 || r.Op == opSetMember && r.Member.Status == Removed {
@@ -156,14 +150,14 @@ func (v *View) keylessWait(ctx context.Context, r *record) (time.Duration, error
 	}
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	last, changes := v.machine.Calls[r.target()], r.sets()
+	c, history, changes := r.Call.try(), v.machine.Calls[r.target()].history(), r.sets()
 	if !v.machine.wouldChange(r) {
-		return last.Change.Passed.Wait(r.Call.Date, changes, last.Arrived), nil
+		return c.WaitToConfirm(history), nil
 	}
 	if _, exists := v.machine.Tenants[r.Tenant]; !exists {
-		changes = logtypes.AllAspects
+		changes = idempotency.AllAspects
 	}
-	return last.Keyless.Wait(r.Call.Date, changes, last.Arrived), nil
+	return c.WaitToChange(history, changes), nil
 }
 
 // postpone makes a call wait for its Waited.
@@ -179,10 +173,10 @@ func (a *Admin) postpone(ctx context.Context, r *record) (err error) {
 	return err
 }
 
-// lastCall returns what is remembered of a target or of twins, unless the record proves that to be misdated.
+// lastCall returns what is remembered of a target or of identical calls, unless the record proves that to be misdated.
 func (m *Machine) lastCall(r *record, name string) callMemory {
 	last := m.Calls[name]
-	if last.Position <= r.After && r.Call.Precedes(last.Arrived) { // a call is dated, and so alive, after After was read
+	if last.Position <= r.After && r.Call.EndsBefore(last.Arrived) { // a call is dated, and so alive, after After was read
 		return callMemory{}
 	}
 	return last
@@ -204,45 +198,46 @@ func (c callMemory) isKey() bool { return c.Content != "" }
 
 func (m *Machine) forgetCalls(at logtypes.Time) {
 	m.CallsForgotten = at
-	served := m.Service.Horizon(at, clock.CallKeyWindow).Add(clock.CallKeyWindow)
-	maps.DeleteFunc(m.Calls, func(_ string, c callMemory) bool { return c.Until < served || c.Until < at && !c.isKey() })
+	now := idempotency.Now{Stamp: at, Service: &m.Service}
+	maps.DeleteFunc(m.Calls, func(_ string, c callMemory) bool { return now.Ends(c.Until, c.isKey()) })
 }
 
 // judgeCall makes and audits a change, unless its call is a repeat or comes too late.
 func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (v verdict) {
-	c, target := r.Call, r.target()
-	first, known := m.Calls[c.Key]
-	last, twin := m.lastCall(&r, target), m.lastCall(&r, c.Twins)
-	changes := c.Sets != 0 && m.wouldChange(&r)
-	confirms := !changes && last.Change.IsUnsafeFor(c.Sets)
+	c, last := r.Call.try(), m.lastCall(&r, r.target())
+	history := last.history()
+	history.IdenticalAt, history.IdenticalArrived = m.Calls[r.Call.Identical].Position, m.lastCall(&r, r.Call.Identical).Arrived
+	first, known := m.Calls[r.Call.Key]
+	changes := m.wouldChange(&r)
+	late := refuse(clock.ErrLate.Code, "%s", clock.ErrLate.Message)
 	switch {
-	case known && !strings.HasPrefix(c.Content, first.Content):
+	case known && !strings.HasPrefix(r.Call.Content, first.Content):
 		return refuse(apierr.KeyReused, "this key was used for another change")
 	case known:
 		return first.Verdict
-	case c.IsLate(at) || c.IsOvertaken(last.Arrived):
-		return refuse(clock.ErrLate.Code, "%s", clock.ErrLate.Message)
-	case c.Outset.Yields(m.Calls[c.Twins].Position, twin.Arrived, last.Change.Other(last.Arrived, c.Waited)) && m.wouldChange(&r):
-		if last.Change.Covers(c.Outset, c.Sets) {
+	case c.IsVoid(history, at):
+		return late
+	case changes && c.Yields(history):
+		if c.IsAbsorbed(history) {
 			return verdict{}
 		}
-		return refuse(clock.ErrLate.Code, "%s", clock.ErrLate.Message)
-	case c.Unchanged && c.Sets != 0 && last.Change.Position > 0 && r.MembersSeen != m.MembersVersion && m.Members[r.Member.Name] != r.Member:
+		return late
+	case r.Call.Unchanged && c.Sets != 0 && last.Change.Position > 0 && r.MembersSeen != m.MembersVersion && m.Members[r.Member.Name] != r.Member:
 		return membersChanged
-	case !c.Unchanged:
+	case !r.Call.Unchanged:
 		v = m.change(pos, at, r)
 		if v.Code == "" {
 			m.audit(pos, max(at, c.Latest), r)
 		}
 	}
-	if changes && v.Code == "" || confirms && v.Code != apierr.Unavailable {
-		last.Change = last.Change.Then(c.Date, pos, c.Sets, last.Keyless)
-		if v.Code != "" {
-			last.Change.Sets = 0 // it has found nothing, so no call can count as made just before it
-		}
-	}
-	if v.Code == apierr.Unavailable || c.Earliest == 0 && c.Key == "" {
+	if v.Code == apierr.Unavailable || c.Earliest == 0 && r.Call.Key == "" {
 		return v
+	}
+	if changes && c.Sets != 0 && v.Code == "" || !changes && c.MustConfirm(history) {
+		last.Change = c.NextChange(history, pos, c.Sets)
+		if v.Code != "" {
+			last.Change.Sets = 0 // it has found nothing, so it can absorb no call
+		}
 	}
 	if at > m.CallsForgotten.Add(forgetCallsEvery) {
 		m.forgetCalls(at)
@@ -251,15 +246,19 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 		m.Calls = map[string]callMemory{}
 	}
 	if c.Earliest != 0 {
-		m.Calls[target] = last.after(c, pos)
+		if c.Arrived() > last.Arrived {
+			last.Arrived, last.Position = c.Arrived(), pos
+		}
+		last.Until = max(last.Until, c.Latest.Add(c.Life))
+		last.Keyless, _ = c.NextKeyless(history)
+		m.Calls[r.target()] = last
 	}
-	if c.Twins != "" {
-		// A try that waits lives that much longer.
-		arrived := max(c.Latest.Add(-c.Waited), twin.Arrived)
-		m.Calls[c.Twins] = callMemory{Until: arrived.Add(c.Life + logtypes.RepeatAfter), Arrived: arrived, Position: pos}
+	if r.Call.Identical != "" {
+		arrived, until := c.NextIdentical(history)
+		m.Calls[r.Call.Identical] = callMemory{Until: until, Arrived: arrived, Position: pos}
 	}
-	if c.Key != "" {
-		m.Calls[c.Key] = callMemory{Until: max(c.WindowStart(at), c.Latest).Add(clock.CallKeyWindow), Content: c.Content, Verdict: v}
+	if r.Call.Key != "" {
+		m.Calls[r.Call.Key] = callMemory{Until: max(c.WindowStart(at), c.Latest).Add(idempotency.CallKeyWindow), Content: r.Call.Content, Verdict: v}
 	}
 	return v
 }

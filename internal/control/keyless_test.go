@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
@@ -35,7 +35,7 @@ func TestAFirstTryThatWasHardlyHeldUpUndoesNoLaterCall(t *testing.T) {
 					return string(encode([]any{a.view.Tenants(), a.view.Members()}))
 				}
 				wantCode(t, add(ctx, a), "")
-				time.Sleep(logtypes.RepeatAfter)
+				time.Sleep(idempotency.RepeatAfter)
 				first := clocktest.Arrive(ctx, "")
 				wantCode(t, call(ctx, a), "")
 				wantCode(t, later(clocktest.Arrive(ctx, key), a), "")

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 )
@@ -94,7 +94,7 @@ func (p dropPair) run(t *testing.T) (held [2]bool) {
 	}
 	if p.made == "before" {
 		put("before")
-		time.Sleep(2 * logtypes.RepeatAfter)
+		time.Sleep(2 * idempotency.RepeatAfter)
 	}
 	var tries [2]*heldDrop
 	for i, fault := range []string{"", p.fault} {

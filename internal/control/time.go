@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
@@ -30,7 +29,7 @@ func (m *Machine) keepTime(at logtypes.Time, r record) bool {
 		m.Witnessed = max(m.Witnessed, r.Time)
 	}
 	if r.Op == opHeartbeat {
-		m.Service.Note(at, r.Time, clock.CallKeyWindow)
+		m.Service.Note(at, r.Time, idempotency.CallKeyWindow)
 		m.forgetCalls(at)
 	}
 	return true
@@ -78,7 +77,7 @@ func (a *Admin) ConfirmTime(ctx context.Context) error {
 
 // SendHeartbeats is for a node that takes admins' calls. Until ctx ends, it lets their keys age: see idempotency.Service.
 func (a *Admin) SendHeartbeats(ctx context.Context) {
-	tick := idempotency.TickFor(clock.CallKeyWindow)
+	tick := idempotency.TickFor(idempotency.CallKeyWindow)
 	for beat.Sleep(ctx, tick+rand.N(tick/4)) {
 		if now := a.view.Witness.Now(); a.view.Clock.Ready() == nil && a.view.awaitsHeartbeat(now.Add(-tick)) {
 			_ = a.submit(ctx, record{Op: opHeartbeat, Time: now}) // a failure is no service

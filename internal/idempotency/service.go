@@ -1,4 +1,3 @@
-// Package idempotency decides whether a request is a repeat, or comes too late. It does no I/O.
 package idempotency
 
 import (

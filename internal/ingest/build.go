@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -135,9 +136,9 @@ func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work 
 		events.Grow(rows)
 	}
 	if b.selection != 0 {
-		b.hashes = shard.Content{Hash: b.selection, Tail: shard.SelectionTail, Earlier: b.selection}
+		b.hashes = shard.Content{Hash: b.selection, Tail: idempotency.SelectionTail, Earlier: b.selection}
 	} else if b.Keyed {
-		b.hashes = shard.ContentOf(data)
+		b.hashes = idempotency.ContentOf(data)
 	}
 	b.Content, b.Tail = b.hashes.Hash, b.hashes.Tail
 	err = parser.Add(event.Body{Format: b.format, Data: data, Arrival: b.arrival, Reserve: work.unfold})

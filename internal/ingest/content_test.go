@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -17,7 +18,7 @@ func colliding(t *testing.T, before, after string) (one, other string) {
 		return before + x("x", 136-len(before)) + a + "xxxBtad" + x("x", 120) + b + "xxx98tZ" + x("x", 176) + after
 	}
 	one, other = text("0", "1"), text("1", "0")
-	if shard.ContentOf([]byte(one)).Earlier != shard.ContentOf([]byte(other)).Earlier {
+	if idempotency.ContentOf([]byte(one)).Earlier != idempotency.ContentOf([]byte(other)).Earlier {
 		t.Fatal("they do not collide")
 	}
 	return one, other
@@ -44,7 +45,7 @@ func TestChosenContentDoesNotPassAsARepeat(t *testing.T) {
 	if _, err := shard.Ask(t.Context(), c.log, n.datasets.Layout.Home(q.Dataset), q); err != nil || q.Verdict.Outcome != shard.KeyConflict {
 		t.Errorf("a condition with the same first 64 bits got %+v, %v", q.Verdict, err)
 	}
-	if got := shard.ContentOf([]byte("abc")).Hash; got != 0xeacf018fbf1678ba {
+	if got := idempotency.ContentOf([]byte("abc")).Hash; got != 0xeacf018fbf1678ba {
 		t.Errorf("the hash is a stored format, and has become %x", got)
 	}
 }
@@ -66,7 +67,7 @@ func TestSearchedContentDoesNotPassAsARepeat(t *testing.T) {
 // S9. Only an earlier build's receipt is compared by 64 bits.
 func TestAResendAcrossAnUpgradeIsADuplicate(t *testing.T) {
 	const body = `{"id":"a"}`
-	content := shard.ContentOf([]byte(body))
+	content := idempotency.ContentOf([]byte(body))
 	for name, saved := range map[string]struct {
 		hash      uint64
 		tail      shard.Tail
@@ -76,7 +77,7 @@ func TestAResendAcrossAnUpgradeIsADuplicate(t *testing.T) {
 		"XXH3":                      {hash: content.Earlier, duplicate: true},
 		"short SHA-256":             {hash: content.Hash, duplicate: true},
 		"old selection":             {hash: 7, selection: 7, duplicate: true},
-		"new selection":             {hash: 7, tail: shard.SelectionTail, selection: 7, duplicate: true},
+		"new selection":             {hash: 7, tail: idempotency.SelectionTail, selection: 7, duplicate: true},
 		"other old content":         {hash: 7},
 		"an XXH3 aimed at a hash":   {hash: content.Earlier, tail: shard.Tail{2}},
 		"a hash like the selection": {hash: 7, tail: shard.Tail{2}, selection: 7},

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/rpc"
@@ -162,7 +163,7 @@ func readHead(r *wire.Reader) *batch {
 	copy(b.Key[:], r.Raw(len(b.Key)))
 	b.selection, b.epoch = r.Uvarint(), shard.Epoch(r.Uvarint())
 	b.Keyed, b.KeyTime, b.arrival = true, logtypes.Time(r.Varint()), r.Varint()
-	b.Date = logtypes.Date{Earliest: logtypes.Time(r.Varint()), Latest: logtypes.Time(r.Varint()), Life: time.Duration(r.Varint())}
+	b.Date = idempotency.Date{Earliest: logtypes.Time(r.Varint()), Latest: logtypes.Time(r.Varint()), Life: time.Duration(r.Varint())}
 	b.format, b.encoding = event.Format(r.Byte()), Encoding(r.Byte())
 	if hasSource := r.Bool(); hasSource {
 		var err error

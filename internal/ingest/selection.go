@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -21,13 +22,13 @@ func (r Recalled) Known() bool { return r.Receipt.Position != 0 }
 
 // IsOf reports whether the batch was saved with this body, and no Selection.
 func (r Recalled) IsOf(body []byte) bool {
-	return shard.ContentOf(body).Matches(r.content, r.tail)
+	return idempotency.ContentOf(body).Matches(r.content, r.tail)
 }
 
 // Selection returns the batch's Request.Selection. An earlier build's receipt does not say whether
 // the batch had one, so for that it may be a hash of the body.
 func (r Recalled) Selection() uint64 {
-	if r.tail.IsZero() || r.tail == shard.SelectionTail {
+	if r.tail.IsZero() || r.tail == idempotency.SelectionTail {
 		return r.content
 	}
 	return 0
@@ -48,16 +49,16 @@ func (n *Node) Recall(ctx context.Context, t Tenant, dataset, key string) (Recal
 	return Recalled{Receipt{Shard: first.Shard, Position: first.Position, Duplicate: true}, first.Content, first.Tail}, nil
 }
 
-// Forgo makes sure that no batch is saved under a key from now on. It reports whether it was the first to use the key.
+// AbortKey makes sure that no batch is saved under a key from now on. It reports whether it was the first to use the key.
 // Without a selection it stops only the tries that have arrived so far, and leaves the key unused.
-func (n *Node) Forgo(ctx context.Context, t Tenant, dataset, key string, selection uint64) (bool, error) {
+func (n *Node) AbortKey(ctx context.Context, t Tenant, dataset, key string, selection uint64) (bool, error) {
 	id, err := identify(t, dataset, key)
 	if err != nil {
 		return false, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
 	defer cancel()
-	first, err := n.datasets.Forgo(ctx, id, shard.KeyOf(key), selection)
+	first, err := n.datasets.AbortKey(ctx, id, shard.KeyOf(key), selection)
 	return first, classify(err)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -50,7 +51,7 @@ func (c *Cluster) Aftermath(ctx context.Context) (Aftermath, error) {
 func (c *Cluster) EndReplays(ctx context.Context, e shard.Epoch) error {
 	err := c.appendToAll(ctx, c.allShards(), &shard.EndReplays{Epoch: e})
 	// The operator's next request must be known to have arrived after the end.
-	if err == nil && !beat.Sleep(ctx, logtypes.RepeatAfter) {
+	if err == nil && !beat.Sleep(ctx, idempotency.RepeatAfter) {
 		return ctx.Err()
 	}
 	return err

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 func TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem(t *testing.T) {
@@ -57,12 +58,12 @@ func TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem(t *testing.T)
 // The datasets share one list of receipts, so that only the answer takes much memory.
 func TestTheSnapshotForABackupFitsInOneBlob(t *testing.T) {
 	const blobBytes = 256 << 20
-	m, receipts := NewMachine(Layout{Shards: 1}, 0), make([]Receipt, 100_000)
-	for i := range receipts {
-		receipts[i] = Receipt{Content: math.MaxUint64, Tail: Tail{1}, Shard: 1000, Position: logtypes.StartOfHistory(1000), Kept: math.MaxInt64 / 4}
+	m, receipts := NewMachine(Layout{Shards: 1}, 0), idempotency.Table{}
+	for range 100_000 {
+		receipts.Add(Receipt{Content: math.MaxUint64, Tail: Tail{1}, Shard: 1000, Position: logtypes.StartOfHistory(1000), Kept: math.MaxInt64 / 4})
 	}
 	for tenant := range TenantID(70) {
-		m.memory(DatasetID{Tenant: tenant, Name: "d"}).batches.receipts = receipts
+		m.memory(DatasetID{Tenant: tenant, Name: "d"}).batches = receipts
 	}
 	if size := len(m.InspectLater([]byte{formatVersion, byte(kindFor[AskSnapshot]())})()); size > blobBytes {
 		t.Errorf("it has %d MiB", size>>20)

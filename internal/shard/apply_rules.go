@@ -115,7 +115,7 @@ func (r *PutRule) judge(m *Machine) Outcome {
 	if rule.Defined > r.Seen || rule.Definition == r.Definition {
 		return Stale
 	}
-	if m.yieldsToTwin(&r.Call) {
+	if m.yields(&r.Call) {
 		return Late
 	}
 	m.update(t, rule, func() {
@@ -304,7 +304,7 @@ func (r *PutDashboard) judge(m *Machine) Outcome {
 	if old.Defined > r.Seen || old.Document == r.Document {
 		return Stale
 	}
-	if m.yieldsToTwin(&r.Call) {
+	if m.yields(&r.Call) {
 		return Late
 	}
 	if r.Document == "" {

@@ -85,7 +85,7 @@ func (r *Delete) auditEntry() AuditEntry {
 
 func (m *Machine) configure(r *Configure) Verdict {
 	v := m.judgeCall(&r.Call, func() Verdict {
-		if r.Settings.Version == m.catalog.lookup(r.Dataset).Settings.Version+1 && m.yieldsToTwin(&r.Call) {
+		if r.Settings.Version == m.catalog.lookup(r.Dataset).Settings.Version+1 && m.yields(&r.Call) {
 			return void(Late)
 		}
 		if outcome := m.guard.judge(r.Epoch, r.Call.Date); outcome != Applied && r.Settings.Dropping {

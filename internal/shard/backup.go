@@ -33,14 +33,14 @@ func (m *Machine) abridged(maxBytes int) *Machine {
 	short := *m
 	short.memories = maps.Clone(m.memories)
 	for _, id := range slices.SortedFunc(maps.Keys(m.memories), func(a, b DatasetID) int {
-		return cmp.Or(cmp.Compare(len(m.memories[b].batches.receipts), len(m.memories[a].batches.receipts)), a.compare(b))
+		return cmp.Or(cmp.Compare(len(m.memories[b].batches.All()), len(m.memories[a].batches.All())), a.compare(b))
 	}) {
 		mem := *m.memories[id]
-		count := min(excess, len(mem.batches.receipts))
-		for _, r := range mem.batches.receipts[:count] {
+		count := min(excess, len(mem.batches.All()))
+		for _, r := range mem.batches.All()[:count] {
 			mem.keyless = max(mem.keyless, r.Kept)
 		}
-		mem.batches = keyTable{first: mem.batches.first + uint64(count), receipts: mem.batches.receipts[count:]}
+		mem.batches = mem.batches.WithoutOldest(count)
 		short.memories[id], excess = &mem, excess-count
 	}
 	return &short
@@ -64,7 +64,8 @@ func (m *Machine) Follow(e logtypes.Entry) error {
 			if logged.Outcome != Applied {
 				return logged
 			}
-			return m.saveBatches(r, record)
+			m.addReceipts(record)
+			return record.apply(m.catalog)
 		}
 		v := m.judge(record)
 		v.Keys = logged.Keys

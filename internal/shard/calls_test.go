@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
 // dated returns the date of a request that arrived so long ago.
-func (h *storedHistory) dated(ago time.Duration) logtypes.Date {
-	return logtypes.Date{Earliest: h.now.Add(-ago - time.Second), Latest: h.now.Add(-ago), Life: time.Minute}
+func (h *storedHistory) dated(ago time.Duration) idempotency.Date {
+	return idempotency.Date{Earliest: h.now.Add(-ago - time.Second), Latest: h.now.Add(-ago), Life: time.Minute}
 }
 
 // This history has dated batches and calls, a giver's stamp, and a drop that anyone may finish.
@@ -21,7 +22,7 @@ func TestStoredHistoryOfLateTries(t *testing.T) {
 	home, second := h.layout.Home(id), h.layout.Partition(id, 1)
 	call := func(ago time.Duration, key, content string) Call {
 		call := NewCall(h.dated(ago), id.Tenant, "dataset", id.Name, key, content)
-		call.Hash = callHash{} // as the build of this history made it
+		call.Hash = idempotency.CallHash{} // as the build of this history made it
 		return call
 	}
 	data := func(n byte, key Key, ago time.Duration) *Data {
@@ -105,7 +106,7 @@ func TestStoredHistoryOfOvertakenCalls(t *testing.T) {
 	fixture.Lines(t, "overtaken.history", h.lines)
 }
 
-// This history has tries without keys that yield to their twins, and one that sets a thing back.
+// This history has tries without keys that yield to their identical calls, and one that sets a thing back.
 func TestStoredHistoryOfTwins(t *testing.T) {
 	h := newStoredHistory(t)
 	id := DatasetID{Tenant: 7, Name: "requests"}
@@ -124,8 +125,8 @@ func TestStoredHistoryOfTwins(t *testing.T) {
 	} {
 		date, before := h.dated(-time.Minute), h.last
 		call := func(reached logtypes.Position, heldUp bool) Call {
-			outset := logtypes.Outset{Reached: reached, Earliest: date.Earliest, HeldUp: heldUp}
-			return NewCall(date, 7, fmt.Sprint(kind), "", "", "").WithTwins("x", outset)
+			outset := idempotency.Baseline{Reached: reached, Earliest: date.Earliest, HeldUp: heldUp}
+			return NewCall(date, 7, fmt.Sprint(kind), "", "", "").WithContent("x", outset)
 		}
 		h.add(home, Applied, &NoteCall{Call: call(before, false)})
 		h.add(home, Late, record(call(before, false)))
@@ -136,13 +137,13 @@ func TestStoredHistoryOfTwins(t *testing.T) {
 	fixture.Lines(t, "twins.history", h.lines)
 }
 
-// NT2. Three calls have waited for one without a key. The last finds that its twin and then another have gone first.
+// NT2. Three calls have waited for one without a key. The last finds that its identical call and then another have gone first.
 func TestStoredHistoryOfWaits(t *testing.T) {
 	h := newStoredHistory(t)
 	home, reached := h.layout.Directory(7), h.last
 	for _, document := range []string{"a", "b", "c", "b"} {
 		date := h.dated(0)
-		call := NewCall(date, 7, "dashboard", "d", "", "").WithTwins(document, logtypes.Outset{Reached: reached, Earliest: date.Earliest}).Setting(logtypes.AllAspects)
+		call := NewCall(date, 7, "dashboard", "d", "", "").WithContent(document, idempotency.Baseline{Reached: reached, Earliest: date.Earliest}).Setting(idempotency.AllAspects)
 		if document != "a" {
 			call.Earliest, call.Latest, call.Waited = date.Earliest.Add(time.Second), date.Latest.Add(time.Second), time.Second
 		}
@@ -161,7 +162,7 @@ func TestStoredHistoryOfAConfirmation(t *testing.T) {
 	home := h.layout.Directory(7)
 	call := func(document string) Call {
 		date := h.dated(0)
-		return NewCall(date, 7, "dashboard", "d", "", "").WithTwins(document, logtypes.Outset{Reached: h.last, Earliest: date.Earliest}).Setting(logtypes.AllAspects)
+		return NewCall(date, 7, "dashboard", "d", "", "").WithContent(document, idempotency.Baseline{Reached: h.last, Earliest: date.Earliest}).Setting(idempotency.AllAspects)
 	}
 	h.add(home, Applied, &NoteCall{Call: call("a")})
 	before := h.last
@@ -183,8 +184,8 @@ func TestAKeyFromTheFutureHoldsUpNoOthers(t *testing.T) {
 	h.now = h.now.Add(window + time.Hour)
 	h.add(home, Applied, &Release{})
 	keys := h.machines[home].memories[id].batches
-	if _, known := keys.find(keyIn(2)); !known || len(keys.receipts) != 2 {
-		t.Errorf("it remembers %+v", keys.receipts)
+	if _, known := keys.Find(keyIn(2)); !known || len(keys.All()) != 2 {
+		t.Errorf("it remembers %+v", keys.All())
 	}
 }
 
@@ -205,7 +206,7 @@ func TestACallFromTheFutureKeepsNoOthersOut(t *testing.T) {
 func TestNoFloodKeepsACallFromBeingRemembered(t *testing.T) {
 	m := NewMachine(Layout{Shards: 1}, 0)
 	note := func(tenant TenantID, n int, content string) Outcome {
-		date := logtypes.Date{Earliest: m.catalog.Time, Latest: m.catalog.Time, Life: time.Minute}
+		date := idempotency.Date{Earliest: m.catalog.Time, Latest: m.catalog.Time, Life: time.Minute}
 		return m.noteCall(&NoteCall{Call: NewCall(date, tenant, "dataset", fmt.Sprint("d", n), "k", content), Missing: true}).Outcome
 	}
 	m.catalog.Time = logtypes.Time(0).Add(time.Hour)
@@ -216,12 +217,12 @@ func TestNoFloodKeepsACallFromBeingRemembered(t *testing.T) {
 	if note(2, 0, "other") != KeyConflict {
 		t.Error("another tenant's call was not remembered")
 	}
-	m.calls[Key{1}] = callMemory{} // an odd number, which pairs must not carry past every sweep
-	m.catalog.Time = m.catalog.Time.Add(2 * callKeyWindow)
-	for n := range forgetCallsEvery {
+	m.calls.RecordKey(m.now(), &Call{Key: Key{1}}, 0, 0) // an odd number, which pairs must not carry past every sweep
+	m.catalog.Time = m.catalog.Time.Add(2 * idempotency.CallKeyWindow)
+	for n := range idempotency.ForgetCallsEvery {
 		note(3, n, "drop")
 	}
-	if len(m.calls) > 2*forgetCallsEvery {
-		t.Errorf("%d entries are kept", len(m.calls))
+	if m.calls.Len() > 2*idempotency.ForgetCallsEvery {
+		t.Errorf("%d entries are kept", m.calls.Len())
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // A stored checkpoint ends with the receipts of the shard's latest batches. Readers skip them.
@@ -45,7 +46,7 @@ func (q *AskRecentKeys) answer(m *Machine) {
 	}
 	// The quiet datasets come first, and leave the rest of their shares to the busy ones.
 	slices.SortStableFunc(ids, func(a, b DatasetID) int {
-		return cmp.Compare(len(m.memories[a].batches.receipts), len(m.memories[b].batches.receipts))
+		return cmp.Compare(len(m.memories[a].batches.All()), len(m.memories[b].batches.All()))
 	})
 	all, room := map[DatasetID]recentKeys{}, MaxCheckpointKeys
 	for i, id := range ids {
@@ -60,8 +61,8 @@ func (q *AskRecentKeys) answer(m *Machine) {
 // recentKeys looks at every receipt, since handovers and restores leave them out of the order of positions.
 func (m *memory) recentKeys(saver logtypes.Shard, through logtypes.Position, most int) recentKeys {
 	keys := recentKeys{horizon: m.horizon}
-	for i := len(m.batches.receipts) - 1; i >= 0; i-- {
-		switch r := &m.batches.receipts[i]; {
+	for i := len(m.batches.All()) - 1; i >= 0; i-- {
+		switch r := &m.batches.All()[i]; {
 		case r.Shard != saver || r.Position > through:
 		case len(keys.receipts) < most:
 			keys.receipts = append(keys.receipts, *r)
@@ -78,7 +79,7 @@ func codeRecentKeys(c *codec.Codec, all *map[DatasetID]recentKeys) {
 		id.code(c)
 		codec.Number(c, &keys.after)
 		codec.Signed(c, &keys.horizon)
-		codec.List(c, &keys.receipts, codeReceipt)
+		codec.List(c, &keys.receipts, idempotency.CodeReceipt)
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -17,7 +18,7 @@ func sameXXH3(t *testing.T) (one, other string) {
 		return x("x", 136) + a + "xxxBtad" + x("x", 120) + b + "xxx98tZ" + x("x", 178)
 	}
 	one, other = text("0", "1"), text("1", "0")
-	if ContentOf([]byte(one)).Earlier != ContentOf([]byte(other)).Earlier {
+	if idempotency.ContentOf([]byte(one)).Earlier != idempotency.ContentOf([]byte(other)).Earlier {
 		t.Fatal("they do not collide")
 	}
 	return one, other
@@ -40,7 +41,7 @@ func TestStoredHistoryOfWholeHashes(t *testing.T) {
 	const body, otherBody = `{"id":"6df45325f0f21dec"}`, `{"id":"39b07ea48469cb3a"}`
 	oldKey, newKey := keyIn(1), keyIn(3)
 	data := func(key Key, body string) *Data {
-		content := ContentOf([]byte(body))
+		content := idempotency.ContentOf([]byte(body))
 		batch := Batch{Key: key, Keyed: true, Content: content.Hash, Tail: content.Tail}
 		return &Data{Dataset: id, Batches: []Batch{batch}, Block: h.upload(byte(h.last), 0, 0), KeyWindow: window}
 	}
@@ -65,7 +66,7 @@ func TestStoredHistoryOfWholeHashes(t *testing.T) {
 	asked, otherAsked := sameXXH3(t)
 
 	oldData, oldCall := data(oldKey, body), call("old", asked)
-	oldData.Batches[0].Tail, oldCall.Hash = Tail{}, callHash{}
+	oldData.Batches[0].Tail, oldCall.Hash = Tail{}, idempotency.CallHash{}
 	h.add(home, Applied, oldData)
 	h.add(home, Applied, data(newKey, body))
 	h.add(home, Applied, erase("old", body, false))
@@ -76,7 +77,7 @@ func TestStoredHistoryOfWholeHashes(t *testing.T) {
 	h.add(home, Applied, &PutRule{Rule: RuleID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}", Call: call("rule", "{}")})
 	h.add(home, Applied, &Mark{})
 	h.pinState("whole-hashes", home)
-	receipts := h.machines[home].memories[id].batches.receipts
+	receipts := h.machines[home].memories[id].batches.All()
 
 	q := AskRecentKeys{Through: h.last}
 	q.answer(h.machines[home])
@@ -90,7 +91,7 @@ func TestStoredHistoryOfWholeHashes(t *testing.T) {
 	all := []*Machine{NewMachine(h.layout, 0), NewMachine(h.layout, 1), NewMachine(h.layout, 2), NewMachine(h.layout, 3)}
 	all[home] = restored
 	RestoreCluster(all, 1, time.Hour)
-	if r, _ := restored.memories[id].batches.find(newKey); r.Tail != receipts[1].Tail {
+	if r, _ := restored.memories[id].batches.Find(newKey); r.Tail != receipts[1].Tail {
 		t.Errorf("a restored cluster has %+v", r)
 	}
 

@@ -102,7 +102,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if first, known := m.copyFromLostOrigin(r); known {
 		key, content := r.identity()
 		first.Key, first.Content, first.Kept = key, content.Hash, max(r.Call.WindowStart(c.Time), r.KeyTime)
-		mem.deletes.add(first)
+		mem.deletes.Add(first)
 		return Verdict{First: first.Position}
 	}
 	leftToADrop := r.Origin != 0 && r.LastDrop < c.lookup(r.Dataset).Settings.LastDrop
@@ -118,7 +118,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 	}
 	v := m.judgeCall(&r.Call, func() Verdict {
 		// Only the home shard may say no: the others must finish what it began.
-		if r.Origin == 0 && r.UnlessAfter != 0 && slices.ContainsFunc(mem.deletes.receipts, func(other Receipt) bool { return other.Position > r.UnlessAfter }) {
+		if r.Origin == 0 && r.UnlessAfter != 0 && slices.ContainsFunc(mem.deletes.All(), func(other Receipt) bool { return other.Position > r.UnlessAfter }) {
 			return void(Busy)
 		}
 		return r.apply(c)
@@ -129,10 +129,10 @@ func (m *Machine) delete(r *Delete) Verdict {
 		}
 		v.Span = m.rememberKeyless(r, v.Span)
 		key, content := r.identity()
-		hash, tail := content.ofDelete(r.Meaning, r.WholeHash)
-		mem.deletes.add(Receipt{key, hash, tail, logtypes.Shard(v.Span), c.Position, max(r.Call.WindowStart(c.Time), r.KeyTime)})
+		hash, tail := deleteContent(content, r.Meaning, r.WholeHash)
+		mem.deletes.Add(Receipt{Key: key, Content: hash, Tail: tail, Shard: logtypes.Shard(v.Span), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		if r.ByKey {
-			mem.deletes.add(Receipt{Key: r.callersKey(), Content: uint64(r.Origin), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
+			mem.deletes.Add(Receipt{Key: r.callersKey(), Content: uint64(r.Origin), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		}
 		if r.Origin == 0 {
 			mem.noteMeaning(key, r.Meaning)
@@ -149,7 +149,7 @@ func (r *Delete) callersKey() Key { return KeyOf(string(r.Key[:]) + r.Where) }
 // If the home has merely forgotten the key, after its window, this is a new delete.
 func (m *Machine) copyFromLostOrigin(r *Delete) (first Receipt, known bool) {
 	if r.ByKey {
-		first, known = m.memory(r.Dataset).deletes.find(r.callersKey())
+		first, known = m.memory(r.Dataset).deletes.Find(r.callersKey())
 	}
 	return first, known && m.originWasLost(r.Dataset, logtypes.Position(first.Content))
 }
@@ -168,7 +168,7 @@ func (m *memory) noteMeaning(key Key, meaning Meaning) {
 // forgetMeanings drops the meanings of deletes whose keys have been forgotten.
 func (m *memory) forgetMeanings() {
 	maps.DeleteFunc(m.meanings, func(key Key, _ Meaning) bool {
-		_, remembered := m.deletes.find(key)
+		_, remembered := m.deletes.Find(key)
 		return !remembered
 	})
 }

@@ -2,12 +2,10 @@ package shard
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"fmt"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // After an accepted loss, and in a backup, a dataset's shards are from different moments. A drop may
@@ -48,7 +46,7 @@ func (s Settings) AfterDrop() Settings {
 // deleteSpan returns the most shards that any delete or drop which the home remembers went to. It is zero in other shards.
 func (m *Machine) deleteSpan(id DatasetID) (span uint32) {
 	if mem := m.memories[id]; mem != nil && m.catalog.isHome(id) {
-		for _, r := range mem.deletes.receipts {
+		for _, r := range mem.deletes.All() {
 			span = max(span, uint32(r.Shard))
 		}
 	}
@@ -64,7 +62,7 @@ func (m *Machine) part(id DatasetID) Part {
 	d := m.catalog.lookup(id)
 	p := Part{Dataset: id, Metadata: d.Metadata, HasBlocks: len(d.Blocks) > 0}
 	if mem := m.memories[id]; mem != nil && d.Settings.Dropping {
-		_, p.Swept = mem.deletes.find(DeleteOfDrop(id, d.Settings.Version).Key)
+		_, p.Swept = mem.deletes.Find(DeleteOfDrop(id, d.Settings.Version).Key)
 	}
 	return p
 }
@@ -82,19 +80,18 @@ func (c *Catalog) clear(d *Dataset) {
 func (m *Machine) noteCarriedDrop(id DatasetID, s Settings, at logtypes.Position) {
 	mem := m.memory(id)
 	key, content := DeleteOfDrop(id, s.LastDrop).identity()
-	if _, known := mem.deletes.find(key); !known {
-		hash, tail := content.ofDelete(Meaning{}, false)
-		mem.deletes.add(Receipt{key, hash, tail, 1, at, m.catalog.Time})
+	if _, known := mem.deletes.Find(key); !known {
+		hash, tail := deleteContent(content, Meaning{}, false)
+		mem.deletes.Add(Receipt{Key: key, Content: hash, Tail: tail, Shard: 1, Position: at, Kept: m.catalog.Time})
 		m.audit(id, AuditEntry{Action: AuditDrop, Caller: cmp.Or(m.catalog.lookup(id).Settings.DroppedBy, "recovery")})
 	}
 }
 
 // recallDrop has the home know the key of the settings' last drop, for a whole window from now.
 func (m *Machine) recallDrop(s Settings, now logtypes.Time) {
-	if _, known := m.calls[s.DropKey]; !known && s.DropKey != (Key{}) {
-		m.putCall(s.DropKey, callMemory{
-			until: now.Add(callKeyWindow), position: max(m.catalog.Position, 1),
-			content: xxh3.HashString(DropContent), hash: sha256.Sum256([]byte(DropContent)),
-		})
+	call := idempotency.NewCall(idempotency.Date{Earliest: 1}, "", "any", DropContent)
+	call.Key = s.DropKey
+	if call.Key != (Key{}) && !m.calls.Recall(&call).Known {
+		m.calls.RecordKey(m.now(), &call, now, max(m.catalog.Position, 1))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // formatVersion leads every record and encoded state: see docs/formats/shard.md.
@@ -67,7 +68,7 @@ func (r *Data) code(c *codec.Codec) {
 	tailed := slices.ContainsFunc(r.Batches, func(b Batch) bool { return !b.Tail.IsZero() })
 	c.Sections(codec.Optional(tagDates, dated, func(c *codec.Codec) {
 		for i := range r.Batches {
-			codeDate(c, &r.Batches[i].Date)
+			r.Batches[i].Date.Code(c)
 		}
 	}),
 		listSection(&r.ListVersion), codec.Optional(tagWholeHash, tailed, func(c *codec.Codec) {
@@ -117,12 +118,14 @@ func (r *Delete) code(c *codec.Codec) {
 	codec.Signed(c, &r.KeyTime)
 	codec.Signed(c, &r.KeyWindow)
 	codec.Number(c, &r.Origin)
-	c.Sections(codec.FlagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller), r.Call.section(),
+	c.Sections(codec.ByTag(append(callSections(&r.Call)[:2], // a delete has a key and a hash of its own
+		codec.FlagSection(tagForgetFields, &r.ForgetFields), r.Meaning.section(), callerSection(&r.Caller),
 		codec.Optional(tagDrop, r.DropVersion != 0, func(c *codec.Codec) { codec.Number(c, &r.DropVersion) }),
-		r.Call.seenSection(), codec.Optional(tagLastDrop, r.LastDrop != 0, func(c *codec.Codec) { codec.Number(c, &r.LastDrop) }),
+		codec.Optional(tagLastDrop, r.LastDrop != 0, func(c *codec.Codec) { codec.Number(c, &r.LastDrop) }),
 		codec.FlagSection(tagWholeHash, &r.WholeHash), codec.FlagSection(tagByKey, &r.ByKey),
 		codec.Optional(tagUnlessAfter, r.UnlessAfter != 0, func(c *codec.Codec) { codec.Number(c, &r.UnlessAfter) }), timeSection(tagSetbacks, &r.UnlessResumed),
-		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), r.Epoch.section())
+		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), r.Epoch.section(),
+	))...)
 }
 
 func (m *Meaning) section() codec.Section { return codec.Optional(tagMeaning, m.Dialect != 0, m.code) }
@@ -139,7 +142,7 @@ func (r *Configure) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	r.Settings.code(c)
 	r.Width.code(c)
-	c.Sections(codec.ByTag(append(r.Settings.sections(), callerSection(&r.Caller), r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection(), r.Epoch.section()))...)
+	c.Sections(codec.ByTag(append(append(r.Settings.sections(), callSections(&r.Call)...), callerSection(&r.Caller), r.Epoch.section()))...)
 }
 
 func (r *Adopt) code(c *codec.Codec) {
@@ -156,7 +159,7 @@ func (r *Adopt) codeFixed(c *codec.Codec) {
 func (r *Open) code(c *codec.Codec) {
 	r.codeFixed(c)
 	codec.Number(c, &r.Giver)
-	codec.List(c, &r.Receipts, codeReceipt)
+	codec.List(c, &r.Receipts, idempotency.CodeReceipt)
 	codec.Signed(c, &r.Horizon)
 	c.Flag(&r.Last)
 	c.Require(r.Route.Changing())
@@ -300,30 +303,6 @@ func codeCheckpoint(c *codec.Codec, p *Checkpoint) {
 	codeBlob(c, &p.Blob)
 	c.Raw(p.Digest[:])
 	codec.Number(c, &p.Records)
-}
-
-// hasTail is set in a receipt's shard number if a Tail ends the receipt. Receipts with and without
-// one share lists, and an earlier build refuses a shard number of more than 32 bits.
-const hasTail = 1 << 32
-
-func codeReceipt(c *codec.Codec, r *Receipt) {
-	c.Raw(r.Key[:])
-	codec.Number(c, &r.Content)
-	shard := uint64(r.Shard)
-	if !r.Tail.IsZero() {
-		shard |= hasTail
-	}
-	codec.Number(c, &shard)
-	if c.Decoding() {
-		c.Require(shard < 2*hasTail)
-		r.Shard, r.Tail = logtypes.Shard(shard%hasTail), Tail{}
-	}
-	codec.Number(c, &r.Position)
-	codec.Signed(c, &r.Kept)
-	if shard >= hasTail {
-		c.Raw(r.Tail[:])
-		c.Require(!r.Tail.IsZero())
-	}
 }
 
 func codeFields(c *codec.Codec, fields *[]Field) {

@@ -15,8 +15,8 @@ func (r *PutRule) code(c *codec.Codec) {
 	codec.List(c, &r.Addresses, codeAddress)
 	codec.Number(c, &r.Load)
 	c.Require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
-	c.Sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection(),
-		codec.FlagSection(tagWithStarts, &r.WithStarts))
+	c.Sections(append(callSections(&r.Call),
+		codec.FlagSection(tagWithStarts, &r.WithStarts))...)
 }
 
 func (r *Evaluation) code(c *codec.Codec) {
@@ -51,7 +51,7 @@ func (r *PutDashboard) code(c *codec.Codec) {
 	c.Text(&r.Name)
 	codec.Number(c, &r.Seen)
 	c.Text(&r.Document)
-	c.Sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection(), r.Call.twinsSection(), r.Call.setsSection())
+	c.Sections(callSections(&r.Call)...)
 }
 
 func (r *PurgeTenant) code(c *codec.Codec) { codec.Number(c, &r.Tenant) }

@@ -78,7 +78,7 @@ func (t *sourceTable) section() codec.Section {
 func (r *Advance) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	c.Raw(r.Batch.Key[:])
-	codeDate(c, &r.Batch.Date)
+	r.Batch.Date.Code(c)
 	codec.Pointee(c, &r.Batch.Source).code(c)
 }
 
@@ -94,7 +94,7 @@ func (r *ForgetSource) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	c.Raw(r.Key[:])
 	codec.Number(c, &r.Change)
-	c.Sections(r.Call.section(), r.Call.seenSection(), r.Call.hashSection())
+	c.Sections(callSections(&r.Call)...)
 }
 
 func (r *ExpireSources) code(c *codec.Codec) {

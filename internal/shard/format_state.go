@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 func (s *Metadata) code(c *codec.Codec) {
@@ -154,21 +155,9 @@ func (cat *Catalog) codeFixed(c *codec.Codec) {
 	})
 }
 
-func (t *keyTable) code(c *codec.Codec) {
-	codec.Number(c, &t.first)
-	codec.ImmutableList(c, &t.receipts, codeReceipt)
-	if c.Decoding() && len(t.receipts) > 0 {
-		t.index = make(map[Key]uint64, len(t.receipts))
-		for i, r := range t.receipts {
-			t.index[r.Key] = t.first + uint64(i)
-			t.sum += r.hash(t.first + uint64(i))
-		}
-	}
-}
+func (m *memory) code(c *codec.Codec) { m.codeWith(c, (*idempotency.Table).Code) }
 
-func (m *memory) code(c *codec.Codec) { m.codeWith(c, (*keyTable).code) }
-
-func (m *memory) codeWith(c *codec.Codec, codeKeys func(*keyTable, *codec.Codec)) {
+func (m *memory) codeWith(c *codec.Codec, codeKeys func(*idempotency.Table, *codec.Codec)) {
 	codeKeys(&m.batches, c)
 	codec.Signed(c, &m.horizon)
 	codeKeys(&m.deletes, c)
@@ -191,7 +180,8 @@ func (m *Machine) code(c *codec.Codec) {
 	codec.List(c, &m.marks, codeCheckpoint)
 	all := append(m.catalog.sections(), perDataset(tagMemories, m.memories, (*memory).sections))
 	all = append(all, codec.Optional(tagTenants, len(m.tenants) > 0, m.codeTenants), codec.Optional(tagAudits, len(m.audits) > 0, m.codeAudits))
-	all = append(all, m.callsSection(), m.callHashesSection(), listSection(&m.requiredList))
+	all = append(all, listSection(&m.requiredList))
+	all = append(all, m.calls.Sections(tagCall, tagWholeHash)...)
 	all = append(append(all, m.serviceSection()), m.rollbackSections()...)
 	c.Sections(codec.ByTag(all)...)
 }

@@ -2,10 +2,10 @@ package shard
 
 import (
 	"bytes"
-	"sort"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // The questions in this file serve quotas and usage. They change nothing that is stored.
@@ -79,8 +79,7 @@ func (q *AskHoldings) answer(m *Machine) {
 			}
 		}
 		if mem := m.memories[id]; mem != nil {
-			receipts := mem.batches.receipts
-			h.Keys = int64(len(receipts) - sort.Search(len(receipts), func(i int) bool { return receipts[i].Kept >= q.KeysSince }))
+			h.Keys = mem.batches.CountSince(q.KeysSince)
 		}
 		if id.Name == q.FieldsOf {
 			for _, f := range d.Fields {
@@ -144,14 +143,14 @@ func (q *AskReceipt) ask(c *codec.Codec) {
 func (q *AskReceipt) answer(m *Machine) {
 	q.Accepts = m.catalog.accepts(q.Dataset, m.catalog.lookup(q.Dataset), q.Key)
 	if mem := m.memories[q.Dataset]; mem != nil {
-		q.Receipt, q.Known = mem.batches.find(q.Key)
+		q.Receipt, q.Known = mem.batches.Find(q.Key)
 	}
 }
 
 func (q *AskReceipt) reply(c *codec.Codec) {
 	c.Flag(&q.Accepts)
 	c.Flag(&q.Known)
-	codeReceipt(c, &q.Receipt)
+	idempotency.CodeReceipt(c, &q.Receipt)
 }
 
 // AskLacking asks a shard that is about to take keys which of their receipts it needs.
@@ -172,17 +171,17 @@ type AskLacking struct {
 
 func (q *AskLacking) ask(c *codec.Codec) {
 	q.Dataset.code(c)
-	codec.List(c, &q.Receipts, codeReceipt)
+	codec.List(c, &q.Receipts, idempotency.CodeReceipt)
 	codec.Signed(c, &q.ServingSince)
 }
 
 func (q *AskLacking) answer(m *Machine) {
-	var table keyTable
+	var table idempotency.Table
 	if mem := m.memories[q.Dataset]; mem != nil {
 		table = mem.batches
 	}
 	for i, offered := range q.Receipts {
-		own, known := table.find(offered.Key)
+		own, known := table.Find(offered.Key)
 		known = known && own.Kept >= q.ServingSince
 		own.Kept = offered.Kept
 		if !known || own != offered {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // handoverPage bounds the receipts looked at for one answer, and so both the
@@ -204,28 +205,14 @@ func (q *AskHandover) answer(m *Machine) {
 	}
 	q.Horizon, q.Reached, q.Keyless = mem.horizon, max(c.Time, mem.reached), mem.keyless
 	q.ServingSince = m.service.UnbrokenSince(c.Time, c.KeyWindow)
-	q.Receipts, q.Next = mem.batches.page(q.Cursor, func(r Receipt) bool {
+	q.Receipts, q.Next = mem.batches.Page(q.Cursor, handoverPage, func(r Receipt) bool {
 		return c.layout.Owner(q.Dataset, r.Key, route.From) == c.shard && c.layout.Owner(q.Dataset, r.Key, route.To) != c.shard
 	})
 }
 
-// page returns the wanted receipts among a bounded number from the cursor on, and the next cursor, or zero after the last.
-func (t *keyTable) page(cursor uint64, wanted func(Receipt) bool) (receipts []Receipt, next uint64) {
-	n := max(cursor, t.first)
-	for stop := min(n+handoverPage, t.end()); n < stop; n++ {
-		if r := t.receipts[n-t.first]; t.current(n) && wanted(r) {
-			receipts = append(receipts, r)
-		}
-	}
-	if n < t.end() {
-		next = n
-	}
-	return receipts, next
-}
-
 func (q *AskHandover) reply(c *codec.Codec) {
 	c.Flag(&q.Fenced)
-	codec.List(c, &q.Receipts, codeReceipt)
+	codec.List(c, &q.Receipts, idempotency.CodeReceipt)
 	codec.Signed(c, &q.Horizon)
 	codec.Number(c, &q.Next)
 	codec.Signed(c, &q.ServingSince)

@@ -9,7 +9,7 @@ import (
 // CheckInvariants returns the first invariant that the state breaks. They hold after every
 // record. The check reads the whole state, so it is for tests.
 //
-// Two more span shards, and the model checks those: at most one shard accepts a key, and it has
+// Two more spa shards, and the model checks those: at most one shard accepts a key, and it has
 // every receipt for that key; and every live block lies in its dataset's read set.
 func (m *Machine) CheckInvariants() error {
 	c := m.catalog
@@ -22,7 +22,7 @@ func (m *Machine) CheckInvariants() error {
 		}
 	}
 	for id, mem := range m.memories {
-		if !mem.batches.isIndexed() || !mem.deletes.isIndexed() {
+		if !mem.batches.IsIndexed() || !mem.deletes.IsIndexed() {
 			return fmt.Errorf("the keys of dataset %v in shard %d differ from their index or their digest", id, c.shard)
 		}
 	}
@@ -76,17 +76,4 @@ func (d *Dataset) brokenInvariant(c *Catalog, id DatasetID) string {
 		}
 	}
 	return ""
-}
-
-func (t *keyTable) isIndexed() bool {
-	var sum uint64
-	current := 0
-	for i := range t.receipts {
-		n := t.first + uint64(i)
-		sum += t.receipts[i].hash(n)
-		if t.current(n) {
-			current++
-		}
-	}
-	return sum == t.sum && current == len(t.index)
 }

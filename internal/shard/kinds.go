@@ -51,7 +51,7 @@ var kinds = [256]kindInfo{
 	38: record[Spare](logtypes.Reclaims),
 	39: record[Watch](logtypes.Adds),
 	40: record[Cleared](logtypes.Adds),
-	41: record[Forgo](logtypes.Adds),
+	41: record[AbortKey](logtypes.Adds),
 	42: record[BeginEpoch](logtypes.Reclaims),
 	43: record[EndReplays](logtypes.Reclaims),
 	44: record[HoldOrphans](logtypes.Reclaims),
@@ -103,8 +103,6 @@ var kinds = [256]kindInfo{
 	195: question[AskProgress](),
 	196: question[AskFieldBytes](),
 	197: question[AskRoom](),
-	220: question[AskKeyless](),
-	221: question[AskReach](),
 }
 
 type kindInfo struct {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -26,8 +25,7 @@ type Machine struct {
 	tenants map[TenantID]*tenantState
 	// audits has the trails of the datasets whose home this is.
 	audits map[DatasetID]*auditTrail
-	// calls is by the hash of a target or of an idempotency key: see calls.go.
-	calls map[Key]callMemory
+	calls  idempotency.Calls
 	// service is what all keys age by.
 	service idempotency.Service
 	// requiredList is the highest Version of any RequireList.
@@ -124,9 +122,9 @@ func (m *Machine) judge(record Record) Verdict {
 	case *RequireList:
 		m.requiredList = max(m.requiredList, r.Version)
 	case *Data:
-		return m.data(r, r)
-	case *Forgo:
-		return m.forgo(r)
+		return m.data(r)
+	case *AbortKey:
+		return m.abortKey(r)
 	case *Advance:
 		return m.advance(r)
 	case *ForgetSource:
@@ -204,64 +202,6 @@ func (m *Machine) define(r tenantRecord) Verdict {
 	return r.(Record).apply(m.catalog)
 }
 
-// data judges a record by its keys, which are in r.
-func (m *Machine) data(r *Data, record Record) Verdict {
-	c := m.catalog
-	if o := r.admit(c, c.lookup(r.Dataset)); o != Applied {
-		return void(o)
-	}
-	mem := m.memory(r.Dataset)
-	m.forgetKeys(r.Dataset, mem, r.KeyWindow)
-	if conflicts := m.keyConflicts(mem, r); conflicts != nil {
-		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
-	}
-	if conflicts := m.reconciliation.keyless(r); conflicts != nil {
-		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
-	}
-	if conflicts := c.lookup(r.Dataset).Settings.doubts.conflicts(r.Batches); conflicts != nil {
-		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
-	}
-	if _, hasEvents := record.(*Data); hasEvents {
-		if conflicts := m.sourceConflicts(r.Dataset, r.Batches); conflicts != nil {
-			return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
-		}
-		if conflicts := m.refusedSince(r); conflicts != nil {
-			return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
-		}
-		if c.lookup(r.Dataset).Settings.BarsBatches && !m.part(r.Dataset).Swept {
-			return void(Busy)
-		}
-		if !m.isCleared(r) {
-			return void(EpochRequired)
-		}
-	}
-	return m.saveBatches(r, record)
-}
-
-// saveBatches is for a record whose keys are all new.
-func (m *Machine) saveBatches(r *Data, record Record) Verdict {
-	c, mem := m.catalog, m.memory(r.Dataset)
-	if _, hasEvents := record.(*Data); hasEvents {
-		m.noteBatches(mem, r.Batches)
-	}
-	for _, b := range r.Batches {
-		if b.Keyed {
-			mem.batches.add(Receipt{b.Key, b.Content, b.Tail, c.shard, c.Position, b.windowStart(c.Time)})
-		}
-	}
-	return record.apply(c)
-}
-
-func (m *Machine) memory(id DatasetID) *memory {
-	if m.memories[id] == nil {
-		if m.memories == nil {
-			m.memories = map[DatasetID]*memory{}
-		}
-		m.memories[id] = &memory{}
-	}
-	return m.memories[id]
-}
-
 // sweep forgets what has aged out, also in datasets that have gone quiet.
 func (m *Machine) sweep() {
 	c := m.catalog
@@ -270,15 +210,6 @@ func (m *Machine) sweep() {
 		m.uploads = nil
 	}
 	m.sweepKeys(c.KeyWindow)
-}
-
-func (m *Machine) sweepKeys(window time.Duration) {
-	for id, mem := range m.memories {
-		m.forgetKeys(id, mem, window)
-		mem.batches.forgetBehindTheFuture(m.aged(mem, window), m.catalog.Time)
-		mem.forgetMeanings()
-	}
-	m.forgetCalls()
 }
 
 // Snapshot appends the whole state to dst.

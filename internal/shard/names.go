@@ -12,7 +12,6 @@ package shard
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -23,6 +22,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // TenantID is given out by the control log and never reused.
@@ -40,15 +40,17 @@ func (d DatasetID) compare(o DatasetID) int {
 	return cmp.Or(cmp.Compare(d.Tenant, o.Tenant), cmp.Compare(d.Name, o.Name))
 }
 
-// Key stands for an idempotency key, and picks a batch's partition.
-type Key [16]byte
+// These are parts of records. A batch's Key also picks its partition.
+type (
+	Key     = idempotency.Key
+	Content = idempotency.Content
+	Tail    = idempotency.Tail
+	Receipt = idempotency.Receipt
+	Call    = idempotency.Call
+)
 
-// KeyOf hashes an idempotency key. Two keys that collide would drop a batch,
-// so the hash is a cryptographic one.
-func KeyOf(key string) Key {
-	sum := sha256.Sum256([]byte(key))
-	return Key(sum[:16])
-}
+// KeyOf is idempotency.KeyOf.
+func KeyOf(key string) Key { return idempotency.KeyOf(key) }
 
 // Width is a number of partitions: a power of two up to MaxWidth.
 type Width uint32
@@ -88,7 +90,7 @@ func (l Layout) Owner(d DatasetID, key Key, w Width) logtypes.Shard {
 // Span is how many shards w partitions take up.
 func (l Layout) Span(w Width) uint32 { return min(uint32(w), l.Shards) }
 
-// ReadSet lists the span shards that start at the dataset's home.
+// ReadSet lists the spa shards that start at the dataset's home.
 func (l Layout) ReadSet(d DatasetID, span uint32) []logtypes.Shard {
 	home, shards := uint32(l.Home(d)), make([]logtypes.Shard, span)
 	for i := range shards {

@@ -196,11 +196,11 @@ func TestRepeatedExpiryTakesNothingThatIsKept(t *testing.T) {
 func TestReplicaWithOtherKeysIsNoticed(t *testing.T) {
 	for name, spoil := range map[string]func(*Machine, *memory){
 		"":             func(*Machine, *memory) {},
-		"a lost key":   func(_ *Machine, m *memory) { delete(m.batches.index, keyIn(0)) },
-		"an extra key": func(_ *Machine, m *memory) { m.deletes.add(Receipt{Key: keyIn(9)}) },
+		"a lost key":   func(_ *Machine, m *memory) { m.batches.Remove(func(r Receipt) bool { return r.Key == keyIn(0) }) },
+		"an extra key": func(_ *Machine, m *memory) { m.deletes.Add(Receipt{Key: keyIn(9)}) },
 		"a horizon":    func(_ *Machine, m *memory) { m.horizon++ },
 		"a receipt that changed in a snapshot": func(replica *Machine, m *memory) {
-			m.batches.receipts[0].Position++
+			m.batches.All()[0].Position++
 			_ = replica.Restore(replica.Snapshot(nil))
 		},
 	} {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // Record is one of the pointer types in this file. Each is safe to order any
@@ -26,7 +27,7 @@ type Batch struct {
 	// Content and Tail are the hash of the decompressed body: see content.go.
 	Content uint64
 	Tail    Tail
-	Date    logtypes.Date
+	Date    idempotency.Date
 	// Source is set if the batch is one of a source: see sources.go.
 	Source *Offsets
 }
@@ -274,15 +275,4 @@ type Collected struct {
 	Through logtypes.Position
 	// KeepRetired leaves the retired deletes listed, since their events' bytes may still be on the disks.
 	KeepRetired bool
-}
-
-// Receipt is what a shard remembers of a keyed batch.
-type Receipt struct {
-	Key      Key
-	Content  uint64
-	Tail     Tail
-	Shard    logtypes.Shard
-	Position logtypes.Position
-	// Kept is the time from which the key window runs.
-	Kept logtypes.Time
 }

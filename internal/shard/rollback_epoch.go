@@ -64,7 +64,7 @@ type ReplayGuard struct {
 
 // judge is for a delete or a drop that the shard does not recognize. A try that arrived
 // during the period does not count after it either, since its sender may have given up on a refusal.
-func (g *ReplayGuard) judge(named Epoch, arrival logtypes.Date) Outcome {
+func (g *ReplayGuard) judge(named Epoch, arrival idempotency.Date) Outcome {
 	switch {
 	case named != g.Epoch && g.Active:
 		return EpochRequired
@@ -203,7 +203,7 @@ func (q *AskConditions) answer(m *Machine) {
 	}
 	// Only receipts tell of the erased ones. The oldest may have been forgotten, and a salvage brings none.
 	accountedFor := false
-	for _, r := range mem.deletes.receipts {
+	for _, r := range mem.deletes.All() {
 		accountedFor = accountedFor || r.Position == d.forgotten
 		origin := logtypes.Position(r.Content)
 		if m.catalog.isHome(q.Dataset) {
@@ -213,7 +213,7 @@ func (q *AskConditions) answer(m *Machine) {
 			q.Erased = append(q.Erased, origin)
 		}
 	}
-	if d.forgotten != 0 && (!accountedFor || mem.deletes.first > 0 || m.reconciliation.SalvagedAt(q.Dataset) != 0) {
+	if d.forgotten != 0 && (!accountedFor || mem.deletes.HasForgotten() || m.reconciliation.SalvagedAt(q.Dataset) != 0) {
 		q.MatchesAll = true
 	}
 	if q.MatchesAll {

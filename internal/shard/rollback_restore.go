@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // A restore changes a backup's snapshots directly, before any log has them: see rollback.Restore.
@@ -35,26 +36,26 @@ func (m *Machine) ReconcileSnapshot(r *Reconcile, sources *ReconcileSources, sta
 	}
 	// No copy of a delete is on its way, so the home's loss matters only if one from it is here.
 	m.reconciliation.addHomeLosses(without(r.HomeLosses, func(l Loss) bool {
-		return c.isHome(r.Dataset) || !slices.ContainsFunc(mem.deletes.receipts, func(d Receipt) bool { return logtypes.Position(d.Content) > l.Kept })
+		return c.isHome(r.Dataset) || !slices.ContainsFunc(mem.deletes.All(), func(d Receipt) bool { return logtypes.Position(d.Content) > l.Kept })
 	}))
 	r.apply(c)
 	sources.apply(c)
 	c.Changed = max(c.Changed, 1) // also in a shard that has had no record
 
 	latest := map[Key]Receipt{}
-	for _, receipt := range slices.Concat(mem.batches.receipts, r.Receipts) {
+	for _, receipt := range slices.Concat(mem.batches.All(), r.Receipts) {
 		isOwn := c.layout.Owner(r.Dataset, receipt.Key, r.Metadata.Route.To) == c.shard
 		if isOwn && !r.forgets(receipt) && receipt.Kept >= latest[receipt.Key].Kept {
 			latest[receipt.Key] = receipt
 		}
 	}
-	mem.batches, mem.horizon, mem.keyless, mem.extent = keyTable{}, r.Horizon, r.Keyless, max(mem.extent, r.Extent)
+	mem.batches, mem.horizon, mem.keyless, mem.extent = idempotency.Table{}, r.Horizon, r.Keyless, max(mem.extent, r.Extent)
 	oldestFirst := func(a, b Receipt) int { return cmp.Or(cmp.Compare(a.Kept, b.Kept), bytes.Compare(a.Key[:], b.Key[:])) }
 	for _, receipt := range slices.SortedFunc(maps.Values(latest), oldestFirst) {
 		if receipt.Shard != c.shard && m.service.Started() {
 			receipt.Kept = max(receipt.Kept, now) // as in a handover: this shard's service has not aged it
 		}
-		mem.batches.add(receipt)
+		mem.batches.Add(receipt)
 	}
 }
 

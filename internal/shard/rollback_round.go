@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // When an operator accepts the loss of a log's latest records, that shard goes back in
@@ -75,7 +76,7 @@ func (m *Machine) AwaitsReconciliation() bool {
 // are among them because the home shard's span decides where they are copied to.
 func changesWhatARoundReads(record Record) bool {
 	switch record.(type) {
-	case *Data, *Forgo, *Delete, *Configure, *Adopt, *Open, *Settle, *Narrow, *Drop, *Advance, *TakeSources, *ForgetSource, *ExpireSources:
+	case *Data, *AbortKey, *Delete, *Configure, *Adopt, *Open, *Settle, *Narrow, *Drop, *Advance, *TakeSources, *ForgetSource, *ExpireSources:
 		return true
 	}
 	return false
@@ -156,7 +157,7 @@ func (r *Reconcile) judgeRound(m *Machine) Outcome {
 	m.reconciliation.addHomeLosses(r.HomeLosses)
 	mem := m.memory(r.Dataset)
 	if len(r.Forget) > 0 {
-		mem.batches.remove(r.forgets)
+		mem.batches.Remove(r.forgets)
 	}
 	mem.lostOrigin, mem.extent = max(mem.lostOrigin, r.UnknownThrough), max(mem.extent, r.Extent)
 	if r.Clear && m.catalog.isHome(r.Dataset) {
@@ -167,23 +168,12 @@ func (r *Reconcile) judgeRound(m *Machine) Outcome {
 	}
 	mem.horizon, mem.keyless = max(mem.horizon, r.Horizon), max(mem.keyless, r.Keyless)
 	for _, receipt := range r.Receipts {
-		if _, known := mem.batches.find(receipt.Key); !known {
+		if _, known := mem.batches.Find(receipt.Key); !known {
 			receipt.Kept = max(receipt.Kept, m.catalog.Time)
-			mem.batches.add(receipt)
+			mem.batches.Add(receipt)
 		}
 	}
 	return Applied
-}
-
-// remove drops some receipts, and numbers the rest anew.
-func (t *keyTable) remove(drop func(Receipt) bool) {
-	kept := keyTable{first: t.end()}
-	for i, r := range t.receipts {
-		if t.current(t.first+uint64(i)) && !drop(r) {
-			kept.add(r)
-		}
-	}
-	*t = kept
 }
 
 func (*Suspend) apply(*Catalog) Verdict { return Verdict{} }
@@ -259,7 +249,7 @@ func (q *AskStrayReceipts) answer(m *Machine) {
 		return
 	}
 	q.Horizon = mem.horizon
-	q.Receipts, q.Next = mem.batches.page(q.Cursor, func(r Receipt) bool {
+	q.Receipts, q.Next = mem.batches.Page(q.Cursor, handoverPage, func(r Receipt) bool {
 		return r.Shard != c.shard || c.layout.Owner(q.Dataset, r.Key, q.Width) != c.shard
 	})
 }
@@ -272,7 +262,7 @@ func (r *Reconcile) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	r.Metadata.code(c)
 	codec.List(c, &r.Forget, codeLoss)
-	codec.List(c, &r.Receipts, codeReceipt)
+	codec.List(c, &r.Receipts, idempotency.CodeReceipt)
 	codec.Signed(c, &r.Horizon)
 	c.Require(!r.Metadata.Route.Changing())
 	drops := codec.Optional(tagCarriedDrop, r.Clear || r.RecallDrop || r.UnknownThrough != 0, func(c *codec.Codec) {
@@ -332,7 +322,7 @@ func (q *AskStrayReceipts) ask(c *codec.Codec) {
 }
 
 func (q *AskStrayReceipts) reply(c *codec.Codec) {
-	codec.List(c, &q.Receipts, codeReceipt)
+	codec.List(c, &q.Receipts, idempotency.CodeReceipt)
 	codec.Signed(c, &q.Horizon)
 	codec.Number(c, &q.Next)
 	c.Sections(keylessSection(&q.Keyless))

@@ -127,7 +127,7 @@ func (m *Machine) adoptKeys(id DatasetID, all map[DatasetID]recentKeys) (complet
 	for _, receipt := range keys.receipts {
 		if receipt.Position > kept {
 			receipt.Kept = max(receipt.Kept, m.catalog.Time)
-			mem.batches.add(receipt)
+			mem.batches.Add(receipt)
 		}
 	}
 	return keys.after <= kept

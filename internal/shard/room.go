@@ -259,13 +259,13 @@ func (m *Machine) recount() {
 	}
 	newest, horizon := m.catalog.Time, m.service.Horizon(now, window)
 	for id, mem := range m.memories {
-		keys := mem.batches.receipts
+		keys := mem.batches.All()
 		if window > 0 && len(keys) > 0 {
 			newest = max(newest, keys[len(keys)-1].Kept)
 			keys = keys[sort.Search(len(keys), func(i int) bool { return keys[i].Kept >= horizon }):]
 		}
 		count(id.Tenant, StockKeys, KeyBytes*int64(len(keys)))
-		count(id.Tenant, StockDeletes, KeyBytes/textCopies*int64(len(mem.deletes.receipts)))
+		count(id.Tenant, StockDeletes, KeyBytes/textCopies*int64(len(mem.deletes.All())))
 	}
 	for id, d := range m.catalog.datasets {
 		var fieldBytes int64

@@ -39,7 +39,7 @@ func (m *Machine) countService(record Record) {
 		witnessed, window = r.Witnessed, r.KeyWindow
 	case *Heartbeat:
 		witnessed, window = r.Witnessed, r.KeyWindow
-	case *Forgo:
+	case *AbortKey:
 		witnessed = r.Witnessed
 	case *Release:
 		witnessed = r.Witnessed
@@ -62,11 +62,11 @@ func (m *Machine) horizon(window time.Duration) logtypes.Time {
 // awaitsService reports whether anything in the state ends only after more service.
 func (m *Machine) awaitsService() bool {
 	for _, mem := range m.memories {
-		if len(mem.batches.receipts) > 0 || len(mem.deletes.receipts) > 0 && mem.deleteWindow > 0 || m.mayLackReceipt(mem, 0, m.catalog.KeyWindow) {
+		if len(mem.batches.All()) > 0 || len(mem.deletes.All()) > 0 && mem.deleteWindow > 0 || m.mayLackReceipt(mem, 0, m.catalog.KeyWindow) {
 			return true
 		}
 	}
-	return m.guard.Active || len(m.calls) > 0
+	return m.guard.Active || m.calls.Len() > 0
 }
 
 // AskService asks whether a shard needs heartbeats.

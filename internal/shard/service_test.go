@@ -35,7 +35,7 @@ func TestStoredHistoryOfServiceAndWitnessedTime(t *testing.T) {
 	send(KeyConflict, witnessed())
 	h.add(home, Applied, &Expire{Dataset: id, Witnessed: witnessed()})
 	h.add(home, Applied, &Reexpire{Dataset: id, Kept: Always, Witnessed: witnessed()})
-	h.add(home, Applied, &Forgo{Dataset: id, Key: Key{1}, KeyWindow: window, Witnessed: witnessed()})
+	h.add(home, Applied, &AbortKey{Dataset: id, Key: Key{1}, KeyWindow: window, Witnessed: witnessed()})
 	if len(h.machines[home].LiveBlocks()) != 1 {
 		t.Error("a leap has expired a block")
 	}
@@ -49,13 +49,13 @@ func TestStoredHistoryOfServiceAndWitnessedTime(t *testing.T) {
 	machines[home] = h.machines[home]
 	h.last, h.now = RestoreCluster(machines, 1, window), h.now.Add(time.Hour)
 	send(KeyConflict, witnessed())
-	if len(machines[home].memories[id].batches.receipts) != 1 {
+	if len(machines[home].memories[id].batches.All()) != 1 {
 		t.Error("the key went in a restore")
 	}
 	for range 5 {
 		beat()
 	}
-	if len(machines[home].memories[id].batches.receipts) != 0 {
+	if len(machines[home].memories[id].batches.All()) != 0 {
 		t.Error("the key is left after a window of service")
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // A source is a numbered stream, such as a Kafka partition. The record that adds a batch's events also
@@ -152,8 +153,8 @@ func (m *Machine) mayStart(id DatasetID, d *Dataset, b *Batch) bool {
 
 // MayPredate reports whether a try may have arrived before a time, which may be zero.
 // A time beyond the try's life is from clocks that were wrong, and must not keep all tries out until it comes.
-func MayPredate(try logtypes.Date, t logtypes.Time) bool {
-	return try.Earliest != 0 && try.Earliest <= t && !try.Precedes(t)
+func MayPredate(try idempotency.Date, t logtypes.Time) bool {
+	return try.Earliest != 0 && try.Earliest <= t && !try.EndsBefore(t)
 }
 
 // advanceSources follows the verdict, so it checks nothing.
@@ -207,7 +208,7 @@ func (m *Machine) advance(r *Advance) Verdict {
 		conflicts = []Conflict{{Clash: Outlived}}
 	}
 	if conflicts != nil {
-		return Verdict{Outcome: KeyConflict, Conflicts: conflicts}
+		return clash(conflicts...)
 	}
 	return r.apply(c)
 }
@@ -253,13 +254,13 @@ type ForgetSource struct {
 }
 
 // ForgetSourceCall returns the Call of a ForgetSource. idempotencyKey may be empty.
-func ForgetSourceCall(date logtypes.Date, id DatasetID, key Key, idempotencyKey string) Call {
+func ForgetSourceCall(date idempotency.Date, id DatasetID, key Key, idempotencyKey string) Call {
 	return NewCall(date, id.Tenant, "source", string(key[:])+id.Name, idempotencyKey, "")
 }
 
 // sourceForgotten returns when the call that last forgot a source here arrived, or zero once all earlier tries are late.
 func (m *Machine) sourceForgotten(id DatasetID, key Key) logtypes.Time {
-	return m.calls[ForgetSourceCall(logtypes.Date{Earliest: 1}, id, key, "").Target].arrived
+	return m.calls.LastArrival(&Call{}, ForgetSourceCall(idempotency.Date{Earliest: 1}, id, key, "").Target)
 }
 
 func (r *ForgetSource) apply(c *Catalog) Verdict {
@@ -269,7 +270,7 @@ func (r *ForgetSource) apply(c *Catalog) Verdict {
 		return void(Stale)
 	case s == nil:
 		return void(NoDataset)
-	case r.Call.IsOvertaken(s.Started) && !r.Call.Precedes(s.Started):
+	case r.Call.IsOvertaken(s.Started) && !r.Call.EndsBefore(s.Started):
 		return void(Late) // it was meant for an earlier source of that name
 	}
 	d.sources.remove(r.Key)

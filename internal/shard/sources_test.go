@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -13,8 +13,8 @@ func TestStoredHistoryOfSources(t *testing.T) {
 	id := DatasetID{Tenant: 7, Name: "requests"}
 	home, second := h.layout.Partition(id, 0), h.layout.Partition(id, 1)
 	stays, moves := keyIn(0), keyIn(1)
-	date := func() logtypes.Date {
-		return logtypes.Date{Earliest: h.now.Add(-time.Second), Latest: h.now, Life: time.Minute}
+	date := func() idempotency.Date {
+		return idempotency.Date{Earliest: h.now.Add(-time.Second), Latest: h.now, Life: time.Minute}
 	}
 	batch := func(key Key, o Offsets) Batch { return Batch{Key: key, Date: date(), Source: &o} }
 	data := func(batches ...Batch) *Data {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -58,7 +59,10 @@ func (h *storedHistory) add(s logtypes.Shard, want Outcome, r Record) Verdict {
 	return verdict
 }
 
-func kindName(r any) string { return reflect.TypeOf(r).Elem().Name() }
+// kindName is as the fixtures have it.
+func kindName(r any) string {
+	return strings.Replace(reflect.TypeOf(r).Elem().Name(), "AbortKey", "Forgo", 1)
+}
 
 func (h *storedHistory) upload(n byte, from, to time.Duration) Upload {
 	return Upload{
@@ -480,7 +484,7 @@ func TestStoredHistoryOfReceipts(t *testing.T) {
 	h := newStoredHistory(t)
 	id := DatasetID{Tenant: 7, Name: "requests"}
 	home, second := h.layout.Home(id), h.layout.Partition(id, 1)
-	content := ContentOf([]byte(`{"n":1}`))
+	content := idempotency.ContentOf([]byte(`{"n":1}`))
 	h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{Key: keyIn(0), Keyed: true, Content: content.Hash}}, Block: h.upload(1, 0, 0), KeyWindow: window})
 	h.add(home, Applied, &Delete{Dataset: id, Where: "n = 1", Key: KeyOf("k"), KeyWindow: window, Meaning: Meaning{Dialect: 2}})
 	h.add(home, Applied, &Mark{})
@@ -491,7 +495,7 @@ func TestStoredHistoryOfReceipts(t *testing.T) {
 	image, _ := h.machines[home].catalog.Encode()
 	stored := fixture.File(t, "receipts.checkpoint-with-keys", func() []byte { return slices.Concat(image, q.Trailer) })
 	catalog, _ := SplitCheckpoint(stored)
-	if keys := keysIn(stored)[id].receipts; !bytes.Equal(catalog, image) || !slices.Equal(keys, h.machines[home].memories[id].batches.receipts) {
+	if keys := keysIn(stored)[id].receipts; !bytes.Equal(catalog, image) || !slices.Equal(keys, h.machines[home].memories[id].batches.All()) {
 		t.Errorf("the stored checkpoint has a catalog of %d bytes, and the keys %+v", len(catalog), keys)
 	}
 

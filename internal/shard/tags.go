@@ -36,7 +36,7 @@ const (
 	tagSeen               codec.Tag = 30
 	tagLastDrop           codec.Tag = 31
 	tagWholeHash          codec.Tag = 32
-	tagTwins              codec.Tag = 33
+	tagIdentical          codec.Tag = 33
 	tagDropKey            codec.Tag = 34
 	tagDoubts             codec.Tag = 35
 	tagCarriedDrop        codec.Tag = 36

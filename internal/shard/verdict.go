@@ -115,6 +115,8 @@ func (v *Verdict) changedState() bool { return v.Outcome == Applied && v.First =
 
 func void(o Outcome) Verdict { return Verdict{Outcome: o} }
 
+func clash(conflicts ...Conflict) Verdict { return Verdict{Outcome: KeyConflict, Conflicts: conflicts} }
+
 // DecodeVerdict reads the verdict that the log returned.
 func DecodeVerdict(b []byte) (Verdict, error) {
 	var v Verdict

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -62,7 +62,7 @@ func (try *steppedTry) step(calls int) {
 	}
 	synctest.Wait()
 	if len(try.permits) > 0 && len(try.result) == 0 {
-		time.Sleep(logtypes.RepeatAfter)
+		time.Sleep(idempotency.RepeatAfter)
 		synctest.Wait()
 	}
 }

@@ -7,23 +7,122 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
+// These are the steps of a call, in the shard that judges it. The rules are in idempotency/call.go.
+
 // Date returns the date of ctx's request, or refuses one that is too old.
-func (c *Client) Date(ctx context.Context) (logtypes.Date, error) {
+func (c *Client) Date(ctx context.Context) (idempotency.Date, error) {
 	return c.Clock.Date(ctx, clock.LifeFor(c.KeyWindow))
 }
 
-// callOn describes ctx's request, which changes a dataset's settings or drops it.
-func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string, sets logtypes.Aspects) (shard.Call, error) {
-	date, err := c.Clock.DateOfCall(ctx, clock.LifeFor(c.KeyWindow))
-	call := shard.NewCall(date, id.Tenant, "dataset", id.Name, clock.ArrivalOf(ctx).Key, content)
-	if err := shard.UnlessRemembered(ctx, c.Log, c.Layout.Home(id), call, err); err != nil {
+func (c *Client) askCall(ctx context.Context, at logtypes.Shard, call shard.Call) (shard.AskCall, logtypes.Position, error) {
+	q := shard.AskCall{Call: call}
+	position, err := shard.Ask(ctx, c.Log, at, &q)
+	return q, position, err
+}
+
+// dateCall describes ctx's request. A key that tells its age is refused once it may have been forgotten, unless it has not been.
+func (c *Client) dateCall(ctx context.Context, at logtypes.Shard, describe func(_ idempotency.Date, key string) shard.Call) (shard.Call, error) {
+	date, refusal := c.Clock.DateOfCall(ctx, clock.LifeFor(c.KeyWindow))
+	call := describe(date, clock.ArrivalOf(ctx).Key)
+	if apierr.Is(refusal, apierr.KeyExpired) {
+		if q, _, err := c.askCall(ctx, at, call); err != nil || q.Known {
+			return call, err
+		}
+	}
+	return call, refusal
+}
+
+// BeginCall describes ctx's request, which sets some aspects of the tenant's thing of some kind and name.
+// It must come before the request reads that thing.
+func (c *Client) BeginCall(ctx context.Context, at logtypes.Shard, tenant shard.TenantID, kind, name, content string, sets idempotency.Aspects) (shard.Call, error) {
+	call, err := c.dateCall(ctx, at, func(date idempotency.Date, key string) shard.Call {
+		return shard.NewCall(date, tenant, kind, name, key, content)
+	})
+	if err != nil {
 		return shard.Call{}, err
 	}
-	outset, err := clock.OutsetOf(ctx, date, func() (logtypes.Position, error) { return c.Log.Committed(ctx, c.Layout.Home(id)) })
-	return call.WithTwins(content, outset).Setting(sets), err
+	baseline, err := clock.BaselineOf(ctx, call.Date, func() (logtypes.Position, error) { return c.Log.Committed(ctx, at) })
+	return call.WithContent(content, baseline).Setting(sets), err
+}
+
+// callOn is BeginCall for a change of a dataset's settings, or its drop.
+func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string, sets idempotency.Aspects) (shard.Call, error) {
+	return c.BeginCall(ctx, c.Layout.Home(id), id.Tenant, "dataset", id.Name, content, sets)
+}
+
+// UnlessSucceeded returns a call's refusal, unless another try under its key has succeeded.
+func (c *Client) UnlessSucceeded(ctx context.Context, at logtypes.Shard, call shard.Call, refusal error) error {
+	if call.Key == (shard.Key{}) {
+		return refusal
+	}
+	if q, _, err := c.askCall(ctx, at, call); err != nil || q.Succeeded {
+		return err
+	}
+	return refusal
+}
+
+// AwaitKeyless holds a call back until no first try without a key can undo it. changes is zero if it has found nothing to
+// change, and confirms is then for its shard.NoteCall. If this sets call.Waited, the target must be read again.
+func (c *Client) AwaitKeyless(ctx context.Context, at logtypes.Shard, call *shard.Call, changes idempotency.Aspects, mayWait bool) (confirms logtypes.Position, err error) {
+	if call.Earliest == 0 {
+		return 0, nil
+	}
+	q, position, err := c.askCall(ctx, at, *call)
+	wait := call.WaitToChange(q.History, changes)
+	if changes == 0 {
+		wait = call.WaitToConfirm(q.History)
+	}
+	if err == nil && wait > 0 && mayWait && call.Waited == 0 { // one wait outlasts all that were answered before the call arrived
+		call.Waited, err = wait, clock.Postpone(ctx, &call.Date, wait)
+	}
+	if call.Waited == 0 && !call.MustConfirm(q.History) {
+		return 0, err
+	}
+	return position, err
+}
+
+// awaitKeyless is AwaitKeyless for a call that will change a dataset.
+func (c *Client) awaitKeyless(ctx context.Context, id shard.DatasetID, call *shard.Call, changes idempotency.Aspects) (waited bool, err error) {
+	if call.Waited > 0 {
+		return false, nil
+	}
+	_, err = c.AwaitKeyless(ctx, c.Layout.Home(id), call, changes, true)
+	return call.Waited > 0, err
+}
+
+// noteJobDone is noteCall for a call that has found the dataset as it wants it, with those settings.
+// It returns errOvertaken if the call must look again.
+func (c *Client) noteJobDone(ctx context.Context, id shard.DatasetID, call *shard.Call, found shard.Settings, missing, outwaited bool) error {
+	if call.Sets.Named() == 0 {
+		return c.noteCall(ctx, id, *call, missing)
+	}
+	waited := call.Waited
+	confirms, err := c.AwaitKeyless(ctx, c.Layout.Home(id), call, 0, !outwaited)
+	if err != nil || call.Waited != waited {
+		return cmp.Or(err, errOvertaken)
+	}
+	// Concurrent calls are forgotten with the next change, which may be the first try itself.
+	if now, err := c.Metadata(ctx, id); err != nil || now.Settings != found {
+		return cmp.Or(err, errOvertaken)
+	}
+	return c.stepOfCall(ctx, id, &shard.NoteCall{Call: *call, Missing: missing, Confirms: confirms})
+}
+
+// RefusalOfCall returns the error for a verdict that ends a call, or nil. missing is that for a target that does not exist.
+func RefusalOfCall(o shard.Outcome, missing error) error {
+	switch o {
+	case shard.NoDataset:
+		return missing
+	case shard.Late:
+		return clock.ErrLate
+	case shard.KeyConflict:
+		return apierr.New(apierr.KeyReused, "this key was used for another change")
+	}
+	return nil
 }
 
 // outwait makes a call overtake all tries that arrived before it: see clock.Outwait.
@@ -36,60 +135,17 @@ func (c *Client) outwait(ctx context.Context, call *shard.Call) error {
 	call.Earliest, call.Latest, call.Waited = call.Earliest.Add(-call.Waited), call.Latest.Add(-call.Waited), 0
 	date, err := c.Date(ctx)
 	call.Latest = max(call.Latest, date.Latest)
-	// Its key or its outset tells this call's repeat, so it may count as arriving only now, as if the network
+	// Its key or its baseline tells this call's repeat, so it may count as arriving only now, as if the network
 	// had held it up. Otherwise any call that came during the wait would overtake it, at every try.
-	if call.Key != (shard.Key{}) || call.Outset != (logtypes.Outset{}) {
-		call.Earliest = call.Earliest.Add(logtypes.RepeatAfter)
+	if call.Key != (shard.Key{}) || call.Baseline != (idempotency.Baseline{}) {
+		call.Earliest = call.Earliest.Add(idempotency.RepeatAfter)
 	}
 	return err
 }
 
-// awaitKeyless holds a call back until no first try without a key can undo its changes: see logtypes.Keyless.
-func (c *Client) awaitKeyless(ctx context.Context, id shard.DatasetID, call *shard.Call, changes logtypes.Aspects) (waited bool, err error) {
-	if call.Earliest == 0 || call.Waited > 0 {
-		return false, nil
-	}
-	q := shard.AskKeyless{Target: call.Target}
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil {
-		return false, err
-	}
-	call.Waited = q.Keyless.Wait(call.Date, changes, q.Last)
-	if call.Waited == 0 {
-		return false, nil
-	}
-	return true, clock.Postpone(ctx, &call.Date, call.Waited)
-}
-
-// noteJobDone is noteCall for a call that has found the dataset as it wants it, with those settings.
-// It returns errOvertaken if the call must look again: see logtypes.LastChange.Passed.
-func (c *Client) noteJobDone(ctx context.Context, id shard.DatasetID, call *shard.Call, found shard.Settings, missing, outwaited bool) error {
-	if call.Sets.Named() == 0 {
-		return c.noteCall(ctx, id, *call, missing)
-	}
-	q := shard.AskKeyless{Target: call.Target}
-	position, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q)
-	if err != nil {
-		return err
-	}
-	wait, confirm := q.WaitToConfirm(call)
-	if wait > 0 && !outwaited {
-		call.Waited = wait
-		return cmp.Or(clock.Postpone(ctx, &call.Date, wait), errOvertaken)
-	}
-	// What has passed is forgotten with the next change, which may be the first try itself.
-	if now, err := c.Metadata(ctx, id); err != nil || now.Settings != found {
-		return cmp.Or(err, errOvertaken)
-	}
-	note := &shard.NoteCall{Call: *call, Missing: missing}
-	if confirm {
-		note.Confirms = position
-	}
-	return c.stepOfCall(ctx, id, note)
-}
-
-// appendCall is Append for a record that has a Call, which it may change. A try that is overtaken
+// AppendCall is Append for a record that has a Call, which it may change. A try that is overtaken
 // while it is alive goes once more and says so, since what overtook it may be misdated.
-func (c *Client) appendCall(ctx context.Context, to logtypes.Shard, r shard.Record) (Result, error) {
+func (c *Client) AppendCall(ctx context.Context, to logtypes.Shard, r shard.Record) (Result, error) {
 	first, err := c.Append(ctx, to, r)
 	call := shard.CallOf(r)
 	if err != nil || first.Outcome != shard.Late || !c.Clock.IsAlive(call.Date) {
@@ -123,16 +179,16 @@ func (c *Client) noteRefusedChange(ctx context.Context, id shard.DatasetID, call
 	}
 	moved := call.Waited
 	if outwaited {
-		moved = logtypes.RepeatAfter
+		moved = idempotency.RepeatAfter
 	}
-	if err := clock.Postpone(ctx, &date, moved+logtypes.RepeatAfter); err != nil {
+	if err := clock.Postpone(ctx, &date, moved+idempotency.RepeatAfter); err != nil {
 		return err
 	}
-	return c.noteCall(ctx, id, shard.Call{Date: date, Target: call.Target, Twins: call.Twins}, false)
+	return c.noteCall(ctx, id, shard.Call{Date: date, Target: call.Target, Identical: call.Identical}, false)
 }
 
 // Shed returns the answer to a drop or a change of settings that is over a rate. Its sender may give up on that
-// refusal, so it is given only once no earlier try can strike any more. Otherwise the outcome is unknown.
+// refusal, so it is given only once no earlier try can be applied any more. Otherwise the outcome is unknown.
 func (c *Client) Shed(ctx context.Context, id shard.DatasetID, refusal error) error {
 	date, err := c.Date(ctx)
 	if err != nil || date.Earliest == 0 {
@@ -152,19 +208,15 @@ func (c *Client) Shed(ctx context.Context, id shard.DatasetID, refusal error) er
 // unlessMade returns a call's refusal, unless another try under its key has succeeded. That one may
 // only have begun its work. So it is finished here, or a drop would go on to take batches from after its answer.
 func (c *Client) unlessMade(ctx context.Context, id shard.DatasetID, call shard.Call, refusal error) (shard.Metadata, error) {
-	if call.Key == (shard.Key{}) {
-		return shard.Metadata{}, refusal
-	}
-	q := shard.AskCall{Call: call}
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil || !q.Succeeded {
-		return shard.Metadata{}, cmp.Or(err, refusal)
+	if err := c.UnlessSucceeded(ctx, c.Layout.Home(id), call, refusal); err != nil {
+		return shard.Metadata{}, err
 	}
 	return c.Settle(ctx, id)
 }
 
 // stepOfCall is step for a record that has a Call. If an earlier try has made that call, it succeeds and changes nothing.
 func (c *Client) stepOfCall(ctx context.Context, id shard.DatasetID, r shard.Record) error {
-	result, err := c.appendCall(ctx, c.Layout.Home(id), r)
+	result, err := c.AppendCall(ctx, c.Layout.Home(id), r)
 	_, isNote := r.(*shard.NoteCall)
 	switch {
 	case err == nil && result.Outcome == shard.Applied && result.First != 0 && isNote:
@@ -172,12 +224,6 @@ func (c *Client) stepOfCall(ctx context.Context, id shard.DatasetID, r shard.Rec
 		return err
 	case err != nil || result.Outcome == shard.Applied:
 		return err
-	case result.Outcome == shard.NoDataset:
-		return notFound(id)
-	case result.Outcome == shard.Late || result.Outcome == shard.EpochRequired: // an epoch has begun since the check
-		return clock.ErrLate
-	case result.Outcome == shard.KeyConflict:
-		return apierr.New(apierr.KeyReused, "this key was used for another change")
 	}
-	return errOvertaken
+	return cmp.Or(RefusalOfCall(result.Outcome, notFound(id)), errOvertaken)
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -36,7 +37,7 @@ func newWide(t *testing.T) *wide {
 	c.Clock = clocktest.Run(t, 0)
 	w := &wide{Client: c, t: t, logs: logs, first: New(c.Config)}
 	w.fill(24 * time.Hour)
-	time.Sleep(logtypes.RepeatAfter) // so that a test's first change need not wait for that one
+	time.Sleep(idempotency.RepeatAfter) // so that a test's first change need not wait for that one
 	return w
 }
 
@@ -76,7 +77,7 @@ func (w *wide) stopAt(n int, key string, call func(context.Context, *Client) err
 	go func() { result <- call(ctx, w.first) }()
 	synctest.Wait()
 	if int(steps.Load()) <= n && len(result) == 0 { // it is waiting for the order of calls to be beyond doubt
-		time.Sleep(logtypes.RepeatAfter)
+		time.Sleep(idempotency.RepeatAfter)
 		synctest.Wait()
 	}
 	return int(steps.Load()) > n, result
@@ -584,7 +585,7 @@ func TestCallsThatWereDatedFarAheadKeepNoOthersOut(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		w, ctx := newWide(t), t.Context()
 		ahead := logtypes.TimeOf(time.Now().AddDate(1, 0, 0))
-		date := logtypes.Date{Earliest: ahead, Latest: ahead, Life: clock.MaxLife}
+		date := idempotency.Date{Earliest: ahead, Latest: ahead, Life: clock.MaxLife}
 		for s := range logtypes.Shard(4) {
 			for kind, name := range map[string]string{"dataset": id.Name, "drop": id.Name, "delete": id.Name + " true"} {
 				must(w.Append(ctx, s, &shard.NoteCall{Call: shard.NewCall(date, id.Tenant, kind, name, "", "")}))

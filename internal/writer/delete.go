@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -57,7 +58,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 	}
 	refund, refused := c.admitDelete(ctx, d, &record)
 	if refused == nil {
-		home, err := c.appendCall(ctx, c.Layout.Home(id), &record)
+		home, err := c.AppendCall(ctx, c.Layout.Home(id), &record)
 		if err == nil && (home.Outcome != shard.Applied || home.First != 0 && !home.Resent) {
 			refund()
 		}
@@ -86,7 +87,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 var finalRefusals = []apierr.Code{apierr.NotFound, apierr.BadQuery, apierr.QuotaExceeded, apierr.QueryTooLarge, apierr.NumericOverflow, apierr.OverLimit}
 
 // noteRefusal has the home shard remember a delete that is refused for what the dataset lacks, by a
-// quota, by a rate or in its rehearsal, or an earlier try of it would strike later on. It returns the error for the caller.
+// quota, by a rate or in its rehearsal, or an earlier try of it would be applied later on. It returns the error for the caller.
 func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Delete, refusal error) error {
 	final := slices.ContainsFunc(finalRefusals, func(code apierr.Code) bool { return apierr.Is(refusal, code) })
 	_, byMeaning := errors.AsType[meaningFault](refusal)
@@ -116,8 +117,7 @@ func (c *Client) noteRefusal(ctx context.Context, d Deletion, record *shard.Dele
 		return cmp.Or(c.voidCopies(ctx, record.Dataset, call), refusal)
 	}
 	// Another try may have got into the home since the check. Only a repeat that succeeds overtakes its copies, which end with its life.
-	twin := shard.AskKeyless{Target: call.Target}
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &twin); err != nil || twin.Keyless.Arrived.Add(call.Life) < call.Earliest {
+	if q, _, err := c.askCall(ctx, c.Layout.Home(record.Dataset), call); err != nil || q.History.Keyless.Arrived.Add(call.Life) < call.Earliest {
 		return cmp.Or(err, refusal)
 	}
 	if _, err := c.Check(ctx, record.Dataset, d); err != nil && !byMeaning && !leavesCopiesAlive(err) {
@@ -137,16 +137,16 @@ func leavesCopiesAlive(refusal error) bool {
 // before that, so the note goes to every shard that its copies can reach. The same delete is often made several times
 // over, and a rate must refuse that with 429 too, so it will not do to call the outcome unknown.
 func (c *Client) voidCopies(ctx context.Context, id shard.DatasetID, call shard.Call) error {
-	q := shard.AskReach{Target: call.Target}
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil || q.Span <= 1 {
+	q, _, err := c.askCall(ctx, c.Layout.Home(id), call)
+	if err != nil || q.Reach <= 1 {
 		return err
 	}
-	others := c.Layout.ReadSet(id, q.Span)[1:]
+	others := c.Layout.ReadSet(id, q.Reach)[1:]
 	if err := c.admitVoids(id.Tenant, len(others)); err != nil {
 		return err
 	}
 	return forEach(others, func(_ int, to logtypes.Shard) error {
-		result, err := c.appendCall(ctx, to, &shard.NoteCall{Call: call})
+		result, err := c.AppendCall(ctx, to, &shard.NoteCall{Call: call})
 		if err == nil && result.Outcome != shard.Applied {
 			return clock.ErrLate
 		}
@@ -290,11 +290,11 @@ func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard
 			return first.Position, err
 		}
 	}
-	result, err := c.appendCall(ctx, to, &record)
+	result, err := c.AppendCall(ctx, to, &record)
 	if err == nil && result.Outcome == shard.EpochRequired {
 		record.Epoch, err = c.epochForCopy(ctx, &record)
 		if err == nil {
-			result, err = c.appendCall(ctx, to, &record)
+			result, err = c.AppendCall(ctx, to, &record)
 		}
 	}
 	if err == nil && result.Outcome == shard.NoDataset {
@@ -381,7 +381,7 @@ func notFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no
 //
 // One record begins the drop, and from then on Settle finishes it, on whichever node.
 func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) error {
-	call, err := c.callOn(ctx, id, shard.DropContent, logtypes.AllAspects)
+	call, err := c.callOn(ctx, id, shard.DropContent, idempotency.AllAspects)
 	if err != nil {
 		return err
 	}
@@ -395,7 +395,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	if err == nil && outwaits {
 		err = c.outwait(ctx, &call)
 	} else if err == nil && s.Exists {
-		_, err = c.awaitKeyless(ctx, id, &call, logtypes.AllAspects)
+		_, err = c.awaitKeyless(ctx, id, &call, idempotency.AllAspects)
 	}
 	for existed := s.Exists; err == nil || errors.Is(err, errOvertaken); {
 		// A drop that is under way may have passed events that this one must take.
@@ -409,7 +409,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 				continue
 			}
 			if call.Key == (shard.Key{}) && (err == nil || apierr.Is(err, apierr.NotFound)) {
-				// The note stops a twin that has yet to begin. One that has begun since the last look would take later batches.
+				// The note stops an identical call that has yet to begin. One that has begun since the last look would take later batches.
 				_, unfinished := c.Settle(ctx, id)
 				return cmp.Or(unfinished, err)
 			}
@@ -438,7 +438,7 @@ func (c *Client) finishDrop(ctx context.Context, id shard.DatasetID, s shard.Met
 	all.KeyWindow, all.Caller = c.KeyWindow, s.Settings.DroppedBy
 	if c.Clock != nil { // for the audit trail, by which rules' histories are erased, and to void late deletes
 		now := c.LogTime()
-		all.Call = shard.DropCall(logtypes.Date{Earliest: now, Latest: now, Life: clock.MaxLife}, id)
+		all.Call = shard.DropCall(idempotency.Date{Earliest: now, Latest: now, Life: clock.MaxLife}, id)
 	}
 	home, err := c.Append(ctx, c.Layout.Home(id), &all)
 	if _, err := c.finishDelete(ctx, all, home, err); err != nil {

@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -230,7 +230,7 @@ func TestADeleteAfterTheHomesPeriodIsFinishedEverywhere(t *testing.T) {
 		s.do("batch", 1)
 		goBack(before)
 		must(0, s.step(s.t.Context(), s.Layout.Home(id), &shard.EndReplays{Epoch: NamedEpoch(s.inEpoch())}))
-		time.Sleep(logtypes.RepeatAfter)
+		time.Sleep(idempotency.RepeatAfter)
 		if err := s.try("delete"); err != nil || len(s.batches()) > 0 {
 			s.t.Errorf("the delete got %v, and left %v", err, s.batches())
 		}

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -28,7 +28,7 @@ func TestAChangeOutlastsTheFirstTryOfTheCallBeforeIt(t *testing.T) {
 				simtime.Test(t, func(t *testing.T) {
 					w, ctx, wake := newWide(t), t.Context(), make(chan struct{})
 					w.fill(0)
-					time.Sleep(logtypes.RepeatAfter)
+					time.Sleep(idempotency.RepeatAfter)
 					sent, result := time.Now(), make(chan error)
 					if step >= 0 {
 						stopped, result = w.stopAt(step, "", first, func() error { <-wake; return nil })
@@ -86,7 +86,7 @@ func TestCallsThatWaitTogetherAllSucceed(t *testing.T) {
 				ctx := clocktest.Arrive(t.Context(), []string{"", "", "", "", fmt.Sprint(i)}[i%5])
 				calls.Go(func() {
 					began := time.Now()
-					if err := resize(ctx, w.Client, 2<<(i%3)); err != nil || time.Since(began) > logtypes.RepeatAfter {
+					if err := resize(ctx, w.Client, 2<<(i%3)); err != nil || time.Since(began) > idempotency.RepeatAfter {
 						t.Errorf("with gaps of %v, call %d took %v: %v", gap, i, time.Since(began), err)
 					}
 				})

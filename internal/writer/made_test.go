@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -103,7 +103,7 @@ func TestADeleteIsNotRefusedWhileAnotherTryMayHaveBegunIt(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
 			w, ctx := newWide(t), t.Context()
 			must(0, drop(ctx, w.Client))
-			time.Sleep(logtypes.RepeatAfter)
+			time.Sleep(idempotency.RepeatAfter)
 			try := func(ctx context.Context, c *Client, result chan error) {
 				_, err := c.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: "true", Key: key})
 				result <- err

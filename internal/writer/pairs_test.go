@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -147,7 +148,7 @@ func (p pair) prepare(t *testing.T) *wide {
 		_ = drop(clocktest.Arrive(ctx, "drop"), c)
 	}
 	logs.SetHook(nil)
-	time.Sleep(2 * logtypes.RepeatAfter)
+	time.Sleep(2 * idempotency.RepeatAfter)
 	return w
 }
 

@@ -137,16 +137,16 @@ func (c *Client) admitBlock(ctx context.Context, tenant shard.TenantID, to logty
 	return end, nil
 }
 
-// Forgo appends a shard.Forgo, and reports whether that has left a receipt. A name that has never been a
+// AbortKey appends a shard.AbortKey, and reports whether that has left a receipt. A name that has never been a
 // dataset's gets none, as if it had no selection: nothing bounds such names, and nothing would purge their receipts.
-func (c *Client) Forgo(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64) (bool, error) {
+func (c *Client) AbortKey(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64) (bool, error) {
 	date, err := c.Date(ctx)
 	if err != nil {
 		return false, err
 	}
 	s, err := c.Metadata(ctx, id)
 	for ; err == nil; s, err = c.Settle(ctx, id) {
-		record := shard.Forgo{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow, Witnessed: c.Clock.Witnessed()}
+		record := shard.AbortKey{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow, Witnessed: c.Clock.Witnessed()}
 		if isUnborn(s) {
 			record.Selection = 0
 		}
@@ -154,7 +154,7 @@ func (c *Client) Forgo(ctx context.Context, id shard.DatasetID, key shard.Key, s
 			record.Date.Latest = max(date.Latest, c.LogTime())
 		}
 		to := c.Layout.Owner(id, key, s.Route.To)
-		if err := c.admitForgo(ctx, to, &record); err != nil {
+		if err := c.admitAbortKey(ctx, to, &record); err != nil {
 			return false, err
 		}
 		result, err := c.Append(ctx, to, &record)

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -40,10 +41,10 @@ type Change struct {
 }
 
 // sets returns the settings that the change names. Their bits are stored, and so must keep their places.
-func (ch Change) sets() (named logtypes.Aspects) {
+func (ch Change) sets() (named idempotency.Aspects) {
 	for i, isNamed := range []bool{ch.Partitions != nil, ch.Retention != nil, ch.Autoscale != nil, ch.EraseWithin != nil, ch.KeepsEqual != nil} {
 		if isNamed {
-			named |= logtypes.Existence << (1 + i)
+			named |= idempotency.Existence << (1 + i)
 		}
 	}
 	return named
@@ -119,7 +120,7 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 		if !waited {
 			changes := ch.sets()
 			if !s.Exists {
-				changes = logtypes.AllAspects
+				changes = idempotency.AllAspects
 			}
 			if held, err := c.awaitKeyless(ctx, id, &call, changes); err != nil {
 				return s, err

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -58,7 +59,7 @@ func (c *Client) AskSource(ctx context.Context, id shard.DatasetID, at logtypes.
 
 // AllowStart lets a batch start its source, which its shard has just said it lacks, and reports whether it
 // did. It does not if the try, which has that date, may have been on its way when the source was dropped or forgotten.
-func (c *Client) AllowStart(ctx context.Context, lacking *shard.AskSource, o *shard.Offsets, try logtypes.Date) (bool, error) {
+func (c *Client) AllowStart(ctx context.Context, lacking *shard.AskSource, o *shard.Offsets, try idempotency.Date) (bool, error) {
 	id, at := lacking.Dataset, c.Layout.Home(lacking.Dataset)
 	for !o.Continues && o.From < o.To && !shard.MayPredate(try, lacking.Ended) {
 		home, err := askSource(ctx, c.Log, at, id, lacking.Key)
@@ -137,7 +138,7 @@ func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard
 		return err
 	}
 	record.Call = call
-	result, err := c.appendCall(ctx, owner, &record)
+	result, err := c.AppendCall(ctx, owner, &record)
 	switch {
 	case err != nil || result.Outcome == shard.Applied || result.Outcome == shard.NoDataset && result.Resent:
 		return err

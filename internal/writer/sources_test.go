@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/rollback"
@@ -28,7 +29,7 @@ func sendNext(ctx context.Context, c *Client, source int) {
 		if q.Source != nil {
 			o.From, o.To = q.Source.Last().Next, q.Source.Last().Next+1
 		} else {
-			must(c.AllowStart(ctx, q, o, logtypes.Date{}))
+			must(c.AllowStart(ctx, q, o, idempotency.Date{}))
 		}
 		upload := shard.Upload{Rows: 1, Level: uint8(source), MinTime: logtypes.Time(o.From), MaxTime: logtypes.Time(o.From)}
 		if must(c.Save(ctx, id, to, Block{Bytes: []byte("x"), Epoch: NamedEpoch(ctx), Upload: upload, Batches: []shard.Batch{{Key: key, Source: o}}})).Position != 0 {

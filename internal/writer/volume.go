@@ -30,7 +30,7 @@ const (
 	oldestNearSurvey = time.Minute
 	// maxRenewals bounds the surveys that run in the background at once.
 	maxRenewals = 8
-	// voidsPerMinute bounds the records from this node that only void one tenant's earlier tries: Forgo records without
+	// voidsPerMinute bounds the records from this node that only void one tenant's earlier tries: AbortKey records without
 	// a receipt, and the notes of calls that get 429. A shard remembers each for a request's life.
 	voidsPerMinute = 16 << 10
 )
@@ -93,9 +93,9 @@ type volumeAccount struct {
 	voidsSince time.Time
 }
 
-// admitForgo counts what a Forgo leaves in its shard. A receipt is never refused, since its request has saved
+// admitAbortKey counts what an AbortKey leaves in its shard. A receipt is never refused, since its request has saved
 // items and could not be answered otherwise. But it takes a key, so the next request meets the limits on those.
-func (c *Client) admitForgo(ctx context.Context, to logtypes.Shard, r *shard.Forgo) error {
+func (c *Client) admitAbortKey(ctx context.Context, to logtypes.Shard, r *shard.AbortKey) error {
 	if r.Selection == 0 {
 		return c.admitVoids(r.Dataset.Tenant, 1)
 	}

@@ -28,8 +28,9 @@ var layers = [][]string{
 	{"log", "blob"},
 	{"relational", "eventfile", "filesource"},
 	{"shard", "engine", "event"},
-	{"sql", "block", "exact", "sketch", "quota", "idempotency"},
+	{"sql", "block", "exact", "sketch", "quota"},
 	{"clock", "flight", "pressure", "rpc", "certs", "disk", "cluster", "place"},
+	{"idempotency"},
 	{"base"},
 }
 

@@ -153,7 +153,7 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 	}
 	outcome.receipt, err = b.saveAll(r.Context(), batches)
 	if err == nil {
-		err = b.forgoRefused(r.Context(), batches)
+		err = b.abortRefused(r.Context(), batches)
 	}
 	if err == nil {
 		err = partlySaved(b.answerRepeats(r.Context(), outcome, intake.HasKey(r)))
@@ -336,7 +336,7 @@ func (b *request) voidAndRecall(ctx context.Context, first string, batches map[s
 	err := forEach(slices.Collect(maps.Keys(batches)), func(index string) error {
 		x := b.index(index, nil)
 		if inAll || index == first {
-			if _, err := x.forgo(ctx, x.key, 0); err != nil {
+			if _, err := x.abortKey(ctx, x.key, 0); err != nil {
 				return err
 			}
 		}

@@ -33,7 +33,7 @@ import (
 // race. Its receipt, and each part's, has an intake.Selection of the items.
 //
 // Once any item is saved, a refusal is told only after it has a receipt too. So a part or an index with nothing to
-// save forgoes its key, and no other try can save its items. A request that saves nothing must leave
+// save aborts its key, and no other try can save its items. A request that saves nothing must leave
 // its key free, so that it can be sent again once there is room. It voids only the tries that are under way.
 
 // concurrentParts is how many of an index's parts are saved at once.
@@ -58,8 +58,8 @@ func (b *request) index(name string, items []*item) *index {
 		batch: intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: name, Key: b.key, Memory: b.memory, Prepaid: b.prepaid}}
 }
 
-// forgoRefused settles the indexes that a quota has refused whole.
-func (b *request) forgoRefused(ctx context.Context, batches map[string][]*item) error {
+// abortRefused settles the indexes that a quota has refused whole.
+func (b *request) abortRefused(ctx context.Context, batches map[string][]*item) error {
 	var refused []*index
 	var saved []string
 	for name, items := range batches {
@@ -77,22 +77,22 @@ func (b *request) forgoRefused(ctx context.Context, batches map[string][]*item) 
 		}
 	}
 	err := forEach(refused, func(x *index) error {
-		first, err := x.forgo(ctx, x.key, selection)
+		first, err := x.abortKey(ctx, x.key, selection)
 		if err == nil && !first {
 			_, err = x.followFirst(ctx)
 		}
 		return err
 	})
 	if err == nil && selection == 0 && slices.ContainsFunc(refused, func(x *index) bool { return slices.ContainsFunc(x.items, (*item).saved) }) {
-		return b.forgoRefused(ctx, batches) // another try has saved something, so the rest need receipts after all
+		return b.abortRefused(ctx, batches) // another try has saved something, so the rest need receipts after all
 	}
 	return partlySaved(err)
 }
 
-func (x *index) forgo(ctx context.Context, key string, selection intake.Selection) (first bool, err error) {
+func (x *index) abortKey(ctx context.Context, key string, selection intake.Selection) (first bool, err error) {
 	batch := x.batch
 	batch.Key, batch.Selection = key, selection
-	return x.in.Forgo(ctx, batch)
+	return x.in.AbortKey(ctx, batch)
 }
 
 // partlySaved is for a failure after some items may have been saved, when neither a 429 nor an error for every item would be true.
@@ -126,7 +126,7 @@ func mayBeOneItemsFault(err error) bool {
 }
 
 func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err error) {
-	if x.lodged[x.batch.Dataset] { // forgoRefused finds out whether another try has saved it all the same
+	if x.lodged[x.batch.Dataset] { // abortRefused finds out whether another try has saved it all the same
 		err := x.judge(ctx, x.limits)
 		x.leaveOut()
 		return receipt, err
@@ -262,7 +262,7 @@ func (x *index) followFirst(ctx context.Context) (ingest.Receipt, error) {
 		return ingest.Receipt{}, err
 	}
 	number, events, inParts := selection.Part()
-	if inParts && events == 0 { // the whole index was forgone
+	if inParts && events == 0 { // the whole index was aborted
 		x.leaveOut()
 		return ingest.Receipt{}, nil
 	}
@@ -333,7 +333,7 @@ func (x *index) finishPart(ctx context.Context, number int, part []*item) error 
 		return err
 	}
 	if selected(part) == 0 {
-		if first, err := x.forgo(ctx, key, intake.OfPart(number, 0)); first || err != nil {
+		if first, err := x.abortKey(ctx, key, intake.OfPart(number, 0)); first || err != nil {
 			return err
 		}
 	}

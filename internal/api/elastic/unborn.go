@@ -14,12 +14,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// An index that has never been a dataset can keep no receipt (see writer.Client.Forgo). So if a quota refuses
+// An index that has never been a dataset can keep no receipt (see writer.Client.AbortKey). So if a quota refuses
 // it while other items are saved, the refusal is lodged in a dataset that has some of those. Every try of
 // a request with several indexes looks for that before it saves, unless all of them are too old to have been refused so.
 //
 // A try that looked too early had arrived before the refusal was lodged, and so is void in the index's home
-// by the Forgo that follows. It may not go to another shard, should the dataset be made and widened meanwhile.
+// by the AbortKey that follows. It may not go to another shard, should the dataset be made and widened meanwhile.
 
 // lodgedKey says that a dataset keeps refusals of the request's other indexes, each under its refusalKey.
 func lodgedKey(requestKey string) string { return requestKey + "-lodged" }
@@ -41,7 +41,7 @@ func (b *request) lodge(ctx context.Context, host string, refused []*index) erro
 		return nil
 	}
 	return forEach(append(keys, lodgedKey(b.key)), func(key string) error {
-		_, err := b.index(host, nil).forgo(ctx, key, intake.OfPart(0, 0))
+		_, err := b.index(host, nil).abortKey(ctx, key, intake.OfPart(0, 0))
 		return err
 	})
 }

@@ -168,13 +168,13 @@ func TestTriesThatRaceAreAllToldTheSame(t *testing.T) {
 	}
 }
 
-// forgoes sends requests with 100 indexes that are refused, until one fails or its good item is refused too.
-// It returns how many Forgo records there were, with and without a receipt.
+// aborts sends requests with 100 indexes that are refused, until one fails or its good item is refused too.
+// It returns how many AbortKey records there were, with and without a receipt.
 func (f *fleet) forgoes(l *ledger, requests int, withAGoodItem bool) (receipts, others int64) {
 	var with, without atomic.Int64
 	f.logs.SetHook(func(_ context.Context, call logtest.Call) error {
 		if record, _ := shard.Decode(call.Record); call.Done {
-			if r, ok := record.(*shard.Forgo); ok && r.Selection != 0 {
+			if r, ok := record.(*shard.AbortKey); ok && r.Selection != 0 {
 				with.Add(1)
 			} else if ok {
 				without.Add(1)

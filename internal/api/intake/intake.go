@@ -44,7 +44,7 @@ type Ingester interface {
 	Ingest(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
 	Prepay(tenant ingest.Tenant, batches, events int) error
 	Recall(ctx context.Context, tenant ingest.Tenant, dataset, key string) (ingest.Recalled, error)
-	Forgo(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) (first bool, err error)
+	AbortKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) (first bool, err error)
 	Age(ctx context.Context, tenant ingest.Tenant, dataset string) (writer.Age, error)
 	FieldNames(ctx context.Context, tenant ingest.Tenant, dataset string) (map[shard.FieldHash]bool, error)
 	KeepsEqualRequests(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)

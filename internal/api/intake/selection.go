@@ -76,10 +76,10 @@ func (in *Intake) Recall(ctx context.Context, b Batch) (ingest.Recalled, error) 
 	return in.to.Recall(ctx, b.Tenant, b.Dataset, b.Key)
 }
 
-// Forgo has the cluster remember a batch's key with a Selection of no events. It reports whether the key was new.
+// AbortKey has the cluster remember a batch's key with a Selection of no events. It reports whether the key was new.
 // Without a Selection it only voids the tries that are under way.
-func (in *Intake) Forgo(ctx context.Context, b Batch) (bool, error) {
-	return in.to.Forgo(ctx, b.Tenant, b.Dataset, b.Key, uint64(b.Selection))
+func (in *Intake) AbortKey(ctx context.Context, b Batch) (bool, error) {
+	return in.to.AbortKey(ctx, b.Tenant, b.Dataset, b.Key, uint64(b.Selection))
 }
 
 // Age says for how long a batch's dataset is known to have been one.

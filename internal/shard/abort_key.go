@@ -6,32 +6,33 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
-// Forgo gives a key a receipt and adds no events, so that no batch is saved under that key afterwards. It is for
+// AbortKey gives a key a receipt and adds no events, so that no batch is saved under that key afterwards. It is for
 // the items of a shipper's request that are refused while others are saved. Its key is judged as a Data record's is.
 //
 // A request that is refused whole must leave its key free. So without a Selection there is no
 // receipt, and only the tries that arrived by Date.Latest are void, since those may have passed the quotas already.
 //
 // Outcomes: Applied, WrongShard, KeyConflict.
-type Forgo struct {
+type AbortKey struct {
 	Dataset DatasetID
 	Key     Key
-	// Selection becomes the receipt's Content, with SelectionTail.
+	// Selection becomes the receipt's Content, with idempotency.SelectionTail.
 	Selection uint64
-	Date      logtypes.Date
+	Date      idempotency.Date
 	KeyWindow time.Duration
 	Witnessed logtypes.Time
 }
 
-func (*Forgo) apply(*Catalog) Verdict { return Verdict{} }
+func (*AbortKey) apply(*Catalog) Verdict { return Verdict{} }
 
-func (r *Forgo) code(c *codec.Codec) {
+func (r *AbortKey) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	c.Raw(r.Key[:])
 	codec.Number(c, &r.Selection)
-	codeDate(c, &r.Date)
+	r.Date.Code(c)
 	codec.Signed(c, &r.KeyWindow)
 	c.Require(r.KeyWindow > 0)
 	c.Sections(witnessedSection(&r.Witnessed))
@@ -42,28 +43,29 @@ func keysOf(record Record) *Data {
 	switch r := record.(type) {
 	case *Data:
 		return r
-	case *Forgo:
+	case *AbortKey:
 		if r.Selection == 0 {
 			return nil
 		}
-		batch := Batch{Key: r.Key, Keyed: true, Content: r.Selection, Tail: SelectionTail, Date: r.Date}
+		batch := Batch{Key: r.Key, Keyed: true, Content: r.Selection, Tail: idempotency.SelectionTail, Date: r.Date}
 		return &Data{Dataset: r.Dataset, Batches: []Batch{batch}, KeyWindow: r.KeyWindow}
 	}
 	return nil
 }
 
-func (m *Machine) forgo(r *Forgo) Verdict {
+func (m *Machine) abortKey(r *AbortKey) Verdict {
 	if keys := keysOf(r); keys != nil {
-		return m.data(keys, r)
+		v := m.judgeKeys(m.catalog.lookup(r.Dataset), keys)
+		if v.Outcome == Applied {
+			m.addReceipts(r)
+		}
+		return v
 	}
 	// This need not move with the key. A try that follows its key to another shard is checked against the quotas again.
 	if !m.catalog.accepts(r.Dataset, m.catalog.lookup(r.Dataset), r.Key) {
 		return void(WrongShard)
 	}
-	name := refusalName(r.Dataset, r.Key)
-	if last := m.calls[name].arrived; r.Date.Latest > last || r.Date.Precedes(last) {
-		m.putCall(name, callMemory{until: r.Date.Latest.Add(r.Date.Life), arrived: r.Date.Latest})
-	}
+	m.calls.RecordRefusal(m.now(), refusalName(r.Dataset, r.Key), r.Date)
 	return Verdict{}
 }
 
@@ -73,14 +75,11 @@ func refusalName(id DatasetID, key Key) Key {
 
 // refusedSince returns the batches whose requests were refused whole after these tries had arrived.
 func (m *Machine) refusedSince(r *Data) (out []Conflict) {
-	if len(m.calls) == 0 {
+	if m.calls.Len() == 0 {
 		return nil
 	}
 	for i, b := range r.Batches {
-		if !b.Keyed || b.Date.Earliest == 0 {
-			continue
-		}
-		if refused := m.calls[refusalName(r.Dataset, b.Key)].arrived; b.Date.Earliest <= refused && !b.Date.Precedes(refused) {
+		if b.Keyed && m.calls.WasRefused(refusalName(r.Dataset, b.Key), b.Date) {
 			out = append(out, Conflict{Batch: uint32(i), Clash: Outlived})
 		}
 	}

@@ -1,4 +1,4 @@
-package shard
+package idempotency
 
 import (
 	"crypto/sha256"
@@ -43,19 +43,4 @@ func (c Content) Matches(hash uint64, tail Tail) bool {
 		return hash == c.Hash || hash == c.Earlier
 	}
 	return hash == c.Hash && tail == c.Tail
-}
-
-// firstHashedDialect is the first SQL dialect whose deletes are remembered by Hash. A record so says
-// itself which it is, and replaying an old one gives the receipt that it first gave.
-const firstHashedDialect = 2
-
-// ofDelete returns what the receipt of a delete has. whole is its record's WholeHash.
-func (c Content) ofDelete(m Meaning, whole bool) (uint64, Tail) {
-	switch {
-	case whole:
-		return c.Hash, c.Tail
-	case m.Dialect < firstHashedDialect:
-		return c.Earlier, Tail{}
-	}
-	return c.Hash, Tail{}
 }

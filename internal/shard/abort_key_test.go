@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -12,25 +13,25 @@ func TestStoredHistoryOfForgoneKeys(t *testing.T) {
 	h := newStoredHistory(t)
 	id := DatasetID{Tenant: 7, Name: "requests"}
 	home := h.layout.Home(id)
-	now := func() logtypes.Date { return logtypes.Date{Earliest: h.now, Latest: h.now, Life: time.Minute} }
-	data := func(want Outcome, key string, date logtypes.Date) {
+	now := func() idempotency.Date { return idempotency.Date{Earliest: h.now, Latest: h.now, Life: time.Minute} }
+	data := func(want Outcome, key string, date idempotency.Date) {
 		t.Helper()
 		batch := Batch{Key: KeyOf(key), Keyed: true, Content: 1, Date: date}
 		h.add(home, want, &Data{Dataset: id, Batches: []Batch{batch}, Block: h.upload(byte(h.last), 0, 0), KeyWindow: window})
 	}
-	forgo := func(s logtypes.Shard, want Outcome, key string, selection uint64) {
+	abortKey := func(s logtypes.Shard, want Outcome, key string, selection uint64) {
 		t.Helper()
-		h.add(s, want, &Forgo{Dataset: id, Key: KeyOf(key), Selection: selection, Date: now(), KeyWindow: window})
+		h.add(s, want, &AbortKey{Dataset: id, Key: KeyOf(key), Selection: selection, Date: now(), KeyWindow: window})
 	}
 	data(Applied, "saved", now())
-	forgo(home, KeyConflict, "saved", 5)
-	forgo(h.layout.Partition(id, 1), WrongShard, "part", 5)
-	forgo(home, Applied, "part", 5)
+	abortKey(home, KeyConflict, "saved", 5)
+	abortKey(h.layout.Partition(id, 1), WrongShard, "part", 5)
+	abortKey(home, Applied, "part", 5)
 	data(KeyConflict, "part", now())
 
 	early := now()
-	forgo(h.layout.Partition(id, 1), WrongShard, "whole", 0)
-	forgo(home, Applied, "whole", 0)
+	abortKey(h.layout.Partition(id, 1), WrongShard, "whole", 0)
+	abortKey(home, Applied, "whole", 0)
 	data(KeyConflict, "whole", early)
 	data(Applied, "another", early)
 	data(Applied, "whole", now())
