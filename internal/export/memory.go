@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 

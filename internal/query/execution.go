@@ -7,14 +7,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/place"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
-	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -46,10 +47,10 @@ type execution struct {
 // queries hold the memory that it needs. Each time it first queues for twice what
 // it had reached, so little work is lost.
 func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do func(*execution) error) (err error) {
-	if n.cpu.Swamped(sched.Tenant(req.Dataset.Tenant)) {
+	if n.cpu.Swamped(admit.Tenant(req.Dataset.Tenant)) {
 		return sched.ErrBusy
 	}
-	cpu := n.cpu.Begin(sched.Tenant(req.Dataset.Tenant))
+	cpu := n.cpu.Begin(admit.Tenant(req.Dataset.Tenant), admit.New)
 	var kind queryKind
 	if plan != nil {
 		kind = kindOf(req.Dataset.Tenant, plan, req.NoResultCache)
@@ -67,7 +68,7 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		defer memory.Close()
 		return do(&execution{node: n, req: req, plan: plan, cpu: cpu, memory: memory})
 	}
-	memory := n.memory.Open(budget.Tenant(req.Dataset.Tenant), req.MemoryBytes)
+	memory := n.memory.Open(admit.Tenant(req.Dataset.Tenant), admit.New, req.MemoryBytes)
 	memory.LeaveRoomFor(plannedBytes(ctx).Load())
 	for left := maxMemoryWait; ; {
 		err = once(memory)

@@ -9,9 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -163,7 +164,7 @@ func TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare(t *testing.T) {
 	}
 	s.send(list)
 	n := s.nodes[0]
-	scans := n.memory.Open(budget.Tenant(tenant.ID), 0)
+	scans := n.memory.Open(admit.Tenant(tenant.ID), admit.New, 0)
 	defer scans.Close()
 	s.must(scans.Grow(n.queryMemory * 9 / 8))
 	const text = "SELECT v, count(*), sum(k) FROM d WHERE time > now() - interval '5 minutes' GROUP BY 1 ORDER BY 3 DESC LIMIT 1"

@@ -9,9 +9,6 @@
 //	views         the results of repeating queries, kept current along the log
 //	scan          snapshots to a partial result: deletes and read-ahead
 //	blockcache    blocks and what is derived from them
-//	admit/sched   processors and admission, fairly between tenants
-//	admit/budget  the working memory of queries
-//	admit/guard   a panic as one query's error
 //	activity      running and slow queries, and processor time, by tenant
 //	memo    a bounded map for what is cheap to lose
 //
@@ -30,6 +27,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
@@ -37,8 +36,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/query/activity"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"

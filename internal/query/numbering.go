@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -47,7 +47,7 @@ func (n *Node) handleNumber(ctx context.Context, body []byte) (answer []byte, er
 	if d == nil || r.Err() != nil {
 		return nil, errors.New("there is no such dictionary")
 	}
-	cpu := n.cpu.Begin(sched.Tenant(id.Tenant))
+	cpu := n.cpu.Begin(admit.Tenant(id.Tenant), admit.New)
 	defer func() { n.metrics.busySeconds.Add(cpu.End().Seconds()) }()
 	slot := cpu.Slot()
 	if err := slot.Acquire(ctx); err != nil {

@@ -4,10 +4,11 @@ import (
 	"context"
 	"sync/atomic"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
-	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -64,10 +65,10 @@ type planning struct {
 // Pause implements sql.Pauser.
 func (p *planning) Pause() error {
 	if p.job == nil {
-		if p.node.cpu.Swamped(sched.Tenant(p.tenant)) {
+		if p.node.cpu.Swamped(admit.Tenant(p.tenant)) {
 			return sched.ErrBusy
 		}
-		p.job = p.node.cpu.Begin(sched.Tenant(p.tenant))
+		p.job = p.node.cpu.Begin(admit.Tenant(p.tenant), admit.New)
 		p.slot = p.job.Slot()
 	}
 	err := p.slot.Yield(p.Context)
@@ -90,7 +91,7 @@ func (p *planning) reserve(bytes int64) error {
 		return nil
 	}
 	if p.memory == nil {
-		p.memory = p.node.memory.Open(budget.Tenant(p.tenant), p.node.queryMemory)
+		p.memory = p.node.memory.Open(admit.Tenant(p.tenant), admit.New, p.node.queryMemory)
 		context.AfterFunc(p.Context, p.memory.Close)
 	}
 	bytes, p.uncharged = p.uncharged, 0

@@ -8,14 +8,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/place"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
-	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/passes"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -43,7 +44,7 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 	err = n.admit(listed, tenant, req.Timeout, func(ctx context.Context, readTimeout time.Duration) error {
 		if req.ForAlert {
 			ctx = withoutTurns(ctx)
-		} else if n.gate.IsCutOff(sched.Tenant(tenant.ID)) {
+		} else if n.gate.IsCutOff(admit.Tenant(tenant.ID)) {
 			return sched.ErrBusy
 		}
 		var lookups []string
@@ -76,7 +77,7 @@ func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, 
 	timeout = min(cmp.Or(timeout, DefaultTimeout), MaxTimeout)
 	ctx, cancel := context.WithTimeoutCause(countingPlans(ctx), timeout, errTimeout)
 	defer cancel()
-	id := sched.Tenant(tenant.ID)
+	id := admit.Tenant(tenant.ID)
 	err := n.gate.Enter(ctx, id, int(tenant.Limits.Get(quota.ConcurrentQueries)))
 	if err == nil {
 		defer n.gate.Leave(id)
@@ -212,7 +213,7 @@ func (n *Node) handOver(ctx context.Context, tenant TenantID, answer *Answer, me
 	}
 	ctx, cancel := context.WithTimeout(ctx, maxMemoryWait)
 	defer cancel()
-	answer.release, err = n.outbox.Enter(ctx, budget.Tenant(tenant), bytes)
+	answer.release, err = n.outbox.Enter(ctx, admit.Tenant(tenant), bytes)
 	return err
 }
 

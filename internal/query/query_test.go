@@ -11,10 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -348,7 +349,7 @@ func TestAQueryWaitsForMemoryThatOthersHold(t *testing.T) {
 	n := c.nodes[0]
 	var hogs []*budget.Account
 	for n.memory.Used() <= n.memory.Largest()/3*4 {
-		hogs = append(hogs, n.memory.Open(99, 0))
+		hogs = append(hogs, n.memory.Open(99, admit.New, 0))
 		_ = hogs[len(hogs)-1].Grow(n.memory.Largest())
 	}
 	answered := make(chan struct{})

@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/place"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/query/passes"
 	"github.com/lanternwatch/shardlog/internal/query/scan"

@@ -29,6 +29,7 @@ var layers = [][]string{
 	{"relational", "eventfile", "filesource"},
 	{"shard", "engine", "event"},
 	{"sql", "block", "exact", "sketch", "quota"},
+	{"admit"},
 	{"clock", "flight", "pressure", "rpc", "certs", "disk", "cluster", "place"},
 	{"idempotency"},
 	{"base"},
@@ -42,8 +43,7 @@ var innerLayers = map[string][][]string{
 		{"views"},
 		{"scan"},
 		{"blockcache"},
-		{"admit/sched", "admit/budget", "activity", "memo"},
-		{"admit/guard"},
+		{"activity", "memo"},
 	},
 	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
 	"base": {

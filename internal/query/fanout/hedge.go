@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/place"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 )
 
 // silenceLimit is how long work that any node could do is left with one that has gone silent.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 

@@ -3,8 +3,8 @@ package scan
 import (
 	"context"
 
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 )
 
 // worker is one goroutine that computes. It gathers blocks of any shards into

@@ -8,10 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
-	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -65,7 +64,7 @@ func (m *Manager) audit(ctx context.Context, q query) time.Duration {
 	tenant, plan := q.set.dataset.Tenant, *q.job.Plan
 	q.job = &scan.Job{
 		Dataset: q.set.dataset, Plan: &plan, ReadTimeout: readTimeout,
-		CPU: m.cfg.CPU.BeginSpare(sched.Tenant(tenant)), Memory: m.cfg.Memory.Open(budget.Tenant(tenant), m.cfg.StepBytes),
+		CPU: m.cfg.CPU.Begin(admit.Tenant(tenant), admit.Spare), Memory: m.cfg.Memory.Open(admit.Tenant(tenant), admit.Spare, m.cfg.StepBytes),
 	}
 	var agrees bool
 	err := guard.Run(func() (err error) {

@@ -9,11 +9,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
-	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -43,7 +44,7 @@ func (m *Manager) takeTurn(ctx context.Context, t saveTarget) (o saveOutcome) {
 	tenant := t.set.dataset.Tenant
 	k := &sliceMaker{Manager: m, job: &scan.Job{
 		Dataset: t.set.dataset, ReadTimeout: contendedReadTimeout, ReadOnce: true,
-		CPU: m.cfg.CPU.BeginSpare(sched.Tenant(tenant)), Memory: m.cfg.Memory.Open(budget.Tenant(tenant), m.cfg.StepBytes),
+		CPU: m.cfg.CPU.Begin(admit.Tenant(tenant), admit.Background), Memory: m.cfg.Memory.Open(admit.Tenant(tenant), admit.Background, m.cfg.StepBytes),
 	}}
 	k.slot = k.job.CPU.Slot()
 	o.err = guard.Run(func() (err error) {

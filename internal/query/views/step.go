@@ -10,11 +10,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/query/admit/budget"
-	"github.com/lanternwatch/shardlog/internal/query/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/query/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -66,7 +67,7 @@ func (s *step) begin(ctx context.Context) {
 	tenant := s.set.dataset.Tenant
 	s.ctx, s.job = ctx, &scan.Job{
 		Dataset: s.set.dataset, ReadTimeout: readTimeout,
-		CPU: s.cfg.CPU.BeginUpkeep(sched.Tenant(tenant)), Memory: s.cfg.Memory.OpenUpkeep(budget.Tenant(tenant), s.cfg.StepBytes),
+		CPU: s.cfg.CPU.Begin(admit.Tenant(tenant), admit.Upkeep), Memory: s.cfg.Memory.Open(admit.Tenant(tenant), admit.Upkeep, s.cfg.StepBytes),
 	}
 	if s.cfg.Contended() {
 		s.job.ReadTimeout = contendedReadTimeout
@@ -186,7 +187,7 @@ const maxTasksTime = 30 * time.Second
 // run gives the task the limited context, whose end is the view's fault unless ctx has ended too.
 func (s *step) run(ctx, limited context.Context, task viewTask) error {
 	// Each has an account of its own, so that only the view that is too large fails.
-	memory := s.cfg.Memory.OpenUpkeep(budget.Tenant(s.set.dataset.Tenant), s.cfg.StepBytes)
+	memory := s.cfg.Memory.Open(admit.Tenant(s.set.dataset.Tenant), admit.Upkeep, s.cfg.StepBytes)
 	defer memory.Close()
 	sum := s.next.views[task.view].shared.NewPartial(memory)
 	defer sum.Release()

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/pressure"
 )
 
@@ -24,9 +25,6 @@ var (
 // A query that has held this part of the pool waits for the collector when the heap is full, so that smaller ones need not.
 const largeShare = 16
 
-// Tenant is whoever the memory is shared between.
-type Tenant uint64
-
 // Pool is the memory that all queries on a node share. An eighth of it is kept for
 // small queries, so that large ones can hold up only each other, and a quarter for upkeep. One
 // tenant's large queries get half of it at most, or a little more than one of them may have.
@@ -37,14 +35,14 @@ type Pool struct {
 	used    int64
 	upkeep  int64 // the part of used that is charged to upkeep
 	large   int64 // and that to large queries
-	tenants map[Tenant]int64
+	tenants map[admit.Tenant]int64
 	waiting []*Account // by reserved
 	waits   int64
 	hook    func() error
 }
 
 // NewPool returns a pool of size bytes.
-func NewPool(size int64) *Pool { return &Pool{size: size, tenants: map[Tenant]int64{}} }
+func NewPool(size int64) *Pool { return &Pool{size: size, tenants: map[admit.Tenant]int64{}} }
 
 // SetHook is for tests. Each charge that would succeed gives hook's error instead. Nil removes it.
 func (p *Pool) SetHook(hook func() error) {
@@ -73,7 +71,7 @@ func (p *Pool) Largest() int64 { return p.size - p.size/4 }
 // Account is one query's share. It is safe for concurrent use.
 type Account struct {
 	pool   *Pool
-	tenant Tenant
+	tenant admit.Tenant
 	limit  int64
 	// share is the most that the tenant's accounts may hold together, for this one to grow large.
 	share  int64
@@ -90,21 +88,15 @@ type Account struct {
 
 // Open starts an account, which the caller must Close. Zero asks for the
 // highest limit there is.
-func (p *Pool) Open(tenant Tenant, limit int64) *Account {
+//
+// While upkeep fails, queries go on scanning, and could so keep its memory from it for ever. So a quarter of the
+// pool is kept for it, whatever its tenants hold. Only a tenant whose limit was raised to over half of the
+// pool may take from that, since its query could otherwise never run, and it leaves an eighth.
+func (p *Pool) Open(tenant admit.Tenant, priority admit.Priority, limit int64) *Account {
 	if limit <= 0 || limit > p.Largest() {
 		limit = p.Largest()
 	}
-	return &Account{pool: p, tenant: tenant, limit: limit, share: min(max(p.size/2, limit+p.size/16), p.Largest())}
-}
-
-// OpenUpkeep is Open for work that spares queries their scans. While it fails they go on
-// scanning, and could so keep its memory from it for ever. So a quarter of the pool is kept for
-// upkeep, whatever its tenants hold. Only a tenant whose limit was raised to over half of the
-// pool may take from that, since its query could otherwise never run, and it leaves an eighth.
-func (p *Pool) OpenUpkeep(tenant Tenant, limit int64) *Account {
-	a := p.Open(tenant, limit)
-	a.upkeep = true
-	return a
+	return &Account{pool: p, tenant: tenant, upkeep: priority == admit.Upkeep, limit: limit, share: min(max(p.size/2, limit+p.size/16), p.Largest())}
 }
 
 // LeaveRoomFor lowers the limit to what can be had while the same query keeps so many bytes

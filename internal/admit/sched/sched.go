@@ -7,10 +7,9 @@ import (
 	"slices"
 	"sync"
 	"time"
-)
 
-// Tenant is whoever fairness is measured over.
-type Tenant uint64
+	"github.com/lanternwatch/shardlog/internal/admit"
+)
 
 // shortJob is the processor time after which a job counts as long. Nothing
 // needs to be known of a query in advance: every job starts short.
@@ -74,13 +73,13 @@ type Scheduler struct {
 	floor, spareFloor time.Duration
 	jobs              uint64
 	// latest is who began the last query, and switched when that last changed.
-	latest   Tenant
+	latest   admit.Tenant
 	switched time.Time
 }
 
 // account keeps a tenant's spare work from counting against its queries.
 type account struct {
-	Tenant
+	admit.Tenant
 	spare bool
 }
 
@@ -111,26 +110,28 @@ type Job struct {
 	used, expected time.Duration
 	long, upkeep   bool
 	costClass      CostClass
+	priority       admit.Priority
+}
+
+// Priority is the one that the job began with, or was raised to.
+func (j *Job) Priority() admit.Priority {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	return j.priority
+}
+
+// NoteRepeating raises a new query, which has turned out to have a view.
+func (j *Job) NoteRepeating() {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	if j.priority == admit.New {
+		j.priority = admit.Repeating
+	}
 }
 
 // Begin starts a job, which the caller must End.
-func (s *Scheduler) Begin(id Tenant) *Job { return s.begin(account{id, false}) }
-
-// BeginUpkeep starts a job that takes its tenant's turns like a query, but is none: it has
-// no timeout, so it may wait as long as it takes without having the tenant's queries refused.
-func (s *Scheduler) BeginUpkeep(id Tenant) *Job {
-	j := s.Begin(id)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	j.upkeep = true
-	j.tenant.upkeep++
-	return j
-}
-
-// BeginSpare starts a job that nobody waits for.
-func (s *Scheduler) BeginSpare(id Tenant) *Job { return s.begin(account{id, true}) }
-
-func (s *Scheduler) begin(id account) *Job {
+func (s *Scheduler) Begin(of admit.Tenant, priority admit.Priority) *Job {
+	id := account{of, priority < admit.New}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.tenants[id]
@@ -149,13 +150,16 @@ func (s *Scheduler) begin(id account) *Job {
 	}
 	t.jobs++
 	s.jobs++
-	return &Job{s: s, tenant: t, serial: s.jobs}
+	if priority == admit.Upkeep {
+		t.upkeep++
+	}
+	return &Job{s: s, tenant: t, serial: s.jobs, priority: priority, upkeep: priority == admit.Upkeep}
 }
 
 // Swamped reports whether a tenant's queries arrive faster than it is served: it
 // has several, and one has waited long for a turn. Taking more would only have
 // them all time out, so new ones should be refused until those are through.
-func (s *Scheduler) Swamped(id Tenant) bool {
+func (s *Scheduler) Swamped(id admit.Tenant) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.tenants[account{id, false}]

@@ -3,11 +3,13 @@ package budget
 import (
 	"errors"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
 )
 
 func TestClosingAPartReturnsOnlyItsOwnCharges(t *testing.T) {
 	pool := NewPool(1000)
-	whole := pool.Open(1, 100)
+	whole := pool.Open(1, admit.New, 100)
 	part := whole.Part()
 	if err := errors.Join(whole.Grow(30), part.Grow(60)); err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -16,7 +17,7 @@ func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
 			t.Fatalf("growing by %d: %v, want %v", n, err, want)
 		}
 	}
-	limited, large, second, small := p.Open(1, 50), p.Open(2, 0), p.Open(3, 0), p.Open(4, 0)
+	limited, large, second, small := p.Open(1, admit.New, 50), p.Open(2, admit.New, 0), p.Open(3, admit.New, 0), p.Open(4, admit.New, 0)
 	grow(limited, 51, ErrTooLarge)
 	limited.Close()
 	grow(large, 9600, nil)
@@ -34,7 +35,7 @@ func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
 
 func TestAQueryThatFindsThePoolFullQueues(t *testing.T) {
 	p := NewPool(12800)
-	first, second, other := p.Open(1, 6000), p.Open(1, 6000), p.Open(2, 0)
+	first, second, other := p.Open(1, admit.New, 6000), p.Open(1, admit.New, 6000), p.Open(2, admit.New, 0)
 	if first.Grow(6000) != nil || second.Grow(1000) != ErrBusy || other.Grow(1000) != nil {
 		t.Fatal("one tenant got more than half, or kept another out")
 	}
@@ -60,11 +61,11 @@ func TestAQueryThatFindsThePoolFullQueues(t *testing.T) {
 
 func TestUpkeepHasRoomBesideItsTenantsQueries(t *testing.T) {
 	p := NewPool(12800)
-	scan, step, second := p.Open(1, 6400), p.OpenUpkeep(1, 3200), p.OpenUpkeep(1, 3200)
+	scan, step, second := p.Open(1, admit.New, 6400), p.Open(1, admit.Upkeep, 3200), p.Open(1, admit.Upkeep, 3200)
 	if scan.Grow(6400) != nil || step.Grow(3200) != nil {
 		t.Fatal("a scan kept upkeep out")
 	}
-	if second.Grow(101) != ErrBusy || p.Open(2, 0).Grow(100) != nil {
+	if second.Grow(101) != ErrBusy || p.Open(2, admit.New, 0).Grow(100) != nil {
 		t.Error("upkeep got more than its quarter, or kept a small query out")
 	}
 }
@@ -72,7 +73,7 @@ func TestUpkeepHasRoomBesideItsTenantsQueries(t *testing.T) {
 // While steps fail, queries go on scanning. So scans, whoever's they are, must not be able to keep all memory from steps.
 func TestUpkeepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
 	p := fullOfScans()
-	if err := p.OpenUpkeep(1, 3200).Grow(1600); err != nil || p.Used() > 12800 {
+	if err := p.Open(1, admit.Upkeep, 3200).Grow(1600); err != nil || p.Used() > 12800 {
 		t.Errorf("%d of 12800 bytes are held, and a step gets: %v", p.Used(), err)
 	}
 }
@@ -80,7 +81,7 @@ func TestUpkeepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
 // A step may need up to about a quarter of the pool.
 func TestTheLargestStepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
 	p := fullOfScans()
-	if err := p.OpenUpkeep(1, 3200).Grow(3200); err != nil {
+	if err := p.Open(1, admit.Upkeep, 3200).Grow(3200); err != nil {
 		t.Errorf("%d of 12800 bytes are held, and a step gets: %v", p.Used(), err)
 	}
 }
@@ -88,7 +89,7 @@ func TestTheLargestStepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
 func TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit(t *testing.T) {
 	isolate.ExpectFailure(t, "NV5", isolate.Limits{}, func(t *testing.T) {
 		p := NewPool(12800)
-		if p.Open(1, 9600).Grow(9600) == nil && p.OpenUpkeep(2, 3200).Grow(3200) != nil {
+		if p.Open(1, admit.New, 9600).Grow(9600) == nil && p.Open(2, admit.Upkeep, 3200).Grow(3200) != nil {
 			t.Error("the query kept a step out")
 		}
 	})
@@ -99,15 +100,15 @@ func TestAStepAndASmallQueryFitBesideAnyLargeQueries(t *testing.T) {
 	for seed := range uint64(200) {
 		p, rng := NewPool(12800), rand.New(rand.NewPCG(seed, 0))
 		for range 50 {
-			if scan := p.Open(Tenant(rng.IntN(3)), 6400); scan.Grow(101+rng.Int64N(6400>>rng.IntN(6))) != nil {
+			if scan := p.Open(admit.Tenant(rng.IntN(3)), admit.New, 6400); scan.Grow(101+rng.Int64N(6400>>rng.IntN(6))) != nil {
 				scan.Close()
 			}
 		}
-		if p.OpenUpkeep(0, 3200).Grow(3200) != nil {
+		if p.Open(0, admit.Upkeep, 3200).Grow(3200) != nil {
 			t.Fatalf("seed %d: scans kept a step out", seed)
 		}
 		for range 16 {
-			if p.Open(0, 6400).Grow(100) != nil {
+			if p.Open(0, admit.New, 6400).Grow(100) != nil {
 				t.Fatalf("seed %d: small queries have under an eighth", seed)
 			}
 		}
@@ -117,10 +118,10 @@ func TestAStepAndASmallQueryFitBesideAnyLargeQueries(t *testing.T) {
 // fullOfScans returns a pool of which four tenants' large and small scans have taken all that they can.
 func fullOfScans() *Pool {
 	p := NewPool(12800)
-	for tenant := range Tenant(4) {
+	for tenant := range admit.Tenant(4) {
 		for _, size := range []int64{1000, 100} {
 			for range 8 {
-				if scan := p.Open(tenant, 0); scan.Grow(size) != nil {
+				if scan := p.Open(tenant, admit.New, 0); scan.Grow(size) != nil {
 					scan.Close()
 				}
 			}

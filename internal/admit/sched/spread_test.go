@@ -5,11 +5,13 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
 )
 
 func TestSpreadUsesIdleSlotsAndNeedsNone(t *testing.T) {
 	for _, slots := range []int{1, 4} {
-		job := New(slots, time.Now).Begin(1)
+		job := New(slots, time.Now).Begin(1, admit.New)
 		slot := job.Slot()
 		if err := slot.Acquire(t.Context()); err != nil {
 			t.Fatal(err)

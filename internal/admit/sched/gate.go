@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
 )
 
 // ErrBusy means that a query was turned away before it began. Try again later.
@@ -21,9 +23,9 @@ type Gate struct {
 
 	mu      sync.Mutex
 	inside  int // running or waiting
-	tenants map[Tenant]*line
+	tenants map[admit.Tenant]*line
 	// cuts has the tenants whose queries have lately timed out for want of processors.
-	cuts map[Tenant]cut
+	cuts map[admit.Tenant]cut
 }
 
 // A cut lowers a tenant's limit for a while. Queries that time out have used processors and
@@ -42,7 +44,7 @@ const (
 )
 
 // Starved notes that one of the tenant's queries, which has yet to Leave, has timed out while processors were short.
-func (g *Gate) Starved(id Tenant) {
+func (g *Gate) Starved(id admit.Tenant) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if running := g.tenants[id].running; running > leastCut && time.Since(g.cuts[id].at) >= cutEvery {
@@ -51,7 +53,7 @@ func (g *Gate) Starved(id Tenant) {
 }
 
 // IsCutOff reports whether a query that has just entered should be refused. It should not wait, or it would start with little time left.
-func (g *Gate) IsCutOff(id Tenant) bool {
+func (g *Gate) IsCutOff(id admit.Tenant) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	c, isCut := g.cuts[id]
@@ -74,12 +76,12 @@ type line struct {
 // NewGate lets in capacity queries in all. One over its tenant's limit waits
 // for at most timeout.
 func NewGate(capacity int, timeout time.Duration) *Gate {
-	return &Gate{capacity: capacity, timeout: timeout, tenants: map[Tenant]*line{}, cuts: map[Tenant]cut{}}
+	return &Gate{capacity: capacity, timeout: timeout, tenants: map[admit.Tenant]*line{}, cuts: map[admit.Tenant]cut{}}
 }
 
 // Enter waits until the tenant runs fewer than limit queries. Unless it fails,
 // the caller must Leave.
-func (g *Gate) Enter(ctx context.Context, id Tenant, limit int) error {
+func (g *Gate) Enter(ctx context.Context, id admit.Tenant, limit int) error {
 	turn, err := g.join(id, limit)
 	if turn == nil {
 		return err
@@ -107,7 +109,7 @@ func (g *Gate) Enter(ctx context.Context, id Tenant, limit int) error {
 }
 
 // join returns a channel to wait on, or nil if the matter is settled.
-func (g *Gate) join(id Tenant, limit int) (chan struct{}, error) {
+func (g *Gate) join(id admit.Tenant, limit int) (chan struct{}, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l := g.tenants[id]
@@ -131,7 +133,7 @@ func (g *Gate) join(id Tenant, limit int) (chan struct{}, error) {
 }
 
 // Leave ends a query that entered.
-func (g *Gate) Leave(id Tenant) {
+func (g *Gate) Leave(id admit.Tenant) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.inside--

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 )
 
@@ -29,11 +30,11 @@ func TestTenantsShareEquallyHoweverManyJobsTheyRun(t *testing.T) {
 		defer cancel()
 		var mu sync.Mutex
 		var wg sync.WaitGroup
-		steps := map[Tenant]int{}
-		for id, jobs := range map[Tenant]int{1: 2, 2: 20} {
+		steps := map[admit.Tenant]int{}
+		for id, jobs := range map[admit.Tenant]int{1: 2, 2: 20} {
 			for range jobs {
 				wg.Go(func() {
-					j := s.Begin(id)
+					j := s.Begin(id, admit.New)
 					defer j.End()
 					n, _ := compute(ctx, j, 1e9)
 					mu.Lock()
@@ -58,7 +59,7 @@ func TestShortJobsDoNotWaitForLongOnesNorStarveThem(t *testing.T) {
 		var wg sync.WaitGroup
 		finished := make(chan struct{})
 		for range 5 {
-			wg.Go(func() { compute(t.Context(), s.Begin(1), 500) })
+			wg.Go(func() { compute(t.Context(), s.Begin(1, admit.New), 500) })
 		}
 		go func() { wg.Wait(); close(finished) }()
 		time.Sleep(time.Second)
@@ -68,7 +69,7 @@ func TestShortJobsDoNotWaitForLongOnesNorStarveThem(t *testing.T) {
 				return
 			default:
 			}
-			if _, took := compute(t.Context(), s.Begin(1), 3); took != 3*quantum {
+			if _, took := compute(t.Context(), s.Begin(1, admit.New), 3); took != 3*quantum {
 				t.Fatalf("a short job took %v", took)
 			}
 		}
@@ -80,7 +81,7 @@ func TestAQuietTenantDoesNotWaitForABusyOnesShortJobs(t *testing.T) {
 		s := New(2, time.Now)
 		var wg sync.WaitGroup
 		for range 100 { // None is long, and none yields.
-			j := s.Begin(1)
+			j := s.Begin(1, admit.New)
 			wg.Go(func() {
 				defer j.End()
 				slot := j.Slot()
@@ -91,7 +92,7 @@ func TestAQuietTenantDoesNotWaitForABusyOnesShortJobs(t *testing.T) {
 			})
 		}
 		time.Sleep(10*shortJob + quantum)
-		if _, took := compute(t.Context(), s.Begin(2), 3); took != 3*quantum {
+		if _, took := compute(t.Context(), s.Begin(2, admit.New), 3); took != 3*quantum {
 			t.Errorf("took %v", took)
 		}
 		wg.Wait()
@@ -103,10 +104,10 @@ func TestAMiddlingJobPassesItsTenantsHugeOnes(t *testing.T) {
 		s := New(1, time.Now)
 		var wg sync.WaitGroup
 		for range 3 {
-			wg.Go(func() { compute(t.Context(), s.Begin(1), 5000) })
+			wg.Go(func() { compute(t.Context(), s.Begin(1, admit.New), 5000) })
 		}
 		time.Sleep(5 * time.Second)
-		if _, took := compute(t.Context(), s.Begin(1), 100); took > 102*quantum {
+		if _, took := compute(t.Context(), s.Begin(1, admit.New), 100); took > 102*quantum {
 			t.Errorf("took %v", took)
 		}
 		wg.Wait()
@@ -120,7 +121,7 @@ func TestAJobThatOnlyChecksItsContextStillTakesTurns(t *testing.T) {
 		defer cancel()
 		var wg sync.WaitGroup
 		wg.Go(func() {
-			slot := s.Begin(1).Slot()
+			slot := s.Begin(1, admit.New).Slot()
 			defer slot.Release()
 			if slot.Acquire(ctx) == nil {
 				for polite := slot.Polite(ctx); polite.Err() == nil; {
@@ -129,7 +130,7 @@ func TestAJobThatOnlyChecksItsContextStillTakesTurns(t *testing.T) {
 			}
 		})
 		time.Sleep(time.Millisecond)
-		if _, took := compute(t.Context(), s.Begin(2), 50); took > 110*quantum {
+		if _, took := compute(t.Context(), s.Begin(2, admit.New), 50); took > 110*quantum {
 			t.Errorf("took %v", took)
 		}
 		wg.Wait()
@@ -141,7 +142,7 @@ func TestHugeAndSpareJobsLeaveRoom(t *testing.T) {
 		s := New(12, time.Now)
 		ctx, cancel := context.WithCancel(t.Context())
 		var wg sync.WaitGroup
-		monster, chores := s.Begin(1), s.BeginSpare(2)
+		monster, chores := s.Begin(1, admit.New), s.Begin(2, admit.Background)
 		for range 12 {
 			wg.Go(func() { compute(ctx, monster, 1e9) })
 			wg.Go(func() { compute(ctx, chores, 1e9) })
@@ -157,7 +158,7 @@ func TestHugeAndSpareJobsLeaveRoom(t *testing.T) {
 			}
 		}
 		expect(8, 3)
-		s.Begin(3).End()
+		s.Begin(3, admit.New).End()
 		expect(4, 6)
 		cancel()
 		wg.Wait()
@@ -167,8 +168,8 @@ func TestHugeAndSpareJobsLeaveRoom(t *testing.T) {
 func TestAJobThatWasHugeBeforeIsHeldBackEarly(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		s := New(12, time.Now)
-		s.Begin(2).End()
-		monster := s.Begin(1)
+		s.Begin(2, admit.New).End()
+		monster := s.Begin(1, admit.New)
 		monster.SetCostClass(Ordinary.After(hugeJob, false, false))
 		var wg sync.WaitGroup
 		for range 12 {
@@ -190,12 +191,12 @@ func TestAJobThatWasHugeBeforeIsHeldBackEarly(t *testing.T) {
 
 func TestAJobThatRanOutOfMemoryStaysNarrowInCompany(t *testing.T) {
 	s, costClass := New(12, time.Now), Ordinary.After(hugeJob/2, true, true)
-	j := s.Begin(1)
+	j := s.Begin(1, admit.New)
 	j.SetCostClass(costClass)
 	if !j.CouldWiden() {
 		t.Error("it was held back though alone")
 	}
-	s.Begin(2).End()
+	s.Begin(2, admit.New).End()
 	if j.CouldWiden() {
 		t.Error("it was not held back")
 	}
@@ -219,7 +220,7 @@ func overload(t *testing.T, prepare func(*Job)) {
 			if s.Swamped(1) {
 				continue
 			}
-			j := s.Begin(1)
+			j := s.Begin(1, admit.New)
 			prepare(j)
 			wg.Go(func() {
 				defer j.End()
@@ -293,12 +294,12 @@ func TestUpkeepThatWaitsDoesNotHaveQueriesRefused(t *testing.T) {
 	now := time.Now()
 	for _, upkeep := range []bool{false, true} {
 		s := New(1, func() time.Time { return now })
-		begin := s.Begin
+		priority := admit.New
 		if upkeep {
-			begin = s.BeginUpkeep
+			priority = admit.Upkeep
 		}
 		for range swampJobs {
-			s.enqueue(begin(1).Slot())
+			s.enqueue(s.Begin(1, priority).Slot())
 		}
 		now = now.Add(2 * swampWait)
 		if s.Swamped(1) == upkeep {
@@ -309,7 +310,7 @@ func TestUpkeepThatWaitsDoesNotHaveQueriesRefused(t *testing.T) {
 
 func TestTimeoutsOnAStarvedNodeHalveATenantsQueries(t *testing.T) {
 	g := NewGate(100, time.Second)
-	admitted := func(id Tenant, offered int) (count int) {
+	admitted := func(id admit.Tenant, offered int) (count int) {
 		for range offered {
 			if err := g.Enter(t.Context(), id, 64); err != nil {
 				t.Fatal(err)
@@ -338,11 +339,11 @@ func TestUpkeepPassesHugeScansUnlessItIsEndless(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		var wg sync.WaitGroup
 		for range 12 {
-			wg.Go(func() { compute(ctx, s.Begin(1), 1e9) })
+			wg.Go(func() { compute(ctx, s.Begin(1, admit.New), 1e9) })
 		}
 		time.Sleep(5 * time.Second)
-		s.Begin(2).End() // With company, huge jobs have two slots.
-		upkeep, steps := s.BeginUpkeep(1), int(3*hugeJob/quantum)
+		s.Begin(2, admit.New).End() // With company, huge jobs have two slots.
+		upkeep, steps := s.Begin(1, admit.Upkeep), int(3*hugeJob/quantum)
 		if _, took := compute(ctx, upkeep, steps); took > 3*hugeJob+2*quantum {
 			t.Errorf("took %v", took)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
 )
 
 // ErrUnread means that a tenant's clients have yet to read its other answers.
@@ -18,7 +20,7 @@ type Outbox struct {
 	share int64
 
 	mu      sync.Mutex
-	tenants map[Tenant]int64
+	tenants map[admit.Tenant]int64
 	// freed is closed and replaced whenever an answer leaves.
 	freed chan struct{}
 }
@@ -26,12 +28,12 @@ type Outbox struct {
 // NewOutbox returns an outbox in which a tenant may have share bytes, or one
 // answer of any size and a quarter of share beside it.
 func NewOutbox(share int64) *Outbox {
-	return &Outbox{share: share, tenants: map[Tenant]int64{}, freed: make(chan struct{})}
+	return &Outbox{share: share, tenants: map[admit.Tenant]int64{}, freed: make(chan struct{})}
 }
 
 // Enter waits for room for an answer. If ctx ends first, the error is ErrUnread.
 // Calling leave again does nothing.
-func (o *Outbox) Enter(ctx context.Context, tenant Tenant, bytes int64) (leave func(), err error) {
+func (o *Outbox) Enter(ctx context.Context, tenant admit.Tenant, bytes int64) (leave func(), err error) {
 	if bytes <= smallAnswerBytes {
 		return func() {}, nil
 	}
@@ -54,7 +56,7 @@ func (o *Outbox) Enter(ctx context.Context, tenant Tenant, bytes int64) (leave f
 	}
 }
 
-func (o *Outbox) leave(tenant Tenant, bytes int64) {
+func (o *Outbox) leave(tenant admit.Tenant, bytes int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.tenants[tenant] -= bytes
