@@ -10,7 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // An evaluation that changes nothing leaves no trace in the log. So if all of a shard's evaluators
@@ -50,7 +50,7 @@ func (c *shardCoverage) UnmarshalJSON(text []byte) error {
 // with the time from which its two periods count. It is replaced, never changed.
 type unanswered map[string]logtypes.Time
 
-func unansweredKey(id shard.RuleID) string { return fmt.Sprint(uint64(id.Tenant), "/", id.Name) }
+func unansweredKey(id rules.ID) string { return fmt.Sprint(uint64(id.Tenant), "/", id.Name) }
 
 // listUnanswered needs d.mu, and a term. While more of the rules are still to be read, it leaves the list as it is.
 func (d *directory) listUnanswered(more bool) (list unanswered) {
@@ -77,7 +77,7 @@ func (d *directory) listUnanswered(more bool) (list unanswered) {
 
 // coveredFor returns the last time at which another evaluator is taken to have had an answer for a rule, or zero.
 // For one that is not listed, that is when it was last due, which every node can work out.
-func (p peerStatus) coveredFor(id shard.RuleID, every time.Duration, c clock) time.Time {
+func (p peerStatus) coveredFor(id rules.ID, every time.Duration, c clock) time.Time {
 	if since, listed := p.unanswered[unansweredKey(id)]; listed {
 		return c.monotonic(since)
 	}
@@ -88,7 +88,7 @@ func (p peerStatus) coveredFor(id shard.RuleID, every time.Duration, c clock) ti
 }
 
 // sinceDue returns how far into one of a rule's periods a time is.
-func sinceDue(id shard.RuleID, every time.Duration, at logtypes.Time) time.Duration {
+func sinceDue(id rules.ID, every time.Duration, at logtypes.Time) time.Duration {
 	return time.Duration((uint64(at) - phaseOf(id, uint64(every))) % uint64(every))
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 type localClock struct{ Clock }
@@ -17,10 +17,10 @@ func (localClock) Estimate() time.Time { return time.Now() }
 func TestAHandoverDoesNotPutOffUnknown(t *testing.T) {
 	for _, untilHandover := range []time.Duration{50 * time.Minute, 110 * time.Minute} {
 		simtime.Test(t, func(t *testing.T) {
-			e, id, s := &Evaluator{clock: clock{localClock{}}}, shard.RuleID{Tenant: 1, Name: "r"}, &schedule{every: time.Hour}
+			e, id, s := &Evaluator{clock: clock{localClock{}}}, rules.ID{Tenant: 1, Name: "r"}, &schedule{every: time.Hour}
 			old := &directory{evaluator: e, term: &term{}}
-			first := &runner{directory: old, id: id, rule: &shard.Rule{}, schedule: s, latest: &wholeAnswer{}}
-			old.term.runners = map[shard.RuleID]*runner{id: first}
+			first := &runner{directory: old, id: id, rule: &rules.Rule{}, schedule: s, latest: &wholeAnswer{}}
+			old.term.runners = map[rules.ID]*runner{id: first}
 			time.Sleep(first.untilNext())
 			first.answered = time.Now()
 			time.Sleep(untilHandover)

@@ -1,7 +1,7 @@
 // Package alert keeps, evaluates and delivers alert rules. docs/alerts.md is the user's view.
 //
 // A rule, its alerts and its changes are state in its tenant's directory shard (see
-// shard.Rule). A [Store] reads and writes that state for the API. An [Evaluator] on each
+// package rules). A [Store] reads and writes that state for the API. An [Evaluator] on each
 // query node runs the rules of some shards, appends what changed, and sends it on.
 //
 // Which node evaluates a shard decides only who works. The shard's verdict decides which
@@ -21,7 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/query"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 const (
@@ -121,10 +121,10 @@ func (d *Definition) load() uint64 {
 	return uint64((time.Hour + every - 1) / every)
 }
 
-func (d *Definition) addresses() []shard.Address {
-	var addresses []shard.Address
+func (d *Definition) addresses() []rules.Address {
+	var addresses []rules.Address
 	for _, target := range d.Notify {
-		addresses = append(addresses, shard.Address(target))
+		addresses = append(addresses, rules.Address(target))
 	}
 	return addresses
 }

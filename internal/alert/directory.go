@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -65,7 +66,7 @@ type term struct {
 	// through is the position up to which runners reflect the shard.
 	through logtypes.Position
 	tenants []shard.TenantID
-	runners map[shard.RuleID]*runner
+	runners map[rules.ID]*runner
 }
 
 func newDirectory(e *Evaluator, s logtypes.Shard) *directory {
@@ -156,7 +157,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 	case d.standby:
 		d.endTerm()
 	case d.term == nil && d.ctx.Err() == nil:
-		d.term = &term{runners: map[shard.RuleID]*runner{}}
+		d.term = &term{runners: map[rules.ID]*runner{}}
 		d.term.ctx, d.term.end = context.WithCancel(d.ctx)
 		go d.eraseLabels(d.term)
 		signal(d.wake)
@@ -230,14 +231,14 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	defer cancel()
 	d.mu.Lock()
 	term := d.term
-	q := shard.AskRules{CountOnly: term == nil}
+	q := rules.AskRules{CountOnly: term == nil}
 	if term != nil {
 		q.After = term.through
 	}
 	d.mu.Unlock()
 
 	began := time.Now()
-	position, err := shard.Ask(ctx, e.cfg.Log, d.shard, &q)
+	position, err := shard.AskRules(ctx, e.cfg.Log, d.shard, &q)
 	if err == nil && term != nil && q.Count > 0 {
 		_, err = e.clock.Now(ctx) // no rule's timers start by a guess
 	}
@@ -246,7 +247,7 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	}
 	for _, tenant := range q.Tenants {
 		if e.cfg.View.Dropped(tenant) {
-			_, _ = e.append(ctx, d.shard, &shard.PurgeTenant{Tenant: tenant}) // or else at the next poll
+			_, _ = e.append(ctx, d.shard, &rules.PurgeTenant{Tenant: tenant}) // or else at the next poll
 		}
 	}
 
@@ -274,7 +275,7 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 }
 
 // takeIn starts, updates and stops runners. It needs d.mu.
-func (d *directory) takeIn(q *shard.AskRules, position logtypes.Position) {
+func (d *directory) takeIn(q *rules.AskRules, position logtypes.Position) {
 	term := d.term
 	if len(q.Remaining) > 0 || !slices.Equal(q.Tenants, term.tenants) {
 		term.tenants = q.Tenants
@@ -310,7 +311,7 @@ var errNotEvaluating = errors.New("this node does not evaluate the tenant's rule
 
 // currentRunners returns a rule's runner, or those of all its tenant's rules if the name
 // is empty, as of a fresh reading of the shard.
-func (d *directory) currentRunners(ctx context.Context, wanted shard.RuleID) ([]*runner, error) {
+func (d *directory) currentRunners(ctx context.Context, wanted rules.ID) ([]*runner, error) {
 	d.mu.Lock()
 	term := d.term
 	d.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -125,7 +126,7 @@ func (d *directory) eraseTenantLabels(ctx context.Context, id shard.TenantID, ru
 		return failure
 	}
 	// The log's files also have the labels of alerts that were only pending, and of changes that have left the history.
-	_, err = e.append(ctx, d.shard, &shard.EraseLabels{Rule: shard.RuleID{Tenant: id}, Within: within})
+	_, err = e.append(ctx, d.shard, &rules.EraseLabels{Rule: rules.ID{Tenant: id}, Within: within})
 	if err != nil {
 		return err
 	}
@@ -250,11 +251,11 @@ func (r *runner) evaluateNow() {
 }
 
 // predatesDefinition reports whether a rule's history may have changes from an earlier definition.
-func (r *runner) predatesDefinition(ctx context.Context, rule *shard.Rule) bool {
+func (r *runner) predatesDefinition(ctx context.Context, rule *rules.Rule) bool {
 	if r.historySince == rule.Defined {
 		return false
 	}
-	q := shard.AskRule{ID: r.id, After: rule.HistoryAfter, Limit: 1}
+	q := rules.AskRule{ID: r.id, After: rule.HistoryAfter, Limit: 1}
 	err := r.read(ctx, &q)
 	if err != nil || len(q.Changes) > 0 && q.Changes[0].Recorded < rule.DefinedAt {
 		return true
@@ -269,7 +270,7 @@ func (r *runner) eraseChanges(ctx context.Context, s *schedule, observedBy logty
 	// firedLater has the alerts whose labels an answer has shown since the deletes.
 	firedLater := map[string]bool{}
 	for after := uint64(0); after < through; {
-		q := shard.AskRule{ID: r.id, After: after, Limit: min(through-after, shard.HistoryLength)}
+		q := rules.AskRule{ID: r.id, After: after, Limit: min(through-after, rules.HistoryLength)}
 		err := r.read(ctx, &q)
 		if err != nil || len(q.Changes) == 0 {
 			return err
@@ -278,10 +279,10 @@ func (r *runner) eraseChanges(ctx context.Context, s *schedule, observedBy logty
 		for _, set := range q.Changes {
 			for i, change := range set.Changes {
 				after = set.First + uint64(i)
-				if change.State == shard.Firing && set.Now > observedBy {
+				if change.State == rules.Firing && set.Now > observedBy {
 					firedLater[notify.PlainLabels(change.Labels)] = true
 				}
-				ofAnAlert := change.State == shard.Firing || change.State == shard.Resolved
+				ofAnAlert := change.State == rules.Firing || change.State == rules.Resolved
 				if ofAnAlert && !firedLater[notify.PlainLabels(change.Labels)] && after > r.erasure.checked && after <= through {
 					suspects[after] = decodeLabels(change.Labels)
 				}
@@ -289,7 +290,7 @@ func (r *runner) eraseChanges(ctx context.Context, s *schedule, observedBy logty
 		}
 		erased, err := r.withoutDeletedValues(ctx, s, suspects, search)
 		if err == nil && len(erased) > 0 {
-			_, err = e.append(ctx, r.directory.shard, &shard.EraseLabels{Rule: r.id, Changes: erased, Within: r.erasure.within})
+			_, err = e.append(ctx, r.directory.shard, &rules.EraseLabels{Rule: r.id, Changes: erased, Within: r.erasure.within})
 		}
 		if err != nil {
 			return err
@@ -304,7 +305,7 @@ func decodeLabels(text string) (labels map[string]string) {
 }
 
 // withoutDeletedValues returns those of the changes, given by number, that have a label which no event has.
-func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes map[uint64]map[string]string, search *labelSearch) ([]shard.ErasedChange, error) {
+func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes map[uint64]map[string]string, search *labelSearch) ([]rules.ErasedChange, error) {
 	missing, names := map[string]bool{}, map[string]bool{}
 	for _, labels := range changes {
 		for name, text := range labels {
@@ -318,7 +319,7 @@ func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes 
 	if err != nil && (ctx.Err() != nil || r.directory.evaluator.clock.now() < r.erasure.giveUp) {
 		return nil, err
 	}
-	var erased []shard.ErasedChange
+	var erased []rules.ErasedChange
 	for _, seq := range slices.Sorted(maps.Keys(changes)) {
 		labels, changed := changes[seq], false
 		for name, text := range labels {
@@ -327,7 +328,7 @@ func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes 
 			}
 		}
 		if changed {
-			erased = append(erased, shard.ErasedChange{Seq: seq, Labels: encodeObject(labels)})
+			erased = append(erased, rules.ErasedChange{Seq: seq, Labels: encodeObject(labels)})
 		}
 	}
 	return erased, nil

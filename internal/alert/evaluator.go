@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -288,10 +289,10 @@ func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedul
 }
 
 // append returns a record's outcome. After an error the outcome is unknown.
-func (e *Evaluator) append(ctx context.Context, s logtypes.Shard, record shard.Record) (shard.Outcome, error) {
+func (e *Evaluator) append(ctx context.Context, s logtypes.Shard, record rules.Record) (shard.Outcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, appendTimeout)
 	defer cancel()
-	appended, err := e.cfg.Log.Append(ctx, s, shard.Encode(record))
+	appended, err := e.cfg.Log.Append(ctx, s, shard.Encode(&shard.RuleRecord{Change: record}))
 	if err != nil {
 		return 0, err
 	}

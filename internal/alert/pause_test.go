@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -35,8 +36,8 @@ type pausingLog struct {
 
 func (l pausingLog) Inspect(ctx context.Context, s logtypes.Shard, question []byte) ([]byte, logtypes.Position, error) {
 	answer, position, err := l.Log.Inspect(ctx, s, question)
-	q := shard.AskRules{}
-	if _, asking := shard.Ask(ctx, l.Log, s, &q); asking == nil && len(q.Rules) > 0 && len(q.Rules[0].Alerts) > 0 {
+	q := rules.AskRules{}
+	if _, asking := shard.AskRules(ctx, l.Log, s, &q); asking == nil && len(q.Rules) > 0 && len(q.Rules[0].Alerts) > 0 {
 		l.pause()
 	}
 	return answer, position, err
@@ -57,9 +58,9 @@ func TestAPauseAtTheEndOfAnEvaluationIsAGap(t *testing.T) {
 		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) })
 		e := &Evaluator{cfg: Config{Log: logs, View: view, Queries: oneRow{}}, clock: clock{trueClock{}}, logger: quiet}
 		e.metrics = newMetrics(e, prometheus.NewRegistry())
-		r := sendingRule{newRunner(ctx, &directory{evaluator: e}, shard.RuleID{Tenant: tenant.ID, Name: "r"}), t, logs}
-		r.rule, r.due, r.overdue = new(shard.Rule), time.NewTimer(0), time.NewTimer(0)
-		r.add(&shard.PutRule{Rule: r.id, TenantName: "t", Seen: 1 << 40, Definition: `{"sql": "SELECT 1", "every": "10s", "for": "5m"}`})
+		r := sendingRule{newRunner(ctx, &directory{evaluator: e}, rules.ID{Tenant: tenant.ID, Name: "r"}), t, logs}
+		r.rule, r.due, r.overdue = new(rules.Rule), time.NewTimer(0), time.NewTimer(0)
+		r.add(&rules.PutRule{Rule: r.id, TenantName: "t", Seen: 1 << 40, Definition: `{"sql": "SELECT 1", "every": "10s", "for": "5m"}`})
 
 		e.cfg.Log = pausingLog{logs, sync.OnceFunc(func() { time.Sleep(time.Hour) })}
 		for range 3 {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -22,7 +23,7 @@ const (
 )
 
 // holdsLeases reports whether the target would let some of the rule's alerts lapse without repeats.
-func holdsLeases(rule *shard.Rule, target shard.Target) bool {
+func holdsLeases(rule *rules.Rule, target rules.Target) bool {
 	if target.Type != notify.Alertmanager || target.Removed {
 		return false
 	}
@@ -36,7 +37,7 @@ func holdsLeases(rule *shard.Rule, target shard.Target) bool {
 
 // repeat sends what is due to a target that has taken all its changes, and returns the wait until more is.
 // Ends go a page at a time, so that they hold up neither new changes nor the leases of what fires.
-func (s *sender) repeat(rule *shard.Rule, target shard.Target) time.Duration {
+func (s *sender) repeat(rule *rules.Rule, target rules.Target) time.Duration {
 	if !time.Now().Before(s.repeatAt) {
 		s.repeatAt, s.repeatingEnds = time.Now().Add(repeatEvery), target.RepeatUntil != 0
 		if holdsLeases(rule, target) && s.repeatFiring(rule) != nil {
@@ -52,7 +53,7 @@ func (s *sender) repeat(rule *shard.Rule, target shard.Target) time.Duration {
 	return time.Until(s.repeatAt)
 }
 
-func (s *sender) repeatFiring(rule *shard.Rule) error {
+func (s *sender) repeatFiring(rule *rules.Rule) error {
 	r := s.runner
 	if r.directory.evaluator.clock.now() >= s.readAt.Add(notify.Lease) {
 		return nil // the log has been unreadable for so long that the call would end them
@@ -67,17 +68,17 @@ func (s *sender) repeatFiring(rule *shard.Rule) error {
 // It returns where the next page begins. Whatever fails is left to the next round.
 func (s *sender) repeatEnds(after uint64) (next uint64, more bool) {
 	r, d, e := s.runner, s.runner.directory, s.runner.directory.evaluator
-	q := shard.AskEnds{ID: r.id, Address: s.address, After: after}
+	q := rules.AskEnds{ID: r.id, Address: s.address, After: after}
 	ctx, cancel := context.WithTimeout(s.ctx, pollTimeout)
 	defer cancel()
-	if _, err := shard.Ask(ctx, e.cfg.Log, d.shard, &q); err != nil || q.Rule == nil {
+	if _, err := shard.AskRules(ctx, e.cfg.Log, d.shard, &q); err != nil || q.Rule == nil {
 		return 0, false
 	}
 	_ = s.sendOnce(notify.Ends(q.Rule, q.Ends, r.annotations()))
 
 	target, _ := findTarget(q.Rule, s.address)
 	if now := e.clock.now(); target.RepeatUntil <= now || len(q.Ends) > 0 && q.Ends[0].Until <= now {
-		_, _ = e.append(s.ctx, d.shard, &shard.ForgetEnds{Rule: r.id, Now: now})
+		_, _ = e.append(s.ctx, d.shard, &rules.ForgetEnds{Rule: r.id, Now: now})
 	}
 	if !q.More {
 		return 0, false

@@ -14,7 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // postOnly is an Alertmanager behind a proxy that refuses GET. It believes the last call about each host's alert.
@@ -59,7 +59,7 @@ func withPostOnly(t *testing.T, definition string, test func(*testing.T, sending
 	synctest.Test(t, func(t *testing.T) {
 		r := newSendingRule(t, false)
 		r.directory.evaluator.cfg.Notifier = notify.NewClientOver(m)
-		r.put(definition, shard.Address{Type: notify.Alertmanager, URL: "http://manager"})
+		r.put(definition, rules.Address{Type: notify.Alertmanager, URL: "http://manager"})
 		r.flap("a")
 		test(t, r, m)
 	})
@@ -80,10 +80,10 @@ func labelsOf(host string) string { return fmt.Sprintf(`{"host":%q}`, host) }
 
 // flap has the alerts of some hosts fire and end. The hosts must be sorted.
 func (r sendingRule) flap(hosts ...string) {
-	var alerts []shard.Alert
+	var alerts []rules.Alert
 	var labels []string
 	for _, host := range hosts {
-		alerts, labels = append(alerts, shard.Alert{Labels: labelsOf(host), Firing: true}), append(labels, labelsOf(host))
+		alerts, labels = append(alerts, rules.Alert{Labels: labelsOf(host), Firing: true}), append(labels, labelsOf(host))
 	}
 	r.evaluate(alerts)
 	r.evaluate(nil, labels...)
@@ -102,14 +102,14 @@ const plainRule = `{"sql": "SELECT 2", "every": "1s", "for": "0s"}`
 // RP1.
 func TestEndsThatHaveLeftTheHistoryAreRepeatedWithoutGET(t *testing.T) {
 	withPostOnly(t, plainRule, func(t *testing.T, r sendingRule, m *postOnly) {
-		r.flapMany(2 * shard.HistoryLength)
+		r.flapMany(2 * rules.HistoryLength)
 		for _, host := range []string{"a", "h0000", "h0199"} {
 			if !m.endsALateFiring(host) {
 				t.Errorf("%s still fires", host)
 			}
 		}
-		r.evaluate([]shard.Alert{{Labels: labelsOf("a"), Firing: true}})
-		r.flapMany(2 * shard.HistoryLength)
+		r.evaluate([]rules.Alert{{Labels: labelsOf("a"), Firing: true}})
+		r.flapMany(2 * rules.HistoryLength)
 		for range 3 {
 			if m.endsALateFiring("a") {
 				t.Error("an alert that fires again was ended")
@@ -136,7 +136,7 @@ func TestARemovedTargetsEndsAreRepeatedAfterARestartWithoutGET(t *testing.T) {
 // RP1.
 func TestAnEndOutlastsLaterEndsErasureItsRuleAndARestart(t *testing.T) {
 	withPostOnly(t, `{"sql": "SELECT 2", "every": "1s", "for": "0s", "erase_labels": true}`, func(t *testing.T, r sendingRule, m *postOnly) {
-		r.add(&shard.EraseLabels{Rule: r.id, Changes: []shard.ErasedChange{{Seq: 1, Labels: "{}"}, {Seq: 2, Labels: "{}"}}, Within: time.Hour})
+		r.add(&rules.EraseLabels{Rule: r.id, Changes: []rules.ErasedChange{{Seq: 1, Labels: "{}"}, {Seq: 2, Labels: "{}"}}, Within: time.Hour})
 		r.flapMany(2000)
 		r.put("")
 		r.restart()
@@ -151,7 +151,7 @@ func TestAnEndOutlastsLaterEndsErasureItsRuleAndARestart(t *testing.T) {
 // RP1. The last call that said "firing" arrives once more, at any time from the end until after the log has forgotten the rule.
 func TestAHeldCallHasLapsedOrIsAnswered(t *testing.T) {
 	withPostOnly(t, plainRule, func(t *testing.T, r sendingRule, m *postOnly) {
-		r.evaluate([]shard.Alert{{Labels: labelsOf("a"), Firing: true}})
+		r.evaluate([]rules.Alert{{Labels: labelsOf("a"), Firing: true}})
 		time.Sleep(time.Minute)
 		held := m.alert("a")
 		r.put("")
@@ -172,7 +172,7 @@ func TestAHeldCallHasLapsedOrIsAnswered(t *testing.T) {
 // RP1. The node is paused between its reading of the log and its call.
 func TestALeaseCountsFromTheReading(t *testing.T) {
 	withPostOnly(t, plainRule, func(t *testing.T, r sendingRule, m *postOnly) {
-		r.evaluate([]shard.Alert{{Labels: labelsOf("a"), Firing: true}})
+		r.evaluate([]rules.Alert{{Labels: labelsOf("a"), Firing: true}})
 		readAt, wake := make(chan time.Time, 1), make(chan struct{})
 		r.log.SetHook(func(_ context.Context, call logtest.Call) error {
 			if call.Done {
@@ -197,7 +197,7 @@ func TestAnEndAndItsRepeatsCarryTheStart(t *testing.T) {
 	withPostOnly(t, plainRule, func(t *testing.T, r sendingRule, m *postOnly) {
 		for host, end := range []func(){func() { r.evaluate(nil, labelsOf("0")) }, func() { r.put("") }} {
 			start := time.Now()
-			r.evaluate([]shard.Alert{{Labels: labelsOf(fmt.Sprint(host)), Firing: true, Since: logtypes.TimeOf(start)}})
+			r.evaluate([]rules.Alert{{Labels: labelsOf(fmt.Sprint(host)), Firing: true, Since: logtypes.TimeOf(start)}})
 			time.Sleep(time.Minute)
 			end()
 			for range 2 {

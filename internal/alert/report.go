@@ -13,7 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 const (
@@ -73,7 +73,7 @@ func (room *listRoom) fit(report Report) Report {
 }
 
 // roomFor returns the room for the reports on one rule, which are always whole, or on all.
-func roomFor(wanted shard.RuleID) listRoom {
+func roomFor(wanted rules.ID) listRoom {
 	if wanted.Name != "" {
 		return math.MaxInt
 	}
@@ -97,8 +97,8 @@ type Backlog struct {
 
 // Rule reports on one rule.
 func (s *Store) Rule(ctx context.Context, tenant control.Tenant, name string) (Report, error) {
-	id := shard.RuleID{Tenant: tenant.ID, Name: name}
-	q := shard.AskRule{ID: id}
+	id := rules.ID{Tenant: tenant.ID, Name: name}
+	q := rules.AskRule{ID: id}
 	if err := s.readRule(ctx, &q); err != nil {
 		return Report{}, err
 	}
@@ -116,19 +116,19 @@ func (s *Store) Rule(ctx context.Context, tenant control.Tenant, name string) (R
 
 // Rules reports on all of a tenant's rules, by name.
 func (s *Store) Rules(ctx context.Context, tenant control.Tenant) ([]Report, error) {
-	q := shard.AskRules{Tenant: tenant.ID, CountOnly: true}
+	q := rules.AskRules{Tenant: tenant.ID, CountOnly: true}
 	if _, err := s.ask(ctx, tenant.ID, &q); err != nil || q.Count == 0 {
 		return []Report{}, err
 	}
-	reports, err := s.reports(ctx, shard.RuleID{Tenant: tenant.ID})
+	reports, err := s.reports(ctx, rules.ID{Tenant: tenant.ID})
 	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.Name, b.Name) })
 	return reports, err
 }
 
-func (s *Store) reports(ctx context.Context, wanted shard.RuleID) ([]Report, error) {
+func (s *Store) reports(ctx context.Context, wanted rules.ID) ([]Report, error) {
 	reports, err := s.reportsWithSecrets(ctx, wanted)
 	for i, report := range reports {
-		id := shard.RuleID{Tenant: wanted.Tenant, Name: report.Name}
+		id := rules.ID{Tenant: wanted.Tenant, Name: report.Name}
 		reports[i].Definition = s.redacted(id, report.Definition)
 		for j, backlog := range report.Undelivered {
 			report.Undelivered[j].Target = s.redactedTarget(id, backlog.Target)
@@ -139,7 +139,7 @@ func (s *Store) reports(ctx context.Context, wanted shard.RuleID) ([]Report, err
 
 // reportsWithSecrets asks the evaluator, since only that knows of evaluations that changed nothing.
 // If none answers, the log still has the rules and their alerts, and their state is unknown.
-func (s *Store) reportsWithSecrets(ctx context.Context, wanted shard.RuleID) ([]Report, error) {
+func (s *Store) reportsWithSecrets(ctx context.Context, wanted rules.ID) ([]Report, error) {
 	searching, cancel := context.WithTimeout(ctx, reportWait)
 	defer cancel()
 	for pause := 10 * time.Millisecond; searching.Err() == nil; pause = min(2*pause, reportStagger) {
@@ -154,8 +154,8 @@ func (s *Store) reportsWithSecrets(ctx context.Context, wanted shard.RuleID) ([]
 	}
 
 	recorded, room := map[string]Report{}, roomFor(wanted)
-	for q := (shard.AskRules{More: true}); q.More; {
-		next := shard.AskRules{Tenant: wanted.Tenant}
+	for q := (rules.AskRules{More: true}); q.More; {
+		next := rules.AskRules{Tenant: wanted.Tenant}
 		if len(q.Rules) > 0 {
 			next.After = q.Rules[len(q.Rules)-1].Touched
 		}
@@ -174,7 +174,7 @@ func (s *Store) reportsWithSecrets(ctx context.Context, wanted shard.RuleID) ([]
 	return slices.AppendSeq([]Report{}, maps.Values(recorded)), nil
 }
 
-func (e *Evaluator) handleReport(ctx context.Context, wanted shard.RuleID) ([]Report, error) {
+func (e *Evaluator) handleReport(ctx context.Context, wanted rules.ID) ([]Report, error) {
 	d := e.follow(e.cfg.Layout.Directory(wanted.Tenant))
 	if d == nil {
 		return nil, errNotEvaluating
@@ -226,7 +226,7 @@ func (r *runner) report() (report Report, exists bool) {
 	}
 	report = newReport(rule, r.latest, unknown)
 	for i, backlog := range report.Undelivered {
-		if s := r.senders[shard.Address(backlog.Target)]; s != nil {
+		if s := r.senders[rules.Address(backlog.Target)]; s != nil {
 			report.Undelivered[i].Error = s.problem
 		}
 	}
@@ -234,7 +234,7 @@ func (r *runner) report() (report Report, exists bool) {
 }
 
 // newReport takes the last whole answer if one is known, and why the rule is unknown if it is.
-func newReport(rule *shard.Rule, latest *wholeAnswer, unknown string) Report {
+func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
 	report := Report{State: stateOK, Error: unknown, Alerts: []AlertReport{}}
 	_ = json.Unmarshal([]byte(rule.Definition), &report.Definition) // a runner reports one that it cannot read as unknown
 	report.Name = rule.ID.Name
@@ -267,13 +267,13 @@ func newReport(rule *shard.Rule, latest *wholeAnswer, unknown string) Report {
 }
 
 // withLatestValues updates recorded alerts, whose values are those of their last change.
-func withLatestValues(recorded []shard.Alert, latest *wholeAnswer) []shard.Alert {
+func withLatestValues(recorded []rules.Alert, latest *wholeAnswer) []rules.Alert {
 	if latest == nil {
 		return recorded
 	}
 	alerts := slices.Clone(recorded)
 	for i, a := range alerts {
-		if j, found := shard.FindAlert(latest.alerts, a.Labels); found {
+		if j, found := rules.FindAlert(latest.alerts, a.Labels); found {
 			alerts[i].Values = latest.alerts[j].Values
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // Revision names one state of a rule or a dashboard. Clients only pass it back.
@@ -16,7 +16,7 @@ type Revision string
 const NoRevision Revision = "none"
 
 // ruleRevision is no hash of the definition, from which a target's password could be guessed.
-func ruleRevision(rule *shard.Rule) Revision {
+func ruleRevision(rule *rules.Rule) Revision {
 	if rule == nil || rule.Deleted() {
 		return NoRevision
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -46,15 +47,15 @@ func TestTenantsTogetherCannotFillALogNodeWithDefinitions(t *testing.T) {
 			t.Errorf("a repeat got %v, and a small tenant %v", repeat, small)
 		}
 
-		evaluate := func(record shard.Evaluation) error {
+		evaluate := func(record rules.Evaluation) error {
 			record.Rule.Tenant = 1
 			return checkRoomForAlerts(ctx, s.Log, layout.Directory(1), &record)
 		}
-		many, one := []shard.Alert{{Labels: large, Values: large}}, []shard.Alert{{Labels: "{}"}}
-		if err := evaluate(shard.Evaluation{Set: many}); !errors.Is(err, shard.ErrNoRoom) {
+		many, one := []rules.Alert{{Labels: large, Values: large}}, []rules.Alert{{Labels: "{}"}}
+		if err := evaluate(rules.Evaluation{Set: many}); !errors.Is(err, shard.ErrNoRoom) {
 			t.Errorf("large alerts: %v", err)
 		}
-		if err := errors.Join(evaluate(shard.Evaluation{Set: one}), evaluate(shard.Evaluation{Gone: []string{large}})); err != nil {
+		if err := errors.Join(evaluate(rules.Evaluation{Set: one}), evaluate(rules.Evaluation{Gone: []string{large}})); err != nil {
 			t.Errorf("a tenant's dashboards keep its few alerts from changing: %v", err)
 		}
 

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -41,12 +42,12 @@ var errSuperseded = errors.New("the rule changed while it was evaluated")
 type runner struct {
 	ctx       context.Context
 	directory *directory
-	id        shard.RuleID
+	id        rules.ID
 
 	mu      sync.Mutex
 	stopped bool
 	// rule is the latest reading of the recorded state. It is replaced, never changed.
-	rule *shard.Rule
+	rule *rules.Rule
 	// schedule is nil if the rule is deleted, or this build cannot read its definition.
 	schedule *schedule
 	keys     *sql.GroupingKeys // found at the first answer that has rows
@@ -66,7 +67,7 @@ type runner struct {
 	unrecorded bool
 	// latest is the last whole answer under this schedule, if the recorded alerts agree with it.
 	latest  *wholeAnswer
-	senders map[shard.Address]*sender
+	senders map[rules.Address]*sender
 
 	// These belong to eraseHistory, and not to mu. historySince is a definition that no change in the history predates.
 	erasure      erasure
@@ -78,20 +79,20 @@ type runner struct {
 // wholeAnswer is an evaluation that succeeded, whether or not it changed anything.
 type wholeAnswer struct {
 	now       logtypes.Time
-	positions []shard.ShardPosition
-	alerts    []shard.Alert
+	positions []rules.ShardPosition
+	alerts    []rules.Alert
 	warnings  []string
 	// checked is when it was found to follow no gap. The next gap counts from there, and not from
 	// the end of the evaluation, which would hide any pause of the node in between.
 	checked time.Time
 }
 
-func newRunner(ctx context.Context, d *directory, id shard.RuleID) *runner {
+func newRunner(ctx context.Context, d *directory, id rules.ID) *runner {
 	return &runner{ctx: ctx, directory: d, id: id}
 }
 
 // start evaluates the rule after a delay.
-func (r *runner) start(rule *shard.Rule, peers peerStatus, delay time.Duration) {
+func (r *runner) start(rule *rules.Rule, peers peerStatus, delay time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.due, r.overdue = time.AfterFunc(time.Hour, r.enqueue), time.AfterFunc(time.Hour, r.checkOverdue)
@@ -124,7 +125,7 @@ func (r *runner) stop() {
 }
 
 // install takes in a reading of the rule, unless it has a later one.
-func (r *runner) install(rule *shard.Rule) {
+func (r *runner) install(rule *rules.Rule) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.stopped && rule.Touched > r.rule.Touched {
@@ -133,7 +134,7 @@ func (r *runner) install(rule *shard.Rule) {
 }
 
 // adopt needs r.mu.
-func (r *runner) adopt(rule *shard.Rule) {
+func (r *runner) adopt(rule *rules.Rule) {
 	old := r.rule
 	r.rule = rule
 	if old != nil && old.Now != rule.Now {
@@ -183,7 +184,7 @@ func (r *runner) setUnrecorded(unrecorded bool) {
 }
 
 // tenant returns the rule's tenant, unless it was dropped or the view has yet to hear of it.
-func (r *runner) tenant(rule *shard.Rule) (control.Tenant, bool) {
+func (r *runner) tenant(rule *rules.Rule) (control.Tenant, bool) {
 	tenant, ok := r.directory.evaluator.cfg.View.Tenant(rule.TenantName)
 	return tenant, ok && tenant.ID == r.id.Tenant
 }
@@ -286,7 +287,7 @@ func (r *runner) untilNext() time.Duration {
 // so that the cluster's rules do not all fall due at the top of the minute. But a tenant's rules
 // run in a few groups. Those of a group share their reads of the log's position, their messages
 // between nodes, and the wakeups of every thread on the way, which queries that come one by one cannot.
-func phaseOf(id shard.RuleID, every uint64) uint64 {
+func phaseOf(id rules.ID, every uint64) uint64 {
 	offset := xxh3.HashStringSeed("", uint64(id.Tenant)) % every
 	group := xxh3.HashString(id.Name) % groupsPerPeriod
 	return (offset + group*(every/groupsPerPeriod)) % every
@@ -297,7 +298,7 @@ func phaseOf(id shard.RuleID, every uint64) uint64 {
 // The state was read before the query is sent, and the record counts only if the state is
 // still the same. So each recorded answer was asked for after the one before it had
 // returned, and its positions cannot be lower.
-func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
+func (r *runner) evaluate(rule *rules.Rule, s *schedule) (*wholeAnswer, error) {
 	e := r.directory.evaluator
 	tenant, ok := r.tenant(rule)
 	if !ok && e.cfg.View.Sync(r.ctx) == nil {
@@ -361,7 +362,7 @@ func (r *runner) evaluate(rule *shard.Rule, s *schedule) (*wholeAnswer, error) {
 }
 
 // checkRoomForAlerts refuses new alerts for which the log node has no room, beside other tenants'. Alerts may always resolve.
-func checkRoomForAlerts(ctx context.Context, log shard.Inspector, directory logtypes.Shard, record *shard.Evaluation) error {
+func checkRoomForAlerts(ctx context.Context, log shard.Inspector, directory logtypes.Shard, record *rules.Evaluation) error {
 	if len(record.Set) == 0 {
 		return nil
 	}
@@ -374,9 +375,9 @@ func checkRoomForAlerts(ctx context.Context, log shard.Inspector, directory logt
 	return shard.Room(ctx, log, directory, record.Rule.Tenant, shard.StockRules).CheckNode(int64(adding))
 }
 
-func noRoom(rule *shard.Rule, limit uint64) error {
+func noRoom(rule *rules.Rule, limit uint64) error {
 	undelivered := rule.Seq - rule.TakenByAll()
-	if undelivered > shard.HistoryLength {
+	if undelivered > rules.HistoryLength {
 		return fmt.Errorf("a target has yet to take %d changes, and the tenant's limit %s of %d has no room for more", undelivered, quota.AlertStateBytes, limit)
 	}
 	return fmt.Errorf("the tenant's rules and their changes are at its limit %s of %d", quota.AlertStateBytes, limit)
@@ -406,20 +407,20 @@ func (r *runner) columns(s *schedule, result *query.Answer) ([]Column, error) {
 	return columns, keys.Err()
 }
 
-func (r *runner) newRecord(rule *shard.Rule, s *schedule, now logtypes.Time, queryTime time.Duration) *shard.Evaluation {
-	return &shard.Evaluation{
+func (r *runner) newRecord(rule *rules.Rule, s *schedule, now logtypes.Time, queryTime time.Duration) *rules.Evaluation {
+	return &rules.Evaluation{
 		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
 		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true, WithStarts: true,
 	}
 }
 
 // record appends an evaluation, and then reads the rule again whatever the verdict was.
-func (r *runner) record(record *shard.Evaluation) (shard.Outcome, error) {
+func (r *runner) record(record *rules.Evaluation) (shard.Outcome, error) {
 	e := r.directory.evaluator
 	outcome, err := e.append(r.ctx, r.directory.shard, record)
 	if err == nil {
 		e.metrics.records.WithLabelValues(outcome.String()).Inc()
-		err = r.read(r.ctx, &shard.AskRule{ID: r.id})
+		err = r.read(r.ctx, &rules.AskRule{ID: r.id})
 	}
 	if err != nil {
 		return 0, fmt.Errorf("the answer could not be recorded: %w", err)
@@ -428,10 +429,10 @@ func (r *runner) record(record *shard.Evaluation) (shard.Outcome, error) {
 }
 
 // read asks the log about the rule, and takes in its state.
-func (r *runner) read(ctx context.Context, q *shard.AskRule) error {
+func (r *runner) read(ctx context.Context, q *rules.AskRule) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if _, err := shard.Ask(ctx, r.directory.evaluator.cfg.Log, r.directory.shard, q); err != nil {
+	if _, err := shard.AskRules(ctx, r.directory.evaluator.cfg.Log, r.directory.shard, q); err != nil {
 		return err
 	}
 	if q.Rule == nil {
@@ -481,14 +482,14 @@ func (r *runner) checkOverdue() {
 }
 
 // becomeUnknown is for an answer that cannot be used. It returns the reason.
-func (r *runner) becomeUnknown(rule *shard.Rule, s *schedule, reason error) error {
+func (r *runner) becomeUnknown(rule *rules.Rule, s *schedule, reason error) error {
 	if rule.Error == "" {
 		_ = r.recordUnknown(rule, s, reason) // the metric shows a failure, and the next evaluation tries again
 	}
 	return apierr.New(apierr.BadQuery, "%w", reason)
 }
 
-func (r *runner) recordUnknown(rule *shard.Rule, s *schedule, reason error) error {
+func (r *runner) recordUnknown(rule *rules.Rule, s *schedule, reason error) error {
 	r.mu.Lock()
 	r.latest = nil
 	r.setUnrecorded(!r.stopped && r.rule.Error == "")

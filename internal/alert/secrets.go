@@ -7,16 +7,16 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
-func (s *Store) redactedTarget(id shard.RuleID, target Target) Target {
+func (s *Store) redactedTarget(id rules.ID, target Target) Target {
 	target.URL = s.Redactor.URL(fmt.Sprint(id), target.URL)
 	return target
 }
 
 // redacted returns a definition as replies have it.
-func (s *Store) redacted(id shard.RuleID, d Definition) Definition {
+func (s *Store) redacted(id rules.ID, d Definition) Definition {
 	d.Name, d.Notify = id.Name, slices.Clone(d.Notify)
 	for i, target := range d.Notify {
 		d.Notify[i] = s.redactedTarget(id, target)
@@ -26,12 +26,12 @@ func (s *Store) redacted(id shard.RuleID, d Definition) Definition {
 
 // withSecrets undoes redacted, for a definition that is put back. Only a whole target that the
 // rule has now is recognised. Otherwise a secret could be sent to another host, and read there.
-func (s *Store) withSecrets(ctx context.Context, id shard.RuleID, d Definition) (Definition, error) {
+func (s *Store) withSecrets(ctx context.Context, id rules.ID, d Definition) (Definition, error) {
 	isRedacted := func(t Target) bool { return notify.IsRedacted(t.URL) }
 	if !slices.ContainsFunc(d.Notify, isRedacted) {
 		return d, nil
 	}
-	q := shard.AskRule{ID: id}
+	q := rules.AskRule{ID: id}
 	if _, err := s.ask(ctx, id.Tenant, &q); err != nil {
 		return Definition{}, err
 	}

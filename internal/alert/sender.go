@@ -8,7 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 const (
@@ -33,7 +33,7 @@ const (
 // is something to send, and shares no queue with other senders.
 type sender struct {
 	runner  *runner
-	address shard.Address
+	address rules.Address
 	ctx     context.Context
 	stop    context.CancelFunc
 	wake    chan struct{}
@@ -59,7 +59,7 @@ type sender struct {
 }
 
 // hasWork reports whether a target needs a sender.
-func hasWork(rule *shard.Rule, target shard.Target) bool {
+func hasWork(rule *rules.Rule, target rules.Target) bool {
 	return target.Delivered < rule.Owed(target) || target.RepeatUntil != 0 || holdsLeases(rule, target)
 }
 
@@ -80,14 +80,14 @@ func (r *runner) updateSenders() {
 		s := &sender{runner: r, address: target.Address, wake: make(chan struct{}, 1), taken: target.Delivered, noted: target.Delivered, lastNoted: time.Now()}
 		s.ctx, s.stop = context.WithCancel(r.ctx)
 		if r.senders == nil {
-			r.senders = map[shard.Address]*sender{}
+			r.senders = map[rules.Address]*sender{}
 		}
 		r.senders[target.Address] = s
 		go s.run()
 	}
 }
 
-func findTarget(rule *shard.Rule, address shard.Address) (shard.Target, bool) {
+func findTarget(rule *rules.Rule, address rules.Address) (rules.Target, bool) {
 	if rule != nil {
 		for _, target := range rule.Targets {
 			if target.Address == address {
@@ -95,7 +95,7 @@ func findTarget(rule *shard.Rule, address shard.Address) (shard.Target, bool) {
 			}
 		}
 	}
-	return shard.Target{}, false
+	return rules.Target{}, false
 }
 
 func (s *sender) run() {
@@ -123,7 +123,7 @@ func (s *sender) run() {
 	}
 }
 
-func (r *runner) recorded() *shard.Rule {
+func (r *runner) recorded() *rules.Rule {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.rule
@@ -144,11 +144,11 @@ func (s *sender) retire() bool {
 }
 
 // sendBacklog reads the rule, and sends some of the changes that the address is owed.
-func (s *sender) sendBacklog() (rule *shard.Rule, advanced bool, err error) {
+func (s *sender) sendBacklog() (rule *rules.Rule, advanced bool, err error) {
 	if err := s.note(); err != nil {
 		return nil, false, err
 	}
-	q := shard.AskRule{ID: s.runner.id, After: s.taken, Limit: changesPerRead}
+	q := rules.AskRule{ID: s.runner.id, After: s.taken, Limit: changesPerRead}
 	began := s.runner.directory.evaluator.clock.now()
 	if err := s.runner.read(s.ctx, &q); err != nil {
 		return nil, false, err
@@ -201,7 +201,7 @@ func (s *sender) note() error {
 		return nil
 	}
 	d := s.runner.directory
-	record := &shard.Delivered{Rule: s.runner.id, Address: s.address, Seq: s.taken}
+	record := &rules.Delivered{Rule: s.runner.id, Address: s.address, Seq: s.taken}
 	if s.address.Type == notify.Alertmanager {
 		record.RepeatFor, record.Now = endsOwedFor, d.evaluator.clock.now()
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -30,20 +31,20 @@ type sendingRule struct {
 	log *logtest.Log
 }
 
-var manager = shard.Address{Type: notify.Alertmanager, URL: "nowhere://"}
+var manager = rules.Address{Type: notify.Alertmanager, URL: "nowhere://"}
 
 func newSendingRule(t *testing.T, muted bool) sendingRule {
 	l := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) })
 	e := &Evaluator{cfg: Config{Log: l, Notifier: notify.NewClient(new(notify.Policy))}, clock: clock{trueClock{}}, logger: slog.New(slog.DiscardHandler)}
 	e.cfg.Notifier.Muted, e.metrics = muted, newMetrics(e, prometheus.NewRegistry())
-	r := sendingRule{newRunner(t.Context(), &directory{evaluator: e}, shard.RuleID{Tenant: 1, Name: "r"}), t, l}
-	r.rule, r.due, r.overdue = new(shard.Rule), time.NewTimer(0), time.NewTimer(0)
+	r := sendingRule{newRunner(t.Context(), &directory{evaluator: e}, rules.ID{Tenant: 1, Name: "r"}), t, l}
+	r.rule, r.due, r.overdue = new(rules.Rule), time.NewTimer(0), time.NewTimer(0)
 	r.put(`{"sql": "SELECT 1", "every": "1s", "for": "0s"}`, manager)
 	return r
 }
 
 // add returns the rule as it is once the senders have done what they can.
-func (r sendingRule) add(record shard.Record) *shard.Rule {
+func (r sendingRule) add(record rules.Record) *rules.Rule {
 	r.t.Helper()
 	if outcome, err := r.directory.evaluator.append(r.ctx, 0, record); err != nil || outcome != shard.Applied {
 		r.t.Fatal(outcome, err)
@@ -51,8 +52,8 @@ func (r sendingRule) add(record shard.Record) *shard.Rule {
 	return r.settled()
 }
 
-func (r sendingRule) settled() *shard.Rule {
-	q := shard.AskRule{ID: r.id}
+func (r sendingRule) settled() *rules.Rule {
+	q := rules.AskRule{ID: r.id}
 	for range 2 {
 		if err := r.read(r.ctx, &q); err != nil {
 			r.t.Fatal(err)
@@ -62,13 +63,13 @@ func (r sendingRule) settled() *shard.Rule {
 	return q.Rule
 }
 
-func (r sendingRule) put(definition string, addresses ...shard.Address) *shard.Rule {
-	return r.add(&shard.PutRule{Rule: r.id, Seen: 1 << 40, Definition: definition, Addresses: addresses, WithStarts: true})
+func (r sendingRule) put(definition string, addresses ...rules.Address) *rules.Rule {
+	return r.add(&rules.PutRule{Rule: r.id, Seen: 1 << 40, Definition: definition, Addresses: addresses, WithStarts: true})
 }
 
-func (r sendingRule) evaluate(fire []shard.Alert, gone ...string) *shard.Rule {
+func (r sendingRule) evaluate(fire []rules.Alert, gone ...string) *rules.Rule {
 	now := logtypes.TimeOf(time.Now())
-	return r.add(&shard.Evaluation{Rule: r.id, Version: r.recorded().Version, Now: now, Deadline: now.Add(time.Second), Set: fire, Gone: gone, MaxBytes: 1 << 30, WithStarts: true})
+	return r.add(&rules.Evaluation{Rule: r.id, Version: r.recorded().Version, Now: now, Deadline: now.Add(time.Second), Set: fire, Gone: gone, MaxBytes: 1 << 30, WithStarts: true})
 }
 
 func (r sendingRule) calls(outcome string) float64 {
@@ -77,7 +78,7 @@ func (r sendingRule) calls(outcome string) float64 {
 	return m.GetCounter().GetValue()
 }
 
-var oneAlert = []shard.Alert{{Labels: "{}", Firing: true}}
+var oneAlert = []rules.Alert{{Labels: "{}", Firing: true}}
 
 func TestASenderThatIsCutOffFromTheLogStopsCalling(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -40,8 +41,8 @@ type Store struct {
 	Charge func(control.Tenant) error
 }
 
-func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q shard.Question) (logtypes.Position, error) {
-	return shard.Ask(ctx, boundedLog{s.Log}, s.Layout.Directory(tenant), q)
+func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q rules.Question) (logtypes.Position, error) {
+	return shard.AskRules(ctx, boundedLog{s.Log}, s.Layout.Directory(tenant), q)
 }
 
 // boundedLog gives each read a timeout, and an error that is fit for the client.
@@ -154,7 +155,7 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 	if err := checkName("rule", name); err != nil {
 		return Definition{}, err
 	}
-	id := shard.RuleID{Tenant: tenant.ID, Name: name}
+	id := rules.ID{Tenant: tenant.ID, Name: name}
 	d, err := s.withSecrets(ctx, id, d)
 	if err == nil {
 		d, err = d.normalized(name)
@@ -180,7 +181,7 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 		return reply, s.unlessMade(ctx, tenant.ID, call, err) // an earlier try may have been saved while the query still ran
 	}
 	err = s.write(ctx, tenant, call, nil, func(ctx context.Context) (shard.Record, error) {
-		q := shard.AskRule{ID: id}
+		q := rules.AskRule{ID: id}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Rule != nil && q.Rule.Definition == stored {
 			return nil, err
@@ -188,7 +189,7 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 		if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
 			return nil, err
 		}
-		record := &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load(), Call: call}
+		record := &rules.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
 		if err := checkUsage(tenant.Limits, &q, record); err != nil {
 			return nil, err
 		}
@@ -196,14 +197,14 @@ func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string,
 		if q.Rule != nil {
 			adding -= len(q.Rule.Definition)
 		}
-		return record, s.checkRoom(ctx, tenant.ID, shard.StockRules, adding)
+		return &shard.RuleRecord{Change: record, Call: call}, s.checkRoom(ctx, tenant.ID, shard.StockRules, adding)
 	})
 	s.Peers.announce(ctx, directory)
 	return reply, err
 }
 
 // checkUsage refuses a definition that would raise the tenant's usage past a limit.
-func checkUsage(limits quota.Limits, before *shard.AskRule, record *shard.PutRule) error {
+func checkUsage(limits quota.Limits, before *rules.AskRule, record *rules.PutRule) error {
 	if before.Rule == nil || before.Rule.Deleted() {
 		// A deleted rule stays until its changes are delivered, so the number of rules alone does not bound them.
 		err := limits.Check(quota.AlertStateBytes, int64(before.StateBytes)+int64(len(record.Definition)))
@@ -233,14 +234,14 @@ func (s *Store) DeleteRule(ctx context.Context, tenant control.Tenant, name stri
 	if err != nil {
 		return err
 	}
-	id := shard.RuleID{Tenant: tenant.ID, Name: name}
+	id := rules.ID{Tenant: tenant.ID, Name: name}
 	err = s.write(ctx, tenant, call, noRule(name), func(ctx context.Context) (shard.Record, error) {
-		q := shard.AskRule{ID: id}
+		q := rules.AskRule{ID: id}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Rule == nil || q.Rule.Deleted() {
 			return nil, err
 		}
-		return &shard.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Call: call, WithStarts: true}, nil
+		return &shard.RuleRecord{Change: &rules.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, WithStarts: true}, Call: call}, nil
 	})
 	if apierr.Is(err, apierr.NotFound) {
 		return err
@@ -252,7 +253,7 @@ func (s *Store) DeleteRule(ctx context.Context, tenant control.Tenant, name stri
 func noRule(name string) error { return apierr.New(apierr.NotFound, "there is no alert rule %q", name) }
 
 // readRule returns a rule that is not deleted.
-func (s *Store) readRule(ctx context.Context, q *shard.AskRule) error {
+func (s *Store) readRule(ctx context.Context, q *rules.AskRule) error {
 	if err := checkName("rule", q.ID.Name); err != nil {
 		return err
 	}
@@ -271,15 +272,15 @@ const maxHistory = 1000
 
 // History returns a rule's latest changes, oldest first, each as webhooks get it.
 func (s *Store) History(ctx context.Context, tenant control.Tenant, name string) ([]json.RawMessage, error) {
-	id := shard.RuleID{Tenant: tenant.ID, Name: name}
-	first := shard.AskRule{ID: id}
+	id := rules.ID{Tenant: tenant.ID, Name: name}
+	first := rules.AskRule{ID: id}
 	if err := s.readRule(ctx, &first); err != nil {
 		return nil, err
 	}
 	history := []json.RawMessage{}
 	after := max(first.Rule.HistoryAfter, first.Rule.Seq-min(first.Rule.Seq, maxHistory))
 	for after < first.Rule.Seq {
-		q := shard.AskRule{ID: id, After: after, Limit: maxHistory}
+		q := rules.AskRule{ID: id, After: after, Limit: maxHistory}
 		if err := s.readRule(ctx, &q); err != nil {
 			return nil, err
 		}
@@ -323,7 +324,7 @@ func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, d
 		return err
 	}
 	return s.write(ctx, tenant, call, missing, func(ctx context.Context) (shard.Record, error) {
-		q := shard.AskDashboards{Tenant: tenant.ID, Name: name}
+		q := rules.AskDashboards{Tenant: tenant.ID, Name: name}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Document == document {
 			return nil, err
@@ -337,7 +338,7 @@ func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, d
 		if err == nil {
 			err = s.checkRoom(ctx, tenant.ID, shard.StockDashboards, len(document)-len(q.Document))
 		}
-		return &shard.PutDashboard{Tenant: tenant.ID, Name: name, Seen: seen, Document: document, Call: call}, err
+		return &shard.RuleRecord{Change: &rules.PutDashboard{Tenant: tenant.ID, Name: name, Seen: seen, Document: document}, Call: call}, err
 	})
 }
 
@@ -350,7 +351,7 @@ func (s *Store) Dashboard(ctx context.Context, tenant control.Tenant, name strin
 	if err := checkName("dashboard", name); err != nil {
 		return nil, err
 	}
-	q := shard.AskDashboards{Tenant: tenant.ID, Name: name}
+	q := rules.AskDashboards{Tenant: tenant.ID, Name: name}
 	if _, err := s.ask(ctx, tenant.ID, &q); err != nil {
 		return nil, err
 	}
@@ -369,7 +370,7 @@ type ListedDashboard struct {
 
 // Dashboards lists a tenant's dashboards by name.
 func (s *Store) Dashboards(ctx context.Context, tenant control.Tenant) ([]ListedDashboard, error) {
-	q := shard.AskDashboards{Tenant: tenant.ID}
+	q := rules.AskDashboards{Tenant: tenant.ID}
 	_, err := s.ask(ctx, tenant.ID, &q)
 	listed := []ListedDashboard{}
 	for _, d := range q.Listed {

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // maxAnswerBytes bounds the labels and values of one answer. An evaluation's record
@@ -27,7 +27,7 @@ type Column struct {
 
 // Observe turns the rows of an answer into alerts, ordered by their labels. Only their
 // Labels and Values are set. An error means that the answer makes the rule unknown.
-func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]string, maxAlerts int) ([]shard.Alert, error) {
+func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]string, maxAlerts int) ([]rules.Alert, error) {
 	if len(rows) > maxAlerts {
 		return nil, fmt.Errorf("the answer has %d rows, and the tenant's limit alerts_per_rule is %d", len(rows), maxAlerts)
 	}
@@ -35,7 +35,7 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 		return nil, nil
 	}
 	names := distinctNames(columns)
-	alerts, bytes := make([]shard.Alert, 0, len(rows)), 0
+	alerts, bytes := make([]rules.Alert, 0, len(rows)), 0
 	for _, row := range rows {
 		labels, values := map[string]string{}, map[string]value.Value{}
 		for i, v := range row {
@@ -48,14 +48,14 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 			}
 		}
 		maps.Copy(labels, ruleLabels)
-		a := shard.Alert{Labels: encodeObject(labels), Values: encodeObject(values)}
+		a := rules.Alert{Labels: encodeObject(labels), Values: encodeObject(values)}
 		bytes += len(a.Labels) + len(a.Values)
 		if bytes > maxAnswerBytes {
 			return nil, fmt.Errorf("the answer's labels and values take more than %d bytes", maxAnswerBytes)
 		}
 		alerts = append(alerts, a)
 	}
-	slices.SortFunc(alerts, func(a, b shard.Alert) int { return cmp.Compare(a.Labels, b.Labels) })
+	slices.SortFunc(alerts, func(a, b rules.Alert) int { return cmp.Compare(a.Labels, b.Labels) })
 	for i := 1; i < len(alerts); i++ {
 		if alerts[i].Labels == alerts[i-1].Labels {
 			// The reason is recorded, and erasure does not reach it, so it names no value.
@@ -69,7 +69,7 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 // markAmbiguous applies notify.MarkAmbiguous to the observed alerts that an Alertmanager could take for
 // others, and keeps them in order. One that was there before keeps the labels that were recorded, with the
 // mark or without, or it would seem to resolve and fire again.
-func markAmbiguous(observed, before []shard.Alert, columns []Column, ruleLabels map[string]string) {
+func markAmbiguous(observed, before []rules.Alert, columns []Column, ruleLabels map[string]string) {
 	recorded := make(map[string]string, len(before))
 	for _, a := range before {
 		recorded[notify.PlainLabels(a.Labels)] = a.Labels
@@ -99,7 +99,7 @@ func markAmbiguous(observed, before []shard.Alert, columns []Column, ruleLabels 
 			observed[i].Labels = notify.MarkAmbiguous(a.Labels)
 		}
 	}
-	slices.SortFunc(observed, func(a, b shard.Alert) int { return cmp.Compare(a.Labels, b.Labels) })
+	slices.SortFunc(observed, func(a, b rules.Alert) int { return cmp.Compare(a.Labels, b.Labels) })
 }
 
 // distinctNames numbers the columns that repeat a name: count, count_2.
@@ -120,14 +120,14 @@ func distinctNames(columns []Column) []string {
 //
 // With restart, the time that pending alerts have waited does not count, because the
 // rule was not watched throughout.
-func Transition(before, observed []shard.Alert, now logtypes.Time, hold time.Duration, restart bool) (set []shard.Alert, gone []string) {
+func Transition(before, observed []rules.Alert, now logtypes.Time, hold time.Duration, restart bool) (set []rules.Alert, gone []string) {
 	for _, a := range before {
-		if _, present := shard.FindAlert(observed, a.Labels); !present {
+		if _, present := rules.FindAlert(observed, a.Labels); !present {
 			gone = append(gone, a.Labels)
 		}
 	}
 	for _, a := range observed {
-		i, known := shard.FindAlert(before, a.Labels)
+		i, known := rules.FindAlert(before, a.Labels)
 		a.Since = now
 		switch {
 		case known && before[i].Firing:
@@ -142,11 +142,11 @@ func Transition(before, observed []shard.Alert, now logtypes.Time, hold time.Dur
 	return set, gone
 }
 
-func sortedPositions(positions map[logtypes.Shard]logtypes.Position) []shard.ShardPosition {
-	sorted := make([]shard.ShardPosition, 0, len(positions))
+func sortedPositions(positions map[logtypes.Shard]logtypes.Position) []rules.ShardPosition {
+	sorted := make([]rules.ShardPosition, 0, len(positions))
 	for s, p := range positions {
-		sorted = append(sorted, shard.ShardPosition{Shard: s, Position: p})
+		sorted = append(sorted, rules.ShardPosition{Shard: s, Position: p})
 	}
-	slices.SortFunc(sorted, func(a, b shard.ShardPosition) int { return cmp.Compare(a.Shard, b.Shard) })
+	slices.SortFunc(sorted, func(a, b rules.ShardPosition) int { return cmp.Compare(a.Shard, b.Shard) })
 	return sorted
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/quota"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -63,7 +63,7 @@ func (c *alertTest) Run(ctx context.Context) error {
 // pastAnswer is the alerts that a rule would have seen at one time, or why it would have been unknown.
 type pastAnswer struct {
 	now      time.Time
-	alerts   []shard.Alert
+	alerts   []rules.Alert
 	unknown  error
 	warnings []string
 }
@@ -117,7 +117,7 @@ func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule clien
 	return nil
 }
 
-func observe(answer *client.Answer, keys *sql.GroupingKeys, labels map[string]string) ([]shard.Alert, error) {
+func observe(answer *client.Answer, keys *sql.GroupingKeys, labels map[string]string) ([]rules.Alert, error) {
 	if err := sql.RuleRefusal(answer.Warnings); err != nil {
 		return nil, err
 	}
@@ -156,7 +156,7 @@ func valueOf(cell any, columnType string) value.Value {
 
 // replayAnswers returns the changes that a rule would have recorded.
 func replayAnswers(answers []pastAnswer, hold time.Duration) (changes []client.Change) {
-	var alerts []shard.Alert
+	var alerts []rules.Alert
 	var unknown bool
 	for _, past := range answers {
 		if past.unknown != nil {
@@ -169,7 +169,7 @@ func replayAnswers(answers []pastAnswer, hold time.Duration) (changes []client.C
 		if unknown {
 			changes = append(changes, client.Change{Now: past.now, State: "known"})
 		}
-		var evaluation shard.Evaluation
+		var evaluation rules.Evaluation
 		evaluation.Set, evaluation.Gone = alert.Transition(alerts, past.alerts, logtypes.TimeOf(past.now), hold, unknown)
 		after, made, _ := evaluation.ApplyTo(alerts)
 		for _, m := range made {

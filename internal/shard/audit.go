@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -61,7 +62,7 @@ func (m *Machine) audit(id DatasetID, entry AuditEntry) {
 		return
 	}
 	if m.audits[id] == nil {
-		put(&m.audits, id, &auditTrail{})
+		lazymap.Put(&m.audits, id, &auditTrail{})
 	}
 	trail := m.audits[id]
 	entries, limit := &trail.others, maxAuditedOthers

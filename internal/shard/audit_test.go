@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -65,11 +66,11 @@ func TestStoredHistoryOfErasedLabels(t *testing.T) {
 		e.KeepUndelivered = true
 		h.add(h.shard, Applied, e)
 	}
-	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: 2})
-	erase := &EraseLabels{Rule: h.id, Changes: []ErasedChange{{0, "x"}, {2, "x"}, {3, "x"}, {4, "x"}}, Within: time.Hour}
+	h.add(h.shard, Applied, &rules.Delivered{Rule: h.id, Address: hook, Seq: 2})
+	erase := &rules.EraseLabels{Rule: h.id, Changes: []rules.ErasedChange{{Seq: 0, Labels: "x"}, {Seq: 2, Labels: "x"}, {Seq: 3, Labels: "x"}, {Seq: 4, Labels: "x"}}, Within: time.Hour}
 	h.add(h.shard, Applied, erase)
 	h.wantChanges("1 firing kept, 2 firing x, 3 resolved secret")
-	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: 3})
+	h.add(h.shard, Applied, &rules.Delivered{Rule: h.id, Address: hook, Seq: 3})
 	h.add(h.shard, Applied, erase)
 	h.wantChanges("1 firing kept, 2 firing x, 3 resolved x")
 	machine := h.machines[h.shard]
@@ -77,14 +78,14 @@ func TestStoredHistoryOfErasedLabels(t *testing.T) {
 	if through != h.last || within != time.Hour/10 || bytes.Contains(machine.Snapshot(nil), []byte("secret")) {
 		t.Errorf("the log is obsolete through %d of %d within %v, with the state %q", through, h.last, within, machine.Snapshot(nil))
 	}
-	h.add(h.shard, Stale, &EraseLabels{Rule: RuleID{Tenant: 8}, Within: time.Hour})
+	h.add(h.shard, Stale, &rules.EraseLabels{Rule: rules.ID{Tenant: 8}, Within: time.Hour})
 	h.add(h.shard, Applied, &Mark{})
 	fixture.Lines(t, "labels.history", h.lines)
 	h.pinState("labels", h.shard)
 
 	restored := NewMachine(h.layout, h.shard)
 	err := restored.Restore(machine.Snapshot(nil))
-	if err != nil || restored.tenants[7].ruleBytes != machine.tenants[7].ruleBytes {
+	if err != nil || ruleBytes(restored) != ruleBytes(machine) {
 		t.Errorf("a replica that starts from a snapshot counts other bytes, and would give other verdicts (%v)", err)
 	}
 }
@@ -96,7 +97,7 @@ func TestUndeliveredChangesAreBoundedAndKept(t *testing.T) {
 		e := h.evaluation(fire, gone)
 		e.MaxBytes, e.KeepUndelivered = limit, true
 		h.last++
-		stored, _ := h.machines[h.shard].Apply(h.last, h.now, Encode(e))
+		stored, _ := h.machines[h.shard].Apply(h.last, h.now, Encode(&RuleRecord{Change: e}))
 		verdict, _ := DecodeVerdict(stored)
 		return verdict.Outcome
 	}
@@ -105,12 +106,12 @@ func TestUndeliveredChangesAreBoundedAndKept(t *testing.T) {
 			t.Fatalf("at %d bytes, an alert cannot resolve or the limit is passed", h.read().StateBytes)
 		}
 	}
-	h.add(h.shard, Applied, &Evaluation{Rule: h.id, Version: h.read().Rule.Version, Now: h.now, Deadline: h.now.Add(time.Minute), Error: "full"})
+	h.add(h.shard, Applied, &rules.Evaluation{Rule: h.id, Version: h.read().Rule.Version, Now: h.now, Deadline: h.now.Add(time.Minute), Error: "full"})
 	if evaluate("", "") != OverQuota {
 		t.Error("the rule can turn known and unknown without end")
 	}
 	full := h.read()
-	if full.Changes[0].First != 1 || full.Rule.Seq < 2*HistoryLength {
+	if full.Changes[0].First != 1 || full.Rule.Seq < 2*rules.HistoryLength {
 		t.Errorf("of %d changes, those from %d are kept", full.Rule.Seq, full.Changes[0].First)
 	}
 
@@ -120,7 +121,7 @@ func TestUndeliveredChangesAreBoundedAndKept(t *testing.T) {
 		t.Error("a dead receiver has silenced another rule")
 	}
 	h.id = full.Rule.ID
-	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: full.Rule.Seq})
+	h.add(h.shard, Applied, &rules.Delivered{Rule: h.id, Address: hook, Seq: full.Rule.Seq})
 	if evaluate("a", "") != Applied {
 		t.Error("the rule stays refused after its backlog was taken")
 	}

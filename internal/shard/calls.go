@@ -22,9 +22,7 @@ func CallOf(record Record) *Call {
 		return &r.Call
 	case *NoteCall:
 		return &r.Call
-	case *PutRule:
-		return &r.Call
-	case *PutDashboard:
+	case *RuleRecord:
 		return &r.Call
 	case *ForgetSource:
 		return &r.Call

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -44,8 +45,8 @@ func TestStoredHistoryOfLateTries(t *testing.T) {
 	h.add(second, KeyConflict, data(3, keyIn(1), 10*time.Second))
 	h.add(home, Applied, &Settle{Dataset: id, Version: 1})
 	h.add(home, Applied, &Expire{Dataset: id, KeepFields: true})
-	h.add(home, Applied, &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}", Call: NewCall(h.dated(0), 7, "dashboard", "d", "", "")})
-	h.add(home, Late, &PutRule{Rule: RuleID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}", Call: NewCall(h.dated(time.Hour), 7, "rule", "r", "", "")})
+	h.add(home, Applied, &RuleRecord{Change: &rules.PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}"}, Call: NewCall(h.dated(0), 7, "dashboard", "d", "", "")})
+	h.add(home, Late, &RuleRecord{Change: &rules.PutRule{Rule: rules.ID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}"}, Call: NewCall(h.dated(time.Hour), 7, "rule", "r", "", "")})
 	h.add(home, Late, &Delete{Dataset: id, Where: "true", Key: KeyOf("late"), KeyWindow: window, Call: NewCall(h.dated(time.Hour), 7, "delete", "", "", "")})
 
 	settings.Version, settings.LastDrop, settings.Dropping, settings.DroppedBy = 2, 2, true, "token"
@@ -75,10 +76,10 @@ func TestStoredHistoryOfOvertakenCalls(t *testing.T) {
 			return &Delete{Dataset: id, Where: "true", Key: KeyOf("k"), KeyWindow: window, Call: call}
 		},
 		func(call Call) Record {
-			return &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}", Call: call}
+			return &RuleRecord{Change: &rules.PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}"}, Call: call}
 		},
 		func(call Call) Record {
-			return &PutRule{Rule: RuleID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}", Call: call}
+			return &RuleRecord{Change: &rules.PutRule{Rule: rules.ID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}"}, Call: call}
 		},
 	} {
 		h.add(home, Applied, &NoteCall{Call: NewCall(h.dated(-time.Hour), 7, fmt.Sprint(kind), "", "", "")})
@@ -117,10 +118,10 @@ func TestStoredHistoryOfTwins(t *testing.T) {
 			return &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1}, Width: 1, Call: call}
 		},
 		func(call Call) Record {
-			return &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}", Call: call}
+			return &RuleRecord{Change: &rules.PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}"}, Call: call}
 		},
 		func(call Call) Record {
-			return &PutRule{Rule: RuleID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}", Call: call}
+			return &RuleRecord{Change: &rules.PutRule{Rule: rules.ID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}"}, Call: call}
 		},
 	} {
 		date, before := h.dated(-time.Minute), h.last
@@ -147,9 +148,11 @@ func TestStoredHistoryOfWaits(t *testing.T) {
 		if document != "a" {
 			call.Earliest, call.Latest, call.Waited = date.Earliest.Add(time.Second), date.Latest.Add(time.Second), time.Second
 		}
-		h.add(home, Applied, &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: document, Call: call})
+		h.add(home, Applied, &RuleRecord{Change: &rules.PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: document}, Call: call})
 	}
-	if got := h.machines[home].tenant(7).dashboards["d"].Document; got != "c" {
+	dashboard := rules.AskDashboards{Tenant: 7, Name: "d"}
+	h.machines[home].rules.Answer(&dashboard)
+	if got := dashboard.Document; got != "c" {
 		t.Errorf("the dashboard is %q", got)
 	}
 	h.pinState("waits", home)
@@ -166,7 +169,7 @@ func TestStoredHistoryOfAConfirmation(t *testing.T) {
 	}
 	h.add(home, Applied, &NoteCall{Call: call("a")})
 	before := h.last
-	h.add(home, Applied, &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "b", Call: call("b")})
+	h.add(home, Applied, &RuleRecord{Change: &rules.PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "b"}, Call: call("b")})
 	h.add(home, Stale, &NoteCall{Call: call("b"), Confirms: before})
 	h.add(home, Applied, &NoteCall{Call: call("b"), Confirms: h.last})
 	h.pinState("confirmation", home)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -73,8 +74,8 @@ func TestStoredHistoryOfWholeHashes(t *testing.T) {
 	h.add(home, Applied, erase("new", body, true))
 	h.add(home, Applied, &NoteCall{Call: oldCall})
 	h.add(home, Applied, &NoteCall{Call: call("new", asked)})
-	h.add(home, Applied, &PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}", Call: call("dashboard", "{}")})
-	h.add(home, Applied, &PutRule{Rule: RuleID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}", Call: call("rule", "{}")})
+	h.add(home, Applied, &RuleRecord{Change: &rules.PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}"}, Call: call("dashboard", "{}")})
+	h.add(home, Applied, &RuleRecord{Change: &rules.PutRule{Rule: rules.ID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}"}, Call: call("rule", "{}")})
 	h.add(home, Applied, &Mark{})
 	h.pinState("whole-hashes", home)
 	receipts := h.machines[home].memories[id].batches.All()

@@ -7,21 +7,22 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
 func TestStoredHistoryOfWatches(t *testing.T) {
 	h := newRuleHistory(t, hook, otherHook)
 	until := h.now.Add(time.Hour)
-	h.add(h.shard, Applied, &Watch{Rule: h.id, Address: hook, Until: until})
-	h.add(h.shard, Applied, &Watch{Rule: h.id, Address: hook, Until: until - 1})
+	h.add(h.shard, Applied, &rules.Watch{Rule: h.id, Address: hook, Until: until})
+	h.add(h.shard, Applied, &rules.Watch{Rule: h.id, Address: hook, Until: until - 1})
 	h.add(h.shard, Applied, h.evaluation("a", ""))
-	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: 1})
+	h.add(h.shard, Applied, &rules.Delivered{Rule: h.id, Address: hook, Seq: 1})
 
 	// A target that is only watched holds nothing back, and is as new if it returns.
 	h.put(Applied, "v2", otherHook)
 	h.add(h.shard, Applied, h.evaluation("b", "a"))
-	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: otherHook, Seq: 3})
+	h.add(h.shard, Applied, &rules.Delivered{Rule: h.id, Address: otherHook, Seq: 3})
 	if rule := h.read().Rule; rule.TakenByAll() != 3 || !rule.Targets[0].OnlyOwedRepeats() {
 		t.Errorf("the targets are %+v", rule.Targets)
 	}
@@ -32,17 +33,17 @@ func TestStoredHistoryOfWatches(t *testing.T) {
 
 	// A deleted rule keeps the address, which counts against the quota, and no labels.
 	h.put(Applied, "")
-	h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: hook, Seq: 4})
+	h.add(h.shard, Applied, &rules.Delivered{Rule: h.id, Address: hook, Seq: 4})
 	h.wantChanges("")
-	if q := h.read(); q.Rule == nil || len(q.Rule.Alerts) > 0 || q.Usage != (RuleUsage{}) || q.StateBytes == 0 {
+	if q := h.read(); q.Rule == nil || len(q.Rule.Alerts) > 0 || q.Usage != (rules.Usage{}) || q.StateBytes == 0 {
 		t.Errorf("the deleted rule is %+v", q)
 	}
 	h.add(h.shard, Applied, &Mark{})
 	h.pinState("watches", h.shard)
-	h.add(h.shard, Stale, &Watch{Rule: h.id, Address: hook, Until: until - 1, Release: true})
-	h.add(h.shard, Stale, &Watch{Rule: h.id, Address: otherHook, Until: until})
-	h.add(h.shard, Applied, &Watch{Rule: h.id, Address: hook, Until: until, Release: true})
-	h.add(h.shard, Stale, &Watch{Rule: h.id, Address: hook, Until: until})
+	h.add(h.shard, Stale, &rules.Watch{Rule: h.id, Address: hook, Until: until - 1, Release: true})
+	h.add(h.shard, Stale, &rules.Watch{Rule: h.id, Address: otherHook, Until: until})
+	h.add(h.shard, Applied, &rules.Watch{Rule: h.id, Address: hook, Until: until, Release: true})
+	h.add(h.shard, Stale, &rules.Watch{Rule: h.id, Address: hook, Until: until})
 	if q := h.read(); q.Rule != nil || q.StateBytes != 0 {
 		t.Errorf("the rule has left %+v behind", q)
 	}
@@ -52,20 +53,21 @@ func TestStoredHistoryOfWatches(t *testing.T) {
 func TestWatchedTargetsDoNotPushOutOneThatIsOwedChanges(t *testing.T) {
 	h := newRuleHistory(t, hook)
 	h.add(h.shard, Applied, h.evaluation("a", ""))
+	const maxTargets = 64
 	for i := range 2 * maxTargets {
-		address := Address{"alertmanager", fmt.Sprint("http://", i)}
+		address := rules.Address{Type: "alertmanager", URL: fmt.Sprint("http://", i)}
 		h.put(Applied, address.URL, address)
-		h.add(h.shard, Applied, &Watch{Rule: h.id, Address: address, Until: h.now.Add(time.Hour)})
+		h.add(h.shard, Applied, &rules.Watch{Rule: h.id, Address: address, Until: h.now.Add(time.Hour)})
 	}
 	if targets := h.read().Rule.Targets; len(targets) != maxTargets || targets[0].Address != hook {
 		t.Errorf("the targets are %+v", targets)
 	}
 }
 
-func (h ruleHistory) wantEnds(address Address, want string) {
+func (h ruleHistory) wantEnds(address rules.Address, want string) {
 	h.t.Helper()
-	q := &AskEnds{ID: h.id, Address: address}
-	q.answer(h.machines[h.shard])
+	q := &rules.AskEnds{ID: h.id, Address: address}
+	h.machines[h.shard].rules.Answer(q)
 	var got []string
 	for _, e := range q.Ends {
 		got = append(got, fmt.Sprintf("%d %v %s after %v", e.Seq, e.State, e.Labels, time.Duration(e.Now-e.Start)))
@@ -82,14 +84,14 @@ func TestStoredHistoryOfEnds(t *testing.T) {
 		e.WithStarts = true
 		h.add(h.shard, Applied, e)
 	}
-	take := func(address Address, seq uint64) (until logtypes.Time) {
-		h.add(h.shard, Applied, &Delivered{Rule: h.id, Address: address, Seq: seq, RepeatFor: time.Hour, Now: h.now})
+	take := func(address rules.Address, seq uint64) (until logtypes.Time) {
+		h.add(h.shard, Applied, &rules.Delivered{Rule: h.id, Address: address, Seq: seq, RepeatFor: time.Hour, Now: h.now})
 		return h.now.Add(time.Hour)
 	}
 	evaluate("a b", "")
 	evaluate("", "a b")
 	evaluate("a", "")
-	h.add(h.shard, Applied, &Evaluation{Rule: h.id, Version: h.last, Now: h.now, Deadline: h.now.Add(time.Minute), Error: "down", Labels: "a"})
+	h.add(h.shard, Applied, &rules.Evaluation{Rule: h.id, Version: h.last, Now: h.now, Deadline: h.now.Add(time.Minute), Error: "down", Labels: "a"})
 	evaluate("", "a")
 	h.wantEnds(hook, "")
 
@@ -98,23 +100,23 @@ func TestStoredHistoryOfEnds(t *testing.T) {
 	h.wantEnds(hook, "4 resolved b after 1s, 7 known a after 1s, 8 resolved a after 2s")
 	take(otherHook, 3)
 	h.wantEnds(otherHook, "8 resolved a after 2s")
-	h.add(h.shard, Applied, &ForgetEnds{h.id, first - 1})
+	h.add(h.shard, Applied, &rules.ForgetEnds{Rule: h.id, Now: first - 1})
 	h.wantEnds(hook, "4 resolved b after 1s, 7 known a after 1s, 8 resolved a after 2s")
-	h.add(h.shard, Applied, &ForgetEnds{h.id, first})
+	h.add(h.shard, Applied, &rules.ForgetEnds{Rule: h.id, Now: first})
 	h.wantEnds(hook, "")
 	h.wantEnds(otherHook, "8 resolved a after 2s")
 
 	// A deleted rule keeps only its ends, which count against the quota.
 	evaluate("c", "")
-	h.add(h.shard, Applied, &PutRule{Rule: h.id, TenantName: "acme", Seen: h.last, WithStarts: true})
+	h.add(h.shard, Applied, &rules.PutRule{Rule: h.id, TenantName: "acme", Seen: h.last, WithStarts: true})
 	take(hook, 10)
 	h.add(h.shard, Applied, &Mark{})
 	h.pinState("ends", h.shard)
 	last := take(otherHook, 10)
 	h.wantChanges("")
 	h.wantEnds(hook, "10 resolved c after 2s")
-	h.add(h.shard, Applied, &ForgetEnds{h.id, last})
-	h.add(h.shard, Stale, &ForgetEnds{h.id, last})
+	h.add(h.shard, Applied, &rules.ForgetEnds{Rule: h.id, Now: last})
+	h.add(h.shard, Stale, &rules.ForgetEnds{Rule: h.id, Now: last})
 	if q := h.read(); q.Rule != nil || q.StateBytes != 0 {
 		t.Errorf("the rule has left %+v behind", q)
 	}

@@ -96,10 +96,7 @@ func (c *Catalog) noteTextDropped() {
 // They count only up to the floor, so that they never keep the log waiting for a trim.
 func (m *Machine) Obsolete() (through logtypes.Position, within time.Duration) {
 	c := m.catalog
-	through = c.textDropped
-	for _, t := range m.tenants {
-		through = max(through, min(t.removed, c.Floor))
-	}
+	through = max(c.textDropped, min(m.rules.LastRemoval(), c.Floor))
 	return through, cmp.Or(c.textBound, DefaultEraseWithin) / 10
 }
 

@@ -25,7 +25,7 @@ func open[T any](b []byte) (m T, body []byte, err error) {
 	if b[0] != formatVersion || kinds[b[1]].blank == nil {
 		return m, nil, fmt.Errorf("version %d, kind %d: %w", b[0], b[1], ErrTooNew)
 	}
-	m, ok := kinds[b[1]].blank().(T)
+	m, ok := wrapped(kinds[b[1]].blank()).(T)
 	if !ok {
 		return m, nil, wire.ErrMalformed
 	}

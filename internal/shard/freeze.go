@@ -16,11 +16,8 @@ func (m *Machine) SnapshotBytes() int {
 	for _, d := range m.catalog.datasets {
 		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields) + sourceBytes*len(d.sources.byKey)
 	}
-	for _, t := range m.tenants {
-		bytes += int(t.ruleBytes)
-		for name, d := range t.dashboards {
-			bytes += len(name) + len(d.Document)
-		}
+	for _, size := range m.rules.Sizes {
+		bytes += int(size.Rules + size.Dashboards)
 	}
 	return bytes
 }

@@ -12,6 +12,9 @@ import (
 // Two more spa shards, and the model checks those: at most one shard accepts a key, and it has
 // every receipt for that key; and every live block lies in its dataset's read set.
 func (m *Machine) CheckInvariants() error {
+	if err := m.rules.CheckInvariants(); err != nil {
+		return err
+	}
 	c := m.catalog
 	if broken := cmp.Or(c.brokenInvariant(), m.brokenRollbackInvariant()); broken != "" {
 		return fmt.Errorf("shard %d breaks the invariant that %s", c.shard, broken)

@@ -4,6 +4,7 @@ import (
 	"reflect"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // A kind is the second byte of a record or a question. Records have those below 128.
@@ -32,14 +33,14 @@ var kinds = [256]kindInfo{
 	19: record[Collected](logtypes.Reclaims),
 	20: record[Reexpire](logtypes.Removes),
 	21: record[Hasten](logtypes.Removes),
-	22: record[PutRule](logtypes.Adds),
-	23: record[Evaluation](logtypes.Adds),
-	24: record[Delivered](logtypes.Adds),
-	25: record[PutDashboard](logtypes.Adds),
-	26: record[PurgeTenant](logtypes.Removes),
+	22: record[rules.PutRule](logtypes.Adds),
+	23: record[rules.Evaluation](logtypes.Adds),
+	24: record[rules.Delivered](logtypes.Adds),
+	25: record[rules.PutDashboard](logtypes.Adds),
+	26: record[rules.PurgeTenant](logtypes.Removes),
 	27: record[Announce](logtypes.Adds),
 	28: record[Searched](logtypes.Adds),
-	29: record[EraseLabels](logtypes.Adds),
+	29: record[rules.EraseLabels](logtypes.Adds),
 	30: record[Suspend](logtypes.Reclaims),
 	31: record[Reconcile](logtypes.Reclaims),
 	32: record[Resume](logtypes.Reclaims),
@@ -49,7 +50,7 @@ var kinds = [256]kindInfo{
 	36: record[NoteCall](logtypes.Removes),
 	37: record[RequireList](logtypes.Reclaims), // a blob node must be replaceable on full disks too
 	38: record[Spare](logtypes.Reclaims),
-	39: record[Watch](logtypes.Adds),
+	39: record[rules.Watch](logtypes.Adds),
 	40: record[Cleared](logtypes.Adds),
 	41: record[AbortKey](logtypes.Adds),
 	42: record[BeginEpoch](logtypes.Reclaims),
@@ -64,7 +65,7 @@ var kinds = [256]kindInfo{
 	61: record[ExpireSources](logtypes.Removes),
 	62: record[ReconcileSources](logtypes.Reclaims),
 
-	52: record[ForgetEnds](logtypes.Removes),
+	52: record[rules.ForgetEnds](logtypes.Removes),
 	53: record[ForgetFields](logtypes.Reclaims),
 
 	128: question[AskMetadata](),
@@ -78,9 +79,9 @@ var kinds = [256]kindInfo{
 	136: question[AskDelete](),
 	137: question[AskUnerased](),
 	138: question[AskDeleteLoad](),
-	139: question[AskRules](),
-	140: question[AskRule](),
-	141: question[AskDashboards](),
+	139: question[rules.AskRules](),
+	140: question[rules.AskRule](),
+	141: question[rules.AskDashboards](),
 	142: question[AskSearch](),
 	143: question[AskSnapshot](),
 	144: question[AskAudit](),
@@ -96,7 +97,7 @@ var kinds = [256]kindInfo{
 	175: question[AskService](),
 	182: question[AskSource](),
 	183: question[AskSources](),
-	178: question[AskEnds](),
+	178: question[rules.AskEnds](),
 	192: question[AskHoldings](),
 	193: question[AskReceipt](),
 	194: question[AskLacking](),
@@ -128,7 +129,7 @@ var kindByType = func() map[reflect.Type]kind {
 }()
 
 func kindOf(message any) kind {
-	k, ok := kindByType[reflect.TypeOf(message)]
+	k, ok := kindByType[reflect.TypeOf(unwrapped(message))]
 	if !ok {
 		panic("shard: " + reflect.TypeOf(message).String() + " is not in the table of kinds")
 	}

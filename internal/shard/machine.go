@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // maxMarks is how many recent marks can still become checkpoints.
@@ -21,8 +22,8 @@ type Machine struct {
 	// era, void ones too: a writer that was told no has gone again elsewhere.
 	uploads map[BlobID]firstVerdict
 	marks   []Checkpoint // without blobs
-	// tenants has the rules and dashboards of those whose directory this is.
-	tenants map[TenantID]*tenantState
+	// rules has the alert rules and dashboards of the tenants whose directory this is.
+	rules rules.Machine
 	// audits has the trails of the datasets whose home this is.
 	audits map[DatasetID]*auditTrail
 	calls  idempotency.Calls
@@ -138,10 +139,8 @@ func (m *Machine) judge(record Record) Verdict {
 		return m.configure(r)
 	case *NoteCall:
 		return m.noteCall(r)
-	case *PutRule:
-		return m.judgeCall(&r.Call, func() Verdict { return m.define(r) })
-	case *PutDashboard:
-		return m.judgeCall(&r.Call, func() Verdict { return m.define(r) })
+	case *RuleRecord:
+		return m.judgeRuleRecord(r)
 	case *Open:
 		if r.awaited(c.lookup(r.Dataset)) {
 			m.memory(r.Dataset).takeOver(r, c.Time)
@@ -181,8 +180,6 @@ func (m *Machine) judge(record Record) Verdict {
 		if m.marks[i].Digest != r.Digest {
 			return void(WrongDigest)
 		}
-	case tenantRecord:
-		return m.define(r)
 	case roundRecord:
 		if outcome := r.judgeRound(m); outcome != Applied {
 			return void(outcome)
@@ -193,13 +190,6 @@ func (m *Machine) judge(record Record) Verdict {
 		defer m.sweep()
 	}
 	return record.apply(c)
-}
-
-func (m *Machine) define(r tenantRecord) Verdict {
-	if outcome := r.judge(m); outcome != Applied {
-		return void(outcome)
-	}
-	return r.(Record).apply(m.catalog)
 }
 
 // sweep forgets what has aged out, also in datasets that have gone quiet.

@@ -25,8 +25,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
-// TenantID is given out by the control log and never reused.
-type TenantID uint64
+// TenantID names a tenant.
+type TenantID = logtypes.TenantID
 
 // DatasetID names a dataset across the cluster.
 type DatasetID struct {

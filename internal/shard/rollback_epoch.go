@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
@@ -133,7 +134,7 @@ func (r *NoteRemoval) judgeRound(m *Machine) Outcome {
 	if !m.guard.Active || r.Epoch != m.guard.Epoch || m.catalog.lookup(r.Dataset).Exists {
 		return Stale
 	}
-	put(&m.removedInAbsence, r.Dataset, m.catalog.Position)
+	lazymap.Put(&m.removedInAbsence, r.Dataset, m.catalog.Position)
 	return Applied
 }
 

@@ -136,18 +136,5 @@ func (m *Machine) Rewind(now logtypes.Time) {
 			}
 		}
 	}
-	for _, t := range m.tenants {
-		for _, rule := range t.rules {
-			back(&rule.DefinedAt, &rule.Now)
-			for i := range rule.Targets {
-				rule.Targets[i].RepeatUntil = min(rule.Targets[i].RepeatUntil, now.Add(longestRepeat))
-			}
-			for i := range rule.ends {
-				rule.ends[i].Until = min(rule.ends[i].Until, now.Add(longestRepeat))
-			}
-			for i := range rule.Alerts {
-				back(&rule.Alerts[i].Since)
-			}
-		}
-	}
+	m.rules.Rewind(now, back)
 }

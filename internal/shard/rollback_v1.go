@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -143,7 +144,7 @@ func (r *Cleared) judgeRound(m *Machine) Outcome {
 	}
 	s.cleared.Blobs = blobs[:min(len(blobs), maxCleared)]
 	for id, through := range r.Through {
-		put(&s.cleared.Through, id, max(s.cleared.Through[id], through))
+		lazymap.Put(&s.cleared.Through, id, max(s.cleared.Through[id], through))
 	}
 	if len(blobs) == 0 {
 		m.noteErasure()

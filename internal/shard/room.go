@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // Quotas are each one tenant's, and their sum may be more than a node can hold. So a log node
@@ -224,8 +225,8 @@ func (m *Machine) noteApplied(record Record, bytes int) {
 		return
 	}
 	e.uncounted, e.appliedAt = e.uncounted+bytes, time.Now()
-	switch record.(type) {
-	case *Release, *Collected, *Drop, *Purge, *PurgeTenant, *PutRule, *PutDashboard:
+	switch unwrapped(record).(type) {
+	case *Release, *Collected, *Drop, *Purge, *rules.PurgeTenant, *rules.PutRule, *rules.PutDashboard:
 	default:
 		if e.uncounted < recountBytes && m.catalog.Time < e.countedAt.Add(recountEvery) {
 			return
@@ -276,13 +277,9 @@ func (m *Machine) recount() {
 		count(id.Tenant, StockKeys, sourceBytes*int64(len(d.sources.byKey)))
 		count(id.Tenant, StockDeletes, d.unerasedBytes(max(m.catalog.layout.Span(d.Route.To), 1)))
 	}
-	for id, t := range m.tenants {
-		count(id, StockRules, int64(t.ruleBytes))
-		var dashboardBytes int
-		for name, d := range t.dashboards {
-			dashboardBytes += itemBytes + len(name) + len(d.Document)
-		}
-		count(id, StockDashboards, int64(dashboardBytes))
+	for id, size := range m.rules.Sizes {
+		count(id, StockRules, size.Rules)
+		count(id, StockDashboards, size.Dashboards)
 	}
 	var keysLapse time.Time
 	if window > 0 {

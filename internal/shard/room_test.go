@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // RE1. Each tenant in turn takes all that it may.
@@ -35,7 +36,7 @@ func TestALedgerFollowsItsMachines(t *testing.T) {
 	held := func() int64 { return ledger.share(1, StockDashboards).Own }
 	m, plain := ledger.NewMachine(layout, 0), NewMachine(layout, 0)
 	for _, m := range []*Machine{m, plain} {
-		if _, err := m.Apply(1, 1, Encode(&PutDashboard{Tenant: 1, Name: "d", Document: strings.Repeat("x", 1000)})); err != nil {
+		if _, err := m.Apply(1, 1, Encode(&RuleRecord{Change: &rules.PutDashboard{Tenant: 1, Name: "d", Document: strings.Repeat("x", 1000)}})); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -72,8 +73,8 @@ func TestALoneTenantsDefinitionsAreHeldToTheNodesBudget(t *testing.T) {
 		if 5*kept*size > budget*5/8 {
 			t.Fatalf("%d KiB of dashboards were let in", kept*size>>10)
 		}
-		put := &PutDashboard{Tenant: 1, Name: fmt.Sprint("d", kept), Document: strings.Repeat("x", size)}
-		if _, err := m.Apply(logtypes.Position(kept+1), 1, Encode(put)); err != nil {
+		put := &rules.PutDashboard{Tenant: 1, Name: fmt.Sprint("d", kept), Document: strings.Repeat("x", size)}
+		if _, err := m.Apply(logtypes.Position(kept+1), 1, Encode(&RuleRecord{Change: put})); err != nil {
 			t.Fatal(err)
 		}
 	}

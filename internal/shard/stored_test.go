@@ -61,7 +61,7 @@ func (h *storedHistory) add(s logtypes.Shard, want Outcome, r Record) Verdict {
 
 // kindName is as the fixtures have it.
 func kindName(r any) string {
-	return strings.Replace(reflect.TypeOf(r).Elem().Name(), "AbortKey", "Forgo", 1)
+	return strings.Replace(reflect.TypeOf(unwrapped(r)).Elem().Name(), "AbortKey", "Forgo", 1)
 }
 
 func (h *storedHistory) upload(n byte, from, to time.Duration) Upload {
@@ -182,7 +182,7 @@ func TestEveryKindOfRecordIsInAStoredHistory(t *testing.T) {
 		if blank == nil {
 			continue
 		}
-		record, isRecord := blank().(Record)
+		record, isRecord := wrapped(blank()).(Record)
 		if isRecord && !stored[kindName(record)] {
 			t.Errorf("no stored history has a %s record: add one, as in TestStoredHistoryOfVersion1", kindName(record))
 		}

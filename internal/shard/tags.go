@@ -3,6 +3,7 @@ package shard
 import "github.com/lanternwatch/shardlog/internal/base/codec"
 
 // The tags of all sections: see docs/formats/shard.md. They are stored, so a number is never reused.
+// Package rules has 17, 100 and 101.
 const (
 	tagDatasets           codec.Tag = 1
 	tagEraseWithin        codec.Tag = 2
@@ -20,7 +21,6 @@ const (
 	tagAnnouncement       codec.Tag = 14
 	tagCaller             codec.Tag = 15
 	tagAudits             codec.Tag = 16
-	tagKeepUndelivered    codec.Tag = 17
 	tagReconciliation     codec.Tag = 18
 	tagSlices             codec.Tag = 19
 	tagCursor             codec.Tag = 20
@@ -62,8 +62,6 @@ const (
 	tagKeepsEqual         codec.Tag = 92
 	tagSources            codec.Tag = 110
 
-	tagWithStarts    codec.Tag = 100
-	tagRepeatFor     codec.Tag = 101
 	tagKeepRetired   codec.Tag = 102
 	tagDoubtedFields codec.Tag = 103
 )

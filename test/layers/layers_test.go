@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"log", "blob"},
 	{"relational", "eventfile", "filesource"},
 	{"shard", "engine", "event"},
-	{"sql", "block", "exact", "sketch", "quota"},
+	{"sql", "block", "exact", "sketch", "quota", "rules"},
 	{"admit"},
 	{"clock", "flight", "pressure", "rpc", "certs", "disk", "cluster", "place"},
 	{"idempotency"},
@@ -49,7 +49,7 @@ var innerLayers = map[string][][]string{
 	"base": {
 		{"apierr", "codec", "elastic", "value"},
 		{"numeric"},
-		{"beat", "crc32c", "duration", "grow", "intern", "login", "logtypes", "simtime", "version", "wire", "words"},
+		{"beat", "crc32c", "duration", "grow", "intern", "lazymap", "login", "logtypes", "simtime", "version", "wire", "words"},
 	},
 }
 
@@ -64,7 +64,7 @@ func innerLayerOf(pkg string) (layer int, listed bool) {
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
+var pure = []string{"shard", "rules", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")

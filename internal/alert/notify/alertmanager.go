@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 const (
@@ -68,7 +68,7 @@ func (m Message) postable(now time.Time) postableAlert {
 		Annotations: map[string]string{},
 	}
 	switch m.change.State {
-	case shard.Unknown, shard.Known, shard.Withdrawn:
+	case rules.Unknown, rules.Known, rules.Withdrawn:
 		a.Labels["alertname"], a.Labels["rule"] = unknownAlert, m.rule.ID.Name
 	}
 	if m.set.Error != "" {
@@ -101,8 +101,8 @@ func (m Message) postable(now time.Time) postableAlert {
 // WithoutSharedEnds leaves out the end of each alert that an Alertmanager can't tell from another that fires.
 // MarkAmbiguous keeps the alerts of one answer apart, but not those from before and after a rule's
 // columns were renamed, nor those that an earlier build began. Such an alert must fire for as long as any of them does.
-func WithoutSharedEnds(rule *shard.Rule, batch []Message) []Message {
-	isEnd := func(m Message) bool { return m.change.State == shard.Resolved }
+func WithoutSharedEnds(rule *rules.Rule, batch []Message) []Message {
+	isEnd := func(m Message) bool { return m.change.State == rules.Resolved }
 	if !slices.ContainsFunc(batch, isEnd) {
 		return batch
 	}
@@ -116,14 +116,14 @@ func WithoutSharedEnds(rule *shard.Rule, batch []Message) []Message {
 }
 
 // Ends describes those of some ends whose alerts do not fire now, as an Alertmanager tells them apart.
-func Ends(rule *shard.Rule, ends []shard.End, annotations string) []Message {
+func Ends(rule *rules.Rule, ends []rules.End, annotations string) []Message {
 	firing := map[string]bool{}
 	for _, m := range Active(rule, rule.Alerts, "") {
 		firing[m.identity()] = true
 	}
 	var messages []Message
 	for _, end := range ends {
-		m := Message{Seq: end.Seq, rule: rule, set: &shard.ChangeSet{Now: end.Now, Annotations: annotations}, change: end.Change}
+		m := Message{Seq: end.Seq, rule: rule, set: &rules.ChangeSet{Now: end.Now, Annotations: annotations}, change: end.Change}
 		if len(firing) == 0 || !firing[m.identity()] {
 			messages = append(messages, m)
 		}
@@ -133,7 +133,7 @@ func Ends(rule *shard.Rule, ends []shard.End, annotations string) []Message {
 
 // identity is what an Alertmanager tells alerts apart by.
 func (m Message) identity() string {
-	m.set, m.change.Values = new(shard.ChangeSet), "" // annotations are no part of it, and can be many
+	m.set, m.change.Values = new(rules.ChangeSet), "" // annotations are no part of it, and can be many
 	labels := m.postable(time.Time{}).Labels
 	maps.DeleteFunc(labels, func(_, value string) bool { return value == "" })
 	text, _ := json.Marshal(labels) // they are strings

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 func TestAnAlertmanagersBodyIsNeverHeldWholeAndItsNamesStayShort(t *testing.T) {
@@ -18,7 +18,7 @@ func TestAnAlertmanagersBodyIsNeverHeldWholeAndItsNamesStayShort(t *testing.T) {
 		annotations[string('一'+i)] = fmt.Sprint(i) // Each of these names becomes "_".
 	}
 	text, _ := json.Marshal(annotations)
-	messages := Active(new(shard.Rule), slices.Repeat([]shard.Alert{{Firing: true}}, alerts), string(text))
+	messages := Active(new(rules.Rule), slices.Repeat([]rules.Alert{{Firing: true}}, alerts), string(text))
 	body := &alertmanagerBody{ctx: t.Context(), messages: messages, now: time.Unix(1, 0)}
 	sent, err := io.ReadAll(body)
 	var got []postableAlert

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -88,7 +89,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 //
 // readAt is when the reading of the log that gave the batch began. A Lease counts from
 // then, and not from the call, so that no pause in between can make it last longer.
-func (c *Client) Send(ctx context.Context, to shard.Address, batch []Message, readAt time.Time) error {
+func (c *Client) Send(ctx context.Context, to rules.Address, batch []Message, readAt time.Time) error {
 	if c.Muted {
 		return nil
 	}
@@ -101,7 +102,7 @@ func (c *Client) Send(ctx context.Context, to shard.Address, batch []Message, re
 	case to.Type == Alertmanager:
 		target.Path, target.RawPath = strings.TrimSuffix(target.Path, "/")+"/api/v2/alerts", ""
 		body = func() io.Reader { return &alertmanagerBody{ctx: ctx, messages: batch, now: readAt} }
-	case batch[0].change.State == shard.Withdrawn:
+	case batch[0].change.State == rules.Withdrawn:
 		return nil // Webhooks hear "known" only with an answer.
 	default:
 		body = func() io.Reader { return bytes.NewReader(batch[0].JSON()) }

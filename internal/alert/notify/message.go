@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // The types of target.
@@ -26,13 +26,13 @@ type Message struct {
 	Seq      uint64
 	Recorded logtypes.Time
 
-	rule   *shard.Rule
-	set    *shard.ChangeSet
-	change shard.Change
+	rule   *rules.Rule
+	set    *rules.ChangeSet
+	change rules.Change
 }
 
 // Messages lists the changes in some of a rule's sets.
-func Messages(rule *shard.Rule, sets []shard.ChangeSet) []Message {
+func Messages(rule *rules.Rule, sets []rules.ChangeSet) []Message {
 	var messages []Message
 	for _, set := range sets {
 		for i, change := range set.Changes {
@@ -43,17 +43,17 @@ func Messages(rule *shard.Rule, sets []shard.ChangeSet) []Message {
 }
 
 // Active describes what fires now as if each alert had just fired, for an Alertmanager.
-func Active(rule *shard.Rule, alerts []shard.Alert, annotations string) []Message {
+func Active(rule *rules.Rule, alerts []rules.Alert, annotations string) []Message {
 	var messages []Message
 	for _, a := range alerts {
 		if a.Firing {
-			set := &shard.ChangeSet{Now: a.Since, Annotations: annotations}
-			messages = append(messages, Message{rule: rule, set: set, change: shard.Change{State: shard.Firing, Labels: a.Labels, Values: a.Values}})
+			set := &rules.ChangeSet{Now: a.Since, Annotations: annotations}
+			messages = append(messages, Message{rule: rule, set: set, change: rules.Change{State: rules.Firing, Labels: a.Labels, Values: a.Values}})
 		}
 	}
 	if rule.Error != "" {
-		set := &shard.ChangeSet{Annotations: annotations, Error: rule.Error}
-		messages = append(messages, Message{rule: rule, set: set, change: shard.Change{State: shard.Unknown, Labels: rule.UnknownLabels}})
+		set := &rules.ChangeSet{Annotations: annotations, Error: rule.Error}
+		messages = append(messages, Message{rule: rule, set: set, change: rules.Change{State: rules.Unknown, Labels: rule.UnknownLabels}})
 	}
 	return messages
 }
@@ -108,7 +108,7 @@ func (m Message) JSON() []byte {
 func object(text string) json.RawMessage { return json.RawMessage(cmp.Or(text, "{}")) }
 
 // PositionsByShard returns positions as answers have them.
-func PositionsByShard(positions []shard.ShardPosition) map[logtypes.Shard]logtypes.Position {
+func PositionsByShard(positions []rules.ShardPosition) map[logtypes.Shard]logtypes.Position {
 	byShard := make(map[logtypes.Shard]logtypes.Position, len(positions))
 	for _, p := range positions {
 		byShard[p.Shard] = p.Position

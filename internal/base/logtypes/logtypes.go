@@ -61,3 +61,6 @@ const (
 	// Reclaims is a record on the way to trimming the log and collecting blobs.
 	Reclaims
 )
+
+// TenantID is given out by the control log and never reused.
+type TenantID uint64

@@ -1,4 +1,4 @@
-package shard
+package rules
 
 import (
 	"cmp"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -17,24 +18,24 @@ const rulePageBytes = 1 << 20
 type AskRules struct {
 	After logtypes.Position
 	// Tenant, unless zero, leaves out the other tenants.
-	Tenant TenantID
+	Tenant logtypes.TenantID
 	// CountOnly leaves Rules and Remaining empty.
 	CountOnly bool
 
 	// Tenants are those that have had rules or dashboards here, and Count their rules.
-	Tenants []TenantID
+	Tenants []logtypes.TenantID
 	Count   uint64
 	// Rules were touched after After, and are ordered by Touched. If More is set, ask
 	// again after the last of them.
 	Rules []Rule
 	More  bool
 	// Remaining has all the rules' names for each tenant that may have lost one.
-	Remaining map[TenantID][]string
+	Remaining map[logtypes.TenantID][]string
 }
 
 // AskRule asks for one rule, and some of its changes.
 type AskRule struct {
-	ID RuleID
+	ID ID
 	// The changes are the first Limit of those above After that are still kept, or
 	// fewer if they are large.
 	After, Limit uint64
@@ -42,14 +43,14 @@ type AskRule struct {
 	// Rule is nil if there is none. It may be a deleted one.
 	Rule    *Rule
 	Changes []ChangeSet
-	Usage   RuleUsage
+	Usage   Usage
 	// StateBytes is what all the tenant's rules count against Evaluation.MaxBytes, deleted ones too.
 	StateBytes uint64
 }
 
 // AskDashboards asks for the list of a tenant's dashboards, or else for the one with a Name.
 type AskDashboards struct {
-	Tenant TenantID
+	Tenant logtypes.TenantID
 	Name   string
 
 	Listed   []ListedDashboard
@@ -77,7 +78,7 @@ func (q *AskRules) answer(m *Machine) {
 			continue
 		}
 		if t.removed > q.After {
-			put(&q.Remaining, id, slices.Sorted(maps.Keys(t.rules)))
+			lazymap.Put(&q.Remaining, id, slices.Sorted(maps.Keys(t.rules)))
 		}
 		for _, rule := range t.rules {
 			if rule.Touched > q.After {

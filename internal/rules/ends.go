@@ -1,4 +1,4 @@
-package shard
+package rules
 
 import (
 	"cmp"
@@ -116,24 +116,22 @@ func (r *ruleState) dropEnds(goes func(End) bool) {
 //
 // Outcomes: Applied, Stale.
 type ForgetEnds struct {
-	Rule RuleID
+	Rule ID
 	Now  logtypes.Time
 }
 
-func (*ForgetEnds) apply(c *Catalog) Verdict { return c.noteChange() }
-
-func (r *ForgetEnds) code(c *codec.Codec) {
+func (r *ForgetEnds) Code(c *codec.Codec, _ []codec.Section) {
 	r.Rule.code(c)
 	codec.Signed(c, &r.Now)
 }
 
-func (r *ForgetEnds) judge(m *Machine) Outcome {
+func (r *ForgetEnds) judge(m *Machine, at Entry) Outcome {
 	t := m.tenant(r.Rule.Tenant)
 	rule := t.rules[r.Rule.Name]
 	if rule == nil {
 		return Stale
 	}
-	m.update(t, rule, func() {
+	m.update(at, t, rule, func() {
 		rule.dropEnds(func(e End) bool { return e.Until <= r.Now })
 		for i := range rule.Targets {
 			if target := &rule.Targets[i]; target.RepeatUntil <= r.Now {
@@ -149,7 +147,7 @@ const endsPerPage = 1000
 
 // AskEnds asks for a page of the ends that one target is owed, of those above After.
 type AskEnds struct {
-	ID      RuleID
+	ID      ID
 	Address Address
 	After   uint64
 
@@ -159,7 +157,7 @@ type AskEnds struct {
 	More bool
 }
 
-func (q *AskEnds) ask(c *codec.Codec) {
+func (q *AskEnds) CodeQuestion(c *codec.Codec) {
 	q.ID.code(c)
 	codeAddress(c, &q.Address)
 	codec.Number(c, &q.After)
@@ -187,7 +185,7 @@ func (q *AskEnds) answer(m *Machine) {
 	}
 }
 
-func (q *AskEnds) reply(c *codec.Codec) {
+func (q *AskEnds) CodeAnswer(c *codec.Codec) {
 	codeOptionalRule(c, &q.Rule)
 	codec.List(c, &q.Ends, codeEnd)
 	c.Flag(&q.More)
@@ -197,16 +195,14 @@ func (q *AskEnds) reply(c *codec.Codec) {
 //
 // Outcomes: Applied, or Stale if there is no such target or it can't be released.
 type Watch struct {
-	Rule    RuleID
+	Rule    ID
 	Address Address
 	Until   logtypes.Time
 	// Release says that Until has passed.
 	Release bool
 }
 
-func (*Watch) apply(c *Catalog) Verdict { return c.noteChange() }
-
-func (r *Watch) code(c *codec.Codec) {
+func (r *Watch) Code(c *codec.Codec, _ []codec.Section) {
 	r.Rule.code(c)
 	codeAddress(c, &r.Address)
 	codec.Signed(c, &r.Until)
@@ -214,7 +210,7 @@ func (r *Watch) code(c *codec.Codec) {
 	c.Require(r.Until > 0)
 }
 
-func (r *Watch) judge(m *Machine) Outcome {
+func (r *Watch) judge(m *Machine, at Entry) Outcome {
 	t := m.tenant(r.Rule.Tenant)
 	rule := t.rules[r.Rule.Name]
 	if rule == nil {
@@ -231,6 +227,6 @@ func (r *Watch) judge(m *Machine) Outcome {
 		}
 		until = 0
 	}
-	m.update(t, rule, func() { target.RepeatUntil = until })
+	m.update(at, t, rule, func() { target.RepeatUntil = until })
 	return Applied
 }

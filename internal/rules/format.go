@@ -1,13 +1,21 @@
-package shard
+package rules
 
 import (
 	"cmp"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
-func (r *PutRule) code(c *codec.Codec) {
+// These share their numbers with a shard's other tags: see docs/formats/shard.md.
+const (
+	tagKeepUndelivered codec.Tag = 17
+	tagWithStarts      codec.Tag = 100
+	tagRepeatFor       codec.Tag = 101
+)
+
+func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
 	r.Rule.code(c)
 	c.Text(&r.TenantName)
 	codec.Number(c, &r.Seen)
@@ -15,11 +23,10 @@ func (r *PutRule) code(c *codec.Codec) {
 	codec.List(c, &r.Addresses, codeAddress)
 	codec.Number(c, &r.Load)
 	c.Require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
-	c.Sections(append(callSections(&r.Call),
-		codec.FlagSection(tagWithStarts, &r.WithStarts))...)
+	c.Sections(append(call, codec.FlagSection(tagWithStarts, &r.WithStarts))...)
 }
 
-func (r *Evaluation) code(c *codec.Codec) {
+func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
 	r.Rule.code(c)
 	codec.Number(c, &r.Version)
 	codec.Signed(c, &r.Now)
@@ -36,7 +43,7 @@ func (r *Evaluation) code(c *codec.Codec) {
 	c.Require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
 }
 
-func (r *Delivered) code(c *codec.Codec) {
+func (r *Delivered) Code(c *codec.Codec, _ []codec.Section) {
 	r.Rule.code(c)
 	codeAddress(c, &r.Address)
 	codec.Number(c, &r.Seq)
@@ -46,17 +53,17 @@ func (r *Delivered) code(c *codec.Codec) {
 	}))
 }
 
-func (r *PutDashboard) code(c *codec.Codec) {
+func (r *PutDashboard) Code(c *codec.Codec, call []codec.Section) {
 	codec.Number(c, &r.Tenant)
 	c.Text(&r.Name)
 	codec.Number(c, &r.Seen)
 	c.Text(&r.Document)
-	c.Sections(callSections(&r.Call)...)
+	c.Sections(call...)
 }
 
-func (r *PurgeTenant) code(c *codec.Codec) { codec.Number(c, &r.Tenant) }
+func (r *PurgeTenant) Code(c *codec.Codec, _ []codec.Section) { codec.Number(c, &r.Tenant) }
 
-func (id *RuleID) code(c *codec.Codec) {
+func (id *ID) code(c *codec.Codec) {
 	codec.Number(c, &id.Tenant)
 	c.Text(&id.Name)
 }
@@ -107,11 +114,17 @@ func codeRule(c *codec.Codec, r *Rule) {
 	codec.List(c, &r.Targets, codeTarget)
 }
 
+// codeAnsweredRule refuses to decode a rule that is broken.
+func codeAnsweredRule(c *codec.Codec, r *Rule) {
+	codeRule(c, r)
+	c.Require(!c.Decoding() || r.check() == nil)
+}
+
 func codeOptionalRule(c *codec.Codec, p **Rule) {
 	exists := *p != nil
 	c.Flag(&exists)
 	if exists {
-		codeRule(c, codec.Pointee(c, p))
+		codeAnsweredRule(c, codec.Pointee(c, p))
 	}
 }
 
@@ -169,8 +182,9 @@ func codeChangeSet(c *codec.Codec, s *ChangeSet) {
 	c.Require(len(s.Changes) > 0)
 }
 
-func (m *Machine) codeTenants(c *codec.Codec) {
-	codec.Table(c, &m.tenants, cmp.Compare, func(c *codec.Codec, id *TenantID, t **tenantState) {
+// Code encodes or decodes the whole state.
+func (m *Machine) Code(c *codec.Codec) {
+	codec.Table(c, &m.tenants, cmp.Compare, func(c *codec.Codec, id *logtypes.TenantID, t **tenantState) {
 		codec.Number(c, id)
 		codec.Pointee(c, t).code(c)
 	})
@@ -206,30 +220,30 @@ func (t *tenantState) code(c *codec.Codec) {
 	codec.Number(c, &t.removedSeq)
 }
 
-func (q *AskRules) ask(c *codec.Codec) {
+func (q *AskRules) CodeQuestion(c *codec.Codec) {
 	codec.Number(c, &q.After)
 	codec.Number(c, &q.Tenant)
 	c.Flag(&q.CountOnly)
 }
 
-func (q *AskRules) reply(c *codec.Codec) {
+func (q *AskRules) CodeAnswer(c *codec.Codec) {
 	codec.List(c, &q.Tenants, codec.Number)
 	codec.Number(c, &q.Count)
-	codec.List(c, &q.Rules, codeRule)
+	codec.List(c, &q.Rules, codeAnsweredRule)
 	c.Flag(&q.More)
-	codec.Table(c, &q.Remaining, cmp.Compare, func(c *codec.Codec, id *TenantID, names *[]string) {
+	codec.Table(c, &q.Remaining, cmp.Compare, func(c *codec.Codec, id *logtypes.TenantID, names *[]string) {
 		codec.Number(c, id)
 		codec.List(c, names, (*codec.Codec).Text)
 	})
 }
 
-func (q *AskRule) ask(c *codec.Codec) {
+func (q *AskRule) CodeQuestion(c *codec.Codec) {
 	q.ID.code(c)
 	codec.Number(c, &q.After)
 	codec.Number(c, &q.Limit)
 }
 
-func (q *AskRule) reply(c *codec.Codec) {
+func (q *AskRule) CodeAnswer(c *codec.Codec) {
 	codeOptionalRule(c, &q.Rule)
 	codec.List(c, &q.Changes, codeChangeSet)
 	codec.Number(c, &q.Usage.Rules)
@@ -237,12 +251,12 @@ func (q *AskRule) reply(c *codec.Codec) {
 	codec.Number(c, &q.StateBytes)
 }
 
-func (q *AskDashboards) ask(c *codec.Codec) {
+func (q *AskDashboards) CodeQuestion(c *codec.Codec) {
 	codec.Number(c, &q.Tenant)
 	c.Text(&q.Name)
 }
 
-func (q *AskDashboards) reply(c *codec.Codec) {
+func (q *AskDashboards) CodeAnswer(c *codec.Codec) {
 	codec.List(c, &q.Listed, func(c *codec.Codec, d *ListedDashboard) {
 		c.Text(&d.Name)
 		codec.Number(c, &d.Bytes)

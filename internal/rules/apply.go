@@ -1,50 +1,46 @@
-package shard
+package rules
 
 import (
 	"cmp"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // maxTargets bounds a rule's targets, with the removed ones that are still owed changes or repeats.
 const maxTargets = 64
 
 // tenant returns a tenant's state, or a blank one that is not yet in the machine.
-func (m *Machine) tenant(id TenantID) *tenantState {
+func (m *Machine) tenant(id logtypes.TenantID) *tenantState {
 	if t := m.tenants[id]; t != nil {
 		return t
 	}
 	return &tenantState{}
 }
 
-func put[K comparable, V any](m *map[K]V, key K, v V) {
-	if *m == nil {
-		*m = map[K]V{}
-	}
-	(*m)[key] = v
-}
-
 // update changes a rule, drops what it no longer needs, and keeps the tenant's totals.
-func (m *Machine) update(t *tenantState, rule *ruleState, change func()) {
+func (m *Machine) update(at Entry, t *tenantState, rule *ruleState, change func()) {
 	if t.rules[rule.ID.Name] != nil {
 		t.subtract(rule)
 	}
 	change()
-	rule.Touched, t.touched = m.catalog.Position, m.catalog.Position
-	put(&m.tenants, rule.ID.Tenant, t)
+	rule.Touched, t.touched = at.Position, at.Position
+	lazymap.Put(&m.tenants, rule.ID.Tenant, t)
 
 	rule.Targets = slices.DeleteFunc(rule.Targets, func(target Target) bool {
 		return target.Removed && target.Delivered >= target.Until && target.RepeatUntil == 0
 	})
 	if rule.Deleted() && len(rule.Targets) == 0 {
 		delete(t.rules, rule.ID.Name)
-		t.removed, t.removedSeq = m.catalog.Position, max(t.removedSeq, rule.Seq)
+		t.removed, t.removedSeq = at.Position, max(t.removedSeq, rule.Seq)
 		return
 	}
 	if !rule.owesEnds() {
 		rule.ends, rule.endBytes = nil, 0
 	}
 	rule.forget(min(rule.beforeHistory(), rule.TakenByAll()))
-	put(&t.rules, rule.ID.Name, rule)
+	lazymap.Put(&t.rules, rule.ID.Name, rule)
 	t.add(rule)
 }
 
@@ -106,8 +102,8 @@ func (r *ruleState) backlogBytes() uint64 {
 	return bytes
 }
 
-func (r *PutRule) judge(m *Machine) Outcome {
-	c, t := m.catalog, m.tenant(r.Rule.Tenant)
+func (r *PutRule) judge(m *Machine, at Entry) Outcome {
+	t := m.tenant(r.Rule.Tenant)
 	rule := t.rules[r.Rule.Name]
 	if rule == nil {
 		rule = &ruleState{Rule: Rule{ID: r.Rule, Defined: t.removed, Seq: t.removedSeq, HistoryAfter: t.removedSeq}}
@@ -115,14 +111,14 @@ func (r *PutRule) judge(m *Machine) Outcome {
 	if rule.Defined > r.Seen || rule.Definition == r.Definition {
 		return Stale
 	}
-	if m.yields(&r.Call) {
+	if at.Overtaken {
 		return Late
 	}
-	m.update(t, rule, func() {
+	m.update(at, t, rule, func() {
 		rule.TenantName, rule.Definition, rule.Load = r.TenantName, r.Definition, r.Load
-		rule.Defined, rule.DefinedAt, rule.Version = c.Position, c.Time, c.Position
+		rule.Defined, rule.DefinedAt, rule.Version = at.Position, at.Time, at.Position
 		if rule.Deleted() {
-			rule.resolveAll(c, r.WithStarts)
+			rule.resolveAll(at, r.WithStarts)
 		}
 		rule.retarget(r.Addresses)
 	})
@@ -130,8 +126,8 @@ func (r *PutRule) judge(m *Machine) Outcome {
 }
 
 // resolveAll ends what a deleted rule has told its targets, and its history.
-func (r *ruleState) resolveAll(c *Catalog, withStarts bool) {
-	set := ChangeSet{Recorded: c.Time, Now: c.Time, Deleted: true}
+func (r *ruleState) resolveAll(at Entry, withStarts bool) {
+	set := ChangeSet{Recorded: at.Time, Now: at.Time, Deleted: true}
 	for _, a := range r.Alerts {
 		if a.Firing {
 			set.Changes = append(set.Changes, Change{State: Resolved, Labels: a.Labels})
@@ -180,24 +176,24 @@ func (r *Rule) dropExcess(mayGo func(Target) bool) {
 	})
 }
 
-func (r *Evaluation) judge(m *Machine) Outcome {
-	c, t := m.catalog, m.tenant(r.Rule.Tenant)
+func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
+	t := m.tenant(r.Rule.Tenant)
 	rule := t.rules[r.Rule.Name]
 	if rule == nil || rule.Deleted() || rule.Version != r.Version {
 		return Stale
 	}
-	if c.Time > r.Deadline {
+	if at.Time > r.Deadline {
 		return Stale
 	}
-	set := ChangeSet{Recorded: c.Time, Now: r.Now, Positions: r.Positions, Annotations: r.Annotations, Error: r.Error}
+	set := ChangeSet{Recorded: at.Time, Now: r.Now, Positions: r.Positions, Annotations: r.Annotations, Error: r.Error}
 	if r.Error != "" {
 		if rule.Error != "" {
 			return Stale
 		}
 		// Not held to the quota, since this is how a rule says that it has met it.
 		set.Changes = []Change{{State: Unknown, Labels: r.Labels}}
-		m.update(t, rule, func() {
-			rule.Version, rule.Error, rule.UnknownLabels = c.Position, r.Error, r.Labels
+		m.update(at, t, rule, func() {
+			rule.Version, rule.Error, rule.UnknownLabels = at.Position, r.Error, r.Labels
 			rule.record(set)
 		})
 		return Applied
@@ -223,8 +219,8 @@ func (r *Evaluation) judge(m *Machine) Outcome {
 	if !t.admits(r, rule, grow) {
 		return OverQuota
 	}
-	m.update(t, rule, func() {
-		rule.Version, rule.Error, rule.Now, rule.Positions, rule.Alerts = c.Position, "", r.Now, r.Positions, alerts
+	m.update(at, t, rule, func() {
+		rule.Version, rule.Error, rule.Now, rule.Positions, rule.Alerts = at.Position, "", r.Now, r.Positions, alerts
 		rule.record(set)
 	})
 	return Applied
@@ -276,7 +272,7 @@ func (r *Evaluation) ApplyTo(before []Alert) (after []Alert, changes []Change, o
 	return after, changes, true
 }
 
-func (r *Delivered) judge(m *Machine) Outcome {
+func (r *Delivered) judge(m *Machine, at Entry) Outcome {
 	t := m.tenant(r.Rule.Tenant)
 	rule := t.rules[r.Rule.Name]
 	if rule == nil {
@@ -286,17 +282,17 @@ func (r *Delivered) judge(m *Machine) Outcome {
 	if target == nil || r.Seq <= target.Delivered || r.Seq > rule.Seq {
 		return Stale
 	}
-	m.update(t, rule, func() {
+	m.update(at, t, rule, func() {
 		if r.RepeatFor > 0 {
-			rule.oweEnds(target, r.Seq, max(r.Now, m.catalog.Time).Add(r.RepeatFor))
+			rule.oweEnds(target, r.Seq, max(r.Now, at.Time).Add(r.RepeatFor))
 		}
 		target.Delivered = r.Seq
 	})
 	return Applied
 }
 
-func (r *PutDashboard) judge(m *Machine) Outcome {
-	c, t := m.catalog, m.tenant(r.Tenant)
+func (r *PutDashboard) judge(m *Machine, at Entry) Outcome {
+	t := m.tenant(r.Tenant)
 	old, exists := t.dashboards[r.Name]
 	if !exists {
 		old.Defined = t.removed
@@ -304,20 +300,20 @@ func (r *PutDashboard) judge(m *Machine) Outcome {
 	if old.Defined > r.Seen || old.Document == r.Document {
 		return Stale
 	}
-	if m.yields(&r.Call) {
+	if at.Overtaken {
 		return Late
 	}
 	if r.Document == "" {
 		delete(t.dashboards, r.Name)
-		t.removed = c.Position
+		t.removed = at.Position
 		return Applied
 	}
-	put(&t.dashboards, r.Name, Dashboard{r.Document, c.Position, c.Time})
-	put(&m.tenants, r.Tenant, t)
+	lazymap.Put(&t.dashboards, r.Name, Dashboard{r.Document, at.Position, at.Time})
+	lazymap.Put(&m.tenants, r.Tenant, t)
 	return Applied
 }
 
-func (r *PurgeTenant) judge(m *Machine) Outcome {
+func (r *PurgeTenant) judge(m *Machine, _ Entry) Outcome {
 	if m.tenants[r.Tenant] == nil {
 		return Stale
 	}

@@ -1,4 +1,4 @@
-package shard
+package rules
 
 import (
 	"cmp"
@@ -20,7 +20,7 @@ func (c Change) Erased() bool { return c.Values == erasedValues }
 //
 // Outcomes: Applied, Stale.
 type EraseLabels struct {
-	Rule RuleID
+	Rule ID
 	// Changes are ordered by Seq. Those that some target has yet to take are left as they are.
 	Changes []ErasedChange
 	// Within is the erase_within of the dataset whose events were deleted.
@@ -44,24 +44,23 @@ func (r *Rule) TakenByAll() uint64 {
 	return taken
 }
 
-func (r *EraseLabels) code(c *codec.Codec) {
+func (r *EraseLabels) Code(c *codec.Codec, _ []codec.Section) {
 	r.Rule.code(c)
 	codec.List(c, &r.Changes, func(c *codec.Codec, change *ErasedChange) {
 		codec.Number(c, &change.Seq)
 		c.Text(&change.Labels)
 	})
 	codec.Signed(c, &r.Within)
-	c.Require(r.Within >= MinEraseWithin)
 }
 
-func (r *EraseLabels) judge(m *Machine) Outcome {
+func (r *EraseLabels) judge(m *Machine, at Entry) Outcome {
 	t := m.tenants[r.Rule.Tenant]
 	if t == nil {
 		return Stale
 	}
 	rule := t.rules[r.Rule.Name]
 	if rule != nil {
-		m.update(t, rule, func() { rule.erase(r.Changes) })
+		m.update(at, t, rule, func() { rule.erase(r.Changes) })
 	}
 	return Applied
 }
@@ -79,14 +78,4 @@ func (r *ruleState) erase(changes []ErasedChange) {
 		change.Labels, change.Values = erased.Labels, erasedValues
 		r.changeBytes += set.size()
 	}
-}
-
-func (r *EraseLabels) apply(c *Catalog) Verdict {
-	bound := r.Within
-	if c.textDropped > c.Floor {
-		bound = min(bound, c.textBound) // the log has yet to act on that deadline
-	}
-	c.noteTextDropped()
-	c.textBound = min(c.textBound, bound)
-	return c.noteChange()
 }

@@ -1,0 +1,166 @@
+package rules
+
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// HistoryLength is how many changes a rule keeps after they were delivered.
+const HistoryLength = 100
+
+// ID names an alert rule across the cluster.
+type ID struct {
+	Tenant logtypes.TenantID
+	Name   string
+}
+
+// Rule is an alert rule's recorded state, without its changes.
+type Rule struct {
+	ID         ID
+	TenantName string
+	// Definition is opaque to the machine. It is empty in a deleted rule, which stays
+	// until its targets have taken all of its changes and are owed no repeats.
+	Definition string
+	// Load is how many evaluations an hour the definition asks for.
+	Load uint64
+	// Defined is the last record that changed Definition, and DefinedAt its time.
+	Defined   logtypes.Position
+	DefinedAt logtypes.Time
+	// Version is the last record that changed Definition or recorded an evaluation.
+	Version logtypes.Position
+	// Touched is the last record that changed anything, deliveries included. Defined <= Version <= Touched.
+	Touched logtypes.Position
+
+	// Error says why the rule is unknown. It is empty while the rule is known.
+	Error string
+	// UnknownLabels are those under which that was announced, and will be ended.
+	UnknownLabels string
+	// Now and Positions are those of the last whole answer that was recorded.
+	Now       logtypes.Time
+	Positions []ShardPosition
+	Alerts    []Alert // by Labels; none in a deleted rule
+
+	// Seq numbers the latest change. Changes are numbered without gaps.
+	Seq uint64
+	// HistoryAfter is the last change of an earlier rule of the same name. It is at most Seq.
+	HistoryAfter uint64
+	// Targets are at most maxTargets. A deleted rule has some, and all of them are Removed.
+	Targets []Target
+}
+
+// Deleted reports whether the rule stays only for its deliveries and repeats.
+func (r *Rule) Deleted() bool { return r.Definition == "" }
+
+// ShardPosition is an item of an answer's positions. Lists are ordered by Shard.
+type ShardPosition struct {
+	Shard    logtypes.Shard
+	Position logtypes.Position
+}
+
+// Alert is a row of a rule's answer that is pending or firing.
+type Alert struct {
+	// Labels identify the alert within its rule. They and Values are JSON objects.
+	// Values are those of the answer that last changed the alert.
+	Labels, Values string
+	// Since is the now() of the answer at which the alert entered its state.
+	Since  logtypes.Time
+	Firing bool
+}
+
+// Address is where a rule's changes go.
+type Address struct{ Type, URL string }
+
+// Target is an address, and how far it has got through the rule's changes.
+type Target struct {
+	Address
+	// Delivered is the last change that the address has taken, or was given up on. It only rises, and is at most Seq.
+	Delivered uint64
+	// A target that is Removed from its rule is still owed the changes up to Until.
+	Removed bool
+	Until   uint64
+	// Until RepeatUntil the target is owed repeats of the ends that it has taken, from number
+	// FirstEnd on: see ends.go. FirstEnd is at most Delivered, and is zero if RepeatUntil is.
+	RepeatUntil logtypes.Time
+	FirstEnd    uint64
+}
+
+// target returns nil if the rule has none at that address.
+func (r *Rule) target(address Address) *Target {
+	i := slices.IndexFunc(r.Targets, func(t Target) bool { return t.Address == address })
+	if i < 0 {
+		return nil
+	}
+	return &r.Targets[i]
+}
+
+// Owed returns the last change that a target is to get.
+func (r *Rule) Owed(t Target) uint64 {
+	if t.Removed {
+		return t.Until
+	}
+	return r.Seq
+}
+
+// ChangeState is what a change says.
+type ChangeState uint8
+
+// The states. Their numbers are stored.
+const (
+	Firing ChangeState = iota
+	Resolved
+	Unknown
+	Known
+	// Withdrawn ends Unknown without an answer, because the rule was deleted.
+	Withdrawn
+	changeStates
+)
+
+func (s ChangeState) String() string {
+	return [changeStates]string{"firing", "resolved", "unknown", "known", "withdrawn"}[s]
+}
+
+// IsEnd reports whether the state ends an alert, or a rule's being unknown.
+func (s ChangeState) IsEnd() bool { return s != Firing && s != Unknown }
+
+// Change is one notification. Labels are the alert's, or else the rule's own.
+type Change struct {
+	State          ChangeState
+	Labels, Values string
+	// Start is, in an end, the now() at which what it ends began. It is zero without WithStarts.
+	Start logtypes.Time
+}
+
+// ChangeSet is the changes that one record made, with what they have in common.
+type ChangeSet struct {
+	// First is the number of Changes[0].
+	First uint64
+	// Recorded is the record's time.
+	Recorded    logtypes.Time
+	Now         logtypes.Time
+	Positions   []ShardPosition
+	Annotations string
+	Error       string
+	// Deleted says that the changes come from deleting the rule, not from an answer.
+	Deleted bool
+	Changes []Change
+}
+
+// Last returns the number of the set's last change.
+func (s *ChangeSet) Last() uint64 { return s.First + uint64(len(s.Changes)) - 1 }
+
+// after returns the part of the set above a number, which must be below Last.
+func (s ChangeSet) after(seq uint64) ChangeSet {
+	if seq >= s.First {
+		s.Changes = s.Changes[seq+1-s.First:]
+		s.First = seq + 1
+	}
+	return s
+}
+
+// Dashboard is a JSON document that the shard keeps and does not read.
+type Dashboard struct {
+	Document  string
+	Defined   logtypes.Position
+	DefinedAt logtypes.Time
+}
