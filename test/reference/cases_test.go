@@ -156,6 +156,9 @@ func testCases(t *testing.T, pair *Pair) {
 			t.Errorf("%s\n\t%s %+v", sql, outcome, outcome.Answer)
 		}
 	}
+	for _, statement := range pastFloat64 {
+		mustHaveAllDigits(t, pair, statement)
+	}
 	for _, sql := range onceWarnedOf {
 		pair.MustAgree(t, sql)
 	}

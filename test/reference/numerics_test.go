@@ -84,9 +84,6 @@ func mustHaveAllDigits(t *testing.T, pair *Pair, statement string) {
 
 // testNumerics compares as text where it can, so that the places must agree too.
 func testNumerics(t *testing.T, pair *Pair, r random) {
-	for _, statement := range pastFloat64 {
-		mustHaveAllDigits(t, pair, statement)
-	}
 	pair.Load(t, "thirds", "id bigint, n bigint, f float8", []Event{{"id": 1, "n": 1, "f": 2.0 / 3}, {"id": 2, "n": 2, "f": 1.0 / 3}, {"id": 3, "n": 4, "f": 0.5}})
 	for _, from := range []string{"thirds", "(SELECT * FROM thirds LIMIT 9)"} {
 		for _, rest := range []string{"JOIN thirds b ON a.n / 3.0 = b.f", "JOIN thirds b ON a.f * 1.0 = b.n / 3.0", "JOIN thirds b ON a.n / 3.0 >= b.f", "JOIN thirds b ON a.f >= b.n / 3.0",
