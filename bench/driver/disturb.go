@@ -18,7 +18,9 @@ func (d *driver) culprit(x report.Disturbance) int {
 	switch x.Kind {
 	case report.Burst:
 		return int(x.Number(float64(d.allTenants/2 + 1)))
-	case report.Monster:
+	case report.Incident:
+		return int(x.Number(float64(min(5, d.allTenants))))
+	case report.Monster, report.Crowd:
 		return int(x.Number(1))
 	}
 	return 0
@@ -32,7 +34,9 @@ func (d *driver) surge(t *tenant, at time.Time) float64 {
 		case at.Before(d.at(x.At)) || !at.Before(d.at(x.At+x.For)):
 		case x.Kind == report.Overload:
 			factor *= x.Number(2)
-		case x.Kind == report.Burst && d.culprit(x) == t.Rank:
+		case x.Kind == report.Ramp:
+			factor *= 1 + (x.Number(4)-1)*at.Sub(d.at(x.At)).Seconds()/float64(x.For)
+		case (x.Kind == report.Burst || x.Kind == report.Incident) && d.culprit(x) == t.Rank:
 			factor *= burstFactor
 		}
 	}
@@ -74,6 +78,11 @@ func (d *driver) disturb(ctx context.Context, n int, x report.Disturbance) {
 	for _, t := range d.tenants {
 		if x.Kind == report.Monster && d.culprit(x) == t.Rank {
 			note("%v", d.monster(ctx, t, d.at(x.At+x.For)))
+		}
+		if (x.Kind == report.Crowd || x.Kind == report.Incident) && d.culprit(x) == t.Rank {
+			for _, board := range t.Crowd(n) {
+				d.running.Go(func() { d.look(ctx, t, board, d.at(x.At), d.at(x.At+x.For)) })
+			}
 		}
 	}
 }
@@ -117,4 +126,14 @@ func (d *driver) monster(ctx context.Context, t *tenant, until time.Time) map[st
 		cluster.Sleep(ctx.Done(), time.Now().Add(50*time.Millisecond))
 	}
 	return outcomes
+}
+
+// look has one person of a crowd refresh a dashboard, whatever has become of its last panels.
+func (d *driver) look(ctx context.Context, t *tenant, board workload.Dashboard, from, until time.Time) {
+	slots := make(chan struct{}, maxInFlight)
+	for due := from.Add(board.Phase); due.Before(until) && d.await(ctx, due); due = due.Add(board.Period) {
+		for _, panel := range board.Panels {
+			d.begin(t, slots, report.CrowdPanel, due, d.query(ctx, t, report.CrowdPanel, due, panel.At(due), panel.Range))
+		}
+	}
 }

@@ -38,6 +38,8 @@ type Config struct {
 	FillCores string
 	// Backfilled, if set, is the file of a Backfill, whose tenant is run in place of the plan's.
 	Backfilled string
+	// WebhookAddr is where the real rules' webhook listens.
+	WebhookAddr string
 
 	SamplePerKind int           // answers kept for the oracle, for each class and kind of query
 	CheckFor      time.Duration // how long the oracle may spend on them
@@ -65,6 +67,7 @@ type tenant struct {
 	ledger           oracle.Ledger
 	nextSeq          atomic.Uint32
 	historyRows      int64
+	changes          changes
 	batches, queries chan struct{} // a slot for each request in flight
 }
 
@@ -215,8 +218,13 @@ func (d *driver) configure(ctx context.Context, t *tenant) error {
 }
 
 func (d *driver) load(ctx context.Context) error {
+	stopRules, err := d.startRules(ctx)
+	if err != nil {
+		return fmt.Errorf("making the real rules: %w", err)
+	}
+	defer stopRules()
 	if d.Plan.Start == 0 {
-		d.result.Plan.Start = time.Now().Unix() + 2
+		d.update(func(r *report.Result) { r.Plan.Start = time.Now().Unix() + 2 })
 	}
 	// Adding to Now keeps the monotonic clock, so that waits survive a step of the wall clock.
 	now := time.Now()
@@ -246,6 +254,7 @@ func (d *driver) load(ctx context.Context) error {
 	before := cluster.OwnCPU()
 	d.running.Wait()
 	d.result.GeneratorCPU = (cluster.OwnCPU() - before).Seconds()
+	d.recordChanges(ctx)
 	return ctx.Err()
 }
 
@@ -271,6 +280,10 @@ func (d *driver) record(t *tenant, class report.Class, due time.Time, err error)
 		wait = report.Never
 		d.recordError(class.String(), err)
 	}
+	d.recordWait(t, class, due, wait)
+}
+
+func (d *driver) recordWait(t *tenant, class report.Class, due time.Time, wait time.Duration) {
 	d.update(func(r *report.Result) { r.Seconds[d.second(due)].Waits[class][t.cohort].Add(wait) })
 }
 

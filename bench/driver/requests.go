@@ -119,6 +119,9 @@ func (d *driver) sendLive(ctx context.Context, t *tenant, b workload.Batch, due 
 	body := d.encode(b)
 	d.record(t, report.Lag, due, nil)
 	reply, err := d.send(ctx, t, b, body, due.Add(patience))
+	if err == nil {
+		t.changes.noteSaved(b)
+	}
 	d.update(func(r *report.Result) {
 		r.SentEvents += int64(b.Rows)
 		r.SentBytes += int64(len(body))

@@ -168,6 +168,11 @@ func (d *driver) erase(ctx context.Context, t *tenant) {
 
 // beginQuery asks a query that looks back over span (0 for all history).
 func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration) {
+	d.begin(t, t.queries, class, due, d.query(ctx, t, class, due, q, span))
+}
+
+// query returns the request that beginQuery makes.
+func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due time.Time, q workload.Query, span time.Duration) func() error {
 	volume := report.Volume{Rows: d.rowsWithin(t, span, due), FullRows: t.Rate * d.Plan.EventScale * span.Seconds()}
 	if span == 0 {
 		volume.FullRows = volume.Rows
@@ -179,12 +184,13 @@ func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, 
 	if class == report.HugeFirstTime {
 		timeout = hugePatience
 	}
-	d.begin(t, t.queries, class, due, func() error {
+	return func() error {
 		d.record(t, report.Lag, due, nil)
 		ctx, cancel := context.WithTimeout(ctx, timeout+time.Second)
 		defer cancel()
 		read, err := d.ask(ctx, t, q, timeout)
 		if err != nil {
+			d.record(t, report.Refusal, due, nil)
 			return err
 		}
 		if d.second(due) >= d.Plan.Warmup {
@@ -193,7 +199,7 @@ func (d *driver) beginQuery(ctx context.Context, t *tenant, class report.Class, 
 		}
 		d.keep(t, class, due, read)
 		return nil
-	})
+	}
 }
 
 // rowsWithin estimates how many rows a tenant has in the span before now (0 for all history).

@@ -17,6 +17,9 @@ const (
 	Monster  = "monster"  // the rank of the tenant that asks; the largest by default
 	Overload = "overload" // the factor on every tenant's events; 2 by default
 	Starve   = "starve"   // what the cores are divided by; 4 by default
+	Crowd    = "crowd"    // the rank of the tenant on which 30 people open new dashboards; the largest by default
+	Incident = "incident" // a burst and a crowd at once; the fifth tenant by default
+	Ramp     = "ramp"     // the factor to which every tenant's events rise evenly; 4 by default
 )
 
 // A Disturbance is something that happens some seconds after the warm-up.
@@ -27,7 +30,7 @@ type Disturbance struct {
 	For    int    `json:"for"`
 }
 
-var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload|starve)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
+var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload|starve|crowd|incident|ramp)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
 
 // ParseDisturbance reads KIND[:TARGET]@AT[+FOR], such as "pause:log@1m+20s". FOR is 30s by default.
 func ParseDisturbance(text string) (Disturbance, error) {
@@ -78,7 +81,7 @@ func (d Disturbance) Excuses(second int, cohort Cohort) bool {
 	switch {
 	case d.fault():
 		return second >= d.At && second < d.At+recoverWithin
-	case d.Kind == Overload || d.Kind == Starve || cohort&Noisy != 0:
+	case d.Kind == Overload || d.Kind == Starve || d.Kind == Ramp || cohort&Noisy != 0:
 		return second >= d.At && second < d.At+d.For+recoverWithin
 	}
 	return false

@@ -131,11 +131,17 @@ func (r *Result) Judge() []Verdict {
 			verdicts = append(verdicts, r.judgeIsolation(d))
 		case Overload, Starve:
 			verdicts = append(verdicts, r.judgeOverload(d))
+			verdicts = append(verdicts, r.judgeRefusals(d)...)
+		case Crowd, Incident:
+			verdicts = append(verdicts, r.judgeIsolation(d), r.judgeCrowd(d), r.judgeRecovery(d, d.At+d.For))
+			verdicts = append(verdicts, r.judgeRefusals(d)...)
+		case Ramp:
+			verdicts = append(verdicts, r.judgeRamp(d))
 		default:
 			verdicts = append(verdicts, r.judgeRecovery(d, d.At))
 		}
 	}
-	return append(verdicts, r.judgeLevels()...)
+	return slices.Concat(verdicts, r.judgeRules(), r.judgeLevels())
 }
 
 func (r *Result) judgeAnswers() Verdict {

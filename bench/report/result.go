@@ -24,11 +24,14 @@ const (
 	Ack
 	Erasure
 	Lag // not a request: how long after it was due the generator had each one ready
+	CrowdPanel
+	Change  // of a real rule's alerts, from the acknowledgement of its cause to the webhook
+	Refusal // not a request: how long each query that failed took to do so
 	classes
 )
 
 func (c Class) String() string {
-	return [...]string{"alert", "panel<=1h", "long panel", "first-time", "first-time>1G", "ack", "delete", "generator lag"}[c]
+	return [...]string{"alert", "panel<=1h", "long panel", "first-time", "first-time>1G", "ack", "delete", "generator lag", "crowd panel", "rule change", "refusal"}[c]
 }
 
 // A Cohort is a set of flags on a tenant.
@@ -69,6 +72,8 @@ type Plan struct {
 	ExtraFields int           `json:"extra_fields,omitempty"`
 	// Rules is how many alert rules each tenant has, if not the standard number.
 	Rules int `json:"rules,omitempty"`
+	// RealRules is how many more each tenant has that the cluster evaluates itself, with a webhook.
+	RealRules int `json:"real_rules,omitempty"`
 	// Whale has one tenant send all of Rate. Varied is as in workload.Tenant.Vary.
 	Whale  bool `json:"whale,omitempty"`
 	Varied bool `json:"varied,omitempty"`
@@ -98,6 +103,8 @@ type Result struct {
 	Final       Level    `json:"final"`   // after the run
 	FinalRows   int64    `json:"final_rows"`
 	Checks      Checks   `json:"checks"`
+	// UnknownRules counts the times that a real rule went unknown after the warm-up.
+	UnknownRules int `json:"unknown_rules"`
 	// Volumes is of the queries that were answered after the warm-up.
 	Volumes [classes]Volume `json:"volumes"`
 
@@ -224,6 +231,7 @@ func (r *Result) Merge(o *Result) error {
 	r.Usage, r.Notes = append(r.Usage, o.Usage...), append(r.Notes, o.Notes...)
 	r.Skipped = append(r.Skipped, o.Skipped...)
 	r.Tenants += o.Tenants
+	r.UnknownRules += o.UnknownRules
 	r.HistoryRows += o.HistoryRows
 	r.FinalRows += o.FinalRows
 	r.GeneratorCPU += o.GeneratorCPU

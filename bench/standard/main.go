@@ -50,7 +50,8 @@ type runCommand struct {
 	Whale       bool          `help:"One tenant sends all of the rate. Each minute it deletes a user and opens a new dashboard."`
 	Varied      bool          `help:"Tenants have field names of their own and free text. A third of the queries have patterns or many values, and half of the events come as OTLP."`
 	WithoutHuge bool          `help:"Leave out the first-time queries past a billion rows, to tell what they cost."`
-	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, pause:ROLE, burst[:RANK], monster[:RANK], overload[:FACTOR], or mark for a fault made elsewhere. AT counts from the end of the warm-up."`
+	RealRules   int           `help:"Also give each tenant so many rules that the cluster evaluates every 10 s, and time their webhooks."`
+	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, pause:ROLE, burst[:RANK], monster[:RANK], crowd[:RANK], incident[:RANK], overload[:FACTOR], ramp[:FACTOR], or mark for a fault made elsewhere. AT counts from the end of the warm-up."`
 	output
 
 	Cluster   string   `group:"Cluster" type:"existingfile" help:"The cluster.json of a running cluster. Without it, one is started."`
@@ -60,6 +61,7 @@ type runCommand struct {
 	FillCores string   `group:"Cluster" placeholder:"0-31" help:"Its cores while the history is filled in."`
 	GenCores  string   `group:"Cluster" placeholder:"10-11" help:"The generator's cores."`
 	Copies    int      `group:"Cluster" default:"3" help:"Its copies of each blob, for counting uncollected ones."`
+	Webhook   string   `group:"Cluster" default:"127.0.0.1:0" help:"Where the webhook of --real-rules listens. The cluster must be allowed to call it."`
 	UpFlags   []string `arg:"" optional:"" help:"After --, flags for shardlog up."`
 
 	Generators int    `group:"Several generators" default:"1" help:"How many share the tenants."`
@@ -82,7 +84,7 @@ type runCommand struct {
 
 func (c *runCommand) Validate() error {
 	switch {
-	case c.Rate < 1 || c.Duration < time.Second || c.Warmup < 0 || c.HistorySpan <= 0 || c.EventScale <= 0 || c.QueryScale < 0 || c.Dense < 0 || c.Rules < 0:
+	case c.Rate < 1 || c.Duration < time.Second || c.Warmup < 0 || c.HistorySpan <= 0 || c.EventScale <= 0 || c.QueryScale < 0 || c.Dense < 0 || c.Rules < 0 || c.RealRules < 0:
 		return errors.New("rates and times must be positive")
 	case c.Slice < 0 || c.Slice >= c.Generators:
 		return errors.New("--slice must be below --generators")
@@ -101,12 +103,12 @@ func (c *runCommand) config() (driver.Config, error) {
 			SendEvery: max(c.SendEvery, 0), ExtraFields: min(max(c.ExtraFields, 0), workload.MaxExtraFields),
 			Start: c.StartAt, Warmup: int(c.Warmup.Seconds()), Duration: int(c.Duration.Seconds()),
 			Generators: c.Generators, Copies: c.Copies, Cores: cluster.CountCores(c.Cores),
-			Rules: c.Rules, WithoutHuge: c.WithoutHuge, Whale: c.Whale, Varied: c.Varied,
+			Rules: c.Rules, RealRules: c.RealRules, WithoutHuge: c.WithoutHuge, Whale: c.Whale, Varied: c.Varied,
 		},
 		Slice:       c.Slice,
 		HistoryRows: 60 * float64(c.Rate) * c.EventScale, HistorySpan: c.HistorySpan, DenseSpan: c.Dense,
 		Retention:  [2]time.Duration{c.ShortRetention, c.LongRetention},
-		Partitions: c.Partitions, DeleteGap: c.DeleteGap, Backfilled: c.Backfilled, FillCores: c.FillCores,
+		Partitions: c.Partitions, DeleteGap: c.DeleteGap, Backfilled: c.Backfilled, FillCores: c.FillCores, WebhookAddr: c.Webhook,
 		SamplePerKind: c.Sample, CheckFor: c.CheckFor,
 		Logf: log.Printf,
 	}
