@@ -48,6 +48,8 @@ type directory struct {
 	decided time.Time
 	// unreadableToAll is set while every ranked node says that it cannot read the shard.
 	unreadableToAll bool
+	// cutOff is set unless most of the ranked nodes, this one included, answer or are known to be dead.
+	cutOff bool
 	// evaluated is the last time at which this node evaluated the rules and could read the
 	// shard. covered is the same for the other nodes and for this node's earlier terms.
 	evaluated, covered time.Time
@@ -131,6 +133,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		d.willingAt = began // give the nodes above the benefit of the doubt
 	}
 	d.decided, d.standby, d.unreadableToAll = began, false, d.unreadable
+	silent := 0
 	for i, node := range slices.Concat(above, below) {
 		reply := replies[node.Name]
 		if reply == nil {
@@ -145,6 +148,9 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		}
 		d.unreadableToAll = d.unreadableToAll && h.Unreadable
 		slow := reply.shards == nil && !reply.dead
+		if slow {
+			silent++
+		}
 		switch {
 		case i >= len(above):
 		case h.Willing:
@@ -153,6 +159,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 			d.standby = true
 		}
 	}
+	d.cutOff = 2*silent >= len(above)+1+len(below)
 	switch {
 	case d.standby:
 		d.endTerm()
@@ -192,6 +199,7 @@ type peerStatus struct {
 	covered         time.Time
 	unanswered      unanswered
 	unreadableToAll bool
+	cutOff          bool
 }
 
 func (d *directory) peerStatus() peerStatus {
@@ -201,7 +209,7 @@ func (d *directory) peerStatus() peerStatus {
 }
 
 func (d *directory) peerStatusLocked() peerStatus {
-	return peerStatus{time.Since(d.decided) < decisionLasts, d.covered, d.unanswered, d.unreadableToAll}
+	return peerStatus{time.Since(d.decided) < decisionLasts, d.covered, d.unanswered, d.unreadableToAll, d.cutOff}
 }
 
 // poll brings the directory up to date with everything that was committed before the call.

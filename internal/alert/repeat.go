@@ -90,9 +90,7 @@ func (s *sender) sendOnce(messages []notify.Message) error {
 	if len(messages) == 0 {
 		return nil
 	}
-	return s.try(maxBackoff, func(ctx context.Context) error {
-		return s.runner.directory.evaluator.cfg.Notifier.Send(ctx, s.address, messages, s.readAt.Std())
-	})
+	return s.try(maxBackoff, messages)
 }
 
 // annotations are empty once the rule is deleted.

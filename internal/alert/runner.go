@@ -65,6 +65,8 @@ type runner struct {
 	unwatched bool
 	// unrecorded is set while the rule is unknown and the log has not taken that.
 	unrecorded bool
+	// notice is set, until unrecorded is cleared, once the log has failed to take that.
+	notice *notice
 	// latest is the last whole answer under this schedule, if the recorded alerts agree with it.
 	latest  *wholeAnswer
 	senders map[rules.Address]*sender
@@ -181,6 +183,10 @@ func (r *runner) setUnrecorded(unrecorded bool) {
 		gauge.Dec()
 	}
 	r.unrecorded = unrecorded
+	if !unrecorded && r.notice != nil {
+		r.notice.stop()
+		r.notice = nil
+	}
 }
 
 // tenant returns the rule's tenant, unless it was dropped or the view has yet to hear of it.
@@ -453,6 +459,9 @@ func (r *runner) lastAnswered(peers peerStatus) time.Time {
 
 // gap says why the rule is unknown, if it has had no whole answer for too long. It needs r.mu.
 func (r *runner) gap(s *schedule, peers peerStatus) error {
+	if r.notice != nil && r.notice.sent {
+		return r.notice.reason
+	}
 	if time.Since(r.lastAnswered(peers)) <= s.unknownAfter() {
 		return nil
 	}
@@ -497,5 +506,8 @@ func (r *runner) recordUnknown(rule *rules.Rule, s *schedule, reason error) erro
 	record := r.newRecord(rule, s, r.directory.evaluator.clock.now(), 0)
 	record.Error = describe(reason)
 	_, err := r.record(record)
+	if err != nil {
+		r.giveNotice(rule, record, reason)
+	}
 	return err
 }

@@ -231,9 +231,7 @@ func (s *sender) deliver(batch []notify.Message) bool {
 		if s.slow {
 			timeout = maxTryTimeout
 		}
-		err := s.try(timeout, func(ctx context.Context) error {
-			return e.cfg.Notifier.Send(ctx, s.address, batch, s.readAt.Std())
-		})
+		err := s.try(timeout, batch)
 		if err == nil {
 			s.failedAt = time.Time{}
 			return true
@@ -253,19 +251,28 @@ func (s *sender) deliver(batch []notify.Message) bool {
 	return false
 }
 
-func (s *sender) try(timeout time.Duration, send func(context.Context) error) error {
+func (s *sender) try(timeout time.Duration, batch []notify.Message) error {
 	r := s.runner
-	ctx, cancel := context.WithTimeout(s.ctx, timeout)
-	defer cancel()
-	outcome, problem := "taken", ""
-	err := send(ctx)
-	if err != nil {
-		outcome, problem = "failed", describe(err)
-	}
-	r.directory.evaluator.metrics.deliveries.WithLabelValues(s.address.Type, outcome).Inc()
+	err := r.directory.evaluator.send(s.ctx, timeout, s.address, batch, s.readAt)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	s.problem = problem
+	s.problem = ""
+	if err != nil {
+		s.problem = describe(err)
+	}
+	return err
+}
+
+// send makes one call to a target.
+func (e *Evaluator) send(ctx context.Context, timeout time.Duration, to rules.Address, batch []notify.Message, readAt logtypes.Time) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	outcome := "taken"
+	err := e.cfg.Notifier.Send(ctx, to, batch, readAt.Std())
+	if err != nil {
+		outcome = "failed"
+	}
+	e.metrics.deliveries.WithLabelValues(to.Type, outcome).Inc()
 	return err
 }
 

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -178,6 +179,14 @@ func TestARuleIsUnknownWhileItsLogIsDown(t *testing.T) {
 	me.must(err)
 	_, err = impatient.Rule(t.Context(), "fires")
 	wantRefusal(t, err, 503, "unavailable", "")
+	harness.Eventually(t, "the webhook has a notice, while the log is still down", func() error {
+		hook.mu.Lock()
+		defer hook.mu.Unlock()
+		if len(hook.notices) == 0 || hook.notices[0].Rule != "fires" || !strings.Contains(hook.notices[0].Error, "no whole answer") {
+			return fmt.Errorf("it has %+v", hook.notices)
+		}
+		return nil
+	})
 	c.Node("log-1").Resume()
 	c.Node("log-2").Resume()
 

@@ -32,6 +32,7 @@ type receiver struct {
 	mu      sync.Mutex
 	bodies  map[string]string // by id
 	changes []client.Change   // without repeats
+	notices []client.Change
 	repeats int
 }
 
@@ -65,6 +66,10 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		if first != string(body) {
 			r.t.Errorf("one id has two bodies:\n%s\n%s", first, body)
 		}
+		return
+	}
+	if change.Seq == 0 && change.State == "unknown" {
+		r.bodies[change.ID], r.notices = string(body), append(r.notices, change)
 		return
 	}
 	for _, earlier := range r.changes {

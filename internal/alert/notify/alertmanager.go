@@ -20,6 +20,8 @@ const (
 	// Lease is how long an Alertmanager keeps an alert firing without hearing of it again.
 	// It is long, so that an outage of this cluster does not look like a recovery.
 	Lease = 2 * time.Hour
+	// noticeLease is short, because no end is owed for a notice.
+	noticeLease = time.Minute
 	// takenPrefix goes before a name that another label has already.
 	takenPrefix = "exported_"
 )
@@ -88,6 +90,8 @@ func (m Message) postable(now time.Time) postableAlert {
 		changed = at.Std()
 	}
 	switch start := m.change.Start; {
+	case m.notice:
+		a.StartsAt, a.EndsAt = changed, now.Add(noticeLease)
 	case !m.change.State.IsEnd():
 		a.StartsAt, a.EndsAt = changed, now.Add(Lease)
 	case start != 0 && !start.Std().After(changed):

@@ -29,6 +29,7 @@ type Message struct {
 	rule   *rules.Rule
 	set    *rules.ChangeSet
 	change rules.Change
+	notice bool
 }
 
 // Messages lists the changes in some of a rule's sets.
@@ -36,10 +37,16 @@ func Messages(rule *rules.Rule, sets []rules.ChangeSet) []Message {
 	var messages []Message
 	for _, set := range sets {
 		for i, change := range set.Changes {
-			messages = append(messages, Message{set.First + uint64(i), set.Recorded, rule, &set, change})
+			messages = append(messages, Message{Seq: set.First + uint64(i), Recorded: set.Recorded, rule: rule, set: &set, change: change})
 		}
 	}
 	return messages
+}
+
+// Notice says that a rule is unknown, before the log has taken the record of that. Its Seq is 0.
+func Notice(rule *rules.Rule, record *rules.Evaluation) Message {
+	set := &rules.ChangeSet{Now: record.Now, Annotations: record.Annotations, Error: record.Error}
+	return Message{Recorded: record.Now, rule: rule, set: set, change: rules.Change{State: rules.Unknown, Labels: record.Labels}, notice: true}
 }
 
 // Active describes what fires now as if each alert had just fired, for an Alertmanager.

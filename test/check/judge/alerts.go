@@ -60,7 +60,7 @@ func (v *Verdict) checkAlerts() {
 			}
 			previous = change.Seq
 		}
-		if seen.Delivery != "" {
+		if seen.Delivery != "" && !isNotice(seen.Delivery) {
 			change := j.note(op, seen.Delivery)
 			stream := [2]string{seen.Receiver, change.Rule}
 			// A rule that is made again may skip numbers. The others start at 1 and skip none.
@@ -79,6 +79,12 @@ func (v *Verdict) checkAlerts() {
 	if len(j.changes[history.InstantRule]) == 0 || len(j.changes[history.HeldRule]) == 0 {
 		v.violate(history.Valid, "a rule's alerts never changed")
 	}
+}
+
+// isNotice reports whether a delivery only says that a rule is unknown while its log is down. That is no change.
+func isNotice(text string) bool {
+	var c history.Change
+	return json.Unmarshal([]byte(text), &c) == nil && c.Seq == 0 && c.State == "unknown" && c.ID != "" && len(c.Positions) == 0
 }
 
 // note checks that a change is the same wherever and however often it is seen.

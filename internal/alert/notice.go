@@ -1,0 +1,59 @@
+package alert
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/rules"
+)
+
+// cutOffGrace is how much longer a node waits with a notice if it hears too few of the others.
+// It can't tell their loss from being cut off itself, and in that case they evaluate the rule.
+const cutOffGrace = time.Minute
+
+// notice tells a rule's targets that it is unknown, while its log won't record that.
+// Once one has been sent, the rule is unknown until the log has, so that "known" follows.
+type notice struct {
+	reason error
+	stop   context.CancelFunc
+	// sent is guarded by the runner's lock.
+	sent bool
+}
+
+// giveNotice sends what a record would have said, unless that is under way or the rule has changed.
+func (r *runner) giveNotice(rule *rules.Rule, record *rules.Evaluation, reason error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.notice != nil || !r.unrecorded {
+		return
+	}
+	ctx, stop := context.WithCancel(r.ctx)
+	r.notice = &notice{reason: reason, stop: stop}
+	for _, target := range rule.Targets {
+		if !target.Removed {
+			go r.sendNotice(ctx, r.notice, target.Address, notify.Notice(rule, record))
+		}
+	}
+}
+
+// sendNotice tries a webhook until it takes the message, and renews an Alertmanager's lease until ctx ends.
+func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, message notify.Message) {
+	for began := time.Now(); r.directory.peerStatus().cutOff && time.Since(began) < cutOffGrace; {
+		if !beat.Sleep(ctx, heartbeatEvery) {
+			return
+		}
+	}
+	r.mu.Lock()
+	n.sent = true
+	r.mu.Unlock()
+	e := r.directory.evaluator
+	for wait := minBackoff; ctx.Err() == nil; wait = min(2*wait, repeatEvery) {
+		err := e.send(ctx, maxTryTimeout, to, []notify.Message{message}, e.clock.now())
+		if err == nil && to.Type != notify.Alertmanager {
+			return
+		}
+		beat.Sleep(ctx, wait)
+	}
+}
