@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,8 +22,10 @@ const (
 type balancer struct {
 	ctx      context.Context // ends the probes
 	client   *http.Client
-	backends []*backend
-	up       atomic.Int64
+	backends atomic.Pointer[[]*backend]
+	// polls has every node probed all the time, as a load balancer before a few hosts would.
+	polls bool
+	up    atomic.Int64
 }
 
 type backend struct {
@@ -34,30 +37,48 @@ type backend struct {
 	abandon context.CancelFunc
 }
 
-func newBalancer(ctx context.Context, client *http.Client, nodes []Node) *balancer {
-	b := &balancer{ctx: ctx, client: client}
+func newBalancer(ctx context.Context, client *http.Client, nodes []Node, polls bool) *balancer {
+	b := &balancer{ctx: ctx, client: client, polls: polls}
+	b.backends.Store(new([]*backend))
+	b.add(nodes)
+	return b
+}
+
+// add must not be called concurrently.
+func (b *balancer) add(nodes []Node) {
+	backends := slices.Clone(*b.backends.Load())
 	for _, n := range nodes {
 		be := &backend{url: n.HTTP}
-		be.calls, be.abandon = context.WithCancel(ctx)
-		b.backends = append(b.backends, be)
+		be.calls, be.abandon = context.WithCancel(b.ctx)
+		backends = append(backends, be)
+		b.up.Add(1)
+		if b.polls {
+			go b.poll(be)
+		}
 	}
-	b.up.Store(int64(len(nodes)))
-	return b
+	b.backends.Store(&backends)
+}
+
+func (b *balancer) poll(be *backend) {
+	for Sleep(b.ctx.Done(), time.Now().Add(probeGap)) {
+		b.suspect(be)
+	}
 }
 
 // pick returns a random live node other than avoid, or any node if there is none.
 func (b *balancer) pick(avoid *backend) *backend {
+	backends := *b.backends.Load()
 	for range 8 {
-		if be := b.backends[rand.IntN(len(b.backends))]; be != avoid && !be.down.Load() {
+		if be := backends[rand.IntN(len(backends))]; be != avoid && !be.down.Load() {
 			return be
 		}
 	}
-	for _, be := range b.backends {
+	for _, be := range backends {
 		if !be.down.Load() {
 			return be
 		}
 	}
-	return b.backends[rand.IntN(len(b.backends))]
+	return backends[rand.IntN(len(backends))]
 }
 
 // watch returns the context for one call to a node, and a function to call afterwards.

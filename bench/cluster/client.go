@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 )
 
@@ -51,6 +52,7 @@ type Client struct {
 	http          *http.Client
 	ingest, query *balancer
 	stop          context.CancelFunc
+	dropped       atomic.Int64
 }
 
 // NewClient returns a client, which must be closed.
@@ -64,8 +66,19 @@ func NewClient(c *Cluster) *Client {
 		TLSClientConfig:     c.tls,
 		WriteBufferSize:     32 << 10, // most batches in one write
 	}}
-	return &Client{c, client, newBalancer(ctx, client, c.Find("ingest")), newBalancer(ctx, client, c.Find("query")), stop}
+	balance := func(role string) *balancer { return newBalancer(ctx, client, c.Find(role), c.Hosts != nil) }
+	return &Client{Cluster: c, http: client, ingest: balance("ingest"), query: balance("query"), stop: stop}
 }
+
+// Add has calls go to more nodes.
+func (c *Client) Add(nodes []Node) {
+	added := Cluster{Nodes: nodes}
+	c.ingest.add(added.Find("ingest"))
+	c.query.add(added.Find("query"))
+}
+
+// Dropped counts the tries that reached a node and got no reply. Call hides those by trying another.
+func (c *Client) Dropped() int64 { return c.dropped.Load() }
 
 // Close ends the client's probes and connections.
 func (c *Client) Close() {
@@ -96,6 +109,9 @@ func (c *Client) Call(ctx context.Context, r *Request) (Reply, error) {
 		if reply.Status != 0 {
 			reply.Refusal = err
 			return reply, err
+		}
+		if !neverSent && ctx.Err() == nil {
+			c.dropped.Add(1)
 		}
 		failed = be
 		if !Sleep(ctx.Done(), time.Now().Add(time.Duration(min(try, 10))*10*time.Millisecond)) || ctx.Err() != nil {

@@ -29,6 +29,9 @@ type Cluster struct {
 	CA     string `json:"ca"`
 	TLSDir string `json:"tls_dir"`
 
+	// Hosts is set if Start has run the cluster as several hosts.
+	Hosts *Hosts `json:"-"`
+
 	tls *tls.Config
 }
 
@@ -36,6 +39,7 @@ type Cluster struct {
 type Node struct {
 	Name string `json:"name"`
 	Role string `json:"role"`
+	Host string `json:"host"`
 	PID  int    `json:"pid"`
 	HTTP string `json:"http"`
 }
@@ -91,6 +95,9 @@ func (c *Cluster) Find(roleOrName string) (nodes []Node) {
 
 // Process returns a node's current process, which must be on this machine.
 func (c *Cluster) Process(name string) (*os.Process, error) {
+	if c.Hosts != nil {
+		return c.Hosts.process(name)
+	}
 	current, err := Load(c.Path) // a restart changes the pid
 	if err != nil {
 		return nil, err
@@ -112,10 +119,15 @@ type Options struct {
 	Binary string   // empty builds the one in this module
 	Dir    string   // for the data and for up.log
 	Cores  string   // as taskset takes them; empty for any
-	Flags  []string // more flags for `shardlog up`
+	Flags  []string // more flags for `shardlog up`, or with Hosts for `shardlog plan`
+	// Hosts, if set, is how many `shardlog host` to run in place of `up`, each with HostFlags.
+	Hosts     int
+	HostFlags []string
 }
 
-// Start runs `shardlog up` and waits until it serves. Stop ends it, and leaves Dir.
+const startWithin, stopWithin = 5 * time.Minute, 20 * time.Second
+
+// Start runs a cluster and waits until it serves. Stop ends it, and leaves Dir.
 func Start(ctx context.Context, o Options) (c *Cluster, stop func(), err error) {
 	if o.Binary == "" {
 		o.Binary = filepath.Join(o.Dir, "shardlog")
@@ -123,6 +135,9 @@ func Start(ctx context.Context, o Options) (c *Cluster, stop func(), err error) 
 		if out, err := build.CombinedOutput(); err != nil {
 			return nil, nil, fmt.Errorf("building shardlog (outside the repository, name a binary): %w\n%s", err, out)
 		}
+	}
+	if o.Hosts > 0 {
+		return startHosts(ctx, o)
 	}
 	data := filepath.Join(o.Dir, "cluster")
 	path := filepath.Join(data, "cluster.json")
@@ -147,7 +162,6 @@ func Pinned(cores, name string, args ...string) *exec.Cmd {
 
 // Background starts a server with its output in a file, and waits until it is ready.
 func Background(ctx context.Context, cmd *exec.Cmd, logPath string, ready func() bool) (stop func(), err error) {
-	const startWithin, stopWithin = 5 * time.Minute, 20 * time.Second
 	log, err := os.Create(logPath)
 	if err != nil {
 		return nil, err

@@ -31,6 +31,8 @@ func (d *driver) surge(t *tenant, at time.Time) float64 {
 	factor := 1.0
 	for _, x := range d.Plan.Disturbances {
 		switch {
+		case x.Kind == report.Outage && !at.Before(d.at(x.At+x.For)) && at.Before(d.at(x.At+x.For+x.For/(backlogFactor-1))):
+			factor *= backlogFactor
 		case at.Before(d.at(x.At)) || !at.Before(d.at(x.At+x.For)):
 		case x.Kind == report.Overload:
 			factor *= x.Number(2)
@@ -71,6 +73,14 @@ func (d *driver) disturb(ctx context.Context, n int, x report.Disturbance) {
 	}
 	if d.Slice == 0 && x.Kind == report.Starve {
 		if err := d.starve(ctx, x); err != nil {
+			note("FAILED: %v", err)
+			d.update(func(r *report.Result) { r.Skipped = append(r.Skipped, x) })
+		}
+	}
+	if hostDisturbances[x.Kind] != nil {
+		took, err := d.disturbHosts(ctx, x)
+		note("took %v", took.Round(time.Second))
+		if err != nil {
 			note("FAILED: %v", err)
 			d.update(func(r *report.Result) { r.Skipped = append(r.Skipped, x) })
 		}

@@ -179,6 +179,8 @@ func (d *driver) validate() error {
 			return fmt.Errorf("%s does not end within the run", x)
 		case (x.Kind == report.Kill || x.Kind == report.Pause) && len(d.client.Cluster.Find(target)) == 0:
 			return fmt.Errorf("%s names no role or node of the cluster", x)
+		case hostDisturbances[x.Kind] != nil && d.client.Cluster.Hosts == nil:
+			return fmt.Errorf("%s needs --hosts", x)
 		case d.culprit(x) > d.allTenants:
 			return fmt.Errorf("%s: there are only %d tenants", x, d.allTenants)
 		}

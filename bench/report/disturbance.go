@@ -20,6 +20,13 @@ const (
 	Crowd    = "crowd"    // the rank of the tenant on which 30 people open new dashboards; the largest by default
 	Incident = "incident" // a burst and a crowd at once; the fifth tenant by default
 	Ramp     = "ramp"     // the factor to which every tenant's events rise evenly; 4 by default
+
+	// These need several hosts, and have no Target.
+	Restart  = "restart" // each host in turn
+	Add      = "add"     // one host
+	Drain    = "drain"   // one host, which is then removed
+	SlowHost = "slow"    // one host runs a fifth of the time
+	Outage   = "outage"  // all hosts are killed, and start cold with a backlog
 )
 
 // A Disturbance is something that happens some seconds after the warm-up.
@@ -30,7 +37,7 @@ type Disturbance struct {
 	For    int    `json:"for"`
 }
 
-var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload|starve|crowd|incident|ramp)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
+var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload|starve|crowd|incident|ramp|restart|add|drain|slow|outage)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
 
 // ParseDisturbance reads KIND[:TARGET]@AT[+FOR], such as "pause:log@1m+20s". FOR is 30s by default.
 func ParseDisturbance(text string) (Disturbance, error) {
@@ -71,7 +78,9 @@ func (d Disturbance) String() string {
 	return fmt.Sprintf("%s:%s@%ds", d.Kind, d.Target, d.At)
 }
 
-func (d Disturbance) fault() bool { return d.Kind == Kill || d.Kind == Pause || d.Kind == Mark }
+func (d Disturbance) fault() bool {
+	return d.Kind == Kill || d.Kind == Pause || d.Kind == Mark || d.Kind == SlowHost
+}
 
 // recoverWithin is how many seconds a fault may put the limits out of force.
 const recoverWithin = 10
@@ -81,6 +90,8 @@ func (d Disturbance) Excuses(second int, cohort Cohort) bool {
 	switch {
 	case d.fault():
 		return second >= d.At && second < d.At+recoverWithin
+	case d.Kind == Outage:
+		return second >= d.At-1 && second < d.At+d.For+restartedWithin // with the requests under way
 	case d.Kind == Overload || d.Kind == Starve || d.Kind == Ramp || cohort&Noisy != 0:
 		return second >= d.At && second < d.At+d.For+recoverWithin
 	}

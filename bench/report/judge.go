@@ -137,8 +137,15 @@ func (r *Result) Judge() []Verdict {
 			verdicts = append(verdicts, r.judgeRefusals(d)...)
 		case Ramp:
 			verdicts = append(verdicts, r.judgeRamp(d))
+		case Restart, Add, Drain:
+			verdicts = append(verdicts, r.judgePlanned(d))
+		case Outage:
+			verdicts = append(verdicts, r.judgeAlertsBack(d, d.At+d.For, alertsRestartWithin), r.judgeBackWithin(d, d.At+d.For, restartedWithin))
 		default:
 			verdicts = append(verdicts, r.judgeRecovery(d, d.At))
+			if d.Kind == SlowHost || d.Kind == Kill && strings.HasPrefix(d.Target, "query") {
+				verdicts = append(verdicts, r.judgeAlertsBack(d, d.At, alertsRecoverWithin))
+			}
 		}
 	}
 	return slices.Concat(verdicts, r.judgeRules(), r.judgeLevels())
@@ -161,25 +168,35 @@ func (r *Result) judgeAnswers() Verdict {
 	return v
 }
 
-// judgeRecovery finds the first second from which the limits hold, both over the
-// next 3 seconds and over the next 30 (or up to the next disturbance).
 func (r *Result) judgeRecovery(d Disturbance, from int) Verdict {
+	return r.judgeBackWithin(d, from, recoverWithin)
+}
+
+// calmUntil returns when the next disturbance begins, or else the run ends.
+func (r *Result) calmUntil(from int) int {
 	end := r.Plan.Duration
 	for _, other := range r.Plan.Disturbances {
 		if other.At > from {
 			end = min(end, other.At)
 		}
 	}
-	v := Verdict{Limit: fmt.Sprintf("%s back in %ds", d, recoverWithin), Measured: "not back", Status: Missed}
+	return end
+}
+
+// judgeBackWithin finds the first second from which the limits hold, both over the
+// next 3 seconds and over the next 30 (or up to the next disturbance).
+func (r *Result) judgeBackWithin(d Disturbance, from, within int) Verdict {
+	end := r.calmUntil(from)
+	v := Verdict{Limit: fmt.Sprintf("%s back in %ds", d, within), Measured: "not back", Status: Missed}
 	if slices.Contains(r.Skipped, d) {
 		return Verdict{v.Limit, "not injected", Unknown}
 	}
-	if end-from < recoverWithin+3 {
+	if end-from < within+3 {
 		v.Status = Unknown
 	}
 	for s := from; s+3 <= end; s++ {
 		if r.waits(between(s, s+3)).hold() && r.waits(between(s, min(end, s+30))).hold() {
-			v.Measured, v.Status = fmt.Sprintf("%ds", s-from), heldIf(s-from <= recoverWithin)
+			v.Measured, v.Status = fmt.Sprintf("%ds", s-from), heldIf(s-from <= within)
 			break
 		}
 	}

@@ -121,6 +121,8 @@ type Result struct {
 type Second struct {
 	Waits  [classes][cohorts]Histogram `json:"waits"`
 	Events int64                       `json:"events"` // that were acknowledged, sooner or later
+	// Dropped counts the tries that a node took and never answered, over a disturbance of hosts that began now.
+	Dropped int64 `json:"dropped,omitempty"`
 }
 
 // A Volume adds up the rows that the queries of a class covered.
@@ -247,6 +249,7 @@ func (l *Level) Add(o Level) {
 
 func (s *Second) merge(o *Second) {
 	s.Events += o.Events
+	s.Dropped += o.Dropped
 	for class := range o.Waits {
 		for cohort, h := range o.Waits[class] {
 			s.Waits[class][cohort].merge(h)

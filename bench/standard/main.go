@@ -51,7 +51,7 @@ type runCommand struct {
 	Varied      bool          `help:"Tenants have field names of their own and free text. A third of the queries have patterns or many values, and half of the events come as OTLP."`
 	WithoutHuge bool          `help:"Leave out the first-time queries past a billion rows, to tell what they cost."`
 	RealRules   int           `help:"Also give each tenant so many rules that the cluster evaluates every 10 s, and time their webhooks."`
-	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, pause:ROLE, burst[:RANK], monster[:RANK], crowd[:RANK], incident[:RANK], overload[:FACTOR], ramp[:FACTOR], or mark for a fault made elsewhere. AT counts from the end of the warm-up."`
+	Disturb     []string      `placeholder:"KIND[:TARGET]@AT[+FOR]" help:"kill:ROLE, kill:all-ROLE, pause:ROLE, burst[:RANK], monster[:RANK], crowd[:RANK], incident[:RANK], overload[:FACTOR], ramp[:FACTOR], or mark for a fault made elsewhere. With --hosts also restart, add, drain, slow and outage. AT counts from the end of the warm-up."`
 	output
 
 	Cluster   string   `group:"Cluster" type:"existingfile" help:"The cluster.json of a running cluster. Without it, one is started."`
@@ -62,6 +62,8 @@ type runCommand struct {
 	GenCores  string   `group:"Cluster" placeholder:"10-11" help:"The generator's cores."`
 	Copies    int      `group:"Cluster" default:"3" help:"Its copies of each blob, for counting uncollected ones."`
 	Webhook   string   `group:"Cluster" default:"127.0.0.1:0" help:"Where the webhook of --real-rules listens. The cluster must be allowed to call it."`
+	Hosts     int      `group:"Cluster" help:"Run it as so many hosts, each with a node of every role. The flags after -- then go to shardlog plan."`
+	HostFlag  []string `group:"Cluster" placeholder:"--memory=1GiB" help:"A flag for each shardlog host."`
 	UpFlags   []string `arg:"" optional:"" help:"After --, flags for shardlog up."`
 
 	Generators int    `group:"Several generators" default:"1" help:"How many share the tenants."`
@@ -167,7 +169,7 @@ func (c *runCommand) reach(ctx context.Context) (target *cluster.Cluster, stop f
 		return nil, nil, err
 	}
 	log.Printf("starting a cluster in %s", dir)
-	target, down, err := cluster.Start(ctx, cluster.Options{Binary: c.Binary, Dir: dir, Cores: c.Cores, Flags: c.UpFlags})
+	target, down, err := cluster.Start(ctx, cluster.Options{Binary: c.Binary, Dir: dir, Cores: c.Cores, Flags: c.UpFlags, Hosts: c.Hosts, HostFlags: c.HostFlag})
 	if err != nil {
 		remove()
 		return nil, nil, err
