@@ -265,6 +265,7 @@ func TestARevocationReachesANodeOrNamesIt(t *testing.T) {
 				node.Role = cluster.Query
 				wantCode(t, NewAdmin(n.revoker, 3).AddMember(t.Context(), node), "")
 				time.Sleep(phase)
+				synctest.Wait() // for a call that began at this instant, and would bring the revocation with no lag
 				n.setLag(lag)
 				n.revoke()
 				names, err := n.revoker.Unconfirmed(t.Context(), func(context.Context, cluster.Member) (logtypes.Position, error) { return n.Position(), nil })

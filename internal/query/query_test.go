@@ -128,16 +128,31 @@ func TestAStaleIdeaOfTheWidthHidesNothingAndAddsNothing(t *testing.T) {
 	if a := c.expect(countAll, "[[41]]"); len(a.Positions) != 32 {
 		t.Errorf("%d positions", len(a.Positions))
 	}
-	_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "true"})
-	c.must(err)
+	c.expire(time.Hour, c.writer.Layout.ReadSet(c.id, 32)...)
 	c.must(c.resize(2))
 	c.send(events(5, 0))
 	if a := c.expect(countAll, "[[5]]"); len(a.Positions) != 2 {
 		t.Errorf("%d positions", len(a.Positions))
 	}
 	c.must(c.writer.Drop(t.Context(), c.id, ""))
-	_, err = c.try(Request{SQL: countAll})
+	_, err := c.try(Request{SQL: countAll})
 	wantCode(t, err, apierr.NotFound)
+}
+
+// Only the deletes of the shards that are read are listed as unerased.
+func TestAnEmptiedShardIsReadUntilItsDeleteIsErased(t *testing.T) {
+	c := newCluster(t, 3, 64)
+	c.must(c.resize(32))
+	for c.send(events(1, 0)).shard != c.writer.Layout.Partition(c.id, 31) {
+	}
+	_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "true"})
+	c.must(err)
+	c.expect(countAll, "[[0]]")
+	c.must(c.resize(2))
+	c.send(events(5, 0))
+	if a := c.expect(countAll, "[[5]]"); len(a.Positions) != 32 {
+		t.Errorf("%d positions", len(a.Positions))
+	}
 }
 
 func TestViewsNeverOutliveWhatTheyDependOn(t *testing.T) {
