@@ -47,6 +47,7 @@ type Member struct {
 	Name     string `json:"name"`
 	Role     string `json:"role"`
 	Host     string `json:"host"`
+	Zone     string `json:"zone,omitempty"`
 	RPC      string `json:"rpc,omitempty"`
 	HTTP     string `json:"http"`
 	Postgres string `json:"postgres,omitempty"`
@@ -78,8 +79,10 @@ type ClusterStatus struct {
 	// ClusterVersion is the active one: see FinalizeUpgrade.
 	ClusterVersion int `json:"cluster_version"`
 	// ControlProblem is set if the list of nodes could not be confirmed as current.
-	ControlProblem string       `json:"control_problem,omitempty"`
-	Nodes          []NodeStatus `json:"nodes"`
+	ControlProblem string `json:"control_problem,omitempty"`
+	// ZoneRisk says why a cluster that has zones would not survive the loss of one.
+	ZoneRisk string       `json:"zone_risk,omitempty"`
+	Nodes    []NodeStatus `json:"nodes"`
 }
 
 func tenantPath(tenant string) string { return "/v1/tenants/" + url.PathEscape(tenant) }
@@ -167,6 +170,11 @@ func (c *Client) Status(ctx context.Context) (ClusterStatus, error) {
 // AddNode admits a node, or ends its draining.
 func (c *Client) AddNode(ctx context.Context, m Member) error {
 	return c.callJSON(ctx, call{method: http.MethodPut, path: nodePath(m.Name)}, m, nil)
+}
+
+// SetZones puts hosts in zones. It returns before the copies have moved: see ClusterStatus.ZoneRisk.
+func (c *Client) SetZones(ctx context.Context, zoneByHost map[string]string) error {
+	return c.callJSON(ctx, call{method: http.MethodPut, path: "/v1/cluster/zones"}, map[string]any{"zones": zoneByHost}, nil)
 }
 
 // DrainNode has a node hand its work and data to others.

@@ -416,6 +416,15 @@ paths:
   /v1/cluster/nodes/{node}/drain:
     parameters: [{$ref: "#/components/parameters/node"}]
     post: {operationId: drainNode, parameters: [{$ref: "#/components/parameters/key"}], summary: Have a node hand over its work and data (admin), responses: *done}
+  /v1/cluster/zones:
+    put:
+      operationId: setZones
+      parameters: [{$ref: "#/components/parameters/key"}]
+      summary: Put hosts in zones (admin)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [zones], properties: {zones: {type: object, description: Zones by host, additionalProperties: {type: string}}}}}}
+      responses: *done
   /v1/cluster/upgrade/finalize:
     post:
       operationId: finalizeUpgrade
@@ -773,6 +782,7 @@ components:
         name: {type: string}
         role: {type: string, enum: [log, blob, ingest, query, compactor, retention]}
         host: {type: string}
+        zone: {type: string}
         http: {type: string}
         rpc: {type: string}
         postgres: {type: string}
@@ -795,4 +805,5 @@ components:
         replicas: {type: integer}
         cluster_version: {type: integer}
         control_problem: {type: string}
+        zone_risk: {type: string, description: Why a cluster that has zones would not survive the loss of one}
         nodes: {type: array, items: {type: object, properties: {<<: [*member, *status], status: {type: string, enum: [active, draining]}, unsafe: {type: string, description: Why no storage node should be taken away yet}}}}

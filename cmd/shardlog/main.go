@@ -39,6 +39,7 @@ type commands struct {
 	Tenant cli.Tenant `cmd:"" group:"Look after it" help:"Create, list and drop tenants."`
 	Token  cli.Token  `cmd:"" group:"Look after it" help:"Create, list and revoke tokens."`
 	Node   cli.Node   `cmd:"" group:"Look after it" help:"Add, drain and remove nodes."`
+	Zones  cli.Zones  `cmd:"" group:"Look after it" help:"Put the hosts of a running cluster in zones."`
 	Audit  cli.Audit  `cmd:"" group:"Look after it" help:"List the latest deletes, and changes to datasets, tenants, tokens and nodes."`
 
 	Recover cli.Recover `cmd:"" group:"Look after it" help:"Show why logs wait and what could be lost, and resume them."`

@@ -134,6 +134,7 @@ func (c *upCommand) Run(ctx context.Context, command *kong.Context, log *slog.Lo
 type planCommand struct {
 	Cluster   string   `required:"" placeholder:"FILE" help:"Cluster file to create. It holds secrets; copy it to every host."`
 	Hosts     []string `required:"" placeholder:"HOST" help:"Names or addresses by which the hosts reach each other. Nodes are dealt out to them in turn."`
+	Zones     []string `placeholder:"ZONE" help:"One zone for each host. With three or more, any one may be lost. By default each host then runs a node of each role, up to three log nodes and retention workers in a zone."`
 	Dir       string   `default:"/var/lib/shardlog" help:"Folder for data on each host."`
 	FirstPort int      `default:"7401" help:"Each host's nodes listen on ports from this one up."`
 	shapeFlags
@@ -162,7 +163,8 @@ func (c *planCommand) planRestore(ctx context.Context, file *cluster.File) (comm
 }
 
 func (c *planCommand) Run(ctx context.Context, command *kong.Context) error {
-	switch given := cli.GivenFlags(command); {
+	given := cli.GivenFlags(command)
+	switch {
 	case c.From == "" && given["backup"]:
 		return errors.New("--backup needs --from")
 	case c.From != "" && (given["shards"] || given["key-window"]):
@@ -174,13 +176,23 @@ func (c *planCommand) Run(ctx context.Context, command *kong.Context) error {
 	if _, err := notify.NewPolicy(c.NotifyAllow, nil); err != nil {
 		return err
 	}
-	file := cluster.New(c.shape(), c.Dir)
+	zones, err := cluster.PairZones(c.Hosts, c.Zones)
+	if err != nil {
+		return err
+	}
+	shape := c.shape()
+	for _, role := range cluster.Roles {
+		if len(zones) > 0 && !given[string(role)] {
+			shape.Counts[role] = zones.UsualCount(role)
+		}
+	}
+	file := cluster.New(shape, c.Dir)
 	file.NotifyAllow, file.MuteAlerts = c.NotifyAllow, c.MuteAlerts
 	firstCommand, err := c.planRestore(ctx, file)
 	if err != nil {
 		return err
 	}
-	file.Spread(c.Hosts, c.FirstPort)
+	file.Spread(c.Hosts, zones, c.FirstPort)
 	if err := cmp.Or(file.Validate(), file.MayRun(file.Nodes...)); err != nil {
 		return err
 	}
@@ -191,6 +203,9 @@ func (c *planCommand) Run(ctx context.Context, command *kong.Context) error {
 	}
 	if err := file.Save(c.Cluster); err != nil {
 		return err
+	}
+	if risk := cluster.ZoneRisk(file.Founders(), file.Replicas); risk != "" {
+		fmt.Println("WARNING:", risk)
 	}
 	fmt.Printf("Copy %s to every host, and run there:\n\n  shardlog %[2]s --cluster %[1]s --host HOST   # only the first time\n  shardlog host --cluster %[1]s --host HOST\n", c.Cluster, firstCommand)
 	return nil
@@ -253,6 +268,7 @@ type hostCommand struct {
 	NoRestart bool   `help:"Leave a node that dies dead."`
 
 	Join      []cluster.Role `placeholder:"ROLE" enum:"log,blob,ingest,query,compactor,retention" help:"Join a running cluster as a new host, with a node of each of these roles. Safe to repeat."`
+	Zone      string         `help:"With --join: this host's zone. A cluster that has zones needs it."`
 	Dir       string         `default:"/var/lib/shardlog" help:"With --join: the folder for data."`
 	FirstPort int            `default:"7401" help:"With --join: the nodes listen on ports from this one up."`
 	insecureFlag
@@ -261,8 +277,8 @@ type hostCommand struct {
 }
 
 func (c *hostCommand) Run(ctx context.Context, command *kong.Context, log *slog.Logger) error {
-	if given := cli.GivenFlags(command); len(c.Join) == 0 && (given["dir"] || given["first-port"]) {
-		return errors.New("--dir and --first-port go with --join: otherwise the cluster file has the folders and the ports")
+	if given := cli.GivenFlags(command); len(c.Join) == 0 && (given["zone"] || given["dir"] || given["first-port"]) {
+		return errors.New("--zone, --dir and --first-port go with --join: otherwise the cluster file has the folders and the ports, and 'shardlog zones' sets zones")
 	}
 	notifyArgs, err := c.notifyArgs()
 	if err != nil {
@@ -270,7 +286,7 @@ func (c *hostCommand) Run(ctx context.Context, command *kong.Context, log *slog.
 	}
 	return launch.Host(ctx, launch.HostConfig{
 		ClusterPath: c.Cluster, Host: c.Host, Restart: !c.NoRestart, NodeArgs: append(c.nodeArgs(), notifyArgs...), InsecureNetwork: c.InsecureNetwork,
-		Listen: c.Listen, Joiners: cluster.Joiners(c.Host, c.Join, c.Dir, c.FirstPort),
+		Listen: c.Listen, Joiners: cluster.Joiners(c.Host, c.Zone, c.Join, c.Dir, c.FirstPort),
 	}, log)
 }
 

@@ -48,6 +48,7 @@ func (s *server) routeAdminWrites() {
 		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Draining)
 	})
 	s.handleAdmin("DELETE /v1/cluster/nodes/{node}", s.removeNode)
+	s.handleAdmin("PUT /v1/cluster/zones", s.putZones)
 	s.handleAdmin(finalizeRoute, s.finalizeUpgrade)
 	s.handleAdmin("POST /v1/cluster/recovery", s.recoverLogs)
 }
@@ -189,6 +190,7 @@ func (s *server) clusterStatus(r *http.Request) (any, error) {
 		Replicas       int             `json:"replicas"`
 		ClusterVersion version.Cluster `json:"cluster_version"`
 		ControlProblem string          `json:"control_problem,omitempty"`
+		ZoneRisk       string          `json:"zone_risk,omitempty"`
 		Nodes          []memberStatus  `json:"nodes"`
 	}{Shards: s.Cluster.Shards, Replicas: s.Cluster.Replicas}
 	if err := s.View.Sync(r.Context()); err != nil {
@@ -207,6 +209,7 @@ func (s *server) clusterStatus(r *http.Request) (any, error) {
 	askAll(r.Context(), reply.Nodes, list.Version, func(ctx context.Context, m cluster.Member) ([]byte, error) {
 		return s.Nodes.call(ctx, http.MethodGet, m, "/v1/node", s.Cluster.AdminToken)
 	})
+	reply.ZoneRisk = zoneRisk(reply.Nodes, reply.Replicas)
 	return reply, nil
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 // MaxObjectBytes bounds one object.
@@ -95,13 +96,16 @@ type Listing struct {
 // Member is one node of our own blob service.
 type Member struct {
 	Name string
-	// Host is the failure domain: no two copies of an object share one.
-	Host string
+	// Host and Zone are as in topology.Site.
+	Host, Zone string
 	// Addr is where the node answers calls.
 	Addr string
 	// Draining nodes still serve, while they hand their copies to the others.
 	Draining bool
 }
+
+// Site is where the member runs.
+func (m Member) Site() topology.Site { return topology.Site{Host: m.Host, Zone: m.Zone} }
 
 var (
 	// ErrNotFound means that the object is not there, on the word of enough

@@ -55,6 +55,7 @@ func (c *Status) Run(ctx context.Context) error {
 		writeTable(os.Stdout, rows, nil)
 		fmt.Printf("\n%d shards, %d replicas, %d of %d nodes ready\n", status.Shards, status.Replicas, len(status.Nodes)-unready, len(status.Nodes))
 		fmt.Println(describeVersion(status))
+		fmt.Print(describeZones(status))
 		for _, n := range status.Nodes {
 			if n.Warning != "" {
 				fmt.Printf("WARNING: %s: %s\n", n.Name, n.Warning)
@@ -256,5 +257,5 @@ func (c *Node) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	return api.AddNode(ctx, client.Member{Name: n.Name, Role: string(n.Role), Host: n.Host, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
+	return api.AddNode(ctx, client.Member{Name: n.Name, Role: string(n.Role), Host: n.Host, Zone: n.Zone, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
 }

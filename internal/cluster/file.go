@@ -47,7 +47,7 @@ var Roles = []Role{Log, Blob, Ingest, Query, Compactor, Retention}
 func (r Role) Stores() bool { return r == Log || r == Blob }
 
 // File describes a cluster. Shards, Replicas, KeyWindow and the founding nodes'
-// names, roles and hosts are fixed for the cluster's life.
+// names, roles, hosts and zones are fixed for the cluster's life.
 type File struct {
 	Version int    `json:"version"`
 	ID      string `json:"id"`
@@ -101,8 +101,9 @@ type Tuning struct {
 type Member struct {
 	Name string `json:"name"`
 	Role Role   `json:"role"`
-	// Host is the failure domain: copies of one thing go to different hosts.
+	// Host and Zone are as in topology.Site.
 	Host     string `json:"host"`
+	Zone     string `json:"zone,omitempty"`
 	RPC      string `json:"rpc,omitempty"`
 	HTTP     string `json:"http"`
 	Postgres string `json:"postgres,omitempty"`
@@ -254,7 +255,11 @@ func (f *File) Validate() error {
 func (f *File) validateSpread() error {
 	hosts := map[Role]map[string]bool{Log: {}, Blob: {}}
 	founders := f.Founders()
+	zones := ZonesOf(founders)
 	for _, m := range founders {
+		if zones[m.Host] != m.Zone {
+			return fmt.Errorf("the nodes on %s must all have its zone, %s", m.Host, zones[m.Host])
+		}
 		if m.Role.Stores() {
 			if slices.ContainsFunc(founders, m.Shadows) {
 				return fmt.Errorf("%s is the address of %s nodes on two hosts", m.RPC, m.Role)
@@ -284,6 +289,8 @@ func (m Member) Validate() error {
 		return fmt.Errorf("node %s: role must be one of %v", m.Name, Roles)
 	case m.Host == "":
 		return fmt.Errorf("node %s has no host", m.Name)
+	case m.Zone != "" && CheckZone(m.Zone) != nil:
+		return fmt.Errorf("node %s: %w", m.Name, CheckZone(m.Zone))
 	}
 	if _, _, err := net.SplitHostPort(m.HTTP); err != nil {
 		return fmt.Errorf("node %s: http must be host:port", m.Name)

@@ -10,7 +10,7 @@ import (
 
 func planned(hosts ...string) *File {
 	f := New(Shape{Shards: 4, Replicas: 3, KeyWindow: time.Hour, Counts: map[Role]int{Log: 3, Blob: 4, Ingest: 1, Query: 2}}, "/data")
-	f.Spread(hosts, 7401)
+	f.Spread(hosts, nil, 7401)
 	return f
 }
 

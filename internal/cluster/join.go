@@ -16,12 +16,12 @@ var notInNames = regexp.MustCompile(`[^a-z0-9_.-]`)
 
 // Joiners returns a node of each role for a host that joins after the founding.
 // They are named after the host, so hosts that join at once cannot pick one name.
-func Joiners(host string, roles []Role, dir string, firstPort int) []Node {
+func Joiners(host, zone string, roles []Role, dir string, firstPort int) []Node {
 	var nodes []Node
 	port := firstPort
 	for _, role := range roles {
 		name := fmt.Sprintf("%s-%s", role, notInNames.ReplaceAllString(strings.ToLower(host), "-"))
-		n := Node{Member: Member{Name: name, Role: role, Host: host}, Dir: filepath.Join(dir, name), Joins: true}
+		n := Node{Member: Member{Name: name, Role: role, Host: host, Zone: zone}, Dir: filepath.Join(dir, name), Joins: true}
 		for _, addr := range n.Addresses() {
 			*addr = net.JoinHostPort(host, strconv.Itoa(port))
 			port++
@@ -46,6 +46,9 @@ func (f *File) List(nodes []Node) (changed bool, err error) {
 			return false, fmt.Errorf("%s is already the name of a node whose role is %s, on %s", n.Name, f.Nodes[i].Role, f.Nodes[i].Host)
 		case n.Retired && !f.Nodes[i].Retired:
 			f.Nodes[i].Retired = true
+			changed = true
+		case f.Nodes[i].Joins && n.Zone != "" && n.Zone != f.Nodes[i].Zone: // a join that was refused is tried again
+			f.Nodes[i].Zone = n.Zone
 			changed = true
 		}
 	}

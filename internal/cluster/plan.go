@@ -1,10 +1,12 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/rand"
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -56,13 +58,24 @@ func New(shape Shape, dir string) *File {
 // NewSecret returns a value for File.Secret.
 func NewSecret() string { return rand.Text() + rand.Text() }
 
-// Spread deals the nodes out to hosts in turn, so that a role's nodes share a
-// host only if they outnumber the hosts. Each host's ports count up from firstPort.
-func (f *File) Spread(hosts []string, firstPort int) {
+// Spread deals the nodes out to hosts, so that a role's nodes share a host only if they outnumber
+// the hosts, and are as even over the zones as that allows. Each host's ports count up from firstPort.
+func (f *File) Spread(hosts []string, zones Zones, firstPort int) {
 	used := map[string]int{}
-	for i := range f.Nodes {
+	var onHost, inZone map[string]int // of the role
+	for i, n := range f.Nodes {
+		if i == 0 || n.Role != f.Nodes[i-1].Role {
+			onHost, inZone = map[string]int{}, map[string]int{}
+		}
 		host := hosts[i%len(hosts)]
-		f.Nodes[i].Host = host
+		if len(zones) > 0 {
+			host = slices.MinFunc(hosts, func(a, b string) int {
+				return cmp.Or(onHost[a]-onHost[b], inZone[zones[a]]-inZone[zones[b]], used[a]-used[b])
+			})
+		}
+		onHost[host]++
+		inZone[zones[host]]++
+		f.Nodes[i].Host, f.Nodes[i].Zone = host, zones[host]
 		for _, addr := range f.Nodes[i].Addresses() {
 			*addr = net.JoinHostPort(host, strconv.Itoa(firstPort+used[host]))
 			used[host]++

@@ -111,7 +111,11 @@ func (a *Admin) AddMember(ctx context.Context, m cluster.Member) error {
 	listed, isListed := a.view.rereadFile()[m.Name]
 	return a.setMember(ctx, m.Name, nil, func(old Member, others []Member) (Member, error) {
 		isFounder := slices.ContainsFunc(a.view.founders, func(f cluster.Member) bool { return f.Name == m.Name })
+		m, err := inZone(m, old, others)
+		listed.Zone = m.Zone
 		switch {
+		case err != nil:
+			return old, err
 		case old.Status == Removed:
 			return old, apierr.New(apierr.Conflict, "%s was removed: a new node needs a new name", m.Name)
 		case old.Name != "" && (old.Role != m.Role || old.Host != m.Host):

@@ -64,6 +64,8 @@ func noteOf(r record) auditNote {
 		return auditNote{"confirm_time", r.Time.Std().Format(time.RFC3339)}
 	case opRaiseVersion:
 		return auditNote{"finalize_upgrade", fmt.Sprint("cluster_version=", r.ClusterVersion)}
+	case opSetZones:
+		return auditNote{"set_zones", fmt.Sprintf("%.1000s", r.Zones)}
 	case opSetMember:
 		return auditNote{"set_node", fmt.Sprintf("status=%s role=%s host=%.255s", r.Member.Status, r.Member.Role, r.Member.Host)}
 	}

@@ -62,6 +62,8 @@ func (r *record) target() string {
 		return "tenant " + r.Tenant
 	case opSetMember:
 		return "member " + r.Member.Name
+	case opSetZones:
+		return "zones"
 	}
 	return ""
 }
@@ -79,7 +81,7 @@ func (r *record) sets() (named idempotency.Aspects) {
 
 // date fills in the call of a record that an admin's request has led to. After must be set.
 func (a *Admin) date(ctx context.Context, r *record) (err error) {
-	asked := string(encode(record{Op: r.Op, Tenant: r.Tenant, Limits: r.Limits, TokenID: r.TokenID, Member: r.Member}))
+	asked := string(encode(record{Op: r.Op, Tenant: r.Tenant, Limits: r.Limits, TokenID: r.TokenID, Member: r.Member, Zones: r.Zones}))
 	switch {
 	case r.Op == opRevokeToken || r.Op == opAddToken:
 		// These are never late, and a revocation must not wait for the time to be known.
@@ -190,6 +192,8 @@ func (m *Machine) wouldChange(r *record) bool {
 		return !exists || r.Limits.ApplyTo(tenant.Limits) != tenant.Limits
 	case opDropTenant:
 		return exists
+	case opSetZones:
+		return !maps.Equal(m.Zones.With(r.Zones), m.Zones)
 	}
 	return !r.Call.Unchanged
 }

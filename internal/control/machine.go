@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -110,8 +111,13 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		if r.MembersSeen != m.MembersVersion {
 			return membersChanged
 		}
+		if zone, given := m.Zones[r.Member.Host]; given && r.Member.Zone != zone { // the name of a removed host is used again
+			m.Zones = m.Zones.With(cluster.Zones{r.Member.Host: r.Member.Zone})
+		}
 		m.Members[r.Member.Name], m.MembersVersion = r.Member, max(pos, m.MembersVersion+1)
 		return verdict{}
+	case opSetZones:
+		return m.setZones(pos, r)
 	case opRenumber:
 		m.MembersVersion = max(m.MembersVersion, r.Above+1)
 		return verdict{}

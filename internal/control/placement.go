@@ -63,7 +63,7 @@ func (p Placement) hashed(role cluster.Role) *place.Table {
 	var nodes []place.Node
 	for _, m := range p.members {
 		if m.Role == role && m.Status == Active {
-			nodes = append(nodes, place.Node{Name: m.Name, Host: m.Host, Addr: m.PeerAddress()})
+			nodes = append(nodes, place.Node{Name: m.Name, Host: m.Host, Zone: m.Zone, Addr: m.PeerAddress()})
 		}
 	}
 	return place.NewTable(nodes)

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
@@ -25,6 +26,7 @@ const (
 	opAddToken     op = "add_token"
 	opRevokeToken  op = "revoke_token"
 	opSetMember    op = "set_member"
+	opSetZones     op = "set_zones"
 	opSetLoads     op = "set_loads"
 	opSetBusy      op = "set_busy"
 	opMoveShards   op = "move_shards"
@@ -53,6 +55,7 @@ type record struct {
 	TokenLifetime time.Duration `json:"token_lifetime,omitempty"`
 	Scopes        []Scope       `json:"scopes,omitempty"`
 	Member        Member        `json:"member,omitzero"`
+	Zones         cluster.Zones `json:"zones,omitempty"`
 	// MembersSeen is the members' version that the sender's checks were made against.
 	MembersSeen logtypes.Position `json:"members_seen,omitempty"`
 	// Above is a version that the members' must exceed from here on.
@@ -102,7 +105,7 @@ func decodeRecord(data []byte) (record, error) {
 		return r, errors.New("control record has no request id")
 	}
 	switch r.Op {
-	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber,
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetZones, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber,
 		opFirstTime, opWitness, opConfirmTime, opHeartbeat, opRaiseVersion:
 		return r, nil
 	}

@@ -96,7 +96,9 @@ type state struct {
 	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 	// Members holds the changes to the founding list, by name.
 	Members map[string]Member `json:"members"`
-	// MembersVersion is the position of the last such change, or higher after Admin.Renumber. It only rises.
+	// Zones has those that were given to running hosts, which win over their members' own. It is replaced, never changed.
+	Zones cluster.Zones `json:"zones,omitempty"`
+	// MembersVersion is the position of the last change to either, or higher after Admin.Renumber. It only rises.
 	MembersVersion logtypes.Position `json:"members_version"`
 	Tenants        map[string]Tenant `json:"tenants"`
 	LastTenant     shard.TenantID    `json:"last_tenant"`

@@ -515,5 +515,8 @@ func (v *View) MemberList() MemberList {
 		}
 		members = append(members, m)
 	}
+	for i, m := range members {
+		members[i].Zone = cmp.Or(v.machine.Zones[m.Host], m.Zone)
+	}
 	return MemberList{Members: members, Version: v.machine.MembersVersion, Read: v.loaded}
 }

@@ -16,7 +16,7 @@ func TestInitRefusesAReplacedDiskThoughNoNodeAnswers(t *testing.T) {
 	data, path := filepath.Join(t.TempDir(), "data"), filepath.Join(t.TempDir(), "cluster.json")
 	plan := func() error {
 		file := cluster.New(cluster.Shape{Shards: 1, Replicas: 1, KeyWindow: time.Hour, Counts: map[cluster.Role]int{cluster.Log: 1, cluster.Blob: 1}}, data)
-		file.Spread([]string{"127.0.0.1"}, 1)
+		file.Spread([]string{"127.0.0.1"}, nil, 1)
 		return file.Save(path)
 	}
 	if err := cmp.Or(plan(), Init(t.Context(), path, "127.0.0.1"), os.RemoveAll(data)); err != nil {

@@ -55,9 +55,10 @@ func (j *joiner) try(ctx context.Context) error {
 		return errors.New(status.ControlProblem)
 	}
 	members := MembersOf(status)
-	outsiders := slices.DeleteFunc(slices.Clone(j.own), func(n cluster.Node) bool {
+	isMember := func(n cluster.Node) bool {
 		return slices.ContainsFunc(members, func(m cluster.Member) bool { return m.Name == n.Name })
-	})
+	}
+	outsiders := slices.DeleteFunc(slices.Clone(j.own), isMember)
 	if len(outsiders) == 0 {
 		return nil
 	}
@@ -70,7 +71,7 @@ func (j *joiner) try(ctx context.Context) error {
 	// the first, which may not have learnt of it. So it lists itself there too.
 	var joiningLogs []cluster.Member
 	for _, n := range listed {
-		if n.Role == cluster.Log && !n.Retired && !slices.Contains(members, n.Member) {
+		if n.Role == cluster.Log && !n.Retired && !isMember(n) {
 			joiningLogs = append(joiningLogs, n.Member)
 		}
 	}
@@ -90,7 +91,7 @@ func (j *joiner) try(ctx context.Context) error {
 		if err != nil && !errors.Is(err, api.ErrNotReady) {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
-		err = admin.AddNode(ctx, client.Member{Name: n.Name, Role: string(n.Role), Host: n.Host, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
+		err = admin.AddNode(ctx, client.Member{Name: n.Name, Role: string(n.Role), Host: n.Host, Zone: n.Zone, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
 		if err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
@@ -113,7 +114,7 @@ func adminOf(file *cluster.File, path string) (*client.Client, error) {
 func MembersOf(status client.ClusterStatus) []cluster.Member {
 	var members []cluster.Member
 	for _, n := range status.Nodes {
-		members = append(members, cluster.Member{Name: n.Name, Role: cluster.Role(n.Role), Host: n.Host, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
+		members = append(members, cluster.Member{Name: n.Name, Role: cluster.Role(n.Role), Host: n.Host, Zone: n.Zone, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
 	}
 	return members
 }

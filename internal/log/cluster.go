@@ -1,15 +1,28 @@
 package log
 
+import "github.com/lanternwatch/shardlog/internal/topology"
+
 // Member is one log node.
 type Member struct {
 	// Name identifies the node for good.
 	Name string
 	// Addr is where others reach it.
 	Addr string
-	// Host is its failure domain. A log's replicas are on different hosts.
-	Host string
+	// Host and Zone are as in topology.Site.
+	Host, Zone string
 	// Draining asks the node to hand its replicas to others.
 	Draining bool
+}
+
+// RuleFor returns the rule by which replicas are placed among the members.
+func RuleFor(members []Member, replicas int) topology.Rule {
+	var sites []topology.Site
+	for _, m := range members {
+		if !m.Draining {
+			sites = append(sites, topology.Site{Host: m.Host, Zone: m.Zone})
+		}
+	}
+	return topology.NewRule(replicas, sites)
 }
 
 // Cluster is what is fixed when the logs are created. Every node and client

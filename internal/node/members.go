@@ -19,10 +19,10 @@ type roster[M comparable] struct {
 
 var (
 	logMembers = roster[log.Member]{cluster.Log, func(m control.Member) log.Member {
-		return log.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: m.Status == control.Draining}
+		return log.Member{Name: m.Name, Host: m.Host, Zone: m.Zone, Addr: m.RPC, Draining: m.Status == control.Draining}
 	}}
 	blobMembers = roster[blob.Member]{cluster.Blob, func(m control.Member) blob.Member {
-		return blob.Member{Name: m.Name, Host: m.Host, Addr: m.RPC, Draining: m.Status == control.Draining}
+		return blob.Member{Name: m.Name, Host: m.Host, Zone: m.Zone, Addr: m.RPC, Draining: m.Status == control.Draining}
 	}}
 	queryMembers     = roster[place.Node]{cluster.Query, placed}
 	ingestMembers    = roster[place.Node]{cluster.Ingest, placed}
@@ -31,7 +31,9 @@ var (
 	compactorNames   = roster[string]{cluster.Compactor, func(m control.Member) string { return m.Name }}
 )
 
-func placed(m control.Member) place.Node { return place.Node{Name: m.Name, Host: m.Host, Addr: m.RPC} }
+func placed(m control.Member) place.Node {
+	return place.Node{Name: m.Name, Host: m.Host, Zone: m.Zone, Addr: m.RPC}
+}
 
 // pick keeps a draining node only if it has data to hand over.
 func (r roster[M]) pick(members []control.Member) []M {

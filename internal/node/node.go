@@ -34,6 +34,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/pressure"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
 // shutdownGrace is how long calls under way get to finish when a node is stopped.
@@ -63,6 +64,7 @@ type node struct {
 	self     cluster.Node
 	dir      disk.Dir
 	tls      *certs.Identity // nil without TLS
+	dial     rpc.DialFunc
 	memory   int64
 	// now is the wall clock, which may be wrong. Roles that need the time go by clock.
 	now     func() time.Time
@@ -154,6 +156,7 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 	defer listener.Close()
 	listener = api.NewListener(listener, n.tls.HTTP())
 	n.recordFlight()
+	n.meterZones()
 	n.connectLog()
 	if len(histories) > 0 {
 		n.api.Witness.Raise(histories)

@@ -66,7 +66,7 @@ func EmptyDir(n cluster.Node) (disk.Dir, error) {
 
 func (n *node) rpc() rpc.Config {
 	return rpc.Config{
-		Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer(), CoreWait: n.gauge.CoreWait,
+		Cluster: n.file.ID, Secret: n.file.Secret, TLS: n.tls.Peer(), Dial: n.dial, CoreWait: n.gauge.CoreWait,
 		Name: n.self.Name, Settings: n.file.FixedSettings(), Versions: n.versions, Mismatch: n.otherBuilds.noteMismatch,
 	}
 }
@@ -200,7 +200,7 @@ func (n *node) openBlobs() (blob.Store, error) {
 	cfg := blobclient.Config{RPC: n.rpc(), Members: blobMembers.founders(n.file), Replicas: n.file.Replicas}
 	cfg.Host, cfg.WriteNearby, cfg.LateBytes = n.self.Host, n.besideEveryBlobNode(n.self.Role), min(n.memory/8, 128<<20)
 	if n.view != nil {
-		cfg.IsCurrent = n.view.IsCurrent
+		cfg.IsCurrent, cfg.Zone = n.view.IsCurrent, n.zone
 	}
 	if n.self.Role != cluster.Query {
 		cfg.HedgeAfter = backgroundHedgeAfter

@@ -17,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 // Depth is how many nodes are ranked for each shard.
@@ -26,10 +27,14 @@ const Depth = 4
 type Node struct {
 	// Name is the node's identity.
 	Name string
-	// Host is its failure domain.
-	Host string
+	// Host and Zone are as in topology.Site.
+	Host, Zone string
 	// Addr is where it answers other nodes.
 	Addr string
+}
+
+func (n *Node) distance(to *Node) topology.Distance {
+	return topology.Site{Host: n.Host, Zone: n.Zone}.To(topology.Site{Host: to.Host, Zone: to.Zone})
 }
 
 // Seat is all that a node's shards depend on. A role's first node on a host has
@@ -108,7 +113,7 @@ func (t *Table) SameSeats(other *Table) bool {
 }
 
 // Rank returns up to Depth nodes for a shard, best first. The second is the
-// shard's Next, or else on another host than the first, if there is one. The
+// shard's Next, or else in another zone than the first, or failing that on another host. The
 // result is read-only.
 func (t *Table) Rank(shard logtypes.Shard) []*Node {
 	ranked := t.byHash(shard)
@@ -117,8 +122,8 @@ func (t *Table) Rank(shard logtypes.Shard) []*Node {
 		return ranked
 	}
 	first, second := cmp.Or(t.seated[o.First], ranked[0]), t.seated[o.Next]
-	if i := slices.IndexFunc(ranked, func(n *Node) bool { return n.Host != first.Host }); second == nil && i >= 0 {
-		second = ranked[i]
+	if second == nil {
+		second = slices.MaxFunc(ranked, func(a, b *Node) int { return cmp.Compare(first.distance(a), first.distance(b)) })
 	}
 	moved := append(make([]*Node, 0, Depth), first)
 	for _, n := range append([]*Node{second}, ranked...) {
@@ -151,12 +156,15 @@ func (t *hashed) byHash(shard logtypes.Shard) []*Node {
 }
 
 func (t *hashed) rank(shard logtypes.Shard) []*Node {
-	key := mix(uint64(shard) + 1)
+	key := topology.Mix(uint64(shard) + 1)
 	ranked := t.top(key)
-	if len(ranked) < 2 || ranked[1].Host != ranked[0].Host {
+	if len(ranked) < 2 || ranked[0].distance(ranked[1]) == topology.Apart {
 		return ranked
 	}
-	second := t.best(key, func(n *Node) bool { return n.Host != ranked[0].Host })
+	bestAt := func(d topology.Distance) *Node {
+		return t.best(key, func(n *Node) bool { return ranked[0].distance(n) == d })
+	}
+	second := cmp.Or(bestAt(topology.Apart), bestAt(topology.SameZone))
 	if second == nil {
 		return ranked
 	}
@@ -170,7 +178,7 @@ func (t *hashed) top(key uint64) []*Node {
 	var scores [Depth + 1]uint64
 	var indexes [Depth + 1]int
 	for i, seed := range t.seeds {
-		score := mix(seed ^ key)
+		score := topology.Mix(seed ^ key)
 		if i >= Depth && score <= scores[Depth-1] {
 			continue
 		}
@@ -192,16 +200,9 @@ func (t *hashed) best(key uint64, allowed func(*Node) bool) *Node {
 	var best *Node
 	var top uint64
 	for i, seed := range t.seeds {
-		if score := mix(seed ^ key); (best == nil || score > top) && allowed(&t.nodes[i]) {
+		if score := topology.Mix(seed ^ key); (best == nil || score > top) && allowed(&t.nodes[i]) {
 			best, top = &t.nodes[i], score
 		}
 	}
 	return best
-}
-
-// mix is the finalizer of SplitMix64.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
 }

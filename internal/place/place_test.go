@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 func fleet(n int) []Node {
@@ -78,12 +79,32 @@ func TestRanksAreThoseOfPickingTheBestInTurn(t *testing.T) {
 		for s := range logtypes.Shard(500) {
 			var want []*Node
 			for len(want) < min(Depth, size) {
-				want = append(want, table.best(mix(uint64(s)+1), func(n *Node) bool {
+				want = append(want, table.best(topology.Mix(uint64(s)+1), func(n *Node) bool {
 					return !slices.Contains(want, n) && (len(want) != 1 || n.Host != want[0].Host)
 				}))
 			}
 			if !slices.Equal(table.Rank(s), want) {
 				t.Fatalf("shard %d among %d nodes: %v, want %v", s, size, table.Rank(s), want)
+			}
+		}
+	}
+}
+
+func TestZonesMoveNoShardButItsSecondNodeIsInAnother(t *testing.T) {
+	nodes := fleet(10)
+	before := NewTable(nodes)
+	for i := range nodes {
+		nodes[i].Zone = string("xxxyz"[i%5])
+	}
+	table := NewTable(nodes)
+	for s := range logtypes.Shard(500) {
+		if table.Rank(s)[0].Name != before.Rank(s)[0].Name {
+			t.Fatalf("shard %d has moved", s)
+		}
+		moved := table.WithOverrides(Overrides{s: {First: Seat(nodes[s%5].Host)}})
+		for _, ranked := range [][]*Node{table.Rank(s), moved.Rank(s)} {
+			if ranked[0].Zone == ranked[1].Zone {
+				t.Fatalf("shard %d is on %v and %v", s, ranked[0], ranked[1])
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -9,7 +10,7 @@ import (
 // limitUnsent keeps the kernel from queueing megabytes of a large message,
 // which a small one could then not overtake. It is only an optimisation.
 func limitUnsent(nc net.Conn) {
-	tcp, ok := nc.(*net.TCPConn)
+	tcp, ok := nc.(syscall.Conn)
 	if !ok {
 		return
 	}

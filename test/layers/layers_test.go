@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"sql", "block", "exact", "sketch", "quota", "rules"},
 	{"admit"},
 	{"clock", "flight", "pressure", "rpc", "certs", "disk", "cluster", "place"},
-	{"idempotency"},
+	{"idempotency", "topology"},
 	{"base"},
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/topology"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
@@ -178,7 +179,7 @@ func TestNodesStartWhileTheControlLogIsDown(t *testing.T) {
 	for _, n := range l.Role("log") {
 		nodes = append(nodes, placement.Node{ID: placement.IDOf(n.Name), Host: n.Name})
 	}
-	control, shard := placement.Choose(logtypes.Control, slices.Clone(nodes), 3), placement.Choose(0, slices.Clone(nodes), 3)
+	control, shard := placement.Choose(logtypes.Control, slices.Clone(nodes), topology.Rule{Copies: 3}), placement.Choose(0, slices.Clone(nodes), topology.Rule{Copies: 3})
 	for i, n := range l.Role("log") {
 		if slices.Contains(control, nodes[i]) && !slices.Contains(shard, nodes[i]) {
 			n.Kill()
@@ -417,7 +418,7 @@ func (l *ledger) votersOf(s logtypes.Shard) (voters []*harness.Node) {
 	for _, n := range l.Role("log") {
 		nodes = append(nodes, placement.Node{ID: placement.IDOf(n.Name), Host: n.Name})
 	}
-	chosen := placement.Choose(s, slices.Clone(nodes), 3)
+	chosen := placement.Choose(s, slices.Clone(nodes), topology.Rule{Copies: 3})
 	for i, n := range l.Role("log") {
 		if slices.Contains(chosen, nodes[i]) {
 			voters = append(voters, n)

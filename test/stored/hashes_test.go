@@ -10,6 +10,7 @@ import (
 	blobplacement "github.com/lanternwatch/shardlog/internal/blob/placement"
 	logplacement "github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/topology"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -39,7 +40,11 @@ func TestHashesThatPlaceThings(t *testing.T) {
 		note("log node %s has id %x", name, logplacement.IDOf(name))
 	}
 	for _, s := range []logtypes.Shard{0, 1, 63, 16383, logtypes.Control} {
-		note("log %d is on %v", s, logplacement.Choose(s, logNodes, 3))
+		var chosen []string
+		for _, n := range logplacement.Choose(s, logNodes, topology.Rule{Copies: 3}) {
+			chosen = append(chosen, fmt.Sprintf("{%d %s}", n.ID, n.Host))
+		}
+		note("log %d is on %v", s, chosen)
 	}
 
 	homes := blobplacement.New(blobNodes, 3)

@@ -68,12 +68,14 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 
 	var pages []protocol.ListReply
 	var errs []error
-	inconclusive := len(v.nodes)
-	complete := func() bool { return inconclusive < v.Majority() }
+	answered, conclusive := make([]bool, len(v.nodes)), make([]bool, len(v.nodes))
+	suffice := func(nodes []bool) bool {
+		return v.mostCopiesOn(func(n placement.Node) bool { return !nodes[n] }) < v.Majority()
+	}
 	ctx, cancel := context.WithTimeout(parent, protocol.SearchTimeout)
 	defer cancel()
 	began := time.Now()
-	c.gather(ctx, v, protocol.MethodList, v.toAll(req), func(_ placement.Node, b []byte, err error) {
+	c.gather(ctx, v, protocol.MethodList, v.toAll(req), func(n placement.Node, b []byte, err error) {
 		var page protocol.ListReply
 		if err == nil {
 			page, err = protocol.DecodeListReply(b)
@@ -83,10 +85,8 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 			return
 		}
 		pages = append(pages, page)
-		if v.trustsAbsence(page.SyncState) && time.Since(began) < protocol.SearchTimeout {
-			inconclusive--
-		}
-	}, func() bool { return len(v.nodes)-len(pages) < v.Majority() })
+		answered[n], conclusive[n] = true, v.trustsAbsence(page.SyncState) && time.Since(began) < protocol.SearchTimeout
+	}, func() bool { return suffice(answered) })
 	if err := parent.Err(); err != nil {
 		return blob.Listing{}, err
 	}
@@ -94,7 +94,7 @@ func (c *Client) List(parent context.Context, prefix, after string, limit int) (
 		return blob.Listing{}, unavailable("list "+prefix, errs)
 	}
 	listing := merge(pages, limit)
-	listing.Incomplete, listing.Partial = !complete(), len(pages) < len(v.nodes)
+	listing.Incomplete, listing.Partial = !suffice(conclusive), len(pages) < len(v.nodes)
 	return listing, nil
 }
 

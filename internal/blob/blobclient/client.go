@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/rpc/outlier"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 // Config describes the service to a client.
@@ -40,8 +41,10 @@ type Config struct {
 	// LateBytes bounds what one slow node can make the client hold for puts that have
 	// returned, 128 MiB by default. Past it, their copies are left to repair.
 	LateBytes int64
-	// Host is where the client runs. It reads from a node there if it can.
+	// Host is where the client runs. It reads from a node there if it can, or else from one in its Zone.
 	Host string
+	// Zone, if set, is asked at each change of members.
+	Zone func() string
 	// WriteNearby has one copy of what it writes stay on that host. That spares the
 	// network, but fills disks unevenly unless every host has such a writer.
 	WriteNearby bool
@@ -75,6 +78,7 @@ type view struct {
 	*placement.Map
 	version logtypes.Position
 	nodes   []*node
+	site    topology.Site // the client's
 	// cheapest lists, by the host that will read them, the groups to write to.
 	cheapest func() map[string][]placement.Group
 }
@@ -116,6 +120,10 @@ func (c *Client) newView(m *placement.Map, version logtypes.Position, old []*nod
 		known[n.addr] = n
 	}
 	v := &view{Map: m, version: version, cheapest: sync.OnceValue(func() map[string][]placement.Group { return c.cheapestGroups(m) })}
+	v.site.Host = c.cfg.Host
+	if c.cfg.Zone != nil {
+		v.site.Zone = c.cfg.Zone()
+	}
 	for _, member := range m.Members {
 		if known[member.Addr] == nil {
 			known[member.Addr] = &node{addr: member.Addr}
@@ -183,6 +191,17 @@ func (c *Client) call(ctx context.Context, addr, method string, req ...[]byte) (
 // list is not ours, there may be nodes that we never asked.
 func (v *view) trustsAbsence(s protocol.SyncState) bool {
 	return s.InSync && s.Members == v.Fingerprint
+}
+
+// mostCopiesOn returns how many copies of an object may be on the nodes that doubted picks.
+func (v *view) mostCopiesOn(doubted func(placement.Node) bool) int {
+	var sites []topology.Site
+	for i, member := range v.Members {
+		if doubted(placement.Node(i)) {
+			sites = append(sites, member.Site())
+		}
+	}
+	return v.Rule.MostOn(sites)
 }
 
 // stragglerWait is how long to wait for the last few nodes once the others have

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 const (
@@ -59,6 +60,7 @@ type search struct {
 	asked      map[string]bool
 	waiting    map[string]bool
 	referred   []string
+	ruledOut   []string // the nodes that surely have no copy
 	// inconclusive counts the answers that don't rule out a copy on that node.
 	inconclusive, damaged int
 	errs                  []error
@@ -116,24 +118,23 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 
 // orderHomes spreads objects over their homes, but sends all readers of one
 // object to the same node, whose page cache then serves them. A home on the
-// reader's own host comes before that.
+// reader's own host comes before that, and then those in its zone.
 func (s *search) orderHomes() {
 	group := placement.GroupOf(s.request.Name)
 	homes := s.view.Homes(group)
+	var byDistance [topology.Apart + 1][]*node
 	var suspects []*node
 	for i := range homes {
 		home := homes[(i+s.view.FirstAsked(group))%len(homes)]
 		n := s.view.nodes[home]
 		if s.client.slowReaders.Avoid(n.addr) || s.client.pool.Suspect(n.addr) {
 			suspects = append(suspects, n)
-		} else if s.view.Members[home].Host == s.client.cfg.Host {
-			s.homes = slices.Insert(s.homes, 0, n)
-			s.localFirst = true
 		} else {
-			s.homes = append(s.homes, n)
+			d := s.view.site.To(s.view.Members[home].Site())
+			byDistance[d] = append(byDistance[d], n)
 		}
 	}
-	s.homes = append(s.homes, suspects...)
+	s.homes, s.localFirst = append(slices.Concat(byDistance[:]...), suspects...), len(byDistance[topology.SameHost]) > 0
 }
 
 // askNext asks one more home or, when those are used up, everyone else. It
@@ -203,6 +204,8 @@ func (s *search) record(a answer) bool {
 		if !s.view.trustsAbsence(a.reply.SyncState) {
 			s.inconclusive++
 			s.errs = append(s.errs, fmt.Errorf("%s lacks it, but is catching up", a.addr))
+		} else {
+			s.ruledOut = append(s.ruledOut, a.addr)
 		}
 	}
 	return false
@@ -211,8 +214,18 @@ func (s *search) record(a answer) bool {
 // absent reports whether the object is proved not to exist: it would have a
 // majority of its copies somewhere, and too few nodes are left to hide them.
 func (s *search) absent() bool {
-	return len(s.asked) >= len(s.view.nodes) && s.damaged == 0 &&
-		s.inconclusive+len(s.waiting) < s.view.Majority() && time.Since(s.began) < protocol.SearchTimeout
+	if len(s.asked) < len(s.view.nodes) || s.damaged > 0 || time.Since(s.began) >= protocol.SearchTimeout {
+		return false
+	}
+	strangers := s.inconclusive + len(s.waiting) // those in doubt that are no members, whose zones are unknown
+	onMembers := s.view.mostCopiesOn(func(n placement.Node) bool {
+		doubted := !slices.Contains(s.ruledOut, s.view.nodes[n].addr)
+		if doubted {
+			strangers--
+		}
+		return doubted
+	})
+	return onMembers+max(strangers, 0) < s.view.Majority()
 }
 
 func (s *search) failure() error {

@@ -171,7 +171,7 @@ func (p *put) record(a *attempt) {
 	}
 }
 
-// tryAnother replaces a failed copy, on a host that has none.
+// tryAnother replaces a failed copy, where it crowds none of the others. So any majority keeps to the rule.
 func (p *put) tryAnother() {
 	var alive []placement.Node
 	for _, a := range p.attempts {

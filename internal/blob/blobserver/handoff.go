@@ -110,7 +110,7 @@ func (s *Server) spread(ctx context.Context, r *assignment, entries []protocol.E
 		}
 		// A holder that is silent counts, until it has been away for long enough to be replaced.
 		nodes := slices.DeleteFunc(slices.Clone(r.holders[placement.GroupOf(e.Name)]), func(n placement.Node) bool { return slices.Contains(refused, n) })
-		if r.member && !r.Members[r.self].Draining && !r.SharesHost(r.self, nodes) {
+		if r.member && !r.Members[r.self].Draining && !r.Crowds(r.self, nodes) {
 			nodes = append(nodes, r.self)
 		}
 		keepers[e.Name] = nodes

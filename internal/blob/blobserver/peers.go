@@ -131,6 +131,8 @@ func (p *peers) rebuild(m *placement.Map, listed bool) {
 	defer p.mu.Unlock()
 	old, lost := p.byName, make([]bool, len(m.Members))
 	p.byName = map[string]*peer{}
+	// Readers take it that no zone has a majority. That is so only once this node has what now belongs here.
+	rezoned := listed && m.Rezones(p.assignment.Load().Map)
 	for i, member := range m.Members {
 		if member.Name == p.self {
 			continue
@@ -139,7 +141,7 @@ func (p *peers) rebuild(m *placement.Map, listed bool) {
 		if pe == nil {
 			pe = &peer{}
 		}
-		pe.dueAt, pe.gaps = time.Time{}, nil
+		pe.dueAt, pe.gaps, pe.caughtUp = time.Time{}, nil, pe.caughtUp && !rezoned
 		p.byName[member.Name], lost[i] = pe, pe.lost
 	}
 	r := newAssignment(m, listed, p.self, func(n placement.Node) bool { return lost[n] })
@@ -391,7 +393,7 @@ func (p *peers) finish(v visit, now time.Time, err error) {
 		pe.awaySince = now
 	}
 	pe.lost = !pe.awaySince.IsZero() && now.Sub(pe.awaySince) >= p.pace.RebuildAfter
-	if err == nil {
+	if err == nil && !p.assignment.Load().Rezones(v.assignment.Map) {
 		pe.caughtUp = true
 	}
 	pause := p.pace.CompareEvery

@@ -14,6 +14,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 // Groups is how many sets objects fall into. A group is placed and compared as
@@ -69,8 +70,9 @@ type Map struct {
 	// Members is sorted by name.
 	Members  []blob.Member
 	Replicas int
-	// Fingerprint is the same for two lists with the same names.
+	// Fingerprint is the same for two lists with the same names, and the same Zoning.
 	Fingerprint uint64
+	Rule        topology.Rule
 
 	seeds []uint64
 	homes [Groups][]Node
@@ -95,16 +97,22 @@ func Check(members []blob.Member, replicas int) error {
 // has a tenth more than its share is passed over while others have room.
 func New(members []blob.Member, replicas int) *Map {
 	m := &Map{Members: sorted(members), Replicas: replicas}
-	active := 0
+	var active []topology.Site
 	for _, member := range m.Members {
 		seed := xxh3.HashString(member.Name)
 		m.seeds = append(m.seeds, seed)
 		m.Fingerprint += seed
 		if !member.Draining {
-			active++
+			active = append(active, member.Site())
 		}
 	}
-	limit := Groups*replicas*11/(10*max(active, 1)) + 1
+	m.Rule = topology.NewRule(replicas, active)
+	for i := range m.Members {
+		if zone := m.Zoning(Node(i)); zone != "" {
+			m.Fingerprint += xxh3.HashStringSeed(zone, m.seeds[i])
+		}
+	}
+	limit := Groups*replicas*11/(10*max(len(active), 1)) + 1
 	load := make([]int, len(m.Members))
 	for g := range Group(Groups) {
 		homes := m.extend(nil, g, replicas, func(n Node) bool { return load[n] >= limit || m.Members[n].Draining })
@@ -135,7 +143,25 @@ func (m *Map) With(members []blob.Member) *Map {
 }
 
 // Majority is how many copies make a put durable.
-func (m *Map) Majority() int { return m.Replicas/2 + 1 }
+func (m *Map) Majority() int { return m.Rule.Majority() }
+
+// Zoning returns a node's zone, if no zone may have a majority.
+func (m *Map) Zoning(n Node) string {
+	if !m.Rule.SurvivesAZone() {
+		return ""
+	}
+	return m.Members[n].Zone
+}
+
+// Rezones reports whether an object that was put by old may have a majority in one of m's zones.
+func (m *Map) Rezones(old *Map) bool {
+	for i, member := range m.Members {
+		if was, ok := old.Find(member.Name); ok && m.Rule.SurvivesAZone() && old.Zoning(was) != m.Zoning(Node(i)) {
+			return true
+		}
+	}
+	return false
+}
 
 // Find returns the member with the given name.
 func (m *Map) Find(name string) (Node, bool) {
@@ -147,10 +173,10 @@ func (m *Map) Find(name string) (Node, bool) {
 // not change the slice.
 func (m *Map) Homes(g Group) []Node { return m.homes[g] }
 
-// FirstAsked returns the index in Homes of the one that readers try first, unless they share a host with another.
+// FirstAsked returns the index in Homes of the one that readers try first, unless another is nearer to them.
 func (m *Map) FirstAsked(g Group) int { return int(g) % len(m.homes[g]) }
 
-// Choose returns up to Replicas nodes on distinct hosts: the group's homes,
+// Choose returns up to Replicas nodes that keep to the rule: the group's homes,
 // with stand-ins for those that skip rejects. The caller must not change the slice.
 func (m *Map) Choose(g Group, skip func(Node) bool) []Node {
 	if !slices.ContainsFunc(m.homes[g], skip) {
@@ -160,12 +186,12 @@ func (m *Map) Choose(g Group, skip func(Node) bool) []Node {
 }
 
 // StandIn returns the group's best node that skip, which may be nil, accepts
-// and that shares no host with those chosen. Draining nodes come last.
+// and that does not crowd those chosen. Draining nodes come last.
 func (m *Map) StandIn(g Group, chosen []Node, skip func(Node) bool) (Node, bool) {
 	best, bestScore := Node(-1), uint64(0)
 	for i := range m.Members {
 		n := Node(i)
-		if score := m.score(g, n); score > bestScore && !m.SharesHost(n, chosen) && (skip == nil || !skip(n)) {
+		if score := m.score(g, n); score > bestScore && !m.Crowds(n, chosen) && (skip == nil || !skip(n)) {
 			best, bestScore = n, score
 		}
 	}
@@ -183,17 +209,15 @@ func (m *Map) extend(chosen []Node, g Group, count int, skip func(Node) bool) []
 	return chosen
 }
 
-// SharesHost reports whether n is on the host of any of the others.
-func (m *Map) SharesHost(n Node, others []Node) bool {
-	return slices.ContainsFunc(others, func(o Node) bool { return m.Members[o].Host == m.Members[n].Host })
+// Crowds reports whether n is among the others, or the rule forbids it a copy beside theirs.
+func (m *Map) Crowds(n Node, others []Node) bool {
+	siteOf := func(n Node) topology.Site { return m.Members[n].Site() }
+	return slices.Contains(others, n) || topology.Conflict(m.Rule, n, others, siteOf) != topology.Apart
 }
 
 // score is never 0. Changing it moves every object in every cluster.
 func (m *Map) score(g Group, n Node) uint64 {
-	x := m.seeds[n] + uint64(g)*0x9e3779b97f4a7c15
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	x = (x^x>>31)>>1 | 1
+	x := topology.Score(m.seeds[n], uint64(g))>>1 | 1
 	if !m.Members[n].Draining {
 		x |= 1 << 63
 	}

@@ -327,7 +327,7 @@ type Members struct {
 func (m Members) Encode() []byte {
 	b := wire.AppendUvarint(wire.AppendUvarint(nil, m.Version), len(m.List))
 	for _, member := range m.List {
-		b = wire.AppendString(wire.AppendString(b, member.Name), member.Host)
+		b = wire.AppendString(wire.AppendString(wire.AppendString(b, member.Name), member.Host), member.Zone)
 		b = wire.AppendBool(wire.AppendString(b, member.Addr), member.Draining)
 	}
 	return b
@@ -338,7 +338,7 @@ func DecodeMembers(b []byte) (Members, error) {
 	r := wire.NewReader(b)
 	m := Members{Version: logtypes.Position(r.Uvarint()), List: make([]blob.Member, readCount(r))}
 	for i := range m.List {
-		m.List[i] = blob.Member{Name: r.Text(), Host: r.Text(), Addr: r.Text(), Draining: r.Bool()}
+		m.List[i] = blob.Member{Name: r.Text(), Host: r.Text(), Zone: r.Text(), Addr: r.Text(), Draining: r.Bool()}
 	}
 	return m, r.Done()
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 // Each sequencer moves its own log toward where placement wants it, one step
@@ -16,8 +17,9 @@ import (
 //   - A sequencer changes no voters until it has read the list, nor while a peer has a later one.
 //     That covers a node that was removed while it was silent, and so never heard.
 //
-// And no change may weaken a log. Its voters are on different hosts, or else it stays one short.
-// Two share a host only while one replaces the other, which is then the next to leave.
+// And no change may weaken a log. Its voters keep to the topology's rule, or else it stays one short.
+// They crowd a host or a zone only while one replaces another there, which is then the next to leave.
+// A log that is found crowded, as when a cluster is given zones, gets less so with each step.
 
 // sweep visits a share of the replicas at each tick.
 type sweep struct {
@@ -79,7 +81,7 @@ func (n *Node) target(shard logtypes.Shard) voters {
 	n.candidates = n.candidates[:0]
 	consider := func(p *peer) {
 		if n.wanted(p) {
-			n.candidates = append(n.candidates, placement.Node{ID: p.id, Host: p.host})
+			n.candidates = append(n.candidates, placement.Node{ID: p.id, Host: p.host, Zone: p.zone})
 		}
 	}
 	consider(n.self)
@@ -87,7 +89,7 @@ func (n *Node) target(shard logtypes.Shard) voters {
 		consider(p)
 	}
 	v := make(voters, 0, n.cfg.Cluster.Replicas)
-	for _, c := range placement.Choose(shard, n.candidates, n.cfg.Cluster.Replicas) {
+	for _, c := range placement.Choose(shard, n.candidates, n.rule) {
 		v = append(v, n.peersByID[c.ID])
 	}
 	return v
@@ -140,10 +142,10 @@ func (s *sequencer) moveReplicas() bool {
 	if len(s.latest.voters) > n.cfg.Cluster.Replicas && s.removeVoter(target) {
 		return true
 	}
-	// A node on a host of its own goes first, since the log is never the weaker for it.
+	// A node that crowds no voter goes first, since the log is never the weaker for it.
 	for _, besideAVoter := range []bool{false, true} {
 		for _, p := range target {
-			if s.learner == nil && !s.latest.voters.has(p) && (s.latest.voters.beside(p) != nil) == besideAVoter &&
+			if s.learner == nil && !s.latest.voters.has(p) && (s.beside(p) != nil) == besideAVoter &&
 				n.fit(p) && s.mayJoin(p) && n.learners < maxLearners {
 				s.setLearner(s.addFollower(p))
 				s.wake(0)
@@ -162,20 +164,39 @@ func (s *sequencer) working(p *peer) bool {
 	return p == s.node.self || p.alive && s.follower(p).counts()
 }
 
+// beside returns a voter that has to leave if p is to stay, or nil. Of several, it prefers a silent one.
+func (s *sequencer) beside(p *peer) (rival *peer) {
+	conflict := topology.Conflict(s.node.rule, p, s.latest.voters, (*peer).site)
+	for _, q := range s.latest.voters {
+		if conflict != topology.Apart && q != p && p.site().To(q.site()) == conflict && (rival == nil || !q.alive) {
+			rival = q
+		}
+	}
+	return rival
+}
+
+func (s *sequencer) crowded() bool {
+	return slices.ContainsFunc(s.latest.voters, func(p *peer) bool { return s.beside(p) != nil })
+}
+
 // mayJoin reports whether p could be made a voter now, if it were up to date.
 func (s *sequencer) mayJoin(p *peer) bool {
 	v, replicas := s.latest.voters, s.node.cfg.Cluster.Replicas
 	if !p.alive || !p.takesReplicas {
 		return false
 	}
-	if leaving := v.beside(p); leaving != nil {
-		// The host will have two voters until removeVoter can take one away, so that must be soon.
-		return len(v) == replicas && !v.shareAHost() && (!leaving.alive || v.count(s.working) == len(v))
-	}
-	// If a third voter is lost for good while two share a host, neither of those may leave
+	// If a third voter is lost for good while two crowd each other, neither of those may leave
 	// until it has been replaced, and it may not leave before them. So that takes one voter more.
-	stuck := len(v) == replicas+1 && len(v) < maxVoters && v.shareAHost() && v.count(s.working) < len(v)
-	return len(v) <= replicas || stuck
+	stuck := len(v) == replicas+1 && len(v) < maxVoters && s.crowded() && v.count(s.working) < len(v)
+	switch leaving := s.beside(p); {
+	case leaving == nil:
+		return len(v) <= replicas || stuck
+	case stuck:
+		return !leaving.alive && s.beside(leaving) == nil
+	default:
+		// The two crowd each other until removeVoter can take one away, so that must be soon.
+		return len(v) == replicas && !s.crowded() && (!leaving.alive || v.count(s.working) == len(v))
+	}
 }
 
 func (s *sequencer) setLearner(f *follower) {
@@ -203,11 +224,11 @@ func (s *sequencer) promoteLearner() {
 
 func (s *sequencer) removeVoter(target voters) bool {
 	n, v, working := s.node, s.latest.voters, s.working
-	// If two voters share a host, the last to leave must be one of those.
-	anyMayLeave := !v.shareAHost() || len(v) > n.cfg.Cluster.Replicas+1
+	// If voters crowd each other, the last to leave must be one of those.
+	anyMayLeave := !s.crowded() || len(v) > n.cfg.Cluster.Replicas+1
 	var victim *peer
 	for _, p := range v {
-		if !target.has(p) && (anyMayLeave || v.beside(p) != nil) && (victim == nil || working(victim) && (victim == n.self || !working(p))) {
+		if !target.has(p) && (anyMayLeave || s.beside(p) != nil) && (victim == nil || working(victim) && (victim == n.self || !working(p))) {
 			victim = p
 		}
 	}

@@ -104,20 +104,6 @@ func (v voters) count(matches func(*peer) bool) (n int) {
 	return n
 }
 
-// beside returns another voter on p's host, or nil.
-func (v voters) beside(p *peer) *peer {
-	for _, q := range v {
-		if q != p && q.host == p.host && p.host != "" {
-			return q
-		}
-	}
-	return nil
-}
-
-func (v voters) shareAHost() bool {
-	return slices.ContainsFunc(v, func(p *peer) bool { return v.beside(p) != nil })
-}
-
 func (v voters) majorityAlive() bool {
 	return v.count(func(p *peer) bool { return p.alive }) >= v.majority()
 }

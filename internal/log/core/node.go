@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 // Node is one log node. It is not safe for concurrent use.
@@ -36,6 +37,7 @@ type Node struct {
 	peersByID map[placement.NodeID]*peer
 	// membersRead is false until SetMembers. The founders, which stand in, may be long out of date.
 	membersRead bool
+	rule        topology.Rule
 	// targets and targetsAmong are kept for allTargets.
 	targets      []voters
 	targetsAmong voters
@@ -110,7 +112,7 @@ func (n *Node) setMemberList(memberList []log.Member) {
 	var named voters
 	for _, m := range memberList {
 		p := n.peer(placement.IDOf(m.Name))
-		p.name, p.addr, p.host, named = m.Name, m.Addr, m.Host, append(named, p)
+		p.name, p.addr, p.host, p.zone, named = m.Name, m.Addr, m.Host, m.Zone, append(named, p)
 	}
 	changed := false
 	for _, p := range append(voters{n.self}, n.peers...) {
@@ -235,6 +237,7 @@ func (n *Node) SetMembers(members []log.Member, version logtypes.Position) {
 
 func (n *Node) place(members []log.Member) {
 	n.setMemberList(members)
+	n.rule, n.targets = log.RuleFor(members, n.cfg.Cluster.Replicas), nil
 	for _, p := range n.peers {
 		p.listed = false
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 // An incarnation names one run of a node's process. A later run has a higher
@@ -63,7 +64,8 @@ var spaceLimits = [...]struct {
 // control are kept here and not per log, which is why an idle log costs nothing.
 type peer struct {
 	id               placement.NodeID
-	name, addr, host string
+	name, addr       string
+	host, zone       string
 	listed, draining bool
 	// mayHoldLogs goes by Config.MemberList at first, and then by SetMembers.
 	mayHoldLogs bool
@@ -104,6 +106,8 @@ type peer struct {
 	waiting   []*replica
 	isWaiting []bool // by slot
 }
+
+func (p *peer) site() topology.Site { return topology.Site{Host: p.host, Zone: p.zone} }
 
 func (n *Node) peer(id placement.NodeID) *peer {
 	p := n.peersByID[id]

@@ -163,6 +163,8 @@ func (r *replica) whyUnsettled(target voters) string {
 		}
 	}
 	switch replicas := n.cfg.Cluster.Replicas; {
+	case len(target) < replicas && n.rule.SurvivesAZone():
+		return "needs a log node in another zone: bring one back, or add one"
 	case len(target) < replicas:
 		return fmt.Sprintf("needs log nodes on %d hosts, and there are %d to use: bring one back, or add one", replicas, len(target))
 	case len(v) != replicas || v.count(target.has) != replicas || r.latest.pos != r.members.pos:

@@ -123,13 +123,13 @@ func (c *Client) guess(k *call) *node {
 	c.candidates = c.candidates[:0]
 	for id, n := range c.nodes {
 		if !n.down && (n.listed || n.running) {
-			c.candidates = append(c.candidates, placement.Node{ID: id, Host: n.host})
+			c.candidates = append(c.candidates, placement.Node{ID: id, Host: n.host, Zone: n.zone})
 		}
 	}
 	if len(c.candidates) == 0 {
 		return nil
 	}
-	likely := len(placement.Choose(k.Shard, c.candidates, max(1, c.cfg.Cluster.Replicas)))
+	likely := len(placement.Choose(k.Shard, c.candidates, c.rule))
 	if k.guesses == 0 && time.Now().Before(c.nodes[c.candidates[0].ID].slowUntil) {
 		k.guesses++
 	}

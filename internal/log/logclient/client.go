@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 // Config describes the logs to reach.
@@ -55,6 +56,7 @@ type Client struct {
 	subscribed map[logtypes.Shard][]*call
 	resting    map[*call]struct{} // subscriptions that are at no node
 	lastID     uint64
+	rule       topology.Rule
 	candidates []placement.Node // scratch
 }
 
@@ -91,8 +93,9 @@ func (c *Client) SetMembers(members []log.Member) {
 	}
 	for _, m := range members {
 		n := c.node(placement.IDOf(m.Name))
-		n.addr, n.host, n.listed = m.Addr, m.Host, true
+		n.addr, n.host, n.zone, n.listed = m.Addr, m.Host, m.Zone, true
 	}
+	c.rule = log.RuleFor(members, max(1, c.cfg.Cluster.Replicas))
 }
 
 // Close ends every call and subscription. It must not be called from one.

@@ -23,10 +23,10 @@ const (
 
 // node is one log node, and the calls that wait on it.
 type node struct {
-	id         placement.NodeID
-	addr, host string
-	listed     bool
-	running    bool // has a goroutine
+	id               placement.NodeID
+	addr, host, zone string
+	listed           bool
+	running          bool // has a goroutine
 	// down keeps calls away until the node has answered a ping.
 	down bool
 	// relay is a node that has sent a call here since this one was last dialled in vain. It hears this one, so it can pass calls on.

@@ -6,11 +6,12 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 func nodesOn(hosts string) (nodes []Node) {
 	for i, host := range hosts {
-		nodes = append(nodes, Node{IDOf(fmt.Sprint("log-", i)), string(host)})
+		nodes = append(nodes, Node{ID: IDOf(fmt.Sprint("log-", i)), Host: string(host)})
 	}
 	return nodes
 }
@@ -21,8 +22,10 @@ func TestReplicasNeverShareAHost(t *testing.T) {
 		replicas, want int
 	}{{"aaaabc", 3, 3}, {"aaabbb", 3, 2}, {"aaabbbccc", 5, 3}, {"aaa", 3, 1}} {
 		for shard := range logtypes.Shard(200) {
-			chosen := Choose(shard, nodesOn(c.hosts), c.replicas)
-			crowded := func(n Node) bool { return countOnHost(chosen, n.Host) > 1 }
+			chosen := Choose(shard, nodesOn(c.hosts), topology.Rule{Copies: c.replicas})
+			crowded := func(n Node) bool {
+				return slices.ContainsFunc(chosen, func(o Node) bool { return o != n && o.Host == n.Host })
+			}
 			if len(chosen) != c.want || slices.ContainsFunc(chosen, crowded) {
 				t.Fatalf("%+v: chose %v", c, chosen)
 			}
@@ -34,7 +37,7 @@ func TestSequencersAreEvenAndANewNodeTakesOnlyItsShare(t *testing.T) {
 	const shards = 16384
 	sequencers, all := map[NodeID]int{}, nodesOn("abcdef")
 	for shard := range logtypes.Shard(shards) {
-		before, after := Choose(shard, nodesOn("abcde"), 3), Choose(shard, nodesOn("abcdef"), 3)
+		before, after := Choose(shard, nodesOn("abcde"), topology.Rule{Copies: 3}), Choose(shard, nodesOn("abcdef"), topology.Rule{Copies: 3})
 		sequencers[before[0].ID]++
 		for _, n := range after {
 			if n != all[5] && !slices.Contains(before, n) {

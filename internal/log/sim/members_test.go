@@ -27,6 +27,11 @@ func (w *world) buildChanging() {
 		w.sites += string(rune('a' + i%sites))
 	}
 	w.cluster = log.Cluster{Shards: 1, Replicas: replicas}
+	w.openChanging()
+}
+
+func (w *world) openChanging(moreFaults ...func(*world)) {
+	replicas, count := w.cluster.Replicas, len(w.sites)
 	w.drawTuning()
 	w.weather = weather{
 		loss: pick(w, 0, 0, 0.02), straggling: pick(w, 0, 0, 0.02), latency: pick(w, ms, 5*ms, 40*ms), diskLatency: pick(w, ms, 10*ms),
@@ -34,11 +39,11 @@ func (w *world) buildChanging() {
 		longer: 10 * time.Second, listLag: pick(w, 0, 0, 9*time.Second),
 		faults: []func(*world){(*world).mendNetwork, (*world).mendNetwork},
 	}
-	for _, fault := range []func(*world){
+	for _, fault := range append([]func(*world){
 		(*world).crashOne, (*world).isolate, (*world).pause, (*world).slowDisk, (*world).fillDisk, (*world).damage,
 		(*world).withholdList, (*world).stopSite, (*world).loseSite, (*world).cutPowerAndLoseDisks,
 		(*world).cutPowerDuringAMove, (*world).replaceFrozenProcess,
-	} {
+	}, moreFaults...) {
 		for range pick(w, 0, 1, 2) {
 			w.weather.faults = append(w.weather.faults, fault)
 		}
@@ -50,6 +55,7 @@ func (w *world) buildChanging() {
 
 // checkVoters looks at the voters that a sequencer goes by.
 func (o *oracle) checkVoters(s core.LogStatus) {
+	o.checkZones(s)
 	var onSite [math.MaxUint8]uint8
 	for _, h := range o.w.hosts {
 		if !slices.Contains(s.Voters, h.id) {
@@ -109,7 +115,8 @@ func (w *world) hasEnoughSites(members []log.Member) bool {
 			nodes = append(nodes, placement.Node{ID: placement.IDOf(m.Name), Host: m.Host})
 		}
 	}
-	return len(placement.Choose(0, nodes, w.cluster.Replicas)) == w.cluster.Replicas
+	rule := log.RuleFor(members, w.cluster.Replicas)
+	return len(placement.Choose(0, nodes, rule)) == w.cluster.Replicas && (w.zones == "" || rule.SurvivesAZone())
 }
 
 // noteDrained takes a node's word. One that has lost a disk may be a voter and hold nothing, which

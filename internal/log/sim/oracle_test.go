@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 )
@@ -238,10 +239,10 @@ func (o *oracle) flaw() string {
 	var nodes []placement.Node
 	for _, m := range o.w.members {
 		if !m.Draining {
-			nodes = append(nodes, placement.Node{ID: placement.IDOf(m.Name), Host: m.Host})
+			nodes = append(nodes, placement.Node{ID: placement.IDOf(m.Name), Host: m.Host, Zone: m.Zone})
 		}
 	}
-	target := placement.Choose(o.shard, nodes, o.w.cluster.Replicas)
+	target := placement.Choose(o.shard, nodes, log.RuleFor(o.w.members, o.w.cluster.Replicas))
 	for _, h := range o.w.hosts {
 		s := h.process.LogStatus(o.shard)
 		rank := slices.IndexFunc(target, func(n placement.Node) bool { return n.ID == h.id })

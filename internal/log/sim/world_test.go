@@ -58,6 +58,8 @@ type world struct {
 	membersVersion logtypes.Position
 	// sites has a letter for each host, for the failure domain that it is in. If it is empty, each has its own.
 	sites string
+	// zones likewise, if the cluster was founded with them.
+	zones string
 	// memberList names every host, as the cluster file would.
 	memberList []log.Member
 	// erases has the machines ask for their past to be erased.
@@ -261,6 +263,9 @@ func (w *world) populate(founders, count int) {
 			cut: make([]bool, count), lastArrival: make([]time.Duration, count),
 		})
 		w.memberList = append(w.memberList, log.Member{Name: name, Addr: name, Host: site})
+		if w.zones != "" {
+			w.memberList[i].Zone = w.zones[i : i+1]
+		}
 	}
 	w.members = w.memberList[:founders:founders]
 	w.cluster.Founders = w.members

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/core"
+)
+
+// These worlds are those with changing members, but whole zones fail too.
+func TestSeedsWithZones(t *testing.T) {
+	runWorlds(t, (*world).buildZoned, envNumber(t, "SHARDLOG_SIM_ZONE_SEEDS", 60))
+}
+
+func (w *world) buildZoned() {
+	replicas := pick(w, 3, 3, 3, 5)
+	w.zones = pick(w, "xyzxyz", "xyzxyx", "xyzxyzx", "xyzwxy")
+	w.sites = "abcdefg"[:len(w.zones)]
+	w.cluster = log.Cluster{Shards: 1, Replicas: replicas}
+	w.openChanging((*world).stopZone, (*world).cutOffZone, (*world).stopZone)
+}
+
+// checkZones allows a zone one voter more than a minority, while one there replaces another.
+func (o *oracle) checkZones(s core.LogStatus) {
+	inZone, replicas := map[rune]int{}, o.w.cluster.Replicas
+	for i, zone := range o.w.zones {
+		if slices.Contains(s.Voters, o.w.hosts[i].id) {
+			inZone[zone]++
+		}
+		if inZone[zone] > min(len(s.Voters)/2, replicas/2+1) {
+			o.failf("has %d of its %d voters in zone %c", inZone[zone], len(s.Voters), zone)
+		}
+	}
+}
+
+func (w *world) stopZone() {
+	zone, outage := w.zones[w.anyHost().index], w.upTo(12*time.Second)
+	for _, h := range w.hosts {
+		if w.zones[h.index] == zone {
+			w.stop(h, true)
+			w.after(outage, func() { w.start(h) })
+		}
+	}
+}
+
+func (w *world) cutOffZone() {
+	zone := w.zones[w.anyHost().index]
+	w.split(func(h *host) bool { return w.zones[h.index] == zone })
+}
+
+// listInZones is list, with a letter for each host's zone.
+func (s script) listInZones(names, zones string) {
+	s.list(names)
+	for i, m := range s.members { // before any node has heard of them
+		s.members[i].Zone = string(zones[m.Name[0]-'A'])
+	}
+}
+
+func TestLogsMoveIntoZonesAndThenOutliveEach(t *testing.T) {
+	for _, zones := range []string{"xxyyzz", "xxxyzz"} {
+		for _, lost := range []byte("xyz") {
+			someSeeds(t, "abcdef", func(s script) {
+				s.listInZones("ABCDEF", zones)
+				s.expectService(true, 15*time.Second)
+				if why := s.unsafe("ABCDEF"); why != "" {
+					s.failf("%s", why)
+				}
+				s.zones = zones
+				var left []*host
+				for _, h := range s.hosts {
+					if zones[h.index] == lost {
+						s.stop(h, true)
+					} else {
+						left = append(left, h)
+					}
+				}
+				s.expectService(true, 4*time.Second)
+				s.runFor(12 * time.Second) // by when spares would have stood in, and pledges are made
+				for _, h := range left {
+					s.stop(h, false)
+					s.start(h)
+					s.expectService(true, 4*time.Second)
+				}
+				s.finish()
+			})
+		}
+	}
+}
+
+func TestAVoterThatDiesDuringASwapIsReplacedFromItsZone(t *testing.T) {
+	someSeeds(t, "abcde", func(s script) {
+		s.zones = "xyzxz"
+		s.listInZones("aBCD", s.zones)
+		for len(s.voters(s.oracle(0))) < 4 {
+			s.runFor(ms)
+		}
+		s.stop(s.c, true)
+		s.askAll(s.logs, 10*time.Second)
+		if !strings.Contains(s.voters(s.oracle(0)), "C") {
+			s.failf("C has left before it was replaced")
+		}
+		s.listInZones("aBCDE", s.zones)
+		s.askAll(s.logs, 20*time.Second)
+		s.expectVoters("BDE")
+	})
+}
