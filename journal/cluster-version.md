@@ -29,4 +29,3 @@ It also passed when started from ab18a17's own binary.
 - The test's builds differ only in their version's number, since no form is gated yet. The first gated format must run it from a real older binary.
 - A backup knows the version only if an upgrade was finalized. One of a cluster that began at a later version is refused by an older build only at the first form that it can't read.
 - Query nodes whose partial results differ in format take each other for failed.
-- Saved slices are still keyed by the build, so an upgrade starts cold. Keying them by meaning needs a pinned corpus of results, and belongs with their redesign.

@@ -56,7 +56,6 @@ Nodes that restart together now keep their own shards (19cedcc).
 - **A standby still has no panes of alerts,** and those are most of a takeover's work.
 - **After a delete, a reader searches each slice's blocks** until the slice is saved again, up to six hours later. Results that can't subtract, such as most distinct counts, are scanned.
 - **A query that has no view yet does not use slices.**
-- **A new build starts without slices,** since it may mean something else by a plan.
 
 ## Wrong guesses
 

@@ -65,6 +65,8 @@ type builder struct {
 
 	zoneUses []zoneUse
 	zoneless bool // none are being noted
+	// readsZones is set once an expression consults the database of time zones.
+	readsZones bool
 }
 
 func (b *builder) fail(format string, args ...any) { panic(errorf(format, args...)) }

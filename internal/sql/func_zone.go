@@ -27,6 +27,7 @@ func zoneOf(v value.Value) *zone.Zone {
 // constantZone returns the zone of a constant, or nil for any other expression.
 func (b *builder) constantZone(e *Expr) *zone.Zone {
 	b.refuseInDelete("a time zone other than UTC")
+	b.readsZones = true
 	z := zoneOf(e.Value)
 	if z == nil && e.isConst() && !e.isNull() {
 		b.fail("the time zone %s is not known; use a name such as 'Europe/Berlin'", abbreviate(e.String()))

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/sql/zone"
 )
 
 // layout gives expressions their slots and warning bits. Both are numbered in
@@ -155,6 +157,9 @@ func (p *planner) finish() *Plan {
 		l.place(*e)
 	}
 	out.Fields, out.sites, out.Fingerprint = l.fields, l.sites, fingerprint(&out, inScan.reused, inScan.operands)
+	if p.readsZones { // Another build may have other rules, and must not take this one's saved results.
+		out.Fingerprint = sha256.Sum256(append(out.Fingerprint[:], zone.Digest()...))
+	}
 	return &out
 }
 

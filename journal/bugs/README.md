@@ -149,7 +149,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RG8](rg8-rare-forms.md) | Some rare forms differed from PostgreSQL | wrong answer | fixed | 8ed9953 | `TestOnceWrong/RG8_rare_forms` and `/RG1_parameters` in test/reference; `TestRareFormsAgreeWithPostgreSQL` and `TestStoredDeletesKeepTheirGaps` in internal/sql | one such value refuses a query that used to count it as NULL or to give another result. A new delete that casts a field to a boolean, an interval or an array, or scales an interval that may have months, is first run as a query. A pattern whose groups are used, and in which three alternatives may match at one place, is matched twice more for each of those between the first and the last. |
 | [RK1](rk1-grouping-keys-taken-for-values.md) | A rule's numeric grouping key became a value when an outer query passed it on | wrong answer | fixed | 4560abf | `TestGroupingKeysArePassedOnWhateverTheirNames` in internal/sql | none |
 | [RK2](rk2-handovers-hide-a-failing-rule.md) | Each change of evaluator gave a failing rule two more periods, so it might never become unknown | wrong answer | fixed | 593a70e | `TestRestartsDoNotHideThatARuleHasNoAnswer` in test/alerts | heartbeats and `alerts-evaluated.json` list the rules that have no current answer. An evaluator that dies within a second of a rule's recovery can have it called unknown once too often. |
-| [RK3](rk3-builds-without-a-revision-share-slices.md) | Builds without a revision took each other's saved slices for their own | wrong answer | fixed | fc20b09 | `TestBuildsWithoutARevisionShareNoSlices` in internal/query/views | such a build reads its own program once, as a query node starts. Its nodes share slices only if they run the same file. |
+| [RK3](rk3-builds-without-a-revision-share-slices.md) | Builds without a revision took each other's saved slices for their own | wrong answer | fixed | fc20b09 | `TestSavedResultsKeepTheirMeaning` in internal/engine | None now: slices are keyed by their meaning, and a patch that changes it fails that test |
 | [RM1](rm1-floats-taken-for-decimals.md) | Aggregates of floats were taken for exact decimals | wrong answer | fixed | 4744b5a | `TestAgainstPostgreSQL/ties_of_floats_and_of_integers` in test/reference | a scan whose `avg(x)` or `sum(x * 1.5)` goes into further arithmetic has one more aggregate for each field in it, which reads only columns of floats. It no longer shares a cache or a view with the same scan without that arithmetic. A statement with such a subquery or window is planned twice on each run if the field has fractions. |
 | [RP2](rp2-grouping-keys-beside-unknown-columns.md) | A `*` over a dataset, a function or a `USING` join found a rule's keys by name only | wrong answer | fixed | 212a2bf | `TestGroupingKeysKeepTheirPlacesBesideUnknownColumns`, `TestGroupingKeysAmongUnknownColumns` and `TestGroupingKeysInDoubtAreRefused` in internal/sql, `TestAStoredRuleWhoseKeysAreInDoubtHasNoAlerts` in internal/alert, `TestARuleWhoseKeysAreInDoubtIsRefused` in test/alerts | a rule is 400 if its `*` leaves its keys in doubt (docs/alerts.md lists the forms), even if they are all strings and it used to work. |
 | [RP3](rp3-a-handover-put-off-unknown.md) | A rule that had not yet failed at a handover became unknown late | wrong answer | fixed | 97f55ab | `TestAHandoverDoesNotPutOffUnknown` in internal/alert | a rule whose last answer came later than it was due can be called unknown that much early after a handover, by less than a period. Heartbeats also list the rules that are being evaluated. |
@@ -169,12 +169,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SN1](sn1-a-view-brings-back-expired-rows-after-a-drop.md) | After a drop, a view could count expired rows of the dropped dataset in the next one | wrong answer | fixed | 9f30f6b | `TestAViewKeepsNoExpiredRowsOfADroppedDataset` in internal/query | A drop has the dataset's views built again, and each node that had some logs one warning |
 | [SN2](sn2-a-pane-over-expired-times.md) | After a pause longer than retention, a view opened panes over expired times | wrong answer | fixed | 9f30f6b | `TestAnAdvanceOpensNoPaneOverExpiredTimes` in internal/query | none |
 | [SN4](sn4-a-pause-at-the-end-of-an-evaluation.md) | A pause at the end of an evaluation counted towards an alert's `for` | wrong answer | fixed | cd0dd87 | `TestAPauseAtTheEndOfAnEvaluationIsAGap` in internal/alert | A rule's two periods count from before its answer is recorded, so a slow log can make it unknown that much sooner |
-| [SN5](sn5-another-repositorys-revision.md) | Builds from archives within another repository shared saved slices | wrong answer | fixed | 8d3e8f4 | `TestAnotherRepositorysRevisionDoesNotNameABuild` in internal/query/views | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
+| [SN5](sn5-another-repositorys-revision.md) | Builds from archives within another repository shared saved slices | wrong answer | fixed | 8d3e8f4 | `TestSavedResultsKeepTheirMeaning` in internal/engine | None now: slices are keyed by their meaning, and a patch that changes it fails that test |
 | [SQ1](sq1-heartbeat-thresholds-refused.md) | A threshold on epoch nanoseconds divided into seconds was refused, however far from a tie | wrong answer | fixed | 21a35d8 | `TestAScaledTimeKeepsItsDigits` in internal/relational; `TestAgainstPostgreSQL/heartbeats` in test/reference | an aggregate of fractional arithmetic that is compared or rounded has another beside it, in place of a check of its terms. A statement with a join, a subquery or a window that meets such a long quotient is planned and run twice, and its plan is not kept. |
 | [SS4](ss4-too-large-request-voided-no-other-try.md) | A `_bulk` got 413 while another try went on to save it, so its halves would count twice | wrong answer | fixed | 6a0907e | `TestARequestThatIsTooLargeVoidsTheTryThatIsUnderWay` in internal/api/elastic | A 413 for a batch writes one record for each of the request's indexes, which count against the 16,384 of [SL3](sl3-refusals-took-unbounded-keys.md). A resend within about a second may get 503 |
 | [ST1](st1-names-resolved-at-other-positions.md) | Names and types were resolved at other positions than the answer's | wrong answer | fixed | 1b59f1c | `TestNamesAndTypesAreResolvedAtTheAnswersPositions`, `TestAMiscasedNameIsRefusedAtTheAnswersPositions` and `TestAPartialAnswerResolvesNamesOverAllShards` in internal/query | A statement that races the first batch of a field that it depends on, or a drop, runs again, and is 503 after 8 runs. A partial answer with such names reads the known fields twice. A node looks through its shards' field names when a query names one that they lack. Replies between query nodes say more, within `shardlog-rpc/6` |
 | [ST2](st2-a-padded-number-taken-for-a-time.md) | A padded number was taken for a time when a statement repeated | wrong answer | fixed | 1b59f1c | `TestAPaddedNumberIsNotTakenForATime` in internal/sql | none |
-| [ST3](st3-a-stamped-version-hides-changes.md) | A patched build with a release's version shared that release's saved slices | wrong answer | fixed | d1775a4 | `TestAStampedVersionDoesNotHideUncommittedChanges` in internal/query/views | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
+| [ST3](st3-a-stamped-version-hides-changes.md) | A patched build with a release's version shared that release's saved slices | wrong answer | fixed | d1775a4 | `TestSavedResultsKeepTheirMeaning` in internal/engine | None now: slices are keyed by their meaning, and a patch that changes it fails that test |
 | [SU2](su2-tie-over-totals-that-seem-equal.md) | A tie was answered although its operands were totals of recurring decimals that only seemed equal | wrong answer | fixed | aeeadcc | `TestTotalsThatOnlySeemEqualDoNotTie` in internal/relational | such a tie is refused again, also where PostgreSQL happens to see it too |
 | [SW1](sw1-an-exports-condition-resolved-at-other-positions.md) | An export's condition was resolved at other positions than the file's | wrong answer | fixed | 6db24d8 | `TestAConditionMeansWhatItDoesAtTheExportsPositions` in internal/export | An export that races the first batch of a field that its condition depends on, or a drop that takes such a field away, is 503 before its first byte |
 | [SW2](sw2-a-miscased-dotted-name-in-a-race.md) | A miscased dotted name was NULL, and not refused, just after its field's first batch | wrong answer | fixed | 6db24d8 | `TestAMiscasedDottedNameIsRefusedAtTheAnswersPositions` and `TestAMiscasedDottedNameIsRefusedThoughItsFieldIsDropped` in internal/query | A node looks through its shards' field names for each name that a decision rests on and that they lack, such as `requests.status` |
@@ -183,7 +183,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TF1](tf1-unchecked-threshold-in-the-cache.md) | A threshold from a subquery went unchecked, and its cached result was given to a statement that checks | wrong answer | fixed | 18e2f3e | `TestAgainstPostgreSQL/heartbeats` in test/reference | Cached results and saved views of scans that compare a rounded number, such as a subquery's mean, are computed again once |
 | [TF2](tf2-near-ties-in-hashes-and-filters.md) | Times that were nanoseconds apart matched in a hash join, in `IN` and in an aggregate's `FILTER` | wrong answer | fixed | 18e2f3e | `TestAgainstPostgreSQL/heartbeats` in test/reference | Such statements are refused, as they already were where a scan computes the quotient |
 | [TG2](tg2-literals-of-sets-beside-a-full-list.md) | A literal in a UNION or a lag was typed by a list of fields that was not whole | wrong answer | fixed | 3dc4731 | `TestNoLiteralOfASetOrAWindowIsTypedByAFullList` in internal/query | Once a shard has more than 16,384 fields of a dataset, such a statement is 400 until its literal has a type of its own |
-| [TG3](tg3-a-stamped-build-within-another-repository.md) | Stamped builds within another repository shared saved slices | wrong answer | fixed | 3e6b0bf | `TestAStampedVersionDoesNotHideThatTheRevisionIsAnothers` in internal/base/version | As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file |
+| [TG3](tg3-a-stamped-build-within-another-repository.md) | Stamped builds within another repository shared saved slices | wrong answer | fixed | 3e6b0bf | `TestSavedResultsKeepTheirMeaning` in internal/engine | None now: slices are keyed by their meaning, and a patch that changes it fails that test |
 | [W1](w1-long-values-in-deletes.md) | A delete's pattern gave up on long values | wrong answer | fixed | 9418ea5 | `TestADeleteIsExactHoweverLongTheValue` in internal/sql, `TestNoWrongZeros` in test/contract | none |
 | [W4, W5, E5, E6, Q8](w4-w5-e5-e6-sql-differs.md) | SQL gave other rows than PostgreSQL, also in deletes | wrong answer | fixed | 18aeb36 | `TestAgainstPostgreSQL` (conditions, known cases, generated deletes) in test/reference, `TestPostgres/dates_as_parameters` in test/postgres, `TestStoredDeletesKeepTheirMeaning` in internal/sql | A new SQL dialect. Some statements that ran with a warning are 400. Saved slices are made again, since fingerprints now hold the dialect. `coalesce(field, '0')` asks every shard for the field's type, and `round(avg(x))` has a second aggregate. |
 | [W8](w8-timestamp-fields.md) | Events with `@timestamp` got their time of arrival | wrong answer | fixed | 9418ea5 | `TestTimestampFieldsStandInForTime` and `TestArrowTimestampFieldsStandInForTime` in internal/event | none |

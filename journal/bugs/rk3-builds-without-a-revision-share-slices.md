@@ -2,8 +2,8 @@
 
 - Status: fixed
 - Kind: wrong answer
-- Test: `TestBuildsWithoutARevisionShareNoSlices` in internal/query/views
-- Cost: such a build reads its own program once, as a query node starts. Its nodes share slices only if they run the same file.
+- Test: `TestSavedResultsKeepTheirMeaning` in internal/engine
+- Cost: None now: slices are keyed by their meaning, and a patch that changes it fails that test
 
 ## How it showed
 

@@ -2,8 +2,8 @@
 
 - Status: fixed
 - Kind: wrong answer
-- Test: `TestAStampedVersionDoesNotHideUncommittedChanges` in internal/query/views
-- Cost: As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file
+- Test: `TestSavedResultsKeepTheirMeaning` in internal/engine
+- Cost: None now: slices are keyed by their meaning, and a patch that changes it fails that test
 
 **How it showed.** In a model's review of [SN5](sn5-another-repositorys-revision.md)'s fix. A version that is set by the linker replaces the one that ends in `+dirty`, so a build with uncommitted patches had the name of the release that it was patched from.
 `deploy/release` refuses such a tree, so it takes a build by hand. No wrong answer was produced with two real builds.

@@ -2,8 +2,8 @@
 
 - Status: fixed
 - Kind: wrong answer
-- Test: `TestAStampedVersionDoesNotHideThatTheRevisionIsAnothers` in internal/base/version
-- Cost: As for RK3: such a build reads its own program once, and its nodes share slices only if they run the same file
+- Test: `TestSavedResultsKeepTheirMeaning` in internal/engine
+- Cost: None now: slices are keyed by their meaning, and a patch that changes it fails that test
 
 **How it showed.** In an attack on [ST3](st3-a-stamped-version-hides-changes.md)'s fix, with a small module. Its source lay in a folder that another repository ignores, as a package's build folder often does, and the linker set its version.
 Two builds of different source had the same version and revision, and neither counted as modified. No wrong answer was produced with two real builds.

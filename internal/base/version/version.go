@@ -12,9 +12,6 @@ var release string
 // Build describes the running binary. What the build did not record is "unknown".
 type Build struct {
 	Version, Revision, GoVersion string
-	// Modified says that the source may not be that of Revision, which a version from the linker does not show.
-	// It had uncommitted changes, or lay within another repository, whose revision Go then records.
-	Modified bool
 }
 
 // Current reads what the Go toolchain recorded.
@@ -26,7 +23,6 @@ func Current() Build {
 func describe(info *debug.BuildInfo, release string) Build {
 	b := Build{Version: "unknown", Revision: "unknown", GoVersion: runtime.Version()}
 	if info != nil {
-		b.Modified = info.Main.Version == "(devel)"
 		if info.Main.Version != "" {
 			b.Version = info.Main.Version
 		}
@@ -34,7 +30,6 @@ func describe(info *debug.BuildInfo, release string) Build {
 			if setting.Key == "vcs.revision" {
 				b.Revision = setting.Value
 			}
-			b.Modified = b.Modified || setting.Key == "vcs.modified" && setting.Value == "true"
 		}
 	}
 	if release != "" {

@@ -63,7 +63,6 @@ type saver struct {
 
 // saveSlices works until ctx ends.
 func (m *Manager) saveSlices(ctx context.Context) {
-	buildName() // It may read a file, which must not be left for when a set's lock is held.
 	workers := max(m.cfg.CPU.Slots()/2, 2)
 	s := &saver{Manager: m, turns: map[saveTarget]*saveTurn{}, outcomes: make(chan saveOutcome, workers), byTenant: map[shard.TenantID]int{}}
 	tick := time.NewTicker(m.sizes.saveEvery / 2)
@@ -80,7 +79,7 @@ func (m *Manager) saveSlices(ctx context.Context) {
 			}
 			return
 		}
-		for i := 0; i < len(s.queue) && s.running < workers && !m.frugal(); {
+		for i := 0; i < len(s.queue) && s.running < workers; {
 			t := s.queue[i]
 			if s.byTenant[t.set.dataset.Tenant] >= workers/2 {
 				i++

@@ -2,21 +2,15 @@ package views
 
 import (
 	"cmp"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"io"
-	"os"
 	"slices"
-	"strconv"
-	"strings"
-	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -50,48 +44,14 @@ func (z *sizes) seriesOf(reach int64) *series {
 	return &z.series[slices.IndexFunc(z.series, func(s series) bool { return reach <= s.reach })]
 }
 
-// buildName keeps one build from reading another's results, since a release may mend what a plan means.
-var buildName = sync.OnceValue(func() string {
-	build := version.Current()
-	name := build.Version + " " + build.Revision
-	if !namesItsSource(build) {
-		name += " " + programDigest()
-	}
-	return name
-})
-
-// namesItsSource reports whether a build's version and revision tell it from others. They don't for one with uncommitted
-// changes, or from an archive of the source. Unpacked within another repository, that has its revision, but no version.
-func namesItsSource(build version.Build) bool {
-	return !build.Modified && build.Revision != "unknown" && build.Version != "(devel)" && !strings.HasSuffix(build.Version, "+dirty")
-}
-
-// programDigest tells the running program from any other. If that can't be read, no other process shares the digest.
-func programDigest() string {
-	f, err := os.Open("/proc/self/exe") // An upgrade may have put another file at the program's path by now.
-	if err != nil {
-		path, _ := os.Executable() // An empty one fails to open.
-		f, err = os.Open(path)
-	}
-	hash := xxh3.New()
-	if err == nil {
-		defer f.Close()
-		_, err = io.Copy(hash, f)
-	}
-	if err != nil {
-		return rand.Text()
-	}
-	return strconv.FormatUint(hash.Sum64(), 16)
-}
-
-// A resultID names a view's result in any slice. The shard knows only the key.
+// A resultID names a view's result in any slice, whichever build saved it. The shard knows only the key.
 type resultID struct {
 	plan sql.Fingerprint
 	key  uint64
 }
 
 func resultOf(plan *sql.Plan, s *series) resultID {
-	return resultID{plan.Fingerprint, xxh3.HashSeed(append([]byte(buildName()), plan.Fingerprint[:]...), uint64(s.resolution))}
+	return resultID{plan.Fingerprint, xxh3.HashSeed(append([]byte(engine.Meaning()), plan.Fingerprint[:]...), uint64(s.resolution))}
 }
 
 func timesOf(s *shard.Slice) sql.Range {

@@ -6,6 +6,7 @@ package zone
 
 import (
 	"archive/zip"
+	"crypto/sha256"
 	_ "embed"
 	"io"
 	"regexp"
@@ -19,6 +20,12 @@ import (
 
 //go:embed zoneinfo.zip
 var database string
+
+// Digest tells this copy of the database from others.
+var Digest = sync.OnceValue(func() string {
+	sum := sha256.Sum256([]byte(database))
+	return string(sum[:])
+})
 
 // MaxOffset bounds how far any zone is from UTC.
 const MaxOffset = 16 * time.Hour
