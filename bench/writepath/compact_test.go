@@ -69,6 +69,7 @@ func compact(blocks []*block.Block, fresh bool, effort block.Effort) (largest *b
 	}
 	plan.Default.Runs(headers)
 	m := must(block.NewMerge(inputs))
+	defer m.Release()
 	var cuts []int64
 	if fresh {
 		cuts = plan.Cuts(m.Times())

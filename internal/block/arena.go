@@ -10,6 +10,9 @@ import (
 type arena struct {
 	words []uint64
 	used  int
+	// codes, if set, is where the next column's go if they fit, however narrow they are.
+	codes     []uint32
+	presences []Presence
 }
 
 var arenas = sync.Pool{New: func() any { return new(arena) }}
@@ -24,7 +27,26 @@ func (a *arena) release() {
 }
 
 // reset takes everything back.
-func (a *arena) reset() { a.used = 0 }
+func (a *arena) reset() {
+	clear(a.presences)
+	a.used, a.codes, a.presences = 0, nil, a.presences[:0]
+}
+
+// hold returns a copy of p, on the heap if a is nil.
+func (a *arena) hold(p Presence) *Presence {
+	if a == nil {
+		return new(p)
+	}
+	a.presences = append(a.presences, p)
+	return &a.presences[len(a.presences)-1]
+}
+
+// expect makes room for so many more bytes. What was lent already stays where it is.
+func (a *arena) expect(bytes int) {
+	if words := (bytes + 7) / 8; a.used+words > len(a.words) {
+		a.words, a.used = make([]uint64, max(2*len(a.words), words)), 0
+	}
+}
 
 // allocate returns n numbers of any value, from the heap if a is nil.
 func allocate[T Uint | float64](a *arena, n int) []T {
@@ -32,10 +54,7 @@ func allocate[T Uint | float64](a *arena, n int) []T {
 		return make([]T, n)
 	}
 	words := (n*int(unsafe.Sizeof(T(0))) + 7) / 8
-	if a.used+words > len(a.words) {
-		// What was lent already stays where it is.
-		a.words, a.used = make([]uint64, max(2*len(a.words), words)), 0
-	}
+	a.expect(8 * words)
 	lent := a.words[a.used : a.used+words]
 	a.used += words
 	return unsafe.Slice((*T)(unsafe.Pointer(&lent[0])), n)

@@ -46,9 +46,20 @@ func (h *Header) decode(e *entry, first, end int, data []byte, a *arena) (*Colum
 	if len(data) != e.pageStart(end)-e.pageStart(first) {
 		return nil, damaged("column %q is cut short", e.name)
 	}
-	d := decoders.Get().(*decoder)
+	d, c := decoders.Get().(*decoder), new(Column)
+	if err := d.decode(c, h, e, first, end, data, a); err != nil {
+		return nil, err
+	}
+	if cap(d.plane)+cap(d.tails)+4*cap(d.work)+8*cap(d.wide) <= maxPooledBytes {
+		decoders.Put(d)
+	}
+	return c, nil
+}
+
+// decode is Header.decode into c, given data of the right length.
+func (d *decoder) decode(c *Column, h *Header, e *entry, first, end int, data []byte, a *arena) error {
 	d.cursor, d.arena = cursor{}, a
-	c := &Column{Kind: e.kind, Step: 1, Direct: e.direct()}
+	*c = Column{Kind: e.kind, Step: 1, Direct: e.direct()}
 	d.split(e, h.Rows, first, end, data)
 	if !d.failed() {
 		d.read(c, e, h)
@@ -60,14 +71,11 @@ func (h *Header) decode(e *entry, first, end int, data []byte, a *arena) (*Colum
 		d.fail("bytes left over")
 	}
 	if d.failed() {
-		return nil, damaged("column %q: %s", e.name, d.failure)
+		return damaged("column %q: %s", e.name, d.failure)
 	}
 	clear(d.pages)
 	d.data, d.arena = nil, nil
-	if cap(d.plane)+cap(d.tails)+4*cap(d.work)+8*cap(d.wide) <= maxPooledBytes {
-		decoders.Put(d)
-	}
-	return c, nil
+	return nil
 }
 
 // split verifies the pages and lists them. Their counts then lie within the entry's.

@@ -36,15 +36,12 @@ func Erase(in MergeInput, effort Effort) (out *Block, ok bool, err error) {
 	dropped := listBits(nil, in.Drop, n)
 	n, _ = slices.BinarySearch(dropped, uint32(b.Rows))
 	dropped = dropped[:n]
-	w := mergeWriters.Get().(*mergeWriter)
-	w.encoder, w.largest = newEncoder(effort), 0
-	w.rows, w.body = b.Rows-len(dropped), slices.Grow(w.body, len(b.data)+len(b.data)/16)
+	w := newMergeWriter(&Merge{inputs: []MergeInput{in}}, []int{b.Rows - len(dropped)}, effort)
+	defer w.release()
 	e := erasure{mergeWriter: w, dropped: append(dropped, MaxRows)}
 	for i := 0; i < b.NumColumns() && err == nil; i++ {
 		err = e.write(b, i)
 	}
-	w.outputs = []output{w.output}
-	defer w.release()
 	if err != nil {
 		return nil, false, err
 	}
@@ -67,10 +64,7 @@ func (e *erasure) write(b *Block, i int) error {
 		return nil
 	}
 	e.values = resize(e.values, c.Count)
-	c.Codes.widen(e.values, c.Base, c.Step)
-	for i, f := range c.Floats {
-		e.values[i] = floatKey(f)
-	}
+	c.widen(e.values)
 	if values := without(e.values, e.gone, 1); c.Kind == Time {
 		e.putTimes(values)
 	} else {

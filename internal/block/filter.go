@@ -50,24 +50,35 @@ func pageChecksum(column uint32, page int, data []byte) uint32 {
 func (e *encoder) putFilter(column *entry, entries *intern.List, shape idShape, packed []byte) {
 	filter := e.extend(column.filterPages * filterPageBytes)
 	clear(filter)
-	for i := range column.entries {
-		var key []byte
-		if shape.bytes != 0 {
-			key = packed[i*shape.bytes : (i+1)*shape.bytes]
-		} else {
-			key = entries.At(uint32(i))
+	var room [256]uint64
+	for first := 0; first < column.entries; first += len(room) {
+		hashes := room[:min(len(room), column.entries-first)]
+		for i := range hashes {
+			if shape.bytes != 0 {
+				hashes[i], packed = xxh3.Hash(packed[:shape.bytes]), packed[shape.bytes:]
+			} else {
+				hashes[i] = xxh3.Hash(entries.At(uint32(first + i)))
+			}
 		}
-		setBits(filter, xxh3.Hash(key))
+		setBits(filter, hashes)
 	}
 	sealPages(filter, column.checksum)
 }
 
-func setBits(filter []byte, hash uint64) {
-	n, picks := locate(hash, len(filter)/filterPageBytes)
-	page := (*[filterPageBits / 8]byte)(filter[n*filterPageBytes:])
-	for range bitsSet {
-		page[picks%filterPageBits/8] |= 1 << (picks % 8)
-		picks /= filterPageBits
+//go:noinline
+func setBits(filter []byte, hashes []uint64) {
+	pages := len(filter) / filterPageBytes
+	for _, hash := range hashes {
+		n, picks := locate(hash, pages)
+		page := (*[filterPageBits / 8]byte)(filter[n*filterPageBytes : n*filterPageBytes+filterPageBits/8])
+		set := func(bit uint64) { page[bit%filterPageBits/8] |= byte(uint32(1) << (bit % 8)) }
+		// As many as bitsSet.
+		set(picks)
+		set(picks >> 10)
+		set(picks >> 20)
+		set(picks >> 30)
+		set(picks >> 40)
+		set(picks >> 50)
 	}
 }
 

@@ -45,8 +45,8 @@ type Header struct {
 	MinTime, MaxTime int64
 	// Sorted is set if time never falls from one row to the next.
 	Sorted bool
-	// TextBytes is the sum of the columns' TextBytes.
-	TextBytes int64
+	// TextBytes is the sum of the columns' TextBytes, and LargestTextBytes the greatest of them.
+	TextBytes, LargestTextBytes int64
 
 	// Entries stay encoded: a query wants a few of several hundred.
 	raw    []byte
@@ -127,11 +127,17 @@ func (e *entry) append(dst []byte) []byte {
 	return binary.AppendUvarint(dst, e.span)
 }
 
-func (e *entry) read(c *cursor) {
-	*e = entry{name: c.take(c.count(MaxNameBytes))}
+// readStart reads an entry as far as its count.
+func (e *entry) readStart(c *cursor) {
+	e.name = c.take(c.count(MaxNameBytes))
 	kind := c.byte()
 	e.kind, e.shift = Kind(kind&(1<<kindBits-1)), kind>>kindBits
 	e.count = c.count(MaxRows)
+}
+
+func (e *entry) read(c *cursor) {
+	*e = entry{}
+	e.readStart(c)
 	e.length = c.count(MaxBytes)
 	if e.shift == 0 {
 		e.checksum = c.uint32()
@@ -245,6 +251,7 @@ func (h *Header) readEntries(c *cursor) {
 		e.read(c)
 		h.Bytes += int64(e.length + e.filterPages*filterPageBytes)
 		h.TextBytes += int64(e.textBytes)
+		h.LargestTextBytes = max(h.LargestTextBytes, int64(e.textBytes))
 		h.tags[i] = nameTag(viewString(e.name))
 		isTime := i == TimeColumn
 		if !e.valid(h.Rows) || h.Bytes > MaxBytes || isTime != (e.kind == Time) || isTime != (string(e.name) == TimeField) {

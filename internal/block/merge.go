@@ -2,11 +2,13 @@ package block
 
 import (
 	"errors"
-	"math/bits"
+	"math"
 	"slices"
 	"sort"
-	"strings"
 	"sync"
+	"unsafe"
+
+	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
 // MergeInput is a block to merge.
@@ -17,17 +19,6 @@ type MergeInput struct {
 	Drop []uint64
 }
 
-func (in MergeInput) kept() int {
-	kept := in.Block.Rows
-	for w, word := range in.Drop {
-		if rows := in.Block.Rows - 64*w; rows < 64 {
-			word &= 1<<max(rows, 0) - 1
-		}
-		kept -= bits.OnesCount64(word)
-	}
-	return kept
-}
-
 // Merge puts the rows of several blocks in time order. Rows with equal times
 // keep the order of the inputs. Nothing of a dropped row is carried over.
 //
@@ -35,62 +26,116 @@ func (in MergeInput) kept() int {
 // row, and a few times the text of the largest field.
 type Merge struct {
 	inputs []MergeInput
-	// places[i][row] is the index in times of that row of input i. For a dropped
-	// row it is len(times), a spare place that spares the loops a branch.
+	// origins has the number, among all the inputs' rows, of each row that is kept.
+	origins []uint32
+	// places[i][row] is the index in origins of that row of input i. For a dropped
+	// row it is len(origins), a spare place that spares the loops a branch.
 	places [][]uint32
 	times  []int64
+	room   *mergeRoom
+}
+
+// FieldsFit reports whether some blocks together have at most MaxFields.
+func FieldsFit(inputs []*Header) bool {
+	columns := 0
+	for _, h := range inputs {
+		columns += h.NumColumns()
+	}
+	var names intern.Table
+	for _, h := range inputs {
+		if names.Len()+columns <= MaxFields || names.Len() > MaxFields {
+			break
+		}
+		for _, at := range h.places[TimeColumn+1:] {
+			c := cursor{data: h.raw, at: int(at.entry)}
+			names.Intern(c.take(c.count(MaxNameBytes)))
+		}
+		columns -= h.NumColumns()
+	}
+	return names.Len() <= MaxFields
 }
 
 // MergeBytesPerRow is the scratch space of a Merge.
 const MergeBytesPerRow = 84
 
+// mergeRoom is the memory of a Merge itself.
+type mergeRoom struct {
+	sorter
+	arena            arena
+	unsorted, sorted timed
+}
+
+var mergeRooms = sync.Pool{New: func() any { return new(mergeRoom) }}
+
 // NewMerge orders the rows. It reads only the time columns.
 func NewMerge(inputs []MergeInput) (*Merge, error) {
-	total, kept := 0, 0
+	total, scale, first := 0, uint8(maxTimeScale), int64(math.MaxInt64)
 	for _, in := range inputs {
-		total, kept = total+in.Block.Rows, kept+in.kept()
+		total, scale, first = total+in.Block.Rows, min(scale, in.Block.entry(TimeColumn).scale), min(first, in.Block.MinTime)
 	}
 	if total > MaxRows {
 		return nil, tooLarge("more than %d rows", MaxRows)
 	}
-	m := &Merge{inputs: inputs, times: make([]int64, 0, kept)}
-	s := sorters.Get().(*sorter)
-	defer s.release()
-	s.origins = resize(s.origins, kept)[:0]
-	places := make([]uint32, total)
-	first := 0
+	r, unit := mergeRooms.Get().(*mergeRoom), intPowers[scale]
+	if err := r.readTimes(inputs, total, first, unit); err != nil {
+		return nil, err
+	}
+	r.sorted.resize(len(r.unsorted.times))
+	r.sort(r.sorted, r.unsorted)
+
+	m := &Merge{inputs: inputs, origins: r.sorted.origins, places: make([][]uint32, len(inputs)), room: r}
+	m.times = unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(r.sorted.times))), len(r.sorted.times))
+	widen(m.times, r.sorted.times, first, unit)
+	places := r.unsorted.origins[:total]
+	if len(m.origins) < total {
+		fill(places, uint32(len(m.origins)))
+	}
+	for place, origin := range m.origins {
+		places[origin] = uint32(place)
+	}
+	for i, in := range inputs {
+		m.places[i], places = places[:in.Block.Rows], places[in.Block.Rows:]
+	}
+	return m, nil
+}
+
+// readTimes sets unsorted to the rows that are kept, with their times in units since first.
+func (r *mergeRoom) readTimes(inputs []MergeInput, total int, first, unit int64) error {
+	r.unsorted.resize(total)
+	kept, origin := 0, 0
 	for _, in := range inputs {
-		s.arena.reset()
-		c, err := in.Block.column(TimeColumn, &s.arena)
+		r.arena.reset()
+		c, err := in.Block.column(TimeColumn, &r.arena)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		times, origins := m.times, s.origins
-		if len(in.Drop) == 0 {
-			times = times[:len(times)+c.Rows]
-			c.Codes.widen(times[len(m.times):], c.Base, c.Step)
-			for row := range c.Rows {
-				origins = append(origins, uint32(first+row))
-			}
-		} else {
-			for row := range c.Rows {
+		times, origins := r.unsorted.times[kept:][:c.Rows], r.unsorted.origins[kept:][:c.Rows]
+		widenCodes(times, &c.Codes, uint64(c.Base-first)/uint64(unit), uint64(c.Step/unit))
+		for row := range origins {
+			origins[row] = uint32(origin + row)
+		}
+		n := c.Rows
+		if len(in.Drop) > 0 {
+			n = 0
+			for row := range times {
 				if w := row >> 6; w >= len(in.Drop) || in.Drop[w]>>(row&63)&1 == 0 {
-					times, origins = append(times, c.Int(row)), append(origins, uint32(first+row))
+					times[n], origins[n] = times[row], origins[row]
+					n++
 				}
 			}
 		}
-		m.times, s.origins = times, origins
-		m.places = append(m.places, places[first:first+c.Rows])
-		first += c.Rows
+		kept, origin = kept+n, origin+c.Rows
 	}
-	m.times = s.sort(m.times)
-	if len(m.times) < total {
-		fill(places, uint32(len(m.times)))
+	r.unsorted = r.unsorted.slice(0, uint32(kept))
+	return nil
+}
+
+// Release lets another merge have this one's memory. Neither it nor its Times may be used again.
+func (m *Merge) Release() {
+	if 8*cap(m.room.unsorted.times) <= maxPooledBytes {
+		mergeRooms.Put(m.room)
 	}
-	for place, origin := range s.origins {
-		places[origin] = uint32(place)
-	}
-	return m, nil
+	*m = Merge{}
 }
 
 // Times returns the time of each row that is kept, ascending. It is read-only.
@@ -110,8 +155,9 @@ func (m *Merge) Write(cuts []int64, maxRows int, effort Effort) ([]*Block, error
 	}
 	w := newMergeWriter(m, m.ends(cuts, maxRows), effort)
 	defer w.release()
-	for _, f := range fieldsOf(m.inputs) {
-		if err := w.writeField([]byte(f.name), f.sources); err != nil {
+	w.writeTimes()
+	for _, f := range w.listFields() {
+		if err := w.writeField(f); err != nil {
 			return nil, err
 		}
 	}
@@ -138,82 +184,6 @@ func (m *Merge) ends(cuts []int64, maxRows int) []int {
 		start = end
 	}
 	return ends
-}
-
-// sorter is the scratch space of NewMerge.
-type sorter struct {
-	arena                 arena
-	spareTimes            []int64
-	origins, spareOrigins []uint32
-}
-
-var sorters = sync.Pool{New: func() any { return new(sorter) }}
-
-func (s *sorter) release() {
-	if 8*max(cap(s.spareTimes), cap(s.origins)) <= maxPooledBytes {
-		sorters.Put(s)
-	}
-}
-
-// sort is a stable radix sort that carries origins along. It may keep the slice
-// that it is given, and return its spare.
-func (s *sorter) sort(times []int64) []int64 {
-	if ascends(times) {
-		return times
-	}
-	const digitBits, digitMask = 11, 1<<11 - 1
-	scale := timeScale(times)
-	divide(times, times, scale)
-	lo, hi := slices.Min(times), slices.Max(times)
-	origins, nextTimes, nextOrigins := s.origins, resize(s.spareTimes, len(times)), resize(s.spareOrigins, len(times))
-	for shift := 0; shift < bits.Len64(uint64(hi-lo)); shift += digitBits {
-		var starts [1 << digitBits]uint32
-		for _, t := range times {
-			starts[uint64(t-lo)>>(shift&63)&digitMask]++
-		}
-		var sum uint32
-		for digit, n := range starts {
-			starts[digit], sum = sum, sum+n
-		}
-		for i, t := range times {
-			at := &starts[uint64(t-lo)>>(shift&63)&digitMask]
-			nextTimes[*at], nextOrigins[*at] = t, origins[i]
-			*at++
-		}
-		times, nextTimes, origins, nextOrigins = nextTimes, times, nextOrigins, origins
-	}
-	for i := range times {
-		times[i] *= intPowers[scale]
-	}
-	s.origins, s.spareTimes, s.spareOrigins = origins, nextTimes, nextOrigins
-	return times
-}
-
-// source is a column of an input.
-type source struct{ input, column int32 }
-
-type mergedField struct {
-	name    string
-	sources []source
-}
-
-// fieldsOf groups the inputs' columns, and sorts the groups by name.
-func fieldsOf(inputs []MergeInput) []mergedField {
-	var fields []mergedField
-	index := map[string]int{}
-	for i, in := range inputs {
-		for column := TimeColumn + 1; column < in.Block.NumColumns(); column++ {
-			name := in.Block.name(column)
-			at, ok := index[name]
-			if !ok {
-				at, index[name] = len(fields), len(fields)
-				fields = append(fields, mergedField{name: name})
-			}
-			fields[at].sources = append(fields[at].sources, source{int32(i), int32(column)})
-		}
-	}
-	slices.SortFunc(fields, func(a, b mergedField) int { return strings.Compare(a.name, b.name) })
-	return fields
 }
 
 func fill[T any](s []T, v T) {

@@ -1,12 +1,10 @@
 package block
 
-import "slices"
+import (
+	"slices"
 
-func scatterCodes[T Uint](dst, targets []uint32, codes []T, recode []uint32) {
-	for i, code := range codes {
-		dst[targets[i]] = recode[code]
-	}
-}
+	"github.com/lanternwatch/shardlog/internal/base/intern"
+)
 
 // writeTexts gathers the inputs' entries in pool, and has each row pick one.
 func (w *mergeWriter) writeTexts(name []byte) {
@@ -15,59 +13,79 @@ func (w *mergeWriter) writeTexts(name []byte) {
 		shape = idShape{}
 	}
 	unique := w.nearlyUnique(shape)
-	w.picks = resize(w.picks, len(w.held)+1)
 	w.pool.Reset()
+	w.pool.Data = slices.Grow(w.pool.Data, 8*w.arena.used)
 	for _, p := range w.parts {
-		w.gather(p, shape, unique)
-		scatterCodes(w.picks, p.targets, p.Codes.U8, w.recode)
-		scatterCodes(w.picks, p.targets, p.Codes.U16, w.recode)
-		scatterCodes(w.picks, p.targets, p.Codes.U32, w.recode)
-		if p.Direct {
-			for i, target := range p.targets {
-				w.picks[target] = w.recode[i]
-			}
+		codes := w.codes[p.first:][:p.Count]
+		switch {
+		case unique && p.Direct:
+			copy(codes, w.counting(p.Count))
+			fallthrough
+		case unique:
+			addTo(codes, w.addEntries(p, shape))
+		case p.Direct:
+			w.pool.InternList(codes, w.entriesOf(p, shape))
+		default:
+			w.recode = resize(w.recode, p.Dict.Len())
+			w.pool.InternList(w.recode, w.entriesOf(p, shape))
+			pick(codes, w.recode, codes)
 		}
 	}
-	w.recode = resize(w.recode, w.pool.Len())
-	clear(w.recode)
-	w.eachOutput(func(from, to int, rows []uint32) {
-		picks := w.picks[from:to]
-		w.entries.Reset()
-		switch {
-		case !unique:
-			w.renumber(picks)
-		case shape.bytes != 0:
-			w.pickIDs(picks, shape.bytes)
-		default:
-			for _, pick := range picks {
-				w.entries.Add(w.pool.At(pick))
-			}
+	if !unique {
+		w.recode = resize(w.recode, w.pool.Len())
+		fill(w.recode, unnumbered)
+	}
+	w.eachOutput(func(order, rows []uint32) {
+		picks := w.pickCodes(order)
+		used := picks
+		if !unique {
+			// Common strings so get low codes, and few values need patches.
+			w.scratch = firstUses(w.scratch, picks, w.recode)
+			used = w.scratch
+		}
+		if shape.bytes != 0 {
+			w.pickIDs(used, shape.bytes)
+		} else {
+			w.entries.Pick(&w.pool.List, used)
 		}
 		w.putTexts(name, rows, picks, &w.entries, shape)
 	})
 }
 
-// gather adds a part's entries to pool, and sets recode to their numbers there.
-func (w *mergeWriter) gather(p part, shape idShape, unique bool) {
-	w.recode = resize(w.recode, p.Dict.Len())
-	if unique && shape.bytes != 0 {
-		first := uint32(len(w.pool.Data) / shape.bytes)
+// addEntries adds all of a part's to pool, and returns the number of the first.
+func (w *mergeWriter) addEntries(p part, shape idShape) uint32 {
+	if shape.bytes != 0 {
 		w.pool.Data = append(w.pool.Data, p.Dict.data...)
-		for i := range w.recode {
-			w.recode[i] = first + uint32(i)
-		}
-		return
+		return uint32(len(w.pool.Data)/shape.bytes - p.Dict.Len())
 	}
-	for i := range w.recode {
-		if s := w.entryOf(p, i, shape); unique {
-			w.recode[i] = w.pool.Add(s)
-		} else {
-			w.recode[i] = w.pool.Intern(s)
-		}
-	}
+	first, entries := w.pool.Len(), w.entriesOf(p, shape)
+	w.pool.Ends = append(w.pool.Ends, entries.Ends...)
+	addTo(w.pool.Ends[first:], uint32(len(w.pool.Data)))
+	w.pool.Data = append(w.pool.Data, entries.Data...)
+	return uint32(first)
 }
 
-// pickIDs is for unique ids, which lie in pool without ends as they need none.
+// entriesOf returns a part's entries: packed if there is a shape, else spelled out.
+func (w *mergeWriter) entriesOf(p part, shape idShape) intern.List {
+	if !p.Dict.Packed() {
+		return intern.List{Data: p.Dict.data, Ends: p.Dict.bounds[1:]}
+	}
+	w.spelled.Reset()
+	for i := range p.Dict.Len() {
+		w.spelled.Data = appendEntry(w.spelled.Data, p, i, shape)
+		w.spelled.Ends = append(w.spelled.Ends, uint32(len(w.spelled.Data)))
+	}
+	return w.spelled
+}
+
+func appendEntry(dst []byte, p part, i int, shape idShape) []byte {
+	if shape.bytes == 0 {
+		return p.Dict.Append(dst, i)
+	}
+	return append(dst, p.Dict.stored(i)...)
+}
+
+// pickIDs is for packed ids, which need no ends.
 func (w *mergeWriter) pickIDs(picks []uint32, width int) {
 	w.entries.Data = resize(w.entries.Data, len(picks)*width)
 	from, to := w.pool.Data, w.entries.Data
@@ -81,33 +99,6 @@ func (w *mergeWriter) pickIDs(picks []uint32, width int) {
 			copy(dst[:width], src)
 		}
 	}
-}
-
-// entryOf returns a part's entry i: packed if there is a shape, else spelled out.
-func (w *mergeWriter) entryOf(p part, i int, shape idShape) []byte {
-	if p.Dict.Packed() && shape.bytes == 0 {
-		w.spelled = p.Dict.Append(w.spelled[:0], i)
-		return w.spelled
-	}
-	return p.Dict.stored(i)
-}
-
-// renumber copies the entries that one output uses, in order of first use, and
-// turns picks into codes for them. Common strings so get low codes, which is
-// what makes the high planes small. recode is zero before and after.
-func (w *mergeWriter) renumber(picks []uint32) {
-	recode, used := w.recode, w.scratch[:0]
-	for i, pick := range picks {
-		if recode[pick] == 0 {
-			recode[pick] = w.entries.Add(w.pool.At(pick)) + 1
-			used = append(used, pick)
-		}
-		picks[i] = recode[pick] - 1
-	}
-	for _, pick := range used {
-		recode[pick] = 0
-	}
-	w.scratch = used
 }
 
 // nearlyUnique reports whether looking for repeats would be wasted work.
@@ -137,7 +128,8 @@ func (w *mergeWriter) nearlyUnique(shape idShape) bool {
 	seen, stride := 0, max(entries/sample, 1)
 	for _, p := range w.parts {
 		for i := 0; i < p.Dict.Len(); i += stride {
-			w.pool.Intern(w.entryOf(p, i, shape))
+			w.spelled.Data = appendEntry(w.spelled.Data[:0], p, i, shape)
+			w.pool.Intern(w.spelled.Data)
 			seen++
 		}
 	}

@@ -166,6 +166,7 @@ func (e *encoder) putNumbers(name []byte, n *numbers) {
 		e.codes = append(e.codes, n.rows[i])
 		e.vals = append(e.vals, floatKey(toFloat(v, scale)))
 	}
+	e.rowsID = 0 // each of the two has only some of the rows
 	e.putInts(name, Int, large.rows, large.vals, 0)
 	e.putInts(name, Float, e.codes, e.vals, rawScale)
 }
@@ -188,15 +189,16 @@ func rescale(dst []int64, n *numbers, scale uint8) bool {
 
 // putInts writes a column of any kind but String.
 func (e *encoder) putInts(name []byte, kind Kind, rows []uint32, vals []int64, scale uint8) {
-	if len(vals) == 0 {
-		return
+	if len(vals) > 0 {
+		putNumeric(e, name, kind, rows, vals, 0, scale)
 	}
-	lo, hi := vals[0], vals[0]
-	for _, v := range vals {
-		lo, hi = min(lo, v), max(hi, v)
-	}
+}
+
+// putNumeric is putInts for at least one value, each of which stands for offset more.
+func putNumeric[T integer](e *encoder, name []byte, kind Kind, rows []uint32, vals []T, offset int64, scale uint8) {
+	lo, hi := boundsOf(vals)
 	start, span := len(e.body), uint64(hi-lo)
-	column := entry{name: name, kind: kind, count: len(vals), scale: scale, base: lo, span: span}
+	column := entry{name: name, kind: kind, count: len(vals), scale: scale, base: offset + int64(lo), span: span}
 	column.shift = e.rowShift(len(vals), codeBytes(len(vals), span), 0, pageBytes)
 	e.putRows(&column, rows, nil, func(from, to int) { putUints(e, vals[from:to], lo, span) })
 	e.endColumn(start, &column)
@@ -230,7 +232,9 @@ func (d *decoder) numbers(c *Column, e *entry, from, to int, sorted bool) {
 			c.Floats[from+i] = toFloat(e.base+int64(code), rawScale)
 		}
 	case e.kind == Bool && e.base == 1:
-		fill(c.Codes.U8[from:to], 1)
+		all := c.Codes.slice(from, to)
+		fill(all.U8, 1)
+		fill(all.U32, 1)
 	default:
 		// Differences ascend by nature, which leaves only the seam with the page before.
 		if ascending := d.codes(&c.Codes, from, to, e.span); ascending {

@@ -4,30 +4,28 @@ import "encoding/binary"
 
 // Integers are packed lowest bit first, with nothing between them.
 
-// pack needs eight spare bytes at the end of out.
-func pack[T int64 | uint32](out []byte, vals []T, base T, width uint) {
+// pack writes the low bits of vals minus base. It needs eight spare bytes at the end of out.
+func pack[T integer](out []byte, vals []T, base T, width uint) {
 	if width == 64 {
 		for i, v := range vals {
 			binary.LittleEndian.PutUint64(out[8*i:], uint64(v-base))
 		}
 		return
 	}
+	if narrow, ok := any(vals).([]uint32); ok {
+		n := packVectors(out, narrow, uint32(base), width)
+		out, vals = out[n/8*int(width):], vals[n:]
+	}
 	var pending uint64
 	var held, at uint
-	put := func(v uint64, width uint) {
-		pending |= v << (held & 63)
+	mask := lowBits(int(width))
+	for _, v := range vals {
+		pending |= uint64(v-base) & mask << (held & 63)
 		held += width
 		binary.LittleEndian.PutUint64(out[at:at+8], pending)
 		at += held >> 3
 		pending >>= held & 56
 		held &= 7
-	}
-	// Multiplying is cheaper here than shifting by a variable.
-	for step := uint64(1) << width; 4*width <= maxPackedWidth && len(vals) >= 4; vals = vals[4:] {
-		put(((uint64(vals[3]-base)*step+uint64(vals[2]-base))*step+uint64(vals[1]-base))*step+uint64(vals[0]-base), 4*width)
-	}
-	for _, v := range vals {
-		put(uint64(v-base), width)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 const placesInBitmap = 0xff
 
 // choosePatching goes by a sample. It returns a low of width if patches would not pay.
-func choosePatching[T int64 | uint32](vals []T, base T, width int) (offset uint64, low int) {
+func choosePatching[T integer](vals []T, base T, width int) (offset uint64, low int) {
 	var sample [minCoded]uint64
 	for i := range sample {
 		sample[i] = uint64(vals[i*len(vals)/len(sample)] - base)
@@ -49,22 +49,22 @@ func choosePatching[T int64 | uint32](vals []T, base T, width int) (offset uint6
 func lowBits(n int) uint64 { return 1<<n - 1 }
 
 // putPatched writes vals minus base, at least minCoded of them, if patches pay.
-func putPatched[T int64 | uint32](e *encoder, vals []T, base T, width int) bool {
+func putPatched[T integer](e *encoder, room *integerRoom[T], vals []T, base T, width int) bool {
 	offset, low := choosePatching(vals, base, width)
 	if low == width {
 		return false
 	}
-	e.lows, e.highs, e.patched = resize(e.lows, len(vals)), resize(e.highs, len(vals)), resize(e.patched, len(vals))
-	n, allHighs := splitBits(e.lows, e.highs, e.patched, vals, base+T(offset), lowBits(width), low)
-	highs, places := e.highs[:n], e.patched[:n]
+	base += T(offset)
+	room.highs, e.patched = resize(room.highs, len(vals)), resize(e.patched, (len(vals)+63)/64)
+	n, allHighs := splitBits(e.patched, room.highs, vals, base, lowBits(width), low)
 
 	start := len(e.body)
 	e.body = binary.AppendUvarint(append(e.body, markPatched, byte(width)), offset)
 	e.body = binary.AppendUvarint(e.body, uint64(n))
-	putPacked(e, e.lows, 0, low)
+	putPacked(e, vals, base, low)
 	if n > 0 {
-		putPacked(e, highs, 0, packedWidth(bits.Len64(allHighs)))
-		e.putPlaces(places, len(vals))
+		putPacked(e, room.highs[:n], 0, packedWidth(bits.Len64(allHighs)))
+		e.putPlaces(n, len(vals))
 	}
 	if len(e.body)-start > len(vals)*width/8 { // The sample misled.
 		e.body = e.body[:start]
@@ -73,36 +73,22 @@ func putPatched[T int64 | uint32](e *encoder, vals []T, base T, width int) bool 
 	return true
 }
 
-// splitBits returns the number of exceptions, and all the bits that their highs have.
-//
-//go:noinline
-func splitBits[T int64 | uint32](lows, highs []int64, places []uint32, vals []T, base T, mask uint64, low int) (n int, all uint64) {
-	lows, places, keep := lows[:len(vals)], places[:len(highs)], lowBits(low)
-	for i, v := range vals {
-		x := uint64(v-base) & mask
-		high := x >> (low & 63)
-		lows[i], highs[n], places[n] = int64(x&keep), int64(high), uint32(i)
-		all |= high
-		n += int((high | -high) >> 63)
-	}
-	return n, all
-}
-
-// putPlaces writes some of n places, as gaps or as a bitmap. It overwrites them.
-func (e *encoder) putPlaces(places []uint32, n int) {
-	if len(places) >= n/7 {
+// putPlaces writes the count of n places that patched marks, as gaps or as a bitmap.
+func (e *encoder) putPlaces(count, n int) {
+	if count >= n/7 {
 		e.body = append(e.body, placesInBitmap)
 		end := len(e.body) + (n+7)/8
-		fillBitmap(e.extend((n+63)/64*8), places, 0)
+		for _, word := range e.patched {
+			e.body = binary.LittleEndian.AppendUint64(e.body, word)
+		}
 		e.body = e.body[:end]
 		return
 	}
-	var next, all uint32
-	for i, at := range places {
-		places[i], next = at-next, at+1
-		all |= places[i]
-	}
-	putPacked(e, places, 0, bits.Len32(all))
+	e.exceptions, e.gaps = listBits(e.exceptions, e.patched, count), resize(e.gaps, count)
+	e.gaps[0] = e.exceptions[0] + 1
+	differences(e.gaps[1:], e.exceptions)
+	_, widest := boundsOf(e.gaps)
+	putPacked(e, e.gaps, 1, bits.Len32(widest-1))
 }
 
 func readPatched[W word](d *decoder, out []W, scratch *[]W) {

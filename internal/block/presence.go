@@ -89,8 +89,32 @@ func (p *Presence) size() int {
 // row takes 32 bits of memory, and a bitmap with its ranks 1.5 for every row.
 func isListed(count, rows int) bool { return count < rows/21 }
 
-// putPresence writes which of n rows, from first on, have a value.
+// writtenPresence is where in the body a column's pages say which rows have a value.
+type writtenPresence struct {
+	rowsID int
+	shift  uint8
+	pages  []Span
+}
+
+// putPresence writes which of n rows, from first on, have a value. If the column before had the same, it copies that.
 func (e *encoder) putPresence(column *entry, rows []uint32, first, n int) {
+	last, page, start := &e.lastPresence, first>>column.shift, len(e.body)
+	if e.rowsID == 0 {
+		e.encodePresence(column, rows, first, n)
+		return
+	}
+	if last.rowsID != e.rowsID || last.shift != column.shift {
+		*last = writtenPresence{e.rowsID, column.shift, last.pages[:0]}
+	}
+	if page < len(last.pages) {
+		e.body = append(e.body, e.body[last.pages[page].From:last.pages[page].To]...)
+		return
+	}
+	e.encodePresence(column, rows, first, n)
+	last.pages = append(last.pages, Span{start, len(e.body)})
+}
+
+func (e *encoder) encodePresence(column *entry, rows []uint32, first, n int) {
 	switch {
 	case column.count == e.rows || len(rows) == 0:
 	case isListed(column.count, e.rows):
@@ -128,10 +152,10 @@ func (d *decoder) newPresence(c *Column, count, rows int) *Presence {
 	case count == rows || c.Rows == 0:
 		return nil
 	case isListed(count, rows):
-		return &Presence{List: allocate[uint32](d.arena, c.Count)}
+		return d.arena.hold(Presence{List: allocate[uint32](d.arena, c.Count)})
 	}
 	words := (c.Rows + 63) / 64
-	p := &Presence{Bits: allocate[uint64](d.arena, words), ranks: allocate[uint32](d.arena, words+1)}
+	p := d.arena.hold(Presence{Bits: allocate[uint64](d.arena, words), ranks: allocate[uint32](d.arena, words+1)})
 	p.ranks[0] = 0
 	return p
 }

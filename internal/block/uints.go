@@ -2,6 +2,7 @@ package block
 
 import (
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -21,24 +22,42 @@ const (
 	minCoded  = 256
 )
 
+// integerRoom is scratch space for encoding one type of integer.
+type integerRoom[T integer] struct{ copied, deltas, highs []T }
+
 // putUints writes vals minus base, which are at most span. Nothing is written
 // if that is zero.
-func putUints[T int64 | uint32](e *encoder, vals []T, base T, span uint64) {
-	if span == 0 {
-		return
-	}
-	if len(vals) >= minDeltas && len(vals) <= maxCopiedValues && ascends(vals) {
-		e.deltas = resize(e.deltas, len(vals)-1)
-		var all uint64
-		for i := range e.deltas {
-			e.deltas[i] = int64(vals[i+1] - vals[i])
-			all |= uint64(e.deltas[i])
+func putUints[T integer](e *encoder, vals []T, base T, span uint64) {
+	narrow, isNarrow := any(vals).([]uint32)
+	switch {
+	case span == 0:
+	case isNarrow:
+		putIntegers(e, &e.narrow, narrow, uint32(base), span)
+	case span <= math.MaxUint32 && len(vals) >= minDeltas && len(vals) <= maxCopiedValues:
+		e.narrow.copied = resize(e.narrow.copied, len(vals))
+		narrow = e.narrow.copied
+		for i, v := range vals[:len(narrow)] {
+			narrow[i] = uint32(v - base)
 		}
-		e.body = binary.AppendUvarint(append(e.body, markDeltas), uint64(vals[0]-base))
-		putWidth(e, e.deltas, 0, bits.Len64(all))
+		putIntegers(e, &e.narrow, narrow, 0, span)
+	default:
+		putIntegers(e, &e.wide, any(vals).([]int64), int64(base), span)
+	}
+}
+
+func putIntegers[T integer](e *encoder, room *integerRoom[T], vals []T, base T, span uint64) {
+	if len(vals) >= minDeltas && len(vals) <= maxCopiedValues && vals[0] <= vals[len(vals)-1] {
+		room.deltas = resize(room.deltas, len(vals)-1)
+		if all, ascending := differences(room.deltas, vals); ascending {
+			e.body = binary.AppendUvarint(append(e.body, markDeltas), uint64(vals[0]-base))
+			vals, base, span = room.deltas, 0, uint64(all)
+		}
+	}
+	width := packedWidth(bits.Len64(span))
+	if len(vals) >= minCoded && width > 0 && (e.effort == Small || hasOutliers(vals, width)) && putPatched(e, room, vals, base, width) {
 		return
 	}
-	putWidth(e, vals, base, bits.Len64(span))
+	putPacked(e, vals, base, width)
 }
 
 func ascends[T int64 | Uint](vals []T) bool {
@@ -50,14 +69,6 @@ func ascends[T int64 | Uint](vals []T) bool {
 	return true
 }
 
-func putWidth[T int64 | uint32](e *encoder, vals []T, base T, width int) {
-	width = packedWidth(width)
-	if len(vals) >= minCoded && width > 0 && (e.effort == Small || hasOutliers(vals, width)) && putPatched(e, vals, base, width) {
-		return
-	}
-	putPacked(e, vals, base, width)
-}
-
 func packedWidth(width int) int {
 	if width > maxPackedWidth {
 		return 64
@@ -65,7 +76,8 @@ func packedWidth(width int) int {
 	return width
 }
 
-func putPacked[T int64 | uint32](e *encoder, vals []T, base T, width int) {
+// putPacked writes the low bits of vals minus base.
+func putPacked[T integer](e *encoder, vals []T, base T, width int) {
 	e.body = append(e.body, byte(width))
 	if width > 0 {
 		pack(e.extend((len(vals)*width+7)/8+8), vals, base, uint(width))
@@ -76,7 +88,7 @@ func putPacked[T int64 | uint32](e *encoder, vals []T, base T, width int) {
 // hasOutliers reports whether most values lie much closer together than their width
 // suggests, as times do when a few events are late. Patches then save enough bytes
 // to pay for themselves even in a block that lives for seconds.
-func hasOutliers[T int64 | uint32](vals []T, width int) bool {
+func hasOutliers[T integer](vals []T, width int) bool {
 	const leastSpareBits, leastValues = 7, 1024
 	if width <= leastSpareBits || len(vals) < leastValues {
 		return false
@@ -92,6 +104,8 @@ func hasOutliers[T int64 | uint32](vals []T, width int) bool {
 // newUints makes room for n integers of at most span, in the narrowest type.
 func newUints(a *arena, n int, span uint64) Uints {
 	switch {
+	case a != nil && a.codes != nil && span < 1<<32:
+		return Uints{U32: a.codes[:n]}
 	case span < 1<<8:
 		return Uints{U8: allocate[uint8](a, n)}
 	case span < 1<<16:
@@ -181,16 +195,19 @@ func readPacked[W word](d *decoder, out []W, mark byte) uint {
 }
 
 // widen sets dst[i] to base + code i * step.
-func (u *Uints) widen(dst []int64, base, step int64) {
+func (u *Uints) widen(dst []int64, base, step int64) { widenCodes(dst, u, base, step) }
+
+func widenCodes[W int64 | uint64](dst []W, u *Uints, base, step W) {
 	widen(dst, u.U8, base, step)
 	widen(dst, u.U16, base, step)
 	widen(dst, u.U32, base, step)
 	widen(dst, u.U64, base, step)
 }
 
-func widen[T Uint](dst []int64, codes []T, base, step int64) {
+func widen[W int64 | uint64, T Uint](dst []W, codes []T, base, step W) {
+	dst = dst[:len(codes)]
 	for i, code := range codes {
-		dst[i] = base + int64(code)*step
+		dst[i] = base + W(code)*step
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
@@ -20,78 +19,54 @@ import (
 const (
 	// A block with fewer rows costs little more to read than to probe.
 	minWordFilterRows = 4096
-	// maxTokens bounds a writer's memory. A block that has more gets no filter.
-	maxTokens = 1 << 23
 	// mostProbes is how many of a term's tokens are tried.
 	mostProbes = 4
 	// wordFilterSeed starts the checksums of the filter's pages.
 	wordFilterSeed = 0x776f7264
-
-	recentTokens = 1 << 13
 )
-
-// tokenList gathers the hashes of one output's tokens, without most of the repeats.
-type tokenList struct {
-	hashes  []uint64
-	tooMany bool
-	// salt tells this output's hashes from others' in an encoder's recent ones.
-	salt uint64
-}
-
-var salts atomic.Uint64
-
-func (e *encoder) wantsWordFilter() bool {
-	return e.effort == Small && e.rows >= minWordFilterRows && !e.tokens.tooMany
-}
 
 // addTokens is told of each String column as it is written.
 func (e *encoder) addTokens(column *entry, entries *intern.List, shape idShape, packed []byte) {
+	if e.effort != Small || e.rows < minWordFilterRows {
+		return
+	}
+	if e.tokens == nil {
+		e.tokens = newTokenSet()
+	}
 	switch {
-	case !e.wantsWordFilter():
 	case shape.bytes == 0:
-		for i := range entries.Len() {
-			e.addTokensOf(entries.At(uint32(i)))
+		start := uint32(0)
+		for _, end := range entries.Ends {
+			e.tokens.add(entries.Data[start:end])
+			start = end
 		}
 	case column.filterPages > 0:
-		e.addTokensOf([]byte(shape.prefix))
+		e.tokens.add([]byte(shape.prefix))
 	default:
 		var spelled []byte
 		for i := range column.entries {
 			spelled = shape.spell(spelled[:0], packed[i*shape.bytes:(i+1)*shape.bytes])
-			e.addTokensOf(spelled)
+			e.tokens.add(spelled)
 		}
 	}
-}
-
-func (e *encoder) addTokensOf(text []byte) {
-	list := &e.tokens
-	if list.salt == 0 {
-		list.salt = salts.Add(1) * 0x9e3779b97f4a7c15
-	}
-	words.Tokens(text, &e.token, func(token []byte) {
-		hash := xxh3.Hash(token)
-		recent := &e.recent[hash%recentTokens]
-		switch {
-		case *recent == hash^list.salt:
-		case len(list.hashes) == maxTokens:
-			list.tooMany = true
-		default:
-			*recent, list.hashes = hash^list.salt, append(list.hashes, hash)
-		}
-	})
 }
 
 // putWordFilter ends the body with the filter, and returns its pages.
 func (o *output) putWordFilter() int {
-	pages := pagesFor(len(o.tokens.hashes))
-	if o.tokens.tooMany || len(o.directory)+len(o.marks)+len(o.body)+pages*filterPageBytes > MaxBytes-1024 {
+	tokens := o.tokens
+	if tokens == nil {
+		return 0
+	}
+	o.tokens = nil
+	defer tokens.release()
+	tokens.flush()
+	pages := pagesFor(tokens.distinct())
+	if tokens.tooMany || len(o.directory)+len(o.marks)+len(o.body)+pages*filterPageBytes > MaxBytes-1024 {
 		return 0
 	}
 	filter := o.extend(pages * filterPageBytes)
 	clear(filter)
-	for _, hash := range o.tokens.hashes {
-		setBits(filter, hash)
-	}
+	setBits(filter, tokens.hashes)
 	sealPages(filter, wordFilterSeed)
 	return pages
 }

@@ -38,6 +38,7 @@ func rewrite(inputs []block.MergeInput, fresh bool, effort block.Effort, partRow
 			cuts = plan.Cuts(merge.Times())
 		}
 		written, err := merge.Write(cuts, plan.MaxRows, effort)
+		merge.Release()
 		if err != nil {
 			return nil, nil, err
 		}

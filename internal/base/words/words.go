@@ -28,6 +28,9 @@ var lowered = func() (table [256]byte) {
 	return table
 }()
 
+// InToken reports whether a byte is one that tokens are made of.
+func InToken(c byte) bool { return lowered[c] != 0 }
+
 // MaxTokenBytes is the length at which a token is cut.
 const MaxTokenBytes = 64
 

@@ -28,6 +28,9 @@ func (p Policy) Runs(inputs []*block.Header) (runs []Run) {
 	if p.JobBytes > 0 {
 		fieldLimit = min(fieldLimit, p.JobBytes/(2*mergeCopies))
 	}
+	if run, ok := whole(inputs, fieldLimit); ok {
+		return []Run{run}
+	}
 	var run Run
 	var total int64
 	textOf := map[string]int64{} // has every field of the run
@@ -50,6 +53,16 @@ func (p Policy) Runs(inputs []*block.Header) (runs []Run) {
 	}
 	run.Full = run.DecodedBytes > mergeCopies*fieldLimit || total > 5*fieldLimit/2
 	return append(runs, run)
+}
+
+// whole returns one run of all the inputs, if it is clear at a glance that they fit, as they mostly do.
+func whole(inputs []*block.Header, fieldLimit int64) (Run, bool) {
+	var largest, total int64
+	for _, h := range inputs {
+		largest, total = largest+h.LargestTextBytes, total+h.TextBytes
+	}
+	fits := largest <= fieldLimit && total <= 5*fieldLimit/2 && block.FieldsFit(inputs)
+	return Run{To: len(inputs), DecodedBytes: mergeCopies * largest}, fits
 }
 
 // growth returns how many fields a block would add to a run, and the most text that one of its fields would then have.

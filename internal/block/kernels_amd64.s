@@ -1,0 +1,318 @@
+#include "textflag.h"
+
+// Each function does at least one turn of its loop.
+
+// SPREAD sets each integer of y, whose lower half is x, to AX.
+#define SPREAD(x, y) \
+	VMOVD        AX, x; \
+	VPBROADCASTD x, y
+
+// REDUCE combines the integers of y, whose lower half is x, into AX. It overwrites X7.
+#define REDUCE(op, x, y) \
+	VEXTRACTI128 $1, y, X7;    \
+	op           X7, x, x;     \
+	VPSHUFD      $0x4e, x, X7; \
+	op           X7, x, x;     \
+	VPSHUFD      $0xb1, x, X7; \
+	op           X7, x, x;     \
+	VMOVD        x, AX
+
+// func pick32(dst, table, at *uint32, vectors int, last, stop uint32) (done int)
+TEXT ·pick32(SB), NOSPLIT, $0-48
+	MOVQ dst+0(FP), DI
+	MOVQ table+8(FP), BX
+	MOVQ at+16(FP), SI
+	MOVQ vectors+24(FP), DX
+	SHLQ $5, DX
+	MOVL stop+36(FP), AX
+	SPREAD(X1, Y1)
+	MOVL last+32(FP), AX
+	SPREAD(X0, Y0)
+	XORQ CX, CX
+	CMPL AX, $8
+	JB   small
+
+loop:
+	VMOVDQU    (SI)(CX*1), Y2
+	VPMINUD    Y0, Y2, Y3
+	VPCMPEQD   Y3, Y2, Y3
+	VPMOVMSKB  Y3, AX
+	INCL       AX
+	JNZ        end
+	VPXOR      Y4, Y4, Y4
+	VPGATHERDD Y3, (BX)(Y2*4), Y4
+	VPTEST     Y1, Y4
+	JNZ        end
+	VMOVDQU    Y4, (DI)(CX*1)
+	ADDQ       $32, CX
+	CMPQ       CX, DX
+	JB         loop
+	JMP        end
+
+	// The table fits in one vector.
+small:
+	MOVQ       $0x0706050403020100, AX
+	VMOVQ      AX, X2
+	VPMOVZXBD  X2, Y2
+	VPMINUD    Y0, Y2, Y3
+	VPCMPEQD   Y3, Y2, Y3
+	VPMASKMOVD (BX), Y3, Y5
+
+smallLoop:
+	VMOVDQU (SI)(CX*1), Y2
+	VPMINUD Y0, Y2, Y3
+	VPXOR   Y2, Y3, Y3
+	VPERMD  Y5, Y2, Y4
+	VPAND   Y1, Y4, Y2
+	VPOR    Y2, Y3, Y3
+	VPTEST  Y3, Y3
+	JNZ     end
+	VMOVDQU Y4, (DI)(CX*1)
+	ADDQ    $32, CX
+	CMPQ    CX, DX
+	JB      smallLoop
+
+end:
+	SHRQ $5, CX
+	MOVQ CX, done+40(FP)
+	VZEROUPPER
+	RET
+
+// func add32(vals *uint32, vectors int, n uint32)
+TEXT ·add32(SB), NOSPLIT, $0-20
+	MOVQ vals+0(FP), DI
+	MOVQ vectors+8(FP), DX
+	MOVL n+16(FP), AX
+	SPREAD(X0, Y0)
+
+loop:
+	VPADDD  (DI), Y0, Y1
+	VMOVDQU Y1, (DI)
+	ADDQ    $32, DI
+	DECQ    DX
+	JNZ     loop
+	VZEROUPPER
+	RET
+
+// func bounds32(vals *uint32, vectors int) (lo, hi uint32)
+TEXT ·bounds32(SB), NOSPLIT, $0-24
+	MOVQ    vals+0(FP), SI
+	MOVQ    vectors+8(FP), DX
+	VMOVDQU (SI), Y0
+	VMOVDQU Y0, Y1
+
+loop:
+	VPMINUD (SI), Y0, Y0
+	VPMAXUD (SI), Y1, Y1
+	ADDQ    $32, SI
+	DECQ    DX
+	JNZ     loop
+	REDUCE(VPMINUD, X0, Y0)
+	MOVL    AX, lo+16(FP)
+	REDUCE(VPMAXUD, X1, Y1)
+	MOVL    AX, hi+20(FP)
+	VZEROUPPER
+	RET
+
+// func differences32(dst, vals *uint32, vectors int) (done int, all uint32)
+TEXT ·differences32(SB), NOSPLIT, $0-36
+	MOVQ  dst+0(FP), DI
+	MOVQ  vals+8(FP), SI
+	MOVQ  vectors+16(FP), DX
+	SHLQ  $5, DX
+	XORQ  CX, CX
+	VPXOR Y0, Y0, Y0
+
+loop:
+	VMOVDQU   (SI)(CX*1), Y1
+	VMOVDQU   4(SI)(CX*1), Y2
+	VPMAXUD   Y1, Y2, Y3
+	VPCMPEQD  Y2, Y3, Y3
+	VPMOVMSKB Y3, AX
+	INCL      AX
+	JNZ       end
+	VPSUBD    Y1, Y2, Y2
+	VPOR      Y2, Y0, Y0
+	VMOVDQU   Y2, (DI)(CX*1)
+	ADDQ      $32, CX
+	CMPQ      CX, DX
+	JB        loop
+
+end:
+	SHRQ $5, CX
+	MOVQ CX, done+24(FP)
+	REDUCE(VPOR, X0, Y0)
+	MOVL AX, all+32(FP)
+	VZEROUPPER
+	RET
+
+// func split32(marked *uint64, highs, vals *uint32, vectors int, base, mask, low uint32, how *[256][8]uint8) (n int, all uint32)
+TEXT ·split32(SB), NOSPLIT, $0-68
+	MOVQ  marked+0(FP), BX
+	MOVQ  highs+8(FP), DI
+	MOVQ  vals+16(FP), SI
+	MOVQ  vectors+24(FP), DX
+	MOVL  base+32(FP), AX
+	SPREAD(X1, Y1)
+	MOVL  mask+36(FP), AX
+	SPREAD(X2, Y2)
+	MOVL  low+40(FP), AX
+	SPREAD(X3, Y3)
+	MOVQ  how+48(FP), R8
+	VPXOR Y0, Y0, Y0
+	VPXOR Y4, Y4, Y4
+	XORQ  CX, CX
+
+loop:
+	VMOVDQU   (SI), Y5
+	VPSUBD    Y1, Y5, Y5
+	VPAND     Y2, Y5, Y5
+	VPSRLVD   Y3, Y5, Y5
+	VPOR      Y5, Y0, Y0
+	VPCMPEQD  Y4, Y5, Y6
+	VMOVMSKPS Y6, AX
+	XORL      $255, AX
+	MOVB      AX, (BX)
+	VPMOVZXBD (R8)(AX*8), Y6
+	VPERMD    Y5, Y6, Y5
+	VMOVDQU   Y5, (DI)(CX*4)
+	POPCNTL   AX, AX
+	ADDQ      AX, CX
+	INCQ      BX
+	ADDQ      $32, SI
+	DECQ      DX
+	JNZ       loop
+	MOVQ      CX, n+56(FP)
+	REDUCE(VPOR, X0, Y0)
+	MOVL      AX, all+64(FP)
+	VZEROUPPER
+	RET
+
+// func pack32(out *byte, vals *uint32, vectors, width int, base uint32, how *packing)
+TEXT ·pack32(SB), NOSPLIT, $0-48
+	MOVQ    out+0(FP), DI
+	MOVQ    vals+8(FP), SI
+	MOVQ    vectors+16(FP), DX
+	MOVQ    width+24(FP), CX
+	MOVL    base+32(FP), AX
+	SPREAD(X0, Y0)
+	CMPQ    CX, $1
+	JE      bits
+	MOVL    $1, AX
+	SHLL    CX, AX
+	SPREAD(X2, Y2)
+	DECL    AX
+	SPREAD(X1, Y1)
+	VPSRLQ  $32, Y1, Y1
+	MOVQ    how+40(FP), AX
+	VMOVDQU (AX), Y3
+	VMOVDQU 32(AX), Y4
+	MOVQ    72(AX), R8
+	MOVQ    80(AX), R9
+	MOVQ    88(AX), R10
+
+loop:
+	// Join each pair.
+	VMOVDQU  (SI), Y5
+	VPSUBD   Y0, Y5, Y5
+	VPSRLQ   $32, Y5, Y6
+	VPAND    Y1, Y5, Y5
+	VPAND    Y1, Y6, Y6
+	VPMULUDQ Y2, Y6, Y6
+	VPOR     Y6, Y5, Y5
+
+	// Have it start at a whole byte, with the last bits of the pair before.
+	VPERMQ       $0x90, Y5, Y6
+	VPSLLVQ      Y3, Y5, Y5
+	VPSRLVQ      Y4, Y6, Y6
+	VPOR         Y6, Y5, Y5
+	VEXTRACTI128 $1, Y5, X6
+	VMOVQ        X5, (DI)
+	VMOVHPS      X5, (DI)(R8*1)
+	VMOVQ        X6, (DI)(R9*1)
+	VMOVHPS      X6, (DI)(R10*1)
+	ADDQ         CX, DI
+	ADDQ         $32, SI
+	DECQ         DX
+	JNZ          loop
+	VZEROUPPER
+	RET
+
+bits:
+	VMOVDQU   (SI), Y5
+	VPSUBD    Y0, Y5, Y5
+	VPSLLD    $31, Y5, Y5
+	VMOVMSKPS Y5, AX
+	MOVB      AX, (DI)
+	INCQ      DI
+	ADDQ      $32, SI
+	DECQ      DX
+	JNZ       bits
+	VZEROUPPER
+	RET
+
+// func list32(dst *uint32, words *uint64, bytes, most int, how *[256][8]uint8) (n int)
+TEXT ·list32(SB), NOSPLIT, $0-48
+	MOVQ  dst+0(FP), DI
+	MOVQ  words+8(FP), SI
+	MOVQ  bytes+16(FP), DX
+	MOVQ  most+24(FP), BX
+	MOVQ  how+32(FP), R8
+	MOVL  $8, AX
+	SPREAD(X1, Y1)
+	VPXOR Y0, Y0, Y0
+	XORQ  CX, CX
+
+loop:
+	MOVBLZX   (SI), AX
+	VPMOVZXBD (R8)(AX*8), Y2
+	VPADDD    Y0, Y2, Y2
+	VPADDD    Y1, Y0, Y0
+	VMOVDQU   Y2, (DI)(CX*4)
+	POPCNTL   AX, AX
+	ADDQ      AX, CX
+	CMPQ      CX, BX
+	JA        end
+	INCQ      SI
+	DECQ      DX
+	JNZ       loop
+
+end:
+	MOVQ CX, n+40(FP)
+	VZEROUPPER
+	RET
+
+// func lower8(marked *uint64, text *byte, vectors int)
+TEXT ·lower8(SB), NOSPLIT, $0-24
+	MOVQ marked+0(FP), DI
+	MOVQ text+8(FP), SI
+	MOVQ vectors+16(FP), DX
+	MOVL $0x20202020, AX
+	SPREAD(X0, Y0)
+
+	// Adding takes the first of a range to -128, so that one comparison tells what is in it.
+	MOVL $0x1f1f1f1f, AX
+	SPREAD(X1, Y1)
+	MOVL $0x9a9a9a9a, AX
+	SPREAD(X2, Y2)
+	MOVL $0x50505050, AX
+	SPREAD(X3, Y3)
+	MOVL $0x8a8a8a8a, AX
+	SPREAD(X4, Y4)
+
+loop:
+	VPOR      (SI), Y0, Y5
+	VPADDB    Y1, Y5, Y6
+	VPCMPGTB  Y6, Y2, Y6
+	VPADDB    (SI), Y3, Y7
+	VPCMPGTB  Y7, Y4, Y7
+	VPOR      Y7, Y6, Y6
+	VMOVDQU   Y5, (SI)
+	VPMOVMSKB Y6, AX
+	MOVL      AX, (DI)
+	ADDQ      $32, SI
+	ADDQ      $4, DI
+	DECQ      DX
+	JNZ       loop
+	VZEROUPPER
+	RET
