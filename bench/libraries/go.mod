@@ -20,6 +20,7 @@ require (
 	golang.org/x/text v0.44.0 // indirect
 	golang.org/x/time v0.16.0 // indirect
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20261208174415-ec42e8b014cb // indirect
+	lukechampine.com/blake3 v1.5.2 // indirect
 )
 
 replace github.com/lanternwatch/shardlog => ../..

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -75,7 +74,7 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 	if err := limits.Check(quota.ValueBytes, int64(events.LongestText(int(limits.Get(quota.ValueBytes))))); err != nil {
 		return nil, err
 	}
-	if len(batches) == 1 {
+	if len(batches) == 1 && !first.mayHashAgain() {
 		first.sent.free()
 	}
 	// Correct what was reserved to the truth.
@@ -135,12 +134,7 @@ func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work 
 		}
 		events.Grow(rows)
 	}
-	if b.selection != 0 {
-		b.hashes = shard.Content{Hash: b.selection, Tail: idempotency.SelectionTail, Earlier: b.selection}
-	} else if b.Keyed {
-		b.hashes = idempotency.ContentOf(data)
-	}
-	b.Content, b.Tail = b.hashes.Hash, b.hashes.Tail
+	b.hash(data)
 	err = parser.Add(event.Body{Format: b.format, Data: data, Arrival: b.arrival, Reserve: work.unfold})
 	if bad, ok := errors.AsType[*event.Error](err); ok {
 		return apierr.New(apierr.BadEvent, "%w", bad)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/klauspost/compress/zstd"
+
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -84,22 +86,59 @@ func TestAResendAcrossAnUpgradeIsADuplicate(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t)
-			n, id := c.node(Config{}), shard.DatasetID{Tenant: acme.ID, Name: "logs"}
-			c.send(n, one("first"))
-			to, err := n.datasets.Route(t.Context(), id, shard.KeyOf("k"))
-			c.must(err)
-			first, err := n.datasets.Append(t.Context(), to, &shard.Data{
-				Dataset: id, Batches: []shard.Batch{{Key: shard.KeyOf("k"), Keyed: true, Content: saved.hash, Tail: saved.tail}},
-				Block: shard.Upload{Blob: shard.BlobID{Era: shard.EraOf(logtypes.TimeOf(time.Now()))}, Rows: 1}, KeyWindow: time.Hour,
-			})
-			c.must(err)
+			n := c.node(Config{})
+			first := c.plantReceipt(n, saved.hash, saved.tail)
 			again := request("k", body)
 			again.Selection = saved.selection
 			if !saved.duplicate {
 				wantCode(t, n, acme, again, apierr.KeyReused)
-			} else if receipt, err := n.Ingest(t.Context(), acme, again); err != nil || !receipt.Duplicate || receipt.Position != first.Position {
+			} else if receipt, err := n.Ingest(t.Context(), acme, again); err != nil || !receipt.Duplicate || receipt.Position != first {
 				t.Errorf("got %+v, %v", receipt, err)
 			}
 		})
+	}
+}
+
+// plantReceipt saves a batch under the key "k", as a build would have that gave it this hash.
+func (c *cluster) plantReceipt(n *Node, hash uint64, tail shard.Tail) logtypes.Position {
+	id := shard.DatasetID{Tenant: acme.ID, Name: "logs"}
+	c.send(n, one("first"))
+	to, err := n.datasets.Route(c.Context(), id, shard.KeyOf("k"))
+	c.must(err)
+	first, err := n.datasets.Append(c.Context(), to, &shard.Data{
+		Dataset: id, Batches: []shard.Batch{{Key: shard.KeyOf("k"), Keyed: true, Content: hash, Tail: tail}},
+		Block: shard.Upload{Blob: shard.BlobID{Era: shard.EraOf(logtypes.TimeOf(time.Now()))}, Rows: 1}, KeyWindow: time.Hour,
+	})
+	c.must(err)
+	return first.Position
+}
+
+func TestAReceiptWithASHA256KnowsItsBodyAtAnySizeAndInAnyEncoding(t *testing.T) {
+	line := `{"text":"` + strings.Repeat("x", 1000) + `"}` + "\n"
+	packer, _ := zstd.NewWriter(nil)
+	defer packer.Close()
+	for _, events := range []int{1, fullBytes/len(line) + 1, maxKeptBytes/len(line) + 1} {
+		c, body := newCluster(t), strings.Repeat(line, events)
+		n, content := c.node(Config{}), idempotency.ContentOf([]byte(body))
+		first := c.plantReceipt(n, content.Hash, content.Tail)
+		for _, encoding := range []Encoding{Identity, Zstd} {
+			encode := func(text string) Request {
+				if encoding == Zstd {
+					text = string(packer.EncodeAll([]byte(text), nil))
+				}
+				r := request("k", text)
+				r.Encoding = encoding
+				return r
+			}
+			receipt, err := n.Ingest(t.Context(), acme, encode(body))
+			if err != nil || !receipt.Duplicate || receipt.Position != first || receipt.Events != events {
+				t.Errorf("%d events in encoding %d got %+v, %v", events, encoding, receipt, err)
+			}
+			wantCode(t, n, acme, encode(body+"{}"), apierr.KeyReused)
+		}
+		recalled, err := n.Recall(t.Context(), acme, "logs", "k")
+		if err != nil || !recalled.IsOf([]byte(body)) || n.memory.InUse() != 0 {
+			t.Errorf("%d events left %+v, %v, and %d bytes in use", events, recalled, err, n.memory.InUse())
+		}
 	}
 }

@@ -61,8 +61,8 @@ type batch struct {
 	// the rows have counted against the tenant's rate.
 	rows    int
 	charged bool
-	// hashes has Content and Tail, and also what they would have been before an upgrade.
-	hashes shard.Content
+	// earlier, unless it is nil, gets the hashes that earlier builds gave its body: see content.go.
+	earlier *shard.Content
 	// prepaid, selection and homeOnly are as in Request.
 	prepaid   bool
 	selection uint64
@@ -163,32 +163,6 @@ func (n *Node) admit(ctx context.Context, b *batch) (receipt Receipt, err error)
 		n.overload.shed(b.tenant.ID, time.Now()) // the work was for nothing
 	}
 	return receipt, err
-}
-
-// answerIfRepeat returns the refusal, unless the batch was saved when the quotas
-// still allowed it, or by a version that hashed its content otherwise. Its sender would
-// otherwise take saved events for lost.
-func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
-	defer cancel()
-	first, known, err := n.datasets.Receipt(ctx, b.dataset, b.Key)
-	if err != nil {
-		return Receipt{}, err
-	}
-	if !known {
-		return Receipt{}, refusal
-	}
-	if b.rows == 0 { // it was refused before it was parsed
-		_, err = n.build(ctx, []*batch{b})
-		if b.rows == 0 {
-			return Receipt{}, err
-		}
-	}
-	conflict := shard.Conflict{Clash: shard.Duplicate, Shard: first.Shard, Position: first.Position}
-	if !b.hashes.Matches(first.Content, first.Tail) {
-		conflict.Clash = shard.Reused
-	}
-	return answerConflict(conflict, b)
 }
 
 // save routes a batch to its shard and saves it there. It retries only when it is

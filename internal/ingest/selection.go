@@ -22,7 +22,7 @@ func (r Recalled) Known() bool { return r.Receipt.Position != 0 }
 
 // IsOf reports whether the batch was saved with this body, and no Selection.
 func (r Recalled) IsOf(body []byte) bool {
-	return idempotency.ContentOf(body).Matches(r.content, r.tail)
+	return idempotency.IsHashOf(body, r.content, r.tail)
 }
 
 // Selection returns the batch's Request.Selection. An earlier build's receipt does not say whether

@@ -1,0 +1,65 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// A shard tells a repeat from other content by the hash in the key's receipt. If an earlier build wrote
+// that, the shard finds them different, and saves nothing. Only then is the body hashed in the old
+// ways, which cost four times as much. So it is kept until its verdict.
+
+// maxKeptBytes is the largest body that is. A larger one gets all the hashes at once, and its memory is freed.
+const maxKeptBytes = 8 << 20
+
+// hash notes what a batch's key stands for, given its decompressed body.
+func (b *batch) hash(text []byte) {
+	switch {
+	case b.selection != 0:
+		b.Content, b.Tail = b.selection, idempotency.SelectionTail
+		b.earlier = &shard.Content{Hash: b.selection, Earlier: b.selection}
+	case b.Keyed:
+		b.Content, b.Tail = idempotency.HashBody(text)
+		if b.earlier != nil || len(b.sent.data) > maxKeptBytes {
+			b.earlier = new(idempotency.ContentOf(text))
+		}
+	}
+}
+
+// mayHashAgain reports whether a batch that has been parsed still needs its body.
+func (b *batch) mayHashAgain() bool { return b.Keyed && b.earlier == nil }
+
+// answerIfRepeat returns the refusal, unless the batch was saved when the quotas
+// still allowed it, or by a version that hashed its content otherwise. Its sender would
+// otherwise take saved events for lost.
+func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Receipt, error) {
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	first, known, err := n.datasets.Receipt(ctx, b.dataset, b.Key)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if !known {
+		return Receipt{}, refusal
+	}
+	isSame := func() bool {
+		return b.Content == first.Content && b.Tail == first.Tail || b.earlier != nil && b.earlier.Matches(first.Content, first.Tail)
+	}
+	if b.rows == 0 || !isSame() && b.mayHashAgain() { // It may have been refused before it was parsed.
+		if b.own != nil {
+			b.held.Adjust(-len(b.own.Bytes))
+		}
+		b.rows, b.own, b.earlier = 0, nil, new(shard.Content)
+		_, err = n.build(ctx, []*batch{b})
+		if b.rows == 0 {
+			return Receipt{}, err
+		}
+	}
+	conflict := shard.Conflict{Clash: shard.Duplicate, Shard: first.Shard, Position: first.Position}
+	if !isSame() {
+		conflict.Clash = shard.Reused
+	}
+	return answerConflict(conflict, b)
+}
