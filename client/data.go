@@ -92,6 +92,8 @@ type Query struct {
 	RefuseUnknownFields bool
 	// AllowMisspeltFields makes such a field NULL even if it is one edit from a known one.
 	AllowMisspeltFields bool
+	// AlertPriority puts the query ahead of dashboards, as a rule is. Past the tenant's alert_queries_per_minute it only adds a warning.
+	AlertPriority bool
 	// Timeout is 30 s by default.
 	Timeout time.Duration
 	// Now, if set, is the value of now().
@@ -142,6 +144,9 @@ func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
 	request := map[string]any{"sql": q.SQL, "allow_partial": q.AllowPartial, "timeout": timeout.String()}
 	if !q.Now.IsZero() {
 		request["now"] = q.Now
+	}
+	if q.AlertPriority {
+		request["priority"] = "alert"
 	}
 	if q.RefuseUnknownFields {
 		request["unknown_fields"] = "error"

@@ -681,6 +681,7 @@ components:
         result_cache: {type: boolean, default: true}
         unknown_fields: {type: string, enum: ["null", error], description: "If absent, only a name that is one edit or swap from a known field is an error"}
         now: {$ref: "#/components/schemas/Time"}
+        priority: {type: string, enum: [normal, alert], default: normal, description: "With alert, the query goes first as a rule does, within the limit alert_queries_per_minute"}
         until_now: {type: boolean, default: false, description: Leaves out events whose time is after now()}
     Answer:
       type: object
@@ -763,6 +764,7 @@ components:
         alert_state_bytes: {$ref: "#/components/schemas/Count"}
         stored_bytes: {$ref: "#/components/schemas/Count"}
         partitions_used: {$ref: "#/components/schemas/Count"}
+        alert_queries_per_minute: {$ref: "#/components/schemas/Count"}
         remembered_keys: {$ref: "#/components/schemas/Count"}
         sources: {$ref: "#/components/schemas/Count"}
         dashboard_bytes: {$ref: "#/components/schemas/Count"}

@@ -114,9 +114,9 @@ func (d *driver) finalReads(ctx context.Context) (final []keptRead) {
 			queries = append(queries, t.Audit()...)
 		}
 		for _, q := range queries {
-			read, err := d.ask(ctx, t, q, timeout)
+			read, err := d.ask(ctx, t, q, timeout, "")
 			for try := 0; err != nil && try < 10 && cluster.Sleep(ctx.Done(), time.Now().Add(time.Second)); try++ {
-				read, err = d.ask(ctx, t, q, timeout)
+				read, err = d.ask(ctx, t, q, timeout, "")
 			}
 			if err != nil {
 				d.recordError("final check", err)

@@ -81,6 +81,7 @@ type driver struct {
 	historyEnd, denseEnd time.Time
 	running              sync.WaitGroup // the schedules, and the requests that they began
 	encoders             chan *encoder
+	priorities           map[report.Class]string
 
 	mu     sync.Mutex
 	result *report.Result
@@ -225,6 +226,7 @@ func (d *driver) load(ctx context.Context) error {
 		return fmt.Errorf("making the real rules: %w", err)
 	}
 	defer stopRules()
+	d.choosePriorities(ctx)
 	if d.Plan.Start == 0 {
 		d.update(func(r *report.Result) { r.Plan.Start = time.Now().Unix() + 2 })
 	}

@@ -190,16 +190,30 @@ func (d *driver) sendDelete(ctx context.Context, t *tenant, where workload.Condi
 	return cmp.Or(reply.Refusal, err)
 }
 
-func (t *tenant) queryRequest(sql string, timeout time.Duration) *cluster.Request {
-	body, _ := json.Marshal(map[string]string{"sql": sql, "timeout": timeout.String()}) // strings always encode
+func (t *tenant) queryRequest(sql string, timeout time.Duration, priority string) *cluster.Request {
+	fields := map[string]string{"sql": sql, "timeout": timeout.String()}
+	if priority != "" {
+		fields["priority"] = priority
+	}
+	body, _ := json.Marshal(fields) // strings always encode
 	return &cluster.Request{Method: http.MethodPost, Path: "/v1/query", Token: t.token, Body: body}
 }
 
+// choosePriorities has alerts ask as an outside alerting system would, unless the build is too old to know priorities.
+func (d *driver) choosePriorities(ctx context.Context) {
+	reply, _ := d.client.Insist(ctx, d.tenants[0].queryRequest("SELECT 1", patience, "alert"), time.Time{})
+	if reply.Status == http.StatusBadRequest {
+		d.result.Notes = append(d.result.Notes, "this build has no priority for alerts")
+		return
+	}
+	d.priorities = map[report.Class]string{report.Alert: "alert"}
+}
+
 // ask sends a query to another node only if one does not reply. A refusal is final.
-func (d *driver) ask(ctx context.Context, t *tenant, q workload.Query, timeout time.Duration) (*oracle.Read, error) {
+func (d *driver) ask(ctx context.Context, t *tenant, q workload.Query, timeout time.Duration, priority string) (*oracle.Read, error) {
 	q.Tenant = t.Tenant
 	read := &oracle.Read{Query: q, Sent: time.Now()}
-	reply, err := d.client.Call(ctx, t.queryRequest(q.SQL(), timeout))
+	reply, err := d.client.Call(ctx, t.queryRequest(q.SQL(), timeout, priority))
 	read.Returned = time.Now()
 	if err != nil {
 		return nil, fmt.Errorf("%w (%s)", err, q.SQL())

@@ -188,7 +188,7 @@ func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due t
 		d.record(t, report.Lag, due, nil)
 		ctx, cancel := context.WithTimeout(ctx, timeout+time.Second)
 		defer cancel()
-		read, err := d.ask(ctx, t, q, timeout)
+		read, err := d.ask(ctx, t, q, timeout, d.priorities[class])
 		if err != nil {
 			d.record(t, report.Refusal, due, nil)
 			return err

@@ -2,8 +2,11 @@
 //
 //	sched   processors
 //	budget  memory
+//	limit   requests in flight, when they queue on other nodes
 //	guard   a panic as one request's error
 package admit
+
+import "context"
 
 // Tenant is whoever a node is shared fairly between.
 type Tenant uint64
@@ -25,3 +28,19 @@ const (
 	// Alert is a rule's evaluation, or a query with that priority.
 	Alert
 )
+
+type priorityKey struct{}
+
+// WithPriority returns the context of a request that has a priority.
+func WithPriority(ctx context.Context, p Priority) context.Context {
+	if PriorityOf(ctx) == p {
+		return ctx
+	}
+	return context.WithValue(ctx, priorityKey{}, p)
+}
+
+// PriorityOf returns that of ctx's request.
+func PriorityOf(ctx context.Context) Priority {
+	p, _ := ctx.Value(priorityKey{}).(Priority)
+	return p
+}

@@ -79,7 +79,7 @@ type server struct {
 	mux         *http.ServeMux
 	admin       *control.Admin
 	adminHash   [sha256.Size]byte
-	bodies      smallBodies
+	bodies      *smallBodies
 	log         *slog.Logger
 	metrics     prometheus.Gatherer
 	requests    *prometheus.CounterVec
@@ -90,7 +90,7 @@ type server struct {
 func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http.Handler {
 	s := &server{
 		Config:    cfg,
-		bodies:    smallBodies{memoryBytes: cfg.MemoryBytes},
+		bodies:    newSmallBodies(cfg.MemoryBytes),
 		mux:       http.NewServeMux(),
 		admin:     control.NewAdmin(cfg.View, cfg.Cluster.Replicas),
 		adminHash: sha256.Sum256([]byte(cfg.Cluster.AdminToken)),
@@ -206,7 +206,7 @@ func (s *server) handleGrantOfAny(route string, scopes []control.Scope, call fun
 			return nil, err
 		}
 		if body, ok := r.Body.(*pacedBody); ok {
-			body.account = &bodyAccount{of: &s.bodies, tenant: grant.Tenant.ID, ceiling: ceilingOf(r)}
+			body.account = &bodyAccount{of: s.bodies, tenant: grant.Tenant.ID, ceiling: ceilingOf(r)}
 			defer body.account.close()
 		}
 		if err := refuseUnasked(r); err != nil {

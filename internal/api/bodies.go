@@ -2,8 +2,11 @@ package api
 
 import (
 	"io"
+	"math"
 	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -25,32 +28,31 @@ var errTooManyBodies = apierr.New(apierr.OverLimit, "the tenant has too many slo
 // smallBodies keeps one tenant from filling a node's connections or memory with
 // queries and other JSON calls before any role has seen them. Ingest meters batches itself.
 type smallBodies struct {
-	memoryBytes int64
+	memory *budget.Pool
 
-	mu      sync.Mutex
-	tenants map[shard.TenantID]bodyUse
+	mu       sync.Mutex
+	arriving map[shard.TenantID]int
 }
 
-type bodyUse struct{ arriving, bytes int }
+func newSmallBodies(memoryBytes int64) *smallBodies {
+	const unbounded = math.MaxInt64 / 2 // The tenants' sum is left to the ceiling.
+	share := max(memoryBytes/bodyShare, minTenantBodyBytes)
+	limits := budget.Limits{Size: unbounded, Share: share, Largest: share}
+	return &smallBodies{memory: budget.New(limits), arriving: map[shard.TenantID]int{}}
+}
 
-// add changes a tenant's use, unless that raises it past a limit.
-func (s *smallBodies) add(tenant shard.TenantID, more bodyUse) error {
+// addArriving changes a tenant's count, unless that raises it past the limit.
+func (s *smallBodies) addArriving(tenant shard.TenantID, more int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	use := s.tenants[tenant]
-	use.arriving += more.arriving
-	use.bytes += more.bytes
-	if more.arriving > 0 && use.arriving > maxArrivingBodies || more.bytes > 0 && use.bytes > max(int(s.memoryBytes/bodyShare), minTenantBodyBytes) {
-		return errTooManyBodies
+	if s.arriving[tenant]+more > maxArrivingBodies {
+		return false
 	}
-	if s.tenants == nil {
-		s.tenants = map[shard.TenantID]bodyUse{}
+	s.arriving[tenant] += more
+	if s.arriving[tenant] == 0 {
+		delete(s.arriving, tenant)
 	}
-	s.tenants[tenant] = use
-	if use == (bodyUse{}) {
-		delete(s.tenants, tenant)
-	}
-	return nil
+	return true
 }
 
 // bodyAccount is one request's part of its tenant's use.
@@ -58,22 +60,22 @@ type bodyAccount struct {
 	of      *smallBodies
 	tenant  shard.TenantID
 	ceiling *memory.Ceiling // may be nil
+	memory  *budget.Account // nil until it is needed
 	charged int
 }
 
 // read is ReadSmall for a tenant. The bytes count until close.
 func (a *bodyAccount) read(body io.Reader) ([]byte, error) {
-	err := a.of.add(a.tenant, bodyUse{arriving: 1})
-	if err != nil {
-		return nil, err
+	if !a.of.addArriving(a.tenant, 1) {
+		return nil, errTooManyBodies
 	}
-	defer a.of.add(a.tenant, bodyUse{arriving: -1})
+	defer a.of.addArriving(a.tenant, -1)
 	return ReadSmall(&chargedReader{from: body, account: a})
 }
 
 func (a *bodyAccount) close() {
-	if a.charged > 0 {
-		_ = a.of.add(a.tenant, bodyUse{bytes: -a.charged}) // less never passes a limit
+	if a.memory != nil {
+		a.memory.Close()
 		a.ceiling.Return(a.charged)
 	}
 }
@@ -92,10 +94,12 @@ func (r *chargedReader) Read(p []byte) (int, error) {
 		if !a.ceiling.Take(more, a.charged) {
 			return 0, memory.ErrExhausted
 		}
-		refusal := a.of.add(a.tenant, bodyUse{bytes: more})
-		if refusal != nil {
+		if a.memory == nil {
+			a.memory = a.of.memory.Open(admit.Tenant(a.tenant), admit.New, 0)
+		}
+		if !a.memory.Claim(int64(more)) {
 			a.ceiling.Return(more)
-			return 0, refusal
+			return 0, errTooManyBodies
 		}
 		a.charged += more
 	}

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/alert"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
@@ -17,7 +18,7 @@ import (
 
 func TestUnfinishedBodiesCountAgainstTheirTenant(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		bodies := &smallBodies{memoryBytes: 512 << 20}
+		bodies := newSmallBodies(512 << 20)
 		ended := make(chan error, 100)
 		send := func(tenant shard.TenantID, rest io.Reader) {
 			account := &bodyAccount{of: bodies, tenant: tenant}
@@ -48,9 +49,9 @@ func TestUnfinishedBodiesCountAgainstTheirTenant(t *testing.T) {
 }
 
 func TestADashboardsBodyCountsAgainstItsTenant(t *testing.T) {
-	bodies := &smallBodies{memoryBytes: 512 << 20}
-	if err := bodies.add(1, bodyUse{bytes: 512 << 20 / bodyShare}); err != nil {
-		t.Fatal(err)
+	bodies := newSmallBodies(512 << 20)
+	if !bodies.memory.Open(1, admit.New, 0).Claim(512 << 20 / bodyShare) {
+		t.Fatal("a tenant did not get its share")
 	}
 	_, err := new(server).putDashboard(requestOf(bodies, strings.Repeat(" ", MaxSmallBytes+1)), control.Tenant{ID: 1})
 	if !apierr.Is(err, apierr.OverLimit) {
@@ -60,9 +61,9 @@ func TestADashboardsBodyCountsAgainstItsTenant(t *testing.T) {
 
 // SV2. A 429 would tell the sender that no earlier try can strike any more.
 func TestACallThatIsShedUnreadHasAnUnknownOutcome(t *testing.T) {
-	bodies, s := &smallBodies{memoryBytes: 512 << 20}, new(server)
-	if err := bodies.add(1, bodyUse{arriving: maxArrivingBodies}); err != nil {
-		t.Fatal(err)
+	bodies, s := newSmallBodies(512<<20), new(server)
+	if !bodies.addArriving(1, maxArrivingBodies) {
+		t.Fatal("a tenant did not get its share")
 	}
 	for route, call := range map[string]func(*http.Request, control.Grant) (any, error){deleteRoute: s.delete, configureRoute: s.configure} {
 		if _, err := call(requestOf(bodies, "{}"), control.Grant{}); !apierr.Is(err, apierr.Unavailable) {
@@ -72,7 +73,7 @@ func TestACallThatIsShedUnreadHasAnUnknownOutcome(t *testing.T) {
 }
 
 func TestShortValuesAreCountedBeforeTheyAreDecoded(t *testing.T) {
-	bodies := &smallBodies{memoryBytes: 512 << 20}
+	bodies := newSmallBodies(512 << 20)
 	var rule alert.Definition
 	err := readJSON(requestOf(bodies, `{"sql": "\\", "notify": [`+strings.Repeat("{},", 100_000)+"{}]}"), &rule)
 	if !apierr.Is(err, apierr.BadRequest) || len(rule.Notify) > 0 {

@@ -91,6 +91,7 @@ func (s *server) query(r *http.Request, t control.Tenant) (any, error) {
 		UnknownFields *string   `json:"unknown_fields"`
 		Now           time.Time `json:"now"`
 		UntilNow      bool      `json:"until_now"`
+		Priority      *string   `json:"priority"`
 	}
 	if err := readJSON(r, &body); err != nil {
 		return nil, err
@@ -104,6 +105,12 @@ func (s *server) query(r *http.Request, t control.Tenant) (any, error) {
 	req.Now, req.UntilNow = body.Now, body.UntilNow
 	if year := req.Now.Year(); !req.Now.IsZero() && (year < 1970 || year > 2261) {
 		return nil, apierr.New(apierr.BadRequest, "now must be a time from 1970 to 2261")
+	}
+	if body.Priority != nil {
+		req.AlertPriority = *body.Priority == "alert"
+		if !req.AlertPriority && *body.Priority != "normal" {
+			return nil, apierr.New(apierr.BadRequest, `priority must be "normal" or "alert"`)
+		}
 	}
 	if body.UnknownFields != nil {
 		var ok bool

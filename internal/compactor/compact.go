@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -106,24 +107,23 @@ func catchPanic(work func() error) (err error) {
 
 // compute runs work on a processor, with memory for the text that it decodes. Nothing
 // that holds either waits for the memory of withMemory, so the two can't deadlock.
-func (n *Node) compute(ctx context.Context, decodedBytes int64, work func() error) error {
+func (t *task) compute(ctx context.Context, decodedBytes int64, work func() error) error {
 	if decodedBytes > ordinaryTextBytes {
-		weight := min(decodedBytes, n.cfg.MemoryBytes/2)
-		err := n.decoded.Acquire(ctx, weight)
+		weight := min(decodedBytes, t.cfg.MemoryBytes/2)
+		err := t.decoded.Acquire(ctx, weight)
 		if err != nil {
 			return err
 		}
-		defer n.decoded.Release(weight)
-		if weight > n.cfg.MemoryBytes/4 {
+		defer t.decoded.Release(weight)
+		if weight > t.cfg.MemoryBytes/4 {
 			runtime.GC() // The runtime's limit is soft, and would let this come on top of the last job's garbage.
 		}
 	}
-	select {
-	case n.cores <- struct{}{}:
-		defer func() { <-n.cores }()
-	case <-ctx.Done():
-		return ctx.Err()
+	slot, err := t.cores.Acquire(ctx, admit.Tenant(t.dataset.Tenant), 0)
+	if err != nil {
+		return err
 	}
+	defer slot.Release()
 	return catchPanic(work)
 }
 

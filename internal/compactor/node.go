@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -17,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
@@ -78,7 +80,7 @@ type Node struct {
 	memory  *semaphore.Weighted
 	// decoded is the memory for decoded text, which is known only once a job has its inputs.
 	decoded *semaphore.Weighted
-	cores   chan struct{}
+	cores   *sched.Scheduler
 	running atomic.Bool
 	// helpedRows is the size from which a shard's searches are helped.
 	helpedRows uint64
@@ -124,9 +126,10 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		memory:  semaphore.NewWeighted(cfg.MemoryBytes),
 		decoded: semaphore.NewWeighted(cfg.MemoryBytes / 2),
 		jobsOf:  map[shard.TenantID]int{}, failures: map[blockKey]*failure{}, slow: slowQueue{tenants: map[shard.TenantID]*slowTenant{}},
-		cores:   make(chan struct{}, cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0))),
+		cores:   sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
 		waiting: map[logtypes.Shard][]job{}, busy: map[blockKey]bool{},
 	}
+	n.cores.Burst = math.MaxInt64 // Merges give way to other roles by their niceness, so a tenant may have every processor.
 	if cfg.Hurry {
 		n.policy, n.helpedRows = plan.Hurry, hurriedHelpedRows
 	}
@@ -258,7 +261,7 @@ func (n *Node) take(j *job) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	tenant := j.dataset.Tenant
-	// Memory and processors are given in order of arrival, so a tenant with many jobs must queue here instead.
+	// Memory is given in order of arrival, so a tenant with many jobs must queue here instead.
 	if n.jobsOf[tenant] >= workers/2 {
 		return false
 	}
@@ -267,13 +270,13 @@ func (n *Node) take(j *job) bool {
 		return false
 	}
 	if j.Kind == plan.Erase && !j.slow {
-		if n.erasing == min(maxErasing, (cap(n.cores)+1)/2) {
+		if n.erasing == min(maxErasing, (n.cores.Slots()+1)/2) {
 			return false
 		}
 		n.erasing++
 	}
 	if j.Kind == plan.Search && !j.slow {
-		most := cap(n.cores)
+		most := n.cores.Slots()
 		if j.helped {
 			most = max(most, maxHelped)
 		}

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -60,7 +59,7 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 	}
 	defer done()
 	if !slices.ContainsFunc(batches, func(b *batch) bool { return !b.abandoned() }) {
-		return nil, fairqueue.ErrBusy
+		return nil, errNoProcessor
 	}
 	work := newWorkspace(n.memory, first.held)
 	defer work.Release()

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
-	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -197,8 +197,8 @@ func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error)
 
 // gather declines at once when it has a queue, so that a flood spreads over all nodes.
 func (n *Node) gather(ctx context.Context, b *batch, sent []byte) (Receipt, error) {
-	if n.processors.Backlogged(b.tenant.ID) {
-		return Receipt{}, fairqueue.ErrBusy
+	if n.processors.Backlogged(admit.Tenant(b.tenant.ID)) {
+		return Receipt{}, errNoProcessor
 	}
 	if err := n.checkRates(b.tenant); err != nil && !b.prepaid {
 		return Receipt{}, err

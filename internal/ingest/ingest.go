@@ -7,12 +7,12 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -90,6 +90,9 @@ func (n *Node) Ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	if isShed(err) {
 		err = apierr.From(err).After(n.overload.shed(t.ID, time.Now()))
 	}
+	if err == nil && !receipt.Duplicate {
+		n.surges.noteSaved(t.ID, receipt.Events, time.Now())
+	}
 	err = classify(err)
 	n.metrics.answered(receipt, err, time.Since(start))
 	return receipt, err
@@ -102,6 +105,9 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	}
 	if err := n.checkRates(t); err != nil && !r.Prepaid {
 		return Receipt{}, err
+	}
+	if !n.surges.admits(t.ID, time.Now()) {
+		return Receipt{}, errSurge
 	}
 	if !n.overload.enter(t.ID) {
 		return Receipt{}, errTooMany
@@ -140,14 +146,18 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	default:
 		rand.Read(b.Key[:])
 	}
-	leave, err := n.congestion.enter(ctx, t.ID, n.cfg.SaveTimeout)
-	if err != nil {
-		return Receipt{}, err
+	ticket, admitted := n.congestion.Enter(ctx, t.ID, 1)
+	if !admitted {
+		return Receipt{}, errCongested
 	}
-	saved := false
-	defer func() { leave(saved) }()
+	outcome := limit.Failed
+	defer func() { ticket.Leave(outcome) }()
 	receipt, err := n.admit(ctx, b)
-	saved = err == nil
+	if err == nil {
+		outcome = limit.Served
+	} else if time.Since(b.received) >= n.cfg.SaveTimeout {
+		outcome = limit.TimedOut
+	}
 	return receipt, err
 }
 
@@ -232,7 +242,7 @@ func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
 func (n *Node) saveGroup(to logtypes.Shard, g *group) (writer.Saved, error) {
 	id := g.batches[0].dataset
 	b, err := n.build(context.Background(), g.batches)
-	if err != nil && len(g.batches) > 1 && err != fairqueue.ErrBusy {
+	if err != nil && len(g.batches) > 1 && err != errNoProcessor {
 		return writer.Saved{}, nil // each goes again alone, and learns whose fault it was
 	} else if err != nil {
 		return writer.Saved{}, err

@@ -15,7 +15,7 @@ type metrics struct {
 	batches                                                     *prometheus.CounterVec
 	events, bodyBytes, blocks, blockBytes, forwarded, ejections prometheus.Counter
 	seconds                                                     prometheus.Histogram
-	share                                                       prometheus.Gauge
+	share, slowed                                               prometheus.Gauge
 	// warnings keeps an outage from flooding the node's log.
 	warnings rate.Sometimes
 }
@@ -43,6 +43,9 @@ func newMetrics(reg prometheus.Registerer, m *memory.Budget) *metrics {
 		}),
 		share: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shardlog_ingest_processor_share", Help: "The part of its time that a processor may work: below 1 while compaction is behind.",
+		}),
+		slowed: with.NewGauge(prometheus.GaugeOpts{
+			Name: "shardlog_ingest_slowed_tenants", Help: "Tenants that are being slowed, since they send far more than usual and alert rules have run late.",
 		}),
 		warnings: rate.Sometimes{Interval: 5 * time.Second},
 	}

@@ -16,13 +16,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/place"
@@ -76,8 +76,8 @@ type Config struct {
 	// block before its senders are told to try again, 15 s by default.
 	SaveTimeout time.Duration
 
-	// CoreWait, if set, is as in pressure.Gauge.
-	CoreWait func() float64
+	// RulesLate, if set, asks whether alert rules are running late. Calls do not overlap.
+	RulesLate func(context.Context) bool
 
 	// Search says when a delete waits for its rows to be found.
 	Search writer.SearchPolicy
@@ -148,10 +148,11 @@ type Node struct {
 	logger        *slog.Logger
 	datasets      *writer.Client
 	memory        *memory.Budget
-	processors    *fairqueue.Queue
+	processors    Processors
 	rates         *quota.Rates
 	overload      *overload
-	congestion    congestion
+	congestion    limit.Limiter[shard.TenantID]
+	surges        surges
 	backlog       backlog
 	batcher       *batcher
 	sequencer     sequencer
@@ -183,14 +184,14 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	if cfg.CoreWait == nil {
-		cfg.CoreWait = func() float64 { return 0 }
+	if cfg.RulesLate == nil {
+		cfg.RulesLate = func(context.Context) bool { return false }
 	}
 	if cfg.Limits == nil {
 		cfg.Limits = func(shard.TenantID) quota.Limits { return quota.Limits{} }
 	}
 	rates := quota.NewRates(func(t quota.Tenant) quota.Limits { return cfg.Limits(shard.TenantID(t)) })
-	planners := fairqueue.New(min(max(cfg.Processors/4, 1), maxPlanners))
+	planners := NewProcessors(min(max(cfg.Processors/4, 1), maxPlanners))
 	n := &Node{
 		cfg: cfg, logger: logger,
 		rates: rates, slowGatherers: outlier.New(slowForwardsToEject),
@@ -208,8 +209,8 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		}),
 		memory:     newBudget(cfg),
 		overload:   newOverload(cfg.Processors, cfg.MaxBatches),
-		congestion: congestion{flows: map[shard.TenantID]*flow{}},
-		processors: fairqueue.New(cfg.Processors),
+		surges:     surges{tenants: map[shard.TenantID]*pace{}, ticked: time.Now()},
+		processors: NewProcessors(cfg.Processors),
 	}
 	n.batcher = newBatcher(cfg.Linger, n.saveGroup)
 	n.batcher.entered = n.entered
@@ -238,6 +239,7 @@ func (n *Node) Run(ctx context.Context) error {
 	var background sync.WaitGroup
 	defer background.Wait()
 	background.Go(func() { n.reportUse(ctx) })
+	background.Go(func() { n.watchSurges(ctx) })
 	if n.cfg.Clock != nil {
 		background.Go(func() { n.sendHeartbeats(ctx) })
 	}
@@ -256,7 +258,6 @@ func (n *Node) Run(ctx context.Context) error {
 			n.memory.InterruptStalled(now)
 			n.batcher.sweep(now)
 			n.sequencer.sweep(now)
-			n.congestion.sweep(now, n.cfg.CoreWait())
 			limited, cancel := context.WithTimeout(ctx, period)
 			n.backlog.sample(limited, n.cfg.Log)
 			cancel()

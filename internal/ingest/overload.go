@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -28,9 +27,11 @@ const (
 
 var errTooMany = apierr.New(apierr.OverLimit, "the node has too many of this tenant's batches in progress: send this one again shortly")
 
+var errCongested = apierr.New(apierr.OverLimit, "the cluster is saving this tenant's batches too slowly to take another in time: send it again shortly")
+
 // isShed reports whether a batch was refused for the node's load.
 func isShed(err error) bool {
-	return err == errTooMany || err == memory.ErrExhausted || err == fairqueue.ErrBusy || err == errPartitionBusy || err == errBlobsBusy || err == errCongested
+	return err == errTooMany || err == memory.ErrExhausted || err == errNoProcessor || err == errPartitionBusy || err == errBlobsBusy || err == errCongested
 }
 
 // overload keeps track of the tenants that send more than the node can take from them.

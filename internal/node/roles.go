@@ -69,7 +69,7 @@ func (n *node) beIngest() error {
 		Name: n.self.Name, Members: ingestMembers.founders(n.file),
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
-		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), CoreWait: n.gauge.CoreWait, Now: n.clock.Estimate, Clock: n.clock,
+		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
 	}
 	if n.file.Hurry {
 		cfg.Search = writer.HurriedSearch
@@ -85,6 +85,11 @@ func (n *node) beIngest() error {
 		n.closers = append(n.closers, cfg.PatientPeers.Close)
 	}
 	n.tasks = append(n.tasks, elastic.Run, n.gauge.Run)
+	queryNodes := rpc.NewPool(n.rpc())
+	n.closers = append(n.closers, queryNodes.Close)
+	lateness := query.NewLatenessPoller(queryNodes, n.self.Host, queryMembers.founders(n.file))
+	queryMembers.watch(n, lateness.SetMembers)
+	cfg.RulesLate = lateness.RulesLate
 	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
 	ingestMembers.watch(n, role.SetMembers)
@@ -97,8 +102,6 @@ func (n *node) beIngest() error {
 		control.NewAdmin(n.view, n.file.Replicas).SendHeartbeats(ctx)
 		return nil
 	})
-	queryNodes := rpc.NewPool(n.rpc())
-	n.closers = append(n.closers, queryNodes.Close)
 	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, dryRuns.SetMembers)
 	n.api.DryRuns = dryRuns

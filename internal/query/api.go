@@ -31,8 +31,8 @@ type Request struct {
 	// NoResultCache neither uses nor keeps partial results. Columns are still cached.
 	NoResultCache bool
 	UnknownFields UnknownFields
-	// ForAlert marks a rule's evaluation, which a starved node refuses last.
-	ForAlert bool
+	// ForAlert marks a rule's evaluation, which goes before all other work. AlertPriority asks for the same, within a quota.
+	ForAlert, AlertPriority bool
 	// Now is the value of now(). Zero means the node's clock.
 	Now time.Time
 	// UntilNow leaves out events that are later than now(), to show what a rule would have seen.

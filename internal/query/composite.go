@@ -148,6 +148,7 @@ func (c *composite) wait(do func() error) error {
 
 // executionFor returns an execution for one of the statement's reads.
 func (c *composite) executionFor(req leaf.Request, plan *sql.Plan) *execution {
+	req.Priority = c.req.Priority
 	if !c.only {
 		req.Hold = c.hold
 	}

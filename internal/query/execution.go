@@ -47,10 +47,11 @@ type execution struct {
 // queries hold the memory that it needs. Each time it first queues for twice what
 // it had reached, so little work is lost.
 func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do func(*execution) error) (err error) {
-	if n.cpu.Swamped(admit.Tenant(req.Dataset.Tenant)) {
-		return sched.ErrBusy
+	req.Priority = max(req.Priority, admit.PriorityOf(ctx))
+	cpu, err := n.cpu.BeginQuery(admit.Tenant(req.Dataset.Tenant), req.Priority)
+	if err != nil {
+		return err
 	}
-	cpu := n.cpu.Begin(admit.Tenant(req.Dataset.Tenant), admit.New)
 	var kind queryKind
 	if plan != nil {
 		kind = kindOf(req.Dataset.Tenant, plan, req.NoResultCache)
@@ -68,7 +69,7 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		defer memory.Close()
 		return do(&execution{node: n, req: req, plan: plan, cpu: cpu, memory: memory})
 	}
-	memory := n.memory.Open(admit.Tenant(req.Dataset.Tenant), admit.New, req.MemoryBytes)
+	memory := n.memory.Open(admit.Tenant(req.Dataset.Tenant), req.Priority, req.MemoryBytes)
 	memory.LeaveRoomFor(plannedBytes(ctx).Load())
 	for left := maxMemoryWait; ; {
 		err = once(memory)

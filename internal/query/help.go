@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -47,7 +48,7 @@ type assignment struct {
 
 func newAssignment(req *leaf.Request, plan *sql.Plan, snapshots []scan.Snapshot) *assignment {
 	query := &leaf.Request{
-		Op: leaf.Scan, Dataset: req.Dataset, ReadTimeout: req.ReadTimeout, MemoryBytes: req.MemoryBytes,
+		Op: leaf.Scan, Dataset: req.Dataset, Priority: req.Priority, ReadTimeout: req.ReadTimeout, MemoryBytes: req.MemoryBytes,
 		SQL: req.SQL, Resolved: req.Resolved, Params: req.Params, Now: req.Now,
 	}
 	return &assignment{query: query, within: plan.Range, pass: plan.Pass, fingerprint: plan.Fingerprint, snapshots: snapshots}
@@ -102,6 +103,7 @@ func (n *Node) handleHelp(ctx context.Context, body []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
+		ctx = admit.WithPriority(ctx, a.query.Priority)
 		plan, err := n.planOf(ctx, a)
 		if err != nil {
 			return nil, err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/place"
@@ -46,7 +47,7 @@ func decodeHiddenRequest(b []byte) (*hiddenRequest, error) {
 
 // newlyHidden is scan.Scanner.NewlyHidden, with help if the parts are many.
 func (n *Node) newlyHidden(ctx context.Context, job *scan.Job, parts []scan.Part, fields []string) ([]scan.Hidden, error) {
-	limits := &leaf.Request{Op: leaf.Scan, Dataset: job.Dataset, ReadTimeout: job.ReadTimeout, MemoryBytes: job.Memory.Limit()}
+	limits := &leaf.Request{Op: leaf.Scan, Dataset: job.Dataset, Priority: max(job.CPU.Priority(), admit.New), ReadTimeout: job.ReadTimeout, MemoryBytes: job.Memory.Limit()}
 	find := func(ctx context.Context, node *place.Node, snapshots []scan.Snapshot) ([]scan.Hidden, error) {
 		parts := spread.Parts(snapshots)
 		if node == nil {

@@ -59,11 +59,11 @@ type Usage struct {
 func (n *Node) Queries(ctx context.Context, tenant Tenant) (QueryList, error) {
 	// These calls have a gate of their own, since they are needed most when the tenant's queries fill theirs.
 	const listingsPerTenant = 4
-	err := n.listings.Enter(ctx, admit.Tenant(tenant.ID), listingsPerTenant)
+	err := n.listings.Enter(ctx, admit.Tenant(tenant.ID), admit.New, listingsPerTenant)
 	if err != nil {
 		return QueryList{}, n.classify(err)
 	}
-	defer n.listings.Leave(admit.Tenant(tenant.ID))
+	defer n.listings.Leave(admit.Tenant(tenant.ID), admit.New)
 	list := QueryList{Queries: []activity.Query{}}
 	list.SilentNodes = n.askEveryNode(ctx, activityRequest{Tenant: tenant.ID, List: true}, func(reply activityReply) {
 		list.Queries = firstListed(append(list.Queries, reply.Queries...))

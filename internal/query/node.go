@@ -28,6 +28,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -43,6 +44,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/query/spread"
 	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
@@ -71,7 +73,7 @@ const (
 	// maxQueries bounds the queries that clients have under way on one node, and
 	// maxQueueWait how long one waits for others of its tenant to finish.
 	maxQueries   = 2048
-	maxQueueWait = 2 * time.Second
+	maxQueueWait = 1500 * time.Millisecond
 
 	// maxMemoryWait is how long in all a query queues for memory on one node.
 	maxMemoryWait = 15 * time.Second
@@ -155,11 +157,15 @@ type Node struct {
 	// repeating is the queries that have views here, or on the node that this one stands by for.
 	repeating *repeating
 
-	gate    *sched.Gate
-	cpu     *sched.Scheduler
-	memory  *budget.Pool
-	outbox  *budget.Outbox
-	members atomic.Pointer[[]Member]
+	rates    *quota.Rates
+	answered answeredTexts
+	lateness lateness
+	limiter  limit.Limiter[TenantID]
+	gate     *sched.Gate
+	cpu      *sched.Scheduler
+	memory   *budget.Pool
+	outbox   *budget.Outbox
+	members  atomic.Pointer[[]Member]
 	// queries and tenantCPU are what tenants do here, and listings bounds the calls that ask for it.
 	queries   *activity.Queries
 	tenantCPU *activity.CPU
@@ -231,7 +237,8 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	if cfg.Hurry {
 		n.rowsPerNode = hurryRowsPerNode
 	}
-	n.cpu.CoreWait = cfg.CoreWait
+	n.cpu.CoreWait, n.rates = cfg.CoreWait, quota.NewRates(nil)
+	n.lateness.busy = func() bool { return cfg.Load() > hedgingLoad || cfg.CoreWait() > 1 }
 	n.queryMemory = n.memory.Largest() * 2 / 3
 	n.peers = fanout.NewPeers(cfg.Name, n.ping)
 	n.queries, n.listings = activity.NewQueries(cfg.Name), sched.NewGate(maxQueries, maxQueueWait)
@@ -279,6 +286,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	cfg.Server.Handle(methodDryRun, n.handleDryRun)
 	cfg.Server.Handle(methodRelease, n.handleRelease)
 	cfg.Server.Handle(methodRenew, n.handleRenew)
+	cfg.Server.Handle(methodLate, n.handleLate)
 	cfg.Server.Handle(methodTurn, n.handleTurn)
 	cfg.Server.Handle(methodActivity, n.handleActivity)
 	cfg.Server.Handle(methodPing, n.handlePing)

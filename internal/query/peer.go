@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -112,6 +113,10 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 	if req.Op == leaf.Mention {
 		return nil, n.standBy(ctx, req)
 	}
+	// Of many coordinators, each may see a query only once.
+	text := textKeyOf(req.Dataset.Tenant, req.SQL)
+	req.Priority = max(req.Priority, n.answered.priority(text))
+	ctx = admit.WithPriority(ctx, req.Priority)
 	var plan *sql.Plan
 	if req.Op == leaf.Scan {
 		plan, err = n.plan(ctx, req)
@@ -124,6 +129,9 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 		encoded, err = e.replyTo(ctx, req)
 		return err
 	})
+	if err == nil {
+		n.answered.note(text)
+	}
 	return encoded, err
 }
 

@@ -65,11 +65,11 @@ type planning struct {
 // Pause implements sql.Pauser.
 func (p *planning) Pause() error {
 	if p.job == nil {
-		if p.node.cpu.Swamped(admit.Tenant(p.tenant)) {
-			return sched.ErrBusy
+		job, err := p.node.cpu.BeginQuery(admit.Tenant(p.tenant), admit.PriorityOf(p.Context))
+		if err != nil {
+			return err
 		}
-		p.job = p.node.cpu.Begin(admit.Tenant(p.tenant), admit.New)
-		p.slot = p.job.Slot()
+		p.job, p.slot = job, job.Slot()
 	}
 	err := p.slot.Yield(p.Context)
 	if err != nil {
@@ -91,7 +91,7 @@ func (p *planning) reserve(bytes int64) error {
 		return nil
 	}
 	if p.memory == nil {
-		p.memory = p.node.memory.Open(admit.Tenant(p.tenant), admit.New, p.node.queryMemory)
+		p.memory = p.node.memory.Open(admit.Tenant(p.tenant), admit.PriorityOf(p.Context), p.node.queryMemory)
 		context.AfterFunc(p.Context, p.memory.Close)
 	}
 	bytes, p.uncharged = p.uncharged, 0

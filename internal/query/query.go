@@ -3,16 +3,12 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
-	"github.com/lanternwatch/shardlog/internal/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/admit/sched"
-	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -41,12 +37,9 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 	start := time.Now()
 	listed, end := n.queries.Begin(ctx, tenant.ID, req.SQL)
 	defer func() { end(err) }()
-	err = n.admit(listed, tenant, req.Timeout, func(ctx context.Context, readTimeout time.Duration) error {
-		if req.ForAlert {
-			ctx = withoutTurns(ctx)
-		} else if n.gate.IsCutOff(admit.Tenant(tenant.ID)) {
-			return sched.ErrBusy
-		}
+	text := textKeyOf(tenant.ID, req.SQL)
+	priority, warnings := n.priorityOf(&tenant, &req, text)
+	err = n.admit(admit.WithPriority(listed, priority), tenant, req.Timeout, func(ctx context.Context, readTimeout time.Duration) error {
 		var lookups []string
 		if req.UntilNow {
 			req.SQL, lookups, err = n.boundByNow(ctx, tenant.ID, req.SQL)
@@ -56,7 +49,8 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 		}
 		answer, err = n.query(ctx, tenant, req, readTimeout)
 		if err == nil {
-			answer.Warnings = append(slices.Clip(answer.Warnings), lookups...)
+			answer.Warnings = append(slices.Clip(answer.Warnings), append(lookups, warnings...)...)
+			n.answered.note(text)
 		}
 		return err
 	})
@@ -67,35 +61,6 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 	}
 	answer.Stats.ElapsedMS = float64(elapsed.Microseconds()) / 1000
 	return answer, nil
-}
-
-// admit runs a client's call within its tenant's limit and its time.
-func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, call func(context.Context, time.Duration) error) error {
-	if timeout < 0 {
-		return apierr.New(apierr.BadRequest, "the timeout is negative")
-	}
-	timeout = min(cmp.Or(timeout, DefaultTimeout), MaxTimeout)
-	ctx, cancel := context.WithTimeoutCause(countingPlans(ctx), timeout, errTimeout)
-	defer cancel()
-	id := admit.Tenant(tenant.ID)
-	err := n.gate.Enter(ctx, id, int(tenant.Limits.Get(quota.ConcurrentQueries)))
-	if err == nil {
-		defer n.gate.Leave(id)
-		ctx, endTurns := n.withTurns(ctx, tenant.ID)
-		err = guard.Run(func() error { return call(ctx, min(max(timeout*2/3, minReadTimeout), maxReadTimeout)) })
-		starved := err != nil && timeout >= time.Second && errors.Is(ctx.Err(), context.DeadlineExceeded) && n.cpu.Contended()
-		if starved {
-			n.gate.Starved(id)
-		}
-		endTurns(starved)
-	}
-	if err == nil {
-		return nil
-	}
-	if f := n.classify(err); ctx.Err() == nil {
-		return f
-	}
-	return apierr.From(context.Cause(ctx)) // Whatever else went wrong followed from this.
 }
 
 func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeout time.Duration) (*Answer, error) {
@@ -261,7 +226,11 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 	}
 	switch {
 	case len(reply.Failed) == 0 && !e.req.ListOnly:
-		e.node.waits.Put(kind, nextUsual(e.req.Usual, time.Since(start)), 1)
+		took := time.Since(start)
+		e.node.waits.Put(kind, nextUsual(e.req.Usual, took), 1)
+		if e.req.Priority == admit.Alert && e.req.Usual > 0 {
+			e.node.lateness.note(took - e.req.Usual)
+		}
 	case len(reply.Failed) > 0 && (!req.AllowPartial || len(reply.Read) == 0):
 		return nil, missing(reply.Failed)
 	}

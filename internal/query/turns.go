@@ -2,11 +2,11 @@ package query
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/place"
@@ -18,7 +18,7 @@ import (
 //
 // So in a large fleet a coordinator that is short of processors asks for a turn before it reads a shard.
 // One node keeps each tenant's turns. It grants them all until one of those queries has timed out, and
-// then limits them as a gate would. Wide queries are limited apart, so that they don't shut out narrow ones.
+// then limits them as each node does its own. Wide queries are limited apart, so that they don't shut out narrow ones.
 //
 // Turns only shed load, and no answer depends on them. A query goes ahead if their keeper can't be asked.
 
@@ -27,25 +27,15 @@ const (
 	manyNodes = 48
 	// turnLasts ends a turn that is not given back, so that neither a long scan nor a dead coordinator shuts others out.
 	turnLasts = 5 * time.Second
-	// A timeout halves the turns, at most once in halveEvery, down to one wide and leastNarrow narrow ones.
-	// One is added for each addEvery, and the limit goes after limitLasts with no timeout and no refusal.
-	halveEvery  = time.Second
-	leastNarrow = 3
-	addEvery    = 2 * time.Second
-	limitLasts  = 20 * time.Second
 )
 
 var errNoTurn = apierr.New(apierr.OverLimit,
 	"the query nodes are short of processors and this tenant's queries have timed out, so fewer run at once: try again shortly")
 
-// turnOp is what a message to the keeper says.
+// turnOp is what a message to the keeper says: takeTurn, or else the limit.Outcome that ends one.
 type turnOp uint8
 
-const (
-	takeTurn turnOp = iota
-	endTurn
-	endTurnTimedOut
-)
+const takeTurn turnOp = 255
 
 // turnClass is the queries that share a limit.
 type turnClass struct {
@@ -55,64 +45,59 @@ type turnClass struct {
 
 // turnKeeper has the turns that this node is asked for.
 type turnKeeper struct {
-	mu      sync.Mutex
-	classes map[turnClass]*turnLine
-	swept   time.Time
+	limiter limit.Limiter[turnClass]
+
+	mu    sync.Mutex
+	taken map[uint64]takenTurn // by id
+	swept time.Time
 }
 
-type turnLine struct {
-	// taken has when each turn was granted, by its id.
-	taken map[uint64]time.Time
-	// limit was set at halved, and is in force until limitedUntil.
-	limit                int
-	halved, limitedUntil time.Time
-}
-
-func (l *turnLine) expire(now time.Time) {
-	maps.DeleteFunc(l.taken, func(_ uint64, at time.Time) bool { return now.Sub(at) >= turnLasts })
+type takenTurn struct {
+	limit.Ticket
+	at time.Time
 }
 
 // apply reports false if it refuses a turn.
-func (k *turnKeeper) apply(op turnOp, class turnClass, id uint64, now time.Time) bool {
+func (k *turnKeeper) apply(op turnOp, class turnClass, id uint64) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	l := k.lineOf(class, now)
-	l.expire(now)
+	now := time.Now()
+	k.expire(now)
+	least := leastQueries
+	if class.wide {
+		least = 1
+	}
 	if op == takeTurn {
-		if now.Before(l.limitedUntil) && len(l.taken) >= l.limit+int(now.Sub(l.halved)/addEvery) {
-			l.limitedUntil = now.Add(limitLasts)
-			return false
+		ticket, granted := k.limiter.Enter(context.Background(), class, least)
+		if granted {
+			k.taken[id] = takenTurn{ticket, now}
 		}
-		l.taken[id] = now
-		return true
+		return granted
 	}
-	if op == endTurnTimedOut && now.Sub(l.halved) >= halveEvery {
-		least := leastNarrow
-		if class.wide {
-			least = 1
-		}
-		l.limit, l.halved, l.limitedUntil = max(len(l.taken)/2, least), now, now.Add(limitLasts)
+	if t, held := k.taken[id]; held {
+		delete(k.taken, id)
+		t.Leave(limit.Outcome(op))
+	} else if limit.Outcome(op) == limit.Starved {
+		k.limiter.NoteStarved(class, least, turnLasts)
 	}
-	delete(l.taken, id)
 	return true
 }
 
-// lineOf also forgets idle lines now and then. k.mu is held.
-func (k *turnKeeper) lineOf(class turnClass, now time.Time) *turnLine {
-	if now.Sub(k.swept) >= limitLasts {
-		k.swept = now
-		maps.DeleteFunc(k.classes, func(_ turnClass, l *turnLine) bool {
-			l.expire(now)
-			return len(l.taken) == 0 && !now.Before(l.limitedUntil)
-		})
+// expire needs k.mu.
+func (k *turnKeeper) expire(now time.Time) {
+	if now.Sub(k.swept) < turnLasts/50 {
+		return
 	}
-	if k.classes == nil {
-		k.classes = map[turnClass]*turnLine{}
+	k.swept = now
+	if k.taken == nil {
+		k.taken = map[uint64]takenTurn{}
 	}
-	if k.classes[class] == nil {
-		k.classes[class] = &turnLine{taken: map[uint64]time.Time{}}
+	for id, t := range k.taken {
+		if now.Sub(t.at) >= turnLasts {
+			delete(k.taken, id)
+			t.Leave(limit.Failed)
+		}
 	}
-	return k.classes[class]
 }
 
 func (n *Node) handleTurn(_ context.Context, body []byte) ([]byte, error) {
@@ -121,7 +106,7 @@ func (n *Node) handleTurn(_ context.Context, body []byte) ([]byte, error) {
 	if err := r.Done(); err != nil {
 		return nil, err
 	}
-	return wire.AppendBool(nil, n.turns.apply(op, class, id, time.Now())), nil
+	return wire.AppendBool(nil, n.turns.apply(op, class, id)), nil
 }
 
 // callTurns are those of one client's call. All of its reads share them, so it asks for each at most once.
@@ -139,20 +124,17 @@ type turn struct {
 type turnsKey struct{}
 
 // withTurns returns a context under which reads need a turn. The caller must call end.
-func (n *Node) withTurns(ctx context.Context, tenant TenantID) (_ context.Context, end func(timedOut bool)) {
+func (n *Node) withTurns(ctx context.Context, tenant TenantID) (_ context.Context, end func(limit.Outcome)) {
 	if len(*n.members.Load()) <= manyNodes {
-		return ctx, func(bool) {}
+		return ctx, func(limit.Outcome) {}
 	}
 	turns := &callTurns{narrow: turn{class: turnClass{tenant, false}}, wide: turn{class: turnClass{tenant, true}}}
-	return context.WithValue(ctx, turnsKey{}, turns), func(timedOut bool) {
-		wasWide := n.giveBack(&turns.wide, timedOut)
-		n.giveBack(&turns.narrow, timedOut && !wasWide)
+	return context.WithValue(ctx, turnsKey{}, turns), func(outcome limit.Outcome) {
+		if n.giveBack(&turns.wide, outcome) {
+			outcome = limit.Failed
+		}
+		n.giveBack(&turns.narrow, outcome)
 	}
-}
-
-// withoutTurns exempts a call.
-func withoutTurns(ctx context.Context) context.Context {
-	return context.WithValue(ctx, turnsKey{}, nil)
 }
 
 // claimTurn returns errNoTurn if a read of that many shards must not begin.
@@ -183,23 +165,19 @@ func (n *Node) claimTurn(ctx context.Context, shards int) error {
 }
 
 // giveBack ends a turn, and reports whether it had been taken.
-func (n *Node) giveBack(t *turn, timedOut bool) bool {
+func (n *Node) giveBack(t *turn, outcome limit.Outcome) bool {
 	t.once.Do(func() {}) // This waits for a claim that is under way, and prevents a later one.
 	if t.id == 0 {
 		return false
 	}
-	op := endTurn
-	if timedOut {
-		op = endTurnTimedOut
-	}
-	n.releasing.start(func(ctx context.Context) { n.tellKeeper(ctx, t, op) })
+	n.releasing.start(func(ctx context.Context) { n.tellKeeper(ctx, t, turnOp(outcome)) })
 	return true
 }
 
 // tellKeeper reports false only if the keeper has refused.
 func (n *Node) tellKeeper(ctx context.Context, t *turn, op turnOp) bool {
 	if t.keeper == nil {
-		return n.turns.apply(op, t.class, t.id, time.Now())
+		return n.turns.apply(op, t.class, t.id)
 	}
 	message := wire.AppendUvarint(wire.AppendUvarint(nil, op), t.class.tenant)
 	message = wire.AppendUint64(wire.AppendBool(message, t.class.wide), t.id)

@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -74,42 +76,49 @@ func TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut(t *testing.T) {
 }
 
 func TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack(t *testing.T) {
-	var keeper turnKeeper
-	var lastID uint64
-	now, wide, narrow := time.Unix(1e9, 0), turnClass{1, true}, turnClass{1, false}
-	expect := func(when string, class turnClass, want int) (ids []uint64) {
-		t.Helper()
-		for range 100 {
-			lastID++
-			if keeper.apply(takeTurn, class, lastID, now) {
-				ids = append(ids, lastID)
+	simtime.Test(t, func(t *testing.T) {
+		const served, failed, timedOut = turnOp(limit.Served), turnOp(limit.Failed), turnOp(limit.Starved)
+		var keeper turnKeeper
+		var lastID uint64
+		wide, narrow := turnClass{1, true}, turnClass{1, false}
+		expect := func(when string, class turnClass, want int) (ids []uint64) {
+			t.Helper()
+			for range 100 {
+				lastID++
+				if keeper.apply(takeTurn, class, lastID) {
+					ids = append(ids, lastID)
+				}
+			}
+			if len(ids) != want {
+				t.Fatalf("%s: %d turns of 100, want %d", when, len(ids), want)
+			}
+			return ids
+		}
+		end := func(op turnOp, class turnClass, ids []uint64) {
+			for _, id := range ids {
+				keeper.apply(op, class, id)
 			}
 		}
-		if len(ids) != want {
-			t.Fatalf("%s: %d turns of 100, want %d", when, len(ids), want)
+		end(timedOut, wide, expect("before any timeout", wide, 100))
+		expect("narrow queries", narrow, 100)
+		expect("another tenant", turnClass{2, true}, 100)
+		for _, want := range []int{50, 25, 12, 6, 3, 1, 1} {
+			ids := expect("after timeouts", wide, want)
+			time.Sleep(time.Second)
+			end(timedOut, wide, ids)
 		}
-		return ids
-	}
-	end := func(op turnOp, class turnClass, ids []uint64) {
-		for _, id := range ids {
-			keeper.apply(op, class, id, now)
+		end(failed, wide, expect("at the least", wide, 1))
+		end(served, wide, expect("after a turn was given back", wide, 1))
+		expect("after a query was served", wide, 2)
+		time.Sleep(turnLasts)
+		expect("after those turns were lost", wide, 2)
+		time.Sleep(20 * time.Second)
+		ids := expect("after a quiet time", wide, 100)
+		time.Sleep(DefaultTimeout)
+		end(timedOut, wide, ids)
+		if len(keeper.taken) != 0 {
+			t.Errorf("%d turns are remembered", len(keeper.taken))
 		}
-	}
-	end(endTurnTimedOut, wide, expect("before any timeout", wide, 100))
-	expect("narrow queries", narrow, 100)
-	expect("another tenant", turnClass{2, true}, 100)
-	for _, want := range []int{50, 25, 12, 6, 3, 1, 1} {
-		ids := expect("after timeouts", wide, want)
-		now = now.Add(time.Second)
-		end(endTurnTimedOut, wide, ids)
-	}
-	end(endTurn, wide, expect("at the least", wide, 1))
-	expect("after a turn was given back", wide, 1)
-	now = now.Add(6 * time.Second)
-	expect("after a turn was lost, and 6 s passed with no timeout", wide, 4)
-	now = now.Add(20 * time.Second)
-	expect("after a quiet time", wide, 100)
-	if len(keeper.classes) != 1 {
-		t.Errorf("%d classes are remembered", len(keeper.classes))
-	}
+		expect("after timeouts that outlasted their turns", wide, 1)
+	})
 }

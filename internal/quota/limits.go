@@ -49,6 +49,7 @@ const (
 	RememberedKeys
 	PartitionsUsed
 	Sources
+	AlertQueriesPerMinute
 
 	limitCount
 )
@@ -90,6 +91,7 @@ var table = [limitCount]struct {
 	StoredBytes:                {"stored_bytes", 1 << 50, "bytes in one copy of the stored blocks"},
 	RememberedKeys:             {"remembered_keys", 400_000_000, "idempotency keys of batches within the key window"},
 	Sources:                    {"sources", 100_000, "sources"},
+	AlertQueriesPerMinute:      {"alert_queries_per_minute", 1000, "queries with the priority of alerts in a minute, on each query node"},
 }
 
 // All yields every limit, in the table's order.

@@ -79,7 +79,7 @@ func shape(ls Limits, l Limit) (perSecond, burst float64) {
 	switch l {
 	case DeletesPerSecond:
 		return amount, float64(ls.Get(DeletesAtOnce))
-	case DatasetChangesPerMinute, DefinitionChangesPerMinute:
+	case DatasetChangesPerMinute, DefinitionChangesPerMinute, AlertQueriesPerMinute:
 		return amount / 60, amount
 	}
 	return amount, amount
@@ -89,7 +89,11 @@ func shape(ls Limits, l Limit) (perSecond, burst float64) {
 // apierr.OverLimit that says how long to wait. An amount larger than the bucket is
 // granted and repaid afterwards, so that no request is refused for ever. Zero only asks.
 func (r *Rates) Take(t Tenant, l Limit, amount int64, now time.Time) error {
-	limits := r.limits(t)
+	return r.TakeWithin(r.limits(t), t, l, amount, now)
+}
+
+// TakeWithin is Take for a caller that has the tenant's limits. If it is all that is called, NewRates may be given nil.
+func (r *Rates) TakeWithin(limits Limits, t Tenant, l Limit, amount int64, now time.Time) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	b := r.refill(bucketKey{t, l}, limits, now)

@@ -2,11 +2,13 @@ package budget
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
-	"github.com/lanternwatch/shardlog/test/isolate"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 )
 
 func TestLargeQueriesFailOnlyEachOther(t *testing.T) {
@@ -86,11 +88,46 @@ func TestTheLargestStepHasRoomBesideSeveralTenantsQueries(t *testing.T) {
 	}
 }
 
+// NV5.
 func TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit(t *testing.T) {
-	isolate.ExpectFailure(t, "NV5", isolate.Limits{}, func(t *testing.T) {
-		p := NewPool(12800)
-		if p.Open(1, admit.New, 9600).Grow(9600) == nil && p.Open(2, admit.Upkeep, 3200).Grow(3200) != nil {
-			t.Error("the query kept a step out")
+	p := NewPool(12800)
+	if err := errors.Join(p.Open(1, admit.New, 9600).Grow(9600), p.Open(2, admit.Upkeep, 3200).Grow(3200)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRulesAndBackgroundWorkHaveRoomInAFullPool(t *testing.T) {
+	p := fullOfScans()
+	for priority, sizes := range map[admit.Priority][]int64{admit.Upkeep: {3200}, admit.Alert: {1600, 100, 100}, admit.Background: {400}} {
+		for _, size := range sizes {
+			if err := p.Open(0, priority, 0).Grow(size); err != nil {
+				t.Errorf("%d bytes at priority %d: %v", size, priority, err)
+			}
+		}
+	}
+}
+
+func TestARuleIsFirstInTheQueueForMemory(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		p, granted := NewPool(12800), make(chan admit.Priority, 3)
+		hog := p.Open(1, admit.New, 0)
+		hog.Adjust(7500)
+		for i, priority := range []admit.Priority{admit.New, admit.Repeating, admit.Alert} {
+			a := p.Open(admit.Tenant(i+2), priority, 0)
+			if err := a.Grow(2500 + int64(i)); err != ErrBusy {
+				t.Fatal(err)
+			}
+			go func() {
+				if a, err := a.Reopen(t.Context(), 0); err == nil {
+					granted <- priority
+					a.Close()
+				}
+			}()
+			synctest.Wait()
+		}
+		hog.Close()
+		if got := [...]admit.Priority{<-granted, <-granted, <-granted}; got != [...]admit.Priority{admit.Alert, admit.Repeating, admit.New} {
+			t.Errorf("the order was %v", got)
 		}
 	})
 }

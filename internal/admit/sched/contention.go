@@ -10,13 +10,14 @@ import "math"
 
 // Each is the wait for a core, for each second on one, from which that work gets fewer slots.
 const (
+	crowdWait = 0.25
 	spareWait = 1.0
 	longWait  = 1.5
 	shortWait = 3.0
 )
 
-// openSlots is how many slots may be busy when a job of each kind starts.
-type openSlots struct{ short, long, spare int }
+// openSlots is how many slots may be busy when a job of each kind starts, and how many a crowded tenant may have.
+type openSlots struct{ short, long, spare, crowded int }
 
 func (s *Scheduler) open() openSlots {
 	wait := s.CoreWait()
@@ -26,11 +27,17 @@ func (s *Scheduler) open() openSlots {
 		}
 		return int(math.Round(float64(slots) * (from / wait) * (from / wait)))
 	}
-	long := s.slots
-	if s.slots > 2 {
-		long--
+	return openSlots{
+		short: max(shrunk(s.slots, shortWait), 1), long: shrunk(s.longSlots(), longWait),
+		spare: shrunk(s.slots/2, spareWait), crowded: shrunk((s.slots+1)/2, crowdWait),
 	}
-	return openSlots{short: max(shrunk(s.slots, shortWait), 1), long: shrunk(long, longWait), spare: shrunk(s.slots/2, spareWait)}
+}
+
+func (s *Scheduler) longSlots() int {
+	if s.slots > 2 {
+		return s.slots - 1
+	}
+	return s.slots
 }
 
 // Contended reports whether the node waits so long for cores that it should leave out all work that can be spared.

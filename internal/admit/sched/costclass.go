@@ -1,6 +1,10 @@
 package sched
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
+)
 
 // CostClass is what a query's last run says about its next. It holds a job back only
 // while other tenants are asking.
@@ -39,7 +43,7 @@ func (j *Job) MarkLong() {
 }
 
 func (j *Job) huge() bool {
-	if j.upkeep {
+	if j.priority >= admit.Upkeep {
 		return j.used >= hugeUpkeep
 	}
 	return j.long || j.used >= hugeJob || j.costClass >= Huge && j.used >= shortJob

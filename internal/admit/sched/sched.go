@@ -1,5 +1,5 @@
 // Package sched shares a node between tenants: Scheduler hands out the
-// processors, and Gate bounds how many queries are under way.
+// processors, and Gate bounds how many requests are under way.
 package sched
 
 import (
@@ -15,7 +15,7 @@ import (
 // needs to be known of a query in advance: every job starts short.
 const shortJob = 30 * time.Millisecond
 
-// A job that has used hugeJob gets a third of the slots at most, if queries of
+// A job that has used hugeJob gets a third of the slots at most, if requests of
 // several tenants have begun within company. The processors may be shared with
 // other roles, and their caches and memory always are.
 const (
@@ -23,25 +23,35 @@ const (
 	company = 2 * time.Second
 )
 
-// Upkeep is huge only once it has used hugeUpkeep. A dataset's views do not advance until its step
+// Upkeep and rules are huge only once they have used hugeUpkeep. A dataset's views do not advance until its step
 // ends, and among huge jobs a busy tenant's can wait for the whole of another tenant's scan.
 // Other tenants lose little, since the same work in jobs of under hugeJob would rank as high.
 const hugeUpkeep = 8 * time.Second
 
-// A tenant is swamped once it has swampJobs, and one of them has waited swampWait.
+// Within a tenant, a job ranks as if it had begun later by sizeSlack times its size, and earlier by
+// headStart for each step of its priority. So one that was admitted is passed only for so long.
 const (
-	swampJobs = 4
-	swampWait = 3 * time.Second
+	sizeSlack = 4
+	headStart = 2 * scanWait
 )
+
+// maxRest keeps one huge job from idling a processor for minutes, under a duty cycle.
+const maxRest = time.Second
+
+// backgroundShare is the part of all slots' time that background work gets under any load.
+const backgroundShare = 0.1
 
 // class indexes the queues.
 type class int
 
 const (
-	light class = iota // short, and its tenant has used little since it was last idle, and has few such
+	rule class = iota // short, with the priority of alerts
+	longRule
+	light // short, and its tenant has used little since it was last idle, and has few such
 	short
 	long
 	huge
+	background
 	spare
 
 	classes
@@ -49,16 +59,20 @@ const (
 
 // Scheduler hands out slots, one for each goroutine that may compute.
 //
-// Short jobs go before long ones, and long ones never fill every slot. Of the short
-// ones, those of tenants that were idle just now go first. One job of each of these
+// Rules wait only for each other. Of the rest, short jobs go before long ones, and long ones never fill
+// every slot. Of the short ones, those of tenants that were idle just now go first. One job of each of these
 // classes may always run, so none starves. Within a class the tenant that has used
 // least goes first, and within a tenant the job of the lowest rank.
 //
-// Spare jobs, which nobody waits for, have up to half the slots if those are
-// free. They give way to short jobs, but keep a quarter against long ones.
+// A tenant whose jobs have queued for Burst runs half as many at once as there are slots, while others are
+// asking. Each step of their requests needs a core at once, in this process and in those beside it.
+//
+// Background and spare jobs have up to half the slots if those are free. The former give way to short jobs
+// down to backgroundShare, and keep a quarter against long ones.
 type Scheduler struct {
-	// CoreWait, which must be set before the first job, is as in pressure.Gauge.
+	// These must be set before the first job. CoreWait is as in pressure.Gauge.
 	CoreWait func() float64
+	Burst    time.Duration
 
 	slots int
 	now   func() time.Time
@@ -71,13 +85,19 @@ type Scheduler struct {
 	// floor is the use of the tenant last served. A tenant that was idle starts
 	// from there, so idleness earns no credit.
 	floor, spareFloor time.Duration
-	jobs              uint64
-	// latest is who began the last query, and switched when that last changed.
+	// latest is who began the last request, if anyone has asked, and switched when that last changed.
+	asked    bool
 	latest   admit.Tenant
 	switched time.Time
+	// lastBegan is the latest of all jobs' beginnings.
+	lastBegan time.Time
+	// backgroundDue is when background work will have had less than its share.
+	backgroundDue time.Time
+	dutyCycle     float64
+	speed         speed
 }
 
-// account keeps a tenant's spare work from counting against its queries.
+// account keeps a tenant's background and spare work from counting against its queries.
 type account struct {
 	admit.Tenant
 	spare bool
@@ -86,228 +106,166 @@ type account struct {
 type tenant struct {
 	id      account
 	jobs    int
-	upkeep  int // the part of jobs that are no queries
+	upkeep  int    // the part of jobs that are no queries
+	scans   []*Job // those that Admit has let in
 	used    time.Duration
 	spent   time.Duration    // the part of used since it was last idle
 	waiters [classes][]*Slot // by rank
-	// runningLight counts its slots of that class that are held.
-	runningLight int
+	running [classes]int
+	// It has had short or long jobs waiting from queuedFrom, with no gap to speak of, until at least queuedTo.
+	queuedFrom, queuedTo time.Time
 }
 
 // New returns a scheduler with that many slots. now must be monotonic.
 func New(slots int, now func() time.Time) *Scheduler {
-	return &Scheduler{slots: slots, now: now, tenants: map[account]*tenant{}, CoreWait: func() float64 { return 0 }}
+	return &Scheduler{
+		CoreWait: func() float64 { return 0 }, Burst: time.Second / 2,
+		slots: slots, now: now, tenants: map[account]*tenant{}, dutyCycle: 1, speed: speed{firstPerRow},
+	}
 }
 
 // Slots is the most goroutines that it pays one job to run.
 func (s *Scheduler) Slots() int { return s.slots }
 
-// Job is one query's work on this node.
-type Job struct {
-	s              *Scheduler
-	tenant         *tenant
-	serial         uint64
-	used, expected time.Duration
-	long, upkeep   bool
-	costClass      CostClass
-	priority       admit.Priority
-}
-
-// Priority is the one that the job began with, or was raised to.
-func (j *Job) Priority() admit.Priority {
-	j.s.mu.Lock()
-	defer j.s.mu.Unlock()
-	return j.priority
-}
-
-// NoteRepeating raises a new query, which has turned out to have a view.
-func (j *Job) NoteRepeating() {
-	j.s.mu.Lock()
-	defer j.s.mu.Unlock()
-	if j.priority == admit.New {
-		j.priority = admit.Repeating
-	}
-}
-
-// Begin starts a job, which the caller must End.
-func (s *Scheduler) Begin(of admit.Tenant, priority admit.Priority) *Job {
-	id := account{of, priority < admit.New}
+// SetDutyCycle has each slot work only that part of its time, which is above 0 and at most 1.
+func (s *Scheduler) SetDutyCycle(part float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.tenants[id]
-	if t == nil {
-		t = (&tenant{id: id, used: s.floor})
-		if id.spare {
-			t.used = s.spareFloor
-		}
-		s.tenants[id] = t
-	}
-	if !id.spare && id.Tenant != s.latest {
-		s.latest = id.Tenant
-		if s.jobs > 0 {
-			s.switched = s.now()
-		}
-	}
-	t.jobs++
-	s.jobs++
-	if priority == admit.Upkeep {
-		t.upkeep++
-	}
-	return &Job{s: s, tenant: t, serial: s.jobs, priority: priority, upkeep: priority == admit.Upkeep}
+	s.dutyCycle = part
 }
 
-// Swamped reports whether a tenant's queries arrive faster than it is served: it
-// has several, and one has waited long for a turn. Taking more would only have
-// them all time out, so new ones should be refused until those are through.
-func (s *Scheduler) Swamped(id admit.Tenant) bool {
+// Idle reports whether every slot is free, and no tenant is remembered.
+func (s *Scheduler) Idle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	t := s.tenants[account{id, false}]
-	if t == nil || t.jobs-t.upkeep < swampJobs {
-		return false
-	}
-	now := s.now()
-	stale := func(l *Slot) bool {
-		return now.Sub(l.queued) > swampWait && l.job.used < hugeJob && !l.job.long && !l.job.upkeep
-	}
-	return slices.ContainsFunc(t.waiters[:], func(queue []*Slot) bool { return slices.ContainsFunc(queue, stale) })
+	return s.busy() == 0 && len(s.tenants) == 0
 }
 
-// End finishes the job, once its slots are released, and returns the time for
-// which it held them.
-func (j *Job) End() time.Duration {
-	j.s.mu.Lock()
-	defer j.s.mu.Unlock()
-	if j.upkeep {
-		j.tenant.upkeep--
+func (s *Scheduler) floorOf(id account) *time.Duration {
+	if id.spare {
+		return &s.spareFloor
 	}
-	j.tenant.jobs--
-	if j.tenant.jobs == 0 {
-		delete(j.s.tenants, j.tenant.id)
+	return &s.floor
+}
+
+// release frees a slot that was held for spent.
+func (s *Scheduler) release(l *Slot, spent time.Duration, now time.Time) {
+	c, t := l.class, l.job.tenant
+	if c == background {
+		s.backgroundDue = now.Add(time.Duration(float64(spent) * (1/(backgroundShare*float64(s.slots)) - 1)))
 	}
-	return j.used
-}
-
-// Used returns the time for which the job has held slots that it has since given up.
-func (j *Job) Used() time.Duration {
-	j.s.mu.Lock()
-	defer j.s.mu.Unlock()
-	return j.used
-}
-
-// CouldWiden reports whether another slot of the job would be granted at once, and
-// keep nobody waiting.
-func (j *Job) CouldWiden() bool {
-	s := j.s
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	open := s.open()
-	most := open.short
-	switch {
-	case j.tenant.id.spare:
-		most = open.spare
-	case j.huge() && s.running[huge] >= s.hugeSlots(open), j.costClass == Hopeless && s.inCompany():
-		return false
-	case j.used >= shortJob:
-		most = open.long
+	if s.dutyCycle == 1 {
+		s.running[c]--
+	} else {
+		time.AfterFunc(min(time.Duration(float64(spent)*(1/s.dutyCycle-1)), maxRest), func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.running[c]--
+			s.dispatch(s.now())
+		})
 	}
-	return s.busy() < most
-}
-
-// Expect ranks the job as if it had used d more, ahead of work that cannot yield.
-func (j *Job) Expect(d time.Duration) {
-	j.s.mu.Lock()
-	defer j.s.mu.Unlock()
-	j.expected += d
-}
-
-func (s *Scheduler) release(l *Slot, spent time.Duration) {
 	// Time in the kernel's queue is not the job's doing. Counted in, it would make every job on a starved machine long.
 	spent = time.Duration(float64(spent) / (1 + s.CoreWait()))
 	l.held = false
-	s.running[l.class]--
 	l.job.used += spent
-	t := l.job.tenant
-	if l.class == light {
-		t.runningLight--
-	}
+	t.running[c]--
 	t.used += spent
 	for t.spent += spent; t.spent >= shortJob && len(t.waiters[light]) > 0; {
 		waiter := t.waiters[light][0]
-		s.dequeue(waiter)
-		s.enqueue(waiter)
+		s.dequeue(waiter, now)
+		s.enqueue(waiter, now)
 	}
 }
 
-// before ranks a tenant's jobs. One that has used far less goes first, so a heavy
-// alert does not wait for a scan of all history. Jobs of one size go by age: taking
+// classify sets the slot's class and rank. Of a tenant's jobs, one that is far smaller goes first, so a heavy
+// panel does not wait for a scan of all history. Jobs of one size go by age: taking
 // turns would make them all finish late, and all hold their memory at once.
-func (l *Slot) before(other *Slot) bool {
-	return l.size < other.size || l.size == other.size && l.job.serial < other.job.serial
-}
-
-func (s *Scheduler) enqueue(l *Slot) {
-	l.class, l.size = short, bits.Len64(uint64((l.job.used+l.job.expected)/shortJob))
-	t := l.job.tenant
-	l.queued = s.now()
-	if t.id.spare {
+func (s *Scheduler) classify(l *Slot) {
+	j, t := l.job, l.job.tenant
+	doublings := bits.Len64(uint64(max(j.used+j.expected, j.estimate) / shortJob))
+	l.rank = j.began.Add(sizeSlack*shortJob<<doublings - headStart*time.Duration(j.priority))
+	switch {
+	case j.priority == admit.Spare:
 		l.class = spare
-	} else if l.job.huge() {
+	case j.priority == admit.Background:
+		l.class = background
+	case j.huge():
 		l.class = huge
-	} else if l.size > 0 {
+		if j.priority == admit.Alert {
+			l.rank = time.Time{}
+		}
+	case j.priority == admit.Alert && doublings > 0:
+		l.class = longRule
+	case j.priority == admit.Alert:
+		l.class = rule
+	case doublings > 0:
 		l.class = long
-	} else if t.spent < shortJob && t.runningLight+len(t.waiters[light]) < max(s.slots/2, 1) {
+	case !j.oneStep && t.spent < shortJob && t.running[light]+len(t.waiters[light]) < max(s.slots/2, 1):
 		// Use is known only once a slot is given up, and some work can't yield for a second.
 		// So a tenant that begins many such jobs at once must not get every light slot.
 		l.class = light
+	default:
+		l.class = short
 	}
+}
+
+func (t *tenant) queueing() bool { return len(t.waiters[short])+len(t.waiters[long]) > 0 }
+
+func (s *Scheduler) enqueue(l *Slot, now time.Time) {
+	s.classify(l)
+	t := l.job.tenant
+	if !t.queueing() && now.Sub(t.queuedTo) > shortJob {
+		t.queuedFrom = now
+	}
+	l.queued, l.waiting = now, true
 	queue := t.waiters[l.class]
 	if len(queue) == 0 {
 		s.waiting[l.class] = append(s.waiting[l.class], t)
 	}
 	at := len(queue)
-	for at > 0 && l.before(queue[at-1]) {
+	for at > 0 && l.rank.Before(queue[at-1].rank) {
 		at--
 	}
 	t.waiters[l.class] = slices.Insert(queue, at, l)
 }
 
-// dequeue reports whether the slot was waiting.
-func (s *Scheduler) dequeue(l *Slot) bool {
+func (s *Scheduler) dequeue(l *Slot, now time.Time) {
 	t := l.job.tenant
-	at := slices.Index(t.waiters[l.class], l)
-	if at < 0 {
-		return false
+	if l.asleep && (l.class == short || l.class == long) {
+		t.queuedTo = now
 	}
-	t.waiters[l.class] = slices.Delete(t.waiters[l.class], at, at+1)
+	l.waiting = false
+	queue := t.waiters[l.class]
+	if at := slices.Index(queue, l); at > 0 || len(queue) == 1 {
+		t.waiters[l.class] = slices.Delete(queue, at, at+1)
+	} else {
+		queue[0], t.waiters[l.class] = nil, queue[1:]
+	}
 	if len(t.waiters[l.class]) == 0 {
-		at = slices.Index(s.waiting[l.class], t)
+		at := slices.Index(s.waiting[l.class], t)
 		s.waiting[l.class] = slices.Delete(s.waiting[l.class], at, at+1)
 	}
-	return true
 }
 
 // dispatch grants slots until none is free or nobody may have one.
-func (s *Scheduler) dispatch() {
-	for {
-		c, ok := s.nextClass()
-		if !ok {
+func (s *Scheduler) dispatch(now time.Time) {
+	for open := s.open(); ; {
+		l := s.next(open, now)
+		if l == nil {
 			return
 		}
-		t := slices.MinFunc(s.waiting[c], func(a, b *tenant) int { return int(a.used - b.used) })
-		switch c {
-		case light, short:
-			s.floor = max(s.floor, t.used)
-		case spare:
-			s.spareFloor = max(s.spareFloor, t.used)
+		t := l.job.tenant
+		if l.class != longRule && l.class != long && l.class != huge {
+			floor := s.floorOf(t.id)
+			*floor = max(*floor, t.used)
 		}
-		l := t.waiters[c][0]
-		s.dequeue(l)
-		s.running[c]++
-		if c == light {
-			t.runningLight++
+		s.dequeue(l, now)
+		s.running[l.class]++
+		t.running[l.class]++
+		if l.asleep {
+			l.asleep = false
+			l.granted <- struct{}{}
 		}
-		l.granted <- struct{}{}
 	}
 }
 
@@ -318,39 +276,75 @@ func (s *Scheduler) busy() (slots int) {
 	return slots
 }
 
-func (s *Scheduler) inCompany() bool {
-	return !s.switched.IsZero() && s.now().Sub(s.switched) <= company
+func (s *Scheduler) inCompany(now time.Time) bool {
+	return !s.switched.IsZero() && now.Sub(s.switched) <= company
 }
 
-func (s *Scheduler) hugeSlots(open openSlots) int {
-	if !s.inCompany() {
+func (s *Scheduler) isCrowded(t *tenant, now time.Time) bool {
+	return t.queueing() && now.Sub(t.queuedFrom) >= s.Burst && t.jobs-t.upkeep > 1 && s.inCompany(now)
+}
+
+func (s *Scheduler) hugeSlots(open openSlots, now time.Time) int {
+	if !s.inCompany(now) {
 		return open.long
 	}
 	return min(s.slots/3, open.long)
 }
 
-func (s *Scheduler) nextClass() (class, bool) {
-	open := s.open()
+// first returns the waiter that is next in a class, or nil.
+func (s *Scheduler) first(c class, open openSlots, now time.Time) *Slot {
+	var least *tenant
+	for _, t := range s.waiting[c] {
+		hasItsHalf := (c == short || c == long) && t.running[c] > 0 && t.running[short]+t.running[long] >= open.crowded
+		if hasItsHalf && t.waiters[c][0].job.priority != admit.Upkeep && s.isCrowded(t, now) {
+			continue
+		}
+		if least == nil || t.used < least.used || t.used == least.used && t.running[c] < least.running[c] {
+			least = t
+		}
+	}
+	if least == nil {
+		return nil
+	}
+	return least.waiters[c][0]
+}
+
+// next returns the waiter that should be granted a slot now, or nil.
+func (s *Scheduler) next(open openSlots, now time.Time) *Slot {
+	var first [classes]*Slot
+	for c := range classes {
+		first[c] = s.first(c, open, now)
+	}
+	running, busy := &s.running, s.busy()
+	brief := running[rule] + running[light] + running[short]
+	optional := running[background] + running[spare]
+	wantsHuge := first[huge] != nil && running[huge] < s.hugeSlots(open, now)
 	// A job cannot be stopped in the middle of a merge or of decoding a column, so
-	// light and short ones do not count the slots of the classes after them. The
+	// the first four classes do not count the slots of the classes after them. The
 	// kernel shares the processors until those next yield, and then they wait.
-	if len(s.waiting[light]) > 0 && s.running[light] < open.short {
-		return light, true
+	switch {
+	case first[rule] != nil && (running[rule] < s.slots || running[rule] < 2*s.slots && first[rule].job.tenant.running[rule] == 0):
+		return first[rule]
+	case first[longRule] != nil && running[longRule] < s.longSlots():
+		return first[longRule]
+	case first[light] != nil && running[light] < open.short:
+		return first[light]
+	case first[short] != nil && (running[short] == 0 || brief < open.short):
+		return first[short]
+	case first[background] != nil && (s.owesBackground(now) || running[background] < max(open.spare/2, 1) && brief+running[background] < open.short):
+		return first[background]
+	case first[long] != nil && (running[long] == 0 || busy < open.long):
+		return first[long]
+	case first[huge] != nil && (running[huge] == 0 || busy < open.long && wantsHuge):
+		return first[huge]
+	case first[long] != nil || wantsHuge || optional >= max(open.spare, 1) || busy >= open.short:
+		return nil
+	case first[background] != nil:
+		return first[background]
 	}
-	brief := s.running[light] + s.running[short]
-	if len(s.waiting[short]) > 0 && (s.running[short] == 0 || brief < open.short) {
-		return short, true
-	}
-	busy := s.busy()
-	switch spares := len(s.waiting[spare]) > 0; {
-	case spares && s.running[spare] < max(open.spare/2, 1) && brief+s.running[spare] < open.short:
-		return spare, true
-	case len(s.waiting[long]) > 0 && (s.running[long] == 0 || busy < open.long):
-		return long, true
-	case len(s.waiting[huge]) > 0 && (s.running[huge] == 0 || busy < open.long && s.running[huge] < s.hugeSlots(open)):
-		return huge, true
-	default:
-		wanted := len(s.waiting[long]) > 0 || len(s.waiting[huge]) > 0 && s.running[huge] < s.hugeSlots(open)
-		return spare, spares && !wanted && s.running[spare] < open.spare && busy < open.short
-	}
+	return first[spare]
+}
+
+func (s *Scheduler) owesBackground(now time.Time) bool {
+	return float64(s.running[background]) < backgroundShare*float64(s.slots) && !now.Before(s.backgroundDue)
 }

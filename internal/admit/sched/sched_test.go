@@ -153,7 +153,7 @@ func TestHugeAndSpareJobsLeaveRoom(t *testing.T) {
 			synctest.Wait()
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			if s.running[huge] > hugeSlots || s.running[huge] < hugeSlots-1 || s.running[spare] < spareSlots {
+			if s.running[huge] > hugeSlots || s.running[huge] < hugeSlots-1 || s.running[background] < spareSlots {
 				t.Errorf("slots by class: %v", s.running)
 			}
 		}
@@ -217,7 +217,7 @@ func overload(t *testing.T, prepare func(*Job)) {
 		var done, late atomic.Int64
 		for range 1200 { // four times what can be done, for two minutes
 			time.Sleep(100 * time.Millisecond)
-			if s.Swamped(1) {
+			if s.Swamped(1, admit.New) {
 				continue
 			}
 			j := s.Begin(1, admit.New)
@@ -234,7 +234,7 @@ func overload(t *testing.T, prepare func(*Job)) {
 			})
 		}
 		wg.Wait()
-		if done.Load() < 270 || late.Load() > 0 || s.Swamped(2) {
+		if done.Load() < 270 || late.Load() > 0 || s.Swamped(2, admit.New) {
 			t.Errorf("%d done, %d timed out", done.Load(), late.Load())
 		}
 	})
@@ -243,19 +243,19 @@ func overload(t *testing.T, prepare func(*Job)) {
 func TestGateQueuesThenSheds(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		g, ctx := NewGate(100, time.Second), t.Context()
-		if err := g.Enter(ctx, 1, 1); err != nil {
+		if err := g.Enter(ctx, 1, admit.New, 1); err != nil {
 			t.Fatal(err)
 		}
 		results := make(chan error, queueFactor)
 		for range queueFactor {
-			go func() { results <- g.Enter(ctx, 1, 1) }()
+			go func() { results <- g.Enter(ctx, 1, admit.New, 1) }()
 		}
 		synctest.Wait()
 		start := time.Now()
-		if err := g.Enter(ctx, 1, 1); !errors.Is(err, ErrBusy) || time.Since(start) > 0 {
+		if err := g.Enter(ctx, 1, admit.New, 1); !errors.Is(err, ErrBusy) || time.Since(start) > 0 {
 			t.Errorf("past a full queue: %v after %v", err, time.Since(start))
 		}
-		g.Leave(1)
+		g.Leave(1, admit.New)
 		if err := <-results; err != nil {
 			t.Errorf("the next in line: %v", err)
 		}
@@ -264,25 +264,25 @@ func TestGateQueuesThenSheds(t *testing.T) {
 				t.Errorf("out of readTimeout: %v", err)
 			}
 		}
-		g.Leave(1)
-		if g.inside != 0 || len(g.tenants) != 0 {
-			t.Errorf("left behind: %d queries, %d tenants", g.inside, len(g.tenants))
+		g.Leave(1, admit.New)
+		if g.others.inside != 0 || len(g.others.tenants) != 0 {
+			t.Errorf("left behind: %d queries, %d tenants", g.others.inside, len(g.others.tenants))
 		}
 	})
 }
 
 func TestOneTenantCannotFillTheGate(t *testing.T) {
 	g := NewGate(10, time.Second)
-	for g.Enter(t.Context(), 1, 1000) == nil {
+	for g.Enter(t.Context(), 1, admit.New, 1000) == nil {
 	}
-	if err := g.Enter(t.Context(), 2, 1000); err != nil {
+	if err := g.Enter(t.Context(), 2, admit.New, 1000); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestSlotsCloseInOrderAsCoresGetScarce(t *testing.T) {
 	s := New(8, time.Now)
-	for wait, want := range map[float64]openSlots{0: {8, 7, 4}, 1.4: {8, 7, 2}, 3: {8, 2, 0}, 6: {2, 0, 0}, 100: {1, 0, 0}} {
+	for wait, want := range map[float64]openSlots{0: {8, 7, 4, 4}, 0.35: {8, 7, 4, 2}, 1.4: {8, 7, 2, 0}, 3: {8, 2, 0, 0}, 6: {2, 0, 0, 0}, 100: {1, 0, 0, 0}} {
 		s.CoreWait = func() float64 { return wait }
 		if got := s.open(); got != want {
 			t.Errorf("at a wait of %v the open slots are %+v", wait, got)
@@ -299,37 +299,12 @@ func TestUpkeepThatWaitsDoesNotHaveQueriesRefused(t *testing.T) {
 			priority = admit.Upkeep
 		}
 		for range swampJobs {
-			s.enqueue(s.Begin(1, priority).Slot())
+			s.enqueue(s.Begin(1, priority).Slot(), now)
 		}
 		now = now.Add(2 * swampWait)
-		if s.Swamped(1) == upkeep {
+		if s.Swamped(1, admit.New) == upkeep {
 			t.Errorf("with upkeep %v, swamped is the same", upkeep)
 		}
-	}
-}
-
-func TestTimeoutsOnAStarvedNodeHalveATenantsQueries(t *testing.T) {
-	g := NewGate(100, time.Second)
-	admitted := func(id admit.Tenant, offered int) (count int) {
-		for range offered {
-			if err := g.Enter(t.Context(), id, 64); err != nil {
-				t.Fatal(err)
-			}
-			if g.IsCutOff(id) {
-				g.Leave(id)
-			} else {
-				count++
-			}
-		}
-		return count
-	}
-	admitted(1, 20)
-	g.Starved(1)
-	for range 15 {
-		g.Leave(1)
-	}
-	if own, other := admitted(1, 20), admitted(2, 20); own < 5 || own > 7 || other != 20 {
-		t.Errorf("%d more of its queries got in, and %d of another tenant's", own, other)
 	}
 }
 

@@ -20,7 +20,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
-	"github.com/lanternwatch/shardlog/internal/ingest/fairqueue"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -55,14 +54,14 @@ type Ingester interface {
 type Intake struct {
 	to         Ingester
 	memory     *memory.Budget
-	processors *fairqueue.Queue
+	processors ingest.Processors
 	duplicates *prometheus.CounterVec
 }
 
 // New returns an intake whose requests share about memoryBytes. ceiling may be nil.
 func New(to Ingester, memoryBytes int64, ceiling *memory.Ceiling, registry prometheus.Registerer) *Intake {
 	in := &Intake{
-		to: to, memory: newBudget(int(memoryBytes), ceiling), processors: fairqueue.New(max(2, runtime.GOMAXPROCS(0))),
+		to: to, memory: newBudget(int(memoryBytes), ceiling), processors: ingest.NewProcessors(max(2, runtime.GOMAXPROCS(0))),
 		duplicates: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_shipper_duplicates_total", Help: "Batches that were not saved again, because a request with the same bytes had been.",
 		}, []string{"protocol"}),

@@ -186,7 +186,7 @@ func TestALoginIsRefusedIfItsSettingsCannotBeMet(t *testing.T) {
 	_, connect := listen(t, newServer(nil))
 	for _, settings := range []string{
 		"options=-c%20TimeZone%3DAmerica/New_York", "options=--default-transaction-isolation%3Dserializable", "timezone=Europe/Oslo",
-		"default_transaction_isolation=serializable", "shardlog.unknown_fields=nul", "options=-c%20DateStyle%3DISO,DMY", "datestyle=ISO,DMY",
+		"default_transaction_isolation=serializable", "shardlog.unknown_fields=nul", "shardlog.priority=high", "options=-c%20DateStyle%3DISO,DMY", "datestyle=ISO,DMY",
 	} {
 		_, err := connect("a", "disable&"+settings)
 		wantState(t, err, notSupported)

@@ -1,19 +1,13 @@
-// Package memory shares a budget between tenants' requests. It never makes one wait, since
-// a request that waits keeps what it has.
-//
-// A request may grow while its tenant's other requests hold no more than would be
-// left free. So k tenants that each want everything get a (k+1)th each, and the
-// last share is there for those who want little. While the others hold next to
-// nothing, one request may pass the limit, or the largest could never be served.
-//
-// With many tenants that share is next to nothing. So a part of the budget is kept for work
-// on bodies. Otherwise the bodies would leave no room to parse any of them, and none would be saved.
+// Package memory adds to a budget.Pool what the bodies of requests need: a ceiling over all of a
+// process's pools, an error for a body that can never fit, and a way to take memory back from a slow sender.
 package memory
 
 import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/pressure"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -52,14 +46,9 @@ const largeBytes = 4 << 20
 // Budget is safe for concurrent use.
 type Budget struct {
 	limits Limits
+	pool   *budget.Pool
 
-	mu   sync.Mutex
-	used int
-	// working is the part of used that is reserved for work.
-	working int
-	// excess is the sum of the reservations' excess.
-	excess    int
-	tenants   map[shard.TenantID]int
+	mu        sync.Mutex
 	uploads   map[*Reservation]upload
 	lastEvict time.Time
 }
@@ -72,43 +61,43 @@ type upload struct {
 
 // Reservation is the memory of one request, or of one piece of work. One goroutine uses it at a time.
 type Reservation struct {
-	budget *Budget
-	tenant shard.TenantID
-	// request is set if this is for work. requestBytes is what that request held when the work began.
-	request      *Reservation
-	requestBytes int
+	budget  *Budget
+	tenant  admit.Tenant
+	account *budget.Account
+	// request is set if this is for work.
+	request *Reservation
 	// beside is set by Beside.
 	beside int
 
-	// These are written under the budget's lock.
 	bytes       int
-	overdrawn   int // its part of Ceiling.overdrawn
-	interrupted bool
+	overdrawn   int  // its part of Ceiling.overdrawn
+	interrupted bool // guarded by the budget's lock
 }
 
 // NewBudget returns a budget of which nothing is in use.
 func NewBudget(limits Limits) *Budget {
-	return &Budget{limits: limits, tenants: map[shard.TenantID]int{}, uploads: map[*Reservation]upload{}}
+	total := int64(limits.Total)
+	pool := budget.New(budget.Limits{
+		Size: total, Kept: [budget.Classes]int64{budget.Upkeep: int64(limits.ForWork)},
+		Idle: total / 8, SmallUpkeep: int64(limits.UsualWork), Largest: total * 3 / 4,
+	})
+	return &Budget{limits: limits, pool: pool, uploads: map[*Reservation]upload{}}
 }
 
 // Total is the budget's limit.
 func (b *Budget) Total() int { return b.limits.Total }
 
 // InUse returns the bytes that all reservations hold.
-func (b *Budget) InUse() int {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return b.used
-}
+func (b *Budget) InUse() int { return int(b.pool.Used()) }
 
 // Reserve returns an empty reservation for a request. Release it.
 func (b *Budget) Reserve(tenant shard.TenantID) *Reservation {
-	return &Reservation{budget: b, tenant: tenant}
+	return &Reservation{budget: b, tenant: admit.Tenant(tenant), account: b.pool.Open(admit.Tenant(tenant), admit.New, 0)}
 }
 
 // ForWork returns an empty reservation for work on a request that has got a processor. Release it.
 func (r *Reservation) ForWork() *Reservation {
-	return &Reservation{budget: r.budget, tenant: r.tenant, request: r, requestBytes: r.bytes, beside: r.beside}
+	return &Reservation{budget: r.budget, tenant: r.tenant, account: r.account.ForWork(), request: r, beside: r.beside}
 }
 
 // Beside is for a request that meanwhile holds so many bytes of another budget under the same ceiling. Those are
@@ -133,15 +122,10 @@ func (r *Reservation) Grow(bytes int) error {
 
 func (r *Reservation) charge(bytes int) error {
 	b := r.budget
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	free := b.limits.Total - b.used + b.excess - r.excess()
 	own, most := r.bytes, b.limits.Request
 	if r.request != nil {
 		own += r.request.bytes
 		most = b.limits.RequestWithWork
-	} else {
-		free -= max(b.limits.ForWork-b.working, 0)
 	}
 	if most > 0 && own+bytes > most {
 		return apierr.New(apierr.TooLarge, "the batch would take more than the %d MiB that this node's memory budget allows: send smaller batches",
@@ -151,37 +135,33 @@ func (r *Reservation) charge(bytes int) error {
 		return apierr.New(apierr.TooLarge, "the request and its events would take more than the %d MiB that this node's memory budget allows: send smaller batches",
 			c.RequestBytes()>>20)
 	}
-	othersIdle := b.used-own <= b.limits.Total/8
-	usualWork := r.request != nil && r.bytes+bytes <= b.limits.UsualWork && bytes <= free
-	withinShare := b.tenants[r.tenant]-own <= free-bytes
-	if (othersIdle || usualWork || withinShare) && r.claimCeiling(bytes, own, usualWork) {
-		r.record(bytes)
-		return nil
+	if r.account.Claim(int64(bytes)) {
+		if r.claimCeiling(bytes, own) {
+			r.bytes += bytes
+			return nil
+		}
+		r.account.Adjust(-int64(bytes))
 	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	if now := time.Now(); now.Sub(b.lastEvict) >= evictEvery {
 		b.lastEvict = now
 		b.evict(func(other *Reservation, u upload) bool {
 			// One tenant's flood must not cut off another's few slow senders.
-			return now.Sub(u.since) > SlowUpload && b.tenants[other.tenant] >= b.tenants[r.tenant]
+			return now.Sub(u.since) > SlowUpload && b.pool.HeldBy(other.tenant) >= b.pool.HeldBy(r.tenant)
 		})
 	}
 	return ErrExhausted
 }
 
-// claimCeiling charges the ceiling, if it has room. own is what the request and its work hold. It runs under the budget's lock.
-func (r *Reservation) claimCeiling(bytes, own int, usualWork bool) bool {
+// claimCeiling charges the ceiling too, if it has room. own is what the request and its work held before.
+func (r *Reservation) claimCeiling(bytes, own int) bool {
 	b, c := r.budget, r.budget.limits.Ceiling
-	if c == nil {
+	if c == nil || c.claim(bytes, c.limit(false, r.beside+own+bytes)) {
 		return true
 	}
-	return c.claim(bytes, c.limit(usualWork || b.tenants[r.tenant]+bytes <= largeBytes, r.beside+own+bytes))
-}
-
-// Adjust records memory that was freed, or that is already allocated.
-func (r *Reservation) Adjust(bytes int) {
-	r.budget.mu.Lock()
-	defer r.budget.mu.Unlock()
-	r.add(bytes)
+	modest := r.request != nil && r.bytes+bytes <= b.limits.UsualWork || b.pool.HeldBy(r.tenant) <= largeBytes
+	return modest && c.claim(bytes, c.limit(true, 0))
 }
 
 // ShrinkTo gives up all but some bytes.
@@ -190,13 +170,10 @@ func (r *Reservation) ShrinkTo(bytes int) { r.Adjust(min(bytes-r.bytes, 0)) }
 // Release gives up all that the reservation holds.
 func (r *Reservation) Release() { r.ShrinkTo(0) }
 
-// excess is the part of a huge request that others are not made to pay for.
-func (r *Reservation) excess() int {
-	return min(max(r.requestBytes+r.bytes-r.budget.limits.Total*3/4, 0), r.bytes)
-}
-
-func (r *Reservation) add(bytes int) {
-	r.record(bytes)
+// Adjust records memory that was freed, or that is already allocated.
+func (r *Reservation) Adjust(bytes int) {
+	r.bytes += bytes
+	r.account.Adjust(int64(bytes))
 	c := r.budget.limits.Ceiling
 	if c == nil {
 		return
@@ -210,22 +187,6 @@ func (r *Reservation) add(bytes int) {
 	repaid := min(max(-bytes, 0), r.overdrawn)
 	r.overdrawn -= repaid
 	c.overdrawn.Add(-int64(repaid))
-}
-
-// record is add for bytes that the ceiling has been charged.
-func (r *Reservation) record(bytes int) {
-	b := r.budget
-	b.excess -= r.excess()
-	r.bytes += bytes
-	b.excess += r.excess()
-	b.used += bytes
-	if r.request != nil {
-		b.working += bytes
-	}
-	b.tenants[r.tenant] += bytes
-	if b.tenants[r.tenant] == 0 {
-		delete(b.tenants, r.tenant)
-	}
 }
 
 // StartUpload lets the budget call interrupt, if it is not nil, should the body be too slow to arrive.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
@@ -17,7 +18,7 @@ import (
 
 // Append encodes the request.
 func (q *Request) Append(dst []byte) []byte {
-	dst = append(dst, byte(q.Op))
+	dst = append(dst, byte(q.Op), byte(q.Priority))
 	dst = wire.AppendUvarint(dst, q.Dataset.Tenant)
 	dst = wire.AppendString(dst, q.Dataset.Name)
 	dst = appendShards(dst, q.Shards)
@@ -47,6 +48,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 	r := wire.NewReader(b)
 	q := &Request{
 		Op:            Op(r.Byte()),
+		Priority:      admit.Priority(r.Byte()),
 		Dataset:       shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()},
 		Shards:        readShards(r),
 		ReadTimeout:   time.Duration(r.Varint()),
@@ -67,7 +69,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 		Ask:           engine.ReadAsk(r),
 		Params:        readValues(r, 0),
 	}
-	if q.Op > Mention {
+	if q.Op > Mention || q.Priority < admit.New || q.Priority > admit.Alert {
 		r.Fail()
 	}
 	return q, r.Done()

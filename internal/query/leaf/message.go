@@ -3,6 +3,7 @@ package leaf
 import (
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -25,9 +26,10 @@ const (
 
 // Request asks about some shards of one dataset.
 type Request struct {
-	Op      Op
-	Dataset shard.DatasetID
-	Shards  []logtypes.Shard
+	Op       Op
+	Dataset  shard.DatasetID
+	Shards   []logtypes.Shard
+	Priority admit.Priority
 	// ReadTimeout is how long to wait for the log or a blob before failing a shard.
 	ReadTimeout time.Duration
 	// Relay asks the node to pass the request on, and Usual is for it to hedge by.

@@ -94,6 +94,9 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 		work += int(t.rowsToRead())
 	}
 	close(w.cold)
+	if err := r.CPU.Admit(ctx, int64(work)); err != nil {
+		return err
+	}
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

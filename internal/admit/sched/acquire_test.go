@@ -1,4 +1,4 @@
-package fairqueue
+package sched
 
 import (
 	"sync"
@@ -6,24 +6,25 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
-	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 func TestProcessorsGoToTheLeastServed(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		queue := New(2)
+		queue := New(2, time.Now)
+		queue.Burst = 0
 		const work = 10 * time.Millisecond
 		var wg sync.WaitGroup
 		var refused atomic.Int64
-		run := func(tenant shard.TenantID) {
-			done, err := queue.Acquire(t.Context(), tenant, 5*time.Second)
+		run := func(tenant admit.Tenant) {
+			slot, err := queue.Acquire(t.Context(), tenant, 5*time.Second)
 			if err != nil {
 				refused.Add(1)
 				return
 			}
 			time.Sleep(work)
-			done()
+			slot.Release()
 		}
 		for range 2000 {
 			wg.Go(func() { run(1) })
@@ -38,20 +39,21 @@ func TestProcessorsGoToTheLeastServed(t *testing.T) {
 		}
 		wg.Wait()
 		if refused.Load() < 900 || !queue.Idle() {
-			t.Fatalf("%d refused, %d free", refused.Load(), queue.free)
+			t.Fatalf("%d refused, %d free", refused.Load(), queue.slots-queue.busy())
 		}
 	})
 }
 
 func TestATenantGetsHalfWhileAnotherIsActive(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		queue := New(4)
-		granted := func(tenant shard.TenantID) bool {
+		queue := New(4, time.Now)
+		queue.Burst = 0
+		granted := func(tenant admit.Tenant) bool {
 			_, err := queue.Acquire(t.Context(), tenant, time.Second)
 			return err == nil
 		}
 		if !granted(2) || !granted(1) || !granted(1) || granted(1) || !granted(2) {
-			t.Errorf("%d processors are free", queue.free)
+			t.Errorf("%d processors are free", queue.slots-queue.busy())
 		}
 	})
 }

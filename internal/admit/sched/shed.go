@@ -1,0 +1,144 @@
+package sched
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
+)
+
+// Work is refused by the time that it would wait for processors, before it has begun. Only new and repeating queries are.
+
+// ErrBusy means that a request was turned away before it began. Try again later.
+var ErrBusy = errors.New("too many queries at once")
+
+const (
+	// Nothing is refused to a tenant with under swampJobs.
+	swampJobs = 4
+	// swampWait is the wait for one turn, and scanWait that for the scans ahead, from which a new query is refused.
+	// A scan may also wait for scanFactor times its own length.
+	swampWait  = 3 * time.Second
+	scanWait   = 4 * time.Second
+	scanFactor = 4
+	// A scan of under leastRows costs little more than its refusal.
+	leastRows = 1 << 18
+)
+
+// patience gives a repeating query twice the wait of a new one.
+func patience(p admit.Priority, ofNew time.Duration) (wait time.Duration, refusable bool) {
+	if p == admit.Repeating {
+		return 2 * ofNew, true
+	}
+	return ofNew, p == admit.New
+}
+
+// BeginQuery is Begin for work that may be refused: at once if the tenant is Swamped, or by Admit.
+func (s *Scheduler) BeginQuery(id admit.Tenant, p admit.Priority) (*Job, error) {
+	if s.Swamped(id, p) {
+		return nil, ErrBusy
+	}
+	j := s.Begin(id, p)
+	j.query = true
+	return j, nil
+}
+
+// Swamped reports whether a tenant's queries arrive faster than it is served: it
+// has several, and one has waited longer for a turn than was foreseen. Taking more would only have
+// them all time out, so those of that priority should be refused until they are through.
+func (s *Scheduler) Swamped(id admit.Tenant, p admit.Priority) bool {
+	most, refusable := patience(p, swampWait)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tenants[account{id, false}]
+	if !refusable || t == nil || t.jobs-t.upkeep < swampJobs {
+		return false
+	}
+	now := s.now()
+	stale := func(l *Slot) bool {
+		j := l.job
+		return now.Sub(l.queued) > most && j.rows == 0 && j.used < hugeJob && !j.long && j.priority != admit.Upkeep
+	}
+	return slices.ContainsFunc(t.waiters[:], func(queue []*Slot) bool { return slices.ContainsFunc(queue, stale) })
+}
+
+// Backlogged reports whether a tenant has more short jobs waiting than chance explains.
+func (s *Scheduler) Backlogged(id admit.Tenant) bool {
+	const usualWaiting = 2
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.tenants[account{id, false}]
+	return t != nil && len(t.waiters[short]) > usualWaiting
+}
+
+// speed is the processor time that scans have lately taken for each row.
+type speed struct{ perRow float64 }
+
+// firstPerRow is in nanoseconds, as perRow is.
+const firstPerRow = 10
+
+// note moves the figure by a bounded step, so that one costly pattern does not have everyone's scans refused.
+func (v *speed) note(rows int64, used time.Duration) {
+	const steps = 16 // about how many scans it takes to learn
+	v.perRow = max(v.perRow+(min(float64(used)/float64(rows), 4*v.perRow)-v.perRow)/steps, 0.1)
+}
+
+// Admit is called before a scan of so many rows, without a slot. It returns ErrBusy if the tenant's other scans would
+// keep this one waiting too long, or past ctx's deadline. Otherwise the job ranks by its whole size from now on.
+func (j *Job) Admit(ctx context.Context, rows int64) error {
+	if rows < leastRows || !j.query {
+		return nil
+	}
+	queued, err := j.admit(ctx, rows)
+	if !queued {
+		return err
+	}
+	// It would hold what it reads ahead for all of its wait.
+	slot := j.Slot()
+	defer slot.Release()
+	return slot.Acquire(ctx)
+}
+
+func (j *Job) admit(ctx context.Context, rows int64) (queued bool, err error) {
+	s, t := j.s, j.tenant
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	own := time.Duration(float64(rows) * s.speed.perRow)
+	most, refusable := patience(j.priority, max(scanWait, scanFactor*own))
+	if !refusable || j.long {
+		return false, nil
+	}
+	queued = j.rows == 0 && len(t.scans) >= swampJobs
+	if queued {
+		if deadline, limited := ctx.Deadline(); limited {
+			most = min(most, time.Until(deadline)*3/4)
+		}
+		if s.waitBehind(t, own) > most {
+			return false, ErrBusy
+		}
+		j.estimate = j.used + own
+	}
+	if j.rows == 0 {
+		t.scans = append(t.scans, j)
+	}
+	j.rows += rows
+	return queued, nil
+}
+
+// waitBehind estimates how long a tenant's scans will hold up another of that size. Far larger ones give way to it.
+func (s *Scheduler) waitBehind(t *tenant, size time.Duration) time.Duration {
+	var ahead time.Duration
+	for _, other := range t.scans {
+		left := max(time.Duration(float64(other.rows)*s.speed.perRow)-other.used, other.used/4)
+		ahead += min(left, max(2*size, hugeJob))
+	}
+	now, open := s.now(), s.open()
+	slots := open.long / max(len(s.waiting[long]), 1)
+	if size >= hugeJob {
+		slots = s.hugeSlots(open, now) / max(len(s.waiting[huge]), 1)
+	} else if s.inCompany(now) {
+		slots = min(slots, open.crowded)
+	}
+	return time.Duration(float64(ahead) * (1 + s.CoreWait()) / float64(max(slots, 1)))
+}

@@ -1,0 +1,74 @@
+package ingest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// surgeModel is a node whose cluster's rules run late whenever it saves more than capacity events in a second.
+type surgeModel struct {
+	surges
+	now      time.Time
+	capacity int
+}
+
+// run has each tenant offer so many events a second, and returns what each had saved in a second, on average.
+func (m *surgeModel) run(seconds int, offered ...int) (saved []int) {
+	const batches = 100
+	saved = make([]int, len(offered))
+	for range seconds {
+		total := 0
+		for range batches {
+			m.now = m.now.Add(time.Second / batches)
+			for tenant, rate := range offered {
+				if m.admits(shard.TenantID(tenant), m.now) {
+					m.noteSaved(shard.TenantID(tenant), rate/batches, m.now)
+					saved[tenant], total = saved[tenant]+rate/batches, total+rate/batches
+				}
+			}
+		}
+		if m.measure(m.now) {
+			m.adjust(total > m.capacity)
+		}
+	}
+	for i := range saved {
+		saved[i] /= seconds
+	}
+	return saved
+}
+
+func newSurgeModel(capacity int, usual ...int) *surgeModel {
+	m := &surgeModel{now: time.Unix(1e9, 0), capacity: capacity}
+	m.tenants, m.ticked = map[shard.TenantID]*pace{}, m.now
+	m.run(600, usual...)
+	return m
+}
+
+func TestLateRulesSlowOnlyTheTenantFurthestAboveItsUsualRate(t *testing.T) {
+	m := newSurgeModel(500_000, 100_000, 20_000, 10_000)
+	if saved := m.run(60, 100_000, 60_000, 500_000); saved[0] != 100_000 || saved[1] != 60_000 || saved[2] < 300_000 || saved[2] > 380_000 {
+		t.Errorf("in the surge, %v events a second were saved", saved)
+	}
+	m.run(10, 100_000, 20_000, 10_000)
+	if m.measure(m.now) {
+		t.Error("10 s after the surge, a tenant is still being slowed")
+	}
+}
+
+func TestASurgeOfAllTenantsKeepsTheClusterFull(t *testing.T) {
+	saved := newSurgeModel(400_000, 100_000, 20_000).run(60, 500_000, 100_000)
+	if total := saved[0] + saved[1]; total < 360_000 || total > 440_000 || saved[1] < total/8 {
+		t.Errorf("%v events a second were saved", saved)
+	}
+}
+
+func TestNobodyIsSlowedUnlessRulesAreLateInASurge(t *testing.T) {
+	if saved := newSurgeModel(1e9, 10_000).run(60, 500_000); saved[0] != 500_000 {
+		t.Errorf("with rules on time, %v events a second were saved", saved)
+	}
+	if saved := newSurgeModel(0, 100_000, 100).run(60, 200_000, 5000); saved[0] != 200_000 || saved[1] != 5000 {
+		t.Errorf("with rules late for another reason, %v events a second were saved", saved)
+	}
+}

@@ -1,0 +1,104 @@
+package query
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/quota"
+)
+
+func TestRulesPassAFullGateAndFullMemoryOnEveryNode(t *testing.T) {
+	c := newCluster(t, 3, 8, withoutHedging)
+	c.must(c.resize(8))
+	for i := range int64(20) {
+		c.send(events(50, 50*i))
+	}
+	limited := tenant
+	limited.Limits[quota.ConcurrentQueries], limited.Limits[quota.AlertQueriesPerMinute] = 1, 1
+	id := admit.Tenant(tenant.ID)
+	for _, n := range c.nodes {
+		c.must(n.gate.Enter(t.Context(), id, admit.Repeating, 1))
+		for size := n.memory.Largest(); size > 0; size /= 2 {
+			for n.memory.Open(id, admit.Repeating, 0).Claim(size) {
+			}
+		}
+	}
+	const sum = "SELECT sum(k) FROM d"
+	for _, req := range []Request{{SQL: sum, ForAlert: true}, {SQL: sum, AlertPriority: true}, {SQL: "SELECT * FROM (" + sum + ") AS s UNION " + sum, ForAlert: true}} {
+		req.NoResultCache = true
+		a, err := c.nodes[0].Query(t.Context(), limited, req)
+		if err != nil || fmt.Sprint(a.Rows) != "[[4500]]" || len(a.Warnings) > 0 {
+			t.Fatalf("%+v got %+v, %v", req, a, err)
+		}
+		a.Release()
+	}
+	if _, err := c.nodes[0].Query(t.Context(), limited, Request{SQL: sum}); !apierr.Is(err, apierr.OverLimit) {
+		t.Errorf("another query got: %v", err)
+	}
+}
+
+func TestPastItsQuotaAQueryLosesItsPriorityAndSaysSo(t *testing.T) {
+	c, limited := newCluster(t, 1, 1), tenant
+	limited.Limits[quota.AlertQueriesPerMinute] = 2
+	var warned []bool
+	for range 10 {
+		a, err := c.nodes[0].Query(t.Context(), limited, Request{SQL: "SELECT 1", AlertPriority: true})
+		c.must(err)
+		warned = append(warned, strings.Contains(fmt.Sprint(a.Warnings), "alert_queries_per_minute"))
+		a.Release()
+	}
+	if warned[0] || warned[1] || !warned[8] && !warned[9] {
+		t.Errorf("these had a warning: %v", warned)
+	}
+}
+
+func TestAQueryRepeatsWhateverItsTimes(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const panel = "SELECT count(*) FROM d WHERE time > '%s' AND time < to_timestamp(%d) AND status = %d AND service = '%s'"
+		answered := new(answeredTexts)
+		answered.note(textKeyOf(1, fmt.Sprintf(panel, "2027-01-08T09:59:59.5Z", 1799400000, 500, "cart")))
+		again := fmt.Sprintf(panel, "2027-01-08T10:00:10Z", 1799400010, 500, "cart")
+		if answered.priority(textKeyOf(1, again)) != admit.Repeating {
+			t.Error("a refreshed panel is new")
+		}
+		for _, other := range []textKey{textKeyOf(2, again), textKeyOf(1, strings.Replace(again, "500", "404", 1)), textKeyOf(1, strings.Replace(again, "cart", "ads", 1))} {
+			if answered.priority(other) != admit.New {
+				t.Error("another tenant's query, or one with another filter, repeats")
+			}
+		}
+		time.Sleep(time.Hour)
+		if answered.priority(textKeyOf(1, again)) != admit.New {
+			t.Error("it still repeats after an hour")
+		}
+	})
+}
+
+func TestRulesAreLateOnlyLatelyAndOnABusyMachine(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		busy := true
+		l := lateness{busy: func() bool { return busy }}
+		expect := func(when string, want bool) {
+			t.Helper()
+			if l.isLate() != want {
+				t.Errorf("%s, late is %v", when, !want)
+			}
+		}
+		for range 10 {
+			l.note(0)
+		}
+		l.note(time.Second)
+		expect("with one late rule in 11", false)
+		l.note(time.Second)
+		expect("with two", true)
+		busy = false
+		expect("on an idle machine", false)
+		busy = true
+		time.Sleep(2 * lateSpan)
+		expect("later", false)
+	})
+}
