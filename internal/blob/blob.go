@@ -51,6 +51,27 @@ type Locator interface {
 	HostsOf(name string) []string
 }
 
+// Sized is an object whose size is known.
+type Sized struct {
+	Name string
+	Size uint32
+}
+
+// BulkGetter is a Store from which small objects are cheaper to read together.
+type BulkGetter interface {
+	// GetAll returns each object whole and verified, or nil if it did not come at once, for
+	// whatever reason. Get says which. The objects may share their memory.
+	GetAll(ctx context.Context, objects []Sized) [][]byte
+}
+
+// GetAll returns only nils for a store that is no BulkGetter. A store that wraps another should pass it on.
+func GetAll(ctx context.Context, s Store, objects []Sized) [][]byte {
+	if bulk, ok := s.(BulkGetter); ok {
+		return bulk.GetAll(ctx, objects)
+	}
+	return make([][]byte, len(objects))
+}
+
 // Listed is a Store that places copies by a list of members, which may be out of date.
 type Listed interface {
 	// ListVersion never falls. A Put that begins after the call goes by that version or a later one.

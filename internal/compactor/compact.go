@@ -318,19 +318,33 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 func (t *task) fetch(ctx context.Context, j *plan.Job) ([]*block.Block, error) {
 	blocks := j.Inputs
 	opened, failures := make([]*block.Block, len(blocks)), make([]error, len(blocks))
+	wanted := make([]blob.Sized, len(blocks))
+	for i, b := range blocks {
+		wanted[i] = blob.Sized{Name: b.Blob.Name(t.shard), Size: b.Bytes}
+	}
+	open := func(i int, data []byte) error {
+		b, err := block.Open(data)
+		if err == nil {
+			err = replay.CheckHeader(b.Header, blocks[i])
+		}
+		if err == nil {
+			opened[i] = b
+		}
+		return err
+	}
 	g, ctx := errgroup.WithContext(ctx)
 	g.SetLimit(fetchers)
-	for i, b := range blocks {
+	for i, data := range blob.GetAll(ctx, t.cfg.Blobs, wanted) {
+		if data != nil && open(i, data) == nil {
+			continue
+		}
 		g.Go(func() error {
-			data, err := t.cfg.Blobs.Get(ctx, b.Blob.Name(t.shard), 0, blob.ToEnd)
+			data, err := t.cfg.Blobs.Get(ctx, wanted[i].Name, 0, blob.ToEnd)
 			if err == nil {
-				opened[i], err = block.Open(data)
-			}
-			if err == nil {
-				err = replay.CheckHeader(opened[i].Header, b)
+				err = open(i, data)
 			}
 			if err != nil {
-				opened[i], failures[i] = nil, fmt.Errorf("reading %s: %w", b.Blob.Name(t.shard), err)
+				failures[i] = fmt.Errorf("reading %s: %w", wanted[i].Name, err)
 			}
 			if isLoss(err) {
 				return nil

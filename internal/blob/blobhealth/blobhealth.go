@@ -82,6 +82,11 @@ func (m *Monitor) Advise(s logtypes.Shard) uint16 {
 // ListVersion implements blob.Listed.
 func (m *Monitor) ListVersion() logtypes.Position { return blob.ListVersionOf(m.Store) }
 
+// GetAll implements blob.BulkGetter.
+func (m *Monitor) GetAll(ctx context.Context, objects []blob.Sized) [][]byte {
+	return blob.GetAll(ctx, m.Store, objects)
+}
+
 // HostsOf implements blob.Locator. A store that is not one has no host.
 func (m *Monitor) HostsOf(name string) []string {
 	locator, ok := m.Store.(blob.Locator)

@@ -17,6 +17,7 @@ func (s *Server) newRPCServer() *rpc.Server {
 	for method, handle := range map[string]rpc.BorrowingHandler{
 		protocol.MethodPut:       s.handlePut,
 		protocol.MethodGet:       s.handleGet,
+		protocol.MethodGetAll:    s.handleGetAll,
 		protocol.MethodList:      s.handleList,
 		protocol.MethodDelete:    s.handleDelete,
 		protocol.MethodErase:     s.handleErase,
@@ -139,6 +140,33 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	}
 	found := protocol.GetReply{Outcome: protocol.Found, Size: r.Size, Span: r.Span}
 	return rpc.Reply{Parts: found.Encode(), Sent: func() { r.Release(); leave() }}, nil
+}
+
+func (s *Server) handleGetAll(ctx context.Context, req []byte) (rpc.Reply, error) {
+	m, bytes, err := protocol.DecodeGetAll(req)
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	leave, err := s.largeReads.enter(ctx, bytes) // not among those that a query waits for
+	if err != nil {
+		return rpc.Reply{}, err
+	}
+	reply, readings := make(protocol.GetAllReply, len(m)), make([]volume.Reading, 0, len(m))
+	for i := 0; i < len(m) && ctx.Err() == nil; i++ {
+		s.noteRead(m[i].Name)
+		if r, err := s.volume.Read(m[i].Name, 0, int64(m[i].Size)); err == nil {
+			readings = append(readings, r)
+			if r.Size == int64(m[i].Size) {
+				reply[i] = r.Span
+			}
+		}
+	}
+	return rpc.Reply{Parts: reply.Encode(), Sent: func() {
+		for _, r := range readings {
+			r.Release()
+		}
+		leave()
+	}}, nil
 }
 
 // syncState is out of sync while there is a file that could not be read, since any object may be in it.

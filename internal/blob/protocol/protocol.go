@@ -20,6 +20,7 @@ import (
 const (
 	MethodPut     = "blob.put"     // Puts, answered by Results
 	MethodGet     = "blob.get"     // Get, answered by GetReply
+	MethodGetAll  = "blob.getall"  // GetAll, answered by GetAllReply
 	MethodList    = "blob.list"    // List, answered by ListReply
 	MethodDelete  = "blob.delete"  // Delete
 	MethodErase   = "blob.erase"   // a prefix
