@@ -148,6 +148,9 @@ func (f *Field) AddText(row uint32, s []byte) {
 	}
 }
 
+// TextBytes is the size of the strings that the field has had to copy.
+func (f *Field) TextBytes() int { return len(f.entries.Data) }
+
 // AddShorts is AddText for a short string in each of some rows.
 func (f *Field) AddShorts(rows []uint32, strings []intern.Short) {
 	f.textRows = append(f.textRows, rows...)

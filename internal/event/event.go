@@ -32,6 +32,14 @@ const (
 	JSON
 	// Arrow is an Arrow IPC stream.
 	Arrow
+	// Bulk is NDJSON in which each event follows a line that is passed over, as in Elasticsearch's bulk API.
+	Bulk
+	// OTLPLogs and those after it are shippers' requests, all but the last in protobuf. Each needs its Decoder.
+	OTLPLogs
+	OTLPSpans
+	OTLPSpansFromJSON
+	Loki
+	LokiJSON
 )
 
 // Error is a bad event, which refuses its whole batch.
@@ -49,11 +57,13 @@ var ErrTooLarge = errors.New("the batch is too large once decoded: send it in pa
 // Body is what Parse needs to know of a request.
 type Body struct {
 	Format Format
+	// Decoder is for the formats that this package does not read itself.
+	Decoder Decoder
 	// Data is at most MaxBodyBytes. Parse neither changes nor keeps it.
 	Data []byte
 	// Arrival is the time of events that give none, in nanoseconds since 1970.
 	Arrival int64
-	// Reserve, if set, is told as an Arrow stream comes to need more memory, and
+	// Reserve, if set, is told as an Arrow stream or a Decoder comes to need more memory, and
 	// its error ends the parse. JSON cannot unfold like that, and never calls it.
 	Reserve func(bytes int) error
 }
@@ -89,17 +99,19 @@ func (p *parser) add(body Body) (err error) {
 	if len(body.Data) > MaxBodyBytes {
 		return ErrTooLarge
 	}
-	if mark := string(body.Data[:min(2, len(body.Data))]); mark == "\xff\xfe" || mark == "\xfe\xff" {
+	if mark := string(body.Data[:min(2, len(body.Data))]); body.Decoder == nil && (mark == "\xff\xfe" || mark == "\xfe\xff") {
 		return &Error{1, "the body is UTF-16, and must be UTF-8"}
 	}
 	p.arrival, p.time, p.firstRow = body.Arrival, body.Arrival, p.row
 	p.timeSource, p.doubtful = fromArrival, doubtfulTime{}
-	switch body.Format {
-	case NDJSON:
-		err = p.parseLines(body.Data)
-	case JSON:
+	switch {
+	case body.Decoder != nil:
+		err = p.decode(body, nil)
+	case body.Format == NDJSON || body.Format == Bulk:
+		err = p.parseLines(body.Data, body.Format == Bulk)
+	case body.Format == JSON:
 		err = p.parseDocument(body.Data)
-	case Arrow:
+	case body.Format == Arrow:
 		err = p.parseArrow(body.Data, body.Reserve)
 	default:
 		err = fmt.Errorf("unknown event format %d", body.Format)

@@ -87,9 +87,12 @@ func (p *parser) expected(what string, i int) int {
 
 var byteOrderMark = []byte("\xef\xbb\xbf")
 
-func (p *parser) parseLines(data []byte) error {
+func (p *parser) parseLines(data []byte, afterActions bool) error {
 	p.data, p.lines = bytes.TrimPrefix(data, byteOrderMark), true
 	for i, line := 0, 1; i < len(p.data); i, line = i+1, line+1 {
+		if afterActions {
+			i += bytes.IndexByte(p.data[i:], '\n') + 1
+		}
 		i = p.skipSpace(i)
 		if i == len(p.data) || p.data[i] == '\n' {
 			continue

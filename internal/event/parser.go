@@ -57,6 +57,7 @@ type parser struct {
 	doubtful   doubtfulTime
 
 	jsonState
+	records Records
 	clock   clock
 	scratch []byte
 }
@@ -75,7 +76,8 @@ func (p *parser) release() {
 	const maxPooledBytes = 1 << 20
 	clear(p.keys)
 	p.builder, p.data = nil, nil
-	if cap(p.text)+cap(p.spellings)+p.ids.Size()+p.names.Size() <= maxPooledBytes {
+	p.records.reset()
+	if cap(p.text)+cap(p.spellings)+p.ids.Size()+p.names.Size()+p.records.pooledBytes() <= maxPooledBytes {
 		parsers.Put(p)
 	}
 }

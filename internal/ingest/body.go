@@ -4,12 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"runtime"
-	"sync"
 	"time"
-
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/zstd"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -113,92 +108,4 @@ func receive(body *buffer, r Request) error {
 		return apierr.New(apierr.Unavailable, "the body did not arrive whole: %w", err)
 	}
 	return err
-}
-
-// estimateText guesses a body's decompressed length. Nothing but speed rests on it.
-func estimateText(sent []byte, encoding Encoding) int {
-	const typicalRatio = 8
-	if encoding == Identity {
-		return len(sent)
-	}
-	if h := new(zstd.Header); encoding == Zstd && h.Decode(sent) == nil && h.HasFCS {
-		return max(len(sent), int(min(h.FrameContentSize, event.MaxBodyBytes)))
-	}
-	return typicalRatio * len(sent)
-}
-
-// decompress returns a body's text, for which it may use the empty buffer.
-func decompress(text *buffer, sent []byte, encoding Encoding) ([]byte, error) {
-	var err error
-	switch encoding {
-	case Identity:
-		return sent, nil
-	case Gzip:
-		err = gunzip(text, sent)
-	case Zstd:
-		err = unzstd(text, sent)
-	default:
-		return nil, apierr.New(apierr.UnsupportedMediaType, "unknown encoding")
-	}
-	if err != nil && !isFault(err) {
-		return nil, apierr.New(apierr.BadRequest, "the body cannot be decompressed: %w", err)
-	}
-	return text.data, err
-}
-
-var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
-
-func gunzip(body *buffer, packed []byte) error {
-	r, source := gzipReaders.Get().(*gzip.Reader), bytes.NewReader(packed)
-	defer gzipReaders.Put(r)
-	defer source.Reset(nil)
-	if err := r.Reset(source); err != nil {
-		return err
-	}
-	return body.fill(r, usualRatio*len(packed), event.MaxBodyBytes, event.MaxBodyBytes)
-}
-
-// zstdReader decodes straight into the body, which so is its only window. Its
-// options are constants that the library accepts, so that returns no error.
-var zstdReader = sync.OnceValue(func() *zstd.Decoder {
-	r, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(runtime.NumCPU()), zstd.WithDecodeAllCapLimit(true),
-		zstd.WithDecoderMaxWindow(1<<31))
-	return r
-})
-
-func unzstd(body *buffer, packed []byte) error {
-	// The decoder is quickest with slack to write past the end. Running out of
-	// room has no error of its own, but happens only within a block of the end.
-	const slack, blockRoom = 16, 129 << 10
-	const mostRoom = event.MaxBodyBytes + blockRoom
-	size := usualRatio * len(packed)
-	if h := new(zstd.Header); h.Decode(packed) == nil && h.HasFCS {
-		if h.FrameContentSize > event.MaxBodyBytes {
-			return errBodyTooLarge
-		}
-		size = int(h.FrameContentSize)
-	}
-	for {
-		size = min(size, mostRoom)
-		if err := body.grow(size + slack); err != nil {
-			return err
-		}
-		out, err := zstdReader().DecodeAll(packed, body.data)
-		tooSmall := errors.Is(err, zstd.ErrDecoderSizeExceeded) || err != nil && len(out)+blockRoom > cap(body.data)
-		switch {
-		case len(out) > event.MaxBodyBytes || tooSmall && size == mostRoom:
-			return errBodyTooLarge
-		case tooSmall:
-			size = 4 * cap(body.data)
-			body.free()
-		case err != nil:
-			return err
-		default:
-			if len(out) > 0 && &out[0] != &body.data[:1][0] {
-				copy(body.data[:len(out)], out) // it moved after all
-			}
-			body.data = body.data[:len(out)]
-			return nil
-		}
-	}
 }

@@ -26,7 +26,7 @@ const (
 // workspace is the memory for building one block.
 type workspace struct {
 	*memory.Reservation
-	// unfoldLeft is how much more Arrow streams may unfold into.
+	// unfoldLeft is how much more Arrow streams and shippers' requests may unfold into.
 	unfoldLeft int
 }
 
@@ -116,17 +116,20 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace
 	return nil
 }
 
-func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work *workspace) error {
+func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work *workspace) (err error) {
 	text := buffer{held: work.Reservation}
 	defer text.free()
-	data, err := decompress(&text, b.sent.data, b.encoding)
+	data := b.text
+	if data == nil {
+		data, err = decompress(&text, b.sent.data, b.encoding)
+	}
 	if err != nil {
 		return err
 	}
 	if !b.charged {
 		n.metrics.bodyBytes.Add(float64(len(data)))
 	}
-	if b.format != event.Arrow {
+	if b.format != event.Arrow && decoders[b.format] == nil {
 		size, rows := measure(data)
 		if err := work.Grow(size); err != nil {
 			return err
@@ -134,7 +137,7 @@ func (n *Node) parse(parser event.Parser, events *block.Builder, b *batch, work 
 		events.Grow(rows)
 	}
 	b.hash(data)
-	err = parser.Add(event.Body{Format: b.format, Data: data, Arrival: b.arrival, Reserve: work.unfold})
+	err = parser.Add(event.Body{Format: b.format, Decoder: decoders[b.format], Data: data, Arrival: b.arrival, Reserve: work.unfold})
 	if bad, ok := errors.AsType[*event.Error](err); ok {
 		return apierr.New(apierr.BadEvent, "%w", bad)
 	} else if errors.Is(err, event.ErrTooLarge) {

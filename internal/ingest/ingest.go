@@ -51,7 +51,8 @@ type batch struct {
 	// received is when it was whole, and hungUp is closed when its sender hangs up.
 	received time.Time
 	hungUp   <-chan struct{}
-	// textBytes estimates the decompressed body.
+	// text is as in Request, and textBytes estimates the decompressed body.
+	text      []byte
 	textBytes int
 	// forwarded is set once it has been passed between nodes, which happens only once.
 	// fromPeer is set at the node that it was passed to.
@@ -133,7 +134,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		return Receipt{}, err
 	}
 	b.arrival = int64(cmp.Or(b.Date.Latest, logtypes.TimeOf(n.cfg.Now())))
-	b.textBytes = estimateText(b.sent.data, b.encoding)
+	b.text, b.textBytes = r.Text, cmp.Or(len(r.Text), estimateText(b.sent.data, b.encoding))
 	switch {
 	case r.Offsets != nil:
 		b.Key, b.Source = shard.SourceKey(r.Source), new(*r.Offsets)

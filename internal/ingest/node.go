@@ -103,6 +103,8 @@ const (
 	Identity Encoding = iota
 	Gzip
 	Zstd
+	// Snappy is one block of that format, without framing.
+	Snappy
 )
 
 // Request is one batch.
@@ -116,6 +118,8 @@ type Request struct {
 	Format   event.Format
 	Encoding Encoding
 	Body     io.Reader
+	// Text, if set, is Body decompressed. It is read where it lies until Ingest returns.
+	Text []byte
 	// Length is the body's, if it is known and so above zero.
 	Length int64
 	// Interrupt, if set, makes reads of Body fail, also one that is blocked. It

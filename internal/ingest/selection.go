@@ -93,3 +93,12 @@ func (n *Node) FieldNames(ctx context.Context, t Tenant, dataset string) (map[sh
 	names, err := n.datasets.FieldNames(ctx, id)
 	return names, classify(err)
 }
+
+// HasEarlierReceipts is as in writer.Client.
+func (n *Node) HasEarlierReceipts(ctx context.Context, t Tenant, dataset string) (bool, error) {
+	id, err := identify(t, dataset, "")
+	if err != nil {
+		return false, err
+	}
+	return n.datasets.HasEarlierReceipts(ctx, id), nil
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -128,6 +129,8 @@ func (q *AskFieldBytes) reply(c *codec.Codec) { codec.Signed(c, &q.Bytes) }
 type AskReceipt struct {
 	Dataset DatasetID
 	Key     Key
+	// AnyEarlier asks instead whether any receipt without a Tail is Known. It reads them all.
+	AnyEarlier bool
 
 	// Accepts is as in AskMetadata. Only a shard that accepts a key is sure to remember it.
 	Accepts bool
@@ -138,11 +141,14 @@ type AskReceipt struct {
 func (q *AskReceipt) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	c.Raw(q.Key[:])
+	c.Flag(&q.AnyEarlier)
 }
 
 func (q *AskReceipt) answer(m *Machine) {
 	q.Accepts = m.catalog.accepts(q.Dataset, m.catalog.lookup(q.Dataset), q.Key)
-	if mem := m.memories[q.Dataset]; mem != nil {
+	if mem := m.memories[q.Dataset]; mem != nil && q.AnyEarlier {
+		q.Known = slices.ContainsFunc(mem.batches.All(), func(r Receipt) bool { return r.Tail.IsZero() })
+	} else if mem != nil {
 		q.Receipt, q.Known = mem.batches.Find(q.Key)
 	}
 }

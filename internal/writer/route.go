@@ -35,6 +35,8 @@ type knowledge struct {
 	screening chan struct{}
 	// born is a time by which the name had been a dataset's. Only Age sets it.
 	born atomic.Pointer[time.Time]
+	// earlier is what HasEarlierReceipts last found.
+	earlier atomic.Pointer[earlierReceipts]
 
 	mu      sync.Mutex
 	numbers map[string]int // of field names

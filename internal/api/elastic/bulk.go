@@ -18,7 +18,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -79,6 +79,10 @@ type request struct {
 	tenant ingest.Tenant
 	limits quota.Limits
 	key    string
+	// whole is set if the body can be saved as it was sent: it is just the actions and documents of one index, which seem good.
+	whole *intake.Body
+	// goodIndex is the last name that has passed check.
+	goodIndex string
 	// prepaid is set once all of its batches have been charged to the tenant's rates.
 	prepaid bool
 	// ages and lodged are by index, and only for a request with several: see unborn.go.
@@ -111,23 +115,21 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 		return nil, err
 	}
 	outcome := &Outcome{release: b.memory.Release}
-	batches := map[string][]*item{}
+	var batches map[string][]*item
 	err = b.in.Convert(r.Context(), b.tenant, func() error {
-		body, err := b.memory.Decompress(sent, encoding)
+		whole, err := b.memory.Decompress(sent, encoding)
 		if err != nil {
 			return err
 		}
+		body := whole.Text
+		whole.Format, b.whole = event.Bulk, &whole
 		sent, encoding = body, "" // in case it must be skimmed
 		b.key = intake.Key(intake.Elasticsearch, r.PathValue("dataset"), r, body)
 		outcome.items, err = b.parse(body, r.PathValue("dataset"))
 		if err != nil {
 			return err
 		}
-		for i := range outcome.items {
-			if it := &outcome.items[i]; it.refusal == nil || it.tooLong {
-				batches[it.index] = append(batches[it.index], it)
-			}
-		}
+		batches = byIndex(outcome.items)
 		if len(batches) > maxIndexes {
 			return errTooManyIndexes
 		}
@@ -161,75 +163,19 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 	return outcome, err
 }
 
-// parse splits a body into items. As in Elasticsearch, a bad action refuses the request,
-// since there is no telling whether the next line is a document.
-func (b *request) parse(body []byte, defaultIndex string) (items []item, err error) {
-	var line []byte
-	for number := 1; len(body) > 0; number++ {
-		line, body, _ = bytes.Cut(body, []byte("\n"))
-		if len(bytes.TrimSpace(line)) == 0 {
-			continue
+// byIndex leaves out the items that no try can save.
+func byIndex(items []item) map[string][]*item {
+	batches, run := map[string][]*item{}, make([]*item, 0, len(items))
+	for i := range items {
+		it := &items[i]
+		if it.refusal == nil || it.tooLong {
+			run = append(run, it)
 		}
-		if len(line) > maxActionBytes {
-			return nil, apierr.New(apierr.BadRequest, "line %d must be an action, which may be %d bytes long", number, maxActionBytes)
+		if len(run) > 0 && (i+1 == len(items) || items[i+1].index != it.index) {
+			batches[it.index], run = append(batches[it.index], run...), run[:0]
 		}
-		if err := b.memory.Grow(itemBytes + len(line)); err != nil {
-			return nil, err
-		}
-		it, ok := parseAction(line)
-		if !ok {
-			return nil, apierr.New(apierr.BadRequest, `line %d must be an action, such as {"index": {"_index": "logs"}}`, number)
-		}
-		it.index = cmp.Or(it.index, defaultIndex)
-		if it.action != "delete" {
-			line, body, _ = bytes.Cut(body, []byte("\n"))
-			it.document = bytes.TrimSpace(line)
-			// Mending must not add to an index's items, since cut goes by their places.
-			it.mended = bytes.HasPrefix(it.document, []byte("{")) && intake.MendJSON(it.document)
-			number++
-		}
-		it.refusal = b.check(&it)
-		items = append(items, it)
 	}
-	if len(items) == 0 {
-		return nil, apierr.New(apierr.BadRequest, "the request has no actions")
-	}
-	return items, nil
-}
-
-func parseAction(line []byte) (it item, ok bool) {
-	var action map[string]struct {
-		Index string          `json:"_index"`
-		ID    json.RawMessage `json:"_id"`
-	}
-	if json.Unmarshal(bytes.TrimPrefix(line, []byte(intake.ByteOrderMark)), &action) != nil || len(action) != 1 {
-		return item{}, false
-	}
-	for name, target := range action {
-		it = item{action: name, index: target.Index, id: target.ID}
-	}
-	return it, slices.Contains([]string{"index", "create", "update", "delete"}, it.action)
-}
-
-// check finds what is wrong with an item at little cost. Most documents are not read here.
-func (b *request) check(it *item) *apierr.Error {
-	switch {
-	case it.action == "update" || it.action == "delete":
-		return apierr.New(apierr.BadRequest, "%s is not supported: events can only be added here, and deleted by a condition", it.action)
-	case it.index == "":
-		return apierr.New(apierr.BadRequest, "the action names no _index")
-	case len(it.document) == 0 || it.document[0] != '{':
-		return apierr.New(apierr.BadEvent, "a document must be a JSON object on one line")
-	}
-	if err := writer.CheckName(it.index); err != nil {
-		return apierr.From(err)
-	}
-	if int64(len(it.document)) > b.limits.Get(quota.ValueBytes) {
-		refusal := intake.CheckEvent(it.document, b.limits, new(block.Builder))
-		it.tooLong = refusal != nil
-		return refusal
-	}
-	return nil
+	return batches
 }
 
 // prepay takes a request of several batches past the tenant's rates as a whole, or not at all. Otherwise

@@ -1,11 +1,12 @@
 package elastic
 
 import (
-	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
@@ -57,32 +58,53 @@ func (o *Outcome) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	defer o.release()
 	setHeader(w.Header())
 	intake.SetReceipt(w.Header(), o.receipt)
-	out := bufio.NewWriter(w)
-	defer out.Flush()
+	const usualItemBytes, mostBuffered = 96, 64 << 10
+	out := make([]byte, 0, min(usualItemBytes*len(o.items), mostBuffered)+1024)
 	// Some shippers look for "errors":false as text, and only near the start.
-	fmt.Fprintf(out, `{"took":0,"errors":%t,"items":[`, slices.ContainsFunc(o.items, func(it item) bool { return it.refusal != nil || it.ambiguous }))
-	for i, it := range o.items {
-		reply := struct {
-			Index  string          `json:"_index"`
-			ID     json.RawMessage `json:"_id,omitempty"`
-			Status int             `json:"status"`
-			Result string          `json:"result,omitempty"`
-			Error  *failure        `json:"error,omitempty"`
-		}{Index: it.index, ID: it.id, Status: http.StatusCreated, Result: "created"}
-		if it.refusal != nil {
-			reply.Status, _ = intake.Status(it.refusal)
-			reply.Result, reply.Error = "", &failure{Type: typeOf(it.refusal.Code), Reason: it.refusal.Message}
-		}
-		if it.ambiguous {
-			reply.Status, reply.Result, reply.Error = http.StatusConflict, "", &failure{Type: "version_conflict_engine_exception", Reason: intake.ErrRepeat.Message}
+	out = fmt.Appendf(out, `{"took":0,"errors":%t,"items":[`, slices.ContainsFunc(o.items, func(it item) bool { return it.refusal != nil || it.ambiguous }))
+	buffered := true
+	for i := range o.items {
+		if len(out) > mostBuffered {
+			_, _ = w.Write(out) // the client has left
+			out, buffered = out[:0], false
 		}
 		if i > 0 {
-			out.WriteByte(',')
+			out = append(out, ',')
 		}
-		text, _ := json.Marshal(reply) // the id was read as JSON
-		fmt.Fprintf(out, `{"%s":%s}`, it.action, text)
+		out = o.items[i].appendReply(out)
 	}
-	out.WriteString("]}\n")
+	out = append(out, "]}\n"...)
+	if buffered { // or it would go in chunks, with a system call for each
+		w.Header().Set("Content-Length", strconv.Itoa(len(out)))
+	}
+	_, _ = w.Write(out)
+}
+
+func (it *item) appendReply(out []byte) []byte {
+	out = append(append(append(out, `{"`...), it.action...), `":`...)
+	if it.saved() && !it.ambiguous && !bytes.ContainsAny(it.id, "<>&") { // a dataset's name needs no escapes
+		out = append(append(append(out, `{"_index":"`...), it.index...), '"')
+		if len(it.id) > 0 {
+			out = append(append(out, `,"_id":`...), it.id...)
+		}
+		return append(out, `,"status":201,"result":"created"}}`...)
+	}
+	reply := struct {
+		Index  string          `json:"_index"`
+		ID     json.RawMessage `json:"_id,omitempty"`
+		Status int             `json:"status"`
+		Result string          `json:"result,omitempty"`
+		Error  *failure        `json:"error,omitempty"`
+	}{Index: it.index, ID: it.id, Status: http.StatusCreated, Result: "created"}
+	if it.refusal != nil {
+		reply.Status, _ = intake.Status(it.refusal)
+		reply.Result, reply.Error = "", &failure{Type: typeOf(it.refusal.Code), Reason: it.refusal.Message}
+	}
+	if it.ambiguous {
+		reply.Status, reply.Result, reply.Error = http.StatusConflict, "", &failure{Type: "version_conflict_engine_exception", Reason: intake.ErrRepeat.Message}
+	}
+	text, _ := json.Marshal(reply) // the id was read as JSON
+	return append(append(out, text...), '}')
 }
 
 // IsBulk reports whether a path is one of BulkRoutes.

@@ -209,9 +209,14 @@ func linesOf(items []*item) []byte {
 // send saves the items that are not refused. The receipt is empty if there are none, or if others have the key.
 func (x *index) send(ctx context.Context, key string, items []*item, selection intake.Selection) (ingest.Receipt, error) {
 	batch := x.batch
-	batch.Key, batch.Lines, batch.Selection = key, linesOf(items), selection
+	batch.Key, batch.Selection = key, selection
+	if selection == 0 && x.whole != nil {
+		batch.Whole = x.whole
+	} else {
+		batch.Lines = linesOf(items)
+	}
 	batch.HomeOnly = batch.HomeOnly && key == x.key
-	if len(batch.Lines) == 0 {
+	if batch.Whole == nil && len(batch.Lines) == 0 {
 		return ingest.Receipt{}, nil
 	}
 	receipt, err := x.in.Save(ctx, batch)
@@ -254,10 +259,10 @@ func (x *index) followFirst(ctx context.Context) (ingest.Receipt, error) {
 	for _, it := range x.items {
 		it.refusal = nil
 	}
-	if first.IsOf(linesOf(x.items)) {
+	selection := intake.Selection(first.Selection())
+	if selection == intake.All || first.IsOf(linesOf(x.items)) {
 		return first.Receipt, nil
 	}
-	selection := intake.Selection(first.Selection())
 	if err := x.judge(ctx, selection.Limits(x.limits)); err != nil {
 		return ingest.Receipt{}, err
 	}

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/ingest"
 )
 
 const (
@@ -37,42 +38,55 @@ func (h *Reservation) Read(r *http.Request) ([]byte, error) {
 	if r.ContentLength > event.MaxBodyBytes {
 		return nil, ErrTooLarge
 	}
-	return h.readAll(r.Body) // an error that is no fault says to try again
+	return h.readAll(r.Body, int(r.ContentLength)) // an error that is no fault says to try again
 }
 
-// Decompress undoes a Content-Encoding.
-func (h *Reservation) Decompress(sent []byte, encoding string) ([]byte, error) {
-	body, err := h.decompress(sent, strings.ToLower(encoding))
-	if err != nil {
-		return nil, blameSender(err)
+// Body is a request's body, both as ingest would pass it to another node and decompressed.
+type Body struct {
+	Format     event.Format
+	Encoding   ingest.Encoding
+	Sent, Text []byte
+}
+
+// Plain returns a body that is not compressed.
+func Plain(format event.Format, text []byte) Body {
+	return Body{Format: format, Sent: text, Text: text}
+}
+
+var ingestEncodings = map[string]ingest.Encoding{"gzip": ingest.Gzip, "zstd": ingest.Zstd, "snappy": ingest.Snappy, "x-snappy-framed": ingest.Snappy}
+
+// Decompress undoes a Content-Encoding. The body's Format is left to the caller.
+func (h *Reservation) Decompress(sent []byte, encoding string) (Body, error) {
+	encoding = strings.ToLower(encoding)
+	if encoding == "" || encoding == "identity" {
+		return Body{Sent: sent, Text: sent}, nil
 	}
-	return body, nil
+	// Senders differ on which of snappy's two formats the name stands for.
+	if e, known := ingestEncodings[encoding]; known && !bytes.HasPrefix(sent, []byte(snappyStream)) {
+		text, err := ingest.Decompress(h.Reservation, sent, e, ErrTooLarge)
+		if err != nil {
+			return Body{}, err
+		}
+		h.texts = append(h.texts, text)
+		return Body{Encoding: e, Sent: sent, Text: text}, nil
+	}
+	r, done, err := h.Stream(bytes.NewReader(sent), encoding)
+	if err != nil {
+		return Body{}, err
+	}
+	defer done()
+	text, err := h.readAll(r, 0)
+	return Body{Sent: text, Text: text}, err
 }
 
 func blameSender(err error) error {
+	if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) { // a node with room for all of it may have read it
+		return apierr.New(apierr.TooLarge, "the frame of zstd refers back more than %d MiB", zstdWindowBytes>>20)
+	}
 	if _, ok := errors.AsType[*apierr.Error](err); !ok {
 		return apierr.New(apierr.BadRequest, "the body cannot be decompressed: %w", err)
 	}
 	return err
-}
-
-func (h *Reservation) decompress(sent []byte, encoding string) ([]byte, error) {
-	if encoding == "" || encoding == "identity" {
-		return sent, nil
-	}
-	// Senders differ on which of snappy's two formats the name stands for.
-	if isSnappy(encoding) && !bytes.HasPrefix(sent, []byte(snappyStream)) {
-		if err := h.Grow(stateBytes); err != nil {
-			return nil, err
-		}
-		return h.snappyBlock(sent)
-	}
-	r, done, err := h.decompressor(bytes.NewReader(sent), encoding)
-	if err != nil {
-		return nil, err
-	}
-	defer done()
-	return h.readAll(r)
 }
 
 func isSnappy(encoding string) bool { return encoding == "snappy" || encoding == "x-snappy-framed" }
@@ -146,31 +160,23 @@ func inflater(sent *bufio.Reader) (io.Reader, error) {
 	return zlib.NewReader(sent)
 }
 
-func (h *Reservation) snappyBlock(sent []byte) ([]byte, error) {
-	// Three bytes of a block stand for at most 64, so a few bytes cannot ask for megabytes.
-	const maxRatio = 32
-	size, err := snappy.DecodedLen(sent)
-	switch {
-	case err != nil:
-		return nil, err
-	case size > event.MaxBodyBytes:
-		return nil, ErrTooLarge
-	case size > maxRatio*len(sent):
-		return nil, snappy.ErrCorrupt
-	}
-	if err := h.Grow(size); err != nil {
-		return nil, err
-	}
-	return snappy.Decode(nil, sent)
-}
-
-func (h *Reservation) readAll(r io.Reader) (data []byte, err error) {
+// readAll believes in the expected length, if that is above zero, once an eighth of it has come.
+func (h *Reservation) readAll(r io.Reader, expected int) (data []byte, err error) {
+	defer func() { h.texts = append(h.texts, data) }()
 	for err == nil {
 		if len(data) == cap(data) {
-			data, err = h.Extend(data, readBytes)
+			size := len(data) + min(max(len(data), readBytes), mostGrowth)
+			if size < expected && expected < min(8*len(data), mostGrowth/2) {
+				size = expected + 1 // for the read that finds the end
+			}
+			larger, err := ingest.Borrow(h.Reservation, size)
 			if err != nil {
 				return data, err
 			}
+			larger = append(larger, data...)
+			h.Adjust(-cap(data))
+			ingest.Recycle(data)
+			data = larger
 		}
 		var n int
 		n, err = r.Read(data[len(data):cap(data)])
@@ -185,21 +191,6 @@ func (h *Reservation) readAll(r io.Reader) (data []byte, err error) {
 	return data, nil
 }
 
-// MendUTF8 puts a question mark for each byte that is not UTF-8, and so keeps lengths. Shippers
-// copy such bytes from log files, and would not send a request again that was refused for them.
-func MendUTF8(text []byte) {
-	if utf8.Valid(text) {
-		return
-	}
-	for len(text) > 0 {
-		r, n := utf8.DecodeRune(text)
-		if r == utf8.RuneError && n == 1 {
-			text[0] = '?'
-		}
-		text = text[n:]
-	}
-}
-
 // MendJSON blanks a byte order mark, and mends stray bytes and surrogates, all in place. It reports whether it had to.
 func MendJSON(text []byte) (mended bool) {
 	if bytes.HasPrefix(text, []byte(ByteOrderMark)) {
@@ -207,35 +198,24 @@ func MendJSON(text []byte) (mended bool) {
 		mended = true
 	}
 	if !utf8.Valid(text) {
-		MendUTF8(text)
+		event.MendUTF8(text)
 		mended = true
 	}
-	return mendSurrogates(text) || mended
+	for at := loneSurrogate(text); at >= 0; at = loneSurrogate(text) {
+		text, mended = text[at+copy(text[at:], `\ufffd`):], true
+	}
+	return mended
 }
+
+// NeedsMending reports whether text has stray bytes or surrogates.
+func NeedsMending(text []byte) bool { return !utf8.Valid(text) || loneSurrogate(text) >= 0 }
 
 // ByteOrderMark begins the text files that some editors save.
 const ByteOrderMark = "\uFEFF"
 
-// CountOutsideStrings counts a character in JSON, to tell what decoding will take. It leaves
-// out strings, since log lines are often JSON themselves.
-func CountOutsideStrings(text []byte, wanted byte) (n int) {
-	quoted := false
-	for i := 0; i < len(text); i++ {
-		switch c := text[i]; {
-		case c == '\\':
-			i++
-		case c == '"':
-			quoted = !quoted
-		case !quoted && c == wanted:
-			n++
-		}
-	}
-	return n
-}
-
-// mendSurrogates puts U+FFFD for each escape in JSON that is half of a surrogate pair, and keeps lengths.
+// loneSurrogate returns the index of the first escape in JSON that is half of a surrogate pair, or -1.
 // JavaScript writes those when it cuts a string inside an emoji.
-func mendSurrogates(text []byte) (mended bool) {
+func loneSurrogate(text []byte) int {
 	const width = len(`\ud83d`)
 	unit := func(at int) rune {
 		if at+width > len(text) || text[at] != '\\' || text[at+1] != 'u' {
@@ -255,9 +235,8 @@ func mendSurrogates(text []byte) (mended bool) {
 		case utf16.DecodeRune(first, unit(i+width)) != utf8.RuneError:
 			i += width
 		default:
-			copy(text[i:], `\ufffd`)
-			mended = true
+			return i
 		}
 	}
-	return mended
+	return -1
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"net/http"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -32,6 +33,24 @@ func HasFineTime(lines []byte, scratch *block.Builder) bool {
 		}
 	}
 	return false
+}
+
+var errFineTime = errors.New("an event has a time finer than a second")
+
+// identify reports whether a batch's events identify it, and if not how many they are.
+func identify(b Batch) (identified bool, events int, err error) {
+	scratch := new(block.Builder)
+	notes, err := b.eachLine(func(line []byte) error {
+		events++
+		if HasFineTime(line, scratch) {
+			return errFineTime
+		}
+		return nil
+	})
+	if err != nil && err != errFineTime { // no refusal would be true of a request that is saved
+		return false, 0, apierr.New(apierr.Unavailable, "the request was saved before, and this node can't tell whether as a retry: %v", err)
+	}
+	return notes.Identified || err != nil, events, nil
 }
 
 // JudgeRepeat is for a batch whose key had been used. It returns a new key if the batch

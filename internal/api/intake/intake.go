@@ -1,6 +1,6 @@
 // Package intake is what OTLP, Elasticsearch's bulk API and Loki's push API have in common.
-// Each reads a whole request, turns it into lines of JSON, and saves those under a key made
-// from the request's bytes, since none of these protocols has a key of its own.
+// Each reads a whole request, and saves it as it was sent under a key made from its bytes, since none of these
+// protocols has a key of its own. Only a request with a bad event is turned into lines of JSON, to save the others.
 package intake
 
 import (
@@ -43,6 +43,7 @@ type Ingester interface {
 	Ingest(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
 	Prepay(tenant ingest.Tenant, batches, events int) error
 	Recall(ctx context.Context, tenant ingest.Tenant, dataset, key string) (ingest.Recalled, error)
+	HasEarlierReceipts(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)
 	AbortKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) (first bool, err error)
 	Age(ctx context.Context, tenant ingest.Tenant, dataset string) (writer.Age, error)
 	FieldNames(ctx context.Context, tenant ingest.Tenant, dataset string) (map[shard.FieldHash]bool, error)
@@ -74,7 +75,7 @@ func New(to Ingester, memoryBytes int64, ceiling *memory.Ceiling, registry prome
 
 // Reserve returns an empty reservation for one request. Release it.
 func (in *Intake) Reserve(tenant ingest.Tenant) *Reservation {
-	return &Reservation{in.memory.Reserve(tenant.ID)}
+	return &Reservation{Reservation: in.memory.Reserve(tenant.ID)}
 }
 
 // Reserved returns the bytes that all requests hold.
@@ -110,12 +111,16 @@ func (in *Intake) Prepay(tenant ingest.Tenant, batches, events int) error {
 	return in.to.Prepay(tenant, batches, events)
 }
 
-// Save saves lines of JSON as one batch. The receipt is empty if the request was saved
-// before with another Selection, or by a version that wrote its events differently.
+// Save saves one batch. The receipt is empty if the request was saved before with
+// another Selection, or by a version that wrote its events differently.
 func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
+	body := Plain(event.NDJSON, b.Lines)
+	if b.Whole != nil {
+		body, b.Selection = *b.Whole, All
+	}
 	receipt, err := in.to.Ingest(ctx, b.Tenant, ingest.Request{
-		Dataset: b.Dataset, Key: b.Key, Format: event.NDJSON, Body: bytes.NewBuffer(b.Lines), Length: int64(len(b.Lines)), Prepaid: b.Prepaid,
-		Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(), HomeOnly: b.HomeOnly,
+		Dataset: b.Dataset, Key: b.Key, Format: body.Format, Encoding: body.Encoding, Body: bytes.NewBuffer(body.Sent), Text: body.Text, Length: int64(len(body.Sent)),
+		Prepaid: b.Prepaid, Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(), HomeOnly: b.HomeOnly,
 	})
 	if apierr.Is(err, apierr.EpochRequired) { // a shipper drops a batch on 409, and keeps it on 503
 		return receipt, apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message).After(5 * time.Second)
@@ -127,7 +132,7 @@ func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 			return receipt, failure
 		}
 		reused = first.Known()
-		if reused && b.Selection == 0 && first.IsOf(b.Lines) {
+		if reused && (Selection(first.Selection()) == All || b.Selection == 0 && first.IsOf(b.Lines)) {
 			receipt, err, reused = first.Receipt, nil, false
 		}
 	}

@@ -42,12 +42,12 @@ func TestDecompress(t *testing.T) {
 		w.Write(text)
 		w.Close()
 	}
-	memory := &Reservation{newBudget(64<<20, nil).Reserve(1)}
+	memory := &Reservation{Reservation: newBudget(64<<20, nil).Reserve(1)}
 	for encoding, sent := range map[string][]byte{
 		"snappy": snappy.Encode(nil, text), "Snappy": framed.Bytes(), "x-snappy-framed": framed.Bytes(), "deflate": deflated.Bytes(),
 	} {
-		if got, err := memory.Decompress(sent, encoding); !bytes.Equal(got, text) {
-			t.Errorf("%s: got %d bytes, %v", encoding, len(got), err)
+		if got, err := memory.Decompress(sent, encoding); !bytes.Equal(got.Text, text) {
+			t.Errorf("%s: got %d bytes, %v", encoding, len(got.Text), err)
 		}
 	}
 	for size, want := range map[uint64]apierr.Code{1 << 30: apierr.TooLarge, 1 << 20: apierr.BadRequest} {

@@ -1,6 +1,9 @@
 package intake
 
-import "github.com/lanternwatch/shardlog/internal/ingest/memory"
+import (
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+)
 
 // On an idle node one request may take mostShares times the budget, and leastRequestBytes on any, as far as the ceiling allows.
 const mostShares, leastRequestBytes = 3, 96 << 20
@@ -15,14 +18,38 @@ func newBudget(bytes int, ceiling *memory.Ceiling) *memory.Budget {
 }
 
 // Reservation is one request's memory, with ways to read into it.
-type Reservation struct{ *memory.Reservation }
+type Reservation struct {
+	*memory.Reservation
+	texts [][]byte // from ingest's pools
+}
+
+// Borrow returns an empty buffer with room for n bytes.
+func (h *Reservation) Borrow(n int) ([]byte, error) {
+	room, err := ingest.Borrow(h.Reservation, n)
+	if err == nil {
+		h.texts = append(h.texts, room)
+	}
+	return room, err
+}
+
+// Release also ends the life of what was borrowed or decompressed.
+func (h *Reservation) Release() {
+	for _, text := range h.texts {
+		ingest.Recycle(text)
+	}
+	h.texts = nil
+	h.Reservation.Release()
+}
+
+// mostGrowth is how much room a buffer may get at once beyond its needs.
+const mostGrowth = 16 << 20
 
 // Extend returns buf with room for n more bytes, and counts that first.
 func (h *Reservation) Extend(buf []byte, n int) ([]byte, error) {
 	if cap(buf)-len(buf) >= n {
 		return buf, nil
 	}
-	size := len(buf) + max(n, min(len(buf), 16<<20))
+	size := len(buf) + max(n, min(len(buf), mostGrowth))
 	// Both are held while the one is copied to the other.
 	if err := h.Grow(size); err != nil {
 		return buf, err

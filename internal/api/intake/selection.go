@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// Selection says which of a request's events a batch has, where that is not all of them.
+// Selection says which of a request's events a batch has.
 //
 // What is left out depends on the tenant's limits and on the dataset's fields, which may change before the
 // request comes again. Only the first batch under a key is saved, so a resend must be answered by that
@@ -30,6 +30,9 @@ const (
 	// MaxParts bounds the number of a part.
 	MaxParts = 1 << partBits
 )
+
+// All selects every event of a request that was saved as it was sent, which so needs no second hash.
+const All Selection = 0x5e1ec7ef << limitBits
 
 // Within selects the events that pass a sifting under these limits.
 func Within(limits quota.Limits) Selection {

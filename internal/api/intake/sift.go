@@ -72,72 +72,101 @@ func NewNames(events *block.Builder, known map[shard.FieldHash]bool) (added []sh
 	return added
 }
 
-// Batch is a converted request.
+// Batch is a request, or some of its events.
 type Batch struct {
 	Protocol     Protocol
 	Tenant       ingest.Tenant
 	Limits       quota.Limits
 	Dataset, Key string
-	Lines        []byte
-	Memory       *Reservation
-	Prepaid      bool
-	Selection    Selection
+	// Whole is the request itself. If it is nil, the events are in Lines.
+	Whole     *Body
+	Lines     []byte
+	Memory    *Reservation
+	Prepaid   bool
+	Selection Selection
 	// HomeOnly is as in ingest.Request.
 	HomeOnly bool
-	// EarlierKey, if set, is the key that earlier builds gave the request. SaveSifted looks it up, and saves nothing under it.
-	EarlierKey string
-	// Identified is set if the request has a key or an id: see equal.go. SaveSifted looks for times in Lines itself.
+	// EarlierKey, if set, returns the key that builds whose receipts have no tail gave the request. SaveSifted
+	// looks it up for as long as the dataset has such receipts, and saves nothing under it.
+	EarlierKey func() string
+	// Identified is set if the request has a key or an id: see equal.go. SaveSifted looks into its events itself.
 	Identified bool
 }
 
 // Saved is what came of SaveSifted.
 type Saved struct {
-	ingest.Receipt
+	Receipt ingest.Receipt
 	// Ambiguous is set if the sender must be told ErrRepeat.
 	Ambiguous bool
+	// Notes tells of the records that never became events, and Events counts the others that were not sifted out, if it is Ambiguous.
+	Notes  event.Notes
+	Events int
 }
 
 // SaveSifted is Save for senders that throw a whole request away if it is refused. If only some of its
 // events are at fault, it saves the others, and for each of those the line that replace gives, if any.
 // A resend is sifted by the limits of the try that was saved.
-func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []byte, fault *apierr.Error) []byte) (Saved, error) {
-	receipt, err := in.saveOnce(ctx, &b, replace)
-	if err != nil || receipt.Position != 0 && !receipt.Duplicate {
-		return Saved{Receipt: receipt}, err
+func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []byte, fault *apierr.Error) []byte) (saved Saved, err error) {
+	saved.Receipt, err = in.recallEarlier(ctx, b)
+	if err == nil && saved.Receipt.Position == 0 {
+		saved.Receipt, err = in.saveOnce(ctx, &b, &saved.Notes, replace)
 	}
-	err = in.Convert(ctx, b.Tenant, func() error {
-		b.Identified = b.Identified || HasFineTime(b.Lines, new(block.Builder))
-		return nil
-	})
+	if err != nil || saved.Receipt.Position != 0 && !saved.Receipt.Duplicate || b.Whole == nil && len(b.Lines) == 0 {
+		return saved, err
+	}
+	if !b.Identified {
+		err = in.Convert(ctx, b.Tenant, func() (err error) {
+			b.Identified, saved.Events, err = identify(b)
+			return err
+		})
+	}
 	if err == nil {
 		b.Key, err = in.JudgeRepeat(ctx, b, b.Identified)
 	}
 	if err != nil || b.Key == "" {
-		return Saved{receipt, !b.Identified}, err
+		saved.Ambiguous = !b.Identified
+		return saved, err
 	}
-	b.EarlierKey, b.Prepaid = "", true
-	receipt, err = in.saveOnce(ctx, &b, replace)
-	return Saved{Receipt: receipt}, err
+	b.Prepaid = true
+	saved.Receipt, err = in.saveOnce(ctx, &b, &saved.Notes, replace)
+	return saved, err
+}
+
+func (in *Intake) recallEarlier(ctx context.Context, b Batch) (ingest.Receipt, error) {
+	if b.EarlierKey == nil {
+		return ingest.Receipt{}, nil
+	}
+	if has, err := in.to.HasEarlierReceipts(ctx, b.Tenant, b.Dataset); err != nil || !has {
+		return ingest.Receipt{}, err
+	}
+	first, err := in.to.Recall(ctx, b.Tenant, b.Dataset, b.EarlierKey())
+	return first.Receipt, err
 }
 
 // saveOnce leaves the sifted lines in b, so that no line is replaced twice.
-func (in *Intake) saveOnce(ctx context.Context, b *Batch, replace func(line []byte, fault *apierr.Error) []byte) (ingest.Receipt, error) {
-	if b.EarlierKey != "" {
-		first, err := in.to.Recall(ctx, b.Tenant, b.Dataset, b.EarlierKey)
-		if err != nil {
-			return ingest.Receipt{}, err
-		}
-		if first.Known() {
-			return first.Receipt, nil
-		}
-	}
+func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, replace func(line []byte, fault *apierr.Error) []byte) (ingest.Receipt, error) {
 	receipt, refusal := in.Save(ctx, *b)
 	if receipt.Position != 0 || refusal != nil && !apierr.Is(refusal, apierr.BadEvent) && !apierr.Is(refusal, apierr.QuotaExceeded) {
 		return receipt, refusal
 	}
+	if b.Whole != nil {
+		err := in.Convert(ctx, b.Tenant, func() (err error) {
+			*notes, err = b.toLines()
+			return err
+		})
+		if err != nil || len(b.Lines) == 0 {
+			return ingest.Receipt{}, err
+		}
+		if apierr.Is(refusal, apierr.BadEvent) && (notes.Rejected > 0 || notes.Ignored != "") { // which may have been all that was wrong
+			return in.saveOnce(ctx, b, notes, replace)
+		}
+	}
 	first, err := in.Recall(ctx, *b)
 	if err != nil {
 		return ingest.Receipt{}, err
+	}
+	if Selection(first.Selection()) == All {
+		return first.Receipt, nil
 	}
 	b.Limits = Selection(first.Selection()).Limits(b.Limits)
 	var sifted []byte

@@ -20,7 +20,8 @@ import (
 // keyLog counts each key once.
 type keyLog struct {
 	intake.Ingester
-	saved, recalled []string
+	saved, recalled     []string
+	onlyPresentReceipts bool
 }
 
 func (l *keyLog) Ingest(_ context.Context, _ ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
@@ -37,6 +38,10 @@ func (l *keyLog) Recall(_ context.Context, _ ingest.Tenant, _, key string) (r in
 		r.Receipt = ingest.Receipt{Position: 1, Duplicate: true}
 	}
 	return r, nil
+}
+
+func (l *keyLog) HasEarlierReceipts(context.Context, ingest.Tenant, string) (bool, error) {
+	return !l.onlyPresentReceipts, nil
 }
 
 func (*keyLog) KeepsEqualRequests(context.Context, ingest.Tenant, string) (bool, error) {
@@ -91,5 +96,12 @@ func TestStoredKeysOfStreams(t *testing.T) {
 	upgraded := &keyLog{saved: l.recalled[:1]}
 	if !upgraded.push(t, streamOf(2), streamOf(1)) || len(upgraded.saved) != 1 {
 		t.Error("a request that an earlier build saved was saved again")
+	}
+}
+
+func TestTheEarlierKeyIsNotLookedUpOnceNoReceiptCanHaveIt(t *testing.T) {
+	l := &keyLog{onlyPresentReceipts: true}
+	if l.push(t, streamOf(1)) || !l.push(t, streamOf(1)) || len(l.recalled) > 0 {
+		t.Errorf("saved %v, and looked up %v", l.saved, l.recalled)
 	}
 }

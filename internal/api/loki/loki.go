@@ -3,14 +3,11 @@ package loki
 
 import (
 	"cmp"
-	"encoding/json"
 	"net/http"
-	"strconv"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -27,44 +24,15 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 	if err != nil {
 		return nil, err
 	}
-	var key, earlierKey string
-	events := &eventWriter{memory: memory}
-	err = in.Convert(r.Context(), tenant, func() error {
-		// As in Loki, whatever is not JSON is protobuf in snappy, whether or not a header says so.
-		isJSON := strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json")
-		encoding := r.Header.Get("Content-Encoding")
-		body, err := memory.Decompress(sent, encoding)
-		if err == nil && !isJSON && !strings.EqualFold(encoding, "snappy") {
-			body, err = memory.Decompress(body, "snappy")
-		}
-		if err != nil {
-			return err
-		}
-		if isJSON {
-			key = intake.Key(intake.Loki, "", r, body)
-			return readJSON(body, events)
-		}
-		digest, err := digestStreams(body, memory)
-		if err != nil {
-			return err
-		}
-		key = intake.Key(intake.Loki, "sorted streams", r, digest)
-		earlierKey = intake.Key(intake.Loki, "streams", r, sumStreams(body))
-		return readProtobuf(body, events)
-	})
-	if err != nil {
+	batch := intake.Batch{
+		Protocol: intake.Loki, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), "logs"), Memory: memory, Identified: intake.HasKey(r),
+	}
+	if err := in.Convert(r.Context(), tenant, func() error { return unpack(r, sent, &batch) }); err != nil {
 		return nil, err
 	}
-	memory.ShrinkTo(cap(events.out))
-	var saved intake.Saved
-	if len(events.out) > 0 {
-		saved, err = in.SaveSifted(r.Context(), intake.Batch{
-			Protocol: intake.Loki, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), "logs"),
-			Key: key, EarlierKey: earlierKey, Lines: events.out, Memory: memory, Identified: intake.HasKey(r),
-		}, func(line []byte, fault *apierr.Error) []byte {
-			return salvage(line, fault, int(limits.Get(quota.ValueBytes)))
-		})
-	}
+	saved, err := in.SaveSifted(r.Context(), batch, func(line []byte, fault *apierr.Error) []byte {
+		return salvage(line, fault, int(limits.Get(quota.ValueBytes)))
+	})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		intake.SetReceipt(w.Header(), saved.Receipt)
 		if saved.Ambiguous {
@@ -75,6 +43,32 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 	}), err
 }
 
+// unpack gives a batch its body and its keys.
+func unpack(r *http.Request, sent []byte, b *intake.Batch) error {
+	// As in Loki, whatever is not JSON is protobuf in snappy, whether or not a header says so.
+	isJSON := strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json")
+	encoding := r.Header.Get("Content-Encoding")
+	body, err := b.Memory.Decompress(sent, encoding)
+	if err == nil && !isJSON && !strings.EqualFold(encoding, "snappy") {
+		body, err = b.Memory.Decompress(body.Text, "snappy")
+	}
+	if err != nil {
+		return err
+	}
+	b.Whole = &body
+	if isJSON {
+		b.Key, body.Format = intake.Key(intake.Loki, "", r, body.Text), event.LokiJSON
+		if intake.MendJSON(body.Text) {
+			body = intake.Plain(event.LokiJSON, body.Text)
+		}
+		return nil
+	}
+	digest, err := digestStreams(body.Text, b.Memory)
+	b.Key, body.Format = intake.Key(intake.Loki, "sorted streams", r, digest), event.Loki
+	b.EarlierKey = func() string { return intake.Key(intake.Loki, "streams", r, sumStreams(body.Text)) }
+	return err
+}
+
 // WriteError answers with err as plain text, as Loki does.
 func WriteError(w http.ResponseWriter, _ *http.Request, err error) {
 	f := apierr.From(err)
@@ -83,96 +77,4 @@ func WriteError(w http.ResponseWriter, _ *http.Request, err error) {
 		w.Header().Set("WWW-Authenticate", `Basic realm="shardlog"`)
 	}
 	http.Error(w, string(f.Code)+": "+f.Message, status)
-}
-
-// field is a label, or an item of an entry's structured metadata.
-type field struct {
-	name  string
-	value json.RawMessage
-}
-
-func textField(name, text string) field {
-	return field{name, value.AppendJSON(nil, value.String(text))}
-}
-
-// maxItems bounds the labels of a stream, and the metadata of an entry. No shipper sends so many.
-const maxItems = 4 * event.MaxEventFields
-
-var errTooManyFields = apierr.New(apierr.BadEvent, "an entry has more than %d labels or items of metadata", maxItems)
-
-// timeOf takes what should be nanoseconds. Zero stands for no time.
-func timeOf(nanos int64) value.Value {
-	if nanos == 0 {
-		return value.Value{}
-	}
-	return value.Time(event.MendNanos(nanos))
-}
-
-// eventWriter writes each entry as a line of JSON. What it writes depends on the request alone.
-type eventWriter struct {
-	memory *intake.Reservation
-	out    []byte
-	// labels is the present stream's part of each event, and labelNames the names in it.
-	labels     []byte
-	labelNames map[string]bool
-}
-
-// appendField puts prefix before a name that is taken. If that is taken too, it also gets a number after it.
-func appendField(dst []byte, f field, prefix string, own, others map[string]bool) []byte {
-	if f.name == "" || f.name == "time" || f.name == "body" || others[f.name] {
-		f.name = prefix + f.name
-	}
-	if own[f.name] || others[f.name] {
-		taken := f.name
-		for n := len(own); own[f.name] || others[f.name]; n++ {
-			f.name = taken + "_" + strconv.Itoa(n)
-		}
-	}
-	own[f.name] = true
-	dst = value.AppendJSON(append(dst, ','), value.String(f.name))
-	return append(append(dst, ':'), f.value...)
-}
-
-func (w *eventWriter) startStream(labels []field) error {
-	if len(labels) > maxItems {
-		return errTooManyFields
-	}
-	w.labels, w.labelNames = w.labels[:0], map[string]bool{}
-	for _, label := range labels {
-		w.labels = appendField(w.labels, label, "labels.", w.labelNames, nil)
-	}
-	return nil
-}
-
-// addEntry takes the line as a JSON string. An entry with no time gets that of its arrival.
-func (w *eventWriter) addEntry(at value.Value, line json.RawMessage, metadata []field) (err error) {
-	const (
-		fixedBytes   = 64 // for the time, and the names time and body
-		maxEscapeLen = len(`\u0000`)
-	)
-	size := fixedBytes + len(line) + len(w.labels)
-	if at.Kind() == value.KindString {
-		size += maxEscapeLen * len(at.Str())
-	}
-	for _, f := range metadata {
-		size += len(`,"metadata._10000":`) + maxEscapeLen*len(f.name) + len(f.value)
-	}
-	w.out, err = w.memory.Extend(w.out, size)
-	if err != nil {
-		return err
-	}
-	w.out = append(append(w.out, `{"body":`...), line...)
-	if !at.IsNull() {
-		w.out = value.AppendJSON(append(w.out, `,"time":`...), at)
-	}
-	w.out = append(w.out, w.labels...)
-	names := map[string]bool{}
-	for _, f := range metadata {
-		w.out = appendField(w.out, f, "metadata.", names, w.labelNames)
-	}
-	w.out = append(w.out, "}\n"...)
-	if len(w.out) > event.MaxBodyBytes {
-		return intake.ErrTooLarge
-	}
-	return nil
 }

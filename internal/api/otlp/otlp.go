@@ -3,17 +3,14 @@
 package otlp
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"net/http"
 
-	logs "go.opentelemetry.io/proto/otlp/logs/v1"
-	traces "go.opentelemetry.io/proto/otlp/trace/v1"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/otel"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
@@ -24,21 +21,18 @@ type Signal struct {
 	Routes       []string
 	dataset      string
 	rejectedName string
-	// newRequest returns a message with the same encoding as the export request,
-	// whose own package would link in all of gRPC.
-	newRequest func() proto.Message
+	// format is that of a request in protobuf, and fromJSON that of one that has been made protobuf.
+	format, fromJSON event.Format
 }
 
 // Signals are those that Shardlog takes.
 var Signals = []Signal{{
 	Routes:  []string{"POST /v1/logs", "POST /opentelemetry.proto.collector.logs.v1.LogsService/Export"},
-	dataset: "logs", rejectedName: "rejectedLogRecords", newRequest: func() proto.Message { return new(logs.LogsData) },
+	dataset: "logs", rejectedName: "rejectedLogRecords", format: event.OTLPLogs, fromJSON: event.OTLPLogs,
 }, {
 	Routes:  []string{"POST /v1/traces", "POST /opentelemetry.proto.collector.trace.v1.TraceService/Export"},
-	dataset: "traces", rejectedName: "rejectedSpans", newRequest: func() proto.Message { return new(traces.TracesData) },
+	dataset: "traces", rejectedName: "rejectedSpans", format: event.OTLPSpans, fromJSON: event.OTLPSpansFromJSON,
 }}
-
-const signalAdvice = "send logs to /v1/logs and spans to /v1/traces; metrics are not taken"
 
 // Outcome is what came of a request that did not fail. It is an http.Handler that says so.
 type Outcome struct {
@@ -59,44 +53,66 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 		return nil, err
 	}
 	var key string
-	events := newFlattener(held)
-	err = in.Convert(r.Context(), tenant, func() error {
-		body, err := held.Decompress(sent, encoding)
+	var body intake.Body
+	var notes event.Notes
+	err = in.Convert(r.Context(), tenant, func() (err error) {
+		body, err = held.Decompress(sent, encoding)
 		if err != nil {
 			return err
 		}
-		key = intake.Key(intake.OTLP, fmt.Sprintf("%s %t", signal.dataset, form == jsonForm), r, body)
-		request := signal.newRequest()
-		if err := decode(body, form, request, events); err != nil {
-			return err
+		key = intake.Key(intake.OTLP, fmt.Sprintf("%s %t", signal.dataset, form == jsonForm), r, body.Text)
+		body.Format = signal.format
+		if form == jsonForm && len(body.Text) > 0 {
+			body, notes, err = signal.readJSON(body.Text, held)
 		}
-		return events.addAll(request, form)
+		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if events.ignored != nil && len(events.out) == 0 && events.rejected == 0 {
-		return nil, apierr.New(apierr.BadRequest, "the request has no %s (%.200s): %s", signal.dataset, events.ignored.Error(), signalAdvice)
-	}
-	held.ShrinkTo(cap(events.out))
 	var saved intake.Saved
-	unconverted := events.rejected
-	if len(events.out) > 0 {
+	var sifted event.Notes
+	if len(body.Text) > 0 {
 		saved, err = in.SaveSifted(r.Context(), intake.Batch{
 			Protocol: intake.OTLP, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), signal.dataset),
-			Key: key, Lines: events.out, Memory: held, Identified: events.identified || intake.HasKey(r),
+			Key: key, Whole: &body, Memory: held, Identified: intake.HasKey(r),
 		}, func(_ []byte, fault *apierr.Error) []byte {
-			events.noteRejected(1, fault.Message)
+			sifted.Add(event.Notes{Rejected: 1, Reason: fault.Message})
 			return nil
 		})
 	}
-	if saved.Ambiguous {
-		events.rejected, events.firstReason = unconverted+bytes.Count(events.out, []byte("\n")), intake.ErrRepeat.Message
+	if err != nil {
+		return nil, err
 	}
-	if events.ignored != nil && events.rejected == 0 {
-		events.firstReason = fmt.Sprintf("a part of the request was ignored: %.200s", events.ignored.Error())
+	notes.Add(saved.Notes)
+	notes.Add(sifted)
+	return signal.outcome(saved, notes)
+}
+
+// readJSON mends text first. Shippers copy stray bytes from log files, and would not send a request again that was refused for them.
+func (s Signal) readJSON(text []byte, held *intake.Reservation) (intake.Body, event.Notes, error) {
+	room, err := held.Borrow(len(text))
+	if err != nil {
+		return intake.Body{}, event.Notes{}, err
 	}
-	return &Outcome{signal: signal, receipt: saved.Receipt, rejected: events.rejected, reason: events.firstReason}, err
+	intake.MendJSON(text)
+	data, notes, err := otel.FromJSON(room, text, s.format == event.OTLPSpans)
+	return intake.Plain(s.fromJSON, data), notes, err
+}
+
+func (s Signal) outcome(saved intake.Saved, notes event.Notes) (*Outcome, error) {
+	o := &Outcome{signal: s, receipt: saved.Receipt, rejected: notes.Rejected}
+	switch {
+	case saved.Ambiguous:
+		o.rejected, o.reason = notes.Rejected+saved.Events, intake.ErrRepeat.Message
+	case notes.Rejected > 0:
+		o.reason = "a record was rejected because " + notes.Reason
+	case notes.Ignored != "" && saved.Receipt.Position == 0:
+		return nil, apierr.New(apierr.BadRequest, "the request has no %s (%.200s): %s", s.dataset, notes.Ignored, otel.SignalAdvice)
+	case notes.Ignored != "":
+		o.reason = fmt.Sprintf("a part of the request was ignored: %.200s", notes.Ignored)
+	}
+	return o, nil
 }
 
 func (o *Outcome) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -22,13 +22,14 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/eventtest"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 const asJSON, asProtobuf = "application/json", "application/x-protobuf"
 
-// sink fails the test if it is given what ingest would refuse.
+// sink fails the test if it is given lines that ingest would refuse.
 type sink struct {
 	intake.Ingester
 	t           testing.TB
@@ -38,7 +39,14 @@ type sink struct {
 
 func (s *sink) Ingest(_ context.Context, _ ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
 	data, _ := io.ReadAll(r.Body)
-	if err := event.Parse(new(block.Builder), event.Body{Format: r.Format, Data: data}); err != nil {
+	if r.Format != event.NDJSON { // ingest is the first to read a request as it was sent
+		var err error
+		data, err = asIngestWould(ingest.BodyOf(r.Format, r.Text))
+		if err != nil {
+			return ingest.Receipt{}, err
+		}
+	}
+	if err := event.Parse(new(block.Builder), event.Body{Data: data}); err != nil {
 		s.t.Errorf("%v in %.500s", err, data)
 	}
 	if bytes.Contains(data, bytes.Repeat([]byte("L"), 3<<20)) {
@@ -46,6 +54,20 @@ func (s *sink) Ingest(_ context.Context, _ ingest.Tenant, r ingest.Request) (ing
 	}
 	s.events, s.key = string(data), r.Key
 	return ingest.Receipt{Shard: 3, Position: 9}, s.err
+}
+
+// asIngestWould refuses a body, or else returns its events as lines.
+func asIngestWould(body event.Body) ([]byte, error) {
+	err := event.Parse(new(block.Builder), body)
+	if _, bad := errors.AsType[*event.Error](err); bad {
+		return nil, apierr.New(apierr.BadEvent, "%w", err)
+	} else if errors.Is(err, event.ErrTooLarge) {
+		return nil, apierr.New(apierr.TooLarge, "%w", err)
+	} else if err != nil {
+		return nil, err
+	}
+	lines, _, err := eventtest.Lines(body)
+	return lines, err
 }
 
 func (*sink) Recall(context.Context, ingest.Tenant, string, string) (ingest.Recalled, error) {
@@ -246,27 +268,6 @@ func FuzzExport(f *testing.F) {
 	f.Fuzz(func(t *testing.T, spans, inJSON bool, body []byte) {
 		(&sink{t: t}).post(map[bool]int{true: 1}[spans], map[bool]string{true: asJSON, false: asProtobuf}[inJSON], "", body)
 	})
-}
-
-func BenchmarkConvert(b *testing.B) {
-	records := make([]*logs.LogRecord, 512)
-	for i := range records {
-		records[i] = &logs.LogRecord{TimeUnixNano: 1767225600e9, Body: attribute("", "the request was answered in good time").Value}
-		for j := range 15 {
-			records[i].Attributes = append(records[i].Attributes, attribute(fmt.Sprint("http.field_", j), fmt.Sprint("value-", i)))
-		}
-	}
-	body := encodeLogs([]*common.KeyValue{attribute("service.name", "cart"), attribute("host.name", "web-17")}, records...)
-	in, r := intake.New(nil, 1<<30, nil, nil), httptest.NewRequest("POST", "/", nil)
-	for b.Loop() {
-		held, request := in.Reserve(ingest.Tenant{ID: 1}), new(logs.LogsData)
-		intake.Key(intake.OTLP, "", r, body)
-		if err := errors.Join(decode(body, protobufForm, request, newFlattener(held)), newFlattener(held).addAll(request, protobufForm)); err != nil {
-			b.Fatal(err)
-		}
-		held.Release()
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(records)), "ns/record")
 }
 
 func TestStringsInListsAreCountedBeforeTheyAreDecoded(t *testing.T) {

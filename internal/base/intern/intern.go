@@ -91,6 +91,9 @@ func ShortOf(a, b uint64, n int) Short {
 	return Short{a & mask.a, b&mask.b | uint64(n)<<56}
 }
 
+// IsASCII reports whether all of its bytes are.
+func (s Short) IsASCII() bool { return (s.a|s.b)&0x8080808080808080 == 0 }
+
 // AddShort is Add without a call to copy a few bytes.
 func (l *List) AddShort(s Short) uint32 {
 	end := len(l.Data) + int(s.b>>56)

@@ -13,14 +13,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event"
 )
 
-// itemBytes is about what decoding takes for each item of an array or an object.
-const itemBytes = 96
-
 // readJSON reads {"streams": [{"stream": {labels}, "values": [["nanoseconds", "line", {metadata}]]}]}.
 func readJSON(body []byte, events *eventWriter) error {
-	if err := events.memory.Grow(2*len(body) + itemBytes*intake.CountOutsideStrings(body, ',')); err != nil {
-		return err
-	}
 	intake.MendJSON(body)
 	var request struct {
 		Streams []struct {

@@ -2,6 +2,7 @@ package otlp
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	traces "go.opentelemetry.io/proto/otlp/trace/v1"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/event"
 )
@@ -104,20 +106,28 @@ func numberEnums(text []byte) []byte {
 
 // dropUnreadable blanks, in place, each record that can't be decoded alone. It reports
 // how many it kept and dropped, and why it dropped the first.
-func dropUnreadable(text []byte) (kept, dropped int, reason error) {
+func dropUnreadable(text []byte, request protoreflect.MessageDescriptor) (kept, dropped int, reason error) {
 	const recordDepth = 7 // {"resourceLogs": [{"scopeLogs": [{"logRecords": [{
-	var list string
+	var list, separator string
+	// The product also counted bad records that lay under an unknown name.
+	junk, path := false, [4]protoreflect.MessageDescriptor{request}
 	var start, previousEnd, keptInList int
 	eachBracket(text, func(at, depth int, opens bool, lastString []byte) {
+		if level := depth / 2; opens && depth%2 == 0 && level > 0 && level < len(path) {
+			path[level] = innerMessage(path[level-1], string(lastString))
+		}
 		switch {
 		case depth == recordDepth-1 && opens:
-			list, previousEnd, keptInList = string(lastString), at+1, 0
-		case depth != recordDepth || list != "logRecords" && list != "log_records" && list != "spans":
+			list, separator, previousEnd, keptInList = string(lastString), "", at+1, 0
+		case depth != recordDepth || path[3] == nil || path[3].Name() != "LogRecord" && path[3].Name() != "Span":
 		case opens:
 			start = at
 		default:
 			err := checkRecord(text[start:at+1], list == "spans")
 			blank := text[previousEnd:start] // the comma before it
+			// The product would blank anything there, and so pass over it in silence.
+			junk = junk || string(bytes.Trim(blank, " \t\r\n")) != separator
+			separator = ","
 			switch {
 			case err != nil:
 				blank = text[previousEnd : at+1]
@@ -135,6 +145,9 @@ func dropUnreadable(text []byte) (kept, dropped int, reason error) {
 			previousEnd = at + 1
 		}
 	})
+	if junk {
+		return 0, 0, nil
+	}
 	return kept, dropped, reason
 }
 
@@ -152,4 +165,13 @@ func checkRecord(text []byte, isSpan bool) error {
 		return err
 	}
 	return readHexIDs(request)
+}
+
+func innerMessage(outer protoreflect.MessageDescriptor, name string) protoreflect.MessageDescriptor {
+	if outer != nil {
+		if f := cmp.Or(outer.Fields().ByJSONName(name), outer.Fields().ByTextName(name)); f != nil {
+			return f.Message()
+		}
+	}
+	return nil
 }

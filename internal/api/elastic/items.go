@@ -1,0 +1,150 @@
+package elastic
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// parse splits a body into items. As in Elasticsearch, a bad action refuses the request,
+// since there is no telling whether the next line is a document.
+func (b *request) parse(body []byte, defaultIndex string) (items []item, err error) {
+	var line, lastLine []byte
+	var last item
+	// Text that is valid as a whole is so line by line.
+	needsMending, asSent := intake.NeedsMending(body), true
+	mostItems := bytes.Count(body, []byte("\n"))/2 + 1 // unless some are deletes
+	for number := 1; len(body) > 0; number++ {
+		line, body = cutLine(body)
+		if len(bytes.TrimSpace(line)) == 0 {
+			asSent = asSent && len(line)+len(body) == 0
+			continue
+		}
+		if len(line) > maxActionBytes {
+			return nil, apierr.New(apierr.BadRequest, "line %d must be an action, which may be %d bytes long", number, maxActionBytes)
+		}
+		if !bytes.Equal(line, lastLine) {
+			if !usualAction(line, &last) {
+				var ok bool
+				last, ok = parseAction(line)
+				if !ok {
+					return nil, apierr.New(apierr.BadRequest, `line %d must be an action, such as {"index": {"_index": "logs"}}`, number)
+				}
+				if err := b.memory.Grow(len(line)); err != nil {
+					return nil, err
+				}
+			}
+			lastLine = line
+		}
+		if len(items) == cap(items) {
+			more := min(max(mostItems-len(items), len(items)/4+1), max(3*len(items), firstItems))
+			if err := b.memory.Grow(more * itemBytes); err != nil {
+				return nil, err
+			}
+			items = append(make([]item, 0, len(items)+more), items...)
+		}
+		items = append(items, last)
+		it := &items[len(items)-1]
+		it.index = cmp.Or(it.index, defaultIndex)
+		if it.action != "delete" {
+			line, body = cutLine(body)
+			it.document = bytes.TrimSpace(line)
+			// Mending must not add to an index's items, since cut goes by their places.
+			it.mended = needsMending && bytes.HasPrefix(it.document, []byte("{")) && intake.MendJSON(it.document)
+			number++
+		}
+		it.refusal = b.check(it)
+		asSent = asSent && it.refusal == nil && !it.mended && it.index == items[0].index && len(it.document) == len(bytes.TrimSuffix(line, []byte("\r")))
+	}
+	if len(items) == 0 {
+		return nil, apierr.New(apierr.BadRequest, "the request has no actions")
+	}
+	if !asSent {
+		b.whole = nil
+	}
+	return items, nil
+}
+
+// firstItems is how many a request gets room for on the word of its newlines.
+const firstItems = 8192
+
+func cutLine(text []byte) (line, rest []byte) {
+	if end := bytes.IndexByte(text, '\n'); end >= 0 {
+		return text[:end], text[end+1:]
+	}
+	return text, nil
+}
+
+// usualAction reads a line that differs from the last action in no more than its _id, and gives that action the id.
+func usualAction(line []byte, last *item) bool {
+	in := event.NewScanner(line)
+	defer in.Close()
+	if !in.Open('{') || last.action == "" || string(in.Key()) != last.action {
+		return false
+	}
+	var id []byte
+	sameIndex := last.index == ""
+	for more := in.Open('{'); more; more = in.Next('}') {
+		switch name := in.Key(); {
+		case bytes.EqualFold(name, []byte("_id")):
+			id = in.Raw(0)
+		case bytes.EqualFold(name, []byte("_index")):
+			sameIndex = string(in.String()) == last.index
+		default:
+			in.Raw(event.MaxDepth)
+		}
+	}
+	more := in.Next('}')
+	in.End()
+	if more || in.Failed() || !sameIndex {
+		return false
+	}
+	last.id = id
+	return true
+}
+
+func parseAction(line []byte) (it item, ok bool) {
+	var action map[string]struct {
+		Index string          `json:"_index"`
+		ID    json.RawMessage `json:"_id"`
+	}
+	if json.Unmarshal(bytes.TrimPrefix(line, []byte(intake.ByteOrderMark)), &action) != nil || len(action) != 1 {
+		return item{}, false
+	}
+	for name, target := range action {
+		it = item{action: name, index: target.Index, id: target.ID}
+	}
+	return it, slices.Contains([]string{"index", "create", "update", "delete"}, it.action)
+}
+
+// check finds what is wrong with an item at little cost. Most documents are not read here.
+func (b *request) check(it *item) *apierr.Error {
+	switch {
+	case it.action == "update" || it.action == "delete":
+		return apierr.New(apierr.BadRequest, "%s is not supported: events can only be added here, and deleted by a condition", it.action)
+	case it.index == "":
+		return apierr.New(apierr.BadRequest, "the action names no _index")
+	case len(it.document) == 0 || it.document[0] != '{':
+		return apierr.New(apierr.BadEvent, "a document must be a JSON object on one line")
+	}
+	if it.index != b.goodIndex {
+		if err := writer.CheckName(it.index); err != nil {
+			return apierr.From(err)
+		}
+		b.goodIndex = it.index
+	}
+	if int64(len(it.document)) > b.limits.Get(quota.ValueBytes) {
+		refusal := intake.CheckEvent(it.document, b.limits, new(block.Builder))
+		it.tooLong = refusal != nil
+		return refusal
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package intake
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+)
+
+// eachLine gives emit the batch's events as lines of JSON, each good only during the call.
+func (b *Batch) eachLine(emit func(line []byte) error) (event.Notes, error) {
+	if b.Whole == nil {
+		for line := range bytes.Lines(b.Lines) {
+			if err := emit(line); err != nil {
+				return event.Notes{}, err
+			}
+		}
+		return event.Notes{}, nil
+	}
+	body, reserved := ingest.BodyOf(b.Whole.Format, b.Whole.Text), 0
+	body.Reserve = func(bytes int) error {
+		err := b.Memory.Grow(bytes)
+		if err == nil {
+			reserved += bytes
+		}
+		return err
+	}
+	notes, err := event.Lines(body, emit)
+	b.Memory.Adjust(-reserved)
+	if errors.Is(err, event.ErrTooLarge) {
+		err = ErrTooLarge
+	}
+	return notes, err
+}
+
+// toLines replaces Whole with Lines.
+func (b *Batch) toLines() (event.Notes, error) {
+	notes, err := b.eachLine(func(line []byte) (err error) {
+		if len(b.Lines)+len(line) > event.MaxBodyBytes {
+			return ErrTooLarge
+		}
+		b.Lines, err = b.Memory.Extend(b.Lines, len(line))
+		if err == nil {
+			b.Lines = append(b.Lines, line...)
+		}
+		return err
+	})
+	b.Whole, b.Identified = nil, b.Identified || notes.Identified
+	return notes, err
+}

@@ -1,0 +1,228 @@
+package otlp
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/zeebo/xxh3"
+	logs "go.opentelemetry.io/proto/otlp/logs/v1"
+	traces "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/eventtest"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+)
+
+func emptyRequest(spans bool) (Signal, proto.Message) {
+	if spans {
+		return Signals[1], new(traces.TracesData)
+	}
+	return Signals[0], new(logs.LogsData)
+}
+
+var roomy = intake.New(nil, 1<<32, nil, nil)
+
+// compare fails unless the product's decoder and the reference agree on a request's events, or on why it is refused. It reports whether there were rows.
+func compare(t *testing.T, spans, inJSON bool, sent []byte) bool {
+	held := roomy.Reserve(ingest.Tenant{})
+	defer held.Release()
+	signal, request := emptyRequest(spans)
+	body, spelt, want := intake.Plain(signal.format, sent), protobufForm, newFlattener(held)
+	var notes event.Notes
+	var err error
+	if inJSON && len(sent) > 0 {
+		spelt = jsonForm
+		body, notes, err = signal.readJSON(bytes.Clone(sent), held)
+	}
+	wantErr := decode(bytes.Clone(sent), spelt, request, want)
+	if wantErr == nil {
+		wantErr = want.addAll(request, spelt)
+	}
+	whole := ingest.BodyOf(body.Format, body.Text)
+	lines, own, failure := eventtest.Lines(whole)
+	notes.Add(own)
+	err = cmp.Or(err, failure)
+	if (err == nil) != (wantErr == nil) || err != nil && apierr.From(err).Code != apierr.From(wantErr).Code {
+		t.Fatalf("%q: got %v, want %v", sent, err, wantErr)
+	}
+	if err == nil {
+		sameReason := want.rejected == 0 || want.firstReason == "a record was rejected because "+notes.Reason ||
+			strings.Contains(want.firstReason, "can't be read") && strings.Contains(notes.Reason, "can't be read")
+		if !bytes.Equal(lines, want.out) || notes.Rejected != want.rejected || !sameReason || notes.Identified != want.identified || (notes.Ignored != "") != (want.ignored != nil) {
+			t.Fatalf("%q gives\n%s%+v, and should give\n%s%d %q, %v, %t", sent, lines, notes, want.out, want.rejected, want.firstReason, want.ignored, want.identified)
+		}
+	}
+	if err == nil && own.Rejected == 0 && own.Ignored == "" {
+		return eventtest.WantRowsOf(t, whole, want.out)
+	}
+	if _, err := eventtest.Rows(t, whole); err == nil {
+		t.Fatalf("%q would be saved whole, in spite of %v and %+v", sent, failure, own)
+	}
+	return false
+}
+
+// requestMaker writes random messages from their descriptors. Its names and values are few, so that they meet.
+type requestMaker struct{ *rand.Rand }
+
+func (m requestMaker) text(f protoreflect.FieldDescriptor) string {
+	if f.Name() == "key" {
+		return eventtest.Pick(m.Rand, "a", "a", "b", "a.b", "", "time", "timestamp", "@timestamp", "shardlog.time", "body", "body.a", "name", "scope", "attributes.a",
+			"resource.a", "attributes.a_2", "k\xff", "k?", "é", strings.Repeat("n", 150+m.IntN(110)))
+	}
+	return eventtest.Pick(m.Rand, "", "x", "y", "fifteen letters", "sixteen letters.", "2026-03-01T10:00:00Z", "1980-01-01", "1772359200", "é\"\n\\", "\xc3", strings.Repeat("long", 40))
+}
+
+func (m requestMaker) number(f protoreflect.FieldDescriptor) uint64 {
+	switch f.Kind() {
+	case protoreflect.DoubleKind:
+		return math.Float64bits(eventtest.Pick(m.Rand, 0, 1.5, -0.001, 3, 1e-9, 1e19, 1772359200.25, math.NaN(), math.Inf(-1), m.NormFloat64()))
+	case protoreflect.EnumKind:
+		return uint64(eventtest.Pick(m.Rand, m.IntN(3), m.IntN(3), m.IntN(3), m.IntN(6), m.IntN(30)-2))
+	}
+	if m.IntN(30) == 0 {
+		return eventtest.Pick[uint64](m.Rand, math.MaxUint64, math.MaxInt64, 1<<63)
+	}
+	return eventtest.Pick[uint64](m.Rand, 0, 1, 200, 1772359200, 1772359200123, 2e17, 1772359200e9, 1772359200e9+m.Uint64N(1e10))
+}
+
+// fields visits some of a message's fields, in any order, with the number of items for each.
+func (m requestMaker) fields(d protoreflect.MessageDescriptor, depth int, visit func(f protoreflect.FieldDescriptor, items int)) {
+	order := m.Perm(d.Fields().Len())
+	if d.Oneofs().Len() > 0 {
+		order = order[:min(m.IntN(12), 1)]
+	}
+	if m.IntN(100) == 0 {
+		order = append(order, m.IntN(d.Fields().Len()))
+	}
+	for _, i := range order {
+		if f := d.Fields().Get(i); f.IsList() && depth < 10 {
+			visit(f, m.IntN(3)+max(0, 1-depth/3))
+		} else if !f.IsList() && (len(order) < 4 || m.IntN(4) > 0) {
+			visit(f, 1)
+		}
+	}
+}
+
+func (m requestMaker) protobuf(d protoreflect.MessageDescriptor, depth int) (out []byte) {
+	m.fields(d, depth, func(f protoreflect.FieldDescriptor, items int) {
+		tag := func(t protowire.Type) []byte { return protowire.AppendTag(out, f.Number(), t) }
+		for range min(items, 1+depth) {
+			switch f.Kind() {
+			case protoreflect.MessageKind:
+				out = protowire.AppendBytes(tag(protowire.BytesType), m.protobuf(f.Message(), depth+1))
+			case protoreflect.StringKind:
+				out = protowire.AppendString(tag(protowire.BytesType), m.text(f))
+			case protoreflect.BytesKind:
+				out = protowire.AppendBytes(tag(protowire.BytesType), bytes.Repeat([]byte{byte(m.IntN(3))}, map[bool]int{true: 16, false: 8}[f.Name() == "trace_id"]))
+			case protoreflect.Fixed64Kind, protoreflect.DoubleKind:
+				out = protowire.AppendFixed64(tag(protowire.Fixed64Type), m.number(f))
+			default:
+				out = protowire.AppendVarint(tag(protowire.VarintType), m.number(f))
+			}
+			if m.IntN(50) == 0 {
+				out = protowire.AppendString(protowire.AppendTag(out, 99, protowire.BytesType), "unknown")
+			}
+		}
+	})
+	return out
+}
+
+func (m requestMaker) json(d protoreflect.MessageDescriptor, depth int) string {
+	var members []string
+	m.fields(d, depth, func(f protoreflect.FieldDescriptor, items int) {
+		var values []string
+		for range min(items, 1+depth) {
+			values = append(values, m.jsonValue(f, depth))
+		}
+		text := strings.Join(values, ",")
+		if f.IsList() {
+			text = "[" + text + "]"
+		}
+		members = append(members, eventtest.Pick(m.Rand, `"`+f.JSONName()+`":`, `"`+f.JSONName()+`":`, ` "`+f.TextName()+"\"\n: ")+text)
+	})
+	if d.Name() == "KeyValue" && m.IntN(2) == 0 { // as exporters write it
+		return `{"key":` + m.jsonValue(d.Fields().Get(0), depth) + `,"value":` + m.jsonValue(d.Fields().Get(1), depth) + "}"
+	}
+	return "{" + strings.Join(members, ",") + "}"
+}
+
+func (m requestMaker) jsonValue(f protoreflect.FieldDescriptor, depth int) string {
+	if m.IntN(400) == 0 {
+		return eventtest.Pick(m.Rand, "null", "null", "{}", "[]", "true", `""`, "1.5", "-0", "1e2", `"1.50e1"`, `" 1"`, "01", "NaN", `{"unknown":[1]}`, `"error"`, `"Server"`,
+			`"SEVERITY_NUMBER_WARN2"`, "1e19", `"-9223372036854775809"`, "18446744073709551616", "1e999", `"\ud83d"`)
+	}
+	switch f.Kind() {
+	case protoreflect.MessageKind:
+		return m.json(f.Message(), depth+1)
+	case protoreflect.StringKind:
+		return strings.ReplaceAll(string(value.AppendJSON(nil, value.String(m.text(f)))), "\uFFFD", "\xff")
+	case protoreflect.BytesKind:
+		if m.IntN(20) == 0 {
+			return eventtest.Pick(m.Rand, `"AQIDBAUGBwg="`, `"AQ-_"`, `"AQI"`, `"abcd"`)
+		}
+		return eventtest.Pick(m.Rand, `"5B8EFFF798038103d269b633813fc60c"`, `"eee19b7ec3c1b174"`, `"0000000000000000"`, `""`)
+	case protoreflect.BoolKind:
+		return fmt.Sprint(m.IntN(2) == 0)
+	case protoreflect.DoubleKind:
+		return eventtest.Pick(m.Rand, "1.5", `"2.5e-7"`, `"NaN"`, `"-Infinity"`, "3", "-0.0", "12.345", fmt.Sprint(m.NormFloat64()))
+	case protoreflect.Fixed64Kind, protoreflect.Int64Kind:
+		return fmt.Sprintf(eventtest.Pick(m.Rand, "%d", `"%d"`), m.number(f))
+	}
+	return fmt.Sprintf(eventtest.Pick(m.Rand, "%d", `"%d"`), m.IntN(3))
+}
+
+func randomRequest(seed uint64, spans, inJSON bool) (sent []byte) {
+	m := requestMaker{rand.New(rand.NewPCG(seed, 0))}
+	if _, request := emptyRequest(spans); inJSON {
+		sent = []byte(m.json(request.ProtoReflect().Descriptor(), 0))
+	} else {
+		sent = m.protobuf(request.ProtoReflect().Descriptor(), 0)
+	}
+	if m.IntN(2) == 0 {
+		return eventtest.Damage(m.Rand, sent)
+	}
+	return sent
+}
+
+func TestDecoderAgreesWithReference(t *testing.T) {
+	const requests = 400
+	for _, spans := range []bool{false, true} {
+		for _, inJSON := range []bool{false, true} {
+			withRows := 0
+			for seed := range uint64(requests) {
+				if compare(t, spans, inJSON, randomRequest(seed, spans, inJSON)) {
+					withRows++
+				}
+			}
+			if withRows < requests/20 {
+				t.Errorf("only %d requests gave rows (spans: %t, JSON: %t)", withRows, spans, inJSON)
+			}
+		}
+	}
+}
+
+func FuzzDecoder(f *testing.F) {
+	f.Add(false, true, []byte(someLogs))
+	f.Add(true, true, []byte(someSpans))
+	for seed := range uint64(16) {
+		f.Add(seed&1 == 0, seed&2 == 0, randomRequest(seed, seed&1 == 0, seed&2 == 0))
+	}
+	f.Fuzz(func(t *testing.T, spans, inJSON bool, sent []byte) { compare(t, spans, inJSON, sent) })
+}
+
+func FuzzRandomRequests(f *testing.F) {
+	f.Fuzz(func(t *testing.T, spans, inJSON bool, seed []byte) {
+		compare(t, spans, inJSON, randomRequest(xxh3.Hash(seed), spans, inJSON))
+	})
+}

@@ -1,0 +1,134 @@
+package event
+
+import (
+	"unsafe"
+
+	"github.com/lanternwatch/shardlog/internal/base/intern"
+	"github.com/lanternwatch/shardlog/internal/block"
+)
+
+// Name is a dotted field name that a decoder has met. Equal names are the same Name.
+type Name struct {
+	text []byte
+	// next is the last two names that came after it. Records repeat a few layouts, so one is nearly always right.
+	next [2]*Name
+	// parent and suffix are the parts that it was first given as.
+	parent *Name
+	suffix string
+	// Mark is the decoder's own. It means something only if it equals what NewMark has given.
+	Mark uint32
+	// record is the last that took it.
+	record uint32
+
+	key keyID
+	// stage holds so many short texts that are not in field yet: see stage.go.
+	staged uint32
+	stage  *stage
+	// field is nil until it has had a value, and for a name whose values need the parser's rules.
+	field *block.Field
+}
+
+// Bytes is the name itself.
+func (n *Name) Bytes() []byte { return n.text }
+
+// names is learnt anew for each block, as the parser's keys are.
+type names struct {
+	texts intern.Table
+	// all[i] has text i. Those past the last text wait for reuse, as do the stages past len(withStages).
+	all, withStages []*Name
+	stages          []*stage
+	// last was the last to be looked up. For a new record it is start.
+	last         *Name
+	start        Name
+	record, mark uint32
+	joined       []byte
+}
+
+func (t *names) reset() {
+	for _, n := range t.all[:t.texts.Len()] {
+		*n = Name{}
+	}
+	t.texts.Reset()
+	t.withStages, t.start, t.record, t.mark = t.withStages[:0], Name{}, 0, 0
+}
+
+// nameBytes is about what a name takes besides its text.
+const nameBytes = int(unsafe.Sizeof(Name{})) + 64
+
+func (r *Records) pooledBytes() int {
+	return len(r.all)*nameBytes + r.texts.Size() + cap(r.joined) + cap(r.line) + cap(r.scratch) + cap(r.timeText)
+}
+
+// NewMark returns a number that no Name has as its Mark.
+func (r *Records) NewMark() uint32 {
+	r.mark++
+	return r.mark
+}
+
+// Taken reports whether this record has a value of that name.
+func (r *Records) Taken(n *Name) bool { return n.record == r.record }
+
+// Name returns the name key, or parent.key if there is a parent. It mends key as MendUTF8 does.
+func (r *Records) Name(parent *Name, key []byte) *Name {
+	guess := &r.last.next
+	n := guess[0]
+	if n == nil || n.suffix != string(key) || n.parent != parent {
+		n = guess[1]
+		if n == nil || n.suffix != string(key) || n.parent != parent {
+			n = r.unguessedName(parent, key)
+			guess[0], guess[1] = n, guess[0]
+		}
+	}
+	r.last = n
+	return n
+}
+
+func (r *Records) unguessedName(parent *Name, key []byte) *Name {
+	text := r.Mended(key)
+	suffixBytes := len(text)
+	if parent != nil {
+		r.joined = append(append(append(r.joined[:0], parent.text...), '.'), text...)
+		text = r.joined
+	}
+	known := r.texts.Len()
+	id := r.texts.Intern(text)
+	if int(id) == len(r.all) {
+		r.all = append(r.all, new(Name))
+	}
+	n := r.all[id]
+	if int(id) == known {
+		r.Hold(nameBytes + 2*len(text))
+		n.text, n.parent = r.texts.At(id), parent
+		suffix := n.text[len(n.text)-suffixBytes:]
+		n.suffix = unsafe.String(unsafe.SliceData(suffix), len(suffix))
+	}
+	return n
+}
+
+func (t *names) addStage(n *Name) {
+	if len(t.withStages) == maxStages {
+		return
+	}
+	if len(t.withStages) == len(t.stages) {
+		t.stages = append(t.stages, new(stage))
+	}
+	n.stage = t.stages[len(t.withStages)]
+	t.withStages = append(t.withStages, n)
+}
+
+func (n *Name) flush() {
+	if n.staged > 0 {
+		n.addStaged()
+	}
+}
+
+func (n *Name) addStaged() {
+	n.field.AddShorts(n.stage.rows[:n.staged], n.stage.shorts[:n.staged])
+	n.staged = 0
+}
+
+func (t *names) flushNames() {
+	for _, n := range t.withStages {
+		n.flush()
+	}
+}

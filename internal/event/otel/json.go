@@ -1,0 +1,191 @@
+package otel
+
+import (
+	"cmp"
+	"fmt"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/event"
+)
+
+// No exporter sends a request again after a 400. So whatever one record can hold must cost
+// that record at most, or whoever gets a value into a log line can make its neighbours vanish.
+
+// maxJSONNesting is in messages. It is more than any value takes that is within an event's levels, both
+// in the maps that become its name and in itself. What lies deeper is cut off, and the decoder rejects its record for the levels that are left.
+const maxJSONNesting = 2 * maxNesting
+
+// transcoder writes OTLP's JSON as protobuf, in one pass.
+type transcoder struct {
+	event.Scanner
+	event.Notes
+	text, out      []byte
+	messages, kept int
+}
+
+// FromJSON appends to dst the protobuf that a request in JSON stands for, which is seldom as long. It leaves out
+// the records that can't be read, and passes over unknown names, as OTLP says to. The notes tell of both.
+func FromJSON(dst, text []byte, spans bool) ([]byte, event.Notes, error) {
+	t := &transcoder{Scanner: event.NewScanner(text), text: text, out: dst}
+	defer t.Close()
+	request := logsData
+	if spans {
+		request = tracesData
+	}
+	t.members(request, 1)
+	t.End()
+	switch {
+	case t.messages > MaxMessages:
+		return nil, t.Notes, ErrTooLarge
+	case t.Failed():
+		return nil, t.Notes, apierr.New(apierr.BadRequest, "%s: %.200s", ErrMalformed.Message, t.Scanner.Reason())
+	case t.kept == 0 && t.Rejected > 0:
+		return nil, t.Notes, apierr.New(apierr.BadRequest, "%s: its first record is rejected because %s", ErrMalformed.Message, t.Notes.Reason)
+	}
+	return t.out, t.Notes, nil
+}
+
+func (t *transcoder) count() {
+	t.messages++
+	if t.messages > MaxMessages {
+		t.Fail("too many messages")
+	}
+}
+
+func (t *transcoder) members(m *message, depth int) {
+	t.count()
+	var seen uint32
+	chosen := false
+	for more := t.Open('{'); more; more = t.Next('}') {
+		f := t.field(m)
+		if f == nil {
+			t.Raw(maxJSONNesting)
+			continue
+		}
+		if seen&(1<<f.number) != 0 {
+			t.Fail("the name %q is given twice", f.JSONName())
+		}
+		seen |= 1 << f.number
+		switch {
+		case t.Null():
+		case f.exclusive && chosen:
+			t.Fail("a value has %q and another type too", f.JSONName())
+		case f.repeated:
+			for more := t.Open('['); more; more = t.Next(']') {
+				t.item(f, depth)
+			}
+		default:
+			chosen = f.exclusive
+			t.value(f, depth)
+		}
+	}
+}
+
+// field reads a name, and returns nil if it is unknown.
+func (t *transcoder) field(m *message) *field {
+	if t.Peek() == '"' && t.At+1 < len(t.text) {
+		first := t.text[t.At+1]
+		for _, f := range m.fields {
+			if f.literal[1] == first && t.Take(f.literal) {
+				return f
+			}
+		}
+	}
+	name := t.Key()
+	for _, f := range m.fields {
+		if string(name) == f.JSONName() || string(name) == f.TextName() {
+			return f
+		}
+	}
+	if t.Ignored == "" {
+		t.Ignored = fmt.Sprintf("unknown field %.100q", name)
+	}
+	return nil
+}
+
+func (t *transcoder) item(f *field, depth int) {
+	switch c := t.Peek(); {
+	case f.message == nil:
+		t.count()
+	case (f.message == logRecord || f.message == span) && (c == '{' || c == '['):
+		t.record(f, depth)
+		return
+	}
+	t.value(f, depth)
+}
+
+// record leaves out one that can't be read, provided that its end can be found.
+func (t *transcoder) record(f *field, depth int) {
+	start, written, ignored := t.At, len(t.out), t.Ignored
+	t.value(f, depth)
+	if !t.Failed() {
+		t.kept++
+	} else if end := afterBrackets(t.text, start); end > 0 && t.messages <= MaxMessages {
+		t.At, t.out, t.Ignored = end, t.out[:written], ignored
+		t.Rejected++
+		t.Notes.Reason = cmp.Or(t.Notes.Reason, "it can't be read: "+t.Scanner.Reason())
+	}
+}
+
+// afterBrackets returns the end of the object or array at start, going by its brackets and quotes alone, or else -1.
+func afterBrackets(text []byte, start int) int {
+	for i, depth := start, 0; i < len(text); i++ {
+		switch text[i] {
+		case '"':
+			for i++; i < len(text) && text[i] != '"'; i++ {
+				if text[i] == '\\' {
+					i++
+				}
+			}
+		case '{', '[':
+			depth++
+		case '}', ']':
+			depth--
+			if depth == 0 {
+				return i + 1
+			}
+		}
+	}
+	return -1
+}
+
+func (t *transcoder) tag(f *field) {
+	if tag := protowire.EncodeTag(f.number, f.wire); tag < 0x80 {
+		t.out = append(t.out, byte(tag))
+	} else {
+		t.out = protowire.AppendVarint(t.out, tag)
+	}
+}
+
+func (t *transcoder) value(f *field, depth int) {
+	if f.message == nil {
+		t.scalar(f)
+		return
+	}
+	t.tag(f)
+	t.out = append(t.out, 0)
+	start := len(t.out)
+	if depth < maxJSONNesting || t.Peek() != '{' {
+		t.members(f.message, depth+1)
+	} else if end := afterBrackets(t.text, t.At); end > 0 {
+		t.At = end
+	} else {
+		t.Fail("%s", tooDeep)
+	}
+	t.putLength(start)
+}
+
+// putLength gives a message that began at start its length, for which one byte was left.
+func (t *transcoder) putLength(start int) {
+	length := len(t.out) - start
+	if length < 0x80 {
+		t.out[start-1] = byte(length)
+		return
+	}
+	more := protowire.SizeVarint(uint64(length)) - 1
+	t.out = append(t.out, make([]byte, more)...)
+	copy(t.out[start+more:], t.out[start:])
+	protowire.AppendVarint(t.out[:start-1], uint64(length))
+}
