@@ -1,16 +1,14 @@
 package ingest
 
 import (
-	"bytes"
 	"errors"
 	"runtime"
-	"sync"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/inflate"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
@@ -51,16 +49,30 @@ func decompress(text *buffer, sent []byte, encoding Encoding) ([]byte, error) {
 	return text.data, err
 }
 
-var gzipReaders = sync.Pool{New: func() any { return new(gzip.Reader) }}
-
 func gunzip(body *buffer, packed []byte) error {
-	r, source := gzipReaders.Get().(*gzip.Reader), bytes.NewReader(packed)
-	defer gzipReaders.Put(r)
-	defer source.Reset(nil)
-	if err := r.Reset(source); err != nil {
+	const mostRoom = event.MaxBodyBytes + inflate.Slack
+	hint := inflate.SizeHint(packed) + inflate.Slack
+	// The hint is believed once much of it has come true, since the end of a file that is cut short says anything.
+	text, err := inflate.Gunzip(nil, packed, func(text []byte, n int) ([]byte, error) {
+		if len(text)+n > event.MaxBodyBytes {
+			return nil, errBodyTooLarge
+		}
+		size := max(4*len(text), usualRatio*len(packed)) + n
+		if len(text)+n <= hint && hint <= 4*size {
+			size = hint
+		}
+		body.data = text
+		err := body.grow(min(size, mostRoom))
+		return body.data, err
+	})
+	if err != nil {
 		return err
 	}
-	return body.fill(r, usualRatio*len(packed), event.MaxBodyBytes, event.MaxBodyBytes)
+	body.data = text
+	if len(text) > event.MaxBodyBytes {
+		return errBodyTooLarge
+	}
+	return nil
 }
 
 // zstdReader decodes straight into the body, which so is its only window. Its

@@ -1,0 +1,7 @@
+//go:build !amd64
+
+package inflate
+
+var hasFastLoop = false
+
+func usualSymbols(*stream, *codes) {}
