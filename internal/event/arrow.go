@@ -26,7 +26,7 @@ const (
 	reserveStep      = 256 << 10
 )
 
-// arrowWalk reads a stream row by row. Its methods that can fail return false,
+// arrowWalk reads a stream row by row, but for its plain columns. Its methods that can fail return false,
 // and set stop if the fault is not an event's.
 type arrowWalk struct {
 	*parser
@@ -102,8 +102,12 @@ func (w *arrowWalk) batch(batch *ipc.Array, columns int) {
 		w.stop = ErrTooLarge
 		return
 	}
+	rest, sound := w.plainColumns(batch)
 	for i := range batch.Len {
-		if w.Hold(valueBytes) != nil || !w.members(batch, i, 0, 1) || w.doubtful.given && !w.settleTimeMember() || !w.endEvent() {
+		if i == sound { // which finds the fault again, and says what it is
+			rest = batch
+		}
+		if w.Hold(valueBytes) != nil || !w.members(rest, i, 0, 1) || w.doubtful.given && !w.settleTimeMember() || !w.endEvent() {
 			return
 		}
 	}
@@ -140,7 +144,7 @@ func (w *arrowWalk) holdText(bytes int) bool {
 }
 
 func (w *arrowWalk) reserveMore() {
-	more := w.held - w.reserved + reserveStep
+	more := w.held - w.reserved + min(w.held, reserveStep)
 	if w.held > maxUnfoldedBytes {
 		w.stop = ErrTooLarge
 	} else {

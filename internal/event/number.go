@@ -117,6 +117,13 @@ func (p *parser) addInteger(f *block.Field, digits []byte) {
 	}
 }
 
+// PlainInteger reads a JSON number that is just digits, and within int64.
+func PlainInteger(literal []byte) (n int64, ok bool) {
+	const mostDigits = 19 // which can wrap only to a negative number
+	n, end := digitRun(literal, 0, 0)
+	return n, end == len(literal) && end > 0 && end <= mostDigits && n >= 0 && (literal[0] != '0' || end == 1)
+}
+
 // ExactFloat returns the float64 that an integer is, if there is one.
 func ExactFloat(digits string) (float64, bool) {
 	var exact [310]byte // for the largest, with its sign

@@ -86,7 +86,10 @@ func (s *Scanner) Open(bracket byte) bool {
 
 // Next follows a member, and reports whether there is another before the closing bracket.
 func (s *Scanner) Next(closer byte) bool {
-	c := s.Peek()
+	c := s.p.at(s.At)
+	if c <= ' ' {
+		c = s.peekPastSpace()
+	}
 	if c == ',' || c == closer {
 		s.At++
 	} else {
@@ -97,7 +100,9 @@ func (s *Scanner) Next(closer byte) bool {
 
 // Key reads a member's name and its colon. The text is good until the next is read.
 func (s *Scanner) Key() (text []byte) {
-	s.Peek()
+	if s.p.at(s.At) != '"' {
+		s.Peek()
+	}
 	if s.At >= 0 {
 		text, s.At = s.p.keyText(s.At)
 	}
@@ -106,7 +111,7 @@ func (s *Scanner) Key() (text []byte) {
 
 // String reads a string. The text is good until the next is read, or for as long as the data if it had no escapes.
 func (s *Scanner) String() (text []byte) {
-	if s.Peek() != '"' {
+	if s.p.at(s.At) != '"' && s.Peek() != '"' {
 		s.expected("a string")
 		return nil
 	}

@@ -149,7 +149,10 @@ func (d *jsonDecoder) entry() bool {
 // jsonTime leaves what is no time as the text that was sent. That is a bad event, and so the entry is salvaged.
 func jsonTime(sent []byte) value.Value {
 	text := bytes.Trim(sent, `"`)
-	if n, err := strconv.ParseInt(unsafe.String(unsafe.SliceData(text), len(text)), 10, 64); err == nil && n >= 0 {
+	if n, plain := event.PlainInteger(text); plain {
+		return timeOf(n)
+	}
+	if n, err := strconv.ParseInt(string(text), 10, 64); err == nil && n >= 0 {
 		return timeOf(n)
 	}
 	if nanos, err := event.ParseTime(sent); err == nil && nanos >= event.Year2000 {

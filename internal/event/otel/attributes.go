@@ -2,6 +2,7 @@ package otel
 
 import (
 	"encoding/base64"
+	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/protobuf"
 )
 
 var (
@@ -34,9 +36,22 @@ func (d *decoder) attributes(fallback string, parent *event.Name, pairs []byte, 
 	}
 	var v datum
 	for len(pairs) > 0 && d.going() {
-		var data []byte
-		data, pairs = d.nextItem(pairs, number)
-		key := d.pair(data, &v)
+		// Most pairs are just a key and a value, in under 128 bytes, and are read here without a call.
+		var key []byte
+		if end, at := smallPair(pairs, number); at+4 <= end && pairs[at] == pairValue<<3|2 && at+2+int(pairs[at+1]) == end {
+			if pairs[at+2] == stringValue<<3|2 && at+4+int(pairs[at+3]) == end {
+				v.kind, v.bytes = stringValue, pairs[at+4:end]
+				d.messages++
+			} else {
+				d.value(pairs[at+2:end], &v)
+			}
+			key, pairs = pairs[4:at], pairs[end:]
+			d.messages++
+		} else {
+			var data []byte
+			data, pairs = d.nextItem(pairs, number)
+			key = d.pair(data, &v)
+		}
 		d.spend(prefix + len(key) + 1)
 		if v.kind == 0 {
 			continue
@@ -53,10 +68,24 @@ func (d *decoder) attributes(fallback string, parent *event.Name, pairs []byte, 
 		if d.Taken(n) || n.Mark == d.reserved || prefix+len(key) == 0 {
 			n = d.rename(fallback, n)
 		}
-		if d.hasRoom() {
+		if !d.hasRoom() {
+			return
+		}
+		if v.kind == stringValue {
+			d.work += len(v.bytes)
+			d.Text(n, v.bytes)
+		} else {
 			d.add(n, &v)
 		}
 	}
+}
+
+// smallPair returns where the first pair ends, and where its key does, if it is small and begins with that. Otherwise end is zero.
+func smallPair(pairs []byte, number protowire.Number) (end, keyEnd int) {
+	if len(pairs) < 4 || binary.LittleEndian.Uint32(pairs)&0x80ff80ff != (pairKey<<3|2)<<16|uint32(number<<3|2) {
+		return 0, 0
+	}
+	return 2 + int(pairs[1]), 4 + int(pairs[3])
 }
 
 // rename puts fallback before a name. If that is taken too, it also gets a number after it.
@@ -85,6 +114,10 @@ func (d *decoder) flatten(fallback string, name *event.Name, data []byte) {
 
 // items returns those of an array or a map.
 func (d *decoder) items(kind int, data []byte) []byte {
+	if len(protobuf.SkipRun(data, listValues<<3|2)) == 0 {
+		d.messages++
+		return data
+	}
 	var parts [fieldNumbers]part
 	d.split(anyValue.inner(kind), data, parts[:])
 	return parts[listValues].bytes

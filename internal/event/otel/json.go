@@ -106,6 +106,9 @@ func (t *transcoder) field(m *message) *field {
 }
 
 func (t *transcoder) item(f *field, depth int) {
+	if f.message == keyValue && t.usualPair(f) {
+		return
+	}
 	switch c := t.Peek(); {
 	case f.message == nil:
 		t.count()
@@ -114,6 +117,35 @@ func (t *transcoder) item(f *field, depth int) {
 		return
 	}
 	t.value(f, depth)
+}
+
+// usualPair takes an attribute with a scalar value, spelt as exporters do. It reads nothing of any other.
+func (t *transcoder) usualPair(f *field) bool {
+	from, start := t.At, len(t.out)+2
+	if t.Take(`{"key":`) {
+		t.out = protowire.AppendBytes(append(t.out, byte(f.number<<3|2), 0, pairKey<<3|2), t.String())
+		t.out = append(t.out, pairValue<<3|2, 0)
+		valueStart := len(t.out)
+		switch {
+		case !t.Take(`,"value":{`):
+		case t.Take(`"stringValue":`):
+			t.out = protowire.AppendBytes(append(t.out, stringValue<<3|2), t.String())
+		case t.Take(`"intValue":`):
+			t.scalar(anyValue.byNumber[intValue])
+		case t.Take(`"doubleValue":`):
+			t.scalar(anyValue.byNumber[doubleValue])
+		case t.Take(`"boolValue":`):
+			t.scalar(anyValue.byNumber[boolValue])
+		}
+		if len(t.out) > valueStart && t.Take(`}}`) {
+			t.putLength(valueStart)
+			t.putLength(start)
+			t.messages += 2
+			return true
+		}
+	}
+	t.At, t.out = from, t.out[:start-2]
+	return false
 }
 
 // record leaves out one that can't be read, provided that its end can be found.
@@ -179,11 +211,14 @@ func (t *transcoder) value(f *field, depth int) {
 
 // putLength gives a message that began at start its length, for which one byte was left.
 func (t *transcoder) putLength(start int) {
-	length := len(t.out) - start
-	if length < 0x80 {
-		t.out[start-1] = byte(length)
-		return
+	t.out[start-1] = byte(len(t.out) - start)
+	if len(t.out)-start >= 0x80 {
+		t.putLongLength(start)
 	}
+}
+
+func (t *transcoder) putLongLength(start int) {
+	length := len(t.out) - start
 	more := protowire.SizeVarint(uint64(length)) - 1
 	t.out = append(t.out, make([]byte, more)...)
 	copy(t.out[start+more:], t.out[start:])

@@ -104,6 +104,10 @@ var notFinite = map[string]float64{"NaN": math.NaN(), "Infinity": math.Inf(1), "
 
 // number takes what may be a JSON number, which may have been in quotes.
 func (t *transcoder) number(f *field, literal []byte) {
+	if n, plain := event.PlainInteger(literal); plain && (f.kind == protoreflect.Int64Kind || f.kind == protoreflect.Fixed64Kind) {
+		t.putNumber(f, uint64(n))
+		return
+	}
 	text := unsafe.String(unsafe.SliceData(literal), len(literal))
 	digits, valid := wholeDigits(text)
 	var n uint64

@@ -82,9 +82,12 @@ func (d *decoder) split(m *message, data []byte, parts []part) (last protowire.N
 			d.Fail(ErrMalformed)
 			break
 		}
+		f := d.known(m, tag)
+		if f != nil && f.repeated && tag < 0x80 {
+			after = protobuf.SkipRun(after, byte(tag))
+		}
 		whole := rest[:len(rest)-len(after)]
 		rest = after
-		f := d.known(m, tag)
 		if f == nil {
 			d.spend(len(whole))
 			continue
@@ -145,8 +148,8 @@ func (d *decoder) check(m *message, data []byte, depth int) (messages int) {
 
 // nextItem takes the first item off a repeated field that split has found.
 func (d *decoder) nextItem(items []byte, number protowire.Number) (item, rest []byte) {
-	if n := int(items[1]); n < 0x80 && items[0] == byte(number<<3)|byte(protowire.BytesType) {
-		return items[2 : 2+n], items[2+n:]
+	if start, end := protobuf.Short(items); end <= len(items) && items[0] == byte(number<<3)|byte(protowire.BytesType) {
+		return items[start:end], items[end:]
 	}
 	for {
 		tag, _, content, rest := protobuf.Next(items)
@@ -186,12 +189,12 @@ func (d *decoder) value(data []byte, v *datum) {
 		d.messages++
 		switch data[0] {
 		case stringValue<<3 | 2, arrayValue<<3 | 2, mapValue<<3 | 2:
-			if length, n := protobuf.Varint(data[1:]); n > 0 && length == uint64(len(data)-1-n) {
-				v.kind, v.bytes = protowire.Number(data[0]>>3), data[1+n:]
+			if start, end := protobuf.Short(data); end == len(data) {
+				v.kind, v.bytes = protowire.Number(data[0]>>3), data[start:]
 				return
 			}
 		case boolValue << 3, intValue << 3:
-			if number, n := protobuf.Varint(data[1:]); 1+n == len(data) {
+			if number, n := protowire.ConsumeVarint(data[1:]); 1+n == len(data) {
 				v.kind, v.number = protowire.Number(data[0]>>3), number
 				return
 			}

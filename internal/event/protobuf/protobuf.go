@@ -1,7 +1,12 @@
-// Package protobuf splits messages into fields. It is protowire with shortcuts for tags and lengths of one byte.
+// Package protobuf splits messages into fields. It is protowire with shortcuts for short tags and lengths.
 package protobuf
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"encoding/binary"
+	"math"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
 
 // Tag is a field's number and type. No field's is zero.
 type Tag uint64
@@ -12,20 +17,40 @@ func (t Tag) Number() protowire.Number { return protowire.Number(t >> 3) }
 // Type is how the field is encoded.
 func (t Tag) Type() protowire.Type { return protowire.Type(t & 7) }
 
-// Varint returns the number that data begins with, which must not be empty, and its length, or a negative one.
-func Varint(data []byte) (uint64, int) {
-	if data[0] < 0x80 {
-		return uint64(data[0]), 1
+// Short takes data whose first byte is the tag of a field with a length. It returns where the content
+// begins and ends, if the length has one or two bytes. Otherwise, or if it is cut short, end is past len(data).
+func Short(data []byte) (start, end int) {
+	if len(data) > 1 && data[1] < 0x80 {
+		return 2, 2 + int(data[1])
 	}
-	return protowire.ConsumeVarint(data)
+	if len(data) > 2 && data[2] < 0x80 {
+		return 3, 3 + int(data[1]&0x7f) + int(data[2])<<7
+	}
+	return 0, math.MaxInt
+}
+
+// SkipRun passes over the Short fields with this tag that data begins with.
+func SkipRun(data []byte, tag byte) (rest []byte) {
+	for len(data) > 0 && data[0] == tag {
+		_, end := Short(data)
+		if end > len(data) {
+			break
+		}
+		data = data[end:]
+	}
+	return data
 }
 
 // Next reads a message's first field, whose value is a number or else content. The tag is zero if it is malformed.
 func Next(data []byte) (tag Tag, number uint64, content, rest []byte) {
-	if len(data) > 1 && data[0] < 0x80 && data[0] >= 1<<3 && Tag(data[0]).Type() == protowire.BytesType {
-		if length, n := Varint(data[1:]); n > 0 && length <= uint64(len(data)-1-n) {
-			end := 1 + n + int(length)
-			return Tag(data[0]), 0, data[1+n : end], data[end:]
+	if len(data) > 1 && data[0] < 0x80 && data[0] >= 1<<3 {
+		switch tag := Tag(data[0]); {
+		case tag.Type() == protowire.BytesType:
+			if start, end := Short(data); end <= len(data) {
+				return tag, 0, data[start:end], data[end:]
+			}
+		case tag.Type() == protowire.Fixed64Type && len(data) > 8:
+			return tag, binary.LittleEndian.Uint64(data[1:]), nil, data[9:]
 		}
 	}
 	field, kind, at := protowire.ConsumeTag(data)
@@ -49,11 +74,12 @@ func Next(data []byte) (tag Tag, number uint64, content, rest []byte) {
 	return Tag(protowire.EncodeTag(field, kind)), number, content, data[at+n:]
 }
 
-// ShortPair reads a message that is just the fields 1 and 2, each of fewer than 128 bytes, as most names and values are.
+// ShortPair reads a message that is just the fields 1 and 2, both Short, as most names and values are.
 func ShortPair(data []byte) (first, second []byte, ok bool) {
-	if len(data) > 1 && data[0] == 1<<3|2 {
-		if at := 2 + int(data[1]); at+1 < len(data) && data[at] == 2<<3|2 && data[1]|data[at+1] < 0x80 {
-			return data[2:at], data[at+2:], at+2+int(data[at+1]) == len(data)
+	if len(data) > 1 && data[0] == 1<<3|2 && data[1] < 0x80 {
+		if at := 2 + int(data[1]); at < len(data) && data[at] == 2<<3|2 {
+			start, end := Short(data[at:])
+			return data[2:at], data[at+start:], end == len(data)-at
 		}
 	}
 	return nil, nil, false
