@@ -105,14 +105,15 @@ func (t *table) cpuOf(ctx context.Context, work func() error) (map[string]float6
 	return used, err
 }
 
-// compare sends the same events each way, at the same rate. Batches recur under new keys, but never within a block.
+// compare sends the same events each way, at the same rate. The ways take turns, so that the machine's moods
+// touch all alike. Batches recur under new keys, but never within a block.
 func (t *table) compare(ctx context.Context, s shape, size int) error {
-	const valuesPerSecond, mostRequestsPerSecond = 1.2e6, 500
+	const valuesPerSecond, mostRequestsPerSecond, turns = 1.2e6, 500, 3
 	values := 5 + s.fields*s.levels + s.messageBytes/20
 	perSecond := *load * min(valuesPerSecond/float64(values*size), mostRequestsPerSecond)
-	requests := max(1, int(perSecond*duration.Seconds()))
+	requests := max(1, int(perSecond*duration.Seconds()/turns))
 	batches := slices.Collect(slices.Chunk(s.draw(*seed, size*(1+int(perSecond/3))), size))
-	var first float64
+	var cells []*cell
 	for _, w := range ways {
 		if !must(regexp.MatchString(*wayNames, w.name)) {
 			continue
@@ -126,23 +127,29 @@ func (t *table) compare(ctx context.Context, s shape, size int) error {
 		for _, batch := range batches {
 			c.bodies = append(c.bodies, w.body(batch))
 		}
-		err = c.send(ctx, 1+requests/10, perSecond) // to make the dataset, and warm up
-		var used map[string]float64
-		if err == nil {
-			used, err = t.cpuOf(ctx, func() error { return c.send(ctx, requests, perSecond) })
+		cells = append(cells, c)
+	}
+	for turn := range 1 + turns {
+		for _, c := range cells {
+			count := requests
+			if turn == 0 { // which makes the dataset, and warms up
+				count = 1 + requests/4
+			}
+			used, err := t.cpuOf(ctx, func() error { return c.send(ctx, count, perSecond) })
+			if err == nil && turn == turns {
+				err = c.checkAndDrop(ctx)
+			}
+			if err != nil {
+				return fmt.Errorf("%s, %s, %d: %w", c.way.name, s.name, size, err)
+			}
+			if turn > 0 {
+				c.ingestCPU, c.allCPU = c.ingestCPU+used["ingest"], c.allCPU+used["ingest"]+used["log"]+used["blob"]
+			}
 		}
-		if err == nil {
-			err = c.checkAndDrop(ctx)
-		}
-		if err != nil {
-			return fmt.Errorf("%s, %s, %d: %w", w.name, s.name, size, err)
-		}
-		scale := 1e6 / float64(requests*size)
-		all := scale * (used["ingest"] + used["log"] + used["blob"])
-		if first == 0 {
-			first = all
-		}
-		fmt.Printf("%-7s %5d %-16s %7d %7.2f %7.2f %6.2f\n", s.name, size, w.name, len(c.bodies[0])/size, scale*used["ingest"], all, all/first)
+	}
+	scale := 1e6 / float64(turns*requests*size)
+	for _, c := range cells {
+		fmt.Printf("%-7s %5d %-16s %7d %7.2f %7.2f %6.2f\n", s.name, size, c.way.name, len(c.bodies[0])/size, scale*c.ingestCPU, scale*c.allCPU, c.allCPU/cells[0].allCPU)
 	}
 	return nil
 }
@@ -157,7 +164,8 @@ type cell struct {
 	batches [][]record
 	bodies  [][]byte
 	// sent counts events, and matching those with the first of checkedValues.
-	sent, matching int
+	sent, matching    int
+	ingestCPU, allCPU float64
 }
 
 func (c *cell) send(ctx context.Context, requests int, perSecond float64) error {
