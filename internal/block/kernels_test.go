@@ -166,7 +166,7 @@ func TestWordFilterIsSizedByDistinctWords(t *testing.T) {
 		}
 		rows[i] = Row{int64(i), map[string]any{"body": string(text) + strings.Repeat(".", i/1000)}}
 	}
-	if got, want := mustBuild(t, rows, Small).wordPages, pagesFor(distinct); got < want*97/100 || got > want*103/100 {
+	if got, want := mustBuild(t, rows, Small).wordPages, pagesFor(distinct); got < want || got > want*11/10 {
 		t.Errorf("%d pages, want about %d", got, want)
 	}
 }

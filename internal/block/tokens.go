@@ -116,7 +116,7 @@ func (s *tokenSet) keepUnmet(text []byte, edges []uint32) []uint32 {
 	return edges[:kept]
 }
 
-// distinct estimates how many of the hashes differ, by linear counting.
+// distinct estimates how many of the hashes differ, by linear counting. It errs on the high side, as a filter should.
 func (s *tokenSet) distinct() int {
 	s.marked = resize(s.marked, 1<<bits.Len(uint(len(s.hashes)/64)))
 	clear(s.marked)
@@ -128,5 +128,6 @@ func (s *tokenSet) distinct() int {
 	for _, word := range marked {
 		unset -= bits.OnesCount64(word)
 	}
-	return min(int(math.Ceil(float64(size)*math.Log(float64(size)/float64(unset)))), len(s.hashes))
+	estimate := int(math.Ceil(float64(size) * math.Log(float64(size)/float64(unset))))
+	return min(estimate+estimate/16, len(s.hashes))
 }
