@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/socket"
 	"github.com/lanternwatch/shardlog/internal/clock"
 )
 
@@ -111,7 +112,7 @@ func (l *datingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, errors.Join(err, tcp.Close())
 		}
-		c := &datedConn{Conn: tcp, raw: raw, listener: l, since: l.drained, quiet: true}
+		c := &datedConn{Conn: socket.Wrap(tcp), tcp: tcp, raw: raw, listener: l, since: l.drained, quiet: true}
 		l.mu.Lock()
 		l.open[c], l.hasOld = struct{}{}, l.hasOld || c.since != l.current
 		l.mu.Unlock()
@@ -138,6 +139,7 @@ func isEmpty(socket syscall.Conn) (empty bool) {
 // datedConn is a TCP connection that knows whether what it reads may have waited through a stall.
 type datedConn struct {
 	net.Conn
+	tcp      *net.TCPConn
 	raw      syscall.RawConn
 	listener *datingListener
 
@@ -156,9 +158,9 @@ func (c *datedConn) Read(p []byte) (n int, err error) {
 	failure := c.raw.Read(func(fd uintptr) (done bool) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		n, err = syscall.Read(int(fd), p)
+		n, err = socket.Read(fd, p)
 		for err == syscall.EINTR {
-			n, err = syscall.Read(int(fd), p)
+			n, err = socket.Read(fd, p)
 		}
 		c.waiting = err == syscall.EAGAIN
 		c.quiet = c.quiet && c.waiting
@@ -191,7 +193,7 @@ func (c *datedConn) setQuiet(quiet bool) {
 func (c *datedConn) renewIfQuiet(current *stretch) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.since != current && c.quiet && c.waiting && isEmpty(c.Conn.(*net.TCPConn)) {
+	if c.since != current && c.quiet && c.waiting && isEmpty(c.tcp) {
 		c.since = current
 	}
 	return c.since == current
@@ -208,7 +210,7 @@ func (c *datedConn) stalledAt() *time.Time {
 	return c.since.ended.Load()
 }
 
-func (c *datedConn) CloseWrite() error { return c.Conn.(*net.TCPConn).CloseWrite() }
+func (c *datedConn) CloseWrite() error { return c.tcp.CloseWrite() }
 
 func (c *datedConn) Close() error {
 	c.listener.mu.Lock()

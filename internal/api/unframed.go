@@ -1,7 +1,6 @@
 package api
 
 import (
-	"net"
 	"net/http"
 )
 
@@ -30,7 +29,7 @@ func (c *headerConn) setMidReply(mid bool) {
 	if mid {
 		linger = 0
 	}
-	_ = c.dated.Conn.(*net.TCPConn).SetLinger(linger) // fails only if it is closed
+	_ = c.dated.tcp.SetLinger(linger) // fails only if it is closed
 }
 
 // Close leaves out TLS's goodbye in the middle of a reply, since that is an orderly end too.

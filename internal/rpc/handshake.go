@@ -12,6 +12,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/socket"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
@@ -89,6 +90,7 @@ func Dial(ctx context.Context, cfg Config, addr, service string) (*Conn, error) 
 		return nil, unreachable(addr, err)
 	}
 	limitUnsent(nc)
+	nc = socket.Wrap(nc)
 	if cfg.TLS != nil {
 		tc := cfg.TLS.Clone()
 		if tc.ServerName == "" {

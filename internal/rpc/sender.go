@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/socket"
 )
 
 const (
@@ -60,7 +62,7 @@ func (b *batch) flush(nc net.Conn) error {
 		b.iovecs = append(b.iovecs, b.copied[from:])
 	}
 	all := b.iovecs
-	_, err := b.iovecs.WriteTo(nc) // consumes the slice
+	_, err := socket.WriteBuffers(nc, &b.iovecs) // consumes the slice
 	b.iovecs = all
 	return err
 }

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/base/login"
+	"github.com/lanternwatch/shardlog/internal/base/socket"
 )
 
 const (
@@ -152,6 +153,7 @@ func (s *Server) Serve(ctx context.Context, l net.Listener) error {
 
 func (s *Server) serveConn(ctx context.Context, nc net.Conn, shookHands func()) {
 	limitUnsent(nc)
+	nc = socket.Wrap(nc)
 	if s.cfg.TLS != nil {
 		nc = tls.Server(nc, s.cfg.TLS)
 	}
