@@ -50,7 +50,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -184,7 +183,7 @@ type Node struct {
 	openHolds openHolds
 	turns     turnKeeper
 
-	statements *memo.Map[statementKey, *sql.Statement]
+	statements *memo.Map[statementKey, keptStatement]
 	plans      *memo.Map[statementKey, *relational.Kept]
 	// These are guesses, which save time and decide nothing.
 	spans       *memo.Map[shard.DatasetID, uint32]
@@ -223,7 +222,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		cpu:         sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
 		memory:      budget.NewPool(memoryBytes / 100 * workingShare),
 		outbox:      budget.NewOutbox(memoryBytes / 100 * unsentShare),
-		statements:  memo.New[statementKey, *sql.Statement](int(memoryBytes / 100 * statementShare)),
+		statements:  memo.New[statementKey, keptStatement](int(memoryBytes / 100 * statementShare)),
 		plans:       memo.New[statementKey, *relational.Kept](int(memoryBytes / 100 * planShare)),
 		spans:       memo.New[shard.DatasetID, uint32](maxGuesses),
 		waits:       memo.New[queryKind, time.Duration](maxGuesses),

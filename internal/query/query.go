@@ -64,6 +64,15 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 }
 
 func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeout time.Duration) (*Answer, error) {
+	if plan, err := n.keptPlanFor(ctx, tenant.ID, req); err != nil {
+		return nil, err
+	} else if plan != nil {
+		answer, err := n.runPlan(ctx, tenant, req, plan, nil, readTimeout)
+		if err != nil {
+			return nil, err
+		}
+		return n.unlessUnknown(ctx, tenant, req, plan.Dataset, answer, readTimeout)
+	}
 	statement, err := n.parse(ctx, tenant.ID, req.SQL)
 	if err != nil {
 		return nil, err
@@ -78,7 +87,12 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 	if err != nil {
 		return nil, err
 	}
-	if err := n.refuseUnknown(ctx, tenant, req, statement.Dataset(), answer, readTimeout); err != nil {
+	return n.unlessUnknown(ctx, tenant, req, statement.Dataset(), answer, readTimeout)
+}
+
+// unlessUnknown returns an answer, or the fault for the fields that it found unknown.
+func (n *Node) unlessUnknown(ctx context.Context, tenant Tenant, req Request, dataset string, answer *Answer, readTimeout time.Duration) (*Answer, error) {
+	if err := n.refuseUnknown(ctx, tenant, req, dataset, answer, readTimeout); err != nil {
 		answer.Release()
 		return nil, err
 	}
@@ -100,11 +114,14 @@ func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *s
 	if err != nil {
 		return nil, err
 	}
-	now := at.UnixNano()
-	plan, err := n.bind(ctx, tenant.ID, statement.Resolve(resolved), now, req.Params)
+	plan, err := n.bind(ctx, tenant.ID, statement.Resolve(resolved), at.UnixNano(), req.Params)
 	if err != nil {
 		return nil, err
 	}
+	return n.runPlan(ctx, tenant, req, plan, resolved, readTimeout)
+}
+
+func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sql.Plan, resolved map[string]string, readTimeout time.Duration) (*Answer, error) {
 	if plan.BadKey != nil && req.within == nil {
 		return nil, plan.BadKey
 	}
@@ -115,7 +132,7 @@ func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *s
 	usual, _ := n.waits.Get(kind)
 	whole := leaf.Request{
 		Op: leaf.Scan, Dataset: kind.dataset, ReadTimeout: readTimeout, Usual: usual,
-		SQL: req.SQL, Resolved: resolved, Params: req.Params, Now: now,
+		SQL: req.SQL, Resolved: resolved, Params: req.Params, Now: plan.Now,
 		MemoryBytes: cmp.Or(tenant.Limits.Get(quota.QueryMemoryBytes), n.queryMemory), NoResultCache: req.NoResultCache,
 	}
 	failed, _ := n.unpruned.Get(kind)

@@ -153,9 +153,13 @@ func (s *Statement) Bind(now int64, params ...value.Value) (plan *Plan, err erro
 		return nil, s.notPlain
 	}
 	defer catch(&err)
-	p := planner{translator: translator{statement: s, builder: builder{now: value.Time(now)}, params: params}}
-	p.meter = s.meter
+	p := planner{translator: s.translator(now)}
+	p.params = params
 	plan = p.plan()
 	plan.Deciding = s.DecidingFields()
 	return plan, nil
+}
+
+func (s *Statement) translator(now int64) translator {
+	return translator{statement: s, builder: builder{now: value.Time(now), meter: s.meter}}
 }

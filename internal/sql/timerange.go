@@ -106,17 +106,22 @@ func (b *builder) timesOfComparison(op Op, f *Expr, limit value.Value) (Range, b
 		reaches = firstTime(func(t int64) bool { return order(t) >= 0 })
 		passes = firstTime(func(t int64) bool { return order(t) > 0 })
 	}
+	return timesWhere(op, reaches, passes), true
+}
+
+// timesWhere solves "f op limit", given the first time at which a rising f is at the limit or past it, and the first past it.
+func timesWhere(op Op, reaches, passes int64) Range {
 	switch op {
 	case OpEq:
-		return Range{reaches, passes - 1}, true
+		return Range{reaches, passes - 1}
 	case OpLt:
-		return Range{math.MinInt64, reaches - 1}, true
+		return Range{math.MinInt64, reaches - 1}
 	case OpLe:
-		return Range{math.MinInt64, passes - 1}, true
+		return Range{math.MinInt64, passes - 1}
 	case OpGt:
-		return Range{passes, math.MaxInt64}, true
+		return Range{passes, math.MaxInt64}
 	}
-	return Range{reaches, math.MaxInt64}, true
+	return Range{reaches, math.MaxInt64}
 }
 
 // at evaluates a function of the time alone. Fields have no slots yet, so the time's is 0.

@@ -28,7 +28,8 @@ type translator struct {
 	// aliases are the output names that the clause being translated may use.
 	aliases map[string]*Expr
 
-	named         []string // fields met so far, with repeats
+	named         []string      // fields met so far, with repeats
+	filled        []filledBlank // likewise
 	usedAggregate bool
 	nesting       int
 }
@@ -130,6 +131,7 @@ func (t *translator) literal(n *pg.A_Const) *Expr {
 		return t.constant(value.Bool(v.Boolval.Boolval))
 	case *pg.A_Const_Sval:
 		if i, ok := t.statement.blanks[v.Sval.Sval]; ok {
+			t.filled = append(t.filled, filledBlank{i, t.statement.times[i]})
 			return t.quoted(t.statement.times[i])
 		}
 		t.folds.Times = t.folds.Times || n.Location == timeLiteralMark
