@@ -77,6 +77,13 @@ func main() {
 	command.FatalIfErrorf(err)
 }
 
+// untilInterrupted ends at SIGINT, but not at SIGTERM, which leaves a server the time to hand its work over.
+func untilInterrupted() context.Context {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	context.AfterFunc(ctx, stop)
+	return ctx
+}
+
 // readDuration takes days too, as the API does.
 func readDuration(ctx *kong.DecodeContext, target reflect.Value) error {
 	var text string

@@ -286,7 +286,7 @@ func (c *hostCommand) Run(ctx context.Context, command *kong.Context, log *slog.
 	}
 	return launch.Host(ctx, launch.HostConfig{
 		ClusterPath: c.Cluster, Host: c.Host, Restart: !c.NoRestart, NodeArgs: append(c.nodeArgs(), notifyArgs...), InsecureNetwork: c.InsecureNetwork,
-		Listen: c.Listen, Joiners: cluster.Joiners(c.Host, c.Zone, c.Join, c.Dir, c.FirstPort),
+		Handover: untilInterrupted(), Listen: c.Listen, Joiners: cluster.Joiners(c.Host, c.Zone, c.Join, c.Dir, c.FirstPort),
 	}, log)
 }
 
@@ -304,6 +304,6 @@ func (c *roleCommand) Run(ctx context.Context, command *kong.Context, log *slog.
 	return node.Run(ctx, node.Config{
 		ClusterPath: c.Cluster, Name: c.Node, Role: cluster.Role(command.Command()),
 		MemoryBytes: int64(c.Memory), ClockOffset: c.ClockOffset, InsecureNetwork: c.InsecureNetwork,
-		NotifyAllow: c.NotifyAllow, Fronts: c.Front,
+		NotifyAllow: c.NotifyAllow, Fronts: c.Front, Handover: untilInterrupted(),
 	}, log)
 }

@@ -117,7 +117,7 @@ func (d *directory) heartbeat() heartbeat {
 	if d.count == 0 {
 		signal(d.wake) // the caller has seen rules here
 	}
-	h := heartbeat{Willing: !d.standby && !d.unreadable, Unreadable: d.unreadable, CoveredAt: d.coveredAt, Unanswered: d.unanswered}
+	h := heartbeat{Willing: !d.standby && !d.unreadable && !d.evaluator.cordoned(), Unreadable: d.unreadable, CoveredAt: d.coveredAt, Unanswered: d.unanswered}
 	if !d.evaluated.IsZero() {
 		h.EvaluatedAgo = new(time.Since(d.evaluated))
 	}
@@ -153,6 +153,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		}
 		switch {
 		case i >= len(above):
+			d.standby = d.standby || h.Willing && d.evaluator.cordoned()
 		case h.Willing:
 			d.standby, d.willingAt = true, time.Now()
 		case slow && time.Since(d.willingAt) < silentAfter:

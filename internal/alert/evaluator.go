@@ -51,6 +51,8 @@ type Config struct {
 	Hurry    bool
 	// Dir is the node's folder.
 	Dir disk.Dir
+	// Cordoned, if set, reports whether the node should leave its rules to any other that is willing.
+	Cordoned func() bool
 }
 
 // Queries is the query node's ordinary entry point.
@@ -131,6 +133,22 @@ func (e *Evaluator) Run(ctx context.Context) error {
 			}
 		}
 		e.decide(ctx)
+	}
+}
+
+func (e *Evaluator) cordoned() bool { return e.cfg.Cordoned != nil && e.cfg.Cordoned() }
+
+// Leave returns once other nodes evaluate a cordoned node's rules, or have had the time to begin.
+func (e *Evaluator) Leave(ctx context.Context) {
+	evaluates := func(d *directory) bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return d.term != nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, 4*heartbeatEvery)
+	defer cancel()
+	for ctx.Err() == nil && slices.ContainsFunc(e.followed(), evaluates) {
+		time.Sleep(heartbeatEvery / 10)
 	}
 }
 

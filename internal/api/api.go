@@ -33,6 +33,10 @@ import (
 
 // Config is one node, as its HTTP port shows it.
 type Config struct {
+	// Cordon and Stalled, if set, are for the node's Condition.
+	Cordon  func() string
+	Stalled func() float64
+
 	Versions Versions
 	Cluster  *cluster.File
 	// ClusterPath is where Cluster was read from.

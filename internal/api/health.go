@@ -66,6 +66,7 @@ func (s *server) routeNode() {
 		status.Vitals = s.vitals()
 		return status, nil
 	})
+	s.handleAdmin("GET "+conditionPath, s.condition)
 	s.handleAdmin("PUT /v1/node/version", s.raiseFloor)
 	s.handleAdmin("PUT /v1/node/listed", s.listNodes)
 	s.handleAdmin("GET /v1/node/control", s.lendControl)
@@ -251,6 +252,9 @@ func (n *Nodes) exchange(ctx context.Context, method string, m cluster.Member, p
 	var reply errorReply
 	if json.Unmarshal(body, &reply) != nil {
 		reply.Error.Message = resp.Status
+	}
+	if resp.Header.Get(CordonHeader) == CordonSlow {
+		return nil, fmt.Errorf("%w: %w: %w", ErrNotReady, ErrDegraded, ErrSlow)
 	}
 	if resp.Header.Get(degradedHeader) != "" {
 		return nil, fmt.Errorf("%w: %w: %s", ErrNotReady, ErrDegraded, strings.TrimPrefix(reply.Error.Message, ErrDegraded.Error()+": "))

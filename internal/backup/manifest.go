@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -30,6 +31,8 @@ const (
 // Manifest describes one backup. It is written last, so a backup that has one is finished.
 type Manifest struct {
 	Version int `json:"version"`
+	// ClusterVersion is the latest whose formats the backup may hold. Without it, that is version.Baseline.
+	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 	// Number counts a destination's finished backups.
 	Number int `json:"number"`
 	// Run names the run's states.
@@ -140,6 +143,9 @@ func (d *Destination) Manifest(ctx context.Context, number int) (*Manifest, erro
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&m); err != nil || m.Version != formatVersion {
 		return nil, fmt.Errorf("backup %d was written in a newer format: upgrade", number)
+	}
+	if err := version.CheckRunnable(fmt.Sprint("backup ", number), m.ClusterVersion); err != nil {
+		return nil, err
 	}
 	return &m, nil
 }

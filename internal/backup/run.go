@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -137,6 +138,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if options.Rewind {
 		r.manifest.RewindTo = time.Now().UTC()
 	}
+	r.manifest.ClusterVersion = r.clusterVersion(ctx)
 	r.mayBeFinished = true
 	text, _ := json.MarshalIndent(r.manifest, "", "  ")
 	if err := to.write(ctx, manifestName(r.manifest.Number), append(text, '\n')); err != nil {
@@ -520,4 +522,12 @@ func markNeeded(needed map[string]bool, m *Manifest, blocks [][]shard.Upload) {
 			needed[blockName(logtypes.Shard(s), u.Blob)] = true
 		}
 	}
+}
+
+// clusterVersion is read last, since an upgrade may have been finalized after the control log's snapshot, and before a shard's.
+func (r *run) clusterVersion(ctx context.Context) version.Cluster {
+	if r.from.View.ClusterVersion() < version.Latest() && r.from.View.Sync(ctx) != nil {
+		return version.Latest()
+	}
+	return r.from.View.ClusterVersion()
 }

@@ -345,3 +345,6 @@ func (n *Node) finish(j job, err error) {
 	}
 	time.AfterFunc(rest, free)
 }
+
+// SetCordoned has other workers do this one's shards, or ends that.
+func (n *Node) SetCordoned(ctx context.Context, cordoned bool) { n.worker.SetCordoned(ctx, cordoned) }

@@ -70,3 +70,6 @@ func (p *Partial) merge(from agg.Input) error {
 	p.env.Charge(0)
 	return p.env.Err
 }
+
+// FormatVersion is that of encoded partial results.
+const FormatVersion = formatVersion

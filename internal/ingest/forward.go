@@ -37,6 +37,8 @@ const (
 	heardLately = 2 * time.Second
 	// codeDeclined means that the gatherer saved nothing, and never will.
 	codeDeclined = rpc.CodeUser
+	// codeCordoned means the same, and that it wants no more batches.
+	codeCordoned = rpc.CodeUser + 1
 )
 
 // SetMembers names all the ingest nodes.
@@ -126,7 +128,11 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	}
 	// The call may still be reading the body, so that must not go back to its pool.
 	b.sent.data = append(make([]byte, 0, cap(b.sent.data)), b.sent.data...)
-	if code := rpc.CodeOf(err); errors.Is(err, rpc.ErrNotSent) || code == codeDeclined {
+	code := rpc.CodeOf(err)
+	if code == codeCordoned {
+		n.shun(addr)
+	}
+	if errors.Is(err, rpc.ErrNotSent) || code == codeDeclined || code == codeCordoned {
 		return n.save(ctx, b)
 	}
 	if ctx.Err() == nil || time.Since(began) > n.cfg.Linger+slowForward { // a sender that hangs up at once proves nothing
@@ -176,7 +182,15 @@ func readHead(r *wire.Reader) *batch {
 	return b
 }
 
+// Leave returns once a cordoned node has saved the batches that others passed to it, and no more come.
+func (n *Node) Leave(ctx context.Context) { n.gathering.AwaitQuiet(ctx) }
+
 func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error) {
+	n.gathering.Begin()
+	defer n.gathering.End()
+	if n.cfg.Cordoned != nil && n.cfg.Cordoned() {
+		return rpc.Reply{}, rpc.Errorf(codeCordoned, "the gatherer is cordoned")
+	}
 	r := wire.NewReader(req)
 	b := readHead(r)
 	sent := r.Rest()

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/drain"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
@@ -38,7 +39,9 @@ const maxPlanners = 2
 
 // Config describes an ingest node.
 type Config struct {
-	Name string
+	// Cordoned, if set, reports whether the node should gather no batches for others.
+	Cordoned func() bool
+	Name     string
 	// Members are the ingest nodes, until SetMembers. Through Server and Peers they
 	// pass batches to each other. Without those, a node saves all that it gets.
 	Members []place.Node
@@ -162,6 +165,7 @@ type Node struct {
 	sequencer     sequencer
 	metrics       *metrics
 	gatherers     atomic.Pointer[place.Table]
+	gathering     drain.Calls
 	slowGatherers *outlier.Detector
 	shunned       sync.Map // from a gatherer's address to the time until which it is passed over
 	heard         sync.Map // from a gatherer's address to when it last saved a batch for this node

@@ -6,18 +6,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/node"
-	"github.com/lanternwatch/shardlog/internal/proxy"
 )
 
 // HostConfig names one host's share of a cluster.
@@ -32,6 +31,8 @@ type HostConfig struct {
 	Listen string
 	// Joiners, if any, are put in the cluster file, started, and made members.
 	Joiners []cluster.Node
+	// Handover, if set, has the host hand its work over when it is stopped, unless or until Handover has ended too.
+	Handover context.Context
 }
 
 // Init formats the folders of a host's founding nodes. It is for a new cluster
@@ -143,12 +144,14 @@ func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 	if err != nil {
 		return err
 	}
+	var handovers []func(context.Context)
 	if cfg.Listen != "" {
-		stop, err := serveFront(ctx, cfg.Listen, file, nodes, identity, log)
+		front, err := serveFront(cfg.Listen, path, file, nodes, identity, log)
 		if err != nil {
 			return err
 		}
-		defer stop()
+		defer front.close()
+		handovers = append(handovers, front.leave)
 		cfg.NodeArgs = append(cfg.NodeArgs, "--front="+cfg.Listen)
 	}
 	logDir := filepath.Join(filepath.Dir(nodes[0].Dir), LogsName)
@@ -166,6 +169,14 @@ func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 		return err
 	}
 	<-ctx.Done()
+	if cfg.Handover != nil && cfg.Handover.Err() == nil {
+		log.Info("handing this host's work over; SIGINT stops it at once")
+		var leaving sync.WaitGroup
+		for _, leave := range append(handovers, sup.leave) {
+			leaving.Go(func() { leave(cfg.Handover) })
+		}
+		leaving.Wait()
+	}
 	return nil
 }
 
@@ -179,28 +190,6 @@ func listJoiners(path string, cfg HostConfig) error {
 	}
 	_, err = cluster.ListIn(path, cfg.Joiners)
 	return err
-}
-
-// serveFront passes calls on to the file's ingest and query nodes, on any host. Its /metrics are those of own.
-func serveFront(ctx context.Context, addr string, file *cluster.File, own []cluster.Node, identity *certs.Identity, log *slog.Logger) (stop func(), err error) {
-	err = file.MayListen(addr)
-	if err != nil {
-		return nil, err
-	}
-	listener, err := net.Listen("tcp", addr)
-	if err != nil {
-		return nil, fmt.Errorf("%w: choose another address with --listen", err)
-	}
-	listener = api.NewListener(listener, identity.HTTP())
-	front := proxy.New(activeMembers(file.Nodes), activeMembers(own), identity.Peer(), log).Of(file)
-	ctx, cancel := context.WithCancel(ctx)
-	go front.Watch(ctx)
-	server := api.NewHTTPServer(front, 0, log)
-	go server.Serve(listener) // it ends with stop
-	return func() {
-		server.Close()
-		cancel()
-	}, nil
 }
 
 func activeMembers(nodes []cluster.Node) (members []cluster.Member) {

@@ -53,8 +53,16 @@ type supervisor struct {
 	log       *slog.Logger
 	// restarted is signalled when some pid has changed.
 	restarted chan struct{}
-	// stops end the nodes that use storage, and then the ones that are storage.
-	stops []func()
+	// groups are the nodes that use storage, and then the ones that are storage. They stop in that order.
+	groups []*group
+}
+
+type group struct {
+	stores bool
+	// Its nodes get SIGTERM when running ends, and SIGINT when alive does.
+	running, alive   context.Context
+	leave, interrupt context.CancelFunc
+	watchers         sync.WaitGroup
 }
 
 // supervise starts the nodes. Their output goes to files in logDir.
@@ -101,20 +109,22 @@ func supervise(nodes []cluster.Node, clusterPath, logDir string, extraArgs []str
 	return s, nil
 }
 
-func (s *supervisor) startGroup(group []*process) error {
-	ctx, cancel := context.WithCancel(context.Background())
-	var watchers sync.WaitGroup
-	s.stops = append([]func(){func() { cancel(); watchers.Wait() }}, s.stops...)
-	for _, p := range group {
-		cmd, err := p.start(ctx)
+func (s *supervisor) startGroup(processes []*process) error {
+	g := new(group)
+	g.alive, g.interrupt = context.WithCancel(context.Background())
+	g.running, g.leave = context.WithCancel(g.alive)
+	s.groups = slices.Insert(s.groups, 0, g)
+	for _, p := range processes {
+		g.stores = p.node.Role.Stores()
+		cmd, err := p.start(g.alive)
 		if err != nil {
 			return fmt.Errorf("start %s: %w", p.node.Name, err)
 		}
-		watchers.Go(func() { s.watch(ctx, p, cmd) })
+		g.watchers.Go(func() { s.watch(g, p, cmd) })
 	}
-	watchers.Go(func() {
-		for beat.Sleep(ctx, rotateEvery) {
-			for _, p := range group {
+	g.watchers.Go(func() {
+		for beat.Sleep(g.running, rotateEvery) {
+			for _, p := range processes {
 				rotateLog(p.logPath, maxLogBytes)
 			}
 		}
@@ -130,9 +140,28 @@ func (s *supervisor) starved(m cluster.Member) bool {
 
 // stop ends every node, paused ones too, and waits for them.
 func (s *supervisor) stop() {
-	for _, stop := range s.stops {
-		stop()
+	for _, g := range s.groups {
+		g.interrupt()
+		g.watchers.Wait()
 	}
+}
+
+// leave is stop, but the nodes first hand their work over to other hosts, until ctx ends.
+func (s *supervisor) leave(ctx context.Context) {
+	for _, g := range s.groups {
+		ctx, cancel := context.WithTimeout(ctx, node.LongestStop(g.stores))
+		context.AfterFunc(ctx, g.interrupt)
+		g.leave()
+		g.watchers.Wait()
+		cancel()
+	}
+}
+
+// wakeWith signals a process, even one that is paused.
+func wakeWith(p *os.Process, signal os.Signal) error {
+	err := p.Signal(signal)
+	_ = p.Signal(syscall.SIGCONT) // fails only if it has gone already
+	return err
 }
 
 // rotateLog keeps the last limit bytes of a longer log as its .old, and empties it. The node
@@ -165,11 +194,7 @@ func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 	cmd.Stdout, cmd.Stderr, cmd.Env = out, out, append(os.Environ(), shareCores(p.peers)...)
 	cmd.SysProcAttr = childAttributes()
 	cmd.WaitDelay = stopGrace
-	cmd.Cancel = func() error {
-		err := cmd.Process.Signal(syscall.SIGTERM)
-		_ = cmd.Process.Signal(syscall.SIGCONT) // fails only if it has gone already
-		return err
-	}
+	cmd.Cancel = func() error { return wakeWith(cmd.Process, os.Interrupt) }
 	if err := cmd.Start(); err != nil {
 		return nil, err
 	}
@@ -181,11 +206,17 @@ func (p *process) start(ctx context.Context) (*exec.Cmd, error) {
 }
 
 // watch acts only on a node's exit, so a paused node is left alone.
-func (s *supervisor) watch(ctx context.Context, p *process, cmd *exec.Cmd) {
-	delay := minRestartDelay
+func (s *supervisor) watch(g *group, p *process, cmd *exec.Cmd) {
+	ctx, delay := g.running, minRestartDelay
 	for {
-		began := time.Now()
+		began, process := time.Now(), cmd.Process
+		unhook := context.AfterFunc(ctx, func() {
+			if g.alive.Err() == nil {
+				_ = wakeWith(process, syscall.SIGTERM)
+			}
+		})
 		_ = cmd.Wait() // ProcessState says the same
+		unhook()
 		p.exits.Add(1)
 		if ctx.Err() != nil {
 			return
@@ -201,7 +232,7 @@ func (s *supervisor) watch(ctx context.Context, p *process, cmd *exec.Cmd) {
 			if !beat.Sleep(ctx, delay) {
 				return
 			}
-			cmd = s.tryRestart(ctx, p)
+			cmd = s.tryRestart(g.alive, p)
 		}
 		select {
 		case s.restarted <- struct{}{}:

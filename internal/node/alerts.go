@@ -56,7 +56,8 @@ func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNo
 	n.closers = append(n.closers, notifier.Close)
 	evaluator := alert.NewEvaluator(alert.Config{
 		Name: n.self.Name, Log: n.log, Layout: n.layout(), View: n.view, Peers: n.api.Alerts.Peers,
-		Server: server, Queries: queries, Notifier: notifier, Clock: n.clock, Hurry: n.file.Hurry, Dir: n.dir,
+		Server: server, Queries: queries, Notifier: notifier, Clock: n.clock, Hurry: n.file.Hurry, Dir: n.dir, Cordoned: n.cordoned,
 	}, n.logger, n.metrics)
 	n.tasks = append(n.tasks, evaluator.Run)
+	n.handovers = append(n.handovers, evaluator.Leave)
 }

@@ -15,31 +15,34 @@ import (
 type roster[M comparable] struct {
 	role    cluster.Role
 	convert func(control.Member) M
+	// draining nodes are kept too, since they have something to hand over.
+	draining bool
 }
 
 var (
 	logMembers = roster[log.Member]{cluster.Log, func(m control.Member) log.Member {
 		return log.Member{Name: m.Name, Host: m.Host, Zone: m.Zone, Addr: m.RPC, Draining: m.Status == control.Draining}
-	}}
+	}, true}
 	blobMembers = roster[blob.Member]{cluster.Blob, func(m control.Member) blob.Member {
 		return blob.Member{Name: m.Name, Host: m.Host, Zone: m.Zone, Addr: m.RPC, Draining: m.Status == control.Draining}
-	}}
-	queryMembers     = roster[place.Node]{cluster.Query, placed}
-	ingestMembers    = roster[place.Node]{cluster.Ingest, placed}
-	compactorMembers = roster[place.Node]{cluster.Compactor, placed}
-	retentionMembers = roster[place.Node]{cluster.Retention, placed}
-	compactorNames   = roster[string]{cluster.Compactor, func(m control.Member) string { return m.Name }}
+	}, true}
+	queryMembers     = roster[place.Node]{cluster.Query, placed, false}
+	ingestMembers    = roster[place.Node]{cluster.Ingest, placed, false}
+	compactorMembers = roster[place.Node]{cluster.Compactor, placed, false}
+	retentionMembers = roster[place.Node]{cluster.Retention, placed, false}
+	compactorNames   = roster[string]{cluster.Compactor, func(m control.Member) string { return m.Name }, false}
+	// queryServers is the query nodes' own list, in which one that drains serves until it has handed its shards over.
+	queryServers = roster[place.Node]{cluster.Query, placed, true}
 )
 
 func placed(m control.Member) place.Node {
 	return place.Node{Name: m.Name, Host: m.Host, Zone: m.Zone, Addr: m.RPC}
 }
 
-// pick keeps a draining node only if it has data to hand over.
 func (r roster[M]) pick(members []control.Member) []M {
 	var list []M
 	for _, m := range members {
-		if m.Role == r.role && (m.Status == control.Active || m.Status == control.Draining && r.role.Stores()) {
+		if m.Role == r.role && (m.Status == control.Active || m.Status == control.Draining && r.draining) {
 			m.RPC = m.PeerAddress()
 			list = append(list, r.convert(m))
 		}

@@ -13,6 +13,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -55,6 +56,8 @@ type Config struct {
 	Fronts []string
 	// ClockOffset moves the wall clock that the role sees, to test skew.
 	ClockOffset time.Duration
+	// Handover, if set, has the node hand its work over when it is stopped, unless or until Handover has ended too.
+	Handover context.Context
 }
 
 // node is a process while it is put together.
@@ -92,6 +95,12 @@ type node struct {
 	problems []func() error
 	watchers control.Watchers
 	closers  []func()
+	// handovers pass work on before a planned stop: see leave.go.
+	handovers []func(context.Context)
+	lameDuck  api.LameDuck
+	// warming is a query node's, and slow is as slow.go has it.
+	warming func() bool
+	slow    atomic.Bool
 	// ceiling counts an ingest node's requests, and is otherwise nil.
 	ceiling *memory.Ceiling
 }
@@ -169,7 +178,7 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 		return err
 	}
 	n.logger.Info("started", "http", n.self.HTTP, "memory_mib", n.memory>>20)
-	return n.serve(ctx, listener)
+	return n.serve(ctx, cfg.Handover, listener)
 }
 
 func load(cfg Config, logger *slog.Logger) (*node, error) {
@@ -248,7 +257,12 @@ func (n *node) openDir() (err error) {
 	return nil
 }
 
-func (n *node) ready() error { return firstError(n.checks) }
+func (n *node) ready() error {
+	if n.lameDuck.Stopping() {
+		return api.ErrStopping
+	}
+	return firstError(n.checks)
+}
 
 func (n *node) problem() error { return firstError(n.problems) }
 
@@ -262,17 +276,18 @@ func firstError(checks []func() error) error {
 }
 
 // serve stops the HTTP port before the role, so that calls under way can finish.
-func (n *node) serve(ctx context.Context, listener net.Listener) error {
+func (n *node) serve(ctx, handover context.Context, listener net.Listener) error {
 	n.api.Cluster, n.api.Role, n.api.View, n.api.Ready = n.file, n.self.Role, n.view, n.ready
 	n.api.Log = n.log
 	n.api.Problem, n.api.ClusterPath = n.problem, n.filePath
 	n.reportOtherBuilds()
 	n.api.MemoryBytes = n.memory
 	n.api.Name = n.self.Name
+	n.lameDuck.Cordon, n.api.Cordon = n.cordon, n.lameDuck.Cordoned
 	n.view.BorrowFrom(!n.self.Role.Stores(), func(ctx context.Context, after logtypes.Position) []control.Copy {
 		return n.api.Nodes.ControlCopies(ctx, n.lenders(), n.file.AdminToken, after)
 	})
-	server := api.NewHTTPServerBeside(n.ceiling, api.NewHandler(n.api, n.logger, n.metrics), n.memory, n.logger)
+	server := api.NewHTTPServerBeside(n.ceiling, n.lameDuck.Wrap(api.NewHandler(n.api, n.logger, n.metrics)), n.memory, n.logger)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -299,6 +314,12 @@ func (n *node) serve(ctx context.Context, listener net.Listener) error {
 	select {
 	case <-ctx.Done():
 	case <-running.Done():
+	}
+	if handover != nil && handover.Err() == nil && errors.Is(context.Cause(ctx), context.Canceled) {
+		leaving, cancel := context.WithCancel(running)
+		defer cancel()
+		defer context.AfterFunc(handover, cancel)()
+		n.leave(leaving, listener)
 	}
 	grace, cancel := context.WithTimeout(running, shutdownGrace)
 	defer cancel()

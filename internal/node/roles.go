@@ -5,6 +5,8 @@ import (
 	"context"
 	"net"
 	"path/filepath"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
@@ -66,7 +68,7 @@ func (n *node) beIngest() error {
 	batchBytes := n.largestBatchBytes()
 	n.ceiling = n.newCeiling()
 	cfg := ingest.Config{
-		Name: n.self.Name, Members: ingestMembers.founders(n.file),
+		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.cordoned,
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
 		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
@@ -92,6 +94,8 @@ func (n *node) beIngest() error {
 	cfg.RulesLate = lateness.RulesLate
 	role := ingest.New(cfg, n.logger, n.metrics)
 	n.add(role)
+	n.handovers = append(n.handovers, role.Leave)
+	n.watchSlowness(func(context.Context, bool) {})
 	ingestMembers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Ingest, role.SetOverrides)
 	role.SetCompactors(compactorNames.founders(n.file))
@@ -132,7 +136,7 @@ func (n *node) beQuery() error {
 	n.tasks = append(n.tasks, n.gauge.Run)
 	takeShortTurns()
 	role, err := query.New(query.Config{
-		Name: n.self.Name, Host: n.self.Host, Members: queryMembers.founders(n.file), Shards: n.file.Shards,
+		Name: n.self.Name, Host: n.self.Host, Members: queryServers.founders(n.file), Duty: query.Duty{Starting: true}, Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers,
 		Processors: coresForQueries(), MemoryBytes: n.memory - restingBytes/2, Dir: n.dir, CacheDir: cacheDir,
 		Load: new(loadMeter).Load, CoreWait: n.gauge.CoreWait, HeapExcess: n.gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
@@ -140,11 +144,12 @@ func (n *node) beQuery() error {
 	if err != nil {
 		return err
 	}
-	n.add(role)
 	n.checks = append(n.checks, n.view.Ready, n.clock.Ready)
+	n.add(role)
 	n.watchContact()
-	queryMembers.watch(n, role.SetMembers)
+	queryServers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Query, role.SetOverrides)
+	n.assignDuty(role)
 	n.reportBusy()
 	n.api.Reads = role
 	n.api.Exports = &export.Exporter{
@@ -152,6 +157,39 @@ func (n *node) beQuery() error {
 	}
 	n.evaluateAlerts(role, server, peers)
 	return n.servePostgres(role)
+}
+
+// assignDuty tells a query node when to serve its shards.
+func (n *node) assignDuty(role *query.Node) {
+	n.warming, n.handovers = role.Warming, append(n.handovers, role.Leave)
+	n.watchSlowness(func(_ context.Context, slow bool) { role.ChangeDuty(func(d *query.Duty) { d.Slow = slow }) })
+	var version atomic.Uint64
+	n.watchers.Lists = append(n.watchers.Lists, func(list control.MemberList) {
+		table, _ := n.view.Placement().Table(cluster.Query)
+		role.SetOverrides(table.Overrides()) // before it works out which shards to warm for
+		draining := slices.ContainsFunc(list.Members, func(m control.Member) bool { return m.Name == n.self.Name && m.Status == control.Draining })
+		role.ChangeDuty(func(d *query.Duty) { d.Starting, d.Draining = false, draining })
+		version.Store(uint64(list.Version))
+	})
+	n.api.Detail = func() any {
+		detail := map[string]any{"members_version": version.Load()}
+		if role.HandingOver() || role.Warming() {
+			detail["unsafe"] = "its shards' views are being built on the node that is to serve them"
+		}
+		return detail
+	}
+}
+
+// cordonWorker has a worker give its shards up while it is slow, and when it stops.
+func (n *node) cordonWorker(set func(ctx context.Context, cordoned bool)) {
+	const patience = 2 * time.Second
+	limited := func(ctx context.Context, cordoned bool) {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		set(ctx, cordoned)
+	}
+	n.handovers = append(n.handovers, func(ctx context.Context) { limited(ctx, true) })
+	n.watchSlowness(limited)
 }
 
 func (n *node) servePostgres(reads *query.Node) error {
@@ -165,7 +203,7 @@ func (n *node) servePostgres(reads *query.Node) error {
 	server := pgwire.New(pgwire.Config{
 		TLS:       n.tls.Public(),
 		HeldBytes: int(n.memory / 16),
-		Reads:     reads, Plan: reads.Plan, Authorize: api.AuthorizeReader(n.view), Unverified: reads.CountUnverified}, n.logger, n.metrics)
+		Reads:     drainedReads{reads, &n.lameDuck}, Plan: reads.Plan, Authorize: api.AuthorizeReader(n.view), Unverified: reads.CountUnverified}, n.logger, n.metrics)
 	n.tasks = append(n.tasks, func(ctx context.Context) error { return server.Serve(ctx, listener) })
 	return nil
 }
@@ -197,6 +235,7 @@ func (n *node) beCompactor() error {
 	}, n.logger, n.metrics)
 	n.add(role)
 	n.problems = append(n.problems, role.Problem)
+	n.cordonWorker(role.SetCordoned)
 	compactorMembers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Compactor, role.SetOverrides)
 	return nil
@@ -215,6 +254,7 @@ func (n *node) beRetention() error {
 	n.add(role)
 	n.problems = append(n.problems, role.Problem)
 	n.api.Warning = func() string { return cmp.Or(role.Warning(), n.timeWarning()) }
+	n.cordonWorker(role.SetCordoned)
 	retentionMembers.watch(n, role.SetMembers)
 	n.watchers.Drops = append(n.watchers.Drops, role.TenantsChanged)
 	n.balance(role)

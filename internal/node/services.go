@@ -240,6 +240,7 @@ func (n *node) beLog() error {
 		return err
 	}
 	n.add(server)
+	n.handovers = append(n.handovers, server.Leave)
 	n.problems = append(n.problems, server.Problem)
 	n.watchDisk()
 	n.carryTime(stampsAttribute, server.Reached, server.NoteReached)

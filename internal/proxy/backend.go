@@ -48,6 +48,7 @@ type backend struct {
 	health   atomic.Int32
 	inFlight atomic.Int32
 	probing  atomic.Bool
+	slow     atomic.Bool
 
 	mu sync.Mutex
 	// calls ends when the node is given up on, and is then replaced.
@@ -78,6 +79,9 @@ func (b *backend) send(t http.RoundTripper, r *http.Request) (*http.Response, er
 	if neverConnected(err) && r.Context().Err() == nil {
 		b.set(silent)
 	}
+	if err == nil && reply.Header.Get(api.CordonHeader) != "" {
+		b.set(notReady)
+	}
 	return reply, err
 }
 
@@ -88,6 +92,7 @@ func (b *backend) probe(ctx context.Context, timeout time.Duration, starved func
 	defer cancel()
 	err := b.nodes.Probe(probeCtx, b.member)
 	suspect.Stop()
+	b.slow.Store(errors.Is(err, api.ErrSlow))
 	switch {
 	case err == nil:
 		b.set(ready)

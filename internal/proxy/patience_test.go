@@ -55,7 +55,7 @@ func TestAWriteWaitsForAStarvedNodeAndNotForAPausedOne(t *testing.T) {
 	for starved, want := range map[bool]int{true: http.StatusOK, false: http.StatusServiceUnavailable} {
 		p, url := stalledFront(t, starved)
 		go func() {
-			b := p.pools[cluster.Ingest].backends[0]
+			b := p.pool(cluster.Ingest).backends[0]
 			for b.inFlight.Load() == 0 && beat.Sleep(t.Context(), time.Millisecond) {
 			}
 			b.probe(t.Context(), 10*time.Millisecond, p.starved)

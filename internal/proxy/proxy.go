@@ -12,7 +12,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -36,7 +38,8 @@ const (
 
 // Proxy is an http.Handler. Run Watch beside it.
 type Proxy struct {
-	pools     map[cluster.Role]*pool
+	pools     atomic.Pointer[map[cluster.Role]*pool]
+	nodes     *api.Nodes
 	transport *http.Transport
 	reverse   *httputil.ReverseProxy
 	held      *semaphore.Weighted
@@ -46,6 +49,9 @@ type Proxy struct {
 	starved   func(cluster.Member) bool
 	// sender marks the cluster's own notifications.
 	sender string
+	// host and stopping are set in a host's proxy.
+	host     string
+	stopping func() bool
 }
 
 // New returns a proxy to the ingest and query nodes among members. It calls
@@ -53,7 +59,7 @@ type Proxy struct {
 func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger) *Proxy {
 	nodes := api.NewNodes(config)
 	p := &Proxy{
-		pools: map[cluster.Role]*pool{cluster.Ingest: {}, cluster.Query: {}},
+		nodes: nodes,
 		held:  semaphore.NewWeighted(maxHeldBytes),
 		transport: &http.Transport{
 			DialContext:         api.TimeDials((&net.Dialer{Timeout: 2 * time.Second}).DialContext, config != nil),
@@ -66,11 +72,8 @@ func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger
 			IdleConnTimeout: api.IdleTimeout / 2,
 		},
 	}
-	for _, m := range members {
-		if pool := p.pools[m.Role]; pool != nil {
-			pool.backends = append(pool.backends, newBackend(m, nodes))
-		}
-	}
+	p.pools.Store(new(map[cluster.Role]*pool))
+	p.SetMembers(members)
 	p.scraper = &clusterMetrics{members: scraped, client: &http.Client{Transport: p.transport}, scheme: nodes.Scheme()}
 	p.WaitingFor(func(cluster.Member) bool { return false })
 	p.metrics = promhttp.HandlerFor(p.scraper, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
@@ -85,6 +88,54 @@ func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger
 		ErrorHandler: api.WriteErrorFor,
 	}
 	return p
+}
+
+// SetMembers replaces the nodes to pass calls to. Calls to it must not overlap.
+func (p *Proxy) SetMembers(members []cluster.Member) {
+	known := map[cluster.Member]*backend{}
+	for _, pool := range *p.pools.Load() {
+		for _, b := range pool.backends {
+			known[b.member] = b
+		}
+	}
+	pools := map[cluster.Role]*pool{cluster.Ingest: {}, cluster.Query: {}}
+	for _, m := range members {
+		pool, b := pools[m.Role], known[m]
+		if pool == nil {
+			continue
+		}
+		if b == nil {
+			b = newBackend(m, p.nodes)
+			if len(known) > 0 {
+				b.set(notReady) // until it has been probed
+			}
+		}
+		pool.backends = append(pool.backends, b)
+	}
+	p.pools.Store(&pools)
+}
+
+func (p *Proxy) pool(role cluster.Role) *pool { return (*p.pools.Load())[role] }
+
+// On has p fail /readyz while its own host is stopping or slow, though other hosts' nodes could answer. It returns p.
+func (p *Proxy) On(host string, stopping func() bool) *Proxy {
+	p.host, p.stopping = host, stopping
+	return p
+}
+
+func (p *Proxy) checkHost() error {
+	if p.host == "" {
+		return nil
+	}
+	if p.stopping() {
+		return api.ErrStopping
+	}
+	for _, pool := range *p.pools.Load() {
+		if slices.ContainsFunc(pool.backends, func(b *backend) bool { return b.member.Host == p.host && b.slow.Load() }) {
+			return apierr.New(apierr.Unavailable, "this host is slow, and others do its work")
+		}
+	}
+	return nil
 }
 
 // Of has p pass calls, and so tokens, only to listeners that are the cluster's nodes. It returns p.
@@ -118,6 +169,10 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if r.URL.Path == "/readyz" {
+		if err := p.checkHost(); err != nil {
+			api.WriteError(w, err)
+			return
+		}
 		// A query node answers for reads below. Writes must be possible too.
 		err := p.checkWrites(r.Context())
 		if err != nil {
@@ -128,22 +183,28 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	p.reverse.ServeHTTP(w, r)
 }
 
-// checkWrites asks the healthiest ingest node whether it is ready.
-func (p *Proxy) checkWrites(ctx context.Context) error {
-	b := p.pools[cluster.Ingest].pick(nil)
-	if b == nil {
-		return nil
-	}
+// checkWrites asks the healthiest ingest node whether it is ready, and then another, since that one may just have begun to stop.
+func (p *Proxy) checkWrites(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, abandonAfter)
 	defer cancel()
-	return b.nodes.Probe(ctx, b.member)
+	for tried := []*backend(nil); len(tried) < 2; {
+		b := p.pool(cluster.Ingest).pick(tried)
+		if b == nil {
+			break
+		}
+		tried, err = append(tried, b), b.nodes.Probe(ctx, b.member)
+		if err == nil {
+			break
+		}
+	}
+	return err
 }
 
 // Watch finds dead, paused and recovered nodes until ctx ends.
 func (p *Proxy) Watch(ctx context.Context) {
 	defer p.transport.CloseIdleConnections()
 	for round := 0; ; round++ {
-		for _, pool := range p.pools {
+		for _, pool := range *p.pools.Load() {
 			pool.probeSome(ctx, round, p.starved)
 		}
 		if !beat.Sleep(ctx, probeEvery) {
@@ -175,7 +236,7 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 	var tried []*backend
 	err := errors.New("there is none")
 	for range maxTries {
-		b := p.pools[role].pick(tried)
+		b := p.pool(role).pick(tried)
 		if b == nil {
 			break
 		}
@@ -198,7 +259,12 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 		if err == nil && (len(reply.Trailer) > 0 || role == cluster.Ingest && reply.StatusCode >= http.StatusBadRequest) {
 			err = readWhole(reply)
 		}
+		if err == nil && r.URL.Path == "/readyz" && reply.Header.Get(api.CordonHeader) != "" && len(tried) == 1 && p.pool(role).pick(tried) != nil {
+			reply.Body.Close()
+			continue
+		}
 		if err == nil {
+			reply.Header.Del(api.CordonHeader)
 			p.tokens.learn(r, reply)
 			return reply, nil
 		}

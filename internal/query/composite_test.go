@@ -78,7 +78,7 @@ func TestAStatementStartsAgainIfItsHolderDies(t *testing.T) {
 			missing = slices.DeleteFunc(missing, func(s logtypes.Shard) bool { return s == r.shard })
 		}
 	}
-	asked := oneIf(c.nodes[0].peers.Owns(shards[0]))
+	asked := oneIf(c.nodes[0].peers.IsFirst(shards[0]))
 	// The first scan reads no block. While the second reads its first, events arrive and the other node dies.
 	var once sync.Once
 	c.blobs.SetHook(func(ctx context.Context, op blobtest.Op, _ string) error {

@@ -56,8 +56,8 @@ func (c *cluster) nodesPassedOver() (count int64) {
 // forgetWarmUps ends every node's warm-up, and any suspicion of its peers.
 func (c *cluster) forgetWarmUps(members []Member) {
 	c.Helper()
-	c.eventually("all standbys have been told", func() bool {
-		return !slices.ContainsFunc(c.nodes, func(n *Node) bool { return len(n.telling.running) > 0 })
+	c.eventually("all nodes are warm, and all standbys have been told", func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.Warming() || len(n.telling.running) > 0 })
 	})
 	for _, n := range c.nodes {
 		n.peers.SetMembers(members)
@@ -98,6 +98,7 @@ func TestATenthOfTheNodesComeAndGoUnderAQueryOver8192Partitions(t *testing.T) {
 			n.SetMembers(members)
 		}
 	})
+	c.forgetWarmUps(members)
 	c.wantOneOwner(512)
 
 	for i, added := range c.nodes[nodes:] {
@@ -113,7 +114,7 @@ func TestATenthOfTheNodesComeAndGoUnderAQueryOver8192Partitions(t *testing.T) {
 	}
 
 	// One query must now use every added node. Two things could rightly keep it from that. A new node
-	// that hears of an old one serving its shards leaves them there while it warms up, so warm-ups are
+	// leaves its shards with the old ones while it warms up, so warm-ups are
 	// ended first. And a hedge or a failover may pass over a slow node, and only then is the query repeated.
 	unused := func(w *witness) bool { return w.reads.Load() == 0 }
 	for range 10 {

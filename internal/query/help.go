@@ -88,8 +88,8 @@ func (n *Node) planOf(ctx context.Context, a *assignment) (*sql.Plan, error) {
 	if a.pass != nil {
 		plan, fits = whole.For(a.pass)
 	}
-	if !fits || plan.Fingerprint != a.fingerprint {
-		return nil, errors.New("the node planned the query differently: is it another version?")
+	if !fits || plan.Fingerprint != a.fingerprint || a.query.OtherDialect {
+		return nil, errOtherDialect
 	}
 	plan.Range = a.within
 	return plan, nil

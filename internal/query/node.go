@@ -21,6 +21,7 @@ import (
 	"errors"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/base/drain"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
@@ -95,6 +97,8 @@ type Config struct {
 	Name, Host string
 	// Members are the query nodes to start from. See SetMembers.
 	Members []Member
+	// Duty is that to start with. See ChangeDuty.
+	Duty Duty
 	// Shards is the cluster's number of shards.
 	Shards int
 
@@ -155,6 +159,14 @@ type Node struct {
 	leaf     *leaf.Leaf
 	// repeating is the queries that have views here, or on the node that this one stands by for.
 	repeating *repeating
+	// restarted is set if the node had such queries before it started.
+	restarted atomic.Bool
+	duty      duty
+	// warming has a place for each dataset whose views are being built ahead of a handover.
+	warming   chan struct{}
+	maxWarmUp time.Duration
+	// reads are those for other nodes.
+	reads drain.Calls
 
 	rates    *quota.Rates
 	answered answeredTexts
@@ -233,8 +245,11 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	}
 	n.host, n.repeating = cfg.Host, newRepeating(cfg.Dir, cfg.Hurry)
 	n.locator, _ = cfg.Blobs.(blob.Locator)
+	n.warming, n.maxWarmUp = make(chan struct{}, max(n.cpu.Slots()/4, 1)), maxWarmUp
+	n.duty.Duty = cfg.Duty
+	n.duty.current, n.duty.outdate = context.WithCancel(context.Background())
 	if cfg.Hurry {
-		n.rowsPerNode = hurryRowsPerNode
+		n.rowsPerNode, n.maxWarmUp = hurryRowsPerNode, hurriedMaxWarmUp
 	}
 	n.cpu.CoreWait, n.rates = cfg.CoreWait, quota.NewRates(nil)
 	n.lateness.busy = func() bool { return cfg.Load() > hedgingLoad || cfg.CoreWait() > 1 }
@@ -275,6 +290,8 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		Scanner: n.views, Assigned: n.peers.Assigned, Hurry: cfg.Hurry,
 	}, logger)
 	n.SetMembers(cfg.Members)
+	_, cordon, _ := n.duty.read()
+	n.peers.SetCordon(cordon)
 	n.metrics = newMetrics(n, registry)
 	cfg.Server.Handle(methodRead, n.handleRead)
 	cfg.Server.Handle(methodHelp, n.handleHelp)
@@ -289,6 +306,8 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	cfg.Server.Handle(methodTurn, n.handleTurn)
 	cfg.Server.Handle(methodActivity, n.handleActivity)
 	cfg.Server.Handle(methodPing, n.handlePing)
+	cfg.Server.Handle(methodWarm, n.handleWarm)
+	cfg.Server.Handle(methodRepeating, n.handleRepeating)
 	return n, nil
 }
 
@@ -299,6 +318,7 @@ func (n *Node) Run(ctx context.Context) error {
 	keeping.Go(func() { n.keepActivity(ctx) })
 	keeping.Go(func() { n.keepRepeating(ctx) })
 	keeping.Go(func() { n.keepHolds(ctx) })
+	keeping.Go(func() { n.keepCordon(ctx) })
 	var maintaining sync.WaitGroup
 	maintaining.Go(func() { n.views.Run(ctx) })
 	n.leaf.Run(ctx)
@@ -310,21 +330,24 @@ func (n *Node) Run(ctx context.Context) error {
 	return nil
 }
 
-// Ready returns nil if the node should be sent queries, or else why not. A node
-// loads nothing before it is asked, so it is ready from the start.
+// Ready returns nil if the node should be sent queries, or else why not.
 func (n *Node) Ready() error {
 	if n.stopped.Load() {
 		return errors.New("the query node has stopped")
 	}
+	if n.Warming() {
+		return ErrWarming
+	}
 	return nil
 }
 
-// SetMembers replaces the nodes that shards are assigned to. Leave out those
-// that are draining. A node that is left out still answers.
+// SetMembers replaces the nodes that shards are assigned to. Those that are draining
+// belong among them, and say themselves when they are done. A node that is left out still answers clients.
 func (n *Node) SetMembers(members []Member) {
 	n.members.Store(&members)
 	n.peers.SetMembers(members)
 	n.views.SetNodes(len(members))
+	n.duty.change(func() { n.duty.member = slices.ContainsFunc(members, func(m Member) bool { return m.Name == n.name }) })
 }
 
 // SetOverrides names the shards that were moved between query nodes, or are being.

@@ -1,33 +1,33 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// A change to a message gets a new method name. Nodes of two versions then see
-// each other as down, and each serves the shards itself.
+// A change to one of these messages takes a new cluster version, but for the partial results in them: see leaf/dialect.go.
 const (
-	methodRead    = "query.read.11"
-	methodNumber  = "query.number.1"
-	methodShadow  = "query.shadow.1"
-	methodRelease = "query.release.1"
-	methodRenew   = "query.renew.1"
-	methodTurn    = "query.turn.1"
-	methodPing    = "query.ping.1"
+	methodRead      = "query.read.11"
+	methodNumber    = "query.number.1"
+	methodShadow    = "query.shadow.1"
+	methodRelease   = "query.release.1"
+	methodRenew     = "query.renew.1"
+	methodTurn      = "query.turn.1"
+	methodPing      = "query.ping.2"
+	methodWarm      = "query.warm.1"
+	methodRepeating = "query.repeating.1"
 )
 
 // finalCodes are the failures that end a query wherever they happen. They cross
@@ -36,6 +36,14 @@ var finalCodes = []apierr.Code{apierr.QueryTooLarge, apierr.NumericOverflow, api
 
 // codeOutOfMemory is kept apart from QueryTooLarge, since splitting the query may help.
 const codeOutOfMemory = rpc.CodeUser + 16
+
+// codeOtherDialect is leaf.ErrOtherDialect. It and those above it are no failures.
+const codeOtherDialect = rpc.CodeUser + 31
+
+var errOtherDialect = rpc.Errorf(codeOtherDialect, "%v", leaf.ErrOtherDialect)
+
+// codeHandingOver declines to stand in. A fanout.Cordon crosses the wire added to it.
+const codeHandingOver = rpc.CodeUser + 32
 
 // finalErrorOf returns the failure that another node has reported, or nil if err is nil or the node's own.
 func finalErrorOf(err error) error {
@@ -60,9 +68,15 @@ func (e *execution) call(ctx context.Context, addr string, req *leaf.Request) (n
 	if final := finalErrorOf(err); final != nil {
 		return nodeReply{}, final
 	}
+	if cordon, declined := cordonIn(err).(fanout.Cordon); declined {
+		return nodeReply{}, cordon
+	}
 	var p nodeReply
 	if err == nil {
 		p.Reply, p.encoded, err = leaf.DecodeReply(body, planFor(req, e.plan))
+	}
+	if rpc.CodeOf(err) == codeOtherDialect || errors.Is(err, leaf.ErrOtherDialect) {
+		return nodeReply{}, fanout.ErrUnsuited
 	}
 	if err != nil {
 		return nodeReply{}, fmt.Errorf("%w: %s: %v", fanout.ErrNodeFailed, addr, err)
@@ -93,6 +107,9 @@ func (n *Node) handle(ctx context.Context, body []byte, serve func(context.Conte
 	if err == nil || ctx.Err() != nil {
 		return reply, errors.Join(err, ctx.Err())
 	}
+	if rpc.CodeOf(err) >= codeOtherDialect {
+		return nil, err
+	}
 	if isOutOfMemory(err) {
 		return nil, rpc.Errorf(codeOutOfMemory, "%v", err)
 	}
@@ -117,6 +134,14 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 	text := textKeyOf(req.Dataset.Tenant, req.SQL)
 	req.Priority = max(req.Priority, n.answered.priority(text))
 	ctx = admit.WithPriority(ctx, req.Priority)
+	if err := n.declineIfCordoned(); err != nil && !n.leaf.HoldsFor(req) {
+		return nil, err
+	}
+	if req.OtherDialect && req.NeedsPartial() {
+		return nil, errOtherDialect
+	}
+	n.reads.Begin()
+	defer n.reads.End()
 	var plan *sql.Plan
 	if req.Op == leaf.Scan {
 		plan, err = n.plan(ctx, req)
@@ -151,6 +176,9 @@ func (e *execution) replyTo(ctx context.Context, req *leaf.Request) ([]byte, err
 			return nil, err
 		}
 	}
+	if reply.Partial != nil && req.OtherDialect {
+		return nil, errOtherDialect
+	}
 	if reply.Partial != nil {
 		reply.Partial.Spread = func(n int, work func(int)) { e.cpu.Spread(ctx, n, work) }
 	}
@@ -166,15 +194,10 @@ func (e *execution) replyTo(ctx context.Context, req *leaf.Request) ([]byte, err
 }
 
 func (n *Node) ping(ctx context.Context, addr string) error {
-	body, err := n.pool.Call(ctx, addr, methodPing)
-	if r := wire.NewReader(body); err == nil {
-		if age := time.Duration(r.Varint()); r.Done() == nil {
-			n.peers.NoteAge(addr, age)
-		}
-	}
-	return err
+	_, err := n.pool.Call(ctx, addr, methodPing)
+	return cordonIn(err)
 }
 
 func (n *Node) handlePing(context.Context, []byte) ([]byte, error) {
-	return wire.AppendVarint(nil, n.peers.Age()), n.Ready()
+	return nil, cmp.Or(n.declineIfCordoned(), n.Ready())
 }

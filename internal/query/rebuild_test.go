@@ -40,8 +40,7 @@ func BenchmarkRebuild(b *testing.B) {
 				return !slices.ContainsFunc(texts, func(text string) bool { return c.expect(text, answers[text]).Stats.RowsScanned > 0 })
 			}
 			rebuild := func(name string) {
-				n.views.SetNodes(2)
-				n.views.SetNodes(1)
+				n.views.DropAll()
 				c.dropCaches()
 				began, busy := time.Now(), n.views.Busy()
 				for !ask() {

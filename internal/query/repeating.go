@@ -5,12 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -31,11 +32,13 @@ const (
 	// A query stays in the file for keepRepeating, which is longer than the time between two mentions of it.
 	keepRepeating, hurriedKeepRepeating           = 5 * time.Minute, 5 * time.Second
 	saveRepeatingEvery, hurriedSaveRepeatingEvery = 15 * time.Second, time.Second
+	// A standby is told of a query again after mentionEvery.
+	mentionEvery = 4 * time.Minute
 	// Queries past these sizes are left out.
 	maxRepeatingBytes, maxTenantRepeatingBytes = 32 << 20, 1 << 20
 )
 
-// repeating is the queries that this node has lately mentioned, or been told of. It is safe for concurrent use.
+// repeating is the queries that this node has lately served from views, or been told of. It is safe for concurrent use.
 type repeating struct {
 	dir         disk.Dir // or nil
 	keep, every time.Duration
@@ -57,6 +60,9 @@ type repeatingKey struct {
 type repeatingQuery struct {
 	request []byte // a leaf.Request
 	seen    time.Time
+	// These two are neither saved nor sent. A query that has come only once is kept for a quarter of the time.
+	once      bool
+	mentioned time.Time
 }
 
 func newRepeating(dir disk.Dir, hurry bool) *repeating {
@@ -70,18 +76,44 @@ func newRepeating(dir disk.Dir, hurry bool) *repeating {
 	return r
 }
 
-// note takes in a request for at least one shard.
-func (r *repeating) note(req *leaf.Request, plan *sql.Plan, seen time.Time) {
-	if r.dir == nil {
-		return
-	}
+func keyOf(req *leaf.Request, plan *sql.Plan) repeatingKey {
 	key := repeatingKey{dataset: req.Dataset, shard: req.Shards[0], plan: plan.Fingerprint}
 	if plan.Range.Min > 0 {
 		key.minutes = (plan.Now - plan.Range.Min + value.Minute/2) / value.Minute
 	}
-	q, tenant := repeatingQuery{req.Append(nil), seen}, req.Dataset.Tenant
+	return key
+}
+
+// note takes in a request, for at least one shard, that was served elsewhere.
+func (r *repeating) note(req *leaf.Request, plan *sql.Plan, seen time.Time) {
+	key := keyOf(req, plan)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if seen.After(r.queries[key].seen) {
+		r.put(key, repeatingQuery{request: req.Append(nil), seen: seen})
+	}
+}
+
+// served takes in one that was just served here, and reports whether to mention it to its standby.
+func (r *repeating) served(req *leaf.Request, plan *sql.Plan, repeated bool, mayMention func() bool) (mention bool) {
+	key, now := keyOf(req, plan), time.Now()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	q := r.queries[key]
+	mention = repeated && now.Sub(q.mentioned) > mentionEvery && mayMention()
+	if mention {
+		q.mentioned = now
+	}
+	if mention || now.Sub(q.seen) > r.keep/10 {
+		q.request, q.seen, q.once = req.Append(nil), now, !repeated
+		r.put(key, q)
+	}
+	return mention
+}
+
+// put needs r.mu, as do the next two.
+func (r *repeating) put(key repeatingKey, q repeatingQuery) {
+	tenant := key.dataset.Tenant
 	r.remove(key)
 	size := len(q.request)
 	if r.bytes+size <= maxRepeatingBytes && r.tenantBytes[tenant]+size <= maxTenantRepeatingBytes {
@@ -90,7 +122,6 @@ func (r *repeating) note(req *leaf.Request, plan *sql.Plan, seen time.Time) {
 	}
 }
 
-// remove needs r.mu.
 func (r *repeating) remove(key repeatingKey) {
 	size, tenant := len(r.queries[key].request), key.dataset.Tenant
 	delete(r.queries, key)
@@ -101,24 +132,50 @@ func (r *repeating) remove(key repeatingKey) {
 	}
 }
 
-// encode drops the queries that have stopped coming, and returns the file's contents unless they are as last time.
-func (r *repeating) encode(now time.Time) (data []byte, changed bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
+// expire drops the queries that have stopped coming.
+func (r *repeating) expire(now time.Time) {
 	for key, q := range r.queries {
-		if now.Sub(q.seen) > r.keep {
+		if idle := now.Sub(q.seen); idle > r.keep || q.once && idle > r.keep/4 {
 			r.remove(key)
 		}
 	}
+}
+
+func (r *repeating) list(now time.Time) []repeatingQuery {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.expire(now)
+	return slices.Collect(maps.Values(r.queries))
+}
+
+// encode returns the file's contents unless they are as last time.
+func (r *repeating) encode(now time.Time) (data []byte, changed bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.expire(now)
 	if !r.unsaved {
 		return nil, false
 	}
 	r.unsaved = false
-	data = wire.AppendUvarint(data, len(r.queries))
-	for _, q := range r.queries {
-		data = wire.AppendBytes(wire.AppendVarint(data, q.seen.UnixNano()), q.request)
-	}
+	data = appendRepeating(nil, slices.Collect(maps.Values(r.queries)), time.Unix(0, 0))
 	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)), true
+}
+
+// appendRepeating counts times from origin. Between nodes that is the present, since their clocks may differ.
+func appendRepeating(dst []byte, queries []repeatingQuery, origin time.Time) []byte {
+	dst = wire.AppendUvarint(dst, len(queries))
+	for _, q := range queries {
+		dst = wire.AppendBytes(wire.AppendVarint(dst, q.seen.Sub(origin)), q.request)
+	}
+	return dst
+}
+
+func decodeRepeating(data []byte, origin time.Time) (queries []repeatingQuery, err error) {
+	in := wire.NewReader(data)
+	for range in.Count(2) {
+		queries = append(queries, repeatingQuery{seen: origin.Add(time.Duration(in.Varint())), request: in.Bytes()})
+	}
+	return queries, in.Done()
 }
 
 // save replaces the file. Calls must not overlap.
@@ -155,11 +212,7 @@ func (r *repeating) load() (queries []repeatingQuery, err error) {
 	if xxh3.Hash(body) != binary.LittleEndian.Uint64(sum) {
 		return nil, nil
 	}
-	in := wire.NewReader(body)
-	for range in.Count(2) {
-		queries = append(queries, repeatingQuery{seen: time.Unix(0, in.Varint()), request: in.Bytes()})
-	}
-	return queries, in.Done()
+	return decodeRepeating(body, time.Unix(0, 0))
 }
 
 // keepRepeating recalls the queries in the file, and then keeps it current until ctx ends.
@@ -172,12 +225,10 @@ func (n *Node) keepRepeating(ctx context.Context) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		n.logger.Warn("cannot read the repeating queries", "error", err)
 	}
-	if len(saved) > 0 {
-		n.peers.NoteRestart()
-	}
+	n.restarted.Store(len(saved) > 0)
 	for _, q := range saved {
 		// One that can't be planned is learned of again if it comes.
-		_ = guard.Run(func() error { return n.recall(ctx, q) })
+		_ = n.recall(ctx, q)
 	}
 	for beat.Sleep(ctx, r.every) {
 		err := r.save(time.Now())
@@ -188,17 +239,9 @@ func (n *Node) keepRepeating(ctx context.Context) {
 }
 
 func (n *Node) recall(ctx context.Context, q repeatingQuery) error {
-	ctx, cancel := context.WithCancel(ctx) // which returns the plan's memory
-	defer cancel()
-	req, err := leaf.DecodeRequest(q.request)
-	if err != nil || len(req.Shards) == 0 {
-		return err
+	p, err := n.adopt(ctx, q)
+	if err == nil {
+		n.views.StandBy(p.Dataset, p.Shards, p.plan, p.seen)
 	}
-	plan, err := n.plan(ctx, req)
-	if err != nil {
-		return err
-	}
-	n.repeating.note(req, plan, q.seen)
-	n.views.Recall(req.Dataset, req.Shards, plan, q.seen)
-	return nil
+	return err
 }

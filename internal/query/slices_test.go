@@ -87,8 +87,7 @@ func (h *savedHistory) awaitSlices(except ...*shard.Slice) {
 
 // loseViews leaves the node as one that has taken over: it knows the queries, and holds nothing for them.
 func (s *stage) loseViews() {
-	s.nodes[0].views.SetNodes(1)
-	s.nodes[0].views.SetNodes(2)
+	s.nodes[0].views.DropAll()
 	s.dropCaches()
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -32,14 +33,11 @@ func (n *Node) tellStandbys(served *leaf.Request, plan *sql.Plan) {
 	if !mayUseViews(served, plan) || served.Hedge || len(served.Shards) == 0 {
 		return
 	}
-	if n.peers.JustRestarted() {
-		return // A node that restarted with this one would take the mention for a sign that it should stay back.
-	}
-	anchor := n.anchorIn(served.Dataset)
-	if !n.views.ShouldMention(served.Dataset, served.Shards[0], plan, !n.peers.IsFirst(anchor(served.Shards[0]))) {
+	maintained, repeated := n.views.Maintained(served.Dataset, served.Shards[0], plan)
+	if !maintained || !n.repeating.served(served, plan, repeated, n.mayMention) {
 		return
 	}
-	n.repeating.note(served, plan, time.Now())
+	anchor := n.anchorIn(served.Dataset)
 	for _, try := range n.peers.Standbys(served.Shards, anchor) {
 		req := *served
 		req.Op, req.Shards = leaf.Mention, try.Shards
@@ -55,10 +53,21 @@ func (n *Node) standBy(ctx context.Context, req *leaf.Request) error {
 	if err != nil || len(req.Shards) == 0 {
 		return err
 	}
-	anchor := n.anchorIn(req.Dataset)(req.Shards[0])
-	n.peers.NoteStandIn(anchor)
-	n.repeating.note(req, plan, time.Now())
+	now := time.Now()
+	n.repeating.note(req, plan, now)
 	n.leaf.Follow(req.Shards)
-	n.views.Expect(req.Dataset, req.Shards, plan, n.peers.Owns(anchor))
+	switch {
+	case n.Warming(): // It must not drop what it has built.
+	case n.declineUnlessSteady() == nil && n.peers.IsFirst(n.anchorIn(req.Dataset)(req.Shards[0])):
+		n.views.Warm(req.Dataset, req.Shards, plan, now) // The sender has passed this node over only for a moment.
+	default:
+		n.views.StandBy(req.Dataset, req.Shards, plan, now)
+	}
 	return nil
+}
+
+// mayMention is false around a handover, since a mention has the standby drop its view.
+func (n *Node) mayMention() bool {
+	ago, _ := n.duty.resumption()
+	return ago > fanout.CordonLag && n.declineUnlessSteady() == nil
 }

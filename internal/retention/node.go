@@ -433,3 +433,6 @@ func (n *Node) expire(ctx context.Context, s logtypes.Shard, id shard.DatasetID)
 	}
 	return err
 }
+
+// SetCordoned has other workers do this one's shards, or ends that.
+func (n *Node) SetCordoned(ctx context.Context, cordoned bool) { n.worker.SetCordoned(ctx, cordoned) }

@@ -29,8 +29,12 @@ type Worker struct {
 	Reader *replay.Reader
 	cfg    replay.Config
 
-	mu    sync.Mutex
-	table *place.Table
+	// assigning keeps an older decision on a shard from being carried out after a newer one.
+	assigning sync.Mutex
+
+	mu       sync.Mutex
+	table    *place.Table
+	cordoned bool
 	// due has the shards that need a look, and from when.
 	due map[logtypes.Shard]time.Time
 }
@@ -49,6 +53,10 @@ func (w *Worker) SetMembers(members []Member) {
 	w.mu.Lock()
 	w.table = w.table.WithNodes(members)
 	w.mu.Unlock()
+	w.reassignAll()
+}
+
+func (w *Worker) reassignAll() {
 	for s := range logtypes.Shard(w.cfg.Layout.Shards) {
 		w.reassign(s)
 	}
@@ -68,6 +76,8 @@ func (w *Worker) SetOverrides(overrides place.Overrides) {
 }
 
 func (w *Worker) reassign(s logtypes.Shard) {
+	w.assigning.Lock()
+	defer w.assigning.Unlock()
 	if _, mine := w.ahead(s); mine {
 		w.Reader.Follow(s)
 		w.LookAgain(s, 0)
@@ -78,11 +88,11 @@ func (w *Worker) reassign(s logtypes.Shard) {
 
 func (w *Worker) ahead(s logtypes.Shard) (ahead []*place.Node, mine bool) {
 	w.mu.Lock()
-	table := w.table
+	table, cordoned := w.table, w.cordoned
 	w.mu.Unlock()
 	ranked := table.Rank(s)
 	i := slices.IndexFunc(ranked, func(n *place.Node) bool { return n.Name == w.cfg.Name })
-	if i < 0 || i >= depth {
+	if i < 0 || i >= depth || cordoned {
 		return nil, false
 	}
 	return ranked[:i], true

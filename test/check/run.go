@@ -15,34 +15,37 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/test/check/drive"
 	"github.com/lanternwatch/shardlog/test/check/history"
 	"github.com/lanternwatch/shardlog/test/check/hostile"
 	"github.com/lanternwatch/shardlog/test/check/judge"
 	"github.com/lanternwatch/shardlog/test/check/nemesis"
+	"github.com/lanternwatch/shardlog/test/harness"
 )
 
 type runCommand struct {
 	loadFlags
-	Faults    []string      `help:"Kinds of fault; all by default: ${faults}."`
-	Attacks   []string      `help:"Before the faults, have a hostile tenant make these attacks, or 'all': ${attacks}."`
-	AttackFor time.Duration `default:"20s" help:"How long each attack lasts."`
-	Hold      time.Duration `default:"4s" help:"About how long a fault lasts. A long pause lasts nine times that."`
-	Rest      time.Duration `help:"How long to leave the cluster alone before each fault, so that its caches fill."`
-	Doom      string        `help:"End with a fault beyond the failure model: ${dooms}."`
-	Nodes     []int         `default:"3,3,2,3,2,2" help:"Numbers of log, blob, ingest, query, compactor and retention nodes."`
-	Alike     bool          `help:"In a large cluster too, put a proxy on every link and run all nodes at one priority."`
-	Shards    int           `default:"12"`
-	Replicas  int           `default:"3"`
-	KeyWindow time.Duration `default:"1h" help:"It must be well above a client's longest wait, which is 45s, and any outage."`
-	Memory    string        `default:"1GiB" help:"The budget of each process. A small one keeps the caches turning over."`
-	Hurry     bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
-	TLS       bool          `help:"Have every port speak TLS."`
-	BlobStore string        `help:"An s3:// URL to use in place of blob nodes. Give --nodes none of those, and --faults only kinds that need none."`
-	BlobFiles string        `help:"With --blob-store: the folder in which the S3 server keeps objects, to be searched for what must be erased."`
-	Require   []string      `help:"Counters that must not stay at zero, as the report names them, such as query_shortcuts_total:pages. They show that a path was taken."`
-	Binary    string        `help:"The shardlog to check. By default it is built from this tree."`
-	Dir       string        `help:"Where to keep the record and the nodes' logs. By default a temporary folder, which stays only if the run fails."`
+	Faults     []string      `help:"Kinds of fault; all by default: ${faults}."`
+	Attacks    []string      `help:"Before the faults, have a hostile tenant make these attacks, or 'all': ${attacks}."`
+	AttackFor  time.Duration `default:"20s" help:"How long each attack lasts."`
+	Hold       time.Duration `default:"4s" help:"About how long a fault lasts. A long pause lasts nine times that."`
+	Rest       time.Duration `help:"How long to leave the cluster alone before each fault, so that its caches fill."`
+	Doom       string        `help:"End with a fault beyond the failure model: ${dooms}."`
+	Nodes      []int         `default:"3,3,2,3,2,2" help:"Numbers of log, blob, ingest, query, compactor and retention nodes."`
+	Alike      bool          `help:"In a large cluster too, put a proxy on every link and run all nodes at one priority."`
+	Shards     int           `default:"12"`
+	Replicas   int           `default:"3"`
+	KeyWindow  time.Duration `default:"1h" help:"It must be well above a client's longest wait, which is 45s, and any outage."`
+	Memory     string        `default:"1GiB" help:"The budget of each process. A small one keeps the caches turning over."`
+	Hurry      bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
+	TLS        bool          `help:"Have every port speak TLS."`
+	BlobStore  string        `help:"An s3:// URL to use in place of blob nodes. Give --nodes none of those, and --faults only kinds that need none."`
+	BlobFiles  string        `help:"With --blob-store: the folder in which the S3 server keeps objects, to be searched for what must be erased."`
+	Require    []string      `help:"Counters that must not stay at zero, as the report names them, such as query_shortcuts_total:pages. They show that a path was taken."`
+	Binary     string        `help:"The shardlog to check. By default it is built from this tree."`
+	NextBinary string        `help:"A build of the next cluster version, for the fault mixed-versions. By default it is linked from this tree."`
+	Dir        string        `help:"Where to keep the record and the nodes' logs. By default a temporary folder, which stays only if the run fails."`
 }
 
 const isolated = "SHARDLOG_CHECK_ISOLATED"
@@ -98,6 +101,12 @@ func (c *runCommand) Run() (err error) {
 			return fmt.Errorf("build shardlog: %w\n%s", err, out)
 		}
 	}
+	if c.NextBinary == "" && slices.Contains(c.Faults, "mixed-versions") {
+		c.NextBinary = filepath.Join(c.Dir, "shardlog-next")
+		if err := harness.Link(c.NextBinary, "next", int(version.Latest())+1); err != nil {
+			return err
+		}
+	}
 	path := filepath.Join(c.Dir, "history.jsonl")
 	fmt.Printf("seed %d, recording in %s\n", c.Seed, path)
 	record, err := history.Create(path, c.Seed, c.KeyWindow, c.Also)
@@ -112,7 +121,7 @@ func (c *runCommand) Run() (err error) {
 
 func (c *runCommand) exercise(record *history.Recorder) error {
 	cluster, err := nemesis.Start(nemesis.Config{
-		Binary: c.Binary, Dir: c.Dir, Nodes: [len(nemesis.Roles)]int(c.Nodes), Shards: c.Shards, Replicas: c.Replicas,
+		Binary: c.Binary, NextBinary: c.NextBinary, Dir: c.Dir, Nodes: [len(nemesis.Roles)]int(c.Nodes), Shards: c.Shards, Replicas: c.Replicas,
 		BlobStore: c.BlobStore, BlobFiles: c.BlobFiles, Alike: c.Alike,
 		KeyWindow: c.KeyWindow, Memory: c.Memory, Hurry: c.Hurry, TLS: c.TLS, PartitionRate: float64(c.Rate / 20), Mounts: os.Getenv(isolated) != "",
 	})

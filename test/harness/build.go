@@ -102,3 +102,15 @@ func Race() bool {
 	info, ok := debug.ReadBuildInfo()
 	return ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
+
+// Link builds shardlog as a later release would be: with that name, another latest cluster
+// version, and partial results that no other build takes.
+func Link(path, release string, latest int) error {
+	const internal = "github.com/lanternwatch/shardlog/internal"
+	flags := fmt.Sprintf("-s -X %[1]s/base/version.release=%[2]s -X %[1]s/base/version.latest=%[3]d -X %[1]s/query/leaf.accent=%[2]s", internal, release, latest)
+	out, err := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", Race()), "-ldflags", flags, "-o", path, command).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("link shardlog: %w\n%s", err, out)
+	}
+	return nil
+}

@@ -36,6 +36,10 @@ type load struct {
 	api     *client.Client
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	// calling is held, for reading, by each call.
+	calling sync.RWMutex
+	tries   *failedTries
+	pager   *pager
 
 	mu       sync.Mutex
 	begun    int
@@ -59,7 +63,9 @@ func startLoad(t *testing.T, admin *client.Client) *load {
 	for _, step := range []func() error{l.write, l.write, l.write, l.write, l.read, l.read} {
 		l.running.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				l.calling.RLock()
 				err := step()
+				l.calling.RUnlock()
 				if err != nil && t.Context().Err() == nil {
 					t.Error(err)
 					return
@@ -118,6 +124,12 @@ func (l *load) awaitProgress() {
 		}
 		return nil
 	})
+}
+
+// awaitCalls waits for the calls that are under way.
+func (l *load) awaitCalls() {
+	l.calling.Lock()
+	defer l.calling.Unlock()
 }
 
 // finish checks that every answer was exact at its positions, and had all that was acknowledged before it.

@@ -1,6 +1,6 @@
 // Package upgrade follows "Upgrade" in docs/operations.md on three hosts under load.
 //
-// Its builds are of this tree, and differ in what the linker sets: their names and cluster versions.
+// Its builds are of this tree, and differ in what the linker sets: their names, cluster versions and dialects.
 // SHARDLOG_UPGRADE_FROM names an older binary to start from, which must be able to run beside
 // this tree's. With SHARDLOG_UPGRADE_STOPS=1 it must not.
 package upgrade
@@ -17,6 +17,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
@@ -28,8 +29,6 @@ import (
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
-const module = "github.com/lanternwatch/shardlog"
-
 func must(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -40,12 +39,7 @@ func must(t *testing.T, err error) {
 // link builds shardlog with a release's name and its latest cluster version.
 func link(t *testing.T, release string, latest version.Cluster) string {
 	path := filepath.Join(t.TempDir(), "shardlog")
-	flags := []string{"-s", "-X", module + "/internal/base/version.release=" + release, "-X", fmt.Sprint(module, "/internal/base/version.latest=", latest)}
-	out, err := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", harness.Race()),
-		"-ldflags", strings.Join(flags, " "), "-o", path, module+"/cmd/shardlog").CombinedOutput()
-	if err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	must(t, harness.Link(path, release, int(latest)))
 	return path
 }
 
@@ -57,6 +51,8 @@ type fleet struct {
 	stops map[string]func()
 	file  *cluster.File
 	admin *client.Client
+	// steps counts the hosts that have been rolled.
+	steps int
 }
 
 func (f *fleet) path() string { return filepath.Join(f.dir, "cluster.json") }
@@ -72,7 +68,8 @@ func found(t *testing.T, binary string) *fleet {
 			t.Fatalf("%v: %v\n%s", args, err, out)
 		}
 	}
-	run("plan", "--dir", f.dir, "--hurry", "--shards", "8", "--ingest", "3", "--query", "3", "--hosts", strings.Join(f.hosts, ","))
+	run("plan", "--dir", f.dir, "--hurry", "--shards", "8", "--ingest", "3", "--query", "3", "--compactor", "3", "--retention", "3",
+		"--notify-allow", "127.0.0.1", "--hosts", strings.Join(f.hosts, ","))
 	for _, host := range f.hosts {
 		run("init", "--host", host)
 	}
@@ -80,12 +77,18 @@ func found(t *testing.T, binary string) *fleet {
 	var err error
 	f.file, err = cluster.Load(f.path())
 	must(t, err)
-	f.admin, err = client.New(client.Config{
-		URLs: f.file.URLsOf(cluster.Ingest), QueryURLs: f.file.URLsOf(cluster.Query), Token: f.file.AdminToken, RetryFor: 2 * harness.Patience,
-	})
-	must(t, err)
+	f.admin = f.connect(nil)
 	f.awaitWhole()
 	return f
+}
+
+func (f *fleet) connect(through *http.Client) *client.Client {
+	admin, err := client.New(client.Config{
+		URLs: f.file.URLsOf(cluster.Ingest), QueryURLs: f.file.URLsOf(cluster.Query), Token: f.file.AdminToken, RetryFor: 2 * harness.Patience,
+		HTTPClient: through,
+	})
+	must(f.t, err)
+	return admin
 }
 
 func (f *fleet) start(binary string, hosts ...string) {
@@ -107,7 +110,7 @@ func (f *fleet) awaitWhole() {
 		status, err := f.admin.Status(f.t.Context())
 		for _, n := range status.Nodes {
 			short := n.Detail["short_of_copies"]
-			if !n.Ready || short != nil && fmt.Sprint(short) != "0" {
+			if !n.Ready || n.Unsafe != "" || short != nil && fmt.Sprint(short) != "0" {
 				return fmt.Errorf("%+v", n)
 			}
 		}
@@ -138,16 +141,49 @@ func (f *fleet) awaitNodes(host, path, want string) {
 	}
 }
 
-// roll upgrades one host at a time, and has the load go on at each step.
+// roll upgrades one host at a time, during which no try may fail. After each it kills a node.
 func (f *fleet) roll(l *load, binary string, latest version.Cluster, hosts ...string) {
 	for _, host := range hosts {
-		f.stops[host]()
+		l.tries.take()
+		f.step(l, binary, latest, host, func() {})
+		if failed := l.tries.take(); len(failed) > 0 {
+			f.t.Errorf("while %s was upgraded, these tries failed: %q", host, failed)
+		}
+		f.killBeside(host)
 		l.awaitProgress()
-		f.start(binary, host)
-		f.awaitNodes(host, "/v1/node", fmt.Sprintf(`"latest":%d,`, latest))
 		f.awaitWhole()
-		l.awaitProgress()
+		l.awaitCalls()
 	}
+}
+
+// rollAmidKills kills a query node as each host begins to hand over, and a node of another host as it comes back.
+func (f *fleet) rollAmidKills(l *load, binary string, latest version.Cluster) {
+	for _, host := range f.hosts {
+		f.kill(f.hosts[f.steps%2], cluster.Query)
+		f.step(l, binary, latest, host, func() { f.killBeside(host) })
+	}
+}
+
+// killBeside kills a node on the next host, of each role in turn.
+func (f *fleet) killBeside(host string) {
+	roles := []cluster.Role{cluster.Query, cluster.Compactor, cluster.Retention, cluster.Log, cluster.Blob, cluster.Ingest}
+	f.kill(f.hosts[(slices.Index(f.hosts, host)+1)%len(f.hosts)], roles[f.steps%len(roles)])
+	f.steps++
+}
+
+// step restarts a host on a build, and has the load and the rule go on while it is away and once it is back.
+func (f *fleet) step(l *load, binary string, latest version.Cluster, host string, starting func()) {
+	fired := l.pager.beat()
+	f.stops[host]()
+	l.awaitProgress()
+	fired()
+	f.start(binary, host)
+	starting()
+	fired = l.pager.beat()
+	f.awaitNodes(host, "/v1/node", fmt.Sprintf(`"latest":%d,`, latest))
+	f.awaitWhole()
+	l.awaitProgress()
+	fired()
 }
 
 // stopAndUpgrade is for builds that can't work together. It first tries one host, as a careless operator would.
@@ -171,7 +207,9 @@ func TestUpgradesUnderLoad(t *testing.T) {
 	earlier := os.Getenv("SHARDLOG_UPGRADE_FROM")
 
 	f := found(t, cmp.Or(earlier, first))
-	l := startLoad(t, f.admin)
+	tries := new(failedTries)
+	l := startLoad(t, f.connect(&http.Client{Transport: tries}))
+	l.tries, l.pager = tries, startPager(l)
 	l.awaitProgress()
 	if os.Getenv("SHARDLOG_UPGRADE_STOPS") != "" {
 		f.stopAndUpgrade(l, first)
@@ -183,9 +221,14 @@ func TestUpgradesUnderLoad(t *testing.T) {
 	if _, err := f.admin.FinalizeUpgrade(t.Context()); !strings.Contains(fmt.Sprint(err), "still run an older build") {
 		t.Fatalf("finalizing with one host upgraded: %v", err)
 	}
-	f.roll(l, first, version.Latest(), f.hosts[0])
-	f.roll(l, second, version.Latest()+1, f.hosts...)
-	f.finalize(second, version.Latest(), version.Latest()+1)
+	f.roll(l, second, version.Latest()+1, f.hosts[1:]...)
+	f.rollAmidKills(l, first, version.Latest())
+	f.rollAmidKills(l, second, version.Latest()+1)
+	f.wantVersion(version.Latest())
+	f.kill(f.hosts[1], cluster.Log)
+	harness.Eventually(t, "the upgrade is finalized", func() error { return f.finalize(second) })
+	f.wantVersion(version.Latest() + 1)
+	f.awaitWhole()
 
 	f.stops[f.hosts[0]]()
 	f.wantNoStart(first, "host", "--host", f.hosts[0])
@@ -194,24 +237,25 @@ func TestUpgradesUnderLoad(t *testing.T) {
 	f.awaitWhole()
 
 	f.stopAndUpgrade(l, third)
-	f.finalize(third, version.Latest()+2, version.Latest()+3)
+	f.wantVersion(version.Latest() + 2)
+	must(t, f.finalize(third))
+	f.wantVersion(version.Latest() + 3)
 	f.awaitNodes(f.hosts[0], "/metrics", `version="v2.0.0"`)
 	l.finish()
 }
 
-func (f *fleet) finalize(binary string, from, to version.Cluster) {
+func (f *fleet) wantVersion(active version.Cluster) {
 	f.t.Helper()
-	want := func(active version.Cluster) {
-		f.t.Helper()
-		if status, err := f.admin.Status(f.t.Context()); err != nil || status.ClusterVersion != int(active) {
-			f.t.Fatalf("the cluster is at version %d, want %d: %v", status.ClusterVersion, active, err)
-		}
+	if status, err := f.admin.Status(f.t.Context()); err != nil || status.ClusterVersion != int(active) {
+		f.t.Fatalf("the cluster is at version %d, want %d: %v", status.ClusterVersion, active, err)
 	}
-	want(from)
+}
+
+func (f *fleet) finalize(binary string) error {
 	if out, err := exec.Command(binary, "upgrade", "finalize", "--cluster", f.path()).CombinedOutput(); err != nil {
-		f.t.Fatalf("%v\n%s", err, out)
+		return fmt.Errorf("%w\n%s", err, out)
 	}
-	want(to)
+	return nil
 }
 
 func (f *fleet) wantNoStart(binary string, args ...string) {

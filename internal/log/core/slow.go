@@ -26,7 +26,8 @@ const DelayInterval = 500 * time.Millisecond
 type slowness struct {
 	reports int // slow ones in a row
 	// until is when it takes logs back. Giving them up may be just what made it faster, so that is not at once.
-	until Ticks
+	until   Ticks
+	leaving bool
 }
 
 // ReportDelay tells the node how long its work has lately waited for a processor and for the disk.
@@ -47,12 +48,28 @@ func (n *Node) ReportDelay(delay time.Duration) {
 		n.cfg.Logger.Warn("this node is much slower than its peers, so they will order its logs", "delay", delay)
 		n.checkHealth()
 	}
-	// A starved node misses ticks, so its sweep would take too long to come round.
+	n.shedLogs() // A starved node misses ticks, so its sweep would take too long to come round.
+}
+
+// Leave is for a node that is about to stop. It acts as a slow one does from now on, and
+// returns how many logs it still orders that another node could. Call it until that is zero.
+func (n *Node) Leave() (left int) {
+	n.slowness.leaving = true
+	n.checkHealth()
+	return n.shedLogs()
+}
+
+func (n *Node) shedLogs() (left int) {
 	n.each(func(r *replica) {
-		if r.seq != nil {
-			r.seq.rebalance()
+		if r.seq == nil {
+			return
 		}
+		if r.latest.voters.count(func(p *peer) bool { return p.alive && p.health == 0 }) > 0 {
+			left++
+		}
+		r.seq.rebalance()
 	})
+	return left
 }
 
 // shortestRoundTrip is long only if all of this node's links are, and then the cause is at this end.

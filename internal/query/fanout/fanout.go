@@ -47,8 +47,11 @@ type Try struct {
 }
 
 // ErrNodeFailed, wrapped in an error from Ask, means that another node may do
-// better. Any other error ends the query.
+// better, as does a Cordon. Any other error ends the query.
 var ErrNodeFailed = errors.New("query node failed")
+
+// ErrUnsuited from Ask also has another node asked, but says nothing about this one's other tries.
+var ErrUnsuited = errors.New("the query node cannot serve this request")
 
 // Query is what to gather.
 type Query[R any] struct {
@@ -83,7 +86,7 @@ func (r *Result[R]) Add(other Result[R]) {
 
 // Gather asks for the shards, which must be distinct.
 func Gather[R any](ctx context.Context, peers *Peers, q Query[R], shards []logtypes.Shard) (Result[R], error) {
-	g := &gather[R]{Query: q, peers: peers, table: peers.table.Load()}
+	g := &gather[R]{Query: q, peers: peers, table: peers.ranking()}
 	tries, _ := g.assign(shards, history{})
 	if len(tries) > 1 && q.Root {
 		tries = []Try{{Node: tries[0].Node, Shards: shards, Relay: true, Root: true, ReadTimeout: q.ReadTimeout}}
@@ -97,8 +100,6 @@ type gather[R any] struct {
 	Query[R]
 	peers *Peers
 	table *place.Table
-	// coldToo lets nodes that have just started be chosen like any other.
-	coldToo bool
 }
 
 // history is what was tried for a set of shards.
@@ -147,24 +148,19 @@ func (g *gather[R]) assign(shards []logtypes.Shard, past history) (tries []Try, 
 
 // choose never returns nil for an empty history.
 func (g *gather[R]) choose(s logtypes.Shard, past history) *place.Node {
-	usable := func(n *place.Node) bool { return !slices.Contains(past.nodes, n.Name) && !g.peers.suspect(n) }
-	if holder := g.Holders[s]; holder != nil && usable(holder) {
+	untried := func(n *place.Node) bool { return !slices.Contains(past.nodes, n.Name) }
+	if holder := g.Holders[s]; holder != nil && untried(holder) && !g.peers.ailing(holder) {
 		return holder
 	}
 	if g.Anchor != nil {
 		s = g.Anchor(s)
 	}
-	ranked := g.table.Rank(s)
-	for i, n := range ranked {
-		if !usable(n) {
-			continue
+	for _, n := range g.table.Rank(s) {
+		if untried(n) && !g.peers.suspect(n) {
+			return n
 		}
-		if i == 0 && len(ranked) > 1 && !g.coldToo && g.peers.cold(n) && !g.peers.cold(ranked[1]) && usable(ranked[1]) {
-			return ranked[1]
-		}
-		return n
 	}
-	if self := &g.peers.self; !slices.Contains(past.nodes, self.Name) {
+	if self := &g.peers.self; untried(self) {
 		return self
 	}
 	return nil
@@ -184,6 +180,7 @@ func (g *gather[R]) bundle(tries []Try) (relays []Try) {
 
 // elsewhere gathers shards from nodes that have not been tried for them.
 func (g *gather[R]) elsewhere(ctx context.Context, shards []logtypes.Shard, past history) (Result[R], error) {
+	g = &gather[R]{Query: g.Query, peers: g.peers, table: g.peers.ranking()} // A node may have said that it is Out.
 	tries, hopeless := g.assign(shards, past)
 	result, err := g.all(ctx, tries, past)
 	result.Missing = append(result.Missing, hopeless...)

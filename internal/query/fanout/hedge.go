@@ -115,11 +115,14 @@ func (r *hedgedTry[R]) afterFirst(ctx context.Context, first outcome[R], second 
 	if ctx.Err() != nil {
 		return outcome[R]{err: context.Cause(ctx)}
 	}
-	nodeFailed := errors.Is(first.err, ErrNodeFailed)
-	if first.complete() || first.err != nil && !nodeFailed {
+	_, cordoned := errors.AsType[Cordon](first.err)
+	noReply := cordoned || errors.Is(first.err, ErrUnsuited) || errors.Is(first.err, ErrNodeFailed)
+	if first.complete() || first.err != nil && !noReply {
 		return first
 	}
-	if nodeFailed {
+	if cordoned {
+		r.peers.Heard(r.try.Node, first.err)
+	} else if errors.Is(first.err, ErrNodeFailed) {
 		r.peers.failed(r.try.Node)
 	}
 	if r.second != nil {
@@ -127,12 +130,12 @@ func (r *hedgedTry[R]) afterFirst(ctx context.Context, first outcome[R], second 
 			o := <-r.second
 			second = &o
 		}
-		if nodeFailed || second.err == nil && len(second.Missing) < len(first.Missing) {
+		if noReply || second.err == nil && len(second.Missing) < len(first.Missing) {
 			return *second
 		}
 		return first
 	}
-	if nodeFailed {
+	if noReply {
 		result, err := r.elsewhere(ctx, r.try.Shards, r.past)
 		return outcome[R]{result, err}
 	}

@@ -60,18 +60,17 @@ type Peers struct {
 	CoreWait func() float64
 
 	self  place.Node
-	born  time.Time
 	ping  func(ctx context.Context, addr string) error
 	table atomic.Pointer[place.Table]
-	// restarted is set if this node had views before it started.
-	restarted atomic.Bool
+	own   atomic.Uint32 // a Cordon
 
 	hedges, hedgesWon, failovers atomic.Int64
 
 	mu     sync.Mutex
 	health map[string]*health
-	// missed has, by address, the nodes that were pinged while down.
-	missed    map[string]*health
+	// out has those of the members that the table lacks.
+	members   []place.Node
+	out       []*place.Node
 	allowance int
 }
 
@@ -86,12 +85,13 @@ type health struct {
 	outrun       int
 	lastOutrun   time.Time
 	shunnedUntil time.Time
-	coldUntil    time.Time
+	cordon       Cordon
+	cordonHeard  time.Time
 }
 
 // NewPeers returns a node's view of a cluster that holds only itself.
 func NewPeers(self string, ping func(ctx context.Context, addr string) error) *Peers {
-	p := &Peers{self: place.Node{Name: self}, born: time.Now(), ping: ping, allowance: maxAllowance}
+	p := &Peers{self: place.Node{Name: self}, ping: ping, allowance: maxAllowance}
 	p.table.Store(place.NewTable(nil))
 	p.SetMembers(nil)
 	return p
@@ -99,14 +99,18 @@ func NewPeers(self string, ping func(ctx context.Context, addr string) error) *P
 
 // SetMembers replaces the nodes that shards are assigned to.
 func (p *Peers) SetMembers(members []place.Node) {
-	p.table.Store(p.table.Load().WithNodes(members))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.health, p.missed = map[string]*health{}, map[string]*health{}
+	p.members, p.health = slices.Clone(members), map[string]*health{}
+	p.rerank()
 }
 
-// SetOverrides moves some shards. It must not be called while SetMembers is.
-func (p *Peers) SetOverrides(o place.Overrides) { p.table.Store(p.table.Load().WithOverrides(o)) }
+// SetOverrides moves some shards.
+func (p *Peers) SetOverrides(o place.Overrides) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.table.Store(p.table.Load().WithOverrides(o))
+}
 
 // Assigned reports whether this node is the first or second choice for a shard.
 func (p *Peers) Assigned(s logtypes.Shard) bool {
@@ -160,6 +164,14 @@ func (h *health) pulse(patience time.Duration) pulse {
 // suspect reports whether a new try should go elsewhere.
 func (p *Peers) suspect(n *place.Node) bool {
 	p.mu.Lock()
+	cordon := p.cordonOf(n)
+	p.mu.Unlock()
+	return cordon != Serving || p.ailing(n)
+}
+
+// ailing reports whether a node should not even be asked for what only it has.
+func (p *Peers) ailing(n *place.Node) bool {
+	p.mu.Lock()
 	defer p.mu.Unlock()
 	h := p.health[n.Name]
 	if h == nil {
@@ -190,16 +202,14 @@ func (p *Peers) probe(n *place.Node, h *health, every time.Duration) {
 		return
 	}
 	h.pinging, h.pinged, h.late = true, time.Now(), 0
-	if h.down {
-		p.missed[n.Addr] = h
-	}
 	go func() {
 		ctx, cancel := context.WithTimeout(context.Background(), pingTimeout)
 		defer cancel()
 		err := p.ping(ctx, n.Addr)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		h.pinging, h.pinged, h.down = false, time.Now(), err != nil
+		h.pinging, h.pinged = false, time.Now()
+		p.heard(h, err)
 	}()
 }
 

@@ -1,7 +1,6 @@
 package leaf
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -19,9 +18,10 @@ import (
 // Append encodes the request.
 func (q *Request) Append(dst []byte) []byte {
 	dst = append(dst, byte(q.Op), byte(q.Priority))
+	dst = wire.AppendString(dst, dialect)
 	dst = wire.AppendUvarint(dst, q.Dataset.Tenant)
 	dst = wire.AppendString(dst, q.Dataset.Name)
-	dst = appendShards(dst, q.Shards)
+	dst = AppendShards(dst, q.Shards)
 	dst = wire.AppendVarint(dst, q.ReadTimeout)
 	dst = wire.AppendBool(dst, q.Relay)
 	dst = wire.AppendVarint(dst, q.Usual)
@@ -49,8 +49,9 @@ func DecodeRequest(b []byte) (*Request, error) {
 	q := &Request{
 		Op:            Op(r.Byte()),
 		Priority:      admit.Priority(r.Byte()),
+		OtherDialect:  r.Text() != dialect,
 		Dataset:       shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()},
-		Shards:        readShards(r),
+		Shards:        ReadShards(r),
 		ReadTimeout:   time.Duration(r.Varint()),
 		Relay:         r.Bool(),
 		Usual:         time.Duration(r.Varint()),
@@ -89,7 +90,7 @@ func (p *Reply) Append(dst []byte, plan *sql.Plan, ask engine.Ask) ([]byte, erro
 			dst = wire.AppendString(wire.AppendString(dst, s.Holder.Name), s.Holder.Addr)
 		}
 	}
-	dst = appendShards(dst, p.Failed)
+	dst = AppendShards(dst, p.Failed)
 	dst = wire.AppendBool(dst, p.Home != nil)
 	if p.Home != nil {
 		dst = wire.AppendUvarint(dst, p.Home.Position)
@@ -130,7 +131,7 @@ func (p *Reply) Append(dst []byte, plan *sql.Plan, ask engine.Ask) ([]byte, erro
 func DecodeReply(b []byte, plan *sql.Plan) (p *Reply, partial []byte, err error) {
 	r, want := wire.NewReader(b), fingerprint(plan)
 	if string(r.Raw(len(want))) != string(want) {
-		return nil, nil, errors.New("the node planned the query differently: is it another version?")
+		return nil, nil, ErrOtherDialect
 	}
 	p = &Reply{Read: make([]Reading, r.Count(4))}
 	for i := range p.Read {
@@ -142,7 +143,7 @@ func DecodeReply(b []byte, plan *sql.Plan) (p *Reply, partial []byte, err error)
 			p.Read[i].Holder = &place.Node{Name: r.Text(), Addr: r.Text()}
 		}
 	}
-	p.Failed = readShards(r)
+	p.Failed = ReadShards(r)
 	if r.Bool() {
 		p.Home = &Home{
 			Position: logtypes.Position(r.Uvarint()), Exists: r.Bool(), Span: r.Uvarint32(),
@@ -261,7 +262,8 @@ func readHold(r *wire.Reader) (h Hold) {
 	return h
 }
 
-func appendShards(dst []byte, shards []logtypes.Shard) []byte {
+// AppendShards encodes a list of shards.
+func AppendShards(dst []byte, shards []logtypes.Shard) []byte {
 	dst = wire.AppendUvarint(dst, len(shards))
 	for _, s := range shards {
 		dst = wire.AppendUvarint(dst, s)
@@ -269,7 +271,8 @@ func appendShards(dst []byte, shards []logtypes.Shard) []byte {
 	return dst
 }
 
-func readShards(r *wire.Reader) (shards []logtypes.Shard) {
+// ReadShards reads what AppendShards wrote.
+func ReadShards(r *wire.Reader) (shards []logtypes.Shard) {
 	for range r.Count(1) {
 		shards = append(shards, logtypes.Shard(r.Uvarint32()))
 	}

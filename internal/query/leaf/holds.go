@@ -156,6 +156,13 @@ func (l *Leaf) Renew(ids map[[16]byte]bool) {
 	}
 }
 
+// HoldsFor reports whether snapshots are held for a request's statement.
+func (l *Leaf) HoldsFor(req *Request) bool {
+	l.holds.mu.Lock()
+	defer l.holds.mu.Unlock()
+	return l.holds.find(req) != nil
+}
+
 // Holds counts the statements for which snapshots are held.
 func (l *Leaf) Holds() (n int) {
 	l.holds.mu.Lock()

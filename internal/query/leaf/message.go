@@ -30,6 +30,8 @@ type Request struct {
 	Dataset  shard.DatasetID
 	Shards   []logtypes.Shard
 	Priority admit.Priority
+	// OtherDialect is set by DecodeRequest if the sender could not read this node's partial results.
+	OtherDialect bool
 	// ReadTimeout is how long to wait for the log or a blob before failing a shard.
 	ReadTimeout time.Duration
 	// Relay asks the node to pass the request on, and Usual is for it to hedge by.

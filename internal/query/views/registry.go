@@ -9,7 +9,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
-	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -368,73 +367,6 @@ func canHaveView(plan *sql.Plan) bool {
 func readsEveryString(field string) bool {
 	derived, _ := sql.DerivedOf(field)
 	return derived.Kind == sql.DerivedMatch
-}
-
-// ShouldMention reports whether to tell a shard's next node of a query that was just
-// served here. standingIn says that that is its first, and may have lost its views.
-func (m *Manager) ShouldMention(id shard.DatasetID, s logtypes.Shard, plan *sql.Plan, standingIn bool) (due bool) {
-	if !canHaveView(plan) {
-		return false
-	}
-	every := mentionEvery
-	if standingIn {
-		every = mentionSoon
-	}
-	m.withMaintainer(id, s, func(mt *maintainer) {
-		if v := mt.set.find(plan); v != nil && v.active && v.period != 0 && time.Since(v.mentioned) > every {
-			v.mentioned, due = time.Now(), true
-		}
-	})
-	return due
-}
-
-// Expect notes a repeating query that another node has served. Its view is built when
-// the shards' queries start coming here, or at once if they are about to.
-func (m *Manager) Expect(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, soon bool) {
-	if !canHaveView(plan) {
-		return
-	}
-	now := time.Now()
-	for key, group := range m.groupsOf(id, shards) {
-		m.withSet(key, group, func(set *viewSet) {
-			if !set.follows(group, now) {
-				return
-			}
-			v, _ := set.remember(plan, now)
-			if v == nil || !set.setPlan(v, plan) {
-				return
-			}
-			// Mentions are not runs, and say nothing of their pace.
-			v.period, v.stride = 0, 0
-			if soon {
-				set.activate(v, now)
-			} else {
-				set.deactivate(v)
-				v.standby, set.onStandby = true, true
-			}
-		})
-	}
-}
-
-// Recall is Expect for a query that came at an earlier time, before the process started.
-func (m *Manager) Recall(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time) {
-	if !canHaveView(plan) {
-		return
-	}
-	for key, group := range m.groupsOf(id, shards) {
-		m.withSet(key, group, func(set *viewSet) {
-			if set.shards == nil {
-				set.shards = group
-			}
-			if set.find(plan) != nil {
-				return
-			}
-			v, _ := set.remember(plan, seen)
-			if v != nil && set.setPlan(v, plan) {
-				v.standby, set.onStandby = true, true
-			}
-		})
-	}
 }
 
 // A demand is what a step needs to know of an active view.

@@ -133,7 +133,7 @@ func (m *Manager) Anchor(id shard.DatasetID, s logtypes.Shard) logtypes.Shard {
 	return layout.Partition(id, offset-offset%m.groupShards.Load())
 }
 
-// SetNodes says how many query nodes there are. If that changes the groups, all views are built again.
+// SetNodes says how many query nodes there are. The views of each group that this changes are built again.
 func (m *Manager) SetNodes(nodes int) {
 	size := place.GroupShards(nodes, m.cfg.Hurry)
 	m.mu.Lock()
@@ -142,9 +142,23 @@ func (m *Manager) SetNodes(nodes int) {
 		return
 	}
 	// A set's records are found by its shards' anchor, so it would miss some from now on.
+	m.dropSets(func(set *viewSet) bool {
+		return slices.ContainsFunc(set.shards, func(s logtypes.Shard) bool { return m.Anchor(set.dataset, s) != set.anchor })
+	})
+}
+
+// DropAll has every view built again, as on a node that takes over.
+func (m *Manager) DropAll() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dropSets(func(*viewSet) bool { return true })
+}
+
+// dropSets needs m.mu.
+func (m *Manager) dropSets(which func(*viewSet) bool) {
 	for _, set := range m.sets {
 		set.mu.Lock()
-		if set.maintainer != nil {
+		if set.maintainer != nil && which(set) {
 			set.dropAll()
 		}
 		set.mu.Unlock()

@@ -40,6 +40,8 @@ type Config struct {
 	PartitionRate    float64
 	// BlobStore is an s3:// URL in place of blob nodes, and BlobFiles is where its server keeps objects.
 	BlobStore, BlobFiles string
+	// NextBinary is a build of the next cluster version, for the fault mixed-versions.
+	NextBinary string
 	// Mounts allows small file systems to be mounted. The caller should have a mount namespace of its own.
 	Mounts bool
 	// Alike treats a large cluster as a small one: every link has a proxy, and no node gives way to another.
@@ -69,6 +71,7 @@ type node struct {
 	hasProxies     bool
 	offset         time.Duration // of its clock
 	mayExit        bool          // its disk is failing, so it may give up
+	upgraded       bool          // it runs NextBinary
 	paused         bool
 
 	process *os.Process
@@ -124,6 +127,9 @@ func (c *Cluster) start(n *node) {
 	}
 	defer out.Close()
 	args := []string{c.cfg.Binary, n.Role, "--cluster", n.Dir + ".json", "--node", n.Name, "--memory=" + c.cfg.Memory, "--clock-offset=" + n.offset.String(), "--notify-allow=127.0.0.1"}
+	if n.upgraded {
+		args[0] = c.cfg.NextBinary
+	}
 	if c.crowded() && !n.stores() {
 		args = append([]string{"env", "GOMAXPROCS=2", "nice", "-n", "10"}, args...)
 	}

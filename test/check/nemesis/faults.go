@@ -66,6 +66,7 @@ var kinds = []kind{
 	{name: "lose-host", inject: (*strike).loseHost, damages: true, alone: true, late: true},
 	{name: "power-cut-and-vouch", inject: (*strike).powerCutWithoutALogNode, alone: true, named: true},
 	{name: "restart-beside-dead-log", inject: (*strike).restartBesideDeadLog, damages: true, named: true, masked: true},
+	{name: "mixed-versions", inject: (*strike).mixVersions, alone: true, named: true, masked: true},
 	{name: "pause-all", inject: func(s *strike) func() bool { return s.pause(s.aim(s.nodes...)) }, holds: 2, alone: true, named: true},
 	{name: "clock-skew-beside-dead-log", inject: (*strike).skewBesideDeadLog, holds: 9, alone: true, named: true},
 	{name: "late-tries", inject: (*strike).lateTries, alone: true, named: true},

@@ -1,0 +1,73 @@
+package views
+
+import (
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// This file is all that moving shards between nodes needs of views.
+
+// Maintained reports whether a plan has a view of a shard here, and whether its query has come more than once.
+func (m *Manager) Maintained(id shard.DatasetID, s logtypes.Shard, plan *sql.Plan) (maintained, repeated bool) {
+	if !canHaveView(plan) {
+		return false, false
+	}
+	m.withMaintainer(id, s, func(mt *maintainer) {
+		if v := mt.set.find(plan); v != nil && v.active {
+			maintained, repeated = true, v.period != 0
+		}
+	})
+	return maintained, repeated
+}
+
+// StandBy notes a query that was served elsewhere at some time, or here before a restart. Unless
+// it has come here since, it has no view until the shards' queries start coming here.
+func (m *Manager) StandBy(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time) {
+	m.withViews(id, shards, plan, seen, func(set *viewSet, v *view) {
+		if !v.seen.After(seen) {
+			set.deactivate(v)
+			v.standby, set.onStandby = true, true
+		}
+	})
+}
+
+// Warm builds the views of a query that was served elsewhere at some time, and is about to come here.
+// It reports whether there is nothing left to wait for. Calling it again keeps them alive.
+func (m *Manager) Warm(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time) (warm bool) {
+	warm, now := true, time.Now()
+	m.withViews(id, shards, plan, seen, func(set *viewSet, v *view) {
+		v.slide(now)
+		set.activate(v, now)
+		warm = warm && !(v.active && v.cold)
+	})
+	return warm
+}
+
+// withViews calls f with the plan's view in each group of the shards, if there is room for it.
+func (m *Manager) withViews(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time, f func(*viewSet, *view)) {
+	if !canHaveView(plan) {
+		return
+	}
+	for key, group := range m.groupsOf(id, shards) {
+		m.withSet(key, group, func(set *viewSet) {
+			// The dataset may have grown since.
+			if len(group) > len(set.shards) || set.maintainer == nil {
+				set.follows(group, time.Now())
+			}
+			v := set.find(plan)
+			if v == nil || v.seen.Before(seen) {
+				v, _ = set.remember(plan, seen)
+				if v == nil {
+					return
+				}
+				v.period, v.stride = 0, 0 // This was no run, and says nothing of their pace.
+			}
+			if v.plan != nil || set.setPlan(v, plan) {
+				f(set, v)
+			}
+		})
+	}
+}
