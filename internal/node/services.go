@@ -241,6 +241,7 @@ func (n *node) beLog() error {
 	}
 	n.add(server)
 	n.handovers = append(n.handovers, server.Leave)
+	n.watchSlowness(func(_ context.Context, slow bool) { server.SetCordoned(slow) })
 	n.problems = append(n.problems, server.Problem)
 	n.watchDisk()
 	n.carryTime(stampsAttribute, server.Reached, server.NoteReached)

@@ -19,7 +19,7 @@ import (
 
 // A node whose machine keeps stalling gives up its work and its readiness, but only while most of its peers are
 // well. So nothing moves when all hosts are short of processors, and those that take the work on can't follow it.
-// Log nodes have their own measure, which takes in the disk and the network: see log/core/slow.go.
+// Log nodes have a second measure, which takes in the disk and the network: see log/core/slow.go.
 
 const (
 	// A node that loses slowShare of the time is slow, and one that loses under wellShare is well.
@@ -99,7 +99,7 @@ func (n *node) watchSlowness(changed func(ctx context.Context, slow bool)) {
 				well, asked := n.comparePeers(ctx)
 				least, most := stalls.Shares()
 				s.judge(time.Now(), least, most, well, asked)
-				if n.slow.Swap(s.slow) != s.slow {
+				if !n.lameDuck.Stopping() && n.slow.Swap(s.slow) != s.slow {
 					n.logger.Warn("this node's verdict on its machine has changed", "slow", s.slow, "stalled", most, "probation", s.probation)
 					gauge.Set(map[bool]float64{true: 1}[s.slow])
 					changed(ctx, s.slow)
@@ -125,7 +125,7 @@ func (n *node) comparePeers(ctx context.Context) (well, asked int) {
 		return n.api.Nodes.Conditions(ctx, members[:min(len(members), comparedPeers)], n.file.AdminToken)
 	}
 	servesClients := func(m cluster.Member) bool { return m.Role == cluster.Ingest || m.Role == cluster.Query }
-	if !servesClients(n.self.Member) {
+	if n.self.Role == cluster.Compactor || n.self.Role == cluster.Retention {
 		beside := ask(func(m cluster.Member) bool { return m.Machine() == n.self.Machine() && servesClients(m) })
 		if !slices.ContainsFunc(beside, func(c api.Condition) bool { return c.Cordon == api.CordonSlow }) {
 			return 0, 0

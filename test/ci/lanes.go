@@ -59,7 +59,7 @@ func (p program) forHarness(s setting) string { return "SHARDLOG_BINARY=" + p.pa
 const (
 	checker = "./test/check"
 	// shortRuns are the checker's tests that check freshness.
-	shortRuns = "^(TestPromises|TestPromisesOnS3|TestRecoveryByAnOperator)$"
+	shortRuns = "^(TestPromises|TestPromisesOnS3|TestPromisesBetweenTwoBuilds|TestRecoveryByAnOperator)$"
 	// The simulator runs each seed on one goroutine, so the race detector has nothing to find there.
 	simulator = "./internal/log/sim"
 )

@@ -102,7 +102,7 @@ func (n *Node) checkHealth() {
 	if n.givenUp > 0 {
 		h |= holdsGivenUp
 	}
-	if n.now < n.slowness.until || n.slowness.leaving {
+	if n.now < n.slowness.until || n.slowness.cordoned {
 		h |= slow
 	}
 	if h != n.self.health {

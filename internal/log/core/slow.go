@@ -26,8 +26,8 @@ const DelayInterval = 500 * time.Millisecond
 type slowness struct {
 	reports int // slow ones in a row
 	// until is when it takes logs back. Giving them up may be just what made it faster, so that is not at once.
-	until   Ticks
-	leaving bool
+	until    Ticks
+	cordoned bool
 }
 
 // ReportDelay tells the node how long its work has lately waited for a processor and for the disk.
@@ -51,10 +51,10 @@ func (n *Node) ReportDelay(delay time.Duration) {
 	n.shedLogs() // A starved node misses ticks, so its sweep would take too long to come round.
 }
 
-// Leave is for a node that is about to stop. It acts as a slow one does from now on, and
-// returns how many logs it still orders that another node could. Call it until that is zero.
-func (n *Node) Leave() (left int) {
-	n.slowness.leaving = true
+// SetCordoned has the node act as a slow one does, or ends that. It returns how many logs
+// the node still orders that another could. Each call tries to pass those on.
+func (n *Node) SetCordoned(cordoned bool) (left int) {
+	n.slowness.cordoned = cordoned
 	n.checkHealth()
 	return n.shedLogs()
 }

@@ -14,11 +14,14 @@ const (
 	redirectFor = 300 * time.Millisecond
 )
 
-// Leave has other nodes order this one's logs from now on, and returns once they do, or none could.
+// SetCordoned has other nodes order this one's logs, or ends that.
+func (s *Server) SetCordoned(cordoned bool) { s.with(func(n *core.Node) { n.SetCordoned(cordoned) }) }
+
+// Leave cordons the node, and returns once others order its logs, or none could.
 func (s *Server) Leave(ctx context.Context) {
 	for moved := false; ; moved = true {
 		var left int
-		s.with(func(n *core.Node) { left = n.Leave() })
+		s.with(func(n *core.Node) { left = n.SetCordoned(true) })
 		if left == 0 && moved {
 			beat.Sleep(ctx, redirectFor)
 		}
