@@ -467,6 +467,13 @@ paths:
       responses:
         "204": {description: The proof is in the header Shardlog-Proof}
         default: {$ref: "#/components/responses/Error"}
+  /v1/node/condition:
+    get:
+      operationId: getCondition
+      summary: Whether a node is ready, and the share of the time in which it has lately not run, for a node that may be slow (admin)
+      responses:
+        "200": {description: Its condition, content: {application/json: {schema: {type: object, required: [ready, stalled]}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/node/control:
     get:
       operationId: copyControlState

@@ -62,13 +62,3 @@ func TestRecoveryByAnOperator(t *testing.T) {
 		t.Fatal(err)
 	}
 }
-
-// With this seed the versions are mixed before the other faults come.
-func TestPromisesBetweenTwoBuilds(t *testing.T) {
-	out, err := check(t, harness.Binary(t), "--seed=1", "--duration=0s", "--hold=1s", "--rate=1000", "--shards=6", "--nodes=3,3,2,2,2,2",
-		"--faults=mixed-versions,kill,pause-sequencer")
-	t.Log(out)
-	if err != nil {
-		t.Fatal(err)
-	}
-}

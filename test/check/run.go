@@ -27,6 +27,7 @@ import (
 type runCommand struct {
 	loadFlags
 	Faults     []string      `help:"Kinds of fault; all by default: ${faults}."`
+	Then       []string      `help:"Kinds to inject once each, in this order, after those. They change nothing before them."`
 	Attacks    []string      `help:"Before the faults, have a hostile tenant make these attacks, or 'all': ${attacks}."`
 	AttackFor  time.Duration `default:"20s" help:"How long each attack lasts."`
 	Hold       time.Duration `default:"4s" help:"About how long a fault lasts. A long pause lasts nine times that."`
@@ -101,7 +102,7 @@ func (c *runCommand) Run() (err error) {
 			return fmt.Errorf("build shardlog: %w\n%s", err, out)
 		}
 	}
-	if c.NextBinary == "" && slices.Contains(c.Faults, "mixed-versions") {
+	if c.NextBinary == "" && slices.Contains(slices.Concat(c.Faults, c.Then), "mixed-versions") {
 		c.NextBinary = filepath.Join(c.Dir, "shardlog-next")
 		if err := harness.Link(c.NextBinary, "next", int(version.Latest())+1); err != nil {
 			return err
@@ -148,7 +149,7 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		stopBackups = operator.start(c.Hold * time.Duration(2*max(1, c.Ease)))
 	}
 	err = cluster.Run(nemesis.Schedule{
-		Seed: c.Seed, Kinds: c.Faults, Length: c.Duration, Hold: c.Hold, Rest: c.Rest, Patience: drive.Patience,
+		Seed: c.Seed, Kinds: c.Faults, Then: c.Then, Length: c.Duration, Hold: c.Hold, Rest: c.Rest, Patience: drive.Patience,
 		Clients: clients{d}, Record: record, Progress: os.Stdout,
 		Enough: func() bool { return d.HasEnough(judge.LeastPerDataset) },
 	})

@@ -59,7 +59,7 @@ func (p program) forHarness(s setting) string { return "SHARDLOG_BINARY=" + p.pa
 const (
 	checker = "./test/check"
 	// shortRuns are the checker's tests that check freshness.
-	shortRuns = "^(TestPromises|TestPromisesOnS3|TestPromisesBetweenTwoBuilds|TestRecoveryByAnOperator)$"
+	shortRuns = "^(TestPromises|TestPromisesOnS3|TestRecoveryByAnOperator)$"
 	// The simulator runs each seed on one goroutine, so the race detector has nothing to find there.
 	simulator = "./internal/log/sim"
 )
@@ -72,7 +72,7 @@ var slowest = []string{
 
 func checkFaults(s setting) []step {
 	return []step{command("go", "run", checker, "--seed", "2", "--duration", "0s", "--hold", "2s", "--rate", "1000", "--doom", "blobs-lost",
-		"--binary", shardlog.path(s))}
+		"--then", "mixed-versions,kill", "--binary", shardlog.path(s))}
 }
 
 func testChecker(s setting) []step {

@@ -181,6 +181,7 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	s.try(admin, "PUT /v1/node/listed", `{"nodes": []}`).ok()
 	s.try(admin, "POST /v1/cluster/recovery", `{"vouch": true}`).ok()
 	s.try(admin, "GET /v1/node/control", "").ok()
+	s.try(admin, "GET /v1/node/condition", "").ok()
 	s.try(admin, "GET /v1/node/proof", "")
 	s.try(admin, "POST /v1/node/histories", "{}").ok()
 	survey := decode[struct{ Incarnation uint64 }](s.try(admin.at(c.Node("log-1")), "GET /v1/node/recovery", ""))

@@ -22,6 +22,8 @@ import (
 type Schedule struct {
 	Seed  int
 	Kinds []string // empty for all
+	// Then are injected last, once each and in order.
+	Then []string
 	// Length is the least time to go on for. Every kind is injected at least once, however long that takes.
 	Length time.Duration
 	// Enough reports whether the clients have done enough to be judged. Until they have, the faults go on past Length.
@@ -88,8 +90,25 @@ var ErrStuck = errors.New("the cluster did not recover")
 // It is a count and not a time, since on any machine an episode ends only once every dataset has been served again.
 const maxExtraEpisodes = 20
 
-// Run injects faults in rounds, each of which has every kind once. Half of them get a second fault on top.
+// Run injects the schedule's faults.
 func (c *Cluster) Run(s Schedule) error {
+	var last []kind
+	for _, name := range s.Then {
+		chosen, err := c.choose(Schedule{Kinds: []string{name}, Progress: s.Progress})
+		if err != nil {
+			return err
+		}
+		last = append(last, chosen...)
+	}
+	err := c.runRounds(s)
+	for i := 0; i < len(last) && err == nil; i++ {
+		err = c.episode(s, rand.New(rand.NewPCG(uint64(s.Seed), uint64(2+i))), last[i:i+1])
+	}
+	return err
+}
+
+// runRounds injects faults in rounds, each of which has every kind once. Half of them get a second fault on top.
+func (c *Cluster) runRounds(s Schedule) error {
 	chosen, err := c.choose(s)
 	if err != nil || len(chosen) == 0 {
 		return err
