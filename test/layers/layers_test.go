@@ -49,7 +49,7 @@ var innerLayers = map[string][][]string{
 	"base": {
 		{"apierr", "codec", "elastic", "value"},
 		{"numeric"},
-		{"beat", "crc32c", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "simtime", "socket", "version", "wire", "words"},
+		{"beat", "crc32c", "drain", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "simtime", "socket", "version", "wire", "words"},
 	},
 }
 
