@@ -102,10 +102,11 @@ func (w *arrowWalk) batch(batch *ipc.Array, columns int) {
 		w.stop = ErrTooLarge
 		return
 	}
-	rest, sound := w.plainColumns(batch)
+	others, withFaulty, sound := w.plainColumns(batch)
+	rest := &ipc.Array{Column: batch.Column, Len: batch.Len, Children: others}
 	for i := range batch.Len {
 		if i == sound { // which finds the fault again, and says what it is
-			rest = batch
+			rest.Children = withFaulty
 		}
 		if w.Hold(valueBytes) != nil || !w.members(rest, i, 0, 1) || w.doubtful.given && !w.settleTimeMember() || !w.endEvent() {
 			return

@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"slices"
 	"unicode/utf8"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -9,27 +10,30 @@ import (
 )
 
 // plainColumns adds, one after another, those of a batch's columns whose values have no bearing on the
-// others'. That keeps a field's table in the cache. It returns the batch without them, and the number of
-// rows before their first fault.
-func (w *arrowWalk) plainColumns(batch *ipc.Array) (rest *ipc.Array, sound int) {
+// others'. That keeps a field's table in the cache. It returns the other columns, and the number of rows before
+// the first fault among these. withFaulty also has the column of that fault, in its place.
+func (w *arrowWalk) plainColumns(batch *ipc.Array) (others, withFaulty []*ipc.Array, sound int) {
 	if mostValues(batch.Column) > MaxEventFields {
-		return batch, batch.Len
+		return batch.Children, nil, batch.Len
 	}
 	given := make(map[string]int, len(batch.Children))
 	for _, c := range batch.Children {
 		given[string(c.Name[:min(len(c.Name), block.MaxNameBytes)])]++
 	}
-	others, first := *batch, w.row
-	others.Children, sound = nil, batch.Len
+	first, sound := w.row, batch.Len
+	var faulty *ipc.Array
+	place := 0
 	for _, c := range batch.Children {
-		if isPlain(c) && given[string(c.Name)] == 1 && w.visit(sound) {
-			sound = w.column(c, sound)
-			w.row, w.values, w.reason = first, 0, ""
-		} else {
-			others.Children = append(others.Children, c)
+		if !isPlain(c) || given[string(c.Name)] > 1 || !w.visit(sound) {
+			others = append(others, c)
+			continue
 		}
+		if added := w.column(c, sound); added < sound {
+			sound, faulty, place = added, c, len(others)
+		}
+		w.row, w.values, w.reason = first, 0, ""
 	}
-	return &others, sound
+	return others, slices.Concat(others[:place], []*ipc.Array{faulty}, others[place:]), sound
 }
 
 // mostValues is how many a row of the column can have.

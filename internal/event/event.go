@@ -34,10 +34,11 @@ const (
 	Arrow
 	// Bulk is NDJSON in which each event follows a line that is passed over, as in Elasticsearch's bulk API.
 	Bulk
-	// OTLPLogs and those after it are shippers' requests, all but the last in protobuf. Each needs its Decoder.
+	// OTLPLogs and those after it are shippers' requests, in protobuf or else JSON. Each needs its Decoder.
 	OTLPLogs
+	OTLPLogsJSON
 	OTLPSpans
-	OTLPSpansFromJSON
+	OTLPSpansJSON
 	Loki
 	LokiJSON
 )

@@ -370,14 +370,13 @@ func (r *Records) End() {
 	r.nextRecord()
 }
 
-// Reject leaves out the values since the last End, and returns Err.
-func (r *Records) Reject(reason string) error {
+// Reject leaves out the values since the last End.
+func (r *Records) Reject(reason string) {
 	if r.emit == nil {
 		r.badEvent(reason)
 	}
 	r.Rejected, r.Reason, r.size = r.Rejected+1, cmp.Or(r.Reason, reason), r.recordStart
 	r.nextRecord()
-	return r.err
 }
 
 // Ignore notes something that was not understood.

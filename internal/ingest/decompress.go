@@ -25,6 +25,9 @@ func estimateText(sent []byte, encoding Encoding) int {
 	if size, err := snappy.DecodedLen(sent); encoding == Snappy && err == nil {
 		return min(size, event.MaxBodyBytes)
 	}
+	if encoding == Gzip {
+		return max(len(sent), min(inflate.SizeHint(sent), event.MaxBodyBytes))
+	}
 	return typicalRatio * len(sent)
 }
 

@@ -7,7 +7,7 @@ import (
 )
 
 var decoders = map[event.Format]event.Decoder{
-	event.OTLPLogs: otel.Logs, event.OTLPSpans: otel.Spans, event.OTLPSpansFromJSON: otel.SpansFromJSON,
+	event.OTLPLogs: otel.Logs, event.OTLPSpans: otel.Spans, event.OTLPLogsJSON: otel.LogsJSON, event.OTLPSpansJSON: otel.SpansJSON,
 	event.Loki: lokipush.Protobuf, event.LokiJSON: lokipush.JSON,
 }
 

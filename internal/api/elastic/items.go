@@ -20,7 +20,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 	var line, lastLine []byte
 	var last item
 	// Text that is valid as a whole is so line by line.
-	needsMending, asSent := intake.NeedsMending(body), true
+	needsMending, asSent := intake.NeedsMending(body), len(body) < mostAsSentBytes
 	mostItems := bytes.Count(body, []byte("\n"))/2 + 1 // unless some are deletes
 	for number := 1; len(body) > 0; number++ {
 		line, body = cutLine(body)
@@ -32,12 +32,15 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 			return nil, apierr.New(apierr.BadRequest, "line %d must be an action, which may be %d bytes long", number, maxActionBytes)
 		}
 		if !bytes.Equal(line, lastLine) {
+			before := last.index
 			if !usualAction(line, &last) {
 				var ok bool
 				last, ok = parseAction(line)
 				if !ok {
 					return nil, apierr.New(apierr.BadRequest, `line %d must be an action, such as {"index": {"_index": "logs"}}`, number)
 				}
+			}
+			if last.index != before || len(last.id) > usualIDBytes {
 				if err := b.memory.Grow(len(line)); err != nil {
 					return nil, err
 				}
@@ -73,8 +76,14 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 	return items, nil
 }
 
-// firstItems is how many a request gets room for on the word of its newlines.
-const firstItems = 8192
+const (
+	// firstItems is how many a request gets room for on the word of its newlines.
+	firstItems = 8192
+	// usualIDBytes is as much of an _id as itemBytes covers.
+	usualIDBytes = 48
+	// mostAsSentBytes keeps ingest from reserving memory for the actions of a large request as if they were events.
+	mostAsSentBytes = 4 << 20
+)
 
 func cutLine(text []byte) (line, rest []byte) {
 	if end := bytes.IndexByte(text, '\n'); end >= 0 {
@@ -83,31 +92,38 @@ func cutLine(text []byte) (line, rest []byte) {
 	return text, nil
 }
 
-// usualAction reads a line that differs from the last action in no more than its _id, and gives that action the id.
+// usualAction is parseAction for a plain index or create, in a tenth of the time. It replaces last, whose index it may reuse, and leaves any other line alone.
 func usualAction(line []byte, last *item) bool {
 	in := event.NewScanner(line)
 	defer in.Close()
-	if !in.Open('{') || last.action == "" || string(in.Key()) != last.action {
+	var it item
+	switch {
+	case in.Take(`{"index":`):
+		it.action = "index"
+	case in.Take(`{"create":`):
+		it.action = "create"
+	default:
 		return false
 	}
-	var id []byte
-	sameIndex := last.index == ""
 	for more := in.Open('{'); more; more = in.Next('}') {
 		switch name := in.Key(); {
 		case bytes.EqualFold(name, []byte("_id")):
-			id = in.Raw(0)
-		case bytes.EqualFold(name, []byte("_index")):
-			sameIndex = string(in.String()) == last.index
-		default:
+			it.id = in.Raw(0)
+		case !bytes.EqualFold(name, []byte("_index")):
 			in.Raw(event.MaxDepth)
+		default:
+			it.index = last.index
+			if index := in.String(); string(index) != it.index {
+				it.index = string(index)
+			}
 		}
 	}
 	more := in.Next('}')
 	in.End()
-	if more || in.Failed() || !sameIndex {
+	if more || in.Failed() {
 		return false
 	}
-	last.id = id
+	*last = it
 	return true
 }
 

@@ -53,6 +53,13 @@ func Plain(format event.Format, text []byte) Body {
 	return Body{Format: format, Sent: text, Text: text}
 }
 
+// MendJSON mends the text as the function of that name does. If it has to, what was sent no longer stands for it.
+func (b *Body) MendJSON() {
+	if MendJSON(b.Text) {
+		*b = Plain(b.Format, b.Text)
+	}
+}
+
 var ingestEncodings = map[string]ingest.Encoding{"gzip": ingest.Gzip, "zstd": ingest.Zstd, "snappy": ingest.Snappy, "x-snappy-framed": ingest.Snappy}
 
 // Decompress undoes a Content-Encoding. The body's Format is left to the caller.

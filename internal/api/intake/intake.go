@@ -57,6 +57,7 @@ type Intake struct {
 	memory     *memory.Budget
 	processors ingest.Processors
 	duplicates *prometheus.CounterVec
+	odd        oddDatasets
 }
 
 // New returns an intake whose requests share about memoryBytes. ceiling may be nil.
@@ -132,7 +133,7 @@ func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 			return receipt, failure
 		}
 		reused = first.Known()
-		if reused && (Selection(first.Selection()) == All || b.Selection == 0 && first.IsOf(b.Lines)) {
+		if reused && (b.Selection == All && Selection(first.Selection()) == All || b.Selection == 0 && first.IsOf(b.Lines)) {
 			receipt, err, reused = first.Receipt, nil, false
 		}
 	}

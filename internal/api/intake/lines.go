@@ -2,6 +2,7 @@ package intake
 
 import (
 	"bytes"
+	"context"
 	"errors"
 
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -34,18 +35,27 @@ func (b *Batch) eachLine(emit func(line []byte) error) (event.Notes, error) {
 	return notes, err
 }
 
-// toLines replaces Whole with Lines.
-func (b *Batch) toLines() (event.Notes, error) {
-	notes, err := b.eachLine(func(line []byte) (err error) {
-		if len(b.Lines)+len(line) > event.MaxBodyBytes {
-			return ErrTooLarge
-		}
-		b.Lines, err = b.Memory.Extend(b.Lines, len(line))
-		if err == nil {
-			b.Lines = append(b.Lines, line...)
-		}
+// toLines replaces a batch's Whole with Lines. odd reports whether it has no events, or notes that ingest can't give.
+func (in *Intake) toLines(ctx context.Context, b *Batch, notes *event.Notes) (odd bool, err error) {
+	err = in.Convert(ctx, b.Tenant, func() (err error) {
+		*notes, err = b.eachLine(b.addLine)
 		return err
 	})
 	b.Whole, b.Identified = nil, b.Identified || notes.Identified
-	return notes, err
+	noted := notes.Rejected > 0 || notes.Ignored != ""
+	if noted {
+		in.odd.note(b)
+	}
+	return noted || len(b.Lines) == 0, err
+}
+
+func (b *Batch) addLine(line []byte) (err error) {
+	if len(b.Lines)+len(line) > event.MaxBodyBytes {
+		return ErrTooLarge
+	}
+	b.Lines, err = b.Memory.Extend(b.Lines, len(line))
+	if err == nil {
+		b.Lines = append(b.Lines, line...)
+	}
+	return err
 }

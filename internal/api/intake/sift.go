@@ -145,19 +145,24 @@ func (in *Intake) recallEarlier(ctx context.Context, b Batch) (ingest.Receipt, e
 
 // saveOnce leaves the sifted lines in b, so that no line is replaced twice.
 func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, replace func(line []byte, fault *apierr.Error) []byte) (ingest.Receipt, error) {
+	if whole := b.Whole; whole != nil && in.odd.has(b) {
+		if odd, err := in.toLines(ctx, b, notes); err != nil || !odd { // the answer must not depend on this look
+			b.Memory.Adjust(-cap(b.Lines))
+			b.Whole, b.Lines, *notes = whole, nil, event.Notes{}
+		} else if len(b.Lines) == 0 {
+			return ingest.Receipt{}, nil
+		}
+	}
 	receipt, refusal := in.Save(ctx, *b)
 	if receipt.Position != 0 || refusal != nil && !apierr.Is(refusal, apierr.BadEvent) && !apierr.Is(refusal, apierr.QuotaExceeded) {
 		return receipt, refusal
 	}
 	if b.Whole != nil {
-		err := in.Convert(ctx, b.Tenant, func() (err error) {
-			*notes, err = b.toLines()
-			return err
-		})
+		odd, err := in.toLines(ctx, b, notes)
 		if err != nil || len(b.Lines) == 0 {
 			return ingest.Receipt{}, err
 		}
-		if apierr.Is(refusal, apierr.BadEvent) && (notes.Rejected > 0 || notes.Ignored != "") { // which may have been all that was wrong
+		if apierr.Is(refusal, apierr.BadEvent) && odd { // which may have been all that was wrong
 			return in.saveOnce(ctx, b, notes, replace)
 		}
 	}
@@ -165,7 +170,7 @@ func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, re
 	if err != nil {
 		return ingest.Receipt{}, err
 	}
-	if Selection(first.Selection()) == All {
+	if Selection(first.Selection()) == All || first.Known() && first.IsOf(b.Lines) {
 		return first.Receipt, nil
 	}
 	b.Limits = Selection(first.Selection()).Limits(b.Limits)

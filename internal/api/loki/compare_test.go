@@ -32,6 +32,7 @@ func compare(t *testing.T, isJSON bool, sent []byte) bool {
 		intake.MendJSON(body.Data)
 	}
 	wantErr := read(bytes.Clone(sent), want)
+	eventtest.WantStopWithoutMemory(t, body)
 	lines, _, err := eventtest.Lines(body)
 	if err == lokipush.ErrGivenTwice { // the reference drops one of the two in silence
 		return false

@@ -58,9 +58,7 @@ func unpack(r *http.Request, sent []byte, b *intake.Batch) error {
 	b.Whole = &body
 	if isJSON {
 		b.Key, body.Format = intake.Key(intake.Loki, "", r, body.Text), event.LokiJSON
-		if intake.MendJSON(body.Text) {
-			body = intake.Plain(event.LokiJSON, body.Text)
-		}
+		body.MendJSON()
 		return nil
 	}
 	digest, err := digestStreams(body.Text, b.Memory)

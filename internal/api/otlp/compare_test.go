@@ -2,7 +2,6 @@ package otlp
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -19,7 +18,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/event/eventtest"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 )
@@ -38,21 +36,18 @@ func compare(t *testing.T, spans, inJSON bool, sent []byte) bool {
 	held := roomy.Reserve(ingest.Tenant{})
 	defer held.Release()
 	signal, request := emptyRequest(spans)
-	body, spelt, want := intake.Plain(signal.format, sent), protobufForm, newFlattener(held)
-	var notes event.Notes
-	var err error
+	body, spelt, want := intake.Plain(signal.inProtobuf, bytes.Clone(sent)), protobufForm, newFlattener(held)
 	if inJSON && len(sent) > 0 {
-		spelt = jsonForm
-		body, notes, err = signal.readJSON(bytes.Clone(sent), held)
+		spelt, body.Format = jsonForm, signal.inJSON
+		body.MendJSON()
 	}
 	wantErr := decode(bytes.Clone(sent), spelt, request, want)
 	if wantErr == nil {
 		wantErr = want.addAll(request, spelt)
 	}
 	whole := ingest.BodyOf(body.Format, body.Text)
-	lines, own, failure := eventtest.Lines(whole)
-	notes.Add(own)
-	err = cmp.Or(err, failure)
+	eventtest.WantStopWithoutMemory(t, whole)
+	lines, notes, err := eventtest.Lines(whole)
 	if (err == nil) != (wantErr == nil) || err != nil && apierr.From(err).Code != apierr.From(wantErr).Code {
 		t.Fatalf("%q: got %v, want %v", sent, err, wantErr)
 	}
@@ -63,11 +58,11 @@ func compare(t *testing.T, spans, inJSON bool, sent []byte) bool {
 			t.Fatalf("%q gives\n%s%+v, and should give\n%s%d %q, %v, %t", sent, lines, notes, want.out, want.rejected, want.firstReason, want.ignored, want.identified)
 		}
 	}
-	if err == nil && own.Rejected == 0 && own.Ignored == "" {
+	if err == nil && notes.Rejected == 0 && notes.Ignored == "" {
 		return eventtest.WantRowsOf(t, whole, want.out)
 	}
 	if _, err := eventtest.Rows(t, whole); err == nil {
-		t.Fatalf("%q would be saved whole, in spite of %v and %+v", sent, failure, own)
+		t.Fatalf("%q would be saved whole, in spite of %v and %+v", sent, wantErr, notes)
 	}
 	return false
 }

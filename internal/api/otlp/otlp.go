@@ -18,20 +18,19 @@ import (
 // Signal is a kind of telemetry.
 type Signal struct {
 	// Routes are patterns for an http.ServeMux.
-	Routes       []string
-	dataset      string
-	rejectedName string
-	// format is that of a request in protobuf, and fromJSON that of one that has been made protobuf.
-	format, fromJSON event.Format
+	Routes             []string
+	dataset            string
+	rejectedName       string
+	inProtobuf, inJSON event.Format
 }
 
 // Signals are those that Shardlog takes.
 var Signals = []Signal{{
 	Routes:  []string{"POST /v1/logs", "POST /opentelemetry.proto.collector.logs.v1.LogsService/Export"},
-	dataset: "logs", rejectedName: "rejectedLogRecords", format: event.OTLPLogs, fromJSON: event.OTLPLogs,
+	dataset: "logs", rejectedName: "rejectedLogRecords", inProtobuf: event.OTLPLogs, inJSON: event.OTLPLogsJSON,
 }, {
 	Routes:  []string{"POST /v1/traces", "POST /opentelemetry.proto.collector.trace.v1.TraceService/Export"},
-	dataset: "traces", rejectedName: "rejectedSpans", format: event.OTLPSpans, fromJSON: event.OTLPSpansFromJSON,
+	dataset: "traces", rejectedName: "rejectedSpans", inProtobuf: event.OTLPSpans, inJSON: event.OTLPSpansJSON,
 }}
 
 // Outcome is what came of a request that did not fail. It is an http.Handler that says so.
@@ -54,18 +53,18 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 	}
 	var key string
 	var body intake.Body
-	var notes event.Notes
 	err = in.Convert(r.Context(), tenant, func() (err error) {
 		body, err = held.Decompress(sent, encoding)
 		if err != nil {
 			return err
 		}
 		key = intake.Key(intake.OTLP, fmt.Sprintf("%s %t", signal.dataset, form == jsonForm), r, body.Text)
-		body.Format = signal.format
-		if form == jsonForm && len(body.Text) > 0 {
-			body, notes, err = signal.readJSON(body.Text, held)
+		body.Format = signal.inProtobuf
+		if form == jsonForm {
+			body.Format = signal.inJSON
+			body.MendJSON()
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, err
@@ -84,23 +83,12 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 	if err != nil {
 		return nil, err
 	}
-	notes.Add(saved.Notes)
-	notes.Add(sifted)
-	return signal.outcome(saved, notes)
+	saved.Notes.Add(sifted)
+	return signal.outcome(saved)
 }
 
-// readJSON mends text first. Shippers copy stray bytes from log files, and would not send a request again that was refused for them.
-func (s Signal) readJSON(text []byte, held *intake.Reservation) (intake.Body, event.Notes, error) {
-	room, err := held.Borrow(len(text))
-	if err != nil {
-		return intake.Body{}, event.Notes{}, err
-	}
-	intake.MendJSON(text)
-	data, notes, err := otel.FromJSON(room, text, s.format == event.OTLPSpans)
-	return intake.Plain(s.fromJSON, data), notes, err
-}
-
-func (s Signal) outcome(saved intake.Saved, notes event.Notes) (*Outcome, error) {
+func (s Signal) outcome(saved intake.Saved) (*Outcome, error) {
+	notes := saved.Notes
 	o := &Outcome{signal: s, receipt: saved.Receipt, rejected: notes.Rejected}
 	switch {
 	case saved.Ambiguous:

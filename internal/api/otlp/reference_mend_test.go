@@ -146,7 +146,7 @@ func dropUnreadable(text []byte, request protoreflect.MessageDescriptor) (kept, 
 		}
 	})
 	if junk {
-		return 0, 0, nil
+		return -1, 0, nil
 	}
 	return kept, dropped, reason
 }

@@ -72,7 +72,7 @@ func decode(body []byte, f form, into proto.Message, events *flattener) (err err
 		if dropped > 0 {
 			events.noteRejected(dropped, fmt.Sprintf("it can't be read: %.200s", reason.Error()))
 		}
-		if kept > 0 {
+		if kept > 0 || kept == 0 && dropped == 0 { // the product mended no request without records
 			events.ignored, err = decodeJSON(body, into)
 		}
 	}

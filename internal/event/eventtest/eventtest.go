@@ -88,3 +88,27 @@ func Damage(r *rand.Rand, data []byte) []byte {
 
 // Pick returns one of some choices.
 func Pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// WantStopWithoutMemory fails the test unless a decoder ends with the error of its Reserve, whichever call that is.
+func WantStopWithoutMemory(t testing.TB, body event.Body) {
+	t.Helper()
+	errNoMemory := errors.New("no memory")
+	for _, read := range []func() error{
+		func() error { return event.Parse(new(block.Builder), body) },
+		func() error { _, _, err := Lines(body); return err },
+	} {
+		for allowed, left := 0, -1; left < 0; allowed++ {
+			left = allowed
+			body.Reserve = func(int) error {
+				left--
+				if left < 0 {
+					return errNoMemory
+				}
+				return nil
+			}
+			if err := read(); (err == errNoMemory) != (left < 0) {
+				t.Fatalf("%q, with %d reservations allowed: %v", body.Data, allowed, err)
+			}
+		}
+	}
+}

@@ -1,8 +1,9 @@
 package otel
 
 import (
-	"cmp"
 	"fmt"
+	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -20,31 +21,49 @@ const maxJSONNesting = 2 * maxNesting
 // transcoder writes OTLP's JSON as protobuf, in one pass.
 type transcoder struct {
 	event.Scanner
-	event.Notes
+	to *event.Records
+	// ignored is the first thing that was not understood.
+	ignored        string
 	text, out      []byte
 	messages, kept int
 }
 
-// FromJSON appends to dst the protobuf that a request in JSON stands for, which is seldom as long. It leaves out
-// the records that can't be read, and passes over unknown names, as OTLP says to. The notes tell of both.
-func FromJSON(dst, text []byte, spans bool) ([]byte, event.Notes, error) {
-	t := &transcoder{Scanner: event.NewScanner(text), text: text, out: dst}
-	defer t.Close()
-	request := logsData
-	if spans {
-		request = tracesData
+// LogsJSON is Logs for a request in JSON.
+func LogsJSON(text []byte, to *event.Records) error { return decodeJSON(text, to, logsData, Logs) }
+
+// SpansJSON is Spans for a request in JSON. Its names show that it is of spans, so those need no ids.
+func SpansJSON(text []byte, to *event.Records) error {
+	return decodeJSON(text, to, tracesData, func(data []byte, to *event.Records) error { return decodeSpans(data, to, false) })
+}
+
+var transcoded = sync.Pool{New: func() any { return new([]byte) }}
+
+// decodeJSON leaves out the records that can't be read, and passes over unknown names, as OTLP says to.
+func decodeJSON(text []byte, to *event.Records, request *message, decode event.Decoder) error {
+	const maxPooledBytes = 16 << 20
+	if !to.Hold(len(text)) { // the protobuf is seldom half as long
+		return to.Err()
 	}
+	room := transcoded.Get().(*[]byte)
+	*room = slices.Grow(*room, len(text))
+	if cap(*room) <= maxPooledBytes {
+		defer transcoded.Put(room)
+	}
+	t := &transcoder{Scanner: event.NewScanner(text), to: to, text: text, out: *room}
+	defer t.Close()
 	t.members(request, 1)
 	t.End()
 	switch {
 	case t.messages > MaxMessages:
-		return nil, t.Notes, ErrTooLarge
+		return ErrTooLarge
 	case t.Failed():
-		return nil, t.Notes, apierr.New(apierr.BadRequest, "%s: %.200s", ErrMalformed.Message, t.Scanner.Reason())
-	case t.kept == 0 && t.Rejected > 0:
-		return nil, t.Notes, apierr.New(apierr.BadRequest, "%s: its first record is rejected because %s", ErrMalformed.Message, t.Notes.Reason)
+		return apierr.New(apierr.BadRequest, "%s: %.200s", ErrMalformed.Message, t.Reason())
+	case t.kept == 0 && to.Rejected > 0:
+		return apierr.New(apierr.BadRequest, "%s: its first record is rejected because %s", ErrMalformed.Message, to.Reason)
+	case t.ignored != "":
+		to.Ignore(t.ignored)
 	}
-	return t.out, t.Notes, nil
+	return decode(t.out, to)
 }
 
 func (t *transcoder) count() {
@@ -99,8 +118,8 @@ func (t *transcoder) field(m *message) *field {
 			return f
 		}
 	}
-	if t.Ignored == "" {
-		t.Ignored = fmt.Sprintf("unknown field %.100q", name)
+	if t.ignored == "" {
+		t.ignored = fmt.Sprintf("unknown field %.100q", name)
 	}
 	return nil
 }
@@ -150,14 +169,13 @@ func (t *transcoder) usualPair(f *field) bool {
 
 // record leaves out one that can't be read, provided that its end can be found.
 func (t *transcoder) record(f *field, depth int) {
-	start, written, ignored := t.At, len(t.out), t.Ignored
+	start, written, ignored := t.At, len(t.out), t.ignored
 	t.value(f, depth)
 	if !t.Failed() {
 		t.kept++
 	} else if end := afterBrackets(t.text, start); end > 0 && t.messages <= MaxMessages {
-		t.At, t.out, t.Ignored = end, t.out[:written], ignored
-		t.Rejected++
-		t.Notes.Reason = cmp.Or(t.Notes.Reason, "it can't be read: "+t.Scanner.Reason())
+		t.At, t.out, t.ignored = end, t.out[:written], ignored
+		t.to.Reject("it can't be read: " + t.Reason())
 	}
 }
 

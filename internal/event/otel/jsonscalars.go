@@ -95,8 +95,8 @@ func (t *transcoder) enum(f *field, name string) {
 		t.putNumber(f, uint64(named.Number()))
 	} else if n, err := strconv.ParseUint(name, 10, 31); err == nil {
 		t.putNumber(f, n)
-	} else if t.Ignored == "" {
-		t.Ignored = fmt.Sprintf("unknown %s %.100q", f.JSONName(), name)
+	} else if t.ignored == "" {
+		t.ignored = fmt.Sprintf("unknown %s %.100q", f.JSONName(), name)
 	}
 }
 

@@ -48,9 +48,6 @@ func Logs(data []byte, to *event.Records) error {
 // Spans is the event.Decoder of a request with spans.
 func Spans(data []byte, to *event.Records) error { return decodeSpans(data, to, true) }
 
-// SpansFromJSON is Spans for a request that is known to be of spans, as one in JSON is by its names. Those need no ids.
-func SpansFromJSON(data []byte, to *event.Records) error { return decodeSpans(data, to, false) }
-
 func decodeSpans(data []byte, to *event.Records, needsIDs bool) error {
 	d := newDecoder(to)
 	d.needsIDs = needsIDs
@@ -131,7 +128,8 @@ func (d *decoder) record(m *message, data []byte, scope, resource *[fieldNumbers
 	d.messages = messages
 	if d.reason == "" {
 		d.End()
-	} else if d.Reject(d.reason) == nil {
+	} else {
+		d.Reject(d.reason)
 		d.messages = before + d.check(m, data, maxNesting-3) // since not all of it was read
 	}
 	d.checkSize()
