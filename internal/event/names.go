@@ -1,6 +1,7 @@
 package event
 
 import (
+	"encoding/binary"
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/base/intern"
@@ -15,6 +16,8 @@ type Name struct {
 	// parent and suffix are the parts that it was first given as.
 	parent *Name
 	suffix string
+	// words is the sample of suffix.
+	words sample
 	// Mark is the decoder's own. It means something only if it equals what NewMark has given.
 	Mark uint32
 	// record is the last that took it.
@@ -26,6 +29,19 @@ type Name struct {
 	stage  *stage
 	// field is nil until it has had a value, and for a name whose values need the parser's rules.
 	field *block.Field
+}
+
+// sample is three words of a text, which are all of it if it has from 8 to sampleBytes bytes. They compare without a call.
+type sample struct{ first, middle, last uint64 }
+
+const sampleBytes = 24
+
+func sampleOf(text []byte) sample {
+	if len(text) < 8 {
+		return sample{}
+	}
+	le, last := binary.LittleEndian, len(text)-8
+	return sample{le.Uint64(text), le.Uint64(text[last/2:]), le.Uint64(text[last:])}
 }
 
 // Bytes is the name itself.
@@ -70,11 +86,12 @@ func (r *Records) Taken(n *Name) bool { return n.record == r.record }
 
 // Name returns the name key, or parent.key if there is a parent. It mends key as MendUTF8 does.
 func (r *Records) Name(parent *Name, key []byte) *Name {
-	guess := &r.last.next
+	guess, words := &r.last.next, sampleOf(key)
+	partly := uint(len(key)-8) > sampleBytes-8
 	n := guess[0]
-	if n == nil || n.suffix != string(key) || n.parent != parent {
+	if n == nil || n.words != words || len(n.suffix) != len(key) || n.parent != parent || partly && n.suffix != string(key) {
 		n = guess[1]
-		if n == nil || n.suffix != string(key) || n.parent != parent {
+		if n == nil || n.words != words || len(n.suffix) != len(key) || n.parent != parent || partly && n.suffix != string(key) {
 			n = r.unguessedName(parent, key)
 			guess[0], guess[1] = n, guess[0]
 		}
@@ -100,7 +117,7 @@ func (r *Records) unguessedName(parent *Name, key []byte) *Name {
 		r.Hold(nameBytes + 2*len(text))
 		n.text, n.parent = r.texts.At(id), parent
 		suffix := n.text[len(n.text)-suffixBytes:]
-		n.suffix = unsafe.String(unsafe.SliceData(suffix), len(suffix))
+		n.suffix, n.words = unsafe.String(unsafe.SliceData(suffix), len(suffix)), sampleOf(suffix)
 	}
 	return n
 }

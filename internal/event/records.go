@@ -180,13 +180,14 @@ func (r *Records) take(n *Name) bool {
 	n.record = r.record
 	r.fields++
 	r.size += len(n.text) + len(`"":0,`)
-	if n.field != nil && !r.p.aliased {
-		r.p.values++
-		return true
+	if n.field == nil || r.p.aliased {
+		return false
 	}
-	return r.findField(n)
+	r.p.values++
+	return true
 }
 
+// findField is the rest of take, which is small enough to be inlined without it.
 func (r *Records) findField(n *Name) bool {
 	p := r.p
 	if r.emit != nil || r.keyOf(n) == 0 || p.aliased || p.keys[n.key].timeSource != fromArrival || string(n.text) == DisplacedTimeField {
@@ -238,7 +239,7 @@ func (r *Records) addJSON(n *Name, text []byte) {
 // Text adds a string, which it mends as MendUTF8 does. Like the other methods for values, it needs a name that is not Taken, and is not `time`.
 func (r *Records) Text(n *Name, text []byte) {
 	r.size += len(text) - 1
-	if !r.take(n) {
+	if !r.take(n) && !r.findField(n) {
 		r.textAsJSON(n, text)
 		return
 	}
@@ -279,7 +280,7 @@ func (r *Records) scalarAsJSON(n *Name, v value.Value) {
 
 // Int adds an integer.
 func (r *Records) Int(n *Name, v int64) {
-	if r.take(n) {
+	if r.take(n) || r.findField(n) {
 		n.field.AddInt(r.p.row, v)
 	} else {
 		r.scalarAsJSON(n, value.Int(v))
@@ -288,7 +289,7 @@ func (r *Records) Int(n *Name, v int64) {
 
 // Float adds a finite number.
 func (r *Records) Float(n *Name, v float64) {
-	if r.take(n) {
+	if r.take(n) || r.findField(n) {
 		n.field.AddFloat(r.p.row, v)
 	} else {
 		r.scalarAsJSON(n, value.Float(v))
@@ -297,7 +298,7 @@ func (r *Records) Float(n *Name, v float64) {
 
 // Bool adds a boolean.
 func (r *Records) Bool(n *Name, v bool) {
-	if r.take(n) {
+	if r.take(n) || r.findField(n) {
 		n.field.AddBool(r.p.row, v)
 	} else {
 		r.scalarAsJSON(n, value.Bool(v))
