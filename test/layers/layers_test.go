@@ -64,7 +64,7 @@ func innerLayerOf(pkg string) (layer int, listed bool) {
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "rules", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
+var pure = []string{"shard", "rules", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "event/otel", "event/lokipush", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")
