@@ -126,7 +126,9 @@ func (s *sequencer) rebalance() {
 	own := placement.Score(s.shard, n.self.id)
 	s.transferLeadership(func(p *peer) bool {
 		quick := p.keepsUp() && max(s.pace(), n.paceOf(p)) < balancePace
-		return n.wanted(p) && (!n.wanted(n.self) || quick && placement.Score(s.shard, p.id) > own)
+		// One that is to leave would hand the log straight back, and each change begins a follower's snapshot anew.
+		leaves := len(s.latest.voters) > n.cfg.Cluster.Replicas && !n.target(s.shard).has(p)
+		return n.wanted(p) && !leaves && (!n.wanted(n.self) || quick && placement.Score(s.shard, p.id) > own)
 	})
 }
 
@@ -175,8 +177,15 @@ func (s *sequencer) beside(p *peer) (rival *peer) {
 	return rival
 }
 
-func (s *sequencer) crowded() bool {
-	return slices.ContainsFunc(s.latest.voters, func(p *peer) bool { return s.beside(p) != nil })
+// spread returns the most voters, apart from one, among which none crowds another.
+func (s *sequencer) spread(without *peer) int {
+	apart := make(voters, 0, maxVoters)
+	for _, p := range s.latest.voters {
+		if p != without && topology.Conflict(s.node.rule, p, apart, (*peer).site) == topology.Apart {
+			apart = append(apart, p)
+		}
+	}
+	return len(apart)
 }
 
 // mayJoin reports whether p could be made a voter now, if it were up to date.
@@ -187,7 +196,7 @@ func (s *sequencer) mayJoin(p *peer) bool {
 	}
 	// If a third voter is lost for good while two crowd each other, neither of those may leave
 	// until it has been replaced, and it may not leave before them. So that takes one voter more.
-	stuck := len(v) == replicas+1 && len(v) < maxVoters && s.crowded() && v.count(s.working) < len(v)
+	stuck := len(v) > replicas && len(v) < maxVoters && s.spread(nil) <= replicas && v.count(s.working) < len(v)
 	switch leaving := s.beside(p); {
 	case leaving == nil:
 		return len(v) <= replicas || stuck
@@ -195,7 +204,7 @@ func (s *sequencer) mayJoin(p *peer) bool {
 		return !leaving.alive && s.beside(leaving) == nil
 	default:
 		// The two crowd each other until removeVoter can take one away, so that must be soon.
-		return len(v) == replicas && !s.crowded() && (!leaving.alive || v.count(s.working) == len(v))
+		return len(v) == replicas && s.spread(nil) == replicas && (!leaving.alive || v.count(s.working) == len(v))
 	}
 }
 
@@ -224,11 +233,11 @@ func (s *sequencer) promoteLearner() {
 
 func (s *sequencer) removeVoter(target voters) bool {
 	n, v, working := s.node, s.latest.voters, s.working
-	// If voters crowd each other, the last to leave must be one of those.
-	anyMayLeave := !s.crowded() || len(v) > n.cfg.Cluster.Replicas+1
+	// If voters crowd each other, the last to leave must be among those.
+	needed := min(s.spread(nil), n.cfg.Cluster.Replicas)
 	var victim *peer
 	for _, p := range v {
-		if !target.has(p) && (anyMayLeave || s.beside(p) != nil) && (victim == nil || working(victim) && (victim == n.self || !working(p))) {
+		if !target.has(p) && s.spread(p) >= needed && (victim == nil || working(victim) && (victim == n.self || !working(p))) {
 			victim = p
 		}
 	}

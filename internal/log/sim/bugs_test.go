@@ -94,7 +94,7 @@ var plantedMemberBugs, plantedScriptedMemberBugs = []plantedBug{
 	{"count the sequencer as knowing of a move before it has synced", "core/balance.go", "return s.synced >= through", "return true"},
 	{"move logs by any list, however old", "core/peer.go", "= h.membersVersion, h.takesReplicas", "= 0, true"},
 	{"stay in good standing on news of another run", "core/peer.go", "\t\tn.startOver()\n", ""},
-	{"remove another voter than one of two on a host", "core/balance.go", "(anyMayLeave || s.beside(p) != nil)", "(anyMayLeave || true)"},
+	{"remove another voter than one of two on a host", "core/balance.go", "s.spread(p) >= needed", "needed > 0"},
 }, []plantedBug{
 	{"move logs by a list that is known to be old", "core/balance.go", "p.alive && p.membersVersion > n.self.membersVersion", "false"},
 	{"make a voter of a node without its word", "core/balance.go", "!p.alive || !p.takesReplicas", "!p.alive"},
