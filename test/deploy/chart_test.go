@@ -11,6 +11,8 @@ import (
 	"helm.sh/helm/v4/pkg/chart/common/util"
 	"helm.sh/helm/v4/pkg/chart/v2/loader"
 	"helm.sh/helm/v4/pkg/engine"
+	apps "k8s.io/api/apps/v1"
+	batch "k8s.io/api/batch/v1"
 	"k8s.io/apimachinery/pkg/runtime/serializer"
 	"k8s.io/client-go/kubernetes/scheme"
 )
@@ -32,11 +34,11 @@ func render(t *testing.T, install bool, values map[string]any) (kinds []string, 
 			if strings.TrimSpace(document) == "" {
 				continue
 			}
-			_, kind, err := decoder.Decode([]byte(document), nil, nil)
+			object, kind, err := decoder.Decode([]byte(document), nil, nil)
 			if err != nil {
 				t.Fatalf("%s: %v\n%s", name, err, document)
 			}
-			kinds = append(kinds, kind.Kind)
+			kinds = append(kinds, kind.Kind+zoneOf(object))
 		}
 	}
 	slices.Sort(kinds)
@@ -56,5 +58,35 @@ func TestChartFormatsDisksOnlyAtTheFirstInstall(t *testing.T) {
 	_, err = render(t, false, founding)
 	if err == nil {
 		t.Error("an upgrade may format disks")
+	}
+}
+
+// zoneOf describes an object whose pods are kept to a zone.
+func zoneOf(object any) string {
+	const label = "topology.kubernetes.io/zone"
+	if set, ok := object.(*apps.StatefulSet); ok && set.Spec.Template.Spec.NodeSelector != nil {
+		return fmt.Sprintf("(%d of %s in %s)", *set.Spec.Replicas, set.Name, set.Spec.Template.Spec.NodeSelector[label])
+	}
+	if job, ok := object.(*batch.Job); ok && job.Spec.Template.Spec.NodeSelector != nil {
+		pod := job.Spec.Template.Spec
+		return fmt.Sprintf("(%s on %s in %s)", pod.Containers[0].Args[4], pod.Volumes[1].PersistentVolumeClaim.ClaimName, pod.NodeSelector[label])
+	}
+	return ""
+}
+
+func TestChartKeepsEachHostInItsZone(t *testing.T) {
+	values := map[string]any{"hosts": 6, "zones": []any{"x", "y", "1"}}
+	kinds, err := render(t, false, values)
+	if fmt.Sprint(kinds) != "[PodDisruptionBudget Service Service StatefulSet(2 of events-1 in 1) StatefulSet(2 of events-x in x) StatefulSet(2 of events-y in y)]" {
+		t.Errorf("running gives %v, %v", kinds, err)
+	}
+	values["found"] = true
+	kinds, err = render(t, true, values)
+	if len(kinds) != 12 || !slices.Contains(kinds, "Job(events-y-1.events-hosts on data-events-y-1 in y)") {
+		t.Errorf("founding gives %v, %v", kinds, err)
+	}
+	values["hosts"] = 4
+	if _, err := render(t, true, values); err == nil {
+		t.Error("four hosts were divided between three zones")
 	}
 }

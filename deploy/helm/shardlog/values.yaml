@@ -1,6 +1,9 @@
 # docs/operations.md has the steps. Each pod is one host of the cluster file.
 image: shardlog:latest
 hosts: 3
+# Values of the nodes' label topology.kubernetes.io/zone. The hosts are then divided evenly between
+# them, and named RELEASE-ZONE-NUMBER. Like their number, this is fixed at the first install.
+zones: []
 
 # The Secret with cluster.json and, for TLS, ca.crt and each host's .crt and .key.
 secret: shardlog

@@ -28,3 +28,18 @@ resources:
 storageClassName: {{ . }}
 {{- end }}
 {{- end }}
+
+{{- /* A StatefulSet can't choose a zone for each pod, so each zone has a set of its own. */ -}}
+{{- define "shardlog.sets" -}}
+{{- $zones := .Values.zones | default (list "") }}
+{{- if mod (int .Values.hosts) (len $zones) }}{{ fail "hosts must be a multiple of the number of zones" }}{{ end }}
+{{- range $zones }}
+- name: {{ list $.Release.Name . | compact | join "-" | lower | quote }}
+  zone: {{ quote . }}
+  hosts: {{ div (int $.Values.hosts) (len $zones) }}
+{{- end }}
+{{- end }}
+
+{{- define "shardlog.zone" -}}
+{{- with .zone }}nodeSelector: {topology.kubernetes.io/zone: {{ quote . }}}{{ end }}
+{{- end }}

@@ -1,11 +1,12 @@
 {{- if .Values.found }}
 {{- if not .Release.IsInstall }}{{ fail "found=true is only for the first install: set found=false" }}{{ end }}
-{{- range $i := until (int .Values.hosts) }}
+{{- range $set := include "shardlog.sets" . | fromYamlArray }}
+{{- range $i := until (int $set.hosts) }}
 ---
 apiVersion: v1
 kind: PersistentVolumeClaim
 metadata:
-  name: data-{{ $.Release.Name }}-{{ $i }}
+  name: data-{{ $set.name }}-{{ $i }}
   annotations: {helm.sh/resource-policy: keep}
 spec:
   {{- include "shardlog.claim" $ | nindent 2 }}
@@ -13,7 +14,7 @@ spec:
 apiVersion: batch/v1
 kind: Job
 metadata:
-  name: {{ $.Release.Name }}-init-{{ $i }}
+  name: {{ $set.name }}-init-{{ $i }}
 spec:
   backoffLimit: 0
   template:
@@ -23,13 +24,15 @@ spec:
       restartPolicy: Never
       {{- include "shardlog.security" $ | nindent 6 }}
       {{- include "shardlog.spread" $ | nindent 6 }}
+      {{- include "shardlog.zone" $set | nindent 6 }}
       containers:
         - name: init
           image: {{ $.Values.image }}
-          args: [init, --cluster, /etc/shardlog/cluster.json, --host, {{ $.Release.Name }}-{{ $i }}.{{ $.Release.Name }}-hosts]
+          args: [init, --cluster, /etc/shardlog/cluster.json, --host, {{ $set.name }}-{{ $i }}.{{ $.Release.Name }}-hosts]
           {{- include "shardlog.mounts" $ | nindent 10 }}
       volumes:
         - {name: secret, secret: {secretName: {{ $.Values.secret }}}}
-        - {name: data, persistentVolumeClaim: {claimName: data-{{ $.Release.Name }}-{{ $i }}}}
+        - {name: data, persistentVolumeClaim: {claimName: data-{{ $set.name }}-{{ $i }}}}
+{{- end }}
 {{- end }}
 {{- end }}

@@ -1,28 +1,34 @@
 {{- if not .Values.found }}
 {{- $scheme := ternary "HTTPS" "HTTP" .Values.tls }}
+{{- if and .Values.zones (lookup "apps/v1" "StatefulSet" .Release.Namespace .Release.Name) }}
+{{- fail "zones would rename this release's hosts: leave it empty, and tell the cluster where their volumes are with 'shardlog zones'" }}
+{{- end }}
+{{- range $set := include "shardlog.sets" . | fromYamlArray }}
+---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ $set.name }}
 spec:
-  serviceName: {{ .Release.Name }}-hosts
-  replicas: {{ .Values.hosts }}
+  serviceName: {{ $.Release.Name }}-hosts
+  replicas: {{ $set.hosts }}
   # No host is ready before a majority runs.
   podManagementPolicy: Parallel
   # Time for a restarted host's logs and blobs to catch up before the next goes down.
   minReadySeconds: 60
   selector:
-    matchLabels: {app.kubernetes.io/instance: {{ .Release.Name }}}
+    matchLabels: {app.kubernetes.io/instance: {{ $.Release.Name }}{{ with $set.zone }}, zone: {{ quote . }}{{ end }}}
   template:
     metadata:
-      labels: {app.kubernetes.io/instance: {{ .Release.Name }}}
+      labels: {app.kubernetes.io/instance: {{ $.Release.Name }}{{ with $set.zone }}, zone: {{ quote . }}{{ end }}}
     spec:
-      {{- include "shardlog.security" . | nindent 6 }}
-      {{- include "shardlog.spread" . | nindent 6 }}
+      {{- include "shardlog.security" $ | nindent 6 }}
+      {{- include "shardlog.spread" $ | nindent 6 }}
+      {{- include "shardlog.zone" $set | nindent 6 }}
       containers:
         - name: host
-          image: {{ .Values.image }}
-          args: [host, --cluster, /etc/shardlog/cluster.json, --host, "$(POD).{{ .Release.Name }}-hosts", --listen, ":7400"]
+          image: {{ $.Values.image }}
+          args: [host, --cluster, /etc/shardlog/cluster.json, --host, "$(POD).{{ $.Release.Name }}-hosts", --listen, ":7400"]
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
           ports:
@@ -31,14 +37,15 @@ spec:
           readinessProbe:
             httpGet: {path: /healthz, port: http, scheme: {{ $scheme }}}
           resources:
-            {{- toYaml .Values.resources | nindent 12 }}
-          {{- include "shardlog.mounts" . | nindent 10 }}
+            {{- toYaml $.Values.resources | nindent 12 }}
+          {{- include "shardlog.mounts" $ | nindent 10 }}
       volumes:
-        - {name: secret, secret: {secretName: {{ .Values.secret }}}}
+        - {name: secret, secret: {secretName: {{ $.Values.secret }}}}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
-        {{- include "shardlog.claim" . | nindent 8 }}
+        {{- include "shardlog.claim" $ | nindent 8 }}
+{{- end }}
 ---
 apiVersion: v1
 kind: Service
@@ -55,6 +62,9 @@ metadata:
   name: {{ .Release.Name }}
 spec:
   selector: {app.kubernetes.io/instance: {{ .Release.Name }}}
+  {{- if .Values.zones }}
+  trafficDistribution: PreferClose
+  {{- end }}
   ports:
     - {name: http, port: 7400, targetPort: http}
 ---
