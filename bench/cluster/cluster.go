@@ -123,6 +123,8 @@ type Options struct {
 	// Hosts, if set, is how many `shardlog host` to run in place of `up`, each with HostFlags.
 	Hosts     int
 	HostFlags []string
+	// Zones plans them in three zones. Partitioned lets the first be cut off, and needs EnterOwnNetwork.
+	Zones, Partitioned bool
 }
 
 const startWithin, stopWithin = 5 * time.Minute, 20 * time.Second

@@ -25,8 +25,9 @@ type Hosts struct {
 	// Founders are the hosts that the cluster was planned for.
 	Founders []string
 
-	options Options
-	network string
+	options   Options
+	network   string
+	partition *partition // nil unless the options ask for one
 
 	mu      sync.Mutex
 	joined  int
@@ -38,6 +39,12 @@ func startHosts(ctx context.Context, o Options) (c *Cluster, stop func(), err er
 	h := &Hosts{options: o, network: fmt.Sprintf("127.%d.%d.", 100+rand.N(100), rand.N(256)), running: map[string]*exec.Cmd{}}
 	for i := range o.Hosts {
 		h.Founders = append(h.Founders, fmt.Sprint(h.network, i+1))
+	}
+	if o.Partitioned {
+		h.partition, err = newPartition()
+	}
+	if err != nil {
+		return nil, nil, err
 	}
 	stop = func() { h.Kill(h.Running()...) }
 	if err := h.found(ctx); err != nil {
@@ -58,6 +65,9 @@ func (h *Hosts) found(ctx context.Context) error {
 	args := []string{"plan", "--cluster", planned, "--hosts", strings.Join(h.Founders, ",")}
 	for _, role := range everyRole {
 		args = append(args, fmt.Sprintf("--%s=%d", role, len(h.Founders)))
+	}
+	if h.options.Zones {
+		args = append(args, h.zonesFlag())
 	}
 	if err := h.run(ctx, append(args, h.options.Flags...)...); err != nil {
 		return err
@@ -154,6 +164,16 @@ func (h *Hosts) start(host string, flags ...string) error {
 	defer log.Close()
 	args := slices.Concat([]string{"host", "--cluster", h.fileOf(host), "--host", host, "--notify-allow=127.0.0.1"}, h.options.HostFlags, flags)
 	cmd := Pinned(h.options.Cores, h.options.Binary, args...)
+	if h.partition != nil {
+		side := 1
+		if slices.Contains(h.FirstZone(), host) {
+			side = 0
+		}
+		cmd, err = h.partition.place(side, host, cmd)
+	}
+	if err != nil {
+		return err
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
 		return err

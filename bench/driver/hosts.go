@@ -15,11 +15,15 @@ const backlogFactor = 3
 
 // hostDisturbances need a cluster of several hosts. Each returns when it is over, which should be by until.
 var hostDisturbances = map[string]func(d *driver, ctx context.Context, hosts *cluster.Hosts, until time.Time) error{
-	report.Restart:  (*driver).restartHosts,
-	report.Add:      (*driver).addHost,
-	report.Drain:    (*driver).drainHost,
-	report.SlowHost: (*driver).slowHost,
-	report.Outage:   (*driver).cutPower,
+	report.Restart:   (*driver).restartHosts,
+	report.Add:       (*driver).addHost,
+	report.Drain:     (*driver).drainHost,
+	report.SlowHost:  (*driver).slowHost,
+	report.GiveZones: (*driver).giveZones,
+	report.KillZone:  (*driver).killZone,
+	report.CutZone:   (*driver).cutOffZone,
+	report.LoseZone:  (*driver).loseZone,
+	report.Outage:    (*driver).cutPower,
 }
 
 func (*driver) restartHosts(ctx context.Context, hosts *cluster.Hosts, until time.Time) error {

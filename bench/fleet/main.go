@@ -56,6 +56,11 @@ func (l *launcher) start(ctx context.Context, s shape, flags ...string) (*cluste
 	if err := cluster.PinSelf(l.Cores); err != nil {
 		return nil, nil, err
 	}
+	return l.launch(ctx, s, flags...)
+}
+
+// launch is start for a few processes, which get all their threads, and have the cores to themselves.
+func (l *launcher) launch(ctx context.Context, s shape, flags ...string) (*cluster.Cluster, func(), error) {
 	dir, err := os.MkdirTemp("", "shardlog-fleet-")
 	if err != nil {
 		return nil, nil, err
@@ -78,6 +83,7 @@ func main() {
 		Grow    growCommand    `cmd:"" help:"Run a light standard load on fleets of several sizes, and measure each node's costs."`
 		Plot    plotCommand    `cmd:"" help:"Draw the results of grow as SVG."`
 		Balance balanceCommand `cmd:"" help:"Work out how evenly the standard load is shared among nodes. It starts nothing."`
+		Burst   burstCommand   `cmd:"" help:"Double a dataset's partitions up to 8,192 while its load is 50 times the usual."`
 		Wide    wideCommand    `cmd:"" help:"Time a query over 8,192 partitions, with a slow node and with a tenth of the nodes lost."`
 	}
 	log.SetFlags(log.Ltime)

@@ -3,6 +3,7 @@ package report
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -27,6 +28,11 @@ const (
 	Drain    = "drain"   // one host, which is then removed
 	SlowHost = "slow"    // one host runs a fifth of the time
 	Outage   = "outage"  // all hosts are killed, and start cold with a backlog
+
+	GiveZones = "give-zones" // to a cluster that has none
+	KillZone  = "kill-zone"  // it starts again at the end
+	CutZone   = "cut-zone"   // from the others, but not from clients
+	LoseZone  = "lose-zone"  // for good, with its disks
 )
 
 // A Disturbance is something that happens some seconds after the warm-up.
@@ -37,7 +43,7 @@ type Disturbance struct {
 	For    int    `json:"for"`
 }
 
-var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload|starve|crowd|incident|ramp|restart|add|drain|slow|outage)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
+var disturbanceSyntax = regexp.MustCompile(`^(kill|pause|mark|burst|monster|overload|starve|crowd|incident|ramp|restart|add|drain|slow|outage|give-zones|kill-zone|cut-zone|lose-zone)(?::([\w.-]+))?@(\w+)(?:\+(\w+))?$`)
 
 // ParseDisturbance reads KIND[:TARGET]@AT[+FOR], such as "pause:log@1m+20s". FOR is 30s by default.
 func ParseDisturbance(text string) (Disturbance, error) {
@@ -54,7 +60,7 @@ func ParseDisturbance(text string) (Disturbance, error) {
 	if err == nil && !d.fault() && d.Target != "" && d.Number(0) <= 0 {
 		err = fmt.Errorf("the target of %q must be a positive number", text)
 	}
-	if d.Kind == Kill || d.Kind == Mark {
+	if d.Kind == Kill || d.Kind == Mark || d.Kind == LoseZone {
 		d.For = 0
 	}
 	return d, err
@@ -79,7 +85,7 @@ func (d Disturbance) String() string {
 }
 
 func (d Disturbance) fault() bool {
-	return d.Kind == Kill || d.Kind == Pause || d.Kind == Mark || d.Kind == SlowHost
+	return slices.Contains([]string{Kill, Pause, Mark, SlowHost, KillZone, CutZone, LoseZone}, d.Kind)
 }
 
 // recoverWithin is how many seconds a fault may put the limits out of force.

@@ -137,7 +137,7 @@ func (r *Result) Judge() []Verdict {
 			verdicts = append(verdicts, r.judgeRefusals(d)...)
 		case Ramp:
 			verdicts = append(verdicts, r.judgeRamp(d))
-		case Restart, Add, Drain:
+		case Restart, Add, Drain, GiveZones:
 			verdicts = append(verdicts, r.judgePlanned(d))
 		case Outage:
 			verdicts = append(verdicts, r.judgeAlertsBack(d, d.At+d.For, alertsRestartWithin), r.judgeBackWithin(d, d.At+d.For, restartedWithin))

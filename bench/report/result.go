@@ -51,6 +51,7 @@ const (
 	MetricCompactions = "shardlog_compactions_total"
 	MetricCheckpoints = "shardlog_checkpoints_total"
 	MetricTrimmed     = "shardlog_log_trimmed_records_total"
+	MetricCrossZone   = "shardlog_cross_zone_bytes_total"
 	MetricCollected   = "shardlog_blobs_collected_total"
 )
 

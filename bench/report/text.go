@@ -136,6 +136,9 @@ func (r *Result) costs() string {
 	fmt.Fprintf(&b, "background: %s compactions, %s checkpoints, %s records trimmed, %s blobs collected, %d deletes, %d tenants expiring; %sB in blobs\n",
 		grew(MetricCompactions), grew(MetricCheckpoints), grew(MetricTrimmed), grew(MetricCollected),
 		r.waits(between(0, r.Plan.Duration))[Erasure].count(), r.Checks.Expiring, Count(last.Sums[MetricBlobBytes]))
+	if crossed := last.Sums[MetricCrossZone] - first.Sums[MetricCrossZone]; crossed > 0 && len(r.Plan.Disturbances) == 0 { // a restart loses a node's count
+		fmt.Fprintf(&b, "between zones: %.1f bytes/event\n", crossed/max(events, 1))
+	}
 	fmt.Fprintf(&b, "peak memory %sB; largest node: %s\n", Count(peak), strings.Join(peaks, ", "))
 	fmt.Fprintf(&b, "%.0f events/CPU-s (%.1f cores busy); us/event: %s\n",
 		events/max(cpu, 0.01), cpu/float64(last.Second-first.Second), strings.Join(byRole, ", "))

@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -63,6 +64,7 @@ type runCommand struct {
 	Copies    int      `group:"Cluster" default:"3" help:"Its copies of each blob, for counting uncollected ones."`
 	Webhook   string   `group:"Cluster" default:"127.0.0.1:0" help:"Where the webhook of --real-rules listens. The cluster must be allowed to call it."`
 	Hosts     int      `group:"Cluster" help:"Run it as so many hosts, each with a node of every role. The flags after -- then go to shardlog plan."`
+	Zones     bool     `group:"Cluster" help:"Plan those hosts in three zones."`
 	HostFlag  []string `group:"Cluster" placeholder:"--memory=1GiB" help:"A flag for each shardlog host."`
 	UpFlags   []string `arg:"" optional:"" help:"After --, flags for shardlog up."`
 
@@ -130,7 +132,16 @@ func (c *runCommand) config() (driver.Config, error) {
 	return cfg, nil
 }
 
+func (c *runCommand) cutsAZone() bool {
+	return slices.ContainsFunc(c.Disturb, func(d string) bool { return strings.HasPrefix(d, report.CutZone) })
+}
+
 func (c *runCommand) Run(ctx context.Context) error {
+	if c.cutsAZone() {
+		if err := cluster.EnterOwnNetwork(); err != nil {
+			return err
+		}
+	}
 	cfg, err := c.config()
 	if err != nil {
 		return err
@@ -169,7 +180,7 @@ func (c *runCommand) reach(ctx context.Context) (target *cluster.Cluster, stop f
 		return nil, nil, err
 	}
 	log.Printf("starting a cluster in %s", dir)
-	target, down, err := cluster.Start(ctx, cluster.Options{Binary: c.Binary, Dir: dir, Cores: c.Cores, Flags: c.UpFlags, Hosts: c.Hosts, HostFlags: c.HostFlag})
+	target, down, err := cluster.Start(ctx, cluster.Options{Binary: c.Binary, Dir: dir, Cores: c.Cores, Flags: c.UpFlags, Hosts: c.Hosts, HostFlags: c.HostFlag, Zones: c.Zones, Partitioned: c.cutsAZone()})
 	if err != nil {
 		remove()
 		return nil, nil, err
