@@ -58,6 +58,8 @@ type Cluster struct {
 	port       int    // the last that was given out
 	net        *network
 	proxies    []net.Listener
+	// zones has each host's, from the first fault of a zone on.
+	zones map[string]string
 	// counters holds what the processes that were killed had counted.
 	counters map[string]float64
 	// budget is each process's, in bytes, once it is known.

@@ -83,6 +83,10 @@ var kinds = []kind{
 		logs := s.role("log")
 		return s.stepClocks(s.aim(logs[:len(logs)/2+1]...), -5*time.Hour)
 	}), alone: true, named: true, masked: true},
+	{name: "kill-zone", inject: onAZone((*strike).kill), alone: true, named: true},
+	{name: "pause-zone", inject: onAZone((*strike).pause), alone: true, named: true},
+	{name: "cut-zone", inject: onAZone(func(s *strike, zone []*node) func() bool { return s.cut(zone, true) }), alone: true, named: true},
+	{name: "lose-zone", inject: onAZone((*strike).loseZone), damages: true, alone: true, named: true},
 }
 
 // A strike is one fault as it is injected.
@@ -337,7 +341,7 @@ func (s *strike) restartBesideDeadLog() func() bool {
 	s.start(restarted)
 	s.err = errors.Join(s.err, s.AwaitRepair(stepPatience))
 	bit := s.stop(syscall.SIGKILL, dead)
-	time.Sleep(15 * time.Second)
+	time.Sleep(pledgesMade)
 	held, _ := s.status(restarted.Member) // it is not whole
 	bit = bit && held.Detail.Replicas != nil && *held.Detail.Replicas > 0
 	bit = s.stop(oneOf(s.rng, syscall.SIGKILL, syscall.SIGTERM), restarted) && bit

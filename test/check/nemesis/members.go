@@ -51,7 +51,7 @@ func (s *strike) admin(method string, n *node, suffix string) (err error) {
 		}
 		var body []byte
 		if m := s.seenBy(ingest, n); method == "PUT" {
-			body, _ = json.Marshal(map[string]string{"role": m.Role, "host": m.Host, "http": m.HTTP, "rpc": m.RPC, "postgres": m.Postgres}) // strings never fail
+			body, _ = json.Marshal(map[string]string{"role": m.Role, "host": m.Host, "zone": s.zones[m.Host], "http": m.HTTP, "rpc": m.RPC, "postgres": m.Postgres}) // strings never fail
 		}
 		_, err = s.callWithin(limit, ingest.Member, method, "/v1/cluster/nodes/"+n.Name+suffix, body)
 		if err == nil {
@@ -110,6 +110,9 @@ func (s *strike) newcomer(like *node, host string) (*node, error) {
 		return nil, err
 	}
 	n.Host = cmp.Or(host, n.Host)
+	if s.zones != nil {
+		s.zones[n.Host] = s.zones[like.Host]
+	}
 	if err := s.writeFiles(); err != nil {
 		return nil, err
 	}
