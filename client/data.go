@@ -170,6 +170,8 @@ type Settings struct {
 	EraseWithin string `json:"erase_within,omitempty"`
 	// EqualRequests is "refuse" or "keep", for a shipper's request that may or may not be the retry of one with the same bytes.
 	EqualRequests string `json:"equal_requests,omitempty"`
+	// Warning is only in replies. It says why a setting gains nothing.
+	Warning string `json:"-"`
 }
 
 // Dataset describes a dataset.
@@ -190,9 +192,17 @@ type Field struct {
 
 // Configure creates a dataset if need be, and returns its settings once they are in force.
 func (c *Client) Configure(ctx context.Context, dataset string, change Settings) (Settings, error) {
-	var s Settings
-	err := c.callJSON(ctx, call{method: http.MethodPut, path: datasetPath(dataset), extraTime: time.Minute}, change, &s)
-	return s, err
+	return c.putSettings(ctx, dataset, change)
+}
+
+func (c *Client) putSettings(ctx context.Context, dataset string, request any) (Settings, error) {
+	var reply struct {
+		Settings
+		Warning string `json:"warning"`
+	}
+	err := c.callJSON(ctx, call{method: http.MethodPut, path: datasetPath(dataset), extraTime: time.Minute}, request, &reply)
+	reply.Settings.Warning = reply.Warning
+	return reply.Settings, err
 }
 
 // Reconfigure is Configure for a dataset that must exist already.
@@ -201,9 +211,7 @@ func (c *Client) Reconfigure(ctx context.Context, dataset string, change Setting
 		Settings
 		Create bool `json:"create"`
 	}{Settings: change}
-	var s Settings
-	err := c.callJSON(ctx, call{method: http.MethodPut, path: datasetPath(dataset), extraTime: time.Minute}, request, &s)
-	return s, err
+	return c.putSettings(ctx, dataset, request)
 }
 
 // Describe returns a dataset's settings, fields and size.

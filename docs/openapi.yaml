@@ -343,7 +343,7 @@ paths:
                       properties:
                         position: {type: integer}
                         time: {type: string, format: date-time}
-                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, finalize_upgrade, confirm_time, put_dataset, delete_events, drop_dataset]}
+                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, set_zones, finalize_upgrade, confirm_time, put_dataset, delete_events, drop_dataset]}
                         shard: {type: integer, description: "The log that position is in, unless that is the control log"}
                         subject: {type: string, description: The tenant or the node}
                         detail: {type: string}
@@ -738,6 +738,7 @@ components:
         autoscale: {type: boolean}
         erase_within: {type: string}
         equal_requests: {type: string, enum: [keep], description: Absent if they are refused}
+        warning: {type: string, description: From a PUT that leaves more partitions than the cluster has shards}
         shards: {$ref: "#/components/schemas/Shards"}
         fields: {type: array, items: {type: object, properties: {name: {type: string}, types: {$ref: "#/components/schemas/Strings"}}}}
         blocks: {$ref: "#/components/schemas/Count"}

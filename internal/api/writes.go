@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -146,8 +147,16 @@ func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 	}
 	name := r.PathValue("dataset")
 	now, err := s.Writes.Configure(r.Context(), auditedTenant(grant), name, change)
-	return settingsReply{name, int(now.Route.To), formatRetention(now.Settings.Retention), now.Settings.Autoscale,
-		formatRetention(now.Settings.ErasureBound()), equalRequests[now.Settings.KeepsEqual]}, err
+	var reply struct {
+		settingsReply
+		Warning string `json:"warning,omitempty"`
+	}
+	reply.settingsReply = settingsReply{name, int(now.Route.To), formatRetention(now.Settings.Retention), now.Settings.Autoscale,
+		formatRetention(now.Settings.ErasureBound()), equalRequests[now.Settings.KeepsEqual]}
+	if err == nil && reply.Partitions > s.Cluster.Shards {
+		reply.Warning = fmt.Sprintf("the cluster has %d shards for life, so these %d partitions share those, and take no more load than %[1]d would", s.Cluster.Shards, reply.Partitions)
+	}
+	return reply, err
 }
 
 // equalRequests is shard.Settings.KeepsEqual in a reply, which leaves the default out.

@@ -86,6 +86,9 @@ func printSettings(s client.Settings, err error) error {
 	if s.EqualRequests != "" {
 		fmt.Println("equal requests", s.EqualRequests)
 	}
+	if s.Warning != "" {
+		fmt.Fprintln(os.Stderr, "WARNING:", s.Warning)
+	}
 	return err
 }
 

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// cutOffAfter is far longer than an election, so that routine work never makes a node unready.
-	cutOffAfter = 15 * time.Second
-	// Each contactEvery, a node that may be cut off asks contactShards logs, and waits contactTimeout.
+	// cutOffAfter is how long the control log may be silent before a node suspects its own network.
+	cutOffAfter = 2 * time.Second
+	// Each contactEvery, such a node asks contactShards logs, and waits contactTimeout. Together that is over
+	// twice an election, so routine work makes no node unready, and a zone that is cut off is still left in seconds.
 	contactEvery, contactTimeout, contactShards = time.Second, 3 * time.Second, 8
 )
 
@@ -29,12 +30,13 @@ type contact struct {
 	shards int
 	// controlAge is how long ago the control log last answered.
 	controlAge func() time.Duration
+	stretch    func(time.Duration) time.Duration
 	// silent is set if no shard answered the last time that they were asked.
 	silent atomic.Bool
 }
 
 func (n *node) watchContact() {
-	c := &contact{log: n.log, shards: n.file.Shards, controlAge: n.view.Age}
+	c := &contact{log: n.log, shards: n.file.Shards, controlAge: n.view.Age, stretch: n.rpc().Stretch}
 	n.tasks, n.problems = append(n.tasks, c.run), append(n.problems, c.problem)
 }
 
@@ -53,7 +55,7 @@ func (c *contact) run(ctx context.Context) error {
 }
 
 func (c *contact) reachesAShard(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, contactTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.stretch(contactTimeout))
 	defer cancel()
 	var reached atomic.Bool
 	var calls sync.WaitGroup

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -24,13 +25,13 @@ func TestANodeThatReachesNoLogIsDegraded(t *testing.T) {
 			return nil
 		})
 		controlLost := time.Now()
-		c := &contact{log: logs, shards: 4, controlAge: func() time.Duration { return time.Since(controlLost) }}
+		c := &contact{log: logs, shards: 4, stretch: rpc.Config{}.Stretch, controlAge: func() time.Duration { return time.Since(controlLost) }}
 		go c.run(t.Context())
 		for _, step := range []struct {
 			reachable uint32
 			wait      time.Duration
 			want      error
-		}{{0, 10 * time.Second, nil}, {0, 10 * time.Second, errCutOff}, {1, 5 * time.Second, nil}, {0, 5 * time.Second, errCutOff}} {
+		}{{0, 4900 * time.Millisecond, nil}, {0, 1200 * time.Millisecond, errCutOff}, {1, 5 * time.Second, nil}, {0, 5 * time.Second, errCutOff}} {
 			reachable.Store(step.reachable)
 			time.Sleep(step.wait)
 			if got := c.problem(); got != step.want {

@@ -62,12 +62,3 @@ func TestRecoveryByAnOperator(t *testing.T) {
 		t.Fatal(err)
 	}
 }
-
-func TestPromisesWhenAZoneFails(t *testing.T) {
-	out, err := check(t, harness.Binary(t), "--seed=1", "--duration=0s", "--hold=1s", "--rate=1000", "--shards=6", "--nodes=5,5,2,3,2,2",
-		"--faults=cut-zone,kill-zone")
-	t.Log(out)
-	if err != nil {
-		t.Fatal(err)
-	}
-}

@@ -63,6 +63,7 @@ func TestANewPackageOrModuleNeedsNoList(t *testing.T) {
 	slices.Sort(got)
 	if want := []string{
 		"[go run] . ./test/check false",
+		"[go run] . ./test/check false",
 		"[go test] . ./... false",
 		"[go test] . ./internal/log/sim false",
 		"[go test] . ./internal/novel/deep true",

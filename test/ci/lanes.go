@@ -76,7 +76,9 @@ func checkFaults(s setting) []step {
 }
 
 func testChecker(s setting) []step {
-	return []step{s.goTest(1, checker).with(shardlog.forHarness(s))}
+	return []step{s.goTest(1, checker).with(shardlog.forHarness(s)),
+		command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "5,5,2,3,2,2",
+			"--faults", "cut-zone,kill-zone", "--binary", shardlog.path(s))}
 }
 
 func raceChecker(s setting) []step {

@@ -2,6 +2,7 @@ package contract
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -170,8 +171,14 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	s.params["id"] = decode[struct{ ID string }](s.try(admin, "POST /v1/tenants/{tenant}/tokens", `{"scopes": ["query"]}`)).ID
 	s.try(admin, "POST /v1/cluster/upgrade/finalize", "").ok()
 	s.try(admin, "PUT /v1/node/version", `{"floor": 2}`).ok()
+	zones := map[string]string{}
+	for _, n := range decode[struct{ Nodes []struct{ Host string } }](s.try(admin, "GET /v1/cluster", "")).Nodes {
+		zones[n.Host] = "x"
+	}
+	zoning, _ := json.Marshal(map[string]any{"zones": zones})
+	s.try(admin, "PUT /v1/cluster/zones", string(zoning)).ok()
 	s.params["node"] = "compactor-2"
-	s.try(admin, "PUT /v1/cluster/nodes/{node}", `{"role": "compactor", "host": "h", "http": "127.0.0.1:1"}`).ok()
+	s.try(admin, "PUT /v1/cluster/nodes/{node}", `{"role": "compactor", "host": "h", "zone": "y", "http": "127.0.0.1:1"}`).ok()
 	for _, operation := range []string{
 		"GET /v1/audit", "GET /v1/tenants", "GET /v1/tenants/{tenant}/usage", "GET /v1/tenants/{tenant}/tokens", "DELETE /v1/tenants/{tenant}/tokens/{id}", "DELETE /v1/tenants/{tenant}",
 		"POST /v1/cluster/nodes/{node}/drain", "GET /v1/cluster", "DELETE /v1/cluster/nodes/{node}", "GET /v1/node",
