@@ -1,14 +1,18 @@
 package node
 
 import (
+	"context"
 	"os"
 	"regexp"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -82,14 +86,29 @@ func (n *node) spareCollections() {
 	n.closers = append(n.closers, func() { runtime.KeepAlive(ballast) })
 }
 
-// collectOften is for a role whose heap is mostly a cache of flat columns. Those
-// cost the collector little, while letting the heap double would have the kernel
-// fault in and clear as many pages again.
+// collectOften is for a role whose heap is mostly flat columns and results. Those cost the
+// collector little, so the garbage that it allows follows the part that has pointers.
 func (n *node) collectOften() {
 	n.spareCollections()
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(60)
+	if os.Getenv("GOGC") != "" {
+		return
 	}
+	const mostPercent = 60
+	debug.SetGCPercent(mostPercent)
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+		for current := mostPercent; beat.Sleep(ctx, time.Second); {
+			metrics.Read(heap)
+			live, scanned := heap[0].Value.Uint64()+1, heap[1].Value.Uint64()
+			garbage := max(live/8, 4*scanned, 256<<20)
+			// Each change stops every goroutine, so it goes in steps.
+			if percent := min(int(20*garbage/live)*5+5, mostPercent); percent != current {
+				current = percent
+				debug.SetGCPercent(percent)
+			}
+		}
+		return nil
+	})
 }
 
 // largestBatchBytes is the most that one batch may take of an ingest node that is otherwise idle.

@@ -24,7 +24,7 @@ type kind uint8
 
 const (
 	kindHead    kind = iota // *head
-	kindBytes               // a piece's []byte, between fetching and decoding
+	kindBytes               // a piece's []byte
 	kindColumn              // *block.Column
 	kindFetched             // a note that a piece was fetched before
 	kindFile                // a piece's file
@@ -50,10 +50,9 @@ type Block struct {
 	items   map[key]*item
 	flights map[key]*flight
 	dropped bool
-	// wanted is set once the block has been used other than in passing. Until then
-	// grace counts the sweeps for which its columns stay.
-	wanted atomic.Bool
-	grace  atomic.Int32
+	// decodedColumns has a bit for those that were decoded at decodedAt, or in the run of ticks up to it.
+	decodedColumns uint64
+	decodedAt      tick
 	// recent has some of items, each in its slot. A query visits dozens of small blocks that are
 	// in no processor's cache, and a map would take it twice as many trips to memory.
 	recent [32]atomic.Pointer[item]
@@ -62,41 +61,6 @@ type Block struct {
 // slot returns an item's place in recent, which may be changed only under b.mu.
 func (b *Block) slot(k key) *atomic.Pointer[item] {
 	return &b.recent[(k.tag.Serial+uint64(k.kind)<<32)*0x9e3779b97f4a7c15>>59]
-}
-
-// NoteUse says that the block is being read. The columns of one that is only ever
-// read in passing are dropped after a few sweeps, to leave the room to others.
-func (b *Block) NoteUse(inPassing bool) {
-	const sweeps = 3
-	if inPassing {
-		b.grace.Store(sweeps)
-	} else if !b.wanted.Load() {
-		b.wanted.Store(true)
-	}
-}
-
-// Leave drops the block's columns at once, unless some reader has wanted them to stay.
-func (b *Block) Leave() {
-	if !b.wanted.Load() {
-		b.dropColumns()
-	}
-}
-
-// outstayed counts a sweep, and reports whether the block's columns should go now.
-func (b *Block) outstayed() bool {
-	return b.grace.Load() > 0 && b.grace.Add(-1) == 0 && !b.wanted.Load()
-}
-
-func (b *Block) dropColumns() {
-	b.cache.mu.Lock()
-	defer b.cache.mu.Unlock()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for _, it := range b.items {
-		if it.ring == bulk || it.key.kind == kindFetched {
-			b.cache.remove(it)
-		}
-	}
 }
 
 // DropDecoded drops the block's decoded columns, and keeps its bytes if it is small.
@@ -128,6 +92,14 @@ func (b *Block) KeepNote(key [32]byte, note any, bytes int) { b.Keep(Tag{Digest:
 func (b *Block) Forget(tag Tag) { b.forget(key{tag, kindDerived}) }
 
 func (b *Block) get(k key) any {
+	if it := b.use(k); it != nil {
+		return it.value
+	}
+	return nil
+}
+
+// use returns an item, or nil.
+func (b *Block) use(k key) *item {
 	slot := b.slot(k)
 	it := slot.Load()
 	if it == nil || it.key != k {
@@ -144,13 +116,14 @@ func (b *Block) get(k key) any {
 	if !it.hit.Load() {
 		it.hit.Store(true)
 	}
-	return it.value
+	it.prolong(b.cache.now.Load() + it.life)
+	return it
 }
 
 // put reports whether the cache took the value. It keeps the first of two.
 func (b *Block) put(k key, value any, bytes int, r ringID) bool {
 	c := b.cache
-	it := &item{owner: b, key: k, value: value, bytes: int64(bytes) + itemOverhead, ring: r}
+	it := &item{owner: b, key: k, value: value, bytes: int64(bytes) + itemOverhead, ring: r, life: lifeOf(k.kind, value)}
 	if r != onDisk && it.bytes > c.memoryBytes/4 {
 		return false
 	}
@@ -164,6 +137,8 @@ func (b *Block) put(k key, value any, bytes int, r ringID) bool {
 		}
 		b.items[k] = it
 		c.rings[r].add(it)
+		it.prolong(c.now.Load() + it.life)
+		c.schedule(it)
 	}
 	b.mu.Unlock()
 	c.shrink()

@@ -1,5 +1,5 @@
 // Package blockcache holds blocks' headers, bytes and decoded columns, and values
-// derived from them, within a memory budget and a disk budget.
+// derived from them, while they are in use and within a memory budget and a disk budget.
 //
 // Everything hangs off a Block, and every Block off a Scope that names its
 // tenant. So nothing is shared between tenants, and dropping a block drops all
@@ -45,6 +45,9 @@ type Cache struct {
 	// mu guards the rings. It is taken before a Block's lock, and never for a hit.
 	mu    sync.Mutex
 	rings [numRings]ring
+	// due has the items in memory by when Age next looks at them. now changes only under mu.
+	due map[tick]map[*item]struct{}
+	now atomic.Uint32
 
 	// lent is the part of the memory that is held elsewhere.
 	lent      atomic.Int64
@@ -56,6 +59,7 @@ type Cache struct {
 // New returns an empty cache, which the caller must Close.
 func New(cfg Config, logger *slog.Logger) *Cache {
 	c := &Cache{memoryBytes: cfg.MemoryBytes, diskBytes: cfg.DiskBytes, groups: map[Scope]*Group{}, reclaimed: cfg.Reclaimed}
+	c.due = map[tick]map[*item]struct{}{}
 	if c.reclaimed == nil {
 		c.reclaimed = func() int64 { return 0 }
 	}
@@ -76,7 +80,7 @@ func (c *Cache) Close() {
 }
 
 // Lend sets how much of the cache's memory is used by others. The cache makes
-// room when it next takes something in.
+// room when it next takes something in, or ages.
 func (c *Cache) Lend(bytes int64) { c.lent.Store(min(bytes, c.memoryBytes)) }
 
 // Stats are sizes now, and counts since the start.
@@ -164,14 +168,12 @@ func (g *Group) Used() bool {
 // Retain drops the blocks that had left the live set by the position, and
 // forgets the group if none remains. Queries that are reading them carry on.
 func (g *Group) Retain(at logtypes.Position, live func(shard.BlockID) bool) {
-	var dead, passed []*Block
+	var dead []*Block
 	g.mu.Lock()
 	for id, b := range g.blocks {
 		if b.liveAt <= at && !live(id) {
 			dead = append(dead, b)
 			delete(g.blocks, id)
-		} else if b.outstayed() {
-			passed = append(passed, b)
 		}
 	}
 	retire := len(g.blocks) == 0 && !g.retired
@@ -180,9 +182,6 @@ func (g *Group) Retain(at logtypes.Position, live func(shard.BlockID) bool) {
 
 	for _, b := range dead {
 		b.drop()
-	}
-	for _, b := range passed {
-		b.dropColumns()
 	}
 	if retire {
 		g.cache.groupsMu.Lock()

@@ -43,6 +43,9 @@ type fixture struct {
 	group *Group
 	refs  []*shard.Block
 	sum   int64
+	// These are for its readers.
+	reuse   Reuse
+	scratch *block.Scratch
 }
 
 func newFixture(t *testing.T, memory int64, blocks, rows int) *fixture {
@@ -71,6 +74,7 @@ func newFixture(t *testing.T, memory int64, blocks, rows int) *fixture {
 // read checks field a of a block.
 func (f *fixture) read(ctx context.Context, ref *shard.Block) error {
 	r := f.group.Block(ref, 10).Reader()
+	r.Reuse, r.Scratch = f.reuse, f.scratch
 	if err := r.Open(ctx, f.store); err != nil {
 		return err
 	}
@@ -202,5 +206,61 @@ func TestABlobThatIsNotTheLoggedBlockIsDamaged(t *testing.T) {
 	ref.Rows++
 	if err := f.read(t.Context(), ref); !errors.Is(err, block.ErrDamaged) {
 		t.Error(err)
+	}
+}
+
+func (f *fixture) age(ticks tick) {
+	for range ticks {
+		f.Age()
+	}
+}
+
+func TestMemoryFollowsUseWhateverTheBudget(t *testing.T) {
+	f := newFixture(t, 1<<40, 3, largeRows)
+	f.scratch = new(block.Scratch)
+	readAll := func() int64 {
+		for _, ref := range f.refs {
+			if err := f.read(t.Context(), ref); err != nil {
+				t.Fatal(err)
+			}
+			f.scratch.Release()
+		}
+		return f.Stats().MemoryBytes
+	}
+	const decoded = 3 * 8 * largeRows
+	once, twice := readAll(), readAll()
+	if once > f.Stats().FetchedBytes*11/10 || twice < once+decoded {
+		t.Errorf("one scan left %d bytes, and a second %d", once, twice)
+	}
+	for range 3 {
+		f.age(columnLife - 1)
+		if held := f.Stats().MemoryBytes; held != twice || readAll() != twice {
+			t.Errorf("columns that are in use went from %d bytes to %d", twice, held)
+		}
+	}
+	fetches := f.Stats().Fetches
+	f.age(columnLife)
+	for range 3 {
+		if held := readAll(); held > once || f.Stats().Fetches != fetches {
+			t.Errorf("scans that come seldom keep %d bytes, after %d more fetches", held, f.Stats().Fetches-fetches)
+		}
+		f.age(bytesLife - 1)
+	}
+	f.age(smallLife)
+	if s := f.Stats(); s.MemoryBytes != 0 || s.DiskBytes != 0 || s.Evictions != 0 || len(f.due) != 0 {
+		t.Errorf("left when idle: %+v, and %d ticks that are due", s, len(f.due))
+	}
+}
+
+func TestAReaderThatKeepsNothingTakesNothingAway(t *testing.T) {
+	f := newFixture(t, 1<<30, 1, largeRows)
+	for _, step := range []struct {
+		reuse   Reuse
+		columns int64
+	}{{Never, 0}, {Perhaps, 1}, {Never, 1}} {
+		f.reuse, f.scratch = step.reuse, new(block.Scratch)
+		if err := f.read(t.Context(), f.refs[0]); err != nil || f.Stats().MemoryBytes/(8*largeRows) != step.columns {
+			t.Errorf("%+v left %+v: %v", step, f.Stats(), err)
+		}
 	}
 }

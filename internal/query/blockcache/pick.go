@@ -24,7 +24,7 @@ func (r *Reader) Find(i int, text string) (rows []uint32, ok bool, err error) {
 	case r.Whole():
 		data = r.head.whole[p.Offset:][:p.Length]
 	case fetched:
-		r.forget(pieceKey(kindBytes, p.ID))
+		r.leaveBytes(p, Never)
 	default:
 		return nil, false, nil
 	}

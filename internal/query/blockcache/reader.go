@@ -1,6 +1,7 @@
 package blockcache
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -68,6 +69,18 @@ func (h *head) share(rows block.Span) block.Span {
 	return rows
 }
 
+// Reuse is what a reader expects of the columns that it reads, and so what it leaves in the cache.
+type Reuse uint8
+
+const (
+	// Perhaps keeps their bytes, and also the decoded columns if they are read again soon.
+	Perhaps Reuse = iota
+	// Briefly keeps the decoded columns, for others that are reading the same rows just now.
+	Briefly
+	// Never keeps nothing.
+	Never
+)
+
 // Reader is one goroutine's hold on a block. What it has fetched stays at hand
 // even if the cache evicts it, so a scan makes progress however small the cache.
 //
@@ -75,11 +88,17 @@ func (h *head) share(rows block.Span) block.Span {
 // waits for I/O.
 type Reader struct {
 	*Block
-	head     *head
-	uncached bool
+	Reuse Reuse
+	// Scratch, if set, has the columns that are not cached. They are good only until it is released, and so is the reader.
+	Scratch *block.Scratch
+
+	head *head
 	// rows is zero unless the reader is narrowed.
 	rows    block.Span
 	fetched map[uint64]any // by piece: []byte or *block.Column
+	// again is readAgain's answer for the column before asked.
+	asked int
+	again bool
 }
 
 // Reader returns a reader, which is open if the header is in memory.
@@ -200,7 +219,23 @@ func (r *Reader) has(piece uint64) bool {
 	return r.fetched[piece] != nil || r.get(pieceKey(kindColumn, piece)) != nil
 }
 
-// Has reports whether column i is in memory now. The reader must be open.
+// Holds reports whether column i is in memory now, decoded or not. The reader must be open.
+func (r *Reader) Holds(i int) bool {
+	return r.Whole() || !slices.ContainsFunc(r.pieces(i), func(p block.Piece) bool { return r.held(p) == nil })
+}
+
+// held returns a piece's *block.Column or else its []byte, if either is in memory.
+func (r *Reader) held(p block.Piece) any {
+	if have := cmp.Or(r.get(pieceKey(kindColumn, p.ID)), r.fetched[p.ID]); have != nil {
+		return have
+	}
+	if all, ok := r.get(pieceKey(kindBytes, uint64(p.Column))).([]byte); ok {
+		return all[p.Offset-r.head.header.Whole(p.Column).Offset:][:p.Length]
+	}
+	return r.get(pieceKey(kindBytes, p.ID))
+}
+
+// Has reports whether column i is decoded, or needs no call to Fetch for some other reason. The reader must be open.
 func (r *Reader) Has(i int) bool {
 	return r.Whole() || r.has(uint64(i)) || !slices.ContainsFunc(r.pieces(i), func(p block.Piece) bool { return !r.has(p.ID) })
 }
@@ -261,16 +296,13 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelColumns)
 	for n, p := range pieces {
-		got[n] = b.get(pieceKey(kindColumn, p.ID))
-		if got[n] == nil {
-			got[n] = r.fetched[p.ID]
-		}
+		got[n] = r.held(p)
 		if got[n] != nil {
 			continue
 		}
 		fetch := func() (err error) {
 			got[n], err = b.load(ctx, pieceKey(kindBytes, p.ID), bulk, timeoutOf(from, p.Length), func() (any, int, error) {
-				data, err := b.fetchPiece(ctx, from, p)
+				data, err := b.fetchPiece(ctx, from, p, r.Reuse)
 				return data, cap(data), err
 			})
 			return err
@@ -280,19 +312,15 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	if r.fetched == nil {
-		r.fetched = make(map[uint64]any, len(pieces))
-	}
 	for n, p := range pieces {
-		r.fetched[p.ID] = got[n]
+		r.hold(p, got[n])
 	}
 	return nil
 }
 
-// fetchPiece reads from the disk if it can. A piece goes to disk only when it
-// is fetched for the second time, so blocks that are soon compacted away, and
-// working sets that fit in memory, cost no writes.
-func (b *Block) fetchPiece(ctx context.Context, from Getter, p block.Piece) ([]byte, error) {
+// fetchPiece reads from the disk if it can. A piece goes to disk only when it is
+// fetched again before it would have expired, so a working set that fits in memory costs no writes.
+func (b *Block) fetchPiece(ctx context.Context, from Getter, p block.Piece, reuse Reuse) ([]byte, error) {
 	c, fileKey := b.cache, pieceKey(kindFile, p.ID)
 	if f, ok := b.get(fileKey).(file); ok {
 		data, lost := c.files.read(ctx, f)
@@ -305,7 +333,7 @@ func (b *Block) fetchPiece(ctx context.Context, from Getter, p block.Piece) ([]b
 		}
 	}
 	data, err := b.fetch(ctx, from, p.Offset, p.Length)
-	if err != nil || c.files == nil || p.Length > c.diskBytes/4 {
+	if err != nil || c.files == nil || reuse != Perhaps || p.Length > c.diskBytes/4 {
 		return data, err
 	}
 	if note := pieceKey(kindFetched, p.ID); b.get(note) == nil {
@@ -351,18 +379,22 @@ func (r *Reader) decode(ctx context.Context, p block.Piece) (*block.Column, erro
 		return have, nil
 	case []byte:
 		data = have
-		defer r.forget(pieceKey(kindBytes, p.ID))
+		defer r.leaveBytes(p, r.Reuse)
 	default:
 		if !r.Whole() {
 			return nil, nil
 		}
 		data, ring = r.head.whole[p.Offset:][:p.Length], hot
 	}
-	if r.uncached {
-		return r.decodeBytes(p, data)
+	if r.Reuse == Never || r.Reuse == Perhaps && r.Scratch != nil && !r.readAgain(p.Column) {
+		c, err := r.decodeBytes(p, data, r.Scratch)
+		if err == nil {
+			r.hold(p, c)
+		}
+		return c, err
 	}
 	v, err := r.load(ctx, k, ring, 0, func() (any, int, error) {
-		c, err := r.decodeBytes(p, data)
+		c, err := r.decodeBytes(p, data, nil)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -372,22 +404,52 @@ func (r *Reader) decode(ctx context.Context, p block.Piece) (*block.Column, erro
 	return c, err
 }
 
-func (r *Reader) decodeBytes(p block.Piece, data []byte) (*block.Column, error) {
-	c, err := r.head.header.DecodePiece(p, data)
+// readAgain reports whether another reader has decoded a column lately. It gives one answer for all of the column's pieces.
+func (r *Reader) readAgain(column int) bool {
+	if r.asked != column+1 {
+		r.asked, r.again = column+1, r.decodedLately(column)
+	}
+	return r.again
+}
+
+func (r *Reader) hold(p block.Piece, piece any) {
+	if r.fetched == nil {
+		r.fetched = map[uint64]any{}
+	}
+	r.fetched[p.ID] = piece
+}
+
+func (r *Reader) decodeBytes(p block.Piece, data []byte, into *block.Scratch) (c *block.Column, err error) {
+	if into != nil {
+		c, err = into.DecodePiece(r.head.header, p, data)
+	} else {
+		c, err = r.head.header.DecodePiece(p, data)
+	}
 	if err != nil {
 		r.distrust(p)
 	}
 	return c, err
 }
 
-// SkipCache has the reader keep none of the columns that it decodes from now on.
-func (r *Reader) SkipCache() { r.uncached = true }
+// leaveBytes is called once a piece's bytes have been read. They stay if this reader or an earlier one expects them to be read again.
+func (r *Reader) leaveBytes(p block.Piece, reuse Reuse) {
+	it, now := cmp.Or(r.use(pieceKey(kindBytes, uint64(p.Column))), r.use(pieceKey(kindBytes, p.ID))), r.cache.now.Load()
+	switch {
+	case it == nil:
+	case reuse == Perhaps:
+		it.prolong(now + bytesLife)
+	case it.until.Load() <= now+it.life:
+		r.forget(it.key)
+	}
+}
 
 // distrust makes the next try start from the blob service.
 func (r *Reader) distrust(p block.Piece) {
 	if r.Whole() {
 		r.forget(key{kind: kindHead})
 	}
-	r.forget(pieceKey(kindBytes, p.ID))
-	r.forget(pieceKey(kindFile, p.ID))
+	for _, id := range []uint64{p.ID, uint64(p.Column)} { // It may have been cut from the whole column.
+		r.forget(pieceKey(kindBytes, id))
+		r.forget(pieceKey(kindFile, id))
+	}
 }

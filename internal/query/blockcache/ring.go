@@ -17,8 +17,8 @@ const (
 	numRings
 )
 
-// itemOverhead is about what an item and its map entry take.
-const itemOverhead = 192
+// itemOverhead is about what an item and its map entries take.
+const itemOverhead = 224
 
 type item struct {
 	owner *Block
@@ -26,6 +26,10 @@ type item struct {
 	value any
 	bytes int64
 	ring  ringID
+
+	// Each use has it stay for its life. due is its place in Cache.due.
+	life, due tick
+	until     atomic.Uint32
 
 	hit        atomic.Bool
 	prev, next *item // nil once removed
@@ -101,6 +105,7 @@ func (c *Cache) remove(it *item) {
 	delete(it.owner.items, it.key)
 	it.owner.slot(it.key).CompareAndSwap(it, nil)
 	c.rings[it.ring].remove(it)
+	delete(c.due[it.due], it)
 	if f, ok := it.value.(file); ok {
 		c.files.discard(f)
 	}

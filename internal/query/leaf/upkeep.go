@@ -60,6 +60,7 @@ func (l *Leaf) Run(ctx context.Context) {
 		case now := <-beat.After(period):
 			l.holds.expire(now)
 			l.unfollowIdle(now)
+			l.cfg.Cache.Age()
 			last = l.sweep(now, period, last)
 		case <-ctx.Done():
 			return

@@ -49,29 +49,45 @@ func matching(h *block.Header, fields []string) []int {
 func (s *Scanner) Load(ctx context.Context, job *Job, parts []Part, fields []string) (blocks []engine.Block, bytes int64, err error) {
 	blocks = make([]engine.Block, len(parts))
 	var charged atomic.Int64
+	err = s.newRun(job, nil).load(ctx, parts, fields, func(_ context.Context, part int, b engine.Block, size int64) error {
+		blocks[part] = b
+		charged.Add(size)
+		return job.Memory.Grow(size)
+	})
+	return blocks, charged.Load(), err
+}
+
+// Each is Load for a caller that is done with one block before it needs the next. It calls visit for one part at a time, in any
+// order, with a processor and a context that takes turns at it. The block's memory is then used again.
+func (s *Scanner) Each(ctx context.Context, job *Job, parts []Part, fields []string, visit func(ctx context.Context, part int, b engine.Block) error) error {
 	r := s.newRun(job, nil)
-	r.columns = func(t *task) []int {
-		return matching(t.reader.Header(), fields)
-	}
-	r.visit = func(_ context.Context, w *worker, t *task) error {
-		if job.ReadOnce {
-			w.source.reader.SkipCache()
+	r.workers, r.borrows = 1, true
+	return r.load(ctx, parts, fields, func(ctx context.Context, part int, b engine.Block, size int64) error {
+		defer func() { _ = job.Memory.Grow(-size) }() // Shrinking cannot fail.
+		if err := job.Memory.Grow(size); err != nil {
+			return err
 		}
-		d, size := &decoded{indexes: r.columns(t)}, 0
-		for _, i := range d.indexes {
+		return visit(ctx, part, b)
+	})
+}
+
+func (r *run) load(ctx context.Context, parts []Part, fields []string, visit func(ctx context.Context, part int, b engine.Block, size int64) error) error {
+	r.columns = func(t *task) []int { return matching(t.reader.Header(), fields) }
+	r.visit = func(ctx context.Context, w *worker, t *task) error {
+		indexes, size := r.columns(t), 0
+		d := &decoded{indexes, make([]*block.Column, len(indexes))}
+		for n, i := range indexes {
 			c, err := w.source.Column(i)
 			if err != nil {
 				return err
 			}
-			d.columns, size = append(d.columns, c), size+c.Size()
+			d.columns[n], size = c, size+c.Size()
 		}
-		blocks[t.index] = w.source.block(t.hidden.set(t.Block))
-		blocks[t.index].Columns = d
-		charged.Add(int64(size))
-		return job.Memory.Grow(int64(size))
+		b := w.source.block(t.hidden.set(t.Block))
+		b.Columns = d
+		return visit(ctx, t.index, b, int64(size))
 	}
-	err = r.visitAll(ctx, parts)
-	return blocks, charged.Load(), err
+	return r.visitAll(ctx, parts)
 }
 
 // Hidden is the rows of a block that some deletes hid.

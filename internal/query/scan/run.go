@@ -31,9 +31,10 @@ const (
 type run struct {
 	*Scanner
 	*Job
-	store  *retryingStore
-	shared *engine.Shared
-	group  *blockcache.Group // the last that prepare used
+	store   *retryingStore
+	shared  *engine.Shared
+	group   *blockcache.Group // the last that prepare used
+	workers int               // at most
 	// inPassing is set if nobody is expected to want the columns for long.
 	inPassing bool
 
@@ -41,6 +42,8 @@ type run struct {
 	// columns that columns lists.
 	visit   func(context.Context, *worker, *task) error
 	columns func(*task) []int
+	// borrows says that visit keeps nothing of those columns.
+	borrows bool
 	// findsNewlyHidden has each task's newlyHidden filled in.
 	findsNewlyHidden bool
 

@@ -223,7 +223,7 @@ func (r *run) scan(ctx context.Context, tasks []task) (Result, error) {
 const firstWave = 2
 
 func (s *Scanner) newRun(job *Job, shared *engine.Shared) *run {
-	return &run{Scanner: s, Job: job, shared: shared, store: &retryingStore{store: s.blobs, readTimeout: job.ReadTimeout}}
+	return &run{Scanner: s, Job: job, shared: shared, workers: s.workers, store: &retryingStore{store: s.blobs, readTimeout: job.ReadTimeout}}
 }
 
 // narrow keeps the tasks that have times in the range.

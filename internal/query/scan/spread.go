@@ -38,7 +38,7 @@ func (s *Scanner) IsCached(ctx context.Context, job *Job, snapshot *Snapshot, b 
 	}
 	within := job.Plan.Range.Intersect(sql.Range{Min: int64(b.MinTime), Max: int64(b.MaxTime)})
 	narrowed := reader.Within(within.Min, within.Max)
-	if reader.Whole() || hasAll(&narrowed, engine.AppendColumns(nil, job.Plan, engine.Block{Header: header}, within)) {
+	if reader.Whole() || hasAll(narrowed.Holds, engine.AppendColumns(nil, job.Plan, engine.Block{Header: header}, within)) {
 		return true
 	}
 	// Only columns of ids have filters, and few blocks have the id that is sought.

@@ -60,6 +60,7 @@ func (r *run) prepare(t *task) (ready bool) {
 	t.entry = r.group.Block(t.Block, t.Snapshot.Position)
 	r.recallHidden(t)
 	t.reader = t.entry.Reader()
+	t.reader.Reuse = r.reuse()
 	if t.reader.Header() == nil || t.wantsVector() {
 		return false
 	}
@@ -67,13 +68,23 @@ func (r *run) prepare(t *task) (ready bool) {
 	if t.reader.Whole() {
 		return true
 	}
-	return hasAll(&t.reader, r.deleteColumns(t)) && hasAll(&t.narrowed, r.partColumns(t))
+	return hasAll(t.reader.Has, r.deleteColumns(t)) && hasAll(t.narrowed.Has, r.partColumns(t))
+}
+
+func (r *run) reuse() blockcache.Reuse {
+	switch {
+	case r.ReadOnce:
+		return blockcache.Never
+	case r.inPassing:
+		return blockcache.Briefly
+	}
+	return blockcache.Perhaps
 }
 
 func (t *task) narrow() { t.narrowed = t.reader.Within(t.Within.Min, t.Within.Max) }
 
-func hasAll(reader *blockcache.Reader, columns []int) bool {
-	return !slices.ContainsFunc(columns, func(i int) bool { return !reader.Has(i) })
+func hasAll(has func(column int) bool, columns []int) bool {
+	return !slices.ContainsFunc(columns, func(i int) bool { return !has(i) })
 }
 
 // deleteColumns lists what the pending deletes read, which they read whole.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 )
 
@@ -13,6 +14,7 @@ type worker struct {
 	*wave
 	slot    *sched.Slot
 	source  source
+	scratch block.Scratch
 	partial *engine.Partial
 	stats   Stats
 }
@@ -66,9 +68,9 @@ func (w *worker) evaluate(ctx context.Context, t *task) error {
 		return err
 	}
 	w.source.reader = &t.reader
-	t.entry.NoteUse(w.inPassing || w.ReadOnce)
-	if w.ReadOnce {
-		defer t.entry.Leave()
+	if w.visit == nil || w.borrows { // The engine keeps nothing of a column.
+		t.reader.Scratch, t.narrowed.Scratch = &w.scratch, &w.scratch
+		defer w.scratch.Release()
 	}
 	if len(t.pending) > 0 {
 		if err := w.applyPending(ctx, t); err != nil {

@@ -23,8 +23,8 @@ const (
 	saveTimeout = time.Minute
 	// After a failure a shard rests for a period, and twice as long after each further one, up to maxSaveDoublings times.
 	maxSaveDoublings = 8
-	// maxSliceBytes bounds a blob. A result of over maxBytesPerRow is no quicker to read than its blocks.
-	maxSliceBytes, maxBytesPerRow = 64 << 20, 8
+	// maxSliceBytes bounds a blob.
+	maxSliceBytes = 64 << 20
 	// unsavedFor is how long a view goes unsaved after its result was too large.
 	unsavedFor = time.Hour
 	// A compactor leaves a block of stableBytes alone, however few rows it has.

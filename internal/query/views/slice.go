@@ -36,6 +36,15 @@ type series struct {
 	widest, mergeFrom int64
 }
 
+// maxBytesPerRow bounds the results that are worth saving. One of 8 bytes a row is no quicker to read than its blocks, but may
+// shrink as buckets are merged. One that stays as it is must be several times quicker, since making it takes a scan too.
+func (s *series) maxBytesPerRow() int64 {
+	if s.mergeFrom == 0 {
+		return 2
+	}
+	return 8
+}
+
 // seriesOf returns nil for a window that is too short to be worth saving.
 func (z *sizes) seriesOf(reach int64) *series {
 	if reach < z.minSavedReach {

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // A sliceMaker makes one slice.
@@ -138,13 +139,21 @@ func (k *sliceMaker) drop(ctx context.Context, r *savedResult, err error) error 
 	return nil
 }
 
+// share uses the node's dictionaries, so that a block's strings are numbered once for all views. Append spells them
+// out again. But earlier slices may have values that were deleted hours ago, which must not get back into those.
+func (k *sliceMaker) share(c *cohort, plan *sql.Plan) *engine.Shared {
+	if c.saved.overlaps(k.times) {
+		return engine.Share(plan, func(string) *engine.Dictionary { return nil })
+	}
+	return k.cfg.Scanner.Share(k.job.Dataset, plan)
+}
+
 func (k *sliceMaker) addCohort(ctx context.Context, c *cohort) error {
 	var results []*savedResult
 	var ids []resultID
 	var fields []string
 	for _, v := range c.views {
-		// Numbers in this node's dictionaries would mean nothing to another.
-		r := &savedResult{savedView: v, shared: engine.Share(v.plan, func(string) *engine.Dictionary { return nil }), memory: k.job.Memory.Part()}
+		r := &savedResult{savedView: v, shared: k.share(c, v.plan), memory: k.job.Memory.Part()}
 		r.sum = r.shared.NewPartial(r.memory)
 		defer r.memory.Close()
 		results, ids, fields = append(results, r), append(ids, v.id), appendStored(fields, v.plan.Fields)
@@ -174,25 +183,16 @@ func (k *sliceMaker) addCohort(ctx context.Context, c *cohort) error {
 }
 
 func (k *sliceMaker) scanParts(ctx context.Context, parts []scan.Part, fields []string, results []*savedResult) error {
-	for len(parts) > 0 {
-		batch := k.sizes.batchOf(parts, k.job.Memory.Limit()/2)
-		parts = parts[len(batch):]
-		k.slot.Release()
-		loaded, bytes, err := k.cfg.Scanner.Load(ctx, k.job, batch, fields)
-		if err == nil {
-			err = k.slot.Acquire(ctx)
-		}
+	k.slot.Release()
+	err := k.cfg.Scanner.Each(ctx, k.job, parts, fields, func(ctx context.Context, i int, b engine.Block) (err error) {
 		for _, r := range results {
-			for i := 0; i < len(batch) && err == nil && r.sum != nil; i++ {
-				err = cmp.Or(k.slot.Yield(ctx), k.drop(ctx, r, r.sum.Scan(k.slot.Polite(ctx), loaded[i], batch[i].Within)))
+			if err == nil && r.sum != nil {
+				err = cmp.Or(sql.Pause(ctx), k.drop(ctx, r, r.sum.Scan(ctx, b, parts[i].Within)))
 			}
 		}
-		_ = k.job.Memory.Grow(-bytes) // Shrinking cannot fail.
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return err
+	})
+	return cmp.Or(err, k.slot.Acquire(ctx))
 }
 
 var errResultTooLarge = errors.New("the result is too large to be worth saving")
@@ -206,7 +206,7 @@ func (k *sliceMaker) endBucket(ctx context.Context, r *savedResult, reader *slic
 	partial, err := r.sum.Append(nil, engine.Ask{})
 	r.buckets, r.bytes = append(r.buckets, bucket{start, partial}), r.bytes+int64(len(partial))
 	const alwaysWorthSaving = 64 << 10
-	if r.bytes > max(k.rows*maxBytesPerRow, alwaysWorthSaving) {
+	if r.bytes > max(k.rows*k.series.maxBytesPerRow(), alwaysWorthSaving) {
 		return errResultTooLarge
 	}
 	return cmp.Or(err, r.memory.Grow(int64(cap(partial))))
