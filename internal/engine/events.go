@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/agg"
 	"github.com/lanternwatch/shardlog/internal/engine/dict"
 	"github.com/lanternwatch/shardlog/internal/engine/topk"
@@ -88,6 +89,7 @@ func newEvents(p *Partial) *events {
 			e.byTime = oldestFirst
 		}
 	}
+	e.reset()
 	return e
 }
 
@@ -98,6 +100,9 @@ func (e *events) empty() bool { return len(e.kept) == 0 }
 func (e *events) reset() {
 	clear(e.kept)
 	e.kept, e.bytes, e.threshold, e.hasThreshold, e.tidy = e.kept[:0], 0, event{}, false, 0
+	if last := e.partial.shared.found.last; last != nil {
+		e.threshold, e.hasThreshold = *last, true
+	}
 }
 
 func (e *events) wanted() sql.Range {
@@ -306,17 +311,21 @@ func (e *events) fill(s *vector.Scanner) bool {
 		}
 	}
 	s.Base = base
-	for i := vector.TimeColumn + 1; e.plan.Star && s.Err == nil && i < s.Header.NumColumns(); i++ {
-		c, name := s.Column(i), s.Header.Info(i).Name
-		if c == nil {
-			break
-		}
-		each(func(data []byte, row int) []byte {
-			if at, ok := c.Index(row); ok {
-				return s.AppendValueAt(value.AppendBinary(data, value.String(name)), c, at)
+	if e.plan.Star && s.Err == nil {
+		header, columns := starOf(s, empty)
+		for i := vector.TimeColumn + 1; s.Err == nil && i < header.NumColumns(); i++ {
+			var c *block.Column
+			if c, s.Err = columns.Column(i); s.Err != nil {
+				break
 			}
-			return data
-		})
+			name := header.Info(i).Name
+			each(func(data []byte, row int) []byte {
+				if at, ok := c.Index(row); ok {
+					return s.AppendValueAt(value.AppendBinary(data, value.String(name)), c, at)
+				}
+				return data
+			})
+		}
 	}
 	for _, ev := range empty {
 		ev.filled = true

@@ -123,7 +123,8 @@ func (q queryMaker) condition(depth int) string {
 		return pick(q.Rand, "small", "tiny", "wide", "huge", "ms", "raw", "mixed", "mostly", q.field()) + op + q.number()
 	case n < 5:
 		return pick(q.Rand, "name", "who", "hex", "note", "mixed", "mixed", "small", "mostly", "flag", "coalesce(raw, name)") +
-			pick(q.Rand, " = "+q.text(), op+q.text(), " IN ("+q.text()+", "+q.text()+")", " LIKE '%1%'",
+			pick(q.Rand, " = "+q.text(), op+q.text(), " IN ("+q.text()+", "+q.text()+")", " LIKE '%1%'", " ILIKE 'N%E 1%'", " !~ '(u|te )1.*[05]$'",
+				" IN ('u1', 'u2', 'u3', 'u4', 'u5', 'u6', 'note 2', 'c', "+q.text()+")",
 				" NOT IN ("+q.text()+", 404)", " IS DISTINCT FROM "+q.text())
 	case n < 6:
 		return q.field() + pick(q.Rand, " IS NULL", " IS NOT NULL")

@@ -13,10 +13,11 @@ import (
 // What a scan will need of a block is told here from its header, so that a caller
 // can fetch that much, or nothing.
 
-// Needles lists strings without any one of which a block has no row for the plan.
-func Needles(plan *sql.Plan, h *block.Header) []Needle {
-	return appendNeedles(nil, plan.Filter, h)
-}
+// maxNeedles bounds a set of them, since each takes a read of the block's filter.
+const maxNeedles = 8
+
+// Needles returns sets of strings. A block that lacks all of one set has no row for the plan.
+func Needles(plan *sql.Plan, h *block.Header) [][]Needle { return needlesOf(plan.Filter, h) }
 
 // SoleNeedle returns a string such that the block's rows that have it are exactly
 // those that match the condition, as they are for the usual delete of one user.
@@ -25,32 +26,46 @@ func SoleNeedle(c *sql.Condition, h *block.Header) (Needle, bool) {
 	if filter == nil || filter.Op != sql.OpEq || !c.Range.Covers(h.MinTime, h.MaxTime) {
 		return Needle{}, false
 	}
-	if needles := appendNeedles(nil, filter, h); len(needles) == 1 {
+	if needles := needlesOf(filter, h); len(needles) == 1 {
 		first, _ := h.Find(filter.Args[0].Name)
-		return needles[0], first == needles[0].Column // The field holds nothing but strings.
+		return needles[0][0], first == needles[0][0].Column // The field holds nothing but strings.
 	}
 	return Needle{}, false
 }
 
-func appendNeedles(dst []Needle, e *sql.Expr, h *block.Header) []Needle {
-	e = inBlock(e, h)
-	switch {
+func needlesOf(e *sql.Expr, h *block.Header) (sets [][]Needle) {
+	var set []Needle
+	switch e = inBlock(e, h); {
 	case e == nil:
 	case e.Op == sql.OpCall:
-		term, isSearch := e.SearchTerm()
-		if isSearch {
-			dst = append(dst, Needle{Column: AnyColumn, Text: string(term)})
+		if term, isSearch := e.SearchTerm(); isSearch {
+			set = []Needle{{Column: AnyColumn, Text: string(term)}}
 		}
 	case e.Op == sql.OpAnd:
 		for _, arg := range e.Args {
-			dst = appendNeedles(dst, arg, h)
+			sets = append(sets, needlesOf(arg, h)...)
 		}
-	case e.Op == sql.OpEq && e.Args[0].Op == sql.OpSlot && e.Args[1].Op == sql.OpConst && e.Args[1].Value.Kind() == value.KindString:
-		if first, end := h.Find(e.Args[0].Name); first < end && h.Info(end-1).Kind == block.String {
-			dst = append(dst, Needle{Column: end - 1, Text: e.Args[1].Value.Str()})
+	case e.Op == sql.OpOr:
+		for _, arg := range e.Args {
+			own := needlesOf(arg, h)
+			if len(own) == 0 || len(set)+len(own[0]) > maxNeedles {
+				return nil
+			}
+			set = append(set, own[0]...)
+		}
+	case (e.Op == sql.OpEq || e.Op == sql.OpIn) && e.Args[0].Op == sql.OpSlot && len(e.Args) <= 1+maxNeedles:
+		first, end := h.Find(e.Args[0].Name)
+		for _, arg := range e.Args[1:] {
+			if first == end || h.Info(end-1).Kind != block.String || arg.Op != sql.OpConst || arg.Value.Kind() != value.KindString {
+				return nil
+			}
+			set = append(set, Needle{Column: end - 1, Text: arg.Value.Str()})
 		}
 	}
-	return dst
+	if set != nil {
+		sets = append(sets, set)
+	}
+	return sets
 }
 
 // RulesOut reports whether a block's header, and the strings that it is known to lack,

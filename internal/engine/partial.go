@@ -72,7 +72,7 @@ func NewPartial(plan *sql.Plan, budget Budget) *Partial {
 // NewPartial returns an empty partial that uses the dictionaries.
 func (s *Shared) NewPartial(budget Budget) *Partial {
 	plan := s.plan
-	p := &Partial{plan: plan, shared: s, filter: vector.CompileFilter(plan.Filter)}
+	p := &Partial{plan: plan, shared: s, warnings: s.found.warnings, filter: vector.CompileFilter(plan.Filter)}
 	p.env = agg.Env{Plan: plan, Dictionaries: &s.dictionaries, Hurry: s.hurry, Budget: budget}
 	p.meter.Reset(context.Background(), false)
 	if plan.Grouped {
@@ -88,7 +88,7 @@ func (s *Shared) NewPartial(budget Budget) *Partial {
 // than a new one for scanning and encoding one block after another.
 func (p *Partial) Reset() {
 	p.state.reset()
-	p.warnings, p.env.Err, p.pruned, p.numbered, p.env.Shortcuts = 0, nil, false, false, 0
+	p.warnings, p.env.Err, p.pruned, p.numbered, p.env.Shortcuts = p.shared.found.warnings, nil, false, false, 0
 	p.env.Built, p.env.Output = 0, 0
 	p.env.Charge(0)
 }

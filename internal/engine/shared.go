@@ -17,6 +17,7 @@ type Shared struct {
 	// fingerprint covers the plan and the dictionaries.
 	fingerprint sql.Fingerprint
 	hurry       bool
+	found       finding
 }
 
 // Share gives a plan a dictionary for each field that is its only key or is

@@ -30,8 +30,9 @@ type standardLoad struct {
 func (l *standardLoad) fresh(b *testing.B, rows int) *block.Block {
 	l.seq++
 	start := epoch/1e6 + 1000*int64(l.seq/workload.Producers)
+	producer := int(l.seq%workload.Producers) &^ 1 // The odd ones of a varied tenant speak OTLP.
 	body, _ := new(workload.Encoder).Encode(nil, &workload.Batch{
-		Tenant: l.Tenant, Seq: l.seq, Producer: int(l.seq % workload.Producers), Rows: rows, Start: start, End: start + 1000,
+		Tenant: l.Tenant, Seq: l.seq, Producer: producer, Rows: rows, Start: start, End: start + 1000,
 	})
 	var builder block.Builder
 	text, err := zstd.DecodeTo(nil, body)

@@ -103,9 +103,48 @@ func TestSearchForAnIDFetchesOnlyTheBlockThatHasIt(t *testing.T) {
 	needle := idOf(2*rows + 7)
 	c.expect("SELECT count(*) FROM d WHERE id = 'nothing'", "[[0]]")
 	c.expect("SELECT v FROM d WHERE v < 9 AND id = '"+needle+"'", "[[2]]")
+	c.expect("SELECT v FROM d WHERE id IN ('"+idOf(-1)+"', '"+needle+"') OR id = '"+idOf(-2)+"'", "[[2]]")
 	if fetched, column := store.bytes.Load(), int64(16*rows); fetched < column || fetched >= 2*column {
 		t.Errorf("fetched %d bytes, and one block's ids take %d", fetched, column)
 	}
 	c.expect("SELECT count(*) FROM d WHERE id = '"+needle+"' OR v = 1", fmt.Sprintf("[[%d]]", rows+1))
+	c.expect("SELECT sum(v) FROM d WHERE id IN ('"+idOf(rows)+"', '"+needle+"') OR id = '"+idOf(3*rows)+"'", "[[6]]")
+	c.expect("SELECT count(*) FROM d WHERE id NOT IN ('nothing', '"+needle+"')", fmt.Sprintf("[[%d]]", blocks*rows-1))
 	c.expect("SELECT count(*) FROM d WHERE NOT id = '"+needle+"'", fmt.Sprintf("[[%d]]", blocks*rows-1))
+}
+
+func TestAStarIsReadOnlyForTheEventsInTheAnswer(t *testing.T) {
+	const blocks, rows = 6, 50_000
+	store := new(countedStore)
+	c := newCluster(t, 1, 1, func(cfg *Config) { store.Store, cfg.Blobs = cfg.Blobs, store })
+	for b := range blocks {
+		list := make([]block.Row, rows)
+		for i := range list {
+			// Events tie in time and v within a block and between two, and then only their ids decide.
+			fields := map[string]any{"id": fmt.Sprintf("%x", shard.KeyOf(fmt.Sprint(b, " ", i))), "v": i/4%100 + b/2}
+			if i%3 == 0 {
+				fields[[]string{"w", "x"}[i%2]] = i % 7
+			}
+			list[i] = block.Row{Time: int64(i/4) * 1e9, Fields: fields}
+		}
+		c.saveKept(list, shard.Field{Name: "id", Types: shard.String}, shard.Field{Name: "v", Types: shard.Number},
+			shard.Field{Name: "w", Types: shard.Number}, shard.Field{Name: "x", Types: shard.Number})
+	}
+	for _, tail := range []string{
+		"ORDER BY v DESC LIMIT 3", "LIMIT 5", "WHERE v = 7 ORDER BY time LIMIT 30 OFFSET 3", "WHERE 1 / (v - 50) = 7 LIMIT 1",
+		"WHERE time BETWEEN '1970-01-01T02:00:00Z' AND '1970-01-01T02:00:02Z' AND w > 1 LIMIT 100",
+	} {
+		c.dropCaches()
+		before := store.bytes.Load()
+		got, err := c.try(Request{SQL: "SELECT * FROM d " + tail})
+		c.must(err)
+		if fetched, ids := store.bytes.Load()-before, int64(16*rows*blocks); fetched > ids/3 {
+			t.Errorf("%s fetched %d bytes, and all ids take %d", tail, fetched, ids)
+		}
+		want, err := c.try(Request{SQL: "SELECT time, id, v, w, x FROM d " + tail})
+		c.must(err)
+		if fmt.Sprint(got.Rows, got.Warnings) != fmt.Sprint(want.Rows, want.Warnings) {
+			t.Errorf("%s gave %v %q, and with the fields named %v %q", tail, got.Rows, got.Warnings, want.Rows, want.Warnings)
+		}
+	}
 }

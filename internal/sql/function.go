@@ -53,6 +53,8 @@ type function struct {
 	// is eval for a string so long that the meter must be asked along the way.
 	patternWork int
 	matchLong   func(s string, m *Meter) bool
+	// match, if set, is eval for a function that only tests its first argument, a string.
+	match func(s string) bool
 	// patternCost is what each byte costs a delete, if the function applies a regular expression.
 	patternCost int
 	// compilesEachRow says that its pattern is not a constant.

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/lanternwatch/shardlog/internal/base/substring"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql/automaton"
 )
@@ -40,6 +41,8 @@ var errPatternTooLarge = errors.New("it is too large")
 type compiledPattern struct {
 	eval evalFunc                      // whose second argument is the pattern
 	long func(s string, m *Meter) bool // as function.matchLong
+	// match is eval, for a pattern that only tests its text.
+	match func(s string) bool
 	// steps measures its size, and work what each byte of text may take, in steps of Go's regexp.
 	steps, work int
 	// cost is the work in the units of a delete's cost, or 0 if a delete may always use it.
@@ -71,7 +74,7 @@ func (b *builder) withPattern(name string, f function, compile patternCompiler, 
 		}
 		*b.patternSteps += compiled.work
 		f.eval, f.patternCost = compiled.eval, compiled.cost
-		f.patternWork, f.matchLong = compiled.work, compiled.long
+		f.patternWork, f.matchLong, f.match = compiled.work, compiled.long, compiled.match
 		b.work(compiled.steps * compileWorkPerStep)
 		// A constant is matched while planning, before any cost has been checked.
 		if compiled.work > 0 && (!b.inExactDelete() || args[0].isConst()) {
@@ -176,7 +179,8 @@ const fewSteps = 64
 
 // matches is ~, or with the flags "i", ~*.
 func (b *builder) matches(s, pattern *Expr, flags string) *Expr {
-	prefix, mayUseNFA, exact := b.regexpPrefix(flags), !b.original && pattern.isText(), b.inExactDelete()
+	constant := pattern.isText()
+	prefix, mayUseNFA, exact := b.regexpPrefix(flags), !b.original && constant, b.inExactDelete()
 	return b.withPattern("regexp_"+flags+"like", function{params: twoStrings, result: tBool}, func(pattern string) (compiledPattern, error) {
 		tree, steps, err := parseRegexp(prefix, pattern)
 		if err != nil {
@@ -186,23 +190,28 @@ func (b *builder) matches(s, pattern *Expr, flags string) *Expr {
 		if err != nil {
 			return compiledPattern{}, err
 		}
+		quicker := func(match func(string) bool) func(string) bool {
+			if !constant {
+				return match // It meets only one text.
+			}
+			return automaton.Accelerate(tree, steps, match)
+		}
 		var nfa *automaton.NFA
 		if mayUseNFA && (exact || steps > fewSteps) {
 			nfa = automaton.Compile(tree)
 		}
 		if nfa == nil || nfa.Cost() > steps*regexpStepCost {
-			compiled := byRegexp(steps, matchedBy(re.MatchString))
+			match := quicker(re.MatchString)
+			compiled := byRegexp(steps, matchedBy(match))
+			compiled.match = match
 			compiled.long = func(s string, m *Meter) bool { return re.MatchReader(m.runes(s, compiled.cost)) }
 			return compiled, nil
 		}
-		match := nfa.Match
-		if start, _ := re.LiteralPrefix(); start != "" {
-			match = func(s string) bool { return strings.Contains(s, start) && nfa.Match(s) }
-		}
+		match := quicker(nfa.Match)
 		long := func(s string, m *Meter) bool {
 			return nfa.MatchWhile(s, func(bytes int) bool { return m.Spend(bytes * nfa.Cost()) })
 		}
-		return compiledPattern{eval: matchedBy(match), long: long, steps: steps, work: nfa.Cost()/regexpStepCost + 1, cost: nfa.Cost()}, nil
+		return compiledPattern{eval: matchedBy(match), match: match, long: long, steps: steps, work: nfa.Cost()/regexpStepCost + 1, cost: nfa.Cost()}, nil
 	}, s, pattern)
 }
 
@@ -323,7 +332,8 @@ func (b *builder) like(s, pattern *Expr, escape string, fold bool) *Expr {
 		name = "ilike"
 	}
 	f := function{params: takes(tString, tString, tString), result: tBool}
-	original, folding := b.original, func(r rune) rune { return r }
+	original := b.original
+	var folding func(rune) rune
 	if fold && b.earlier {
 		folding = foldThroughUpper
 	} else if fold {
@@ -331,10 +341,7 @@ func (b *builder) like(s, pattern *Expr, escape string, fold bool) *Expr {
 	}
 	return b.withPattern(name, f, func(pattern string) (compiledPattern, error) {
 		match, err := compileLike(pattern, escape, folding)
-		compiled := compiledPattern{eval: matchedBy(match)}
-		if fold {
-			compiled.eval = matchedBy(func(s string) bool { return match(strings.Map(folding, s)) })
-		}
+		compiled := compiledPattern{eval: matchedBy(match), match: match}
 		// Without _, it is a search for substrings.
 		if strings.Contains(pattern, "_") {
 			compiled.steps, compiled.work = len(pattern), len(pattern)/(64*regexpStepCost)*2+1
@@ -359,6 +366,7 @@ func foldThroughUpper(r rune) rune {
 	return unicode.ToLower(unicode.ToUpper(r))
 }
 
+// compileLike takes a nil fold if case matters.
 func compileLike(pattern, escape string, fold func(rune) rune) (func(string) bool, error) {
 	if len(pattern) > maxPatternBytes {
 		return nil, errPatternTooLarge
@@ -382,7 +390,9 @@ func compileLike(pattern, escape string, fold func(rune) rune) (func(string) boo
 			characters = append(characters, automaton.AnyCharacter)
 		default:
 			escaped = false
-			r = fold(r)
+			if fold != nil {
+				r = fold(r)
+			}
 			part.WriteRune(r)
 			characters = append(characters, r)
 		}
@@ -390,22 +400,61 @@ func compileLike(pattern, escape string, fold func(rune) rune) (func(string) boo
 	if escaped {
 		return nil, errors.New("it ends with the escape character")
 	}
-	if hasAny {
-		return automaton.NewWildcard(characters).Match, nil
-	}
 	parts = append(parts, part.String())
-	return func(s string) bool { return matchParts(s, parts) }, nil
+	match := func(s string) bool { return matchParts(s, parts, substring.Index) }
+	if hasAny {
+		match = automaton.NewWildcard(characters).Match
+	}
+	if fold == nil {
+		return match, nil
+	}
+	plain := !hasAny && substring.IsASCII(pattern)
+	return func(s string) bool {
+		if plain && !substring.MayFoldToASCII(s) {
+			return matchParts(s, parts, substring.IndexFold)
+		}
+		return match(strings.Map(fold, s))
+	}, nil
 }
 
 // matchParts reports whether s is the parts in order, with anything between them.
-func matchParts(s string, parts []string) bool {
-	last := len(parts) - 1
-	if last == 0 {
-		return s == parts[0]
+func matchParts(s string, parts []string, index func(s, sub string) int) bool {
+	first, last := parts[0], parts[len(parts)-1]
+	if len(parts) == 1 {
+		return len(s) == len(first) && index(s, first) == 0
 	}
-	s, ok := strings.CutPrefix(s, parts[0])
-	for i := 1; ok && i < last; i++ {
-		_, s, ok = strings.Cut(s, parts[i])
+	end := len(s) - len(last)
+	if end < len(first) || first != "" && index(s[:len(first)], first) != 0 || last != "" && index(s[end:], last) != 0 {
+		return false
 	}
-	return ok && strings.HasSuffix(s, parts[last])
+	s = s[len(first):end]
+	for _, part := range parts[1 : len(parts)-1] {
+		at := index(s, part)
+		if at < 0 {
+			return false
+		}
+		s = s[at+len(part):]
+	}
+	return true
+}
+
+// A TextTest is what a condition comes to if its first argument is a string of up to MaxBytes. It then raises no warning.
+type TextTest struct {
+	Match    func(string) bool
+	MaxBytes int
+	// WorkPerByte is what to charge a Meter.
+	WorkPerByte int
+}
+
+// TextTest returns the test of a constant pattern or a term. Such a condition is NULL if its first argument is.
+func (e *Expr) TextTest() (TextTest, bool) {
+	if e.Op != OpCall || e.fn.match == nil {
+		return TextTest{}, false
+	}
+	work := byteWork + e.fn.patternWork*regexpStepCost
+	most := min(longArgumentBytes, longMatchWork/work)
+	if steps := e.fn.patternSteps; steps != nil {
+		most = min(most, maxPatternWork / *steps)
+	}
+	return TextTest{e.fn.match, most, work}, true
 }

@@ -48,19 +48,21 @@ func (t *translator) search(args []*Expr) *Expr {
 		if len(args) == 1 {
 			tests[i] = t.call("search", anyFieldMatches, t.field(Derived{DerivedMatch, string(term)}.name()), text)
 		} else {
-			tests[i] = t.call("search_in", textMatches, args[0], text)
+			tests[i] = t.call("search_in", textMatches(term), args[0], text)
 		}
 	}
 	return t.logic(OpAnd, tests...)
 }
 
-var (
-	anyFieldMatches = &function{params: takes(tAny, tString), result: tBool, acceptsNull: true,
-		eval: func(matches, _, _ value.Value) value.Value { return value.Bool(matches.Bool()) }}
-	textMatches = &function{params: takes(tAny, tString), result: tBool, eval: func(text, term, _ value.Value) value.Value {
-		return value.Bool(text.Kind() == value.KindString && words.Term(term.Str()).Matcher().Match(text.Str()))
+var anyFieldMatches = &function{params: takes(tAny, tString), result: tBool, acceptsNull: true,
+	eval: func(matches, _, _ value.Value) value.Value { return value.Bool(matches.Bool()) }}
+
+func textMatches(term words.Term) *function {
+	match := term.Matcher().Match
+	return &function{params: takes(tAny, tString), result: tBool, match: match, eval: func(text, _, _ value.Value) value.Value {
+		return value.Bool(text.Kind() == value.KindString && match(text.Str()))
 	}}
-)
+}
 
 // SearchTerm returns the term, if e is true only of events in which some field matches one. Such an e never warns.
 func (e *Expr) SearchTerm() (words.Term, bool) {

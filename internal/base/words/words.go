@@ -9,13 +9,14 @@
 package words
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"github.com/lanternwatch/shardlog/internal/base/substring"
 )
 
 // lowered has each ASCII letter and digit in lower case, and zero for every other byte.
@@ -120,12 +121,12 @@ func (t Term) WholeTokens() (tokens []string) {
 	return tokens
 }
 
-// Matcher tests texts for one term. It belongs to one goroutine.
+// Matcher tests texts for one term. It is immutable.
 type Matcher struct {
-	text []byte
+	text  string
+	ascii bool
 	// wholeStart and wholeEnd say that no letter or digit may lie just before, or just after.
 	wholeStart, wholeEnd bool
-	folded               []byte // scratch
 }
 
 // Matcher returns a new matcher for the term.
@@ -133,7 +134,7 @@ func (t Term) Matcher() *Matcher {
 	text, isPrefix := strings.CutSuffix(string(t), "*")
 	first, _ := utf8.DecodeRuneInString(text)
 	last, _ := utf8.DecodeLastRuneInString(text)
-	return &Matcher{text: []byte(text), wholeStart: inWord(first), wholeEnd: inWord(last) && !isPrefix}
+	return &Matcher{text: text, ascii: substring.IsASCII(text), wholeStart: inWord(first), wholeEnd: inWord(last) && !isPrefix}
 }
 
 // inWord leaves out the scripts that put no spaces between words, in which any run of characters can be searched for.
@@ -147,15 +148,21 @@ func inWord(r rune) bool {
 
 // Match reports whether text has the term.
 func (m *Matcher) Match(text string) bool {
-	m.folded = appendFolded(m.folded[:0], text)
+	// Folding case keeps every character on its side of ASCII, and in or out of words.
+	if !m.ascii {
+		if substring.IsASCII(text) {
+			return false
+		}
+		text = string(appendFolded(make([]byte, 0, 256), text))
+	}
 	for from := 0; ; from++ {
-		skipped := bytes.Index(m.folded[from:], m.text)
+		skipped := substring.IndexFold(text[from:], m.text)
 		if skipped < 0 {
 			return false
 		}
 		from += skipped
-		before, _ := utf8.DecodeLastRune(m.folded[:from])
-		after, _ := utf8.DecodeRune(m.folded[from+len(m.text):])
+		before, _ := utf8.DecodeLastRuneInString(text[:from])
+		after, _ := utf8.DecodeRuneInString(text[from+len(m.text):])
 		if !(m.wholeStart && inWord(before)) && !(m.wholeEnd && inWord(after)) {
 			return true
 		}

@@ -55,3 +55,12 @@ func FuzzAMatchHasTheTermsTokens(f *testing.F) {
 		}
 	})
 }
+
+// Matching relies on this to look at a text without folding it.
+func TestFoldingMovesNoCharacterIntoOrOutOfWords(t *testing.T) {
+	for r := range rune(0x20000) {
+		if folded := []rune(string(appendFolded(nil, string(r))))[0]; inWord(folded) != inWord(r) {
+			t.Errorf("%U folds to %U", r, folded)
+		}
+	}
+}

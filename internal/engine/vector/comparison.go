@@ -88,7 +88,8 @@ func (c *comparison) Bind(s *Scanner) Outlook {
 			c.index, most = i, info.Count
 		}
 		verdict := c.judge(&info)
-		if len(c.strings) == 1 && slices.Contains(s.Absent, Needle{i, c.strings[0]}) {
+		mayHave := func(text string) bool { return !slices.Contains(s.Absent, Needle{i, text}) }
+		if len(c.strings) > 0 && !slices.ContainsFunc(c.strings, mayHave) {
 			verdict = decided(c.outside).Keeps
 		}
 		switch verdict {

@@ -67,7 +67,7 @@ func compile(e *sql.Expr, want bool) Predicate {
 			return &presence{slot: e.Args[0].Slots, want: !want}
 		}
 	}
-	general := evaluated{expr: e, want: want, memo: NewMemo(e), quiet: !canWarn(e)}
+	general := evaluated{expr: e, want: want, memo: NewMemo(e), quiet: !canWarn(e), shortcut: shortcutFor(e, want)}
 	if e.Op == sql.OpByType && e.Args[0].Op == sql.OpSlot {
 		return &byType{general: general}
 	}
@@ -202,6 +202,8 @@ type evaluated struct {
 	want  bool
 	quiet bool
 	memo  Memo
+	// shortcut may be nil.
+	shortcut shortcut
 }
 
 func (p *evaluated) Bind(s *Scanner) Outlook {
@@ -223,7 +225,7 @@ func (p *evaluated) Bind(s *Scanner) Outlook {
 func (p *evaluated) Keep(s *Scanner, rows Selection) Selection {
 	passes := &s.ClassOf
 	ok := p.memo.Classify(s, rows, passes, func(fresh Selection) {
-		for _, r := range fresh {
+		for _, r := range p.takeShortcut(s, fresh, passes) {
 			passes[r] = uint32(OneIf(s.Eval(p.expr, r) == value.Bool(p.want)))
 		}
 	})

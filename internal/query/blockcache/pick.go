@@ -2,7 +2,6 @@ package blockcache
 
 import (
 	"context"
-	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,7 +46,7 @@ func (r *Reader) decoded(i int) *block.Column {
 // Picking is what was fetched of a few rows.
 type Picking struct {
 	picker *block.Picker
-	from   *Block
+	from   *Reader
 }
 
 // FetchRows brings to hand some ascending rows, at least one, of some columns and
@@ -57,30 +56,68 @@ func (r *Reader) FetchRows(ctx context.Context, from Getter, rows []uint32, colu
 	if err != nil {
 		return nil, err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelColumns)
+	var lacking []block.Piece
 	for _, i := range picker.Columns() {
-		if c := r.decoded(i); c != nil {
-			picker.Take(i, c)
-			continue
+		p := r.head.header.Whole(i)
+		switch have := r.held(p).(type) {
+		case *block.Column:
+			picker.Take(i, have)
+		case []byte:
+			err = picker.Fetch(i, cutFrom(have, p.Offset))
+		default:
+			lacking = append(lacking, p)
 		}
-		held, start := r.head.whole, int64(0)
-		if data, ok := r.fetched[uint64(i)].([]byte); ok {
-			held, start = data, r.head.header.Whole(i).Offset
-		}
-		get := func(offset, length int64) ([]byte, error) {
-			if held != nil {
-				return held[offset-start:][:length], nil
-			}
-			return r.fetch(ctx, from, offset, length)
-		}
-		if held == nil {
-			group.Go(func() error { return guard.Run(func() error { return picker.Fetch(i, get) }) })
-		} else if err := picker.Fetch(i, get); err != nil {
-			return nil, errors.Join(err, group.Wait())
+		if err != nil {
+			r.distrust(p)
+			return nil, err
 		}
 	}
-	return &Picking{picker, r.Block}, group.Wait()
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelColumns)
+	get := func(offset, length int64) ([]byte, error) { return r.fetch(ctx, from, offset, length) }
+	if r.Whole() {
+		return &Picking{picker, r}, feed(picker, lacking, cutFrom(r.head.whole, 0))
+	}
+	for len(lacking) > 0 {
+		some := neighbours(lacking)
+		lacking = lacking[len(some):]
+		group.Go(func() error { return guard.Run(func() error { return feed(picker, some, get) }) })
+	}
+	return &Picking{picker, r}, group.Wait()
+}
+
+// neighbours returns the first of some columns, and any more that are cheaper to fetch whole along with it than to ask for.
+func neighbours(columns []block.Piece) []block.Piece {
+	const requestBytes, mostBytes = 48 << 10, 1 << 20
+	end := func(i int) int64 { return columns[i].Offset + columns[i].Length }
+	n := 1
+	for n < len(columns) && columns[0].Length <= requestBytes && columns[n].Offset >= end(n-1) &&
+		end(n)-end(n-1) <= requestBytes && end(n)-columns[0].Offset <= mostBytes {
+		n++
+	}
+	return columns[:n]
+}
+
+// feed has the picker fetch some ascending columns, with one request if they are several.
+func feed(picker *block.Picker, columns []block.Piece, get block.Get) error {
+	if n := len(columns); n > 1 && columns[n-1].Offset > columns[0].Offset {
+		data, err := get(columns[0].Offset, columns[n-1].Offset+columns[n-1].Length-columns[0].Offset)
+		if err != nil {
+			return err
+		}
+		get = cutFrom(data, columns[0].Offset)
+	}
+	for _, p := range columns {
+		if err := picker.Fetch(p.Column, get); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// cutFrom serves the bytes of a block from start on.
+func cutFrom(data []byte, start int64) block.Get {
+	return func(offset, length int64) ([]byte, error) { return data[offset-start:][:length], nil }
 }
 
 // Block returns the rows, in their order, as a block of their own. It numbers its
@@ -88,7 +125,9 @@ func (r *Reader) FetchRows(ctx context.Context, from Getter, rows []uint32, colu
 func (p *Picking) Block() (*block.Block, error) {
 	b, err := p.picker.Block()
 	if err != nil {
-		p.from.forget(key{kind: kindHead}) // It may hold the bytes.
+		for _, i := range p.picker.Columns() {
+			p.from.distrust(p.from.head.header.Whole(i))
+		}
 	}
 	return b, err
 }

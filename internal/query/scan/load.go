@@ -105,34 +105,17 @@ func (s *Scanner) NewlyHidden(ctx context.Context, job *Job, parts []Part, field
 	r := s.newRun(job, nil)
 	r.columns = func(*task) []int { return nil }
 	r.findsNewlyHidden = true
-	r.visit = func(ctx context.Context, w *worker, t *task) (err error) {
+	r.visit = func(_ context.Context, w *worker, t *task) (err error) {
 		const most, always = 16, 4096
 		h := &found[t.index]
 		h.Count = len(t.newlyHidden)
 		if h.Count > 0 && h.Count <= max(int(t.Block.Rows)/most, always) {
 			slices.Sort(t.newlyHidden)
-			h.Rows, err = w.pick(ctx, t, t.newlyHidden, fields)
+			h.Rows, err = w.source.pick(t.newlyHidden, matching(t.reader.Header(), fields))
 		}
 		return err
 	}
 	return found, r.visitAll(ctx, parts)
-}
-
-// pick returns some rows of a task's block as a block of their own.
-func (w *worker) pick(ctx context.Context, t *task, rows []uint32, fields []string) (*block.Block, error) {
-	w.slot.Release()
-	picking, err := t.reader.FetchRows(w.source.ctx, w.store, rows, matching(t.reader.Header(), fields))
-	if err := w.slot.Acquire(ctx); err != nil {
-		return nil, err
-	}
-	var picked *block.Block
-	if err == nil {
-		picked, err = picking.Block()
-	}
-	if err != nil {
-		return nil, unreadable{err}
-	}
-	return picked, nil
 }
 
 // visitAll runs the parts, and returns any block's failure as an error.

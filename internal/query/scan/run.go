@@ -196,13 +196,17 @@ func (w *wave) probe(ctx context.Context, t *task) error {
 	if w.visit != nil {
 		return nil
 	}
-	for _, needle := range engine.Needles(w.Plan, t.reader.Header()) {
-		lacks, err := w.lacks(ctx, t, needle)
-		if lacks {
-			t.absent = []engine.Needle{needle}
+	for _, needles := range engine.Needles(w.Plan, t.reader.Header()) {
+		lacks, err := true, error(nil)
+		for i := 0; i < len(needles) && lacks && err == nil; i++ {
+			lacks, err = w.lacks(ctx, t, needles[i])
 		}
-		if lacks || err != nil {
+		if err != nil {
 			return err
+		}
+		if lacks {
+			t.absent = needles
+			break
 		}
 	}
 	return nil

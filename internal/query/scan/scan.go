@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
@@ -180,7 +181,32 @@ func (s *Scanner) ScanHere(ctx context.Context, job *Job, snapshots []Snapshot) 
 	if !job.NoDictionaries {
 		shared = s.Share(job.Dataset, job.Plan)
 	}
+	if first, pays := shared.WithoutStar(); pays && len(parts) > 1 {
+		return s.scanTwice(ctx, job, first, shared, parts)
+	}
 	return s.newRun(job, shared).scan(ctx, tasksOf(parts))
+}
+
+// scanTwice finds the events that a plan keeps, and only then reads all of their fields.
+func (s *Scanner) scanTwice(ctx context.Context, job *Job, first, shared *engine.Shared, parts []Part) (Result, error) {
+	found, err := s.newRun(job, first).scan(ctx, tasksOf(parts))
+	if err != nil || found.Partial == nil {
+		return found, err
+	}
+	second, times := shared.After(found.Partial)
+	found.Partial.Release()
+	kept := parts[:0]
+	for _, p := range parts {
+		from, _ := slices.BinarySearch(times, p.Within.Min)
+		if to := sort.Search(len(times), func(i int) bool { return times[i] > p.Within.Max }); from < to {
+			kept = append(kept, Part{p.Snapshot, p.Block, sql.Range{Min: times[from], Max: times[to-1]}})
+		}
+	}
+	r := s.newRun(job, second)
+	r.sum = second.NewPartial(job.Memory) // It has the first scan's warnings.
+	result, err := r.result(r.do(ctx, tasksOf(kept)))
+	result.Stats = found.Stats
+	return result, err
 }
 
 // ScanParts is Scan for the few parts that a view leaves. The result uses shared's dictionaries.
@@ -211,6 +237,13 @@ func (r *run) scan(ctx context.Context, tasks []task) (Result, error) {
 		if r.sum != nil {
 			tasks = narrow(tasks, r.sum.Wanted())
 		}
+	}
+	return r.result(nil)
+}
+
+func (r *run) result(err error) (Result, error) {
+	if err != nil {
+		return Result{}, err
 	}
 	if len(r.failures) > 0 {
 		r.release()

@@ -70,6 +70,40 @@ func (s *source) Find(needle engine.Needle) ([]uint32, bool, error) {
 	return rows, true, nil
 }
 
+// Pick implements engine.Picker.
+func (s *source) Pick(rows []uint32) (*block.Block, error) {
+	const fewestRowsPerPick = 16
+	header := s.reader.Header()
+	if s.reader.Whole() || len(rows) > header.Rows/fewestRowsPerPick {
+		return nil, nil
+	}
+	columns := make([]int, header.NumColumns())
+	for i := range columns {
+		columns[i] = i
+		if err := s.chargeColumn(i); err != nil { // A few rows may have all of the text.
+			return nil, err
+		}
+	}
+	return s.pick(rows, columns)
+}
+
+// pick returns some rows of the whole block, and some of its columns, as a block of their own.
+func (s *source) pick(rows []uint32, columns []int) (*block.Block, error) {
+	s.slot.Release()
+	picking, err := s.reader.FetchRows(s.ctx, s.store, rows, columns)
+	if err := s.slot.Acquire(s.ctx); err != nil {
+		return nil, err
+	}
+	var picked *block.Block
+	if err == nil {
+		picked, err = picking.Block()
+	}
+	if err != nil {
+		return nil, unreadable{err}
+	}
+	return picked, nil
+}
+
 func (s *source) fetch(i int) error {
 	s.slot.Release()
 	err := s.reader.Fetch(s.ctx, s.store, []int{i})

@@ -42,14 +42,15 @@ func (s *Scanner) IsCached(ctx context.Context, job *Job, snapshot *Snapshot, b 
 		return true
 	}
 	// Only columns of ids have filters, and few blocks have the id that is sought.
-	hasFilter := func(needle engine.Needle) bool {
+	hasNoFilter := func(needle engine.Needle) bool {
 		if needle.Column == engine.AnyColumn {
-			return false
+			return true
 		}
 		_, ok := header.Probe(needle.Column, needle.Text)
-		return ok
+		return !ok
 	}
-	return slices.ContainsFunc(engine.Needles(job.Plan, header), hasFilter) || engine.RulesOut(ctx, job.Plan, engine.Block{Header: header})
+	filtered := func(needles []engine.Needle) bool { return !slices.ContainsFunc(needles, hasNoFilter) }
+	return slices.ContainsFunc(engine.Needles(job.Plan, header), filtered) || engine.RulesOut(ctx, job.Plan, engine.Block{Header: header})
 }
 
 // ForChunks returns the job with which to scan the chunks of a spread scan. Each block

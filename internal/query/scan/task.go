@@ -29,7 +29,7 @@ type task struct {
 	vector replay.Matches
 	// missed is the pending deletes that are known to match no row.
 	missed []logtypes.Position
-	// absent has a string that the plan needs and the block lacks, if one is known.
+	// absent has strings that the block lacks, of which the plan needs one, if any are known.
 	absent []engine.Needle
 	// readAhead is what was reserved for fetching the block.
 	readAhead int64

@@ -55,6 +55,51 @@ func TestNFAAgreesWithRegexp(t *testing.T) {
 	}
 }
 
+func TestLiteralsAndDFAAgreeWithRegexp(t *testing.T) {
+	rng := rand.New(rand.NewPCG(7, 8))
+	dfas, ruledOut := 0, 0
+	for range 4000 {
+		pattern := randomPattern(rng, 1+rng.IntN(5))
+		pattern = pick(rng, pattern, "(?i)"+pattern, pattern+pick(rng, "ab", "(?i:ak)", "(ab|ka1)", "(ba){0,2}", "aébb", "(Ab|é)"))
+		tree, err := syntax.Parse(pattern, syntax.Perl)
+		if err != nil {
+			t.Fatal(err)
+		}
+		d, choices, reference := determinize(Compile(tree), 1<<rng.IntN(17)), choicesOf(tree), regexp.MustCompile(pattern)
+		for range 60 {
+			text := randomText(rng, rng.IntN(1<<rng.IntN(7))) + pick(rng, "", "", "a\u212a", "\xff")
+			want := reference.MatchString(text)
+			if d != nil && d.match(text) != want || want && rulesOut(choices, text) {
+				t.Fatalf("%q on %q did not give %t; its literals are %q", pattern, text, want, choices)
+			}
+			if d != nil {
+				dfas++
+			}
+			if rulesOut(choices, text) {
+				ruledOut++
+			}
+		}
+	}
+	if dfas < 100_000 || ruledOut < 20_000 {
+		t.Errorf("%d texts met a DFA and %d were ruled out, which tests too little", dfas, ruledOut)
+	}
+}
+
+func TestOnlyTheFirstTextsAreLeftToRegexp(t *testing.T) {
+	const pattern = `^(up|down) .*\d{4}\b`
+	tree, _ := syntax.Parse(pattern, syntax.Perl)
+	slow, reference := 0, regexp.MustCompile(pattern)
+	match := Accelerate(tree, 20, func(s string) bool { slow += len(s); return reference.MatchString(s) })
+	for i := range 20_000 {
+		if text := fmt.Sprint("down for ", i, " ms"); match(text) != (i >= 1000) {
+			t.Fatalf("wrong for %q", text)
+		}
+	}
+	if slow > 2*bytesBeforeDFA {
+		t.Errorf("Go's regexp read %d bytes", slow)
+	}
+}
+
 func TestQuadraticBuildIsGivenUp(t *testing.T) {
 	if compile(t, "(a?){1000}(b?){1000}(c?){1000}d") != nil {
 		t.Error("it was built")

@@ -1,0 +1,58 @@
+#include "textflag.h"
+
+// func candidateByVectors(s *byte, places int, sub *byte, last int) int
+TEXT ·candidateByVectors(SB), NOSPLIT, $0-40
+	MOVQ s+0(FP), SI
+	MOVQ places+8(FP), CX
+	MOVQ sub+16(FP), DI
+	MOVQ last+24(FP), R9
+	MOVQ R9, R8
+	SHRQ $1, R8
+
+	// Y0 has the case bit in every lane, and Y1 to Y3 the three bytes with that bit set.
+	MOVL         $0x20, AX
+	VMOVD        AX, X0
+	VPBROADCASTB X0, Y0
+	VPBROADCASTB (DI), Y1
+	VPBROADCASTB (DI)(R8*1), Y2
+	VPBROADCASTB (DI)(R9*1), Y3
+	VPOR         Y0, Y1, Y1
+	VPOR         Y0, Y2, Y2
+	VPOR         Y0, Y3, Y3
+	ADDQ         SI, R8
+	ADDQ         SI, R9
+
+	// DX is the first of the 32 places in hand. CX is that of the last turn, which overlaps the one before.
+	SUBQ $32, CX
+	XORQ DX, DX
+
+loop:
+	VPOR      (SI)(DX*1), Y0, Y4
+	VPOR      (R8)(DX*1), Y0, Y5
+	VPOR      (R9)(DX*1), Y0, Y6
+	VPCMPEQB  Y1, Y4, Y4
+	VPCMPEQB  Y2, Y5, Y5
+	VPCMPEQB  Y3, Y6, Y6
+	VPAND     Y4, Y5, Y4
+	VPAND     Y4, Y6, Y4
+	VPMOVMSKB Y4, AX
+	TESTL     AX, AX
+	JNZ       found
+	CMPQ      DX, CX
+	JEQ       none
+	ADDQ      $32, DX
+	CMPQ      DX, CX
+	CMOVQGT   CX, DX
+	JMP       loop
+
+found:
+	BSFL AX, AX
+	ADDQ DX, AX
+	MOVQ AX, ret+32(FP)
+	VZEROUPPER
+	RET
+
+none:
+	MOVQ $-1, ret+32(FP)
+	VZEROUPPER
+	RET

@@ -1,0 +1,99 @@
+package vector
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// Most rows of a message or an id have a string of their own, so a memo saves nothing there, and Eval takes longer
+// to get to a test than the test does. So the commonest tests of a field go through its strings directly.
+
+// A shortcut sets passes for those of the located rows that it can decide, and appends the others to open.
+type shortcut func(s *Scanner, l Located, passes *PerRow, open Selection) Selection
+
+// shortcutFor returns nil if there is none for the predicate that e is want.
+func shortcutFor(e *sql.Expr, want bool) shortcut {
+	if len(e.Args) == 0 || e.Args[0].Op != sql.OpSlot {
+		return nil
+	}
+	if test, ok := e.TextTest(); ok {
+		return byTest(test, want)
+	}
+	if e.Op == sql.OpIn {
+		return byList(e.Args[1:], want)
+	}
+	return nil
+}
+
+func byTest(test sql.TextTest, want bool) shortcut {
+	return func(s *Scanner, l Located, passes *PerRow, open Selection) Selection {
+		strings := &l.Column.Dict
+		for i, code := range s.CodesOf(l)[:len(l.Rows)] {
+			text := strings.At(int(code))
+			switch {
+			case len(text) > test.MaxBytes:
+				open = append(open, l.Rows[i])
+			case s.Meter.Spend((1 + len(text)) * test.WorkPerByte):
+				passes[l.Rows[i]%ChunkRows] = uint32(OneIf(test.Match(text) == want))
+			default:
+				s.Err = cmp.Or(s.Err, s.Meter.Err())
+				return nil
+			}
+		}
+		return open
+	}
+}
+
+// byList decides the strings that a bitmap of hashes shows not to be in a list.
+func byList(list []*sql.Expr, want bool) shortcut {
+	const bits = 1 << 13
+	if len(list) <= 1 || len(list) > bits/4 {
+		return nil
+	}
+	for _, item := range list {
+		if item.Value.Kind() != value.KindString {
+			return nil
+		}
+	}
+	var listed RowSet
+	return func(s *Scanner, l Located, passes *PerRow, open Selection) Selection {
+		if listed == nil {
+			listed = make(RowSet, bits/64)
+			for _, item := range list {
+				bit := xxh3.HashString(item.Value.Str()) % bits
+				listed[bit/64] |= 1 << (bit % 64)
+			}
+		}
+		for i, code := range s.CodesOf(l)[:len(l.Rows)] {
+			passes[l.Rows[i]%ChunkRows] = uint32(OneIf(!want))
+			if listed.Has(int(xxh3.HashString(l.Column.Dict.At(int(code))) % bits)) {
+				open = append(open, l.Rows[i])
+			}
+		}
+		return open
+	}
+}
+
+// takeShortcut returns the rows that are left for Eval.
+func (p *evaluated) takeShortcut(s *Scanner, rows Selection, passes *PerRow) Selection {
+	if p.shortcut == nil {
+		return rows
+	}
+	parts := s.Fields[p.expr.Args[0].Slot].Parts()
+	if len(parts) != 1 || parts[0].Kind != block.String {
+		return rows
+	}
+	for _, r := range rows {
+		passes[r%ChunkRows] = 0 // These tests are NULL for a row without the field.
+	}
+	l := s.Locate(parts[0], rows)
+	if len(l.Rows) == 0 {
+		return nil
+	}
+	return p.shortcut(s, l, passes, s.Buffer()[:0])
+}
