@@ -100,7 +100,7 @@ func (n *node) collectOften() {
 		for current := mostPercent; beat.Sleep(ctx, time.Second); {
 			metrics.Read(heap)
 			live, scanned := heap[0].Value.Uint64()+1, heap[1].Value.Uint64()
-			garbage := max(live/8, 4*scanned, 256<<20)
+			garbage := max(live/4, 8*scanned, 256<<20)
 			// Each change stops every goroutine, so it goes in steps.
 			if percent := min(int(20*garbage/live)*5+5, mostPercent); percent != current {
 				current = percent

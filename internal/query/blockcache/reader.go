@@ -75,7 +75,7 @@ type Reuse uint8
 const (
 	// Perhaps keeps their bytes, and also the decoded columns if they are read again soon.
 	Perhaps Reuse = iota
-	// Briefly keeps the decoded columns, for others that are reading the same rows just now.
+	// Briefly keeps the decoded columns from the first, for others that are reading the same rows just now.
 	Briefly
 	// Never keeps nothing.
 	Never
@@ -436,7 +436,7 @@ func (r *Reader) leaveBytes(p block.Piece, reuse Reuse) {
 	it, now := cmp.Or(r.use(pieceKey(kindBytes, uint64(p.Column))), r.use(pieceKey(kindBytes, p.ID))), r.cache.now.Load()
 	switch {
 	case it == nil:
-	case reuse == Perhaps:
+	case reuse != Never:
 		it.prolong(now + bytesLife)
 	case it.until.Load() <= now+it.life:
 		r.forget(it.key)

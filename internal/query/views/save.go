@@ -14,12 +14,12 @@ import (
 )
 
 // Slices are made from blocks and from earlier slices, and never from panes, which also hold the rows of
-// blocks that are about to be merged. So saving needs nothing of a maintainer, and is spare work.
+// blocks that are about to be merged. So saving needs nothing of a maintainer, and goes on in the background.
 
 const (
 	// A view is saved once its query has come savedRuns times.
 	savedRuns = 3
-	// saveTimeout bounds the making of one slice.
+	// saveTimeout bounds a turn.
 	saveTimeout = time.Minute
 	// After a failure a shard rests for a period, and twice as long after each further one, up to maxSaveDoublings times.
 	maxSaveDoublings = 8
@@ -47,11 +47,11 @@ type saveTurn struct {
 
 type saveOutcome struct {
 	saveTarget
-	saved bool
+	saved int
 	err   error
 }
 
-// A saver gives each target in turn a worker to make one slice. No tenant has more than half of the workers.
+// A saver gives each target in turn a worker to make the slices of one cell. No tenant has more than half of the workers.
 type saver struct {
 	*Manager
 	turns    map[saveTarget]*saveTurn
@@ -134,6 +134,7 @@ func (s *saver) endTurn(o saveOutcome) {
 		s.logger.Error("saving views panicked", "panic", bug.Value, "stack", string(bug.Stack))
 	}
 	turn.taken, turn.due = false, time.Now()
+	s.counts.add(SliceSaved, o.saved)
 	switch {
 	case errors.Is(o.err, errUnusable): // The next plan does without what was marked.
 	case o.err != nil:
@@ -141,8 +142,7 @@ func (s *saver) endTurn(o saveOutcome) {
 		s.counts.add(SaveFailed, 1)
 		turn.due = turn.due.Add(s.sizes.saveEvery << min(turn.failures, maxSaveDoublings))
 		turn.failures++
-	case o.saved: // There may be more.
-		s.counts.add(SliceSaved, 1)
+	case o.saved > 0: // There may be more.
 		turn.failures, turn.taken, s.queue = 0, true, append(s.queue, o.saveTarget)
 	default:
 		turn.due = turn.due.Add(s.sizes.saveEvery / 2)

@@ -61,8 +61,8 @@ func (z *sizes) isStable(b *shard.Block, d *shard.Dataset) bool {
 	return b.Level > 0 && narrow && (b.Rows >= z.stableRows || b.Bytes >= stableBytes)
 }
 
-// nextSlice returns nil if there is nothing to save. The shorter windows go first, and the later times.
-func (m *Manager) nextSlice(id shard.DatasetID, snapshots []scan.Snapshot, views []savedView, maxBytes int64) *sliceOrder {
+// nextSlices returns the slices that are due for one cell, if any. The shorter windows go first, and the later times.
+func (m *Manager) nextSlices(id shard.DatasetID, snapshots []scan.Snapshot, views []savedView, maxBytes int64) (orders []*sliceOrder) {
 	d := &snapshots[0].Dataset
 	var blocks []settled
 	for _, b := range d.Blocks {
@@ -77,11 +77,25 @@ func (m *Manager) nextSlice(id shard.DatasetID, snapshots []scan.Snapshot, views
 	for i := range m.sizes.series {
 		p.series = &m.sizes.series[i]
 		cohorts := m.cohortsOf(id, snapshots, views, p.series, blocks)
-		if order := p.visit(sql.Range{Min: 0, Max: p.now}, len(widths), blocks, cohorts); order != nil {
-			return order
+		var order *sliceOrder
+		if len(orders) == 0 {
+			order = p.visit(sql.Range{Min: 0, Max: p.now}, len(widths), blocks, cohorts)
+		} else {
+			order = p.alongWith(orders[0].times, blocks, cohorts)
+		}
+		if order != nil {
+			orders = append(orders, order)
 		}
 	}
-	return nil
+	return orders
+}
+
+// alongWith returns the order, if one is due, for a closed cell whose blocks are about to be read for another series.
+func (p *savePlanner) alongWith(cell sql.Range, blocks []settled, cohorts []*cohort) *sliceOrder {
+	// A slice within another's wider bucket would leave the rest of that bucket to be scanned.
+	cohorts = slices.DeleteFunc(cohorts, func(c *cohort) bool { return !overlap(c.window, cell) || c.saved.overlaps(cell) })
+	order, _ := p.weigh(cell, cell.Max-cell.Min+1, overlapping(blocks, cell), cohorts)
+	return order
 }
 
 // cohortsOf groups a series' views, less those that are cheap to build again or can't be saved.

@@ -161,6 +161,17 @@ func (a saved) overlaps(r sql.Range) bool {
 	})
 }
 
+// within returns those of the slices that have times in a range.
+func (a saved) within(r sql.Range) (some saved) {
+	if !a.overlaps(r) {
+		return nil
+	}
+	for _, list := range a {
+		some = append(some, slices.DeleteFunc(slices.Clone(list), func(s *shard.Slice) bool { return !overlap(timesOf(s), r) }))
+	}
+	return some
+}
+
 // after returns the part of a range that is later than every slice in it.
 func (a saved) after(r sql.Range) sql.Range {
 	for _, s := range slices.Concat(a...) {

@@ -20,18 +20,30 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// A sliceMaker makes one slice.
+// A sliceMaker makes the slices of one cell of time, reading its blocks once for all that can share them.
 type sliceMaker struct {
 	*Manager
-	*sliceOrder
 	job       *scan.Job
 	slot      *sched.Slot
 	snapshots []scan.Snapshot // just one
-	// blocks are those that the slice lists, and rows about how many they have in it.
+	times     sql.Range
+	// blocks are those that the slices list, and rows about how many they have in the cell.
 	blocks []settled
 	rows   int64
-	slice  shard.Slice
-	data   []byte
+}
+
+// A draft is one series' slice while it is being made.
+type draft struct {
+	*sliceMaker
+	slice shard.Slice
+	data  []byte
+}
+
+// A savePass is results that have buckets of one width, and are made from the same slices and blocks.
+type savePass struct {
+	width   int64
+	from    saved
+	results []*savedResult
 }
 
 func (m *Manager) takeTurn(ctx context.Context, t saveTarget) (o saveOutcome) {
@@ -59,66 +71,101 @@ func (m *Manager) takeTurn(ctx context.Context, t saveTarget) (o saveOutcome) {
 
 func (k *sliceMaker) maxBytes() int64 { return min(maxSliceBytes, k.job.Memory.Limit()/4) }
 
-func (k *sliceMaker) run(ctx context.Context, in logtypes.Shard, views []savedView) (saved bool, err error) {
+func (k *sliceMaker) run(ctx context.Context, in logtypes.Shard, views []savedView) (saved int, err error) {
 	// The snapshot is not held, so that spare work never delays collection. If one
 	// of its blocks goes meanwhile, the slice would have been void anyway.
 	snapshot, err := k.cfg.Shards.Fresh(ctx, in, k.job.Dataset)
 	if err != nil {
-		return false, err
+		return 0, err
 	}
 	snapshot.Release()
 	k.snapshots = []scan.Snapshot{scan.SnapshotOf(in, snapshot)}
 	if err := k.slot.Acquire(ctx); err != nil {
-		return false, err
+		return 0, err
 	}
-	k.sliceOrder = k.nextSlice(k.job.Dataset, k.snapshots, views, k.maxBytes())
-	if k.sliceOrder == nil {
-		return false, nil
+	orders := k.nextSlices(k.job.Dataset, k.snapshots, views, k.maxBytes())
+	if len(orders) == 0 {
+		return 0, nil
 	}
-	k.describe()
-	for _, c := range k.cohorts {
-		if err := k.addCohort(ctx, c); err != nil {
-			return false, err
+	k.times = orders[0].times
+	k.listBlocks()
+	drafts, passes := k.planPasses(orders)
+	for _, p := range passes {
+		if err := k.makePass(ctx, p); err != nil {
+			return 0, err
 		}
 	}
-	if len(k.slice.Results) == 0 {
-		return false, errUnusable
-	}
 	k.slot.Release()
-	return true, k.commit(ctx, views)
+	for _, d := range drafts {
+		if len(d.slice.Results) == 0 {
+			err = cmp.Or(err, errUnusable)
+		} else if failure := d.commit(ctx, views); failure != nil {
+			err = failure
+		} else {
+			saved++
+		}
+	}
+	return saved, err
 }
 
-// describe fills in all of the slice but its results. It must list every block that has rows in them: also
-// those of the slices that it is made from, which a node with other settings may have chosen.
-func (k *sliceMaker) describe() {
+// listBlocks must find every block that has rows in the results: also those of the slices
+// that they are made from, which a node with other settings may have chosen.
+func (k *sliceMaker) listBlocks() {
 	snapshot := &k.snapshots[0]
-	k.slice = shard.Slice{
-		Position: snapshot.Position,
-		Times:    shard.Interval{From: logtypes.Time(k.times.Min), To: logtypes.Time(k.times.Max + 1)},
-		Width:    logtypes.Time(min(k.series.resolution, k.times.Max+1-k.times.Min)),
-	}
-	sources := slices.DeleteFunc(slices.Clone(snapshot.Slices), func(s *shard.Slice) bool { return !overlap(timesOf(s), k.times) })
+	sources := slices.Concat(saved{snapshot.Slices}.within(k.times)...)
 	for b := range snapshot.BlocksBetween(k.times.Min, k.times.Max) {
 		if k.sizes.isStable(b, &snapshot.Dataset) || slices.ContainsFunc(sources, func(s *shard.Slice) bool { return s.Lists(b.ID) }) {
 			listed := settled{block: b, times: scan.Times(b)}
-			k.blocks, k.slice.Blocks, k.rows = append(k.blocks, listed), append(k.slice.Blocks, b.ID), k.rows+listed.rowsIn(k.times)
+			k.blocks, k.rows = append(k.blocks, listed), k.rows+listed.rowsIn(k.times)
 		}
 	}
+}
+
+func (k *sliceMaker) planPasses(orders []*sliceOrder) (drafts []*draft, passes []*savePass) {
+	for _, order := range orders {
+		d := k.draftOf(order)
+		drafts = append(drafts, d)
+		for _, c := range order.cohorts {
+			width, from := int64(d.slice.Width), c.saved.within(k.times)
+			i := slices.IndexFunc(passes, func(p *savePass) bool { return p.width == width && p.from.equal(from) })
+			if i < 0 {
+				i, passes = len(passes), append(passes, &savePass{width: width, from: from})
+			}
+			for _, v := range c.views {
+				passes[i].results = append(passes[i].results, &savedResult{savedView: v, into: d})
+			}
+		}
+	}
+	return drafts, passes
+}
+
+// draftOf fills in all of a slice but its results.
+func (k *sliceMaker) draftOf(order *sliceOrder) *draft {
+	d := &draft{sliceMaker: k, slice: shard.Slice{
+		Position: k.snapshots[0].Position,
+		Times:    shard.Interval{From: logtypes.Time(k.times.Min), To: logtypes.Time(k.times.Max + 1)},
+		Width:    logtypes.Time(min(order.series.resolution, k.times.Max+1-k.times.Min)),
+	}}
+	for _, b := range k.blocks {
+		d.slice.Blocks = append(d.slice.Blocks, b.block.ID)
+	}
 	var reach int64
-	for _, c := range k.cohorts {
+	for _, c := range order.cohorts {
 		for _, v := range c.views {
 			reach = max(reach, v.reach)
 		}
 	}
 	// The planner asks for no slice that the windows have left, so this one must outlast that.
 	if until := later(later(k.times.Max, reach), reach/8+2*k.sizes.closeAfter); until != math.MaxInt64 {
-		k.slice.Until = logtypes.Time(until)
+		d.slice.Until = logtypes.Time(until)
 	}
+	return d
 }
 
 // A savedResult is a view's result while it is being made.
 type savedResult struct {
 	savedView
+	into    *draft
 	shared  *engine.Shared
 	memory  *budget.Account
 	sum     *engine.Partial // of the bucket in hand; nil once the view has failed
@@ -141,30 +188,29 @@ func (k *sliceMaker) drop(ctx context.Context, r *savedResult, err error) error 
 
 // share uses the node's dictionaries, so that a block's strings are numbered once for all views. Append spells them
 // out again. But earlier slices may have values that were deleted hours ago, which must not get back into those.
-func (k *sliceMaker) share(c *cohort, plan *sql.Plan) *engine.Shared {
-	if c.saved.overlaps(k.times) {
+func (k *sliceMaker) share(p *savePass, plan *sql.Plan) *engine.Shared {
+	if p.from != nil {
 		return engine.Share(plan, func(string) *engine.Dictionary { return nil })
 	}
 	return k.cfg.Scanner.Share(k.job.Dataset, plan)
 }
 
-func (k *sliceMaker) addCohort(ctx context.Context, c *cohort) error {
-	var results []*savedResult
+func (k *sliceMaker) makePass(ctx context.Context, p *savePass) error {
+	results, width := p.results, p.width
 	var ids []resultID
 	var fields []string
-	for _, v := range c.views {
-		r := &savedResult{savedView: v, shared: k.share(c, v.plan), memory: k.job.Memory.Part()}
+	for _, r := range results {
+		r.shared, r.memory = k.share(p, r.plan), k.job.Memory.Part()
 		r.sum = r.shared.NewPartial(r.memory)
 		defer r.memory.Close()
-		results, ids, fields = append(results, r), append(ids, v.id), appendStored(fields, v.plan.Fields)
+		ids, fields = append(ids, r.id), appendStored(fields, r.plan.Fields)
 	}
 	slices.Sort(fields)
 	fields = slices.Compact(fields)
 
 	var recipes []*recipe
-	width := int64(k.slice.Width)
 	for start := k.times.Min; start <= k.times.Max; start += width {
-		recipes = append(recipes, recipeFor(k.snapshots, k.blocks, c.saved, cellOf(start, width)))
+		recipes = append(recipes, recipeFor(k.snapshots, k.blocks, p.from, cellOf(start, width)))
 	}
 	reader, err := k.readSlices(ctx, k.job, k.slot, k.snapshots, recipes, ids, fields)
 	defer reader.close()
@@ -206,50 +252,51 @@ func (k *sliceMaker) endBucket(ctx context.Context, r *savedResult, reader *slic
 	partial, err := r.sum.Append(nil, engine.Ask{})
 	r.buckets, r.bytes = append(r.buckets, bucket{start, partial}), r.bytes+int64(len(partial))
 	const alwaysWorthSaving = 64 << 10
-	if r.bytes > max(k.rows*k.series.maxBytesPerRow(), alwaysWorthSaving) {
+	if r.bytes > max(k.rows*r.series.maxBytesPerRow(), alwaysWorthSaving) {
 		return errResultTooLarge
 	}
 	return cmp.Or(err, r.memory.Grow(int64(cap(partial))))
 }
 
-// appendResults adds the results to the blob, the smallest first, for as long as they fit.
+// appendResults adds the results to their blobs, the smallest first, for as long as they fit.
 func (k *sliceMaker) appendResults(ctx context.Context, results []*savedResult) error {
 	results = slices.DeleteFunc(results, func(r *savedResult) bool { return r.sum == nil })
 	slices.SortFunc(results, func(a, b *savedResult) int { return cmp.Compare(a.bytes, b.bytes) })
-	before := len(k.data)
+	var added int
 	for _, r := range results {
-		start := len(k.data)
+		d, start := r.into, len(r.into.data)
 		if int64(start)+r.bytes > k.maxBytes() {
 			_ = k.drop(ctx, r, errResultTooLarge) // It is marked, unless ctx has ended.
 			continue
 		}
-		k.data = appendResult(k.data, r.id, &k.slice, r.buckets)
-		k.slice.Results = append(k.slice.Results, shard.SavedResult{Key: r.id.key, Length: uint32(len(k.data) - start)})
+		d.data = appendResult(d.data, r.id, &d.slice, r.buckets)
+		d.slice.Results = append(d.slice.Results, shard.SavedResult{Key: r.id.key, Length: uint32(len(d.data) - start)})
+		added += len(d.data) - start
 		r.sum.Release()
 		r.memory.Close()
 	}
-	return k.job.Memory.Grow(int64(len(k.data) - before))
+	return k.job.Memory.Grow(int64(added))
 }
 
 // superseded picks the slices that the new one takes the place of: those within it that have one of its results, and no
 // other that is still wanted. If there is no room otherwise, those go too that nothing here wants, the oldest first.
-func (k *sliceMaker) superseded(views []savedView) (blobs []shard.BlobID, fits bool) {
+func (d *draft) superseded(views []savedView) (blobs []shard.BlobID, fits bool) {
 	wanted := map[uint64]bool{}
 	for _, v := range views {
-		wanted[v.id.key] = !k.isUnusable(unusableKey{dataset: k.job.Dataset, result: v.id.key})
+		wanted[v.id.key] = !d.isUnusable(unusableKey{dataset: d.job.Dataset, result: v.id.key})
 	}
 	isNew := func(r shard.SavedResult) bool {
-		_, length := k.slice.Locate(r.Key)
+		_, length := d.slice.Locate(r.Key)
 		return length > 0
 	}
-	snapshot := &k.snapshots[0]
-	kept := []*shard.Slice{&k.slice}
+	snapshot := &d.snapshots[0]
+	kept := []*shard.Slice{&d.slice}
 	var unwanted []*shard.Slice
 	for _, s := range snapshot.Slices {
 		hasOthers := slices.ContainsFunc(s.Results, func(r shard.SavedResult) bool { return wanted[r.Key] && !isNew(r) })
 		hasNew := slices.ContainsFunc(s.Results, isNew)
 		switch {
-		case !hasOthers && hasNew && covers(k.times, timesOf(s)):
+		case !hasOthers && hasNew && covers(d.times, timesOf(s)):
 			blobs = append(blobs, s.Blob)
 		case hasOthers || hasNew:
 			kept = append(kept, s)
@@ -271,22 +318,22 @@ func (k *sliceMaker) superseded(views []savedView) (blobs []shard.BlobID, fits b
 }
 
 // commit uploads the slice, and then names it in the log. A blob that is left over goes the way of any orphan.
-func (k *sliceMaker) commit(ctx context.Context, views []savedView) (err error) {
-	record, fits := &shard.SaveSlice{Dataset: k.job.Dataset, Slice: k.slice}, false
-	record.Replaces, fits = k.superseded(views)
+func (d *draft) commit(ctx context.Context, views []savedView) (err error) {
+	record, fits := &shard.SaveSlice{Dataset: d.job.Dataset, Slice: d.slice}, false
+	record.Replaces, fits = d.superseded(views)
 	if !fits {
-		k.dropLargest()
+		d.dropLargest()
 		return errors.New("the dataset has as many slices as it may")
 	}
-	client, in := k.cfg.Writer, k.snapshots[0].Shard
+	client, in := d.cfg.Writer, d.snapshots[0].Shard
 	record.Slice.Blob, err = client.NewBlob(ctx, in, 0)
 	if err != nil {
 		return err
 	}
 	// A node that is stopping sees the upload through, since an orphan may outlast a short erase_within.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*readTimeout+time.Duration(len(k.data))*slowestByte)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*readTimeout+time.Duration(len(d.data))*slowestByte)
 	defer cancel()
-	if err := client.Blobs.Put(ctx, record.Slice.Blob.Name(in), k.data); err != nil {
+	if err := client.Blobs.Put(ctx, record.Slice.Blob.Name(in), d.data); err != nil {
 		client.Discard(context.WithoutCancel(ctx), in, record.Slice.Blob)
 		return err
 	}
@@ -301,7 +348,7 @@ func (k *sliceMaker) commit(ctx context.Context, views []savedView) (err error) 
 }
 
 // dropLargest stops saving the view with the largest result, so that the others have room.
-func (k *sliceMaker) dropLargest() {
-	largest := slices.MaxFunc(k.slice.Results, func(a, b shard.SavedResult) int { return cmp.Compare(a.Length, b.Length) })
-	k.markUnusable(unusableKey{dataset: k.job.Dataset, result: largest.Key}, unsavedFor)
+func (d *draft) dropLargest() {
+	largest := slices.MaxFunc(d.slice.Results, func(a, b shard.SavedResult) int { return cmp.Compare(a.Length, b.Length) })
+	d.markUnusable(unusableKey{dataset: d.job.Dataset, result: largest.Key}, unsavedFor)
 }

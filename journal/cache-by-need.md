@@ -1,0 +1,1 @@
+# A cache that holds what is in use

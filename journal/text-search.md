@@ -1,0 +1,32 @@
+# Patterns, lists and stars
+
+**Problem.** On real logs a regular expression took 70 times ClickHouse's processor time, and `ILIKE` 15 times. An `IN` of two ids fetched 40 times the bytes of an `=`.
+A `SELECT *` fetched and decoded each of a block's 300 columns, one after another, for every block that had a candidate. A sixth of the `varied` run's queries have a pattern.
+
+**Roofline.** A message of 100 bytes takes about 10 ns to read from memory. A DFA is bound by one dependent load for each byte, so 2 ns.
+
+## What was built
+
+- **One search for substrings** (`base/substring`) tests three of the string's bytes at 32 places at once, less ASCII's case bit. `LIKE`, `ILIKE`, `search()` and the literals of a regular expression all use it, so no text is folded.
+  Four characters fold into ASCII, and a text that may have one takes the old way.
+- **A DFA** is made from the existing NFA once 8 KB of text have got past the literals. It is whole and immutable, so goroutines share it without a lock. A pattern whose table would pass 128 entries a step keeps its old matcher.
+  A lazy DFA, as in RE2, would cover those too, but needs a cache for each goroutine. It was not built.
+- **A filter on a field calls the test directly,** and not through `Eval`. A long `IN` first asks a bitmap of hashes.
+- **A `*` is read last.** One scan without it finds the events, and a second visits only their times. It picks their pages, with neighbouring small columns in one request.
+  Keeping references to rows in the partial result would save the second scan, but partials merge through their encoding, which has no place for them.
+
+What a pattern is charged, and so which are refused, is unchanged: stored deletes depend on that.
+
+## Figures
+
+`go test ./internal/engine -run '^$' -bench 'Text$'`, ns a row of decoded messages, on a busy Xeon. Three alternating runs each.
+
+TABLE
+
+So the literals alone (the rare cases) gain 5 to 80 times, and the DFA alone (no literals) 12 times.
+
+## Not done
+
+- **Rare strings still take three to five times the roofline,** in calls for each row. One search over a chunk's whole text would mend that, but a cold scan is now bound by decompression.
+- Word filters by page, and using them for patterns.
+- The comparison with ClickHouse was not repeated.
