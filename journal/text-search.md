@@ -21,9 +21,20 @@ What a pattern is charged, and so which are refused, is unchanged: stored delete
 
 `go test ./internal/engine -run '^$' -bench 'Text$'`, ns a row of decoded messages, on a busy Xeon. Three alternating runs each.
 
-TABLE
+| Filter | Before | After |
+| --- | --- | --- |
+| `LIKE`, common word | 183, 292, 253 | 41, 64, 60 |
+| `LIKE`, rare | 154, 256, 189 | 35, 56, 51 |
+| `ILIKE`, common | 1,466, 1,726, 1,352 | 49, 74, 75 |
+| `ILIKE`, rare | 1,090, 1,472, 1,313 | 50, 73, 78 |
+| Regular expression, common literals | 3,681, 5,435, 4,666 | 87, 139, 129 |
+| The same, rare literals | 4,318, 5,416, 3,897 | 55, 87, 74 |
+| The same, no literals | 2,454, 3,414, 2,917 | 197, 259, 267 |
+| `search` of a field | 960, 980, 864 | 35, 54, 54 |
+| `search` of all, rare | 339, 390, 305 | 39, 50, 49 |
+| `IN` of 60 users | 37, 41, 42 | 11, 18, 15 |
 
-So the literals alone (the rare cases) gain 5 to 80 times, and the DFA alone (no literals) 12 times.
+So the literals alone (the rare cases) gain 4 to 80 times, and the DFA alone (no literals) 12 times.
 
 ## Not done
 
