@@ -315,7 +315,8 @@ func (e *events) fill(s *vector.Scanner) bool {
 		header, columns := starOf(s, empty)
 		for i := vector.TimeColumn + 1; s.Err == nil && i < header.NumColumns(); i++ {
 			var c *block.Column
-			if c, s.Err = columns.Column(i); s.Err != nil {
+			c, s.Err = columns.Column(i)
+			if s.Err != nil {
 				break
 			}
 			name := header.Info(i).Name

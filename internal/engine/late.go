@@ -66,7 +66,8 @@ func starOf(s *vector.Scanner, some []*event) (*block.Header, Columns) {
 		rows[i] = uint32(s.Rows.From + ev.row)
 	}
 	var picked *block.Block
-	if picked, s.Err = picker.Pick(rows); picked == nil {
+	picked, s.Err = picker.Pick(rows)
+	if picked == nil {
 		return s.Header, s.Columns
 	}
 	for i, ev := range some {

@@ -35,7 +35,8 @@ func SoleNeedle(c *sql.Condition, h *block.Header) (Needle, bool) {
 
 func needlesOf(e *sql.Expr, h *block.Header) (sets [][]Needle) {
 	var set []Needle
-	switch e = inBlock(e, h); {
+	e = inBlock(e, h)
+	switch {
 	case e == nil:
 	case e.Op == sql.OpCall:
 		if term, isSearch := e.SearchTerm(); isSearch {

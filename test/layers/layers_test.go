@@ -48,8 +48,8 @@ var innerLayers = map[string][][]string{
 	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
 	"base": {
 		{"apierr", "codec", "elastic", "value"},
-		{"numeric"},
-		{"beat", "crc32c", "drain", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "simtime", "socket", "version", "wire", "words"},
+		{"numeric", "words"},
+		{"beat", "crc32c", "drain", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "simtime", "socket", "substring", "version", "wire"},
 	},
 }
 
