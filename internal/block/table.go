@@ -2,6 +2,7 @@ package block
 
 import (
 	"cmp"
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -13,12 +14,10 @@ import (
 )
 
 // Table is rows of several blocks, gathered in memory: decoded columns for some
-// fields, sorted by time. It reads like a block, and is never encoded. It is immutable.
+// fields. Gather sorts them by time, and an Appender does not. It reads like a block, and is never encoded. It is immutable.
 type Table struct {
 	// Header describes the columns. Its offsets and lengths mean nothing.
 	*Header
-	// Fields are those that were asked for, sorted, whether or not any row has them.
-	Fields  []string
 	columns []tableColumn
 }
 
@@ -33,7 +32,7 @@ func (t *Table) Column(i int) (*Column, error) { return t.columns[i].Column, nil
 // Time returns a row's time.
 func (t *Table) Time(row int) int64 { return t.columns[TimeColumn].Int(row) }
 
-// RowsBetween returns exactly the rows whose times are from least to greatest.
+// RowsBetween returns exactly the rows of a sorted table whose times are from least to greatest.
 func (t *Table) RowsBetween(least, greatest int64) Span {
 	from := sort.Search(t.Rows, func(row int) bool { return t.Time(row) >= least })
 	return Span{from, from + sort.Search(t.Rows-from, func(i int) bool { return t.Time(from+i) > greatest })}
@@ -67,26 +66,8 @@ func Gather(selections []Selection, fields []string) (t *Table, places []uint32,
 	if err != nil || len(places) == 0 {
 		return nil, nil, err
 	}
-	t, err = g.extend(&Table{columns: []tableColumn{times}}, selections, places, fields)
+	t, err = g.gather(times, selections, places, fields)
 	return t, places, err
-}
-
-// WithFields returns the table with more fields. The selections must be all of its
-// rows, and places says where each is, as Gather did.
-func (t *Table) WithFields(selections []Selection, places []uint32, fields []string) (*Table, error) {
-	g := gatherers.Get().(*gatherer)
-	defer g.release()
-	return g.extend(t, selections, places, fields)
-}
-
-// Lacks returns those of some fields that were not gathered.
-func (t *Table) Lacks(fields []string) (lacked []string) {
-	for _, name := range fields {
-		if _, has := slices.BinarySearch(t.Fields, name); !has && name != TimeField {
-			lacked = append(lacked, name)
-		}
-	}
-	return lacked
 }
 
 // gatherer is scratch space.
@@ -102,6 +83,7 @@ type gatherer struct {
 	codes    []uint32 // likewise
 	strings  intern.Table
 	text     []byte
+	shorts   []intern.Short
 }
 
 var gatherers = sync.Pool{New: func() any { return new(gatherer) }}
@@ -217,15 +199,12 @@ func (g *gatherer) rank(keyBits int) []uint32 {
 	return places
 }
 
-func (g *gatherer) extend(t *Table, selections []Selection, places []uint32, fields []string) (*Table, error) {
-	added := t.Lacks(fields)
-	slices.Sort(added)
-	added = slices.Compact(added)
-	out := &Table{Fields: slices.Concat(t.Fields, added), columns: slices.Clone(t.columns)}
-	slices.Sort(out.Fields)
-	g.placeOf, g.placeAll = resize(g.placeOf, len(selections)), g.placeAll[:0]
-	clear(g.placeOf)
-	for _, name := range t.namesOf(added, selections) {
+func (g *gatherer) gather(times tableColumn, selections []Selection, places []uint32, fields []string) (*Table, error) {
+	out := &Table{columns: []tableColumn{times}}
+	for _, name := range g.begin(selections, fields) {
+		if name == TimeField {
+			continue
+		}
 		if err := g.findPieces(selections, places, name); err != nil {
 			return nil, err
 		}
@@ -255,8 +234,10 @@ func (h *Header) Match(field string) (first, end int) {
 	return h.Find(field)
 }
 
-// namesOf spells out some fields, less those that t has columns for.
-func (t *Table) namesOf(fields []string, selections []Selection) (names []string) {
+// begin starts on some selections, and spells out the fields.
+func (g *gatherer) begin(selections []Selection, fields []string) (names []string) {
+	g.placeOf, g.placeAll = resize(g.placeOf, len(selections)), g.placeAll[:0]
+	clear(g.placeOf)
 	for _, field := range fields {
 		if !strings.HasSuffix(field, ".") {
 			names = append(names, field)
@@ -269,9 +250,7 @@ func (t *Table) namesOf(fields []string, selections []Selection) (names []string
 		}
 	}
 	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
-		return slices.ContainsFunc(t.columns, func(c tableColumn) bool { return string(c.name) == name })
-	})
+	return slices.Compact(names)
 }
 
 func headerOf(columns []tableColumn) *Header {
@@ -307,11 +286,32 @@ func (g *gatherer) findPieces(selections []Selection, places []uint32, name stri
 				p.from, p.to = g.presentOnly(n, c, s.Rows, to)
 			}
 			if len(p.from) > 0 {
+				p.pickFewStrings()
 				g.pieces[c.Kind] = append(g.pieces[c.Kind], p)
 			}
 		}
 	}
 	return nil
+}
+
+// pickFewStrings gives a piece a column of just its own values, if going through its dictionary would cost far more.
+func (p *columnPiece) pickFewStrings() {
+	const entriesPerValue = 32
+	if p.Kind != String || len(p.from)*entriesPerValue > p.Dict.Len() {
+		return
+	}
+	picked, from := Strings{bounds: make([]uint32, 1, len(p.from)+1)}, make([]uint32, len(p.from))
+	for i, entry := range p.from {
+		if !p.Direct {
+			entry = uint32(p.Codes.At(int(entry)))
+		}
+		picked.data = p.Dict.Append(picked.data, int(entry))
+		if len(picked.data) > len(p.Dict.data) {
+			return // They repeat a long string.
+		}
+		picked.bounds, from[i] = append(picked.bounds, uint32(len(picked.data))), uint32(i)
+	}
+	p.Column, p.from = &Column{Kind: String, Dict: picked, Direct: true}, from
 }
 
 // presentOnly returns the numbers and places of the values that selection n's rows have in c.
@@ -383,9 +383,9 @@ func (g *gatherer) column(name string, kind Kind, pieces []columnPiece, rows int
 	return tableColumn{e, c}, nil
 }
 
-// numberValues sets c.Present, and turns the pieces' places from rows into numbers of values.
-func (g *gatherer) numberValues(c *Column, pieces []columnPiece) {
-	words := (c.Rows + 63) / 64
+// bitmapOf returns which of so many rows the pieces go to.
+func bitmapOf(rows int, pieces []columnPiece) *Presence {
+	words := (rows + 63) / 64
 	present := &Presence{Bits: make([]uint64, words), ranks: make([]uint32, words+1)}
 	for i := range pieces {
 		for _, row := range pieces[i].to {
@@ -395,6 +395,12 @@ func (g *gatherer) numberValues(c *Column, pieces []columnPiece) {
 	for w, word := range present.Bits {
 		present.ranks[w+1] = present.ranks[w] + uint32(bits.OnesCount64(word))
 	}
+	return present
+}
+
+// numberValues sets c.Present, and turns the pieces' places from rows into numbers of values.
+func (g *gatherer) numberValues(c *Column, pieces []columnPiece) {
+	present := bitmapOf(c.Rows, pieces)
 	for i := range pieces {
 		values := carve(&g.indexes, len(pieces[i].to))
 		for j, row := range pieces[i].to {
@@ -463,7 +469,7 @@ func (g *gatherer) copyStrings(c *Column, pieces []columnPiece) error {
 	g.strings.Reset()
 	g.codes = g.codes[:0]
 	for i := range pieces {
-		g.internPiece(&pieces[i])
+		g.internPiece(&g.strings, &pieces[i])
 		if len(g.strings.Data) > MaxTextBytes {
 			return tooLarge("more than %d bytes of text in a column", MaxTextBytes)
 		}
@@ -480,20 +486,41 @@ func (g *gatherer) copyStrings(c *Column, pieces []columnPiece) error {
 	return nil
 }
 
-func (g *gatherer) internPiece(p *columnPiece) {
+// internPiece sets p.codes to the table's numbers of the strings that the piece uses.
+func (g *gatherer) internPiece(table *intern.Table, p *columnPiece) {
 	p.codes = carve(&g.codes, p.Dict.Len())
 	clear(p.codes)
 	markUsed(p)
+	var entries, numbers [256]uint32
+	shorts := g.shorts[:0]
+	flush := func() {
+		table.Warm(shorts)
+		for i, number := range table.InternShorts(numbers[:0], shorts) {
+			p.codes[entries[i]] = number
+		}
+		shorts = shorts[:0]
+	}
 	for entry, used := range p.codes {
-		switch {
-		case used == 0:
-		case p.Dict.Packed():
+		if used == 0 {
+			continue
+		}
+		text := p.Dict.stored(entry)
+		if p.Dict.Packed() {
 			g.text = p.Dict.Append(g.text[:0], entry)
-			p.codes[entry] = g.strings.Intern(g.text)
-		default:
-			p.codes[entry] = g.strings.Intern(p.Dict.stored(entry))
+			text = g.text
+		}
+		if len(text) > intern.MaxShort || cap(text) < 16 {
+			p.codes[entry] = table.Intern(text)
+			continue
+		}
+		entries[len(shorts)] = uint32(entry)
+		shorts = append(shorts, intern.ShortOf(binary.LittleEndian.Uint64(text[:8]), binary.LittleEndian.Uint64(text[8:16]), len(text)))
+		if len(shorts) == len(entries) {
+			flush()
 		}
 	}
+	flush()
+	g.shorts = shorts
 }
 
 // pickCodes sets out[i] to offset + factor * codes[at[i]].

@@ -11,31 +11,10 @@ import (
 func TestGatherKeepsExactlyTheSelectedValues(t *testing.T) {
 	for seed := range uint64(300) {
 		r := rand.New(rand.NewPCG(seed, 7))
-		var selections []Selection
-		var want []Row
 		names := map[string]bool{"missing": true}
-		for range 1 + r.IntN(4) {
-			b := mustBuild(t, randomRows(r, seed+r.Uint64N(2), randomSize(r)), Effort(r.IntN(2)))
-			rows, err := b.ReadRows()
-			if err != nil {
-				t.Fatal(err)
-			}
-			s, oneIn := Selection{Header: b.Header, Columns: b}, []int{1, 2, 50}[r.IntN(3)]
-			for i, row := range rows {
-				if r.IntN(oneIn) == 0 {
-					s.Rows, want = append(s.Rows, uint32(i)), append(want, row)
-				}
-				for name := range row.Fields {
-					names[name] = true
-				}
-			}
-			selections = append(selections, s)
-		}
+		selections, want := randomSelections(t, r, seed, names)
 		fields := slices.Sorted(maps.Keys(names))
-		table, places, err := Gather(selections, fields[len(fields)/2:])
-		if table != nil {
-			table, err = table.WithFields(selections, places, fields)
-		}
+		table, places, err := Gather(selections, fields)
 		if err != nil || len(places) != len(want) || (table == nil) != (len(want) == 0) {
 			t.Fatalf("seed %d: %d of %d rows, %v", seed, len(places), len(want), err)
 		}
@@ -51,6 +30,28 @@ func TestGatherKeepsExactlyTheSelectedValues(t *testing.T) {
 			}
 		}
 	}
+}
+
+// randomSelections returns them with their rows, and adds the fields of their blocks to names.
+func randomSelections(t *testing.T, r *rand.Rand, seed uint64, names map[string]bool) (selections []Selection, want []Row) {
+	for range 1 + r.IntN(4) {
+		b := mustBuild(t, randomRows(r, seed+r.Uint64N(2), randomSize(r)), Effort(r.IntN(2)))
+		rows, err := b.ReadRows()
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, oneIn := Selection{Header: b.Header, Columns: b}, []int{1, 2, 50}[r.IntN(3)]
+		for i, row := range rows {
+			if r.IntN(oneIn) == 0 {
+				s.Rows, want = append(s.Rows, uint32(i)), append(want, row)
+			}
+			for name := range row.Fields {
+				names[name] = true
+			}
+		}
+		selections = append(selections, s)
+	}
+	return selections, want
 }
 
 // valueIn also checks the value against the bounds in the table's header.

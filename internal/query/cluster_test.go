@@ -45,6 +45,9 @@ type cluster struct {
 	unplug []func()
 	// scanOnly has expect bypass views.
 	scanOnly bool
+	// widen, if set, gives each event more fields, and erasers has the meaning of each delete on those.
+	widen   func(event, map[string]any)
+	erasers map[string]func(event) bool
 }
 
 func newCluster(t testing.TB, nodes, shards int, tweaks ...func(*Config)) *cluster {
@@ -152,10 +155,15 @@ func events(n int, first int64) []event {
 	return list
 }
 
-func encode(list []event) ([]byte, shard.Upload, error) {
+func encode(list []event) ([]byte, shard.Upload, error) { return new(cluster).encode(list) }
+
+func (c *cluster) encode(list []event) ([]byte, shard.Upload, error) {
 	rows := make([]block.Row, len(list))
 	for i, e := range list {
 		rows[i] = block.Row{Time: e.time, Fields: map[string]any{"k": e.k, "v": e.v}}
+		if c.widen != nil {
+			c.widen(e, rows[i].Fields)
+		}
 	}
 	return encodeRows(rows)
 }
@@ -182,7 +190,7 @@ type receipt struct {
 }
 
 func (c *cluster) trySend(list []event) (receipt, error) {
-	data, upload, err := encode(list)
+	data, upload, err := c.encode(list)
 	for key := shard.KeyOf(fmt.Sprint(rand.Uint64())); err == nil; {
 		var to logtypes.Shard
 		var saved writer.Saved
@@ -243,7 +251,7 @@ func (c *cluster) compactInto(s logtypes.Shard, blocks int) (replaced []string, 
 		kept, record.Inputs, replaced = append(kept, visible...), append(record.Inputs, b.ID), append(replaced, b.Blob.Name(s))
 	}
 	for part := range slices.Chunk(kept, max(1, (len(kept)+blocks-1)/blocks)) {
-		data, upload, err := encode(part)
+		data, upload, err := c.encode(part)
 		id, naming := c.writer.NewBlob(ctx, s, 0)
 		upload.Blob, upload.Level = id, 1
 		err = errors.Join(err, naming, c.blobs.Put(ctx, upload.Blob.Name(s), data))
@@ -270,7 +278,9 @@ func (c *cluster) visible(ctx context.Context, d *shard.Dataset, s logtypes.Shar
 	rows, err := opened.ReadRows()
 	for _, r := range rows {
 		e := event{r.Time, r.Fields["k"].(int64), r.Fields["v"].(int64)}
-		deleted := slices.ContainsFunc(d.DeletesFor(b), func(p shard.Predicate) bool { return p.Where == fmt.Sprint("k = ", e.k) })
+		deleted := slices.ContainsFunc(d.DeletesFor(b), func(p shard.Predicate) bool {
+			return p.Where == fmt.Sprint("k = ", e.k) || c.erasers[p.Where] != nil && c.erasers[p.Where](e)
+		})
 		if !deleted && !(d.ExpiredIn(b) && e.time < int64(d.Expiry.Before)) {
 			list = append(list, e)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -73,7 +74,7 @@ func (s *stage) rewrite(in logtypes.Shard, at logtypes.Position, d *shard.Datase
 	}
 	slices.SortFunc(kept, func(a, b event) int { return int(a.time - b.time) })
 	for list := range slices.Chunk(kept, 500+s.rng.IntN(3000)) {
-		data, upload, err := encode(list)
+		data, upload, err := s.encode(list)
 		id, naming := s.writer.NewBlob(s.Context(), in, 0)
 		upload.Blob, upload.Level = id, 1
 		s.must(errors.Join(err, naming, s.blobs.Put(s.Context(), id.Name(in), data)))
@@ -161,14 +162,16 @@ func (s *stage) compare(text string) (served bool) {
 // buildInBulk has views built in bulk over whatever the changes have left. They are of new queries, so no
 // saved slice can serve them, and one batch gives a shard enough rows however the others were spread.
 func (s *stage) buildInBulk() {
-	const limit = 2 * time.Minute // A bulk step may be long, and is followed by a pause as long.
-	list, first := events(10_000, 0), s.clock.Load()-100*second
-	for i := range list {
-		list[i].time = first + int64(i)*int64(time.Millisecond)
+	const limit = 2 * time.Minute                              // A bulk step may be long, and is followed by a pause as long.
+	for _, ago := range []int64{100 * second, 2000 * second} { // The flow keeps no rows as old as the second.
+		list, first := events(10_000, 0), s.clock.Load()-ago
+		for i := range list {
+			list[i].time = first + int64(i)*int64(time.Millisecond)
+		}
+		in := s.send(list).shard
+		now := s.snapshot(in)
+		s.rewrite(in, now.Position, &now.Dataset, func(b *shard.Block) bool { return b.Level == 0 })
 	}
-	in := s.send(list).shard
-	now := s.snapshot(in)
-	s.rewrite(in, now.Position, &now.Dataset, func(b *shard.Block) bool { return b.Level == 0 })
 	before := s.count(views.PaneBuiltInBulk)
 	for _, query := range stageQueries {
 		text := fmt.Sprintf(query, "v <> 999")
@@ -183,10 +186,19 @@ func (s *stage) buildInBulk() {
 	}
 }
 
-// SHARDLOG_VIEW_SEEDS runs more seeds.
-func TestViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
+// viewSeeds yields so many, or SHARDLOG_VIEW_SEEDS, from SHARDLOG_VIEW_FIRST_SEED on.
+func viewSeeds(least int) iter.Seq[uint64] {
 	seeds, _ := strconv.Atoi(os.Getenv("SHARDLOG_VIEW_SEEDS"))
-	for seed := range uint64(max(seeds, 4)) {
+	first, _ := strconv.Atoi(os.Getenv("SHARDLOG_VIEW_FIRST_SEED"))
+	return func(yield func(uint64) bool) {
+		for i := 0; i < max(seeds, least) && yield(uint64(first+i)); {
+			i++
+		}
+	}
+}
+
+func TestViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
+	for seed := range viewSeeds(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newStage(t, seed)

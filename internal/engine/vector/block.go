@@ -10,6 +10,8 @@ type Block struct {
 	// Rows, unless it is zero, is the only rows that Columns' columns hold, as
 	// Header.Between gives them for a scan's range. Hide does not take it.
 	Rows block.Span
+	// Only, unless it is zero, is the rows to scan of a block that is not sorted, as Columns counts them.
+	Only block.Span
 	// Hidden is the rows that deletes and retention have removed.
 	Hidden RowSet
 	// Absent is strings that are known not to be in their columns. It only spares

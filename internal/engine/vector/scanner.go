@@ -243,6 +243,9 @@ func (s *Scanner) EachChunk(filter Predicate, backwards bool, visit func(Selecti
 func (s *Scanner) narrow() (test bool) {
 	h := s.Header
 	s.from, s.to = 0, s.Rows.Len()
+	if s.Only != (block.Span{}) {
+		s.from, s.to = s.Only.From, s.Only.To
+	}
 	switch {
 	case s.Span.Covers(h.MinTime, h.MaxTime):
 	case s.Span.Empty():

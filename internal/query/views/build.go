@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -59,10 +60,8 @@ func firstNeeds(needs []*need) []*need {
 		}
 		return rank
 	}
-	if len(needs) == 0 {
-		return nil
-	}
-	first := slices.MinFunc(needs, func(a, b *need) int { return rank(a) - rank(b) })
+	slices.SortStableFunc(needs, func(a, b *need) int { return rank(a) - rank(b) })
+	first := needs[0]
 	return slices.DeleteFunc(needs, func(n *need) bool { return !n.saved.equal(first.saved) })
 }
 
@@ -208,17 +207,14 @@ func (p *planner) take(c cell, rows int64) {
 // addNewViews gives the state those that read no other fields than its epoch has. An advance
 // would do too, but that visits every view, and hundreds may be new within seconds.
 func (s *step) addNewViews() {
-	lacks := func(field string) bool {
-		_, has := slices.BinarySearch(s.next.fields, field)
-		return !has
-	}
 	for _, d := range s.demands {
-		switch {
-		case s.next.views[d.view] != nil:
-		case slices.ContainsFunc(appendStored(nil, d.plan.Fields), lacks):
+		if s.next.views[d.view] != nil {
+			continue
+		}
+		if c := s.newContents(d.plan); c != nil {
+			s.next.views[d.view] = c
+		} else {
 			s.wantsAdvance = true
-		default:
-			s.next.views[d.view] = &contents{shared: s.cfg.Scanner.Share(s.set.dataset, d.plan)}
 		}
 	}
 }
@@ -229,6 +225,7 @@ func (s *step) build(class int) error {
 		return err
 	}
 	s.building = true
+	s.mayInterrupt()
 	s.addNewViews()
 	p := &planner{sizes: &s.sizes, epoch: s.next.epoch, rowsLeft: s.rowsAtOnce(), rowsAtOnce: s.rowsAtOnce(), mostTasks: s.cfg.KeepBytes / taskBytes}
 	for _, d := range s.present() {
@@ -236,20 +233,29 @@ func (s *step) build(class int) error {
 			p.needs = append(p.needs, s.needOf(d))
 		}
 	}
+	if some, err := s.foldKept(p.needs); some || len(p.needs) == 0 {
+		return err
+	}
 	p.needs = firstNeeds(p.needs)
 	if class == 2 {
 		if built, err := s.buildInBulk(p.needs); built || err != nil {
 			return err
 		}
 	}
-	p.visit(sql.Range{Min: 0, Max: s.next.cutoff}, len(widths), s.next.blocks)
-	// The cells were taken from the latest back, so a view with no hole before them is done.
+	// The view that has waited longest leads, and those that came later share its pass from where that is. If
+	// each were first brought level with it, a crowd's dashboards would keep each other from ever finishing.
+	times := sql.NoTime
+	if holes := p.needs[0].holes; len(holes) > 0 {
+		times = sql.Range{Min: 0, Max: holes[len(holes)-1].Max}
+		p.visit(times, len(widths), s.next.blocksOver(times))
+	}
+	// The cells were taken from the latest back, so a view with no hole before or after them is done.
 	first := int64(math.MinInt64)
 	if p.done {
 		first = p.cells[len(p.cells)-1].Min
 	}
 	for _, n := range p.needs {
-		if len(n.holes) == 0 || n.holes[0].Min >= first {
+		if len(n.holes) == 0 || n.holes[0].Min >= first && n.holes[len(n.holes)-1].Max <= times.Max {
 			s.built[n.view] = n.build
 		}
 	}
@@ -270,7 +276,7 @@ type newPane struct {
 
 // planPanes returns the panes to build, and the recipes for them, which the views share.
 func (s *step) planPanes(cells []cell, needs []*need) (panes []*newPane, recipes []*recipe) {
-	near := overlapping(s.next.blocks, sql.Range{Min: cells[len(cells)-1].Min, Max: cells[0].Max})
+	near := s.next.blocksOver(sql.Range{Min: cells[len(cells)-1].Min, Max: cells[0].Max})
 	byTimes := map[sql.Range]*recipe{}
 	for _, n := range needs {
 		for _, c := range cells {
@@ -279,7 +285,7 @@ func (s *step) planPanes(cells []cell, needs []*need) (panes []*newPane, recipes
 					byTimes[within] = recipeFor(s.next.snapshots, near, n.saved, within)
 					recipes = append(recipes, byTimes[within])
 				}
-				panes = append(panes, &newPane{pane: &pane{times: within, span: sql.NoTime, added: c.coarseRows}, need: n, from: byTimes[within]})
+				panes = append(panes, &newPane{pane: &pane{share: share{within, s.next.lateRows}, span: sql.NoTime, added: c.coarseRows}, need: n, from: byTimes[within]})
 			}
 		}
 	}
@@ -304,7 +310,8 @@ func partsToLoad(recipes []*recipe) (parts []scan.Part, places map[*shard.Block]
 
 // sources is what a build has read.
 type sources struct {
-	slices *sliceReader
+	slices   *sliceReader
+	outliers *block.Table // or nil
 	// places numbers all of the step's blocks, and loaded has those from first on that are in memory now.
 	places map[*shard.Block]int
 	first  int
@@ -332,6 +339,10 @@ func (s *step) buildCells(cells []cell, needs []*need) error {
 		return s.failBuild(builders, err)
 	}
 	s.effort.begun.Add(reader.bytes)
+	outliers, _, err := block.Gather(s.next.outliersIn(hull(cells[0].Range, cells[len(cells)-1].Range)).selections, fieldsOf(builders))
+	if err != nil {
+		return err
+	}
 	for first := 0; first == 0 || first < len(parts); first += s.blocksAtOnce {
 		batch := parts[first:min(first+s.blocksAtOnce, len(parts))]
 		loaded, release, err := s.load(batch, fieldsOf(builders))
@@ -343,7 +354,7 @@ func (s *step) buildCells(cells []cell, needs []*need) error {
 		if err != nil {
 			return s.failBuild(builders, err)
 		}
-		err = s.fillAll(panes, &sources{slices: reader, places: places, first: first, loaded: loaded}, batch, len(builders))
+		err = s.fillAll(panes, &sources{slices: reader, outliers: outliers, places: places, first: first, loaded: loaded}, batch, len(builders))
 		release()
 		if err != nil {
 			return err
@@ -418,13 +429,13 @@ func (s *step) fill(ctx context.Context, p *newPane, from *sources, sum *engine.
 			err, span = sum.Scan(ctx, from.loaded[at], part.Within), hull(span, part.Within)
 		}
 	}
-	if err != nil || sum.Empty() {
+	if t := from.outliers; t != nil && from.first == 0 && err == nil {
+		if rows := t.RowsBetween(p.times.Min, p.times.Max); rows.Len() > 0 {
+			err, span = sum.Scan(ctx, blockOf(t), p.times), hull(span, sql.Range{Min: t.Time(rows.From), Max: t.Time(rows.To - 1)})
+		}
+	}
+	if err != nil {
 		return err
 	}
-	only, err := seal(ctx, sum, p.pieces, s.next.deletes)
-	if err == nil {
-		p.span = span
-		p.setPieces(only)
-	}
-	return err
+	return p.fill(ctx, sum, span, s.next.deletes)
 }

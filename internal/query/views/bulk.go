@@ -119,7 +119,7 @@ func (s *step) planBulk(needs []*need) (scans []*bulkScan) {
 		}
 		// Only the last range, since the cell may have been chosen for that alone, and be far larger.
 		if ranges := n.panesIn(latest); len(ranges) > 0 {
-			wide := &pane{times: ranges[len(ranges)-1], span: sql.NoTime, added: math.MaxInt64}
+			wide := &pane{share: share{ranges[len(ranges)-1], s.next.lateRows}, span: sql.NoTime, added: math.MaxInt64}
 			scans = append(scans, &bulkScan{need: n, pane: wide})
 		}
 	}
@@ -231,15 +231,15 @@ func (s *step) addBulkPanes(scans []*bulkScan) error {
 				}
 				result.Release()
 			}
-			if sum.Empty() {
-				b.pane.span = sql.NoTime
-				return nil
+			span := b.pane.span
+			for _, rows := range s.next.appendOutliers(nil, b.pane.times, s.next.snapshots) {
+				if err := sum.Scan(ctx, rows.Block, rows.within); err != nil {
+					return err
+				}
+				span = b.pane.times
 			}
-			only, err := seal(ctx, sum, nil, s.next.deletes)
-			if err == nil {
-				b.pane.setPieces(only)
-			}
-			return err
+			b.pane.span = sql.NoTime
+			return b.pane.fill(ctx, sum, span, s.next.deletes)
 		}}
 	}
 	if err := s.runAll(tasks, 0); err != nil {

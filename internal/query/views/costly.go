@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -42,7 +43,8 @@ type taskContext struct {
 	step *step
 	view *view
 	// work is that of all the view's tasks in the step.
-	work *atomic.Int64
+	work     *atomic.Int64
+	deadline time.Time
 }
 
 func (c taskContext) Pause() error { return sql.Pause(c.Context) }
@@ -51,19 +53,19 @@ func (c taskContext) CountWork(units int) error {
 	const unitsPerRow = 16
 	c.step.effort.begun.Add(int64(units) / unitsPerRow)
 	work := c.work.Add(int64(units))
-	if work > maxAbandonedWork && c.view.interest.abandoned() {
+	if work > maxAbandonedWork && c.view.interest.abandoned() || time.Now().After(c.deadline) {
 		return errTooCostly
 	}
 	return nil
 }
 
-func (s *step) contextFor(ctx context.Context, v *view) taskContext {
+func (s *step) contextFor(ctx context.Context, v *view, deadline time.Time) taskContext {
 	s.resultsMu.Lock()
 	defer s.resultsMu.Unlock()
 	if s.work[v] == nil {
 		s.work[v] = new(atomic.Int64)
 	}
-	return taskContext{ctx, s, v, s.work[v]}
+	return taskContext{ctx, s, v, s.work[v], deadline}
 }
 
 // unpublished is the bytes that steps under way have added to panes. Views are charged, and

@@ -13,28 +13,16 @@ import (
 
 // An epoch is where a set's views stand in the logs. It is immutable.
 //
-// Every row that its snapshots' deletes leave is either one of its outliers or else
-// settled. Panes hold settled rows only. Retention is no part of this: no pane reaches
-// below what has expired, and a reader applies it to whatever else it reads.
+// Its rows are those that its snapshots' deletes leave. Retention is no part of this: no pane
+// reaches below what has expired, and a reader applies it to whatever else it reads.
 type epoch struct {
 	snapshots []scan.Snapshot // by shard number
-	// cutoff is the last time that any pane covers. It follows the clock, so that rows
-	// from the future stay out of the panes that a window ending now is made of.
-	cutoff int64
 	// deletes counts the advances that took in any.
 	deletes uint64
-	// fields are all that the views read, sorted. The outliers have them.
-	fields []string
-
-	// blocks says where the settled rows are.
-	blocks []settled
-	// zones covers the times of each zoneBlocks of them.
-	zones    []sql.Range
-	outliers []*outliers
-	sources  map[blockKey]*source
+	flow
 }
 
-// settled is a block's settled rows: those in a range of times that no delete hides.
+// settled is the rows that are read from a block: all but its outliers.
 type settled struct {
 	snapshot int // the index of the block's
 	block    *shard.Block
@@ -59,17 +47,26 @@ type state struct {
 	repairs []repairFront
 }
 
-// A repairFront says how far a repair has come, going back in time.
+// A repairFront is what a repair has found so far.
 type repairFront struct {
 	deletes uint64 // the epoch's count once it had taken them in
-	// before is such that the panes which start at or after it have been repaired.
-	before int64
-	// found is nil until the search has begun.
-	found *removal
+	// inFlow, which may be nil, was found in the flow. found is nil until the search of blocks has begun.
+	inFlow, found *removal
 }
 
-func (r repairFront) awaits(p *pane) bool {
-	return p.times.Min < r.before && len(p.pieces) > 0 && p.pieces[0].deletes < r.deletes
+func (r *repairFront) awaits(p *pane) bool {
+	return p.repaired < r.deletes && len(p.pieces) > 0 && p.pieces[0].deletes < r.deletes
+}
+
+// removalFor returns one that has all of the rows which a pane of a view must lose, or nil.
+func (r *repairFront) removalFor(c *contents, p *pane) *removal {
+	switch {
+	case r.inFlow != nil && r.inFlow.wasKept(p.times, c.generation):
+		return r.inFlow
+	case r.found != nil && p.times.Min >= r.found.from:
+		return r.found
+	}
+	return nil
 }
 
 // stale reports whether a pane may still hold rows that a delete has hidden.
@@ -78,9 +75,13 @@ func (s *state) stale(p *pane) bool {
 }
 
 // repairable reports whether all rows that deletes have hidden in a pane have been found.
-func (s *state) repairable(p *pane) bool {
+func (s *state) repairable(c *contents, p *pane) bool {
 	return !slices.ContainsFunc(s.repairs, func(r repairFront) bool {
-		return r.awaits(p) && (r.found == nil || p.times.Min < r.found.from || r.found.spoils(p))
+		if !r.awaits(p) {
+			return false
+		}
+		gone := r.removalFor(c, p)
+		return gone == nil || gone.spoils(p)
 	})
 }
 
@@ -104,53 +105,26 @@ func (e *epoch) indexOf(s logtypes.Shard) int {
 	return slices.IndexFunc(e.snapshots, func(snapshot scan.Snapshot) bool { return snapshot.Shard == s })
 }
 
-// listBlocks fills in blocks, given snapshots and sources.
-func (e *epoch) listBlocks() {
-	count := 0
-	for i := range e.snapshots {
-		count += len(e.snapshots[i].Blocks)
-	}
-	e.blocks = make([]settled, 0, count)
-	for i := range e.snapshots {
-		for _, b := range e.snapshots[i].Blocks {
-			times := scan.Times(b)
-			if b.Level == 0 {
-				if s := e.sources[blockKey{e.snapshots[i].Shard, b.ID}]; s != nil {
-					times = s.core
-				}
-			}
-			if !times.Empty() {
-				e.blocks = append(e.blocks, settled{i, b, times})
-			}
-		}
-	}
-	for zone := range slices.Chunk(e.blocks, zoneBlocks) {
-		times := sql.NoTime
-		for i := range zone {
-			times = hull(times, zone[i].times)
-		}
-		e.zones = append(e.zones, times)
-	}
-}
-
-const zoneBlocks = 32
-
 // blocksIn yields the blocks that have settled rows in a range.
-func (e *epoch) blocksIn(r sql.Range) iter.Seq[*settled] {
-	return func(yield func(*settled) bool) {
-		for z, times := range e.zones {
-			if !overlap(times, r) {
-				continue
-			}
-			zone := e.blocks[z*zoneBlocks : min((z+1)*zoneBlocks, len(e.blocks))]
-			for i := range zone {
-				if overlap(zone[i].times, r) && !yield(&zone[i]) {
+func (e *epoch) blocksIn(r sql.Range) iter.Seq[settled] {
+	return func(yield func(settled) bool) {
+		for i := range e.snapshots {
+			for b := range e.snapshots[i].BlocksBetween(r.Min, r.Max) {
+				times := scan.Times(b)
+				if b.Level == 0 {
+					if s := e.sources[blockKey{e.snapshots[i].Shard, b.ID}]; s != nil {
+						times = s.core
+					}
+				}
+				if overlap(times, r) && !yield(settled{i, b, times}) {
 					return
 				}
 			}
 		}
 	}
 }
+
+func (e *epoch) blocksOver(r sql.Range) []settled { return slices.Collect(e.blocksIn(r)) }
 
 // overlapping returns the blocks that have times in a range.
 func overlapping(blocks []settled, r sql.Range) (found []settled) {

@@ -50,10 +50,8 @@ func (e *epoch) checkAfter(previous *state) error {
 			return fmt.Errorf("block %d of shard %d has outliers, but is not live", key.id, key.shard)
 		}
 	}
-	for _, o := range e.outliers {
-		if len(o.origins) != o.Rows || slices.ContainsFunc(o.sources, func(s *source) bool { return e.sources[s.key()] != s }) {
-			return errors.New("some outliers are of no source of the epoch's, and so would count twice")
-		}
+	if err := e.flow.check(); err != nil {
+		return err
 	}
 	if previous == nil {
 		return nil
@@ -65,6 +63,25 @@ func (e *epoch) checkAfter(previous *state) error {
 		if i := e.indexOf(was.Shard); i < 0 || e.snapshots[i].Position < was.Position {
 			return fmt.Errorf("shard %d has gone back from %d, or left the epoch", was.Shard, was.Position)
 		}
+	}
+	return nil
+}
+
+func (f *flow) check() error {
+	next := f.cutoff + 1
+	for i, s := range f.segments {
+		open := s.times.Max > f.cutoff
+		if s.times.Empty() || i > 0 && s.times.Min <= f.segments[i-1].times.Max || open && (s.times.Min != next || s.generation != f.generation) {
+			return fmt.Errorf("the segment from %d to %d is out of place, with the cutoff at %d", s.times.Min, s.times.Max, f.cutoff)
+		}
+		next = max(next, s.times.Max+1)
+	}
+	end := f.lateRows
+	for _, t := range slices.Backward(f.late) {
+		if t.end() != end || t.span().Max > f.cutoff {
+			return errors.New("late rows are out of order, or past the cutoff")
+		}
+		end = t.first
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
@@ -12,13 +13,14 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 const (
 	// keepOldStates is how long a state stays readable after the next epoch, for
 	// statements that hold snapshots. At most maxStates are kept.
 	keepOldStates = 3 * time.Second
-	maxStates     = 4
+	maxStates     = 12
 	// A set that has not advanced for maxLag, or has maxChanges to take in, starts afresh.
 	// That also bounds how long it keeps deleted rows while steps fail.
 	maxLag     = 2 * time.Minute
@@ -33,12 +35,16 @@ const (
 	// repairTurn is how long repairs go on before further deletes are taken in, so
 	// that a steady stream of deletes does not leave every pane stale all the time.
 	repairTurn = 250 * time.Millisecond
+	// interruptEvery keeps a stream of deletes from interrupting every build.
+	interruptEvery = 5 * time.Second
 	// contendedTidying is how much less often views are tidied while processors are short. Nobody waits for that.
 	contendedTidying = 8
 )
 
 // errLostTrack means that a set cannot follow the log from its epoch.
 var errLostTrack = errors.New("the views have lost track of the log")
+
+var errInterrupted = errors.New("the step has made way for a delete")
 
 // A maintainer is the goroutine that changes a set's views, and what it has published.
 type maintainer struct {
@@ -63,16 +69,27 @@ type maintainer struct {
 	backlog backlog
 	// failing is set from a failed step until the next that succeeds. Nobody waits meanwhile.
 	failing, ended bool
-	bytes          int64 // as charged
+	bytes          int64        // as charged
+	rowBytes       atomic.Int64 // likewise, for the closed segments
+	// interrupt, if set, cancels the step under way, which can be done again. interrupted is when one last was.
+	interrupt   context.CancelCauseFunc
+	interrupted time.Time
 
 	// The rest is the goroutine's own.
-	holds            map[*epoch]func() // release their snapshots
-	repairs          []*repair
-	conversions      map[*view]*conversion
-	bulk             bulkPace
-	untidy           []*view
-	rate             float64 // rows a second
-	advanced, tidied time.Time
+	holds       map[*epoch]func() // release their snapshots
+	repairs     []*repair
+	conversions map[*view]*conversion
+	bulk        bulkPace
+	untidy      []*view
+	pace        pace
+	// alertsFrom is the time from which the flow keeps rows, and foldPutOff says that the last advance closed no segment.
+	alertsFrom int64
+	foldPutOff bool
+	// backfillGeneration is the one whose fields all of the kept rows should have, or zero at first.
+	backfillGeneration int
+	// deleteFields has when a delete last read each.
+	deleteFields                          map[string]time.Time
+	advanced, opened, tidied, backfillDue time.Time
 	// blocksAtOnce is how many blocks a build has in memory together. A few rows of each of many shards bring
 	// each block's whole dictionaries with them, so it is halved whenever they turn out not to fit.
 	blocksAtOnce int
@@ -88,7 +105,7 @@ func newMaintainer(set *viewSet) *maintainer {
 	return &maintainer{
 		Manager: set.manager, set: set, woken: make(chan struct{}, 1), published: make(chan struct{}),
 		changes: map[logtypes.Shard][]change{}, recorded: map[logtypes.Shard]logtypes.Position{},
-		holds: map[*epoch]func(){}, conversions: map[*view]*conversion{},
+		holds: map[*epoch]func(){}, conversions: map[*view]*conversion{}, deleteFields: map[string]time.Time{},
 		blocksAtOnce: set.manager.sizes.stepBlocks,
 		advanced:     time.Now(), tidied: time.Now(), cancel: func() {},
 	}
@@ -124,18 +141,14 @@ func (mt *maintainer) end() {
 
 // recharge brings the tenant's usage up to date.
 func (mt *maintainer) recharge() {
-	var bytes int64
+	var bytes, kept int64
+	if s := mt.current(); s != nil {
+		bytes, kept = s.size()
+	}
 	for _, v := range mt.active {
 		bytes += v.spreaderBytes + v.bytes
 	}
-	for _, s := range mt.states {
-		bytes += int64(32 * len(s.blocks))
-	}
-	if s := mt.current(); s != nil {
-		for _, o := range s.outliers {
-			bytes += o.size()
-		}
-	}
+	mt.usage.keepRows(mt.rowBytes.Swap(kept), kept)
 	mt.charge(mt.set.dataset.Tenant, bytes-mt.bytes)
 	mt.bytes = bytes
 }
@@ -159,18 +172,26 @@ func (mt *maintainer) record(s logtypes.Shard, c change) {
 		mt.backlog.rows += int64(c.block.Rows)
 	} else {
 		mt.backlog.deletes = true
+		mt.makeWay()
 	}
 	if mt.backlogDue() {
 		mt.wake()
 	}
 }
 
-// backlogDue reports whether an advance is worth its cost. That is a few blocks' worth
-// for each view, so it is due once queries have spent as much on scanning the backlog.
+// backlogDue reports whether an advance is worth its fixed cost, which queries have then spent on scanning the backlog.
 func (mt *maintainer) backlogDue() bool {
-	const blocksPerView, fixedBlocks = 5, 40
+	const viewsPerBlock, fixedBlocks = 16, 24
 	b := mt.backlog
-	return b.deletes || b.rows >= mt.sizes.advanceRows || b.blocksScanned >= int64(blocksPerView*len(mt.active)+fixedBlocks)
+	return b.deletes || b.rows >= mt.sizes.advanceRows || b.blocksScanned >= int64(len(mt.active)/viewsPerBlock+fixedBlocks)
+}
+
+// makeWay interrupts a long step for an advance that all of the set's queries are waiting for. It needs set.mu.
+func (mt *maintainer) makeWay() {
+	if mt.interrupt != nil && time.Since(mt.interrupted) > interruptEvery {
+		mt.interrupted = time.Now()
+		mt.interrupt(errInterrupted)
+	}
 }
 
 func (mt *maintainer) run(ctx context.Context) {
@@ -228,8 +249,9 @@ func (mt *maintainer) next(now time.Time) (*step, func(*step) error) {
 		return nil, nil
 	}
 	mt.dropOldStates(now)
+	mt.interrupt = nil
 	s := &step{maintainer: mt, from: mt.current(), shards: mt.set.shards}
-	work := mt.choose(now)
+	work := s.choose(now)
 	if work != nil {
 		for _, v := range mt.active {
 			s.demands = append(s.demands, v.demand())
@@ -238,14 +260,15 @@ func (mt *maintainer) next(now time.Time) (*step, func(*step) error) {
 	return s, work
 }
 
-func (mt *maintainer) choose(now time.Time) func(*step) error {
+func (s *step) choose(now time.Time) func(*step) error {
+	mt := s.maintainer
 	since := now.Sub(mt.advanced)
 	repairing := len(mt.repairs) > 0
 	due := mt.urgent || mt.current() == nil || mt.backlogDue() || since >= mt.sizes.advanceEvery
 	if due && (!repairing || since >= repairTurn) {
 		mt.urgent, mt.backlog = false, backlog{}
 		mt.builds.withdraw(mt)
-		return (*step).advance
+		return func(s *step) error { return s.advance(sql.NoTime) }
 	}
 	class := -1
 	for _, v := range mt.active {
@@ -275,12 +298,22 @@ func (mt *maintainer) choose(now time.Time) func(*step) error {
 	if len(mt.untidy) > 0 {
 		return (*step).tidy
 	}
+	if lacked := s.lackedRows(now); !lacked.Empty() {
+		mt.backlog = backlog{}
+		return func(s *step) error {
+			s.mayInterrupt()
+			return s.advance(lacked)
+		}
+	}
 	return nil
 }
 
 // do runs a step, and reports whether it succeeded. One that fails changes nothing.
 func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) bool {
-	s.begin(ctx)
+	stepping, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s.cancelStep = cancel
+	s.begin(stepping)
 	err := guard.Run(func() error {
 		err := work(s)
 		if err != nil || !mt.cfg.Hurry {
@@ -292,14 +325,24 @@ func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) b
 		return nil
 	})
 	s.finish()
-	if err == nil {
+	switch {
+	case err == nil:
 		mt.publish(s)
-	} else if ctx.Err() == nil {
+	case context.Cause(stepping) == errInterrupted:
+		err = nil
+	case ctx.Err() == nil:
 		mt.fail(err)
 	}
 	mt.releaseUnused()
 	mt.makeRoom()
 	return err == nil
+}
+
+// mayInterrupt lets a delete cancel the step.
+func (s *step) mayInterrupt() {
+	s.set.mu.Lock()
+	defer s.set.mu.Unlock()
+	s.interrupt = s.cancelStep
 }
 
 func (mt *maintainer) publish(s *step) {

@@ -1,67 +1,108 @@
 package views
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/block"
-	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// A few late events stretch every fresh block over days. If they were settled, each
-// advance would touch every pane, and each window's edge would lie in every fresh block.
-// So a fresh block's rows outside its dense core of times are kept in memory, as
-// outliers, for as long as the block is live. Every query scans them. They are settled,
-// many at once, when compaction has taken their block and sorted them into their own.
+// A few late events stretch every fresh block over days, so whoever read a range of time from blocks would have
+// to open all of them. But the flow has those rows in memory anyway. So while a fresh block is live it stands only
+// for the core of its times, and its other rows, the outliers, are read from the flow's late rows and strays.
 
-// A source is a live fresh block whose rows outside core are outliers.
+// A source is a live fresh block whose rows outside core are all in runs that name it.
 type source struct {
-	shard logtypes.Shard
-	block *shard.Block
-	core  sql.Range
+	shard  logtypes.Shard
+	block  *shard.Block
+	core   sql.Range
+	serial uint64
 }
 
 func (s *source) key() blockKey { return blockKey{s.shard, s.block.ID} }
 
-// outliers is a table of them. It is immutable, and has no row that a delete hides.
-type outliers struct {
-	*block.Table
-	sources []*source
-	origins []origin // by row
+func (f *flow) isOutlying(r *run) bool {
+	return r.source != nil && f.sources[r.source.key()] == r.source
 }
 
-// origin says which row of which source a row is.
-type origin struct{ source, row uint32 }
-
-func (o *outliers) size() int64 { return int64(o.Size() + 8*len(o.origins) + 64*len(o.sources)) }
-
-func blockOf(t *block.Table) engine.Block { return engine.Block{Header: t.Header, Columns: t} }
-
-func (o *outliers) sourceOf(row int) *source { return o.sources[o.origins[row].source] }
-
-// expired returns the rows in a window that retention hides in the snapshots.
-func (o *outliers) expired(window sql.Range, snapshots []scan.Snapshot) engine.RowSet {
-	floor := floorOf(snapshots)
-	if floor <= window.Min {
-		return nil
-	}
-	var rows []uint32
-	below := o.RowsBetween(window.Min, floor-1)
-	for row := below.From; row < below.To; row++ {
-		s := o.sourceOf(row)
-		for i := range snapshots {
-			if snapshots[i].Shard == s.shard && !snapshots[i].Visible(s.block, sql.AllTime).Contains(o.Time(row)) {
-				rows = append(rows, uint32(row))
-			}
+// recentRuns returns a table's runs from the first that may be of outliers.
+func (f *flow) recentRuns(t *rowTable) []run {
+	for i, r := range slices.Backward(t.runs) {
+		if r.source != nil && r.source.serial < f.firstSource {
+			return t.runs[i+1:]
 		}
 	}
-	return engine.RowSet(nil).With(o.Rows, rows)
+	return t.runs
+}
+
+// appendOutliers adds those in a range of times that retention has left in the snapshots, which are of the epoch's shards.
+func (e *epoch) appendOutliers(dst []portion, within sql.Range, snapshots []scan.Snapshot) []portion {
+	for _, t := range slices.Concat(e.late, e.strays) {
+		if !overlap(within, t.span()) {
+			continue
+		}
+		from := t.len()
+		var unwanted []uint32
+		for _, r := range e.recentRuns(t) {
+			if !overlap(r.times, within) {
+				continue
+			}
+			visible := sql.NoTime
+			if e.isOutlying(&r) {
+				visible, from = snapshots[e.indexOf(r.shard)].Visible(r.source.block, sql.AllTime), min(from, r.rows.From)
+			}
+			for row := r.rows.From; row >= from && row < r.rows.To && !covers(visible, r.times.Intersect(within)); row++ {
+				if at := t.table.Time(row); within.Contains(at) && !visible.Contains(at) {
+					unwanted = append(unwanted, uint32(row))
+				}
+			}
+		}
+		if from < t.len() {
+			wanted := *t
+			wanted.hidden = t.hidden.With(t.len(), unwanted)
+			dst = wanted.appendPortion(dst, within, from)
+		}
+	}
+	return dst
+}
+
+// outliersIn returns those in a range of times, whatever has expired.
+func (f *flow) outliersIn(within sql.Range) (found addition) {
+	for _, t := range slices.Concat(f.late, f.strays) {
+		if !overlap(within, t.span()) {
+			continue
+		}
+		byShard := map[logtypes.Shard][]uint32{}
+		for _, r := range f.recentRuns(t) {
+			if !overlap(r.times, within) || !f.isOutlying(&r) {
+				continue
+			}
+			rows := byShard[r.shard]
+			for row := r.rows.From; row < r.rows.To; row++ {
+				if within.Contains(t.table.Time(row)) && !t.hidden.Has(row) {
+					rows = append(rows, uint32(row))
+				}
+			}
+			byShard[r.shard] = rows
+		}
+		for s, rows := range byShard {
+			found.add(t.selection(rows), run{shard: s, times: within})
+		}
+	}
+	return found
+}
+
+// forgetSources is for a table that is about to be dropped. Its outliers are read from their blocks from now on.
+func (f *flow) forgetSources(t *rowTable) {
+	for _, r := range f.recentRuns(t) {
+		if f.isOutlying(&r) {
+			delete(f.sources, r.source.key())
+		}
+	}
 }
 
 // denseRange returns the times of most of a block's rows. It leaves out those beyond
@@ -83,100 +124,4 @@ func denseRange(times []int64) sql.Range {
 		}
 	}
 	return dense
-}
-
-// outlierList collects rows for a new table of outliers.
-type outlierList struct {
-	selections []block.Selection
-	origins    []origin // in the order of the selections
-	sources    []*source
-	numbers    map[*source]uint32
-}
-
-func (l *outlierList) number(s *source) uint32 {
-	n, known := l.numbers[s]
-	if !known {
-		if l.numbers == nil {
-			l.numbers = map[*source]uint32{}
-		}
-		n = uint32(len(l.sources))
-		l.numbers[s], l.sources = n, append(l.sources, s)
-	}
-	return n
-}
-
-// addBlock takes rows of a source's whole block.
-func (l *outlierList) addBlock(s *source, rows block.Selection) {
-	if len(rows.Rows) == 0 {
-		return
-	}
-	l.selections = append(l.selections, rows)
-	n := l.number(s)
-	for _, row := range rows.Rows {
-		l.origins = append(l.origins, origin{n, row})
-	}
-}
-
-// addTable takes rows that are outliers already.
-func (l *outlierList) addTable(o *outliers, rows []uint32) {
-	l.selections = append(l.selections, block.Selection{Header: o.Header, Columns: o.Table, Rows: rows})
-	numbers := make([]uint32, len(o.sources)) // one more than the new, or zero
-	for _, row := range rows {
-		from := o.origins[row]
-		if numbers[from.source] == 0 {
-			numbers[from.source] = l.number(o.sources[from.source]) + 1
-		}
-		l.origins = append(l.origins, origin{numbers[from.source] - 1, from.row})
-	}
-}
-
-// gather returns nil if the list is empty.
-func (l *outlierList) gather(fields []string) (*outliers, error) {
-	table, places, err := block.Gather(l.selections, fields)
-	if table == nil {
-		return nil, err
-	}
-	o := &outliers{Table: table, sources: l.sources, origins: make([]origin, len(places))}
-	for i, place := range places {
-		o.origins[place] = l.origins[i]
-	}
-	return o, nil
-}
-
-// withFields returns the outliers with any of the fields that they lack, read from their sources.
-func (s *step) withFields(o *outliers, fields []string) (*outliers, error) {
-	lacked := o.Lacks(fields)
-	if len(lacked) == 0 {
-		return o, nil
-	}
-	parts := make([]scan.Part, len(o.sources))
-	for i, from := range o.sources {
-		// The rows are known by their numbers, so no delete needs applying.
-		bare := &scan.Snapshot{Shard: from.shard, Position: from.block.Stamp}
-		parts[i] = scan.Part{Snapshot: bare, Block: from.block, Within: sql.AllTime}
-	}
-	loaded, release, err := s.load(parts, lacked)
-	if err != nil {
-		return nil, err
-	}
-	defer release()
-	defer s.cfg.Scanner.DropColumns(s.job.Dataset, parts)
-
-	places := make([]uint32, o.Rows)
-	for row := range places {
-		places[row] = uint32(row)
-	}
-	slices.SortFunc(places, func(a, b uint32) int {
-		return cmp.Or(cmp.Compare(o.origins[a].source, o.origins[b].source), cmp.Compare(o.origins[a].row, o.origins[b].row))
-	})
-	selections := make([]block.Selection, len(loaded))
-	for i := range loaded {
-		selections[i] = block.Selection{Header: loaded[i].Header, Columns: loaded[i].Columns}
-	}
-	for _, place := range places {
-		from := o.origins[place]
-		selections[from.source].Rows = append(selections[from.source].Rows, from.row)
-	}
-	table, err := o.WithFields(selections, places, lacked)
-	return &outliers{table, o.sources, o.origins}, err
 }

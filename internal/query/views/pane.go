@@ -12,10 +12,10 @@ import (
 // A pane is a plan's result over a range of time. It is immutable.
 //
 // Invariant: in a state, the pieces of a pane that is not stale add up to the plan's
-// result over exactly the epoch's settled rows in that range. Each pane holds this by
+// result over exactly the epoch's rows in its share. Each pane holds this by
 // itself. So panes may nest or overlap, and any of them may be dropped at any time.
 type pane struct {
-	times sql.Range
+	share
 	// span covers the times of the rows in the pieces, and is sql.NoTime if there are none.
 	span   sql.Range
 	pieces []*piece // oldest first
@@ -25,6 +25,8 @@ type pane struct {
 	added int64
 	// addedAt is the epoch's cutoff when it last got a piece that way.
 	addedAt int64
+	// repaired is the count of deletes up to which it has been rid of their rows, if its pieces are older.
+	repaired uint64
 }
 
 // setPieces is for a pane that is still being made.
@@ -37,23 +39,23 @@ type piece struct {
 	deletes uint64
 }
 
-// What a pane and a piece take besides their results. Each state that is kept has a pointer to the pane.
-const paneBytes, pieceBytes = 96 + 8*maxStates, 64
+// What a pane and a piece take besides their results.
+const paneBytes, pieceBytes = 144, 64
 
 // contents is a view's panes in one state. A step works on a copy.
 type contents struct {
 	// shared has the dictionaries whose numbers the pieces use.
 	shared *engine.Shared
+	// generation is the first of the flow's that has the view's fields.
+	generation int
 	// panes are by their first times, and then the widest first.
 	panes []*pane
 }
 
-func (c *contents) clone() *contents { return &contents{c.shared, slices.Clone(c.panes)} }
+func (c *contents) clone() *contents { return &contents{c.shared, c.generation, slices.Clone(c.panes)} }
 
 func (c *contents) sort() {
-	slices.SortStableFunc(c.panes, func(a, b *pane) int {
-		return cmp.Or(cmp.Compare(a.times.Min, b.times.Min), cmp.Compare(b.times.Max, a.times.Max))
-	})
+	slices.SortStableFunc(c.panes, func(a, b *pane) int { return compareTimes(a.times, b.times) })
 }
 
 func (c *contents) size() (bytes int64) {
@@ -72,7 +74,7 @@ func sizeOf(pieces []*piece) (bytes int64) {
 
 // cover splits a window between the panes that usable admits, the widest first, and
 // gaps. Each time in the window is in exactly one of them. A pane that reaches outside
-// the window will do if all of its rows are inside, or if none is.
+// the window will do if all of its rows are inside, or if none is: an empty one then stands for it.
 func cover(panes []*pane, window sql.Range, usable func(*pane) bool) (used []*pane, gaps []sql.Range) {
 	if window.Empty() {
 		return nil, nil
@@ -90,9 +92,10 @@ func cover(panes []*pane, window sql.Range, usable func(*pane) bool) (used []*pa
 		if p.times.Min > next {
 			gaps = append(gaps, sql.Range{Min: next, Max: p.times.Min - 1})
 		}
-		if inside {
-			used = append(used, p)
+		if !inside {
+			p = &pane{share: p.share, span: sql.NoTime}
 		}
+		used = append(used, p)
 		if p.times.Max >= window.Max {
 			return used, gaps
 		}
@@ -122,6 +125,27 @@ func seal(ctx context.Context, sum *engine.Partial, more []*piece, deletes uint6
 		err = task.step.grow(int64(encoded.Size()) - sizeOf(more))
 	}
 	return &piece{encoded, deletes}, err
+}
+
+// fill adds what a partial holds to a pane that is still being made, which keeps one piece at most.
+func (p *pane) fill(ctx context.Context, sum *engine.Partial, span sql.Range, deletes uint64) error {
+	if sum.Empty() {
+		return nil
+	}
+	only, err := seal(ctx, sum, p.pieces, deletes)
+	if err == nil {
+		p.span = hull(p.span, span)
+		p.setPieces(only)
+	}
+	return err
+}
+
+func sharesOf(panes []*pane, within sql.Range) []share {
+	shares := make([]share, len(panes))
+	for i, p := range panes {
+		shares[i] = share{p.times.Intersect(within), p.owesFrom}
+	}
+	return shares
 }
 
 const (

@@ -5,12 +5,13 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -20,6 +21,8 @@ const (
 	maxGapPanes = 8
 	// rowsPerBlock take as long to scan as the fixed cost of opening a block.
 	rowsPerBlock = 4096
+	// keptRowsPerRow in the flow take as long to scan as one that must be fetched and decoded.
+	keptRowsPerRow = 16
 )
 
 // Scan evaluates the job's plan over exactly the visible rows of the snapshots, from
@@ -126,17 +129,20 @@ func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot) (queries []q
 }
 
 // A reading is a plan for getting a query's result from a state. Each row that its snapshots
-// show in the window is in exactly one of: the panes, the parts, and the state's outliers.
+// show in the window is in exactly one of: the panes, the portions, the parts, and the late rows that the panes and kept owe.
 type reading struct {
 	state     *state
 	contents  *contents
 	snapshots []scan.Snapshot
 	panes     []*pane
-	// parts are the settled rows that no pane covers, and the blocks that came after the epoch.
+	// portions are the rows of the segments that stand in for panes, whose shares are kept, and the parts' outliers.
+	portions []portion
+	kept     []share
+	// parts are the settled rows that neither covers, and the blocks that came after the epoch.
 	parts []scan.Part
 	// backlog is what those blocks cost to scan, in small blocks.
 	backlog int64
-	// gapRows is about how many settled rows the parts have.
+	// gapRows is about what the rows cost that panes could cover, in rows of blocks.
 	gapRows int64
 	// costly says that the parts are too many rows, and stale that a repair would lessen them.
 	costly, stale bool
@@ -144,15 +150,12 @@ type reading struct {
 
 // bestReading returns nil if no state will do.
 func (q *query) bestReading(n news) (best *reading) {
-	window := q.job.Plan.Range
-	for i, s := range slices.Backward(n.states) {
-		// An epoch that has only just passed the window's end has it in the middle of a pane.
-		justPast := i > 0 && s.cutoff > window.Max && n.states[i-1].cutoff <= window.Max
+	for _, s := range slices.Backward(n.states) {
 		r := q.readingOf(s, n.changes)
 		if r != nil && (best == nil || !r.costly) {
 			best = r
 		}
-		if r != nil && !r.costly && !justPast {
+		if r != nil && !r.costly {
 			break
 		}
 	}
@@ -191,7 +194,7 @@ func (q *query) readingOf(s *state, changes [][]change) *reading {
 	floor := floorOf(r.snapshots)
 	var gaps []sql.Range
 	r.panes, gaps = cover(c.panes, window, func(p *pane) bool {
-		stale := !s.repairable(p)
+		stale := !s.repairable(c, p)
 		r.stale = r.stale || stale
 		return p.times.Min >= floor && !stale
 	})
@@ -199,27 +202,45 @@ func (q *query) readingOf(s *state, changes [][]change) *reading {
 	return r
 }
 
+// addGaps has the rows of some ranges read from the flow where it has them, and otherwise from blocks.
 func (r *reading) addGaps(gaps []sql.Range, z *sizes) {
 	var rows int64
 	var weight float64
-	coverable := sql.Range{Min: math.MinInt64, Max: r.state.cutoff}
 	for _, gap := range gaps {
+		kept, rest := r.state.coverKept(gap, r.contents.generation, floorOf(r.snapshots))
 		gapRows, gapTimes := int64(0), sql.NoTime
-		for b := range r.state.blocksIn(gap) {
-			within := r.snapshots[b.snapshot].Visible(b.block, gap.Intersect(b.times))
-			if !within.Empty() {
-				r.parts = append(r.parts, scan.Part{Snapshot: &r.state.snapshots[b.snapshot], Block: b.block, Within: within})
+		for _, s := range kept {
+			before := len(r.portions)
+			r.kept, r.portions = append(r.kept, s.share), s.appendPortion(r.portions, s.times, 0)
+			if s.times.Max <= r.state.cutoff {
+				gapRows, gapTimes = gapRows+rowsOfPortions(r.portions[before:])/keptRowsPerRow, hull(gapTimes, s.times)
 			}
-			within = within.Intersect(coverable)
-			if !within.Empty() {
-				gapRows, gapTimes = gapRows+b.rowsIn(within), hull(gapTimes, within)
-			}
+		}
+		for _, times := range rest {
+			blockRows, blockTimes := r.addBlocks(times)
+			gapRows, gapTimes = gapRows+blockRows, hull(gapTimes, blockTimes)
 		}
 		if gapRows > 0 {
 			rows, weight = rows+gapRows, weight+float64(gapRows)*max(secondsOf(gapTimes), 1)
 		}
 	}
 	r.gapRows, r.costly = rows, rows > z.waitRows && weight > maxGapPanes*z.paneLimit
+}
+
+// addBlocks returns about how many of the rows that it adds are up to the cutoff, and their times.
+func (r *reading) addBlocks(gap sql.Range) (rows int64, times sql.Range) {
+	times, r.portions = sql.NoTime, r.state.appendOutliers(r.portions, gap, r.snapshots)
+	for b := range r.state.blocksIn(gap) {
+		within := r.snapshots[b.snapshot].Visible(b.block, gap.Intersect(b.times))
+		if !within.Empty() {
+			r.parts = append(r.parts, scan.Part{Snapshot: &r.state.snapshots[b.snapshot], Block: b.block, Within: within})
+		}
+		within.Max = min(within.Max, r.state.cutoff)
+		if !within.Empty() {
+			rows, times = rows+b.rowsIn(within), hull(times, within)
+		}
+	}
+	return rows, times
 }
 
 func (q *query) serve(ctx context.Context, r *reading, mt *maintainer) (result scan.Result, served bool, err error) {
@@ -269,15 +290,12 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *reading) (scan
 	if err := slot.Acquire(ctx); err != nil {
 		return scan.Result{}, err
 	}
-	polite, window := slot.Polite(ctx), job.Plan.Range
-	for _, o := range r.state.outliers {
-		b := blockOf(o.Table)
-		b.Hidden = o.expired(window, r.snapshots)
-		if err := result.Partial.Scan(polite, b, window); err != nil {
-			return scan.Result{}, err
-		}
-		result.Stats.RowsScanned += int64(o.RowsBetween(window.Min, window.Max).Len())
+	portions := r.state.appendOwed(r.portions, append(sharesOf(r.panes, job.Plan.Range), r.kept...))
+	if err := m.scanPortions(ctx, job, slot, shared, result.Partial, portions); err != nil {
+		return scan.Result{}, err
 	}
+	result.Stats.RowsScanned += rowsOfPortions(portions)
+	result.Stats.BlocksCached += int64(len(portions))
 	for _, p := range r.panes {
 		if err := cmp.Or(slot.Yield(ctx), mergeInto(ctx, result.Partial, p.pieces)); err != nil {
 			return scan.Result{}, err
@@ -285,4 +303,27 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *reading) (scan
 		result.Stats.BlocksCached += int64(len(p.pieces))
 	}
 	return result, nil
+}
+
+// scanPortions adds them to sum, which is a partial of shared. The caller holds slot.
+func (m *Manager) scanPortions(ctx context.Context, job *scan.Job, slot *sched.Slot, shared *engine.Shared, sum *engine.Partial, portions []portion) error {
+	helpers := m.helpersFor(rowsOfPortions(portions))
+	sums := make([]*engine.Partial, 1+helpers)
+	sums[0] = sum
+	err := together(ctx, job.CPU, slot, len(portions), helpers, func(ctx context.Context, worker, i int) error {
+		if sums[worker] == nil {
+			sums[worker] = shared.NewPartial(job.Memory)
+		}
+		return sums[worker].Scan(ctx, portions[i].Block, portions[i].within)
+	})
+	for _, other := range sums[1:] {
+		if other == nil {
+			continue
+		}
+		if err == nil {
+			err = cmp.Or(slot.Yield(ctx), sum.Merge(other))
+		}
+		other.Release()
+	}
+	return err
 }

@@ -382,9 +382,9 @@ type demand struct {
 	class int
 	// build is the view's buildsWanted if a build is due, or else zero.
 	build uint64
-	// cold and reach are the view's.
-	cold  bool
-	reach int64
+	// cold, alert and reach are the view's.
+	cold, alert bool
+	reach       int64
 }
 
 // reach is how far before now the window starts, or the end of time if it has no start.
@@ -397,6 +397,9 @@ func (v *view) reach() int64 {
 
 func (v *view) class() int { return classOf(v.window, v.now) }
 
+// isAlert reports whether the window is short and recent, and so worth keeping the rows of.
+func (v *view) isAlert() bool { return v.class() == 0 && v.reach() <= alertWindow+value.Minute }
+
 func classOf(window sql.Range, now int64) int {
 	switch past := pastOf(window, now); {
 	case past.Max-past.Min <= alertWindow:
@@ -408,7 +411,7 @@ func classOf(window sql.Range, now int64) int {
 }
 
 func (v *view) demand() demand {
-	d := demand{view: v, plan: v.plan, spreader: v.spreader, window: v.window, period: v.period, class: v.class(), cold: v.cold, reach: v.reach()}
+	d := demand{view: v, plan: v.plan, spreader: v.spreader, window: v.window, period: v.period, class: v.class(), cold: v.cold, alert: v.isAlert(), reach: v.reach()}
 	if d.period == 0 {
 		d.period = assumedPeriod
 	}

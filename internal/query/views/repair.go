@@ -3,8 +3,10 @@ package views
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -23,11 +25,13 @@ const (
 	// Subtracting from every view takes a while, and a query can subtract from its own once the
 	// rows are found. So up to maxSearches steps search before one subtracts.
 	maxSearches = 8
+	// One step subtracts from panes of about subtractBytes for each processor, so that the set keeps advancing.
+	subtractBytes = 4 << 20
 )
 
-// A repair takes the rows that some deletes hid out of the panes that had them. It
-// searches the blocks of the epoch before those deletes, the newest first, so that short
-// windows are right again long before a search of all history is through.
+// A repair takes the rows that some deletes hid out of the panes that had them. For those that were
+// not found in the flow, it searches the blocks of the epoch before the deletes, the newest first, so that
+// short windows are right again long before a search of all history is through.
 type repair struct {
 	repairFront
 	base *epoch
@@ -50,10 +54,37 @@ type repair struct {
 type removal struct {
 	// from is the time from which it has all hidden rows that any pane still holds.
 	from int64
+	// kept takes its place if they were found in the flow. It has the closed segments that were searched.
+	kept []keptRange
 	// removed has them, or is nil. spoiled has the times of those that were too many to hold.
 	removed    *block.Table
 	spoiled    []sql.Range
 	everywhere []*sql.Condition
+}
+
+type keptRange struct {
+	times      sql.Range
+	generation int
+}
+
+// wasKept reports whether all of some times were searched in the flow, in rows with the fields of a generation.
+func (r *removal) wasKept(times sql.Range, generation int) bool {
+	first := sort.Search(len(r.kept), func(i int) bool { return r.kept[i].times.Max >= times.Min })
+	for _, k := range r.kept[first:] {
+		if k.times.Min > times.Min || k.generation < generation {
+			return false
+		}
+		if k.times.Max >= times.Max {
+			return true
+		}
+		times.Min = k.times.Max + 1
+	}
+	return false
+}
+
+// needsSearch reports whether a view's pane awaits rows that must be found in blocks.
+func (r *repairFront) needsSearch(c *contents, p *pane) bool {
+	return r.awaits(p) && (r.inFlow == nil || !r.inFlow.wasKept(p.times, c.generation))
 }
 
 func (r *removal) spoils(p *pane) bool {
@@ -75,12 +106,12 @@ func (r *repair) searchedFrom() int64 {
 	return r.unsearched[len(r.unsearched)-1].times.Max + 1
 }
 
-// awaitedTimes returns a range that covers the panes that await a repair.
+// awaitedTimes returns a range that covers the panes that await a repair's search.
 func (s *state) awaitedTimes(r repairFront) sql.Range {
 	times := sql.NoTime
 	for _, c := range s.views {
 		for _, p := range c.panes {
-			if r.awaits(p) {
+			if r.needsSearch(c, p) {
 				times = hull(times, p.times)
 			}
 		}
@@ -92,7 +123,7 @@ func (s *state) awaitedTimes(r repairFront) sql.Range {
 func (s *step) queueRepair(r *repair) {
 	// Rows past the old cutoff went into their panes with the deletes applied.
 	within := s.next.awaitedTimes(r.repairFront).Intersect(r.times).Intersect(sql.Range{Min: 0, Max: r.base.cutoff})
-	r.unsearched = overlapping(r.base.blocks, within)
+	r.unsearched = (&epoch{snapshots: r.base.snapshots}).blocksOver(within) // Panes have outliers too.
 	for i := range r.unsearched {
 		b := &r.unsearched[i]
 		b.times, b.block = b.times.Intersect(within), s.next.epoch.withVector(r.base.snapshots[b.snapshot].Shard, b.block)
@@ -170,7 +201,7 @@ func (s *step) repair() error {
 	}
 	s.repairs, s.next.repairs = nil, nil
 	for _, r := range repairs {
-		if r.before != math.MinInt64 {
+		if s.next.anyAwaits(&r.repairFront) {
 			s.repairs, s.next.repairs = append(s.repairs, r), append(s.next.repairs, r.repairFront)
 		}
 	}
@@ -185,17 +216,13 @@ func (s *step) shouldSearch(r *repair) bool {
 	return len(r.unsearched) > 0 && (r.searches == 0 || r.searches < maxSearches && roomy)
 }
 
-// subtractAll needs each repair to have begun its search.
-func (s *step) subtractAll(repairs []*repair) error {
-	// A pane is repaired for its deletes in their order, since each repair merges the pieces before it.
-	before := int64(math.MinInt64)
-	for _, r := range repairs {
-		before, r.searches = max(before, r.found.from), 0
-		if err := s.subtract(r, before); err != nil {
-			return err
+func (s *state) anyAwaits(r *repairFront) bool {
+	for _, c := range s.views {
+		if slices.ContainsFunc(c.panes, r.awaits) {
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
 // fieldsAwaiting returns the fields of just those views that may hold rows of the parts. Most views have short
@@ -210,7 +237,7 @@ func (s *step) fieldsAwaiting(r *repair, parts []scan.Part) []string {
 	}
 	var awaiting []demand
 	for v, c := range s.next.views {
-		if !slices.ContainsFunc(c.panes, func(p *pane) bool { return r.awaits(p) && overlap(p.times, times) }) {
+		if !slices.ContainsFunc(c.panes, func(p *pane) bool { return r.needsSearch(c, p) && overlap(p.times, times) }) {
 			continue
 		}
 		at := slices.IndexFunc(s.demands, func(d demand) bool { return d.view == v })
@@ -284,14 +311,6 @@ func (s *step) search(r *repair) error {
 	return err
 }
 
-func rowsOf(span block.Span) []uint32 {
-	rows := make([]uint32, span.Len())
-	for i := range rows {
-		rows[i] = uint32(span.From + i)
-	}
-	return rows
-}
-
 func selectWithin(b *block.Block, within sql.Range) (block.Selection, error) {
 	s := block.Selection{Header: b.Header, Columns: b}
 	times, err := b.Column(block.TimeColumn)
@@ -303,34 +322,38 @@ func selectWithin(b *block.Block, within sql.Range) (block.Selection, error) {
 	return s, err
 }
 
-// subtract repairs the panes that start at or after a time.
-func (s *step) subtract(r *repair, from int64) error {
-	if from >= r.before {
-		return nil
+// subtractAll repairs the panes of some views whose deleted rows have been found, those of alerts first.
+func (s *step) subtractAll(repairs []*repair) error {
+	classes := map[*view]int{}
+	for _, d := range s.demands {
+		classes[d.view] = d.class
 	}
-	due := func(p *pane) bool { return p.times.Min >= from && r.awaits(p) }
 	var tasks []viewTask
-	var work int64
-	for v, c := range s.next.views {
-		if !slices.ContainsFunc(c.panes, due) {
+	left := subtractBytes * int64(s.cfg.CPU.Slots())
+	for _, v := range slices.SortedFunc(maps.Keys(s.next.views), func(a, b *view) int { return classes[a] - classes[b] }) {
+		c, bytes := s.next.views[v], int64(0)
+		for _, p := range c.panes {
+			// A pane is repaired for its deletes in their order, since each repair merges the pieces before it.
+			if first := slices.IndexFunc(repairs, func(r *repair) bool { return r.awaits(p) }); first >= 0 && repairs[first].removalFor(c, p) != nil {
+				bytes += p.bytes
+			}
+		}
+		if bytes == 0 || left <= 0 {
 			continue
 		}
-		c := s.edit(v)
-		work += c.size()
+		c, left = s.edit(v), left-bytes
 		tasks = append(tasks, viewTask{v, func(ctx context.Context, sum *engine.Partial) (err error) {
 			for i := 0; i < len(c.panes) && err == nil; i++ {
 				was := c.panes[i]
-				if due(was) {
-					c.panes[i], err = r.found.repaired(ctx, r.deletes, c.shared, was, sum)
-				}
-				if c.panes[i] != was && c.panes[i] != nil {
+				c.panes[i], err = s.next.repaired(ctx, c, c.shared, was, sum)
+				if c.panes[i] != nil && !slices.Equal(c.panes[i].pieces, was.pieces) {
 					s.counts.add(PaneRepaired, 1)
 				}
 			}
 			return err
 		}})
 	}
-	if err := s.runAll(tasks, work); err != nil {
+	if err := s.runAll(tasks, 16*(subtractBytes*int64(s.cfg.CPU.Slots())-left)); err != nil {
 		return err
 	}
 	for _, task := range tasks {
@@ -339,13 +362,35 @@ func (s *step) subtract(r *repair, from int64) error {
 		c.panes = slices.DeleteFunc(c.panes, func(p *pane) bool { return p == nil })
 		s.noteSpoiled(task.view, before-len(c.panes))
 	}
-	r.before = from
+	for i := 0; i < len(repairs) && left > 0; i++ {
+		repairs[i].searches = 0
+	}
 	return nil
 }
 
-// repaired returns a pane without the removed rows, or nil if there is no telling what is left.
+// repaired returns a view's pane without the deleted rows that have been found, or nil if there is no telling what is left.
+func (s *state) repaired(ctx context.Context, c *contents, shared *engine.Shared, p *pane, sum *engine.Partial) (*pane, error) {
+	for _, r := range s.repairs {
+		if !r.awaits(p) {
+			continue
+		}
+		gone := r.removalFor(c, p)
+		if gone == nil {
+			break
+		}
+		rest, err := gone.subtractFrom(ctx, r.deletes, shared, p, sum)
+		if rest == nil || err != nil {
+			return nil, err
+		}
+		p = new(*rest)
+		p.repaired = r.deletes
+	}
+	return p, nil
+}
+
+// subtractFrom returns a pane without the removed rows, or nil if there is no telling what is left.
 // deletes is the repair's, and sum an empty partial of shared.
-func (r *removal) repaired(ctx context.Context, deletes uint64, shared *engine.Shared, p *pane, sum *engine.Partial) (*pane, error) {
+func (r *removal) subtractFrom(ctx context.Context, deletes uint64, shared *engine.Shared, p *pane, sum *engine.Partial) (*pane, error) {
 	if r.spoils(p) {
 		return nil, nil
 	}
@@ -399,10 +444,8 @@ func (r *reading) repairPanes(ctx context.Context, job *scan.Job, z *sizes) erro
 	var gaps []sql.Range
 	for _, p := range r.panes {
 		times, err := p.times.Intersect(job.Plan.Range), slot.Yield(ctx)
-		for _, front := range r.state.repairs {
-			if p != nil && err == nil && front.awaits(p) {
-				p, err = front.found.repaired(slot.Polite(ctx), front.deletes, shared, p, sum)
-			}
+		if err == nil {
+			p, err = r.state.repaired(slot.Polite(ctx), r.contents, shared, p, sum)
 		}
 		switch last := len(gaps) - 1; {
 		case err != nil:

@@ -1,6 +1,7 @@
 package views
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -13,6 +14,13 @@ type sizes struct {
 	// paneLimit bounds a pane's rows times its seconds. A query scans half a pane at its
 	// window's edge and merges the others, and this is where the two costs balance.
 	paneLimit float64
+	// segmentLimit is the same for a segment, and so for the panes that are folded from it. None is wider than widestSegment.
+	segmentLimit  float64
+	widestSegment int64
+	// A segment is closed closeSegmentAfter its end, or later if producers lag.
+	closeSegmentAfter int64
+	// backfillAfter is how old a flow is before it reads the rows from before its start.
+	backfillAfter time.Duration
 	// minRowsPerBlock keeps a range of time whole if its blocks have so few rows in it
 	// that splitting would only have each of them opened more often.
 	minRowsPerBlock int64
@@ -21,8 +29,7 @@ type sizes struct {
 	// keepFine is how far ahead of a window's start the panes under a rollup are kept.
 	// Further ahead they are dropped, and built again when the start comes near.
 	keepFine int64
-	// quietPane is how long a pane must have had no new rows before its pieces are merged. It is
-	// longer than a fresh block lives, since late rows come to the panes when theirs is compacted.
+	// quietPane is how long a pane must have had no new rows before its pieces are merged.
 	quietPane int64
 	// waitRows is the most rows that a query scans itself rather than wait for a step.
 	waitRows int64
@@ -37,8 +44,9 @@ type sizes struct {
 	bulkRows int64
 	// searchRows is how many rows the first step of a repair searches.
 	searchRows int64
-	// maxOutliers bounds a set's outliers, which every query scans.
-	maxOutliers int
+	// A flow may have lateRows late rows however few others come, and keeps them for lateLife even if no alert owes them.
+	lateRows int
+	lateLife time.Duration
 	// tidyEvery, forgetEvery and auditEvery are the periods of upkeep.
 	tidyEvery, forgetEvery, auditEvery time.Duration
 	// regroupAfter is how long queries must ask for other shards before a set follows them.
@@ -62,9 +70,10 @@ type sizes struct {
 var (
 	normalSizes = sizes{
 		paneLimit: 5e6, minRowsPerBlock: 256,
+		segmentLimit: 2e7, widestSegment: 5 * value.Minute, closeSegmentAfter: value.Second, backfillAfter: assumedPeriod,
 		rollups: []int64{value.Minute, 5 * value.Minute, value.Hour, value.Day}, keepFine: 65 * value.Minute, quietPane: 90 * value.Second,
-		waitRows: 1 << 16, advanceEvery: 10 * time.Second, advanceRows: 1 << 19,
-		stepRows: 1 << 21, stepBlocks: 1 << 16, bulkRows: 1 << 23, searchRows: 1 << 24, maxOutliers: 1 << 19,
+		waitRows: 1 << 16, advanceEvery: 10 * time.Second, advanceRows: 1 << 18,
+		stepRows: 1 << 21, stepBlocks: 1 << 16, bulkRows: 1 << 23, searchRows: 1 << 24, lateRows: 1 << 19, lateLife: 2 * time.Minute,
 		tidyEvery: 10 * time.Second, forgetEvery: 10 * time.Second, auditEvery: 10 * time.Second,
 		regroupAfter: 10 * time.Second, takeOverAfter: 2 * time.Second,
 		minSavedReach: 12 * value.Minute, minSavedRows: 1 << 20, stableRows: 1 << 16,
@@ -78,9 +87,10 @@ var (
 	}
 	hurriedSizes = sizes{
 		paneLimit: 2e3, minRowsPerBlock: 8,
+		segmentLimit: 8e3, widestSegment: 5 * value.Second, closeSegmentAfter: value.Second / 4, backfillAfter: 50 * time.Millisecond,
 		rollups: []int64{5 * value.Second, value.Minute, value.Hour}, keepFine: 20 * value.Second, quietPane: 3 * value.Second,
 		waitRows: 1 << 8, advanceEvery: time.Second, advanceRows: 1 << 13,
-		stepRows: 1 << 16, stepBlocks: 8, bulkRows: 1 << 12, searchRows: 1 << 16, maxOutliers: 1 << 12,
+		stepRows: 1 << 16, stepBlocks: 8, bulkRows: 1 << 12, searchRows: 1 << 16, lateRows: 1 << 12, lateLife: time.Second / 2,
 		tidyEvery: time.Second, forgetEvery: time.Second, auditEvery: 250 * time.Millisecond,
 		regroupAfter:  time.Second,
 		minSavedReach: 25 * value.Second, minSavedRows: 1 << 11, stableRows: 1 << 8,
@@ -120,15 +130,20 @@ func secondsOf(r sql.Range) float64 { return (float64(uint64(r.Max-r.Min)) + 1) 
 // hull returns the least range that covers both. Either may be sql.NoTime.
 func hull(a, b sql.Range) sql.Range { return sql.Range{Min: min(a.Min, b.Min), Max: max(a.Max, b.Max)} }
 
+// compareTimes orders ranges by their first times, and then the widest first.
+func compareTimes(a, b sql.Range) int {
+	return cmp.Or(cmp.Compare(a.Min, b.Min), cmp.Compare(b.Max, a.Max))
+}
+
 func overlap(a, b sql.Range) bool { return a.Overlaps(b.Min, b.Max) }
 
 func covers(outer, inner sql.Range) bool { return outer.Covers(inner.Min, inner.Max) }
 
-// widthFor returns the width of the panes to open for rows that come at a rate a second.
+// widthFor returns the width of the segments to open for rows that come at a rate a second.
 func (z *sizes) widthFor(rate float64) int64 {
 	width := widths[0]
 	for _, w := range widths {
-		if seconds := float64(w) / value.Second; rate*seconds*seconds <= z.paneLimit && w <= value.Hour {
+		if seconds := float64(w) / value.Second; rate*seconds*seconds <= z.segmentLimit && w <= z.widestSegment {
 			width = w
 		}
 	}

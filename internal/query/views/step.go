@@ -25,8 +25,6 @@ const (
 	// step, and must have time left to try for themselves. On a node that is short of processors
 	// they would do no better, and a step that gave up would leave each of them its work.
 	readTimeout, contendedReadTimeout = time.Second, 8 * time.Second
-	// workPerGoroutine is the rows times views that are worth another processor.
-	workPerGoroutine = 1 << 23
 	// bytesPerRow is a guess at what a row takes in memory while a step works on it.
 	bytesPerRow = 256
 )
@@ -39,9 +37,12 @@ type step struct {
 	shards  []logtypes.Shard
 	demands []demand
 
-	ctx  context.Context
-	job  *scan.Job
-	slot *sched.Slot
+	ctx        context.Context
+	cancelStep context.CancelCauseFunc
+	job        *scan.Job
+	slot       *sched.Slot
+
+	times []int64 // scratch
 
 	next *state
 	// changed has the views whose contents in next are the step's own, and may be changed.
@@ -60,6 +61,7 @@ type step struct {
 
 	resultsMu sync.Mutex
 	failed    map[*view]bool
+	spent     map[*view]time.Duration
 	work      map[*view]*atomic.Int64 // see costly.go
 }
 
@@ -78,7 +80,7 @@ func (s *step) begin(ctx context.Context) {
 		s.next = &state{epoch: s.from.epoch, views: maps.Clone(s.from.views), repairs: s.from.repairs}
 	}
 	s.changed, s.built, s.failed = map[*view]bool{}, map[*view]uint64{}, map[*view]bool{}
-	s.work = map[*view]*atomic.Int64{}
+	s.work, s.spent = map[*view]*atomic.Int64{}, map[*view]time.Duration{}
 }
 
 func (s *step) finish() {
@@ -147,62 +149,51 @@ type viewTask struct {
 func (s *step) runAll(tasks []viewTask, rows int64) error {
 	const rowsPerTask = 256 // take as long as setting out on one
 	s.effort.begun.Add(int64(len(tasks)) * rowsPerTask)
-	s.slot.Release()
-	ctx, cancel := context.WithCancelCause(s.ctx)
-	defer cancel(nil)
-	limited, stop := context.WithTimeout(ctx, maxTasksTime)
-	defer stop()
-	var taken atomic.Int64
-	work := func() error {
-		slot := s.job.CPU.Slot()
-		defer slot.Release()
-		for i := int(taken.Add(1)) - 1; i < len(tasks); i = int(taken.Add(1)) - 1 {
-			if err := slot.Yield(ctx); err != nil {
-				return err
-			}
-			if err := s.run(ctx, slot.Polite(limited), tasks[i]); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	var helpers sync.WaitGroup
-	stopping := func() {
-		if err := guard.Run(work); err != nil {
-			cancel(err)
-		}
-	}
-	for range min(int(rows/workPerGoroutine), s.cfg.CPU.Slots()-1, len(tasks)-1) {
-		helpers.Go(stopping)
-	}
-	stopping()
-	helpers.Wait()
-	return cmp.Or(context.Cause(ctx), s.slot.Acquire(s.ctx))
+	deadline := time.Now().Add(maxTasksTime)
+	return together(s.ctx, s.job.CPU, s.slot, len(tasks), s.helpersFor(rows), func(ctx context.Context, _, i int) error {
+		return s.run(ctx, deadline, tasks[i])
+	})
 }
 
 // maxTasksTime is how long a step's tasks may take together. The views of those that are not done by
 // then are dropped: they hold up the set's others, and the collection of blocks in all of its shards.
 const maxTasksTime = 30 * time.Second
 
-// run gives the task the limited context, whose end is the view's fault unless ctx has ended too.
-func (s *step) run(ctx, limited context.Context, task viewTask) error {
+func (s *step) run(ctx context.Context, deadline time.Time, task viewTask) error {
 	// Each has an account of its own, so that only the view that is too large fails.
 	memory := s.cfg.Memory.Open(admit.Tenant(s.set.dataset.Tenant), admit.Upkeep, s.cfg.StepBytes)
 	defer memory.Close()
 	sum := s.next.views[task.view].shared.NewPartial(memory)
 	defer sum.Release()
-	err := limited.Err()
-	if err == nil {
-		err = task.run(s.contextFor(limited, task.view), sum)
+	began, err := time.Now(), errTooCostly
+	if began.Before(deadline) {
+		err = task.run(s.contextFor(ctx, task.view, deadline), sum)
 	}
 	_, bug := errors.AsType[*guard.Panic](err)
 	if bug || errors.Is(err, budget.ErrBusy) || ctx.Err() != nil {
 		return cmp.Or(err, ctx.Err())
 	}
-	if err != nil || limited.Err() != nil {
-		s.resultsMu.Lock()
-		defer s.resultsMu.Unlock()
+	s.resultsMu.Lock()
+	defer s.resultsMu.Unlock()
+	s.spent[task.view] += time.Since(began)
+	if err != nil {
 		s.failed[task.view] = true
 	}
 	return nil
+}
+
+func (s *step) batchOf(parts []scan.Part) []scan.Part {
+	return s.sizes.batchOf(parts, s.job.Memory.Limit())
+}
+
+// batchOf returns the first of some parts that should be together in so much memory.
+func (z *sizes) batchOf(parts []scan.Part, memory int64) []scan.Part {
+	var rows, bytes int64
+	for i, p := range parts {
+		rows, bytes = rows+p.Rows(), bytes+int64(p.Block.Bytes)*p.Rows()/int64(max(p.Block.Rows, 1))
+		if i > 0 && (rows > z.rowsIn(memory) || bytes > memory/8) {
+			return parts[:i]
+		}
+	}
+	return parts
 }

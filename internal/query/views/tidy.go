@@ -164,17 +164,10 @@ func (s *step) rollUp(ctx context.Context, c *contents, rollups []rollup, sum *e
 	for _, r := range rollups {
 		wide := r.tiles[0]
 		if len(r.tiles) > 1 {
-			wide = &pane{times: r.times, span: sql.NoTime, added: math.MaxInt64}
-			var pieces []*piece
-			for _, p := range r.tiles {
-				pieces, wide.span = append(pieces, p.pieces...), hull(wide.span, p.span)
-			}
-			if len(pieces) > 0 {
-				merged, err := seal(ctx, sum, pieces, s.next.deletes)
-				if err != nil {
-					return err
-				}
-				wide.setPieces(merged)
+			var err error
+			wide, err = s.merged(ctx, r, sum)
+			if err != nil {
+				return err
 			}
 			c.panes = append(c.panes, wide)
 			s.counts.add(PaneRolledUp, 1)
@@ -184,6 +177,27 @@ func (s *step) rollUp(ctx context.Context, c *contents, rollups []rollup, sum *e
 		}
 	}
 	return nil
+}
+
+// merged returns one pane for a rollup's tiles. Unless they all owe the same late rows, it has caught up.
+func (s *step) merged(ctx context.Context, r rollup, sum *engine.Partial) (*pane, error) {
+	wide, span := &pane{share: share{r.times, r.tiles[0].owesFrom}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime
+	if slices.ContainsFunc(r.tiles, func(p *pane) bool { return p.owesFrom != wide.owesFrom }) {
+		wide.owesFrom = s.next.lateRows
+		for _, rows := range s.next.appendOwed(nil, sharesOf(r.tiles, r.times)) {
+			if err := sum.Scan(ctx, rows.Block, rows.within); err != nil {
+				return nil, err
+			}
+			span = hull(span, rows.within)
+		}
+	}
+	for _, p := range r.tiles {
+		if err := mergeInto(ctx, sum, p.pieces); err != nil {
+			return nil, err
+		}
+		span = hull(span, p.span)
+	}
+	return wide, wide.fill(ctx, sum, span, s.next.deletes)
 }
 
 // A conversion is a view's move to other dictionaries. A value can't be taken out of

@@ -20,6 +20,8 @@ type usage struct {
 	mu      sync.Mutex
 	bytes   int64
 	tenants map[shard.TenantID]*tenantUsage
+	// rows is what the closed segments of so many flows hold besides. They get the room that is left.
+	rows, flows int64
 	// evicting is held by whoever is making room, so that two don't both drop a view for it.
 	evicting sync.Mutex
 }
@@ -113,14 +115,31 @@ func (u *usage) dismiss(id shard.TenantID) {
 func (m *Manager) Bytes() int64 {
 	m.usage.mu.Lock()
 	defer m.usage.mu.Unlock()
-	return m.usage.bytes
+	return m.usage.bytes + m.usage.rows
 }
 
 func (m *Manager) charge(id shard.TenantID, bytes int64) {
 	m.usage.mu.Lock()
 	defer m.usage.mu.Unlock()
 	m.usage.change(id, 0, bytes)
-	m.cfg.Lend(m.usage.bytes)
+	m.cfg.Lend(m.usage.bytes + m.usage.rows)
+}
+
+// keepRows notes what a flow's closed segments held, and what they hold now.
+func (u *usage) keepRows(before, now int64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.rows, u.flows = u.rows+now-before, u.flows+min(now, 1)-min(before, 1)
+}
+
+// roomForRows returns what a flow that holds some closed segments may hold. If there is
+// no room for all flows', those with more than an equal share give some up.
+func (m *Manager) roomForRows(held int64) int64 {
+	u, allowed := &m.usage, m.allowed()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	room := max(allowed-u.bytes, 0)
+	return max(room-(u.rows-held), min(held, room/max(u.flows, 1)))
 }
 
 // allowed is what views may hold now. They cost far more to make again than the cache's columns, and

@@ -3,16 +3,17 @@
 //
 // A view is a plan's partial results by time, in panes (pane.go). The views of one
 // dataset's group of shards form a set (registry.go), and share an epoch: a snapshot
-// of each shard, at which all of their panes are exact (epoch.go). A query merges the
-// panes in its window, and scans the rest: the window's edges, a few outliers, and the
-// blocks that have come since the epoch (read.go).
+// of each shard, at which all of their panes are exact (epoch.go). They also share a
+// flow: the recent and the late rows, decoded once and kept in memory (flow.go). A query
+// merges the panes in its window, and scans the rest: from the flow if it has them, and
+// otherwise from blocks, as it does those that have come since the epoch (read.go).
 //
 // One goroutine for each set changes its views, a step at a time (maintain.go). Each
 // step publishes an immutable state, so readers take no lock while they work:
 //
-//	advance.go  takes in the data records since the epoch, in one pass for all views
+//	advance.go  takes the records since the epoch into the flow, and folds its rows into panes
 //	repair.go   subtracts the rows that deletes have hidden
-//	build.go    makes the panes that views lack, from blocks
+//	build.go    makes the panes that views lack, from the flow or from blocks
 //	tidy.go     rolls panes up into wider ones, and moves them to new dictionaries
 //
 // Long windows are also saved to the blob store in slices, from which any node builds its panes (slice.go).
@@ -265,6 +266,9 @@ type Event int
 const (
 	Served           Event = iota // a group of shards was read from a view
 	Advanced                      // a set moved to a new epoch
+	Backfilled                    // a segment was read from blocks
+	CaughtUp                      // a view's panes took in the late rows
+	PaneFolded                    // from a segment
 	PaneBuilt                     // from blocks
 	PaneBuiltInBulk               // by a long scan
 	PaneRepaired                  // by subtracting deleted rows
@@ -288,7 +292,8 @@ const (
 
 // EventNames has a name for each Event.
 var EventNames = [numEvents]string{
-	"served", "advanced", "pane_built", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
+	"served", "advanced", "backfilled", "caught_up", "pane_folded",
+	"pane_built", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
 	"slice_saved", "save_failed", "slice_read", "slice_repaired", "slice_unusable",
 }

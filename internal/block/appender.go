@@ -1,0 +1,441 @@
+package block
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/intern"
+)
+
+// Appender makes a table of rows as they arrive, in that order. Each string is numbered once, however
+// often the table is read meanwhile. It is for one goroutine, but the tables that it gives out are
+// immutable: they share its memory, and it writes only past their ends.
+type Appender struct {
+	// Expected is a guess at the rows that it will get in all, so that columns seldom move.
+	Expected int
+
+	rows    int
+	columns []*growingColumn // in a header's order
+}
+
+// A growingColumn is the values of one field and kind.
+type growingColumn struct {
+	name  string
+	kind  Kind
+	count int
+	// rows has the row of each value. It is nil while value i is in row i.
+	rows  []uint32
+	codes Uints
+
+	// A number is base plus its code, from least to greatest. The scale is as in an entry.
+	base, least, greatest int64
+	scale                 uint8
+	floats                []float64
+
+	strings intern.Table
+	bounds  []uint32
+	// noted keeps the strings' notes from one table to the next.
+	noted *Column
+}
+
+// Rows counts those that have been appended, even by a call that failed.
+func (a *Appender) Rows() int { return a.rows }
+
+// Append adds the selected rows, with fields as Gather takes them. After an error the appender is of no use.
+func (a *Appender) Append(selections []Selection, fields []string) error {
+	g := gatherers.Get().(*gatherer)
+	defer g.release()
+	first := a.rows
+	for _, s := range selections {
+		a.rows += len(s.Rows)
+	}
+	if a.rows > MaxRows {
+		return tooLarge("%d rows", a.rows)
+	}
+	g.order = resize(g.order, a.rows-first)
+	for i := range g.order {
+		g.order[i] = uint32(first + i)
+	}
+	room := max(1.05*float64(a.Expected)/float64(a.rows), 1.25)
+	for _, name := range g.begin(selections, append(slices.Clip(fields), TimeField)) {
+		if err := g.findPieces(selections, g.order, name); err != nil {
+			return err
+		}
+		for kind, pieces := range g.pieces {
+			if len(pieces) == 0 {
+				continue
+			}
+			if err := a.column(name, Kind(kind)).append(g, pieces, room); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (a *Appender) column(name string, kind Kind) *growingColumn {
+	rank := func(k Kind) Kind { return min(k^Time, 1) }
+	at, found := slices.BinarySearchFunc(a.columns, name, func(c *growingColumn, name string) int {
+		return cmp.Or(cmp.Compare(rank(c.kind), rank(kind)), strings.Compare(c.name, name), cmp.Compare(c.kind, kind))
+	})
+	if !found {
+		a.columns = slices.Insert(a.columns, at, &growingColumn{name: strings.Clone(name), kind: kind})
+	}
+	return a.columns[at]
+}
+
+// lengthen adds n elements of any value. If s must move, it gets room for so many times its new length.
+func lengthen[T any](s []T, n int, room float64) []T {
+	const mostRoom = 64 // The first few rows say little of how often a field comes.
+	if n > cap(s)-len(s) {
+		s = grow.By(slices.Clip(s), int(float64(len(s)+n)*min(room, mostRoom))-len(s))
+	}
+	return s[:len(s)+n]
+}
+
+func (c *growingColumn) append(g *gatherer, pieces []columnPiece, room float64) error {
+	n := 0
+	for i := range pieces {
+		n += len(pieces[i].from)
+	}
+	g.keys = resize(g.keys, n)
+	c.appendRows(pieces, n, room)
+	switch c.kind {
+	case String:
+		if err := c.numberStrings(g, pieces); err != nil {
+			return err
+		}
+		c.appendCodes(g.keys, 0, uint64(c.strings.Len()-1), room)
+	case Float:
+		c.appendFloats(g.keys, pieces, room)
+	default:
+		c.appendIntegers(g.keys, pieces, room)
+	}
+	c.count += n
+	return nil
+}
+
+func (c *growingColumn) appendRows(pieces []columnPiece, n int, room float64) {
+	last := pieces[len(pieces)-1].to
+	if c.rows == nil && int(last[len(last)-1]) == c.count+n-1 {
+		return
+	}
+	c.listRows()
+	c.rows = lengthen(c.rows, n, room)[:c.count]
+	for i := range pieces {
+		c.rows = append(c.rows, pieces[i].to...)
+	}
+}
+
+func (c *growingColumn) listRows() {
+	for len(c.rows) < c.count {
+		c.rows = append(c.rows, uint32(len(c.rows)))
+	}
+}
+
+// appendIntegers is for times and booleans too.
+func (c *growingColumn) appendIntegers(numbers []uint64, pieces []columnPiece, room float64) {
+	// Steps are powers of ten and divide their columns' bases, so the least divides every time.
+	step := int64(1)
+	if c.kind == Time {
+		step = slices.MinFunc(pieces, func(a, b columnPiece) int { return cmp.Compare(a.Step, b.Step) }).Step
+		if c.count > 0 {
+			step = min(step, intPowers[c.scale])
+		}
+	}
+	rest := numbers
+	for i := range pieces {
+		p, base, factor := &pieces[i], int64(0), int64(1)
+		switch c.kind {
+		case Time:
+			base, factor = p.Base/step, p.Step/step
+		case Int:
+			base = p.Base
+		}
+		pickCodes(rest, &p.Codes, p.from, uint64(base), uint64(factor))
+		rest = rest[len(p.from):]
+	}
+	c.appendNumbers(numbers, intPowers[c.scale]/step, room)
+	c.scale = uint8(slices.Index(intPowers[:], step))
+}
+
+// appendFloats keeps decimals as codes while they all fit the finest scale among them. Scaling
+// the digits and the divisor alike leaves the quotient, and so its rounding, as it was.
+func (c *growingColumn) appendFloats(numbers []uint64, pieces []columnPiece, room float64) {
+	if c.floats == nil {
+		was := float64(intPowers[c.scale])
+		decimal, divisor, size := true, was, float64(max(-c.least, c.greatest))/was
+		for i := range pieces {
+			p := &pieces[i]
+			decimal, divisor, size = decimal && p.Floats == nil, max(divisor, p.Divisor), max(size, -p.info.MinFloat, p.info.MaxFloat)
+		}
+		if decimal && size*divisor <= maxExact/4 { // The base may lie as far below the least as the greatest above.
+			rest := numbers
+			for i := range pieces {
+				p := &pieces[i]
+				factor := int64(divisor) / int64(p.Divisor)
+				pickCodes(rest, &p.Codes, p.from, uint64(p.Base*factor), uint64(factor))
+				rest = rest[len(p.from):]
+			}
+			c.appendNumbers(numbers, int64(divisor)/int64(was), room)
+			c.scale = uint8(slices.Index(intPowers[:], int64(divisor)))
+			return
+		}
+		c.spellOutDecimals()
+	}
+	c.floats = lengthen(c.floats, len(numbers), room)[:c.count]
+	for i := range pieces {
+		for _, from := range pieces[i].from {
+			x := pieces[i].Float(int(from))
+			c.floats, c.least, c.greatest = append(c.floats, x), min(c.least, floatKey(x)), max(c.greatest, floatKey(x))
+		}
+	}
+	c.base = c.least
+}
+
+func (c *growingColumn) spellOutDecimals() {
+	c.floats = make([]float64, c.count)
+	for i := range c.floats {
+		c.floats[i] = toFloat(c.base+int64(c.codes.At(i)), c.scale)
+	}
+	c.least, c.greatest = floatKey(toFloat(c.least, c.scale)), floatKey(toFloat(c.greatest, c.scale))
+	if c.count == 0 {
+		c.least, c.greatest = math.MaxInt64, math.MinInt64
+	}
+	c.codes, c.scale = Uints{}, rawScale
+}
+
+// appendNumbers takes int64s, after multiplying those that the column has by factor.
+func (c *growingColumn) appendNumbers(numbers []uint64, factor int64, room float64) {
+	least, greatest := int64(math.MaxInt64), int64(math.MinInt64)
+	if c.count > 0 {
+		least, greatest = c.least*factor, c.greatest*factor
+	}
+	for _, n := range numbers {
+		least, greatest = min(least, int64(n)), max(greatest, int64(n))
+	}
+	if c.count == 0 || factor != 1 || least < c.base {
+		base := c.baseFor(least, greatest)
+		c.recode(uint64(c.base*factor-base), uint64(factor), uint64(greatest-base))
+		c.base = base
+	}
+	c.least, c.greatest = least, greatest
+	c.appendCodes(numbers, uint64(c.base), uint64(greatest-c.base), room)
+}
+
+// baseFor leaves as much room below the numbers as they span, so that a column is recoded a few times at most.
+func (c *growingColumn) baseFor(least, greatest int64) int64 {
+	span := uint64(greatest - least)
+	switch {
+	case c.kind == Bool:
+		return 0
+	case least >= 0:
+		return least - int64(min(span, uint64(least)))
+	case c.kind == Time || span > uint64(least-math.MinInt64):
+		return least
+	}
+	return least - int64(span)
+}
+
+// recode replaces each code by offset + factor*code, in new memory of the width for span.
+func (c *growingColumn) recode(offset, factor, span uint64) {
+	old := c.codes
+	c.codes = newUints(nil, c.count, span)
+	var batch [512]int64
+	for from := 0; from < c.count; from += len(batch) {
+		to := min(from+len(batch), c.count)
+		part := old.slice(from, to)
+		part.widen(batch[:], int64(offset), int64(factor))
+		storeCodes(c.codes.slice(from, to), batch[:to-from], 0)
+	}
+}
+
+func (c *growingColumn) appendCodes(numbers []uint64, base, span uint64, room float64) {
+	if wanted := newUints(nil, 0, span); wanted.width() > c.codes.width() {
+		c.recode(0, 1, span)
+	}
+	switch u := &c.codes; {
+	case u.U8 != nil:
+		u.U8 = lengthen(u.U8, len(numbers), room)
+	case u.U16 != nil:
+		u.U16 = lengthen(u.U16, len(numbers), room)
+	case u.U32 != nil:
+		u.U32 = lengthen(u.U32, len(numbers), room)
+	default:
+		u.U64 = lengthen(u.U64, len(numbers), room)
+	}
+	storeCodes(c.codes.slice(c.count, c.count+len(numbers)), numbers, base)
+}
+
+// width is the bytes in each integer, or zero if u has no type yet.
+func (u *Uints) width() int {
+	switch {
+	case u.U8 != nil:
+		return 1
+	case u.U16 != nil:
+		return 2
+	case u.U32 != nil:
+		return 4
+	case u.U64 != nil:
+		return 8
+	}
+	return 0
+}
+
+func storeCodes[N int64 | uint64](dst Uints, numbers []N, base N) {
+	storeCodesIn(dst.U8, numbers, base)
+	storeCodesIn(dst.U16, numbers, base)
+	storeCodesIn(dst.U32, numbers, base)
+	storeCodesIn(dst.U64, numbers, base)
+}
+
+func storeCodesIn[T Uint, N int64 | uint64](dst []T, numbers []N, base N) {
+	for i, n := range numbers[:len(dst)] {
+		dst[i] = T(n - base)
+	}
+}
+
+// numberStrings sets g.keys to the codes of the pieces' values.
+func (c *growingColumn) numberStrings(g *gatherer, pieces []columnPiece) error {
+	rest := g.keys
+	for i := range pieces {
+		p := &pieces[i]
+		g.codes = g.codes[:0]
+		g.internPiece(&c.strings, p)
+		if len(c.strings.Data) > MaxTextBytes {
+			return tooLarge("more than %d bytes of text in a column", MaxTextBytes)
+		}
+		codes := rest[:len(p.from)]
+		rest = rest[len(codes):]
+		if p.Direct {
+			for i, entry := range p.from {
+				codes[i] = uint64(p.codes[entry])
+			}
+			continue
+		}
+		pickCodes(codes, &p.Codes, p.from, 0, 1)
+		for i, entry := range codes {
+			codes[i] = uint64(p.codes[entry])
+		}
+	}
+	if c.bounds == nil {
+		c.bounds = []uint32{0}
+	}
+	c.bounds = append(c.bounds, c.strings.Ends[len(c.bounds)-1:]...)
+	return nil
+}
+
+// Table returns the rows so far, or nil if there are none.
+func (a *Appender) Table() *Table { return a.table(false) }
+
+// Finish is Table for the last time. The result has little room to spare, and is quicker to read.
+func (a *Appender) Finish() *Table { return a.table(true) }
+
+// ScratchSize is the memory that the appender holds beyond its table.
+func (a *Appender) ScratchSize() (bytes int) {
+	for _, c := range a.columns {
+		bytes += c.strings.Size() - cap(c.strings.Data)
+	}
+	return bytes
+}
+
+func (a *Appender) table(last bool) *Table {
+	if a.rows == 0 {
+		return nil
+	}
+	t := &Table{columns: make([]tableColumn, len(a.columns))}
+	for i, c := range a.columns {
+		t.columns[i] = c.asOf(a.rows, last)
+	}
+	times := a.columns[TimeColumn]
+	t.Header = headerOf(t.columns)
+	t.MinTime, t.MaxTime, t.Sorted = times.least*intPowers[times.scale], times.greatest*intPowers[times.scale], false
+	return t
+}
+
+// trimmed returns s, or a copy if that frees much.
+func trimmed[T any](s []T) []T {
+	if cap(s)-len(s) > len(s)/6 {
+		return slices.Clone(s)
+	}
+	return s
+}
+
+func (c *growingColumn) asOf(rows int, last bool) tableColumn {
+	out := &Column{Kind: c.kind, Rows: rows, Count: c.count, Step: 1, Codes: c.codes, Floats: c.floats}
+	e := entry{name: []byte(c.name), kind: c.kind, count: c.count, scale: c.scale, base: c.least, span: uint64(c.greatest - c.least)}
+	switch {
+	case c.kind == String:
+		out.Dict, out.MaxCode = Strings{data: c.strings.Data, bounds: c.bounds}, uint64(c.strings.Len()-1)
+		e.entries, e.textBytes = out.Dict.Len(), len(out.Dict.data)
+		out.noted = c.notesFor(e.entries, last)
+	case c.kind == Time:
+		out.Step = intPowers[c.scale]
+		out.Base, out.MaxCode = c.base*out.Step, uint64(c.greatest-c.base)
+	case c.floats == nil:
+		out.Base, out.MaxCode = c.base, uint64(c.greatest-c.base)
+		if c.kind == Float {
+			out.Divisor = float64(intPowers[c.scale])
+		}
+	}
+	if c.count < rows {
+		c.listRows()
+		out.Present = &Presence{List: c.rows}
+	}
+	if last {
+		out.tighten()
+	}
+	return tableColumn{e, out}
+}
+
+// tighten is for a column that will not grow any more, and that nobody has yet.
+func (c *Column) tighten() {
+	u := &c.Codes
+	u.U8, u.U16, u.U32, u.U64, c.Floats = trimmed(u.U8), trimmed(u.U16), trimmed(u.U32), trimmed(u.U64), trimmed(c.Floats)
+	c.Dict.data, c.Dict.bounds = trimmed(c.Dict.data), trimmed(c.Dict.bounds)
+	if c.Dict.Len() >= minTagged {
+		c.Dict.tags = new(tags)
+		c.Dict.tags.once.Do(c.Dict.makeTags) // Queries wait while a delete looks for its string.
+	}
+	switch {
+	case c.Present == nil:
+	case isListed(c.Count, c.Rows):
+		c.Present.List = trimmed(c.Present.List)
+	default:
+		c.Present = bitmapOf(c.Rows, []columnPiece{{to: c.Present.List}})
+	}
+}
+
+// notesFor returns a column that has room for the notes of so many strings, and has those that readers have made so far.
+func (c *growingColumn) notesFor(entries int, last bool) *Column {
+	old := c.noted
+	if old != nil && entries <= old.noteRoom && !last {
+		return old
+	}
+	c.noted = &Column{noteRoom: entries}
+	if !last {
+		c.noted.noteRoom *= 2
+	}
+	if old != nil {
+		copyNotes(&c.noted.notes, old.notes.Load(), c.noted.noteRoom)
+		copyNotes(&c.noted.hashes, old.hashes.Load(), c.noted.noteRoom)
+	}
+	return c.noted
+}
+
+func copyNotes(to *atomic.Pointer[notes], from *notes, room int) {
+	if from == nil {
+		return
+	}
+	n := &notes{from.owner, make([]atomic.Uint32, room)}
+	for i := range min(room, len(from.numbers)) {
+		if note := from.numbers[i].Load(); note != 0 {
+			n.numbers[i].Store(note)
+		}
+	}
+	to.Store(n)
+}

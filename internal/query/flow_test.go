@@ -1,0 +1,184 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// widen gives an event fields that are sparse, or of mixed types and scales.
+func widen(e event, fields map[string]any) {
+	fields["service"], fields["who"] = fmt.Sprint("s", e.v%5), fmt.Sprint("user-", e.k, strings.Repeat("-", int(e.k%3*6)))
+	fields["account"], fields["ok"] = e.k, e.v%11 != 0
+	fields["status"] = []any{200, 200, 200, 404, 503, "503", 500.5, true}[(e.k+e.v)%8]
+	fields["ms"] = float64(e.v*e.k) / []float64{10, 10, 1000}[e.time/second%3]
+	switch {
+	case e.v == 7 && e.k < 40:
+		fields["ms"] = []any{"n/a", 1e17 / 3, -1.0 / 3, -5}[e.k%4]
+	case e.v%3 == 0:
+		fields["http.route"], fields["http.size"] = fmt.Sprint("/", e.v%40), e.v<<(e.time/second%40)
+	}
+	fields[fmt.Sprint("extra", e.v%extraFields)] = e.k % 4
+}
+
+const extraFields = 30
+
+var (
+	flowFilters = []string{"true", "true", "service = 's1'", "service = 's2' AND ok", "status >= 500", "service LIKE 's%' AND status = 200",
+		`"http.route" ~ '1$'`, "ms >= 300", "who IN ('user-3', 'user-6', 'user-9')", "service <> 's0' OR ms < 10"}
+	flowKeys = []string{"", "", "service", "status", "who", "ok, service", "date_bin('5 seconds', time, '1970-01-01')",
+		"date_bin('3 seconds', time, '1970-01-01'), upper(service)"}
+	flowAggregates = []string{"count(*)", "sum(ms), avg(ms)", `sum("http.size"), count("http.route")`, "min(ms), max(status)", "min(v), max(v)",
+		"count(*) FILTER (WHERE status >= 500), count(*)", "sum(v) FILTER (WHERE ok), avg(v)", "count(DISTINCT who)", "approx_count_distinct(who)",
+		"count(DISTINCT status)", "approx_count_distinct(status)", "percentile_disc(0.9) WITHIN GROUP (ORDER BY ms)", "median(ms)",
+		"approx_percentile(ms, 0.9)", "sum(v * 0.1), stddev(v)", "count(DISTINCT to_jsonb(http)::text)"}
+	flowWindows = []string{"time > now() - interval '30 seconds'", "time > now() - interval '30 seconds' AND time <= now()",
+		"time > now() - interval '2 minutes'", "time > now() - interval '15 minutes' AND time <= now()", "true"}
+)
+
+// flowStage is a stage with wide events, whose queries and producers keep changing.
+type flowStage struct {
+	*stage
+	texts []string
+	// skew is how far most producers' clocks are off just now.
+	skew int64
+	// flaky has some reads of blobs fail.
+	flaky atomic.Bool
+}
+
+func newFlowStage(t *testing.T, seed uint64, tweaks ...func(*Config)) *flowStage {
+	s := new(flowStage)
+	s.stage = newStage(t, seed, append(tweaks, func(cfg *Config) {
+		cfg.Blobs = hookedStore{cfg.Blobs, func(context.Context, string) error {
+			if s.flaky.Load() && rand.IntN(8) == 0 {
+				return errors.New("the blob service is down")
+			}
+			return nil
+		}}
+	})...)
+	s.widen, s.erasers = widen, map[string]func(event) bool{}
+	return s
+}
+
+func (s *flowStage) newQuery() string {
+	pick := func(list []string) string { return list[s.rng.IntN(len(list))] }
+	where := fmt.Sprintf("(%s) AND %s", pick(flowFilters), pick(flowWindows))
+	if s.rng.IntN(6) == 0 {
+		where += fmt.Sprintf(" AND extra%d = 1", s.rng.IntN(extraFields))
+	}
+	if keys := pick(flowKeys); keys != "" {
+		return fmt.Sprintf("SELECT %s, %s FROM d WHERE %s GROUP BY %[1]s", keys, pick(flowAggregates), where)
+	}
+	return fmt.Sprintf("SELECT %s FROM d WHERE %s", pick(flowAggregates), where)
+}
+
+// stream sends a batch with times in milliseconds, of which a few are late or early.
+func (s *flowStage) stream(rows int) {
+	now, list := s.clock.Add(s.rng.Int64N(second))+s.skew, make([]event, rows)
+	for i := range list {
+		at := now - s.rng.Int64N(second/2)
+		if s.rng.IntN(25) == 0 {
+			at += s.rng.Int64N(200*second) - 180*second
+		}
+		list[i] = event{at - at%int64(time.Millisecond), s.rng.Int64N(200), s.rng.Int64N(1000)}
+	}
+	s.send(list)
+}
+
+func (s *flowStage) erase(where string, matches func(event) bool) {
+	s.erasers[where] = matches
+	_, err := s.writer.Delete(s.Context(), s.id, writer.Deletion{Where: where, Force: true})
+	s.must(err)
+}
+
+// eraseSome deletes by fields that queries read and by some that none does.
+func (s *flowStage) eraseSome() {
+	k, extra, from := 3*s.rng.Int64N(60), s.rng.Int64N(extraFields), s.clock.Load()-s.rng.Int64N(60*second)
+	switch s.rng.IntN(6) {
+	case 0:
+		s.erase(fmt.Sprint("account = ", k), func(e event) bool { return e.k == k })
+	case 1:
+		s.erase(fmt.Sprintf("extra%d = 2", extra), func(e event) bool { return e.v%extraFields == extra && e.k%4 == 2 })
+	case 2:
+		s.erase(fmt.Sprintf("service = 's1' AND time >= %s AND time < %s", stamp(from), stamp(from+7*second)),
+			func(e event) bool { return e.v%5 == 1 && e.time >= from && e.time < from+7*second })
+	default:
+		s.erase(fmt.Sprintf("who = 'user-%d'", k), func(e event) bool { return e.k == k })
+	}
+}
+
+func (s *flowStage) step() {
+	switch n := s.rng.IntN(200); {
+	case n < 110:
+		s.stream(1 + s.rng.IntN(200))
+	case n < 112:
+		s.stream(4000)
+	case n < 122:
+		s.eraseSome()
+	case n < 132:
+		s.texts[s.rng.IntN(len(s.texts))] = s.newQuery()
+	case n < 135:
+		s.skew = []int64{0, 0, 0, -20 * second, -100 * second, 40 * second}[s.rng.IntN(6)]
+	case n < 136:
+		s.clock.Add([]int64{10 * second, 60 * second, 500 * second}[s.rng.IntN(3)])
+	case n < 140:
+		s.flaky.Store(s.rng.IntN(4) == 0)
+	default:
+		s.change()
+	}
+}
+
+func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
+	t.Parallel()
+	for seed := range viewSeeds(3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newFlowStage(t, seed)
+			if seed%3 == 1 {
+				_, err := s.writer.Configure(t.Context(), s.id, writer.Change{Retention: new(70 * time.Second)})
+				s.must(err)
+			}
+			for range 24 {
+				s.texts = append(s.texts, s.newQuery())
+			}
+			for range 1 + s.rng.IntN(60) {
+				s.stream(200)
+			}
+			for range 400 {
+				for range 1 + s.rng.IntN(2)*s.rng.IntN(3) {
+					s.step()
+				}
+				for range 2 {
+					s.compare(s.texts[s.rng.IntN(len(s.texts))])
+				}
+			}
+			s.expectEvents(views.Served, views.PaneFolded, views.PaneBuilt, views.PaneRepaired, views.Audited)
+		})
+	}
+}
+
+// expectEvents checks that each has happened, and that no view has gone wrong.
+func (s *stage) expectEvents(events ...views.Event) {
+	s.Helper()
+	for _, e := range events {
+		if s.count(e) == 0 {
+			s.Errorf("never %s", views.EventNames[e])
+		}
+	}
+	for _, e := range []views.Event{views.AuditMismatch, views.Failed, views.Reset} {
+		if s.count(e) > 0 {
+			s.Errorf("%d times %s", s.count(e), views.EventNames[e])
+		}
+	}
+	for e, name := range views.EventNames {
+		s.Log(name, s.count(views.Event(e)))
+	}
+}

@@ -1,0 +1,170 @@
+package views
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// A flow is the rows that a set has in memory, for all of its views and queries. Each is decoded
+// and numbered once, when it arrives, and goes to one of three places by its time:
+//
+//   - to the open segment that covers it;
+//   - to the late rows, if it is at or before the cutoff;
+//   - past the last open segment, to the strays if it is an outlier. The segment that opens for it reads it again.
+//
+// Once no more rows are expected for a segment it is closed: the cutoff passes it, and every
+// view folds it into one pane. It is then kept for as long as an alert's window reaches it.
+//
+// A late row is not put in the panes and the closed segment that cover it: they owe it, and whoever
+// reads one of them scans what it owes. Late rows are numbered as they come, and each pane and
+// segment has the number from which it owes them. Most panes are dropped before they have to catch up.
+type flow struct {
+	// fields are all that the views read, sorted. since has the generation in which each was added,
+	// so a table has a field if it is of that generation or a later one.
+	fields     []string
+	since      map[string]int
+	generation int
+
+	// cutoff is the last time that any pane or closed segment covers.
+	cutoff int64
+	// segments are in the order of their times. The open ones follow the cutoff without a gap.
+	segments []segment
+	// late has the tables of late rows that may still be owed, and lateRows counts all so far.
+	late     []*rowTable
+	lateRows uint64
+	// strays are owed by nobody. They are kept only as outliers.
+	strays []*rowTable
+
+	// sources are the fresh blocks whose outliers are in late or strays. See outliers.go.
+	sources map[blockKey]*source
+	// No source's serial is below firstSource, and lastSource is the last that was given.
+	firstSource, lastSource uint64
+}
+
+// A segment is the flow's rows in a range of time. Its table may have others, which mean nothing.
+//
+// Invariant: from the epoch's floor on, it and the late rows that it owes are exactly the epoch's rows in that range.
+type segment struct {
+	share
+	*rowTable
+}
+
+// compare says whether the segment is before a time, covers it or is after it.
+func (s segment) compare(t int64) int { return cmp.Compare(min(max(t, s.times.Min), s.times.Max), t) }
+
+// A share is the rows in a range of times, but for the late ones from a number on.
+type share struct {
+	times    sql.Range
+	owesFrom uint64
+}
+
+// mayOwe reports whether a table of late rows may have some that the share lacks.
+func (s share) mayOwe(late *rowTable) bool {
+	return s.owesFrom < late.end() && overlap(s.times, late.span())
+}
+
+// clone returns a flow that an advance may change.
+func (f *flow) clone() flow {
+	next := *f
+	next.segments, next.late, next.strays, next.sources = slices.Clone(f.segments), slices.Clone(f.late), slices.Clone(f.strays), maps.Clone(f.sources)
+	return next
+}
+
+// setFields begins a generation if any of them is new.
+func (f *flow) setFields(fields []string) {
+	slices.Sort(fields)
+	old := f.since
+	if _, has := f.generationOf(fields); !has || old == nil {
+		f.generation++
+	}
+	f.fields, f.since = slices.Compact(fields), map[string]int{}
+	for _, name := range f.fields {
+		if name != sql.TimeField {
+			f.since[name] = cmp.Or(old[name], f.generation)
+		}
+	}
+}
+
+// generationOf returns the first whose tables have all of some stored fields, or false if the flow lacks one.
+func (f *flow) generationOf(fields []string) (generation int, has bool) {
+	for _, name := range fields {
+		since, has := f.since[name]
+		if !has && name != sql.TimeField {
+			return 0, false
+		}
+		generation = max(generation, since)
+	}
+	return generation, true
+}
+
+// closed returns the segments up to the cutoff.
+func (f *flow) closed() []segment {
+	n := sort.Search(len(f.segments), func(i int) bool { return f.segments[i].times.Min > f.cutoff })
+	return f.segments[:n:n]
+}
+
+// coverKept splits a range between the segments that have the fields of a generation, cut down to it, and gaps.
+// Segments serve only from floor on, since what retention hides depends on each row's block.
+func (f *flow) coverKept(r sql.Range, generation int, floor int64) (kept []segment, gaps []sql.Range) {
+	first := sort.Search(len(f.segments), func(i int) bool { return f.segments[i].times.Max >= max(r.Min, floor) })
+	for _, s := range f.segments[first:] {
+		s.times = s.times.Intersect(sql.Range{Min: max(r.Min, floor), Max: r.Max})
+		if s.times.Empty() {
+			break
+		}
+		if s.generation < generation {
+			continue
+		}
+		if s.times.Min > r.Min {
+			gaps = append(gaps, sql.Range{Min: r.Min, Max: s.times.Min - 1})
+		}
+		kept = append(kept, s)
+		if s.times.Max == r.Max {
+			return kept, gaps
+		}
+		r.Min = s.times.Max + 1
+	}
+	return kept, append(gaps, r)
+}
+
+// appendOwed adds the late rows that some shares lack. It reorders the shares, which must not overlap.
+func (f *flow) appendOwed(dst []portion, shares []share) []portion {
+	if len(f.late) == 0 {
+		return dst
+	}
+	slices.SortFunc(shares, func(a, b share) int { return compareTimes(a.times, b.times) })
+	for _, t := range f.late {
+		firstOwed := func(s share) int { return int(min(max(s.owesFrom, t.first), t.end()) - t.first) }
+		// The table is not sorted, so neighbours that owe the same are scanned together.
+		for i := 0; i < len(shares); {
+			times, from := shares[i].times, firstOwed(shares[i])
+			for i++; i < len(shares) && shares[i].times.Min == times.Max+1 && firstOwed(shares[i]) == from; i++ {
+				times.Max = shares[i].times.Max
+			}
+			if from < t.len() {
+				dst = t.appendPortion(dst, times, from)
+			}
+		}
+	}
+	return dst
+}
+
+// size returns the memory that the flow can't do without, and that of its closed segments.
+func (f *flow) size() (needed, kept int64) {
+	const sourceBytes = 96
+	for _, s := range f.segments {
+		if s.times.Max <= f.cutoff {
+			kept += s.bytes
+		} else {
+			needed += s.bytes
+		}
+	}
+	for _, t := range slices.Concat(f.late, f.strays) {
+		needed += t.bytes
+	}
+	return needed + sourceBytes*int64(len(f.sources)), kept
+}

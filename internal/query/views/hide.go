@@ -1,0 +1,147 @@
+package views
+
+import (
+	"context"
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// This file applies an advance's deletes to the flow. That finds the deleted rows of the alerts' windows
+// without reading a block, so alerts wait for no search.
+
+// The fields that deletes read stay in the flow for deleteFieldLife, since the next delete will most likely read them too.
+const deleteFieldLife, maxDeleteFields = time.Hour, 4
+
+// A deletion is the deletes that one advance takes in. They came after all of the flow's rows.
+type deletion struct {
+	// shards has those in which each condition hides rows.
+	shards map[*sql.Condition][]logtypes.Shard
+	// fields are those that they read, unless one searches whole events.
+	fields   []string
+	readsAll bool
+	// times covers all that they can match.
+	times sql.Range
+	// everywhere has the conditions that were applied in every shard.
+	everywhere []*sql.Condition
+}
+
+// hideIn returns the table with the rows hidden that the deletes match, and those of them that were not hidden before, ascending.
+func (d *deletion) hideIn(ctx context.Context, t *rowTable) (_ *rowTable, newly []uint32, err error) {
+	if !overlap(d.times, t.span()) {
+		return t, nil, nil
+	}
+	for c, shards := range d.shards {
+		matched, err := engine.Hide(ctx, blockOf(t.table), c)
+		if err != nil {
+			return nil, nil, err
+		}
+		for w, word := range matched {
+			for ; word != 0; word &= word - 1 {
+				if row := 64*w + bits.TrailingZeros64(word); !t.hidden.Has(row) && slices.Contains(shards, t.runOf(row).shard) {
+					newly = append(newly, uint32(row))
+				}
+			}
+		}
+	}
+	slices.Sort(newly)
+	next := *t
+	next.hidden = t.hidden.With(t.len(), newly)
+	return &next, slices.Compact(newly), nil
+}
+
+// dropUnsearchable rids the flow of the tables that lack a field which the deletes read.
+func (a *advance) dropUnsearchable(d *deletion) error {
+	f := &a.new.flow
+	generation, has := a.old.generationOf(d.fields)
+	lacks := func(t *rowTable) bool {
+		return overlap(d.times, t.span()) && (!has || d.readsAll || t.generation < generation)
+	}
+	upToLast := func(tables []*rowTable) (n int) {
+		for n = len(tables); n > 0 && !lacks(tables[n-1]); {
+			n--
+		}
+		return n
+	}
+	if slices.ContainsFunc(f.segments[len(f.closed()):], func(s segment) bool { return lacks(s.rowTable) }) {
+		f.segments = f.closed()
+	}
+	f.segments = slices.DeleteFunc(f.segments, func(s segment) bool { return lacks(s.rowTable) })
+	f.dropStrays(upToLast(f.strays))
+	return a.retireLate(upToLast(f.late))
+}
+
+// hide returns what the closed segments have lost, or nil if that is too much to hold.
+func (a *advance) hide(d *deletion) (*removal, error) {
+	if err := a.dropUnsearchable(d); err != nil {
+		return nil, err
+	}
+	f := &a.new.flow
+	var tables []**rowTable
+	var rows int64
+	for i := range f.late {
+		tables = append(tables, &f.late[i])
+	}
+	for i := range f.segments {
+		tables, rows = append(tables, &f.segments[i].rowTable), rows+int64(f.segments[i].len())
+	}
+	for i := range f.strays {
+		tables = append(tables, &f.strays[i])
+	}
+	newly := make([][]uint32, len(tables))
+	err := together(a.ctx, a.job.CPU, a.slot, len(tables), a.helpersFor(rows), func(ctx context.Context, _, i int) (err error) {
+		*tables[i], newly[i], err = d.hideIn(ctx, *tables[i])
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A repair subtracts all of the hidden rows in a pane's times, so the pane is first given those that it owes.
+	var sorted []sortedLate
+	for i := 0; i < len(f.late) && err == nil; i++ {
+		sorted, err = appendSorted(sorted, f.late[i], newly[i], f.fields)
+	}
+	if len(sorted) > 0 && err == nil {
+		err = a.addLate(a.demands, sorted, 0)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a.removalOf(newly[:len(f.late)], newly[len(f.late):])
+}
+
+// removalOf is given the rows that have just been hidden in each table of late rows, and in each segment.
+func (a *advance) removalOf(late, own [][]uint32) (r *removal, err error) {
+	f, closed := &a.new.flow, a.new.closed()
+	r = &removal{from: math.MaxInt64}
+	var selections []block.Selection
+	var count int64
+	take := func(t *rowTable, rows []uint32, wanted func(row uint32) bool) {
+		rows = slices.DeleteFunc(rows, func(row uint32) bool { return !wanted(row) })
+		if len(rows) > 0 {
+			selections, count = append(selections, t.selection(rows)), count+int64(len(rows))
+		}
+	}
+	for i, s := range closed {
+		take(s.rowTable, own[i], func(row uint32) bool { return s.times.Contains(s.table.Time(int(row))) })
+		r.kept = append(r.kept, keptRange{s.times, s.generation})
+	}
+	for i, t := range f.late {
+		take(t, late[i], func(row uint32) bool {
+			at := t.table.Time(int(row))
+			in, found := slices.BinarySearchFunc(closed, at, segment.compare)
+			return found && closed[in].owesFrom <= t.first+uint64(row)
+		})
+	}
+	if count > min(maxRemoved, a.rowsAtOnce()) {
+		return nil, nil
+	}
+	r.removed, _, err = block.Gather(selections, f.fields)
+	return r, err
+}

@@ -1,0 +1,339 @@
+package views
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// This file is the part of an advance that brings rows into the flow.
+
+const (
+	// maxNewSegments bounds those that one advance opens. After a longer pause the flow skips ahead, and builds fill the hole.
+	maxNewSegments = 64
+	// maxSources bounds the fresh blocks that have outliers, when compaction is far behind.
+	maxSources = 1 << 13
+	// A table of late rows or strays takes them for tableLife, or until it has tableRows.
+	tableLife, tableRows = time.Minute, 1 << 19
+)
+
+// takeIn moves the flow from the old epoch's rows, less the deleted ones, to the new epoch's.
+func (a *advance) takeIn() error {
+	f := &a.new.flow
+	if f.generation != a.old.generation {
+		return a.startOver()
+	}
+	a.shortenSegments()
+	if err := a.openSegments(&epoch{snapshots: a.after, flow: *f}); err != nil {
+		return err
+	}
+	f.firstSource = f.lastSource + 1
+	maps.DeleteFunc(f.sources, func(key blockKey, s *source) bool {
+		gone := a.new.snapshots[a.new.indexOf(key.shard)].Block(key.id) == nil
+		if !gone {
+			f.firstSource = min(f.firstSource, s.serial)
+		}
+		return gone
+	})
+	return a.eachBatch(a.blocks, a.addBlocks)
+}
+
+// startOver is takeIn for the first advance, and for one that has added fields. The open segments and the outliers are read again with those.
+func (a *advance) startOver() error {
+	f := &a.new.flow
+	f.segments = f.closed()
+	if a.from == nil {
+		a.putOffBackfill(1)
+		f.cutoff = a.pace.watermark(&a.sizes)
+	} else if err := a.eachBatch(a.blocks, a.addBlocks); err != nil {
+		return err
+	}
+	f.strays, f.sources, f.firstSource = nil, map[blockKey]*source{}, f.lastSource+1
+	if err := a.eachBatch(a.freshBlocks(), a.addOutliers); err != nil {
+		return err
+	}
+	if a.from == nil {
+		const seconds = 30
+		a.pace.rate = float64(a.new.rowsIn(sql.Range{Min: f.cutoff - seconds*value.Second, Max: f.cutoff}, math.MaxInt64)) / seconds
+	}
+	return a.openSegments(a.new)
+}
+
+// freshBlocks returns the latest of the new epoch's, up to a bounded number of rows.
+func (a *advance) freshBlocks() (parts []scan.Part) {
+	for i := range a.new.snapshots {
+		s, room := &a.new.snapshots[i], min(1<<24, a.job.Memory.Limit()/32)
+		for _, b := range slices.Backward(s.Blocks) {
+			if b.Level == 0 && room >= 0 && len(parts) < maxSources {
+				parts, room = append(parts, scan.Part{Snapshot: s, Block: b, Within: sql.AllTime}), room-int64(b.Rows)
+			}
+		}
+	}
+	return parts
+}
+
+// eachBatch loads the flow's fields of some parts, as many at a time as fit.
+func (s *step) eachBatch(parts []scan.Part, use func([]scan.Part, []engine.Block) error) error {
+	for len(parts) > 0 {
+		batch := s.batchOf(parts)
+		parts = parts[len(batch):]
+		s.noteEffort(batch, len(s.next.fields))
+		s.job.ReadOnce = batch[0].Within == sql.AllTime // From the next epoch on, queries take these blocks' rows from the flow.
+		loaded, release, err := s.load(batch, s.next.fields)
+		if s.job.ReadOnce {
+			s.cfg.Scanner.DropColumns(s.set.dataset, batch)
+		}
+		s.job.ReadOnce = false
+		if err == nil {
+			err = use(batch, loaded)
+		}
+		if err != nil {
+			return err
+		}
+		release()
+	}
+	return nil
+}
+
+// maxSegmentBytes is where a segment is closed, whatever the time.
+func (m *Manager) maxSegmentBytes() int64 { return min(m.cfg.KeepBytes/8, block.MaxTextBytes/2) }
+
+// shortenSegments ends an open segment early if it has had far more rows than were expected.
+func (a *advance) shortenSegments() {
+	f, head := &a.new.flow, a.pace.head()
+	for i := len(f.closed()); i < len(f.segments); i++ {
+		s := &f.segments[i]
+		sofar := sql.Range{Min: s.times.Min, Max: cellOf(max(head, s.times.Min), widths[0]).Max}
+		large := float64(s.len())*secondsOf(sofar) > 2*a.sizes.segmentLimit || s.bytes > a.maxSegmentBytes()
+		if sofar.Max < s.times.Max && (large || a.short && s.len() > 0) {
+			s.times, f.segments = sofar, f.segments[:i+1]
+		}
+	}
+}
+
+// openSegments has the open ones reach a little past the head. They begin with the rows that an epoch has for them.
+func (a *advance) openSegments(from *epoch) error {
+	f, width := &a.new.flow, a.sizes.widthFor(a.pace.rate)
+	times := sql.Range{Min: f.cutoff + 1, Max: a.pace.head() + value.Second}
+	if n := len(f.segments); n > 0 {
+		times.Min = max(times.Min, f.segments[n-1].times.Max+1)
+	}
+	if times.Empty() {
+		return nil
+	}
+	if (times.Max-times.Min)/width > maxNewSegments {
+		f.segments, f.cutoff = f.closed(), max(a.pace.watermark(&a.sizes), times.Min)
+		times.Min = f.cutoff + 1
+	}
+	times.Max = cellOf(times.Max, width).Max
+	opened, err := a.readSegments(from, times, width)
+	f.segments = append(f.segments, opened...)
+	return err
+}
+
+// readSegments returns segments of a width that have an epoch's rows in a range of times.
+func (s *step) readSegments(from *epoch, times sql.Range, width int64) (segments []segment, err error) {
+	for rest := times; !rest.Empty(); {
+		cell := cellOf(rest.Min, width).Intersect(rest)
+		segments, rest.Min = append(segments, segment{share{times: cell}, newRowTable(s.next.generation)}), cell.Max+1
+	}
+	err = s.eachBatch(partsOf(from.blocksOver(times), from.snapshots, times), func(parts []scan.Part, loaded []engine.Block) error {
+		more := make([]addition, len(segments))
+		for i, p := range parts {
+			if err := s.readTimes(loaded[i]); err != nil {
+				return err
+			}
+			sorted := s.sortRows(loaded[i], p.Within, startsOf(times.Min, segments))
+			for j := range more {
+				more[j].add(sorted[j+1].Selection, run{shard: p.Snapshot.Shard, times: sorted[j+1].times})
+			}
+		}
+		return s.extend(segments, more)
+	})
+	more := make([]addition, len(segments))
+	for i := range more {
+		more[i] = from.outliersIn(segments[i].times)
+	}
+	if err == nil {
+		err = s.extend(segments, more)
+	}
+	return segments, err
+}
+
+func (s *step) extend(segments []segment, more []addition) (err error) {
+	for i := 0; i < len(segments) && err == nil; i++ {
+		expected := min(int64(s.pace.rate*secondsOf(segments[i].times)), s.maxSegmentBytes()/32)
+		err = s.slot.Yield(s.ctx)
+		if err == nil {
+			segments[i].rowTable, err = segments[i].with(more[i], s.next.fields, int(expected))
+		}
+	}
+	return err
+}
+
+// startsOf returns where each of some segments starts, the first at a time, and where the next would.
+func startsOf(first int64, segments []segment) []int64 {
+	starts := []int64{first}
+	for _, s := range segments {
+		starts = append(starts, s.times.Max+1)
+	}
+	return starts
+}
+
+// sortedRows is some of a block's, and the least range that has their times.
+type sortedRows struct {
+	block.Selection
+	times sql.Range
+}
+
+// readTimes sets s.times to those of a block's loaded rows.
+func (s *step) readTimes(b engine.Block) error {
+	c, err := b.Columns.Column(block.TimeColumn)
+	if err == nil {
+		s.times = c.AppendInts(s.times[:0])
+	}
+	return err
+}
+
+// sortRows parts a block's visible rows in a range by s.times: those before the first start, and those from each start on.
+func (s *step) sortRows(b engine.Block, within sql.Range, starts []int64) []sortedRows {
+	times := s.times
+	sorted := make([]sortedRows, len(starts)+1)
+	for i := range sorted {
+		sorted[i] = sortedRows{block.Selection{Header: b.Header, Columns: b.Columns}, sql.NoTime}
+	}
+	for row := 0; row < len(times); {
+		if !within.Contains(times[row]) {
+			row++
+			continue
+		}
+		at, same := sort.Search(len(starts), func(i int) bool { return starts[i] > times[row] }), within
+		if at > 0 {
+			same.Min = max(same.Min, starts[at-1])
+		}
+		if at < len(starts) {
+			same.Max = min(same.Max, starts[at]-1)
+		}
+		rows, span := sorted[at].Rows, sorted[at].times
+		if rows == nil && same.Contains(times[len(times)/2]) {
+			rows = make([]uint32, 0, len(times)-row)
+		}
+		for ; row < len(times) && same.Contains(times[row]); row++ { // Neighbours mostly go together.
+			if !b.Hidden.Has(b.Rows.From + row) {
+				rows, span.Min, span.Max = append(rows, uint32(row)), min(span.Min, times[row]), max(span.Max, times[row])
+			}
+		}
+		sorted[at].Rows, sorted[at].times = rows, span
+	}
+	return sorted
+}
+
+// addBlocks gives the flow the rows of new blocks.
+func (a *advance) addBlocks(parts []scan.Part, loaded []engine.Block) (err error) {
+	f := &a.new.flow
+	open := f.segments[len(f.closed()):]
+	starts, more := startsOf(f.cutoff+1, open), make([]addition, len(open))
+	var late, early addition
+	for i, p := range parts {
+		sorted, dense, err := a.sortFresh(loaded[i], starts)
+		if err != nil {
+			return err
+		}
+		a.pace.note(len(a.times), dense)
+		before, after := a.newSource(p, sorted)
+		late.add(sorted[0].Selection, before)
+		late.add(sorted[1].Selection, run{shard: p.Snapshot.Shard, times: sorted[1].times})
+		for j, rows := range sorted[2:][:len(open)] {
+			more[j].add(rows.Selection, run{shard: p.Snapshot.Shard, times: rows.times})
+		}
+		early.add(sorted[len(sorted)-1].Selection, after)
+	}
+	f.late, err = a.appendTo(f.late, late, f.lateRows)
+	if err != nil {
+		return err
+	}
+	if n := len(f.late); n > 0 {
+		f.lateRows = f.late[n-1].end()
+	}
+	f.strays, err = a.appendTo(f.strays, early, 0)
+	if err != nil {
+		return err
+	}
+	if err := a.extend(open, more); err != nil {
+		return err
+	}
+	return a.retireRows()
+}
+
+// addOutliers makes sources of fresh blocks whose rows nobody owes.
+func (a *advance) addOutliers(parts []scan.Part, loaded []engine.Block) (err error) {
+	var strays addition
+	for i, p := range parts {
+		sorted, _, err := a.sortFresh(loaded[i], nil)
+		if err != nil {
+			return err
+		}
+		before, after := a.newSource(p, sorted)
+		strays.add(sorted[0].Selection, before)
+		strays.add(sorted[2].Selection, after)
+	}
+	a.new.strays, err = a.appendTo(a.new.strays, strays, 0)
+	return err
+}
+
+// sortFresh is sortRows with a start added at each end, so that its first and last rows are outliers. It also returns the times of most rows.
+func (s *step) sortFresh(b engine.Block, starts []int64) (sorted []sortedRows, dense sql.Range, err error) {
+	if err := s.readTimes(b); err != nil {
+		return nil, dense, err
+	}
+	dense = denseRange(s.times)
+	starts = slices.Concat([]int64{dense.Min}, starts, []int64{later(dense.Max, 1)})
+	starts[0], starts[len(starts)-1] = slices.Min(starts), slices.Max(starts)
+	return s.sortRows(b, sql.AllTime, starts), dense, nil
+}
+
+// newSource makes one of a part's block, if that is fresh and live and there is room. It returns the runs for its outliers.
+func (a *advance) newSource(p scan.Part, sorted []sortedRows) (before, after run) {
+	f, in, last := &a.new.flow, p.Snapshot.Shard, len(sorted)-1
+	var s *source
+	if p.Block.Level == 0 && len(f.sources) < maxSources && a.new.snapshots[a.new.indexOf(in)].Block(p.Block.ID) != nil {
+		f.lastSource++
+		s = &source{in, p.Block, sql.NoTime, f.lastSource}
+		for _, rows := range sorted[1:last] {
+			s.core = hull(s.core, rows.times)
+		}
+		f.sources[s.key()] = s
+	}
+	return run{shard: in, times: sorted[0].times, source: s}, run{shard: in, times: sorted[last].times, source: s}
+}
+
+// appendTo adds rows to the last of some tables, or to a new one whose first row has a number.
+func (a *advance) appendTo(tables []*rowTable, more addition, first uint64) (_ []*rowTable, err error) {
+	if len(more.runs) == 0 {
+		return tables, nil
+	}
+	last := len(tables) - 1
+	if last >= 0 {
+		t := tables[last]
+		if t.generation != a.new.generation || t.len() >= tableRows || t.bytes > a.maxSegmentBytes()/2 || time.Since(t.began) > tableLife {
+			tables[last], err = t.finished(a.new.fields)
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	if last < 0 || tables[last].appender == nil {
+		tables, last = append(tables, newRowTable(a.new.generation)), last+1
+		tables[last].first = first
+	}
+	tables[last], err = tables[last].with(more, a.new.fields, 2*tables[last].len())
+	return tables, err
+}
