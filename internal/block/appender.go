@@ -78,7 +78,7 @@ func (a *Appender) Append(selections []Selection, fields []string) error {
 }
 
 func (a *Appender) column(name string, kind Kind) *growingColumn {
-	rank := func(k Kind) Kind { return min(k^Time, 1) }
+	rank := func(k Kind) Kind { return min(k, Time+1) } // Time comes first.
 	at, found := slices.BinarySearchFunc(a.columns, name, func(c *growingColumn, name string) int {
 		return cmp.Or(cmp.Compare(rank(c.kind), rank(kind)), strings.Compare(c.name, name), cmp.Compare(c.kind, kind))
 	})

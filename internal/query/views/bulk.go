@@ -147,7 +147,7 @@ func (s *step) buildInBulk(needs []*need) (built bool, err error) {
 	began := time.Now()
 	s.slot.Release()
 	err = s.scanInBulk(job, scans)
-	if _, bug := errors.AsType[*guard.Panic](err); bug {
+	if _, bug := errors.AsType[*guard.Panic](err); bug || err != nil && s.ctx.Err() != nil {
 		return false, err
 	}
 	if err != nil {
