@@ -34,7 +34,7 @@ func headerFields(header http.Header) (n int) {
 // its preface, as it does without TLS, and the handshake is part of the wait for the first header.
 func NewListener(tcp net.Listener, config *tls.Config) net.Listener {
 	if plain, ok := tcp.(*net.TCPListener); ok {
-		tcp = newDatingListener(plain)
+		tcp = newDatingListener(plain, nil)
 	}
 	return headerListener{tcp, config}
 }

@@ -11,12 +11,14 @@ import (
 	"net/http"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -72,9 +74,12 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			conn := r.Context().Value(connKey{}).(net.Conn)
 			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), multiplexed: r.ProtoMajor > 1, began: time.Now(), held: heldFor(r)}
+			var coalesce *coalescing
 			if conn, ok := r.Context().Value(connKey{}).(*headerConn); ok && conn.dated != nil {
 				x.conn = conn.dated
 				x.conn.setQuiet(false)
+				coalesce = x.conn.coalescing
+				x.held += coalesce.delay()
 			}
 			arrival := clock.Arrival{Between: x.arrivedBetween, Key: r.Header.Get("Idempotency-Key")}
 			if x.multiplexed && headerFields(r.Header) > maxHeaderLines {
@@ -89,12 +94,12 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 			x.request = open.begin(conn)
 			defer x.request.end()
 			// This is also a copy, since net/http needs its own request's Body as it was.
-			r = r.WithContext(context.WithValue(clock.WithArrival(r.Context(), arrival), exchangeKey{}, x))
+			r = r.WithContext(context.WithValue(ingest.WithSender(clock.WithArrival(r.Context(), arrival), x), exchangeKey{}, x))
 			if r.ProtoMajor == 1 && (open.crowded() || connectionsAgeIsInDoubt(r)) {
 				w.Header().Set("Connection", "close")
 			}
 			if r.ContentLength != 0 {
-				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience, start: start, opened: x.began}
+				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience, start: start, coalescing: coalesce, opened: x.began}
 				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
 				r.Body = x.body
 			}
@@ -104,6 +109,8 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 				h.ServeHTTP(x, r)
 			}
 			x.finish()
+			// A proxy's next request may be anyone's.
+			coalesce.endRequest(x.lingered.Load() && r.Header[waitedHeader] == nil)
 		}),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
 			return context.WithValue(context.WithValue(ctx, acceptedKey{}, time.Now()), connKey{}, conn)
@@ -189,6 +196,7 @@ type exchange struct {
 	status      int
 	written     int64
 	mustDrain   bool
+	lingered    atomic.Bool
 	// These date the request: see arrival.go.
 	conn  *datedConn
 	began time.Time
@@ -268,7 +276,8 @@ type pacedBody struct {
 	control   *http.ResponseController
 	allowance time.Duration
 	// start lets the connection be read on: see headerConn.
-	start func()
+	start      func()
+	coalescing *coalescing
 	// account is set if the request is a tenant's.
 	account *bodyAccount
 	// reauthorize, if set, checks the token again. A sender could otherwise hold a
@@ -299,7 +308,9 @@ func (b *pacedBody) Read(p []byte) (int, error) {
 	if end != nil {
 		return 0, end
 	}
+	b.coalescing.addBodyReads(1)
 	n, err := b.src.Read(p)
+	b.coalescing.addBodyReads(-1)
 	b.allowance = min(patience, b.allowance-time.Since(began)+time.Duration(n)*time.Second/minBytesPerSecond)
 	b.mu.Lock()
 	b.waited, b.bytes = b.waited+time.Since(began), b.bytes+int64(n)

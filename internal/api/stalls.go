@@ -37,6 +37,7 @@ type stretch struct {
 // datingListener accepts datedConns.
 type datingListener struct {
 	*net.TCPListener
+	poller    *socket.Poller // may be nil
 	closed    chan struct{}
 	closeOnce sync.Once
 	// drained is the last stretch in which the accept queue was seen empty. It belongs to Accept.
@@ -50,8 +51,8 @@ type datingListener struct {
 	hasOld bool
 }
 
-func newDatingListener(tcp *net.TCPListener) *datingListener {
-	l := &datingListener{TCPListener: tcp, closed: make(chan struct{}), pulsed: time.Now(), current: new(stretch), open: map[*datedConn]struct{}{}}
+func newDatingListener(tcp *net.TCPListener, poller *socket.Poller) *datingListener {
+	l := &datingListener{TCPListener: tcp, poller: poller, closed: make(chan struct{}), pulsed: time.Now(), current: new(stretch), open: map[*datedConn]struct{}{}}
 	l.drained = l.current
 	go l.watch()
 	return l
@@ -100,7 +101,7 @@ func (l *datingListener) Accept() (net.Conn, error) {
 		if current := l.pulse(); current != l.drained && isEmpty(l.TCPListener) {
 			l.drained = current
 		}
-		tcp, err := l.AcceptTCP()
+		accepted, err := l.AcceptTCP()
 		if errors.Is(err, os.ErrDeadlineExceeded) {
 			_ = l.SetDeadline(time.Time{}) // if it is closed, the next try says so
 			continue
@@ -108,11 +109,18 @@ func (l *datingListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		var tcp socket.TCP = accepted
+		if l.poller != nil {
+			tcp = l.poller.Adopt(accepted)
+		}
 		raw, err := tcp.SyscallConn()
 		if err != nil {
 			return nil, errors.Join(err, tcp.Close())
 		}
 		c := &datedConn{Conn: socket.Wrap(tcp), tcp: tcp, raw: raw, listener: l, since: l.drained, quiet: true}
+		if adopted, ok := tcp.(socket.Coalescer); ok {
+			c.coalescing = &coalescing{conn: adopted}
+		}
 		l.mu.Lock()
 		l.open[c], l.hasOld = struct{}{}, l.hasOld || c.since != l.current
 		l.mu.Unlock()
@@ -122,6 +130,9 @@ func (l *datingListener) Accept() (net.Conn, error) {
 
 func (l *datingListener) Close() error {
 	l.closeOnce.Do(func() { close(l.closed) })
+	if l.poller != nil {
+		l.poller.Close()
+	}
 	return l.TCPListener.Close()
 }
 
@@ -139,9 +150,10 @@ func isEmpty(socket syscall.Conn) (empty bool) {
 // datedConn is a TCP connection that knows whether what it reads may have waited through a stall.
 type datedConn struct {
 	net.Conn
-	tcp      *net.TCPConn
-	raw      syscall.RawConn
-	listener *datingListener
+	tcp        socket.TCP
+	raw        syscall.RawConn
+	listener   *datingListener
+	coalescing *coalescing
 
 	mu sync.Mutex
 	// since is the earliest stretch in which the next request can have arrived.

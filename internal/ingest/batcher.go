@@ -119,6 +119,7 @@ func (j *batcher) partition(id shard.DatasetID, to logtypes.Shard) (*stream, *pa
 
 func (j *batcher) enter(s *stream, p *partition, b *batch, alone bool, now time.Time) (*group, int) {
 	lingers := s.arrive(now, s.unanswered > 0) && j.maxWait > 0
+	b.mayLinger = lingers
 	expectsMore := now.Sub(p.lastArrival) < 2*j.maxWait
 	s.unanswered++
 	s.busiest = max(s.busiest, s.unanswered)

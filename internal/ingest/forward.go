@@ -123,6 +123,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 		n.heard.Store(addr, time.Now())
 		r := wire.NewReader(reply)
 		receipt := Receipt{Events: int(r.Uvarint()), Shard: logtypes.Shard(r.Uvarint32()), Position: logtypes.Position(r.Uvarint()), Duplicate: r.Bool()}
+		b.mayLinger = r.Bool()
 		n.metrics.forwarded.Inc()
 		return receipt, r.Done()
 	}
@@ -206,7 +207,7 @@ func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error)
 		return rpc.Reply{}, err
 	}
 	reply := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(nil, receipt.Events), receipt.Shard), receipt.Position)
-	return rpc.Reply{Parts: [][]byte{wire.AppendBool(reply, receipt.Duplicate)}}, nil
+	return rpc.Reply{Parts: [][]byte{wire.AppendBool(wire.AppendBool(reply, receipt.Duplicate), b.mayLinger)}}, nil
 }
 
 // gather declines at once when it has a queue, so that a flood spreads over all nodes.

@@ -57,6 +57,8 @@ type batch struct {
 	// forwarded is set once it has been passed between nodes, which happens only once.
 	// fromPeer is set at the node that it was passed to.
 	forwarded, fromPeer bool
+	// mayLinger is the lingerProbe's verdict on it.
+	mayLinger bool
 
 	// rows and Content are known once it has been parsed, and charged is set once
 	// the rows have counted against the tenant's rate.
@@ -156,6 +158,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	receipt, err := n.admit(ctx, b)
 	if err == nil {
 		outcome = limit.Served
+		n.advise(ctx, b)
 	} else if time.Since(b.received) >= n.cfg.SaveTimeout {
 		outcome = limit.TimedOut
 	}

@@ -17,6 +17,9 @@ const (
 	minProbed = 3
 	// probeSlack keeps chance from passing for a slowdown.
 	probeSlack = 4
+	// probeLateness does the same for batches that are on their way, or wait to be read. They
+	// would be a large part of those that are expected just after a probe.
+	probeLateness = 75 * time.Millisecond
 )
 
 // lingerProbe decides whether a dataset's batches may be held back to share blocks.
@@ -58,7 +61,7 @@ func (p *lingerProbe) arrive(now time.Time, overlaps bool) bool {
 		return false
 	}
 	// A probe that saw more batches is less a matter of chance.
-	expected := float64(p.probed) * float64(held) / float64(probeTime)
+	expected := float64(p.probed) * float64(held-probeLateness) / float64(probeTime)
 	if expected*max(0.5, 0.9-2/math.Sqrt(float64(p.probed))) > float64(p.after+probeSlack) {
 		p.slowed = true
 	}

@@ -163,7 +163,16 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 		return err
 	}
 	defer listener.Close()
-	listener = api.NewListener(listener, n.tls.HTTP())
+	if n.self.Role == cluster.Ingest {
+		var stopCoalescing func()
+		listener, stopCoalescing, err = api.NewCoalescingListener(listener.(*net.TCPListener), n.tls.HTTP())
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, stopCoalescing)
+	} else {
+		listener = api.NewListener(listener, n.tls.HTTP())
+	}
 	n.recordFlight()
 	n.meterZones()
 	n.connectLog()
