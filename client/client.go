@@ -28,6 +28,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternwatch/shardlog/client/affinity"
 )
 
 // Config says where a cluster is and who is calling.
@@ -64,11 +66,16 @@ type Client struct {
 	epoch *atomic.Pointer[string]
 }
 
-// endpoints sticks to one address until it fails.
+// endpoints sticks to one address until it fails. A call's first try may be steered to another.
 type endpoints struct {
 	urls    []string
 	current atomic.Uint32
+	router  affinity.Router
 }
+
+// steeredTimeout takes the place of a longer TryTimeout in a steered try. One silent
+// node would otherwise hold up every sender, and not only those that were sticking to it.
+const steeredTimeout = 3 * time.Second
 
 func newEndpoints(urls []string) (*endpoints, error) {
 	if len(urls) == 0 {
@@ -193,6 +200,9 @@ type call struct {
 	extraTime time.Duration
 	// stream, if set, reads a success in place of the JSON decoder.
 	stream func(*http.Response) error
+	// timeout bounds one try, and onReply, if set, gets the header of its reply.
+	timeout time.Duration
+	onReply func(http.Header)
 }
 
 func (c *Client) callJSON(ctx context.Context, k call, request, reply any) error {
@@ -228,22 +238,27 @@ func (c *Client) do(ctx context.Context, k call, reply any) error {
 		k.header.Set("Idempotency-Key", NewKey())
 	}
 	giveUp := time.Now().Add(c.cfg.RetryFor)
-	mayHaveWritten, distrusts := false, 0
+	mayHaveWritten, distrusts, maySteer := false, 0, len(k.body) <= affinity.MaxBodyBytes
 	for tries, backoff := 1, 25*time.Millisecond; ; tries++ {
 		at := to.current.Load()
-		err := c.tryInEpoch(ctx, to.urls[int(at)%len(to.urls)], k, reply)
+		steered, err := c.trySteered(ctx, to, to.urls[int(at)%len(to.urls)], maySteer, k, reply)
+		maySteer = false
 		if err == nil {
 			return nil
 		}
 		refusal, refused := errors.AsType[*Error](err)
 		// A node that is not trusted was sent nothing, and waiting will not change its certificate.
 		_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-		if untrusted {
+		if untrusted && !steered {
 			distrusts++
 		}
 		mayHaveWritten = mayHaveWritten || !k.isRead && !untrusted && !neverConnected(err) && (!refused || refusal.Status >= 500)
 		hopeless := distrusts == tries && tries >= len(to.urls)
 		if (!refused || refusal.passes(k)) && !hopeless {
+			if steered && ctx.Err() == nil && (k.isRead || time.Now().Before(giveUp)) {
+				tries-- // The usual address has not had its turn.
+				continue
+			}
 			to.current.CompareAndSwap(at, at+1)
 			var wait time.Duration
 			if tries%len(to.urls) == 0 { // every address has had its turn
@@ -295,6 +310,26 @@ func (e *Error) passes(k call) bool {
 	return e.Status >= 500 || e.Status == http.StatusTooManyRequests || e.Status == http.StatusRequestTimeout
 }
 
+// trySteered makes a try, and reports whether the cluster's hints have led it to another address than the usual one.
+func (c *Client) trySteered(ctx context.Context, to *endpoints, usual string, maySteer bool, k call, reply any) (steered bool, err error) {
+	k.timeout = c.cfg.TryTimeout + k.extraTime
+	if len(to.urls) == 1 {
+		return false, c.tryInEpoch(ctx, usual, k, reply)
+	}
+	like, base := affinity.CallOf(c.cfg.Token, k.path, k.header), usual
+	if picked := to.router.Pick(like, to.urls); maySteer && picked != "" && picked != usual {
+		base, k.timeout = picked, min(c.cfg.TryTimeout, steeredTimeout)+k.extraTime
+	}
+	var header http.Header
+	k.onReply = func(h http.Header) { header = h }
+	err = c.tryInEpoch(ctx, base, k, reply)
+	if refusal, refused := errors.AsType[*Error](err); refused && refusal.Status >= 500 && refusal.passes(k) {
+		header = nil
+	}
+	to.router.LearnFrom(base, like, header)
+	return base != usual, err
+}
+
 // tryInEpoch goes once more if it is asked for an epoch that the call may name.
 func (c *Client) tryInEpoch(ctx context.Context, base string, k call, reply any) error {
 	err := c.try(ctx, base, k, c.epochFor(k), reply)
@@ -306,7 +341,7 @@ func (c *Client) tryInEpoch(ctx context.Context, base string, k call, reply any)
 }
 
 func (c *Client) try(ctx context.Context, base string, k call, epoch string, reply any) error {
-	ctx, cancel := context.WithTimeout(ctx, c.cfg.TryTimeout+k.extraTime)
+	ctx, cancel := context.WithTimeout(ctx, k.timeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, k.method, base+k.path, bytes.NewReader(k.body))
 	if err != nil {
@@ -326,6 +361,9 @@ func (c *Client) try(ctx context.Context, base string, k call, epoch string, rep
 		return err
 	}
 	defer resp.Body.Close()
+	if k.onReply != nil {
+		k.onReply(resp.Header)
+	}
 	if k.stream != nil && resp.StatusCode == http.StatusOK {
 		return k.stream(resp)
 	}

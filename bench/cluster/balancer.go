@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternwatch/shardlog/client/affinity"
 )
 
 // A node is probed only once a call to it fails or is slow. Regular probes from
@@ -24,8 +26,9 @@ type balancer struct {
 	client   *http.Client
 	backends atomic.Pointer[[]*backend]
 	// polls has every node probed all the time, as a load balancer before a few hosts would.
-	polls bool
-	up    atomic.Int64
+	polls  bool
+	up     atomic.Int64
+	router affinity.Router
 }
 
 type backend struct {
@@ -79,6 +82,22 @@ func (b *balancer) pick(avoid *backend) *backend {
 		}
 	}
 	return backends[rand.IntN(len(backends))]
+}
+
+// hinted returns the live node that the cluster's hints would have the Go client call, or nil.
+func (b *balancer) hinted(like affinity.Call) *backend {
+	if b.router.Node(like) == "" {
+		return nil
+	}
+	backends := *b.backends.Load()
+	urls := make([]string, len(backends))
+	for i, be := range backends {
+		urls[i] = be.url
+	}
+	if i := slices.Index(urls, b.router.Pick(like, urls)); i >= 0 && !backends[i].down.Load() {
+		return backends[i]
+	}
+	return nil
 }
 
 // watch returns the context for one call to a node, and a function to call afterwards.

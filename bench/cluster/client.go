@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternwatch/shardlog/client/affinity"
 )
 
 // A Request is one call of the HTTP API.
@@ -93,12 +96,19 @@ func (c *Client) Call(ctx context.Context, r *Request) (Reply, error) {
 		nodes = c.query
 	}
 	var failed *backend
-	unsure := false
+	unsure, steers := false, len(r.Body) <= affinity.MaxBodyBytes
+	like := affinity.CallOf(r.Token, r.Path, http.Header{"Idempotency-Key": {r.Key}, "Shardlog-Dataset": {r.Dataset}})
 	for try := 0; ; try++ {
 		be := nodes.pick(failed)
+		if try == 0 && steers {
+			be = cmp.Or(nodes.hinted(like), be)
+		}
 		callCtx, done := nodes.watch(ctx, be)
 		reply, err := exchange(callCtx, c.http, be.url, r)
 		done()
+		if steers && ctx.Err() == nil {
+			nodes.router.LearnFrom(be.url, like, reply.Header)
+		}
 		var dial *net.OpError
 		neverSent := errors.As(err, &dial) && dial.Op == "dial"
 		unsure = unsure || reply.Status >= 500 || reply.Status == 0 && !neverSent

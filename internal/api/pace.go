@@ -16,6 +16,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/ingest"
@@ -81,7 +82,8 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 				coalesce = x.conn.coalescing
 				x.held += coalesce.delay()
 			}
-			arrival := clock.Arrival{Between: x.arrivedBetween, Key: r.Header.Get("Idempotency-Key")}
+			x.key = r.Header.Get("Idempotency-Key")
+			arrival := clock.Arrival{Between: x.arrivedBetween, Key: x.key}
 			if x.multiplexed && headerFields(r.Header) > maxHeaderLines {
 				_ = conn.Close() // as over HTTP/1, and with it the other streams
 				return
@@ -196,6 +198,8 @@ type exchange struct {
 	status      int
 	written     int64
 	mustDrain   bool
+	key         string // the request's Idempotency-Key
+	hint        atomic.Pointer[affinity.Hint]
 	lingered    atomic.Bool
 	// These date the request: see arrival.go.
 	conn  *datedConn
@@ -208,6 +212,9 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 func (x *exchange) WriteHeader(status int) {
 	if status >= http.StatusOK {
 		x.status = status
+		if hint := x.hint.Load(); hint != nil && status < http.StatusBadRequest {
+			x.Header().Set(affinity.Header, hint.String())
+		}
 		if x.conn.stalledAt() != nil {
 			x.Header().Set("Connection", "close") // or its next request would be taken for old too
 		}

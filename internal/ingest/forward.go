@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -25,7 +26,7 @@ import (
 const (
 	methodForward = "ingest.forward.1"
 	// maxForwardBytes is about where sending a body again costs what its own block would.
-	maxForwardBytes = 128 << 10
+	maxForwardBytes = affinity.MaxBodyBytes
 	// A gatherer that takes slowForward over slowForwardsToEject batches in a row, beyond their lingering, is passed over.
 	slowForward         = 300 * time.Millisecond
 	slowForwardsToEject = 3
@@ -56,20 +57,23 @@ func (n *Node) SetOverrides(o place.Overrides) {
 	n.gatherers.Store(n.gatherers.Load().WithOverrides(o))
 }
 
-// gatherer returns the address of the node that should save b, if that is another.
+// gatherer returns the address of the node that should save b, if that is another, and sets b.gatherer.
 // A batch without a key or a source stays, since its sender could not make up for a second
 // node's failure by sending it again.
 func (n *Node) gatherer(to logtypes.Shard, b *batch) (addr string, ok bool) {
+	b.gatherer = ""
 	if n.cfg.Peers == nil || n.cfg.Linger < 0 || b.forwarded || !b.Keyed && b.Source == nil || b.own != nil || len(b.sent.data) > maxForwardBytes {
 		return "", false
 	}
 	for _, m := range n.gatherers.Load().Rank(to) {
+		b.gatherer = m.Name
 		if m.Name == n.cfg.Name {
 			break
 		}
 		if !n.cfg.Peers.Suspect(m.Addr) && !n.peersFor(b).Suspect(m.Addr) && !n.isShunned(m.Addr) && !n.slowGatherers.Avoid(m.Addr) {
 			return m.Addr, true
 		}
+		b.gatherer = ""
 	}
 	return "", false
 }

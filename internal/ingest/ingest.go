@@ -57,6 +57,8 @@ type batch struct {
 	// forwarded is set once it has been passed between nodes, which happens only once.
 	// fromPeer is set at the node that it was passed to.
 	forwarded, fromPeer bool
+	// gatherer names the node that gathers such batches, unless there is none or it has not taken this one.
+	gatherer string
 	// mayLinger is the lingerProbe's verdict on it.
 	mayLinger bool
 
@@ -158,7 +160,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	receipt, err := n.admit(ctx, b)
 	if err == nil {
 		outcome = limit.Served
-		n.advise(ctx, b)
+		n.advise(ctx, b, r.Key)
 	} else if time.Since(b.received) >= n.cfg.SaveTimeout {
 		outcome = limit.TimedOut
 	}

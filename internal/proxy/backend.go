@@ -136,6 +136,16 @@ func (p *pool) pick(tried []*backend) *backend {
 	return best
 }
 
+// readyNode returns the node of that name if it is ready, and otherwise nil.
+func (p *pool) readyNode(name string) *backend {
+	for i := 0; name != "" && i < len(p.backends); i++ {
+		if b := p.backends[i]; b.member.Name == name && health(b.health.Load()) == ready {
+			return b
+		}
+	}
+	return nil
+}
+
 func (p *pool) probeSome(ctx context.Context, round int, starved func(cluster.Member) bool) {
 	turns := (len(p.backends) + idleProbesPerRound - 1) / idleProbesPerRound
 	for i, b := range p.backends {

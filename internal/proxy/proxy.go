@@ -4,6 +4,7 @@ package proxy
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -20,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -44,6 +46,7 @@ type Proxy struct {
 	reverse   *httputil.ReverseProxy
 	held      *semaphore.Weighted
 	tokens    tokens
+	router    affinity.Router
 	scraper   *clusterMetrics
 	metrics   http.Handler
 	starved   func(cluster.Member) bool
@@ -235,8 +238,13 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 	}
 	var tried []*backend
 	err := errors.New("there is none")
+	like := affinity.CallOf(r.Header.Get("Authorization"), r.URL.Path, r.Header)
+	steers := r.ContentLength <= affinity.MaxBodyBytes
 	for range maxTries {
 		b := p.pool(role).pick(tried)
+		if steers && len(tried) == 0 {
+			b = cmp.Or(p.pool(role).readyNode(p.router.Node(like)), b)
+		}
 		if b == nil {
 			break
 		}
@@ -264,10 +272,15 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 			continue
 		}
 		if err == nil {
+			if steers {
+				p.router.Learn(like, reply.Header)
+			}
+			reply.Header.Del(affinity.Header)
 			reply.Header.Del(api.CordonHeader)
 			p.tokens.learn(r, reply)
 			return reply, nil
 		}
+		p.router.Learn(like, nil)
 		if r.Context().Err() != nil || !repeatable && !neverConnected(err) {
 			break
 		}

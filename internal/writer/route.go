@@ -71,6 +71,14 @@ func (c *Client) Knows(id shard.DatasetID) bool {
 	return k != nil && k.route.Load() != nil
 }
 
+// KnownWidth returns how many partitions Route has last taken a dataset to have, and otherwise one.
+func (c *Client) KnownWidth(id shard.DatasetID) shard.Width {
+	if r := c.knowledge(id).route.Load(); r != nil {
+		return r.To
+	}
+	return 1
+}
+
 // Age says whether a name has ever been a dataset's, and since when.
 type Age uint8
 

@@ -81,7 +81,7 @@ func objection(dir, imported string) string {
 	toInner, _ := innerLayerOf(to)
 	layered := innerLayers[fromFolder] != nil
 	switch {
-	case dir == "client" && strings.HasPrefix(imported, module):
+	case strings.HasPrefix(dir+"/", "client/") && strings.HasPrefix(imported, module) && !strings.HasPrefix(imported, module+"client/"):
 		return "the public client stands alone"
 	case !fromInternal:
 		return ""
