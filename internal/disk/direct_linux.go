@@ -2,62 +2,130 @@ package disk
 
 import (
 	"errors"
+	"io"
 	"os"
 	"sync"
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
-	// directAlignment suits every disk that we know of, for memory, offsets and lengths.
-	directAlignment = 4096
-	// stagingBytes is the most that one direct write takes.
+	// stagingBytes is the most that is copied for one direct write.
 	stagingBytes = 1 << 20
+	// maxVectors is well within what one call may have.
+	maxVectors = 512
 )
 
-// stagingBuffers are aligned as direct I/O needs, which the caller's bytes are not.
+// stagingBuffers are aligned as direct I/O needs.
 var stagingBuffers = sync.Pool{New: func() any {
-	room := make([]byte, stagingBytes+directAlignment)
-	skip := -int(uintptr(unsafe.Pointer(&room[0]))) & (directAlignment - 1)
-	return (*[stagingBytes]byte)(room[skip:])
+	room := make([]byte, stagingBytes+PageBytes)
+	return (*[stagingBytes]byte)(room[(PageBytes-placeInPage(room))%PageBytes:])
 }}
+
+func placeInPage(p []byte) int { return int(uintptr(unsafe.Pointer(unsafe.SliceData(p))) % PageBytes) }
 
 // WriteUncached writes the whole pages with O_DIRECT, where the file system has that,
 // and the partial ones at either end in the usual way. No page is written both ways.
-func (f osFile) WriteUncached(p []byte, offset int64) error {
-	head := min(len(p), int(-offset&(directAlignment-1)))
-	_, err := f.WriteAt(p[:head], offset)
-	if err != nil {
+func (f osFile) WriteUncached(offset int64, parts ...[]byte) error {
+	size := 0
+	for _, p := range parts {
+		size += len(p)
+	}
+	page := max(os.Getpagesize(), PageBytes)
+	headBytes := min(size, int(-offset&int64(page-1)))
+	wholeBytes := (size - headBytes) / page * page
+	head, rest := cutParts(parts, headBytes)
+	whole, tail := cutParts(rest, wholeBytes)
+	if err := writeParts(f, offset, head); err != nil {
 		return err
 	}
-	p, offset = p[head:], offset+int64(head)
-	written, err := f.writeDirect(p[:len(p)/directAlignment*directAlignment], offset)
-	if err != nil && !errors.Is(err, syscall.EINVAL) {
+	offset += int64(headBytes)
+	err := f.writeDirect(offset, whole)
+	switch {
+	case errors.Is(err, syscall.EINVAL), err == io.ErrShortWrite: // The usual way will say why it was short.
+		return writeParts(f, offset, rest)
+	case err != nil:
 		return classify(err)
 	}
-	_, err = f.WriteAt(p[written:], offset+int64(written))
-	return err
+	return writeParts(f, offset+int64(wholeBytes), tail)
 }
 
-// writeDirect fails with EINVAL where direct I/O is not to be had.
-func (f osFile) writeDirect(pages []byte, offset int64) (written int, err error) {
-	if len(pages) == 0 {
-		return 0, nil
+// cutParts returns the first n bytes and the others.
+func cutParts(parts [][]byte, n int) (before, after [][]byte) {
+	for _, p := range parts {
+		taken := min(n, len(p))
+		n -= taken
+		if taken > 0 {
+			before = append(before, p[:taken])
+		}
+		if taken < len(p) {
+			after = append(after, p[taken:])
+		}
+	}
+	return before, after
+}
+
+// writeDirect writes whole pages. It fails with EINVAL where direct I/O is not to be had.
+func (f osFile) writeDirect(offset int64, parts [][]byte) error {
+	if len(parts) == 0 {
+		return nil
 	}
 	direct, err := os.OpenFile(f.Name(), os.O_WRONLY|syscall.O_DIRECT, 0)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	defer direct.Close()
 	staging := stagingBuffers.Get().(*[stagingBytes]byte)
 	defer stagingBuffers.Put(staging)
-	for written < len(pages) {
-		n := copy(staging[:], pages[written:])
-		_, err = direct.WriteAt(staging[:n], offset+int64(written))
+	for len(parts) > 0 {
+		var pages [][]byte
+		var size, written int
+		pages, size, parts = alignParts(parts, staging[:])
+		err := onDescriptor(direct, "write", func(fd int) (err error) {
+			written, err = unix.Pwritev(fd, pages, offset)
+			return err
+		})
 		if err != nil {
-			return written, err
+			return err
 		}
-		written += n
+		if written < size {
+			return io.ErrShortWrite
+		}
+		offset += int64(size)
 	}
-	return written, nil
+	return nil
+}
+
+// alignParts takes runs of whole, aligned pages from the start of parts, which it changes.
+// It copies to staging only the pages that do not lie so in memory.
+func alignParts(parts [][]byte, staging []byte) (pages [][]byte, size int, rest [][]byte) {
+	staged := 0 // since the last run
+	endRun := func() {
+		if staged > 0 {
+			pages, size, staging, staged = append(pages, staging[:staged]), size+staged, staging[staged:], 0
+		}
+	}
+	for len(parts) > 0 && staged < len(staging) && len(pages) < maxVectors {
+		p := parts[0]
+		n, inStep := len(p), placeInPage(p) == staged%PageBytes
+		if inStep && staged%PageBytes == 0 && n >= PageBytes {
+			endRun()
+			n -= n % PageBytes
+			pages, size = append(pages, p[:n]), size+n
+		} else {
+			if inStep {
+				n = min(n, PageBytes-staged%PageBytes)
+			}
+			n = copy(staging[staged:], p[:n])
+			staged += n
+		}
+		parts[0] = p[n:]
+		if n == len(p) {
+			parts = parts[1:]
+		}
+	}
+	endRun()
+	return pages, size, parts
 }

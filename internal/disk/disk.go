@@ -2,7 +2,10 @@
 // need, on a real folder or on a fake that can fail and lose power.
 package disk
 
-import "errors"
+import (
+	"bytes"
+	"errors"
+)
 
 // Dir is one flat folder. Creating, renaming and removing are durable only
 // after Sync. A missing file is fs.ErrNotExist. It is safe for concurrent use.
@@ -40,8 +43,10 @@ type File interface {
 	ReadAt(p []byte, offset int64) (int, error)
 	WriteAt(p []byte, offset int64) (int, error)
 	// WriteUncached is WriteAt for bytes that will not be read soon, and so need not take
-	// memory. The file must have its first name still, and no reader meanwhile.
-	WriteUncached(p []byte, offset int64) error
+	// memory. It writes the parts one after another, and need not copy those whose
+	// addresses differ from their offsets by a multiple of PageBytes. The file must have its
+	// first name still, and meanwhile only readers of earlier pages, which ExpectRanges.
+	WriteUncached(offset int64, parts ...[]byte) error
 	// Reserve makes the file at least size bytes long, reading as zeros, so
 	// that writes below size cannot fail for lack of room.
 	Reserve(size int64) error
@@ -56,6 +61,17 @@ type File interface {
 	// ExpectRanges hints that this handle reads just the ranges that it needs, so that reading ahead is wasted.
 	ExpectRanges()
 	Close() error
+}
+
+// PageBytes is the unit in which a hole frees room. It suits direct I/O on every disk that we know of.
+const PageBytes = 4096
+
+func writeParts(f File, offset int64, parts [][]byte) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	_, err := f.WriteAt(bytes.Join(parts, nil), offset)
+	return err
 }
 
 // ErrFull means that there is no room. The write may be partly done, and can

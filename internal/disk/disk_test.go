@@ -92,11 +92,34 @@ func TestUncachedWritesOfAnyAlignment(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(want)
 	offset := 0
 	for _, n := range []int{100, 0, 3996, 8192, 5, 20_000, 2<<20 + 7} {
-		must(t, f.WriteUncached(want[offset:offset+n], int64(offset)))
+		must(t, f.WriteUncached(int64(offset), want[offset:offset+n]))
 		offset += n
 	}
 	must(t, f.Sync())
 	if !bytes.Equal(content(t, d, "x"), want[:offset]) {
 		t.Fatal("the file has other bytes")
+	}
+}
+
+func TestUncachedWritesOfManyParts(t *testing.T) {
+	d, err := OpenDir(t.TempDir())
+	must(t, err)
+	f, err := d.Create("x")
+	must(t, err)
+	defer f.Close()
+	r, memory := rand.New(rand.NewPCG(1, 2)), make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(memory)
+	var want []byte
+	for _, count := range []int{0, 1, 2, 9, 30, 900, 3} {
+		offset, parts := len(want), make([][]byte, count)
+		for i := range parts {
+			start := r.IntN(100)*PageBytes + len(want)%PageBytes + r.IntN(5)/4 // mostly in step with the file
+			parts[i] = memory[start:][:[]int{0, 70, PageBytes, r.IntN(5 * PageBytes), 2 * PageBytes}[r.IntN(5)]]
+			want = append(want, parts[i]...)
+		}
+		must(t, f.WriteUncached(int64(offset), parts...))
+		if !bytes.Equal(content(t, d, "x"), want) {
+			t.Fatalf("after %d parts, the file has other bytes", count)
+		}
 	}
 }

@@ -13,9 +13,6 @@ import (
 // sectorBytes is the unit in which a power cut keeps or drops writes.
 const sectorBytes = 512
 
-// pageBytes is the unit in which a hole frees room.
-const pageBytes = 4096
-
 // Op names an operation for a Fake's hook.
 type Op string
 
@@ -110,8 +107,8 @@ func (d *Fake) copyOf(names map[string]*inode, content func(*inode) []byte) *Fak
 		data := content(names[name])
 		holes := maps.Clone(names[name].holes)
 		maps.DeleteFunc(holes, func(page int, _ struct{}) bool { // a power cut may have undone it
-			end := (page + 1) * pageBytes
-			return end > len(data) || [pageBytes]byte(data[end-pageBytes:end]) != [pageBytes]byte{}
+			end := (page + 1) * PageBytes
+			return end > len(data) || [PageBytes]byte(data[end-PageBytes:end]) != [PageBytes]byte{}
 		})
 		out.names[name] = &inode{data: data, synced: slices.Clone(data), holes: holes}
 	}
@@ -185,7 +182,7 @@ func (d *Fake) Used() int64 {
 
 func (d *Fake) used() (n int64) {
 	for _, f := range d.names {
-		n += int64(len(f.data) - len(f.holes)*pageBytes)
+		n += int64(len(f.data) - len(f.holes)*PageBytes)
 	}
 	return n
 }
@@ -294,8 +291,8 @@ func (f *fakeFile) grow(size int64) error {
 }
 
 func (f *fakeFile) fillHoles(start, end int) error {
-	for page := start / pageBytes; len(f.holes) > 0 && page*pageBytes < end; page++ {
-		if _, hole := f.holes[page]; hole && f.dir.capacity-f.dir.used() < pageBytes {
+	for page := start / PageBytes; len(f.holes) > 0 && page*PageBytes < end; page++ {
+		if _, hole := f.holes[page]; hole && f.dir.capacity-f.dir.used() < PageBytes {
 			return ErrFull
 		}
 		delete(f.holes, page)
@@ -311,7 +308,7 @@ func (f *fakeFile) Punch(offset, length int64) error {
 		if f.holes == nil {
 			f.holes = map[int]struct{}{}
 		}
-		for page := (start + pageBytes - 1) / pageBytes; page < end/pageBytes; page++ {
+		for page := (start + PageBytes - 1) / PageBytes; page < end/PageBytes; page++ {
 			f.holes[page] = struct{}{}
 		}
 		return nil
@@ -355,7 +352,7 @@ func (f *fakeFile) Truncate(size int64) error {
 		}
 		f.touch(int(size), len(f.data))
 		f.data = f.data[:size]
-		maps.DeleteFunc(f.holes, func(page int, _ struct{}) bool { return page >= int(size)/pageBytes })
+		maps.DeleteFunc(f.holes, func(page int, _ struct{}) bool { return page >= int(size)/PageBytes })
 		return nil
 	})
 }
@@ -377,9 +374,8 @@ func (f *fakeFile) Sync() error {
 	})
 }
 
-func (f *fakeFile) WriteUncached(p []byte, offset int64) error {
-	_, err := f.WriteAt(p, offset)
-	return err
+func (f *fakeFile) WriteUncached(offset int64, parts ...[]byte) error {
+	return writeParts(f, offset, parts)
 }
 
 func (*fakeFile) Uncache(_, _ int64) {}

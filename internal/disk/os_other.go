@@ -19,7 +19,6 @@ func (osFile) Uncache(_, _ int64) {}
 
 func (osFile) ExpectRanges() {}
 
-func (f osFile) WriteUncached(p []byte, offset int64) error {
-	_, err := f.WriteAt(p, offset)
-	return err
+func (f osFile) WriteUncached(offset int64, parts ...[]byte) error {
+	return writeParts(f, offset, parts)
 }

@@ -20,11 +20,13 @@ const (
 
 func (c Config) tunesGC() bool { return c.OwnsProcess && os.Getenv("GOGC") == "" }
 
-func tuneGC(ctx context.Context) {
+func (s *Server) tuneGC(ctx context.Context) {
 	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for current := leastGCPercent; beat.Sleep(ctx, time.Second); {
 		runtimemetrics.Read(live)
-		percent := max(leastGCPercent, int(100*leastGarbageBytes/max(live[0].Value.Uint64(), 4<<20)))
+		heap := max(int64(live[0].Value.Uint64()), 4<<20)
+		garbage := max((heap-s.recent.size())*leastGCPercent/100, leastGarbageBytes)
+		percent := int(100*garbage/heap) + 1
 		if percent != current {
 			current = percent
 			debug.SetGCPercent(percent)

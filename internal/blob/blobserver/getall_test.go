@@ -38,7 +38,7 @@ func TestGetAllGivesWholeObjectsOrNone(t *testing.T) {
 		t.Errorf("found %d of %d", found, len(all))
 	}
 	for _, n := range c.nodes {
-		if calls := counterValue(n.metrics.calls.WithLabelValues(protocol.MethodGetAll, "ok")); calls > 4 {
+		if calls := counterValue(n.metrics.calls.WithLabelValues(protocol.MethodGetAll, "ok")); calls > 11 { // Any two in a row have more than fits in one, and all is under 10 MB.
 			t.Errorf("%s got %v calls", n.name, calls)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
@@ -87,7 +89,12 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 			s.metrics.refusedCopies.Inc()
 		}
 	}
-	return replyOf(results.Encode()), nil
+	reply := replyOf(results.Encode())
+	objects = slices.DeleteFunc(objects, func(o volume.Object) bool { return o.Err != nil || !o.Uncached })
+	if slices.ContainsFunc(objects, func(o volume.Object) bool { return !o.Spare }) {
+		reply.Keep = func(request *rpc.Buffer) { s.recent.keep(request, objects, time.Now()) }
+	}
+	return reply, nil
 }
 
 // smallReadBytes is the size up to which reads are bounded only by their number.
@@ -98,7 +105,6 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	s.noteRead(m.Name)
 	length := m.Length
 	if m.Length == blob.ToEnd && m.Offset >= 0 {
 		e, _ := s.volume.Stat(m.Name)
@@ -119,7 +125,7 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 		return rpc.Reply{}, err
 	}
 	before := s.syncState()
-	r, err := s.volume.Read(m.Name, m.Offset, m.Length)
+	r, err := s.read(m.Name, m.Offset, m.Length)
 	if errors.Is(err, volume.ErrDiskFailed) {
 		// Disks fail together, as when the power goes. The reader must try again, not give the object up.
 		err = volume.ErrDiskFailed
@@ -138,8 +144,8 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	found := protocol.GetReply{Outcome: protocol.Found, Size: r.Size, Span: r.Span}
-	return rpc.Reply{Parts: found.Encode(), Sent: func() { r.Release(); leave() }}, nil
+	found := protocol.GetReply{Outcome: protocol.Found, Size: r.size, Span: r.Span}
+	return rpc.Reply{Parts: found.Encode(), Sent: func() { r.release(); leave() }}, nil
 }
 
 func (s *Server) handleGetAll(ctx context.Context, req []byte) (rpc.Reply, error) {
@@ -151,19 +157,18 @@ func (s *Server) handleGetAll(ctx context.Context, req []byte) (rpc.Reply, error
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	reply, readings := make(protocol.GetAllReply, len(m)), make([]volume.Reading, 0, len(m))
+	reply, readings := make(protocol.GetAllReply, len(m)), make([]reading, 0, len(m))
 	for i := 0; i < len(m) && ctx.Err() == nil; i++ {
-		s.noteRead(m[i].Name)
-		if r, err := s.volume.Read(m[i].Name, 0, int64(m[i].Size)); err == nil {
+		if r, err := s.read(m[i].Name, 0, int64(m[i].Size)); err == nil {
 			readings = append(readings, r)
-			if r.Size == int64(m[i].Size) {
+			if r.size == int64(m[i].Size) {
 				reply[i] = r.Span
 			}
 		}
 	}
 	return rpc.Reply{Parts: reply.Encode(), Sent: func() {
 		for _, r := range readings {
-			r.Release()
+			r.release()
 		}
 		leave()
 	}}, nil

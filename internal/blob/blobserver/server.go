@@ -112,6 +112,7 @@ type Server struct {
 
 	smallPuts, largePuts, mediumReads, largeReads gate
 
+	recent   recent
 	arrivals blob.Arrivals
 	// erasing is held during a call to erase.
 	erasing chan struct{}
@@ -141,6 +142,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	s.fetcher = newFetcher(s.pace.RepairBytesPerSecond, min(memory/8, 128<<20))
 	s.smallPuts, s.largePuts = newGate(64<<20), newGate(512<<20) // their memory is bounded as they arrive
 	s.mediumReads, s.largeReads = newGate(memory/16), newGate(min(memory/5, 1<<30))
+	s.recent.limit = memory / 4
 	s.metrics = newMetrics(s, registerer)
 	logger.Info("opened the blob volume", "copies", s.volume.Stats().Copies, "formatted", formatted)
 	return s, nil
@@ -160,7 +162,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { s.handOff(ctx); return nil })
 	tasks.Go(func() error { s.upkeep(ctx); return nil })
 	if s.cfg.tunesGC() {
-		tasks.Go(func() error { tuneGC(ctx); return nil })
+		tasks.Go(func() error { s.tuneGC(ctx); return nil })
 	}
 	err := tasks.Wait()
 	if closeErr := s.volume.Close(); closeErr != nil {
@@ -201,6 +203,7 @@ func (s *Server) hurry() {
 
 func (s *Server) upkeep(ctx context.Context) {
 	for beat.Sleep(ctx, min(time.Second, s.pace.EraseAfter/4)) {
+		s.recent.trim(time.Now())
 		s.volume.HoldDeletes(s.peers.anyBehind())
 		if err := s.volume.Upkeep(ctx); err != nil && ctx.Err() == nil {
 			s.logger.Warn("cannot reclaim space", "error", err)

@@ -69,6 +69,12 @@ func (s Span) chunkCRC(seed uint64, at int) uint32 {
 	return CRC(uint32(seed)+uint32(s.Start)+uint32(at), s.Data[at:min(at+ChunkBytes, len(s.Data))])
 }
 
+// Around returns the chunks of a whole object that cover [offset, end).
+func (s Span) Around(offset, end int64) Span {
+	from, to := Widen(int64(len(s.Data)), offset, end)
+	return Span{from, s.Table[TableBytes(from):TableBytes(to)], s.Data[from:to]}
+}
+
 // Trim returns the object's bytes in [offset, end), which the span must cover.
 // It copies them rather than let a cache hold on to much slack.
 func (s Span) Trim(offset, end int64) []byte {

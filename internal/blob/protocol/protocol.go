@@ -82,28 +82,27 @@ type Put struct {
 // Puts share a call, and so a wake-up, a write and an fsync.
 type Puts []Put
 
-// Encode leaves the data where it is.
+// Encode leaves the data where it is. Each put takes just as many bytes as its record
+// on a node's disk, where it can so be written from the request without being copied.
 func (m Puts) Encode() [][]byte {
-	head, parts := wire.AppendUvarint(make([]byte, 0, 80*len(m)), len(m)), make([][]byte, 1, 1+len(m))
+	heads, parts := make([]byte, 0, 128*len(m)), make([][]byte, 0, 2*len(m))
 	for _, p := range m {
-		head = wire.AppendBytes(wire.AppendString(head, p.Name), p.Object.Table)
-		head, parts = wire.AppendUvarint(wire.AppendUvarint(head, len(p.Object.Data)), p.Version), append(parts, p.Object.Data)
+		start := len(heads)
+		heads = wire.AppendUint64(heads, uint64(p.Version))
+		heads = wire.AppendUint32(wire.AppendUint32(heads, uint32(len(p.Object.Table))), uint32(len(p.Object.Data)))
+		heads = append(append(append(heads, byte(len(p.Name))), p.Name...), p.Object.Table...)
+		parts = append(parts, heads[start:], p.Object.Data)
 	}
-	parts[0] = head
 	return parts
 }
 
 // DecodePuts does not verify the objects.
-func DecodePuts(b []byte) (Puts, error) {
+func DecodePuts(b []byte) (m Puts, _ error) {
 	r := wire.NewReader(b)
-	m := make(Puts, readCount(r))
-	sizes := make([]uint32, len(m))
-	for i := range m {
-		m[i].Name, m[i].Object.Table, sizes[i] = r.Text(), r.Bytes(), r.Uvarint32()
-		m[i].Version = logtypes.Position(r.Uvarint())
-	}
-	for i := range m {
-		m[i].Object.Data = r.Raw(int(sizes[i]))
+	for r.Len() > 0 && r.Err() == nil && len(m) < MaxNames {
+		version, tableBytes, size := r.Uint64(), r.Uint32(), r.Uint32()
+		name := string(r.Raw(int(r.Byte())))
+		m = append(m, Put{name, checksum.Span{Table: r.Raw(int(tableBytes)), Data: r.Raw(int(size))}, logtypes.Position(version)})
 	}
 	return m, r.Done()
 }

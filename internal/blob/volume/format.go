@@ -109,7 +109,14 @@ func parseRecord(b []byte, name string, at location) (checksum.Span, bool) {
 }
 
 // A table of contents lists a closed segment's records, so that Open need not
-// read the segment. The records are contiguous, so offsets are left out.
+// read the segment. It lists the gaps between them too, so offsets are left out.
+
+func appendGap(b []byte, bytes int64) []byte {
+	if bytes == 0 {
+		return b
+	}
+	return appendDescription(b, "", location{size: uint32(bytes)})
+}
 
 func sealTable(id fileID, descriptions []byte) []byte {
 	return wire.AppendUint32(descriptions, checksum.CRC(id.seed(), descriptions))
@@ -124,6 +131,10 @@ func parseTable(b []byte, id fileID, segmentSize int64) ([]record, bool) {
 	offset, r := int64(0), wire.NewReader(b[:end])
 	for r.Len() > 0 && r.Err() == nil {
 		rec := readDescription(r, id, uint32(offset))
+		if rec.name == "" {
+			offset += int64(rec.at.size)
+			continue
+		}
 		records = append(records, rec)
 		offset += recordBytes(rec.name, rec.at.size)
 	}

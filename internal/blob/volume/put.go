@@ -16,6 +16,8 @@ type Object struct {
 	checksum.Span
 	// Spare means that readers will ask for another copy, so this one need not stay in memory.
 	Spare bool
+	// Uncached is set if it is small and was written past the page cache. Memory is then the caller's to give.
+	Uncached bool
 	// Err is set if the object was not stored. One that has it already is skipped.
 	Err error
 }
@@ -92,9 +94,10 @@ func (v *Volume) store(a *appender, objects []*Object) {
 		}
 	}
 	if len(writes) > 0 {
-		err := v.classify(a.submit(writes))
+		uncached, err := a.submit(writes)
+		err = v.classify(err)
 		for _, o := range small {
-			o.Err = err
+			o.Err, o.Uncached = err, uncached
 		}
 	}
 }

@@ -81,8 +81,8 @@ func (v *Volume) readAt(name string, at location, offset, end int64) (Reading, e
 		return Reading{}, fmt.Errorf("%w: %w: %w", blob.ErrDamaged, ErrDiskFailed, err)
 	}
 	defer f.Close()
-	if end-offset < int64(at.size) {
-		f.ExpectRanges() // What follows a column is other columns, which would push useful pages out of the cache.
+	if !at.large || end-offset < int64(at.size) {
+		f.ExpectRanges() // What follows is other columns or objects, which would push useful pages out of the cache.
 	}
 	return readRange(f, name, at, offset, end)
 }

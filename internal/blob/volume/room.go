@@ -52,9 +52,10 @@ func (v *Volume) CheckSteadyRoom() error {
 }
 
 // isNearlyFull reports whether dead records are worth more as room than as a chance to copy less.
+// On a large disk, a fifth of it is still far more than they are.
 func (v *Volume) isNearlyFull() bool {
 	space, err := v.cfg.Dir.Space()
-	return err == nil && space.NearlyFull()
+	return err == nil && space.NearlyFull() && maxSharers*v.Stats().DeadBytes > space.Free/4-reserveSegments*v.cfg.SegmentBytes
 }
 
 // noteHeld brings heldBytes up to date.

@@ -27,9 +27,11 @@ const (
 
 // treatment weighs copying against waiting. The records of a segment tend to
 // die together, so one that is still losing them is left to finish, unless room is short.
+// They die in waves, as each shard is collected. So the more is left, the longer a lull must last.
 func (s *segment) treatment(now time.Time, eraseAfter time.Duration, nearlyFull, pressed bool) treatment {
 	overdue := !s.firstDeath.IsZero() && now.Sub(s.firstDeath) >= eraseAfter
-	settled := now.Sub(s.lastDeath) >= max(eraseAfter/10, 2*time.Second)
+	lull := time.Duration(float64(eraseAfter) * float64(s.liveBytes) / float64(max(s.size, 1)))
+	settled := now.Sub(s.lastDeath) >= max(lull, eraseAfter/10, 2*time.Second)
 	closed := s.appender == nil
 	switch {
 	case closed && s.liveBytes*32 <= s.size,

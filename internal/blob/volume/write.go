@@ -15,6 +15,9 @@ import (
 const (
 	// batchBytes is the size at which a batch takes no more writes.
 	batchBytes = 1 << 20
+	// bulkBytes is the size from which a batch is written past the page cache, in whole pages.
+	// So too one caller's writes start a page, as they do in its memory, and need not be copied.
+	bulkBytes = 96 << 10
 	// syncSpacing is the least time between the fsyncs of a busy appender, unless a
 	// batch fills. An fsync costs far more CPU than the put that it is for.
 	syncSpacing = 4 * time.Millisecond
@@ -31,7 +34,9 @@ type write struct {
 	object checksum.Span
 	sum    checksum.Sum
 	spare  bool
-	moving *location // where it is now, if it is being moved
+	// startsPage is set for the first of a caller's writes, if they are many.
+	startsPage bool
+	moving     *location // where it is now, if it is being moved
 }
 
 func (w *write) placedAt(file fileID, offset int64) location {
@@ -49,6 +54,8 @@ type batch struct {
 	filled, done chan struct{}
 	err          error
 }
+
+func (b *batch) isBulk() bool { return b.bytes >= bulkBytes }
 
 func (b *batch) add(w *write) {
 	b.writes = append(b.writes, w)
@@ -69,17 +76,19 @@ type appender struct {
 }
 
 // submit joins the batch that is forming. Its first caller commits it for all,
-// once the batch before is done.
-func (a *appender) submit(writes []*write) error {
+// once the batch before is done. It reports whether the batch was written past the page cache.
+func (a *appender) submit(writes []*write) (uncached bool, _ error) {
 	a.formingMu.Lock()
 	b, first := a.forming, a.forming == nil
 	if first {
 		b = &batch{filled: make(chan struct{}), done: make(chan struct{})}
 		a.forming = b
 	}
+	before := b.bytes
 	for _, w := range writes {
 		b.add(w)
 	}
+	writes[0].startsPage = b.bytes-before >= bulkBytes
 	b.callers++
 	if b.bytes >= batchBytes {
 		a.forming = nil
@@ -88,7 +97,7 @@ func (a *appender) submit(writes []*write) error {
 	a.formingMu.Unlock()
 	if !first {
 		<-b.done
-		return b.err
+		return b.isBulk(), b.err
 	}
 
 	defer close(b.done)
@@ -112,7 +121,7 @@ func (a *appender) submit(writes []*write) error {
 	if b.err == nil {
 		b.err = a.commit(b)
 	}
-	return b.err
+	return b.isBulk(), b.err
 }
 
 // commit makes a batch durable, and then visible. The caller holds a.mu.
@@ -123,14 +132,13 @@ func (a *appender) commit(b *batch) error {
 		}
 	}
 	v, seg := a.volume, a.segment
-	buffer := rpc.NewBuffer(int(b.bytes))
-	defer buffer.Release()
-	records, places := buffer.Bytes[:0], make([]location, len(b.writes))
-	for i, w := range b.writes {
-		places[i] = w.placedAt(seg.id, seg.size+int64(len(records)))
-		records = append(append(appendHeader(records, w.name, places[i]), w.object.Table...), w.object.Data...)
+	parts, places, end := b.layOut(seg)
+	var err error
+	if b.isBulk() {
+		err = seg.file.WriteUncached(seg.size, parts...)
+	} else {
+		err = writeJoined(seg.file, seg.size, parts, b.bytes)
 	}
-	_, err := seg.file.WriteAt(records, seg.size)
 	if err == nil {
 		err = v.sync(seg.file)
 	}
@@ -138,20 +146,56 @@ func (a *appender) commit(b *batch) error {
 		a.abandon()
 		return err
 	}
-	if !slices.ContainsFunc(b.writes, func(w *write) bool { return !w.spare }) {
+	if !b.isBulk() && !slices.ContainsFunc(b.writes, func(w *write) bool { return !w.spare }) {
 		seg.file.Uncache(seg.size, b.bytes)
 	}
 	v.mu.Lock()
-	seg.size += b.bytes
 	for i, w := range b.writes {
 		v.install(w, places[i])
-		a.contents = appendDescription(a.contents, w.name, places[i])
+		a.contents = appendDescription(appendGap(a.contents, int64(places[i].offset)-seg.size), w.name, places[i])
+		seg.size = int64(places[i].offset) + recordBytes(w.name, places[i].size)
 	}
+	a.contents, seg.size = appendGap(a.contents, end-seg.size), end
 	v.mu.Unlock()
 	if seg.size >= v.segmentBytes.Load() {
 		a.closeSegment()
 	}
 	return nil
+}
+
+var zeroPage [disk.PageBytes]byte
+
+// layOut returns the bytes to append to a segment, where the writes then lie, and its new size.
+func (b *batch) layOut(seg *segment) (parts [][]byte, places []location, end int64) {
+	parts, places, end = make([][]byte, 0, 2*len(b.writes)+2), make([]location, len(b.writes)), seg.size
+	endPage := func() {
+		if gap := -end & (disk.PageBytes - 1); gap > 0 && b.isBulk() {
+			parts, end = append(parts, zeroPage[:gap]), end+gap
+		}
+	}
+	fronts := make([]byte, 0, 128*len(b.writes))
+	for i, w := range b.writes {
+		if w.startsPage {
+			endPage()
+		}
+		places[i] = w.placedAt(seg.id, end)
+		start := len(fronts)
+		fronts = append(appendHeader(fronts, w.name, places[i]), w.object.Table...)
+		parts, end = append(parts, fronts[start:], w.object.Data), end+recordBytes(w.name, places[i].size)
+	}
+	endPage()
+	return parts, places, end
+}
+
+func writeJoined(f disk.File, offset int64, parts [][]byte, bytes int64) error {
+	buffer := rpc.NewBuffer(int(bytes))
+	defer buffer.Release()
+	joined := buffer.Bytes[:0]
+	for _, p := range parts {
+		joined = append(joined, p...)
+	}
+	_, err := f.WriteAt(joined, offset)
+	return err
 }
 
 func (a *appender) startSegment() error {
@@ -160,6 +204,7 @@ func (a *appender) startSegment() error {
 	if err != nil {
 		return err
 	}
+	f.ExpectRanges()
 	a.segment = &segment{id: id, appender: a, file: f}
 	v.mu.Lock()
 	v.segments[id] = a.segment
@@ -238,13 +283,10 @@ func (v *Volume) writeLarge(w *write) error {
 	}
 	front := append(appendHeader(nil, w.name, at), w.object.Table...)
 	err = v.claimRoom(f, recordBytes(w.name, at.size))
-	if err == nil {
-		_, err = f.WriteAt(front, 0)
-	}
-	for rest, offset := w.object.Data, len(front); len(rest) > 0 && err == nil; {
-		n := min(len(rest), leastSliceBytes+int(v.sliceGrowth.Load()))
-		err = v.writeSlice(f, rest[:n], offset)
-		rest, offset = rest[n:], offset+n
+	for rest, offset := w.object.Data, 0; len(rest) > 0 && err == nil; {
+		n := min(len(rest), leastSliceBytes+int(v.sliceGrowth.Load())-len(front)) // so that it ends with a page
+		err = v.writeSlice(f, offset, front, rest[:n])
+		front, rest, offset = nil, rest[n:], offset+len(front)+n
 	}
 	err = errors.Join(err, f.Close())
 	if err == nil {
@@ -268,13 +310,13 @@ func (v *Volume) writeLarge(w *write) error {
 
 // writeSlice lets large objects reach the disk one slice at a time. A disk serves
 // in order, so each small fsync on it would otherwise wait for all of them whole.
-func (v *Volume) writeSlice(f disk.File, slice []byte, offset int) error {
+func (v *Volume) writeSlice(f disk.File, offset int, slice ...[]byte) error {
 	v.slices <- struct{}{}
 	defer func() { <-v.slices }()
 	began := time.Now()
 	// Large objects are merged blocks, of which queries read a few columns if any.
 	// Finding pages to cache them whole would be the largest cost of storing them.
-	err := f.WriteUncached(slice, int64(offset))
+	err := f.WriteUncached(int64(offset), slice...)
 	if err == nil {
 		err = v.sync(f)
 	}

@@ -1,0 +1,29 @@
+package blobserver
+
+import (
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+)
+
+// reading is a range of an object of some size, widened to whole chunks, in borrowed memory.
+type reading struct {
+	checksum.Span
+	size    int64
+	release func()
+}
+
+// read leaves it to the volume alone to say which objects there are.
+func (s *Server) read(name string, offset, length int64) (reading, error) {
+	s.noteRead(name)
+	if e, ok := s.volume.Stat(name); ok {
+		end, err := blob.RangeEnd(int64(e.Size), offset, length)
+		if err != nil {
+			return reading{}, err
+		}
+		if o, ok := s.recent.borrow(e); ok {
+			return reading{o.Around(offset, end), int64(e.Size), o.in.release}, nil
+		}
+	}
+	r, err := s.volume.Read(name, offset, length)
+	return reading{r.Span, r.Size, r.Release}, err
+}

@@ -1,0 +1,63 @@
+package blobserver
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/volume"
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/rpc"
+)
+
+func TestRecentObjectIsReadFromMemoryUntilItIsDeleted(t *testing.T) {
+	c, want := newCluster(t, 1, 1, testPace), blobtest.Content("a", 200_000)
+	if err := c.client.Put(t.Context(), "a", want); err != nil {
+		t.Fatal(err)
+	}
+	c.nodes[0].dir.SetHook(failing(disk.OpRead))
+	for _, r := range [][2]int64{{0, 200_000}, {5, 9}, {8191, 8193}, {190_000, 200_000}, {200_000, 200_000}} {
+		if got, err := c.client.Get(t.Context(), "a", r[0], r[1]-r[0]); err != nil || !bytes.Equal(got, want[r[0]:r[1]]) {
+			t.Errorf("%v: %v, or wrong bytes", r, err)
+		}
+	}
+	if err := c.client.Delete(t.Context(), []string{"a"}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := c.nodes[0].read("a", 0, blob.ToEnd); !errors.Is(err, blob.ErrNotFound) {
+		t.Errorf("after its delete: %v", err)
+	}
+}
+
+func TestRecentRequestsAreBoundedAndOutliveTheirReaders(t *testing.T) {
+	const size = 128 << 10
+	r, now := recent{limit: 5 * size}, time.Unix(1e9, 0)
+	keep := func(name string) volume.Entry {
+		buffer := rpc.NewBuffer(size)
+		copy(buffer.Bytes, blobtest.Content(name, size))
+		o := volume.Object{Name: name, Span: checksum.Seal(name, buffer.Bytes)}
+		r.keep(buffer, []volume.Object{o}, now)
+		return volume.Entry{Name: name, Sum: o.Sum()}
+	}
+	first := keep("first")
+	borrowed, ok := r.borrow(first)
+	if _, other := r.borrow(volume.Entry{Name: "first", Sum: first.Sum + 1}); !ok || other {
+		t.Fatalf("found: %v, and under another sum: %v", ok, other)
+	}
+	defer borrowed.in.release()
+	for i := range 20 {
+		keep(fmt.Sprint(i))
+	}
+	if _, still := r.borrow(first); still || r.size() > r.limit || !borrowed.Intact("first") {
+		t.Errorf("%d bytes are kept, the oldest: %v; or what was borrowed has been reused", r.size(), still)
+	}
+	r.trim(now.Add(recentFor + 1))
+	if r.size() > 0 || len(r.objects) > 0 {
+		t.Errorf("%d bytes stay", r.size())
+	}
+}
