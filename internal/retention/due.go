@@ -106,28 +106,42 @@ func (r *removals) note(v worker.View) logtypes.Position {
 	return r.bulk
 }
 
+func isQuiet(v worker.View, wantedFloor logtypes.Position) bool {
+	return recordsSince(&v.Upkeep, 1) < busyRecords && v.Floor >= wantedFloor
+}
+
+func lastRound(v worker.View) logtypes.Time {
+	if v.Released == 0 && len(v.Pins) > 0 {
+		return v.Pins[0].Time
+	}
+	return v.Released
+}
+
+// roundDeadline returns the latest time for a round by which every dataset's erase_within is kept.
+func roundDeadline(v worker.View) logtypes.Time {
+	deadline := never
+	for _, d := range v.Datasets {
+		deadline = min(deadline, lastRound(v).Add(d.Settings.ErasureBound()/roundsPerErasure))
+	}
+	return deadline
+}
+
 // nextRound returns when a shard next needs upkeep. One in which nothing has
 // changed for two checkpoints needs none. Even a quiet shard hurries until its floor has
 // reached wanted, since what it has removed is collected only after three rounds.
 func (t timing) nextRound(v worker.View, wanted logtypes.Position) logtypes.Time {
 	if needsCheckpoint(&v.Upkeep) || v.Floor < v.Covered() {
 		period, blocks := t.round, 0
-		if recordsSince(&v.Upkeep, 1) < busyRecords && v.Floor >= wanted {
+		if isQuiet(v, wanted) {
 			period = t.quietRound
 		}
-		longest := time.Duration(math.MaxInt64)
 		for _, d := range v.Datasets {
 			blocks += len(d.Blocks)
-			longest = min(longest, d.Settings.ErasureBound()/roundsPerErasure)
 			if len(d.Retired) > 0 {
 				period = t.round // they count against their tenant's limit meanwhile
 			}
 		}
-		last := v.Released
-		if last == 0 && len(v.Pins) > 0 {
-			last = v.Pins[0].Time
-		}
-		return last.Add(min(longest, period*time.Duration(min(1+blocks/blocksPerRound, maxStretch))))
+		return min(roundDeadline(v), lastRound(v).Add(period*time.Duration(min(1+blocks/blocksPerRound, maxStretch))))
 	}
 	for _, d := range v.Datasets {
 		if d.Announcement != nil { // Its delete may never come, and a Release then drops it.

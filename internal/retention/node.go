@@ -120,6 +120,7 @@ type Node struct {
 	resting map[chore]logtypes.Time
 	// overdue has the chores that this worker stands by for, and that have yet to show a result.
 	overdue map[chore]overdue
+	thin    thinQueue
 
 	mu     sync.Mutex
 	chores map[chore]bool // in progress
@@ -150,7 +151,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		return promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	n := &Node{
-		cfg: cfg, timing: defaultTiming, logger: logger,
+		cfg: cfg, timing: defaultTiming, logger: logger, thin: newThinQueue(),
 		client:      writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock}),
 		checkpoints: counter("shardlog_checkpoints_total", "Checkpoints committed."),
 		collected:   counter("shardlog_blobs_collected_total", "Blobs deleted, orphans included."),
@@ -252,6 +253,12 @@ func (n *Node) Run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
+		case n.thin.wanted() <- struct{}{}:
+			n.thin.offer(func(s logtypes.Shard) {
+				if view, ok := n.worker.View(s); ok {
+					n.look(ctx, view)
+				}
+			})
 		case <-ticker.C:
 			now := n.client.LogTime()
 			if now < last.Add(-trailing) { // so what was noted by it would hold work up until that time
@@ -335,8 +342,14 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 		checkpointed = v.Checkpoints[len(v.Checkpoints)-1].At
 	}
 	upkeep, collect := chore{what: "upkeep", shard: v.Shard}, chore{what: "collect", shard: v.Shard}
-	if dueByResult(upkeep, needsCheckpoint(&v.Upkeep), checkpointed, n.timing.nextRound(v, n.wantedFloor(v))) {
-		n.start(ctx, upkeep, func(ctx context.Context) error { return n.round(ctx, v) })
+	wanted := n.wantedFloor(v)
+	if dueByResult(upkeep, needsCheckpoint(&v.Upkeep), checkpointed, n.timing.nextRound(v, wanted)) {
+		round := func(ctx context.Context) error { return n.round(ctx, v) }
+		if isQuiet(v, wanted) && !due(roundDeadline(v)) {
+			n.startThin(ctx, upkeep, round)
+		} else {
+			n.start(ctx, upkeep, round)
+		}
 	}
 	if first := firstCollectable(v); first == 0 {
 		delete(n.overdue, collect)
