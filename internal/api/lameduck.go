@@ -26,7 +26,7 @@ var ErrStopping = apierr.New(apierr.Unavailable, "it is stopping")
 
 // LameDuck stops an HTTP server without failing a call. It first tells callers to leave, and serves them until they have.
 type LameDuck struct {
-	// Calls are those of clients, and Probes those for /readyz.
+	// Calls are those of clients, and Probes those of load balancers.
 	Calls, Probes drain.Calls
 	// Cordon, if set before Wrap, returns the value for CordonHeader until the process is stopping, or "".
 	Cordon func() string
@@ -44,8 +44,8 @@ func (l *LameDuck) Wrap(next http.Handler) http.Handler {
 			w.Header().Set("Connection", "close") // Over HTTP/2 that sends GOAWAY.
 		}
 		switch r.URL.Path {
-		case "/healthz", "/metrics", "/v1/node", conditionPath, proofPath:
-		case "/readyz":
+		case "/metrics", "/v1/node", conditionPath, proofPath:
+		case "/readyz", "/healthz":
 			l.Probes.Begin()
 			defer l.Probes.End()
 		default:

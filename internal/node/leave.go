@@ -7,43 +7,40 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
-	"github.com/lanternwatch/shardlog/internal/query"
 )
 
-// stopPace bounds the steps of a planned stop. Each ends as soon as it is done.
-type stopPace struct {
-	// handOver is for the role to pass its work on. A log node has less, since its host stops it after the others.
-	handOver, handOverLogs time.Duration
-	// linger, from the signal on, is for clients to notice that the node is not ready.
-	linger time.Duration
-	// finish is for their calls under way.
-	finish time.Duration
+// These bound the steps of a planned stop. Each ends as soon as it is done.
+const (
+	// handOverFor is for the role to pass its work on. A log node has less, since its host stops it after the others.
+	handOverFor, handOverLogsFor = 40 * time.Second, 8 * time.Second
+	// lingerFor, from the signal on, is for clients to notice that the node is not ready.
+	lingerFor, hurriedLingerFor = 3 * time.Second, time.Second
+	// finishFor is for their calls under way.
+	finishFor = 30 * time.Second
+)
+
+func stopLimits(stores bool) (handOver, finish time.Duration) {
+	if stores {
+		return handOverLogsFor, 0
+	}
+	return handOverFor, finishFor
 }
-
-var (
-	defaultStop = stopPace{handOver: 40 * time.Second, handOverLogs: 8 * time.Second, linger: 3 * time.Second, finish: 30 * time.Second}
-	hurriedStop = stopPace{handOver: 3 * time.Second, handOverLogs: 3 * time.Second, linger: time.Second, finish: 2 * time.Second}
-)
 
 // LongestStop is how long a node may take to end after SIGTERM.
 func LongestStop(stores bool) time.Duration {
-	if stores {
-		return defaultStop.handOverLogs + shutdownGrace
-	}
-	return defaultStop.handOver + defaultStop.finish + shutdownGrace
+	handOver, finish := stopLimits(stores)
+	return handOver + finish + shutdownGrace
 }
 
 // leave hands the node's work and its clients over to other nodes, while all of its parts still run.
 func (n *node) leave(ctx context.Context, listener net.Listener) {
-	began, pace := time.Now(), defaultStop
+	began, linger := time.Now(), lingerFor
 	if n.file.Hurry {
-		pace = hurriedStop
+		linger = hurriedLingerFor
 	}
-	if n.self.Role.Stores() {
-		pace = stopPace{handOver: pace.handOverLogs}
-	}
+	handOverFor, finishFor := stopLimits(n.self.Role.Stores())
 	n.lameDuck.Begin()
-	handing, cancel := context.WithTimeout(ctx, pace.handOver)
+	handing, cancel := context.WithTimeout(ctx, handOverFor)
 	defer cancel()
 	var parts sync.WaitGroup
 	for _, handOver := range n.handovers {
@@ -53,9 +50,9 @@ func (n *node) leave(ctx context.Context, listener net.Listener) {
 	if handing.Err() != nil && ctx.Err() == nil {
 		n.logger.Warn("stopping before all work is handed over")
 	}
-	finishing, cancel := context.WithTimeout(ctx, pace.finish)
+	finishing, cancel := context.WithTimeout(ctx, finishFor)
 	defer cancel()
-	n.lameDuck.Drain(finishing, listener, began.Add(pace.linger))
+	n.lameDuck.Drain(finishing, listener, began.Add(linger))
 	n.logger.Info("stopping", "after", time.Since(began))
 }
 
@@ -71,15 +68,3 @@ func (n *node) cordon() string {
 }
 
 func (n *node) cordoned() bool { return n.lameDuck.Cordoned() != "" }
-
-// drainedReads has a node that stops wait for its PostgreSQL clients' queries too.
-type drainedReads struct {
-	*query.Node
-	lameDuck *api.LameDuck
-}
-
-func (r drainedReads) Query(ctx context.Context, tenant query.Tenant, req query.Request) (*query.Answer, error) {
-	r.lameDuck.Calls.Begin()
-	defer r.lameDuck.Calls.End()
-	return r.Node.Query(ctx, tenant, req)
-}

@@ -203,7 +203,8 @@ func (n *node) servePostgres(reads *query.Node) error {
 	server := pgwire.New(pgwire.Config{
 		TLS:       n.tls.Public(),
 		HeldBytes: int(n.memory / 16),
-		Reads:     drainedReads{reads, &n.lameDuck}, Plan: reads.Plan, Authorize: api.AuthorizeReader(n.view), Unverified: reads.CountUnverified}, n.logger, n.metrics)
+		Reads:     reads, Plan: reads.Plan, Authorize: api.AuthorizeReader(n.view), Unverified: reads.CountUnverified}, n.logger, n.metrics)
+	n.handovers = append(n.handovers, server.Drain)
 	n.tasks = append(n.tasks, func(ctx context.Context) error { return server.Serve(ctx, listener) })
 	return nil
 }

@@ -205,3 +205,30 @@ func BenchmarkBatch(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyTheHostThatStopsIsNotReady(t *testing.T) {
+	var leaving api.LameDuck
+	leaving.Begin()
+	notReady := leaving.Wrap(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { api.WriteError(w, api.ErrStopping) }))
+	var members []cluster.Member
+	for host, addr := range map[string]string{"leaves": serve(t, notReady), "stays": serve(t, echo)} {
+		members = append(members, cluster.Member{Role: cluster.Ingest, Host: host, HTTP: addr}, cluster.Member{Role: cluster.Query, Host: host, HTTP: addr})
+	}
+	for host, want := range map[string]int{"leaves": http.StatusServiceUnavailable, "stays": http.StatusOK} {
+		for range 20 { // Each proxy has yet to hear that the nodes are stopping, and picks at random.
+			reply := httptest.NewRecorder()
+			New(members, nil, nil, quiet).On(host, func() bool { return host == "leaves" }).ServeHTTP(reply, httptest.NewRequest(http.MethodGet, "/readyz", nil))
+			if reply.Code != want {
+				t.Fatalf("the host that %s says %d %s", host, reply.Code, reply.Body)
+			}
+		}
+	}
+}
+
+func TestCallsGoToNodesThatHaveJoined(t *testing.T) {
+	p := New([]cluster.Member{{Role: cluster.Ingest, HTTP: serve(t, http.NotFoundHandler())}}, nil, nil, quiet)
+	p.SetMembers([]cluster.Member{{Role: cluster.Ingest, HTTP: serve(t, echo)}})
+	if status, reply := post(t, "http://"+serve(t, p)+writePath, []byte("x")); status != 200 || reply != "x" {
+		t.Errorf("got %d %q", status, reply)
+	}
+}

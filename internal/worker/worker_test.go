@@ -7,6 +7,9 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -66,6 +69,34 @@ func TestALaterLookDoesNotPostponeAnEarlierOne(t *testing.T) {
 		}
 		if wait := time.Until(w.due[7]); wait != time.Second {
 			t.Errorf("the shard is due in %v", wait)
+		}
+	})
+}
+
+func TestACordonedWorkerMakesWayAtOnce(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		layout := shard.Layout{Shards: 1}
+		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+		var workers []*Worker
+		for _, w := range ranked(t, 0)[:2] {
+			w = New(replay.Config{Name: w.cfg.Name, Log: logs, Blobs: blobtest.NewStore(), Layout: layout}, members)
+			defer w.Reader.Close()
+			workers = append(workers, w)
+			if _, err := logs.Append(t.Context(), 0, shard.Encode(&shard.Pin{Reader: w.cfg.Name})); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for turn, cordoned := 1, false; turn >= 0; turn, cordoned = turn-1, true {
+			workers[0].SetCordoned(t.Context(), cordoned)
+			time.Sleep(time.Second)
+			v, _ := workers[1].View(0)
+			if _, mine := workers[0].Place(0); workers[1].Turn(0, v.Pins) != turn || mine == cordoned {
+				t.Errorf("cordoned: %v. The shard is the first's: %v, and the pins are %v", cordoned, mine, v.Pins)
+			}
+		}
+		workers[0].SetCordoned(t.Context(), false)
+		if len(workers[0].Reader.Following()) != 1 {
+			t.Error("it has not taken its shard back")
 		}
 	})
 }

@@ -52,18 +52,23 @@ func (f *failedTries) take() (failed []string) {
 
 // kill ends a host's node of a role with SIGKILL. The host starts it again.
 func (f *fleet) kill(host string, role cluster.Role) {
+	must(f.t, syscall.Kill(f.pidOf(host, role), syscall.SIGKILL))
+}
+
+func (f *fleet) pidOf(host string, role cluster.Role) (pid int) {
 	n := f.file.Nodes[slices.IndexFunc(f.file.Nodes, func(n cluster.Node) bool { return n.Host == host && n.Role == role })]
 	arguments := fmt.Appendf(nil, "\x00--cluster\x00%s\x00--node\x00%s\x00", f.path(), n.Name)
-	harness.Eventually(f.t, n.Name+" is killed", func() error {
+	harness.Eventually(f.t, n.Name+" runs", func() error {
 		commands, _ := filepath.Glob("/proc/[0-9]*/cmdline") // the pattern is valid
 		for _, path := range commands {
 			if command, _ := os.ReadFile(path); bytes.Contains(command, arguments) {
-				pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(path)))
-				return syscall.Kill(pid, syscall.SIGKILL)
+				pid, _ = strconv.Atoi(filepath.Base(filepath.Dir(path)))
+				return nil
 			}
 		}
 		return errors.New("it does not run")
 	})
+	return pid
 }
 
 // pager is a rule that fires once for each beat, and its webhook.

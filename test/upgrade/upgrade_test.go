@@ -1,4 +1,4 @@
-// Package upgrade follows "Upgrade" in docs/operations.md on three hosts under load.
+// Package upgrade follows "Upgrade" in docs/operations.md, and docs/handover.md, on three hosts under load.
 //
 // Its builds are of this tree, and differ in what the linker sets: their names, cluster versions and dialects.
 // SHARDLOG_UPGRADE_FROM names an older binary to start from, which must be able to run beside
@@ -93,7 +93,7 @@ func (f *fleet) connect(through *http.Client) *client.Client {
 
 func (f *fleet) start(binary string, hosts ...string) {
 	for _, host := range hosts {
-		f.stops[host] = harness.BackgroundProgram(f.t, filepath.Join(f.dir, "logs", host+".log"), binary, "host", "--cluster", f.path(), "--host", host)
+		f.stops[host] = harness.BackgroundProgram(f.t, filepath.Join(f.dir, "logs", host+".log"), binary, "host", "--cluster", f.path(), "--host", host, "--listen", frontOf(host))
 	}
 }
 
@@ -281,4 +281,24 @@ func TestUpFinalizesByItself(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestABackupKnowsTheVersionThatItsClusterBeganAt(t *testing.T) {
+	t.Parallel()
+	older, newer, dir := harness.Binary(t), link(t, "v1.1.0", version.Latest()+1), t.TempDir()
+	original, backups := filepath.Join(dir, "original"), filepath.Join(dir, "backups")
+	harness.BackgroundProgram(t, filepath.Join(dir, "up.log"), newer, "up", "--dir", original, "--listen", "127.0.0.1:0",
+		"--shards=2", "--replicas=1", "--log=1", "--blob=1", "--query=1")
+	harness.Eventually(t, "it is backed up", func() error {
+		if out, err := exec.Command(newer, "backup", "--cluster", original, "--to", backups).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w\n%s", err, out)
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, older, "restore", "--from", backups, "--dir", filepath.Join(dir, "restored")).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), fmt.Sprint("backup 1 is at cluster version ", version.Latest()+1)) {
+		t.Fatalf("restoring with the older build: %v\n%s", err, out)
+	}
 }

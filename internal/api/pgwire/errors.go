@@ -36,6 +36,7 @@ const (
 	tooManyConnections state = "53300"
 	limitExceeded      state = "54000"
 	canceled           state = "57014"
+	shuttingDown       state = "57P01"
 	tryAgain           state = "58000"
 )
 

@@ -74,6 +74,8 @@ type Server struct {
 	log        *slog.Logger
 	open       prometheus.Gauge
 	statements *prometheus.CounterVec
+	draining   context.Context
+	drain      context.CancelFunc
 
 	mu       sync.Mutex
 	lastID   uint32
@@ -95,6 +97,7 @@ func New(cfg Config, log *slog.Logger, metrics prometheus.Registerer) *Server {
 			Name: "shardlog_postgres_statements_total", Help: "PostgreSQL statements answered, by SQLSTATE.",
 		}, []string{"code"}),
 	}
+	s.draining, s.drain = context.WithCancel(context.Background())
 	s.statements.WithLabelValues(string(success))
 	s.statements.WithLabelValues(string(tryAgain))
 	for _, code := range stateOf {
@@ -109,9 +112,13 @@ func (srv *Server) Serve(ctx context.Context, listener net.Listener) error {
 	var sessions sync.WaitGroup
 	defer sessions.Wait()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	defer context.AfterFunc(srv.draining, func() { listener.Close() })()
 	for {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
+			if srv.draining.Err() != nil {
+				<-ctx.Done()
+			}
 			return err
 		} else if err != nil {
 			srv.log.Warn("cannot accept a PostgreSQL client", "error", err)

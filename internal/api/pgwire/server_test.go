@@ -197,3 +197,23 @@ func TestALoginIsRefusedIfItsSettingsCannotBeMet(t *testing.T) {
 	}
 	wantState(t, conn.Exec(t.Context(), "SET TRANSACTION SNAPSHOT '1'").Close(), notSupported)
 }
+
+func TestADrainEndsSessionsBetweenTransactions(t *testing.T) {
+	srv := newServer(nil)
+	_, connect := listen(t, srv)
+	resting, err := connect("a", "disable")
+	working, err2 := connect("a", "disable")
+	if err != nil || err2 != nil || working.Exec(t.Context(), "BEGIN").Close() != nil {
+		t.Fatal(err, err2)
+	}
+	drained := make(chan struct{})
+	go func() { srv.Drain(t.Context()); close(drained) }()
+	wantState(t, resting.WaitForNotification(t.Context()), shuttingDown)
+	for _, statement := range []string{"SELECT 1", "COMMIT"} {
+		if err := working.Exec(t.Context(), statement).Close(); err != nil {
+			t.Fatal(statement, err)
+		}
+	}
+	wantState(t, working.WaitForNotification(t.Context()), shuttingDown)
+	<-drained
+}

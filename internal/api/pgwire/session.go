@@ -43,9 +43,11 @@ type session struct {
 	tenant      query.Tenant
 	settings    sessionSettings
 	transaction byte
-	statements  map[string]*statement
-	portals     map[string]*portal
-	heldBytes   int
+	// atRest is set from ReadyForQuery outside a transaction until the next message.
+	atRest     bool
+	statements map[string]*statement
+	portals    map[string]*portal
+	heldBytes  int
 }
 
 func newSession(srv *Server, conn net.Conn) *session {
@@ -182,9 +184,9 @@ func (s *session) converse(ctx context.Context) error {
 		handled()
 		_ = s.conn.SetReadDeadline(time.Now().Add(idleTimeout))
 		var err error
-		handled, err = s.awaitMessage(ctx)
+		handled, err = s.awaitUnlessDrained(ctx)
 		if err != nil {
-			return errorf(protocolViolation, "%v", err)
+			return err
 		}
 		message, err := s.wire.Receive()
 		if err != nil {
@@ -292,6 +294,7 @@ func (s *session) ready() error {
 	if s.transaction == idle {
 		s.dropPortals(func(p *portal) bool { return p.cursor == nil || !p.cursor.hold })
 	}
+	s.atRest = s.transaction == idle
 	s.wire.Send(&pgproto3.ReadyForQuery{TxStatus: s.transaction})
 	return s.flush()
 }

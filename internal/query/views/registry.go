@@ -26,9 +26,6 @@ const (
 	// that it comes, and its view is built before others.
 	alertWindow = 10 * value.Minute
 	panelWindow = 2 * value.Hour
-	// A standby is told of a query again after mentionEvery, and a node that has just
-	// restarted after mentionSoon.
-	mentionEvery, mentionSoon = 4 * time.Minute, 20 * time.Second
 	// A query that a standby has not heard of for standbyLife has most likely stopped, and gets no view on a takeover.
 	standbyLife = 10 * time.Minute
 	// A view that was dropped stays so for firstBan, and twice as long each further time.
@@ -62,7 +59,6 @@ type view struct {
 	spreaderBytes int64
 	// bytes is what its panes hold.
 	bytes       int64
-	mentioned   time.Time
 	bans        int
 	bannedUntil time.Time
 

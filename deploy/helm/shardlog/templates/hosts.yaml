@@ -14,7 +14,7 @@ spec:
   replicas: {{ $set.hosts }}
   # No host is ready before a majority runs.
   podManagementPolicy: Parallel
-  # Time for a restarted host's logs and blobs to catch up before the next goes down.
+  # Time for a restarted host's logs and blobs to catch up, and its views to be built, before the next goes down.
   minReadySeconds: 60
   selector:
     matchLabels: {app.kubernetes.io/instance: {{ $.Release.Name }}{{ with $set.zone }}, zone: {{ quote . }}{{ end }}}
@@ -25,6 +25,8 @@ spec:
       {{- include "shardlog.security" $ | nindent 6 }}
       {{- include "shardlog.spread" $ | nindent 6 }}
       {{- include "shardlog.zone" $set | nindent 6 }}
+      # `host` hands its work over on SIGTERM, which takes 90 s at most.
+      terminationGracePeriodSeconds: 100
       containers:
         - name: host
           image: {{ $.Values.image }}
