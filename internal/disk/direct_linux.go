@@ -26,9 +26,9 @@ var stagingBuffers = sync.Pool{New: func() any {
 
 func placeInPage(p []byte) int { return int(uintptr(unsafe.Pointer(unsafe.SliceData(p))) % PageBytes) }
 
-// WriteUncached writes the whole pages with O_DIRECT, where the file system has that,
+// WriteThrough writes the whole pages with O_DIRECT, where the file system has that,
 // and the partial ones at either end in the usual way. No page is written both ways.
-func (f osFile) WriteUncached(offset int64, parts ...[]byte) error {
+func (f *osFile) WriteThrough(offset int64, parts ...[]byte) error {
 	size := 0
 	for _, p := range parts {
 		size += len(p)
@@ -45,11 +45,11 @@ func (f osFile) WriteUncached(offset int64, parts ...[]byte) error {
 	err := f.writeDirect(offset, whole)
 	switch {
 	case errors.Is(err, syscall.EINVAL), err == io.ErrShortWrite: // The usual way will say why it was short.
-		return writeParts(f, offset, rest)
+		return writeAndSync(f, offset, rest)
 	case err != nil:
 		return classify(err)
 	}
-	return writeParts(f, offset+int64(wholeBytes), tail)
+	return writeAndSync(f, offset+int64(wholeBytes), tail)
 }
 
 // cutParts returns the first n bytes and the others.
@@ -68,22 +68,24 @@ func cutParts(parts [][]byte, n int) (before, after [][]byte) {
 }
 
 // writeDirect writes whole pages. It fails with EINVAL where direct I/O is not to be had.
-func (f osFile) writeDirect(offset int64, parts [][]byte) error {
+func (f *osFile) writeDirect(offset int64, parts [][]byte) error {
 	if len(parts) == 0 {
 		return nil
 	}
-	direct, err := os.OpenFile(f.Name(), os.O_WRONLY|syscall.O_DIRECT, 0)
-	if err != nil {
-		return err
+	if f.direct == nil {
+		var err error
+		f.direct, err = os.OpenFile(f.Name(), os.O_WRONLY|syscall.O_DIRECT, 0)
+		if err != nil {
+			return err
+		}
 	}
-	defer direct.Close()
 	staging := stagingBuffers.Get().(*[stagingBytes]byte)
 	defer stagingBuffers.Put(staging)
 	for len(parts) > 0 {
 		var pages [][]byte
 		var size, written int
 		pages, size, parts = alignParts(parts, staging[:])
-		err := onDescriptor(direct, "write", func(fd int) (err error) {
+		err := onDescriptor(f.direct, "write", func(fd int) (err error) {
 			written, err = unix.Pwritev(fd, pages, offset)
 			return err
 		})

@@ -42,11 +42,11 @@ func (s Space) NearlyFull() bool {
 type File interface {
 	ReadAt(p []byte, offset int64) (int, error)
 	WriteAt(p []byte, offset int64) (int, error)
-	// WriteUncached is WriteAt for bytes that will not be read soon, and so need not take
-	// memory. It writes the parts one after another, and need not copy those whose
-	// addresses differ from their offsets by a multiple of PageBytes. The file must have its
-	// first name still, and meanwhile only readers of earlier pages, which ExpectRanges.
-	WriteUncached(offset int64, parts ...[]byte) error
+	// WriteThrough writes parts one after another, past the page cache, and returns once they are
+	// durable. It need not copy those whose addresses differ from their offsets by a multiple
+	// of PageBytes. The file must have its first name still, and meanwhile only readers of earlier
+	// bytes, which ExpectRanges. A failure is as that of Sync.
+	WriteThrough(offset int64, parts ...[]byte) error
 	// Reserve makes the file at least size bytes long, reading as zeros, so
 	// that writes below size cannot fail for lack of room.
 	Reserve(size int64) error
@@ -72,6 +72,13 @@ func writeParts(f File, offset int64, parts [][]byte) error {
 	}
 	_, err := f.WriteAt(bytes.Join(parts, nil), offset)
 	return err
+}
+
+func writeAndSync(f File, offset int64, parts [][]byte) error {
+	if err := writeParts(f, offset, parts); err != nil {
+		return err
+	}
+	return f.Sync()
 }
 
 // ErrFull means that there is no room. The write may be partly done, and can

@@ -92,7 +92,7 @@ func TestUncachedWritesOfAnyAlignment(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(want)
 	offset := 0
 	for _, n := range []int{100, 0, 3996, 8192, 5, 20_000, 2<<20 + 7} {
-		must(t, f.WriteUncached(int64(offset), want[offset:offset+n]))
+		must(t, f.WriteThrough(int64(offset), want[offset:offset+n]))
 		offset += n
 	}
 	must(t, f.Sync())
@@ -117,7 +117,7 @@ func TestUncachedWritesOfManyParts(t *testing.T) {
 			parts[i] = memory[start:][:[]int{0, 70, PageBytes, r.IntN(5 * PageBytes), 2 * PageBytes}[r.IntN(5)]]
 			want = append(want, parts[i]...)
 		}
-		must(t, f.WriteUncached(int64(offset), parts...))
+		must(t, f.WriteThrough(int64(offset), parts...))
 		if !bytes.Equal(content(t, d, "x"), want) {
 			t.Fatalf("after %d parts, the file has other bytes", count)
 		}

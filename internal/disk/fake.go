@@ -374,8 +374,8 @@ func (f *fakeFile) Sync() error {
 	})
 }
 
-func (f *fakeFile) WriteUncached(offset int64, parts ...[]byte) error {
-	return writeParts(f, offset, parts)
+func (f *fakeFile) WriteThrough(offset int64, parts ...[]byte) error {
+	return writeAndSync(f, offset, parts)
 }
 
 func (*fakeFile) Uncache(_, _ int64) {}

@@ -60,7 +60,7 @@ func (d *osDir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, classify(err)
 	}
-	return osFile{f}, nil
+	return &osFile{File: f}, nil
 }
 
 func (d *osDir) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
@@ -130,14 +130,24 @@ func (d *osDir) Space() (Space, error) {
 	return Space{Free: int64(st.Bavail) * int64(st.Bsize), Capacity: int64(st.Blocks) * int64(st.Bsize)}, nil
 }
 
-type osFile struct{ *os.File }
+type osFile struct {
+	*os.File
+	direct *os.File // the same file, once WriteThrough has opened it
+}
 
-func (f osFile) WriteAt(p []byte, offset int64) (int, error) {
+func (f *osFile) Close() error {
+	if f.direct != nil {
+		f.direct.Close() // Sync has reported on all that it wrote
+	}
+	return f.File.Close()
+}
+
+func (f *osFile) WriteAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(p, offset)
 	return n, classify(err)
 }
 
-func (f osFile) Size() (int64, error) {
+func (f *osFile) Size() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {
 		return 0, err
@@ -146,9 +156,9 @@ func (f osFile) Size() (int64, error) {
 }
 
 // Sync never reports ErrFull, whatever the cause: it must not be tried again.
-func (f osFile) Sync() error { return syncData(f.File) }
+func (f *osFile) Sync() error { return syncData(f.File) }
 
-func (f osFile) Reserve(size int64) error {
+func (f *osFile) Reserve(size int64) error {
 	err := allocate(f.File, size)
 	if !errors.Is(err, errors.ErrUnsupported) {
 		return classify(err)

@@ -16,7 +16,7 @@ func allocate(f *os.File, size int64) error {
 	return onDescriptor(f, "fallocate", func(fd int) error { return syscall.Fallocate(fd, 0, 0, size) })
 }
 
-func (f osFile) Punch(offset, length int64) error {
+func (f *osFile) Punch(offset, length int64) error {
 	if length == 0 {
 		return nil
 	}
@@ -26,14 +26,14 @@ func (f osFile) Punch(offset, length int64) error {
 }
 
 // Uncache keeps a last, partial page, which the next append would have to read back.
-func (f osFile) Uncache(offset, length int64) {
+func (f *osFile) Uncache(offset, length int64) {
 	length -= (offset + length) % int64(os.Getpagesize())
 	if length > 0 {
 		_ = onDescriptor(f.File, "fadvise", func(fd int) error { return unix.Fadvise(fd, offset, length, unix.FADV_DONTNEED) })
 	}
 }
 
-func (f osFile) ExpectRanges() {
+func (f *osFile) ExpectRanges() {
 	_ = onDescriptor(f.File, "fadvise", func(fd int) error { return unix.Fadvise(fd, 0, 0, unix.FADV_RANDOM) })
 }
 

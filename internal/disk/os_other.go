@@ -13,12 +13,12 @@ func allocate(*os.File, int64) error { return errors.ErrUnsupported }
 
 func isLastHandle(*os.File) bool { return false }
 
-func (osFile) Punch(_, _ int64) error { return errors.ErrUnsupported }
+func (*osFile) Punch(_, _ int64) error { return errors.ErrUnsupported }
 
-func (osFile) Uncache(_, _ int64) {}
+func (*osFile) Uncache(_, _ int64) {}
 
-func (osFile) ExpectRanges() {}
+func (*osFile) ExpectRanges() {}
 
-func (f osFile) WriteUncached(offset int64, parts ...[]byte) error {
-	return writeParts(f, offset, parts)
+func (f *osFile) WriteThrough(offset int64, parts ...[]byte) error {
+	return writeAndSync(f, offset, parts)
 }

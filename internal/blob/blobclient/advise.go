@@ -11,8 +11,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 )
 
-// adviceLasts is short enough that a client's objects still spread over all nodes.
-const adviceLasts = 50 * time.Millisecond
+// adviceLasts is short enough that a client's objects still spread over all nodes. It is
+// long enough that few calls mix two groups, of which a node would keep both in memory for the sake of one.
+const adviceLasts = 500 * time.Millisecond
 
 // adviceTries is how many groups are tried for one without a slow home.
 const adviceTries = 32

@@ -16,8 +16,10 @@ const (
 	waitPerPut = 2 * time.Millisecond
 	maxWait    = 10 * time.Millisecond
 	// A batch that reaches either of these leaves at once.
-	batchBytes  = 1 << 20
+	batchBytes  = 7 << 18
 	batchCopies = 256
+	// aloneBytes is the size from which a node gives an object a file, and so an fsync, of its own.
+	aloneBytes = 1 << 20
 	// A call is slow after slowPut, plus the time that its bytes would take at slowPutBytesPerSecond.
 	slowPut               = 200 * time.Millisecond
 	slowPutBytesPerSecond = 20 << 20
@@ -76,7 +78,7 @@ func (b *batcher) add(attempts []*attempt, leaveBy time.Time) {
 	}
 	for _, a := range attempts {
 		to := a.put.view.nodes[a.node]
-		p, alone := b.forming[to], len(a.put.request.Object.Data) >= batchBytes
+		p, alone := b.forming[to], len(a.put.request.Object.Data) >= aloneBytes
 		if p == nil || alone {
 			p = newBatch()
 		}

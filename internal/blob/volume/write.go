@@ -135,12 +135,9 @@ func (a *appender) commit(b *batch) error {
 	parts, places, end := b.layOut(seg)
 	var err error
 	if b.isBulk() {
-		err = seg.file.WriteUncached(seg.size, parts...)
+		err = v.writeThrough(seg.file, seg.size, parts)
 	} else {
-		err = writeJoined(seg.file, seg.size, parts, b.bytes)
-	}
-	if err == nil {
-		err = v.sync(seg.file)
+		err = v.writeCached(seg.file, seg.size, parts, b.bytes)
 	}
 	if err != nil {
 		a.abandon()
@@ -187,15 +184,22 @@ func (b *batch) layOut(seg *segment) (parts [][]byte, places []location, end int
 	return parts, places, end
 }
 
-func writeJoined(f disk.File, offset int64, parts [][]byte, bytes int64) error {
+func (v *Volume) writeCached(f disk.File, offset int64, parts [][]byte, bytes int64) error {
 	buffer := rpc.NewBuffer(int(bytes))
 	defer buffer.Release()
 	joined := buffer.Bytes[:0]
 	for _, p := range parts {
 		joined = append(joined, p...)
 	}
-	_, err := f.WriteAt(joined, offset)
-	return err
+	if _, err := f.WriteAt(joined, offset); err != nil {
+		return err
+	}
+	return v.sync(f)
+}
+
+func (v *Volume) writeThrough(f disk.File, offset int64, parts [][]byte) error {
+	v.counters.syncs.Add(1)
+	return f.WriteThrough(offset, parts...)
 }
 
 func (a *appender) startSegment() error {
@@ -316,10 +320,7 @@ func (v *Volume) writeSlice(f disk.File, offset int, slice ...[]byte) error {
 	began := time.Now()
 	// Large objects are merged blocks, of which queries read a few columns if any.
 	// Finding pages to cache them whole would be the largest cost of storing them.
-	err := f.WriteUncached(int64(offset), slice...)
-	if err == nil {
-		err = v.sync(f)
-	}
+	err := v.writeThrough(f, int64(offset), slice)
 	if time.Since(began) > slowSlice {
 		v.sliceGrowth.Store(0)
 	} else {
