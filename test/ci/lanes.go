@@ -9,29 +9,43 @@ import (
 	"strings"
 )
 
-// A lane is steps that run in turn, on cores that no other lane uses meanwhile.
+// A lane is steps that run in turn, on cores that no other lane competes for.
 type lane struct {
 	name, about string
 	// cores is how many the lane waits for. On a machine with fewer, it waits for all.
 	cores int
+	// host names the lane before it, if this one can live on the time that that leaves idle on some of its cores.
+	// It then gives way at once, so none of its tests may depend on real time.
+	host  string
 	needs []program
 	steps func(setting) []step
 }
 
-// lanes start in this order, as cores come free. On 32 cores the first five start at once.
+// lanes start in this order, as cores come free. On 32 cores the first six, which take longest, start at once.
 //
-// The checker's promise of fresh answers is for nodes that have the cores they need,
-// so each of its three lanes runs nothing else.
+// The checker's promise of fresh answers is for nodes that have the cores they need, so it has three lanes to itself.
+// Under the race detector its load keeps seven cores busy, and eight have proved too few.
 var lanes = []lane{
-	{"faults", "the checker, under every kind of fault", 4, []program{shardlog}, checkFaults},
-	{"race-cluster", "the packages under test/, with the race detector", 8, []program{shardlogRace, versitygw}, raceClusters},
-	{"race", "the other packages, with the race detector", 7, nil, raceOthers},
-	{"test", "go test ./...", 5, []program{shardlog, versitygw}, testAll},
-	{"race-checker", "the checker's short runs, with the race detector", 8, []program{shardlogRace, versitygw}, raceChecker},
-	{"checker", "the checker's short runs", 3, []program{shardlog, versitygw}, testChecker},
-	{"sim", "the log's simulator on more seeds, and its planted bugs", 5, nil, simulate},
-	{"lint", "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files", 2, []program{staticcheck}, lint},
-	{"modules", "the tests in nested modules", 2, []program{shardlog, versitygw}, testModules},
+	{name: "faults", cores: 4, steps: checkFaults, needs: []program{shardlog},
+		about: "the checker, under every kind of fault"},
+	{name: "race-checker", cores: 12, steps: raceChecker, needs: []program{shardlogRace, versitygw},
+		about: "the checker's short runs, with the race detector"},
+	{name: "sim", cores: 4, host: "race-checker", steps: simulate,
+		about: "the log's simulator on more seeds, and its planted bugs"},
+	{name: "race-cluster", cores: 7, steps: raceClusters, needs: []program{shardlogRace, versitygw},
+		about: "the packages under test/, with the race detector"},
+	{name: "race-query", cores: 5, steps: raceQuery,
+		about: "internal/query, with the race detector"},
+	{name: "test", cores: 4, steps: testAll, needs: []program{shardlog, versitygw},
+		about: "go test ./..."},
+	{name: "checker", cores: 4, steps: testChecker, needs: []program{shardlog, versitygw},
+		about: "the checker's short runs"},
+	{name: "race", cores: 8, steps: raceOthers,
+		about: "the other packages, with the race detector"},
+	{name: "lint", cores: 2, steps: lint, needs: []program{staticcheck},
+		about: "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files"},
+	{name: "modules", cores: 2, steps: testModules, needs: []program{shardlog, versitygw},
+		about: "the tests in nested modules"},
 }
 
 // A program is built once, into the scratch folder, before the lanes start.
@@ -57,6 +71,7 @@ func (p program) path(s setting) string { return filepath.Join(s.scratch, "built
 func (p program) forHarness(s setting) string { return "SHARDLOG_BINARY=" + p.path(s) }
 
 const (
+	query   = "./internal/query"
 	checker = "./test/check"
 	// shortRuns are the checker's tests that check freshness.
 	shortRuns = "^(TestPromises|TestPromisesOnS3|TestRecoveryByAnOperator)$"
@@ -67,7 +82,8 @@ const (
 // slowest start first, so that no lane ends with one long package. The summary of a run names them.
 var slowest = []string{
 	"./test/scenario", "./test/reference", "./test/composite", "./test/backup", "./test/simulation", "./test/contract",
-	"./internal/query", "./internal/engine", "./internal/blob/blobserver", "./internal/sql", "./internal/event", "./internal/ingest",
+	"./internal/engine", "./internal/blob/blobserver", "./internal/sql", "./internal/event", "./internal/ingest", "./internal/block",
+	"./internal/writer", "./internal/log/logserver", "./internal/shard",
 }
 
 func checkFaults(s setting) []step {
@@ -76,13 +92,13 @@ func checkFaults(s setting) []step {
 }
 
 func testChecker(s setting) []step {
-	return []step{s.goTest(1, checker).with(shardlog.forHarness(s)),
+	return []step{s.goTest(len(s.cores), checker).with(shardlog.forHarness(s)),
 		command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "5,5,2,3,2,2",
 			"--faults", "cut-zone,kill-zone", "--binary", shardlog.path(s))}
 }
 
 func raceChecker(s setting) []step {
-	return []step{s.goTest(1, "-race", checker).with(shardlogRace.forHarness(s))}
+	return []step{s.goTest(len(s.cores), "-race", checker).with(shardlogRace.forHarness(s))}
 }
 
 // Each package's tests use every core, and many wait for a cluster to do something
@@ -91,6 +107,8 @@ func raceClusters(s setting) []step {
 	clusters, _ := racePackages(s.tree)
 	return []step{s.goTest(len(s.cores)/2, append([]string{"-race"}, clusters...)...).with(shardlogRace.forHarness(s))}
 }
+
+func raceQuery(s setting) []step { return []step{s.goTest(len(s.cores), "-race", query)} }
 
 func raceOthers(s setting) []step {
 	_, others := racePackages(s.tree)
@@ -101,7 +119,7 @@ func racePackages(t tree) (clusters, others []string) {
 	rank := func(pkg string) int { return slices.Index(append(slices.Clone(slowest), pkg), pkg) }
 	for _, pkg := range slices.SortedStableFunc(slices.Values(t.tested), func(a, b string) int { return rank(a) - rank(b) }) {
 		switch {
-		case pkg == checker || pkg == simulator:
+		case pkg == checker || pkg == query || pkg == simulator:
 		case strings.HasPrefix(pkg, "./test/"):
 			clusters = append(clusters, pkg)
 		default:
@@ -116,7 +134,7 @@ func simulate(s setting) []step {
 }
 
 func testAll(s setting) []step {
-	return []step{s.goTest(len(s.cores)*4/5, "./...", "-skip="+shortRuns).with(shardlog.forHarness(s))}
+	return []step{s.goTest(len(s.cores), "./...", "-skip="+shortRuns).with(shardlog.forHarness(s))}
 }
 
 func testModules(s setting) (steps []step) {

@@ -80,16 +80,28 @@ func runLanes(ctx context.Context, lanes []lane, machine setting, r *report) {
 		}
 	}
 	release(machine.cores)
-	for _, l := range lanes {
+	start := func(group *sync.WaitGroup, l lane, cores []string) {
 		own := machine
-		own.cores, own.costs = nil, filepath.Join(machine.scratch, l.name+".costs")
+		own.cores, own.costs = cores, filepath.Join(machine.scratch, l.name+".costs")
+		group.Go(func() { l.run(ctx, own, r) })
+	}
+	for len(lanes) > 0 {
+		l := lanes[0]
+		lanes, l.host = lanes[1:], ""
 		// Cores that no lane asks for are shared out in proportion.
-		for range min(total, max(l.cores, l.cores*total/wanted)) {
-			own.cores = append(own.cores, <-free)
+		cores := make([]string, min(total, max(l.cores, l.cores*total/wanted)))
+		for i := range cores {
+			cores[i] = <-free
+		}
+		var users sync.WaitGroup
+		start(&users, l, cores)
+		if len(lanes) > 0 && lanes[0].host == l.name && len(cores) >= l.cores {
+			start(&users, lanes[0], cores[:lanes[0].cores])
+			lanes = lanes[1:]
 		}
 		running.Go(func() {
-			l.run(ctx, own, r)
-			release(own.cores)
+			users.Wait()
+			release(cores)
 		})
 	}
 	running.Wait()
@@ -98,6 +110,9 @@ func runLanes(ctx context.Context, lanes []lane, machine setting, r *report) {
 func (l lane) run(ctx context.Context, s setting, r *report) {
 	began, whole := time.Now(), cost{Name: fmt.Sprintf("%s, on %d cores from %v", l.name, len(s.cores), r.elapsed())}
 	for _, step := range l.steps(s) {
+		if l.host != "" {
+			step.args = append([]string{"chrt", "--idle", "0"}, step.args...)
+		}
 		whole.CPU += step.run(ctx, l.name, s.cores, r)
 	}
 	whole.Wall = time.Since(began)
