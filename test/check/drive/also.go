@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/parquet-go/parquet-go"
@@ -133,9 +134,10 @@ func (d *Driver) dryRun(rng *rand.Rand, l *lane) {
 }
 
 // writeRareField sends a batch with a field that no other has, so that only one shard learns of it.
+// Its name has no digits, or an erasure could take it for data and forget it.
 func (d *Driver) writeRareField(rng *rand.Rand, l *lane) {
 	op := d.newBatch(rng, l)
-	op.Batch.RareField = fmt.Sprint("rare_", op.ID)
+	op.Batch.RareField = "rare_" + strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, fmt.Sprint(op.ID))
 	if d.persist(rng, l, op) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
