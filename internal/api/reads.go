@@ -123,6 +123,9 @@ func (s *server) query(r *http.Request, t control.Tenant) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if x, ok := r.Context().Value(exchangeKey{}).(*exchange); ok {
+		x.hint.Store(answer.Affinity)
+	}
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		defer answer.Release()
 		writeAnswer(w, answer)

@@ -3,6 +3,7 @@ package query
 import (
 	"time"
 
+	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -73,6 +74,8 @@ type Answer struct {
 	Composite []relational.Column
 	// Resolved maps each name that was qualified by the dataset's to its field.
 	Resolved map[string]string
+	// Affinity is set if one node has all of the query's views, and so could have answered with no other's help.
+	Affinity *affinity.Hint
 
 	release    func()
 	liveBlocks int64

@@ -143,7 +143,7 @@ func (e *execution) ask(ctx context.Context, ifWhole bool, shards []logtypes.Sha
 			if err != nil {
 				return nodeReply{}, nil, err
 			}
-			if req.Hold.IsSet() {
+			if req.Hold.IsSet() || req.Finish && !try.Relay {
 				noteHolder(p.Read, try.Node)
 			}
 			return p, p.Failed, nil

@@ -282,7 +282,7 @@ func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, err
 		return nil, err
 	}
 	a := &Answer{
-		Rows: result.Rows, Warnings: result.Warnings,
+		Rows: result.Rows, Warnings: result.Warnings, Affinity: e.affinity(reply.Read),
 		Positions: make(map[logtypes.Shard]logtypes.Position, len(reply.Read)), Expired: map[logtypes.Shard]Expiry{},
 		Now: time.Unix(0, e.plan.Now).UTC(), liveBlocks: reply.Contents.Blocks,
 		Partial: len(reply.Failed) > 0, MissingShards: slices.Sorted(slices.Values(reply.Failed)),

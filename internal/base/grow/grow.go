@@ -1,4 +1,4 @@
-// Package grow enlarges slices that may be huge.
+// Package grow enlarges slices that may be huge, and stacks.
 //
 // The runtime cannot interrupt append while it copies, and a garbage collection
 // that begins meanwhile stops every other goroutine until the copy is done. For

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
 )
 
 const (
@@ -36,6 +37,7 @@ func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-ch
 	defer cancel() // Stops the loser.
 	r := &hedgedTry[R]{gather: g, try: try, past: past.with(try.Node), first: make(chan outcome[R], 1), began: time.Now()}
 	go func() {
+		grow.Stack()
 		reply, failed, err := g.Ask(ctx, try)
 		r.first <- outcome[R]{Result[R]{[]R{reply}, failed}, err}
 	}()

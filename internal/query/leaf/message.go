@@ -105,7 +105,7 @@ type Reading struct {
 	Shard    logtypes.Shard
 	Position logtypes.Position
 	Expiry   shard.Expiry
-	// Holder is the node that read it, if the request had a Hold. Whoever asked that node fills it in.
+	// Holder is the node that read it, if the request had a Hold or that node was asked for every shard. Whoever asked that node fills it in.
 	Holder *place.Node
 }
 
