@@ -123,16 +123,46 @@ func (b *Bags) Add(g uint32, scale Scale, key int64) {
 
 // AddAll puts keys[i] in groups[i], or in group 0 if groups is nil.
 func (b *Bags) AddAll(groups []uint32, scale Scale, keys []int64) {
+	if groups == nil {
+		b.AddTo(0, scale, keys)
+		return
+	}
 	for i := 0; i < len(keys); i++ {
 		from := i
 		i = addNarrow(b.first, groups, scale, keys, i)
 		b.bytes += 4 * (i - from)
-		if i < len(groups) {
+		if i < len(keys) {
 			b.Add(groups[i], scale, keys[i])
-		} else if i < len(keys) {
-			b.Add(0, scale, keys[i])
 		}
 	}
+}
+
+// AddTo puts keys in group g.
+func (b *Bags) AddTo(g uint32, scale Scale, keys []int64) {
+	for len(keys) > 0 {
+		b.Add(g, scale, keys[0])
+		p := b.pile(g, scale)
+		keys = keys[1:]
+		held, room := len(p.narrow), max(min(len(keys), pageKeys-len(p.narrow)), 0)
+		if held+room > cap(p.narrow) {
+			p.narrow = grow.By(p.narrow, min(max(room, held), pageKeys-held))
+		}
+		n := copyNarrow(p.narrow[held:held+room], keys)
+		p.narrow, keys, b.bytes = p.narrow[:held+n], keys[n:], b.bytes+4*n
+	}
+}
+
+// copyNarrow fills to with keys up to the first that is not narrow, and returns how many that is.
+//
+//go:noinline
+func copyNarrow(to []int32, keys []int64) int {
+	for i, key := range keys[:len(to)] {
+		if key != int64(int32(key)) {
+			return i
+		}
+		to[i] = int32(key)
+	}
+	return len(to)
 }
 
 // addNarrow adds keys from i on while they are narrow and there is room, and
@@ -140,12 +170,9 @@ func (b *Bags) AddAll(groups []uint32, scale Scale, keys []int64) {
 //
 //go:noinline
 func addNarrow(first []pile, groups []uint32, scale Scale, keys []int64, i int) int {
-	var g uint32
+	groups = groups[:len(keys)]
 	for ; uint(i) < uint(len(keys)); i++ {
-		if i < len(groups) {
-			g = groups[i]
-		}
-		p, key := &first[g], keys[i]
+		p, key := &first[groups[i]], keys[i]
 		n := len(p.narrow)
 		if p.scale != scale || n >= cap(p.narrow) || key != int64(int32(key)) {
 			break

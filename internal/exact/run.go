@@ -271,38 +271,63 @@ type runWriter struct {
 	last, values uint64
 }
 
-// add packs a frame of ascending distances.
-func (w *runWriter) add(distances, counts []uint64) {
-	var anyGap, anyCount, values uint64
-	previous := distances[0] - 1
-	for i, d := range distances {
-		anyGap, anyCount, values, previous = anyGap|(d-previous-1), anyCount|(counts[i]-1), values+counts[i], d
-	}
-	gapBits, countBits := uint(bits.Len64(anyGap)), uint(bits.Len64(anyCount))
-	w.begin(distances[0], previous, values)
+// addFrame packs up to frameKeys distances, which must rise.
+func addFrame[K sortKey](w *runWriter, distances, counts []K) {
+	var gaps [frameKeys]K
+	anyGap, anyCount, values := measureFrame(&gaps, distances, counts)
+	gapBits, countBits := uint(bits.Len64(uint64(anyGap))), uint(bits.Len64(uint64(anyCount)))
+	w.begin(uint64(distances[0]), uint64(distances[len(distances)-1]), values)
 	at := len(w.data) + frameHeadBytes
 	end := at + (len(distances)*int(gapBits+countBits)+7)/8
 	w.data = append(reserve(w.data, end+8-len(w.data)), byte(len(distances)), byte(gapBits), byte(countBits))
-	data := w.data[:end+8]
+	packFrame(w.data[at:end+8], gaps[:len(distances)], counts, gapBits, countBits)
+	w.data = w.data[:end]
+}
+
+// measureFrame sets the gaps, and returns the bits that any gap or count has, each less one, and the counts' sum.
+//
+//go:noinline
+func measureFrame[K sortKey](gaps *[frameKeys]K, distances, counts []K) (anyGap, anyCount K, values uint64) {
+	previous, counts := distances[0]-1, counts[:len(distances)]
+	for i, d := range distances {
+		gap := d - previous - 1
+		gaps[i%frameKeys] = gap
+		anyGap, anyCount, values, previous = anyGap|gap, anyCount|(counts[i]-1), values+uint64(counts[i]), d
+	}
+	return anyGap, anyCount, values
+}
+
+// packFrame needs eight spare bytes at the end of data.
+//
+//go:noinline
+func packFrame[K sortKey](data []byte, gaps, counts []K, gapBits, countBits uint) {
 	var word uint64
 	var held uint
 	put := func(v uint64, width uint) { // of up to maxQuickBits
 		word, held = word|v<<(held&63), held+width
-		binary.LittleEndian.PutUint64(data[at:at+8], word)
-		at, word, held = at+int(held/8), word>>(held&56), held%8
+		binary.LittleEndian.PutUint64(data, word)
+		data, word, held = data[held/8:], word>>(held&56), held%8
 	}
-	previous = distances[0] - 1
-	for i, d := range distances {
-		if gap := d - previous - 1; gapBits+countBits <= maxQuickBits {
-			put(gap|(counts[i]-1)<<(gapBits&63), gapBits+countBits)
-		} else {
-			put(gap&0xff, 8)
-			put(gap>>8, gapBits-8)
-			put(counts[i]-1, countBits)
+	// Each put waits for the one before, so narrow entries go four at a time. Multiplying is quicker than shifting by a variable.
+	width := gapBits + countBits
+	if 4*width <= maxQuickBits {
+		count, next := uint64(1)<<(gapBits&63), uint64(1)<<(width&63)
+		ones := ((next+1)*next+1)*next + 1
+		for ; len(gaps) >= 4 && len(counts) >= 4; gaps, counts = gaps[4:], counts[4:] {
+			fourGaps := ((uint64(gaps[3])*next+uint64(gaps[2]))*next+uint64(gaps[1]))*next + uint64(gaps[0])
+			fourCounts := ((uint64(counts[3])*next+uint64(counts[2]))*next+uint64(counts[1]))*next + uint64(counts[0])
+			put(fourGaps+(fourCounts-ones)*count, 4*width)
 		}
-		previous = d
 	}
-	w.data = data[:end]
+	for i, gap := range gaps {
+		if width <= maxQuickBits {
+			put(uint64(gap)|uint64(counts[i]-1)<<(gapBits&63), width)
+		} else {
+			put(uint64(gap)&0xff, 8)
+			put(uint64(gap)>>8, gapBits-8)
+			put(uint64(counts[i]-1), countBits)
+		}
+	}
 }
 
 // begin notes a frame whose bytes are about to be appended.
@@ -325,24 +350,4 @@ func (w *runWriter) finish(dst []byte, base int64) []byte {
 	dst = append(dst, w.data...)
 	*w = runWriter{frames: w.frames[:0], data: w.data[:0]}
 	return dst
-}
-
-// addSorted gives w distances that never fall. counts says how often each occurs,
-// and is nil if that is once for each.
-func addSorted[K sortKey](w *runWriter, u *unpacked, distances, counts []K) {
-	n, previous, sum := 0, distances[0], uint64(0)
-	for i, d := range distances {
-		step, count := uint64(min(d-previous, 1)), uint64(1)
-		if counts != nil {
-			count = uint64(counts[i])
-		}
-		n += int(step)
-		if n == frameKeys {
-			w.add(u.distances[:], u.counts[:])
-			n = 0
-		}
-		sum, previous = sum&(step-1)+count, d
-		u.distances[n%frameKeys], u.counts[n%frameKeys] = uint64(d), sum
-	}
-	w.add(u.distances[:n+1], u.counts[:n+1])
 }

@@ -2,7 +2,6 @@ package exact
 
 import (
 	"math/bits"
-	"slices"
 	"sync"
 	"unsafe"
 
@@ -110,8 +109,8 @@ func (s *Sets) add(groups []uint32, g uint32, ids []uint32) {
 	if len(ids) == 0 {
 		return
 	}
-	s.words = max(s.words, int(slices.Max(ids)/64)+1)
-	if groups == nil && len(ids) > maxTrickle {
+	s.words = max(s.words, int(greatest(ids)/64)+1)
+	if groups == nil && (len(ids) > maxTrickle || len(s.sets[g].bitmap) == s.words) {
 		s.addMany(&s.sets[g], ids)
 		return
 	}
@@ -126,6 +125,18 @@ func (s *Sets) add(groups []uint32, g uint32, ids []uint32) {
 		}
 		s.makeRoom(&s.sets[g])
 	}
+}
+
+// greatest keeps four maximums, so that each comparison need not wait for the one before.
+func greatest(ids []uint32) uint32 {
+	var a, b, c, d uint32
+	for ; len(ids) >= 4; ids = ids[4:] {
+		a, b, c, d = max(a, ids[0]), max(b, ids[1]), max(c, ids[2]), max(d, ids[3])
+	}
+	for _, id := range ids {
+		a = max(a, id)
+	}
+	return max(a, b, c, d)
 }
 
 // addMany decides once where all the ids go. Sets from other nodes come this way,

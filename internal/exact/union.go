@@ -102,7 +102,9 @@ func appendUnionOf[K sortKey](pool *sync.Pool, dst []byte, p *pile, e *extent) [
 	u := pool.Get().(*union[K])
 	u.count(p, e)
 	distances, counts := u.sorted(e.span())
-	addSorted(&u.writer, &u.unpacked, distances, counts)
+	for i := 0; i < len(distances); i += frameKeys {
+		addFrame(&u.writer, distances[i:min(i+frameKeys, len(distances))], counts[i:])
+	}
 	dst = u.writer.finish(dst, e.lo)
 	const maxKept = 1 << 23
 	if cap(u.dense)+cap(u.tail)+cap(u.tailCounts)+cap(u.spare)+cap(u.distances)+cap(u.writer.data) <= maxKept {
@@ -160,28 +162,60 @@ func (u *union[K]) countRun(r *run, offset uint64) {
 	})
 }
 
-// sorted returns what count found, as addSorted takes it.
+// sorted returns the distances that count found, each once and rising, and how often each occurs.
 func (u *union[K]) sorted(span uint64) (distances, counts []K) {
 	tail, tailCounts := u.tail, u.tailCounts
 	u.spare = resize(u.spare, len(tail)+len(tailCounts))
-	if len(tailCounts) > 0 {
-		tail, tailCounts = sortCounted(&u.starts, tail, tailCounts, u.spare, span)
-	} else {
-		tail, tailCounts = radixSort(&u.starts, tail, u.spare, span), nil
-	}
-	if len(u.dense) == 0 {
-		return tail, tailCounts
-	}
-	u.distances = resize(u.distances, len(u.dense))
+	dense := len(u.dense)
+	u.distances, u.dense = resize(u.distances, dense+len(tail)), grow.By(u.dense, len(tail))[:dense+len(tail)]
 	distances, counts = u.distances, u.dense
-	n := 0
-	for d, count := range counts {
-		distances[n], counts[n] = K(d), count
+	n := dropZeros(distances, counts[:dense])
+	switch {
+	case len(tailCounts) > 0:
+		tail, tailCounts = sortCounted(&u.starts, tail, tailCounts, u.spare, span)
+		n += addRepeats(distances[n:], counts[n:], tail, tailCounts)
+	case len(tail) > 0:
+		n += countRepeats(distances[n:], counts[n:], radixSort(&u.starts, tail, u.spare, span))
+	}
+	return distances[:n], counts[:n]
+}
+
+// dropZeros moves the other counts to the front, notes where each was, and returns how many there are.
+//
+//go:noinline
+func dropZeros[K sortKey](places, counts []K) (n int) {
+	places = places[:len(counts)]
+	for at, count := range counts {
+		places[n], counts[n] = K(at), count
 		n += int(min(count, 1))
 	}
-	u.distances, u.dense = append(distances[:n], tail...), append(counts[:n], tailCounts...)
-	for len(u.dense) < len(u.distances) {
-		u.dense = append(u.dense, 1)
+	return n
+}
+
+// countRepeats writes each of some sorted keys once, with how often it occurs, and returns how many that is.
+//
+//go:noinline
+func countRepeats[K sortKey](distinct, counts, keys []K) int {
+	n, previous, sum := 0, keys[0], K(0)
+	counts = counts[:len(distinct)]
+	for _, key := range keys {
+		step := min(key-previous, 1)
+		n, sum, previous = n+int(step), sum&(step-1)+1, key
+		distinct[n], counts[n] = key, sum
 	}
-	return u.distances, u.dense
+	return n + 1
+}
+
+// addRepeats is countRepeats for keys that each occur so many times.
+//
+//go:noinline
+func addRepeats[K sortKey](distinct, counts, keys, times []K) int {
+	n, previous, sum := 0, keys[0], K(0)
+	counts, times = counts[:len(distinct)], times[:len(keys)]
+	for i, key := range keys {
+		step := min(key-previous, 1)
+		n, sum, previous = n+int(step), sum&(step-1)+times[i], key
+		distinct[n], counts[n] = key, sum
+	}
+	return n + 1
 }

@@ -117,6 +117,6 @@ func (p *pile) clamp(u *unpacked, low, high keyLimit) *pile {
 
 func repeated(key int64, n uint64) run {
 	var w runWriter
-	w.add([]uint64{0}, []uint64{n})
+	addFrame(&w, []uint64{0}, []uint64{n})
 	return run{base: key, values: n, frames: 1, data: w.data, to: n}
 }

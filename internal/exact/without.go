@@ -206,7 +206,7 @@ func (t *thinnedRun) appendRest(dst []byte, u *unpacked) []byte {
 			n += int(min(counts[n], 1))
 		}
 		if n > 0 {
-			w.add(distances[:n], counts[:n])
+			addFrame(&w, distances[:n], counts[:n])
 		}
 	}
 	if w.values == 0 {

@@ -62,12 +62,20 @@ func (d *distinct) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector
 	}
 	switch {
 	case some < dict.SharedRef:
-		d.own.AddAll(s.GroupsOf(groupOf, rows), ids)
+		addIDs(s, &d.own, rows, groupOf, ids)
 	case all != 0 && some < dict.NoRef:
-		d.shared.AddAll(s.GroupsOf(groupOf, rows), ids)
+		addIDs(s, &d.shared, rows, groupOf, ids)
 	default:
 		addRefsFrom(s, &d.own, 0, rows, groupOf)
 		addRefsFrom(s, &d.shared, dict.SharedRef, rows, groupOf)
+	}
+}
+
+func addIDs(s *vector.Scanner, sets *exact.Sets, rows vector.Selection, groupOf *vector.PerRow, ids []uint32) {
+	if groupOf != nil && s.OneGroup {
+		sets.AddTo(groupOf[rows[0]], ids)
+	} else {
+		sets.AddAll(s.GroupsOf(groupOf, rows), ids)
 	}
 }
 

@@ -95,22 +95,30 @@ func (a *percentile) addOther(g uint32, v value.Value, n uint64) {
 func (a *percentile) addColumn(s *vector.Scanner, l vector.Located, groups []uint32) bool {
 	c := l.Column
 	if c.Kind == block.Int || c.Kind == block.Time && a.ofTimes() {
-		a.numbers.AddAll(groups, exact.Integers, s.IntsOf(l))
+		a.addAll(s, groups, exact.Integers, s.IntsOf(l))
 		return true
 	}
 	if c.Kind != block.Float {
 		return false
 	}
 	if scale, ok := exact.DecimalScale(c.Divisor); ok && c.Floats == nil {
-		a.numbers.AddAll(groups, scale, s.IntsOf(l))
+		a.addAll(s, groups, scale, s.IntsOf(l))
 		return true
 	}
 	floats := s.FloatsOf(l)
 	for i, x := range floats {
 		s.Ints[i] = exact.FloatKey(x)
 	}
-	a.numbers.AddAll(groups, exact.Floats, s.Ints[:len(floats)])
+	a.addAll(s, groups, exact.Floats, s.Ints[:len(floats)])
 	return true
+}
+
+func (a *percentile) addAll(s *vector.Scanner, groups []uint32, scale exact.Scale, keys []int64) {
+	if g, sole := s.SoleGroup(groups); sole {
+		a.numbers.AddTo(g, scale, keys)
+	} else {
+		a.numbers.AddAll(groups, scale, keys)
+	}
 }
 
 func (a *percentile) Append(dst []byte, how Encoding) []byte {
