@@ -19,7 +19,7 @@ const (
 	// that its key now hashes to is ready to accept it.
 	movePoll = 25 * time.Millisecond
 	// helpAfter is how long a batch waits for whoever began a change of width
-	// before this node finishes it too.
+	// before this node moves its key too.
 	helpAfter   = time.Second
 	helpTimeout = 30 * time.Second
 )
@@ -29,7 +29,7 @@ const (
 type knowledge struct {
 	route   atomic.Pointer[seenRoute]
 	asking  chan struct{} // a lock that a caller can give up on
-	helping atomic.Bool
+	helping sync.Map      // by giver
 	// screen is nil unless a shard has lately asked for the epoch. screening is a lock like asking.
 	screen    atomic.Pointer[screen]
 	screening chan struct{}
@@ -113,33 +113,56 @@ func isUnborn(s shard.Metadata) bool { return !s.Exists && s.Settings.Version ==
 // an idempotency key is a random one. While the key is moving, it waits.
 func (c *Client) Route(ctx context.Context, id shard.DatasetID, key shard.Key) (logtypes.Shard, error) {
 	k := c.knowledge(id)
-	for waited := time.Duration(0); ; waited += movePoll {
+	for waited := time.Duration(0); ; {
 		route, err := c.route(ctx, id, k)
 		if err != nil {
 			return 0, err
 		}
 		owner := c.Layout.Owner(id, key, route.To)
-		if !route.Changing() || owner == c.Layout.Owner(id, key, route.From) {
+		if !route.Changing() {
 			return owner, nil
 		}
-		q := shard.AskMetadata{Dataset: id, Key: key}
-		if _, err := shard.Ask(ctx, c.Log, owner, &q); err != nil || q.Accepts {
+		giver := c.Layout.Owner(id, key, route.From)
+		if giver == owner {
+			return owner, nil
+		}
+		if accepts, err := c.accepts(ctx, id, owner, key); err != nil || accepts {
 			return owner, err
 		}
-		if waited >= helpAfter && k.helping.CompareAndSwap(false, true) {
-			go c.help(context.WithoutCancel(ctx), id, k)
+		// A change of thousands of shards takes seconds to reach the last giver, which takes its keys until then.
+		if waited == 0 {
+			if accepts, err := c.accepts(ctx, id, giver, key); err != nil || accepts {
+				return giver, err
+			}
 		}
-		if !beat.Sleep(ctx, movePoll) {
+		if waited >= helpAfter {
+			if _, helping := k.helping.LoadOrStore(giver, nil); !helping {
+				go c.help(context.WithoutCancel(ctx), id, k, giver)
+			}
+		}
+		pause := max(movePoll, waited/4) // or the batches that wait would slow down what they wait for
+		waited += pause
+		if !beat.Sleep(ctx, min(pause, helpAfter)) {
 			return 0, ctx.Err()
 		}
 	}
 }
 
-func (c *Client) help(ctx context.Context, id shard.DatasetID, k *knowledge) {
-	defer k.helping.Store(false)
+func (c *Client) accepts(ctx context.Context, id shard.DatasetID, s logtypes.Shard, key shard.Key) (bool, error) {
+	q := shard.AskMetadata{Dataset: id, Key: key}
+	_, err := shard.Ask(ctx, c.Log, s, &q)
+	return q.Accepts, err
+}
+
+// help moves one giver's keys. The rest is left to whoever began the change, or else to a
+// retention worker. If it fails, a batch that still waits starts it again.
+func (c *Client) help(ctx context.Context, id shard.DatasetID, k *knowledge, giver logtypes.Shard) {
+	defer k.helping.Delete(giver)
 	ctx, cancel := context.WithTimeout(ctx, helpTimeout)
 	defer cancel()
-	_, _ = c.Settle(ctx, id) // if it fails, a batch that still waits starts it again
+	if s, err := c.Metadata(ctx, id); err == nil && s.Unsettled() && c.Layout.Offset(id, giver) < s.Span {
+		_ = c.spread(ctx, id, s, []logtypes.Shard{giver})
+	}
 }
 
 func (c *Client) route(ctx context.Context, id shard.DatasetID, k *knowledge) (shard.Route, error) {

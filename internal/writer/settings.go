@@ -246,7 +246,7 @@ func (c *Client) Settle(ctx context.Context, id shard.DatasetID) (shard.Metadata
 		switch {
 		case err != nil:
 		case s.Unsettled():
-			err = c.spread(ctx, id, s)
+			err = c.spread(ctx, id, s, c.Layout.ReadSet(id, s.Span))
 			if err == nil {
 				err = c.step(ctx, c.Layout.Home(id), &shard.Settle{Dataset: id, Version: s.Settings.Version})
 			}
@@ -261,14 +261,14 @@ func (c *Client) Settle(ctx context.Context, id shard.DatasetID) (shard.Metadata
 	}
 }
 
-// spread gives every shard of the read set the settings and the route, and
+// spread gives shards of the read set the settings and the route, and
 // moves the keys. Each giver's keys move as soon as it is fenced.
-func (c *Client) spread(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
+func (c *Client) spread(ctx context.Context, id shard.DatasetID, s shard.Metadata, shards []logtypes.Shard) error {
 	adopt := shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}
 	takers, takes := c.moves(id, s.Route)
-	return forEach(c.Layout.ReadSet(id, s.Span), func(i int, to logtypes.Shard) error {
+	return forEach(shards, func(_ int, to logtypes.Shard) error {
 		// The home shard has them already, and an Open carries them too.
-		if i > 0 && (len(takers[to]) > 0 || !takes[to]) {
+		if to != c.Layout.Home(id) && (len(takers[to]) > 0 || !takes[to]) {
 			if err := c.step(ctx, to, &adopt); err != nil {
 				return err
 			}
