@@ -24,6 +24,9 @@ import (
 // maxConfirmations bounds the reads that one audit of a shard makes.
 const maxConfirmations = 16
 
+// auditRestFactor is how many times as long as a listing took the audit rests. Each has every blob node search all of its groups.
+const auditRestFactor = 9
+
 // missingBlocks is what the last audit of each shard found.
 type missingBlocks struct {
 	mu      sync.Mutex
@@ -115,12 +118,14 @@ func (n *Node) auditShard(ctx context.Context, view worker.View) (loss, error) {
 	parts := strings.Split(shard.BlobID{}.Name(view.Shard), "/")
 	prefix := parts[0] + "/" + parts[1] + "/"
 	for after := ""; len(unlisted) > 0; {
-		if !beat.Sleep(ctx, n.timing.auditRest) {
+		if !beat.Sleep(ctx, max(n.timing.auditRest, n.auditRest)) {
 			return loss{}, ctx.Err()
 		}
 		limited, cancel := context.WithTimeout(ctx, choreLimit)
+		began := time.Now()
 		page, err := n.cfg.Blobs.List(limited, prefix, after, listPage)
 		cancel()
+		n.auditRest = min(auditRestFactor*time.Since(began), longestListRest)
 		if err != nil {
 			return loss{}, err
 		}

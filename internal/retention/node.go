@@ -109,6 +109,8 @@ type Node struct {
 	images     *semaphore.Weighted
 	imageBytes int64
 	missing    missingBlocks
+	// auditRest belongs to auditBlocks.
+	auditRest time.Duration
 
 	checkpoints, collected, orphans, evictions, expiries prometheus.Counter
 	resizes                                              *prometheus.CounterVec

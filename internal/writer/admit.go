@@ -93,6 +93,9 @@ func (m moment) after(other moment) bool { return m.order > other.order }
 // account is what this node knows of one tenant's holdings.
 type account struct {
 	volume volumeAccount
+	// spreading admits claims without the lock, and spreadBytes adds up those since the survey began.
+	spreading   atomic.Pointer[spreading]
+	spreadBytes atomic.Int64
 	// lock is a mutex that a caller can give up on. It guards the fields below.
 	lock   chan struct{}
 	survey *survey
@@ -228,6 +231,9 @@ func (c *Client) admit(ctx context.Context, tenant shard.TenantID, cl *claim) er
 
 func (c *Client) admitOnce(ctx context.Context, tenant shard.TenantID, cl *claim, asked moment) error {
 	a, limits := c.account(tenant), c.Limits(tenant)
+	if c.admitIfSpreading(a, cl, limits) {
+		return nil
+	}
 	select {
 	case a.lock <- struct{}{}:
 		defer func() { <-a.lock }()
@@ -244,6 +250,7 @@ func (c *Client) admitOnce(ctx context.Context, tenant shard.TenantID, cl *claim
 	if err == nil {
 		cl.shardFields = nil
 		a.claims = append(a.claims, cl)
+		a.noteSpreading(cl, limits)
 	} else if apierr.Is(err, apierr.QuotaExceeded) {
 		a.refusedAt = now()
 	}
@@ -269,11 +276,13 @@ func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *acco
 		}
 		a.restSince(ctx, old.began)
 	}
+	shown := a.spreadBytes.Load()
 	s, err := c.surveyTenant(ctx, shard.AskHoldings{Tenant: tenant}, last, cl.step)
 	if err != nil {
 		return err
 	}
 	a.survey = s
+	a.spreadBytes.Add(-shown)
 	a.claims = slices.DeleteFunc(a.claims, func(cl *claim) bool { return cl.shownBy(s.began) })
 	maps.DeleteFunc(a.fields, func(_ string, set *fieldSet) bool { return time.Since(set.began.time) > surveyLasts })
 	return c.checkTotals(a, cl, limits, 1)
@@ -284,7 +293,7 @@ func (c *Client) admitTotals(ctx context.Context, tenant shard.TenantID, a *acco
 // It returns errUnsure if the claim fits, but would not if silent shards held the most that they can.
 func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight int64) error {
 	s, spans := a.survey, map[string]uint32{}
-	var fieldBytes, shardBytes int64
+	fieldBytes, shardBytes := a.spreadBytes.Load(), int64(0)
 	for _, other := range append(slices.Clip(a.claims), cl) {
 		spans[other.dataset] = max(spans[other.dataset], other.span)
 		fieldBytes += other.fieldBytes
@@ -307,7 +316,6 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 	}
 	datasets, partitions := int64(len(s.spans))+weight*newDatasets, surveyedShards+weight*newShards
 	takesShards := cl.creates || cl.span > 1
-	clusterSize := max(int64(c.Layout.Shards)/shardsPerFieldLimit, 1)
 	for _, total := range []struct {
 		adds   bool
 		limit  quota.Limit
@@ -317,7 +325,7 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 		{cl.creates && !s.listed[cl.dataset], quota.DatasetNames, int64(len(s.listed)) + weight*newNames},
 		{takesShards, quota.Partitions, partitions},
 		{cl.fieldBytes > 0, quota.FieldBytes, cl.shardBytes + shardBytes},
-		{cl.fieldBytes > 0, quota.FieldBytes, (s.fieldBytes + weight*fieldBytes) / clusterSize},
+		{cl.fieldBytes > 0, quota.FieldBytes, (s.fieldBytes + weight*fieldBytes) / c.fieldLimitFactor()},
 	} {
 		err := limits.Check(total.limit, total.amount)
 		if total.adds && err != nil {
@@ -336,6 +344,9 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 	}
 	return nil
 }
+
+// fieldLimitFactor is how many times the limit on a shard's field bytes all shards may have together.
+func (c *Client) fieldLimitFactor() int64 { return max(int64(c.Layout.Shards)/shardsPerFieldLimit, 1) }
 
 // admitSpread bounds the entries that a tenant's datasets leave in the shards' catalogs. A shard keeps
 // one for every dataset that has lain on it, so that it can tell late records, and no directory says

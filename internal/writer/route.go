@@ -28,9 +28,9 @@ const (
 // it, so when it is stale that costs a retry and nothing else.
 type knowledge struct {
 	route   atomic.Pointer[seenRoute]
-	asking  chan struct{} // a lock that a caller can give up on
-	helping sync.Map      // by giver
-	// screen is nil unless a shard has lately asked for the epoch. screening is a lock like asking.
+	asking  atomic.Pointer[routeQuestion]
+	helping sync.Map // by giver
+	// screen is nil unless a shard has lately asked for the epoch. screening is a lock that a caller can give up on.
 	screen    atomic.Pointer[screen]
 	screening chan struct{}
 	// born is a time by which the name had been a dataset's. Only Age sets it.
@@ -41,6 +41,14 @@ type knowledge struct {
 	mu      sync.Mutex
 	numbers map[string]int // of field names
 	listed  map[logtypes.Shard]*listedFields
+}
+
+// routeQuestion is one that a batch has put to the home. All the others that need the route take its
+// answer together: if they took turns at a lock, on a busy node it would be stale for most of them.
+type routeQuestion struct {
+	done     chan struct{}
+	route    shard.Route
+	answered bool
 }
 
 type seenRoute struct {
@@ -56,7 +64,7 @@ func (c *Client) knowledge(id shard.DatasetID) *knowledge {
 		if len(c.known) >= maxKnown {
 			clear(c.known)
 		}
-		k = &knowledge{asking: make(chan struct{}, 1), screening: make(chan struct{}, 1)}
+		k = &knowledge{screening: make(chan struct{}, 1)}
 		c.known[id] = k
 	}
 	return k
@@ -166,19 +174,36 @@ func (c *Client) help(ctx context.Context, id shard.DatasetID, k *knowledge, giv
 }
 
 func (c *Client) route(ctx context.Context, id shard.DatasetID, k *knowledge) (shard.Route, error) {
-	usable := func(r *seenRoute) bool { return r != nil && (!r.Changing() || time.Since(r.at) < movePoll) }
-	if r := k.route.Load(); usable(r) {
-		return r.Route, nil
+	for {
+		r := k.route.Load()
+		if r != nil && (!r.Changing() || time.Since(r.at) < movePoll) {
+			return r.Route, nil
+		}
+		mine := &routeQuestion{done: make(chan struct{})}
+		if k.asking.CompareAndSwap(nil, mine) {
+			defer close(mine.done)
+			defer k.asking.Store(nil)
+			route, err := c.askRoute(ctx, id, k)
+			mine.route, mine.answered = route, err == nil
+			return route, err
+		}
+		if r != nil {
+			return r.Route, nil
+		}
+		if theirs := k.asking.Load(); theirs != nil {
+			select {
+			case <-theirs.done:
+			case <-ctx.Done():
+				return shard.Route{}, ctx.Err()
+			}
+			if theirs.answered {
+				return theirs.route, nil
+			}
+		}
 	}
-	select {
-	case k.asking <- struct{}{}:
-		defer func() { <-k.asking }()
-	case <-ctx.Done():
-		return shard.Route{}, ctx.Err()
-	}
-	if r := k.route.Load(); usable(r) {
-		return r.Route, nil
-	}
+}
+
+func (c *Client) askRoute(ctx context.Context, id shard.DatasetID, k *knowledge) (shard.Route, error) {
 	s, err := c.Metadata(ctx, id)
 	if err == nil && !s.Exists {
 		cl := &claim{dataset: id.Name, creates: true, span: 1}
