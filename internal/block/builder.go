@@ -98,6 +98,12 @@ func (f *Field) AddBool(row uint32, v bool) {
 	f.bools.add(row, n, 0)
 }
 
+// AddBools is AddBool for each of some rows, with 1 for true.
+func (f *Field) AddBools(rows []uint32, values []int64) {
+	n := &f.bools
+	n.rows, n.vals, n.scales = append(n.rows, rows...), append(n.vals, values...), append(n.scales, make([]uint8, len(rows))...)
+}
+
 // AddInt adds an integer.
 func (f *Field) AddInt(row uint32, v int64) { f.numbers.add(row, v, 0) }
 
@@ -145,6 +151,17 @@ func (f *Field) AddText(row uint32, s []byte) {
 	f.codes = append(f.codes, code)
 	if len(f.codes) >= uniqueAfter && f.entries.Len() == len(f.codes) {
 		f.direct = true
+	}
+}
+
+// AddSpans is AddText for a part of data in each of some rows. A span has its start, and 32 bits higher its end.
+func (f *Field) AddSpans(rows []uint32, data []byte, spans []int64) {
+	for ; len(rows) > 0 && !f.direct; rows, spans = rows[1:], spans[1:] {
+		f.AddText(rows[0], data[uint32(spans[0]):spans[0]>>32])
+	}
+	f.textRows = append(f.textRows, rows...)
+	for _, span := range spans {
+		f.entries.Add(data[uint32(span) : span>>32])
 	}
 }
 

@@ -89,7 +89,15 @@ var byteOrderMark = []byte("\xef\xbb\xbf")
 
 func (p *parser) parseLines(data []byte, afterActions bool) error {
 	p.data, p.lines = bytes.TrimPrefix(data, byteOrderMark), true
-	for i, line := 0, 1; i < len(p.data); i, line = i+1, line+1 {
+	for i, line, tried := 0, 1, -1; i < len(p.data); i, line = i+1, line+1 {
+		if i > tried {
+			lines, end := p.parseWindow(i, afterActions)
+			if lines > 0 {
+				i, line = end-1, line+lines-1
+				continue
+			}
+			tried = end
+		}
 		if afterActions {
 			i += bytes.IndexByte(p.data[i:], '\n') + 1
 		}

@@ -348,11 +348,13 @@ func (r *reference) time(v any) error {
 	return nil
 }
 
-// compareWithReference tries both forms of the hot loop. No test of this package runs in parallel.
+// compareWithReference tries both forms of the hot loop, and windows. No test of this package runs in parallel.
 func compareWithReference(t *testing.T, body []byte) (accepted bool) {
 	portably = true
-	compareOnce(t, body)
+	withWindowsFrom(math.MaxInt, func() { compareOnce(t, body) })
 	portably = false
+	withWindowsFrom(math.MaxInt, func() { compareOnce(t, body) })
+	withWindowsFrom(1, func() { compareOnce(t, withSlack(body)) })
 	return compareOnce(t, body)
 }
 

@@ -20,6 +20,7 @@ type key struct {
 	literal
 	// next is what has followed it, and first what has come first inside it.
 	next, first guess
+	parent      keyID
 	// seen is one more than the last row that gave this key.
 	seen       uint32
 	timeSource timeSource
@@ -57,6 +58,7 @@ type parser struct {
 	doubtful   doubtfulTime
 
 	jsonState
+	window  windowState
 	records Records
 	clock   clock
 	scratch []byte
@@ -65,6 +67,7 @@ type parser struct {
 func (p *parser) start(b *block.Builder) {
 	p.builder, p.reason, p.aliased = b, "", false
 	p.row, p.values, p.spellings = 0, 0, p.spellings[:0]
+	p.window.start()
 	p.ids.Reset()
 	p.names.Reset()
 	p.keys, p.stagedKeys = p.keys[:0], p.stagedKeys[:0]
@@ -73,11 +76,11 @@ func (p *parser) start(b *block.Builder) {
 }
 
 func (p *parser) release() {
-	const maxPooledBytes = 1 << 20
+	const maxPooledBytes = 2 << 20
 	clear(p.keys)
 	p.builder, p.data = nil, nil
 	p.records.reset()
-	if cap(p.text)+cap(p.spellings)+p.ids.Size()+p.names.Size()+p.records.pooledBytes() <= maxPooledBytes {
+	if cap(p.text)+cap(p.spellings)+p.ids.Size()+p.names.Size()+p.records.pooledBytes()+p.window.values.size() <= maxPooledBytes {
 		parsers.Put(p)
 	}
 }
@@ -125,6 +128,7 @@ func (p *parser) child(parent keyID, text []byte) keyID {
 		text = p.scratch
 	}
 	p.addKey(text)
+	p.keys[id].parent = parent
 	return id
 }
 

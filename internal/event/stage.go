@@ -66,15 +66,11 @@ func (p *parser) flush(k *key) {
 	case shortTexts:
 		k.field.AddShorts(s.rows[:n], s.shorts[:n])
 	case anyTexts:
-		for i, span := range s.numbers[:n] {
-			k.field.AddText(s.rows[i], p.data[uint32(span):span>>32])
-		}
+		k.field.AddSpans(s.rows[:n], p.data, s.numbers[:n])
 	case decimals:
 		k.field.AddDecimals(s.rows[:n], s.numbers[:n], s.places[:n])
 	case booleans:
-		for i, v := range s.numbers[:n] {
-			k.field.AddBool(s.rows[i], v != 0)
-		}
+		k.field.AddBools(s.rows[:n], s.numbers[:n])
 	}
 }
 

@@ -1,0 +1,11 @@
+//go:build !amd64
+
+package event
+
+// Elsewhere, lines are read one by one.
+const hasKernels = false
+
+var (
+	readShorts, readTexts, readDecimals, readBools kernel
+	partitionByHead                                func(l *link, data *byte, cursors []cursor, taken *cursor) int
+)
