@@ -23,7 +23,7 @@ const (
 	// maxWindowKeys keeps windows clear of the limits on an event's and a batch's fields.
 	maxWindowKeys = MaxEventFields
 	// Windows do not pay unless a pass over some cursors yields minValuesPerPass on average.
-	minValuesPerPass = 2
+	minValuesPerPass = 6
 )
 
 // cursor has a line's row in the high half, and an index into the body in the low.
@@ -68,7 +68,7 @@ type windowState struct {
 }
 
 // minWindowRows is the smallest window that is tried. Tests change it.
-var minWindowRows = 24
+var minWindowRows = 32
 
 func (w *windowState) start() {
 	w.keys, w.minRows = w.keys[:0], minWindowRows

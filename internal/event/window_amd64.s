@@ -229,8 +229,25 @@ TEXT ·partitionByHead(SB), NOSPLIT, $0-56
 	MOVQ    taken+40(FP), DI
 	LEAQ    (R8)(R9*8), R13
 	NEGQ    R9
-	XORL    BX, BX          // taken
-	XORL    R12, R12        // left
+	MOVQ    cursors_len+24(FP), BX
+	LEAQ    (DI)(BX*8), DX
+
+allSoFar:
+	MOVQ      (R13)(R9*8), AX
+	MOVL      AX, CX
+	VPCMPEQB  (SI)(CX*1), Y1, Y0
+	VPMOVMSKB Y0, CX
+	ANDNL     R10, CX, CX
+	JNZ       some
+	ADDQ      R11, AX
+	MOVQ      AX, (DX)(R9*8)
+	INCQ      R9
+	JNZ       allSoFar
+	JMP       done
+
+some:
+	ADDQ R9, BX   // taken
+	XORL R12, R12 // left
 
 next:
 	// The cursor is written to both lists, and the carry says which keeps it.
@@ -248,6 +265,8 @@ next:
 	ADCL      $0, R12
 	INCQ      R9
 	JNZ       next
+
+done:
 	VZEROUPPER
-	MOVQ      BX, ret+48(FP)
+	MOVQ BX, ret+48(FP)
 	RET

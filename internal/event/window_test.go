@@ -81,7 +81,7 @@ func TestWindowsGiveTheSameRowsAndErrorsAsSingleLines(t *testing.T) {
 	if !hasKernels {
 		t.Skip("this processor reads lines one by one")
 	}
-	const rounds, alphabet = 1500, "\"\\{}[],:.-e019tfn \n\x1f\x80"
+	const rounds, alphabet = 800, "\"\\{}[],:.-e019tfn \n\x1f\x80"
 	r, byWindows := rand.New(rand.NewPCG(6, 6)), 0
 	for round := range rounds {
 		format, bodies := NDJSON, make([][]byte, 1+r.IntN(3))

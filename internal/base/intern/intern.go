@@ -104,17 +104,11 @@ func (l *List) AddShort(s Short) uint32 {
 
 // InternShorts appends the number of each string to ids.
 func (t *Table) InternShorts(ids []uint32, strings []Short) []uint32 {
-	if len(strings) > 0 && len(t.slots) == 0 {
-		t.grow()
-	}
-	ids = slices.Grow(ids, len(strings))[:len(ids)+len(strings)]
-	added := ids[len(ids)-len(strings):]
-	for i, s := range strings {
-		id := t.slots[key(s).hash()&t.mask] - 1
-		if uint(id) >= uint(len(t.keys)) || t.keys[id] != key(s) {
-			id = t.internShort(s)
-		}
-		added[i] = id
+	ids = slices.Grow(ids, len(strings))
+	for len(strings) > 0 {
+		ids, strings = append(ids, t.internShort(strings[0])), strings[1:] // which makes any room that is lacking
+		n := t.internWhileRoom(ids[len(ids):len(ids)+len(strings)], strings)
+		ids, strings = ids[:len(ids)+n], strings[n:]
 	}
 	return ids
 }
