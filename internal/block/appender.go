@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/internal/base/grow"
@@ -36,7 +37,7 @@ type growingColumn struct {
 	scale                 uint8
 	floats                []float64
 
-	strings intern.Table
+	strings *intern.Table
 	bounds  []uint32
 	// noted keeps the strings' notes from one table to the next.
 	noted *Column
@@ -301,11 +302,17 @@ func storeCodesIn[T Uint, N int64 | uint64](dst []T, numbers []N, base N) {
 
 // numberStrings sets g.keys to the codes of the pieces' values.
 func (c *growingColumn) numberStrings(g *gatherer, pieces []columnPiece) error {
+	if c.strings == nil {
+		c.strings, _ = spareStrings(c.name).Get().(*intern.Table)
+		c.strings, c.bounds = cmp.Or(c.strings, new(intern.Table)), []uint32{0}
+	}
 	rest := g.keys
 	for i := range pieces {
 		p := &pieces[i]
 		g.codes = g.codes[:0]
-		g.internPiece(&c.strings, p)
+		data := c.strings.Data
+		c.strings.Data = lengthen(data, len(p.Dict.data)+2*intern.MaxShort, 3)[:len(data)]
+		g.internPiece(c.strings, p)
 		if len(c.strings.Data) > MaxTextBytes {
 			return tooLarge("more than %d bytes of text in a column", MaxTextBytes)
 		}
@@ -322,23 +329,39 @@ func (c *growingColumn) numberStrings(g *gatherer, pieces []columnPiece) error {
 			codes[i] = uint64(p.codes[entry])
 		}
 	}
-	if c.bounds == nil {
-		c.bounds = []uint32{0}
-	}
-	c.bounds = append(c.bounds, c.strings.Ends[len(c.bounds)-1:]...)
+	ends := c.strings.Ends[len(c.bounds)-1:]
+	c.bounds = append(lengthen(c.bounds, len(ends), 3)[:len(c.bounds)], ends...)
 	return nil
 }
 
 // Table returns the rows so far, or nil if there are none.
 func (a *Appender) Table() *Table { return a.table(false) }
 
-// Finish is Table for the last time. The result has little room to spare, and is quicker to read.
-func (a *Appender) Finish() *Table { return a.table(true) }
+// Finish is Table for the last time, and empties the appender. The result has little room to spare, and is quicker to read.
+func (a *Appender) Finish() *Table {
+	t := a.table(true)
+	for _, c := range a.columns {
+		if c.kind == String {
+			c.strings.Data = nil // Tables have it.
+			c.strings.Reset()
+			spareStrings(c.name).Put(c.strings)
+		}
+	}
+	*a = Appender{}
+	return t
+}
+
+// A field has about as many strings in each table, so spare ones are kept by its name.
+var spareStringTables [256]sync.Pool
+
+func spareStrings(name string) *sync.Pool { return &spareStringTables[nameTag(name)] }
 
 // ScratchSize is the memory that the appender holds beyond its table.
 func (a *Appender) ScratchSize() (bytes int) {
 	for _, c := range a.columns {
-		bytes += c.strings.Size() - cap(c.strings.Data)
+		if c.kind == String {
+			bytes += c.strings.Size() - cap(c.strings.Data)
+		}
 	}
 	return bytes
 }

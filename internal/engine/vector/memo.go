@@ -82,6 +82,9 @@ func (m *Memo) readsTime(span sql.Range) bool {
 	return m.exactTime || slices.ContainsFunc(m.grids, func(g sql.Grid) bool { return BucketsIn(g, span) > 1 })
 }
 
+// Reads returns the slots that the expressions read besides time, and whether times within span can make a difference.
+func (m *Memo) Reads(span sql.Range) (fields []int, time bool) { return m.fields, m.readsTime(span) }
+
 // Forget must be called before each block.
 func (m *Memo) Forget() { m.Ready, m.Table = false, nil }
 

@@ -107,6 +107,20 @@ func (f *flow) closed() []segment {
 	return f.segments[:n:n]
 }
 
+// tables returns where each is: those of late rows, of the segments, and of strays.
+func (f *flow) tables() (all []**rowTable) {
+	for i := range f.late {
+		all = append(all, &f.late[i])
+	}
+	for i := range f.segments {
+		all = append(all, &f.segments[i].rowTable)
+	}
+	for i := range f.strays {
+		all = append(all, &f.strays[i])
+	}
+	return all
+}
+
 // coverKept splits a range between the segments that have the fields of a generation, cut down to it, and gaps.
 // Segments serve only from floor on, since what retention hides depends on each row's block.
 func (f *flow) coverKept(r sql.Range, generation int, floor int64) (kept []segment, gaps []sql.Range) {

@@ -35,7 +35,7 @@ func (a *advance) closeSegments() (err error) {
 	var folds []fold
 	for i := 0; i < len(a.demands) && len(closing) > 0; i++ {
 		if d := &a.demands[i]; d.extentIn(a.new).live {
-			folds = append(folds, fold{d.view, closing})
+			folds = append(folds, fold{d, closing})
 		}
 	}
 	return a.foldAll(folds)
@@ -43,42 +43,76 @@ func (a *advance) closeSegments() (err error) {
 
 // A fold is the closed segments, or parts of them, for each of which a view is to get a pane.
 type fold struct {
-	view     *view
+	*demand
 	segments []segment
 }
 
+// A batch is some rows that are being folded, and the views that they go to.
+type batch struct {
+	rows  []portion // one at most
+	plans []*sql.Plan
+	views []*view
+	panes []*pane
+	cube  *engine.Cube
+}
+
 func (s *step) foldAll(folds []fold) error {
-	var tasks []viewTask
+	var batches []*batch
 	var rows int64
-	floor := floorOf(s.next.snapshots)
+	floor, bySegment := floorOf(s.next.snapshots), map[segment]*batch{}
 	for _, f := range folds {
 		c := s.edit(f.view)
 		for _, from := range f.segments {
-			p := &pane{share: from.share, span: sql.NoTime}
-			p.times.Min = max(p.times.Min, floor)
-			if p.times.Empty() {
+			from.times.Min = max(from.times.Min, floor)
+			if from.times.Empty() {
 				continue
 			}
-			c.panes, rows = append(c.panes, p), rows+int64(from.len())
-			tasks = append(tasks, viewTask{f.view, func(ctx context.Context, sum *engine.Partial) error { return s.fold(ctx, p, from, sum) }})
+			b := bySegment[from]
+			if b == nil {
+				b = &batch{rows: from.appendPortion(nil, from.times.Intersect(from.span()), 0)}
+				bySegment[from], batches = b, append(batches, b)
+			}
+			p := &pane{share: from.share, span: sql.NoTime}
+			b.plans, b.views, b.panes = append(b.plans, f.plan), append(b.views, f.view), append(b.panes, p)
+			c.panes, rows = append(c.panes, p), rows+rowsOfPortions(b.rows)
+			s.counts.add(PaneFolded, 1)
 		}
 		c.sort()
 	}
-	if len(tasks) == 0 {
+	batches = slices.DeleteFunc(batches, func(b *batch) bool { return len(b.rows) == 0 })
+	if len(batches) == 0 {
 		return nil
 	}
-	s.counts.add(PaneFolded, len(tasks))
 	s.effort.begun.Add(rows / keptRowsPerRow)
+	err := together(s.ctx, s.job.CPU, s.slot, len(batches), s.helpersFor(rows), func(ctx context.Context, _, i int) (err error) {
+		b := batches[i]
+		b.cube, err = engine.NewCube(ctx, b.plans, b.rows[0].Block, b.rows[0].within, s.cfg.Hurry)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var tasks []viewTask
+	for _, b := range batches { // One batch after another, so that its rows stay in the processor's cache.
+		for i, v := range b.views {
+			tasks = append(tasks, viewTask{v, func(ctx context.Context, sum *engine.Partial) error { return s.fold(ctx, b, i, sum) }})
+		}
+	}
 	return s.runAll(tasks, rows)
 }
 
-func (s *step) fold(ctx context.Context, p *pane, from segment, sum *engine.Partial) error {
-	for _, rows := range from.appendPortion(nil, p.times, 0) {
-		if err := sum.Scan(ctx, rows.Block, rows.within); err != nil {
-			return err
-		}
+func (s *step) fold(ctx context.Context, b *batch, i int, sum *engine.Partial) (err error) {
+	rows, p := b.rows[0], b.panes[i]
+	if b.cube.Answers(b.plans[i]) {
+		s.counts.add(PaneFromCube, 1)
+		p.made, err = PaneFromCube, sum.ScanCube(ctx, b.cube)
+	} else {
+		p.made, err = PaneFolded, sum.Scan(ctx, rows.Block, rows.within)
 	}
-	return p.fill(ctx, sum, p.times.Intersect(from.span()), s.next.deletes)
+	if err != nil {
+		return err
+	}
+	return p.fill(ctx, sum, rows.within, s.next.deletes)
 }
 
 // keepFrom returns the time from which rows are worth keeping: where the alerts' windows now start, or a little before.
@@ -116,7 +150,7 @@ func (s *step) foldKept(needs []*need) (some bool, err error) {
 	var folds []fold
 	left, closed := s.sizes.stepRows*keptRowsPerRow*int64(s.cfg.CPU.Slots()), s.next.closed()
 	for _, n := range needs {
-		f := fold{view: n.view}
+		f := fold{demand: &n.demand}
 		for _, hole := range n.holes {
 			if at, cut := slices.BinarySearchFunc(closed, hole.Min, segment.compare); cut && hole.Min == n.extent.Min {
 				hole.Min = closed[at].times.Min

@@ -83,16 +83,9 @@ func (a *advance) hide(d *deletion) (*removal, error) {
 		return nil, err
 	}
 	f := &a.new.flow
-	var tables []**rowTable
-	var rows int64
-	for i := range f.late {
-		tables = append(tables, &f.late[i])
-	}
-	for i := range f.segments {
-		tables, rows = append(tables, &f.segments[i].rowTable), rows+int64(f.segments[i].len())
-	}
-	for i := range f.strays {
-		tables = append(tables, &f.strays[i])
+	tables, rows := f.tables(), int64(0)
+	for _, t := range tables {
+		rows += int64((*t).len())
 	}
 	newly := make([][]uint32, len(tables))
 	err := together(a.ctx, a.job.CPU, a.slot, len(tables), a.helpersFor(rows), func(ctx context.Context, _, i int) (err error) {

@@ -1,6 +1,8 @@
 package views
 
 import (
+	"cmp"
+	"context"
 	"maps"
 	"math"
 	"slices"
@@ -43,7 +45,7 @@ func (a *advance) takeIn() error {
 		}
 		return gone
 	})
-	return a.eachBatch(a.blocks, a.addBlocks)
+	return a.eachFresh(a.blocks, a.addBlock)
 }
 
 // startOver is takeIn for the first advance, and for one that has added fields. The open segments and the outliers are read again with those.
@@ -53,11 +55,11 @@ func (a *advance) startOver() error {
 	if a.from == nil {
 		a.putOffBackfill(1)
 		f.cutoff = a.pace.watermark(&a.sizes)
-	} else if err := a.eachBatch(a.blocks, a.addBlocks); err != nil {
+	} else if err := a.eachFresh(a.blocks, a.addBlock); err != nil {
 		return err
 	}
 	f.strays, f.sources, f.firstSource = nil, map[blockKey]*source{}, f.lastSource+1
-	if err := a.eachBatch(a.freshBlocks(), a.addOutliers); err != nil {
+	if err := a.eachFresh(a.freshBlocks(), a.addOutliers); err != nil {
 		return err
 	}
 	if a.from == nil {
@@ -80,25 +82,36 @@ func (a *advance) freshBlocks() (parts []scan.Part) {
 	return parts
 }
 
-// eachBatch loads the flow's fields of some parts, as many at a time as fit.
-func (s *step) eachBatch(parts []scan.Part, use func([]scan.Part, []engine.Block) error) error {
+// eachBlock gives use the flow's fields of one part at a time. The step holds no processor of its own meanwhile.
+func (s *step) eachBlock(parts []scan.Part, use func(scan.Part, engine.Block) error) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	s.noteEffort(parts, len(s.next.fields))
+	s.slot.Release()
+	job := *s.job
+	job.ReadOnce = parts[0].Within == sql.AllTime // From the next epoch on, queries take these blocks' rows from the flow.
+	err := s.cfg.Scanner.Each(s.ctx, &job, parts, s.next.fields, func(_ context.Context, i int, b engine.Block) error { return use(parts[i], b) })
+	if job.ReadOnce {
+		s.cfg.Scanner.DropColumns(s.set.dataset, parts)
+	}
+	return cmp.Or(err, s.slot.Acquire(s.ctx))
+}
+
+// eachFresh is eachBlock for a use that adds rows to the new flow.
+func (a *advance) eachFresh(parts []scan.Part, use func(scan.Part, engine.Block) error) error {
 	for len(parts) > 0 {
-		batch := s.batchOf(parts)
+		batch := a.batchOf(parts)
 		parts = parts[len(batch):]
-		s.noteEffort(batch, len(s.next.fields))
-		s.job.ReadOnce = batch[0].Within == sql.AllTime // From the next epoch on, queries take these blocks' rows from the flow.
-		loaded, release, err := s.load(batch, s.next.fields)
-		if s.job.ReadOnce {
-			s.cfg.Scanner.DropColumns(s.set.dataset, batch)
-		}
-		s.job.ReadOnce = false
-		if err == nil {
-			err = use(batch, loaded)
-		}
-		if err != nil {
+		if err := a.eachBlock(batch, use); err != nil {
 			return err
 		}
-		release()
+		for _, t := range a.new.tables() {
+			(*t).flush()
+		}
+		if err := a.retireRows(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -145,18 +158,11 @@ func (s *step) readSegments(from *epoch, times sql.Range, width int64) (segments
 		cell := cellOf(rest.Min, width).Intersect(rest)
 		segments, rest.Min = append(segments, segment{share{times: cell}, newRowTable(s.next.generation)}), cell.Max+1
 	}
-	err = s.eachBatch(partsOf(from.blocksOver(times), from.snapshots, times), func(parts []scan.Part, loaded []engine.Block) error {
-		more := make([]addition, len(segments))
-		for i, p := range parts {
-			if err := s.readTimes(loaded[i]); err != nil {
-				return err
-			}
-			sorted := s.sortRows(loaded[i], p.Within, startsOf(times.Min, segments))
-			for j := range more {
-				more[j].add(sorted[j+1].Selection, run{shard: p.Snapshot.Shard, times: sorted[j+1].times})
-			}
+	err = s.eachBlock(partsOf(from.blocksOver(times), from.snapshots, times), func(p scan.Part, b engine.Block) error {
+		if err := s.readTimes(b); err != nil {
+			return err
 		}
-		return s.extend(segments, more)
+		return s.extend(segments, additionsOf(p, s.sortRows(b, p.Within, startsOf(times.Min, segments))[1:]))
 	})
 	more := make([]addition, len(segments))
 	for i := range more {
@@ -165,16 +171,27 @@ func (s *step) readSegments(from *epoch, times sql.Range, width int64) (segments
 	if err == nil {
 		err = s.extend(segments, more)
 	}
-	return segments, err
+	if err != nil {
+		return nil, err
+	}
+	for _, read := range segments {
+		read.flush()
+	}
+	return segments, nil
+}
+
+func additionsOf(p scan.Part, sorted []sortedRows) []addition {
+	more := make([]addition, len(sorted))
+	for i, rows := range sorted {
+		more[i].add(rows.Selection, run{shard: p.Snapshot.Shard, times: rows.times})
+	}
+	return more
 }
 
 func (s *step) extend(segments []segment, more []addition) (err error) {
 	for i := 0; i < len(segments) && err == nil; i++ {
 		expected := min(int64(s.pace.rate*secondsOf(segments[i].times)), s.maxSegmentBytes()/32)
-		err = s.slot.Yield(s.ctx)
-		if err == nil {
-			segments[i].rowTable, err = segments[i].with(more[i], s.next.fields, int(expected))
-		}
+		segments[i].rowTable, err = segments[i].with(more[i], s.next.fields, int(expected))
 	}
 	return err
 }
@@ -236,55 +253,42 @@ func (s *step) sortRows(b engine.Block, within sql.Range, starts []int64) []sort
 	return sorted
 }
 
-// addBlocks gives the flow the rows of new blocks.
-func (a *advance) addBlocks(parts []scan.Part, loaded []engine.Block) (err error) {
+// addBlock gives the flow the rows of a new one.
+func (a *advance) addBlock(p scan.Part, b engine.Block) error {
 	f := &a.new.flow
 	open := f.segments[len(f.closed()):]
-	starts, more := startsOf(f.cutoff+1, open), make([]addition, len(open))
-	var late, early addition
-	for i, p := range parts {
-		sorted, dense, err := a.sortFresh(loaded[i], starts)
-		if err != nil {
-			return err
-		}
-		a.pace.note(len(a.times), dense)
-		before, after := a.newSource(p, sorted)
-		late.add(sorted[0].Selection, before)
-		late.add(sorted[1].Selection, run{shard: p.Snapshot.Shard, times: sorted[1].times})
-		for j, rows := range sorted[2:][:len(open)] {
-			more[j].add(rows.Selection, run{shard: p.Snapshot.Shard, times: rows.times})
-		}
-		early.add(sorted[len(sorted)-1].Selection, after)
+	sorted, dense, err := a.sortFresh(b, startsOf(f.cutoff+1, open))
+	if err != nil {
+		return err
 	}
+	a.pace.note(len(a.times), dense)
+	var late, early addition
+	before, after := a.newSource(p, sorted)
+	late.add(sorted[0].Selection, before)
+	late.add(sorted[1].Selection, run{shard: p.Snapshot.Shard, times: sorted[1].times})
+	early.add(sorted[len(sorted)-1].Selection, after)
 	f.late, err = a.appendTo(f.late, late, f.lateRows)
 	if err != nil {
 		return err
 	}
-	if n := len(f.late); n > 0 {
-		f.lateRows = f.late[n-1].end()
-	}
+	f.lateRows += uint64(len(sorted[0].Rows) + len(sorted[1].Rows))
 	f.strays, err = a.appendTo(f.strays, early, 0)
 	if err != nil {
 		return err
 	}
-	if err := a.extend(open, more); err != nil {
-		return err
-	}
-	return a.retireRows()
+	return a.extend(open, additionsOf(p, sorted[2:]))
 }
 
-// addOutliers makes sources of fresh blocks whose rows nobody owes.
-func (a *advance) addOutliers(parts []scan.Part, loaded []engine.Block) (err error) {
-	var strays addition
-	for i, p := range parts {
-		sorted, _, err := a.sortFresh(loaded[i], nil)
-		if err != nil {
-			return err
-		}
-		before, after := a.newSource(p, sorted)
-		strays.add(sorted[0].Selection, before)
-		strays.add(sorted[2].Selection, after)
+// addOutliers makes a source of a fresh block whose rows nobody owes.
+func (a *advance) addOutliers(p scan.Part, b engine.Block) error {
+	sorted, _, err := a.sortFresh(b, nil)
+	if err != nil {
+		return err
 	}
+	var strays addition
+	before, after := a.newSource(p, sorted)
+	strays.add(sorted[0].Selection, before)
+	strays.add(sorted[2].Selection, after)
 	a.new.strays, err = a.appendTo(a.new.strays, strays, 0)
 	return err
 }

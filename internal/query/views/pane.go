@@ -25,6 +25,8 @@ type pane struct {
 	added int64
 	// addedAt is the epoch's cutoff when it last got a piece that way.
 	addedAt int64
+	// made is how it got its latest rows, or lost them. The audit samples each way alike.
+	made Event
 	// repaired is the count of deletes up to which it has been rid of their rows, if its pieces are older.
 	repaired uint64
 }

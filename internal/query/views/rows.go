@@ -55,10 +55,10 @@ func newRowTable(generation int) *rowTable {
 }
 
 func (t *rowTable) len() int {
-	if t.table == nil {
+	if len(t.runs) == 0 {
 		return 0
 	}
-	return t.table.Rows
+	return t.runs[len(t.runs)-1].rows.To
 }
 
 func (t *rowTable) end() uint64 { return t.first + uint64(t.len()) }
@@ -83,7 +83,7 @@ func (t *rowTable) resume(fields []string) (*block.Appender, error) {
 	return a, a.Append([]block.Selection{t.selection(rowsOf(t.table.All()))}, fields)
 }
 
-// with returns the table with more rows. It should get about expected in all.
+// with returns the table with more rows. It should get about expected in all. Nobody may read it before its flush.
 func (t *rowTable) with(more addition, fields []string, expected int) (_ *rowTable, err error) {
 	if len(more.runs) == 0 {
 		return t, nil
@@ -101,12 +101,19 @@ func (t *rowTable) with(more addition, fields []string, expected int) (_ *rowTab
 		r.rows = block.Span{From: end, To: end + len(more.selections[i].Rows)}
 		next.runs, end = append(next.runs, r), r.rows.To
 	}
-	if t.hidden != nil {
-		next.hidden = t.hidden.Clone(end)
-	}
-	next.setTable(next.appender.Table())
-	next.bytes += int64(next.appender.ScratchSize())
 	return &next, nil
+}
+
+// flush shows the rows that have been added. It changes only a table that has yet to be published.
+func (t *rowTable) flush() {
+	if t.len() == 0 || t.table != nil && t.table.Rows == t.len() {
+		return
+	}
+	if t.hidden != nil {
+		t.hidden = t.hidden.Clone(t.len())
+	}
+	t.setTable(t.appender.Table())
+	t.bytes += int64(t.appender.ScratchSize())
 }
 
 func (t *rowTable) setTable(table *block.Table) {

@@ -269,6 +269,7 @@ const (
 	Backfilled                    // a segment was read from blocks
 	CaughtUp                      // a view's panes took in the late rows
 	PaneFolded                    // from a segment
+	PaneFromCube                  // one of those, without reading its rows
 	PaneBuilt                     // from blocks
 	PaneBuiltInBulk               // by a long scan
 	PaneRepaired                  // by subtracting deleted rows
@@ -292,7 +293,7 @@ const (
 
 // EventNames has a name for each Event.
 var EventNames = [numEvents]string{
-	"served", "advanced", "backfilled", "caught_up", "pane_folded",
+	"served", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube",
 	"pane_built", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
 	"slice_saved", "save_failed", "slice_read", "slice_repaired", "slice_unusable",
