@@ -80,6 +80,14 @@ func (s *flowStage) newQuery() string {
 	return fmt.Sprintf("SELECT %s FROM d WHERE %s", pick(flowAggregates), where)
 }
 
+// relativeOf returns a query whose view can borrow from another's.
+func (s *flowStage) relativeOf(text string) string {
+	return strings.NewReplacer([][]string{
+		{"count(DISTINCT ", "approx_count_distinct(", "percentile_disc(0.9) WITHIN GROUP (ORDER BY ms)", "approx_percentile(ms, 0.5)", "median(ms)", "approx_percentile(ms, 0.3)"},
+		{"0.9", "0.2", "30 seconds", "3 minutes", "15 minutes", "5 minutes"},
+	}[s.rng.IntN(3)/2]...).Replace(text)
+}
+
 // stream sends a batch with times in milliseconds, of which a few are late or early.
 func (s *flowStage) stream(rows int) {
 	now, list := s.clock.Add(s.rng.Int64N(second))+s.skew, make([]event, rows)
@@ -123,6 +131,8 @@ func (s *flowStage) step() {
 		s.stream(4000)
 	case n < 122:
 		s.eraseSome()
+	case n < 126:
+		s.texts[s.rng.IntN(len(s.texts))] = s.relativeOf(s.texts[s.rng.IntN(len(s.texts))])
 	case n < 132:
 		s.texts[s.rng.IntN(len(s.texts))] = s.newQuery()
 	case n < 135:
@@ -160,7 +170,7 @@ func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 					s.compare(s.texts[s.rng.IntN(len(s.texts))])
 				}
 			}
-			s.expectEvents(views.Served, views.PaneFolded, views.PaneBuilt, views.PaneRepaired, views.Audited)
+			s.expectEvents(views.Served, views.PaneFolded, views.PaneFromCube, views.PaneBuilt, views.PaneRepaired, views.Audited)
 		})
 	}
 }

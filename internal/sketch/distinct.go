@@ -65,6 +65,9 @@ func (d *Distinct) Add(token Token) int {
 	return d.add(tally{token, 1})
 }
 
+// AddUncounted is Add for a token that came any number of times, and so can't be taken out again.
+func (d *Distinct) AddUncounted(token Token) int { return d.add(tally{token, math.MaxUint32}) }
+
 // AddAll counts tokens[i], unless it is zero, in sketches[groups[i]], or in the
 // first if groups is nil. It returns by how many bytes they grew.
 func AddAll(sketches []Distinct, groups, tokens []uint32) (grown int) {

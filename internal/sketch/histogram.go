@@ -127,26 +127,29 @@ func (h *Histograms) page(m *magnitudes, n int) *page {
 	return *p
 }
 
-func (p *page) add(bucket uint) {
+func (p *page) add(bucket uint, times uint64) {
 	count := &p.counts[bucket%pageBuckets]
 	if *count == 0 {
 		p.used |= 1 << (bucket % pageBuckets)
 	}
-	*count++
+	*count += times
 }
 
 // Add counts a finite x in group g.
-func (h *Histograms) Add(g uint32, x float64) {
+func (h *Histograms) Add(g uint32, x float64) { h.AddTimes(g, x, 1) }
+
+// AddTimes is Add once or more.
+func (h *Histograms) AddTimes(g uint32, x float64, times uint64) {
 	m := &h.groups[g].positive
 	switch {
 	case x == 0:
-		h.groups[g].zeros++
+		h.groups[g].zeros += times
 		return
 	case x < 0:
 		m, x = &h.groups[g].negative, -x
 	}
 	bucket := bucketOf(x)
-	h.page(m, int(bucket/pageBuckets)).add(bucket)
+	h.page(m, int(bucket/pageBuckets)).add(bucket, times)
 }
 
 // AddAll adds values[i] to groups[i], or to group 0 if groups is nil.
@@ -176,7 +179,7 @@ func addKnown(all []histogram, groups []uint32, values []float64, i int) int {
 		if int64(raw) < 1<<52 || n >= uint(len(m.pages)) || m.pages[n] == nil {
 			break
 		}
-		m.pages[n].add(bucket)
+		m.pages[n].add(bucket, 1)
 	}
 	return i
 }

@@ -197,7 +197,7 @@ func (a *advance) openViews(deleted bool) {
 	for _, d := range a.demands {
 		c := previous[d.view]
 		if c == nil {
-			c = a.newContents(d.plan)
+			c = a.set.newContents(a.new, d.plan)
 		}
 		a.next.views[d.view] = c
 		// Someone else's window may be a little behind this one.
@@ -212,12 +212,12 @@ func (a *advance) openViews(deleted bool) {
 }
 
 // newContents returns nil if the flow lacks one of the plan's fields.
-func (s *step) newContents(plan *sql.Plan) *contents {
-	generation, has := s.next.generationOf(appendStored(nil, plan.Fields))
+func (set *viewSet) newContents(e *epoch, plan *sql.Plan) *contents {
+	generation, has := e.generationOf(appendStored(nil, plan.Fields))
 	if !has {
 		return nil
 	}
-	return &contents{shared: s.cfg.Scanner.Share(s.set.dataset, plan), generation: generation}
+	return &contents{shared: set.manager.cfg.Scanner.Share(set.dataset, plan), generation: generation}
 }
 
 // listDeletes returns nil if there are no new ones.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -28,9 +29,12 @@ type auditPace struct {
 	mu sync.Mutex
 	// due is far off while one is under way.
 	due time.Time
+	// turn counts the audits, and last has the one that last sampled the panes with each event in their history.
+	turn uint64
+	last [numEvents]uint64
 }
 
-// maybeAudit checks the view that has just served a query, in the background, if an audit is due.
+// maybeAudit checks the set that has just served a query, in the background, if an audit is due.
 func (m *Manager) maybeAudit(served *query) {
 	pace := &m.audits
 	pace.mu.Lock()
@@ -83,10 +87,13 @@ func (m *Manager) audit(ctx context.Context, q query) time.Duration {
 		m.logger.Error("a view differed from a plain scan, and was dropped: please report this",
 			"dataset", q.set.dataset, "from", plan.Range.Min, "to", plan.Range.Max)
 		m.counts.add(AuditMismatch, 1)
+		m.distrustSlices(&q)
 		q.set.mu.Lock()
 		defer q.set.mu.Unlock()
 		// The fault may lie in what the set's views share, so the others are built again too.
-		q.set.ban(q.view, Failed)
+		if q.view != nil {
+			q.set.ban(q.view, Failed)
+		}
 		if q.set.maintainer != nil {
 			q.set.dropAll()
 		}
@@ -94,16 +101,27 @@ func (m *Manager) audit(ctx context.Context, q query) time.Duration {
 	return used
 }
 
+// distrustSlices keeps the same fault from being restored with them. They are saved again.
+func (m *Manager) distrustSlices(q *query) {
+	for i := range q.snapshots {
+		for _, s := range q.snapshots[i].Slices {
+			if overlap(timesOf(s), q.job.Plan.Range) {
+				m.markUnusable(unusableKey{q.set.dataset, s.Blob, allResults}, lastingly)
+			}
+		}
+	}
+}
+
 var errNoAudit = errors.New("there is nothing to audit just now")
 
-// compare reads a part of the query's window both from its view and by a plain scan,
+// compare reads a sample both as a query would and by a plain scan,
 // which shares nothing with views but the blocks.
 func (m *Manager) compare(ctx context.Context, q *query) (agrees bool, err error) {
 	n, maintained := q.look()
-	if !maintained || !n.has(q.view) {
+	if !maintained || len(n.states) == 0 {
 		return false, errNoAudit
 	}
-	q.job.Plan.Range = sampleOf(q.job.Plan.Range, n.states[len(n.states)-1].views[q.view].panes)
+	m.pickSample(q, n.states[len(n.states)-1])
 	r := q.bestReading(n)
 	if r == nil || r.costly {
 		return false, errNoAudit
@@ -129,16 +147,58 @@ func (m *Manager) compare(ctx context.Context, q *query) (agrees bool, err error
 	return gotDigest == wantDigest, errors.Join(gotErr, wantErr)
 }
 
-// sampleOf returns a part of a window that has one of the panes and some of its
-// neighbours' rows. One time in four it is the last pane and all that comes after.
-func sampleOf(window sql.Range, panes []*pane) sql.Range {
-	if len(panes) == 0 {
-		return window
+// A sample is some times of a view, drawn from so many.
+type sample struct {
+	view  *view
+	times sql.Range
+	among int
+}
+
+func (s *sample) offer(v *view, times sql.Range) {
+	s.among++
+	if rand.IntN(s.among) == 0 {
+		s.view, s.times = v, times
 	}
+}
+
+// pickSample gives an audit's query its view, plan and window. The ways in which rows come to be served take turns,
+// however few panes came by one of them: each event in a pane's history, the flow's closed segments, and the rows past the cutoff.
+func (m *Manager) pickSample(q *query, s *state) {
+	var samples [numEvents]sample
+	samples[Advanced].offer(q.view, sql.Range{Min: s.cutoff, Max: math.MaxInt64})
+	for _, kept := range s.closed() {
+		if kept.len() > 0 {
+			samples[ServedFromFlow].offer(nil, kept.times)
+		}
+	}
+	for v, c := range s.views {
+		for _, p := range c.panes {
+			for h := p.history; h != 0 && (len(p.pieces) > 0 || rand.IntN(8) == 0); h &= h - 1 {
+				samples[bits.TrailingZeros32(uint32(h))].offer(v, p.times)
+			}
+		}
+	}
+	pace, way := &m.audits, Advanced
+	pace.mu.Lock()
+	for e := range numEvents {
+		if samples[e].among > 0 && pace.last[e] < pace.last[way] {
+			way = e
+		}
+	}
+	pace.turn++
+	pace.last[way] = pace.turn
+	pace.mu.Unlock()
+
+	q.set.mu.Lock()
+	defer q.set.mu.Unlock()
+	q.view = samples[way].view
+	if q.view != nil && q.view.active {
+		*q.job.Plan = *q.view.plan
+	} else {
+		q.view = nil
+	}
+	// Some of the neighbours' rows are read as a window's edges are.
 	const margin = int64(time.Second)
-	times := sql.Range{Min: panes[len(panes)-1].times.Min, Max: math.MaxInt64}
-	if rand.IntN(4) > 0 {
-		times = panes[rand.IntN(len(panes))].times
-	}
-	return window.Intersect(sql.Range{Min: times.Min - rand.Int64N(margin), Max: later(times.Max, rand.Int64N(margin))})
+	times := samples[way].times
+	q.job.Plan.Range = sql.Range{Min: times.Min - rand.Int64N(margin), Max: later(times.Max, rand.Int64N(margin))}
 }

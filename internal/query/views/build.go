@@ -211,7 +211,7 @@ func (s *step) addNewViews() {
 		if s.next.views[d.view] != nil {
 			continue
 		}
-		if c := s.newContents(d.plan); c != nil {
+		if c := s.set.newContents(s.next.epoch, d.plan); c != nil {
 			s.next.views[d.view] = c
 		} else {
 			s.wantsAdvance = true
@@ -232,6 +232,9 @@ func (s *step) build(class int) error {
 		if d.build != 0 && d.class == class {
 			p.needs = append(p.needs, s.needOf(d))
 		}
+	}
+	if some, err := s.borrow(p.needs); some || err != nil {
+		return err
 	}
 	if some, err := s.foldKept(p.needs); some || len(p.needs) == 0 {
 		return err
@@ -366,6 +369,10 @@ func (s *step) buildCells(cells []cell, needs []*need) error {
 			continue
 		}
 		c := s.edit(p.need.view)
+		p.history = 1 << PaneBuilt
+		if len(p.from.tiles) > 0 {
+			p.history = 1 << SliceRead
+		}
 		c.panes = append(slices.DeleteFunc(c.panes, func(old *pane) bool { return old.times == p.times }), p.pane)
 		s.counts.add(PaneBuilt, 1)
 	}

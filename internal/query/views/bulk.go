@@ -119,7 +119,7 @@ func (s *step) planBulk(needs []*need) (scans []*bulkScan) {
 		}
 		// Only the last range, since the cell may have been chosen for that alone, and be far larger.
 		if ranges := n.panesIn(latest); len(ranges) > 0 {
-			wide := &pane{share: share{ranges[len(ranges)-1], s.next.lateRows}, span: sql.NoTime, added: math.MaxInt64}
+			wide := &pane{share: share{ranges[len(ranges)-1], s.next.lateRows}, span: sql.NoTime, added: math.MaxInt64, history: 1 << PaneBuiltInBulk}
 			scans = append(scans, &bulkScan{need: n, pane: wide})
 		}
 	}

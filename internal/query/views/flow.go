@@ -167,6 +167,13 @@ func (f *flow) appendOwed(dst []portion, shares []share) []portion {
 	return dst
 }
 
+func (f *flow) keptRows() (rows int64) {
+	for _, s := range f.segments {
+		rows += int64(s.len())
+	}
+	return rows
+}
+
 // size returns the memory that the flow can't do without, and that of its closed segments.
 func (f *flow) size() (needed, kept int64) {
 	const sourceBytes = 96

@@ -105,9 +105,9 @@ func (s *step) fold(ctx context.Context, b *batch, i int, sum *engine.Partial) (
 	rows, p := b.rows[0], b.panes[i]
 	if b.cube.Answers(b.plans[i]) {
 		s.counts.add(PaneFromCube, 1)
-		p.made, err = PaneFromCube, sum.ScanCube(ctx, b.cube)
+		p.history, err = p.history.with(PaneFromCube), sum.ScanCube(ctx, b.cube)
 	} else {
-		p.made, err = PaneFolded, sum.Scan(ctx, rows.Block, rows.within)
+		p.history, err = p.history.with(PaneFolded), sum.Scan(ctx, rows.Block, rows.within)
 	}
 	if err != nil {
 		return err

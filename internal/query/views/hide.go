@@ -83,12 +83,9 @@ func (a *advance) hide(d *deletion) (*removal, error) {
 		return nil, err
 	}
 	f := &a.new.flow
-	tables, rows := f.tables(), int64(0)
-	for _, t := range tables {
-		rows += int64((*t).len())
-	}
+	tables := f.tables()
 	newly := make([][]uint32, len(tables))
-	err := together(a.ctx, a.job.CPU, a.slot, len(tables), a.helpersFor(rows), func(ctx context.Context, _, i int) (err error) {
+	err := together(a.ctx, a.job.CPU, a.slot, len(tables), a.helpersFor(f.keptRows()), func(ctx context.Context, _, i int) (err error) {
 		*tables[i], newly[i], err = d.hideIn(ctx, *tables[i])
 		return err
 	})

@@ -191,7 +191,7 @@ func (a *lateAdder) addTo(ctx context.Context, p *pane) error {
 	last, err := seal(ctx, a.sum, p.pieces[kept:], a.deletes)
 	if err == nil {
 		p.setPieces(append(p.pieces[:kept:kept], last)...)
-		p.span, p.addedAt = span, a.cutoff
+		p.span, p.addedAt, p.history = span, a.cutoff, p.history.with(CaughtUp)
 	}
 	return err
 }

@@ -25,11 +25,15 @@ type pane struct {
 	added int64
 	// addedAt is the epoch's cutoff when it last got a piece that way.
 	addedAt int64
-	// made is how it got its latest rows, or lost them. The audit samples each way alike.
-	made Event
+	history history
 	// repaired is the count of deletes up to which it has been rid of their rows, if its pieces are older.
 	repaired uint64
 }
+
+// A history is the events by which a pane got its rows or lost them, as a set. The audit samples each alike.
+type history uint32
+
+func (h history) with(e Event) history { return h | 1<<e }
 
 // setPieces is for a pane that is still being made.
 func (p *pane) setPieces(pieces ...*piece) { p.pieces, p.bytes = pieces, sizeOf(pieces) }
@@ -49,12 +53,15 @@ type contents struct {
 	// shared has the dictionaries whose numbers the pieces use.
 	shared *engine.Shared
 	// generation is the first of the flow's that has the view's fields.
-	generation int
+	generation     int
+	triedBorrowing bool
 	// panes are by their first times, and then the widest first.
 	panes []*pane
 }
 
-func (c *contents) clone() *contents { return &contents{c.shared, c.generation, slices.Clone(c.panes)} }
+func (c *contents) clone() *contents {
+	return &contents{c.shared, c.generation, c.triedBorrowing, slices.Clone(c.panes)}
+}
 
 func (c *contents) sort() {
 	slices.SortStableFunc(c.panes, func(a, b *pane) int { return compareTimes(a.times, b.times) })

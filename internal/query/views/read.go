@@ -165,6 +165,9 @@ func (q *query) bestReading(n news) (best *reading) {
 // readingOf returns nil if the query cannot be served from a state.
 func (q *query) readingOf(s *state, changes [][]change) *reading {
 	c, window := s.views[q.view], q.job.Plan.Range
+	if q.view == nil {
+		c = q.set.newContents(s.epoch, q.job.Plan)
+	}
 	if c == nil || len(s.snapshots) != len(q.snapshots) {
 		return nil
 	}
@@ -266,7 +269,11 @@ func (q *query) serve(ctx context.Context, r *reading, mt *maintainer) (result s
 		mt.wake()
 	}
 	q.set.mu.Unlock()
-	m.counts.add(Served, 1)
+	if q.view == nil {
+		m.counts.add(ServedFromFlow, 1)
+	} else {
+		m.counts.add(Served, 1)
+	}
 	m.maybeAudit(q)
 	return result, true, nil
 }
@@ -284,6 +291,9 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *reading) (scan
 	result.Snapshots = r.snapshots
 	if result.Partial == nil {
 		result.Partial = shared.NewPartial(job.Memory)
+	}
+	if err := job.CPU.Admit(ctx, rowsOfPortions(r.portions)/keptRowsPerRow); err != nil {
+		return scan.Result{}, err
 	}
 	slot := job.CPU.Slot()
 	defer slot.Release()

@@ -423,6 +423,7 @@ func (r *removal) subtractFrom(ctx context.Context, deletes uint64, shared *engi
 		return nil, nil
 	}
 	next := *p
+	next.history = p.history.with(PaneRepaired)
 	next.setPieces(append([]*piece{{rest, deletes}}, p.pieces[older:]...)...)
 	return &next, nil
 }

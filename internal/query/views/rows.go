@@ -109,9 +109,6 @@ func (t *rowTable) flush() {
 	if t.len() == 0 || t.table != nil && t.table.Rows == t.len() {
 		return
 	}
-	if t.hidden != nil {
-		t.hidden = t.hidden.Clone(t.len())
-	}
 	t.setTable(t.appender.Table())
 	t.bytes += int64(t.appender.ScratchSize())
 }
@@ -119,6 +116,9 @@ func (t *rowTable) flush() {
 func (t *rowTable) setTable(table *block.Table) {
 	const runBytes = 48
 	t.table, t.bytes = table, 0
+	if t.hidden != nil {
+		t.hidden = t.hidden.Clone(t.len())
+	}
 	if table != nil {
 		t.bytes = int64(table.Size() + runBytes*len(t.runs) + table.Rows/8)
 	}

@@ -195,7 +195,7 @@ func (s *step) merged(ctx context.Context, r rollup, sum *engine.Partial) (*pane
 		if err := mergeInto(ctx, sum, p.pieces); err != nil {
 			return nil, err
 		}
-		span = hull(span, p.span)
+		span, wide.history = hull(span, p.span), wide.history|p.history.with(PaneRolledUp)
 	}
 	return wide, wide.fill(ctx, sum, span, s.next.deletes)
 }
@@ -251,6 +251,7 @@ func (s *step) convert(d demand, deadline time.Time) (done bool, err error) {
 		for j, old := range p.pieces {
 			pieces[j] = job.pieces[old]
 		}
+		next.history = p.history.with(Converted)
 		next.setPieces(pieces...)
 		c.panes[i] = &next
 	}

@@ -265,11 +265,13 @@ type Event int
 // The events.
 const (
 	Served           Event = iota // a group of shards was read from a view
+	ServedFromFlow                // it had no view, and was read from kept rows
 	Advanced                      // a set moved to a new epoch
 	Backfilled                    // a segment was read from blocks
 	CaughtUp                      // a view's panes took in the late rows
 	PaneFolded                    // from a segment
 	PaneFromCube                  // one of those, without reading its rows
+	PaneBorrowed                  // from another view
 	PaneBuilt                     // from blocks
 	PaneBuiltInBulk               // by a long scan
 	PaneRepaired                  // by subtracting deleted rows
@@ -278,7 +280,7 @@ const (
 	PaneConsolidated              // its pieces were merged into one
 	Converted                     // a view moved to new dictionaries
 	Evicted                       // a view was dropped for lack of memory
-	Shed                          // a view was dropped because it did not pay, on a node that is short of processors or memory
+	Shed                          // a view was dropped because it did not pay, on a node that is short of memory
 	Failed                        // a view was dropped because its plan failed or was too slow
 	Reset                         // a set lost track of the log, and dropped its views
 	Audited                       // a view agreed with a plain scan
@@ -293,7 +295,7 @@ const (
 
 // EventNames has a name for each Event.
 var EventNames = [numEvents]string{
-	"served", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube",
+	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
 	"pane_built", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
 	"slice_saved", "save_failed", "slice_read", "slice_repaired", "slice_unusable",

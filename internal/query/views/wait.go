@@ -50,15 +50,18 @@ func (n *news) has(v *view) bool {
 	return len(n.states) > 0 && n.states[len(n.states)-1].views[v] != nil
 }
 
-// look returns false if the query's view is not being maintained.
+// look returns false if the query's view, or its set if it has none, is not being maintained.
 func (q *query) look() (n news, maintained bool) {
 	q.set.mu.Lock()
 	defer q.set.mu.Unlock()
 	mt := q.set.maintainer
-	if mt == nil || !q.view.active {
+	if mt == nil || q.view != nil && !q.view.active {
 		return news{}, false
 	}
-	n = news{maintainer: mt, states: mt.states, building: q.view.buildsDone < q.view.buildsWanted, cold: q.view.cold}
+	n = news{maintainer: mt, states: mt.states}
+	if q.view != nil {
+		n.building, n.cold = q.view.buildsDone < q.view.buildsWanted, q.view.cold
+	}
 	for i := range q.snapshots {
 		n.changes = append(n.changes, mt.changes[q.snapshots[i].Shard])
 	}
@@ -73,7 +76,7 @@ func (q *query) look() (n news, maintained bool) {
 // read serves the query from its view, after waiting for a step if that is quicker than scanning.
 func (q *query) read(ctx context.Context) (result scan.Result, served bool, err error) {
 	if q.view == nil {
-		return scan.Result{}, false, nil
+		return q.readFlow(ctx)
 	}
 	w := waiter{query: q, timedOut: q.scanning}
 	defer func() {
@@ -95,7 +98,9 @@ func (q *query) read(ctx context.Context) (result scan.Result, served bool, err 
 			err = w.wait(ctx, n, w.rowsToScan(r))
 		case worthWaiting && w.shouldShed(r):
 			err = sched.ErrBusy
-		case r == nil || w.isMostlyLongGaps(r):
+		case r == nil:
+			return q.readFlow(ctx)
+		case w.isMostlyLongGaps(r):
 			return scan.Result{}, false, nil
 		default:
 			return q.serve(ctx, r, n.maintainer)
@@ -104,6 +109,29 @@ func (q *query) read(ctx context.Context) (result scan.Result, served bool, err 
 			return scan.Result{}, false, err
 		}
 	}
+}
+
+// readFlow serves the query without a view, if the flow has enough of its rows.
+func (q query) readFlow(ctx context.Context) (result scan.Result, served bool, err error) {
+	if q.set == nil {
+		return scan.Result{}, false, nil
+	}
+	q.view = nil
+	n, _ := q.look()
+	if len(n.states) == 0 {
+		return scan.Result{}, false, nil
+	}
+	// A plain scan may be shared with other nodes, and keeps what it reads for the next.
+	const leastShare = 4
+	all := scanEffort(q.snapshots, q.job.Plan.Range)
+	if n.states[len(n.states)-1].keptRows()*leastShare < all {
+		return scan.Result{}, false, nil
+	}
+	r := q.bestReading(n)
+	if r == nil || rowsOfPortions(r.portions)*leastShare < all || r.backlog > maxBacklog {
+		return scan.Result{}, false, nil
+	}
+	return q.serve(ctx, r, n.maintainer)
 }
 
 // A waiter is a query's wait for steps.

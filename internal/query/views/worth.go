@@ -12,7 +12,8 @@ import (
 //
 //   - a small window gets a view only once its query has kept coming, as in the ski rental problem;
 //   - a query over a small window scans what its view lacks, and waits for no step;
-//   - a view is dropped once its query is overdue, or its upkeep since the last run has cost more than scanning.
+//   - if it is memory that is short, a view is dropped once its query is overdue, or its upkeep since the last run has
+//     cost more than scanning. A node that dropped views for want of processors would then scan more, and stay short.
 //
 // Costs are efforts, in rows. Like all of the registry, this decides no answer.
 
@@ -29,8 +30,10 @@ const (
 	rowsPerOpenedBlock = 1024
 )
 
-// frugal reports whether the node is short of processors, or of more memory than its cache of columns can give up.
-func (m *Manager) frugal() bool { return m.cfg.Contended() || m.cfg.Excess() > m.cfg.KeepBytes/4 }
+func (m *Manager) frugal() bool { return m.cfg.Contended() || m.shortOfMemory() }
+
+// shortOfMemory reports whether the node lacks more than its cache of columns can give up.
+func (m *Manager) shortOfMemory() bool { return m.cfg.Excess() > m.cfg.KeepBytes/4 }
 
 // scanEffort guesses what a plain scan of a window costs.
 func scanEffort(snapshots []scan.Snapshot, window sql.Range) (effort int64) {
@@ -45,6 +48,9 @@ func scanEffort(snapshots []scan.Snapshot, window sql.Range) (effort int64) {
 // deserves reports whether a query that has just come should get a view. repeated says that it has come before.
 func (set *viewSet) deserves(v *view, q *query, repeated bool) bool {
 	plan := q.job.Plan
+	if set.hasLender(plan) {
+		return true
+	}
 	if !repeated && !set.likelyToRepeat(plan) {
 		return false
 	}
@@ -63,7 +69,7 @@ func (v *view) life(frugal bool) time.Duration {
 // can't afford. It needs set.mu.
 func (mt *maintainer) chargeUpkeep(effort int64) {
 	var unaffordable []*view
-	frugal, now := mt.frugal(), time.Now()
+	frugal, now := mt.shortOfMemory(), time.Now()
 	for _, v := range mt.active {
 		v.upkeep += effort / int64(len(mt.active))
 		tooCostly := v.saving > 0 && v.upkeep > upkeepScans*v.saving
