@@ -232,7 +232,7 @@ func (s *step) addBulkPanes(scans []*bulkScan) error {
 				result.Release()
 			}
 			span := b.pane.span
-			for _, rows := range s.next.appendOutliers(nil, b.pane.times, s.next.snapshots) {
+			for _, rows := range s.next.appendOutliers(nil, ranges{b.pane.times}, s.next.snapshots) {
 				if err := sum.Scan(ctx, rows.Block, rows.within); err != nil {
 					return err
 				}

@@ -39,32 +39,39 @@ func (f *flow) recentRuns(t *rowTable) []run {
 	return t.runs
 }
 
-// appendOutliers adds those in a range of times that retention has left in the snapshots, which are of the epoch's shards.
-func (e *epoch) appendOutliers(dst []portion, within sql.Range, snapshots []scan.Snapshot) []portion {
+// appendOutliers adds those in some ranges that retention has left in the snapshots, which are of the epoch's shards.
+func (e *epoch) appendOutliers(dst []portion, wanted ranges, snapshots []scan.Snapshot) []portion {
+	within, floor := wanted.hull(), floorOf(snapshots)
 	for _, t := range slices.Concat(e.late, e.strays) {
 		if !overlap(within, t.span()) {
 			continue
 		}
-		from := t.len()
-		var unwanted []uint32
+		from, masked, own := t.len(), *t, false
 		for _, r := range e.recentRuns(t) {
 			if !overlap(r.times, within) {
 				continue
 			}
 			visible := sql.NoTime
 			if e.isOutlying(&r) {
-				visible, from = snapshots[e.indexOf(r.shard)].Visible(r.source.block, sql.AllTime), min(from, r.rows.From)
+				visible, from = sql.AllTime, min(from, r.rows.From)
+				if within.Min < floor {
+					visible = snapshots[e.indexOf(r.shard)].Visible(r.source.block, sql.AllTime)
+				}
 			}
-			for row := r.rows.From; row >= from && row < r.rows.To && !covers(visible, r.times.Intersect(within)); row++ {
-				if at := t.table.Time(row); within.Contains(at) && !visible.Contains(at) {
-					unwanted = append(unwanted, uint32(row))
+			if r.rows.From < from || len(wanted) == 1 && covers(visible, r.times.Intersect(within)) {
+				continue
+			}
+			if !own {
+				masked.hidden, own = t.hidden.Clone(t.len()), true
+			}
+			for row := r.rows.From; row < r.rows.To; row++ {
+				if at := t.table.Time(row); !visible.Contains(at) || len(wanted.overlapping(sql.Range{Min: at, Max: at})) == 0 {
+					masked.hidden[row/64] |= 1 << (row % 64)
 				}
 			}
 		}
 		if from < t.len() {
-			wanted := *t
-			wanted.hidden = t.hidden.With(t.len(), unwanted)
-			dst = wanted.appendPortion(dst, within, from)
+			dst = masked.appendPortion(dst, within, from)
 		}
 	}
 	return dst

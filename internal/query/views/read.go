@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
@@ -129,16 +131,18 @@ func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot) (queries []q
 }
 
 // A reading is a plan for getting a query's result from a state. Each row that its snapshots
-// show in the window is in exactly one of: the panes, the portions, the parts, and the late rows that the panes and kept owe.
+// show in the window is in exactly one of: the panes, the portions, the parts, the outliers in unkept, and the late rows that the panes and kept owe.
 type reading struct {
 	state     *state
 	contents  *contents
 	snapshots []scan.Snapshot
 	panes     []*pane
-	// portions are the rows of the segments that stand in for panes, whose shares are kept, and the parts' outliers.
+	// portions are the rows of the segments that stand in for panes, and kept has their shares.
 	portions []portion
 	kept     []share
-	// parts are the settled rows that neither covers, and the blocks that came after the epoch.
+	// unkept has the times that neither covers.
+	unkept []ranges
+	// parts are the settled rows in those, and the blocks that came after the epoch.
 	parts []scan.Part
 	// backlog is what those blocks cost to scan, in small blocks.
 	backlog int64
@@ -206,44 +210,64 @@ func (q *query) readingOf(s *state, changes [][]change) *reading {
 }
 
 // addGaps has the rows of some ranges read from the flow where it has them, and otherwise from blocks.
-func (r *reading) addGaps(gaps []sql.Range, z *sizes) {
-	var rows int64
-	var weight float64
+func (r *reading) addGaps(gaps ranges, z *sizes) {
+	rows, times := make([]int64, len(gaps)), slices.Repeat(ranges{sql.NoTime}, len(gaps))
+	count := func(some int64, within sql.Range) {
+		gap := sort.Search(len(gaps), func(i int) bool { return gaps[i].Max >= within.Min })
+		rows[gap], times[gap] = rows[gap]+some, hull(times[gap], within)
+	}
+	var unkept ranges
 	for _, gap := range gaps {
 		kept, rest := r.state.coverKept(gap, r.contents.generation, floorOf(r.snapshots))
-		gapRows, gapTimes := int64(0), sql.NoTime
+		unkept = append(unkept, rest...)
 		for _, s := range kept {
 			before := len(r.portions)
 			r.kept, r.portions = append(r.kept, s.share), s.appendPortion(r.portions, s.times, 0)
 			if s.times.Max <= r.state.cutoff {
-				gapRows, gapTimes = gapRows+rowsOfPortions(r.portions[before:])/keptRowsPerRow, hull(gapTimes, s.times)
+				count(rowsOfPortions(r.portions[before:])/keptRowsPerRow, s.times)
 			}
 		}
-		for _, times := range rest {
-			blockRows, blockTimes := r.addBlocks(times)
-			gapRows, gapTimes = gapRows+blockRows, hull(gapTimes, blockTimes)
-		}
-		if gapRows > 0 {
-			rows, weight = rows+gapRows, weight+float64(gapRows)*max(secondsOf(gapTimes), 1)
+	}
+	// A window's two ends are looked for apart, since weeks of blocks may lie between them.
+	past := unkept.overlapping(sql.Range{Min: math.MinInt64, Max: r.state.cutoff})
+	r.addBlocks(past, count)
+	r.addBlocks(unkept[len(past):], count)
+	var weight float64
+	for i := range gaps {
+		if rows[i] > 0 {
+			r.gapRows, weight = r.gapRows+rows[i], weight+float64(rows[i])*max(secondsOf(times[i]), 1)
 		}
 	}
-	r.gapRows, r.costly = rows, rows > z.waitRows && weight > maxGapPanes*z.paneLimit
+	r.costly = r.gapRows > z.waitRows && weight > maxGapPanes*z.paneLimit
 }
 
-// addBlocks returns about how many of the rows that it adds are up to the cutoff, and their times.
-func (r *reading) addBlocks(gap sql.Range) (rows int64, times sql.Range) {
-	times, r.portions = sql.NoTime, r.state.appendOutliers(r.portions, gap, r.snapshots)
-	for b := range r.state.blocksIn(gap) {
-		within := r.snapshots[b.snapshot].Visible(b.block, gap.Intersect(b.times))
-		if !within.Empty() {
-			r.parts = append(r.parts, scan.Part{Snapshot: &r.state.snapshots[b.snapshot], Block: b.block, Within: within})
-		}
-		within.Max = min(within.Max, r.state.cutoff)
-		if !within.Empty() {
-			rows, times = rows+b.rowsIn(within), hull(times, within)
+// addBlocks tells count of the rows that it adds up to the cutoff.
+func (r *reading) addBlocks(gaps ranges, count func(rows int64, within sql.Range)) {
+	if len(gaps) == 0 {
+		return
+	}
+	r.unkept = append(r.unkept, gaps)
+	for b := range r.state.blocksIn(gaps.hull()) {
+		for _, gap := range gaps.overlapping(b.times) {
+			within := r.snapshots[b.snapshot].Visible(b.block, gap.Intersect(b.times))
+			if !within.Empty() {
+				r.parts = append(r.parts, scan.Part{Snapshot: &r.state.snapshots[b.snapshot], Block: b.block, Within: within})
+			}
+			within.Max = min(within.Max, r.state.cutoff)
+			if !within.Empty() {
+				count(b.rowsIn(within), within)
+			}
 		}
 	}
-	return rows, times
+}
+
+// allPortions adds those that are only worked out for the reading that is chosen: the outliers, and the late rows.
+func (r *reading) allPortions(window sql.Range) []portion {
+	all := r.portions
+	for _, unkept := range r.unkept {
+		all = r.state.appendOutliers(all, unkept, r.snapshots)
+	}
+	return r.state.appendOwed(all, append(sharesOf(r.panes, window), r.kept...))
 }
 
 func (q *query) serve(ctx context.Context, r *reading, mt *maintainer) (result scan.Result, served bool, err error) {
@@ -300,7 +324,7 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *reading) (scan
 	if err := slot.Acquire(ctx); err != nil {
 		return scan.Result{}, err
 	}
-	portions := r.state.appendOwed(r.portions, append(sharesOf(r.panes, job.Plan.Range), r.kept...))
+	portions := r.allPortions(job.Plan.Range)
 	if err := m.scanPortions(ctx, job, slot, shared, result.Partial, portions); err != nil {
 		return scan.Result{}, err
 	}

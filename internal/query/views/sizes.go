@@ -3,6 +3,7 @@ package views
 import (
 	"cmp"
 	"math"
+	"sort"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -138,6 +139,25 @@ func compareTimes(a, b sql.Range) int {
 func overlap(a, b sql.Range) bool { return a.Overlaps(b.Min, b.Max) }
 
 func covers(outer, inner sql.Range) bool { return outer.Covers(inner.Min, inner.Max) }
+
+// ranges ascend, and don't overlap.
+type ranges []sql.Range
+
+func (all ranges) hull() sql.Range {
+	if len(all) == 0 {
+		return sql.NoTime
+	}
+	return hull(all[0], all[len(all)-1])
+}
+
+func (all ranges) overlapping(r sql.Range) ranges {
+	all = all[sort.Search(len(all), func(i int) bool { return all[i].Max >= r.Min }):]
+	n := 0
+	for n < len(all) && all[n].Min <= r.Max {
+		n++
+	}
+	return all[:n]
+}
 
 // widthFor returns the width of the segments to open for rows that come at a rate a second.
 func (z *sizes) widthFor(rate float64) int64 {

@@ -1,0 +1,69 @@
+package query
+
+import (
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/test/plant"
+)
+
+// auditBugs has one for each way in which a kept result is made or served.
+var auditBugs = []struct{ name, file, correct, wrong string }{
+	{"a fold skips a millisecond", "views/fold.go", "sum.Scan(ctx, rows.Block, rows.within)", "sum.Scan(ctx, rows.Block, sql.Range{Min: rows.within.Min + 1, Max: rows.within.Max})"},
+	{"a cube leaves out a class", "../engine/cube.go", "Columns: c.classes}", "Columns: c.classes, Hidden: RowSet(nil).With(c.classes.Rows, []uint32{0})}"},
+	{"a segment is read without its outliers", "views/intake.go", "more[i] = from.outliersIn(segments[i].times)", "_ = i"},
+	{"a pane owes late rows that it has", "views/flow.go", "dst = t.appendPortion(dst, times, from)", "dst = t.appendPortion(dst, times, 0)"},
+	{"late rows are lost when their table is dropped", "views/late.go", "	if some {", "	if false {"},
+	{"a build leaves out the outliers", "views/build.go", "t != nil && from.first == 0 && err == nil", "false"},
+	{"a pane in bulk leaves out fresh blocks", "views/bulk.go", "fresh = append(fresh, part)", "_ = part"},
+	{"a borrowed pane loses a piece", "views/borrow.go", "mergeInto(ctx, theirs, p.pieces)", "mergeInto(ctx, theirs, p.pieces[min(len(p.pieces), 1):])"},
+	{"the flow keeps deleted rows", "views/hide.go", "next.hidden = t.hidden.With(t.len(), newly)", ""},
+	{"a repair leaves the deleted rows in", "views/repair.go", "if r.removed == nil {", "if true {"},
+	{"a rollup forgets the late rows that it owes", "views/tidy.go", "share{r.times, r.tiles[0].owesFrom}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if ", "share{r.times, s.next.lateRows}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if false && "},
+	{"a slice's blocks are scanned as well", "views/slice.go", "rest.Min = t.times.Max + 1", "rest.Min = t.times.Max - 1e9"},
+	{"a slice keeps the rows that were deleted after it", "views/restore.go", "if len(since) == 0 {", "if len(since) >= 0 {"},
+}
+
+func TestTheAuditFindsPlantedBugs(t *testing.T) {
+	for _, bug := range auditBugs {
+		t.Run(bug.name, func(t *testing.T) {
+			overlay := plant.Overlay(t, bug.file, bug.correct, bug.wrong)
+			if os.Getenv("SHARDLOG_CHECK_BUGS") == "" {
+				t.Skip("it still applies; set SHARDLOG_CHECK_BUGS=1 to build and run it")
+			}
+			t.Parallel()
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-count=1", "-v", "-run", "^TestUntilTheAuditObjects$", ".")
+			run.Env = append(os.Environ(), "SHARDLOG_BUG_IS_PLANTED=1")
+			out, err := run.CombinedOutput()
+			if err != nil || !strings.Contains(string(out), "found after") {
+				t.Errorf("not caught: %v", err)
+			}
+			t.Logf("%s", out)
+		})
+	}
+}
+
+// Nothing but the audit looks at the answers.
+func TestUntilTheAuditObjects(t *testing.T) {
+	if os.Getenv("SHARDLOG_BUG_IS_PLANTED") == "" {
+		t.Skip("TestTheAuditFindsPlantedBugs runs it")
+	}
+	const mostAudits = 250
+	s := newFlowStage(t, 0)
+	for range 24 {
+		s.texts = append(s.texts, s.newQuery())
+	}
+	s.stream(200)
+	for s.count(views.AuditMismatch) == 0 {
+		s.step()
+		_, err := s.try(Request{SQL: s.texts[s.rng.IntN(len(s.texts))]})
+		s.must(err)
+		if s.count(views.Audited) > mostAudits {
+			t.Fatalf("%d audits saw nothing", mostAudits)
+		}
+	}
+	t.Logf("found after %d audits", s.count(views.Audited))
+}
