@@ -50,6 +50,7 @@ func (a *Appender) Rows() int { return a.rows }
 func (a *Appender) Append(selections []Selection, fields []string) error {
 	g := gatherers.Get().(*gatherer)
 	defer g.release()
+	g.maySpare = true
 	first := a.rows
 	for _, s := range selections {
 		a.rows += len(s.Rows)
@@ -107,10 +108,7 @@ func (c *growingColumn) append(g *gatherer, pieces []columnPiece, room float64) 
 	c.appendRows(pieces, n, room)
 	switch c.kind {
 	case String:
-		if err := c.numberStrings(g, pieces); err != nil {
-			return err
-		}
-		c.appendCodes(g.keys, 0, uint64(c.strings.Len()-1), room)
+		return c.appendStrings(g, pieces, room)
 	case Float:
 		c.appendFloats(g.keys, pieces, room)
 	default:
@@ -225,7 +223,7 @@ func (c *growingColumn) appendNumbers(numbers []uint64, factor int64, room float
 		c.base = base
 	}
 	c.least, c.greatest = least, greatest
-	c.appendCodes(numbers, uint64(c.base), uint64(greatest-c.base), room)
+	storeCodes(c.moreCodes(len(numbers), uint64(greatest-c.base), room), numbers, uint64(c.base))
 }
 
 // baseFor leaves as much room below the numbers as they span, so that a column is recoded a few times at most.
@@ -255,21 +253,22 @@ func (c *growingColumn) recode(offset, factor, span uint64) {
 	}
 }
 
-func (c *growingColumn) appendCodes(numbers []uint64, base, span uint64, room float64) {
+// moreCodes returns the places for n more, of at most span.
+func (c *growingColumn) moreCodes(n int, span uint64, room float64) Uints {
 	if wanted := newUints(nil, 0, span); wanted.width() > c.codes.width() {
 		c.recode(0, 1, span)
 	}
 	switch u := &c.codes; {
 	case u.U8 != nil:
-		u.U8 = lengthen(u.U8, len(numbers), room)
+		u.U8 = lengthen(u.U8, n, room)
 	case u.U16 != nil:
-		u.U16 = lengthen(u.U16, len(numbers), room)
+		u.U16 = lengthen(u.U16, n, room)
 	case u.U32 != nil:
-		u.U32 = lengthen(u.U32, len(numbers), room)
+		u.U32 = lengthen(u.U32, n, room)
 	default:
-		u.U64 = lengthen(u.U64, len(numbers), room)
+		u.U64 = lengthen(u.U64, n, room)
 	}
-	storeCodes(c.codes.slice(c.count, c.count+len(numbers)), numbers, base)
+	return c.codes.slice(c.count, c.count+n)
 }
 
 // width is the bytes in each integer, or zero if u has no type yet.
@@ -300,13 +299,11 @@ func storeCodesIn[T Uint, N int64 | uint64](dst []T, numbers []N, base N) {
 	}
 }
 
-// numberStrings sets g.keys to the codes of the pieces' values.
-func (c *growingColumn) numberStrings(g *gatherer, pieces []columnPiece) error {
+func (c *growingColumn) appendStrings(g *gatherer, pieces []columnPiece, room float64) error {
 	if c.strings == nil {
 		c.strings, _ = spareStrings(c.name).Get().(*intern.Table)
 		c.strings, c.bounds = cmp.Or(c.strings, new(intern.Table)), []uint32{0}
 	}
-	rest := g.keys
 	for i := range pieces {
 		p := &pieces[i]
 		g.codes = g.codes[:0]
@@ -316,18 +313,9 @@ func (c *growingColumn) numberStrings(g *gatherer, pieces []columnPiece) error {
 		if len(c.strings.Data) > MaxTextBytes {
 			return tooLarge("more than %d bytes of text in a column", MaxTextBytes)
 		}
-		codes := rest[:len(p.from)]
-		rest = rest[len(codes):]
-		if p.Direct {
-			for i, entry := range p.from {
-				codes[i] = uint64(p.codes[entry])
-			}
-			continue
-		}
-		pickCodes(codes, &p.Codes, p.from, 0, 1)
-		for i, entry := range codes {
-			codes[i] = uint64(p.codes[entry])
-		}
+		codes := c.moreCodes(len(p.from), uint64(c.strings.Len()-1), room)
+		p.to, c.count = nil, c.count+len(p.from)
+		moveCodes(&codes, p, recoding{table: p.codes})
 	}
 	ends := c.strings.Ends[len(c.bounds)-1:]
 	c.bounds = append(lengthen(c.bounds, len(ends), 3)[:len(c.bounds)], ends...)

@@ -8,7 +8,7 @@ type recoding struct {
 	offset, factor uint64
 }
 
-// moveCodes puts a piece's values in their places in dst.
+// moveCodes puts a piece's values in their places in dst. Strings that have no places go in their order.
 func moveCodes(dst *Uints, p *columnPiece, by recoding) {
 	switch {
 	case dst.U8 != nil:
@@ -26,7 +26,10 @@ func moveCodesTo[D Uint](dst []D, p *columnPiece, by recoding) {
 	switch src := &p.Codes; {
 	case p.Direct: // A string's number is its code.
 		for i, from := range p.from {
-			dst[p.to[i]] = D(by.table[from])
+			if p.to != nil {
+				i = int(p.to[i])
+			}
+			dst[i] = D(by.table[from])
 		}
 	case src.U8 != nil:
 		recode(dst, src.U8, p.from, p.to, by)
@@ -41,6 +44,13 @@ func moveCodesTo[D Uint](dst []D, p *columnPiece, by recoding) {
 
 //go:noinline
 func recode[D, S Uint](dst []D, src []S, from, to []uint32, by recoding) {
+	if table := by.table; to == nil {
+		dst = dst[:len(from)]
+		for i, at := range from {
+			dst[i] = D(table[src[at]])
+		}
+		return
+	}
 	to = to[:len(from)]
 	if table := by.table; table != nil {
 		for i, at := range from {

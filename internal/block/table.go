@@ -84,6 +84,8 @@ type gatherer struct {
 	strings  intern.Table
 	text     []byte
 	shorts   []intern.Short
+	// maySpare lets a column have a few strings that none of its rows has, which saves looking.
+	maySpare bool
 }
 
 var gatherers = sync.Pool{New: func() any { return new(gatherer) }}
@@ -93,6 +95,7 @@ func (g *gatherer) release() {
 		clear(g.pieces[kind][:cap(g.pieces[kind])])
 	}
 	clear(g.placeOf)
+	g.maySpare = false
 	const maxKeptRows = 1 << 21
 	if cap(g.keys) <= maxKeptRows && g.strings.Size() <= 32*maxKeptRows {
 		gatherers.Put(g)
@@ -490,7 +493,13 @@ func (g *gatherer) copyStrings(c *Column, pieces []columnPiece) error {
 func (g *gatherer) internPiece(table *intern.Table, p *columnPiece) {
 	p.codes = carve(&g.codes, p.Dict.Len())
 	clear(p.codes)
-	markUsed(p)
+	if nearlyAll := len(p.from) >= p.Count-p.Count/16 && len(p.from) > 8*len(p.codes); g.maySpare && nearlyAll {
+		for entry := range p.codes {
+			p.codes[entry] = 1
+		}
+	} else {
+		markUsed(p)
+	}
 	var entries, numbers [256]uint32
 	shorts := g.shorts[:0]
 	flush := func() {
