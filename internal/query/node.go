@@ -63,6 +63,7 @@ const (
 	// the room that the garbage collector needs.
 	cacheShare      = 48 // of which queries may take back lentShare
 	keptShare       = 30 // the part of that for views
+	rowShare        = 12 // and what their flows may take besides
 	lentShare       = 15
 	dictionaryShare = 9
 	borrowedShare   = 9 // what dictionaries may take from the cache besides
@@ -282,7 +283,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.views = views.New(views.Config{
 		Layout: n.layout, Shards: n.shards, Writer: n.datasets, Follow: func(shards []logtypes.Shard) { n.leaf.Follow(shards) }, Scanner: n.scanner,
 		NewlyHidden: n.newlyHidden, CPU: n.cpu, Used: n.chargeCPU, Memory: n.memory, StepBytes: n.queryMemory / 2,
-		KeepBytes: memoryBytes / 100 * keptShare, Lend: n.cache.Lend, Excess: cfg.HeapExcess, Contended: n.cpu.Contended,
+		KeepBytes: memoryBytes / 100 * keptShare, RowBytes: memoryBytes / 100 * rowShare, Lend: n.cache.Lend, Excess: cfg.HeapExcess, Contended: n.cpu.Contended,
 		Hurry: cfg.Hurry, Now: cfg.Now,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{

@@ -58,21 +58,25 @@ func (d *deletion) hideIn(ctx context.Context, t *rowTable) (_ *rowTable, newly 
 
 // dropUnsearchable rids the flow of the tables that lack a field which the deletes read.
 func (a *advance) dropUnsearchable(d *deletion) error {
-	f := &a.new.flow
 	generation, has := a.old.generationOf(d.fields)
-	lacks := func(t *rowTable) bool {
+	return a.dropTables(func(t *rowTable) bool {
 		return overlap(d.times, t.span()) && (!has || d.readsAll || t.generation < generation)
-	}
+	})
+}
+
+// dropTables must come before the advance takes rows in, which then reads the open segments again if need be.
+func (a *advance) dropTables(unwanted func(*rowTable) bool) error {
+	f := &a.new.flow
 	upToLast := func(tables []*rowTable) (n int) {
-		for n = len(tables); n > 0 && !lacks(tables[n-1]); {
+		for n = len(tables); n > 0 && !unwanted(tables[n-1]); {
 			n--
 		}
 		return n
 	}
-	if slices.ContainsFunc(f.segments[len(f.closed()):], func(s segment) bool { return lacks(s.rowTable) }) {
+	if slices.ContainsFunc(f.segments[len(f.closed()):], func(s segment) bool { return unwanted(s.rowTable) }) {
 		f.segments = f.closed()
 	}
-	f.segments = slices.DeleteFunc(f.segments, func(s segment) bool { return lacks(s.rowTable) })
+	f.segments = slices.DeleteFunc(f.segments, func(s segment) bool { return unwanted(s.rowTable) })
 	f.dropStrays(upToLast(f.strays))
 	return a.retireLate(upToLast(f.late))
 }

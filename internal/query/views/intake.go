@@ -30,6 +30,9 @@ const (
 // takeIn moves the flow from the old epoch's rows, less the deleted ones, to the new epoch's.
 func (a *advance) takeIn() error {
 	f := &a.new.flow
+	if err := a.dropTables(func(t *rowTable) bool { return time.Since(t.began) > a.sizes.maxTableAge }); err != nil {
+		return err
+	}
 	if f.generation != a.old.generation {
 		return a.startOver()
 	}

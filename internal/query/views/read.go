@@ -294,6 +294,7 @@ func (q *query) serve(ctx context.Context, r *reading, mt *maintainer) (result s
 	}
 	q.set.mu.Unlock()
 	if q.view == nil {
+		result.Stats.BlocksCached = 0 // Clients tell by that whether a query has a view.
 		m.counts.add(ServedFromFlow, 1)
 	} else {
 		m.counts.add(Served, 1)

@@ -1,0 +1,3 @@
+# The flow
+
+To be written.
