@@ -71,7 +71,10 @@ func setBits(filter []byte, hashes []uint64) {
 	for _, hash := range hashes {
 		n, picks := locate(hash, pages)
 		page := (*[filterPageBits / 8]byte)(filter[n*filterPageBytes : n*filterPageBytes+filterPageBits/8])
-		set := func(bit uint64) { page[bit%filterPageBits/8] |= byte(uint32(1) << (bit % 8)) }
+		set := func(bit uint64) {
+			word := (*[4]byte)(page[bit/8&(filterPageBits/8-4):])
+			binary.LittleEndian.PutUint32(word[:], binary.LittleEndian.Uint32(word[:])|1<<(bit%32))
+		}
 		// As many as bitsSet.
 		set(picks)
 		set(picks >> 10)

@@ -75,18 +75,28 @@ func (e *encoder) putTexts(name []byte, rows, codes []uint32, entries *intern.Li
 		t.inPlanes = e.effort == Small && n >= minCoded && hasPattern(t.packed, t.shape.bytes)
 	}
 	if column.direct() {
-		column.shift = e.rowShift(n, stored, 0, target)
+		column.shift = e.widenForProse(&t, e.rowShift(n, stored, 0, target))
 		e.putRows(&column, rows, &t, func(from, to int) { e.putEntries(&t, from, to) })
 	} else {
 		column.shift = e.rowShift(len(rows), codeBytes(len(rows), uint64(n-1)), stored, pageBytes)
 		e.putRows(&column, rows, nil, func(from, to int) { putUints(e, codes[from:to], 0, uint64(n-1)) })
-		e.putDictionary(&column, &t, shiftFor(n, stored, target))
+		e.putDictionary(&column, &t, e.widenForProse(&t, shiftFor(n, stored, target)))
 	}
 	e.endColumn(start, &column)
 	if column.filterPages > 0 {
 		e.putFilter(&column, entries, t.shape, t.packed)
 	}
 	e.addTokens(&column, entries, t.shape, t.packed)
+}
+
+// widenForProse gives a page of long strings that are kept about a thousand of them, if that makes it at most
+// eight times larger. A message mostly repeats one of its own kind, and a page of a few dozen would seldom have one.
+func (e *encoder) widenForProse(t *texts, shift uint8) uint8 {
+	const longBytes, wantedShift, mostGrowth = 64, 10, 3
+	if shift == 0 || e.effort != Small || t.shape.bytes != 0 || len(t.entries.Data) < longBytes*t.entries.Len() {
+		return shift
+	}
+	return max(shift, min(shift+mostGrowth, wantedShift))
 }
 
 // texts is the entries of a column that is being written.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -73,8 +74,11 @@ func (s *tokenSet) flush() {
 		n += bits.OnesCount64(s.marked[i])
 	}
 	s.edges = listBits(s.edges, s.marked, n)
-	for edges := s.keepUnmet(text, s.edges); len(edges) >= 2; edges = edges[2:] {
-		s.hashes = append(s.hashes, xxh3.Hash(text[edges[0]:min(edges[1], edges[0]+words.MaxTokenBytes)]))
+	for edges := range slices.Chunk(s.edges, 2*64) {
+		for unmet := s.meet(text, edges); unmet != 0; unmet &= unmet - 1 {
+			token := edges[len(edges)-2-2*bits.TrailingZeros64(unmet):]
+			s.hashes = append(s.hashes, xxh3.Hash(text[token[0]:min(token[1], token[0]+words.MaxTokenBytes)]))
+		}
 	}
 	s.text, s.tooMany = text[:0], len(s.hashes) > maxTokens
 }
@@ -98,11 +102,10 @@ var tokenMasks = func() (masks [17][4]uint64) {
 	return masks
 }()
 
-// keepUnmet takes the start and end of each token, and leaves out those that are among the recent ones.
+// meet takes the start and end of up to 64 tokens. It returns a bit for each that is not among the recent ones, the last token's lowest.
 //
 //go:noinline
-func (s *tokenSet) keepUnmet(text []byte, edges []uint32) []uint32 {
-	kept := 0
+func (s *tokenSet) meet(text []byte, edges []uint32) (unmet uint64) {
 	for i := 1; i < len(edges); i += 2 {
 		start, end := edges[i-1], edges[i]
 		token, mask := (*[16]byte)(text[start:uint(start)+16]), &tokenMasks[min(end-start, 16)]
@@ -110,10 +113,9 @@ func (s *tokenSet) keepUnmet(text []byte, edges []uint32) []uint32 {
 		recent := &s.recent[(a+b*31)*0x9e3779b97f4a7c15>>(64-recentBits)]
 		differs := recent[0] ^ a | (recent[1] ^ b) | mask[2]
 		recent[0], recent[1] = a, b
-		edges[kept+1], edges[kept] = end, start
-		kept += int((differs | -differs) >> 63 << 1)
+		unmet = unmet<<1 | (differs|-differs)>>63
 	}
-	return edges[:kept]
+	return unmet
 }
 
 // distinct estimates how many of the hashes differ, by linear counting. It errs on the high side, as a filter should.

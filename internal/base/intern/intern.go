@@ -144,7 +144,10 @@ func (t *Table) Intern(s []byte) uint32 {
 	if len(t.slots) == 0 {
 		t.grow()
 	}
-	k := key{hashLong(s), longTag}
+	return t.internLong(s, key{hashLong(s), longTag})
+}
+
+func (t *Table) internLong(s []byte, k key) uint32 {
 	for at := k.hash() & t.mask; ; at = (at + 1) & t.mask {
 		id := t.slots[at]
 		if id == 0 {

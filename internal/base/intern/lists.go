@@ -36,13 +36,37 @@ func (t *Table) InternList(ids []uint32, l List) {
 	const step = 64
 	for first := 0; first < l.Len(); first += step {
 		ids := ids[first:min(first+step, l.Len())]
-		var shorts [step]Short
-		if len(t.keys) > cachedKeys && l.shorts(shorts[:len(ids)], uint32(first)) {
-			t.internTogether(ids, shorts[:len(ids)])
+		if len(t.keys) <= cachedKeys {
+			for i := range ids {
+				ids[i] = t.Intern(l.At(uint32(first + i)))
+			}
 			continue
 		}
-		for i := range ids {
-			ids[i] = t.Intern(l.At(uint32(first + i)))
+		var shorts [step]Short
+		if l.shorts(shorts[:len(ids)], uint32(first)) {
+			t.internTogether(ids, shorts[:len(ids)])
+		} else {
+			t.internAnyTogether(ids, &l, uint32(first))
+		}
+	}
+}
+
+// internAnyTogether is internTogether for strings of any length, from first on. It has only their slots fetched together.
+func (t *Table) internAnyTogether(ids []uint32, l *List, first uint32) {
+	var keys [64]key
+	for i := range ids {
+		if s := l.At(first + uint32(i)); len(s) > MaxShort {
+			keys[i] = key{hashLong(s), longTag}
+		}
+	}
+	for i := range ids {
+		ids[i] = t.slots[keys[i].hash()&t.mask]
+	}
+	for i := range ids {
+		if s := l.At(first + uint32(i)); len(s) > MaxShort {
+			ids[i] = t.internLong(s, keys[i])
+		} else {
+			ids[i] = t.Intern(s)
 		}
 	}
 }

@@ -142,7 +142,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	s.fetcher = newFetcher(s.pace.RepairBytesPerSecond, min(memory/8, 128<<20))
 	s.smallPuts, s.largePuts = newGate(64<<20), newGate(512<<20) // their memory is bounded as they arrive
 	s.mediumReads, s.largeReads = newGate(memory/16), newGate(min(memory/5, 1<<30))
-	s.recent.limit = memory / 4
+	s.recent.limit = (memory - 256<<20) / 4 // a small budget is needed for the rest
 	s.metrics = newMetrics(s, registerer)
 	logger.Info("opened the blob volume", "copies", s.volume.Stats().Copies, "formatted", formatted)
 	return s, nil
