@@ -44,7 +44,7 @@ func (a *arena) hold(p Presence) *Presence {
 // expect makes room for so many more bytes. What was lent already stays where it is.
 func (a *arena) expect(bytes int) {
 	if words := (bytes + 7) / 8; a.used+words > len(a.words) {
-		a.words, a.used = make([]uint64, max(2*len(a.words), words)), 0
+		a.words, a.used = make([]uint64, len(a.words)+max(len(a.words)/2, words)), 0
 	}
 }
 

@@ -162,3 +162,43 @@ func TestMergeRefusesTooManyFields(t *testing.T) {
 		t.Fatalf("in smaller blocks: %d, %v", len(blocks), err)
 	}
 }
+
+func TestMessagesThatHardlyRepeatAreKeptInTheOrderOfTheirRows(t *testing.T) {
+	for _, test := range []struct {
+		format      string
+		repeatEvery int
+		direct      bool
+	}{{"a message that is long enough, number %d", 8, true}, {"a message that is long enough, number %d", 3, false}, {"user-%d", 8, false}} {
+		textOf := func(i int) string { return fmt.Sprintf(test.format, i*min(i%test.repeatEvery, 1)) }
+		var inputs []MergeInput
+		for first := range 2 {
+			var rows []Row
+			for i := first; i < 2000; i += 2 {
+				rows = append(rows, Row{Time: int64(i), Fields: map[string]any{"text": textOf(i)}})
+			}
+			data, err := Build(rows, Fast)
+			b, openErr := Open(data)
+			if err != nil || openErr != nil {
+				t.Fatal(err, openErr)
+			}
+			inputs = append(inputs, MergeInput{Block: b})
+		}
+		m, err := NewMerge(inputs)
+		if err != nil {
+			t.Fatal(err)
+		}
+		merged, err := m.Write(nil, MaxRows, Small)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, err := merged[0].Column(1)
+		if err != nil || c.Direct != test.direct {
+			t.Fatalf("%+v was kept the other way (%v)", test, err)
+		}
+		for i := range 2000 {
+			if c.Text(i) != textOf(i) {
+				t.Fatalf("%+v: row %d has %q", test, i, c.Text(i))
+			}
+		}
+	}
+}

@@ -43,6 +43,10 @@ func (w *mergeWriter) writeTexts(name []byte) {
 			w.scratch = firstUses(w.scratch, picks, w.recode)
 			used = w.scratch
 		}
+		if !unique && shape.bytes == 0 && hardlyRepeat(&w.pool.List, used, picks) {
+			pick(picks, used, picks)
+			used = picks
+		}
 		if shape.bytes != 0 {
 			w.pickIDs(used, shape.bytes)
 		} else {
@@ -50,6 +54,26 @@ func (w *mergeWriter) writeTexts(name []byte) {
 		}
 		w.putTexts(name, rows, picks, &w.entries, shape)
 	})
+}
+
+// hardlyRepeat reports whether the entries that rows pick are long, and take nearly as much room as the rows' strings would.
+// Those are better kept in the order of their rows, since reading some rows of a column takes all of its dictionary.
+func hardlyRepeat(pool *intern.List, entries, picks []uint32) bool {
+	const leastMeanBytes = 32
+	if len(entries) < len(picks)/2 {
+		return false
+	}
+	once, spelled := 0, 0
+	for _, entry := range entries {
+		once += len(pool.At(entry))
+	}
+	if once < leastMeanBytes*len(entries) || once > MaxTextBytes/2 {
+		return false
+	}
+	for _, code := range picks {
+		spelled += len(pool.At(entries[code]))
+	}
+	return spelled <= once+once/4
 }
 
 // addEntries adds all of a part's to pool, and returns the number of the first.

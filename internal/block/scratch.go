@@ -1,13 +1,22 @@
 package block
 
+import "sync"
+
 // Scratch is memory for columns that are read once. Using it again and again spares the garbage
 // collector, and stays in the processor's cache. The zero value is ready. It is for one goroutine.
-type Scratch struct{ arena *arena }
+type Scratch struct {
+	// KeepBytes is how large its memory may be and still be used again, if that is more than any other buffer may.
+	KeepBytes int64
+	arena     *arena
+}
+
+// These are apart from the other arenas, which stay small.
+var scratches = sync.Pool{New: func() any { return new(arena) }}
 
 // DecodePiece is Header.DecodePiece, except that the column and its strings are good only until Release.
 func (s *Scratch) DecodePiece(h *Header, p Piece, data []byte) (*Column, error) {
 	if s.arena == nil {
-		s.arena = borrowArena()
+		s.arena = scratches.Get().(*arena)
 	}
 	e := h.entry(p.Column)
 	return h.decode(&e, p.first, p.end, data, s.arena)
@@ -15,8 +24,9 @@ func (s *Scratch) DecodePiece(h *Header, p Piece, data []byte) (*Column, error) 
 
 // Release takes back the memory of all columns so far.
 func (s *Scratch) Release() {
-	if s.arena != nil {
-		s.arena.release()
-		s.arena = nil
+	if a := s.arena; a != nil && int64(8*len(a.words)) <= max(s.KeepBytes, maxPooledBytes) {
+		a.reset()
+		scratches.Put(a)
 	}
+	s.arena = nil
 }

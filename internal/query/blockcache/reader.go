@@ -192,6 +192,8 @@ func (r *Reader) Within(least, greatest int64) Reader {
 	narrowed, header := *r, r.head.header
 	switch rows := header.Between(least, greatest); {
 	case r.rows.Covers(rows):
+	case r.Reuse == Never && rows.Len() < header.Rows: // It has no pieces to share.
+		narrowed.rows = rows
 	case rows.Len() <= header.Rows/2:
 		narrowed.rows = r.head.share(rows)
 	default:

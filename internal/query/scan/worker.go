@@ -21,6 +21,7 @@ type worker struct {
 
 func (v *wave) work(ctx context.Context) error {
 	w := &worker{wave: v, slot: v.CPU.Slot()}
+	w.scratch.KeepBytes = v.Memory.Limit() / int64(2*v.workers)
 	w.source = source{ctx: ctx, slot: w.slot, store: v.store}
 	defer w.slot.Release()
 	polite := w.slot.Polite(ctx) // A costly expression can take seconds over one block.
