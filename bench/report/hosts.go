@@ -32,6 +32,14 @@ func (r *Result) judgePlanned(d Disturbance) Verdict {
 	return v
 }
 
+// ExcusesRules reports whether rules may be unknown or late in a second. Only an outage of everything allows that.
+func (p Plan) ExcusesRules(second int) bool {
+	owed := int((RuleEvery + changeSlack).Seconds())
+	return slices.ContainsFunc(p.Disturbances, func(d Disturbance) bool {
+		return d.Kind == Outage && second >= d.At-owed && second < d.At+d.For+alertsRestartWithin
+	})
+}
+
 // judgeAlertsBack is judgeRecovery for alerts alone, which have less time.
 func (r *Result) judgeAlertsBack(d Disturbance, from, within int) Verdict {
 	v := Verdict{Limit: fmt.Sprintf("%s alerts back in %ds", d, within)}

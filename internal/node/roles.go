@@ -137,7 +137,7 @@ func (n *node) beQuery() error {
 	takeShortTurns()
 	role, err := query.New(query.Config{
 		Name: n.self.Name, Host: n.self.Host, Members: queryServers.founders(n.file), Duty: query.Duty{Starting: true}, Shards: n.file.Shards,
-		Log: n.log, Blobs: blobs, Server: server, Peers: peers,
+		Log: n.log, Blobs: blobs, Server: server, Peers: peers, SharesMachine: !n.spansMachines(),
 		Processors: coresForQueries(), MemoryBytes: n.memory - restingBytes/2, Dir: n.dir, CacheDir: cacheDir,
 		Load: new(loadMeter).Load, CoreWait: n.gauge.CoreWait, HeapExcess: n.gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)

@@ -103,6 +103,10 @@ func (n *Node) takeBack(ctx context.Context, c fanout.Cordon) (queries int64, co
 		}
 		queries, err := decodeRepeating(body, time.Now())
 		answered.Store(true)
+		if n.sharesMachine {
+			// After a crash the stand-in is building these too, and queries wait for that. It gets the processors first.
+			_, _ = n.pool.Call(ctx, standIn.Node.Addr, methodWarm, body)
+		}
 		listed.Add(int64(len(queries)))
 		n.warm(ctx, queries)
 		return err

@@ -98,6 +98,8 @@ type Config struct {
 	Name, Host string
 	// Members are the query nodes to start from. See SetMembers.
 	Members []Member
+	// SharesMachine says that all query nodes run on the same processors.
+	SharesMachine bool
 	// Duty is that to start with. See ChangeDuty.
 	Duty Duty
 	// Shards is the cluster's number of shards.
@@ -164,8 +166,9 @@ type Node struct {
 	restarted atomic.Bool
 	duty      duty
 	// warming has a place for each dataset whose views are being built ahead of a handover.
-	warming   chan struct{}
-	maxWarmUp time.Duration
+	warming       chan struct{}
+	maxWarmUp     time.Duration
+	sharesMachine bool
 	// reads are those for other nodes.
 	reads drain.Calls
 
@@ -247,7 +250,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.host, n.repeating = cfg.Host, newRepeating(cfg.Dir, cfg.Hurry)
 	n.locator, _ = cfg.Blobs.(blob.Locator)
 	n.warming, n.maxWarmUp = make(chan struct{}, max(n.cpu.Slots()/4, 1)), maxWarmUp
-	n.duty.Duty = cfg.Duty
+	n.duty.Duty, n.sharesMachine = cfg.Duty, cfg.SharesMachine
 	n.duty.current, n.duty.outdate = context.WithCancel(context.Background())
 	if cfg.Hurry {
 		n.rowsPerNode, n.maxWarmUp = hurryRowsPerNode, hurriedMaxWarmUp
