@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -32,7 +33,7 @@ const (
 	// A query stays in the file for keepRepeating, which is longer than the time between two mentions of it.
 	keepRepeating, hurriedKeepRepeating           = 5 * time.Minute, 5 * time.Second
 	saveRepeatingEvery, hurriedSaveRepeatingEvery = 15 * time.Second, time.Second
-	// A standby is told of a query again after mentionEvery.
+	// A standby is told of a query again after mentionEvery, and a new standby within a tenth of keepRepeating.
 	mentionEvery = 4 * time.Minute
 	// Queries past these sizes are left out.
 	maxRepeatingBytes, maxTenantRepeatingBytes = 32 << 20, 1 << 20
@@ -60,9 +61,11 @@ type repeatingKey struct {
 type repeatingQuery struct {
 	request []byte // a leaf.Request
 	seen    time.Time
-	// These two are neither saved nor sent. A query that has come only once is kept for a quarter of the time.
+	// The rest is neither saved nor sent. A query that has come only once is kept for a quarter of the time.
 	once      bool
 	mentioned time.Time
+	// told is the standby of its first shard, at the time of the mention.
+	told string
 }
 
 func newRepeating(dir disk.Dir, hurry bool) *repeating {
@@ -94,21 +97,27 @@ func (r *repeating) note(req *leaf.Request, plan *sql.Plan, seen time.Time) {
 	}
 }
 
-// served takes in one that was just served here, and reports whether to mention it to its standby.
-func (r *repeating) served(req *leaf.Request, plan *sql.Plan, repeated bool, mayMention func() bool) (mention bool) {
+// served takes in one that was just served here, and returns the standbys to mention it to, if that is due.
+// standbys returns nil if it should be asked again next time.
+func (r *repeating) served(req *leaf.Request, plan *sql.Plan, repeated bool, standbys func() []fanout.Try) (tell []fanout.Try) {
 	key, now := keyOf(req, plan), time.Now()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	q := r.queries[key]
-	mention = repeated && now.Sub(q.mentioned) > mentionEvery && mayMention()
-	if mention {
-		q.mentioned = now
+	due := repeated && now.Sub(q.mentioned) > mentionEvery
+	if !due && now.Sub(q.seen) < r.keep/10 {
+		return nil
 	}
-	if mention || now.Sub(q.seen) > r.keep/10 {
-		q.request, q.seen, q.once = req.Append(nil), now, !repeated
-		r.put(key, q)
+	if repeated {
+		if all := standbys(); len(all) > 0 && (due || all[0].Node.Name != q.told) {
+			tell, q.mentioned, q.told = all, now, all[0].Node.Name
+		} else if all != nil && due {
+			q.mentioned, q.told = now, ""
+		}
 	}
-	return mention
+	q.request, q.seen, q.once = req.Append(nil), now, !repeated
+	r.put(key, q)
+	return tell
 }
 
 // put needs r.mu, as do the next two.

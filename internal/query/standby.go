@@ -34,11 +34,16 @@ func (n *Node) tellStandbys(served *leaf.Request, plan *sql.Plan) {
 		return
 	}
 	maintained, repeated := n.views.Maintained(served.Dataset, served.Shards[0], plan)
-	if !maintained || !n.repeating.served(served, plan, repeated, n.mayMention) {
+	if !maintained {
 		return
 	}
-	anchor := n.anchorIn(served.Dataset)
-	for _, try := range n.peers.Standbys(served.Shards, anchor) {
+	standbys := func() []fanout.Try {
+		if !n.mayMention() {
+			return nil
+		}
+		return append([]fanout.Try{}, n.peers.Standbys(served.Shards, n.anchorIn(served.Dataset))...)
+	}
+	for _, try := range n.repeating.served(served, plan, repeated, standbys) {
 		req := *served
 		req.Op, req.Shards = leaf.Mention, try.Shards
 		if !n.telling.start(func(ctx context.Context) { _, _ = n.pool.Call(ctx, try.Node.Addr, methodRead, req.Append(nil)) }) {

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -74,4 +75,16 @@ func TestARestartedNodeBuildsAllViewsOnceAQueryComesToIt(t *testing.T) {
 		size, _ := data.Size()
 		return err == nil && len(file) == 0 && size == 9
 	})
+}
+
+func TestANewStandbyIsToldOfTheQueries(t *testing.T) {
+	c := newCluster(t, 3, 1, withoutHedging)
+	c.send(events(1000, 0))
+	standingBy := func() (nodes []*Node) {
+		c.expect("SELECT sum(k) FROM d", "[[4500]]")
+		return slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool { return n.views.OnStandby() == 0 })
+	}
+	c.eventually("the standby is told", func() bool { return len(standingBy()) == 1 })
+	standingBy()[0].ChangeDuty(func(d *Duty) { d.Draining = true })
+	c.eventually("the next is told", func() bool { return len(standingBy()) == 2 })
 }

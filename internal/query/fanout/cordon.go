@@ -120,7 +120,13 @@ func (p *Peers) IsFirst(s logtypes.Shard) bool {
 // Standbys returns the nodes that would be asked for the shards in this one's place.
 // anchor is as in Query.
 func (p *Peers) Standbys(shards []logtypes.Shard, anchor func(logtypes.Shard) logtypes.Shard) []Try {
-	return p.others(p.ranking(), shards, anchor)
+	standbys := p.others(p.ranking(), shards, anchor)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, s := range standbys {
+		p.probe(s.Node, p.of(s.Node), cordonPingEvery) // This node may never have asked it anything else.
+	}
+	return standbys
 }
 
 func (p *Peers) others(table *place.Table, shards []logtypes.Shard, anchor func(logtypes.Shard) logtypes.Shard) []Try {
