@@ -79,7 +79,9 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		start := time.Now()
 		waiting, cancel := context.WithTimeout(ctx, left)
 		// A composite statement plans as it goes.
-		memory, err = memory.Reopen(waiting, plannedBytes(ctx).Load())
+		kept, resume := plannedBytes(ctx).Load(), cpu.Stall()
+		memory, err = memory.Reopen(waiting, kept)
+		resume()
 		cancel()
 		if err != nil {
 			return err

@@ -142,6 +142,45 @@ func TestGoodputIsFlatAndRefusalsComeAtOnce(t *testing.T) {
 	}
 }
 
+func TestADashboardIsRefusedOnlyWhatCannotFinish(t *testing.T) {
+	for timeout, want := range map[time.Duration]int{30 * time.Second: 20, 4 * time.Second: 7} {
+		simtime.Test(t, func(t *testing.T) {
+			s, admitted := New(1, time.Now), 0
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			for range 20 {
+				if j, err := s.BeginQuery(1, admit.New); err == nil && j.Admit(ctx, int64(time.Second/2/firstPerRow)) == nil {
+					admitted++
+				}
+			}
+			if admitted != want {
+				t.Errorf("within %v, %d scans of half a second were admitted", timeout, admitted)
+			}
+		})
+	}
+}
+
+func TestACrowdThatWaitsForViewsHasOnlyNewQueriesRefused(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := New(1, time.Now)
+		var resume func()
+		for range crowdJobs {
+			resume = s.Begin(1, admit.New).Stall()
+		}
+		if s.Swamped(1, admit.New) {
+			t.Error("a burst was refused")
+		}
+		time.Sleep(2 * stallWait)
+		if !s.Swamped(1, admit.New) || s.Swamped(1, admit.Repeating) || s.Swamped(2, admit.New) {
+			t.Error("just the tenant's new queries should be refused")
+		}
+		resume()
+		if s.Swamped(1, admit.New) {
+			t.Error("a place that came free was not given out")
+		}
+	})
+}
+
 func TestTheGateGoesByPriority(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		g, results := NewGate(100, time.Second), map[admit.Priority]chan error{admit.New: make(chan error, 9), admit.Repeating: make(chan error, 9)}

@@ -108,6 +108,7 @@ type tenant struct {
 	jobs    int
 	upkeep  int    // the part of jobs that are no queries
 	scans   []*Job // those that Admit has let in
+	stalled []*Job
 	used    time.Duration
 	spent   time.Duration    // the part of used since it was last idle
 	waiters [classes][]*Slot // by rank

@@ -3,6 +3,7 @@ package sched
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -17,9 +18,12 @@ var ErrBusy = errors.New("too many queries at once")
 const (
 	// Nothing is refused to a tenant with under swampJobs.
 	swampJobs = 4
-	// swampWait is the wait for one turn, and scanWait that for the scans ahead, from which a new query is refused.
-	// A scan may also wait for scanFactor times its own length.
-	swampWait  = 3 * time.Second
+	// swampWait is the wait for one turn from which new queries are refused.
+	swampWait = 3 * time.Second
+	// A burst of under crowdJobs may be a dashboard or two, which are better answered late than not at all. Otherwise a new
+	// query is refused if that many have been stalled for stallWait, or if the scans ahead would take scanWait and scanFactor times its own.
+	crowdJobs  = 32
+	stallWait  = time.Second
 	scanWait   = 4 * time.Second
 	scanFactor = 4
 	// A scan of under leastRows costs little more than its refusal.
@@ -56,11 +60,30 @@ func (s *Scheduler) Swamped(id admit.Tenant, p admit.Priority) bool {
 		return false
 	}
 	now := s.now()
+	if p == admit.New && len(t.stalled) >= crowdJobs && now.Sub(slices.MinFunc(t.stalled, byAge).began) > stallWait {
+		return true
+	}
 	stale := func(l *Slot) bool {
 		j := l.job
 		return now.Sub(l.queued) > most && j.rows == 0 && j.used < hugeJob && !j.long && j.priority != admit.Upkeep
 	}
 	return slices.ContainsFunc(t.waiters[:], func(queue []*Slot) bool { return slices.ContainsFunc(queue, stale) })
+}
+
+func byAge(a, b *Job) int { return a.began.Compare(b.began) }
+
+// Stall says that the job waits for its tenant's other work, such as a view's step, until resume is called.
+func (j *Job) Stall() (resume func()) {
+	s, t := j.s, j.tenant
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t.stalled = append(t.stalled, j)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		at := slices.Index(t.stalled, j)
+		t.stalled = slices.Delete(t.stalled, at, at+1)
+	}
 }
 
 // Backlogged reports whether a tenant has more short jobs waiting than chance explains.
@@ -111,6 +134,9 @@ func (j *Job) admit(ctx context.Context, rows int64) (queued bool, err error) {
 	}
 	queued = j.rows == 0 && len(t.scans) >= swampJobs
 	if queued {
+		if len(t.scans) < crowdJobs && s.now().Sub(t.scans[0].began) < scanWait {
+			most = math.MaxInt64
+		}
 		if deadline, limited := ctx.Deadline(); limited {
 			most = min(most, time.Until(deadline)*3/4)
 		}

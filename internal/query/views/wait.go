@@ -243,6 +243,7 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	default:
 		w.scanDue = time.After(leastWait + time.Duration(rows)*waitPerRow)
 	}
+	defer w.job.CPU.Stall()()
 	var places chan struct{}
 	isLong := rows >= longGapRows && !isAlert
 	if w.mayScan && !isLong && (isAlert || m.waiters.Load() <= fewWaiters) && !m.cfg.Contended() {
