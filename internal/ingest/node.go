@@ -79,8 +79,8 @@ type Config struct {
 	// block before its senders are told to try again, 15 s by default.
 	SaveTimeout time.Duration
 
-	// RulesLate, if set, asks whether alert rules are running late. Calls do not overlap.
-	RulesLate func(context.Context) bool
+	// RulesLate, if set, asks how late alert rules are running. Calls do not overlap.
+	RulesLate func(context.Context) time.Duration
 
 	// Search says when a delete waits for its rows to be found.
 	Search writer.SearchPolicy
@@ -193,7 +193,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		cfg.Now = time.Now
 	}
 	if cfg.RulesLate == nil {
-		cfg.RulesLate = func(context.Context) bool { return false }
+		cfg.RulesLate = func(context.Context) time.Duration { return 0 }
 	}
 	if cfg.Limits == nil {
 		cfg.Limits = func(shard.TenantID) quota.Limits { return quota.Limits{} }
@@ -269,7 +269,7 @@ func (n *Node) Run(ctx context.Context) error {
 			limited, cancel := context.WithTimeout(ctx, period)
 			n.backlog.sample(limited, n.cfg.Log)
 			cancel()
-			share := n.backlog.share(n.overload.sweep(now))
+			share := n.backlog.share(n.overload.sweep(now) || n.surges.slowed.Load() > 0)
 			n.processors.SetDutyCycle(share)
 			n.metrics.share.Set(share)
 		}

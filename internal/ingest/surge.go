@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -22,6 +23,8 @@ const (
 	surgeFactor, surgeMargin = 2, 1000
 	// Surges of under surgeShare of the node's events together are not why rules are late.
 	surgeShare = 0.1
+	// Rules are late from lateBy. If most tenants surge, there are few others to spare, and events count for more: then from allLateBy.
+	lateBy, allLateBy = 50 * time.Millisecond, 500 * time.Millisecond
 	// Each tick, a tenant's rate is cut by at most cutOfOwn, and all together by cutOfAll of the node's events. Or it rises by rise.
 	cutOfOwn, cutOfAll, rise = 0.5, 0.1, 0.05
 	// burstSeconds of its rate may come at once.
@@ -33,6 +36,8 @@ var errSurge = apierr.New(apierr.OverLimit,
 
 // surges has the tenants' rates of events at this node. It is safe for concurrent use.
 type surges struct {
+	slowed atomic.Int64
+
 	mu      sync.Mutex
 	tenants map[shard.TenantID]*pace
 	ticked  time.Time
@@ -74,6 +79,7 @@ func (n *Node) watchSurges(ctx context.Context) {
 			slowed = n.surges.adjust(n.cfg.RulesLate(limited))
 			cancel()
 		}
+		n.surges.slowed.Store(int64(slowed))
 		n.metrics.slowed.Set(float64(slowed))
 	}
 }
@@ -138,11 +144,11 @@ func (p *pace) sample() bool {
 }
 
 // adjust follows measure, and returns how many tenants are being slowed.
-func (s *surges) adjust(rulesLate bool) (slowed int) {
+func (s *surges) adjust(rulesLate time.Duration) (slowed int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.onTime++
-	if rulesLate {
+	if rulesLate >= allLateBy || rulesLate >= lateBy && !s.mostSurge() {
 		s.onTime = 0
 		s.cut()
 	}
@@ -157,6 +163,18 @@ func (s *surges) adjust(rulesLate bool) (slowed int) {
 		}
 	}
 	return slowed
+}
+
+func (s *surges) mostSurge() bool {
+	lead := 0
+	for _, p := range s.tenants {
+		if p.excess() > 0 || p.allowed > 0 {
+			lead++
+		} else if p.usual > 0 {
+			lead--
+		}
+	}
+	return lead > 0
 }
 
 // cut slows the tenant that is furthest above its usual rate, and those that are over half as far.

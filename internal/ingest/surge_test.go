@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ type surgeModel struct {
 	surges
 	now      time.Time
 	capacity int
+	delay    time.Duration
 }
 
 // run has each tenant offer so many events a second, and returns what each had saved in a second, on average.
@@ -30,7 +32,7 @@ func (m *surgeModel) run(seconds int, offered ...int) (saved []int) {
 			}
 		}
 		if m.measure(m.now) {
-			m.adjust(total > m.capacity)
+			m.adjust(m.delay * time.Duration(max(cmp.Compare(total, m.capacity), 0)))
 		}
 	}
 	for i := range saved {
@@ -40,7 +42,7 @@ func (m *surgeModel) run(seconds int, offered ...int) (saved []int) {
 }
 
 func newSurgeModel(capacity int, usual ...int) *surgeModel {
-	m := &surgeModel{now: time.Unix(1e9, 0), capacity: capacity}
+	m := &surgeModel{now: time.Unix(1e9, 0), capacity: capacity, delay: time.Second}
 	m.tenants, m.ticked = map[shard.TenantID]*pace{}, m.now
 	m.run(600, usual...)
 	return m
@@ -70,5 +72,15 @@ func TestNobodyIsSlowedUnlessRulesAreLateInASurge(t *testing.T) {
 	}
 	if saved := newSurgeModel(0, 100_000, 100).run(60, 200_000, 5000); saved[0] != 200_000 || saved[1] != 5000 {
 		t.Errorf("with rules late for another reason, %v events a second were saved", saved)
+	}
+}
+
+func TestALittleDelaySlowsASurgeOnlyForTheSakeOfOthers(t *testing.T) {
+	for other, slowed := range map[int]bool{10_000: true, 100_000: false} {
+		m := newSurgeModel(50_000, 10_000, 10_000)
+		m.delay = 2 * lateBy
+		if saved := m.run(30, 100_000, other); saved[0] < 100_000 != slowed {
+			t.Errorf("beside a tenant that goes to %d events a second, %v were saved", other, saved)
+		}
 	}
 }

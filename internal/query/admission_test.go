@@ -82,23 +82,23 @@ func TestRulesAreLateOnlyLatelyAndOnABusyMachine(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		busy := true
 		l := lateness{busy: func() bool { return busy }}
-		expect := func(when string, want bool) {
+		expect := func(when string, want time.Duration) {
 			t.Helper()
-			if l.isLate() != want {
-				t.Errorf("%s, late is %v", when, !want)
+			if got := l.delay(); got != want {
+				t.Errorf("%s, rules are %v late", when, got)
 			}
 		}
 		for range 10 {
-			l.note(0)
+			l.note(-time.Millisecond)
 		}
+		l.note(time.Minute)
+		expect("with one late rule in 11", 0)
 		l.note(time.Second)
-		expect("with one late rule in 11", false)
-		l.note(time.Second)
-		expect("with two", true)
+		expect("with two", time.Second)
 		busy = false
-		expect("on an idle machine", false)
+		expect("on an idle machine", 0)
 		busy = true
-		time.Sleep(2 * lateSpan)
-		expect("later", false)
+		time.Sleep(lateSpan)
+		expect("later", 0)
 	})
 }

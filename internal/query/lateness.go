@@ -17,56 +17,54 @@ import (
 
 const (
 	methodLate = "query.late.1"
-	// Rules are late if lateShare of them have taken lateBy longer than usual, over the last one or two
-	// times lateSpan, on a machine that is busy. On another, fewer events would not help.
-	lateBy    = 50 * time.Millisecond
-	lateShare = 0.1
-	lateSpan  = time.Second
+	// Rules are as late as the slowest tenth of them have lately taken longer than usual: of the last lateSamples, within lateSpan.
+	// That counts only on a machine that is busy. On another, fewer events would not help.
+	lateSamples = 128
+	lateSpan    = 2 * time.Second
 	// askedNodes is how many query nodes of each kind one round asks.
 	askedNodes = 3
 )
 
-// lateness counts the rules that this node has coordinated. It is safe for concurrent use.
+// lateness times the rules that this node has coordinated. It is safe for concurrent use.
 type lateness struct {
 	busy func() bool
 
-	mu    sync.Mutex
-	since time.Time
-	// These are from since on, and for the span before.
-	all, late [2]int
+	mu      sync.Mutex
+	samples [lateSamples]lateSample
+	next    int
 }
 
-// advance needs l.mu.
-func (l *lateness) advance() {
-	switch age := time.Since(l.since); {
-	case age >= 2*lateSpan:
-		l.since, l.all, l.late = time.Now(), [2]int{}, [2]int{}
-	case age >= lateSpan:
-		l.since, l.all, l.late = l.since.Add(lateSpan), [2]int{0, l.all[0]}, [2]int{0, l.late[0]}
-	}
+type lateSample struct {
+	at    time.Time
+	delay time.Duration
 }
 
 // note is for a rule that took so much longer than usual.
 func (l *lateness) note(delay time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.advance()
-	l.all[0]++
-	if delay >= lateBy {
-		l.late[0]++
-	}
+	l.samples[l.next], l.next = lateSample{time.Now(), max(delay, 0)}, (l.next+1)%lateSamples
 }
 
-func (l *lateness) isLate() bool {
-	busy := l.busy()
+func (l *lateness) delay() time.Duration {
+	var delays []time.Duration
+	now := time.Now()
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.advance()
-	return busy && float64(l.late[0]+l.late[1]) > lateShare*float64(l.all[0]+l.all[1])
+	for _, s := range l.samples {
+		if now.Sub(s.at) < lateSpan {
+			delays = append(delays, s.delay)
+		}
+	}
+	l.mu.Unlock()
+	if len(delays) == 0 || !l.busy() {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[len(delays)*9/10]
 }
 
 func (n *Node) handleLate(context.Context, []byte) ([]byte, error) {
-	return wire.AppendBool(nil, n.lateness.isLate()), nil
+	return wire.AppendVarint(nil, n.lateness.delay()), nil
 }
 
 // LatenessPoller finds out for a node of another role whether rules are running late.
@@ -74,8 +72,8 @@ type LatenessPoller struct {
 	pool    *rpc.Pool
 	host    string
 	members atomic.Pointer[[]Member]
-	// late has the nodes that said so last time.
-	late []Member
+	// latest is the node whose rules were latest last time, if any were.
+	latest []Member
 }
 
 // NewLatenessPoller returns the poller of a node on that host.
@@ -88,11 +86,11 @@ func NewLatenessPoller(pool *rpc.Pool, host string, members []Member) *LatenessP
 // SetMembers replaces the query nodes.
 func (p *LatenessPoller) SetMembers(members []Member) { p.members.Store(&members) }
 
-// RulesLate asks a few of the nodes that were late last time, of those on this host, and of the rest.
+// RulesLate returns the longest delay of the node that had it last time, a few on this host, and a few of the rest.
 // One that does not reply counts as on time. Calls must not overlap.
-func (p *LatenessPoller) RulesLate(ctx context.Context) bool {
+func (p *LatenessPoller) RulesLate(ctx context.Context) (most time.Duration) {
 	members := *p.members.Load()
-	asked := slices.Clone(p.late[:min(len(p.late), askedNodes)])
+	asked := p.latest
 	byHost := map[bool]int{}
 	for _, i := range rand.Perm(len(members)) {
 		if here := members[i].Host == p.host; byHost[here] < askedNodes && !slices.Contains(asked, members[i]) {
@@ -102,17 +100,17 @@ func (p *LatenessPoller) RulesLate(ctx context.Context) bool {
 	}
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	p.late = nil
+	p.latest = nil
 	for _, node := range asked {
 		calls.Go(func() {
 			body, err := p.pool.Call(ctx, node.Addr, methodLate)
-			if err == nil && wire.NewReader(body).Bool() {
-				mu.Lock()
-				defer mu.Unlock()
-				p.late = append(p.late, node)
+			mu.Lock()
+			defer mu.Unlock()
+			if delay := time.Duration(wire.NewReader(body).Varint()); err == nil && delay > most {
+				most, p.latest = delay, []Member{node}
 			}
 		})
 	}
 	calls.Wait()
-	return len(p.late) > 0
+	return most
 }

@@ -105,6 +105,13 @@ func (j *Job) Used() time.Duration {
 	return j.used
 }
 
+// Peers counts the jobs of its tenant, itself included.
+func (j *Job) Peers() int {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	return max(j.tenant.jobs, 1)
+}
+
 // CouldWiden reports whether another slot of the job would be granted at once, and
 // keep nobody waiting who should go first.
 func (j *Job) CouldWiden() bool {
@@ -120,7 +127,7 @@ func (j *Job) CouldWiden() bool {
 		return false
 	case j.priority == admit.Alert && !j.huge():
 		return s.running[rule]+s.running[longRule] < s.longSlots()
-	case s.isCrowded(j.tenant, now):
+	case s.isCrowded(j.tenant, now) && (j.tenant.queueing() || j.tenant.running[short]+j.tenant.running[long] >= open.crowded):
 		return false
 	case j.used >= shortJob:
 		most = open.long

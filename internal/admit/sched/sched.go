@@ -282,7 +282,8 @@ func (s *Scheduler) inCompany(now time.Time) bool {
 }
 
 func (s *Scheduler) isCrowded(t *tenant, now time.Time) bool {
-	return t.queueing() && now.Sub(t.queuedFrom) >= s.Burst && t.jobs-t.upkeep > 1 && s.inCompany(now)
+	queued := t.queueing() && now.Sub(t.queuedFrom) >= s.Burst && t.jobs-t.upkeep > 1
+	return (queued || len(t.stalled) >= crowdJobs) && s.inCompany(now)
 }
 
 func (s *Scheduler) hugeSlots(open openSlots, now time.Time) int {

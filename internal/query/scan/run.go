@@ -23,8 +23,9 @@ const (
 	rowsPerWorker = 1 << 18
 	// maxFetchers bounds the blocks that one scan fetches at once.
 	maxFetchers = 32
-	// maxReadAhead bounds the bytes that one scan has fetched and not yet used.
-	maxReadAhead = 32 << 20
+	// maxReadAhead bounds the bytes that one scan has fetched and not yet used. A tenant's
+	// jobs share allReadAhead, or a pile of them would fill the memory and all have to start again.
+	maxReadAhead, allReadAhead = 32 << 20, 128 << 20
 )
 
 // run is one call to the scanner.
@@ -82,11 +83,11 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 		return nil
 	}
 	w := &wave{run: r, cold: make(chan *task, len(tasks)), ready: make(chan *task, len(tasks))}
-	w.windowBytes = min(maxReadAhead, r.Memory.Limit()/4+1)
+	w.windowBytes = min(max(allReadAhead/int64(r.CPU.Peers()), maxReadAhead/16), maxReadAhead, r.Memory.Limit()/4+1)
 	w.window = semaphore.NewWeighted(w.windowBytes)
 	w.textWindowBytes = r.Memory.Limit()/2 + 1
 	w.textWindow = semaphore.NewWeighted(w.textWindowBytes)
-	work := 0
+	work, rows := 0, int64(0)
 	for i := range tasks {
 		t := &tasks[i]
 		if r.prepare(t) {
@@ -94,10 +95,10 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 		} else {
 			w.cold <- t
 		}
-		work += int(t.rowsToRead())
+		work, rows = work+int(t.rowsToRead()), rows+t.Rows()
 	}
 	close(w.cold)
-	if err := r.CPU.Admit(ctx, int64(work)); err != nil {
+	if err := r.CPU.Admit(ctx, rows); err != nil {
 		return err
 	}
 

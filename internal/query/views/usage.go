@@ -203,7 +203,7 @@ func (m *Manager) evictLargest(id shard.TenantID) (evicted bool) {
 		for v := range set.all {
 			if !v.active {
 				idlePlans += planSize(v.plan)
-			} else if bytes := v.bytes + planSize(v.plan); bytes > most {
+			} else if bytes := v.evictionWeight(); bytes > most {
 				in, largest, most = set, v, bytes
 			}
 		}
@@ -230,6 +230,16 @@ func (m *Manager) evictLargest(id shard.TenantID) (evicted bool) {
 		in.maintainer.recharge()
 	}
 	return true
+}
+
+// evictionWeight is the view's bytes. An alert's count for less, so that it goes after panels unless it is far larger.
+func (v *view) evictionWeight() int64 {
+	const alertsWorth = 16
+	bytes := v.bytes + planSize(v.plan)
+	if v.class() == 0 {
+		return bytes/alertsWorth + 1
+	}
+	return bytes
 }
 
 func (set *viewSet) dropIdlePlans() {
