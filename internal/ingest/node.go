@@ -159,7 +159,7 @@ type Node struct {
 	rates         *quota.Rates
 	overload      *overload
 	congestion    limit.Limiter[shard.TenantID]
-	surges        surges
+	surges        *surges
 	backlog       backlog
 	batcher       *batcher
 	sequencer     sequencer
@@ -217,7 +217,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		}),
 		memory:     newBudget(cfg),
 		overload:   newOverload(cfg.Processors, cfg.MaxBatches),
-		surges:     surges{tenants: map[shard.TenantID]*pace{}, ticked: time.Now()},
+		surges:     newSurges(time.Now()),
 		processors: NewProcessors(cfg.Processors),
 	}
 	n.batcher = newBatcher(cfg.Linger, n.saveGroup)
@@ -226,6 +226,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	n.SetMembers(cfg.Members)
 	if cfg.Server != nil {
 		cfg.Server.HandleBorrowing(methodForward, n.handleForward)
+		cfg.Server.Handle(methodRates, n.handleRates)
 		cfg.Server.Handle(methodReportUse, n.handleReportUse)
 	}
 	return n

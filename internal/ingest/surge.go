@@ -9,15 +9,21 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // A node can save events faster than the rest of the cluster can keep rules current over them. So while
 // rules run late, it lowers the rate of the tenant that is furthest above its usual one, and otherwise raises
 // it again. Without a surge nobody is slowed, and the query nodes are not even asked.
+//
+// Nodes tell each other their tenants' rates, and a surge is one of their sum. Otherwise a
+// node that stands in for another would take that one's ordinary load for a surge.
+
+const methodRates = "ingest.rates.1"
 
 const (
-	// A tenant's usual rate at this node is the median of up to usualSamples, of usualTicks each. It has none before leastSamples.
+	// A tenant's usual rate is the median of up to usualSamples, of usualTicks each. It has none before leastSamples.
 	usualTicks, usualSamples, leastSamples = 10, 180, 3
 	// A tenant surges from surgeFactor times its usual rate plus surgeMargin events a second, and is never slowed below that.
 	surgeFactor, surgeMargin = 2, 1000
@@ -27,6 +33,8 @@ const (
 	lateBy, allLateBy = 50 * time.Millisecond, 500 * time.Millisecond
 	// Each tick, a tenant's rate is cut by at most cutOfOwn, and all together by cutOfAll of the node's events. Or it rises by rise.
 	cutOfOwn, cutOfAll, rise = 0.5, 0.1, 0.05
+	// A peer's rates count for reportLasts. Those under leastReported are left out.
+	reportLasts, leastReported = 15 * time.Second, 10
 	// burstSeconds of its rate may come at once.
 	burstSeconds = 0.5
 )
@@ -40,10 +48,17 @@ type surges struct {
 
 	mu      sync.Mutex
 	tenants map[shard.TenantID]*pace
+	reports map[string]rateReport // by peer
 	ticked  time.Time
 	ticks   int
 	// onTime counts the ticks since rules were last late.
 	onTime int
+}
+
+// rateReport is a node's rates over its last sample.
+type rateReport struct {
+	at    time.Time
+	rates map[shard.TenantID]float64
 }
 
 // pace is one tenant's. Rates are in events a second.
@@ -51,30 +66,36 @@ type pace struct {
 	// saved and refused are since the last tick, and sampled is the sum of the rates since the last sample.
 	saved, sampled float64
 	refused        bool
-	rate, usual    float64
-	samples        []float32
+	// rate is at this node, elsewhere at the others, and usual at all together.
+	rate, elsewhere, usual float64
+	samples                []float32
 
 	// allowed is zero unless the tenant is being slowed. Its next batch then has to wait until paidUntil.
 	allowed   float64
 	paidUntil time.Time
 }
 
-func (p *pace) floor() float64 { return surgeFactor*p.usual + surgeMargin }
-
-// excess is how many times its floor the tenant sends, or zero if it has no surge.
+// excess is how many times the start of a surge the tenant sends, or zero if it has none.
 func (p *pace) excess() float64 {
-	if len(p.samples) < leastSamples || p.rate <= p.floor() {
+	times := (p.rate + p.elsewhere) / (surgeFactor*p.usual + surgeMargin)
+	if len(p.samples) < leastSamples || times <= 1 || p.rate < leastReported {
 		return 0
 	}
-	return p.rate / p.floor()
+	return times
 }
 
 // watchSurges runs until ctx ends.
 func (n *Node) watchSurges(ctx context.Context) {
 	const tick = time.Second
+	var calls sync.WaitGroup
+	defer calls.Wait()
 	for beat.Sleep(ctx, tick) {
+		surging, sampled := n.surges.measure(time.Now())
+		if sampled != nil {
+			n.reportRates(ctx, &calls, sampled)
+		}
 		slowed := 0
-		if n.surges.measure(time.Now()) {
+		if surging {
 			limited, cancel := context.WithTimeout(ctx, tick/2)
 			slowed = n.surges.adjust(n.cfg.RulesLate(limited))
 			cancel()
@@ -82,6 +103,61 @@ func (n *Node) watchSurges(ctx context.Context) {
 		n.surges.slowed.Store(int64(slowed))
 		n.metrics.slowed.Set(float64(slowed))
 	}
+}
+
+// reportRates does not send a report again if it is lost.
+func (n *Node) reportRates(ctx context.Context, calls *sync.WaitGroup, rates map[shard.TenantID]float64) {
+	message := wire.AppendUvarint(wire.AppendString(nil, n.cfg.Name), len(rates))
+	for tenant, rate := range rates {
+		message = wire.AppendUvarint(wire.AppendUvarint(message, tenant), uint64(rate))
+	}
+	for _, peer := range *n.peers.Load() {
+		calls.Go(func() {
+			limited, cancel := context.WithTimeout(ctx, reportTimeout)
+			defer cancel()
+			_, _ = n.cfg.Peers.Call(limited, peer.Addr, methodRates, message)
+		})
+	}
+}
+
+func (n *Node) handleRates(_ context.Context, message []byte) ([]byte, error) {
+	r := wire.NewReader(message)
+	from, rates := r.Text(), map[shard.TenantID]float64{}
+	for range r.Count(2) {
+		tenant := shard.TenantID(r.Uvarint())
+		rates[tenant] = float64(r.Uvarint())
+	}
+	err := r.Done()
+	if err == nil {
+		n.surges.hear(from, rateReport{time.Now(), rates})
+	}
+	return nil, err
+}
+
+func newSurges(now time.Time) *surges {
+	return &surges{tenants: map[shard.TenantID]*pace{}, reports: map[string]rateReport{}, ticked: now}
+}
+
+func (s *surges) hear(peer string, report rateReport) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.count(s.reports[peer], -1)
+	s.count(report, 1)
+	s.reports[peer] = report
+}
+
+// count needs s.mu, as does paceOf.
+func (s *surges) count(report rateReport, sign float64) {
+	for tenant, rate := range report.rates {
+		s.paceOf(tenant).elsewhere += sign * rate
+	}
+}
+
+func (s *surges) paceOf(tenant shard.TenantID) *pace {
+	if s.tenants[tenant] == nil {
+		s.tenants[tenant] = new(pace)
+	}
+	return s.tenants[tenant]
 }
 
 // admits reports whether a tenant may send a batch now.
@@ -100,11 +176,7 @@ func (s *surges) admits(tenant shard.TenantID, now time.Time) bool {
 func (s *surges) noteSaved(tenant shard.TenantID, events int, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p := s.tenants[tenant]
-	if p == nil {
-		p = new(pace)
-		s.tenants[tenant] = p
-	}
+	p := s.paceOf(tenant)
 	p.saved += float64(events)
 	if p.allowed > 0 {
 		credit := min(now.Sub(p.paidUntil).Seconds(), burstSeconds)
@@ -112,35 +184,56 @@ func (s *surges) noteSaved(tenant shard.TenantID, events int, now time.Time) {
 	}
 }
 
-// measure is called about once a second. It reports whether it matters if rules are late.
-func (s *surges) measure(now time.Time) (surging bool) {
+// measure is called about once a second. It reports whether it matters if rules are late, and any rates to tell the peers.
+func (s *surges) measure(now time.Time) (surging bool, sampled map[shard.TenantID]float64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	for peer, report := range s.reports {
+		if now.Sub(report.at) > reportLasts {
+			s.count(report, -1)
+			delete(s.reports, peer)
+		}
+	}
 	elapsed := max(now.Sub(s.ticked).Seconds(), 0.1)
 	s.ticked = now
 	s.ticks++
 	var all, above float64
-	for tenant, p := range s.tenants {
+	for _, p := range s.tenants {
 		p.rate, p.sampled, p.saved = (p.rate+p.saved/elapsed)/2, p.sampled+p.saved/elapsed, 0
-		if s.ticks%usualTicks == 0 && !p.sample() {
-			delete(s.tenants, tenant)
-		}
 		all += p.rate
 		if p.excess() > 0 {
-			above += p.rate - p.usual
+			above += p.rate * (1 - p.usual/(p.rate+p.elsewhere))
 		}
 		surging = surging || p.allowed > 0
 	}
-	return surging || above > surgeShare*all
+	if s.ticks%usualTicks == 0 {
+		sampled = s.sample()
+	}
+	return surging || above > surgeShare*all, sampled
 }
 
-// sample reports false if the tenant has sent nothing for as long as is remembered.
-func (p *pace) sample() bool {
-	p.samples, p.sampled = append(p.samples[max(len(p.samples)+1-usualSamples, 0):], float32(p.sampled/usualTicks)), 0
-	sorted := slices.Clone(p.samples)
-	slices.Sort(sorted)
-	p.usual = float64(sorted[(len(sorted)-1)/2])
-	return sorted[len(sorted)-1] > 0
+// sample returns this node's rates since the last one, or nil if none is worth reporting.
+// It forgets the tenants that have sent nothing for as long as is remembered.
+func (s *surges) sample() map[shard.TenantID]float64 {
+	rates := map[shard.TenantID]float64{}
+	var sorted []float32
+	for tenant, p := range s.tenants {
+		rate := p.sampled / usualTicks
+		if rate >= leastReported {
+			rates[tenant] = rate
+		}
+		p.samples, p.sampled = append(p.samples[max(len(p.samples)+1-usualSamples, 0):], float32(rate+p.elsewhere)), 0
+		sorted = append(sorted[:0], p.samples...)
+		slices.Sort(sorted)
+		p.usual = float64(sorted[len(sorted)/2])
+		if sorted[len(sorted)-1] == 0 {
+			delete(s.tenants, tenant)
+		}
+	}
+	if len(rates) == 0 {
+		return nil
+	}
+	return rates
 }
 
 // adjust follows measure, and returns how many tenants are being slowed.
@@ -195,6 +288,6 @@ func (s *surges) cut() {
 		if p.allowed == 0 || p.allowed > p.rate {
 			p.allowed = p.rate
 		}
-		p.allowed = max(p.allowed*(1-min(cutOfOwn, cutOfAll*all/theirs)), p.floor())
+		p.allowed = max(p.allowed*(1-min(cutOfOwn, cutOfAll*all/theirs)), p.rate/p.excess())
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // surgeModel is a node whose cluster's rules run late whenever it saves more than capacity events in a second.
 type surgeModel struct {
-	surges
+	*surges
 	now      time.Time
 	capacity int
 	delay    time.Duration
@@ -31,7 +31,7 @@ func (m *surgeModel) run(seconds int, offered ...int) (saved []int) {
 				}
 			}
 		}
-		if m.measure(m.now) {
+		if surging, _ := m.measure(m.now); surging {
 			m.adjust(m.delay * time.Duration(max(cmp.Compare(total, m.capacity), 0)))
 		}
 	}
@@ -43,7 +43,7 @@ func (m *surgeModel) run(seconds int, offered ...int) (saved []int) {
 
 func newSurgeModel(capacity int, usual ...int) *surgeModel {
 	m := &surgeModel{now: time.Unix(1e9, 0), capacity: capacity, delay: time.Second}
-	m.tenants, m.ticked = map[shard.TenantID]*pace{}, m.now
+	m.surges = newSurges(m.now)
 	m.run(600, usual...)
 	return m
 }
@@ -54,7 +54,7 @@ func TestLateRulesSlowOnlyTheTenantFurthestAboveItsUsualRate(t *testing.T) {
 		t.Errorf("in the surge, %v events a second were saved", saved)
 	}
 	m.run(10, 100_000, 20_000, 10_000)
-	if m.measure(m.now) {
+	if surging, _ := m.measure(m.now); surging {
 		t.Error("10 s after the surge, a tenant is still being slowed")
 	}
 }
@@ -82,5 +82,19 @@ func TestALittleDelaySlowsASurgeOnlyForTheSakeOfOthers(t *testing.T) {
 		if saved := m.run(30, 100_000, other); saved[0] < 100_000 != slowed {
 			t.Errorf("beside a tenant that goes to %d events a second, %v were saved", other, saved)
 		}
+	}
+}
+
+func TestStandingInForAnotherNodeIsNoSurge(t *testing.T) {
+	m := newSurgeModel(0)
+	for range 60 {
+		m.hear("peer", rateReport{m.now, map[shard.TenantID]float64{0: 100_000}})
+		m.run(usualTicks, 0, 10_000)
+	}
+	if saved := m.run(60, 100_000, 10_000); saved[0] != 100_000 {
+		t.Errorf("with its peer gone, the node saved %v events a second", saved)
+	}
+	if saved := m.run(60, 1_000_000, 10_000); saved[0] > 300_000 {
+		t.Errorf("in a true surge it saved %v", saved)
 	}
 }

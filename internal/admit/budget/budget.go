@@ -57,6 +57,9 @@ type Limits struct {
 
 // Pool is safe for concurrent use.
 type Pool struct {
+	// Shortage, which must be set before the first account, is how much of its Size the pool should do without just now.
+	Shortage func() int64
+
 	limits Limits
 
 	mu      sync.Mutex
@@ -77,7 +80,9 @@ type holder struct {
 }
 
 // New returns a pool of which nothing is in use.
-func New(limits Limits) *Pool { return &Pool{limits: limits, holders: map[holder]int64{}} }
+func New(limits Limits) *Pool {
+	return &Pool{Shortage: func() int64 { return 0 }, limits: limits, holders: map[holder]int64{}}
+}
 
 // NewPool returns the working memory of a query node. An eighth of size is kept for small queries, so that large ones
 // can hold up only each other, and a quarter for upkeep. What is kept for rules and for background work comes on top,
@@ -130,7 +135,7 @@ func (p *Pool) fits(a *Account, bytes int64) bool {
 	byClass := p.byClass
 	byClass[a.classAt(a.charged)] -= a.charged
 	byClass[class] += bytes
-	left, pastKept := p.limits.Size-p.used-more+p.excess-a.excess(), int64(0)
+	left, pastKept := p.limits.Size-p.Shortage()-p.used-more+p.excess-a.excess(), int64(0)
 	for c, kept := range p.limits.Kept {
 		left, pastKept = left-max(kept-byClass[c], 0), pastKept+max(byClass[c]-kept, 0)
 	}
