@@ -257,6 +257,8 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	}
 	n.cpu.CoreWait, n.rates = cfg.CoreWait, quota.NewRates(nil)
 	n.lateness.busy = func() bool { return cfg.Load() > hedgingLoad || cfg.CoreWait() > 1 }
+	// When the heap is full, the cache and the flows' rows give way first, then large queries, and views last.
+	n.memory.Shortage = func() int64 { return max(cfg.HeapExcess()-memoryBytes/100*(cacheShare-keptShare), 0) }
 	n.queryMemory = n.memory.Largest() * 2 / 3
 	n.peers = fanout.NewPeers(cfg.Name, n.ping)
 	n.queries, n.listings = activity.NewQueries(cfg.Name), sched.NewGate(maxQueries, maxQueueWait)

@@ -127,7 +127,7 @@ func (j *Job) CouldWiden() bool {
 		return false
 	case j.priority == admit.Alert && !j.huge():
 		return s.running[rule]+s.running[longRule] < s.longSlots()
-	case s.isCrowded(j.tenant, now) && (j.tenant.queueing() || j.tenant.running[short]+j.tenant.running[long] >= open.crowded):
+	case s.isCrowded(j.tenant, now) && (j.tenant.queueing() || j.tenant.crowdSlots() >= open.crowded):
 		return false
 	case j.used >= shortJob:
 		most = open.long

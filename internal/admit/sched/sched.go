@@ -47,6 +47,7 @@ type class int
 const (
 	rule class = iota // short, with the priority of alerts
 	longRule
+	longUpkeep
 	light // short, and its tenant has used little since it was last idle, and has few such
 	short
 	long
@@ -59,7 +60,8 @@ const (
 
 // Scheduler hands out slots, one for each goroutine that may compute.
 //
-// Rules wait only for each other. Of the rest, short jobs go before long ones, and long ones never fill
+// Rules wait only for each other, as does long upkeep, without which they would have ever more to scan.
+// Of the rest, short jobs go before long ones, and long ones never fill
 // every slot. Of the short ones, those of tenants that were idle just now go first. One job of each of these
 // classes may always run, so none starves. Within a class the tenant that has used
 // least goes first, and within a tenant the job of the lowest rank.
@@ -199,6 +201,8 @@ func (s *Scheduler) classify(l *Slot) {
 		l.class = longRule
 	case j.priority == admit.Alert:
 		l.class = rule
+	case j.priority == admit.Upkeep && doublings > 0:
+		l.class = longUpkeep
 	case doublings > 0:
 		l.class = long
 	case !j.oneStep && t.spent < shortJob && t.running[light]+len(t.waiters[light]) < max(s.slots/2, 1):
@@ -209,6 +213,8 @@ func (s *Scheduler) classify(l *Slot) {
 		l.class = short
 	}
 }
+
+func (t *tenant) crowdSlots() int { return t.running[short] + t.running[long] + t.running[longUpkeep] }
 
 func (t *tenant) queueing() bool { return len(t.waiters[short])+len(t.waiters[long]) > 0 }
 
@@ -256,7 +262,7 @@ func (s *Scheduler) dispatch(now time.Time) {
 			return
 		}
 		t := l.job.tenant
-		if l.class != longRule && l.class != long && l.class != huge {
+		if l.class != longRule && l.class != longUpkeep && l.class != long && l.class != huge {
 			floor := s.floorOf(t.id)
 			*floor = max(*floor, t.used)
 		}
@@ -297,8 +303,7 @@ func (s *Scheduler) hugeSlots(open openSlots, now time.Time) int {
 func (s *Scheduler) first(c class, open openSlots, now time.Time) *Slot {
 	var least *tenant
 	for _, t := range s.waiting[c] {
-		hasItsHalf := (c == short || c == long) && t.running[c] > 0 && t.running[short]+t.running[long] >= open.crowded
-		if hasItsHalf && t.waiters[c][0].job.priority != admit.Upkeep && s.isCrowded(t, now) {
+		if (c == short || c == long || c == longUpkeep) && t.running[c] > 0 && t.crowdSlots() >= open.crowded && s.isCrowded(t, now) {
 			continue
 		}
 		if least == nil || t.used < least.used || t.used == least.used && t.running[c] < least.running[c] {
@@ -322,13 +327,15 @@ func (s *Scheduler) next(open openSlots, now time.Time) *Slot {
 	optional := running[background] + running[spare]
 	wantsHuge := first[huge] != nil && running[huge] < s.hugeSlots(open, now)
 	// A job cannot be stopped in the middle of a merge or of decoding a column, so
-	// the first four classes do not count the slots of the classes after them. The
+	// the first five classes do not count the slots of the classes after them. The
 	// kernel shares the processors until those next yield, and then they wait.
 	switch {
 	case first[rule] != nil && (running[rule] < s.slots || running[rule] < 2*s.slots && first[rule].job.tenant.running[rule] == 0):
 		return first[rule]
 	case first[longRule] != nil && running[longRule] < s.longSlots():
 		return first[longRule]
+	case first[longUpkeep] != nil && running[longUpkeep] < max(open.long, s.slots/2, 1):
+		return first[longUpkeep]
 	case first[light] != nil && running[light] < open.short:
 		return first[light]
 	case first[short] != nil && (running[short] == 0 || brief < open.short):

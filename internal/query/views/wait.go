@@ -185,13 +185,19 @@ func (w *waiter) worthWaiting(n news, r *reading) bool {
 		return false
 	case r == nil:
 		return w.uselessEpochs <= maxEpochs && w.rowsInWindow() > w.set.manager.sizes.waitRows
-	case r.backlog > maxBacklog && w.steps < backlogWaits:
+	case w.backlogIsLong(r) && w.steps < backlogWaits:
 		return true
 	case n.cold && r.gapRows > w.set.manager.sizes.waitRows && !w.set.manager.cfg.Contended():
 		return true // The first build is about to read the same rows.
 	}
 	// The build that it asked for may have left the gaps, such as those that retention cuts.
 	return r.costly && (!w.askedForBuild || n.building || r.stale)
+}
+
+// backlogIsLong counts it for each of the tenant's queries if the node is short of processors or
+// memory. They would all fetch and scan it, and so keep the step from ending it.
+func (w *waiter) backlogIsLong(r *reading) bool {
+	return r.backlog > maxBacklog || w.set.manager.frugal() && r.backlog*int64(w.job.CPU.Peers()) > maxBacklog
 }
 
 func (w *waiter) shouldShed(r *reading) bool {
@@ -216,7 +222,7 @@ func (w *waiter) askForStep(n news, r *reading) {
 	defer w.set.mu.Unlock()
 	switch {
 	case r == nil && n.building && !n.has(w.view): // Its first build will add it.
-	case r == nil || r.backlog > maxBacklog:
+	case r == nil || w.backlogIsLong(r):
 		n.maintainer.hasten()
 	case n.cold: // Its first build is still due.
 	case !w.askedForBuild:
