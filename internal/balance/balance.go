@@ -136,9 +136,9 @@ func (b *Balancer) work(p control.Placement) map[logtypes.Shard]Work {
 	work := b.cfg.Work()
 	if _, leader := p.Table(cluster.Compactor); leader == cluster.Query {
 		table, _ := p.Table(cluster.Query)
-		groupShards := place.GroupShards(len(table.Nodes()), b.cfg.Hurry)
+		grouping := place.NewGrouping(len(table.Nodes()), b.cfg.Hurry)
 		for s, w := range work {
-			work[s] = w.withViews(groupShards)
+			work[s] = w.withViews(grouping)
 		}
 	}
 	return work

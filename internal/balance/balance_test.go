@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/place"
 )
 
 const shards, workers = 200, 3
@@ -198,11 +199,11 @@ func TestHostsOfUnlikeSpeedsEndUpEquallyBusy(t *testing.T) {
 }
 
 func TestTheFirstShardOfAGroupCarriesItsViews(t *testing.T) {
-	const span, groupShards, narrow, wide = 12, 8, 50, 400
+	const span, narrow, wide = 12, 50, 400
 	var got []uint64
 	for offset := range uint32(span + 1) {
 		w := Work{Events: narrow + wide, Wide: []Part{{Events: wide, Offset: offset, Span: span}}}
-		got = append(got, w.withViews(groupShards).Events-narrow)
+		got = append(got, w.withViews(place.NewGrouping(8, false)).Events-narrow)
 	}
 	if want := []uint64{1100, 300, 300, 300, 300, 300, 300, 300, 700, 300, 300, 300, wide}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)

@@ -36,14 +36,14 @@ const viewShare = 4
 
 // withViews moves the cost of views to the first shard of each group, whose query node keeps them for
 // all of it. When a dataset's width changes the count jumps, which is ignored like any brief burst.
-func (w Work) withViews(groupShards uint32) Work {
+func (w Work) withViews(grouping place.Grouping) Work {
 	for _, p := range w.Wide {
 		if p.Offset >= p.Span {
 			continue // It takes no more events.
 		}
 		w.Events -= p.Events / viewShare
-		if p.Offset%groupShards == 0 {
-			w.Events += p.Events / viewShare * uint64(min(groupShards, p.Span-p.Offset))
+		if first, shards := grouping.Of(p.Offset); first == p.Offset {
+			w.Events += p.Events / viewShare * uint64(min(shards, p.Span-p.Offset))
 		}
 	}
 	return w

@@ -99,8 +99,8 @@ type Manager struct {
 	// mu is taken before a set's.
 	mu   sync.RWMutex
 	sets map[setKey]*viewSet
-	// groupShards changes only under mu.
-	groupShards atomic.Uint32
+	// grouping changes only under mu.
+	grouping atomic.Pointer[place.Grouping]
 }
 
 // maxUnusable bounds Manager.unusable.
@@ -117,7 +117,7 @@ func New(cfg Config, logger *slog.Logger) *Manager {
 	if cfg.Hurry {
 		m.sizes = hurriedSizes
 	}
-	m.groupShards.Store(place.GroupShards(1, cfg.Hurry))
+	m.grouping.Store(new(place.NewGrouping(1, cfg.Hurry)))
 	m.unusable = memo.New[unusableKey, time.Time](maxUnusable)
 	m.builds = buildQueue{free: max(cfg.CPU.Slots()/2, 2), waiting: map[*maintainer]time.Time{}, overlong: map[shard.TenantID]int{}}
 	m.scanning = make(chan struct{}, max(cfg.CPU.Slots()/2, 1))
@@ -130,16 +130,16 @@ func New(cfg Config, logger *slog.Logger) *Manager {
 // Anchor returns the first shard of the group that a dataset's shard is in.
 func (m *Manager) Anchor(id shard.DatasetID, s logtypes.Shard) logtypes.Shard {
 	layout := m.cfg.Layout
-	offset := layout.Offset(id, s)
-	return layout.Partition(id, offset-offset%m.groupShards.Load())
+	first, _ := m.grouping.Load().Of(layout.Offset(id, s))
+	return layout.Partition(id, first)
 }
 
 // SetNodes says how many query nodes there are. The views of each group that this changes are built again.
 func (m *Manager) SetNodes(nodes int) {
-	size := place.GroupShards(nodes, m.cfg.Hurry)
+	grouping := place.NewGrouping(nodes, m.cfg.Hurry)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.groupShards.Swap(size) == size {
+	if *m.grouping.Swap(&grouping) == grouping {
 		return
 	}
 	// A set's records are found by its shards' anchor, so it would miss some from now on.
