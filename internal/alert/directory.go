@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -133,7 +134,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		d.willingAt = began // give the nodes above the benefit of the doubt
 	}
 	d.decided, d.standby, d.unreadableToAll = began, false, d.unreadable
-	silent := 0
+	var silent []*place.Node
 	for i, node := range slices.Concat(above, below) {
 		reply := replies[node.Name]
 		if reply == nil {
@@ -148,8 +149,8 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		}
 		d.unreadableToAll = d.unreadableToAll && h.Unreadable
 		slow := reply.shards == nil && !reply.dead
-		if slow {
-			silent++
+		if reply.shards == nil && !reply.refused {
+			silent = append(silent, node)
 		}
 		switch {
 		case i >= len(above):
@@ -160,7 +161,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 			d.standby = true
 		}
 	}
-	d.cutOff = 2*silent >= len(above)+1+len(below)
+	d.cutOff = seemsCutOff(d.evaluator.cfg.Peers.rank(d.shard), silent)
 	switch {
 	case d.standby:
 		d.endTerm()

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -219,8 +220,9 @@ type heartbeat struct {
 // peerReply is the outcome of one round's heartbeat to one node.
 type peerReply struct {
 	shards map[logtypes.Shard]heartbeat
-	// dead says that the node refused the connection, which a paused or busy one does not.
-	dead bool
+	// dead says that the call failed at once, as it does once a node has been silent for a while.
+	// refused says that its host turned the connection away, and so is within reach.
+	dead, refused bool
 }
 
 // decide sends one round of heartbeats, and settles which shards this node evaluates.
@@ -245,7 +247,7 @@ func (e *Evaluator) decide(ctx context.Context) {
 		calls.Go(func() {
 			var err error
 			reply.shards, err = call[map[logtypes.Shard]heartbeat](ctx, e.cfg.Peers, &node, methodHeartbeat, shards)
-			reply.dead = err != nil && ctx.Err() == nil
+			reply.dead, reply.refused = err != nil && ctx.Err() == nil, errors.Is(err, syscall.ECONNREFUSED)
 		})
 	}
 	calls.Wait()

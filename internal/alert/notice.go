@@ -2,16 +2,30 @@ package alert
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // cutOffGrace is how much longer a node waits with a notice if it hears too few of the others.
 // It can't tell their loss from being cut off itself, and in that case they evaluate the rule.
 const cutOffGrace = time.Minute
+
+// seemsCutOff reports whether half of a shard's nodes are silent, or all that are outside one zone.
+func seemsCutOff(nodes, silent []*place.Node) bool {
+	zones, heard := map[string]bool{}, map[string]bool{}
+	for _, n := range nodes {
+		zones[n.Zone] = true
+		if !slices.Contains(silent, n) {
+			heard[n.Zone] = true
+		}
+	}
+	return len(silent) > 0 && 2*len(silent) >= len(nodes) || len(zones) > 1 && len(heard) == 1
+}
 
 // notice tells a rule's targets that it is unknown, while its log won't record that.
 // Once one has been sent, the rule is unknown until the log has, so that "known" follows.
