@@ -52,7 +52,7 @@ func TestUntilTheAuditObjects(t *testing.T) {
 		t.Skip("TestTheAuditFindsPlantedBugs runs it")
 	}
 	const mostAudits = 250
-	s := newFlowStage(t, 0)
+	s := newFlowStage(t, 1, 0)
 	for range 24 {
 		s.texts = append(s.texts, s.newQuery())
 	}

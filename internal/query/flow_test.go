@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -54,9 +55,9 @@ type flowStage struct {
 	flaky atomic.Bool
 }
 
-func newFlowStage(t *testing.T, seed uint64, tweaks ...func(*Config)) *flowStage {
+func newFlowStage(t *testing.T, nodes int, seed uint64, tweaks ...func(*Config)) *flowStage {
 	s := new(flowStage)
-	s.stage = newStage(t, seed, append(tweaks, func(cfg *Config) {
+	s.stage = newStageOf(t, nodes, seed, append(tweaks, func(cfg *Config) {
 		cfg.Blobs = hookedStore{cfg.Blobs, func(context.Context, string) error {
 			if s.flaky.Load() && rand.IntN(8) == 0 {
 				return errors.New("the blob service is down")
@@ -151,7 +152,7 @@ func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 	for seed := range viewSeeds(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newFlowStage(t, seed)
+			s := newFlowStage(t, 1, seed)
 			if seed%3 == 1 {
 				_, err := s.writer.Configure(t.Context(), s.id, writer.Change{Retention: new(70 * time.Second)})
 				s.must(err)
@@ -171,6 +172,53 @@ func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 				}
 			}
 			s.expectEvents(views.Served, views.PaneFolded, views.PaneFromCube, views.PaneBuilt, views.PaneRepaired, views.Audited)
+		})
+	}
+}
+
+// One statement reads each shard at one position, so its two halves must agree while the dataset changes. A search of
+// whole events keeps one of them from the flow.
+func TestHeldSnapshotsAgreeWithTheFlowWhileNodesDie(t *testing.T) {
+	t.Parallel()
+	for seed := range viewSeeds(2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			var excess atomic.Int64
+			s := newFlowStage(t, 3, seed, func(cfg *Config) { cfg.HeapExcess = excess.Load })
+			s.width = 4
+			s.must(s.resize(s.width))
+			s.texts = []string{""}
+			s.stream(200)
+			asked := make(chan string)
+			var asking sync.WaitGroup
+			defer asking.Wait()
+			defer close(asked)
+			for range 3 {
+				asking.Go(func() {
+					for text := range asked {
+						plain := strings.Replace(text, "FROM d WHERE", "FROM d WHERE NOT search('nowhere') AND", 1)
+						a, err := s.try(Request{SQL: fmt.Sprintf("((%s) EXCEPT (%s)) UNION ALL ((%[2]s) EXCEPT (%[1]s))", text, plain)})
+						if err != nil || len(a.Rows) > 0 {
+							t.Errorf("%s: %v, %.400s", text, err, fmt.Sprint(a))
+						}
+					}
+				})
+			}
+			var texts []string
+			for range 8 {
+				texts = append(texts, s.newQuery())
+			}
+			for round := range 300 {
+				s.step()
+				asked <- texts[s.rng.IntN(len(texts))]
+				switch round % 100 {
+				case 50, 60: // The flow must give up its rows.
+					excess.Store(1<<30 - excess.Load())
+				case 99:
+					s.unplug[1+round/100%2]()
+				}
+			}
+			s.expectEvents(views.Served, views.PaneFolded)
 		})
 	}
 }

@@ -33,10 +33,14 @@ type stage struct {
 }
 
 func newStage(t *testing.T, seed uint64, tweaks ...func(*Config)) *stage {
+	return newStageOf(t, 1, seed, tweaks...)
+}
+
+func newStageOf(t *testing.T, nodes int, seed uint64, tweaks ...func(*Config)) *stage {
 	s := &stage{rng: rand.New(rand.NewPCG(seed, 1)), width: 1}
 	s.clock.Store(time.Now().UnixNano())
 	now := func() time.Time { return time.Unix(0, s.clock.Load()) }
-	s.cluster = newCluster(t, 1, 16, append(tweaks, func(cfg *Config) { cfg.Now = now })...)
+	s.cluster = newCluster(t, nodes, 16, append(tweaks, func(cfg *Config) { cfg.Now = now })...)
 	s.log.SetClock(now)
 	s.nodes[0].views.SetNodes(2)
 	s.writer = writer.New(writer.Config{Log: s.log, Blobs: s.blobs, Layout: s.layout, KeyWindow: time.Hour, Now: now})
