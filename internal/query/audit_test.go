@@ -15,7 +15,7 @@ var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"a fold skips a millisecond", "views/fold.go", "sum.Scan(ctx, rows.Block, rows.within)", "sum.Scan(ctx, rows.Block, sql.Range{Min: rows.within.Min + 1, Max: rows.within.Max})"},
 	{"a cube leaves out a class", "../engine/cube.go", "Columns: c.classes}", "Columns: c.classes, Hidden: RowSet(nil).With(c.classes.Rows, []uint32{0})}"},
 	{"a segment is read without its outliers", "views/intake.go", "more[i] = from.outliersIn(segments[i].times)", "_ = i"},
-	{"a pane owes late rows that it has", "views/flow.go", "dst = t.appendPortion(dst, times, from)", "dst = t.appendPortion(dst, times, 0)"},
+	{"a pane owes late rows that it has", "views/flow.go", "From: int(start - t.first)", "From: 0"},
 	{"late rows are lost when their table is dropped", "views/late.go", "	if some {", "	if false {"},
 	{"a build leaves out the outliers", "views/build.go", "t != nil && from.first == 0 && err == nil", "false"},
 	{"a pane in bulk leaves out fresh blocks", "views/bulk.go", "fresh = append(fresh, part)", "_ = part"},

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -151,20 +152,36 @@ func (f *flow) appendOwed(dst []portion, shares []share) []portion {
 		return dst
 	}
 	slices.SortFunc(shares, func(a, b share) int { return compareTimes(a.times, b.times) })
+	shares = joined(shares)
 	for _, t := range f.late {
-		firstOwed := func(s share) int { return int(min(max(s.owesFrom, t.first), t.end()) - t.first) }
-		// The table is not sorted, so neighbours that owe the same are scanned together.
-		for i := 0; i < len(shares); {
-			times, from := shares[i].times, firstOwed(shares[i])
-			for i++; i < len(shares) && shares[i].times.Min == times.Max+1 && firstOwed(shares[i]) == from; i++ {
-				times.Max = shares[i].times.Max
+		// The table is not sorted. So it is cut where the shares that owe it change, and each band of rows is scanned once for neighbours.
+		owing := slices.DeleteFunc(slices.Clone(shares), func(s share) bool { return !s.mayOwe(t) })
+		for end := t.end(); len(owing) > 0; {
+			start := max(slices.MaxFunc(owing, func(a, b share) int { return cmp.Compare(a.owesFrom, b.owesFrom) }).owesFrom, t.first)
+			band := make([]share, len(owing))
+			for i, s := range owing {
+				band[i].times = s.times
 			}
-			if from < t.len() {
-				dst = t.appendPortion(dst, times, from)
+			for _, s := range joined(band) {
+				dst = t.appendRows(dst, s.times, block.Span{From: int(start - t.first), To: int(end - t.first)})
 			}
+			owing, end = slices.DeleteFunc(owing, func(s share) bool { return max(s.owesFrom, t.first) == start }), start
 		}
 	}
 	return dst
+}
+
+// joined makes one, in place, of neighbours that owe the same.
+func joined(shares []share) []share {
+	out := shares[:0]
+	for _, s := range shares {
+		if last := len(out) - 1; last >= 0 && out[last].times.Max == s.times.Min-1 && out[last].owesFrom == s.owesFrom {
+			out[last].times.Max = s.times.Max
+		} else {
+			out = append(out, s)
+		}
+	}
+	return out
 }
 
 func (f *flow) keptRows() (rows int64) {

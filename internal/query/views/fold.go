@@ -69,7 +69,7 @@ func (s *step) foldAll(folds []fold) error {
 			}
 			b := bySegment[from]
 			if b == nil {
-				b = &batch{rows: from.appendPortion(nil, from.times.Intersect(from.span()), 0)}
+				b = &batch{rows: from.appendPortion(nil, from.times.Intersect(from.span()))}
 				bySegment[from], batches = b, append(batches, b)
 			}
 			p := &pane{share: from.share, span: sql.NoTime}

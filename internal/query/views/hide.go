@@ -44,7 +44,7 @@ func (d *deletion) hideIn(ctx context.Context, t *rowTable) (_ *rowTable, newly 
 		}
 		for w, word := range matched {
 			for ; word != 0; word &= word - 1 {
-				if row := 64*w + bits.TrailingZeros64(word); !t.hidden.Has(row) && slices.Contains(shards, t.runOf(row).shard) {
+				if row := 64*w + bits.TrailingZeros64(word); !t.hidden.Has(row) && slices.Contains(shards, t.runs[t.runOf(row)].shard) {
 					newly = append(newly, uint32(row))
 				}
 			}

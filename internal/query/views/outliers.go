@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -71,7 +72,7 @@ func (e *epoch) appendOutliers(dst []portion, wanted ranges, snapshots []scan.Sn
 			}
 		}
 		if from < t.len() {
-			dst = masked.appendPortion(dst, within, from)
+			dst = masked.appendRows(dst, within, block.Span{From: from, To: t.len()})
 		}
 	}
 	return dst

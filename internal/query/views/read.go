@@ -222,7 +222,7 @@ func (r *reading) addGaps(gaps ranges, z *sizes) {
 		unkept = append(unkept, rest...)
 		for _, s := range kept {
 			before := len(r.portions)
-			r.kept, r.portions = append(r.kept, s.share), s.appendPortion(r.portions, s.times, 0)
+			r.kept, r.portions = append(r.kept, s.share), s.appendPortion(r.portions, s.times)
 			if s.times.Max <= r.state.cutoff {
 				count(rowsOfPortions(r.portions[before:])/keptRowsPerRow, s.times)
 			}

@@ -143,8 +143,8 @@ func (t *rowTable) selection(rows []uint32) block.Selection {
 	return block.Selection{Header: t.table.Header, Columns: t.table, Rows: rows}
 }
 
-func (t *rowTable) runOf(row int) *run {
-	return &t.runs[sort.Search(len(t.runs), func(i int) bool { return t.runs[i].rows.To > row })]
+func (t *rowTable) runOf(row int) int {
+	return sort.Search(len(t.runs), func(i int) bool { return t.runs[i].rows.To > row })
 }
 
 // A portion is the rows of a table that a scan of a range of times should take.
@@ -153,19 +153,24 @@ type portion struct {
 	within sql.Range
 }
 
-// appendPortion adds t's rows in a range of times, from a row on, if it may have any.
-func (t *rowTable) appendPortion(dst []portion, within sql.Range, from int) []portion {
+// appendPortion adds t's rows in a range of times, if it may have any.
+func (t *rowTable) appendPortion(dst []portion, within sql.Range) []portion {
+	return t.appendRows(dst, within, block.Span{To: t.len()})
+}
+
+// appendRows is appendPortion for some of the rows, at least one.
+func (t *rowTable) appendRows(dst []portion, within sql.Range, rows block.Span) []portion {
 	if !overlap(within, t.span()) {
 		return dst
 	}
-	runs := t.runs
-	for len(runs) > 0 && (runs[0].rows.To <= from || !overlap(runs[0].times, within)) {
+	runs := t.runs[t.runOf(rows.From) : t.runOf(rows.To-1)+1]
+	for len(runs) > 0 && !overlap(runs[0].times, within) {
 		runs = runs[1:]
 	}
 	for _, last := range slices.Backward(runs) {
 		if overlap(last.times, within) {
 			b := blockOf(t.table)
-			b.Hidden, b.Only = t.hidden, block.Span{From: max(from, runs[0].rows.From), To: last.rows.To}
+			b.Hidden, b.Only = t.hidden, block.Span{From: max(rows.From, runs[0].rows.From), To: min(rows.To, last.rows.To)}
 			return append(dst, portion{b, within})
 		}
 	}
