@@ -40,7 +40,8 @@ func (a *advance) retireRows() error {
 	}))
 	owedFrom := a.alertsFrom - 3*value.Minute/2 // An alert's panes stay until its next run.
 	return a.retireLate(due(f.late, func(t *rowTable) bool {
-		return time.Since(t.began) < a.sizes.lateLife || t.span().Max >= owedFrom
+		// Those from before the flow's fields were known are many and small, and a delete could not search them.
+		return t.generation >= a.backfillGeneration && (time.Since(t.began) < a.sizes.lateLife || t.span().Max >= owedFrom)
 	}))
 }
 
@@ -74,7 +75,7 @@ func (a *advance) retireLate(n int) error {
 	}
 	before := len(f.segments)
 	f.segments = slices.DeleteFunc(f.segments, func(s segment) bool { return owes(s.share) })
-	if len(f.segments) < before {
+	if len(f.segments) < before && f.late[n-1].generation >= a.backfillGeneration {
 		a.putOffBackfill(backfillPause)
 	}
 	for _, t := range f.late[:n] {

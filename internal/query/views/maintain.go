@@ -181,7 +181,7 @@ func (mt *maintainer) record(s logtypes.Shard, c change) {
 
 // backlogDue reports whether an advance is worth its fixed cost, which queries have then spent on scanning the backlog.
 func (mt *maintainer) backlogDue() bool {
-	const viewsPerBlock, fixedBlocks = 16, 24
+	const viewsPerBlock, fixedBlocks = 128, 12
 	b := mt.backlog
 	return b.deletes || b.rows >= mt.sizes.advanceRows || b.blocksScanned >= int64(len(mt.active)/viewsPerBlock+fixedBlocks)
 }
