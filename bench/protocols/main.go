@@ -81,7 +81,7 @@ func run(ctx context.Context) error {
 	_ = rest()
 	t.idle, _ = t.cpuOf(ctx, rest)
 	fmt.Printf("Seed %d. CPU in µs an event, less idle cost: of ingest nodes, and of those with log and blob nodes.\n", *seed)
-	fmt.Printf("%-7s %5s %-16s %7s %7s %7s %6s\n", "shape", "batch", "way", "bytes", "ingest", "all", "ratio")
+	fmt.Printf("%-7s %5s %-16s %7s %7s %6s %7s %6s\n", "shape", "batch", "way", "bytes", "ingest", "ratio", "all", "ratio")
 	for _, s := range shapes {
 		for size := range strings.SplitSeq(*batchSizes, ",") {
 			if must(regexp.MatchString(*shapeNames, s.name)) {
@@ -149,7 +149,8 @@ func (t *table) compare(ctx context.Context, s shape, size int) error {
 	}
 	scale := 1e6 / float64(turns*requests*size)
 	for _, c := range cells {
-		fmt.Printf("%-7s %5d %-16s %7d %7.2f %7.2f %6.2f\n", s.name, size, c.way.name, len(c.bodies[0])/size, scale*c.ingestCPU, scale*c.allCPU, c.allCPU/cells[0].allCPU)
+		fmt.Printf("%-7s %5d %-16s %7d %7.2f %6.2f %7.2f %6.2f\n", s.name, size, c.way.name, len(c.bodies[0])/size,
+			scale*c.ingestCPU, c.ingestCPU/cells[0].ingestCPU, scale*c.allCPU, c.allCPU/cells[0].allCPU)
 	}
 	return nil
 }
