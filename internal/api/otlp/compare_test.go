@@ -2,9 +2,11 @@ package otlp
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -29,6 +31,9 @@ func emptyRequest(spans bool) (Signal, proto.Message) {
 	return Signals[0], new(logs.LogsData)
 }
 
+// bareExponent finds a number such as 1e, which is not JSON, and which only the reference reads.
+var bareExponent = regexp.MustCompile(`\d[eE][-+]?[\s,\]}]`)
+
 var roomy = intake.New(nil, 1<<32, nil, nil)
 
 // compare fails unless the product's decoder and the reference agree on a request's events, or on why it is refused. It reports whether there were rows.
@@ -40,6 +45,9 @@ func compare(t *testing.T, spans, inJSON bool, sent []byte) bool {
 	if inJSON && len(sent) > 0 {
 		spelt, body.Format = jsonForm, signal.inJSON
 		body.MendJSON()
+		if !json.Valid(body.Text) && bareExponent.Match(sent) {
+			return false
+		}
 	}
 	wantErr := decode(bytes.Clone(sent), spelt, request, want)
 	if wantErr == nil {

@@ -71,7 +71,8 @@ func widenIntegers(text []byte) []byte {
 		parts := intValue.FindSubmatch(member)
 		_, notInt := strconv.ParseInt(string(parts[2]), 10, 64)
 		number, err := strconv.ParseFloat(string(parts[2]), 64)
-		if notInt == nil || err != nil || math.Abs(number) < 0x1p63 {
+		oneQuote := len(parts[1]) == len(parts[2])+1 // which is not JSON, though the product took it
+		if oneQuote || notInt == nil || err != nil || math.Abs(number) < 0x1p63 {
 			return member
 		}
 		if _, exact := event.ExactFloat(string(parts[2])); !exact && !bytes.ContainsAny(parts[2], ".eE") {
