@@ -50,7 +50,7 @@ These are one story, oldest first.
 | [Cache by need](cache-by-need.md) | Drop what has gone unused for as long as its memory costs as much as making it again. | Stands. |
 | [Word search](word-search.md) | A Bloom filter of words in each kept block. | Stands. |
 | [Equal requests](equal-requests.md) | Tell a shipper when a repeat that may be meant as new was not saved, or keep it if the dataset says so. | Stands. |
-| [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, and its catalog by real tables. |
+| [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, its catalog by real tables, and its conversion to JSON by direct decoders. |
 | [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
 | [Owed ends](owed-ends.md) | An alert's end stays in the log until every late call has lapsed. | Stands. |
 | [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |
@@ -67,6 +67,7 @@ These are one story, oldest first.
 | [A file's identity](file-identity.md) | Know a file by its events, and use its path only to notice an edit. | Stands. |
 | [Ordinary inputs](ordinary-inputs.md) | Read what has one meaning, and name what has two. One reader of times, and CSV types by column. | Stands. |
 | [Parsing events](event-parser.md) | One scanner of our own, tested against a library. A cache of whole members lost. | Stands. |
+| [Direct decoders](direct-decoders.md) | Shippers' requests go to ingest as they were sent, and become lines only to be sifted. Our own inflater. | Stands. |
 | [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Stands. |
 | [The write path's cost](write-path-cost.md) | Share wake-ups and fsyncs, merge an event only once, and keep no idle processors. | Stands. |
 | [The block format](block-format.md) | One layout, with two efforts of compression. | Its Huffman-coded planes were **replaced** by the next page. |
