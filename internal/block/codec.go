@@ -44,6 +44,7 @@ type encoder struct {
 	patched                          []uint64
 	codes, lengths, exceptions, gaps []uint32
 	plane, text, table               []byte
+	flags                            []byte // all zero
 	pageEnds                         []int
 	huffman                          huff0.Scratch
 }

@@ -80,6 +80,8 @@ func (s idShape) pack(dst, id []byte) bool {
 
 // packDigits packs a multiple of eight hex digits, if that is what they are.
 func packDigits(dst, digits []byte) bool {
+	done := packHexVectors(dst, digits)
+	dst, digits = dst[done/2:], digits[done:]
 	for ; len(digits) >= 8; dst, digits = dst[4:], digits[8:] {
 		v, bad := packHex(binary.LittleEndian.Uint64(digits))
 		if bad != 0 {

@@ -103,6 +103,24 @@ func lowerVectors(marked []uint64, text []byte) int {
 	return len(text) &^ 31
 }
 
+// collectVectors sets a bit for each flag that has its highest, and clears the flags. Only a processor with vectors may call it.
+func collectVectors(bitmap, flags []byte) {
+	collect8(&bitmap[:len(flags)/8][0], &flags[0], len(flags)/32)
+}
+
+func packHexVectors(dst, digits []byte) int {
+	if !hasVectors || len(digits) < 32 {
+		return 0
+	}
+	return 32 * hex8(&dst[:len(digits)/2][0], &digits[0], len(digits)/32)
+}
+
+//go:noescape
+func collect8(bitmap, flags *byte, vectors int)
+
+//go:noescape
+func hex8(dst, digits *byte, vectors int) (done int)
+
 //go:noescape
 func pick32(dst, table, at *uint32, vectors int, last, stop uint32) (done int)
 

@@ -316,3 +316,67 @@ loop:
 	JNZ       loop
 	VZEROUPPER
 	RET
+
+// func collect8(bitmap, flags *byte, vectors int)
+TEXT ·collect8(SB), NOSPLIT, $0-24
+	MOVQ  bitmap+0(FP), DI
+	MOVQ  flags+8(FP), SI
+	MOVQ  vectors+16(FP), DX
+	VPXOR Y0, Y0, Y0
+
+loop:
+	VMOVDQU   (SI), Y1
+	VMOVDQU   Y0, (SI)
+	VPMOVMSKB Y1, AX
+	MOVL      AX, (DI)
+	ADDQ      $32, SI
+	ADDQ      $4, DI
+	DECQ      DX
+	JNZ       loop
+	VZEROUPPER
+	RET
+
+// func hex8(dst, digits *byte, vectors int) (done int)
+TEXT ·hex8(SB), NOSPLIT, $0-32
+	MOVQ        dst+0(FP), DI
+	MOVQ        digits+8(FP), SI
+	MOVQ        vectors+16(FP), DX
+	MOVL        $0x0f0f0f0f, AX
+	SPREAD(X0, Y0)
+	MOVL        $0x39393939, AX
+	SPREAD(X1, Y1)
+	MOVL        $0x01100110, AX
+	SPREAD(X2, Y2)
+	MOVQ        $0x3736353433323130, AX
+	VMOVQ       AX, X3
+	MOVQ        $0x6665646362613938, AX
+	VPINSRQ     $1, AX, X3, X3
+	VINSERTI128 $1, X3, Y3, Y3
+	XORQ        CX, CX
+
+loop:
+	// A letter is worth nine more than its low bits. As in packHex, the digits are checked by spelling them out again.
+	VMOVDQU      (SI), Y4
+	VPCMPGTB     Y1, Y4, Y5
+	VPAND        Y1, Y5, Y5
+	VPADDB       Y4, Y5, Y5
+	VPAND        Y0, Y5, Y5
+	VPSHUFB      Y5, Y3, Y6
+	VPCMPEQB     Y4, Y6, Y6
+	VPMOVMSKB    Y6, AX
+	INCL         AX
+	JNZ          end
+	VPMADDUBSW   Y2, Y5, Y5
+	VEXTRACTI128 $1, Y5, X6
+	VPACKUSWB    X6, X5, X5
+	VMOVDQU      X5, (DI)
+	ADDQ         $32, SI
+	ADDQ         $16, DI
+	INCQ         CX
+	CMPQ         CX, DX
+	JB           loop
+
+end:
+	MOVQ CX, done+24(FP)
+	VZEROUPPER
+	RET

@@ -54,6 +54,20 @@ func TestVectorsWriteWhatPlainLoopsDo(t *testing.T) {
 	}
 }
 
+func TestOnlyLowerCaseHexDigitsArePacked(t *testing.T) {
+	for c := range 256 {
+		for at := range 72 {
+			digits := []byte(strings.Repeat("0123456789abcdef9", 5)[:72])
+			digits[at] = byte(c)
+			packed := make([]byte, len(digits)/2)
+			ok := packDigits(packed, digits)
+			if ok != (strings.IndexByte("0123456789abcdef", byte(c)) >= 0) || ok && fmt.Sprintf("%x", packed) != string(digits) {
+				t.Fatalf("%q gave %x, %v", digits, packed, ok)
+			}
+		}
+	}
+}
+
 func TestPickNeverReadsOutsideItsTable(t *testing.T) {
 	for _, size := range []uint32{1, 7, 8, 9, 100} {
 		for _, outside := range []uint32{size, math.MaxUint32} {

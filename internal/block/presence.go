@@ -121,9 +121,31 @@ func (e *encoder) encodePresence(column *entry, rows []uint32, first, n int) {
 		putUints(e, rows, uint32(first), uint64(n-1))
 	default:
 		e.plane = resize(e.plane, (n+63)/64*8)
-		fillBitmap(e.plane, rows, uint32(first))
+		e.fillBitmap(e.plane, rows, uint32(first))
 		e.putPlane(e.plane[:(n+7)/8], e.effort)
 	}
+}
+
+// maxFlags is the most places for which a byte each stays in the processor's cache.
+const maxFlags = 1 << 17
+
+// fillBitmap first gives each place a byte, if vectors can then gather those. A place so costs only a store.
+func (e *encoder) fillBitmap(bitmap []byte, places []uint32, first uint32) {
+	n := 8 * len(bitmap)
+	if !hasVectors || n > maxFlags {
+		fillBitmap(bitmap, places, first)
+		return
+	}
+	if len(e.flags) < n {
+		e.flags = make([]byte, max(n, 2*len(e.flags)))
+	}
+	flags := e.flags
+	e.flags = nil // so that a panic leaves none set
+	for _, place := range places {
+		flags[:n][place-first] = 1 << 7
+	}
+	collectVectors(bitmap, flags[:n])
+	e.flags = flags
 }
 
 // fillBitmap sets the bits of ascending places, less first, and clears the others. The bitmap is whole words.

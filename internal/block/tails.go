@@ -1,6 +1,9 @@
 package block
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // Short strings with a common start, such as "user-231448", give a compressor one
 // match each and nothing else. It is smaller and several times quicker, both ways,
@@ -15,9 +18,18 @@ const (
 // putTails writes the strings of text, unless their tails are too long.
 func (e *encoder) putTails(text []byte, lengths []uint32, shortest int) bool {
 	prefix, least := text[:min(shortest, maxPrefix)], len(text)/len(lengths)-maxMeanTail
+	var head [8]byte
+	copy(head[:], prefix)
 	for i, at := 0, 0; i < len(lengths) && len(prefix) >= max(least, 1); i++ {
-		for string(text[at:][:len(prefix)]) != string(prefix) {
-			prefix = prefix[:len(prefix)-1]
+		if len(prefix) <= len(head) && at+len(head) <= len(text) {
+			differing := binary.LittleEndian.Uint64(text[at:]) ^ binary.LittleEndian.Uint64(head[:])
+			if same := bits.TrailingZeros64(differing) / 8; same < len(prefix) {
+				prefix = prefix[:same]
+			}
+		} else {
+			for string(text[at:][:len(prefix)]) != string(prefix) {
+				prefix = prefix[:len(prefix)-1]
+			}
 		}
 		at += int(lengths[i])
 	}
@@ -25,19 +37,28 @@ func (e *encoder) putTails(text []byte, lengths []uint32, shortest int) bool {
 		return false
 	}
 	e.text = resize(e.text, len(text)+moveBytes)
-	tails, from, to := e.text, len(prefix), 0
+	e.body = append(append(e.body, textTails, byte(len(prefix))), prefix...)
+	e.putPlane(cutTails(e.text, text, lengths, uint(len(prefix))), e.effort)
+	return true
+}
+
+// cutTails copies each string but for its first bytes to tails, which has moveBytes to spare.
+//
+//go:noinline
+func cutTails(tails, text []byte, lengths []uint32, skip uint) []byte {
+	from, to, le := skip, uint(0), binary.LittleEndian
 	for _, length := range lengths {
-		n := int(length) - len(prefix)
-		if n <= moveBytes && from+moveBytes <= len(text) {
-			*(*[moveBytes]byte)(tails[to:]) = [moveBytes]byte(text[from:])
+		n := uint(length) - skip
+		if n <= moveBytes && from+moveBytes <= uint(len(text)) {
+			out, in := (*[moveBytes]byte)(tails[to:to+moveBytes]), (*[moveBytes]byte)(text[from:from+moveBytes])
+			le.PutUint64(out[:], le.Uint64(in[:]))
+			le.PutUint64(out[8:], le.Uint64(in[8:]))
 		} else {
 			copy(tails[to:], text[from:from+n])
 		}
-		from, to = from+int(length), to+n
+		from, to = from+uint(length), to+n
 	}
-	e.body = append(append(e.body, textTails, byte(len(prefix))), prefix...)
-	e.putPlane(tails[:to], e.effort)
-	return true
+	return tails[:to]
 }
 
 // readTails fills text, which has spareText beyond it, and whose strings have the given lengths.

@@ -70,7 +70,11 @@ func writeParts(f File, offset int64, parts [][]byte) error {
 	if len(parts) == 0 {
 		return nil
 	}
-	_, err := f.WriteAt(bytes.Join(parts, nil), offset)
+	joined := parts[0]
+	if len(parts) > 1 {
+		joined = bytes.Join(parts, nil)
+	}
+	_, err := f.WriteAt(joined, offset)
 	return err
 }
 
