@@ -21,12 +21,12 @@ func (n *node) watchOverrides(role cluster.Role, set func(place.Overrides)) {
 	})
 }
 
-// hostsOf follows which host does a role's work for each shard.
-func (n *node) hostsOf(members roster[place.Node]) func(logtypes.Shard) string {
+// queryHosts returns a function that tells on which host a shard's queries run.
+func (n *node) queryHosts() func(logtypes.Shard) string {
 	var table atomic.Pointer[place.Table]
-	table.Store(place.NewTable(members.founders(n.file)))
-	members.watch(n, func(nodes []place.Node) { table.Store(table.Load().WithNodes(nodes)) })
-	n.watchOverrides(members.role, func(o place.Overrides) { table.Store(table.Load().WithOverrides(o)) })
+	table.Store(place.NewTable(queryMembers.founders(n.file)))
+	queryMembers.watch(n, func(nodes []place.Node) { table.Store(table.Load().WithNodes(nodes)) })
+	n.watchOverrides(cluster.Query, func(o place.Overrides) { table.Store(table.Load().WithOverrides(o)) })
 	return func(s logtypes.Shard) string {
 		if ranked := table.Load().Rank(s); len(ranked) > 0 {
 			return ranked[0].Host

@@ -206,10 +206,7 @@ func (n *node) openBlobs() (blob.Store, error) {
 		cfg.HedgeAfter = backgroundHedgeAfter
 	}
 	if (n.self.Role == cluster.Ingest || n.self.Role == cluster.Compactor) && n.besideEveryBlobNode(cluster.Query) {
-		cfg.ReadOn = n.hostsOf(queryMembers)
-	}
-	if n.self.Role == cluster.Ingest && n.besideEveryBlobNode(cluster.Compactor) {
-		cfg.MergeOn = n.hostsOf(compactorMembers)
+		cfg.ReadOn = n.queryHosts()
 	}
 	client, err := blobclient.New(cfg, n.logger, n.metrics)
 	if err != nil {

@@ -15,8 +15,8 @@ import (
 // long enough that few calls mix two groups, of which a node would keep both in memory for the sake of one.
 const adviceLasts = 500 * time.Millisecond
 
-// adviceTries is how many groups are tried for one without a slow home, and mergerTries for one with a home on Config.MergeOn.
-const adviceTries, mergerTries = 32, 128
+// adviceTries is how many groups are tried for one without a slow home.
+const adviceTries = 32
 
 var _ blob.Advisor = (*Client)(nil)
 
@@ -43,16 +43,6 @@ func (c *Client) Advise(s logtypes.Shard) uint16 {
 		return groups[(pick+try)%uint64(len(groups))]
 	}
 	isSlow := func(n placement.Node) bool { return c.slowWriters.Avoid(v.nodes[n].addr) }
-	if c.cfg.MergeOn != nil {
-		host := c.cfg.MergeOn(s)
-		merges := func(n placement.Node) bool { return v.Members[n].Host == host }
-		for try := range uint64(min(len(groups), mergerTries)) {
-			g := groups[(pick+try)%uint64(len(groups))]
-			if slices.ContainsFunc(v.Homes(g), merges) && !slices.ContainsFunc(v.Homes(g), isSlow) {
-				return uint16(g)
-			}
-		}
-	}
 	for try := uint64(0); try < adviceTries && len(v.nodes) > v.Replicas; try++ {
 		if g := candidate(try); !slices.ContainsFunc(v.Homes(g), isSlow) {
 			return uint16(g)

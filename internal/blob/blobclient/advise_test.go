@@ -69,35 +69,3 @@ func TestAdvicePutsACopyWhereItWillBeRead(t *testing.T) {
 		}
 	}
 }
-
-func TestAdvicePutsTheThirdCopyWhereItWillBeMerged(t *testing.T) {
-	for hosts, leastPercent := range map[int]int{6: 100, 20: 90, 64: 5} {
-		var members []blob.Member
-		for i := range hosts {
-			members = append(members, blob.Member{Name: fmt.Sprint("blob-", i), Host: fmt.Sprint("host-", i), Addr: fmt.Sprint(i)})
-		}
-		readOn := func(s logtypes.Shard) string { return fmt.Sprint("host-", int(s)%hosts) }
-		mergeOn := func(s logtypes.Shard) string { return fmt.Sprint("host-", int(s)/hosts) }
-		cfg := Config{Members: members, Replicas: 3, Host: "host-3", WriteNearby: true, ReadOn: readOn, MergeOn: mergeOn}
-		c, err := New(cfg, slog.New(slog.DiscardHandler), nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer c.Close()
-		merged := 0
-		for s := range logtypes.Shard(hosts * hosts) {
-			keepers := c.HostsOf(fmt.Sprintf("s/1/%021x%03x", 0, c.Advise(s)))
-			if !slices.Contains(keepers, readOn(s)) {
-				t.Fatalf("of %d hosts, %s gets no copy of what it reads", hosts, readOn(s))
-			}
-			if slices.Contains(keepers, mergeOn(s)) {
-				merged++
-			}
-		}
-		percent := 100 * merged / (hosts * hosts)
-		t.Logf("of %d hosts, the one that merges has a copy for %d%% of shards", hosts, percent)
-		if percent < leastPercent {
-			t.Fail()
-		}
-	}
-}

@@ -50,8 +50,6 @@ type Config struct {
 	WriteNearby bool
 	// ReadOn, if set, tells the host that will read a shard's objects, which then keeps a copy too.
 	ReadOn func(logtypes.Shard) (host string)
-	// MergeOn, if set, tells the host that will merge them. It keeps the third copy, if some group allows that.
-	MergeOn func(logtypes.Shard) (host string)
 }
 
 // Client is safe for concurrent use, and one is enough for a process. It does
