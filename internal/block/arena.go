@@ -11,7 +11,9 @@ type arena struct {
 	words []uint64
 	used  int
 	// codes, if set, is where the next column's go if they fit, however narrow they are.
-	codes     []uint32
+	codes []uint32
+	// text, if set, is where columns' strings go, end to end, unless they are packed.
+	text      []byte
 	presences []Presence
 }
 
@@ -29,7 +31,7 @@ func (a *arena) release() {
 // reset takes everything back.
 func (a *arena) reset() {
 	clear(a.presences)
-	a.used, a.codes, a.presences = 0, nil, a.presences[:0]
+	a.used, a.codes, a.text, a.presences = 0, nil, nil, a.presences[:0]
 }
 
 // hold returns a copy of p, on the heap if a is nil.
@@ -41,11 +43,14 @@ func (a *arena) hold(p Presence) *Presence {
 	return &a.presences[len(a.presences)-1]
 }
 
-// expect makes room for so many more bytes. What was lent already stays where it is.
-func (a *arena) expect(bytes int) {
-	if words := (bytes + 7) / 8; a.used+words > len(a.words) {
-		a.words, a.used = make([]uint64, len(a.words)+max(len(a.words)/2, words)), 0
+// allocateText returns n bytes, with spareText beyond them that may be written to until the next call.
+func (a *arena) allocateText(n int) []byte {
+	if a == nil || a.text == nil {
+		return allocate[byte](a, n+spareText)[:n]
 	}
+	lent := a.text[: n : n+spareText]
+	a.text = a.text[n:]
+	return lent
 }
 
 // allocate returns n numbers of any value, from the heap if a is nil.
@@ -54,7 +59,10 @@ func allocate[T Uint | float64](a *arena, n int) []T {
 		return make([]T, n)
 	}
 	words := (n*int(unsafe.Sizeof(T(0))) + 7) / 8
-	a.expect(8 * words)
+	if a.used+words > len(a.words) {
+		// What was lent already stays where it is.
+		a.words, a.used = make([]uint64, max(2*len(a.words), words)), 0
+	}
 	lent := a.words[a.used : a.used+words]
 	a.used += words
 	return unsafe.Slice((*T)(unsafe.Pointer(&lent[0])), n)

@@ -35,6 +35,8 @@ type mergeWriter struct {
 	recode            []uint32
 	pool              intern.Table
 	entries, spelled  intern.List
+	// prose has the entries of all the parts that are not packed.
+	prose []byte
 	// touched is of no use but to have bytes fetched from memory.
 	touched byte
 }
@@ -84,7 +86,7 @@ func (w *mergeWriter) release() {
 	clear(w.columns[:cap(w.columns)])
 	clear(w.described[:cap(w.described)])
 	w.Merge, w.encoder, w.outputs, w.arrangement.order = nil, nil, nil, nil
-	if 16*cap(w.allValues)+8*cap(w.values)+8*cap(w.codes)+4*cap(w.picks)+w.pool.Size()+w.entries.Size()+8*len(w.arena.words) <= 4*maxPooledBytes {
+	if 16*cap(w.allValues)+8*cap(w.values)+8*cap(w.codes)+4*cap(w.picks)+cap(w.prose)+w.pool.Size()+w.entries.Size()+8*len(w.arena.words) <= 4*maxPooledBytes {
 		mergeWriters.Put(w)
 	}
 }
@@ -201,12 +203,16 @@ func (w *mergeWriter) decodeParts(sources []source, kinds [2]Kind) error {
 	values, textBytes := 0, 0
 	for i := range sources {
 		if e := &w.described[i]; e.kind == kinds[0] || e.kind == kinds[1] {
-			values, textBytes = values+e.count, textBytes+e.textBytes+8*e.entries
+			values += e.count
+			if e.shapeCode == 0 {
+				textBytes += e.textBytes
+			}
 		}
 	}
 	w.parts, w.codes = w.parts[:0], resize(w.codes, values)
 	w.arena.reset()
-	w.arena.expect(textBytes + textBytes/16)
+	w.prose = resize(w.prose, textBytes+spareText)
+	w.arena.text, w.prose = w.prose, w.prose[:textBytes]
 	first := 0
 	for i, s := range sources {
 		if e, b := &w.described[i], w.inputs[s.input].Block; e.kind == kinds[0] || e.kind == kinds[1] {

@@ -1,10 +1,16 @@
 package block
 
 import (
+	"math"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
+
+// textSample is about how many of a field's entries tell whether they repeat.
+const textSample = 8192
 
 // writeTexts gathers the inputs' entries in pool, and has each row pick one.
 func (w *mergeWriter) writeTexts(name []byte) {
@@ -12,9 +18,19 @@ func (w *mergeWriter) writeTexts(name []byte) {
 	if slices.ContainsFunc(w.parts, func(p part) bool { return p.Dict.shape != shape }) {
 		shape = idShape{}
 	}
-	unique := w.nearlyUnique(shape)
+	entries, plain := 0, true
+	for _, p := range w.parts {
+		entries, plain = entries+p.Dict.Len(), plain && !p.Dict.Packed()
+	}
+	unique := plain && w.hardlyRepeat(entries) || w.nearlyUnique(entries, shape)
 	w.pool.Reset()
-	w.pool.Data = slices.Grow(w.pool.Data, 8*w.arena.used)
+	if unique && plain {
+		// The entries lie end to end already, and so are not moved as they are added.
+		defer func(own []byte) { w.pool.Data = own }(w.pool.Data)
+		w.pool.Data = w.prose[:0]
+	} else {
+		w.pool.Data = slices.Grow(w.pool.Data, len(w.prose))
+	}
 	for _, p := range w.parts {
 		codes := w.codes[p.first:][:p.Count]
 		switch {
@@ -43,10 +59,6 @@ func (w *mergeWriter) writeTexts(name []byte) {
 			w.scratch = firstUses(w.scratch, picks, w.recode)
 			used = w.scratch
 		}
-		if !unique && shape.bytes == 0 && hardlyRepeat(&w.pool.List, used, picks) {
-			pick(picks, used, picks)
-			used = picks
-		}
 		if shape.bytes != 0 {
 			w.pickIDs(used, shape.bytes)
 		} else {
@@ -56,24 +68,38 @@ func (w *mergeWriter) writeTexts(name []byte) {
 	})
 }
 
-// hardlyRepeat reports whether the entries that rows pick are long, and take nearly as much room as the rows' strings would.
+// hardlyRepeat reports whether the parts' strings are long, and those that differ take nearly as much room as all rows' would.
 // Those are better kept in the order of their rows, since reading some rows of a column takes all of its dictionary.
-func hardlyRepeat(pool *intern.List, entries, picks []uint32) bool {
+func (w *mergeWriter) hardlyRepeat(entries int) bool {
 	const leastMeanBytes = 32
-	if len(entries) < len(picks)/2 {
+	if len(w.prose) < leastMeanBytes*entries || entries < len(w.codes)/2 || len(w.prose) > MaxTextBytes/2 {
 		return false
 	}
-	once, spelled := 0, 0
-	for _, entry := range entries {
-		once += len(pool.At(entry))
+	// Going by hashes puts all of a string's repeats in the sample, or none.
+	w.pool.Reset()
+	spelled, sampled, below := 0, 0, math.MaxUint64/uint64(1+entries/textSample)
+	for _, p := range w.parts {
+		spelled += p.spelledBytes()
+		for i := range p.Dict.Len() {
+			if s := p.Dict.stored(i); xxh3.Hash(s) <= below {
+				w.pool.Intern(s)
+				sampled += len(s)
+			}
+		}
 	}
-	if once < leastMeanBytes*len(entries) || once > MaxTextBytes/2 {
-		return false
-	}
-	for _, code := range picks {
-		spelled += len(pool.At(entries[code]))
-	}
+	once := len(w.prose) * len(w.pool.Data) / max(sampled, 1)
 	return spelled <= once+once/4
+}
+
+// spelledBytes adds up the lengths of the values, if they are not packed.
+func (p part) spelledBytes() (n int) {
+	if p.Direct {
+		return len(p.Dict.data)
+	}
+	for _, code := range p.Codes.U32 {
+		n += int(p.Dict.bounds[code+1] - p.Dict.bounds[code])
+	}
+	return n
 }
 
 // addEntries adds all of a part's to pool, and returns the number of the first.
@@ -126,30 +152,18 @@ func (w *mergeWriter) pickIDs(picks []uint32, width int) {
 }
 
 // nearlyUnique reports whether looking for repeats would be wasted work.
-func (w *mergeWriter) nearlyUnique(shape idShape) bool {
-	const sample = 8192
-	values, entries := 0, 0
-	for _, p := range w.parts {
-		values, entries = values+p.Count, entries+p.Dict.Len()
-	}
-	if values < sample || entries < values-values/32 {
+func (w *mergeWriter) nearlyUnique(entries int, shape idShape) bool {
+	if values := len(w.codes); values < textSample || entries < values-values/32 {
 		return false
 	}
 	// A few repeats of one huge string must not be written out many times.
 	for _, p := range w.parts {
-		if p.Direct || p.Dict.Packed() {
-			continue
-		}
-		spelled := 0
-		for i := range p.Count {
-			spelled += len(p.Text(i))
-		}
-		if spelled > len(p.Dict.data)+len(p.Dict.data)/4 {
+		if !p.Dict.Packed() && p.spelledBytes() > len(p.Dict.data)+len(p.Dict.data)/4 {
 			return false
 		}
 	}
 	w.pool.Reset()
-	seen, stride := 0, max(entries/sample, 1)
+	seen, stride := 0, max(entries/textSample, 1)
 	for _, p := range w.parts {
 		for i := 0; i < p.Dict.Len(); i += stride {
 			w.spelled.Data = appendEntry(w.spelled.Data[:0], p, i, shape)

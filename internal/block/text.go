@@ -246,7 +246,7 @@ func (d *decoder) newTexts(c *Column, e *entry, entries, textBytes int) {
 		c.Dict.data = allocate[byte](d.arena, entries*c.Dict.shape.bytes)
 		return
 	}
-	c.Dict.data = allocate[byte](d.arena, textBytes+spareText)[:textBytes]
+	c.Dict.data = d.arena.allocateText(textBytes)
 	c.Dict.bounds = allocate[uint32](d.arena, entries+1)
 	c.Dict.bounds[0] = 0
 }
