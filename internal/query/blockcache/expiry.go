@@ -1,5 +1,7 @@
 package blockcache
 
+import "github.com/lanternwatch/shardlog/internal/block"
+
 // An item is dropped once it has gone unused for about as long as it takes its memory to cost what making
 // it again would, at 8 GB to a processor. So the cache holds what is in use, whatever its budget (journal/cache-by-need.md).
 
@@ -18,7 +20,14 @@ const (
 
 func lifeOf(k kind, value any) tick {
 	switch k {
-	case kindColumn, kindBytes: // Bytes stay longer only if a reader keeps them.
+	case kindColumn:
+		// Its strings' notes go with it, and each took as long to work out as so many bytes to decode.
+		const bytesPerNote = 128
+		if c := value.(*block.Column); !c.Direct {
+			return columnLife * tick(1+bytesPerNote*c.Dict.Len()/c.Size())
+		}
+		return columnLife
+	case kindBytes: // Bytes stay longer only if a reader keeps them.
 		return columnLife
 	case kindFetched:
 		return bytesLife

@@ -219,8 +219,8 @@ func (s *step) addNewViews() {
 	}
 }
 
-// build makes some of the panes that the views of a class lack, reading their rows once for all.
-func (s *step) build(class int) error {
+// build makes some of the panes that the views whose turn it is lack, reading their rows once for all.
+func (s *step) build(turn int) error {
 	if err := s.slot.Acquire(s.ctx); err != nil {
 		return err
 	}
@@ -229,7 +229,7 @@ func (s *step) build(class int) error {
 	s.addNewViews()
 	p := &planner{sizes: &s.sizes, epoch: s.next.epoch, rowsLeft: s.rowsAtOnce(), rowsAtOnce: s.rowsAtOnce(), mostTasks: s.cfg.KeepBytes / taskBytes}
 	for _, d := range s.present() {
-		if d.build != 0 && d.class == class {
+		if d.build != 0 && d.turn == turn {
 			p.needs = append(p.needs, s.needOf(d))
 		}
 	}
@@ -240,7 +240,7 @@ func (s *step) build(class int) error {
 		return err
 	}
 	p.needs = firstNeeds(p.needs)
-	if class == 2 {
+	if p.needs[0].class == 2 {
 		if built, err := s.buildInBulk(p.needs); built || err != nil {
 			return err
 		}
@@ -319,6 +319,48 @@ type sources struct {
 	places map[*shard.Block]int
 	first  int
 	loaded []engine.Block
+	// cubes has those of the loaded parts that many views read.
+	cubes map[scan.Part]*engine.Cube
+}
+
+func (from *sources) blockOf(part scan.Part) (b engine.Block, isLoaded bool) {
+	if at := from.places[part.Block] - from.first; at >= 0 && at < len(from.loaded) {
+		return from.loaded[at], true
+	}
+	return b, false
+}
+
+func (s *step) makeCubes(panes []*newPane, from *sources, helpers int) error {
+	plans := map[*recipe][]*sql.Plan{}
+	for _, p := range panes {
+		plans[p.from] = append(plans[p.from], p.need.plan)
+	}
+	var parts []scan.Part
+	var readers [][]*sql.Plan
+	for r := range plans {
+		for _, part := range r.parts {
+			if _, isLoaded := from.blockOf(part); isLoaded && s.mayPayForCube(part) {
+				parts, readers = append(parts, part), append(readers, plans[r])
+			}
+		}
+	}
+	cubes := make([]*engine.Cube, len(parts))
+	err := together(s.ctx, s.job.CPU, s.slot, len(parts), helpers, func(ctx context.Context, _, i int) (err error) {
+		b, _ := from.blockOf(parts[i])
+		cubes[i], err = engine.NewCube(ctx, readers[i], b, parts[i].Within, s.cfg.Hurry)
+		return err
+	})
+	from.cubes = map[scan.Part]*engine.Cube{}
+	for i, part := range parts {
+		from.cubes[part] = cubes[i]
+	}
+	return err
+}
+
+// mayPayForCube spares the many parts with a few late rows the attempt.
+func (m *Manager) mayPayForCube(part scan.Part) bool {
+	const leastRows = 1 << 14
+	return m.cfg.Hurry || part.Rows() >= leastRows
 }
 
 func (s *step) buildCells(cells []cell, needs []*need) error {
@@ -410,14 +452,19 @@ func (s *step) collected(err error) (gone bool) {
 // fillAll gives new panes their rows of one batch of blocks.
 func (s *step) fillAll(panes []*newPane, from *sources, batch []scan.Part, views int) error {
 	tasks := make([]viewTask, len(panes))
-	for i, p := range panes {
+	// One cell after another, so that its rows stay in the processor's cache.
+	for i, p := range slices.SortedStableFunc(slices.Values(panes), func(a, b *newPane) int { return compareTimes(a.times, b.times) }) {
 		tasks[i] = viewTask{p.need.view, func(ctx context.Context, sum *engine.Partial) error { return s.fill(ctx, p, from, sum) }}
 	}
 	rows := from.slices.bytes
 	for _, part := range batch {
 		rows += part.Rows() * int64(views)
 	}
-	return s.runAll(tasks, 32*rows) // A query may be waiting.
+	rows *= 32 // A query may be waiting.
+	if err := s.makeCubes(panes, from, s.helpersFor(rows)); err != nil {
+		return err
+	}
+	return s.runAll(tasks, rows)
 }
 
 // fill gives a new pane its rows of the loaded blocks. With the first batch it gets those of its slices too.
@@ -432,8 +479,11 @@ func (s *step) fill(ctx context.Context, p *newPane, from *sources, sum *engine.
 	}
 	for i := 0; i < len(p.from.parts) && err == nil; i++ {
 		part := p.from.parts[i]
-		if at := from.places[part.Block] - from.first; at >= 0 && at < len(from.loaded) {
-			err, span = sum.Scan(ctx, from.loaded[at], part.Within), hull(span, part.Within)
+		if cube := from.cubes[part]; cube.Answers(p.need.plan) {
+			p.history = p.history.with(PaneFromCube)
+			err, span = sum.ScanCube(ctx, cube), hull(span, part.Within)
+		} else if b, isLoaded := from.blockOf(part); isLoaded {
+			err, span = sum.Scan(ctx, b, part.Within), hull(span, part.Within)
 		}
 	}
 	if t := from.outliers; t != nil && from.first == 0 && err == nil {

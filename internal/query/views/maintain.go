@@ -254,7 +254,7 @@ func (mt *maintainer) next(now time.Time) (*step, func(*step) error) {
 	work := s.choose(now)
 	if work != nil {
 		for _, v := range mt.active {
-			s.demands = append(s.demands, v.demand())
+			s.demands = append(s.demands, v.demand(now))
 		}
 	}
 	return s, work
@@ -270,19 +270,19 @@ func (s *step) choose(now time.Time) func(*step) error {
 		mt.builds.withdraw(mt)
 		return func(s *step) error { return s.advance(sql.NoTime) }
 	}
-	class := -1
+	turn := -1
 	for _, v := range mt.active {
-		if v.buildsDone < v.buildsWanted && (class < 0 || v.class() < class) {
-			class = v.class()
+		if v.buildsDone < v.buildsWanted && (turn < 0 || v.turn(now) < turn) {
+			turn = v.turn(now)
 		}
 	}
 	// A repair of weeks of history gives way to the panes of short windows, once it is past its start.
-	if class >= 0 && (!repairing || class < 2 && since >= repairTurn/2) && mt.builds.enter(mt, class) {
+	if turn >= 0 && (!repairing || turn < 2 && since >= repairTurn/2) && mt.builds.enter(mt, turn) {
 		return func(s *step) error {
-			return mt.builds.run(mt.set.dataset.Tenant, func() error { return s.build(class) })
+			return mt.builds.run(mt.set.dataset.Tenant, func() error { return s.build(turn) })
 		}
 	}
-	if class < 0 || repairing {
+	if turn < 0 || repairing {
 		mt.builds.withdraw(mt)
 	}
 	if repairing {

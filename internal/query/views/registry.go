@@ -54,6 +54,8 @@ type view struct {
 	buildsWanted, buildsDone uint64
 	// cold is set from when it becomes active until its first build has ended.
 	cold bool
+	// buildFrom is when its first build stops giving way to all others. See turn.go.
+	buildFrom time.Time
 	// spreader, which is that of one of its runs, has other nodes help to build a long view. It may be nil.
 	spreader      scan.Spreader
 	spreaderBytes int64
@@ -170,7 +172,7 @@ func (set *viewSet) remember(plan *sql.Plan, now time.Time) (v *view, repeated b
 		}
 		v.window, v.now = plan.Range, plan.Now
 	}
-	v.seen = now
+	v.seen, v.buildFrom = now, time.Time{}
 	return v, repeated
 }
 
@@ -305,6 +307,7 @@ func (set *viewSet) takeOver(now time.Time) {
 		switch {
 		case !v.standby:
 		case lasting || v.class() == 0:
+			v.putOffBuild(now)
 			v.slide(now)
 			set.activate(v, now)
 		default:
@@ -374,8 +377,8 @@ type demand struct {
 	period   time.Duration
 	// stride is how far the window is expected to move before the next run.
 	stride int64
-	// class is lower the shorter the window, and says whose panes are built first.
-	class int
+	// class is lower the shorter the window, and turn the sooner the view's panes are built.
+	class, turn int
 	// build is the view's buildsWanted if a build is due, or else zero.
 	build uint64
 	// cold, alert and reach are the view's.
@@ -406,8 +409,8 @@ func classOf(window sql.Range, now int64) int {
 	return 2
 }
 
-func (v *view) demand() demand {
-	d := demand{view: v, plan: v.plan, spreader: v.spreader, window: v.window, period: v.period, class: v.class(), cold: v.cold, alert: v.isAlert(), reach: v.reach()}
+func (v *view) demand(now time.Time) demand {
+	d := demand{view: v, plan: v.plan, spreader: v.spreader, window: v.window, period: v.period, class: v.class(), turn: v.turn(now), cold: v.cold, alert: v.isAlert(), reach: v.reach()}
 	if d.period == 0 {
 		d.period = assumedPeriod
 	}

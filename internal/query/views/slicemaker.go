@@ -231,10 +231,24 @@ func (k *sliceMaker) makePass(ctx context.Context, p *savePass) error {
 func (k *sliceMaker) scanParts(ctx context.Context, parts []scan.Part, fields []string, results []*savedResult) error {
 	k.slot.Release()
 	err := k.cfg.Scanner.Each(ctx, k.job, parts, fields, func(ctx context.Context, i int, b engine.Block) (err error) {
-		for _, r := range results {
-			if err == nil && r.sum != nil {
-				err = cmp.Or(sql.Pause(ctx), k.drop(ctx, r, r.sum.Scan(ctx, b, parts[i].Within)))
+		open := slices.DeleteFunc(slices.Clone(results), func(r *savedResult) bool { return r.sum == nil })
+		var cube *engine.Cube
+		if k.mayPayForCube(parts[i]) {
+			plans := make([]*sql.Plan, len(open))
+			for n, r := range open {
+				plans[n] = r.plan
 			}
+			cube, err = engine.NewCube(ctx, plans, b, parts[i].Within, k.cfg.Hurry)
+		}
+		for _, r := range open {
+			switch {
+			case err != nil:
+			case cube.Answers(r.plan):
+				err = k.drop(ctx, r, r.sum.ScanCube(ctx, cube))
+			default:
+				err = k.drop(ctx, r, r.sum.Scan(ctx, b, parts[i].Within))
+			}
+			err = cmp.Or(err, sql.Pause(ctx))
 		}
 		return err
 	})

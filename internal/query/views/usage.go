@@ -281,15 +281,15 @@ type buildQueue struct {
 // buildTurn is how long a step keeps its place.
 const buildTurn = time.Second
 
-// classDelay is how much longer a build waits than one of the class before.
-const classDelay = 10 * time.Second
+// turnDelay is how much longer a build waits than one of the turn before.
+const turnDelay = 10 * time.Second
 
 // enter reports whether a step may start now. If not, the maintainer is woken when it should ask again.
-func (q *buildQueue) enter(mt *maintainer, class int) bool {
+func (q *buildQueue) enter(mt *maintainer, turn int) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	tenant := mt.set.dataset.Tenant
-	due := time.Now().Add(time.Duration(class) * classDelay)
+	due := time.Now().Add(time.Duration(turn) * turnDelay)
 	if earlier, queued := q.waiting[mt]; queued && earlier.Before(due) {
 		due = earlier
 	}

@@ -221,10 +221,12 @@ func (w *waiter) askForStep(n news, r *reading) {
 	w.set.mu.Lock()
 	defer w.set.mu.Unlock()
 	switch {
-	case r == nil && n.building && !n.has(w.view): // Its first build will add it.
+	case r == nil && n.building && !n.has(w.view): // Its first build will add it, and may have been put off.
+		n.maintainer.wake()
 	case r == nil || w.backlogIsLong(r):
 		n.maintainer.hasten()
 	case n.cold: // Its first build is still due.
+		n.maintainer.wake()
 	case !w.askedForBuild:
 		w.view.buildsWanted, w.askedForBuild = w.view.buildsWanted+1, true
 		n.maintainer.wake()
