@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -257,7 +258,7 @@ func (n *Node) saveGroup(to logtypes.Shard, g *group) (writer.Saved, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if g.lingers {
-		ctx = blob.LeaveBy(ctx, time.Now().Truncate(flushInterval).Add(flushInterval))
+		ctx = blob.LeaveBy(log.InBurst(ctx), time.Now().Truncate(flushInterval).Add(flushInterval))
 	} else if g.commit != nil {
 		ctx = blob.LeaveBy(ctx, g.commit.leaveBy(time.Now()))
 	}

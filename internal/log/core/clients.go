@@ -135,7 +135,7 @@ func (s *sequencer) serveClients() {
 	if len(s.readRequests) > 0 {
 		if s.readRequests[len(s.readRequests)-1].round > s.asked {
 			s.asked++
-			s.askToConfirm()
+			s.beginRound()
 		}
 		s.answerConfirmed()
 	}

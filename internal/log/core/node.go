@@ -65,6 +65,7 @@ type Node struct {
 	space    space
 	sweep    sweep
 	slowness slowness
+	thrift   thrift
 	// vouched is an operator's word that the disk which this run opened is not an old copy.
 	vouched bool
 	// answering is the nodes that answered when it was given. The operator's word is that the rest were stopped.
@@ -253,6 +254,7 @@ func (n *Node) Tick() {
 	n.now++
 	n.tickClocks()
 	n.tickPeers()
+	n.thrift.tick()
 	n.tickTimers()
 	n.tickSweep()
 	n.tickSpace()
@@ -321,6 +323,7 @@ func (n *Node) Flush() {
 		}
 	}
 	n.dirty = n.dirty[:0]
+	n.hedgeRounds()
 	n.resumeDeferredReads()
 	n.flushSessions()
 	n.checkHealth()

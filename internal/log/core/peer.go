@@ -90,6 +90,9 @@ type peer struct {
 	// receiver's clock less the sender's. The clocks' difference cancels in the sum, which is the round trip.
 	inbound, outbound time.Duration
 
+	// confirmedInTime is the value of Node.frames at which it last confirmed a round that was still awaited.
+	confirmedInTime uint64
+
 	// Each side counts the bytes that it sends and echoes the other's count.
 	// A moving echo shows that the link works both ways, and how much is in flight.
 	sent, acked, received, echoed uint64

@@ -221,6 +221,9 @@ func (s *sequencer) receive(from *peer, m *message) {
 		s.announceTo(from)
 	case m.kind == msgConfirmed:
 		f.confirmed = max(f.confirmed, m.serial)
+		if s.awaits(m.serial) {
+			from.confirmedInTime = s.node.frames
+		}
 		s.markDirty()
 	case m.pos <= s.written:
 		s.onAck(f, m)

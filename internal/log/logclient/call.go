@@ -28,6 +28,7 @@ type call struct {
 	// Exactly one of these takes the reply.
 	done    chan struct{}
 	deliver func(log.Page, error)
+	inBurst bool
 
 	at        *node
 	tries     int
@@ -111,10 +112,35 @@ func (c *Client) dispatch(k *call) {
 	c.lastID++
 	k.ID = c.lastID
 	n.take(k)
+	if k.inBurst {
+		c.endBurstSoon()
+	} else {
+		n.flush()
+	}
 	if !n.running {
 		n.running = true
 		c.goroutines.Go(func() { c.run(n) })
 	}
+}
+
+// burstWait is how long the first call of a burst waits for the rest.
+const burstWait = time.Millisecond
+
+func (c *Client) endBurstSoon() {
+	if c.bursting {
+		return
+	}
+	c.bursting = true
+	time.AfterFunc(burstWait, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.bursting = false
+		for _, n := range c.nodes {
+			if len(n.frames) > 0 {
+				n.flush()
+			}
+		}
+	})
 }
 
 // guess takes turns between the nodes where the log belongs and all the others,

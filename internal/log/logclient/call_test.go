@@ -71,3 +71,23 @@ func TestAStarvedClientIsSlowerToTakeANodeForSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestAnAppendInABurstWaitsBrieflyAndHoldsNoOtherCallUp(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := New(Config{Cluster: log.Cluster{Shards: 1, Replicas: 1, Founders: []log.Member{{Name: "a", Host: "a"}}}}, slog.New(slog.DiscardHandler), nil)
+		defer c.Close()
+		c.mu.Lock()
+		n := c.guess(&call{})
+		n.running = true
+		c.mu.Unlock()
+		for _, want := range []time.Duration{burstWait, burstWait, 0} {
+			began := time.Now()
+			c.start(&call{inBurst: true})
+			c.start(&call{inBurst: want > 0})
+			<-n.ready
+			if took := time.Since(began); took != want {
+				t.Errorf("the calls left after %v, want %v", took, want)
+			}
+		}
+	})
+}

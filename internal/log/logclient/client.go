@@ -56,6 +56,7 @@ type Client struct {
 	subscribed map[logtypes.Shard][]*call
 	resting    map[*call]struct{} // subscriptions that are at no node
 	lastID     uint64
+	bursting   bool // while calls wait for the end of a burst
 	rule       topology.Rule
 	candidates []placement.Node // scratch
 }
@@ -113,7 +114,7 @@ func (c *Client) do(ctx context.Context, q protocol.Request) (*call, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, fmt.Errorf("%w: %w", log.ErrUnavailable, err)
 	}
-	k := &call{Request: q, done: make(chan struct{})}
+	k := &call{Request: q, done: make(chan struct{}), inBurst: q.Op == protocol.OpAppend && log.IsInBurst(ctx)}
 	c.start(k)
 	select { // not on c.ctx too: thousands of callers would contend for its channel
 	case <-k.done:

@@ -59,7 +59,7 @@ func (n *node) take(k *call) {
 	if k.Op == protocol.OpFollow {
 		n.follows++
 	}
-	n.enqueue(&k.Request)
+	n.add(&k.Request)
 }
 
 func (n *node) release(k *call) {
@@ -71,13 +71,20 @@ func (n *node) release(k *call) {
 }
 
 func (n *node) enqueue(q *protocol.Request) {
-	n.unanswered = true
-	if len(n.frames) == 0 {
-		select {
-		case n.ready <- struct{}{}:
-		default:
-		}
+	n.add(q)
+	n.flush()
+}
+
+// flush has what was added sent.
+func (n *node) flush() {
+	select {
+	case n.ready <- struct{}{}:
+	default:
 	}
+}
+
+func (n *node) add(q *protocol.Request) {
+	n.unanswered = true
 	if len(n.frames) == 0 || len(n.frames[len(n.frames)-1]) >= frameBytes {
 		n.frames, n.spare = append(n.frames, n.spare[:0]), nil
 	}
