@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/grow"
 )
 
 // session is the server's end of a multiplexed connection.
@@ -152,6 +154,7 @@ func (s *session) readRequest(r *request, h header) error {
 	s.mu.Unlock()
 	s.handlers.Go(func() {
 		defer cancel()
+		grow.Stack()
 		s.answer(ctx, r)
 	})
 	return nil

@@ -16,7 +16,7 @@ const (
 	waitPerPut = 2 * time.Millisecond
 	maxWait    = 10 * time.Millisecond
 	// A batch that reaches either of these leaves at once.
-	batchBytes  = 7 << 18
+	batchBytes  = 7 << 19
 	batchCopies = 256
 	// aloneBytes is the size from which a node gives an object a file, and so an fsync, of its own.
 	aloneBytes = 1 << 20
