@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 )
 
 const (
@@ -47,24 +49,16 @@ func New(log *slog.Logger) *Recorder { return &Recorder{log: log, read: readCoun
 func (r *Recorder) Run(ctx context.Context) error {
 	began, before := time.Now(), r.read()
 	var late time.Duration
-	timer := time.NewTimer(tick)
-	defer timer.Stop()
-	for due := began.Add(tick); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-timer.C:
-		}
+	for due := began.Add(beat.Until(tick)); beat.Sleep(ctx, time.Until(due)); {
 		now := time.Now()
-		late = max(late, now.Sub(due))
-		if now.Sub(began) >= period || late >= stallAfter {
+		late, due = max(late, now.Sub(due)), now.Add(beat.Until(tick))
+		if now.Sub(began) >= period-tick/2 || late >= stallAfter {
 			after := r.read()
 			r.add(Sample{End: now, Span: now.Sub(began).Seconds(), Late: late.Seconds(), Counters: after.since(before)})
 			began, before, late = now, after, 0
 		}
-		due = now.Add(tick)
-		timer.Reset(time.Until(due))
 	}
+	return nil
 }
 
 func (r *Recorder) add(s Sample) {

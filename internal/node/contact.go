@@ -48,7 +48,7 @@ func (c *contact) problem() error {
 }
 
 func (c *contact) run(ctx context.Context) error {
-	for beat.Sleep(ctx, contactEvery) {
+	for beat.Next(ctx, contactEvery) {
 		c.silent.Store(c.controlAge() > cutOffAfter && !c.reachesAShard(ctx))
 	}
 	return nil

@@ -284,7 +284,7 @@ func (n *node) timeWarning() string {
 func (n *node) carryTime(attribute string, now func() logtypes.Time, note func(logtypes.Time)) {
 	note(recallReached(n.self.Dir, attribute, n.file.ID))
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
-		for beat.Sleep(ctx, time.Second) {
+		for beat.Next(ctx, time.Second) {
 			recalled, reached := recallReached(n.self.Dir, attribute, n.file.ID), now()
 			if recalled > reached.Add(time.Second) {
 				note(recalled)

@@ -48,7 +48,7 @@ func (g *Gauge) Run(ctx context.Context) error {
 	var live heapWatch
 	var ran, waited float64
 	lastCPU := processCPU()
-	for beat.Sleep(ctx, period) {
+	for beat.Next(ctx, period) {
 		ran, waited = ran*(1-smoothing), waited*(1-smoothing)
 		if cpu := processCPU(); cpu-lastCPU >= idleCPU {
 			lastCPU = cpu

@@ -22,7 +22,7 @@ func (c Config) tunesGC() bool { return c.OwnsProcess && os.Getenv("GOGC") == ""
 
 func (s *Server) tuneGC(ctx context.Context) {
 	live := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for current := leastGCPercent; beat.Sleep(ctx, time.Second); {
+	for current := leastGCPercent; beat.Next(ctx, time.Second); {
 		runtimemetrics.Read(live)
 		heap := max(int64(live[0].Value.Uint64()), 4<<20)
 		garbage := max((heap-s.recent.size())*leastGCPercent/100, leastGarbageBytes)

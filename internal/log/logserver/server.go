@@ -209,6 +209,7 @@ func (s *Server) inBackground(work func() (finish func())) {
 }
 
 func every(ctx context.Context, period time.Duration, do func()) error {
+	beat.Next(ctx, min(period, freeSpaceEvery))
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for {
