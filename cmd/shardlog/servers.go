@@ -65,7 +65,7 @@ type shapeFlags struct {
 	TLS bool `name:"tls" help:"Make certificates, and use TLS on every port and mutual TLS between nodes."`
 	insecureFlag
 
-	Shards    int           `default:"64" help:"Ordered logs. Fixed for the cluster's life."`
+	Shards    int           `default:"64" placeholder:"N" help:"Ordered logs, fixed for the cluster's life: 64 for 'up', and for 'plan' enough for a hundred times as many hosts."`
 	Replicas  int           `default:"3" help:"Copies of each log and blob: 3 or 5, or 1 to survive nothing."`
 	Log       int           `default:"3" help:"Log nodes."`
 	Blob      int           `default:"3" help:"Blob nodes."`
@@ -181,6 +181,9 @@ func (c *planCommand) Run(ctx context.Context, command *kong.Context) error {
 		return err
 	}
 	shape := c.shape()
+	if !given["shards"] {
+		shape.Shards = cluster.ShardsFor(len(c.Hosts))
+	}
 	for _, role := range cluster.Roles {
 		if len(zones) > 0 && !given[string(role)] {
 			shape.Counts[role] = zones.UsualCount(role)

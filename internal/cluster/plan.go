@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"fmt"
+	"math/bits"
 	"net"
 	"path/filepath"
 	"slices"
@@ -22,6 +23,13 @@ type Shape struct {
 	Network   Network
 	BlobStore string
 	Counts    map[Role]int
+}
+
+// ShardsFor returns enough shards for a hundred times as many hosts to have several each, up to
+// the most that have been tried. An idle one costs about 15 KiB a replica: see journal/zones.md.
+func ShardsFor(hosts int) int {
+	const growth, perHost, most = 100, 4, 16384
+	return min(1<<bits.Len(uint(max(hosts, 1)*growth*perHost-1)), most)
 }
 
 // New returns a cluster with fresh secrets whose nodes keep their data under
