@@ -483,6 +483,13 @@ paths:
       responses:
         "200": {description: The copy, content: {application/json: {schema: {type: object, required: [position, state]}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/node/zones:
+    get:
+      operationId: getZones
+      summary: The hosts' zones as any node knows them, for its host's proxy (admin)
+      responses:
+        "200": {description: Zones by host, content: {application/json: {schema: {type: object, additionalProperties: {type: string}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/node/histories:
     post:
       operationId: exchangeHistories

@@ -15,6 +15,9 @@ import (
 // It can't tell their loss from being cut off itself, and in that case they evaluate the rule.
 const cutOffGrace = time.Minute
 
+// rejoinGrace is how long such a node goes on waiting once it hears some again, for their word that the rule was evaluated.
+const rejoinGrace = 10 * time.Second
+
 // seemsCutOff reports whether half of a shard's nodes are silent, or all that are outside one zone.
 func seemsCutOff(nodes, silent []*place.Node) bool {
 	zones, heard := map[string]bool{}, map[string]bool{}
@@ -54,7 +57,14 @@ func (r *runner) giveNotice(rule *rules.Rule, record *rules.Evaluation, reason e
 
 // sendNotice tries a webhook until it takes the message, and renews an Alertmanager's lease until ctx ends.
 func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, message notify.Message) {
-	for began := time.Now(); r.directory.peerStatus().cutOff && time.Since(began) < cutOffGrace; {
+	var lastCutOff time.Time
+	for began := time.Now(); time.Since(began) < cutOffGrace; {
+		if r.directory.peerStatus().cutOff {
+			lastCutOff = time.Now()
+		}
+		if time.Since(lastCutOff) > rejoinGrace {
+			break
+		}
 		if !beat.Sleep(ctx, heartbeatEvery) {
 			return
 		}

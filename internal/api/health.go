@@ -69,6 +69,7 @@ func (s *server) routeNode() {
 	s.handleAdmin("GET "+conditionPath, s.condition)
 	s.handleAdmin("PUT /v1/node/version", s.raiseFloor)
 	s.handleAdmin("PUT /v1/node/listed", s.listNodes)
+	s.handleAdmin("GET "+zonesPath, func(*http.Request) (any, error) { return s.View.Zones(), nil })
 	s.handleAdmin("GET /v1/node/control", s.lendControl)
 	if s.Witness != nil {
 		s.routeWitness()

@@ -1,12 +1,26 @@
 package api
 
 import (
+	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 )
+
+const zonesPath = "/v1/node/zones"
+
+// Zones returns the hosts' zones as a node knows them, or none if it does not answer.
+func (n *Nodes) Zones(ctx context.Context, m cluster.Member, adminToken string) (zones cluster.Zones) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if body, err := n.call(ctx, http.MethodGet, m, zonesPath, adminToken); err != nil || json.Unmarshal(body, &zones) != nil {
+		return nil
+	}
+	return zones
+}
 
 func (s *server) putZones(r *http.Request) (any, error) {
 	var body struct {

@@ -28,6 +28,9 @@ func (a *Admin) SetZones(ctx context.Context, zones cluster.Zones) error {
 	return a.submitFresh(ctx, r, prepare)
 }
 
+// Zones returns every host's zone, which may be empty.
+func (v *View) Zones() cluster.Zones { return hostZones(v.Members()) }
+
 // hostZones has every host that still has a member, with an empty zone if it is in none.
 func hostZones(members []Member) cluster.Zones {
 	zones := cluster.Zones{}

@@ -1,9 +1,11 @@
 package launch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"time"
@@ -50,9 +52,15 @@ func serveFront(addr, path string, file *cluster.File, own []cluster.Node, ident
 	p := proxy.New(activeMembers(file.Nodes), activeMembers(own), identity.Peer(), log).Of(file).On(own[0].Host, f.lameDuck.Stopping)
 	go p.Watch(ctx)
 	go func() {
-		for beat.Sleep(ctx, rereadEvery) {
+		nodes, zones := api.NewNodes(identity.Peer()).Of(file), cluster.Zones{}
+		for again := true; again; again = beat.Sleep(ctx, rereadEvery) {
+			zones = zones.With(nodes.Zones(ctx, own[rand.N(len(own))].Member, file.AdminToken))
 			if now, err := cluster.Load(path); err == nil && now.ID == file.ID {
-				p.SetMembers(activeMembers(now.Nodes))
+				members := activeMembers(now.Nodes)
+				for i, m := range members {
+					members[i].Zone = cmp.Or(zones[m.Host], m.Zone)
+				}
+				p.SetMembers(members)
 			}
 		}
 	}()

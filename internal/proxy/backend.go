@@ -110,18 +110,22 @@ func (b *backend) probe(ctx context.Context, timeout time.Duration, starved func
 }
 
 // pool is the nodes of one role.
-type pool struct{ backends []*backend }
+type pool struct {
+	backends []*backend
+	// If the proxy has a zone, near has those in it, and far the others.
+	near, far []*backend
+}
 
-// pick returns the less busy of two random ready nodes, or else the healthiest
+// pickAmong returns the less busy of two random ready nodes, or else the healthiest
 // that is left. It returns nil once all have been tried.
-func (p *pool) pick(tried []*backend) *backend {
-	if len(p.backends) == 0 {
+func pickAmong(backends, tried []*backend) *backend {
+	if len(backends) == 0 {
 		return nil
 	}
 	var best *backend
-	start, candidates := rand.N(len(p.backends)), 0
-	for i := 0; i < len(p.backends) && candidates < 2; i++ {
-		b := p.backends[(start+i)%len(p.backends)]
+	start, candidates := rand.N(len(backends)), 0
+	for i := 0; i < len(backends) && candidates < 2; i++ {
+		b := backends[(start+i)%len(backends)]
 		if slices.Contains(tried, b) {
 			continue
 		}

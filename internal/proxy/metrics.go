@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/rpc/traffic"
 )
 
 const (
@@ -30,10 +31,11 @@ const (
 
 // clusterMetrics gathers every node's metrics, with labels for the node and its role.
 type clusterMetrics struct {
-	members []cluster.Member
-	client  *http.Client
-	scheme  string
-	starved func(cluster.Member) bool
+	crossZone *traffic.Meter
+	members   []cluster.Member
+	client    *http.Client
+	scheme    string
+	starved   func(cluster.Member) bool
 	// hurried counts the callers that have a deadline. They would lose the whole page if a starved node were waited for.
 	hurried atomic.Int32
 
@@ -71,7 +73,9 @@ func (c *clusterMetrics) Gather() ([]*dto.MetricFamily, error) {
 		addLabelled(merged, scrapes[i], member)
 	}
 	own := prometheus.NewRegistry()
-	own.MustRegister(up)
+	own.MustRegister(up, prometheus.NewCounterFunc(prometheus.CounterOpts{
+		Name: "shardlog_front_cross_zone_bytes_total", Help: "Bytes sent and received on this address's connections to nodes in other zones.",
+	}, c.crossZone.Bytes))
 	families, err := own.Gather()
 	for _, name := range slices.Sorted(maps.Keys(merged)) {
 		families = append(families, merged[name])

@@ -27,6 +27,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/rpc/traffic"
 )
 
 const (
@@ -77,7 +78,7 @@ func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger
 	}
 	p.pools.Store(new(map[cluster.Role]*pool))
 	p.SetMembers(members)
-	p.scraper = &clusterMetrics{members: scraped, client: &http.Client{Transport: p.transport}, scheme: nodes.Scheme()}
+	p.scraper = &clusterMetrics{members: scraped, client: &http.Client{Transport: p.transport}, scheme: nodes.Scheme(), crossZone: traffic.NewMeter(p.farAddresses)}
 	p.WaitingFor(func(cluster.Member) bool { return false })
 	p.metrics = promhttp.HandlerFor(p.scraper, promhttp.HandlerOpts{MaxRequestsInFlight: 8})
 	p.reverse = &httputil.ReverseProxy{
@@ -102,7 +103,10 @@ func (p *Proxy) SetMembers(members []cluster.Member) {
 		}
 	}
 	pools := map[cluster.Role]*pool{cluster.Ingest: {}, cluster.Query: {}}
+	zone := cluster.ZonesOf(members)[p.host]
 	for _, m := range members {
+		isNear := zone != "" && m.Zone == zone
+		m.Zone = "" // it is the same node in any zone
 		pool, b := pools[m.Role], known[m]
 		if pool == nil {
 			continue
@@ -114,6 +118,11 @@ func (p *Proxy) SetMembers(members []cluster.Member) {
 			}
 		}
 		pool.backends = append(pool.backends, b)
+		if isNear {
+			pool.near = append(pool.near, b)
+		} else if zone != "" {
+			pool.far = append(pool.far, b)
+		}
 	}
 	p.pools.Store(&pools)
 }
@@ -143,7 +152,7 @@ func (p *Proxy) checkHost() error {
 
 // Of has p pass calls, and so tokens, only to listeners that are the cluster's nodes. It returns p.
 func (p *Proxy) Of(file *cluster.File) *Proxy {
-	p.transport.DialContext = api.TimeDials(api.DialNodes(file), p.transport.TLSClientConfig != nil)
+	p.transport.DialContext = api.TimeDials(p.metered(api.DialNodes(file)), p.transport.TLSClientConfig != nil)
 	p.sender = notify.SenderOf(file.ID)
 	return p
 }

@@ -33,14 +33,20 @@ type conn struct {
 // Dial makes a TCP connection.
 func (m *Meter) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	nc, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
-	if err != nil {
-		return nil, err
+	return m.Track(nc, addr), err
+}
+
+// Track returns what to use in place of a TCP connection that was dialled to addr. It returns any other as it is.
+func (m *Meter) Track(nc net.Conn, addr string) net.Conn {
+	tcp, ok := nc.(*net.TCPConn)
+	if !ok {
+		return nc
 	}
-	c := &conn{TCPConn: nc.(*net.TCPConn), meter: m, addr: addr}
+	c := &conn{TCPConn: tcp, meter: m, addr: addr}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.conns[c] = struct{}{}
-	return c, nil
+	return c
 }
 
 func (c *conn) Close() error {
