@@ -29,7 +29,7 @@ func TestCallsStayInTheZoneWhileItCanTakeThem(t *testing.T) {
 		}
 		left := false
 		for range 200 {
-			left = left || pool.pick(nil).member.Zone != "x"
+			left = left || pool.pick(nil).member.Host > "1"
 		}
 		if left != c.leave {
 			t.Errorf("%+v: some left the zone: %v", c, left)
