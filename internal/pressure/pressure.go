@@ -25,6 +25,9 @@ const (
 	// heapShare is how much the live heap may fill of the room that the runtime's memory limit leaves
 	// for objects. With less room than that for garbage, the collector takes most of the processor.
 	heapShare = 0.72
+	// The excess rises by at most one part in riseSteps of that with each reading, unless the heap is nine tenths full. Whoever gives memory up takes
+	// seconds to do so, and an excess that ran ahead of them would have all of it dropped for a passing peak.
+	riseSteps = 32
 )
 
 // Gauge holds the latest readings. The zero Gauge reads zero until it is Run.
@@ -130,5 +133,5 @@ func (h *heapWatch) advance() int64 {
 
 func (h *heapWatch) observe(live, room int64) {
 	target := int64(float64(room) * heapShare)
-	h.excess = min(max(h.excess+(live-target)/2, 0), target)
+	h.excess = min(max(h.excess+min((live-target)/2, max(target/riseSteps, live-room*9/10)), 0), target)
 }

@@ -90,7 +90,8 @@ func (c *Cache) crowded(own int64) *ring {
 
 // shrink evicts until the budgets hold. c.mu is held.
 func (c *Cache) shrink() {
-	own := max(c.memoryBytes-c.lent.Load()-c.reclaimed(), 0)
+	// With nothing cached, each query would fetch the newest blocks for itself, which takes more memory than this.
+	own := max(c.memoryBytes-c.lent.Load()-c.reclaimed(), c.memoryBytes/8)
 	for r := c.crowded(own); r != nil; r = c.crowded(own) {
 		it := r.victim()
 		it.owner.mu.Lock()

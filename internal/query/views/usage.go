@@ -160,7 +160,7 @@ func (m *Manager) pressed(id shard.TenantID) bool {
 // greediest returns the tenant that holds most, if views hold more than they may.
 func (m *Manager) greediest() (id shard.TenantID, over bool) {
 	// A view that is dropped makes scans, which take more memory than it did. So as much excess again is first left to the rest of the node.
-	u, allowed := &m.usage, max(m.cfg.KeepBytes-max(m.cfg.Excess()-m.cfg.KeepBytes, 0)/2, m.allowed())
+	u, allowed := &m.usage, max(m.cfg.KeepBytes-max(m.cfg.Excess()-m.cfg.KeepBytes, 0)/2, m.cfg.KeepBytes/4)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.bytes <= allowed {
