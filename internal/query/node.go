@@ -256,7 +256,6 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		n.rowsPerNode, n.maxWarmUp = hurryRowsPerNode, hurriedMaxWarmUp
 	}
 	n.cpu.CoreWait, n.rates = cfg.CoreWait, quota.NewRates(nil)
-	n.lateness.busy = func() bool { return cfg.Load() > hedgingLoad || cfg.CoreWait() > 1 }
 	// When the heap is full, the cache and the flows' rows give way first, then large queries, and views last.
 	n.memory.Shortage = func() int64 { return max(cfg.HeapExcess()-memoryBytes/100*(cacheShare-keptShare), 0) }
 	n.queryMemory = n.memory.Largest() * 2 / 3
@@ -269,6 +268,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	}
 	n.peers.Patience, n.peers.CoreWait = cfg.peerPatience, cfg.CoreWait
 	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad || n.cpu.Contended() }
+	n.lateness.busy = n.peers.Busy
 	n.datasets = writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now, Clock: cfg.Clock})
 	n.cache = blockcache.New(blockcache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
