@@ -332,12 +332,8 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 		if o, ok := n.overdue[c]; ok && o.result == result {
 			at = min(at, o.since)
 		}
-		ripe := due(at)
-		if ripe {
-			at = now // if this try fails too, the next has its turn again
-		}
 		n.overdue[c] = overdue{result, at}
-		return ripe
+		return due(at)
 	}
 	var checkpointed logtypes.Position
 	if len(v.Checkpoints) > 0 {
@@ -413,6 +409,9 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 		return false
 	}
 	n.chores[c] = true
+	if o, ok := n.overdue[c]; ok { // if this try fails too, the next has its turn again
+		n.overdue[c] = overdue{o.result, n.client.LogTime()}
+	}
 	n.work.Go(func() {
 		limited, cancel := context.WithTimeout(ctx, choreLimit)
 		defer cancel()

@@ -39,7 +39,7 @@ type Status struct {
 	GivenUp int `json:"given_up"`
 	// Unreconciled counts the logs that this node orders, and that refuse batches until 'shardlog recover' has finished.
 	Unreconciled int `json:"unreconciled"`
-	// Retained counts untrimmed positions, over all replicas here.
+	// Retained counts untrimmed positions, over all replicas here. It leaves out the seals of logs that have never had a record, which nobody trims.
 	Retained  uint64 `json:"retained_records"`
 	DiskBytes int64  `json:"disk_bytes"`
 	DiskFull  bool   `json:"disk_full"`
@@ -78,7 +78,9 @@ func (n *Node) Status() Status {
 			return
 		}
 		s.Replicas++
-		s.Retained += uint64(r.commit.pos - r.trimmed)
+		if r.verdicts != 0 {
+			s.Retained += uint64(r.commit.pos - r.trimmed)
+		}
 		if r.held != nil && r.held.given {
 			s.HeldPledges++
 		}

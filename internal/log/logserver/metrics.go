@@ -50,7 +50,7 @@ var statusMetrics = []metric{
 		func(s *Status) int { return s.GivenUp }),
 	newMetric(gauge, "short_of_replicas", "Logs here that have fewer voters than they should.",
 		func(s *Status) int { return s.ShortOfReplicas }),
-	newMetric(gauge, "retained_records", "Untrimmed positions, over all replicas here.",
+	newMetric(gauge, "retained_records", "Untrimmed positions, over all replicas here of logs that are in use.",
 		func(s *Status) uint64 { return s.Retained }),
 	newMetric(gauge, "disk_bytes", "Size of the write-ahead log.", func(s *Status) int64 { return s.DiskBytes }),
 	newMetric(gauge, "unsynced_bytes", "Bytes of the write-ahead log that wait for an fsync.", func(s *Status) int { return s.UnsyncedBytes }),
