@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
@@ -22,6 +23,8 @@ import (
 const (
 	// maxRoutings bounds how often a batch follows its key to another shard.
 	maxRoutings = 16
+	// maxGroupTries bounds how often a group is built again without its repeats.
+	maxGroupTries = 3
 	// slowestSave is the bytes a second that a large block is allowed on top of
 	// Config.SaveTimeout.
 	slowestSave = 2 << 20
@@ -208,16 +211,16 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 		// Going alone the second time, a batch cannot be held up by others' repeats
 		// and mistakes again and again.
 		g, place := n.join(ctx, to, b, try > 0 || b.own != nil)
+		for _, c := range g.saved.Conflicts {
+			if int(c.Batch) == place && c.Clash != shard.Misplaced { // the next try finds out where its source is
+				return answerConflict(c, b)
+			}
+		}
 		if g.err != nil {
 			return Receipt{}, g.err
 		}
 		if g.saved.Position != 0 {
 			return Receipt{Events: b.rows, Shard: to, Position: g.saved.Position}, nil
-		}
-		for _, c := range g.saved.Conflicts {
-			if int(c.Batch) == place && c.Clash != shard.Misplaced { // the next try finds out where its source is
-				return answerConflict(c, b)
-			}
 		}
 	}
 	return Receipt{}, apierr.New(apierr.Unavailable, "the dataset's partitions keep changing: send the batch again")
@@ -245,8 +248,27 @@ func answerConflict(c shard.Conflict, b *batch) (Receipt, error) {
 	return Receipt{}, apierr.New(apierr.KeyExpired, "this key's time is outside the key window, so a repeat could not be told from a new batch")
 }
 
-// saveGroup runs on behalf of several senders, so none of them can cancel it.
+// saveGroup runs on behalf of several senders, so none of them can cancel it. If some batches are repeats,
+// it tries again without those. So the position, or the error, is that of the batches without a conflict.
 func (n *Node) saveGroup(to logtypes.Shard, g *group) (writer.Saved, error) {
+	var conflicts []shard.Conflict
+	for rest, tries := g, 1; ; tries++ {
+		saved, err := n.saveBlock(to, rest)
+		left := slices.Clone(rest.batches)
+		for _, c := range saved.Conflicts {
+			b := rest.batches[c.Batch]
+			c.Batch = uint32(slices.Index(g.batches, b))
+			conflicts, left = append(conflicts, c), slices.DeleteFunc(left, func(other *batch) bool { return other == b })
+		}
+		hasSource := slices.ContainsFunc(g.batches, func(b *batch) bool { return b.Source != nil }) // which must find its turn again
+		if len(saved.Conflicts) == 0 || len(left) == 0 || hasSource || tries == maxGroupTries {
+			return writer.Saved{Position: saved.Position, Conflicts: conflicts}, err
+		}
+		rest = &group{batches: left, stepAside: g.stepAside}
+	}
+}
+
+func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	id := g.batches[0].dataset
 	b, err := n.build(context.Background(), g.batches)
 	if err != nil && len(g.batches) > 1 && err != errNoProcessor {

@@ -30,7 +30,9 @@ const (
 // trying: if batches come clearly slower than in the probe once they are held back,
 // holding stops for the rest of the cycle.
 type lingerProbe struct {
-	cycle         time.Time
+	cycle time.Time
+	// probedFrom is the cycle's start, or if the last cycle had no batch, when the first came.
+	probedFrom    time.Time
 	probed, after int
 	// probing is set if this cycle began with a probe, and otherwise probed is an earlier one's.
 	probing bool
@@ -46,9 +48,9 @@ func (p *lingerProbe) arrive(now time.Time, overlaps bool) bool {
 		p.overlapped = now
 	}
 	if cycle := now.Truncate(probeCycle); !cycle.Equal(p.cycle) {
-		p.begin(cycle)
+		p.begin(cycle, now)
 	}
-	held := now.Sub(p.cycle)
+	held := now.Sub(p.probedFrom)
 	if p.probing {
 		held -= probeTime
 	}
@@ -68,9 +70,12 @@ func (p *lingerProbe) arrive(now time.Time, overlaps bool) bool {
 	return !p.slowed && now.Sub(p.overlapped) < probeCycle
 }
 
-func (p *lingerProbe) begin(cycle time.Time) {
-	next := lingerProbe{cycle: cycle, overlapped: p.overlapped, probing: true}
-	wentWell := cycle.Sub(p.cycle) == probeCycle && !p.slowed && p.probed >= minProbed
+func (p *lingerProbe) begin(cycle, now time.Time) {
+	next := lingerProbe{cycle: cycle, probedFrom: cycle, overlapped: p.overlapped, probing: true}
+	if cycle.Sub(p.cycle) != probeCycle {
+		next.probedFrom = now
+	}
+	wentWell := cycle.Sub(p.probedFrom) == probeCycle && !p.slowed && p.probed >= minProbed
 	// An old probe says nothing about senders that have since grown in number.
 	steady := p.after <= 2*p.probed*int(probeCycle/probeTime)
 	if wentWell && steady && cycle.Unix()/int64(probeCycle/time.Second)%probeEvery != probeEvery/2 {

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -75,4 +77,35 @@ func TestBatchesThatAreReadLateDoNotPassForWaitingSenders(t *testing.T) {
 			t.Fatalf("after %v, lingering is %v", sent, lingers)
 		}
 	}
+}
+
+func TestANewStreamIsProbedAtOnce(t *testing.T) {
+	var p lingerProbe
+	began := time.Unix(1_800_000_003, 0)
+	for sent := time.Duration(0); sent < 5*time.Second; sent += 20 * time.Millisecond {
+		if lingers := p.arrive(began.Add(sent), true); lingers != (sent >= probeTime) {
+			t.Fatalf("after %v, lingering is %v", sent, lingers)
+		}
+	}
+}
+
+func TestARepeatDoesNotScatterItsGroup(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		const batches = 3000
+		c := newCluster(t)
+		c.slowBlobs(saveTakes)
+		n := c.node(Config{})
+		var senders sync.WaitGroup
+		for i := range batches {
+			time.Sleep(2 * time.Millisecond)
+			if i%50 == 0 {
+				i = 0
+			}
+			senders.Go(func() { c.send(n, one(fmt.Sprint(i))) })
+		}
+		senders.Wait()
+		if spots, blocks := c.saved(); len(spots) != batches-batches/50+1 || blocks > batches/8 {
+			t.Errorf("%d batches are in %d blocks", len(spots), blocks)
+		}
+	})
 }
