@@ -24,14 +24,21 @@ func (f Encoded) Size() int {
 var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Encode returns a copy of what the partial holds now.
-func (p *Partial) Encode() (Encoded, error) {
+func (p *Partial) Encode() (Encoded, error) { return p.encodeWhole(agg.Encoding{Shared: true}) }
+
+// EncodeQuickly is Encode for a merge of one large result with small ones. What it returns is a little slower to finish.
+func (p *Partial) EncodeQuickly() (Encoded, error) {
+	return p.encodeWhole(agg.Encoding{Shared: true, RunsApart: true})
+}
+
+func (p *Partial) encodeWhole(how agg.Encoding) (Encoded, error) {
 	if g, ok := p.state.(*groups); ok {
 		g.openAll()
 		if p.env.Err == nil && g.worthPaging() {
 			return p.encodePaged(g)
 		}
 	}
-	return p.encode(agg.Encoding{Shared: true})
+	return p.encode(how)
 }
 
 func (p *Partial) encodePaged(g *groups) (Encoded, error) {

@@ -1,6 +1,7 @@
 package exact
 
 import (
+	"slices"
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/base/grow"
@@ -206,7 +207,26 @@ func (b *Bags) keep(p *pile, r run) {
 
 // Append encodes group g, with one run for each scale.
 func (b *Bags) Append(dst []byte, g uint32) []byte {
-	piles := b.piles(make([]*pile, 0, 4), g)
+	return appendPiles(dst, b.piles(make([]*pile, 0, 4), g))
+}
+
+// AppendApart is Append, except that a run with most of a scale's values is copied as it is, beside one of the others.
+func (b *Bags) AppendApart(dst []byte, g uint32) []byte {
+	const leastValues = 4 * frameKeys
+	var piles []*pile
+	for _, p := range b.piles(make([]*pile, 0, 4), g) {
+		half := p.extent(b.unpacked()).values / 2
+		most := slices.IndexFunc(p.runs, func(r run) bool { return r.values > max(half, leastValues) })
+		if most >= 0 && (len(p.runs) > 1 || p.looseBytes() > 0) {
+			piles, p = append(piles, &pile{scale: p.scale, runs: p.runs[most : most+1]}), new(*p)
+			p.runs = slices.Concat(p.runs[:most], p.runs[most+1:])
+		}
+		piles = append(piles, p)
+	}
+	return appendPiles(dst, piles)
+}
+
+func appendPiles(dst []byte, piles []*pile) []byte {
 	dst = append(dst, byte(len(piles)))
 	for _, p := range piles {
 		dst = append(dst, byte(p.scale))

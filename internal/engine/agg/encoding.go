@@ -13,6 +13,8 @@ type Encoding struct {
 	// WithoutBags leaves out the numbers of exact percentiles, for a reader that
 	// can take them from the partial itself and so save sorting them.
 	WithoutBags bool
+	// RunsApart saves sorting a few numbers into many, and leaves a percentile two runs to search.
+	RunsApart bool
 	// Shared lets values be written as their numbers in the partial's dictionaries.
 	Shared bool
 	// Only, unless it is nil, has the groups to write. If shared is set, none may

@@ -127,6 +127,8 @@ func (a *percentile) Append(dst []byte, how Encoding) []byte {
 		if w, ok := a.likelyWindow(g, &how); ok {
 			dst, windows = a.numbers.AppendClamped(dst, g, w), narrowed(windows, g, w)
 			a.env.Shortcuts |= Windows
+		} else if how.RunsApart {
+			dst = a.numbers.AppendApart(dst, g)
 		} else {
 			dst = a.numbers.Append(dst, g)
 		}

@@ -125,11 +125,15 @@ func mergeInto(ctx context.Context, sum *engine.Partial, pieces []*piece) error 
 
 // seal makes a piece of what a partial holds and of some more pieces, and empties the partial.
 func seal(ctx context.Context, sum *engine.Partial, more []*piece, deletes uint64) (*piece, error) {
+	return sealBy(ctx, sum, more, deletes, sum.Encode)
+}
+
+func sealBy(ctx context.Context, sum *engine.Partial, more []*piece, deletes uint64, encode func() (engine.Encoded, error)) (*piece, error) {
 	defer sum.Reset()
 	if err := mergeInto(ctx, sum, more); err != nil {
 		return nil, err
 	}
-	encoded, err := sum.Encode()
+	encoded, err := encode()
 	if task, inStep := ctx.(taskContext); inStep && err == nil {
 		err = task.step.grow(int64(encoded.Size()) - sizeOf(more))
 	}

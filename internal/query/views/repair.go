@@ -410,7 +410,7 @@ func (r *removal) subtractFrom(ctx context.Context, deletes uint64, shared *engi
 	if older > 1 {
 		var err error
 		sum.Reset()
-		whole, err = seal(ctx, sum, p.pieces[:older], 0)
+		whole, err = sealBy(ctx, sum, p.pieces[:older], 0, sum.EncodeQuickly)
 		if err == nil {
 			err = sum.Scan(ctx, blockOf(r.removed), p.times)
 		}
