@@ -63,7 +63,7 @@ const (
 	// the room that the garbage collector needs.
 	cacheShare      = 48 // of which queries may take back lentShare
 	keptShare       = 30 // the part of that for views
-	rowShare        = 12 // and what their flows may take besides
+	rowShare        = 42 // and for them and their flows together
 	lentShare       = 15
 	dictionaryShare = 9
 	borrowedShare   = 9 // what dictionaries may take from the cache besides
@@ -270,12 +270,13 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad || n.cpu.Contended() }
 	n.lateness.busy = n.peers.Busy
 	n.datasets = writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now, Clock: cfg.Clock})
+	reclaimed := func() int64 {
+		return cfg.HeapExcess() + max(n.memory.Used()-memoryBytes/100*(workingShare-lentShare), 0) +
+			max(n.scanner.DictionaryBytes()-memoryBytes/100*dictionaryShare, 0)
+	}
 	n.cache = blockcache.New(blockcache.Config{
 		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
-		Reclaimed: func() int64 {
-			return cfg.HeapExcess() + max(n.memory.Used()-memoryBytes/100*(workingShare-lentShare), 0) +
-				max(n.scanner.DictionaryBytes()-memoryBytes/100*dictionaryShare, 0)
-		},
+		Reclaimed: reclaimed,
 	}, logger)
 	n.scanner = scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry)
 	n.shards = replay.New(replay.Config{
@@ -288,7 +289,8 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.views = views.New(views.Config{
 		Layout: n.layout, Shards: n.shards, Writer: n.datasets, Follow: func(shards []logtypes.Shard) { n.leaf.Follow(shards) }, Scanner: n.scanner,
 		NewlyHidden: n.newlyHidden, CPU: n.cpu, Used: n.chargeCPU, Memory: n.memory, StepBytes: n.queryMemory / 2,
-		KeepBytes: memoryBytes / 100 * keptShare, RowBytes: memoryBytes / 100 * rowShare, Lend: n.cache.Lend, Excess: cfg.HeapExcess, Contended: n.cpu.Contended,
+		KeepBytes: memoryBytes / 100 * keptShare, RowBytes: func() int64 { return memoryBytes/100*rowShare - reclaimed() },
+		Lend: n.cache.Lend, Excess: cfg.HeapExcess, Contended: n.cpu.Contended,
 		Hurry: cfg.Hurry, Now: cfg.Now,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{

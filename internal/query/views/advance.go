@@ -34,13 +34,15 @@ type advance struct {
 	after   []scan.Snapshot
 	deletes [][]shard.Predicate
 	blocks  []scan.Part // the new ones
-	// short says that the tenant should hold as little memory as it can.
-	short bool
 }
 
 // advance also begins to read the rows of some times that the flow lacks.
 func (s *step) advance(lacked sql.Range) error {
-	a := &advance{step: s, old: &epoch{}, short: s.pressed(s.set.dataset.Tenant)}
+	a := &advance{step: s, old: &epoch{}}
+	s.flowBytes = s.allowed() / 8
+	if s.pressed(s.set.dataset.Tenant) {
+		s.flowBytes /= 4
+	}
 	if s.from != nil {
 		a.old = s.from.epoch
 	}

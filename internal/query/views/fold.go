@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -132,12 +133,16 @@ func (a *advance) dropSegments() {
 	f := &a.new.flow
 	_, bytes := f.size()
 	from, room := a.alertsFrom, a.roomForRows(a.rowBytes.Load())
+	if time.Now().Before(a.crowdedUntil) {
+		room /= 2 // Its alerts read their edges from blocks, and need the cache for that.
+	}
 	f.segments = slices.DeleteFunc(f.segments, func(s segment) bool {
 		drop := s.times.Max <= f.cutoff && (s.times.Max < from || bytes > room)
 		if drop {
 			bytes -= s.bytes
-			if s.times.Max >= from {
+			if s.times.Max >= from && time.Now().After(a.crowdedUntil) {
 				a.putOffBackfill(backfillPause)
+				a.crowdedUntil = a.backfillDue
 			}
 		}
 		return drop

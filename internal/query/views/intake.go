@@ -120,7 +120,7 @@ func (a *advance) eachFresh(parts []scan.Part, use func(scan.Part, engine.Block)
 }
 
 // maxSegmentBytes is where a segment is closed, whatever the time.
-func (m *Manager) maxSegmentBytes() int64 { return min(m.cfg.KeepBytes/8, block.MaxTextBytes/2) }
+func (s *step) maxSegmentBytes() int64 { return min(s.flowBytes, block.MaxTextBytes/2) }
 
 // shortenSegments ends an open segment early if it has had far more rows than were expected.
 func (a *advance) shortenSegments() {
@@ -129,7 +129,7 @@ func (a *advance) shortenSegments() {
 		s := &f.segments[i]
 		sofar := sql.Range{Min: s.times.Min, Max: cellOf(max(head, s.times.Min), widths[0]).Max}
 		large := float64(s.len())*secondsOf(sofar) > 2*a.sizes.segmentLimit || s.bytes > a.maxSegmentBytes()
-		if sofar.Max < s.times.Max && (large || a.short && s.len() > 0) {
+		if sofar.Max < s.times.Max && large {
 			s.times, f.segments = sofar, f.segments[:i+1]
 		}
 	}

@@ -26,7 +26,7 @@ func (a *advance) retireRows() error {
 		rows, bytes := 0, int64(0)
 		for n = len(tables); n > 0; n-- {
 			rows, bytes = rows+tables[n-1].len(), bytes+tables[n-1].bytes
-			if rows > most || bytes > a.cfg.KeepBytes/8 || a.short {
+			if rows > most || bytes > a.flowBytes {
 				break
 			}
 		}

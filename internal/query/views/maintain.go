@@ -87,6 +87,8 @@ type maintainer struct {
 	foldPutOff bool
 	// backfillGeneration is the one whose fields all of the kept rows should have, or zero at first.
 	backfillGeneration int
+	// crowdedUntil is in the future if there has lately been no room for all of the rows.
+	crowdedUntil time.Time
 	// deleteFields has when a delete last read each.
 	deleteFields                          map[string]time.Time
 	advanced, opened, tidied, backfillDue time.Time

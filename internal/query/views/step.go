@@ -43,6 +43,8 @@ type step struct {
 	slot       *sched.Slot
 
 	times []int64 // scratch
+	// flowBytes bounds an open segment, the late rows and the strays, each. Only an advance sets it.
+	flowBytes int64
 
 	next *state
 	// changed has the views whose contents in next are the step's own, and may be changed.

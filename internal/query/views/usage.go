@@ -135,7 +135,7 @@ func (u *usage) keepRows(before, now int64) {
 // roomForRows returns what a flow that holds some closed segments may hold. If there is
 // no room for all flows', those with more than an equal share give some up.
 func (m *Manager) roomForRows(held int64) int64 {
-	u, allowed := &m.usage, m.cfg.KeepBytes+m.cfg.RowBytes-m.cfg.Excess()
+	u, allowed := &m.usage, m.cfg.RowBytes()
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	room := max(allowed-u.bytes, 0)

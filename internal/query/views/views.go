@@ -61,9 +61,10 @@ type Config struct {
 	// Memory is for steps under way, of which one may hold StepBytes.
 	Memory    *budget.Pool
 	StepBytes int64
-	// KeepBytes bounds what views hold. Kept rows get what they leave of it, and RowBytes more. Lend is told how much all hold now.
-	KeepBytes, RowBytes int64
-	Lend                func(bytes int64)
+	// KeepBytes bounds what views hold. Kept rows get what they leave of RowBytes. Lend is told how much all hold now.
+	KeepBytes int64
+	RowBytes  func() int64
+	Lend      func(bytes int64)
 	// Excess is how much memory the process should give up just now. Contended reports
 	// whether its processors have no time for what can be spared.
 	Excess    func() int64
