@@ -152,7 +152,11 @@ func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 	for seed := range viewSeeds(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newFlowStage(t, 1, seed)
+			s := newFlowStage(t, 1, seed, func(cfg *Config) {
+				if seed%4 == 2 { // Segments are closed early, and not all rows are kept.
+					cfg.MemoryBytes = 24 << 20
+				}
+			})
 			if seed%3 == 1 {
 				_, err := s.writer.Configure(t.Context(), s.id, writer.Change{Retention: new(70 * time.Second)})
 				s.must(err)

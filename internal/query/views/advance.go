@@ -66,13 +66,12 @@ func (s *step) advance(lacked sql.Range) error {
 	// Queries are waiting for a delete, so folding is put off once.
 	a.foldPutOff = newRepair != nil && !a.foldPutOff
 	if err == nil && !a.foldPutOff {
-		err = a.closeSegments()
+		err = a.closeSegments(a.pace.watermark(&a.sizes))
 	}
 	if err == nil && newRepair == nil && !lacked.Empty() {
 		err = a.backfill(lacked)
 	}
 	if err == nil {
-		a.dropSegments()
 		err = a.retireRows()
 	}
 	if err != nil {

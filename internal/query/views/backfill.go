@@ -35,7 +35,7 @@ func (s *step) lackedRows(now time.Time) sql.Range {
 		return sql.NoTime
 	}
 	// Unless all of them fit, the earliest would be the first to be dropped again.
-	rows, bytes := int64(rowsPerBlock), int64(rowsPerBlock*bytesPerRow/8)
+	rows, bytes := int64(rowsPerBlock), int64(rowsPerBlock*keptRowBytes)
 	for _, kept := range e.closed() {
 		rows, bytes = rows+int64(kept.len()), bytes+kept.bytes
 	}

@@ -13,12 +13,14 @@ import (
 
 // This file closes segments, folds them into panes, and lets them go.
 
-// closeSegments moves the cutoff past those that are not expected to get more rows, and gives the live views a pane for each.
-func (a *advance) closeSegments() (err error) {
-	f, until := &a.new.flow, a.pace.watermark(&a.sizes)
+// closeSegments moves the cutoff past those that end by a time, and any more that there is no room to keep open.
+// It gives the live views a pane for each.
+func (a *advance) closeSegments(until int64) (err error) {
+	f, bytes := &a.new.flow, int64(0)
 	closing := f.segments[len(f.closed()):]
-	for _, s := range closing {
-		if s.bytes > a.maxSegmentBytes()*3/2 {
+	for _, s := range slices.Backward(closing) {
+		bytes += s.bytes
+		if bytes > a.maxSegmentBytes()*3/2 {
 			until = max(until, s.times.Max)
 		}
 	}

@@ -21,6 +21,8 @@ import (
 const (
 	// maxNewSegments bounds those that one advance opens. After a longer pause the flow skips ahead, and builds fill the hole.
 	maxNewSegments = 64
+	// keptRowBytes is a guess at what a row takes in the flow.
+	keptRowBytes = 32
 	// maxSources bounds the fresh blocks that have outliers, when compaction is far behind.
 	maxSources = 1 << 13
 	// A table of late rows or strays takes them for tableLife, or until it has tableRows.
@@ -103,6 +105,7 @@ func (s *step) eachBlock(parts []scan.Part, use func(scan.Part, engine.Block) er
 
 // eachFresh is eachBlock for a use that adds rows to the new flow.
 func (a *advance) eachFresh(parts []scan.Part, use func(scan.Part, engine.Block) error) error {
+	slices.SortStableFunc(parts, func(p, q scan.Part) int { return cmp.Compare(p.Block.Added, q.Block.Added) })
 	for len(parts) > 0 {
 		batch := a.batchOf(parts)
 		parts = parts[len(batch):]
@@ -111,6 +114,13 @@ func (a *advance) eachFresh(parts []scan.Part, use func(scan.Part, engine.Block)
 		}
 		for _, t := range a.new.tables() {
 			(*t).flush()
+		}
+		if len(parts) == 0 {
+			break
+		}
+		// A long backlog must not pile up in memory.
+		if err := a.closeSegments(math.MinInt64); err != nil {
+			return err
 		}
 		if err := a.retireRows(); err != nil {
 			return err
@@ -145,8 +155,9 @@ func (a *advance) openSegments(from *epoch) error {
 	if times.Empty() {
 		return nil
 	}
-	if (times.Max-times.Min)/width > maxNewSegments {
-		f.segments, f.cutoff = f.closed(), max(a.pace.watermark(&a.sizes), times.Min)
+	over, mostRows := sql.Range{Min: times.Min, Max: a.pace.watermark(&a.sizes)}, a.maxSegmentBytes()/keptRowBytes
+	if (times.Max-times.Min)/width > maxNewSegments || from.rowsIn(over, mostRows) >= mostRows {
+		f.segments, f.cutoff = f.closed(), max(over.Max, times.Min)
 		times.Min = f.cutoff + 1
 	}
 	times.Max = cellOf(times.Max, width).Max
@@ -193,7 +204,7 @@ func additionsOf(p scan.Part, sorted []sortedRows) []addition {
 
 func (s *step) extend(segments []segment, more []addition) (err error) {
 	for i := 0; i < len(segments) && err == nil; i++ {
-		expected := min(int64(s.pace.rate*secondsOf(segments[i].times)), s.maxSegmentBytes()/32)
+		expected := min(int64(s.pace.rate*secondsOf(segments[i].times)), s.maxSegmentBytes()/keptRowBytes)
 		segments[i].rowTable, err = segments[i].with(more[i], s.next.fields, int(expected))
 	}
 	return err
@@ -274,6 +285,7 @@ func (a *advance) addBlock(p scan.Part, b engine.Block) error {
 	if err != nil {
 		return err
 	}
+	a.laggingRows += len(sorted[1].Rows)
 	f.lateRows += uint64(len(sorted[0].Rows) + len(sorted[1].Rows))
 	f.strays, err = a.appendTo(f.strays, early, 0)
 	if err != nil {

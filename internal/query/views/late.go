@@ -18,8 +18,16 @@ import (
 // lateSeconds of a dataset's rows may be late rows, or strays, before the oldest must go.
 const lateSeconds = 12
 
-// retireRows lets the tables of late rows and strays go that have had their time.
+// retireRows lets the tables go that have had their time.
 func (a *advance) retireRows() error {
+	// When whole batches are late, their rows are too many for each query to scan, and fall into few panes.
+	if a.laggingRows > a.sizes.lateRows {
+		a.laggingRows = 0
+		if err := a.catchUp(a.demands); err != nil {
+			return err
+		}
+	}
+	a.dropSegments()
 	f, most := &a.new.flow, max(a.sizes.lateRows, int(lateSeconds*a.pace.rate))
 	// due returns how many of the first tables are not wanted, or don't fit.
 	due := func(tables []*rowTable, wanted func(*rowTable) bool) (n int) {
@@ -89,7 +97,8 @@ func (a *advance) retireLate(n int) error {
 func (s *step) catchUp(demands []demand) error {
 	var sorted []sortedLate
 	for _, t := range s.next.late {
-		visible := slices.DeleteFunc(rowsOf(t.table.All()), func(row uint32) bool { return t.hidden.Has(int(row)) })
+		owed := block.Span{From: int(s.firstOwed(demands, t) - t.first), To: t.len()}
+		visible := slices.DeleteFunc(rowsOf(owed), func(row uint32) bool { return t.hidden.Has(int(row)) })
 		var err error
 		sorted, err = appendSorted(sorted, t, visible, fieldsOf(demands))
 		if err != nil {
@@ -101,6 +110,19 @@ func (s *step) catchUp(demands []demand) error {
 	}
 	s.counts.add(CaughtUp, len(demands))
 	return s.addLate(demands, sorted, s.next.lateRows)
+}
+
+// firstOwed returns the number of the first row of a late table that any of the views may owe, or its end.
+func (s *step) firstOwed(demands []demand, t *rowTable) uint64 {
+	first := t.end()
+	for _, d := range demands {
+		for _, p := range s.next.views[d.view].panes {
+			if p.mayOwe(t) {
+				first = min(first, max(p.owesFrom, t.first))
+			}
+		}
+	}
+	return first
 }
 
 // sortedLate is some rows of a late table, by time.

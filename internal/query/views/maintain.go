@@ -89,6 +89,8 @@ type maintainer struct {
 	backfillGeneration int
 	// crowdedUntil is in the future if there has lately been no room for all of the rows.
 	crowdedUntil time.Time
+	// laggingRows counts those of batches that were late as a whole, since all views last caught up.
+	laggingRows int
 	// deleteFields has when a delete last read each.
 	deleteFields                          map[string]time.Time
 	advanced, opened, tidied, backfillDue time.Time

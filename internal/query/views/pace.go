@@ -14,7 +14,7 @@ const (
 	maxProducerLead = 15 * value.Minute
 	// Segments stay open for producers that are up to maxProducerLag behind, while that leaves at most maxLagRows for queries to scan.
 	maxProducerLag = 45 * value.Second
-	maxLagRows     = 1 << 22
+	maxLagRows     = 1 << 19
 	// smoothing is the seconds over which rates are averaged, and lagLife those in which a lag is half forgotten.
 	smoothing, lagLife = 10, 60
 )

@@ -17,7 +17,7 @@ const (
 	minUses = 8
 	// One of manyTiles or more is made for half as many uses. It then saves little work, but takes it off the
 	// query's path: a busy dataset's alert would otherwise merge hundreds of panes while its client waits.
-	manyTiles = 12
+	manyTiles = 20
 	// Panes are rolled up past the width of their plan's buckets only while they are under maxBucketedBytes.
 	maxBucketedBytes = 1 << 20
 	// A view that has not moved to its new dictionaries within maxConversionTime is dropped,
