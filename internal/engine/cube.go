@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/agg"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
@@ -254,12 +253,11 @@ func (m classMerger) Add(s *vector.Scanner, rows vector.Selection, groupOf *vect
 	for i, r := range rows {
 		ids[i] = uint32(s.Base + int(r))
 	}
-	buf := encodeBuffers.Get().(*[]byte)
-	defer encodeBuffers.Put(buf)
-	*buf = m.classes.Append((*buf)[:0], agg.Encoding{Shared: true, Only: ids})
-	clear(ids)
-	copy(ids, s.GroupsOf(groupOf, rows))
-	in := &agg.Input{Reader: *wire.NewReader(*buf), Trusted: true, Shared: true}
-	m.Merge(in, ids)
-	s.Err = cmp.Or(s.Err, in.Done())
+	groups := s.GroupsOf(groupOf, rows)
+	if groups == nil {
+		groups = allInOne[:len(rows)]
+	}
+	agg.AddStates(m.Aggregator, m.classes, groups, ids)
 }
+
+var allInOne vector.PerRow

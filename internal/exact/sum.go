@@ -399,6 +399,31 @@ func (s *Sums) Merge(g uint32, r *wire.Reader) {
 	}
 }
 
+// AddSums adds group from[i] of other to groups[i].
+func (s *Sums) AddSums(groups []uint32, other *Sums, from []uint32) {
+	for i, g := range groups {
+		a, more := &s.sums[g], &other.sums[from[i]]
+		a.count += more.count
+		a.whole.add128(more.whole)
+	}
+	if len(other.rests) == 0 {
+		return
+	}
+	rests := s.allRests()
+	for i, g := range groups {
+		if int(from[i]) >= len(other.rests) {
+			continue
+		}
+		b, more := &rests[g], &other.rests[from[i]]
+		b.rounded = b.rounded || more.rounded
+		b.fraction.add128(more.fraction)
+		if more.wide != 0 {
+			copied := *other.wides[more.wide-1] // Encoding changes it.
+			s.wideOf(b).merge(wire.NewReader(copied.append(nil)))
+		}
+	}
+}
+
 // MergeAll is Merge for each of the groups in turn. It decodes a batch before
 // it adds any, so that the cache misses of many groups overlap.
 func (s *Sums) MergeAll(groups []uint32, r *wire.Reader) {

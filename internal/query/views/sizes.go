@@ -73,7 +73,7 @@ type sizes struct {
 var (
 	normalSizes = sizes{
 		paneLimit: 5e6, minRowsPerBlock: 256,
-		segmentLimit: 2e6, widestSegment: 5 * value.Minute, closeSegmentAfter: value.Second, backfillAfter: assumedPeriod,
+		segmentLimit: 6e6, widestSegment: 5 * value.Minute, closeSegmentAfter: value.Second, backfillAfter: assumedPeriod,
 		rollups: []int64{value.Minute, 5 * value.Minute, value.Hour, value.Day}, keepFine: 65 * value.Minute, quietPane: 90 * value.Second,
 		waitRows: 1 << 16, advanceEvery: 10 * time.Second, advanceRows: 1 << 18,
 		stepRows: 1 << 21, stepBlocks: 1 << 16, bulkRows: 1 << 23, searchRows: 1 << 24, lateRows: 1 << 19, lateLife: 2 * time.Minute, maxTableAge: 20 * time.Minute,
