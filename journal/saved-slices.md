@@ -51,6 +51,30 @@ The last run missed the level of memory (+43%), as two restarts emptied the cach
 Both misses came 91 s after the restart, most likely for this reason. Of two nodes that start together, the first found the other newly started, stood in for it, and handed its shards back cold after 90 s, the second kill having wiped what it had built meanwhile.
 Nodes that restart together now keep their own shards (19cedcc).
 
+## Making them cheaper
+
+Saving took 13.0 processor-seconds for 80M events, or 165 ns each, in the run of [the cache's page](cache-by-need.md). For the largest tenant's 97 panels, a minute of 1.8M rows cost, in ns a row:
+
+| | Users: distinct counts and top ten | Counts, sums, extremes | Percentiles | Decoding | Others | All |
+| --- | --: | --: | --: | --: | --: | --: |
+| No dictionaries, as before | 142 | 86 | 40 | 16 | 27 | 311 |
+| One for each slice | 111 | 84 | 39 | 16 | 28 | 278 |
+| **The node's** | 87 | 87 | 42 | 17 | 27 | 260 |
+
+- **One pass for a cell.** Each dashboard, and each resolution, used to fetch, decode and number the same blocks for itself.
+- **A minute's result of over 2 bytes a row is not saved.** An unfiltered count of users has 2.7, and is estimated to be at most twice as quick to read as its blocks.
+- These three together: 13.0 seconds became 6.3. They were not timed apart in a cluster. The cube came later, and was not timed by itself here.
+- **Messages.** In the `varied` run saving took 460 ns an event, most of it in zstd: a tenth of the messages repeat, so they had a dictionary, and any part of a block needed all of it. They are now kept in row order, which is 2% smaller too.
+
+**Deriving slices from panes** would cost nothing, and was rejected again for the reason above: a pane is not of a list of blocks.
+
+A run with dense history saves all of it 60 to 130 s after the start, once the panels have come three times. So a warm-up of 90 s counts part of that as the cost of new events.
+
+## Across builds
+
+Slices were keyed by the build, which took four bug fixes to identify, and made every upgrade start cold. They are now keyed by [what results mean](../docs/formats/slice.md). The price is that a developer must raise a number.
+616 pinned queries, which call every function, catch a change that was overlooked, but only for their own inputs. The corpus holds the saved bytes, and not a hash of them, because an encoding has no fixed order.
+
 ## Not done
 
 - **A standby still has no panes of alerts,** and those are most of a takeover's work.

@@ -31,3 +31,19 @@ work, with its own half of the processors for working ahead, and the restarted o
 At 300,000 events/s (0f339dc, one run, `--duration 135s --disturb kill:query@5s`) it was back in 4 s and every limit held, also when the restarted node took its shards back.
 
 The test of this failed 5 times in 40 on busy cores. A standby that had not yet loaded a shard forgot what it had just been told of it, until it was told again.
+
+## Building in the order that rules are due
+
+All of a dataset's alerts were built in one pass, so each waited for all, and panels waited behind them. But a rule comes once a minute, and the standby knows when it last did. Now only those due within about six seconds go first, then
+panels, and then the rest, unless their time comes sooner. Builds also use the cube.
+
+`bench/standard --rate 200k --dense 5m --history 2M --seed 11 -- --replicas 1 --log 1 --blob 1`, on a busy Xeon, one run each. Other changes landed between the runs, and the last had [huge pages](cache-by-need.md).
+
+| Cores | Killed | Before: alerts back | After |
+| --- | --- | --- | --- |
+| 2 | One query node | 14 s; panels waited up to 8.6 s | 4 s; panels up to 0.4 s |
+| 2 | Both | 36 s, and out again later; alerts waited up to 13 s | 63 s; up to 10.6 s |
+| 3 | Both | not run | 10 s for everything |
+
+Two cores are about half busy beforehand, and the rebuild takes 45 to 55 processor-seconds, so there no order helps: alerts stay near 150 ms for as long as the cores are full.
+A rule with a shorter period may come before its turn. It then goes first at once, and may scan for itself.

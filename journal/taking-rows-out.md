@@ -41,3 +41,7 @@ hold a register, which for a block's few tens of thousands is often. Leaving the
 
 **How it is checked.** Generated queries lose generated deletes three times in a row, with the lost rows scanned in place or copied to a block
 of their own, and each answer and its warnings are compared with a new scan's. `-datasets 200` passed.
+
+**Merging pieces first.** A pane's pieces are merged before rows are taken out, and for exact percentiles that sorted a few late numbers into a run of millions. The large run is now copied as it is, beside one of the rest.
+Side by side at 100,000 events/s, once, a delete of the largest tenant took 1.70 processor-seconds before and 0.33 after, and the slowest panel 540 ms and 265. Packing runs four entries at a time
+gave another 15 to 45% on bags of 100,000 (`BenchmarkBags`), and nothing beyond the noise on small ones.
