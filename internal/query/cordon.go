@@ -117,6 +117,9 @@ func (n *Node) keepCordon(ctx context.Context) {
 		step, cancel := context.WithCancel(ctx)
 		unhook := context.AfterFunc(current, cancel)
 		n.moveTo(step, d, wanted)
+		if !d.Starting {
+			n.open()
+		}
 		<-step.Done()
 		unhook()
 	}
@@ -131,6 +134,7 @@ func (n *Node) moveTo(ctx context.Context, d Duty, wanted fanout.Cordon) {
 		queries, cold := n.takeBack(ctx, was)
 		n.duty.change(func() { n.duty.resumed, n.duty.cold = time.Now(), cold })
 		n.logger.Info("warmed", "queries", queries, "took", time.Since(began))
+		defer n.settleIn(ctx, was, cold)
 	case was == fanout.Serving && !d.Slow: // Even a cold node answers sooner than a slow one.
 		queries := n.warmStandIns(ctx, wanted)
 		n.logger.Info("handed its shards over", "queries", queries, "took", time.Since(began))

@@ -109,6 +109,9 @@ func (e *execution) gather(ctx context.Context, ifWhole bool, shards []logtypes.
 	if len(asked) == 0 {
 		return nodeReplies{Missing: missing}, nil
 	}
+	if err := e.node.awaitOpen(ctx); err != nil {
+		return nodeReplies{}, err
+	}
 	if err := e.node.claimTurn(ctx, len(asked)); err != nil {
 		return nodeReplies{}, err
 	}

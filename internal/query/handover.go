@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
@@ -30,6 +31,8 @@ const (
 	maxRounds  = 4
 	// Nodes that start cold within startTogether don't stand in for each other, or all views would be built twice.
 	startTogether = 10 * time.Second
+	// A node that starts cold keeps its clients waiting for up to awaitOthers, until the others serve too.
+	awaitOthers, hurriedAwaitOthers = 3 * time.Second, 300 * time.Millisecond
 	// warmPoll is how often a build is looked at, and keepWarmEvery how often the finished ones are kept from lapsing.
 	warmPoll      = 10 * time.Millisecond
 	keepWarmEvery = 10 * time.Second
@@ -103,6 +106,7 @@ func (n *Node) takeBack(ctx context.Context, c fanout.Cordon) (queries int64, co
 		}
 		queries, err := decodeRepeating(body, time.Now())
 		answered.Store(true)
+		n.open()
 		if n.sharesMachine {
 			// After a crash the stand-in is building these too, and queries wait for that. It gets the processors first.
 			_, _ = n.pool.Call(ctx, standIn.Node.Addr, methodWarm, body)
@@ -112,6 +116,55 @@ func (n *Node) takeBack(ctx context.Context, c fanout.Cordon) (queries int64, co
 		return err
 	})
 	return listed.Load(), !answered.Load() && n.restarted.Load()
+}
+
+// settleIn follows the end of a cordon. It has the stand-ins drop their views, once nobody asks them any more.
+//
+// When all nodes start cold, the first would be sent every shard's queries for a moment, and begin to build all of their views.
+// So before it opens to clients, it waits for the others.
+func (n *Node) settleIn(ctx context.Context, ended fanout.Cordon, cold bool) {
+	waiting, cancel := context.WithTimeout(ctx, n.awaitOthers)
+	defer cancel()
+	members := *n.members.Load()
+	for i := 0; cold && i < min(len(members), manyNodes); {
+		if m := &members[i]; m.Name == n.name {
+			i++
+		} else if n.ping(waiting, m.Addr) == nil {
+			n.peers.Heard(m, nil)
+			i++
+		} else if !beat.Sleep(waiting, warmPoll) {
+			break
+		}
+	}
+	n.open()
+	if beat.Sleep(ctx, fanout.CordonLag) {
+		for _, standIn := range n.peers.StandIns(int(n.layout.Shards), ended) {
+			_, _ = n.pool.Call(ctx, standIn.Node.Addr, methodRelieve, leaf.AppendShards(nil, standIn.Shards)) // Or else they lapse.
+		}
+	}
+}
+
+func (n *Node) awaitOpen(ctx context.Context) error {
+	if n.opened.Err() != nil {
+		return nil
+	}
+	select {
+	case <-n.opened.Done():
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// handleRelieve goes back to standing by for some shards.
+func (n *Node) handleRelieve(ctx context.Context, body []byte) ([]byte, error) {
+	r := wire.NewReader(body)
+	for _, q := range n.repeatingIn(leaf.ReadShards(r)) {
+		if p, err := n.adopt(ctx, q); err == nil {
+			n.views.Relieve(p.Dataset, p.Shards, p.plan, p.seen)
+		}
+	}
+	return nil, r.Done()
 }
 
 // handleRepeating lists the repeating queries of some shards. The reply is empty if this node is as cold as the caller.

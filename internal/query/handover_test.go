@@ -54,6 +54,7 @@ func (h handover) wantWarm(n *Node) {
 func TestShardsLeaveAndComeBackWarm(t *testing.T) {
 	for name, away := range map[string]Duty{"stopping": {Stopping: true}, "draining": {Draining: true}} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			h := newHandover(t)
 			h.owner.ChangeDuty(func(d *Duty) { *d = away })
 			h.eventually("it has handed over", func() bool { return !h.owner.HandingOver() })
@@ -63,6 +64,10 @@ func TestShardsLeaveAndComeBackWarm(t *testing.T) {
 			h.owner.ChangeDuty(func(d *Duty) { *d = Duty{} })
 			h.eventually("it is ready", func() bool { return h.owner.Ready() == nil })
 			h.wantWarm(h.owner)
+			h.eventually("the stand-in drops its views", func() bool { return h.standIn.views.Active() == 0 })
+			if n := h.standIn.views.OnStandby(); n != len(handedQueries) {
+				t.Errorf("it stands by for %d queries", n)
+			}
 		})
 	}
 }
@@ -131,6 +136,28 @@ func TestNodesThatStartColdTogetherKeepTheirShards(t *testing.T) {
 		if queries, cold := h.owner.takeBack(t.Context(), fanout.Away); cold != together || together != (queries == 0) {
 			t.Errorf("beside a node that started cold %v ago, it waits for %d queries", ago, queries)
 		}
+	}
+}
+
+func TestTheFirstNodeToStartColdServesNoOthersShards(t *testing.T) {
+	c := newCluster(t, 2, 16, withoutHedging, func(cfg *Config) { cfg.Duty.Starting = true })
+	if c.nodes[0].peers.IsFirst(c.send(events(1000, 0)).shard) {
+		slices.Reverse(c.nodes)
+	}
+	early, owner := c.nodes[0], c.nodes[1]
+	start := func(n *Node) {
+		n.restarted.Store(true)
+		n.ChangeDuty(func(d *Duty) { d.Starting, n.awaitOthers = false, time.Hour })
+		c.eventually("it is ready", func() bool { return n.Ready() == nil })
+	}
+	start(early)
+	var asking sync.WaitGroup
+	asking.Go(func() { c.expect("SELECT sum(k) FROM d", "[[4500]]") })
+	time.Sleep(50 * time.Millisecond) // in which a node that did not wait would answer
+	start(owner)
+	asking.Wait()
+	if early.cache.Stats().Fetches > 0 {
+		t.Error("it read the other node's shard")
 	}
 }
 

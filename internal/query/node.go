@@ -169,6 +169,10 @@ type Node struct {
 	warming       chan struct{}
 	maxWarmUp     time.Duration
 	sharesMachine bool
+	// opened ends once a node that has started knows where to send its clients' queries.
+	opened      context.Context
+	open        context.CancelFunc
+	awaitOthers time.Duration
 	// reads are those for other nodes.
 	reads drain.Calls
 
@@ -252,8 +256,10 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.warming, n.maxWarmUp = make(chan struct{}, max(n.cpu.Slots()/4, 1)), maxWarmUp
 	n.duty.Duty, n.sharesMachine = cfg.Duty, cfg.SharesMachine
 	n.duty.current, n.duty.outdate = context.WithCancel(context.Background())
+	n.opened, n.open = context.WithCancel(context.Background())
+	n.awaitOthers = awaitOthers
 	if cfg.Hurry {
-		n.rowsPerNode, n.maxWarmUp = hurryRowsPerNode, hurriedMaxWarmUp
+		n.rowsPerNode, n.maxWarmUp, n.awaitOthers = hurryRowsPerNode, hurriedMaxWarmUp, hurriedAwaitOthers
 	}
 	n.cpu.CoreWait, n.rates = cfg.CoreWait, quota.NewRates(nil)
 	// When the heap is full, the cache and the flows' rows give way first, then large queries, and views last.
@@ -300,6 +306,9 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.SetMembers(cfg.Members)
 	_, cordon, _ := n.duty.read()
 	n.peers.SetCordon(cordon)
+	if !cfg.Duty.Starting {
+		n.open()
+	}
 	n.metrics = newMetrics(n, registry)
 	cfg.Server.Handle(methodRead, n.handleRead)
 	cfg.Server.Handle(methodHelp, n.handleHelp)
@@ -314,6 +323,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	cfg.Server.Handle(methodTurn, n.handleTurn)
 	cfg.Server.Handle(methodActivity, n.handleActivity)
 	cfg.Server.Handle(methodPing, n.handlePing)
+	cfg.Server.Handle(methodRelieve, n.handleRelieve)
 	cfg.Server.Handle(methodWarm, n.handleWarm)
 	cfg.Server.Handle(methodRepeating, n.handleRepeating)
 	return n, nil

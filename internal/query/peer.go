@@ -26,6 +26,7 @@ const (
 	methodRenew     = "query.renew.1"
 	methodTurn      = "query.turn.1"
 	methodPing      = "query.ping.2"
+	methodRelieve   = "query.relieve.1"
 	methodWarm      = "query.warm.1"
 	methodRepeating = "query.repeating.1"
 )

@@ -28,10 +28,19 @@ func (m *Manager) Maintained(id shard.DatasetID, s logtypes.Shard, plan *sql.Pla
 func (m *Manager) StandBy(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time) {
 	m.withViews(id, shards, plan, seen, func(set *viewSet, v *view) {
 		if !v.seen.After(seen) {
-			set.deactivate(v)
-			v.standby, set.onStandby = true, true
+			set.standBy(v)
 		}
 	})
+}
+
+// Relieve is StandBy for a query that has been served here, and has gone back to its own node.
+func (m *Manager) Relieve(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time) {
+	m.withViews(id, shards, plan, seen, (*viewSet).standBy)
+}
+
+func (set *viewSet) standBy(v *view) {
+	set.deactivate(v)
+	v.standby, set.onStandby = true, true
 }
 
 // Warm builds the views of a query that was served elsewhere at some time, and is about to come here.
