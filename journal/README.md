@@ -70,6 +70,7 @@ These are one story, oldest first.
 | [Direct decoders](direct-decoders.md) | Shippers' requests go to ingest as they were sent, and become lines only to be sifted. Our own inflater. | Stands. |
 | [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Stands. |
 | [The write path's cost](write-path-cost.md) | Share wake-ups and fsyncs, merge an event only once, and keep no idle processors. | Stands. |
+| [The cost of storage](storage-cost.md) | Merge in vectors. Write fresh blocks to disk from the request, and serve them from it. | Stands. It replaces the write path's cached segments. |
 | [The block format](block-format.md) | One layout, with two efforts of compression. | Its Huffman-coded planes were **replaced** by the next page. |
 | [Block pages](block-pages.md) | Packed integers with patches, in pages that can be read alone. | Stands. |
 | [Stored formats](stored-formats.md) | Pin formats by fixtures that are never rewritten. | Stands. |
