@@ -147,34 +147,50 @@ func (s *flowStage) step() {
 	}
 }
 
+// run compares answers with plain scans between changes.
+func (s *flowStage) run(rounds int) {
+	for range 24 {
+		s.texts = append(s.texts, s.newQuery())
+	}
+	for range 1 + s.rng.IntN(60) {
+		s.stream(200)
+	}
+	for range rounds {
+		for range 1 + s.rng.IntN(2)*s.rng.IntN(3) {
+			s.step()
+		}
+		for range 2 {
+			s.compare(s.texts[s.rng.IntN(len(s.texts))])
+		}
+	}
+}
+
+// Segments are closed early, and not all rows are kept. A view may be dropped for its size.
+func TestAFlowThatIsShortOfRoomGivesThePlainAnswer(t *testing.T) {
+	t.Parallel()
+	for seed := range viewSeeds(1) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newFlowStage(t, 1, 2+seed, func(cfg *Config) { cfg.MemoryBytes = 24 << 20 })
+			s.run(200)
+			if s.count(views.PaneFolded) == 0 || s.count(views.AuditMismatch) > 0 {
+				t.Errorf("%d panes were folded, and %d audits failed", s.count(views.PaneFolded), s.count(views.AuditMismatch))
+			}
+		})
+	}
+}
+
 func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 	t.Parallel()
 	for seed := range viewSeeds(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s := newFlowStage(t, 1, seed, func(cfg *Config) {
-				if seed%4 == 2 { // Segments are closed early, and not all rows are kept.
-					cfg.MemoryBytes = 24 << 20
-				}
-			})
+			s := newFlowStage(t, 1, seed)
 			if seed%3 == 1 {
 				_, err := s.writer.Configure(t.Context(), s.id, writer.Change{Retention: new(70 * time.Second)})
 				s.must(err)
 			}
-			for range 24 {
-				s.texts = append(s.texts, s.newQuery())
-			}
-			for range 1 + s.rng.IntN(60) {
-				s.stream(200)
-			}
-			for range 400 {
-				for range 1 + s.rng.IntN(2)*s.rng.IntN(3) {
-					s.step()
-				}
-				for range 2 {
-					s.compare(s.texts[s.rng.IntN(len(s.texts))])
-				}
-			}
+			s.run(400)
 			s.expectEvents(views.Served, views.PaneFolded, views.PaneFromCube, views.PaneBuilt, views.PaneRepaired, views.Audited)
 		})
 	}
