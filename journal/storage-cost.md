@@ -18,6 +18,7 @@ All figures are from three cores of a shared Intel virtual machine with a load o
 | Acknowledgement p99, ms | 680, 800, 425 | 260, 246, 285 |
 
 The third new run of the first kind shared its cores with a benchmark for a while. An earlier, quieter run of ab18a17 gave 0.42 and 0.56.
+One pair of `steady` at full size, on a quiet AMD EPYC, gave 0.83 against 1.28 for blob nodes, and 0.38 against 0.69 for the compactor. Why blob nodes cost so much more there is not known.
 
 ## The merge
 
