@@ -30,10 +30,21 @@ type room struct {
 type line struct {
 	running int
 	waiters []*waiter // by priority, and then by age
+	// mixed is set once a query that repeats has come.
+	mixed bool
+}
+
+// hasPlace keeps the last eighth from new queries, which may each wait long for a view, if there are others.
+func (l *line) hasPlace(p admit.Priority, limit int) bool {
+	if p == admit.New && l.mixed {
+		limit -= limit / 8
+	}
+	return l.running < limit
 }
 
 type waiter struct {
 	priority admit.Priority
+	limit    int
 	verdict  chan error
 }
 
@@ -101,11 +112,12 @@ func (g *Gate) join(id admit.Tenant, p admit.Priority, limit int) (*waiter, erro
 	}
 	r.tenants[id] = l
 	r.inside++
-	if l.running < limit {
+	l.mixed = l.mixed || p != admit.New
+	if l.hasPlace(p, limit) {
 		l.running++
 		return nil, nil
 	}
-	w, at := &waiter{p, make(chan error, 1)}, len(l.waiters)
+	w, at := &waiter{p, limit, make(chan error, 1)}, len(l.waiters)
 	for at > 0 && l.waiters[at-1].priority < p {
 		at--
 	}
@@ -120,13 +132,13 @@ func (g *Gate) Leave(id admit.Tenant, p admit.Priority) {
 	r := g.roomFor(p)
 	r.inside--
 	l := r.tenants[id]
-	if len(l.waiters) > 0 {
+	l.running--
+	if len(l.waiters) > 0 && l.hasPlace(l.waiters[0].priority, l.waiters[0].limit) {
+		l.running++
 		l.waiters[0].verdict <- nil
 		l.waiters = l.waiters[1:]
-	} else {
-		l.running--
-		if l.running == 0 {
-			delete(r.tenants, id)
-		}
+	}
+	if l.running == 0 {
+		delete(r.tenants, id)
 	}
 }

@@ -206,6 +206,18 @@ func TestTheGateGoesByPriority(t *testing.T) {
 	})
 }
 
+func TestNewQueriesLeavePlacesForThoseThatRepeat(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		g, entered := NewGate(100, time.Second), 0
+		for p := admit.Repeating; g.Enter(t.Context(), 1, p, 16) == nil; p = admit.New {
+			entered++
+		}
+		if err := g.Enter(t.Context(), 1, admit.Repeating, 16); err != nil || entered != 14 {
+			t.Errorf("after %d queries, one that repeats got: %v", entered, err)
+		}
+	})
+}
+
 func BenchmarkAFreeSlot(b *testing.B) {
 	s := New(8, time.Now)
 	b.ReportAllocs()

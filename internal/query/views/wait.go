@@ -19,8 +19,8 @@ const (
 	// A build takes several times as long as a scan, and that of all of a dataset's alerts
 	// many times. So a few queries at a time stop waiting: alerts after leastWait, and others
 	// after waitPerRow more, unless over fewWaiters are there to share the node's steps.
-	leastWait, waitPerRow = 50 * time.Millisecond, time.Nanosecond
-	fewWaiters            = 2
+	leastWait, waitPerRow   = 50 * time.Millisecond, time.Nanosecond
+	fewWaiters, manyWaiters = 2, 16
 	// Steps that do under smallEffort are waited for whatever the clock says. If they are slow, the
 	// machine is, and a scan would be no quicker and would add to its load.
 	smallEffort = 1 << 22
@@ -261,7 +261,9 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	case <-n.more:
 		w.steps++
 	case <-w.timeUp:
-		w.timedOut = !isLong || !w.stepsGetOn(n, rows)
+		// A crowd that gave up on steps which are getting on would only starve them, and mostly be refused.
+		inCrowd := !isAlert && w.steps > 0 && m.waiters.Load() > manyWaiters
+		w.timedOut = !inCrowd && (!isLong || !w.stepsGetOn(n, rows))
 	case <-w.scanDue:
 		w.mayScan = w.stepsAreLong(n.maintainer)
 		if !w.mayScan {
