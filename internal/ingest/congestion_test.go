@@ -101,8 +101,8 @@ func TestALastingOverloadIsShedAndThenForgotten(t *testing.T) {
 	}
 }
 
-// K9: a window does not depend on how short of processors its node is.
-func TestBatchesThatDoNotFitStarvedNodesAreRefusedToo(t *testing.T) {
+// K9: each node sees only one batch a second.
+func TestAnOverloadThatIsSpreadOverManyNodesIsShed(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		fleet := runningFleet(t, 20, Config{}, oneAtATime(100*time.Millisecond))
 		if got := (openLoad{50 * time.Millisecond, 20 * time.Second, 20 * time.Second, always(4 * time.Second)}).send(t, fleet); got.lost > (got.saved+got.refused)/3 {

@@ -31,7 +31,7 @@ const (
 	surgeShare = 0.1
 	// Rules are late from lateBy. If most tenants surge, there are few others to spare, and events count for more: then from allLateBy.
 	lateBy, allLateBy = 50 * time.Millisecond, 500 * time.Millisecond
-	// Each tick, a tenant's rate is cut by at most cutOfOwn, and all together by cutOfAll of the node's events. Or it rises by rise.
+	// Each tick, a tenant's rate is cut by at most cutOfOwn, and all together by cutOfAll of the node's events. Or they rise by rise of those.
 	cutOfOwn, cutOfAll, rise = 0.5, 0.1, 0.05
 	// A peer's rates count for reportLasts. Those under leastReported are left out.
 	reportLasts, leastReported = 15 * time.Second, 10
@@ -245,12 +245,17 @@ func (s *surges) adjust(rulesLate time.Duration) (slowed int) {
 		s.onTime = 0
 		s.cut()
 	}
+	var all, allowed float64
+	for _, p := range s.tenants {
+		all, allowed = all+max(p.rate, p.allowed), allowed+p.allowed
+	}
+	// The longer all is well, the faster rates rise, so that a backlog gets through soon after its surge.
+	factor := 1 + min(rise*float64(s.onTime)*all/max(allowed, 1), 1)
 	for _, p := range s.tenants {
 		if p.allowed > 2*p.rate && !p.refused {
 			p.allowed, p.paidUntil = 0, time.Time{}
 		}
-		// The longer all is well, the faster it rises, so that a backlog gets through soon after its surge.
-		p.allowed, p.refused = p.allowed*(1+rise*float64(s.onTime)), false
+		p.allowed, p.refused = p.allowed*factor, false
 		if p.allowed > 0 {
 			slowed++
 		}

@@ -66,6 +66,7 @@ func (j *Job) End() time.Duration {
 
 func (s *Scheduler) end(j *Job) {
 	t := j.tenant
+	j.query = false // A try that lost to a hedge may yet call Admit, and would count among the scans for good.
 	if j.rows > 0 {
 		t.scans = slices.DeleteFunc(t.scans, func(other *Job) bool { return other == j })
 		s.speed.note(j.rows, j.used)

@@ -160,6 +160,18 @@ func TestADashboardIsRefusedOnlyWhatCannotFinish(t *testing.T) {
 	}
 }
 
+func TestAScanThatOutlivesItsJobHoldsNobodyUp(t *testing.T) {
+	s := New(1, time.Now)
+	defer s.Begin(1, admit.Upkeep).End()
+	for range 2 * crowdJobs {
+		j, _ := s.BeginQuery(1, admit.New)
+		j.End()
+		if err := j.Admit(t.Context(), 10_000_000); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestACrowdThatWaitsForViewsHasOnlyNewQueriesRefused(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		s := New(1, time.Now)

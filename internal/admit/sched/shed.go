@@ -110,7 +110,7 @@ func (v *speed) note(rows int64, used time.Duration) {
 // Admit is called before a scan of so many rows, without a slot. It returns ErrBusy if the tenant's other scans would
 // keep this one waiting too long, or past ctx's deadline. Otherwise the job ranks by its whole size from now on.
 func (j *Job) Admit(ctx context.Context, rows int64) error {
-	if rows < leastRows || !j.query {
+	if rows < leastRows {
 		return nil
 	}
 	queued, err := j.admit(ctx, rows)
@@ -129,12 +129,12 @@ func (j *Job) admit(ctx context.Context, rows int64) (queued bool, err error) {
 	defer s.mu.Unlock()
 	own := time.Duration(float64(rows) * s.speed.perRow)
 	most, refusable := patience(j.priority, max(scanWait, scanFactor*own))
-	if !refusable || j.long {
+	if !refusable || !j.query || j.long {
 		return false, nil
 	}
 	queued = j.rows == 0 && len(t.scans) >= swampJobs
 	if queued {
-		if len(t.scans) < crowdJobs && s.now().Sub(t.scans[0].began) < scanWait {
+		if len(t.scans) < crowdJobs && s.now().Sub(t.scans[swampJobs-1].began) < scanWait {
 			most = math.MaxInt64
 		}
 		if deadline, limited := ctx.Deadline(); limited {
