@@ -69,6 +69,7 @@ type Evaluator struct {
 	metrics *metrics
 	clock   clock
 	queue   *queue
+	rounds  rounds
 
 	erasureTiming   erasureTiming
 	coverageAtStart coverage
@@ -285,7 +286,7 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	if err != nil {
 		return tryReply{}, err
 	}
-	answer, err := e.query(ctx, request.Tenant, s, now, query.DefaultTimeout)
+	answer, err := e.query(ctx, request.Tenant, s, round{now: now}, query.DefaultTimeout)
 	answer.Release()
 	if err == nil {
 		if doubt := cmp.Or(sql.FindGroupingKeys(s.sql).Err(), sql.RuleRefusal(answer.Warnings)); doubt != nil {
@@ -298,9 +299,9 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	return tryReply{}, nil
 }
 
-func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedule, now logtypes.Time, timeout time.Duration) (*query.Answer, error) {
+func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedule, at round, timeout time.Duration) (*query.Answer, error) {
 	answer, err := e.cfg.Queries.Query(ctx, queryTenant(tenant),
-		query.Request{SQL: s.sql, UnknownFields: s.unknownFields, Now: now.Std(), Timeout: timeout, ForAlert: true})
+		query.Request{SQL: s.sql, UnknownFields: s.unknownFields, Now: at.now.Std(), Round: at.id, Timeout: timeout, ForAlert: true})
 	if err == nil && answer.Partial {
 		answer.Release()
 		return nil, errors.New("the answer is partial")

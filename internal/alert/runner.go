@@ -56,6 +56,8 @@ type runner struct {
 	// busy is set while an evaluation is queued or running.
 	busy bool
 	slow bool
+	// roundsWhenDue is how many rounds had begun when that evaluation was queued, or the rule last changed.
+	roundsWhenDue uint64
 	// failures counts the evaluations since the last whole answer, and problem is why the last failed.
 	failures int
 	problem  string
@@ -139,6 +141,9 @@ func (r *runner) install(rule *rules.Rule) {
 func (r *runner) adopt(rule *rules.Rule) {
 	old := r.rule
 	r.rule = rule
+	if old == nil || old.Version != rule.Version || old.Defined != rule.Defined {
+		r.roundsWhenDue = r.directory.evaluator.rounds.begun.Load()
+	}
 	if old != nil && old.Now != rule.Now {
 		// Some evaluator has had a whole answer. If it is this one, run is about to say which.
 		r.latest, r.answered = nil, later(r.answered, r.directory.evaluator.clock.monotonic(rule.Now))
@@ -201,7 +206,7 @@ func (r *runner) enqueue() {
 	if r.stopped || r.busy || r.schedule == nil {
 		return
 	}
-	r.busy = true
+	r.busy, r.roundsWhenDue = true, r.directory.evaluator.rounds.begun.Load()
 	tenant, _ := r.tenant(r.rule)
 	e, queued := r.directory.evaluator, time.Now()
 	e.queue.add(queueKey{r.id.Tenant, r.slow}, workersFor(tenant), func() {
@@ -218,13 +223,13 @@ func workersFor(tenant control.Tenant) int {
 // run does one evaluation, and schedules the next.
 func (r *runner) run() {
 	r.mu.Lock()
-	rule, s, stopped := r.rule, r.schedule, r.stopped
+	rule, s, stopped, begun := r.rule, r.schedule, r.stopped, r.roundsWhenDue
 	r.mu.Unlock()
 	began := time.Now()
 	var answer *wholeAnswer
 	err := errSuperseded
 	if s != nil && !stopped && r.directory.peerStatus().current {
-		answer, err = r.evaluate(rule, s)
+		answer, err = r.evaluate(rule, s, begun)
 	}
 
 	r.mu.Lock()
@@ -301,10 +306,10 @@ func phaseOf(id rules.ID, every uint64) uint64 {
 
 // evaluate runs the query, and records what it changes in the rule's state.
 //
-// The state was read before the query is sent, and the record counts only if the state is
+// The state was read before the query's round began, and the record counts only if the state is
 // still the same. So each recorded answer was asked for after the one before it had
 // returned, and its positions cannot be lower.
-func (r *runner) evaluate(rule *rules.Rule, s *schedule) (*wholeAnswer, error) {
+func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (*wholeAnswer, error) {
 	e := r.directory.evaluator
 	tenant, ok := r.tenant(rule)
 	if !ok && e.cfg.View.Sync(r.ctx) == nil {
@@ -313,12 +318,12 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule) (*wholeAnswer, error) {
 	if !ok {
 		return nil, errors.New("this node does not know the rule's tenant")
 	}
-	now, err := e.clock.Now(r.ctx)
+	round, err := e.rounds.after(r.ctx, e.clock, roundsWhenDue)
 	if err != nil {
 		return nil, err
 	}
-	timeout := min(s.unknownAfter(), maxQueryTime)
-	result, err := e.query(r.ctx, tenant, s, now, timeout)
+	now, timeout := round.now, min(s.unknownAfter(), maxQueryTime)
+	result, err := e.query(r.ctx, tenant, s, round, timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -36,6 +36,9 @@ type Request struct {
 	ForAlert, AlertPriority bool
 	// Now is the value of now(). Zero means the node's clock.
 	Now time.Time
+	// Round, unless zero, is a random number that is drawn for several queries. They are then fresh as of that moment,
+	// and not as of their arrival, so that each log is asked once for all of them.
+	Round uint64
 	// UntilNow leaves out events that are later than now(), to show what a rule would have seen.
 	UntilNow bool
 	// Session is set on the PostgreSQL port.

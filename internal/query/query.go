@@ -132,7 +132,7 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 	usual, _ := n.waits.Get(kind)
 	whole := leaf.Request{
 		Op: leaf.Scan, Dataset: kind.dataset, ReadTimeout: readTimeout, Usual: usual,
-		SQL: req.SQL, Resolved: resolved, Params: req.Params, Now: plan.Now,
+		SQL: req.SQL, Resolved: resolved, Params: req.Params, Now: plan.Now, Round: req.Round,
 		MemoryBytes: cmp.Or(tenant.Limits.Get(quota.QueryMemoryBytes), n.queryMemory), NoResultCache: req.NoResultCache,
 	}
 	failed, _ := n.unpruned.Get(kind)

@@ -35,6 +35,7 @@ func (q *Request) Append(dst []byte) []byte {
 		dst = wire.AppendString(wire.AppendString(dst, written), field)
 	}
 	dst = wire.AppendVarint(dst, q.Now)
+	dst = wire.AppendUvarint(dst, q.Round)
 	dst = wire.AppendVarint(dst, q.MemoryBytes)
 	dst = wire.AppendBool(dst, q.NoResultCache)
 	dst = wire.AppendBool(dst, q.Finish)
@@ -62,6 +63,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 		SQL:           r.Text(),
 		Resolved:      readNames(r),
 		Now:           r.Varint(),
+		Round:         r.Uvarint(),
 		MemoryBytes:   r.Varint(),
 		NoResultCache: r.Bool(),
 		Finish:        r.Bool(),

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
+	"github.com/lanternwatch/shardlog/internal/query/memo"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -56,6 +57,7 @@ type Leaf struct {
 
 	rescans, unreadable atomic.Int64
 	holds               holds
+	confirmed           *memo.Map[roundShard, logtypes.Position]
 
 	mu sync.Mutex
 	// asked has the shards being followed, and when each was last asked for.
@@ -64,7 +66,10 @@ type Leaf struct {
 
 // New returns a leaf that follows no shard yet. The caller must Run it.
 func New(cfg Config, logger *slog.Logger) *Leaf {
-	return &Leaf{cfg: cfg, logger: logger, complain: rate.Sometimes{Interval: time.Second}, asked: map[logtypes.Shard]time.Time{}}
+	return &Leaf{
+		cfg: cfg, logger: logger, complain: rate.Sometimes{Interval: time.Second}, asked: map[logtypes.Shard]time.Time{},
+		confirmed: memo.New[roundShard, logtypes.Position](maxConfirmed),
+	}
 }
 
 // Rescans counts the scans that were begun again because of an unreadable block.
@@ -98,7 +103,7 @@ func (l *Leaf) Serve(ctx context.Context, req *Request, resources Resources) (*R
 			s.Release()
 		}
 	}()
-	snapshots, err := v.snapshots(ctx, req.Shards)
+	snapshots, err := v.snapshots(ctx, req.Shards, req.Round)
 	if home := v.reply.Home; req.IfWhole && home != nil && int(home.Span) != len(req.Shards) {
 		return &Reply{Home: home}, err
 	}
@@ -211,7 +216,7 @@ func (v *visit) renew(ctx context.Context, failures map[logtypes.Shard]scan.Fail
 			v.fail(s, f.Err)
 		}
 	}
-	snapshots, err := v.snapshots(ctx, collected)
+	snapshots, err := v.snapshots(ctx, collected, 0)
 	return slices.DeleteFunc(snapshots, func(w scan.Snapshot) bool {
 		f := failures[w.Shard]
 		if w.Block(f.Block) == nil {

@@ -44,6 +44,8 @@ type Request struct {
 	Root     bool
 	RootAddr string
 	Hold     Hold
+	// Round, unless zero, lets a position that the log has given for the same round stand for this request too.
+	Round uint64
 
 	// The rest is for Scan. Every node plans the query anew from the first four.
 	SQL string

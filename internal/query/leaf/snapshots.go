@@ -16,9 +16,17 @@ import (
 // retryPause spaces the tries at a log that refuses at once.
 const retryPause = 50 * time.Millisecond
 
+// maxConfirmed bounds the positions that are kept for rounds.
+const maxConfirmed = 1 << 14
+
+type roundShard struct {
+	round uint64
+	shard logtypes.Shard
+}
+
 // attempt is the wait for one shard's snapshot.
 type attempt struct {
-	shard logtypes.Shard
+	roundShard
 	// replaying is set from when the log has answered until the wait ends.
 	replaying atomic.Bool
 	replayed  logtypes.Position // as last seen by the watcher
@@ -35,13 +43,13 @@ type attempt struct {
 // was paused or short of processors: a tick of the timer counts as two at most, however
 // late it is, so the attempts have had time to run. That allowance ends when the
 // query's own deadline is near, since naming the shard then tells more than a timeout would.
-func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard) ([]scan.Snapshot, error) {
+func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round uint64) ([]scan.Snapshot, error) {
 	v.Follow(shards)
 	waiting, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	attempts, done := make([]attempt, len(shards)), make(chan struct{}, len(shards))
 	for i, s := range shards {
-		attempts[i].shard = s
+		attempts[i].roundShard = roundShard{round, s}
 		go func() {
 			v.take(waiting, &attempts[i])
 			done <- struct{}{}
@@ -89,7 +97,7 @@ func endsWithin(ctx context.Context, d time.Duration) bool {
 }
 
 // take is where freshness comes from: the log is asked only after the request
-// has arrived, and the snapshot is at or above its answer.
+// has arrived or its round has begun, and the snapshot is at or above its answer.
 func (v *visit) take(ctx context.Context, a *attempt) {
 	// A held snapshot was taken after its statement began, and so is fresh for that.
 	a.snapshot = v.holds.get(v.req, a.shard)
@@ -98,7 +106,7 @@ func (v *visit) take(ctx context.Context, a *attempt) {
 	}
 	var committed logtypes.Position
 	for {
-		committed, a.err = v.cfg.Log.Committed(ctx, a.shard)
+		committed, a.err = v.committed(ctx, a.roundShard)
 		if a.err == nil {
 			break
 		}
@@ -114,6 +122,17 @@ func (v *visit) take(ctx context.Context, a *attempt) {
 	if a.err == nil && v.req.Hold.IsSet() && slices.Contains(v.req.Hold.Datasets, v.req.Dataset.Name) {
 		v.holds.put(v.req, a.shard, a.snapshot, time.Now().Add(v.HoldLease()))
 	}
+}
+
+func (l *Leaf) committed(ctx context.Context, of roundShard) (logtypes.Position, error) {
+	if position, known := l.confirmed.Get(of); known {
+		return position, nil
+	}
+	position, err := l.cfg.Log.Committed(ctx, of.shard)
+	if err == nil && of.round != 0 {
+		l.confirmed.Put(of, position, 1)
+	}
+	return position, err
 }
 
 // advancing reports whether any replay that is waited for has reached a higher position.
