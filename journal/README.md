@@ -17,6 +17,7 @@ These are one story, oldest first.
 | [Views](views.md) | Keep repeating aggregations current along the log, in panes of time. | Stands. |
 | [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |
 | [The cost of queries](query-cost.md) | Keep a backfilled dataset narrow, and merge quiet panes once. Larger groups of shards lost. | Stands. |
+| [The cost of a request](request-cost.md) | Keep sliding plans, name the owner, and ask the log once for rules that are due together. | Stands. |
 
 ## Queries
 
@@ -53,6 +54,7 @@ These are one story, oldest first.
 | [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, its catalog by real tables, and its conversion to JSON by direct decoders. |
 | [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
 | [Owed ends](owed-ends.md) | An alert's end stays in the log until every late call has lapsed. | Stands. |
+| [Notices](notices.md) | While its log is down, a rule says `unknown` outside the order of its changes. | Stands. |
 | [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |
 | [The web page](the-page.md) | Libraries under the same content policy. Series are cut on the server. | Stands. |
 | [Right figures on the page](right-figures-on-the-page.md) | A grammar for searches, one copy of each question, an age on every live value, and revisions for edits. | Stands. |
