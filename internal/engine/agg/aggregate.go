@@ -280,7 +280,9 @@ type extreme struct {
 	threshold []float64
 	// mixed is set for a group that has had values of several types. Its result raises warn.
 	mixed []bool
-	warn  sql.Warnings
+	// hadTimes is set once any group may have a time for its best.
+	hadTimes bool
+	warn     sql.Warnings
 }
 
 func (a *extreme) Grow(n int) {
@@ -306,7 +308,7 @@ func (a *extreme) addValue(g uint32, v value.Value) bool {
 		return true
 	}
 	a.textBytes += v.Size() - best.Size()
-	*best = Detach(v)
+	*best, a.hadTimes = Detach(v), a.hadTimes || v.Kind() == value.KindTime
 	if v.IsNumber() || v.Kind() == value.KindTime {
 		a.threshold[g] = v.Float() * float64(a.side)
 		if math.Abs(a.threshold[g]) >= 1<<53 { // Different integers can have this float.
@@ -324,12 +326,29 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 		return a.addValue(g, vector.ValueOfCode(l.Column, vector.BestCode(l, a.side)))
 	}
 	side, ofTimes := float64(a.side), l.Column.Kind == block.Time
-	for i, x := range s.FloatsOf(l) {
+	floats, places := s.FloatsOf(l), vector.AllRows[:len(l.At)]
+	if groups != nil && !ofTimes && !a.hadTimes {
+		places = beyond(s.Buffer(), a.threshold, groups, floats, side)
+	}
+	for _, place := range places {
+		i, x := int(place), floats[place]
 		if g := vector.GroupAt(groups, i); x*side > a.threshold[g] || (a.best[g].Kind() == value.KindTime) != ofTimes {
 			a.addValue(g, vector.ValueAt(l.Column, l.First+int(l.At[i])))
 		}
 	}
 	return true
+}
+
+// beyond returns the places of the floats that, times side, are above their groups' thresholds.
+//
+//go:noinline
+func beyond(places *[vector.ChunkRows]uint16, thresholds []float64, groups []uint32, floats []float64, side float64) vector.Selection {
+	var n uint
+	for i, g := range groups[:len(floats)] {
+		places[n%vector.ChunkRows] = uint16(i)
+		n += uint(vector.OneIf(floats[i]*side > thresholds[g]))
+	}
+	return places[:n]
 }
 
 // contenders returns the rows for which a formula's float64 leaves open that its numeric is their group's best.

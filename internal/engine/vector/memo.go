@@ -335,9 +335,25 @@ func lookUp[T block.Uint](table []uint32, signatures []T, rows Selection, classO
 	return fresh[:n]
 }
 
-func (m *Memo) pair(signature uint32) *[2]uint32 {
-	at := uint64(signature*0x9e3779b1) * uint64(len(m.Table)/2) >> 32
-	return (*[2]uint32)(m.Table[2*at:])
+func (m *Memo) pair(signature uint32) *[2]uint32 { return pairIn(m.Table, signature) }
+
+func pairIn(table []uint32, signature uint32) *[2]uint32 {
+	at := 2 * (uint64(signature*0x9e3779b1) * uint64(len(table)/2) >> 32)
+	return (*[2]uint32)(table[at : at+2 : at+2])
+}
+
+// lookUpHashed sets the classes that are known, while none is awaited, and returns the other rows.
+//
+//go:noinline
+func lookUpHashed(table []uint32, offset uint32, signatures *PerRow, rows Selection, classOf *PerRow, unknown *[ChunkRows]uint16) Selection {
+	var n uint
+	for _, r := range rows {
+		signature := offset + signatures[r%ChunkRows]
+		p := pairIn(table, signature)
+		classOf[r%ChunkRows], unknown[n%ChunkRows] = p[1]-1, r
+		n += uint(OneIf(p[0] != signature) | OneIf(p[1] == 0))
+	}
+	return unknown[:n]
 }
 
 // classifyHashed cannot look a row up a second time, since its pair may be gone
@@ -345,7 +361,7 @@ func (m *Memo) pair(signature uint32) *[2]uint32 {
 func (m *Memo) classifyHashed(s *Scanner, rows Selection, classOf *PerRow, work func(Selection)) {
 	offset, _, _ := m.sign(s, rows)
 	fresh, waiting := s.Buffer()[:0], s.Buffer()[:0]
-	for _, r := range rows {
+	for _, r := range lookUpHashed(m.Table, offset, &s.signatures, rows, classOf, s.Buffer()) {
 		signature := offset + s.signatures[r%ChunkRows]
 		switch p := m.pair(signature); {
 		case p[0] != signature || p[1] == 0:
