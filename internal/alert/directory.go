@@ -47,6 +47,8 @@ type directory struct {
 	willingAt time.Time
 	// decided is when the last round of heartbeats began.
 	decided time.Time
+	// isolated is when this node last had neither the log nor enough peers, unless it has heard them all since.
+	isolated time.Time
 	// unreadableToAll is set while every ranked node says that it cannot read the shard.
 	unreadableToAll bool
 	// cutOff is set unless most of the ranked nodes, this one included, answer or are known to be dead.
@@ -162,6 +164,11 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		}
 	}
 	d.cutOff = seemsCutOff(d.evaluator.cfg.Peers.rank(d.shard), silent)
+	if d.cutOff && d.unreadable {
+		d.isolated = time.Now()
+	} else if len(silent) == 0 {
+		d.isolated = time.Time{}
+	}
 	switch {
 	case d.standby:
 		d.endTerm()
@@ -202,6 +209,8 @@ type peerStatus struct {
 	unanswered      unanswered
 	unreadableToAll bool
 	cutOff          bool
+	// isolated says that other nodes may have evaluated the rules, and have yet to say so.
+	isolated bool
 }
 
 func (d *directory) peerStatus() peerStatus {
@@ -211,7 +220,7 @@ func (d *directory) peerStatus() peerStatus {
 }
 
 func (d *directory) peerStatusLocked() peerStatus {
-	return peerStatus{time.Since(d.decided) < decisionLasts, d.covered, d.unanswered, d.unreadableToAll, d.cutOff}
+	return peerStatus{time.Since(d.decided) < decisionLasts, d.covered, d.unanswered, d.unreadableToAll, d.cutOff, time.Since(d.isolated) < rejoinGrace}
 }
 
 // poll brings the directory up to date with everything that was committed before the call.

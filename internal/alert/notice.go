@@ -15,7 +15,7 @@ import (
 // It can't tell their loss from being cut off itself, and in that case they evaluate the rule.
 const cutOffGrace = time.Minute
 
-// rejoinGrace is how long such a node goes on waiting once it hears some again, for their word that the rule was evaluated.
+// rejoinGrace is how long such a node goes on waiting once the log is back, for their word that the rule was evaluated.
 const rejoinGrace = 10 * time.Second
 
 // seemsCutOff reports whether half of a shard's nodes are silent, or all that are outside one zone.
@@ -57,19 +57,16 @@ func (r *runner) giveNotice(rule *rules.Rule, record *rules.Evaluation, reason e
 
 // sendNotice tries a webhook until it takes the message, and renews an Alertmanager's lease until ctx ends.
 func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, message notify.Message) {
-	var lastCutOff time.Time
-	for began := time.Now(); time.Since(began) < cutOffGrace; {
-		if r.directory.peerStatus().cutOff {
-			lastCutOff = time.Now()
-		}
-		if time.Since(lastCutOff) > rejoinGrace {
-			break
-		}
+	peers, held := r.directory.peerStatus(), false
+	for began := time.Now(); (peers.cutOff || peers.isolated) && time.Since(began) < cutOffGrace; peers, held = r.directory.peerStatus(), true {
 		if !beat.Sleep(ctx, heartbeatEvery) {
 			return
 		}
 	}
 	r.mu.Lock()
+	if held && r.notice == n && r.schedule != nil && r.gap(r.schedule, peers) == nil {
+		r.setUnrecorded(false) // which ends ctx
+	}
 	n.sent = true
 	r.mu.Unlock()
 	e := r.directory.evaluator

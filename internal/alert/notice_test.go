@@ -6,9 +6,11 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+	"unicode"
 
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/place"
 )
 
 func TestANoticeIsSentWhileTheLogIsDownAndRecordedAfterwards(t *testing.T) {
@@ -54,5 +56,48 @@ func TestANoticeIsSentWhileTheLogIsDownAndRecordedAfterwards(t *testing.T) {
 				t.Fatalf("the log has the error %q, and the notice is %+v", rule.Error, r.notice)
 			}
 		})
+	}
+}
+
+func TestAZoneThatRejoinsDoesNotMakeARuleUnknownThatOthersEvaluated(t *testing.T) {
+	for _, evaluated := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newSendingRule(t, true)
+			pass := func(seconds int, hear func(*directory)) {
+				for range seconds {
+					time.Sleep(time.Second)
+					r.directory.mu.Lock()
+					r.directory.decided = time.Now()
+					hear(r.directory)
+					r.directory.mu.Unlock()
+					r.checkOverdue()
+				}
+				synctest.Wait()
+			}
+			pass(30, func(d *directory) { d.isolated = time.Now() })
+			pass(15, func(d *directory) {
+				if evaluated {
+					d.covered = time.Now()
+				}
+			})
+			if rule := r.settled(); evaluated != (rule.Error == "") || evaluated && r.calls("taken") > 0 {
+				t.Errorf("evaluated elsewhere: %v; the error is %q, after %v calls", evaluated, rule.Error, r.calls("taken"))
+			}
+		})
+	}
+}
+
+func TestWhoSeemsCutOff(t *testing.T) {
+	for zones, want := range map[string]bool{"xyzx": false, "xYzx": false, "xYZx": true, "xYxx": true, "xXyz": false, "x": false, "xxX": false} {
+		var nodes, silent []*place.Node
+		for _, zone := range zones {
+			nodes = append(nodes, &place.Node{Zone: string(unicode.ToLower(zone))})
+			if unicode.IsUpper(zone) {
+				silent = append(silent, nodes[len(nodes)-1])
+			}
+		}
+		if seemsCutOff(nodes, silent) != want {
+			t.Errorf("with the capitals of %s silent: %v", zones, !want)
+		}
 	}
 }

@@ -510,7 +510,10 @@ func (r *runner) recordUnknown(rule *rules.Rule, s *schedule, reason error) erro
 	r.mu.Unlock()
 	record := r.newRecord(rule, s, r.directory.evaluator.clock.now(), 0)
 	record.Error = describe(reason)
-	_, err := r.record(record)
+	err := errSuperseded
+	if !r.directory.peerStatus().isolated { // the log may come back into reach before the peers do
+		_, err = r.record(record)
+	}
 	if err != nil {
 		r.giveNotice(rule, record, reason)
 	}
