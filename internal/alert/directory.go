@@ -287,7 +287,8 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 		d.covered = e.clock.monotonic(d.coveredAt) // No running node has evaluated these rules.
 	}
 	d.takeIn(&q, position)
-	if time.Since(d.decided) < decisionLasts {
+	// An isolated node's failures would pass for later news than its stand-in's answers.
+	if peers := d.peerStatusLocked(); peers.current && !peers.isolated {
 		d.evaluated, d.coveredAt, d.unanswered = began, e.clock.now(), d.listUnanswered(q.More)
 	}
 	return q.More, nil

@@ -19,6 +19,8 @@ const (
 	// Each contactEvery, such a node asks contactShards logs, and waits contactTimeout. Together that is over
 	// twice an election, so routine work makes no node unready, and a zone that is cut off is still left in seconds.
 	contactEvery, contactTimeout, contactShards = time.Second, 3 * time.Second, 8
+	// rejoinAfter outlasts a failed try and the dials that were under way, since other nodes come into reach later than the logs.
+	rejoinAfter = 8 * time.Second
 )
 
 var errCutOff = errors.New("it can reach no log that has a majority, so it can serve nothing: check its network, and the log nodes")
@@ -33,23 +35,35 @@ type contact struct {
 	stretch    func(time.Duration) time.Duration
 	// silent is set if no shard answered the last time that they were asked.
 	silent atomic.Bool
+	// hasZone tells whether other zones can be expected to go on without this one.
+	// If so, away is set from when the node is cut off until it has rejoined, and notify is told.
+	hasZone func() bool
+	away    atomic.Bool
+	notify  func(away bool)
 }
 
-func (n *node) watchContact() {
-	c := &contact{log: n.log, shards: n.file.Shards, controlAge: n.view.Age, stretch: n.rpc().Stretch}
+func (n *node) watchContact(notify func(away bool)) {
+	c := &contact{log: n.log, shards: n.file.Shards, controlAge: n.view.Age, stretch: n.rpc().Stretch, notify: notify}
+	c.hasZone = func() bool { return n.zone() != "" }
 	n.tasks, n.problems = append(n.tasks, c.run), append(n.problems, c.problem)
 }
 
 func (c *contact) problem() error {
-	if c.silent.Load() && c.controlAge() > cutOffAfter {
+	if c.away.Load() || c.silent.Load() && c.controlAge() > cutOffAfter {
 		return errCutOff
 	}
 	return nil
 }
 
 func (c *contact) run(ctx context.Context) error {
-	for beat.Next(ctx, contactEvery) {
+	for rejoinsAt := (time.Time{}); beat.Next(ctx, contactEvery); {
 		c.silent.Store(c.controlAge() > cutOffAfter && !c.reachesAShard(ctx))
+		if c.silent.Load() && c.hasZone() {
+			rejoinsAt = time.Now().Add(rejoinAfter)
+		}
+		if away := time.Now().Before(rejoinsAt); c.away.Swap(away) != away {
+			c.notify(away)
+		}
 	}
 	return nil
 }

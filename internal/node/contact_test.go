@@ -26,6 +26,8 @@ func TestANodeThatReachesNoLogIsDegraded(t *testing.T) {
 		})
 		controlLost := time.Now()
 		c := &contact{log: logs, shards: 4, stretch: rpc.Config{}.Stretch, controlAge: func() time.Duration { return time.Since(controlLost) }}
+		var zoned, away atomic.Bool
+		c.hasZone, c.notify = zoned.Load, away.Store
 		go c.run(t.Context())
 		for _, step := range []struct {
 			reachable uint32
@@ -37,6 +39,18 @@ func TestANodeThatReachesNoLogIsDegraded(t *testing.T) {
 			if got := c.problem(); got != step.want {
 				t.Errorf("after %v, with %d shards in reach, the problem is %v", time.Since(controlLost), step.reachable, got)
 			}
+		}
+
+		// In a zone, it stays out for a while after the logs are back.
+		zoned.Store(true)
+		time.Sleep(5 * time.Second)
+		reachable.Store(1)
+		for _, want := range []bool{true, false} {
+			time.Sleep(3 * time.Second)
+			if away.Load() != want || (c.problem() != nil) != want {
+				t.Errorf("away is %v, and the problem %v", away.Load(), c.problem())
+			}
+			time.Sleep(rejoinAfter)
 		}
 	})
 }

@@ -101,7 +101,7 @@ func (n *node) beIngest() error {
 	role.SetCompactors(compactorNames.founders(n.file))
 	compactorNames.watch(n, role.SetCompactors)
 	n.checks = append(n.checks, n.view.Ready, n.clock.Ready) // without them no token can be checked, and no request dated
-	n.watchContact()
+	n.watchContact(func(bool) {})
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		control.NewAdmin(n.view, n.file.Replicas).SendHeartbeats(ctx)
 		return nil
@@ -146,7 +146,7 @@ func (n *node) beQuery() error {
 	}
 	n.checks = append(n.checks, n.view.Ready, n.clock.Ready)
 	n.add(role)
-	n.watchContact()
+	n.watchContact(func(away bool) { role.ChangeDuty(func(d *query.Duty) { d.CutOff = away }) })
 	queryServers.watch(n, role.SetMembers)
 	n.watchOverrides(cluster.Query, role.SetOverrides)
 	n.assignDuty(role)

@@ -19,6 +19,8 @@ type Duty struct {
 	Starting bool
 	Draining bool
 	Slow     bool
+	// CutOff is set while the node's zone is out of the others' reach, and they serve its shards.
+	CutOff   bool
 	Stopping bool
 }
 
@@ -54,7 +56,7 @@ func (d *duty) read() (now Duty, wanted fanout.Cordon, current context.Context) 
 		wanted = fanout.Away
 	case d.Draining || !d.member:
 		wanted = fanout.Out
-	case d.Slow || d.Stopping:
+	case d.Slow || d.CutOff || d.Stopping:
 		wanted = fanout.Away
 	}
 	return d.Duty, wanted, d.current
@@ -135,7 +137,7 @@ func (n *Node) moveTo(ctx context.Context, d Duty, wanted fanout.Cordon) {
 		n.duty.change(func() { n.duty.resumed, n.duty.cold = time.Now(), cold })
 		n.logger.Info("warmed", "queries", queries, "took", time.Since(began))
 		defer n.settleIn(ctx, was, cold)
-	case was == fanout.Serving && !d.Slow: // Even a cold node answers sooner than a slow one.
+	case was == fanout.Serving && !d.Slow && !d.CutOff: // Even a cold node answers sooner than a slow one.
 		queries := n.warmStandIns(ctx, wanted)
 		n.logger.Info("handed its shards over", "queries", queries, "took", time.Since(began))
 	}
