@@ -14,7 +14,8 @@ These are one story, oldest first.
 | [Caches and hedging](query-caches-and-hedging.md) | Keep each block's partial result. Hedge a slow node, within a budget. | Results by block were **replaced** by views. The column cache and hedging stand. |
 | [Working ahead](repeating-queries.md) | Precompute repeating queries as bundles of blocks. A first try along the log lost. | **Replaced** by shelves, then by views. |
 | [Shelves](shelves.md) | Carry kept results through deletes and compaction. | **Replaced** by views, in 8251dcd. |
-| [Views](views.md) | Keep repeating aggregations current along the log, in panes of time. | Stands. |
+| [Views](views.md) | Keep repeating aggregations current along the log, in panes of time. | Panes stand. How rows reach them was **replaced** by the flow. |
+| [The flow](flow.md) | Keep the rows of alerts' windows in memory. Fold each pane once, and let it owe late rows. | Stands. |
 | [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |
 | [The cost of queries](query-cost.md) | Keep a backfilled dataset narrow, and merge quiet panes once. Larger groups of shards lost. | Stands. |
 | [The cost of a request](request-cost.md) | Keep sliding plans, name the owner, and ask the log once for rules that are due together. | Stands. |
