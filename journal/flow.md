@@ -50,6 +50,8 @@ It is now 6e6, which was not measured by itself.
 
 **Backfill.** A flow reads its alerts' windows once, a minute after it starts. Doing so whenever a rule brought a new field read them twice, for 200 ns an event in the second minute.
 
+**Free text** makes a row four times as large. It is the first thing that a flow gives up, and a backfill leaves it out. Patterns then read their edges from blocks, and all other alerts keep their rows.
+
 **Crowds.** Builds took the latest hole of any view first, so each new panel stopped all earlier ones until it had caught up. Now the oldest leads and the others join its pass. A node that is short of processors no longer drops views.
 
 **The audit** drew a pane of one view at random, and so seldom met the few that came from slices. Now each way of making a pane has its turn.
@@ -77,4 +79,4 @@ Kept rows take 35 bytes an event, or about 130 with a message of free text.
 ## What is left
 
 A new panel still reads from blocks whatever is older than the alerts' windows. A delete spoils most narrow panes of `approx_count_distinct`, and those too are then built from blocks.
-A field with many values is numbered twice, in its segment and in the node's dictionary. Free text is kept whole or not at all, so it can push out the rows that all other alerts would use.
+A field with many values is numbered twice, in its segment and in the node's dictionary.

@@ -47,6 +47,14 @@ func (t *Table) Size() int {
 	return size
 }
 
+// Without returns the table less the columns of some fields, which it shares the others with.
+func (t *Table) Without(fields []string) *Table {
+	out := &Table{columns: slices.DeleteFunc(slices.Clone(t.columns), func(c tableColumn) bool { return slices.Contains(fields, string(c.name)) })}
+	out.Header = headerOf(out.columns)
+	out.MinTime, out.MaxTime, out.Sorted = t.MinTime, t.MaxTime, t.Sorted
+	return out
+}
+
 // Selection is some rows of a block or a table.
 type Selection struct {
 	Header *Header

@@ -27,6 +27,7 @@ func widen(e event, fields map[string]any) {
 	case e.v%3 == 0:
 		fields["http.route"], fields["http.size"] = fmt.Sprint("/", e.v%40), e.v<<(e.time/second%40)
 	}
+	fields["http.message"] = fmt.Sprintf("request %d of user %d took its time", e.v, e.k)
 	fields[fmt.Sprint("extra", e.v%extraFields)] = e.k % 4
 }
 
@@ -34,7 +35,7 @@ const extraFields = 30
 
 var (
 	flowFilters = []string{"true", "true", "service = 's1'", "service = 's2' AND ok", "status >= 500", "service LIKE 's%' AND status = 200",
-		`"http.route" ~ '1$'`, "ms >= 300", "who IN ('user-3', 'user-6', 'user-9')", "service <> 's0' OR ms < 10"}
+		`"http.route" ~ '1$'`, "ms >= 300", "who IN ('user-3', 'user-6', 'user-9')", "service <> 's0' OR ms < 10", `"http.message" LIKE '%7 of%'`}
 	flowKeys = []string{"", "", "service", "status", "who", "ok, service", "date_bin('5 seconds', time, '1970-01-01')",
 		"date_bin('3 seconds', time, '1970-01-01'), upper(service)"}
 	flowAggregates = []string{"count(*)", "sum(ms), avg(ms)", `sum("http.size"), count("http.route")`, "min(ms), max(status)", "min(v), max(v)",
@@ -111,7 +112,7 @@ func (s *flowStage) erase(where string, matches func(event) bool) {
 // eraseSome deletes by fields that queries read and by some that none does.
 func (s *flowStage) eraseSome() {
 	k, extra, from := 3*s.rng.Int64N(60), s.rng.Int64N(extraFields), s.clock.Load()-s.rng.Int64N(60*second)
-	switch s.rng.IntN(6) {
+	switch s.rng.IntN(7) {
 	case 0:
 		s.erase(fmt.Sprint("account = ", k), func(e event) bool { return e.k == k })
 	case 1:
@@ -119,6 +120,8 @@ func (s *flowStage) eraseSome() {
 	case 2:
 		s.erase(fmt.Sprintf("service = 's1' AND time >= %s AND time < %s", stamp(from), stamp(from+7*second)),
 			func(e event) bool { return e.v%5 == 1 && e.time >= from && e.time < from+7*second })
+	case 3:
+		s.erase(fmt.Sprintf(`"http.message" LIKE '%% user %d took%%'`, k), func(e event) bool { return e.k == k })
 	default:
 		s.erase(fmt.Sprintf("who = 'user-%d'", k), func(e event) bool { return e.k == k })
 	}

@@ -214,11 +214,11 @@ func (a *advance) openViews(deleted bool) {
 
 // newContents returns nil if the flow lacks one of the plan's fields.
 func (set *viewSet) newContents(e *epoch, plan *sql.Plan) *contents {
-	generation, has := e.generationOf(appendStored(nil, plan.Fields))
+	needs, has := e.needOf(appendStored(nil, plan.Fields))
 	if !has {
 		return nil
 	}
-	return &contents{shared: set.manager.cfg.Scanner.Share(set.dataset, plan), generation: generation}
+	return &contents{shared: set.manager.cfg.Scanner.Share(set.dataset, plan), needs: needs}
 }
 
 // listDeletes returns nil if there are no new ones.

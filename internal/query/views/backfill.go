@@ -30,16 +30,17 @@ func (s *step) lackedRows(now time.Time) sql.Range {
 	if wanted.Empty() {
 		return sql.NoTime
 	}
-	_, gaps := e.coverKept(wanted, s.backfillGeneration, wanted.Min)
+	_, gaps := e.coverKept(wanted, fieldsNeeded{generation: s.backfillGeneration}, wanted.Min)
 	if len(gaps) == 0 {
 		return sql.NoTime
 	}
 	// Unless all of them fit, the earliest would be the first to be dropped again.
 	rows, bytes := int64(rowsPerBlock), int64(rowsPerBlock*keptRowBytes)
-	for _, kept := range e.closed() {
-		rows, bytes = rows+int64(kept.len()), bytes+kept.bytes
+	closed := e.closed()
+	for _, kept := range closed[max(len(closed)-maxNewSegments, 0):] {
+		rows, bytes = rows+int64(kept.len()), bytes+kept.withoutText().bytes
 	}
-	if max(e.rowsIn(wanted, 1<<40)*(bytes/rows), bytes) > s.roomForRows(s.rowBytes.Load())/8*7 {
+	if e.rowsIn(wanted, 1<<40)*(bytes/rows) > s.roomForRows(s.rowBytes.Load())/8*7 {
 		return sql.NoTime
 	}
 	return gaps[0]
@@ -56,7 +57,7 @@ func (a *advance) backfill(lacked sql.Range) error {
 		times.Max = cellOf(lacked.Min+(times.Max-lacked.Min)/4, widths[0]).Max // Events came far faster then.
 	}
 	times = times.Intersect(lacked)
-	read, err := a.readSegments(a.new, times, width)
+	read, err := a.readSegments(a.new, times, width, f.typical().freeText())
 	for i := 0; i < len(read) && err == nil; i++ {
 		read[i].owesFrom = f.lateRows
 		read[i].rowTable, err = read[i].finished(f.fields)

@@ -61,7 +61,7 @@ func (r *repairFront) awaits(p *pane) bool {
 // removalFor returns one that has all of the rows which a pane of a view must lose, or nil.
 func (r *repairFront) removalFor(c *contents, p *pane) *removal {
 	switch {
-	case r.inFlow != nil && r.inFlow.wasKept(p.times, c.generation):
+	case r.inFlow != nil && r.inFlow.wasKept(p.times, c.needs):
 		return r.inFlow
 	case r.found != nil && p.times.Min >= r.found.from:
 		return r.found

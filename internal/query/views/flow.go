@@ -79,7 +79,7 @@ func (f *flow) clone() flow {
 func (f *flow) setFields(fields []string) {
 	slices.Sort(fields)
 	old := f.since
-	if _, has := f.generationOf(fields); !has || old == nil {
+	if _, has := f.needOf(fields); !has || old == nil {
 		f.generation++
 	}
 	f.fields, f.since = slices.Compact(fields), map[string]int{}
@@ -90,16 +90,17 @@ func (f *flow) setFields(fields []string) {
 	}
 }
 
-// generationOf returns the first whose tables have all of some stored fields, or false if the flow lacks one.
-func (f *flow) generationOf(fields []string) (generation int, has bool) {
+// needOf reports false if the flow lacks one of some stored fields.
+func (f *flow) needOf(fields []string) (need fieldsNeeded, has bool) {
+	need.fields = fields
 	for _, name := range fields {
 		since, has := f.since[name]
 		if !has && name != sql.TimeField {
-			return 0, false
+			return need, false
 		}
-		generation = max(generation, since)
+		need.generation = max(need.generation, since)
 	}
-	return generation, true
+	return need, true
 }
 
 // closed returns the segments up to the cutoff.
@@ -122,16 +123,16 @@ func (f *flow) tables() (all []**rowTable) {
 	return all
 }
 
-// coverKept splits a range between the segments that have the fields of a generation, cut down to it, and gaps.
+// coverKept splits a range between the segments that have some fields, cut down to it, and gaps.
 // Segments serve only from floor on, since what retention hides depends on each row's block.
-func (f *flow) coverKept(r sql.Range, generation int, floor int64) (kept []segment, gaps []sql.Range) {
+func (f *flow) coverKept(r sql.Range, need fieldsNeeded, floor int64) (kept []segment, gaps []sql.Range) {
 	first := sort.Search(len(f.segments), func(i int) bool { return f.segments[i].times.Max >= max(r.Min, floor) })
 	for _, s := range f.segments[first:] {
 		s.times = s.times.Intersect(sql.Range{Min: max(r.Min, floor), Max: r.Max})
 		if s.times.Empty() {
 			break
 		}
-		if s.generation < generation {
+		if !s.meet(need) {
 			continue
 		}
 		if s.times.Min > r.Min {

@@ -135,6 +135,12 @@ func (a *advance) dropSegments() {
 	f := &a.new.flow
 	_, bytes := f.size()
 	from, room := a.alertsFrom, a.roomForRows(a.rowBytes.Load())
+	for i, s := range f.closed() {
+		if bytes > room/4*3 { // The rest is for a backfill.
+			f.segments[i].rowTable = s.withoutText()
+			bytes -= s.bytes - f.segments[i].bytes
+		}
+	}
 	if time.Now().Before(a.crowdedUntil) {
 		room /= 2 // Its alerts read their edges from blocks, and need the cache for that.
 	}
@@ -162,7 +168,7 @@ func (s *step) foldKept(needs []*need) (some bool, err error) {
 			if at, cut := slices.BinarySearchFunc(closed, hole.Min, segment.compare); cut && hole.Min == n.extent.Min {
 				hole.Min = closed[at].times.Min
 			}
-			kept, _ := s.next.coverKept(hole, s.next.views[n.view].generation, floorOf(s.next.snapshots))
+			kept, _ := s.next.coverKept(hole, s.next.views[n.view].needs, floorOf(s.next.snapshots))
 			for i := 0; i < len(kept) && left > 0; i++ {
 				f.segments, left = append(f.segments, kept[i]), left-int64(kept[i].len())-rowsPerBlock
 				c := s.edit(n.view)

@@ -58,9 +58,9 @@ func (d *deletion) hideIn(ctx context.Context, t *rowTable) (_ *rowTable, newly 
 
 // dropUnsearchable rids the flow of the tables that lack a field which the deletes read.
 func (a *advance) dropUnsearchable(d *deletion) error {
-	generation, has := a.old.generationOf(d.fields)
+	need, has := a.old.needOf(d.fields)
 	return a.dropTables(func(t *rowTable) bool {
-		return overlap(d.times, t.span()) && (!has || d.readsAll || t.generation < generation)
+		return overlap(d.times, t.span()) && (!has || d.readsAll || !t.meet(need))
 	})
 }
 
@@ -124,7 +124,7 @@ func (a *advance) removalOf(late, own [][]uint32) (r *removal, err error) {
 	}
 	for i, s := range closed {
 		take(s.rowTable, own[i], func(row uint32) bool { return s.times.Contains(s.table.Time(int(row))) })
-		r.kept = append(r.kept, keptRange{s.times, s.generation})
+		r.kept = append(r.kept, keptRange{s.times, s.fieldsHad})
 	}
 	for i, t := range f.late {
 		take(t, late[i], func(row uint32) bool {

@@ -87,16 +87,16 @@ func (a *advance) freshBlocks() (parts []scan.Part) {
 	return parts
 }
 
-// eachBlock gives use the flow's fields of one part at a time. The step holds no processor of its own meanwhile.
-func (s *step) eachBlock(parts []scan.Part, use func(scan.Part, engine.Block) error) error {
+// eachBlock gives use some fields of one part at a time. The step holds no processor of its own meanwhile.
+func (s *step) eachBlock(parts []scan.Part, fields []string, use func(scan.Part, engine.Block) error) error {
 	if len(parts) == 0 {
 		return nil
 	}
-	s.noteEffort(parts, len(s.next.fields))
+	s.noteEffort(parts, len(fields))
 	s.slot.Release()
 	job := *s.job
 	job.ReadOnce = parts[0].Within == sql.AllTime // From the next epoch on, queries take these blocks' rows from the flow.
-	err := s.cfg.Scanner.Each(s.ctx, &job, parts, s.next.fields, func(_ context.Context, i int, b engine.Block) error { return use(parts[i], b) })
+	err := s.cfg.Scanner.Each(s.ctx, &job, parts, fields, func(_ context.Context, i int, b engine.Block) error { return use(parts[i], b) })
 	if job.ReadOnce {
 		s.cfg.Scanner.DropColumns(s.set.dataset, parts)
 	}
@@ -109,7 +109,7 @@ func (a *advance) eachFresh(parts []scan.Part, use func(scan.Part, engine.Block)
 	for len(parts) > 0 {
 		batch := a.batchOf(parts)
 		parts = parts[len(batch):]
-		if err := a.eachBlock(batch, use); err != nil {
+		if err := a.eachBlock(batch, a.new.fields, use); err != nil {
 			return err
 		}
 		for _, t := range a.new.tables() {
@@ -147,7 +147,11 @@ func (a *advance) shortenSegments() {
 
 // openSegments has the open ones reach a little past the head. They begin with the rows that an epoch has for them.
 func (a *advance) openSegments(from *epoch) error {
+	const textWeight = 8 // A pattern over free text takes many times as long as any other filter.
 	f, width := &a.new.flow, a.sizes.widthFor(a.pace.rate)
+	if f.typical().freeText() != nil {
+		width = a.sizes.widthFor(textWeight * a.pace.rate)
+	}
 	times := sql.Range{Min: f.cutoff + 1, Max: a.pace.head() + value.Second}
 	if n := len(f.segments); n > 0 {
 		times.Min = max(times.Min, f.segments[n-1].times.Max+1)
@@ -161,18 +165,19 @@ func (a *advance) openSegments(from *epoch) error {
 		times.Min = f.cutoff + 1
 	}
 	times.Max = cellOf(times.Max, width).Max
-	opened, err := a.readSegments(from, times, width)
+	opened, err := a.readSegments(from, times, width, nil)
 	f.segments = append(f.segments, opened...)
 	return err
 }
 
 // readSegments returns segments of a width that have an epoch's rows in a range of times.
-func (s *step) readSegments(from *epoch, times sql.Range, width int64) (segments []segment, err error) {
+func (s *step) readSegments(from *epoch, times sql.Range, width int64, textLeftOut []string) (segments []segment, err error) {
+	had := fieldsHad{s.next.generation, textLeftOut}
 	for rest := times; !rest.Empty(); {
 		cell := cellOf(rest.Min, width).Intersect(rest)
-		segments, rest.Min = append(segments, segment{share{times: cell}, newRowTable(s.next.generation)}), cell.Max+1
+		segments, rest.Min = append(segments, segment{share{times: cell}, newRowTable(had)}), cell.Max+1
 	}
-	err = s.eachBlock(partsOf(from.blocksOver(times), from.snapshots, times), func(p scan.Part, b engine.Block) error {
+	err = s.eachBlock(partsOf(from.blocksOver(times), from.snapshots, times), s.next.fieldsOf(had), func(p scan.Part, b engine.Block) error {
 		if err := s.readTimes(b); err != nil {
 			return err
 		}
@@ -205,7 +210,7 @@ func additionsOf(p scan.Part, sorted []sortedRows) []addition {
 func (s *step) extend(segments []segment, more []addition) (err error) {
 	for i := 0; i < len(segments) && err == nil; i++ {
 		expected := min(int64(s.pace.rate*secondsOf(segments[i].times)), s.maxSegmentBytes()/keptRowBytes)
-		segments[i].rowTable, err = segments[i].with(more[i], s.next.fields, int(expected))
+		segments[i].rowTable, err = segments[i].with(more[i], s.next.fieldsOf(segments[i].fieldsHad), int(expected))
 	}
 	return err
 }
@@ -350,7 +355,7 @@ func (a *advance) appendTo(tables []*rowTable, more addition, first uint64) (_ [
 		}
 	}
 	if last < 0 || tables[last].appender == nil {
-		tables, last = append(tables, newRowTable(a.new.generation)), last+1
+		tables, last = append(tables, newRowTable(fieldsHad{generation: a.new.generation})), last+1
 		tables[last].first = first
 	}
 	tables[last], err = tables[last].with(more, a.new.fields, 2*tables[last].len())

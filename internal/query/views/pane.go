@@ -51,16 +51,15 @@ const paneBytes, pieceBytes = 144, 64
 // contents is a view's panes in one state. A step works on a copy.
 type contents struct {
 	// shared has the dictionaries whose numbers the pieces use.
-	shared *engine.Shared
-	// generation is the first of the flow's that has the view's fields.
-	generation     int
+	shared         *engine.Shared
+	needs          fieldsNeeded
 	triedBorrowing bool
 	// panes are by their first times, and then the widest first.
 	panes []*pane
 }
 
 func (c *contents) clone() *contents {
-	return &contents{c.shared, c.generation, c.triedBorrowing, slices.Clone(c.panes)}
+	return &contents{c.shared, c.needs, c.triedBorrowing, slices.Clone(c.panes)}
 }
 
 func (c *contents) sort() {

@@ -218,7 +218,7 @@ func (r *reading) addGaps(gaps ranges, z *sizes) {
 	}
 	var unkept ranges
 	for _, gap := range gaps {
-		kept, rest := r.state.coverKept(gap, r.contents.generation, floorOf(r.snapshots))
+		kept, rest := r.state.coverKept(gap, r.contents.needs, floorOf(r.snapshots))
 		unkept = append(unkept, rest...)
 		for _, s := range kept {
 			before := len(r.portions)

@@ -63,15 +63,15 @@ type removal struct {
 }
 
 type keptRange struct {
-	times      sql.Range
-	generation int
+	times sql.Range
+	fieldsHad
 }
 
-// wasKept reports whether all of some times were searched in the flow, in rows with the fields of a generation.
-func (r *removal) wasKept(times sql.Range, generation int) bool {
+// wasKept reports whether all of some times were searched in the flow, in rows with some fields.
+func (r *removal) wasKept(times sql.Range, need fieldsNeeded) bool {
 	first := sort.Search(len(r.kept), func(i int) bool { return r.kept[i].times.Max >= times.Min })
 	for _, k := range r.kept[first:] {
-		if k.times.Min > times.Min || k.generation < generation {
+		if k.times.Min > times.Min || !k.meet(need) {
 			return false
 		}
 		if k.times.Max >= times.Max {
@@ -84,7 +84,7 @@ func (r *removal) wasKept(times sql.Range, generation int) bool {
 
 // needsSearch reports whether a view's pane awaits rows that must be found in blocks.
 func (r *repairFront) needsSearch(c *contents, p *pane) bool {
-	return r.awaits(p) && (r.inFlow == nil || !r.inFlow.wasKept(p.times, c.generation))
+	return r.awaits(p) && (r.inFlow == nil || !r.inFlow.wasKept(p.times, c.needs))
 }
 
 func (r *removal) spoils(p *pane) bool {

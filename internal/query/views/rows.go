@@ -18,8 +18,7 @@ type rowTable struct {
 	// hidden has the rows that deletes have hidden since they arrived.
 	hidden engine.RowSet
 	runs   []run
-	// generation says which fields the rows have. See flow.since.
-	generation int
+	fieldsHad
 	// appender is nil once the table is finished. Only the maintainer uses it.
 	appender *block.Appender
 	bytes    int64
@@ -50,8 +49,8 @@ func (a *addition) add(s block.Selection, r run) {
 	}
 }
 
-func newRowTable(generation int) *rowTable {
-	return &rowTable{generation: generation, appender: new(block.Appender), began: time.Now()}
+func newRowTable(fields fieldsHad) *rowTable {
+	return &rowTable{fieldsHad: fields, appender: new(block.Appender), began: time.Now()}
 }
 
 func (t *rowTable) len() int {

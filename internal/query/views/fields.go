@@ -1,0 +1,73 @@
+package views
+
+import (
+	"slices"
+	"strings"
+)
+
+// fieldsHad says which fields some kept rows have.
+type fieldsHad struct {
+	// generation is the flow's when they were read. See flow.since.
+	generation int
+	// textLeftOut has the fields of free text that they lack all the same.
+	textLeftOut []string
+}
+
+// fieldsNeeded are the stored fields that a view or a delete reads, and the first generation that has them all.
+type fieldsNeeded struct {
+	generation int
+	fields     []string
+}
+
+func (h fieldsHad) meet(n fieldsNeeded) bool {
+	return h.generation >= n.generation && !slices.ContainsFunc(n.fields, h.leaveOut)
+}
+
+// leaveOut reports whether a field is left out, or any member of it if it is an object's prefix.
+func (h fieldsHad) leaveOut(field string) bool {
+	return slices.ContainsFunc(h.textLeftOut, func(name string) bool {
+		return name == field || strings.HasSuffix(field, ".") && strings.HasPrefix(name, field)
+	})
+}
+
+// freeText returns the fields that each take about as much memory as all of the usual ones together. They
+// are the first to go when room is short, and too slow to decode for a backfill.
+func (t *rowTable) freeText() (fields []string) {
+	for i := 0; t.table != nil && i < t.table.NumColumns(); i++ {
+		if info := t.table.Info(i); info.TextBytes > t.len()*keptRowBytes/2 {
+			fields = append(fields, strings.Clone(info.Name))
+		}
+	}
+	return fields
+}
+
+// withoutText is for a finished table.
+func (t *rowTable) withoutText() *rowTable {
+	text := t.freeText()
+	if text == nil {
+		return t
+	}
+	next := *t
+	next.textLeftOut = slices.Concat(t.textLeftOut, text)
+	next.setTable(t.table.Without(text))
+	return &next
+}
+
+// typical returns the table of a recent segment that has many rows, or an empty one.
+func (f *flow) typical() *rowTable {
+	const recent = 3
+	best := new(rowTable)
+	for _, s := range f.segments[max(len(f.segments)-recent, 0):] {
+		if s.len() > best.len() {
+			best = s.rowTable
+		}
+	}
+	return best
+}
+
+func (f *flow) fieldsOf(h fieldsHad) []string {
+	if h.textLeftOut == nil {
+		return f.fields
+	}
+	return slices.DeleteFunc(slices.Clone(f.fields), h.leaveOut)
+}
