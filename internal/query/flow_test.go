@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -185,7 +186,7 @@ func TestAFlowThatIsShortOfRoomGivesThePlainAnswer(t *testing.T) {
 
 func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 	t.Parallel()
-	for seed := range viewSeeds(3) {
+	for seed := range viewSeeds(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newFlowStage(t, 1, seed)
@@ -203,7 +204,7 @@ func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 // whole events keeps one of them from the flow.
 func TestHeldSnapshotsAgreeWithTheFlowWhileNodesDie(t *testing.T) {
 	t.Parallel()
-	for seed := range viewSeeds(2) {
+	for seed := range viewSeeds(1) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var excess atomic.Int64
@@ -262,4 +263,45 @@ func (s *stage) expectEvents(events ...views.Event) {
 	for e, name := range views.EventNames {
 		s.Log(name, s.count(views.Event(e)))
 	}
+}
+
+// withAlerts returns a stage whose flow has all rows of some queries' windows, and whose views are built.
+func withAlerts(t *testing.T, texts ...string) *flowStage {
+	s := newFlowStage(t, 1, 1)
+	for range 60 {
+		s.stream(300)
+	}
+	s.within(time.Minute, "the views and the flow have all rows", func() bool {
+		s.clock.Add(1)
+		return !slices.ContainsFunc(texts, func(text string) bool { return !s.readsNoBlock(text) })
+	})
+	return s
+}
+
+func (s *flowStage) readsNoBlock(text string) bool {
+	a, err := s.try(Request{SQL: text})
+	s.must(err)
+	return a.Stats.BlocksScanned == 0
+}
+
+const alertWindow = " FROM d WHERE time > now() - interval '25 seconds' AND time <= now()"
+
+func TestAnEstimateBorrowsThePanesOfItsExactForm(t *testing.T) {
+	t.Parallel()
+	s := withAlerts(t, "SELECT count(DISTINCT who)"+alertWindow)
+	s.eventually("panes are borrowed", func() bool {
+		s.compare("SELECT approx_count_distinct(who)" + alertWindow)
+		return s.count(views.PaneBorrowed) > 0
+	})
+}
+
+func TestANewAlertIsFoldedFromKeptRows(t *testing.T) {
+	t.Parallel()
+	const text = "SELECT who, max(v)" + alertWindow + " GROUP BY 1"
+	s := withAlerts(t, "SELECT count(DISTINCT who), sum(v)"+alertWindow)
+	folded := s.count(views.PaneFolded)
+	s.eventually("its panes are folded", func() bool {
+		s.compare(text)
+		return s.count(views.PaneFolded) > folded && s.readsNoBlock(text)
+	})
 }

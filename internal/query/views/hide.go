@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -42,9 +43,15 @@ func (d *deletion) hideIn(ctx context.Context, t *rowTable) (_ *rowTable, newly 
 		if err != nil {
 			return nil, nil, err
 		}
+		runEnd, applies := 0, false
 		for w, word := range matched {
 			for ; word != 0; word &= word - 1 {
-				if row := 64*w + bits.TrailingZeros64(word); !t.hidden.Has(row) && slices.Contains(shards, t.runs[t.runOf(row)].shard) {
+				row := 64*w + bits.TrailingZeros64(word)
+				if row >= runEnd {
+					in := t.runs[t.runOf(row)]
+					runEnd, applies = in.rows.To, slices.Contains(shards, in.shard)
+				}
+				if applies && !t.hidden.Has(row) {
 					newly = append(newly, uint32(row))
 				}
 			}
@@ -88,9 +95,13 @@ func (a *advance) hide(d *deletion) (*removal, error) {
 	}
 	f := &a.new.flow
 	tables := f.tables()
-	newly := make([][]uint32, len(tables))
+	newly, most := make([][]uint32, len(tables)), min(maxRemoved, a.rowsAtOnce())
+	var count atomic.Int64
 	err := together(a.ctx, a.job.CPU, a.slot, len(tables), a.helpersFor(f.keptRows()), func(ctx context.Context, _, i int) (err error) {
 		*tables[i], newly[i], err = d.hideIn(ctx, *tables[i])
+		if count.Add(int64(len(newly[i]))) > most && i >= len(f.late) {
+			newly[i] = nil
+		}
 		return err
 	})
 	if err != nil {
@@ -104,7 +115,7 @@ func (a *advance) hide(d *deletion) (*removal, error) {
 	if len(sorted) > 0 && err == nil {
 		err = a.addLate(a.demands, sorted, 0)
 	}
-	if err != nil {
+	if err != nil || count.Load() > most {
 		return nil, err
 	}
 	return a.removalOf(newly[:len(f.late)], newly[len(f.late):])
@@ -115,11 +126,10 @@ func (a *advance) removalOf(late, own [][]uint32) (r *removal, err error) {
 	f, closed := &a.new.flow, a.new.closed()
 	r = &removal{from: math.MaxInt64}
 	var selections []block.Selection
-	var count int64
 	take := func(t *rowTable, rows []uint32, wanted func(row uint32) bool) {
 		rows = slices.DeleteFunc(rows, func(row uint32) bool { return !wanted(row) })
 		if len(rows) > 0 {
-			selections, count = append(selections, t.selection(rows)), count+int64(len(rows))
+			selections = append(selections, t.selection(rows))
 		}
 	}
 	for i, s := range closed {
@@ -132,9 +142,6 @@ func (a *advance) removalOf(late, own [][]uint32) (r *removal, err error) {
 			in, found := slices.BinarySearchFunc(closed, at, segment.compare)
 			return found && closed[in].owesFrom <= t.first+uint64(row)
 		})
-	}
-	if count > min(maxRemoved, a.rowsAtOnce()) {
-		return nil, nil
 	}
 	r.removed, _, err = block.Gather(selections, f.fields)
 	return r, err

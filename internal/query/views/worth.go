@@ -54,7 +54,11 @@ func (set *viewSet) deserves(v *view, q *query, repeated bool) bool {
 	if !repeated && !set.likelyToRepeat(plan) {
 		return false
 	}
-	return !set.manager.frugal() || v.runs >= provenRuns || scanEffort(q.snapshots, plan.Range) >= smallScan
+	least := int64(smallScan)
+	if repeated && v.isAlert() && !set.manager.shortOfMemory() {
+		least /= provenRuns // It will keep coming, and its scans would keep the node busy for minutes.
+	}
+	return !set.manager.frugal() || v.runs >= provenRuns || scanEffort(q.snapshots, plan.Range) >= least
 }
 
 // life is how long a view is maintained after its query last came.
