@@ -69,6 +69,8 @@ Saving took 13.0 processor-seconds for 80M events, or 165 ns each, in the run of
 **Deriving slices from panes** would cost nothing, and was rejected again for the reason above: a pane is not of a list of blocks.
 
 A run with dense history saves all of it 60 to 130 s after the start, once the panels have come three times. So a warm-up of 90 s counts part of that as the cost of new events.
+**Saving from the second run** (`savedRuns = 2`) was meant to find the build's columns still cached. At half of `steady`, one run each, query nodes fell from 1.84 to 1.46 µs an event in the measured minute.
+But saving took 13.4 seconds in all, against 12.3, and alerts waited longer during the warm-up. It had only moved the work out of sight, and was dropped. It does show that about 0.4 µs of that run is this backlog.
 
 ## Across builds
 
