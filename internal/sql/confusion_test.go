@@ -27,7 +27,7 @@ func TestNoMixOfTypesBreaksAFunction(t *testing.T) {
 		`'{"a":[1]}';'hour';'YYYY';'99.9';'%s';'(a)|';'Europe/Berlin';'2027-01-04';'9999-01-01';interval '1 mon -1 day';interval '290 years';now();`+
 		`ARRAY[a];ARRAY[]::int[];a::jsonb;a::text[];time::date;time::time;a::real;a::numeric`, ";")
 	operators := strings.Fields("+ - * / % || = < -> ->> #> #>> @> <@ ? ?| && << >>")
-	types := strings.Fields("text int numeric real float8 date time timestamp interval json jsonb bool text[] int[] date[] jsonb[] numericType(5,2)")
+	types := strings.Fields("text int numeric real float8 date time timestamp interval json jsonb bool text[] int[] date[] jsonb[] numeric(5,2)")
 	values := []value.Value{{}, value.Bool(true), value.Int(3), value.Int(math.MinInt64), value.Float(-math.MaxFloat64), value.Float(0.5), value.String(""),
 		value.String("["), value.String(`[1e9, "a", [null], {"a": 1}]`), value.String(`{"a": {"a": "\ud800"}}`), value.String("2261-12-31T23:59:59Z"), value.String("{,}")}
 
