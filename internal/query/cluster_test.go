@@ -51,6 +51,11 @@ type cluster struct {
 }
 
 func newCluster(t testing.TB, nodes, shards int, tweaks ...func(*Config)) *cluster {
+	return newAdjustedCluster(t, nodes, shards, func(*Node) {}, tweaks...)
+}
+
+// newAdjustedCluster lets a test change each node before it runs.
+func newAdjustedCluster(t testing.TB, nodes, shards int, adjust func(*Node), tweaks ...func(*Config)) *cluster {
 	c := &cluster{TB: t, layout: shard.Layout{Shards: uint32(shards)}, blobs: blobtest.NewStore()}
 	c.id = shard.DatasetID{Tenant: tenant.ID, Name: "d"}
 	c.log = logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(c.layout, s) })
@@ -77,6 +82,7 @@ func newCluster(t testing.TB, nodes, shards int, tweaks ...func(*Config)) *clust
 		}
 		n, err := New(cfg, logger, prometheus.NewRegistry())
 		c.must(err)
+		adjust(n)
 		var running sync.WaitGroup
 		serving, stop := context.WithCancel(t.Context())
 		plug := &pluggedListener{Listener: listeners[i]}

@@ -321,18 +321,18 @@ func TestLargeBlocksGiveThePlainAnswerThroughDeletesAndRewrites(t *testing.T) {
 	if seed != 0 {
 		nodes, width, batches, rounds = 2+int(seed%3), 4, 100, 40
 	}
-	c := newCluster(t, nodes, 16, func(cfg *Config) {
+	starved := seed%8 >= 6
+	feed := func(n *Node) {
+		if !starved { // Only the caches are to be short of room.
+			n.memory, n.queryMemory = budget.NewPool(1<<30), 1<<29
+		}
+	}
+	c := newAdjustedCluster(t, nodes, 16, feed, func(cfg *Config) {
 		cfg.Hurry = seed%2 == 1
 		if seed%4 >= 2 {
 			cfg.MemoryBytes = 96 << 20 // Columns and results are then evicted all the time.
 		}
 	})
-	starved := seed%8 >= 6
-	if !starved {
-		for _, n := range c.nodes { // Only the caches are to be short of room.
-			n.memory, n.queryMemory = budget.NewPool(1<<30), 1<<29
-		}
-	}
 	c.must(c.resize(width))
 	e := &estate{cluster: c, starved: starved, rng: rand.New(rand.NewPCG(seed, 1)), shards: c.layout.ReadSet(c.id, uint32(width)), deletes: map[string]func(block.Row) bool{}}
 	e.users, e.began = rand.NewZipf(e.rng, 1.05, 20, 200_000), time.Now().Add(-24*time.Hour).Truncate(time.Hour).UnixNano()
