@@ -10,11 +10,10 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | --- | --- | --- | --- | --- | --- | --- |
 | [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | fixed | 8ed9953 | `TestRecurringDecimalsAreCutAsInPostgreSQL` in internal/relational, with `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
 | [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | dcc761e | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there is expected to fail | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant's rules and dashboards get 429 once their text is about a tenth of a log node's budget |
-| [K9](k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest; expected to fail: `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
-| [NV5](nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
+| [K9](k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest, with `TestAnOverloadThatIsSpreadOverManyNodesIsShed` there. What is left shows only on real processes | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
+| [NV5](nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/admit/budget, with `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
 | [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
 | [TA1](ta1-writes-in-flight-use-up-the-reserve.md) | Writes in flight used up a log node's reserve | hang | partly fixed | b7c047f | `TestWritesInFlightLeaveTheRoomForRemovals` and `TestAWriteThatFindsTheDiskFullStopsFurtherRecords` in internal/log/logserver, `TestARewriteStopsWhenOthersTakeItsRoom` in internal/log/core; `TestASuddenBurstLeavesTheRoomForRemovals` in internal/log/logserver is expected to fail | A log node holds up to 64 MiB more of its disk, if that leaves 256 MiB free. |
-| [TG4](tg4-rare-patient-senders-are-forgotten.md) | Beside slow storage and hasty senders, a patient sender that writes rarely is refused | hang | open | 342d81a | `TestHastySendersDoNotGetRarePatientOnesRefused` in internal/ingest, which is expected to fail | None |
 | [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md) | A full log with a large state does not rewrite away the little that stops its removals | hang | open | c52d0a9 | `TestAFullLogWithALargeStateTakesRemovalsAfterSomeUpkeep` in internal/log/core is expected to fail | None |
 | [TJ2](tj2-upkeep-takes-the-room-of-a-grown-state.md) | Upkeep takes the room that the rewrite of a grown state needs | hang | open | c52d0a9 | `TestUpkeepLeavesTheRoomToRewriteAStateThatHasGrown` in internal/log/core is expected to fail | None |
 | [NV4](nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, `TestALimitHoldsAgainSoonAfterASilentShardAnswers`, `TestASilentShardStopsNoWriteThatMayBeUnderTheLimit`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | While a shard is silent, its tenants that write are surveyed every 10 s. Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
@@ -280,6 +279,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [S11](s11-handover-starts-over.md) | A repartition could go on for ever, since every waiting ingest node began it again from the first page | hang | fixed | b9c0454 | `TestALongHandoverFinishes` in internal/writer | a new section in the Open record, and one more question for each shard that gives up keys. Whoever takes over a stalled handover first waits 1 to 2 s |
 | [SC2](sc2-creates-take-turns-at-slow-shards.md) | Many datasets that were made at once on slow shards got 503, though under every limit | hang | fixed | fa6a3b0 | `TestManyDatasetsAreMadeAtOnceWhileShardsAreSlow` in internal/ingest | A create beside a silent shard that has queued behind others may be refused one survey later than before |
 | [SK1](sk1-aged-keys-keep-batches-out.md) | Keys that had aged out kept a full log node refusing batches | hang | fixed | b088951 | `TestKeysThatHaveAgedOutKeepNoBatchOut` in internal/ingest | A log node no longer counts keys that have aged out but are not yet forgotten. It holds those on top of its bound until the shard's next batch or `Release` |
+| [TG4](tg4-rare-patient-senders-are-forgotten.md) | Beside slow storage and hasty senders, a patient sender that writes rarely is refused | hang | fixed | 5872766 | `TestHastySendersDoNotGetRarePatientOnesRefused` in internal/ingest | None |
 | [SP1](sp1-a-window-refused-senders-that-were-being-served.md) | With slow storage, a congestion window refused the senders that were being served | hang | fixed | bcf0b7f | `TestHastySendersDoNotGetPatientOnesRefused` and `TestADeadShardDoesNotGetSlowBatchesForOthersRefused` in internal/ingest | In a true overload a window aims at the timeout of the most patient senders, so more of the hasty ones time out. With a third of them hasty, a simulated overload acknowledged about 65% of what fits, where it was 91%, and none without windows. |
 | [SS3](ss3-failed-rehearsal-told-as-503.md) | A delete without a key whose rehearsal failed got 503 again and again | hang | fixed | d6b231d | `TestADeleteThatFailsItsRehearsalIsToldSo` in internal/writer | It still gets 503 for up to 2 minutes after the same delete was made, since that may be a try of it which is still under way |
 | [SU1](su1-replanned-statement-unavailable-during-ingest.md) | A statement that was planned again for a long quotient was 503 while events arrived | hang | fixed | aefb582 | `TestAStatementWithLongQuotientsEndsWhileEventsArrive` in internal/query | during ingest such a statement may start again once, which makes four scans in all and counts in `shardlog_query_restarts_total` |

@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest; expected to fail: `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there
+- Test: `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest, with `TestAnOverloadThatIsSpreadOverManyNodesIsShed` there. What is left shows only on real processes
 - Cost: With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender.
-- Known issue: When a cluster has far too few processors for its load, as with 300 processes on 8 cores, three queries in four are shed with 429, and a third or more of the tries to write, delete or repartition run into their clients' timeouts. Batches are shed when storage is overloaded, but not by ingest nodes that are starved themselves. The checker's run of that size fails for those reasons, and sometimes takes over two minutes to recover from a fault, though every answer was exact and the cluster caught up within seconds once the load ended. Keep `query_core_wait_ratio` under 3, give datasets no more partitions than they need, and send writes and deletes with keys.
+- Known issue: When a cluster has far too few processors for its load, as with 300 processes on 8 cores, three queries in four are shed with 429, and a third or more of the tries to write, delete or repartition run into their clients' timeouts. The checker's run of that size fails for those reasons, and sometimes takes over two minutes to recover from a fault, though every answer was exact and the cluster caught up within seconds once the load ended. Keep `query_core_wait_ratio` under 3, give datasets no more partitions than they need, and send writes and deletes with keys.
 
 ## How it showed
 
@@ -36,7 +36,7 @@ Compaction was behind too, by about three blocks a shard, but scanning took unde
 6. Starved writers no longer take healthy storage nodes for silent so soon ([RF1](rf1-starved-nodes-gave-healthy-peers-up.md)).
 7. Each ingest node keeps a congestion window (`internal/ingest/congestion.go`) for a tenant whose batches are saved ever more slowly while their senders give up. In a simulated overload of two to four times, about nine tenths of what fits is then
    acknowledged in time, where none was. It takes two or three of the senders' timeouts to set in. With 60 nodes and senders that wait for the node's own 15 s, 8 to 20% of batches still timed out over the following two minutes.
-   A node that is starved itself keeps no window, so **this does not help the run above**.
+   **This does not help the run above**: see "What is left".
 
 The checker could not end such a run. It now asks nodes for their counters, and shows them revoked tokens, side by side. After a failure to recover it ends the load, waits for the keyed requests and audits, so that answers are judged. No limit of a promise, workload or seed changed.
 
@@ -73,7 +73,7 @@ Later runs, with the command above, are in [the results](../runs/fault-checks.md
 
 ## Tried and left out
 
-- **Windows on starved nodes too.** Half as many batches were saved as in the run before, no fewer timed out, and the run failed `recovers`. The ingest nodes get a fixed 0.3 to 0.4 cores, the checker's clients come back within a second whatever
+- **Windows on starved nodes too,** at first. Half as many batches were saved as in the run before, no fewer timed out, and the run failed `recovers`. The ingest nodes get a fixed 0.3 to 0.4 cores, the checker's clients come back within a second whatever
   `Retry-After` says, and many requests time out before they reach the window, while their tokens are checked. Since `valid-run` counts tries, quick refusals also lower the share that it measures.
 - **Leaving a wide change to the node that began it,** which goes on if its client hangs up, while later calls wait 40 polls before they help. In a simulation each shard was then written once. No gain showed with real processes.
 - **One wide delete in 10 s on a starved node,** judged by the home shard's last pending delete. It seldom applied, and as many deletes timed out.
@@ -82,7 +82,8 @@ Later runs, with the command above, are in [the results](../runs/fault-checks.md
 
 **The load still does not fit.** Query nodes take over 3 of the cores and log nodes 2. The 20 ingest nodes, which have the lowest priority, get 0.4 together and stall for up to 2 s at a time.
 
-**Starved ingest nodes do not shed writes.** About 75 a second are acknowledged, which stays level, but a third or more of the tries time out where they should be refused. The expected failure shows that with a slow blob store and nodes that report starvation.
+**Starved ingest nodes shed too late.** About 75 a second are acknowledged, which stays level, but a third or more of the tries time out where they should be refused.
+They now keep windows like any other, which [made no difference](../admission.md#k9) in a run of a quarter of the size: about half of the tries timed out either way.
 Fix 4 sheds only deletes that begin together, and no repeat of one that has got in. So it hardly changed how many time out here.
 
 **A revoked token.** One ingest node took one, at least 5 s after its revocation and 55 s after the last fault. It was stalling, and had logged 12 s earlier that it could not read the control log.

@@ -2,9 +2,9 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/admit/budget; `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there is expected to fail
+- Test: `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/admit/budget, with `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there
 - Cost: A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before
-- Known issue: A large tenant that starts cold on a small query node may still get slow or refused queries for minutes. Views have the quarter of the working memory that their largest step needs, unless a tenant's `query_memory_bytes` was raised to over half of it and is being used. They still compete for processors, and the run that showed it (160M rows on four cores) has not been repeated. Add query nodes or memory.
+- Known issue: A large tenant that starts cold on a small query node may still get slow or refused queries for minutes. Views have the quarter of the working memory that their largest step needs, and slots of their own. But rules' scans share the cores with them, and the run that showed it (160M rows on four cores) has not been repeated. Add query nodes or memory.
 
 ## How it showed
 
@@ -20,6 +20,6 @@ All steps together may have a quarter of the pool, whatever their tenants hold, 
 
 Several tenants' large scans and many small ones could still fill the pool. So that quarter is now kept free of queries. Large ones together get five eighths, which holds one at the usual limit of a half, and small ones the eighth that is left.
 
-A tenant whose limit was raised can still take three quarters, since its query could otherwise never run. Steps are then left an eighth until it ends, as the test that is expected to fail shows.
+A tenant whose limit was raised can still take three quarters, since its query could otherwise never run. Steps keep their quarter even then, and the cache gives way to the difference.
 
-The run at full size was not repeated. Steps also still compete for processors.
+Long steps have slots of their own, and large queries give up memory before views do ([one admission controller](../admission.md)). The run at full size was not repeated, so the bug stays open.
