@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -88,21 +89,25 @@ func (n *Node) withinLimits(ctx context.Context, tenant TenantID, timeout time.D
 // textKey is shared by a tenant's queries that differ only in the times that a dashboard writes into them.
 type textKey uint64
 
-// textKeyOf is FNV-1a of the text, less its quoted digits and the numbers that are long enough for Unix times.
+// textKeyOf is FNV-1a of the text, less the strings that begin with a year and the numbers that are long enough for Unix times.
 // It must be had before the query is let in to be parsed, and decides nothing but an order.
 func textKeyOf(tenant TenantID, text string) textKey {
-	const offset, prime, timeDigits = 14695981039346656037, 1099511628211, 10
+	const offset, prime, yearDigits, timeDigits = 14695981039346656037, 1099511628211, 4, 10
 	hash := (offset ^ uint64(tenant)) * prime
-	beforeDigits, digits, quoted := hash, 0, false
-	for _, c := range []byte(text) {
-		hash = (hash ^ uint64(c)) * prime
-		if isDigit := '0' <= c && c <= '9'; !isDigit && (!quoted || c != '.') {
-			beforeDigits, digits, quoted = hash, 0, quoted != (c == '\'')
-			continue
+	for at := 0; at < len(text); {
+		end := at
+		for end < len(text) && '0' <= text[end] && text[end] <= '9' {
+			end++
 		}
-		digits++
-		if quoted || digits >= timeDigits {
-			hash = beforeDigits
+		switch {
+		case end-at >= timeDigits:
+			at = end
+		case end-at == yearDigits && strings.HasSuffix(text[:at], "'") && strings.HasPrefix(text[end:], "-"):
+			at = end + max(strings.IndexByte(text[end:], '\''), 0)
+		default:
+			for end = max(end, at+1); at < end; at++ {
+				hash = (hash ^ uint64(text[at])) * prime
+			}
 		}
 	}
 	return textKey(hash)

@@ -61,12 +61,12 @@ func TestAQueryRepeatsWhateverItsTimes(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		const panel = "SELECT count(*) FROM d WHERE time > '%s' AND time < to_timestamp(%d) AND status = %d AND service = '%s'"
 		answered := new(answeredTexts)
-		answered.note(textKeyOf(1, fmt.Sprintf(panel, "2027-01-08T09:59:59.5Z", 1799400000, 500, "cart")))
-		again := fmt.Sprintf(panel, "2027-01-08T10:00:10Z", 1799400010, 500, "cart")
+		answered.note(textKeyOf(1, fmt.Sprintf(panel, "2027-01-08T09:59:59.5Z", 1799400000, 500, "cart-1")))
+		again := fmt.Sprintf(panel, "2027-01-08T10:00:10Z", 1799400010, 500, "cart-1")
 		if answered.priority(textKeyOf(1, again)) != admit.Repeating {
 			t.Error("a refreshed panel is new")
 		}
-		for _, other := range []textKey{textKeyOf(2, again), textKeyOf(1, strings.Replace(again, "500", "404", 1)), textKeyOf(1, strings.Replace(again, "cart", "ads", 1))} {
+		for _, other := range []textKey{textKeyOf(2, again), textKeyOf(1, strings.Replace(again, "500", "404", 1)), textKeyOf(1, strings.Replace(again, "cart-1", "cart-2", 1))} {
 			if answered.priority(other) != admit.New {
 				t.Error("another tenant's query, or one with another filter, repeats")
 			}

@@ -79,7 +79,7 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		start := time.Now()
 		waiting, cancel := context.WithTimeout(ctx, left)
 		// A composite statement plans as it goes.
-		kept, resume := plannedBytes(ctx).Load(), cpu.Stall()
+		kept, resume := plannedBytes(ctx).Load(), cpu.StallForMemory()
 		memory, err = memory.Reopen(waiting, kept)
 		resume()
 		cancel()

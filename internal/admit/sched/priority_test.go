@@ -172,17 +172,22 @@ func TestAScanThatOutlivesItsJobHoldsNobodyUp(t *testing.T) {
 	}
 }
 
-func TestACrowdThatWaitsForViewsHasOnlyNewQueriesRefused(t *testing.T) {
+func TestACrowdThatWaitsForViewsOrMemoryHasOnlyNewQueriesRefused(t *testing.T) {
+	checkPile(t, (*Job).Stall, crowdJobs, stallWait)
+	checkPile(t, (*Job).StallForMemory, swampJobs, swampWait)
+}
+
+func checkPile(t *testing.T, stall func(*Job) func(), jobs int, wait time.Duration) {
 	simtime.Test(t, func(t *testing.T) {
 		s := New(1, time.Now)
 		var resume func()
-		for range crowdJobs {
-			resume = s.Begin(1, admit.New).Stall()
+		for range jobs {
+			resume = stall(s.Begin(1, admit.New))
 		}
 		if s.Swamped(1, admit.New) {
 			t.Error("a burst was refused")
 		}
-		time.Sleep(2 * stallWait)
+		time.Sleep(2 * wait)
 		if !s.Swamped(1, admit.New) || s.Swamped(1, admit.Repeating) || s.Swamped(2, admit.New) {
 			t.Error("just the tenant's new queries should be refused")
 		}

@@ -106,15 +106,15 @@ type account struct {
 }
 
 type tenant struct {
-	id      account
-	jobs    int
-	upkeep  int    // the part of jobs that are no queries
-	scans   []*Job // those that Admit has let in
-	stalled []*Job
-	used    time.Duration
-	spent   time.Duration    // the part of used since it was last idle
-	waiters [classes][]*Slot // by rank
-	running [classes]int
+	id                   account
+	jobs                 int
+	upkeep               int    // the part of jobs that are no queries
+	scans                []*Job // those that Admit has let in
+	stalled, outOfMemory []*Job
+	used                 time.Duration
+	spent                time.Duration    // the part of used since it was last idle
+	waiters              [classes][]*Slot // by rank
+	running              [classes]int
 	// It has had short or long jobs waiting from queuedFrom, with no gap to speak of, until at least queuedTo.
 	queuedFrom, queuedTo time.Time
 }

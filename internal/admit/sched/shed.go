@@ -18,7 +18,7 @@ var ErrBusy = errors.New("too many queries at once")
 const (
 	// Nothing is refused to a tenant with under swampJobs.
 	swampJobs = 4
-	// swampWait is the wait for one turn from which new queries are refused.
+	// swampWait is the wait for one turn, or of that many jobs for memory, from which new queries are refused.
 	swampWait = 3 * time.Second
 	// A burst of under crowdJobs may be a dashboard or two, which are better answered late than not at all. Otherwise a new
 	// query is refused if that many have been stalled for stallWait, or if the scans ahead would take scanWait and scanFactor times its own.
@@ -60,7 +60,10 @@ func (s *Scheduler) Swamped(id admit.Tenant, p admit.Priority) bool {
 		return false
 	}
 	now := s.now()
-	if p == admit.New && len(t.stalled) >= crowdJobs && now.Sub(slices.MinFunc(t.stalled, byAge).began) > stallWait {
+	piledUp := func(jobs []*Job, many int, wait time.Duration) bool {
+		return len(jobs) >= many && now.Sub(slices.MinFunc(jobs, byAge).began) > wait
+	}
+	if p == admit.New && (piledUp(t.stalled, crowdJobs, stallWait) || piledUp(t.outOfMemory, swampJobs, swampWait)) {
 		return true
 	}
 	stale := func(l *Slot) bool {
@@ -72,17 +75,21 @@ func (s *Scheduler) Swamped(id admit.Tenant, p admit.Priority) bool {
 
 func byAge(a, b *Job) int { return a.began.Compare(b.began) }
 
-// Stall says that the job waits for its tenant's other work, such as a view's step, until resume is called.
-func (j *Job) Stall() (resume func()) {
-	s, t := j.s, j.tenant
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	t.stalled = append(t.stalled, j)
+// Stall says that the job waits for work that it shares with others, such as a view's step, until resume is called.
+func (j *Job) Stall() (resume func()) { return j.join(&j.tenant.stalled) }
+
+// StallForMemory is Stall for a wait in which the tenant's jobs go one after another.
+func (j *Job) StallForMemory() (resume func()) { return j.join(&j.tenant.outOfMemory) }
+
+func (j *Job) join(jobs *[]*Job) (leave func()) {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	*jobs = append(*jobs, j)
 	return func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		at := slices.Index(t.stalled, j)
-		t.stalled = slices.Delete(t.stalled, at, at+1)
+		j.s.mu.Lock()
+		defer j.s.mu.Unlock()
+		at := slices.Index(*jobs, j)
+		*jobs = slices.Delete(*jobs, at, at+1)
 	}
 }
 

@@ -1,6 +1,8 @@
 package views
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -157,41 +159,43 @@ func (m *Manager) pressed(id shard.TenantID) bool {
 	return t != nil && u.bytes > allowed/4*3 && t.bytes*int64(len(u.tenants)) >= u.bytes
 }
 
-// greediest returns the tenant that holds most, if views hold more than they may.
-func (m *Manager) greediest() (id shard.TenantID, over bool) {
+// greediest returns the tenants that hold an equal share or more, the largest first, if views hold more than they may.
+func (m *Manager) greediest() (ids []shard.TenantID) {
 	// A view that is dropped makes scans, which take more memory than it did. So as much excess again is first left to the rest of the node.
 	u, allowed := &m.usage, max(m.cfg.KeepBytes-max(m.cfg.Excess()-m.cfg.KeepBytes, 0)/2, m.cfg.KeepBytes/4)
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.bytes <= allowed {
-		return 0, false
+		return nil
 	}
-	most := int64(-1)
-	for other, t := range u.tenants {
-		if t.bytes > most {
-			id, most = other, t.bytes
+	for id, t := range u.tenants {
+		if t.bytes*int64(len(u.tenants)) >= u.bytes {
+			ids = append(ids, id)
 		}
 	}
-	return id, true
+	slices.SortFunc(ids, func(a, b shard.TenantID) int { return cmp.Compare(u.tenants[b].bytes, u.tenants[a].bytes) })
+	return ids
 }
 
-// makeRoom drops the largest view of the tenant that holds most, until the rest fit.
-// That is max-min fairness: a tenant never loses a view to one that holds more.
+// makeRoom drops the largest views of the tenants that hold most, until the rest fit. All of their
+// panels go before any ordinary alert. A tenant with less than an equal share loses nothing.
 func (m *Manager) makeRoom() {
 	if !m.usage.evicting.TryLock() {
 		return
 	}
 	defer m.usage.evicting.Unlock()
 	for {
-		id, over := m.greediest()
-		if !over || !m.evictLargest(id) {
+		ids := m.greediest()
+		evictPanel := func(id shard.TenantID) bool { return m.evictLargest(id, m.cfg.KeepBytes/4) }
+		if len(ids) == 0 || !slices.ContainsFunc(ids, evictPanel) && !m.evictLargest(ids[0], 0) {
 			return
 		}
 	}
 }
 
 // evictLargest counts the plans that a set keeps for views which are not maintained as one more view.
-func (m *Manager) evictLargest(id shard.TenantID) (evicted bool) {
+// It spares alerts that are smaller than leastAlert.
+func (m *Manager) evictLargest(id shard.TenantID, leastAlert int64) (evicted bool) {
 	var in *viewSet
 	var largest *view // nil for those plans
 	var most int64
@@ -204,7 +208,7 @@ func (m *Manager) evictLargest(id shard.TenantID) (evicted bool) {
 		for v := range set.all {
 			if !v.active {
 				idlePlans += planSize(v.plan)
-			} else if bytes := v.evictionWeight(); bytes > most {
+			} else if bytes := v.bytes + planSize(v.plan); bytes > most && (v.class() > 0 || bytes >= leastAlert) {
 				in, largest, most = set, v, bytes
 			}
 		}
@@ -231,16 +235,6 @@ func (m *Manager) evictLargest(id shard.TenantID) (evicted bool) {
 		in.maintainer.recharge()
 	}
 	return true
-}
-
-// evictionWeight is the view's bytes. An alert's count for less, so that it goes after panels unless it is far larger.
-func (v *view) evictionWeight() int64 {
-	const alertsWorth = 16
-	bytes := v.bytes + planSize(v.plan)
-	if v.class() == 0 {
-		return bytes/alertsWorth + 1
-	}
-	return bytes
 }
 
 func (set *viewSet) dropIdlePlans() {

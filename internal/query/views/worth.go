@@ -77,6 +77,9 @@ func (mt *maintainer) chargeUpkeep(effort int64) {
 	for _, v := range mt.active {
 		v.upkeep += effort / int64(len(mt.active))
 		tooCostly := v.saving > 0 && v.upkeep > upkeepScans*v.saving
+		if v.class() == 0 && v.saving >= smallScan { // That saving is not kept current, and a rule must not be left to scan.
+			tooCostly = false
+		}
 		if frugal && (tooCostly || now.Sub(v.seen) > v.life(frugal)) {
 			unaffordable = append(unaffordable, v)
 		}
