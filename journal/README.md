@@ -69,10 +69,11 @@ These are one story, oldest first.
 | [Sources](sources.md) | Keep offsets in the catalog, move them with their key, and put batches in order at the ingest node. | Stands. |
 | [A file's identity](file-identity.md) | Know a file by its events, and use its path only to notice an edit. | Stands. |
 | [Ordinary inputs](ordinary-inputs.md) | Read what has one meaning, and name what has two. One reader of times, and CSV types by column. | Stands. |
-| [Parsing events](event-parser.md) | One scanner of our own, tested against a library. A cache of whole members lost. | Stands. |
+| [Parsing events](event-parser.md) | One scanner of our own, tested against a library. Lines are read by windows, key by key. A cache of whole members lost. | Stands. |
 | [Direct decoders](direct-decoders.md) | Shippers' requests go to ingest as they were sent, and become lines only to be sifted. Our own inflater. | Stands. |
 | [Joining batches](joining-batches.md) | Hold batches only if their senders are on timers, and forward them to one node. | Stands. |
 | [The write path's cost](write-path-cost.md) | Share wake-ups and fsyncs, merge an event only once, and keep no idle processors. | Stands. |
+| [Waking less](wake-ups.md) | BLAKE3, raw socket calls, coalesced reads, a thrifty read index, and hints that lead senders to the gatherer. | Stands. |
 | [The cost of storage](storage-cost.md) | Merge in vectors. Write fresh blocks to disk from the request, and serve them from it. | Stands. It replaces the write path's cached segments. |
 | [The block format](block-format.md) | One layout, with two efforts of compression. | Its Huffman-coded planes were **replaced** by the next page. |
 | [Block pages](block-pages.md) | Packed integers with patches, in pages that can be read alone. | Stands. |

@@ -58,3 +58,21 @@ hit or miss, and 8 of an event's 20 members still missed: times, ids, measuremen
 no instruction count shortens. Under the standard load, side by side with 01a4909's parser, ingest took 4% less CPU, and 9% less with wide events. It is kept for the wide ones, narrowly. The same loop in Go serves other processors, and the tests compare both with the reference.
 
 Nor did these pay: looking up a stage's strings in two passes without branches (490 against 478), and libzstd through cgo in place of the Go decoder (325 against 321 ns an event in batches of 1,000, and 448 against 455 in batches of 100). Neither was committed.
+
+## Windows
+
+**Problem.** Parsing was still 40% of ingest. The hot loop took about 45 cycles for a member: each waits for the last one's end, and each change of shape is a mispredicted branch.
+
+Lines are independent, so `window.go` reads the same member of up to 256 of them in one loop, and sorts them by the text that follows without a branch. Any error drops the window, so messages and line numbers still come from the general code.
+These are ns an event for parsing alone, of standard events just decompressed, four bodies to a block. Both ways alternated within one process, and each figure is a median.
+
+| Events in a body | 30 | 130 | 600 | 5,000 |
+| --- | --: | --: | --: | --: |
+| Line by line | 935 | 653 | 539 | 526 |
+| By windows | 1,119 | 579 | 432 | 373 |
+
+Interning short strings in assembly then took off another eighth. Windows break even at about 60 lines, so a parser stops trying sizes that yield few values for each pass. JSON arrays, short bodies and processors without AVX2 keep the old loop.
+Wide, nested and long events gained nothing clear in `bench/protocols`.
+
+**Wrong guess.** I expected 60% off the loop, from running several instructions a cycle. But the core's other hyperthread was busy, and each loop ran at about two whatever its dependencies. So only the count of instructions helped: 33 for a short string, against 55.
+Windows of 128 lines, and string tables that start four times as large, changed nothing.
