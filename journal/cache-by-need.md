@@ -27,6 +27,9 @@ One run each, so trust the bytes and not small differences in time.
 
 So it fetches 12% more than a cache that never forgets. With the flow, which spares alerts the cache, it held 0.25 GB at 100,000 events/s, beside 1.45 GB of views and kept rows.
 
+At half of `steady`, once, the cache ended at 1.3 GB against ab18a17's 8.6, having fetched 5.8 GB against 6.7. But the flow's rows took what it gave up, and the peak of all roles was the same: 19.5 GB against 19.0.
+Query nodes' memory was then falling, since Go returns the warm-up's heap slowly, where ab18a17's was rising.
+
 ## What lost, and wrong guesses
 
 - **That a build reads its blocks once.** Each rule's first build reads the same five minutes, and so does the rebuild after a delete.

@@ -46,4 +46,5 @@ panels, and then the rest, unless their time comes sooner. Builds also use the c
 | 3 | Both | not run | 10 s for everything |
 
 Two cores are about half busy beforehand, and the rebuild takes 45 to 55 processor-seconds, so there no order helps: alerts stay near 150 ms for as long as the cores are full.
+At half of `steady` on four cores, one killed node cost 2 s. After a 30 s outage of three hosts at 140,000 events/s on three cores, with real rules, alerts were back in 20 s and everything in 34. Each was run once.
 A rule with a shorter period may come before its turn. It then goes first at once, and may scan for itself.

@@ -36,6 +36,18 @@ What a pattern is charged, and so which are refused, is unchanged: stored delete
 
 So the literals alone (the rare cases) gain 4 to 80 times, and the DFA alone (no literals) 12 times.
 
+**In a cluster,** with one `varied` tenant: processor ms of the query and blob nodes, for three runs in a row on a very busy machine. ab18a17 had 7.0M rows, and this build 5.7M.
+
+| | ab18a17 | After |
+| --- | --- | --- |
+| A rare regular expression | 32,930, 33,019, 34,121 | 472, 463, 502 |
+| `ILIKE` | 9,835, 10,106, 8,862 | 398, 401, 396 |
+| `*` of 100 old events in a row | 2,874, 33, 33 | 76, 50, 36 |
+| `*` of about 50 scattered ones, by `LIKE` | 3,004, 1,710, 1,838 | **3,610,** 865, 833 |
+| `*` of the 20 longest messages | 2,524, 2,086, 2,302 | **2,725, 2,752, 2,631** |
+
+The last got slower, most likely because the second scan worked out the sort key of every row between a block's first and last event. It now skips the other times, which was not timed. It still decodes those rows.
+
 ## Not done
 
 - **Rare strings still take three to five times the roofline,** in calls for each row. One search over a chunk's whole text would mend that, but a cold scan is now bound by decompression.

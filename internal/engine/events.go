@@ -229,6 +229,9 @@ func (e *events) offerRows(s *vector.Scanner, rows vector.Selection) bool {
 			}
 			continue
 		}
+		if e.partial.shared.found.rulesOut(t) {
+			continue
+		}
 		for _, key := range e.orderKeys {
 			e.keys[key] = s.Eval(e.plan.Keys[key], r)
 		}

@@ -29,6 +29,16 @@ type finding struct {
 	// last is nil if there were fewer events than the plan needs.
 	last     *event
 	warnings sql.Warnings
+	// times are those of the events, ascending. It is nil if there was no such scan.
+	times []int64
+}
+
+func (f *finding) rulesOut(time int64) bool {
+	if f.times == nil {
+		return false
+	}
+	_, found := slices.BinarySearch(f.times, time)
+	return !found
 }
 
 // After takes a partial of WithoutStar, and returns s for a second scan of the same events. That one gives
@@ -45,6 +55,7 @@ func (s *Shared) After(first *Partial) (second *Shared, times []int64) {
 		times = append(times, e.kept[i].time)
 	}
 	slices.Sort(times)
+	second.found.times = times
 	return second, times
 }
 
