@@ -42,7 +42,7 @@ What is left is sorting for exact percentiles (18%), filters (18%) and numbering
 | 2e6 | 310 | 88 | 12 |
 | 2e7, another run, without the cube | 280 | 190 | 14 |
 
-It is now 6e6, which was not measured by itself.
+The runs differ in their rates too. It is now 6e6, which was not measured by itself.
 
 **Borrowing.** A sketch is a function of its values, so the one that is made from an exact pane is the one that a scan would make. A switch to `approx_*` therefore reads no rows.
 
@@ -63,8 +63,9 @@ It finds all 13 bugs of `TestTheAuditFindsPlantedBugs`, within 39 audits.
 | --- | --: | --: |
 | Intake, folding and answering at 200,000 events/s, side by side, ns an event | 1,050 | 920 |
 | Query nodes with 1,000 rules, against 100 | about 6 times (in [views](views.md)) | 3.4 times, and every limit held |
-| One tenant at 300,000 events/s with a delete each minute: alert p99 | not run | 51 ms |
-| Its panels' p99, which is that of the new dashboards | not run | **1.6 s** |
+| One tenant at 300,000 events/s with a delete each minute: alert p99, two runs | not run | 51 and 87 ms |
+| Its panels' p99, which is that of the new dashboards | not run | **1.6 and 1.3 s** |
+| `varied` at 200,000 events/s on four cores: alerts' and panels' p99 | not run | **360 ms and 25 s** |
 
 In the first row ab18a17 still had its alerts' edges in a cache that grows without end, and the flow's one backfill is left out. A rule costs 3 ms a minute, of which 1.2 is its request, so 1,000 polled rules would cost twice as much even if views were free.
 Kept rows take 35 bytes an event, or about 130 with a message of free text.
@@ -79,4 +80,5 @@ Kept rows take 35 bytes an event, or about 130 with a message of free text.
 ## What is left
 
 A new panel still reads from blocks whatever is older than the alerts' windows. A delete spoils most narrow panes of `approx_count_distinct`, and those too are then built from blocks.
+In `varied`, each new pattern decodes its window's text again, so the first builds outlast the warm-up, and a view whose query timed out is dropped and begun again. Leaving free text out came after that run, and was not measured.
 A field with many values is numbered twice, in its segment and in the node's dictionary.
