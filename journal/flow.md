@@ -55,7 +55,7 @@ The runs differ in their rates too. It is now 6e6, which was not measured by its
 **Crowds.** Builds took the latest hole of any view first, so each new panel stopped all earlier ones until it had caught up. Now the oldest leads and the others join its pass. A node that is short of processors no longer drops views.
 
 **The audit** drew a pane of one view at random, and so seldom met the few that came from slices. Now each way of making a pane has its turn.
-It finds all 13 bugs of `TestTheAuditFindsPlantedBugs`, within 39 audits.
+It finds all 13 bugs of `TestTheAuditFindsPlantedBugs`, within 39 and 53 audits in two runs.
 
 ## What it gained
 
