@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
@@ -58,7 +57,7 @@ func TestPastItsQuotaAQueryLosesItsPriorityAndSaysSo(t *testing.T) {
 }
 
 func TestAQueryRepeatsWhateverItsTimes(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
 		const panel = "SELECT count(*) FROM d WHERE time > '%s' AND time < to_timestamp(%d) AND status = %d AND service = '%s'"
 		answered := new(answeredTexts)
 		answered.note(textKeyOf(1, fmt.Sprintf(panel, "2027-01-08T09:59:59.5Z", 1799400000, 500, "cart-1")))
@@ -79,7 +78,7 @@ func TestAQueryRepeatsWhateverItsTimes(t *testing.T) {
 }
 
 func TestRulesAreLateOnlyLatelyAndOnABusyMachine(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
 		busy := true
 		l := lateness{busy: func() bool { return busy }}
 		expect := func(when string, want time.Duration) {

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -76,7 +75,7 @@ func TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut(t *testing.T) {
 }
 
 func TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
+	inVirtualTime(t, func(t *testing.T) {
 		const served, failed, timedOut = turnOp(limit.Served), turnOp(limit.Failed), turnOp(limit.Starved)
 		var keeper turnKeeper
 		var lastID uint64
