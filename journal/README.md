@@ -135,6 +135,8 @@ These are one story, oldest first.
 | [One command](up.md) | `up` claims its ports, and its proxy never resends a write. | Stands. |
 | [Degraded nodes](degraded-nodes.md) | "Degraded" is a state apart from "starting". | Stands. |
 | [Placement](placement.md) | Hash hosts, and move shards by load through the control log. | Stands. Views now put a group of shards on one node. |
+| [Zones](zones.md) | One rule keeps a zone to a minority, dead or alive. `plan` takes many shards. | Stands. |
+| [The burst](burst.md) | Quiet shards queue for their checkpoints, and a batch waits only for its own handover. | Stands. |
 | [Large fleets](large-fleets.md) | Let subscriptions rest, and put timers in step. | Stands. |
 | [Real machines](real-machines.md) | What runs on many machines showed, up to 40M events/s. | Findings. [Scaling](runs/scaling.md) has the runs. |
 | [The benchmark](benchmark.md) | Events are a pure function of a seed, so the oracle keeps none. | Stands. |
@@ -147,6 +149,8 @@ These are one story, oldest first.
 | --- | --- |
 | [Benchmarks](runs/benchmarks.md) | Build against build on one machine, and against ClickHouse, DuckDB and VictoriaLogs |
 | [On real machines](runs/scaling.md) | 18 to 1,020 cores, and up to 40M events/s |
+| [Zones](zones.md) | One rule keeps a zone to a minority, dead or alive. `plan` takes many shards. | Stands. |
+| [The burst](burst.md) | Quiet shards queue for their checkpoints, and a batch waits only for its own handover. | Stands. |
 | [Large fleets](runs/scale.md) | Up to 1,500 processes under a light load |
 | [Sizing](runs/sizing.md) | Two weeks of one tenant, and what was extrapolated from it |
 | [Checks under faults](runs/fault-checks.md) | Every run of the fault checker, and ten independent checks |
