@@ -32,7 +32,7 @@ These are one story, oldest first.
 | [Taking rows out](taking-rows-out.md) | Subtract deleted rows from an encoded result. | Stands, now for views' panes. |
 | [Merging between nodes](merging-between-nodes.md) | The receiver remembers the sender's numbers for values. | **Replaced** by the next page, and removed in f03d126. |
 | [Abridged replies](abridged-replies.md) | Send only what can matter to a top N or a percentile, check, and retry if in doubt. | Stands. The code calls it pruning. |
-| [Taking over](taking-over.md) | A shard's next node remembers its repeating queries, and computes them on taking over. | Stands, but it now builds views. |
+| [Taking over](taking-over.md) | A shard's next node remembers its repeating queries, and computes them on taking over. | Stands, but it now builds views, and [hands them back warm](handover.md). |
 | [Long scans](long-scans.md) | Share a long scan between nodes by block. | Stands. |
 | [Large results](large-results.md) | Past one node's memory, run in passes by hash, and don't spill. | Stands. |
 
@@ -95,6 +95,7 @@ These are one story, oldest first.
 | [Full disks](full-disks.md) | Record a checkpoint without its blob, and keep room for the records that free space. | Stands. |
 | [Backup](backup.md) | Take any snapshots, and work out what spans shards at the restore. | Stands. |
 | [Upgrades](upgrades.md) | One protocol number says whether two builds may run together. | **Replaced** by the cluster version. |
+| [Handing work over](handover.md) | A node that is warming, slow or leaving says so to its callers, and shards move only once the next node has their views. | Stands. |
 | [The cluster version](cluster-version.md) | One active version, in the control log and on each disk, says which formats may be written. | Stands. |
 
 ## The log and the blob service

@@ -24,8 +24,9 @@ A dead node blocks `finalize` until it is started or removed. Passing over it wo
 `test/upgrade`, on three hosts under keyed batches, deletes and checked queries: one host forward, `finalize` refused, back, all forward, `finalize`, the old build refused, and a jump of two versions by a full stop.
 It also passed when started from ab18a17's own binary.
 
+Since [handovers](handover.md) it rolls all hosts forward, back and forward again, with a rule and its webhook. No try may fail in the first pass, and nodes are killed in each step of the others and before `finalize`.
+It passed once from a build whose partial results really had another format version.
+
 ## Not done
 
-- The test's builds differ only in their version's number, since no form is gated yet. The first gated format must run it from a real older binary.
-- A backup knows the version only if an upgrade was finalized. One of a cluster that began at a later version is refused by an older build only at the first form that it can't read.
-- Query nodes whose partial results differ in format take each other for failed.
+- The test's builds differ only in their version's number and in whether they exchange partial results, since no form is gated yet. The first gated format must run it from a real older binary.
