@@ -41,6 +41,14 @@ Every tenant has five real rules. No answer was wrong. All runs are listed.
 The first three new runs were at "Keep places for repeating queries, and have a crowd go on waiting for its views", with the flow, so they hold that day's other gains too. The fourth were at "Tell queries apart by their quoted digits, …".
 The one `unknown` rule belonged to the largest tenant, which was not the disturbed one. I guessed that its views had been evicted, and now panels go before alerts, whoever's they are. That cause was not confirmed.
 
+On a rising load (`--rate 120k --history 3M --warmup 60s --duration 70s --disturb ramp:7@0s+70s`, three cores and a fourth for the generator, in turn) **the new build missed a limit sooner than ab18a17,** and neither showed 75%:
+
+| | First stretch of 10 s with a miss |
+| --- | --- |
+| ab18a17 | At once; at 87% busy and 680,000 events/s; none, up to 71% |
+| New | At once; at 53% and 577,000; at 48% and 578,000 |
+
+In the new build's first run, acknowledgements were already slow in the warm-up. The cause of the other two was not looked for.
 
 ## What each change gained, and wrong guesses
 
