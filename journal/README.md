@@ -155,3 +155,4 @@ These are one story, oldest first.
 | [Large fleets](runs/scale.md) | Up to 1,500 processes under a light load |
 | [Sizing](runs/sizing.md) | Two weeks of one tenant, and what was extrapolated from it |
 | [Checks under faults](runs/fault-checks.md) | Every run of the fault checker, and ten independent checks |
+| [The check after ab18a17](runs/check-after-ab18a17.md) | An independent check of the flow, decoders, zones, handover and priority, and of changed tests |
