@@ -190,7 +190,7 @@ func TestAFlowThatIsShortOfRoomGivesThePlainAnswer(t *testing.T) {
 
 func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 	t.Parallel()
-	for seed := range viewSeeds(2) {
+	for seed := range viewSeeds(3) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			s := newFlowStage(t, 1, seed)
@@ -208,7 +208,7 @@ func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 // whole events keeps one of them from the flow.
 func TestHeldSnapshotsAgreeWithTheFlowWhileNodesDie(t *testing.T) {
 	t.Parallel()
-	for seed := range viewSeeds(1) {
+	for seed := range viewSeeds(2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var excess atomic.Int64
