@@ -25,6 +25,7 @@ These are one story, oldest first.
 | Page | Decision | Since then |
 | --- | --- | --- |
 | [Fresh reads](fresh-reads.md) | Ask the log for its committed position in every query. | Stands. |
+| [A real numeric](numeric.md) | Compute in 128 bits, and in `math/big` past them, as PostgreSQL does. | Stands. |
 | [The scan](scan-kernels.md) | One evaluator, called once for each distinct combination of values, and a few kernels. | Stands. |
 | [Exact sums](exact-sums.md) | Sums, ranks and sketches depend on the values alone, and not on their order. | Stands. |
 | [Distinct counts](distinct-counts.md) | Number a field's values once on each node, and merge bitmaps. | Stands. |
