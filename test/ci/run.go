@@ -93,15 +93,19 @@ func runLanes(ctx context.Context, lanes []lane, machine setting, r *report) {
 		for i := range cores {
 			cores[i] = <-free
 		}
-		var users sync.WaitGroup
-		start(&users, l, cores)
+		var host, guest sync.WaitGroup
+		start(&host, l, cores)
+		lent := 0
 		if len(lanes) > 0 && lanes[0].host == l.name && len(cores) >= l.cores {
-			start(&users, lanes[0], cores[:lanes[0].cores])
+			lent = lanes[0].cores
+			start(&guest, lanes[0], cores[:lent])
 			lanes = lanes[1:]
 		}
 		running.Go(func() {
-			users.Wait()
-			release(cores)
+			host.Wait()
+			release(cores[lent:])
+			guest.Wait()
+			release(cores[:lent])
 		})
 	}
 	running.Wait()
