@@ -28,13 +28,6 @@ const (
 // Other tenants lose little, since the same work in jobs of under hugeJob would rank as high.
 const hugeUpkeep = 8 * time.Second
 
-// All datasets fold at the top of a minute, which is also when most rules come. So while a rule has had a slot within
-// rulesComing, long upkeep that no query waits for begins on one slot, and has them all only after upkeepRamp.
-const (
-	rulesComing = 20 * time.Millisecond
-	upkeepRamp  = 12 * time.Second
-)
-
 // Within a tenant, a job ranks as if it had begun later by sizeSlack times its size, and earlier by
 // headStart for each step of its priority. So one that was admitted is passed only for so long.
 const (
@@ -100,8 +93,6 @@ type Scheduler struct {
 	switched time.Time
 	// lastBegan is the latest of all jobs' beginnings.
 	lastBegan time.Time
-	// lastRule is when a rule was last granted a slot.
-	lastRule time.Time
 	// backgroundDue is when background work will have had less than its share.
 	backgroundDue time.Time
 	dutyCycle     float64
@@ -275,9 +266,6 @@ func (s *Scheduler) dispatch(now time.Time) {
 			floor := s.floorOf(t.id)
 			*floor = max(*floor, t.used)
 		}
-		if l.class == rule {
-			s.lastRule = now
-		}
 		s.dequeue(l, now)
 		s.running[l.class]++
 		t.running[l.class]++
@@ -311,20 +299,11 @@ func (s *Scheduler) hugeSlots(open openSlots, now time.Time) int {
 	return min(s.slots/3, open.long)
 }
 
-// upkeepCanWait reports whether a tenant's next long upkeep should leave the free slots to rules.
-func (s *Scheduler) upkeepCanWait(t *tenant, now time.Time) bool {
-	age := now.Sub(t.waiters[longUpkeep][0].job.began)
-	return now.Sub(s.lastRule) < rulesComing && len(t.stalled) == 0 && s.running[longUpkeep] > int(age*time.Duration(s.slots)/upkeepRamp)
-}
-
 // first returns the waiter that is next in a class, or nil.
 func (s *Scheduler) first(c class, open openSlots, now time.Time) *Slot {
 	var least *tenant
 	for _, t := range s.waiting[c] {
 		if (c == short || c == long || c == longUpkeep) && t.running[c] > 0 && t.crowdSlots() >= open.crowded && s.isCrowded(t, now) {
-			continue
-		}
-		if c == longUpkeep && s.upkeepCanWait(t, now) {
 			continue
 		}
 		if least == nil || t.used < least.used || t.used == least.used && t.running[c] < least.running[c] {

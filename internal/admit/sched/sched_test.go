@@ -330,39 +330,3 @@ func TestUpkeepPassesHugeScansUnlessItIsEndless(t *testing.T) {
 		}
 	})
 }
-
-func TestUpkeepRampsUpBesideRulesUnlessAQueryWaitsForIt(t *testing.T) {
-	for _, c := range []struct {
-		rules, waitedFor bool
-		least, most      time.Duration
-	}{
-		{false, false, 2 * time.Second, 3 * time.Second},
-		{true, false, 4 * time.Second, upkeepRamp},
-		{true, true, 2 * time.Second, 3 * time.Second},
-	} {
-		simtime.Test(t, func(t *testing.T) {
-			s, began := New(8, time.Now), time.Now()
-			ctx, cancel := context.WithCancel(t.Context())
-			var rules, steps sync.WaitGroup
-			rules.Go(func() {
-				for c.rules && ctx.Err() == nil {
-					j := s.Begin(100, admit.Alert)
-					compute(ctx, j, 1)
-					j.End()
-				}
-			})
-			for tenant := range admit.Tenant(8) {
-				if c.waitedFor {
-					defer s.Begin(tenant, admit.Repeating).Stall()()
-				}
-				steps.Go(func() { compute(ctx, s.Begin(tenant, admit.Upkeep), int(2*time.Second/quantum)) })
-			}
-			steps.Wait()
-			if took := time.Since(began); took < c.least || took > c.most {
-				t.Errorf("%+v: took %v", c, took)
-			}
-			cancel()
-			rules.Wait()
-		})
-	}
-}
