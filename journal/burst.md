@@ -33,3 +33,16 @@ The first version of that queue kept a stand-by from ever replacing a worker tha
 "After" has the rest of that day's work too. Two further runs of it collapsed, as did one of ab18a17, when other work took their cores.
 
 **What is left** is a fixed cost for each shard. A query makes a goroutine and a call to the log for each, and a delete asks each twice and then appends, which takes up to 15 s here. A delete that overlaps another then gets 429.
+
+## On eight cores
+
+`bench/fleet burst --cores 0-7` on a quiet AMD EPYC, alternately. Both builds served every request and held every limit, so this run does not show the collapse that began the work.
+
+| | ab18a17 | eab303a |
+| --- | --- | --- |
+| 8,192 partitions after | 26.9, 26.3, 25.6 s | 25.2, 25.8, 25.5 s |
+| Batches' p99 | 1.20, 0.84, 0.63 s | 0.31, 0.37, 0.38 s |
+| Queries' p99 | 2.00, 1.33, 1.07 s | 0.67, 0.80, 0.67 s |
+| Every event queryable within | 2.3, 1.6, 1.1 s | 0.9, 1.2, 0.7 s |
+| Checkpoints | 22,000, 24,800, 30,000 | 9,100, 8,800, 8,700 |
+| Replayed records | 1.43M, 1.60M, 1.75M | 1.30M, 1.29M, 1.41M |
