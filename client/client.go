@@ -77,6 +77,16 @@ type endpoints struct {
 // node would otherwise hold up every sender, and not only those that were sticking to it.
 const steeredTimeout = 3 * time.Second
 
+// cordonHeader is on the replies of a node that is stopping, warming or slow, and wants calls to go elsewhere.
+const cordonHeader = "Shardlog-Cordon"
+
+// leave moves on to the next address, if the current one is this.
+func (e *endpoints) leave(url string) {
+	if at := e.current.Load(); e.urls[int(at)%len(e.urls)] == url {
+		e.current.CompareAndSwap(at, at+1)
+	}
+}
+
 func newEndpoints(urls []string) (*endpoints, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("shardlog: no URL was given")
@@ -324,6 +334,10 @@ func (c *Client) trySteered(ctx context.Context, to *endpoints, usual string, ma
 	k.onReply = func(h http.Header) { header = h }
 	err = c.tryInEpoch(ctx, base, k, reply)
 	if refusal, refused := errors.AsType[*Error](err); refused && refusal.Status >= 500 && refusal.passes(k) {
+		header = nil
+	}
+	if err == nil && header.Get(cordonHeader) != "" {
+		to.leave(base)
 		header = nil
 	}
 	to.router.LearnFrom(base, like, header)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/drain"
+	"github.com/lanternwatch/shardlog/internal/base/socket"
 )
 
 // CordonHeader is on every reply of a process that still answers, but wants calls to go elsewhere. It says why.
@@ -73,13 +74,23 @@ func (l *LameDuck) Begin() { l.stopping.Store(true) }
 // Stopping reports whether Begin was called.
 func (l *LameDuck) Stopping() bool { return l.stopping.Load() }
 
-// Drain takes new connections until calls stop coming, or until a time. It then closes the listener, and waits for
-// the calls on those that are open, until ctx ends. So a caller that stays is refused a connection, which it
-// can safely retry elsewhere. Closing a connection that seems idle could lose a call of unknown outcome.
-func (l *LameDuck) Drain(ctx context.Context, listener net.Listener, until time.Time) {
+// Drain takes new connections until calls stop coming, or until a time. It then refuses them, and waits for
+// the calls on those that were made, until ctx ends. So a caller that stays is refused a connection, which it
+// can safely retry elsewhere. Closing a connection that seems idle could lose a call of unknown outcome,
+// and so could closing the listener, which resets the connections in its queue.
+func (l *LameDuck) Drain(ctx context.Context, listener *net.TCPListener, until time.Time) {
 	accepting, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
 	l.Calls.AwaitQuiet(accepting)
-	listener.Close()
-	l.Calls.AwaitQuiet(ctx)
+	keepsQueue := socket.RefuseConnections(listener) == nil
+	if !keepsQueue {
+		listener.Close()
+	}
+	for queued := true; queued && ctx.Err() == nil; {
+		queued = keepsQueue && !isEmpty(listener)
+		// A connection that has only just been made or accepted has yet to bring its call.
+		l.Calls.Begin()
+		l.Calls.End()
+		l.Calls.AwaitQuiet(ctx)
+	}
 }

@@ -32,7 +32,7 @@ func TestALameDuckRefusesNewConnectionsAndFinishesItsCalls(t *testing.T) {
 	}
 	go func() {
 		defer close(drained)
-		duck.Drain(t.Context(), server.Listener, time.Now())
+		duck.Drain(t.Context(), server.Listener.(*net.TCPListener), time.Now())
 	}()
 	for {
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())

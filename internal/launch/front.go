@@ -28,7 +28,7 @@ const (
 
 // front is a host's address for any call. It passes them on to the file's ingest and query nodes, on any host.
 type front struct {
-	listener net.Listener
+	port     *net.TCPListener
 	server   *http.Server
 	lameDuck api.LameDuck
 	linger   time.Duration
@@ -45,7 +45,7 @@ func serveFront(addr, path string, file *cluster.File, own []cluster.Node, ident
 		return nil, fmt.Errorf("%w: choose another address with --listen", err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	f := &front{listener: api.NewListener(listener, identity.HTTP()), linger: frontLinger, cancel: cancel}
+	f := &front{port: listener.(*net.TCPListener), linger: frontLinger, cancel: cancel}
 	if file.Hurry {
 		f.linger = hurriedFrontLinger
 	}
@@ -65,7 +65,7 @@ func serveFront(addr, path string, file *cluster.File, own []cluster.Node, ident
 		}
 	}()
 	f.server = api.NewHTTPServer(f.lameDuck.Wrap(p), 0, log)
-	go f.server.Serve(f.listener) // it ends with close
+	go f.server.Serve(api.NewListener(listener, identity.HTTP())) // it ends with close
 	return f, nil
 }
 
@@ -79,7 +79,7 @@ func (f *front) leave(ctx context.Context) {
 	if f.lameDuck.Probes.Within(frontLinger) && f.lameDuck.Calls.Within(time.Minute) {
 		beat.Sleep(ctx, f.linger)
 	}
-	f.lameDuck.Drain(ctx, f.listener, until)
+	f.lameDuck.Drain(ctx, f.port, until)
 }
 
 func (f *front) close() {

@@ -33,7 +33,7 @@ func LongestStop(stores bool) time.Duration {
 }
 
 // leave hands the node's work and its clients over to other nodes, while all of its parts still run.
-func (n *node) leave(ctx context.Context, listener net.Listener) {
+func (n *node) leave(ctx context.Context, port *net.TCPListener) {
 	began, linger := time.Now(), lingerFor
 	if n.file.Hurry {
 		linger = hurriedLingerFor
@@ -52,7 +52,7 @@ func (n *node) leave(ctx context.Context, listener net.Listener) {
 	}
 	finishing, cancel := context.WithTimeout(ctx, finishFor)
 	defer cancel()
-	n.lameDuck.Drain(finishing, listener, began.Add(linger))
+	n.lameDuck.Drain(finishing, port, began.Add(linger))
 	n.logger.Info("stopping", "after", time.Since(began))
 }
 

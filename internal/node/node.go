@@ -163,9 +163,10 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 		return err
 	}
 	defer listener.Close()
+	port := listener.(*net.TCPListener)
 	if n.self.Role == cluster.Ingest {
 		var stopCoalescing func()
-		listener, stopCoalescing, err = api.NewCoalescingListener(listener.(*net.TCPListener), n.tls.HTTP())
+		listener, stopCoalescing, err = api.NewCoalescingListener(port, n.tls.HTTP())
 		if err != nil {
 			return err
 		}
@@ -187,7 +188,7 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 		return err
 	}
 	n.logger.Info("started", "http", n.self.HTTP, "memory_mib", n.memory>>20)
-	return n.serve(ctx, cfg.Handover, listener)
+	return n.serve(ctx, cfg.Handover, listener, port)
 }
 
 func load(cfg Config, logger *slog.Logger) (*node, error) {
@@ -285,7 +286,7 @@ func firstError(checks []func() error) error {
 }
 
 // serve stops the HTTP port before the role, so that calls under way can finish.
-func (n *node) serve(ctx, handover context.Context, listener net.Listener) error {
+func (n *node) serve(ctx, handover context.Context, listener net.Listener, port *net.TCPListener) error {
 	n.api.Cluster, n.api.Role, n.api.View, n.api.Ready = n.file, n.self.Role, n.view, n.ready
 	n.api.Log = n.log
 	n.api.Problem, n.api.ClusterPath = n.problem, n.filePath
@@ -328,7 +329,7 @@ func (n *node) serve(ctx, handover context.Context, listener net.Listener) error
 		leaving, cancel := context.WithCancel(running)
 		defer cancel()
 		defer context.AfterFunc(handover, cancel)()
-		n.leave(leaving, listener)
+		n.leave(leaving, port)
 	}
 	grace, cancel := context.WithTimeout(running, shutdownGrace)
 	defer cancel()

@@ -339,6 +339,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TC2](tc2-grafana-test-needed-a-quiet-node.md) | `TestPostgres/grafana` failed on a node that was short of processors | test | fixed | 9685552 | `TestPostgres/grafana` in test/postgres | none |
 | [TC3](tc3-the-demo-took-minutes-to-start.md) | On a slow machine the demo took minutes to say where to look | test | fixed | e95a4cb | `TestOnlyASlowMachineLeavesAGapInTheDemosPast` in internal/cli | on a machine that can't make up the demo's 15 minutes of past in 15 s, its charts open with a gap |
 | [TC4](tc4-a-cancel-during-the-check-of-a-token.md) | A PostgreSQL statement that was canceled while its token was checked said "try again" | test | fixed | a4e0e41 | `TestAStatementCanBeCanceledWhileItsTokenIsChecked` in internal/api/pgwire | none |
+| [UB1](ub1-a-stopping-node-reset-queued-connections.md) | A stopping node reset the connections in its listener's queue | test | fixed | | `TestALameDuckAnswersTheCallsInItsListenersQueue` in internal/api | half a second more to stop |
 | [W7](w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
 | [A16](a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
 | [F4, F5](f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |
