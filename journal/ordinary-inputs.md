@@ -45,6 +45,11 @@ A column of numbers with one word in it is text, with a warning, and is not refu
 NDJSON pays 1.3 µs an event to find its time and run the ingest parser, which is what gives errors their true lines. CSV does that and a second pass in the time that one pass took.
 Arrow files now go as JSON, and so have no limit on size, and the same options as the rest.
 
+## A header, or a row of text
+
+Refusing every CSV of only text without `--header` would stop lookup tables that load in ab18a17. Guessing by the look of names (lower case, no spaces) takes `alice,paris` for a header.
+So only proof keeps `send` quiet: a word above numbers, booleans or times, or a name that the user or we know. Proof of the opposite refuses, and the rest [gets a warning](bugs/fs2-a-row-of-text-taken-for-a-header.md).
+
 ## What failed
 
 - `encoding/csv` does not say which cells had quotes, which tells padding from text, and `"\N"` from NULL. The splitter is ours, and `FuzzCSV` compares the two.

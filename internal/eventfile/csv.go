@@ -26,6 +26,7 @@ func (f *File) readCSV(text io.Reader, emit func(Event) error) error {
 		if err := s.checkLayout(); err != nil {
 			return err
 		}
+		s.warnOfHeader(f.warn)
 		columns, err := s.decide(f.warn)
 		if err != nil {
 			return err
@@ -137,6 +138,9 @@ func (f *File) sendWindow(s *survey, w *rowWriter, window []row, isWhole bool) e
 		if err := s.checkLayout(); err != nil {
 			return err
 		}
+	}
+	if w.columns == nil {
+		s.warnOfHeader(f.warn)
 	}
 	columns, err := s.decide(f.warn)
 	if err != nil {

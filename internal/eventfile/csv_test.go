@@ -36,8 +36,8 @@ func TestCSVLayouts(t *testing.T) {
 		"Windows-1252 named": {content: with("ä", "\xe4"), options: Options{Encoding: "windows-1252"}, events: events},
 		"Windows-1252":       {content: with("ä", "\xe4"), refusal: "line 3: the text is not UTF-8: name its encoding"},
 		"bare UTF-16":        {content: utf16(clean, unicode.IgnoreBOM), refusal: "UTF-16"},
-		"quotes":             {content: "a,b\n\"x,\r\n\"\"y\"\"\",5\" disk\n", events: `{"a":"x,\n\"y\"","b":"5\" disk"}`},
-		"an index":           {content: ",a\n0,x\n", events: `{"column_1":0,"a":"x"}`},
+		"quotes":             {content: "a,b\n\"x,\r\n\"\"y\"\"\",5\" disk\n", events: `{"a":"x,\n\"y\"","b":"5\" disk"}`, warning: "taken for the header"},
+		"an index":           {content: ",a\n0,x\n", events: `{"column_1":0,"a":"x"}`, warning: "taken for the header"},
 		"no header":          {content: "0.5,200\n1.5,200\n", refusal: "the first row looks like data"},
 		"names given":        {content: "0.5,200\n", options: Options{Columns: []string{"ms", "status"}}, events: `{"ms":0.5,"status":200}`},
 		"years for names":    {content: "land,2026\nx,1\n", options: Options{Header: true}, events: `{"land":"x","2026":1}`},
@@ -145,4 +145,30 @@ func FuzzCSV(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestARowOfTextIsNotTakenForAHeaderInSilence(t *testing.T) {
+	const data = "the first row looks like data"
+	try(t, "in.csv", map[string]sample{
+		"can't be told":     {content: "alice,paris\nbob,rome\n", events: `{"alice":"bob","paris":"rome"}`, warning: `line 1 ("alice, paris") is taken for the header`},
+		"one row":           {content: "alice,paris\n", warning: `"alice, paris"`},
+		"one column":        {content: "alice\nbob\n", events: `{"alice":"bob"}`, warning: `"alice"`},
+		"a gap over digits": {content: "alice,\nbob,7\n", events: `{"alice":"bob","column_2":7}`, warning: "taken for the header"},
+		"NA over digits":    {content: "alice,NA\nbob,7\n", events: `{"alice":"bob","NA":7}`, warning: "taken for the header"},
+		"values recur":      {content: "cart,info\npay,info\ncart,error\n", refusal: data},
+		"addresses":         {content: "alice,a@example.com\nbob,b@example.com\n", refusal: data},
+		"paths":             {content: "GET,/cart\nPUT,/pay\n", refusal: data},
+		"hosts":             {content: "10.0.0.1,up\n10.0.0.2,down\n", refusal: data},
+		"booleans":          {content: "alice,true\nbob,false\n", refusal: data},
+		"names given":       {content: "alice,paris\n", options: Options{Columns: []string{"who", "city"}}, events: `{"who":"alice","city":"paris"}`},
+		"said to be one":    {content: "who,city\nbob,rome\n", options: Options{Header: true}, events: `{"who":"bob","city":"rome"}`},
+		"a name recurs":     {content: "error,who\nerror,bob\n", events: `{"error":"error","who":"bob"}`, warning: "taken for the header"},
+		"a word over times": {content: "time,who\n2026-01-06T09:00:00Z,bob\n", events: `{"time":"2026-01-06T09:00:00Z","who":"bob"}`},
+	})
+	var warnings string
+	pipe := &File{warned: map[string]bool{}, Warn: func(w string) { warnings += w }}
+	must(0, pipe.readCSV(strings.NewReader("alice,paris\nbob,rome\n"), func(Event) error { return nil }))
+	if !strings.Contains(warnings, `"alice, paris"`) {
+		t.Errorf("a pipe got the warnings %q", warnings)
+	}
 }

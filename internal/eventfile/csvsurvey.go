@@ -36,6 +36,8 @@ type profile struct {
 	// spaces, and a second spelling of a number.
 	notPlain, notNumeric, missing, spaced, respelt example
 	spellings                                      map[float64]string
+	// hasName is set once a cell has equalled the column's name.
+	hasName bool
 }
 
 func (p *profile) count(s shape) int { return p.counts[bits.TrailingZeros16(uint16(s))] }
@@ -116,12 +118,17 @@ func (s *survey) add(r row) {
 	}
 	s.last.line, s.last.cells = r.line, append(s.last.cells[:0], r.cells...)
 	for i, c := range r.cells {
-		s.profiles[i].add(r.line, c)
+		p := &s.profiles[i]
+		p.add(r.line, c)
+		p.hasName = p.hasName || c.value() == s.table.names[i]
 	}
 }
 
 // checkLayout refuses a whole table in which a row is no event, or the header is not the first.
 func (s *survey) checkLayout() error {
+	if err := s.checkHeader(); err != nil {
+		return err
+	}
 	if len(s.profiles) == 1 {
 		if p := &s.profiles[0]; s.options.Separator == "" && len(s.options.Text) == 0 && s.rows > 1 {
 			for _, separator := range []string{";", "\t"} {

@@ -33,7 +33,7 @@ func openTable(text io.Reader, o Options) (*table, error) {
 	seen := map[string]bool{}
 	for _, name := range t.names {
 		if seen[name] {
-			return nil, fmt.Errorf("two columns are called %q", name)
+			return nil, fmt.Errorf("two columns are called %q: if the file has no header, name the columns with --columns", name)
 		}
 		seen[name] = true
 	}
@@ -52,10 +52,11 @@ func (t *table) readNames(trusted bool) (err error) {
 	} else if err != nil {
 		return err
 	}
+	t.header.cells = slices.Clone(t.header.cells) // the scanner reuses them
 	for i, c := range t.header.cells {
 		name := strings.TrimSpace(c.text)
 		if _, err := event.ParseTime(appendString(nil, name)); !trusted && (err == nil || shapeOf(name)&plain != 0) {
-			return fmt.Errorf("line %d: the first row looks like data, not a header, since it has %q: name the columns with --columns, or give --header if those are their names", t.header.line, name)
+			return t.notAHeader(fmt.Sprintf("it has %q", name))
 		}
 		t.names = append(t.names, cmp.Or(name, fmt.Sprintf("column_%d", i+1)))
 	}

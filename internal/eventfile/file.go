@@ -28,7 +28,7 @@ type Options struct {
 	Separator  string   `placeholder:"CHAR" help:"What separates a CSV's cells. By default, whichever of comma, semicolon, tab and | its first row has most of."`
 	Decimal    string   `enum:"auto,point,comma" default:"auto" help:"A CSV's decimal mark, point or comma. The other one groups thousands."`
 	Columns    []string `placeholder:"NAME" xor:"names" help:"The names of a CSV's columns, if it has no row of names."`
-	Header     bool     `xor:"names" help:"Take a CSV's first row for names, even if it looks like data."`
+	Header     bool     `xor:"names" help:"Take a CSV's first row for names, even if it looks like data or can't be told from it."`
 }
 
 func (o Options) formatOf(name string) string {

@@ -1,0 +1,12 @@
+# FS2: a CSV of only text with no header lost its first row in silence
+
+- Status: fixed
+- Kind: lost data
+- Test: `TestARowOfTextIsNotTakenForAHeaderInSilence` in internal/eventfile
+- Cost: a warning for CSVs of only text, unless they are sent with `--header`
+
+**How it showed.** `alice,paris` and `bob,rome` became the one event `{"alice": "bob", "paris": "rome"}`, with no message.
+
+**Cause.** Only a number or a time made a first row suspect. Anything else was a header without proof.
+
+**Fix.** The first row is compared with the rest. It is refused if its cells recur in their columns, or if it has an address, a path, a date, a UUID or a boolean above another. If nothing shows either way, a warning quotes it. [Why not a refusal](../ordinary-inputs.md#a-header-or-a-row-of-text).
