@@ -50,6 +50,13 @@ func (c *Client) Source(ctx context.Context, dataset, source string) (Source, er
 	return s, err
 }
 
+// FileSamples returns what `shardlog send` keeps of each file that it sent to a dataset, by which it knows an edited copy.
+func (c *Client) FileSamples(ctx context.Context, dataset string) ([]string, error) {
+	var reply struct{ Samples []string }
+	err := c.callJSON(ctx, call{method: http.MethodGet, path: datasetPath(dataset) + "/file-samples"}, nil, &reply)
+	return reply.Samples, err
+}
+
 // ForgetSource forgets a source's offsets, so that its next batch starts it anew. Its events stay.
 func (c *Client) ForgetSource(ctx context.Context, dataset, source string) error {
 	return c.remove(ctx, sourcePath(dataset, source))

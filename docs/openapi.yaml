@@ -54,6 +54,16 @@ paths:
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/file-samples:
+    get:
+      operationId: listFileSamples
+      summary: List what `shardlog send` keeps of each file, by which it knows an edited copy (ingest or query)
+      parameters: [{$ref: "#/components/parameters/dataset"}]
+      responses:
+        "200":
+          description: In no order
+          content: {application/json: {schema: {type: object, required: [samples], properties: {samples: {type: array, items: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/deletes:
     get:
       operationId: listDeletes

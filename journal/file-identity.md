@@ -22,7 +22,18 @@ two senders of files that differ late could interleave: one's batch 7 is refused
 **An edit in the first lines changes the name,** and would look like a rotation. A second source, named by the path, points at the last one sent from there. The first idea was to search the file for that source's last few events.
 A MinHash of six events is no larger, and also recognises a file that was sorted, trimmed or changed at both ends. If half of them are there, `send` refuses.
 
-**What can't be told.** An edited copy at another path looks just like another file that begins alike. Refusing both would stop scripts that work today, so it is sent, with a remark if its first 16 events agree.
+**A file that is moved and edited** has neither its name nor its path. At first it was sent whole, which [doubled its events](bugs/fs1-a-moved-and-edited-file-counted-twice.md). Now each file leaves a MinHash of 38 events, and what is about to be sent is compared with all of them.
+
+| Option | |
+| --- | --- |
+| Refuse whatever shares its first 16 events | Misses an edit in those, and stops logs with a long banner |
+| Sources named by a file's highest hashes, as an index | No new call. But eight a file take five times the quota, and still miss one in 250 files that were cut to half |
+| **List every sample** | Built. One more source a file, and a reply of 250 bytes for each file of the dataset |
+
+Six events were too few across paths: a file that is a quarter banner would pass for an edit one time in six. A mark includes how often its event occurs, or all files with the same few kinds of event would look alike.
+Up to four shared events refuse nothing unless they are most of both files, so that one tiny log's banner does not stop all later logs.
+
+**What can't be told.** A short file that is mostly a long banner looks like an edit of another, and is refused. An excerpt of under a tenth of a file may miss its sample.
 Two files with the very same events look like a copy, and the second is skipped with a remark.
 
 **Half a last line.** Leaving it out by default would let a truncated download succeed, and would never send the last row of the many CSV files that lack a final line end.

@@ -27,6 +27,8 @@ const (
 	maxSourceBytes = 512
 	// fileSourcePrefix begins the names that `shardlog send` gives to files. Only those sources expire.
 	fileSourcePrefix = "shardlog-send:"
+	// fileSamplePrefix begins the metadata by which it knows an edited copy of a file.
+	fileSamplePrefix = "sample"
 	// readSourceTimeout is about how long a change of width may keep a source moving.
 	readSourceTimeout = 10 * time.Second
 )
@@ -76,6 +78,27 @@ func sourceOf(h http.Header) (name string, o *shard.Offsets, err error) {
 // routeSourceReads is for ingest nodes as well as query nodes, since a sender may know only the former.
 func (s *server) routeSourceReads() {
 	s.handleGrantOfAny("GET "+sourcePath, []control.Scope{control.ScopeIngest, control.ScopeQuery}, s.readSource)
+	s.handleGrantOfAny("GET /v1/datasets/{dataset}/file-samples", []control.Scope{control.ScopeIngest, control.ScopeQuery}, s.listFileSamples)
+}
+
+func (s *server) listFileSamples(r *http.Request, grant control.Grant) (any, error) {
+	id := shard.DatasetID{Tenant: grant.Tenant.ID, Name: r.PathValue("dataset")}
+	if err := writer.CheckName(id.Name); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), readSourceTimeout)
+	defer cancel()
+	sources, err := writer.ListSources(ctx, s.Log, shard.Layout{Shards: uint32(s.Cluster.Shards)}, id)
+	if err != nil {
+		return nil, apierr.New(apierr.Unavailable, "a shard of the dataset does not answer: %v", err)
+	}
+	samples := []string{}
+	for _, source := range sources {
+		if metadata := source.Last().Metadata; source.Expires && strings.HasPrefix(metadata, fileSamplePrefix) {
+			samples = append(samples, metadata)
+		}
+	}
+	return map[string][]string{"samples": samples}, nil
 }
 
 func (s *server) readSource(r *http.Request, grant control.Grant) (any, error) {

@@ -1,6 +1,7 @@
 package filesource
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
@@ -29,20 +30,26 @@ type digest struct {
 
 type sum [16]byte
 
-func (d *digest) String() string {
-	packed, _ := binary.Append(nil, binary.LittleEndian, d) // all its fields have fixed sizes
-	for packed[len(packed)-1] == 0 {
-		packed = packed[:len(packed)-1]
-	}
-	return base64.RawURLEncoding.EncodeToString(packed)
-}
+func (d *digest) String() string { return pack(d) }
 
 func parseDigest(metadata string) (d digest, ok bool) {
-	packed, err := base64.RawURLEncoding.DecodeString(metadata)
+	ok = unpack(metadata, &d)
+	return d, ok && d.Version == digestVersion
+}
+
+// pack makes text of a struct whose fields have fixed sizes.
+func pack(v any) string {
+	packed, _ := binary.Append(nil, binary.LittleEndian, v)
+	return base64.RawURLEncoding.EncodeToString(bytes.TrimRight(packed, "\x00"))
+}
+
+// unpack reverses pack.
+func unpack(text string, into any) bool {
+	packed, err := base64.RawURLEncoding.DecodeString(text)
 	if err == nil {
-		_, err = binary.Decode(append(packed, make([]byte, binary.Size(&d))...), binary.LittleEndian, &d)
+		_, err = binary.Decode(append(packed, make([]byte, binary.Size(into))...), binary.LittleEndian, into)
 	}
-	return d, err == nil && d.Version == digestVersion
+	return err == nil
 }
 
 // sharedEvents returns how many first events two files are known to have in common, which is over half of those that they do.

@@ -17,6 +17,9 @@ func TestTheLongestDigestFitsASourcesMetadata(t *testing.T) {
 	if n := base64.RawURLEncoding.EncodedLen(binary.Size(digest{})); n > shard.MaxSourceMetadata {
 		t.Errorf("it has %d characters", n)
 	}
+	if n := len(samplePrefix) + base64.RawURLEncoding.EncodedLen(binary.Size(sample{})); n > shard.MaxSourceMetadata {
+		t.Errorf("a sample has %d characters", n)
+	}
 }
 
 // A build that gave a file another name or digest would save it again, or refuse it.

@@ -2,7 +2,7 @@
 // each is saved once however often the file is sent. docs/sources.md is its contract.
 //
 // A file is known by its events, and so stays the same when it is moved, copied, compressed or added to.
-// Its path serves only to notice that it was edited. All that is remembered of it is in the cluster.
+// Its path and a sample of its events serve to notice that it was edited. All that is remembered of it is in the cluster.
 package filesource
 
 import (
@@ -101,6 +101,10 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 	var id identity
 	if !j.Again {
 		id, err = file.identify(j.last)
+		// What was added to a file in its place is new, whatever it resembles.
+		if err == nil && id.saved < file.events && (id.source == nil || id.source != file.last) {
+			err = j.checkUnsent(ctx, &id, file)
+		}
 	}
 	if err != nil {
 		return err
@@ -109,7 +113,7 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 		id.source = &candidate{name: unused}
 	}
 	j.announce(id, file.events)
-	err = j.complete(ctx, id, file.digester)
+	err = j.complete(ctx, id, file)
 	if at, refused := client.OffsetMismatch(err); refused && !at.Exists() && id.source.Exists() {
 		return errors.New("the dataset was dropped meanwhile, or the file's source forgotten")
 	} else if refused || err == errOvertaken {
@@ -146,14 +150,17 @@ func (j *job) yield(ctx context.Context, name string) error {
 }
 
 // complete saves what is missing of a file that has been read to its end.
-func (j *job) complete(ctx context.Context, id identity, file *digester) error {
+func (j *job) complete(ctx context.Context, id identity, file *comparison) error {
 	s := id.source
 	var err error
 	if id.saved < file.events {
 		// The note comes first, so that a run which is cut short is resumed in this source, and not in an earlier one.
 		err = j.writeNote(ctx, pathNote{source: s.name})
 		if err == nil {
-			err = j.sendRest(ctx, s, file)
+			err = j.writeSample(ctx, s.name, file)
+		}
+		if err == nil {
+			err = j.sendRest(ctx, s, file.digester)
 		}
 	} else {
 		// This keeps the source from being idle, and says of a last line that grew that the user has been told.

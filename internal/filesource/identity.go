@@ -27,6 +27,7 @@ type candidate struct {
 // A comparison reads a file beside its candidates.
 type comparison struct {
 	*digester
+	sampler sampler
 	// last is the candidate that was last sent from the file's path, or nil.
 	last       *candidate
 	candidates []*candidate
@@ -36,7 +37,7 @@ type comparison struct {
 
 func compare(candidates []*candidate, lastSource string) *comparison {
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.Next, b.Next) })
-	c := &comparison{digester: newDigester(), candidates: candidates, unreached: candidates}
+	c := &comparison{digester: newDigester(), sampler: sampler{kept: map[uint64]occurrences{}}, candidates: candidates, unreached: candidates}
 	for _, s := range candidates {
 		if s.name == lastSource {
 			c.last = s
@@ -52,6 +53,7 @@ func (c *comparison) add(event []byte) {
 		s.isPrefix, s.lastGrew = c.sumWith(event[:saved]) == s.digest.Sum, saved < len(event)
 	}
 	own := c.digester.add(event)
+	c.sampler.add(own, c.events-1)
 	if c.last == nil {
 		return
 	}
@@ -104,6 +106,8 @@ func (c *comparison) identify(note pathNote) (identity, error) {
 	switch {
 	case longest != nil && (!longest.lastGrew || longest.Next > headEvents): // after few events, a longer line is more likely another file's
 		return identity{source: longest, saved: longest.Next}, nil
+	case slices.ContainsFunc(c.candidates, c.beginsWithHalfOf):
+		return identity{}, errEditedCopy
 	case slices.ContainsFunc(c.candidates, func(s *candidate) bool { return s != last }):
 		return identity{remark: "it begins like a file that was sent before, but differs later on, so all of it is sent as a new file"}, nil
 	case last != nil:
@@ -115,6 +119,12 @@ func (c *comparison) identify(note pathNote) (identity, error) {
 // mayBeStartOf reports whether the file is shorter than a source, and agrees with it as far as can be told.
 func (c *comparison) mayBeStartOf(s *candidate) bool {
 	return c.events < s.Next && 2*c.partial.sharedEvents(&s.digest) > c.events
+}
+
+// beginsWithHalfOf tells an edited copy by the order of its events, which is all that there is to go by if those repeat.
+func (c *comparison) beginsWithHalfOf(s *candidate) bool {
+	shared := c.partial.sharedEvents(&s.digest)
+	return shared >= headEvents && 2*shared >= s.Next
 }
 
 // resemblesFile reports whether the file has at least half of the source's events, going by the sample.
@@ -129,6 +139,8 @@ func (s *candidate) resemblesFile() bool {
 	}
 	return balance >= 0
 }
+
+var errEditedCopy = refusal("it seems to be an edited copy of a file that was sent before, since many of their events are the same, and those would count twice")
 
 func refusal(format string, args ...any) error {
 	return fmt.Errorf(format+". Nothing was sent. To send all of it anew, beside the events that are saved, give --again", args...)

@@ -99,13 +99,60 @@ func (j *job) readNote(ctx context.Context) (n pathNote, err error) {
 }
 
 func (j *job) writeNote(ctx context.Context, n pathNote) error {
-	s, err := j.Client.Source(ctx, j.Dataset, j.file.noteName())
+	return j.overwrite(ctx, j.file.noteName(), strings.TrimSpace(n.source+" "+n.whole))
+}
+
+// writeSample keeps a file's sample as the metadata of a third source.
+func (j *job) writeSample(ctx context.Context, source string, file *comparison) error {
+	s, err := file.sampler.sample(source)
 	if err != nil {
 		return err
 	}
-	_, err = j.Client.SendSource(ctx, j.Dataset, j.file.noteName(), client.SourceBatch{From: s.Next, To: s.Next + 1, Metadata: strings.TrimSpace(n.source + " " + n.whole)})
+	s.First = file.partial.Prefixes[0]
+	return j.overwrite(ctx, source+".sample", s.String())
+}
+
+// overwrite sets the metadata of a source that has no events.
+func (j *job) overwrite(ctx context.Context, name, metadata string) error {
+	s, err := j.Client.Source(ctx, j.Dataset, name)
+	if err != nil || s.Metadata == metadata {
+		return err
+	}
+	_, err = j.Client.SendSource(ctx, j.Dataset, name, client.SourceBatch{From: s.Next, To: s.Next + 1, Metadata: metadata})
 	if _, raced := client.OffsetMismatch(err); raced {
-		return nil // the other note is as recent
+		return nil // the other sender's is as recent
 	}
 	return err
+}
+
+// checkUnsent compares the events that are about to be sent with every other file of the dataset.
+func (j *job) checkUnsent(ctx context.Context, id *identity, file *comparison) error {
+	events := file.sampler.after(id.saved)
+	samples, err := j.Client.FileSamples(ctx, j.Dataset)
+	if err != nil {
+		return err
+	}
+	for _, metadata := range samples {
+		other, ok := parseSample(metadata)
+		if !ok || id.source != nil && id.source.name == other.source() {
+			continue
+		}
+		some, most := events.overlap(&other)
+		needsRemark := some && id.source == nil && id.remark == ""
+		mayBeStart := id.source == nil && file.events < headEvents && other.First == file.partial.Prefixes[0]
+		if !most && !needsRemark && !mayBeStart {
+			continue
+		}
+		// A sample is written before its file's first batch, and may outlive its source.
+		switch s, err := j.candidate(ctx, other.source()); {
+		case err != nil:
+			return err
+		case s == nil:
+		case most || mayBeStart && file.mayBeStartOf(s):
+			return errEditedCopy
+		case needsRemark:
+			id.remark = "some of its events are also in a file that was sent before, but too few for an edited copy, so all of it is sent"
+		}
+	}
+	return nil
 }

@@ -42,6 +42,29 @@ func ReadSource(ctx context.Context, log shard.Inspector, layout shard.Layout, i
 	}
 }
 
+// ListSources returns every source that a dataset had when it was called. One that is moving may also be there as it was before.
+// It need not wait for a change of width, since givers keep their copies.
+func ListSources(ctx context.Context, log shard.Inspector, layout shard.Layout, id shard.DatasetID) ([]*shard.Source, error) {
+	home, err := askSource(ctx, log, layout.Home(id), id, shard.Key{})
+	if err != nil {
+		return nil, err
+	}
+	route := home.Metadata.Route
+	shards := layout.ReadSet(id, layout.Span(max(route.From, route.To)))
+	found := make([][]*shard.Source, len(shards))
+	err = forEach(shards, func(i int, at logtypes.Shard) error {
+		return eachSourcePage(ctx, log, id, at, func(page *shard.AskSources) error {
+			for _, s := range page.Sources {
+				if layout.Owner(id, s.Key, route.From) == at || layout.Owner(id, s.Key, route.To) == at {
+					found[i] = append(found[i], s)
+				}
+			}
+			return nil
+		})
+	})
+	return slices.Concat(found...), err
+}
+
 func askSource(ctx context.Context, log shard.Inspector, at logtypes.Shard, id shard.DatasetID, key shard.Key) (*shard.AskSource, error) {
 	q := &shard.AskSource{Dataset: id, Key: key}
 	_, err := shard.Ask(ctx, log, at, q)
@@ -172,7 +195,7 @@ func (c *Client) awaitRestart(ctx context.Context, ended logtypes.Time) error {
 // handOverSources copies a fenced giver's sources to their takers.
 func (c *Client) handOverSources(ctx context.Context, adopt shard.Adopt, giver logtypes.Shard) error {
 	id, route := adopt.Dataset, adopt.Route
-	return c.eachSourcePage(ctx, id, giver, func(page *shard.AskSources) error {
+	return eachSourcePage(ctx, c.Log, id, giver, func(page *shard.AskSources) error {
 		if page.Route != route {
 			return errOvertaken
 		}
@@ -188,10 +211,10 @@ func (c *Client) handOverSources(ctx context.Context, adopt shard.Adopt, giver l
 	})
 }
 
-func (c *Client) eachSourcePage(ctx context.Context, id shard.DatasetID, at logtypes.Shard, visit func(*shard.AskSources) error) error {
+func eachSourcePage(ctx context.Context, log shard.Inspector, id shard.DatasetID, at logtypes.Shard, visit func(*shard.AskSources) error) error {
 	for cursor := (shard.Key{}); ; {
 		page := shard.AskSources{Dataset: id, Cursor: cursor}
-		if _, err := shard.Ask(ctx, c.Log, at, &page); err != nil {
+		if _, err := shard.Ask(ctx, log, at, &page); err != nil {
 			return err
 		}
 		if err := visit(&page); err != nil || page.Next == (shard.Key{}) {

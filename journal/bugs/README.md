@@ -28,6 +28,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CK5](ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | fixed | 024816e | `TestALostBatchThatIsSentAgainStaysDeleted` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestABackupHoldsAllThatPrecededACallInIt` in internal/backup, `TestSendersReplayBlindlyAfterAnAcceptedLoss` in test/scenario | For a key window after a rollback, batches that match a delete or a drop must name the epoch, and shippers get 503 |
 | [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | fixed | 024816e | `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestSendersReplayBlindlyAfterARestore` in test/scenario | For a key window after a rollback, new deletes and drops must name the epoch |
 | [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed | | `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention | After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time` |
+| [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | fixed | | `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract | A third source for each file, and one more call |
+| [FS2](fs2-a-row-of-text-taken-for-a-header.md) | A CSV of only text with no header lost its first row in silence | lost data | fixed | | `TestARowOfTextIsNotTakenForAHeaderInSilence` in internal/eventfile | A warning for CSVs of only text, unless they are sent with `--header` |
 | [IN1](in1-ordinary-inputs-misread.md) | Ordinary files, shippers' requests and S3's replies were misread in silence | lost data | fixed | 1919033 | `TestSendersMistakesAreMendedOrNamed` in test/contract | `send` takes 1.3 µs more for each event of NDJSON |
 | [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed | 376594f | `TestThePageShowsTheRightFigures` in test/browser | a read of the fields for a search that names any |
 | [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | fixed | 8ed9953 | `TestRecurringDecimalsAreCutAsInPostgreSQL` in internal/relational, with `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |

@@ -124,6 +124,7 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	s.params["source"] = "s"
 	me.send("d", "{}", "Shardlog-Source", "s", "Shardlog-Offsets", "0-1", "Shardlog-Source-Metadata", "m").ok()
 	s.try(me, "GET /v1/datasets/{dataset}/sources/{source}", "").ok()
+	s.try(me, "GET /v1/datasets/{dataset}/file-samples", "").ok()
 	s.try(me, "DELETE /v1/datasets/{dataset}/sources/{source}", "").ok()
 	s.try(me, "POST /v1/query", `{"sql": "SELECT time, n, s, nosuch FROM d", "allow_partial": true, "timeout": "1m", "result_cache": false, "unknown_fields": "null", "priority": "alert"}`).ok()
 	s.try(me, "POST /v1/query", `{"sql": "SELEC"}`).refused(http.StatusBadRequest, "bad_query")

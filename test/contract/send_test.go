@@ -28,7 +28,7 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 	hundred := numbered(0, 100)
 	first := sendStep{"a", hundred, "", 0, "", 100}
 	edited := func(content string) []sendStep {
-		return []sendStep{first, {"a", content, "", 1, "--again", 100}, {"a", numbered(0, 101), "", 0, "resuming", 101}}
+		return []sendStep{first, {"b", content, "", 1, "--again", 100}, {"a", content, "", 1, "--again", 100}, {"a", numbered(0, 101), "", 0, "resuming", 101}}
 	}
 	for name, steps := range map[string][]sendStep{
 		"grown": {
@@ -48,8 +48,20 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 		"edited_last":   edited(numbered(0, 99) + other),
 		"reordered":     edited(numbered(50, 50) + numbered(0, 50)),
 		"truncated":     edited(numbered(0, 5)),
+		"beheaded":      edited(numbered(70, 30)),
+		"edited_grown":  edited(other + numbered(1, 12_000)),
+		"edited_short":  {{"a", numbered(0, 3), "", 0, "", 3}, {"b", other + numbered(1, 2), "", 1, "edited copy", 3}, {"b", other + numbered(1, 2), "--again", 0, "", 6}},
+		"joined":        {first, {"b", numbered(100, 50), "", 0, "", 150}, {"c", numbered(0, 150), "", 1, "edited copy", 150}},
+		"banners": {
+			{"a", numbered(0, 3) + other, "", 0, "", 4}, {"b", numbered(0, 3) + numbered(100, 50), "", 0, "too few", 57},
+			{"c", numbered(200, 20) + numbered(300, 200), "", 0, "", 277}, {"d", numbered(200, 20) + numbered(500, 200), "", 0, "as a new file", 497},
+		},
+		"few_kinds": {
+			{"a", strings.Repeat(banner+other, 20), "", 0, "", 40}, {"b", strings.Repeat(other+banner, 30), "", 0, "", 100},
+			{"c", strings.Repeat(banner+other, 19) + strings.Repeat(other, 9), "", 1, "edited copy", 100},
+		},
 		"alike": {
-			first, {"b", numbered(0, 99) + other, "", 0, "as a new file", 200}, {"a", numbered(0, 101), "", 0, "resuming", 201},
+			first, {"b", numbered(0, 99) + other, "", 1, "edited copy", 100}, {"b", numbered(0, 99) + other, "--again", 0, "", 200}, {"a", numbered(0, 101), "", 0, "resuming", 201},
 			{"c", numbered(0, 99) + other + other, "", 0, "resuming", 202},
 		},
 		"older_copy":   {first, {"b", numbered(0, 70), "", 1, "--again", 100}},
