@@ -96,7 +96,7 @@ func Dial(ctx context.Context, cfg Config, addr, service string) (*Conn, error) 
 		if tc.ServerName == "" {
 			tc.ServerName, _, _ = net.SplitHostPort(hostPort)
 		}
-		nc = tls.Client(nc, tc)
+		nc = tls.Client(&corkedConn{Conn: nc}, tc)
 	}
 	c := newConn(nc)
 	stop := context.AfterFunc(ctx, func() { nc.Close() })

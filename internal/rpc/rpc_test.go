@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"io"
 	"log/slog"
 	"net"
-	"net/http/httptest"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -229,11 +226,7 @@ func TestSilentPeerIsGivenUpAndFoundAgain(t *testing.T) {
 }
 
 func TestConnOverTLS(t *testing.T) {
-	certs := httptest.NewTLSServer(nil)
-	certs.Close()
-	cfg := testConfig
-	cfg.TLS = &tls.Config{Certificates: certs.TLS.Certificates, RootCAs: x509.NewCertPool()}
-	cfg.TLS.RootCAs.AddCert(certs.Certificate())
+	cfg := configWithTLS()
 	f := serve(t, cfg)
 	f.HandleConn("twice", func(_ context.Context, c *Conn) {
 		for frame, err := c.Recv(); err == nil; frame, err = c.RecvInto(frame) {

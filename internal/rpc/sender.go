@@ -5,8 +5,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/lanternwatch/shardlog/internal/base/socket"
 )
 
 const (
@@ -62,7 +60,7 @@ func (b *batch) flush(nc net.Conn) error {
 		b.iovecs = append(b.iovecs, b.copied[from:])
 	}
 	all := b.iovecs
-	_, err := socket.WriteBuffers(nc, &b.iovecs) // consumes the slice
+	err := writeBuffers(nc, &b.iovecs)
 	b.iovecs = all
 	return err
 }

@@ -157,7 +157,7 @@ func (s *Server) serveConn(ctx context.Context, nc net.Conn, shookHands func()) 
 	limitUnsent(nc)
 	nc = socket.Wrap(nc)
 	if s.cfg.TLS != nil {
-		nc = tls.Server(nc, s.cfg.TLS)
+		nc = tls.Server(&corkedConn{Conn: nc}, s.cfg.TLS)
 	}
 	defer nc.Close()
 	defer context.AfterFunc(ctx, func() { nc.Close() })()
