@@ -31,7 +31,7 @@ const (
 	// flushInterval is how often the blocks that lingered are sent. It follows the wall
 	// clock, so that all nodes' blocks share the wake-ups and fsyncs of blob and log
 	// nodes, which cost far more than their bytes.
-	flushInterval = 50 * time.Millisecond
+	flushInterval = 100 * time.Millisecond
 )
 
 var errBlobsBusy = apierr.New(apierr.OverLimit, "the blob service is overloaded: send the batch again shortly")
