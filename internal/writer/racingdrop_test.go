@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -119,6 +121,34 @@ func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
 				s.checkBatchesStay()
 			})
 		}
+	}
+}
+
+// An earlier build put a bar up, and died before or after it had settled that. A batch that meets it calls clearFlag.
+func TestAShardThatIsDownKeepsNoBarUpInTheOthers(t *testing.T) {
+	for _, settled := range []bool{true, false} {
+		simtime.Test(t, func(t *testing.T) {
+			s, ctx := newStory(t), t.Context()
+			s.widen(2)
+			m := must(s.Metadata(ctx, id))
+			m.Settings.BarsBatches = true
+			m.Settings.Version++
+			must(s.Append(ctx, s.Layout.Home(id), &shard.Configure{Dataset: id, Settings: m.Settings, Width: m.Route.To}))
+			if settled {
+				must(s.Settle(ctx, id))
+			}
+			s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+				if call.Shard == s.Layout.Partition(id, 1) {
+					return log.ErrUnavailable
+				}
+				return nil
+			})
+			if s.clearFlag(ctx, id, func(s *shard.Settings) *bool { return &s.BarsBatches }) == nil {
+				t.Error("the shard's failure went unreported")
+			}
+			s.nextKeyOf(0)
+			s.do("batch", 1)
+		})
 	}
 }
 

@@ -448,13 +448,16 @@ func (c *Client) ResumeRetention(ctx context.Context, id shard.DatasetID) error 
 // clearFlag clears one of a dataset's settings. It can't undo a change that is made meanwhile.
 func (c *Client) clearFlag(ctx context.Context, id shard.DatasetID, flag func(*shard.Settings) *bool) error {
 	for {
-		s, err := c.Settle(ctx, id)
-		if err != nil || !s.Exists || !*flag(&s.Settings) {
-			return err
+		// Settling comes last, so that a shard that is down keeps the flag set in no other.
+		s, err := c.Metadata(ctx, id)
+		if err == nil && s.Exists && *flag(&s.Settings) && !s.Settings.Dropping {
+			s.Settings.Version, *flag(&s.Settings) = s.Settings.Version+1, false
+			err = c.step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To})
 		}
-		s.Settings.Version, *flag(&s.Settings) = s.Settings.Version+1, false
-		err = c.step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To})
-		if err != nil && !errors.Is(err, errOvertaken) {
+		if err == nil || errors.Is(err, errOvertaken) {
+			s, err = c.Settle(ctx, id)
+		}
+		if err != nil || !s.Exists || !*flag(&s.Settings) {
 			return err
 		}
 	}
