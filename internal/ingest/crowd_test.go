@@ -242,3 +242,44 @@ func TestKeysThatHaveAgedOutKeepNoBatchOut(t *testing.T) {
 		})
 	}
 }
+
+// RE1. Its quotas allow more of each than the node holds.
+func TestALoneTenantCannotFillALogNode(t *testing.T) {
+	const budget = 1 << 20
+	for name, c := range map[string]struct {
+		bytes int
+		add   func(t *testing.T, n *Node, i int) error
+	}{
+		"keys": {shard.KeyBytes, func(t *testing.T, n *Node, i int) error {
+			_, err := n.Ingest(t.Context(), acme, one(fmt.Sprint(i)))
+			return err
+		}},
+		"field names": {50 * 200, func(t *testing.T, n *Node, i int) error {
+			_, err := n.Ingest(t.Context(), acme, request("", strings.ReplaceAll(eventWith(0, 50), "f", fmt.Sprintf("f%0199d", i))))
+			return err
+		}},
+		"deletes": {10 << 10, func(t *testing.T, n *Node, i int) error {
+			_, err := n.Delete(t.Context(), acme, Deletion{Dataset: "logs", Where: fmt.Sprintf("n = %d --%s", i, strings.Repeat("x", 10<<10)), Key: fmt.Sprint(i)})
+			return err
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtime.Test(t, func(t *testing.T) {
+				cluster := newClusterOnOneLogNode(t, budget)
+				n := cluster.node(Config{Linger: -1})
+				_, err := n.Ingest(t.Context(), acme, request("", `{"n":-1}`))
+				cluster.must(err)
+				added := 0
+				for ; err == nil && added*c.bytes < budget*5/8; added++ {
+					err = c.add(t, n, added)
+				}
+				wantNoRoom(t, err)
+				if added*c.bytes < budget/16 {
+					t.Errorf("it was refused after %d", added)
+				}
+				_, err = n.Ingest(t.Context(), Tenant{ID: acme.ID + 1}, one("of a small tenant"))
+				cluster.must(err)
+			})
+		})
+	}
+}

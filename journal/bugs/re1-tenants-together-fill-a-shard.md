@@ -1,10 +1,9 @@
 # RE1: Many tenants, each within its quotas, together fill a shard's state
 
-- Status: partly fixed
+- Status: fixed
 - Kind: crash
-- Test: `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there is expected to fail
-- Cost: The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant's rules and dashboards get 429 once their text is about a tenth of a log node's budget
-- Known issue: The idempotency keys, field names and deletes of a tenant that is nearly alone on a log node are held only by its quotas and rates. Each key takes 130 bytes for the key window, so at the default of an hour 1,100 keyed batches a second fill 512 MiB. Remembered calls are bounded only by each tenant's rate, and a log node with a smaller budget than its peers is protected only in the shards that it leads. Give log nodes equal budgets, sized as "All tenants together" in docs/quotas.md says
+- Test: `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there, and `TestALoneTenantCannotFillALogNode` in internal/ingest
+- Cost: The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant gets 429 once its keys are half of a log node's budget, or its text about a tenth
 - Upgrade: Before upgrading, give each of three log nodes about 1.3 GiB of budget for each 1M events/s of the standard load, or writes that were saved before get 429. For other loads, allow 260 bytes for each key within the key window that the node holds. More log nodes or a shorter key window lower the need
 
 ## How it showed
@@ -44,9 +43,10 @@ The test stops at the first reading that is over, which was 514 to 539 MiB. Rule
 
 That test was an expected failure, and on overloaded cores showed the bug in only 6 of 15 runs. It is now an ordinary one among the full-size runs, and CI has a test of the rule that needs no cores.
 
+Since 28182d68 its keys, field names and deletes must fit too. That refuses its keys at half of the budget, where a node that has nothing else could hold nearly twice as many. A 429 was preferred to a node that dies.
+
 ## What the bounds don't cover
 
-- A lone tenant's keys, field names and deletes. Bounding its keys would refuse its events at half of the budget, where a node that has nothing else can hold nearly twice as many. That was not changed.
 - Each tenant may have 64 KiB of each kind on a full node, as the bound counts them, so that none is shut out.
 - A shard [remembers each call](../../docs/time.md#calls-that-are-repeated) on a definition for an hour. Drops and removals are such calls and free room, so they can't be refused for it, and only the tenants' rates bound that memory.
 - Only a shard's leader is asked, and it is taken to have room if it does not answer. A log node with a smaller budget than its peers is protected only through the shards that it leads.
