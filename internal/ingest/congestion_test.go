@@ -1,8 +1,10 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // openLoad is batches that are sent on a timer, to each node in turn.
@@ -24,14 +27,21 @@ type outcomes struct{ saved, refused, lost int }
 
 func always(d time.Duration) func(int) time.Duration { return func(int) time.Duration { return d } }
 
-func (l openLoad) send(t *testing.T, fleet []*Node) (got outcomes) {
+func (l openLoad) send(t *testing.T, fleet []*Node) outcomes {
+	return l.sendBy(t, len(fleet), func(ctx context.Context, node int) error {
+		_, err := fleet[node].Ingest(ctx, acme, request("", "{}"))
+		return err
+	})
+}
+
+func (l openLoad) sendBy(t *testing.T, nodes int, send func(ctx context.Context, node int) error) (got outcomes) {
 	var mu sync.Mutex
 	var senders sync.WaitGroup
 	for i := range int((l.warmUp + l.length) / l.gap) {
 		senders.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), l.patience(i))
 			defer cancel()
-			_, err := fleet[i%len(fleet)].Ingest(ctx, acme, request("", "{}"))
+			err := send(ctx, i%nodes)
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
@@ -65,18 +75,23 @@ func runningFleet(t *testing.T, nodes int, cfg Config, store func(context.Contex
 	return fleet
 }
 
-// oneAtATime is a store that takes each for every call, in order of arrival.
-func oneAtATime(each time.Duration) func(context.Context) error {
-	processor := make(chan struct{}, 1)
-	return func(ctx context.Context) error {
-		select {
-		case processor <- struct{}{}:
-			time.Sleep(each)
-			<-processor
-		case <-ctx.Done():
-		}
-		return ctx.Err()
+// A processor runs one job at a time, in order of arrival.
+type processor chan struct{}
+
+func (p processor) run(ctx context.Context, length time.Duration) error {
+	select {
+	case p <- struct{}{}:
+		time.Sleep(length)
+		<-p
+	case <-ctx.Done():
 	}
+	return ctx.Err()
+}
+
+// oneAtATime is a store that takes each for every call.
+func oneAtATime(each time.Duration) func(context.Context) error {
+	p := make(processor, 1)
+	return func(ctx context.Context) error { return p.run(ctx, each) }
 }
 
 // K9: the store is kept busy with batches whose senders still wait, and once the load fits, nothing more is refused.
@@ -108,6 +123,40 @@ func TestAnOverloadThatIsSpreadOverManyNodesIsShed(t *testing.T) {
 		if got := (openLoad{50 * time.Millisecond, 20 * time.Second, 20 * time.Second, always(4 * time.Second)}).send(t, fleet); got.lost > (got.saved+got.refused)/3 {
 			t.Errorf("%+v", got)
 		}
+	})
+}
+
+// K9 is open for this. The load is that above, but the nodes share the store's one processor. Each step of theirs
+// runs for a millisecond, and waits behind the store's work for over 50 times as long.
+func TestBatchesThatDoNotFitStarvedNodesAreRefusedToo(t *testing.T) {
+	isolate.ExpectFailure(t, "K9", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			processor := make(processor, 1)
+			var ran, waited atomic.Int64
+			step := func(ctx context.Context) error {
+				began := time.Now()
+				err := processor.run(ctx, time.Millisecond)
+				ran.Add(int64(time.Millisecond))
+				waited.Add(int64(time.Since(began)))
+				return err
+			}
+			fleet := runningFleet(t, 20, Config{}, func(ctx context.Context) error { return cmp.Or(processor.run(ctx, 100*time.Millisecond), step(ctx)) })
+			load := openLoad{50 * time.Millisecond, 20 * time.Second, 20 * time.Second, always(4 * time.Second)}
+			got := load.sendBy(t, len(fleet), func(ctx context.Context, node int) error {
+				if err := step(ctx); err != nil { // to read the request
+					return err
+				}
+				_, err := fleet[node].Ingest(ctx, acme, request("", "{}"))
+				return err
+			})
+			t.Logf("%+v, and the nodes waited %d times as long as they ran", got, waited.Load()/ran.Load())
+			if waited.Load() < 50*ran.Load() {
+				t.Fatal("the nodes were not starved, so this test shows nothing")
+			}
+			if got.lost > (got.saved+got.refused)/3 {
+				t.Errorf("%+v", got)
+			}
+		})
 	})
 }
 

@@ -8,8 +8,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
-| [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed | dcc761e | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there is expected to fail | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant's rules and dashboards get 429 once their text is about a tenth of a log node's budget |
-| [K9](k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest, with `TestAnOverloadThatIsSpreadOverManyNodesIsShed` there. What is left shows only on real processes | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
+| [K9](k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest, with `TestAnOverloadThatIsSpreadOverManyNodesIsShed` there. `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there is expected to fail | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
 | [NV5](nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/admit/budget, with `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
 | [UA1](ua1-slow-after-a-cold-start.md) | Alerts are slow for over a minute after a cold start | hang | open | | none | |
 | [UA2](ua2-late-refusals.md) | A refusal for want of memory can come after 15 s | hang | open | | none | |
@@ -206,6 +205,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SJ2](sj2-a-listing-filled-a-query-node.md) | A tenant's Alertmanager could fill a query node's memory with its list of alerts | security | fixed | eba7774 | none: nodes no longer read such lists | A node reads a tenant's listings of over 1 MiB one at a time |
 | [SO1](so1-stand-bys-collect-orphans-late.md) | While the first retention worker was down, deleted events outlasted erase_within in an orphan | security | fixed | ae67e3c | `TestAStandByCollectsAnOrphanInTimeForTheShortestErasure` in internal/retention | up to three workers search for recent orphans every minute, where one did, and the others every 3 and 5 minutes |
 | [TG5](tg5-many-tenants-listings-fill-a-query-node.md) | Several tenants' Alertmanagers can together fill a query node's memory | security | fixed | 4574ae3 | `TestManyTenantsLongListingsFitANode`, `TestManyTenantsShorterListingsFitANode` and `TestStraysAreEndedWhileOthersHaveEveryPlace` in internal/alert/notify | While hostile receivers have all of a node's places, stray alerts are ended 64 KiB at a time, and a reading stops at any one alert that is larger |
+| [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | fixed | 28182d68 | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there, and `TestALoneTenantCannotFillALogNode` in internal/ingest | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant gets 429 once its keys are half of a log node's budget, or its text about a tenth |
 | [A1](a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted; a statement such as `SELECT n AS update, k AS set, (n+1)` is refused until those names are quoted |
 | [A4](a4-http2-replies-that-nobody-takes.md) | A stranger killed any node with 2.5 MB of HTTP/2 | crash | fixed | 6db47e4 | `TestRepliesThatNobodyTakesAreBounded`, `TestABodyIsNotReadAheadWhileItsTokenIsChecked`, `TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api | one more frame for each reply over HTTP/2 |
 | [A12](a12-patterns-with-many-groups.md) | One match of a pattern with many groups took 500 MB and could not be stopped | crash | fixed | 8fd5e1e | `TestPatternsAreBoundedInGroupsAndClasses` in internal/sql | a pattern whose steps times used groups pass 262,144, or with over 512 large classes, is refused |

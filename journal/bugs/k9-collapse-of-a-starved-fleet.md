@@ -2,7 +2,7 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest, with `TestAnOverloadThatIsSpreadOverManyNodesIsShed` there. What is left shows only on real processes
+- Test: `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest, with `TestAnOverloadThatIsSpreadOverManyNodesIsShed` there. `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there is expected to fail
 - Cost: With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender.
 - Known issue: When a cluster has far too few processors for its load, as with 300 processes on 8 cores, three queries in four are shed with 429, and a third or more of the tries to write, delete or repartition run into their clients' timeouts. The checker's run of that size fails for those reasons, and sometimes takes over two minutes to recover from a fault, though every answer was exact and the cluster caught up within seconds once the load ended. Keep `query_core_wait_ratio` under 3, give datasets no more partitions than they need, and send writes and deletes with keys.
 
