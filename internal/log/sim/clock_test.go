@@ -120,6 +120,28 @@ func TestStampsCatchUpAfterTheClusterWasSwitchedOff(t *testing.T) {
 	})
 }
 
+// K3. To the nodes this is the history above, so the stamps must follow in the end: but only then, and no further than the clocks.
+// That no event or key goes early for it is tested in retention and shard.
+func TestStampsFollowAMajorityThatStaysWrongOnlyAfterTenMinutes(t *testing.T) {
+	for _, restarts := range []bool{true, false} {
+		playScript(t, 1, 3, 3, func(s script) {
+			s.expectService(true, 3*time.Second)
+			if restarts {
+				s.stopAll(s.hosts...)
+			}
+			for _, h := range s.hosts {
+				h.skew = time.Hour
+				s.start(h)
+			}
+			s.runFor(10*time.Minute - 4*time.Second)
+			s.expectService(true, 3*time.Second)
+			s.allowedLead = time.Hour
+			s.runFor(time.Minute)
+			s.expectStampsToTrailBy(-time.Hour, 2*time.Second-time.Hour)
+		})
+	}
+}
+
 // Clocks that are behind a stamp are wrong, or that stamp is.
 func TestNoTimeIsAgreedBelowTheStamps(t *testing.T) {
 	playScript(t, 1, 3, 3, func(s script) {

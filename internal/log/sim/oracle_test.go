@@ -126,7 +126,7 @@ func (m *machine) Apply(pos logtypes.Position, at logtypes.Time, record []byte) 
 		if !o.has(e) {
 			o.failf("%s has replaced committed position %d", m.host.name, pos)
 		}
-	case at > startTime.Add(o.w.now) || len(o.records) > 0 && at < o.records[len(o.records)-1].Time:
+	case at > startTime.Add(o.w.now+o.w.allowedLead) || len(o.records) > 0 && at < o.records[len(o.records)-1].Time:
 		o.failf("the stamp at %d is in the future, or falls", pos)
 	default:
 		e.Record = slices.Clone(record)

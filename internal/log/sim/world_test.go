@@ -43,6 +43,9 @@ func (a agenda) Less(i, j int) bool {
 
 // world is one run.
 type world struct {
+	// allowedLead is how far stamps may be ahead of the true time.
+	allowedLead time.Duration
+
 	rng    *rand.Rand
 	story  io.Writer // nil unless the run is being replayed
 	now    time.Duration
