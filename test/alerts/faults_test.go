@@ -118,6 +118,8 @@ func TestEvaluatorsThatDiePauseAndHaveWrongClocks(t *testing.T) {
 	})
 
 	// The paused node wakes with the alert firing in its memory, and must not resolve it again.
+	hook.faulted.Store(true)
+	down.faulted.Store(true)
 	first.Pause()
 	me.add("a", -1-raised)
 	want += ", resolved service=a"
@@ -165,6 +167,7 @@ func TestARuleIsUnknownWhileItsLogIsDown(t *testing.T) {
 	hook.await("firing service=a")
 	pendingSince := me.awaitState("waits", "pending").Alerts[0].Since
 
+	hook.faulted.Store(true)
 	c.Node("log-1").Pause()
 	c.Node("log-2").Pause()
 	harness.Eventually(t, "a metric shows that unknown cannot be recorded", func() error {

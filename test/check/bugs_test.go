@@ -116,6 +116,12 @@ var plantedBugs = []plantedBug{
 	{history.Alerts, "a rule whose query fails is taken to have no rows", "alert/runner.go",
 		"result, err := e.query(r.ctx, tenant, s, round, timeout)",
 		"result, err := e.query(r.ctx, tenant, s, round, time.Second)\nif err != nil {\nresult, err = new(query.Answer), nil\n}", cuts},
+	{history.Alerts, "a notice is sent though the log is up", "alert/runner.go",
+		"	answer.checked = time.Now()\n",
+		"answer.checked = time.Now()\nr.mu.Lock()\nr.setUnrecorded(true)\nr.mu.Unlock()\n" +
+			"r.giveNotice(rule, r.newRecord(rule, s, now, 0), nil)\ntime.Sleep(100 * time.Millisecond)\nr.mu.Lock()\nr.setUnrecorded(false)\nr.mu.Unlock()\n", kills},
+	{history.Refusals, "a shipper's first try is told that it is a repeat", "api/elastic/sift.go",
+		"it.savedNow = it.saved()", "it.savedNow = false", kills + " --also=bulk"},
 	{history.Alerts, "a change is at times recorded twice", "rules/apply.go",
 		"alerts, changes, ok := r.ApplyTo(rule.Alerts)",
 		"alerts, changes, ok := r.ApplyTo(rule.Alerts)\nif at.Position%8 == 0 {\nchanges = append(changes, changes...)\n}", kills},

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -17,11 +18,13 @@ import (
 )
 
 // bulkIndex sends numbered documents to two indexes with Elastic's own client, and a bad one with each batch.
-func bulkIndex(ctx context.Context, t *testing.T, es *elasticsearch.Client, from int) {
+// retries counts the client's, and nothing else uses it meanwhile.
+func bulkIndex(ctx context.Context, t *testing.T, es *elasticsearch.Client, retries *atomic.Int64, from int) {
+	retriesBefore := retries.Load()
 	indexer := must(esutil.NewBulkIndexer(esutil.BulkIndexerConfig{Client: es, NumWorkers: 1, OnError: func(_ context.Context, err error) { t.Error(err) }}))
 	var savedBefore uint64 // by a try whose reply was lost: these documents have no id or time
 	onFailure := func(_ context.Context, _ esutil.BulkIndexerItem, reply esutil.BulkIndexerResponseItem, _ error) {
-		if reply.Status == http.StatusConflict {
+		if reply.Status == http.StatusConflict && retries.Load() > retriesBefore {
 			savedBefore++
 		}
 	}
@@ -71,9 +74,10 @@ func TestShippersCountOnceWhileIngestNodesAreKilled(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--no-restart", "--ingest", "2", "--query", "1", "--log", "1", "--blob", "1", "--replicas", "1")
 	token := c.Tenant("acme")
+	var retries atomic.Int64
 	es := must(elasticsearch.NewClient(elasticsearch.Config{
 		Addresses: []string{c.Node("ingest-1").HTTP, c.Node("ingest-2").HTTP, c.URL}, Username: "elastic", Password: token,
-		CompressRequestBody: true, MaxRetries: 1000, RetryBackoff: func(int) time.Duration { return most },
+		CompressRequestBody: true, MaxRetries: 1000, RetryBackoff: func(int) time.Duration { retries.Add(1); return most },
 	}))
 	if info, err := es.Info(); err != nil || info.IsError() {
 		t.Fatal(info, err)
@@ -94,7 +98,7 @@ func TestShippersCountOnceWhileIngestNodesAreKilled(t *testing.T) {
 			}
 		})
 	}
-	ship(func(from int) { bulkIndex(t.Context(), t, es, from) }, "es-a", "es-b")
+	ship(func(from int) { bulkIndex(t.Context(), t, es, &retries, from) }, "es-a", "es-b")
 	ship(func(from int) { lokiPush(t, c.URL, token, from) }, "logs")
 	defer sending.Wait()
 	defer finish()

@@ -38,6 +38,7 @@ func (d *Driver) furtherClients(l *lane, withWriters bool) (clients []client) {
 func (d *Driver) writeInBulk(rng *rand.Rand, l *lane) {
 	op := d.newBatch(rng, l)
 	op.Protocol, op.Batch.Key, op.Batch.Aged = history.Bulk, "", false
+	op.Batch.WholeSeconds = op.ID%2 == 0
 	d.persist(rng, l, op)
 }
 
@@ -54,10 +55,10 @@ func (d *Driver) sendBulk(rng *rand.Rand, l *lane, op *history.Op) {
 		Items  []json.RawMessage
 	}
 	d.call(op, r, &reply)
-	// The repeat of a batch whose times all happen to be whole seconds is told that it was saved before.
-	savedBefore := !slices.ContainsFunc(events, func(e model.Event) bool { return e.Time%1000 != 0 }) &&
+	// The repeat of a batch whose times are all whole seconds is told that it was saved before. The judge checks that it is one.
+	op.SavedBefore = op.OK() && !slices.ContainsFunc(events, func(e model.Event) bool { return e.Time%1000 != 0 }) &&
 		!slices.ContainsFunc(reply.Items, func(item json.RawMessage) bool { return !bytes.Contains(item, []byte(`"status":409`)) })
-	if op.OK() && (reply.Errors && !savedBefore || len(reply.Items) != op.Batch.Rows) {
+	if op.OK() && (reply.Errors != op.SavedBefore || len(reply.Items) != op.Batch.Rows) {
 		// A failure that may pass is never an item's.
 		op.Status, op.Message = http.StatusInternalServerError, fmt.Sprintf("the items are %.300s", fmt.Sprintf("%s", reply.Items))
 	}

@@ -73,6 +73,8 @@ type Op struct {
 	RetryAfter bool   `json:",omitzero"`
 	// Skewed says that the reply's Date header showed the machine's clock to be wrong, which nothing else in it may.
 	Skewed bool `json:",omitzero"`
+	// SavedBefore says that a shipper was told that its batch is a repeat, and was not saved again.
+	SavedBefore bool `json:",omitzero"`
 	// Expect is the error code that the request was built to get.
 	Expect string `json:",omitzero"`
 
@@ -111,6 +113,8 @@ type Batch struct {
 	Aged bool `json:",omitzero"`
 	// RareField, if set, is one more field of the first event.
 	RareField string `json:",omitzero"`
+	// WholeSeconds says that no event has a finer time, so that a shipper's repeat can't be told from a twin.
+	WholeSeconds bool `json:",omitzero"`
 }
 
 // Where is the condition of a delete. The model gives Form and Value their meaning.

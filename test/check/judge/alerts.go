@@ -12,8 +12,14 @@ import (
 	"github.com/lanternwatch/shardlog/test/check/history"
 )
 
-// staleAfter is how long a rule that runs every second may go without a whole answer and not be unknown.
-const staleAfter = 10 * time.Second
+const (
+	// staleAfter is how long a rule that runs every second may go without a whole answer and not be unknown.
+	staleAfter = 10 * time.Second
+	// A notice comes within noticeWithin of that, and rules are back within recoversWithin of a fault's end.
+	noticeWithin, recoversWithin = 7 * time.Second, 30 * time.Second
+	// slowStep is under the time for which a log must be silent before a notice is due.
+	slowStep = 2 * time.Second
+)
 
 // A ruleChange is a change, with the op in which it was first seen.
 type ruleChange struct {
@@ -60,7 +66,9 @@ func (v *Verdict) checkAlerts() {
 			}
 			previous = change.Seq
 		}
-		if seen.Delivery != "" && !isNotice(seen.Delivery) {
+		if notice, ok := asNotice(seen.Delivery); ok {
+			j.checkNotice(op, notice)
+		} else if seen.Delivery != "" {
 			change := j.note(op, seen.Delivery)
 			stream := [2]string{seen.Receiver, change.Rule}
 			// A rule that is made again may skip numbers. The others start at 1 and skip none.
@@ -81,10 +89,32 @@ func (v *Verdict) checkAlerts() {
 	}
 }
 
-// isNotice reports whether a delivery only says that a rule is unknown while its log is down. That is no change.
-func isNotice(text string) bool {
-	var c history.Change
-	return json.Unmarshal([]byte(text), &c) == nil && c.Seq == 0 && c.State == "unknown" && c.ID != "" && len(c.Positions) == 0
+// asNotice reads a delivery that only says that a rule is unknown while its log is down. That is no change.
+func asNotice(text string) (c history.Change, ok bool) {
+	ok = json.Unmarshal([]byte(text), &c) == nil && c.Seq == 0 && c.State == "unknown" && c.ID != "" && len(c.Positions) == 0
+	return c, ok
+}
+
+// checkNotice checks that the record has a cause for a notice: a fault, or a machine so busy that clients went unserved too.
+func (j *alertJudge) checkNotice(op *history.Op, notice history.Change) {
+	if first, seen := j.ids[notice.ID]; seen && first.text != op.Alerting.Delivery {
+		j.violate(history.Delivered, fmt.Sprintf("one id is both %s and %s", first.text, op.Alerting.Delivery), op, first.op)
+	}
+	j.ids[notice.ID] = ruleChange{notice, op.Alerting.Delivery, op}
+	// A retry may come much later, so the cause is looked for around the notice's own time.
+	at := min(history.Time(notice.Now.UnixNano()), op.Sent)
+	isCause := func(other *history.Op) bool {
+		switch {
+		case other.Sent > min(at.Add(noticeWithin+clockSlack), op.Sent):
+			return false
+		case other.Kind == history.Fault:
+			return other.Fault.Fatal || at < max(other.Returned, other.Fault.Repaired).Add(recoversWithin+staleAfter)
+		}
+		return at < other.Returned.Add(staleAfter) && (troubled(other) || other.Alerting != nil && other.Alerting.Step != nil && other.Returned > other.Sent.Add(slowStep))
+	}
+	if !slices.ContainsFunc(j.ops, isCause) {
+		j.violate(history.Alerts, "a notice says that a rule's log is down, in a healthy cluster: "+op.Alerting.Delivery, op)
+	}
 }
 
 // note checks that a change is the same wherever and however often it is seen.

@@ -84,6 +84,10 @@ func (v *Verdict) checkRepeats(d *dataset) {
 	for _, b := range d.batches {
 		var original *history.Op
 		for _, op := range b.tries {
+			mayHaveSaved := func(other *history.Op) bool { return other != op && !other.Refused() && other.Sent < op.Returned }
+			if (op.SavedBefore || op.Receipt != nil && op.Receipt.Duplicate) && !slices.ContainsFunc(b.tries, mayHaveSaved) {
+				v.violate(history.Refusals, "a duplicate, though no other try can have saved it", op, b.first)
+			}
 			if op.Receipt == nil {
 				continue
 			}
@@ -94,10 +98,6 @@ func (v *Verdict) checkRepeats(d *dataset) {
 			}
 			if op.SavedAnew() {
 				original = op
-			}
-			mayHaveSaved := func(other *history.Op) bool { return other != op && !other.Refused() && other.Sent < op.Returned }
-			if op.Receipt.Duplicate && !slices.ContainsFunc(b.tries, mayHaveSaved) {
-				v.violate(history.Refusals, "a duplicate, though no other try can have saved it", op, b.first)
 			}
 		}
 	}

@@ -43,6 +43,9 @@ func Events(id int, b *history.Batch) []Event {
 	for i := range events {
 		late := [...]int64{600_000, 30_000, 30_000, 500}[min(3, rng.IntN(16))]
 		events[i] = Event{Time: b.End - rng.Int64N(late), Batch: id, Mask: 1 << i, Tag: rng.IntN(2 * DeletedTags)}
+		if b.WholeSeconds {
+			events[i].Time -= events[i].Time % 1000
+		}
 	}
 	return events
 }
