@@ -77,6 +77,8 @@ func (b *batch) request() client.Batch {
 	return client.Batch{Key: fmt.Sprint("batch-", b.id), Body: []byte(strings.Repeat(fmt.Sprintf("{\"batch\": %d}\n", b.id), batchRows))}
 }
 
+func (b *batch) condition() string { return fmt.Sprint("batch = ", b.id) }
+
 // load writes, deletes and repartitions until stop is called, which returns the batches.
 func load(t *testing.T, api *client.Client) (stop func() []*batch) {
 	var running sync.WaitGroup
@@ -103,7 +105,7 @@ func load(t *testing.T, api *client.Client) (stop func() []*batch) {
 			}
 			b.saved, b.deleteSent = time.Now(), b.id%25 == 0
 			if b.deleteSent {
-				b.deletedAt, err = api.Delete(t.Context(), "d", fmt.Sprint("batch = ", b.id), "")
+				b.deletedAt, err = api.Delete(t.Context(), "d", b.condition(), "")
 				b.deleted = time.Now()
 			}
 			mu.Lock()
@@ -150,12 +152,14 @@ func checkRestored(t *testing.T, api *client.Client, batches []*batch, began tim
 	counts, whole := countByBatch(t, api), fmt.Sprint(batchRows)
 	want := map[string]string{}
 	var resends sync.WaitGroup
+	var harmlessRefused atomic.Int64
+	var survivors []string // the conditions of the deletes that the backup has
 	slots := make(chan struct{}, 32)
 	for _, b := range batches {
 		id, shard := fmt.Sprint(b.id), b.receipt.Shard
 		held := b.receipt.Position <= positions[shard]
 		deleted := held && b.deleteSent && b.deletedAt[shard] <= positions[shard]
-		if b.saved.Before(began) && !held || b.deleteSent && b.deleted.Before(began) && !deleted {
+		if b.saved.Before(began) && !held || b.deleteSent && b.saved.Before(b.deleted) && b.deleted.Before(began) && !deleted {
 			t.Fatalf("batch %d or its delete was acknowledged before the backup, and is above its positions", b.id)
 		}
 		if got, present := counts[id]; present != (held && !deleted) || present && got != whole {
@@ -164,12 +168,26 @@ func checkRestored(t *testing.T, api *client.Client, batches []*batch, began tim
 		if !deleted {
 			want[id] = whole
 		}
+		survived := false
+		for shard, position := range b.deletedAt {
+			survived = survived || position <= positions[shard]
+		}
+		if survived {
+			survivors = append(survivors, b.condition())
+		}
 		slots <- struct{}{}
 		resends.Go(func() {
 			defer func() { <-slots }()
 			got, err := api.Send(t.Context(), "d", b.request())
-			if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Epoch != "" && !held { // an erased condition matches all
+			switch refusal, _ := errors.AsType[*client.Error](err); {
+			case held:
+			case refusal != nil && refusal.Code == "epoch_required":
+				if !survived {
+					harmlessRefused.Add(1)
+				}
 				got, err = api.WithEpoch(refusal.Epoch).Send(t.Context(), "d", b.request())
+			case survived:
+				t.Errorf("batch %d matches a delete that survived, and its replay got %+v, %v", b.id, got, err)
 			}
 			if err != nil || held && (!got.Duplicate || got.Shard != shard || got.Position != b.receipt.Position) {
 				t.Errorf("batch %d (%+v) is held: %v, and a resend got %+v, %v", b.id, b.receipt, held, got, err)
@@ -177,11 +195,23 @@ func checkRestored(t *testing.T, api *client.Client, batches []*batch, began tim
 		})
 	}
 	resends.Wait()
+	// Only a condition that has been erased matches every row, and one that is listed now had not been.
+	unerased, err := api.Unerased(t.Context(), "d")
+	must(t, err)
+	isErased := func(where string) bool {
+		return !slices.ContainsFunc(unerased, func(d client.PendingDelete) bool { return d.Where == where })
+	}
+	if n := harmlessRefused.Load(); n > 0 && !slices.ContainsFunc(survivors, isErased) {
+		t.Errorf("%d batches that match none of %q needed the epoch", n, survivors)
+	}
+	if _, err := api.Send(t.Context(), "undeleted", batches[0].request()); err != nil {
+		t.Errorf("a batch for a dataset without deletes: %v", err)
+	}
 	counts = countByBatch(t, api)
 	if fmt.Sprint(counts) != fmt.Sprint(want) {
 		t.Errorf("after every batch was sent again there are %d, and should be %d", len(counts), len(want))
 	}
-	_, err := api.Configure(t.Context(), "d", client.Settings{Partitions: 8})
+	_, err = api.Configure(t.Context(), "d", client.Settings{Partitions: 8})
 	must(t, err)
 	_, err = api.Delete(t.Context(), "d", "batch > 0", "")
 	must(t, err)
@@ -254,6 +284,40 @@ func TestBackupsUnderLoadAndKillsRestoreExactly(t *testing.T) {
 	if pages.Load() > 0 {
 		t.Error("a drill paged someone")
 	}
+}
+
+// Without --hurry no condition is erased, so just the replays that match one need the epoch.
+func TestOnlyAReplayThatMatchesADeleteNeedsTheEpoch(t *testing.T) {
+	t.Parallel()
+	c, to := harness.Start(t, "--shards", "4", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1"), t.TempDir()
+	token := c.Tenant("acme")
+	api := c.Client(token)
+	_, err := api.Configure(t.Context(), "d", client.Settings{Partitions: 4})
+	must(t, err)
+	var batches []*batch
+	for id := range 24 {
+		batches = append(batches, &batch{id: id + 1})
+	}
+	send := func(batches []*batch) {
+		for _, b := range batches {
+			b.receipt, err = api.Send(t.Context(), "d", b.request())
+			must(t, err)
+			b.saved = time.Now()
+		}
+	}
+	send(batches[:12])
+	for _, b := range []*batch{batches[0], batches[15], batches[20]} { // the last two have yet to come
+		b.deletedAt, err = api.Delete(t.Context(), "d", b.condition(), "")
+		must(t, err)
+		b.deleteSent, b.deleted = true, time.Now()
+	}
+	began := time.Now()
+	succeed(t, "backup", "--cluster", c.Dir, "--to", to)
+	send(batches[12:])
+	c.Kill()
+	dir := filepath.Join(t.TempDir(), "restored")
+	succeed(t, "restore", "--from", to, "--dir", dir)
+	checkRestored(t, harness.StartIn(t, dir).Client(token), batches, began, positionsOf(t, to, 1))
 }
 
 func checkDefinitions(t *testing.T, c *harness.Cluster, api *client.Client) {
