@@ -21,7 +21,7 @@ var (
 	seeds     = flag.Uint64("seeds", 8, "how many datasets to generate")
 )
 
-const queriesPerSeed = 150
+const queriesPerSeed, numericsPerSeed = 150, 50
 
 // TestAnswers checks each query's answer against DuckDB, and that every way of
 // cutting the events gives the same bytes. Half way through it deletes some.
@@ -36,7 +36,7 @@ func TestAnswers(t *testing.T) {
 			layouts := [][]*block.Block{r.ingest(t, events, 0), small, compact(t, small, len(events)/2)}
 
 			var deletes []*sql.Condition
-			for i := range queriesPerSeed {
+			for i := range queriesPerSeed + numericsPerSeed {
 				if i == queriesPerSeed/2 {
 					where := r.expand("{B} AND {B}", 1)
 					condition, err := sql.CurrentDialect.ParseCondition(withoutNow(where.ours), nil)
@@ -45,7 +45,11 @@ func TestAnswers(t *testing.T) {
 					_, err = db.Exec("DELETE FROM d WHERE " + where.duck)
 					must(t, err)
 				}
-				q := r.query()
+				next := r.query
+				if i >= queriesPerSeed {
+					next = r.numericQuery
+				}
+				q := next()
 				first := r.answer(t, q.ours, layouts[0], deletes)
 				for _, blocks := range layouts[1:] {
 					if other := r.answer(t, q.ours, blocks, deletes); !bytes.Equal(first, other) {

@@ -9,6 +9,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/duckdb/duckdb-go/v2"
 )
 
 // checker says what is wrong with one cell of an answer, decoded from its JSON,
@@ -52,6 +54,17 @@ func same(got, want any) error {
 		return nil
 	}
 	return fmt.Errorf("got %#v, want %v", got, want)
+}
+
+// sameDecimal reads got by its digits, and not as a float.
+func sameDecimal(got, want any) error {
+	if d, ok := want.(duckdb.Decimal); ok {
+		want = new(big.Rat).SetFrac(d.Value, new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(d.Scale)), nil))
+	}
+	if digits, ok := got.(json.Number); ok {
+		got, _ = new(big.Rat).SetString(string(digits))
+	}
+	return same(got, want)
 }
 
 // near checks that got is within slack, or one unit in the last place, of want.

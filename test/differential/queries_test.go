@@ -24,8 +24,18 @@ var forms = map[byte]struct{ leaves, branches []string }{
 			"({B})::int::bigint", "ms::bigint", "sqrt(abs({N})::float8)", "extract(minute FROM {T})", "extract(dow FROM {T})", "(floor(extract(epoch FROM {T}) / 300) % 50)"},
 	},
 	'n': {leaves: []string{"0", "1", "2", "5", "(-1)", "200", "404", "500", "50000", "0.5 => 0.5::DOUBLE", "100.125 => 100.125::DOUBLE", "0.1 => 0.1::DOUBLE", "2.0 => 2::DOUBLE"}},
-	// DuckDB has no numeric of PostgreSQL's kind, so what is computed with is a float on both sides. test/reference has numerics.
+	// What meets a field with fractions is a float on both sides.
 	'f': {leaves: []string{"0", "1", "2", "5", "(-1)", "200", "404", "500", "50000", "0.5::float8", "100.125::float8", "0.1::float8", "2.0::float8"}},
+	// D is a numeric, and d a literal one. DuckDB's DECIMAL adds, multiplies and rounds as exactly, but divides as floats.
+	// It drops places from a type that grows past 38 digits, so products are cast to one that holds them.
+	'D': {
+		[]string{"(small * {d}) => (small * {d})" + narrow, "(bytes * {d}) => (bytes * {d})" + narrow, `(http.status - {d}) => ("http.status" - {d})` + narrow, "ms::numeric => ms::DECIMAL(9, 3)",
+			"(bytes / 8.0) => (bytes * 0.125)" + narrow, "(small / 5.0) => (small * 0.2)" + narrow, "round(bytes / 7, 2) => ((200 * bytes + 7) // 14 * 0.01)" + narrow},
+		[]string{"({D} + {D})", "({D} - {d})", "({D} * {d}) => ({D} * {d})" + narrow, "({D} * small) => ({D} * small)" + narrow, "({D} % 0.7)", "(- {D})", "abs({D})",
+			"floor({D})", "ceil({D})", "round({D})", "round({D}, 1)", "coalesce({D}, {d})", "nullif({D}, {d})", "greatest({D}, {D})", "CASE WHEN {B} THEN {D} ELSE {d} END"},
+	},
+	'd': {leaves: []string{"0.1", "0.2", "0.3", "0.5", "(-0.05)", "2.0", "100.125", "1.001"}},
+	'E': {leaves: []string{"({D} {o} {d})", "({D} {o} {D})", "({D} {o} small)", "({D} IN ({d}, {d}, {d}))", "(small * 0.1 + 0.2 {o} {d})", "(ratio * {d} {o} {d})"}},
 	'H': {leaves: []string{"huge"}},
 	'h': {leaves: []string{"9223372036854775807", "9223372036854775806", "(-9223372036854775808)", "9007199254740992", "9007199254740993", "0"}},
 	'C': {leaves: []string{"cancels"}},
@@ -85,7 +95,9 @@ func (r random) expand(form string, depth int) text {
 	return text{ours, withoutNow(duck)}
 }
 
-const kinds = "NnfHhCcSspTtoBVX"
+const narrow = "::DECIMAL(24, 9)"
+
+const kinds = "NnfDdEHhCcSspTtoBVX"
 
 // aggregate is an aggregate's form, and how to check it. Where DuckDB would
 // round on the way or estimate, it only collects the values.
@@ -164,6 +176,22 @@ func (r random) query() query {
 	}
 	// Leave out what is the default in our dialect.
 	q.ours = strings.NewReplacer("DESC NULLS FIRST", "DESC", "DESC NULLS LAST", "DESC NULLS LAST", " NULLS LAST", "").Replace(q.ours)
+	return q
+}
+
+// numericQuery filters by numerics, and lists them or groups by one.
+func (r random) numericQuery() query {
+	var q query
+	q.both("SELECT ")
+	q.column(r.expand("{D}", 2), sameDecimal)
+	groupBy := ""
+	if r.IntN(3) > 0 {
+		groupBy = " GROUP BY 1"
+		for range 1 + r.IntN(3) {
+			q.column(r.expand(pick(r, "sum({D})", "sum({D})", "min({D})", "max({D})", "count(DISTINCT {D})", "count(*) FILTER (WHERE {E})"), 2), sameDecimal)
+		}
+	}
+	q.add(r.expand(" FROM d"+pick(r, "", " WHERE {E}", " WHERE {E} OR {B}")+groupBy+" ORDER BY 1 NULLS LAST"+pick(r, "", " LIMIT 10"), 1))
 	return q
 }
 
