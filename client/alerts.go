@@ -22,18 +22,22 @@ type Rule struct {
 	Notify        []Target          `json:"notify,omitempty"`
 	// EraseLabels, if false, keeps the labels of deleted events in the rule's history.
 	EraseLabels *bool `json:"erase_labels,omitempty" yaml:"erase_labels"`
+	// A Paused rule is not evaluated, and its alerts keep their states.
+	Paused bool `json:"paused,omitempty"`
 }
 
-// Target has the type "webhook" or "alertmanager".
+// Target has the type "webhook", "alertmanager", "slack" or "pagerduty".
 type Target struct {
 	Type string `json:"type"`
-	URL  string `json:"url"`
+	URL  string `json:"url,omitempty"`
+	// RoutingKey is PagerDuty's, for which URL is optional.
+	RoutingKey string `json:"routing_key,omitempty" yaml:"routing_key"`
 }
 
 // RuleStatus is a rule and how it stands.
 type RuleStatus struct {
 	Rule
-	// State is "ok", "pending", "firing" or "unknown". Error says why it is unknown.
+	// State is "ok", "pending", "firing", "unknown" or "paused". Error says why it is unknown.
 	State string `json:"state"`
 	Error string `json:"error"`
 	// EvaluatedAt is zero if no whole answer is known.
@@ -52,6 +56,8 @@ type Alert struct {
 	Values map[string]json.Number `json:"values"`
 	State  string                 `json:"state"`
 	Since  time.Time              `json:"since"`
+	// Silenced says that it fires, and that no target has been told.
+	Silenced bool `json:"silenced,omitempty"`
 }
 
 // Backlog is what a target has yet to take, and why the last try failed.
@@ -78,6 +84,10 @@ type Change struct {
 	Reason      string                 `json:"reason,omitempty"`
 	// Erased is set in a history, once labels that came from deleted events have been replaced by "[erased]".
 	Erased bool `json:"erased,omitempty"`
+	// Silenced is set in a history, for a change that was not sent.
+	Silenced bool `json:"silenced,omitempty"`
+	// URL is the rule's page at that time, if the cluster has a public URL.
+	URL string `json:"url,omitempty"`
 }
 
 func rulePath(name string) string      { return "/v1/alerts/" + url.PathEscape(name) }
@@ -85,8 +95,17 @@ func dashboardPath(name string) string { return "/v1/dashboards/" + url.PathEsca
 
 // PutRule creates or replaces a rule, and returns it with its defaults filled in.
 func (c *Client) PutRule(ctx context.Context, rule Rule) (Rule, error) {
+	return c.putRule(ctx, rule, "")
+}
+
+// CheckRule returns what PutRule would, and saves nothing.
+func (c *Client) CheckRule(ctx context.Context, rule Rule) (Rule, error) {
+	return c.putRule(ctx, rule, "?dry_run=true")
+}
+
+func (c *Client) putRule(ctx context.Context, rule Rule, parameters string) (Rule, error) {
 	var saved Rule
-	err := c.callJSON(ctx, call{method: http.MethodPut, path: rulePath(rule.Name), extraTime: 30 * time.Second}, rule, &saved)
+	err := c.callJSON(ctx, call{method: http.MethodPut, path: rulePath(rule.Name) + parameters, extraTime: 30 * time.Second}, rule, &saved)
 	return saved, err
 }
 

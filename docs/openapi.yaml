@@ -283,7 +283,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putRule
-      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}]
+      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}, {name: dry_run, in: query, description: Check it and save nothing, schema: {type: boolean}}]
       summary: Run a rule's query once, and create or replace the rule (manage)
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
       responses: *rule
@@ -298,6 +298,30 @@ paths:
           description: The changes
           content: {application/json: {schema: {type: object, required: [changes], properties: {changes: {type: array, items: {$ref: "#/components/schemas/Change"}}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/silences:
+    get:
+      operationId: listSilences
+      summary: List the silences that have not ended (query)
+      responses:
+        "200":
+          description: The silences, by name
+          content: {application/json: {schema: {type: object, required: [silences], properties: {silences: {type: array, items: {$ref: "#/components/schemas/Silence"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/silences/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {$ref: "#/components/schemas/RuleName"}}]
+    get:
+      operationId: getSilence
+      summary: A silence that has not ended (query)
+      responses: &silence
+        "200": {description: The silence, content: {application/json: {schema: {$ref: "#/components/schemas/Silence"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: putSilence
+      parameters: [{$ref: "#/components/parameters/key"}]
+      summary: Create or replace a silence (manage)
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Silence"}}}}
+      responses: *silence
+    delete: {operationId: deleteSilence, parameters: [{$ref: "#/components/parameters/key"}], summary: End a silence (manage), responses: *done}
   /v1/dashboards:
     get:
       operationId: listDashboards
@@ -659,8 +683,19 @@ components:
         erase_labels: {type: boolean, default: true, description: Erase the labels of deleted events from the history}
         labels: {$ref: "#/components/schemas/Labels"}
         annotations: {$ref: "#/components/schemas/Labels"}
-        notify: {type: array, maxItems: 16, items: {type: object, required: [type, url], properties: {type: {type: string, enum: [webhook, alertmanager]}, url: {type: string, description: Replies have placeholders for its secrets. Sent back unchanged it keeps them}}}}
-        state: {type: string, readOnly: true, enum: [ok, pending, firing, unknown]}
+        paused: {type: boolean, default: false}
+        notify:
+          type: array
+          maxItems: 16
+          items:
+            type: object
+            required: [type]
+            description: Replies have placeholders for its secrets. Sent back unchanged it keeps them
+            properties:
+              type: {type: string, enum: [webhook, alertmanager, slack, pagerduty]}
+              url: {type: string, description: Optional only for pagerduty}
+              routing_key: {type: string, description: Only for pagerduty}
+        state: {type: string, readOnly: true, enum: [ok, pending, firing, unknown, paused]}
         error: {type: string, readOnly: true, description: Why the rule is unknown}
         evaluated_at: {type: string, format: date-time, nullable: true, readOnly: true}
         positions: {type: object, readOnly: true, additionalProperties: {$ref: "#/components/schemas/Count"}}
@@ -670,9 +705,17 @@ components:
           readOnly: true
           items:
             type: object
-            properties: {labels: {$ref: "#/components/schemas/Labels"}, values: {$ref: "#/components/schemas/Values"}, state: {type: string, enum: [pending, firing]}, since: {$ref: "#/components/schemas/Time"}}
+            properties: {labels: {$ref: "#/components/schemas/Labels"}, values: {$ref: "#/components/schemas/Values"}, state: {type: string, enum: [pending, firing]}, since: {$ref: "#/components/schemas/Time"}, silenced: {type: boolean}}
         alerts_omitted: {type: integer, readOnly: true, description: "In a list of rules, the number of alerts that there was no room for. Ask for the rule itself."}
-        undelivered: {type: array, readOnly: true, items: {type: object, properties: {type: {type: string}, url: {type: string}, changes: {type: integer}, error: {type: string}}}}
+        undelivered: {type: array, readOnly: true, items: {type: object, properties: {type: {type: string}, url: {type: string}, routing_key: {type: string}, changes: {type: integer}, error: {type: string}}}}
+    Silence:
+      type: object
+      required: [match, until]
+      properties:
+        name: {$ref: "#/components/schemas/RuleName"}
+        match: {$ref: "#/components/schemas/Labels"}
+        until: {$ref: "#/components/schemas/Time"}
+        comment: {type: string}
     Change:
       type: object
       required: [id, seq, tenant, rule, state, labels, values, now]
@@ -688,7 +731,9 @@ components:
         now: {$ref: "#/components/schemas/Time"}
         positions: {$ref: "#/components/schemas/Positions"}
         error: {type: string}
-        reason: {type: string, enum: [deleted]}
+        reason: {type: string, enum: [deleted, silence_ended]}
+        silenced: {type: boolean, description: It was not sent}
+        url: {type: string, description: The rule's page at that time}
         erased: {type: boolean, description: Labels that came from deleted events have been replaced}
     Receipt:
       type: object

@@ -33,6 +33,7 @@ type commands struct {
 	Delete  cli.Delete  `cmd:"" group:"Use it" help:"Count the events that match a condition, and delete them."`
 	Dataset cli.Dataset `cmd:"" group:"Use it" help:"List, show, set up and drop datasets."`
 	Alert   cli.Alert   `cmd:"" group:"Use it" help:"Apply, test and watch alert rules."`
+	Silence cli.Silence `cmd:"" group:"Use it" help:"Keep some alerts from being sent for a while."`
 	Export  cli.Export  `cmd:"" group:"Use it" help:"Write a dataset's events to a Parquet file."`
 
 	Status cli.Status `cmd:"" group:"Look after it" help:"Show how every node is doing."`

@@ -45,16 +45,17 @@ func (f memoryFlag) nodeArgs() []string {
 
 type notifyFlag struct {
 	NotifyAllow []string `placeholder:"HOST|CIDR[:PORT]" help:"Where alert rules may send notifications, such as hooks.example.com:443 or 10.0.0.0/8. Give every host the same list. 'up' on loopback also allows loopback."`
+	cluster.Site
 }
 
 // notifyArgs also checks the list, since a node would complain only in its own log.
 func (f notifyFlag) notifyArgs() ([]string, error) {
-	var args []string
+	args := f.Args()
 	for _, entry := range f.NotifyAllow {
 		args = append(args, "--notify-allow="+entry)
 	}
 	_, err := notify.NewPolicy(f.NotifyAllow, nil)
-	return args, err
+	return args, cmp.Or(err, f.Check())
 }
 
 type insecureFlag struct {
@@ -173,7 +174,7 @@ func (c *planCommand) Run(ctx context.Context, command *kong.Context) error {
 	if _, err := os.Stat(c.Cluster); err == nil {
 		return fmt.Errorf("%s exists, and a cluster cannot start without its file: choose another name", c.Cluster)
 	}
-	if _, err := notify.NewPolicy(c.NotifyAllow, nil); err != nil {
+	if _, err := c.notifyArgs(); err != nil {
 		return err
 	}
 	zones, err := cluster.PairZones(c.Hosts, c.Zones)
@@ -190,7 +191,7 @@ func (c *planCommand) Run(ctx context.Context, command *kong.Context) error {
 		}
 	}
 	file := cluster.New(shape, c.Dir)
-	file.NotifyAllow, file.MuteAlerts = c.NotifyAllow, c.MuteAlerts
+	file.NotifyAllow, file.Site, file.MuteAlerts = c.NotifyAllow, c.Site, c.MuteAlerts
 	firstCommand, err := c.planRestore(ctx, file)
 	if err != nil {
 		return err
@@ -307,6 +308,6 @@ func (c *roleCommand) Run(ctx context.Context, command *kong.Context, log *slog.
 	return node.Run(ctx, node.Config{
 		ClusterPath: c.Cluster, Name: c.Node, Role: cluster.Role(command.Command()),
 		MemoryBytes: int64(c.Memory), ClockOffset: c.ClockOffset, InsecureNetwork: c.InsecureNetwork,
-		NotifyAllow: c.NotifyAllow, Fronts: c.Front, Handover: untilInterrupted(),
+		NotifyAllow: c.NotifyAllow, Site: c.Site, Fronts: c.Front, Handover: untilInterrupted(),
 	}, log)
 }

@@ -64,7 +64,7 @@ func (d *directory) listUnanswered(more bool) (list unanswered) {
 		stillListed := r.answered.Before(peers.covered) && peers.unanswered[unansweredKey(id)] != 0
 		// An evaluation that hangs has not failed yet.
 		behind := r.schedule != nil && time.Since(r.answered) > sinceDue(id, r.schedule.every, now)
-		if r.schedule != nil && r.rule.Error == "" && (r.latest == nil || r.problem != "" || stillListed || behind) {
+		if r.schedule.runs() && r.rule.Error == "" && (r.latest == nil || r.problem != "" || stillListed || behind) {
 			if list == nil {
 				list = unanswered{}
 			}

@@ -49,13 +49,19 @@ type Definition struct {
 	Notify        []Target          `json:"notify"`
 	// EraseLabels, if false, keeps deletes from changing the rule's history.
 	EraseLabels *bool `json:"erase_labels,omitempty"`
+	// A Paused rule is not evaluated.
+	Paused bool `json:"paused,omitempty"`
 }
 
 // Target is where a rule's changes go.
 type Target struct {
 	Type string `json:"type"`
-	URL  string `json:"url"`
+	URL  string `json:"url,omitempty"`
+	// RoutingKey is PagerDuty's, for which URL is optional.
+	RoutingKey string `json:"routing_key,omitempty"`
 }
+
+var routingKeyPattern = regexp.MustCompile(`^[!-~]{1,255}$`)
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$`)
 
@@ -100,12 +106,16 @@ func (d Definition) normalized(name string) (Definition, error) {
 	}
 	out := Definition{
 		SQL: d.SQL, Every: duration.Format(every), For: duration.Format(hold), UnknownFields: d.UnknownFields,
-		Labels: orEmpty(d.Labels), Annotations: orEmpty(d.Annotations), Notify: []Target{}, EraseLabels: d.EraseLabels,
+		Labels: orEmpty(d.Labels), Annotations: orEmpty(d.Annotations), Notify: []Target{}, EraseLabels: d.EraseLabels, Paused: d.Paused,
 	}
 	for _, target := range d.Notify {
 		switch {
-		case target.Type != notify.Webhook && target.Type != notify.Alertmanager:
-			return refuse(`a target's "type" must be %q or %q`, notify.Webhook, notify.Alertmanager)
+		case !slices.Contains(notify.Types, target.Type):
+			return refuse(`a target's "type" must be one of %q`, notify.Types)
+		case target.Type == notify.PagerDuty && !routingKeyPattern.MatchString(target.RoutingKey):
+			return refuse(`a target of type %q needs a "routing_key": the integration's key, without spaces`, target.Type)
+		case target.Type != notify.PagerDuty && target.RoutingKey != "":
+			return refuse(`only a target of type %q has a "routing_key"`, notify.PagerDuty)
 		case len(target.URL) > maxURLBytes:
 			return refuse(`a target's "url" may be %d bytes at most`, maxURLBytes)
 		case !slices.Contains(out.Notify, target):
@@ -117,6 +127,9 @@ func (d Definition) normalized(name string) (Definition, error) {
 
 // load returns the evaluations in an hour of a normalized definition, rounded up.
 func (d *Definition) load() uint64 {
+	if d.Paused {
+		return 0
+	}
 	every, _ := duration.Parse(d.Every)
 	return uint64((time.Hour + every - 1) / every)
 }
@@ -154,7 +167,7 @@ type schedule struct {
 	sql                         string
 	unknownFields               query.UnknownFields
 	every, hold                 time.Duration
-	eraseLabels                 bool
+	eraseLabels, paused         bool
 	labels                      map[string]string
 	labelsJSON, annotationsJSON string
 
@@ -170,7 +183,7 @@ func parseSchedule(stored string) (*schedule, error) {
 	}
 	every, everyErr := duration.Parse(d.Every)
 	hold, holdErr := duration.Parse(d.For)
-	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels == nil || *d.EraseLabels}
+	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels == nil || *d.EraseLabels, paused: d.Paused}
 	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)
 	if len(d.Labels) > 0 {
 		s.labels, s.labelsJSON = d.Labels, encodeObject(d.Labels)
@@ -180,6 +193,9 @@ func parseSchedule(stored string) (*schedule, error) {
 	}
 	return s, cmp.Or(everyErr, holdErr)
 }
+
+// runs reports whether there is a rule to evaluate.
+func (s *schedule) runs() bool { return s != nil && !s.paused }
 
 // unknownAfter is how long the rule may go without a whole answer before it is unknown.
 func (s *schedule) unknownAfter() time.Duration { return max(2*s.every, minUnknownAfter) }

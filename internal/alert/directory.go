@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -69,9 +70,10 @@ type term struct {
 	ctx context.Context
 	end context.CancelFunc
 	// through is the position up to which runners reflect the shard.
-	through logtypes.Position
-	tenants []shard.TenantID
-	runners map[rules.ID]*runner
+	through  logtypes.Position
+	tenants  []shard.TenantID
+	runners  map[rules.ID]*runner
+	silences map[shard.TenantID]rules.Silences
 }
 
 func newDirectory(e *Evaluator, s logtypes.Shard) *directory {
@@ -173,7 +175,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 	case d.standby:
 		d.endTerm()
 	case d.term == nil && d.ctx.Err() == nil:
-		d.term = &term{runners: map[rules.ID]*runner{}}
+		d.term = &term{runners: map[rules.ID]*runner{}, silences: map[shard.TenantID]rules.Silences{}}
 		d.term.ctx, d.term.end = context.WithCancel(d.ctx)
 		go d.eraseLabels(d.term)
 		signal(d.wake)
@@ -309,13 +311,21 @@ func (d *directory) takeIn(q *rules.AskRules, position logtypes.Position) {
 			}
 		}
 	}
+	if len(q.Silences) > 0 {
+		maps.Copy(term.silences, q.Silences)
+		for id, r := range term.runners {
+			if silences, changed := q.Silences[id.Tenant]; changed {
+				r.setSilences(silences)
+			}
+		}
+	}
 	unstarted := max(int(q.Count)-len(term.runners), 1)
 	spread := min(time.Duration(unstarted)*startGap, maxStartSpread)
 	for _, rule := range q.Rules {
 		r := term.runners[rule.ID]
 		if r == nil {
 			r = newRunner(term.ctx, d, rule.ID)
-			term.runners[rule.ID] = r
+			term.runners[rule.ID], r.silences = r, term.silences[rule.ID.Tenant]
 			r.start(&rule, d.peerStatusLocked(), rand.N(spread))
 		} else {
 			r.install(&rule)

@@ -231,7 +231,7 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		}
 		r.erasure.checked = taken
 	}
-	finished = answered > observedBy && taken == rule.Seq
+	finished = (answered > observedBy || s.paused) && taken == rule.Seq
 	var owedUntil logtypes.Time
 	for _, target := range rule.Targets {
 		owedUntil = max(owedUntil, target.RepeatUntil)

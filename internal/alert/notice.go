@@ -39,11 +39,11 @@ type notice struct {
 	sent bool
 }
 
-// giveNotice sends what a record would have said, unless that is under way or the rule has changed.
+// giveNotice sends what a record would have said, unless that is under way or silenced, or the rule has changed.
 func (r *runner) giveNotice(rule *rules.Rule, record *rules.Evaluation, reason error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.notice != nil || !r.unrecorded {
+	if r.notice != nil || !r.unrecorded || r.silences.Until(r.id.Name, record.Labels) > record.Now {
 		return
 	}
 	ctx, stop := context.WithCancel(r.ctx)
@@ -55,7 +55,7 @@ func (r *runner) giveNotice(rule *rules.Rule, record *rules.Evaluation, reason e
 	}
 }
 
-// sendNotice tries a webhook until it takes the message, and renews an Alertmanager's lease until ctx ends.
+// sendNotice tries a target until it takes the message, and renews an Alertmanager's lease until ctx ends.
 func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, message notify.Message) {
 	peers, held := r.directory.peerStatus(), false
 	for began := time.Now(); (peers.cutOff || peers.isolated) && time.Since(began) < cutOffGrace; peers, held = r.directory.peerStatus(), true {
@@ -75,6 +75,6 @@ func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, me
 		if err == nil && to.Type != notify.Alertmanager {
 			return
 		}
-		beat.Sleep(ctx, wait)
+		beat.Sleep(ctx, max(wait, notify.RetryAfter(to, err)))
 	}
 }

@@ -28,11 +28,11 @@ func holdsLeases(rule *rules.Rule, target rules.Target) bool {
 		return false
 	}
 	for _, a := range rule.Alerts {
-		if a.Firing {
+		if a.Firing && !a.Silenced {
 			return true
 		}
 	}
-	return rule.Error != ""
+	return rule.Error != "" && !rule.UnknownSilenced
 }
 
 // repeat sends what is due to a target that has taken all its changes, and returns the wait until more is.

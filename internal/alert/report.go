@@ -30,6 +30,7 @@ const (
 	statePending = "pending"
 	stateFiring  = "firing"
 	stateUnknown = "unknown"
+	statePaused  = "paused"
 )
 
 // Report is a rule and how it stands.
@@ -86,6 +87,8 @@ type AlertReport struct {
 	Values json.RawMessage `json:"values"`
 	State  string          `json:"state"`
 	Since  time.Time       `json:"since"`
+	// Silenced says that it fires, and that no target has been told.
+	Silenced bool `json:"silenced,omitempty"`
 }
 
 // Backlog is what a target has yet to take.
@@ -96,8 +99,8 @@ type Backlog struct {
 }
 
 // Rule reports on one rule.
-func (s *Store) Rule(ctx context.Context, tenant control.Tenant, name string) (Report, error) {
-	id := rules.ID{Tenant: tenant.ID, Name: name}
+func (s *Store) Rule(ctx context.Context, by control.Grant, name string) (Report, error) {
+	id := rules.ID{Tenant: by.Tenant.ID, Name: name}
 	q := rules.AskRule{ID: id}
 	if err := s.readRule(ctx, &q); err != nil {
 		return Report{}, err
@@ -115,7 +118,8 @@ func (s *Store) Rule(ctx context.Context, tenant control.Tenant, name string) (R
 }
 
 // Rules reports on all of a tenant's rules, by name.
-func (s *Store) Rules(ctx context.Context, tenant control.Tenant) ([]Report, error) {
+func (s *Store) Rules(ctx context.Context, by control.Grant) ([]Report, error) {
+	tenant := by.Tenant
 	q := rules.AskRules{Tenant: tenant.ID, CountOnly: true}
 	if _, err := s.ask(ctx, tenant.ID, &q); err != nil || q.Count == 0 {
 		return []Report{}, err
@@ -200,7 +204,7 @@ func (e *Evaluator) handleReport(ctx context.Context, wanted rules.ID) ([]Report
 func (r *runner) awaitsFirstAnswer() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	awaits := !r.stopped && r.schedule != nil && r.latest == nil && r.problem == ""
+	awaits := !r.stopped && r.schedule.runs() && r.latest == nil && r.problem == ""
 	if awaits && !r.busy {
 		r.due.Reset(0)
 	}
@@ -235,8 +239,7 @@ func (r *runner) report() (report Report, exists bool) {
 
 // newReport takes the last whole answer if one is known, and why the rule is unknown if it is.
 func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
-	report := Report{State: stateOK, Error: unknown, Alerts: []AlertReport{}}
-	_ = json.Unmarshal([]byte(rule.Definition), &report.Definition) // a runner reports one that it cannot read as unknown
+	report := Report{Definition: definitionOf(rule), State: stateOK, Error: unknown, Alerts: []AlertReport{}}
 	report.Name = rule.ID.Name
 	for _, a := range withLatestValues(rule.Alerts, latest) {
 		state := statePending
@@ -246,10 +249,13 @@ func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
 		if report.State != stateFiring {
 			report.State = state
 		}
-		report.Alerts = append(report.Alerts, AlertReport{json.RawMessage(notify.PlainLabels(a.Labels)), json.RawMessage(a.Values), state, a.Since.Std()})
+		report.Alerts = append(report.Alerts, AlertReport{json.RawMessage(notify.PlainLabels(a.Labels)), json.RawMessage(a.Values), state, a.Since.Std(), a.Silenced})
 	}
 	if unknown != "" {
 		report.State = stateUnknown
+	}
+	if report.Paused {
+		report.State, report.Error = statePaused, ""
 	}
 	if latest == nil {
 		latest = &wholeAnswer{now: rule.Now, positions: rule.Positions}

@@ -28,9 +28,9 @@ func TestTenantsTogetherCannotFillALogNodeWithDefinitions(t *testing.T) {
 		}
 		large := `{"a":"` + strings.Repeat("x", 100<<10) + `"}`
 		put := func(tenant shard.TenantID, name, key, document string) error {
-			return s.PutDashboard(clocktest.Arrive(ctx, key), control.Tenant{ID: tenant}, name, []byte(document))
+			return s.PutDashboard(clocktest.Arrive(ctx, key), control.Grant{Tenant: control.Tenant{ID: tenant}}, name, []byte(document))
 		}
-		if err := errors.Join(put(1, "gone", "key", large), s.DeleteDashboard(ctx, control.Tenant{ID: 1}, "gone")); err != nil {
+		if err := errors.Join(put(1, "gone", "key", large), s.DeleteDashboard(ctx, control.Grant{Tenant: control.Tenant{ID: 1}}, "gone")); err != nil {
 			t.Fatal(err)
 		}
 		var err error
@@ -40,7 +40,7 @@ func TestTenantsTogetherCannotFillALogNodeWithDefinitions(t *testing.T) {
 		if !apierr.Is(err, apierr.OverLimit) || !apierr.Is(put(1, "new", "", large), apierr.OverLimit) {
 			t.Fatalf("with a whole budget of dashboards: %v", err)
 		}
-		if _, err := s.Dashboard(ctx, control.Tenant{ID: 1}, "new"); !apierr.Is(err, apierr.NotFound) {
+		if _, err := s.Dashboard(ctx, control.Grant{Tenant: control.Tenant{ID: 1}}, "new"); !apierr.Is(err, apierr.NotFound) {
 			t.Errorf("a refused dashboard: %v", err)
 		}
 		if repeat, small := put(1, "gone", "key", large), put(100, "d", "", "{}"); repeat != nil || small != nil {
@@ -61,7 +61,7 @@ func TestTenantsTogetherCannotFillALogNodeWithDefinitions(t *testing.T) {
 
 		err = put(1, "d0", "", "{}")
 		for i := 1; i < each; i++ {
-			err = errors.Join(err, s.DeleteDashboard(ctx, control.Tenant{ID: 1}, fmt.Sprint("d", i)))
+			err = errors.Join(err, s.DeleteDashboard(ctx, control.Grant{Tenant: control.Tenant{ID: 1}}, fmt.Sprint("d", i)))
 		}
 		if err := errors.Join(err, put(1, "new", "", large)); err != nil {
 			t.Errorf("making room: %v", err)

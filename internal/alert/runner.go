@@ -10,6 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
@@ -72,6 +73,8 @@ type runner struct {
 	// latest is the last whole answer under this schedule, if the recorded alerts agree with it.
 	latest  *wholeAnswer
 	senders map[rules.Address]*sender
+	// silences are the tenant's, as the directory last read them.
+	silences rules.Silences
 
 	// These belong to eraseHistory, and not to mu. historySince is a definition that no change in the history predates.
 	erasure      erasure
@@ -101,7 +104,7 @@ func (r *runner) start(rule *rules.Rule, peers peerStatus, delay time.Duration) 
 	defer r.mu.Unlock()
 	r.due, r.overdue = time.AfterFunc(time.Hour, r.enqueue), time.AfterFunc(time.Hour, r.checkOverdue)
 	r.adopt(rule)
-	if r.schedule == nil {
+	if !r.schedule.runs() {
 		return
 	}
 	recorded := r.directory.evaluator.clock.monotonic(max(rule.Now, rule.DefinedAt))
@@ -152,8 +155,11 @@ func (r *runner) adopt(rule *rules.Rule) {
 	if old == nil || old.Defined != rule.Defined {
 		r.redefine()
 	}
-	if rule.Error != "" || r.schedule == nil {
+	if rule.Error != "" || !r.schedule.runs() {
 		r.setUnrecorded(false)
+	}
+	if rule.UnknownSilenced {
+		r.overdue.Reset(0)
 	}
 	r.updateSenders()
 }
@@ -161,7 +167,7 @@ func (r *runner) adopt(rule *rules.Rule) {
 // redefine needs r.mu.
 func (r *runner) redefine() {
 	// A gap under the old definition is still to be recorded. Otherwise the time without an answer counts from now.
-	if r.schedule == nil || time.Since(r.answered) <= r.schedule.unknownAfter() {
+	if !r.schedule.runs() || time.Since(r.answered) <= r.schedule.unknownAfter() {
 		r.answered = time.Now()
 	}
 	r.schedule, r.keys, r.latest, r.failures, r.problem, r.slow = nil, nil, nil, 0, "", false
@@ -203,7 +209,7 @@ func (r *runner) tenant(rule *rules.Rule) (control.Tenant, bool) {
 func (r *runner) enqueue() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.stopped || r.busy || r.schedule == nil {
+	if r.stopped || r.busy || !r.schedule.runs() {
 		return
 	}
 	r.busy, r.roundsWhenDue = true, r.directory.evaluator.rounds.begun.Load()
@@ -228,14 +234,14 @@ func (r *runner) run() {
 	began := time.Now()
 	var answer *wholeAnswer
 	err := errSuperseded
-	if s != nil && !stopped && r.directory.peerStatus().current {
+	if s.runs() && !stopped && r.directory.peerStatus().current {
 		answer, err = r.evaluate(rule, s, begun)
 	}
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.busy = false
-	if r.stopped || r.schedule == nil {
+	if r.stopped || !r.schedule.runs() {
 		return
 	}
 	e := r.directory.evaluator
@@ -278,8 +284,8 @@ func retryAfter(err error, failures int) time.Duration {
 	return min(minRetry<<min(failures, 16), maxRetry)
 }
 
-// untilNext returns the wait for the rule's next period, or for a pending alert to have
-// lasted long enough. It needs r.mu.
+// untilNext returns the wait for the rule's next period, for a pending alert to have
+// lasted long enough, or for a silence to end. It needs r.mu.
 func (r *runner) untilNext() time.Duration {
 	now := r.directory.evaluator.clock.now()
 	wait := r.schedule.every - sinceDue(r.id, r.schedule.every, now)
@@ -289,6 +295,8 @@ func (r *runner) untilNext() time.Duration {
 	for _, a := range r.rule.Alerts {
 		if !a.Firing {
 			wait = min(wait, max(time.Duration(a.Since.Add(r.schedule.hold)-now), minRetry))
+		} else if a.Silenced {
+			wait = min(wait, max(time.Duration(r.silences.Until(r.id.Name, a.Labels)-now), minRetry))
 		}
 	}
 	return wait
@@ -342,7 +350,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	answer.checked = time.Now()
 	peers := r.directory.peerStatus()
 	r.mu.Lock()
-	gap, restart := r.gap(s, peers), r.unwatched || rule.Error != ""
+	gap, restart, silences := r.gap(s, peers), r.unwatched || rule.Error != "", r.silences
 	r.mu.Unlock()
 	switch {
 	case !peers.current:
@@ -355,6 +363,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	record := r.newRecord(rule, s, now, timeout)
 	record.Positions, record.MaxBytes = answer.positions, uint64(tenant.Limits.Get(quota.AlertStateBytes))
 	record.Set, record.Gone = Transition(rule.Alerts, answer.alerts, now, s.hold, restart)
+	record.Set = withReleased(record.Set, rule, answer, silences)
 	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" {
 		return answer, nil
 	}
@@ -422,6 +431,7 @@ func (r *runner) newRecord(rule *rules.Rule, s *schedule, now logtypes.Time, que
 	return &rules.Evaluation{
 		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
 		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true, WithStarts: true,
+		WithValues: notify.QuotesValues(s.annotationsJSON),
 	}
 }
 
@@ -478,11 +488,14 @@ func (r *runner) checkOverdue() {
 	peers := r.directory.peerStatus()
 	r.mu.Lock()
 	rule, s := r.rule, r.schedule
-	if r.stopped || s == nil || rule.Error != "" {
+	if r.stopped || !s.runs() || rule.Error != "" && !rule.UnknownSilenced {
 		r.mu.Unlock()
 		return
 	}
 	gap := r.gap(s, peers)
+	if rule.UnknownSilenced {
+		gap = r.unknownOnceUnsilenced(s)
+	}
 	r.mu.Unlock()
 
 	if gap != nil && peers.current {
@@ -491,7 +504,11 @@ func (r *runner) checkOverdue() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if !r.stopped {
-		r.overdue.Reset(max(time.Second, time.Until(r.lastAnswered(peers).Add(s.unknownAfter()))))
+		wait := time.Until(r.lastAnswered(peers).Add(s.unknownAfter()))
+		if r.rule.UnknownSilenced {
+			wait = 0
+		}
+		r.overdue.Reset(max(time.Second, wait))
 	}
 }
 
@@ -506,10 +523,11 @@ func (r *runner) becomeUnknown(rule *rules.Rule, s *schedule, reason error) erro
 func (r *runner) recordUnknown(rule *rules.Rule, s *schedule, reason error) error {
 	r.mu.Lock()
 	r.latest = nil
-	r.setUnrecorded(!r.stopped && r.rule.Error == "")
+	r.setUnrecorded(!r.stopped && r.rule.Error == "" && r.schedule.runs())
+	noticed := r.notice != nil && r.notice.sent
 	r.mu.Unlock()
 	record := r.newRecord(rule, s, r.directory.evaluator.clock.now(), 0)
-	record.Error = describe(reason)
+	record.Error, record.Noticed = describe(reason), noticed
 	err := errSuperseded
 	if !r.directory.peerStatus().isolated { // the log may come back into reach before the peers do
 		_, err = r.record(record)

@@ -3,6 +3,7 @@ package alert
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
@@ -39,6 +40,8 @@ type sender struct {
 	wake    chan struct{}
 	// readAt is when the last reading of the backlog began.
 	readAt logtypes.Time
+	// checkedAt is when the log was last asked how far the address has got.
+	checkedAt time.Time
 
 	// taken is the last change that the address has taken, and noted the last that the log knows of.
 	taken, noted uint64
@@ -150,6 +153,7 @@ func (s *sender) sendBacklog() (rule *rules.Rule, advanced bool, err error) {
 	}
 	q := rules.AskRule{ID: s.runner.id, After: s.taken, Limit: changesPerRead}
 	began := s.runner.directory.evaluator.clock.now()
+	s.checkedAt = time.Now()
 	if err := s.runner.read(s.ctx, &q); err != nil {
 		return nil, false, err
 	}
@@ -177,10 +181,10 @@ func (s *sender) sendBacklog() (rule *rules.Rule, advanced bool, err error) {
 	}
 	for len(messages) > 0 && s.ctx.Err() == nil {
 		batch := notify.NextBatch(s.address.Type, messages)
-		news := batch
+		news := slices.DeleteFunc(slices.Clone(batch), notify.Message.Silenced)
 		// A target that was removed will not hear of the other alert's end.
 		if s.address.Type == notify.Alertmanager && !target.Removed {
-			news = notify.WithoutSharedEnds(q.Rule, batch)
+			news = notify.WithoutSharedEnds(q.Rule, news)
 		}
 		if len(news) > 0 && !s.deliver(news) {
 			break
@@ -227,6 +231,9 @@ func (s *sender) deliver(batch []notify.Message) bool {
 		if s.address.Type == notify.Alertmanager && e.clock.now() > s.readAt.Add(readingLasts) {
 			return false
 		}
+		if s.isOvertaken() {
+			return false
+		}
 		began, timeout := time.Now(), minTryTimeout
 		if s.slow {
 			timeout = maxTryTimeout
@@ -243,12 +250,20 @@ func (s *sender) deliver(batch []notify.Message) bool {
 		}
 		s.slow = s.slow || time.Since(began) >= timeout
 		_ = s.note() // the next failure tries again
-		beat.Sleep(s.ctx, time.Until(began.Add(backoff-rand.N(backoff/4))))
-		if target, _ := findTarget(s.runner.recorded(), s.address); target.Delivered > max(s.taken, s.noted) {
-			return false // another node has got through
-		}
+		beat.Sleep(s.ctx, max(time.Until(began.Add(backoff-rand.N(backoff/4))), notify.RetryAfter(s.address, err)))
 	}
 	return false
+}
+
+// isOvertaken reports whether another node has got through. People can't drop what they have seen, and a
+// stale firing would page them after its end. So before a call to them, a node that was held up asks the log.
+func (s *sender) isOvertaken() bool {
+	if (s.address.Type == notify.Slack || s.address.Type == notify.PagerDuty) && time.Since(s.checkedAt) > noteEvery {
+		_ = s.runner.read(s.ctx, &rules.AskRule{ID: s.runner.id}) // without the log, a repeat is better than no page
+		s.checkedAt = time.Now()
+	}
+	target, _ := findTarget(s.runner.recorded(), s.address)
+	return target.Delivered > max(s.taken, s.noted)
 }
 
 func (s *sender) try(timeout time.Duration, batch []notify.Message) error {

@@ -26,7 +26,7 @@ const (
 	writeTimeout = 10 * time.Second
 )
 
-// Store reads and writes rules and dashboards for the API. Every error from its methods
+// Store reads and writes rules, silences and dashboards for the API. Every error from its methods
 // is fit for the client.
 type Store struct {
 	Log    log.Log
@@ -35,6 +35,8 @@ type Store struct {
 	Peers  *Peers
 	// Redactor keeps targets' secrets out of all that the store returns.
 	Redactor notify.Redactor
+	// PublicURL is as in notify.Client.
+	PublicURL string
 	// Clock, if set, dates changes, so that one which was held up can't undo a later one.
 	Clock *agreed.Clock
 	// Charge counts a call against the tenant's rate, or refuses it. Only writes need it.
@@ -43,6 +45,13 @@ type Store struct {
 
 func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q rules.Question) (logtypes.Position, error) {
 	return shard.AskRules(ctx, boundedLog{s.Log}, s.Layout.Directory(tenant), q)
+}
+
+func (s *Store) now(ctx context.Context) (logtypes.Time, error) {
+	if s.Clock == nil {
+		return logtypes.TimeOf(time.Now()), nil
+	}
+	return s.Clock.Now(ctx)
 }
 
 // boundedLog gives each read a timeout, and an error that is fit for the client.
@@ -93,7 +102,8 @@ func (s *Store) unlessMade(ctx context.Context, tenant shard.TenantID, call shar
 
 // write appends the record that next makes from a fresh reading, until one counts or
 // next finds nothing to do. If that is so from the start, a call that deletes returns missing.
-func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Call, missing error, next func(context.Context) (shard.Record, error)) error {
+func (s *Store) write(ctx context.Context, by control.Grant, call shard.Call, missing error, next func(context.Context) (shard.Record, error)) error {
+	tenant := by.Tenant
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout+idempotency.RepeatAfter)
 	defer cancel()
 	unknownOutcome := func(err error) error {
@@ -125,6 +135,7 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 		switch {
 		case record != nil:
 			shard.CallOf(record).Date, shard.CallOf(record).Waited = call.Date, call.Waited
+			record.(*shard.RuleRecord).Caller = by.Caller()
 		case call != shard.Call{}:
 			record = &shard.NoteCall{Call: call, Missing: absent, Confirms: confirms}
 		case absent:
@@ -151,56 +162,95 @@ func (s *Store) write(ctx context.Context, tenant control.Tenant, call shard.Cal
 }
 
 // PutRule creates or replaces a rule, and returns it with its defaults filled in and its secrets redacted.
-func (s *Store) PutRule(ctx context.Context, tenant control.Tenant, name string, d Definition) (Definition, error) {
-	if err := checkName("rule", name); err != nil {
-		return Definition{}, err
-	}
-	id := rules.ID{Tenant: tenant.ID, Name: name}
-	d, err := s.withSecrets(ctx, id, d)
-	if err == nil {
-		d, err = d.normalized(name)
-	}
+// A dry run makes the same checks, and saves nothing.
+func (s *Store) PutRule(ctx context.Context, by control.Grant, name string, d Definition, dryRun bool) (Definition, error) {
+	tenant, id := by.Tenant, rules.ID{Tenant: by.Tenant.ID, Name: name}
+	d, err := s.checked(ctx, id, d)
 	if err != nil {
 		return Definition{}, err
 	}
-	for _, target := range d.Notify {
-		if err := s.Policy.Check(ctx, target.URL); err != nil {
-			return Definition{}, err
-		}
-	}
-	stored, directory := string(encode(d)), s.Layout.Directory(tenant.ID)
+	stored, reply := string(encode(d)), s.redacted(id, d)
 	if err := tenant.Limits.Check(quota.AlertRuleBytes, int64(len(stored))); err != nil {
 		return Definition{}, err
+	}
+	if dryRun {
+		err = s.try(ctx, by, id, d)
+		if err == nil {
+			_, err = s.replacement(ctx, by, id, d, shard.Call{})
+		}
+		return reply, err
 	}
 	call, err := s.callOn(ctx, tenant, "rule", name, stored)
 	if err != nil {
 		return Definition{}, err
 	}
-	reply := s.redacted(id, d)
-	if err := s.Peers.try(ctx, directory, tryRequest{tenant, stored}); err != nil {
+	if err := s.try(ctx, by, id, d); err != nil {
 		return reply, s.unlessMade(ctx, tenant.ID, call, err) // an earlier try may have been saved while the query still ran
 	}
-	err = s.write(ctx, tenant, call, nil, func(ctx context.Context) (shard.Record, error) {
-		q := rules.AskRule{ID: id}
-		seen, err := s.ask(ctx, tenant.ID, &q)
-		if err != nil || q.Rule != nil && q.Rule.Definition == stored {
-			return nil, err
-		}
-		if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
-			return nil, err
-		}
-		record := &rules.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
-		if err := checkUsage(tenant.Limits, &q, record); err != nil {
-			return nil, err
-		}
-		adding := len(stored)
-		if q.Rule != nil {
-			adding -= len(q.Rule.Definition)
-		}
-		return &shard.RuleRecord{Change: record, Call: call}, s.checkRoom(ctx, tenant.ID, shard.StockRules, adding)
-	})
-	s.Peers.announce(ctx, directory)
+	err = s.write(ctx, by, call, nil, func(ctx context.Context) (shard.Record, error) { return s.replacement(ctx, by, id, d, call) })
+	s.Peers.announce(ctx, s.Layout.Directory(tenant.ID))
 	return reply, err
+}
+
+// checked returns a definition as it is stored.
+func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definition, error) {
+	if err := checkName("rule", id.Name); err != nil {
+		return Definition{}, err
+	}
+	d, err := s.withSecrets(ctx, id, d)
+	if err == nil {
+		d, err = d.normalized(id.Name)
+	}
+	for _, address := range d.addresses() {
+		if err == nil {
+			err = s.Policy.Check(ctx, notify.URLOf(address))
+		}
+	}
+	return d, err
+}
+
+// try runs a definition's query, unless it only pauses that: a rule that fails must be one that can be paused.
+func (s *Store) try(ctx context.Context, by control.Grant, id rules.ID, d Definition) error {
+	if d.Paused {
+		q := rules.AskRule{ID: id}
+		if _, err := s.ask(ctx, id.Tenant, &q); err != nil || definitionOf(q.Rule).SQL == d.SQL {
+			return err
+		}
+	}
+	return s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, string(encode(d))})
+}
+
+// definitionOf returns nothing if there is no rule, or this build can't read it.
+func definitionOf(rule *rules.Rule) (d Definition) {
+	if rule != nil {
+		_ = json.Unmarshal([]byte(rule.Definition), &d) // a runner reports that as unknown
+	}
+	return d
+}
+
+// replacement reads a rule, and returns the record that gives it a definition, or nil if it has that.
+func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, d Definition, call shard.Call) (shard.Record, error) {
+	q, stored := rules.AskRule{ID: id}, string(encode(d))
+	seen, err := s.ask(ctx, id.Tenant, &q)
+	if err != nil || q.Rule != nil && q.Rule.Definition == stored {
+		return nil, err
+	}
+	if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
+		return nil, err
+	}
+	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
+	err = checkUsage(by.Tenant.Limits, &q, record)
+	if err == nil && definitionOf(q.Rule).Paused && !d.Paused {
+		record.Resumed, err = s.now(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	adding := len(stored)
+	if q.Rule != nil {
+		adding -= len(q.Rule.Definition)
+	}
+	return &shard.RuleRecord{Change: record, Call: call}, s.checkRoom(ctx, id.Tenant, shard.StockRules, adding)
 }
 
 // checkUsage refuses a definition that would raise the tenant's usage past a limit.
@@ -226,7 +276,8 @@ func checkUsage(limits quota.Limits, before *rules.AskRule, record *rules.PutRul
 }
 
 // DeleteRule deletes a rule. Its alerts resolve, and what is undelivered is still sent.
-func (s *Store) DeleteRule(ctx context.Context, tenant control.Tenant, name string) error {
+func (s *Store) DeleteRule(ctx context.Context, by control.Grant, name string) error {
+	tenant := by.Tenant
 	if err := checkName("rule", name); err != nil {
 		return err
 	}
@@ -235,7 +286,7 @@ func (s *Store) DeleteRule(ctx context.Context, tenant control.Tenant, name stri
 		return err
 	}
 	id := rules.ID{Tenant: tenant.ID, Name: name}
-	err = s.write(ctx, tenant, call, noRule(name), func(ctx context.Context) (shard.Record, error) {
+	err = s.write(ctx, by, call, noRule(name), func(ctx context.Context) (shard.Record, error) {
 		q := rules.AskRule{ID: id}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Rule == nil || q.Rule.Deleted() {
@@ -271,8 +322,8 @@ func (s *Store) readRule(ctx context.Context, q *rules.AskRule) error {
 const maxHistory = 1000
 
 // History returns a rule's latest changes, oldest first, each as webhooks get it.
-func (s *Store) History(ctx context.Context, tenant control.Tenant, name string) ([]json.RawMessage, error) {
-	id := rules.ID{Tenant: tenant.ID, Name: name}
+func (s *Store) History(ctx context.Context, by control.Grant, name string) ([]json.RawMessage, error) {
+	id := rules.ID{Tenant: by.Tenant.ID, Name: name}
 	first := rules.AskRule{ID: id}
 	if err := s.readRule(ctx, &first); err != nil {
 		return nil, err
@@ -291,7 +342,7 @@ func (s *Store) History(ctx context.Context, tenant control.Tenant, name string)
 			history = history[:0] // what was read so far has been dropped since, and would leave a gap
 		}
 		for _, message := range notify.Messages(q.Rule, q.Changes) {
-			history = append(history, message.JSON())
+			history = append(history, message.JSON(s.PublicURL))
 			after = message.Seq
 		}
 	}
@@ -299,23 +350,24 @@ func (s *Store) History(ctx context.Context, tenant control.Tenant, name string)
 }
 
 // PutDashboard creates or replaces a dashboard, which is any JSON object.
-func (s *Store) PutDashboard(ctx context.Context, tenant control.Tenant, name string, document []byte) error {
+func (s *Store) PutDashboard(ctx context.Context, by control.Grant, name string, document []byte) error {
 	document = bytes.TrimSpace(document)
 	if !json.Valid(document) || !utf8.Valid(document) || document[0] != '{' {
 		return apierr.New(apierr.BadRequest, "a dashboard must be one JSON object")
 	}
-	if err := tenant.Limits.Check(quota.DashboardBytes, int64(len(document))); err != nil {
+	if err := by.Tenant.Limits.Check(quota.DashboardBytes, int64(len(document))); err != nil {
 		return err
 	}
-	return s.setDashboard(ctx, tenant, name, string(document), nil)
+	return s.setDashboard(ctx, by, name, string(document), nil)
 }
 
 // DeleteDashboard deletes a dashboard.
-func (s *Store) DeleteDashboard(ctx context.Context, tenant control.Tenant, name string) error {
-	return s.setDashboard(ctx, tenant, name, "", noDashboard(name))
+func (s *Store) DeleteDashboard(ctx context.Context, by control.Grant, name string) error {
+	return s.setDashboard(ctx, by, name, "", noDashboard(name))
 }
 
-func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, document string, missing error) error {
+func (s *Store) setDashboard(ctx context.Context, by control.Grant, name, document string, missing error) error {
+	tenant := by.Tenant
 	if err := checkName("dashboard", name); err != nil {
 		return err
 	}
@@ -323,7 +375,7 @@ func (s *Store) setDashboard(ctx context.Context, tenant control.Tenant, name, d
 	if err != nil {
 		return err
 	}
-	return s.write(ctx, tenant, call, missing, func(ctx context.Context) (shard.Record, error) {
+	return s.write(ctx, by, call, missing, func(ctx context.Context) (shard.Record, error) {
 		q := rules.AskDashboards{Tenant: tenant.ID, Name: name}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		if err != nil || q.Document == document {
@@ -347,7 +399,8 @@ func noDashboard(name string) error {
 }
 
 // Dashboard returns a dashboard as it was put.
-func (s *Store) Dashboard(ctx context.Context, tenant control.Tenant, name string) (json.RawMessage, error) {
+func (s *Store) Dashboard(ctx context.Context, by control.Grant, name string) (json.RawMessage, error) {
+	tenant := by.Tenant
 	if err := checkName("dashboard", name); err != nil {
 		return nil, err
 	}
@@ -369,7 +422,8 @@ type ListedDashboard struct {
 }
 
 // Dashboards lists a tenant's dashboards by name.
-func (s *Store) Dashboards(ctx context.Context, tenant control.Tenant) ([]ListedDashboard, error) {
+func (s *Store) Dashboards(ctx context.Context, by control.Grant) ([]ListedDashboard, error) {
+	tenant := by.Tenant
 	q := rules.AskDashboards{Tenant: tenant.ID}
 	_, err := s.ask(ctx, tenant.ID, &q)
 	listed := []ListedDashboard{}

@@ -21,7 +21,7 @@ import (
 func TestALateDeleteSparesALaterDefinition(t *testing.T) {
 	for _, key := range []string{"", "key"} {
 		simtime.Test(t, func(t *testing.T) {
-			ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+			ctx, tenant, layout := t.Context(), control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
 			s := Store{
 				Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
 				Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
@@ -52,7 +52,7 @@ func TestALateDeleteSparesALaterDefinition(t *testing.T) {
 func TestAPromptRepeatWithoutAKeySparesALaterDefinition(t *testing.T) {
 	for _, first := range []string{"", `{"a":1}`} { // an empty one deletes
 		simtime.Test(t, func(t *testing.T) {
-			ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+			ctx, tenant, layout := t.Context(), control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
 			s := Store{
 				Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
 				Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
@@ -77,7 +77,7 @@ func TestAFirstTryThatWasHardlyHeldUpSparesALaterDefinition(t *testing.T) {
 	for _, first := range []string{"", `{"a":1}`} { // an empty one deletes
 		for _, key := range []string{"", "key"} {
 			simtime.Test(t, func(t *testing.T) {
-				ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+				ctx, tenant, layout := t.Context(), control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
 				s := Store{
 					Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
 					Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
@@ -103,7 +103,7 @@ func TestAFirstTryThatWasHardlyHeldUpSparesALaterDefinition(t *testing.T) {
 func TestADefinitionThatIsFoundInPlaceIsNotUndone(t *testing.T) {
 	for _, other := range []string{"", `{"a":1}`} { // an empty one deletes
 		simtime.Test(t, func(t *testing.T) {
-			ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+			ctx, tenant, layout := t.Context(), control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
 			s := Store{
 				Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
 				Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
@@ -126,13 +126,13 @@ func TestADefinitionThatIsFoundInPlaceIsNotUndone(t *testing.T) {
 
 func TestACallThatWasDatedFarAheadKeepsNoDefinitionOut(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
+		ctx, tenant, layout := t.Context(), control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
 		s := Store{
 			Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
 			Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
 		}
 		ahead := logtypes.TimeOf(time.Now().AddDate(1, 0, 0))
-		call := shard.NewCall(idempotency.Date{Earliest: ahead, Latest: ahead, Life: time.Minute}, tenant.ID, "dashboard", "d", "", "")
+		call := shard.NewCall(idempotency.Date{Earliest: ahead, Latest: ahead, Life: time.Minute}, tenant.Tenant.ID, "dashboard", "d", "", "")
 		if _, err := s.Log.Append(ctx, 0, shard.Encode(&shard.NoteCall{Call: call})); err != nil {
 			t.Fatal(err)
 		}
@@ -145,8 +145,8 @@ func TestACallThatWasDatedFarAheadKeepsNoDefinitionOut(t *testing.T) {
 // NW4.
 func TestARepeatedDefinitionIsNotRefusedByAQuota(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		ctx, tenant, layout := t.Context(), control.Tenant{ID: 1}, shard.Layout{Shards: 1}
-		tenant.Limits[quota.Dashboards] = 1
+		ctx, tenant, layout := t.Context(), control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
+		tenant.Tenant.Limits[quota.Dashboards] = 1
 		s := Store{
 			Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
 			Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil },
@@ -170,7 +170,7 @@ func TestACallThatChangesNothingIsCharged(t *testing.T) {
 			Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
 			Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return apierr.New(apierr.OverLimit, "too many") },
 		}
-		if err := s.DeleteDashboard(t.Context(), control.Tenant{ID: 1}, "none"); !apierr.Is(err, apierr.OverLimit) {
+		if err := s.DeleteDashboard(t.Context(), control.Grant{Tenant: control.Tenant{ID: 1}}, "none"); !apierr.Is(err, apierr.OverLimit) {
 			t.Errorf("past the tenant's rate: %v", err)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
@@ -37,18 +38,18 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 	names := distinctNames(columns)
 	alerts, bytes := make([]rules.Alert, 0, len(rows)), 0
 	for _, row := range rows {
-		labels, values := map[string]string{}, map[string]value.Value{}
+		labels, values := map[string]string{}, []string{} // values keep their order, for {{ $value }}
 		for i, v := range row {
 			switch {
 			case v.IsNull():
 			case columns[i].Key || v.Type() == value.TypeString || v.Type() == value.TypeBool:
 				labels[names[i]] = v.String()
 			case v.IsNumber():
-				values[names[i]] = v
+				values = append(values, string(encode(names[i]))+":"+string(encode(v)))
 			}
 		}
 		maps.Copy(labels, ruleLabels)
-		a := rules.Alert{Labels: encodeObject(labels), Values: encodeObject(values)}
+		a := rules.Alert{Labels: encodeObject(labels), Values: "{" + strings.Join(values, ",") + "}"}
 		bytes += len(a.Labels) + len(a.Values)
 		if bytes > maxAnswerBytes {
 			return nil, fmt.Errorf("the answer's labels and values take more than %d bytes", maxAnswerBytes)

@@ -14,50 +14,73 @@ import (
 )
 
 func (s *server) routeAlertWrites() {
-	s.handleTenant("PUT /v1/alerts/{rule}", control.ScopeManage, func(r *http.Request, t control.Tenant) (any, error) {
-		var definition alert.Definition
-		if err := readJSON(r, &definition); err != nil {
+	s.handleGrant("PUT /v1/alerts/{rule}", control.ScopeManage, s.putRule)
+	s.handleGrant("DELETE /v1/alerts/{rule}", control.ScopeManage, func(r *http.Request, g control.Grant) (any, error) {
+		return done{}, s.Alerts.DeleteRule(r.Context(), g, r.PathValue("rule"))
+	})
+	s.handleGrant("PUT /v1/silences/{name}", control.ScopeManage, func(r *http.Request, g control.Grant) (any, error) {
+		var silence alert.Silence
+		if err := readJSON(r, &silence); err != nil {
 			return nil, err
 		}
-		return s.Alerts.PutRule(ifRevision(r), t, r.PathValue("rule"), definition)
+		return s.Alerts.PutSilence(r.Context(), g, r.PathValue("name"), silence)
 	})
-	s.handleTenant("DELETE /v1/alerts/{rule}", control.ScopeManage, func(r *http.Request, t control.Tenant) (any, error) {
-		return done{}, s.Alerts.DeleteRule(r.Context(), t, r.PathValue("rule"))
+	s.handleGrant("DELETE /v1/silences/{name}", control.ScopeManage, func(r *http.Request, g control.Grant) (any, error) {
+		return done{}, s.Alerts.DeleteSilence(r.Context(), g, r.PathValue("name"))
 	})
-	s.handleTenant("PUT /v1/dashboards/{name}", control.ScopeManage, s.putDashboard)
-	s.handleTenant("DELETE /v1/dashboards/{name}", control.ScopeManage, func(r *http.Request, t control.Tenant) (any, error) {
-		return done{}, s.Alerts.DeleteDashboard(r.Context(), t, r.PathValue("name"))
+	s.handleGrant("PUT /v1/dashboards/{name}", control.ScopeManage, s.putDashboard)
+	s.handleGrant("DELETE /v1/dashboards/{name}", control.ScopeManage, func(r *http.Request, g control.Grant) (any, error) {
+		return done{}, s.Alerts.DeleteDashboard(r.Context(), g, r.PathValue("name"))
 	})
 }
 
-func (s *server) putDashboard(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) putRule(r *http.Request, g control.Grant) (any, error) {
+	var definition alert.Definition
+	if err := readJSON(r, &definition); err != nil {
+		return nil, err
+	}
+	dryRun := r.URL.Query().Get("dry_run")
+	if r.URL.Query().Has("dry_run") && dryRun != "true" && dryRun != "false" {
+		return nil, apierr.New(apierr.BadRequest, "dry_run must be true or false")
+	}
+	return s.Alerts.PutRule(ifRevision(r), g, r.PathValue("rule"), definition, dryRun == "true")
+}
+
+func (s *server) putDashboard(r *http.Request, g control.Grant) (any, error) {
 	document, err := readCharged(r)
 	if err != nil {
 		return nil, err
 	}
-	return done{}, s.Alerts.PutDashboard(ifRevision(r), t, r.PathValue("name"), document)
+	return done{}, s.Alerts.PutDashboard(ifRevision(r), g, r.PathValue("name"), document)
 }
 
 func (s *server) routeAlertReads() {
 	limiter := &reportLimiter{tenants: map[shard.TenantID]*semaphore.Weighted{}}
-	s.handleTenant("GET /v1/alerts", control.ScopeQuery, limiter.limit(listWeight, func(r *http.Request, t control.Tenant) (any, error) {
-		rules, err := s.Alerts.Rules(r.Context(), t)
+	s.handleGrant("GET /v1/alerts", control.ScopeQuery, limiter.limit(listWeight, func(r *http.Request, g control.Grant) (any, error) {
+		rules, err := s.Alerts.Rules(r.Context(), g)
 		return map[string]any{"rules": rules}, err
 	}))
-	s.handleTenant("GET /v1/alerts/{rule}", control.ScopeQuery, limiter.limit(1, func(r *http.Request, t control.Tenant) (any, error) {
-		report, err := s.Alerts.Rule(r.Context(), t, r.PathValue("rule"))
+	s.handleGrant("GET /v1/alerts/{rule}", control.ScopeQuery, limiter.limit(1, func(r *http.Request, g control.Grant) (any, error) {
+		report, err := s.Alerts.Rule(r.Context(), g, r.PathValue("rule"))
 		return revised{report, report.Revision}, err
 	}))
-	s.handleTenant("GET /v1/alerts/{rule}/history", control.ScopeQuery, limiter.limit(1, func(r *http.Request, t control.Tenant) (any, error) {
-		changes, err := s.Alerts.History(r.Context(), t, r.PathValue("rule"))
+	s.handleGrant("GET /v1/alerts/{rule}/history", control.ScopeQuery, limiter.limit(1, func(r *http.Request, g control.Grant) (any, error) {
+		changes, err := s.Alerts.History(r.Context(), g, r.PathValue("rule"))
 		return map[string]any{"changes": changes}, err
 	}))
-	s.handleTenant("GET /v1/dashboards", control.ScopeQuery, func(r *http.Request, t control.Tenant) (any, error) {
-		dashboards, err := s.Alerts.Dashboards(r.Context(), t)
+	s.handleGrant("GET /v1/silences", control.ScopeQuery, func(r *http.Request, g control.Grant) (any, error) {
+		silences, err := s.Alerts.Silences(r.Context(), g)
+		return map[string]any{"silences": silences}, err
+	})
+	s.handleGrant("GET /v1/silences/{name}", control.ScopeQuery, func(r *http.Request, g control.Grant) (any, error) {
+		return s.Alerts.Silence(r.Context(), g, r.PathValue("name"))
+	})
+	s.handleGrant("GET /v1/dashboards", control.ScopeQuery, func(r *http.Request, g control.Grant) (any, error) {
+		dashboards, err := s.Alerts.Dashboards(r.Context(), g)
 		return map[string]any{"dashboards": dashboards}, err
 	})
-	s.handleTenant("GET /v1/dashboards/{name}", control.ScopeQuery, func(r *http.Request, t control.Tenant) (any, error) {
-		document, err := s.Alerts.Dashboard(r.Context(), t, r.PathValue("name"))
+	s.handleGrant("GET /v1/dashboards/{name}", control.ScopeQuery, func(r *http.Request, g control.Grant) (any, error) {
+		document, err := s.Alerts.Dashboard(r.Context(), g, r.PathValue("name"))
 		return revised{document, alert.DashboardRevision(string(document))}, err
 	})
 }
@@ -71,16 +94,19 @@ type reportLimiter struct {
 	tenants map[shard.TenantID]*semaphore.Weighted
 }
 
-type tenantCall = func(*http.Request, control.Tenant) (any, error)
+type (
+	tenantCall = func(*http.Request, control.Tenant) (any, error)
+	grantCall  = func(*http.Request, control.Grant) (any, error)
+)
 
 // limit returns a call that counts against its tenant until its reply has been written.
-func (limiter *reportLimiter) limit(weight int64, call tenantCall) tenantCall {
-	return func(r *http.Request, t control.Tenant) (any, error) {
+func (limiter *reportLimiter) limit(weight int64, call grantCall) grantCall {
+	return func(r *http.Request, g control.Grant) (any, error) {
 		limiter.mu.Lock()
-		if limiter.tenants[t.ID] == nil {
-			limiter.tenants[t.ID] = semaphore.NewWeighted(reportsPerTenant)
+		if limiter.tenants[g.Tenant.ID] == nil {
+			limiter.tenants[g.Tenant.ID] = semaphore.NewWeighted(reportsPerTenant)
 		}
-		own := limiter.tenants[t.ID]
+		own := limiter.tenants[g.Tenant.ID]
 		limiter.mu.Unlock()
 		err := own.Acquire(r.Context(), weight)
 		if err != nil {
@@ -88,6 +114,6 @@ func (limiter *reportLimiter) limit(weight int64, call tenantCall) tenantCall {
 		}
 		// The request's context ends once the reply has been written.
 		context.AfterFunc(r.Context(), func() { own.Release(weight) })
-		return call(r, t)
+		return call(r, g)
 	}
 }

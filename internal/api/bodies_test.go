@@ -53,7 +53,7 @@ func TestADashboardsBodyCountsAgainstItsTenant(t *testing.T) {
 	if !bodies.memory.Open(1, admit.New, 0).Claim(512 << 20 / bodyShare) {
 		t.Fatal("a tenant did not get its share")
 	}
-	_, err := new(server).putDashboard(requestOf(bodies, strings.Repeat(" ", MaxSmallBytes+1)), control.Tenant{ID: 1})
+	_, err := new(server).putDashboard(requestOf(bodies, strings.Repeat(" ", MaxSmallBytes+1)), control.Grant{Tenant: control.Tenant{ID: 1}})
 	if !apierr.Is(err, apierr.OverLimit) {
 		t.Errorf("with the tenant's share taken: %v", err)
 	}

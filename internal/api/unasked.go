@@ -20,6 +20,7 @@ import (
 var parametersOf = map[string][]string{
 	"DELETE /v1/cluster/nodes/{node}": {"force"},
 	"GET /v1/node/control":            {"after"},
+	"PUT /v1/alerts/{rule}":           {"dry_run"},
 	"GET /v1/audit":                   {"subject"},
 }
 

@@ -94,8 +94,9 @@ func readFileOrStdin(path string) ([]byte, error) {
 
 type alertApply struct {
 	Connection
-	Files []string `arg:"" name:"file" help:"YAML files, or - for standard input."`
-	Prune bool     `help:"Also delete the tenant's rules that are not in the files."`
+	Files  []string `arg:"" name:"file" help:"YAML files, or - for standard input."`
+	Prune  bool     `help:"Also delete the tenant's rules that are not in the files."`
+	DryRun bool     `help:"Check the rules, and print what would be done. It changes nothing."`
 }
 
 // Run applies every rule that it can, and fails if any was refused. It prunes only if none was.
@@ -117,32 +118,36 @@ func (c *alertApply) Run(ctx context.Context) error {
 	for _, status := range existing {
 		unlisted[status.Name] = status.Rule
 	}
+	put, remove, report := api.PutRule, api.DeleteRule, "%s %s\n"
+	if c.DryRun {
+		put, remove, report = api.CheckRule, func(context.Context, string) error { return nil }, "%s would be %s\n"
+	}
 	var failures []error
 	for _, rule := range rules {
-		saved, err := api.PutRule(ctx, rule)
+		saved, err := put(ctx, rule)
 		before, existed := unlisted[rule.Name]
 		delete(unlisted, rule.Name)
 		switch {
 		case err != nil:
 			failures = append(failures, fmt.Errorf("%s: %w", rule.Name, err))
 		case listErr != nil:
-			fmt.Println(rule.Name, "applied")
+			fmt.Printf(report, rule.Name, "applied")
 		case !existed:
-			fmt.Println(rule.Name, "created")
+			fmt.Printf(report, rule.Name, "created")
 		case reflect.DeepEqual(before, saved):
-			fmt.Println(rule.Name, "unchanged")
+			fmt.Printf(report, rule.Name, "unchanged")
 		default:
-			fmt.Println(rule.Name, "updated")
+			fmt.Printf(report, rule.Name, "updated")
 		}
 	}
 	if !c.Prune || failures != nil {
 		return errors.Join(failures...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(unlisted)) {
-		if err := api.DeleteRule(ctx, name); err != nil {
+		if err := remove(ctx, name); err != nil {
 			return fmt.Errorf("%s: %w", name, err)
 		}
-		fmt.Println(name, "deleted")
+		fmt.Printf(report, name, "deleted")
 	}
 	return nil
 }
@@ -172,7 +177,7 @@ func (c *alertList) Run(ctx context.Context) error {
 		}
 		table = append(table, []string{rule.Name, rule.State, rule.Every, evaluated, rule.Error})
 		for _, a := range rule.Alerts {
-			table = append(table, []string{"", "  " + a.State, "", "", pairs(a.Labels) + " " + pairs(a.Values) + " since " + formatSecond(a.Since)})
+			table = append(table, []string{"", "  " + a.State + silencedMark[a.Silenced], "", "", pairs(a.Labels) + " " + pairs(a.Values) + " since " + formatSecond(a.Since)})
 		}
 		if rule.AlertsOmitted > 0 {
 			table = append(table, []string{"", "  not listed", "", "", fmt.Sprintf("%d alerts, too many for this list", rule.AlertsOmitted)})
@@ -187,6 +192,8 @@ func (c *alertList) Run(ctx context.Context) error {
 	writeTable(os.Stdout, table, nil)
 	return nil
 }
+
+var silencedMark = map[bool]string{true: ", silenced"}
 
 func formatSecond(t time.Time) string { return t.UTC().Format(time.RFC3339) }
 
@@ -227,7 +234,7 @@ func writeChanges(changes []client.Change) {
 		if len(c.Values) > 0 {
 			detail = pairs(c.Values)
 		}
-		table = append(table, []string{formatSecond(c.Now), c.State, pairs(c.Labels), detail})
+		table = append(table, []string{formatSecond(c.Now), c.State + silencedMark[c.Silenced], pairs(c.Labels), detail})
 	}
 	writeTable(os.Stdout, table, nil)
 }

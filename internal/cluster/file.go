@@ -63,6 +63,7 @@ type File struct {
 	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 	Tuning
 	Network
+	Site
 	// BlobStore is an s3:// URL that stands in for blob nodes.
 	BlobStore string `json:"blob_store,omitempty"`
 	// NotifyAllow lists where alert rules may send their changes. Each node adds its --notify-allow.

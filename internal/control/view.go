@@ -363,6 +363,9 @@ type Grant struct {
 	TokenID string
 }
 
+// Caller is how audit trails name whoever holds the grant.
+func (g Grant) Caller() string { return g.TokenID }
+
 // Authenticate finds a token's grant. A token that the view lacks may have been
 // made a moment ago, so it is called wrong only after a quorum has confirmed
 // that the view is current; without one the error is apierr.Unavailable. A token that it

@@ -42,13 +42,13 @@ func onEveryMachine(fronts, addresses []string) (all []string) {
 func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
 	peers := alert.NewPeers(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, peers.SetMembers)
-	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Redactor: notify.Redactor{Key: n.file.Secret}, Clock: n.clock}
+	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Redactor: notify.Redactor{Key: n.file.Secret}, PublicURL: n.site.PublicURL, Clock: n.clock}
 }
 
 func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNodes *rpc.Pool) {
 	n.api.Alerts = n.alertStore(queryNodes)
 	notifier := notify.NewClient(n.notifyPolicy)
-	notifier.Muted = n.file.MuteAlerts
+	notifier.Muted, notifier.PublicURL = n.file.MuteAlerts, n.site.PublicURL
 	notifier.Sender = notify.SenderOf(n.file.ID)
 	if notifier.Muted {
 		n.logger.Warn("alerts are muted: rules are evaluated, and nobody is notified")

@@ -52,6 +52,8 @@ type Config struct {
 	InsecureNetwork bool
 	// NotifyAllow lists where alert rules may send their changes, as notify.NewPolicy takes it.
 	NotifyAllow []string
+	// Site overrides the cluster file's.
+	Site cluster.Site
 	// Fronts are the cluster's own addresses that the cluster file does not list.
 	Fronts []string
 	// ClockOffset moves the wall clock that the role sees, to test skew.
@@ -84,6 +86,7 @@ type node struct {
 	stop context.CancelCauseFunc
 	// notifyPolicy says where alerts may go.
 	notifyPolicy *notify.Policy
+	site         cluster.Site
 	otherBuilds  otherBuilds
 
 	// What the role's parts add.
@@ -181,7 +184,8 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 		n.api.Witness.Raise(histories)
 	}
 	n.notifyPolicy, err = notify.NewPolicy(slices.Concat(n.file.NotifyAllow, cfg.NotifyAllow), n.ownAddresses(cfg.Fronts))
-	if err != nil {
+	n.site = cfg.Site.Or(n.file.Site)
+	if err := cmp.Or(err, n.site.Check()); err != nil {
 		return err
 	}
 	if err := roles[n.self.Role](n); err != nil {

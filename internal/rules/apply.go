@@ -120,8 +120,14 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 		if rule.Deleted() {
 			rule.resolveAll(at, r.WithStarts)
 		}
+		for i, a := range rule.Alerts {
+			if !a.Firing && r.Resumed != 0 {
+				rule.Alerts[i].Since = r.Resumed
+			}
+		}
 		rule.retarget(r.Addresses)
 	})
+	t.audit(at, RuleObject, r.Rule.Name, r.Definition == "")
 	return Applied
 }
 
@@ -130,18 +136,18 @@ func (r *ruleState) resolveAll(at Entry, withStarts bool) {
 	set := ChangeSet{Recorded: at.Time, Now: at.Time, Deleted: true}
 	for _, a := range r.Alerts {
 		if a.Firing {
-			set.Changes = append(set.Changes, Change{State: Resolved, Labels: a.Labels})
+			set.Changes = append(set.Changes, Change{State: Resolved, Labels: a.Labels, Silenced: a.Silenced})
 		}
 	}
 	if r.Error != "" {
-		set.Changes = append(set.Changes, Change{State: Withdrawn, Labels: r.UnknownLabels})
+		set.Changes = append(set.Changes, Change{State: Withdrawn, Labels: r.UnknownLabels, Silenced: r.UnknownSilenced})
 	}
 	if withStarts {
 		r.addStarts(set.Changes)
 	}
 	r.record(set)
 	r.HistoryAfter = r.Seq
-	r.Alerts, r.Error, r.Now, r.Positions = nil, "", 0, nil
+	r.Alerts, r.Error, r.UnknownSilenced, r.Now, r.Positions = nil, "", false, 0, nil
 }
 
 // retarget starts new addresses at the next change, and ends those that are left out
@@ -186,14 +192,16 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 		return Stale
 	}
 	set := ChangeSet{Recorded: at.Time, Now: r.Now, Positions: r.Positions, Annotations: r.Annotations, Error: r.Error}
+	now := max(r.Now, at.Time)
 	if r.Error != "" {
-		if rule.Error != "" {
+		silenced := !r.Noticed && t.silences.Until(r.Rule.Name, r.Labels) > now
+		if rule.Error != "" && (silenced || !rule.UnknownSilenced) {
 			return Stale
 		}
 		// Not held to the quota, since this is how a rule says that it has met it.
-		set.Changes = []Change{{State: Unknown, Labels: r.Labels}}
+		set.Changes = []Change{{State: Unknown, Labels: r.Labels, Silenced: silenced, Released: rule.UnknownSilenced}}
 		m.update(at, t, rule, func() {
-			rule.Version, rule.Error, rule.UnknownLabels = at.Position, r.Error, r.Labels
+			rule.Version, rule.Error, rule.UnknownLabels, rule.UnknownSilenced = at.Position, r.Error, r.Labels, silenced
 			rule.record(set)
 		})
 		return Applied
@@ -202,13 +210,13 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 		return Stale
 	}
 	if rule.Error != "" {
-		set.Changes = []Change{{State: Known, Labels: rule.UnknownLabels}}
+		set.Changes = []Change{{State: Known, Labels: rule.UnknownLabels, Silenced: rule.UnknownSilenced}}
 	}
 	alerts, changes, ok := r.ApplyTo(rule.Alerts)
 	if !ok {
 		return Stale
 	}
-	set.Changes = append(set.Changes, changes...)
+	set.Changes = append(set.Changes, rule.silence(changes, alerts, t.silences, now)...)
 	if r.WithStarts {
 		rule.addStarts(set.Changes)
 	}
@@ -221,6 +229,7 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 	}
 	m.update(at, t, rule, func() {
 		rule.Version, rule.Error, rule.Now, rule.Positions, rule.Alerts = at.Position, "", r.Now, r.Positions, alerts
+		rule.UnknownSilenced = false
 		rule.record(set)
 	})
 	return Applied
@@ -252,20 +261,30 @@ func FindAlert(alerts []Alert, labels string) (int, bool) {
 func (r *Evaluation) ApplyTo(before []Alert) (after []Alert, changes []Change, ok bool) {
 	for _, a := range before {
 		_, gone := slices.BinarySearch(r.Gone, a.Labels)
-		_, replaced := FindAlert(r.Set, a.Labels)
+		i, replaced := FindAlert(r.Set, a.Labels)
 		switch {
-		case a.Firing && replaced:
+		case a.Firing && replaced && (!a.Silenced || !r.Set[i].Firing):
 			return nil, nil, false
-		case a.Firing && gone:
-			changes = append(changes, Change{State: Resolved, Labels: a.Labels})
+		case a.Firing && gone && !replaced:
+			end := Change{State: Resolved, Labels: a.Labels, Silenced: a.Silenced}
+			if r.WithValues {
+				end.Values = a.Values
+			}
+			changes = append(changes, end)
 		case !gone && !replaced:
 			after = append(after, a)
 		}
 	}
 	for _, a := range r.Set {
+		change := Change{State: Firing, Labels: a.Labels, Values: a.Values}
+		if i, known := FindAlert(before, a.Labels); known && before[i].Silenced {
+			a.Since = before[i].Since
+			change.Released, change.Start = true, a.Since
+		}
+		a.Silenced = false
 		after = append(after, a)
 		if a.Firing {
-			changes = append(changes, Change{State: Firing, Labels: a.Labels, Values: a.Values})
+			changes = append(changes, change)
 		}
 	}
 	slices.SortFunc(after, func(a, b Alert) int { return cmp.Compare(a.Labels, b.Labels) })
@@ -303,6 +322,7 @@ func (r *PutDashboard) judge(m *Machine, at Entry) Outcome {
 	if at.Overtaken {
 		return Late
 	}
+	t.audit(at, DashboardObject, r.Name, r.Document == "")
 	if r.Document == "" {
 		delete(t.dashboards, r.Name)
 		t.removed = at.Position

@@ -27,7 +27,7 @@ type End struct {
 	Now, Until logtypes.Time
 }
 
-func (e *End) size() uint64 { return uint64(2*itemBytes + len(e.Labels)) }
+func (e *End) size() uint64 { return uint64(2*itemBytes + len(e.Labels) + len(e.Values)) }
 
 func (e *End) isOwedTo(t Target) bool {
 	return t.FirstEnd != 0 && t.FirstEnd <= e.Seq && e.First <= t.Delivered
@@ -69,7 +69,7 @@ func (r *ruleState) oweEnds(target *Target, through uint64, until logtypes.Time)
 	}
 	for _, set := range r.changes {
 		for seq := max(set.First, target.Delivered+1); seq <= min(set.Last(), through); seq++ {
-			if change := set.Changes[seq-set.First]; change.State.IsEnd() {
+			if change := set.Changes[seq-set.First]; change.State.IsEnd() && !change.Silenced {
 				merge(End{change, seq, seq, set.Now, until})
 				target.FirstEnd, target.RepeatUntil = cmp.Or(target.FirstEnd, seq), max(target.RepeatUntil, until)
 			}

@@ -2,6 +2,7 @@ package rules
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
@@ -10,9 +11,13 @@ import (
 
 // These share their numbers with a shard's other tags: see docs/formats/shard.md.
 const (
-	tagKeepUndelivered codec.Tag = 17
-	tagWithStarts      codec.Tag = 100
-	tagRepeatFor       codec.Tag = 101
+	tagKeepUndelivered   codec.Tag = 17
+	tagWithStarts        codec.Tag = 100
+	tagRepeatFor         codec.Tag = 101
+	tagSilencesAndTrails codec.Tag = 120
+	tagWithValues        codec.Tag = 121
+	tagNoticed           codec.Tag = 122
+	tagResumed           codec.Tag = 123
 )
 
 func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
@@ -23,7 +28,8 @@ func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
 	codec.List(c, &r.Addresses, codeAddress)
 	codec.Number(c, &r.Load)
 	c.Require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
-	c.Sections(append(call, codec.FlagSection(tagWithStarts, &r.WithStarts))...)
+	resumed := codec.Optional(tagResumed, r.Resumed != 0, func(c *codec.Codec) { codec.Signed(c, &r.Resumed) })
+	c.Sections(append(call, codec.FlagSection(tagWithStarts, &r.WithStarts), resumed)...)
 }
 
 func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
@@ -38,7 +44,8 @@ func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
 	c.Text(&r.Labels)
 	c.Text(&r.Annotations)
 	codec.Number(c, &r.MaxBytes)
-	c.Sections(codec.FlagSection(tagKeepUndelivered, &r.KeepUndelivered), codec.FlagSection(tagWithStarts, &r.WithStarts))
+	c.Sections(codec.FlagSection(tagKeepUndelivered, &r.KeepUndelivered), codec.FlagSection(tagWithStarts, &r.WithStarts),
+		codec.FlagSection(tagWithValues, &r.WithValues), codec.FlagSection(tagNoticed, &r.Noticed))
 	c.Require(slices.IsSorted(r.Gone))
 	c.Require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
 }
@@ -71,6 +78,24 @@ func (id *ID) code(c *codec.Codec) {
 func codeAddress(c *codec.Codec, a *Address) {
 	c.Text(&a.Type)
 	c.Text(&a.URL)
+	if a.Type == PagerDuty {
+		c.Text(&a.RoutingKey)
+	}
+}
+
+// codeFlags codes some flags as the bits of one byte, from the lowest up.
+func codeFlags(c *codec.Codec, flags ...*bool) {
+	var bits uint8
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	codec.Number(c, &bits)
+	c.Require(bits>>len(flags) == 0)
+	for i := 0; c.Decoding() && i < len(flags); i++ {
+		*flags[i] = bits>>i&1 != 0
+	}
 }
 
 func codePositions(c *codec.Codec, positions *[]ShardPosition) {
@@ -88,7 +113,7 @@ func codeAlerts(c *codec.Codec, alerts *[]Alert) {
 		c.Text(&a.Labels)
 		c.Text(&a.Values)
 		codec.Signed(c, &a.Since)
-		c.Flag(&a.Firing)
+		codeFlags(c, &a.Firing, &a.Silenced)
 	})
 	for i := 1; c.Decoding() && i < len(*alerts); i++ {
 		c.Require((*alerts)[i-1].Labels < (*alerts)[i].Labels)
@@ -117,6 +142,7 @@ func codeRule(c *codec.Codec, r *Rule) {
 // codeAnsweredRule refuses to decode a rule that is broken.
 func codeAnsweredRule(c *codec.Codec, r *Rule) {
 	codeRule(c, r)
+	c.Flag(&r.UnknownSilenced)
 	c.Require(!c.Decoding() || r.check() == nil)
 }
 
@@ -131,36 +157,32 @@ func codeOptionalRule(c *codec.Codec, p **Rule) {
 func codeTarget(c *codec.Codec, t *Target) {
 	codeAddress(c, &t.Address)
 	codec.Number(c, &t.Delivered)
-	const removed, hasRepeatUntil, hasFirstEnd = 1, 2, 4
-	var flags uint8
-	for i, set := range [...]bool{t.Removed, t.RepeatUntil != 0, t.FirstEnd != 0} {
-		if set {
-			flags |= 1 << i
-		}
-	}
-	codec.Number(c, &flags)
-	c.Require(flags <= removed|hasRepeatUntil|hasFirstEnd)
-	if c.Decoding() {
-		t.Removed = flags&removed != 0
-	}
+	hasRepeatUntil, hasFirstEnd := t.RepeatUntil != 0, t.FirstEnd != 0
+	codeFlags(c, &t.Removed, &hasRepeatUntil, &hasFirstEnd)
 	codec.Number(c, &t.Until)
-	if flags&hasRepeatUntil != 0 {
+	if hasRepeatUntil {
 		codec.Signed(c, &t.RepeatUntil)
 	}
-	if flags&hasFirstEnd != 0 {
+	if hasFirstEnd {
 		codec.Number(c, &t.FirstEnd)
 	}
 }
 
 func codeChange(c *codec.Codec, change *Change) {
-	const hasStart = 64
+	const released, silenced, hasStart = 16, 32, 64
 	state := change.State
 	if change.Start != 0 {
 		state |= hasStart
 	}
+	if change.Silenced {
+		state |= silenced
+	}
+	if change.Released {
+		state |= released
+	}
 	codec.Number(c, &state)
 	if c.Decoding() {
-		change.State = state &^ hasStart
+		change.State, change.Silenced, change.Released = state&^(released|silenced|hasStart), state&silenced != 0, state&released != 0
 	}
 	c.Require(change.State < changeStates)
 	c.Text(&change.Labels)
@@ -182,11 +204,36 @@ func codeChangeSet(c *codec.Codec, s *ChangeSet) {
 	c.Require(len(s.Changes) > 0)
 }
 
-// Code encodes or decodes the whole state.
+// Code encodes or decodes the state, but for SilencesAndTrails.
 func (m *Machine) Code(c *codec.Codec) {
 	codec.Table(c, &m.tenants, cmp.Compare, func(c *codec.Codec, id *logtypes.TenantID, t **tenantState) {
 		codec.Number(c, id)
 		codec.Pointee(c, t).code(c)
+	})
+}
+
+// SilencesAndTrails is the section of a snapshot that follows what Code covers.
+func (m *Machine) SilencesAndTrails() codec.Section {
+	var tenants []logtypes.TenantID
+	for id, t := range m.tenants {
+		if t.silencesTouched != 0 || len(t.trail) > 0 {
+			tenants = append(tenants, id)
+		}
+	}
+	slices.Sort(tenants)
+	return codec.Optional(tagSilencesAndTrails, len(tenants) > 0, func(c *codec.Codec) {
+		codec.List(c, &tenants, func(c *codec.Codec, id *logtypes.TenantID) {
+			codec.Number(c, id)
+			c.Require(m.tenants[*id] != nil)
+			t := m.tenant(*id)
+			codeSilences(c, &t.silences)
+			codec.Number(c, &t.silencesTouched)
+			for _, name := range slices.Sorted(maps.Keys(t.rules)) {
+				c.Flag(&t.rules[name].UnknownSilenced)
+			}
+			codec.List(c, &t.trail, func(c *codec.Codec, e *AuditEntry) { e.Code(c) })
+			codec.Number(c, &t.trailDropped)
+		})
 	})
 }
 
@@ -234,6 +281,10 @@ func (q *AskRules) CodeAnswer(c *codec.Codec) {
 	codec.Table(c, &q.Remaining, cmp.Compare, func(c *codec.Codec, id *logtypes.TenantID, names *[]string) {
 		codec.Number(c, id)
 		codec.List(c, names, (*codec.Codec).Text)
+	})
+	codec.Table(c, &q.Silences, cmp.Compare, func(c *codec.Codec, id *logtypes.TenantID, silences *Silences) {
+		codec.Number(c, id)
+		codeSilences(c, silences)
 	})
 }
 

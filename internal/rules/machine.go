@@ -1,4 +1,4 @@
-// Package rules is the state machine of tenants' alert rules and dashboards. It reads no clock and does no I/O.
+// Package rules is the state machine of tenants' alert rules, silences and dashboards. It reads no clock and does no I/O.
 //
 // It runs on the log of each tenant's directory shard, inside a shard.Machine, and knows nothing of datasets.
 // Its state is on the log's replicas only, so readers of the shard do not hold it and checkpoints do not
@@ -22,6 +22,9 @@ type Entry struct {
 	Time     logtypes.Time
 	// Overtaken says that the record's request may have been repeated, and then followed by another.
 	Overtaken bool
+	// Caller, if set, says for the audit trail who sent that request, and Arrived when.
+	Caller  string
+	Arrived logtypes.Time
 }
 
 // Outcome is the verdict on a record. Only Applied changes the state.
@@ -54,7 +57,7 @@ func (m *Machine) Answer(q Question) { q.answer(m) }
 // IsEmpty reports whether there is nothing to encode.
 func (m *Machine) IsEmpty() bool { return len(m.tenants) == 0 }
 
-// Size is about the memory that a tenant takes.
+// Size is about the memory that a tenant takes. Its silences and audit trail count as dashboards.
 type Size struct{ Rules, Dashboards int64 }
 
 // Sizes yields each tenant's.
@@ -63,6 +66,12 @@ func (m *Machine) Sizes(yield func(logtypes.TenantID, Size) bool) {
 		size := Size{Rules: int64(t.ruleBytes)}
 		for name, d := range t.dashboards {
 			size.Dashboards += int64(itemBytes + len(name) + len(d.Document))
+		}
+		for _, s := range t.silences {
+			size.Dashboards += int64(s.Size())
+		}
+		for _, e := range t.trail {
+			size.Dashboards += int64(itemBytes + len(e.Name) + len(e.Caller))
 		}
 		if !yield(id, size) {
 			return

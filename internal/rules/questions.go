@@ -19,7 +19,7 @@ type AskRules struct {
 	After logtypes.Position
 	// Tenant, unless zero, leaves out the other tenants.
 	Tenant logtypes.TenantID
-	// CountOnly leaves Rules and Remaining empty.
+	// CountOnly leaves Rules, Remaining and Silences empty.
 	CountOnly bool
 
 	// Tenants are those that have had rules or dashboards here, and Count their rules.
@@ -31,6 +31,8 @@ type AskRules struct {
 	More  bool
 	// Remaining has all the rules' names for each tenant that may have lost one.
 	Remaining map[logtypes.TenantID][]string
+	// Silences has all those of each tenant that has changed any.
+	Silences map[logtypes.TenantID]Silences
 }
 
 // AskRule asks for one rule, and some of its changes.
@@ -74,6 +76,9 @@ func (q *AskRules) answer(m *Machine) {
 		t := m.tenants[id]
 		q.Tenants = append(q.Tenants, id)
 		q.Count += uint64(len(t.rules))
+		if !q.CountOnly && t.silencesTouched > q.After {
+			lazymap.Put(&q.Silences, id, t.silences)
+		}
 		if q.CountOnly || t.touched <= q.After {
 			continue
 		}

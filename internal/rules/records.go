@@ -29,6 +29,8 @@ type PutRule struct {
 	Load       uint64
 	// WithStarts is as in Evaluation.
 	WithStarts bool
+	// Resumed, if set, is when a paused rule runs again. Its pending alerts wait from then.
+	Resumed logtypes.Time
 }
 
 // Evaluation records an answer that changes a rule's alerts, or that the rule is unknown.
@@ -46,7 +48,7 @@ type Evaluation struct {
 	Error     string
 	Positions []ShardPosition
 	// Set adds or replaces alerts, and Gone has the labels of those to remove. Both are
-	// ordered by labels. An alert that fires can only be removed.
+	// ordered by labels. An alert that fires can only be removed, unless it is silenced.
 	Set  []Alert
 	Gone []string
 	// Labels and Annotations are the rule's own, for the changes to carry.
@@ -59,6 +61,10 @@ type Evaluation struct {
 	KeepUndelivered bool
 	// WithStarts has ends carry their starts. Only earlier builds leave it out.
 	WithStarts bool
+	// WithValues has the ends of alerts carry their values, for annotations that quote those.
+	WithValues bool
+	// Noticed says that targets have had a notice of Error. They are owed its end, so no silence applies.
+	Noticed bool
 }
 
 // Delivered says that an address has taken a rule's changes up to Seq. Numbers are

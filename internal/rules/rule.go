@@ -36,6 +36,8 @@ type Rule struct {
 	Error string
 	// UnknownLabels are those under which that was announced, and will be ended.
 	UnknownLabels string
+	// UnknownSilenced says that no target has been told of that.
+	UnknownSilenced bool
 	// Now and Positions are those of the last whole answer that was recorded.
 	Now       logtypes.Time
 	Positions []ShardPosition
@@ -66,10 +68,19 @@ type Alert struct {
 	// Since is the now() of the answer at which the alert entered its state.
 	Since  logtypes.Time
 	Firing bool
+	// Silenced says that it fires, and that no target has been told.
+	Silenced bool
 }
 
 // Address is where a rule's changes go.
-type Address struct{ Type, URL string }
+type Address struct {
+	Type, URL string
+	// RoutingKey is stored only with the type PagerDuty.
+	RoutingKey string
+}
+
+// PagerDuty is a type of address. The machine tells no others apart.
+const PagerDuty = "pagerduty"
 
 // Target is an address, and how far it has got through the rule's changes.
 type Target struct {
@@ -128,7 +139,10 @@ type Change struct {
 	State          ChangeState
 	Labels, Values string
 	// Start is, in an end, the now() at which what it ends began. It is zero without WithStarts.
+	// A firing that is Released has it too.
 	Start logtypes.Time
+	// A Silenced change is not sent. A Released one repeats a silenced beginning, whose silence has ended.
+	Silenced, Released bool
 }
 
 // ChangeSet is the changes that one record made, with what they have in common.

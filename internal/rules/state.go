@@ -12,11 +12,18 @@ type tenantState struct {
 	dashboards map[string]Dashboard
 	// touched is the highest Touched among the rules.
 	touched logtypes.Position
-	// removed is the last record that took a rule or a dashboard out of its map. It
+	// removed is the last record that took a rule, a silence or a dashboard away. It
 	// stands in for the Defined of every name that is absent.
 	removed logtypes.Position
 	// removedSeq is the highest Seq of a removed rule. New rules count on from it.
 	removedSeq uint64
+
+	silences Silences
+	// silencesTouched is the last record that changed them.
+	silencesTouched logtypes.Position
+	// trail is the audit trail, and trailDropped counts the entries that have left it.
+	trail        []AuditEntry
+	trailDropped uint64
 
 	// These are sums over the rules, and are not stored.
 	ruleBytes uint64
@@ -76,7 +83,7 @@ func (r *ruleState) size() uint64 {
 		size += a.size()
 	}
 	for _, t := range r.Targets {
-		size += uint64(itemBytes + len(t.URL))
+		size += uint64(itemBytes + len(t.URL) + len(t.RoutingKey))
 	}
 	return size
 }

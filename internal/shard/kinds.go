@@ -67,6 +67,7 @@ var kinds = [256]kindInfo{
 
 	52: record[rules.ForgetEnds](logtypes.Removes),
 	53: record[ForgetFields](logtypes.Reclaims),
+	70: record[rules.PutSilence](logtypes.Adds),
 
 	128: question[AskMetadata](),
 	129: question[AskHandover](),
@@ -98,6 +99,7 @@ var kinds = [256]kindInfo{
 	182: question[AskSource](),
 	183: question[AskSources](),
 	178: question[rules.AskEnds](),
+	210: question[rules.AskSilences](),
 	192: question[AskHoldings](),
 	193: question[AskReceipt](),
 	194: question[AskLacking](),

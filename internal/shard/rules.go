@@ -16,12 +16,14 @@ import (
 // Outcomes: those of its Change, and of its Call.
 type RuleRecord struct {
 	Change rules.Record
-	// Call is stored only with a PutRule or a PutDashboard.
+	// Call and Caller are stored only with a PutRule, a PutSilence or a PutDashboard.
 	Call Call
+	// Caller is as in an AuditEntry.
+	Caller string
 }
 
 func (r *RuleRecord) code(c *codec.Codec) {
-	r.Change.Code(c, callSections(&r.Call))
+	r.Change.Code(c, append([]codec.Section{callerSection(&r.Caller)}, callSections(&r.Call)...))
 	if erase, ok := r.Change.(*rules.EraseLabels); ok {
 		c.Require(erase.Within >= MinEraseWithin)
 	}
@@ -45,7 +47,7 @@ var ruleOutcomes = [...]Outcome{rules.Applied: Applied, rules.Stale: Stale, rule
 
 func (m *Machine) judgeRuleRecord(r *RuleRecord) Verdict {
 	return m.judgeCall(&r.Call, func() Verdict {
-		at := rules.Entry{Position: m.catalog.Position, Time: m.catalog.Time, Overtaken: m.yields(&r.Call)}
+		at := rules.Entry{Position: m.catalog.Position, Time: m.catalog.Time, Overtaken: m.yields(&r.Call), Caller: r.Caller, Arrived: r.Call.Latest}
 		if outcome := ruleOutcomes[m.rules.Apply(r.Change, at)]; outcome != Applied {
 			return void(outcome)
 		}

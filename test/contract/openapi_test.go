@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
@@ -136,9 +137,11 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	}
 	s.try(me, "POST /v1/export", `{"dataset": "d", "where": "n = 1"}`).ok()
 	s.try(me, "PUT /v1/alerts/{rule}", `{"sql": "SELECT s, count(*) FROM d GROUP BY 1", "labels": {"a": "b"}, "annotations": {"c": "d"}, "notify": [{"type": "webhook", "url": "http://127.0.0.1:1"}]}`).ok()
+	s.try(me, "PUT /v1/silences/{name}", fmt.Sprintf(`{"match": {"a": "b"}, "until": %q, "comment": "c"}`, time.Now().Add(time.Hour).Format(time.RFC3339))).ok()
 	s.try(me, "PUT /v1/dashboards/{name}", `{"panels": []}`).ok()
 	for _, operation := range []string{
 		"GET /v1/alerts/{rule}", "GET /v1/alerts", "GET /v1/alerts/{rule}/history", "DELETE /v1/alerts/{rule}",
+		"GET /v1/silences", "GET /v1/silences/{name}", "DELETE /v1/silences/{name}",
 		"GET /v1/dashboards", "GET /v1/dashboards/{name}", "DELETE /v1/dashboards/{name}",
 	} {
 		s.try(me, operation, "").ok()

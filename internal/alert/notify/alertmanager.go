@@ -28,20 +28,22 @@ const (
 
 // postableAlert is an item of the body of Alertmanager's POST /api/v2/alerts.
 type postableAlert struct {
-	Labels      map[string]string `json:"labels"`
-	Annotations map[string]string `json:"annotations"`
-	StartsAt    time.Time         `json:"startsAt,omitzero"`
-	EndsAt      time.Time         `json:"endsAt"`
+	Labels       map[string]string `json:"labels"`
+	Annotations  map[string]string `json:"annotations"`
+	StartsAt     time.Time         `json:"startsAt,omitzero"`
+	EndsAt       time.Time         `json:"endsAt"`
+	GeneratorURL string            `json:"generatorURL,omitempty"`
 }
 
 // alertmanagerBody is the JSON array of some alerts, which it encodes one at a time as it is read. Each
 // repeats the rule's annotations, so the whole can be many megabytes for each target of each rule.
 type alertmanagerBody struct {
-	ctx      context.Context
-	messages []Message
-	now      time.Time
-	encoded  int // how many of the messages
-	unread   bytes.Buffer
+	ctx       context.Context
+	messages  []Message
+	now       time.Time
+	publicURL string
+	encoded   int // how many of the messages
+	unread    bytes.Buffer
 }
 
 func (b *alertmanagerBody) Read(p []byte) (int, error) {
@@ -53,7 +55,10 @@ func (b *alertmanagerBody) Read(p []byte) (int, error) {
 		b.unread.WriteByte(separator)
 		encoder := json.NewEncoder(&b.unread)
 		encoder.SetEscapeHTML(false)
-		if err := cmp.Or(b.ctx.Err(), encoder.Encode(b.messages[b.encoded].postable(b.now))); err != nil {
+		m := b.messages[b.encoded]
+		a := m.postable(b.now)
+		a.GeneratorURL = m.link(b.publicURL)
+		if err := cmp.Or(b.ctx.Err(), encoder.Encode(a)); err != nil {
 			return 0, err
 		}
 		b.encoded++
@@ -81,8 +86,8 @@ func (m Message) postable(now time.Time) postableAlert {
 		a.Labels[namesLabel] = namesIn(labels)
 	}
 	addAll(a.Labels, labels)
-	addAll(a.Annotations, m.set.Annotations)
-	addAll(a.Annotations, m.change.Values)
+	addAll(a.Annotations, string(encode(m.annotations())))
+	addAll(a.Annotations, m.values())
 
 	// A time that is ahead of the Alertmanager's clock would leave a resolved alert firing.
 	changed := now
@@ -92,6 +97,8 @@ func (m Message) postable(now time.Time) postableAlert {
 	switch start := m.change.Start; {
 	case m.notice:
 		a.StartsAt, a.EndsAt = changed, now.Add(noticeLease)
+	case m.change.Released && start != 0 && !start.Std().After(changed):
+		a.StartsAt, a.EndsAt = start.Std(), now.Add(Lease)
 	case !m.change.State.IsEnd():
 		a.StartsAt, a.EndsAt = changed, now.Add(Lease)
 	case start != 0 && !start.Std().After(changed):

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -41,6 +42,8 @@ type Client struct {
 	Muted bool
 	// Sender, if set, goes in each call's SenderHeader.
 	Sender string
+	// PublicURL, if set, is where people reach the web page. Messages link to it.
+	PublicURL string
 
 	http *http.Client
 
@@ -93,22 +96,29 @@ func (c *Client) Send(ctx context.Context, to rules.Address, batch []Message, re
 	if c.Muted {
 		return nil
 	}
-	target, err := url.Parse(to.URL)
+	target, err := url.Parse(URLOf(to))
 	if err != nil {
 		return errors.New("the URL is not valid")
 	}
-	var body func() io.Reader
+	var whole []byte
+	body := func() io.Reader { return bytes.NewReader(whole) }
 	switch {
 	case to.Type == Alertmanager:
 		target.Path, target.RawPath = strings.TrimSuffix(target.Path, "/")+"/api/v2/alerts", ""
-		body = func() io.Reader { return &alertmanagerBody{ctx: ctx, messages: batch, now: readAt} }
+		body = func() io.Reader {
+			return &alertmanagerBody{ctx: ctx, messages: batch, now: readAt, publicURL: c.PublicURL}
+		}
+	case to.Type == Slack:
+		whole = slackBody(batch, c.PublicURL)
+	case to.Type == PagerDuty:
+		whole = batch[0].pagerDutyBody(to.RoutingKey, c.PublicURL)
 	case batch[0].change.State == rules.Withdrawn:
 		return nil // Webhooks hear "known" only with an answer.
 	default:
-		body = func() io.Reader { return bytes.NewReader(batch[0].JSON()) }
+		whole = batch[0].JSON(c.PublicURL)
 	}
 
-	release, err := c.acquireBoth(ctx, slotKey{tenant: batch[0].rule.ID.Tenant, url: to.URL})
+	release, err := c.acquireBoth(ctx, slotKey{tenant: batch[0].rule.ID.Tenant, url: URLOf(to)})
 	if err != nil {
 		return err
 	}
@@ -152,9 +162,25 @@ func (c *Client) post(ctx context.Context, target *url.URL, body func() io.Reade
 		_, _ = io.Copy(io.Discard, reply.Body)
 	}
 	if reply.StatusCode/100 != 2 {
-		return fmt.Errorf("the receiver answered %d", reply.StatusCode)
+		seconds, _ := strconv.ParseUint(reply.Header.Get("Retry-After"), 10, 32)
+		return &refusal{reply.StatusCode, time.Duration(seconds) * time.Second}
 	}
 	return nil
+}
+
+type refusal struct {
+	status     int
+	retryAfter time.Duration
+}
+
+func (r *refusal) Error() string { return fmt.Sprint("the receiver answered ", r.status) }
+
+// RetryAfter returns the wait that Slack or PagerDuty asked for when it refused a call, up to a minute.
+func RetryAfter(to rules.Address, err error) time.Duration {
+	if r, ok := errors.AsType[*refusal](err); ok && (to.Type == Slack || to.Type == PagerDuty) {
+		return min(r.retryAfter, time.Minute)
+	}
+	return 0
 }
 
 // acquireBoth takes a slot of a URL, and one of its tenant.

@@ -1,4 +1,4 @@
-// Package notify puts a rule's changes into the words of webhooks and of Alertmanager,
+// Package notify puts a rule's changes into the words of webhooks, Alertmanager, Slack and PagerDuty,
 // and sends them to the addresses that the operator allows.
 package notify
 
@@ -7,6 +7,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"net/url"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -19,7 +21,12 @@ import (
 const (
 	Webhook      = "webhook"
 	Alertmanager = "alertmanager"
+	Slack        = "slack"
+	PagerDuty    = rules.PagerDuty
 )
+
+// Types lists them.
+var Types = []string{Webhook, Alertmanager, Slack, PagerDuty}
 
 // Message is one change. It is a pure function of the log, so every node sends the same.
 type Message struct {
@@ -53,12 +60,12 @@ func Notice(rule *rules.Rule, record *rules.Evaluation) Message {
 func Active(rule *rules.Rule, alerts []rules.Alert, annotations string) []Message {
 	var messages []Message
 	for _, a := range alerts {
-		if a.Firing {
+		if a.Firing && !a.Silenced {
 			set := &rules.ChangeSet{Now: a.Since, Annotations: annotations}
 			messages = append(messages, Message{rule: rule, set: set, change: rules.Change{State: rules.Firing, Labels: a.Labels, Values: a.Values}})
 		}
 	}
-	if rule.Error != "" {
+	if rule.Error != "" && !rule.UnknownSilenced {
 		set := &rules.ChangeSet{Annotations: annotations, Error: rule.Error}
 		messages = append(messages, Message{rule: rule, set: set, change: rules.Change{State: rules.Unknown, Labels: rule.UnknownLabels}})
 	}
@@ -75,8 +82,34 @@ func (m Message) id() string {
 // Erased reports whether the change has lost labels that came from deleted events.
 func (m Message) Erased() bool { return m.change.Erased() }
 
+// Silenced reports whether the change is only recorded.
+func (m Message) Silenced() bool { return m.change.Silenced }
+
+// link returns the address of the rule's page at the change's time, or nothing without the cluster's public URL.
+func (m Message) link(publicURL string) string {
+	if publicURL == "" {
+		return ""
+	}
+	link := strings.TrimSuffix(publicURL, "/") + "/#view=alerts&rule=" + url.QueryEscape(m.rule.ID.Name)
+	if m.set.Now != 0 {
+		link += "&at=" + m.set.Now.Std().Format(time.RFC3339)
+	}
+	if m.Seq != 0 {
+		link += fmt.Sprint("&seq=", m.Seq)
+	}
+	return link
+}
+
+// values are empty but in a firing. An end may have them only for its annotations.
+func (m Message) values() string {
+	if m.Erased() || m.change.State != rules.Firing {
+		return ""
+	}
+	return m.change.Values
+}
+
 // JSON is the body that a webhook gets.
-func (m Message) JSON() []byte {
+func (m Message) JSON(publicURL string) []byte {
 	body := struct {
 		ID          string                               `json:"id"`
 		Seq         uint64                               `json:"seq"`
@@ -85,19 +118,21 @@ func (m Message) JSON() []byte {
 		State       string                               `json:"state"`
 		Labels      json.RawMessage                      `json:"labels"`
 		Values      json.RawMessage                      `json:"values"`
-		Annotations json.RawMessage                      `json:"annotations,omitempty"`
+		Annotations map[string]string                    `json:"annotations,omitempty"`
 		Now         time.Time                            `json:"now"`
 		Positions   map[logtypes.Shard]logtypes.Position `json:"positions,omitzero"`
 		Error       string                               `json:"error,omitempty"`
 		Reason      string                               `json:"reason,omitempty"`
 		Erased      bool                                 `json:"erased,omitempty"`
+		Silenced    bool                                 `json:"silenced,omitempty"`
+		URL         string                               `json:"url,omitempty"`
 	}{
 		ID: m.id(), Seq: m.Seq, Tenant: m.rule.TenantName, Rule: m.rule.ID.Name, State: m.change.State.String(),
-		Labels: object(PlainLabels(m.change.Labels)), Values: object(m.change.Values), Annotations: json.RawMessage(m.set.Annotations),
-		Now: m.set.Now.Std(), Error: m.set.Error,
+		Labels: object(PlainLabels(m.change.Labels)), Values: object(m.values()), Annotations: m.annotations(),
+		Now: m.set.Now.Std(), Error: m.set.Error, Erased: m.Erased(), Silenced: m.Silenced(), URL: m.link(publicURL),
 	}
-	if m.Erased() {
-		body.Values, body.Erased = object(""), true
+	if m.change.Released {
+		body.Reason = "silence_ended"
 	}
 	switch {
 	case m.set.Deleted:
@@ -105,6 +140,10 @@ func (m Message) JSON() []byte {
 	case m.set.Error == "":
 		body.Positions = PositionsByShard(m.set.Positions)
 	}
+	return encode(body)
+}
+
+func encode(body any) []byte {
 	var buf bytes.Buffer
 	encoder := json.NewEncoder(&buf)
 	encoder.SetEscapeHTML(false)
@@ -123,11 +162,17 @@ func PositionsByShard(positions []rules.ShardPosition) map[logtypes.Shard]logtyp
 	return byShard
 }
 
-// NextBatch returns the first messages of a list that go in one call. For a webhook that is
-// one. For an Alertmanager it is those of one record, which are all of different alerts.
+// NextBatch returns the first messages of a list that go in one call. For a webhook and for
+// PagerDuty that is one. For the others it is those of one record, which are all of different alerts.
 func NextBatch(targetType string, messages []Message) []Message {
-	n := 1
-	for targetType == Alertmanager && n < len(messages) && messages[n].set == messages[0].set {
+	n, most := 1, 1
+	switch targetType {
+	case Alertmanager:
+		most = len(messages)
+	case Slack:
+		most = min(len(messages), changesPerSlackMessage)
+	}
+	for n < most && messages[n].set == messages[0].set {
 		n++
 	}
 	return messages[:n]

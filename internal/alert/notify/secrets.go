@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // minTokenBytes is the length from which a part of a path, if it has a digit, is taken for a token.
@@ -21,11 +23,19 @@ type Redactor struct {
 	Key string
 }
 
-// URL returns a target's URL without its secrets. Placeholders compare only within one scope.
-func (r Redactor) URL(scope, rawURL string) string {
+// Address returns a target without its secrets. Placeholders compare only within one scope.
+func (r Redactor) Address(scope string, a rules.Address) rules.Address {
+	a.URL = replaceSecrets(a.URL, r.placeholder(scope, a.URL), a.Type == Slack)
+	if a.RoutingKey != "" {
+		a.RoutingKey = r.placeholder(scope, a.RoutingKey)
+	}
+	return a
+}
+
+func (r Redactor) placeholder(scope, secret string) string {
 	mac := hmac.New(sha256.New, []byte(r.Key))
-	fmt.Fprintf(mac, "target %q %q", scope, rawURL)
-	return replaceSecrets(rawURL, fmt.Sprintf("redacted-%.6x", mac.Sum(nil)))
+	fmt.Fprintf(mac, "target %q %q", scope, secret)
+	return fmt.Sprintf("redacted-%.6x", mac.Sum(nil))
 }
 
 // IsRedacted reports whether a text has a placeholder.
@@ -33,7 +43,7 @@ func IsRedacted(text string) bool { return placeholderPattern.MatchString(text) 
 
 // replaceSecrets replaces each part of a URL that may grant access: the password, or a user name
 // that has none, the query's values, the fragment, and the tokens in the path.
-func replaceSecrets(rawURL, placeholder string) string {
+func replaceSecrets(rawURL, placeholder string, pathIsSecret bool) string {
 	u, err := url.Parse(rawURL)
 	if err != nil {
 		return placeholder
@@ -52,7 +62,7 @@ func replaceSecrets(rawURL, placeholder string) string {
 		u.User = url.User(replace(u.User.Username()))
 	}
 
-	segments, restIsSecret := strings.Split(u.Path, "/"), strings.HasPrefix(strings.ToLower(u.Host), "hooks.slack")
+	segments, restIsSecret := strings.Split(u.Path, "/"), pathIsSecret || strings.HasPrefix(strings.ToLower(u.Host), "hooks.slack")
 	for i, segment := range segments {
 		switch {
 		case segment == "services": // as in Slack's webhooks, also behind a relay

@@ -1,6 +1,10 @@
 package notify
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/rules"
+)
 
 func TestWhichPartsOfAURLAreSecret(t *testing.T) {
 	for rawURL, want := range map[string]string{
@@ -15,7 +19,7 @@ func TestWhichPartsOfAURLAreSecret(t *testing.T) {
 		"https://h/hook?key=abc&YWJjZA==#abc":                "https://h/hook?key=X&X#X",
 		"http://ada:pass word@h":                             "X",
 	} {
-		if got := replaceSecrets(rawURL, "X"); got != want {
+		if got := replaceSecrets(rawURL, "X", false); got != want {
 			t.Errorf("%s is shown as %s, want %s", rawURL, got, want)
 		}
 	}
@@ -23,8 +27,9 @@ func TestWhichPartsOfAURLAreSecret(t *testing.T) {
 
 func TestAPlaceholderDependsOnTheKeyTheScopeAndTheSecret(t *testing.T) {
 	seen := map[string]bool{}
+	redacted := func(key, scope, url string) string { return Redactor{key}.Address(scope, rules.Address{URL: url}).URL }
 	for _, shown := range []string{
-		Redactor{"k"}.URL("r", "http://a:1@h"), Redactor{"k"}.URL("r", "http://a:2@h"), Redactor{"k"}.URL("s", "http://a:1@h"), Redactor{"l"}.URL("r", "http://a:1@h"),
+		redacted("k", "r", "http://a:1@h"), redacted("k", "r", "http://a:2@h"), redacted("k", "s", "http://a:1@h"), redacted("l", "r", "http://a:1@h"),
 	} {
 		if seen[shown] || !IsRedacted(shown) {
 			t.Errorf("got %s after %v", shown, seen)

@@ -8,8 +8,11 @@ export type Labels = Record<string, string>;
 
 export interface Target {
   type: string;
-  url: string;
+  url?: string;
+  routing_key?: string;
 }
+
+export const targetTypes = ['webhook', 'alertmanager', 'slack', 'pagerduty'];
 
 export interface Rule {
   name: string;
@@ -18,17 +21,18 @@ export interface Rule {
   for: string;
   unknown_fields?: string;
   erase_labels?: boolean;
+  paused?: boolean;
   labels: Labels;
   annotations: Labels;
   notify: Target[];
 }
 
 export interface RuleStatus extends Rule {
-  state: 'ok' | 'pending' | 'firing' | 'unknown';
+  state: 'ok' | 'pending' | 'firing' | 'unknown' | 'paused';
   error?: string;
   evaluated_at?: string;
   positions?: Record<string, number>;
-  alerts: {labels: Labels; values: Record<string, Value>; state: string; since: string}[];
+  alerts: {labels: Labels; values: Record<string, Value>; state: string; since: string; silenced?: boolean}[];
   /** alerts_omitted counts the alerts that a list of rules had no room for. */
   alerts_omitted?: number;
   warnings?: string[];
@@ -45,11 +49,12 @@ export interface RuleChange {
   error?: string;
   reason?: string;
   erased?: boolean;
+  silenced?: boolean;
 }
 
 export async function saveRule({content: rule, revision}: Revised<Rule>) {
-  const {sql, every, unknown_fields, erase_labels, labels, annotations, notify} = rule;
-  const content = {sql, every, for: rule.for, unknown_fields, erase_labels, labels, annotations, notify};
+  const {sql, every, unknown_fields, erase_labels, paused, labels, annotations, notify} = rule;
+  const content = {sql, every, for: rule.for, unknown_fields, erase_labels, paused, labels, annotations, notify};
   await saveOver('rule', rule.name, {content, revision});
 }
 

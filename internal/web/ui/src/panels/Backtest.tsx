@@ -8,11 +8,14 @@ import {day, formatDuration, formatSecond, hour, iso} from '../time';
 import {label, messageOf, several} from '../values';
 
 const evaluations = 120;
+// Warnings that count events differ at each time.
+const maxWarnings = 3;
 
 interface Evaluation {
   time: number;
   state: 'ok' | 'firing' | 'unknown';
   detail: string;
+  warnings: string[];
 }
 
 function evaluate(rule: Rule, lengthMs: number, signal: AbortSignal): Promise<Evaluation[]> {
@@ -22,11 +25,12 @@ function evaluate(rule: Rule, lengthMs: number, signal: AbortSignal): Promise<Ev
     signal.throwIfAborted();
     try {
       const body = {sql: rule.sql, now: iso(time), until_now: true, unknown_fields: rule.unknown_fields ?? 'error'};
-      const {rows} = await query(body, signal);
+      const {rows, warnings} = await query(body, signal);
       const first = rows.slice(0, 5).map((row) => row.map(label).join(', '));
-      return {time, state: rows.length > 0 ? 'firing' : 'ok', detail: [several(rows.length, 'row'), ...first].join('\n')};
+      const detail = [several(rows.length, 'row'), ...first].join('\n');
+      return {time, state: rows.length > 0 ? 'firing' : 'ok', detail, warnings};
     } catch (error) {
-      return {time, state: 'unknown', detail: messageOf(error)};
+      return {time, state: 'unknown', detail: messageOf(error), warnings: []};
     }
   });
 }
@@ -66,6 +70,9 @@ function Timeline({rule, lengthMs}: {rule: Rule; lengthMs: number}) {
               {formatDuration(lengthMs / evaluations)} apart, from {formatSecond(results[0].time)}. Anything between them is not
               seen, and “for” is not applied.
             </p>
+            {[...new Set(results.flatMap((result) => result.warnings))].slice(0, maxWarnings).map((warning) => (
+              <p class="notice warn">{warning}</p>
+            ))}
             {failed.length > 0 && (
               <p class="notice bad">
                 No answer at {several(failed.length, 'time')}: {failed[0].detail}

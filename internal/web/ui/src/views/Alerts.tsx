@@ -1,44 +1,43 @@
+import type {ComponentChildren} from 'preact';
 import {useState} from 'preact/hooks';
-import {call, pathOf} from '../api';
+import {call, now, pathOf} from '../api';
 import {Await, Failure} from '../components/Answered';
 import {WithChecked} from '../components/Checked';
 import {Table} from '../components/controls';
+import {Pairs} from '../components/Pairs';
 import {loadFieldNames} from '../fields';
 import {useAction, useClock, useLoad, useTick} from '../hooks';
 import {datasetOf, investigation, originOf} from '../investigate';
 import {go, href, rangeChanges, searchChanges, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
-import type {Labels, Rule, RuleChange, RuleStatus} from '../rules';
+import {loadSilences, NewSilence, Silences} from '../panels/Silences';
+import {saveRule, type Labels, type Rule, type RuleChange, type RuleStatus} from '../rules';
 import {loadRevised, type Revised} from '../saved';
 import {describeEvents, describeMeasure, type Search} from '../search';
-import {formatStamp} from '../time';
-import {clip, label, several, toJSON, type Value} from '../values';
+import {formatSecond, formatStamp, minute, parseTime} from '../time';
+import {clip, several, toJSON} from '../values';
 import {EditRule} from './RuleForm';
 
 const refreshMs = 3000;
 const maxListed = 200;
 
 const tones: Record<string, string> = {firing: 'bad', unknown: 'warn', pending: 'warn', ok: 'good', resolved: 'good'};
-const urgency = ['firing', 'unknown', 'pending', 'ok'];
+const urgency = ['firing', 'unknown', 'pending', 'paused', 'ok'];
 
-const State = ({state}: {state: string}) => <span class={`badge ${tones[state] ?? ''}`}>{state}</span>;
-
-function Pairs({pairs}: {pairs?: Record<string, Value>}) {
-  return Object.entries(pairs ?? {}).map(([key, value]) => (
-    <span class="pair mono">
-      <i>{key}</i> {label(value)}
-    </span>
-  ));
+function State({state, silenced}: {state: string; silenced?: boolean}) {
+  return silenced ? <span class="badge">{state}, silenced</span> : <span class={`badge ${tones[state] ?? ''}`}>{state}</span>;
 }
 
 export function Alerts({link}: {link: Link}) {
   const name = link.get('rule');
-  return name ? <OneRule key={name} name={name} /> : <RuleList />;
+  return name ? <OneRule key={name} name={name} link={link} /> : <RuleList />;
 }
 
 function RuleList() {
-  const loaded = useLoad([], (signal) => call<{rules: RuleStatus[]}>('alerts', {signal}), useTick(refreshMs));
+  const tick = useTick(refreshMs);
+  const loaded = useLoad([], (signal) => call<{rules: RuleStatus[]}>('alerts', {signal}), tick);
+  const silences = useLoad([], loadSilences, tick);
   return (
     <main class="stack narrow">
       <h1>Alerts</h1>
@@ -73,28 +72,43 @@ function RuleList() {
           }
         </Await>
       </section>
+      <Silences silences={silences.value ?? []} onChange={silences.reload} />
     </main>
   );
 }
 
-function OneRule({name}: {name: string}) {
+function OneRule({name, link}: {name: string; link: Link}) {
   const load = async (signal: AbortSignal) => {
     const path = pathOf('alerts', name);
-    const [saved, {changes}] = await Promise.all([
+    const [saved, {changes}, silences] = await Promise.all([
       loadRevised<RuleStatus>('rule', name, signal),
       call<{changes: RuleChange[]}>(`${path}/history`, {signal}),
+      loadSilences(signal),
     ]);
-    return {saved, changes};
+    return {saved, changes, silences};
   };
   const loaded = useLoad(name, load, useTick(refreshMs));
   // The form has the revision that it began with, and outlasts a failed refresh.
   const [editing, setEditing] = useState<Revised<Rule>>();
+  const [silencing, setSilencing] = useState<Labels>();
   return (
     <main class="narrow">
       <Await loaded={loaded}>
-        {({saved, changes}) => <RuleDetail rule={saved.content} changes={changes} onEdit={() => setEditing(saved)} />}
+        {({saved, changes, silences}) => (
+          <RuleDetail
+            rule={saved.content}
+            changes={changes}
+            link={link}
+            onEdit={() => setEditing(saved)}
+            onSilence={setSilencing}
+            onPause={(paused) => saveRule({...saved, content: {...saved.content, paused}}).then(loaded.reload)}
+          >
+            <Silences silences={silences} rule={name} onChange={loaded.reload} />
+          </RuleDetail>
+        )}
       </Await>
       {editing && <EditRule saved={editing} onSaved={loaded.reload} onClose={() => setEditing(undefined)} />}
+      {silencing && <NewSilence rule={name} labels={silencing} onSaved={loaded.reload} onClose={() => setSilencing(undefined)} />}
     </main>
   );
 }
@@ -104,7 +118,17 @@ async function loadOrigin(rule: Rule, signal: AbortSignal) {
   return dataset ? originOf(rule, await loadFieldNames(dataset, signal)) : undefined;
 }
 
-function RuleDetail({rule, changes, onEdit}: {rule: RuleStatus; changes: RuleChange[]; onEdit(): void}) {
+interface DetailProps {
+  rule: RuleStatus;
+  changes: RuleChange[];
+  link: Link;
+  onEdit(): void;
+  onSilence(labels: Labels): void;
+  onPause(paused: boolean): Promise<unknown>;
+  children: ComponentChildren;
+}
+
+function RuleDetail({rule, changes, link, onEdit, onSilence, onPause, children}: DetailProps) {
   const source = useLoad(
     [rule.sql, rule.annotations, rule.unknown_fields],
     (signal) => loadOrigin(rule, signal),
@@ -123,6 +147,14 @@ function RuleDetail({rule, changes, onEdit}: {rule: RuleStatus; changes: RuleCha
         Investigate
       </a>
     );
+  const silence = (labels: Labels) => (
+    <button class="silence" onClick={() => onSilence(labels)}>
+      Silence
+    </button>
+  );
+  // A notification's link has its change's number and time. Numbers are used again after a restore.
+  const at = parseTime(link.get('at') ?? '');
+  const linked = changes.find(({seq, now}) => String(seq) === link.get('seq') && Math.abs(Date.parse(now) - at) < 1000);
   const {explore, ...annotations} = rule.annotations;
   return (
     <div class="stack">
@@ -133,12 +165,26 @@ function RuleDetail({rule, changes, onEdit}: {rule: RuleStatus; changes: RuleCha
           every {rule.every}, for {rule.for}
           {rule.evaluated_at && ` · last whole answer at ${formatStamp(rule.evaluated_at)} UTC`}
         </span>
+        {silence({})}
+        <button onClick={() => run(() => onPause(!rule.paused))}>{rule.paused ? 'Resume' : 'Pause'}</button>
         <button onClick={onEdit}>Edit</button>
         <button class="danger" onClick={() => run(remove)}>
           Delete
         </button>
       </div>
       <Failure error={error || source.error} />
+      {linked && (
+        <section class="card row" id="linked">
+          <State state={linked.state} />
+          <span class="grow">
+            at {formatStamp(linked.now)} UTC <Pairs pairs={linked.labels} />
+            <Pairs pairs={linked.values} /> {linked.error}
+          </span>
+          {linked.positions && !linked.erased && investigate(linked.labels, Date.parse(linked.now))}
+          {!linked.erased && silence(linked.labels)}
+        </section>
+      )}
+      {rule.paused && <p class="notice warn">It is not evaluated, so its alerts are as they last were.</p>}
       {rule.state === 'unknown' && (
         <p class="notice warn">There is no whole answer, so its alerts are as they last were: {rule.error}</p>
       )}
@@ -149,7 +195,7 @@ function RuleDetail({rule, changes, onEdit}: {rule: RuleStatus; changes: RuleCha
         ?.filter((target) => target.error)
         .map((target) => (
           <p class="notice warn">
-            {target.url} has yet to take {several(target.changes, 'change')}: {target.error}
+            {target.url ?? target.type} has yet to take {several(target.changes, 'change')}: {target.error}
           </p>
         ))}
       {rule.alerts.length > 0 && (
@@ -158,7 +204,7 @@ function RuleDetail({rule, changes, onEdit}: {rule: RuleStatus; changes: RuleCha
             {rule.alerts.slice(0, maxListed).map((alert) => (
               <tr>
                 <td>
-                  <State state={alert.state} />
+                  <State state={alert.state} silenced={alert.silenced} />
                 </td>
                 <td>
                   <Pairs pairs={alert.labels} />
@@ -167,14 +213,17 @@ function RuleDetail({rule, changes, onEdit}: {rule: RuleStatus; changes: RuleCha
                   <Pairs pairs={alert.values} />
                 </td>
                 <td class="muted">{formatStamp(alert.since)}</td>
-                <td>{investigate(alert.labels, Date.parse(alert.since))}</td>
+                <td>
+                  {investigate(alert.labels, Date.parse(alert.since))} {silence(alert.labels)}
+                </td>
               </tr>
             ))}
           </Table>
           {rule.alerts.length > maxListed && <p class="notice">and {several(rule.alerts.length - maxListed, 'other alert')}</p>}
         </section>
       )}
-      {origin?.leftOut.length === 0 && <RecentChart search={origin.search} isAnnotated={!!explore} />}
+      {children}
+      {origin?.leftOut.length === 0 && <RecentChart search={origin.search} isAnnotated={!!explore} at={at} />}
       <section class="card stack">
         <pre>{rule.sql}</pre>
         <p>
@@ -193,7 +242,7 @@ function RuleDetail({rule, changes, onEdit}: {rule: RuleStatus; changes: RuleCha
             <tr key={change.seq}>
               <td class="muted">{formatStamp(change.now)}</td>
               <td>
-                <State state={change.state} />
+                <State state={change.state} silenced={change.silenced} />
               </td>
               <td>
                 <Pairs pairs={change.labels} />
@@ -213,12 +262,16 @@ function RuleDetail({rule, changes, onEdit}: {rule: RuleStatus; changes: RuleCha
   );
 }
 
-function RecentChart({search, isAnnotated}: {search: Search; isAnnotated: boolean}) {
-  const clock = useClock({last: '15m'}, true);
+/** RecentChart shows the quarter of an hour around a time, unless that is NaN or is in the last few minutes. */
+function RecentChart({search, isAnnotated, at}: {search: Search; isAnnotated: boolean; at: number}) {
+  const isPast = at + 3 * minute < now();
+  const clock = useClock(isPast ? {from: at - 12 * minute, to: at + 3 * minute} : {last: '15m'}, true);
   return (
     <section class="card" id="recent">
       <h2>
-        <a href={href(searchChanges(search))}>{describeMeasure(search)} in the last 15 minutes</a>
+        <a href={href({...searchChanges(search), ...(isPast && rangeChanges(clock.range))})}>
+          {describeMeasure(search)} {isPast ? `around ${formatSecond(at)}` : 'in the last 15 minutes'}
+        </a>
       </h2>
       <p class="muted">
         {clip(describeEvents(search), 300)}

@@ -9,7 +9,7 @@ import {originOf} from '../investigate';
 import {go, searchOf, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
-import {ruleSQL, saveRule, type Rule} from '../rules';
+import {ruleSQL, saveRule, targetTypes, type Rule} from '../rules';
 import {noRevision, type Revised} from '../saved';
 import {describeEvents, describeMeasure} from '../search';
 import {floorTo, parseDuration} from '../time';
@@ -32,15 +32,24 @@ function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}
           <Select
             name="type"
             value={target.type}
-            options={['webhook', 'alertmanager']}
-            onChange={(type) => onChange({...rule, notify: notify.with(i, {...target, type})})}
+            options={targetTypes}
+            onChange={(type) => onChange({...rule, notify: notify.with(i, {type, url: target.url})})}
           />
+          {target.type === 'pagerduty' && (
+            <Input
+              name="routing_key"
+              placeholder="Integration key"
+              value={target.routing_key ?? ''}
+              onInput={(key) => onChange({...rule, notify: notify.with(i, {...target, routing_key: key.trim()})})}
+              required
+            />
+          )}
           <Input
             name="url"
-            placeholder="https://…"
-            value={target.url}
+            placeholder={target.type === 'pagerduty' ? 'Another address than PagerDuty’s own' : 'https://…'}
+            value={target.url ?? ''}
             onInput={(url) => onChange({...rule, notify: notify.with(i, {...target, url})})}
-            required
+            required={target.type !== 'pagerduty'}
           />
           <button type="button" title="Remove" onClick={() => onChange({...rule, notify: notify.toSpliced(i, 1)})}>
             ×

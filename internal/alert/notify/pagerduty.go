@@ -1,0 +1,85 @@
+package notify
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/rules"
+)
+
+const (
+	// pagerDutyURL is where events go unless their target has a URL. The operator must still allow it.
+	pagerDutyURL = "https://events.pagerduty.com/v2/enqueue"
+	// summaryAnnotation is the annotation that people read first.
+	summaryAnnotation = "summary"
+
+	maxSummaryBytes = 1024
+	// maxDetailBytes keeps an event within PagerDuty's 512 KB, also if every byte of its three lists is escaped.
+	maxDetailBytes = 24 << 10
+)
+
+// URLOf returns what is called for an address.
+func URLOf(to rules.Address) string {
+	if to.Type == PagerDuty {
+		return cmp.Or(to.URL, pagerDutyURL)
+	}
+	return to.URL
+}
+
+// pagerDutyBody is an event of the Events API v2.
+func (m Message) pagerDutyBody(routingKey, publicURL string) []byte {
+	event := map[string]any{"routing_key": routingKey, "dedup_key": m.dedupKey(), "event_action": "resolve"}
+	if m.change.State.IsEnd() {
+		return encode(event)
+	}
+	labels, annotations := m.labels(), pairsOf(string(encode(m.annotations())))
+	summary := cmp.Or(strings.TrimSpace(textOf(annotations, summaryAnnotation)), m.headline())
+	if m.change.State == rules.Unknown {
+		summary, annotations = m.rule.ID.Name+" is unknown: "+m.set.Error, nil
+	}
+	severity := textOf(labels, "severity")
+	if !slices.Contains([]string{"error", "warning", "info"}, severity) {
+		severity = "critical"
+	}
+	event["event_action"], event["client"] = "trigger", "Shardlog"
+	event["payload"] = map[string]any{
+		"summary": clip(summary, maxSummaryBytes), "severity": severity, "source": m.rule.TenantName, "class": m.rule.ID.Name,
+		"timestamp": m.set.Now.Std().Format(time.RFC3339),
+		"custom_details": map[string]any{
+			"id": m.id(), "seq": m.Seq, "labels": clipAll(labels), "values": clipAll(pairsOf(m.values())), "annotations": clipAll(annotations),
+		},
+	}
+	if link := m.link(publicURL); link != "" {
+		event["client_url"], event["links"] = link, []map[string]string{{"href": link, "text": "Open in Shardlog"}}
+	}
+	return encode(event)
+}
+
+// dedupKey is that of one stretch of an alert's firing, so that an end which comes late or twice can't close the next.
+// A rule's being unknown has one key for good, since a notice does not know the start that will be recorded.
+func (m Message) dedupKey() string {
+	subject := fmt.Sprint(m.rule.ID)
+	if m.change.State == rules.Firing || m.change.State == rules.Resolved {
+		subject = fmt.Sprint(subject, cmp.Or(m.change.Start, m.set.Now), m.change.Labels)
+	}
+	hash := xxh3.HashString128(subject).Bytes()
+	return fmt.Sprintf("%s/%x", m.rule.ID.Name, hash[:])
+}
+
+// clipAll returns as much of some pairs as fits in maxDetailBytes.
+func clipAll(pairs []pair) map[string]string {
+	object, room := map[string]string{}, maxDetailBytes
+	for _, p := range pairs {
+		room -= len(p.name) + 1
+		if room > 0 {
+			object[p.name] = clip(p.text, room/2)
+			room -= len(object[p.name])
+		}
+	}
+	return object
+}

@@ -1,0 +1,67 @@
+// Listing, making and ending silences.
+import {useState} from 'preact/hooks';
+import {call, now, pathOf} from '../api';
+import {Failure} from '../components/Answered';
+import {Dialog, Input, Labelled, Select, Table} from '../components/controls';
+import {Pairs} from '../components/Pairs';
+import {useAction} from '../hooks';
+import type {Labels} from '../rules';
+import {formatStamp, iso, parseDuration} from '../time';
+
+export interface Silence {
+  name: string;
+  match: Labels;
+  until: string;
+  comment?: string;
+}
+
+export const loadSilences = async (signal: AbortSignal) => (await call<{silences: Silence[]}>('silences', {signal})).silences;
+
+/** Silences lists all of them, or those that can apply to one rule. */
+export function Silences({silences, rule, onChange}: {silences: Silence[]; rule?: string; onChange(): void}) {
+  const {error, run} = useAction();
+  const shown = silences.filter(({match}) => !rule || (match.alertname ?? rule) === rule);
+  if (shown.length === 0) return null;
+  return (
+    <section class="card" id="silences">
+      <h2>Silences</h2>
+      <Failure error={error} />
+      <Table heads={['Matches', 'Until (UTC)', 'Comment', '']}>
+        {shown.map(({name, match, until, comment}) => (
+          <tr key={name}>
+            <td title={name}>
+              <Pairs pairs={match} />
+            </td>
+            <td class="muted">{formatStamp(until)}</td>
+            <td>{comment}</td>
+            <td>
+              <button onClick={() => run(() => call(pathOf('silences', name), {method: 'DELETE'}).then(onChange))}>End</button>
+            </td>
+          </tr>
+        ))}
+      </Table>
+    </section>
+  );
+}
+
+export function NewSilence({rule, labels, onSaved, onClose}: {rule: string; labels: Labels; onSaved(): void; onClose(): void}) {
+  const [length, setLength] = useState('2h');
+  const [comment, setComment] = useState('');
+  // A second try after a lost reply replaces the first.
+  const [name] = useState(() => `${rule.slice(0, 100)}-${crypto.getRandomValues(new Uint32Array(1))[0].toString(36)}`);
+  const match = {...labels, alertname: rule};
+  const body = () => ({match, comment, until: iso(Math.floor(now()) + parseDuration(length))});
+  const save = () => call(pathOf('silences', name), {method: 'PUT', body: body()}).then(onSaved);
+  return (
+    <Dialog title="Silence" action="Silence" onSubmit={save} onClose={onClose}>
+      <p>
+        <Pairs pairs={match} />
+      </p>
+      <p class="muted">New alerts that match are recorded, and not sent. Whoever was told of one still hears of its end.</p>
+      <Labelled text="For">
+        <Select name="length" value={length} options={['30m', '2h', '12h', '1d', '7d']} onChange={setLength} />
+      </Labelled>
+      <Input name="comment" placeholder="Why" value={comment} onInput={setComment} />
+    </Dialog>
+  );
+}
