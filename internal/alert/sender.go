@@ -239,6 +239,7 @@ func (s *sender) deliver(batch []notify.Message) bool {
 			timeout = maxTryTimeout
 		}
 		err := s.try(timeout, batch)
+		s.retract(batch[0])
 		if err == nil {
 			s.failedAt = time.Time{}
 			return true
@@ -264,6 +265,23 @@ func (s *sender) isOvertaken() bool {
 	}
 	target, _ := findTarget(s.runner.recorded(), s.address)
 	return target.Delivered > max(s.taken, s.noted)
+}
+
+// retract follows a call to PagerDuty. If this node was held up just as it made that, another may have
+// sent the alert's end first, and the call has then opened an alert that nobody else would close.
+func (s *sender) retract(m notify.Message) {
+	if s.address.Type != notify.PagerDuty || time.Since(s.checkedAt) <= 2*noteEvery {
+		return
+	}
+	e, q := s.runner.directory.evaluator, rules.AskRule{ID: s.runner.id}
+	ctx := context.WithoutCancel(s.ctx) // the node may have just learned that it is a standby
+	if s.runner.read(ctx, &q) != nil {
+		return
+	}
+	target, listed := findTarget(q.Rule, s.address)
+	if end, ended := m.EndIn(q.Rule); ended && (!listed || target.Delivered > m.Seq) {
+		_ = e.send(ctx, maxTryTimeout, s.address, []notify.Message{end}, s.readAt) // nothing is owed, so once is all
+	}
 }
 
 func (s *sender) try(timeout time.Duration, batch []notify.Message) error {

@@ -71,6 +71,14 @@ func (m Message) dedupKey() string {
 	return fmt.Sprintf("%s/%x", m.rule.ID.Name, hash[:])
 }
 
+// EndIn returns the end of what a message began, unless that still holds in a later reading of its rule, which may be nil.
+func (m Message) EndIn(rule *rules.Rule) (end Message, ended bool) {
+	holds := rule != nil && slices.ContainsFunc(Active(rule, rule.Alerts, ""), func(active Message) bool { return active.dedupKey() == m.dedupKey() })
+	end = m
+	end.change.State, ended = map[rules.ChangeState]rules.ChangeState{rules.Firing: rules.Resolved, rules.Unknown: rules.Known}[m.change.State]
+	return end, ended && !holds
+}
+
 // clipAll returns as much of some pairs as fits in maxDetailBytes.
 func clipAll(pairs []pair) map[string]string {
 	object, room := map[string]string{}, maxDetailBytes
