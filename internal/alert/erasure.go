@@ -15,7 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // A label is a copy of some event's value, so deletes reach a rule's history too, unless it opts out. But which
@@ -337,7 +337,7 @@ func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes 
 // datasets returns names that include those of all the datasets which the rule reads.
 func (s *schedule) datasets() []string {
 	s.findDatasets.Do(func() {
-		statement, err := sql.Parse(s.sql)
+		statement, err := parse.Query(s.sql)
 		if err == nil {
 			s.tableNames = statement.TableNames()
 		}

@@ -25,6 +25,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
 const (
@@ -289,7 +290,7 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	answer, err := e.query(ctx, request.Tenant, s, round{now: now}, query.DefaultTimeout)
 	answer.Release()
 	if err == nil {
-		if doubt := cmp.Or(sql.FindGroupingKeys(s.sql).Err(), sql.RuleRefusal(answer.Warnings)); doubt != nil {
+		if doubt := cmp.Or(inspect.FindGroupingKeys(s.sql).Err(), sql.RuleRefusal(answer.Warnings)); doubt != nil {
 			err = apierr.New(apierr.BadQuery, "%v", doubt)
 		}
 	}

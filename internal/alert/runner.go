@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
 const (
@@ -51,7 +52,7 @@ type runner struct {
 	rule *rules.Rule
 	// schedule is nil if the rule is deleted, or this build cannot read its definition.
 	schedule *schedule
-	keys     *sql.GroupingKeys // found at the first answer that has rows
+	keys     *inspect.GroupingKeys // found at the first answer that has rows
 	// due starts the next evaluation, and overdue records that the rule is unknown.
 	due, overdue *time.Timer
 	// busy is set while an evaluation is queued or running.
@@ -413,7 +414,7 @@ func (r *runner) columns(s *schedule, result *query.Answer) ([]Column, error) {
 	current := r.schedule == s
 	r.mu.Unlock()
 	if keys == nil || !current {
-		keys = sql.FindGroupingKeys(s.sql)
+		keys = inspect.FindGroupingKeys(s.sql)
 		r.mu.Lock()
 		if r.schedule == s {
 			r.keys = keys

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
 // backtestQueries is how many of a backtest's queries run at once.
@@ -71,8 +72,8 @@ type pastAnswer struct {
 func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule client.Rule, over time.Duration) error {
 	every, everyErr := duration.Parse(cmp.Or(rule.Every, "1m"))
 	hold, holdErr := duration.Parse(cmp.Or(rule.For, "0s"))
-	text, sqlErr := sql.UntilNow(rule.SQL)
-	keys := sql.FindGroupingKeys(rule.SQL)
+	text, sqlErr := inspect.UntilNow(rule.SQL)
+	keys := inspect.FindGroupingKeys(rule.SQL)
 	if err := cmp.Or(everyErr, holdErr, sqlErr, keys.Err()); err != nil {
 		return err
 	}
@@ -103,7 +104,7 @@ func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule clien
 	if len(changes) > 0 {
 		writeChanges(changes)
 	}
-	warnings := sql.UntilNowWarnings(rule.SQL)
+	warnings := inspect.UntilNowWarnings(rule.SQL)
 	for _, past := range answers {
 		if past.unknown == nil {
 			warnings = append(warnings, past.warnings...)
@@ -117,7 +118,7 @@ func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule clien
 	return nil
 }
 
-func observe(answer *client.Answer, keys *sql.GroupingKeys, labels map[string]string) ([]rules.Alert, error) {
+func observe(answer *client.Answer, keys *inspect.GroupingKeys, labels map[string]string) ([]rules.Alert, error) {
 	if err := sql.RuleRefusal(answer.Warnings); err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 var datasets = flag.Uint64("datasets", 8, "how many generated datasets to compare with the reference")
@@ -50,9 +51,9 @@ func cutIntoBlocks(t *testing.T, rng *rand.Rand, events []block.Row, most int) [
 
 func conditionOf(t *testing.T, text string) *sql.Condition {
 	t.Helper()
-	c, err := sql.CurrentDialect.ParseCondition(text, nil)
+	c, err := planner.Condition(sql.CurrentDialect, text, nil)
 	if err != nil { // Logs may hold what a new delete may not say.
-		c, err = sql.DialectExact.ParseCondition(text, nil)
+		c, err = planner.Condition(sql.DialectExact, text, nil)
 	}
 	if err != nil {
 		t.Fatalf("%s: %v", text, err)

@@ -11,6 +11,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // epoch is 2027-01-04T09:00:00Z.
@@ -194,11 +196,11 @@ func (q queryMaker) query() string {
 
 func planOf(t testing.TB, text string) *sql.Plan {
 	t.Helper()
-	statement, err := sql.Parse(text)
+	statement, err := parse.Query(text)
 	if err != nil {
 		t.Fatalf("%s: %v", text, err)
 	}
-	plan, err := statement.Bind(epoch)
+	plan, err := planner.Plan(statement, nil, epoch)
 	if err != nil {
 		t.Fatalf("%s: %v", text, err)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // The join has its own idea of equality, which must be that of the scan.
@@ -38,7 +39,7 @@ func TestSearchingTogetherFindsWhatSearchingInTurnDoes(t *testing.T) {
 			text := pick(rng, "x = "+x, "x = "+x, y+" = x", "x IN ("+y+", "+pick(rng, constants[:len(constants)-1]...)+")", "nosuch = "+x,
 				fmt.Sprintf("id = 'id%d'", rng.IntN(300)), fmt.Sprint("n % 50 = ", rng.IntN(50)), "x IN ("+y+long+")")
 			text += pick(rng, "", "", "", " AND time < '1970-01-01T00:01:00Z'", " AND time > '1970-01-01T00:03:00Z'")
-			c, err := pick(rng, sql.DialectOriginal, sql.CurrentDialect).ParseCondition(text, nil)
+			c, err := planner.Condition(pick(rng, sql.DialectOriginal, sql.CurrentDialect), text, nil)
 			if err == nil {
 				conditions = append(conditions, c)
 			}

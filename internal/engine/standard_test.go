@@ -9,12 +9,15 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
 	"github.com/lanternwatch/shardlog/bench/workload"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
 
 	parser "github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 var byKind = flag.Bool("by-kind", false, "whether BenchmarkStandard also times each kind of query apart")
@@ -71,11 +74,11 @@ func (l *standardLoad) plans(b *testing.B) map[string][]*sql.Plan {
 	now := time.Unix(0, epoch).Add(time.Duration(l.seq/workload.Producers+1) * time.Second)
 	plans := map[string][]*sql.Plan{}
 	add := func(q workload.Query) {
-		statement, err := sql.Parse(q.SQL())
+		statement, err := parse.Query(q.SQL())
 		if err != nil {
 			b.Fatal(err)
 		}
-		plan, _ := statement.Bind(now.UnixNano())
+		plan, _ := planner.Plan(statement, nil, now.UnixNano())
 		plans["all"] = append(plans["all"], plan)
 		if *byKind {
 			plans[q.Kind] = append(plans[q.Kind], plan)
@@ -172,7 +175,7 @@ func BenchmarkSubtract(b *testing.B) {
 	var deletes []*sql.Condition
 	var hidden []RowSet
 	for range 20 {
-		by, _ := sql.CurrentDialect.ParseCondition(workload.Erasure(rng).SQL(nil), nil)
+		by, _ := planner.Condition(sql.CurrentDialect, workload.Erasure(rng).SQL(nil), nil)
 		rows, _ := Hide(b.Context(), whole, by)
 		deletes, hidden = append(deletes, by), append(hidden, rows)
 	}

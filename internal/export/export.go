@@ -30,6 +30,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -84,7 +86,7 @@ type Export struct {
 	endWork func()
 	// where is nil if every event is wanted.
 	where *sql.Condition
-	// qualified are the condition's sql.Statement.QualifiedNames, and resolved is what its count made of them.
+	// qualified are the condition's parse.Statement.QualifiedNames, and resolved is what its count made of them.
 	qualified, resolved map[string]string
 
 	reader *replay.Reader
@@ -203,8 +205,8 @@ func (e *Export) Close() {
 // planCondition first counts the matches by an ordinary query. That resolves the names, finds
 // unknown fields and values of the wrong type, and holds the condition to the tenant's budgets.
 func (e *Export) planCondition(ctx context.Context, tenant query.Tenant, where string) error {
-	text := "SELECT count(*) FROM " + sql.QuoteName(e.dataset.Name) + " WHERE\n" + where
-	statement, err := sql.Parse(text)
+	text := "SELECT count(*) FROM " + parse.QuoteName(e.dataset.Name) + " WHERE\n" + where
+	statement, err := parse.Query(text)
 	if err != nil {
 		return apierr.New(apierr.BadQuery, "%v", err)
 	}
@@ -213,7 +215,7 @@ func (e *Export) planCondition(ctx context.Context, tenant query.Tenant, where s
 		return err
 	}
 	defer answer.Release()
-	plan, err := statement.Resolve(answer.Resolved).Bind(answer.Now.UnixNano())
+	plan, err := planner.Plan(statement.Resolve(answer.Resolved), nil, answer.Now.UnixNano())
 	if err != nil || answer.Composite != nil || len(plan.Keys) > 0 || plan.Having != nil || plan.Limit != sql.NoLimit || plan.Offset != 0 {
 		return apierr.New(apierr.BadQuery, "an export takes a condition on one event, with no subquery and nothing after it")
 	}

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // A composite statement is one that package relational answers from scans. All of
@@ -58,7 +59,7 @@ type composite struct {
 }
 
 // compose answers a composite statement.
-func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statement *sql.Statement, readTimeout time.Duration) (answer *Answer, err error) {
+func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statement *parse.Statement, readTimeout time.Duration) (answer *Answer, err error) {
 	req.AllowPartial = req.AllowPartial && relational.MayBePartial(statement)
 	kept := n.keptPlan(tenant.ID, req.SQL)
 	err = n.withComposite(ctx, tenant, req, statement, readTimeout, func(c *composite, run relational.Request) error {
@@ -77,7 +78,7 @@ func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statemen
 // keptPlan returns where a statement keeps its plan. As with parsing, a form that
 // is seen for the first time is only noted.
 func (n *Node) keptPlan(tenant TenantID, text string) *relational.Kept {
-	key := statementKey{tenant, sql.FormOf(text).Text}
+	key := statementKey{tenant, parse.FormOf(text).Text}
 	kept, seen := n.plans.Get(key)
 	if !seen {
 		n.plans.Put(key, nil, len(text)+64)
@@ -105,7 +106,7 @@ func (n *Node) Outline(ctx context.Context, tenant Tenant, req Request, given []
 }
 
 // withComposite calls do, holding a processor, until it has seen each shard at one position.
-func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, statement *sql.Statement, readTimeout time.Duration,
+func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, statement *parse.Statement, readTimeout time.Duration,
 	do func(*composite, relational.Request) error) error {
 	whole := leaf.Request{
 		Dataset: shard.DatasetID{Tenant: tenant.ID}, ReadTimeout: readTimeout,

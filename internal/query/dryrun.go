@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rpc"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // A delete's dry run comes to an ingest node, which checks the condition and has a
@@ -48,7 +48,7 @@ func (n *Node) handleDryRun(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, err
 	}
 	answer, err := n.Query(ctx, d.Tenant, Request{
-		SQL:     "SELECT count(*) FROM " + sql.QuoteName(d.Dataset) + " WHERE\n" + d.Where,
+		SQL:     "SELECT count(*) FROM " + parse.QuoteName(d.Dataset) + " WHERE\n" + d.Where,
 		Timeout: d.Timeout, NoResultCache: true, checked: &d,
 	})
 	if err != nil {

@@ -12,6 +12,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -56,12 +58,12 @@ const maxResolutions = 8
 // The decision comes from a read of its own, so a batch or a drop may lie between it and the scan's
 // snapshots, on either side if those are held. An answer therefore stands only if the fields in its own
 // snapshots lead to the same decision. Otherwise the statement runs again, by those fields.
-func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s *sql.Statement, readTimeout time.Duration) (*Answer, error) {
+func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s *parse.Statement, readTimeout time.Duration) (*Answer, error) {
 	qualified := s.QualifiedNames()
 	if len(qualified) == 0 {
 		return n.run(ctx, tenant, req, s, nil, readTimeout)
 	}
-	id := shard.DatasetID{Tenant: tenant.ID, Name: s.Dataset()}
+	id := shard.DatasetID{Tenant: tenant.ID, Name: s.Dataset}
 	fields, _, err := n.knownFields(ctx, id, readTimeout) // The scan will tell which names a full list leaves in doubt.
 	if err != nil {
 		return nil, err
@@ -134,7 +136,7 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 		switch {
 		case i >= len(plan.Named)-len(plan.GroupedAliases):
 			if types != 0 {
-				return sql.AliasRefusal(name)
+				return bind.AliasRefusal(name)
 			}
 		case types == shard.Unlisted:
 			a.Warnings = append(a.Warnings, fmt.Sprintf(`the dataset has too many fields to tell whether any event has "%s"`, name))
@@ -200,12 +202,12 @@ type unlistedName struct {
 
 // anyEventHas asks the events what the lists of fields can't tell.
 func (n *Node) anyEventHas(ctx context.Context, tenant Tenant, req Request, dataset string, u unlistedName, readTimeout time.Duration) (bool, error) {
-	field := "e." + sql.QuoteName(u.name)
+	field := "e." + parse.QuoteName(u.name)
 	has := field + " IS NOT NULL"
 	if u.isObject {
 		has = "CASE WHEN " + has + " THEN true ELSE " + field + "::jsonb IS NOT NULL END"
 	}
-	req.SQL = "SELECT 1 FROM " + sql.QuoteName(dataset) + " e WHERE " + has + " LIMIT 1"
+	req.SQL = "SELECT 1 FROM " + parse.QuoteName(dataset) + " e WHERE " + has + " LIMIT 1"
 	req.Params, req.AllowPartial = nil, false
 	statement, err := n.parse(ctx, tenant.ID, req.SQL)
 	if err != nil {

@@ -20,7 +20,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -239,9 +240,9 @@ var estateQueries = []string{
 
 // plainAnswer scans each batch as it came, with no cache, dictionary or peer.
 func (e *estate) plainAnswer(text string) string {
-	statement, err := sql.Parse(text)
+	statement, err := parse.Query(text)
 	e.must(err)
-	plan, err := statement.Bind(0)
+	plan, err := planner.Plan(statement, nil, 0)
 	e.must(err)
 	p := engine.NewPartial(plan, nil)
 	for _, b := range e.batches {

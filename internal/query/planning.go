@@ -10,6 +10,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // freePlanningBytes is what planning may take without a charge. Ordinary queries
@@ -29,9 +31,9 @@ func (n *Node) Plan(ctx context.Context, tenant Tenant, text string, work func(*
 }
 
 // bind plans a statement under the tenant's share.
-func (n *Node) bind(ctx context.Context, tenant TenantID, statement *sql.Statement, now int64, params []value.Value) (plan *sql.Plan, err error) {
+func (n *Node) bind(ctx context.Context, tenant TenantID, statement *parse.Statement, now int64, params []value.Value) (plan *sql.Plan, err error) {
 	err = n.metered(ctx, tenant, "", func(m *sql.Meter) error {
-		plan, err = statement.Metered(m).Bind(now, params...)
+		plan, err = planner.Plan(statement, m, now, params...)
 		return err
 	})
 	return plan, err
@@ -43,7 +45,7 @@ func (n *Node) metered(ctx context.Context, tenant TenantID, toParse string, wor
 	p := &planning{Context: ctx, node: n, tenant: tenant}
 	defer p.releaseProcessor()
 	m := sql.NewPlanningMeter(p, p.reserve)
-	err := m.BeforeParsing(toParse)
+	err := parse.Charge(m, toParse)
 	if err != nil {
 		return err
 	}

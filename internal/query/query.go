@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // These bound how long a shard may stay unreadable before a query reports it as
@@ -87,7 +88,7 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 	if err != nil {
 		return nil, err
 	}
-	return n.unlessUnknown(ctx, tenant, req, statement.Dataset(), answer, readTimeout)
+	return n.unlessUnknown(ctx, tenant, req, statement.Dataset, answer, readTimeout)
 }
 
 // unlessUnknown returns an answer, or the fault for the fields that it found unknown.
@@ -109,7 +110,7 @@ func (n *Node) nowFor(ctx context.Context, req Request) (time.Time, error) {
 }
 
 // run answers a statement whose names have been resolved.
-func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *sql.Statement, resolved map[string]string, readTimeout time.Duration) (*Answer, error) {
+func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *parse.Statement, resolved map[string]string, readTimeout time.Duration) (*Answer, error) {
 	at, err := n.nowFor(ctx, req)
 	if err != nil {
 		return nil, err

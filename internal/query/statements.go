@@ -6,6 +6,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 type statementKey struct {
@@ -15,9 +18,9 @@ type statementKey struct {
 
 // keptStatement is what is kept for a form of text. Both are nil if it has come only once.
 type keptStatement struct {
-	sliding *sql.Sliding
+	sliding *planner.Sliding
 	// parsed is nil for as long as sliding serves every query. Parse trees are what the collector would spend most on.
-	parsed *sql.Statement
+	parsed *parse.Statement
 }
 
 // maxSlidingBytes leaves a larger plan to be made for each query, which is charged for it.
@@ -53,8 +56,8 @@ func (n *Node) keptPlanFor(ctx context.Context, tenant TenantID, req Request) (*
 	return sliding.At(now.UnixNano(), form), nil
 }
 
-func (n *Node) sliding(tenant TenantID, text string) (*sql.Sliding, sql.Form) {
-	form := sql.FormOf(text)
+func (n *Node) sliding(tenant TenantID, text string) (*planner.Sliding, parse.Form) {
+	form := parse.FormOf(text)
 	kept, _ := n.statements.Get(statementKey{tenant, form.Text})
 	return kept.sliding, form
 }
@@ -62,7 +65,7 @@ func (n *Node) sliding(tenant TenantID, text string) (*sql.Sliding, sql.Form) {
 // parse parses a text, unless its form keeps coming. One that is seen for the first
 // time is only noted, so that one-off queries do not push out the alert rules,
 // which return once a minute.
-func (n *Node) parse(ctx context.Context, tenant TenantID, text string) (statement *sql.Statement, err error) {
+func (n *Node) parse(ctx context.Context, tenant TenantID, text string) (statement *parse.Statement, err error) {
 	err = n.metered(ctx, tenant, text, func(m *sql.Meter) error {
 		statement, err = n.parseOrRecall(tenant, text, m)
 		return err
@@ -70,18 +73,18 @@ func (n *Node) parse(ctx context.Context, tenant TenantID, text string) (stateme
 	return statement, err
 }
 
-// boundByNow is sql.UntilNow, at the tenant's cost.
+// boundByNow is inspect.UntilNow, at the tenant's cost.
 func (n *Node) boundByNow(ctx context.Context, tenant TenantID, text string) (bounded string, warnings []string, err error) {
 	err = n.metered(ctx, tenant, text, func(*sql.Meter) error {
-		bounded, err = sql.UntilNow(text)
-		warnings = sql.UntilNowWarnings(text)
+		bounded, err = inspect.UntilNow(text)
+		warnings = inspect.UntilNowWarnings(text)
 		return err
 	})
 	return bounded, warnings, err
 }
 
-func (n *Node) parseOrRecall(tenant TenantID, text string, m *sql.Meter) (*sql.Statement, error) {
-	form := sql.FormOf(text)
+func (n *Node) parseOrRecall(tenant TenantID, text string, m *sql.Meter) (*parse.Statement, error) {
+	form := parse.FormOf(text)
 	key := statementKey{tenant, form.Text}
 	kept, seen := n.statements.Get(key)
 	if kept.parsed != nil {
@@ -89,15 +92,15 @@ func (n *Node) parseOrRecall(tenant TenantID, text string, m *sql.Meter) (*sql.S
 	}
 	if !seen {
 		n.statements.Put(key, kept, len(key.text)+64)
-		return sql.Parse(text)
+		return parse.Query(text)
 	}
 	kept.parsed = form.Parse()
 	if kept.parsed == nil {
-		return sql.Parse(text)
+		return parse.Query(text)
 	}
 	statement, bytes := form.Fill(kept.parsed), len(key.text)*statementBytesPerChar
 	if kept.sliding == nil && !relational.Needed(statement) {
-		if sliding := statement.Metered(m).Sliding(); sliding != nil && sliding.Bytes() <= maxSlidingBytes {
+		if sliding := planner.NewSliding(statement, m); sliding != nil && sliding.Bytes() <= maxSlidingBytes {
 			kept = keptStatement{sliding: sliding}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 )
 
 // Limits on what a statement may expand to. A WITH query is bound again at each
@@ -27,7 +28,7 @@ const nodeBytes, variableBytes = 160, 2 << 10
 type binder struct {
 	*execution
 	planning  *sql.Meter
-	compiler  *sql.RowCompiler
+	compiler  *bind.RowCompiler
 	variables []*variable
 	datasets  map[string]bool // that the statement mentions
 	// inferred is set while the types of parameters are being inferred.
@@ -52,7 +53,7 @@ type binder struct {
 func newBinder(x *execution) *binder {
 	b := &binder{execution: x, datasets: map[string]bool{}, ownColumns: map[*pg.Node]int{}}
 	b.planning = sql.NewPlanningMeter(x.ctx, x.reserve)
-	b.compiler = sql.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot })
+	b.compiler = bind.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot })
 	b.compiler.LearnTypesFrom(b.typeForLiteral)
 	return b
 }
@@ -68,7 +69,7 @@ func (b *binder) spend(steps int) {
 func (b *binder) identifier(parsed string) string { return b.Statement.Identifier(parsed) }
 
 func (b *binder) statement() *query {
-	q := b.query(b.Statement.Tree(), nil)
+	q := b.query(b.Statement.Tree, nil)
 	if len(q.columns) > maxColumns {
 		refuse("a result may have at most %d columns", maxColumns)
 	}
@@ -133,7 +134,7 @@ func (b *binder) typeForLiteral(slot int) value.Type {
 	}
 	for _, d := range b.described {
 		if d.FieldsTruncated {
-			refuse("a dataset has too many fields to tell the type of %q, which a quoted literal or parameter would take. %s", v.name, sql.TypeAdvice)
+			refuse("a dataset has too many fields to tell the type of %q, which a quoted literal or parameter would take. %s", v.name, bind.TypeAdvice)
 		}
 	}
 	return t
@@ -150,7 +151,7 @@ func (b *binder) likelyType(v *variable, fetch bool) value.Type {
 	case v.table != nil && v.def == nil && (fetch || b.described[v.table.dataset] != nil):
 		return b.fieldsOf(v.table.dataset)[v.name]
 	}
-	v.likely = sql.TypeOverSlots(v.like, func(slot int) value.Type { return b.likelyType(b.variables[slot], fetch) })
+	v.likely = bind.TypeOverSlots(v.like, func(slot int) value.Type { return b.likelyType(b.variables[slot], fetch) })
 	v.likelyKnown = true
 	return v.likely
 }
@@ -333,7 +334,7 @@ func (s *selection) columnName(node *pg.Node) string {
 	case *pg.Node_SubLink:
 		return s.subqueryName(n.SubLink)
 	}
-	return sql.ColumnName(node)
+	return bind.ColumnName(node)
 }
 
 func (s *selection) subqueryName(link *pg.SubLink) string {
@@ -351,7 +352,7 @@ func (s *selection) subqueryName(link *pg.SubLink) string {
 	if ref := target.Val.GetColumnRef(); ref != nil && target.Name == "" {
 		return s.identifier(lastName(ref.Fields))
 	}
-	return cmp.Or(s.identifier(target.Name), sql.ColumnName(target.Val))
+	return cmp.Or(s.identifier(target.Name), bind.ColumnName(target.Val))
 }
 
 // onlyProjects reports whether the SELECT does no more than join, filter and compute columns.
@@ -431,7 +432,7 @@ func (s *selection) sortVariable(name string, node *pg.Node) *variable {
 			return v
 		}
 	}
-	q.hidden = append(q.hidden, s.define(cmp.Or(sql.ColumnName(node), "?column?"), bound))
+	q.hidden = append(q.hidden, s.define(cmp.Or(bind.ColumnName(node), "?column?"), bound))
 	return q.hidden[len(q.hidden)-1]
 }
 
@@ -544,7 +545,7 @@ func (b *binder) alike(column []*pg.Node) []*pg.Node {
 	for i, node := range column {
 		typed[i] = b.typed(node)
 	}
-	if kind := sql.CommonFloat(typed); kind != sql.Undeclared {
+	if kind := bind.CommonFloat(typed); kind != sql.Undeclared {
 		for i, node := range column {
 			if typed[i].Declared.Kind != kind {
 				column[i] = widenedNode(node, kind)
@@ -564,15 +565,15 @@ func widenedNode(node *pg.Node, kind sql.DeclaredKind) *pg.Node {
 func (b *binder) likeFields(literal *pg.Node, others []*pg.Node) *pg.Node {
 	text := literal.GetAConst().GetSval().GetSval()
 	others = slices.DeleteFunc(slices.Clone(others), func(n *pg.Node) bool { return n == nil || isQuoted(n) })
-	if len(others) == 0 || !sql.ReadsAsOtherType(text) {
+	if len(others) == 0 || !bind.ReadsAsOtherType(text) {
 		return literal
 	}
 	typed := make([]*sql.Expr, len(others))
 	for i, node := range others {
 		typed[i] = b.typed(node)
 	}
-	known := sql.TypeOverSlots(typed, b.typeForLiteral)
-	if _, err := sql.ParseLiteral(text, known); err != nil || known != value.TypeNumber && known != value.TypeBool {
+	known := bind.TypeOverSlots(typed, b.typeForLiteral)
+	if _, err := bind.ParseLiteral(text, known); err != nil || known != value.TypeNumber && known != value.TypeBool {
 		return literal
 	}
 	return castNode(literal, typeNames[known])

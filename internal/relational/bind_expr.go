@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/relational/catalog"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 )
 
 // clause is where an expression stands, and so what it may hold.
@@ -96,7 +97,7 @@ func (c clause) call(node *pg.Node) *pg.Node {
 	switch {
 	case call.Over != nil:
 		return c.windowCall(call)
-	case sql.IsAggregate(name) || call.AggWithinGroup && sql.IsHypotheticalRank(name):
+	case bind.IsAggregate(name) || call.AggWithinGroup && bind.IsHypotheticalRank(name):
 		return c.aggregate(name, node)
 	case windowFunctions[name] != nil && !call.AggWithinGroup:
 		refuse("%s is a window function, and needs OVER (...)", name)
@@ -195,7 +196,7 @@ func (b *binder) rowKey(columns []*pg.Node, distinct bool) *pg.Node {
 	var parts []*pg.Node
 	for _, column := range columns {
 		if distinct && b.typed(column).HasSpellings() {
-			column = functionNode(sql.CanonicalFunction, column)
+			column = functionNode(bind.CanonicalFunction, column)
 		}
 		text := castNode(column, "text")
 		parts = append(parts, functionNode("typeof", column), functionNode("length", text), pg.MakeAConstStrNode(":", 0), text, pg.MakeAConstStrNode(",", 0))
@@ -289,7 +290,7 @@ func (c clause) subLink(link *pg.SubLink) *pg.Node {
 			sub.operator = lastName(link.OperName)
 		}
 		for i, test := range tests {
-			if columns[i].slot.Declared.Kind == sql.Float && sql.ComparesAsFloats(c.typed(test), columns[i].slot) && test.GetParamRef() == nil {
+			if columns[i].slot.Declared.Kind == sql.Float && bind.ComparesAsFloats(c.typed(test), columns[i].slot) && test.GetParamRef() == nil {
 				tests[i] = widenedNode(test, sql.Float) // so that it can be looked up
 			}
 		}

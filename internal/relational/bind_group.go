@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 )
 
 // maxGroupingSets is CUBE of eight columns. Each set is a scan of its own.
@@ -35,7 +36,7 @@ func (s *selection) refuseAliasKeys() {
 		}
 		for _, e := range s.candidates(s.scope.entries, alias.name) {
 			if e.table != nil && s.hasField(e.table, alias.name) {
-				refuse("%v", sql.AliasRefusal(alias.name))
+				refuse("%v", bind.AliasRefusal(alias.name))
 			}
 		}
 	}
@@ -236,5 +237,5 @@ func isValue(node *pg.Node) bool {
 	case *pg.Node_List, *pg.Node_CaseWhen, *pg.Node_SortBy, *pg.Node_NamedArgExpr, *pg.Node_AIndices, *pg.Node_String_:
 		return false
 	}
-	return !sql.IsNetworkCast(node)
+	return !bind.IsNetworkCast(node)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/relational/catalog"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 func isSchema(name string) bool {
@@ -176,7 +177,7 @@ var systemExpressions sync.Map
 func (b *binder) systemFunction(name string, args []*pg.Node) *pg.Node {
 	tree, known := systemExpressions.Load(name)
 	if !known {
-		tree = must(sql.Parse("SELECT " + catalog.Function(name))).Tree().TargetList[0].GetResTarget().Val
+		tree = must(parse.Query("SELECT " + catalog.Function(name))).Tree.TargetList[0].GetResTarget().Val
 		systemExpressions.Store(name, tree)
 	}
 	sc := &scope{}
@@ -198,7 +199,7 @@ type settingChange struct {
 // setConfig binds the one function that has an effect. It takes effect once the statement has returned a
 // row, so it must be a column of the outermost query, and have the same arguments in every row.
 func (c clause) setConfig(node *pg.Node) *pg.Node {
-	isColumn := slices.ContainsFunc(c.Statement.Tree().TargetList, func(target *pg.Node) bool { return target.GetResTarget().Val == node })
+	isColumn := slices.ContainsFunc(c.Statement.Tree.TargetList, func(target *pg.Node) bool { return target.GetResTarget().Val == node })
 	switch {
 	case c.Session == nil:
 		refuse("set_config needs a session: use the PostgreSQL port")

@@ -14,7 +14,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/relational/catalog"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 const (
@@ -142,7 +144,7 @@ type operator struct {
 func (p *planner) operator(label func() string, rows iter.Seq[int64], inputs ...*operator) *operator {
 	op := &operator{rows: rows, label: label, inputs: append(inputs, p.pendingSubplans...)}
 	p.pendingSubplans = nil
-	if p.Statement.Explain() == sql.ExplainAnalyze {
+	if p.Statement.Explain == parse.ExplainAnalyze {
 		op.rows = op.measured(rows)
 	}
 	return op
@@ -403,7 +405,7 @@ func isStructured(e *sql.Expr) bool { return e.Declared.Kind >= sql.JSON }
 
 // keysAgree reports whether appendKey tells when a = b, as far as JSON, arrays and rounding bear on that.
 func keysAgree(a, b *sql.Expr) bool {
-	return a.Declared == b.Declared || !isStructured(a) && !isStructured(b) && !sql.ComparesAsFloats(a, b)
+	return a.Declared == b.Declared || !isStructured(a) && !isStructured(b) && !bind.ComparesAsFloats(a, b)
 }
 
 // mayRound reports whether a = b may round a numeric beside a double precision, by their values. Equal ones may then have different keys.

@@ -7,7 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // formatter writes bound expressions as SQL that parses to the same tree.
@@ -43,7 +43,7 @@ func (f *formatter) text(parts ...string) {
 		f.binder.spend(len(part) / 16)
 		f.WriteString(part)
 	}
-	if f.Len() > sql.MaxTextBytes {
+	if f.Len() > parse.MaxTextBytes {
 		refuse("the query's expressions are too large")
 	}
 }

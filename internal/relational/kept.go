@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // Kept holds the plan of a statement that repeats, between its runs. Planning
@@ -39,13 +40,13 @@ type quotedTime struct {
 // quoted binds a quoted literal.
 func (b *binder) quoted(node *pg.Node) *pg.Node {
 	text := node.GetAConst().GetSval().Sval
-	index, isTime := b.Statement.TimeIndex(text)
+	index, isTime := b.Statement.Blanks[text]
 	if !isTime {
 		// Expressions are matched by their text, so this literal may now be taken for one that will change.
-		b.fixedTimes = b.fixedTimes || slices.Contains(b.Statement.Times(), text)
+		b.fixedTimes = b.fixedTimes || slices.Contains(b.Statement.Times, text)
 		return node
 	}
-	bound := sql.TimeLiteral(b.Statement.Times()[index])
+	bound := parse.TimeLiteral(b.Statement.Times[index])
 	b.quotedTimes = append(b.quotedTimes, quotedTime{bound.GetAConst().GetSval(), index})
 	return bound
 }
@@ -53,7 +54,7 @@ func (b *binder) quoted(node *pg.Node) *pg.Node {
 // reusable reports whether the plan would be the same next time. What it has learnt of datasets, or of the session, may not be.
 func (p *plan) reusable() bool {
 	learnt := p.catalogTables > 0 || p.settingChanges != nil || p.listed != nil || len(p.described) > 0 || len(p.large) > 0
-	return !learnt && !p.compiler.Folded().Now && !p.compiler.TypedByValue() && p.Statement.Explain() == sql.NoExplain && p.planningBytes <= KeptBytes
+	return !learnt && !p.compiler.Folded().Now && !p.compiler.TypedByValue() && p.Statement.Explain == parse.NoExplain && p.planningBytes <= KeptBytes
 }
 
 // put keeps a plan that has just run, without any of that run's rows.
@@ -83,7 +84,7 @@ func (k *Kept) take(ctx context.Context, req Request) *plan {
 		return nil
 	}
 	for _, t := range p.quotedTimes {
-		t.text.Sval = req.Statement.Times()[t.index]
+		t.text.Sval = req.Statement.Times[t.index]
 	}
 	registers, onlyScan := p.registers, p.onlyScan
 	*p.execution = *newExecution(ctx, req)
@@ -93,10 +94,10 @@ func (k *Kept) take(ctx context.Context, req Request) *plan {
 
 // suits reports whether a request differs from the last one only in what the plan does not depend on.
 func (p *plan) suits(req Request) bool {
-	if p.Statement.Tree() != req.Statement.Tree() {
+	if p.Statement.Tree != req.Statement.Tree {
 		return false
 	}
-	folded, old, times := p.compiler.Folded(), p.Statement.Times(), req.Statement.Times()
+	folded, old, times := p.compiler.Folded(), p.Statement.Times, req.Statement.Times
 	sameParam := func(a, b value.Value) bool {
 		return a == b || !folded.Params && a.Kind() == b.Kind() && sql.IsTime(a) && sql.IsTime(b)
 	}

@@ -9,14 +9,15 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // rerun runs texts of one form, each with a kept plan and without, and fails the test if that makes any
 // difference. Each run has another now(), another $1 and other rows. It returns how often the plan was reused.
 func rerun(t *testing.T, texts ...string) (reused int) {
-	parsed, kept := sql.FormOf(texts[0]).Parse(), new(Kept)
+	parsed, kept := parse.FormOf(texts[0]).Parse(), new(Kept)
 	for i, text := range texts {
-		outcome := func(statement *sql.Statement, kept *Kept) string {
+		outcome := func(statement *parse.Statement, kept *Kept) string {
 			r, now := &recorder{number: int64(i)}, int64(i+1)*value.Day
 			table, err := Run(t.Context(), Request{Statement: statement, Now: now, Params: []value.Value{value.Time(now)},
 				Source: r, Memory: r, MaxRows: 1000, Kept: kept})
@@ -26,12 +27,12 @@ func rerun(t *testing.T, texts ...string) (reused int) {
 			}
 			return fmt.Sprint(table, err, r.scans, ranges)
 		}
-		fresh, err := sql.Parse(text)
+		fresh, err := parse.Query(text)
 		if err != nil {
 			t.Fatal(err)
 		}
 		before := kept.plan.Load()
-		got, want := outcome(sql.FormOf(text).Fill(parsed), kept), outcome(fresh, nil)
+		got, want := outcome(parse.FormOf(text).Fill(parsed), kept), outcome(fresh, nil)
 		if got != want {
 			t.Errorf("%s, run %d:\n got %s\nwant %s", text, i, got, want)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 )
 
 // source plans an item of FROM. It applies the conditions, which read only the
@@ -183,7 +184,7 @@ func (p *planner) boundsIn(condition *pg.Node, right varSet) (bounds []bound, ha
 		if read := p.reads(a); read.empty() || !read.within(right) || p.reads(b).overlaps(right) || p.reads(b).empty() {
 			return
 		}
-		if sql.ComparesAsFloats(p.typed(a), p.typed(b)) {
+		if bind.ComparesAsFloats(p.typed(a), p.typed(b)) {
 			a, b = widenedNode(a, sql.Float), widenedNode(b, sql.Float)
 		}
 		if !keysAgree(p.typed(a), p.typed(b)) || op != "=" && isStructured(p.typed(a)) {

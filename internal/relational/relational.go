@@ -33,6 +33,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/relational/catalog"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // Source is the distributed engine. All calls for one statement must see each
@@ -111,7 +112,7 @@ func OtherZone(s Session) string {
 
 // Request is a statement and what it runs with.
 type Request struct {
-	Statement *sql.Statement
+	Statement *parse.Statement
 	Now       int64 // nanoseconds since the Unix epoch
 	Params    []value.Value
 	// User is the tenant's name. Session is nil over HTTP. They are for the system catalog.
@@ -120,7 +121,7 @@ type Request struct {
 	Source  Source
 	Memory  Budget
 	MaxRows int
-	// Kept, if set, must be shared only by requests of one tenant, whose texts have one sql.Form.
+	// Kept, if set, must be shared only by requests of one tenant, whose texts have one parse.Form.
 	Kept *Kept
 }
 
@@ -172,7 +173,7 @@ func (x *execution) plan() (p *plan, err error) {
 func (p *plan) run() (table *Table, err error) {
 	defer catch(&err)
 	x, b, q, root := p.execution, p.binder, p.query, p.root
-	if x.Statement.Explain() == sql.ExplainPlan {
+	if x.Statement.Explain == parse.ExplainPlan {
 		x.readAll(b.datasets)
 		return p.explain(root, nil), nil
 	}
@@ -193,7 +194,7 @@ func (p *plan) run() (table *Table, err error) {
 		x.warn(warning)
 	}
 	table.Warnings = x.notes
-	if x.Statement.Explain() == sql.ExplainAnalyze {
+	if x.Statement.Explain == parse.ExplainAnalyze {
 		return p.explain(root, table), nil
 	}
 	if len(table.Rows) > 0 {
@@ -240,16 +241,16 @@ func Describe(ctx context.Context, req Request, given []sql.Param) (outline *Out
 	for _, c := range q.columns {
 		outline.Columns = append(outline.Columns, b.column(c, b.likelyType(c.out, true)))
 	}
-	if req.Statement.Explain() != sql.NoExplain {
+	if req.Statement.Explain != parse.NoExplain {
 		outline.Columns = []Column{planColumn}
 	}
 	return outline, nil
 }
 
 // Needed reports whether a statement needs this package.
-func Needed(s *sql.Statement) bool {
-	tree := s.Tree()
-	if !s.Plain() || len(tree.FromClause) > 0 && mayBeCatalog(tree.FromClause[0].GetRangeVar()) {
+func Needed(s *parse.Statement) bool {
+	tree := s.Tree
+	if s.NotPlain != nil || len(tree.FromClause) > 0 && mayBeCatalog(tree.FromClause[0].GetRangeVar()) {
 		return true
 	}
 	return anyExpression(tree, func(node *pg.Node) bool {
@@ -269,8 +270,8 @@ func Needed(s *sql.Statement) bool {
 // MayBePartial reports whether a statement can be answered from some of its
 // shards. It cannot if it has a join, a set operation, a subquery or WITH, since
 // there a missing shard could add rows.
-func MayBePartial(s *sql.Statement) bool {
-	tree := s.Tree()
+func MayBePartial(s *parse.Statement) bool {
+	tree := s.Tree
 	return tree.WithClause == nil && len(tree.FromClause) == 1 && tree.FromClause[0].GetRangeVar() != nil &&
 		!mayBeCatalog(tree.FromClause[0].GetRangeVar()) &&
 		!anyExpression(tree, func(n *pg.Node) bool { return n.GetSubLink() != nil })

@@ -14,6 +14,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	plain "github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // Results are tested on a cluster, against PostgreSQL, in test/composite. These tests are of what is sent down.
@@ -30,14 +32,14 @@ type recorder struct {
 }
 
 func (r *recorder) Scan(s Scan) (*Table, error) {
-	statement, err := sql.Parse(s.SQL)
-	if err == nil && !statement.Plain() {
+	statement, err := parse.Query(s.SQL)
+	if err == nil && statement.NotPlain != nil {
 		err = errors.New("it is not plain")
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the scan %s: %v", s.SQL, err)
 	}
-	plan, err := statement.Bind(0, s.Params...)
+	plan, err := plain.Plan(statement, nil, 0, s.Params...)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +90,7 @@ func (r *recorder) Grow(n int64) error {
 
 func run(t *testing.T, text string) (*recorder, *Table, error) {
 	r := &recorder{}
-	statement, err := sql.Parse(text)
+	statement, err := parse.Query(text)
 	if err != nil {
 		return r, nil, err
 	}
@@ -129,8 +131,8 @@ func TestIndependentScansAreMadeTogether(t *testing.T) {
 func TestAWrappedAggregationSharesTheCacheOfTheBareOne(t *testing.T) {
 	const from = " FROM d WHERE time > now() - interval '1 hour' AND status IN (500, '503') GROUP BY 1, 2"
 	const bare = "SELECT date_bin('1 minute', time, '1970-01-01') AS t, k, count(*) AS n, percentile_disc(0.9) WITHIN GROUP (ORDER BY x) AS p" + from
-	statement, _ := sql.Parse(bare)
-	want, _ := statement.Bind(0)
+	statement, _ := parse.Query(bare)
+	want, _ := plain.Plan(statement, nil, 0)
 	for _, text := range []string{
 		"WITH c AS (" + bare + ") SELECT * FROM c",
 		"SELECT t, n - lag(n) OVER (PARTITION BY k ORDER BY t), p FROM (" + bare + ") c",

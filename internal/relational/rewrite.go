@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 )
 
 // These rewrites turn common ways of writing a query, which would need every
@@ -92,7 +93,7 @@ func (p *planner) pushFirstRows(q *query, columns []*variable) *operator {
 	for _, v := range columns {
 		column := v.def
 		if varies(v) {
-			column = callNode(&pg.FuncCall{Funcname: nameNodes(sql.FirstValueFunction), Args: []*pg.Node{v.def}, AggOrder: order})
+			column = callNode(&pg.FuncCall{Funcname: nameNodes(bind.FirstValueFunction), Args: []*pg.Node{v.def}, AggOrder: order})
 		}
 		s.columns = append(s.columns, column)
 	}

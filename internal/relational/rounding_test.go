@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // mustHold takes statements that give true in PostgreSQL.
@@ -156,7 +156,7 @@ func (p *prices) Scan(s Scan) (*Table, error) {
 // It takes a dataset, since only a field may be either an integer or a double precision.
 func TestAFloatStaysOneAboveDistinct(t *testing.T) {
 	mustBeDouble := func(t *testing.T, clause string) {
-		statement, err := sql.Parse("SELECT (x * 100)::float8 FROM (SELECT DISTINCT price * 1.5 AS x FROM d ORDER BY 1 " + clause + ") t")
+		statement, err := parse.Query("SELECT (x * 100)::float8 FROM (SELECT DISTINCT price * 1.5 AS x FROM d ORDER BY 1 " + clause + ") t")
 		if err != nil {
 			t.Fatal(err)
 		}

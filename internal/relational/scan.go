@@ -12,6 +12,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // scan is a SELECT over one dataset, to be sent to the Source.
@@ -276,7 +278,7 @@ func (p *planner) scan(s *scan) *operator {
 			}
 		}
 	})
-	if p.Statement.Explain() == sql.ExplainPlan {
+	if p.Statement.Explain == parse.ExplainPlan {
 		op.cost = func() []string {
 			d := p.described[s.table.dataset]
 			return []string{fmt.Sprintf("Dataset: %d shards, %d blocks, %d events", d.Shards, d.Blocks, d.Rows)}
@@ -382,7 +384,7 @@ func (w *scanWriter) statement() string {
 func (w *scanWriter) asWritten(node *pg.Node) *pg.Node {
 	v := w.variableOf(node)
 	if w.counted && v != nil && v.def != nil && !v.partial && (v.slot.Declared.MayBeNumeric() || v.slot.Type == value.TypeNumber && v.slot.Declared.Kind == sql.Undeclared) {
-		return functionNode(sql.AsWrittenFunction, node)
+		return functionNode(bind.AsWrittenFunction, node)
 	}
 	return node
 }
@@ -462,7 +464,7 @@ func (w *scanWriter) placeholder(f *formatter, n *pg.Node) bool {
 	case v.def != nil:
 		f.expr(v.def)
 	default:
-		f.text(tableAlias, ".", sql.QuoteField(v.name))
+		f.text(tableAlias, ".", parse.QuoteField(v.name))
 	}
 	return true
 }
@@ -478,7 +480,7 @@ func (w *scanWriter) subquery(v *variable, node *pg.SubPlan) {
 		return
 	}
 	test := node.Testexpr.GetList().Items[0]
-	if sql.ComparesAsFloats(w.typed(test), sub.query.columns[0].out.slot) {
+	if bind.ComparesAsFloats(w.typed(test), sub.query.columns[0].out.slot) {
 		test = widenedNode(test, sql.Float) // The values that are written out below have lost their type.
 	}
 	if sub.kind == pg.SubLinkType_ALL_SUBLINK {

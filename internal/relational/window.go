@@ -6,7 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 )
 
 // windowFunction is a window function that is not an aggregate.
@@ -62,7 +62,7 @@ func (c clause) windowCall(call *pg.FuncCall) *pg.Node {
 	}
 	f := windowFunctions[name]
 	switch {
-	case f == nil && !sql.IsAggregate(name):
+	case f == nil && !bind.IsAggregate(name):
 		refuse("%s is neither a window function nor an aggregate, so it takes no OVER", name)
 	case f == nil:
 		return s.intern(&s.q.windows, callNode(call), func() *variable { return c.variableLike(name, withoutWindow(call)) })

@@ -9,24 +9,24 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
-// arithmetic computes a op b. It gives NULL for unsuitable types and for a
+// Arithmetic computes a op b. It gives NULL for unsuitable types and for a
 // result out of range. Integers stay exact, as Bigs if need be.
-func arithmetic(op Op, a, b value.Value) value.Value {
+func Arithmetic(op Op, a, b value.Value) value.Value {
 	switch {
 	case a.Kind() == value.KindInt && b.Kind() == value.KindInt:
-		if v := intArithmetic(op, a.Int(), b.Int()); !v.IsNull() {
+		if v := IntArithmetic(op, a.Int(), b.Int()); !v.IsNull() {
 			return v
 		}
 	case !a.IsNumber() || !b.IsNumber():
-		return temporalArithmetic(op, a, b)
+		return TemporalArithmetic(op, a, b)
 	case a.Kind() == value.KindFloat || b.Kind() == value.KindFloat:
-		return value.Float(floatArithmetic(op, a.Float(), b.Float()))
+		return value.Float(FloatArithmetic(op, a.Float(), b.Float()))
 	}
 	return bigArithmetic(op, a.Big(), b.Big())
 }
 
-// intArithmetic gives NULL where it takes more than 64 bits to be exact.
-func intArithmetic(op Op, a, b int64) value.Value {
+// IntArithmetic gives NULL where it takes more than 64 bits to be exact.
+func IntArithmetic(op Op, a, b int64) value.Value {
 	switch op {
 	case OpAdd:
 		if sum := a + b; (sum > a) == (b > 0) {
@@ -37,11 +37,11 @@ func intArithmetic(op Op, a, b int64) value.Value {
 			return value.Int(difference)
 		}
 	case OpMul:
-		if high, low := bits.Mul64(magnitude(a), magnitude(b)); high == 0 && low <= math.MaxInt64 {
+		if high, low := bits.Mul64(Magnitude(a), Magnitude(b)); high == 0 && low <= math.MaxInt64 {
 			return value.Int(a * b)
 		}
 	case OpDiv:
-		if magnitude(a) <= 1<<53 && magnitude(b) <= 1<<53 {
+		if Magnitude(a) <= 1<<53 && Magnitude(b) <= 1<<53 {
 			return value.Float(float64(a) / float64(b))
 		}
 		if b > 0 && a%b == 0 {
@@ -55,14 +55,14 @@ func intArithmetic(op Op, a, b int64) value.Value {
 	return value.Null
 }
 
-func magnitude(n int64) uint64 {
+func Magnitude(n int64) uint64 {
 	if n < 0 {
 		return -uint64(n)
 	}
 	return uint64(n)
 }
 
-func floatArithmetic(op Op, a, b float64) float64 {
+func FloatArithmetic(op Op, a, b float64) float64 {
 	switch op {
 	case OpAdd:
 		return a + b
@@ -89,13 +89,13 @@ func bigArithmetic(op Op, a, b *big.Int) value.Value {
 	case op == OpMod:
 		a.Rem(a, b)
 	default:
-		return fromRat(new(big.Rat).SetFrac(a, b))
+		return FromRat(new(big.Rat).SetFrac(a, b))
 	}
-	return fromBig(a)
+	return FromBig(a)
 }
 
-// fromBig gives NULL for an integer that float64 could not approximate.
-func fromBig(n *big.Int) value.Value {
+// FromBig gives NULL for an integer that float64 could not approximate.
+func FromBig(n *big.Int) value.Value {
 	if n.BitLen() > 1023 {
 		f, _ := n.Float64()
 		return value.Float(f)
@@ -103,18 +103,18 @@ func fromBig(n *big.Int) value.Value {
 	return value.Big(n)
 }
 
-// fromRat keeps a whole number exact and rounds any other once.
-func fromRat(r *big.Rat) value.Value {
+// FromRat keeps a whole number exact and rounds any other once.
+func FromRat(r *big.Rat) value.Value {
 	if r.IsInt() {
-		return fromBig(r.Num())
+		return FromBig(r.Num())
 	}
 	f, _ := r.Float64()
 	return value.Float(f)
 }
 
-// temporalResult gives the type of a op b where a time or an interval is
+// TemporalResult gives the type of a op b where a time or an interval is
 // involved, or TypeAny if there is no such operator.
-func temporalResult(op Op, a, b value.Type) value.Type {
+func TemporalResult(op Op, a, b value.Type) value.Type {
 	additive := op == OpAdd || op == OpSub
 	switch {
 	case additive && a == tTime && b == tInterval, op == OpAdd && a == tInterval && b == tTime:
@@ -126,8 +126,8 @@ func temporalResult(op Op, a, b value.Type) value.Type {
 	return tAny
 }
 
-func temporalArithmetic(op Op, a, b value.Value) value.Value {
-	result := temporalResult(op, a.Type(), b.Type())
+func TemporalArithmetic(op Op, a, b value.Value) value.Value {
+	result := TemporalResult(op, a.Type(), b.Type())
 	if result == tAny {
 		return value.Null
 	}
@@ -135,17 +135,17 @@ func temporalArithmetic(op Op, a, b value.Value) value.Value {
 		a, b = b, a
 	}
 	if b.IsNumber() {
-		return scaleInterval(op, a, b)
+		return ScaleInterval(op, a, b)
 	}
 	if a.Type() == tTime && b.Type() == tTime {
-		return makeInterval(0, intArithmetic(op, a.Nanos(), b.Nanos()))
+		return MakeInterval(0, IntArithmetic(op, a.Nanos(), b.Nanos()))
 	}
 	months, days := int64(b.Months()), b.Days()
 	if op == OpSub {
 		months, days = -months, -days
 	}
 	if result == tInterval {
-		return withDays(makeInterval(int64(a.Months())+months, intArithmetic(op, a.Nanos(), b.Nanos())), a.Days()+days)
+		return WithDays(MakeInterval(int64(a.Months())+months, IntArithmetic(op, a.Nanos(), b.Nanos())), a.Days()+days)
 	}
 	if months != 0 {
 		a = addMonths(a, months)
@@ -153,85 +153,89 @@ func temporalArithmetic(op Op, a, b value.Value) value.Value {
 			return a
 		}
 	}
-	nanos := intArithmetic(op, a.Nanos(), b.Nanos())
+	nanos := IntArithmetic(op, a.Nanos(), b.Nanos())
 	if nanos.IsNull() {
 		return nanos
 	}
 	return value.Time(nanos.Int())
 }
 
-func makeInterval(months int64, nanos value.Value) value.Value {
+func MakeInterval(months int64, nanos value.Value) value.Value {
 	if nanos.Kind() != value.KindInt || months != int64(int32(months)) {
 		return value.Null
 	}
 	return value.Interval(int32(months), nanos.Int())
 }
 
-// withDays is Value.WithDays for an interval that may be NULL.
-func withDays(span value.Value, days int64) value.Value {
+// WithDays is Value.WithDays for an interval that may be NULL.
+func WithDays(span value.Value, days int64) value.Value {
 	if span.IsNull() {
 		return span
 	}
 	return span.WithDays(days)
 }
 
-// scaleInterval multiplies or divides span by a number.
-func scaleInterval(op Op, span, by value.Value) value.Value {
+// ScaleInterval multiplies or divides span by a number.
+func ScaleInterval(op Op, span, by value.Value) value.Value {
 	if op == OpMul && by.Kind() == value.KindInt && span.Months() == 0 {
-		return withDays(makeInterval(0, intArithmetic(OpMul, span.Nanos(), by.Int())), span.Days()*by.Int())
+		return WithDays(MakeInterval(0, IntArithmetic(OpMul, span.Nanos(), by.Int())), span.Days()*by.Int())
 	}
-	factor := decimal(by)
+	factor := Decimal(by)
 	if op == OpDiv {
 		if factor.Sign() == 0 {
 			return value.Null
 		}
 		factor.Inv(factor)
 	}
-	return scaleBy(span, factor)
+	return ScaleBy(span, factor)
 }
 
-func scaleBy(span value.Value, factor *big.Rat) value.Value {
+func ScaleBy(span value.Value, factor *big.Rat) value.Value {
 	scaled := func(n int64) *big.Rat { return new(big.Rat).Mul(big.NewRat(n, 1), factor) }
 	months, days := scaled(int64(span.Months())), scaled(span.Days())
 	// The fractions of the months and of the days make a further day if they add up to one.
 	spill := new(big.Rat).Add(fractionOf(days), daysOf(fractionOf(months)))
-	wholeDays := new(big.Int).Add(truncRat(days), truncRat(spill))
-	return withDays(intervalOf(months, scaled(span.Nanos())), wholeDays.Int64())
+	wholeDays := new(big.Int).Add(TruncRat(days), TruncRat(spill))
+	return WithDays(intervalOf(months, scaled(span.Nanos())), wholeDays.Int64())
 }
 
 // fractionOf returns what is left of r without its whole part.
-func fractionOf(r *big.Rat) *big.Rat { return new(big.Rat).Sub(r, new(big.Rat).SetInt(truncRat(r))) }
+func fractionOf(r *big.Rat) *big.Rat { return new(big.Rat).Sub(r, new(big.Rat).SetInt(TruncRat(r))) }
 
 // daysOf counts 30 days to the month.
 func daysOf(months *big.Rat) *big.Rat { return new(big.Rat).Mul(months, big.NewRat(30, 1)) }
 
 // intervalOf turns a fraction of a month into days.
 func intervalOf(months, nanos *big.Rat) value.Value {
-	whole := truncRat(months)
+	whole := TruncRat(months)
 	if !whole.IsInt64() {
 		return value.Null
 	}
 	spill := daysOf(fractionOf(months))
 	spill.Mul(spill, big.NewRat(value.Day, 1))
-	return makeInterval(whole.Int64(), fromBig(roundRat(spill.Add(spill, nanos))))
+	return MakeInterval(whole.Int64(), FromBig(RoundRat(spill.Add(spill, nanos))))
 }
 
 // addMonths keeps the day of the month, or takes the last day of a shorter month.
 func addMonths(t value.Value, months int64) value.Value {
-	at := goTime(t)
+	at := GoTime(t)
 	year, month, day := at.Date()
 	month += time.Month(months)
-	day = min(day, daysInMonth(year, month))
-	return fromGoTime(time.Date(year, month, day, at.Hour(), at.Minute(), at.Second(), at.Nanosecond(), time.UTC))
+	day = min(day, DaysInMonth(year, month))
+	return FromGoTime(time.Date(year, month, day, at.Hour(), at.Minute(), at.Second(), at.Nanosecond(), time.UTC))
 }
 
-func goTime(t value.Value) time.Time { return time.Unix(0, t.Nanos()).UTC() }
+func GoTime(t value.Value) time.Time { return time.Unix(0, t.Nanos()).UTC() }
 
-var earliest, latest = time.Unix(0, math.MinInt64), time.Unix(0, math.MaxInt64)
+var earliest, Latest = time.Unix(0, math.MinInt64), time.Unix(0, math.MaxInt64)
 
-func fromGoTime(t time.Time) value.Value {
-	if t.Before(earliest) || t.After(latest) {
+func FromGoTime(t time.Time) value.Value {
+	if t.Before(earliest) || t.After(Latest) {
 		return value.Null
 	}
 	return value.Time(t.UnixNano())
+}
+
+func DaysInMonth(year int, month time.Month) int {
+	return time.Date(year, month+1, 0, 0, 0, 0, 0, time.UTC).Day()
 }

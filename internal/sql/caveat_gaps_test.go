@@ -1,9 +1,11 @@
-package sql
+package sql_test
 
 import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // Queries refuse these since RG6 and RG7, or give other results. A delete in a log matches what it did.
@@ -15,13 +17,13 @@ func TestStoredDeletesKeepTheirGaps(t *testing.T) {
 		"flag::bool IS NULL", "span::interval IS NULL", "n = extract(day FROM '2027-01-31 24:00'::date)", `substring(s FROM '(?:a|\w+|.)(.*)') = 'b'`,
 		"n * 0.5 * interval '1 month' = interval '15 days'",
 	} {
-		for d := DialectExact; d <= DialectDecimal; d++ {
-			c, err := d.ParseCondition(where, nil)
+		for d := sql.DialectExact; d <= sql.DialectDecimal; d++ {
+			c, err := planner.Condition(d, where, nil)
 			if err != nil {
 				t.Errorf("dialect %d: %s: %v", d, where, err)
 				continue
 			}
-			var w Warnings
+			var w sql.Warnings
 			if !c.Filter.Eval(rowOf(c.Fields, e), &w).Bool() {
 				t.Errorf("in dialect %d, %s no longer matches", d, where)
 			}
@@ -41,7 +43,7 @@ func TestRareFormsAgreeWithPostgreSQL(t *testing.T) {
 		"('[]'::jsonb #- '{a}')::text":                            "[]",
 		"substring('ab' FROM '(?:a|\\w+|.)(.*)') || length(span)": "6",
 	} {
-		plan, err := bind("SELECT "+expr+" FROM d", testNow)
+		plan, err := planAt("SELECT "+expr+" FROM d", testNow)
 		if err != nil {
 			continue // A refusal would do.
 		}

@@ -1,4 +1,4 @@
-package sql
+package sql_test
 
 import (
 	"encoding/json"
@@ -12,15 +12,18 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/functions"
 )
 
 // Any function or operator may be given anything. It must refuse that, or give a value of the type that it promised.
 func TestNoMixOfTypesBreaksAFunction(t *testing.T) {
 	var names []string
-	for _, table := range []map[string]*function{mathFunctions, stringFunctions, timeFunctions} {
+	for _, table := range []map[string]*sql.Function{functions.Math, functions.Strings, functions.Times} {
 		names = slices.AppendSeq(names, maps.Keys(table))
 	}
-	names = slices.AppendSeq(names, maps.Keys(plannedFunctions))
+	names = slices.AppendSeq(names, maps.Keys(bind.PlannedFunctions))
 	names = append(names, "date_trunc", "to_char", "timezone", "time_bucket", "date_part", "concat", "coalesce", "greatest", "nullif", "regexp_replace")
 	slices.Sort(names)
 	leaves := strings.Split(`a;a;a;b;b;time;NULL;0;1;-1;2.5;1e300;9223372036854775807;99999999999999999999;true;'';'a';'1';'{a,1}';'{}';'[1,null]';`+
@@ -63,15 +66,15 @@ func TestNoMixOfTypesBreaksAFunction(t *testing.T) {
 					t.Errorf("%s: %v", text, failure)
 				}
 			}()
-			plan, err := bind(text, testNow)
+			plan, err := planAt(text, testNow)
 			if err != nil {
 				return
 			}
 			accepted++
 			for _, a := range values {
-				v, _ := evalColumn(plan, event{"a": a, "b": values[r.IntN(len(values))], "time": value.Time(r.Int64N(eventTimes.Max))})
+				v, _ := evalColumn(plan, event{"a": a, "b": values[r.IntN(len(values))], "time": value.Time(r.Int64N(sql.EventTimes.Max))})
 				e := plan.Columns[0].Expr
-				wrongType := e.Type != tAny && v.Type() != e.Type || e.isStructured() && !json.Valid([]byte(v.Str()))
+				wrongType := e.Type != value.TypeAny && v.Type() != e.Type || e.IsStructured() && !json.Valid([]byte(v.Str()))
 				if !v.IsNull() && wrongType || !utf8.ValidString(v.String()) {
 					t.Errorf("%s gives %q for %q", text, v, a)
 					return

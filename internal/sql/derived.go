@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
 )
 
 // Derived is a value that is worked out from any number of an event's fields,
@@ -28,14 +29,14 @@ const (
 	DerivedMatch DerivedKind = 'w'
 )
 
-// derivedMark begins the name of every Derived. It is not UTF-8, as the names of fields are.
-const derivedMark = "\xff"
+// DerivedMark begins the name of every Derived. It is not UTF-8, as the names of fields are.
+const DerivedMark = "\xff"
 
-func (d Derived) name() string { return derivedMark + string(rune(d.Kind)) + d.Argument }
+func (d Derived) Name() string { return DerivedMark + string(rune(d.Kind)) + d.Argument }
 
 // DerivedOf returns what a name among Plan.Fields or Plan.Named stands for, unless that is a field.
 func DerivedOf(name string) (Derived, bool) {
-	if len(name) < 2 || !strings.HasPrefix(name, derivedMark) {
+	if len(name) < 2 || !strings.HasPrefix(name, DerivedMark) {
 		return Derived{}, false
 	}
 	return Derived{DerivedKind(name[1]), name[2:]}, true
@@ -44,15 +45,62 @@ func DerivedOf(name string) (Derived, bool) {
 // String is how d appears in an expression.
 func (d Derived) String() string {
 	function := map[DerivedKind]string{DerivedObject: "members", DerivedHasMembers: "has_members", DerivedMatch: "any_match"}[d.Kind]
-	return function + "(" + literal(value.String(d.Argument)) + ")"
+	return function + "(" + Literal(value.String(d.Argument)) + ")"
 }
 
-// derived returns the expression that reads d.
-func (b *builder) derived(d Derived, kind DeclaredKind) *Expr {
-	result := tBool
-	if d.Kind == DerivedObject {
-		result = tString
+// IsField reports whether e reads a field of the event, other than its time.
+func (e *Expr) IsField() bool { return e.Op == OpSlot && e.Source == nil && !e.IsTime() }
+
+// Member is a field of one event, named without the prefix of the object that it was flattened from.
+type Member struct {
+	Name  string
+	Value value.Value
+}
+
+// ObjectOf puts a flattened object together again, as the value of a DerivedObject.
+// members must be sorted by name. It raises TooLarge if the object is.
+func ObjectOf(members []Member, w *Warnings) value.Value {
+	if len(members) == 0 {
+		return value.Null
 	}
-	same := func(v, _, _ value.Value) value.Value { return v }
-	return b.call("derived", &function{params: takes(tAny), result: result, declares: always(Declared{Kind: kind}), eval: same}, b.field(d.name()))
+	size := 0
+	for _, m := range members {
+		size += len(m.Name) + len(m.Value.Str())
+	}
+	var object string
+	if size <= jsontext.MaxBytes {
+		object = nest(members, w)
+	}
+	if object == "" || len(object) > jsontext.MaxBytes {
+		*w |= TooLarge
+		return value.Null
+	}
+	return value.String(object)
+}
+
+// nest changes the members' names.
+func nest(members []Member, w *Warnings) string {
+	var pairs []jsontext.Pair
+	scalars := map[string]bool{}
+	for len(members) > 0 {
+		first := members[0]
+		key, _, isNested := strings.Cut(first.Name, ".")
+		// An event can have both a and a.b. The second must then keep its dot.
+		if !isNested || scalars[key] {
+			text, trouble := FieldToJSON(first.Value)
+			if trouble != NoProblem {
+				*w |= TooLarge
+				text = value.String("null")
+			}
+			scalars[first.Name] = true
+			pairs, members = append(pairs, jsontext.Pair{Key: first.Name, Value: text.Str()}), members[1:]
+			continue
+		}
+		n := 0
+		for ; n < len(members) && strings.HasPrefix(members[n].Name, first.Name[:len(key)+1]); n++ {
+			members[n].Name = members[n].Name[len(key)+1:]
+		}
+		pairs, members = append(pairs, jsontext.Pair{Key: key, Value: nest(members[:n], w)}), members[n:]
+	}
+	return jsontext.ObjectOf(pairs)
 }

@@ -1,7 +1,5 @@
 package sql
 
-import "fmt"
-
 // Dialect is one version of what SQL means.
 //
 // A delete is stored as text, and is evaluated again by every node that reads
@@ -34,43 +32,3 @@ const (
 	// CurrentDialect is that of queries and of new deletes.
 	CurrentDialect = DialectNumeric
 )
-
-// ErrUnknownDialect is returned for a delete that a later version accepted. The
-// blocks below that delete can't be read without it.
-var ErrUnknownDialect = fmt.Errorf("a delete is written in an SQL dialect later than %d: upgrade this node", CurrentDialect)
-
-// originalFunctions holds, by the name given to builder.call, the earlier
-// definition of each function whose results have changed since DialectOriginal.
-var originalFunctions = map[string]*function{}
-
-// exactFunctions is the same for DialectExact.
-var exactFunctions = map[string]*function{}
-
-// definition returns what the function of this name is in the builder's dialect,
-// given what it is in the current one.
-func (b *builder) definition(name string, current *function) *function {
-	if earlier := originalFunctions[name]; b.original && earlier != nil {
-		return earlier
-	}
-	if earlier := exactFunctions[name]; b.earlier && earlier != nil {
-		return earlier
-	}
-	if earlier := floatingFunctions[name]; b.floating && earlier != nil {
-		return earlier
-	}
-	if b.inExactDelete() && current == concatenate {
-		return exactConcatenate
-	}
-	return current
-}
-
-// inExactDelete reports whether the expression being built may never give up on a value.
-func (b *builder) inExactDelete() bool { return b.inDelete && !b.original }
-
-// refuseInDelete fails if a delete's condition is being built. what names
-// something whose result could change after the delete was accepted.
-func (b *builder) refuseInDelete(what string) {
-	if b.inDelete {
-		b.fail("%s is not allowed in a delete, which must match the same events whenever it is applied", what)
-	}
-}

@@ -1,4 +1,4 @@
-package sql
+package sql_test
 
 import (
 	"encoding/json"
@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // Each line of this file has a column for each dialect, and then a condition. A
@@ -38,25 +41,25 @@ func dialectEvents(t *testing.T) []event {
 			case bool:
 				e[name] = value.Bool(v)
 			case json.Number:
-				e[name] = parseNumber(v.String())
+				e[name] = sql.ParseNumber(v.String())
 			case string:
 				e[name] = value.String(v)
 			}
 		}
-		at, _ := parseTime(e[TimeField].Str())
-		e[TimeField] = value.Time(at.UnixNano())
+		at, _ := sql.ParseTime(e[sql.TimeField].Str())
+		e[sql.TimeField] = value.Time(at.UnixNano())
 		events = append(events, e)
 	}
 	return events
 }
 
-func matchesEvent(c *Condition, e event) (bool, Warnings) {
-	var w Warnings
-	return c.Range.Contains(e[TimeField].Nanos()) && (c.Filter == nil || c.Filter.Eval(rowOf(c.Fields, e), &w).Bool()), w
+func matchesEvent(c *sql.Condition, e event) (bool, sql.Warnings) {
+	var w sql.Warnings
+	return c.Range.Contains(e[sql.TimeField].Nanos()) && (c.Filter == nil || c.Filter.Eval(rowOf(c.Fields, e), &w).Bool()), w
 }
 
-func matchedEvents(d Dialect, where string, events []event) string {
-	c, err := d.ParseCondition(where, nil)
+func matchedEvents(d sql.Dialect, where string, events []event) string {
+	c, err := planner.Condition(d, where, nil)
 	if err != nil {
 		return refused
 	}
@@ -80,11 +83,11 @@ func TestStoredDeletesKeepTheirMeaning(t *testing.T) {
 	events, rewrite := dialectEvents(t), os.Getenv("SHARDLOG_WRITE_DIALECT") != ""
 	var rewritten strings.Builder
 	for line := range strings.Lines(string(text)) {
-		columns := strings.SplitN(strings.TrimSuffix(line, "\n"), "\t", int(CurrentDialect)+2)
-		where := columns[CurrentDialect+1]
-		for d := range CurrentDialect + 1 {
+		columns := strings.SplitN(strings.TrimSuffix(line, "\n"), "\t", int(sql.CurrentDialect)+2)
+		where := columns[sql.CurrentDialect+1]
+		for d := range sql.CurrentDialect + 1 {
 			got := matchedEvents(d, where, events)
-			if rewrite && d == CurrentDialect {
+			if rewrite && d == sql.CurrentDialect {
 				columns[d] = got
 			}
 			// No log holds what its dialect refused, so that may be accepted later.
@@ -102,7 +105,7 @@ func TestStoredDeletesKeepTheirMeaning(t *testing.T) {
 }
 
 func TestALaterDialectIsNotGuessedAt(t *testing.T) {
-	if _, err := (CurrentDialect + 1).ParseCondition("a = 1", nil); !errors.Is(err, ErrUnknownDialect) {
+	if _, err := planner.Condition(sql.CurrentDialect+1, "a = 1", nil); !errors.Is(err, planner.ErrUnknownDialect) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -117,7 +120,7 @@ func addresses(n int) string {
 
 // The original dialect gave up on each of these, and so must go on doing.
 func TestADeleteIsExactHoweverLongTheValue(t *testing.T) {
-	e := event{TimeField: value.Time(testNow), "s": value.String(strings.Repeat("a", 1<<20) + " 0.person0@example.com")}
+	e := event{sql.TimeField: value.Time(testNow), "s": value.String(strings.Repeat("a", 1<<20) + " 0.person0@example.com")}
 	for _, where := range []string{
 		"s ~ '" + addresses(500) + "'",
 		"s ~* '" + strings.ToUpper(addresses(500)) + "'",
@@ -126,16 +129,16 @@ func TestADeleteIsExactHoweverLongTheValue(t *testing.T) {
 		"s ILIKE '%" + strings.Repeat("A_", 200) + "%.COM'",
 		"length(s || s) > 2000000",
 	} {
-		for d, want := range map[Dialect]bool{DialectOriginal: false, DialectExact: true, DialectStrict: true, DialectDecimal: true, DialectNumeric: true} {
-			c, err := d.ParseCondition(where, nil)
-			if err == nil && d == CurrentDialect {
-				err = c.CheckCost()
+		for d, want := range map[sql.Dialect]bool{sql.DialectOriginal: false, sql.DialectExact: true, sql.DialectStrict: true, sql.DialectDecimal: true, sql.DialectNumeric: true} {
+			c, err := planner.Condition(d, where, nil)
+			if err == nil && d == sql.CurrentDialect {
+				err = bind.CheckCost(c)
 			}
 			if err != nil {
-				t.Fatalf("%s: %v", abbreviate(where), err)
+				t.Fatalf("%s: %v", sql.Abbreviate(where), err)
 			}
 			if matches, w := matchesEvent(c, e); matches != want || (w == 0) != want {
-				t.Errorf("in dialect %d, %s gave %t with warnings %b", d, abbreviate(where), matches, w)
+				t.Errorf("in dialect %d, %s gave %t with warnings %b", d, sql.Abbreviate(where), matches, w)
 			}
 		}
 	}
@@ -143,11 +146,11 @@ func TestADeleteIsExactHoweverLongTheValue(t *testing.T) {
 
 func TestWhichConditionsANewDeleteMayHave(t *testing.T) {
 	check := func(where string) error {
-		c, err := CurrentDialect.ParseCondition(where, nil)
+		c, err := planner.Condition(sql.CurrentDialect, where, nil)
 		if err != nil {
 			return err
 		}
-		return c.CheckCost()
+		return bind.CheckCost(c)
 	}
 	many := func(format string) string {
 		var terms []string
@@ -163,7 +166,7 @@ func TestWhichConditionsANewDeleteMayHave(t *testing.T) {
 		"md5(lower(s)) IN ('x', 'y')", "a::int / 100 = 4", "s > timestamptz '2027-01-04'",
 	} {
 		if err := check(where); err != nil {
-			t.Errorf("%s: %v", abbreviate(where), err)
+			t.Errorf("%s: %v", sql.Abbreviate(where), err)
 		}
 	}
 	for _, where := range []string{
@@ -176,7 +179,7 @@ func TestWhichConditionsANewDeleteMayHave(t *testing.T) {
 		"time AT TIME ZONE 'Europe/Paris' > '2027-01-04'",
 	} {
 		if check(where) == nil {
-			t.Errorf("%s was accepted", abbreviate(where))
+			t.Errorf("%s was accepted", sql.Abbreviate(where))
 		}
 	}
 }
@@ -194,7 +197,7 @@ func TestAConditionListsTheTypesThatItExpects(t *testing.T) {
 		"a::text = '7' AND b::int = 7":        "",
 		"false AND d.a LIKE 'x' AND b = NULL": "a: string",
 	} {
-		c, err := CurrentDialect.ParseCondition(where, map[string]string{"d.a": "a"})
+		c, err := planner.Condition(sql.CurrentDialect, where, map[string]string{"d.a": "a"})
 		if err != nil {
 			t.Fatalf("%s: %v", where, err)
 		}
@@ -209,20 +212,20 @@ func TestAConditionListsTheTypesThatItExpects(t *testing.T) {
 }
 
 func TestADeleteComputesWithAllDigits(t *testing.T) {
-	c, err := CurrentDialect.ParseCondition("big + 0.5 > big", nil)
+	c, err := planner.Condition(sql.CurrentDialect, "big + 0.5 > big", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if matches, _ := matchesEvent(c, event{TimeField: value.Time(testNow), "big": value.Int(1<<60 + 1)}); !matches {
+	if matches, _ := matchesEvent(c, event{sql.TimeField: value.Time(testNow), "big": value.Int(1<<60 + 1)}); !matches {
 		t.Error("a half was lost")
 	}
 	for _, where := range []string{"sqrt(n / 2.0) = 1.5", "power(n / 2.0, 2) = 5.0625", "to_char(n::numeric, '9') = ' 5'", "m" + strings.Repeat(" / 2.0", 20) + " = 1"} {
-		c, err := CurrentDialect.ParseCondition(where, nil)
+		c, err := planner.Condition(sql.CurrentDialect, where, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if matches, _ := matchesEvent(c, event{TimeField: value.Time(testNow), "n": value.Float(4.5), "m": value.Int(1 << 20)}); !matches {
-			t.Errorf("%s does not match", abbreviate(where))
+		if matches, _ := matchesEvent(c, event{sql.TimeField: value.Time(testNow), "n": value.Float(4.5), "m": value.Int(1 << 20)}); !matches {
+			t.Errorf("%s does not match", sql.Abbreviate(where))
 		}
 	}
 }
@@ -233,7 +236,7 @@ func TestWhichDeletesMayLoseDigits(t *testing.T) {
 		"n = 5": false, "n > 0.5": false, "n + m > 5": false, "n * 2 > m": false, "n % 7 = 0": false, "div(n, 100) = 4": false,
 		"n::float8 / 3 > 5": false, "s LIKE 'a%'": false, "s = 'a'": false, "s || 'a' = 'ba'": false, "true": false, "length(s) > 5": false,
 	} {
-		c, err := CurrentDialect.ParseCondition(where, nil)
+		c, err := planner.Condition(sql.CurrentDialect, where, nil)
 		if err != nil || c.MayLoseDigits != want {
 			t.Errorf("%s: got %+v, %v", where, c, err)
 		}
@@ -248,12 +251,12 @@ func TestADeleteMayNotKeepDigitsAtAnyCost(t *testing.T) {
 		"round(n::numeric, 1100)" + strings.Repeat(" / 7", 60) + " < 1": false,
 		"n / 2.0 < 1" + strings.Repeat(" OR n / 2.0 < k", 1000):         false,
 	} {
-		c, err := CurrentDialect.ParseCondition(where, nil)
+		c, err := planner.Condition(sql.CurrentDialect, where, nil)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := c.CheckCost(); (err == nil) != isAccepted {
-			t.Errorf("%s: got %v", abbreviate(where), err)
+		if err := bind.CheckCost(c); (err == nil) != isAccepted {
+			t.Errorf("%s: got %v", sql.Abbreviate(where), err)
 		}
 	}
 }

@@ -55,7 +55,7 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 		a, b := e.Args[0].eval(row, w, m), e.Args[1].eval(row, w, m)
 		return e.calculate(a, b, w, m)
 	}
-	if e.fn == withAllDigits {
+	if e.Fn == WithAllDigits {
 		return e.Args[0].evalWithAllDigits(row, w, m)
 	}
 	var args [3]value.Value
@@ -68,7 +68,7 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 // calculate is apply for + - * and /.
 func (e *Expr) calculate(a, b value.Value, w *Warnings, m *Meter) value.Value {
 	switch {
-	case e.legacy.floating:
+	case e.Legacy.Floating:
 		return e.calculateFloating(a, b, w, m)
 	case a.IsNumber() && b.IsNumber() && !b.IsZero():
 		return e.compute(a, b, w, m)
@@ -113,7 +113,7 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 		return b
 	case e.Op <= OpGe:
 		if order, ok := value.Compare(a, b); ok {
-			holds := e.Op.holds(order)
+			holds := e.Op.Holds(order)
 			if e.Op > OpNe && a.Kind() == value.KindString && timesCompareOtherwise(e.Op, a.Str(), b.Str(), holds) {
 				*w |= timesAsStrings
 			}
@@ -124,11 +124,11 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 		}
 	case e.Op >= OpDiv && b.IsZero() && (a.IsNumber() || a.Kind() == value.KindInterval):
 		return value.Null // by definition, so without a warning
-	case a.IsNumber() && b.IsNumber() && !e.legacy.floating:
+	case a.IsNumber() && b.IsNumber() && !e.Legacy.Floating:
 		return e.compute(a, b, w, m)
 	default:
-		if v := e.fit(arithmetic(e.Op, a, b)); !v.IsNull() {
-			*w |= roundedDecimal.when(e.Op == OpDiv && roundedToWhole(a, b, v) || e.outgrewInteger(a, b, v))
+		if v := e.fit(Arithmetic(e.Op, a, b)); !v.IsNull() {
+			*w |= RoundedDecimal.When(e.Op == OpDiv && roundedToWhole(a, b, v) || e.outgrewInteger(a, b, v))
 			return v
 		}
 	}
@@ -136,8 +136,8 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 	return value.Null
 }
 
-// holds reports whether a comparison is true of operands in the given order.
-func (op Op) holds(order int) bool {
+// Holds reports whether a comparison is true of operands in the given order.
+func (op Op) Holds(order int) bool {
 	switch op {
 	case OpEq:
 		return order == 0
@@ -153,26 +153,12 @@ func (op Op) holds(order int) bool {
 	return order >= 0
 }
 
-// valueSet is the constants of an IN list.
-type valueSet struct {
-	members map[value.Value]struct{}
-	types   uint8 // a bit for each value.Type present; TypeAny's stands for NULL
-	// doubles and numerics have the float64s of such members, since one kind is rounded beside the other.
-	doubles, numerics map[float64]bool
-}
-
-func newValueSet(constants []*Expr) *valueSet {
-	s := &valueSet{members: make(map[value.Value]struct{}, len(constants)), doubles: map[float64]bool{}, numerics: map[float64]bool{}}
-	for _, c := range constants {
-		s.members[c.Value.Canonical()] = struct{}{}
-		s.types |= 1 << c.Value.Type()
-		if c.Value.IsDouble() {
-			s.doubles[c.Value.Float()] = true
-		} else if c.Value.Kind() == value.KindNumeric {
-			s.numerics[c.Value.Float()] = true
-		}
-	}
-	return s
+// ValueSet is the constants of an IN list.
+type ValueSet struct {
+	Members map[value.Value]struct{}
+	Types   uint8 // a bit for each value.Type present; TypeAny's stands for NULL
+	// Doubles and numerics have the float64s of such members, since one kind is rounded beside the other.
+	Doubles, Numerics map[float64]bool
 }
 
 // in gives what v = a OR v = b OR ... would.
@@ -180,8 +166,8 @@ func (e *Expr) in(v value.Value, w *Warnings) value.Value {
 	if v.IsNull() {
 		return v
 	}
-	_, found := e.set.members[v.Canonical()]
-	if found || v.IsDouble() && e.set.numerics[v.Float()] || v.Kind() == value.KindNumeric && e.set.doubles[v.Float()] {
+	_, found := e.InSet.Members[v.Canonical()]
+	if found || v.IsDouble() && e.InSet.Numerics[v.Float()] || v.Kind() == value.KindNumeric && e.InSet.Doubles[v.Float()] {
 		return value.Bool(true)
 	}
 	if v.Kind() == value.KindInterval { // '1 month' equals '30 days'.
@@ -191,12 +177,12 @@ func (e *Expr) in(v value.Value, w *Warnings) value.Value {
 			}
 		}
 	}
-	others := e.set.types &^ (1 << v.Type())
+	others := e.InSet.Types &^ (1 << v.Type())
 	if others == 0 {
 		return value.Bool(false)
 	}
 	if others != 1<<value.TypeAny {
-		*w |= e.Warn | numberAsText.when(others&(1<<tNumber) != 0 && isNumberText(v))
+		*w |= e.Warn | numberAsText.When(others&(1<<tNumber) != 0 && isNumberText(v))
 	}
 	return value.Null
 }

@@ -1,4 +1,4 @@
-package sql
+package sql_test
 
 import (
 	"os"
@@ -6,24 +6,27 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // testNow is 2027-01-04T09:00:00Z.
 const testNow = 1799053200 * value.Second
 
-func bind(text string, now int64, params ...value.Value) (*Plan, error) {
-	s, err := Parse(text)
+func planAt(text string, now int64, params ...value.Value) (*sql.Plan, error) {
+	s, err := parse.Query(text)
 	if err != nil {
 		return nil, err
 	}
-	return s.Bind(now, params...)
+	return planner.Plan(s, nil, now, params...)
 }
 
-func mustBind(t testing.TB, text string, params ...value.Value) *Plan {
+func mustBind(t testing.TB, text string, params ...value.Value) *sql.Plan {
 	t.Helper()
-	plan, err := bind(text, testNow, params...)
+	plan, err := planAt(text, testNow, params...)
 	if err != nil {
-		t.Fatalf("%s: %v", abbreviate(text), err)
+		t.Fatalf("%s: %v", sql.Abbreviate(text), err)
 	}
 	return plan
 }
@@ -39,8 +42,8 @@ func rowOf(fields []string, e event) []value.Value {
 }
 
 // evalColumn computes the first column of a plan without aggregates.
-func evalColumn(plan *Plan, e event) (value.Value, Warnings) {
-	var w Warnings
+func evalColumn(plan *sql.Plan, e event) (value.Value, sql.Warnings) {
+	var w sql.Warnings
 	row := rowOf(plan.Fields, e)
 	keys := make([]value.Value, len(plan.Keys))
 	for i, key := range plan.Keys {
@@ -57,7 +60,7 @@ func TestAgreesWithPostgreSQL(t *testing.T) {
 	}
 	for line := range strings.Lines(string(text)) {
 		expr, want, _ := strings.Cut(strings.TrimSuffix(line, "\n"), "\t")
-		plan, err := bind("SELECT "+expr, testNow)
+		plan, err := planAt("SELECT "+expr, testNow)
 		if err != nil {
 			t.Errorf("%s: %v", expr, err)
 			continue
@@ -140,7 +143,7 @@ func TestOverEvents(t *testing.T) {
 func TestSumsStayExactAfterAggregation(t *testing.T) {
 	plan := mustBind(t, "SELECT sum(x) + sum(x) FROM d HAVING sum(x) * 2 IN (1, 18446744073709551614)")
 	row := []value.Value{value.Int(1<<63 - 1)}
-	var w Warnings
+	var w sql.Warnings
 	if got := plan.Columns[0].Expr.Eval(row, &w).String(); got != "18446744073709551614" || !plan.Having.Eval(row, &w).Bool() {
 		t.Errorf("got %s, HAVING %s", got, plan.Having.Eval(row, &w))
 	}
@@ -150,7 +153,7 @@ func TestWorkOnStringsIsBounded(t *testing.T) {
 	e := event{"s": value.String(strings.Repeat("a", 600_000))}
 	for _, expr := range []string{"s || s", "repeat(s, 1e15)", "replace(s, 'a', s)", "lpad(s, 1e9)", "regexp_replace(s, '', s, 'g')",
 		"s ~ '(a?){999}(c?){999}b'", "s ~ repeat(left(s, 1), 20000)", "s ~ left(s, 999)", "regexp_replace(s, 'a', '', 'g')"} {
-		if v, w := evalColumn(mustBind(t, "SELECT "+expr+" FROM d"), e); !v.IsNull() || w != TooLarge {
+		if v, w := evalColumn(mustBind(t, "SELECT "+expr+" FROM d"), e); !v.IsNull() || w != sql.TooLarge {
 			t.Errorf("%s gave %d bytes and warnings %b", expr, len(v.Str()), w)
 		}
 	}
@@ -163,7 +166,7 @@ var typicalEvent = event{"status": value.Int(503), "path": value.String("/x"), "
 func TestEvalDoesNotAllocate(t *testing.T) {
 	plan := mustBind(t, typicalFilter)
 	row := rowOf(plan.Fields, typicalEvent)
-	var w Warnings
+	var w sql.Warnings
 	if n := testing.AllocsPerRun(10, func() { plan.Filter.Eval(row, &w) }); n != 0 {
 		t.Errorf("%v allocations", n)
 	}
@@ -172,7 +175,7 @@ func TestEvalDoesNotAllocate(t *testing.T) {
 func BenchmarkEval(b *testing.B) {
 	plan := mustBind(b, typicalFilter)
 	row := rowOf(plan.Fields, typicalEvent)
-	var w Warnings
+	var w sql.Warnings
 	for b.Loop() {
 		plan.Filter.Eval(row, &w)
 	}
@@ -181,7 +184,7 @@ func BenchmarkEval(b *testing.B) {
 func BenchmarkArithmetic(b *testing.B) {
 	plan := mustBind(b, "SELECT ms / 1000 + status FROM d")
 	row := rowOf(plan.Fields, typicalEvent)
-	var w Warnings
+	var w sql.Warnings
 	for b.Loop() {
 		plan.Keys[0].Eval(row, &w)
 	}
@@ -215,10 +218,10 @@ func TestRoundingDecidesNoArithmeticWithADouble(t *testing.T) {
 }
 
 func TestRoundingDecidesNoRemainder(t *testing.T) {
-	e := event{TimeField: value.Time(testNow), "n": value.Int(10)}
+	e := event{sql.TimeField: value.Time(testNow), "n": value.Int(10)}
 	for _, where := range []string{"n % coalesce(step, 0.1) = 0", "n % least(n, 0.1) < 0.05", "trunc(10.1 % n, 1) > 0"} {
 		mustHoldOrBeRefused(t, e, where)
-		if c, err := CurrentDialect.ParseCondition(where, nil); err == nil {
+		if c, err := planner.Condition(sql.CurrentDialect, where, nil); err == nil {
 			if matches, _ := matchesEvent(c, e); !matches {
 				t.Errorf("a delete of %s is accepted, and does not match", where)
 			}

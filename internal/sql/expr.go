@@ -45,7 +45,7 @@ const (
 
 	OpCall // any other function, operator or cast, with up to three Args; some accept NULL
 
-	opAggregate // only while planning
+	OpAggregate // only while planning
 )
 
 // Expr is a node of an expression. It is immutable and safe for concurrent use.
@@ -61,38 +61,38 @@ type Expr struct {
 
 	Value value.Value // OpConst
 	Slot  int         // OpSlot
-	Name  string      // OpSlot in a scan: the field. OpCall: the function. Arithmetic: inDoubles or nothing. OpConst: see numberLiteral.
+	Name  string      // OpSlot in a scan: the field. OpCall: the function. Arithmetic: InDoubles or nothing. OpConst: see numberLiteral.
 
 	// Slots lists the slots that the whole expression reads, in ascending order.
 	Slots []int
 	// Warn is raised when this node turns an unsuitable value into NULL.
 	Warn Warnings
 
-	fn         *function // OpCall
-	set        *valueSet // OpIn
-	readings   *readings // OpByType
-	agg        *Agg      // opAggregate
-	source     site      // OpSlot in the result part: the key or aggregate that fills it
-	aggregated bool      // an aggregate lies below
-	legacy     legacyNotes
-	// integerCast is for a RowCompiler. It says that a slot is filled from integerCasts.
-	integerCast bool
-	// clockSpan likewise says that it is filled from intervals without days or months.
-	clockSpan bool
-	// quotient is for a RowCompiler too. It is what quotientIn found in that which fills a slot.
-	quotient *Expr
+	Fn         *Function // OpCall
+	InSet      *ValueSet // OpIn
+	Readings   *Readings // OpByType
+	Agg        *Agg      // OpAggregate
+	Source     Site      // OpSlot in the result part: the key or aggregate that fills it
+	Aggregated bool      // an aggregate lies below
+	Legacy     legacyNotes
+	// IntegerCast is for a RowCompiler. It says that a slot is filled from integerCasts.
+	IntegerCast bool
+	// ClockSpan likewise says that it is filled from intervals without days or months.
+	ClockSpan bool
+	// Quotient is for a RowCompiler too. It is what quotientIn found in that which fills a slot.
+	Quotient *Expr
 
 	// The rest matter only while planning.
 
-	// redeclares, if set, differs from this node only in Declared.
-	redeclares *Expr
+	// Redeclares, if set, differs from this node only in Declared.
+	Redeclares *Expr
 
-	id       int  // unique within a builder
-	depth    int  // of the tree
-	weight   int  // cost of the tree, counting shared nodes each time
-	temporal bool // may give a time or an interval
-	quoted   bool // a string constant that is a quoted literal, and so may yet take another type
-	clamped  bool // a constant time beyond int64, held at its limit: good only for comparing
+	Id       int  // unique within a builder
+	Depth    int  // of the tree
+	Weight   int  // cost of the tree, counting shared nodes each time
+	Temporal bool // may give a time or an interval
+	Quoted   bool // a string constant that is a quoted literal, and so may yet take another type
+	Clamped  bool // a constant time beyond int64, held at its limit: good only for comparing
 }
 
 // IsTime reports whether e is just the event's time.
@@ -101,7 +101,7 @@ func (e *Expr) IsTime() bool { return e.Op == OpSlot && e.Name == TimeField }
 // Field returns the field whose values e passes on unchanged, as a key, min, max
 // or percentile_disc of that field does, or "" if there is none.
 func (e *Expr) Field() string {
-	switch source := e.source.(type) {
+	switch source := e.Source.(type) {
 	case *Expr:
 		return source.Field()
 	case *Agg:
@@ -115,64 +115,11 @@ func (e *Expr) Field() string {
 	return e.Name
 }
 
-func (e *Expr) isConst() bool { return e.Op == OpConst }
+func (e *Expr) IsConst() bool { return e.Op == OpConst }
 
-func (e *Expr) isNull() bool { return e.Op == OpConst && e.Value.IsNull() }
+func (e *Expr) IsNull() bool { return e.Op == OpConst && e.Value.IsNull() }
 
-// isText reports whether e is a constant string, be it a quoted literal or not.
-func (e *Expr) isText() bool { return e.Op == OpConst && e.Value.Kind() == value.KindString }
-
-func (e *Expr) isCall(name string) bool { return e.Op == OpCall && e.Name == name }
-
-// Grid cuts time into buckets that start at Origin plus a multiple of Width.
-// Both are nanoseconds, and 0 <= Origin < Width.
-type Grid struct{ Width, Origin int64 }
-
-// Floor returns the start of the bucket that holds t.
-func (g Grid) Floor(t int64) int64 {
-	r := (t%g.Width - g.Origin) % g.Width
-	if r < 0 {
-		r += g.Width
-	}
-	return t - r
-}
-
-// Grid reports whether e reads only the event's time and has one value in each
-// bucket of a grid, so that it need be evaluated only once per bucket, at any
-// time in it. Neighbouring buckets may have the same value: the grid of
-// date_trunc('month', time) is days.
-func (e *Expr) Grid() (Grid, bool) {
-	if e.Op == OpCall && e.fn.grid != nil && e.Args[0].IsTime() {
-		return e.fn.grid(e), true
-	}
-	if e.Op == OpCall && e.fn.grid != nil && e.Args[0].isLocalEventTime() {
-		return localGrid(e.fn.grid(e), e.Args[0].fn.zone), true
-	}
-	var all Grid
-	for _, arg := range e.Args {
-		if arg.isConst() {
-			continue
-		}
-		g, ok := arg.Grid()
-		if !ok {
-			return Grid{}, false
-		}
-		if all.Width != 0 {
-			// The coarsest grid that has the boundaries of both.
-			g.Width = gcd(gcd(all.Width, g.Width), max(all.Origin, g.Origin)-min(all.Origin, g.Origin))
-			g.Origin %= g.Width
-		}
-		all = g
-	}
-	return all, all.Width != 0
-}
-
-func gcd(a, b int64) int64 {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
-}
+func (e *Expr) IsCall(name string) bool { return e.Op == OpCall && e.Name == name }
 
 // String returns e in a canonical form that resembles SQL. Expressions over the
 // same slots with the same String compute the same.
@@ -182,7 +129,7 @@ func (e *Expr) String() string {
 	return out.String()
 }
 
-var symbols = [...]string{OpAnd: "AND", OpOr: "OR", OpIn: "IN", OpEq: "=", OpNe: "<>", OpLt: "<", OpLe: "<=", OpGt: ">", OpGe: ">=",
+var Symbols = [...]string{OpAnd: "AND", OpOr: "OR", OpIn: "IN", OpEq: "=", OpNe: "<>", OpLt: "<", OpLe: "<=", OpGt: ">", OpGe: ">=",
 	OpAdd: "+", OpSub: "-", OpMul: "*", OpDiv: "/", OpMod: "%"}
 
 var prefixes = [...]string{OpCase: "case", OpCoalesce: "coalesce", OpIsNull: "isnull", OpNot: "NOT "}
@@ -200,21 +147,21 @@ func (e *Expr) write(out *strings.Builder) {
 	}
 	switch e.Op {
 	case OpConst:
-		if e.isAmbiguous() {
+		if e.IsAmbiguous() {
 			out.WriteString("untyped ")
 		}
-		out.WriteString(literal(e.Value))
+		out.WriteString(Literal(e.Value))
 	case OpSlot:
 		derived, isDerived := DerivedOf(e.Name)
-		if e.source != nil {
-			out.WriteString(e.source.String())
+		if e.Source != nil {
+			out.WriteString(e.Source.String())
 		} else if isDerived {
 			out.WriteString(derived.String())
 		} else {
 			out.WriteString(`"` + strings.ReplaceAll(e.Name, `"`, `""`) + `"`)
 		}
-	case opAggregate:
-		out.WriteString(e.agg.String())
+	case OpAggregate:
+		out.WriteString(e.Agg.String())
 	case OpIn:
 		out.WriteByte('(')
 		e.Args[0].write(out)
@@ -230,14 +177,14 @@ func (e *Expr) write(out *strings.Builder) {
 	case OpCase, OpCoalesce, OpIsNull, OpNot:
 		list(prefixes[e.Op]+"(", e.Args, ", ")
 	default:
-		list("(", e.Args, " "+symbols[e.Op]+" ")
-		if e.Name == inDoubles {
-			out.WriteString("::" + inDoubles)
+		list("(", e.Args, " "+Symbols[e.Op]+" ")
+		if e.Name == InDoubles {
+			out.WriteString("::" + InDoubles)
 		}
 	}
 }
 
-func literal(v value.Value) string {
+func Literal(v value.Value) string {
 	switch v.Kind() {
 	case value.KindString:
 		return "'" + strings.ReplaceAll(v.Str(), "'", "''") + "'"

@@ -1,15 +1,18 @@
-package sql
+package sql_test
 
 import (
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // outline says all that a statement comes to.
-func outline(s *Statement) string {
-	plan, err := s.Bind(testNow)
+func outline(s *parse.Statement) string {
+	plan, err := planner.Plan(s, nil, testNow)
 	if err != nil {
 		return err.Error()
 	}
@@ -18,12 +21,12 @@ func outline(s *Statement) string {
 
 // checkForm reports whether a text's form could be used.
 func checkForm(t *testing.T, text string) bool {
-	form := FormOf(text)
+	form := parse.FormOf(text)
 	parsed := form.Parse()
 	if parsed == nil {
 		return false
 	}
-	direct, err := Parse(text)
+	direct, err := parse.Query(text)
 	if err != nil {
 		t.Fatalf("%s: its form parses, but: %v", text, err)
 	}
@@ -59,11 +62,11 @@ func TestAFormMeansWhatItsTextDoes(t *testing.T) {
 func TestOneParseServesOtherTimes(t *testing.T) {
 	const first = "SELECT count(*) FROM d WHERE time >= '2027-01-04T08:00:00Z' AND time < '2027-01-04T09:00:00Z'"
 	second := strings.ReplaceAll(first, ":00Z", ":30.25Z")
-	if FormOf(first).Text != FormOf(second).Text {
+	if parse.FormOf(first).Text != parse.FormOf(second).Text {
 		t.Fatal("the forms differ")
 	}
-	direct, _ := Parse(second)
-	if got := outline(FormOf(second).Fill(FormOf(first).Parse())); got != outline(direct) {
+	direct, _ := parse.Query(second)
+	if got := outline(parse.FormOf(second).Fill(parse.FormOf(first).Parse())); got != outline(direct) {
 		t.Errorf("got %s, want %s", got, outline(direct))
 	}
 }
@@ -78,8 +81,8 @@ func FuzzForm(f *testing.F) {
 // ST2. A node that has seen a form before must ask for the same types as one that has not.
 func TestAPaddedNumberIsNotTakenForATime(t *testing.T) {
 	const text = "SELECT coalesce(n, '    -12345') FROM d"
-	form := FormOf(text)
-	direct, _ := Parse(text)
+	form := parse.FormOf(text)
+	direct, _ := parse.Query(text)
 	if got, want := form.Fill(form.Parse()).DecidingFields(), direct.DecidingFields(); len(want) == 0 || !slices.Equal(got, want) {
 		t.Errorf("its form asks about %q, and its text about %q", got, want)
 	}

@@ -1,102 +1,94 @@
 package sql
 
 import (
+	"cmp"
+	"math/big"
+	"slices"
+
 	"github.com/lanternwatch/shardlog/internal/base/numeric"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql/zone"
 )
 
-// Short names for the tables of functions.
-const (
-	tAny      = value.TypeAny
-	tBool     = value.TypeBool
-	tNumber   = value.TypeNumber
-	tString   = value.TypeString
-	tTime     = value.TypeTime
-	tInterval = value.TypeInterval
-)
-
-func takes(types ...value.Type) []value.Type { return types }
-
-// function is a scalar function. Expr.call sees to NULLs and wrong types, so
-// eval gets only values that match params.
-type function struct {
-	params []value.Type // TypeAny accepts every type
-	result value.Type   // TypeAny: that of the arguments
-	// resultVaries says that a result of TypeAny may be of any type instead.
-	resultVaries bool
-	// passesOn, if set, is the expression whose value the function unpacks.
-	passesOn *Expr
-	eval     evalFunc
-	// evalChecked is in place of eval where the result does not tell what went wrong.
-	evalChecked func(a, b, c value.Value) (value.Value, problem)
-	// check, if set, returns the general warnings that a result calls for.
-	check resultCheck
-	// declares, if set, gives the result's declared type.
-	declares declaration
-	// givesWholes is in its place for floor and its like: see declaredOfWhole.
-	givesWholes bool
-	// caveat is set for a function that only warns.
-	caveat *caveat
-	// optional are values for the last params, where a call leaves them out.
-	optional []value.Value
-	// acceptsNull has eval called even if an argument is NULL.
-	acceptsNull bool
-	onNull      nullMeaning
-	// overNumerics, if set, is the function for arguments that are numerics. It fails where there is no result.
-	overNumerics func(a, b numeric.Decimal) (numeric.Decimal, bool)
-	// isSeries says that its work grows with the square of its arguments' digits.
-	isSeries bool
-	// patternSteps, if set, is what each byte of the first argument may cost.
-	patternSteps *int
-	// patternWork is what each byte costs this function alone, and matchLong, if set,
+// Function is a scalar function. Expr.call sees to NULLs and wrong types, so
+// Eval gets only values that match params.
+type Function struct {
+	Params []value.Type // TypeAny accepts every type
+	Result value.Type   // TypeAny: that of the arguments
+	// ResultVaries says that a result of TypeAny may be of any type instead.
+	ResultVaries bool
+	// PassesOn, if set, is the expression whose value the function unpacks.
+	PassesOn *Expr
+	Eval     EvalFunc
+	// EvalChecked is in place of eval where the result does not tell what went wrong.
+	EvalChecked func(a, b, c value.Value) (value.Value, Problem)
+	// Check, if set, returns the general warnings that a result calls for.
+	Check ResultCheck
+	// Declares, if set, gives the result's declared type.
+	Declares Declaration
+	// GivesWholes is in its place for floor and its like: see declaredOfWhole.
+	GivesWholes bool
+	// Caveat is set for a function that only warns.
+	Caveat *Caveat
+	// Optional are values for the last params, where a call leaves them out.
+	Optional []value.Value
+	// AcceptsNull has eval called even if an argument is NULL.
+	AcceptsNull bool
+	OnNull      nullMeaning
+	// OverNumerics, if set, is the function for arguments that are numerics. It fails where there is no result.
+	OverNumerics func(a, b numeric.Decimal) (numeric.Decimal, bool)
+	// IsSeries says that its work grows with the square of its arguments' digits.
+	IsSeries bool
+	// PatternSteps, if set, is what each byte of the first argument may cost.
+	PatternSteps *int
+	// PatternWork is what each byte costs this function alone, and MatchLong, if set,
 	// is eval for a string so long that the meter must be asked along the way.
-	patternWork int
-	matchLong   func(s string, m *Meter) bool
-	// match, if set, is eval for a function that only tests its first argument, a string.
-	match func(s string) bool
-	// patternCost is what each byte costs a delete, if the function applies a regular expression.
-	patternCost int
-	// compilesEachRow says that its pattern is not a constant.
-	// parsesClasses adds that it is a regular expression, which may be refused for its classWork.
-	compilesEachRow, parsesClasses bool
-	// grid, if set, gives the buckets in which a call on the event's time is constant.
-	grid func(call *Expr) Grid
-	// zone is set if the function converts times to or from a constant zone.
-	zone *zone.Zone
-	// rising says that the result never falls as the first argument, a time, rises.
-	rising bool
+	PatternWork int
+	MatchLong   func(s string, m *Meter) bool
+	// Match, if set, is eval for a function that only tests its first argument, a string.
+	Match func(s string) bool
+	// PatternCost is what each byte costs a delete, if the function applies a regular expression.
+	PatternCost int
+	// CompilesEachRow says that its pattern is not a constant.
+	// ParsesClasses adds that it is a regular expression, which may be refused for its ClassWork.
+	CompilesEachRow, ParsesClasses bool
+	// Grid, if set, gives the buckets in which a call on the event's time is constant.
+	Grid func(call *Expr) Grid
+	// Zone is set if the function converts times to or from a constant zone.
+	Zone *zone.Zone
+	// Rising says that the result never falls as the first argument, a time, rises.
+	Rising bool
 }
 
-type evalFunc = func(a, b, c value.Value) value.Value
+type EvalFunc = func(a, b, c value.Value) value.Value
 
-// resultCheck is given a function's first two arguments and its result, which is not NULL.
-type resultCheck = func(a, b, result value.Value) Warnings
+// ResultCheck is given a function's first two arguments and its result, which is not NULL.
+type ResultCheck = func(a, b, result value.Value) Warnings
 
 // nullMeaning is what a function means when it returns NULL.
 type nullMeaning uint8
 
 const (
-	outOfRange nullMeaning = iota // raises the expression's warning
-	justNull
-	tooLarge // raises TooLarge
+	NullIsOutOfRange nullMeaning = iota // raises the expression's warning
+	NullIsPlain
+	NullIsTooLarge // raises TooLarge
 )
 
-// problem is what evalChecked found wrong.
-type problem uint8
+// Problem is what evalChecked found wrong.
+type Problem uint8
 
 const (
-	noProblem       problem = iota
-	unsuitableValue         // raises the expression's warning
-	pastLimit               // raises TooLarge
+	NoProblem       Problem = iota
+	UnsuitableValue         // raises the expression's warning
+	PastLimit               // raises TooLarge
 )
 
 func (e *Expr) call(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
-	f := e.fn
-	if !f.acceptsNull {
+	f := e.Fn
+	if !f.AcceptsNull {
 		types := [3]value.Type{a.Type(), b.Type(), c.Type()}
 		wrong := false
-		for i, want := range f.params {
+		for i, want := range f.Params {
 			if types[i] == value.TypeAny {
 				return value.Null
 			}
@@ -107,29 +99,29 @@ func (e *Expr) call(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 			return value.Null
 		}
 	}
-	if f.patternSteps != nil && *f.patternSteps*len(a.Str()) > maxPatternWork {
+	if f.PatternSteps != nil && *f.PatternSteps*len(a.Str()) > MaxPatternWork {
 		*w |= TooLarge
 		return value.Null
 	}
-	if f.isSeries && !m.Spend(seriesWork(a, b)) {
+	if f.IsSeries && !m.Spend(seriesWork(a, b)) {
 		*w |= TooLarge
 		return value.Null
 	}
-	if f.parsesClasses {
-		if work := classWork(b.Str()); work > maxClassWork || !m.Spend(work*workPerClassUnit) {
+	if f.ParsesClasses {
+		if work := ClassWork(b.Str()); work > MaxClassWork || !m.Spend(work*WorkPerClassUnit) {
 			*w |= TooLarge
 			return value.Null
 		}
 	}
-	if work := f.patternWork * len(a.Str()); m != nil && (work > 0 || f.compilesEachRow) {
-		if f.matchLong != nil && work*regexpStepCost > longMatchWork {
-			return m.read(value.Bool(f.matchLong(a.Str(), m)), w)
+	if work := f.PatternWork * len(a.Str()); m != nil && (work > 0 || f.CompilesEachRow) {
+		if f.MatchLong != nil && work*RegexpStepCost > longMatchWork {
+			return m.read(value.Bool(f.MatchLong(a.Str(), m)), w)
 		}
-		if f.compilesEachRow {
+		if f.CompilesEachRow {
 			work = compileSteps + len(a.Str())*len(b.Str())
 		}
-		unbreakable := f.patternWork*len(a.Str()) > maxUnbrokenPatternWork && !m.unbounded
-		if unbreakable || !m.Spend(work*regexpStepCost) {
+		unbreakable := f.PatternWork*len(a.Str()) > MaxUnbrokenPatternWork && !m.unbounded
+		if unbreakable || !m.Spend(work*RegexpStepCost) {
 			*w |= TooLarge
 			return value.Null
 		}
@@ -142,28 +134,99 @@ func (e *Expr) call(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 		}
 		defer done()
 	}
-	if f.evalChecked != nil {
-		v, found := f.evalChecked(a, b, c)
-		*w |= [...]Warnings{noProblem: 0, unsuitableValue: e.Warn, pastLimit: TooLarge}[found]
-		if found == unsuitableValue && f == notDistinct {
+	if f.EvalChecked != nil {
+		v, found := f.EvalChecked(a, b, c)
+		*w |= [...]Warnings{NoProblem: 0, UnsuitableValue: e.Warn, PastLimit: TooLarge}[found]
+		if found == UnsuitableValue && f == NotDistinct {
 			*w |= e.mismatch(a, b)
 		}
 		return f.checked(a, b, e.fit(v), w)
 	}
-	v := f.checked(a, b, e.fit(f.eval(a, b, c)), w)
+	v := f.checked(a, b, e.fit(f.Eval(a, b, c)), w)
 	if v.IsNull() {
-		*w |= [...]Warnings{outOfRange: e.Warn, justNull: 0, tooLarge: TooLarge}[f.onNull]
+		*w |= [...]Warnings{NullIsOutOfRange: e.Warn, NullIsPlain: 0, NullIsTooLarge: TooLarge}[f.OnNull]
 	}
 	return v
 }
 
 // takesApart is true of the functions over JSON, arrays and a pattern's matches, which hold several times their arguments.
-func (f *function) takesApart() bool { return f.evalChecked != nil || f.patternSteps != nil }
+func (f *Function) takesApart() bool { return f.EvalChecked != nil || f.PatternSteps != nil }
 
 // checked returns the result, and raises the warnings that it calls for.
-func (f *function) checked(a, b, result value.Value, w *Warnings) value.Value {
-	if f.check != nil && !result.IsNull() {
-		*w |= f.check(a, b, result)
+func (f *Function) checked(a, b, result value.Value, w *Warnings) value.Value {
+	if f.Check != nil && !result.IsNull() {
+		*w |= f.Check(a, b, result)
 	}
 	return result
 }
+
+// NotDistinct is never NULL. Values of different types are distinct, with a warning.
+var NotDistinct = &Function{Params: takes(tAny, tAny), Result: tBool, AcceptsNull: true,
+	EvalChecked: func(a, b, _ value.Value) (value.Value, Problem) {
+		if a.IsNull() || b.IsNull() {
+			return value.Bool(a.IsNull() && b.IsNull()), NoProblem
+		}
+		order, ok := value.Compare(a, b)
+		if !ok {
+			return value.Bool(false), UnsuitableValue
+		}
+		return value.Bool(order == 0), NoProblem
+	}}
+
+// ForNumerics returns f for a call that PostgreSQL may compute in numeric.
+func (f *Function) ForNumerics(args []*Expr) *Function {
+	made := *f
+	made.IsSeries = true
+	if slices.ContainsFunc(args, func(arg *Expr) bool { return !arg.DeclaredType().IsDecimal() }) {
+		made.Declares = Always(Declared{Kind: NumericOrFloat})
+	}
+	made.Eval = func(a, b, c value.Value) value.Value {
+		if a.IsDouble() || b.IsDouble() {
+			v := f.Eval(value.Float(a.Float()), value.Float(b.Float()), c)
+			if v.IsNull() {
+				return v
+			}
+			return value.Double(v.Float())
+		}
+		d, ok := f.OverNumerics(a.Decimal(), cmp.Or(b, a).Decimal())
+		if !ok {
+			return value.Null
+		}
+		return value.Numeric(d)
+	}
+	return &made
+}
+
+// seriesWork is what such a call costs.
+func seriesWork(a, b value.Value) int {
+	digits := 32 + a.Scale() + b.Scale() + 2*(len(a.Str())+len(b.Str()))
+	return 4 * digits * digits
+}
+
+// Decimal returns a number as it is written: 0.1 is one tenth.
+func Decimal(v value.Value) *big.Rat {
+	if v.Kind() != value.KindFloat {
+		return v.Rat()
+	}
+	return v.Decimal().Rat()
+}
+
+func TruncRat(r *big.Rat) *big.Int { return new(big.Int).Quo(r.Num(), r.Denom()) }
+
+// RoundRat rounds halves away from zero.
+func RoundRat(r *big.Rat) *big.Int {
+	half := big.NewRat(int64(r.Sign()), 2)
+	return TruncRat(half.Add(half, r))
+}
+
+// Short names for the tables of functions.
+const (
+	tAny      = value.TypeAny
+	tBool     = value.TypeBool
+	tNumber   = value.TypeNumber
+	tString   = value.TypeString
+	tTime     = value.TypeTime
+	tInterval = value.TypeInterval
+)
+
+func takes(types ...value.Type) []value.Type { return types }

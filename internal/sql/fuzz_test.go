@@ -1,4 +1,4 @@
-package sql
+package sql_test
 
 import (
 	"errors"
@@ -12,6 +12,9 @@ import (
 	"unicode/utf8"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/functions"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 var awkwardValues = []value.Value{
@@ -22,18 +25,18 @@ var awkwardValues = []value.Value{
 
 // checkPlan asserts what the engine relies on, by evaluating every node of the scan over awkward events.
 func checkPlan(t *testing.T, text string) {
-	plan, err := bind(text, testNow, value.Int(1), value.String("a"))
+	plan, err := planAt(text, testNow, value.Int(1), value.String("a"))
 	if err != nil {
-		var refusal *Error
+		var refusal *sql.Error
 		if !errors.As(err, &refusal) || !utf8.ValidString(refusal.Message) {
 			t.Fatalf("%s: %T %q", text, err, err)
 		}
 		return
 	}
-	if again, _ := bind(text, testNow, value.Int(1), value.String("a")); again.Fingerprint != plan.Fingerprint {
+	if again, _ := planAt(text, testNow, value.Int(1), value.String("a")); again.Fingerprint != plan.Fingerprint {
 		t.Fatalf("%s: the fingerprint varies", text)
 	}
-	roots := append([]*Expr{plan.Filter}, plan.Keys...)
+	roots := append([]*sql.Expr{plan.Filter}, plan.Keys...)
 	for _, agg := range plan.Aggs {
 		roots = append(roots, agg.Arg, agg.Filter)
 	}
@@ -42,36 +45,36 @@ func checkPlan(t *testing.T, text string) {
 		row := make([]value.Value, len(plan.Fields))
 		for i, name := range plan.Fields {
 			row[i] = awkwardValues[random.IntN(len(awkwardValues))]
-			if name == TimeField {
-				row[i] = value.Time([]int64{0, eventTimes.Max, random.Int64N(eventTimes.Max)}[random.IntN(3)])
+			if name == sql.TimeField {
+				row[i] = value.Time([]int64{0, sql.EventTimes.Max, random.Int64N(sql.EventTimes.Max)}[random.IntN(3)])
 			}
 		}
-		seen := map[*Expr]bool{nil: true}
+		seen := map[*sql.Expr]bool{nil: true}
 		for _, e := range roots {
 			checkNode(t, e, row, seen)
 		}
 	}
-	plan.Explain(^Warnings(0))
+	plan.Explain(^sql.Warnings(0))
 }
 
-func checkNode(t *testing.T, e *Expr, row []value.Value, seen map[*Expr]bool) {
+func checkNode(t *testing.T, e *sql.Expr, row []value.Value, seen map[*sql.Expr]bool) {
 	if seen[e] {
 		return
 	}
 	seen[e] = true
-	var w Warnings
+	var w sql.Warnings
 	v := e.Eval(row, &w)
 	switch {
-	case !v.IsNull() && e.Type != tAny && v.Type() != e.Type:
-		t.Fatalf("%s is of type %s but gave %s over %v", e, e.Type, literal(v), row)
-	case v.IsDouble() && e.Declared.isDecimal(), v.IsNumeric() && e.Declared.Kind == Integer:
-		t.Fatalf("%s gave %s, which is not of its declared type, over %v", e, literal(v), row)
+	case !v.IsNull() && e.Type != value.TypeAny && v.Type() != e.Type:
+		t.Fatalf("%s is of type %s but gave %s over %v", e, e.Type, sql.Literal(v), row)
+	case v.IsDouble() && e.Declared.IsDecimal(), v.IsNumeric() && e.Declared.Kind == sql.Integer:
+		t.Fatalf("%s gave %s, which is not of its declared type, over %v", e, sql.Literal(v), row)
 	case v.Kind() == value.KindString && !utf8.ValidString(v.Str()):
 		t.Fatalf("%s gave invalid UTF-8 over %v", e, row)
 	}
 	if grid, ok := e.Grid(); ok {
 		start := grid.Floor(row[e.Slots[0]].Nanos())
-		for _, at := range []int64{max(start, 0), start + min(grid.Width-1, eventTimes.Max-start)} {
+		for _, at := range []int64{max(start, 0), start + min(grid.Width-1, sql.EventTimes.Max-start)} {
 			other := append([]value.Value(nil), row...)
 			other[e.Slots[0]] = value.Time(at)
 			if got := e.Eval(other, &w); got != v {
@@ -96,7 +99,7 @@ func FuzzText(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		checkPlan(t, text)
-		_, _ = CurrentDialect.ParseCondition(strings.TrimPrefix(text, "SELECT "), nil)
+		_, _ = planner.Condition(sql.CurrentDialect, strings.TrimPrefix(text, "SELECT "), nil)
 	})
 }
 
@@ -108,9 +111,9 @@ var grammar = func() []string {
 		"CASE WHEN ? THEN ? ELSE ? END|CASE ? WHEN ? THEN ? END|(?)::int|(?)::text|(?)::bool|(?)::real|(?)::numeric(9, 2)|(?)::date|(?)::timestamptz|(?)::interval|"+
 		"date_trunc('month', ?)|date_trunc('week', ?)|date_bin(?, ?, ?)|extract(epoch FROM ?)|extract(hour FROM ?)|floor(extract(epoch FROM ?) / 7)|"+
 		"concat(?, ?)|concat_ws(?, ?, ?)|substring(? FROM '(a){0,1}2')|regexp_replace(?, '(.)', ?, 'g')|width_bucket(?, 0, 9, 3)|make_interval(secs => ?)", "|")
-	for _, table := range []map[string]*function{mathFunctions, stringFunctions, timeFunctions} {
+	for _, table := range []map[string]*sql.Function{functions.Math, functions.Strings, functions.Times} {
 		for _, name := range slices.Sorted(maps.Keys(table)) {
-			forms = append(forms, `"`+name+`"(`+strings.TrimSuffix(strings.Repeat("?, ", len(table[name].params)), ", ")+")")
+			forms = append(forms, `"`+name+`"(`+strings.TrimSuffix(strings.Repeat("?, ", len(table[name].Params)), ", ")+")")
 		}
 	}
 	return forms
@@ -166,13 +169,13 @@ func TestSplittingKeepsTheMeaning(t *testing.T) {
 	for range 400 {
 		text := condition(3)
 		split, whole := mustBind(t, "SELECT 1 FROM d WHERE "+text), mustBind(t, "SELECT "+text+" FROM d")
-		for _, around := range []int64{0, testNow, testNow - value.Hour, testNow + value.Hour, split.Range.Min, split.Range.Max, eventTimes.Max} {
+		for _, around := range []int64{0, testNow, testNow - value.Hour, testNow + value.Hour, split.Range.Min, split.Range.Max, sql.EventTimes.Max} {
 			for _, step := range []int64{-1, 0, 1} {
-				e := event{TimeField: value.Time(around + step), "a": awkwardValues[random.IntN(6)]}
-				if !eventTimes.Contains(around + step) {
+				e := event{sql.TimeField: value.Time(around + step), "a": awkwardValues[random.IntN(6)]}
+				if !sql.EventTimes.Contains(around + step) {
 					continue
 				}
-				var w Warnings
+				var w sql.Warnings
 				got := split.Range.Contains(around+step) && (split.Filter == nil || split.Filter.Eval(rowOf(split.Fields, e), &w).Bool())
 				if want, _ := evalColumn(whole, e); got != want.Bool() {
 					t.Fatalf("%s over %v is %s, but the split gives %t", text, e, want, got)

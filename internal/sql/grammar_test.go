@@ -1,4 +1,4 @@
-package sql
+package sql_test
 
 import (
 	"context"
@@ -8,6 +8,10 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -28,18 +32,18 @@ func TestTheParserIsKeptFromTextsThatMultiply(t *testing.T) {
 		}
 		for _, where := range conditions {
 			errs := map[string]error{}
-			_, errs["a query"] = Parse("SELECT 1 FROM d WHERE " + where)
-			_, errs["EXPLAIN"] = Parse("EXPLAIN DELETE FROM d WHERE " + where)
-			_, errs["a delete"] = ParseNewCondition(context.Background(), where, nil)
-			_, errs["COPY"] = ParseUtility("COPY d FROM STDIN WHERE " + where)
-			_, errs["a rule"] = UntilNow("SELECT 1 FROM d WHERE " + where)
+			_, errs["a query"] = parse.Query("SELECT 1 FROM d WHERE " + where)
+			_, errs["EXPLAIN"] = parse.Query("EXPLAIN DELETE FROM d WHERE " + where)
+			_, errs["a delete"] = planner.NewCondition(context.Background(), where, nil)
+			_, errs["COPY"] = parse.UtilityOf("COPY d FROM STDIN WHERE " + where)
+			_, errs["a rule"] = inspect.UntilNow("SELECT 1 FROM d WHERE " + where)
 			for door, err := range errs {
 				if err == nil {
 					t.Errorf("%s took %.80s", door, where)
 				}
 			}
 		}
-		if _, err := Parse("; UPDATE t SET " + wide); err == nil {
+		if _, err := parse.Query("; UPDATE t SET " + wide); err == nil {
 			t.Error("an UPDATE was taken")
 		}
 	})
@@ -51,7 +55,7 @@ func TestUpdateAndSetAreStillFieldNames(t *testing.T) {
 		"SELECT set, (a) FROM d; -- the end",
 		"; (SELECT coalesce(update, set), (a) FROM d)",
 	} {
-		if _, err := Parse(text); err != nil {
+		if _, err := parse.Query(text); err != nil {
 			t.Errorf("%s: %v", text, err)
 		}
 	}
@@ -67,14 +71,14 @@ func TestPatternsAreBoundedInGroupsAndClasses(t *testing.T) {
 		"s ~* '" + strings.Repeat("[\\--\U0001E943]", 100) + "'",
 		"regexp_count(s, '[" + strings.Repeat(`\pL`, 2000) + "]')",
 	} {
-		if _, err := bind("SELECT "+expression+" FROM d", 0); err == nil || !strings.Contains(err.Error(), "too many") {
+		if _, err := planAt("SELECT "+expression+" FROM d", 0); err == nil || !strings.Contains(err.Error(), "too many") {
 			t.Errorf("%.40s: %.200v", expression, err)
 		}
 	}
-	if _, err := ParseNewCondition(context.Background(), "s = substring('aaa' FROM '"+groups+"')", nil); err == nil {
+	if _, err := planner.NewCondition(context.Background(), "s = substring('aaa' FROM '"+groups+"')", nil); err == nil {
 		t.Error("a delete's constant was matched")
 	}
-	if _, err := DialectOriginal.ParseCondition("substring(s FROM '"+groups+"') = ''", nil); err != nil {
+	if _, err := planner.Condition(sql.DialectOriginal, "substring(s FROM '"+groups+"') = ''", nil); err != nil {
 		t.Errorf("a stored delete is refused: %.200v", err)
 	}
 	mustBind(t, `SELECT regexp_match(s, '`+strings.Repeat(`(\S+) ([а-я\x{1F600}-\x{1F64F}\pL]*)`, 20)+`', 'i') FROM d`)
@@ -84,9 +88,9 @@ func TestPatternsAreBoundedInGroupsAndClasses(t *testing.T) {
 		"s ~* p": {"s": value.String("a"), "p": value.String(strings.Repeat(`[B-\x{1E943}]`, 100))},
 	} {
 		plan := mustBind(t, "SELECT "+text+" FROM d")
-		var w Warnings
-		NewMeter(context.Background()).Eval(plan.Keys[0], rowOf(plan.Fields, row), &w)
-		if w&TooLarge == 0 {
+		var w sql.Warnings
+		sql.NewMeter(context.Background()).Eval(plan.Keys[0], rowOf(plan.Fields, row), &w)
+		if w&sql.TooLarge == 0 {
 			t.Errorf("%.40s was matched", text)
 		}
 	}
@@ -102,7 +106,7 @@ func TestBoundingByNowGoesThroughAStatementOnce(t *testing.T) {
 	allocated := func(text string) uint64 {
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
-		if _, err := UntilNow(text); err != nil {
+		if _, err := inspect.UntilNow(text); err != nil {
 			t.Fatal(err)
 		}
 		runtime.ReadMemStats(&after)

@@ -15,63 +15,23 @@ import (
 // maxExactScale is the most digits after its point that a string may have. With more it is out of range.
 const maxExactScale = 1100
 
-// withAllDigits passes on its argument, whose value is computed by Expr.evalWithAllDigits.
-var withAllDigits = &function{params: takes(tAny), acceptsNull: true}
-
-// keptDigits is what keepDigits knows of an expression.
-type keptDigits struct {
-	expr *Expr
-	// inexact says that its value may have more digits than a value.Value holds.
-	inexact bool
-}
-
-// keepDigits rewrites a delete's condition so that no rounded number decides it.
-func (b *builder) keepDigits(e *Expr, done map[*Expr]keptDigits) keptDigits {
-	if known, ok := done[e]; ok {
-		return known
-	}
-	made := *e
-	made.Args = slices.Clone(e.Args)
-	kept := keptDigits{expr: e}
-	takesInexact := false
-	for i, arg := range e.Args {
-		of := b.keepDigits(arg, done)
-		if of.expr != arg {
-			made.Args[i], kept.expr = of.expr, &made
-		}
-		takesInexact = takesInexact || of.inexact
-	}
-	if takesInexact && e.decidesOnDigits() {
-		made.legacy.decides, kept.expr = true, &made
-	}
-	// PostgreSQL itself rounds the arguments of these to double precision.
-	takesDoubles := e.Declared.isFloat() || e.temporal
-	switch {
-	case e.isCall("to_integer") || !mayBeNumber(e) || takesDoubles:
-		if takesInexact && e.Op != OpIsNull {
-			kept.expr = &Expr{Op: OpCall, Name: "with_all_digits", Type: e.Type, Declared: e.Declared, Args: []*Expr{kept.expr}, fn: withAllDigits}
-		}
-	case takesInexact || e.mayRound():
-		kept.inexact = true
-	}
-	done[e] = kept
-	return kept
-}
+// WithAllDigits passes on its argument, whose value is computed by Expr.evalWithAllDigits.
+var WithAllDigits = &Function{Params: takes(tAny), AcceptsNull: true}
 
 // evalWithAllDigits computes e in float64, if e checks its own result and nothing may have been rounded.
 func (e *Expr) evalWithAllDigits(row []value.Value, w *Warnings, m *Meter) value.Value {
 	var raised Warnings
 	v := e.eval(row, &raised, m)
-	if !e.legacy.decides || raised&roundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) {
+	if !e.Legacy.Decides || raised&RoundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) {
 		v = exactRun{row: row, w: &raised, m: m}.consume(e)
 	}
-	*w |= raised &^ roundedDecimal
+	*w |= raised &^ RoundedDecimal
 	return v
 }
 
 // hasNoRoomForFraction reports whether v is an integer of more than the 15 digits that a float64 always keeps.
 func hasNoRoomForFraction(v value.Value) bool {
-	return v.Kind() == value.KindInt && magnitude(v.Int()) >= 1e15
+	return v.Kind() == value.KindInt && Magnitude(v.Int()) >= 1e15
 }
 
 // exactValue is a bigint or a numeric if rat is set. Otherwise it is other, where a number is a double precision.
@@ -89,8 +49,8 @@ func placesOf(r *big.Rat) int {
 }
 
 func exactValueOf(v value.Value, d Declared) exactValue {
-	if v.IsNumber() && !d.isFloat() && (v.Kind() != value.KindFloat || d.isDecimal()) {
-		r := decimal(v)
+	if v.IsNumber() && !d.IsFloat() && (v.Kind() != value.KindFloat || d.IsDecimal()) {
+		r := Decimal(v)
 		return exactValue{rat: r, isNumeric: d.Kind == Numeric, scale: max(int(d.Scale), placesOf(r))}
 	}
 	return exactValue{other: v}
@@ -147,12 +107,12 @@ func (r exactRun) consume(e *Expr) value.Value {
 		}
 		return result
 	case e.Op >= OpEq && e.Op <= OpGe && args[1].isNumber():
-		return value.Bool(e.Op.holds(x.compare(args[1])))
-	case e.isCall("not_distinct") && args[1].isNumber():
+		return value.Bool(e.Op.Holds(x.compare(args[1])))
+	case e.IsCall("not_distinct") && args[1].isNumber():
 		return value.Bool(x.compare(args[1]) == 0)
-	case e.isCall("numeric_to_text") && x.rat != nil:
+	case e.IsCall("numeric_to_text") && x.rat != nil:
 		return value.String(x.rat.FloatString(max(placesOf(x.rat), int(e.Args[1].Value.Int()))))
-	case e.isCall("to_string") && x.rat != nil:
+	case e.IsCall("to_string") && x.rat != nil:
 		return value.String(x.rat.FloatString(placesOf(x.rat)))
 	}
 	return r.applyToRounded(e, args)
@@ -169,7 +129,7 @@ func (r exactRun) values(exprs []*Expr) []exactValue {
 // applyToRounded computes e in the usual way, from arguments that are rounded only now.
 func (r exactRun) applyToRounded(e *Expr, args []exactValue) value.Value {
 	over := *e
-	over.legacy.decides = false
+	over.Legacy.Decides = false
 	over.Args = make([]*Expr, len(args))
 	for i, arg := range args {
 		over.Args[i] = &Expr{Op: OpConst, Value: arg.rounded()}
@@ -178,15 +138,15 @@ func (r exactRun) applyToRounded(e *Expr, args []exactValue) value.Value {
 }
 
 func (e *Expr) passesOnExactly() bool {
-	return e.Op == OpCase || e.Op == OpCoalesce || e.isCall("greatest") || e.isCall("least") || e.isCall("to_numeric") || e.isCall("real_to_numeric")
+	return e.Op == OpCase || e.Op == OpCoalesce || e.IsCall("greatest") || e.IsCall("least") || e.IsCall("to_numeric") || e.IsCall("real_to_numeric")
 }
 
 func (r exactRun) value(e *Expr) exactValue {
 	switch {
-	case e.widensRounded():
+	case e.WidensRounded():
 		return exactValue{other: r.applyToRounded(e, r.values(e.Args))}
-	case !mayBeNumber(e) || e.Declared.isFloat():
-	case e.isConst() && mayBeLong(e):
+	case !MayBeNumber(e) || e.Declared.IsFloat():
+	case e.IsConst() && MayBeLong(e):
 		return exactValueOf(e.Value, e.Declared) // An integer past int64 is the nearest float64, as in an event.
 	case e.Op == OpCase:
 		args := e.Args
@@ -201,29 +161,29 @@ func (r exactRun) value(e *Expr) exactValue {
 			}
 		}
 		return exactValue{}
-	case e.isCall("greatest") || e.isCall("least"):
+	case e.IsCall("greatest") || e.IsCall("least"):
 		x, y := r.value(e.Args[0]), r.value(e.Args[1])
 		order := value.Order(x.rounded(), y.rounded())
 		if x.isNumber() && y.isNumber() {
 			order = x.compare(y)
 		}
-		if x.isNull() || !y.isNull() && (order < 0) == e.isCall("greatest") {
+		if x.isNull() || !y.isNull() && (order < 0) == e.IsCall("greatest") {
 			return y
 		}
 		return x
-	case e.Op == OpCall && e.fn.caveat != nil:
+	case e.Op == OpCall && e.Fn.Caveat != nil:
 		return r.value(e.Args[0])
-	case e.isCall("to_numeric"):
+	case e.IsCall("to_numeric"):
 		return r.toNumeric(e, r.value(e.Args[0]))
-	case e.isCall("extract_epoch"):
+	case e.IsCall("extract_epoch"):
 		if t := e.Args[0].eval(r.row, r.w, r.m); t.Kind() == value.KindTime {
-			return exactValue{rat: big.NewRat(t.Nanos(), value.Second), isNumeric: true, scale: scalesOfParts["epoch"]}
+			return exactValue{rat: big.NewRat(t.Nanos(), value.Second), isNumeric: true, scale: ScalesOfParts["epoch"]}
 		}
 		return exactValue{}
 	case e.exactOperator() != nil:
 		return r.operate(e, r.values(e.Args))
 	}
-	return exactValueOf(e.eval(r.row, r.w, r.m), e.declared())
+	return exactValueOf(e.eval(r.row, r.w, r.m), e.DeclaredType())
 }
 
 func (r exactRun) toNumeric(e *Expr, x exactValue) exactValue {
@@ -236,11 +196,11 @@ func (r exactRun) toNumeric(e *Expr, x exactValue) exactValue {
 		return exactValueOf(v, e.Declared)
 	}
 	text := strings.TrimSpace(x.other.Str())
-	x = exactValue{rat: decimal(v), isNumeric: true, scale: scaleOfLiteral(text)}
+	x = exactValue{rat: Decimal(v), isNumeric: true, scale: ScaleOfLiteral(text)}
 	if x.scale > maxExactScale {
 		return exactValue{}
 	}
-	if losesDigits(text, v) {
+	if LosesDigits(text, v) {
 		x.rat.SetString(text)
 	}
 	return x
@@ -256,21 +216,21 @@ func (r exactRun) operate(e *Expr, args []exactValue) exactValue {
 		case op == OpDiv && result.isNumeric && y.rat.Sign() != 0:
 			result.scale = min(max(result.scale, scaleOfQuotient(x.rat, y.rat)), maxExactScale)
 			operate = func(a, b *big.Rat) *big.Rat {
-				return exactToPlaces(roundRat)(a.Quo(a, b), b.SetInt64(int64(result.scale)))
+				return exactToPlaces(RoundRat)(a.Quo(a, b), b.SetInt64(int64(result.scale)))
 			}
-		case e.isCall("round") || e.isCall("trunc"):
+		case e.IsCall("round") || e.IsCall("trunc"):
 			result.scale = int(max(0, min(y.rounded().Float(), maxExactScale)))
-		case op == OpCall && !e.isCall("abs") && !e.isCall("as_number"):
+		case op == OpCall && !e.IsCall("abs") && !e.IsCall("as_number"):
 			result.scale = 0
 		}
 		result.rat = operate(x.rat, y.rat)
 		return result
 	}
 	if e.Op != OpCall && args[0].isNumber() && args[1].isNumber() {
-		return exactValue{other: value.Float(floatArithmetic(e.Op, args[0].rounded().Float(), args[1].rounded().Float()))}
+		return exactValue{other: value.Float(FloatArithmetic(e.Op, args[0].rounded().Float(), args[1].rounded().Float()))}
 	}
 	v := r.applyToRounded(e, args)
-	if e.Declared.isDecimal() {
+	if e.Declared.IsDecimal() {
 		return exactValueOf(v, e.Declared)
 	}
 	return exactValue{other: v}
@@ -294,7 +254,7 @@ func scaleOfQuotient(a, b *big.Rat) int {
 		for ; rest.Sign() != 0 && rest.Num().Cmp(rest.Denom()) < 0; weight-- {
 			rest.Mul(rest, base)
 		}
-		return weight, truncRat(rest).Int64()
+		return weight, TruncRat(rest).Int64()
 	}
 	aWeight, aDigit := leading(a)
 	bWeight, bDigit := leading(b)
@@ -306,10 +266,10 @@ func scaleOfQuotient(a, b *big.Rat) int {
 
 // arithmeticOp is e.Op, but for a function that stands for an operator, that operator.
 func (e *Expr) arithmeticOp() Op {
-	if i := slices.Index(decimalNames[OpAdd:], e.Name); i >= 0 && e.Op == OpCall {
+	if i := slices.Index(DecimalNames[OpAdd:], e.Name); i >= 0 && e.Op == OpCall {
 		return OpAdd + Op(i)
 	}
-	if e.isCall("field_modulo") {
+	if e.IsCall("field_modulo") {
 		return OpMod
 	}
 	return e.Op
@@ -344,12 +304,12 @@ var exactCalls = map[string]exactFunc{
 	"sign":      func(a, _ *big.Rat) *big.Rat { return a.SetInt64(int64(a.Sign())) },
 	"floor":     func(a, _ *big.Rat) *big.Rat { return floorRat(a) },
 	"ceil":      func(a, _ *big.Rat) *big.Rat { return a.Neg(floorRat(a.Neg(a))) },
-	"round":     exactToPlaces(roundRat),
-	"trunc":     exactToPlaces(truncRat),
+	"round":     exactToPlaces(RoundRat),
+	"trunc":     exactToPlaces(TruncRat),
 	"round_even": func(a, _ *big.Rat) *big.Rat {
-		whole := roundRat(a)
+		whole := RoundRat(a)
 		if whole.Bit(0) == 1 && a.Denom().Cmp(big.NewInt(2)) == 0 {
-			whole = truncRat(a)
+			whole = TruncRat(a)
 		}
 		return a.SetInt(whole)
 	},
@@ -363,7 +323,7 @@ func exactWholeQuotient(a, b *big.Rat) *big.Rat {
 	if b.Sign() == 0 {
 		return nil
 	}
-	return a.SetInt(truncRat(a.Quo(a, b)))
+	return a.SetInt(TruncRat(a.Quo(a, b)))
 }
 
 func exactToPlaces(whole func(*big.Rat) *big.Int) exactFunc {
@@ -372,7 +332,7 @@ func exactToPlaces(whole func(*big.Rat) *big.Int) exactFunc {
 			return nil
 		}
 		n := places.Num().Int64()
-		scale := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(min(magnitude(n), maxExactScale))), nil))
+		scale := new(big.Rat).SetInt(new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(min(Magnitude(n), maxExactScale))), nil))
 		if n < 0 {
 			scale.Inv(scale)
 		}

@@ -2,7 +2,6 @@ package sql
 
 import (
 	"math"
-	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
@@ -16,8 +15,8 @@ import (
 // PostgreSQL's own rounding of a quotient to 16 digits.
 const roundingError = 0x1p-50
 
-// maxCheckedSteps is the most operators that are computed again for one decision. With more, any doubt counts as a difference.
-const maxCheckedSteps = 300
+// MaxCheckedSteps is the most operators that are computed again for one decision. With more, any doubt counts as a difference.
+const MaxCheckedSteps = 300
 
 // estimate is a number and the most that it is off by. Both are NaN for NULL, and for what is not to be checked.
 type estimate struct {
@@ -57,11 +56,11 @@ func (a estimate) mayStep(step float64) bool {
 
 func (a estimate) combine(op Op, b estimate) estimate {
 	if !a.whole.IsNull() && !b.whole.IsNull() && (op != OpDiv || b.x != 0 && a.whole.Int()%b.whole.Int() == 0) {
-		if v := intArithmetic(op, a.whole.Int(), b.whole.Int()); !v.IsNull() {
+		if v := IntArithmetic(op, a.whole.Int(), b.whole.Int()); !v.IsNull() {
 			return estimateOf(v)
 		}
 	}
-	x, ofA, ofB := floatArithmetic(op, a.x, b.x), a.offBy(), b.offBy()
+	x, ofA, ofB := FloatArithmetic(op, a.x, b.x), a.offBy(), b.offBy()
 	slack := ofA + ofB
 	switch {
 	case math.IsNaN(slack):
@@ -89,7 +88,7 @@ type estimator struct {
 
 // eval computes e again. With their warnings raised, the decisions within it are not checked again too.
 func (s *estimator) eval(e *Expr) value.Value {
-	w := roundedDecimal | (1<<maxSites - 1)
+	w := RoundedDecimal | (1<<MaxSites - 1)
 	return e.eval(s.row, &w, s.m)
 }
 
@@ -100,10 +99,10 @@ func (s *estimator) of(e *Expr) estimate {
 		return estimateOf(e.Value)
 	case e.Op == OpSlot:
 		return estimateOf(s.row[e.Slot])
-	case e.widensRounded():
+	case e.WidensRounded():
 		of := s.of(e.Args[0])
 		return estimate{x: of.x, slack: of.offBy()}
-	case !mayBeNumber(e) || e.Declared.isFloat():
+	case !MayBeNumber(e) || e.Declared.IsFloat():
 		return estimateOf(s.eval(e))
 	case e.Op >= OpAdd && e.Op <= OpMod:
 		return s.of(e.Args[0]).combine(e.arithmeticOp(), s.of(e.Args[1]))
@@ -121,7 +120,7 @@ func (s *estimator) of(e *Expr) estimate {
 		}
 		return noEstimate
 	case e.Op != OpCall:
-	case e.fn.caveat != nil, e.Name == "as_number":
+	case e.Fn.Caveat != nil, e.Name == "as_number":
 		return s.of(e.Args[0])
 	case e.arithmeticOp() != OpCall:
 		return s.of(e.Args[0]).combine(e.arithmeticOp(), s.of(e.Args[1]))
@@ -129,7 +128,7 @@ func (s *estimator) of(e *Expr) estimate {
 		if s.eval(e.Args[0]).Nanos()%1000 != 0 {
 			return noEstimate // PostgreSQL would have rounded the time itself, and by more.
 		}
-	case e.cutsDigits(): // It has checked its own result.
+	case e.CutsDigits(): // It has checked its own result.
 	case e.passesOnExactly() || e.Name == "abs":
 		result := estimateOf(s.eval(e))
 		for _, arg := range e.Args {
@@ -142,8 +141,8 @@ func (s *estimator) of(e *Expr) estimate {
 	return estimateOf(s.eval(e))
 }
 
-// cutsDigits reports whether e is a call whose result goes in steps.
-func (e *Expr) cutsDigits() bool {
+// CutsDigits reports whether e is a call whose result goes in steps.
+func (e *Expr) CutsDigits() bool {
 	switch e.Name {
 	case "floor", "ceil", "round", "round_even", "trunc", "sign", "div", "to_integer":
 		return e.Op == OpCall
@@ -155,8 +154,8 @@ func (e *Expr) cutsDigits() bool {
 func (s *estimator) isInDoubt(e *Expr) bool {
 	switch {
 	case e.Op == OpByType:
-		return s.isNearAny(s.of(e.Args[0]), e.readings[tNumber].Args[1:])
-	case !e.cutsDigits():
+		return s.isNearAny(s.of(e.Args[0]), e.Readings[tNumber].Args[1:])
+	case !e.CutsDigits():
 		return s.isNearAny(s.of(e.Args[0]), e.Args[1:])
 	case e.Name == "sign":
 		return s.of(e.Args[0]).mayBe(estimate{})
@@ -183,38 +182,15 @@ func (s *estimator) isNearAny(a estimate, others []*Expr) (isNear bool) {
 	return isNear
 }
 
-// decidesOnDigits reports whether e compares or cuts a number that may have been rounded.
-func (e *Expr) decidesOnDigits() bool {
-	compares := e.Op >= OpEq && e.Op <= OpGe || e.Op == OpIn || e.Op == OpByType || e.isCall("not_distinct")
-	return (compares || e.cutsDigits() && !e.Declared.isFloat()) && (e.Args[0].legacy.rounds || len(e.Args) > 1 && e.Args[1].legacy.rounds) ||
-		compares && slices.ContainsFunc(e.Args, (*Expr).widensRounded)
+// WidensRounded reports whether e converts arithmetic with fractions to meet a double precision. PostgreSQL
+// does that only after it has computed with all digits. A delete has WithAllDigits around such a conversion.
+func (e *Expr) WidensRounded() bool {
+	return e.IsCall("as_double") && e.Args[0].Legacy.Rounds && e.Args[0].Legacy.Fractional
 }
 
-// widensRounded reports whether e converts arithmetic with fractions to meet a double precision. PostgreSQL
-// does that only after it has computed with all digits. A delete has withAllDigits around such a conversion.
-func (e *Expr) widensRounded() bool {
-	return e.isCall("as_double") && e.Args[0].legacy.rounds && e.Args[0].legacy.fractional
-}
-
-// noteRounding fills in e's legacyNotes, but for what keepDigits adds.
-func (b *builder) noteRounding(e *Expr) {
-	notes, steps := &e.legacy, 0
-	for _, arg := range e.Args {
-		steps += int(arg.legacy.steps)
-		notes.rounds = notes.rounds || mayBeNumber(e) && arg.legacy.rounds
-		notes.fractional = notes.fractional || arg.legacy.fractional
-	}
-	if len(e.Args) > 0 {
-		notes.steps = uint16(min(steps, maxCheckedSteps) + 1)
-	}
-	roundsHere := e.Type == tNumber && (e.Op >= OpAdd && e.Op <= OpDiv || e.fn != nil && e.fn.check != nil)
-	notes.rounds = (notes.rounds || roundsHere) && e.Declared.Kind != Float || e.isRemainderOfFractions() && !b.beforeDecimal
-	notes.floating, notes.fractional = true, notes.fractional || e.mayRound()
-}
-
-// checked returns the result that e gave. It raises roundedDecimal if e would decide otherwise with all digits.
+// checked returns the result that e gave. It raises RoundedDecimal if e would decide otherwise with all digits.
 func (e *Expr) checked(result value.Value, row []value.Value, w *Warnings, m *Meter) value.Value {
-	if e.legacy.decides {
+	if e.Legacy.Decides {
 		e.checkDecision(result, row, w, m)
 	}
 	return result
@@ -222,29 +198,18 @@ func (e *Expr) checked(result value.Value, row []value.Value, w *Warnings, m *Me
 
 func (e *Expr) checkDecision(result value.Value, row []value.Value, w *Warnings, m *Meter) {
 	const stepWork = 1024
-	steps := int(e.legacy.steps)
-	if *w&roundedDecimal != 0 || result.IsNull() || !m.Spend(nodeWork*steps) || !(&estimator{row: row, m: m}).isInDoubt(e) {
+	steps := int(e.Legacy.Steps)
+	if *w&RoundedDecimal != 0 || result.IsNull() || !m.Spend(nodeWork*steps) || !(&estimator{row: row, m: m}).isInDoubt(e) {
 		return
 	}
-	raised := roundedDecimal
+	raised := RoundedDecimal
 	exact := exactRun{row: row, w: &raised, m: m}
 	switch {
-	case steps > maxCheckedSteps || !m.Spend(stepWork*(steps+len(e.Args))*(1+steps/8)):
-		*w |= roundedDecimal
-	case e.cutsDigits() && e.Name != "to_integer":
-		*w |= roundedDecimal.when(exact.value(e).rounded() != result)
+	case steps > MaxCheckedSteps || !m.Spend(stepWork*(steps+len(e.Args))*(1+steps/8)):
+		*w |= RoundedDecimal
+	case e.CutsDigits() && e.Name != "to_integer":
+		*w |= RoundedDecimal.When(exact.value(e).rounded() != result)
 	default:
-		*w |= roundedDecimal.when(exact.consume(e) != result)
+		*w |= RoundedDecimal.When(exact.consume(e) != result)
 	}
-}
-
-// mayRound reports whether e's own operator is one that PostgreSQL may do in numeric.
-func (e *Expr) mayRound() bool {
-	isFraction := func(arg *Expr) bool { return arg.Value.Kind() == value.KindFloat || arg.declared().Kind == Numeric }
-	return e.fn != nil && e.fn.check != nil && e.Type != tBool || e.legacy.rounds && (e.Op == OpDiv || e.isRemainderOfFractions() || slices.ContainsFunc(e.Args, isFraction))
-}
-
-// isRemainderOfFractions reports whether e is computed in float64, where PostgreSQL's % would take numerics.
-func (e *Expr) isRemainderOfFractions() bool {
-	return e.Op == OpMod && e.Declared.Kind == NumericOrFloat
 }

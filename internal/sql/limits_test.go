@@ -1,10 +1,11 @@
-package sql
+package sql_test
 
 import (
 	"strings"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
 )
 
@@ -23,7 +24,7 @@ func TestJSONAndArraysHaveLimits(t *testing.T) {
 		"regexp_split_to_array(text, '')", "regexp_match(text, '((((((.*))))))')", "regexp_count(text, '(a?){900}b')", "format('%s%s', text, text)",
 	} {
 		_, w := evalColumn(mustBind(t, "SELECT "+expr+" FROM d"), e)
-		if w&TooLarge == 0 {
+		if w&sql.TooLarge == 0 {
 			t.Errorf("%s was not too large", expr)
 		}
 	}
@@ -37,7 +38,7 @@ func TestALocalTimeHasAGridAndARange(t *testing.T) {
 		"extract(minute FROM time AT TIME ZONE 'America/New_York')": value.Minute,
 	} {
 		got, _ := mustBind(t, "SELECT 1 FROM d GROUP BY "+key).Keys[0].Grid()
-		if got != (Grid{Width: want}) {
+		if got != (sql.Grid{Width: want}) {
 			t.Errorf("%s: grid %v, want the width %d", key, got, want)
 		}
 	}
@@ -52,7 +53,7 @@ func TestALocalTimeHasAGridAndARange(t *testing.T) {
 
 // A field that is read as JSON is known if it has members. Read plainly too, it is still reported as unknown.
 func TestAnObjectIsNamedByItsMembers(t *testing.T) {
-	object := Derived{DerivedHasMembers, "a"}.name()
+	object := sql.Derived{Kind: sql.DerivedHasMembers, Argument: "a"}.Name()
 	for text, want := range map[string]string{
 		"SELECT a->>'b', a ? 'c' FROM d":            object,
 		"SELECT jsonb_agg(a) FROM d":                object,

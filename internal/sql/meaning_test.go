@@ -1,21 +1,12 @@
-package sql
+package sql_test
 
 import (
-	"maps"
 	"os"
-	"slices"
 	"strings"
 	"testing"
-)
 
-func functionNames() []string {
-	names := slices.Collect(maps.Keys(plannedFunctions))
-	names = slices.AppendSeq(slices.AppendSeq(names, maps.Keys(aggregates)), maps.Keys(composedAggregates))
-	for _, table := range []map[string]*function{mathFunctions, stringFunctions, timeFunctions} {
-		names = slices.AppendSeq(names, maps.Keys(table))
-	}
-	return names
-}
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+)
 
 // The engine's corpus is what shows that a function's meaning has changed while saved results would still be used.
 func TestEveryFunctionHasAPinnedResult(t *testing.T) {
@@ -25,7 +16,7 @@ func TestEveryFunctionHasAPinnedResult(t *testing.T) {
 		t.Fatal(err)
 	}
 	unquoted := strings.ReplaceAll(string(queries), `"`, "")
-	for _, name := range functionNames() {
+	for _, name := range bind.FunctionNames() {
 		if !strings.Contains(unquoted, " "+name+"(") {
 			t.Errorf("add a query that calls %s to %s, and run that package's tests with -pin", name, path)
 		}

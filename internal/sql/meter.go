@@ -6,7 +6,6 @@ import (
 	"io"
 	"strings"
 	"sync"
-	"unicode/utf8"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/pressure"
@@ -66,8 +65,8 @@ type Meter struct {
 	// unbounded lifts maxHeldBytes, for a delete, which can't be refused any more.
 	unbounded bool
 	err       error
-	// reserve, if set, is charged for the memory that planning takes.
-	reserve func(bytes int64) error
+	// reserveMemory, if set, is charged for what planning takes.
+	reserveMemory func(bytes int64) error
 }
 
 // NewMeter returns a meter that stops when ctx ends.
@@ -78,11 +77,25 @@ func (m *Meter) Reset(ctx context.Context, forDelete bool) {
 	*m = Meter{ctx: ctx, unbounded: forDelete}
 }
 
-// NewPlanningMeter is NewMeter for Statement.Metered. reserve is called before
+// NewPlanningMeter is NewMeter for parsing and planning. reserve is called before
 // planning takes more memory, and its error ends the planning.
 func NewPlanningMeter(ctx context.Context, reserve func(bytes int64) error) *Meter {
-	return &Meter{ctx: ctx, reserve: reserve, limit: maxPlanningWork}
+	return &Meter{ctx: ctx, reserveMemory: reserve, limit: maxPlanningWork}
 }
+
+// ForDelete gives a planning meter another limit on work, and lifts the bound on what an evaluation holds.
+func (m *Meter) ForDelete(limit int64) { m.limit, m.unbounded = limit, true }
+
+// Reserve charges a planning meter for memory. Any other takes no charge.
+func (m *Meter) Reserve(bytes int64) error {
+	if m == nil || m.reserveMemory == nil {
+		return nil
+	}
+	return m.reserveMemory(bytes)
+}
+
+// Pause is Pause on the meter's context.
+func (m *Meter) Pause() error { return Pause(m.ctx) }
 
 // Eval is Expr.Eval under the meter. Check Err before using the value.
 func (m *Meter) Eval(e *Expr, row []value.Value, w *Warnings) value.Value { return e.eval(row, w, m) }
@@ -113,7 +126,7 @@ func (m *Meter) pause() bool {
 		m.err = limiter.CountWork(m.work)
 	}
 	if m.err == nil && m.limit > 0 && m.spent > m.limit {
-		m.err = errorf("the constants take too long to work out: give their values instead")
+		m.err = Errorf("the constants take too long to work out: give their values instead")
 	}
 	if m.err != nil {
 		m.work = pauseEvery // so that every later Spend comes here
@@ -164,8 +177,8 @@ func (m *Meter) release(to int) {
 	}
 }
 
-// runes returns a reader of s that charges work for each character, and ends early once the meter has stopped.
-func (m *Meter) runes(s string, work int) io.RuneReader {
+// Runes returns a reader of s that charges work for each character, and ends early once the meter has stopped.
+func (m *Meter) Runes(s string, work int) io.RuneReader {
 	return &meteredRunes{strings.NewReader(s), m, work}
 }
 
@@ -180,68 +193,4 @@ func (r *meteredRunes) ReadRune() (rune, int, error) {
 		return 0, 0, io.EOF
 	}
 	return r.text.ReadRune()
-}
-
-// Memory that reading a text takes, as measured.
-const scanBytesPerToken, parseBytesPerToken, parseBytesPerChar = 150, 1000, 8
-
-// BeforeParsing charges a planning meter for parsing or splitting a text. The parser
-// is C, and can be neither stopped nor counted while it runs. A short text is free.
-func (m *Meter) BeforeParsing(text string) error {
-	if len(text) <= longTextBytes || len(text) > MaxTextBytes {
-		return nil
-	}
-	scanBytes := int64(mostTokens(text)) * scanBytesPerToken
-	err := cmp.Or(Pause(m.ctx), m.reserve(scanBytes))
-	if err != nil {
-		return err
-	}
-	scanned, err := scan(text)
-	if err != nil || checkSize(scanned.Tokens) != nil && !strings.Contains(text, ";") {
-		return nil // parsing stops as early, and says why
-	}
-	parseBytes := int64(len(scanned.Tokens)*parseBytesPerToken + len(text)*parseBytesPerChar)
-	return cmp.Or(m.reserve(max(parseBytes-scanBytes, 0)), Pause(m.ctx))
-}
-
-// mostTokens counts as if nothing were quoted.
-func mostTokens(text string) (tokens int) {
-	inWord := false
-	for i := range len(text) {
-		c := text[i]
-		wordy := c >= utf8.RuneSelf || c == '_' || 'a' <= c|0x20 && c|0x20 <= 'z' || '0' <= c && c <= '9'
-		if c > ' ' && !(wordy && inWord) {
-			tokens++
-		}
-		inWord = wordy
-	}
-	return tokens
-}
-
-// Metered returns a copy of s whose planning is counted by a planning meter.
-func (s *Statement) Metered(m *Meter) *Statement {
-	with := *s
-	with.meter = m
-	return &with
-}
-
-// stopped carries a meter's error out of a builder.
-type stopped struct{ err error }
-
-// work charges the builder's meter, and ends the planning if that has stopped.
-func (b *builder) work(units int) {
-	if !b.meter.Spend(units) {
-		panic(stopped{b.meter.err})
-	}
-}
-
-// reserve charges the builder's meter for memory.
-func (b *builder) reserve(bytes int) {
-	if b.meter == nil || b.meter.reserve == nil {
-		return
-	}
-	err := b.meter.reserve(int64(bytes))
-	if err != nil {
-		panic(stopped{err})
-	}
 }

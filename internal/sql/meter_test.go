@@ -1,4 +1,4 @@
-package sql
+package sql_test
 
 import (
 	"context"
@@ -7,6 +7,9 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // countdown is a context that ends at its nth pause.
@@ -27,13 +30,13 @@ func nested(call, inner, rest string, depth int) string {
 	return strings.Repeat(call+"(", depth) + inner + strings.Repeat(rest+")", depth)
 }
 
-func filterOf(t *testing.T, where string) *Expr {
+func filterOf(t *testing.T, where string) *sql.Expr {
 	t.Helper()
-	statement, err := Parse("SELECT count(*) FROM d WHERE " + where)
+	statement, err := parse.Query("SELECT count(*) FROM d WHERE " + where)
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan, err := statement.Bind(0)
+	plan, err := planner.Plan(statement, nil, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -50,8 +53,8 @@ func TestOneRowCanBeCancelled(t *testing.T) {
 	} {
 		filter := filterOf(t, where)
 		row := []value.Value{long, long}
-		var plain, metered, cancelled Warnings
-		whole := NewMeter(context.Background())
+		var plain, metered, cancelled sql.Warnings
+		whole := sql.NewMeter(context.Background())
 		if !strings.HasPrefix(where, "translate") { // which takes seconds
 			want := filter.Eval(row, &plain)
 			if got := whole.Eval(filter, row, &metered); got != want || metered != plain || whole.Err() != nil {
@@ -59,9 +62,9 @@ func TestOneRowCanBeCancelled(t *testing.T) {
 			}
 		}
 		ctx := &countdown{context.Background(), 5}
-		m := NewMeter(ctx)
+		m := sql.NewMeter(ctx)
 		m.Eval(filter, row, &cancelled)
-		if !errors.Is(m.Err(), context.Canceled) || ctx.pauses != 0 || cancelled&TooLarge == 0 {
+		if !errors.Is(m.Err(), context.Canceled) || ctx.pauses != 0 || cancelled&sql.TooLarge == 0 {
 			t.Errorf("%.40s ended with %v and the warnings %x, at %d pauses to go", where, m.Err(), cancelled, ctx.pauses)
 		}
 	}
@@ -70,28 +73,28 @@ func TestOneRowCanBeCancelled(t *testing.T) {
 func TestOneRowCannotPileUpStrings(t *testing.T) {
 	filter := filterOf(t, strings.Repeat("replace(upper(s), 'x', ", 100)+"'y'"+strings.Repeat(")", 100)+" = ''")
 	long := value.String(strings.Repeat("a", 1<<20))
-	var w Warnings
-	NewMeter(context.Background()).Eval(filter, []value.Value{long, long}, &w)
-	if w&TooLarge == 0 {
+	var w sql.Warnings
+	sql.NewMeter(context.Background()).Eval(filter, []value.Value{long, long}, &w)
+	if w&sql.TooLarge == 0 {
 		t.Error("a hundred copies were held at once")
 	}
 }
 
 func TestPlanningIsCharged(t *testing.T) {
 	costly := "length(" + nested("reverse", "repeat('ab', 500000)", "", 200) + ") = n"
-	statement, err := Parse("SELECT count(*) FROM d WHERE " + costly)
+	statement, err := parse.Query("SELECT count(*) FROM d WHERE " + costly)
 	if err != nil {
 		t.Fatal(err)
 	}
 	free := func(int64) error { return nil }
-	if _, err := statement.Metered(NewPlanningMeter(&countdown{context.Background(), 3}, free)).Bind(0); !errors.Is(err, context.Canceled) {
+	if _, err := planner.Plan(statement, sql.NewPlanningMeter(&countdown{context.Background(), 3}, free), 0); !errors.Is(err, context.Canceled) {
 		t.Errorf("cancelled planning: %v", err)
 	}
 	full := errors.New("no memory")
-	if _, err := statement.Metered(NewPlanningMeter(context.Background(), func(int64) error { return full })).Bind(0); err != full {
+	if _, err := planner.Plan(statement, sql.NewPlanningMeter(context.Background(), func(int64) error { return full }), 0); err != full {
 		t.Errorf("planning without memory: %v", err)
 	}
-	if _, err := ParseNewCondition(context.Background(), costly, nil); err == nil {
+	if _, err := planner.NewCondition(context.Background(), costly, nil); err == nil {
 		t.Error("a delete with costly constants was accepted")
 	}
 	for _, ordinary := range []string{
@@ -99,7 +102,7 @@ func TestPlanningIsCharged(t *testing.T) {
 		"s ~ '" + strings.Repeat(`user\d+@example\.com|`, 700) + "x'",
 		"s ~ '[a-f0-9]{1000}'",
 	} {
-		if _, err := ParseNewCondition(context.Background(), ordinary, nil); err != nil {
+		if _, err := planner.NewCondition(context.Background(), ordinary, nil); err != nil {
 			t.Errorf("%.30s: %v", ordinary, err)
 		}
 	}
@@ -108,9 +111,9 @@ func TestPlanningIsCharged(t *testing.T) {
 func TestOnlyPatternsThatReadAheadHaveFewMatches(t *testing.T) {
 	long := value.String(strings.Repeat("ab ", 1<<14))
 	for pattern, refused := range map[string]bool{`\s+`: false, `(a)(b*)`: false, `a|b{1,3}`: false, `a(?:.*c)?`: true, `a.*c|a`: true, `a(.*c)*`: true} {
-		var w Warnings
+		var w sql.Warnings
 		filterOf(t, "regexp_count(s, '"+pattern+"') > 0").Eval([]value.Value{long, long}, &w)
-		if (w&TooLarge != 0) != refused {
+		if (w&sql.TooLarge != 0) != refused {
 			t.Errorf("%s raises %x", pattern, w)
 		}
 	}

@@ -19,31 +19,31 @@ func RuleRefusal(warnings []string) error {
 	if !slices.Contains(warnings, numberAsTextWarning) {
 		return nil
 	}
-	return errorf("%s", strings.Join(warnings, "; "))
+	return Errorf("%s", strings.Join(warnings, "; "))
 }
 
 // WrongType returns the warnings for a value that the aggregate skips.
 func (a *Agg) WrongType(v value.Value) Warnings {
-	return a.Warn | numberAsText.when(isNumberText(v))
+	return a.Warn | numberAsText.When(isNumberText(v))
 }
 
 // RankWarning returns the warnings for a value that the aggregate takes.
 func (a *Agg) RankWarning(v value.Value) Warnings {
 	ranks := a.Func == AggMin || a.Func == AggMax || a.Func == AggPercentileDisc
-	return (a.Warn | numberAsText).when(ranks && a.Arg.Type == tAny && isNumberText(v))
+	return (a.Warn | numberAsText).When(ranks && a.Arg.Type == tAny && isNumberText(v))
 }
 
 // mismatch returns the warnings for two values that e can't compare or compute with.
 func (e *Expr) mismatch(a, b value.Value) Warnings {
 	wantsNumbers := a.IsNumber() || b.IsNumber() || e.Type == tNumber
-	return e.Warn | numberAsText.when(wantsNumbers && (isNumberText(a) || isNumberText(b)))
+	return e.Warn | numberAsText.When(wantsNumbers && (isNumberText(a) || isNumberText(b)))
 }
 
 // wrongArguments returns the warnings for a call that has an argument of the wrong type.
 func (e *Expr) wrongArguments(args [3]value.Value) Warnings {
 	w := e.Warn
-	for i, want := range e.fn.params {
-		w |= numberAsText.when(want == tNumber && isNumberText(args[i]))
+	for i, want := range e.Fn.Params {
+		w |= numberAsText.When(want == tNumber && isNumberText(args[i]))
 	}
 	return w
 }
@@ -53,8 +53,8 @@ func (e *Expr) numbersCompareOtherwise(a, b value.Value, holds bool) bool {
 	if e.Args[0].Type != tAny || !isNumberText(b) || !isNumberText(a) {
 		return false
 	}
-	order, ok := value.Compare(parseNumber(a.Str()), parseNumber(b.Str()))
-	return ok && e.Op.holds(order) != holds
+	order, ok := value.Compare(ParseNumber(a.Str()), ParseNumber(b.Str()))
+	return ok && e.Op.Holds(order) != holds
 }
 
 // isNumberText reports whether v is a string of digits, with any sign, fraction and exponent.

@@ -1,12 +1,4 @@
-// Package sql gives SQL text its meaning. Parse checks a statement, Bind turns
-// it into a Plan for one now() and one set of parameters, and Expr.Eval computes
-// any expression of the plan. It does no I/O. docs/sql.md describes the dialect.
 package sql
-
-import (
-	"fmt"
-	"math"
-)
 
 // TimeField is the name of the field that every event has.
 const TimeField = "time"
@@ -79,9 +71,9 @@ type Plan struct {
 	// Pass is set if this is only a part of a query's plan. See For.
 	Pass *Pass
 
-	sites        []site   // what each bit of Warnings stands for
-	textWarnings []string // about how the statement is written, whatever the events
-	zoneUses     []zoneUse
+	Sites        []Site   // what each bit of Warnings stands for
+	TextWarnings []string // about how the statement is written, whatever the events
+	ZoneUses     []ZoneUse
 }
 
 // Fingerprint identifies a scan. It is a cryptographic hash.
@@ -102,101 +94,6 @@ type SortKey struct {
 	NullsFirst bool
 }
 
-// AggFunc names an aggregate function.
-type AggFunc uint8
-
-// The aggregates. Sum, Avg, PercentileCont and ApproxPercentile take only
-// numbers, as does PercentileDisc in a group that has any; the others take values
-// of every type. All skip NULLs.
-const (
-	AggCountRows AggFunc = iota // count(*)
-	AggCount
-	AggCountDistinct
-	AggSum
-	AggAvg
-	AggMin
-	AggMax
-	AggPercentileDisc
-	AggPercentileCont
-	AggApproxPercentile
-	AggApproxCountDistinct
-	AggMode
-
-	// The rest give packed values (pack.go), from which the result part works out other aggregates.
-
-	AggMoments     // of numbers: PackMoments
-	AggPairMoments // of packed pairs: PackMoments
-	AggCollect     // of packed entries: PackCollection
-)
-
-var aggNames = [...]string{"count", "count", "count_distinct", "sum", "avg", "min", "max",
-	"percentile_disc", "percentile_cont", "approx_percentile", "approx_count_distinct", "mode", "moments", "pair_moments", "collect"}
-
-func (f AggFunc) String() string { return aggNames[f] }
-
-// Agg is one aggregate. No two in a plan are the same.
-type Agg struct {
-	Func   AggFunc
-	Arg    *Expr // nil for AggCountRows
-	Filter *Expr // FILTER (WHERE ...), or nil
-
-	Fraction float64 // of a percentile, from 0 to 1
-	Desc     bool    // WITHIN GROUP (ORDER BY x DESC)
-
-	// Warn is raised when the aggregate skips a value of the wrong type.
-	Warn Warnings
-}
-
-// String returns a in the canonical form of Expr.String.
-func (a *Agg) String() string {
-	arg := "*"
-	if a.Arg != nil {
-		arg = a.Arg.String()
-	}
-	if a.Desc {
-		arg += " DESC"
-	}
-	if a.Func >= AggPercentileDisc && a.Func <= AggApproxPercentile {
-		arg += fmt.Sprint(", ", a.Fraction)
-	}
-	if a.Filter != nil {
-		return fmt.Sprintf("%s(%s) FILTER (WHERE %s)", a.Func, arg, a.Filter)
-	}
-	return fmt.Sprintf("%s(%s)", a.Func, arg)
-}
-
-// Range is the times from Min to Max inclusive, in nanoseconds since the Unix epoch.
-type Range struct{ Min, Max int64 }
-
-// AllTime and NoTime are the widest Range and an empty one.
-var (
-	AllTime = Range{math.MinInt64, math.MaxInt64}
-	NoTime  = Range{math.MaxInt64, math.MinInt64}
-)
-
-// Empty reports whether r holds no time.
-func (r Range) Empty() bool { return r.Min > r.Max }
-
-// Contains reports whether t is in r.
-func (r Range) Contains(t int64) bool { return r.Min <= t && t <= r.Max }
-
-// Covers reports whether every time from first to last is in r.
-func (r Range) Covers(first, last int64) bool { return r.Min <= first && last <= r.Max }
-
-// Overlaps reports whether any time from first to last is in r.
-func (r Range) Overlaps(first, last int64) bool { return max(r.Min, first) <= min(r.Max, last) }
-
-// Intersect returns the times that are in both r and s.
-func (r Range) Intersect(s Range) Range { return Range{max(r.Min, s.Min), min(r.Max, s.Max)} }
-
-// Error says why SQL is bad or unsupported, in words for whoever wrote it.
-// Every error from this package but ErrUnknownDialect and a numeric_overflow is an *Error.
-type Error struct{ Message string }
-
-func (e *Error) Error() string { return e.Message }
-
-func errorf(format string, args ...any) *Error { return &Error{fmt.Sprintf(format, args...)} }
-
 // maxStarColumns bounds the columns that come of a select list with more than one *.
 const maxStarColumns = 20_000
 
@@ -209,7 +106,7 @@ func (p *Plan) CheckStars(fields int) error {
 		}
 	}
 	if stars > 1 && stars*fields > maxStarColumns {
-		return errorf("with * more than once, a result may have at most %d columns", maxStarColumns)
+		return Errorf("with * more than once, a result may have at most %d columns", maxStarColumns)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package sql
+package sql_test
 
 import (
 	"errors"
@@ -9,11 +9,14 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 func TestTimeRangeIsSplitOut(t *testing.T) {
 	const first, last, hour = math.MinInt64, math.MaxInt64, value.Hour
-	check := func(where string, want Range, filter string) {
+	check := func(where string, want sql.Range, filter string) {
 		t.Helper()
 		plan := mustBind(t, "SELECT count(*) FROM d WHERE "+where, value.String("2027-01-04T09:00:00Z"))
 		got := ""
@@ -24,23 +27,23 @@ func TestTimeRangeIsSplitOut(t *testing.T) {
 			t.Errorf("%s: range %v and filter %s, want %v and %s", where, plan.Range, got, want, filter)
 		}
 	}
-	check("time > now() - interval '1 hour'", Range{testNow - hour + 1, last}, "")
-	check("now() - '1h'::interval <= time AND time < now() AND a = 1", Range{testNow - hour, testNow - 1}, `("a" = 1)`)
-	check("time BETWEEN '2027-01-04T08:00:00Z' AND '2027-01-04T10:00:00+01:00'", Range{testNow - hour, testNow}, "")
-	check("time = $1", Range{testNow, testNow}, "")
-	check("NOT (time < now() OR a > 1)", Range{testNow, last}, `("a" <= 1)`)
-	check("now() - time < interval '1 hour'", Range{testNow - hour + 1, last}, "")
-	check("time + interval '1 hour' <= now()", Range{first, testNow - hour}, "")
-	check("time::date = current_date", Range{testNow - 9*hour, testNow + 15*hour - 1}, "")
-	check("date_trunc('hour', time) = now() + interval '1 second'", NoTime, "")
-	check("time < '9999-12-31' AND time > '-infinity'", AllTime, "")
-	check("time > 'infinity'", NoTime, "")
-	check("time > NULL", NoTime, "")
-	check("1 = 2", NoTime, "")
-	check("1 = 1", AllTime, "")
-	check("time <> now()", AllTime, "?")
-	check("time > now() OR a = 1", AllTime, "?")
-	check("time = now() OR time = now() - interval '1h' AND a", Range{testNow - hour, testNow}, "?")
+	check("time > now() - interval '1 hour'", sql.Range{Min: testNow - hour + 1, Max: last}, "")
+	check("now() - '1h'::interval <= time AND time < now() AND a = 1", sql.Range{Min: testNow - hour, Max: testNow - 1}, `("a" = 1)`)
+	check("time BETWEEN '2027-01-04T08:00:00Z' AND '2027-01-04T10:00:00+01:00'", sql.Range{Min: testNow - hour, Max: testNow}, "")
+	check("time = $1", sql.Range{Min: testNow, Max: testNow}, "")
+	check("NOT (time < now() OR a > 1)", sql.Range{Min: testNow, Max: last}, `("a" <= 1)`)
+	check("now() - time < interval '1 hour'", sql.Range{Min: testNow - hour + 1, Max: last}, "")
+	check("time + interval '1 hour' <= now()", sql.Range{Min: first, Max: testNow - hour}, "")
+	check("time::date = current_date", sql.Range{Min: testNow - 9*hour, Max: testNow + 15*hour - 1}, "")
+	check("date_trunc('hour', time) = now() + interval '1 second'", sql.NoTime, "")
+	check("time < '9999-12-31' AND time > '-infinity'", sql.AllTime, "")
+	check("time > 'infinity'", sql.NoTime, "")
+	check("time > NULL", sql.NoTime, "")
+	check("1 = 2", sql.NoTime, "")
+	check("1 = 1", sql.AllTime, "")
+	check("time <> now()", sql.AllTime, "?")
+	check("time > now() OR a = 1", sql.AllTime, "?")
+	check("time = now() OR time = now() - interval '1h' AND a", sql.Range{Min: testNow - hour, Max: testNow}, "?")
 }
 
 func TestFingerprint(t *testing.T) {
@@ -67,7 +70,7 @@ func TestFingerprint(t *testing.T) {
 		{"SELECT count(*) FROM d WHERE a * 2 > b AND a * 2 < c"}, {"SELECT count(*) FROM d WHERE a * 2 > b AND a * 2.0 < c"},
 		{"SELECT a IN ('x', 'y', 'z') FROM d"}, {"SELECT a IN ('x'', ''y', 'z') FROM d"},
 	}
-	seen := map[Fingerprint]string{}
+	seen := map[sql.Fingerprint]string{}
 	for _, group := range groups {
 		want := mustBind(t, group[0]).Fingerprint
 		if other, ok := seen[want]; ok {
@@ -75,27 +78,27 @@ func TestFingerprint(t *testing.T) {
 		}
 		seen[want] = group[0]
 		for _, text := range group {
-			if later, _ := bind(text, testNow+value.Minute); later.Fingerprint != want {
+			if later, _ := planAt(text, testNow+value.Minute); later.Fingerprint != want {
 				t.Errorf("different fingerprints: %s and %s", group[0], text)
 			}
 		}
 	}
 	text := "SELECT count(*) FILTER (WHERE time > now() - interval '1m') FROM d"
-	if later, _ := bind(text, testNow+1); later.Fingerprint == mustBind(t, text).Fingerprint {
+	if later, _ := planAt(text, testNow+1); later.Fingerprint == mustBind(t, text).Fingerprint {
 		t.Error("now() in a FILTER is missing from the fingerprint")
 	}
 }
 
 func TestGrid(t *testing.T) {
-	for key, want := range map[string]Grid{
-		"date_bin('5 minutes', time, '1970-01-01 00:06')":       {5 * value.Minute, value.Minute},
-		"date_trunc('week', time)":                              {7 * value.Day, 4 * value.Day},
-		"date_trunc('month', time)":                             {value.Day, 0},
-		"floor(extract(epoch from time)/300)*300":               {300 * value.Second, 0},
-		"floor(extract(epoch from time)/0.2)*0.2":               {value.Second / 5, 0},
-		"floor(extract(epoch from time)/2.592e+06)*2.592e+06":   {30 * value.Day, 0},
-		"extract(epoch from date_trunc('hour', time)) * 1000":   {value.Hour, 0},
-		"extract(dow from time) * 24 + extract(hour from time)": {value.Hour, 0},
+	for key, want := range map[string]sql.Grid{
+		"date_bin('5 minutes', time, '1970-01-01 00:06')":       {Width: 5 * value.Minute, Origin: value.Minute},
+		"date_trunc('week', time)":                              {Width: 7 * value.Day, Origin: 4 * value.Day},
+		"date_trunc('month', time)":                             {Width: value.Day, Origin: 0},
+		"floor(extract(epoch from time)/300)*300":               {Width: 300 * value.Second, Origin: 0},
+		"floor(extract(epoch from time)/0.2)*0.2":               {Width: value.Second / 5, Origin: 0},
+		"floor(extract(epoch from time)/2.592e+06)*2.592e+06":   {Width: 30 * value.Day, Origin: 0},
+		"extract(epoch from date_trunc('hour', time)) * 1000":   {Width: value.Hour, Origin: 0},
+		"extract(dow from time) * 24 + extract(hour from time)": {Width: value.Hour, Origin: 0},
 		"time":                        {},
 		"extract(epoch from time)":    {},
 		"extract(hour from time) + a": {},
@@ -211,11 +214,11 @@ func TestRefusals(t *testing.T) {
 		nested("", "a", "::b", 4000):                                 "casting",
 		nested("", "1", " UNION SELECT 1", 2000):                     "UNION",
 		nested("(", "a", " BETWEEN b AND c)", 60):                    "too large",
-		nested("", "a", " ", MaxTextBytes):                           "longer",
+		nested("", "a", " ", parse.MaxTextBytes):                     "longer",
 	} {
-		var refusal *Error
-		if _, err := bind(text, testNow); !errors.As(err, &refusal) || !strings.Contains(refusal.Message, want) {
-			t.Errorf("%q: got %v, want an error about %q", abbreviate(text), err, want)
+		var refusal *sql.Error
+		if _, err := planAt(text, testNow); !errors.As(err, &refusal) || !strings.Contains(refusal.Message, want) {
+			t.Errorf("%q: got %v, want an error about %q", sql.Abbreviate(text), err, want)
 		}
 	}
 }
@@ -230,14 +233,14 @@ func TestLongListsAreAccepted(t *testing.T) {
 }
 
 func TestCondition(t *testing.T) {
-	c, err := CurrentDialect.ParseCondition("time < '2027-01-04T09:00:00Z' -- old", nil)
+	c, err := planner.Condition(sql.CurrentDialect, "time < '2027-01-04T09:00:00Z' -- old", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r, ok := c.Covered(); !ok || r != (Range{math.MinInt64, testNow - 1}) {
+	if r, ok := c.Covered(); !ok || r != (sql.Range{Min: math.MinInt64, Max: testNow - 1}) {
 		t.Errorf("covers %v, %v", r, ok)
 	}
-	c, err = CurrentDialect.ParseCondition("user_id = 'u7' AND time < '2027-01-04'", nil)
+	c, err = planner.Condition(sql.CurrentDialect, "user_id = 'u7' AND time < '2027-01-04'", nil)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -246,7 +249,7 @@ func TestCondition(t *testing.T) {
 	}
 	for _, text := range []string{"", "time < now()", "time < current_date", "true OR time < now()", "time < 'now'", "count(*) > 1", "a = $1", "1",
 		"a LIMIT 1", "a LIMIT ALL", "a OFFSET 1", "a ORDER BY a", "a GROUP BY a", "a HAVING b", "a; SELECT 1", "a UNION SELECT", "a\x00 AND b", "a) OR (b"} {
-		if _, err := CurrentDialect.ParseCondition(text, nil); err == nil {
+		if _, err := planner.Condition(sql.CurrentDialect, text, nil); err == nil {
 			t.Errorf("%q was accepted", text)
 		}
 	}
@@ -257,16 +260,16 @@ FROM requests WHERE time > now() - interval '1 hour' AND region = 'eu-west-1' GR
 
 func BenchmarkParse(b *testing.B) {
 	for b.Loop() {
-		if _, err := Parse(typicalPanel); err != nil {
+		if _, err := parse.Query(typicalPanel); err != nil {
 			b.Fatal(err)
 		}
 	}
 }
 
 func BenchmarkBind(b *testing.B) {
-	s, _ := Parse(typicalPanel)
+	s, _ := parse.Query(typicalPanel)
 	for b.Loop() {
-		if _, err := s.Bind(testNow); err != nil {
+		if _, err := planner.Plan(s, nil, testNow); err != nil {
 			b.Fatal(err)
 		}
 	}
@@ -274,7 +277,7 @@ func BenchmarkBind(b *testing.B) {
 
 // Rounding is checked by the operands' types, so these may give other results or refusals.
 func TestQuotientsOfOtherTypesShareNoResults(t *testing.T) {
-	seen := map[Fingerprint]string{}
+	seen := map[sql.Fingerprint]string{}
 	for _, divisor := range []string{"3", "3.0", "3.00000000"} {
 		plan := mustBind(t, "SELECT sum(b / "+divisor+" - a / "+divisor+") FROM d")
 		if other, isShared := seen[plan.Fingerprint]; isShared {

@@ -1,10 +1,13 @@
-package sql
+package sql_test
 
 import (
 	"strings"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 var typedEvent = event{
@@ -60,7 +63,7 @@ func TestAQuotedLiteralTakesTheTypeBesideIt(t *testing.T) {
 }
 
 func TestPlansThatReadALiteralDifferentlyShareNoResults(t *testing.T) {
-	seen := map[Fingerprint]string{}
+	seen := map[sql.Fingerprint]string{}
 	for _, where := range []string{"n = '200'", "n = '200'::text", "n = 200", "n = '200.0'", "n <> '200'", "n IS NOT DISTINCT FROM '200'",
 		"n IN ('1', '2')", "n IN ('1', '2'::text)", "n IN ('1'::text, '2'::text)", "n IN ('1', 2)", "n::int / 2 > 1", "n::int / 2.0 > 1"} {
 		fingerprint := mustBind(t, "SELECT count(*) FROM d WHERE "+where).Fingerprint
@@ -88,11 +91,11 @@ func TestDivisionTruncatesBetweenIntegerCasts(t *testing.T) {
 		"SELECT s FROM d GROUP BY s HAVING count(*) / 2 = 1": true, "SELECT n / 100 FROM d": false, "SELECT avg(n / 100) FROM d": false,
 		"SELECT floor(extract(epoch FROM time) / 60) * 60 FROM d GROUP BY 1": false, "SELECT n / 100 > 1 FROM d GROUP BY 1": false,
 	} {
-		statement, err := Parse(text)
+		statement, err := parse.Query(text)
 		if err != nil {
 			t.Fatal(err)
 		}
-		plan, err := statement.Bind(testNow)
+		plan, err := planner.Plan(statement, nil, testNow)
 		if err == nil {
 			err = plan.BadKey
 		}
@@ -130,7 +133,7 @@ func TestAStringIsATimeBesideOne(t *testing.T) {
 }
 
 func TestCastParams(t *testing.T) {
-	got, err := CastParams("SELECT '$1', $1, $2 /* $1 */ FROM d WHERE a=$1", []string{"text", ""})
+	got, err := parse.CastParams("SELECT '$1', $1, $2 /* $1 */ FROM d WHERE a=$1", []string{"text", ""})
 	if want := "SELECT '$1', ($1::text), $2 /* $1 */ FROM d WHERE a=($1::text)"; got != want || err != nil {
 		t.Errorf("got %s, %v", got, err)
 	}

@@ -1,4 +1,4 @@
-package sql
+package sql_test
 
 import (
 	"fmt"
@@ -6,17 +6,21 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // planText is all of a plan that decides an answer or its warnings.
-func planText(p *Plan) string {
+func planText(p *sql.Plan) string {
 	return fmt.Sprint(p.Dataset, p.Now, p.Range, p.Fingerprint, p.Filter, p.Fields, p.Named, p.GroupedAliases, p.Deciding, p.Grouped, p.Keys, p.Aggs, p.BadKey,
-		p.Star, p.Having, p.Columns, p.Distinct, p.OrderBy, p.Offset, p.Limit, p.SortedFields, p.sites, p.textWarnings)
+		p.Star, p.Having, p.Columns, p.Distinct, p.OrderBy, p.Offset, p.Limit, p.SortedFields, p.Sites, p.TextWarnings)
 }
 
-func slidingOf(text string) *Sliding {
-	form := FormOf(text)
-	return form.Fill(form.Parse()).Sliding()
+func slidingOf(text string) *planner.Sliding {
+	form := parse.FormOf(text)
+	return planner.NewSliding(form.Fill(form.Parse()), nil)
 }
 
 func TestASlidingPlanIsWhatBindGives(t *testing.T) {
@@ -32,7 +36,7 @@ func TestASlidingPlanIsWhatBindGives(t *testing.T) {
 			one("status >= 500", "ok", "s LIKE 'a%'", "false", "NULL", "n / 100 > 4", "(a = 1 AND time < now())", "(a = 1 OR time < now())", "NOT time < @", "sent > @", "'t'"))
 	}
 	moment := func() time.Time {
-		return time.Unix(0, []int64{r.Int64N(eventTimes.Max), 18e17 + r.Int64N(1e15)}[r.IntN(2)])
+		return time.Unix(0, []int64{r.Int64N(sql.EventTimes.Max), 18e17 + r.Int64N(1e15)}[r.IntN(2)])
 	}
 	fill := func(text string) string {
 		for strings.Contains(text, "@") {
@@ -54,15 +58,15 @@ func TestASlidingPlanIsWhatBindGives(t *testing.T) {
 		sliding := slidingOf(first)
 		for _, again := range []string{first, fill(text), fill(text)} {
 			now := moment().UnixNano()
-			if sliding == nil || sliding.At(now, FormOf(again)) == nil {
+			if sliding == nil || sliding.At(now, parse.FormOf(again)) == nil {
 				continue
 			}
-			statement, _ := Parse(again)
-			want, err := statement.Bind(now)
+			statement, _ := parse.Query(again)
+			want, err := planner.Plan(statement, nil, now)
 			if err != nil {
 				t.Fatalf("%s has a plan, but Bind says: %v", again, err)
 			}
-			if got := sliding.At(now, FormOf(again)); planText(got) != planText(want) {
+			if got := sliding.At(now, parse.FormOf(again)); planText(got) != planText(want) {
 				t.Fatalf("%s\n got %s\nwant %s", again, planText(got), planText(want))
 			}
 			compared++
@@ -80,7 +84,7 @@ func TestAlertsAndPanelsSlide(t *testing.T) {
 		"SELECT date_bin('1 minute', time, '1970-01-01'), avg(n) FROM d WHERE time >= '2027-01-08T09:02:01.462Z' AND time < '2027-01-08T09:17:01.462Z' GROUP BY 1",
 		`SELECT count(*) FROM d WHERE "time" BETWEEN '2027-01-08T09:02:01Z' AND '2027-01-08T09:17:01Z'`,
 	} {
-		if s := slidingOf(text); s == nil || s.At(18e17, FormOf(text)) == nil {
+		if s := slidingOf(text); s == nil || s.At(18e17, parse.FormOf(text)) == nil {
 			t.Errorf("%s is planned at every refresh", text)
 		}
 	}
@@ -88,15 +92,15 @@ func TestAlertsAndPanelsSlide(t *testing.T) {
 
 func BenchmarkRefreshingAPlan(b *testing.B) {
 	const text = "SELECT service, count(*) FILTER (WHERE status >= 500) / count(*) FROM d WHERE time > now() - interval '5 minutes' AND region = 'a' GROUP BY 1"
-	parsed, sliding := FormOf(text).Parse(), slidingOf(text)
+	parsed, sliding := parse.FormOf(text).Parse(), slidingOf(text)
 	b.Run("bind", func(b *testing.B) {
 		for b.Loop() {
-			_, _ = FormOf(text).Fill(parsed).Bind(18e17)
+			_, _ = planner.Plan(parse.FormOf(text).Fill(parsed), nil, 18e17)
 		}
 	})
 	b.Run("slide", func(b *testing.B) {
 		for b.Loop() {
-			sliding.At(18e17, FormOf(text))
+			sliding.At(18e17, parse.FormOf(text))
 		}
 	})
 }

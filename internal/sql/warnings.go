@@ -25,17 +25,17 @@ const timesAsStrings Warnings = 1 << 62
 // overflow is raised when an integer or a numeric has grown out of range. It refuses the answer.
 const overflow Warnings = 1 << 61
 
-// roundedDecimal is raised only within a stored delete, when a float64 has lost digits of a numeric.
-const roundedDecimal Warnings = 1 << 60
+// RoundedDecimal is raised only within a stored delete, when a float64 has lost digits of a numeric.
+const RoundedDecimal Warnings = 1 << 60
 
-// arrayAsString is raised when an event's array was written out or sorted as a string.
-const arrayAsString Warnings = 1 << 59
+// ArrayAsString is raised when an event's array was written out or sorted as a string.
+const ArrayAsString Warnings = 1 << 59
 
 // numberAsText is raised when a string that holds a number was skipped for its type, or compared as text.
 const numberAsText Warnings = 1 << 58
 
-// maxSites is the number of bits left for places. Any further places share the last.
-const maxSites = 58
+// MaxSites is the number of bits left for places. Any further places share the last.
+const MaxSites = 58
 
 // generalWarnings are those that belong to no place.
 var generalWarnings = []struct {
@@ -44,42 +44,42 @@ var generalWarnings = []struct {
 }{
 	{numberAsText, numberAsTextWarning},
 	{timesAsStrings, "strings that hold times were compared as strings, which put some in another order: cast one side with ::timestamptz"},
-	{arrayAsString, "in a sort, a min or max, or a conversion to text, " + arrayAsStringAdvice},
+	{ArrayAsString, "in a sort, a min or max, or a conversion to text, " + ArrayAsStringAdvice},
 }
 
 var errOverflow = apierr.New(apierr.NumericOverflow, "a number is past 1.8e308, or has more than %d digits after its point", numeric.MaxScale)
 
-// when returns w if the condition holds, and otherwise no warnings.
-func (w Warnings) when(condition bool) Warnings {
+// When returns w if the condition holds, and otherwise no warnings.
+func (w Warnings) When(condition bool) Warnings {
 	if condition {
 		return w
 	}
 	return 0
 }
 
-// site is an expression or an aggregate that can raise a warning.
-type site interface{ String() string }
+// Site is an expression or an aggregate that can raise a warning.
+type Site interface{ String() string }
 
 // Explain returns a sentence for each warning in w, after those about how the
 // statement is written.
 func (p *Plan) Explain(w Warnings) []string {
-	sentences := slices.Clone(p.textWarnings)
+	sentences := slices.Clone(p.TextWarnings)
 	for _, general := range generalWarnings {
 		if w&general.bit != 0 && !slices.Contains(sentences, general.sentence) {
 			sentences = append(sentences, general.sentence)
 		}
 	}
-	for i, s := range p.sites {
+	for i, s := range p.Sites {
 		if w&(1<<i) == 0 {
 			continue
 		}
 		sentence := caveatAt(s)
-		if sentence != "" && i < maxSites-1 {
+		if sentence != "" && i < MaxSites-1 {
 			sentences = append(sentences, sentence)
 			continue
 		}
-		where := abbreviate(s.String())
-		if i == maxSites-1 {
+		where := Abbreviate(s.String())
+		if i == MaxSites-1 {
 			where = "this query"
 		}
 		if agg, ok := s.(*Agg); ok && (agg.Func == AggMin || agg.Func == AggMax) {
@@ -97,28 +97,10 @@ func (p *Plan) Refusal(w Warnings) error {
 	if w&overflow != 0 {
 		return errOverflow
 	}
-	for i, s := range p.sites {
-		if w&(1<<i) != 0 && refuses(s) {
-			return errorf("%s", caveatAt(s))
+	for i, s := range p.Sites {
+		if w&(1<<i) != 0 && Refuses(s) {
+			return Errorf("%s", caveatAt(s))
 		}
 	}
 	return nil
-}
-
-// abbreviate shortens SQL for a message.
-func abbreviate(s string) string {
-	const most = 120
-	for i := range s {
-		if i >= most {
-			return s[:i] + "…"
-		}
-	}
-	return s
-}
-
-// warnOfText adds a warning that holds whatever the events are.
-func (b *builder) warnOfText(sentence string) {
-	if !slices.Contains(b.textWarnings, sentence) {
-		b.textWarnings = append(b.textWarnings, sentence)
-	}
 }

@@ -14,6 +14,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 const forceAdvice = `Nothing was deleted; if the condition is right, send it with "force": true`
@@ -40,7 +44,7 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	}
 	var qualified map[string]string
 	err := c.planning(ctx, id.Tenant, func() (err error) {
-		qualified, err = sql.QualifiedNames(d.Where, id.Name)
+		qualified, err = parse.QualifiedNames(d.Where, id.Name)
 		return err
 	})
 	if err != nil {
@@ -62,11 +66,11 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	}
 	var condition *sql.Condition
 	err = c.planning(ctx, id.Tenant, func() (err error) {
-		condition, err = sql.ParseNewCondition(ctx, d.Where, meaning.Resolved)
+		condition, err = planner.NewCondition(ctx, d.Where, meaning.Resolved)
 		if err != nil {
 			return err
 		}
-		return condition.CheckCost()
+		return bind.CheckCost(condition)
 	})
 	if err == nil && !d.Force {
 		err = c.checkFields(ctx, id, shards, condition)
@@ -110,8 +114,8 @@ func (c *Client) planning(ctx context.Context, tenant shard.TenantID, work func(
 	return err
 }
 
-func parse(where string, m shard.Meaning) (*sql.Condition, error) {
-	condition, err := sql.Dialect(m.Dialect).ParseCondition(where, m.Resolved)
+func parseCondition(where string, m shard.Meaning) (*sql.Condition, error) {
+	condition, err := planner.Condition(sql.Dialect(m.Dialect), where, m.Resolved)
 	if err != nil {
 		return nil, apierr.New(apierr.BadQuery, "%w", err)
 	}
@@ -196,7 +200,7 @@ func (c *Client) checkNumbers(ctx context.Context, id shard.DatasetID, shards []
 	}
 	var probe string
 	err := c.planning(ctx, id.Tenant, func() (err error) {
-		probe, err = sql.MissedAsText(d.Where)
+		probe, err = inspect.MissedAsText(d.Where)
 		return err
 	})
 	if err != nil {

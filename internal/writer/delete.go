@@ -219,7 +219,7 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 	record.ByKey = record.Call.Independent && record.DropVersion == 0
 	if repeat && len(shards) > 1 && !record.ForgetFields {
 		// Every shard must get the first try's meaning, whatever fields have appeared since.
-		condition, err := parse(record.Where, home.Meaning)
+		condition, err := parseCondition(record.Where, home.Meaning)
 		if err != nil {
 			return nil, apierr.New(apierr.Unavailable, "this node cannot read the delete that it should finish: %v", err)
 		}

@@ -174,7 +174,7 @@ func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, e
 	if !s.matchesAll && len(s.guarded) > 0 && len(deletes) > 0 {
 		err = c.planning(ctx, id.Tenant, func() error {
 			for origin, d := range deletes {
-				condition, err := parse(d.Where, d.Meaning)
+				condition, err := parseCondition(d.Where, d.Meaning)
 				if err != nil {
 					return fmt.Errorf("this node cannot read the delete at %d: %v", origin, err) // not %w: it is not the sender's fault
 				}

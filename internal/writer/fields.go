@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // ErrUnknownField is wrapped by the bad_query fault for a name that no event has had.
@@ -43,7 +44,7 @@ func (f Fields) soleType(name string) string {
 	types := f.listed(name)
 	sole := map[shard.Types]string{shard.Number: "number", shard.Boolean: "boolean"}[types]
 	if f.mayBeUnlisted(name) && (sole != "" || types == 0) {
-		return sql.Undecided
+		return parse.Undecided
 	}
 	return sole
 }
@@ -84,7 +85,7 @@ func foldCase(name string) string { return strings.ToLower(strings.ToUpper(name)
 
 // Resolve picks, from sql's QualifiedNames, those that stand for the shorter name.
 // Its warnings are for the names that could stand for either of two known fields.
-// What depends on fields that a shard has no room to list is resolved to sql.Undecided.
+// What depends on fields that a shard has no room to list is resolved to parse.Undecided.
 func (f Fields) Resolve(qualified map[string]string) (resolved map[string]string, warnings []string) {
 	folded := f.byFoldedName()
 	for _, whole := range slices.Sorted(maps.Keys(qualified)) {
@@ -92,7 +93,7 @@ func (f Fields) Resolve(qualified map[string]string) (resolved map[string]string
 		if sql.AsksType(whole) {
 			short = f.soleType(short)
 		} else if !f.Has(whole) && f.mayBeUnlisted(whole) {
-			short = sql.Undecided
+			short = parse.Undecided
 		}
 		switch {
 		case short == "":
@@ -100,7 +101,7 @@ func (f Fields) Resolve(qualified map[string]string) (resolved map[string]string
 			warnings = append(warnings, fmt.Sprintf("%s is read as the field %q, and not as the field %q: to say which you mean, give the dataset an alias",
 				whole, whole, short))
 		case f.Has(whole):
-		case short != sql.Undecided && !f.Has(short) && (folded[foldCase(whole)] != "" || f[whole]&shard.Miscased != 0):
+		case short != parse.Undecided && !f.Has(short) && (folded[foldCase(whole)] != "" || f[whole]&shard.Miscased != 0):
 			// The whole name was meant, in the wrong case. It is refused as such.
 		case resolved == nil:
 			resolved = map[string]string{whole: short}
@@ -118,7 +119,7 @@ func (f Fields) Unknown(name, advice string) error {
 	if known := f.byFoldedName()[foldCase(name)]; known != "" && known != name {
 		hint = fmt.Sprintf(`did you mean "%s"? Names are folded to lower case unless they are in double quotes`, strings.ReplaceAll(known, `"`, `""`))
 	} else if len(f) > 0 {
-		hint = "the nearest is " + sql.QuoteName(f.nearest(name))
+		hint = "the nearest is " + parse.QuoteName(f.nearest(name))
 	}
 	if advice != "" {
 		hint += ". " + advice

@@ -14,6 +14,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/engine"
 	parser "github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 var (
@@ -39,7 +41,7 @@ func TestAnswers(t *testing.T) {
 			for i := range queriesPerSeed + numericsPerSeed {
 				if i == queriesPerSeed/2 {
 					where := r.expand("{B} AND {B}", 1)
-					condition, err := sql.CurrentDialect.ParseCondition(withoutNow(where.ours), nil)
+					condition, err := planner.Condition(sql.CurrentDialect, withoutNow(where.ours), nil)
 					must(t, err)
 					deletes = append(deletes, condition)
 					_, err = db.Exec("DELETE FROM d WHERE " + where.duck)
@@ -112,9 +114,9 @@ func (r random) answer(t *testing.T, text string, blocks []*block.Block, deletes
 			t.Fatalf("%s: %v", text, err)
 		}
 	}
-	statement, err := sql.Parse(text)
+	statement, err := parse.Query(text)
 	check(err)
-	plan, err := statement.Bind(now.UnixNano())
+	plan, err := planner.Plan(statement, nil, now.UnixNano())
 	check(err)
 	shards := make([]*engine.Partial, 1+r.IntN(4))
 	for i := range shards {

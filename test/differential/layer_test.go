@@ -12,7 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/relational"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // These benchmarks weigh DuckDB against package relational as the layer above the
@@ -41,7 +41,7 @@ func BenchmarkLayer(b *testing.B) {
 		}
 		for name, text := range layerQueries {
 			b.Run(fmt.Sprintf("%s/%d/own", name, size), func(b *testing.B) {
-				statement, err := sql.Parse(fmt.Sprintf(text, "SELECT date_trunc('minute', time) AS t, service, count(*) AS n FROM d GROUP BY 1, 2"))
+				statement, err := parse.Query(fmt.Sprintf(text, "SELECT date_trunc('minute', time) AS t, service, count(*) AS n FROM d GROUP BY 1, 2"))
 				for err == nil && b.Loop() {
 					_, err = relational.Run(b.Context(), relational.Request{Statement: statement, Source: source, Memory: source, MaxRows: size})
 				}

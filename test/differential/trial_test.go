@@ -22,7 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/relational"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/test/composite"
 	"github.com/lanternwatch/shardlog/test/reference"
 )
@@ -244,7 +244,7 @@ var longStatements = map[string]string{
 }
 
 func runOwn(ctx context.Context, text string) error {
-	statement, err := sql.Parse(text)
+	statement, err := parse.Query(text)
 	if err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ var layers = [][]string{
 }
 
 // innerLayers orders the packages within a folder in the same way. The folder's own
-// package is above them all.
+// package is above them all, unless it is listed as ".".
 var innerLayers = map[string][][]string{
 	"query": {
 		{"fanout", "leaf", "passes", "spread"},
@@ -45,6 +45,7 @@ var innerLayers = map[string][][]string{
 		{"blockcache"},
 		{"activity", "memo"},
 	},
+	"sql":    {{"planner", "inspect"}, {"bind"}, {"parse", "functions"}, {"."}, {"automaton", "formatting", "jsontext", "zone"}},
 	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
 	"base": {
 		{"apierr", "codec", "elastic", "value"},
@@ -53,18 +54,18 @@ var innerLayers = map[string][][]string{
 	},
 }
 
-// innerLayerOf returns -1 for a folder's own package, and false for one that is not listed.
+// innerLayerOf returns false for a package that must be listed and is not.
 func innerLayerOf(pkg string) (layer int, listed bool) {
 	folder, inner, nested := strings.Cut(pkg, "/")
 	if !nested {
-		return -1, true
+		inner = "."
 	}
 	layer = slices.IndexFunc(innerLayers[folder], func(l []string) bool { return slices.Contains(l, inner) })
-	return layer, layer >= 0
+	return layer, layer >= 0 || !nested
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "rules", "sql", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "event/otel", "event/lokipush", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
+var pure = []string{"shard", "rules", "sql", "sql/parse", "sql/functions", "sql/bind", "sql/planner", "sql/inspect", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "event/otel", "event/lokipush", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")
@@ -93,6 +94,8 @@ func objection(dir, imported string) string {
 		return "the log is handed its state machine, and knows nothing of blocks"
 	case toInternal && strings.HasPrefix(to, "engine/") && fromFolder != "engine":
 		return "the engine is used through its own package"
+	case fromFolder == "engine" && slices.Contains([]string{"sql/parse", "sql/bind", "sql/planner"}, to):
+		return "the engine runs typed plans, and makes none"
 	case toInternal && toFolder != fromFolder && toLayer <= fromLayer:
 		return "imports point down"
 	case layered && !fromListed:
@@ -134,6 +137,10 @@ func TestTheRulesObject(t *testing.T) {
 		"internal/query/blockcache": module + "internal/query/scan",
 		"internal/engine/vector":    module + "internal/engine/agg",
 		"internal/query/views":      module + "internal/engine/dict",
+		"internal/sql":              module + "internal/sql/parse",
+		"internal/sql/functions":    module + "internal/sql/bind",
+		"internal/sql/bind":         module + "internal/sql/planner",
+		"internal/engine":           module + "internal/sql/planner",
 		"internal/query/novel":      "fmt",
 		"internal/blob":             module + "internal/replay",
 		"internal/log/core":         module + "internal/shard",

@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 var (
@@ -202,15 +204,15 @@ func testCompositions(t *testing.T, pair *Pair) {
 
 // deleteMustMatchItsDryRun evaluates a condition in both ways, for each event that the query is not refused for.
 func deleteMustMatchItsDryRun(t *testing.T, where string, events []Event) {
-	condition, err := sql.ParseNewCondition(t.Context(), where, nil)
+	condition, err := planner.NewCondition(t.Context(), where, nil)
 	if err != nil {
 		return
 	}
-	statement, err := sql.Parse("SELECT count(*) FROM ledger WHERE " + where)
+	statement, err := parse.Query("SELECT count(*) FROM ledger WHERE " + where)
 	if err != nil {
 		t.Fatal(err)
 	}
-	plan, err := statement.Bind(0)
+	plan, err := planner.Plan(statement, nil, 0)
 	if err != nil || plan.Filter == nil || condition.Filter == nil {
 		return
 	}

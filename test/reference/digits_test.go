@@ -8,6 +8,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 const longColumns = "id bigint, big bigint, next bigint, small bigint, price float8, digits text"
@@ -38,9 +40,9 @@ func testDeletesOfLateEvents(t *testing.T, pair *Pair) {
 		"floor(digits::numeric) = digits::numeric", "big / 2.0 + price > big / 2.0", "(big + 0.5 - big)::float8 = 0.5", "(big + 0.5 - big) * price > 1",
 		"big / 3.0 * 3 > big", "big / 7.0 * 7 < big", "floor(big / 1e18 * 1e18) = big", "(big * 0.25) / 3 * 3 > big * 0.25", "digits::numeric / 3 * 3 < digits::numeric",
 	} {
-		condition, err := sql.CurrentDialect.ParseCondition(where, nil)
+		condition, err := planner.Condition(sql.CurrentDialect, where, nil)
 		if err == nil {
-			err = condition.CheckCost()
+			err = bind.CheckCost(condition)
 		}
 		if err != nil {
 			t.Errorf("%s: %v", where, err)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 const spanColumns = "id bigint, a bigint, b bigint, k bigint"
@@ -58,7 +59,7 @@ func testRoundingErrors(t *testing.T, pair *Pair, r random) {
 				}
 			}
 		}
-		condition, err := sql.CurrentDialect.ParseCondition(where, nil)
+		condition, err := planner.Condition(sql.CurrentDialect, where, nil)
 		if err != nil {
 			continue
 		}

@@ -5,7 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // testSessionZones checks that PostgreSQL gives the rows of UTC for each statement that a session in another zone may run.
@@ -21,11 +22,11 @@ func testSessionZones(t *testing.T, pair *Pair, r random) {
 	for range *queries {
 		statement := "SELECT " + r.expand(pick(r, "<bool>", "<instant>", "<timestamp>", "<date>", "<interval>", "<text>", "<int>", "<numeric>", "<json>"), 2+r.IntN(2)) + " FROM e ORDER BY id"
 		zone := pick(r, "America/St_Johns", "Europe/Oslo", "Pacific/Auckland")
-		parsed, err := sql.Parse(statement)
+		parsed, err := parse.Query(statement)
 		if err != nil {
 			t.Fatalf("%s: %v", statement, err)
 		}
-		plan, err := parsed.Bind(time.Now().UnixNano())
+		plan, err := planner.Plan(parsed, nil, time.Now().UnixNano())
 		if err != nil {
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // cursor is what DECLARE adds to a portal. Its query has run to the end, so all
@@ -35,7 +36,7 @@ func (s *session) newStatement(ctx context.Context, text string) (*statement, er
 	}
 	st := &statement{}
 	err := s.metered(ctx, text, func(*sql.Meter) (err error) {
-		st.around, err = sql.ParseUtility(text)
+		st.around, err = parse.UtilityOf(text)
 		return err
 	})
 	if err != nil {
@@ -45,7 +46,7 @@ func (s *session) newStatement(ctx context.Context, text string) (*statement, er
 	if st.text == "" || s.command(st.text) != nil {
 		return nil, errorf(syntaxError, "DECLARE and COPY need a SELECT")
 	}
-	if st.around.Kind == sql.Copy {
+	if st.around.Kind == parse.Copy {
 		st.copy, err = newCopyFormat(st.around.Options)
 	}
 	return st, err
@@ -77,11 +78,11 @@ func (s *session) declare(p *portal) error {
 
 // cursorCommand returns FETCH, MOVE or CLOSE.
 func (s *session) cursorCommand(text string) *command {
-	u, err := sql.ParseUtility(text)
+	u, err := parse.UtilityOf(text)
 	if err != nil {
 		return action("", func() error { return err })
 	}
-	if u.Kind == sql.Close && u.Cursor == "" {
+	if u.Kind == parse.Close && u.Cursor == "" {
 		return action("CLOSE CURSOR ALL", func() error {
 			s.dropPortals(func(p *portal) bool { return p.cursor != nil })
 			return nil
@@ -91,19 +92,19 @@ func (s *session) cursorCommand(text string) *command {
 	switch {
 	case p == nil || p.cursor == nil:
 		return action("", func() error { return errorf(noSuchPortal, "cursor %.63q does not exist", u.Cursor) })
-	case u.Kind == sql.Close:
+	case u.Kind == parse.Close:
 		return action("CLOSE CURSOR", func() error {
 			s.dropPortal(u.Cursor)
 			return nil
 		})
 	}
 	c := &command{}
-	if u.Kind == sql.Fetch {
+	if u.Kind == parse.Fetch {
 		c.columns = p.columns
 	}
 	c.run = func(context.Context) ([][]value.Value, error) {
 		rows := p.fetch(u)
-		if u.Kind == sql.Move {
+		if u.Kind == parse.Move {
 			c.tag = "MOVE " + strconv.Itoa(len(rows))
 			return nil, nil
 		}
@@ -114,7 +115,7 @@ func (s *session) cursorCommand(text string) *command {
 }
 
 // fetch moves a cursor, and returns the rows that it came to.
-func (p *portal) fetch(u *sql.Utility) (rows [][]value.Value) {
+func (p *portal) fetch(u *parse.Utility) (rows [][]value.Value) {
 	// Positions count rows from 1, with 0 before the first and n+1 after the last.
 	all := p.cursor.all
 	n := len(all)

@@ -9,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
-	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // entryBytes is about what an empty statement or portal holds.
@@ -19,7 +19,7 @@ const entryBytes = 512
 type statement struct {
 	text string
 	// around is the DECLARE or COPY that text is the query of, or nil. copy is set for a COPY.
-	around *sql.Utility
+	around *parse.Utility
 	copy   *copyFormat
 	// params has a 0 where neither the client nor the text has given a type.
 	params []oid
@@ -69,7 +69,7 @@ func (s *session) parse(ctx context.Context, m *pgproto3.Parse) error {
 	if err != nil {
 		return err
 	} else if parsed != nil {
-		count = max(count, parsed.Params())
+		count = max(count, parsed.Params)
 	}
 	st.params, st.declared, st.quoted = make([]oid, count), make([]bool, count), make([]bool, count)
 	for i, t := range m.ParameterOIDs {

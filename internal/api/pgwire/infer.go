@@ -13,6 +13,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -45,7 +47,7 @@ func (c *schema) typeOf(field string) value.Type {
 }
 
 // resolve decides on qualified names as the query node will.
-func (c *schema) resolve(parsed *sql.Statement) *sql.Statement {
+func (c *schema) resolve(parsed *parse.Statement) *parse.Statement {
 	qualified := parsed.QualifiedNames()
 	if len(qualified) == 0 {
 		return parsed
@@ -69,7 +71,7 @@ func typeOfField(types []string) value.Type {
 
 // outline is what can be known of a statement before it has parameters.
 type outline struct {
-	parsed  *sql.Statement
+	parsed  *parse.Statement
 	command *command
 	schema  *schema
 	samples []value.Value
@@ -89,10 +91,10 @@ func (s *session) infer(ctx context.Context, st *statement) (o outline, err erro
 		return o, err
 	}
 	o.schema = &schema{fetch: func() (*query.Description, error) {
-		return s.server.cfg.Reads.Describe(ctx, s.tenant, o.parsed.Dataset())
+		return s.server.cfg.Reads.Describe(ctx, s.tenant, o.parsed.Dataset)
 	}}
 	o.parsed = o.schema.resolve(o.parsed)
-	for i, p := range o.parsed.InferParams(o.schema.typeOf) {
+	for i, p := range bind.InferParams(o.parsed, o.schema.typeOf) {
 		switch {
 		case o.schema.err != nil:
 			return o, o.schema.err
@@ -217,19 +219,19 @@ func (st *statement) withCasts(params []value.Value) (string, error) {
 		switch t := st.params[i]; {
 		case !st.declared[i] && (t == pgtype.DateOID || t == pgtype.TimestampOID || t == pgtype.Float8OID):
 			types[i] = castNames[t]
-		case st.declared[i] && castNames[t] == "" && v.Kind() == value.KindString && sql.ReadsAsOtherType(v.Str()):
+		case st.declared[i] && castNames[t] == "" && v.Kind() == value.KindString && bind.ReadsAsOtherType(v.Str()):
 			types[i] = "text"
 		}
 	}
 	return withTypes(st.text, types)
 }
 
-// withTypes is sql.CastParams, but returns "" if there is nothing to cast.
+// withTypes is parse.CastParams, but returns "" if there is nothing to cast.
 func withTypes(text string, types []string) (string, error) {
 	if !slices.ContainsFunc(types, func(name string) bool { return name != "" }) {
 		return "", nil
 	}
-	return sql.CastParams(text, types)
+	return parse.CastParams(text, types)
 }
 
 // foresee returns the columns that a statement would have now, without running it.

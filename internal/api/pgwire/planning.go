@@ -5,6 +5,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // A session reads SQL before it asks for an answer. That is the tenant's work too.
@@ -18,23 +20,23 @@ func (s *session) metered(ctx context.Context, text string, work func(*sql.Meter
 
 func (s *session) splitSQL(ctx context.Context, script string) (texts []string, err error) {
 	err = s.metered(ctx, script, func(*sql.Meter) error {
-		texts, err = sql.Split(script)
+		texts, err = parse.Split(script)
 		return err
 	})
 	return texts, err
 }
 
-func (s *session) parseSQL(ctx context.Context, text string) (statement *sql.Statement, err error) {
+func (s *session) parseSQL(ctx context.Context, text string) (statement *parse.Statement, err error) {
 	err = s.metered(ctx, text, func(*sql.Meter) error {
-		statement, err = sql.Parse(text)
+		statement, err = parse.Query(text)
 		return err
 	})
 	return statement, err
 }
 
-func (s *session) bindSQL(ctx context.Context, statement *sql.Statement, now int64, params []value.Value) (plan *sql.Plan, err error) {
+func (s *session) bindSQL(ctx context.Context, statement *parse.Statement, now int64, params []value.Value) (plan *sql.Plan, err error) {
 	err = s.metered(ctx, "", func(m *sql.Meter) error {
-		plan, err = statement.Metered(m).Bind(now, params...)
+		plan, err = planner.Plan(statement, m, now, params...)
 		return err
 	})
 	return plan, err

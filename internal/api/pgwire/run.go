@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 type column struct {
@@ -39,7 +40,7 @@ func (r *result) release() {
 }
 
 // recognize returns a query for the engine, or else a command for the session.
-func (s *session) recognize(ctx context.Context, text string) (*sql.Statement, *command, error) {
+func (s *session) recognize(ctx context.Context, text string) (*parse.Statement, *command, error) {
 	if c := s.command(text); c != nil {
 		return nil, c, nil
 	}
@@ -63,7 +64,7 @@ func (s *session) run(ctx context.Context, p *portal) error {
 		p.columns, p.tag = c.columns, c.tag
 	default:
 		p.result, err = s.query(ctx, parsed, p)
-		if around := p.statement.around; err == nil && around != nil && around.Kind == sql.Declare {
+		if around := p.statement.around; err == nil && around != nil && around.Kind == parse.Declare {
 			err = s.declare(p)
 		}
 	}
@@ -87,7 +88,7 @@ func (s *session) request(text string, params []value.Value) query.Request {
 	return req
 }
 
-func (s *session) query(ctx context.Context, parsed *sql.Statement, p *portal) (r result, err error) {
+func (s *session) query(ctx context.Context, parsed *parse.Statement, p *portal) (r result, err error) {
 	answer, err := s.server.cfg.Reads.Query(ctx, s.tenant, s.request(cmp.Or(p.text, p.statement.text), p.params))
 	if err != nil {
 		return result{}, err

@@ -23,15 +23,17 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
 // empty is a dataset that has no fields and no rows.
 type empty struct{}
 
 func (empty) Query(_ context.Context, _ query.Tenant, r query.Request) (*query.Answer, error) {
-	parsed, err := sql.Parse(r.SQL)
+	parsed, err := parse.Query(r.SQL)
 	if err == nil {
-		_, err = parsed.Bind(0, r.Params...)
+		_, err = planner.Plan(parsed, nil, 0, r.Params...)
 	}
 	return &query.Answer{Now: time.Unix(0, 0)}, err
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 )
 
 // oid names one of PostgreSQL's types.
@@ -154,17 +155,17 @@ func (s *session) decode(t oid, format int16, data []byte) (value.Value, error) 
 		}
 		switch t {
 		case pgtype.DateOID:
-			return sql.ParseWallClock(string(data), sql.Date)
+			return bind.ParseWallClock(string(data), sql.Date)
 		case pgtype.TimestampOID:
-			return sql.ParseWallClock(string(data), sql.Timestamp)
+			return bind.ParseWallClock(string(data), sql.Timestamp)
 		}
-		return sql.ParseLiteral(string(data), kind)
+		return bind.ParseLiteral(string(data), kind)
 	}
 	text, err := s.binaryAsText(t, data)
 	if err != nil {
 		return value.Null, err
 	}
-	return sql.ParseLiteral(text, kind)
+	return bind.ParseLiteral(text, kind)
 }
 
 // numericText leaves a numeric as it is written, for its cast to read: 1.50 keeps its zero.

@@ -1,0 +1,218 @@
+package bind
+
+import (
+	"math"
+	"slices"
+	"strconv"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/functions"
+	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
+)
+
+// indirection translates subscripts and slices.
+func (t *Binder) indirection(n *pg.A_Indirection) *sql.Expr {
+	e := t.Bind(n.Arg)
+	for _, node := range n.Indirection {
+		indices := node.GetAIndices()
+		if indices.GetIsSlice() && len(n.Indirection) > 1 {
+			t.failUnlessStored("arrays have one dimension, and a slice beside another subscript reads a second; write (a[1:2])[1]")
+		}
+		switch {
+		case indices == nil:
+			t.Fail("fields of row values are not supported")
+		case indices.IsSlice:
+			e = t.call("array_slice", functions.ArraySlice, t.asArray(e), t.bound(indices.Lidx, 1), t.bound(indices.Uidx, math.MaxInt32))
+		default:
+			e = t.subscript(e, t.Bind(indices.Uidx))
+		}
+	}
+	return e
+}
+
+func (t *Binder) bound(node *pg.Node, absent int64) *sql.Expr {
+	if node == nil {
+		return t.constant(value.Int(absent))
+	}
+	return t.Bind(node)
+}
+
+// subscript reads a field as an SQL array, which counts from 1, unless the index is a key.
+func (b *builder) subscript(e, index *sql.Expr) *sql.Expr {
+	isKey := index.Type == tString && !(index.Quoted && sql.ParseNumber(index.Value.Str()).Kind() == value.KindInt)
+	switch {
+	case e.IsJSON() || isKey && e.Declared.Kind != sql.Array:
+		return b.descendant(e, b.arrayOf([]*sql.Expr{b.asText(index)}))
+	case e.IsField() && index.Value.IsNumber() && index.Value.Float() < 1:
+		b.Fail("an array's subscripts count from 1; to count from 0 as JSON does, write %s->%s", sql.Abbreviate(e.String()), index)
+	case e.MayHoldArray():
+		e = b.withCaveat(e, functions.SubscriptedField)
+	}
+	return b.element(b.asArray(e), index)
+}
+
+// castToArray casts to an array of the type that element names.
+func (t *Binder) castToArray(arg *pg.Node, element func(*sql.Expr) *sql.Expr) *sql.Expr {
+	written := arg.GetAArrayExpr().GetElements()
+	if len(written) == 0 {
+		return t.mapElements(t.asArray(t.beforeCast(t.Bind(arg), "array")), element)
+	}
+	items := t.bindAll(written)
+	for i, item := range items {
+		items[i] = element(item)
+	}
+	return t.arrayOf(items)
+}
+
+// inFirstDimension gives result if the dimension is 1 and the array is not empty, and otherwise NULL.
+func (b *builder) inFirstDimension(args []*sql.Expr, result func(length *sql.Expr) *sql.Expr) *sql.Expr {
+	length := b.unlessZero(b.call("cardinality", functions.Cardinality, b.asArray(args[0])))
+	exists := b.logic(sql.OpAnd, b.not(b.isNull(length)), b.compare(sql.OpEq, args[1], b.constant(value.Int(1))))
+	return b.choose([]*sql.Expr{exists}, []*sql.Expr{result(length), b.null(tAny)})
+}
+
+// elementLike reads a quoted literal as an array's elements, if their type is known.
+func (b *builder) elementLike(e, array *sql.Expr) *sql.Expr {
+	d := array.Declared
+	if d.ElementType == tAny {
+		return e
+	}
+	_, e = b.comparable(b.declare(b.null(d.ElementType), d.Element()), e)
+	return e
+}
+
+// searching calls a function of an array and a value to look for in it, which may be NULL.
+func (b *builder) searching(name string, f sql.Function, args []*sql.Expr,
+	eval func(array string, isWanted func(element string) bool, third value.Value) value.Value) *sql.Expr {
+	array := b.asArray(args[0])
+	wanted := b.elementLike(args[1], array)
+	isQuoted := wanted.IsAmbiguous()
+	if isQuoted {
+		name += "_untyped"
+	}
+	f.Params, f.AcceptsNull = takes(tString, tAny, tAny)[:len(args)], true
+	return b.overArray(name, f, func(d sql.Declared, array string, wanted, third value.Value) (value.Value, sql.Problem) {
+		return sql.WithinLimit(eval(array, func(element string) bool {
+			v, like := d.ElementValue(element), wanted
+			if isQuoted && v.Kind() != value.KindString && !v.IsNull() {
+				like = sql.ReadAs(wanted.Str(), v.Type())
+			}
+			order, ok := value.Compare(v, like)
+			return ok && order == 0 || v.IsNull() && wanted.IsNull()
+		}, third))
+	}, append([]*sql.Expr{array, wanted}, args[2:]...)...)
+}
+
+// optionalString returns the argument at index i, or NULL.
+func (b *builder) optionalString(function string, args []*sql.Expr, i int) *sql.Expr {
+	if i >= len(args) {
+		return b.null(tString)
+	}
+	return b.Only(args[i], tString, function)
+}
+
+func init() {
+	integer := sql.Function{Params: takes(tString, tAny), Result: tNumber, Declares: functions.AlwaysInteger}
+	define("cardinality", 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		return t.call("cardinality", functions.Cardinality, t.asArray(args[0]))
+	})
+	for _, name := range []string{"array_length", "array_upper"} {
+		define(name, 2, 2, takes(tAny, tNumber), func(t *Binder, args []*sql.Expr) *sql.Expr {
+			return t.inFirstDimension(args, func(length *sql.Expr) *sql.Expr { return length })
+		})
+	}
+	define("array_lower", 2, 2, takes(tAny, tNumber), func(t *Binder, args []*sql.Expr) *sql.Expr {
+		return t.inFirstDimension(args, func(*sql.Expr) *sql.Expr { return t.constant(value.Int(1)) })
+	})
+	define("array_cat", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.arrayCat(args[0], args[1]) })
+	define("array_append", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		return t.arrayCat(args[0], t.arrayOf([]*sql.Expr{t.elementLike(args[1], args[0])}))
+	})
+	define("array_prepend", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		return t.arrayCat(t.arrayOf([]*sql.Expr{t.elementLike(args[0], args[1])}), args[1])
+	})
+	define("array_position", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		return t.searching("array_position", integer, args, func(array string, isWanted func(string) bool, _ value.Value) value.Value {
+			position := 0
+			for element := range jsontext.Elements(array) {
+				position++
+				if isWanted(element) {
+					return value.Int(int64(position))
+				}
+			}
+			return value.Null
+		})
+	})
+	define("array_positions", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		integers := sql.Function{Result: tString, Declares: sql.Always(sql.Declared{Kind: sql.Array, ElementType: tNumber, ElementKind: sql.Integer})}
+		return t.searching("array_positions", integers, args, func(array string, isWanted func(string) bool, _ value.Value) value.Value {
+			var positions []string
+			for i, element := range slices.Collect(jsontext.Elements(array)) {
+				if isWanted(element) {
+					positions = append(positions, strconv.Itoa(i+1))
+				}
+			}
+			return value.String(jsontext.ArrayOf(positions))
+		})
+	})
+	define("array_replace", 3, 3, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		args[2] = t.orJSONNull(t.elementJSON(t.Typed(t.elementLike(args[2], t.asArray(args[0])))))
+		return t.searching("array_replace", sql.Function{Result: tString, Declares: functions.LikeArgument}, args, functions.ReplaceElements)
+	})
+	define("array_ndims", 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		one := t.constant(value.Int(1))
+		return t.inFirstDimension([]*sql.Expr{args[0], one}, func(*sql.Expr) *sql.Expr { return one })
+	})
+	define("array_dims", 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		return t.inFirstDimension([]*sql.Expr{args[0], t.constant(value.Int(1))}, func(length *sql.Expr) *sql.Expr {
+			return t.concatenation(t.concatenation(t.constant(value.String("[1:")), length), t.constant(value.String("]")))
+		})
+	})
+	define("trim_array", 2, 2, takes(tAny, tNumber), func(t *Binder, args []*sql.Expr) *sql.Expr {
+		array := t.asArray(args[0])
+		kept := t.arithmetic(sql.OpSub, t.call("cardinality", functions.Cardinality, array), args[1])
+		return t.call("array_slice", functions.ArraySlice, array, t.constant(value.Int(1)), kept)
+	})
+	define("array_remove", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
+		return t.searching("array_remove", sql.Function{Result: tString, Declares: functions.LikeArgument}, args, func(array string, isWanted func(string) bool, _ value.Value) value.Value {
+			return value.String(jsontext.ArrayOf(slices.DeleteFunc(slices.Collect(jsontext.Elements(array)), isWanted)))
+		})
+	})
+	define("array_to_string", 2, 3, takes(tAny, tString, tString), func(t *Binder, args []*sql.Expr) *sql.Expr {
+		const name = "array_to_string"
+		f := sql.Function{Params: takes(tString, tString, tString), Result: tString, AcceptsNull: true}
+		return t.overArray(name, f, functions.ArrayToString, t.beforeWritingArray(t.asArray(args[0])), t.optionalString(name, args, 1), t.optionalString(name, args, 2))
+	})
+	define("string_to_array", 2, 3, takes(tString, tString, tString), func(t *Binder, args []*sql.Expr) *sql.Expr {
+		const name = "string_to_array"
+		return t.call(name, functions.StringToArray, t.optionalString(name, args, 0), t.optionalString(name, args, 1), t.optionalString(name, args, 2))
+	})
+	define("width_bucket", 2, 4, takes(tNumber, tNumber, tNumber, tNumber), func(t *Binder, args []*sql.Expr) *sql.Expr {
+		switch {
+		case len(args) == 4:
+			return t.widthBucket(args[0], args[1], args[2], args[3])
+		case len(args) == 3:
+			t.Fail("width_bucket takes two arguments or four")
+		case args[1].Quoted:
+			_, args[1] = t.arraysAlike(t.arrayOf([]*sql.Expr{t.Only(args[0], tNumber, "width_bucket")}), args[1])
+		}
+		return t.overArray("width_bucket", integer, functions.BucketAmong, t.asArray(args[1]), args[0])
+	})
+}
+
+func (b *builder) beforeWritingArray(array *sql.Expr) *sql.Expr {
+	if array.Declared.ElementKind == sql.NumericOrFloat {
+		return b.withCaveat(array, functions.PlacesOfWholes)
+	}
+	return array
+}
+
+// arrayAsText casts an array to text.
+func (b *builder) arrayAsText(array *sql.Expr) *sql.Expr {
+	return b.overArray("array_text", sql.Function{Params: functions.OneString, Result: tString}, func(d sql.Declared, array string, _, _ value.Value) (value.Value, sql.Problem) {
+		return sql.WithinLimit(value.String(d.ArrayText(array)))
+	}, b.beforeWritingArray(array))
+}

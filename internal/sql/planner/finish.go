@@ -1,0 +1,162 @@
+package planner
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/functions"
+	"github.com/lanternwatch/shardlog/internal/sql/zone"
+)
+
+// sortedFields returns the slots of a plan's result part that hold what a sort, a min or a max of a field has picked.
+func sortedFields(p *sql.Plan) (slots []*sql.Expr) {
+	for _, key := range p.OrderBy {
+		_, isKey := key.Expr.Source.(*sql.Expr)
+		if isKey && key.Expr.MayHoldArray() {
+			slots = append(slots, key.Expr)
+		}
+	}
+	for i, agg := range p.Aggs {
+		if (agg.Func == sql.AggMin || agg.Func == sql.AggMax) && agg.Arg.MayHoldArray() {
+			slot := len(p.Keys) + i
+			slots = append(slots, &sql.Expr{Op: sql.OpSlot, Slot: slot, Slots: []int{slot}, Source: agg})
+		}
+	}
+	return slots
+}
+
+// noMembersOfKeys is for the result part of a grouped plan, where a field that is a key may be
+// read as JSON. It is then just that key's value, so the members that it might have been
+// flattened into are NULL. They are added to over, unless the statement names them itself.
+func (p *planner) noMembersOfKeys(keys []*sql.Expr, over map[*sql.Expr]*sql.Expr) {
+	for _, key := range keys {
+		if !key.IsField() || !p.Objects[key.Name] {
+			continue
+		}
+		p.Work(len(p.Nodes))
+		for _, e := range p.Nodes {
+			name := e.Name
+			if derived, isDerived := sql.DerivedOf(name); isDerived && derived.Kind != sql.DerivedMatch {
+				name = derived.Argument + "."
+			}
+			if e.IsField() && over[e] == nil && strings.HasPrefix(name, key.Name+".") && !slices.Contains(p.out.Named, e.Name) {
+				over[e] = &sql.Expr{Op: sql.OpConst}
+			}
+		}
+	}
+}
+
+// finish splits the plan's expressions into the scan part and the result part.
+func (p *planner) finish() *sql.Plan {
+	out := p.out // a copy, so that the plan does not keep the planner alive
+	var results []**sql.Expr
+	if out.Having != nil {
+		results = append(results, &out.Having)
+	}
+	for i := range out.Columns {
+		if out.Columns[i].Expr != nil {
+			if out.Distinct {
+				out.BadKey = cmp.Or(out.BadKey, p.QuotientRefusal(out.Columns[i].Expr))
+				out.Columns[i].Expr = p.BeforeGrouping(out.Columns[i].Expr)
+			}
+			results = append(results, &out.Columns[i].Expr)
+		}
+	}
+	for i := range out.OrderBy {
+		results = append(results, &out.OrderBy[i].Expr)
+	}
+
+	// An expression may be counted here as a key, a column and a sort key.
+	weight, over := 0, map[*sql.Expr]*sql.Expr{}
+	for i, key := range out.Keys {
+		weight += key.Weight
+		if !key.IsConst() {
+			over[key] = &sql.Expr{Op: sql.OpSlot, Type: key.Type, Declared: key.Declared, Slot: i, Source: key}
+		}
+	}
+	if out.Grouped {
+		p.noMembersOfKeys(out.Keys, over)
+		for i, key := range out.Keys {
+			out.BadKey = cmp.Or(out.BadKey, p.QuotientRefusal(key))
+			out.Keys[i] = p.Canonical(key)
+			if out.Keys[i] != key && (out.Keys[i].Fn != functions.CanonicalNumber || functions.MayHavePlaces(key)) {
+				// Of the equal values in a group, the least is shown.
+				shown := key
+				if !sql.MayBeNumber(key) {
+					shown = p.DeclareAs(key, sql.Undeclared)
+				}
+				least := *p.OverRows(p.Aggregated(sql.AggMin, shown, nil), &out, over)
+				least.Declared = key.Declared
+				over[key] = &least
+			}
+		}
+	}
+	for _, e := range results {
+		weight += (*e).Weight
+		if weight > 3*bind.MaxWeight {
+			p.Fail("the query's expressions are too large")
+		}
+		*e = p.OverRows(*e, &out, over)
+	}
+
+	if slices.ContainsFunc(out.Columns, func(c sql.Column) bool { return c.Expr != nil && c.Expr.Declared.HasReals() }) {
+		p.WarnOfText(sql.RealWarning)
+	}
+	out.SortedFields = sortedFields(&out)
+	out.TextWarnings, out.ZoneUses, out.Bytes = p.TextWarnings, p.ZoneUses, p.Spent
+
+	var l bind.Layout
+	l.Place(out.Filter)
+	for _, key := range out.Keys {
+		l.Place(key)
+	}
+	for _, agg := range out.Aggs {
+		l.Place(agg.Arg)
+		l.Place(agg.Filter)
+		agg.Warn = l.Warning(agg)
+	}
+	inScan := l
+	for _, e := range results {
+		l.Place(*e)
+	}
+	out.Fields, out.Sites, out.Fingerprint = l.Fields, l.Sites, fingerprint(&out, inScan.Reused, inScan.Operands)
+	if p.ReadsZones { // Another build may have other rules, and must not take this one's saved results.
+		out.Fingerprint = sha256.Sum256(append(out.Fingerprint[:], zone.Digest()...))
+	}
+	return &out
+}
+
+func fingerprint(p *sql.Plan, reused, operands []byte) sql.Fingerprint {
+	text := fmt.Appendf(make([]byte, 0, 512), "dialect %d grouped %t star %t reused %x\n", sql.CurrentDialect, p.Grouped, p.Star, reused)
+	if len(operands) > 0 {
+		text = fmt.Appendf(text, "operands %x\n", operands)
+	}
+	if p.Filter != nil {
+		text = fmt.Appendln(text, "where", p.Filter)
+	}
+	for _, key := range p.Keys {
+		text = fmt.Appendln(text, "key", key)
+	}
+	for _, agg := range p.Aggs {
+		text = fmt.Appendln(text, "aggregate", agg)
+	}
+	if !p.Grouped {
+		text = fmt.Appendln(text, "rows", p.Distinct, p.Offset, p.Limit)
+		for _, c := range p.Columns {
+			if c.Expr == nil {
+				text = fmt.Appendln(text, "star")
+			} else {
+				text = fmt.Appendln(text, "column", c.Expr)
+			}
+		}
+		for _, key := range p.OrderBy {
+			text = fmt.Appendln(text, "order", key.Expr, key.Desc, key.NullsFirst)
+		}
+	}
+	return sha256.Sum256(text)
+}

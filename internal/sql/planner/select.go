@@ -1,0 +1,281 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+)
+
+// maxColumns bounds the select list, as PostgreSQL does, and GROUP BY and ORDER BY too.
+const maxColumns = 1664
+
+// planner turns a SELECT into a Plan. Until finish, all of the plan's
+// expressions are over fields and hold their aggregates.
+type planner struct {
+	bind.Binder
+	out sql.Plan
+	// aliasKeys are the keys that GROUP BY has found by the name of a column.
+	aliasKeys []sql.Column
+	// ownKeys are those that it has found otherwise. A key may be in both, as host is in SELECT host AS service … GROUP BY host, service.
+	ownKeys []*sql.Expr
+}
+
+func (p *planner) plan() *sql.Plan {
+	tree, out := p.Statement.Tree, &p.out
+	out.Dataset, out.Now = p.Statement.Dataset, p.Now.Nanos()
+	if max(len(tree.TargetList), len(tree.GroupClause), len(tree.SortClause)) > maxColumns {
+		p.Fail("a list may have at most %d columns", maxColumns)
+	}
+	out.Range, out.Filter = p.Where(tree.WhereClause)
+	p.selectList(tree.TargetList)
+	p.groupBy(tree.GroupClause)
+	if tree.HavingClause != nil {
+		p.Aliases = p.outputAliases()
+		out.Having = p.Only(p.Bind(tree.HavingClause), value.TypeBool, "HAVING")
+	}
+	out.Grouped = p.UsedAggregate || tree.GroupClause != nil || tree.HavingClause != nil
+	out.Distinct = tree.DistinctClause != nil
+	p.orderBy(tree.SortClause)
+	out.Grouped = out.Grouped || p.UsedAggregate
+	out.Offset, out.Limit = p.rowCount("OFFSET", tree.LimitOffset, 0), p.rowCount("LIMIT", tree.LimitCount, sql.NoLimit)
+
+	switch {
+	case out.Grouped && out.Star:
+		p.Fail("* can't be used with GROUP BY or aggregates")
+	case !out.Grouped:
+		p.keepRows()
+	}
+	out.Named = p.NamedFields()
+	doubtful := p.doubtfulAliases()
+	plan := p.finish()
+	plan.Named, plan.GroupedAliases = append(p.NamedWithObjects(plan), doubtful...), doubtful
+	return plan
+}
+
+func (p *planner) selectList(targets []*pg.Node) {
+	if len(targets) == 0 {
+		p.Fail("the select list is empty")
+	}
+	for _, node := range targets {
+		target := node.GetResTarget()
+		if p.isStar(target.Val.GetColumnRef().GetFields()) {
+			p.out.Star = true
+			p.out.Columns = append(p.out.Columns, sql.Column{Name: "*"})
+			continue
+		}
+		e := p.Usable(p.Typed(p.Bind(target.Val)))
+		name := cmp.Or(p.Statement.Identifier(target.Name), p.ColumnName(target.Val), "?column?")
+		p.out.Columns = append(p.out.Columns, sql.Column{Name: name, Expr: e})
+	}
+}
+
+func (p *planner) isStar(parts []*pg.Node) bool {
+	s := p.Statement
+	if len(parts) == 0 || parts[len(parts)-1].GetAStar() == nil || s.Dataset == "" {
+		return false
+	}
+	return len(parts) == 1 || p.Dotted(parts[:len(parts)-1]) == cmp.Or(s.Alias, s.Dataset)
+}
+
+// byOrdinal returns the column that a literal such as the 1 of ORDER BY 1 stands for.
+func (p *planner) byOrdinal(clause string, n *pg.A_Const) *sql.Expr {
+	i, columns := int(n.GetIval().GetIval()), p.out.Columns
+	switch {
+	case n.GetIval() == nil:
+		p.Fail("a constant in %s must be a column's position; names take double quotes or none", clause)
+	case i == 1 && columns[0].Expr == nil:
+		return p.Field(sql.TimeField)
+	case i >= 1 && slices.ContainsFunc(columns[:min(i, len(columns))], func(c sql.Column) bool { return c.Expr == nil }):
+		p.Fail("%s can't count columns past *; use a name", clause)
+	case i < 1 || i > len(columns):
+		p.Fail("%s position %d is not in the select list", clause, i)
+	}
+	return columns[i-1].Expr
+}
+
+// byName returns the column that node names, if it is a bare name and there is one.
+func (p *planner) byName(clause string, node *pg.Node) (name string, found *sql.Expr) {
+	if len(node.GetColumnRef().GetFields()) != 1 {
+		return "", nil
+	}
+	name = p.FieldName(node.GetColumnRef())
+	for _, c := range p.out.Columns {
+		if c.Name == name && c.Expr != nil {
+			if found != nil && found != c.Expr {
+				p.Fail("%s %q is ambiguous", clause, name)
+			}
+			found = c.Expr
+		}
+	}
+	return name, found
+}
+
+// reads reports whether e reads the named field.
+func reads(e *sql.Expr, name string) bool {
+	return e.Op == sql.OpSlot && e.Name == name || slices.ContainsFunc(e.Args, func(arg *sql.Expr) bool { return reads(arg, name) })
+}
+
+// groupBy resolves keys. PostgreSQL prefers a table's column to an alias here.
+// Without a schema, a name is known to be a field if it is time, or if the
+// column of that name is computed from it.
+func (p *planner) groupBy(items []*pg.Node) {
+	p.NoAggregates = "GROUP BY"
+	defer func() { p.NoAggregates = "" }()
+	for _, node := range items {
+		if row := node.GetRowExpr(); row != nil {
+			p.groupBy(row.Args)
+			p.NoAggregates = "GROUP BY"
+			continue
+		}
+		if node.GetGroupingSet().GetKind() == pg.GroupingSetKind_GROUPING_SET_EMPTY {
+			continue
+		}
+		name, key := p.byName("GROUP BY", node)
+		switch {
+		case node.GetAConst() != nil:
+			key = p.byOrdinal("GROUP BY", node.GetAConst())
+			p.ownKeys = append(p.ownKeys, key)
+		case key == nil || name == sql.TimeField || key.Aggregated || reads(key, name):
+			key = p.Bind(node)
+			p.ownKeys = append(p.ownKeys, key)
+		default:
+			p.aliasKeys = append(p.aliasKeys, sql.Column{Name: name, Expr: key})
+		}
+		if key.Aggregated {
+			p.Fail("aggregates are not allowed in GROUP BY")
+		}
+		p.addKey(key)
+	}
+}
+
+// doubtfulAliases returns the aliases in GROUP BY that PostgreSQL could take for fields. It would refuse
+// the statement for that unless the aliased column can be computed from the other keys.
+func (p *planner) doubtfulAliases() (names []string) {
+	for _, alias := range p.aliasKeys {
+		hasTwin := slices.Contains(p.ownKeys, alias.Expr) ||
+			slices.ContainsFunc(p.aliasKeys, func(c sql.Column) bool { return c.Expr == alias.Expr && c.Name != alias.Name })
+		var needsOwnKey func(e *sql.Expr) bool
+		needsOwnKey = func(e *sql.Expr) bool {
+			p.Work(len(p.out.Keys))
+			isOtherKey := e != alias.Expr && slices.Contains(p.out.Keys, e)
+			return !isOtherKey && (e.Op == sql.OpSlot || slices.ContainsFunc(e.Args, needsOwnKey))
+		}
+		if (hasTwin || !needsOwnKey(alias.Expr)) && !slices.Contains(names, alias.Name) {
+			names = append(names, alias.Name)
+		}
+	}
+	return names
+}
+
+func (p *planner) addKey(key *sql.Expr) {
+	key = p.Usable(p.Typed(key))
+	if !slices.Contains(p.out.Keys, key) {
+		p.out.Keys = append(p.out.Keys, key)
+	}
+}
+
+// outputAliases returns the columns that HAVING and ORDER BY of a grouped query
+// may name inside expressions. PostgreSQL would refuse those, so nothing that it
+// accepts changes meaning: a name that a key reads stays a field.
+func (p *planner) outputAliases() map[string]*sql.Expr {
+	aliases := map[string]*sql.Expr{}
+	for _, c := range p.out.Columns {
+		if c.Expr != nil && aliases[c.Name] == nil {
+			aliases[c.Name] = c.Expr
+		}
+	}
+	seen := map[*sql.Expr]bool{}
+	var hide func(e *sql.Expr)
+	hide = func(e *sql.Expr) {
+		if e.Op == sql.OpSlot {
+			delete(aliases, e.Name)
+		}
+		if !seen[e] {
+			seen[e] = true
+			for _, arg := range e.Args {
+				hide(arg)
+			}
+		}
+	}
+	for _, key := range p.out.Keys {
+		hide(key)
+	}
+	return aliases
+}
+
+func (p *planner) orderBy(items []*pg.Node) {
+	if p.out.Grouped && p.Aliases == nil && items != nil {
+		p.Aliases = p.outputAliases()
+	}
+	for _, node := range items {
+		by := node.GetSortBy()
+		_, e := p.byName("ORDER BY", by.Node)
+		if by.Node.GetAConst() != nil {
+			e = p.byOrdinal("ORDER BY", by.Node.GetAConst())
+		} else if e == nil {
+			e = p.Usable(p.Bind(by.Node))
+		}
+		selected := func(c sql.Column) bool { return c.Expr == e || c.Expr == nil && e.Op == sql.OpSlot }
+		if p.out.Distinct && !slices.ContainsFunc(p.out.Columns, selected) {
+			p.Fail("with SELECT DISTINCT, ORDER BY may use only what is in the select list")
+		}
+		key := sql.SortKey{Expr: p.Sortable(e), Desc: p.Descending(by), NullsFirst: p.NullsFirst(by)}
+		if !e.IsConst() {
+			p.out.OrderBy = append(p.out.OrderBy, key)
+		}
+	}
+	p.Aliases = nil
+}
+
+func (p *planner) rowCount(clause string, node *pg.Node, absent int64) int64 {
+	if node == nil {
+		return absent
+	}
+	p.NoAggregates = clause
+	e := p.Coerce(p.Bind(node), value.TypeNumber, clause)
+	if e.IsNull() {
+		return absent
+	}
+	e = p.Converted(e, "int8", value.TypeNumber)
+	if !e.IsConst() || e.Value.Int() < 0 {
+		p.Fail("%s needs a constant from 0 to 2^63 - 1", clause)
+	}
+	return e.Value.Int()
+}
+
+// keepRows makes keys of what a query without aggregates needs from each event.
+func (p *planner) keepRows() {
+	out := &p.out
+	if out.Distinct && !out.Star {
+		out.Grouped, out.Distinct = true, false
+	}
+	for _, c := range out.Columns {
+		// Grouping by a constant matters: over no events it gives no row.
+		if c.Expr != nil && (!c.Expr.IsConst() || out.Grouped) {
+			p.addKey(c.Expr)
+		}
+	}
+	for _, key := range out.OrderBy {
+		p.addKey(key.Expr)
+	}
+}
+
+// Plan plans a plain statement with now() at the given nanoseconds since the Unix
+// epoch, and with values for $1, $2 and so on. A string acts as a quoted
+// literal would, so it can stand for a time. The planning meter may be nil.
+func Plan(s *parse.Statement, m *sql.Meter, now int64, params ...value.Value) (plan *sql.Plan, err error) {
+	if s.NotPlain != nil {
+		return nil, s.NotPlain
+	}
+	defer bind.Catch(&err)
+	p := planner{Binder: bind.NewBinder(s, m, now, params)}
+	plan = p.plan()
+	plan.Deciding = s.DecidingFields()
+	return plan, nil
+}
