@@ -38,11 +38,6 @@ func init() {
 	define("to_date", 2, 2, functions.TwoStrings, func(t *Binder, args []*sql.Expr) *sql.Expr {
 		return t.withoutSessionZone(func() *sql.Expr { return t.asWallClock(t.readTime("read_date", args[0], args[1], false), sql.Date) })
 	})
-	functions.Times["make_date"] = &sql.Function{Params: takes(tNumber, tNumber, tNumber), Result: tTime, Declares: sql.Always(sql.Declared{Kind: sql.Date}), Eval: functions.MakeDate}
-	functions.Times["make_time"] = &sql.Function{Params: takes(tNumber, tNumber, tNumber), Result: tInterval, Declares: sql.Always(sql.Declared{Kind: sql.TimeOfDay}), Eval: functions.MakeTime}
-	functions.Times["justify_hours"] = functions.OverIntervals(functions.JustifyHours)
-	functions.Times["justify_days"] = functions.OverIntervals(functions.JustifyDays)
-	functions.Times["justify_interval"] = functions.OverIntervals(functions.JustifyInterval)
 }
 
 func (t *Binder) makeTimestamp(args []*sql.Expr) *sql.Expr {

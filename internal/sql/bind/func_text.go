@@ -33,13 +33,6 @@ func init() {
 	})
 	define("num_nulls", 1, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.countNulls(args, false) })
 	define("num_nonnulls", 1, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.countNulls(args, true) })
-	functions.Strings["bit_length"] = functions.Measuring(func(s string) int { return 8 * len(s) })
-	functions.Strings["to_hex"] = &sql.Function{Params: takes(tNumber), Result: tString, Eval: func(n, _, _ value.Value) value.Value {
-		if n.Kind() != value.KindInt || n.Int() < 0 {
-			return value.Null // PostgreSQL's digits for a negative number depend on its width.
-		}
-		return value.String(strconv.FormatInt(n.Int(), 16))
-	}}
 }
 
 func (b *builder) countNulls(args []*sql.Expr, negate bool) *sql.Expr {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -100,6 +101,13 @@ var Strings = map[string]*sql.Function{
 	"rpad": padding(func(s, fill string) string { return s + fill }),
 	"typeof": {Params: takes(tAny), Result: tString, Eval: func(a, _, _ value.Value) value.Value {
 		return value.String(a.Type().String())
+	}},
+	"bit_length": Measuring(func(s string) int { return 8 * len(s) }),
+	"to_hex": {Params: takes(tNumber), Result: tString, Eval: func(n, _, _ value.Value) value.Value {
+		if n.Kind() != value.KindInt || n.Int() < 0 {
+			return value.Null // PostgreSQL's digits for a negative number depend on its width.
+		}
+		return value.String(strconv.FormatInt(n.Int(), 16))
 	}},
 }
 
