@@ -217,6 +217,13 @@ func TestRoundingDecidesNoArithmeticWithADouble(t *testing.T) {
 	mustHoldOrBeRefused(t, event{"n": value.Int(14), "k": value.Int(14)}, "n / 100.0 * 100 - floor(k) = k - n")
 }
 
+func TestTheLargestWholeQuotientsAreExact(t *testing.T) {
+	plan := mustBind(t, "SELECT div(x::numeric + 1, 1) - x::numeric FROM d")
+	if got, _ := evalColumn(plan, event{"x": value.Float(1.5e308)}); got.String() != "1" {
+		t.Errorf("got %v", got)
+	}
+}
+
 func TestRoundingDecidesNoRemainder(t *testing.T) {
 	e := event{sql.TimeField: value.Time(testNow), "n": value.Int(10)}
 	for _, where := range []string{"n % coalesce(step, 0.1) = 0", "n % least(n, 0.1) < 0.05", "trunc(10.1 % n, 1) > 0"} {

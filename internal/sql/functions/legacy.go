@@ -16,7 +16,7 @@ import (
 var FloatingDialects = map[string]*sql.Function{
 	"round":           floatingToPlaces(math.Round, sql.RoundRat),
 	"trunc":           floatingToPlaces(math.Trunc, sql.TruncRat),
-	"div":             wholeQuotient(sql.Decimal),
+	"div":             wholeQuotient(sql.Decimal, sql.FromBig),
 	"to_numeric":      floatingToNumeric(15),
 	"real_to_numeric": floatingToNumeric(6),
 }

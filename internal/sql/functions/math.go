@@ -46,7 +46,7 @@ var Math = map[string]*sql.Function{
 	"round": toPlaces(math.Round, numeric.Nearest),
 	"trunc": toPlaces(math.Trunc, numeric.TowardZero),
 	"power": {Params: takes(tNumber, tNumber), Result: tNumber, Declares: NumericOrFloat(sql.ScaleUnknown), Eval: power, OverNumerics: numeric.Decimal.Pow},
-	"div":   wholeQuotient(func(v value.Value) *big.Rat { return sql.AsExact(v).Rat() }),
+	"div":   wholeQuotient(func(v value.Value) *big.Rat { return sql.AsExact(v).Rat() }, inRange),
 	"log": {Params: takes(tNumber, tNumber), Result: tNumber, Declares: sql.Always(sql.NumericType(sql.ScaleUnknown)), Eval: func(base, x, _ value.Value) value.Value {
 		if base.Float() <= 0 {
 			return value.Null
@@ -87,14 +87,22 @@ var Math = map[string]*sql.Function{
 	"bitxor":      overInts(func(a, b int64) int64 { return a ^ b }),
 }
 
+// inRange returns n exactly, or NULL past the largest float64.
+func inRange(n *big.Int) value.Value {
+	if sql.FromBig(n).IsNull() {
+		return value.Null
+	}
+	return value.Big(n)
+}
+
 // wholeQuotient is div, for numbers that stand for what read returns.
-func wholeQuotient(read func(value.Value) *big.Rat) *sql.Function {
+func wholeQuotient(read func(value.Value) *big.Rat, result func(*big.Int) value.Value) *sql.Function {
 	return &sql.Function{Params: takes(tNumber, tNumber), Result: tNumber, Declares: sql.Always(sql.NumericType(0)), OnNull: sql.NullIsPlain, Eval: func(a, b, _ value.Value) value.Value {
 		if b.IsZero() {
 			return value.Null
 		}
 		quotient := read(a)
-		return sql.FromBig(sql.TruncRat(quotient.Quo(quotient, read(b))))
+		return result(sql.TruncRat(quotient.Quo(quotient, read(b))))
 	}}
 }
 
