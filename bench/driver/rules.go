@@ -86,7 +86,7 @@ func (d *driver) hear(t *tenant, r *http.Request) {
 	case "unknown":
 		d.recordError("rule", &cluster.Error{Code: "unknown", Message: fmt.Sprintf("%s of %s at %s: %s", change.Rule, t.Name, change.Now.Format(time.TimeOnly), change.Error)})
 		d.update(func(r *report.Result) {
-			if second := int(change.Now.Unix()-r.Plan.Start) - r.Plan.Warmup; r.Plan.Start != 0 && second >= 0 && !r.Plan.ExcusesRules(second) {
+			if second := int(change.Now.Unix()-r.Plan.Start) - r.Plan.Warmup; r.Plan.Start != 0 && second >= 0 {
 				r.UnknownRules++
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 // These are in seconds, from a fault and from the end of an outage.
@@ -32,12 +33,21 @@ func (r *Result) judgePlanned(d Disturbance) Verdict {
 	return v
 }
 
-// ExcusesRules reports whether rules may be unknown or late in a second. Only an outage of everything allows that.
-func (p Plan) ExcusesRules(second int) bool {
-	owed := int((RuleEvery + changeSlack).Seconds())
-	return slices.ContainsFunc(p.Disturbances, func(d Disturbance) bool {
-		return d.Kind == Outage && second >= d.At-owed && second < d.At+d.For+alertsRestartWithin
-	})
+// judgeRulesBack is for the changes that an outage has caught, which judgeRules counts as late whenever they come.
+func (r *Result) judgeRulesBack(d Disturbance) []Verdict {
+	const owed = int((RuleEvery + changeSlack) / time.Second)
+	var caught, inTime int
+	due := d.At + d.For + alertsRestartWithin
+	for second := max(d.At-owed, 0); second < min(due, r.Plan.Duration); second++ {
+		changes := r.waits(between(second, second+1))[Change]
+		caught, inTime = caught+changes.count(), inTime+changes.within(time.Duration(max(due-second, owed))*time.Second)
+	}
+	if caught == 0 {
+		return nil
+	}
+	return []Verdict{{
+		fmt.Sprintf("%s rules back in %ds", d, alertsRestartWithin), fmt.Sprintf("%d of %d changes had come", inTime, caught), heldIf(inTime == caught),
+	}}
 }
 
 // judgeAlertsBack is judgeRecovery for alerts alone, which have less time.

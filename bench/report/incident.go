@@ -22,7 +22,7 @@ func (r *Result) judgeRules() []Verdict {
 	if r.Plan.RealRules == 0 {
 		return nil
 	}
-	changes := r.waits(func(s int, _ Cohort) bool { return s >= 0 && s < r.Plan.Duration && !r.Plan.ExcusesRules(s) })[Change]
+	changes := r.waits(between(0, r.Plan.Duration))[Change]
 	v := Verdict{
 		Limit: fmt.Sprintf("rules known, changes<=%s", short(RuleEvery+changeSlack)),
 		Measured: fmt.Sprintf("%d went unknown; %d of %d in time, worst %s", r.UnknownRules,

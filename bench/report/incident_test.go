@@ -21,6 +21,24 @@ func TestNoDisturbanceExcusesARule(t *testing.T) {
 	}
 }
 
+func TestAnOutageExcusesNoRuleAndItsChangesAreDueIn30Seconds(t *testing.T) {
+	for _, c := range []struct {
+		second int
+		wait   time.Duration
+		want   Status
+	}{
+		{10, 50 * time.Second, Held}, {10, 51 * time.Second, Missed},
+		{31, Never, Missed}, {55, 15 * time.Second, Held}, {55, 16 * time.Second, Missed},
+	} {
+		r := NewResult(Plan{Duration: 90, RealRules: 1, Disturbances: []Disturbance{{Kind: Outage, At: 20, For: 10}}})
+		r.Seconds[c.second].Waits[Change][0].Add(c.wait)
+		rules, back := r.judgeRules()[0], r.judgeRulesBack(r.Plan.Disturbances[0])[0]
+		if rules.Status != heldIf(c.wait <= 15*time.Second) || back.Status != c.want {
+			t.Errorf("a change of second %d after %v: %+v, %+v", c.second, c.wait, rules, back)
+		}
+	}
+}
+
 func TestACrowdIsJudgedOnceItHasSettled(t *testing.T) {
 	d := Disturbance{Kind: Crowd, At: 10, For: 40}
 	r := NewResult(Plan{Duration: 60})

@@ -141,6 +141,7 @@ func (r *Result) Judge() []Verdict {
 			verdicts = append(verdicts, r.judgePlanned(d))
 		case Outage:
 			verdicts = append(verdicts, r.judgeAlertsBack(d, d.At+d.For, alertsRestartWithin), r.judgeBackWithin(d, d.At+d.For, restartedWithin))
+			verdicts = append(verdicts, r.judgeRulesBack(d)...)
 		default:
 			verdicts = append(verdicts, r.judgeRecovery(d, d.At))
 			if d.Kind == SlowHost || d.Kind == Kill && strings.HasPrefix(d.Target, "query") {
