@@ -79,8 +79,8 @@ type Config struct {
 	// block before its senders are told to try again, 15 s by default.
 	SaveTimeout time.Duration
 
-	// RulesLate, if set, asks how late alert rules are running. Calls do not overlap.
-	RulesLate func(context.Context) time.Duration
+	// RulesLate, if set, asks how late a surge makes alert rules, given whether a tenant is being slowed. Calls do not overlap.
+	RulesLate func(ctx context.Context, slowing bool) time.Duration
 
 	// Search says when a delete waits for its rows to be found.
 	Search writer.SearchPolicy
@@ -193,7 +193,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		cfg.Now = time.Now
 	}
 	if cfg.RulesLate == nil {
-		cfg.RulesLate = func(context.Context) time.Duration { return 0 }
+		cfg.RulesLate = func(context.Context, bool) time.Duration { return 0 }
 	}
 	if cfg.Limits == nil {
 		cfg.Limits = func(shard.TenantID) quota.Limits { return quota.Limits{} }

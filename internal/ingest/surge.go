@@ -13,9 +13,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// A node can save events faster than the rest of the cluster can keep rules current over them. So while
-// rules run late, it lowers the rate of the tenant that is furthest above its usual one, and otherwise raises
-// it again. Without a surge nobody is slowed, and the query nodes are not even asked.
+// A node can save events faster than the rest of the cluster can keep rules current over them. So while rules run
+// late although the query nodes have shed all else, it lowers the rate of the tenant that is furthest above its
+// usual one, and otherwise raises it again. Without a surge nobody is slowed, and the query nodes are not even asked.
 //
 // Nodes tell each other their tenants' rates, and a surge is one of their sum. Otherwise a
 // node that stands in for another would take that one's ordinary load for a surge.
@@ -97,7 +97,7 @@ func (n *Node) watchSurges(ctx context.Context) {
 		slowed := 0
 		if surging {
 			limited, cancel := context.WithTimeout(ctx, tick/2)
-			slowed = n.surges.adjust(n.cfg.RulesLate(limited))
+			slowed = n.surges.adjust(n.cfg.RulesLate(limited, n.surges.slowed.Load() > 0))
 			cancel()
 		}
 		n.surges.slowed.Store(int64(slowed))

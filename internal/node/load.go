@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// loadPeriod is the time over which the processors' load is averaged.
-const loadPeriod = 3 * time.Second
+// loadPeriod is the least time over which the processors' load is averaged.
+const loadPeriod = 200 * time.Millisecond
 
 var allowedCPUs = regexp.MustCompile(`Cpus_allowed_list:\s+(\S+)`)
 

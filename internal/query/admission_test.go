@@ -101,3 +101,64 @@ func TestRulesAreLateOnlyLatelyAndOnABusyMachine(t *testing.T) {
 		expect("later", 0)
 	})
 }
+
+func TestEventsAreBlamedOnlyForADelayThatSheddingLeaves(t *testing.T) {
+	for left, want := range map[time.Duration]time.Duration{0: 0, time.Second: time.Second} {
+		inVirtualTime(t, func(t *testing.T) {
+			var s shedding
+			var blamed time.Duration
+			for range 60 {
+				time.Sleep(time.Second)
+				slowing := blamed > 0
+				blamed = max(blamed, s.blame(slowing, func(shed bool) time.Duration {
+					if slowing && !shed {
+						t.Error("events are being refused, and queries are not shed")
+					}
+					return map[bool]time.Duration{false: time.Minute, true: left}[shed]
+				}))
+			}
+			if blamed != want {
+				t.Errorf("with rules %v late in spite of shedding, the events were blamed for %v", left, blamed)
+			}
+		})
+	}
+}
+
+func TestABusyNodeShedsACrowdsViewsForASurgeAndKeepsItsRules(t *testing.T) {
+	const panels, kept = 200, 32 + 1
+	c := newCluster(t, 1, 1, func(cfg *Config) { cfg.Hurry, cfg.Load = false, func() float64 { return 1 } })
+	n := c.nodes[0]
+	c.send(events(1000, 0))
+	refresh := func() {
+		for i := range panels {
+			c.expect(fmt.Sprintf("SELECT count(*) FROM d WHERE v >= %d", i), fmt.Sprintf("[[%d]]", 1000-i))
+		}
+	}
+	refresh()
+	refresh()
+	rule := Request{SQL: "SELECT sum(k) FROM d", ForAlert: true}
+	for range 2 {
+		_, err := c.try(rule)
+		c.must(err)
+	}
+	if got := n.views.Active(); got != panels+1 {
+		t.Fatalf("there are %d views", got)
+	}
+	poller := NewLatenessPoller(n.pool, "", *n.members.Load())
+	c.eventually("only the oldest panels and the rule have views", func() bool {
+		poller.RulesLate(t.Context(), true)
+		_, err := c.deleteKey(10) // It matches nothing, and has the set take a step.
+		c.must(err)
+		time.Sleep(200 * time.Millisecond)
+		return n.views.Active() == kept
+	})
+	c.eventually("the rule is served from its view", func() bool {
+		a, err := c.try(rule)
+		c.must(err)
+		return a.Stats.BlocksCached > 0 && n.views.Active() == kept
+	})
+	c.eventually("views come back after the surge", func() bool {
+		refresh()
+		return n.views.Active() > kept
+	})
+}

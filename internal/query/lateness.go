@@ -13,7 +13,10 @@ import (
 )
 
 // Rules come first on a query node, but share its machine with the other roles, and their views must take
-// in every event. So when they run late, ingest nodes have to know: see ingest/surge.go.
+// in every event. So when they run late in a surge of events, ingest nodes have to know: see ingest/surge.go.
+//
+// A refused query can be asked again, but a sender may give its events up. So an ingest node first has the query
+// nodes shed all that they can. Only rules that are late even then are late because of the events.
 
 const (
 	methodLate = "query.late.1"
@@ -21,6 +24,10 @@ const (
 	// That counts only on a machine that is busy. On another, fewer events would not help.
 	lateSamples = 128
 	lateSpan    = 2 * time.Second
+	// shedFrom is the delay from which nodes shed. No events are slowed for less.
+	shedFrom = 50 * time.Millisecond
+	// Shedding takes shedTakes to show in the delay. It lasts for shedLasts after it was last needed.
+	shedTakes, shedLasts = 5 * time.Second, 3 * time.Second
 	// askedNodes is how many query nodes of each kind one round asks.
 	askedNodes = 3
 )
@@ -63,8 +70,31 @@ func (l *lateness) delay() time.Duration {
 	return delays[len(delays)*9/10]
 }
 
-func (n *Node) handleLate(context.Context, []byte) ([]byte, error) {
+func (n *Node) handleLate(_ context.Context, body []byte) ([]byte, error) {
+	if wire.NewReader(body).Bool() && n.peers.Busy() {
+		n.cpu.Shed(shedLasts)
+	}
 	return wire.AppendVarint(nil, n.lateness.delay()), nil
+}
+
+// shedding is the latest stretch of time in which query nodes were asked to shed.
+type shedding struct{ from, until time.Time }
+
+// blame runs a round, which has the nodes shed or not. It returns their delay if that is in spite of shedding.
+func (s *shedding) blame(slowing bool, round func(shed bool) time.Duration) time.Duration {
+	now := time.Now()
+	shed := slowing || now.Before(s.until)
+	if !shed {
+		s.from = now
+	}
+	delay := round(shed)
+	if slowing || delay >= shedFrom {
+		s.until = now.Add(shedLasts)
+	}
+	if now.Sub(s.from) < shedTakes {
+		return 0
+	}
+	return delay
 }
 
 // LatenessPoller finds out for a node of another role whether rules are running late.
@@ -73,7 +103,8 @@ type LatenessPoller struct {
 	host    string
 	members atomic.Pointer[[]Member]
 	// latest is the node whose rules were latest last time, if any were.
-	latest []Member
+	latest   []Member
+	shedding shedding
 }
 
 // NewLatenessPoller returns the poller of a node on that host.
@@ -86,9 +117,15 @@ func NewLatenessPoller(pool *rpc.Pool, host string, members []Member) *LatenessP
 // SetMembers replaces the query nodes.
 func (p *LatenessPoller) SetMembers(members []Member) { p.members.Store(&members) }
 
-// RulesLate returns the longest delay of the node that had it last time, a few on this host, and a few of the rest.
-// One that does not reply counts as on time. Calls must not overlap.
-func (p *LatenessPoller) RulesLate(ctx context.Context) (most time.Duration) {
+// RulesLate is called each second of a surge, and returns how late rules are because of it.
+// slowing says that events are being refused already. Calls must not overlap.
+func (p *LatenessPoller) RulesLate(ctx context.Context, slowing bool) time.Duration {
+	return p.shedding.blame(slowing, func(shed bool) time.Duration { return p.ask(ctx, shed) })
+}
+
+// ask returns the longest delay of the node that had it last time, a few on this host, and a few of the rest.
+// One that does not reply counts as on time.
+func (p *LatenessPoller) ask(ctx context.Context, shed bool) (most time.Duration) {
 	members := *p.members.Load()
 	asked := p.latest
 	byHost := map[bool]int{}
@@ -103,7 +140,7 @@ func (p *LatenessPoller) RulesLate(ctx context.Context) (most time.Duration) {
 	p.latest = nil
 	for _, node := range asked {
 		calls.Go(func() {
-			body, err := p.pool.Call(ctx, node.Addr, methodLate)
+			body, err := p.pool.Call(ctx, node.Addr, methodLate, wire.AppendBool(nil, shed))
 			mu.Lock()
 			defer mu.Unlock()
 			if delay := time.Duration(wire.NewReader(body).Varint()); err == nil && delay > most {

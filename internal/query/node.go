@@ -261,7 +261,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	if cfg.Hurry {
 		n.rowsPerNode, n.maxWarmUp, n.awaitOthers = hurryRowsPerNode, hurriedMaxWarmUp, hurriedAwaitOthers
 	}
-	n.cpu.CoreWait, n.rates = cfg.CoreWait, quota.NewRates(nil)
+	n.cpu.CoreWait, n.cpu.Load, n.rates = cfg.CoreWait, cfg.Load, quota.NewRates(nil)
 	// When the heap is full, the cache and the flows' rows give way first, then large queries, and views last.
 	n.memory.Shortage = func() int64 { return max(cfg.HeapExcess()-memoryBytes/100*(cacheShare-keptShare), 0) }
 	n.queryMemory = n.memory.Largest() * 2 / 3

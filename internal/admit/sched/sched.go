@@ -50,6 +50,7 @@ const (
 	longUpkeep
 	light // short, and its tenant has used little since it was last idle, and has few such
 	short
+	paced
 	long
 	huge
 	background
@@ -74,7 +75,9 @@ const (
 type Scheduler struct {
 	// These must be set before the first job. CoreWait is as in pressure.Gauge.
 	CoreWait func() float64
-	Burst    time.Duration
+	// Load is how busy the machine has been since it was last asked, from 0 to 1.
+	Load  func() float64
+	Burst time.Duration
 
 	slots int
 	now   func() time.Time
@@ -95,8 +98,14 @@ type Scheduler struct {
 	lastBegan time.Time
 	// backgroundDue is when background work will have had less than its share.
 	backgroundDue time.Time
-	dutyCycle     float64
-	speed         speed
+	// elastic is what elasticSlots worked out when it last stretched.
+	elastic   float64
+	stretched time.Time
+	// shedding is set from Shed until shedEnd fires.
+	shedding  bool
+	shedEnd   *time.Timer
+	dutyCycle float64
+	speed     speed
 }
 
 // account keeps a tenant's background and spare work from counting against its queries.
@@ -122,7 +131,7 @@ type tenant struct {
 // New returns a scheduler with that many slots. now must be monotonic.
 func New(slots int, now func() time.Time) *Scheduler {
 	return &Scheduler{
-		CoreWait: func() float64 { return 0 }, Burst: time.Second / 2,
+		CoreWait: func() float64 { return 0 }, Load: func() float64 { return 1 }, Burst: time.Second / 2,
 		slots: slots, now: now, tenants: map[account]*tenant{}, dutyCycle: 1, speed: speed{firstPerRow},
 	}
 }
@@ -190,8 +199,10 @@ func (s *Scheduler) classify(l *Slot) {
 	switch {
 	case j.priority == admit.Spare:
 		l.class = spare
-	case j.priority == admit.Background:
+	case j.priority == admit.Background, s.sheds(j) && doublings > 0:
 		l.class = background
+	case j.paced:
+		l.class = paced
 	case j.huge():
 		l.class = huge
 		if j.priority == admit.Alert {
@@ -262,7 +273,7 @@ func (s *Scheduler) dispatch(now time.Time) {
 			return
 		}
 		t := l.job.tenant
-		if l.class != longRule && l.class != longUpkeep && l.class != long && l.class != huge {
+		if l.class != longRule && l.class != longUpkeep && l.class != paced && l.class != long && l.class != huge {
 			floor := s.floorOf(t.id)
 			*floor = max(*floor, t.used)
 		}
@@ -303,7 +314,7 @@ func (s *Scheduler) hugeSlots(open openSlots, now time.Time) int {
 func (s *Scheduler) first(c class, open openSlots, now time.Time) *Slot {
 	var least *tenant
 	for _, t := range s.waiting[c] {
-		if (c == short || c == long || c == longUpkeep) && t.running[c] > 0 && t.crowdSlots() >= open.crowded && s.isCrowded(t, now) {
+		if (c == short || c == long || c == longUpkeep) && t.running[c] > 0 && s.isCrowded(t, now) && s.hasCrowdsShare(t, open, now) {
 			continue
 		}
 		if least == nil || t.used < least.used || t.used == least.used && t.running[c] < least.running[c] {
@@ -340,13 +351,15 @@ func (s *Scheduler) next(open openSlots, now time.Time) *Slot {
 		return first[light]
 	case first[short] != nil && (running[short] == 0 || brief < open.short):
 		return first[short]
-	case first[background] != nil && (s.owesBackground(now) || running[background] < max(open.spare/2, 1) && brief+running[background] < open.short):
+	case first[paced] != nil && running[paced] < max(s.elasticSlots(now), s.slots/4, 1):
+		return first[paced]
+	case first[background] != nil && (s.owesBackground(now) || !s.shedding && running[background] < max(open.spare/2, 1) && brief+running[background] < open.short):
 		return first[background]
 	case first[long] != nil && (running[long] == 0 || busy < open.long):
 		return first[long]
 	case first[huge] != nil && (running[huge] == 0 || busy < open.long && wantsHuge):
 		return first[huge]
-	case first[long] != nil || wantsHuge || optional >= max(open.spare, 1) || busy >= open.short:
+	case s.shedding || first[long] != nil || wantsHuge || optional >= max(open.spare, 1) || busy >= open.short:
 		return nil
 	case first[background] != nil:
 		return first[background]

@@ -93,6 +93,33 @@ func (j *Job) join(jobs *[]*Job) (leave func()) {
 	}
 }
 
+// Shed holds the work that can best be spared to backgroundShare for a while: background work itself,
+// huge queries, and the scans of a tenant that has several. It is the last resort before events are refused.
+func (s *Scheduler) Shed(lasts time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shedEnd != nil {
+		s.shedEnd.Stop()
+	}
+	s.shedding, s.shedEnd = true, time.AfterFunc(lasts, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.shedding = false
+		s.dispatch(s.now())
+	})
+}
+
+// Shedding reports whether Shed is in force.
+func (s *Scheduler) Shedding() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shedding
+}
+
+func (s *Scheduler) sheds(j *Job) bool {
+	return s.shedding && j.priority < admit.Upkeep && (j.huge() || j.rows > 0 && len(j.tenant.scans) >= swampJobs)
+}
+
 // Backlogged reports whether a tenant has more short jobs waiting than chance explains.
 func (s *Scheduler) Backlogged(id admit.Tenant) bool {
 	const usualWaiting = 2
@@ -172,6 +199,9 @@ func (s *Scheduler) waitBehind(t *tenant, size time.Duration) time.Duration {
 		slots = s.hugeSlots(open, now) / max(len(s.waiting[huge]), 1)
 	} else if s.inCompany(now) {
 		slots = min(slots, open.crowded)
+	}
+	if s.shedding {
+		return time.Duration(float64(ahead) * (1 + s.CoreWait()) / (backgroundShare * float64(s.slots)))
 	}
 	return time.Duration(float64(ahead) * (1 + s.CoreWait()) / float64(max(slots, 1)))
 }

@@ -50,9 +50,15 @@ func (m *Manager) Warm(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Pl
 	m.withViews(id, shards, plan, seen, func(set *viewSet, v *view) {
 		v.slide(now)
 		set.activate(v, now)
+		set.warmed = now
 		warm = warm && !(v.active && v.cold)
 	})
 	return warm
+}
+
+// isOnlyWarming reports whether no query waits for the set's builds. It needs set.mu.
+func (set *viewSet) isOnlyWarming(now time.Time) bool {
+	return now.Sub(set.warmed) < time.Second && set.asked.Before(now.Add(-time.Second))
 }
 
 // withViews calls f with the plan's view in each group of the shards, if there is room for it.

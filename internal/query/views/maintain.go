@@ -282,7 +282,11 @@ func (s *step) choose(now time.Time) func(*step) error {
 	}
 	// A repair of weeks of history gives way to the panes of short windows, once it is past its start.
 	if turn >= 0 && (!repairing || turn < 2 && since >= repairTurn/2) && mt.builds.enter(mt, turn) {
+		warming := mt.set.isOnlyWarming(now)
 		return func(s *step) error {
+			if warming {
+				s.job.CPU.Pace()
+			}
 			return mt.builds.run(mt.set.dataset.Tenant, func() error { return s.build(turn) })
 		}
 	}
@@ -382,6 +386,7 @@ func (mt *maintainer) publish(s *step) {
 	if !s.building {
 		mt.chargeUpkeep(s.effort.begun.Load() - s.effortBefore)
 	}
+	mt.shedCrowd(s.wasSlowAdvance(), time.Now())
 	maps.DeleteFunc(s.next.views, func(v *view, _ *contents) bool { return !v.active })
 	states := slices.Clone(mt.states)
 	if s.from != nil && s.from.epoch == s.next.epoch {

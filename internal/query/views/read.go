@@ -101,6 +101,8 @@ type query struct {
 	view      *view // nil if there is none
 	// scanning is set if it has a place in Manager.scanning.
 	scanning bool
+	// crowdedOut is set if it would have a view, but for its set's panelLimit.
+	crowdedOut bool
 }
 
 func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot) (queries []query) {

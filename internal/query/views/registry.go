@@ -52,6 +52,9 @@ type view struct {
 	active, standby bool
 	// A build is due while buildsDone is below buildsWanted.
 	buildsWanted, buildsDone uint64
+	// opened is when a query last had it made here, and forRule says that one had the priority of alerts. See crowd.go.
+	opened  time.Time
+	forRule bool
 	// cold is set from when it becomes active until its first build has ended.
 	cold bool
 	// buildFrom is when its first build stops giving way to all others. See turn.go.
@@ -83,7 +86,10 @@ type viewSet struct {
 	onStandby  bool // whether any view may be
 	// askedSince and asked are when the latest run of queries began, and when the last came.
 	askedSince, asked time.Time
-	firstSights       firstSights
+	// warmed is when a handover last asked for its views.
+	warmed      time.Time
+	firstSights firstSights
+	panelLimit  panelLimit
 	// resets counts the times that steps have failed for good since a query was last served.
 	resets int
 }
@@ -202,7 +208,7 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, now time.Time) *v
 	if !repeated {
 		set.firstSights.note(now)
 	}
-	if v != nil && (v.active || set.deserves(v, q, repeated)) && set.setPlan(v, plan) {
+	if v != nil && (v.active || set.deserves(v, q, repeated)) && set.hasRoomFor(v, q, now) && set.setPlan(v, plan) {
 		set.activate(v, now)
 		v.upkeep = 0
 		if v.active && v.spreader == nil && q.job.Spreader != nil && v.class() == 2 {

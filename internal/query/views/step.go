@@ -37,6 +37,7 @@ type step struct {
 	shards  []logtypes.Shard
 	demands []demand
 
+	began      time.Time
 	ctx        context.Context
 	cancelStep context.CancelCauseFunc
 	job        *scan.Job
@@ -69,7 +70,7 @@ type step struct {
 
 func (s *step) begin(ctx context.Context) {
 	tenant := s.set.dataset.Tenant
-	s.ctx, s.job = ctx, &scan.Job{
+	s.began, s.ctx, s.job = time.Now(), ctx, &scan.Job{
 		Dataset: s.set.dataset, ReadTimeout: readTimeout,
 		CPU: s.cfg.CPU.Begin(admit.Tenant(tenant), admit.Upkeep), Memory: s.cfg.Memory.Open(admit.Tenant(tenant), admit.Upkeep, s.cfg.StepBytes),
 	}

@@ -281,7 +281,7 @@ const (
 	PaneConsolidated              // its pieces were merged into one
 	Converted                     // a view moved to new dictionaries
 	Evicted                       // a view was dropped for lack of memory
-	Shed                          // a view was dropped because it did not pay, on a node that is short of memory
+	Shed                          // a view was dropped because it did not pay, on a node that is short of memory, or was one of a crowd
 	Failed                        // a view was dropped because its plan failed or was too slow
 	Reset                         // a set lost track of the log, and dropped its views
 	Audited                       // a view agreed with a plain scan

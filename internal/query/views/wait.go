@@ -76,6 +76,9 @@ func (q *query) look() (n news, maintained bool) {
 // read serves the query from its view, after waiting for a step if that is quicker than scanning.
 func (q *query) read(ctx context.Context) (result scan.Result, served bool, err error) {
 	if q.view == nil {
+		if err := q.refuseIfCrowdedOut(); err != nil {
+			return scan.Result{}, false, err
+		}
 		return q.readFlow(ctx)
 	}
 	w := waiter{query: q, timedOut: q.scanning}
@@ -87,7 +90,7 @@ func (q *query) read(ctx context.Context) (result scan.Result, served bool, err 
 	for {
 		n, maintained := q.look()
 		if !maintained {
-			return scan.Result{}, false, nil
+			return scan.Result{}, false, q.refuseIfCrowdedOut()
 		}
 		r := q.bestReading(n)
 		w.noteEpoch(n, r)

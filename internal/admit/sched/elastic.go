@@ -1,0 +1,38 @@
+package sched
+
+import (
+	"math"
+	"time"
+)
+
+// Some work could use every processor for a minute, and must not: a crowd's dashboards, and the views that a node
+// builds before it takes shards over. It gets the slots that bring the machine up to elasticLoad. The wait for a core
+// can't tell those, since threads that wake together also wait on a machine that is mostly idle.
+
+const (
+	elasticLoad = 0.75
+	// Each stretchEvery, a node takes half of what is to spare, since others on its machine see the same.
+	stretchEvery = 250 * time.Millisecond
+)
+
+// elasticSlots needs s.mu.
+func (s *Scheduler) elasticSlots(now time.Time) int {
+	if now.Sub(s.stretched) >= stretchEvery {
+		inUse := float64(s.running[longUpkeep] + s.running[paced] + s.running[long])
+		s.elastic = max(min(s.elastic, inUse+1)+(elasticLoad-s.Load())*float64(s.slots)/2, 0)
+		s.stretched = now
+	}
+	return min(int(math.Round(s.elastic)), s.longSlots())
+}
+
+// hasCrowdsShare reports whether a crowded tenant has all the slots that it may. It needs s.mu.
+func (s *Scheduler) hasCrowdsShare(t *tenant, open openSlots, now time.Time) bool {
+	return t.crowdSlots() >= max(open.crowded, min(s.elasticSlots(now), (s.slots+1)/2))
+}
+
+// Pace marks upkeep that no query is waiting for.
+func (j *Job) Pace() {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	j.paced = true
+}

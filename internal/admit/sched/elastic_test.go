@@ -1,0 +1,73 @@
+package sched
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+)
+
+// slotsOf has 16 jobs compute for ten seconds, and returns how many slots they had on average.
+func slotsOf(t *testing.T, begin func() *Job) float64 {
+	const span = 10 * time.Second
+	ctx, cancel := context.WithTimeout(t.Context(), span)
+	defer cancel()
+	var wg sync.WaitGroup
+	var steps [16]int
+	for i := range steps {
+		wg.Go(func() {
+			j := begin()
+			defer j.End()
+			steps[i], _ = compute(ctx, j, 1e9)
+		})
+	}
+	wg.Wait()
+	var slots float64
+	for _, n := range steps {
+		slots += float64(n) * quantum.Seconds() / span.Seconds()
+	}
+	return slots
+}
+
+func TestPacedWorkFillsAMachineToThreeQuarters(t *testing.T) {
+	for others, want := range map[int]float64{0: 12, 6: 6, 16: 4} {
+		simtime.Test(t, func(t *testing.T) {
+			s := New(16, time.Now)
+			s.Load = func() float64 { return min(float64(others+s.busy())/16, 1) }
+			got := slotsOf(t, func() *Job {
+				j := s.Begin(1, admit.Upkeep)
+				j.Pace()
+				return j
+			})
+			if got < want-1 || got > want+1 {
+				t.Errorf("beside %d busy cores of 16 it had %.1f", others, got)
+			}
+		})
+	}
+}
+
+func TestSheddingLeavesLongScansATenthOfTheSlotsAndRulesAll(t *testing.T) {
+	for p, within := range map[admit.Priority][2]float64{admit.Repeating: {0.1, 0.6}, admit.Alert: {2.9, 4}} {
+		simtime.Test(t, func(t *testing.T) {
+			s := New(4, time.Now)
+			s.Shed(10 * time.Second)
+			saturate(t, s, 2, admit.Upkeep, 1, 1) // Only other work has the queues looked at.
+			begin := func() *Job {
+				j := s.Begin(1, p)
+				if p != admit.Alert {
+					j.MarkLong()
+				}
+				return j
+			}
+			if got := slotsOf(t, begin); got < within[0] || got > within[1] {
+				t.Errorf("at priority %d they had %.2f slots", p, got)
+			}
+			if got := slotsOf(t, begin); got < 1 {
+				t.Errorf("at priority %d they had %.2f slots afterwards", p, got)
+			}
+		})
+	}
+}

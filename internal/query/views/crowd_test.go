@@ -1,0 +1,67 @@
+package views
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+var lastHour = &sql.Plan{Now: value.Hour, Range: sql.Range{Max: value.Hour}}
+
+// setOfPanels has so many that were opened at a time.
+func setOfPanels(panels int, opened time.Time) *maintainer {
+	set := &viewSet{manager: &Manager{cfg: Config{CPU: sched.New(1, time.Now)}}}
+	set.maintainer = newMaintainer(set)
+	for range panels {
+		set.maintainer.active = append(set.maintainer.active, &view{active: true, window: lastHour.Range, now: lastHour.Now, opened: opened})
+	}
+	return set.maintainer
+}
+
+func TestOnlyACrowdIsShed(t *testing.T) {
+	now := time.Now()
+	for _, c := range []struct {
+		panels      int
+		age         time.Duration
+		surge, slow bool
+		left        int
+	}{
+		{400, 0, false, false, 400}, {400, 0, true, false, 200}, {400, time.Hour, true, false, 400},
+		{400, time.Hour, false, true, 200}, {100, 0, true, true, 100},
+	} {
+		mt := setOfPanels(c.panels, now.Add(-c.age))
+		oldest := mt.active[0]
+		if c.surge {
+			mt.cfg.CPU.Shed(time.Hour)
+		}
+		mt.shedCrowd(c.slow, now)
+		if len(mt.active) != c.left || !oldest.active {
+			t.Errorf("%+v: %d are left", c, len(mt.active))
+		}
+	}
+}
+
+func TestAPanelThatIsCrowdedOutIsRefusedUntilThereIsRoom(t *testing.T) {
+	now := time.Now()
+	mt := setOfPanels(400, now)
+	mt.shedCrowd(true, now)
+	var large scan.Snapshot
+	large.Blocks = []*shard.Block{{Upload: shard.Upload{Rows: 2 * shedRows, MaxTime: value.Hour}}}
+	for _, c := range []struct {
+		priority admit.Priority
+		after    time.Duration
+		want     error
+	}{{admit.Repeating, 0, sched.ErrBusy}, {admit.Alert, 0, nil}, {admit.New, riseAfter + time.Second, nil}} {
+		q := &query{job: &scan.Job{Plan: lastHour, CPU: mt.cfg.CPU.Begin(1, c.priority)}, snapshots: []scan.Snapshot{large}, set: mt.set}
+		hasRoom := mt.set.hasRoomFor(&view{window: lastHour.Range, now: lastHour.Now}, q, now.Add(c.after))
+		if err := q.refuseIfCrowdedOut(); err != c.want || hasRoom != (err == nil) {
+			t.Errorf("%+v: room %v, and %v", c, hasRoom, err)
+		}
+	}
+}
