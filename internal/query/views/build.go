@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -18,6 +19,9 @@ import (
 // maxCells bounds the panes that one step builds for a view.
 const maxCells = 256
 
+// A pane that is built may be paneSlack times as large as sizes.paneLimit says. It is mostly read a few times, and then is out of its window.
+const paneSlack = 4
+
 // taskBytes is about what building a small pane takes.
 const taskBytes = 1 << 10
 
@@ -26,18 +30,23 @@ type need struct {
 	demand
 	extent extent
 	holes  []sql.Range // ascending
+	// Panes up to fineUntil must be narrow. It is the end of time for a view that is not swept.
+	fineUntil int64
 	// saved is nil unless slices have the view's result for some of the holes.
 	saved  saved
 	result resultID
 }
 
 func (s *step) needOf(d demand) *need {
-	n := &need{demand: d, extent: d.extentIn(s.next.epoch)}
+	n := &need{demand: d, extent: d.extentIn(s.next.epoch), fineUntil: math.MaxInt64}
+	in := s.sizes.seriesOf(d.reach)
+	if in != nil && n.extent.live && s.maySweep() {
+		n.fineUntil = n.extent.edgeUntil
+	}
 	if d.cold {
 		n.extent.edgeUntil = math.MinInt64 // Any pane will do at first. A later build makes the edge fine.
 	}
 	n.holes = s.sizes.holesOf(s.next.views[d.view], n.extent)
-	in := s.sizes.seriesOf(d.reach)
 	if in == nil {
 		return n
 	}
@@ -68,8 +77,7 @@ func firstNeeds(needs []*need) []*need {
 // tooCoarse reports whether a pane that a window's start is about to enter would leave
 // queries too much to scan.
 func (z *sizes) tooCoarse(p *pane, x extent) bool {
-	const slack = 4
-	return p.times.Min <= x.edgeUntil && p.times.Max-p.times.Min >= widths[0] && float64(p.added)*secondsOf(p.times) > slack*z.paneLimit
+	return p.times.Min <= x.edgeUntil && p.times.Max-p.times.Min >= widths[0] && float64(p.added)*secondsOf(p.times) > paneSlack*z.paneLimit
 }
 
 // holesOf returns the times in an extent that have no pane, or only ones that are too coarse.
@@ -107,8 +115,9 @@ func (n *need) panesIn(times sql.Range) (ranges []sql.Range) {
 // A cell is a range of time that gets one pane in each view.
 type cell struct {
 	sql.Range
-	// coarseRows is zero unless the cell has more rows than a pane should, and is kept whole because slices have it so.
+	// coarseRows is zero unless the cell has more rows than a pane should, and is swept, or kept whole because slices have it so.
 	coarseRows int64
+	swept      bool
 }
 
 // planner picks one step's cells: the latest that any view needs, and those just before it.
@@ -144,7 +153,12 @@ func (p *planner) visit(times sql.Range, level int, blocks []settled) {
 	for i := range blocks {
 		rows += blocks[i].rowsIn(times)
 	}
-	large := float64(rows)*secondsOf(times) > p.paneLimit && rows >= p.minRowsPerBlock*int64(len(blocks))
+	size, dense := float64(rows)*secondsOf(times), rows >= p.minRowsPerBlock*int64(len(blocks))
+	if level < len(widths) && widths[level] == p.narrowestSlice && size > p.paneLimit && dense && !cut && p.maySweep(times) {
+		p.take(cell{times, rows, true}, rows*int64(decodingViews+len(p.needs))/(sweepEffort/normalSizes.stepRows))
+		return
+	}
+	large := size > paneSlack*p.paneLimit && dense
 	if level == 0 || level < len(widths) && !large && !cut {
 		p.take(cell{Range: times}, p.costOf(times, blocks, rows))
 		return
@@ -154,7 +168,7 @@ func (p *planner) visit(times sql.Range, level int, blocks []settled) {
 		cost := p.costOf(times, blocks, rows)
 		divisible := slices.ContainsFunc(r.tiles, func(t tile) bool { return int64(t.slice.Width) < widths[level] })
 		if r.savedRows >= rows/2 && r.scannedRows <= p.rowsAtOnce && (cost <= p.rowsAtOnce || !divisible) {
-			p.take(cell{times, rows}, cost)
+			p.take(cell{Range: times, coarseRows: rows}, cost)
 			return
 		}
 	}
@@ -163,6 +177,13 @@ func (p *planner) visit(times sql.Range, level int, blocks []settled) {
 		p.visit(last, level-1, blocks)
 		rest.Max = last.Min - 1
 	}
+}
+
+// maySweep reports whether a cell has no slices, and is not near the start of the window of any view that lacks it.
+func (p *planner) maySweep(times sql.Range) bool {
+	return !p.needs[0].saved.overlaps(times) && !slices.ContainsFunc(p.needs, func(n *need) bool {
+		return times.Min <= n.fineUntil && slices.ContainsFunc(n.holes, func(hole sql.Range) bool { return overlap(hole, times) })
+	})
 }
 
 // mayStayCoarse reports whether a cell is of the slices' resolution or finer, has some, and is not near an end of any window.
@@ -204,6 +225,11 @@ func (p *planner) take(c cell, rows int64) {
 	p.done = p.rowsLeft <= 0 || len(p.cells) == maxCells || int64(len(p.cells)*len(p.needs)) >= p.mostTasks
 }
 
+func (f *flow) hasFieldsOf(plan *sql.Plan) bool {
+	_, has := f.needOf(appendStored(nil, plan.Fields))
+	return has
+}
+
 // addNewViews gives the state those that read no other fields than its epoch has. An advance
 // would do too, but that visits every view, and hundreds may be new within seconds.
 func (s *step) addNewViews() {
@@ -213,8 +239,6 @@ func (s *step) addNewViews() {
 		}
 		if c := s.set.newContents(s.next.epoch, d.plan); c != nil {
 			s.next.views[d.view] = c
-		} else {
-			s.wantsAdvance = true
 		}
 	}
 }
@@ -224,19 +248,24 @@ func (s *step) build(turn int) error {
 	if err := s.slot.Acquire(s.ctx); err != nil {
 		return err
 	}
-	s.building = true
-	s.mayInterrupt()
 	s.addNewViews()
 	p := &planner{sizes: &s.sizes, epoch: s.next.epoch, rowsLeft: s.rowsAtOnce(), rowsAtOnce: s.rowsAtOnce(), mostTasks: s.cfg.KeepBytes / taskBytes}
+	// Long windows join the pass of a dashboard's other panels, but must not hold those up.
+	var followers []*need
 	for _, d := range s.present() {
 		if d.build != 0 && d.turn == turn {
 			p.needs = append(p.needs, s.needOf(d))
+		} else if d.cold && turn == 1 && d.turn == 2 {
+			followers = append(followers, s.needOf(d))
 		}
 	}
-	if some, err := s.borrow(p.needs); some || err != nil {
+	if len(p.needs) == 0 {
+		return nil
+	}
+	if some, err := s.borrow(slices.Concat(p.needs, followers)); some || err != nil {
 		return err
 	}
-	if some, err := s.foldKept(p.needs); some || len(p.needs) == 0 {
+	if some, err := s.foldKept(s.unswept(slices.Concat(p.needs, followers))); some || err != nil {
 		return err
 	}
 	p.needs = firstNeeds(p.needs)
@@ -245,6 +274,7 @@ func (s *step) build(turn int) error {
 			return err
 		}
 	}
+	p.needs = append(p.needs, slices.DeleteFunc(followers, func(n *need) bool { return !n.saved.equal(p.needs[0].saved) })...)
 	// The view that has waited longest leads, and those that came later share its pass from where that is. If
 	// each were first brought level with it, a crowd's dashboards would keep each other from ever finishing.
 	times := sql.NoTime
@@ -262,10 +292,37 @@ func (s *step) build(turn int) error {
 			s.built[n.view] = n.build
 		}
 	}
-	if len(p.cells) == 0 {
-		return nil
+	return s.makeCells(p.cells, p.needs)
+}
+
+// unswept returns the needs with just the holes that are best folded a segment at a time.
+func (s *step) unswept(needs []*need) []*need {
+	const fewSegments = 8
+	for i, n := range needs {
+		needs[i] = new(*n)
+		needs[i].holes = slices.DeleteFunc(slices.Clone(n.holes), func(hole sql.Range) bool {
+			kept, _ := s.next.coverKept(hole, s.next.views[n.view].needs, floorOf(s.next.snapshots))
+			return len(kept) > fewSegments && kept[0].times.Min > n.fineUntil && !n.saved.overlaps(hole) &&
+				kept[fewSegments].times.Min-kept[0].times.Min < fewSegments*s.sizes.narrowestSlice/2
+		})
 	}
-	return s.buildCells(p.cells, p.needs)
+	return needs
+}
+
+func (s *step) makeCells(cells []cell, needs []*need) (err error) {
+	swept := slices.DeleteFunc(slices.Clone(cells), func(c cell) bool { return !c.swept })
+	if len(swept) > 0 {
+		err = s.sweep(swept, needs)
+	}
+	switch {
+	case errors.Is(err, errSweepTooLarge) || errors.Is(err, budget.ErrTooLarge) || errors.Is(err, budget.ErrBusy) || scan.IsLasting(err):
+		s.builder.sweepsFrom = time.Now().Add(sweepPause) // An ordinary build takes less, and knows which view to blame.
+		clear(s.built)
+		return nil
+	case err != nil || len(swept) == len(cells):
+		return err
+	}
+	return s.buildCells(slices.DeleteFunc(cells, func(c cell) bool { return c.swept }), needs)
 }
 
 // A newPane is a pane to be built for a view.
@@ -339,7 +396,7 @@ func (s *step) makeCubes(panes []*newPane, from *sources, helpers int) error {
 	var readers [][]*sql.Plan
 	for r := range plans {
 		for _, part := range r.parts {
-			if _, isLoaded := from.blockOf(part); isLoaded && s.mayPayForCube(part) {
+			if _, isLoaded := from.blockOf(part); isLoaded && s.mayPayForCube(part.Rows()) {
 				parts, readers = append(parts, part), append(readers, plans[r])
 			}
 		}
@@ -358,9 +415,9 @@ func (s *step) makeCubes(panes []*newPane, from *sources, helpers int) error {
 }
 
 // mayPayForCube spares the many parts with a few late rows the attempt.
-func (m *Manager) mayPayForCube(part scan.Part) bool {
+func (m *Manager) mayPayForCube(rows int64) bool {
 	const leastRows = 1 << 14
-	return m.cfg.Hurry || part.Rows() >= leastRows
+	return m.cfg.Hurry || rows >= leastRows
 }
 
 func (s *step) buildCells(cells []cell, needs []*need) error {
@@ -388,11 +445,11 @@ func (s *step) buildCells(cells []cell, needs []*need) error {
 	if err != nil {
 		return err
 	}
-	for first := 0; first == 0 || first < len(parts); first += s.blocksAtOnce {
-		batch := parts[first:min(first+s.blocksAtOnce, len(parts))]
+	for first := 0; first == 0 || first < len(parts); first += s.builder.blocksAtOnce {
+		batch := parts[first:min(first+s.builder.blocksAtOnce, len(parts))]
 		loaded, release, err := s.load(batch, fieldsOf(builders))
 		if errors.Is(err, budget.ErrTooLarge) && len(batch) > 1 {
-			s.blocksAtOnce = len(batch) / 2
+			s.builder.blocksAtOnce = len(batch) / 2
 			clear(s.built)
 			return nil
 		}
@@ -405,21 +462,30 @@ func (s *step) buildCells(cells []cell, needs []*need) error {
 			return err
 		}
 	}
-	for _, p := range panes {
-		if p.unusable {
-			delete(s.built, p.need.view)
-			continue
-		}
-		c := s.edit(p.need.view)
+	panes = slices.DeleteFunc(panes, func(p *newPane) bool {
 		p.history = 1 << PaneBuilt
 		if len(p.from.tiles) > 0 {
 			p.history = 1 << SliceRead
 		}
+		if p.unusable {
+			delete(s.built, p.need.view)
+		}
+		return p.unusable
+	})
+	s.counts.add(PaneBuilt, len(panes))
+	return s.addPanes(panes)
+}
+
+// addPanes takes those of each view together.
+func (s *step) addPanes(panes []*newPane) error {
+	var builders []demand
+	for i, p := range panes {
+		c := s.edit(p.need.view)
 		c.panes = append(slices.DeleteFunc(c.panes, func(old *pane) bool { return old.times == p.times }), p.pane)
-		s.counts.add(PaneBuilt, 1)
-	}
-	for _, d := range builders {
-		s.edit(d.view).sort()
+		if i == len(panes)-1 || p.need != panes[i+1].need {
+			c.sort()
+			builders = append(builders, p.need.demand)
+		}
 	}
 	// Weeks of fine panes would not fit, so those that are not wanted are rolled up as they come.
 	return s.rollUpAll(slices.DeleteFunc(builders, func(d demand) bool { return d.class < 2 || s.failed[d.view] }))

@@ -23,7 +23,7 @@ import (
 // everything for a while if a bulk step fails, since the ordinary build knows which view to blame.
 
 const (
-	// The set does not advance during a step, so its rows are doubled or halved to keep it near bulkStepTime.
+	// A delete undoes a step, so its rows are doubled or halved to keep it near bulkStepTime.
 	bulkStepTime = 500 * time.Millisecond
 	// A step is given up after maxBulkStepTime, or after abandonedBulkStepTime if nobody wants one of its views any more.
 	maxBulkStepTime, abandonedBulkStepTime = 10 * time.Second, 3 * bulkStepTime
@@ -33,7 +33,7 @@ const (
 	maxBulkViews = 8
 )
 
-// bulkPace is what a maintainer has learned of its bulk steps.
+// bulkPace is what a builder has learned of its bulk steps.
 type bulkPace struct {
 	rows        int64 // for the next step, or zero before the first
 	pausedUntil time.Time
@@ -92,7 +92,7 @@ func (s *step) bulkCell(n *need) (cell sql.Range, found bool) {
 		}
 		for _, width := range widths[slices.Index(widths, s.sizes.rollups[0]):] {
 			wider := cellOf(hole.Max, width)
-			if !covers(inside, wider) || saved.overlaps(wider.Intersect(whole)) || found && s.next.rowsIn(wider.Intersect(hole), s.bulk.rows) >= s.bulk.rows {
+			if !covers(inside, wider) || saved.overlaps(wider.Intersect(whole)) || found && s.next.rowsIn(wider.Intersect(hole), s.builder.bulk.rows) >= s.builder.bulk.rows {
 				break
 			}
 			cell, found = wider, true
@@ -106,7 +106,7 @@ func (s *step) bulkCell(n *need) (cell sql.Range, found bool) {
 
 // planBulk returns the panes for one bulk step, which are all in one cell.
 func (s *step) planBulk(needs []*need) (scans []*bulkScan) {
-	s.bulk.rows = max(s.bulk.rows, s.sizes.bulkRows)
+	s.builder.bulk.rows = max(s.builder.bulk.rows, s.sizes.bulkRows)
 	latest := sql.NoTime
 	for _, n := range needs {
 		if cell, found := s.bulkCell(n); found && (latest.Empty() || cell.Max > latest.Max) {
@@ -128,12 +128,14 @@ func (s *step) planBulk(needs []*need) (scans []*bulkScan) {
 	for _, b := range scans {
 		fewest = min(fewest, s.next.rowsIn(b.pane.times, math.MaxInt64))
 	}
-	return slices.DeleteFunc(scans, func(b *bulkScan) bool { return s.next.rowsIn(b.pane.times, math.MaxInt64) > max(fewest, s.bulk.rows) })
+	return slices.DeleteFunc(scans, func(b *bulkScan) bool {
+		return s.next.rowsIn(b.pane.times, math.MaxInt64) > max(fewest, s.builder.bulk.rows)
+	})
 }
 
 // buildInBulk reports false, holding a processor as before, if the step should be an ordinary one.
 func (s *step) buildInBulk(needs []*need) (built bool, err error) {
-	if time.Now().Before(s.bulk.pausedUntil) {
+	if time.Now().Before(s.builder.bulk.pausedUntil) {
 		return false, nil
 	}
 	scans := s.planBulk(needs)
@@ -151,15 +153,15 @@ func (s *step) buildInBulk(needs []*need) (built bool, err error) {
 		return false, err
 	}
 	if err != nil {
-		s.bulk = bulkPace{pausedUntil: time.Now().Add(bulkPause)}
+		s.builder.bulk = bulkPace{pausedUntil: time.Now().Add(bulkPause)}
 		return false, s.slot.Acquire(s.ctx)
 	}
 	rows := s.next.rowsIn(scans[0].pane.times, math.MaxInt64)
 	if took := time.Since(began); took > 2*bulkStepTime {
-		s.bulk.rows = rows
+		s.builder.bulk.rows = rows
 	} else if took < bulkStepTime {
 		// The next width may be six times this one.
-		s.bulk.rows = max(s.bulk.rows, int64(float64(rows)*min(8, float64(2*bulkStepTime)/float64(took+1))))
+		s.builder.bulk.rows = max(s.builder.bulk.rows, int64(float64(rows)*min(8, float64(2*bulkStepTime)/float64(took+1))))
 	}
 	return true, s.addBulkPanes(scans)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,8 @@ type maintainer struct {
 	woken  chan struct{}
 	cancel context.CancelFunc
 	effort effort
+	// builders run beside it.
+	builders [lanes]builder
 
 	// These need set.mu.
 	active []*view
@@ -75,11 +78,19 @@ type maintainer struct {
 	interrupt   context.CancelCauseFunc
 	interrupted time.Time
 
+	// stepping is set during its step, and landed has the builds that have been published since that began.
+	stepping bool
+	landed   []*landing
+	// advancing and takingDeletes say more of that step. advanceHeld is set while an advance waits for a careful builder.
+	advancing, takingDeletes, advanceHeld bool
+	// remnants are for the slices that have yet to be saved.
+	remnants     map[remnantKey]*remnant
+	remnantBytes int64
+
 	// The rest is the goroutine's own.
 	holds       map[*epoch]func() // release their snapshots
 	repairs     []*repair
 	conversions map[*view]*conversion
-	bulk        bulkPace
 	untidy      []*view
 	pace        pace
 	// alertsFrom is the time from which the flow keeps rows, and foldPutOff says that the last advance closed no segment.
@@ -94,9 +105,6 @@ type maintainer struct {
 	// deleteFields has when a delete last read each.
 	deleteFields                          map[string]time.Time
 	advanced, opened, tidied, backfillDue time.Time
-	// blocksAtOnce is how many blocks a build has in memory together. A few rows of each of many shards bring
-	// each block's whole dictionaries with them, so it is halved whenever they turn out not to fit.
-	blocksAtOnce int
 }
 
 // backlog is what has come since the epoch, and how many blocks of it queries have scanned.
@@ -106,19 +114,31 @@ type backlog struct {
 }
 
 func newMaintainer(set *viewSet) *maintainer {
-	return &maintainer{
+	mt := &maintainer{
 		Manager: set.manager, set: set, woken: make(chan struct{}, 1), published: make(chan struct{}),
 		changes: map[logtypes.Shard][]change{}, recorded: map[logtypes.Shard]logtypes.Position{},
 		holds: map[*epoch]func(){}, conversions: map[*view]*conversion{}, deleteFields: map[string]time.Time{},
-		blocksAtOnce: set.manager.sizes.stepBlocks,
-		advanced:     time.Now(), tidied: time.Now(), cancel: func() {},
+		remnants: map[remnantKey]*remnant{},
+		advanced: time.Now(), tidied: time.Now(), cancel: func() {},
+	}
+	for lane := range mt.builders {
+		mt.builders[lane] = builder{mt: mt, lane: lane, woken: make(chan struct{}, 1), blocksAtOnce: mt.sizes.stepBlocks}
+	}
+	return mt
+}
+
+func wake(woken chan struct{}) {
+	select {
+	case woken <- struct{}{}:
+	default:
 	}
 }
 
-func (mt *maintainer) wake() {
-	select {
-	case mt.woken <- struct{}{}:
-	default:
+func (mt *maintainer) wake() { wake(mt.woken) }
+
+func (mt *maintainer) wakeBuilders() {
+	for i := range mt.builders {
+		wake(mt.builders[i].woken)
 	}
 }
 
@@ -137,6 +157,7 @@ func (mt *maintainer) announce() {
 // end takes the maintainer from its set, which must have no active view.
 func (mt *maintainer) end() {
 	mt.ended, mt.set.maintainer, mt.states = true, nil, nil
+	mt.dropRemnants(func(*remnant) bool { return true })
 	mt.recharge()
 	mt.cancel()
 	mt.wake()
@@ -152,6 +173,7 @@ func (mt *maintainer) recharge() {
 	for _, v := range mt.active {
 		bytes += v.spreaderBytes + v.bytes
 	}
+	bytes += mt.remnantBytes
 	mt.usage.keepRows(mt.rowBytes.Swap(kept), kept)
 	mt.charge(mt.set.dataset.Tenant, bytes-mt.bytes)
 	mt.bytes = bytes
@@ -192,6 +214,11 @@ func (mt *maintainer) backlogDue() bool {
 
 // makeWay interrupts a long step for an advance that all of the set's queries are waiting for. It needs set.mu.
 func (mt *maintainer) makeWay() {
+	for i := range mt.builders {
+		if s := mt.builders[i].step; s != nil && !s.careful { // Its panes would be of no use.
+			s.cancelStep(errInterrupted)
+		}
+	}
 	if mt.interrupt != nil && time.Since(mt.interrupted) > interruptEvery {
 		mt.interrupted = time.Now()
 		mt.interrupt(errInterrupted)
@@ -200,11 +227,16 @@ func (mt *maintainer) makeWay() {
 
 func (mt *maintainer) run(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	mt.set.mu.Lock()
 	mt.cancel = cancel
 	mt.set.mu.Unlock()
 	defer mt.close()
+	var building sync.WaitGroup
+	defer building.Wait()
+	defer cancel()
+	for i := range mt.builders {
+		building.Go(func() { mt.builders[i].run(ctx) })
+	}
 
 	timer := time.NewTimer(0)
 	defer timer.Stop()
@@ -234,7 +266,6 @@ func (mt *maintainer) run(ctx context.Context) {
 }
 
 func (mt *maintainer) close() {
-	mt.builds.withdraw(mt)
 	mt.set.mu.Lock()
 	if !mt.ended {
 		mt.set.dropAll()
@@ -249,7 +280,10 @@ func (mt *maintainer) close() {
 func (mt *maintainer) next(now time.Time) (*step, func(*step) error) {
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
-	if mt.ended || len(mt.active) == 0 {
+	if !mt.ended && len(mt.active) == 0 {
+		mt.end()
+	}
+	if mt.ended {
 		return nil, nil
 	}
 	mt.dropOldStates(now)
@@ -257,6 +291,7 @@ func (mt *maintainer) next(now time.Time) (*step, func(*step) error) {
 	s := &step{maintainer: mt, from: mt.current(), shards: mt.set.shards}
 	work := s.choose(now)
 	if work != nil {
+		mt.stepping = true
 		for _, v := range mt.active {
 			s.demands = append(s.demands, v.demand(now))
 		}
@@ -269,29 +304,16 @@ func (s *step) choose(now time.Time) func(*step) error {
 	since := now.Sub(mt.advanced)
 	repairing := len(mt.repairs) > 0
 	due := mt.urgent || mt.current() == nil || mt.backlogDue() || since >= mt.sizes.advanceEvery
-	if due && (!repairing || since >= repairTurn) {
-		mt.urgent, mt.backlog = false, backlog{}
-		mt.builds.withdraw(mt)
+	// A careful builder's step must end in the epoch that it began in.
+	guarded := false
+	for i := range mt.builders {
+		guarded = guarded || mt.builders[i].step != nil && mt.builders[i].step.careful
+	}
+	due = due && (!repairing || since >= repairTurn)
+	mt.advanceHeld = due && guarded
+	if due && !guarded {
+		mt.advancing, mt.takingDeletes, mt.urgent, mt.backlog = true, mt.backlog.deletes, false, backlog{}
 		return func(s *step) error { return s.advance(sql.NoTime) }
-	}
-	turn := -1
-	for _, v := range mt.active {
-		if v.buildsDone < v.buildsWanted && (turn < 0 || v.turn(now) < turn) {
-			turn = v.turn(now)
-		}
-	}
-	// A repair of weeks of history gives way to the panes of short windows, once it is past its start.
-	if turn >= 0 && (!repairing || turn < 2 && since >= repairTurn/2) && mt.builds.enter(mt, turn) {
-		warming := mt.set.isOnlyWarming(now)
-		return func(s *step) error {
-			if warming {
-				s.job.CPU.Pace()
-			}
-			return mt.builds.run(mt.set.dataset.Tenant, func() error { return s.build(turn) })
-		}
-	}
-	if turn < 0 || repairing {
-		mt.builds.withdraw(mt)
 	}
 	if repairing {
 		return (*step).repair
@@ -306,8 +328,11 @@ func (s *step) choose(now time.Time) func(*step) error {
 	if len(mt.untidy) > 0 {
 		return (*step).tidy
 	}
+	if guarded {
+		return nil
+	}
 	if lacked := s.lackedRows(now); !lacked.Empty() {
-		mt.backlog = backlog{}
+		mt.advancing, mt.backlog = true, backlog{}
 		return func(s *step) error {
 			s.mayInterrupt()
 			return s.advance(lacked)
@@ -322,9 +347,27 @@ func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) b
 	defer cancel(nil)
 	s.cancelStep = cancel
 	s.begin(stepping)
-	err := guard.Run(func() error {
+	err := s.attempt(work)
+	switch {
+	case err == nil:
+		mt.publish(s)
+	case context.Cause(stepping) == errInterrupted:
+		err = nil
+	case ctx.Err() == nil:
+		mt.fail(err, time.Since(mt.advanced) > maxLag)
+	}
+	mt.endStep()
+	mt.releaseUnused()
+	mt.makeRoom()
+	return err == nil
+}
+
+// attempt does the work of a step that has begun, and finishes it.
+func (s *step) attempt(work func(*step) error) error {
+	defer s.finish()
+	return guard.Run(func() error {
 		err := work(s)
-		if err != nil || !mt.cfg.Hurry {
+		if err != nil || !s.cfg.Hurry {
 			return err
 		}
 		if broken := s.checkInvariants(); broken != nil {
@@ -332,18 +375,15 @@ func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) b
 		}
 		return nil
 	})
-	s.finish()
-	switch {
-	case err == nil:
-		mt.publish(s)
-	case context.Cause(stepping) == errInterrupted:
-		err = nil
-	case ctx.Err() == nil:
-		mt.fail(err)
+}
+
+func (mt *maintainer) endStep() {
+	mt.set.mu.Lock()
+	defer mt.set.mu.Unlock()
+	mt.stepping, mt.landed, mt.advancing, mt.takingDeletes = false, nil, false, false
+	if slices.ContainsFunc(mt.active, (*view).awaitsBuild) {
+		mt.wakeBuilders()
 	}
-	mt.releaseUnused()
-	mt.makeRoom()
-	return err == nil
 }
 
 // mayInterrupt lets a delete cancel the step.
@@ -368,8 +408,34 @@ func (mt *maintainer) publish(s *step) {
 	for v, bytes := range sizes {
 		v.bytes = bytes
 	}
+	for _, made := range mt.landed {
+		for _, v := range made.applyTo(s.next, mt.set) {
+			v.buildsWanted++
+		}
+	}
+	mt.stepping, mt.failing = false, false
+	mt.chargeUpkeep(s.effort.begun.own.Load())
+	mt.shedCrowd(s.wasSlowAdvance(), time.Now())
+	maps.DeleteFunc(s.next.views, func(v *view, _ *contents) bool { return !v.active })
+	states := slices.Clone(mt.states)
+	if s.from != nil && s.from.epoch == s.next.epoch {
+		states[len(states)-1] = s.next
+	} else {
+		states = append(states, s.next)
+		if s.from != nil {
+			mt.replaced = append(mt.replaced, time.Now())
+		}
+		mt.dropRemnants(func(r *remnant) bool { return r.deletes != s.next.deletes || time.Since(r.made) > remnantLife })
+	}
+	mt.states = states
+	mt.dropOldStates(time.Now())
+	mt.conclude(s)
+}
+
+// conclude tells the views and their queries what has come of a step whose panes are in the current state. It needs set.mu.
+func (mt *maintainer) conclude(s *step) {
 	for v, done := range s.built {
-		v.buildsDone, v.cold = done, false
+		v.buildsDone, v.cold = max(v.buildsDone, done), false
 	}
 	for _, v := range s.lacking {
 		v.buildsWanted++
@@ -382,23 +448,8 @@ func (mt *maintainer) publish(s *step) {
 			mt.hasten()
 		}
 		mt.set.ban(v, Failed)
+		delete(mt.current().views, v)
 	}
-	if !s.building {
-		mt.chargeUpkeep(s.effort.begun.Load() - s.effortBefore)
-	}
-	mt.shedCrowd(s.wasSlowAdvance(), time.Now())
-	maps.DeleteFunc(s.next.views, func(v *view, _ *contents) bool { return !v.active })
-	states := slices.Clone(mt.states)
-	if s.from != nil && s.from.epoch == s.next.epoch {
-		states[len(states)-1] = s.next
-	} else {
-		states = append(states, s.next)
-		if s.from != nil {
-			mt.replaced = append(mt.replaced, time.Now())
-		}
-	}
-	mt.states, mt.failing, mt.urgent = states, false, mt.urgent || s.wantsAdvance
-	mt.dropOldStates(time.Now())
 	mt.recharge()
 	mt.announce()
 }
@@ -429,7 +480,12 @@ func (mt *maintainer) dropOldStates(now time.Time) {
 // is still reading one then finds a block missing at worst, and scans instead.
 func (mt *maintainer) releaseUnused() {
 	mt.set.mu.Lock()
-	states := mt.states
+	states := slices.Clip(mt.states)
+	for i := range mt.builders {
+		if s := mt.builders[i].step; s != nil {
+			states = append(states, s.from)
+		}
+	}
 	mt.set.mu.Unlock()
 	for e, release := range mt.holds {
 		if !slices.ContainsFunc(states, func(s *state) bool { return s.epoch == e }) &&
@@ -440,13 +496,14 @@ func (mt *maintainer) releaseUnused() {
 	}
 }
 
-func (mt *maintainer) fail(err error) {
+// fail is told whether the set has gone too long without an advance.
+func (mt *maintainer) fail(err error, stalled bool) {
 	bug, panicked := errors.AsType[*guard.Panic](err)
 	if panicked {
 		mt.logger.Error("maintaining views panicked", "panic", bug.Value, "stack", string(bug.Stack))
 	}
 	hopeless := panicked || errors.Is(err, budget.ErrTooLarge) || errors.Is(err, block.ErrTooLarge)
-	lost := errors.Is(err, errLostTrack) || errors.Is(err, blob.ErrNotFound) || time.Since(mt.advanced) > maxLag
+	lost := errors.Is(err, errLostTrack) || errors.Is(err, blob.ErrNotFound) || stalled
 
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()

@@ -267,7 +267,7 @@ func (set *viewSet) activate(v *view, now time.Time) {
 	v.buildsWanted++
 	set.manager.counts.active.Add(1)
 	set.maintainer.active = append(set.maintainer.active, v)
-	set.maintainer.wake()
+	set.maintainer.wakeBuilders()
 }
 
 // deactivate ends a view's maintenance. Its panes go with the next step.
@@ -400,6 +400,8 @@ func (v *view) reach() int64 {
 	return max(v.now-v.window.Min, 0)
 }
 
+func (v *view) awaitsBuild() bool { return v.buildsDone < v.buildsWanted }
+
 func (v *view) class() int { return classOf(v.window, v.now) }
 
 // isAlert reports whether the window is short and recent, and so worth keeping the rows of.
@@ -421,7 +423,7 @@ func (v *view) demand(now time.Time) demand {
 		d.period = assumedPeriod
 	}
 	d.stride = max(v.stride, int64(d.period))
-	if v.buildsDone < v.buildsWanted {
+	if v.awaitsBuild() {
 		d.build = v.buildsWanted
 	}
 	return d

@@ -42,6 +42,8 @@ type sliceOrder struct {
 	series  *series
 	times   sql.Range
 	cohorts []*cohort
+	// lacking is set unless it only merges slices, or rids them of deleted rows.
+	lacking bool
 }
 
 // savePlanner picks the next slice of one series in one shard. It does no I/O.
@@ -144,10 +146,18 @@ func (p *savePlanner) visit(times sql.Range, level int, blocks []settled, cohort
 	if level < len(widths) && widths[level] <= p.series.widest && p.isClosed(times, widths[level], blocks) {
 		var order *sliceOrder
 		order, cohorts = p.weigh(times, widths[level], blocks, cohorts)
+		if order != nil && hasSlices && order.lacking {
+			// A part that is worth a slice by itself gets one, and those of the other parts need not be read and written again.
+			return cmp.Or(p.visitParts(times, level, blocks, order.cohorts), order)
+		}
 		if order != nil {
 			return order
 		}
 	}
+	return p.visitParts(times, level, blocks, cohorts)
+}
+
+func (p *savePlanner) visitParts(times sql.Range, level int, blocks []settled, cohorts []*cohort) *sliceOrder {
 	if level < len(widths) && widths[level] <= p.narrowestSlice {
 		return nil
 	}
@@ -175,6 +185,7 @@ func (p *savePlanner) isClosed(times sql.Range, width int64, blocks []settled) b
 func (p *savePlanner) weigh(times sql.Range, width int64, blocks []settled, cohorts []*cohort) (order *sliceOrder, inParts []*cohort) {
 	var due []*cohort
 	var bytes int64
+	someLacking := false
 	for _, c := range cohorts {
 		r := recipeFor(p.snapshots, blocks, c.saved, times)
 		inside := 0
@@ -201,13 +212,13 @@ func (p *savePlanner) weigh(times sql.Range, width int64, blocks []settled, coho
 		fits := r.scannedRows <= p.maxSliceRows && bytes+more <= p.maxBytes/2 &&
 			(width <= p.series.resolution || r.scannedRows+r.savedRows <= 4*p.maxSliceRows)
 		if fits || width <= p.narrowestSlice {
-			due, bytes = append(due, c), bytes+more
+			due, bytes, someLacking = append(due, c), bytes+more, someLacking || lacking
 		}
 	}
 	if len(due) == 0 {
 		return nil, inParts
 	}
-	return &sliceOrder{p.series, times, due}, nil
+	return &sliceOrder{p.series, times, due, someLacking}, nil
 }
 
 // isStale reports whether a slice should be made again, to spare its readers the search for deleted rows.

@@ -36,13 +36,14 @@ type series struct {
 	widest, mergeFrom int64
 }
 
-// maxBytesPerRow bounds the results that are worth saving. One of 8 bytes a row is no quicker to read than its blocks, but may
+// maxBytes bounds the results over so many rows that are worth saving. One of 8 bytes a row is no quicker to read than its blocks, but may
 // shrink as buckets are merged. One that stays as it is must be several times quicker, since making it takes a scan too.
-func (s *series) maxBytesPerRow() int64 {
+func (s *series) maxBytes(rows int64) int64 {
+	const alwaysWorthSaving = 64 << 10
 	if s.mergeFrom == 0 {
-		return 2
+		return max(2*rows, alwaysWorthSaving)
 	}
-	return 8
+	return max(8*rows, alwaysWorthSaving)
 }
 
 // seriesOf returns nil for a window that is too short to be worth saving.

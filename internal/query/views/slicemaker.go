@@ -23,6 +23,7 @@ import (
 // A sliceMaker makes the slices of one cell of time, reading its blocks once for all that can share them.
 type sliceMaker struct {
 	*Manager
+	set       *viewSet
 	job       *scan.Job
 	slot      *sched.Slot
 	snapshots []scan.Snapshot // just one
@@ -55,7 +56,7 @@ func (m *Manager) takeTurn(ctx context.Context, t saveTarget) (o saveOutcome) {
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
 	tenant := t.set.dataset.Tenant
-	k := &sliceMaker{Manager: m, job: &scan.Job{
+	k := &sliceMaker{Manager: m, set: t.set, job: &scan.Job{
 		Dataset: t.set.dataset, ReadTimeout: contendedReadTimeout, ReadOnce: true,
 		CPU: m.cfg.CPU.Begin(admit.Tenant(tenant), admit.Background), Memory: m.cfg.Memory.Open(admit.Tenant(tenant), admit.Background, m.cfg.StepBytes),
 	}}
@@ -165,24 +166,27 @@ func (k *sliceMaker) draftOf(order *sliceOrder) *draft {
 // A savedResult is a view's result while it is being made.
 type savedResult struct {
 	savedView
-	into    *draft
-	shared  *engine.Shared
-	memory  *budget.Account
-	sum     *engine.Partial // of the bucket in hand; nil once the view has failed
+	into   *draft
+	shared *engine.Shared
+	memory *budget.Account
+	// sink has the bucket in hand.
+	sink    *sink
 	buckets []bucket
 	bytes   int64
 }
 
-// drop gives up on a view whose own plan or size is at fault, and returns any other error.
+// drop leaves a result out of the slice if its own plan, size or source is at fault, and returns any other error.
 func (k *sliceMaker) drop(ctx context.Context, r *savedResult, err error) error {
 	_, bug := errors.AsType[*guard.Panic](err)
-	if err == nil || bug || ctx.Err() != nil || errors.Is(err, budget.ErrBusy) || errors.Is(err, errUnusable) {
+	if err == nil || bug || ctx.Err() != nil || errors.Is(err, budget.ErrBusy) {
 		return err
 	}
-	r.sum.Release()
+	r.sink.sum.Release()
 	r.memory.Close()
-	r.sum, r.buckets = nil, nil
-	k.markUnusable(unusableKey{dataset: k.job.Dataset, result: r.id.key}, unsavedFor)
+	r.sink.failed, r.buckets = true, nil
+	if !errors.Is(err, errUnusable) { // Otherwise its source is marked, and the next plan does without that.
+		k.markUnusable(unusableKey{dataset: k.job.Dataset, result: r.id.key}, unsavedFor)
+	}
 	return nil
 }
 
@@ -201,7 +205,9 @@ func (k *sliceMaker) makePass(ctx context.Context, p *savePass) error {
 	var fields []string
 	for _, r := range results {
 		r.shared, r.memory = k.share(p, r.plan), k.job.Memory.Part()
-		r.sum = r.shared.NewPartial(r.memory)
+		r.sink = &sink{plan: r.plan, sum: r.shared.NewPartial(r.memory), do: func(ctx context.Context, work func(context.Context) error) error {
+			return k.drop(ctx, r, work(ctx))
+		}}
 		defer r.memory.Close()
 		ids, fields = append(ids, r.id), appendStored(fields, r.plan.Fields)
 	}
@@ -215,9 +221,9 @@ func (k *sliceMaker) makePass(ctx context.Context, p *savePass) error {
 	reader, err := k.readSlices(ctx, k.job, k.slot, k.snapshots, recipes, ids, fields)
 	defer reader.close()
 	for i := 0; i < len(recipes) && err == nil; i++ {
-		err = k.scanParts(ctx, recipes[i].parts, fields, results)
+		err = k.scanParts(ctx, recipes[i], cellOf(k.times.Min+int64(i)*width, width), results)
 		for _, r := range results {
-			if err == nil && r.sum != nil {
+			if err == nil && !r.sink.failed {
 				err = k.drop(ctx, r, k.endBucket(ctx, r, reader, recipes[i], k.times.Min+int64(i)*width))
 			}
 		}
@@ -228,45 +234,67 @@ func (k *sliceMaker) makePass(ctx context.Context, p *savePass) error {
 	return k.appendResults(ctx, results)
 }
 
-func (k *sliceMaker) scanParts(ctx context.Context, parts []scan.Part, fields []string, results []*savedResult) error {
+// scanParts gives the results a bucket's rows that no earlier slice has: from remnants, and otherwise from the blocks.
+func (k *sliceMaker) scanParts(ctx context.Context, from *recipe, times sql.Range, results []*savedResult) error {
+	results = slices.DeleteFunc(slices.Clone(results), func(r *savedResult) bool { return r.sink.failed })
+	remnants, width := make([]map[int64]*remnant, len(results)), times.Max-times.Min+1
+	for i, r := range results {
+		remnants[i] = k.takeRemnants(r.id.plan, times, from)
+		for _, left := range remnants[i] {
+			width = k.sizes.narrowestSlice
+			if r.sink.failed {
+				break
+			}
+			if err := k.drop(ctx, r, left.addTo(k.slot.Polite(ctx), r.sink.sum, r.memory)); err != nil {
+				return err
+			}
+			k.counts.add(RemnantSaved, 1)
+		}
+	}
+	// The parts are grouped by the results that lack them, which a key has a byte for each of.
+	lacked := map[string][]scan.Part{}
+	for _, part := range from.parts {
+		for rest := part.Within; !rest.Empty(); rest.Min = part.Within.Max + 1 {
+			cell, key := cellOf(rest.Min, width), make([]byte, len(results))
+			for i := range results {
+				if left := remnants[i][cell.Min]; left == nil || !slices.Contains(left.blocks, part.Block.ID) {
+					key[i] = 1
+				}
+			}
+			part.Within = cell.Intersect(rest)
+			lacked[string(key)] = append(lacked[string(key)], part)
+		}
+	}
 	k.slot.Release()
-	err := k.cfg.Scanner.Each(ctx, k.job, parts, fields, func(ctx context.Context, i int, b engine.Block) (err error) {
-		open := slices.DeleteFunc(slices.Clone(results), func(r *savedResult) bool { return r.sum == nil })
-		var cube *engine.Cube
-		if k.mayPayForCube(parts[i]) {
-			plans := make([]*sql.Plan, len(open))
-			for n, r := range open {
-				plans[n] = r.plan
+	for key, parts := range lacked {
+		var sinks []*sink
+		var fields []string
+		for i, r := range results {
+			if key[i] != 0 {
+				sinks, fields = append(sinks, r.sink), appendStored(fields, r.plan.Fields)
 			}
-			cube, err = engine.NewCube(ctx, plans, b, parts[i].Within, k.cfg.Hurry)
 		}
-		for _, r := range open {
-			switch {
-			case err != nil:
-			case cube.Answers(r.plan):
-				err = k.drop(ctx, r, r.sum.ScanCube(ctx, cube))
-			default:
-				err = k.drop(ctx, r, r.sum.Scan(ctx, b, parts[i].Within))
-			}
-			err = cmp.Or(err, sql.Pause(ctx))
+		if len(sinks) == 0 {
+			continue
 		}
-		return err
-	})
-	return cmp.Or(err, k.slot.Acquire(ctx))
+		if err := k.pourParts(ctx, k.job, parts, fields, sinks); err != nil {
+			return err
+		}
+	}
+	return k.slot.Acquire(ctx)
 }
 
 var errResultTooLarge = errors.New("the result is too large to be worth saving")
 
 func (k *sliceMaker) endBucket(ctx context.Context, r *savedResult, reader *sliceReader, from *recipe, start int64) error {
-	defer r.sum.Reset()
-	_, err := reader.addTo(k.slot.Polite(ctx), r.sum, r.shared, r.id, from.tiles)
-	if err != nil || r.sum.Empty() {
+	defer r.sink.sum.Reset()
+	_, err := reader.addTo(k.slot.Polite(ctx), r.sink.sum, r.shared, r.id, from.tiles)
+	if err != nil || r.sink.sum.Empty() {
 		return err
 	}
-	partial, err := r.sum.Append(nil, engine.Ask{})
+	partial, err := r.sink.sum.Append(nil, engine.Ask{})
 	r.buckets, r.bytes = append(r.buckets, bucket{start, partial}), r.bytes+int64(len(partial))
-	const alwaysWorthSaving = 64 << 10
-	if r.bytes > max(k.rows*r.series.maxBytesPerRow(), alwaysWorthSaving) {
+	if r.bytes > r.series.maxBytes(k.rows) {
 		return errResultTooLarge
 	}
 	return cmp.Or(err, r.memory.Grow(int64(cap(partial))))
@@ -274,7 +302,7 @@ func (k *sliceMaker) endBucket(ctx context.Context, r *savedResult, reader *slic
 
 // appendResults adds the results to their blobs, the smallest first, for as long as they fit.
 func (k *sliceMaker) appendResults(ctx context.Context, results []*savedResult) error {
-	results = slices.DeleteFunc(results, func(r *savedResult) bool { return r.sum == nil })
+	results = slices.DeleteFunc(results, func(r *savedResult) bool { return r.sink.failed })
 	slices.SortFunc(results, func(a, b *savedResult) int { return cmp.Compare(a.bytes, b.bytes) })
 	var added int
 	for _, r := range results {
@@ -286,7 +314,7 @@ func (k *sliceMaker) appendResults(ctx context.Context, results []*savedResult) 
 		d.data = appendResult(d.data, r.id, &d.slice, r.buckets)
 		d.slice.Results = append(d.slice.Results, shard.SavedResult{Key: r.id.key, Length: uint32(len(d.data) - start)})
 		added += len(d.data) - start
-		r.sum.Release()
+		r.sink.sum.Release()
 		r.memory.Close()
 	}
 	return k.job.Memory.Grow(int64(added))

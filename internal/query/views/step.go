@@ -36,6 +36,9 @@ type step struct {
 	from    *state // nil before the first advance
 	shards  []logtypes.Shard
 	demands []demand
+	// builder is nil unless the step is a build. It must then leave the maintainer's own fields alone.
+	builder          *builder
+	careful, warming bool
 
 	began      time.Time
 	ctx        context.Context
@@ -53,11 +56,10 @@ type step struct {
 	// built has the views whose builds are done, and lacking those that now need one.
 	built   map[*view]uint64
 	lacking []*view
-	// wantsAdvance says that a view reads fields that the epoch lacks.
-	wantsAdvance bool
-	// building is set for a build, whose effort is no upkeep. effortBefore is that of the set's earlier steps.
-	building     bool
-	effortBefore int64
+	// remnants are those that a sweep has left.
+	remnants map[remnantKey]*remnant
+	// effort takes the place of the maintainer's.
+	effort struct{ begun tally }
 
 	// grown is the step's part of what is unpublished.
 	grown atomic.Int64
@@ -77,19 +79,19 @@ func (s *step) begin(ctx context.Context) {
 	if s.cfg.Contended() {
 		s.job.ReadTimeout = contendedReadTimeout
 	}
-	s.slot, s.effortBefore = s.job.CPU.Slot(), s.effort.begun.Load()
+	s.slot, s.effort.begun.all = s.job.CPU.Slot(), &s.maintainer.effort.begun
 	s.next = &state{views: map[*view]*contents{}}
 	if s.from != nil {
 		s.next = &state{epoch: s.from.epoch, views: maps.Clone(s.from.views), repairs: s.from.repairs}
 	}
 	s.changed, s.built, s.failed = map[*view]bool{}, map[*view]uint64{}, map[*view]bool{}
-	s.work, s.spent = map[*view]*atomic.Int64{}, map[*view]time.Duration{}
+	s.work, s.spent, s.remnants = map[*view]*atomic.Int64{}, map[*view]time.Duration{}, map[remnantKey]*remnant{}
 }
 
 func (s *step) finish() {
 	s.slot.Release()
 	s.endJob(s.job)
-	s.effort.ended.Store(s.effort.begun.Load())
+	s.maintainer.effort.ended.Add(s.effort.begun.own.Load())
 	s.unpublished.add(s.set.dataset.Tenant, -s.grown.Load())
 }
 
@@ -172,15 +174,20 @@ func (s *step) run(ctx context.Context, deadline time.Time, task viewTask) error
 	if began.Before(deadline) {
 		err = task.run(s.contextFor(ctx, task.view, deadline), sum)
 	}
+	return s.blame(ctx, task.view, time.Since(began), err)
+}
+
+// blame notes the time that some work on a view took. If that failed by the view's own fault it has the view dropped, and otherwise returns the error.
+func (s *step) blame(ctx context.Context, v *view, took time.Duration, err error) error {
 	_, bug := errors.AsType[*guard.Panic](err)
 	if bug || errors.Is(err, budget.ErrBusy) || ctx.Err() != nil {
 		return cmp.Or(err, ctx.Err())
 	}
 	s.resultsMu.Lock()
 	defer s.resultsMu.Unlock()
-	s.spent[task.view] += time.Since(began)
+	s.spent[v] += took
 	if err != nil {
-		s.failed[task.view] = true
+		s.failed[v] = true
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -118,6 +117,13 @@ func (m *Manager) Bytes() int64 {
 	m.usage.mu.Lock()
 	defer m.usage.mu.Unlock()
 	return m.usage.bytes + m.usage.rows
+}
+
+// needed leaves out the kept rows, which give way.
+func (u *usage) needed() int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.bytes
 }
 
 func (m *Manager) charge(id shard.TenantID, bytes int64) {
@@ -258,93 +264,4 @@ func (m *Manager) OnStandby() (count int) {
 		set.mu.Unlock()
 	}
 	return count
-}
-
-// buildQueue bounds the builds that are under way on a node. Each step of one queues
-// again, so alerts of all tenants go before panels, and yet nobody waits for ever.
-type buildQueue struct {
-	mu   sync.Mutex
-	free int
-	// waiting has when each maintainer's turn is due.
-	waiting map[*maintainer]time.Time
-	// overlong counts each tenant's steps that have outlasted their turn. Those have given
-	// up their places, so that they hold up only their own tenant's builds.
-	overlong map[shard.TenantID]int
-}
-
-// buildTurn is how long a step keeps its place.
-const buildTurn = time.Second
-
-// turnDelay is how much longer a build waits than one of the turn before.
-const turnDelay = 10 * time.Second
-
-// enter reports whether a step may start now. If not, the maintainer is woken when it should ask again.
-func (q *buildQueue) enter(mt *maintainer, turn int) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	tenant := mt.set.dataset.Tenant
-	due := time.Now().Add(time.Duration(turn) * turnDelay)
-	if earlier, queued := q.waiting[mt]; queued && earlier.Before(due) {
-		due = earlier
-	}
-	q.waiting[mt] = due
-	ahead := 0
-	for other, otherDue := range q.waiting {
-		if otherDue.Before(due) && q.overlong[other.set.dataset.Tenant] == 0 {
-			ahead++
-		}
-	}
-	if ahead >= q.free || q.overlong[tenant] > 0 {
-		return false
-	}
-	delete(q.waiting, mt)
-	q.free--
-	return true
-}
-
-// run runs a step that has entered.
-func (q *buildQueue) run(tenant shard.TenantID, step func() error) error {
-	change := func(free, overlong int) {
-		q.mu.Lock()
-		defer q.mu.Unlock()
-		q.free += free
-		q.overlong[tenant] += overlong
-		if q.overlong[tenant] == 0 {
-			delete(q.overlong, tenant)
-		}
-		q.wakeAll()
-	}
-	turn := time.AfterFunc(buildTurn, func() { change(1, 1) })
-	defer func() {
-		if turn.Stop() {
-			change(1, 0)
-		} else {
-			change(0, -1)
-		}
-	}()
-	return step()
-}
-
-// holdsUp reports whether a maintainer is waiting for others' builds.
-func (q *buildQueue) holdsUp(mt *maintainer) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	_, queued := q.waiting[mt]
-	return queued
-}
-
-// withdraw takes a maintainer out of the queue, if it is there.
-func (q *buildQueue) withdraw(mt *maintainer) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if _, queued := q.waiting[mt]; queued {
-		delete(q.waiting, mt)
-		q.wakeAll()
-	}
-}
-
-func (q *buildQueue) wakeAll() {
-	for mt := range q.waiting {
-		mt.wake()
-	}
 }

@@ -120,7 +120,7 @@ func New(cfg Config, logger *slog.Logger) *Manager {
 	}
 	m.grouping.Store(new(place.NewGrouping(1, cfg.Hurry)))
 	m.unusable = memo.New[unusableKey, time.Time](maxUnusable)
-	m.builds = buildQueue{free: max(cfg.CPU.Slots()/2, 2), waiting: map[*maintainer]time.Time{}, overlong: map[shard.TenantID]int{}}
+	m.builds = buildQueue{free: max(cfg.CPU.Slots()/2, 2), waiting: map[*builder]time.Time{}, overlong: map[tenantLane]int{}}
 	m.scanning = make(chan struct{}, max(cfg.CPU.Slots()/2, 1))
 	m.unpublished.tenants = map[shard.TenantID]int64{}
 	m.usage.tenants = map[shard.TenantID]*tenantUsage{}
@@ -274,6 +274,7 @@ const (
 	PaneFromCube                  // one of those, without reading its rows
 	PaneBorrowed                  // from another view
 	PaneBuilt                     // from blocks
+	PaneSwept                     // a minute at once
 	PaneBuiltInBulk               // by a long scan
 	PaneRepaired                  // by subtracting deleted rows
 	PaneSpoiled                   // deleted rows could not be subtracted
@@ -288,6 +289,7 @@ const (
 	AuditMismatch                 // it did not, and was dropped
 	SliceSaved                    // to the blob store
 	SaveFailed                    // a slice was not saved
+	RemnantSaved                  // a sweep's result spared a slice its scan
 	SliceRead                     // a slice was fetched
 	SliceRepaired                 // deleted rows were subtracted from a saved result
 	SliceUnusable                 // a result could not be saved or used, and blocks took its place
@@ -297,9 +299,9 @@ const (
 // EventNames has a name for each Event.
 var EventNames = [numEvents]string{
 	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
-	"pane_built", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
+	"pane_built", "pane_swept", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
-	"slice_saved", "save_failed", "slice_read", "slice_repaired", "slice_unusable",
+	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable",
 }
 
 type counts struct {

@@ -60,14 +60,18 @@ func (q *query) look() (n news, maintained bool) {
 	}
 	n = news{maintainer: mt, states: mt.states}
 	if q.view != nil {
-		n.building, n.cold = q.view.buildsDone < q.view.buildsWanted, q.view.cold
+		n.building, n.cold = q.view.awaitsBuild(), q.view.cold
 	}
 	for i := range q.snapshots {
 		n.changes = append(n.changes, mt.changes[q.snapshots[i].Shard])
 	}
 	sameShards := slices.EqualFunc(q.set.shards, q.snapshots, func(s logtypes.Shard, in scan.Snapshot) bool { return s == in.Shard })
 	// The next states will be past a held snapshot, and of no use to it.
-	if sameShards && !mt.failing && !q.job.Held && !q.job.Hedge {
+	failing := mt.failing
+	for i := range mt.builders {
+		failing = failing || mt.builders[i].failing
+	}
+	if sameShards && !failing && !q.job.Held && !q.job.Hedge {
 		n.more = mt.published
 	}
 	return n, true
@@ -92,13 +96,22 @@ func (q *query) read(ctx context.Context) (result scan.Result, served bool, err 
 		if !maintained {
 			return scan.Result{}, false, q.refuseIfCrowdedOut()
 		}
+		// Working out a reading takes a look at each block of its gaps, and a build publishes hundreds of steps.
+		if n.cold && n.more != nil && w.awaitsBuild && !w.timedOut {
+			if err := w.wait(ctx, n, w.rows); err != nil {
+				return scan.Result{}, false, err
+			}
+			continue
+		}
 		r := q.bestReading(n)
 		w.noteEpoch(n, r)
 		worthWaiting := w.worthWaiting(n, r)
 		switch {
 		case worthWaiting && n.more != nil && !w.timedOut:
 			w.askForStep(n, r)
-			err = w.wait(ctx, n, w.rowsToScan(r))
+			w.rows = w.rowsToScan(r)
+			w.awaitsBuild = r != nil && n.cold && r.gapRows > w.set.manager.sizes.stepRows
+			err = w.wait(ctx, n, w.rows)
 		case worthWaiting && w.shouldShed(r):
 			err = sched.ErrBusy
 		case r == nil:
@@ -147,8 +160,10 @@ type waiter struct {
 	mayScan         bool
 	// effortBefore is that of the steps which had ended when the wait began.
 	effortBefore int64
-	// rowsBefore is what it would have had to scan then.
-	rowsBefore int64
+	// rowsBefore is what it would have had to scan then, and rows what it would when it last looked.
+	rowsBefore, rows int64
+	// awaitsBuild says that it need not look again until its first build has ended, or its wait.
+	awaitsBuild bool
 	// uselessEpochs counts those that it has seen and could not be served from, of which lastEpoch is the latest.
 	uselessEpochs int
 	lastEpoch     *epoch
@@ -168,6 +183,18 @@ func (w *waiter) noteEpoch(n news, r *reading) {
 // time, it does not grow when the machine is slow. Both counts only rise.
 type effort struct{ begun, ended atomic.Int64 }
 
+// A tally is one step's part in such a count.
+type tally struct {
+	own atomic.Int64
+	all *atomic.Int64
+}
+
+// Add counts more effort.
+func (t *tally) Add(effort int64) {
+	t.own.Add(effort)
+	t.all.Add(effort)
+}
+
 // noteEffort is for a step that is about to read some parts for so many views.
 func (s *step) noteEffort(parts []scan.Part, views int) {
 	var effort int64
@@ -179,7 +206,7 @@ func (s *step) noteEffort(parts []scan.Part, views int) {
 
 // stepsAreLong reports whether the wait is for much work, the set's own or that of the builds ahead of it.
 func (w *waiter) stepsAreLong(mt *maintainer) bool {
-	return mt.effort.begun.Load()-w.effortBefore > smallEffort || mt.builds.holdsUp(mt)
+	return mt.effort.begun.Load()-w.effortBefore > smallEffort || mt.builds.holdsUp(&mt.builders[laneOf(classOf(w.job.Plan.Range, w.job.Plan.Now))])
 }
 
 func (w *waiter) worthWaiting(n news, r *reading) bool {
@@ -224,16 +251,14 @@ func (w *waiter) askForStep(n news, r *reading) {
 	w.set.mu.Lock()
 	defer w.set.mu.Unlock()
 	switch {
-	case r == nil && n.building && !n.has(w.view): // Its first build will add it, and may have been put off.
-		n.maintainer.wake()
+	case r == nil && n.building && !n.has(w.view): // Its first build will add it.
 	case r == nil || w.backlogIsLong(r):
 		n.maintainer.hasten()
 	case n.cold: // Its first build is still due.
-		n.maintainer.wake()
 	case !w.askedForBuild:
 		w.view.buildsWanted, w.askedForBuild = w.view.buildsWanted+1, true
-		n.maintainer.wake()
 	}
+	n.maintainer.wakeBuilders()
 }
 
 func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
@@ -264,6 +289,9 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	case <-n.more:
 		w.steps++
 	case <-w.timeUp:
+		if n, maintained := w.look(); maintained && w.awaitsBuild {
+			rows = w.rowsToScan(w.bestReading(n))
+		}
 		// A crowd that gave up on steps which are getting on would only starve them, and mostly be refused.
 		inCrowd := !isAlert && w.steps > 0 && m.waiters.Load() > manyWaiters
 		w.timedOut = !inCrowd && (!isLong || !w.stepsGetOn(n, rows))
