@@ -174,6 +174,7 @@ func (g *groups) add(s *vector.Scanner, rows vector.Selection) {
 			return
 		}
 		s.OneGroup = s.Alike
+		s.SetGrouped(rows)
 		if !g.growCharged() {
 			return
 		}

@@ -2,6 +2,7 @@ package exact
 
 import (
 	"slices"
+	"sync"
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/base/grow"
@@ -28,6 +29,15 @@ type pile struct {
 	runs   []run
 }
 
+var sparePages = sync.Pool{New: func() any { return new([pageKeys]int32) }}
+
+func (b *Bags) dropPages(p *pile) {
+	for i := 0; i < len(p.pages) && !b.joined; i++ {
+		sparePages.Put((*[pageKeys]int32)(p.pages[i]))
+	}
+	p.pages = nil
+}
+
 // push appends key, doubling the room when it runs out.
 func push[K looseKey](keys []K, key K) []K {
 	if len(keys) == cap(keys) {
@@ -43,6 +53,8 @@ type Bags struct {
 	more  map[uint32][]pile
 	bytes int // beyond first itself
 
+	// joined is set once other bags may have some of the same pages.
+	joined  bool
 	scratch *unpacked
 }
 
@@ -64,7 +76,7 @@ func (b *Bags) Reset() {
 			p.narrow, p.broad = nil, nil
 		}
 		clear(p.runs)
-		p.pages = nil
+		b.dropPages(p)
 		p.narrow, p.broad, p.runs = p.narrow[:0], p.broad[:0], p.runs[:0]
 	}
 	b.first, b.more, b.bytes = b.first[:0], nil, 0
@@ -113,7 +125,7 @@ func (b *Bags) Add(g uint32, scale Scale, key int64) {
 	case len(p.pages) >= sealAt/pageKeys || len(p.broad) >= sealAt:
 		b.seal(p)
 	case len(p.narrow) >= pageKeys:
-		p.pages, p.narrow = append(p.pages, p.narrow), make([]int32, 0, pageKeys)
+		p.pages, p.narrow = append(p.pages, p.narrow), sparePages.Get().(*[pageKeys]int32)[:0]
 	}
 	if key == int64(int32(key)) {
 		p.narrow, b.bytes = push(p.narrow, int32(key)), b.bytes+4
@@ -197,7 +209,8 @@ func (b *Bags) seal(p *pile) {
 	loose := pile{narrow: p.narrow, broad: p.broad, pages: p.pages}
 	b.keep(p, readRun(wire.NewReader(appendUnion(nil, &loose))))
 	b.bytes -= p.looseBytes()
-	p.narrow, p.broad, p.pages = p.narrow[:0], p.broad[:0], nil
+	p.narrow, p.broad = p.narrow[:0], p.broad[:0]
+	b.dropPages(p)
 }
 
 func (b *Bags) keep(p *pile, r run) {
@@ -272,6 +285,7 @@ func (b *Bags) unpacked() *unpacked {
 // Join adds a group of other to group g, without sorting anything. The two then
 // share memory, so from now on only one goroutine at a time may use either.
 func (b *Bags) Join(g uint32, other *Bags, otherGroup uint32) {
+	b.joined, other.joined = true, true
 	for _, from := range other.piles(make([]*pile, 0, 4), otherGroup) {
 		p := b.pile(g, from.scale)
 		for _, r := range from.runs {

@@ -2,6 +2,7 @@ package exact
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -25,7 +26,13 @@ func cover[K looseKey](e *extent, keys []K) {
 		return
 	}
 	lo, hi := keys[0], keys[0]
-	for _, k := range keys {
+	rest := keys
+	if narrow, is := any(keys).([]int32); is && hasVectors && len(keys) >= 4*vectorLanes {
+		var least, greatest [vectorLanes]int32
+		boundVectors(&narrow[0], len(keys)/vectorLanes, &least, &greatest)
+		lo, hi, rest = K(slices.Min(least[:])), K(slices.Max(greatest[:])), keys[len(keys)/vectorLanes*vectorLanes:]
+	}
+	for _, k := range rest {
 		lo, hi = min(lo, k), max(hi, k)
 	}
 	e.lo, e.hi = min(e.lo, int64(lo)), max(e.hi, int64(hi))
@@ -115,7 +122,8 @@ func appendUnionOf[K sortKey](pool *sync.Pool, dst []byte, p *pile, e *extent) [
 
 // count puts each key in dense or in tail. Only if there are runs has the tail counts.
 func (u *union[K]) count(p *pile, e *extent) {
-	u.dense = resize(u.dense, p.denseKeys(e, &u.unpacked))
+	dense := p.denseKeys(e, &u.unpacked)
+	u.dense = resize(u.dense, dense+1)[:dense]
 	clear(u.dense)
 	u.tail, u.tailCounts = tally(u.dense, u.tail[:0], p.narrow, e.lo), u.tailCounts[:0]
 	u.tail = tally(u.dense, u.tail, p.broad, e.lo)
@@ -132,19 +140,19 @@ func (u *union[K]) count(p *pile, e *extent) {
 
 func resize[K sortKey](s []K, n int) []K { return grow.By(s[:0], n)[:n] }
 
-// tally counts each key's distance from lo, or appends it to tail if it is too large for dense.
+// tally counts each key's distance from lo, or appends it to tail if it is too large for dense. That must have room
+// for one count more, which the others go to, since a branch on where a key goes would often be guessed wrong.
 //
 //go:noinline
 func tally[K sortKey, L looseKey](dense, tail []K, keys []L, lo int64) []K {
-	n := len(tail)
-	tail = grow.By(tail, len(keys))[:n+len(keys)]
+	n, limit := len(tail), uint64(len(dense))
+	tail, dense = grow.By(tail, len(keys))[:n+len(keys)], dense[:limit+1]
 	for _, k := range keys {
-		if d := uint64(int64(k) - lo); d < uint64(len(dense)) {
-			dense[d]++
-		} else {
-			tail[n] = K(d)
-			n++
-		}
+		d := uint64(int64(k) - lo)
+		_, below := bits.Sub64(d, limit, 0)
+		dense[limit+(d-limit)&-below]++
+		tail[n] = K(d)
+		n += int(below ^ 1)
 	}
 	return tail[:n]
 }
@@ -185,8 +193,13 @@ func (u *union[K]) sorted(span uint64) (distances, counts []K) {
 //go:noinline
 func dropZeros[K sortKey](places, counts []K) (n int) {
 	places = places[:len(counts)]
-	for at, count := range counts {
-		places[n], counts[n] = K(at), count
+	done := 0
+	if narrow, is := any(counts).([]uint32); is && hasVectors && len(counts) >= vectorLanes {
+		done = len(counts) / vectorLanes * vectorLanes
+		n = dropZeroVectors(&any(places).([]uint32)[0], &narrow[0], done/vectorLanes)
+	}
+	for at, count := range counts[done:] {
+		places[n], counts[n] = K(done+at), count
 		n += int(min(count, 1))
 	}
 	return n

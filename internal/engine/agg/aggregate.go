@@ -206,13 +206,20 @@ func (a *summer) addValue(g uint32, v value.Value) bool {
 
 func (a *summer) addColumn(s *vector.Scanner, l vector.Located, groups []uint32) bool {
 	g, sole := s.SoleGroup(groups)
-	switch c := l.Column; {
+	c := l.Column
+	switch small := c.Base >= 0 && c.MaxCode <= exact.MaxSmall && c.Base <= exact.MaxSmall-int64(c.MaxCode); {
 	case c.Kind == block.Int && sole:
 		a.sums.AddIntsTo(g, s.IntsOf(l))
+	case c.Kind == block.Int && small:
+		a.sums.AddSmallInts(groups, s.IntsOf(l))
 	case c.Kind == block.Int:
 		a.sums.AddInts(groups, s.IntsOf(l))
 	case c.Floats != nil:
 		a.sums.AddFloats(groups, s.FloatsOf(l))
+	case c.Kind == block.Float && small && sole:
+		a.sums.AddSmallDecimals(nil, g, s.IntsOf(l), c.Divisor)
+	case c.Kind == block.Float && small:
+		a.sums.AddSmallDecimals(groups, 0, s.IntsOf(l), c.Divisor)
 	case c.Kind == block.Float && sole:
 		a.sums.AddDecimalsTo(g, s.IntsOf(l), c.Divisor)
 	case c.Kind == block.Float:
@@ -326,6 +333,10 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 		return a.addValue(g, vector.ValueOfCode(l.Column, vector.BestCode(l, a.side)))
 	}
 	side, ofTimes := float64(a.side), l.Column.Kind == block.Time
+	if c := l.Column; groups != nil && !ofTimes && !a.hadTimes && c.Floats == nil {
+		a.addDigits(s.IntsOf(l), groups, l)
+		return true
+	}
 	floats, places := s.FloatsOf(l), vector.AllRows[:len(l.At)]
 	if groups != nil && !ofTimes && !a.hadTimes {
 		places = beyond(s.Buffer(), a.threshold, groups, floats, side)
@@ -337,6 +348,34 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 		}
 	}
 	return true
+}
+
+// addDigits takes the integers of a column, or its decimals' digits. It divides only those that may be their group's best.
+func (a *extreme) addDigits(digits []int64, groups []uint32, l vector.Located) {
+	const roundings = 0x1p-50
+	scale, slack := float64(a.side), 0.0
+	if c := l.Column; c.Kind == block.Float {
+		scale /= c.Divisor
+		slack = (math.Abs(float64(c.Base)) + float64(c.MaxCode)) / c.Divisor * roundings
+	}
+	for i := 0; ; i++ {
+		i = nextBeyond(a.threshold, groups, digits, scale, slack, i)
+		if i == len(digits) {
+			return
+		}
+		if v := vector.ValueAt(l.Column, l.First+int(l.At[i])); v.Float()*float64(a.side) > a.threshold[groups[i]] {
+			a.addValue(groups[i], v)
+		}
+	}
+}
+
+//go:noinline
+func nextBeyond(thresholds []float64, groups []uint32, digits []int64, scale, slack float64, i int) int {
+	groups = groups[:len(digits)]
+	for uint(i) < uint(len(digits)) && float64(digits[i])*scale+slack <= thresholds[groups[i]] {
+		i++
+	}
+	return i
 }
 
 // beyond returns the places of the floats that, times side, are above their groups' thresholds.

@@ -174,6 +174,8 @@ func selectBits(out *[ChunkRows]uint16, rows Selection, matches []uint64, flip u
 	switch {
 	case found == len(rows):
 		return rows
+	case canCompress && found > len(rows)/128:
+		return out[:compressRows(&out[0], &rows[0], &matches[0], len(matches), flip)]
 	case hasVectors && found > len(rows)/12 && rows.solid():
 		return selectMany(out, matches, flip)
 	}
@@ -354,8 +356,23 @@ func (s *Scanner) GroupsOf(groupOf *PerRow, rows Selection) []uint32 {
 	case rows.solid():
 		return groupOf[:len(rows)]
 	}
-	out := s.groups[:len(rows)]
-	for i, r := range rows {
+	if len(rows) == len(s.grouped) && &rows[0] == &s.grouped[0] && groupOf == &s.GroupOf {
+		return s.allGroups[:len(rows)]
+	}
+	return pickGroups(s.groups[:len(rows)], groupOf, rows)
+}
+
+// SetGrouped says that GroupOf is set for the chunk's selected rows, whose groups every aggregate will ask for.
+func (s *Scanner) SetGrouped(rows Selection) {
+	if !rows.solid() {
+		s.grouped = rows
+		pickGroups(s.allGroups[:len(rows)], &s.GroupOf, rows)
+	}
+}
+
+//go:noinline
+func pickGroups(out []uint32, groupOf *PerRow, rows Selection) []uint32 {
+	for i, r := range rows[:len(out)] {
 		out[i] = groupOf[r%ChunkRows]
 	}
 	return out
@@ -430,4 +447,27 @@ func (s *Scanner) CodesOf(l Located) []int64 {
 		s.Ints[i%ChunkRows] = int64(l.First + int(at))
 	}
 	return s.Ints[:len(l.At)]
+}
+
+// NarrowCodes returns the codes of a column that has none above 32 bits. The caller must not change them.
+func (s *Scanner) NarrowCodes(l Located) []uint32 {
+	out := s.codes[:len(l.At)]
+	switch codes := &l.Column.Codes; {
+	case codes.U8 != nil:
+		pick(out, codes.U8[l.First:], l.At)
+	case codes.U16 != nil:
+		pick(out, codes.U16[l.First:], l.At)
+	case l.At.solid():
+		return codes.U32[l.First:][:len(out)]
+	default:
+		pick(out, codes.U32[l.First:], l.At)
+	}
+	return out
+}
+
+//go:noinline
+func pick[T block.Uint](out []uint32, codes []T, at Selection) {
+	for i, v := range at[:len(out)] {
+		out[i] = uint32(codes[v])
+	}
 }

@@ -27,3 +27,9 @@ func widen16(out *int64, codes *uint16, turns int, base int64)
 
 //go:noescape
 func widen32(out *int64, codes *uint32, turns int, base int64)
+
+// canCompress says whether compressRows may be used, which is selectMatches for some words.
+var canCompress = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2
+
+//go:noescape
+func compressRows(out, rows *uint16, matches *uint64, words int, flip uint64) (n int)

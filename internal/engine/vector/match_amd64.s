@@ -81,3 +81,31 @@ loop:
 	JNZ       loop
 	VZEROUPPER
 	RET
+
+// func compressRows(out, rows *uint16, matches *uint64, words int, flip uint64) (n int)
+// Only the rows that match are read. Whole vectors are stored, which never reach past 64 rows for each word.
+TEXT ·compressRows(SB), NOSPLIT, $0-48
+	MOVQ out+0(FP), DI
+	MOVQ rows+8(FP), SI
+	MOVQ matches+16(FP), DX
+	MOVQ words+24(FP), CX
+	SHLQ $1, CX
+	MOVQ flip+32(FP), R8
+	XORQ BX, BX
+
+loop:
+	MOVL        (DX), AX
+	XORL        R8, AX
+	KMOVD       AX, K1
+	VMOVDQU16.Z (SI), K1, Z0
+	VPCOMPRESSW Z0, K1, Z0
+	VMOVDQU16   Z0, (DI)(BX*2)
+	POPCNTL     AX, AX
+	ADDQ        AX, BX
+	ADDQ        $4, DX
+	ADDQ        $64, SI
+	DECQ        CX
+	JNZ         loop
+	MOVQ BX, n+40(FP)
+	VZEROUPPER
+	RET

@@ -89,6 +89,9 @@ type Scanner struct {
 	ClassOf    PerRow
 	groups     PerRow // indexed by place in a selection, as are the rest
 	Present    [ChunkRows]uint32
+	codes      [ChunkRows]uint32
+	allGroups  PerRow // of grouped, unless that is nil
+	grouped    Selection
 	Ints       [ChunkRows]int64
 	floats     [ChunkRows]float64
 	terms      []*[ChunkRows]float64 // of a formula
@@ -131,7 +134,7 @@ func (s *Scanner) field(slot int) *Field {
 func (s *Scanner) Release() {
 	clear(s.Fields)
 	clear(s.row)
-	s.Ctx, s.Block, s.Time = nil, Block{}, nil
+	s.Ctx, s.Block, s.Time, s.grouped = nil, Block{}, nil, nil
 	s.Meter, s.Account = sql.Meter{}, nil
 	s.memos.reset()
 	scanners.Put(s)
@@ -216,7 +219,7 @@ func (s *Scanner) EachChunk(filter Predicate, backwards bool, visit func(Selecti
 		if s.Err != nil {
 			return
 		}
-		s.Base, s.Taken = s.from+i*ChunkRows, 0
+		s.Base, s.Taken, s.grouped = s.from+i*ChunkRows, 0, nil
 		if backwards {
 			s.Base = s.from + (chunks-1-i)*ChunkRows
 		}
