@@ -18,6 +18,8 @@ import (
 type Appender struct {
 	// Expected is a guess at the rows that it will get in all, so that columns seldom move.
 	Expected int
+	// LexiconOf, if set, may return one for a field. It is asked at the field's first string.
+	LexiconOf func(field string) *Lexicon
 
 	rows    int
 	columns []*growingColumn // in a header's order
@@ -37,6 +39,9 @@ type growingColumn struct {
 	scale                 uint8
 	floats                []float64
 
+	// The strings are numbered by one of lexicon and strings. No code reaches entries.
+	lexicon *Lexicon
+	entries int
 	strings *intern.Table
 	bounds  []uint32
 	// noted keeps the strings' notes from one table to the next.
@@ -63,6 +68,9 @@ func (a *Appender) Append(selections []Selection, fields []string) error {
 		g.order[i] = uint32(first + i)
 	}
 	room := max(1.05*float64(a.Expected)/float64(a.rows), 1.25)
+	if room > 12 {
+		room = 4 // The first rows say little of how often a field comes, and of how wide its codes will be.
+	}
 	for _, name := range g.begin(selections, append(slices.Clip(fields), TimeField)) {
 		if err := g.findPieces(selections, g.order, name); err != nil {
 			return err
@@ -85,16 +93,19 @@ func (a *Appender) column(name string, kind Kind) *growingColumn {
 		return cmp.Or(cmp.Compare(rank(c.kind), rank(kind)), strings.Compare(c.name, name), cmp.Compare(c.kind, kind))
 	})
 	if !found {
-		a.columns = slices.Insert(a.columns, at, &growingColumn{name: strings.Clone(name), kind: kind})
+		c := &growingColumn{name: strings.Clone(name), kind: kind}
+		if kind == String && a.LexiconOf != nil {
+			c.lexicon = a.LexiconOf(c.name)
+		}
+		a.columns = slices.Insert(a.columns, at, c)
 	}
 	return a.columns[at]
 }
 
 // lengthen adds n elements of any value. If s must move, it gets room for so many times its new length.
 func lengthen[T any](s []T, n int, room float64) []T {
-	const mostRoom = 64 // The first few rows say little of how often a field comes.
 	if n > cap(s)-len(s) {
-		s = grow.By(slices.Clip(s), int(float64(len(s)+n)*min(room, mostRoom))-len(s))
+		s = grow.By(slices.Clip(s), int(float64(len(s)+n)*room)-len(s))
 	}
 	return s[:len(s)+n]
 }
@@ -300,26 +311,37 @@ func storeCodesIn[T Uint, N int64 | uint64](dst []T, numbers []N, base N) {
 }
 
 func (c *growingColumn) appendStrings(g *gatherer, pieces []columnPiece, room float64) error {
-	if c.strings == nil {
+	if c.strings == nil && c.lexicon == nil {
 		c.strings, _ = spareStrings(c.name).Get().(*intern.Table)
 		c.strings, c.bounds = cmp.Or(c.strings, new(intern.Table)), []uint32{0}
 	}
 	for i := range pieces {
 		p := &pieces[i]
 		g.codes = g.codes[:0]
+		if c.lexicon != nil {
+			if c.appendNumbered(g, p, room) {
+				continue
+			}
+			c.leaveLexicon()
+		}
 		data := c.strings.Data
 		c.strings.Data = lengthen(data, len(p.Dict.data)+2*intern.MaxShort, 3)[:len(data)]
 		g.internPiece(c.strings, p)
 		if len(c.strings.Data) > MaxTextBytes {
 			return tooLarge("more than %d bytes of text in a column", MaxTextBytes)
 		}
-		codes := c.moreCodes(len(p.from), uint64(c.strings.Len()-1), room)
-		p.to, c.count = nil, c.count+len(p.from)
-		moveCodes(&codes, p, recoding{table: p.codes})
+		ends := c.strings.Ends[len(c.bounds)-1:]
+		c.bounds, c.entries = append(lengthen(c.bounds, len(ends), 3)[:len(c.bounds)], ends...), c.strings.Len()
+		c.appendCodes(p, room)
 	}
-	ends := c.strings.Ends[len(c.bounds)-1:]
-	c.bounds = append(lengthen(c.bounds, len(ends), 3)[:len(c.bounds)], ends...)
 	return nil
+}
+
+// appendCodes takes a piece of strings that have been given their codes.
+func (c *growingColumn) appendCodes(p *columnPiece, room float64) {
+	codes := c.moreCodes(len(p.from), uint64(c.entries-1), room)
+	p.to, c.count = nil, c.count+len(p.from)
+	moveCodes(&codes, p, recoding{table: p.codes})
 }
 
 // Table returns the rows so far, or nil if there are none.
@@ -329,7 +351,7 @@ func (a *Appender) Table() *Table { return a.table(false) }
 func (a *Appender) Finish() *Table {
 	t := a.table(true)
 	for _, c := range a.columns {
-		if c.kind == String {
+		if c.strings != nil {
 			c.strings.Data = nil // Tables have it.
 			c.strings.Reset()
 			spareStrings(c.name).Put(c.strings)
@@ -347,7 +369,7 @@ func spareStrings(name string) *sync.Pool { return &spareStringTables[nameTag(na
 // ScratchSize is the memory that the appender holds beyond its table.
 func (a *Appender) ScratchSize() (bytes int) {
 	for _, c := range a.columns {
-		if c.kind == String {
+		if c.strings != nil {
 			bytes += c.strings.Size() - cap(c.strings.Data)
 		}
 	}
@@ -380,10 +402,15 @@ func (c *growingColumn) asOf(rows int, last bool) tableColumn {
 	out := &Column{Kind: c.kind, Rows: rows, Count: c.count, Step: 1, Codes: c.codes, Floats: c.floats}
 	e := entry{name: []byte(c.name), kind: c.kind, count: c.count, scale: c.scale, base: c.least, span: uint64(c.greatest - c.least)}
 	switch {
+	case c.lexicon != nil:
+		c.lexicon.noted = notesFor(c.lexicon.noted, c.entries, false)
+		out.Dict, out.MaxCode, out.noted = Strings{numberer: c.lexicon.Numberer, numbered: c.entries}, uint64(c.entries-1), c.lexicon.noted
+		e.entries = min(c.entries, c.count) // A header allows no more.
 	case c.kind == String:
 		out.Dict, out.MaxCode = Strings{data: c.strings.Data, bounds: c.bounds}, uint64(c.strings.Len()-1)
 		e.entries, e.textBytes = out.Dict.Len(), len(out.Dict.data)
-		out.noted = c.notesFor(e.entries, last)
+		c.noted = notesFor(c.noted, e.entries, last)
+		out.noted = c.noted
 	case c.kind == Time:
 		out.Step = intPowers[c.scale]
 		out.Base, out.MaxCode = c.base*out.Step, uint64(c.greatest-c.base)
@@ -408,7 +435,7 @@ func (c *Column) tighten() {
 	u := &c.Codes
 	u.U8, u.U16, u.U32, u.U64, c.Floats = trimmed(u.U8), trimmed(u.U16), trimmed(u.U32), trimmed(u.U64), trimmed(c.Floats)
 	c.Dict.data, c.Dict.bounds = trimmed(c.Dict.data), trimmed(c.Dict.bounds)
-	if c.Dict.Len() >= minTagged {
+	if len(c.Dict.bounds) > minTagged {
 		c.Dict.tags = new(tags)
 		c.Dict.tags.once.Do(c.Dict.makeTags) // Queries wait while a delete looks for its string.
 	}
@@ -422,20 +449,19 @@ func (c *Column) tighten() {
 }
 
 // notesFor returns a column that has room for the notes of so many strings, and has those that readers have made so far.
-func (c *growingColumn) notesFor(entries int, last bool) *Column {
-	old := c.noted
+func notesFor(old *Column, entries int, last bool) *Column {
 	if old != nil && entries <= old.noteRoom && !last {
 		return old
 	}
-	c.noted = &Column{noteRoom: entries}
+	noted := &Column{noteRoom: entries}
 	if !last {
-		c.noted.noteRoom *= 2
+		noted.noteRoom *= 2
 	}
 	if old != nil {
-		copyNotes(&c.noted.notes, old.notes.Load(), c.noted.noteRoom)
-		copyNotes(&c.noted.hashes, old.hashes.Load(), c.noted.noteRoom)
+		copyNotes(&noted.notes, old.notes.Load(), noted.noteRoom)
+		copyNotes(&noted.hashes, old.hashes.Load(), noted.noteRoom)
 	}
-	return c.noted
+	return noted
 }
 
 func copyNotes(to *atomic.Pointer[notes], from *notes, room int) {

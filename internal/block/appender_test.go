@@ -8,9 +8,13 @@ import (
 )
 
 func TestEachOfAnAppendersTablesKeepsExactlyTheRowsThatItHad(t *testing.T) {
-	for seed := range uint64(300) {
+	for seed := range uint64(600) {
 		r := rand.New(rand.NewPCG(seed, 8))
 		a := Appender{Expected: r.IntN(2000)}
+		if seed >= 300 {
+			l := &Lexicon{Numberer: &listNumberer{room: 1 << r.IntN(12)}}
+			a.LexiconOf = func(string) *Lexicon { return l }
+		}
 		var want []Row
 		var tables []*Table
 		names := map[string]bool{"missing": true}
@@ -25,6 +29,17 @@ func TestEachOfAnAppendersTablesKeepsExactlyTheRowsThatItHad(t *testing.T) {
 		if (last == nil) != (len(want) == 0) || last != nil && last.Rows != len(want) {
 			t.Fatalf("seed %d: %d rows gave %+v", seed, len(want), last)
 		}
+		if last != nil {
+			var copied Appender
+			all := Selection{Header: last.Header, Columns: last}
+			for row := range uint32(last.Rows) {
+				all.Rows = append(all.Rows, row)
+			}
+			if err := copied.Append([]Selection{all}, slices.Collect(maps.Keys(names))); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			tables = append(tables, copied.Finish())
+		}
 		for _, table := range append(tables, last) {
 			for i := 0; table != nil && i < table.Rows; i++ {
 				if at := table.Time(i); at != want[i].Time || at < table.MinTime || at > table.MaxTime {
@@ -38,4 +53,28 @@ func TestEachOfAnAppendersTablesKeepsExactlyTheRowsThatItHad(t *testing.T) {
 			}
 		}
 	}
+}
+
+// listNumberer has room for so many strings, and leaves a number unused after each.
+type listNumberer struct {
+	texts []string
+	room  int
+}
+
+func (n *listNumberer) Len() int                   { return 2 * len(n.texts) }
+func (n *listNumberer) StringAt(number int) string { return n.texts[number/2] }
+
+func (n *listNumberer) FindString(text string) (uint32, bool) {
+	i := slices.Index(n.texts, text)
+	return uint32(2 * i), i >= 0
+}
+
+func (n *listNumberer) NumberStrings(list *Strings, entries, numbers []uint32) bool {
+	for i, entry := range entries {
+		if text := list.At(int(entry)); !slices.Contains(n.texts, text) {
+			n.texts = append(n.texts, text)
+		}
+		numbers[i], _ = n.FindString(list.At(int(entry)))
+	}
+	return len(n.texts) <= n.room
 }

@@ -45,7 +45,7 @@ func (c *Column) notesIn(kept *atomic.Pointer[notes], owner uint64) []atomic.Uin
 
 // notesSize counts notes and hashes before they are made, so that a column's size never changes.
 func (c *Column) notesSize() int {
-	if !c.HasNotes() {
+	if !c.HasNotes() || c.Dict.numberer != nil {
 		return 0
 	}
 	return 2 * 4 * c.Dict.Len()

@@ -16,6 +16,9 @@ type Strings struct {
 	bounds []uint32
 	shape  idShape
 	tags   *tags
+	// If numberer is set, they are the first so many of that, and there is no data.
+	numberer Numberer
+	numbered int
 }
 
 // Len is the number of strings.
@@ -23,7 +26,15 @@ func (s *Strings) Len() int {
 	if s.Packed() {
 		return len(s.data) / s.shape.bytes
 	}
-	return max(len(s.bounds)-1, 0)
+	return max(len(s.bounds)-1, s.numbered)
+}
+
+// Plain returns data in which string i lies from bounds[i] to bounds[i+1], or nil if they are not kept so.
+func (s *Strings) Plain() (data []byte, bounds []uint32) {
+	if s.Packed() {
+		return nil, nil
+	}
+	return s.data, s.bounds
 }
 
 // Packed reports whether At allocates. A loop should then use Append or Index.
@@ -42,6 +53,9 @@ func (s *Strings) At(i int) string {
 	if s.Packed() {
 		return viewString(s.Append(make([]byte, 0, s.shape.chars()), i))
 	}
+	if s.numberer != nil {
+		return s.numberer.StringAt(i)
+	}
 	return viewString(s.data[s.bounds[i]:s.bounds[i+1]])
 }
 
@@ -50,12 +64,21 @@ func (s *Strings) Append(dst []byte, i int) []byte {
 	if s.Packed() {
 		return s.shape.spell(dst, s.stored(i))
 	}
+	if s.numberer != nil {
+		return append(dst, s.numberer.StringAt(i)...)
+	}
 	return append(dst, s.stored(i)...)
 }
 
 // Index returns the first i at or after from whose string is want, or -1. It is
 // much faster than comparing each.
 func (s *Strings) Index(want string, from int) int {
+	if s.numberer != nil {
+		if i, found := s.numberer.FindString(want); found && int(i) >= from && int(i) < s.numbered {
+			return int(i)
+		}
+		return -1
+	}
 	key := []byte(want)
 	if s.Packed() {
 		var packed [maxIDBytes]byte

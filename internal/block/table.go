@@ -308,7 +308,8 @@ func (g *gatherer) findPieces(selections []Selection, places []uint32, name stri
 // pickFewStrings gives a piece a column of just its own values, if going through its dictionary would cost far more.
 func (p *columnPiece) pickFewStrings() {
 	const entriesPerValue = 32
-	if p.Kind != String || len(p.from)*entriesPerValue > p.Dict.Len() {
+	own := p.Dict.numberer == nil
+	if p.Kind != String || own && len(p.from)*entriesPerValue > p.Dict.Len() {
 		return
 	}
 	picked, from := Strings{bounds: make([]uint32, 1, len(p.from)+1)}, make([]uint32, len(p.from))
@@ -317,7 +318,7 @@ func (p *columnPiece) pickFewStrings() {
 			entry = uint32(p.Codes.At(int(entry)))
 		}
 		picked.data = p.Dict.Append(picked.data, int(entry))
-		if len(picked.data) > len(p.Dict.data) {
+		if own && len(picked.data) > len(p.Dict.data) {
 			return // They repeat a long string.
 		}
 		picked.bounds, from[i] = append(picked.bounds, uint32(len(picked.data))), uint32(i)

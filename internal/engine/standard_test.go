@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -25,6 +26,7 @@ var byKind = flag.Bool("by-kind", false, "whether BenchmarkStandard also times e
 // standardLoad is one tenant of the standard load.
 type standardLoad struct {
 	*workload.Tenant
+	rules        int // or zero for the standard number
 	seq          uint32
 	dictionaries map[string]*Dictionary
 }
@@ -33,7 +35,10 @@ type standardLoad struct {
 func (l *standardLoad) fresh(b *testing.B, rows int) *block.Block {
 	l.seq++
 	start := epoch/1e6 + 1000*int64(l.seq/workload.Producers)
-	producer := int(l.seq%workload.Producers) &^ 1 // The odd ones of a varied tenant speak OTLP.
+	producer := int(l.seq % workload.Producers)
+	if (&workload.Batch{Tenant: l.Tenant, Producer: producer}).OTLP() {
+		producer &^= 1 // The odd ones speak OTLP.
+	}
 	body, _ := new(workload.Encoder).Encode(nil, &workload.Batch{
 		Tenant: l.Tenant, Seq: l.seq, Producer: producer, Rows: rows, Start: start, End: start + 1000,
 	})
@@ -84,7 +89,7 @@ func (l *standardLoad) plans(b *testing.B) map[string][]*sql.Plan {
 			plans[q.Kind] = append(plans[q.Kind], plan)
 		}
 	}
-	for _, a := range l.Alerts() {
+	for _, a := range l.SomeAlerts(cmp.Or(l.rules, workload.Rules)) {
 		add(a.Query)
 	}
 	for _, d := range l.Dashboards() {

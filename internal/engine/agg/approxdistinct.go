@@ -62,15 +62,19 @@ func (d *approxDistinct) Result(g uint32, _ *sql.Warnings) (value.Value, error) 
 // tokenOf hashes an encoded value that is not NULL. The hash is part of the format: all nodes must agree on it.
 func tokenOf(key []byte) uint32 { return uint32(sketch.TokenOf(xxh3.Hash(key))) }
 
+func tokensOf(scratch *vector.KeyBatch, strings *block.Strings, entries, tokens []uint32) {
+	clear(tokens)
+	places, keys := scratch.EncodeEntries(strings, entries)
+	for i, key := range keys {
+		tokens[places[i]] = tokenOf(key)
+	}
+}
+
 func (d *approxDistinct) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
 	tokens := &s.ClassOf // by row, and zero for NULL
 	unknown := rows
 	if c := d.hashedColumn(s); c != nil {
-		unknown = readOrWriteNotes(s, c, c.Hashes(), rows, tokens, func(keys [][]byte, notes []uint32) {
-			for i, key := range keys {
-				notes[i] = tokenOf(key)
-			}
-		})
+		unknown = readOrWriteNotes(s, c, c.Hashes(), rows, tokens, tokensOf)
 	}
 	if s.Err != nil || len(unknown) > 0 && !d.hashByMemo(s, unknown, tokens) {
 		return

@@ -51,6 +51,10 @@ func (d *distinct) Reset() {
 }
 
 func (d *distinct) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
+	if c := d.values.notedColumn(s); c != nil && c.Present == nil && c.Dict.NumberedBy(d.values.Dictionary) {
+		addIDs(s, &d.shared, rows, groupOf, s.NarrowCodes(s.Locate(c, rows)))
+		return
+	}
 	refOf := &s.ClassOf
 	if !d.values.Number(s, rows, refOf) {
 		return

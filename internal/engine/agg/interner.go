@@ -159,7 +159,7 @@ func (t *Interner) notedColumn(s *vector.Scanner) *block.Column {
 		return nil
 	}
 	for _, c := range s.Fields[t.exprs[0].Slot].Parts() {
-		if c.HasNotes() && c.Dict.Len() > min(s.RowCount()/32+1, 4096) {
+		if c.Dict.NumberedBy(t.Dictionary) || c.HasNotes() && c.Dict.Len() > min(s.RowCount()/32+1, 4096) {
 			return c
 		}
 	}
@@ -167,8 +167,15 @@ func (t *Interner) notedColumn(s *vector.Scanner) *block.Column {
 }
 
 func (t *Interner) numberByNotes(s *vector.Scanner, c *block.Column, rows vector.Selection, refOf *vector.PerRow) bool {
+	if c.Dict.NumberedBy(t.Dictionary) {
+		l := s.Locate(c, rows)
+		for i, code := range s.NarrowCodes(l) {
+			refOf[l.Rows[i]%vector.ChunkRows] = code | dict.SharedRef
+		}
+		return len(l.Rows) == len(rows) || t.numberByMemo(s, s.Without(rows, l.Rows), refOf, false)
+	}
 	notes := c.Notes(t.Dictionary.Serial)
-	refer := t.Dictionary.Refer
+	refer := t.Dictionary.ReferStrings
 	if t.Dictionary.Closed() {
 		refer = nil // Whatever it refused would be looked up twice.
 	}

@@ -10,11 +10,12 @@ import (
 // A column keeps a note for each of its strings, such as its number in a dictionary or its hash. So
 // that is worked out once for all queries and views, and a row costs one lookup. Zero means unknown.
 
+// A noteMaker sets the notes of a batch of entries, which it may overwrite. It may leave some zero.
+type noteMaker func(scratch *vector.KeyBatch, strings *block.Strings, entries, notes []uint32)
+
 // readOrWriteNotes sets noteOf for the rows, and returns those for which it is still zero: the ones
-// that have no string in c, or a long one. work, unless it is nil, gives the missing notes of a batch of encoded strings.
-func readOrWriteNotes(s *vector.Scanner, c *block.Column, notes []atomic.Uint32, rows vector.Selection, noteOf *vector.PerRow,
-	work func(keys [][]byte, notes []uint32),
-) vector.Selection {
+// that have no string in c, or a long one. work, unless it is nil, gives the missing notes.
+func readOrWriteNotes(s *vector.Scanner, c *block.Column, notes []atomic.Uint32, rows vector.Selection, noteOf *vector.PerRow, work noteMaker) vector.Selection {
 	if c.Present != nil {
 		clear(noteOf[rows[0] : rows[len(rows)-1]+1])
 	}
@@ -50,7 +51,7 @@ func readNotes(s *vector.Scanner, notes []atomic.Uint32, l vector.Located, rows 
 }
 
 // writeNotes fills in the notes of the located rows' strings. The notes themselves tell which have been seen, so this needs no memo.
-func writeNotes(s *vector.Scanner, notes []atomic.Uint32, l vector.Located, work func(keys [][]byte, notes []uint32)) {
+func writeNotes(s *vector.Scanner, notes []atomic.Uint32, l vector.Located, work noteMaker) {
 	var batch [vector.BatchKeys]uint32
 	for codes := s.CodesOf(l); len(codes) > 0; {
 		n := 0
@@ -58,11 +59,12 @@ func writeNotes(s *vector.Scanner, notes []atomic.Uint32, l vector.Located, work
 			batch[n] = uint32(codes[0])
 			n += vector.OneIf(notes[codes[0]].Load() == 0)
 		}
-		entries, keys := s.EncodeEntries(&l.Column.Dict, batch[:n])
-		work(keys, s.Keys.IDs[:])
-		for i, entry := range entries {
-			if note := s.Keys.IDs[i]; note != 0 {
-				notes[entry].Store(note)
+		entries, made := s.Present[:n], s.Present[n:][:n]
+		copy(entries, batch[:n])
+		work(&s.Keys, &l.Column.Dict, entries, made)
+		for i, note := range made {
+			if note != 0 {
+				notes[batch[i]].Store(note)
 			}
 		}
 	}

@@ -44,6 +44,8 @@ type Dictionary struct {
 
 	mu     sync.RWMutex
 	values stringTable
+	// listed is values.list as of the latest addition, for readers that take no lock.
+	listed atomic.Pointer[KeyTable]
 
 	// idMaps give this dictionary's values their numbers on other nodes.
 	idMaps   idMaps
@@ -56,6 +58,7 @@ var dictionarySerials atomic.Uint64
 func NewDictionary(limit int64) *Dictionary {
 	d := &Dictionary{Serial: dictionarySerials.Add(1), limit: int(min(limit, maxDictionaryBytes))}
 	_, _ = rand.Read(d.ID[:]) // It never fails.
+	d.listed.Store(new(KeyTable))
 	return d
 }
 
@@ -134,6 +137,7 @@ func (d *Dictionary) add(keys [][]byte, ids []uint32) {
 		t.find(rest, batchIDs[:]) // Some may have got in since we looked.
 	} else {
 		t.intern(rest, batchIDs[:])
+		d.listed.Store(&KeyTable{Data: t.list.Data, Starts: t.list.Starts})
 		if before := d.size.Swap(int64(t.size())); d.allowance != nil {
 			d.allowance.Used.Add(int64(t.size()) - before)
 		}
@@ -149,17 +153,10 @@ func (d *Dictionary) add(keys [][]byte, ids []uint32) {
 }
 
 // Len is how many values have numbers.
-func (d *Dictionary) Len() int {
-	keys := d.Keys()
-	return keys.Len()
-}
+func (d *Dictionary) Len() int { return d.listed.Load().Len() }
 
 // Keys returns the keys so far, for reading by number. They never move or change.
-func (d *Dictionary) Keys() KeyTable {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return KeyTable{Data: d.values.list.Data, Starts: d.values.list.Starts}
-}
+func (d *Dictionary) Keys() KeyTable { return *d.listed.Load() }
 
 // DictionaryID tells a dictionary from all others, on any node and at any time.
 type DictionaryID [16]byte

@@ -2,87 +2,159 @@ package dict
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"math/bits"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
 )
 
-// stringTable is a dictionary's values. It does a KeyTable's job in about half the
-// memory, and is slower to grow: a node has many of them, and keeps them.
+// stringTable is a dictionary's values. A node has many of them, far too large for the processor's
+// caches together, so it is laid out for a short key to be found with one read of memory.
 type stringTable struct {
 	list KeyTable // which has no slots
-	// slots is an open hash table, at most four fifths full. A slot has a key's
-	// number plus one in the bits of mask, and some of its hash in the others.
-	slots []uint32
-	mask  uint32
+	// slots is an open hash table, at most three quarters full.
+	slots []slot
 }
 
-func (t *stringTable) size() int { return cap(t.list.Data) + 4*cap(t.list.Starts) + 4*len(t.slots) }
-
-// hash fills in the hashes of a batch of keys, and reads what looking them up
-// will, as KeyTable.warm does. The sum keeps the compiler from dropping the reads.
-//
-//go:noinline
-func (t *stringTable) hash(keys [][]byte, hashes *[vector.BatchKeys]uint64) (sum uint32) {
-	for i, key := range keys {
-		hashes[i] = maphash.Bytes(hashSeed, key)
-	}
-	if len(t.slots) <= 2*CachedSlots {
-		return 0
-	}
-	for _, hash := range hashes[:len(keys)] {
-		sum += t.slots[t.home(hash)]
-	}
-	var found [vector.BatchKeys]uint32
-	n := 0
-	for _, hash := range hashes[:len(keys)] {
-		slot := t.slots[t.candidate(t.home(hash), hash)]
-		found[n%vector.BatchKeys] = slot&t.mask - 1
-		n += vector.OneIf(slot != 0)
-	}
-	for i, id := range found[:n] {
-		found[i] = t.list.Starts[id]
-	}
-	for _, start := range found[:n] {
-		sum += uint32(t.list.Data[start] + t.list.Data[min(int(start)+16, len(t.list.Data)-1)])
-	}
-	return sum
+// A slot has a key's tag, and its number plus one. A tag is the first tagBytes of a key that
+// has no more, and its length in the top byte of rest. A long key's is its hash.
+type slot struct {
+	head     uint64
+	rest, id uint32
 }
 
-func (t *stringTable) home(hash uint64) int { return int(hash >> 32 * uint64(len(t.slots)) >> 32) }
+const (
+	slotBytes, tagBytes = 16, 11
+	// The top byte of a tag is the length of a string's text, or otherTag plus that of another key, or longTag.
+	otherTag, longTag = 0x10, 0xff
+)
 
-// candidate returns the first slot from at on that is empty or may have the hash.
-func (t *stringTable) candidate(at int, hash uint64) int {
+// tagMasks cut sixteen bytes down to the first so many.
+var tagMasks = func() (masks [16]slot) {
+	for n := range tagBytes + 1 {
+		masks[n] = slot{head: 1<<(8*min(n, 8)) - 1, rest: 1<<(8*max(n-8, 0)) - 1}
+	}
+	return masks
+}()
+
+var tagSeeds = [2]uint64{maphash.String(hashSeed, "a"), maphash.String(hashSeed, "b")}
+
+// tagOfText returns that of a string which is the first n of some bytes, for n up to tagBytes.
+func tagOfText(b *[12]byte, n uint32) slot {
+	mask := &tagMasks[n%16]
+	return slot{head: binary.LittleEndian.Uint64(b[:]) & mask.head, rest: binary.LittleEndian.Uint32(b[8:])&mask.rest | n<<24}
+}
+
+func tagOf(key []byte) slot {
+	kind := uint32(otherTag)
+	if n := len(key) - 2; n >= 0 && n <= tagBytes && value.Kind(key[0]) == value.KindString && int(key[1]) == n {
+		key, kind = key[2:], 0
+	}
+	if len(key) > tagBytes {
+		return slot{head: maphash.Bytes(hashSeed, key), rest: longTag << 24}
+	}
+	var padded [12]byte
+	copy(padded[:], key)
+	tag := tagOfText(&padded, uint32(len(key)))
+	tag.rest |= kind << 24
+	return tag
+}
+
+func (s slot) isLong() bool { return s.rest>>24 == longTag }
+
+func (t *stringTable) size() int {
+	return cap(t.list.Data) + 4*cap(t.list.Starts) + slotBytes*len(t.slots)
+}
+
+// home rises with a tag's hash, so a table is rehashed from start to end.
+func (t *stringTable) home(tag slot) uint32 {
+	hi, lo := bits.Mul64(tag.head^tagSeeds[0], uint64(tag.rest)^tagSeeds[1])
+	return uint32((hi ^ lo) * 0x9e3779b97f4a7c15 >> 32 * uint64(len(t.slots)) >> 32)
+}
+
+// seek returns the first slot from at on that is empty or has the tag.
+func seek(slots []slot, at uint32, tag slot) uint32 {
 	for ; ; at++ {
-		if at == len(t.slots) {
+		if int(at) >= len(slots) {
 			at = 0
 		}
-		if slot := t.slots[at]; slot == 0 || (slot^uint32(hash))&^t.mask == 0 {
+		if s := &slots[at]; min(s.head^tag.head|uint64(s.rest^tag.rest), uint64(s.id)) == 0 {
 			return at
 		}
 	}
 }
 
-// probe returns key's slot, or the empty one where it belongs.
-func (t *stringTable) probe(hash uint64, key []byte) *uint32 {
-	for at := t.home(hash); ; at++ {
-		at = t.candidate(at, hash)
-		if slot := &t.slots[at]; *slot == 0 || bytes.Equal(t.list.Key(*slot&t.mask-1), key) {
-			return slot
+// warm sets homes for a batch of tags, and reads them so that the misses overlap. The sum keeps the compiler from dropping the reads.
+//
+//go:noinline
+func (t *stringTable) warm(tags []slot, homes []uint32) (sum uint32) {
+	homes = homes[:len(tags)]
+	for i, tag := range tags {
+		homes[i] = t.home(tag)
+	}
+	for slots, i := t.slots, 0; i < len(homes); i++ {
+		sum += slots[homes[i]].id + slots[min(int(homes[i])+1, len(slots)-1)].id
+	}
+	return sum
+}
+
+// findTags sets ids to the numbers of the first keys that have the tags, or to NotFound.
+func (t *stringTable) findTags(tags []slot, ids []uint32) {
+	if len(t.slots) == 0 {
+		for i := range tags {
+			ids[i] = NotFound
+		}
+		return
+	}
+	t.warm(tags, ids)
+	for slots, i := t.slots, 0; i < len(tags); i++ {
+		ids[i] = slots[seek(slots, ids[i], tags[i])].id - 1
+	}
+}
+
+// warmKeys is warm for the keys that have some numbers.
+//
+//go:noinline
+func (t *stringTable) warmKeys(ids []uint32) (sum byte) {
+	for i, id := range ids {
+		ids[i] = t.list.Starts[id]
+	}
+	for _, start := range ids {
+		sum += t.list.Data[start] + t.list.Data[min(int(start)+24, len(t.list.Data)-1)]
+	}
+	return sum
+}
+
+// probe returns a key's slot, or the empty one where it belongs.
+func (t *stringTable) probe(tag slot, key []byte) *slot {
+	for at := t.home(tag); ; at++ {
+		at = seek(t.slots, at, tag)
+		if s := &t.slots[at]; s.id == 0 || !tag.isLong() || bytes.Equal(t.list.Key(s.id-1), key) {
+			return s
 		}
 	}
 }
 
 // find sets ids to the numbers of a batch of keys, or to NotFound, and returns how many were not.
 func (t *stringTable) find(keys [][]byte, ids []uint32) (missing int) {
-	var hashes [vector.BatchKeys]uint64
-	t.hash(keys, &hashes)
+	var tags [vector.BatchKeys]slot
 	for i, key := range keys {
-		ids[i] = NotFound
-		if len(t.slots) > 0 {
-			ids[i] = *t.probe(hashes[i], key)&t.mask - 1
+		tags[i] = tagOf(key)
+	}
+	t.findTags(tags[:len(keys)], ids)
+	unsure := make([]uint32, 0, vector.BatchKeys)
+	for i, id := range ids[:len(keys)] {
+		if tags[i].isLong() && id != NotFound {
+			unsure = append(unsure, id)
+		}
+	}
+	t.warmKeys(unsure)
+	for i, key := range keys {
+		if tags[i].isLong() && ids[i] != NotFound && !bytes.Equal(t.list.Key(ids[i]), key) {
+			ids[i] = t.probe(tags[i], key).id - 1
 		}
 		missing += vector.OneIf(ids[i] == NotFound)
 	}
@@ -91,41 +163,26 @@ func (t *stringTable) find(keys [][]byte, ids []uint32) (missing int) {
 
 // intern is find that adds the keys that are new.
 func (t *stringTable) intern(keys [][]byte, ids []uint32) {
-	if need := t.list.Len() + len(keys); 5*need >= 4*len(t.slots) {
+	if need := t.list.Len() + len(keys); 4*need >= 3*len(t.slots) {
 		t.rehash(2*need + 16)
 	}
-	var hashes [vector.BatchKeys]uint64
-	t.hash(keys, &hashes)
 	for i, key := range keys {
-		slot, l := t.probe(hashes[i], key), &t.list
-		if *slot == 0 {
+		tag, l := tagOf(key), &t.list
+		s := t.probe(tag, key)
+		if s.id == 0 {
 			l.Starts, l.Data = append(l.Starts, uint32(len(l.Data))), wire.AppendBytes(l.Data, key)
-			*slot = uint32(hashes[i])&^t.mask | uint32(l.Len())
+			*s = slot{tag.head, tag.rest, uint32(l.Len())}
 		}
-		ids[i] = *slot&t.mask - 1
+		ids[i] = s.id - 1
 	}
 }
 
 func (t *stringTable) rehash(slots int) {
-	t.slots, t.mask = make([]uint32, slots), 1<<bits.Len(uint(slots))-1
-	var hashes [vector.BatchKeys]uint64
-	for from := 0; from < t.list.Len(); from += vector.BatchKeys {
-		batch := hashes[:min(vector.BatchKeys, t.list.Len()-from)]
-		for i := range batch {
-			batch[i] = maphash.Bytes(hashSeed, t.list.Key(uint32(from+i)))
-		}
-		for _, hash := range batch {
-			t.list.Touched += uint64(t.slots[t.home(hash)])
-		}
-		for i, hash := range batch {
-			at := t.home(hash)
-			for t.slots[at] != 0 {
-				at++
-				if at == slots {
-					at = 0
-				}
-			}
-			t.slots[at] = uint32(hash)&^t.mask | uint32(from+i+1)
+	old := t.slots
+	t.slots = make([]slot, slots)
+	for _, s := range old {
+		if s.id != 0 {
+			t.slots[seek(t.slots, t.home(s), slot{rest: 1<<32 - 1})] = s // No key has that tag.
 		}
 	}
 }

@@ -162,7 +162,7 @@ func (f *HashFilter) hashColumn(s *Scanner, t *hashedTerm, l Located) {
 		for i, at := range l.At {
 			f.hashes[l.Rows[i]%ChunkRows] = f.hashOfEntry(&c.Dict, l.First+int(at))
 		}
-	case f.known != nil: // Too few rows are left to hash the whole dictionary for them.
+	case f.known != nil || c.Dict.Len() > c.Count: // Too few rows are left to hash the whole dictionary for them.
 		for i, code := range s.CodesOf(l) {
 			f.hashes[l.Rows[i]%ChunkRows] = f.hashOfEntry(&c.Dict, int(code))
 		}

@@ -155,13 +155,12 @@ const (
 	BatchBytes = 1 << 20
 )
 
-// EncodeEntries encodes some entries of a column's strings, at most BatchKeys, as keys. It drops the long
-// ones from entries, and returns the others with their keys, which are good until the next call.
-func (s *Scanner) EncodeEntries(strings *block.Strings, entries []uint32) (short []uint32, keys [][]byte) {
+// EncodeEntries encodes some entries of a column's strings, at most BatchKeys, as keys. It leaves the long ones out, and
+// overwrites entries with the places of the others. It returns those, and their keys, which are good until the next call.
+func (b *KeyBatch) EncodeEntries(strings *block.Strings, entries []uint32) (places []uint32, keys [][]byte) {
 	const oneByteLength = 0x80
-	b := &s.Keys
-	data, short := b.Data[:0], entries[:0]
-	for _, entry := range entries {
+	data, places := b.Data[:0], entries[:0]
+	for i, entry := range entries {
 		if !strings.Packed() && len(strings.At(int(entry))) >= oneByteLength {
 			continue
 		}
@@ -172,10 +171,10 @@ func (s *Scanner) EncodeEntries(strings *block.Strings, entries []uint32) (short
 			data = data[:start]
 			continue
 		}
-		data[start+1], b.ends[len(short)] = byte(length), len(data)
-		short = append(short, entry)
+		data[start+1], b.ends[len(places)] = byte(length), len(data)
+		places = append(places, uint32(i))
 	}
-	return short, b.cut(data, len(short))
+	return places, b.cut(data, len(places))
 }
 
 // cut makes data, which holds n keys, the batch's own and returns them.

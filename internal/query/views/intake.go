@@ -32,6 +32,7 @@ const (
 // takeIn moves the flow from the old epoch's rows, less the deleted ones, to the new epoch's.
 func (a *advance) takeIn() error {
 	f := &a.new.flow
+	a.dropLexicons()
 	if err := a.dropTables(func(t *rowTable) bool { return time.Since(t.began) > a.sizes.maxTableAge }); err != nil {
 		return err
 	}
@@ -175,7 +176,7 @@ func (s *step) readSegments(from *epoch, times sql.Range, width int64, textLeftO
 	had := fieldsHad{s.next.generation, textLeftOut}
 	for rest := times; !rest.Empty(); {
 		cell := cellOf(rest.Min, width).Intersect(rest)
-		segments, rest.Min = append(segments, segment{share{times: cell}, newRowTable(had)}), cell.Max+1
+		segments, rest.Min = append(segments, segment{share{times: cell}, s.newRowTable(had)}), cell.Max+1
 	}
 	err = s.eachBlock(partsOf(from.blocksOver(times), from.snapshots, times), s.next.fieldsOf(had), func(p scan.Part, b engine.Block) error {
 		if err := s.readTimes(b); err != nil {
@@ -355,7 +356,7 @@ func (a *advance) appendTo(tables []*rowTable, more addition, first uint64) (_ [
 		}
 	}
 	if last < 0 || tables[last].appender == nil {
-		tables, last = append(tables, newRowTable(fieldsHad{generation: a.new.generation})), last+1
+		tables, last = append(tables, a.newRowTable(fieldsHad{generation: a.new.generation})), last+1
 		tables[last].first = first
 	}
 	tables[last], err = tables[last].with(more, a.new.fields, 2*tables[last].len())

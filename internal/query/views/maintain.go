@@ -93,6 +93,7 @@ type maintainer struct {
 	conversions map[*view]*conversion
 	untidy      []*view
 	pace        pace
+	lexicons    map[string]*block.Lexicon // by field
 	// alertsFrom is the time from which the flow keeps rows, and foldPutOff says that the last advance closed no segment.
 	alertsFrom int64
 	foldPutOff bool
@@ -117,7 +118,8 @@ func newMaintainer(set *viewSet) *maintainer {
 	mt := &maintainer{
 		Manager: set.manager, set: set, woken: make(chan struct{}, 1), published: make(chan struct{}),
 		changes: map[logtypes.Shard][]change{}, recorded: map[logtypes.Shard]logtypes.Position{},
-		holds: map[*epoch]func(){}, conversions: map[*view]*conversion{}, deleteFields: map[string]time.Time{},
+		lexicons: map[string]*block.Lexicon{},
+		holds:    map[*epoch]func(){}, conversions: map[*view]*conversion{}, deleteFields: map[string]time.Time{},
 		remnants: map[remnantKey]*remnant{},
 		advanced: time.Now(), tidied: time.Now(), cancel: func() {},
 	}

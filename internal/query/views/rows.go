@@ -1,6 +1,7 @@
 package views
 
 import (
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -49,8 +50,27 @@ func (a *addition) add(s block.Selection, r run) {
 	}
 }
 
-func newRowTable(fields fieldsHad) *rowTable {
-	return &rowTable{fieldsHad: fields, appender: new(block.Appender), began: time.Now()}
+func (mt *maintainer) newRowTable(fields fieldsHad) *rowTable {
+	return &rowTable{fieldsHad: fields, appender: &block.Appender{LexiconOf: mt.lexiconOf}, began: time.Now()}
+}
+
+// lexiconOf has a field's strings numbered by the node's dictionary, if it has many and queries number them so anyway.
+func (mt *maintainer) lexiconOf(field string) *block.Lexicon {
+	d := mt.cfg.Scanner.Dictionary(mt.set.dataset, field)
+	if d == nil || d.Len() < mt.sizes.manyValues {
+		return nil
+	}
+	if l := mt.lexicons[field]; l == nil || l.Numberer != d {
+		mt.lexicons[field] = &block.Lexicon{Numberer: d}
+	}
+	return mt.lexicons[field]
+}
+
+// dropLexicons lets the dictionaries go that the node has replaced, since they may hold deleted values.
+func (mt *maintainer) dropLexicons() {
+	maps.DeleteFunc(mt.lexicons, func(field string, l *block.Lexicon) bool {
+		return l.Numberer != mt.cfg.Scanner.Dictionary(mt.set.dataset, field)
+	})
 }
 
 func (t *rowTable) len() int {

@@ -20,6 +20,8 @@ type sizes struct {
 	widestSegment int64
 	// A segment is closed closeSegmentAfter its end, or later if producers lag.
 	closeSegmentAfter int64
+	// A field with manyValues in the node's dictionary has its numbers from that in the flow.
+	manyValues int
 	// backfillAfter is how old a flow is before it reads the rows from before its start.
 	backfillAfter time.Duration
 	// minRowsPerBlock keeps a range of time whole if its blocks have so few rows in it
@@ -74,7 +76,7 @@ type sizes struct {
 
 var (
 	normalSizes = sizes{
-		paneLimit: 5e6, minRowsPerBlock: 256,
+		paneLimit: 5e6, minRowsPerBlock: 256, manyValues: 1 << 11,
 		segmentLimit: 6e6, widestSegment: 5 * value.Minute, closeSegmentAfter: value.Second, backfillAfter: assumedPeriod,
 		rollups: []int64{value.Minute, 5 * value.Minute, value.Hour, value.Day}, keepFine: 65 * value.Minute, quietPane: 90 * value.Second,
 		waitRows: 1 << 16, advanceEvery: 10 * time.Second, advanceRows: 1 << 18,
@@ -91,7 +93,7 @@ var (
 		closeAfter: 40 * value.Second, resaveAfter: 6 * value.Hour, saveEvery: 15 * time.Second,
 	}
 	hurriedSizes = sizes{
-		paneLimit: 2e3, minRowsPerBlock: 8,
+		paneLimit: 2e3, minRowsPerBlock: 8, manyValues: 16,
 		segmentLimit: 8e3, widestSegment: 5 * value.Second, closeSegmentAfter: value.Second / 4, backfillAfter: 50 * time.Millisecond,
 		rollups: []int64{5 * value.Second, value.Minute, value.Hour}, keepFine: 20 * value.Second, quietPane: 3 * value.Second,
 		waitRows: 1 << 8, advanceEvery: time.Second, advanceRows: 1 << 13,
