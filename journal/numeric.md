@@ -43,4 +43,7 @@ The change removed 3,603 lines of product code and added 3,076. That is less of 
 | A percentile of `bytes / 1000.0` | 32, 35, 33 | 435, 529, 425 |
 
 Queries with no numeric in their scan are level, within this machine's noise of a fifth. The prototype's 8.5 ns was not reached. The last row is the worst, and merging its kept states costs 118 ns a row where it was 0.2.
-Dividing after the percentile avoids that. The planner does not do so itself: PostgreSQL picks a quotient's scale by its operands, so division does not keep the order of integers of 17 digits.
+The planner can't divide after the percentile: PostgreSQL picks a quotient's scale by its operands, so division does not keep the order of integers of 17 digits.
+
+The engine now does so for each block whose integers are from 0 to 10^12 (agg/scaled.go), and likewise adds up before it multiplies, or divides by a constant that leaves no term rounded.
+Once, on a busy EPYC: `sum(bytes / 1024)` went from 122 ns a row to 25, `sum(bytes * 0.001)` from 46 to 22, and the percentile from 640 to 10. `sum(bytes / 3.0)` and the logarithm are as they were.

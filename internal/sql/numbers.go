@@ -41,10 +41,15 @@ func (e *Expr) Numeric(a, b numeric.Decimal) numeric.Decimal {
 	case OpMod:
 		return a.Rem(b)
 	}
-	if e.Args[0].Declared.MayBeNumeric() || e.Args[1].Declared.MayBeNumeric() {
-		return a.Quo(b)
+	if e.TrimsQuotient() {
+		return a.Quo(b).Trim()
 	}
-	return a.Quo(b).Trim() // PostgreSQL would truncate, so no scale need be matched, and 7 / 2 is just 3.5.
+	return a.Quo(b)
+}
+
+// TrimsQuotient reports whether a division is of integers. PostgreSQL would truncate, so no scale need be matched, and 7 / 2 is just 3.5.
+func (e *Expr) TrimsQuotient() bool {
+	return !e.Args[0].Declared.MayBeNumeric() && !e.Args[1].Declared.MayBeNumeric()
 }
 
 // integerOf returns d, whose scale is 0, as an integer, or NULL if it is out of range.

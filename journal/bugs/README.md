@@ -32,6 +32,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [IN1](in1-ordinary-inputs-misread.md) | Ordinary files, shippers' requests and S3's replies were misread in silence | lost data | fixed | 1919033 | `TestSendersMistakesAreMendedOrNamed` in test/contract | `send` takes 1.3 µs more for each event of NDJSON |
 | [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed | 376594f | `TestThePageShowsTheRightFigures` in test/browser | a read of the fields for a search that names any |
 | [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | fixed | 8ed9953 | `TestRecurringDecimalsAreCutAsInPostgreSQL` in internal/relational, with `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
+| [FL1](fl1-percentile-cont-dropped-whole-results.md) | `percentile_cont` of arithmetic left out the whole results of fractions | wrong answer | fixed | | `TestAnInterpolatedPercentileKeepsWholeResultsOfFractions` in internal/engine | none |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | fixed | | `TestAnOutageAgesNoKeyOfABatchOrADelete` in internal/ingest | An idle shard that holds keys gets a heartbeat twice a minute |
 | [A5](a5-one-node-counts-as-two.md) | One blob node counted as two copies when a dead host's address led to it | lost data | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestPeersAreDialledByName` in internal/node, `TestANodeDoesNotAnswerForAnother` in internal/api | the protocol is `shardlog-rpc/4` |
 | [A7, NR1](a7-copy-destroys-the-original.md) | `up` on a copy of a cluster's folder destroyed the original's blobs, and a copy's backup replaced the original's | lost data | fixed | 251f4a5 | `TestACopyOfAFolderCannotReachTheOriginalsBlobs` in internal/launch, `TestACopyOfAClusterDoesNotReplaceItsBackups` in internal/backup | one flag after a move; `DIR/folder.json`; the field `copy` in a copy's cluster file, which earlier builds refuse |

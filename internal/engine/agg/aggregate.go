@@ -76,6 +76,9 @@ func newAggregator(env *Env, agg *sql.Agg) Aggregator {
 		c = &extreme{side: 1, warn: agg.Warn}
 	case sql.AggPercentileDisc, sql.AggPercentileCont:
 		c = newPercentile(env, agg)
+		if isScaled(agg.Arg) {
+			c = &scaledPercentile{c.(*percentile), newPercentile(env, agg)}
+		}
 	case sql.AggApproxPercentile:
 		c = &approxPercentile{env: env, agg: agg}
 	case sql.AggMoments, sql.AggPairMoments:

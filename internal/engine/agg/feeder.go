@@ -23,6 +23,8 @@ type feeder struct {
 	collector
 	agg                    *sql.Agg
 	isFormula, hasNumerics bool
+	// scaled is the collector, if that may take the argument's operands.
+	scaled scaledCollector
 
 	memo vector.Memo
 	// values is what the argument came to, by the memo's classes. floats is the
@@ -37,6 +39,9 @@ func newFeeder(c collector, agg *sql.Agg) *feeder {
 	f := &feeder{collector: c, agg: agg, isFormula: vector.IsFormula(agg.Arg), hasNumerics: vector.HasNumerics(agg.Arg)}
 	if agg.Arg.Op != sql.OpSlot {
 		f.memo = vector.NewMemo(agg.Arg)
+	}
+	if isScaled(agg.Arg) {
+		f.scaled, _ = c.(scaledCollector)
 	}
 	return f
 }
@@ -69,6 +74,12 @@ func (f *feeder) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.P
 			f.giveColumn(s, s.Locate(c, rows), groupOf)
 		}
 		return
+	}
+	if f.scaled != nil {
+		l, ok := operandsOf(s, arg, rows)
+		if ok && (len(l.Rows) == 0 || f.scaled.addOperands(s, l, s.GroupsOf(groupOf, l.Rows))) {
+			return
+		}
 	}
 	switch {
 	case f.isFormula && f.hasNumerics:
@@ -113,7 +124,7 @@ func (f *feeder) giveFormula(s *vector.Scanner, rows vector.Selection, groupOf *
 		floats, groups := l.Column.Floats, s.GroupsOf(groupOf, l.Rows)
 		for i, x := range floats {
 			if x == math.Trunc(x) {
-				f.addValue(vector.GroupAt(groups, i), value.Double(x))
+				f.give(s, vector.GroupAt(groups, i), f.agg.Input(value.Double(x)))
 				floats[i] = math.NaN()
 			}
 		}
