@@ -16,7 +16,9 @@ import (
 const (
 	ScopeIngest = "ingest"
 	ScopeQuery  = "query"
+	ScopeEdit   = "edit"
 	ScopeManage = "manage"
+	ScopeAdmin  = "admin"
 )
 
 // Limits bound what a tenant may make the cluster keep or compute. The keys are
@@ -40,6 +42,12 @@ type Token struct {
 	Created time.Time `json:"created,omitzero"`
 	Name    string    `json:"name,omitempty"`
 	Expires time.Time `json:"expires,omitzero"`
+	// Datasets is nil unless the token is limited to some.
+	Datasets []string `json:"datasets,omitempty"`
+	// Person is set if the token comes from signing in.
+	Person string `json:"person,omitempty"`
+	// Tenant is set by Me and SignIn.
+	Tenant string `json:"tenant,omitempty"`
 }
 
 // Member is a node as the cluster knows it. Addresses are host:port.
@@ -123,13 +131,15 @@ func (c *Client) CreateToken(ctx context.Context, tenant string, scopes ...strin
 // TokenSpec describes a token to make.
 type TokenSpec struct {
 	Scopes []string `json:"scopes"`
+	// Datasets, unless nil, are the only ones that exist for it.
+	Datasets []string `json:"datasets,omitzero"`
 	// Name says what it is for.
 	Name string `json:"name,omitempty"`
 	// ExpiresIn is a duration such as "720h". Without it the token lasts until it is revoked.
 	ExpiresIn string `json:"expires_in,omitempty"`
 }
 
-// IssueToken is CreateToken with a name or an expiry.
+// IssueToken is CreateToken with datasets, a name or an expiry.
 func (c *Client) IssueToken(ctx context.Context, tenant string, spec TokenSpec) (Token, error) {
 	var t Token
 	err := c.callJSON(ctx, call{method: http.MethodPost, path: tenantPath(tenant) + "/tokens"}, spec, &t)
@@ -152,8 +162,12 @@ func (c *Client) RevokeToken(ctx context.Context, tenant, id string) error {
 var ErrUnconfirmed = errors.New("the revocation is recorded, but some nodes have not confirmed it")
 
 func (c *Client) revoke(ctx context.Context, path string) error {
+	return c.endTokens(ctx, call{method: http.MethodDelete, path: path}, nil)
+}
+
+func (c *Client) endTokens(ctx context.Context, k call, request any) error {
 	var reply struct{ Unconfirmed []string }
-	err := c.callJSON(ctx, call{method: http.MethodDelete, path: path}, nil, &reply)
+	err := c.callJSON(ctx, k, request, &reply)
 	if err == nil && len(reply.Unconfirmed) > 0 {
 		err = fmt.Errorf("%w: %s. If they are running, see that they can reach the log nodes, or stop them", ErrUnconfirmed, strings.Join(reply.Unconfirmed, ", "))
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// AuditLog is the latest deletes, and changes to datasets, tenants, limits, tokens and nodes, oldest first.
+// AuditLog is the latest deletes, and changes to datasets, rules, tenants, limits, tokens and nodes, oldest first.
 type AuditLog struct {
 	Entries []AuditEntry `json:"entries"`
 	// Dropped counts the earlier entries that are no longer kept, or that the reply had no room for.
@@ -29,6 +29,7 @@ type AuditEntry struct {
 }
 
 // Audit returns the audit log: all of it, or the entries of the tenant or the node that is the subject.
+// A tenant's token with the admin scope gets that tenant's.
 func (c *Client) Audit(ctx context.Context, subject string) (AuditLog, error) {
 	var log AuditLog
 	err := c.callJSON(ctx, call{method: http.MethodGet, path: "/v1/audit?subject=" + url.QueryEscape(subject)}, nil, &log)

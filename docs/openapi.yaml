@@ -284,10 +284,10 @@ paths:
     put:
       operationId: putRule
       parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}, {name: dry_run, in: query, description: Check it and save nothing, schema: {type: boolean}}]
-      summary: Run a rule's query once, and create or replace the rule (manage)
+      summary: Run a rule's query once, and create or replace the rule (edit)
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Rule"}}}}
       responses: *rule
-    delete: {operationId: deleteRule, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a rule and resolve its alerts (manage), responses: *done}
+    delete: {operationId: deleteRule, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a rule and resolve its alerts (edit), responses: *done}
   /v1/alerts/{rule}/history:
     parameters: [{$ref: "#/components/parameters/rule"}]
     get:
@@ -318,10 +318,10 @@ paths:
     put:
       operationId: putSilence
       parameters: [{$ref: "#/components/parameters/key"}]
-      summary: Create or replace a silence (manage)
+      summary: Create or replace a silence (edit)
       requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Silence"}}}}
       responses: *silence
-    delete: {operationId: deleteSilence, parameters: [{$ref: "#/components/parameters/key"}], summary: End a silence (manage), responses: *done}
+    delete: {operationId: deleteSilence, parameters: [{$ref: "#/components/parameters/key"}], summary: End a silence (edit), responses: *done}
   /v1/dashboards:
     get:
       operationId: listDashboards
@@ -348,15 +348,15 @@ paths:
     put:
       operationId: putDashboard
       parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/ifRevision"}]
-      summary: Keep any JSON object as a dashboard (manage)
+      summary: Keep any JSON object as a dashboard (edit)
       requestBody: {required: true, content: {application/json: {schema: {type: object}}}}
       responses: *done
-    delete: {operationId: deleteDashboard, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a dashboard (manage), responses: *done}
+    delete: {operationId: deleteDashboard, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a dashboard (edit), responses: *done}
 
   /v1/audit:
     get:
       operationId: listAudit
-      summary: List the latest deletes, and changes to datasets, tenants, limits, tokens and nodes, oldest first (admin)
+      summary: List the latest deletes, and changes to datasets, rules, tenants, limits, tokens and nodes, oldest first (admin, or a tenant's admin)
       parameters: [{name: subject, in: query, description: Only this tenant's or this node's, schema: {type: string}}]
       responses:
         "200":
@@ -377,7 +377,8 @@ paths:
                       properties:
                         position: {type: integer}
                         time: {type: string, format: date-time}
-                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, set_zones, finalize_upgrade, confirm_time, put_dataset, delete_events, drop_dataset]}
+                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, set_zones, finalize_upgrade, confirm_time, put_dataset, delete_events, drop_dataset,
+                          sign_in, put_group, drop_group, put_rule, delete_rule, put_silence, delete_silence, put_dashboard, delete_dashboard]}
                         shard: {type: integer, description: "The log that position is in, unless that is the control log"}
                         subject: {type: string, description: The tenant or the node}
                         detail: {type: string}
@@ -406,7 +407,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/tenant"}]
     get:
       operationId: listTokens
-      summary: List tokens without their secrets (admin)
+      summary: List tokens without their secrets (admin, or a tenant's admin)
       responses:
         "200":
           description: The tokens
@@ -414,16 +415,61 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: createToken
-      summary: Make a token (admin)
+      summary: Make a token (admin, or a tenant's admin)
       requestBody:
         required: true
-        content: {application/json: {schema: {type: object, additionalProperties: false, required: [scopes], properties: {name: {type: string}, expires_in: {type: string}, scopes: {$ref: "#/components/schemas/Scopes"}}}}}
+        content: {application/json: {schema: {type: object, additionalProperties: false, required: [scopes], properties: {name: {type: string}, expires_in: {type: string}, datasets: {$ref: "#/components/schemas/Datasets"}, scopes: {$ref: "#/components/schemas/Scopes"}}}}}
       responses:
         "200": {description: The only time that it is shown, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/tenants/{tenant}/tokens/{id}:
     parameters: [{$ref: "#/components/parameters/tenant"}, {name: id, in: path, required: true, schema: {type: string}}]
-    delete: {operationId: revokeToken, parameters: [{$ref: "#/components/parameters/key"}], summary: Revoke a token (admin), responses: *revoked}
+    delete: {operationId: revokeToken, parameters: [{$ref: "#/components/parameters/key"}], summary: "Revoke a token (admin, or a tenant's admin)", responses: *revoked}
+  /v1/tenants/{tenant}/groups:
+    parameters: [{$ref: "#/components/parameters/tenant"}]
+    get:
+      operationId: listGroups
+      summary: List the identity provider's groups that have rights (admin, or a tenant's admin)
+      responses:
+        "200":
+          description: The groups, by name
+          content: {application/json: {schema: {type: object, required: [groups], properties: {groups: {type: array, items: {$ref: "#/components/schemas/Group"}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tenants/{tenant}/groups/{group}:
+    parameters: [{$ref: "#/components/parameters/tenant"}, {name: group, in: path, required: true, schema: {type: string, maxLength: 128}}]
+    put:
+      operationId: putGroup
+      parameters: [{$ref: "#/components/parameters/key"}]
+      summary: Set a group's rights, and if they change end its sessions (admin, or a tenant's admin)
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/Group"}}}}
+      responses: *revoked
+    delete: {operationId: deleteGroup, parameters: [{$ref: "#/components/parameters/key"}], summary: "End a group's rights and sessions (admin, or a tenant's admin)", responses: *revoked}
+  /v1/me:
+    get:
+      operationId: me
+      summary: Describe the caller's token (any scope)
+      responses:
+        "200": {description: The token, content: {application/json: {schema: {$ref: "#/components/schemas/Token"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete: {operationId: signOut, summary: End the caller's session (any scope), responses: *revoked}
+  /v1/sign-in:
+    get:
+      operationId: describeSignIn
+      summary: Where a browser signs in, if the cluster has an identity provider
+      security: []
+      responses:
+        "200": {description: "Add redirect_uri, state and a PKCE challenge to it", content: {application/json: {schema: {type: object, properties: {authorization_url: {type: string}}}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: signIn
+      summary: Get a session for a code, or for an ID token
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, properties: {code: {type: string}, code_verifier: {type: string}, redirect_uri: {type: string}, id_token: {type: string}, tenant: {type: string}, group: {type: string}}}}}
+      responses:
+        "200": {description: The session, content: {application/json: {schema: {$ref: "#/components/schemas/Session"}}}}
+        default: {$ref: "#/components/responses/Error"}
 
   /v1/cluster:
     get:
@@ -607,7 +653,8 @@ components:
     Count: {type: integer, format: int64, minimum: 0}
     Time: {type: string, format: date-time}
     Positions: {type: object, description: By shard, additionalProperties: {$ref: "#/components/schemas/Count"}}
-    Scopes: {type: array, items: {type: string, enum: [ingest, query, manage]}}
+    Scopes: {type: array, items: {type: string, enum: [ingest, query, edit, manage, admin]}}
+    Datasets: {type: array, minItems: 1, maxItems: 32, items: {type: string}, description: "The only ones that exist for the token. Without it, all"}
     Error:
       type: object
       required: [error]
@@ -684,6 +731,7 @@ components:
         labels: {$ref: "#/components/schemas/Labels"}
         annotations: {$ref: "#/components/schemas/Labels"}
         paused: {type: boolean, default: false}
+        formerly_read: {type: array, readOnly: true, items: {type: string}, description: Datasets that only its earlier definitions read}
         notify:
           type: array
           maxItems: 16
@@ -846,7 +894,27 @@ components:
     Token:
       type: object
       required: [id, scopes]
-      properties: {id: {type: string}, name: {type: string}, expires: {$ref: "#/components/schemas/Time"}, token: {type: string}, scopes: {$ref: "#/components/schemas/Scopes"}, created: {$ref: "#/components/schemas/Time"}}
+      properties: &token
+        id: {type: string}
+        token: {type: string}
+        tenant: {type: string}
+        scopes: {$ref: "#/components/schemas/Scopes"}
+        datasets: {$ref: "#/components/schemas/Datasets"}
+        name: {type: string}
+        person: {type: string, description: Who signed in}
+        created: {$ref: "#/components/schemas/Time"}
+        expires: {$ref: "#/components/schemas/Time"}
+    Session:
+      type: object
+      description: A token, or else the roles to choose from
+      properties:
+        <<: *token
+        id_token: {type: string}
+        roles: {type: array, items: {type: object, properties: {tenant: {type: string}, groups: {type: array, items: {type: string}}, scopes: {$ref: "#/components/schemas/Scopes"}, datasets: {$ref: "#/components/schemas/Datasets"}}}}
+    Group:
+      type: object
+      required: [scopes]
+      properties: {name: {type: string, readOnly: true}, scopes: {$ref: "#/components/schemas/Scopes"}, datasets: {$ref: "#/components/schemas/Datasets"}}
     Member:
       type: object
       required: [role, host, http]

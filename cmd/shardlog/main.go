@@ -27,6 +27,7 @@ type commands struct {
 	Init  initCommand  `cmd:"" group:"Start a cluster" help:"Format one host's disks, once in a cluster's life."`
 	Host  hostCommand  `cmd:"" group:"Start a cluster" help:"Run one host's nodes, and restart those that die."`
 
+	Login   cli.Login   `cmd:"" group:"Use it" help:"Sign in with the cluster's identity provider, and print a token."`
 	Send    cli.Send    `cmd:"" group:"Use it" help:"Send events from files or standard input."`
 	SQL     cli.SQL     `cmd:"" group:"Use it" name:"sql" help:"Run a query."`
 	Queries cli.Queries `cmd:"" group:"Use it" help:"List running and slow queries, or cancel one."`
@@ -39,9 +40,10 @@ type commands struct {
 	Status cli.Status `cmd:"" group:"Look after it" help:"Show how every node is doing."`
 	Tenant cli.Tenant `cmd:"" group:"Look after it" help:"Create, list and drop tenants."`
 	Token  cli.Token  `cmd:"" group:"Look after it" help:"Create, list and revoke tokens."`
+	Group  cli.Group  `cmd:"" group:"Look after it" help:"Say what the identity provider's groups may do in a tenant."`
 	Node   cli.Node   `cmd:"" group:"Look after it" help:"Add, drain and remove nodes."`
 	Zones  cli.Zones  `cmd:"" group:"Look after it" help:"Put the hosts of a running cluster in zones."`
-	Audit  cli.Audit  `cmd:"" group:"Look after it" help:"List the latest deletes, and changes to datasets, tenants, tokens and nodes."`
+	Audit  cli.Audit  `cmd:"" group:"Look after it" help:"List the latest deletes, and changes to datasets, rules, tenants, tokens and nodes."`
 
 	Recover cli.Recover `cmd:"" group:"Look after it" help:"Show why logs wait and what could be lost, and resume them."`
 	Backup  cli.Backup  `cmd:"" group:"Look after it" help:"Copy the running cluster to a folder or to S3."`

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -51,6 +52,8 @@ type Definition struct {
 	EraseLabels *bool `json:"erase_labels,omitempty"`
 	// A Paused rule is not evaluated.
 	Paused bool `json:"paused,omitempty"`
+	// FormerlyRead has the datasets that only the rule's earlier definitions read. In a request it is ignored.
+	FormerlyRead []string `json:"formerly_read,omitempty"`
 }
 
 // Target is where a rule's changes go.
@@ -170,6 +173,8 @@ type schedule struct {
 	eraseLabels, paused         bool
 	labels                      map[string]string
 	labelsJSON, annotationsJSON string
+	// within is set while a rule is tried for a token that is limited to datasets.
+	within access.Datasets
 
 	// tableNames is found when it is first needed: see datasets.
 	findDatasets sync.Once

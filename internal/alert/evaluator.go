@@ -287,6 +287,7 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 	if err != nil {
 		return tryReply{}, err
 	}
+	s.within = request.Datasets
 	answer, err := e.query(ctx, request.Tenant, s, round{now: now}, query.DefaultTimeout)
 	answer.Release()
 	if err == nil {
@@ -301,7 +302,9 @@ func (e *Evaluator) handleTry(ctx context.Context, request tryRequest) (tryReply
 }
 
 func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedule, at round, timeout time.Duration) (*query.Answer, error) {
-	answer, err := e.cfg.Queries.Query(ctx, queryTenant(tenant),
+	asker := queryTenant(tenant)
+	asker.Datasets = s.within
+	answer, err := e.cfg.Queries.Query(ctx, asker,
 		query.Request{SQL: s.sql, UnknownFields: s.unknownFields, Now: at.now.Std(), Round: at.id, Timeout: timeout, ForAlert: true})
 	if err == nil && answer.Partial {
 		answer.Release()

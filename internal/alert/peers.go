@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
@@ -111,6 +112,7 @@ func firstReply[Reply any](ctx context.Context, p *Peers, s logtypes.Shard, stag
 
 type tryRequest struct {
 	Tenant     control.Tenant
+	Datasets   access.Datasets
 	Definition string
 }
 

@@ -102,10 +102,10 @@ type Backlog struct {
 func (s *Store) Rule(ctx context.Context, by control.Grant, name string) (Report, error) {
 	id := rules.ID{Tenant: by.Tenant.ID, Name: name}
 	q := rules.AskRule{ID: id}
-	if err := s.readRule(ctx, &q); err != nil {
+	if err := s.readRule(ctx, by, &q); err != nil {
 		return Report{}, err
 	}
-	reports, err := s.reports(ctx, id)
+	reports, err := s.reports(ctx, by, id)
 	if err != nil {
 		return Report{}, err
 	}
@@ -124,13 +124,14 @@ func (s *Store) Rules(ctx context.Context, by control.Grant) ([]Report, error) {
 	if _, err := s.ask(ctx, tenant.ID, &q); err != nil || q.Count == 0 {
 		return []Report{}, err
 	}
-	reports, err := s.reports(ctx, rules.ID{Tenant: tenant.ID})
+	reports, err := s.reports(ctx, by, rules.ID{Tenant: tenant.ID})
 	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.Name, b.Name) })
 	return reports, err
 }
 
-func (s *Store) reports(ctx context.Context, wanted rules.ID) ([]Report, error) {
+func (s *Store) reports(ctx context.Context, by control.Grant, wanted rules.ID) ([]Report, error) {
 	reports, err := s.reportsWithSecrets(ctx, wanted)
+	reports = slices.DeleteFunc(reports, func(r Report) bool { return !r.existsFor(by.Datasets) })
 	for i, report := range reports {
 		id := rules.ID{Tenant: wanted.Tenant, Name: report.Name}
 		reports[i].Definition = s.redacted(id, report.Definition)
@@ -158,24 +159,14 @@ func (s *Store) reportsWithSecrets(ctx context.Context, wanted rules.ID) ([]Repo
 	}
 
 	recorded, room := map[string]Report{}, roomFor(wanted)
-	for q := (rules.AskRules{More: true}); q.More; {
-		next := rules.AskRules{Tenant: wanted.Tenant}
-		if len(q.Rules) > 0 {
-			next.After = q.Rules[len(q.Rules)-1].Touched
+	err := s.eachRule(ctx, wanted.Tenant, func(rule *rules.Rule) {
+		name := rule.ID.Name
+		delete(recorded, name)
+		if !rule.Deleted() && (wanted.Name == "" || name == wanted.Name) {
+			recorded[name] = room.fit(newReport(rule, nil, cmp.Or(rule.Error, "no node is evaluating the rule")))
 		}
-		q = next
-		if _, err := s.ask(ctx, wanted.Tenant, &q); err != nil {
-			return nil, err
-		}
-		for _, rule := range q.Rules {
-			name := rule.ID.Name
-			delete(recorded, name) // A rule that changes meanwhile comes again.
-			if !rule.Deleted() && (wanted.Name == "" || name == wanted.Name) {
-				recorded[name] = room.fit(newReport(&rule, nil, cmp.Or(rule.Error, "no node is evaluating the rule")))
-			}
-		}
-	}
-	return slices.AppendSeq([]Report{}, maps.Values(recorded)), nil
+	})
+	return slices.AppendSeq([]Report{}, maps.Values(recorded)), err
 }
 
 func (e *Evaluator) handleReport(ctx context.Context, wanted rules.ID) ([]Report, error) {

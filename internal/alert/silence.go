@@ -69,6 +69,13 @@ func (s *Store) setSilence(ctx context.Context, by control.Grant, wanted rules.S
 	if err != nil {
 		return err
 	}
+	isVisible, err := s.silenceFilter(ctx, by)
+	if err != nil {
+		return err
+	}
+	if wanted.Until != 0 && !isVisible(wanted) {
+		return apierr.New(apierr.Forbidden, "the token is limited to some datasets, so %q must name a rule on those", rules.RuleLabel)
+	}
 	appended := false
 	err = s.write(ctx, by, call, missing, func(ctx context.Context) (shard.Record, error) {
 		inForce, now, seen, err := s.silences(ctx, tenant.ID)
@@ -77,6 +84,10 @@ func (s *Store) setSilence(ctx context.Context, by control.Grant, wanted rules.S
 		}
 		i, exists := inForce.Find(wanted.Name)
 		switch {
+		case exists && !isVisible(inForce[i]) && wanted.Until == 0:
+			return nil, nil
+		case exists && !isVisible(inForce[i]):
+			return nil, nameTaken("silence")
 		case exists && inForce[i].Equal(wanted), !exists && wanted.Until <= now && (appended || wanted.Until == 0):
 			return nil, nil
 		case !exists && wanted.Until <= now:
@@ -104,10 +115,16 @@ func (s *Store) silences(ctx context.Context, tenant shard.TenantID) (inForce ru
 
 // Silences lists those of a tenant that have not ended, by name.
 func (s *Store) Silences(ctx context.Context, by control.Grant) ([]Silence, error) {
+	isVisible, err := s.silenceFilter(ctx, by)
+	if err != nil {
+		return nil, err
+	}
 	inForce, _, _, err := s.silences(ctx, by.Tenant.ID)
 	listed := []Silence{}
 	for _, silence := range inForce {
-		listed = append(listed, Silence{silence.Name, silence.Match, silence.Until.Std(), silence.Comment})
+		if isVisible(silence) {
+			listed = append(listed, Silence{silence.Name, silence.Match, silence.Until.Std(), silence.Comment})
+		}
 	}
 	return listed, err
 }

@@ -213,11 +213,15 @@ func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definit
 func (s *Store) try(ctx context.Context, by control.Grant, id rules.ID, d Definition) error {
 	if d.Paused {
 		q := rules.AskRule{ID: id}
-		if _, err := s.ask(ctx, id.Tenant, &q); err != nil || definitionOf(q.Rule).SQL == d.SQL {
+		if _, err := s.ask(ctx, id.Tenant, &q); err != nil || existsFor(q.Rule, by.Datasets) && definitionOf(q.Rule).SQL == d.SQL {
 			return err
 		}
 	}
-	return s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, string(encode(d))})
+	err := s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, by.Datasets, string(encode(d))})
+	if err == nil && !d.existsFor(by.Datasets) { // a run need not reach all of them
+		return apierr.New(apierr.Forbidden, "the rule reads %q, and the token is limited to %q", tablesRead(d.SQL), by.Datasets)
+	}
+	return err
 }
 
 // definitionOf returns nothing if there is no rule, or this build can't read it.
@@ -230,17 +234,26 @@ func definitionOf(rule *rules.Rule) (d Definition) {
 
 // replacement reads a rule, and returns the record that gives it a definition, or nil if it has that.
 func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, d Definition, call shard.Call) (shard.Record, error) {
-	q, stored := rules.AskRule{ID: id}, string(encode(d))
+	q := rules.AskRule{ID: id}
 	seen, err := s.ask(ctx, id.Tenant, &q)
-	if err != nil || q.Rule != nil && q.Rule.Definition == stored {
+	if err != nil {
 		return nil, err
+	}
+	if existsFor(q.Rule, nil) && !existsFor(q.Rule, by.Datasets) {
+		return nil, nameTaken("rule")
+	}
+	old := definitionOf(q.Rule)
+	d.FormerlyRead = old.formerlyRead(d)
+	stored := string(encode(d))
+	if q.Rule != nil && q.Rule.Definition == stored {
+		return nil, nil
 	}
 	if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
 		return nil, err
 	}
 	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
 	err = checkUsage(by.Tenant.Limits, &q, record)
-	if err == nil && definitionOf(q.Rule).Paused && !d.Paused {
+	if err == nil && old.Paused && !d.Paused {
 		record.Resumed, err = s.now(ctx)
 	}
 	if err != nil {
@@ -289,7 +302,7 @@ func (s *Store) DeleteRule(ctx context.Context, by control.Grant, name string) e
 	err = s.write(ctx, by, call, noRule(name), func(ctx context.Context) (shard.Record, error) {
 		q := rules.AskRule{ID: id}
 		seen, err := s.ask(ctx, tenant.ID, &q)
-		if err != nil || q.Rule == nil || q.Rule.Deleted() {
+		if err != nil || !existsFor(q.Rule, by.Datasets) {
 			return nil, err
 		}
 		return &shard.RuleRecord{Change: &rules.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, WithStarts: true}, Call: call}, nil
@@ -303,15 +316,15 @@ func (s *Store) DeleteRule(ctx context.Context, by control.Grant, name string) e
 
 func noRule(name string) error { return apierr.New(apierr.NotFound, "there is no alert rule %q", name) }
 
-// readRule returns a rule that is not deleted.
-func (s *Store) readRule(ctx context.Context, q *rules.AskRule) error {
+// readRule returns a rule that exists for the caller.
+func (s *Store) readRule(ctx context.Context, by control.Grant, q *rules.AskRule) error {
 	if err := checkName("rule", q.ID.Name); err != nil {
 		return err
 	}
 	if _, err := s.ask(ctx, q.ID.Tenant, q); err != nil {
 		return err
 	}
-	if q.Rule == nil || q.Rule.Deleted() {
+	if !existsFor(q.Rule, by.Datasets) {
 		return noRule(q.ID.Name)
 	}
 	return nil
@@ -325,14 +338,14 @@ const maxHistory = 1000
 func (s *Store) History(ctx context.Context, by control.Grant, name string) ([]json.RawMessage, error) {
 	id := rules.ID{Tenant: by.Tenant.ID, Name: name}
 	first := rules.AskRule{ID: id}
-	if err := s.readRule(ctx, &first); err != nil {
+	if err := s.readRule(ctx, by, &first); err != nil {
 		return nil, err
 	}
 	history := []json.RawMessage{}
 	after := max(first.Rule.HistoryAfter, first.Rule.Seq-min(first.Rule.Seq, maxHistory))
 	for after < first.Rule.Seq {
 		q := rules.AskRule{ID: id, After: after, Limit: maxHistory}
-		if err := s.readRule(ctx, &q); err != nil {
+		if err := s.readRule(ctx, by, &q); err != nil {
 			return nil, err
 		}
 		if q.Rule.HistoryAfter != first.Rule.HistoryAfter || len(q.Changes) == 0 {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
-	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -39,10 +38,6 @@ func (s *server) routeAdminWrites() {
 	s.handleAdmin("DELETE /v1/tenants/{tenant}", func(r *http.Request) (any, error) {
 		return s.confirmRevocation(r.Context(), s.admin.DropTenant(r.Context(), r.PathValue("tenant")))
 	})
-	s.handleAdmin("POST /v1/tenants/{tenant}/tokens", s.createToken)
-	s.handleAdmin("DELETE /v1/tenants/{tenant}/tokens/{id}", func(r *http.Request) (any, error) {
-		return s.confirmRevocation(r.Context(), s.admin.RevokeToken(r.Context(), r.PathValue("tenant"), r.PathValue("id")))
-	})
 	s.handleAdmin("PUT /v1/cluster/nodes/{node}", s.addNode)
 	s.handleAdmin(drainRoute, func(r *http.Request) (any, error) {
 		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Draining)
@@ -55,9 +50,8 @@ func (s *server) routeAdminWrites() {
 
 func (s *server) routeAdminReads() {
 	s.handleAdmin("GET /v1/tenants", s.listTenants)
-	s.handleAdmin("GET /v1/tenants/{tenant}/tokens", s.listTokens)
 	s.handleAdmin("GET /v1/cluster", s.clusterStatus)
-	s.handleAdmin("GET /v1/audit", s.listAudit)
+	s.handleTenantAdmin("GET /v1/audit", s.listAudit)
 }
 
 func (s *server) putTenant(r *http.Request) (any, error) {
@@ -78,49 +72,6 @@ func (s *server) listTenants(r *http.Request) (any, error) {
 		list = append(list, tenantReplyOf(t))
 	}
 	return map[string]any{"tenants": list}, nil
-}
-
-func (s *server) createToken(r *http.Request) (any, error) {
-	var body struct {
-		Scopes    []control.Scope `json:"scopes"`
-		Name      string          `json:"name"`
-		ExpiresIn string          `json:"expires_in"`
-	}
-	if err := readJSON(r, &body); err != nil {
-		return nil, err
-	}
-	spec := control.TokenSpec{Scopes: body.Scopes, Name: body.Name}
-	if body.ExpiresIn != "" {
-		lifetime, err := duration.Parse(body.ExpiresIn)
-		if err != nil || lifetime <= 0 {
-			return nil, apierr.New(apierr.BadRequest, `expires_in must be a duration such as "720h"`)
-		}
-		spec.Lifetime = lifetime
-	}
-	id, token, err := s.admin.CreateToken(r.Context(), r.PathValue("tenant"), spec)
-	return map[string]any{"id": id, "token": token, "scopes": body.Scopes}, err
-}
-
-func (s *server) listTokens(r *http.Request) (any, error) {
-	if err := s.View.Sync(r.Context()); err != nil {
-		return nil, err
-	}
-	tenant := r.PathValue("tenant")
-	if _, ok := s.View.Tenant(tenant); !ok {
-		return nil, apierr.New(apierr.NotFound, "there is no tenant %.63q", tenant)
-	}
-	list := []any{}
-	for _, t := range s.View.Tokens(tenant) {
-		entry := map[string]any{"id": t.ID, "scopes": t.Scopes, "created": t.Created.Std()}
-		if t.Name != "" {
-			entry["name"] = t.Name
-		}
-		if t.Expires != 0 {
-			entry["expires"] = t.Expires.Std()
-		}
-		list = append(list, entry)
-	}
-	return map[string]any{"tokens": list}, nil
 }
 
 func (s *server) addNode(r *http.Request) (any, error) {

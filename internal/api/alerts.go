@@ -8,28 +8,29 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternwatch/shardlog/internal/alert"
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 func (s *server) routeAlertWrites() {
-	s.handleGrant("PUT /v1/alerts/{rule}", control.ScopeManage, s.putRule)
-	s.handleGrant("DELETE /v1/alerts/{rule}", control.ScopeManage, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("PUT /v1/alerts/{rule}", access.Edit, s.putRule)
+	s.handleGrant("DELETE /v1/alerts/{rule}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
 		return done{}, s.Alerts.DeleteRule(r.Context(), g, r.PathValue("rule"))
 	})
-	s.handleGrant("PUT /v1/silences/{name}", control.ScopeManage, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("PUT /v1/silences/{name}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
 		var silence alert.Silence
 		if err := readJSON(r, &silence); err != nil {
 			return nil, err
 		}
 		return s.Alerts.PutSilence(r.Context(), g, r.PathValue("name"), silence)
 	})
-	s.handleGrant("DELETE /v1/silences/{name}", control.ScopeManage, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("DELETE /v1/silences/{name}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
 		return done{}, s.Alerts.DeleteSilence(r.Context(), g, r.PathValue("name"))
 	})
-	s.handleGrant("PUT /v1/dashboards/{name}", control.ScopeManage, s.putDashboard)
-	s.handleGrant("DELETE /v1/dashboards/{name}", control.ScopeManage, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("PUT /v1/dashboards/{name}", access.Edit, s.putDashboard)
+	s.handleGrant("DELETE /v1/dashboards/{name}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
 		return done{}, s.Alerts.DeleteDashboard(r.Context(), g, r.PathValue("name"))
 	})
 }
@@ -56,30 +57,30 @@ func (s *server) putDashboard(r *http.Request, g control.Grant) (any, error) {
 
 func (s *server) routeAlertReads() {
 	limiter := &reportLimiter{tenants: map[shard.TenantID]*semaphore.Weighted{}}
-	s.handleGrant("GET /v1/alerts", control.ScopeQuery, limiter.limit(listWeight, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("GET /v1/alerts", access.Query, limiter.limit(listWeight, func(r *http.Request, g control.Grant) (any, error) {
 		rules, err := s.Alerts.Rules(r.Context(), g)
 		return map[string]any{"rules": rules}, err
 	}))
-	s.handleGrant("GET /v1/alerts/{rule}", control.ScopeQuery, limiter.limit(1, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("GET /v1/alerts/{rule}", access.Query, limiter.limit(1, func(r *http.Request, g control.Grant) (any, error) {
 		report, err := s.Alerts.Rule(r.Context(), g, r.PathValue("rule"))
 		return revised{report, report.Revision}, err
 	}))
-	s.handleGrant("GET /v1/alerts/{rule}/history", control.ScopeQuery, limiter.limit(1, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("GET /v1/alerts/{rule}/history", access.Query, limiter.limit(1, func(r *http.Request, g control.Grant) (any, error) {
 		changes, err := s.Alerts.History(r.Context(), g, r.PathValue("rule"))
 		return map[string]any{"changes": changes}, err
 	}))
-	s.handleGrant("GET /v1/silences", control.ScopeQuery, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("GET /v1/silences", access.Query, func(r *http.Request, g control.Grant) (any, error) {
 		silences, err := s.Alerts.Silences(r.Context(), g)
 		return map[string]any{"silences": silences}, err
 	})
-	s.handleGrant("GET /v1/silences/{name}", control.ScopeQuery, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("GET /v1/silences/{name}", access.Query, func(r *http.Request, g control.Grant) (any, error) {
 		return s.Alerts.Silence(r.Context(), g, r.PathValue("name"))
 	})
-	s.handleGrant("GET /v1/dashboards", control.ScopeQuery, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("GET /v1/dashboards", access.Query, func(r *http.Request, g control.Grant) (any, error) {
 		dashboards, err := s.Alerts.Dashboards(r.Context(), g)
 		return map[string]any{"dashboards": dashboards}, err
 	})
-	s.handleGrant("GET /v1/dashboards/{name}", control.ScopeQuery, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("GET /v1/dashboards/{name}", access.Query, func(r *http.Request, g control.Grant) (any, error) {
 		document, err := s.Alerts.Dashboard(r.Context(), g, r.PathValue("name"))
 		return revised{document, alert.DashboardRevision(string(document))}, err
 	})
@@ -93,11 +94,6 @@ type reportLimiter struct {
 	mu      sync.Mutex
 	tenants map[shard.TenantID]*semaphore.Weighted
 }
-
-type (
-	tenantCall = func(*http.Request, control.Tenant) (any, error)
-	grantCall  = func(*http.Request, control.Grant) (any, error)
-)
 
 // limit returns a call that counts against its tenant until its reply has been written.
 func (limiter *reportLimiter) limit(weight int64, call grantCall) grantCall {

@@ -4,13 +4,11 @@ package api
 
 import (
 	"crypto/sha256"
-	"crypto/subtle"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"regexp"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -28,6 +26,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/export"
 	"github.com/lanternwatch/shardlog/internal/flight"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/signin"
 	"github.com/lanternwatch/shardlog/internal/web"
 )
 
@@ -74,6 +73,8 @@ type Config struct {
 	Exports *export.Exporter
 	// Alerts goes with Writes and with Reads.
 	Alerts *alert.Store
+	// SignIn is nil unless the cluster has an identity provider.
+	SignIn *signin.Provider
 }
 
 type server struct {
@@ -116,12 +117,14 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 		s.routeShippers()
 		s.routeAlertWrites()
 		s.routeAdminWrites()
+		s.routePeopleWrites()
 	}
 	if cfg.Reads != nil {
 		web.Route(s.mux)
 		s.routeReads()
 		s.routeAlertReads()
 		s.routeAdminReads()
+		s.routePeopleReads()
 	}
 	s.handle("/", func(r *http.Request) (any, error) {
 		if role := RoleFor(r); role != cfg.Role {
@@ -184,112 +187,6 @@ func (s *server) survive(route string, call func(*http.Request) (any, error), r 
 		}
 	}()
 	return call(r)
-}
-
-// handleTenant registers a call for a tenant's token with the scope.
-func (s *server) handleTenant(route string, scope control.Scope, call func(*http.Request, control.Tenant) (any, error)) {
-	s.handleGrant(route, scope, func(r *http.Request, grant control.Grant) (any, error) { return call(r, grant.Tenant) })
-}
-
-// handleGrant is handleTenant for a call that needs to know which token was used.
-func (s *server) handleGrant(route string, scope control.Scope, call func(*http.Request, control.Grant) (any, error)) {
-	s.handleGrantOfAny(route, []control.Scope{scope}, call)
-}
-
-// handleGrantOfAny is handleGrant for a call that each of several scopes allows.
-func (s *server) handleGrantOfAny(route string, scopes []control.Scope, call func(*http.Request, control.Grant) (any, error)) {
-	s.handle(route, func(r *http.Request) (any, error) {
-		grant, err := s.authorize(r, scopes...)
-		if route == queryRoute && unverified(r.Context(), err) {
-			s.Reads.CountUnverified()
-		}
-		if route == deleteRoute || route == configureRoute || route == dropRoute {
-			err = shedUnread(err)
-		}
-		if err != nil {
-			return nil, err
-		}
-		if body, ok := r.Body.(*pacedBody); ok {
-			body.account = &bodyAccount{of: s.bodies, tenant: grant.Tenant.ID, ceiling: ceilingOf(r)}
-			defer body.account.close()
-		}
-		if err := refuseUnasked(r); err != nil {
-			return nil, err
-		}
-		return call(r, grant)
-	})
-}
-
-func (s *server) authorize(r *http.Request, anyOf ...control.Scope) (control.Grant, error) {
-	token, err := bearer(r)
-	if err != nil {
-		return control.Grant{}, err
-	}
-	if s.isAdmin(token) {
-		return control.Grant{}, apierr.New(apierr.Forbidden, "the admin token belongs to no tenant: use a tenant's token")
-	}
-	grant, err := s.View.Authenticate(r.Context(), token)
-	if err == nil {
-		noteValidToken(r)
-	}
-	if err == nil && !slices.ContainsFunc(anyOf, func(scope control.Scope) bool { return slices.Contains(grant.Scopes, scope) }) {
-		err = apierr.New(apierr.Forbidden, "the token lacks the %s scope", anyOf[0])
-	}
-	if err == nil {
-		err = countRequest(r, grant.Tenant.ID)
-	}
-	if body, ok := r.Body.(*pacedBody); ok && err == nil {
-		body.reauthorize = func() error {
-			_, err := s.View.Authenticate(r.Context(), token)
-			return err
-		}
-	}
-	return grant, err
-}
-
-// handleAdmin registers a call for the admin token.
-func (s *server) handleAdmin(route string, call func(*http.Request) (any, error)) {
-	s.handle(route, func(r *http.Request) (any, error) {
-		if err := s.checkAdmin(r); err != nil {
-			return nil, err
-		}
-		if wanted := r.Header.Get(clusterHeader); wanted != "" && wanted != s.Cluster.Lineage() {
-			return nil, apierr.New(apierr.Conflict, "a node of another cluster answers at this address")
-		}
-		if err := refuseUnasked(r); err != nil {
-			return nil, err
-		}
-		return call(r)
-	})
-}
-
-func (s *server) checkAdmin(r *http.Request) error {
-	token, err := bearer(r)
-	if err != nil {
-		return err
-	}
-	if s.isAdmin(token) {
-		noteValidToken(r)
-		return nil
-	}
-	if _, err := s.View.Authenticate(r.Context(), token); err != nil {
-		return err
-	}
-	return apierr.New(apierr.Forbidden, "this call needs the admin token")
-}
-
-func (s *server) isAdmin(token string) bool {
-	hash := sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(hash[:], s.adminHash[:]) == 1
-}
-
-func bearer(r *http.Request) (string, error) {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	token = strings.TrimSpace(token)
-	if token == "" || !strings.EqualFold(scheme, "Bearer") {
-		return "", apierr.New(apierr.Unauthorized, "send the header Authorization: Bearer TOKEN")
-	}
-	return token, nil
 }
 
 func (s *server) routeProfiles() {

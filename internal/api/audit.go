@@ -13,10 +13,12 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// The audit log is the control log's entries, merged by time with those of each dataset's home shard.
+// The audit log is the control log's entries, merged by time with those of each dataset's home shard and each tenant's directory shard.
 
 const (
 	// maxDatasetEntries bounds the datasets' entries in one reply. The control log has its own bound.
@@ -42,13 +44,32 @@ type auditReply struct {
 	MissingShards []logtypes.Shard `json:"missing_shards,omitempty"`
 }
 
-func (s *server) listAudit(r *http.Request) (any, error) {
+func (s *server) listAudit(r *http.Request, g control.Grant) (any, error) {
 	err := s.View.Sync(r.Context())
 	if err != nil {
 		return nil, err
 	}
 	subject := r.URL.Query().Get("subject")
 	changes, dropped := s.View.Audit()
+	if g.TokenID != "" {
+		if subject != "" && subject != g.Name {
+			return nil, errOtherTenant
+		}
+		subject, changes, dropped = g.Name, control.EntriesOf(g.Name, changes), 0 // nobody counts those by tenant
+	}
+	isShown := func(shard.DatasetAuditEntry) bool { return true }
+	if g.Datasets != nil {
+		visible, err := s.Alerts.VisibleRules(r.Context(), g)
+		if err != nil {
+			return nil, err
+		}
+		changes, isShown = nil, func(e shard.DatasetAuditEntry) bool {
+			if e.Object == nil {
+				return g.Datasets.Has(e.Dataset.Name)
+			}
+			return e.Object.Object == rules.DashboardObject || e.Object.Object == rules.RuleObject && visible[e.Object.Name]
+		}
+	}
 	reply := auditReply{Entries: []auditEntry{}, Dropped: uint64(dropped)}
 	for _, e := range changes {
 		if subject == "" || subject == e.Subject {
@@ -57,7 +78,7 @@ func (s *server) listAudit(r *http.Request) (any, error) {
 	}
 	tenant, isTenant := s.View.Tenant(subject)
 	if subject == "" || isTenant {
-		s.addDatasetEntries(r.Context(), tenant.ID, &reply)
+		s.addDatasetEntries(r.Context(), cmp.Or(g.ID, tenant.ID), isShown, &reply)
 	}
 	if r.Context().Err() != nil {
 		return nil, apierr.New(apierr.Unavailable, "the audit log was not read to its end")
@@ -67,7 +88,7 @@ func (s *server) listAudit(r *http.Request) (any, error) {
 }
 
 // addDatasetEntries asks every shard for a tenant's entries, or with zero for those of all tenants.
-func (s *server) addDatasetEntries(ctx context.Context, tenant shard.TenantID, reply *auditReply) {
+func (s *server) addDatasetEntries(ctx context.Context, tenant shard.TenantID, isShown func(shard.DatasetAuditEntry) bool, reply *auditReply) {
 	ctx, cancel := context.WithTimeout(ctx, auditTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -110,14 +131,22 @@ func (s *server) addDatasetEntries(ctx context.Context, tenant shard.TenantID, r
 	layout := shard.Layout{Shards: uint32(s.Cluster.Shards)}
 	for _, e := range latest {
 		name, exists := names[e.Dataset.Tenant]
-		if exists { // otherwise it was dropped, and its trails are being purged
-			action, detail := describeAuditEntry(e)
-			reply.Entries = append(reply.Entries, auditEntry{e.Position, new(layout.Home(e.Dataset)), e.Time.Std(), action, name, detail})
+		if !exists || !isShown(e) { // a dropped tenant's trails are being purged
+			continue
 		}
+		home := layout.Home(e.Dataset)
+		if e.Object != nil {
+			home = layout.Directory(e.Dataset.Tenant)
+		}
+		action, detail := describeAuditEntry(e)
+		reply.Entries = append(reply.Entries, auditEntry{e.Position, &home, e.Time.Std(), action, name, detail})
 	}
 }
 
 func describeAuditEntry(e shard.DatasetAuditEntry) (action, detail string) {
+	if o := e.Object; o != nil {
+		return fmt.Sprint(map[bool]string{false: "put_", true: "delete_"}[o.Deleted], o.Object), fmt.Sprintf("%s=%s token=%s", o.Object, o.Name, o.Caller)
+	}
 	detail = fmt.Sprintf("dataset=%s token=%s", e.Dataset.Name, e.Caller)
 	switch e.Action {
 	case shard.AuditDelete:

@@ -33,11 +33,11 @@ func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 	}
 	d := ingest.Deletion{Dataset: r.PathValue("dataset"), Where: body.Where, Force: body.Force}
 	d.Count = func(ctx context.Context, where string, meaning shard.Meaning) (int64, error) {
-		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant.Tenant), Dataset: d.Dataset, Where: where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout})
+		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout})
 		return matches.Matched, err
 	}
 	if body.DryRun {
-		return s.dryRun(r.Context(), grant.Tenant, d, body.Timeout)
+		return s.dryRun(r.Context(), grant, d, body.Timeout)
 	}
 	if body.Timeout != "" {
 		return nil, apierr.New(apierr.BadRequest, `only a dry run takes a "timeout"`)
@@ -68,7 +68,7 @@ func rehearse(ctx context.Context, d ingest.Deletion, meaning shard.Meaning) err
 		"(div(x, y), a cast to float8 or a narrower range of time may avoid that): %s", failure.Message).After(failure.RetryAfter)
 }
 
-func (s *server) dryRun(ctx context.Context, t control.Tenant, d ingest.Deletion, timeoutText string) (any, error) {
+func (s *server) dryRun(ctx context.Context, t control.Grant, d ingest.Deletion, timeoutText string) (any, error) {
 	timeout, err := parseTimeout(timeoutText)
 	if err != nil {
 		return nil, err
@@ -80,7 +80,7 @@ func (s *server) dryRun(ctx context.Context, t control.Tenant, d ingest.Deletion
 	return s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(t), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Timeout: timeout})
 }
 
-func (s *server) listDeletes(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) listDeletes(r *http.Request, t control.Grant) (any, error) {
 	name := r.PathValue("dataset")
 	if err := writer.CheckName(name); err != nil {
 		return nil, err

@@ -14,7 +14,7 @@ const exportPath = "/v1/export"
 // maxWarningHeaders keeps an export's header small.
 const maxWarningHeaders = 16
 
-func (s *server) export(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) export(r *http.Request, t control.Grant) (any, error) {
 	var body struct {
 		Dataset string `json:"dataset"`
 		Where   string `json:"where"`

@@ -1,13 +1,16 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -36,53 +39,53 @@ func unverified(ctx context.Context, err error) bool {
 }
 
 func (s *server) routeReads() {
-	s.handleTenant(queryRoute, control.ScopeQuery, s.query)
-	s.handleTenant("POST "+exportPath, control.ScopeQuery, s.export)
-	s.handleTenant("GET /v1/datasets/{dataset}", control.ScopeQuery, s.describe)
-	s.handleTenant("GET /v1/datasets/{dataset}/deletes", control.ScopeManage, s.listDeletes)
-	s.handleTenant("GET /v1/queries", control.ScopeQuery, s.listQueries)
-	s.handleTenant("DELETE /v1/queries/{id}", control.ScopeQuery, s.cancelQuery)
+	s.handleGrant(queryRoute, access.Query, s.query)
+	s.handleGrant("POST "+exportPath, access.Query, s.export)
+	s.handleGrant("GET /v1/datasets/{dataset}", access.Query, s.describe)
+	s.handleGrant("GET /v1/datasets/{dataset}/deletes", access.Manage, s.listDeletes)
+	s.handleGrant("GET /v1/queries", access.Query, s.listQueries)
+	s.handleGrant("DELETE /v1/queries/{id}", access.Query, s.cancelQuery)
 	s.handleAdmin("GET /v1/tenants/{tenant}/queries", s.forNamedTenant(s.listQueries))
 	s.handleAdmin("DELETE /v1/tenants/{tenant}/queries/{id}", s.forNamedTenant(s.cancelQuery))
-	s.handleAdmin("GET /v1/tenants/{tenant}/usage", s.forNamedTenant(s.usage))
-	s.handleTenant("GET /v1/datasets", control.ScopeQuery, func(r *http.Request, t control.Tenant) (any, error) {
+	s.handleTenantAdmin("GET /v1/tenants/{tenant}/usage", s.usage)
+	s.handleGrant("GET /v1/datasets", access.Query, func(r *http.Request, t control.Grant) (any, error) {
 		names, err := s.Reads.Datasets(r.Context(), reader(t))
 		return map[string]any{"datasets": orEmpty(names)}, err
 	})
 }
 
-func (s *server) listQueries(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) listQueries(r *http.Request, t control.Grant) (any, error) {
 	return s.Reads.Queries(r.Context(), reader(t))
 }
 
-func (s *server) cancelQuery(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) cancelQuery(r *http.Request, t control.Grant) (any, error) {
 	return done{}, s.Reads.Cancel(r.Context(), reader(t), r.PathValue("id"))
 }
 
-func (s *server) usage(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) usage(r *http.Request, t control.Grant) (any, error) {
 	return s.Reads.Usage(r.Context(), reader(t))
 }
 
 // forNamedTenant lets the admin make a call for the tenant in its path.
-func (s *server) forNamedTenant(call tenantCall) func(*http.Request) (any, error) {
+func (s *server) forNamedTenant(call grantCall) func(*http.Request) (any, error) {
 	return func(r *http.Request) (any, error) {
+		name := r.PathValue("tenant")
+		if name == "" || RoleFor(r) == cluster.Ingest { // the control log judges whether there is one to change
+			return call(r, control.AdminOf(control.Tenant{Name: name}))
+		}
 		err := s.View.Sync(r.Context())
-		tenant, known := s.View.Tenant(r.PathValue("tenant"))
-		if known {
-			return call(r, tenant)
+		if tenant, known := s.View.Tenant(name); known {
+			return call(r, control.AdminOf(tenant))
 		}
-		if err != nil {
-			return nil, err
-		}
-		return nil, apierr.New(apierr.NotFound, "there is no tenant %.63q", r.PathValue("tenant"))
+		return nil, cmp.Or(err, error(apierr.New(apierr.NotFound, "there is no tenant %.63q", name)))
 	}
 }
 
-func reader(t control.Tenant) query.Tenant {
-	return query.Tenant{ID: t.ID, Name: t.Name, Limits: t.Limits}
+func reader(t control.Grant) query.Tenant {
+	return query.Tenant{ID: t.ID, Name: t.Name, Limits: t.Limits, Datasets: t.Datasets}
 }
 
-func (s *server) query(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) query(r *http.Request, t control.Grant) (any, error) {
 	var body struct {
 		SQL           string    `json:"sql"`
 		AllowPartial  bool      `json:"allow_partial"`
@@ -144,7 +147,7 @@ func parseTimeout(text string) (time.Duration, error) {
 	return timeout, nil
 }
 
-func (s *server) describe(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) describe(r *http.Request, t control.Grant) (any, error) {
 	name := r.PathValue("dataset")
 	if err := writer.CheckName(name); err != nil {
 		return nil, err

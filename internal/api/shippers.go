@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api/elastic"
 	"github.com/lanternwatch/shardlog/internal/api/loki"
 	"github.com/lanternwatch/shardlog/internal/api/otlp"
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/control"
 )
 
@@ -19,17 +20,17 @@ type errorWriter = func(http.ResponseWriter, *http.Request, error)
 func (s *server) routeShippers() {
 	for _, signal := range otlp.Signals {
 		for _, route := range signal.Routes {
-			s.handleShipper(route, otlp.WriteError, func(r *http.Request, t control.Tenant) (any, error) {
+			s.handleShipper(route, otlp.WriteError, func(r *http.Request, t control.Grant) (any, error) {
 				return otlp.Export(s.Intake, signal, r, ingestTenant(t), t.Limits)
 			})
 		}
 	}
 	for _, route := range elastic.BulkRoutes {
-		s.handleShipper(route, elastic.WriteError, func(r *http.Request, t control.Tenant) (any, error) {
+		s.handleShipper(route, elastic.WriteError, func(r *http.Request, t control.Grant) (any, error) {
 			return elastic.Bulk(s.Intake, r, ingestTenant(t), t.Limits)
 		})
 	}
-	s.handleShipper("POST "+loki.PushPath, loki.WriteError, func(r *http.Request, t control.Tenant) (any, error) {
+	s.handleShipper("POST "+loki.PushPath, loki.WriteError, func(r *http.Request, t control.Grant) (any, error) {
 		return loki.Push(s.Intake, r, ingestTenant(t), t.Limits)
 	})
 	s.mux.Handle("GET /{$}", elastic.Info)
@@ -46,16 +47,16 @@ func (s *server) routeLokiProbe() {
 	})
 }
 
-func (s *server) handleShipper(route string, fail errorWriter, call func(*http.Request, control.Tenant) (any, error)) {
+func (s *server) handleShipper(route string, fail errorWriter, call func(*http.Request, control.Grant) (any, error)) {
 	s.handleWith(route, func(r *http.Request) (any, error) {
 		if token, ok := passwordOf(r); ok {
 			r.Header.Set("Authorization", "Bearer "+token)
 		}
-		grant, err := s.authorize(r, control.ScopeIngest)
+		grant, err := s.authorize(r, access.Ingest)
 		if err != nil {
 			return nil, err
 		}
-		return call(r, grant.Tenant)
+		return call(r, grant)
 	}, fail)
 }
 

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -77,8 +78,8 @@ func sourceOf(h http.Header) (name string, o *shard.Offsets, err error) {
 
 // routeSourceReads is for ingest nodes as well as query nodes, since a sender may know only the former.
 func (s *server) routeSourceReads() {
-	s.handleGrantOfAny("GET "+sourcePath, []control.Scope{control.ScopeIngest, control.ScopeQuery}, s.readSource)
-	s.handleGrantOfAny("GET /v1/datasets/{dataset}/file-samples", []control.Scope{control.ScopeIngest, control.ScopeQuery}, s.listFileSamples)
+	s.handleGrantOfAny("GET "+sourcePath, []access.Scope{access.Ingest, access.Query}, s.readSource)
+	s.handleGrantOfAny("GET /v1/datasets/{dataset}/file-samples", []access.Scope{access.Ingest, access.Query}, s.listFileSamples)
 }
 
 func (s *server) listFileSamples(r *http.Request, grant control.Grant) (any, error) {
@@ -123,7 +124,7 @@ func (s *server) readSource(r *http.Request, grant control.Grant) (any, error) {
 	}{apierr.Offsets{First: source.First, Next: source.Last().Next}, source.Last().Metadata}, nil
 }
 
-func (s *server) forgetSource(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) forgetSource(r *http.Request, t control.Grant) (any, error) {
 	if err := checkSourceName(r.PathValue("source")); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -27,6 +28,8 @@ type Writes interface {
 	ForgetSource(ctx context.Context, t ingest.Tenant, dataset, source string) error
 }
 
+const ingestRoute = "POST /v1/datasets/{dataset}/events"
+
 // The calls that can remove events.
 const (
 	deleteRoute    = "POST /v1/datasets/{dataset}/deletes"
@@ -45,21 +48,21 @@ func shedUnread(err error) error {
 }
 
 func (s *server) routeWrites() {
-	s.handleTenant("POST /v1/datasets/{dataset}/events", control.ScopeIngest, s.ingest)
-	s.handleTenant("DELETE "+sourcePath, control.ScopeManage, s.forgetSource)
-	s.handleGrant(deleteRoute, control.ScopeManage, s.delete)
-	s.handleGrant(configureRoute, control.ScopeManage, s.configure)
-	s.handleGrant(dropRoute, control.ScopeManage, func(r *http.Request, grant control.Grant) (any, error) {
+	s.handleGrant(ingestRoute, access.Ingest, s.ingest)
+	s.handleGrant("DELETE "+sourcePath, access.Manage, s.forgetSource)
+	s.handleGrant(deleteRoute, access.Manage, s.delete)
+	s.handleGrant(configureRoute, access.Manage, s.configure)
+	s.handleGrant(dropRoute, access.Manage, func(r *http.Request, grant control.Grant) (any, error) {
 		return done{}, s.Writes.Drop(r.Context(), auditedTenant(grant), r.PathValue("dataset"))
 	})
 }
 
-func ingestTenant(t control.Tenant) ingest.Tenant {
-	return ingest.Tenant{ID: t.ID}
+func ingestTenant(t control.Grant) ingest.Tenant {
+	return ingest.Tenant{ID: t.ID, Datasets: t.Datasets}
 }
 
 func auditedTenant(grant control.Grant) ingest.Tenant {
-	return ingest.Tenant{ID: grant.Tenant.ID, TokenID: grant.TokenID}
+	return ingest.Tenant{ID: grant.Tenant.ID, Datasets: grant.Datasets, TokenID: grant.Caller()}
 }
 
 var formats = map[string]event.Format{
@@ -72,7 +75,7 @@ var encodings = map[string]ingest.Encoding{
 	"": ingest.Identity, "identity": ingest.Identity, "gzip": ingest.Gzip, "zstd": ingest.Zstd,
 }
 
-func (s *server) ingest(r *http.Request, t control.Tenant) (any, error) {
+func (s *server) ingest(r *http.Request, t control.Grant) (any, error) {
 	mediaType, _, _ := strings.Cut(r.Header.Get("Content-Type"), ";")
 	format, ok := formats[strings.ToLower(strings.TrimSpace(mediaType))]
 	if !ok {

@@ -10,7 +10,6 @@ import (
 	"os"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -94,7 +93,7 @@ type named struct {
 // Tenant is `shardlog tenant`.
 type Tenant struct {
 	Connection
-	Create named `cmd:"" help:"Create a tenant, and print a token with every scope."`
+	Create named `cmd:"" help:"Create a tenant, and print a token that can ingest, query and manage."`
 	Limit  struct {
 		named
 		Set               map[string]int64 `arg:"" optional:"" placeholder:"LIMIT=N" help:"Limits to change, such as datasets=1000. 0 restores a default."`
@@ -166,60 +165,6 @@ func (c *Tenant) changeLimits(ctx context.Context, api *client.Client) error {
 		rows = append(rows, []string{name, fmt.Sprint(tenant.InForce[name])})
 	}
 	writeTable(os.Stdout, rows, func(col int) bool { return col > 0 })
-	return nil
-}
-
-func printNewToken(ctx context.Context, api *client.Client, tenant string, spec client.TokenSpec) error {
-	token, err := api.IssueToken(ctx, tenant, spec)
-	if err == nil {
-		fmt.Println(token.Token)
-	}
-	return err
-}
-
-// Token is `shardlog token`.
-type Token struct {
-	Connection
-	Create struct {
-		Tenant    string   `arg:""`
-		Scopes    []string `required:"" enum:"ingest,query,manage" help:"Some of ingest, query and manage."`
-		Name      string   `help:"What it is for."`
-		ExpiresIn string   `placeholder:"DURATION" help:"How long it lasts. By default, until it is revoked."`
-	} `cmd:"" help:"Print a new token. It cannot be shown again."`
-	List struct {
-		Tenant string `arg:""`
-	} `cmd:"" help:"List a tenant's tokens."`
-	Revoke struct {
-		Tenant string `arg:""`
-		ID     string `arg:"" help:"From the list."`
-	} `cmd:"" help:"End a token."`
-}
-
-// Run runs the subcommand.
-func (c *Token) Run(ctx context.Context, command *kong.Context) error {
-	api, err := c.asAdmin()
-	if err != nil {
-		return err
-	}
-	switch command.Selected().Name {
-	case "create":
-		return printNewToken(ctx, api, c.Create.Tenant, client.TokenSpec{Scopes: c.Create.Scopes, Name: c.Create.Name, ExpiresIn: c.Create.ExpiresIn})
-	case "revoke":
-		return api.RevokeToken(ctx, c.Revoke.Tenant, c.Revoke.ID)
-	}
-	tokens, err := api.Tokens(ctx, c.List.Tenant)
-	if err != nil {
-		return err
-	}
-	rows := [][]string{{"id", "scopes", "created", "expires", "name"}}
-	for _, t := range tokens {
-		expires := ""
-		if !t.Expires.IsZero() {
-			expires = t.Expires.Format(time.RFC3339)
-		}
-		rows = append(rows, []string{t.ID, strings.Join(t.Scopes, ","), t.Created.Format(time.RFC3339), expires, t.Name})
-	}
-	writeTable(os.Stdout, rows, nil)
 	return nil
 }
 

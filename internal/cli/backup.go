@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -119,7 +120,7 @@ func reportRestored(manifest *backup.Manifest, restored node.Restored) {
 	}
 	rows := [][]string{{"tenant", "token", "scopes", "created", "name"}}
 	for _, t := range restored.Tokens {
-		rows = append(rows, []string{t.Tenant, t.ID, strings.Trim(fmt.Sprint(t.Scopes), "[]"), t.Created.Std().Format(time.RFC3339), t.Name})
+		rows = append(rows, []string{t.Tenant, t.ID, strings.Trim(fmt.Sprint(t.Scopes), "[]"), t.Created.Std().Format(time.RFC3339), cmp.Or(t.Name, t.Person)})
 	}
 	fmt.Print("The backup's admin token works again, and so do these unless they have expired. 'shardlog token revoke TENANT TOKEN' ends one.\n\n")
 	writeTable(os.Stdout, rows, nil)

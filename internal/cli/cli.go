@@ -95,7 +95,7 @@ const interactiveRetry = 5 * time.Second
 // asTenant connects with the token that was given.
 func (c Connection) asTenant(retryFor time.Duration) (*client.Client, error) {
 	if c.Token == "" {
-		return nil, errors.New("give --token, or set SHARDLOG_TOKEN; 'shardlog tenant create' makes one")
+		return nil, errors.New("give --token, or set SHARDLOG_TOKEN; 'shardlog login' or 'shardlog tenant create' makes one")
 	}
 	cfg, _, err := c.config(retryFor)
 	if err != nil {
@@ -114,7 +114,7 @@ func (c Connection) asAdmin() (*client.Client, error) {
 		cfg.Token = file.AdminToken
 	}
 	if cfg.Token == "" {
-		return nil, errors.New("give --cluster, or the admin token as --token")
+		return nil, errors.New("give --cluster, or an admin's token as --token")
 	}
 	return client.New(cfg)
 }

@@ -5,10 +5,8 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
-	"unicode"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -67,40 +65,6 @@ func (a *Admin) DropTenant(ctx context.Context, name string) error {
 		return err
 	}
 	return a.submit(ctx, record{Op: opDropTenant, Tenant: name})
-}
-
-// CreateToken returns a new token and its id. Only the token's hash is kept.
-func (a *Admin) CreateToken(ctx context.Context, tenant string, spec TokenSpec) (id, token string, err error) {
-	const maxNameBytes, maxLifetime = 128, 100 * 365 * 24 * time.Hour
-	if len(spec.Name) > maxNameBytes || strings.ContainsFunc(spec.Name, unicode.IsControl) {
-		return "", "", apierr.New(apierr.BadRequest, "a token's name may have %d bytes, and no control characters", maxNameBytes)
-	}
-	if spec.Lifetime < 0 || spec.Lifetime > maxLifetime {
-		return "", "", apierr.New(apierr.BadRequest, "expires_in must be above zero, and at most 100 years")
-	}
-	scopes := spec.Scopes
-	if err := checkTenantName(tenant); err != nil {
-		return "", "", err
-	}
-	unknown := func(s Scope) bool { return s != ScopeIngest && s != ScopeQuery && s != ScopeManage }
-	if len(scopes) == 0 || slices.ContainsFunc(scopes, unknown) {
-		return "", "", apierr.New(apierr.BadRequest, `scopes must list some of "ingest", "query" and "manage"`)
-	}
-	id, token = strings.ToLower(rand.Text()[:16]), "slt_"+rand.Text()
-	scopes = slices.Compact(slices.Sorted(slices.Values(scopes)))
-	err = a.submit(ctx, record{Op: opAddToken, Tenant: tenant, TokenID: id, TokenHash: hashToken(token), Scopes: scopes, TokenName: spec.Name, TokenLifetime: spec.Lifetime})
-	if err != nil {
-		return "", "", err
-	}
-	return id, token, nil
-}
-
-// RevokeToken ends a token.
-func (a *Admin) RevokeToken(ctx context.Context, tenant, id string) error {
-	if err := checkTenantName(tenant); err != nil {
-		return err
-	}
-	return a.submit(ctx, record{Op: opRevokeToken, Tenant: tenant, TokenID: id})
 }
 
 // AddMember admits a node, or ends its draining.

@@ -15,9 +15,9 @@ import (
 // Replicas must agree on it, so it is part of the stored format.
 const maxAuditEntries = 2000
 
-const dropTenantAction = "drop_tenant"
+const dropTenantAction, setNodeAction = "drop_tenant", "set_node"
 
-// AuditEntry is one change that the admin made. The record that makes the change
+// AuditEntry is one change that an admin made. The record that makes the change
 // also adds the entry, so neither exists without the other.
 type AuditEntry struct {
 	Position logtypes.Position `json:"position"`
@@ -37,6 +37,14 @@ type auditNote struct {
 
 // noteOf describes a record, without a token's hash. It is zero for the cluster's own bookkeeping.
 func noteOf(r record) auditNote {
+	note := describe(r)
+	if r.caller != "" {
+		note.Detail += " token=" + r.caller
+	}
+	return note
+}
+
+func describe(r record) auditNote {
 	switch r.Op {
 	case opPutTenant:
 		var set []string
@@ -50,7 +58,10 @@ func noteOf(r record) auditNote {
 	case opDropTenant:
 		return auditNote{Action: dropTenantAction}
 	case opAddToken:
-		detail := fmt.Sprintf("id=%s scopes=%v", r.TokenID, r.Scopes)
+		detail := fmt.Sprintf("id=%s %s", r.TokenID, describeRights(r.rights()))
+		if r.Person != "" {
+			return auditNote{"sign_in", fmt.Sprintf("%s person=%q", detail, r.Person)}
+		}
 		if r.TokenName != "" {
 			detail += fmt.Sprintf(" name=%q", r.TokenName)
 		}
@@ -60,6 +71,10 @@ func noteOf(r record) auditNote {
 		return auditNote{"create_token", detail}
 	case opRevokeToken:
 		return auditNote{"revoke_token", "id=" + r.TokenID}
+	case opPutGroup:
+		return auditNote{"put_group", fmt.Sprintf("group=%q %s", r.Group, describeRights(r.rights()))}
+	case opDropGroup:
+		return auditNote{"drop_group", fmt.Sprintf("group=%q", r.Group)}
 	case opConfirmTime:
 		return auditNote{"confirm_time", r.Time.Std().Format(time.RFC3339)}
 	case opRaiseVersion:
@@ -67,7 +82,7 @@ func noteOf(r record) auditNote {
 	case opSetZones:
 		return auditNote{"set_zones", fmt.Sprintf("%.1000s", r.Zones)}
 	case opSetMember:
-		return auditNote{"set_node", fmt.Sprintf("status=%s role=%s host=%.255s", r.Member.Status, r.Member.Role, r.Member.Host)}
+		return auditNote{setNodeAction, fmt.Sprintf("status=%s role=%s host=%.255s", r.Member.Status, r.Member.Role, r.Member.Host)}
 	}
 	return auditNote{}
 }
@@ -80,10 +95,38 @@ func (s *state) audit(pos logtypes.Position, at logtypes.Time, r record) {
 	s.Audit = append(s.Audit, AuditEntry{
 		Position: pos, Time: at, Action: r.Audit.Action, Subject: cmp.Or(r.Tenant, r.Member.Name), Detail: r.Audit.Detail,
 	})
-	if len(s.Audit) > maxAuditEntries {
-		s.Audit = s.Audit[1:]
-		s.AuditDropped++
+	if len(s.Audit) <= maxAuditEntries {
+		return
 	}
+	s.AuditDropped++
+	if r.CallerHash == "" && r.Person == "" {
+		s.Audit = s.Audit[1:]
+		return
+	}
+	// What a tenant does pushes out the oldest entry of whoever has the most, so a flood hides nobody else's.
+	counts, most := map[string]int{}, ""
+	for _, e := range s.Audit {
+		counts[e.Subject]++
+		if counts[e.Subject] > counts[most] {
+			most = e.Subject
+		}
+	}
+	i := slices.IndexFunc(s.Audit, func(e AuditEntry) bool { return e.Subject == most })
+	s.Audit = slices.Concat(s.Audit[:i], s.Audit[i+1:])
+}
+
+// EntriesOf returns those of a tenant, without those of a node or of a dropped tenant that had its name.
+func EntriesOf(tenant string, entries []AuditEntry) (own []AuditEntry) {
+	for _, e := range entries {
+		switch {
+		case e.Subject != tenant || e.Action == setNodeAction:
+		case e.Action == dropTenantAction:
+			own = nil
+		default:
+			own = append(own, e)
+		}
+	}
+	return own
 }
 
 // Audit returns the latest entries, oldest first, and how many earlier ones are no longer kept.

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
-// Calls on tenants and members are judged by the rules in idempotency/call.go. This file stores their histories as JSON.
+// Calls on tenants, groups and members are judged by the rules in idempotency/call.go. This file stores their histories as JSON.
 
 const forgetCallsEvery = time.Minute
 
@@ -64,6 +64,8 @@ func (r *record) target() string {
 		return "member " + r.Member.Name
 	case opSetZones:
 		return "zones"
+	case opPutGroup, opDropGroup:
+		return "group " + r.Tenant + " " + r.Group
 	}
 	return ""
 }
@@ -81,7 +83,8 @@ func (r *record) sets() (named idempotency.Aspects) {
 
 // date fills in the call of a record that an admin's request has led to. After must be set.
 func (a *Admin) date(ctx context.Context, r *record) (err error) {
-	asked := string(encode(record{Op: r.Op, Tenant: r.Tenant, Limits: r.Limits, TokenID: r.TokenID, Member: r.Member, Zones: r.Zones}))
+	asked := string(encode(record{Op: r.Op, Tenant: r.Tenant, Limits: r.Limits, TokenID: r.TokenID, Member: r.Member, Zones: r.Zones,
+		Group: r.Group, Scopes: r.Scopes, Datasets: r.Datasets}))
 	switch {
 	case r.Op == opRevokeToken || r.Op == opAddToken:
 		// These are never late, and a revocation must not wait for the time to be known.
@@ -194,6 +197,8 @@ func (m *Machine) wouldChange(r *record) bool {
 		return exists
 	case opSetZones:
 		return !maps.Equal(m.Zones.With(r.Zones), m.Zones)
+	case opPutGroup, opDropGroup:
+		return m.changesGroup(r)
 	}
 	return !r.Call.Unchanged
 }

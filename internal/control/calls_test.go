@@ -182,11 +182,11 @@ func TestARepeatIsToldWhatItsFirstTryDid(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		ctx, a := t.Context(), datingAdmin(t, newLog(), 0)
 		_, _ = a.PutTenant(ctx, "acme", quota.Change{})
-		id, _, err := a.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+		id, _, err := a.CreateToken(ctx, acmeAdmin, TokenSpec{Rights: reading})
 		wantCode(t, err, "")
 		for range 2 {
-			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "1"), "acme", id), "")
-			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "2"), "acme", "mistyped"), apierr.NotFound)
+			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "1"), acmeAdmin, id), "")
+			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "2"), acmeAdmin, "mistyped"), apierr.NotFound)
 		}
 		for range 2 {
 			wantCode(t, a.DropTenant(clocktest.Arrive(ctx, "3"), "acme"), "")
@@ -214,7 +214,7 @@ func TestATokenLastsItsTimeHoweverFarStampsTrail(t *testing.T) {
 		l.SetClock(func() time.Time { return time.Now().Add(-24 * time.Hour) })
 		ctx, a := t.Context(), datingAdmin(t, l, -5*time.Hour)
 		_, _ = a.PutTenant(ctx, "acme", quota.Change{})
-		_, token, err := a.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}, Lifetime: time.Minute})
+		_, token, err := a.CreateToken(ctx, acmeAdmin, TokenSpec{Rights: reading, Lifetime: time.Minute})
 		for _, code := range []apierr.Code{"", apierr.Unauthorized} {
 			wantCode(t, err, "")
 			time.Sleep(59 * time.Second)

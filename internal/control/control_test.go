@@ -49,11 +49,11 @@ func wantCode(t *testing.T, err error, code apierr.Code) {
 func TestTokenLife(t *testing.T) {
 	ctx, l := t.Context(), newLog()
 	admin, other := NewAdmin(runView(t, l, ignore), 3), runView(t, l, ignore)
-	_, _, err := admin.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+	_, _, err := admin.CreateToken(ctx, acmeAdmin, TokenSpec{Rights: reading})
 	wantCode(t, err, apierr.NotFound)
 	tenant, err := admin.PutTenant(ctx, "acme", quota.Change{quota.EventsPerSecond: 7})
 	wantCode(t, err, "")
-	id, token, err := admin.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+	id, token, err := admin.CreateToken(ctx, acmeAdmin, TokenSpec{Rights: reading})
 	wantCode(t, err, "")
 
 	grant, err := other.Authenticate(ctx, token)
@@ -75,7 +75,7 @@ func TestTokenLife(t *testing.T) {
 	wantCode(t, err, apierr.Unavailable)
 	l.SetHook(nil)
 
-	wantCode(t, admin.RevokeToken(ctx, "acme", id), "")
+	wantCode(t, admin.RevokeToken(ctx, acmeAdmin, id), "")
 	wantCode(t, other.Sync(ctx), "")
 	_, err = other.Authenticate(ctx, token)
 	wantCode(t, err, apierr.Unauthorized)
@@ -86,7 +86,7 @@ func TestLateRepeatsChangeNothing(t *testing.T) {
 	view := runView(t, l, ignore)
 	admin := NewAdmin(view, 3)
 	tenant, _ := admin.PutTenant(ctx, "acme", quota.Change{})
-	_, token, _ := admin.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+	_, token, _ := admin.CreateToken(ctx, acmeAdmin, TokenSpec{Rights: reading})
 	wantCode(t, admin.DropTenant(ctx, "acme"), "")
 	namesake, _ := admin.PutTenant(ctx, "acme", quota.Change{})
 	history, err := l.Read(ctx, logtypes.Control, 0, 1<<20)

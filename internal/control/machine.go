@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 
 	"github.com/klauspost/compress/gzip"
@@ -16,10 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-const (
-	rememberedRequests = 1024
-	maxTokensPerTenant = 1000
-)
+const rememberedRequests = 1024
 
 // Machine is the control log's state. It implements log.Machine.
 type Machine struct {
@@ -28,16 +24,16 @@ type Machine struct {
 	packed []byte
 	// packLater does the same for a large state, in the background.
 	packLater func() []byte
-	// tokenCounts is by tenant. Every node applies every record, so adding a
-	// token must not look at all the others.
-	tokenCounts map[string]int
+	// tokensBy has the hashes of each tenant's. Every node applies every record, so a change
+	// of one tenant's tokens must not look at all the others.
+	tokensBy map[string]map[string]bool
 	// tenantNames indexes Tenants by id.
 	tenantNames map[shard.TenantID]string
 }
 
 // NewMachine returns the state before the first record.
 func NewMachine() *Machine {
-	return &Machine{tokenCounts: map[string]int{}, tenantNames: map[shard.TenantID]string{}, state: state{
+	return &Machine{tokensBy: map[string]map[string]bool{}, tenantNames: map[shard.TenantID]string{}, state: state{
 		Version: formatVersion,
 		Members: map[string]Member{},
 		Tenants: map[string]Tenant{},
@@ -57,7 +53,7 @@ func (m *Machine) Check(data []byte) error {
 func (m *Machine) Purpose(data []byte) logtypes.Purpose {
 	r, _ := decodeRecord(data) // it has passed Check
 	switch r.Op {
-	case opDropTenant, opRevokeToken, opSetMember, opRenumber, opFirstTime, opWitness, opConfirmTime:
+	case opDropTenant, opRevokeToken, opDropGroup, opSetMember, opRenumber, opFirstTime, opWitness, opConfirmTime:
 		return logtypes.Removes
 	}
 	return logtypes.Adds
@@ -126,6 +122,9 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 	if !exists && r.Op != opPutTenant {
 		return refuse(apierr.NotFound, "there is no tenant %q", r.Tenant)
 	}
+	if r.CallerHash != "" && m.Tokens[r.CallerHash].Tenant != r.Tenant {
+		return refuse(apierr.Unauthorized, "the token was revoked meanwhile")
+	}
 	switch r.Op {
 	case opPutTenant:
 		if !exists {
@@ -139,40 +138,19 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		m.tenantNames[tenant.ID] = r.Tenant
 	case opDropTenant:
 		delete(m.Tenants, r.Tenant)
-		delete(m.tokenCounts, r.Tenant)
+		delete(m.Groups, r.Tenant)
 		delete(m.tenantNames, tenant.ID)
 		m.Dropped[tenant.ID] = true
-		maps.DeleteFunc(m.Tokens, func(_ string, t Token) bool { return t.Tenant == r.Tenant })
+		m.endTokens(r.Tenant, func(Token) bool { return true })
+		delete(m.tokensBy, r.Tenant)
 	case opAddToken:
-		if m.tokenCounts[r.Tenant] >= maxTokensPerTenant {
-			return refuse(apierr.Conflict, "tenant %q has %d tokens: revoke some", r.Tenant, maxTokensPerTenant)
-		}
-		token := Token{ID: r.TokenID, Tenant: r.Tenant, Scopes: r.Scopes, Created: cmp.Or(r.Call.Latest, at), Name: r.TokenName}
-		if r.TokenLifetime > 0 {
-			token.Expires = token.Created.Add(r.TokenLifetime)
-		}
-		m.Tokens[r.TokenHash] = token
-		m.tokenCounts[r.Tenant]++
+		return m.addToken(at, r)
 	case opRevokeToken:
-		before := len(m.Tokens)
-		maps.DeleteFunc(m.Tokens, func(_ string, t Token) bool { return t.Tenant == r.Tenant && t.ID == r.TokenID })
-		if len(m.Tokens) == before {
-			return refuse(apierr.NotFound, "tenant %q has no such token", r.Tenant)
-		}
-		m.tokenCounts[r.Tenant] -= before - len(m.Tokens)
+		return m.revokeToken(r)
+	case opPutGroup, opDropGroup:
+		return m.setGroup(r)
 	}
 	return verdict{}
-}
-
-// tokensOf returns a tenant's tokens in no order.
-func (s *state) tokensOf(tenant string) []Token {
-	var tokens []Token
-	for _, t := range s.Tokens {
-		if t.Tenant == tenant {
-			tokens = append(tokens, t)
-		}
-	}
-	return tokens
 }
 
 // Inspect implements log.Machine. The answer to any question is the snapshot, compressed.
@@ -222,12 +200,12 @@ func (m *Machine) Restore(snapshot []byte) error {
 	if s.Version != formatVersion || s.Members == nil || s.Tenants == nil || s.Dropped == nil || s.Tokens == nil {
 		return fmt.Errorf("control snapshot of version %d is not one that this build wrote", s.Version)
 	}
-	*m = Machine{state: s, tokenCounts: map[string]int{}, tenantNames: map[shard.TenantID]string{}}
+	*m = Machine{state: s, tokensBy: map[string]map[string]bool{}, tenantNames: map[shard.TenantID]string{}}
 	for name, t := range s.Tenants {
 		m.tenantNames[t.ID] = name
 	}
-	for _, t := range s.Tokens {
-		m.tokenCounts[t.Tenant]++
+	for hash, t := range s.Tokens {
+		m.indexToken(t.Tenant, hash)
 	}
 	return nil
 }

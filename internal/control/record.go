@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
@@ -25,6 +26,8 @@ const (
 	opDropTenant   op = "drop_tenant"
 	opAddToken     op = "add_token"
 	opRevokeToken  op = "revoke_token"
+	opPutGroup     op = "put_group"
+	opDropGroup    op = "drop_group"
 	opSetMember    op = "set_member"
 	opSetZones     op = "set_zones"
 	opSetLoads     op = "set_loads"
@@ -47,15 +50,19 @@ type record struct {
 	After logtypes.Position `json:"after"`
 	Op    op                `json:"op"`
 
-	Tenant        string        `json:"tenant,omitempty"`
-	Limits        quota.Change  `json:"limits,omitzero"`
-	TokenID       string        `json:"token_id,omitempty"`
-	TokenHash     string        `json:"token_hash,omitempty"`
-	TokenName     string        `json:"token_name,omitempty"`
-	TokenLifetime time.Duration `json:"token_lifetime,omitempty"`
-	Scopes        []Scope       `json:"scopes,omitempty"`
-	Member        Member        `json:"member,omitzero"`
-	Zones         cluster.Zones `json:"zones,omitempty"`
+	Tenant        string          `json:"tenant,omitempty"`
+	Limits        quota.Change    `json:"limits,omitzero"`
+	TokenID       string          `json:"token_id,omitempty"`
+	TokenHash     string          `json:"token_hash,omitempty"`
+	TokenName     string          `json:"token_name,omitempty"`
+	TokenLifetime time.Duration   `json:"token_lifetime,omitempty"`
+	Scopes        []access.Scope  `json:"scopes,omitempty"`
+	Datasets      access.Datasets `json:"datasets,omitempty"`
+	Person        string          `json:"person,omitempty"`
+	Groups        []string        `json:"groups,omitempty"`
+	Group         string          `json:"group,omitempty"`
+	Member        Member          `json:"member,omitzero"`
+	Zones         cluster.Zones   `json:"zones,omitempty"`
 	// MembersSeen is the members' version that the sender's checks were made against.
 	MembersSeen logtypes.Position `json:"members_seen,omitempty"`
 	// Above is a version that the members' must exceed from here on.
@@ -78,9 +85,18 @@ type record struct {
 	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 
 	Call call `json:"call,omitzero"`
+	// CallerHash is that of the tenant's token that made the call, if one did. caller names it for Audit.
+	CallerHash string `json:"caller_hash,omitempty"`
+	caller     string
 
 	// Audit is absent from the records of builds that kept no audit log, which so keep their effect.
 	Audit auditNote `json:"audit,omitzero"`
+}
+
+func (r *record) rights() access.Rights { return access.Rights{Scopes: r.Scopes, Datasets: r.Datasets} }
+
+func (r *record) setRights(rights access.Rights) {
+	r.Scopes, r.Datasets = rights.Scopes, rights.Datasets
 }
 
 // verdict is a refusal, or empty.
@@ -105,7 +121,7 @@ func decodeRecord(data []byte) (record, error) {
 		return r, errors.New("control record has no request id")
 	}
 	switch r.Op {
-	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opSetMember, opSetZones, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber,
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opPutGroup, opDropGroup, opSetMember, opSetZones, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber,
 		opFirstTime, opWitness, opConfirmTime, opHeartbeat, opRaiseVersion:
 		return r, nil
 	}

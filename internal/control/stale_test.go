@@ -49,7 +49,7 @@ func TestARevocationReachesAViewWhoseSubscriptionIsSilent(t *testing.T) {
 				admin := NewAdmin(current, 3)
 				_, err := admin.PutTenant(ctx, "acme", nil)
 				wantCode(t, err, "")
-				id, token, err := admin.CreateToken(ctx, "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+				id, token, err := admin.CreateToken(ctx, acmeAdmin, TokenSpec{Rights: reading})
 				wantCode(t, err, "")
 
 				stranded := &strandedLog{Log: l}
@@ -69,7 +69,7 @@ func TestARevocationReachesAViewWhoseSubscriptionIsSilent(t *testing.T) {
 				if _, good, _ := v.grant(t.Context(), hashToken(token)); !good || v.Age() > 5*time.Second != (way == "a peer") {
 					t.Fatalf("before the revocation the token is good: %v, and the view's age is %v", good, v.Age())
 				}
-				wantCode(t, admin.RevokeToken(ctx, "acme", id), "")
+				wantCode(t, admin.RevokeToken(ctx, acmeAdmin, id), "")
 				time.Sleep(5 * time.Second)
 				if _, good, _ := v.grant(t.Context(), hashToken(token)); good {
 					t.Error("the token is still good")

@@ -4,11 +4,9 @@
 package control
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
 	"regexp"
-	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
@@ -26,42 +24,6 @@ type Tenant struct {
 	ID     shard.TenantID `json:"id"`
 	Name   string         `json:"name"`
 	Limits quota.Limits   `json:"limits"`
-}
-
-// Scope is a kind of call that a token may make.
-type Scope string
-
-// The scopes.
-const (
-	ScopeIngest Scope = "ingest"
-	ScopeQuery  Scope = "query"
-	ScopeManage Scope = "manage"
-)
-
-// Token describes a token without giving it away.
-type Token struct {
-	ID      string        `json:"id"`
-	Tenant  string        `json:"tenant"`
-	Scopes  []Scope       `json:"scopes"`
-	Created logtypes.Time `json:"created"`
-	// Name says what the token is for.
-	Name string `json:"name,omitempty"`
-	// Expires, if set, is when nodes stop taking it, by the agreed time.
-	Expires logtypes.Time `json:"expires,omitempty"`
-}
-
-// TokenSpec is what an admin chooses about a token.
-type TokenSpec struct {
-	Scopes []Scope
-	Name   string
-	// Lifetime is zero for a token that lasts until it is revoked.
-	Lifetime time.Duration
-}
-
-// hashToken needs no salt or stretching, since tokens are 128 random bits.
-func hashToken(secret string) string {
-	sum := sha256.Sum256([]byte(secret))
-	return hex.EncodeToString(sum[:])
 }
 
 // Status is a member's standing.
@@ -106,6 +68,8 @@ type state struct {
 	Dropped map[shard.TenantID]bool `json:"dropped"`
 	// Tokens are found by their hash.
 	Tokens map[string]Token `json:"tokens"`
+	// Groups has, by tenant and then by name, what the identity provider's groups may do.
+	Groups map[string]map[string]access.Rights `json:"groups,omitempty"`
 	// Loads and Overrides are replaced, never changed, since views hand them out.
 	Loads     place.Loads `json:"loads,omitempty"`
 	Overrides Moves       `json:"overrides,omitempty"`

@@ -38,12 +38,12 @@ func newLaggard(t *testing.T, coreWait float64) *laggard {
 	admin := NewAdmin(n.revoker, 3)
 	_, err := admin.PutTenant(t.Context(), "acme", nil)
 	wantCode(t, err, "")
-	id, doomed, err := admin.CreateToken(t.Context(), "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+	id, doomed, err := admin.CreateToken(t.Context(), acmeAdmin, TokenSpec{Rights: reading})
 	wantCode(t, err, "")
-	_, good, err := admin.CreateToken(t.Context(), "acme", TokenSpec{Scopes: []Scope{ScopeQuery}})
+	_, good, err := admin.CreateToken(t.Context(), acmeAdmin, TokenSpec{Rights: reading})
 	wantCode(t, err, "")
 	n.doomed, n.good = doomed, good
-	n.revoke = func() { wantCode(t, admin.RevokeToken(t.Context(), "acme", id), "") }
+	n.revoke = func() { wantCode(t, admin.RevokeToken(t.Context(), acmeAdmin, id), "") }
 
 	l.SetHook(func(ctx context.Context, call logtest.Call) error {
 		if ctx.Value(n) != nil && !call.Done && !beat.Sleep(ctx, time.Duration(n.lag.Load())) {

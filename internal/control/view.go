@@ -356,16 +356,6 @@ func (v *View) Sync(ctx context.Context) error {
 	return apierr.New(apierr.Unavailable, "cannot read the control log: %v", err)
 }
 
-// Grant is what a token allows. Scopes is read-only.
-type Grant struct {
-	Tenant  Tenant
-	Scopes  []Scope
-	TokenID string
-}
-
-// Caller is how audit trails name whoever holds the grant.
-func (g Grant) Caller() string { return g.TokenID }
-
 // Authenticate finds a token's grant. A token that the view lacks may have been
 // made a moment ago, so it is called wrong only after a quorum has confirmed
 // that the view is current; without one the error is apierr.Unavailable. A token that it
@@ -396,7 +386,7 @@ func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 func (v *View) grant(ctx context.Context, hash string) (g Grant, ok bool, err error) {
 	v.mu.RLock()
 	t, ok := v.machine.Tokens[hash]
-	g = Grant{Tenant: v.machine.Tenants[t.Tenant], Scopes: t.Scopes, TokenID: t.ID}
+	g = Grant{Tenant: v.machine.Tenants[t.Tenant], Rights: t.Rights, TokenID: t.ID, Person: t.Person, Expires: t.Expires, hash: hash}
 	v.mu.RUnlock()
 	if t.Expires == 0 {
 		return g, ok, nil
@@ -449,15 +439,6 @@ func (v *View) Dropped(id shard.TenantID) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return v.machine.Dropped[id]
-}
-
-// Tokens lists a tenant's tokens, oldest first.
-func (v *View) Tokens(tenant string) []Token {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	tokens := v.machine.tokensOf(tenant)
-	slices.SortFunc(tokens, func(a, b Token) int { return cmp.Or(cmp.Compare(a.Created, b.Created), cmp.Compare(a.ID, b.ID)) })
-	return tokens
 }
 
 // Members lists every node that is or was a member: the founders in their

@@ -6,6 +6,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -106,7 +108,7 @@ type Export struct {
 
 // Start takes the snapshots and works out the schema. where is an SQL condition, or empty.
 func (x *Exporter) Start(ctx context.Context, tenant query.Tenant, name, where string) (*Export, error) {
-	if err := writer.CheckName(name); err != nil {
+	if err := cmp.Or(writer.CheckName(name), tenant.Datasets.CheckRead(name)); err != nil {
 		return nil, err
 	}
 	if err := x.admit(tenant.ID); err != nil {
@@ -280,7 +282,7 @@ func (e *Export) takeSnapshots(ctx context.Context) error {
 		return err
 	}
 	if !home.Exists {
-		return apierr.New(apierr.NotFound, "there is no dataset named %q", e.dataset.Name)
+		return access.NoDataset(e.dataset.Name)
 	}
 	e.shards = layout.ReadSet(e.dataset, home.Span)
 	e.snapshots = make([]*replay.Snapshot, len(e.shards))

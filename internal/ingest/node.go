@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/drain"
@@ -94,6 +95,8 @@ type Config struct {
 // Tenant is who a call is for.
 type Tenant struct {
 	ID shard.TenantID
+	// Datasets are those that the caller may write. Whoever reads a name from its request checks that.
+	Datasets access.Datasets
 	// TokenID says who calls, for the audit log. Only deletes, drops and changes of settings need it.
 	TokenID string
 }

@@ -230,7 +230,7 @@ func TestStoredBytesAreLimitedUntilDataIsDropped(t *testing.T) {
 		l := newLimited(t, quota.Limits{})
 		first := l.wantSaved("a", "first", `{"n":1}`)
 		stored := func() int64 {
-			usage, err := l.nodes[0].datasets.Usage(l.Context(), acme.ID)
+			usage, err := l.nodes[0].datasets.Usage(l.Context(), acme.ID, nil)
 			l.must(err)
 			return usage.Bytes
 		}
@@ -540,7 +540,7 @@ func TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt(t *testing.T) {
 				r.Dataset = name
 				_, err := l.nodes[0].Ingest(t.Context(), acme, r)
 				l.must(err)
-				usage, err := l.nodes[0].datasets.Usage(t.Context(), acme.ID)
+				usage, err := l.nodes[0].datasets.Usage(t.Context(), acme.ID, nil)
 				l.must(err)
 				l.limits[quota.StoredBytes] = usage.Bytes * 3 / 2
 			})

@@ -36,6 +36,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/pressure"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/signin"
 )
 
 // shutdownGrace is how long calls under way get to finish when a node is stopped.
@@ -187,6 +188,9 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 	n.site = cfg.Site.Or(n.file.Site)
 	if err := cmp.Or(err, n.site.Check()); err != nil {
 		return err
+	}
+	if n.site.OIDC.Issuer != "" {
+		n.api.SignIn = signin.New(n.site.OIDC, os.Getenv("SHARDLOG_OIDC_CLIENT_SECRET"), n.clock.Estimate)
 	}
 	if err := roles[n.self.Role](n); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/client/affinity"
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -19,6 +20,8 @@ type Tenant struct {
 	ID     TenantID
 	Name   string
 	Limits quota.Limits
+	// Datasets are those that exist for the caller. The coordinator checks each before it asks any shard or kept result.
+	Datasets access.Datasets
 }
 
 // Request is one query.

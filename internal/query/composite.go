@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -61,7 +62,7 @@ type composite struct {
 // compose answers a composite statement.
 func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statement *parse.Statement, readTimeout time.Duration) (answer *Answer, err error) {
 	req.AllowPartial = req.AllowPartial && relational.MayBePartial(statement)
-	kept := n.keptPlan(tenant.ID, req.SQL)
+	kept := n.keptPlan(tenant, req.SQL)
 	err = n.withComposite(ctx, tenant, req, statement, readTimeout, func(c *composite, run relational.Request) error {
 		run.Kept = kept
 		table, err := relational.Run(c.slot.Polite(ctx), run)
@@ -76,9 +77,10 @@ func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statemen
 }
 
 // keptPlan returns where a statement keeps its plan. As with parsing, a form that
-// is seen for the first time is only noted.
-func (n *Node) keptPlan(tenant TenantID, text string) *relational.Kept {
-	key := statementKey{tenant, parse.FormOf(text).Text}
+// is seen for the first time is only noted. A plan holds what it learned of its datasets, so only
+// callers with the same ones share it.
+func (n *Node) keptPlan(tenant Tenant, text string) *relational.Kept {
+	key := statementKey{tenant: tenant.ID, text: parse.FormOf(text).Text, datasets: strings.Join(tenant.Datasets, " ")}
 	kept, seen := n.plans.Get(key)
 	if !seen {
 		n.plans.Put(key, nil, len(text)+64)
@@ -222,6 +224,9 @@ func describeShards(shards []logtypes.Shard) string {
 
 // Dataset returns a dataset's known fields and size, at the statement's positions.
 func (c *composite) Dataset(name string) (*relational.Dataset, error) {
+	if err := c.tenant.Datasets.CheckRead(name); err != nil {
+		return nil, err
+	}
 	var reply *leaf.Reply
 	err := c.wait(func() (err error) {
 		e := c.executionFor(leaf.Request{Op: leaf.Describe, Dataset: shard.DatasetID{Tenant: c.tenant.ID, Name: name}, ReadTimeout: c.req.ReadTimeout}, nil)
@@ -252,7 +257,7 @@ func relationalDataset(reply *leaf.Reply) *relational.Dataset {
 // Datasets lists the tenant's datasets.
 func (c *composite) Datasets() (names []string, err error) {
 	err = c.wait(func() error {
-		names, err = c.node.listDatasets(c.ctx, c.tenant.ID, c.req.ReadTimeout)
+		names, err = c.node.listDatasets(c.ctx, c.tenant, c.req.ReadTimeout)
 		return err
 	})
 	return names, err
@@ -261,7 +266,7 @@ func (c *composite) Datasets() (names []string, err error) {
 // Listed describes a dataset for the system catalog, which is no part of the answer's positions.
 func (c *composite) Listed(name string) (d *relational.Dataset, err error) {
 	err = c.wait(func() error {
-		reply, err := c.node.describe(c.ctx, shard.DatasetID{Tenant: c.tenant.ID, Name: name}, c.req.ReadTimeout)
+		reply, err := c.node.describe(c.ctx, c.tenant, name, c.req.ReadTimeout)
 		if err == nil {
 			d = relationalDataset(reply)
 		}

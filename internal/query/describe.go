@@ -16,7 +16,7 @@ import (
 func (n *Node) Describe(ctx context.Context, tenant Tenant, name string) (*Description, error) {
 	var reply *leaf.Reply
 	err := n.admit(ctx, tenant, 0, func(ctx context.Context, readTimeout time.Duration) (err error) {
-		reply, err = n.describe(ctx, shard.DatasetID{Tenant: tenant.ID, Name: name}, readTimeout)
+		reply, err = n.describe(ctx, tenant, name, readTimeout)
 		return err
 	})
 	if err != nil {
@@ -48,20 +48,20 @@ func describeFields(c leaf.Contents) []Field {
 // Datasets returns the names of the tenant's datasets, sorted.
 func (n *Node) Datasets(ctx context.Context, tenant Tenant) (names []string, err error) {
 	err = n.admit(ctx, tenant, 0, func(ctx context.Context, readTimeout time.Duration) error {
-		names, err = n.listDatasets(ctx, tenant.ID, readTimeout)
+		names, err = n.listDatasets(ctx, tenant, readTimeout)
 		return err
 	})
 	return names, err
 }
 
-func (n *Node) listDatasets(ctx context.Context, tenant TenantID, readTimeout time.Duration) ([]string, error) {
+func (n *Node) listDatasets(ctx context.Context, tenant Tenant, readTimeout time.Duration) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	names, err := n.datasets.List(ctx, tenant)
+	names, err := n.datasets.List(ctx, tenant.ID)
 	if err != nil {
 		return nil, apierr.New(apierr.Unavailable, "the list of datasets cannot be read: %v", err)
 	}
-	return names, nil
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !tenant.Datasets.Has(name) }), nil
 }
 
 // Unerased returns a dataset's deletes whose rows may still be on the disks, oldest first.

@@ -37,7 +37,11 @@ func ParseUnknownFields(text string) (mode UnknownFields, ok bool) {
 }
 
 // describe reads the contents of every shard of a dataset, or fails.
-func (n *Node) describe(ctx context.Context, id shard.DatasetID, readTimeout time.Duration) (reply *leaf.Reply, err error) {
+func (n *Node) describe(ctx context.Context, tenant Tenant, dataset string, readTimeout time.Duration) (reply *leaf.Reply, err error) {
+	if err := tenant.Datasets.CheckRead(dataset); err != nil {
+		return nil, err
+	}
+	id := shard.DatasetID{Tenant: tenant.ID, Name: dataset}
 	err = n.attempt(ctx, leaf.Request{Op: leaf.Describe, Dataset: id, ReadTimeout: readTimeout}, nil, func(e *execution) error {
 		reply, err = e.readAll(ctx)
 		return err
@@ -63,8 +67,7 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 	if len(qualified) == 0 {
 		return n.run(ctx, tenant, req, s, nil, readTimeout)
 	}
-	id := shard.DatasetID{Tenant: tenant.ID, Name: s.Dataset}
-	fields, _, err := n.knownFields(ctx, id, readTimeout) // The scan will tell which names a full list leaves in doubt.
+	fields, _, err := n.knownFields(ctx, tenant, s.Dataset, readTimeout) // The scan will tell which names a full list leaves in doubt.
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +80,7 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 		if answer.Partial {
 			// The scan can't speak for the shards that it missed, and the first read may be of a dataset that is gone.
 			var unlisted shard.Types
-			fields, unlisted, err = n.knownFields(ctx, id, readTimeout)
+			fields, unlisted, err = n.knownFields(ctx, tenant, s.Dataset, readTimeout)
 			if err != nil {
 				answer.Release()
 				return nil, err
@@ -97,8 +100,8 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 }
 
 // knownFields returns the fields that the shards list, and shard.Unlisted if any shard has more.
-func (n *Node) knownFields(ctx context.Context, id shard.DatasetID, readTimeout time.Duration) (fields writer.Fields, unlisted shard.Types, err error) {
-	reply, err := n.describe(ctx, id, readTimeout)
+func (n *Node) knownFields(ctx context.Context, tenant Tenant, dataset string, readTimeout time.Duration) (fields writer.Fields, unlisted shard.Types, err error) {
+	reply, err := n.describe(ctx, tenant, dataset, readTimeout)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -163,7 +166,7 @@ func (n *Node) refuseUnknown(ctx context.Context, tenant Tenant, req Request, da
 	if len(a.unknown)+len(a.unlisted) == 0 {
 		return nil
 	}
-	reply, err := n.describe(ctx, shard.DatasetID{Tenant: tenant.ID, Name: dataset}, readTimeout)
+	reply, err := n.describe(ctx, tenant, dataset, readTimeout)
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/query/activity"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -68,7 +70,20 @@ func (n *Node) Queries(ctx context.Context, tenant Tenant) (QueryList, error) {
 	list.SilentNodes = n.askEveryNode(ctx, activityRequest{Tenant: tenant.ID, List: true}, func(reply activityReply) {
 		list.Queries = firstListed(append(list.Queries, reply.Queries...))
 	})
+	if tenant.Datasets != nil {
+		list.Queries = slices.DeleteFunc(list.Queries, func(q activity.Query) bool { return !n.readsWithin(ctx, tenant, q) })
+	}
 	return list, nil
+}
+
+// readsWithin reports whether a listed query is known to read only the caller's datasets. One whose text was cut short is not.
+func (n *Node) readsWithin(ctx context.Context, tenant Tenant, q activity.Query) bool {
+	var tables []string
+	err := n.Plan(ctx, tenant, q.SQL, func(*sql.Meter) (err error) {
+		tables, err = inspect.TablesRead(q.SQL)
+		return err
+	})
+	return err == nil && !q.MayBeCut() && tenant.Datasets.Cover(tables)
 }
 
 func firstListed(queries []activity.Query) []activity.Query {
@@ -88,6 +103,18 @@ func firstListed(queries []activity.Query) []activity.Query {
 func (n *Node) Cancel(ctx context.Context, tenant Tenant, id string) error {
 	nodes := n.everyNode()
 	i := slices.IndexFunc(nodes, func(m Member) bool { return m.Name == activity.NodeOf(id) })
+	if i >= 0 && tenant.Datasets != nil {
+		list, err := n.Queries(ctx, tenant)
+		if err != nil {
+			return err
+		}
+		if slices.Contains(list.SilentNodes, nodes[i].Name) {
+			return apierr.New(apierr.Unavailable, "the query's node, %s, does not answer", nodes[i].Name)
+		}
+		if !slices.ContainsFunc(list.Queries, func(q activity.Query) bool { return q.ID == id }) {
+			i = -1
+		}
+	}
 	if i >= 0 {
 		reply, err := n.askNode(ctx, nodes[i], activityRequest{Tenant: tenant.ID, Cancel: id})
 		if err != nil {
@@ -104,7 +131,7 @@ func (n *Node) Cancel(ctx context.Context, tenant Tenant, id string) error {
 func (n *Node) Usage(ctx context.Context, tenant Tenant) (usage Usage, err error) {
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout/2)
 	defer cancel()
-	usage.Usage, err = n.datasets.Usage(ctx, tenant.ID)
+	usage.Usage, err = n.datasets.Usage(ctx, tenant.ID, tenant.Datasets)
 	if err != nil {
 		return usage, apierr.New(apierr.Unavailable, "not every shard can be read: %v", err)
 	}

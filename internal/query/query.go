@@ -129,6 +129,9 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 	if err := plan.ZoneRefusal(relational.OtherZone(req.Session)); err != nil {
 		return nil, err
 	}
+	if err := tenant.Datasets.CheckRead(plan.Dataset); err != nil && plan.Dataset != "" {
+		return nil, err
+	}
 	kind := kindOf(tenant.ID, plan, req.NoResultCache)
 	usual, _ := n.waits.Get(kind)
 	whole := leaf.Request{

@@ -4,7 +4,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 )
 
@@ -68,7 +68,7 @@ func (e *execution) trueSpan(got nodeReplies) (uint32, error) {
 	}
 	if !home.Exists {
 		e.node.spans.Put(e.req.Dataset, 1, 1)
-		return 0, apierr.New(apierr.NotFound, "there is no dataset named %q", e.req.Dataset.Name)
+		return 0, access.NoDataset(e.req.Dataset.Name)
 	}
 	e.node.spans.Put(e.req.Dataset, home.Span, 1)
 	return home.Span, nil

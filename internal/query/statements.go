@@ -14,6 +14,8 @@ import (
 type statementKey struct {
 	tenant TenantID
 	text   string
+	// datasets is set only for the plan of a composite statement.
+	datasets string
 }
 
 // keptStatement is what is kept for a form of text. Both are nil if it has come only once.
@@ -58,7 +60,7 @@ func (n *Node) keptPlanFor(ctx context.Context, tenant TenantID, req Request) (*
 
 func (n *Node) sliding(tenant TenantID, text string) (*planner.Sliding, parse.Form) {
 	form := parse.FormOf(text)
-	kept, _ := n.statements.Get(statementKey{tenant, form.Text})
+	kept, _ := n.statements.Get(statementKey{tenant: tenant, text: form.Text})
 	return kept.sliding, form
 }
 
@@ -85,7 +87,7 @@ func (n *Node) boundByNow(ctx context.Context, tenant TenantID, text string) (bo
 
 func (n *Node) parseOrRecall(tenant TenantID, text string, m *sql.Meter) (*parse.Statement, error) {
 	form := parse.FormOf(text)
-	key := statementKey{tenant, form.Text}
+	key := statementKey{tenant: tenant, text: form.Text}
 	kept, seen := n.statements.Get(key)
 	if kept.parsed != nil {
 		return form.Fill(kept.parsed), nil

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 // A dataset's audit trail is in its home shard, whose verdict decides whether a delete or a
@@ -42,7 +43,7 @@ type AuditEntry struct {
 	Position logtypes.Position
 	Time     logtypes.Time
 	Action   AuditAction
-	// Caller is the id of the token that was used.
+	// Caller is the id of the token that was used, and then the person whose session that is.
 	Caller string
 	// Settings and Width are those that an AuditConfigure put in force.
 	Settings Settings
@@ -131,9 +132,11 @@ func (m *Machine) codeAudits(c *codec.Codec) {
 type DatasetAuditEntry struct {
 	Dataset DatasetID
 	AuditEntry
+	// Object is set for a change of a rule, a silence or a dashboard. Dataset then has only its tenant, and there is no Action.
+	Object *rules.AuditEntry
 }
 
-// AskAudit asks for the latest entries of the datasets whose home is the shard.
+// AskAudit asks for the latest entries of the datasets whose home is the shard, and of the tenants whose directory it is.
 type AskAudit struct {
 	// Tenant, unless zero, leaves out the other tenants.
 	Tenant TenantID
@@ -161,8 +164,19 @@ func (q *AskAudit) answer(m *Machine) {
 		for _, entries := range [][]AuditEntry{trail.deletes, trail.others} {
 			for _, e := range entries {
 				if e.Time >= q.Since {
-					q.Entries = append(q.Entries, DatasetAuditEntry{id, e})
+					q.Entries = append(q.Entries, DatasetAuditEntry{Dataset: id, AuditEntry: e})
 				}
+			}
+		}
+	}
+	for tenant, trail := range m.rules.AuditTrails {
+		if q.Tenant != 0 && tenant != q.Tenant {
+			continue
+		}
+		q.Total += trail.Dropped + uint64(len(trail.Entries))
+		for _, e := range trail.Entries {
+			if e.Time >= q.Since {
+				q.Entries = append(q.Entries, DatasetAuditEntry{DatasetID{Tenant: tenant}, AuditEntry{Position: e.Position, Time: e.Time, Caller: e.Caller}, &e})
 			}
 		}
 	}
@@ -173,8 +187,12 @@ func (q *AskAudit) answer(m *Machine) {
 
 func (q *AskAudit) reply(c *codec.Codec) {
 	codec.List(c, &q.Entries, func(c *codec.Codec, e *DatasetAuditEntry) {
-		e.Dataset.code(c)
+		codec.Number(c, &e.Dataset.Tenant)
+		c.Text(&e.Dataset.Name)
 		codeAuditEntry(c, &e.AuditEntry)
+		if e.Dataset.Name == "" {
+			codec.Pointee(c, &e.Object).Code(c)
+		}
 	})
 	codec.Number(c, &q.Total)
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -60,7 +62,7 @@ type Usage struct {
 }
 
 // Usage reads every shard that has had events of the tenant, and fails if it can't.
-func (c *Client) Usage(ctx context.Context, tenant shard.TenantID) (Usage, error) {
+func (c *Client) Usage(ctx context.Context, tenant shard.TenantID, within access.Datasets) (Usage, error) {
 	// A shard that has left a read set still counts the events that it once took, so ask them all.
 	all := make([]logtypes.Shard, c.Layout.Shards)
 	for i := range all {
@@ -69,6 +71,9 @@ func (c *Client) Usage(ctx context.Context, tenant shard.TenantID) (Usage, error
 	answers, err := c.askHoldings(ctx, all, shard.AskHoldings{Tenant: tenant, WithBlocks: true})
 	if err != nil {
 		return Usage{}, err
+	}
+	for i, q := range answers {
+		answers[i].Holdings = slices.DeleteFunc(q.Holdings, func(h shard.Holding) bool { return !within.Has(h.Name) })
 	}
 	s := newSurvey()
 	s.add(answers, 1)

@@ -94,7 +94,7 @@ var plantedBugs = []plantedBug{
 	{history.Tenants, "a tenant takes over the id of one that was dropped", "control/machine.go",
 		"m.LastTenant++", "if !m.Dropped[m.LastTenant] {\nm.LastTenant++\n}\ndelete(m.Dropped, m.LastTenant)", kills},
 	{history.Tokens, "a dropped tenant's tokens are good for the next of its name", "control/machine.go",
-		"return t.Tenant == r.Tenant })", "return false })", kills},
+		"return true })", "return false })", kills},
 	{history.Erased, "a dropped tenant's datasets are kept", "retention/node.go", "&& n.cfg.Dropped(d.ID.Tenant) {", "&& false {", kills},
 	{history.Erased, "a block with deleted rows is rewritten only with others", "compactor/plan/plan.go",
 		"Erase: 2 * time.Second,", "Erase: time.Hour,", kills},

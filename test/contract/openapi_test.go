@@ -19,6 +19,7 @@ import (
 	"github.com/getkin/kin-openapi/routers"
 
 	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/standin"
 )
 
 // spec checks real calls against docs/openapi.yaml.
@@ -98,7 +99,8 @@ func (s *spec) try(c caller, operation, body string) reply {
 
 func TestOpenAPIIsTrue(t *testing.T) {
 	t.Parallel()
-	s, c := loadSpec(t), harness.Start(t, "--shards", "4")
+	provider := standin.NewIdentityProvider(t)
+	s, c := loadSpec(t), harness.Start(t, append(provider.Flags(), "--shards", "4")...)
 	admin, me := caller{t, c.URL, c.AdminToken}, newTenant(t, c, "acme")
 
 	// A node has a series for each of its routes from the start.
@@ -173,6 +175,14 @@ func TestOpenAPIIsTrue(t *testing.T) {
 
 	s.try(admin, "PUT /v1/tenants/{tenant}", `{"events_per_second": 1000, "concurrent_queries": 4, "query_memory_bytes": 100000000}`).ok()
 	s.params["id"] = decode[struct{ ID string }](s.try(admin, "POST /v1/tenants/{tenant}/tokens", `{"scopes": ["query"]}`)).ID
+	s.params["group"] = "g"
+	s.try(admin, "PUT /v1/tenants/{tenant}/groups/{group}", `{"scopes": ["edit"], "datasets": ["d"]}`).ok()
+	s.try(admin, "GET /v1/tenants/{tenant}/groups", "").ok()
+	s.try(me.as(""), "GET /v1/sign-in", "").ok()
+	session := decode[struct{ Token string }](s.try(me.as(""), "POST /v1/sign-in", `{"id_token": "`+provider.IDToken(map[string]any{"groups": "g"})+`"}`))
+	s.try(me.as(session.Token), "GET /v1/me", "").ok()
+	s.try(me.as(session.Token), "DELETE /v1/me", "").ok()
+	s.try(admin, "DELETE /v1/tenants/{tenant}/groups/{group}", "").ok()
 	s.try(admin, "POST /v1/cluster/upgrade/finalize", "").ok()
 	s.try(admin, "PUT /v1/node/version", `{"floor": 2}`).ok()
 	zones := map[string]string{}

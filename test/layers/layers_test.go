@@ -22,7 +22,7 @@ var layers = [][]string{
 	{"node", "proxy"},
 	{"api"},
 	{"alert", "export", "backup"},
-	{"ingest", "query", "compactor", "retention", "web"},
+	{"ingest", "query", "compactor", "retention", "web", "signin"},
 	{"worker", "balance"},
 	{"control", "replay", "writer", "rollback"},
 	{"log", "blob"},
@@ -48,6 +48,7 @@ var innerLayers = map[string][][]string{
 	"sql":    {{"planner", "inspect"}, {"bind"}, {"parse", "functions"}, {"."}, {"automaton", "formatting", "jsontext", "zone"}},
 	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
 	"base": {
+		{"access"},
 		{"apierr", "codec", "elastic", "value"},
 		{"numeric", "words"},
 		{"beat", "crc32c", "drain", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "simtime", "socket", "substring", "version", "wire"},

@@ -141,6 +141,10 @@ func parseAction(line []byte) (it item, ok bool) {
 	return it, slices.Contains([]string{"index", "create", "update", "delete"}, it.action)
 }
 
+func (b *request) checkIndex(name string) error {
+	return cmp.Or(writer.CheckName(name), b.tenant.Datasets.CheckWrite(name))
+}
+
 // check finds what is wrong with an item at little cost. Most documents are not read here.
 func (b *request) check(it *item) *apierr.Error {
 	switch {
@@ -152,7 +156,7 @@ func (b *request) check(it *item) *apierr.Error {
 		return apierr.New(apierr.BadEvent, "a document must be a JSON object on one line")
 	}
 	if it.index != b.goodIndex {
-		if err := writer.CheckName(it.index); err != nil {
+		if err := b.checkIndex(it.index); err != nil {
 			return apierr.From(err)
 		}
 		b.goodIndex = it.index

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/event"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // A shipper splits a request that gets 413, and the halves have other keys. A node with more memory may have
@@ -41,7 +40,7 @@ func (b *request) skim(r *http.Request, sent io.Reader, encoding string) (map[st
 	defer done()
 	hash, key := intake.StartKey(intake.Elasticsearch, r.PathValue("dataset"), r)
 	limited := &io.LimitedReader{R: body, N: event.MaxBodyBytes + 1}
-	indexes, err := indexesIn(io.TeeReader(limited, hash), r.PathValue("dataset"))
+	indexes, err := b.indexesIn(io.TeeReader(limited, hash), r.PathValue("dataset"))
 	if limited.N == 0 {
 		return nil, intake.ErrTooLarge
 	}
@@ -59,7 +58,7 @@ func unskimmed(err error) error {
 }
 
 // indexesIn follows parse, but may also return indexes of a request that parse refuses.
-func indexesIn(body io.Reader, defaultIndex string) (map[string][]*item, error) {
+func (b *request) indexesIn(body io.Reader, defaultIndex string) (map[string][]*item, error) {
 	indexes, lines := map[string][]*item{}, bufio.NewReaderSize(body, maxActionBytes+1)
 	var line, lastAction []byte
 	var it item
@@ -75,7 +74,7 @@ func indexesIn(body io.Reader, defaultIndex string) (map[string][]*item, error) 
 		case isDocument:
 			isDocument = false
 			_, listed := indexes[it.index]
-			if !listed && it.action != "update" && (len(line) == 0 || line[0] == '{') && writer.CheckName(it.index) == nil {
+			if !listed && it.action != "update" && (len(line) == 0 || line[0] == '{') && b.checkIndex(it.index) == nil {
 				indexes[it.index] = nil
 			}
 		case len(line) > 0:

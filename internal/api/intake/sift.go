@@ -107,6 +107,9 @@ type Saved struct {
 // events are at fault, it saves the others, and for each of those the line that replace gives, if any.
 // A resend is sifted by the limits of the try that was saved.
 func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []byte, fault *apierr.Error) []byte) (saved Saved, err error) {
+	if err := b.Tenant.Datasets.CheckWrite(b.Dataset); err != nil {
+		return saved, err
+	}
 	saved.Receipt, err = in.recallEarlier(ctx, b)
 	if err == nil && saved.Receipt.Position == 0 {
 		saved.Receipt, err = in.saveOnce(ctx, &b, &saved.Notes, replace)

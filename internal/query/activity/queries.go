@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -40,6 +41,9 @@ type Query struct {
 	// Error is the code that it failed with, if any.
 	Error apierr.Code `json:"error,omitempty"`
 }
+
+// MayBeCut reports whether the text is as long as one that was cut short.
+func (q Query) MayBeCut() bool { return len(q.SQL) > maxListedBytes-utf8.UTFMax }
 
 // Queries is the queries that clients have sent to one node. It is safe for concurrent use.
 type Queries struct {

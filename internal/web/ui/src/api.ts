@@ -46,7 +46,7 @@ function adjustClock(reply: Response, sentAt: number) {
 interface Call {
   method?: string;
   body?: unknown;
-  role?: Role;
+  role?: Role | 'nobody';
   signal?: AbortSignal;
   headers?: Record<string, string>;
   /** Sees the last reply before its body is read. */
@@ -63,7 +63,7 @@ export async function call<T>(
   path: string,
   {method = 'GET', body, role = 'tenant', signal, headers, onReply}: Call = {},
 ): Promise<T> {
-  const token = tokens.get(role);
+  const token = role === 'nobody' ? null : tokens.get(role);
   const giveUpAt = performance.now() + timeoutMs;
   const send = async () => {
     const sentAt = Date.now();
@@ -72,7 +72,7 @@ export async function call<T>(
       const reply = await fetch(`v1/${path}`, {
         method,
         body: body === undefined ? undefined : toJSON(body),
-        headers: {...headers, Authorization: `Bearer ${token}`},
+        headers: role === 'nobody' ? headers : {...headers, Authorization: `Bearer ${token}`},
         signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
       });
       adjustClock(reply, sentAt);
@@ -95,7 +95,7 @@ export async function call<T>(
 
   const message = content?.error?.message ?? `HTTP ${reply.status}, with a reply that is not the API's`;
   const isRefused = reply.status === 401 || (reply.status === 403 && role === 'admin');
-  if (isRefused && token === tokens.get(role)) {
+  if (isRefused && role !== 'nobody' && token === tokens.get(role)) {
     tokens.drop(role);
     dispatchEvent(new CustomEvent('refused', {detail: message}));
   }

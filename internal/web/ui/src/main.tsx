@@ -1,9 +1,10 @@
 import {render, type ComponentChildren, type FunctionComponent} from 'preact';
 import {useEffect, useErrorBoundary, useLayoutEffect, useRef, useState} from 'preact/hooks';
-import {tokens, type Role} from './api';
+import {call, tokens, type Role} from './api';
 import {Failure} from './components/Answered';
-import {submitting} from './components/controls';
+import {useLoad} from './hooks';
 import {currentLink, href, type Link} from './link';
+import {comeBack, describeRights, type Choice, type Me} from './signin';
 import {mayLeave} from './unsaved';
 import {messageOf} from './values';
 import {Alerts} from './views/Alerts';
@@ -11,7 +12,9 @@ import {Cluster} from './views/Cluster';
 import {Dashboards} from './views/Dashboards';
 import {Explore} from './views/Explore';
 import {NewRule} from './views/RuleForm';
+import {SignIn} from './views/SignIn';
 import {Sql} from './views/Sql';
+import {Team} from './views/Team';
 import {Trace} from './views/Trace';
 
 const views = new Map<string, FunctionComponent<{link: Link}>>([
@@ -21,6 +24,7 @@ const views = new Map<string, FunctionComponent<{link: Link}>>([
   ['new-alert', NewRule],
   ['sql', Sql],
   ['trace', Trace],
+  ['team', Team],
   ['cluster', Cluster],
 ]);
 
@@ -54,32 +58,6 @@ function switchTheme() {
   applyTheme();
 }
 
-function SignIn({role, refusal, onDone}: {role: Role; refusal: string; onDone(): void}) {
-  const input = useRef<HTMLInputElement>(null);
-  useEffect(() => input.current?.focus(), []);
-  const [mistake, setMistake] = useState('');
-  const submit = () => {
-    const token = input.current!.value.replace(/^[\s\p{Quotation_Mark}`]+|[\s\p{Quotation_Mark}`]+$/gu, '');
-    // The browser would refuse to send it, which looks like a cluster that is down.
-    if (!/^[ -~]+$/.test(token)) return setMistake('That is not a token: it is empty, or has a character that no token has.');
-    tokens.set(role, token);
-    onDone();
-  };
-  return (
-    <form id="sign-in" class="card stack" onSubmit={submitting(submit)}>
-      <h1>{role === 'admin' ? 'Sign in with the admin token' : 'Sign in with a tenant’s token'}</h1>
-      <p class="muted">
-        {role === 'admin'
-          ? 'It is admin_token in the cluster file. It is kept only in this tab.'
-          : 'It needs the query scope, and manage to save dashboards and rules. The cluster’s admin makes one with “shardlog token create TENANT --scopes query,manage --cluster DIR”. This browser keeps it until you sign out.'}
-      </p>
-      <input ref={input} name="token" type="password" autocomplete="off" aria-label="Token" required />
-      <button class="primary">Sign in</button>
-      <Failure error={mistake || refusal} />
-    </form>
-  );
-}
-
 /** Boundary shows why a view can't be drawn, as when its link is damaged. */
 function Boundary({link, children}: {link: Link; children: ComponentChildren}) {
   const [failure, setFailure] = useState<{link: string; error: unknown}>();
@@ -92,8 +70,14 @@ function Boundary({link, children}: {link: Link; children: ComponentChildren}) {
   );
 }
 
-function App() {
-  const [{refusal}, setState] = useState({refusal: ''});
+/** A Start is what has come of a return from the identity provider. */
+interface Start {
+  refusal: string;
+  choice?: Choice;
+}
+
+function App({start}: {start: Start}) {
+  const [{refusal, choice}, setState] = useState(start);
   const redraw = (refusal = '') => setState({refusal});
   useLayoutEffect(() => {
     addEventListener('hashchange', (event) => {
@@ -116,7 +100,12 @@ function App() {
   useEffect(() => {
     document.title = [link.get('dashboard') ?? link.get('rule') ?? link.get('dataset'), 'Shardlog'].filter(Boolean).join(' · ');
   });
+  const own = tokens.get('tenant');
+  const loaded = useLoad(own, async (signal) => (own ? call<Me>('me', {signal}) : undefined));
+  const me = loaded.outdated ? undefined : loaded.value;
   const signOut = () => {
+    // The browser forgets the token whether or not the cluster hears of this.
+    if (me?.person) call('me', {method: 'DELETE'}).catch(() => {});
     tokens.drop('tenant');
     tokens.drop('admin');
     visited.current.clear();
@@ -128,12 +117,17 @@ function App() {
         <img src="static/icon.svg" alt="" width="22" height="22" />
         <strong>Shardlog</strong>
         <nav class="grow">
-          {Object.entries(menu).map(([view, text]) => (
+          {Object.entries(me?.scopes.includes('admin') ? {...menu, team: 'Team'} : menu).map(([view, text]) => (
             <a href={visited.current.get(view) ?? href({view})} aria-current={view === name}>
               {text}
             </a>
           ))}
         </nav>
+        {me && (
+          <span id="me" class="muted clip" title={describeRights(me)}>
+            {[me.person, me.tenant].filter(Boolean).join(' · ')}
+          </span>
+        )}
         <button class="quiet" onClick={switchTheme}>
           Theme
         </button>
@@ -149,7 +143,7 @@ function App() {
           <View link={link} />
         </Boundary>
       ) : (
-        <SignIn role={role} refusal={refusal} onDone={redraw} />
+        <SignIn role={role} refusal={refusal} choice={choice} onDone={() => redraw()} />
       )}
     </>
   );
@@ -158,4 +152,9 @@ function App() {
 applyTheme();
 darkPreference.addEventListener('change', applyTheme);
 takeToken();
-render(<App />, document.getElementById('app')!);
+comeBack()
+  .then(
+    (choice): Start => ({refusal: '', choice}),
+    (error): Start => ({refusal: messageOf(error)}),
+  )
+  .then((start) => render(<App start={start} />, document.getElementById('app')!));

@@ -1,4 +1,4 @@
-import {call} from '../api';
+import {call, type Role} from '../api';
 import {Await} from '../components/Answered';
 import {Table} from '../components/controls';
 import {useLoad} from '../hooks';
@@ -14,10 +14,8 @@ interface AuditLog {
 const maxListed = 100;
 
 /** Audit shows the latest entries of the audit log. That takes a read of every shard, so it refreshes only when asked. */
-export function Audit({tenant}: {tenant: string}) {
-  const loaded = useLoad(tenant, (signal) =>
-    call<AuditLog>(`audit?subject=${encodeURIComponent(tenant)}`, {role: 'admin', signal}),
-  );
+export function Audit({tenant, role = 'admin'}: {tenant: string; role?: Role}) {
+  const loaded = useLoad(tenant, (signal) => call<AuditLog>(`audit?subject=${encodeURIComponent(tenant)}`, {role, signal}));
   return (
     <section class="card" id="audit">
       <div class="row spread">
@@ -29,7 +27,7 @@ export function Audit({tenant}: {tenant: string}) {
           <>
             {!!missing?.length && (
               <p class="notice warn">
-                Deletes and settings are missing from these shards, which can’t be read: {missing.join(', ')}
+                Changes to datasets and rules are missing from these shards, which can’t be read: {missing.join(', ')}
               </p>
             )}
             <Table heads={['Time (UTC)', 'Action', 'Subject', 'Detail']}>

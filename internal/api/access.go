@@ -1,0 +1,187 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/api/elastic"
+	"github.com/lanternwatch/shardlog/internal/base/access"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/query"
+)
+
+// Every tenant's call, on every port, passes permit. A dataset that only its body names is checked where that is
+// read, against the same grant: by the coordinator for each scan, and by intake for each shipper's batch.
+
+// permit finds a token's grant, and refuses it unless it has one of some scopes.
+func permit(ctx context.Context, view *control.View, token string, anyOf ...access.Scope) (control.Grant, error) {
+	grant, err := view.Authenticate(ctx, token)
+	if err == nil {
+		err = grant.Check(anyOf...)
+	}
+	return grant, err
+}
+
+// AuthorizeReader checks a PostgreSQL client's user and password.
+func AuthorizeReader(view *control.View) func(ctx context.Context, user, token string) (query.Tenant, error) {
+	return func(ctx context.Context, user, token string) (query.Tenant, error) {
+		grant, err := permit(ctx, view, token, access.Query)
+		if grant.TokenID != "" && grant.Name != user {
+			err = apierr.New(apierr.Unauthorized, "the user must be the tenant that the token belongs to")
+		}
+		if err != nil {
+			return query.Tenant{}, err
+		}
+		return reader(grant), nil
+	}
+}
+
+// checkDataset refuses a call whose path names a dataset that does not exist for the grant.
+func checkDataset(r *http.Request, within access.Datasets) error {
+	if within == nil {
+		return nil
+	}
+	switch name := r.PathValue("dataset"); {
+	case name == "":
+		return nil
+	case r.Method == http.MethodPut || r.Method == http.MethodPost && (r.Pattern == ingestRoute || elastic.IsBulk(r.URL.Path)):
+		return within.CheckWrite(name)
+	default:
+		return within.CheckRead(name)
+	}
+}
+
+type grantCall = func(*http.Request, control.Grant) (any, error)
+
+// handleGrant registers a call for a tenant's token with the scope.
+func (s *server) handleGrant(route string, scope access.Scope, call func(*http.Request, control.Grant) (any, error)) {
+	s.handleGrantOfAny(route, []access.Scope{scope}, call)
+}
+
+// handleGrantOfAny is handleGrant for a call that each of several scopes allows.
+func (s *server) handleGrantOfAny(route string, scopes []access.Scope, call func(*http.Request, control.Grant) (any, error)) {
+	s.handle(route, s.asTenant(route, scopes, call))
+}
+
+// handleTenantAdmin registers a call on a tenant for the admin token, and for that tenant's own with the admin scope.
+// If the path names no tenant, the admin's grant has none.
+func (s *server) handleTenantAdmin(route string, call grantCall) {
+	forAdmin := s.asAdmin(s.forNamedTenant(call))
+	forTenant := s.asTenant(route, []access.Scope{access.Admin}, func(r *http.Request, g control.Grant) (any, error) {
+		if named := r.PathValue("tenant"); named != "" && named != g.Name {
+			return nil, errOtherTenant
+		}
+		return call(r, g)
+	})
+	s.handle(route, func(r *http.Request) (any, error) {
+		if token, _ := bearer(r); s.isAdmin(token) {
+			return forAdmin(r)
+		}
+		return forTenant(r)
+	})
+}
+
+var errOtherTenant = apierr.New(apierr.Forbidden, "the token belongs to another tenant")
+
+func (s *server) asTenant(route string, scopes []access.Scope, call grantCall) func(*http.Request) (any, error) {
+	return func(r *http.Request) (any, error) {
+		grant, err := s.authorize(r, scopes...)
+		if route == queryRoute && unverified(r.Context(), err) {
+			s.Reads.CountUnverified()
+		}
+		if route == deleteRoute || route == configureRoute || route == dropRoute {
+			err = shedUnread(err)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if body, ok := r.Body.(*pacedBody); ok {
+			body.account = &bodyAccount{of: s.bodies, tenant: grant.Tenant.ID, ceiling: ceilingOf(r)}
+			defer body.account.close()
+		}
+		if err := refuseUnasked(r); err != nil {
+			return nil, err
+		}
+		return call(r, grant)
+	}
+}
+
+func (s *server) authorize(r *http.Request, anyOf ...access.Scope) (control.Grant, error) {
+	token, err := bearer(r)
+	if err != nil {
+		return control.Grant{}, err
+	}
+	if s.isAdmin(token) {
+		return control.Grant{}, apierr.New(apierr.Forbidden, "the admin token belongs to no tenant: use a tenant's token")
+	}
+	grant, err := permit(r.Context(), s.View, token, anyOf...)
+	if grant.TokenID != "" {
+		noteValidToken(r)
+	}
+	if err == nil {
+		err = checkDataset(r, grant.Datasets)
+	}
+	if err == nil {
+		err = countRequest(r, grant.Tenant.ID)
+	}
+	if body, ok := r.Body.(*pacedBody); ok && err == nil {
+		body.reauthorize = func() error {
+			_, err := s.View.Authenticate(r.Context(), token)
+			return err
+		}
+	}
+	return grant, err
+}
+
+// handleAdmin registers a call for the admin token.
+func (s *server) handleAdmin(route string, call func(*http.Request) (any, error)) {
+	s.handle(route, s.asAdmin(call))
+}
+
+func (s *server) asAdmin(call func(*http.Request) (any, error)) func(*http.Request) (any, error) {
+	return func(r *http.Request) (any, error) {
+		if err := s.checkAdmin(r); err != nil {
+			return nil, err
+		}
+		if wanted := r.Header.Get(clusterHeader); wanted != "" && wanted != s.Cluster.Lineage() {
+			return nil, apierr.New(apierr.Conflict, "a node of another cluster answers at this address")
+		}
+		if err := refuseUnasked(r); err != nil {
+			return nil, err
+		}
+		return call(r)
+	}
+}
+
+func (s *server) checkAdmin(r *http.Request) error {
+	token, err := bearer(r)
+	if err != nil {
+		return err
+	}
+	if s.isAdmin(token) {
+		noteValidToken(r)
+		return nil
+	}
+	if _, err := s.View.Authenticate(r.Context(), token); err != nil {
+		return err
+	}
+	return apierr.New(apierr.Forbidden, "this call needs the admin token")
+}
+
+func (s *server) isAdmin(token string) bool {
+	hash := sha256.Sum256([]byte(token))
+	return subtle.ConstantTimeCompare(hash[:], s.adminHash[:]) == 1
+}
+
+func bearer(r *http.Request) (string, error) {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	token = strings.TrimSpace(token)
+	if token == "" || !strings.EqualFold(scheme, "Bearer") {
+		return "", apierr.New(apierr.Unauthorized, "send the header Authorization: Bearer TOKEN")
+	}
+	return token, nil
+}

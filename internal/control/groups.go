@@ -1,0 +1,158 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/access"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
+)
+
+// A tenant gives rights to groups of the identity provider. Signing in makes a session, which is an ordinary
+// token with those rights. So every port takes it, checking it costs what any token does, and it can be revoked.
+
+const (
+	maxGroupsPerTenant = 100
+	// SessionLifetime bounds how long someone who has left a group keeps its rights.
+	SessionLifetime = 12 * time.Hour
+)
+
+// PutGroup gives a group some rights in place of those it had, and ends the sessions that rest on those.
+func (a *Admin) PutGroup(ctx context.Context, by Grant, name string, rights access.Rights) error {
+	if name == "" {
+		return apierr.New(apierr.BadRequest, "the path names no group")
+	}
+	if err := cmp.Or(checkName("group", name), checkTenantName(by.Name), by.checkGiving(rights)); err != nil {
+		return err
+	}
+	r := by.record(opPutGroup)
+	r.Group = name
+	r.setRights(rights.Sorted())
+	return a.submit(ctx, r)
+}
+
+// DropGroup takes a group's rights away, and ends the sessions that rest on them.
+func (a *Admin) DropGroup(ctx context.Context, by Grant, name string) error {
+	if err := cmp.Or(checkName("group", name), checkTenantName(by.Name)); err != nil {
+		return err
+	}
+	r := by.record(opDropGroup)
+	r.Group = name
+	return a.submit(ctx, r)
+}
+
+func (m *Machine) changesGroup(r *record) bool {
+	old := m.Groups[r.Tenant][r.Group]
+	return !slices.Equal(old.Scopes, r.Scopes) || !slices.Equal(old.Datasets, r.Datasets)
+}
+
+func (m *Machine) setGroup(r record) verdict {
+	groups := m.Groups[r.Tenant]
+	old, exists := groups[r.Group]
+	hidden := exists && !m.Tokens[r.CallerHash].Datasets.Cover(old.Datasets)
+	switch {
+	case r.Op == opDropGroup && (!exists || hidden):
+		return refuse(apierr.NotFound, "tenant %q has no such group", r.Tenant)
+	case hidden:
+		return refuse(apierr.Forbidden, "the group has datasets that the token lacks")
+	case !exists && len(groups) >= maxGroupsPerTenant:
+		return refuse(apierr.Conflict, "tenant %q has %d groups: remove some", r.Tenant, maxGroupsPerTenant)
+	case !m.changesGroup(&r):
+		return verdict{}
+	case r.Op == opDropGroup:
+		delete(groups, r.Group)
+	default:
+		lazymap.Put(&groups, r.Group, r.rights())
+		lazymap.Put(&m.Groups, r.Tenant, groups)
+	}
+	m.endTokens(r.Tenant, func(t Token) bool { return slices.Contains(t.Groups, r.Group) })
+	return verdict{}
+}
+
+// Groups returns a tenant's, by name.
+func (v *View) Groups(tenant string) map[string]access.Rights {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return maps.Clone(v.machine.Groups[tenant])
+}
+
+// A Role is what some of a person's groups allow together in one tenant.
+type Role struct {
+	Tenant string   `json:"tenant"`
+	Groups []string `json:"groups"`
+	access.Rights
+}
+
+// Roles returns those of a member of some groups, by tenant. A tenant has several if no one token could be all of them.
+func (v *View) Roles(groups []string) (roles []Role) {
+	member := map[string]bool{}
+	for _, name := range groups {
+		member[name] = true
+	}
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for tenant := range v.machine.Groups {
+		roles = append(roles, v.machine.rolesIn(tenant, func(name string) bool { return member[name] })...)
+	}
+	slices.SortStableFunc(roles, func(a, b Role) int { return cmp.Compare(a.Tenant, b.Tenant) })
+	return roles
+}
+
+func (m *Machine) rolesIn(tenant string, isMember func(group string) bool) (roles []Role) {
+	var names []string
+	for name := range m.Groups[tenant] {
+		if isMember(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+next:
+	for _, name := range names {
+		rights := m.Groups[tenant][name]
+		for i, role := range roles {
+			if joined, ok := role.Join(rights); ok {
+				roles[i].Rights, roles[i].Groups = joined, append(role.Groups, name)
+				continue next
+			}
+		}
+		roles = append(roles, Role{tenant, []string{name}, rights})
+	}
+	return roles
+}
+
+// SignIn makes a session for a person whom the identity provider has put in a role's groups.
+func (a *Admin) SignIn(ctx context.Context, person string, role Role) (id, token string, err error) {
+	if err := checkName("person", person); err != nil {
+		return "", "", err
+	}
+	return a.addToken(ctx, record{Op: opAddToken, Tenant: role.Tenant, Person: person, Groups: role.Groups}, TokenSpec{Rights: role.Rights, Lifetime: SessionLifetime})
+}
+
+// admitSession refuses one whose groups have changed since they were read. Otherwise it makes room for it.
+func (m *Machine) admitSession(session Token) verdict {
+	roles := m.rolesIn(session.Tenant, func(name string) bool { return slices.Contains(session.Groups, name) })
+	if len(roles) != 1 || !roles[0].Cover(session.Rights) {
+		return refuse(apierr.Unavailable, "the tenant's groups changed meanwhile: sign in again")
+	}
+	ending, own, all := map[string]bool{}, 1, 1
+	for _, t := range slices.Backward(m.sessionsOf(session.Tenant)) {
+		switch {
+		case t.Expires < session.Created || all == maxSessionsPerTenant || t.Person == session.Person && own == maxSessionsPerPerson:
+			ending[t.ID] = true
+		case t.Person == session.Person:
+			own, all = own+1, all+1
+		default:
+			all++
+		}
+	}
+	m.endTokens(session.Tenant, func(t Token) bool { return ending[t.ID] })
+	return verdict{}
+}
+
+func (m *Machine) sessionsOf(tenant string) []Token {
+	return slices.DeleteFunc(m.tokensOf(tenant), func(t Token) bool { return t.Person == "" })
+}

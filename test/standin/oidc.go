@@ -1,0 +1,118 @@
+package standin
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"encoding/json"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/go-jose/go-jose/v4/jwt"
+	"golang.org/x/oauth2"
+)
+
+// ClientID is the one client that an IdentityProvider knows.
+const ClientID = "shardlog"
+
+// IdentityProvider speaks OpenID Connect, and demands PKCE. Whoever comes to it is the person last named to Expect.
+type IdentityProvider struct {
+	URL string
+
+	t      testing.TB
+	signer jose.Signer
+
+	mu      sync.Mutex
+	visitor map[string]any
+	codes   map[string]url.Values
+}
+
+// NewIdentityProvider serves until the test ends.
+func NewIdentityProvider(t testing.TB) *IdentityProvider {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p, mux := &IdentityProvider{t: t, codes: map[string]url.Values{}}, http.NewServeMux()
+	p.signer, err = jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: key}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	server := httptest.NewUnstartedServer(mux)
+	p.URL = "http://" + server.Listener.Addr().String()
+	mux.HandleFunc("GET /.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
+		reply(w, http.StatusOK, map[string]any{
+			"issuer": p.URL, "authorization_endpoint": p.URL + "/authorize", "token_endpoint": p.URL + "/token", "jwks_uri": p.URL + "/keys",
+			"id_token_signing_alg_values_supported": []jose.SignatureAlgorithm{jose.ES256},
+		})
+	})
+	mux.HandleFunc("GET /keys", func(w http.ResponseWriter, _ *http.Request) {
+		reply(w, http.StatusOK, jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: key.Public(), Algorithm: string(jose.ES256)}}})
+	})
+	mux.HandleFunc("GET /authorize", p.authorize)
+	mux.HandleFunc("POST /token", p.exchange)
+	server.Start()
+	t.Cleanup(server.Close)
+	return p
+}
+
+func reply(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // the caller has left
+}
+
+// Flags has a cluster use the provider.
+func (p *IdentityProvider) Flags() []string {
+	return []string{"--oidc-issuer", p.URL, "--oidc-client-id", ClientID}
+}
+
+// Expect says who signs in from now on.
+func (p *IdentityProvider) Expect(email string, groups ...string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.visitor = map[string]any{"email": email, "groups": groups}
+}
+
+// IDToken returns a good one, but for some claims.
+func (p *IdentityProvider) IDToken(claims map[string]any) string {
+	all := map[string]any{"iss": p.URL, "aud": ClientID, "sub": "u1", "exp": time.Now().Add(time.Hour).Unix()}
+	maps.Copy(all, claims)
+	token, err := jwt.Signed(p.signer).Claims(all).Serialize()
+	if err != nil {
+		p.t.Error(err)
+	}
+	return token
+}
+
+func (p *IdentityProvider) authorize(w http.ResponseWriter, r *http.Request) {
+	asked, code := r.URL.Query(), rand.Text()
+	if asked.Get("client_id") != ClientID || asked.Get("response_type") != "code" || asked.Get("code_challenge_method") != "S256" {
+		http.Error(w, "bad request", http.StatusBadRequest)
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	asked.Set("id_token", p.IDToken(p.visitor))
+	p.codes[code] = asked
+	http.Redirect(w, r, asked.Get("redirect_uri")+"?"+url.Values{"code": {code}, "state": asked["state"]}.Encode(), http.StatusFound)
+}
+
+func (p *IdentityProvider) exchange(w http.ResponseWriter, r *http.Request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	asked := p.codes[r.FormValue("code")]
+	delete(p.codes, r.FormValue("code"))
+	if r.FormValue("client_id") != ClientID || r.FormValue("redirect_uri") != asked.Get("redirect_uri") ||
+		oauth2.S256ChallengeFromVerifier(r.FormValue("code_verifier")) != asked.Get("code_challenge") {
+		reply(w, http.StatusBadRequest, map[string]string{"error": "invalid_grant"})
+		return
+	}
+	reply(w, http.StatusOK, map[string]string{"access_token": "unused", "token_type": "Bearer", "id_token": asked.Get("id_token")})
+}
