@@ -23,6 +23,8 @@ const (
 	New
 	// Repeating is a query that has been answered lately.
 	Repeating
+	// Begun is the further work of a query that has been let in, such as its passes. A refusal would come late, and waste what is done.
+	Begun
 	// Upkeep keeps views current, which spares queries their scans. It is never refused for the load.
 	Upkeep
 	// Alert is a rule's evaluation, or a query with that priority.

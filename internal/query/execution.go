@@ -76,6 +76,9 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		if !errors.Is(err, budget.ErrBusy) || left <= 0 {
 			return err
 		}
+		if left == maxMemoryWait && !cpu.MayQueueForMemory() {
+			return err
+		}
 		start := time.Now()
 		waiting, cancel := context.WithTimeout(ctx, left)
 		// A composite statement plans as it goes.

@@ -147,6 +147,7 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 	// Each try stands alone, on snapshots of its own, so nothing is held between them.
 	for {
 		answer, err := n.try(ctx, whole, plan, kind, req)
+		whole.Priority = admit.Begun
 		if isOutOfMemory(err) && !whole.ListOnly && splittable {
 			whole.ListOnly = true
 			n.splitKinds.Put(kind, time.Now(), 1)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
@@ -108,7 +109,7 @@ func (q *splitQuery) passBytes() int64 {
 func (q *splitQuery) run(ctx context.Context, pass *sql.Pass) (passes.Output, error) {
 	plan, _ := q.plan.For(pass)
 	a := newAssignment(&q.req, plan, q.snapshots)
-	a.finish, a.query.MemoryBytes = true, q.passBytes()
+	a.finish, a.query.MemoryBytes, a.query.Priority = true, q.passBytes(), max(q.req.Priority, admit.Begun)
 	for {
 		var runner *place.Node
 		select {

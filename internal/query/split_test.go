@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	dto "github.com/prometheus/client_model/go"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -137,6 +139,30 @@ func TestAResultTooLargeForMemoryIsSplitAndStaysExact(t *testing.T) {
 	c.eventually("all memory and all snapshots are let go", func() bool {
 		return !slices.ContainsFunc(c.nodes, func(n *Node) bool { return n.memory.Used() > 0 || n.leaf.Holds() > 0 })
 	})
+}
+
+// UA2
+func TestAQueryThatHasBegunIsNotRefusedWhenItSplits(t *testing.T) {
+	t.Parallel()
+	var c *cluster
+	var swamp sync.Once
+	c = newCluster(t, 1, 1, func(cfg *Config) {
+		cfg.Blobs = hookedStore{cfg.Blobs, func(context.Context, string) error {
+			swamp.Do(func() {
+				cpu := c.nodes[0].cpu
+				for !cpu.Swamped(admit.Tenant(tenant.ID), admit.New) {
+					cpu.Begin(admit.Tenant(tenant.ID), admit.New).Stall()
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
+			return nil
+		}}
+	})
+	c.sendVaried(45, 2000)
+	c.ask(cramped, splitQueries[0])
+	if _, err := c.try(Request{SQL: "SELECT count(*) FROM d"}); !apierr.Is(err, apierr.OverLimit) || c.total(passesOf, "ok") < 2 {
+		t.Errorf("after %d passes, a new query got: %v", c.total(passesOf, "ok"), err)
+	}
 }
 
 // hookedStore calls a function before each read.

@@ -198,6 +198,32 @@ func checkPile(t *testing.T, stall func(*Job) func(), jobs int, wait time.Durati
 	})
 }
 
+// UA2
+func TestOnlyAFewOfACrowdQueueForMemory(t *testing.T) {
+	for _, c := range []struct {
+		priority     admit.Priority
+		jobs, queued int
+	}{{admit.New, 20, 20}, {admit.Repeating, 64, memoryJobs}, {admit.Begun, 64, 64}, {admit.Alert, 64, 64}} {
+		simtime.Test(t, func(t *testing.T) {
+			s, jobs, queued := New(1, time.Now), make([]*Job, c.jobs), 0
+			for i := range jobs {
+				jobs[i] = s.Begin(1, c.priority)
+			}
+			for _, j := range jobs {
+				if j.MayQueueForMemory() {
+					j.StallForMemory()
+					queued++
+				} else {
+					j.End()
+				}
+			}
+			if queued != c.queued {
+				t.Errorf("%+v: %d queued", c, queued)
+			}
+		})
+	}
+}
+
 func TestTheGateGoesByPriority(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		g, results := NewGate(100, time.Second), map[admit.Priority]chan error{admit.New: make(chan error, 9), admit.Repeating: make(chan error, 9)}

@@ -120,6 +120,7 @@ type tenant struct {
 	upkeep               int    // the part of jobs that are no queries
 	scans                []*Job // those that Admit has let in
 	stalled, outOfMemory []*Job
+	refused              time.Time // when a query last was, for those
 	used                 time.Duration
 	spent                time.Duration    // the part of used since it was last idle
 	waiters              [classes][]*Slot // by rank
