@@ -71,10 +71,15 @@ func (l *lateness) delay() time.Duration {
 }
 
 func (n *Node) handleLate(_ context.Context, body []byte) ([]byte, error) {
-	if wire.NewReader(body).Bool() && n.peers.Busy() {
-		n.cpu.Shed(shedLasts)
+	delay := n.lateness.delay()
+	if n.peers.Busy() {
+		if wire.NewReader(body).Bool() {
+			n.cpu.Shed(shedLasts)
+		}
+		// One dataset's rules are too few for the slowest tenth, and those that never end are no samples.
+		delay = max(delay, n.views.Lag())
 	}
-	return wire.AppendVarint(nil, n.lateness.delay()), nil
+	return wire.AppendVarint(nil, delay), nil
 }
 
 // shedding is the latest stretch of time in which query nodes were asked to shed.

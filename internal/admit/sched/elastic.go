@@ -30,6 +30,18 @@ func (s *Scheduler) hasCrowdsShare(t *tenant, open openSlots, now time.Time) boo
 	return t.crowdSlots() >= max(open.crowded, min(s.elasticSlots(now), (s.slots+1)/2))
 }
 
+// isPaced needs the scheduler's lock.
+func (j *Job) isPaced(now time.Time) bool {
+	return j.paced || j.forPanels && j.s.isCrowded(j.tenant, now)
+}
+
+// PaceInACrowd marks upkeep that only dashboards are waiting for.
+func (j *Job) PaceInACrowd() {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	j.forPanels = true
+}
+
 // Pace marks upkeep that no query is waiting for.
 func (j *Job) Pace() {
 	j.s.mu.Lock()

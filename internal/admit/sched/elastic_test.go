@@ -49,6 +49,30 @@ func TestPacedWorkFillsAMachineToThreeQuarters(t *testing.T) {
 	}
 }
 
+func TestACrowdHoldsBackItsPanelsBuildsButNotItsUpkeep(t *testing.T) {
+	for forPanels, want := range map[bool]float64{false: 7, true: 2} {
+		simtime.Test(t, func(t *testing.T) {
+			s := New(8, time.Now)
+			s.CoreWait = func() float64 { return 1 }
+			saturate(t, s, 2, admit.New, 1, 1)
+			for range crowdJobs {
+				s.Begin(1, admit.New).Stall()
+			}
+			saturate(t, s, 1, admit.Alert, 1, 1)
+			got := slotsOf(t, func() *Job {
+				j := s.Begin(1, admit.Upkeep)
+				if forPanels {
+					j.PaceInACrowd()
+				}
+				return j
+			})
+			if got < want-0.5 || got > want+0.5 {
+				t.Errorf("for panels %v, it had %.1f slots", forPanels, got)
+			}
+		})
+	}
+}
+
 func TestSheddingLeavesLongScansATenthOfTheSlotsAndRulesAll(t *testing.T) {
 	for p, within := range map[admit.Priority][2]float64{admit.Repeating: {0.1, 0.6}, admit.Alert: {2.9, 4}} {
 		simtime.Test(t, func(t *testing.T) {

@@ -16,7 +16,7 @@ type Job struct {
 	// expected is what Expect has added to used, and estimate what used should come to, by Admit.
 	used, expected, estimate time.Duration
 	rows                     int64
-	long, paced              bool
+	long, paced, forPanels   bool
 	// query is set for a job of BeginQuery, and oneStep for one of Scheduler.Acquire.
 	query, oneStep bool
 	costClass      CostClass
@@ -126,11 +126,11 @@ func (j *Job) CouldWiden() bool {
 		most = open.spare
 	case j.huge() && s.running[huge] >= s.hugeSlots(open, now), j.costClass == Hopeless && s.inCompany(now):
 		return false
-	case j.paced:
+	case j.isPaced(now):
 		return s.running[paced] < s.elasticSlots(now)
 	case j.priority == admit.Alert && !j.huge():
 		return s.running[rule]+s.running[longRule] < s.longSlots()
-	case s.isCrowded(j.tenant, now) && (j.tenant.queueing() || s.hasCrowdsShare(j.tenant, open, now)):
+	case j.priority < admit.Upkeep && s.isCrowded(j.tenant, now) && (j.tenant.queueing() || s.hasCrowdsShare(j.tenant, open, now)):
 		return false
 	case j.used >= shortJob:
 		most = open.long

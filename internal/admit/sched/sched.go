@@ -69,6 +69,7 @@ const (
 //
 // A tenant whose jobs have queued for Burst runs half as many at once as there are slots, while others are
 // asking. Each step of their requests needs a core at once, in this process and in those beside it.
+// That leaves out its upkeep, since its rules would fall behind for good, but not the builds of its panels.
 //
 // Background and spare jobs have up to half the slots if those are free. The former give way to short jobs
 // down to backgroundShare, and keep a quarter against long ones.
@@ -202,7 +203,7 @@ func (s *Scheduler) classify(l *Slot) {
 		l.class = spare
 	case j.priority == admit.Background, s.sheds(j) && doublings > 0:
 		l.class = background
-	case j.paced:
+	case j.isPaced(s.now()):
 		l.class = paced
 	case j.huge():
 		l.class = huge
@@ -226,7 +227,7 @@ func (s *Scheduler) classify(l *Slot) {
 	}
 }
 
-func (t *tenant) crowdSlots() int { return t.running[short] + t.running[long] + t.running[longUpkeep] }
+func (t *tenant) crowdSlots() int { return t.running[short] + t.running[long] + t.running[paced] }
 
 func (t *tenant) queueing() bool { return len(t.waiters[short])+len(t.waiters[long]) > 0 }
 
@@ -315,7 +316,8 @@ func (s *Scheduler) hugeSlots(open openSlots, now time.Time) int {
 func (s *Scheduler) first(c class, open openSlots, now time.Time) *Slot {
 	var least *tenant
 	for _, t := range s.waiting[c] {
-		if (c == short || c == long || c == longUpkeep) && t.running[c] > 0 && s.isCrowded(t, now) && s.hasCrowdsShare(t, open, now) {
+		isQuery := (c == short || c == long) && t.waiters[c][0].job.priority < admit.Upkeep
+		if isQuery && t.running[c] > 0 && s.isCrowded(t, now) && s.hasCrowdsShare(t, open, now) {
 			continue
 		}
 		if least == nil || t.used < least.used || t.used == least.used && t.running[c] < least.running[c] {

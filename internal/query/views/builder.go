@@ -130,6 +130,8 @@ func (b *builder) do(ctx context.Context, s *step, turn int) bool {
 	s.begin(ctx)
 	if s.warming {
 		s.job.CPU.Pace()
+	} else if turn > 0 && turn < lastTurn {
+		s.job.CPU.PaceInACrowd()
 	}
 	err := mt.builds.run(b, func() error { return s.attempt(func(s *step) error { return s.build(turn) }) })
 	var made *landing

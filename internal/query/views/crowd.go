@@ -37,9 +37,22 @@ func (l *panelLimit) allows(panels int, now time.Time) bool {
 	return !l.inForce(now) || panels <= l.most+int(max(now.Sub(l.cut)-riseAfter, 0).Seconds()*panelsPerSecond)
 }
 
-// wasSlowAdvance leaves out one that only waited, as for a disk or on a starved machine.
+// wasSlowAdvance leaves out one that only waited, as for a disk or on a starved machine. It needs set.mu.
 func (s *step) wasSlowAdvance() bool {
-	return s.from != nil && s.next.epoch != s.from.epoch && time.Since(s.began) > slowAdvance && s.job.CPU.Used() > slowAdvance/4
+	return s.from != nil && s.advancing && time.Since(s.advanceBegan) > slowAdvance && s.job.CPU.Used() > slowAdvance/4
+}
+
+// Lag returns how far the advances of the slowest set are past slowAdvance. Its rules have all of that time's rows to scan.
+func (m *Manager) Lag() (most time.Duration) {
+	now := time.Now()
+	for _, set := range m.allSets() {
+		set.mu.Lock()
+		if mt := set.maintainer; mt != nil && mt.advancing && len(mt.states) > 0 {
+			most = max(most, now.Sub(mt.advanceBegan)-slowAdvance, mt.lastAdvanceTook-slowAdvance)
+		}
+		set.mu.Unlock()
+	}
+	return most
 }
 
 // panels returns the active views that no rule needs, the oldest first. It needs set.mu, as do the next two.
@@ -50,7 +63,8 @@ func (mt *maintainer) panels() []*view {
 // shedCrowd follows each step.
 func (mt *maintainer) shedCrowd(slow bool, now time.Time) {
 	limit := &mt.set.panelLimit
-	if !slow && !mt.cfg.CPU.Shedding() || now.Sub(limit.cut) < cutEvery {
+	shedding := mt.cfg.CPU.Shedding()
+	if !slow && !shedding || now.Sub(limit.cut) < cutEvery {
 		return
 	}
 	panels, crowd := mt.panels(), 0
@@ -59,7 +73,7 @@ func (mt *maintainer) shedCrowd(slow bool, now time.Time) {
 			crowd++
 		}
 	}
-	if crowd < crowdPanels && !limit.inForce(now) {
+	if crowd < crowdPanels && !limit.inForce(now) && !(slow && shedding) {
 		return
 	}
 	*limit = panelLimit{most: max(len(panels)-(crowd+1)/2, leastPanels), cut: now}

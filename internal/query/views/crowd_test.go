@@ -33,7 +33,7 @@ func TestOnlyACrowdIsShed(t *testing.T) {
 		left        int
 	}{
 		{400, 0, false, false, 400}, {400, 0, true, false, 200}, {400, time.Hour, true, false, 400},
-		{400, time.Hour, false, true, 200}, {100, 0, true, true, 100},
+		{400, time.Hour, false, true, 200}, {100, 0, false, true, 100}, {100, 0, true, false, 100}, {100, time.Hour, true, true, 50},
 	} {
 		mt := setOfPanels(c.panels, now.Add(-c.age))
 		oldest := mt.active[0]

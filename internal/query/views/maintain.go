@@ -83,6 +83,8 @@ type maintainer struct {
 	landed   []*landing
 	// advancing and takingDeletes say more of that step. advanceHeld is set while an advance waits for a careful builder.
 	advancing, takingDeletes, advanceHeld bool
+	advanceBegan                          time.Time
+	lastAdvanceTook                       time.Duration
 	// remnants are for the slices that have yet to be saved.
 	remnants     map[remnantKey]*remnant
 	remnantBytes int64
@@ -314,6 +316,7 @@ func (s *step) choose(now time.Time) func(*step) error {
 	due = due && (!repairing || since >= repairTurn)
 	mt.advanceHeld = due && guarded
 	if due && !guarded {
+		mt.advanceBegan = now
 		mt.advancing, mt.takingDeletes, mt.urgent, mt.backlog = true, mt.backlog.deletes, false, backlog{}
 		return func(s *step) error { return s.advance(sql.NoTime) }
 	}
@@ -334,7 +337,7 @@ func (s *step) choose(now time.Time) func(*step) error {
 		return nil
 	}
 	if lacked := s.lackedRows(now); !lacked.Empty() {
-		mt.advancing, mt.backlog = true, backlog{}
+		mt.advancing, mt.advanceBegan, mt.backlog = true, now, backlog{}
 		return func(s *step) error {
 			s.mayInterrupt()
 			return s.advance(lacked)
@@ -382,6 +385,9 @@ func (s *step) attempt(work func(*step) error) error {
 func (mt *maintainer) endStep() {
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
+	if mt.advancing {
+		mt.lastAdvanceTook = time.Since(mt.advanceBegan)
+	}
 	mt.stepping, mt.landed, mt.advancing, mt.takingDeletes = false, nil, false, false
 	if slices.ContainsFunc(mt.active, (*view).awaitsBuild) {
 		mt.wakeBuilders()

@@ -40,7 +40,6 @@ type step struct {
 	builder          *builder
 	careful, warming bool
 
-	began      time.Time
 	ctx        context.Context
 	cancelStep context.CancelCauseFunc
 	job        *scan.Job
@@ -72,7 +71,7 @@ type step struct {
 
 func (s *step) begin(ctx context.Context) {
 	tenant := s.set.dataset.Tenant
-	s.began, s.ctx, s.job = time.Now(), ctx, &scan.Job{
+	s.ctx, s.job = ctx, &scan.Job{
 		Dataset: s.set.dataset, ReadTimeout: readTimeout,
 		CPU: s.cfg.CPU.Begin(admit.Tenant(tenant), admit.Upkeep), Memory: s.cfg.Memory.Open(admit.Tenant(tenant), admit.Upkeep, s.cfg.StepBytes),
 	}
