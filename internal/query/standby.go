@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
@@ -28,7 +29,7 @@ func (n *Node) anchorIn(id shard.DatasetID) func(logtypes.Shard) logtypes.Shard 
 }
 
 // tellStandbys passes a repeating query, which this node has just served, to the
-// nodes that would serve it otherwise.
+// nodes that would serve it otherwise. One with the priority of alerts is taken to repeat from its first run on.
 func (n *Node) tellStandbys(served *leaf.Request, plan *sql.Plan) {
 	if !mayUseViews(served, plan) || served.Hedge || len(served.Shards) == 0 {
 		return
@@ -37,6 +38,7 @@ func (n *Node) tellStandbys(served *leaf.Request, plan *sql.Plan) {
 	if !maintained {
 		return
 	}
+	repeated = repeated || served.Priority == admit.Alert
 	standbys := func() []fanout.Try {
 		if !n.mayMention() {
 			return nil
