@@ -65,7 +65,7 @@ func (l *Limiter[K]) Enter(ctx context.Context, key K, least int) (t Ticket, adm
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := l.windowOf(key, least, now)
-	if w.isFull(now) {
+	if w.size > 0 && w.inFlight >= int(w.size) {
 		w.refusedAt = now
 		return Ticket{}, false
 	}

@@ -20,17 +20,14 @@ const (
 	// A window aims for requests to take half as long as those senders waited. That aim doubles with each relaxEvery
 	// in which none is harmed: the window must widen again even if requests stay slow, since the cause may not be the load.
 	relaxEvery = time.Minute
-	// leastPart is the smallest window.
-	leastPart = 1.0 / 4
 	// There is no queue if the mean delay has kept within levelFactor for one or two times levelSpan.
 	levelFactor, levelSpan = 1.5, 15 * time.Second
 )
 
 // window is one key's requests.
 type window struct {
-	// size is the most in flight, or zero for any number. Below one, it is the part of the time for which one may be, and the rest lasts until restsUntil.
+	// size is the most in flight, or zero for any number.
 	size, least float64
-	restsUntil  time.Time
 	inFlight    int
 	// patience is how long the sender had waited who left at harmedAt.
 	patience                    time.Duration
@@ -80,18 +77,6 @@ func (w *window) count(now time.Time, lost, delivered float64) {
 }
 
 func outwaits(wait, other time.Duration) bool { return wait.Seconds() > outwaitFactor*other.Seconds() }
-
-// floor is below one if the caller allows that few, since one request from each of many nodes may be too many.
-func (w *window) floor() float64 {
-	if w.least > 1 {
-		return w.least
-	}
-	return leastPart
-}
-
-func (w *window) isFull(now time.Time) bool {
-	return w.size > 0 && (w.inFlight >= max(int(w.size), 1) || w.size < 1 && now.Before(w.restsUntil))
-}
 
 func (w *window) halve() { w.size = max(float64(w.inFlight)/2, w.least) }
 
@@ -146,15 +131,11 @@ func (w *window) noteServed(began, now time.Time, crowd int, awaited bool) {
 	switch {
 	case took.Seconds() > aim:
 		// By Little's law, so many in flight would have met the aim.
-		inFlight := float64(crowd) * min(w.size, 1)
-		w.size = max(min(w.size, inFlight*aim/took.Seconds()), w.floor())
+		w.size = max(min(w.size, float64(crowd)*aim/took.Seconds()), w.least)
 	case float64(2*w.inFlight) < w.size: // A window that is not used has not shown that it may grow.
 	case took.Seconds() < aim/4:
 		w.size++ // which doubles it with each round trip
 	default:
-		w.size += min(1/w.size, w.size/2)
-	}
-	if w.size < 1 {
-		w.restsUntil = now.Add(min(time.Duration(float64(took)*(1/w.size-1)), w.patience))
+		w.size += 1 / w.size
 	}
 }
