@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/relational"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // TenantID is a tenant's number, which is never reused.
@@ -49,8 +50,9 @@ type Request struct {
 
 	// checked is set for a dry run, whose names an ingest node has resolved and checked.
 	checked *DryRun
-	// within is set for one of a composite statement's scans.
-	within *composite
+	// within is set for one of a composite statement's scans, whose fragment takes the place of SQL.
+	within   *composite
+	fragment parse.Fragment
 	// onePass says that the result is as large as what it is made from, so that passes would not make it fit.
 	onePass bool
 }

@@ -80,7 +80,7 @@ func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statemen
 // is seen for the first time is only noted. A plan holds what it learned of its datasets, so only
 // callers with the same ones share it.
 func (n *Node) keptPlan(tenant Tenant, text string) *relational.Kept {
-	key := statementKey{tenant: tenant.ID, text: parse.FormOf(text).Text, datasets: strings.Join(tenant.Datasets, " ")}
+	key := statementKey{tenant: tenant.ID, form: parse.FormOf(text).Text, datasets: strings.Join(tenant.Datasets, " ")}
 	kept, seen := n.plans.Get(key)
 	if !seen {
 		n.plans.Put(key, nil, len(text)+64)
@@ -95,7 +95,7 @@ func (n *Node) keptPlan(tenant Tenant, text string) *relational.Kept {
 // without running it. given is as for relational.Describe.
 func (n *Node) Outline(ctx context.Context, tenant Tenant, req Request, given []sql.Param) (outline *relational.Outline, err error) {
 	err = n.admit(ctx, tenant, req.Timeout, func(ctx context.Context, readTimeout time.Duration) error {
-		statement, err := n.parse(ctx, tenant.ID, req.SQL)
+		statement, err := n.parse(ctx, req.source(tenant.ID))
 		if err != nil {
 			return err
 		}
@@ -176,17 +176,9 @@ func (c *composite) Scan(scan relational.Scan) (table *relational.Table, err err
 // scan is safe for concurrent use. The caller must hold no processor.
 func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational.Table, error) {
 	req := c.request
-	req.SQL, req.Params, req.within, req.onePass = scan.SQL, scan.Params, c, scan.Rows
+	req.SQL, req.fragment, req.Params, req.within, req.onePass = "", scan.Fragment, scan.Params, c, scan.Rows
 	start := time.Now()
-	statement, err := c.node.parse(ctx, c.tenant.ID, scan.SQL)
-	if err != nil {
-		return nil, err
-	}
-	answer, err := c.node.resolveAndRun(ctx, c.tenant, req, statement, c.req.ReadTimeout) // Only types are open: every name has its alias.
-	if err != nil {
-		return nil, err
-	}
-	err = c.node.refuseUnknown(ctx, c.tenant, req, scan.Dataset, answer, c.req.ReadTimeout)
+	answer, err := c.node.query(ctx, c.tenant, req, c.req.ReadTimeout)
 	if err != nil {
 		return nil, err
 	}

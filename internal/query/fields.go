@@ -211,8 +211,8 @@ func (n *Node) anyEventHas(ctx context.Context, tenant Tenant, req Request, data
 		has = "CASE WHEN " + has + " THEN true ELSE " + field + "::jsonb IS NOT NULL END"
 	}
 	req.SQL = "SELECT 1 FROM " + parse.QuoteName(dataset) + " e WHERE " + has + " LIMIT 1"
-	req.Params, req.AllowPartial = nil, false
-	statement, err := n.parse(ctx, tenant.ID, req.SQL)
+	req.fragment, req.Params, req.AllowPartial = parse.Fragment{}, nil, false
+	statement, err := n.parse(ctx, req.source(tenant.ID))
 	if err != nil {
 		return false, err
 	}

@@ -217,7 +217,7 @@ func (n *Node) adopt(ctx context.Context, q repeatingQuery) (p plannedQuery, err
 		}
 		if err == nil && len(p.Shards) > 0 {
 			n.repeating.note(p.Request, p.plan, q.seen)
-			n.answered.note(textKeyOf(p.Dataset.Tenant, p.SQL))
+			n.answered.note(textKeyOf(p.Dataset.Tenant, cmp.Or(p.SQL, p.Fragment.Code)))
 		}
 		return err
 	})

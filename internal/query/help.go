@@ -49,7 +49,7 @@ type assignment struct {
 func newAssignment(req *leaf.Request, plan *sql.Plan, snapshots []scan.Snapshot) *assignment {
 	query := &leaf.Request{
 		Op: leaf.Scan, Dataset: req.Dataset, Priority: req.Priority, ReadTimeout: req.ReadTimeout, MemoryBytes: req.MemoryBytes,
-		SQL: req.SQL, Resolved: req.Resolved, Params: req.Params, Now: req.Now,
+		SQL: req.SQL, Fragment: req.Fragment, Resolved: req.Resolved, Params: req.Params, Now: req.Now,
 	}
 	return &assignment{query: query, within: plan.Range, pass: plan.Pass, fingerprint: plan.Fingerprint, snapshots: snapshots}
 }

@@ -132,7 +132,7 @@ func (n *Node) read(ctx context.Context, body []byte) ([]byte, error) {
 		return nil, n.standBy(ctx, req)
 	}
 	// Of many coordinators, each may see a query only once.
-	text := textKeyOf(req.Dataset.Tenant, req.SQL)
+	text := textKeyOf(req.Dataset.Tenant, cmp.Or(req.SQL, req.Fragment.Code))
 	req.Priority = max(req.Priority, n.answered.priority(text))
 	ctx = admit.WithPriority(ctx, req.Priority)
 	if err := n.declineIfCordoned(); err != nil && !n.leaf.HoldsFor(req) {

@@ -74,14 +74,14 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 		}
 		return n.unlessUnknown(ctx, tenant, req, plan.Dataset, answer, readTimeout)
 	}
-	statement, err := n.parse(ctx, tenant.ID, req.SQL)
+	statement, err := n.parse(ctx, req.source(tenant.ID))
 	if err != nil {
 		return nil, err
 	}
 	if req.checked != nil {
 		return n.run(ctx, tenant, req, statement, req.checked.Resolved, readTimeout)
 	}
-	if relational.Needed(statement) {
+	if req.within == nil && relational.Needed(statement) {
 		return n.compose(ctx, tenant, req, statement, readTimeout)
 	}
 	answer, err := n.resolveAndRun(ctx, tenant, req, statement, readTimeout)
@@ -136,7 +136,7 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 	usual, _ := n.waits.Get(kind)
 	whole := leaf.Request{
 		Op: leaf.Scan, Dataset: kind.dataset, ReadTimeout: readTimeout, Usual: usual,
-		SQL: req.SQL, Resolved: resolved, Params: req.Params, Now: plan.Now, Round: req.Round,
+		SQL: req.SQL, Fragment: req.fragment, Resolved: resolved, Params: req.Params, Now: plan.Now, Round: req.Round,
 		MemoryBytes: cmp.Or(tenant.Limits.Get(quota.QueryMemoryBytes), n.queryMemory), NoResultCache: req.NoResultCache,
 	}
 	failed, _ := n.unpruned.Get(kind)

@@ -11,11 +11,29 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
 )
 
+// A source is what a tenant's statement is read from: its text, or else a fragment.
+type source struct {
+	tenant   TenantID
+	text     string
+	fragment parse.Fragment
+}
+
+func (r *Request) source(tenant TenantID) source { return source{tenant, r.SQL, r.fragment} }
+
 type statementKey struct {
-	tenant TenantID
-	text   string
+	tenant     TenantID
+	form       string
+	isFragment bool
 	// datasets is set only for the plan of a composite statement.
 	datasets string
+}
+
+func (s source) form() (parse.Form, statementKey) {
+	if s.fragment.Code != "" {
+		return s.fragment.Form(), statementKey{tenant: s.tenant, form: s.fragment.Code, isFragment: true}
+	}
+	form := parse.FormOf(s.text)
+	return form, statementKey{tenant: s.tenant, form: form.Text}
 }
 
 // keptStatement is what is kept for a form of text. Both are nil if it has come only once.
@@ -33,21 +51,22 @@ const statementBytesPerChar = 40
 
 // plan plans the query of a request from its coordinator.
 func (n *Node) plan(ctx context.Context, req *leaf.Request) (*sql.Plan, error) {
-	if sliding, form := n.sliding(req.Dataset.Tenant, req.SQL); sliding != nil {
+	from := source{req.Dataset.Tenant, req.SQL, req.Fragment}
+	if sliding, form := n.sliding(from); sliding != nil {
 		if plan := sliding.At(req.Now, form); plan != nil {
 			return plan, nil
 		}
 	}
-	statement, err := n.parse(ctx, req.Dataset.Tenant, req.SQL)
+	statement, err := n.parse(ctx, from)
 	if err != nil {
 		return nil, err
 	}
 	return n.bind(ctx, req.Dataset.Tenant, statement.Resolve(req.Resolved), req.Now, req.Params)
 }
 
-// keptPlanFor returns the plan of a client's query if that takes no planning, and otherwise nil.
+// keptPlanFor returns the plan of a query if that takes no planning, and otherwise nil.
 func (n *Node) keptPlanFor(ctx context.Context, tenant TenantID, req Request) (*sql.Plan, error) {
-	sliding, form := n.sliding(tenant, req.SQL)
+	sliding, form := n.sliding(req.source(tenant))
 	if sliding == nil || req.checked != nil || relational.OtherZone(req.Session) != "" {
 		return nil, nil
 	}
@@ -58,18 +77,18 @@ func (n *Node) keptPlanFor(ctx context.Context, tenant TenantID, req Request) (*
 	return sliding.At(now.UnixNano(), form), nil
 }
 
-func (n *Node) sliding(tenant TenantID, text string) (*planner.Sliding, parse.Form) {
-	form := parse.FormOf(text)
-	kept, _ := n.statements.Get(statementKey{tenant: tenant, text: form.Text})
+func (n *Node) sliding(from source) (*planner.Sliding, parse.Form) {
+	form, key := from.form()
+	kept, _ := n.statements.Get(key)
 	return kept.sliding, form
 }
 
 // parse parses a text, unless its form keeps coming. One that is seen for the first
 // time is only noted, so that one-off queries do not push out the alert rules,
 // which return once a minute.
-func (n *Node) parse(ctx context.Context, tenant TenantID, text string) (statement *parse.Statement, err error) {
-	err = n.metered(ctx, tenant, text, func(m *sql.Meter) error {
-		statement, err = n.parseOrRecall(tenant, text, m)
+func (n *Node) parse(ctx context.Context, from source) (statement *parse.Statement, err error) {
+	err = n.metered(ctx, from.tenant, from.text, func(m *sql.Meter) error {
+		statement, err = n.parseOrRecall(from, m)
 		return err
 	})
 	return statement, err
@@ -85,22 +104,32 @@ func (n *Node) boundByNow(ctx context.Context, tenant TenantID, text string) (bo
 	return bounded, warnings, err
 }
 
-func (n *Node) parseOrRecall(tenant TenantID, text string, m *sql.Meter) (*parse.Statement, error) {
-	form := parse.FormOf(text)
-	key := statementKey{tenant: tenant, text: form.Text}
+func (n *Node) parseOrRecall(from source, m *sql.Meter) (_ *parse.Statement, err error) {
+	form, key := from.form()
 	kept, seen := n.statements.Get(key)
 	if kept.parsed != nil {
 		return form.Fill(kept.parsed), nil
 	}
 	if !seen {
-		n.statements.Put(key, kept, len(key.text)+64)
-		return parse.Query(text)
+		n.statements.Put(key, kept, len(key.form)+64)
 	}
-	kept.parsed = form.Parse()
-	if kept.parsed == nil {
-		return parse.Query(text)
+	bytes := len(key.form) * statementBytesPerChar
+	if key.isFragment {
+		kept.parsed, err = from.fragment.Decode(m)
+		bytes = len(key.form) * parse.TreeBytesPerCodeByte
+	} else if seen {
+		kept.parsed = form.Parse()
 	}
-	statement, bytes := form.Fill(kept.parsed), len(key.text)*statementBytesPerChar
+	switch {
+	case err != nil:
+		return nil, err
+	case kept.parsed == nil:
+		return parse.Query(from.text)
+	}
+	statement := form.Fill(kept.parsed)
+	if !seen {
+		return statement, nil
+	}
 	if kept.sliding == nil && !relational.Needed(statement) {
 		if sliding := planner.NewSliding(statement, m); sliding != nil && sliding.Bytes() <= maxSlidingBytes {
 			kept = keptStatement{sliding: sliding}

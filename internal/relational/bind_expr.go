@@ -395,13 +395,7 @@ func (c clause) rowComparison(n *pg.A_Expr) *pg.Node {
 
 // describe returns an expression as a user might have written it, shortened, for messages and plans.
 func (b *binder) describe(node *pg.Node) string {
-	f := formatter{binder: b, readable: true, placeholder: func(f *formatter, n *pg.Node) bool {
-		v := b.variableOf(n)
-		if v != nil {
-			f.text(v.name)
-		}
-		return v != nil
-	}}
+	f := formatter{spend: b.spend, readable: true, variable: func(n *pg.Node) string { return b.variableOf(n).name }}
 	f.expr(node)
 	const most = 120
 	if text := f.String(); len(text) > most {

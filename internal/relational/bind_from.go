@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // fromItem binds an item of FROM. before has the items that a LATERAL one may
@@ -33,7 +34,7 @@ func (b *binder) fromItem(node *pg.Node, before *scope, nullable bool) (*joinSet
 	case *pg.Node_RangeTableSample:
 		refuse("TABLESAMPLE is not supported: no result may depend on chance")
 	}
-	refuse("this kind of item (%s) is not supported in FROM", kindName(node))
+	refuse("this kind of item (%s) is not supported in FROM", parse.KindName(node))
 	return nil, namespace{}
 }
 

@@ -10,28 +10,21 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
-// formatter writes bound expressions as SQL that parses to the same tree.
-// PostgreSQL's own deparser would cost a call into C for every scan of every run.
+// formatter writes bound expressions as SQL: for messages and EXPLAIN, and to tell whether two are the same.
 type formatter struct {
 	strings.Builder
-	binder *binder
-	// readable leaves out the quotes that only the parser needs.
+	spend func(steps int)
+	// readable leaves out the quotes that keep names apart.
 	readable bool
 	// ownColumns, if set, has nodes that are to differ from all others.
 	ownColumns map[*pg.Node]int
-	// placeholder writes a Var, a SubPlan or a ParamRef, or reports that it has not.
-	placeholder func(f *formatter, n *pg.Node) bool
+	// variable returns the text for a Var or a SubPlan.
+	variable func(*pg.Node) string
 }
 
 // canonical returns a text that two expressions share only if they are the same.
 func (b *binder) canonical(node *pg.Node) string {
-	f := formatter{binder: b, ownColumns: b.ownColumns, placeholder: func(f *formatter, n *pg.Node) bool {
-		v := b.variableOf(n)
-		if v != nil {
-			f.text("#", strconv.Itoa(v.id))
-		}
-		return v != nil
-	}}
+	f := formatter{spend: b.spend, ownColumns: b.ownColumns, variable: func(n *pg.Node) string { return "#" + strconv.Itoa(b.variableOf(n).id) }}
 	f.expr(node)
 	return f.String()
 }
@@ -40,7 +33,7 @@ func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, 
 
 func (f *formatter) text(parts ...string) {
 	for _, part := range parts {
-		f.binder.spend(len(part) / 16)
+		f.spend(len(part) / 16)
 		f.WriteString(part)
 	}
 	if f.Len() > parse.MaxTextBytes {
@@ -78,8 +71,7 @@ func (f *formatter) optional(before string, node *pg.Node, after string) {
 	}
 }
 
-// name writes the name of a function or a type. Quotes keep the grammar from
-// taking one such as extract or interval for its special syntax.
+// name writes the name of a function or a type.
 func (f *formatter) name(parts []*pg.Node) {
 	if len(parts) == 2 && parts[0].GetString_().GetSval() == "pg_catalog" {
 		parts = parts[1:]
@@ -96,18 +88,53 @@ func (f *formatter) name(parts []*pg.Node) {
 	}
 }
 
+// statement writes a scan's tree.
+func (f *formatter) statement(dataset string, s *pg.SelectStmt) {
+	f.text("SELECT ")
+	if s.DistinctClause != nil {
+		f.text("DISTINCT ")
+	}
+	f.write(s.TargetList, " FROM ", quoteName(dataset), " ", parse.FragmentAlias)
+	f.conditions(" WHERE ", s.WhereClause)
+	if s.GroupClause != nil {
+		f.write(" GROUP BY ", s.GroupClause)
+	}
+	f.conditions(" HAVING ", s.HavingClause)
+	if s.SortClause != nil {
+		f.write(" ORDER BY ", s.SortClause)
+	}
+	f.optional(" LIMIT ", s.LimitCount, "")
+	f.optional(" OFFSET ", s.LimitOffset, "")
+}
+
+// conditions writes a clause, without brackets round its AND.
+func (f *formatter) conditions(clause string, node *pg.Node) {
+	if all := node.GetBoolExpr(); all.GetBoolop() == pg.BoolExprType_AND_EXPR {
+		f.text(clause)
+		f.list(all.Args, " AND ")
+	} else {
+		f.optional(clause, node, "")
+	}
+}
+
 func (f *formatter) expr(node *pg.Node) {
-	f.binder.spend(1)
+	f.spend(1)
 	if number := f.ownColumns[node]; number > 0 {
 		f.text("{", strconv.Itoa(number), "}")
 	}
 	switch n := node.GetNode().(type) {
 	case *pg.Node_Var, *pg.Node_SubPlan:
-		f.placeholder(f, node)
+		f.text(f.variable(node))
 	case *pg.Node_ParamRef:
-		if !f.placeholder(f, node) {
-			f.text("$", strconv.Itoa(int(n.ParamRef.Number)))
-		}
+		f.text("$", strconv.Itoa(int(n.ParamRef.Number)))
+	case *pg.Node_ColumnRef:
+		f.text(parse.FragmentAlias, ".", parse.QuoteField(lastName(n.ColumnRef.Fields)))
+	case *pg.Node_ResTarget:
+		f.expr(n.ResTarget.Val)
+	case *pg.Node_GroupingSet:
+		f.text("()")
+	case *pg.Node_Alias: // See unknownNode.
+		f.text(n.Alias.Aliasname)
 	case *pg.Node_AConst:
 		f.constant(n.AConst)
 	case *pg.Node_AExpr:
@@ -175,12 +202,8 @@ func (f *formatter) expr(node *pg.Node) {
 	case *pg.Node_List:
 		f.write("(", n.List.Items, ")")
 	default:
-		refuse("this kind of expression (%s) is not supported here", kindName(node))
+		refuse("this kind of expression (%s) is not supported here", parse.KindName(node))
 	}
-}
-
-func kindName(node *pg.Node) string {
-	return strings.TrimPrefix(fmt.Sprintf("%T", node.GetNode()), "*pg_query.Node_")
 }
 
 // keywords turns the name of one of the parser's constants into the words that it stands for.

@@ -17,8 +17,8 @@ import (
 // The zero value is empty, and it is safe for concurrent use.
 //
 // A dashboard sends the same statement with other times, as quoted literals or as
-// parameters. The plan still holds if those times only go into the text of scans,
-// which is written anew for each run, and are planned by the engine.
+// parameters. The plan still holds if those times only go into the fragments
+// of scans, which are made anew for each run.
 type Kept struct{ plan atomic.Pointer[plan] }
 
 // KeptBytes is the most memory that a Kept holds.

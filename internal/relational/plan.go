@@ -22,7 +22,7 @@ type planner struct {
 	scans     int
 	mayReplan bool // see largeSubquery
 
-	// independent write the scans whose text depends on no other's result.
+	// independent write the scans whose fragments depend on no other's result.
 	independent []func() Scan
 
 	// The rest is for Kept. Whatever an operator keeps from one run of it to the next, one of forgetters must drop.

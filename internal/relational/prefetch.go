@@ -1,7 +1,7 @@
 package relational
 
 // A statement's scans would otherwise be made one at a time, as its operators ask for their
-// rows. Those whose text depends on no other's result are made together at the start.
+// rows. Those whose fragments depend on no other's result are made together at the start.
 
 // maxPrefetched bounds the scans that are made before it is certain that they are needed.
 const maxPrefetched = 32

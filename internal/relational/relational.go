@@ -7,7 +7,7 @@
 //
 //	bind*.go, scope.go   names to variables; WITH and simple subqueries are inlined
 //	plan*.go             the bound query to operators; join order
-//	scan.go, format.go   what is pushed down, and its SQL text
+//	scan.go, fragment.go what is pushed down, and the tree that is sent for it
 //	rewrite.go           other ways to write a query, which push more down
 //	catalog.go           pg_catalog and information_schema
 //	the rest             the operators
@@ -57,9 +57,9 @@ type Dataset = catalog.Dataset
 
 // Scan is a SELECT that needs nothing from this package.
 type Scan struct {
-	Dataset string
-	SQL     string
-	Params  []value.Value
+	Dataset  string
+	Fragment parse.Fragment
+	Params   []value.Value
 	// Rows is set if it groups only to send equal rows once, and returns every group.
 	Rows bool
 	// Only is set if the statement makes no other call to its Source.

@@ -32,18 +32,22 @@ type recorder struct {
 }
 
 func (r *recorder) Scan(s Scan) (*Table, error) {
-	statement, err := parse.Query(s.SQL)
-	if err == nil && statement.NotPlain != nil {
-		err = errors.New("it is not plain")
-	}
+	statement, err := s.Fragment.Decode(nil)
 	if err != nil {
-		return nil, fmt.Errorf("the scan %s: %v", s.SQL, err)
+		return nil, err
+	}
+	statement = s.Fragment.Form().Fill(statement)
+	f := formatter{spend: func(int) {}}
+	f.statement(s.Dataset, statement.Tree)
+	text := f.String()
+	for blank, i := range statement.Blanks {
+		text = strings.Replace(text, blank, statement.Times[i], 1)
 	}
 	plan, err := plain.Plan(statement, nil, 0, s.Params...)
 	if err != nil {
 		return nil, err
 	}
-	r.scans, r.plans = append(r.scans, strings.ReplaceAll(s.SQL, `"`, "")), append(r.plans, plan)
+	r.scans, r.plans = append(r.scans, strings.ReplaceAll(text, `"`, "")), append(r.plans, plan)
 	var row []value.Value
 	for _, c := range plan.Columns {
 		switch {
@@ -101,10 +105,10 @@ func run(t *testing.T, text string) (*recorder, *Table, error) {
 func TestWhatIsSentDown(t *testing.T) {
 	for text, want := range map[string]string{
 		"WITH e AS (SELECT *, x * 2 AS y FROM d WHERE s = 'a') SELECT k, sum(y) FROM e WHERE y > 1 GROUP BY 1 ORDER BY 2 DESC LIMIT 3": "SELECT t.k, sum((t.x * 2)) FROM d t WHERE (t.s = 'a') AND ((t.x * 2) > 1) GROUP BY t.k ORDER BY 2 DESC LIMIT 3::int8",
-		"SELECT count(*) FROM d WHERE k IN (VALUES ('a'), ('b'))":                                                                      "SELECT count(*) FROM d t WHERE (false OR false OR t.k = ANY (ARRAY[$1,$2]::text[])) GROUP BY ()",
-		"SELECT v.n, max(d.x) FROM d AS d JOIN (VALUES (1, 'one')) v (k, n) ON d.k = v.k GROUP BY 1":                                   "SELECT t.k, max(t.x), count(*), count(*) FROM d t WHERE (false OR false OR t.k = ANY (ARRAY[$1])) GROUP BY t.k",
+		"SELECT count(*) FROM d WHERE k IN (VALUES ('a'), ('b'))":                                                                      "SELECT count(*) FROM d t WHERE (false OR false OR (t.k = ANY(ARRAY[$1, $2]::text[]))) GROUP BY ()",
+		"SELECT v.n, max(d.x) FROM d AS d JOIN (VALUES (1, 'one')) v (k, n) ON d.k = v.k GROUP BY 1":                                   "SELECT t.k, max(t.x), count(*), count(*) FROM d t WHERE (false OR false OR (t.k = ANY(ARRAY[$1]))) GROUP BY t.k",
 		"SELECT g, count(x) FROM generate_series(now(), now(), '1 hour') g LEFT JOIN d ON date_trunc('hour', time) = g GROUP BY 1": "SELECT count(t.x), count(*), date_trunc('hour', t.time), count(*) FROM d t " +
-			"WHERE date_trunc('hour', t.time) BETWEEN $1 AND $2 GROUP BY date_trunc('hour', t.time)",
+			"WHERE (date_trunc('hour', t.time) BETWEEN $1 AND $2) GROUP BY date_trunc('hour', t.time)",
 		"WITH c AS (SELECT k, count(*) AS n FROM d GROUP BY 1) SELECT * FROM c a, c b": "SELECT t.k, count(*) FROM d t GROUP BY t.k",
 	} {
 		r, _, err := run(t, text)
@@ -142,6 +146,17 @@ func TestAWrappedAggregationSharesTheCacheOfTheBareOne(t *testing.T) {
 		if err != nil || len(r.plans) != 1 || r.described > 0 || r.plans[0].Fingerprint != want.Fingerprint || r.plans[0].Range != want.Range {
 			t.Errorf("%s: %v, %v", text, r.scans, err)
 		}
+	}
+}
+
+// Merging a subquery puts conditions and constants where the parser would have joined them to their neighbours.
+func TestAMergedSubqueryHasTheFingerprintOfWhatItStandsFor(t *testing.T) {
+	statement, _ := parse.Query("SELECT max(x * -2.5), count(*) FILTER (WHERE x::int / -2 > 1 OR a OR b OR c), count(*) FILTER (WHERE a OR b OR c) FROM d")
+	want, _ := plain.Plan(statement, nil, 0)
+	r, _, err := run(t, "SELECT max(x * -f), count(*) FILTER (WHERE x::int / -n > 1 OR a OR b OR c), count(*) FILTER (WHERE either OR c) "+
+		"FROM (SELECT x, a, b, c, 2.5 AS f, 2 AS n, a OR b AS either FROM d) q")
+	if err != nil || len(r.plans) != 1 || r.plans[0].Fingerprint != want.Fingerprint {
+		t.Errorf("%v, %v", r.scans, err)
 	}
 }
 

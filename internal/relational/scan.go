@@ -1,18 +1,13 @@
 package relational
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"slices"
-	"strconv"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -225,7 +220,7 @@ func (p *planner) tableVariable(t *table, def *pg.Node) *variable {
 	return v
 }
 
-// scan returns the operator for a scan. Its text is written only when it first
+// scan returns the operator for a scan. Its fragment is made only when it first
 // runs, since it may hold the values of subqueries and of a join's keys.
 func (p *planner) scan(s *scan) *operator {
 	p.scans++
@@ -243,11 +238,16 @@ func (p *planner) scan(s *scan) *operator {
 			written = Scan{}
 		}
 	})
+	var shown *pg.SelectStmt // for EXPLAIN ANALYZE
 	write := func() Scan {
-		if written.SQL == "" {
+		if written.Fragment.Code == "" {
 			w := &scanWriter{planner: p, scan: s}
-			text := w.statement()
-			written = Scan{Dataset: s.table.dataset, SQL: text, Params: w.params, Rows: s.counted, Only: p.onlyScan}
+			tree := w.statement()
+			written = Scan{Dataset: s.table.dataset, Fragment: must(parse.NewFragment(s.table.dataset, tree)), Params: w.params, Rows: s.counted, Only: p.onlyScan}
+			p.charge(-w.nodes * nodeBytes)
+			if p.Statement.Explain != parse.NoExplain {
+				shown = tree
+			}
 		}
 		return written
 	}
@@ -255,10 +255,12 @@ func (p *planner) scan(s *scan) *operator {
 		p.independent = append(p.independent, write)
 	}
 	label := func() string {
-		if written.SQL == "" {
-			return "Scan: " + (&scanWriter{planner: p, scan: s, unrun: true}).statement()
+		if shown == nil {
+			shown = (&scanWriter{planner: p, scan: s, unrun: true}).statement()
 		}
-		return "Scan: " + written.SQL
+		f := formatter{spend: p.spend}
+		f.statement(s.table.dataset, shown)
+		return "Scan: " + f.String()
 	}
 	op = p.operator(label, func(yield func(int64) bool) {
 		if result == nil {
@@ -311,7 +313,10 @@ type scanResult struct {
 }
 
 func (x *execution) keyOfScan(s Scan) string {
-	key := []byte(s.SQL)
+	key := []byte(s.Fragment.Code)
+	for _, time := range s.Fragment.Times {
+		key = value.AppendBinary(key, value.String(time))
+	}
 	for _, v := range s.Params {
 		key = value.AppendBinary(x.makeRoom(key, v), v)
 	}
@@ -337,198 +342,4 @@ func (x *execution) fetch(s Scan) (result *Table, cost func() []string) {
 		x.warn(warning)
 	}
 	return made.Table, made.Cost
-}
-
-// scanWriter writes a scan's text.
-type scanWriter struct {
-	*planner
-	*scan
-	f      formatter
-	params []value.Value
-	// unrun is set for EXPLAIN, which has no values for subqueries and join keys.
-	unrun bool
-}
-
-// tableAlias qualifies every field, so that none can be taken for an output or for the dataset's name.
-const tableAlias = "t"
-
-func (w *scanWriter) statement() string {
-	w.f = formatter{binder: w.binder, placeholder: w.placeholder}
-	f := &w.f
-	f.text("SELECT ")
-	if w.scan.distinct {
-		f.text("DISTINCT ")
-	}
-	columns, _ := mapList(slices.Clone(w.columns), w.asWritten)
-	if w.counted {
-		columns = append(columns, countRowsNode())
-	}
-	f.write(columns, " FROM ", quoteName(w.table.dataset), " ", tableAlias)
-	w.whereClause()
-	if w.grouped {
-		w.groupClause()
-	}
-	if w.having != nil {
-		f.text(" HAVING ")
-		f.list(w.having, " AND ")
-	}
-	for i, key := range w.order {
-		f.text([]string{" ORDER BY ", ", "}[min(i, 1)], strconv.Itoa(slices.Index(w.into, key.of)+1), key.String())
-	}
-	f.optional(" LIMIT ", w.scan.limit, "")
-	f.optional(" OFFSET ", w.offset, "")
-	return f.String()
-}
-
-// asWritten keeps 1.0 and 1.00 apart in a scan that groups only to send equal rows once, since what is computed from them may differ.
-func (w *scanWriter) asWritten(node *pg.Node) *pg.Node {
-	v := w.variableOf(node)
-	if w.counted && v != nil && v.def != nil && !v.partial && (v.slot.Declared.MayBeNumeric() || v.slot.Type == value.TypeNumber && v.slot.Declared.Kind == sql.Undeclared) {
-		return functionNode(bind.AsWrittenFunction, node)
-	}
-	return node
-}
-
-func (w *scanWriter) whereClause() {
-	separator := " WHERE "
-	for _, condition := range w.where {
-		w.f.write(separator, condition)
-		separator = " AND "
-	}
-	for _, filter := range w.filters {
-		if w.keyFilter(separator, filter) {
-			separator = " AND "
-		}
-	}
-}
-
-func (w *scanWriter) groupClause() {
-	w.f.text(" GROUP BY ")
-	if len(w.groupBy) == 0 {
-		w.f.text("()")
-	}
-	for i, key := range w.groupBy {
-		if i > 0 {
-			w.f.text(", ")
-		}
-		if w.reads(key).empty() { // A bare constant would be read as a position.
-			key = coalesceNode(key)
-		}
-		w.f.write(w.asWritten(key))
-	}
-}
-
-// keyFilter writes a join's filter if it is of any use, and reports whether it did.
-func (w *scanWriter) keyFilter(separator string, filter *keyFilter) bool {
-	f, values := &w.f, filter.values
-	switch {
-	case w.unrun:
-		f.write(separator, filter.inner, " ", filter.op, " ANY (the join's keys)")
-	case values.types&^nullType == 1<<value.TypeTime:
-		// A range skips blocks and is no part of a cache key, unlike a list.
-		least, most := values.least, values.most
-		switch filter.op[0] {
-		case '>':
-			f.write(separator, filter.inner, " >= ", w.param(least))
-		case '<':
-			f.write(separator, filter.inner, " <= ", w.param(most))
-		default:
-			f.write(separator, filter.inner, " BETWEEN ", w.param(least), " AND ", w.param(most))
-		}
-	case values.tooMany || filter.op != "=" || !w.hasRoomFor(values):
-		return false
-	default:
-		f.text(separator)
-		w.membership(filter.inner, values, false)
-	}
-	return true
-}
-
-func (w *scanWriter) hasRoomFor(values *valueSet) bool {
-	return len(w.params)+len(values.members) <= 3*maxListValues
-}
-
-func (w *scanWriter) param(v value.Value) string {
-	w.params = append(w.params, v)
-	return "$" + strconv.Itoa(len(w.params))
-}
-
-func (w *scanWriter) placeholder(f *formatter, n *pg.Node) bool {
-	if ref := n.GetParamRef(); ref != nil {
-		f.text(w.param(w.Params[ref.Number-1]))
-		return true
-	}
-	switch v := w.variableOf(n); {
-	case v.subquery != nil:
-		w.subquery(v, n.GetSubPlan())
-	case v.def != nil:
-		f.expr(v.def)
-	default:
-		f.text(tableAlias, ".", parse.QuoteField(v.name))
-	}
-	return true
-}
-
-func (w *scanWriter) subquery(v *variable, node *pg.SubPlan) {
-	f, sub := &w.f, v.subquery
-	if !sub.isMembership() {
-		if w.unrun {
-			f.text("(subquery)")
-			return
-		}
-		f.write(w.compiler.Constant(v.slot, sub.planned.scalar(v.column), w.param))
-		return
-	}
-	test := node.Testexpr.GetList().Items[0]
-	if bind.ComparesAsFloats(w.typed(test), sub.query.columns[0].out.slot) {
-		test = widenedNode(test, sql.Float) // The values that are written out below have lost their type.
-	}
-	if sub.kind == pg.SubLinkType_ALL_SUBLINK {
-		f.text("(NOT ")
-		defer f.text(")")
-	}
-	if w.unrun {
-		f.write("(", test, " IN (subquery))")
-		return
-	}
-	values := sub.planned.valueSet()
-	if values.tooMany || !w.hasRoomFor(values) {
-		check(&largeSubquery{sub.link})
-	}
-	w.membership(test, values, values.types&nullType != 0)
-}
-
-// membership writes test IN (values). The values are parameters, cast as one
-// array for each type: a bare string would be taken for a quoted literal, which
-// can equal a number, and a cast for each would pass the parser's limits.
-func (w *scanWriter) membership(test *pg.Node, values *valueSet, withNull bool) {
-	sorted := slices.SortedFunc(maps.Keys(values.members), value.Order)
-	// A parameter is a numeric, so beside another the floats need a list of their own.
-	besideNumeric := w.typed(test).Declared.MayBeNumeric()
-	cast := func(v value.Value) string {
-		switch {
-		case v.Kind() == value.KindString:
-			return "::text[]"
-		case v.IsDouble() && besideNumeric:
-			return "::float8[]"
-		}
-		return ""
-	}
-	slices.SortStableFunc(sorted, func(a, b value.Value) int {
-		return cmp.Or(cmp.Compare(a.Type(), b.Type()), cmp.Compare(cast(a), cast(b)))
-	})
-	w.f.text("(false OR false") // Alone, it would be a constant, which GROUP BY takes for a position.
-	for len(sorted) > 0 {
-		first := sorted[0]
-		w.f.write(" OR ", test, " = ANY (ARRAY[")
-		var list []string
-		for ; len(sorted) > 0 && sorted[0].Type() == first.Type() && cast(sorted[0]) == cast(first); sorted = sorted[1:] {
-			list = append(list, w.param(sorted[0]))
-		}
-		w.f.text(strings.Join(list, ","), "]", cast(first), ")")
-	}
-	if withNull {
-		w.f.text(" OR NULL")
-	}
-	w.f.text(")")
 }

@@ -231,8 +231,10 @@ func intNode(n int) *pg.Node { return pg.MakeAConstIntNode(int64(n), 0) }
 
 func nullNode() *pg.Node { return &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}} }
 
-func nullArrayNode(elementType string) *pg.Node {
-	node := castNode(nullNode(), elementType)
+func nullArrayNode(elementType string) *pg.Node { return arrayCastNode(nullNode(), elementType) }
+
+func arrayCastNode(arg *pg.Node, elementType string) *pg.Node {
+	node := castNode(arg, elementType)
 	node.GetTypeCast().TypeName.ArrayBounds = []*pg.Node{pg.MakeIntNode(-1)}
 	return node
 }

@@ -155,11 +155,8 @@ func (d Declared) HasReals() bool { return d.Kind == Real || d.ElementKind == Re
 // ScalesOfParts are the digits that extract gives after the point, for the parts that may have a fraction.
 var ScalesOfParts = map[string]int{"epoch": 6, "second": 6, "millisecond": 3, "microsecond": 0}
 
-var (
-	CastsByType     = [...]string{tBool: "bool", tNumber: "numeric", tString: "text", tTime: "timestamptz", tInterval: "interval"}
-	CastsByDeclared = map[DeclaredKind]string{Numeric: "numeric", Real: "float4", Float: "float8", Date: "date", Timestamp: "timestamp", TimeOfDay: "time",
-		JSON: "json", JSONB: "jsonb"}
-)
+var castsByDeclared = map[DeclaredKind]string{Numeric: "numeric", Real: "float4", Float: "float8", Date: "date", Timestamp: "timestamp", TimeOfDay: "time",
+	JSON: "json", JSONB: "jsonb"}
 
 // TypeName returns the type that a cast to the kind names, or "" if there is none.
-func (k DeclaredKind) TypeName() string { return CastsByDeclared[k] }
+func (k DeclaredKind) TypeName() string { return castsByDeclared[k] }

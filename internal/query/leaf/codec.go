@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // Append encodes the request.
@@ -29,7 +30,7 @@ func (q *Request) Append(dst []byte) []byte {
 	dst = wire.AppendBool(dst, q.Root)
 	dst = wire.AppendString(dst, q.RootAddr)
 	dst = appendHold(dst, &q.Hold)
-	dst = wire.AppendString(dst, q.SQL)
+	dst = appendStatement(dst, q.SQL, q.Fragment)
 	dst = wire.AppendUvarint(dst, len(q.Resolved))
 	for written, field := range q.Resolved {
 		dst = wire.AppendString(wire.AppendString(dst, written), field)
@@ -44,34 +45,52 @@ func (q *Request) Append(dst []byte) []byte {
 	return appendValues(q.Ask.Append(dst), q.Params)
 }
 
+// appendStatement writes a fragment only in place of a text.
+func appendStatement(dst []byte, text string, f parse.Fragment) []byte {
+	dst = wire.AppendString(dst, text)
+	if text != "" {
+		return dst
+	}
+	dst = wire.AppendUvarint(wire.AppendString(dst, f.Code), len(f.Times))
+	for _, time := range f.Times {
+		dst = wire.AppendString(dst, time)
+	}
+	return dst
+}
+
+func readStatement(r *wire.Reader) (text string, f parse.Fragment) {
+	text = r.Text()
+	if text != "" {
+		return text, f
+	}
+	f.Code = r.Text()
+	for range r.Count(1) {
+		f.Times = append(f.Times, r.Text())
+	}
+	return "", f
+}
+
 // DecodeRequest reads what Request.Append wrote.
 func DecodeRequest(b []byte) (*Request, error) {
 	r := wire.NewReader(b)
 	q := &Request{
-		Op:            Op(r.Byte()),
-		Priority:      admit.Priority(r.Byte()),
-		OtherDialect:  r.Text() != dialect,
-		Dataset:       shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()},
-		Shards:        ReadShards(r),
-		ReadTimeout:   time.Duration(r.Varint()),
-		Relay:         r.Bool(),
-		Usual:         time.Duration(r.Varint()),
-		Hedge:         r.Bool(),
-		Root:          r.Bool(),
-		RootAddr:      r.Text(),
-		Hold:          readHold(r),
-		SQL:           r.Text(),
-		Resolved:      readNames(r),
-		Now:           r.Varint(),
-		Round:         r.Uvarint(),
-		MemoryBytes:   r.Varint(),
-		NoResultCache: r.Bool(),
-		Finish:        r.Bool(),
-		IfWhole:       r.Bool(),
-		ListOnly:      r.Bool(),
-		Ask:           engine.ReadAsk(r),
-		Params:        readValues(r, 0),
+		Op:           Op(r.Byte()),
+		Priority:     admit.Priority(r.Byte()),
+		OtherDialect: r.Text() != dialect,
+		Dataset:      shard.DatasetID{Tenant: shard.TenantID(r.Uvarint()), Name: r.Text()},
+		Shards:       ReadShards(r),
+		ReadTimeout:  time.Duration(r.Varint()),
+		Relay:        r.Bool(),
+		Usual:        time.Duration(r.Varint()),
+		Hedge:        r.Bool(),
+		Root:         r.Bool(),
+		RootAddr:     r.Text(),
+		Hold:         readHold(r),
 	}
+	q.SQL, q.Fragment = readStatement(r)
+	q.Resolved, q.Now, q.Round, q.MemoryBytes = readNames(r), r.Varint(), r.Uvarint(), r.Varint()
+	q.NoResultCache, q.Finish, q.IfWhole, q.ListOnly = r.Bool(), r.Bool(), r.Bool(), r.Bool()
+	q.Ask, q.Params = engine.ReadAsk(r), readValues(r, 0)
 	if q.Op > Mention || q.Priority < admit.New || q.Priority > admit.Alert {
 		r.Fail()
 	}

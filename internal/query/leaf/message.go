@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // Op is what a request wants besides positions and the home shard's standing.
@@ -47,8 +48,10 @@ type Request struct {
 	// Round, unless zero, lets a position that the log has given for the same round stand for this request too.
 	Round uint64
 
-	// The rest is for Scan. Every node plans the query anew from the first four.
-	SQL string
+	// The rest is for Scan. Every node plans the query from the first five, unless it has kept the plan.
+	// SQL is a plain statement as its client wrote it. For a part of a composite one it is empty, and Fragment is set.
+	SQL      string
+	Fragment parse.Fragment
 	// Resolved is the coordinator's decision on names that the dataset's qualifies.
 	Resolved map[string]string
 	Params   []value.Value

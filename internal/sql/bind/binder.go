@@ -132,7 +132,7 @@ func describe(node *pg.Node) string {
 	case *pg.Node_NamedArgExpr:
 		return "named arguments are"
 	}
-	return fmt.Sprintf("this kind of expression (%s) is", strings.TrimPrefix(fmt.Sprintf("%T", node.GetNode()), "*pg_query.Node_"))
+	return fmt.Sprintf("this kind of expression (%s) is", parse.KindName(node))
 }
 
 func (t *Binder) literal(n *pg.A_Const) *sql.Expr {

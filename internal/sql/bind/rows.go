@@ -161,36 +161,6 @@ func (c *RowCompiler) Explain(w sql.Warnings) []string {
 	return (&sql.Plan{Sites: c.layout.Sites, TextWarnings: c.t.TextWarnings}).Explain(w)
 }
 
-// Constant returns SQL for a value that is like the slot in every way. param returns a parameter that holds a value.
-func (c *RowCompiler) Constant(slot *sql.Expr, v value.Value, param func(value.Value) string) string {
-	t := slot.Type
-	if t == tAny {
-		t = v.Type()
-	}
-	text := "NULL"
-	if !v.IsNull() {
-		text = param(v)
-	}
-	switch d := slot.Declared; {
-	case slot.IntegerCast:
-		return text + "::int8"
-	case d.Kind == sql.Array && d.ElementType == tAny:
-		return "array_cat(" + text + "::text, NULL)" // which leaves each element its own type
-	case d.Kind == sql.Array:
-		return text + "::text::" + cmp.Or(sql.CastsByDeclared[d.ElementKind], sql.CastsByType[d.ElementType]) + "[]"
-	case sql.CastsByDeclared[d.Kind] != "" && (t == slot.Type || t == tNumber):
-		return text + "::" + sql.CastsByDeclared[d.Kind]
-	case v.IsDouble():
-		return text + "::float8"
-	case t == tNumber && !v.IsNull() && d.Kind != sql.NumericOrFloat:
-		return "coalesce(" + text + ")" // which, unlike a literal, makes no quotient truncate
-	}
-	if t == tAny {
-		return text
-	}
-	return text + "::" + sql.CastsByType[t]
-}
-
 // Infer gives types to the parameters in an expression that have none in params,
 // as InferParams does. The expression itself should have the type want.
 func (c *RowCompiler) Infer(node *pg.Node, want value.Type, params []sql.Param, typeOfSlot func(int) value.Type) {

@@ -96,6 +96,14 @@ func (s *Statement) noteDottedName(node protoreflect.Message) {
 
 var choiceKeyword = regexp.MustCompile(`(?i)coalesce|case|greatest|least|array|nullif`)
 
+// noteTypeQuestions finds the fields whose types a quoted literal or a parameter may take.
+func (s *Statement) noteTypeQuestions() {
+	Walk(s.Tree.ProtoReflect(), s.noteChoice)
+	if s.needsTypes {
+		Walk(s.Tree.ProtoReflect(), s.noteField)
+	}
+}
+
 // noteChoice keeps the fields in a choice among alternatives, if the type of one of those is open.
 func (s *Statement) noteChoice(node protoreflect.Message) {
 	var alternatives []*pg.Node

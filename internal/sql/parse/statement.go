@@ -83,10 +83,7 @@ func parseAny(text string) (*Statement, error) {
 		Walk(s.Tree.ProtoReflect(), s.noteDottedName)
 	}
 	if s.Tree != nil && strings.ContainsAny(text, "'$") && choiceKeyword.MatchString(text) {
-		Walk(s.Tree.ProtoReflect(), s.noteChoice)
-	}
-	if s.needsTypes {
-		Walk(s.Tree.ProtoReflect(), s.noteField)
+		s.noteTypeQuestions()
 	}
 	var unsupported string
 	switch tree := s.Tree; {

@@ -1,6 +1,12 @@
 package parse
 
-import "google.golang.org/protobuf/reflect/protoreflect"
+import (
+	"fmt"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protoreflect"
+)
 
 // Walk visits every node of a tree, the innermost first.
 func Walk(m protoreflect.Message, visit func(protoreflect.Message)) {
@@ -19,4 +25,9 @@ func EachChild(m protoreflect.Message, visit func(protoreflect.Message)) {
 		}
 		return true
 	})
+}
+
+// KindName names a node's kind, for a message.
+func KindName(node *pg.Node) string {
+	return strings.TrimPrefix(fmt.Sprintf("%T", node.GetNode()), "*pg_query.Node_")
 }

@@ -81,7 +81,7 @@ func terms(to []*pg.Node, node *pg.Node) []*pg.Node {
 // boundsOf returns nil unless all that a condition does is to bound the time.
 func boundsOf(t bind.Binder, term *pg.Node) []timeBound {
 	comparison := term.GetAExpr()
-	if name := comparison.GetLexpr().GetColumnRef().GetFields(); len(name) != 1 || name[0].GetString_().GetSval() != sql.TimeField {
+	if name := comparison.GetLexpr().GetColumnRef(); name == nil || t.FieldName(name) != sql.TimeField {
 		return nil
 	}
 	var ops []sql.Op
