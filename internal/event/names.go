@@ -23,8 +23,10 @@ type Name struct {
 	// record is the last that took it.
 	record uint32
 
-	key keyID
-	// stage holds so many short texts that are not in field yet: see stage.go.
+	key  keyID
+	head pairHead
+	// stage holds so many values of a kind that are not in field yet, and is never left full: see stage.go.
+	kind   stageKind
 	staged uint32
 	stage  *stage
 	// field is nil until it has had a value, and for a name whose values need the parser's rules.
@@ -118,34 +120,45 @@ func (r *Records) unguessedName(parent *Name, key []byte) *Name {
 		n.text, n.parent = r.texts.At(id), parent
 		suffix := n.text[len(n.text)-suffixBytes:]
 		n.suffix, n.words = unsafe.String(unsafe.SliceData(suffix), len(suffix)), sampleOf(suffix)
+		n.head = pairHeadOf(n.suffix)
 	}
 	return n
 }
 
-func (t *names) addStage(n *Name) {
-	if len(t.withStages) == maxStages {
-		return
+// expect has a name's next values staged if they are of a kind. Its stage must be empty.
+func (t *names) expect(n *Name, kind stageKind) {
+	if n.stage == nil {
+		if len(t.withStages) == maxStages {
+			return
+		}
+		if len(t.withStages) == len(t.stages) {
+			t.stages = append(t.stages, new(stage))
+		}
+		n.stage = t.stages[len(t.withStages)]
+		t.withStages = append(t.withStages, n)
 	}
-	if len(t.withStages) == len(t.stages) {
-		t.stages = append(t.stages, new(stage))
+	if n.kind != anyTexts || kind != shortTexts {
+		n.kind = kind
 	}
-	n.stage = t.stages[len(t.withStages)]
-	t.withStages = append(t.withStages, n)
 }
 
-func (n *Name) flush() {
+func (r *Records) flush(n *Name) {
 	if n.staged > 0 {
-		n.addStaged()
+		r.addStaged(n)
 	}
 }
 
-func (n *Name) addStaged() {
-	n.field.AddShorts(n.stage.rows[:n.staged], n.stage.shorts[:n.staged])
+func (r *Records) addStaged(n *Name) {
+	before := n.field.TextBytes()
+	n.stage.addTo(n.field, n.kind, int(n.staged), r.source)
 	n.staged = 0
+	if n.kind == anyTexts {
+		r.held += 2 * (n.field.TextBytes() - before)
+	}
 }
 
-func (t *names) flushNames() {
-	for _, n := range t.withStages {
-		n.flush()
+func (r *Records) flushNames() {
+	for _, n := range r.withStages {
+		r.flush(n)
 	}
 }

@@ -24,6 +24,8 @@ type Records struct {
 	err  error
 	body Body
 	names
+	// source is what ReadFrom was given.
+	source []byte
 
 	// size is no more than the events take as lines, and recordStart is what it was before this record.
 	size, recordStart int
@@ -148,7 +150,7 @@ func (r *Records) AppendQuoted(buf, text []byte) []byte {
 
 // Mended returns text, or if that is not UTF-8 a copy that MendUTF8 has been through, which is good until the next call.
 func (r *Records) Mended(text []byte) []byte {
-	if utf8.Valid(text) {
+	if len(text) <= 128 && isASCII(text) || utf8.Valid(text) {
 		return text
 	}
 	r.scratch = r.Extend(r.scratch[:0], len(text))
@@ -157,6 +159,18 @@ func (r *Records) Mended(text []byte) []byte {
 		MendUTF8(r.scratch)
 	}
 	return r.scratch
+}
+
+// isASCII spares a short text the loop over its last bytes, whose end is mispredicted. It may be wrong to say no.
+func isASCII(text []byte) bool {
+	if len(text) < 8 {
+		return false
+	}
+	all := binary.LittleEndian.Uint64(text[len(text)-8:])
+	for ; len(text) > 8; text = text[8:] {
+		all |= binary.LittleEndian.Uint64(text)
+	}
+	return all&0x8080808080808080 == 0
 }
 
 // MendUTF8 puts a question mark for each byte that is not UTF-8, and so keeps lengths. Shippers
@@ -222,7 +236,7 @@ func (r *Records) addJSON(n *Name, text []byte) {
 			r.line = append(append(r.line, text...), ',')
 		}
 	} else if id := r.keyOf(n); id != 0 {
-		n.flush()
+		r.flush(n)
 		if text[0] == '{' { // its names may be those of other fields
 			r.flushNames()
 		}
@@ -243,24 +257,26 @@ func (r *Records) Text(n *Name, text []byte) {
 		r.textAsJSON(n, text)
 		return
 	}
-	if len(text) <= intern.MaxShort && cap(text) >= 16 && n.stage != nil {
+	if len(text) <= intern.MaxShort && cap(text) >= 16 && n.kind == shortTexts {
 		wide := (*[16]byte)(text[:16])
 		if short := intern.ShortOf(binary.LittleEndian.Uint64(wide[:8]), binary.LittleEndian.Uint64(wide[8:]), len(text)); short.IsASCII() {
 			i := n.staged % stageValues
 			n.stage.shorts[i], n.stage.rows[i] = short, r.p.row
 			n.staged++
 			if n.staged == stageValues {
-				n.flush()
+				r.addStaged(n)
 			}
 			return
 		}
 	}
-	n.flush()
+	r.flush(n)
 	before := n.field.TextBytes()
 	n.field.AddText(r.p.row, r.Mended(text))
 	r.held += 2 * (n.field.TextBytes() - before)
-	if n.stage == nil && len(text) <= intern.MaxShort {
-		r.addStage(n)
+	if len(text) <= intern.MaxShort {
+		r.expect(n, shortTexts)
+	} else if n.kind != anyTexts {
+		r.expect(n, anyTexts)
 	}
 }
 
@@ -281,7 +297,9 @@ func (r *Records) scalarAsJSON(n *Name, v value.Value) {
 // Int adds an integer.
 func (r *Records) Int(n *Name, v int64) {
 	if r.take(n) || r.findField(n) {
+		r.flush(n)
 		n.field.AddInt(r.p.row, v)
+		r.expect(n, decimals)
 	} else {
 		r.scalarAsJSON(n, value.Int(v))
 	}
@@ -290,7 +308,9 @@ func (r *Records) Int(n *Name, v int64) {
 // Float adds a finite number.
 func (r *Records) Float(n *Name, v float64) {
 	if r.take(n) || r.findField(n) {
+		r.flush(n)
 		n.field.AddFloat(r.p.row, v)
+		r.expect(n, floats)
 	} else {
 		r.scalarAsJSON(n, value.Float(v))
 	}
@@ -299,7 +319,9 @@ func (r *Records) Float(n *Name, v float64) {
 // Bool adds a boolean.
 func (r *Records) Bool(n *Name, v bool) {
 	if r.take(n) || r.findField(n) {
+		r.flush(n)
 		n.field.AddBool(r.p.row, v)
+		r.expect(n, booleans)
 	} else {
 		r.scalarAsJSON(n, value.Bool(v))
 	}

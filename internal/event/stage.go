@@ -1,6 +1,11 @@
 package event
 
-import "github.com/lanternwatch/shardlog/internal/base/intern"
+import (
+	"math"
+
+	"github.com/lanternwatch/shardlog/internal/base/intern"
+	"github.com/lanternwatch/shardlog/internal/block"
+)
 
 // The hot loop does not add values to their fields. It sets them aside in their key's stage, which
 // takes a few stores, and they are added a stage at a time. Strings are so looked up many at once.
@@ -27,12 +32,14 @@ const (
 	anyTexts
 	decimals
 	booleans
+	// floats are finite, and only a Name has them.
+	floats
 )
 
 // stage holds the first key.staged values of its key's kind.
 type stage struct {
 	shorts [stageValues]intern.Short
-	// numbers has a decimal's digits, 1 for true, or where a text begins in the body and, 32 bits higher, where it ends.
+	// numbers has a decimal's digits, a float's bits, 1 for true, or where a text begins in the body and, 32 bits higher, where it ends.
 	numbers [stageValues]int64
 	rows    [stageValues]uint32
 	places  [stageValues]uint8
@@ -60,17 +67,25 @@ func (p *parser) flush(k *key) {
 	if k.staged == 0 {
 		return
 	}
-	s, n := k.stage, k.staged
+	k.stage.addTo(k.field, k.kind, int(k.staged), p.data)
 	k.staged = 0
-	switch k.kind {
+}
+
+// addTo adds the first n values, whose long texts lie in data.
+func (s *stage) addTo(f *block.Field, kind stageKind, n int, data []byte) {
+	switch kind {
 	case shortTexts:
-		k.field.AddShorts(s.rows[:n], s.shorts[:n])
+		f.AddShorts(s.rows[:n], s.shorts[:n])
 	case anyTexts:
-		k.field.AddSpans(s.rows[:n], p.data, s.numbers[:n])
+		f.AddSpans(s.rows[:n], data, s.numbers[:n])
 	case decimals:
-		k.field.AddDecimals(s.rows[:n], s.numbers[:n], s.places[:n])
+		f.AddDecimals(s.rows[:n], s.numbers[:n], s.places[:n])
 	case booleans:
-		k.field.AddBools(s.rows[:n], s.numbers[:n])
+		f.AddBools(s.rows[:n], s.numbers[:n])
+	case floats:
+		for i, bits := range s.numbers[:n] {
+			f.AddFloat(s.rows[i], math.Float64frombits(uint64(bits)))
+		}
 	}
 }
 

@@ -2,7 +2,7 @@ package event
 
 import "golang.org/x/sys/cpu"
 
-var hasKernels = cpu.X86.HasAVX2 && cpu.X86.HasBMI1
+var hasKernels = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
 
 // partitionByHead is link.partition for a link that its head holds. Like the kernels, it needs at least one cursor.
 //
@@ -44,3 +44,8 @@ var digitOrders = func() (orders [16][16][16]byte) {
 	}
 	return orders
 }()
+
+// stagePairs goes on from the name last, and returns the last that it took. It stops once that one's stage is full.
+//
+//go:noescape
+func stagePairs(run *pairRun, source *byte, last *Name) *Name

@@ -9,3 +9,5 @@ var (
 	readShorts, readTexts, readDecimals, readBools kernel
 	partitionByHead                                func(l *link, data *byte, cursors []cursor, taken *cursor) int
 )
+
+func stagePairs(_ *pairRun, _ *byte, last *Name) *Name { return last }

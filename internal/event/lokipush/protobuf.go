@@ -29,11 +29,13 @@ var errMalformed = apierr.New(apierr.BadRequest, "the body is not a Loki push re
 // Protobuf is the event.Decoder of a request in protobuf.
 func Protobuf(data []byte, to *event.Records) error {
 	d := newDecoder(to)
-	for f := (cursor{rest: data}); d.next(&f); {
-		if f.number == requestStreams {
-			d.stream(f.bytes)
+	d.ReadFrom(data, func() {
+		for f := (cursor{rest: data}); d.next(&f); {
+			if f.number == requestStreams {
+				d.stream(f.bytes)
+			}
 		}
-	}
+	})
 	return d.Err()
 }
 
@@ -79,6 +81,7 @@ func (d *decoder) stream(data []byte) {
 func (d *decoder) entry(data []byte) {
 	var seconds, nanos int64
 	var line []byte
+	metadata := event.Pairs{Tag: entryMetadata<<3 | 2, Barred: [2]uint32{d.reserved, d.ofLabel}}
 	for f := (cursor{rest: data}); d.next(&f); {
 		switch f.number {
 		case entryLine:
@@ -98,6 +101,10 @@ func (d *decoder) entry(data []byte) {
 			if d.items > maxItems {
 				d.Fail(errTooManyFields)
 			}
+		}
+		if len(f.rest) > 0 && f.rest[0] == metadata.Tag {
+			rest, taken, _ := d.AddPairs(&metadata, f.rest, maxItems-d.items)
+			f.rest, d.items = rest, d.items+taken
 		}
 	}
 	at := timeOf(seconds*int64(time.Second) + nanos)

@@ -2,7 +2,6 @@ package otel
 
 import (
 	"encoding/base64"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
@@ -35,23 +34,17 @@ func (d *decoder) attributes(fallback string, parent *event.Name, pairs []byte, 
 		prefix = len(parent.Bytes()) + 1
 	}
 	var v datum
+	form := event.Pairs{Tag: byte(number<<3 | 2), Typed: true, Parent: parent, Barred: [2]uint32{d.reserved, d.reserved}}
 	for len(pairs) > 0 && d.going() {
-		// Most pairs are just a key and a value, in under 128 bytes, and are read here without a call.
-		var key []byte
-		if end, at := smallPair(pairs, number); at+4 <= end && pairs[at] == pairValue<<3|2 && at+2+int(pairs[at+1]) == end {
-			if pairs[at+2] == stringValue<<3|2 && at+4+int(pairs[at+3]) == end {
-				v.kind, v.bytes = stringValue, pairs[at+4:end]
-				d.messages++
-			} else {
-				d.value(pairs[at+2:end], &v)
-			}
-			key, pairs = pairs[4:at], pairs[end:]
-			d.messages++
-		} else {
-			var data []byte
-			data, pairs = d.nextItem(pairs, number)
-			key = d.pair(data, &v)
+		rest, taken, bytes := d.AddPairs(&form, pairs, event.MaxEventFields-d.Fields())
+		d.messages += 2 * taken
+		d.spend(bytes + taken)
+		if len(rest) == 0 {
+			return
 		}
+		var data []byte
+		data, pairs = d.nextItem(rest, number)
+		key := d.pair(data, &v)
 		d.spend(prefix + len(key) + 1)
 		if v.kind == 0 {
 			continue
@@ -71,21 +64,8 @@ func (d *decoder) attributes(fallback string, parent *event.Name, pairs []byte, 
 		if !d.hasRoom() {
 			return
 		}
-		if v.kind == stringValue {
-			d.work += len(v.bytes)
-			d.Text(n, v.bytes)
-		} else {
-			d.add(n, &v)
-		}
+		d.add(n, &v)
 	}
-}
-
-// smallPair returns where the first pair ends, and where its key does, if it is small and begins with that. Otherwise end is zero.
-func smallPair(pairs []byte, number protowire.Number) (end, keyEnd int) {
-	if len(pairs) < 4 || binary.LittleEndian.Uint32(pairs)&0x80ff80ff != (pairKey<<3|2)<<16|uint32(number<<3|2) {
-		return 0, 0
-	}
-	return 2 + int(pairs[1]), 4 + int(pairs[3])
 }
 
 // rename puts fallback before a name. If that is taken too, it also gets a number after it.

@@ -92,6 +92,11 @@ func (d *decoder) eachGroup(of *field, groups []byte, visit func(description *[f
 }
 
 func (d *decoder) request(m *message, data []byte) error {
+	d.ReadFrom(data, func() { d.groups(m, data) })
+	return d.Err()
+}
+
+func (d *decoder) groups(m *message, data []byte) {
 	var parts [fieldNumbers]part
 	d.split(m, data, parts[:])
 	byResource := m.byNumber[requestGroups]
@@ -104,7 +109,6 @@ func (d *decoder) request(m *message, data []byte) error {
 			}
 		})
 	})
-	return d.Err()
 }
 
 // record adds the attributes last, of which the most specific keep their own names.

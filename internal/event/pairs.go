@@ -1,0 +1,79 @@
+package event
+
+import "unsafe"
+
+// Most of a shipper's request in protobuf is pairs of a name and a value. A kernel takes those that
+// are small and usual, as the hot loop of JSON does. All else, errors too, is left to the decoder.
+
+const (
+	// pairSlack is how far past a pair's start the kernel may read.
+	pairSlack = 192
+	// maxPairKeyBytes leaves room in pairHead for a length and a tag.
+	maxPairKeyBytes = 30
+)
+
+// Pairs describes a repeated field whose messages have a name as their field 1, and a value as 2.
+type Pairs struct {
+	// Tag is the field's, in one byte.
+	Tag byte
+	// Typed is set if a value is OTLP's AnyValue, and not a string.
+	Typed bool
+	// Parent is as in Records.Name.
+	Parent *Name
+	// Barred has the marks of the names that are not taken, none of which is zero.
+	Barred [2]uint32
+}
+
+// pairHead is how a Name is spelt in a pair: the length of its suffix, the suffix, and the value's tag.
+type pairHead struct {
+	bytes [32]byte
+	// bits has one for each of those bytes.
+	bits, length uint32
+}
+
+func pairHeadOf(key string) (h pairHead) {
+	if len(key) > 0 && len(key) <= maxPairKeyBytes {
+		h.length = uint32(len(append(append(append(h.bytes[:0], byte(len(key))), key...), 2<<3|2)))
+		h.bits = 1<<h.length - 1
+	}
+	return h
+}
+
+// pairRun is what the kernel is given and has done. Its places are indexes into Records.source.
+type pairRun struct {
+	Pairs
+	// No pair is taken that begins at stop or ends after end, and no more than most.
+	at, stop, end, most int
+	record, row         uint32
+	// bytes counts those of the names and the strings, and scalars the other values.
+	taken, bytes, scalars int
+}
+
+// ReadFrom runs a decoder whose pairs lie in data.
+func (r *Records) ReadFrom(data []byte, decode func()) {
+	r.source = data
+	decode()
+	r.flushNames()
+	r.source = nil
+}
+
+// AddPairs adds some of the pairs that data begins with, but no more than most. It is as if each name had come from Name,
+// was neither Taken nor barred, and had been given to Text, Int, Float or Bool. It returns how many those were,
+// and the bytes of their whole names and their strings.
+func (r *Records) AddPairs(form *Pairs, data []byte, most int) (rest []byte, taken, bytes int) {
+	at := int(uintptr(unsafe.Pointer(unsafe.SliceData(data))) - uintptr(unsafe.Pointer(unsafe.SliceData(r.source))))
+	if !hasKernels || portably || r.p.aliased || at < 0 || at > len(r.source)-len(data) {
+		return data, 0, 0
+	}
+	run := pairRun{Pairs: *form, at: at, end: at + len(data), most: most, record: r.record, row: r.p.row}
+	run.stop = min(run.end, cap(r.source)-pairSlack)
+	for {
+		r.last = stagePairs(&run, unsafe.SliceData(r.source), r.last)
+		if r.last.staged < stageValues {
+			break
+		}
+		r.addStaged(r.last)
+	}
+	r.fields, r.p.values, r.size = r.fields+run.taken, r.p.values+run.taken, r.size+run.bytes+len(`"":,`)*run.taken+run.scalars
+	return data[run.at-at:], run.taken, run.bytes
+}
