@@ -10,12 +10,12 @@ import (
 	"lukechampine.com/blake3"
 )
 
-// What was sent under a key is remembered by a hash of 256 bits, so that a repeat can be told from
+// What was sent under a key is remembered by a long hash, so that a repeat can be told from
 // other content. A sender chooses both requests, so a hash of n bits costs it only 2^(n/2) tries.
 //
-// A batch's is BLAKE3, for speed, and a call's SHA-256. Earlier builds took SHA-256 for batches too, and
+// A batch's is 224 bits of BLAKE3, for speed, and a call's SHA-256. Earlier builds took SHA-256 for batches too, and
 // before that kept only 64 bits: its start, or an XXH3. Those receipts have no Tail, and only such a
-// receipt is ever compared by 64 bits. A receipt does not say which function made it.
+// receipt is ever compared by 64 bits.
 
 // Tail is a hash without its first 8 bytes. It is zero in what an earlier build wrote.
 type Tail [sha256.Size - 8]byte
@@ -25,6 +25,21 @@ func (t Tail) IsZero() bool { return t == Tail{} }
 
 // SelectionTail marks a batch whose Content is no hash, but says which of a request's events it has.
 var SelectionTail = Tail{0: 1}
+
+// EarlierSelectionTag is the high half of the selections that earlier builds gave a request to OTLP or Loki.
+const EarlierSelectionTag = 0x5e1ec7ed
+
+// blake3Mark ends the tail of a body's BLAKE3.
+const blake3Mark = "B3v2"
+
+// MayBeOfEarlierBuild reports whether a batch's receipt may be one that a build before cluster version 2 gave a request to OTLP or Loki.
+// It misses one such receipt in 2^32, and only matters of a dataset's last.
+func (r Receipt) MayBeOfEarlierBuild() bool {
+	if r.Tail == SelectionTail {
+		return r.Content>>32 == EarlierSelectionTag
+	}
+	return string(r.Tail[len(r.Tail)-len(blake3Mark):]) != blake3Mark
+}
 
 // Content has the hashes of what was sent under a key. All are stored formats.
 type Content struct {
@@ -48,19 +63,27 @@ const serialBytes = 48 << 10
 
 var hashers = sync.Pool{New: func() any { return blake3.New(32, nil) }}
 
-// HashBody returns the BLAKE3 of a decompressed body, as a receipt keeps it.
-func HashBody(data []byte) (uint64, Tail) {
-	if len(data) <= serialBytes {
-		return split(blake3.Sum256(data))
+// BLAKE3 returns the hash of some parts, one after another.
+func BLAKE3(parts ...[]byte) (sum [32]byte) {
+	if len(parts) == 1 && len(parts[0]) <= serialBytes {
+		return blake3.Sum256(parts[0])
 	}
 	h := hashers.Get().(*blake3.Hasher)
 	defer hashers.Put(h)
 	h.Reset()
-	for piece := range slices.Chunk(data, serialBytes) {
-		h.Write(piece)
+	for _, part := range parts {
+		for piece := range slices.Chunk(part, serialBytes) {
+			h.Write(piece)
+		}
 	}
-	var sum [32]byte
 	h.Sum(sum[:0])
+	return sum
+}
+
+// HashBody returns the hash of a decompressed body, as a receipt keeps it.
+func HashBody(data []byte) (uint64, Tail) {
+	sum := BLAKE3(data)
+	copy(sum[len(sum)-len(blake3Mark):], blake3Mark)
 	return split(sum)
 }
 

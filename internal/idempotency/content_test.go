@@ -14,9 +14,30 @@ func TestABodysHashIsItsBLAKE3(t *testing.T) {
 	data := make([]byte, 5*serialBytes+7)
 	rand.NewChaCha8([32]byte{}).Read(data)
 	for _, size := range []int{1, serialBytes, serialBytes + 1, 2 * serialBytes, len(data), serialBytes + 1} {
-		wantHash, wantTail := split(blake3.Sum256(data[:size]))
+		sum := blake3.Sum256(data[:size])
+		if BLAKE3(data[:size/3], nil, data[size/3:size]) != sum {
+			t.Errorf("%d bytes have another hash in parts", size)
+		}
+		wantHash, wantTail := split([32]byte(append(sum[:28], "B3v2"...)))
 		if hash, tail := HashBody(data[:size]); hash != wantHash || tail != wantTail {
 			t.Errorf("%d bytes have another hash in pieces", size)
+		}
+	}
+}
+
+func TestEarlierBuildsReceiptsAreTold(t *testing.T) {
+	earlier := ContentOf([]byte("body"))
+	hash, tail := HashBody([]byte("body"))
+	for r, want := range map[Receipt]bool{
+		{Content: earlier.Earlier}:                          true,
+		{Content: earlier.Hash, Tail: earlier.Tail}:         true,
+		{Content: 0x5e1ec7ed_00100000, Tail: SelectionTail}: true,
+		{Content: 0x5e1ec7ee_00100000, Tail: SelectionTail}: false,
+		{Content: 0x5e1ec7ef_00000000, Tail: SelectionTail}: false,
+		{Content: hash, Tail: tail}:                         false,
+	} {
+		if r.MayBeOfEarlierBuild() != want {
+			t.Errorf("%x %x: want %t", r.Content, r.Tail, want)
 		}
 	}
 }

@@ -129,7 +129,7 @@ func (q *AskFieldBytes) reply(c *codec.Codec) { codec.Signed(c, &q.Bytes) }
 type AskReceipt struct {
 	Dataset DatasetID
 	Key     Key
-	// AnyEarlier asks instead whether any receipt without a Tail is Known. It reads them all.
+	// AnyEarlier asks instead whether any receipt that MayBeOfEarlierBuild is Known. It may read them all.
 	AnyEarlier bool
 
 	// Accepts is as in AskMetadata. Only a shard that accepts a key is sure to remember it.
@@ -147,7 +147,7 @@ func (q *AskReceipt) ask(c *codec.Codec) {
 func (q *AskReceipt) answer(m *Machine) {
 	q.Accepts = m.catalog.accepts(q.Dataset, m.catalog.lookup(q.Dataset), q.Key)
 	if mem := m.memories[q.Dataset]; mem != nil && q.AnyEarlier {
-		q.Known = slices.ContainsFunc(mem.batches.All(), func(r Receipt) bool { return r.Tail.IsZero() })
+		q.Known = slices.ContainsFunc(mem.batches.All(), Receipt.MayBeOfEarlierBuild)
 	} else if mem != nil {
 		q.Receipt, q.Known = mem.batches.Find(q.Key)
 	}

@@ -21,7 +21,7 @@ type earlierReceipts struct {
 	at    time.Time
 }
 
-// HasEarlierReceipts reports whether a dataset may have receipts without an idempotency.Tail. No build that
+// HasEarlierReceipts reports whether a dataset may have receipts that are MayBeOfEarlierBuild. No build that
 // can run beside this one writes those, so once they have all been forgotten the log is not asked again.
 func (c *Client) HasEarlierReceipts(ctx context.Context, id shard.DatasetID) bool {
 	k := c.knowledge(id)

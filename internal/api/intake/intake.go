@@ -6,9 +6,6 @@ package intake
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
-	"fmt"
-	"hash"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -90,21 +87,6 @@ func (in *Intake) Convert(ctx context.Context, tenant ingest.Tenant, work func()
 	}
 	defer release()
 	return work()
-}
-
-// Key names a request by its decompressed bytes, and whatever else gives them their meaning.
-// Changing it makes resends across an upgrade count twice.
-func Key(protocol Protocol, meaning string, r *http.Request, body []byte) string {
-	h, key := StartKey(protocol, meaning, r)
-	h.Write(body)
-	return key()
-}
-
-// StartKey is Key for a body that is written piece by piece.
-func StartKey(protocol Protocol, meaning string, r *http.Request) (body hash.Hash, key func() string) {
-	h := sha256.New()
-	fmt.Fprintf(h, "%s %q ", meaning, r.Header.Get("Idempotency-Key"))
-	return h, func() string { return fmt.Sprintf("%s-%x", protocol, h.Sum(nil)) }
 }
 
 // Prepay charges the tenant's rates for batches that will be saved as Prepaid.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -21,7 +22,7 @@ type Selection uint64
 
 // A selection's highest bits tell its kind, and tell it from a hash.
 const (
-	limitTag, limitBits = 0x5e1ec7ed, 32
+	limitTag, limitBits = idempotency.EarlierSelectionTag, 32
 	lenientTag          = 0x5e1ec7ee
 	partTag, partBits   = 0x2d17, 18
 
@@ -34,13 +35,12 @@ const (
 // All selects every event of a request that was saved as it was sent, which so needs no second hash.
 const All Selection = 0x5e1ec7ef << limitBits
 
-// Within selects the events that pass a sifting under these limits.
+// Within is how earlier builds selected the events that pass a sifting under these limits.
 func Within(limits quota.Limits) Selection {
 	return limitTag<<limitBits | Selection(min(limits.Get(quota.ValueBytes), 1<<limitBits-1))
 }
 
-// WithinLenient is Within for bulk items. It tells their receipts from those of builds
-// that mended no text and read fewer forms of time.
+// WithinLenient is this build's Within. Those mended no text, read fewer forms of time, and had other keys.
 func WithinLenient(limits quota.Limits) Selection {
 	return lenientTag<<limitBits | Selection(uint32(Within(limits)))
 }

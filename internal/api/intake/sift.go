@@ -86,9 +86,8 @@ type Batch struct {
 	Selection Selection
 	// HomeOnly is as in ingest.Request.
 	HomeOnly bool
-	// EarlierKey, if set, returns the key that builds whose receipts have no tail gave the request. SaveSifted
-	// looks it up for as long as the dataset has such receipts, and saves nothing under it.
-	EarlierKey func() string
+	// EarlierKeys are those that earlier builds gave the request: see keys.go.
+	EarlierKeys []string
 	// Identified is set if the request has a key or an id: see equal.go. SaveSifted looks into its events itself.
 	Identified bool
 }
@@ -110,8 +109,8 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []b
 	if err := b.Tenant.Datasets.CheckWrite(b.Dataset); err != nil {
 		return saved, err
 	}
-	saved.Receipt, err = in.recallEarlier(ctx, b)
-	if err == nil && saved.Receipt.Position == 0 {
+	err = in.takeEarlierKey(ctx, &b)
+	if err == nil {
 		saved.Receipt, err = in.saveOnce(ctx, &b, &saved.Notes, replace)
 	}
 	if err != nil || saved.Receipt.Position != 0 && !saved.Receipt.Duplicate || b.Whole == nil && len(b.Lines) == 0 {
@@ -133,17 +132,6 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []b
 	b.Prepaid = true
 	saved.Receipt, err = in.saveOnce(ctx, &b, &saved.Notes, replace)
 	return saved, err
-}
-
-func (in *Intake) recallEarlier(ctx context.Context, b Batch) (ingest.Receipt, error) {
-	if b.EarlierKey == nil {
-		return ingest.Receipt{}, nil
-	}
-	if has, err := in.to.HasEarlierReceipts(ctx, b.Tenant, b.Dataset); err != nil || !has {
-		return ingest.Receipt{}, err
-	}
-	first, err := in.to.Recall(ctx, b.Tenant, b.Dataset, b.EarlierKey())
-	return first.Receipt, err
 }
 
 // saveOnce leaves the sifted lines in b, so that no line is replaced twice.
@@ -217,7 +205,7 @@ func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, re
 	}
 	// A batch that a quota refused has been charged to the rates. If what it used up
 	// could refuse it now, the same would happen to every resend.
-	b.Selection, b.Prepaid = Within(b.Limits), Exceeds(refusal, quota.ValueBytes)
+	b.Selection, b.Prepaid = WithinLenient(b.Limits), Exceeds(refusal, quota.ValueBytes)
 	receipt, err = in.Save(ctx, *b)
 	if err == nil && receipt.Position == 0 { // another try has just saved another selection
 		return receipt, ErrRaced

@@ -37,3 +37,11 @@ func TestStoredLenientSelection(t *testing.T) {
 	s := WithinLenient(quota.Limits{quota.ValueBytes: 100})
 	fixture.Lines(t, "lenient.txt", []string{fmt.Sprintf("%016x has value_bytes %d", uint64(s), s.Limits(quota.Limits{})[quota.ValueBytes])})
 }
+
+func TestStoredQuickKeys(t *testing.T) {
+	var lines []string
+	for _, header := range []http.Header{{}, {"Idempotency-Key": {"k"}}} {
+		lines = append(lines, QuickKey(OTLP, "meaning", &http.Request{Header: header}, []byte("body")))
+	}
+	fixture.Lines(t, "quick-keys.txt", lines)
+}

@@ -6,56 +6,55 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 )
 
-// digestStreams stands for a request's bytes in its key, and is the same whatever order the streams
-// come in. Clients in Go keep a batch's streams in a map, so they send them in a new order at each try.
-// It is the SHA-256 of the request with its streams sorted.
-func digestStreams(body []byte, memory *intake.Reservation) ([]byte, error) {
-	type span struct{ from, to uint32 }
-	const spanBytes = 8
+// sortStreams returns a request's streams, with their tags and lengths, in an order that does not depend on the one that
+// they came in. Clients in Go keep a batch's streams in a map, so they send them in a new order at each try.
+func sortStreams(body []byte, memory *intake.Reservation) ([][]byte, error) {
 	count := 0
 	for range streamsIn(body) {
 		count++
 	}
-	if err := memory.Grow(count * spanBytes); err != nil {
+	if err := memory.Grow(count * int(unsafe.Sizeof(body))); err != nil {
 		return nil, err
 	}
-	spans := make([]span, 0, count)
-	for from, stream := range streamsIn(body) {
-		spans = append(spans, span{uint32(from), uint32(from + len(stream))})
-	}
-	slices.SortFunc(spans, func(a, b span) int { return bytes.Compare(body[a.from:a.to], body[b.from:b.to]) })
-	hash := sha256.New()
-	for _, s := range spans {
-		hash.Write(body[s.from:s.to])
-	}
-	return hash.Sum(nil), nil
+	streams := slices.AppendSeq(make([][]byte, 0, count), streamsIn(body))
+	slices.SortFunc(streams, bytes.Compare)
+	return streams, nil
 }
 
-// streamsIn yields where each of a request's streams, or other fields, begins, and its bytes with their tag and length.
-// It stops at a malformed field, which the decoder refuses.
-func streamsIn(body []byte) iter.Seq2[int, []byte] {
-	return func(yield func(int, []byte) bool) {
-		for from := 0; from < len(body); {
-			_, _, length := protowire.ConsumeField(body[from:])
-			if length < 0 || !yield(from, body[from:from+length]) {
+// streamsIn yields other fields too. It stops at a malformed one, which the decoder refuses.
+func streamsIn(body []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := body; len(rest) > 0; {
+			_, _, length := protowire.ConsumeField(rest)
+			if length < 0 || !yield(rest[:length]) {
 				return
 			}
-			from += length
+			rest = rest[length:]
 		}
 	}
 }
 
-// sumStreams is what earlier builds had in place of digestStreams: the sum of the streams' hashes.
+// digestStreams stood for sorted streams in an earlier build's key.
+func digestStreams(streams [][]byte) []byte {
+	hash := sha256.New()
+	for _, stream := range streams {
+		hash.Write(stream)
+	}
+	return hash.Sum(nil)
+}
+
+// sumStreams is what builds before that had: the sum of the streams' hashes.
 // Two requests with the same sum can be found in seconds, so it only finds those builds' receipts.
-func sumStreams(body []byte) []byte {
+func sumStreams(streams [][]byte) []byte {
 	var sum [sha256.Size / 8]uint64
-	for _, stream := range streamsIn(body) {
+	for _, stream := range streams {
 		hash := sha256.Sum256(stream)
 		for i := range sum {
 			sum[i] += binary.LittleEndian.Uint64(hash[8*i:])

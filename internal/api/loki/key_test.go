@@ -78,7 +78,7 @@ func TestChosenStreamsDoNotPassAsARepeat(t *testing.T) {
 		one = append(one, bytes.Repeat(streamOf(line), max(count, 0))...)
 		other = append(other, bytes.Repeat(streamOf(line), max(-count, 0))...)
 	}
-	if !bytes.Equal(sumStreams(one), sumStreams(other)) {
+	if !bytes.Equal(sumStreams(slices.Collect(streamsIn(one))), sumStreams(slices.Collect(streamsIn(other)))) {
 		t.Fatal("they do not collide")
 	}
 	if l := new(keyLog); l.push(t, one) || l.push(t, other) {
@@ -91,11 +91,15 @@ func TestStoredKeysOfStreams(t *testing.T) {
 	if l.push(t, streamOf(1), streamOf(2)) || !l.push(t, streamOf(2), streamOf(1)) {
 		t.Error("the order of streams makes a difference")
 	}
-	fixture.Lines(t, "keys.txt", []string{l.saved[0], l.recalled[0]})
+	earlier := l.recalled[:2]
+	fixture.Lines(t, "keys.txt", earlier)
+	fixture.Lines(t, "quick-key.txt", l.saved)
 
-	upgraded := &keyLog{saved: l.recalled[:1]}
-	if !upgraded.push(t, streamOf(2), streamOf(1)) || len(upgraded.saved) != 1 {
-		t.Error("a request that an earlier build saved was saved again")
+	for _, key := range earlier {
+		upgraded := &keyLog{saved: []string{key}}
+		if !upgraded.push(t, streamOf(2), streamOf(1)) || len(upgraded.saved) != 1 {
+			t.Error("a request that an earlier build saved was saved again")
+		}
 	}
 }
 

@@ -27,7 +27,8 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 	batch := intake.Batch{
 		Protocol: intake.Loki, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), "logs"), Memory: memory, Identified: intake.HasKey(r),
 	}
-	if err := in.Convert(r.Context(), tenant, func() error { return unpack(r, sent, &batch) }); err != nil {
+	needsEarlier := in.NeedsEarlierKeys(r.Context(), batch)
+	if err := in.Convert(r.Context(), tenant, func() error { return unpack(r, sent, &batch, needsEarlier) }); err != nil {
 		return nil, err
 	}
 	saved, err := in.SaveSifted(r.Context(), batch, func(line []byte, fault *apierr.Error) []byte {
@@ -44,7 +45,7 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 }
 
 // unpack gives a batch its body and its keys.
-func unpack(r *http.Request, sent []byte, b *intake.Batch) error {
+func unpack(r *http.Request, sent []byte, b *intake.Batch, needsEarlier bool) error {
 	// As in Loki, whatever is not JSON is protobuf in snappy, whether or not a header says so.
 	isJSON := strings.Contains(strings.ToLower(r.Header.Get("Content-Type")), "json")
 	encoding := r.Header.Get("Content-Encoding")
@@ -57,13 +58,18 @@ func unpack(r *http.Request, sent []byte, b *intake.Batch) error {
 	}
 	b.Whole = &body
 	if isJSON {
-		b.Key, body.Format = intake.Key(intake.Loki, "", r, body.Text), event.LokiJSON
+		b.Key, body.Format = intake.QuickKey(intake.Loki, "", r, body.Text), event.LokiJSON
+		if needsEarlier {
+			b.EarlierKeys = []string{intake.Key(intake.Loki, "", r, body.Text)}
+		}
 		body.MendJSON()
 		return nil
 	}
-	digest, err := digestStreams(body.Text, b.Memory)
-	b.Key, body.Format = intake.Key(intake.Loki, "sorted streams", r, digest), event.Loki
-	b.EarlierKey = func() string { return intake.Key(intake.Loki, "streams", r, sumStreams(body.Text)) }
+	streams, err := sortStreams(body.Text, b.Memory)
+	b.Key, body.Format = intake.QuickKey(intake.Loki, "sorted streams", r, streams...), event.Loki
+	if needsEarlier {
+		b.EarlierKeys = []string{intake.Key(intake.Loki, "sorted streams", r, digestStreams(streams)), intake.Key(intake.Loki, "streams", r, sumStreams(streams))}
+	}
 	return err
 }
 

@@ -51,14 +51,22 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 	if err != nil {
 		return nil, err
 	}
-	var key string
 	var body intake.Body
+	batch := intake.Batch{
+		Protocol: intake.OTLP, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), signal.dataset),
+		Whole: &body, Memory: held, Identified: intake.HasKey(r),
+	}
+	needsEarlier := len(sent) > 0 && in.NeedsEarlierKeys(r.Context(), batch)
 	err = in.Convert(r.Context(), tenant, func() (err error) {
 		body, err = held.Decompress(sent, encoding)
 		if err != nil {
 			return err
 		}
-		key = intake.Key(intake.OTLP, fmt.Sprintf("%s %t", signal.dataset, form == jsonForm), r, body.Text)
+		meaning := fmt.Sprintf("%s %t", signal.dataset, form == jsonForm)
+		batch.Key = intake.QuickKey(intake.OTLP, meaning, r, body.Text)
+		if needsEarlier {
+			batch.EarlierKeys = []string{intake.Key(intake.OTLP, meaning, r, body.Text)}
+		}
 		body.Format = signal.inProtobuf
 		if form == jsonForm {
 			body.Format = signal.inJSON
@@ -72,10 +80,7 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 	var saved intake.Saved
 	var sifted event.Notes
 	if len(body.Text) > 0 {
-		saved, err = in.SaveSifted(r.Context(), intake.Batch{
-			Protocol: intake.OTLP, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), signal.dataset),
-			Key: key, Whole: &body, Memory: held, Identified: intake.HasKey(r),
-		}, func(_ []byte, fault *apierr.Error) []byte {
+		saved, err = in.SaveSifted(r.Context(), batch, func(_ []byte, fault *apierr.Error) []byte {
 			sifted.Add(event.Notes{Rejected: 1, Reason: fault.Message})
 			return nil
 		})

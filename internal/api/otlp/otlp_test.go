@@ -70,6 +70,10 @@ func asIngestWould(body event.Body) ([]byte, error) {
 	return lines, err
 }
 
+func (*sink) HasEarlierReceipts(context.Context, ingest.Tenant, string) (bool, error) {
+	return false, nil
+}
+
 func (*sink) Recall(context.Context, ingest.Tenant, string, string) (ingest.Recalled, error) {
 	return ingest.Recalled{}, nil
 }

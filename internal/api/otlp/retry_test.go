@@ -27,8 +27,9 @@ type ledger struct {
 	*ingest.Node
 	limits     quota.Limits
 	saved, bad int
-	// asLines makes it save a request as builds up to ab18a17 did: as lines of JSON, with their hash.
-	asLines bool
+	// asLines makes it save a request as builds up to ab18a17 did: as lines of JSON, with their hash, under earlierKey.
+	asLines, hasEarlier bool
+	earlierKey          string
 }
 
 func newLedger() *ledger {
@@ -47,6 +48,9 @@ func (l *ledger) Ingest(ctx context.Context, t ingest.Tenant, r ingest.Request) 
 		}
 		r = ingest.Request{Dataset: r.Dataset, Key: r.Key, Body: bytes.NewReader(lines)}
 	}
+	if l.asLines {
+		r.Key, l.hasEarlier = l.earlierKey, true
+	}
 	receipt, err := l.Node.Ingest(ctx, t, r)
 	if !receipt.Duplicate {
 		l.saved += receipt.Events
@@ -57,11 +61,16 @@ func (l *ledger) Ingest(ctx context.Context, t ingest.Tenant, r ingest.Request) 
 	return receipt, err
 }
 
+func (l *ledger) HasEarlierReceipts(context.Context, ingest.Tenant, string) (bool, error) {
+	return l.hasEarlier, nil
+}
+
 func (l *ledger) export(t *testing.T, in *intake.Intake, records ...string) *Outcome {
 	t.Helper()
 	body := `{"resourceLogs":[{"scopeLogs":[{"logRecords":[` + strings.Join(records, ",") + `]}]}]}`
 	r := httptest.NewRequest("POST", "/", bytes.NewReader(gzipped([]byte(body))))
 	r.Header = http.Header{"Content-Type": {asJSON}, "Content-Encoding": {"gzip"}}
+	l.earlierKey = intake.Key(intake.OTLP, "logs true", r, []byte(body))
 	outcome, err := Export(in, Signals[0], r, ingest.Tenant{ID: 1}, l.limits)
 	if err != nil || in.Reserved() != 0 {
 		t.Fatalf("%d bytes are still held: %v", in.Reserved(), err)
@@ -103,6 +112,20 @@ func TestOnlyTheFirstOfManyOddRequestsFailsInIngest(t *testing.T) {
 		}
 		if l.saved != 6 || l.bad != 1 {
 			t.Errorf("%d events are saved, and %d batches failed", l.saved, l.bad)
+		}
+	})
+}
+
+// What is mended is the text that the keys are made of, so both must be made first.
+func TestAMendedRequestKeepsItsEarlierKey(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLedger()
+		in, record := intake.New(l, 64<<20, nil, nil), `{"timeUnixNano":"1772359200000000001","body":{"stringValue":"\ud83d"}}`
+		for _, l.asLines = range []bool{true, false} {
+			l.export(t, in, record)
+		}
+		if l.saved != 1 {
+			t.Errorf("%d events are saved", l.saved)
 		}
 	})
 }
