@@ -9,7 +9,7 @@ const (
 	// pairSlack is how far past a pair's start the kernel may read.
 	pairSlack = 192
 	// maxPairKeyBytes leaves room in pairHead for a length and a tag.
-	maxPairKeyBytes = 30
+	maxPairKeyBytes = 62
 )
 
 // Pairs describes a repeated field whose messages have a name as their field 1, and a value as 2.
@@ -26,9 +26,10 @@ type Pairs struct {
 
 // pairHead is how a Name is spelt in a pair: the length of its suffix, the suffix, and the value's tag.
 type pairHead struct {
-	bytes [32]byte
+	bytes [64]byte
 	// bits has one for each of those bytes.
-	bits, length uint32
+	bits   uint64
+	length uint32
 }
 
 func pairHeadOf(key string) (h pairHead) {
@@ -49,7 +50,7 @@ type pairRun struct {
 	taken, bytes, scalars int
 }
 
-// ReadFrom runs a decoder whose pairs lie in data.
+// ReadFrom runs a decoder whose pairs, and most of whose texts, lie in data.
 func (r *Records) ReadFrom(data []byte, decode func()) {
 	r.source = data
 	decode()
@@ -57,12 +58,17 @@ func (r *Records) ReadFrom(data []byte, decode func()) {
 	r.source = nil
 }
 
+func (r *Records) placeOf(part []byte) (at int, inSource bool) {
+	at = int(uintptr(unsafe.Pointer(unsafe.SliceData(part))) - uintptr(unsafe.Pointer(unsafe.SliceData(r.source))))
+	return at, at >= 0 && at <= len(r.source)-len(part)
+}
+
 // AddPairs adds some of the pairs that data begins with, but no more than most. It is as if each name had come from Name,
 // was neither Taken nor barred, and had been given to Text, Int, Float or Bool. It returns how many those were,
 // and the bytes of their whole names and their strings.
 func (r *Records) AddPairs(form *Pairs, data []byte, most int) (rest []byte, taken, bytes int) {
-	at := int(uintptr(unsafe.Pointer(unsafe.SliceData(data))) - uintptr(unsafe.Pointer(unsafe.SliceData(r.source))))
-	if !hasKernels || portably || r.p.aliased || at < 0 || at > len(r.source)-len(data) {
+	at, inSource := r.placeOf(data)
+	if !hasKernels || portably || r.p.aliased || !inSource {
 		return data, 0, 0
 	}
 	run := pairRun{Pairs: *form, at: at, end: at + len(data), most: most, record: r.record, row: r.p.row}

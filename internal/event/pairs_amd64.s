@@ -8,14 +8,18 @@
 //	BX   its name      DI   its value's place      R12  its end      R13  the value's length
 //	R14  the stage     R15  the next place in that
 
-// GUESS sets BX to a guess, and ZF if the text in Y0 begins with its head.
+// GUESS sets BX to a guess, and ZF if the text in Y0 and Y2 begins with its head.
 #define GUESS(i) \
-	MOVQ      (Name_next+8*i)(R10), BX;               \
-	TESTQ     BX, BX;                                 \
-	JZ        done;                                   \
-	VPCMPEQB  (Name_head+pairHead_bytes)(BX), Y0, Y1; \
-	VPMOVMSKB Y1, AX;                                 \
-	ANDNL     (Name_head+pairHead_bits)(BX), AX, AX
+	MOVQ      (Name_next+8*i)(R10), BX;                  \
+	TESTQ     BX, BX;                                    \
+	JZ        done;                                      \
+	VPCMPEQB  (Name_head+pairHead_bytes)(BX), Y0, Y1;    \
+	VPCMPEQB  (Name_head+pairHead_bytes+32)(BX), Y2, Y3; \
+	VPMOVMSKB Y1, AX;                                    \
+	VPMOVMSKB Y3, CX;                                    \
+	SHLQ      $32, CX;                                   \
+	ORQ       CX, AX;                                    \
+	ANDNQ     (Name_head+pairHead_bits)(BX), AX, AX
 
 // func stagePairs(run *pairRun, source *byte, last *Name) *Name
 TEXT ·stagePairs(SB), NOSPLIT, $0-32
@@ -41,6 +45,7 @@ pair:
 	CMPQ    R12, pairRun_end(R8)
 	JGT     done
 	VMOVDQU 3(R9)(SI*1), Y0
+	VMOVDQU 35(R9)(SI*1), Y2
 	GUESS(0)
 	JZ      guessed
 	GUESS(1)
@@ -176,11 +181,13 @@ notInteger:
 	JNE  done
 	CMPL R13, $9
 	JNE  done
+
+	// The highest exponent is that of NaN and the infinities.
 	RORXQ $52, CX, AX
 	NOTL  AX
-	TESTL $0x7ff, AX   // The highest exponent is that of NaN and the infinities.
-	JNZ  stagedScalar
-	JMP  done
+	TESTL $0x7ff, AX
+	JNZ   stagedScalar
+	JMP   done
 
 notFloat:
 	CMPL    DX, $const_booleans

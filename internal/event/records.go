@@ -150,7 +150,7 @@ func (r *Records) AppendQuoted(buf, text []byte) []byte {
 
 // Mended returns text, or if that is not UTF-8 a copy that MendUTF8 has been through, which is good until the next call.
 func (r *Records) Mended(text []byte) []byte {
-	if len(text) <= 128 && isASCII(text) || utf8.Valid(text) {
+	if isUTF8(text) {
 		return text
 	}
 	r.scratch = r.Extend(r.scratch[:0], len(text))
@@ -161,16 +161,19 @@ func (r *Records) Mended(text []byte) []byte {
 	return r.scratch
 }
 
-// isASCII spares a short text the loop over its last bytes, whose end is mispredicted. It may be wrong to say no.
-func isASCII(text []byte) bool {
-	if len(text) < 8 {
-		return false
+// maxStagedTextBytes bounds a Name's staged strings, which are counted only once they are added to its field.
+const maxStagedTextBytes = 128
+
+// isUTF8 spares a short text the library's loop over its last bytes, whose end is mispredicted.
+func isUTF8(text []byte) bool {
+	if len(text) < 8 || len(text) > maxStagedTextBytes {
+		return utf8.Valid(text)
 	}
 	all := binary.LittleEndian.Uint64(text[len(text)-8:])
-	for ; len(text) > 8; text = text[8:] {
-		all |= binary.LittleEndian.Uint64(text)
+	for rest := text; len(rest) > 8; rest = rest[8:] {
+		all |= binary.LittleEndian.Uint64(rest)
 	}
-	return all&0x8080808080808080 == 0
+	return all&0x8080808080808080 == 0 || utf8.Valid(text)
 }
 
 // MendUTF8 puts a question mark for each byte that is not UTF-8, and so keeps lengths. Shippers
@@ -260,14 +263,15 @@ func (r *Records) Text(n *Name, text []byte) {
 	if len(text) <= intern.MaxShort && cap(text) >= 16 && n.kind == shortTexts {
 		wide := (*[16]byte)(text[:16])
 		if short := intern.ShortOf(binary.LittleEndian.Uint64(wide[:8]), binary.LittleEndian.Uint64(wide[8:]), len(text)); short.IsASCII() {
-			i := n.staged % stageValues
-			n.stage.shorts[i], n.stage.rows[i] = short, r.p.row
-			n.staged++
-			if n.staged == stageValues {
-				r.addStaged(n)
-			}
+			n.stage.shorts[n.staged%stageValues] = short
+			r.noteStaged(n)
 			return
 		}
+	}
+	if at, inSource := r.placeOf(text); n.kind == anyTexts && inSource && len(text) <= maxStagedTextBytes && isUTF8(text) {
+		n.stage.numbers[n.staged%stageValues] = int64(at+len(text))<<32 | int64(at)
+		r.noteStaged(n)
+		return
 	}
 	r.flush(n)
 	before := n.field.TextBytes()
@@ -277,6 +281,14 @@ func (r *Records) Text(n *Name, text []byte) {
 		r.expect(n, shortTexts)
 	} else if n.kind != anyTexts {
 		r.expect(n, anyTexts)
+	}
+}
+
+func (r *Records) noteStaged(n *Name) {
+	n.stage.rows[n.staged%stageValues] = r.p.row
+	n.staged++
+	if n.staged == stageValues {
+		r.addStaged(n)
 	}
 }
 

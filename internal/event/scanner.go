@@ -109,6 +109,26 @@ func (s *Scanner) Key() (text []byte) {
 	return text
 }
 
+// PlainMember is Key and then String for a member without spaces or escapes, in ASCII. It reads nothing of any other.
+func (s *Scanner) PlainMember() (key, text []byte, ok bool) {
+	const between = `":"`
+	data := s.p.data
+	if s.p.at(s.At) != '"' {
+		return nil, nil, false
+	}
+	keyEnd := plainRun(data, s.At+1)
+	start := keyEnd + len(between)
+	if start > len(data) || string(data[keyEnd:][:len(between)]) != between {
+		return nil, nil, false
+	}
+	end := plainRun(data, start)
+	if s.p.at(end) != '"' {
+		return nil, nil, false
+	}
+	key, s.At = data[s.At+1:keyEnd], end+1
+	return key, data[start:end], true
+}
+
 // String reads a string. The text is good until the next is read, or for as long as the data if it had no escapes.
 func (s *Scanner) String() (text []byte) {
 	if s.p.at(s.At) != '"' && s.Peek() != '"' {

@@ -32,6 +32,9 @@ func plainRun(data []byte, i int) int {
 	return i
 }
 
+// PlainRun returns how many of a text's first bytes stand for themselves in a JSON string, and are ASCII.
+func PlainRun(text []byte) int { return plainRun(text, 0) }
+
 // string reads from the opening quote. The text is valid until the next call.
 func (p *parser) string(quote int) (text []byte, end int) {
 	i := plainRun(p.data, quote+1)

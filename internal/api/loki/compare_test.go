@@ -83,23 +83,24 @@ func (m requestMaker) shuffled(separator string, parts ...string) string {
 	return strings.Join(parts, separator)
 }
 
+func bytesField(number protowire.Number, content string) string {
+	return string(protowire.AppendString(protowire.AppendTag(nil, number, protowire.BytesType), content))
+}
+
 func (m requestMaker) protobuf() string {
-	field := func(number protowire.Number, content string) string {
-		return string(protowire.AppendString(protowire.AppendTag(nil, number, protowire.BytesType), content))
-	}
 	varint := func(number protowire.Number, choices ...int64) string {
 		return string(protowire.AppendVarint(protowire.AppendTag(nil, number, protowire.VarintType), uint64(eventtest.Pick(m.Rand, choices...))))
 	}
 	pair := func() string {
-		return field(entryMetadata, m.shuffled("", field(pairName, m.name()), field(pairValue, m.text())))
+		return bytesField(entryMetadata, m.shuffled("", bytesField(pairName, m.name()), bytesField(pairValue, m.text())))
 	}
 	entry := func() string {
 		at := varint(timeSeconds, 0, 1, 1772359200, 1772359200, 1772359200, 1772359200123, -1, endOfTime-1) + varint(timeNanos, 0, 0, 5, 772359200, -1, 2e9)
-		return field(streamEntries, m.shuffled("", field(entryTime, at), field(entryLine, m.text()), m.some("", pair)))
+		return bytesField(streamEntries, m.shuffled("", bytesField(entryTime, at), bytesField(entryLine, m.text()), m.some("", pair)))
 	}
 	label := func() string { return fmt.Sprintf(eventtest.Pick(m.Rand, "%s=%q", "%q = %q"), m.name(), m.text()) }
 	return m.some("", func() string {
-		return field(requestStreams, m.shuffled("", field(streamLabels, "{"+m.some(", ", label)+"}"), m.some("", entry)))
+		return bytesField(requestStreams, m.shuffled("", bytesField(streamLabels, "{"+m.some(", ", label)+"}"), m.some("", entry)))
 	})
 }
 
@@ -149,6 +150,41 @@ func TestDecoderAgreesWithReference(t *testing.T) {
 		if withRows < requests/10 {
 			t.Errorf("only %d requests gave rows (JSON: %t)", withRows, isJSON)
 		}
+	}
+}
+
+// regularRequest has many entries of one layout, in streams whose labels may have their names.
+func regularRequest(seed uint64) []byte {
+	r := rand.New(rand.NewPCG(seed, 1))
+	layout := eventtest.NewLayout(r, "", "a", "b", "a.b", "time", "timestamp", "body", "é")
+	var sent []byte
+	for range 1 + r.IntN(3) {
+		stream := bytesField(streamLabels, eventtest.Pick(r, `{a="x"}`, `{b="x", 0="y"}`))
+		for range r.IntN(40) {
+			entry := bytesField(entryLine, "line")
+			for name, v := range layout.Record {
+				entry += bytesField(entryMetadata, bytesField(pairName, name)+bytesField(pairValue, fmt.Sprint(v)))
+			}
+			stream += bytesField(streamEntries, entry)
+		}
+		sent = append(sent, bytesField(requestStreams, stream)...)
+	}
+	if r.IntN(2) == 0 {
+		return eventtest.Damage(r, sent)
+	}
+	return sent
+}
+
+func TestDecoderAgreesWithReferenceOnRegularRequests(t *testing.T) {
+	const requests = 150
+	withRows := 0
+	for seed := range uint64(requests) {
+		if compare(t, false, regularRequest(seed)) {
+			withRows++
+		}
+	}
+	if withRows < requests/3 {
+		t.Errorf("only %d requests gave rows", withRows)
 	}
 }
 

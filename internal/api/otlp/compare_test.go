@@ -11,8 +11,10 @@ import (
 	"testing"
 
 	"github.com/zeebo/xxh3"
+	common "go.opentelemetry.io/proto/otlp/common/v1"
 	logs "go.opentelemetry.io/proto/otlp/logs/v1"
 	traces "go.opentelemetry.io/proto/otlp/trace/v1"
+	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -213,6 +215,64 @@ func TestDecoderAgreesWithReference(t *testing.T) {
 			}
 		}
 	}
+}
+
+// regularRequest has many records of one layout.
+func regularRequest(seed uint64, inJSON bool) []byte {
+	r := rand.New(rand.NewPCG(seed, 1))
+	own, inner := eventtest.NewLayout(r, "", "a.b", "time", "timestamp", "body", "m.0", "é"), eventtest.NewLayout(r, "")
+	pairs := func(l *eventtest.Layout) (list []*common.KeyValue) {
+		for name, v := range l.Record {
+			out := new(common.AnyValue)
+			switch v := v.(type) {
+			case string:
+				out.Value = &common.AnyValue_StringValue{StringValue: strings.ReplaceAll(v, "\xff", "~")}
+			case int64:
+				out.Value = &common.AnyValue_IntValue{IntValue: v}
+			case float64:
+				out.Value = &common.AnyValue_DoubleValue{DoubleValue: v}
+			case bool:
+				out.Value = &common.AnyValue_BoolValue{BoolValue: v}
+			}
+			list = append(list, &common.KeyValue{Key: name, Value: out})
+		}
+		return list
+	}
+	scope := &logs.ScopeLogs{Scope: &common.InstrumentationScope{Attributes: pairs(inner)}}
+	for range r.IntN(80) {
+		nested := &common.AnyValue{Value: &common.AnyValue_KvlistValue{KvlistValue: &common.KeyValueList{Values: pairs(inner)}}}
+		scope.LogRecords = append(scope.LogRecords, &logs.LogRecord{Attributes: append(pairs(own), &common.KeyValue{Key: "m", Value: nested})})
+	}
+	request := &logs.LogsData{ResourceLogs: []*logs.ResourceLogs{{ScopeLogs: []*logs.ScopeLogs{scope}}}}
+	sent, _ := proto.Marshal(request)
+	if inJSON {
+		sent, _ = protojson.Marshal(request)
+		sent = bytes.ReplaceAll(sent, []byte(" "), nil)
+	}
+	sent = bytes.ReplaceAll(sent, []byte("a~"), []byte("a\xff")) // which the libraries would not write
+	if r.IntN(2) == 0 {
+		return eventtest.Damage(r, sent)
+	}
+	return sent
+}
+
+func TestDecoderAgreesWithReferenceOnRegularRequests(t *testing.T) {
+	const requests = 300
+	withRows := 0
+	for seed := range uint64(requests) {
+		if inJSON := seed%4 == 0; compare(t, false, inJSON, regularRequest(seed, inJSON)) {
+			withRows++
+		}
+	}
+	if withRows < requests/3 {
+		t.Errorf("only %d requests gave rows", withRows)
+	}
+}
+
+func FuzzRegularRequests(f *testing.F) {
+	f.Fuzz(func(t *testing.T, inJSON bool, seed []byte) {
+		compare(t, false, inJSON, regularRequest(xxh3.Hash(seed), inJSON))
+	})
 }
 
 func FuzzDecoder(f *testing.F) {

@@ -4,9 +4,12 @@ package eventtest
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -88,6 +91,50 @@ func Damage(r *rand.Rand, data []byte) []byte {
 
 // Pick returns one of some choices.
 func Pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+// Layout makes pairs of a name and a value that mostly repeat, as a real sender's do. Only those reach the quickest code.
+type Layout struct {
+	r     *rand.Rand
+	names []string
+	kinds []int
+}
+
+// NewLayout takes the names that may come up besides ordinary ones.
+func NewLayout(r *rand.Rand, odd ...string) *Layout {
+	l := &Layout{r: r}
+	for i := range 1 + r.IntN(12) {
+		name := fmt.Sprint(strings.Repeat("n", Pick(r, 0, r.IntN(20), 28+r.IntN(4), 59+r.IntN(5))), i)
+		if r.IntN(12) == 0 {
+			name = Pick(r, odd...)
+		}
+		l.names, l.kinds = append(l.names, name), append(l.kinds, r.IntN(5))
+	}
+	return l
+}
+
+// Record yields one record's pairs. A value is a string, an int64, a float64 or a bool.
+func (l *Layout) Record(yield func(string, any) bool) {
+	r := l.r
+	for i, name := range l.names {
+		kind := l.kinds[i]
+		switch r.IntN(60) {
+		case 0, 1, 2, 3:
+			continue
+		case 4:
+			kind = r.IntN(5)
+		case 5:
+			name = Pick(r, l.names...)
+		}
+		text := []byte(strings.Repeat(Pick(r, "a", "b"), r.IntN(16+kind%2*120)))
+		if len(text) > 0 && r.IntN(30) == 0 {
+			text[r.IntN(len(text))] = 0xff
+		}
+		float := Pick(r, r.NormFloat64(), float64(r.IntN(1000))/8, float64(r.IntN(1000))/100, Pick(r, 1e300, 2, math.NaN(), math.Inf(-1)))
+		if !yield(name, []any{string(text), string(text), int64(r.Uint64() >> r.IntN(64)), float, r.IntN(2) == 0}[kind]) {
+			return
+		}
+	}
+}
 
 // WantStopWithoutMemory fails the test unless a decoder ends with the error of its Reserve, whichever call that is.
 func WantStopWithoutMemory(t testing.TB, body event.Body) {

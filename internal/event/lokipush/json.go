@@ -36,15 +36,20 @@ type jsonDecoder struct {
 // As in Loki, the case of those three names makes no difference.
 func JSON(data []byte, to *event.Records) error {
 	d := &jsonDecoder{decoder: newDecoder(to), in: event.NewScanner(data), data: data}
-	in := &d.in
-	defer in.Close()
-	found := false
+	defer d.in.Close()
+	d.ReadFrom(data, d.request)
+	return d.Err()
+}
+
+func (d *jsonDecoder) request() {
+	in, found := &d.in, false
 	for more := in.Open('{'); more && d.Err() == nil; more = in.Next('}') {
 		switch {
 		case !bytes.EqualFold(in.Key(), []byte("streams")):
 			in.Raw(maxLevels)
 		case found:
-			return ErrGivenTwice
+			d.Fail(ErrGivenTwice)
+			return
 		case !in.Null():
 			found = true
 			for more := in.Open('['); more && d.Err() == nil; more = in.Next(']') {
@@ -59,7 +64,6 @@ func JSON(data []byte, to *event.Records) error {
 	if d.lacking && d.unknown != nil {
 		d.refuseName(d.unknown)
 	}
-	return d.Err()
 }
 
 func (d *jsonDecoder) refuseName(name []byte) {
@@ -166,15 +170,11 @@ func (d *jsonDecoder) fields(list []field) []field {
 	in, seen := &d.in, d.NewMark()
 	contested := false
 	for more := !in.Null() && in.Open('{'); more; more = in.Next('}') {
-		f := field{name: d.Name(nil, in.Key())}
-		if in.Peek() == '"' {
-			start := in.At
-			f.value = in.String()
-			if !in.Failed() && len(f.value) != in.At-start-len(`""`) { // it had escapes, and so will not last
-				f.value, f.isJSON = d.data[start:in.At], true
-			}
+		var f field
+		if key, text, ok := in.PlainMember(); ok {
+			f = field{name: d.Name(nil, key), value: text}
 		} else {
-			f.value, f.isJSON = d.onOneLine(in.Raw(maxLevels)), true
+			f = d.field()
 		}
 		if in.Failed() || len(list) == cap(list) && !d.Hold(3*len(list)*int(unsafe.Sizeof(f))) {
 			return list[:0]
@@ -192,6 +192,21 @@ func (d *jsonDecoder) fields(list []field) []field {
 		list = slices.CompactFunc(list, func(a, b field) bool { return a.name == b.name })
 	}
 	return list
+}
+
+func (d *jsonDecoder) field() field {
+	in := &d.in
+	f := field{name: d.Name(nil, in.Key())}
+	if in.Peek() != '"' {
+		f.value, f.isJSON = d.onOneLine(in.Raw(maxLevels)), true
+		return f
+	}
+	start := in.At
+	f.value = in.String()
+	if !in.Failed() && len(f.value) != in.At-start-len(`""`) { // it had escapes, and so will not last
+		f.value, f.isJSON = d.data[start:in.At], true
+	}
+	return f
 }
 
 // onOneLine drops newlines, which outside a string are only white space.

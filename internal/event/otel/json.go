@@ -125,7 +125,7 @@ func (t *transcoder) field(m *message) *field {
 }
 
 func (t *transcoder) item(f *field, depth int) {
-	if f.message == keyValue && t.usualPair(f) {
+	if f.message == keyValue && t.usualPairs(f) {
 		return
 	}
 	switch c := t.Peek(); {
@@ -136,35 +136,6 @@ func (t *transcoder) item(f *field, depth int) {
 		return
 	}
 	t.value(f, depth)
-}
-
-// usualPair takes an attribute with a scalar value, spelt as exporters do. It reads nothing of any other.
-func (t *transcoder) usualPair(f *field) bool {
-	from, start := t.At, len(t.out)+2
-	if t.Take(`{"key":`) {
-		t.out = protowire.AppendBytes(append(t.out, byte(f.number<<3|2), 0, pairKey<<3|2), t.String())
-		t.out = append(t.out, pairValue<<3|2, 0)
-		valueStart := len(t.out)
-		switch {
-		case !t.Take(`,"value":{`):
-		case t.Take(`"stringValue":`):
-			t.out = protowire.AppendBytes(append(t.out, stringValue<<3|2), t.String())
-		case t.Take(`"intValue":`):
-			t.scalar(anyValue.byNumber[intValue])
-		case t.Take(`"doubleValue":`):
-			t.scalar(anyValue.byNumber[doubleValue])
-		case t.Take(`"boolValue":`):
-			t.scalar(anyValue.byNumber[boolValue])
-		}
-		if len(t.out) > valueStart && t.Take(`}}`) {
-			t.putLength(valueStart)
-			t.putLength(start)
-			t.messages += 2
-			return true
-		}
-	}
-	t.At, t.out = from, t.out[:start-2]
-	return false
 }
 
 // record leaves out one that can't be read, provided that its end can be found.

@@ -31,14 +31,18 @@ func Short(data []byte) (start, end int) {
 
 // SkipRun passes over the Short fields with this tag that data begins with.
 func SkipRun(data []byte, tag byte) (rest []byte) {
-	for len(data) > 0 && data[0] == tag {
-		_, end := Short(data)
-		if end > len(data) {
+	at := 0 // Each step waits for the last, and an index is quicker to move than a slice.
+	for at < len(data)-1 && data[at] == tag {
+		end := 2 + int(data[at+1])
+		if end >= 2+0x80 {
+			_, end = Short(data[at:])
+		}
+		if end > len(data)-at {
 			break
 		}
-		data = data[end:]
+		at += end
 	}
-	return data
+	return data[at:]
 }
 
 // Next reads a message's first field, whose value is a number or else content. The tag is zero if it is malformed.
