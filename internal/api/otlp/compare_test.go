@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/event/eventtest"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 )
@@ -266,6 +267,50 @@ func TestDecoderAgreesWithReferenceOnRegularRequests(t *testing.T) {
 	}
 	if withRows < requests/3 {
 		t.Errorf("only %d requests gave rows", withRows)
+	}
+}
+
+func bytesField(number protowire.Number, parts ...string) string {
+	return string(protowire.AppendString(protowire.AppendTag(nil, number, protowire.BytesType), strings.Join(parts, "")))
+}
+
+func pairField(name, anyValue string) string {
+	return bytesField(6, bytesField(1, name), bytesField(2, anyValue))
+}
+
+func requestOf(records ...string) []byte {
+	for i := range records {
+		records[i] = bytesField(2, records[i])
+	}
+	return []byte(bytesField(1, bytesField(2, records...)))
+}
+
+func TestPairsThatAreNearlyUsual(t *testing.T) {
+	values := []string{"\x0a\x02ab", "\x0a\x10sixteen letters.", "\x18\x81\x01", "\x21\x00\x00\x00\x00\x00\x00\xf8\x3f", "\x10\x01"}
+	padding := bytesField(5, bytesField(1, strings.Repeat("x", 200)))
+	for _, v := range values {
+		usual := pairField("k", v)
+		odd := []string{pairField("k", v+values[0]), pairField("k", v[:len(v)-1]), pairField("k", ""), usual[:len(usual)-1], pairField("", v)}
+		for i := range usual {
+			for _, change := range []byte{1, 0x80, 0xff} {
+				changed := []byte(usual)
+				changed[i] += change
+				odd = append(odd, string(changed))
+			}
+		}
+		for _, pair := range odd {
+			compare(t, false, false, requestOf(usual, usual, pair, pair, usual+padding))
+		}
+	}
+}
+
+func TestUsualPairsCountAgainstTheBoundOnFields(t *testing.T) {
+	var pairs string
+	for i := range event.MaxEventFields {
+		pairs += pairField(fmt.Sprint(i), "\x10\x01")
+	}
+	if !compare(t, false, false, requestOf(pairs, pairs)) || compare(t, false, false, requestOf(pairs, bytesField(3, "INFO")+pairs, pairs)) {
+		t.Error("only the record with a severity has too many fields")
 	}
 }
 
