@@ -129,7 +129,7 @@ var plantedBugs = []plantedBug{
 		"if reply.StatusCode/100 != 2 {", "if reply.StatusCode/100 == 4 {", kills},
 	{history.Timely, "a sender is slow to start", "alert/sender.go",
 		"	defer s.stop()\n", "	defer s.stop()\ntime.Sleep(8 * time.Second)\n", kills},
-	{history.Once, "a shipper's resend gets another key", "api/intake/intake.go",
+	{history.Once, "a shipper's resend gets another key", "api/intake/keys.go",
 		"h.Write(body)", "h.Write(body)\nif len(body) > 0 && body[0] == '{' && body[2] == 'c' {\nfmt.Fprintf(h, \"%p\", r)\n}", kills + " --also=bulk"},
 	{history.Deleted, "an export ignores deletes", "export/blocks.go",
 		"b.hidden, b.filtered = in.Hidden, e.where != nil", "b.filtered = e.where != nil", kills + " --also=exports"},
