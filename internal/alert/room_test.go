@@ -52,7 +52,7 @@ func TestTenantsTogetherCannotFillALogNodeWithDefinitions(t *testing.T) {
 			return checkRoomForAlerts(ctx, s.Log, layout.Directory(1), &record)
 		}
 		many, one := []rules.Alert{{Labels: large, Values: large}}, []rules.Alert{{Labels: "{}"}}
-		if err := evaluate(rules.Evaluation{Set: many}); !errors.Is(err, shard.ErrNoRoom) {
+		if err := evaluate(rules.Evaluation{Set: many}); !errors.Is(err, shard.ErrNoCapacity) {
 			t.Errorf("large alerts: %v", err)
 		}
 		if err := errors.Join(evaluate(rules.Evaluation{Set: one}), evaluate(rules.Evaluation{Gone: []string{large}})); err != nil {

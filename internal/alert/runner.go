@@ -393,7 +393,7 @@ func checkRoomForAlerts(ctx context.Context, log shard.Inspector, directory logt
 	}
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	return shard.Room(ctx, log, directory, record.Rule.Tenant, shard.StockRules).CheckNode(int64(adding))
+	return shard.Capacity(ctx, log, directory, record.Rule.Tenant, shard.StockRules).CheckNode(int64(adding))
 }
 
 func noRoom(rule *rules.Rule, limit uint64) error {

@@ -83,7 +83,7 @@ func (s *Store) checkRoom(ctx context.Context, tenant shard.TenantID, of shard.S
 	if adding <= 0 {
 		return nil
 	}
-	return shard.Room(ctx, s.Log, s.Layout.Directory(tenant), tenant, of).CheckNode(int64(adding))
+	return shard.Capacity(ctx, s.Log, s.Layout.Directory(tenant), tenant, of).CheckNode(int64(adding))
 }
 
 // calls returns what takes a call through its steps. The key window gives it the longest life.
@@ -125,7 +125,7 @@ func (s *Store) write(ctx context.Context, by control.Grant, call shard.Call, mi
 	if err == nil && (confirms != 0 || record == nil && call.Earliest != 0) {
 		record, err = next(ctx)
 	}
-	if apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.Conflict) || errors.Is(err, shard.ErrNoRoom) {
+	if apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.Conflict) || errors.Is(err, shard.ErrNoCapacity) {
 		return s.unlessMade(ctx, tenant.ID, call, err)
 	}
 	if err != nil {

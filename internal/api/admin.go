@@ -168,15 +168,15 @@ func (s *server) clusterStatus(r *http.Request) (any, error) {
 // waits for under a second, so in all a peer has about 4 s, or as long as it takes to answer for itself.
 const slowPeerRounds = 6
 
-// statusPatience is how long a node may take to answer before the cluster's status calls it not ready. On a busy
+// statusTimeout is how long a node may take to answer before the cluster's status calls it not ready. On a busy
 // machine a healthy node can stand still for seconds, and a status that fails for that can't be waited on or
 // alerted on. With the 3 s that the control log has, it must fit in a client's try, which is 15 s.
-const statusPatience = 8 * time.Second
+const statusTimeout = 8 * time.Second
 
 // askAll fills in what each node says. A blob node's peer that has not answered it may only be
 // slow, so while the verdict hangs on that, the node is asked again.
 func askAll(ctx context.Context, nodes []memberStatus, version logtypes.Position, get func(context.Context, cluster.Member) ([]byte, error)) {
-	deadline := time.Now().Add(statusPatience)
+	deadline := time.Now().Add(statusTimeout)
 	for round := range slowPeerRounds {
 		forEachNodeUntil(ctx, deadline, len(nodes), func(ctx context.Context, i int) {
 			if n := &nodes[i]; round == 0 || n.awaitsPeer() {

@@ -150,8 +150,8 @@ func (cs *connections) awaitRoom() {
 // shed evicts anonymous and idle connections while requests need their memory. The limit alone
 // would not do, since the largest request may take nearly all of a node's budget. Each has had its time
 // to show a token or to be used again, and the newest stay, so that this shuts no real client out.
-// It waits up to patience for those that have not had their time.
-func (cs *connections) shed(patience time.Duration) {
+// It waits up to timeout for those that have not had their time.
+func (cs *connections) shed(timeout time.Duration) {
 	for began := time.Now(); cs.spareBytes != nil; {
 		evictable, longer := cs.anonymous.Len()+cs.idle.Len(), &cs.anonymous
 		if evictable <= minConnections || int64(evictable)*connectionBytes <= cs.spareBytes() {
@@ -163,7 +163,7 @@ func (cs *connections) shed(patience time.Duration) {
 		switch oldest := oldestOf(longer); {
 		case time.Since(oldest.since) >= roomWait:
 			cs.evict(oldest)
-		case time.Since(began) >= patience:
+		case time.Since(began) >= timeout:
 			return
 		default:
 			cs.mu.Unlock()

@@ -30,10 +30,10 @@ const IdleTimeout = 3 * time.Minute
 const (
 	headerTimeout  = 10 * time.Second
 	maxHeaderBytes = 32 << 10
-	// A client may keep a node waiting for patience in all, and earns that
+	// A client may keep a node waiting for timeout in all, and earns that
 	// back by sending at minBytesPerSecond. No fixed timeout would suit both a
 	// 64 MiB body and a client that sends a byte now and then.
-	patience          = 15 * time.Second
+	timeout           = 15 * time.Second
 	minBytesPerSecond = 8 << 10
 	// Replies are written in pieces, each with its own deadline.
 	writePieceBytes = 128 << 10
@@ -71,7 +71,7 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Protocols: &protocols,
-		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: patience},
+		HTTP2:     &http.HTTP2Config{MaxConcurrentStreams: maxStreams, MaxReadFrameSize: 16 << 10, WriteByteTimeout: timeout},
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			conn := r.Context().Value(connKey{}).(net.Conn)
 			x := &exchange{ResponseWriter: w, control: http.NewResponseController(w), multiplexed: r.ProtoMajor > 1, began: time.Now(), held: heldFor(r)}
@@ -101,7 +101,7 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 				w.Header().Set("Connection", "close")
 			}
 			if r.ContentLength != 0 {
-				x.body = &pacedBody{src: r.Body, control: x.control, allowance: patience, start: start, coalescing: coalesce, opened: x.began}
+				x.body = &pacedBody{src: r.Body, control: x.control, allowance: timeout, start: start, coalescing: coalesce, opened: x.began}
 				x.bodyIsLarge = r.ContentLength < 0 || r.ContentLength >= smallBodyBytes
 				r.Body = x.body
 			}
@@ -242,7 +242,7 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 		x.WriteHeader(http.StatusOK)
 	}
 	for written < len(p) && err == nil {
-		_ = x.control.SetWriteDeadline(time.Now().Add(patience))
+		_ = x.control.SetWriteDeadline(time.Now().Add(timeout))
 		var n int
 		n, err = x.ResponseWriter.Write(p[written:min(written+writePieceBytes, len(p))])
 		written += n
@@ -261,7 +261,7 @@ func (x *exchange) finish() {
 		if x.status == 0 {
 			x.WriteHeader(http.StatusOK)
 		}
-		_ = x.control.SetWriteDeadline(time.Now().Add(patience))
+		_ = x.control.SetWriteDeadline(time.Now().Add(timeout))
 		_ = x.control.Flush() // fails only if the client has left
 		return
 	}
@@ -318,7 +318,7 @@ func (b *pacedBody) Read(p []byte) (int, error) {
 	b.coalescing.addBodyReads(1)
 	n, err := b.src.Read(p)
 	b.coalescing.addBodyReads(-1)
-	b.allowance = min(patience, b.allowance-time.Since(began)+time.Duration(n)*time.Second/minBytesPerSecond)
+	b.allowance = min(timeout, b.allowance-time.Since(began)+time.Duration(n)*time.Second/minBytesPerSecond)
 	b.mu.Lock()
 	b.waited, b.bytes = b.waited+time.Since(began), b.bytes+int64(n)
 	if err == io.EOF {

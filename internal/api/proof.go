@@ -101,7 +101,7 @@ func ClientOf(file *cluster.File) *http.Client {
 
 func demandProof(conn net.Conn, secret, node string) error {
 	nonce := rand.Text()
-	_ = conn.SetDeadline(time.Now().Add(patience))
+	_ = conn.SetDeadline(time.Now().Add(timeout))
 	if _, err := fmt.Fprintf(conn, "GET %s?nonce=%s HTTP/1.1\r\nHost: shardlog\r\n\r\n", proofPath, nonce); err != nil {
 		return err
 	}

@@ -91,7 +91,7 @@ func (s *server) commonVersion(ctx context.Context, members []cluster.Member) (t
 // callEvery returns each member's reply to one call, or fails.
 func (s *server) callEvery(ctx context.Context, members []cluster.Member, method, path, body string) ([][]byte, error) {
 	replies, errs := make([][]byte, len(members)), make([]error, len(members))
-	forEachNodeUntil(ctx, time.Now().Add(statusPatience), len(members), func(ctx context.Context, i int) {
+	forEachNodeUntil(ctx, time.Now().Add(statusTimeout), len(members), func(ctx context.Context, i int) {
 		replies[i], errs[i] = s.Nodes.send(ctx, method, members[i], path, s.Cluster.AdminToken, strings.NewReader(body))
 	})
 	for i, err := range errs {

@@ -24,11 +24,11 @@ func retry(ctx context.Context, call func(context.Context) error) error {
 		limited, cancel := context.WithTimeout(ctx, transferTimeout)
 		err := call(limited)
 		cancel()
-		patience := retryFor
+		timeout := retryFor
 		if errors.Is(err, blobs3.ErrDenied) {
-			patience = 2 * time.Second // enough to renew credentials that have just expired
+			timeout = 2 * time.Second // enough to renew credentials that have just expired
 		}
-		if !errors.Is(err, blob.ErrUnavailable) || time.Since(began) > patience || !beat.Sleep(ctx, retryPause) {
+		if !errors.Is(err, blob.ErrUnavailable) || time.Since(began) > timeout || !beat.Sleep(ctx, retryPause) {
 			return err
 		}
 	}

@@ -24,7 +24,7 @@ const (
 	demoTick          = 200 * time.Millisecond
 	demoPast          = 15 * time.Minute
 	demoLag           = 30 * time.Second
-	demoPatience      = 15 * time.Second
+	demoTimeout       = 15 * time.Second
 	demoLatest        = `SELECT max(time) FROM requests WHERE time > now() - interval '15 minutes' AND time <= now()`
 	demoQuery         = `SELECT service, count(*) AS requests, count(*) FILTER (WHERE status >= 500) AS errors,
            percentile_disc(0.99) WITHIN GROUP (ORDER BY duration_ms) AS p99_ms
@@ -99,10 +99,10 @@ func Demo(ctx context.Context, m launch.Manifest, out io.Writer) error {
 }
 
 // feedUntilNow feeds each tick from *fed on. A machine that has not got near the present
-// within demoPatience leaves a gap, since someone is waiting to be told where to look.
+// within demoTimeout leaves a gap, since someone is waiting to be told where to look.
 func feedUntilNow(fed *time.Time, feed func(from time.Time) error) error {
 	for began := time.Now(); fed.Add(demoTick).Before(began); *fed = fed.Add(demoTick) {
-		if time.Since(began) > demoPatience && began.Sub(*fed) > demoLag {
+		if time.Since(began) > demoTimeout && began.Sub(*fed) > demoLag {
 			*fed = began.Add(-demoLag)
 		}
 		if err := feed(*fed); err != nil {

@@ -28,8 +28,8 @@ const (
 	// maxJump is how far the wall and steady clocks may move apart. After more, either the
 	// wall clock was set or the machine was frozen, and the node can't tell which.
 	maxJump = time.Second
-	// patience is how long a call waits for the time to become known.
-	patience = 10 * time.Second
+	// timeout is how long a call waits for the time to become known.
+	timeout = 10 * time.Second
 )
 
 // Clock follows the time that a majority of the log nodes agree on. It is safe for concurrent use.
@@ -149,7 +149,7 @@ func (c *Clock) Now(ctx context.Context) (logtypes.Time, error) {
 	if now, known := c.Known(); known {
 		return now, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		c.mu.Lock()

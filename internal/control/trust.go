@@ -122,9 +122,9 @@ func (v *View) watchForStalls(ctx context.Context) {
 	}
 }
 
-func (v *View) stretch(patience time.Duration) time.Duration {
+func (v *View) stretch(timeout time.Duration) time.Duration {
 	if v.Stretch == nil {
-		return patience
+		return timeout
 	}
-	return v.Stretch(patience)
+	return v.Stretch(timeout)
 }

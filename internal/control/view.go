@@ -39,7 +39,7 @@ type View struct {
 	Witness *clock.Witness
 	// FoundedAt, if set before any use, is the cluster version that the cluster began with.
 	FoundedAt version.Cluster
-	// Stretch, if set before any use, lengthens the patience with the log while this process is starved, as rpc.Config.Stretch does.
+	// Stretch, if set before any use, lengthens the timeout for the log while this process is starved, as rpc.Config.Stretch does.
 	Stretch func(time.Duration) time.Duration
 
 	log      log.Log

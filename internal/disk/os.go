@@ -18,7 +18,7 @@ func OpenDir(path string) (Dir, error) {
 	if err := mkdirDurably(path); err != nil {
 		return nil, err
 	}
-	return &osDir{root: path, removed: removals{patience: syncWithin}}, nil
+	return &osDir{root: path, removed: removals{timeout: syncWithin}}, nil
 }
 
 func mkdirDurably(path string) error {

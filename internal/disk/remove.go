@@ -23,10 +23,10 @@ type removals struct {
 	mu sync.Mutex
 	// unsynced files must stay whole: a power cut may yet bring their names back.
 	unsynced []*os.File
-	// patience, if set, is how long they wait. They are then freed at a stroke, since not every
+	// timeout, if set, is how long they wait. They are then freed at a stroke, since not every
 	// user of a folder syncs it, and the bytes of an open file stay on the disk and can be read.
-	patience time.Duration
-	giveUp   *time.Timer
+	timeout time.Duration
+	giveUp  *time.Timer
 	// freeing has a goroutine at work on its first file, unless it is empty.
 	freeing []*os.File
 }
@@ -50,8 +50,8 @@ func (r *removals) keep(f *os.File) bool {
 		return false
 	}
 	r.unsynced = append(r.unsynced, f)
-	if len(r.unsynced) == 1 && r.patience > 0 {
-		r.giveUp = time.AfterFunc(r.patience, func() { r.release(r.take(), false) })
+	if len(r.unsynced) == 1 && r.timeout > 0 {
+		r.giveUp = time.AfterFunc(r.timeout, func() { r.release(r.take(), false) })
 	}
 	return true
 }

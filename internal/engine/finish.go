@@ -78,7 +78,7 @@ func (p *Partial) finishWith(ctx context.Context, shape Shape, write func(*outpu
 	if !p.env.Charge(out.bytes) {
 		return nil, p.env.Err
 	}
-	out.settleTypes()
+	out.resolveTypes()
 	out.Warnings, out.Raised = p.plan.Explain(out.warnings), out.warnings
 	return &out.Result, nil
 }
@@ -191,9 +191,9 @@ func (o *output) repeats(row []value.Value) bool {
 	return false
 }
 
-// settleTypes gives a column that could hold anything the type of its values,
+// resolveTypes gives a column that could hold anything the type of its values,
 // if they have just one.
-func (o *output) settleTypes() {
+func (o *output) resolveTypes() {
 	for i := range o.Columns {
 		c := &o.Columns[i]
 		if c.Type != value.TypeAny {

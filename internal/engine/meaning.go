@@ -5,7 +5,7 @@ import (
 	"unicode"
 )
 
-// meaningVersion must rise with any change to what some plan's partial holds for some events: a mended
+// meaningVersion must rise with any change to what some plan's partial holds for some events: a repaired
 // function or aggregate, another numbering of warnings. testdata/meaning pins it.
 const meaningVersion = 3
 

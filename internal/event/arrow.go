@@ -108,7 +108,7 @@ func (w *arrowWalk) batch(batch *ipc.Array, columns int) {
 		if i == sound { // which finds the fault again, and says what it is
 			rest.Children = withFaulty
 		}
-		if w.Hold(valueBytes) != nil || !w.members(rest, i, 0, 1) || w.doubtful.given && !w.settleTimeMember() || !w.endEvent() {
+		if w.Hold(valueBytes) != nil || !w.members(rest, i, 0, 1) || w.doubtful.given && !w.resolveTimeMember() || !w.endEvent() {
 			return
 		}
 	}
@@ -340,12 +340,12 @@ func (w *arrowWalk) timeOf(a *ipc.Array, i int) (int64, error) {
 	return 0, errTimeType
 }
 
-func (w *arrowWalk) settleTimeMember() bool {
+func (w *arrowWalk) resolveTimeMember() bool {
 	var text []byte
 	if w.timeValues.Type == ipc.Text {
 		text = w.timeValues.Text(w.timeIndex)
 	}
-	return w.settleTime(text, func(id keyID) bool { return w.member(w.timeValues, w.timeIndex, id, 1) })
+	return w.resolveTime(text, func(id keyID) bool { return w.member(w.timeValues, w.timeIndex, id, 1) })
 }
 
 // appendJSON appends to w.text a value that lies inside depth levels.

@@ -150,7 +150,7 @@ func (p *parser) event(i int) int {
 		return p.expected("an object", i)
 	}
 	i = p.object(i, 0, 1)
-	if i < 0 || p.doubtful.given && !p.settleTimeValue() || !p.endEvent() {
+	if i < 0 || p.doubtful.given && !p.resolveTimeValue() || !p.endEvent() {
 		return -1
 	}
 	return p.skipSpace(i)
@@ -403,12 +403,12 @@ func (p *parser) timeAt(i int) (nanos int64, end int, err error) {
 	return 0, p.skipValue(i, 1), errTimeType
 }
 
-func (p *parser) settleTimeValue() bool {
+func (p *parser) resolveTimeValue() bool {
 	var text []byte
 	if p.at(p.timeStart) == '"' {
 		text, _ = p.string(p.timeStart)
 	}
-	return p.settleTime(text, func(id keyID) bool {
+	return p.resolveTime(text, func(id keyID) bool {
 		if p.keys[id].seen == p.row+1 {
 			return p.givenTwice(id) >= 0
 		}

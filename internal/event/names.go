@@ -86,7 +86,7 @@ func (r *Records) NewMark() uint32 {
 // Taken reports whether this record has a value of that name.
 func (r *Records) Taken(n *Name) bool { return n.record == r.record }
 
-// Name returns the name key, or parent.key if there is a parent. It mends key as MendUTF8 does.
+// Name returns the name key, or parent.key if there is a parent. It repairs key as RepairUTF8 does.
 func (r *Records) Name(parent *Name, key []byte) *Name {
 	guess, words := &r.last.next, sampleOf(key)
 	partly := uint(len(key)-8) > sampleBytes-8
@@ -103,7 +103,7 @@ func (r *Records) Name(parent *Name, key []byte) *Name {
 }
 
 func (r *Records) unguessedName(parent *Name, key []byte) *Name {
-	text := r.Mended(key)
+	text := r.Repaired(key)
 	suffixBytes := len(text)
 	if parent != nil {
 		r.joined = append(append(append(r.joined[:0], parent.text...), '.'), text...)

@@ -148,15 +148,15 @@ func (r *Records) AppendQuoted(buf, text []byte) []byte {
 	return value.AppendJSON(buf, value.String(unsafe.String(unsafe.SliceData(text), len(text))))
 }
 
-// Mended returns text, or if that is not UTF-8 a copy that MendUTF8 has been through, which is good until the next call.
-func (r *Records) Mended(text []byte) []byte {
+// Repaired returns text, or if that is not UTF-8 a copy that RepairUTF8 has been through, which is good until the next call.
+func (r *Records) Repaired(text []byte) []byte {
 	if isUTF8(text) {
 		return text
 	}
 	r.scratch = r.Extend(r.scratch[:0], len(text))
 	if r.err == nil {
 		r.scratch = append(r.scratch, text...)
-		MendUTF8(r.scratch)
+		RepairUTF8(r.scratch)
 	}
 	return r.scratch
 }
@@ -176,9 +176,9 @@ func isUTF8(text []byte) bool {
 	return all&0x8080808080808080 == 0 || utf8.Valid(text)
 }
 
-// MendUTF8 puts a question mark for each byte that is not UTF-8, and so keeps lengths. Shippers
+// RepairUTF8 puts a question mark for each byte that is not UTF-8, and so keeps lengths. Shippers
 // copy such bytes from log files, and would not send a request again that was refused for them.
-func MendUTF8(text []byte) {
+func RepairUTF8(text []byte) {
 	for len(text) > 0 {
 		c, n := utf8.DecodeRune(text)
 		if c == utf8.RuneError && n == 1 {
@@ -253,7 +253,7 @@ func (r *Records) addJSON(n *Name, text []byte) {
 	}
 }
 
-// Text adds a string, which it mends as MendUTF8 does. Like the other methods for values, it needs a name that is not Taken, and is not `time`.
+// Text adds a string, which it repairs as RepairUTF8 does. Like the other methods for values, it needs a name that is not Taken, and is not `time`.
 func (r *Records) Text(n *Name, text []byte) {
 	r.size += len(text) - 1
 	if !r.take(n) && !r.findField(n) {
@@ -275,7 +275,7 @@ func (r *Records) Text(n *Name, text []byte) {
 	}
 	r.flush(n)
 	before := n.field.TextBytes()
-	n.field.AddText(r.p.row, r.Mended(text))
+	n.field.AddText(r.p.row, r.Repaired(text))
 	r.held += 2 * (n.field.TextBytes() - before)
 	if len(text) <= intern.MaxShort {
 		r.expect(n, shortTexts)
@@ -294,9 +294,9 @@ func (r *Records) noteStaged(n *Name) {
 
 func (r *Records) textAsJSON(n *Name, text []byte) {
 	if r.emit != nil {
-		r.line = append(r.AppendQuoted(append(r.AppendQuoted(r.line, n.text), ':'), r.Mended(text)), ',')
+		r.line = append(r.AppendQuoted(append(r.AppendQuoted(r.line, n.text), ':'), r.Repaired(text)), ',')
 	} else {
-		r.line = r.AppendQuoted(r.line[:0], r.Mended(text))
+		r.line = r.AppendQuoted(r.line[:0], r.Repaired(text))
 		r.addJSON(n, r.line)
 	}
 }
@@ -398,7 +398,7 @@ func (r *Records) End() {
 		if p.doubtful.given {
 			p.data = r.timeText
 		}
-		if p.doubtful.given && !p.settleTimeValue() || !p.endEvent() {
+		if p.doubtful.given && !p.resolveTimeValue() || !p.endEvent() {
 			r.badEvent(p.reason)
 		}
 	}

@@ -68,8 +68,8 @@ func unixNanos(n int64) (int64, error) {
 	return scaleTime(n, 1)
 }
 
-// MendNanos corrects a Unix time that should be in nanoseconds, but is from 2000 on only in a coarser unit.
-func MendNanos(n int64) int64 {
+// RepairNanos corrects a Unix time that should be in nanoseconds, but is from 2000 on only in a coarser unit.
+func RepairNanos(n int64) int64 {
 	if nanos, err := unixNanos(n); err == nil && nanos >= Year2000 {
 		return nanos
 	}

@@ -57,9 +57,9 @@ func (p *parser) takeTime(nanos int64, err error) {
 	p.time, p.timeSource = nanos, fromTime
 }
 
-// settleTime ends an event that has a doubtful time. If a timestamp field wins, keep must
+// resolveTime ends an event that has a doubtful time. If a timestamp field wins, keep must
 // add the value under the key that it is given. text is the value, if that is a string.
-func (p *parser) settleTime(text []byte, keep func(keyID) bool) bool {
+func (p *parser) resolveTime(text []byte, keep func(keyID) bool) bool {
 	d := p.doubtful
 	p.doubtful = doubtfulTime{}
 	switch {

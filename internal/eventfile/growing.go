@@ -8,8 +8,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event"
 )
 
-// settleTime is how long a file that ends in mid-line must have stood still to be taken for finished.
-const settleTime = 500 * time.Millisecond
+// resolveTime is how long a file that ends in mid-line must have stood still to be taken for finished.
+const resolveTime = 500 * time.Millisecond
 
 // IsRegular reports whether the file can be read more than once.
 func (f *File) IsRegular() bool { return f.regular }
@@ -36,7 +36,7 @@ func (f *File) EndsInMidLine() bool {
 func (f *File) IsGrowing() bool {
 	info, err := f.file.Stat()
 	if err == nil && info.Size() == f.size {
-		time.Sleep(min(settleTime, settleTime-time.Since(info.ModTime())))
+		time.Sleep(min(resolveTime, resolveTime-time.Since(info.ModTime())))
 		info, err = f.file.Stat()
 	}
 	return err == nil && info.Size() > f.size

@@ -20,7 +20,7 @@ import (
 type openLoad struct {
 	// Outcomes count for length, after warmUp.
 	gap, warmUp, length time.Duration
-	patience            func(batch int) time.Duration
+	timeout             func(batch int) time.Duration
 }
 
 type outcomes struct{ saved, refused, lost int }
@@ -39,7 +39,7 @@ func (l openLoad) sendBy(t *testing.T, nodes int, send func(ctx context.Context,
 	var senders sync.WaitGroup
 	for i := range int((l.warmUp + l.length) / l.gap) {
 		senders.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), l.patience(i))
+			ctx, cancel := context.WithTimeout(t.Context(), l.timeout(i))
 			defer cancel()
 			err := send(ctx, i%nodes)
 			mu.Lock()
@@ -98,17 +98,17 @@ func oneAtATime(each time.Duration) func(context.Context) error {
 func TestALastingOverloadIsShedAndThenForgotten(t *testing.T) {
 	const each, length = 100 * time.Millisecond, time.Minute
 	for _, c := range []struct {
-		nodes, times          int
-		patience, saveTimeout time.Duration
+		nodes, times         int
+		timeout, saveTimeout time.Duration
 	}{{10, 2, 4 * time.Second, 0}, {10, 4, 4 * time.Second, 0}, {10, 2, time.Minute, 4 * time.Second}} {
 		simtime.Test(t, func(t *testing.T) {
 			fleet := runningFleet(t, c.nodes, Config{SaveTimeout: c.saveTimeout}, oneAtATime(each))
-			got := openLoad{each / time.Duration(c.times), 20 * time.Second, length, always(c.patience)}.send(t, fleet)
+			got := openLoad{each / time.Duration(c.times), 20 * time.Second, length, always(c.timeout)}.send(t, fleet)
 			t.Logf("%+v: %+v", c, got)
 			if fits := int(length / each); got.saved < fits*2/3 || got.lost > (got.saved+got.refused)/5 {
 				t.Errorf("%+v: %d batches fit, and the outcomes were %+v", c, fits, got)
 			}
-			light := openLoad{2 * each, 10 * time.Second, 10 * time.Second, always(c.patience)}
+			light := openLoad{2 * each, 10 * time.Second, 10 * time.Second, always(c.timeout)}
 			if got := light.send(t, fleet); got.refused+got.lost > 0 {
 				t.Errorf("%+v: 10 s after the overload: %+v", c, got)
 			}
@@ -161,34 +161,34 @@ func TestBatchesThatDoNotFitStarvedNodesAreRefusedToo(t *testing.T) {
 }
 
 func TestNoBatchIsRefusedWhereThatWouldNotHelp(t *testing.T) {
-	const quick, patience = 20 * time.Millisecond, 4 * time.Second
+	const quick, timeout = 20 * time.Millisecond, 4 * time.Second
 	stalls := func(length, every time.Duration) func(time.Duration) time.Duration {
 		return func(at time.Duration) time.Duration { return quick + max(length-at%every, 0) }
 	}
 	for name, c := range map[string]struct {
-		takes    func(at time.Duration) time.Duration
-		patience func(int) time.Duration
+		takes   func(at time.Duration) time.Duration
+		timeout func(int) time.Duration
 	}{
-		"healthy":                      {func(time.Duration) time.Duration { return quick }, always(patience)},
-		"stalls that senders outwait":  {stalls(3*time.Second, 4*time.Second), always(patience)},
-		"stalls that they do not":      {stalls(7*time.Second, 20*time.Second), always(patience)},
-		"one such stall after another": {stalls(6*time.Second, 9*time.Second), always(patience)},
+		"healthy":                      {func(time.Duration) time.Duration { return quick }, always(timeout)},
+		"stalls that senders outwait":  {stalls(3*time.Second, 4*time.Second), always(timeout)},
+		"stalls that they do not":      {stalls(7*time.Second, 20*time.Second), always(timeout)},
+		"one such stall after another": {stalls(6*time.Second, 9*time.Second), always(timeout)},
 		"a few calls hang": {func(at time.Duration) time.Duration {
 			return quick + 6*time.Second*time.Duration(max(1-at/(250*time.Millisecond)%7, 0))
-		}, always(patience)},
+		}, always(timeout)},
 		"slow disks, and a few hasty senders": {func(at time.Duration) time.Duration { return time.Second + at*7919/1000%(2*time.Second) },
 			func(i int) time.Duration {
 				if i%21 == 20 {
 					return 1500 * time.Millisecond
 				}
-				return patience
+				return timeout
 			}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			simtime.Test(t, func(t *testing.T) {
 				began := time.Now()
 				fleet := runningFleet(t, 4, Config{}, func(context.Context) error { time.Sleep(c.takes(time.Since(began))); return nil })
-				if got := (openLoad{250 * time.Millisecond, 0, time.Minute, c.patience}).send(t, fleet); got.refused > 0 {
+				if got := (openLoad{250 * time.Millisecond, 0, time.Minute, c.timeout}).send(t, fleet); got.refused > 0 {
 					t.Errorf("%+v", got)
 				}
 			})
@@ -234,17 +234,17 @@ func TestHastySendersDoNotGetRarePatientOnesRefused(t *testing.T) {
 
 // SP1: every other batch goes to a dead shard, and the rest are slow but in time.
 func TestADeadShardDoesNotGetSlowBatchesForOthersRefused(t *testing.T) {
-	for _, patience := range []time.Duration{2 * time.Second, 4 * time.Second, 15 * time.Second} {
+	for _, timeout := range []time.Duration{2 * time.Second, 4 * time.Second, 15 * time.Second} {
 		simtime.Test(t, func(t *testing.T) {
 			var c limit.Limiter[shard.TenantID]
 			var senders sync.WaitGroup
 			defer senders.Wait()
 			for i := range 300 {
-				ctx, cancel := context.WithTimeout(t.Context(), patience)
+				ctx, cancel := context.WithTimeout(t.Context(), timeout)
 				ticket, admitted := c.Enter(ctx, acme.ID, 1)
 				if !admitted {
 					cancel()
-					t.Fatalf("with senders that wait %v, batch %d was refused", patience, i)
+					t.Fatalf("with senders that wait %v, batch %d was refused", timeout, i)
 				}
 				senders.Go(func() {
 					defer cancel()

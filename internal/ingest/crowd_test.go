@@ -75,7 +75,7 @@ func sendLongDeletes(t *testing.T, n *Node, tenant Tenant, dataset string) error
 
 func wantNoRoom(t *testing.T, err error) {
 	t.Helper()
-	if !errors.Is(err, shard.ErrNoRoom) || !apierr.Is(err, apierr.OverLimit) {
+	if !errors.Is(err, shard.ErrNoCapacity) || !apierr.Is(err, apierr.OverLimit) {
 		t.Fatalf("got %v, want a 429 for lack of room", err)
 	}
 }

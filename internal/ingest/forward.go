@@ -32,9 +32,9 @@ const (
 	slowForwardsToEject = 3
 	// One that fails a batch, or holds one for stuckForward, is passed over for shunFor.
 	stuckForward, shunFor = 5 * time.Second, 30 * time.Second
-	// GathererPatience is the DeadAfter for Config.PatientPeers. It is what a proxy allows a silent ingest node.
-	GathererPatience = 8 * time.Second
-	// A gatherer gets that patience only if it has answered within heardLately.
+	// GathererTimeout is the DeadAfter for Config.PatientPeers. It is what a proxy allows a silent ingest node.
+	GathererTimeout = 8 * time.Second
+	// A gatherer gets that timeout only if it has answered within heardLately.
 	heardLately = 2 * time.Second
 	// codeDeclined means that the gatherer saved nothing, and never will.
 	codeDeclined = rpc.CodeUser

@@ -126,8 +126,8 @@ func TestABatchThatCouldOnlyFailWaitsForAStalledGatherer(t *testing.T) {
 			conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr)
 			return heldConn{conn, &gate}, err
 		}
-		poolWith := func(patience time.Duration) *rpc.Pool {
-			transport.DeadAfter = patience
+		poolWith := func(timeout time.Duration) *rpc.Pool {
+			transport.DeadAfter = timeout
 			pool := rpc.NewPool(transport)
 			t.Cleanup(pool.Close)
 			return pool

@@ -82,7 +82,7 @@ func (n *node) beIngest() error {
 			return err
 		}
 		patient := n.rpc()
-		patient.DeadAfter = ingest.GathererPatience
+		patient.DeadAfter = ingest.GathererTimeout
 		cfg.PatientPeers = rpc.NewPool(patient)
 		n.closers = append(n.closers, cfg.PatientPeers.Close)
 	}
@@ -182,9 +182,9 @@ func (n *node) assignDuty(role *query.Node) {
 
 // cordonWorker has a worker give its shards up while it is slow, and when it stops.
 func (n *node) cordonWorker(set func(ctx context.Context, cordoned bool)) {
-	const patience = 2 * time.Second
+	const timeout = 2 * time.Second
 	limited := func(ctx context.Context, cordoned bool) {
-		ctx, cancel := context.WithTimeout(ctx, patience)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		set(ctx, cordoned)
 	}

@@ -88,7 +88,7 @@ func (b *backend) send(t http.RoundTripper, r *http.Request) (*http.Response, er
 func (b *backend) probe(ctx context.Context, timeout time.Duration, starved func(cluster.Member) bool) {
 	defer b.probing.Store(false)
 	suspect := time.AfterFunc(suspectAfter, func() { b.set(silent) })
-	probeCtx, cancel := withPatience(ctx, timeout, time.Now().Add(starvedPatience), func() bool { return starved(b.member) })
+	probeCtx, cancel := withStarvedTimeout(ctx, timeout, time.Now().Add(starvedTimeout), func() bool { return starved(b.member) })
 	defer cancel()
 	err := b.nodes.Probe(probeCtx, b.member)
 	suspect.Stop()
@@ -155,13 +155,13 @@ func (p *pool) probeSome(ctx context.Context, round int, starved func(cluster.Me
 	for i, b := range p.backends {
 		due := i%turns == round%turns || b.inFlight.Load() > 0 || health(b.health.Load()) != ready
 		if due && b.probing.CompareAndSwap(false, true) {
-			go b.probe(ctx, p.patienceWith(b), starved)
+			go b.probe(ctx, p.timeoutWith(b), starved)
 		}
 	}
 }
 
-// patienceWith is how long a node may be silent before the calls that wait on it are given up.
-func (p *pool) patienceWith(b *backend) time.Duration {
+// timeoutWith is how long a node may be silent before the calls that wait on it are given up.
+func (p *pool) timeoutWith(b *backend) time.Duration {
 	switch other := p.pick([]*backend{b}); {
 	case other == nil || health(other.health.Load()) != ready:
 		return abandonLastAfter

@@ -8,11 +8,11 @@ import (
 )
 
 func TestWritesWaitLongerThanReadsForASilentNode(t *testing.T) {
-	patience := func(role cluster.Role) time.Duration {
+	timeout := func(role cluster.Role) time.Duration {
 		p := pool{backends: []*backend{newBackend(cluster.Member{Role: role}, nil), newBackend(cluster.Member{Role: role}, nil)}}
-		return p.patienceWith(p.backends[0])
+		return p.timeoutWith(p.backends[0])
 	}
-	if reads, writes := patience(cluster.Query), patience(cluster.Ingest); writes < 2*reads || writes >= 10*time.Second {
+	if reads, writes := timeout(cluster.Query), timeout(cluster.Ingest); writes < 2*reads || writes >= 10*time.Second {
 		t.Errorf("reads wait for %v, and writes for %v", reads, writes)
 	}
 }

@@ -52,7 +52,7 @@ func (c *clusterMetrics) Gather() ([]*dto.MetricFamily, error) {
 		return c.families, nil
 	}
 	scrapes := make([]map[string]*dto.MetricFamily, len(c.members))
-	latest := time.Now().Add(starvedPatience)
+	latest := time.Now().Add(starvedTimeout)
 	var group errgroup.Group
 	group.SetLimit(scrapesAtOnce)
 	for i, member := range c.members {
@@ -99,7 +99,7 @@ func addLabelled(merged, scraped map[string]*dto.MetricFamily, member cluster.Me
 }
 
 func (c *clusterMetrics) scrape(member cluster.Member, latest time.Time) (map[string]*dto.MetricFamily, error) {
-	ctx, cancel := withPatience(context.Background(), scrapeTimeout, latest, func() bool { return c.hurried.Load() == 0 && c.starved(member) })
+	ctx, cancel := withStarvedTimeout(context.Background(), scrapeTimeout, latest, func() bool { return c.hurried.Load() == 0 && c.starved(member) })
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, c.scheme+"://"+member.HTTP+"/metrics", nil)
 	if err != nil {

@@ -73,7 +73,7 @@ func (n *Node) withinLimits(ctx context.Context, tenant TenantID, timeout time.D
 	if !admitted {
 		return sched.ErrBusy
 	}
-	ctx, endTurns := n.withTurns(ctx, tenant)
+	ctx, endPermits := n.withPermits(ctx, tenant)
 	err := call(ctx)
 	outcome := limit.Failed
 	if err == nil {
@@ -82,7 +82,7 @@ func (n *Node) withinLimits(ctx context.Context, tenant TenantID, timeout time.D
 		outcome = limit.Starved
 	}
 	ticket.Leave(outcome)
-	endTurns(outcome)
+	endPermits(outcome)
 	return err
 }
 

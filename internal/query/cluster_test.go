@@ -110,7 +110,7 @@ func newAdjustedCluster(t testing.TB, nodes, shards int, adjust func(*Node), twe
 // withoutHedging has the nodes pass over only a node that has failed. On a busy machine any
 // request can look slow, and any node silent.
 func withoutHedging(cfg *Config) {
-	cfg.Load, cfg.peerPatience = func() float64 { return 1 }, time.Hour
+	cfg.Load, cfg.peerTimeout = func() float64 { return 1 }, time.Hour
 }
 
 // pluggedListener can cut its connections at once. A server that is told to stop may answer a few more calls.

@@ -76,11 +76,11 @@ func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statemen
 	return answer, err
 }
 
-// keptPlan returns where a statement keeps its plan. As with parsing, a form that
+// keptPlan returns where a statement keeps its plan. As with parsing, a template that
 // is seen for the first time is only noted. A plan holds what it learned of its datasets, so only
 // callers with the same ones share it.
 func (n *Node) keptPlan(tenant Tenant, text string) *relational.Kept {
-	key := statementKey{tenant: tenant.ID, form: parse.FormOf(text).Text, datasets: strings.Join(tenant.Datasets, " ")}
+	key := statementKey{tenant: tenant.ID, template: parse.TemplateOf(text).Text, datasets: strings.Join(tenant.Datasets, " ")}
 	kept, seen := n.plans.Get(key)
 	if !seen {
 		n.plans.Put(key, nil, len(text)+64)

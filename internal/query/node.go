@@ -127,8 +127,8 @@ type Config struct {
 	// Load tells how busy the node's processors are, from 0 to 1, counting other
 	// processes too. Work that can be spared is left out when it is high. Nil means 0.
 	Load func() float64
-	// peerPatience is fanout.Peers.Patience, for tests that must know which node serves a shard.
-	peerPatience time.Duration
+	// peerTimeout is fanout.Peers.Patience, for tests that must know which node serves a shard.
+	peerTimeout time.Duration
 	// CoreWait and HeapExcess are those of a pressure.Gauge. Nil means 0.
 	CoreWait   func() float64
 	HeapExcess func() int64
@@ -198,10 +198,10 @@ type Node struct {
 	host    string
 	// These are for messages to standbys, id lookups, and scans passed to next owners.
 	telling, learning, shadowing detached
-	// releasing is for the messages that end holds and turns.
+	// releasing is for the messages that end holds and permits.
 	releasing detached
 	openHolds openHolds
-	turns     turnKeeper
+	permits   permitKeeper
 
 	statements *memo.Map[statementKey, keptStatement]
 	plans      *memo.Map[statementKey, *relational.Kept]
@@ -272,7 +272,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	if err != nil {
 		logger.Warn("the tenants' processor time starts from zero", "error", err)
 	}
-	n.peers.Patience, n.peers.CoreWait = cfg.peerPatience, cfg.CoreWait
+	n.peers.Patience, n.peers.CoreWait = cfg.peerTimeout, cfg.CoreWait
 	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad || n.cpu.Contended() }
 	n.lateness.busy = n.peers.Busy
 	n.datasets = writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now, Clock: cfg.Clock})
@@ -320,7 +320,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	cfg.Server.Handle(methodRelease, n.handleRelease)
 	cfg.Server.Handle(methodRenew, n.handleRenew)
 	cfg.Server.Handle(methodLate, n.handleLate)
-	cfg.Server.Handle(methodTurn, n.handleTurn)
+	cfg.Server.Handle(methodPermit, n.handlePermit)
 	cfg.Server.Handle(methodActivity, n.handleActivity)
 	cfg.Server.Handle(methodPing, n.handlePing)
 	cfg.Server.Handle(methodRelieve, n.handleRelieve)

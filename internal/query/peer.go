@@ -24,7 +24,7 @@ const (
 	methodShadow    = "query.shadow.1"
 	methodRelease   = "query.release.1"
 	methodRenew     = "query.renew.1"
-	methodTurn      = "query.turn.1"
+	methodPermit    = "query.turn.1"
 	methodPing      = "query.ping.2"
 	methodRelieve   = "query.relieve.1"
 	methodWarm      = "query.warm.1"

@@ -22,21 +22,21 @@ func (r *Request) source(tenant TenantID) source { return source{tenant, r.SQL, 
 
 type statementKey struct {
 	tenant     TenantID
-	form       string
+	template   string
 	isFragment bool
 	// datasets is set only for the plan of a composite statement.
 	datasets string
 }
 
-func (s source) form() (parse.Form, statementKey) {
+func (s source) template() (parse.Template, statementKey) {
 	if s.fragment.Code != "" {
-		return s.fragment.Form(), statementKey{tenant: s.tenant, form: s.fragment.Code, isFragment: true}
+		return s.fragment.Template(), statementKey{tenant: s.tenant, template: s.fragment.Code, isFragment: true}
 	}
-	form := parse.FormOf(s.text)
-	return form, statementKey{tenant: s.tenant, form: form.Text}
+	template := parse.TemplateOf(s.text)
+	return template, statementKey{tenant: s.tenant, template: template.Text}
 }
 
-// keptStatement is what is kept for a form of text. Both are nil if it has come only once.
+// keptStatement is what is kept for a template. Both are nil if it has come only once.
 type keptStatement struct {
 	sliding *planner.Sliding
 	// parsed is nil for as long as sliding serves every query. Parse trees are what the collector would spend most on.
@@ -52,8 +52,8 @@ const statementBytesPerChar = 40
 // plan plans the query of a request from its coordinator.
 func (n *Node) plan(ctx context.Context, req *leaf.Request) (*sql.Plan, error) {
 	from := source{req.Dataset.Tenant, req.SQL, req.Fragment}
-	if sliding, form := n.sliding(from); sliding != nil {
-		if plan := sliding.At(req.Now, form); plan != nil {
+	if sliding, template := n.sliding(from); sliding != nil {
+		if plan := sliding.At(req.Now, template); plan != nil {
 			return plan, nil
 		}
 	}
@@ -66,7 +66,7 @@ func (n *Node) plan(ctx context.Context, req *leaf.Request) (*sql.Plan, error) {
 
 // keptPlanFor returns the plan of a query if that takes no planning, and otherwise nil.
 func (n *Node) keptPlanFor(ctx context.Context, tenant TenantID, req Request) (*sql.Plan, error) {
-	sliding, form := n.sliding(req.source(tenant))
+	sliding, template := n.sliding(req.source(tenant))
 	if sliding == nil || req.checked != nil || relational.OtherZone(req.Session) != "" {
 		return nil, nil
 	}
@@ -74,16 +74,16 @@ func (n *Node) keptPlanFor(ctx context.Context, tenant TenantID, req Request) (*
 	if err != nil {
 		return nil, err
 	}
-	return sliding.At(now.UnixNano(), form), nil
+	return sliding.At(now.UnixNano(), template), nil
 }
 
-func (n *Node) sliding(from source) (*planner.Sliding, parse.Form) {
-	form, key := from.form()
+func (n *Node) sliding(from source) (*planner.Sliding, parse.Template) {
+	template, key := from.template()
 	kept, _ := n.statements.Get(key)
-	return kept.sliding, form
+	return kept.sliding, template
 }
 
-// parse parses a text, unless its form keeps coming. One that is seen for the first
+// parse parses a text, unless its template keeps coming. One that is seen for the first
 // time is only noted, so that one-off queries do not push out the alert rules,
 // which return once a minute.
 func (n *Node) parse(ctx context.Context, from source) (statement *parse.Statement, err error) {
@@ -105,20 +105,20 @@ func (n *Node) boundByNow(ctx context.Context, tenant TenantID, text string) (bo
 }
 
 func (n *Node) parseOrRecall(from source, m *sql.Meter) (_ *parse.Statement, err error) {
-	form, key := from.form()
+	template, key := from.template()
 	kept, seen := n.statements.Get(key)
 	if kept.parsed != nil {
-		return form.Fill(kept.parsed), nil
+		return template.Fill(kept.parsed), nil
 	}
 	if !seen {
-		n.statements.Put(key, kept, len(key.form)+64)
+		n.statements.Put(key, kept, len(key.template)+64)
 	}
-	bytes := len(key.form) * statementBytesPerChar
+	bytes := len(key.template) * statementBytesPerChar
 	if key.isFragment {
 		kept.parsed, err = from.fragment.Decode(m)
-		bytes = len(key.form) * parse.TreeBytesPerCodeByte
+		bytes = len(key.template) * parse.TreeBytesPerCodeByte
 	} else if seen {
-		kept.parsed = form.Parse()
+		kept.parsed = template.Parse()
 	}
 	switch {
 	case err != nil:
@@ -126,7 +126,7 @@ func (n *Node) parseOrRecall(from source, m *sql.Meter) (_ *parse.Statement, err
 	case kept.parsed == nil:
 		return parse.Query(from.text)
 	}
-	statement := form.Fill(kept.parsed)
+	statement := template.Fill(kept.parsed)
 	if !seen {
 		return statement, nil
 	}

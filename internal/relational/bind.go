@@ -156,8 +156,8 @@ func (b *binder) likelyType(v *variable, fetch bool) value.Type {
 	return v.likely
 }
 
-// settledType gives a result column the type of its values, if they have just one.
-func (b *binder) settledType(v *variable, rows [][]value.Value, column int) value.Type {
+// resultType gives a result column the type of its values, if they have just one.
+func (b *binder) resultType(v *variable, rows [][]value.Value, column int) value.Type {
 	if v.slot.Type != value.TypeAny {
 		return v.slot.Type
 	}

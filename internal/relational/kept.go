@@ -40,7 +40,7 @@ type quotedTime struct {
 // quoted binds a quoted literal.
 func (b *binder) quoted(node *pg.Node) *pg.Node {
 	text := node.GetAConst().GetSval().Sval
-	index, isTime := b.Statement.Blanks[text]
+	index, isTime := b.Statement.Placeholders[text]
 	if !isTime {
 		// Expressions are matched by their text, so this literal may now be taken for one that will change.
 		b.fixedTimes = b.fixedTimes || slices.Contains(b.Statement.Times, text)

@@ -15,7 +15,7 @@ import (
 // rerun runs texts of one form, each with a kept plan and without, and fails the test if that makes any
 // difference. Each run has another now(), another $1 and other rows. It returns how often the plan was reused.
 func rerun(t *testing.T, texts ...string) (reused int) {
-	parsed, kept := parse.FormOf(texts[0]).Parse(), new(Kept)
+	parsed, kept := parse.TemplateOf(texts[0]).Parse(), new(Kept)
 	for i, text := range texts {
 		outcome := func(statement *parse.Statement, kept *Kept) string {
 			r, now := &recorder{number: int64(i)}, int64(i+1)*value.Day
@@ -32,7 +32,7 @@ func rerun(t *testing.T, texts ...string) (reused int) {
 			t.Fatal(err)
 		}
 		before := kept.plan.Load()
-		got, want := outcome(parse.FormOf(text).Fill(parsed), kept), outcome(fresh, nil)
+		got, want := outcome(parse.TemplateOf(text).Fill(parsed), kept), outcome(fresh, nil)
 		if got != want {
 			t.Errorf("%s, run %d:\n got %s\nwant %s", text, i, got, want)
 		}

@@ -121,7 +121,7 @@ type Request struct {
 	Source  Source
 	Memory  Budget
 	MaxRows int
-	// Kept, if set, must be shared only by requests of one tenant, whose texts have one parse.Form.
+	// Kept, if set, must be shared only by requests of one tenant, whose texts have one parse.Template.
 	Kept *Kept
 }
 
@@ -182,7 +182,7 @@ func (p *plan) run() (table *Table, err error) {
 	table = &Table{Rows: x.collect(root, q.outputs())}
 	x.readAll(b.datasets)
 	for i, c := range q.columns {
-		table.Columns = append(table.Columns, b.column(c, b.settledType(c.out, table.Rows, i)))
+		table.Columns = append(table.Columns, b.column(c, b.resultType(c.out, table.Rows, i)))
 		if c.out.slot.Declared.HasReals() {
 			x.warn(sql.RealWarning)
 		}

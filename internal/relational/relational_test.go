@@ -36,11 +36,11 @@ func (r *recorder) Scan(s Scan) (*Table, error) {
 	if err != nil {
 		return nil, err
 	}
-	statement = s.Fragment.Form().Fill(statement)
+	statement = s.Fragment.Template().Fill(statement)
 	f := formatter{spend: func(int) {}}
 	f.statement(s.Dataset, statement.Tree)
 	text := f.String()
-	for blank, i := range statement.Blanks {
+	for blank, i := range statement.Placeholders {
 		text = strings.Replace(text, blank, statement.Times[i], 1)
 	}
 	plan, err := plain.Plan(statement, nil, 0, s.Params...)

@@ -94,7 +94,7 @@ func (f *follower) skipAhead() {
 		load := worthwhile(start.Checkpoints[n-1].Records)
 		f.mu.Unlock()
 		if load {
-			later, _ = f.loadCheckpoint(f.reader.ctx, start.Checkpoints[n-1], mostPatience)
+			later, _ = f.loadCheckpoint(f.reader.ctx, start.Checkpoints[n-1], maxTimeout)
 		}
 	}
 	f.mu.Lock()

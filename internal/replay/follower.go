@@ -88,7 +88,7 @@ func (f *follower) await(ctx context.Context, pos logtypes.Position, then func(*
 		moved, through, failure := f.moved, f.through, f.failure
 		skip := f.catalog != nil && pos-through > skipRecords && time.Now().After(f.nextSkip)
 		if skip {
-			f.nextSkip = time.Now().Add(askTimeout + loadTimeout*mostPatience)
+			f.nextSkip = time.Now().Add(askTimeout + loadTimeout*maxTimeout)
 		}
 		f.mu.Unlock()
 		if skip {

@@ -15,22 +15,22 @@ const (
 	askTimeout   = 3 * time.Second
 	loadTimeout  = 5 * time.Second
 	imageTimeout = 30 * time.Second
-	// Those two double with each start that fails, up to mostPatience times. Otherwise a
+	// Those two double with each start that fails, up to maxTimeout times. Otherwise a
 	// state that always takes a little too long to load would never be loaded.
-	mostPatience = 8
+	maxTimeout = 8
 )
 
 // start tries until the follower has a catalog and a subscription, or has ended.
 func (f *follower) start(delay time.Duration) {
 	r := f.reader
-	for patience := time.Duration(1); ; delay, patience = restartAfter, min(2*patience, mostPatience) {
+	for timeout := time.Duration(1); ; delay, timeout = restartAfter, min(2*timeout, maxTimeout) {
 		select {
 		case <-time.After(delay):
 		case <-r.ctx.Done():
 			return
 		}
 		r.starting <- struct{}{}
-		catalog, through, err := f.load(r.ctx, patience)
+		catalog, through, err := f.load(r.ctx, timeout)
 		<-r.starting
 
 		f.mu.Lock()
@@ -80,7 +80,7 @@ func (f *follower) askStart(ctx context.Context) (q shard.AskStart, err error) {
 }
 
 // load returns the newest starting state that can be read, and the position to follow the log from.
-func (f *follower) load(ctx context.Context, patience time.Duration) (*shard.Catalog, logtypes.Position, error) {
+func (f *follower) load(ctx context.Context, timeout time.Duration) (*shard.Catalog, logtypes.Position, error) {
 	cfg := f.reader.cfg
 	f.mu.Lock()
 	trimmed, skippedTo := f.trimmed, f.skippedTo
@@ -106,7 +106,7 @@ func (f *follower) load(ctx context.Context, patience time.Duration) (*shard.Cat
 		if checkpoint.Blob.IsUnstored() {
 			continue
 		}
-		catalog, err := f.loadCheckpoint(ctx, checkpoint, patience)
+		catalog, err := f.loadCheckpoint(ctx, checkpoint, timeout)
 		if err == nil {
 			f.reader.loads.WithLabelValues("loaded").Inc()
 			return catalog, catalog.Position, nil
@@ -118,7 +118,7 @@ func (f *follower) load(ctx context.Context, patience time.Duration) (*shard.Cat
 		return shard.NewCatalog(cfg.Layout, f.shard), 0, nil
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, imageTimeout*patience)
+	ctx, cancel := context.WithTimeout(ctx, imageTimeout*timeout)
 	defer cancel()
 	var q shard.AskCatalog
 	through, err := shard.Ask(ctx, cfg.Log, f.shard, &q)
@@ -130,8 +130,8 @@ func (f *follower) load(ctx context.Context, patience time.Duration) (*shard.Cat
 	return catalog, through, err
 }
 
-func (f *follower) loadCheckpoint(ctx context.Context, checkpoint shard.Checkpoint, patience time.Duration) (*shard.Catalog, error) {
-	ctx, cancel := context.WithTimeout(ctx, loadTimeout*patience)
+func (f *follower) loadCheckpoint(ctx context.Context, checkpoint shard.Checkpoint, timeout time.Duration) (*shard.Catalog, error) {
+	ctx, cancel := context.WithTimeout(ctx, loadTimeout*timeout)
 	defer cancel()
 	image, err := f.reader.cfg.Blobs.Get(ctx, checkpoint.Blob.Name(f.shard), 0, blob.ToEnd)
 	if err != nil {

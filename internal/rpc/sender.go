@@ -107,8 +107,8 @@ type queue []*stream
 type sender struct {
 	nc   net.Conn
 	wake chan struct{}
-	// patience is how long one write may take.
-	patience time.Duration
+	// timeout is how long one write may take.
+	timeout time.Duration
 
 	mu      sync.Mutex
 	small   batch
@@ -117,8 +117,8 @@ type sender struct {
 	closed  bool
 }
 
-func newSender(nc net.Conn, patience time.Duration) *sender {
-	return &sender{nc: nc, wake: make(chan struct{}, 1), patience: patience}
+func newSender(nc net.Conn, timeout time.Duration) *sender {
+	return &sender{nc: nc, wake: make(chan struct{}, 1), timeout: timeout}
 }
 
 // send queues a message without blocking; callers bound the queue by looking at
@@ -233,8 +233,8 @@ func (s *sender) run() {
 			}
 		}
 		if now := time.Now(); now.After(renewAt) {
-			s.nc.SetWriteDeadline(now.Add(s.patience))
-			renewAt = now.Add(s.patience / 16)
+			s.nc.SetWriteDeadline(now.Add(s.timeout))
+			renewAt = now.Add(s.timeout / 16)
 		}
 		if out.flush(s.nc) != nil {
 			s.close()

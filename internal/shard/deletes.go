@@ -124,7 +124,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 		return r.apply(c)
 	})
 	if v.Outcome == Applied {
-		if m.sparing.bySearch && r.Meaning.Dialect == 0 && !m.isClearOfLosses(r.Dataset) {
+		if m.v1Hold.bySearch && r.Meaning.Dialect == 0 && !m.isClearOfLosses(r.Dataset) {
 			m.noteErasure() // it is a drop's
 		}
 		v.Span = m.rememberKeyless(r, v.Span)

@@ -9,7 +9,7 @@ import (
 )
 
 // After an accepted loss, and in a backup, a dataset's shards are from different moments. A drop may
-// then be in some and not in others, and its repeat can't mend that: a home that has the drop does nothing,
+// then be in some and not in others, and its repeat can't repair that: a home that has the drop does nothing,
 // and one that lacks it would drop the next dataset of that name. So whoever makes the shards consistent
 // finishes the last drop that any of them knows of, and gives its key back to the home.
 //

@@ -193,7 +193,7 @@ func (m *memory) sections() []codec.Section {
 			meaning.code(c)
 		})
 	}),
-		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagSetbacks, &m.resumed), extentSection(&m.extent)}
+		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent)}
 }
 
 func compareBlobs(a, b BlobID) int {

@@ -105,7 +105,7 @@ var kinds = [256]kindInfo{
 	194: question[AskLacking](),
 	195: question[AskProgress](),
 	196: question[AskFieldBytes](),
-	197: question[AskRoom](),
+	197: question[AskCapacity](),
 }
 
 type kindInfo struct {

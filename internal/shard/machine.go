@@ -34,7 +34,7 @@ type Machine struct {
 
 	rollbacks
 
-	// entry is set on a log node, and is no part of the state: see room.go.
+	// entry is set on a log node, and is no part of the state: see capacity.go.
 	entry *ledgerEntry
 }
 

@@ -14,9 +14,9 @@ type rollbacks struct {
 	guard   ReplayGuard
 	// removedInAbsence has the position of each dataset's last NoteRemoval. It is empty outside a replay period.
 	removedInAbsence map[DatasetID]logtypes.Position
-	// Only stored records add to sparing and setbacks: see rollback_v1.go.
-	sparing  sparing
-	setbacks []setback
+	// Only stored records add to v1Hold and v1Rollbacks: see rollback_v1.go.
+	v1Hold      v1Hold
+	v1Rollbacks []v1Rollback
 }
 
 func (m *Machine) brokenRollbackInvariant() string {

@@ -78,7 +78,7 @@ func (g *ReplayGuard) judge(named Epoch, arrival idempotency.Date) Outcome {
 func (m *Machine) beginEpoch(e Epoch, round uint64, keyWindow time.Duration) {
 	period := max(keyWindow, minReplayPeriod) + idempotency.LongestTick(keyWindow) // the next tick may count service from before now
 	m.guard = ReplayGuard{Epoch: e, Round: round, Began: m.catalog.Position, Active: true, endsAt: m.service.Total + period}
-	m.setbacks = nil
+	m.v1Rollbacks = nil
 }
 
 // expireGuard follows every record, since any may add to the service time.

@@ -52,7 +52,7 @@ func (r *HoldOrphans) apply(c *Catalog) Verdict {
 type DiscardGivenUp struct{ Through logtypes.Position }
 
 func (*DiscardGivenUp) judgeRound(m *Machine) Outcome {
-	m.sparing = sparing{}
+	m.v1Hold = v1Hold{}
 	return Applied
 }
 
@@ -66,7 +66,7 @@ func (c *Catalog) HoldsOrphans() bool { return len(c.holds) > 0 }
 
 // holds includes what an earlier build's recovery has spared.
 func (m *Machine) holds() []CollectionHold {
-	if s := &m.sparing; s.To != 0 && !s.erased {
+	if s := &m.v1Hold; s.To != 0 && !s.erased {
 		return append([]CollectionHold{{From: s.From, To: s.To}}, m.catalog.holds...)
 	}
 	return m.catalog.holds

@@ -13,30 +13,30 @@ import (
 // and collection holds have replaced that, and nothing writes these records or sections any more. This file has just
 // what their verdicts depend on, so that stored logs replay as they did. It must not change.
 
-// A setback is a rollback as one shard saw it. at is zero for a restore that the next record is to date.
-type setback struct {
+// A v1Rollback is a rollback as one shard saw it. at is zero for a restore that the next record is to date.
+type v1Rollback struct {
 	position     logtypes.Position
 	at, backedUp logtypes.Time
 	lost         bool
 }
 
 func (m *Machine) dateRestore() {
-	if last := len(m.setbacks) - 1; last >= 0 && m.setbacks[last].at == 0 {
-		m.setbacks[last].at = m.catalog.Time
+	if last := len(m.v1Rollbacks) - 1; last >= 0 && m.v1Rollbacks[last].at == 0 {
+		m.v1Rollbacks[last].at = m.catalog.Time
 	}
 }
 
 func (m *Machine) noteBatches(mem *memory, batches []Batch) {
-	last := len(m.setbacks) - 1
+	last := len(m.v1Rollbacks) - 1
 	if last < 0 {
 		return
 	}
-	s := m.setbacks[last]
+	s := m.v1Rollbacks[last]
 	if s.backedUp == 0 {
 		mem.resumed = max(mem.resumed, s.at)
 	}
 	if last > 0 {
-		mem.resumed = max(mem.resumed, m.setbacks[last-1].at)
+		mem.resumed = max(mem.resumed, m.v1Rollbacks[last-1].at)
 	}
 	for _, b := range batches {
 		mem.resumed = max(mem.resumed, min(cmp.Or(b.KeyTime, s.at), s.at))
@@ -64,14 +64,14 @@ func (d doubts) conflicts(batches []Batch) (out []Conflict) {
 }
 
 const (
-	longestSparing = DefaultEraseWithin / 2
-	maxCleared     = 8192
+	longestV1Hold = DefaultEraseWithin / 2
+	maxCleared    = 8192
 )
 
 // Spare went to every shard before a round of reconciliation ended.
 type Spare struct {
-	Now                  logtypes.Time
-	IsSetback, ByDataset bool
+	Now                   logtypes.Time
+	IsRollback, ByDataset bool
 }
 
 // Cleared listed, ascending, the spared blobs that had no row of each dataset's deletes up to a position.
@@ -82,8 +82,8 @@ type Cleared struct {
 	Blobs   []BlobID
 }
 
-// sparing still holds the eras from From up to To, unless an erasure has ended that: see Machine.holds.
-type sparing struct {
+// v1Hold still holds the eras from From up to To, unless an erasure has ended that: see Machine.holds.
+type v1Hold struct {
 	Since                       logtypes.Time
 	From, To                    Era
 	retirements                 uint64
@@ -92,20 +92,20 @@ type sparing struct {
 }
 
 func (m *Machine) sparesByDataset() bool {
-	s := &m.sparing
-	return s.byDataset && !s.erased && m.catalog.Time <= s.Since.Add(longestSparing)
+	s := &m.v1Hold
+	return s.byDataset && !s.erased && m.catalog.Time <= s.Since.Add(longestV1Hold)
 }
 
 func (r *Spare) judgeRound(m *Machine) Outcome {
-	c, s, lost := m.catalog, &m.sparing, m.reconciliation.Unreconciled
+	c, s, lost := m.catalog, &m.v1Hold, m.reconciliation.Unreconciled
 	var retirements uint64
 	anyRetired, allHaveText := false, true
 	for _, d := range c.datasets {
 		retirements, anyRetired = retirements+uint64(d.forgotten), anyRetired || len(d.Retired) > 0
 		allHaveText = allHaveText && !slices.ContainsFunc(d.Deletes, func(p Predicate) bool { return p.Meaning.Dialect == 0 })
 	}
-	if s.Since == 0 || r.Now > s.Since.Add(longestSparing) {
-		*s = sparing{Since: r.Now, retirements: retirements, bySearch: r.IsSetback && allHaveText}
+	if s.Since == 0 || r.Now > s.Since.Add(longestV1Hold) {
+		*s = v1Hold{Since: r.Now, retirements: retirements, bySearch: r.IsRollback && allHaveText}
 		s.erased, s.byDataset = anyRetired && !s.bySearch, r.ByDataset && s.bySearch
 	} else if s.bySearch && lost && s.retirements != retirements {
 		s.end()
@@ -116,14 +116,14 @@ func (r *Spare) judgeRound(m *Machine) Outcome {
 		}
 		s.From, s.To = min(s.From, c.OpenEra), max(s.To, EraOf(r.Now.Add(namedAhead)))
 	}
-	if r.IsSetback {
-		m.setbacks = append(m.setbacks, setback{position: c.Position, at: r.Now, lost: lost})
+	if r.IsRollback {
+		m.v1Rollbacks = append(m.v1Rollbacks, v1Rollback{position: c.Position, at: r.Now, lost: lost})
 	}
 	return Applied
 }
 
 func (r *Cleared) judgeRound(m *Machine) Outcome {
-	s, isNews := &m.sparing, false
+	s, isNews := &m.v1Hold, false
 	for id, through := range r.Through {
 		isNews = isNews || through > s.cleared.Through[id]
 	}
@@ -163,22 +163,22 @@ func (r *Cleared) ownedOnlyHere(other *Cleared) []BlobID {
 	return without(r.Blobs, func(b BlobID) bool { return !owners[b.Owner()] })
 }
 
-func (s *sparing) end() { s.erased, s.cleared = s.Since != 0, Cleared{} }
+func (s *v1Hold) end() { s.erased, s.cleared = s.Since != 0, Cleared{} }
 
 func (m *Machine) noteErasure() {
 	if !m.sparesByDataset() {
-		m.sparing.end()
+		m.v1Hold.end()
 	}
 }
 
 // forgetRetired comes before the text of the deletes that were retired up to a position goes.
 func (m *Machine) forgetRetired(through logtypes.Position) {
-	if !m.sparing.bySearch || m.sparing.erased {
+	if !m.v1Hold.bySearch || m.v1Hold.erased {
 		return
 	}
 	for id, d := range m.catalog.datasets {
 		for _, r := range d.Retired {
-			if r.Position > m.sparing.cleared.Through[id] && r.At <= through && !m.isClearOfLosses(id) {
+			if r.Position > m.v1Hold.cleared.Through[id] && r.At <= through && !m.isClearOfLosses(id) {
 				m.noteErasure()
 			}
 		}
@@ -195,7 +195,7 @@ func (*Cleared) apply(*Catalog) Verdict { return Verdict{} }
 func (r *Spare) code(c *codec.Codec) {
 	codec.Signed(c, &r.Now)
 	c.Require(r.Now > 0)
-	c.Sections(codec.FlagSection(tagSetbacks, &r.IsSetback), codec.FlagSection(tagByDataset, &r.ByDataset))
+	c.Sections(codec.FlagSection(tagV1Rollbacks, &r.IsRollback), codec.FlagSection(tagByDataset, &r.ByDataset))
 }
 
 func (r *Cleared) code(c *codec.Codec) {
@@ -208,17 +208,17 @@ func (r *Cleared) code(c *codec.Codec) {
 }
 
 func (m *Machine) rollbackV1Sections() []codec.Section {
-	s := &m.sparing
+	s := &m.v1Hold
 	return []codec.Section{
-		codec.Optional(tagSparing, s.Since != 0, func(c *codec.Codec) {
+		codec.Optional(tagV1Hold, s.Since != 0, func(c *codec.Codec) {
 			codec.Signed(c, &s.Since)
 			codec.Number(c, &s.From)
 			codec.Number(c, &s.To)
 			codec.Number(c, &s.retirements)
 			c.Flag(&s.erased)
 		}),
-		codec.Optional(tagSetbacks, len(m.setbacks) > 0, func(c *codec.Codec) {
-			codec.List(c, &m.setbacks, func(c *codec.Codec, s *setback) {
+		codec.Optional(tagV1Rollbacks, len(m.v1Rollbacks) > 0, func(c *codec.Codec) {
+			codec.List(c, &m.v1Rollbacks, func(c *codec.Codec, s *v1Rollback) {
 				codec.Number(c, &s.position)
 				codec.Signed(c, &s.at)
 				c.Flag(&s.lost)

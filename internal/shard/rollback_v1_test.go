@@ -41,7 +41,7 @@ func TestStoredHistoryOfASetback(t *testing.T) {
 	metadata.Settings.doubts.batches = before
 	h.add(home, Applied, &Reconcile{Round: 1, Dataset: id, Metadata: metadata})
 	recovered := h.now
-	h.add(home, Applied, &Spare{Now: recovered, IsSetback: true})
+	h.add(home, Applied, &Spare{Now: recovered, IsRollback: true})
 	h.add(home, Applied, &Resume{Round: 1})
 
 	if v := data(KeyConflict, 2, before); v.Conflicts[0].Clash != Outdated {
@@ -61,13 +61,13 @@ func TestStoredHistoryOfASetback(t *testing.T) {
 		h.add(home, Stale, record)
 	}
 	collect()
-	if q := h.machines[home].sparing; q.erased || !slices.Equal(q.cleared.Blobs, blobs[1:2]) {
+	if q := h.machines[home].v1Hold; q.erased || !slices.Equal(q.cleared.Blobs, blobs[1:2]) {
 		t.Errorf("after two searches: %+v", q)
 	}
 	h.pinState("setback", home)
 	h.add(home, Applied, &Restamp{Dataset: id, Stamp: third, Blocks: []BlockID{1, 2}})
 	collect()
-	if q := h.machines[home].sparing; !q.erased {
+	if q := h.machines[home].v1Hold; !q.erased {
 		t.Errorf("after a delete went unsearched: %+v", q)
 	}
 	fixture.Lines(t, "setback.history", h.lines)
@@ -113,14 +113,14 @@ func TestStoredHistoryOfSparing(t *testing.T) {
 	h := newStoredHistory(t)
 	id := DatasetID{Tenant: 7, Name: "requests"}
 	home, round := h.layout.Home(id), uint64(0)
-	lose := func() sparing {
+	lose := func() v1Hold {
 		round++
 		h.machines[home].NoteLoss(h.last, logtypes.StartOfHistory(round))
 		h.last = logtypes.StartOfHistory(round)
 		h.add(home, Applied, &Suspend{Round: round})
 		h.add(home, Applied, &Spare{Now: h.now})
 		h.add(home, Applied, &Resume{Round: round})
-		return h.machines[home].sparing
+		return h.machines[home].v1Hold
 	}
 	data := func(n byte) {
 		h.add(home, Applied, &Data{Dataset: id, Batches: []Batch{{Key: keyIn(0)}}, Block: h.upload(n, 0, 0), KeyWindow: window})
@@ -141,7 +141,7 @@ func TestStoredHistoryOfSparing(t *testing.T) {
 	}
 	h.add(home, Applied, &Purge{Dataset: id})
 	h.pinState("sparing", home)
-	h.now = h.now.Add(longestSparing)
+	h.now = h.now.Add(longestV1Hold)
 	if third := lose(); third.erased || third.From <= first.From {
 		t.Errorf("long afterwards: %+v", third)
 	}
@@ -163,18 +163,18 @@ func TestStoredHistoryOfSparingByDataset(t *testing.T) {
 	for _, id := range ids {
 		h.add(home, Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 2}, Width: 2})
 	}
-	h.add(home, Applied, &Spare{Now: h.now, IsSetback: true, ByDataset: true})
+	h.add(home, Applied, &Spare{Now: h.now, IsRollback: true, ByDataset: true})
 	drop := DeleteOfDrop(dropped, 1)
 	drop.KeyWindow = window
 	h.add(home, Applied, drop)
 	h.add(home, Applied, &Purge{Dataset: purged})
 	h.pinState("sparing-by-dataset", home)
-	if q := h.machines[home].sparing; q.erased {
+	if q := h.machines[home].v1Hold; q.erased {
 		t.Errorf("after the drop and the purge: %+v", q)
 	}
-	h.now = h.now.Add(longestSparing)
+	h.now = h.now.Add(longestV1Hold)
 	h.add(home, Applied, &Purge{Dataset: kept})
-	if q := h.machines[home].sparing; !q.erased {
+	if q := h.machines[home].v1Hold; !q.erased {
 		t.Errorf("long afterwards: %+v", q)
 	}
 	fixture.Lines(t, "sparing-by-dataset.history", h.lines)

@@ -32,7 +32,7 @@ const (
 	tagReached            codec.Tag = 26
 	tagKeyless            codec.Tag = 27
 	tagListVersion        codec.Tag = 28
-	tagSparing            codec.Tag = 29
+	tagV1Hold             codec.Tag = 29
 	tagSeen               codec.Tag = 30
 	tagLastDrop           codec.Tag = 31
 	tagWholeHash          codec.Tag = 32
@@ -44,7 +44,7 @@ const (
 	tagUnlessAfter        codec.Tag = 39
 	tagRetentionHeld      codec.Tag = 44
 	tagUnlessUnreconciled codec.Tag = 45
-	tagSetbacks           codec.Tag = 46
+	tagV1Rollbacks        codec.Tag = 46
 	tagDoubtedBatches     codec.Tag = 47
 	tagCleared            codec.Tag = 48
 	tagSettingsVersion    codec.Tag = 50

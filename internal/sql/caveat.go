@@ -22,10 +22,10 @@ type Caveat struct {
 }
 
 // Refuses reports whether a warning at s is a reason to refuse the answer.
-func Refuses(s Site) bool { return caveatAt(s) != "" && !s.(*Expr).Fn.Caveat.OnlyWarns }
+func Refuses(s WarningSite) bool { return caveatAt(s) != "" && !s.(*Expr).Fn.Caveat.OnlyWarns }
 
 // caveatAt returns the sentence for a warning that a caveat raised, or "".
-func caveatAt(s Site) string {
+func caveatAt(s WarningSite) string {
 	e, isExpr := s.(*Expr)
 	if !isExpr || e.Fn == nil || e.Fn.Caveat == nil {
 		return ""

@@ -19,7 +19,7 @@ const (
 	// DialectExact gives a quoted literal the type of the value beside it, and
 	// accepts only the deletes that it can evaluate exactly.
 	DialectExact Dialect = 1
-	// DialectStrict refuses what DialectExact only warned of, and mends its differences from
+	// DialectStrict refuses what DialectExact only warned of, and repairs its differences from
 	// PostgreSQL: builder.earlier marks each.
 	DialectStrict Dialect = 2
 	// DialectDecimal keeps all the digits of a delete's arithmetic, and rounds an integer that meets

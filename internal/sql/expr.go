@@ -68,12 +68,12 @@ type Expr struct {
 	// Warn is raised when this node turns an unsuitable value into NULL.
 	Warn Warnings
 
-	Fn         *Function // OpCall
-	InSet      *ValueSet // OpIn
-	Readings   *Readings // OpByType
-	Agg        *Agg      // OpAggregate
-	Source     Site      // OpSlot in the result part: the key or aggregate that fills it
-	Aggregated bool      // an aggregate lies below
+	Fn         *Function   // OpCall
+	InSet      *ValueSet   // OpIn
+	Readings   *Readings   // OpByType
+	Agg        *Agg        // OpAggregate
+	Source     WarningSite // OpSlot in the result part: the key or aggregate that fills it
+	Aggregated bool        // an aggregate lies below
 	Legacy     legacyNotes
 	// IntegerCast is for a RowCompiler. It says that a slot is filled from integerCasts.
 	IntegerCast bool
@@ -87,7 +87,7 @@ type Expr struct {
 	// Redeclares, if set, differs from this node only in Declared.
 	Redeclares *Expr
 
-	Id       int  // unique within a builder
+	ID       int  // unique within a builder
 	Depth    int  // of the tree
 	Weight   int  // cost of the tree, counting shared nodes each time
 	Temporal bool // may give a time or an interval

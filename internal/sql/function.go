@@ -11,7 +11,7 @@ import (
 )
 
 // Function is a scalar function. Expr.call sees to NULLs and wrong types, so
-// Eval gets only values that match params.
+// Eval gets only values that match Params.
 type Function struct {
 	Params []value.Type // TypeAny accepts every type
 	Result value.Type   // TypeAny: that of the arguments
@@ -20,7 +20,7 @@ type Function struct {
 	// PassesOn, if set, is the expression whose value the function unpacks.
 	PassesOn *Expr
 	Eval     EvalFunc
-	// EvalChecked is in place of eval where the result does not tell what went wrong.
+	// EvalChecked is in place of Eval where the result does not tell what went wrong.
 	EvalChecked func(a, b, c value.Value) (value.Value, Problem)
 	// Check, if set, returns the general warnings that a result calls for.
 	Check ResultCheck
@@ -30,9 +30,9 @@ type Function struct {
 	GivesWholes bool
 	// Caveat is set for a function that only warns.
 	Caveat *Caveat
-	// Optional are values for the last params, where a call leaves them out.
+	// Optional are values for the last Params, where a call leaves them out.
 	Optional []value.Value
-	// AcceptsNull has eval called even if an argument is NULL.
+	// AcceptsNull has Eval called even if an argument is NULL.
 	AcceptsNull bool
 	OnNull      nullMeaning
 	// OverNumerics, if set, is the function for arguments that are numerics. It fails where there is no result.
@@ -42,10 +42,10 @@ type Function struct {
 	// PatternSteps, if set, is what each byte of the first argument may cost.
 	PatternSteps *int
 	// PatternWork is what each byte costs this function alone, and MatchLong, if set,
-	// is eval for a string so long that the meter must be asked along the way.
+	// is Eval for a string so long that the meter must be asked along the way.
 	PatternWork int
 	MatchLong   func(s string, m *Meter) bool
-	// Match, if set, is eval for a function that only tests its first argument, a string.
+	// Match, if set, is Eval for a function that only tests its first argument, a string.
 	Match func(s string) bool
 	// PatternCost is what each byte costs a delete, if the function applies a regular expression.
 	PatternCost int
@@ -74,7 +74,7 @@ const (
 	NullIsTooLarge // raises TooLarge
 )
 
-// Problem is what evalChecked found wrong.
+// Problem is what EvalChecked found wrong.
 type Problem uint8
 
 const (

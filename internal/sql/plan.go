@@ -71,8 +71,8 @@ type Plan struct {
 	// Pass is set if this is only a part of a query's plan. See For.
 	Pass *Pass
 
-	Sites        []Site   // what each bit of Warnings stands for
-	TextWarnings []string // about how the statement is written, whatever the events
+	Sites        []WarningSite // what each bit of Warnings stands for
+	TextWarnings []string      // about how the statement is written, whatever the events
 	ZoneUses     []ZoneUse
 }
 

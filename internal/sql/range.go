@@ -42,7 +42,7 @@ func (e *Expr) Grid() (Grid, bool) {
 		}
 		if all.Width != 0 {
 			// The coarsest grid that has the boundaries of both.
-			g.Width = Gcd(Gcd(all.Width, g.Width), max(all.Origin, g.Origin)-min(all.Origin, g.Origin))
+			g.Width = GCD(GCD(all.Width, g.Width), max(all.Origin, g.Origin)-min(all.Origin, g.Origin))
 			g.Origin %= g.Width
 		}
 		all = g
@@ -50,7 +50,7 @@ func (e *Expr) Grid() (Grid, bool) {
 	return all, all.Width != 0
 }
 
-func Gcd(a, b int64) int64 {
+func GCD(a, b int64) int64 {
 	for b != 0 {
 		a, b = b, a%b
 	}
@@ -64,7 +64,7 @@ func (e *Expr) IsLocalEventTime() bool {
 
 // localGrid returns a grid of UTC whose buckets each lie within one of a grid of local times.
 func localGrid(local Grid, z *zone.Zone) Grid {
-	return Grid{Width: Gcd(Gcd(local.Width, local.Origin), int64(z.Step))}
+	return Grid{Width: GCD(GCD(local.Width, local.Origin), int64(z.Step))}
 }
 
 // Range is the times from Min to Max inclusive, in nanoseconds since the Unix epoch.

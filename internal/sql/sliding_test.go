@@ -19,7 +19,7 @@ func planText(p *sql.Plan) string {
 }
 
 func slidingOf(text string) *planner.Sliding {
-	form := parse.FormOf(text)
+	form := parse.TemplateOf(text)
 	return planner.NewSliding(form.Fill(form.Parse()), nil)
 }
 
@@ -58,7 +58,7 @@ func TestASlidingPlanIsWhatBindGives(t *testing.T) {
 		sliding := slidingOf(first)
 		for _, again := range []string{first, fill(text), fill(text)} {
 			now := moment().UnixNano()
-			if sliding == nil || sliding.At(now, parse.FormOf(again)) == nil {
+			if sliding == nil || sliding.At(now, parse.TemplateOf(again)) == nil {
 				continue
 			}
 			statement, _ := parse.Query(again)
@@ -66,7 +66,7 @@ func TestASlidingPlanIsWhatBindGives(t *testing.T) {
 			if err != nil {
 				t.Fatalf("%s has a plan, but Bind says: %v", again, err)
 			}
-			if got := sliding.At(now, parse.FormOf(again)); planText(got) != planText(want) {
+			if got := sliding.At(now, parse.TemplateOf(again)); planText(got) != planText(want) {
 				t.Fatalf("%s\n got %s\nwant %s", again, planText(got), planText(want))
 			}
 			compared++
@@ -84,7 +84,7 @@ func TestAlertsAndPanelsSlide(t *testing.T) {
 		"SELECT date_bin('1 minute', time, '1970-01-01'), avg(n) FROM d WHERE time >= '2027-01-08T09:02:01.462Z' AND time < '2027-01-08T09:17:01.462Z' GROUP BY 1",
 		`SELECT count(*) FROM d WHERE "time" BETWEEN '2027-01-08T09:02:01Z' AND '2027-01-08T09:17:01Z'`,
 	} {
-		if s := slidingOf(text); s == nil || s.At(18e17, parse.FormOf(text)) == nil {
+		if s := slidingOf(text); s == nil || s.At(18e17, parse.TemplateOf(text)) == nil {
 			t.Errorf("%s is planned at every refresh", text)
 		}
 	}
@@ -92,15 +92,15 @@ func TestAlertsAndPanelsSlide(t *testing.T) {
 
 func BenchmarkRefreshingAPlan(b *testing.B) {
 	const text = "SELECT service, count(*) FILTER (WHERE status >= 500) / count(*) FROM d WHERE time > now() - interval '5 minutes' AND region = 'a' GROUP BY 1"
-	parsed, sliding := parse.FormOf(text).Parse(), slidingOf(text)
+	parsed, sliding := parse.TemplateOf(text).Parse(), slidingOf(text)
 	b.Run("bind", func(b *testing.B) {
 		for b.Loop() {
-			_, _ = planner.Plan(parse.FormOf(text).Fill(parsed), nil, 18e17)
+			_, _ = planner.Plan(parse.TemplateOf(text).Fill(parsed), nil, 18e17)
 		}
 	})
 	b.Run("slide", func(b *testing.B) {
 		for b.Loop() {
-			sliding.At(18e17, parse.FormOf(text))
+			sliding.At(18e17, parse.TemplateOf(text))
 		}
 	})
 }

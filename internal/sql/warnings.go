@@ -57,8 +57,8 @@ func (w Warnings) When(condition bool) Warnings {
 	return 0
 }
 
-// Site is an expression or an aggregate that can raise a warning.
-type Site interface{ String() string }
+// WarningSite is an expression or an aggregate that can raise a warning.
+type WarningSite interface{ String() string }
 
 // Explain returns a sentence for each warning in w, after those about how the
 // statement is written.

@@ -157,7 +157,7 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 		return nil, err
 	}
 	if cl.fieldBytes > 0 {
-		if err := shard.Room(ctx, c.Log, to, id.Tenant, shard.StockFields).CheckNode(cl.fieldBytes); err != nil {
+		if err := shard.Capacity(ctx, c.Log, to, id.Tenant, shard.StockFields).CheckNode(cl.fieldBytes); err != nil {
 			return nil, err
 		}
 	}

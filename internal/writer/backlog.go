@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// backlogPatience is how long a shard has to say what deletes it holds. One that
+	// backlogTimeout is how long a shard has to say what deletes it holds. One that
 	// can't is passed over, so that a delete still reaches the shards that are up.
-	backlogPatience = time.Second
+	backlogTimeout = time.Second
 	// backlogRetry is about how long a small dataset's erasure takes to finish.
 	backlogRetry = 10 * time.Second
 
@@ -34,7 +34,7 @@ const (
 //
 // Every shard is asked, since one may hold the deletes of datasets with many homes.
 func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, adding *shard.Predicate, limits quota.Limits) (_ []shard.AskDeleteLoad, silent int, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, backlogPatience)
+	ctx, cancel := context.WithTimeout(ctx, backlogTimeout)
 	defer cancel()
 	maxCount, maxBytes := uint64(limits.Get(quota.PendingDeletes)), uint64(limits.Get(quota.PendingDeleteBytes))
 	// Every shard of the dataset keeps the text, and writes it out with each checkpoint.

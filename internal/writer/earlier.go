@@ -13,8 +13,8 @@ import (
 // earlierRecheck is how often a dataset is asked whether it still has an earlier build's receipts.
 const earlierRecheck = time.Minute
 
-// A request waits earlierPatience for those answers, since it may need none of the shards that are slow to give them.
-const earlierPatience, concurrentAsks = time.Second, 16
+// A request waits earlierTimeout for those answers, since it may need none of the shards that are slow to give them.
+const earlierTimeout, concurrentAsks = time.Second, 16
 
 type earlierReceipts struct {
 	found bool
@@ -30,7 +30,7 @@ func (c *Client) HasEarlierReceipts(ctx context.Context, id shard.DatasetID) boo
 	}
 	// While this call asks every partition, the others take it that there are some.
 	k.earlier.Store(&earlierReceipts{true, time.Now()})
-	ctx, cancel := context.WithTimeout(ctx, earlierPatience)
+	ctx, cancel := context.WithTimeout(ctx, earlierTimeout)
 	defer cancel()
 	before, err := c.Metadata(ctx, id)
 	if err != nil || before.Route.Changing() {

@@ -68,7 +68,7 @@ func TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards(t *testing.T) {
 		must(c.Configure(t.Context(), id, Change{Partitions: &width}))
 		logs.SetHook(func(ctx context.Context, call logtest.Call) error {
 			if call.Shard != c.Layout.Home(id) {
-				beat.Sleep(ctx, 2*backlogPatience)
+				beat.Sleep(ctx, 2*backlogTimeout)
 			}
 			return ctx.Err()
 		})

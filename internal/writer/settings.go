@@ -305,7 +305,7 @@ func (c *Client) moves(id shard.DatasetID, r shard.Route) (takers map[logtypes.S
 // all sent every page, none might ever reach the last. So the first taker is told of each page, a
 // node goes on from the last that it was told of, and only the one that got there first works.
 func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes.Shard, takers []logtypes.Shard) error {
-	turn := handoverTurn{ask: shard.AskProgress{Dataset: adopt.Dataset, Change: adopt.Route.Change, Giver: giver}, taker: takers[0], patience: helpAfter}
+	turn := handoverTurn{ask: shard.AskProgress{Dataset: adopt.Dataset, Change: adopt.Route.Change, Giver: giver}, taker: takers[0], timeout: helpAfter}
 	var told logtypes.Position
 	for cursor := uint64(0); ; {
 		if err := turn.await(ctx, c.Log, told); err != nil {
@@ -349,16 +349,16 @@ func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes
 
 // handoverTurn decides when this node works on a handover of several pages. Safety does not rest on it.
 type handoverTurn struct {
-	ask      shard.AskProgress
-	taker    logtypes.Shard
-	seen     shard.HandoverProgress
-	patience time.Duration
+	ask     shard.AskProgress
+	taker   logtypes.Shard
+	seen    shard.HandoverProgress
+	timeout time.Duration
 }
 
 // await returns at once unless another node has moved the handover on. It then waits
 // until that one has finished or stalled. own is the position of this node's last Open, if any.
 func (t *handoverTurn) await(ctx context.Context, log shard.Inspector, own logtypes.Position) error {
-	const poll, mostPatience = 200 * time.Millisecond, 8 * time.Second
+	const poll, maxTimeout = 200 * time.Millisecond, 8 * time.Second
 	for stalledAt := time.Now(); ; {
 		q := t.ask
 		if _, err := shard.Ask(ctx, log, t.taker, &q); err != nil {
@@ -370,9 +370,9 @@ func (t *handoverTurn) await(ctx context.Context, log shard.Inspector, own logty
 		case q.Progress.At == own || !q.Awaited:
 			return nil
 		case moved:
-			stalledAt = time.Now().Add(t.patience + rand.N(t.patience))
+			stalledAt = time.Now().Add(t.timeout + rand.N(t.timeout))
 		case !time.Now().Before(stalledAt):
-			t.patience = min(2*t.patience, mostPatience) // a page may just take that long
+			t.timeout = min(2*t.timeout, maxTimeout) // a page may just take that long
 			return nil
 		}
 		if !beat.Sleep(ctx, poll) {

@@ -29,8 +29,8 @@ type window struct {
 	// size is the most in flight, or zero for any number.
 	size, least float64
 	inFlight    int
-	// patience is how long the sender had waited who left at harmedAt.
-	patience                    time.Duration
+	// timeout is how long the sender had waited who left at harmedAt.
+	timeout                     time.Duration
 	harmedAt, refusedAt, usedAt time.Time
 
 	// lead is by how many the slow requests outnumber the quick ones.
@@ -83,7 +83,7 @@ func (w *window) halve() { w.size = max(float64(w.inFlight)/2, w.least) }
 // noteStarved halves the window once for all the requests that time out together.
 func (w *window) noteStarved(began, now time.Time) {
 	if now.Sub(w.harmedAt) >= slow {
-		w.harmedAt, w.patience = now, max(now.Sub(began), slow)
+		w.harmedAt, w.timeout = now, max(now.Sub(began), slow)
 		w.halve()
 	}
 }
@@ -99,7 +99,7 @@ func (w *window) noteLost(began, now time.Time) {
 	if w.lost < max(leastLost, lostShare*(w.lost+w.delivered)) || !queued && w.size == 0 {
 		return
 	}
-	w.harmedAt, w.patience = now, waited
+	w.harmedAt, w.timeout = now, waited
 	if w.size == 0 {
 		w.halve()
 	}
@@ -123,11 +123,11 @@ func (w *window) noteServed(began, now time.Time, crowd int, awaited bool) {
 		}
 		w.lead, w.lastSlow, w.slowTook = min(w.lead+1, slowLead), now, took
 	}
-	if w.size == 0 || awaited && outwaits(took, w.patience) || w.delay.hopeless(w.patience) {
+	if w.size == 0 || awaited && outwaits(took, w.timeout) || w.delay.hopeless(w.timeout) {
 		w.size = 0
 		return
 	}
-	aim := w.patience.Seconds() / 2 * math.Exp2(now.Sub(w.harmedAt).Seconds()/relaxEvery.Seconds())
+	aim := w.timeout.Seconds() / 2 * math.Exp2(now.Sub(w.harmedAt).Seconds()/relaxEvery.Seconds())
 	switch {
 	case took.Seconds() > aim:
 		// By Little's law, so many in flight would have met the aim.

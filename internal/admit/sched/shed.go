@@ -32,8 +32,8 @@ const (
 	leastRows = 1 << 18
 )
 
-// patience gives a repeating query twice the wait of a new one.
-func patience(p admit.Priority, ofNew time.Duration) (wait time.Duration, refusable bool) {
+// timeout gives a repeating query twice the wait of a new one.
+func timeout(p admit.Priority, ofNew time.Duration) (wait time.Duration, refusable bool) {
 	if p == admit.Repeating {
 		return 2 * ofNew, true
 	}
@@ -54,7 +54,7 @@ func (s *Scheduler) BeginQuery(id admit.Tenant, p admit.Priority) (*Job, error) 
 // has several, and one has waited longer for a turn than was foreseen. Taking more would only have
 // them all time out, so those of that priority should be refused until they are through.
 func (s *Scheduler) Swamped(id admit.Tenant, p admit.Priority) bool {
-	most, refusable := patience(p, swampWait)
+	most, refusable := timeout(p, swampWait)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.tenants[account{id, false}]
@@ -87,7 +87,7 @@ func (j *Job) MayQueueForMemory() bool {
 	defer j.s.mu.Unlock()
 	t, now := j.tenant, j.s.now()
 	crowd := t.jobs-t.upkeep >= crowdJobs || now.Sub(t.refused) < swampWait
-	if _, refusable := patience(j.priority, 0); !refusable || j.long || !crowd || len(t.outOfMemory) < memoryJobs {
+	if _, refusable := timeout(j.priority, 0); !refusable || j.long || !crowd || len(t.outOfMemory) < memoryJobs {
 		return true
 	}
 	t.refused = now
@@ -178,7 +178,7 @@ func (j *Job) admit(ctx context.Context, rows int64) (queued bool, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	own := time.Duration(float64(rows) * s.speed.perRow)
-	most, refusable := patience(j.priority, max(scanWait, scanFactor*own))
+	most, refusable := timeout(j.priority, max(scanWait, scanFactor*own))
 	if !refusable || !j.query || j.long {
 		return false, nil
 	}

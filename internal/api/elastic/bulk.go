@@ -55,8 +55,8 @@ type item struct {
 	// tooLong is set if the document was refused on being read for its length. That depends
 	// on the present limit, so it stays among its index's items, which an earlier try may have saved.
 	tooLong bool
-	// mended is set if the document was not valid text.
-	mended bool
+	// repaired is set if the document was not valid text.
+	repaired bool
 	// savedNow is set if this try has saved it, and not an earlier one. ambiguous is as in intake.Saved.
 	savedNow, ambiguous bool
 	// refusal says why it was not saved.

@@ -18,7 +18,7 @@ var strictTime = regexp.MustCompile(`^"\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d(\.\d+)
 // refuseAsEarlierBuildsDid follows judge.
 func (x *index) refuseAsEarlierBuildsDid() {
 	for _, it := range x.items {
-		if it.saved() && (it.mended || hasLooseTime(it.document)) {
+		if it.saved() && (it.repaired || hasLooseTime(it.document)) {
 			it.refusal = errLeftOutEarlier
 		}
 	}

@@ -20,7 +20,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 	var line, lastLine []byte
 	var last item
 	// Text that is valid as a whole is so line by line.
-	needsMending, asSent := intake.NeedsMending(body), len(body) < mostAsSentBytes
+	needsRepair, asSent := intake.NeedsRepair(body), len(body) < mostAsSentBytes
 	mostItems := bytes.Count(body, []byte("\n"))/2 + 1 // unless some are deletes
 	for number := 1; len(body) > 0; number++ {
 		line, body = cutLine(body)
@@ -60,12 +60,12 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 		if it.action != "delete" {
 			line, body = cutLine(body)
 			it.document = bytes.TrimSpace(line)
-			// Mending must not add to an index's items, since cut goes by their places.
-			it.mended = needsMending && bytes.HasPrefix(it.document, []byte("{")) && intake.MendJSON(it.document)
+			// Repairing must not add to an index's items, since cut goes by their places.
+			it.repaired = needsRepair && bytes.HasPrefix(it.document, []byte("{")) && intake.RepairJSON(it.document)
 			number++
 		}
 		it.refusal = b.check(it)
-		asSent = asSent && it.refusal == nil && !it.mended && it.index == items[0].index && len(it.document) == len(bytes.TrimSuffix(line, []byte("\r")))
+		asSent = asSent && it.refusal == nil && !it.repaired && it.index == items[0].index && len(it.document) == len(bytes.TrimSuffix(line, []byte("\r")))
 	}
 	if len(items) == 0 {
 		return nil, apierr.New(apierr.BadRequest, "the request has no actions")

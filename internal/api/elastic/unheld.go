@@ -44,7 +44,7 @@ func (b *request) skim(r *http.Request, sent io.Reader, encoding string) (map[st
 	if limited.N == 0 {
 		return nil, intake.ErrTooLarge
 	}
-	b.key = cmp.Or(b.key, key()) // one that is known is of the bytes as they were before parse mended them
+	b.key = cmp.Or(b.key, key()) // one that is known is of the bytes as they were before parse repaired them
 	return indexes, unskimmed(err)
 }
 

@@ -53,9 +53,9 @@ func Plain(format event.Format, text []byte) Body {
 	return Body{Format: format, Sent: text, Text: text}
 }
 
-// MendJSON mends the text as the function of that name does. If it has to, what was sent no longer stands for it.
-func (b *Body) MendJSON() {
-	if MendJSON(b.Text) {
+// RepairJSON repairs the text as the function of that name does. If it has to, what was sent no longer stands for it.
+func (b *Body) RepairJSON() {
+	if RepairJSON(b.Text) {
 		*b = Plain(b.Format, b.Text)
 	}
 }
@@ -198,24 +198,24 @@ func (h *Reservation) readAll(r io.Reader, expected int) (data []byte, err error
 	return data, nil
 }
 
-// MendJSON blanks a byte order mark, and mends stray bytes and surrogates, all in place. It reports whether it had to.
-func MendJSON(text []byte) (mended bool) {
+// RepairJSON blanks a byte order mark, and repairs stray bytes and surrogates, all in place. It reports whether it had to.
+func RepairJSON(text []byte) (repaired bool) {
 	if bytes.HasPrefix(text, []byte(ByteOrderMark)) {
 		copy(text, "   ")
-		mended = true
+		repaired = true
 	}
 	if !utf8.Valid(text) {
-		event.MendUTF8(text)
-		mended = true
+		event.RepairUTF8(text)
+		repaired = true
 	}
 	for at := loneSurrogate(text); at >= 0; at = loneSurrogate(text) {
-		text, mended = text[at+copy(text[at:], `\ufffd`):], true
+		text, repaired = text[at+copy(text[at:], `\ufffd`):], true
 	}
-	return mended
+	return repaired
 }
 
-// NeedsMending reports whether text has stray bytes or surrogates.
-func NeedsMending(text []byte) bool { return !utf8.Valid(text) || loneSurrogate(text) >= 0 }
+// NeedsRepair reports whether text has stray bytes or surrogates.
+func NeedsRepair(text []byte) bool { return !utf8.Valid(text) || loneSurrogate(text) >= 0 }
 
 // ByteOrderMark begins the text files that some editors save.
 const ByteOrderMark = "\uFEFF"

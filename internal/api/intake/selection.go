@@ -40,7 +40,7 @@ func Within(limits quota.Limits) Selection {
 	return limitTag<<limitBits | Selection(min(limits.Get(quota.ValueBytes), 1<<limitBits-1))
 }
 
-// WithinLenient is this build's Within. Those mended no text, read fewer forms of time, and had other keys.
+// WithinLenient is this build's Within. Those repaired no text, read fewer forms of time, and had other keys.
 func WithinLenient(limits quota.Limits) Selection {
 	return lenientTag<<limitBits | Selection(uint32(Within(limits)))
 }

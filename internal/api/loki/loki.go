@@ -62,7 +62,7 @@ func unpack(r *http.Request, sent []byte, b *intake.Batch, needsEarlier bool) er
 		if needsEarlier {
 			b.EarlierKeys = []string{intake.Key(intake.Loki, "", r, body.Text)}
 		}
-		body.MendJSON()
+		body.RepairJSON()
 		return nil
 	}
 	streams, err := sortStreams(body.Text, b.Memory)

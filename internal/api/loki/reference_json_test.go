@@ -15,7 +15,7 @@ import (
 
 // readJSON reads {"streams": [{"stream": {labels}, "values": [["nanoseconds", "line", {metadata}]]}]}.
 func readJSON(body []byte, events *eventWriter) error {
-	intake.MendJSON(body)
+	intake.RepairJSON(body)
 	var request struct {
 		Streams []struct {
 			Stream map[string]json.RawMessage

@@ -33,9 +33,9 @@ type protoField struct {
 	varint int64
 }
 
-// text mends the field in place.
+// text repairs the field in place.
 func (f protoField) text() string {
-	event.MendUTF8(f.bytes)
+	event.RepairUTF8(f.bytes)
 	return string(f.bytes)
 }
 

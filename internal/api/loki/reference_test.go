@@ -33,7 +33,7 @@ func timeOf(nanos int64) value.Value {
 	if nanos == 0 {
 		return value.Value{}
 	}
-	return value.Time(event.MendNanos(nanos))
+	return value.Time(event.RepairNanos(nanos))
 }
 
 // eventWriter writes each entry as a line of JSON. What it writes depends on the request alone.

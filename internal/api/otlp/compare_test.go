@@ -47,7 +47,7 @@ func compare(t *testing.T, spans, inJSON bool, sent []byte) bool {
 	body, spelt, want := intake.Plain(signal.inProtobuf, bytes.Clone(sent)), protobufForm, newFlattener(held)
 	if inJSON && len(sent) > 0 {
 		spelt, body.Format = jsonForm, signal.inJSON
-		body.MendJSON()
+		body.RepairJSON()
 		if !json.Valid(body.Text) && bareExponent.Match(sent) {
 			return false
 		}

@@ -70,7 +70,7 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 		body.Format = signal.inProtobuf
 		if form == jsonForm {
 			body.Format = signal.inJSON
-			body.MendJSON()
+			body.RepairJSON()
 		}
 		return nil
 	})

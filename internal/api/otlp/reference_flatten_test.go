@@ -90,8 +90,8 @@ func (f *flattener) addAll(request proto.Message, spelt form) error {
 var severities = [...]string{"TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL"}
 
 func (f *flattener) addLog(r *logs.LogRecord) {
-	f.begin(logNames, mendNanos(cmp.Or(r.TimeUnixNano, r.ObservedTimeUnixNano)))
-	f.noteIdentity(r.SpanId, mendNanos(r.ObservedTimeUnixNano))
+	f.begin(logNames, repairNanos(cmp.Or(r.TimeUnixNano, r.ObservedTimeUnixNano)))
+	f.noteIdentity(r.SpanId, repairNanos(r.ObservedTimeUnixNano))
 	severity := r.SeverityText
 	if n := int(r.SeverityNumber); n > 0 {
 		f.scalar("severity_number", value.Int(int64(n)))
@@ -112,8 +112,8 @@ var (
 )
 
 func (f *flattener) addSpan(s *traces.Span) {
-	if start := mendNanos(s.StartTimeUnixNano); start >= event.Year2000 {
-		s.StartTimeUnixNano, s.EndTimeUnixNano = start, mendNanos(s.EndTimeUnixNano)
+	if start := repairNanos(s.StartTimeUnixNano); start >= event.Year2000 {
+		s.StartTimeUnixNano, s.EndTimeUnixNano = start, repairNanos(s.EndTimeUnixNano)
 	}
 	if f.ignored == nil && (statusCodes[s.Status.GetCode()] == "" || s.Kind != 0 && spanKinds[s.Kind] == "") {
 		f.ignored = fmt.Errorf("a span's status code %d or kind %d is unknown", s.Status.GetCode(), s.Kind)
@@ -134,7 +134,7 @@ func (f *flattener) addSpan(s *traces.Span) {
 	if len(s.Events) > 0 && f.key("events") {
 		f.list('[', len(s.Events), ']', func(i int) {
 			e := s.Events[i]
-			f.part("time", time.Unix(0, int64(mendNanos(e.TimeUnixNano))).UTC().Format(time.RFC3339Nano), "name", e.Name, e.Attributes)
+			f.part("time", time.Unix(0, int64(repairNanos(e.TimeUnixNano))).UTC().Format(time.RFC3339Nano), "name", e.Name, e.Attributes)
 		})
 	}
 	if len(s.Links) > 0 && f.key("links") {
@@ -145,7 +145,7 @@ func (f *flattener) addSpan(s *traces.Span) {
 	}
 }
 
-func mendNanos(n uint64) uint64 { return uint64(event.MendNanos(int64(n))) }
+func repairNanos(n uint64) uint64 { return uint64(event.RepairNanos(int64(n))) }
 
 func (f *flattener) noteIdentity(spanID []byte, nanos uint64) {
 	f.identified = f.identified || idText(spanID) != "" || nanos >= 1e17 && nanos%1e9 != 0

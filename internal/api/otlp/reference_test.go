@@ -35,14 +35,14 @@ var (
 	errMalformed = apierr.New(apierr.BadRequest, "the body is not an OTLP request")
 )
 
-// decode may change body. It mends invalid UTF-8, which shippers copy from log
+// decode may change body. It repairs invalid UTF-8, which shippers copy from log
 // files: the decoders would refuse the whole request, and it would not be sent again.
 // It tells events of the records that it has to leave out.
 func decode(body []byte, f form, into proto.Message, events *flattener) (err error) {
 	held := events.held
 	var messages int
 	if f == jsonForm {
-		intake.MendJSON(body)
+		intake.RepairJSON(body)
 		cutDeepJSON(body)
 		messages = countOutsideStrings(body, '{') + countListedStrings(body)
 	} else {
@@ -72,7 +72,7 @@ func decode(body []byte, f form, into proto.Message, events *flattener) (err err
 		if dropped > 0 {
 			events.noteRejected(dropped, fmt.Sprintf("it can't be read: %.200s", reason.Error()))
 		}
-		if kept > 0 || kept == 0 && dropped == 0 { // the product mended no request without records
+		if kept > 0 || kept == 0 && dropped == 0 { // the product repaired no request without records
 			events.ignored, err = decodeJSON(body, into)
 		}
 	}
@@ -125,7 +125,7 @@ func hasLength(k protoreflect.Kind) bool {
 	return k == protoreflect.StringKind || k == protoreflect.BytesKind || k == protoreflect.MessageKind
 }
 
-// survey counts the messages in an encoded one, mends its strings, and cuts off what is too deep. It refuses a field
+// survey counts the messages in an encoded one, repairs its strings, and cuts off what is too deep. It refuses a field
 // of the wrong type, which the decoder would pass over: the signals' requests are alike down to their records.
 func survey(data []byte, message protoreflect.MessageDescriptor, depth int) (count int, err error) {
 	fields := message.Fields()
@@ -143,7 +143,7 @@ func survey(data []byte, message protoreflect.MessageDescriptor, depth int) (cou
 			content, _ := protowire.ConsumeBytes(data[tag:])
 			switch field.Kind() {
 			case protoreflect.StringKind:
-				event.MendUTF8(content)
+				event.RepairUTF8(content)
 				if field.IsList() {
 					count++
 				}

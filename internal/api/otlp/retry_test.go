@@ -116,7 +116,7 @@ func TestOnlyTheFirstOfManyOddRequestsFailsInIngest(t *testing.T) {
 	})
 }
 
-// What is mended is the text that the keys are made of, so both must be made first.
+// What is repaired is the text that the keys are made of, so both must be made first.
 func TestAMendedRequestKeepsItsEarlierKey(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		l := newLedger()

@@ -48,7 +48,7 @@ func (s *Store) Put(ctx context.Context, name string, data []byte) error {
 	return s.put(ctx, name, data, false)
 }
 
-// Replace mends a damaged object in one step. data must be what the name was first put
+// Replace repairs a damaged object in one step. data must be what the name was first put
 // with, since a request that timed out may still take effect at any later time.
 func (s *Store) Replace(ctx context.Context, name string, data []byte) error {
 	return s.put(ctx, name, data, true)

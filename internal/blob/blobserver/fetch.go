@@ -19,12 +19,12 @@ import (
 const (
 	// fetchWorkers is enough for small copies to share fsyncs.
 	fetchWorkers = 128
-	// A fetch may take fetchPatience, plus the time of its bytes at slowFetchBytesPerSecond.
-	fetchPatience           = 15 * time.Second
+	// A fetch may take fetchTimeout, plus the time of its bytes at slowFetchBytesPerSecond.
+	fetchTimeout            = 15 * time.Second
 	slowFetchBytesPerSecond = 2 << 20
 	// shunFor is how long nothing is fetched from a peer that has let a fetch time out, and served no other
 	// meanwhile. Its disk hangs, and each try would keep the names and the memory from the sound peers.
-	shunFor = 4 * fetchPatience
+	shunFor = 4 * fetchTimeout
 )
 
 var errCannotStore = errors.New("cannot store a copy")
@@ -35,9 +35,9 @@ type fetcher struct {
 	rate   byteRate
 	memory gate
 	byName *singleflight.Group
-	// patience is fetchPatience, except in tests.
-	patience time.Duration
-	sources  *sync.Map // *source by address
+	// timeout is fetchTimeout, except in tests.
+	timeout time.Duration
+	sources *sync.Map // *source by address
 }
 
 // source is what fetches have seen of one peer.
@@ -52,7 +52,7 @@ func (f fetcher) source(addr string) *source {
 }
 
 func newFetcher(bytesPerSecond int, memoryBytes int64) fetcher {
-	return fetcher{newByteRate(bytesPerSecond, 100*time.Millisecond), newGate(memoryBytes), new(singleflight.Group), fetchPatience, new(sync.Map)}
+	return fetcher{newByteRate(bytesPerSecond, 100*time.Millisecond), newGate(memoryBytes), new(singleflight.Group), fetchTimeout, new(sync.Map)}
 }
 
 // obtainAll fetches whichever of the copies this node lacks. It stops at the
@@ -122,7 +122,7 @@ func (s *Server) fetch(ctx context.Context, from string, e protocol.Entry) (prot
 	defer done()
 
 	req := protocol.Get{Name: e.Name, Length: int64(e.Size)}
-	served, timeout := source.served.Load(), s.fetcher.patience+time.Duration(e.Size)*time.Second/slowFetchBytesPerSecond
+	served, timeout := source.served.Load(), s.fetcher.timeout+time.Duration(e.Size)*time.Second/slowFetchBytesPerSecond
 	began := time.Now()
 	b, err := s.call(ctx, timeout, from, protocol.MethodGet, req.Encode())
 	wasPaused := time.Since(began) > timeout+2*time.Second // this process, and not the peer

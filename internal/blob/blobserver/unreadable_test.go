@@ -147,7 +147,7 @@ func TestAPeerWhoseDiskHangsDoesNotHoldUpARefill(t *testing.T) {
 	hung.dir.SetHook(func(disk.Op, string) error { <-gate; return nil })
 	wiped.dir = emptyDisk()
 	c.startFrom(wiped, c.members)
-	wiped.fetcher.patience = 3 * time.Second
+	wiped.fetcher.timeout = 3 * time.Second
 	wiped.SetMembers(c.members, c.version)
 	c.await(wiped, "has given up on the hung disk", func(Status) bool { return wiped.fetcher.source(hung.name).hungAt.Load() != nil })
 	c.start(sound)

@@ -48,7 +48,7 @@ func timeOf(nanos int64) value.Value {
 	if nanos == 0 {
 		return value.Value{}
 	}
-	return value.Time(event.MendNanos(nanos))
+	return value.Time(event.RepairNanos(nanos))
 }
 
 func (d *decoder) isUsed(n *event.Name) bool { return n.Mark == d.ofLabel || d.Taken(n) }

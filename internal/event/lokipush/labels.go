@@ -13,7 +13,7 @@ import (
 func (d *decoder) parseLabels(text []byte) {
 	d.labels = d.labels[:0]
 	if !utf8.Valid(text) && d.Hold(len(text)) {
-		text = bytes.Clone(d.Mended(text))
+		text = bytes.Clone(d.Repaired(text))
 	}
 	rest, opened := bytes.CutPrefix(bytes.TrimSpace(text), []byte("{"))
 	rest, closed := bytes.CutSuffix(rest, []byte("}"))

@@ -156,7 +156,7 @@ func (d *decoder) appendRaw(text string) {
 	}
 }
 
-func (d *decoder) appendString(text []byte) { d.text = d.AppendQuoted(d.text, d.Mended(text)) }
+func (d *decoder) appendString(text []byte) { d.text = d.AppendQuoted(d.text, d.Repaired(text)) }
 
 func (d *decoder) appendScalar(v value.Value) {
 	const mostBytes = 32

@@ -168,7 +168,7 @@ func (d *decoder) appendID(id []byte) {
 	}
 }
 
-func mendNanos(n uint64) uint64 { return uint64(event.MendNanos(int64(n))) }
+func repairNanos(n uint64) uint64 { return uint64(event.RepairNanos(int64(n))) }
 
 func (d *decoder) begin(nanos, otherNanos uint64, spanID []byte) {
 	d.Identified = d.Identified || isID(spanID) || otherNanos >= 1e17 && otherNanos%1e9 != 0
@@ -205,7 +205,7 @@ func nameOf(names [][]byte, number int32) []byte {
 
 func (d *decoder) log(r *[fieldNumbers]part) {
 	n, observed := &d.names, r[logObservedTime].number
-	d.begin(mendNanos(cmp.Or(r[logTime].number, observed)), mendNanos(observed), r[logSpanID].bytes)
+	d.begin(repairNanos(cmp.Or(r[logTime].number, observed)), repairNanos(observed), r[logSpanID].bytes)
 	severity := r[logSeverityText].bytes
 	if number := int32(r[logSeverityNumber].number); number > 0 {
 		d.Int(n.severityNumber, int64(number))
@@ -232,8 +232,8 @@ func (d *decoder) span(s *[fieldNumbers]part) {
 		d.split(span.inner(spanStatus), data, status[:])
 	}
 	n, start, end := &d.names, s[spanStart].number, s[spanEnd].number
-	if mended := mendNanos(start); mended >= event.Year2000 {
-		start, end = mended, mendNanos(end)
+	if repaired := repairNanos(start); repaired >= event.Year2000 {
+		start, end = repaired, repairNanos(end)
 	}
 	code, kind := int32(status[statusCode].number), int32(s[spanKind].number)
 	if (nameOf(statusCodes, code) == nil || nameOf(spanKinds, kind) == nil) && d.Ignored == "" {
@@ -272,7 +272,7 @@ func (d *decoder) spanList(n *event.Name, items []byte, number protowire.Number)
 			attributes = eventAttributes
 			d.appendRaw(`{"time":"`)
 			if d.room(len(time.RFC3339Nano)) {
-				d.text = time.Unix(0, int64(mendNanos(p[eventTime].number))).UTC().AppendFormat(d.text, time.RFC3339Nano)
+				d.text = time.Unix(0, int64(repairNanos(p[eventTime].number))).UTC().AppendFormat(d.text, time.RFC3339Nano)
 			}
 			d.appendRaw(`","name":`)
 			d.appendString(p[eventName].bytes)

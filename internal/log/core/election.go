@@ -75,7 +75,7 @@ type soleCampaign struct {
 	ticket   wal.Ticket
 }
 
-func (n *Node) settleSoleCampaigns() {
+func (n *Node) resolveSoleCampaigns() {
 	n.soleCampaigns = slices.DeleteFunc(n.soleCampaigns, func(b soleCampaign) bool {
 		durable := b.ticket <= n.wal.Synced()
 		if r := b.replica; durable && r.election == b.election && n.replicas[r.slot] == r && r.mayCampaign() {

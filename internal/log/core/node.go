@@ -354,5 +354,5 @@ func (n *Node) Synced() {
 	rest := copy(n.unsynced, n.unsynced[done:])
 	clear(n.unsynced[rest:])
 	n.unsynced = n.unsynced[:rest]
-	n.settleSoleCampaigns()
+	n.resolveSoleCampaigns()
 }

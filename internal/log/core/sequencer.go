@@ -258,7 +258,7 @@ func (s *sequencer) onAck(f *follower, m *message) {
 	case m.has(flagHasGaps) && s.sealed():
 		s.startSnapshot(f)
 	}
-	s.settleDisagreements()
+	s.resolveDisagreements()
 	if s.seq != s {
 		return
 	}

@@ -41,9 +41,9 @@ func (f *follower) noteAgreement(m *message) {
 	}
 }
 
-// settleDisagreements lets the majority's verdicts stand. With no majority either
+// resolveDisagreements lets the majority's verdicts stand. With no majority either
 // way the log waits, since a guess could spread the wrong state.
-func (s *sequencer) settleDisagreements() {
+func (s *sequencer) resolveDisagreements() {
 	dissenters := 0
 	for _, f := range s.followers {
 		switch {

@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	// diskPatience is how long a query waits for the disk before it asks the
+	// diskTimeout is how long a query waits for the disk before it asks the
 	// blob service instead.
-	diskPatience = 100 * time.Millisecond
+	diskTimeout = 100 * time.Millisecond
 	// maxReads bounds the threads that a stuck disk can hold.
 	maxReads = 64
 	// maxWrites bounds the columns that wait to be written. More are not cached.
@@ -193,7 +193,7 @@ func (d *files) read(ctx context.Context, f file) (data []byte, lost bool) {
 		result <- d.readVerified(f)
 		<-d.reads
 	}()
-	timer := time.NewTimer(diskPatience)
+	timer := time.NewTimer(diskTimeout)
 	defer timer.Stop()
 	select {
 	case data = <-result:

@@ -148,11 +148,11 @@ func (p *Peers) checkPeriod() time.Duration {
 	return time.Duration(float64(checkEvery) * min(max(p.CoreWait()/starvedWait, 1), maxSlowdown))
 }
 
-// patience is how much longer than usual a node may go unheard.
-func (p *Peers) patience() time.Duration { return p.Patience + p.checkPeriod() - checkEvery }
+// timeout is how much longer than usual a node may go unheard.
+func (p *Peers) timeout() time.Duration { return p.Patience + p.checkPeriod() - checkEvery }
 
-func (h *health) pulse(patience time.Duration) pulse {
-	switch unheard := min(time.Since(h.pinged), time.Since(h.replied)) - turnsPerPing*h.late - patience; {
+func (h *health) pulse(timeout time.Duration) pulse {
+	switch unheard := min(time.Since(h.pinged), time.Since(h.replied)) - turnsPerPing*h.late - timeout; {
 	case h.down || h.pinging && unheard >= silentAfter:
 		return silent
 	case h.pinging && unheard >= quietAfter:
@@ -180,7 +180,7 @@ func (p *Peers) ailing(n *place.Node) bool {
 	if h.down {
 		p.probe(n, h, retryEvery)
 	}
-	return h.pulse(p.patience()) == silent || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
+	return h.pulse(p.timeout()) == silent || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
 }
 
 // pulse also keeps the node pinged. The caller says how late it has been run.
@@ -193,7 +193,7 @@ func (p *Peers) pulse(n *place.Node, late time.Duration) pulse {
 	h := p.of(n)
 	h.late = max(h.late, late)
 	p.probe(n, h, p.checkPeriod())
-	return h.pulse(p.patience())
+	return h.pulse(p.timeout())
 }
 
 // probe starts a ping, unless one is under way or ended lately. p.mu is held.
@@ -260,7 +260,7 @@ func (p *Peers) hedgeWon(loser *place.Node, began time.Time, byFar bool) {
 	defer p.mu.Unlock()
 	p.allowance = min(p.allowance+triesPerHedge, maxAllowance)
 	h := p.of(loser)
-	if h.pulse(p.patience()) == quiet {
+	if h.pulse(p.timeout()) == quiet {
 		h.down = true // until the ping is answered
 	}
 	// One hiccup lets all the hedges under way win. They count as one, since shunning

@@ -164,7 +164,7 @@ func (b *builder) bitAggregate(c aggregateCall, operator *sql.Function) *sql.Exp
 func (b *builder) Sortable(e *sql.Expr) *sql.Expr {
 	switch {
 	case e.IsJSON():
-		return b.call("json_sort_key", functions.JsonSortKey, e)
+		return b.call("json_sort_key", functions.JSONSortKey, e)
 	case e.Declared.Kind == sql.Array:
 		return b.overArray("array_sort_key", sql.Function{Params: functions.OneString, Result: tString}, functions.ArraySortKey, e)
 	}

@@ -77,9 +77,9 @@ func (b *builder) joinElements(elements []*sql.Expr) *sql.Expr {
 	}
 	singletons := make([]*sql.Expr, len(elements))
 	for i, e := range elements {
-		singletons[i] = b.call("json_singleton", functions.JsonSingleton, b.orJSONNull(e))
+		singletons[i] = b.call("json_singleton", functions.JSONSingleton, b.orJSONNull(e))
 	}
-	return joinAll(singletons, func(left, right *sql.Expr) *sql.Expr { return b.call("json_concat", functions.JsonConcat, left, right) })
+	return joinAll(singletons, func(left, right *sql.Expr) *sql.Expr { return b.call("json_concat", functions.JSONConcat, left, right) })
 }
 
 // arrayOf is ARRAY[...].

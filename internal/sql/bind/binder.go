@@ -16,8 +16,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
-// FilledBlank is one of a Form's times, and its place among them.
-type FilledBlank struct {
+// FilledPlaceholder is one of a Template's times, and its place among them.
+type FilledPlaceholder struct {
 	Index int
 	Time  string
 }
@@ -42,8 +42,8 @@ type Binder struct {
 	// Aliases are the output names that the clause being translated may use.
 	Aliases map[string]*sql.Expr
 
-	named         []string      // fields met so far, with repeats
-	Filled        []FilledBlank // likewise
+	named         []string            // fields met so far, with repeats
+	Filled        []FilledPlaceholder // likewise
 	UsedAggregate bool
 	nesting       int
 }
@@ -144,8 +144,8 @@ func (t *Binder) literal(n *pg.A_Const) *sql.Expr {
 	case *pg.A_Const_Boolval:
 		return t.constant(value.Bool(v.Boolval.Boolval))
 	case *pg.A_Const_Sval:
-		if i, ok := t.Statement.Blanks[v.Sval.Sval]; ok {
-			t.Filled = append(t.Filled, FilledBlank{i, t.Statement.Times[i]})
+		if i, ok := t.Statement.Placeholders[v.Sval.Sval]; ok {
+			t.Filled = append(t.Filled, FilledPlaceholder{i, t.Statement.Times[i]})
 			return t.quoted(t.Statement.Times[i])
 		}
 		t.Folds.Times = t.Folds.Times || n.Location == parse.TimeLiteralMark

@@ -107,14 +107,14 @@ func (b *builder) intern(e sql.Expr) *sql.Expr {
 	key = value.AppendBinary(key, value.Bool(e.Clamped))
 	key = value.AppendBinary(key, value.Bool(e.Quoted))
 	for _, arg := range e.Args {
-		key = binary.AppendUvarint(key, uint64(arg.Id))
+		key = binary.AppendUvarint(key, uint64(arg.ID))
 	}
 	b.key = key
 	b.spend(2*len(key) + 2*nodeWeight)
 	if known := b.Nodes[string(key)]; known != nil {
 		return known
 	}
-	e.Id, e.Weight = len(b.Nodes), nodeWeight+len(e.Name)
+	e.ID, e.Weight = len(b.Nodes), nodeWeight+len(e.Name)
 	if e.IsConst() {
 		e.Weight = e.Value.Size()
 	}

@@ -138,7 +138,7 @@ func (b *builder) unlessFlattened(p fieldPath, ifFlattened, general *sql.Expr) *
 
 // hasKey is the operator ?.
 func (b *builder) hasKey(e, key *sql.Expr) *sql.Expr {
-	general := b.call("json_has", functions.JsonHas, e, key)
+	general := b.call("json_has", functions.JSONHas, e, key)
 	path, isInField := b.paths[e]
 	if !isInField || !isText(key) {
 		return general
@@ -150,7 +150,7 @@ func (b *builder) hasKey(e, key *sql.Expr) *sql.Expr {
 
 // contains is the operator @> for JSON.
 func (b *builder) contains(whole, part *sql.Expr) *sql.Expr {
-	general := b.call("json_contains", functions.JsonContains, whole, part)
+	general := b.call("json_contains", functions.JSONContains, whole, part)
 	path, isInField := b.paths[whole]
 	if !isInField || !isText(part) || jsontext.KindOf(part.Value.Str()) != jsontext.Object {
 		return general
@@ -165,7 +165,7 @@ func (b *builder) membersContain(tests []*sql.Expr, p fieldPath, object string) 
 			tests = b.membersContain(tests, p.with(key), wanted)
 			continue
 		}
-		test := b.call("json_member_contains", functions.JsonContainsNested, b.memberAt(p.with(key).dotted()), b.constant(value.String(wanted)))
+		test := b.call("json_member_contains", functions.JSONContainsNested, b.memberAt(p.with(key).dotted()), b.constant(value.String(wanted)))
 		tests = append(tests, b.coalesce(test, b.constant(value.Bool(false))))
 	}
 	return tests

@@ -51,7 +51,7 @@ func (b *builder) dateTruncInZone(unit, t, name *sql.Expr) *sql.Expr {
 		return functions.Shifted(t, sql.Grid{Width: width}.Floor(local)-local)
 	})
 	if z != nil {
-		f.Grid = functions.FixedGrid(sql.Gcd(width, int64(z.Step)))
+		f.Grid = functions.FixedGrid(sql.GCD(width, int64(z.Step)))
 	}
 	return b.call("local_trunc_"+strconv.FormatInt(width, 10), f, t, name)
 }

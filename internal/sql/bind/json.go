@@ -70,19 +70,19 @@ func (b *builder) child(parent, key *sql.Expr) *sql.Expr {
 	if parent.Declared.Kind == sql.JSON && key.Type != tString {
 		parent = b.withCaveat(parent, functions.IndexedScalar, key)
 	}
-	return b.call("json_child", functions.JsonChild, parent, key)
+	return b.call("json_child", functions.JSONChild, parent, key)
 }
 
 // descendant is the operator #>.
 func (b *builder) descendant(parent, path *sql.Expr) *sql.Expr {
 	parent, path = b.asJSON(parent), b.path(path)
 	if !isText(path) {
-		return b.call("json_path", functions.JsonAlongPath, parent, path)
+		return b.call("json_path", functions.JSONAlongPath, parent, path)
 	}
 	// Keys are followed one at a time, since they may be parts of a field's name.
 	steps := slices.Collect(jsontext.Elements(path.Value.Str()))
 	for len(steps) > 0 && steps[0] != "null" {
-		key := b.constant(functions.JsonToText(steps[0]))
+		key := b.constant(functions.JSONToText(steps[0]))
 		_, err := strconv.Atoi(key.Value.Str())
 		if err == nil {
 			break
@@ -92,12 +92,12 @@ func (b *builder) descendant(parent, path *sql.Expr) *sql.Expr {
 	if len(steps) == 0 {
 		return parent
 	}
-	return b.call("json_path", functions.JsonAlongPath, parent, b.constant(value.String(jsontext.ArrayOf(steps))))
+	return b.call("json_path", functions.JSONAlongPath, parent, b.constant(value.String(jsontext.ArrayOf(steps))))
 }
 
 // unquoted makes ->> of ->.
 func (b *builder) unquoted(e *sql.Expr) *sql.Expr {
-	return b.call("json_text", functions.JsonAsText, b.beforeWritingJSON(e, functions.RewrittenJSON))
+	return b.call("json_text", functions.JSONAsText, b.beforeWritingJSON(e, functions.RewrittenJSON))
 }
 
 func (b *builder) beforeWritingJSON(e *sql.Expr, difference *sql.Caveat) *sql.Expr {
@@ -149,17 +149,17 @@ func (b *builder) structuredOperator(symbol string, left, right *sql.Expr) *sql.
 			if (left.Declared.Kind == sql.JSON || right.Declared.Kind == sql.JSON) && (left.Quoted || right.Quoted) {
 				b.failUnlessStored("PostgreSQL joins json and a quoted literal as text; cast it to jsonb to merge them")
 			}
-			return b.call("json_concat", functions.JsonConcat, b.asJSON(left), b.asJSON(right))
+			return b.call("json_concat", functions.JSONConcat, b.asJSON(left), b.asJSON(right))
 		}
 	case "#-":
 		whole, path := b.asJSON(left), b.path(right)
-		return b.call("json_without_path", functions.JsonWithoutPath, b.withGap(whole, functions.UncheckedPath, path), path)
+		return b.call("json_without_path", functions.JSONWithoutPath, b.withGap(whole, functions.UncheckedPath, path), path)
 	case "-":
 		if (left.IsJSON() || left.IsField()) && right.Declared.Kind == sql.Array {
-			return b.call("json_without_keys", functions.JsonWithoutKeys, b.asJSON(left), right)
+			return b.call("json_without_keys", functions.JSONWithoutKeys, b.asJSON(left), right)
 		}
 		if left.IsJSON() {
-			return b.call("json_without", functions.JsonWithout, left, right)
+			return b.call("json_without", functions.JSONWithout, left, right)
 		}
 	}
 	return nil
@@ -188,7 +188,7 @@ func (b *builder) hasKeys(e, keys *sql.Expr, all bool) *sql.Expr {
 func (b *builder) structuredOrder(left, right *sql.Expr) *sql.Expr {
 	switch {
 	case left.IsJSON() || right.IsJSON():
-		return b.call("json_order", functions.JsonOrder, b.asJSON(left), b.asJSON(right))
+		return b.call("json_order", functions.JSONOrder, b.asJSON(left), b.asJSON(right))
 	case left.Declared.Kind == sql.Array || right.Declared.Kind == sql.Array:
 		left, right = b.arraysAlike(left, right)
 		return b.call("array_order", functions.ArrayOrder, left, right)
@@ -220,7 +220,7 @@ func (b *builder) structuredAlike(results []*sql.Expr) []*sql.Expr {
 }
 
 func (b *builder) pair(key, member *sql.Expr) *sql.Expr {
-	return b.call("json_pair", functions.JsonPair, b.asText(key), b.orJSONNull(b.toJSON(member)))
+	return b.call("json_pair", functions.JSONPair, b.asText(key), b.orJSONNull(b.toJSON(member)))
 }
 
 func (b *builder) buildObject(args []*sql.Expr) *sql.Expr {
@@ -231,16 +231,16 @@ func (b *builder) buildObject(args []*sql.Expr) *sql.Expr {
 	for pair := range slices.Chunk(args, 2) {
 		pairs = append(pairs, b.pair(pair[0], pair[1]))
 	}
-	return joinAll(pairs, func(left, right *sql.Expr) *sql.Expr { return b.call("json_concat", functions.JsonConcat, left, right) })
+	return joinAll(pairs, func(left, right *sql.Expr) *sql.Expr { return b.call("json_concat", functions.JSONConcat, left, right) })
 }
 
 func init() {
 	for prefix, kind := range map[string]sql.DeclaredKind{"json": sql.JSON, "jsonb": sql.JSONB} {
 		define(prefix+"_typeof", 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
-			return t.call("json_typeof", functions.JsonTypeOf, t.asJSON(args[0]))
+			return t.call("json_typeof", functions.JSONTypeOf, t.asJSON(args[0]))
 		})
 		define(prefix+"_array_length", 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
-			return t.call("json_array_length", functions.JsonArrayLength, t.asJSON(args[0]))
+			return t.call("json_array_length", functions.JSONArrayLength, t.asJSON(args[0]))
 		})
 		define(prefix+"_extract_path", 2, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
 			return t.descendant(args[0], t.arrayOf(args[1:]))

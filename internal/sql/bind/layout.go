@@ -12,7 +12,7 @@ import (
 // the order met, so scans with the same Fingerprint have the same numbers.
 type Layout struct {
 	Fields []string
-	Sites  []sql.Site
+	Sites  []sql.WarningSite
 	placed map[*sql.Expr]bool
 	// Reused has the warning bit of each node that was met again. Two nodes that differ
 	// only in their declared types have one String but two bits, so Strings can't tell.
@@ -21,7 +21,7 @@ type Layout struct {
 	Operands []byte
 }
 
-func (l *Layout) Warning(s sql.Site) sql.Warnings {
+func (l *Layout) Warning(s sql.WarningSite) sql.Warnings {
 	if len(l.Sites) < sql.MaxSites {
 		l.Sites = append(l.Sites, s)
 	} else if sql.Refuses(s) {

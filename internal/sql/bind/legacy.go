@@ -79,7 +79,7 @@ func (b *builder) definition(name string, current *sql.Function) *sql.Function {
 	if earlier := functions.ExactDialect[name]; b.earlier && earlier != nil {
 		return earlier
 	}
-	if earlier := functions.FloatingDialects[name]; b.floating && earlier != nil {
+	if earlier := functions.FloatingDialect[name]; b.floating && earlier != nil {
 		return earlier
 	}
 	if b.inExactDelete() && current == functions.Concatenate {

@@ -218,7 +218,7 @@ func (in *inference) translate(node *pg.Node) (e *sql.Expr, err error) {
 func ParseLiteral(text string, t value.Type) (v value.Value, err error) {
 	defer Catch(&err)
 	if t != tString && t != tAny {
-		// A time out of range stays text, which Bind can still compare with.
+		// A time out of range stays text, which a plan can still compare with.
 		if e := new(builder).parseLiteral(text, t); !e.Clamped {
 			return e.Value, nil
 		}

@@ -49,8 +49,8 @@ func (c *RowCompiler) Slot(slot int, name string, like []*sql.Expr) *sql.Expr {
 	if c.t.Nodes == nil {
 		c.t.Nodes = map[string]*sql.Expr{}
 	}
-	e.Id = len(c.t.Nodes)
-	c.t.Nodes["slot "+strconv.Itoa(e.Id)] = e
+	e.ID = len(c.t.Nodes)
+	c.t.Nodes["slot "+strconv.Itoa(e.ID)] = e
 	return e
 }
 

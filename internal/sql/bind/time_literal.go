@@ -30,7 +30,7 @@ func (b *builder) isoTime(text string) string {
 	if parts == nil {
 		return text
 	}
-	date, clock := b.isoDate(parts[1]), functions.IsoClock(parts[2], strings.ToLower(parts[3]))
+	date, clock := b.isoDate(parts[1]), functions.ISOClock(parts[2], strings.ToLower(parts[3]))
 	if date == "" || clock == "" {
 		return text
 	}

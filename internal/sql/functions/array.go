@@ -23,7 +23,7 @@ var ParseArray = Limited(OneString, tString, sql.Always(sql.Declared{Kind: sql.A
 	return sql.CanonicalAt(v.Str(), nil)
 })
 
-var JsonSingleton = &sql.Function{Params: OneString, Result: tString, Declares: alwaysJSONB,
+var JSONSingleton = &sql.Function{Params: OneString, Result: tString, Declares: alwaysJSONB,
 	Eval: func(element, _, _ value.Value) value.Value { return value.String("[" + element.Str() + "]") }}
 
 var ArraySlice = Limited(takes(tString, tNumber, tNumber), tString, LikeArgument, func(array, first, last value.Value) (value.Value, sql.Problem) {

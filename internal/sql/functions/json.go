@@ -50,8 +50,8 @@ var (
 	TimestampAsJSON = writing(tTime, func(t value.Value) string { return sql.GoTime(t).Format(`"2006-01-02T15:04:05.999999999"`) })
 )
 
-// JsonToText is what ->> does after ->.
-func JsonToText(text string) value.Value {
+// JSONToText is what ->> does after ->.
+func JSONToText(text string) value.Value {
 	switch jsontext.KindOf(text) {
 	case jsontext.Null:
 		return value.Null
@@ -62,8 +62,8 @@ func JsonToText(text string) value.Value {
 }
 
 var (
-	JsonAsText = Limited(OneString, tString, nil, func(v, _, _ value.Value) (value.Value, sql.Problem) { return JsonToText(v.Str()), sql.NoProblem })
-	JsonChild  = Limited(takes(tString, tAny), tString, LikeArgument, func(v, key, _ value.Value) (value.Value, sql.Problem) {
+	JSONAsText = Limited(OneString, tString, nil, func(v, _, _ value.Value) (value.Value, sql.Problem) { return JSONToText(v.Str()), sql.NoProblem })
+	JSONChild  = Limited(takes(tString, tAny), tString, LikeArgument, func(v, key, _ value.Value) (value.Value, sql.Problem) {
 		switch key.Kind() {
 		case value.KindString:
 			return foundText(jsontext.Member(v.Str(), key.Str()))
@@ -76,13 +76,13 @@ var (
 		}
 		return value.Null, sql.UnsuitableValue
 	})
-	JsonAlongPath = Limited(TwoStrings, tString, LikeArgument, func(v, path, _ value.Value) (value.Value, sql.Problem) {
+	JSONAlongPath = Limited(TwoStrings, tString, LikeArgument, func(v, path, _ value.Value) (value.Value, sql.Problem) {
 		text := v.Str()
 		for step := range jsontext.Elements(path.Str()) {
 			if text == "" || step == "null" {
 				return value.Null, sql.NoProblem
 			}
-			text = jsontext.Step(text, JsonToText(step).Str())
+			text = jsontext.Step(text, JSONToText(step).Str())
 		}
 		return foundText(text)
 	})
@@ -106,7 +106,7 @@ var SpacedIndex = &sql.Caveat{
 	Name: "maybe_index",
 	Applies: func(path, _ value.Value) bool {
 		for element := range jsontext.Elements(path.Str()) {
-			step := JsonToText(element).Str()
+			step := JSONToText(element).Str()
 			trimmed := strings.TrimLeft(step, sql.ArraySpace)
 			_, err := strconv.Atoi(trimmed)
 			if trimmed != step && err == nil {
@@ -132,16 +132,16 @@ func containment(test func(whole, part string) bool) *sql.Function {
 }
 
 var (
-	JsonContains       = containment(jsontext.Contains)
-	JsonContainsNested = containment(jsontext.ContainsNested)
-	JsonHas            = containment(jsontext.Has)
-	JsonOrder          = Limited(TwoStrings, tNumber, AlwaysInteger, func(a, b, _ value.Value) (value.Value, sql.Problem) {
+	JSONContains       = containment(jsontext.Contains)
+	JSONContainsNested = containment(jsontext.ContainsNested)
+	JSONHas            = containment(jsontext.Has)
+	JSONOrder          = Limited(TwoStrings, tNumber, AlwaysInteger, func(a, b, _ value.Value) (value.Value, sql.Problem) {
 		return value.Int(int64(jsontext.Compare(a.Str(), b.Str()))), sql.NoProblem
 	})
-	JsonConcat = Limited(TwoStrings, tString, alwaysJSONB, func(a, b, _ value.Value) (value.Value, sql.Problem) {
+	JSONConcat = Limited(TwoStrings, tString, alwaysJSONB, func(a, b, _ value.Value) (value.Value, sql.Problem) {
 		return foundText(concatJSON(a.Str(), b.Str()))
 	})
-	JsonWithout = Limited(takes(tString, tAny), tString, alwaysJSONB, func(v, key, _ value.Value) (value.Value, sql.Problem) {
+	JSONWithout = Limited(takes(tString, tAny), tString, alwaysJSONB, func(v, key, _ value.Value) (value.Value, sql.Problem) {
 		rest := withoutChild(v.Str(), key)
 		if rest == "" {
 			return value.Null, sql.UnsuitableValue
@@ -199,16 +199,16 @@ func withoutChild(text string, key value.Value) string {
 }
 
 var (
-	JsonTypeOf = Limited(OneString, tString, nil, func(v, _, _ value.Value) (value.Value, sql.Problem) {
+	JSONTypeOf = Limited(OneString, tString, nil, func(v, _, _ value.Value) (value.Value, sql.Problem) {
 		return value.String(jsontext.KindOf(v.Str()).String()), sql.NoProblem
 	})
-	JsonArrayLength = Limited(OneString, tNumber, AlwaysInteger, func(v, _, _ value.Value) (value.Value, sql.Problem) {
+	JSONArrayLength = Limited(OneString, tNumber, AlwaysInteger, func(v, _, _ value.Value) (value.Value, sql.Problem) {
 		if jsontext.KindOf(v.Str()) != jsontext.Array {
 			return value.Null, sql.UnsuitableValue
 		}
 		return value.Int(int64(jsontext.Length(v.Str()))), sql.NoProblem
 	})
-	JsonPair = Limited(TwoStrings, tString, alwaysJSONB, func(key, member, _ value.Value) (value.Value, sql.Problem) {
+	JSONPair = Limited(TwoStrings, tString, alwaysJSONB, func(key, member, _ value.Value) (value.Value, sql.Problem) {
 		return foundText(jsontext.ObjectOf([]jsontext.Pair{{Key: key.Str(), Value: member.Str()}}))
 	})
 )
@@ -232,9 +232,9 @@ var ObjectFromArrays = Limited(TwoStrings, tString, alwaysJSONB, func(keys, valu
 	}
 	members := make([]jsontext.Pair, len(names))
 	for i, name := range names {
-		members[i] = jsontext.Pair{Key: JsonToText(name).Str(), Value: texts[i]}
+		members[i] = jsontext.Pair{Key: JSONToText(name).Str(), Value: texts[i]}
 		if texts[i] != "null" {
-			members[i].Value = jsontext.Quote(JsonToText(texts[i]).Str())
+			members[i].Value = jsontext.Quote(JSONToText(texts[i]).Str())
 		}
 	}
 	return foundText(jsontext.ObjectOf(members))
@@ -247,11 +247,11 @@ func SettingJSON(create bool) *sql.Function {
 	})
 }
 
-var JsonWithoutPath = Limited(TwoStrings, tString, alwaysJSONB, func(whole, path, _ value.Value) (value.Value, sql.Problem) {
+var JSONWithoutPath = Limited(TwoStrings, tString, alwaysJSONB, func(whole, path, _ value.Value) (value.Value, sql.Problem) {
 	return changeAtPath(whole.Str(), path.Str(), "", false)
 })
 
-var JsonWithoutKeys = Limited(TwoStrings, tString, alwaysJSONB, func(whole, keys, _ value.Value) (value.Value, sql.Problem) {
+var JSONWithoutKeys = Limited(TwoStrings, tString, alwaysJSONB, func(whole, keys, _ value.Value) (value.Value, sql.Problem) {
 	unwanted := map[string]bool{}
 	for key := range jsontext.Elements(keys.Str()) {
 		unwanted[key] = jsontext.KindOf(key) == jsontext.String
@@ -272,7 +272,7 @@ func changeAtPath(whole, path, part string, create bool) (value.Value, sql.Probl
 		if step == "null" {
 			return value.Null, sql.UnsuitableValue
 		}
-		steps = append(steps, JsonToText(step).Str())
+		steps = append(steps, JSONToText(step).Str())
 	}
 	if jsontext.KindOf(whole) < jsontext.Array {
 		return value.Null, sql.UnsuitableValue

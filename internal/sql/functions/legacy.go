@@ -12,8 +12,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// FloatingDialects holds, by the name given to builder.call, the functions that DialectNumeric changed.
-var FloatingDialects = map[string]*sql.Function{
+// FloatingDialect holds, by the name given to builder.call, the functions that DialectNumeric changed.
+var FloatingDialect = map[string]*sql.Function{
 	"round":           floatingToPlaces(math.Round, sql.RoundRat),
 	"trunc":           floatingToPlaces(math.Trunc, sql.TruncRat),
 	"div":             wholeQuotient(sql.Decimal, sql.FromBig),

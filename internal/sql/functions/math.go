@@ -79,7 +79,7 @@ var Math = map[string]*sql.Function{
 	"atanh":       overFloats(math.Atanh),
 	"lcm":         {Params: takes(tNumber, tNumber), Result: tNumber, Declares: AlwaysInteger, Eval: leastCommonMultiple},
 	"cot":         overFloats(func(x float64) float64 { return 1 / math.Tan(x) }),
-	"gcd":         overInts(func(a, b int64) int64 { return max(sql.Gcd(a, b), -sql.Gcd(a, b)) }),
+	"gcd":         overInts(func(a, b int64) int64 { return max(sql.GCD(a, b), -sql.GCD(a, b)) }),
 	"shift_left":  shifting(func(n, by int64) value.Value { return sql.IntArithmetic(sql.OpMul, n, 1<<by) }),
 	"shift_right": shifting(func(n, by int64) value.Value { return value.Int(n >> by) }),
 	"bitand":      overInts(func(a, b int64) int64 { return a & b }),
@@ -183,7 +183,7 @@ func leastCommonMultiple(a, b, _ value.Value) value.Value {
 	if a.Int() == 0 {
 		return a
 	}
-	multiple := sql.Arithmetic(sql.OpMul, value.Int(a.Int()/sql.Gcd(a.Int(), b.Int())), b)
+	multiple := sql.Arithmetic(sql.OpMul, value.Int(a.Int()/sql.GCD(a.Int(), b.Int())), b)
 	return sql.FromBig(new(big.Int).Abs(multiple.Big()))
 }
 

@@ -64,7 +64,7 @@ func appendJSONSortKey(dst []byte, text string) []byte {
 	return dst
 }
 
-var JsonSortKey = Limited(OneString, tString, nil, func(v, _, _ value.Value) (value.Value, sql.Problem) {
+var JSONSortKey = Limited(OneString, tString, nil, func(v, _, _ value.Value) (value.Value, sql.Problem) {
 	if v.Str() == "[]" {
 		return value.String(""), sql.NoProblem // See jsontext.Compare.
 	}

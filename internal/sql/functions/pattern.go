@@ -28,7 +28,7 @@ var ErrPatternTooLarge = errors.New("it is too large")
 // CompiledPattern is a pattern that is ready to apply.
 type CompiledPattern struct {
 	Eval sql.EvalFunc                      // whose second argument is the pattern
-	Long func(s string, m *sql.Meter) bool // as function.matchLong
+	Long func(s string, m *sql.Meter) bool // as function.MatchLong
 	// Match is eval, for a pattern that only tests its text.
 	Match func(s string) bool
 	// Steps measures its size, and work what each byte of text may take, in steps of Go's regexp.

@@ -20,8 +20,8 @@ var DateLayouts = []string{"2006-1-2", "2006/1/2", "20060102", "1/2/2006", "1-2-
 var WrittenTime = regexp.MustCompile(`(?i)^(?:(?:mon|tue|wed|thu|fri|sat|sun)[a-z]* )?(.*?)` +
 	`(?:[ t](\d\d?:\d\d(?::\d\d(?:\.\d+)?)?|\d{6})(?: ?([ap])m)?( ?(?:[+-][\d:]+|[a-z][a-z/_]*))?)?$`)
 
-// IsoClock is given "a" or "p" for a clock of twelve hours.
-func IsoClock(text, half string) string {
+// ISOClock is given "a" or "p" for a clock of twelve hours.
+func ISOClock(text, half string) string {
 	switch {
 	case text == "":
 		return "00:00"

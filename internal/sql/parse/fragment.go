@@ -13,7 +13,7 @@ import (
 // whose names have all been resolved. It passes between nodes, and none parses it.
 // docs/formats/fragment.md has the layout. The zero value is no fragment.
 type Fragment struct {
-	// Code has blanks for Times, as a Form's text does, so it stays the same when a dashboard refreshes.
+	// Code has placeholders for Times, as a Template's text does, so it stays the same when a dashboard refreshes.
 	Code  string
 	Times []string
 }
@@ -43,10 +43,10 @@ func NewFragment(dataset string, tree *pg.SelectStmt) (Fragment, error) {
 	return Fragment{string(code), f.times}, f.err
 }
 
-// Form returns what the fragment has in common with those that differ only in their times.
-func (f Fragment) Form() Form { return Form{Text: f.Code, Times: f.Times} }
+// Template returns what the fragment has in common with those that differ only in their times.
+func (f Fragment) Template() Template { return Template{Text: f.Code, Times: f.Times} }
 
-// Decode returns a statement for Form.Fill. As with a text, a long one is charged to a planning meter, which may be nil.
+// Decode returns a statement for Template.Fill. As with a text, a long one is charged to a planning meter, which may be nil.
 func (f Fragment) Decode(m *sql.Meter) (*Statement, error) {
 	if len(f.Code) > longTextBytes {
 		if err := m.Reserve(int64(len(f.Code)) * TreeBytesPerCodeByte); err != nil {
@@ -57,12 +57,12 @@ func (f Fragment) Decode(m *sql.Meter) (*Statement, error) {
 	var read fragmentCodec
 	err := codec.Decode([]byte(f.Code), func(c *codec.Codec) {
 		read.statement(c, &s.Dataset, s.Tree)
-		c.Require(len(read.blanks) == len(f.Times))
+		c.Require(len(read.placeholders) == len(f.Times))
 	})
 	if err != nil {
 		return nil, err
 	}
-	s.Blanks, s.Params = read.blanks, read.params
+	s.Placeholders, s.Params = read.placeholders, read.params
 	if read.hasOpenType {
 		s.noteTypeQuestions()
 	}
@@ -114,8 +114,8 @@ type fragmentCodec struct {
 	times []string
 	err   error
 	// And these decoding.
-	blanks map[string]int
-	params int
+	placeholders map[string]int
+	params       int
 	// hasOpenType is set by a parameter or a literal whose type a field may decide.
 	hasOpenType bool
 }
@@ -291,12 +291,12 @@ func (f *fragmentCodec) constant(c *codec.Codec, n *pg.A_Const) {
 	case numberConstant:
 		n.Val = &pg.A_Const_Fval{Fval: &pg.Float{Fval: text}}
 	case timeConstant:
-		if f.blanks == nil {
-			f.blanks = map[string]int{}
+		if f.placeholders == nil {
+			f.placeholders = map[string]int{}
 		}
-		index := len(f.blanks)
-		text = blank(index)
-		f.blanks[text] = index
+		index := len(f.placeholders)
+		text = placeholder(index)
+		f.placeholders[text] = index
 		fallthrough
 	case stringConstant:
 		n.Val, f.hasOpenType = &pg.A_Const_Sval{Sval: &pg.String{Sval: text}}, f.hasOpenType || CastsToOtherType(text)

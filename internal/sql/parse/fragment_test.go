@@ -43,7 +43,7 @@ func bare(s *Statement) *pg.SelectStmt {
 			}
 		}
 		if text, ok := m.Interface().(*pg.String); ok {
-			if i, isBlank := s.Blanks[text.Sval]; isBlank {
+			if i, isBlank := s.Placeholders[text.Sval]; isBlank {
 				text.Sval = s.Times[i]
 			}
 		}
@@ -57,7 +57,7 @@ func TestAFragmentGivesBackItsStatement(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got = f.Form().Fill(got)
+	got = f.Template().Fill(got)
 	if !proto.Equal(bare(got), bare(want)) {
 		t.Errorf("got  %v\nwant %v", got.Tree, want.Tree)
 	}

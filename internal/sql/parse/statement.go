@@ -15,7 +15,7 @@ const maxParams = 65535
 // Statement is a parsed query. It is immutable, so it can be cached and planned
 // many times, concurrently.
 type Statement struct {
-	// Tree has stand-ins for long names, which identifier undoes, and a Form's blanks for quoted times.
+	// Tree has stand-ins for long names, which Identifier undoes, and a Template's placeholders for quoted times.
 	Tree *pg.SelectStmt
 	// Dataset is the one after FROM, or "" if there is none or the statement is not plain.
 	Schema, Dataset, Alias string
@@ -26,9 +26,9 @@ type Statement struct {
 	Explain  Explain
 	// Resolved is the field that each of the QualifiedNames stands for: see Resolve.
 	Resolved map[string]string
-	// Blanks gives the place in times of each literal that stands for one, if a Form was parsed.
-	Blanks map[string]int
-	Times  []string
+	// Placeholders gives the place in Times of each literal that stands for one, if a Template was parsed.
+	Placeholders map[string]int
+	Times        []string
 
 	longNames   map[string]string // by the stand-in that was parsed
 	hexNames    bool              // some are written as by QuoteField

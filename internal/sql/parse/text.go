@@ -40,19 +40,19 @@ var longPermits, hugePermits = make(chan struct{}, 4), make(chan struct{}, 1)
 
 // acquirePermit waits until there is room to read text.
 func acquirePermit(text string) (end func()) {
-	turns := longPermits
+	permits := longPermits
 	switch {
 	case len(text) <= longTextBytes || len(text) > MaxTextBytes:
 		return func() {}
 	case len(text) > hugeTextBytes:
-		turns = hugePermits
+		permits = hugePermits
 	}
-	turns <- struct{}{}
+	permits <- struct{}{}
 	// About half of what reading takes is the parser's own, which Go's collector does not see.
 	release := pressure.Outside(int64(min(mostTokens(text), maxTokens)*parseBytesPerToken+len(text)*parseBytesPerChar) / 2)
 	return func() {
 		release()
-		<-turns
+		<-permits
 	}
 }
 
@@ -312,7 +312,7 @@ func mostTokens(text string) (tokens int) {
 }
 
 // CastParams returns text with each parameter $n cast to types[n-1], unless that is "".
-// Bind takes a parameter for a literal of its value, so this is how a protocol says that
+// A plan takes a parameter for a literal of its value, so this is how a protocol says that
 // a string is only a string, a time a date, or a number a double precision.
 func CastParams(text string, types []string) (string, error) {
 	defer acquirePermit(text)()

@@ -158,7 +158,7 @@ func (p *planner) groupBy(items []*pg.Node) {
 // the statement for that unless the aliased column can be computed from the other keys.
 func (p *planner) doubtfulAliases() (names []string) {
 	for _, alias := range p.aliasKeys {
-		hasTwin := slices.Contains(p.ownKeys, alias.Expr) ||
+		isKeyTwice := slices.Contains(p.ownKeys, alias.Expr) ||
 			slices.ContainsFunc(p.aliasKeys, func(c sql.Column) bool { return c.Expr == alias.Expr && c.Name != alias.Name })
 		var needsOwnKey func(e *sql.Expr) bool
 		needsOwnKey = func(e *sql.Expr) bool {
@@ -166,7 +166,7 @@ func (p *planner) doubtfulAliases() (names []string) {
 			isOtherKey := e != alias.Expr && slices.Contains(p.out.Keys, e)
 			return !isOtherKey && (e.Op == sql.OpSlot || slices.ContainsFunc(e.Args, needsOwnKey))
 		}
-		if (hasTwin || !needsOwnKey(alias.Expr)) && !slices.Contains(names, alias.Name) {
+		if (isKeyTwice || !needsOwnKey(alias.Expr)) && !slices.Contains(names, alias.Name) {
 			names = append(names, alias.Name)
 		}
 	}

@@ -18,17 +18,17 @@ type Sliding struct {
 	unbounded *sql.Plan
 	bounds    []timeBound
 	// fixed has the other quoted times, such as date_bin's origin. The plan holds only for these.
-	fixed []bind.FilledBlank
+	fixed []bind.FilledPlaceholder
 }
 
-// timeBound is "time op limit", where the limit is now() + offset, or else one of a Form's times.
+// timeBound is "time op limit", where the limit is now() + offset, or else one of a Template's times.
 type timeBound struct {
-	op     sql.Op
-	offset int64
-	blank  int // or notBlank
+	op          sql.Op
+	offset      int64
+	placeholder int // or noPlaceholder
 }
 
-const notBlank = -1
+const noPlaceholder = -1
 
 var boundOps = map[string]sql.Op{"<": sql.OpLt, "<=": sql.OpLe, ">": sql.OpGt, ">=": sql.OpGe}
 
@@ -104,8 +104,8 @@ func boundsOf(t bind.Binder, term *pg.Node) []timeBound {
 }
 
 func boundOf(t *bind.Binder, op sql.Op, limit *pg.Node) (bound timeBound, ok bool) {
-	if blank, isBlank := t.Statement.Blanks[limit.GetAConst().GetSval().GetSval()]; isBlank {
-		return timeBound{op: op, blank: blank}, true
+	if placeholder, isPlaceholder := t.Statement.Placeholders[limit.GetAConst().GetSval().GetSval()]; isPlaceholder {
+		return timeBound{op: op, placeholder: placeholder}, true
 	}
 	from := limit
 	if sum := limit.GetAExpr(); sum != nil {
@@ -127,23 +127,23 @@ func boundOf(t *bind.Binder, op sql.Op, limit *pg.Node) (bound timeBound, ok boo
 	if !at.IsConst() || at.Value.Type() != value.TypeTime || !sql.EventTimes.Contains(at.Value.Nanos()) {
 		return bound, false
 	}
-	return timeBound{op, at.Value.Nanos() - anyNow, notBlank}, true
+	return timeBound{op, at.Value.Nanos() - anyNow, noPlaceholder}, true
 }
 
 // Bytes is about the memory that it takes.
 func (s *Sliding) Bytes() int { return s.unbounded.Bytes }
 
-// At returns what Plan would in a session of UTC, given a form with the Text that was parsed. It returns nil if only Plan can tell.
-func (s *Sliding) At(now int64, f parse.Form) *sql.Plan {
-	if slices.ContainsFunc(s.fixed, func(b bind.FilledBlank) bool { return f.Times[b.Index] != b.Time }) {
+// At returns what Plan would in a session of UTC, given a template with the Text that was parsed. It returns nil if only Plan can tell.
+func (s *Sliding) At(now int64, f parse.Template) *sql.Plan {
+	if slices.ContainsFunc(s.fixed, func(b bind.FilledPlaceholder) bool { return f.Times[b.Index] != b.Time }) {
 		return nil
 	}
 	plan := *s.unbounded
 	plan.Now = now
 	for _, bound := range s.bounds {
 		limit := now + bound.offset
-		if bound.blank != notBlank {
-			written := sql.ParseInstant(f.Times[bound.blank])
+		if bound.placeholder != noPlaceholder {
+			written := sql.ParseInstant(f.Times[bound.placeholder])
 			if written.IsNull() {
 				return nil
 			}

@@ -64,7 +64,7 @@ func TestALoneTenantsDefinitionsAreHeldToTheNodesBudget(t *testing.T) {
 	const budget, size = 16 << 20, 16 << 10
 	m := NewLedger(budget).NewMachine(Layout{Shards: 1}, 0)
 	check := func(of Stock, adding int64) error {
-		q := &AskRoom{Tenant: 1, Stock: of}
+		q := &AskCapacity{Tenant: 1, Stock: of}
 		q.answer(m)
 		return q.CheckNode(adding)
 	}
@@ -81,7 +81,7 @@ func TestALoneTenantsDefinitionsAreHeldToTheNodesBudget(t *testing.T) {
 	if 5*kept*size < budget*7/16 {
 		t.Errorf("refused after %d KiB", kept*size>>10)
 	}
-	if err := check(StockRules, budget/8); !errors.Is(err, ErrNoRoom) {
+	if err := check(StockRules, budget/8); !errors.Is(err, ErrNoCapacity) {
 		t.Errorf("as many rules again: %v", err)
 	}
 	for _, of := range []Stock{StockKeys, StockFields, StockDeletes, StockRules} {
@@ -93,7 +93,7 @@ func TestALoneTenantsDefinitionsAreHeldToTheNodesBudget(t *testing.T) {
 
 func TestALoneTenantsKeysAreHeldToTheNodesBudget(t *testing.T) {
 	const budget = 512 << 20
-	q := AskRoom{Stock: StockKeys, Node: Share{All: budget, Largest: budget, Own: budget}, NodeBound: NewLedger(budget).bound}
+	q := AskCapacity{Stock: StockKeys, Node: Share{All: budget, Largest: budget, Own: budget}, NodeBound: NewLedger(budget).bound}
 	if q.CheckNode(KeyBytes) == nil {
 		t.Fatal("a tenant whose keys take the whole budget may add more")
 	}

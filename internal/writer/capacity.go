@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// These checks hold all tenants together to what the nodes have room for: see shard.AskRoom.
+// These checks hold all tenants together to what the nodes have room for: see shard.AskCapacity.
 
 const (
 	// keysPerLook is how many keys a node saves for each time that it asks for room, while there is plenty.
@@ -29,10 +29,10 @@ type keyWatch struct {
 // IsRefusal reports whether Save has turned a block away for a quota, or for lack of room.
 // Nothing was saved then, but an earlier try under the same key may have been.
 func IsRefusal(err error) bool {
-	return apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.EpochRequired) || errors.Is(err, shard.ErrNoRoom)
+	return apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.EpochRequired) || errors.Is(err, shard.ErrNoCapacity)
 }
 
-// admitKeys returns a shard.ErrNoRoom unless the shard's log node has room for a block's keys.
+// admitKeys returns a shard.ErrNoCapacity unless the shard's log node has room for a block's keys.
 func (c *Client) admitKeys(ctx context.Context, tenant shard.TenantID, to logtypes.Shard, keys int64) error {
 	if c.Limits == nil || keys == 0 {
 		return nil
@@ -42,14 +42,14 @@ func (c *Client) admitKeys(ctx context.Context, tenant shard.TenantID, to logtyp
 	if until := w.until.Load(); !looks && (until == nil || time.Now().After(*until)) {
 		return nil
 	}
-	room := shard.Room(ctx, c.Log, to, tenant, shard.StockKeys)
-	if room.NodeIsNearlyFull() {
+	capacity := shard.Capacity(ctx, c.Log, to, tenant, shard.StockKeys)
+	if capacity.NodeIsNearlyFull() {
 		w.until.Store(new(time.Now().Add(watchKeysFor)))
 	}
-	return room.CheckNode(keys * shard.KeyBytes)
+	return capacity.CheckNode(keys * shard.KeyBytes)
 }
 
-// admitDeleteBesideOthers returns a shard.ErrNoRoom unless a shard and its log node have room for a delete.
+// admitDeleteBesideOthers returns a shard.ErrNoCapacity unless a shard and its log node have room for a delete.
 //
 // From half of the shard's bound on, it brings forward the erasure of whichever tenant has the most
 // waiting there. That one may have gone quiet, and would keep the room from the others for a week.
@@ -57,15 +57,15 @@ func (c *Client) admitDeleteBesideOthers(ctx context.Context, tenant shard.Tenan
 	if c.ShardDeleteBytes == 0 {
 		return nil
 	}
-	room := shard.Room(ctx, c.Log, at, tenant, shard.StockDeletes)
-	err := room.CheckDeletes(bytes, c.ShardDeleteBytes)
+	capacity := shard.Capacity(ctx, c.Log, at, tenant, shard.StockDeletes)
+	err := capacity.CheckDeletes(bytes, c.ShardDeleteBytes)
 	if err == nil {
-		err = room.CheckNode(bytes)
+		err = capacity.CheckNode(bytes)
 	}
-	filling := room.Deletes.All > c.ShardDeleteBytes/2 && room.Deletes.Others > c.ShardDeleteBytes/8
-	if room.Fullest != 0 && (err != nil || filling) {
+	filling := capacity.Deletes.All > c.ShardDeleteBytes/2 && capacity.Deletes.Others > c.ShardDeleteBytes/8
+	if capacity.Fullest != 0 && (err != nil || filling) {
 		// If this fails, the next delete tries again.
-		_, _ = c.Append(ctx, at, &shard.Hasten{Dataset: shard.DatasetID{Tenant: room.Fullest}, WholeTenant: true})
+		_, _ = c.Append(ctx, at, &shard.Hasten{Dataset: shard.DatasetID{Tenant: capacity.Fullest}, WholeTenant: true})
 	}
 	return err
 }

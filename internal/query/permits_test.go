@@ -52,10 +52,10 @@ func TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut(t *testing.T) {
 					})
 				}
 				asking.Wait()
-				if i := slices.Index(errs[:2], error(errNoTurn)); i >= 0 {
+				if i := slices.Index(errs[:2], error(errNoPermit)); i >= 0 {
 					t.Errorf("an alert rule was refused: %v", errs[i])
 				}
-				return slices.ContainsFunc(errs, func(err error) bool { return err == errNoTurn && apierr.Is(err, apierr.OverLimit) })
+				return slices.ContainsFunc(errs, func(err error) bool { return err == errNoPermit && apierr.Is(err, apierr.OverLimit) })
 			})
 
 			endStall()
@@ -76,15 +76,15 @@ func TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut(t *testing.T) {
 
 func TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack(t *testing.T) {
 	inVirtualTime(t, func(t *testing.T) {
-		const served, failed, timedOut = turnOp(limit.Served), turnOp(limit.Failed), turnOp(limit.Starved)
-		var keeper turnKeeper
+		const served, failed, timedOut = permitOp(limit.Served), permitOp(limit.Failed), permitOp(limit.Starved)
+		var keeper permitKeeper
 		var lastID uint64
-		wide, narrow := turnClass{1, true}, turnClass{1, false}
-		expect := func(when string, class turnClass, want int) (ids []uint64) {
+		wide, narrow := permitClass{1, true}, permitClass{1, false}
+		expect := func(when string, class permitClass, want int) (ids []uint64) {
 			t.Helper()
 			for range 100 {
 				lastID++
-				if keeper.apply(takeTurn, class, lastID) {
+				if keeper.apply(takePermit, class, lastID) {
 					ids = append(ids, lastID)
 				}
 			}
@@ -93,14 +93,14 @@ func TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack(t *testing.T) {
 			}
 			return ids
 		}
-		end := func(op turnOp, class turnClass, ids []uint64) {
+		end := func(op permitOp, class permitClass, ids []uint64) {
 			for _, id := range ids {
 				keeper.apply(op, class, id)
 			}
 		}
 		end(timedOut, wide, expect("before any timeout", wide, 100))
 		expect("narrow queries", narrow, 100)
-		expect("another tenant", turnClass{2, true}, 100)
+		expect("another tenant", permitClass{2, true}, 100)
 		for _, want := range []int{50, 25, 12, 6, 3, 1, 1} {
 			ids := expect("after timeouts", wide, want)
 			time.Sleep(time.Second)
@@ -109,7 +109,7 @@ func TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack(t *testing.T) {
 		end(failed, wide, expect("at the least", wide, 1))
 		end(served, wide, expect("after a turn was given back", wide, 1))
 		expect("after a query was served", wide, 2)
-		time.Sleep(turnLasts)
+		time.Sleep(permitLasts)
 		expect("after those turns were lost", wide, 2)
 		time.Sleep(20 * time.Second)
 		ids := expect("after a quiet time", wide, 100)

@@ -21,7 +21,7 @@ func outline(s *parse.Statement) string {
 
 // checkForm reports whether a text's form could be used.
 func checkForm(t *testing.T, text string) bool {
-	form := parse.FormOf(text)
+	form := parse.TemplateOf(text)
 	parsed := form.Parse()
 	if parsed == nil {
 		return false
@@ -62,11 +62,11 @@ func TestAFormMeansWhatItsTextDoes(t *testing.T) {
 func TestOneParseServesOtherTimes(t *testing.T) {
 	const first = "SELECT count(*) FROM d WHERE time >= '2027-01-04T08:00:00Z' AND time < '2027-01-04T09:00:00Z'"
 	second := strings.ReplaceAll(first, ":00Z", ":30.25Z")
-	if parse.FormOf(first).Text != parse.FormOf(second).Text {
+	if parse.TemplateOf(first).Text != parse.TemplateOf(second).Text {
 		t.Fatal("the forms differ")
 	}
 	direct, _ := parse.Query(second)
-	if got := outline(parse.FormOf(second).Fill(parse.FormOf(first).Parse())); got != outline(direct) {
+	if got := outline(parse.TemplateOf(second).Fill(parse.TemplateOf(first).Parse())); got != outline(direct) {
 		t.Errorf("got %s, want %s", got, outline(direct))
 	}
 }
@@ -78,10 +78,10 @@ func FuzzForm(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) { checkForm(t, text) })
 }
 
-// ST2. A node that has seen a form before must ask for the same types as one that has not.
+// ST2. A node that has seen a template before must ask for the same types as one that has not.
 func TestAPaddedNumberIsNotTakenForATime(t *testing.T) {
 	const text = "SELECT coalesce(n, '    -12345') FROM d"
-	form := parse.FormOf(text)
+	form := parse.TemplateOf(text)
 	direct, _ := parse.Query(text)
 	if got, want := form.Fill(form.Parse()).DecidingFields(), direct.DecidingFields(); len(want) == 0 || !slices.Equal(got, want) {
 		t.Errorf("its form asks about %q, and its text about %q", got, want)

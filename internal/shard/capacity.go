@@ -55,12 +55,12 @@ const (
 	recountEvery, recountBytes = time.Second, 16 << 10
 	// sweepOverdue is how long after an idle shard's last key has aged out a retention worker will have had it forgotten.
 	sweepOverdue = 5 * time.Minute
-	// noRoomRetry is about how long a small dataset's erasure takes.
-	noRoomRetry = 10 * time.Second
+	// noCapacityRetry is about how long a small dataset's erasure takes.
+	noCapacityRetry = 10 * time.Second
 )
 
-// ErrNoRoom is wrapped by every refusal for the sake of all tenants' sum. Those are apierr.OverLimit.
-var ErrNoRoom = errors.New("all tenants together have filled the memory for this")
+// ErrNoCapacity is wrapped by every refusal for the sake of all tenants' sum. Those are apierr.OverLimit.
+var ErrNoCapacity = errors.New("all tenants together have filled the memory for this")
 
 // Share is a tenant's part in some bounded state.
 type Share struct {
@@ -306,8 +306,8 @@ func (d *Dataset) unerasedBytes(sharers uint32) (bytes int64) {
 	return bytes
 }
 
-// AskRoom asks how full a shard is, and the log node that answers for it.
-type AskRoom struct {
+// AskCapacity asks how full a shard is, and the log node that answers for it.
+type AskCapacity struct {
 	Tenant TenantID
 	Stock  Stock
 
@@ -320,13 +320,13 @@ type AskRoom struct {
 	Fullest TenantID
 }
 
-func (q *AskRoom) ask(c *codec.Codec) {
+func (q *AskCapacity) ask(c *codec.Codec) {
 	codec.Number(c, &q.Tenant)
 	codec.Number(c, &q.Stock)
 	c.Require(q.Stock < stockCount)
 }
 
-func (q *AskRoom) answer(m *Machine) {
+func (q *AskCapacity) answer(m *Machine) {
 	if e := m.entry; e != nil {
 		if e.uncounted > 0 || !e.appliedAt.IsZero() && m.presentTime() >= e.countedAt.Add(recountEvery) {
 			m.recount()
@@ -354,7 +354,7 @@ func (q *AskRoom) answer(m *Machine) {
 	}
 }
 
-func (q *AskRoom) reply(c *codec.Codec) {
+func (q *AskCapacity) reply(c *codec.Codec) {
 	for _, s := range []*Share{&q.Node, &q.Deletes} {
 		codec.Signed(c, &s.All)
 		codec.Signed(c, &s.Others)
@@ -365,34 +365,34 @@ func (q *AskRoom) reply(c *codec.Codec) {
 	codec.Number(c, &q.Fullest)
 }
 
-// Room returns a shard's answer to AskRoom. Without one there counts as being
+// Capacity returns a shard's answer to AskCapacity. Without one there counts as being
 // room: the record will not reach a shard that is down, and its sender then says so.
-func Room(ctx context.Context, log Inspector, at logtypes.Shard, tenant TenantID, of Stock) *AskRoom {
-	q := &AskRoom{Tenant: tenant, Stock: of}
+func Capacity(ctx context.Context, log Inspector, at logtypes.Shard, tenant TenantID, of Stock) *AskCapacity {
+	q := &AskCapacity{Tenant: tenant, Stock: of}
 	if _, err := Ask(ctx, log, at, q); err != nil {
-		return &AskRoom{Tenant: tenant, Stock: of}
+		return &AskCapacity{Tenant: tenant, Stock: of}
 	}
 	return q
 }
 
 // NodeIsNearlyFull reports whether it is time to watch every addition.
-func (q *AskRoom) NodeIsNearlyFull() bool { return q.Node.All > q.NodeBound-q.NodeBound/8 }
+func (q *AskCapacity) NodeIsNearlyFull() bool { return q.Node.All > q.NodeBound-q.NodeBound/8 }
 
-// CheckNode returns an ErrNoRoom unless the log node has room for that many more bytes of the tenant's.
+// CheckNode returns an ErrNoCapacity unless the log node has room for that many more bytes of the tenant's.
 // They must fit even if the tenant is alone, since its quotas may be more than the node holds.
-func (q *AskRoom) CheckNode(adding int64) error {
+func (q *AskCapacity) CheckNode(adding int64) error {
 	if adding <= 0 || q.Node.fits(q.Stock.weigh(adding), q.NodeBound) {
 		return nil
 	}
 	return apierr.New(apierr.OverLimit, "%w: a log node keeps %d KiB for them, and this tenant has more than its share of %s. "+
-		"Try again later, keep fewer, or ask the admin for more log nodes or more memory on them", ErrNoRoom, q.Node.All>>10, q.Stock).After(noRoomRetry)
+		"Try again later, keep fewer, or ask the admin for more log nodes or more memory on them", ErrNoCapacity, q.Node.All>>10, q.Stock).After(noCapacityRetry)
 }
 
-// CheckDeletes returns an ErrNoRoom unless a delete of that many bytes fits under a bound on all of the shard's.
-func (q *AskRoom) CheckDeletes(adding, bound int64) error {
+// CheckDeletes returns an ErrNoCapacity unless a delete of that many bytes fits under a bound on all of the shard's.
+func (q *AskCapacity) CheckDeletes(adding, bound int64) error {
 	if q.Deletes.admits(adding, bound) {
 		return nil
 	}
 	return apierr.New(apierr.OverLimit, "%w: a shard keeps %d KiB of their %s, and this tenant has more than its share. "+
-		"Erasure has been brought forward: try again soon", ErrNoRoom, q.Deletes.All>>10, q.Stock).After(noRoomRetry)
+		"Erasure has been brought forward: try again soon", ErrNoCapacity, q.Deletes.All>>10, q.Stock).After(noCapacityRetry)
 }

@@ -15,10 +15,10 @@ import (
 )
 
 func TestPatienceLastsOnlyWhileANodeIsStarved(t *testing.T) {
-	for starvedFor, want := range map[time.Duration]time.Duration{0: abandonAfter, 10 * time.Second: 10 * time.Second, time.Hour: starvedPatience} {
+	for starvedFor, want := range map[time.Duration]time.Duration{0: abandonAfter, 10 * time.Second: 10 * time.Second, time.Hour: starvedTimeout} {
 		simtime.Test(t, func(t *testing.T) {
 			began := time.Now()
-			ctx, cancel := withPatience(t.Context(), abandonAfter, began.Add(starvedPatience), func() bool { return time.Since(began) < starvedFor })
+			ctx, cancel := withStarvedTimeout(t.Context(), abandonAfter, began.Add(starvedTimeout), func() bool { return time.Since(began) < starvedFor })
 			defer cancel()
 			<-ctx.Done()
 			if took := time.Since(began); took != want || context.Cause(ctx) != errSilent {

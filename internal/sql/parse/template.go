@@ -11,26 +11,26 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// Form is a text with blanks for its quoted times. A dashboard writes new times
-// into every query, but they all have one form, which need be parsed only once.
-type Form struct {
+// Template is a text with placeholders for its quoted times. A dashboard writes new times
+// into every query, but they all have one template, which need be parsed only once.
+type Template struct {
 	// Text means nothing outside this process.
 	Text  string
 	Times []string
 }
 
-// blankEnd is random, so that no text can spell a blank in some other way.
-var blankEnd = fmt.Sprintf("-%dZ", rand.Uint64())
+// placeholderEnd is random, so that no text can spell a placeholder in some other way.
+var placeholderEnd = fmt.Sprintf("-%dZ", rand.Uint64())
 
-// blank is made of what times are made of, so a text scans as its form does.
-func blank(i int) string { return "0000-" + strconv.Itoa(i) + blankEnd }
+// placeholder is made of what times are made of, so a text scans as its template does.
+func placeholder(i int) string { return "0000-" + strconv.Itoa(i) + placeholderEnd }
 
-// FormOf only guesses where the literals are, and Query checks the guess.
-func FormOf(text string) Form {
+// TemplateOf only guesses where the literals are, and Query checks the guess.
+func TemplateOf(text string) Template {
 	if len(text) > longTextBytes {
-		return Form{Text: text}
+		return Template{Text: text}
 	}
-	var f Form
+	var t Template
 	var out []byte
 	done := 0
 	for at := 1; at < len(text); at++ {
@@ -42,16 +42,16 @@ func FormOf(text string) Form {
 		if !closed || !looksLikeTime(inside) {
 			continue
 		}
-		out = append(append(out, text[done:at+1]...), blank(len(f.Times))...)
-		f.Times = append(f.Times, inside)
+		out = append(append(out, text[done:at+1]...), placeholder(len(t.Times))...)
+		t.Times = append(t.Times, inside)
 		at += 1 + len(inside)
 		done = at
 	}
-	f.Text = text
+	t.Text = text
 	if out != nil {
-		f.Text = string(append(out, text[done:]...))
+		t.Text = string(append(out, text[done:]...))
 	}
-	return f
+	return t
 }
 
 // looksLikeTime is false of any number, however padded: what a statement asks about its fields' types depends on those.
@@ -61,16 +61,16 @@ func looksLikeTime(s string) bool {
 
 // Query returns a statement for Fill, or nil. Then only parsing the original text
 // can tell whether it is bad, or had something like a time in a comment or a name.
-func (f Form) Parse() *Statement {
-	s, err := Query(f.Text)
-	if err != nil || len(f.Times) == 0 {
+func (t Template) Parse() *Statement {
+	s, err := Query(t.Text)
+	if err != nil || len(t.Times) == 0 {
 		return s
 	}
-	s.Blanks = make(map[string]int, len(f.Times))
-	for i := range f.Times {
-		s.Blanks[blank(i)] = i
+	s.Placeholders = make(map[string]int, len(t.Times))
+	for i := range t.Times {
+		s.Placeholders[placeholder(i)] = i
 	}
-	missing := maps.Clone(s.Blanks)
+	missing := maps.Clone(s.Placeholders)
 	Walk(s.Tree.ProtoReflect(), func(m protoreflect.Message) {
 		if constant, ok := m.Interface().(*pg.A_Const); ok {
 			delete(missing, constant.GetSval().GetSval())
@@ -82,9 +82,9 @@ func (f Form) Parse() *Statement {
 	return s
 }
 
-// Fill returns the original text's statement, given what Query returned for a form with the same Text.
-func (f Form) Fill(parsed *Statement) *Statement {
+// Fill returns the original text's statement, given what Query returned for a template with the same Text.
+func (t Template) Fill(parsed *Statement) *Statement {
 	s := *parsed
-	s.Times = f.Times
+	s.Times = t.Times
 	return &s
 }
