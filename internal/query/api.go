@@ -55,6 +55,8 @@ type Request struct {
 	fragment parse.Fragment
 	// onePass says that the result is as large as what it is made from, so that passes would not make it fit.
 	onePass bool
+	// foreseen has the query get its views, and no answer.
+	foreseen bool
 }
 
 // Bounds on a query's time and on its result.

@@ -178,6 +178,7 @@ type Node struct {
 
 	rates    *quota.Rates
 	answered answeredTexts
+	refused  *refusals
 	lateness lateness
 	limiter  limit.Limiter[TenantID]
 	gate     *sched.Gate
@@ -251,7 +252,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		splitKinds:  memo.New[queryKind, time.Time](maxGuesses),
 		rowsPerNode: spread.DefaultRowsPerNode,
 	}
-	n.host, n.repeating = cfg.Host, newRepeating(cfg.Dir, cfg.Hurry)
+	n.host, n.repeating, n.refused = cfg.Host, newRepeating(cfg.Dir, cfg.Hurry), newRefusals()
 	n.locator, _ = cfg.Blobs.(blob.Locator)
 	n.warming, n.maxWarmUp = make(chan struct{}, max(n.cpu.Slots()/4, 1)), maxWarmUp
 	n.duty.Duty, n.sharesMachine = cfg.Duty, cfg.SharesMachine
@@ -336,6 +337,7 @@ func (n *Node) Run(ctx context.Context) error {
 	keeping.Go(func() { n.keepActivity(ctx) })
 	keeping.Go(func() { n.keepRepeating(ctx) })
 	keeping.Go(func() { n.keepHolds(ctx) })
+	keeping.Go(func() { n.foreseeRefused(ctx) })
 	keeping.Go(func() { n.keepCordon(ctx) })
 	var maintaining sync.WaitGroup
 	maintaining.Go(func() { n.views.Run(ctx) })

@@ -3,12 +3,14 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -57,6 +59,9 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 	})
 	elapsed := time.Since(start)
 	n.metrics.observe(ctx, answer, err, elapsed)
+	if errors.Is(err, sched.ErrBusy) && !req.NoResultCache && req.Now.IsZero() {
+		n.refused.note(refusedQuery{tenant, req.SQL, time.Now()}, text)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +87,9 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 		return n.run(ctx, tenant, req, statement, req.checked.Resolved, readTimeout)
 	}
 	if req.within == nil && relational.Needed(statement) {
+		if req.foreseen {
+			return nil, errForeseen
+		}
 		return n.compose(ctx, tenant, req, statement, readTimeout)
 	}
 	answer, err := n.resolveAndRun(ctx, tenant, req, statement, readTimeout)
@@ -138,6 +146,9 @@ func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sq
 		Op: leaf.Scan, Dataset: kind.dataset, ReadTimeout: readTimeout, Usual: usual,
 		SQL: req.SQL, Fragment: req.fragment, Resolved: resolved, Params: req.Params, Now: plan.Now, Round: req.Round,
 		MemoryBytes: cmp.Or(tenant.Limits.Get(quota.QueryMemoryBytes), n.queryMemory), NoResultCache: req.NoResultCache,
+	}
+	if req.foreseen {
+		return nil, n.mention(ctx, whole, plan)
 	}
 	failed, _ := n.unpruned.Get(kind)
 	whole.Ask = engine.Ask{Pruned: time.Since(failed) > unprunedFor, Share: 1}

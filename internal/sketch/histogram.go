@@ -59,6 +59,17 @@ func bucketOf(magnitude float64) uint {
 	return uint((math.Float64bits(magnitude)+1<<(dropped-1))>>dropped) + offset
 }
 
+// BucketOf is equal for finite numbers that a histogram does not tell apart.
+func BucketOf(x float64) int64 {
+	switch {
+	case x == 0:
+		return 0
+	case x < 0:
+		return -1 - int64(bucketOf(-x))
+	}
+	return 1 + int64(bucketOf(x))
+}
+
 func magnitudeOf(bucket int) float64 {
 	if bucket < firstNormal+pageBuckets {
 		return math.Float64frombits(uint64(bucket)<<dropped) / (1 << subnormalShift)

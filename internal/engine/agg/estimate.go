@@ -38,11 +38,8 @@ func (e percentileEstimate) Append(dst []byte, _ Encoding) []byte {
 	var one sketch.Histograms
 	for g := range uint32(e.exact.groups) {
 		one.Grow(1)
-		e.exact.numbers.Each(g, func(n exact.Number, times uint64) {
-			if !n.IsFloat {
-				n.Float = float64(n.Int)
-			}
-			one.AddTimes(0, n.Float, times)
+		e.exact.numbers.EachClass(g, func(n exact.Number) int64 { return sketch.BucketOf(floatOf(n)) }, func(n exact.Number, times uint64) {
+			one.AddTimes(0, floatOf(n), times)
 		})
 		dst = one.Append(dst, 0)
 		one.Reset()
@@ -50,12 +47,28 @@ func (e percentileEstimate) Append(dst []byte, _ Encoding) []byte {
 	return dst
 }
 
+func floatOf(n exact.Number) float64 {
+	if n.IsFloat {
+		return n.Float
+	}
+	return float64(n.Int)
+}
+
 type distinctEstimate struct{ *distinct }
 
 func (d distinctEstimate) Append(dst []byte, _ Encoding) []byte {
+	const hashedShare = 256
 	var one sketch.Distinct
 	add := func(sets *exact.Sets, g, firstRef uint32) {
 		d.ids = sets.AppendIDs(d.ids[:0], g)
+		// Hashing a whole dictionary pays if it is done once for all panes and groups.
+		if firstRef == dict.SharedRef && len(d.ids) >= d.values.Dictionary.Len()/hashedShare {
+			tokens := d.values.Dictionary.Hashes(tokenOf)
+			for _, id := range d.ids {
+				one.AddUncounted(sketch.Token(tokens[id]))
+			}
+			return
+		}
 		for _, id := range d.ids {
 			one.AddUncounted(sketch.Token(tokenOf(d.values.Key(firstRef + id))))
 		}

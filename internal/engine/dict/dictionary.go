@@ -47,6 +47,11 @@ type Dictionary struct {
 	// listed is values.list as of the latest addition, for readers that take no lock.
 	listed atomic.Pointer[KeyTable]
 
+	// hashes has those of the first so many values. It only grows, under hashing.
+	hashing   sync.Mutex
+	hashes    []uint32
+	hashBytes atomic.Int64
+
 	// idMaps give this dictionary's values their numbers on other nodes.
 	idMaps   idMaps
 	learning atomic.Bool
@@ -80,7 +85,7 @@ func (a *Allowance) NewDictionary(limit int64) *Dictionary {
 // Size is the memory that d holds, in bytes. Maps to other nodes'
 // dictionaries can add half to what its values take, even after it has closed.
 func (d *Dictionary) Size() int64 {
-	return d.size.Load() + d.idMaps.bytes.Load()
+	return d.size.Load() + d.idMaps.bytes.Load() + d.hashBytes.Load()
 }
 
 // Close stops d from growing. Partials can go on using it.
@@ -157,6 +162,19 @@ func (d *Dictionary) Len() int { return d.listed.Load().Len() }
 
 // Keys returns the keys so far, for reading by number. They never move or change.
 func (d *Dictionary) Keys() KeyTable { return *d.listed.Load() }
+
+// Hashes returns that of each key so far, by its number. They are kept, so every call must give the same function.
+func (d *Dictionary) Hashes(hash func(key []byte) uint32) []uint32 {
+	d.hashing.Lock()
+	defer d.hashing.Unlock()
+	keys := d.Keys()
+	d.hashes = slices.Grow(d.hashes, keys.Len()-len(d.hashes))
+	for id := len(d.hashes); id < keys.Len(); id++ {
+		d.hashes = append(d.hashes, hash(keys.Key(uint32(id))))
+	}
+	d.hashBytes.Store(4 * int64(cap(d.hashes)))
+	return d.hashes
+}
 
 // DictionaryID tells a dictionary from all others, on any node and at any time.
 type DictionaryID [16]byte

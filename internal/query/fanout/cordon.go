@@ -129,6 +129,13 @@ func (p *Peers) Standbys(shards []logtypes.Shard, anchor func(logtypes.Shard) lo
 	return standbys
 }
 
+// Owners returns the nodes that a query would ask first for some shards.
+func (p *Peers) Owners(shards []logtypes.Shard, anchor func(logtypes.Shard) logtypes.Shard) []Try {
+	g := &gather[struct{}]{Query: Query[struct{}]{Anchor: anchor}, peers: p, table: p.ranking()}
+	tries, _ := g.assign(shards, history{})
+	return tries
+}
+
 func (p *Peers) others(table *place.Table, shards []logtypes.Shard, anchor func(logtypes.Shard) logtypes.Shard) []Try {
 	g := &gather[struct{}]{Query: Query[struct{}]{Anchor: anchor}, peers: p, table: table}
 	tries, _ := g.assign(shards, history{nodes: []string{p.self.Name}})

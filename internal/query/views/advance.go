@@ -66,7 +66,7 @@ func (s *step) advance(lacked sql.Range) error {
 	// Queries are waiting for a delete, so folding is put off once.
 	a.foldPutOff = newRepair != nil && !a.foldPutOff
 	if err == nil && !a.foldPutOff {
-		err = a.closeSegments(a.pace.watermark(&a.sizes))
+		err = a.closeSegments(a.closeUntil())
 	}
 	if err == nil && newRepair == nil && !lacked.Empty() {
 		err = a.backfill(lacked)

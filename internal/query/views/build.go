@@ -225,11 +225,6 @@ func (p *planner) take(c cell, rows int64) {
 	p.done = p.rowsLeft <= 0 || len(p.cells) == maxCells || int64(len(p.cells)*len(p.needs)) >= p.mostTasks
 }
 
-func (f *flow) hasFieldsOf(plan *sql.Plan) bool {
-	_, has := f.needOf(appendStored(nil, plan.Fields))
-	return has
-}
-
 // addNewViews gives the state those that read no other fields than its epoch has. An advance
 // would do too, but that visits every view, and hundreds may be new within seconds.
 func (s *step) addNewViews() {

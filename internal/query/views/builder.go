@@ -111,13 +111,16 @@ func (b *builder) dueTurn(now time.Time) int {
 		return first
 	}
 	for _, v := range b.mt.active {
-		turn := v.turn(now)
-		if !v.awaitsBuild() || laneOf(turn) != b.lane {
+		if !v.awaitsBuild() {
 			continue
 		}
-		if from.views[v] == nil && !from.hasFieldsOf(v.plan) {
-			b.mt.hasten()
-		} else if first < 0 || turn < first {
+		switch turn := v.turn(now); {
+		case laneOf(turn) != b.lane:
+		case from.lacksFieldsOf(v):
+			if b.mt.widening.isDue(now) && !b.mt.widening.underWay {
+				b.mt.hasten()
+			}
+		case first < 0 || turn < first:
 			first = turn
 		}
 	}

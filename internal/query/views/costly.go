@@ -15,9 +15,9 @@ import (
 // step counts the work of each view's expressions, in a sql.Meter's units of about a
 // nanosecond. Unlike time, that does not grow when the node is short of processors.
 //
-// maxAbandonedWork is the most for a view whose queries were cancelled or timed out. An
-// ordinary plan stays below it, and so is built even if a scan would take too long.
-const maxAbandonedWork = 1 << 28
+// maxAbandonedWork is the most for a view whose queries were cancelled or timed out, unless that is under abandonedWorkPerRow.
+// An ordinary plan stays below it, with a pattern too, and so is built even if a scan would take too long.
+const maxAbandonedWork, abandonedWorkPerRow = 1 << 28, 512
 
 var errTooCostly = errors.New("the view's expressions take too long")
 
@@ -53,7 +53,7 @@ func (c taskContext) CountWork(units int) error {
 	const unitsPerRow = 16
 	c.step.effort.begun.Add(int64(units) / unitsPerRow)
 	work := c.work.Add(int64(units))
-	if work > maxAbandonedWork && c.view.interest.abandoned() || time.Now().After(c.deadline) {
+	if work > max(maxAbandonedWork, abandonedWorkPerRow*c.step.rowsRead.Load()) && c.view.interest.abandoned() || time.Now().After(c.deadline) {
 		return errTooCostly
 	}
 	return nil

@@ -1,9 +1,6 @@
 package views
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A dashboard that is opened sends all of its panels at once, over one window. Scanning for each, and
 // building their views at the next refresh, costs several times as much as one build for all of them.
@@ -27,10 +24,5 @@ func (f *firstSights) note(now time.Time) {
 	f.together++
 }
 
-// isOpeningDashboard reports whether a new query is most likely one of a dashboard's panels, and
-// their build could begin at once. While alerts are being built, it would wait behind all of them.
-func (set *viewSet) isOpeningDashboard() bool {
-	awaitsAlertBuild := func(v *view) bool { return v.buildsDone < v.buildsWanted && v.class() == 0 }
-	return set.firstSights.together >= dashboardPanels &&
-		(set.maintainer == nil || !slices.ContainsFunc(set.maintainer.active, awaitsAlertBuild))
-}
+// isOpeningDashboard reports whether a new query is most likely one of a dashboard's panels.
+func (set *viewSet) isOpeningDashboard() bool { return set.firstSights.together >= dashboardPanels }

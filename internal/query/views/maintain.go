@@ -54,6 +54,7 @@ type maintainer struct {
 	woken  chan struct{}
 	cancel context.CancelFunc
 	effort effort
+	phase  phase
 	// builders run beside it.
 	builders [lanes]builder
 
@@ -85,6 +86,7 @@ type maintainer struct {
 	advancing, takingDeletes, advanceHeld bool
 	advanceBegan                          time.Time
 	lastAdvanceTook                       time.Duration
+	widening                              widening
 	// remnants are for the slices that have yet to be saved.
 	remnants     map[remnantKey]*remnant
 	remnantBytes int64
@@ -122,7 +124,7 @@ func newMaintainer(set *viewSet) *maintainer {
 		changes: map[logtypes.Shard][]change{}, recorded: map[logtypes.Shard]logtypes.Position{},
 		lexicons: map[string]*block.Lexicon{},
 		holds:    map[*epoch]func(){}, conversions: map[*view]*conversion{}, deleteFields: map[string]time.Time{},
-		remnants: map[remnantKey]*remnant{},
+		phase: newPhase(), remnants: map[remnantKey]*remnant{},
 		advanced: time.Now(), tidied: time.Now(), cancel: func() {},
 	}
 	for lane := range mt.builders {
@@ -296,9 +298,7 @@ func (mt *maintainer) next(now time.Time) (*step, func(*step) error) {
 	work := s.choose(now)
 	if work != nil {
 		mt.stepping = true
-		for _, v := range mt.active {
-			s.demands = append(s.demands, v.demand(now))
-		}
+		s.demands = mt.demands(now)
 	}
 	return s, work
 }
@@ -326,6 +326,9 @@ func (s *step) choose(now time.Time) func(*step) error {
 	tidyEvery := mt.sizes.tidyEvery
 	if mt.cfg.Contended() {
 		tidyEvery *= contendedTidying
+	}
+	if mt.rush.holds(mt.phase, now) && now.Sub(mt.tidied) < 2*tidyEvery {
+		return nil
 	}
 	if len(mt.untidy) == 0 && now.Sub(mt.tidied) >= tidyEvery {
 		mt.untidy, mt.tidied = slices.Clone(mt.active), now
@@ -361,7 +364,7 @@ func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) b
 	case ctx.Err() == nil:
 		mt.fail(err, time.Since(mt.advanced) > maxLag)
 	}
-	mt.endStep()
+	mt.endStep(s)
 	mt.releaseUnused()
 	mt.makeRoom()
 	return err == nil
@@ -382,12 +385,13 @@ func (s *step) attempt(work func(*step) error) error {
 	})
 }
 
-func (mt *maintainer) endStep() {
+func (mt *maintainer) endStep(s *step) {
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
 	if mt.advancing {
 		mt.lastAdvanceTook = time.Since(mt.advanceBegan)
 	}
+	mt.widening.end(s, time.Now())
 	mt.stepping, mt.landed, mt.advancing, mt.takingDeletes = false, nil, false, false
 	if slices.ContainsFunc(mt.active, (*view).awaitsBuild) {
 		mt.wakeBuilders()

@@ -111,6 +111,7 @@ func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot) (queries []q
 		byShard[snapshots[i].Shard] = &snapshots[i]
 	}
 	now := time.Now()
+	m.rush.note(now, m.cfg.CPU.Slots())
 	for key, shards := range m.groupsOf(job.Dataset, slices.Collect(maps.Keys(byShard))) {
 		q, blocks := query{job: job}, 0
 		for _, s := range shards {

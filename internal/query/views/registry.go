@@ -185,11 +185,23 @@ func (set *viewSet) remember(plan *sql.Plan, now time.Time) (v *view, repeated b
 // likelyToRepeat reports whether a query that was never seen should get a view. One that looks
 // like an alert does. So does a panel if processors are short, since a scan now and a build next
 // time would take twice the work, or if it comes with others, which can then share one build.
-func (set *viewSet) likelyToRepeat(plan *sql.Plan) bool {
-	past, widest := pastOf(plan.Range, plan.Now), int64(alertWindow)
-	if set.manager.cfg.Contended() || set.isOpeningDashboard() {
-		widest = panelWindow
+func (set *viewSet) likelyToRepeat(q *query) bool {
+	plan := q.job.Plan
+	if set.isOpeningDashboard() {
+		// A longer window that has few more rows takes little more than its share of their pass.
+		const mostMore = 2
+		recent := sql.Range{Min: plan.Now - panelWindow, Max: plan.Now}
+		return slides(plan, panelWindow) || slides(plan, math.MaxInt64) && scanEffort(q.snapshots, plan.Range) <= mostMore*scanEffort(q.snapshots, recent)
 	}
+	return slides(plan, alertWindow) || slides(plan, panelWindow) && set.manager.cfg.Contended()
+}
+
+// LooksLikeAlert reports whether a query gets a view at first sight, whatever else comes.
+func LooksLikeAlert(plan *sql.Plan) bool { return canHaveView(plan) && slides(plan, alertWindow) }
+
+// slides reports whether a plan's window reaches the present, is at most so wide, and is all that it says of time.
+func slides(plan *sql.Plan, widest int64) bool {
+	past := pastOf(plan.Range, plan.Now)
 	// A condition on time that is not part of the window has most likely another constant each time.
 	readsTime := func(e *sql.Expr) bool {
 		return e != nil && slices.ContainsFunc(e.Slots, func(slot int) bool { return plan.Fields[slot] == sql.TimeField })

@@ -67,10 +67,13 @@ func (m *Manager) saveSlices(ctx context.Context) {
 	s := &saver{Manager: m, turns: map[saveTarget]*saveTurn{}, outcomes: make(chan saveOutcome, workers), byTenant: map[shard.TenantID]int{}}
 	tick := time.NewTicker(m.sizes.saveEvery / 2)
 	defer tick.Stop()
-	for {
+	for looked := time.Now(); ; {
 		select {
 		case <-tick.C:
-			s.queueDue(time.Now())
+			if now := time.Now(); !m.rush.holds(1, now) || now.Sub(looked) > 2*m.sizes.saveEvery {
+				s.queueDue(now)
+				looked = now
+			}
 		case o := <-s.outcomes:
 			s.endTurn(o)
 		case <-ctx.Done():

@@ -54,6 +54,8 @@ type sizes struct {
 	maxTableAge time.Duration
 	// tidyEvery, forgetEvery and auditEvery are the periods of upkeep.
 	tidyEvery, forgetEvery, auditEvery time.Duration
+	// longestGap is the most time between two batches of new fields.
+	longestGap time.Duration
 	// stuckAfter is how long deletes may hold up a build before it holds up them.
 	stuckAfter time.Duration
 	// regroupAfter is how long queries must ask for other shards before a set follows them.
@@ -82,7 +84,7 @@ var (
 		waitRows: 1 << 16, advanceEvery: 10 * time.Second, advanceRows: 1 << 18,
 		stepRows: 1 << 21, stepBlocks: 1 << 16, bulkRows: 1 << 23, searchRows: 1 << 24, lateRows: 1 << 19, lateLife: 2 * time.Minute, maxTableAge: 20 * time.Minute,
 		tidyEvery: 10 * time.Second, forgetEvery: 10 * time.Second, auditEvery: 10 * time.Second,
-		stuckAfter: time.Second, regroupAfter: 10 * time.Second, takeOverAfter: 2 * time.Second,
+		longestGap: 20 * time.Second, stuckAfter: time.Second, regroupAfter: 10 * time.Second, takeOverAfter: 2 * time.Second,
 		minSavedReach: 12 * value.Minute, minSavedRows: 1 << 20, stableRows: 1 << 16,
 		series: []series{
 			{reach: 150 * value.Minute, resolution: value.Minute, widest: 15 * value.Minute},
@@ -99,7 +101,7 @@ var (
 		waitRows: 1 << 8, advanceEvery: time.Second, advanceRows: 1 << 13,
 		stepRows: 1 << 16, stepBlocks: 8, bulkRows: 1 << 12, searchRows: 1 << 16, lateRows: 1 << 12, lateLife: time.Second / 2, maxTableAge: 40 * time.Second,
 		tidyEvery: time.Second, forgetEvery: time.Second, auditEvery: 250 * time.Millisecond,
-		stuckAfter: 100 * time.Millisecond, regroupAfter: time.Second,
+		longestGap: 200 * time.Millisecond, stuckAfter: 100 * time.Millisecond, regroupAfter: time.Second,
 		minSavedReach: 25 * value.Second, minSavedRows: 1 << 11, stableRows: 1 << 8,
 		series: []series{
 			{reach: 100 * value.Second, resolution: 5 * value.Second, widest: 15 * value.Second},

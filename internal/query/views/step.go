@@ -60,6 +60,8 @@ type step struct {
 	// effort takes the place of the maintainer's.
 	effort struct{ begun tally }
 
+	// rowsRead counts those of the blocks that it has set out to read.
+	rowsRead atomic.Int64
 	// grown is the step's part of what is unpublished.
 	grown atomic.Int64
 

@@ -64,6 +64,7 @@ func (s *step) sweep(cells []cell, needs []*need) error {
 	deadline := time.Now().Add(maxTasksTime)
 	for _, p := range passes {
 		s.effort.begun.Add(p.rows() * int64(len(p.panes)))
+		s.rowsRead.Add(p.rows())
 		all.Go(func() error { return guard.Run(func() error { return s.makePass(ctx, p, deadline) }) })
 	}
 	if err := cmp.Or(all.Wait(), s.slot.Acquire(s.ctx)); err != nil {

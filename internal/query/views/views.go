@@ -84,6 +84,7 @@ type Manager struct {
 	builds      buildQueue
 	usage       usage
 	audits      auditPace
+	rush        rush
 	unpublished unpublished
 	// unusable has the saved results that are being done without, and until when.
 	unusable *memo.Map[unusableKey, time.Time]

@@ -23,7 +23,8 @@ const (
 	fewWaiters, manyWaiters = 2, 16
 	// Steps that do under smallEffort are waited for whatever the clock says. If they are slow, the
 	// machine is, and a scan would be no quicker and would add to its load.
-	smallEffort = 1 << 22
+	// So are those that have done less than patientScans of the query's own, since the build would read its rows all the same.
+	smallEffort, patientScans = 1 << 22, 4
 	// A query waits for up to backlogWaits steps rather than scan over maxBacklog small blocks.
 	maxBacklog, backlogWaits = 1024, 2
 	// A query that no state can serve waits for maxEpochs new epochs at most. The first is past its snapshots, and
@@ -44,6 +45,8 @@ type news struct {
 	more <-chan struct{}
 	// building says that a build of the query's view is due, and cold that none has ended yet.
 	building, cold bool
+	// putOff says that the build can't begin for a while, since the flow lacks one of its fields.
+	putOff bool
 }
 
 func (n *news) has(v *view) bool {
@@ -61,6 +64,7 @@ func (q *query) look() (n news, maintained bool) {
 	n = news{maintainer: mt, states: mt.states}
 	if q.view != nil {
 		n.building, n.cold = q.view.awaitsBuild(), q.view.cold
+		n.putOff = n.cold && !mt.widening.isDue(time.Now().Add(leastWait)) && mt.current().lacksFieldsOf(q.view)
 	}
 	for i := range q.snapshots {
 		n.changes = append(n.changes, mt.changes[q.snapshots[i].Shard])
@@ -200,18 +204,19 @@ func (s *step) noteEffort(parts []scan.Part, views int) {
 	var effort int64
 	for _, p := range parts {
 		effort += rowsPerOpenedBlock + p.Rows()*int64(views)
+		s.rowsRead.Add(p.Rows())
 	}
 	s.effort.begun.Add(effort)
 }
 
 // stepsAreLong reports whether the wait is for much work, the set's own or that of the builds ahead of it.
 func (w *waiter) stepsAreLong(mt *maintainer) bool {
-	return mt.effort.begun.Load()-w.effortBefore > smallEffort || mt.builds.holdsUp(&mt.builders[laneOf(classOf(w.job.Plan.Range, w.job.Plan.Now))])
+	return mt.effort.begun.Load()-w.effortBefore > max(smallEffort, patientScans*w.rowsBefore) || mt.builds.holdsUp(&mt.builders[laneOf(classOf(w.job.Plan.Range, w.job.Plan.Now))])
 }
 
 func (w *waiter) worthWaiting(n news, r *reading) bool {
 	switch {
-	case w.set.manager.frugal() && w.rowsToScan(r) < smallScan:
+	case n.putOff, w.set.manager.frugal() && w.rowsToScan(r) < smallScan:
 		return false
 	case r == nil:
 		return w.uselessEpochs <= maxEpochs && w.rowsInWindow() > w.set.manager.sizes.waitRows
@@ -251,14 +256,15 @@ func (w *waiter) askForStep(n news, r *reading) {
 	w.set.mu.Lock()
 	defer w.set.mu.Unlock()
 	switch {
-	case r == nil && n.building && !n.has(w.view): // Its first build will add it.
+	case r == nil && n.building && !n.has(w.view): // Its first build will add it, and may have been put off.
+		n.maintainer.wakeBuilders()
 	case r == nil || w.backlogIsLong(r):
 		n.maintainer.hasten()
 	case n.cold: // Its first build is still due.
 	case !w.askedForBuild:
 		w.view.buildsWanted, w.askedForBuild = w.view.buildsWanted+1, true
+		n.maintainer.wakeBuilders()
 	}
-	n.maintainer.wakeBuilders()
 }
 
 func (w *waiter) wait(ctx context.Context, n news, rows int64) error {

@@ -48,17 +48,14 @@ func scanEffort(snapshots []scan.Snapshot, window sql.Range) (effort int64) {
 // deserves reports whether a query that has just come should get a view. repeated says that it has come before.
 func (set *viewSet) deserves(v *view, q *query, repeated bool) bool {
 	plan := q.job.Plan
-	if set.hasLender(plan) {
-		return true
-	}
-	if !repeated && !set.likelyToRepeat(plan) {
-		return false
+	if !repeated && !set.likelyToRepeat(q) {
+		return set.hasLender(plan)
 	}
 	least := int64(smallScan)
 	if repeated && v.isAlert() && !set.manager.shortOfMemory() {
 		least /= provenRuns // It will keep coming, and its scans would keep the node busy for minutes.
 	}
-	return !set.manager.frugal() || v.runs >= provenRuns || scanEffort(q.snapshots, plan.Range) >= least
+	return !set.manager.frugal() || v.runs >= provenRuns || scanEffort(q.snapshots, plan.Range) >= least || set.hasLender(plan)
 }
 
 // life is how long a view is maintained after its query last came.
