@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math"
 	"os"
 	"regexp"
 	"runtime"
@@ -98,22 +99,43 @@ func (n *node) collectOften() {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
-	const mostPercent = 60
-	debug.SetGCPercent(mostPercent)
+	debug.SetGCPercent(mostGarbagePercent)
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
-		heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
-		for current := mostPercent; beat.Sleep(ctx, time.Second); {
+		heap := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
+		var goal heapGoal
+		for current, cycles := mostGarbagePercent, uint64(0); beat.Sleep(ctx, time.Second); {
+			// What has pointers is known only just after a collection, since garbage counts too from then on.
 			metrics.Read(heap)
-			live, scanned := heap[0].Value.Uint64()+1, heap[1].Value.Uint64()
-			garbage := max(live/4, 8*scanned, 256<<20)
-			// Each change stops every goroutine, so it goes in steps.
-			if percent := min(int(20*garbage/live)*5+5, mostPercent); percent != current {
+			if heap[0].Value.Uint64() == cycles {
+				continue
+			}
+			cycles = heap[0].Value.Uint64()
+			if percent := goal.percent(time.Now(), float64(heap[1].Value.Uint64()), float64(heap[2].Value.Uint64())); percent != current {
 				current = percent
 				debug.SetGCPercent(percent)
 			}
 		}
 		return nil
 	})
+}
+
+const mostGarbagePercent = 60
+
+// A heapGoal is the size at which a heap is collected. It falls slowly: the runtime returns
+// whatever lies above it, and taking a gigabyte back costs a virtual machine a second or more.
+type heapGoal struct {
+	bytes float64
+	set   time.Time
+}
+
+// percent returns the garbage to allow beside so many live bytes, of which some have pointers.
+func (g *heapGoal) percent(now time.Time, live, scanned float64) int {
+	const halfLife = 10 * time.Minute
+	lately := g.bytes * math.Exp2(-now.Sub(g.set).Seconds()/halfLife.Seconds())
+	garbage := max(live/4, 8*scanned, 256<<20, lately-live)
+	percent := min(100*garbage/(live+1), mostGarbagePercent)
+	g.bytes, g.set = live*(1+percent/100), now
+	return int(percent+2) / 4 * 4 // Each change stops every goroutine, so it goes in steps.
 }
 
 // largestBatchBytes is the most that one batch may take of an ingest node that is otherwise idle.

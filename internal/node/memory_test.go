@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
@@ -43,6 +44,22 @@ func TestAnIngestNodesBoundsAddUpToItsBudget(t *testing.T) {
 			if sum := restingBytes + api.KeptConnectionBytes + admitted; sum > budget {
 				t.Errorf("in the order %s, an ingest node admits %d MiB on a budget of %d", order, sum>>20, budget>>20)
 			}
+		}
+	}
+}
+
+func TestAHeapsGoalRisesAtOnceAndFallsSlowly(t *testing.T) {
+	const gb = 1e9
+	var goal heapGoal
+	now := time.Now()
+	for _, step := range []struct {
+		after time.Duration
+		live  float64
+		want  int
+	}{{0, 8 * gb, 24}, {time.Second, 7 * gb, 44}, {time.Second, 12 * gb, 24}, {time.Second, 4 * gb, mostGarbagePercent}, {10 * time.Minute, 4 * gb, 24}} {
+		now = now.Add(step.after)
+		if got := goal.percent(now, step.live, gb/10); got != step.want {
+			t.Errorf("%g live bytes allow %d%% of garbage, want %d%%", step.live, got, step.want)
 		}
 	}
 }
