@@ -328,6 +328,9 @@ func (p *columnPiece) pickFewStrings() {
 
 // presentOnly returns the numbers and places of the values that selection n's rows have in c.
 func (g *gatherer) presentOnly(n int, c *Column, rows, places []uint32) (from, to []uint32) {
+	if first, end := rows[0], rows[len(rows)-1]+1; int(end-first) == len(rows) {
+		return g.presentBetween(c.Present, first, end, places)
+	}
 	most := min(c.Count, len(rows)) + 1
 	from, to, count := carve(&g.indexes, most), carve(&g.indexes, most), 0
 	if len(rows) < c.Count {
@@ -361,6 +364,28 @@ func (g *gatherer) presentOnly(n int, c *Column, rows, places []uint32) (from, t
 		}
 	}
 	return from[:count], to[:count]
+}
+
+// presentBetween is presentOnly for rows without a gap, as a range of time is in a sorted block.
+func (g *gatherer) presentBetween(p *Presence, first, end uint32, places []uint32) (from, to []uint32) {
+	least, _ := p.Index(int(first))
+	limit, _ := p.Index(int(end))
+	from, to = carve(&g.indexes, limit-least), carve(&g.indexes, limit-least)
+	for i := range from {
+		from[i] = uint32(least + i)
+	}
+	if p.Bits == nil {
+		for i, row := range p.List[least:limit] {
+			to[i] = places[row-first]
+		}
+		return from, to
+	}
+	for w, n, skip := first/64, 0, first%64; n < len(to); w, skip = w+1, 0 {
+		for word := p.Bits[w] >> skip << skip; word != 0 && n < len(to); word, n = word&(word-1), n+1 {
+			to[n] = places[64*w+uint32(bits.TrailingZeros64(word))-first]
+		}
+	}
+	return from, to
 }
 
 // carve takes n elements from the end of a slab. Earlier ones stay where they are.

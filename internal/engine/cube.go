@@ -32,6 +32,8 @@ type Cube struct {
 	span       sql.Range
 	classes    *block.Table
 	measures   map[cubeMeasure]agg.Aggregator
+	// needs has those of the plans that it was made for, unless no cube can answer one.
+	needs map[*sql.Plan]*cubeNeeds
 }
 
 // A cubeMeasure is a state that aggregates can be merged from.
@@ -120,11 +122,11 @@ func NewCube(ctx context.Context, plans []*sql.Plan, b Block, within sql.Range, 
 		return nil, nil
 	}
 	var all []cubeNeeds
-	uses := map[string]int{}
+	uses, byPlan := map[string]int{}, make(map[*sql.Plan]*cubeNeeds, len(plans))
 	for _, plan := range plans {
 		needs, ok := cubeNeedsOf(plan, span)
 		if ok && !slices.ContainsFunc(needs.measures, func(m cubeMeasure) bool { return m.function > sql.AggCount && !holdsOnlyNumbers(b.Header, m.field) }) {
-			all = append(all, needs)
+			all, byPlan[plan] = append(all, needs), &needs
 			for _, name := range needs.dimensions {
 				uses[name]++
 			}
@@ -143,7 +145,7 @@ func NewCube(ctx context.Context, plans []*sql.Plan, b Block, within sql.Range, 
 		if len(all) < leastPlans {
 			break
 		}
-		c := &Cube{dimensions: dimensions[:n:n], span: span, measures: map[cubeMeasure]agg.Aggregator{}}
+		c := &Cube{dimensions: dimensions[:n:n], span: span, needs: byPlan, measures: map[cubeMeasure]agg.Aggregator{}}
 		if err := c.fill(ctx, all, b, classRows); err != nil || c.classes != nil {
 			return c, err
 		}
@@ -214,13 +216,13 @@ func (c *Cube) fill(ctx context.Context, all []cubeNeeds, b Block, classRows int
 	return nil
 }
 
-// Answers reports whether ScanCube can take the cube, which may be nil, for a partial of the plan.
+// Answers reports whether ScanCube can take the cube, which may be nil, for a partial of one of the plans that it was made for.
 func (c *Cube) Answers(plan *sql.Plan) bool {
 	if c == nil {
 		return false
 	}
-	needs, ok := cubeNeedsOf(plan, c.span)
-	return ok && needs.within(c.dimensions) && !slices.ContainsFunc(needs.measures, func(m cubeMeasure) bool { return c.measures[m] == nil })
+	needs := c.needs[plan]
+	return needs != nil && needs.within(c.dimensions) && !slices.ContainsFunc(needs.measures, func(m cubeMeasure) bool { return c.measures[m] == nil })
 }
 
 // ScanCube adds the rows that a cube stands for. It must answer the partial's plan.

@@ -22,7 +22,7 @@ func lifeOf(k kind, value any) tick {
 	switch k {
 	case kindColumn:
 		// Its strings' notes go with it, and each took as long to work out as so many bytes to decode.
-		const bytesPerNote = 128
+		const bytesPerNote = 48
 		if c := value.(*block.Column); !c.Direct {
 			return columnLife * tick(1+bytesPerNote*c.Dict.Len()/c.Size())
 		}

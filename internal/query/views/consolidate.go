@@ -14,8 +14,10 @@ import (
 // a refresh no more than their rows in the answer.
 func (s *step) consolidate(d demand, deadline time.Time) error {
 	x := d.extentIn(s.next.epoch)
-	// It costs as much as a few queries' merging, so the pane must have a few still to come.
-	x.Min = max(x.Min, x.edgeUntil)
+	// It costs as much as several queries' merging, so the pane must have those still to come.
+	if x.Min > 0 {
+		x.Min = max(later(x.Min, minUses*d.stride), x.edgeUntil)
+	}
 	x.Max = min(x.Max, s.next.cutoff-s.sizes.quietPane)
 	used, _ := cover(s.next.views[d.view].panes, x.Range, func(p *pane) bool { return covers(x.Range, p.times) })
 	due := slices.DeleteFunc(used, func(p *pane) bool {
