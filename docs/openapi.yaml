@@ -64,6 +64,38 @@ paths:
           description: In no order
           content: {application/json: {schema: {type: object, required: [samples], properties: {samples: {type: array, items: {type: string}}}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/datasets/{dataset}/tail:
+    post:
+      operationId: tail
+      summary: Read the events that were saved after a cursor (query)
+      parameters: [{$ref: "#/components/parameters/dataset"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                cursor: {type: string, description: "That of the last reply. Without one, the tail starts at the present"}
+                where: {type: string}
+                limit: {type: integer, minimum: 1, maximum: 50000, default: 10000}
+                unknown_fields: {type: string, enum: ["null", error]}
+      responses:
+        "200":
+          description: The next events, if there are any
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, cursor, more, missed, warnings]
+                properties:
+                  events: {type: array, items: {type: object}}
+                  cursor: {type: string}
+                  more: {type: boolean, description: Events are waiting beyond the cursor}
+                  missed: {$ref: "#/components/schemas/Count"}
+                  warnings: {type: array, items: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/deletes:
     get:
       operationId: listDeletes

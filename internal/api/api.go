@@ -145,7 +145,7 @@ var cancelPath = regexp.MustCompile(`^/v1/(tenants/[^/]+/)?queries/`)
 // RoleFor returns the role that answers a call: query if it reads, ingest if it writes.
 func RoleFor(r *http.Request) cluster.Role {
 	cancels := r.Method == http.MethodDelete && cancelPath.MatchString(r.URL.Path)
-	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.URL.Path == "/v1/query" || r.URL.Path == exportPath || cancels {
+	if r.Method == http.MethodGet || r.Method == http.MethodHead || r.URL.Path == "/v1/query" || r.URL.Path == exportPath || isTail(r) || cancels {
 		return cluster.Query
 	}
 	return cluster.Ingest

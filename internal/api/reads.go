@@ -41,6 +41,7 @@ func unverified(ctx context.Context, err error) bool {
 func (s *server) routeReads() {
 	s.handleGrant(queryRoute, access.Query, s.query)
 	s.handleGrant("POST "+exportPath, access.Query, s.export)
+	s.handleGrant(tailRoute, access.Query, s.tail)
 	s.handleGrant("GET /v1/datasets/{dataset}", access.Query, s.describe)
 	s.handleGrant("GET /v1/datasets/{dataset}/deletes", access.Manage, s.listDeletes)
 	s.handleGrant("GET /v1/queries", access.Query, s.listQueries)
@@ -85,6 +86,17 @@ func reader(t control.Grant) query.Tenant {
 	return query.Tenant{ID: t.ID, Name: t.Name, Limits: t.Limits, Datasets: t.Datasets}
 }
 
+func parseUnknownFields(word *string) (query.UnknownFields, error) {
+	if word == nil {
+		return query.MisspeltIsError, nil
+	}
+	mode, ok := query.ParseUnknownFields(*word)
+	if !ok {
+		return mode, apierr.New(apierr.BadRequest, `unknown_fields must be "null" or "error"`)
+	}
+	return mode, nil
+}
+
 func (s *server) query(r *http.Request, t control.Grant) (any, error) {
 	var body struct {
 		SQL           string    `json:"sql"`
@@ -115,12 +127,9 @@ func (s *server) query(r *http.Request, t control.Grant) (any, error) {
 			return nil, apierr.New(apierr.BadRequest, `priority must be "normal" or "alert"`)
 		}
 	}
-	if body.UnknownFields != nil {
-		var ok bool
-		req.UnknownFields, ok = query.ParseUnknownFields(*body.UnknownFields)
-		if !ok {
-			return nil, apierr.New(apierr.BadRequest, `unknown_fields must be "null" or "error"`)
-		}
+	req.UnknownFields, err = parseUnknownFields(body.UnknownFields)
+	if err != nil {
+		return nil, err
 	}
 	answer, err := s.Reads.Query(r.Context(), reader(t), req)
 	if err != nil {

@@ -1,5 +1,5 @@
 // Package export writes a dataset's events as Parquet, exactly as they stand at one position
-// of each shard. docs/backup.md is the user's view.
+// of each shard. docs/backup.md is the user's view. It also gives the newest as JSON, to a tail.
 //
 // A file's schema comes before its rows, and depends on their values. So an export reads
 // its blocks twice, under pins of its own, and holds only one row group's worth at a time.
@@ -129,7 +129,8 @@ func (x *Exporter) Start(ctx context.Context, tenant query.Tenant, name, where s
 		}
 	}()
 	if where != "" {
-		if err := e.planCondition(ctx, tenant, where); err != nil {
+		count := query.Request{SQL: selectWhere("count(*)", name, where), UnknownFields: query.UnknownIsError, Timeout: query.MaxTimeout}
+		if err := e.planCondition(ctx, tenant, where, count); err != nil {
 			return nil, err
 		}
 	}
@@ -204,22 +205,25 @@ func (e *Export) Close() {
 	}
 }
 
-// planCondition first counts the matches by an ordinary query. That resolves the names, finds
+func selectWhere(what, dataset, where string) string {
+	return "SELECT " + what + " FROM " + parse.QuoteName(dataset) + " WHERE\n" + where
+}
+
+// planCondition first runs check, an ordinary query with the condition. That resolves the names, finds
 // unknown fields and values of the wrong type, and holds the condition to the tenant's budgets.
-func (e *Export) planCondition(ctx context.Context, tenant query.Tenant, where string) error {
-	text := "SELECT count(*) FROM " + parse.QuoteName(e.dataset.Name) + " WHERE\n" + where
-	statement, err := parse.Query(text)
+func (e *Export) planCondition(ctx context.Context, tenant query.Tenant, where string, check query.Request) error {
+	statement, err := parse.Query(selectWhere("count(*)", e.dataset.Name, where))
 	if err != nil {
 		return apierr.New(apierr.BadQuery, "%v", err)
 	}
-	answer, err := e.exporter.Queries.Query(ctx, tenant, query.Request{SQL: text, UnknownFields: query.UnknownIsError, Timeout: query.MaxTimeout})
+	answer, err := e.exporter.Queries.Query(ctx, tenant, check)
 	if err != nil {
 		return err
 	}
 	defer answer.Release()
 	plan, err := planner.Plan(statement.Resolve(answer.Resolved), nil, answer.Now.UnixNano())
 	if err != nil || answer.Composite != nil || len(plan.Keys) > 0 || plan.Having != nil || plan.Limit != sql.NoLimit || plan.Offset != 0 {
-		return apierr.New(apierr.BadQuery, "an export takes a condition on one event, with no subquery and nothing after it")
+		return apierr.New(apierr.BadQuery, "give a condition on one event, with no subquery and nothing after it")
 	}
 	e.Warnings, e.qualified, e.resolved = answer.Warnings, statement.QualifiedNames(), answer.Resolved
 	e.where = &sql.Condition{Range: plan.Range, Filter: plan.Filter, Fields: plan.Fields, Named: plan.Named, Dialect: sql.CurrentDialect}

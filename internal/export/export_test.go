@@ -44,8 +44,10 @@ type fixture struct {
 	id       shard.DatasetID
 }
 
-func newFixture(t *testing.T) *fixture {
-	layout, blobs, logger := shard.Layout{Shards: 1}, blobtest.NewStore(), slog.New(slog.DiscardHandler)
+func newFixture(t *testing.T) *fixture { return newFixtureOf(t, 1) }
+
+func newFixtureOf(t *testing.T, shards int) *fixture {
+	layout, blobs, logger := shard.Layout{Shards: uint32(shards)}, blobtest.NewStore(), slog.New(slog.DiscardHandler)
 	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
 	f := &fixture{
 		T: t, id: shard.DatasetID{Tenant: 7, Name: "d"},
@@ -54,7 +56,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	transport := rpc.Config{Cluster: "test", Secret: "secret"}
 	cfg := query.Config{
-		Name: "query", Members: []query.Member{{Name: "query", Addr: "127.0.0.1:1"}}, Shards: 1, Log: logs, Blobs: blobs,
+		Name: "query", Members: []query.Member{{Name: "query", Addr: "127.0.0.1:1"}}, Shards: shards, Log: logs, Blobs: blobs,
 		Server: rpc.NewServer(transport, logger), Peers: rpc.NewPool(transport),
 	}
 	var err error

@@ -26,6 +26,7 @@ func TestThePageShowsTheRightFigures(t *testing.T) {
 		"reading":     testRefreshWhileReading,
 		"values":      testValuesAndTimes,
 		"stumbles":    testStumbles,
+		"tail":        testLiveTail,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

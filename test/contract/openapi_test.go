@@ -137,6 +137,7 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	for _, operation := range []string{"POST /_bulk", "PUT /_bulk", "POST /{dataset}/_bulk", "PUT /{dataset}/_bulk", "POST /{dataset}/_doc/_bulk"} {
 		s.try(me, operation, `{"delete": {"_index": "d", "_id": "1"}}`).ok()
 	}
+	s.try(me, "POST /v1/datasets/{dataset}/tail", `{"where": "n = 1", "limit": 5}`).ok()
 	s.try(me, "POST /v1/export", `{"dataset": "d", "where": "n = 1"}`).ok()
 	s.try(me, "PUT /v1/alerts/{rule}", `{"sql": "SELECT s, count(*) FROM d GROUP BY 1", "labels": {"a": "b"}, "annotations": {"c": "d"}, "notify": [{"type": "webhook", "url": "http://127.0.0.1:1"}]}`).ok()
 	s.try(me, "PUT /v1/silences/{name}", fmt.Sprintf(`{"match": {"a": "b"}, "until": %q, "comment": "c"}`, time.Now().Add(time.Hour).Format(time.RFC3339))).ok()

@@ -81,7 +81,7 @@ export function useTick(everyMs: number, enabled = true, mustWait = () => false)
 }
 
 /** isReading reports whether the user is selecting text, or looking at something that a refresh would move. */
-const isReading = () => !!(getSelection()?.toString() || document.querySelector('[data-pauses-refresh], .u-over:active'));
+export const isReading = () => !!(getSelection()?.toString() || document.querySelector('[data-pauses-refresh], .u-over:active'));
 
 /** A Clock is the range that a view's panels share. */
 export interface Clock {

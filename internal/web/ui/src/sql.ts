@@ -55,11 +55,16 @@ export const bucketSQL = (step: string) => `date_bin(${step}, time, '1970-01-01'
 
 /** sourceSQL writes FROM and WHERE for the events of a search that also meet some conditions. */
 export function sourceSQL(search: Search, ...conditions: string[]): string {
+  return `FROM ${name(search.dataset)}\nWHERE ${conditionSQL(search, ...conditions)}`;
+}
+
+/** conditionSQL is what follows that WHERE. It is empty if every event is wanted. */
+export function conditionSQL(search: Search, ...conditions: string[]): string {
   if (search.words && !search.fields) throw new Error('The search has not been checked against the dataset’s fields.');
   const {clauses} = readWords(search.words, search.fields ?? []);
   const all = [...conditions, ...search.filters.map((filter) => filterSQL(filter)), ...clauses.map(({term}) => termSQL(term))];
   if (search.where.trim()) all.push(`(${search.where}${search.where.includes('--') ? '\n' : ''})`);
-  return `FROM ${name(search.dataset)}\nWHERE ${all.join('\n  AND ')}`;
+  return all.join('\n  AND ');
 }
 
 export function measureSQL({measure, of}: Pick<Search, 'measure' | 'of'>): string {

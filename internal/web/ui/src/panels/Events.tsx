@@ -20,6 +20,8 @@ export const timeOf = (event: LogEvent) => event.get('time') as string;
 
 export const messageFieldOf = (event: LogEvent) => ['message', 'body', 'msg'].find((field) => event.has(field));
 
+export const headsOf = ({columns}: Search) => ['Time (UTC)', ...(columns.length > 0 ? columns : ['Event'])];
+
 const maxEvents = 1000;
 
 interface Props {
@@ -33,7 +35,7 @@ interface Props {
 
 export function Events({search, clock, within, pageSize = 100, onFilter}: Props) {
   const [limit, setLimit] = useState(pageSize);
-  const {dataset, words, fields, where, filters, columns} = search;
+  const {dataset, words, fields, where, filters} = search;
   const loaded = useAnswers(
     [dataset, words, fields, where, filters, within, limit],
     clock,
@@ -51,7 +53,7 @@ export function Events({search, clock, within, pageSize = 100, onFilter}: Props)
         const keys = keysOf(events);
         return (
           <div class="events">
-            <Table heads={['Time (UTC)', ...(columns.length > 0 ? columns : ['Event'])]}>
+            <Table heads={headsOf(search)}>
               {events.map((event, i) => (
                 <EventRow key={keys[i]} {...{event, search, onFilter}} />
               ))}
@@ -83,7 +85,7 @@ function keysOf(events: LogEvent[]): string[] {
   });
 }
 
-function EventRow({event, search, onFilter}: {event: LogEvent; search: Search; onFilter?: OnFilter}) {
+export function EventRow({event, search, onFilter}: {event: LogEvent; search: Search; onFilter?: OnFilter}) {
   const [open, setOpen] = useState(false);
   const toggle = () => setOpen(getSelection()?.toString() ? open : !open);
   return (

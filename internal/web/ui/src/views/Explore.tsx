@@ -14,6 +14,7 @@ import {Compare} from '../panels/Compare';
 import {Events} from '../panels/Events';
 import {TopValues} from '../panels/figures';
 import {boundOf, HeatMap} from '../panels/HeatMap';
+import {Tail} from '../panels/Tail';
 import {describeFilter, measures, readSearch, withFilters, withTyped, type Search} from '../search';
 import {editableSQL, isNameable, rangeSQL, rowSQL} from '../sql';
 import {formatInterval} from '../time';
@@ -71,14 +72,14 @@ function Dataset({link}: {link: Link}) {
   const listed = fields.filter((field) => field.name.toLowerCase().includes(fieldText.toLowerCase()));
   const selection = selectionOf(link, search);
   const selected = selection && selectionSQL(selection, search);
-  const tab = link.get('tab') === 'compare' ? 'compare' : 'events';
+  const tab = (['tail', 'compare'] as const).find((tab) => tab === link.get('tab')) ?? 'events';
   const isHeatMap = search.measure === 'heatmap';
   // The field by which events were selected would always differ most.
   const comparable = listed.filter((field) => selection?.high === undefined || field.name !== search.of);
 
   const onFilter: OnFilter = (filter) => setSearch(withFilters(search, [filter]));
   const onDrag = (box: Box) => {
-    if (tab === 'events' && !isHeatMap) return setRange(box);
+    if (tab !== 'compare' && !isHeatMap) return setRange(box);
     // The range is fixed too, or the selection would drift out of it.
     const numbers = [box.from, box.to, box.low, box.high].filter((n) => n !== undefined);
     change({...rangeChanges(clock.period), selection: numbers.join('~'), tab: 'compare'});
@@ -130,6 +131,7 @@ function Dataset({link}: {link: Link}) {
             <Tabs
               tabs={[
                 ['events', 'Events'],
+                ['tail', 'Live tail'],
                 ['compare', 'What differs'],
               ]}
               value={tab}
@@ -138,11 +140,12 @@ function Dataset({link}: {link: Link}) {
             {selection ? (
               <SelectionChip box={selection} />
             ) : (
-              <span class="muted">Drag on the chart to {tab === 'events' && !isHeatMap ? 'zoom' : 'select'}</span>
+              <span class="muted">Drag on the chart to {tab !== 'compare' && !isHeatMap ? 'zoom' : 'select'}</span>
             )}
           </div>
           {!checked.search && <NotRun checked={checked} />}
           {tab === 'events' && checked.search && <Events {...{search, clock, onFilter}} within={selected} />}
+          {tab === 'tail' && checked.search && <Tail {...{search, onFilter}} />}
           {tab === 'compare' && !selected && <p class="empty">Drag across a spike to see which values set its events apart.</p>}
           {tab === 'compare' && checked.search && selected && (
             <Await loaded={described}>{() => <Compare {...{search, clock, selected, onFilter}} fields={comparable} />}</Await>

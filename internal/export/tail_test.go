@@ -1,0 +1,211 @@
+package export
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/rollback"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// A tailer sends numbered events, and follows them.
+type tailer struct {
+	*fixture
+	request TailRequest
+	sent    int
+	// unread has the events that are saved and not deleted, and that the tail has not given.
+	unread   map[int]bool
+	missed   uint64
+	warnings []string
+}
+
+func newTailer(t *testing.T, where string) *tailer {
+	r := &tailer{fixture: newFixtureOf(t, 4), request: TailRequest{Dataset: "d", Where: where}, unread: map[int]bool{}}
+	r.exporter.Queries = r.node
+	r.sendRows(3)
+	clear(r.unread)
+	r.read(1)
+	return r
+}
+
+// sendRows saves a batch twice under its key.
+func (r *tailer) sendRows(n int) {
+	var rows []block.Row
+	for range n {
+		rows = append(rows, block.Row{Time: int64(r.sent % 7), Fields: map[string]any{"n": int64(r.sent)}})
+		r.unread[r.sent] = true
+		r.sent++
+	}
+	data, upload, err := encodeRows(rows)
+	r.must(err)
+	key := shard.KeyOf(fmt.Sprint(r.sent))
+	for range 2 {
+		to, err := r.writer.Route(r.Context(), r.id, key)
+		r.must(err)
+		_, err = r.writer.Save(r.Context(), r.id, to, writer.Block{
+			Bytes: data, Upload: upload, Fields: []shard.Field{{Name: "n", Types: shard.Number}}, Batches: []shard.Batch{{Key: key, Keyed: true}},
+		})
+		r.must(err)
+	}
+}
+
+func (r *tailer) read(limit int) (more bool) {
+	r.Helper()
+	r.request.Limit = limit
+	page, err := r.exporter.Tail(r.Context(), query.Tenant{ID: r.id.Tenant}, r.request)
+	r.must(err)
+	defer page.Close()
+	var events []struct{ N int }
+	r.must(json.Unmarshal(fmt.Appendf(nil, "[%s]", page.Events), &events))
+	for _, e := range events {
+		if !r.unread[e.N] || len(events) > limit {
+			r.Fatalf("event %d is old, deleted or a repeat, or one too many: %s", e.N, page.Events)
+		}
+		delete(r.unread, e.N)
+	}
+	r.request.Cursor, r.missed, r.warnings = page.Cursor, r.missed+page.Missed, append(r.warnings, page.Warnings...)
+	return page.More
+}
+
+func (r *tailer) readAll() {
+	for r.read(5) {
+	}
+}
+
+func (r *tailer) trim(s logtypes.Shard) {
+	end, err := r.exporter.Log.Committed(r.Context(), s)
+	r.must(err)
+	r.must(r.exporter.Log.Trim(r.Context(), s, end))
+}
+
+func (r *tailer) widen(width shard.Width) {
+	_, err := r.writer.Configure(r.Context(), r.id, writer.Change{Partitions: &width})
+	r.must(err)
+}
+
+func TestATailGivesEachEventOnceThroughWidthsDeletesAndDrops(t *testing.T) {
+	for seed := range uint64(20) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng, where := rand.New(rand.NewPCG(seed, 0)), []string{"", "n % 2 = 0"}[seed%2]
+			r := newTailer(t, where)
+			for range 150 {
+				switch step := rng.IntN(40); {
+				case step == 0:
+					r.must(r.writer.Drop(t.Context(), r.id, ""))
+					clear(r.unread)
+					r.read(1)
+					r.sendRows(1)
+				case step < 3:
+					_, err := r.writer.Delete(t.Context(), r.id, writer.Deletion{Where: "n % 3 = 0"})
+					r.must(err)
+					maps.DeleteFunc(r.unread, func(n int, _ bool) bool { return n%3 == 0 })
+				case step < 6:
+					r.widen(1 << rng.IntN(4))
+				case step < 25:
+					r.sendRows(1 + rng.IntN(9))
+				default:
+					r.read(1 + rng.IntN(20))
+				}
+				maps.DeleteFunc(r.unread, func(n int, _ bool) bool { return where != "" && n%2 == 1 })
+			}
+			r.readAll()
+			if len(r.unread) > 0 || r.missed > 0 || len(r.warnings) > 0 {
+				t.Errorf("it left out %v, said that it missed %d, and warned %q", slices.Sorted(maps.Keys(r.unread)), r.missed, r.warnings)
+			}
+		})
+	}
+}
+
+func TestATailCountsJustWhatItMisses(t *testing.T) {
+	var missed uint64
+	for seed := range uint64(20) {
+		rng, r := rand.New(rand.NewPCG(seed, 0)), newTailer(t, "")
+		for range 100 {
+			switch step := rng.IntN(20); {
+			case step == 0:
+				names := r.exporter.Blobs.(*blobtest.Store).Names()
+				r.must(r.exporter.Blobs.Delete(t.Context(), names[:rng.IntN(len(names)+1)]))
+			case step < 3:
+				r.trim(logtypes.Shard(rng.IntN(4)))
+			case step < 4:
+				r.widen(1 << rng.IntN(3))
+			case step < 14:
+				r.sendRows(1 + rng.IntN(9))
+			default:
+				r.read(1 + rng.IntN(20))
+			}
+		}
+		r.readAll()
+		if r.missed != uint64(len(r.unread)) || len(r.warnings) > 0 {
+			t.Errorf("seed %d: it left out %d, said that it missed %d, and warned %q", seed, len(r.unread), r.missed, r.warnings)
+		}
+		missed += r.missed
+	}
+	if missed == 0 {
+		t.Error("no tail fell behind")
+	}
+}
+
+func TestATailMissesNothingOfAShardsEarlierLife(t *testing.T) {
+	r := newTailer(t, "")
+	r.widen(4)
+	for range 20 {
+		r.sendRows(1)
+	}
+	r.must(r.writer.Drop(t.Context(), r.id, ""))
+	r.sendRows(1)
+	for s := range logtypes.Shard(4) {
+		r.trim(s)
+	}
+	r.request.Cursor = ""
+	clear(r.unread)
+	r.read(1)
+	r.widen(4)
+	for range 20 {
+		r.sendRows(1)
+	}
+	if r.readAll(); len(r.unread) > 0 || r.missed > 0 {
+		t.Errorf("it left out %d, and said that it missed %d", len(r.unread), r.missed)
+	}
+}
+
+func TestATailSaysThatTheClusterWentBack(t *testing.T) {
+	r := newTailer(t, "")
+	home := r.exporter.Layout.Home(r.id)
+	kept, err := r.exporter.Log.Committed(t.Context(), home)
+	r.must(err)
+	r.sendRows(5)
+	r.readAll()
+	r.must(r.exporter.Log.(*logtest.Log).Lose(home, kept))
+	r.must((&rollback.Cluster{Log: r.exporter.Log, Blobs: r.exporter.Blobs, Layout: r.exporter.Layout, KeyWindow: time.Hour}).Reconcile(t.Context()))
+	if r.readAll(); len(r.warnings) != 1 {
+		t.Errorf("it warned %q", r.warnings)
+	}
+}
+
+func TestATailRefuses(t *testing.T) {
+	r := newTailer(t, "")
+	for code, requests := range map[apierr.Code][]TailRequest{
+		apierr.NotFound:   {{Dataset: "other"}},
+		apierr.BadRequest: {{Dataset: "other", Cursor: r.request.Cursor}, {Dataset: "d", Cursor: r.request.Cursor[:8]}, {Dataset: "d", Cursor: "!"}},
+		apierr.BadQuery:   {{Dataset: "d", Where: "n >"}, {Dataset: "d", Where: "n IN (SELECT n FROM d)"}, {Dataset: "d", Where: "true GROUP BY n"}},
+	} {
+		for _, request := range requests {
+			if _, err := r.exporter.Tail(t.Context(), query.Tenant{ID: r.id.Tenant}, request); !apierr.Is(err, code) {
+				t.Errorf("%+v: got %v, want %s", request, err, code)
+			}
+		}
+	}
+}
