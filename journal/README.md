@@ -68,6 +68,8 @@ These are one story, oldest first.
 | [Keys](keys.md) | The log's replicas remember keys, and apart from them blob names. | Stands. |
 | [Repartitioning](repartitioning.md) | At most one shard accepts a key, and receipts are handed over. | Stands. |
 | [Sources](sources.md) | Keep offsets in the catalog, move them with their key, and put batches in order at the ingest node. | Stands. |
+| [Feeding from Kafka](kafka.md) | A source for each partition, and a group that only shares out the work. | Stands. |
+| [Tailing](tail.md) | Read the log's records from a cursor that counts events, and keep nothing on the node. | Stands. |
 | [A file's identity](file-identity.md) | Know a file by its events, and notice an edit by its path or a sample. | Stands. |
 | [Ordinary inputs](ordinary-inputs.md) | Read what has one meaning, and name what has two. One reader of times, and CSV types by column. | Stands. |
 | [Parsing events](event-parser.md) | One scanner of our own, tested against a library. Lines are read by windows, key by key. A cache of whole members lost. | Stands. |

@@ -29,7 +29,9 @@ type commands struct {
 
 	Login   cli.Login   `cmd:"" group:"Use it" help:"Sign in with the cluster's identity provider, and print a token."`
 	Send    cli.Send    `cmd:"" group:"Use it" help:"Send events from files or standard input."`
+	Kafka   cli.Kafka   `cmd:"" group:"Use it" help:"Feed a Kafka topic in, each message once."`
 	SQL     cli.SQL     `cmd:"" group:"Use it" name:"sql" help:"Run a query."`
+	Tail    cli.Tail    `cmd:"" group:"Use it" help:"Print events as they are saved."`
 	Queries cli.Queries `cmd:"" group:"Use it" help:"List running and slow queries, or cancel one."`
 	Delete  cli.Delete  `cmd:"" group:"Use it" help:"Count the events that match a condition, and delete them."`
 	Dataset cli.Dataset `cmd:"" group:"Use it" help:"List, show, set up and drop datasets."`

@@ -7,22 +7,25 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event"
 )
 
-// checker reads events with the ingest nodes' own parser, which is quicker once it knows their keys.
-type checker struct {
+// Checker reads events with the ingest nodes' own parser, which is quicker once it knows their keys.
+type Checker struct {
 	scratch block.Builder
 	parser  event.Parser
 	held    int
 }
 
-func newChecker() *checker {
-	c := new(checker)
+// NewChecker returns one that needs closing.
+func NewChecker() *Checker {
+	c := new(Checker)
 	c.parser = event.NewParser(&c.scratch)
 	return c
 }
 
-func (c *checker) close() { c.parser.Close() }
+// Close frees the parser.
+func (c *Checker) Close() { c.parser.Close() }
 
-func (c *checker) event(json []byte) error {
+// Event says why an ingest node would refuse a line of JSON.
+func (c *Checker) Event(json []byte) error {
 	const mostHeld = 256 << 10
 	err := c.parser.Add(event.Body{Data: json})
 	alone := c.held == 0
@@ -33,7 +36,7 @@ func (c *checker) event(json []byte) error {
 		c.parser, c.held = event.NewParser(&c.scratch), 0
 	}
 	if err != nil && !alone { // the events before it may have used up a batch's names
-		return c.event(json)
+		return c.Event(json)
 	}
 	if bad, ok := errors.AsType[*event.Error](err); ok {
 		return errors.New(bad.Reason)

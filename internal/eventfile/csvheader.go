@@ -20,7 +20,7 @@ func (s *survey) headerIsSure() bool {
 		return true
 	}
 	for i, name := range s.table.names {
-		if slices.Contains(o.Text, name) || slices.Contains(o.TimeField, name) || slices.Contains(timeNames[:], strings.ToLower(name)) {
+		if slices.Contains(o.Text, name) || slices.Contains(o.TimeField, name) || slices.Contains(TimeNames[:], strings.ToLower(name)) {
 			return true
 		}
 		if strings.TrimSpace(s.table.header.cells[i].value()) == "" || shapeOf(name) != 0 || s.rows == 0 {

@@ -102,14 +102,14 @@ func (f *File) warn(topic, format string, args ...any) {
 // Each gives emit the events in order, and stops at the first that is bad. Its errors,
 // emit's too, say where in the file that was.
 func (f *File) Each(emit func(Event) error) error {
-	check := newChecker()
-	defer check.close()
+	check := NewChecker()
+	defer check.Close()
 	err := f.read(func(e Event) (err error) {
 		if !f.checked || f.times.rewrote {
 			e.JSON, err = f.times.settle(e.JSON)
 		}
 		if err == nil && !f.checked {
-			err = check.event(e.JSON)
+			err = check.Event(e.JSON)
 		}
 		if err != nil {
 			return err

@@ -45,7 +45,7 @@ func converterFor(name string, t parquet.Type) converter {
 			return appendTime(dst, instant(v.Int64(), logical.Unit)), nil
 		}
 	case *format.TimeType:
-		if slices.Contains(timeNames[:], strings.ToLower(name)) { // as a number, it would pass for a Unix time
+		if slices.Contains(TimeNames[:], strings.ToLower(name)) { // as a number, it would pass for a Unix time
 			return func(dst []byte, v parquet.Value) ([]byte, error) {
 				return instant(v.Int64(), logical.Unit).UTC().AppendFormat(dst, `"15:04:05.999999999"`), nil
 			}

@@ -15,8 +15,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event"
 )
 
-// timeNames are the fields that give an event its time, best first.
-var timeNames = [...]string{block.TimeField, "@timestamp", "timestamp"}
+// TimeNames are the fields that give an event its time, best first.
+var TimeNames = [...]string{block.TimeField, "@timestamp", "timestamp"}
 
 // timeReader finds each event's time where an ingest node would not look, and stops a file whose
 // times would be lost. Unlike a shipper's batch, a file can be sent again with an option.
@@ -56,9 +56,9 @@ func (t *timeReader) settle(object []byte) ([]byte, error) {
 	case len(t.fields) > 0:
 		return t.fromFields(object)
 	}
-	var found [len(timeNames)]candidate
+	var found [len(TimeNames)]candidate
 	err := event.Members(object, func(name, value []byte) {
-		for i, known := range timeNames {
+		for i, known := range TimeNames {
 			switch {
 			case len(name) != len(known) || isAbsent(value):
 			case string(name) == known:
@@ -83,7 +83,7 @@ func (t *timeReader) settle(object []byte) ([]byte, error) {
 		t.warn("1970", "time %s is taken for a Unix time, in %d: if it is none, give --time-field FIELD, or --time-field none", best.value, time.Unix(0, nanos).UTC().Year())
 	}
 	t.dated++
-	if slices.Contains(timeNames[:], best.name) && t.format == "" {
+	if slices.Contains(TimeNames[:], best.name) && t.format == "" {
 		return object, nil
 	}
 	return t.rewrite(object, &nanos, best.name)
@@ -260,7 +260,7 @@ func (t *timeReader) withoutTime(object []byte) (refusal error) {
 			refusal = fmt.Errorf("no field is called time, but %q has %.40s: give --time-field %[1]q, or --time-field none for the time of arrival", name, value)
 		case isTime && value[0] == '"':
 			t.warn("arrival", "events get the time of arrival, though %q has times: --time-field %[1]q takes those", name)
-		case slices.Contains(timeNames[:], strings.ToLower(string(name))):
+		case slices.Contains(TimeNames[:], strings.ToLower(string(name))):
 			t.warn("arrival", "events get the time of arrival, since %q has %.40s, which is not a time", name, value)
 		}
 	})

@@ -51,6 +51,7 @@ var guardedCalls = map[string]guardedCall{
 	"POST /{dataset}/_doc/_bulk":                     {"ingest", bulkItem, 403},
 	"GET /v1/datasets/{dataset}/sources/{source}":    {"ingest query", "", 404},
 	"GET /v1/datasets/{dataset}/file-samples":        {"ingest query", "", 404},
+	"POST /v1/datasets/{dataset}/tail":               {"query", "{}", 404},
 	"DELETE /v1/datasets/{dataset}/sources/{source}": {"manage", "", 404},
 	"PUT /v1/datasets/{dataset}":                     {"manage", `{"retention": "100h"}`, 403},
 	"DELETE /v1/datasets/{dataset}":                  {"manage", "", 404},

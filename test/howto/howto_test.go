@@ -11,6 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/twmb/franz-go/pkg/kfake"
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
@@ -27,6 +30,7 @@ var pages = []struct {
 	prints []string
 }{
 	{name: "send.md", needs: "curl", prints: []string{"sent by OTLP", "sent by bulk", "sent by push"}},
+	{name: "kafka.md", prints: []string{`cart +2`, `not JSON`, `"note":"seen live"`}},
 	{name: "grafana.md", needs: "psql", prints: []string{`cart +\| +2`}},
 	{name: "alert.md", prints: []string{`errors +(ok|unknown)`}},
 	{name: "page.md", prints: []string{"failing would be created", "failing created", `deploy .*service="cart".* new release`}},
@@ -72,6 +76,7 @@ func (term *terminal) run(t *testing.T, script string) string {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
 	defer cancel()
 	script = strings.ReplaceAll(script, "127.0.0.1:7400", term.address)
+	script = "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n" + script
 	cmd := exec.CommandContext(ctx, "bash", "-euo", "pipefail", "-c", script)
 	cmd.Dir, cmd.Env = term.dir, term.env
 	out, err := cmd.CombinedOutput()
@@ -89,6 +94,25 @@ func need(t *testing.T, program string) {
 	}
 }
 
+// startKafka returns the address of a broker that has the topic orders.
+func startKafka(t *testing.T) string {
+	broker, err := kfake.NewCluster(kfake.SeedTopics(2, "orders"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(broker.Close)
+	producer, err := kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...), kgo.DefaultProduceTopic("orders"))
+	if err == nil {
+		defer producer.Close()
+		order := `{"service": "cart"}`
+		err = producer.ProduceSync(t.Context(), kgo.StringRecord(order), kgo.StringRecord(order), kgo.StringRecord("not JSON")).FirstErr()
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.Join(broker.ListenAddrs(), ",")
+}
+
 // openTerminal starts a cluster, and follows the setup page.
 func openTerminal(t *testing.T) *terminal {
 	dir, bin := t.TempDir(), t.TempDir()
@@ -101,6 +125,7 @@ func openTerminal(t *testing.T) *terminal {
 		dir: dir, address: strings.TrimPrefix(cluster.URL, "http://"),
 		env: []string{"HOME=" + dir, "PATH=" + bin + string(os.PathListSeparator) + os.Getenv("PATH")},
 	}
+	term.env = append(term.env, "BROKERS="+startKafka(t))
 	for line := range strings.Lines(term.run(t, scriptOf(t, setupPage)+"env\n")) {
 		if strings.HasPrefix(line, "SHARDLOG_") {
 			term.env = append(term.env, strings.TrimSpace(line))

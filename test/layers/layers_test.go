@@ -18,7 +18,7 @@ const module = "github.com/lanternwatch/shardlog/"
 // own packages and those of lower layers, but none of its own layer.
 var layers = [][]string{
 	{"cli"},
-	{"launch"},
+	{"launch", "kafka"},
 	{"node", "proxy"},
 	{"api"},
 	{"alert", "export", "backup"},

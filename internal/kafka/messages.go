@@ -1,0 +1,200 @@
+package kafka
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"unicode/utf8"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/event/otel"
+	"github.com/lanternwatch/shardlog/internal/eventfile"
+)
+
+// A batch is the events of consecutive messages, as NDJSON. They depend on nothing but the messages.
+type batch struct {
+	body []byte
+	each []message
+}
+
+type message struct {
+	record *kgo.Record
+	// bytes is the length of its events in the body, and unparsed how many of them stand for a fault.
+	bytes, unparsed int
+}
+
+func (b batch) halves() (first, second batch) {
+	middle, bytes := len(b.each)/2, 0
+	for _, m := range b.each[:middle] {
+		bytes += m.bytes
+	}
+	return batch{b.body[:bytes], b.each[:middle]}, batch{b.body[bytes:], b.each[middle:]}
+}
+
+// readMessages makes a batch of the first records, which ends once it has so many bytes.
+func readMessages(format string, records []*kgo.Record, enough int) batch {
+	check := eventfile.NewChecker()
+	defer check.Close()
+	var b batch
+	size := 0
+	for _, r := range records {
+		size += len(r.Value)
+	}
+	b.body = make([]byte, 0, min(size, enough)*9/8)
+	for _, r := range records {
+		if len(b.body) >= enough {
+			break
+		}
+		b.add(formats[format], r, check)
+	}
+	return b
+}
+
+// A format gives emit each event of a message as a line of JSON. leftOut is the reason if it passed over some.
+type format func(value []byte, emit func(line []byte) error) (leftOut string, err error)
+
+var formats = map[string]format{
+	"json":        readJSON,
+	"lines":       readLine,
+	"otlp-logs":   otlp(event.Body{Format: event.OTLPLogs, Decoder: otel.Logs}, event.Body{Format: event.OTLPLogsJSON, Decoder: otel.LogsJSON}),
+	"otlp-traces": otlp(event.Body{Format: event.OTLPSpans, Decoder: otel.Spans}, event.Body{Format: event.OTLPSpansJSON, Decoder: otel.SpansJSON}),
+}
+
+func (b *batch) add(read format, r *kgo.Record, check *eventfile.Checker) {
+	m, start := message{record: r}, len(b.body)
+	addUnparsed := func(at int, reason string, text []byte) {
+		b.body = appendUnparsed(b.body[:at], r, reason, text, len(text))
+		m.unparsed++
+	}
+	if !r.Attrs.IsControl() {
+		leftOut, err := read(r.Value, func(line []byte) error {
+			at := len(b.body)
+			b.body = appendDated(b.body, r, line)
+			if err := check.Event(b.body[at:]); err != nil {
+				addUnparsed(at, err.Error(), line)
+			}
+			return nil
+		})
+		switch {
+		case err != nil:
+			m.unparsed = 0
+			addUnparsed(start, err.Error(), r.Value)
+		case leftOut != "":
+			addUnparsed(len(b.body), leftOut, r.Value)
+		case len(b.body) == start:
+			addUnparsed(start, "the message has no event", r.Value)
+		}
+	}
+	m.bytes = len(b.body) - start
+	b.each = append(b.each, m)
+}
+
+// readJSON reads objects, and arrays of them, laid out in any way.
+func readJSON(text []byte, emit func([]byte) error) (string, error) {
+	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF")))
+	if bytes.HasPrefix(text, []byte("{")) && bytes.IndexByte(text, '\n') < 0 {
+		return "", emit(text)
+	}
+	var line bytes.Buffer
+	for values := json.NewDecoder(bytes.NewReader(text)); ; {
+		objects := make([]json.RawMessage, 1)
+		if err := values.Decode(&objects[0]); err == io.EOF {
+			return "", nil
+		} else if err != nil {
+			return "", fmt.Errorf("invalid JSON: %w", err)
+		}
+		if array := objects[0]; array[0] == '[' {
+			objects = nil
+			_ = json.Unmarshal(array, &objects) // it has been decoded
+		}
+		for _, object := range objects {
+			if object[0] != '{' {
+				return "", errors.New("an event must be a JSON object")
+			}
+			line.Reset()
+			_ = json.Compact(&line, object) // likewise
+			if err := emit(line.Bytes()); err != nil {
+				return "", err
+			}
+		}
+	}
+}
+
+func readLine(text []byte, emit func([]byte) error) (string, error) {
+	if text == nil {
+		return "", nil
+	}
+	text = bytes.TrimSuffix(bytes.TrimSuffix(text, []byte("\n")), []byte("\r"))
+	return "", emit(append(appendText([]byte(`{"body":`), string(text)), '}'))
+}
+
+// otlp reads an export request. One in protobuf never begins with a brace.
+func otlp(inProtobuf, inJSON event.Body) format {
+	return func(data []byte, emit func([]byte) error) (string, error) {
+		body := inProtobuf
+		if bytes.HasPrefix(bytes.TrimLeft(data, " \t\r"), []byte("{")) {
+			body = inJSON
+		}
+		body.Data = data
+		notes, err := event.Lines(body, func(line []byte) error { return emit(bytes.TrimSpace(line)) })
+		if notes.Rejected > 0 {
+			return fmt.Sprintf("%d of its records were left out, the first because %s", notes.Rejected, notes.Reason), err
+		}
+		return "", err
+	}
+}
+
+// appendDated gives an event that has no time its message's, which is not that of its arrival when a backlog is read.
+func appendDated(dst []byte, r *kgo.Record, object []byte) []byte {
+	hasTime, members := bytes.HasPrefix(object, []byte(`{"time":`)), 0
+	if hasTime || event.Members(object, func(name, _ []byte) {
+		members++
+		hasTime = hasTime || slices.Contains(eventfile.TimeNames[:], string(name))
+	}) != nil || hasTime {
+		return append(append(dst, object...), '\n')
+	}
+	dst = appendTime(dst, r)
+	if members == 0 {
+		dst = bytes.TrimSuffix(dst, []byte(","))
+	}
+	return append(append(dst, object[1:]...), '\n')
+}
+
+// appendTime opens an object, with the message's time and a comma if it has a time.
+func appendTime(dst []byte, r *kgo.Record) []byte {
+	if year := r.Timestamp.Year(); year < 2000 || year > 2260 {
+		return append(dst, '{')
+	}
+	return append(strconv.AppendInt(append(dst, `{"time":`...), r.Timestamp.UnixMilli(), 10), ',')
+}
+
+func appendText(dst []byte, text string) []byte { return value.AppendJSON(dst, value.String(text)) }
+
+// appendUnparsed writes the event that stands for a message, or a part of one, with its first bytes.
+func appendUnparsed(dst []byte, r *kgo.Record, reason string, text []byte, keep int) []byte {
+	dst = appendText(append(appendTime(dst, r), `"shardlog.error":`...), reason)
+	dst = appendText(append(dst, `,"kafka.topic":`...), r.Topic)
+	dst = fmt.Appendf(dst, `,"kafka.partition":%d,"kafka.offset":%d`, r.Partition, r.Offset)
+	if keep < len(text) {
+		dst = fmt.Appendf(dst, `,"shardlog.cut_bytes":%d`, len(text)-keep)
+	}
+	if utf8.Valid(text) {
+		dst = appendText(append(dst, `,"body":`...), string(text[:keep]))
+	} else {
+		dst = appendText(append(dst, `,"shardlog.base64":`...), base64.StdEncoding.EncodeToString(text[:keep]))
+	}
+	return append(dst, "}\n"...)
+}
+
+func unparsedBatch(r *kgo.Record, reason string, keep int) batch {
+	body := appendUnparsed(nil, r, reason, r.Value, keep)
+	return batch{body, []message{{r, len(body), 1}}}
+}

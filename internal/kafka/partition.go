@@ -1,0 +1,203 @@
+package kafka
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+)
+
+// batchBytes of events end a batch.
+const batchBytes = 4 << 20
+
+// errOvertaken means that a source is not where this process left it.
+var errOvertaken = errors.New("the saved offset has moved")
+
+// A partition is fed by one goroutine, one batch at a time.
+type partition struct {
+	*feed
+	number int32
+	source string
+	log    *slog.Logger
+	stop   context.CancelFunc
+	// stopped is closed once the goroutine has ended.
+	stopped chan struct{}
+
+	at position
+	// saved is at.next for other goroutines.
+	saved atomic.Int64
+	lag   prometheus.Gauge
+}
+
+func (f *feed) startPartition(ctx context.Context, number int32) *partition {
+	label := strconv.Itoa(int(number))
+	p := &partition{feed: f, number: number, source: f.partitionSource(number), log: f.log.With("partition", number), stopped: make(chan struct{})}
+	p.lag = f.lag.WithLabelValues(label)
+	ctx, p.stop = context.WithCancel(ctx)
+	go func() {
+		defer close(p.stopped)
+		defer f.lag.DeleteLabelValues(label)
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		watching.Go(func() { p.watchLag(ctx) })
+		p.run(ctx)
+	}()
+	return p
+}
+
+// watchLag has a goroutine of its own, since the lag matters most while a batch is stuck.
+func (p *partition) watchLag(ctx context.Context) {
+	for beat.Sleep(ctx, untilNext(checkEvery)) {
+		if b, err := p.topic.look(ctx); err == nil {
+			if _, end, err := b.of(p.number); err == nil {
+				p.noteLag(end)
+			}
+		}
+	}
+}
+
+func (p *partition) noteLag(end int64) { p.lag.Set(float64(max(end-p.saved.Load(), 0))) }
+
+func (p *partition) moveTo(at position) {
+	p.at = at
+	p.saved.Store(at.next)
+}
+
+// untilNext makes all partitions act at the same moments, so that they share calls to Kafka, and blocks.
+func untilNext(period time.Duration) time.Duration {
+	return time.Until(time.Now().Truncate(period).Add(period))
+}
+
+func (p *partition) run(ctx context.Context) {
+	for {
+		switch err := p.follow(ctx); {
+		case ctx.Err() != nil:
+			return
+		case isDataLoss(err) && !p.AcceptGap:
+			p.fail(fmt.Errorf("partition %d: Kafka has lost messages that are saved, and given their offsets to others, which are not: "+
+				"to go on without those, give --accept-gap (%w)", p.number, err))
+		case needsPerson(err):
+			p.fail(fmt.Errorf("partition %d: %w", p.number, err))
+		case err != errOvertaken:
+			p.failures.Inc()
+			p.log.Warn("starting again from the saved offset", "error", err)
+		}
+		beat.Sleep(ctx, restAfterFailure)
+	}
+}
+
+// follow reads from the saved offset on, until anything goes wrong.
+func (p *partition) follow(ctx context.Context) error {
+	at, end, err := p.locate(ctx)
+	if err != nil {
+		return err
+	}
+	p.moveTo(at)
+	p.noteLag(end)
+	from := kgo.NoResetOffset().At(at.next)
+	if !p.AcceptGap {
+		from = from.WithEpoch(at.epoch)
+	}
+	in := p.fetcher.open(p.number, from)
+	defer in.close()
+	for check := time.After(untilNext(checkEvery)); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-check:
+			// No batch would find out that a quiet partition's source has gone back, or that its topic has gone.
+			if at, _, err := p.locate(ctx); err != nil || at.next != p.at.next {
+				return cmp.Or(err, errOvertaken)
+			}
+			check = time.After(untilNext(checkEvery))
+			continue
+		case <-in.arrived:
+		}
+		select {
+		case <-ctx.Done():
+		case <-in.full:
+		case <-time.After(untilNext(p.Linger)):
+		}
+		if err := p.saveAll(ctx, in.take()); err != nil {
+			return err
+		}
+	}
+}
+
+func (p *partition) saveAll(ctx context.Context, d delivery) error {
+	if err := p.checkTopicID(p.at.topicID, d.topicID); err != nil {
+		return err
+	}
+	for records := d.records; len(records) > 0; {
+		messages := readMessages(p.Format, records, batchBytes)
+		if err := p.save(ctx, messages); err != nil {
+			return err
+		}
+		records = records[len(messages.each):]
+		if d.err == nil {
+			p.noteLag(d.end)
+		}
+	}
+	return d.err
+}
+
+// save halves a batch that the cluster refuses for its events, until it has the message that is to blame.
+func (p *partition) save(ctx context.Context, b batch) error {
+	err := p.saveAsIs(ctx, b)
+	refusal := refusalOfEvents(err)
+	switch {
+	case refusal == "":
+		return err
+	case len(b.each) > 1:
+		first, second := b.halves()
+		if err := p.save(ctx, first); err != nil {
+			return err
+		}
+		return p.save(ctx, second)
+	}
+	// The message's text may be over a limit itself.
+	record := b.each[0].record
+	for keep := len(record.Value); ; keep /= 2 {
+		err = p.saveAsIs(ctx, unparsedBatch(record, refusal, keep))
+		if keep == 0 || refusalOfEvents(err) == "" {
+			return err
+		}
+	}
+}
+
+func (p *partition) saveAsIs(ctx context.Context, b batch) error {
+	last, to := b.each[len(b.each)-1].record, p.at
+	to.next, to.epoch = last.Offset+1, last.LeaderEpoch
+	if err := p.send(ctx, p.at, to, b.body); err != nil {
+		return err
+	}
+	p.moveTo(to)
+	p.events.Add(float64(bytes.Count(b.body, []byte("\n"))))
+	for _, m := range b.each {
+		p.unparsed.Add(float64(m.unparsed))
+	}
+	return nil
+}
+
+// refusalOfEvents returns the cluster's reason if a batch was refused for what its events are, and not for how many the tenant has.
+func refusalOfEvents(err error) string {
+	refusal, ok := errors.AsType[*client.Error](err)
+	if ok && (refusal.Code == "bad_event" || refusal.Code == "too_large" ||
+		refusal.Code == "quota_exceeded" && (strings.Contains(refusal.Message, "value_bytes") || strings.Contains(refusal.Message, "field_"))) {
+		return refusal.Message
+	}
+	return ""
+}

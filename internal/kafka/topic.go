@@ -1,0 +1,89 @@
+package kafka
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
+)
+
+// topic asks Kafka which offsets it has, once for all the partitions that want to know at a time.
+type topic struct {
+	name  string
+	kafka *kgo.Client
+
+	mu    sync.Mutex
+	asked time.Time
+	last  bounds
+	err   error
+}
+
+// bounds is what Kafka had of a topic at some moment.
+type bounds struct {
+	// id changes when the topic is made anew. It is zero before Kafka 2.8.
+	id           [16]byte
+	partitions   int
+	starts, ends map[int32]kadm.ListedOffset
+}
+
+// of returns a partition's first offset, and the one after its last.
+func (b bounds) of(partition int32) (start, end int64, err error) {
+	s, e := b.starts[partition], b.ends[partition]
+	if s.Topic == "" || e.Topic == "" || s.Err != nil || e.Err != nil {
+		return 0, 0, fmt.Errorf("no broker lists the offsets of partition %d: %w", partition, cmp.Or(s.Err, e.Err, error(kerr.LeaderNotAvailable)))
+	}
+	return s.Offset, e.Offset, nil
+}
+
+// look returns bounds that are from after its call.
+func (t *topic) look(ctx context.Context) (bounds, error) {
+	called := time.Now()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.asked.After(called) {
+		t.asked = time.Now()
+		limited, cancel := context.WithTimeout(ctx, kafkaTimeout)
+		defer cancel()
+		t.last, t.err = t.ask(limited)
+		if ctx.Err() != nil { // that is no answer for the others
+			t.asked = time.Time{}
+		}
+	}
+	return t.last, t.err
+}
+
+func (t *topic) ask(ctx context.Context) (b bounds, err error) {
+	request := kmsg.NewPtrMetadataRequest()
+	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &t.name}}
+	metadata, err := request.RequestWith(ctx, t.kafka)
+	if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); untrusted {
+		return b, fmt.Errorf("asking Kafka: %v: give its authority's certificate as --kafka-ca", err)
+	} else if err != nil {
+		return b, fmt.Errorf("asking Kafka: %w", err)
+	}
+	for _, described := range metadata.Topics {
+		b.id, b.partitions, err = described.TopicID, len(described.Partitions), kerr.ErrorForCode(described.ErrorCode)
+	}
+	if err != nil {
+		return b, fmt.Errorf("topic %q: %w", t.name, err)
+	}
+	// A broker that is down fails only its own partitions, which of reports.
+	admin := kadm.NewClient(t.kafka)
+	var listing sync.WaitGroup
+	listing.Go(func() {
+		starts, _ := admin.ListStartOffsets(ctx, t.name)
+		b.starts = starts[t.name]
+	})
+	ends, _ := admin.ListEndOffsets(ctx, t.name)
+	listing.Wait()
+	b.ends = ends[t.name]
+	return b, nil
+}

@@ -1,0 +1,22 @@
+# Feeding from Kafka
+
+**Problem.** Every consumer that was tried counted twice after a crash. [Sources](sources.md) give the cure: this page is about the consumer. The options were weighed by their failures, and only the chosen ones were built.
+
+**Two clients.** franz-go's group consumer fetches from the offsets that it is given when a partition is assigned. But ours can move at any time: a paused feeder wakes, or the cluster is restored.
+Offsets have holes, so one stale record after a move would be saved as if all before it were. So the group's client fetches nothing, and a direct one has partitions added and removed by the goroutine that polls it.
+A client for each partition would be simpler still, at two connections a partition.
+
+**The group has a random name, which the dataset keeps.** `shardlog-DATASET-TOPIC` was the first idea. Staging and production would then share one group, and each save half of the topic with no error.
+The balancer has that id in its name too, so a `--group` that others use is refused by Kafka.
+
+**A partition with no source is not new.** A source needs an offset above 0, so an empty partition has none. If its first messages came and were dropped while no feeder ran, starting at the oldest would hide that.
+So one more source says that the topic has been begun, and from then on every partition starts at 0.
+
+**One batch in flight,** with all partitions sending on the same beat. Sources cost more with one in flight only for small batches, and a feeder's grow while it waits.
+So the cluster spends [no more than on NDJSON](../docs/performance.md#each-way-in): the batches of one beat share a block, where producers that are spread over the second can't.
+Of the feeder's own CPU, a quarter is the check of each event and a fifth compression.
+A batch that the cluster refuses is halved until one message is left, which would be far harder with others behind it.
+
+**The leader epoch is saved with the offset,** so Kafka itself can say after a restart that it has lost a saved message. Comparing offsets misses that as soon as the log has grown again.
+
+No broker but `kfake` could be installed where this was built. Its answer for a truncated log is scripted in the test.
