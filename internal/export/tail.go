@@ -109,7 +109,8 @@ func (e *Export) planTail(ctx context.Context, tenant query.Tenant, req TailRequ
 	if req.Cursor != "" {
 		req.UnknownFields = query.UnknownIsNull
 	}
-	check := query.Request{SQL: selectWhere("1", req.Dataset, req.Where) + "\nLIMIT 0", UnknownFields: req.UnknownFields}
+	never := "time < '1970-01-01' AND time > '1970-01-01' AND (" + req.Where + "\n)"
+	check := query.Request{SQL: selectWhere("1", req.Dataset, never), UnknownFields: req.UnknownFields}
 	err := e.planCondition(ctx, tenant, req.Where, check)
 	if req.Cursor != "" && apierr.Is(err, apierr.NotFound) {
 		return apierr.New(apierr.Unavailable, "the dataset is being dropped: try again")

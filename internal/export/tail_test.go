@@ -1,6 +1,7 @@
 package export
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -192,6 +193,29 @@ func TestATailSaysThatTheClusterWentBack(t *testing.T) {
 	r.must((&rollback.Cluster{Log: r.exporter.Log, Blobs: r.exporter.Blobs, Layout: r.exporter.Layout, KeyWindow: time.Hour}).Reconcile(t.Context()))
 	if r.readAll(); len(r.warnings) != 1 {
 		t.Errorf("it warned %q", r.warnings)
+	}
+}
+
+// countingQueries adds up the rows that its queries have scanned.
+type countingQueries struct {
+	*query.Node
+	scanned *int64
+}
+
+func (q countingQueries) Query(ctx context.Context, tenant query.Tenant, req query.Request) (*query.Answer, error) {
+	answer, err := q.Node.Query(ctx, tenant, req)
+	if err == nil {
+		*q.scanned += answer.Stats.RowsScanned
+	}
+	return answer, err
+}
+
+func TestATailsConditionIsCheckedWithoutAScan(t *testing.T) {
+	r, scanned := newTailer(t, "n >= 0 OR n IS NULL -- all"), int64(0)
+	r.exporter.Queries = countingQueries{r.node, &scanned}
+	r.sendRows(9)
+	if r.readAll(); scanned > 0 || len(r.unread) > 0 {
+		t.Errorf("it scanned %d rows, and left out %d", scanned, len(r.unread))
 	}
 }
 

@@ -67,7 +67,8 @@ func (t *topic) ask(ctx context.Context) (b bounds, err error) {
 	if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); untrusted {
 		return b, fmt.Errorf("asking Kafka: %v: give its authority's certificate as --kafka-ca", err)
 	} else if err != nil {
-		return b, fmt.Errorf("asking Kafka: %w", err)
+		// A broker may just hang up on a client that it refuses.
+		return b, fmt.Errorf("no broker answers, so check --brokers, and the flags for TLS and SASL: %w", err)
 	}
 	for _, described := range metadata.Topics {
 		b.id, b.partitions, err = described.TopicID, len(described.Partitions), kerr.ErrorForCode(described.ErrorCode)

@@ -27,6 +27,9 @@ func (c *Cluster) Run(t testing.TB, token string, args ...string) *Command {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
+		if t.Failed() && p.ended() {
+			t.Logf("%s had ended: %v", args[0], p.cmd.ProcessState)
+		}
 		_ = p.cmd.Process.Kill() // it may have ended already
 		<-p.done
 		CheckLogs(t, dir)
