@@ -89,7 +89,8 @@ func run(ctx context.Context, throughKafka bool) error {
 	feederCPU := func() time.Duration { return 0 }
 	if throughKafka {
 		way, every = "Kafka", 50*time.Millisecond
-		if send, feederCPU, err = startFeed(ctx, dir, ingest, token.Token); err != nil {
+		send, feederCPU, err = startFeed(ctx, dir, ingest, token.Token)
+		if err != nil {
 			return err
 		}
 		defer feederCPU()

@@ -71,7 +71,8 @@ func (e *Export) findArrivals(ctx context.Context, from cursor) (tails []*shardT
 		tails = append(tails, t)
 		reads.Go(func() (err error) {
 			if i > 0 {
-				if _, t.end, err = e.askEnd(ctx, s); err != nil {
+				_, t.end, err = e.askEnd(ctx, s)
+				if err != nil {
 					return err
 				}
 			}

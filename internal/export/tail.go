@@ -59,7 +59,8 @@ func (x *Exporter) Tail(ctx context.Context, tenant query.Tenant, req TailReques
 	e := &Export{exporter: x, dataset: shard.DatasetID{Tenant: tenant.ID, Name: req.Dataset}}
 	var from cursor
 	if req.Cursor != "" {
-		if from, err = decodeCursor(req.Cursor, e.dataset, x.Layout.Shards); err != nil {
+		from, err = decodeCursor(req.Cursor, e.dataset, x.Layout.Shards)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -84,7 +85,8 @@ func (x *Exporter) Tail(ctx context.Context, tenant query.Tenant, req TailReques
 	e.memory, cpu, page.Close = x.Queries.BeginLongWork(tenant)
 	e.slot = cpu.Slot()
 	defer func() {
-		if e.slot.Release(); err != nil {
+		e.slot.Release()
+		if err != nil {
 			page.Close()
 		}
 	}()
@@ -142,7 +144,8 @@ func (req TailRequest) pick(tails []*shardTail) (due []*dueBlock) {
 	slices.SortStableFunc(due, func(a, b *dueBlock) int { return cmp.Compare(a.Added, b.Added) })
 	rows, bytes := 0, 0
 	for i, d := range due {
-		if bytes += int(d.Bytes); i > 0 && (bytes > tailBlockBytes || req.Where == "" && rows >= req.Limit) {
+		bytes += int(d.Bytes)
+		if i > 0 && (bytes > tailBlockBytes || req.Where == "" && rows >= req.Limit) {
 			return due[:i]
 		}
 		rows += int(d.Rows) - d.first
@@ -161,7 +164,8 @@ func (e *Export) fill(ctx context.Context, page *TailPage, due []*dueBlock, limi
 			return nil
 		case d.block != nil:
 			var err error
-			if row, err = e.addEvents(ctx, page, d, limit); err != nil {
+			row, err = e.addEvents(ctx, page, d, limit)
+			if err != nil {
 				return unreadable(d.shard, err)
 			}
 		case !d.isDeleted:
@@ -189,7 +193,8 @@ func (e *Export) fetchDue(ctx context.Context, due []*dueBlock) error {
 			if d.isDeleted {
 				return nil
 			}
-			if d.block, err = e.fetch(fetching, d.source); err != nil && !errors.Is(err, blob.ErrNotFound) {
+			d.block, err = e.fetch(fetching, d.source)
+			if err != nil && !errors.Is(err, blob.ErrNotFound) {
 				return unreadable(d.shard, err)
 			}
 			return nil
@@ -213,7 +218,8 @@ func (e *Export) addEvents(ctx context.Context, page *TailPage, d *dueBlock, lim
 	columns, keys := make([]*block.Column, b.NumColumns()), make([][]byte, b.NumColumns())
 	for i := range columns {
 		var err error
-		if columns[i], _, err = decode(b.Block, i, memory); err != nil {
+		columns[i], _, err = decode(b.Block, i, memory)
+		if err != nil {
 			return 0, err
 		}
 		keys[i] = append(value.AppendJSON([]byte{','}, value.String(b.Info(i).Name)), ':')
@@ -224,7 +230,8 @@ func (e *Export) addEvents(ctx context.Context, page *TailPage, d *dueBlock, lim
 			return row, nil
 		}
 		held := cap(page.Events)
-		if page.count++; page.count > 1 {
+		page.count++
+		if page.count > 1 {
 			page.Events = append(page.Events, ',')
 		}
 		for i, column := range columns {

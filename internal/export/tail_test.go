@@ -177,7 +177,8 @@ func TestATailMissesNothingOfAShardsEarlierLife(t *testing.T) {
 	for range 20 {
 		r.sendRows(1)
 	}
-	if r.readAll(); len(r.unread) > 0 || r.missed > 0 {
+	r.readAll()
+	if len(r.unread) > 0 || r.missed > 0 {
 		t.Errorf("it left out %d, and said that it missed %d", len(r.unread), r.missed)
 	}
 }
@@ -191,7 +192,8 @@ func TestATailSaysThatTheClusterWentBack(t *testing.T) {
 	r.readAll()
 	r.must(r.exporter.Log.(*logtest.Log).Lose(home, kept))
 	r.must((&rollback.Cluster{Log: r.exporter.Log, Blobs: r.exporter.Blobs, Layout: r.exporter.Layout, KeyWindow: time.Hour}).Reconcile(t.Context()))
-	if r.readAll(); len(r.warnings) != 1 {
+	r.readAll()
+	if len(r.warnings) != 1 {
 		t.Errorf("it warned %q", r.warnings)
 	}
 }
@@ -214,7 +216,8 @@ func TestATailsConditionIsCheckedWithoutAScan(t *testing.T) {
 	r, scanned := newTailer(t, "n >= 0 OR n IS NULL -- all"), int64(0)
 	r.exporter.Queries = countingQueries{r.node, &scanned}
 	r.sendRows(9)
-	if r.readAll(); scanned > 0 || len(r.unread) > 0 {
+	r.readAll()
+	if scanned > 0 || len(r.unread) > 0 {
 		t.Errorf("it scanned %d rows, and left out %d", scanned, len(r.unread))
 	}
 }

@@ -73,7 +73,8 @@ func Feed(ctx context.Context, api *client.Client, dataset string, o Options, lo
 	}
 	defer f.fetcher.kafka.Close()
 	f.topic = &topic{name: o.Topic, kafka: f.fetcher.kafka}
-	if err = f.enrol(running); err == nil {
+	err = f.enrol(running)
+	if err == nil {
 		err = f.share(running, slices.Clip(connection))
 	}
 	if ctx.Err() != nil {

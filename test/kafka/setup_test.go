@@ -24,9 +24,9 @@ type setup struct {
 	cluster *harness.Cluster
 	broker  *kfake.Cluster
 	api     *client.Client
-	// token can do nothing but send.
-	token    string
-	producer *kgo.Client
+	// token can do nothing but send, and owner is api's.
+	token, owner string
+	producer     *kgo.Client
 }
 
 func (s *setup) must(err error) {
@@ -41,7 +41,8 @@ func tenantOf(t *testing.T) string {
 }
 
 func newSetup(t *testing.T, c *harness.Cluster, partitions int32, options ...kfake.Opt) *setup {
-	s := &setup{T: t, cluster: c, api: c.Client(c.Tenant(tenantOf(t)))}
+	s := &setup{T: t, cluster: c, owner: c.Tenant(tenantOf(t))}
+	s.api = c.Client(s.owner)
 	token, err := c.Admin().CreateToken(t.Context(), tenantOf(t), "ingest")
 	s.must(err)
 	s.token = token.Token
