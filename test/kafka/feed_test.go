@@ -33,7 +33,7 @@ func TestFeed(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *harness.Cluster){
 		"unparsed": testUnparsed, "backlog": testBacklog, "gaps": testGaps, "unread": testGapInAnUnreadPartition, "anew": testTopicMadeAnew,
 		"truncated": testTruncatedLog, "dropped": testDrop, "back": testOffsetGoesBack, "open": testOpenTransaction,
-		"groups": testGroups, "secure": testTLSAndSASL, "grown": testNewPartitions,
+		"groups": testGroups, "secure": testTLSAndSASL, "grown": testNewPartitions, "recovered": testGapOfARecovery,
 	} {
 		all.Go(func() { t.Run(name, func(t *testing.T) { test(t, c) }) })
 	}
@@ -105,6 +105,22 @@ func testGapInAnUnreadPartition(t *testing.T, c *harness.Cluster) {
 	s.produce(0, numbered(0, 10)...)
 	s.must(s.broker.DeleteRecords(topic, 0, 4))
 	fails(s.feed(), "dropped offsets 0 to 3")
+}
+
+// A recovery that keeps later batches and not earlier ones leaves a source that does not begin at 0.
+func testGapOfARecovery(t *testing.T, c *harness.Cluster) {
+	s := newSetup(t, c, 1)
+	s.produce(0, numbered(0, 10)...)
+	metadata := fmt.Sprintf("%x -1 0", s.broker.TopicInfo(topic).TopicID)
+	_, err := s.api.SendSource(t.Context(), "d", "kafka/orders/0", client.SourceBatch{From: 4, To: 5, Body: []byte(`{"n": 4}`), Metadata: metadata})
+	s.must(err)
+	fails(s.feed(), "given up some of its messages below offset 4.*--accept-gap")
+	feeder := s.feed("--accept-gap")
+	s.awaitRows(countAndSum, "[[6 39]]")
+	stopCleanly(feeder)
+	s.produce(0, numbered(10, 11)...)
+	s.feed()
+	s.awaitRows(countAndSum, "[[7 49]]")
 }
 
 func testTopicMadeAnew(t *testing.T, c *harness.Cluster) {
