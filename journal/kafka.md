@@ -19,4 +19,6 @@ A batch that the cluster refuses is halved until one message is left, which woul
 
 **The leader epoch is saved with the offset,** so Kafka itself can say after a restart that it has lost a saved message. Comparing offsets misses that as soon as the log has grown again.
 
-No broker but `kfake` could be installed where this was built. Its answer for a truncated log is scripted in the test.
+**What was tried.** Neither Apache Kafka nor Redpanda could be installed where this was built, so the tests use `kfake`, whose answer for a truncated log is scripted.
+The test of faults was also run three times with `perRound` at 500, about 60,000 messages a second, and was exact. librdkafka's mock cluster was tried once: franz-go can't read its first reply,
+but a build held to Kafka 2.3's versions saved kcat's 12,000 messages, in five compressions and through a kill, exactly.
