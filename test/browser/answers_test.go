@@ -27,6 +27,7 @@ func TestThePageShowsTheRightFigures(t *testing.T) {
 		"values":      testValuesAndTimes,
 		"stumbles":    testStumbles,
 		"tail":        testLiveTail,
+		"measures":    testSeveralMeasures,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -128,14 +128,14 @@ func testVariables(s shop) {
 }
 
 func testDamagedDashboard(s shop) {
-	const bad = `{"title": "Slow", "kind": "chart", "search": {"dataset": "requests", "measure": "p95", "of": "duration_ms"}}`
+	const bad = `{"title": "Slow", "kind": "chart", "search": {"dataset": "requests", "measure": "median", "of": "duration_ms"}}`
 	s.putDashboard("d", `{"field": ""}`, bad+`, null, {"kind": "pie"}, {"kind": "top", "search": {}},
 		{"kind": "number", "search": {"dataset": "requests", "filters": [{"field": "status"}]}},
 		{"kind": "number", "search": {"dataset": "requests", "words": "pool OR"}},
 		{"title": "All", "kind": "number", "search": {"dataset": "requests"}}`)
 	s.follow("view=dashboards&dashboard=d")
 	s.seeOnly(".total", "63")
-	s.see(".panel:first-child [role=alert]", "not “p95”")
+	s.see(".panel:first-child [role=alert]", "not “median”")
 	s.await(`all('.panel [role=alert]').length`, "6")
 	s.photograph("damaged")
 	s.click("button", "Edit")
@@ -144,7 +144,7 @@ func testDamagedDashboard(s shop) {
 	s.await(`!!$('button', 'Export') && all('.panel').length`, "6")
 	document, err := s.api.Dashboard(s.t.Context(), "d")
 	s.must(err)
-	if !strings.Contains(string(document), `"measure":"p95"`) {
+	if !strings.Contains(string(document), `"measure":"median"`) {
 		s.t.Errorf("the panel that can't be read was not kept: %s", document)
 	}
 

@@ -73,6 +73,25 @@ func (p tab) must(err error) {
 // open loads a page, and from then on notes its uncaught errors and what its policy refuses.
 func (p tab) open(address string) {
 	p.must(chromedp.Do(p.ctx, chromedp.Navigate(address)))
+	p.watch()
+}
+
+// leaveBy clicks, and waits for the page that that leads to.
+func (p tab) leaveBy(selector, holding string) {
+	p.with(selector, holding, "window.leaveBy = e")
+	_, _ = chromedp.Run(p.ctx, chromedp.Evaluate[string](`String(window.leaveBy.click())`)) // the page may be gone before it replies
+	harness.Eventually(p.t, "another page has loaded", func() error {
+		// A script fails while one page gives way to the next.
+		loaded, err := chromedp.Run(p.ctx, chromedp.Evaluate[bool](`!window.problems && !!document.querySelector('header')`))
+		if !loaded {
+			return fmt.Errorf("not yet (%v)", err)
+		}
+		return nil
+	})
+	p.watch()
+}
+
+func (p tab) watch() {
 	p.eval(`{ window.problems = [];
 		addEventListener('error', e => problems.push(e.message));
 		addEventListener('unhandledrejection', e => problems.push(e.reason?.stack));

@@ -34,6 +34,7 @@ var pages = []struct {
 	{name: "grafana.md", needs: "psql", prints: []string{`cart +\| +2`}},
 	{name: "alert.md", prints: []string{`errors +(ok|unknown)`}},
 	{name: "page.md", prints: []string{"failing would be created", "failing created", `deploy .*service="cart".* new release`}},
+	{name: "investigate.md", prints: []string{`payments +charge +1 +950`}},
 	{name: "team.md", prints: []string{`no dataset named "requests"`, `checkout +orders`, `put_group .*group="support"`}},
 	{name: "retention.md", prints: []string{`retention +336h`, `retention +8760h`, `retention +forever`}},
 	{name: "slow-query.md", needs: "curl", prints: []string{"Blocks: ", "query_core_wait_ratio", "replay_lag_seconds", "compaction_debt_blocks"}},

@@ -1,7 +1,7 @@
 // The document that the page saves as a dashboard. docs/page.md describes it.
 import {call} from './api';
 import {loadRevised, saveOver, type Revised} from './saved';
-import {describeMeasure, listOf, readSearch, textOf, type Search} from './search';
+import {describeMeasure, groupingsOf, listOf, measuresOf, readSearch, textOf, withParts, type Search} from './search';
 import {messageOf} from './values';
 import type {Variable} from './variables';
 
@@ -24,13 +24,16 @@ export type Panel = {title: string; width: number} & (Content | Unreadable);
 /** shownBy leaves out of a search what a kind of panel can't show. */
 export function shownBy(kind: SearchKind, search: Search): Search {
   const isHeatMap = search.measure === 'heatmap';
-  const by = kind === 'top' || (kind === 'chart' && !isHeatMap) ? search.by : '';
-  return kind === 'events' || (isHeatMap && kind !== 'chart') ? {...search, measure: 'count', of: '', by} : {...search, by};
+  const isCount = kind === 'events' || (isHeatMap && kind !== 'chart');
+  const isSplit = kind === 'top' || (kind === 'chart' && !isHeatMap);
+  return withParts(search, isCount ? [{measure: 'count', of: ''}] : measuresOf(search), isSplit ? groupingsOf(search) : []);
 }
 
 export function titleOf(kind: SearchKind, search: Search): string {
   const shown = shownBy(kind, search);
-  return kind === 'events' ? 'Latest events' : describeMeasure(shown) + (shown.by && ` by ${shown.by}`);
+  return kind === 'events'
+    ? 'Latest events'
+    : measuresOf(shown).map(describeMeasure).join(', ') + (shown.by && ` by ${groupingsOf(shown).join(', ')}`);
 }
 
 export interface Dashboard {

@@ -118,7 +118,11 @@ function measureOf(tokens: Token[], isOwn: (field: Token[]) => boolean): Partial
     const shape = shapeOf(call).replace(/^approx_percentile \((.+) , (.+)\)$/, 'percentile_disc ($2) within group (order by $1)');
     const isShape = (sql: string) => [sql, sql.replace('0)', ')')].some((way) => shapeOf(tokenize(way)) === shape);
     if (is(token, 'count') && !isNameable(of)) return {};
-    const measure = measures.find((measure) => isNameable(of) && isShape(measureSQL({measure, of})));
+    const [, whole, fraction] = /^percentile_disc \(0?\.(\d\d?)(\d{0,6})\)/.exec(shape) ?? [];
+    const percentile = whole ? [`p${Number(`${whole.padEnd(2, '0')}.${fraction}`)}`] : [];
+    const measure = [...percentile, ...measures].find(
+      (measure) => measure !== 'ratio' && isNameable(of) && isShape(measureSQL({measure, of})),
+    );
     if (measure && of !== 'time' && isOwn(tokenize(name(of)))) return {measure, of};
   }
   return {};

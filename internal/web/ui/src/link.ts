@@ -56,9 +56,18 @@ export function searchOf(link: Link): Search {
     ...Object.fromEntries(link),
     filters: link.getAll('filter').map(tryParseJSON),
     columns: link.getAll('column'),
+    also: link.getAll('also').map((text) => ({measure: text.split(':')[0], of: text.replace(/^[^:]*:?/, '')})),
+    then_by: link.getAll('then_by'),
   });
 }
 
-export function searchChanges({filters, columns, measure, fields: _, ...texts}: Search): Changes {
-  return {...texts, measure: measure === 'count' ? '' : measure, filter: filters.map((f) => toJSON(f)), column: columns};
+export function searchChanges({filters, columns, measure, also, then_by, fields: _, ...texts}: Search): Changes {
+  return {
+    ...texts,
+    measure: measure === 'count' ? '' : measure,
+    filter: filters.map((f) => toJSON(f)),
+    column: columns,
+    then_by,
+    also: also?.map(({measure, of}) => `${measure}:${of}`),
+  };
 }

@@ -1,7 +1,7 @@
 // Alert rules, as docs/alerts.md describes them.
 import {saveOver, type Revised} from './saved';
-import type {Search} from './search';
-import {intervalSQL, measureSQL, name, sourceSQL} from './sql';
+import {groupingsOf, type Search} from './search';
+import {intervalSQL, measureSQL, name, placesOf, sourceSQL} from './sql';
 import type {Value} from './values';
 
 export type Labels = Record<string, string>;
@@ -58,7 +58,7 @@ export async function saveRule({content: rule, revision}: Revised<Rule>) {
   await saveOver('rule', rule.name, {content, revision});
 }
 
-/** A Condition turns a search into a rule: its measure over the last windowMs is compared with a threshold. */
+/** A Condition turns a search into a rule: its first measure over the last windowMs is compared with a threshold. */
 export interface Condition {
   windowMs: number;
   comparison: string;
@@ -68,6 +68,7 @@ export interface Condition {
 export function ruleSQL(search: Search, {windowMs, comparison, threshold}: Condition): string {
   const measure = measureSQL(search);
   const source = sourceSQL(search, `time > now() - ${intervalSQL(windowMs)}`);
-  const [key, grouping] = search.by ? [`${name(search.by)}, `, 'GROUP BY 1 '] : ['', ''];
+  const keys = groupingsOf(search).map(name);
+  const [key, grouping] = search.by ? [`${keys.join(', ')}, `, `GROUP BY ${placesOf(keys)} `] : ['', ''];
   return `SELECT ${key}${measure} AS value\n${source}\n${grouping}HAVING ${measure} ${comparison} ${threshold}`;
 }

@@ -15,9 +15,21 @@ export interface Filter {
   variableOf?: string;
 }
 
-export const measures = ['count', 'avg', 'p50', 'p90', 'p99', 'min', 'max', 'sum', 'distinct', 'heatmap'] as const;
+/** Any other percentile is a measure too, such as p99.9. */
+export const measures = ['count', 'avg', 'p50', 'p90', 'p99', 'min', 'max', 'sum', 'distinct', 'ratio', 'heatmap'];
 
-export interface Search {
+export const isPercentile = (measure: string) => /^p\d{1,2}(\.\d{1,6})?$/.test(measure);
+
+export interface Measure {
+  measure: string;
+  /** The field that is measured. A ratio has a condition in SQL, and is the share of the events that meet it. */
+  of: string;
+}
+
+export const maxMeasures = 6;
+export const maxGroupings = 4;
+
+export interface Search extends Measure {
   dataset: string;
   /** What the search box holds: see grammar.ts. */
   words: string;
@@ -26,11 +38,12 @@ export interface Search {
   /** A condition in SQL. */
   where: string;
   filters: Filter[];
-  measure: (typeof measures)[number];
-  /** The field that is measured. */
-  of: string;
+  /** Further measures. Values are ranked by the first. */
+  also?: Measure[];
   /** The field that splits a chart into series. */
   by: string;
+  /** Further fields that split it. */
+  then_by?: string[];
   /** The columns of the list of events. */
   columns: string[];
   /** As in a query: a name that is nearly a field's is NULL, and not taken for a misspelling. */
@@ -53,21 +66,46 @@ function readFilter(raw: any): Filter {
   };
 }
 
+function readMeasure(raw: any): Measure {
+  const measure = raw?.measure || 'count';
+  if (typeof measure !== 'string' || !(measures.includes(measure) || isPercentile(measure))) {
+    throw new Error(`The measure must be one of ${measures.join(', ')} or another percentile, and not “${measure}”.`);
+  }
+  return {measure, of: textOf(raw?.of)};
+}
+
+/** A heat map stands alone. */
+export const measuresOf = (search: Search): Measure[] => [
+  {measure: search.measure, of: search.of},
+  ...(search.measure === 'heatmap' ? [] : (search.also ?? [])),
+];
+
+export const groupingsOf = ({by, then_by}: Search) => (by ? [by, ...(then_by ?? [])] : []);
+
+/** withParts gives a search other measures and groupings. */
+export function withParts(search: Search, [first, ...also]: Measure[], groupings: string[]): Search {
+  const [by = '', ...then_by] = new Set(groupings.filter(Boolean));
+  return {...search, ...first, also: also.length > 0 ? also : undefined, by, then_by: then_by.length > 0 ? then_by : undefined};
+}
+
 /** readSearch checks a search that came from a link or a dashboard. */
 export function readSearch(raw: any): Search {
-  const measure = raw?.measure || 'count';
-  if (!measures.includes(measure)) throw new Error(`The measure must be one of ${measures.join(', ')}, and not “${measure}”.`);
-  return {
+  const all = [raw, ...listOf(raw?.also)].map(readMeasure);
+  const groupings = [raw?.by, ...listOf(raw?.then_by)].map(textOf);
+  if (all.length > maxMeasures || groupings.length > maxGroupings || all.slice(1).some(({measure}) => measure === 'heatmap')) {
+    throw new Error(`A search may have ${maxMeasures} measures, or else a heat map, and ${maxGroupings} groupings.`);
+  }
+  const search: Search = {
     dataset: textOf(raw?.dataset),
     words: textOf(raw?.words),
     where: textOf(raw?.where),
     filters: [raw?.filters ?? []].flat().map(readFilter),
-    measure,
-    of: textOf(raw?.of),
-    by: textOf(raw?.by),
+    ...all[0],
+    by: '',
     columns: listOf(raw?.columns).map(textOf),
     unknown_fields: raw?.unknown_fields === 'null' ? 'null' : undefined,
   };
+  return withParts(search, all, groupings);
 }
 
 /** withFilters adds filters. One that the search has already, or has the opposite of, takes that one's place. */
@@ -104,8 +142,9 @@ export function describeFilter({field, op, value, not}: Filter): string {
   return `${not ? 'not ' : ''}${field} ${op} ${label(value)}`;
 }
 
-export function describeMeasure({measure, of}: Search): string {
+export function describeMeasure({measure, of}: Measure): string {
   if (measure === 'count') return 'Events';
+  if (measure === 'ratio') return `Share with ${of}`;
   return `${measure === 'heatmap' ? 'Heat map' : measure} of ${of}`;
 }
 

@@ -1,7 +1,7 @@
 // Writing SQL. Names and values come from events, which anyone may have written,
 // so they enter a statement only through name() and literal().
 import {readWords, type Term} from './grammar';
-import type {Filter, Search} from './search';
+import {groupingsOf, isPercentile, measuresOf, type Filter, type Measure, type Search} from './search';
 import {iso, type Interval} from './time';
 import type {Value} from './values';
 
@@ -53,6 +53,9 @@ export const intervalSQL = (ms: number) => `interval '${ms / 1000} seconds'`;
 
 export const bucketSQL = (step: string) => `date_bin(${step}, time, '1970-01-01')`;
 
+/** typedSQL encloses a condition that the user wrote, which may end in a comment. */
+const typedSQL = (condition: string) => `(${condition}${condition.includes('--') ? '\n' : ''})`;
+
 /** sourceSQL writes FROM and WHERE for the events of a search that also meet some conditions. */
 export function sourceSQL(search: Search, ...conditions: string[]): string {
   return `FROM ${name(search.dataset)}\nWHERE ${conditionSQL(search, ...conditions)}`;
@@ -63,30 +66,38 @@ export function conditionSQL(search: Search, ...conditions: string[]): string {
   if (search.words && !search.fields) throw new Error('The search has not been checked against the dataset’s fields.');
   const {clauses} = readWords(search.words, search.fields ?? []);
   const all = [...conditions, ...search.filters.map((filter) => filterSQL(filter)), ...clauses.map(({term}) => termSQL(term))];
-  if (search.where.trim()) all.push(`(${search.where}${search.where.includes('--') ? '\n' : ''})`);
+  if (search.where.trim()) all.push(typedSQL(search.where));
   return all.join('\n  AND ');
 }
 
-export function measureSQL({measure, of}: Pick<Search, 'measure' | 'of'>): string {
+export function measureSQL({measure, of}: Measure): string {
+  if (isPercentile(measure)) {
+    const [whole, fraction = ''] = measure.slice(1).split('.');
+    return `percentile_disc(0.${whole.padStart(2, '0')}${fraction}) WITHIN GROUP (ORDER BY ${name(of)})`;
+  }
   switch (measure) {
     case 'count':
     case 'heatmap':
       return 'count(*)';
     case 'distinct':
       return `count(DISTINCT ${name(of)})`;
-    case 'p50':
-    case 'p90':
-    case 'p99':
-      return `percentile_disc(0.${measure.slice(1)}) WITHIN GROUP (ORDER BY ${name(of)})`;
+    case 'ratio':
+      if (!of.trim()) throw new Error('A ratio needs a condition, such as status >= 500.');
+      return `count(*) FILTER (WHERE ${typedSQL(of)}) / nullif(count(*), 0)::float8`;
     default:
       return `${measure}(${name(of)})`;
   }
 }
 
-/** topSQL ranks the values of search.by by the search's measure. The cluster settles ties by the values. */
+/** placesOf refers to the first columns of a SELECT. */
+export const placesOf = (columns: string[]) => columns.map((_, i) => i + 1).join(', ');
+
+/** topSQL gives the search's groupings and then its measures, ranked by the first of those. The cluster settles ties by the values. */
 export function topSQL(search: Search, interval: Interval, limit: number): string {
   const source = sourceSQL(search, rangeSQL(interval));
-  return `SELECT ${name(search.by)}, ${measureSQL(search)}\n${source}\nGROUP BY 1 ORDER BY 2 DESC NULLS LAST LIMIT ${limit}`;
+  const keys = [search.by, ...(search.then_by ?? [])].map(name);
+  const columns = [...keys, ...measuresOf(search).map(measureSQL)].join(', ');
+  return `SELECT ${columns}\n${source}\nGROUP BY ${placesOf(keys)} ORDER BY ${keys.length + 1} DESC NULLS LAST LIMIT ${limit}`;
 }
 
 /** A heat map's rows are logarithmic. */
@@ -99,8 +110,9 @@ export const rowSQL = (field: string) => `CASE WHEN ${name(field)} > 0 THEN floo
 export function editableSQL(search: Search): string {
   const keys = [`${bucketSQL('$step')} AS t`];
   if (search.measure === 'heatmap') keys.push(`power(10, ${rowSQL(search.of)} / ${rowsPerDecade}.0) AS at_least`);
-  else if (search.by) keys.push(`${name(search.by)}::text`);
+  else keys.push(...groupingsOf(search).map((field) => `${name(field)}::text`));
   const source = sourceSQL({...search, filters: search.filters.filter((filter) => !filter.variableOf)}, '$range', '$variables');
-  const places = keys.map((_, i) => i + 1).join(', ');
-  return `SELECT ${keys.join(', ')}, ${measureSQL(search)} AS value\n${source}\nGROUP BY ${places} ORDER BY ${places}`;
+  const places = placesOf(keys);
+  const values = measuresOf(search).map((measure, i) => `${measureSQL(measure)} AS value${i > 0 ? `_${i + 1}` : ''}`);
+  return `SELECT ${keys.join(', ')}, ${values.join(', ')}\n${source}\nGROUP BY ${places} ORDER BY ${places}`;
 }

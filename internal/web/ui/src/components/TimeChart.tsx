@@ -1,7 +1,7 @@
 import uPlot from 'uplot';
 import type {Filter} from '../search';
 import {formatTime} from '../time';
-import {figure} from '../values';
+import {figure, label} from '../values';
 import {FilterButtons, type OnFilter} from './controls';
 import {knownUntil, Plot, themeColor, type PlotProps} from './Plot';
 
@@ -10,7 +10,8 @@ export interface Series {
   color: string;
   /** One for each time. null is a gap: no value, or none that is known. */
   values: (number | null)[];
-  filter?: Filter;
+  /** One for each field that the series is of. */
+  filters?: Filter[];
 }
 
 export const palette = ['#4c6ef5', '#12b886', '#f76707', '#ae3ec9', '#fab005', '#15aabf', '#e64980', '#74b816'];
@@ -100,11 +101,17 @@ export function TimeChart(props: Props) {
         tooltip={tooltip}
       />
       <ul class="legend">
-        {series.map(({name, color, filter}) => (
+        {series.map(({name, color, filters}) => (
           <li>
             <span class="swatch" style={{background: color}} />
-            <span class="clip">{name}</span>
-            {filter && <FilterButtons filter={filter} onFilter={onFilter} />}
+            {filters?.map((filter) => (
+              <>
+                <span class="clip" title={filter.field}>
+                  {label(filter.value)}
+                </span>
+                <FilterButtons filter={filter} onFilter={onFilter} />
+              </>
+            )) ?? <span class="clip">{name}</span>}
           </li>
         ))}
       </ul>

@@ -1,13 +1,13 @@
-// A search's measure over time.
+// A search's measures over time.
 import {Answered, Nothing} from '../components/Answered';
 import type {OnFilter} from '../components/controls';
 import type {Box} from '../components/Plot';
 import {otherColor, palette, TimeChart, type Series} from '../components/TimeChart';
 import {useAnswers, type Ask, type Clock} from '../hooks';
-import {describeMeasure, type Filter, type Search} from '../search';
-import {bucketSQL, intervalSQL, literal, measureSQL, name, rangeSQL, sourceSQL, topSQL} from '../sql';
+import {describeMeasure, groupingsOf, measuresOf, type Filter, type Search} from '../search';
+import {bucketSQL, filterSQL, intervalSQL, measureSQL, placesOf, rangeSQL, sourceSQL, topSQL} from '../sql';
 import {bucketsOf, formatDuration, type Period} from '../time';
-import {isSame, label, several, toJSON} from '../values';
+import {label, several, toJSON} from '../values';
 
 export interface ChartProps {
   search: Search;
@@ -18,62 +18,62 @@ export interface ChartProps {
   onFilter?: OnFilter;
 }
 
-/** topFilters finds the values that get a series. Their order ignores their rank, so that colours stay as ranks change. */
-async function topFilters(ask: Ask, search: Search, period: Period): Promise<Filter[]> {
+/** topGroups finds those that get a series, each as its filters. Their order ignores their rank, so that colours stay as ranks change. */
+async function topGroups(ask: Ask, search: Search, period: Period): Promise<Filter[][]> {
   if (!search.by) return [];
-  const {rows} = await ask(topSQL(search, period, palette.length));
-  const values = rows.map(([value]) => value).sort((a, b) => (toJSON(a) < toJSON(b) ? -1 : 1));
-  return values.map((value) => ({field: search.by, op: '=', value}));
+  const {rows} = await ask(topSQL({...search, also: undefined}, period, palette.length));
+  const groups = rows.map((row) => groupingsOf(search).map((field, i): Filter => ({field, op: '=', value: row[i]})));
+  return groups.sort((a, b) => (toJSON(a) < toJSON(b) ? -1 : 1));
 }
 
-/** seriesKeysSQL gives two grouping keys: the field's value if it is among the top, and whether the event is in the series of NULL. */
-function seriesKeysSQL(field: string, top: Filter[]): string[] {
-  if (top.length === 0) return [];
-  const values = top.map((filter) => filter.value).filter((value) => value !== null);
-  const kept =
-    values.length > 0 ? `CASE WHEN ${name(field)} IN (${values.map(literal).join(', ')}) THEN ${name(field)} END` : 'NULL::text';
-  return [kept, values.length < top.length ? `${name(field)} IS NULL` : 'false::boolean'];
+/** seriesSQL gives the index of an event's group, or NULL if that is not among the top. */
+function seriesSQL(groups: Filter[][]): string {
+  return `CASE ${groups.map((filters, i) => `WHEN ${filters.map((filter) => filterSQL(filter)).join(' AND ')} THEN ${i}`).join(' ')} END`;
 }
 
 // Two plain statements are used in place of one with a subquery, which could not be answered in part.
 // Whatever happens between them, each event is in exactly one series.
-async function loadSeries(ask: Ask, search: Search, period: Period) {
-  const filters = await topFilters(ask, search, period);
-  const keys = seriesKeysSQL(search.by, filters);
-  const columns = [measureSQL(search), bucketSQL(intervalSQL(period.step)), ...keys];
-  const grouping = keys.length > 0 ? '2, 3, 4' : '2';
-  const answer = await ask(`SELECT ${columns.join(', ')}\n${sourceSQL(search, rangeSQL(period))}\nGROUP BY ${grouping}`);
+async function loadCharts(ask: Ask, search: Search, period: Period) {
+  const [groups, measures] = [await topGroups(ask, search, period), measuresOf(search)];
+  const keys = [bucketSQL(intervalSQL(period.step)), ...(groups.length > 0 ? [seriesSQL(groups)] : [])];
+  const columns = [...keys, ...measures.map(measureSQL)].join(', ');
+  const answer = await ask(`SELECT ${columns}\n${sourceSQL(search, rangeSQL(period))}\nGROUP BY ${placesOf(keys)}`);
 
-  // A bucket without a row has a count of zero only if every shard has answered.
   const times = bucketsOf(period);
-  const isCount = search.measure === 'count';
-  const blank = () => times.map(() => (isCount && !answer.partial ? 0 : null));
-  const series: Series[] = filters.map((filter, i) => ({name: label(filter.value), color: palette[i], values: blank(), filter}));
-  const rest: Series = search.by
-    ? {name: '(other)', color: otherColor, values: blank()}
-    : {name: describeMeasure(search), color: palette[0], values: blank()};
-  let total = 0;
-  for (const [value, time, key = null, isNull] of answer.rows) {
-    if (typeof value === 'string' || typeof value === 'boolean')
-      throw new Error(`${search.of} holds values that are not numbers.`);
-    const owner = series.find((s) => isSame(s.filter?.value, key) && (key !== null || isNull)) ?? rest;
-    owner.values[(Date.parse(time as string) - times[0]) / period.step] = value === null ? null : Number(value);
-    if (!series.includes(owner)) series.push(owner);
-    total += Number(value);
-  }
-  return {times, series, total, isCount, measure: describeMeasure(search), isEmpty: answer.rows.length === 0};
+  const charts = measures.map((measure, column) => {
+    const isCount = measure.measure === 'count';
+    // A bucket without a row has a count of zero only if every shard has answered.
+    const blank = () => times.map(() => (isCount && !answer.partial ? 0 : null));
+    const nameOf = (filters: Filter[]) => filters.map(({value}) => label(value)).join(' · ');
+    const series: Series[] = groups.map((filters, i) => ({name: nameOf(filters), color: palette[i], values: blank(), filters}));
+    const rest: Series = search.by
+      ? {name: '(other)', color: otherColor, values: blank()}
+      : {name: describeMeasure(measure), color: palette[0], values: blank()};
+    let total = 0;
+    for (const row of answer.rows) {
+      const [time, index, value] = [row[0], groups.length > 0 ? row[1] : null, row[keys.length + column]];
+      if (typeof value === 'string' || typeof value === 'boolean')
+        throw new Error(`${measure.of} holds values that are not numbers.`);
+      const owner = index === null ? rest : series[Number(index)];
+      owner.values[(Date.parse(time as string) - times[0]) / period.step] = value === null ? null : Number(value);
+      if (!series.includes(owner)) series.push(owner);
+      total += Number(value);
+    }
+    return {series, total, isCount, measure: describeMeasure(measure)};
+  });
+  return {times, charts, isEmpty: answer.rows.length === 0};
 }
 
 export function Chart({search, clock, ...rest}: ChartProps & {threshold?: number}) {
   const loaded = useAnswers(
     {...search, columns: []},
     clock,
-    (ask, period) => loadSeries(ask, search, period),
+    (ask, period) => loadCharts(ask, search, period),
     search.unknown_fields,
   );
   return (
     <Answered loaded={loaded}>
-      {({times, series, total, isCount, measure, isEmpty}, coverage) => {
+      {({times, charts, isEmpty}, coverage) => {
         const {period, partial} = coverage;
         if (isEmpty) {
           const namesValue = search.words.includes(':') || search.filters.some((filter) => filter.op === ':' && !filter.not);
@@ -86,23 +86,25 @@ export function Chart({search, clock, ...rest}: ChartProps & {threshold?: number
             </>
           );
         }
-        // A rule compares each value with its threshold, and never the rest taken together.
-        const drawn = series.filter((s) => s.filter || !search.by || rest.threshold === undefined);
-        return (
-          <>
-            <p class="summary">
-              {isCount ? <b>{`${partial ? 'at least ' : ''}${several(total, 'event')}`}</b> : measure} in buckets of{' '}
-              {formatDuration(period.step)}
-              {drawn.length < series.length && `. Only the top ${drawn.length} values are drawn.`}
-            </p>
-            <TimeChart
-              {...{times, period, coverage}}
-              series={drawn}
-              stacked={isCount && rest.threshold === undefined}
-              {...rest}
-            />
-          </>
-        );
+        return charts.map(({series, total, isCount, measure}) => {
+          // A rule compares each value with its threshold, and never the rest taken together.
+          const drawn = series.filter((s) => s.filters || !search.by || rest.threshold === undefined);
+          return (
+            <>
+              <p class="summary">
+                {isCount ? <b>{`${partial ? 'at least ' : ''}${several(total, 'event')}`}</b> : measure} in buckets of{' '}
+                {formatDuration(period.step)}
+                {drawn.length < series.length && `. Only the top ${drawn.length} values are drawn.`}
+              </p>
+              <TimeChart
+                {...{times, period, coverage}}
+                series={drawn}
+                stacked={isCount && rest.threshold === undefined}
+                {...rest}
+              />
+            </>
+          );
+        });
       }}
     </Answered>
   );

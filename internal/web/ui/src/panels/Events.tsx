@@ -8,6 +8,7 @@ import {href} from '../link';
 import type {Search} from '../search';
 import {rangeSQL, sourceSQL} from '../sql';
 import {clip, label, toJSON, type Value} from '../values';
+import {SpanEvents, spanEventsOf} from './SpanEvents';
 
 /** An event is a Map, since a field may have any name, "__proto__" too. */
 export type LogEvent = Map<string, Value>;
@@ -115,7 +116,13 @@ export function EventRow({event, search, onFilter}: {event: LogEvent; search: Se
 
 function traceLink(event: LogEvent, dataset: string): string {
   const isSpan = event.has('span_id') && event.has('duration_ms') && event.has('name');
-  return href({view: 'trace', dataset: isSpan ? dataset : 'traces', trace: event.get('trace_id') as string, at: timeOf(event)});
+  return href({
+    view: 'trace',
+    dataset: isSpan ? dataset : 'traces',
+    logs: isSpan ? '' : dataset,
+    trace: event.get('trace_id') as string,
+    at: timeOf(event),
+  });
 }
 
 function Summary({event}: {event: LogEvent}) {
@@ -134,6 +141,7 @@ function Summary({event}: {event: LogEvent}) {
 }
 
 export function EventDetail({event, onFilter}: {event: LogEvent; onFilter?: OnFilter}) {
+  const spanEvents = spanEventsOf(event);
   return (
     <dl class="detail mono">
       {[...event].map(([field, value]) => (
@@ -141,7 +149,11 @@ export function EventDetail({event, onFilter}: {event: LogEvent; onFilter?: OnFi
           <dt>{field}</dt>
           <dd>
             {field !== 'time' && <FilterButtons filter={{field, op: '=', value}} onFilter={onFilter} />}
-            <span class={typeof value}>{clip(String(value), 100_000)}</span>
+            {field === 'events' && spanEvents.length > 0 ? (
+              <SpanEvents events={spanEvents} />
+            ) : (
+              <span class={typeof value}>{clip(String(value), 100_000)}</span>
+            )}
           </dd>
         </div>
       ))}

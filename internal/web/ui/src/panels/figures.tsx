@@ -2,7 +2,7 @@
 import {Answered, Nothing} from '../components/Answered';
 import {FilterButtons, type OnFilter} from '../components/controls';
 import {useAnswers, type Clock} from '../hooks';
-import type {Search} from '../search';
+import {describeMeasure, groupingsOf, measuresOf, type Search} from '../search';
 import {measureSQL, rangeSQL, sourceSQL, topSQL} from '../sql';
 import {figure, isNumber, label, type Value} from '../values';
 
@@ -12,13 +12,15 @@ export function Total({search, clock}: {search: Search; clock: Clock}) {
   const loaded = useAnswers(
     search,
     clock,
-    (ask, period) => ask(`SELECT ${measureSQL(search)}\n${sourceSQL(search, rangeSQL(period))}`),
+    (ask, period) => ask(`SELECT ${measuresOf(search).map(measureSQL).join(', ')}\n${sourceSQL(search, rangeSQL(period))}`),
     search.unknown_fields,
   );
   return (
     <Answered loaded={loaded}>
-      {({rows: [[value]]}, {partial}) => (
-        <p class="total">{partial && !value ? 'unknown' : format(value) + (partial ? '?' : '')}</p>
+      {({rows: [values]}, {partial}) => (
+        <p class="total">
+          {values.map((value) => (partial && !value ? 'unknown' : format(value) + (partial ? '?' : ''))).join(' · ')}
+        </p>
       )}
     </Answered>
   );
@@ -42,23 +44,31 @@ export function TopValues({
     clock,
     async (ask, period) => {
       const {rows} = await ask(topSQL(search, period, maxValues + 1));
-      return {rows, field: search.by};
+      return {rows, fields: groupingsOf(search), measures: measuresOf(search)};
     },
     search.unknown_fields,
   );
   return (
     <Answered loaded={loaded} quiet={quiet}>
-      {({rows, field}, coverage) => (
+      {({rows, fields, measures}, coverage) => (
         <ul class="top-values">
           {rows.length === 0 && <Nothing coverage={coverage} />}
-          {rows.slice(0, maxValues).map(([value, amount]) => (
+          {rows.slice(0, maxValues).map((row) => (
             <li>
-              <span class="bar" style={{width: `${(100 * Number(amount)) / Number(rows[0][1]) || 0}%`}} />
-              <span class="grow clip" title={label(value)}>
-                {label(value)}
-              </span>
-              <FilterButtons filter={{field, op: '=', value}} onFilter={onFilter} />
-              <span class="muted">{format(amount)}</span>
+              <span class="bar" style={{width: `${(100 * Number(row[fields.length])) / Number(rows[0][fields.length]) || 0}%`}} />
+              {fields.map((field, i) => (
+                <>
+                  <span class="grow clip" title={label(row[i])}>
+                    {label(row[i])}
+                  </span>
+                  <FilterButtons filter={{field, op: '=', value: row[i]}} onFilter={onFilter} />
+                </>
+              ))}
+              {measures.map((measure, i) => (
+                <span class="muted" title={describeMeasure(measure)}>
+                  {format(row[fields.length + i])}
+                </span>
+              ))}
             </li>
           ))}
           {rows.length > maxValues && <li class="muted">and more values</li>}

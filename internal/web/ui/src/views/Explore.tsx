@@ -15,11 +15,12 @@ import {Events} from '../panels/Events';
 import {TopValues} from '../panels/figures';
 import {boundOf, HeatMap} from '../panels/HeatMap';
 import {Tail} from '../panels/Tail';
-import {describeFilter, measures, readSearch, withFilters, withTyped, type Search} from '../search';
+import {describeFilter, withFilters, withParts, withTyped, type Search} from '../search';
 import {editableSQL, isNameable, rangeSQL, rowSQL} from '../sql';
 import {formatInterval} from '../time';
 import {clip, figure, toJSON} from '../values';
 import {AddToDashboard} from './AddToDashboard';
+import {Measures} from './Measures';
 
 const setSearch = (search: Search) => change(searchChanges(search));
 
@@ -245,17 +246,6 @@ interface ChartControlsProps {
 type Destination = 'sql' | 'dashboard' | 'alert';
 
 function ChartControls({link, search, checked, fields, clock, applyTyped}: ChartControlsProps) {
-  const names = fields.map((field) => field.name);
-  const numbers = fields.filter((field) => field.types.includes('number')).map((field) => field.name);
-  const measurable = (measure: string) => (measure === 'distinct' ? names : numbers);
-  const setMeasure = (measure: string) => {
-    const choices = measurable(measure);
-    const of = choices.includes(search.of)
-      ? search.of
-      : (choices.find((choice) => /duration|latency/.test(choice)) ?? choices[0]);
-    setSearch(readSearch({...search, measure, of: measure === 'count' ? '' : of}));
-  };
-
   // What is taken elsewhere is what the boxes hold, so that is first run and checked.
   const [wanted, setWanted] = useState<Destination>();
   const takeTo = (destination: Destination) => (event: MouseEvent) => {
@@ -275,25 +265,10 @@ function ChartControls({link, search, checked, fields, clock, applyTyped}: Chart
   });
   return (
     <div class="row spread">
-      <div class="row">
-        <Select name="measure" value={search.measure} options={measures} onChange={setMeasure} />
-        {search.measure !== 'count' && (
-          <>
-            of{' '}
-            <Select
-              name="of"
-              value={search.of}
-              options={measurable(search.measure)}
-              onChange={(of) => change({of, selection: ''})}
-            />
-          </>
-        )}
-        {search.measure !== 'heatmap' && (
-          <>
-            by <Select name="by" value={search.by} options={[['', 'nothing'], ...names]} onChange={(by) => change({by})} />
-          </>
-        )}
-      </div>
+      <Measures
+        {...{search, fields}}
+        onChange={(next) => change({...searchChanges(next), ...(next.of !== search.of && {selection: ''})})}
+      />
       <div class="row">
         <button class="quiet" onClick={takeTo('sql')}>
           Open as SQL
@@ -326,10 +301,14 @@ function FieldEntry({field, search, clock, onFilter}: {field: Field; search: Sea
       {open && (
         <>
           {search.fields && (
-            <TopValues search={{...search, measure: 'count', of: '', by: field.name, columns: []}} {...{clock, onFilter}} quiet />
+            <TopValues
+              search={withParts({...search, columns: []}, [{measure: 'count', of: ''}], [field.name])}
+              {...{clock, onFilter}}
+              quiet
+            />
           )}
           <div class="row">
-            <button class="quiet" onClick={() => change({by: field.name})}>
+            <button class="quiet" onClick={() => change({by: field.name, then_by: []})}>
               Chart by this
             </button>
             <button class="quiet" onClick={toggleColumn}>

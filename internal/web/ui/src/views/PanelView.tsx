@@ -42,7 +42,8 @@ export function PanelView({panel, chosen, link, clock}: {panel: Panel; chosen: F
   const search = {...panel.search, filters: [...panel.search.filters, ...applied]};
   // A title may say anything, and bare figures don't say what they are.
   const caption = titleOf(panel.kind, search);
-  const isBare = panel.kind === 'top' || (panel.kind === 'number' && (search.measure !== 'count' || search.by !== ''));
+  const isBare =
+    panel.kind === 'top' || (panel.kind === 'number' && (search.measure !== 'count' || search.by !== '' || !!search.also));
   return (
     <>
       {isBare && caption !== panel.title && (

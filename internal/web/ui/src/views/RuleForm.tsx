@@ -11,7 +11,7 @@ import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
 import {ruleSQL, saveRule, targetTypes, type Rule} from '../rules';
 import {noRevision, type Revised} from '../saved';
-import {describeEvents, describeMeasure} from '../search';
+import {describeEvents, describeMeasure, groupingsOf} from '../search';
 import {floorTo, parseDuration} from '../time';
 import {toJSON} from '../values';
 
@@ -90,7 +90,7 @@ export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSav
 }
 
 export function NewRule({link}: {link: Link}) {
-  const search = searchOf(link);
+  const search = {...searchOf(link), also: undefined};
   const checked = useChecked(search, 0);
   const [window, setWindow] = useState('5m');
   const [comparison, setComparison] = useState('>');
@@ -125,7 +125,7 @@ export function NewRule({link}: {link: Link}) {
         <p class="muted">{describeEvents(search)}</p>
         <Remarks checked={checked} />
         <div class="row">
-          Fire {search.by && `for each ${search.by}`} when <b>{describeMeasure(search)}</b> over the last
+          Fire {search.by && `for each ${groupingsOf(search).join(' and ')}`} when <b>{describeMeasure(search)}</b> over the last
           <Select name="window" value={window} options={['1m', '5m', '15m', '1h']} onChange={setWindow} /> is
           <Select name="comparison" value={comparison} options={['>', '>=', '<', '<=']} onChange={setComparison} />
           <Input name="threshold" placeholder="threshold" value={thresholdText} onInput={setThresholdText} required />

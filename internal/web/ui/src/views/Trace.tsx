@@ -1,22 +1,27 @@
-// A trace as a waterfall. Spans have the fields that docs/otlp.md lists.
+// A trace as a waterfall, with its logs. Spans have the fields that docs/otlp.md lists.
 import {useState} from 'preact/hooks';
 import {listDatasets} from '../api';
 import {Answered, Nothing} from '../components/Answered';
 import {Select} from '../components/controls';
 import {palette} from '../components/TimeChart';
-import {useAnswers, useClock, useLoad} from '../hooks';
+import {loadFieldNames} from '../fields';
+import {useAnswers, useClock, useLoad, type Ask} from '../hooks';
 import {change, rangeOf, type Link} from '../link';
 import {EventDetail, eventsOf, messageFieldOf, timeOf, type LogEvent} from '../panels/Events';
+import {exceptionsOf} from '../panels/SpanEvents';
+import {unlessMissing} from '../saved';
 import {readSearch} from '../search';
 import {rangeSQL, sourceSQL} from '../sql';
-import {floorTo, formatInterval, hour, minute, parseTime, second} from '../time';
-import {figure, label, several, type Value} from '../values';
+import {floorTo, formatInterval, hour, minute, parseTime, second, type Period} from '../time';
+import {clip, figure, label, several, type Value} from '../values';
 
-const maxSpans = 2000;
+const maxEvents = 2000;
 
+/** A Span is a row of the waterfall, which may be a log record. */
 interface Span {
   event: LogEvent;
-  /** In milliseconds from the start of the trace's first second. */
+  isLog: boolean;
+  /** In milliseconds from the start of the first event's second. */
   start: number;
   duration: number;
   depth: number;
@@ -24,57 +29,66 @@ interface Span {
 }
 
 /** A log record has the id of the span that it was written in, but neither a parent nor a name and a length. */
-const isLog = (event: LogEvent) =>
+const looksLikeLog = (event: LogEvent) =>
   !!messageFieldOf(event) && !event.has('parent_span_id') && !(event.has('name') && event.has('duration_ms'));
 
-/** arrange puts each span after its parent. Each appears once, even if ids repeat or form a cycle. */
-function arrange(events: LogEvent[]): Span[] {
+/** arrange puts each span after its parent, and each log record under its span. Each appears once, even if ids repeat or form a cycle. */
+function arrange(traced: LogEvent[], logged: LogEvent[]): Span[] {
+  const events = [...traced, ...logged];
   const origin = events.length > 0 ? floorTo(Date.parse(timeOf(events[0])), second) : 0;
   const startOf = (stamp: string) => floorTo(Date.parse(stamp), second) - origin + second * Number(/\.\d+/.exec(stamp)?.[0] ?? 0);
-  const parentOf = (event: LogEvent): Value => event.get('parent_span_id') || null;
-  const ids = new Set(events.filter((event) => !isLog(event)).map((event) => event.get('span_id')));
-  const children = Map.groupBy(events, parentOf);
-  const spans = new Map<LogEvent, Span>();
-  const place = (event: LogEvent, depth: number) => {
-    if (spans.has(event)) return;
-    const duration = Math.max(0, Number(event.get('duration_ms')) || 0);
-    spans.set(event, {
-      event,
-      start: startOf(timeOf(event)),
-      duration,
-      depth,
-      lacksParent: depth === 0 && parentOf(event) !== null,
-    });
-    if (!event.has('span_id') || isLog(event)) return;
-    for (const child of children.get(event.get('span_id')!) ?? []) place(child, depth + 1);
+  const rows = events.map((event, i): Span => {
+    const isLog = i >= traced.length || looksLikeLog(event);
+    const duration = isLog ? 0 : Math.max(0, Number(event.get('duration_ms')) || 0);
+    return {event, isLog, start: startOf(timeOf(event)), duration, depth: 0, lacksParent: false};
+  });
+  rows.sort((a, b) => a.start - b.start);
+  const parentOf = ({event, isLog}: Span): Value => event.get(isLog ? 'span_id' : 'parent_span_id') || null;
+  const ids = new Set(rows.filter((row) => !row.isLog).map((row) => row.event.get('span_id')));
+  const children = Map.groupBy(rows, parentOf);
+  const placed = new Set<Span>();
+  const place = (row: Span, depth: number) => {
+    if (placed.has(row)) return;
+    placed.add(Object.assign(row, {depth, lacksParent: depth === 0 && !row.isLog && parentOf(row) !== null}));
+    if (!row.event.has('span_id') || row.isLog) return;
+    for (const child of children.get(row.event.get('span_id')!) ?? []) place(child, depth + 1);
   };
-  const roots = events.filter((event) => !ids.has(parentOf(event)));
-  for (const event of [...roots, ...events]) place(event, 0);
-  return [...spans.values()];
+  const roots = rows.filter((row) => !ids.has(parentOf(row)));
+  for (const row of [...roots, ...rows.filter((row) => !row.isLog)]) place(row, 0);
+  return [...placed];
+}
+
+async function loadTrace(ask: Ask, period: Period, trace: string, dataset: string, logs: string) {
+  const read = async (dataset: string) => {
+    const source = sourceSQL(readSearch({dataset, filters: [{field: 'trace_id', op: '=', value: trace}]}), rangeSQL(period));
+    return eventsOf(await ask(`SELECT *\n${source}\nORDER BY time LIMIT ${maxEvents + 1}`));
+  };
+  const hasLogs = logs !== dataset && (await loadFieldNames(logs).catch(unlessMissing))?.includes('trace_id');
+  // Logs can have a trace's id though nobody sends spans.
+  const [traced = [], logged] = await Promise.all([
+    hasLogs ? read(dataset).catch(unlessMissing) : read(dataset),
+    hasLogs ? read(logs) : [],
+  ]);
+  return {
+    spans: arrange(traced.slice(0, maxEvents), logged.slice(0, maxEvents)),
+    hasMore: Math.max(traced.length, logged.length) > maxEvents,
+  };
 }
 
 export function Trace({link}: {link: Link}) {
-  const [dataset, trace] = [link.get('dataset') ?? 'traces', link.get('trace') ?? ''];
+  const [dataset, logs, trace] = [link.get('dataset') ?? 'traces', link.get('logs') ?? 'logs', link.get('trace') ?? ''];
   const around = floorTo(parseTime(link.get('at') ?? ''), minute);
   const clock = useClock(Number.isNaN(around) ? rangeOf(link) : {from: around - hour, to: around + hour}, false);
   const datasets = useLoad([], listDatasets);
   // The user did not type trace_id, so it is no misspelling in a dataset that has only traceid.
-  const search = readSearch({dataset, unknown_fields: 'null', filters: [{field: 'trace_id', op: '=', value: trace}]});
-  const loaded = useAnswers(
-    search,
-    clock,
-    async (ask, period) => {
-      const events = eventsOf(await ask(`SELECT *\n${sourceSQL(search, rangeSQL(period))}\nORDER BY time LIMIT ${maxSpans + 1}`));
-      return {spans: arrange(events.slice(0, maxSpans)), hasMore: events.length > maxSpans};
-    },
-    search.unknown_fields,
-  );
+  const loaded = useAnswers([trace, dataset, logs], clock, (ask, period) => loadTrace(ask, period, trace, dataset, logs), 'null');
   return (
     <main class="stack">
       <div class="row">
         <h1>Trace</h1>
         <span class="mono">{label(trace)}</span> in
         <Select name="dataset" value={dataset} options={datasets.value ?? []} onChange={(dataset) => change({dataset})} />
+        with logs from <Select name="logs" value={logs} options={datasets.value ?? []} onChange={(logs) => change({logs})} />
         <span class="muted grow">events from {formatInterval(clock.period)} UTC</span>
         <button onClick={clock.refresh}>Refresh</button>
       </div>
@@ -82,7 +96,7 @@ export function Trace({link}: {link: Link}) {
         <Answered loaded={loaded}>
           {({spans, hasMore}, coverage) => (
             <>
-              {hasMore && <p class="notice warn">These are only the first {figure(maxSpans)} events.</p>}
+              {hasMore && <p class="notice warn">These are only the first {figure(maxEvents)} events of each dataset.</p>}
               {spans.length === 0 ? <Nothing coverage={coverage} /> : <Waterfall spans={spans} />}
             </>
           )}
@@ -92,6 +106,12 @@ export function Trace({link}: {link: Link}) {
   );
 }
 
+function Severity({event}: {event: LogEvent}) {
+  const severity = String(event.get('severity') ?? event.get('level') ?? '');
+  const tone = /^(err|fatal|crit)/i.test(severity) ? 'bad' : /^warn/i.test(severity) && 'warn';
+  return tone ? <span class={`badge ${tone}`}>{clip(severity, 20)}</span> : null;
+}
+
 function Waterfall({spans}: {spans: Span[]}) {
   const [open, setOpen] = useState<Span>();
   const start = Math.min(...spans.map((span) => span.start));
@@ -99,7 +119,7 @@ function Waterfall({spans}: {spans: Span[]}) {
   const share = (ms: number) => `${(100 * ms) / length || 0}%`;
   const serviceOf = ({event}: Span) => label(event.get('service.name') ?? event.get('service') ?? null);
   const services = [...new Set(spans.map(serviceOf))];
-  const logs = spans.filter((span) => isLog(span.event)).length;
+  const logs = spans.filter((span) => span.isLog).length;
   const counts = [logs < spans.length && several(spans.length - logs, 'span'), logs > 0 && several(logs, 'log record')];
   return (
     <>
@@ -108,10 +128,16 @@ function Waterfall({spans}: {spans: Span[]}) {
       </p>
       {spans.map((span) => (
         <>
-          <button class="span" aria-expanded={span === open} onClick={() => setOpen(span === open ? undefined : span)}>
+          <button
+            class={span.isLog ? 'span log' : 'span'}
+            aria-expanded={span === open}
+            onClick={() => setOpen(span === open ? undefined : span)}
+          >
             <span class="clip" style={{paddingLeft: `${16 * Math.min(span.depth, 12)}px`}}>
-              <b>{serviceOf(span)}</b> {label(span.event.get(isLog(span.event) ? messageFieldOf(span.event)! : 'name') ?? null)}{' '}
+              <b>{serviceOf(span)}</b>{' '}
+              {label(span.event.get(span.isLog ? (messageFieldOf(span.event) ?? 'event_name') : 'name') ?? null)}{' '}
               {span.event.get('status_code') === 'error' && <span class="badge bad">error</span>}
+              {span.isLog && <Severity event={span.event} />}
               {span.lacksParent && <span class="badge warn">parent not found</span>}
             </span>
             <span class="lane">
@@ -123,8 +149,18 @@ function Waterfall({spans}: {spans: Span[]}) {
                 }}
               />
             </span>
-            <span class="muted">{typeof span.event.get('duration_ms') === 'number' ? `${figure(span.duration)} ms` : '–'}</span>
+            <span class="muted">
+              {span.isLog ? 'log' : typeof span.event.get('duration_ms') === 'number' ? `${figure(span.duration)} ms` : '–'}
+            </span>
           </button>
+          {span !== open &&
+            exceptionsOf(span.event)
+              .slice(0, 3)
+              .map((text) => (
+                <p class="exception mono clip" style={{paddingLeft: `${16 * Math.min(span.depth + 2, 12)}px`}}>
+                  {clip(text, 300)}
+                </p>
+              ))}
           {span === open && <EventDetail event={span.event} />}
         </>
       ))}
