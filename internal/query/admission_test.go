@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -126,7 +127,8 @@ func TestEventsAreBlamedOnlyForADelayThatSheddingLeaves(t *testing.T) {
 
 func TestABusyNodeShedsACrowdsViewsForASurgeAndKeepsItsRules(t *testing.T) {
 	const panels, kept = 200, 32 + 1
-	c := newCluster(t, 1, 1, func(cfg *Config) { cfg.Hurry, cfg.Load = false, func() float64 { return 1 } })
+	var idle atomic.Int64
+	c := newCluster(t, 1, 1, func(cfg *Config) { cfg.Hurry, cfg.Load = false, func() float64 { return float64(1 - idle.Load()) } })
 	n := c.nodes[0]
 	c.send(events(1000, 0))
 	refresh := func() {
@@ -157,6 +159,7 @@ func TestABusyNodeShedsACrowdsViewsForASurgeAndKeepsItsRules(t *testing.T) {
 		c.must(err)
 		return a.Stats.BlocksCached > 0 && n.views.Active() == kept
 	})
+	idle.Store(1)
 	c.eventually("views come back after the surge", func() bool {
 		refresh()
 		return n.views.Active() > kept

@@ -25,6 +25,9 @@ func (s *Scheduler) elasticSlots(now time.Time) int {
 	return min(int(math.Round(s.elastic)), s.longSlots())
 }
 
+// HasTimeToSpare reports whether the machine could take on more elastic work.
+func (s *Scheduler) HasTimeToSpare() bool { return !s.Shedding() && s.Load() < elasticLoad }
+
 // hasCrowdsShare reports whether a crowded tenant has all the slots that it may. It needs s.mu.
 func (s *Scheduler) hasCrowdsShare(t *tenant, open openSlots, now time.Time) bool {
 	return t.crowdSlots() >= max(open.crowded, min(s.elasticSlots(now), (s.slots+1)/2))

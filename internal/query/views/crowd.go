@@ -11,7 +11,7 @@ import (
 // A set's upkeep is its rows times its views, and an incident multiplies both. An advance that takes longer than its
 // rows took to come has more rows the next time, and rules scan all that it has yet to take in. So a set with a crowd
 // of panels drops the newer half of them when an advance is slow, or when the node sheds work for the sake of a
-// surge of events. It then takes them back a dashboard at a time. Meanwhile their queries are refused, since
+// surge of events. It takes them back a dashboard at a time, as there is room. Meanwhile their queries are refused, since
 // scans would cost more than the views did.
 
 const (
@@ -20,26 +20,38 @@ const (
 	// leastPanels are never dropped.
 	leastPanels = 32
 	slowAdvance = 2 * time.Second
-	// The limit is cut at most once in cutEvery. From riseAfter on it rises by panelsPerSecond, and it ends after limitLasts.
-	cutEvery, riseAfter, limitLasts = time.Second, 3 * time.Second, time.Minute
-	panelsPerSecond                 = 16
+	// The limit is cut at most once in cutEvery, and ends once it has refused nothing for limitLasts.
+	cutEvery, limitLasts = time.Second, time.Minute
+	// Once all of its panels are built, it rises by risePanels in each riseEvery, or in busyRiseEvery if the machine has no time to spare.
+	risePanels, riseEvery, busyRiseEvery = 16, time.Second / 2, 30 * time.Second
 )
 
 // panelLimit is a set's, and needs its lock. The zero value allows any number.
 type panelLimit struct {
 	most int
-	cut  time.Time
+	// changed is when it was last cut or raised, and needed when it last did either or refused a panel.
+	cut, changed, needed time.Time
 }
 
-func (l *panelLimit) inForce(now time.Time) bool { return now.Sub(l.cut) < limitLasts }
+func (l *panelLimit) inForce(now time.Time) bool { return now.Sub(l.needed) < limitLasts }
 
-func (l *panelLimit) allows(panels int, now time.Time) bool {
-	return !l.inForce(now) || panels <= l.most+int(max(now.Sub(l.cut)-riseAfter, 0).Seconds()*panelsPerSecond)
+// allowsMore reports whether a panel may join those that have views.
+func (l *panelLimit) allowsMore(panels []*view, spare bool, now time.Time) bool {
+	if len(panels) < l.most {
+		return true
+	}
+	l.needed = now
+	since, cold := now.Sub(l.changed), slices.ContainsFunc(panels, func(v *view) bool { return v.cold })
+	if since >= busyRiseEvery || since >= riseEvery && spare && !cold {
+		l.most, l.changed = l.most+risePanels, now
+	}
+	return len(panels) < l.most
 }
 
-// wasSlowAdvance leaves out one that only waited, as for a disk or on a starved machine. It needs set.mu.
+// wasSlowAdvance leaves out one that came alone, or that only waited, as for a disk or on a starved machine. It needs set.mu.
 func (s *step) wasSlowAdvance() bool {
-	return s.from != nil && s.advancing && time.Since(s.advanceBegan) > slowAdvance && s.job.CPU.Used() > slowAdvance/4
+	return s.from != nil && s.advancing && time.Since(s.advanceBegan) > slowAdvance &&
+		s.lastAdvanceTook > slowAdvance/2 && s.job.CPU.Used() > slowAdvance/4
 }
 
 // Lag returns how far the advances of the slowest set are past slowAdvance. Its rules have all of that time's rows to scan.
@@ -76,7 +88,7 @@ func (mt *maintainer) shedCrowd(slow bool, now time.Time) {
 	if crowd < crowdPanels && !limit.inForce(now) && !(slow && shedding) {
 		return
 	}
-	*limit = panelLimit{most: max(len(panels)-(crowd+1)/2, leastPanels), cut: now}
+	*limit = panelLimit{most: max(len(panels)-(crowd+1)/2, leastPanels), cut: now, changed: now, needed: now}
 	for _, v := range panels[min(limit.most, len(panels)):] {
 		mt.counts.add(Shed, 1)
 		mt.set.deactivate(v)
@@ -90,15 +102,17 @@ func (set *viewSet) hasRoomFor(v *view, q *query, now time.Time) bool {
 		return true
 	}
 	v.opened = now
-	q.crowdedOut = set.maintainer != nil && set.panelLimit.inForce(now) && !set.panelLimit.allows(len(set.maintainer.panels())+1, now)
+	q.crowdedOut = set.maintainer != nil && set.panelLimit.inForce(now) &&
+		!set.panelLimit.allowsMore(set.maintainer.panels(), set.manager.cfg.CPU.HasTimeToSpare(), now)
 	return !q.crowdedOut
 }
 
-// refuseIfCrowdedOut is for a query that has no view, or has lost it while it waited.
+// refuseIfCrowdedOut is for a query that has no view, has lost it while it waited, or would wait for a first build.
+// That goes on, but its view may be the next to be dropped, and the refusal would then come late.
 func (q *query) refuseIfCrowdedOut() error {
 	if q.view != nil {
 		q.set.mu.Lock()
-		q.crowdedOut = !q.view.forRule && q.view.class() > 0 && time.Since(q.set.panelLimit.cut) < riseAfter
+		q.crowdedOut = !q.view.forRule && q.view.class() > 0 && q.set.panelLimit.inForce(time.Now())
 		q.set.mu.Unlock()
 	}
 	if q.crowdedOut && !q.job.Held && scanEffort(q.snapshots, q.job.Plan.Range) > shedRows {

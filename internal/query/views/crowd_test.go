@@ -49,15 +49,20 @@ func TestOnlyACrowdIsShed(t *testing.T) {
 
 func TestAPanelThatIsCrowdedOutIsRefusedUntilThereIsRoom(t *testing.T) {
 	now := time.Now()
-	mt := setOfPanels(400, now)
-	mt.shedCrowd(true, now)
 	var large scan.Snapshot
 	large.Blocks = []*shard.Block{{Upload: shard.Upload{Rows: 2 * shedRows, MaxTime: value.Hour}}}
 	for _, c := range []struct {
 		priority admit.Priority
 		after    time.Duration
+		load     float64
 		want     error
-	}{{admit.Repeating, 0, sched.ErrBusy}, {admit.Alert, 0, nil}, {admit.New, riseAfter + time.Second, nil}} {
+	}{
+		{admit.Repeating, 0, 0, sched.ErrBusy}, {admit.Alert, 0, 1, nil},
+		{admit.New, riseEvery, 1, sched.ErrBusy}, {admit.New, riseEvery, 0.5, nil}, {admit.New, busyRiseEvery, 1, nil},
+	} {
+		mt := setOfPanels(400, now)
+		mt.shedCrowd(true, now)
+		mt.cfg.CPU.Load = func() float64 { return c.load }
 		q := &query{job: &scan.Job{Plan: lastHour, CPU: mt.cfg.CPU.Begin(1, c.priority)}, snapshots: []scan.Snapshot{large}, set: mt.set}
 		hasRoom := mt.set.hasRoomFor(&view{window: lastHour.Range, now: lastHour.Now}, q, now.Add(c.after))
 		if err := q.refuseIfCrowdedOut(); err != c.want || hasRoom != (err == nil) {

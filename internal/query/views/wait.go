@@ -100,6 +100,11 @@ func (q *query) read(ctx context.Context) (result scan.Result, served bool, err 
 		if !maintained {
 			return scan.Result{}, false, q.refuseIfCrowdedOut()
 		}
+		if n.cold && w.scanDue == nil {
+			if err := q.refuseIfCrowdedOut(); err != nil {
+				return scan.Result{}, false, err
+			}
+		}
 		// Working out a reading takes a look at each block of its gaps, and a build publishes hundreds of steps.
 		if n.cold && n.more != nil && w.awaitsBuild && !w.timedOut {
 			if err := w.wait(ctx, n, w.rows); err != nil {
