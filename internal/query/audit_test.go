@@ -20,6 +20,8 @@ var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"a build leaves out the outliers", "views/build.go", "t != nil && from.first == 0 && err == nil", "false"},
 	{"a sweep leaves out the late rows of kept ones", "views/sweep.go", "return s.next.appendOwed(portions, shares)", "return portions"},
 	{"a sweep leaves out the outliers", "views/sweep.go", "for _, rows := range portions {", "for _, rows := range portions[:0] {"},
+	{"a sweep forgets a result that it left open", "views/sweep.go", "range open[1:] {", "range open[:0] {"},
+	{"a remnant's blocks are scanned as well", "views/slicemaker.go", "left == nil || !slices.Contains(left.blocks, part.Block.ID)", "left == nil || true"},
 	{"a build lands despite a delete", "views/builder.go", "|| next.deletes != l.base.deletes {", "{"},
 	{"a pane in bulk leaves out fresh blocks", "views/bulk.go", "fresh = append(fresh, part)", "_ = part"},
 	{"a borrowed pane loses a piece", "views/borrow.go", "mergeInto(ctx, theirs, p.pieces)", "mergeInto(ctx, theirs, p.pieces[min(len(p.pieces), 1):])"},

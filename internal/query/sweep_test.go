@@ -53,8 +53,8 @@ func TestSlicesOfASweepsResultsGiveThePlainAnswer(t *testing.T) {
 			}
 			h.scanAll()
 			h.askAll()
+			h.clock.Add(-second - 1) // A query with an earlier now() gets a view, but is no further run. So nothing is saved yet.
 			h.askAll()
-			// Nothing is saved before a query's third run, and further tries with one now() are no runs.
 			h.within(time.Minute, "the views are built", func() bool {
 				return !slices.ContainsFunc(h.texts, func(text string) bool {
 					a, err := h.try(Request{SQL: text})

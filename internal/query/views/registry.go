@@ -57,6 +57,8 @@ type view struct {
 	forRule bool
 	// cold is set from when it becomes active until its first build has ended.
 	cold bool
+	// swept is set once a build has left remnants for its slices.
+	swept bool
 	// buildFrom is when its first build stops giving way to all others. See turn.go.
 	buildFrom time.Time
 	// spreader, which is that of one of its runs, has other nodes help to build a long view. It may be nil.
@@ -188,10 +190,7 @@ func (set *viewSet) remember(plan *sql.Plan, now time.Time) (v *view, repeated b
 func (set *viewSet) likelyToRepeat(q *query) bool {
 	plan := q.job.Plan
 	if set.isOpeningDashboard() {
-		// A longer window that has few more rows takes little more than its share of their pass.
-		const mostMore = 2
-		recent := sql.Range{Min: plan.Now - panelWindow, Max: plan.Now}
-		return slides(plan, panelWindow) || slides(plan, math.MaxInt64) && scanEffort(q.snapshots, plan.Range) <= mostMore*scanEffort(q.snapshots, recent)
+		return isPanel(plan, q.snapshots)
 	}
 	return slides(plan, alertWindow) || slides(plan, panelWindow) && set.manager.cfg.Contended()
 }
@@ -218,7 +217,7 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, now time.Time) *v
 	}
 	v, repeated := set.remember(plan, now)
 	if !repeated {
-		set.firstSights.note(now)
+		set.noteFirstSight(v, q, now)
 	}
 	if v != nil && (v.active || set.deserves(v, q, repeated)) && set.hasRoomFor(v, q, now) && set.setPlan(v, plan) {
 		set.activate(v, now)
@@ -349,6 +348,9 @@ func (v *view) slide(now time.Time) {
 
 // forget drops the views whose queries have stopped, and reports whether none is left.
 func (set *viewSet) forget(now time.Time) (empty bool) {
+	if now.Sub(set.firstSights.since) > togetherWithin {
+		set.firstSights.early = nil
+	}
 	for key, views := range set.views {
 		views = slices.DeleteFunc(views, func(v *view) bool {
 			idle, life := now.Sub(v.seen), v.life(false)

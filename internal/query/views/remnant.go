@@ -19,6 +19,7 @@ const remnantLife = 5 * time.Minute
 // A remnant is a plan's result over the rows that some blocks have in one of the narrowest slices' cells, less those that the
 // deletes up to a position hide. A sweep leaves it, and the slice of that cell then need not read those blocks again.
 type remnant struct {
+	view   *view
 	shared *engine.Shared
 	result *piece // or nil
 	blocks []shard.BlockID
@@ -41,22 +42,21 @@ func (r *remnant) size() int64 {
 	return paneBytes + int64(r.result.Size())
 }
 
-func (s *step) noteRemnants(p *pass) {
+func (s *step) leavesRemnant(p *pass, n *need) bool {
 	times := p.panes[0].times
-	if !p.stable || times != cellOf(times.Min, s.sizes.narrowestSlice) {
-		return
-	}
-	in, rows := p.parts[0].Snapshot, p.rows()
-	var blocks []shard.BlockID
+	return p.stable && times == cellOf(times.Min, s.sizes.narrowestSlice) && !s.isUnusable(unusableKey{dataset: s.set.dataset, result: n.result.key})
+}
+
+func (s *step) noteRemnant(p *pass, n *need, result *piece) {
+	in := p.parts[0].Snapshot
+	r := &remnant{n.view, s.next.views[n.view].shared, result, nil, in.Generation, s.next.deletes, in.Position, time.Now()}
 	for _, part := range p.parts {
-		blocks = append(blocks, part.Block.ID)
+		r.blocks = append(r.blocks, part.Block.ID)
 	}
-	for i, pane := range p.panes {
-		n := pane.need
-		r := &remnant{s.next.views[n.view].shared, p.results[i], blocks, in.Generation, s.next.deletes, in.Position, time.Now()}
-		if !s.failed[n.view] && r.size() <= s.sizes.seriesOf(n.reach).maxBytes(rows) {
-			s.remnants[remnantKey{in.Shard, n.plan.Fingerprint, times.Min}] = r
-		}
+	if r.size() > s.sizes.seriesOf(n.reach).maxBytes(p.rows()) {
+		s.markUnusable(unusableKey{dataset: s.set.dataset, result: n.result.key}, unsavedFor)
+	} else {
+		s.remnants[remnantKey{in.Shard, n.plan.Fingerprint, p.panes[0].times.Min}] = r
 	}
 }
 
@@ -68,6 +68,7 @@ func (mt *maintainer) keepRemnants(more map[remnantKey]*remnant) {
 	for key, r := range more {
 		if mt.remnants[key] == nil && mt.remnantBytes+r.size() <= mt.allowed()/8 {
 			mt.remnants[key], mt.remnantBytes = r, mt.remnantBytes+r.size()
+			r.view.swept = true
 		}
 	}
 }

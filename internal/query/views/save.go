@@ -17,8 +17,8 @@ import (
 // blocks that are about to be merged. So saving needs nothing of a maintainer, and goes on in the background.
 
 const (
-	// A view is saved once its query has come savedRuns times.
-	savedRuns = 3
+	// A view is saved once its query has come savedRuns times, or sweptRuns if that takes few scans just now. The next delete would end that.
+	savedRuns, sweptRuns = 3, 2
 	// saveTimeout bounds a turn.
 	saveTimeout = time.Minute
 	// After a failure a shard rests for a period, and twice as long after each further one, up to maxSaveDoublings times.
@@ -161,7 +161,7 @@ func (set *viewSet) savedViews() (views []savedView) {
 		return nil
 	}
 	for _, v := range set.maintainer.active {
-		if in := set.manager.sizes.seriesOf(v.reach()); in != nil && v.runs >= savedRuns {
+		if in := set.manager.sizes.seriesOf(v.reach()); in != nil && (v.runs >= savedRuns || v.swept && v.runs >= sweptRuns) {
 			views = append(views, savedView{resultOf(v.plan, in), v.plan, pastOf(v.window, v.now), v.reach(), in})
 		}
 	}

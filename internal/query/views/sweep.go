@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,8 +41,20 @@ type pass struct {
 	portions []portion
 	// stable is set if the parts are all that one shard's slice of the range would list.
 	stable bool
-	// results has a piece or nil for each pane.
-	results []*piece
+}
+
+// A sweeper is a step's passes.
+type sweeper struct {
+	*step
+	deadline time.Time
+	memory   *budget.Account
+
+	mu sync.Mutex
+	// A pane's rows so far are in its pieces and its open results. A pass goes on with one of those unless it is to leave a
+	// remnant, since encoding a result with many groups, and merging that, takes as long as making it.
+	pieces    map[*newPane][]*piece
+	open      map[*newPane][]*engine.Partial
+	openBytes int64
 }
 
 func (p *pass) rows() int64 {
@@ -59,50 +72,32 @@ func (s *step) sweep(cells []cell, needs []*need) error {
 	panes, _ := s.planPanes(cells, needs)
 	passes := s.planPasses(panes)
 	s.slot.Release()
+	w := &sweeper{step: s, deadline: time.Now().Add(maxTasksTime), pieces: map[*newPane][]*piece{}, open: map[*newPane][]*engine.Partial{}}
+	w.memory = s.cfg.Memory.Open(admit.Tenant(s.set.dataset.Tenant), admit.Upkeep, s.cfg.StepBytes)
+	defer w.memory.Close()
 	all, ctx := errgroup.WithContext(s.ctx)
 	all.SetLimit(s.cfg.CPU.Slots())
-	deadline := time.Now().Add(maxTasksTime)
+	var rows int64
 	for _, p := range passes {
+		rows += p.rows() * int64(len(p.panes))
 		s.effort.begun.Add(p.rows() * int64(len(p.panes)))
 		s.rowsRead.Add(p.rows())
-		all.Go(func() error { return guard.Run(func() error { return s.makePass(ctx, p, deadline) }) })
+		all.Go(func() error { return guard.Run(func() error { return w.makePass(ctx, p) }) })
 	}
 	if err := cmp.Or(all.Wait(), s.slot.Acquire(s.ctx)); err != nil {
 		return err
 	}
-	pieces, bytes := map[*newPane][]*piece{}, int64(0)
-	for _, p := range passes {
-		for i, result := range p.results {
-			if result != nil {
-				pieces[p.panes[i]], bytes = append(pieces[p.panes[i]], result), bytes+int64(result.Size())
-				p.panes[i].span = p.panes[i].times
-			}
-		}
-		s.noteRemnants(p)
-	}
-	var tasks []viewTask
-	for _, p := range panes {
-		p.history = p.history.with(PaneSwept)
-		if len(pieces[p]) < 2 {
-			p.setPieces(pieces[p]...)
-			continue
-		}
-		tasks = append(tasks, viewTask{p.need.view, func(ctx context.Context, sum *engine.Partial) error {
-			whole, err := seal(ctx, sum, pieces[p], s.next.deletes)
-			if err == nil {
-				p.setPieces(whole)
-			}
-			return err
-		}})
-	}
-	if err := s.runAll(tasks, 32*bytes); err != nil {
+	err := together(s.ctx, s.job.CPU, s.slot, len(panes), s.helpersFor(rows), func(ctx context.Context, _, i int) error {
+		return w.onView(ctx, panes[i].need.view, func(ctx context.Context) error { return w.finishPane(ctx, panes[i]) })
+	})
+	if err != nil {
 		return err
 	}
 	s.counts.add(PaneSwept, len(panes))
 	return s.addPanes(panes)
 }
 
-// planPasses gives each of the panes' rows to one pass. The largest come first.
+// planPasses gives each of the panes' rows to one pass. They are in the order of their times, and then the largest first.
 func (s *step) planPasses(panes []*newPane) (passes []*pass) {
 	type source struct {
 		*recipe
@@ -143,7 +138,9 @@ func (s *step) planPasses(panes []*newPane) (passes []*pass) {
 		}
 		passes = slices.AppendSeq(append(passes, rest...), maps.Values(stable))
 	}
-	slices.SortFunc(passes, func(a, b *pass) int { return cmp.Compare(b.rows(), a.rows()) })
+	slices.SortFunc(passes, func(a, b *pass) int {
+		return cmp.Or(compareTimes(a.panes[0].times, b.panes[0].times), cmp.Compare(b.rows(), a.rows()))
+	})
 	return passes
 }
 
@@ -157,55 +154,121 @@ func (s *step) keptPortions(times sql.Range, need fieldsNeeded) (portions []port
 	return s.next.appendOwed(portions, shares)
 }
 
-func (s *step) makePass(ctx context.Context, p *pass, deadline time.Time) error {
-	memory := s.cfg.Memory.Open(admit.Tenant(s.set.dataset.Tenant), admit.Upkeep, s.cfg.StepBytes)
-	defer memory.Close()
+// onView runs some work, and has the view dropped if that fails by its fault.
+func (w *sweeper) onView(ctx context.Context, v *view, work func(context.Context) error) error {
+	began, err := time.Now(), errTooCostly
+	if began.Before(w.deadline) {
+		err = work(w.contextFor(ctx, v, w.deadline))
+	}
+	if errors.Is(err, budget.ErrTooLarge) || errors.Is(err, budget.ErrBusy) {
+		return errSweepTooLarge
+	}
+	return w.blame(ctx, v, time.Since(began), err)
+}
+
+func (w *sweeper) makePass(ctx context.Context, p *pass) error {
 	var fields []string
-	sinks := make([]*sink, len(p.panes))
+	sinks, saved := make([]*sink, len(p.panes)), make([]bool, len(p.panes))
 	for i, pane := range p.panes {
-		v := pane.need.view
-		sinks[i] = &sink{plan: pane.need.plan, sum: s.next.views[v].shared.NewPartial(memory)}
-		defer sinks[i].sum.Release()
-		sinks[i].do = func(ctx context.Context, work func(context.Context) error) error {
-			began, err := time.Now(), errTooCostly
-			if began.Before(deadline) {
-				err = work(s.contextFor(ctx, v, deadline))
-			}
-			if errors.Is(err, budget.ErrTooLarge) || errors.Is(err, budget.ErrBusy) {
-				return errSweepTooLarge
-			}
-			sinks[i].failed = err != nil
-			return s.blame(ctx, v, time.Since(began), err)
+		saved[i] = w.leavesRemnant(p, pane.need)
+		into := &sink{plan: pane.need.plan, sum: w.partialFor(pane, saved[i])}
+		into.do = func(ctx context.Context, work func(context.Context) error) error {
+			into.failed = true
+			return w.onView(ctx, pane.need.view, func(ctx context.Context) error {
+				err := work(ctx)
+				into.failed = err != nil
+				return err
+			})
 		}
-		fields = appendStored(fields, pane.need.plan.Fields)
+		sinks[i], fields = into, appendStored(fields, into.plan.Fields)
 	}
-	if err := s.pourParts(ctx, s.job, p.parts, fields, sinks); err != nil {
+	if err := w.pourParts(ctx, w.job, p.parts, fields, sinks); err != nil {
 		return err
 	}
-	slot := s.job.CPU.Slot()
+	slot := w.job.CPU.Slot()
 	defer slot.Release()
-	if err := slot.Acquire(ctx); err != nil {
+	err := slot.Acquire(ctx)
+	ctx = slot.Polite(ctx)
+	for i := 0; i < len(p.portions) && err == nil; i++ {
+		err = w.pour(ctx, p.portions[i], int64(p.portions[i].Only.Len()), sinks)
+	}
+	for i, into := range sinks {
+		if err == nil && !into.failed && (saved[i] || !w.leaveOpen(p.panes[i], into.sum)) {
+			err = into.do(ctx, func(ctx context.Context) error { return w.addPiece(ctx, p, p.panes[i], into.sum, saved[i]) })
+		}
+	}
+	return err
+}
+
+func (w *sweeper) partialFor(p *newPane, empty bool) *engine.Partial {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	last := len(w.open[p]) - 1
+	if last < 0 || empty {
+		return w.next.views[p.need.view].shared.NewPartial(w.memory)
+	}
+	sum := w.open[p][last]
+	w.open[p], w.openBytes = w.open[p][:last], w.openBytes-int64(sum.Size())
+	return sum
+}
+
+// leaveOpen reports false if there is no room for that.
+func (w *sweeper) leaveOpen(p *newPane, sum *engine.Partial) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	fits := w.openBytes+int64(sum.Size()) <= w.memory.Limit()/4
+	if fits {
+		w.open[p], w.openBytes = append(w.open[p], sum), w.openBytes+int64(sum.Size())
+	}
+	return fits
+}
+
+func (w *sweeper) addPiece(ctx context.Context, of *pass, p *newPane, sum *engine.Partial, saved bool) (err error) {
+	defer sum.Release()
+	var result *piece
+	if !sum.Empty() {
+		result, err = seal(ctx, sum, nil, w.next.deletes)
+	}
+	if err != nil {
 		return err
 	}
-	ctx = slot.Polite(ctx)
-	for _, rows := range p.portions {
-		if err := s.pour(ctx, rows, int64(rows.Only.Len()), sinks); err != nil {
-			return err
-		}
+	w.mu.Lock()
+	if result != nil {
+		w.pieces[p] = append(w.pieces[p], result)
 	}
-	p.results = make([]*piece, len(sinks))
-	for i, into := range sinks {
-		if into.failed || into.sum.Empty() {
-			continue
+	if saved {
+		w.noteRemnant(of, p.need, result)
+	}
+	w.mu.Unlock()
+	return sql.Pause(ctx)
+}
+
+// finishPane gives a pane one piece for all of its results, once the passes have ended.
+func (w *sweeper) finishPane(ctx context.Context, p *newPane) error {
+	p.history = p.history.with(PaneSwept)
+	pieces, open := w.pieces[p], slices.DeleteFunc(w.open[p], (*engine.Partial).Empty)
+	if len(pieces)+len(open) == 0 {
+		return nil
+	}
+	if len(pieces) > 1 && len(open) == 0 {
+		open = append(open, w.next.views[p.need.view].shared.NewPartial(w.memory))
+	}
+	if len(open) > 0 {
+		defer open[0].Release()
+		for _, other := range open[1:] {
+			if err := cmp.Or(sql.Pause(ctx), open[0].Merge(other)); err != nil {
+				return err
+			}
+			other.Release()
 		}
-		err := into.do(ctx, func(ctx context.Context) (err error) {
-			p.results[i], err = seal(ctx, into.sum, nil, s.next.deletes)
-			return cmp.Or(err, sql.Pause(ctx))
-		})
+		whole, err := seal(ctx, open[0], pieces, w.next.deletes)
 		if err != nil {
 			return err
 		}
+		pieces = []*piece{whole}
 	}
+	p.span = p.times
+	p.setPieces(pieces...)
 	return nil
 }
 

@@ -14,6 +14,8 @@ const (
 	maxViews = 8192
 	// viewBytes is about what remembering one takes, and planBytes what its plan adds while it is maintained or on standby.
 	viewBytes, planBytes = 256, 5 << 10
+	// ordinaryPlanBytes is as sql.Plan counts them.
+	ordinaryPlanBytes = 8 << 10
 )
 
 // usage is the memory that views hold, by tenant. Its lock is taken last.
@@ -36,11 +38,10 @@ type tenantUsage struct {
 
 // excess is what a plan, which may be nil, takes beyond an ordinary one. A short text can stand for megabytes of constants.
 func excess(plan *sql.Plan) int64 {
-	const ordinaryBytes = 8 << 10
 	if plan == nil {
 		return 0
 	}
-	return int64(max(plan.Bytes-ordinaryBytes, 0))
+	return int64(max(plan.Bytes-ordinaryPlanBytes, 0))
 }
 
 func planSize(plan *sql.Plan) int64 {
