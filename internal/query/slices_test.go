@@ -131,6 +131,23 @@ func TestSlicesTakeInLateEventsAndDeletes(t *testing.T) {
 	h.askAll()
 }
 
+func TestSlicesAreSavedAgainSoonAfterManyDeletes(t *testing.T) {
+	t.Parallel()
+	h := newSavedHistory(t, overAllHistory(stageQueries[:3])...)
+	for k := range int64(8) {
+		_, err := h.deleteKey(k)
+		h.must(err)
+	}
+	fourth := h.snapshot(h.shard).Deletes[3].Position
+	h.scanAll()
+	h.askAll() // From here on the clock stands still, so age alone would never have them saved.
+	h.within(time.Minute, "no slice lacks over four deletes", func() bool {
+		return !slices.ContainsFunc(h.snapshot(h.shard).Slices, func(s *shard.Slice) bool { return s.Position < fourth })
+	})
+	h.loseViews()
+	h.askAll()
+}
+
 func TestASliceThatIsLostOrDamagedIsMadeAgain(t *testing.T) {
 	for name, spoil := range map[string]func(data []byte) []byte{
 		"lost":    func([]byte) []byte { return nil },

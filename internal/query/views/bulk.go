@@ -64,23 +64,6 @@ func (e *epoch) rowsIn(r sql.Range, limit int64) (rows int64) {
 	return rows
 }
 
-// worthReading leaves out the slices that so many deletes have hit since they were made that
-// fetching those rows, to subtract them, would read most pages of their blocks anyway.
-func (a saved) worthReading(snapshots []scan.Snapshot) saved {
-	const fewDeletes, fewRowsPerBlock = 4, 32
-	worth := slices.Clone(a)
-	for i := range worth {
-		worth[i] = slices.DeleteFunc(slices.Clone(worth[i]), func(s *shard.Slice) bool {
-			if len(deletesSince(s, &snapshots[i])) <= fewDeletes || len(s.Blocks) == 0 {
-				return false
-			}
-			sample := snapshots[i].Block(s.Blocks[len(s.Blocks)/2])
-			return sample == nil || snapshots[i].FirstUnsearched(sample) != nil || sample.Vector != nil && sample.Vector.Rows > fewRowsPerBlock
-		})
-	}
-	return worth
-}
-
 // bulkCell returns the latest cell that a need should have built in bulk, or false if there is none.
 func (s *step) bulkCell(n *need) (cell sql.Range, found bool) {
 	inside, saved := s.inside(n), n.saved.worthReading(s.next.snapshots)

@@ -54,6 +54,8 @@ type savePlanner struct {
 	now       int64
 	// earliest is the first time that a slice may have, and maxBytes bounds its blob.
 	earliest, maxBytes int64
+	// corrects has the slices with many deletes saved again.
+	corrects bool
 }
 
 // isStable reports whether a block is likely to stay until a delete is erased from it.
@@ -72,13 +74,13 @@ func (m *Manager) nextSlices(id shard.DatasetID, snapshots []scan.Snapshot, view
 			blocks = append(blocks, settled{block: b, times: scan.Times(b)})
 		}
 	}
-	p := &savePlanner{sizes: &m.sizes, snapshots: snapshots, now: m.cfg.Now().UnixNano(), maxBytes: maxBytes}
+	p := &savePlanner{sizes: &m.sizes, snapshots: snapshots, now: m.cfg.Now().UnixNano(), maxBytes: maxBytes, corrects: m.mayCorrect(&snapshots[0])}
 	if floor := floorOf(snapshots); floor > 0 {
 		p.earliest = later(floor, int64(d.Settings.Retention/retentionShare))
 	}
 	for i := range m.sizes.series {
 		p.series = &m.sizes.series[i]
-		cohorts := m.cohortsOf(id, snapshots, views, p.series, blocks)
+		cohorts := m.cohortsOf(id, p, views, blocks)
 		var order *sliceOrder
 		if len(orders) == 0 {
 			order = p.visit(sql.Range{Min: 0, Max: p.now}, len(widths), blocks, cohorts)
@@ -101,9 +103,9 @@ func (p *savePlanner) alongWith(cell sql.Range, blocks []settled, cohorts []*coh
 }
 
 // cohortsOf groups a series' views, less those that are cheap to build again or can't be saved.
-func (m *Manager) cohortsOf(id shard.DatasetID, snapshots []scan.Snapshot, views []savedView, in *series, blocks []settled) (cohorts []*cohort) {
+func (m *Manager) cohortsOf(id shard.DatasetID, p *savePlanner, views []savedView, blocks []settled) (cohorts []*cohort) {
 	views = slices.DeleteFunc(slices.Clone(views), func(v savedView) bool {
-		return v.series != in || m.isUnusable(unusableKey{dataset: id, result: v.id.key}) || !hasRows(blocks, v.window, m.sizes.minSavedRows)
+		return v.series != p.series || m.isUnusable(unusableKey{dataset: id, result: v.id.key}) || !hasRows(blocks, v.window, m.sizes.minSavedRows)
 	})
 	// Two views may have one plan, and differ only in their windows.
 	slices.SortFunc(views, func(a, b savedView) int {
@@ -111,7 +113,10 @@ func (m *Manager) cohortsOf(id shard.DatasetID, snapshots []scan.Snapshot, views
 	})
 	views = slices.CompactFunc(views, func(a, b savedView) bool { return a.id.key == b.id.key })
 	for _, v := range views[:min(len(views), maxSavedViews)] {
-		has := m.savedOf(id, snapshots, v.id)
+		has := m.savedOf(id, p.snapshots, v.id)
+		if p.corrects {
+			has = has.worthReading(p.snapshots)
+		}
 		i := slices.IndexFunc(cohorts, func(c *cohort) bool { return c.saved.equal(has) })
 		if i < 0 {
 			i, cohorts = len(cohorts), append(cohorts, &cohort{saved: has, window: sql.NoTime})
@@ -223,5 +228,6 @@ func (p *savePlanner) weigh(times sql.Range, width int64, blocks []settled, coho
 
 // isStale reports whether a slice should be made again, to spare its readers the search for deleted rows.
 func (p *savePlanner) isStale(t tile) bool {
-	return p.now-int64(t.slice.Added) > p.resaveAfter && len(deletesSince(t.slice, &p.snapshots[0])) > 0
+	in := &p.snapshots[0]
+	return p.corrects && hasManyDeletes(t.slice, in) || p.now-int64(t.slice.Added) > p.resaveAfter && len(deletesSince(t.slice, in)) > 0
 }

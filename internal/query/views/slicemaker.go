@@ -66,7 +66,11 @@ func (m *Manager) takeTurn(ctx context.Context, t saveTarget) (o saveOutcome) {
 		return err
 	})
 	k.slot.Release()
-	m.counts.saving.Add(int64(m.endJob(k.job)))
+	used := m.endJob(k.job)
+	m.counts.saving.Add(int64(used))
+	if len(k.blocks) > 0 && isCorrection(k.times, &k.snapshots[0]) {
+		m.corrections.charge(used, time.Now())
+	}
 	return o
 }
 

@@ -84,6 +84,7 @@ type Manager struct {
 	builds      buildQueue
 	usage       usage
 	audits      auditPace
+	corrections correctionPace
 	rush        rush
 	unpublished unpublished
 	// unusable has the saved results that are being done without, and until when.
