@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/compactor/plan"
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -444,7 +445,7 @@ func (t *task) commit(ctx context.Context, record *shard.Compaction) error {
 // append returns once the record has been replayed here, so that the next plan
 // does not pick the same blocks again.
 func (t *task) append(ctx context.Context, r shard.Record) (shard.Verdict, error) {
-	result, err := t.client.Append(ctx, t.shard, r)
+	result, err := t.client.Append(log.Unhurried(ctx), t.shard, r)
 	if err == nil {
 		_ = t.worker.Reader.Await(ctx, t.shard, result.Position) // at worst, a void job
 	}

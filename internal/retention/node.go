@@ -342,7 +342,7 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 	upkeep, collect := chore{what: "upkeep", shard: v.Shard}, chore{what: "collect", shard: v.Shard}
 	wanted := n.wantedFloor(v)
 	if dueByResult(upkeep, needsCheckpoint(&v.Upkeep), checkpointed, n.timing.nextRound(v, wanted)) {
-		round := func(ctx context.Context) error { return n.round(ctx, v) }
+		round := func(ctx context.Context) error { return n.round(log.Unhurried(ctx), v) }
 		if isQuiet(v, wanted) && !due(roundDeadline(v)) {
 			n.startThin(ctx, upkeep, round)
 		} else {
@@ -352,7 +352,7 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 	if first := firstCollectable(v); first == 0 {
 		delete(n.overdue, collect)
 	} else if dueByResult(collect, true, first, v.Released) {
-		n.start(ctx, collect, func(ctx context.Context) error { return n.collect(ctx, v) })
+		n.start(ctx, collect, func(ctx context.Context) error { return n.collect(log.Unhurried(ctx), v) })
 	}
 	erase := chore{what: "erase", shard: v.Shard}
 	if through := erasable(v).through; through == 0 {

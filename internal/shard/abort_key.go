@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
@@ -70,7 +70,7 @@ func (m *Machine) abortKey(r *AbortKey) Verdict {
 }
 
 func refusalName(id DatasetID, key Key) Key {
-	return KeyOf(fmt.Sprintf("%d refused %s %s", id.Tenant, key[:], id.Name))
+	return KeyOf(strconv.FormatUint(uint64(id.Tenant), 10) + " refused " + string(key[:]) + " " + id.Name)
 }
 
 // refusedSince returns the batches whose requests were refused whole after these tries had arrived.

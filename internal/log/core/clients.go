@@ -107,6 +107,7 @@ func (s *sequencer) proposeFor(q *request, e entry) {
 	default:
 		q.Payload = nil
 		s.proposals = append(s.proposals, proposal{*q, s.propose(e)})
+		n.noteProposal(q, e.bytes())
 	}
 }
 

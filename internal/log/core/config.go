@@ -86,6 +86,8 @@ type Tuning struct {
 	GoneAfter Ticks
 	// SlowFor is how long a node orders no logs after it was last much slower than its peers.
 	SlowFor Ticks
+	// UnhurriedFor is how long such entries may wait for others: see unhurried.go.
+	UnhurriedFor Ticks
 }
 
 // DefaultTuning returns production settings, or hurried ones.
@@ -94,11 +96,11 @@ func DefaultTuning(hurry bool) Tuning {
 		SegmentBytes: 32 << 20, ChunkBytes: 256 << 10, CacheBytes: 64 << 20, WindowBytes: 4 << 20,
 		HeadroomBytes: 8 << 20, BusySlackBytes: 128 << 20, QuietSlackBytes: 1 << 20, QuietAfter: 20 * second,
 		EraseWithin: 3600 * second, SweepEvery: 2 * second, AuditEvery: 30, SteadyAfter: 5 * second, ReplaceAfter: 120 * second,
-		GoneAfter: 8 * second, SlowFor: 30 * second,
+		GoneAfter: 8 * second, SlowFor: 30 * second, UnhurriedFor: second * 15 / 100,
 	}
 	if hurry {
 		t.BusySlackBytes, t.QuietSlackBytes, t.QuietAfter = 2<<20, 64<<10, 2*second
-		t.EraseWithin, t.SlowFor = 3*second, 5*second
+		t.EraseWithin, t.SlowFor, t.UnhurriedFor = 3*second, 5*second, 1
 		t.SweepEvery, t.AuditEvery, t.SteadyAfter, t.ReplaceAfter = second, 5, 2*second, 5*second
 	}
 	return t

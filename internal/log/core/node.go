@@ -48,6 +48,7 @@ type Node struct {
 	dirty         []*replica   // sequencers with work for Flush
 	proposing     []*sequencer // with entries for Write
 	proposedBytes int
+	unhurried     unhurried
 	unsynced      []unsyncedTail
 	soleCampaigns []soleCampaign
 	rounds        uint64
@@ -279,7 +280,7 @@ func (n *Node) tickTimers() {
 
 // Unwritten returns the bytes that Write would act on, and at least one if it has anything to do.
 func (n *Node) Unwritten() int {
-	bytes := n.proposedBytes
+	bytes := n.proposedBytes - n.mayWait()
 	if n.space.writing {
 		return bytes
 	}
@@ -297,7 +298,7 @@ func (n *Node) Offer() {
 		}
 	}
 	clear(n.proposing)
-	n.proposing, n.proposedBytes = n.proposing[:0], 0
+	n.proposing, n.proposedBytes, n.unhurried.bytes = n.proposing[:0], 0, 0
 }
 
 // Write passes new entries to the followers and to the disk together. How often

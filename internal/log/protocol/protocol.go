@@ -45,11 +45,19 @@ type Request struct {
 	Position logtypes.Position
 	MaxBytes uint32
 	Payload  []byte
+	// Unhurried is as from log.IsUnhurried.
+	Unhurried bool
 }
+
+// unhurriedBit is added to an Op.
+const unhurriedBit = 0x80
 
 // Append encodes the request.
 func (q *Request) Append(dst []byte) []byte {
 	dst = append(wire.AppendUvarint(dst, q.ID), byte(q.Op))
+	if q.Unhurried {
+		dst[len(dst)-1] |= unhurriedBit
+	}
 	dst = wire.AppendUvarint(dst, q.Shard)
 	dst = wire.AppendUvarint(dst, q.Position)
 	dst = wire.AppendUvarint(dst, q.MaxBytes)
@@ -64,6 +72,7 @@ func ParseRequests(dst []Request, frame []byte) ([]Request, error) {
 			ID: r.Uvarint(), Op: Op(r.Byte()), Shard: logtypes.Shard(r.Uvarint32()),
 			Position: logtypes.Position(r.Uvarint()), MaxBytes: r.Uvarint32(), Payload: r.Bytes(),
 		}
+		q.Op, q.Unhurried = q.Op&^unhurriedBit, q.Op&unhurriedBit != 0
 		if q.Op < OpAppend || q.Op > OpTime {
 			r.Fail()
 		}
