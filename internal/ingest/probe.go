@@ -20,6 +20,11 @@ const (
 	// probeLateness does the same for batches that are on their way, or wait to be read. They
 	// would be a large part of those that are expected just after a probe.
 	probeLateness = 75 * time.Millisecond
+	// A pause of the senders is no slowdown, and a probe that falls in one sees nothing. So after one, a node probes anew.
+	// That probe is its own, so it may end once it has had ampleProbed batches in leastProbeTime or more.
+	pause          = time.Second
+	ampleProbed    = 50
+	leastProbeTime = 100 * time.Millisecond
 )
 
 // lingerProbe decides whether a dataset's batches may be held back to share blocks.
@@ -31,12 +36,14 @@ const (
 // holding stops for the rest of the cycle.
 type lingerProbe struct {
 	cycle time.Time
-	// probedFrom is the cycle's start, or if the last cycle had no batch, when the first came.
+	// probedFrom is the cycle's start, or when the first batch came after a pause.
 	probedFrom    time.Time
 	probed, after int
-	// probing is set if this cycle began with a probe, and otherwise probed is an earlier one's.
-	probing bool
-	slowed  bool
+	// probing is set if this cycle has a probe, and otherwise probed is an earlier one's. Either took probeTook.
+	probing   bool
+	probeTook time.Duration
+	slowed    bool
+	last      time.Time // arrival
 	// overlapped is when a batch last came before another had been answered. One
 	// sender that waits for its receipts never does that.
 	overlapped time.Time
@@ -50,9 +57,16 @@ func (p *lingerProbe) arrive(now time.Time, overlaps bool) bool {
 	if cycle := now.Truncate(probeCycle); !cycle.Equal(p.cycle) {
 		p.begin(cycle, now)
 	}
+	if !overlaps && now.Sub(p.last) > pause {
+		p.probedFrom, p.probed, p.after, p.probing, p.probeTook = now, 0, 0, true, probeTime
+	}
+	p.last = now
 	held := now.Sub(p.probedFrom)
+	if p.probing && !p.probedFrom.Equal(p.cycle) && p.probed >= ampleProbed && held >= leastProbeTime {
+		p.probeTook = min(p.probeTook, held)
+	}
 	if p.probing {
-		held -= probeTime
+		held -= p.probeTook
 	}
 	if held < 0 {
 		p.probed++
@@ -63,7 +77,7 @@ func (p *lingerProbe) arrive(now time.Time, overlaps bool) bool {
 		return false
 	}
 	// A probe that saw more batches is less a matter of chance.
-	expected := float64(p.probed) * float64(held-probeLateness) / float64(probeTime)
+	expected := float64(p.probed) * float64(held-probeLateness) / float64(p.probeTook)
 	if expected*max(0.5, 0.9-2/math.Sqrt(float64(p.probed))) > float64(p.after+probeSlack) {
 		p.slowed = true
 	}
@@ -71,7 +85,7 @@ func (p *lingerProbe) arrive(now time.Time, overlaps bool) bool {
 }
 
 func (p *lingerProbe) begin(cycle, now time.Time) {
-	next := lingerProbe{cycle: cycle, probedFrom: cycle, overlapped: p.overlapped, probing: true}
+	next := lingerProbe{cycle: cycle, probedFrom: cycle, overlapped: p.overlapped, last: p.last, probing: true, probeTook: probeTime}
 	if cycle.Sub(p.cycle) != probeCycle {
 		next.probedFrom = now
 	}
