@@ -37,21 +37,22 @@ type options struct {
 	Binary     string          `help:"The shardlog to start. By default it is built."`
 	JSON       string          `name:"json" placeholder:"FILE" help:"Also write the figures there."`
 	Standard   standardOptions `embed:"" prefix:"standard-" group:"The standard load"`
+	Logs       logOptions      `embed:"" prefix:"logs-" group:"Searching logs"`
 	UpFlags    []string        `arg:"" optional:"" help:"After --, flags for shardlog up."`
 }
 
 // A starter starts a system with its data in an empty folder.
 type starter func(ctx context.Context, dir string) (*system, error)
 
-func (o *options) starters() map[string]starter {
+func (t *trial) starters() map[string]starter {
 	return map[string]starter{
-		"shardlog":        o.startShardlog,
-		"clickhouse":      o.clickhouse("LZ4", ""),
-		"clickhouse-zstd": o.clickhouse("ZSTD(1)", ""),
-		"clickhouse-durable": o.clickhouse("LZ4",
+		"shardlog":        t.startShardlog,
+		"clickhouse":      t.clickhouse("LZ4", ""),
+		"clickhouse-zstd": t.clickhouse("ZSTD(1)", ""),
+		"clickhouse-durable": t.clickhouse("LZ4",
 			"SETTINGS fsync_after_insert=1, fsync_part_directory=1, min_rows_to_fsync_after_merge=1, non_replicated_deduplication_window=1000"),
-		"duckdb":       o.startDuckDB,
-		"victorialogs": o.startVictoriaLogs,
+		"duckdb":       t.startDuckDB,
+		"victorialogs": t.startVictoriaLogs,
 	}
 }
 
@@ -83,21 +84,28 @@ func (o *options) Run(ctx context.Context) error {
 	if o.Standard.Rate > 0 {
 		return o.runStandard(ctx)
 	}
+	if o.Logs.Source != "" {
+		return o.runLogs(ctx)
+	}
 	log.Printf("making %d events", o.Events)
 	start := time.Now().Add(-time.Hour).Truncate(time.Minute)
 	t := trial{options: o, expected: map[string]table{}}
 	t.data = newDataset(rand.Uint64(), start, o.Events/batchSize, len(slidingQueries)*o.Slides*o.slideBatches())
 	t.params = params{needle: t.data.events[o.Events/3].trace, recent: start.Add(55 * time.Minute)}
-	t.requests = rebatch(t.data.batches[:t.data.hour], o.Batch)
+	t.requests, t.events = rebatch(t.data.batches[:t.data.hour], o.Batch), t.data.hour*batchSize
 	t.workOutAnswers()
 	scores, failures := t.runAll(ctx)
-	fmt.Printf("%d events, cores %s; every answer of these systems was checked\n", t.data.hour*batchSize, o.Cores)
+	fmt.Printf("%d events, cores %s; every answer of these systems was checked\n", t.events, o.Cores)
 	printScores(os.Stdout, scores)
-	if o.JSON != "" {
-		text, err := json.MarshalIndent(scores, "", " ")
-		failures = append(failures, err, os.WriteFile(o.JSON, text, 0o644))
+	return errors.Join(append(failures, o.saveScores(scores))...)
+}
+
+func (o *options) saveScores(scores []score) error {
+	if o.JSON == "" {
+		return nil
 	}
-	return errors.Join(failures...)
+	text, err := json.MarshalIndent(scores, "", " ")
+	return errors.Join(err, os.WriteFile(o.JSON, text, 0o644))
 }
 
 // runAll returns the scores of the systems that finished, in order.

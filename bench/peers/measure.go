@@ -17,11 +17,13 @@ import (
 
 // A score is what one system measured.
 type score struct {
-	Name          string          `json:"name"`
-	EventsPerSec  float64         `json:"events_per_second"` // up to the last acknowledgement
-	EventsPerCPU  float64         `json:"events_per_cpu_second"`
-	BytesPerEvent float64         `json:"bytes_per_event"`
-	Queries       map[string]cost `json:"queries"`
+	Name          string  `json:"name"`
+	EventsPerSec  float64 `json:"events_per_second"` // up to the last acknowledgement
+	EventsPerCPU  float64 `json:"events_per_cpu_second"`
+	BytesPerEvent float64 `json:"bytes_per_event"`
+	// IndexedBytesPerEvent is after the system has been prepared for queries.
+	IndexedBytesPerEvent float64         `json:"indexed_bytes_per_event"`
+	Queries              map[string]cost `json:"queries"`
 }
 
 // A cost is that of one query, in milliseconds.
@@ -37,7 +39,11 @@ func costOf(cpu, wall time.Duration, runs int) cost {
 // A trial puts one system after another through the same steps.
 type trial struct {
 	*options
+	// It has either data, or logs and searches.
 	data     *dataset
+	logs     *logs
+	searches []search
+	events   int      // in requests
 	requests [][]byte // the first hour, as the ingest step sends it
 	params   params
 	expected map[string]table // by the query's text, for all systems
@@ -66,6 +72,15 @@ func (t *trial) run(ctx context.Context) error {
 	if t.prepare != nil {
 		t.settle(ctx)
 		lap("preparing")
+	}
+	size, err := t.size(ctx)
+	if err != nil {
+		return err
+	}
+	t.IndexedBytesPerEvent = float64(size) / float64(t.events)
+	if t.logs != nil {
+		defer lap("searching")
+		return t.search(ctx)
 	}
 	for i := range queries {
 		if q := &queries[i]; q.text[t.dialect] != "" {
@@ -105,7 +120,7 @@ func (t *trial) send(ctx context.Context, batches [][]byte) error {
 }
 
 func (t *trial) ingest(ctx context.Context) error {
-	events := float64(t.data.hour * batchSize)
+	events := float64(t.events)
 	before, start := cpu(t.pids), time.Now()
 	if err := t.send(ctx, t.requests); err != nil {
 		return err

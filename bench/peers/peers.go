@@ -150,20 +150,31 @@ func (o *options) startEmbedded(ctx context.Context, dir, engine, pkg, schema st
 }
 
 // clickhouse returns a starter for one of its configurations.
-func (o *options) clickhouse(codec, settings string) starter {
+func (t *trial) clickhouse(codec, settings string) starter {
 	schema := strings.ReplaceAll(`CREATE TABLE events (time DateTime64(3, 'UTC') CODEC(Delta, ?),
 		service LowCardinality(String) CODEC(?), host LowCardinality(String) CODEC(?), region LowCardinality(String) CODEC(?),
 		endpoint LowCardinality(String) CODEC(?), method LowCardinality(String) CODEC(?), status UInt16 CODEC(?),
 		level LowCardinality(String) CODEC(?), duration_ms Float64 CODEC(?), bytes UInt32 CODEC(?),
 		user_id String CODEC(?), trace_id String CODEC(?)) ENGINE = MergeTree ORDER BY (service, time) `, "?", codec) + settings
+	indexes := []string{"by_trace trace_id TYPE bloom_filter(0.001)"}
+	if t.logs != nil {
+		schema, indexes = t.logs.schema(codec), t.logs.indexes()
+	}
 	return func(ctx context.Context, dir string) (*system, error) {
-		s, server, err := o.startEmbedded(ctx, dir, "clickhouse", clickhousePackage, schema)
+		s, server, err := t.startEmbedded(ctx, dir, "clickhouse", clickhousePackage, schema)
 		if err != nil {
 			return nil, err
 		}
 		s.dialect = clickhouseSQL
-		// The index makes Q7 ten times faster. Adding it late keeps it out of ingest and size.
-		s.prepare = server.step("/sql", "ALTER TABLE events ADD INDEX by_trace trace_id TYPE bloom_filter(0.001) GRANULARITY 1", "OPTIMIZE TABLE events FINAL")
+		// An index makes Q7 ten times faster. Adding it late keeps it out of ingest and size.
+		var steps []string
+		for _, index := range indexes {
+			steps = append(steps, "ALTER TABLE events ADD INDEX "+index+" GRANULARITY 1")
+		}
+		s.prepare = server.step("/sql", append(steps, "OPTIMIZE TABLE events FINAL")...)
+		if t.logs != nil { // only size and searches are compared, so it may have its best size
+			s.finish = server.step("/sql", "OPTIMIZE TABLE events FINAL")
+		}
 		s.size = func(ctx context.Context) (int64, error) {
 			reply, err := s.query(ctx, "SELECT sum(bytes_on_disk) FROM system.parts WHERE active AND table = 'events'", false)
 			if err != nil {

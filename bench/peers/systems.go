@@ -27,10 +27,11 @@ type system struct {
 	query  func(ctx context.Context, text string, cached bool) ([]byte, error)
 	parse  func(reply []byte) ([][]string, error)
 	stop   func()
-	// The next three may be nil.
+	// The next four may be nil.
 	flush   func(context.Context) error // makes inserts visible; part of ingest
 	finish  func(context.Context) error // ends a load; part of ingest
 	prepare func(context.Context) error // whatever makes queries fastest; not timed, and after size
+	forget  func(context.Context) error // drops the columns that it has in memory
 	size    func(context.Context) (int64, error)
 }
 
@@ -60,12 +61,7 @@ func (o *options) startShardlog(ctx context.Context, dir string) (*system, error
 		s.stop()
 		return nil, err
 	}
-	for _, n := range c.Nodes {
-		s.pids = append(s.pids, n.PID)
-		if n.Role == "query" {
-			s.readers = append(s.readers, n.PID)
-		}
-	}
+	s.watch(c)
 	s.insert = func(ctx context.Context, batch []byte) error {
 		_, err := client.Insist(ctx, &cluster.Request{
 			Method: http.MethodPost, Path: "/v1/datasets/events/events", Token: token,
@@ -83,7 +79,51 @@ func (o *options) startShardlog(ctx context.Context, dir string) (*system, error
 		err := client.JSON(ctx, http.MethodGet, "/v1/datasets/events", token, nil, &described)
 		return described.Bytes, err
 	}
+	s.forget = func(ctx context.Context) error { return s.restartReaders(ctx, c) }
 	return s, nil
+}
+
+func (s *system) watch(c *cluster.Cluster) {
+	s.pids, s.readers = nil, nil
+	for _, n := range c.Nodes {
+		s.pids = append(s.pids, n.PID)
+		if n.Role == "query" {
+			s.readers = append(s.readers, n.PID)
+		}
+	}
+}
+
+// restartReaders returns once the new query nodes have the blocks' headers, as a peer has its parts' marks.
+func (s *system) restartReaders(ctx context.Context, c *cluster.Cluster) error {
+	for _, n := range c.Find("query") {
+		process, err := c.Process(n.Name)
+		if err == nil {
+			err = process.Kill()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for i, n := range c.Nodes {
+		for n.Role == "query" && c.Nodes[i].PID == n.PID { // up starts it again
+			if !cluster.Sleep(ctx.Done(), time.Now().Add(100*time.Millisecond)) {
+				return ctx.Err()
+			}
+			if process, err := c.Process(n.Name); err == nil {
+				c.Nodes[i].PID = process.Pid
+			}
+		}
+	}
+	s.watch(c)
+	for answered := 0; answered < 8; time.Sleep(100 * time.Millisecond) {
+		if _, err := s.query(ctx, "SELECT count(*) FROM events WHERE service IS NULL", false); err == nil {
+			answered++
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 func parseAnswer(reply []byte) (rows [][]string, err error) {
