@@ -51,7 +51,7 @@ These are one story, oldest first.
 | [JSON and ordered aggregates](json-and-ordered-aggregates.md) | Rebuild flattened objects in the scan. Three new states serve the new aggregates. | Stands. |
 | [Patterns, lists and stars](text-search.md) | Look for literals first, then run a DFA. Read a `*` only for the events in the answer. | Stands. |
 | [Cache by need](cache-by-need.md) | Drop what has gone unused for as long as its memory costs as much as making it again. | Stands. |
-| [Word search](word-search.md) | A Bloom filter of words in each kept block. | Stands. |
+| [Word search](word-search.md) | A Bloom filter of words in each kept block. | [Clustering](clustering.md) replaced the filter by an index. |
 | [Equal requests](equal-requests.md) | Tell a shipper when a repeat that may be meant as new was not saved, or keep it if the dataset says so. | Stands. |
 | [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, its catalog by real tables, and its conversion to JSON by direct decoders. |
 | [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
@@ -79,6 +79,7 @@ These are one story, oldest first.
 | [Waking less](wake-ups.md) | BLAKE3, raw socket calls, coalesced reads, a thrifty read index, and hints that lead senders to the gatherer. | Stands. |
 | [The cost of storage](storage-cost.md) | Merge in vectors. Write fresh blocks to disk from the request, and serve them from it. | Stands. It replaces the write path's cached segments. |
 | [The block format](block-format.md) | One layout, with two efforts of compression. | Its Huffman-coded planes were **replaced** by the next page. |
+| [Clustering](clustering.md) | Sort kept blocks by keys that a trial chooses, in stripes that end at round times. Index words by page. | Stands. |
 | [Block pages](block-pages.md) | Packed integers with patches, in pages that can be read alone. | Stands. |
 | [Stored formats](stored-formats.md) | Pin formats by fixtures that are never rewritten. | Stands. |
 | [Hand-written parts](hand-written-parts.md) | Keep our own RPC layer, codecs and sets of ids, measured against gRPC, protobuf and Roaring. | Stands. |
@@ -90,7 +91,8 @@ These are one story, oldest first.
 | --- | --- | --- |
 | [Compaction against deletes](compaction-against-deletes.md) | A compaction commits past a delete, and is not redone. | Stands. Its schedule of erasure was **replaced** by the next page. |
 | [Lazy erasure](lazy-erasure.md) | Erase within a set time, a week by default, and the delete's text too. | Stands. |
-| [Deletion vectors](deletion-vectors.md) | Search for a delete's rows once, and save them. Regrouping blocks was tried and removed. | Stands. |
+| [Deletion vectors](deletion-vectors.md) | Search for a delete's rows once, and save them. | Stands. |
+| [Regrouping](regrouping.md) | Part closed hours by a hash of the field that deletes name, where that will pay. | Stands. |
 | [Proving erasure](proving-erasure.md) | A delete is listed until every blob node has erased it. Only names that may be data are forgotten. | Stands. |
 | [Trimming and collection](trimming-and-collection.md) | One floor in the shard's state, from checkpoints and pins. | Stands. |
 | [Long histories](long-histories.md) | A two-level blob index, and digests computed in pieces. | Its pace of erasure was **replaced** by lazy erasure, and queries now have an index by time. |

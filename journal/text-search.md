@@ -51,5 +51,4 @@ The last got slower, most likely because the second scan worked out the sort key
 ## Not done
 
 - **Rare strings still take three to five times the roofline,** in calls for each row. One search over a chunk's whole text would mend that, but a cold scan is now bound by decompression.
-- Word filters by page, and using them for patterns.
-- The comparison with ClickHouse was not repeated.
+- Using [the word index](clustering.md#the-word-index) for patterns.

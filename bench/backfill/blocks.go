@@ -23,6 +23,8 @@ type maker struct {
 	decoder    *zstd.Decoder
 	builder    block.Builder
 	body, text []byte
+	// keys are chosen for the first period.
+	keys []string
 }
 
 func newMaker() *maker {
@@ -62,9 +64,13 @@ func (f *filler) fill(ctx context.Context, m *maker, from, to int) error {
 			inputs = append(inputs, block.MergeInput{Block: b})
 		}
 		merge, err := block.NewMerge(inputs)
+		if err == nil && m.keys == nil {
+			m.keys, err = block.ChooseKeys(inputs, plan.Default.ClusterRows, nil)
+		}
 		if err != nil {
 			return err
 		}
+		merge.Layout = block.Layout{Keys: m.keys, MinRows: plan.Default.ClusterRows}
 		cuts := plan.Cuts(merge.Times())
 		outputs, err := merge.Write(cuts, plan.MaxRows, block.Small)
 		if err != nil {

@@ -18,7 +18,8 @@ import (
 const (
 	users, services = 1_000_000, 8
 	batchRows       = 50_000
-	span            = 14 * 24 * time.Hour
+	// recent is how long before the run the history ends, so that all its hours are closed.
+	recent = 3 * time.Hour
 )
 
 // history keeps totals by user and service, from which it knows the panel's answer.
@@ -34,8 +35,8 @@ func (r *run) fill(ctx context.Context) (string, error) {
 	if err := r.client.JSON(ctx, http.MethodPut, "/v1/datasets/d", r.token, map[string]any{"autoscale": false}, nil); err != nil {
 		return "", err
 	}
-	batches, first := r.Millions*1_000_000/batchRows, time.Now().Add(-span)
-	each := span / time.Duration(batches)
+	batches, first := r.Millions*1_000_000/batchRows, time.Now().Add(-r.Span-recent)
+	each := r.Span / time.Duration(batches)
 	g, sending := errgroup.WithContext(ctx)
 	g.SetLimit(4)
 	for i := range batches {

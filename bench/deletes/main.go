@@ -21,7 +21,8 @@ import (
 
 type options struct {
 	Millions int           `default:"64" help:"Rows of history, in millions."`
-	Lone     int           `default:"5" help:"Deletes that come one at a time."`
+	Span     time.Duration `default:"16h" help:"The time that they cover."`
+	Lone     int           `default:"8" help:"Deletes that come one at a time, before any regrouping and again after it. Eight bring that on."`
 	Gap      time.Duration `default:"15s" help:"The time between those."`
 	Burst    int           `default:"250" help:"Deletes that then come one straight after another."`
 	Binary   string        `help:"The shardlog to start. By default it is built."`
@@ -71,7 +72,8 @@ func start(ctx context.Context, o options) error {
 		name string
 		do   func(context.Context) (string, error)
 	}{
-		{"fill", r.fill}, {"warm", r.warm}, {"idle", r.idle}, {"lone", r.lone}, {"restart", r.restart}, {"burst", r.burst}, {"restart", r.restart},
+		{"fill", r.fill}, {"warm", r.warm}, {"idle", r.idle}, {"short", r.short}, {"lone", r.lone}, {"regroup", r.regroup},
+		{"idle", r.idle}, {"short", r.short}, {"lone", r.lone}, {"restart", r.restart}, {"burst", r.burst}, {"restart", r.restart},
 	} {
 		before := r.meter.Read(ctx)
 		result, err := phase.do(ctx)
@@ -87,9 +89,9 @@ func spent(before, after cluster.Usage) string {
 	total, parts := 0.0, ""
 	for _, role := range slices.Sorted(maps.Keys(after.Roles)) {
 		seconds := after.Roles[role].CPUSeconds - before.Roles[role].CPUSeconds
-		total, parts = total+seconds, parts+fmt.Sprintf(" %s %.1f", role, seconds)
+		total, parts = total+seconds, parts+fmt.Sprintf(" %s %.2f", role, seconds)
 	}
-	return fmt.Sprintf("CPU %.1f s:%s; %.0fM rows rewritten", total, parts, (after.Sums[rewrittenRows]-before.Sums[rewrittenRows])/1e6)
+	return fmt.Sprintf("CPU %.2f s:%s; %.0fM rows rewritten", total, parts, (after.Sums[rewrittenRows]-before.Sums[rewrittenRows])/1e6)
 }
 
 // settle waits until compaction has written nothing for a while.
@@ -163,9 +165,40 @@ func (r *run) lone(ctx context.Context) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		cluster.Sleep(ctx.Done(), next)
+		if i+1 < r.Lone {
+			cluster.Sleep(ctx.Done(), next)
+		}
 	}
 	return fmt.Sprint("delete ms ", acks, ", next panel ms ", panels), nil
+}
+
+func (r *run) regroup(ctx context.Context) (string, error) {
+	err := r.settle(ctx, 5*time.Second)
+	var described struct{ Bytes, Blocks int64 }
+	if err == nil {
+		err = r.client.JSON(ctx, http.MethodGet, "/v1/datasets/d", r.token, nil, &described)
+	}
+	return fmt.Sprintf("%d blocks, %.1f bytes a row", described.Blocks, float64(described.Bytes)/float64(r.Millions)/1e6), err
+}
+
+// short asks about five old minutes at a time, and lists their latest events.
+func (r *run) short(ctx context.Context) (string, error) {
+	const ranges = 20
+	var spent [2]float64
+	for i, text := range []string{"SELECT sum(bytes) FROM d WHERE %s", "SELECT * FROM d WHERE %s ORDER BY time DESC LIMIT 100"} {
+		before := r.meter.Read(ctx)
+		for range ranges {
+			from := time.Now().UTC().Add(-recent - time.Hour - time.Duration(r.rng.Int64N(int64(max(r.Span-time.Hour, 1)))))
+			within := fmt.Sprintf("time >= '%s' AND time < '%s'", from.Format(time.RFC3339), from.Add(5*time.Minute).Format(time.RFC3339))
+			if err := r.client.JSON(ctx, http.MethodPost, "/v1/query", r.token, map[string]any{"sql": fmt.Sprintf(text, within), "result_cache": false}, nil); err != nil {
+				return "", err
+			}
+		}
+		for role, after := range r.meter.Read(ctx).Roles {
+			spent[i] += (after.CPUSeconds - before.Roles[role].CPUSeconds) * 1e3 / ranges
+		}
+	}
+	return fmt.Sprintf("CPU ms for five minutes %.1f, for their latest events %.1f", spent[0], spent[1]), nil
 }
 
 func (r *run) burst(ctx context.Context) (string, error) {

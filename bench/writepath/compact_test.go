@@ -60,7 +60,7 @@ func longText() source {
 }
 
 // compact does what a compactor does between fetching a job's inputs and storing its outputs, the largest of which it returns.
-func compact(blocks []*block.Block, fresh bool, effort block.Effort) (largest *block.Block) {
+func compact(blocks []*block.Block, fresh bool, effort block.Effort, keys ...string) (largest *block.Block) {
 	var inputs []block.MergeInput
 	var headers []*block.Header
 	for _, b := range blocks {
@@ -70,6 +70,7 @@ func compact(blocks []*block.Block, fresh bool, effort block.Effort) (largest *b
 	plan.Default.Runs(headers)
 	m := must(block.NewMerge(inputs))
 	defer m.Release()
+	m.Layout = block.Layout{Keys: keys, MinRows: plan.Default.ClusterRows}
 	var cuts []int64
 	if fresh {
 		cuts = plan.Cuts(m.Times())
@@ -106,15 +107,29 @@ func BenchmarkCompact(b *testing.B) {
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			inputs, rows := c.inputs(), 0
+			var sampled []block.MergeInput
 			for _, in := range inputs {
-				rows += in.Rows
+				rows, sampled = rows+in.Rows, append(sampled, block.MergeInput{Block: in})
 			}
-			b.ReportAllocs()
-			out := compact(inputs, c.fresh, c.effort)
-			for b.Loop() {
-				compact(inputs, c.fresh, c.effort)
+			b.Run("choose", func(b *testing.B) {
+				for b.Loop() {
+					must(block.ChooseKeys(sampled, plan.Default.ClusterRows, nil))
+				}
+			})
+			for _, order := range []string{"time", "keys"} {
+				b.Run(order, func(b *testing.B) {
+					var keys []string
+					if order == "keys" {
+						keys = must(block.ChooseKeys(sampled, plan.Default.ClusterRows, nil))
+					}
+					b.ReportAllocs()
+					out := compact(inputs, c.fresh, c.effort, keys...)
+					for b.Loop() {
+						compact(inputs, c.fresh, c.effort, keys...)
+					}
+					report(b, rows, len(out.Data())*rows/out.Rows)
+				})
 			}
-			report(b, rows, len(out.Data())*rows/out.Rows)
 		})
 	}
 }

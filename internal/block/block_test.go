@@ -320,7 +320,7 @@ func TestForgedBlocks(t *testing.T) {
 }
 
 func TestTinyBlockCannotClaimManyRows(t *testing.T) {
-	o := output{rows: MaxRows, columns: 1}
+	o := encoder{output: &output{shape: shape{rows: MaxRows}, columns: 1}}
 	o.directory = (&entry{name: []byte(TimeField), count: MaxRows}).append(nil)
 	data, err := o.finish()
 	if err != nil {

@@ -14,9 +14,14 @@ const maxPooledBytes = 32 << 20
 
 // output is a block being written, one column after another: first time, and then each field's in the order of their kinds.
 type output struct {
-	rows, columns   int
-	sorted          bool
-	marks           []byte
+	shape
+	columns int
+	sorted  bool
+	// hasDelimited calls for versionWithLayout.
+	hasDelimited bool
+	// marks, or the stripes in their place, and runs are as the header has them, and runLists counts the latter's columns.
+	marks, runs     []byte
+	runLists        int
 	directory, body []byte
 	// written has where each field begins. They are put in the header's order at the end.
 	written      []writtenField
@@ -37,6 +42,8 @@ type encoder struct {
 	effort Effort
 	// rowsID, unless it is zero, is the same only for columns of an output that are in the same rows.
 	rowsID int
+	// inRuns says that the column is sure to ascend in runs.
+	inRuns bool
 
 	narrow                           integerRoom[uint32]
 	wide                             integerRoom[int64]
@@ -94,14 +101,19 @@ func (e *encoder) endColumn(start int, column *entry) {
 	}
 }
 
-func (o *output) finish() ([]byte, error) {
+// finish returns the bytes of the encoder's output.
+func (e *encoder) finish() ([]byte, error) {
+	o := e.output
 	if o.err != nil {
 		return nil, o.err
 	}
 	filterStart := len(o.body)
 	o.sortFields()
-	wordPages := o.putWordFilter()
-	size := PrefixBytes + 1 + 2*binary.MaxVarintLen32 + len(o.directory) + len(o.marks) + len(o.body)
+	tail, isLaidOut := o.marks, false
+	if index := e.putWordIndex(); index != nil || o.stripes != nil || o.bucket.Field != "" || o.hasDelimited {
+		tail, isLaidOut = o.layout(index), true
+	}
+	size := PrefixBytes + 1 + binary.MaxVarintLen32 + len(o.directory) + len(tail) + len(o.body)
 	if size > MaxBytes {
 		return nil, tooLarge("more than %d bytes", MaxBytes)
 	}
@@ -116,16 +128,28 @@ func (o *output) finish() ([]byte, error) {
 	for _, f := range o.written {
 		b, pieces = append(b, o.directory[f.directory.From:f.directory.To]...), append(pieces, o.body[f.body.From:f.body.To])
 	}
-	b = append(b, o.marks...)
-	if wordPages > 0 {
-		b[3] = versionWithWords
-		b = binary.AppendUvarint(b, uint64(wordPages))
+	b = append(b, tail...)
+	if isLaidOut {
+		b[3] = versionWithLayout
 	}
 	binary.LittleEndian.PutUint32(b[8:], uint32(len(b)))
 	binary.LittleEndian.PutUint32(b[12:], uint32(o.rows))
 	binary.LittleEndian.PutUint32(b[4:], checksum(b[8:]))
 	pieces[0] = b
 	return bytes.Join(append(pieces, o.body[filterStart:]), nil), nil // Unlike make, this does not clear what it is about to fill.
+}
+
+// layout returns all that follows the entries in a header of versionWithLayout.
+func (o *output) layout(wordIndex []byte) (b []byte) {
+	b = o.marks
+	if o.stripes == nil {
+		b = append(b, 0)
+	}
+	b = o.bucket.append(append(binary.AppendUvarint(b, uint64(o.runLists)), o.runs...))
+	if wordIndex == nil {
+		return append(b, 0)
+	}
+	return append(b, wordIndex...)
 }
 
 // sortFields notes where each field ends, and puts them in order after time.

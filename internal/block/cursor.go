@@ -84,5 +84,12 @@ func (c *cursor) count(limit int) int {
 	return int(v)
 }
 
+// name reads what appendName wrote.
+func (c *cursor) name() []byte { return c.take(c.count(MaxNameBytes)) }
+
+func appendName(dst, name []byte) []byte {
+	return append(binary.AppendUvarint(dst, uint64(len(name))), name...)
+}
+
 // resize returns a slice of length n with any contents, reusing s if it can.
 func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

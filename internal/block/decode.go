@@ -64,7 +64,7 @@ func (d *decoder) decode(c *Column, h *Header, e *entry, first, end int, data []
 	if !d.failed() {
 		d.read(c, e, h)
 	}
-	if e.kind == Time && !d.failed() && !h.agrees(c, first<<e.shift) {
+	if e.kind == Time && h.Sorted && !d.failed() && !h.agrees(c, first<<e.shift) {
 		d.fail("times are not those in the header")
 	}
 	if d.at != len(d.data) && (end != e.pages() || e.length != e.minLength()) {

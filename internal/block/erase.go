@@ -7,7 +7,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/intern"
 )
 
-// Erasing a few rows of a sorted block is a merge in which nothing changes places.
+// Erasing a few rows of a sorted or clustered block is a merge in which nothing changes places.
 // That needs no sort, no scattering, and no hashing of strings.
 
 // maxErasedShare keeps the walk through the dropped rows, once for each column, cheap.
@@ -22,21 +22,28 @@ type erasure struct {
 	gone []uint32
 }
 
-// Erase returns what merging a block alone into one would, if there is a quicker
-// way: the block is sorted, and few of its rows are dropped.
+// Erase returns a block's other rows in the layout that it has, if that is quicker
+// than a merge: the block is sorted or clustered, and few of its rows are dropped.
 func Erase(in MergeInput, effort Effort) (out *Block, ok bool, err error) {
 	b := in.Block
 	n := 0
 	for _, word := range in.Drop {
 		n += bits.OnesCount64(word)
 	}
-	if !b.Sorted || n > b.Rows/maxErasedShare {
+	if !b.Sorted && !b.Clustered() || n > b.Rows/maxErasedShare {
 		return nil, false, nil
 	}
 	dropped := listBits(nil, in.Drop, n)
 	n, _ = slices.BinarySearch(dropped, uint32(b.Rows))
 	dropped = dropped[:n]
-	w := newMergeWriter(&Merge{inputs: []MergeInput{in}}, []int{b.Rows - len(dropped)}, effort)
+	left := shape{rows: b.Rows - len(dropped), bucket: b.Bucket}
+	for _, s := range b.stripes {
+		if before, _ := slices.BinarySearch(dropped, uint32(s.end)); s.end > before {
+			left.stripes = append(left.stripes, s.end-before)
+		}
+	}
+	left.stripes = slices.Compact(left.stripes)
+	w := newMergeWriter(&Merge{inputs: []MergeInput{in}}, []shape{left}, effort)
 	defer w.release()
 	e := erasure{mergeWriter: w, dropped: append(dropped, MaxRows)}
 	for i := 0; i < b.NumColumns() && err == nil; i++ {

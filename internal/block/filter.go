@@ -119,6 +119,16 @@ func (h *Header) Probe(i int, want string) (Probe, bool) {
 	return Probe{int64(h.places[i].offset) + int64(e.length+page*filterPageBytes), filterPageBytes, e.checksum, page, picks}, true
 }
 
+// Ask is Absent for a reader that can go on without the filter: a damaged one tells nothing, and the column itself still can.
+func (p Probe) Ask(get Get) (absent bool, err error) {
+	data, err := get(p.Offset, p.Length)
+	if err != nil {
+		return false, err
+	}
+	absent, damage := p.Absent(data)
+	return absent && damage == nil, nil
+}
+
 // Absent reports whether the string is certainly not in the column.
 func (p Probe) Absent(data []byte) (bool, error) {
 	if len(data) != filterPageBytes || pageChecksum(p.column, p.page, data) != binary.LittleEndian.Uint32(data[filterPageBits/8:]) {

@@ -18,8 +18,10 @@ const PrefixBytes = 16
 const (
 	magic   = "SLB"
 	version = 2
-	// versionWithWords differs only in that it ends with a word filter.
+	// versionWithWords differs only in that it ends with a word filter. It is no longer written.
 	versionWithWords = 3
+	// versionWithLayout may be clustered or of a bucket, and may end with a word index.
+	versionWithLayout = 4
 
 	// kindBits is the part of an entry's kind byte that is not its shift.
 	kindBits = 3
@@ -45,6 +47,8 @@ type Header struct {
 	MinTime, MaxTime int64
 	// Sorted is set if time never falls from one row to the next.
 	Sorted bool
+	// Bucket is set if the block has only such rows.
+	Bucket Bucket
 	// TextBytes is the sum of the columns' TextBytes, and LargestTextBytes the greatest of them.
 	TextBytes, LargestTextBytes int64
 
@@ -57,7 +61,16 @@ type Header struct {
 	// marks[i] is the time of row (i+1) << markShift, if the block is sorted.
 	marks     []int64
 	markShift uint8
-	wordPages int // the length of the word filter
+	stripes   []stripe
+	runs      []runList
+	// largestProse is the most TextBytes of a column that is not packed.
+	largestProse int
+
+	// wordStarts has the offset of each page of the word index, and its end.
+	wordStarts []uint32
+	zoned      []zonedColumn
+	zones      int
+	wordPages  int // the length of version 3's word filter
 }
 
 // place locates a column's entry in the header, and its bytes in the block.
@@ -107,9 +120,7 @@ type entry struct {
 }
 
 func (e *entry) append(dst []byte) []byte {
-	dst = binary.AppendUvarint(dst, uint64(len(e.name)))
-	dst = append(dst, e.name...)
-	dst = append(dst, byte(e.kind)|e.shift<<kindBits)
+	dst = append(appendName(dst, e.name), byte(e.kind)|e.shift<<kindBits)
 	dst = binary.AppendUvarint(dst, uint64(e.count))
 	dst = binary.AppendUvarint(dst, uint64(e.length))
 	if e.shift == 0 {
@@ -129,7 +140,7 @@ func (e *entry) append(dst []byte) []byte {
 
 // readStart reads an entry as far as its count.
 func (e *entry) readStart(c *cursor) {
-	e.name = c.take(c.count(MaxNameBytes))
+	e.name = c.name()
 	kind := c.byte()
 	e.kind, e.shift = Kind(kind&(1<<kindBits-1)), kind>>kindBits
 	e.count = c.count(MaxRows)
@@ -194,8 +205,8 @@ func HeaderBytes(prefix []byte) (int, error) {
 	if len(prefix) < PrefixBytes || string(prefix[:3]) != magic {
 		return 0, damaged("not a block")
 	}
-	if prefix[3] != version && prefix[3] != versionWithWords {
-		return 0, damaged("format version %d, and this build reads %d and %d", prefix[3], version, versionWithWords)
+	if prefix[3] < version || prefix[3] > versionWithLayout {
+		return 0, damaged("format version %d, and this build reads %d to %d", prefix[3], version, versionWithLayout)
 	}
 	n := int(binary.LittleEndian.Uint32(prefix[8:]))
 	if n <= PrefixBytes || n > maxHeaderBytes {
@@ -230,6 +241,12 @@ func ReadHeader(data []byte) (*Header, error) {
 		h.wordPages = c.count(int(MaxBytes-h.Bytes) / filterPageBytes)
 		h.Bytes += int64(h.wordPages * filterPageBytes)
 	}
+	if data[3] == versionWithLayout && !c.failed() {
+		h.readStripes(&c)
+		h.readRuns(&c)
+		h.Bucket.read(&c)
+		h.readWordIndex(&c)
+	}
 	if c.at != len(c.data) {
 		c.fail("bytes left over")
 	}
@@ -252,6 +269,9 @@ func (h *Header) readEntries(c *cursor) {
 		h.Bytes += int64(e.length + e.filterPages*filterPageBytes)
 		h.TextBytes += int64(e.textBytes)
 		h.LargestTextBytes = max(h.LargestTextBytes, int64(e.textBytes))
+		if e.shapeCode == 0 {
+			h.largestProse = max(h.largestProse, e.textBytes)
+		}
 		h.tags[i] = nameTag(viewString(e.name))
 		isTime := i == TimeColumn
 		if !e.valid(h.Rows) || h.Bytes > MaxBytes || isTime != (e.kind == Time) || isTime != (string(e.name) == TimeField) {
@@ -289,6 +309,9 @@ func (h *Header) readMarks(c *cursor) {
 	}
 }
 
+// IsIndexed reports whether RowsWith or FindTerm may tell anything.
+func (h *Header) IsIndexed() bool { return len(h.runs) > 0 || h.Bucket.Field != "" || h.HasWords() }
+
 // NumColumns counts the columns: time, then the others by name and kind.
 func (h *Header) NumColumns() int { return len(h.places) }
 
@@ -302,7 +325,7 @@ func (h *Header) name(i int) string {
 		return viewString(entry[1:][:entry[0]])
 	}
 	c := cursor{data: h.raw, at: int(h.places[i].entry)}
-	return viewString(c.take(c.count(MaxNameBytes)))
+	return viewString(c.name())
 }
 
 // Info describes column i. Its Name shares the header's memory.
@@ -357,7 +380,7 @@ func nameTag(name string) byte { return byte(xxh3.HashString(name)) }
 
 // Size is the memory that the header holds, in bytes.
 func (h *Header) Size() int {
-	return int(unsafe.Sizeof(*h)) + cap(h.raw) + 9*cap(h.places) + 8*cap(h.marks)
+	return int(unsafe.Sizeof(*h)) + cap(h.raw) + 9*cap(h.places) + 8*cap(h.marks) + 24*cap(h.stripes) + 32*cap(h.runs) + 4*cap(h.wordStarts) + 24*cap(h.zoned)
 }
 
 // viewString is for bytes that will never change again.

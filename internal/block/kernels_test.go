@@ -158,11 +158,11 @@ func TestTokenSetHasExactlyTheTokens(t *testing.T) {
 		defer set.release()
 		for _, text := range texts {
 			set.add([]byte(text))
-			words.Tokens([]byte(text), new([words.MaxTokenBytes]byte), func(token []byte) { want[xxh3.Hash(token)] = true })
+			words.Tokens([]byte(text), new([words.MaxTokenBytes]byte), func(token []byte) { want[xxh3.Hash(token)>>zoneBits] = true })
 		}
 		set.flush()
 		for _, hash := range set.hashes {
-			got[hash] = true
+			got[hash>>zoneBits] = true
 		}
 		if !maps.Equal(got, want) {
 			t.Errorf("%d tokens, want %d", len(got), len(want))
@@ -180,7 +180,7 @@ func TestWordFilterIsSizedByDistinctWords(t *testing.T) {
 		}
 		rows[i] = Row{int64(i), map[string]any{"body": string(text) + strings.Repeat(".", i/1000)}}
 	}
-	if got, want := mustBuild(t, rows, Small).wordPages, pagesFor(distinct); got < want || got > want*11/10 {
+	if got, want := len(mustBuild(t, rows, Small).wordStarts)-1, distinct/pageSlots; got < want*9/10 || got > want*11/10 {
 		t.Errorf("%d pages, want about %d", got, want)
 	}
 }

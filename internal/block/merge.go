@@ -3,8 +3,6 @@ package block
 import (
 	"errors"
 	"math"
-	"slices"
-	"sort"
 	"sync"
 	"unsafe"
 
@@ -19,13 +17,17 @@ type MergeInput struct {
 	Drop []uint64
 }
 
-// Merge puts the rows of several blocks in time order. Rows with equal times
+// Merge puts the rows of several blocks in time order, or as its Layout says. Rows that tie
 // keep the order of the inputs. Nothing of a dropped row is carried over.
 //
 // Beyond its inputs and outputs it takes up to MergeBytesPerRow for each input
 // row, and a few times the text of the largest field.
 type Merge struct {
+	// Layout may be set before Write.
+	Layout Layout
+
 	inputs []MergeInput
+	total  int // of the inputs' rows
 	// origins has the number, among all the inputs' rows, of each row that is kept.
 	origins []uint32
 	// places[i][row] is the index in origins of that row of input i. For a dropped
@@ -48,7 +50,7 @@ func FieldsFit(inputs []*Header) bool {
 		}
 		for _, at := range h.places[TimeColumn+1:] {
 			c := cursor{data: h.raw, at: int(at.entry)}
-			names.Intern(c.take(c.count(MaxNameBytes)))
+			names.Intern(c.name())
 		}
 		columns -= h.NumColumns()
 	}
@@ -56,13 +58,15 @@ func FieldsFit(inputs []*Header) bool {
 }
 
 // MergeBytesPerRow is the scratch space of a Merge.
-const MergeBytesPerRow = 84
+const MergeBytesPerRow = 96
 
 // mergeRoom is the memory of a Merge itself.
 type mergeRoom struct {
 	sorter
-	arena            arena
-	unsorted, sorted timed
+	arena                         arena
+	spare                         []uint64
+	unsorted, sorted              timed
+	classes, ids, numbers, recode []uint32
 }
 
 var mergeRooms = sync.Pool{New: func() any { return new(mergeRoom) }}
@@ -83,20 +87,24 @@ func NewMerge(inputs []MergeInput) (*Merge, error) {
 	r.sorted.resize(len(r.unsorted.times))
 	r.sort(r.sorted, r.unsorted)
 
-	m := &Merge{inputs: inputs, origins: r.sorted.origins, places: make([][]uint32, len(inputs)), room: r}
+	m := &Merge{inputs: inputs, total: total, origins: r.sorted.origins, places: make([][]uint32, len(inputs)), room: r}
 	m.times = unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(r.sorted.times))), len(r.sorted.times))
 	widen(m.times, r.sorted.times, first, unit)
-	places := r.unsorted.origins[:total]
-	if len(m.origins) < total {
+	return m, nil
+}
+
+// findPlaces is called once origins is in its last order.
+func (m *Merge) findPlaces() {
+	places := m.room.unsorted.origins[:m.total]
+	if len(m.origins) < m.total {
 		fill(places, uint32(len(m.origins)))
 	}
 	for place, origin := range m.origins {
 		places[origin] = uint32(place)
 	}
-	for i, in := range inputs {
+	for i, in := range m.inputs {
 		m.places[i], places = places[:in.Block.Rows], places[in.Block.Rows:]
 	}
-	return m, nil
 }
 
 // readTimes sets unsorted to the rows that are kept, with their times in units since first.
@@ -138,14 +146,14 @@ func (m *Merge) Release() {
 	*m = Merge{}
 }
 
-// Times returns the time of each row that is kept, ascending. It is read-only.
+// Times returns the time of each row that is kept, ascending. It is read-only, and good until Write.
 func (m *Merge) Times() []int64 { return m.times }
 
 // Write returns the blocks in time order, or none if no row is kept. Each of
 // cuts is a time that no block straddles: rows below it and rows at or above it
 // go apart. A stretch of more than maxRows is divided evenly.
 //
-// After ErrTooLarge, merge fewer inputs or lower maxRows.
+// It may be called again only if the Layout is zero. After ErrTooLarge, merge fewer inputs or lower maxRows.
 func (m *Merge) Write(cuts []int64, maxRows int, effort Effort) ([]*Block, error) {
 	if maxRows <= 0 {
 		return nil, errors.New("a merge needs room for at least one row in a block")
@@ -153,7 +161,11 @@ func (m *Merge) Write(cuts []int64, maxRows int, effort Effort) ([]*Block, error
 	if len(m.times) == 0 {
 		return nil, nil
 	}
-	w := newMergeWriter(m, m.ends(cuts, maxRows), effort)
+	shapes, err := m.arrange(cuts, maxRows)
+	if err != nil {
+		return nil, err
+	}
+	w := newMergeWriter(m, shapes, effort)
 	defer w.release()
 	w.writeTimes()
 	for _, f := range w.listFields() {
@@ -162,28 +174,6 @@ func (m *Merge) Write(cuts []int64, maxRows int, effort Effort) ([]*Block, error
 		}
 	}
 	return w.finish()
-}
-
-// ends returns where in times each output ends.
-func (m *Merge) ends(cuts []int64, maxRows int) []int {
-	stretches := []int{len(m.times)}
-	for _, cut := range cuts {
-		stretches = append(stretches, sort.Search(len(m.times), func(i int) bool { return m.times[i] >= cut }))
-	}
-	slices.Sort(stretches)
-	var ends []int
-	start := 0
-	for _, end := range stretches {
-		if end == start {
-			continue
-		}
-		parts := (end-start-1)/maxRows + 1
-		for part := 1; part <= parts; part++ {
-			ends = append(ends, start+(end-start)*part/parts)
-		}
-		start = end
-	}
-	return ends
 }
 
 func fill[T any](s []T, v T) {

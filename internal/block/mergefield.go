@@ -52,17 +52,17 @@ type part struct {
 
 var mergeWriters = sync.Pool{New: func() any { return new(mergeWriter) }}
 
-// newMergeWriter returns one for outputs that end at those places.
-func newMergeWriter(m *Merge, ends []int, effort Effort) *mergeWriter {
+func newMergeWriter(m *Merge, shapes []shape, effort Effort) *mergeWriter {
 	w := mergeWriters.Get().(*mergeWriter)
-	w.Merge, w.encoder, w.ends = m, newEncoder(effort), ends
-	w.outputs, w.arrangement.key = make([]output, len(ends)), w.arrangement.key[:0]
-	start, largest, inputBytes, inputRows := 0, 0, 0, 0
+	w.Merge, w.encoder, w.ends = m, newEncoder(effort), w.ends[:0]
+	w.outputs, w.arrangement.key = make([]output, len(shapes)), w.arrangement.key[:0]
+	end, largest, inputBytes, inputRows := 0, 0, 0, 0
 	for _, in := range m.inputs {
 		inputBytes, inputRows = inputBytes+len(in.Block.data), inputRows+in.Block.Rows
 	}
-	for i, end := range ends {
-		w.outputs[i].rows, start = end-start, end
+	for i, s := range shapes {
+		end += s.rows
+		w.outputs[i].shape, w.ends = s, append(w.ends, end)
 		if w.outputs[i].rows > w.outputs[largest].rows {
 			largest = i
 		}
@@ -94,7 +94,8 @@ func (w *mergeWriter) release() {
 func (w *mergeWriter) finish() ([]*Block, error) {
 	blocks := make([]*Block, len(w.outputs))
 	for i := range w.outputs {
-		data, err := w.outputs[i].finish()
+		w.output = &w.outputs[i]
+		data, err := w.encoder.finish()
 		if err != nil {
 			return nil, err
 		}

@@ -119,3 +119,28 @@ func (b buckets) deal(to, from timed, ends []uint32) {
 		to.times[at], to.origins[at], *end = time, origins[i], at+1
 	}
 }
+
+// radixSort sorts stably by so many bits from a shift, at least one. It returns its arguments' memory, perhaps swapped.
+func radixSort(entries, spare []uint64, shift, width int) (sorted, other []uint64) {
+	const mostBits = 12
+	passes := (width + mostBits - 1) / mostBits
+	digit := (width + passes - 1) / passes
+	spare = resize(spare, len(entries))
+	for pass := range passes {
+		var starts [1 << mostBits]uint32
+		low, mask, sum := uint(shift+pass*digit)&63, (uint64(1)<<digit-1)%(1<<mostBits), uint32(0)
+		for _, entry := range entries {
+			starts[entry>>low&mask]++
+		}
+		for i, n := range starts[:mask+1] {
+			starts[i], sum = sum, sum+n
+		}
+		for _, entry := range entries {
+			at := &starts[entry>>low&mask]
+			spare[*at] = entry
+			*at++
+		}
+		entries, spare = spare, entries
+	}
+	return entries, spare
+}

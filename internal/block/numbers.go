@@ -65,7 +65,7 @@ func (n *numbers) reset() { n.rows, n.vals, n.scales = n.rows[:0], n.vals[:0], n
 func (n *numbers) size() int { return 4*cap(n.rows) + 8*cap(n.vals) + cap(n.scales) }
 
 func (e *encoder) putTimes(times []int64) {
-	e.sorted = ascends(times)
+	e.sorted = e.stripes == nil && ascends(times)
 	scale := timeScale(times)
 	if e.sorted && times[0] == times[len(times)-1] {
 		// Events that give no time share one, and millions of them fit in a body.
@@ -88,9 +88,14 @@ func (e *encoder) putTimes(times []int64) {
 	e.putScaledTimes(e.vals, scale)
 }
 
-// putScaledTimes writes the column, and the marks that a sorted block's header must have.
+// putScaledTimes writes the column, and the marks that a sorted or clustered block's header must have.
 func (e *encoder) putScaledTimes(times []int64, scale uint8) {
+	e.inRuns = true
 	e.putInts([]byte(TimeField), Time, nil, times, scale)
+	e.inRuns = false
+	if e.stripes != nil {
+		e.marks = appendStripes(e.marks, e.stripes, times)
+	}
 	for step := 1 << markShift; e.sorted && step < len(times); step += 1 << markShift {
 		e.marks = binary.AppendUvarint(e.marks, uint64(times[step]-times[step-1<<markShift]))
 	}

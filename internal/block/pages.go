@@ -137,22 +137,15 @@ func (e *entry) validPages(rows int) bool {
 	return e.pageStart(want) == e.length
 }
 
-// Span is the rows [From, To) of a block.
-type Span struct{ From, To int }
-
-// Len is the number of rows.
-func (s Span) Len() int { return s.To - s.From }
-
-// Covers reports whether s has all of other's rows.
-func (s Span) Covers(other Span) bool { return s.From <= other.From && other.To <= s.To }
-
-// All is every row.
-func (h *Header) All() Span { return Span{0, h.Rows} }
-
 // Between returns some rows, at least one, among which are all whose times are
 // from least to greatest. From is a multiple of 64, and so is To unless it is the
-// block's end. They are few only if the block is sorted.
+// block's end. They are few only if the block is sorted or clustered.
 func (h *Header) Between(least, greatest int64) Span {
+	if h.Clustered() {
+		rows, _ := h.StripesBetween(least, greatest)
+		from := min(rows.From, h.Rows-1)
+		return h.aligned(Span{from, max(rows.To, from+1)})
+	}
 	from := sort.Search(len(h.marks), func(i int) bool { return h.marks[i] >= least })
 	to := from + sort.Search(len(h.marks)-from, func(i int) bool { return h.marks[from+i] > greatest })
 	if to == len(h.marks) {

@@ -39,6 +39,7 @@ func (b *Block) span(i int, rows Span) (*Column, error) {
 // readInParts must not panic, whatever the block.
 func readInParts(b *Block) {
 	rows := b.Between(b.MinTime/2+b.MaxTime/2, b.MaxTime)
+	_, _ = b.FindTerm("order c7x", b.get)
 	for i := range b.NumColumns() {
 		if c, err := b.span(i, rows); err == nil {
 			for v := range c.Count {
@@ -47,6 +48,7 @@ func readInParts(b *Block) {
 		}
 		if info := b.Info(i); info.Kind == String {
 			_, _ = b.Search(i, b.data[info.Offset:][:info.Length], "")
+			b.RowsWith(i, "")
 		}
 		p, _ := b.NewPicker([]uint32{uint32(b.Rows - 1)}, []int{i})
 		if p.Fetch(TimeColumn, b.get) == nil && p.Fetch(i, b.get) == nil {

@@ -12,6 +12,8 @@ const (
 	chunkRaw = iota
 	chunkRepeat
 	chunkHuffman
+	// Runs of one byte, with others between them.
+	chunkRuns
 
 	chunkBytes = 1 << 16
 )
@@ -20,6 +22,9 @@ func (e *encoder) putPlane(plane []byte, effort Effort) {
 	for len(plane) > 0 {
 		chunk := plane[:min(len(plane), chunkBytes)]
 		plane = plane[len(chunk):]
+		if e.stripes != nil && e.putByteRuns(chunk) {
+			continue
+		}
 		if effort == Small && len(chunk) >= minCoded {
 			e.huffman.Reuse = huff0.ReusePolicyNone
 			e.huffman.WantLogLess = 5
@@ -38,6 +43,47 @@ func (e *encoder) putPlane(plane []byte, effort Effort) {
 	}
 }
 
+// putByteRuns writes a chunk that is mostly long runs, as the presence of a field that goes with a key is.
+func (e *encoder) putByteRuns(chunk []byte) bool {
+	isRun := func(at int) bool {
+		return at+8 <= len(chunk) && binary.LittleEndian.Uint64(chunk[at:]) == uint64(chunk[at])*0x0101010101010101
+	}
+	start, room := len(e.body), len(chunk)/4
+	e.body = append(e.body, chunkRuns)
+	for at := 0; at < len(chunk); {
+		from, repeated := at, chunk[at]
+		for isRun(at) && chunk[at] == repeated {
+			at += 8
+		}
+		for at < len(chunk) && chunk[at] == repeated {
+			at++
+		}
+		others := at
+		for at < len(chunk) && at-others <= room && !isRun(at) {
+			at++
+		}
+		e.body = binary.AppendUvarint(append(binary.AppendUvarint(e.body, uint64(others-from-1)), repeated), uint64(at-others))
+		e.body = append(e.body, chunk[others:at]...)
+		if len(e.body)-start > room {
+			e.body = e.body[:start]
+			return false
+		}
+	}
+	return true
+}
+
+func (d *decoder) readByteRuns(chunk []byte) {
+	for len(chunk) > 0 && !d.failed() {
+		run := chunk[:d.count(len(chunk)-1)+1]
+		run[0] = d.byte()
+		for n := 1; n < len(run); n *= 2 {
+			copy(run[n:], run[:n])
+		}
+		chunk = chunk[len(run):]
+		chunk = chunk[copy(chunk, d.take(d.count(len(chunk)))):]
+	}
+}
+
 func (d *decoder) readPlane(plane []byte) {
 	for len(plane) > 0 && !d.failed() {
 		n := min(len(plane), chunkBytes)
@@ -50,6 +96,8 @@ func (d *decoder) readPlane(plane []byte) {
 			fill(chunk, d.byte())
 		case chunkHuffman:
 			d.readHuffman(chunk, d.take(d.count(n)))
+		case chunkRuns:
+			d.readByteRuns(chunk)
 		default:
 			d.fail("bad chunk")
 		}

@@ -86,7 +86,10 @@ func (e *encoder) putTexts(name []byte, rows, codes []uint32, entries *intern.Li
 	if column.filterPages > 0 {
 		e.putFilter(&column, entries, t.shape, t.packed)
 	}
-	e.addTokens(&column, entries, t.shape, t.packed)
+	if !column.direct() {
+		e.listRuns(&column, rows, codes, entries, &t)
+	}
+	e.addTokens(&column, rows, entries, &t)
 }
 
 // widenForProse gives a page of long strings that are kept about a thousand of them, if that makes it at most
@@ -141,6 +144,9 @@ func (e *encoder) putEntries(t *texts, from, to int) {
 		n := end - start
 		e.lengths[i], start = n, end
 		lo, hi = min(lo, n), max(hi, n)
+	}
+	if lo < hi && e.putDelimited(t.entries.Data[t.start(from):t.start(to)], e.lengths) {
+		return
 	}
 	e.body = binary.AppendUvarint(e.body, uint64(lo))
 	e.body = binary.AppendUvarint(e.body, uint64(hi-lo))
@@ -210,13 +216,17 @@ func hasPattern(packed []byte, width int) bool {
 	return spareBits >= width
 }
 
+func compress(dst, text []byte) []byte {
+	w := zstdWriters.Get().(*zstd.Encoder)
+	defer zstdWriters.Put(w)
+	return w.EncodeAll(text, dst)
+}
+
 func (e *encoder) putText(text []byte) {
 	form := byte(textRaw)
 	switch {
 	case e.effort == Small && len(text) >= minZstdBytes:
-		w := zstdWriters.Get().(*zstd.Encoder)
-		form, e.text = textZstd, w.EncodeAll(text, e.text[:0])
-		zstdWriters.Put(w)
+		form, e.text = textZstd, compress(e.text[:0], text)
 	case len(text) >= minS2Bytes && len(text) <= MaxTextBytes:
 		form, e.text = textS2, s2.Encode(resize(e.text, s2.MaxEncodedLen(len(text))), text)
 	}
@@ -259,6 +269,10 @@ func (d *decoder) texts(s *Strings, first int, in page) {
 	}
 	shortest, span := d.count(in.textBytes), d.count(in.textBytes)
 	bounds := s.bounds[first:][:in.count+1]
+	if shortest == 0 && span == 0 && in.textBytes > 0 {
+		d.readDelimited(s.data, bounds, in.textBytes)
+		return
+	}
 	fillWords(d, bounds[1:], &d.highs, uint64(span))
 	start := int(bounds[0])
 	end := start

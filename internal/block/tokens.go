@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxTokens bounds a writer's memory. A block that has more gets no filter.
+	// maxTokens bounds a writer's memory. A block that has more gets no index.
 	maxTokens = 1 << 23
 	// tokenTextBytes is how much text is cut into tokens at a time.
 	tokenTextBytes = 8 << 10
@@ -23,8 +23,14 @@ const (
 // tokenSet gathers the hashes of the tokens that words.Tokens gives for one output's strings, without most
 // of the repeats. It works on many strings at a time, in passes that have no branch to mispredict.
 type tokenSet struct {
-	hashes  []uint64
-	tooMany bool
+	// hashes have the zone in which each was met in their low zoneBits.
+	hashes, spare []uint64
+	zone          int
+	tooMany       bool
+	// columnOf has, for each zone, that of its whole column. list has the listed columns that have zones, encoded.
+	columnOf []uint16
+	listed   int
+	list     []byte
 	// text is strings that wait, each with a space after it.
 	text []byte
 	// recent has short tokens themselves, by a hash that is cheaper than the filter's.
@@ -39,12 +45,22 @@ var tokenSets = sync.Pool{New: func() any { return new(tokenSet) }}
 func newTokenSet() *tokenSet {
 	s := tokenSets.Get().(*tokenSet)
 	s.hashes, s.tooMany, s.text = s.hashes[:0], false, s.text[:0]
+	s.zone, s.columnOf, s.listed, s.list = 0, append(s.columnOf[:0], 0), 0, s.list[:0]
 	clear(s.recent[:])
 	return s
 }
 
+// enter says in which zone the next strings are.
+func (s *tokenSet) enter(zone int) {
+	if zone != s.zone {
+		s.flush()
+		s.zone = zone
+		clear(s.recent[:])
+	}
+}
+
 func (s *tokenSet) release() {
-	if 8*cap(s.hashes) <= maxPooledBytes {
+	if 8*cap(s.hashes)+8*cap(s.spare) <= maxPooledBytes {
 		tokenSets.Put(s)
 	}
 }
@@ -77,7 +93,8 @@ func (s *tokenSet) flush() {
 	for edges := range slices.Chunk(s.edges, 2*64) {
 		for unmet := s.meet(text, edges); unmet != 0; unmet &= unmet - 1 {
 			token := edges[len(edges)-2-2*bits.TrailingZeros64(unmet):]
-			s.hashes = append(s.hashes, xxh3.Hash(text[token[0]:min(token[1], token[0]+words.MaxTokenBytes)]))
+			hash := xxh3.Hash(text[token[0]:min(token[1], token[0]+words.MaxTokenBytes)])
+			s.hashes = append(s.hashes, hash>>zoneBits<<zoneBits|uint64(s.zone))
 		}
 	}
 	s.text, s.tooMany = text[:0], len(s.hashes) > maxTokens
@@ -118,18 +135,18 @@ func (s *tokenSet) meet(text []byte, edges []uint32) (unmet uint64) {
 	return unmet
 }
 
-// distinct estimates how many of the hashes differ, by linear counting. It errs on the high side, as a filter should.
+// distinct estimates how many of the hashes differ, by linear counting.
 func (s *tokenSet) distinct() int {
 	s.marked = resize(s.marked, 1<<bits.Len(uint(len(s.hashes)/64)))
 	clear(s.marked)
 	marked, size := s.marked, 64*len(s.marked)
 	for _, hash := range s.hashes {
+		hash >>= zoneBits
 		marked[hash>>6&uint64(len(marked)-1)] |= 1 << (hash & 63)
 	}
 	unset := size
 	for _, word := range marked {
 		unset -= bits.OnesCount64(word)
 	}
-	estimate := int(math.Ceil(float64(size) * math.Log(float64(size)/float64(unset))))
-	return min(estimate+estimate/16, len(s.hashes))
+	return min(int(float64(size)*math.Log(float64(size)/float64(max(unset, 1)))), len(s.hashes))
 }

@@ -14,6 +14,10 @@ const (
 	markDeltas = 0xfe
 	// The low bits of all, and the high bits of those that have any.
 	markPatched = 0xfd
+	// Differences too, within runs that each start afresh.
+	markAscents = 0xfc
+	// Differences modulo the width.
+	markWrapped = 0xfb
 
 	// A packed integer must lie within one unaligned 64-bit load.
 	maxPackedWidth = 56
@@ -50,9 +54,26 @@ func putIntegers[T integer](e *encoder, room *integerRoom[T], vals []T, base T, 
 		room.deltas = resize(room.deltas, len(vals)-1)
 		if all, ascending := differences(room.deltas, vals); ascending {
 			e.body = binary.AppendUvarint(append(e.body, markDeltas), uint64(vals[0]-base))
-			vals, base, span = room.deltas, 0, uint64(all)
+			putWords(e, room, room.deltas, 0, uint64(all))
+			return
 		}
 	}
+	start := len(e.body)
+	if e.stripes == nil || !putAscents(e, room, vals, base) && !putWrapped(e, room, vals, base, span) {
+		putWords(e, room, vals, base, span)
+		return
+	}
+	// Values that are nearly all the same also ascend in runs, and are better patched.
+	if middle := len(e.body); !e.inRuns && middle-start > len(vals)/256 {
+		putWords(e, room, vals, base, span)
+		if len(e.body)-middle < middle-start {
+			middle = start + copy(e.body[start:], e.body[middle:])
+		}
+		e.body = e.body[:middle]
+	}
+}
+
+func putWords[T integer](e *encoder, room *integerRoom[T], vals []T, base T, span uint64) {
 	width := packedWidth(bits.Len64(span))
 	if len(vals) >= minCoded && width > 0 && (e.effort == Small || hasOutliers(vals, width)) && putPatched(e, room, vals, base, width) {
 		return
@@ -148,25 +169,46 @@ func fillWords[W word](d *decoder, out []W, scratch *[]W, span uint64) (ascendin
 		return true
 	}
 	mark := d.byte()
+	if mark == markAscents {
+		readAscents(d, out, scratch, span)
+		return false
+	}
+	if mark == markWrapped {
+		readWrapped(d, out, scratch, span)
+		return false
+	}
 	if mark != markDeltas {
 		if width := readValues(d, out, scratch, mark); 1<<width-1 > span && uint64(greatest(out)) > span {
 			d.fail("code out of range")
 		}
 		return false
 	}
-	sum := d.uvarint()
-	out[0] = W(sum)
+	first := d.uvarint()
 	readValues(d, out[1:], scratch, d.byte())
+	addUp(d, out, first, span)
+	return true
+}
+
+// addUp turns differences into integers. That of the first is ignored.
+func addUp[W word](d *decoder, out []W, sum, span uint64) {
+	out[0] = W(sum)
 	var overflow, carry uint64
-	for i := 1; i < len(out); i++ {
-		sum, carry = bits.Add64(sum, uint64(out[i]), 0)
+	rest := out[1:]
+	// Sums of 32 bits can't overflow, unless the first is refused anyway.
+	for narrow := uint64(^W(0)) == math.MaxUint32 && sum <= span; narrow && len(rest) >= 4; rest = rest[4:] {
+		a, b, c, e := uint64(rest[0]), uint64(rest[1]), uint64(rest[2]), uint64(rest[3])
+		rest[0], rest[1], rest[2] = W(sum+a), W(sum+(a+b)), W(sum+(a+b+c))
+		sum += a + b + (c + e)
+		rest[3] = W(sum)
+	}
+	for i, delta := range rest {
+		sum, carry = bits.Add64(sum, uint64(delta), 0)
 		overflow |= carry
-		out[i] = W(sum)
+		rest[i] = W(sum)
 	}
 	if overflow != 0 || sum > span {
 		d.fail("code out of range")
 	}
-	return true
 }
 
 // readValues fills out, and returns a width that the integers are within.

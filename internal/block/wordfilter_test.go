@@ -31,16 +31,16 @@ func lacks(t *testing.T, b *Block, search string) bool {
 	if err != nil {
 		t.Fatal(err)
 	}
-	lacks, err := b.LacksTerm(terms[0], func(p Probe) (bool, error) { return p.Absent(b.data[p.Offset:][:p.Length]) })
+	hits, err := b.FindTerm(terms[0], b.get)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return lacks
+	return hits.Columns == nil
 }
 
 // checkWordFilter searches for many pieces of the block's own strings.
 func checkWordFilter(t *testing.T, b *Block) {
-	if b.wordPages == 0 {
+	if !b.HasWords() {
 		t.Fatal("the block has no word filter")
 	}
 	for i := range b.NumColumns() {

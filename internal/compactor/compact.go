@@ -187,8 +187,10 @@ func (t *task) run(ctx context.Context, j job) (err error) {
 	if j.Kind == plan.Search {
 		return t.saveVectors(ctx, j.Inputs, j.helped && !j.slow)
 	}
-	if j.Kind == plan.Erase {
+	if j.Kind >= plan.Erase {
 		t.due = math.MaxInt64 // queries lose nothing by this backlog
+	}
+	if j.Kind == plan.Erase {
 		return t.erase(ctx, j.Inputs)
 	}
 	if !j.slow {
@@ -299,6 +301,9 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 			return err
 		}
 		record.Outputs = append(record.Outputs, u)
+		if b.Bucket.Field != "" {
+			t.buckets.put(u.Blob, b.Bucket)
+		}
 	}
 	g, uploading := errgroup.WithContext(ctx)
 	for i, b := range outputs {
@@ -312,7 +317,7 @@ func (t *task) compactRun(ctx context.Context, j plan.Job, inputs []*block.Block
 		t.client.DiscardRefused(ctx, t.shard, err, blobs...)
 		return fmt.Errorf("storing outputs: %w", err)
 	}
-	return t.commit(ctx, &record)
+	return t.commit(ctx, &record, outputs)
 }
 
 // fetch opens a job's inputs, and takes those that are lost out of it.
@@ -382,12 +387,16 @@ func (t *task) merge(ctx context.Context, j plan.Job, opened []*block.Block, dec
 	if decodedBytes > t.cfg.MemoryBytes { // which only a single block can be
 		return nil, nil, errTooLarge
 	}
-	effort := block.Small
-	if j.Kind == plan.Fresh && visible < plan.KeepRows {
-		effort = block.Fast
+	effort := j.Effort(visible, decodedBytes)
+	layout := func() (block.Layout, error) { return block.Layout{}, nil }
+	if effort == block.Small {
+		layout = t.layoutOf(ctx, j, inputs, visible)
 	}
-	write := func() (err error) {
-		outputs, cuts, err = rewrite(inputs, j.Kind == plan.Fresh, effort, t.partRows())
+	write := func() error {
+		layout, err := layout()
+		if err == nil {
+			outputs, cuts, err = rewrite(inputs, j.Kind == plan.Fresh, effort, layout, t.partRows())
+		}
 		return err
 	}
 	err = t.compute(ctx, decodedBytes, func() (err error) {
@@ -412,7 +421,7 @@ func (n *Node) partRows() int {
 	return int(min(max(n.cfg.MemoryBytes/(2*block.MergeBytesPerRow), plan.KeepRows), maxPartRows)) &^ 63
 }
 
-func (t *task) commit(ctx context.Context, record *shard.Compaction) error {
+func (t *task) commit(ctx context.Context, record *shard.Compaction, outputs []*block.Block) error {
 	verdict, err := t.append(ctx, record)
 	if err != nil {
 		return err
@@ -429,6 +438,7 @@ func (t *task) commit(ctx context.Context, record *shard.Compaction) error {
 		t.metrics.compactions.WithLabelValues(committed).Inc()
 		t.metrics.rows.Add(rows)
 		t.metrics.bytes.Add(bytes)
+		t.metrics.countLayouts(outputs)
 		return nil
 	}
 	t.metrics.compactions.WithLabelValues(verdict.Outcome.String()).Inc()

@@ -15,8 +15,8 @@ import (
 const maxPartRows = 2 * plan.MaxRows
 
 // rewrite merges the inputs. If they are fresh, it parts their rows into lanes at cuts.
-func rewrite(inputs []block.MergeInput, fresh bool, effort block.Effort, partRows int) (outputs []*block.Block, cuts []int64, err error) {
-	if len(inputs) == 1 && !fresh && inputs[0].Block.Rows <= plan.MaxRows {
+func rewrite(inputs []block.MergeInput, fresh bool, effort block.Effort, layout block.Layout, partRows int) (outputs []*block.Block, cuts []int64, err error) {
+	if len(inputs) == 1 && !fresh && layout.Buckets.Field == "" && inputs[0].Block.Rows <= plan.MaxRows {
 		if out, ok, err := block.Erase(inputs[0], effort); ok || err != nil {
 			return []*block.Block{out}, nil, err
 		}
@@ -37,6 +37,7 @@ func rewrite(inputs []block.MergeInput, fresh bool, effort block.Effort, partRow
 		if fresh && cuts == nil {
 			cuts = plan.Cuts(merge.Times())
 		}
+		merge.Layout = layout
 		written, err := merge.Write(cuts, plan.MaxRows, effort)
 		merge.Release()
 		if err != nil {

@@ -30,7 +30,7 @@ func TestHugeBlockIsRewrittenInParts(t *testing.T) {
 	must(err)
 	input, err := block.Open(data)
 	must(err)
-	outputs, _, err := rewrite([]block.MergeInput{{Block: input, Drop: drop}}, true, block.Fast, part)
+	outputs, _, err := rewrite([]block.MergeInput{{Block: input, Drop: drop}}, true, block.Fast, block.Layout{}, part)
 	must(err)
 	for _, b := range outputs {
 		kept, err := b.ReadRows()

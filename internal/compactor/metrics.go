@@ -4,15 +4,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 type metrics struct {
-	compactions        *prometheus.CounterVec
-	races, rows, bytes prometheus.Counter
-	wasted, restamped  prometheus.Counter
-	searched, helped   prometheus.Counter
-	debt               prometheus.Gauge
+	compactions                  *prometheus.CounterVec
+	races, rows, bytes           prometheus.Counter
+	wasted, restamped            prometheus.Counter
+	searched, helped             prometheus.Counter
+	clustered, regrouped, missed prometheus.Counter
+	debt                         prometheus.Gauge
 }
 
 func newMetrics(reg prometheus.Registerer) metrics {
@@ -30,6 +32,9 @@ func newMetrics(reg prometheus.Registerer) metrics {
 		restamped: counter("restamped_blocks_total", "Blocks found to have no deleted rows."),
 		searched:  counter("searched_blocks_total", "Blocks whose deletion vectors were brought up to date."),
 		helped:    counter("helped_blocks_total", "Blocks that query nodes searched for deleted rows."),
+		clustered: counter("clustered_blocks_total", "Blocks written that are clustered by keys."),
+		regrouped: counter("regrouped_blocks_total", "Blocks written that are a bucket of the field that deletes name."),
+		missed:    counter("missed_blocks_total", "Blocks that a search passed over by their bucket."),
 		debt: with.NewGauge(prometheus.GaugeOpts{
 			Name: "shardlog_compaction_debt_blocks", Help: "Blocks whose compaction is due and has not begun."}),
 	}
@@ -37,6 +42,17 @@ func newMetrics(reg prometheus.Registerer) metrics {
 		m.compactions.WithLabelValues(outcome)
 	}
 	return m
+}
+
+func (m *metrics) countLayouts(written []*block.Block) {
+	for _, b := range written {
+		if b.Clustered() {
+			m.clustered.Inc()
+		}
+		if b.Bucket.Field != "" {
+			m.regrouped.Inc()
+		}
+	}
 }
 
 const committed = "committed"

@@ -84,6 +84,8 @@ type Node struct {
 	running atomic.Bool
 	// helpedRows is the size from which a shard's searches are helped.
 	helpedRows uint64
+	keys       chosenKeys
+	buckets    knownBuckets
 
 	mu sync.Mutex
 	// waiting has each shard's due jobs. A new look at a shard replaces them, so
@@ -91,7 +93,7 @@ type Node struct {
 	waiting map[logtypes.Shard][]job
 	busy    map[blockKey]bool
 	// erasing and searching count the jobs of those kinds in progress.
-	erasing, searching int
+	erasing, searching, regrouping int
 	// jobsOf counts each tenant's jobs in progress.
 	jobsOf   map[shard.TenantID]int
 	slow     slowQueue
@@ -133,7 +135,8 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	if cfg.Hurry {
 		n.policy, n.helpedRows = plan.Hurry, hurriedHelpedRows
 	}
-	n.policy.JobBytes = cfg.MemoryBytes
+	n.policy.JobBytes, n.policy.Regroup.FieldOf = cfg.MemoryBytes, fieldOfDelete
+	n.keys.all, n.buckets.most = map[shard.DatasetID]keyChoice{}, int(cfg.MemoryBytes/16/knownBucketBytes)
 	n.metrics = newMetrics(reg)
 	n.worker = worker.New(replay.Config{
 		Log: n.client.Clocked(), Blobs: cfg.Blobs, Layout: cfg.Layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: reg,
@@ -216,8 +219,8 @@ func (n *Node) look(v worker.View) {
 		helped := n.cfg.Helpers != nil && (len(d.Deletes) > 0 || d.Announcement != nil) && d.Rows() >= n.helpedRows
 		for _, j := range policy.Jobs(&d.Dataset, now, func(id shard.BlockID) bool { return n.busy[blockKey{v.Shard, id}] }) {
 			// A pass over a long history is overdue long before it ends, and a stand-by would only do the same blocks
-			// again. No answer needs a search, so that can wait until the worker ahead has lost its pin.
-			if j.Kind == plan.Search && turn > 0 {
+			// again. No answer needs a search or a regrouping, so that can wait until the worker ahead has lost its pin.
+			if (j.Kind == plan.Search || j.Kind == plan.Regroup) && turn > 0 {
 				n.worker.LookAgain(v.Shard, n.policy.Fresh)
 				continue
 			}
@@ -275,6 +278,12 @@ func (n *Node) take(j *job) bool {
 		}
 		n.erasing++
 	}
+	if j.Kind == plan.Regroup && !j.slow {
+		if n.regrouping > 0 { // It may take half of the memory.
+			return false
+		}
+		n.regrouping++
+	}
 	if j.Kind == plan.Search && !j.slow {
 		most := n.cores.Slots()
 		if j.helped {
@@ -309,6 +318,8 @@ func (n *Node) finish(j job, err error) {
 		n.erasing--
 	case j.Kind == plan.Search:
 		n.searching--
+	case j.Kind == plan.Regroup:
+		n.regrouping--
 	}
 	n.jobsOf[j.dataset.Tenant]--
 	if n.jobsOf[j.dataset.Tenant] == 0 {

@@ -23,7 +23,15 @@ const maxVectorBytes = 16 << 20
 func (t *task) saveVectors(ctx context.Context, blocks []*shard.Block, helped bool) error {
 	out := replay.VectorWriter{Record: shard.Searched{Dataset: t.dataset, Through: t.snap.Position}}
 	blocks = slices.DeleteFunc(blocks, func(b *shard.Block) bool { return b.SearchedThrough() >= t.snap.Position })
-	if helped {
+	blocks = slices.DeleteFunc(blocks, func(b *shard.Block) bool {
+		missed := t.isMissed(ctx, b)
+		if missed {
+			out.Add(b, replay.SearchResult{})
+			t.metrics.missed.Inc()
+		}
+		return missed
+	})
+	if helped && len(blocks) > 0 {
 		found := t.cfg.Helpers.Search(ctx, t.dataset, t.shard, &t.snap.Dataset, blocks)
 		blocks = slices.DeleteFunc(blocks, func(b *shard.Block) bool {
 			next, answered := found[b.ID]

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -46,6 +47,35 @@ func NewCriterion(c *sql.Condition) *Criterion {
 		criterion.Condition, criterion.values = nil, slices.Clone(criterion.values)
 	}
 	return criterion
+}
+
+// MayMatch is false if a block's times or its bucket show that no row matches.
+func (c *Criterion) MayMatch(h *block.Header) bool {
+	return c.Range.Overlaps(h.MinTime, h.MaxTime) && c.MayMatchIn(h.Bucket)
+}
+
+// MayMatchIn is false if no row of a bucket matches.
+func (c *Criterion) MayMatchIn(b block.Bucket) bool {
+	if !c.isEquality || b.Field != c.Fields[0] {
+		return true
+	}
+	for v := range c.eachValue() {
+		switch kind := v.Kind(); {
+		case kind == value.KindString && !b.MayHaveText(b.Field, v.Str()):
+		case kind == value.KindInt && !b.MayHaveWhole(b.Field, v.Int()):
+		default:
+			return true
+		}
+	}
+	return false
+}
+
+// EqualField returns the field, if the condition is only that one has some values, and otherwise "".
+func (c *Criterion) EqualField() string {
+	if !c.isEquality {
+		return ""
+	}
+	return c.Fields[0]
 }
 
 // Bytes is about the memory that c holds.

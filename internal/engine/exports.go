@@ -37,7 +37,6 @@ const AnyColumn = vector.AnyColumn
 
 // Their functions and variables, under the same names.
 var (
-	AppendFieldColumns  = vector.AppendFieldColumns
 	NewDictionary       = dict.NewDictionary
 	ErrMalformed        = dict.ErrMalformed
 	ReadAsk             = agg.ReadAsk

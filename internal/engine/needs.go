@@ -90,7 +90,7 @@ func AppendColumns(dst []int, plan *sql.Plan, b Block, within sql.Range) []int {
 			needsTime = needsTime || !bucketsOnly(plan, slot, sql.Range{Min: h.MinTime, Max: h.MaxTime})
 			continue
 		}
-		dst = vector.AppendFieldColumns(dst, h, name)
+		dst = b.AppendFieldColumns(dst, name)
 	}
 	if needsTime {
 		dst = append(dst, vector.TimeColumn)

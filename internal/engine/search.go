@@ -41,7 +41,7 @@ func Search(ctx context.Context, b Block, criteria []*Criterion) (matches [][]ui
 
 	b.Hidden = b.Hidden.Clone(b.Header.Rows)
 	for i, c := range criteria {
-		if !joined[i] && c.Range.Overlaps(b.Header.MinTime, b.Header.MaxTime) {
+		if !joined[i] && c.MayMatch(b.Header) {
 			matches[i], err = searchOne(ctx, b, c.Condition, len(criteria) < minJoined)
 			if err != nil {
 				return nil, err
@@ -84,7 +84,7 @@ func joinGroups(criteria []*Criterion, h *block.Header) (groups [][]int) {
 	byKey := map[key][]int{}
 	for i, c := range criteria {
 		times := c.Range.Intersect(sql.Range{Min: h.MinTime, Max: h.MaxTime})
-		if c.isEquality && !times.Empty() {
+		if c.isEquality && c.MayMatch(h) {
 			k := key{c.Fields[0], times}
 			byKey[k] = append(byKey[k], i)
 		}

@@ -315,6 +315,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	cfg.Server.Handle(methodHelp, n.handleHelp)
 	cfg.Server.Handle(methodHidden, n.handleHidden)
 	cfg.Server.Handle(remotesearch.Method, n.handleSearch)
+	cfg.Server.Handle(remotesearch.FilteredMethod, n.handleFiltered)
 	cfg.Server.Handle(methodNumber, n.handleNumber)
 	cfg.Server.Handle(methodShadow, n.handleShadow)
 	cfg.Server.Handle(methodDryRun, n.handleDryRun)

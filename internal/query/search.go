@@ -56,6 +56,10 @@ func (n *Node) handleSearch(ctx context.Context, body []byte) ([]byte, error) {
 	})
 }
 
+func (n *Node) handleFiltered(_ context.Context, body []byte) ([]byte, error) {
+	return remotesearch.ServeFiltered(body, n.scanner.Filtered)
+}
+
 // searchBlock leaves only its result charged to the execution's memory.
 func (e *execution) searchBlock(ctx context.Context, request *remotesearch.Request, b *shard.Block) (result replay.SearchResult, err error) {
 	slot, memory := e.cpu.Slot(), e.memory.Part()

@@ -65,7 +65,7 @@ func (e erasure) due(b *shard.Block, now logtypes.Time) logtypes.Time {
 		// Rewriting a block that has lost a quarter of its rows costs three for each one deleted, at most.
 		sparse := b.Vector != nil && b.Vector.Rows > b.Rows/4
 		if deletes[0].Position > d.Hastened && !sparse {
-			due = due.Add(e.wait - e.headStart(b))
+			due = e.dueAfter(due, b)
 		}
 	}
 	if d.ExpiredIn(b) {
@@ -74,6 +74,17 @@ func (e erasure) due(b *shard.Block, now logtypes.Time) logtypes.Time {
 		due = min(due, max(b.Added, b.MinTime.Add(retention)).Add(e.expiredWait))
 	}
 	return due
+}
+
+// dueAfter returns when to erase a delete of that time. A block that retention will remove soon enough is left to that, with half
+// of the time that the pass would have had. Should retention be lengthened or held meanwhile, the other half remains.
+func (e erasure) dueAfter(deleted logtypes.Time, b *shard.Block) logtypes.Time {
+	last, s := deleted.Add(e.wait+e.wait/8), &e.dataset.Settings
+	lag := s.Retention/100 + time.Minute // of retention's deletes
+	if s.Retention != 0 && !s.RetentionHeld && b.MaxTime < last.Add(-s.Retention).Add(-lag) {
+		return last
+	}
+	return deleted.Add(e.wait - e.headStart(b))
 }
 
 // headStart spreads a pass over the last quarter of the wait, so that it is a trickle of

@@ -37,8 +37,14 @@ func levelOf(lane Lane, tier int) Level { return Level(lane)<<4 | Level(min(tier
 // levelFull marks a block that has as much text or as many fields as one may, and so is not merged again.
 const levelFull Level = 1 << 7
 
+// levelRegrouped marks a block whose rows have been regrouped, which is done only once.
+const levelRegrouped Level = 1 << 6
+
+// IsRegrouped reports whether the block may be a bucket. Its header says which, if any.
+func (l Level) IsRegrouped() bool { return l&levelRegrouped != 0 }
+
 func (l Level) isFull() bool { return l&levelFull != 0 }
-func (l Level) lane() Lane   { return Lane(l &^ levelFull >> 4) }
+func (l Level) lane() Lane   { return Lane(l >> 4 & 3) }
 func (l Level) tier() int    { return int(l & maxTier) }
 
 // Cuts returns the times that part the lanes of fresh rows, whose times are

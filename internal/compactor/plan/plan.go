@@ -54,6 +54,10 @@ type Policy struct {
 	Erase, EraseExpired time.Duration
 	// Search says when blocks get deletion vectors.
 	Search writer.SearchPolicy
+	// ClusterRows is the size from which a block is clustered by its dataset's keys, which are chosen anew after KeysLife.
+	ClusterRows int
+	KeysLife    time.Duration
+	Regroup     RegroupPolicy
 	// JobBytes, if set, bounds the Memory of one job's inputs.
 	JobBytes int64
 	// EraseFirst keeps the blocks that are due for erasure out of merges. It is for a
@@ -63,8 +67,12 @@ type Policy struct {
 
 // Default suits production, and Hurry suits tests.
 var (
-	Default = Policy{Fresh: 10 * time.Second, Gather: 40 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 90 * day, EraseExpired: time.Hour, Search: writer.DefaultSearch}
-	Hurry   = Policy{Fresh: 2 * time.Second, Gather: 3 * time.Second, Quiet: 4 * time.Second, Slower: 2, Erase: 2 * time.Second, EraseExpired: 5 * time.Second, Search: writer.HurriedSearch}
+	Default = Policy{Fresh: 10 * time.Second, Gather: 40 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 90 * day, EraseExpired: time.Hour, Search: writer.DefaultSearch,
+		ClusterRows: KeepRows / 2, KeysLife: time.Hour,
+		Regroup: RegroupPolicy{Cell: time.Hour, Age: 2 * time.Hour, BucketRows: KeepRows, Gap: 10 * time.Second, Seen: 8, Expected: 100}}
+	Hurry = Policy{Fresh: 2 * time.Second, Gather: 3 * time.Second, Quiet: 4 * time.Second, Slower: 2, Erase: 2 * time.Second, EraseExpired: 5 * time.Second, Search: writer.HurriedSearch,
+		ClusterRows: 256, KeysLife: 20 * time.Second,
+		Regroup: RegroupPolicy{Cell: 20 * time.Second, Age: 5 * time.Second, BucketRows: 256, Seen: 2}}
 )
 
 // Kind is what a job is for, the most pressing first.
@@ -80,6 +88,8 @@ const (
 	Merge
 	// Erase rewrites each input that has hidden rows, and restamps the others.
 	Erase
+	// Regroup parts old blocks' rows into buckets.
+	Regroup
 )
 
 // Job is work that is worth doing from Due on.
@@ -87,8 +97,10 @@ type Job struct {
 	Kind   Kind
 	Inputs []*shard.Block
 	Due    logtypes.Time
-	level  Level
-	full   bool // whether the outputs get levelFull
+	// By is the field of a Regroup.
+	By    string
+	level Level
+	full  bool // whether the outputs get levelFull
 }
 
 // Alone returns the job of rewriting one block without its hidden rows.
@@ -106,7 +118,7 @@ func (p Policy) Jobs(d *shard.Dataset, now logtypes.Time, busy func(shard.BlockI
 	var overdue []dueBlock
 	later := Job{Kind: Erase, Due: math.MaxInt64}
 	groups := map[group][]*shard.Block{}
-	erasure, searches := p.erasureOf(d), p.searchesOf(d)
+	erasure, searches, regrouping := p.erasureOf(d), p.searchesOf(d), p.regroupingOf(d, now)
 	for _, b := range d.Blocks {
 		if busy(b.ID) {
 			continue
@@ -115,7 +127,8 @@ func (p Policy) Jobs(d *shard.Dataset, now logtypes.Time, busy func(shard.BlockI
 			fresh = append(fresh, b)
 			continue
 		}
-		if due := erasure.due(b, now); due <= now {
+		due := erasure.due(b, now)
+		if due <= now {
 			overdue = append(overdue, dueBlock{b, due})
 			if p.EraseFirst {
 				continue
@@ -126,16 +139,20 @@ func (p Policy) Jobs(d *shard.Dataset, now logtypes.Time, busy func(shard.BlockI
 				continue
 			}
 		}
-		if b.Rows < KeepRows && b.Bytes < keepBytes && !Level(b.Level).isFull() {
-			g := p.groupOf(b, now)
-			groups[g] = append(groups[g], b)
+		if due <= now || !regrouping.take(b) {
+			p.addToGroup(groups, b, now)
 		}
+	}
+	regroups, left := p.regroupJobs(regrouping, now)
+	for _, b := range left {
+		p.addToGroup(groups, b, now)
 	}
 	var merges []Job
 	for g, blocks := range groups {
 		merges = p.appendMerges(merges, g, blocks)
 	}
 	jobs := append(p.appendFresh(searches.appendTo(nil), fresh), withErasure(merges, overdue, now)...)
+	jobs = append(jobs, regroups...)
 	if later.Due != math.MaxInt64 {
 		jobs = append(jobs, later)
 	}
@@ -211,6 +228,8 @@ type group struct {
 	tier   int
 	width  int // index in buckets
 	bucket int64
+	// regrouped is levelRegrouped, or zero.
+	regrouped Level
 }
 
 func (p Policy) quiet(tier int) time.Duration {
@@ -221,8 +240,17 @@ func (p Policy) quiet(tier int) time.Duration {
 	return wait
 }
 
+// addToGroup leaves out a block that is kept.
+func (p Policy) addToGroup(groups map[group][]*shard.Block, b *shard.Block, now logtypes.Time) {
+	level := Level(b.Level)
+	if b.Rows < KeepRows && b.Bytes < keepBytes && !level.isFull() && (!level.IsRegrouped() || b.Rows < keepBucketRows) {
+		g := p.groupOf(b, now)
+		groups[g] = append(groups[g], b)
+	}
+}
+
 func (p Policy) groupOf(b *shard.Block, now logtypes.Time) group {
-	g := group{lane: Level(b.Level).lane(), tier: Level(b.Level).tier()}
+	g := group{lane: Level(b.Level).lane(), tier: Level(b.Level).tier(), regrouped: Level(b.Level) & levelRegrouped}
 	// A block that found no company moves up to the wider buckets by age.
 	for g.tier < len(buckets)-1 && now > b.Added.Add(10*p.quiet(g.tier)) {
 		g.tier++
@@ -246,7 +274,7 @@ func (p Policy) appendMerges(jobs []Job, g group, blocks []*shard.Block) []Job {
 	}
 	for len(blocks) > 1 {
 		n, full := p.fit(blocks)
-		job := Job{Kind: Merge, Inputs: blocks[:n], level: levelOf(g.lane, g.tier+1)}
+		job := Job{Kind: Merge, Inputs: blocks[:n], level: levelOf(g.lane, g.tier+1) | g.regrouped}
 		for _, b := range job.Inputs {
 			job.Due = max(job.Due, b.Added)
 		}

@@ -89,5 +89,13 @@ func (j Job) Part(r Run) Job {
 
 // Changes reports whether rewriting the inputs would gain anything, hidden rows aside.
 func (j *Job) Changes() bool {
-	return len(j.Inputs) > 1 || j.Kind == Fresh || j.full != Level(j.Inputs[0].Level).isFull()
+	return len(j.Inputs) > 1 || j.Kind == Fresh || j.Kind == Regroup || j.full != Level(j.Inputs[0].Level).isFull()
+}
+
+// Effort is Fast for fresh blocks whose outputs will soon be merged again. Those with much text may never be.
+func (j *Job) Effort(rows int, decodedBytes int64) block.Effort {
+	if j.Kind == Fresh && rows < KeepRows && !j.full && decodedBytes < mergeCopies*maxFieldTextBytes/4 {
+		return block.Fast
+	}
+	return block.Small
 }

@@ -1,6 +1,9 @@
 package vector
 
-import "github.com/lanternwatch/shardlog/internal/block"
+import (
+	"github.com/lanternwatch/shardlog/internal/base/words"
+	"github.com/lanternwatch/shardlog/internal/block"
+)
 
 // Block is what a scan reads.
 type Block struct {
@@ -10,6 +13,8 @@ type Block struct {
 	// Rows, unless it is zero, is the only rows that Columns' columns hold, as
 	// Header.Between gives them for a scan's range. Hide does not take it.
 	Rows block.Span
+	// Chosen says that Rows may be fewer, since no row is left out that could pass the filter or raise a warning.
+	Chosen bool
 	// Only, unless it is zero, is the rows to scan of a block that is not sorted, as Columns counts them.
 	Only block.Span
 	// Hidden is the rows that deletes and retention have removed.
@@ -17,6 +22,8 @@ type Block struct {
 	// Absent is strings that are known not to be in their columns. It only spares
 	// reading, and changes no result.
 	Absent []Needle
+	// Hits has, for some terms of a search, the only columns that may match them. It too changes no result.
+	Hits map[words.Term][]int
 	// Notes may be nil.
 	Notes Notes
 }

@@ -22,12 +22,12 @@ type derivedField struct {
 }
 
 // findDerived returns nil if name is that of a field, or if the block has nothing to derive it from.
-func findDerived(h *block.Header, name string) *derivedField {
+func findDerived(b *Block, name string) *derivedField {
 	derived, isDerived := sql.DerivedOf(name)
 	if !isDerived {
 		return nil
 	}
-	indexes := AppendFieldColumns(nil, h, name)
+	indexes := b.AppendFieldColumns(nil, name)
 	if len(indexes) == 0 {
 		return nil
 	}
@@ -35,11 +35,15 @@ func findDerived(h *block.Header, name string) *derivedField {
 }
 
 // AppendFieldColumns appends the columns that are read for one of a plan's Fields.
-func AppendFieldColumns(dst []int, h *block.Header, name string) []int {
+func (b *Block) AppendFieldColumns(dst []int, name string) []int {
+	h := b.Header
 	first, end := h.Find(name)
 	derived, isDerived := sql.DerivedOf(name)
 	switch {
 	case derived.Kind == sql.DerivedMatch:
+		if columns, known := b.Hits[words.Term(derived.Argument)]; known {
+			return append(dst, columns...)
+		}
 		first, end = 0, h.NumColumns()
 	case isDerived:
 		first, end = h.FindPrefix(derived.Argument + ".")

@@ -194,12 +194,20 @@ func (m *Memo) sign(s *Scanner, rows Selection) (offset uint32, column *block.Co
 
 // onlyBucket returns the bucket of all the rows, if it is easy to see that they have one.
 func (s *Scanner) onlyBucket(rows Selection, grid sql.Grid) (uint32, bool) {
-	if one := BucketsIn(grid, s.Span) == 1; one || !s.Header.Sorted {
+	first, last := s.Base+int(rows[0]), s.Base+int(rows[len(rows)-1])
+	var least, greatest int64
+	switch one := BucketsIn(grid, s.Span) == 1; {
+	case one || !s.Header.Sorted && !s.Header.Clustered():
 		return 0, one
+	case s.Header.Sorted:
+		least, greatest = s.Time.Int(first), s.Time.Int(last)
+	default:
+		least, greatest = s.Header.TimesOf(block.Span{From: s.Rows.From + first, To: s.Rows.From + last + 1})
+		least, greatest = max(least, s.Span.Min), min(greatest, s.Span.Max)
 	}
 	origin, width := grid.Floor(s.Span.Min), uint64(grid.Width)
-	bucket := uint64(s.Time.Int(s.Base+int(rows[0]))-origin) / width
-	return uint32(bucket), bucket == uint64(s.Time.Int(s.Base+int(rows[len(rows)-1]))-origin)/width
+	bucket := uint64(least-origin) / width
+	return uint32(bucket), bucket == uint64(greatest-origin)/width
 }
 
 func addBuckets(s *Scanner, rows Selection, grid sql.Grid, stride uint32) {

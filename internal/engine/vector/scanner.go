@@ -125,7 +125,7 @@ func (s *Scanner) field(slot int) *Field {
 	f := &s.Fields[slot]
 	if !f.found {
 		f.first, f.end = s.Header.Find(f.name)
-		f.found, f.derived = true, findDerived(s.Header, f.name)
+		f.found, f.derived = true, findDerived(&s.Block, f.name)
 	}
 	return f
 }
@@ -213,6 +213,9 @@ func (s *Scanner) EachChunk(filter Predicate, backwards bool, visit func(Selecti
 		}
 	}
 	testTime := s.narrow()
+	if testTime && s.Header.Clustered() && s.Span.Max-s.Span.Min < (s.Header.MaxTime-s.Header.MinTime)/4 && early != nil {
+		early, filter = nil, early // Time keeps fewer, and the filter may be dear.
+	}
 	chunks := (s.to - s.from + ChunkRows - 1) / ChunkRows
 	for i := 0; i < chunks && s.Err == nil; i++ {
 		s.Err = s.Ctx.Err()
@@ -253,6 +256,11 @@ func (s *Scanner) narrow() (test bool) {
 	case s.Span.Covers(h.MinTime, h.MaxTime):
 	case s.Span.Empty():
 		s.to = 0
+	case h.Clustered():
+		rows, exactly := h.StripesBetween(s.Span.Min, s.Span.Max)
+		s.from = min(max(s.from, rows.From-s.Rows.From), s.to)
+		s.to = max(min(s.to, rows.To-s.Rows.From), s.from)
+		return !exactly
 	case !h.Sorted:
 		return true
 	case s.Column(TimeColumn) != nil:

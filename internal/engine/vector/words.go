@@ -23,14 +23,25 @@ func (s *Scanner) findTerm(term words.Term, indexes []int) RowSet {
 		if c == nil {
 			return nil
 		}
-		matches = matches[:0]
-		for i := range c.Dict.Len() {
+		// A few of a block's rows come with its whole dictionary, of which they use little.
+		used := c.Direct || c.Count >= c.Dict.Len()
+		matches = slices.Grow(matches[:0], c.Dict.Len())[:c.Dict.Len()]
+		for i := range matches {
+			matches[i] = used
+		}
+		for i := 0; i < c.Count && !used; i++ {
+			matches[c.Codes.At(i)] = true
+		}
+		for i, wanted := range matches {
+			if !wanted {
+				continue
+			}
 			text := c.Dict.At(i)
 			if !s.Meter.Spend(workPerString + workPerByte*len(text)) {
 				s.Err = cmp.Or(s.Err, s.Meter.Err())
 				return nil
 			}
-			matches = append(matches, matcher.Match(text))
+			matches[i] = matcher.Match(text)
 		}
 		if slices.Contains(matches, true) {
 			markRows(rows, s.Rows.Len(), c, matches)

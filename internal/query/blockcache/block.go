@@ -28,6 +28,7 @@ const (
 	kindColumn              // *block.Column
 	kindFetched             // a note that a piece was fetched before
 	kindFile                // a piece's file
+	kindPage                // the []byte of a filter or an index at an offset
 	kindDerived             // what Keep was given
 )
 

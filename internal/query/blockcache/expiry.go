@@ -27,7 +27,7 @@ func lifeOf(k kind, value any) tick {
 			return columnLife * tick(1+bytesPerNote*c.Dict.Len()/c.Size())
 		}
 		return columnLife
-	case kindBytes: // Bytes stay longer only if a reader keeps them.
+	case kindBytes, kindPage: // Bytes stay longer only if a reader keeps them.
 		return columnLife
 	case kindFetched:
 		return bytesLife

@@ -88,11 +88,10 @@ func (r *Reader) FetchRows(ctx context.Context, from Getter, rows []uint32, colu
 
 // neighbours returns the first of some columns, and any more that are cheaper to fetch whole along with it than to ask for.
 func neighbours(columns []block.Piece) []block.Piece {
-	const requestBytes, mostBytes = 48 << 10, 1 << 20
 	end := func(i int) int64 { return columns[i].Offset + columns[i].Length }
 	n := 1
 	for n < len(columns) && columns[0].Length <= requestBytes && columns[n].Offset >= end(n-1) &&
-		end(n)-end(n-1) <= requestBytes && end(n)-columns[0].Offset <= mostBytes {
+		end(n)-end(n-1) <= requestBytes && end(n)-columns[0].Offset <= mostJoinedBytes {
 		n++
 	}
 	return columns[:n]

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/base/words"
 	"github.com/lanternwatch/shardlog/internal/block"
 )
 
@@ -93,12 +93,14 @@ type Reader struct {
 	Scratch *block.Scratch
 
 	head *head
-	// rows is zero unless the reader is narrowed.
+	// rows is zero unless the reader is narrowed to one span, and spans is nil unless to several.
 	rows    block.Span
+	spans   []block.Span
 	fetched map[uint64]any // by piece: []byte or *block.Column
-	// again is readAgain's answer for the column before asked.
-	asked int
-	again bool
+	// partScratch, if set, has in place of Scratch what is for one of several Parts alone.
+	partScratch *block.Scratch
+	// These have a bit for each column, modulo 64, that readAgain was asked about, and for each that it said yes to.
+	asked, again uint64
 }
 
 // Reader returns a reader, which is open if the header is in memory.
@@ -202,19 +204,66 @@ func (r *Reader) Within(least, greatest int64) Reader {
 	return narrowed
 }
 
+// Only is Within for exactly some spans, at least one, which ascend and are aligned as those of Between are. The reader fetches
+// for all of them, and its Parts decode.
+func (r *Reader) Only(spans []block.Span) Reader {
+	if r.fetched == nil {
+		r.fetched = map[uint64]any{}
+	}
+	narrowed := *r
+	narrowed.spans = spans
+	return narrowed
+}
+
+// Parts yields a reader for each span, the last first, or else r itself. Each is good until the next.
+func (r *Reader) Parts() iter.Seq[*Reader] {
+	return func(yield func(*Reader) bool) {
+		if r.spans == nil {
+			yield(r)
+			return
+		}
+		part := *r
+		if r.Scratch != nil {
+			part.partScratch = &block.Scratch{KeepBytes: r.Scratch.KeepBytes}
+			defer part.partScratch.Release()
+		}
+		for _, span := range slices.Backward(r.spans) {
+			part.rows, part.spans = span, nil
+			if !yield(&part) {
+				return
+			}
+			if r.Scratch != nil {
+				part.partScratch.Release()
+			}
+		}
+	}
+}
+
 // Rows is the rows that a narrowed reader's columns hold, and otherwise zero.
 func (r *Reader) Rows() block.Span { return r.rows }
 
 // pieces returns what the reader needs of column i.
 func (r *Reader) pieces(i int) []block.Piece {
-	if r.rows != (block.Span{}) && r.fetched[uint64(i)] == nil {
-		c := r.decoded(i)
-		if c == nil {
-			return r.head.header.Pieces(i, r.rows)
-		}
-		r.fetched[uint64(i)] = c // It must not be evicted now that the reader relies on it.
+	h := r.head.header
+	if r.rows == (block.Span{}) && r.spans == nil || r.fetched[uint64(i)] != nil {
+		return []block.Piece{h.Whole(i)}
 	}
-	return []block.Piece{r.head.header.Whole(i)}
+	if c := r.decoded(i); c != nil {
+		r.fetched[uint64(i)] = c // It must not be evicted now that the reader relies on it.
+		return []block.Piece{h.Whole(i)}
+	}
+	if r.spans == nil {
+		return h.Pieces(i, r.rows)
+	}
+	var pieces []block.Piece
+	for _, span := range r.spans {
+		for _, p := range h.Pieces(i, span) {
+			if !slices.Contains(pieces[max(len(pieces)-2, 0):], p) && !slices.Contains(pieces[:min(len(pieces), 2)], p) { // as the last span's, or the dictionary
+				pieces = append(pieces, p)
+			}
+		}
+	}
+	return pieces
 }
 
 func (r *Reader) has(piece uint64) bool {
@@ -260,31 +309,6 @@ func (r *Reader) FetchBytes(columns []int) (bytes int64) {
 	return bytes
 }
 
-// Lacks reports whether column i is sure not to have a string, if a small read
-// can tell. The reader must be open.
-func (r *Reader) Lacks(ctx context.Context, from Getter, i int, want string) (bool, error) {
-	probe, ok := r.head.header.Probe(i, want)
-	if !ok {
-		return false, nil
-	}
-	return r.absent(ctx, from, probe)
-}
-
-// LacksTerm is Lacks for a term of a search, in any column.
-func (r *Reader) LacksTerm(ctx context.Context, from Getter, term words.Term) (bool, error) {
-	return r.head.header.LacksTerm(term, func(probe block.Probe) (bool, error) { return r.absent(ctx, from, probe) })
-}
-
-func (r *Reader) absent(ctx context.Context, from Getter, probe block.Probe) (bool, error) {
-	data, err := r.fetch(ctx, from, probe.Offset, probe.Length)
-	if err != nil {
-		return false, err
-	}
-	// A damaged filter tells nothing, and the column itself still can.
-	absent, err := probe.Absent(data)
-	return absent && err == nil, nil
-}
-
 // Fetch brings the columns to hand, in parallel. The reader must be open.
 func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	if r.Whole() || len(columns) == 0 {
@@ -292,16 +316,19 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	}
 	var pieces []block.Piece
 	for _, i := range columns {
-		pieces = append(pieces, r.pieces(i)...)
+		for _, p := range r.pieces(i) {
+			if have := r.held(p); have != nil {
+				r.hold(p, have)
+			} else {
+				pieces = append(pieces, p)
+			}
+		}
 	}
 	b, got := r.Block, make([]any, len(pieces))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelColumns)
-	for n, p := range pieces {
-		got[n] = r.held(p)
-		if got[n] != nil {
-			continue
-		}
+	for n, from := range coalesce(from, pieces) {
+		p := pieces[n]
 		fetch := func() (err error) {
 			got[n], err = b.load(ctx, pieceKey(kindBytes, p.ID), bulk, timeoutOf(from, p.Length), func() (any, int, error) {
 				data, err := b.fetchPiece(ctx, from, p, r.Reuse)
@@ -389,6 +416,9 @@ func (r *Reader) decode(ctx context.Context, p block.Piece) (*block.Column, erro
 		data, ring = r.head.whole[p.Offset:][:p.Length], hot
 	}
 	if r.Reuse == Never || r.Reuse == Perhaps && r.Scratch != nil && !r.readAgain(p.Column) {
+		if r.partScratch != nil && p.Rows.Len() > 0 && p.Rows.Len() < r.head.header.Rows {
+			return r.decodeBytes(p, data, r.partScratch)
+		}
 		c, err := r.decodeBytes(p, data, r.Scratch)
 		if err == nil {
 			r.hold(p, c)
@@ -408,10 +438,12 @@ func (r *Reader) decode(ctx context.Context, p block.Piece) (*block.Column, erro
 
 // readAgain reports whether another reader has decoded a column lately. It gives one answer for all of the column's pieces.
 func (r *Reader) readAgain(column int) bool {
-	if r.asked != column+1 {
-		r.asked, r.again = column+1, r.decodedLately(column)
+	bit := uint64(1) << (column % 64)
+	if r.asked&bit == 0 && r.decodedLately(column) {
+		r.again |= bit
 	}
-	return r.again
+	r.asked |= bit
+	return r.again&bit != 0
 }
 
 func (r *Reader) hold(p block.Piece, piece any) {

@@ -145,7 +145,7 @@ func (w *wave) probeDeletes(ctx context.Context, t *task) error {
 			break
 		}
 		c, err := w.criterion(d)
-		if err != nil || c.Condition == nil {
+		if err != nil || c.Condition == nil || !c.MayMatch(t.reader.Header()) {
 			continue
 		}
 		needle, ok := engine.SoleNeedle(c.Condition, t.reader.Header())

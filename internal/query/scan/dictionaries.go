@@ -77,6 +77,7 @@ func (ds *dictionaries) close() {
 
 // Share gives a plan the dataset's dictionaries.
 func (s *Scanner) Share(id shard.DatasetID, plan *sql.Plan) *engine.Shared {
+	s.noteFiltered(id, plan.Filter)
 	shared := engine.Share(plan, func(field string) *engine.Dictionary {
 		return s.dictionaries.get(dictionaryKey{id, field}, time.Now())
 	})

@@ -12,7 +12,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/words"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 )
@@ -90,9 +89,12 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 	work, rows := 0, int64(0)
 	for i := range tasks {
 		t := &tasks[i]
-		if r.prepare(t) {
+		switch ready := r.prepare(ctx, t); {
+		case t.ruledOut:
+			continue
+		case ready:
 			w.ready <- t
-		} else {
+		default:
 			w.cold <- t
 		}
 		work, rows = work+int(t.rowsToRead()), rows+t.Rows()
@@ -163,16 +165,15 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 	if err := t.reader.Open(ctx, w.store); err != nil {
 		return unreadable{err}
 	}
-	w.fetchVector(ctx, t)
-	t.narrow()
-	if t.reader.Whole() {
-		return nil
-	}
-	if err := w.probe(ctx, t); err != nil {
+	if err := t.narrow(ctx, w.planToAim(), w.store); err != nil {
 		return unreadable{err}
 	}
-	if w.visit == nil && engine.RulesOut(ctx, w.Plan, engine.Block{Header: t.reader.Header(), Absent: t.absent}) {
+	if t.ruledOut {
 		return errRuledOut
+	}
+	w.fetchVector(ctx, t)
+	if t.reader.Whole() {
+		return nil
 	}
 	if err := w.probeDeletes(ctx, t); err != nil {
 		return unreadable{err}
@@ -190,37 +191,6 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 		return unreadable{err}
 	}
 	return nil
-}
-
-// probe lets a search for an id or a word pass over a block without fetching any column.
-func (w *wave) probe(ctx context.Context, t *task) error {
-	if w.visit != nil {
-		return nil
-	}
-	for _, needles := range engine.Needles(w.Plan, t.reader.Header()) {
-		lacks, err := true, error(nil)
-		for i := 0; i < len(needles) && lacks && err == nil; i++ {
-			lacks, err = w.lacks(ctx, t, needles[i])
-		}
-		if err != nil {
-			return err
-		}
-		if lacks {
-			t.absent = needles
-			break
-		}
-	}
-	return nil
-}
-
-func (w *wave) lacks(ctx context.Context, t *task, needle engine.Needle) (bool, error) {
-	switch {
-	case needle.Column == engine.AnyColumn:
-		return t.reader.LacksTerm(ctx, w.store, words.Term(needle.Text))
-	case t.narrowed.Has(needle.Column):
-		return false, nil
-	}
-	return t.reader.Lacks(ctx, w.store, needle.Column, needle.Text)
 }
 
 func (w *wave) reserve(ctx context.Context, t *task, bytes int64) error {

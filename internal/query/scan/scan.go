@@ -131,6 +131,7 @@ type Scanner struct {
 	workers      int
 	hurry        bool
 	criteria     *memo.Map[conditionKey, *engine.Criterion]
+	filtered     *memo.Map[shard.DatasetID, *fieldUses]
 	dictionaries *dictionaries
 }
 
@@ -138,7 +139,7 @@ type Scanner struct {
 // workers goroutines to compute on, and keeps dictionaries within dictionaryBytes.
 func New(c *blockcache.Cache, blobs blockcache.Getter, workers int, dictionaryBytes int64, hurry bool) *Scanner {
 	return &Scanner{
-		cache: c, blobs: blobs, workers: workers, hurry: hurry,
+		cache: c, blobs: blobs, workers: workers, hurry: hurry, filtered: memo.New[shard.DatasetID, *fieldUses](filteredBytes),
 		criteria: memo.New[conditionKey, *engine.Criterion](conditionBytes), dictionaries: newDictionaries(dictionaryBytes, hurry),
 	}
 }

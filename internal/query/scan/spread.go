@@ -37,20 +37,15 @@ func (s *Scanner) IsCached(ctx context.Context, job *Job, snapshot *Snapshot, b 
 		return false
 	}
 	within := job.Plan.Range.Intersect(sql.Range{Min: int64(b.MinTime), Max: int64(b.MaxTime)})
-	narrowed := reader.Within(within.Min, within.Max)
-	if reader.Whole() || hasAll(narrowed.Holds, engine.AppendColumns(nil, job.Plan, engine.Block{Header: header}, within)) {
+	t := task{Part: Part{snapshot, b, within}, reader: reader}
+	known := t.narrow(ctx, job.Plan, nil) == nil
+	// A filter of ids is then still to be asked, and few blocks have the id that is sought.
+	isTerm := func(needle engine.Needle) bool { return needle.Column == engine.AnyColumn }
+	seeksID := !known && !slices.ContainsFunc(slices.Concat(engine.Needles(job.Plan, header)...), isTerm)
+	if seeksID || t.ruledOut || reader.Whole() {
 		return true
 	}
-	// Only columns of ids have filters, and few blocks have the id that is sought.
-	hasNoFilter := func(needle engine.Needle) bool {
-		if needle.Column == engine.AnyColumn {
-			return true
-		}
-		_, ok := header.Probe(needle.Column, needle.Text)
-		return !ok
-	}
-	filtered := func(needles []engine.Needle) bool { return !slices.ContainsFunc(needles, hasNoFilter) }
-	return slices.ContainsFunc(engine.Needles(job.Plan, header), filtered) || engine.RulesOut(ctx, job.Plan, engine.Block{Header: header})
+	return hasAll(t.narrowed.Holds, engine.AppendColumns(nil, job.Plan, engine.Block{Header: header, Hits: t.hits}, within))
 }
 
 // ForChunks returns the job with which to scan the chunks of a spread scan. Each block

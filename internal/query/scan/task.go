@@ -1,6 +1,7 @@
 package scan
 
 import (
+	"context"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -9,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // task is the work on one part.
@@ -29,8 +31,7 @@ type task struct {
 	vector replay.Matches
 	// missed is the pending deletes that are known to match no row.
 	missed []logtypes.Position
-	// absent has strings that the block lacks, of which the plan needs one, if any are known.
-	absent []engine.Needle
+	aim
 	// readAhead is what was reserved for fetching the block.
 	readAhead int64
 }
@@ -45,7 +46,10 @@ func tasksOf(parts []Part) []task {
 
 // rowsToRead guesses how many rows scanning a task's part goes through.
 func (t *task) rowsToRead() int64 {
-	if h := t.reader.Header(); h != nil && h.Sorted {
+	switch h := t.reader.Header(); {
+	case t.chosen > 0:
+		return min(int64(t.chosen), t.Rows())
+	case h != nil && h.Sorted:
 		return t.evenRows()
 	}
 	return t.Rows()
@@ -53,7 +57,7 @@ func (t *task) rowsToRead() int64 {
 
 // prepare finds out what the cache has for a task, and reports whether that is
 // all that it is likely to need.
-func (r *run) prepare(t *task) (ready bool) {
+func (r *run) prepare(ctx context.Context, t *task) (ready bool) {
 	if scope := (blockcache.Scope{Dataset: r.Dataset, Shard: t.Snapshot.Shard}); r.group == nil || r.group.Scope != scope {
 		r.group = r.cache.Group(scope)
 	}
@@ -61,10 +65,9 @@ func (r *run) prepare(t *task) (ready bool) {
 	r.recallHidden(t)
 	t.reader = t.entry.Reader()
 	t.reader.Reuse = r.reuse()
-	if t.reader.Header() == nil || t.wantsVector() {
+	if t.reader.Header() == nil || t.narrow(ctx, r.planToAim(), nil) != nil || t.ruledOut || t.wantsVector() {
 		return false
 	}
-	t.narrow()
 	if t.reader.Whole() {
 		return true
 	}
@@ -81,7 +84,13 @@ func (r *run) reuse() blockcache.Reuse {
 	return blockcache.Perhaps
 }
 
-func (t *task) narrow() { t.narrowed = t.reader.Within(t.Within.Min, t.Within.Max) }
+// planToAim is nil for a run that visits all of its parts' rows.
+func (r *run) planToAim() *sql.Plan {
+	if r.visit != nil {
+		return nil
+	}
+	return r.Plan
+}
 
 func hasAll(has func(column int) bool, columns []int) bool {
 	return !slices.ContainsFunc(columns, func(i int) bool { return !has(i) })
@@ -92,7 +101,7 @@ func (r *run) deleteColumns(t *task) (columns []int) {
 	header := t.reader.Header()
 	for d := range t.unsearched {
 		c, err := r.criterion(d)
-		if err != nil || !c.Range.Overlaps(header.MinTime, header.MaxTime) || slices.Contains(t.missed, d.Position) {
+		if err != nil || !c.MayMatch(header) || slices.Contains(t.missed, d.Position) {
 			continue
 		}
 		if !c.Range.Covers(header.MinTime, header.MaxTime) {
@@ -113,12 +122,12 @@ func (r *run) partColumns(t *task) []int {
 	if t.absent != nil {
 		return nil
 	}
-	return engine.AppendColumns(nil, r.Plan, engine.Block{Header: t.reader.Header()}, t.Within)
+	return engine.AppendColumns(nil, r.Plan, engine.Block{Header: t.reader.Header(), Hits: t.hits}, t.Within)
 }
 
 func appendColumns(columns []int, header *block.Header, fields []string) []int {
 	for _, name := range fields {
-		columns = engine.AppendFieldColumns(columns, header, name)
+		columns = (&engine.Block{Header: header}).AppendFieldColumns(columns, name)
 	}
 	return columns
 }

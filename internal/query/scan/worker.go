@@ -84,9 +84,15 @@ func (w *worker) evaluate(ctx context.Context, t *task) error {
 	}
 	w.stats.BlocksScanned++
 	w.stats.RowsScanned += t.rowsToRead()
-	b := w.source.block(t.hidden.set(t.Block))
-	b.Absent, b.Notes = t.absent, t.entry
-	return w.total().Scan(ctx, b, t.Within)
+	hidden := t.hidden.set(t.Block)
+	for w.source.reader = range t.narrowed.Parts() {
+		b := w.source.block(hidden)
+		b.Absent, b.Hits, b.Chosen, b.Notes = t.absent, t.hits, w.source.reader != &t.narrowed, t.entry
+		if err := w.total().Scan(ctx, b, t.Within); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *worker) total() *engine.Partial {

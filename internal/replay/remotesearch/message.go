@@ -27,15 +27,23 @@ type Request struct {
 	Excerpt shard.Dataset
 }
 
+func appendDataset(dst []byte, id shard.DatasetID) []byte {
+	return wire.AppendBytes(wire.AppendUvarint(dst, id.Tenant), []byte(id.Name))
+}
+
+func readDataset(in *wire.Reader) shard.DatasetID {
+	return shard.DatasetID{Tenant: shard.TenantID(in.Uvarint()), Name: string(in.Bytes())}
+}
+
 func (r *Request) append(dst []byte) []byte {
-	dst = wire.AppendBytes(wire.AppendUvarint(dst, r.ID.Tenant), []byte(r.ID.Name))
+	dst = appendDataset(dst, r.ID)
 	return wire.AppendBytes(wire.AppendUvarint(dst, r.Shard), r.Excerpt.AppendExcerpt(nil))
 }
 
 // DecodeRequest reads what a Client sent.
 func DecodeRequest(b []byte) (*Request, error) {
 	in, r := wire.NewReader(b), new(Request)
-	r.ID.Tenant, r.ID.Name = shard.TenantID(in.Uvarint()), string(in.Bytes())
+	r.ID = readDataset(in)
 	r.Shard = logtypes.Shard(in.Uvarint32())
 	var err error
 	r.Excerpt, err = shard.DecodeExcerpt(in.Bytes())

@@ -1,0 +1,87 @@
+package plan
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+func TestOnlyClosedHoursThatWillBeSearchedOftenAreRegrouped(t *testing.T) {
+	for _, c := range []struct {
+		name           string
+		change         func(*shard.Dataset)
+		gap, retention time.Duration
+		want           int
+	}{
+		{"often", func(*shard.Dataset) {}, 10 * time.Minute, 14 * day, 6},
+		{"one burst", func(*shard.Dataset) {}, time.Second, 14 * day, 0},
+		{"seldom", func(*shard.Dataset) {}, 8 * time.Hour, 0, 0},
+		{"soon gone", func(*shard.Dataset) {}, 10 * time.Minute, 2 * day, 0},
+		{"two fields", func(d *shard.Dataset) { d.Deletes[17].Where = "other" }, 10 * time.Minute, 0, 0},
+		{"done", func(d *shard.Dataset) {
+			for _, b := range d.Blocks {
+				b.Level |= uint8(levelRegrouped)
+			}
+		}, 10 * time.Minute, 0, 0},
+	} {
+		var d shard.Dataset
+		d.Settings = shard.Settings{Retention: c.retention, EraseWithin: 90 * day}
+		for i := range 20 {
+			d.Deletes = append(d.Deletes, shard.Predicate{Position: logtypes.Position(i + 1), Time: start.Add(time.Duration(i-20) * c.gap), Where: "who"})
+		}
+		// Three hours of them, and one more that straddles the first hour's end.
+		for i := range 19 {
+			from := start.Add(time.Duration(i%18-18)*10*time.Minute + time.Duration(i/18)*55*time.Minute)
+			d.Blocks = append(d.Blocks, &shard.Block{ID: shard.BlockID(i), Stamp: 100, Upload: shard.Upload{
+				Rows: MaxRows, MinTime: from, MaxTime: from.Add(10*time.Minute - 1), Level: uint8(levelOf(Main, 1)),
+			}})
+		}
+		c.change(&d)
+		policy, got := Default, 0
+		policy.Regroup.FieldOf = func(p *shard.Predicate) string { return p.Where }
+		for _, j := range policy.Jobs(&d, start, func(shard.BlockID) bool { return false }) {
+			if j.Kind == Regroup && j.By == "who" && slices.Equal(j.Inputs, d.Blocks[:6]) {
+				got += len(j.Inputs)
+			} else {
+				t.Errorf("%s: %+v", c.name, j)
+			}
+		}
+		if got != c.want {
+			t.Errorf("%s: %d blocks are regrouped", c.name, got)
+		}
+	}
+}
+
+func TestErasureIsLeftToRetentionOnlyIfThatComesInTime(t *testing.T) {
+	for _, c := range []struct {
+		expiresIn time.Duration
+		held      bool
+		left      bool
+	}{{5 * day, false, true}, {6 * day, false, true}, {6 * day, true, false}, {13 * day / 2, false, false}} {
+		const retention = 14 * day
+		at := start.Add(c.expiresIn - retention)
+		b := &shard.Block{Upload: shard.Upload{MinTime: at, MaxTime: at}}
+		d := shard.Dataset{Deletes: []shard.Predicate{{Position: 6, Time: start}}, Blocks: []*shard.Block{b}}
+		d.Settings = shard.Settings{Retention: retention, RetentionHeld: c.held}
+		wait := time.Duration(Default.erasureOf(&d).due(b, start) - start)
+		if (wait > c.expiresIn) != c.left || wait > d.Settings.ErasureBound()*9/10 {
+			t.Errorf("%+v: it is due after %v", c, wait)
+		}
+	}
+}
+
+func TestSmallBucketsAreMergedButNotRegroupedAgain(t *testing.T) {
+	var d shard.Dataset
+	for i := range 2 * mainFanIn {
+		d.Blocks = append(d.Blocks, &shard.Block{ID: shard.BlockID(i), Added: start, Upload: shard.Upload{
+			Rows: keepBucketRows - uint32(i%2), MinTime: start, MaxTime: start, Level: uint8(levelOf(Main, maxTier) | levelRegrouped),
+		}})
+	}
+	jobs := Default.Jobs(&d, start, func(shard.BlockID) bool { return false })
+	if len(jobs) != 1 || jobs[0].Due != start || len(jobs[0].Inputs) != mainFanIn || !jobs[0].LevelOf(nil, start).IsRegrouped() {
+		t.Errorf("%+v", jobs)
+	}
+}

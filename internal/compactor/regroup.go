@@ -1,0 +1,74 @@
+package compactor
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/compactor/plan"
+	"github.com/lanternwatch/shardlog/internal/replay"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+const knownBucketBytes = 96
+
+// knownBuckets has those of regrouped blocks, so that a search passes over most without reading anything. It starts afresh when it is full.
+type knownBuckets struct {
+	most int
+	mu   sync.Mutex
+	all  map[shard.BlobID]block.Bucket
+}
+
+func (k *knownBuckets) get(id shard.BlobID) (block.Bucket, bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	b, ok := k.all[id]
+	return b, ok
+}
+
+func (k *knownBuckets) put(id shard.BlobID, b block.Bucket) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.all == nil || len(k.all) >= k.most {
+		k.all = map[shard.BlobID]block.Bucket{}
+	}
+	k.all[id] = b
+}
+
+// fieldOfDelete is a plan.RegroupPolicy's FieldOf.
+func fieldOfDelete(d *shard.Predicate) string {
+	c, err := replay.Criterion(*d)
+	if err != nil {
+		return ""
+	}
+	return c.EqualField()
+}
+
+// isMissed reports whether b's bucket shows that none of the deletes that it has not been searched for matches a row.
+func (t *task) isMissed(ctx context.Context, b *shard.Block) bool {
+	const maxParsedBytes = 4 << 10 // since this is not metered
+	if !plan.Level(b.Level).IsRegrouped() {
+		return false
+	}
+	bucket, known := t.buckets.get(b.Blob)
+	if !known {
+		source, err := replay.OpenBlock(ctx, t.cfg.Blobs, t.shard, b)
+		if err != nil {
+			return false // The search will meet that too.
+		}
+		bucket = source.Bucket
+		t.buckets.put(b.Blob, bucket)
+	}
+	mayMatch := func(d shard.Predicate) bool {
+		if d.Ticket() <= b.SearchedThrough() {
+			return false
+		}
+		if len(d.Where) > maxParsedBytes {
+			return true
+		}
+		c, err := t.criterion(d)
+		return err != nil || c.MayMatchIn(bucket)
+	}
+	return !slices.ContainsFunc(t.snap.DeletesFor(b), mayMatch) && (t.snap.Announcement == nil || !mayMatch(*t.snap.Announcement))
+}

@@ -1,0 +1,33 @@
+# Regrouping closed hours for deletes
+
+**Problem.** Each lone delete searches all history. Over 14 days an event is searched 2,016 times, which costs more than everything else that is done to it. [A trial](deletion-vectors.md) had shown that parting rows by a hash of the user would mend that.
+
+## What was built
+
+- **One compaction record** replaces some of an hour's blocks by 4 to 64 buckets. So deletes and retention that race with it need nothing new.
+- **The bucket is in the block's header,** and the log only marks the block as regrouped. The header is checksummed with the rows that it describes, and survives backups, salvage and erasure with no change to a shard's state.
+  A compactor remembers the buckets, so a search reads nothing of the blocks that it passes over. After a restart it reads each header once.
+- **Strings and whole numbers are hashed,** whichever kind of column a number is in. Any other value goes in a bucket of its own, and a delete that names one searches everything. The hash is pinned by a test and by stored blocks, and fuzzed.
+- **A job takes at most half of a compactor's memory,** so a busy hour is many jobs, each of a shorter time. Blocks that straddle an hour's end are left as they are: one in ninety of a live stream's, but an eighth of the rows below, which came in large blocks.
+
+## When
+
+`bench/deletes --millions 64 --span 8h --gap 11s`, one copy, one run on a busy machine, with every answer checked. Idle time is taken off the deletes.
+
+| CPU of all roles | By time | Regrouped |
+| --- | --: | --: |
+| Regrouping, ns a row | | 150 |
+| A lone delete and the next panel, ns a row | 6.6 | 2.3 |
+| Five old minutes, ms | 9 | 43 |
+| Their latest 100 events, ms | 10 | 58 |
+
+So these narrow rows pay it back in 35 deletes, and standard ones, which take twice as long to merge, in about 100. It is done when the pending deletes show eight searches by one field, and their rate, taken over at least a day, promises 100 more.
+A dataset with a short `erase_within` has few deletes pending, and so is never regrouped, though its erasure would gain most.
+
+## What a test found
+
+Under `--hurry` buckets are tiny, and at first none was ever merged again. The checker's bound on live blocks would have failed in a long run. Buckets under 16,384 rows are now merged with each other, and are not regrouped again.
+
+## Erasure that retention will do
+
+A block that expires before its rewrite is due was never rewritten. Now one is also left alone if it expires within nine tenths of `erase_within`. By arithmetic, 14 days then see two rewrites, where the blocks at the head of each pass had three.
