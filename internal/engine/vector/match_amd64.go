@@ -1,10 +1,6 @@
 package vector
 
-import (
-	"unsafe"
-
-	"golang.org/x/sys/cpu"
-)
+import "golang.org/x/sys/cpu"
 
 // hasVectors says whether the functions below may be used.
 var hasVectors = cpu.X86.HasAVX2
@@ -37,8 +33,3 @@ var canCompress = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2
 
 //go:noescape
 func compressRows(out, rows *uint16, matches *uint64, words int, flip uint64) (n int)
-
-// prefetch asks for some bytes to be brought into the processor's cache.
-//
-//go:noescape
-func prefetch(from unsafe.Pointer, bytes int)

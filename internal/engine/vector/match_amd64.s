@@ -109,16 +109,3 @@ loop:
 	MOVQ BX, n+40(FP)
 	VZEROUPPER
 	RET
-
-// func prefetch(from unsafe.Pointer, bytes int)
-TEXT ·prefetch(SB), NOSPLIT, $0-16
-	MOVQ from+0(FP), SI
-	MOVQ bytes+8(FP), CX
-
-loop:
-	PREFETCHT1 (SI)
-	PREFETCHT1 64(SI)
-	ADDQ       $128, SI
-	SUBQ       $128, CX
-	JG         loop
-	RET

@@ -2,14 +2,10 @@
 
 package vector
 
-import "unsafe"
-
 // Other CPUs use the plain loops, and never call these.
 var hasVectors, canCompress = false, false
 
 func compressRows(*uint16, *uint16, *uint64, int, uint64) int { panic("vector: no vectors") }
-
-func prefetch(unsafe.Pointer, int) {}
 
 func match8(*uint64, *uint8, int, uint32, uint32)   { panic("vector: no vectors") }
 func match16(*uint64, *uint16, int, uint32, uint32) { panic("vector: no vectors") }

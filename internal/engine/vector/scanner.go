@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -240,30 +239,9 @@ func (s *Scanner) EachChunk(filter Predicate, backwards bool, visit func(Selecti
 		if filter != nil && len(rows) > 0 {
 			rows = filter.Keep(s, rows)
 		}
-		if len(rows) > ChunkRows/32 && !backwards {
-			s.prefetchNext()
-		}
 		if len(rows) > 0 && s.Err == nil && !visit(rows) {
 			return
 		}
-	}
-}
-
-// prefetchNext asks for the next chunk of the columns in use. They are read in short turns, and the processor's own prefetching loses track.
-func (s *Scanner) prefetchNext() {
-	from, to := s.Base+ChunkRows, min(s.Base+2*ChunkRows, s.to)
-	for i := 0; i < len(s.Fields) && from < to; i++ {
-		if c := s.Fields[i].columns[0]; s.Fields[i].loaded && c != nil && c.Present == nil && c.Kind != block.Time {
-			prefetchCodes(c.Codes.U8, from, to)
-			prefetchCodes(c.Codes.U16, from, to)
-			prefetchCodes(c.Codes.U32, from, to)
-		}
-	}
-}
-
-func prefetchCodes[T block.Uint](codes []T, from, to int) {
-	if to <= len(codes) {
-		prefetch(unsafe.Pointer(&codes[from]), (to-from)*int(unsafe.Sizeof(codes[0])))
 	}
 }
 
