@@ -90,11 +90,6 @@ func (n *node) spareCollections() {
 // collectOften is for a role whose heap is mostly flat columns and results. Those cost the
 // collector little, so the garbage that it allows follows the part that has pointers.
 func (n *node) collectOften() {
-	// A huge page is resident as a whole, which only a large budget has the margin for.
-	const leastForHugePages = 4 << 30
-	if usable := min(n.memory, machineMemory()); usable >= leastForHugePages {
-		preferHugePages(usable / 4 * 3)
-	}
 	n.spareCollections()
 	if os.Getenv("GOGC") != "" {
 		return
