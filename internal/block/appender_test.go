@@ -61,6 +61,7 @@ type listNumberer struct {
 	room  int
 }
 
+func (n *listNumberer) Warm([]uint32)              {}
 func (n *listNumberer) Len() int                   { return 2 * len(n.texts) }
 func (n *listNumberer) StringAt(number int) string { return n.texts[number/2] }
 

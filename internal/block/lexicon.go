@@ -9,6 +9,8 @@ type Numberer interface {
 	// Len is above every number so far. Not all that are below it need stand for strings.
 	Len() int
 	StringAt(number int) string
+	// Warm has the strings of some numbers fetched from memory together. It may overwrite the numbers.
+	Warm(numbers []uint32)
 	FindString(text string) (number uint32, ok bool)
 }
 
@@ -37,8 +39,8 @@ func (l *Lexicon) number(p *columnPiece, entries, numbers []uint32) bool {
 	return ok
 }
 
-// NumberedBy reports whether the strings' places are a Numberer's numbers.
-func (s *Strings) NumberedBy(n Numberer) bool { return s.numberer == n }
+// Numberer returns the one whose numbers the strings' places are, or nil.
+func (s *Strings) Numberer() Numberer { return s.numberer }
 
 // appendNumbered reports false, and adds nothing, if the lexicon does not take all of a piece's strings.
 func (c *growingColumn) appendNumbered(g *gatherer, p *columnPiece, room float64) bool {

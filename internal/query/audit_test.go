@@ -14,6 +14,7 @@ import (
 var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"a fold skips a millisecond", "views/fold.go", "sum.Scan(ctx, rows.Block, rows.within)", "sum.Scan(ctx, rows.Block, sql.Range{Min: rows.within.Min + 1, Max: rows.within.Max})"},
 	{"a cube leaves out a class", "../engine/cube.go", "Columns: c.classes}", "Columns: c.classes, Hidden: RowSet(nil).With(c.classes.Rows, []uint32{0})}"},
+	{"kept rows take the wrong numbers from a dictionary", "../block/lexicon.go", "p.codes[entries[i]] = number", "p.codes[entries[i]] = min(number, numbers[0])"},
 	{"a segment is read without its outliers", "views/intake.go", "more[i] = from.outliersIn(segments[i].times)", "_ = i"},
 	{"a pane owes late rows that it has", "views/flow.go", "From: int(start - t.first)", "From: 0"},
 	{"late rows are lost when their table is dropped", "views/late.go", "	if some {", "	if false {"},

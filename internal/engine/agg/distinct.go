@@ -51,7 +51,7 @@ func (d *distinct) Reset() {
 }
 
 func (d *distinct) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
-	if c := d.values.notedColumn(s); c != nil && c.Present == nil && c.Dict.NumberedBy(d.values.Dictionary) {
+	if c := d.values.notedColumn(s); c != nil && c.Present == nil && d.values.numbered(c) {
 		addIDs(s, &d.shared, rows, groupOf, s.NarrowCodes(s.Locate(c, rows)))
 		return
 	}

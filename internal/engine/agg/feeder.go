@@ -146,6 +146,7 @@ func (f *feeder) giveColumn(s *vector.Scanner, l vector.Located, groupOf *vector
 	if len(l.Rows) == 0 || f.addColumn(s, l, groups) {
 		return
 	}
+	s.WarmStrings(l.Column, l.Rows)
 	// A block holds a long string once, however many rows have it, but each group may keep a copy.
 	for i := 0; i < len(l.At) && s.Err == nil; i++ {
 		v := vector.ValueAt(l.Column, l.First+int(l.At[i]))

@@ -159,15 +159,18 @@ func (t *Interner) notedColumn(s *vector.Scanner) *block.Column {
 		return nil
 	}
 	for _, c := range s.Fields[t.exprs[0].Slot].Parts() {
-		if c.Dict.NumberedBy(t.Dictionary) || c.HasNotes() && c.Dict.Len() > min(s.RowCount()/32+1, 4096) {
+		if t.numbered(c) || c.HasNotes() && c.Dict.Len() > min(s.RowCount()/32+1, 4096) {
 			return c
 		}
 	}
 	return nil
 }
 
+// numbered reports whether a column's codes are the dictionary's numbers.
+func (t *Interner) numbered(c *block.Column) bool { return c.Dict.Numberer() == t.Dictionary }
+
 func (t *Interner) numberByNotes(s *vector.Scanner, c *block.Column, rows vector.Selection, refOf *vector.PerRow) bool {
-	if c.Dict.NumberedBy(t.Dictionary) {
+	if t.numbered(c) {
 		l := s.Locate(c, rows)
 		for i, code := range s.NarrowCodes(l) {
 			refOf[l.Rows[i]%vector.ChunkRows] = code | dict.SharedRef

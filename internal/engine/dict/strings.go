@@ -79,6 +79,9 @@ func (d *Dictionary) StringAt(number int) string {
 	return unsafe.String(&key[2], len(key)-2)
 }
 
+// Warm makes StringAt quick for some numbers.
+func (d *Dictionary) Warm(numbers []uint32) { d.listed.Load().warmKeys(numbers) }
+
 // FindString returns a string's number, if it has one.
 func (d *Dictionary) FindString(text string) (number uint32, ok bool) {
 	return d.Find(value.AppendBinary(nil, value.String(text)))

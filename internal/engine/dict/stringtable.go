@@ -115,15 +115,15 @@ func (t *stringTable) findTags(tags []slot, ids []uint32) {
 	}
 }
 
-// warmKeys is warm for the keys that have some numbers.
+// warmKeys is warm for the keys that have some numbers, which it overwrites.
 //
 //go:noinline
-func (t *stringTable) warmKeys(ids []uint32) (sum byte) {
+func (t *KeyTable) warmKeys(ids []uint32) (sum byte) {
 	for i, id := range ids {
-		ids[i] = t.list.Starts[id]
+		ids[i] = t.Starts[id]
 	}
 	for _, start := range ids {
-		sum += t.list.Data[start] + t.list.Data[min(int(start)+24, len(t.list.Data)-1)]
+		sum += t.Data[start] + t.Data[min(int(start)+16, len(t.Data)-1)]
 	}
 	return sum
 }
@@ -151,7 +151,7 @@ func (t *stringTable) find(keys [][]byte, ids []uint32) (missing int) {
 			unsure = append(unsure, id)
 		}
 	}
-	t.warmKeys(unsure)
+	t.list.warmKeys(unsure)
 	for i, key := range keys {
 		if tags[i].isLong() && ids[i] != NotFound && !bytes.Equal(t.list.Key(ids[i]), key) {
 			ids[i] = t.probe(tags[i], key).id - 1

@@ -204,6 +204,7 @@ type evaluated struct {
 	memo  Memo
 	// shortcut may be nil.
 	shortcut shortcut
+	listed   *listedNumbers // or nil
 }
 
 func (p *evaluated) Bind(s *Scanner) Outlook {
@@ -223,6 +224,9 @@ func (p *evaluated) Bind(s *Scanner) Outlook {
 }
 
 func (p *evaluated) Keep(s *Scanner, rows Selection) Selection {
+	if passed, ok := p.keepListed(s, rows); ok {
+		return passed
+	}
 	passes := &s.ClassOf
 	ok := p.memo.Classify(s, rows, passes, func(fresh Selection) {
 		for _, r := range p.takeShortcut(s, fresh, passes) {

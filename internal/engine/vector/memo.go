@@ -40,6 +40,8 @@ type Memo struct {
 	// busy is set while so many signatures are new that a branch on it would be
 	// mispredicted all the time.
 	busy bool
+	// numbered is set if a field's strings are a block.Numberer's.
+	numbered bool
 }
 
 // NewMemo returns a memo for the expressions taken together.
@@ -90,6 +92,7 @@ func (m *Memo) Forget() { m.Ready, m.Table = false, nil }
 
 func (m *Memo) prepare(s *Scanner) {
 	m.Ready, m.Table = true, nil
+	m.numbered = slices.ContainsFunc(m.fields, func(slot int) bool { return slices.ContainsFunc(s.Fields[slot].Parts(), isNumbered) })
 	signatures, ok := m.countSignatures(s)
 	rows := uint64(s.RowCount())
 	m.hashed = signatures > min(max(8*rows, 1024), maxDirectEntries)
@@ -234,6 +237,17 @@ func (m *Memo) Classify(s *Scanner, rows Selection, classOf *PerRow, work func(S
 		m.prepare(s)
 	}
 	taken, alike := s.Taken, false
+	if m.numbered {
+		cold := work
+		work = func(fresh Selection) {
+			for _, slot := range m.fields {
+				for _, c := range s.Fields[slot].Parts() {
+					s.WarmStrings(c, fresh)
+				}
+			}
+			cold(fresh)
+		}
+	}
 	switch {
 	case m.Table == nil:
 		work(rows)

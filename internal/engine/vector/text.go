@@ -2,6 +2,7 @@ package vector
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -96,4 +97,52 @@ func (p *evaluated) takeShortcut(s *Scanner, rows Selection, passes *PerRow) Sel
 		return nil
 	}
 	return p.shortcut(s, l, passes, s.Buffer()[:0])
+}
+
+// listedNumbers is those that a Numberer has for the strings of an IN list, as far as one length of it.
+type listedNumbers struct {
+	numberer block.Numberer
+	length   int
+	numbers  []uint32 // ascending
+	// maybe has a bit for the low bits of each.
+	maybe [listedBits / 64]uint64
+}
+
+const listedBits = 1 << 15
+
+// keepListed decides a list of strings by the codes alone, or reports that the field is not just a numbered column.
+func (p *evaluated) keepListed(s *Scanner, rows Selection) (Selection, bool) {
+	if p.expr.Op != sql.OpIn || p.shortcut == nil || !s.Load(p.expr.Slots) {
+		return nil, false
+	}
+	parts := s.Fields[p.expr.Args[0].Slot].Parts()
+	if len(parts) != 1 || !isNumbered(parts[0]) {
+		return nil, false
+	}
+	strings := &parts[0].Dict
+	if p.listed == nil || p.listed.numberer != strings.Numberer() || p.listed.length < strings.Len() {
+		p.listed = numbersOf(p.expr.Args[1:], strings.Numberer())
+	}
+	l, list, out, n := s.Locate(parts[0], rows), p.listed, s.Buffer(), 0
+	for i, code := range s.NarrowCodes(l) {
+		found := list.maybe[code%listedBits/64]>>(code%64)&1 != 0
+		if found {
+			_, found = slices.BinarySearch(list.numbers, code)
+		}
+		out[n%ChunkRows] = l.Rows[i]
+		n += OneIf(found == p.want)
+	}
+	return out[:n], true
+}
+
+func numbersOf(list []*sql.Expr, numberer block.Numberer) *listedNumbers {
+	l := &listedNumbers{numberer: numberer, length: numberer.Len()}
+	for _, item := range list {
+		if number, has := numberer.FindString(item.Value.Str()); has {
+			l.numbers = append(l.numbers, number)
+			l.maybe[number%listedBits/64] |= 1 << (number % 64)
+		}
+	}
+	slices.Sort(l.numbers)
+	return l
 }

@@ -56,6 +56,19 @@ func (s *Scanner) NoteBuilt(bytes int) {
 	}
 }
 
+func isNumbered(c *block.Column) bool { return c.Dict.Numberer() != nil }
+
+// WarmStrings is for rows whose strings are about to be read. A Numberer's lie all over its memory.
+func (s *Scanner) WarmStrings(c *block.Column, rows Selection) {
+	if !isNumbered(c) {
+		return
+	}
+	taken := s.Taken
+	codes := s.NarrowCodes(s.Locate(c, rows))
+	c.Dict.Numberer().Warm(s.codes[:copy(s.codes[:], codes)])
+	s.Taken = taken
+}
+
 // ValueAt returns value i of c, or NULL if c is nil.
 func ValueAt(c *block.Column, i int) value.Value {
 	switch {
