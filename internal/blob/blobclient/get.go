@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/grow"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
@@ -164,6 +165,7 @@ func (s *search) ask(ctx context.Context, addr string) {
 	}
 	s.asked[addr], s.waiting[addr] = true, true
 	go func() {
+		grow.Stack()
 		a := answer{addr: addr}
 		var b []byte
 		b, a.err = s.client.call(ctx, addr, protocol.MethodGet, s.request.Encode())

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/replay"
@@ -51,6 +52,7 @@ func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round ui
 	for i, s := range shards {
 		attempts[i].roundShard = roundShard{round, s}
 		go func() {
+			grow.Stack()
 			v.take(waiting, &attempts[i])
 			done <- struct{}{}
 		}()

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
@@ -134,6 +135,7 @@ func (r *run) do(ctx context.Context, tasks []task) error {
 var errRuledOut = errors.New("the block has nothing for the plan")
 
 func (w *wave) fetchAll(ctx context.Context) error {
+	grow.Stack()
 	for t := range w.cold {
 		if w.failed(t) {
 			continue

@@ -20,7 +20,9 @@ func (mt *maintainer) putOffBackfill(times time.Duration) {
 
 // lackedRows returns the earliest times that a set should read into its flow now, if any. It needs set.mu.
 func (s *step) lackedRows(now time.Time) sql.Range {
-	if now.Before(s.backfillDue) || s.cfg.Contended() {
+	// All of a cold node's flows fall due together, and would take every processor.
+	crowded := int(s.backfills.Load()) >= max(s.cfg.CPU.Slots()/4, 1)
+	if now.Before(s.backfillDue) || crowded || s.cfg.Contended() {
 		return sql.NoTime
 	}
 	s.backfillDue = now.Add(s.sizes.backfillAfter / 4)
@@ -48,6 +50,8 @@ func (s *step) lackedRows(now time.Time) sql.Range {
 
 // backfill ends an advance by reading the first of some times into closed segments.
 func (a *advance) backfill(lacked sql.Range) error {
+	a.backfills.Add(1)
+	defer a.backfills.Add(-1)
 	f, width := &a.new.flow, a.sizes.widthFor(a.pace.rate)
 	times := cellOf(lacked.Min, width)
 	for n := 1; n < maxNewSegments && times.Max < lacked.Max && a.new.rowsIn(times, a.rowsAtOnce()) < a.rowsAtOnce()/4; n++ {

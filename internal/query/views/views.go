@@ -93,6 +93,8 @@ type Manager struct {
 	// place for each that may scan what a step will soon cover.
 	waiters  atomic.Int32
 	scanning chan struct{}
+	// backfills counts those under way.
+	backfills atomic.Int32
 
 	// open ends when Run does, which then waits for background.
 	open       context.Context
