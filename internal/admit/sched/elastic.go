@@ -18,7 +18,7 @@ const (
 // elasticSlots needs s.mu.
 func (s *Scheduler) elasticSlots(now time.Time) int {
 	if now.Sub(s.stretched) >= stretchEvery {
-		inUse := float64(s.running[longUpkeep] + s.running[paced] + s.running[long])
+		inUse := float64(s.running[longUpkeep] + s.running[build] + s.running[paced] + s.running[long])
 		s.elastic = max(min(s.elastic, inUse+1)+(elasticLoad-s.Load())*float64(s.slots)/2, 0)
 		s.stretched = now
 	}

@@ -95,3 +95,21 @@ func TestSheddingLeavesLongScansATenthOfTheSlotsAndRulesAll(t *testing.T) {
 		})
 	}
 }
+
+func TestBuildsGetWhatOtherUpkeepLeaves(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := New(8, time.Now)
+		var upkeep float64
+		var both sync.WaitGroup
+		both.Go(func() { upkeep = slotsOf(t, func() *Job { return s.Begin(1, admit.Upkeep) }) })
+		builds := slotsOf(t, func() *Job {
+			j := s.Begin(2, admit.Upkeep)
+			j.MarkBuild()
+			return j
+		})
+		both.Wait()
+		if upkeep < 6 || builds < 0.9 {
+			t.Errorf("upkeep had %.1f slots, and builds %.1f", upkeep, builds)
+		}
+	})
+}

@@ -19,6 +19,7 @@ type Job struct {
 	long, paced, forPanels   bool
 	// query is set for a job of BeginQuery, and oneStep for one of Scheduler.Acquire.
 	query, oneStep bool
+	builds         bool
 	costClass      CostClass
 }
 
@@ -81,6 +82,13 @@ func (s *Scheduler) end(j *Job) {
 		floor := s.floorOf(t.id)
 		*floor += max(t.used-*floor, 0) / time.Duration(len(s.tenants)+1)
 	}
+}
+
+// MarkBuild is for upkeep that may go on for minutes, and must not keep views from advancing meanwhile.
+func (j *Job) MarkBuild() {
+	j.s.mu.Lock()
+	defer j.s.mu.Unlock()
+	j.builds = true
 }
 
 // Priority is the one that the job began with, or was raised to.

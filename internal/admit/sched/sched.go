@@ -48,6 +48,7 @@ const (
 	rule class = iota // short, with the priority of alerts
 	longRule
 	longUpkeep
+	build // long upkeep that makes what views lack
 	light // short, and its tenant has used little since it was last idle, and has few such
 	short
 	paced
@@ -61,7 +62,7 @@ const (
 
 // Scheduler hands out slots, one for each goroutine that may compute.
 //
-// Rules wait only for each other, as does long upkeep, without which they would have ever more to scan.
+// Rules wait only for each other, as does long upkeep, without which they would have ever more to scan. Builds get what it leaves.
 // Of the rest, short jobs go before long ones, and long ones never fill
 // every slot. Of the short ones, those of tenants that were idle just now go first. One job of each of these
 // classes may always run, so none starves. Within a class the tenant that has used
@@ -214,6 +215,8 @@ func (s *Scheduler) classify(l *Slot) {
 		l.class = longRule
 	case j.priority == admit.Alert:
 		l.class = rule
+	case j.builds && doublings > 0:
+		l.class = build
 	case j.priority == admit.Upkeep && doublings > 0:
 		l.class = longUpkeep
 	case doublings > 0:
@@ -275,7 +278,7 @@ func (s *Scheduler) dispatch(now time.Time) {
 			return
 		}
 		t := l.job.tenant
-		if l.class != longRule && l.class != longUpkeep && l.class != paced && l.class != long && l.class != huge {
+		if l.class != longRule && l.class != longUpkeep && l.class != build && l.class != paced && l.class != long && l.class != huge {
 			floor := s.floorOf(t.id)
 			*floor = max(*floor, t.used)
 		}
@@ -341,7 +344,7 @@ func (s *Scheduler) next(open openSlots, now time.Time) *Slot {
 	optional := running[background] + running[spare]
 	wantsHuge := first[huge] != nil && running[huge] < s.hugeSlots(open, now)
 	// A job cannot be stopped in the middle of a merge or of decoding a column, so
-	// the first five classes do not count the slots of the classes after them. The
+	// the first six classes do not count the slots of the classes after them. The
 	// kernel shares the processors until those next yield, and then they wait.
 	switch {
 	case first[rule] != nil && (running[rule] < s.slots || running[rule] < 2*s.slots && first[rule].job.tenant.running[rule] == 0):
@@ -350,6 +353,8 @@ func (s *Scheduler) next(open openSlots, now time.Time) *Slot {
 		return first[longRule]
 	case first[longUpkeep] != nil && running[longUpkeep] < max(open.long, s.slots/2, 1):
 		return first[longUpkeep]
+	case first[build] != nil && (running[build] == 0 || running[longUpkeep]+running[build] < max(open.long, s.slots/2)):
+		return first[build]
 	case first[light] != nil && running[light] < open.short:
 		return first[light]
 	case first[short] != nil && (running[short] == 0 || brief < open.short):

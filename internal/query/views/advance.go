@@ -286,7 +286,7 @@ func (a *advance) firstOfAll(i int, d shard.Predicate) bool {
 func (a *advance) dropSlowView(took time.Duration) {
 	const slow = 5 * time.Second
 	for v, spent := range a.spent {
-		if spent > slow && spent > took/2 && len(a.demands) > 1 {
+		if spent > slow && spent > took/2 && a.job.CPU.Used() > slow/2 && len(a.demands) > 1 {
 			a.failed[v] = true
 		}
 	}

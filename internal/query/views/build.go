@@ -130,6 +130,7 @@ type planner struct {
 	rowsLeft, rowsAtOnce int64
 	// mostTasks bounds the cells times the views.
 	mostTasks int64
+	sweepCost float64
 	done      bool
 }
 
@@ -155,7 +156,7 @@ func (p *planner) visit(times sql.Range, level int, blocks []settled) {
 	}
 	size, dense := float64(rows)*secondsOf(times), rows >= p.minRowsPerBlock*int64(len(blocks))
 	if level < len(widths) && widths[level] == p.narrowestSlice && size > p.paneLimit && dense && !cut && p.maySweep(times) {
-		p.take(cell{times, rows, true}, rows*int64(decodingViews+len(p.needs))/(sweepEffort/normalSizes.stepRows))
+		p.take(cell{times, rows, true}, int64(p.sweepCost)*rows*int64(decodingViews+len(p.needs))/(sweepEffort/normalSizes.stepRows))
 		return
 	}
 	large := size > paneSlack*p.paneLimit && dense
@@ -244,7 +245,7 @@ func (s *step) build(turn int) error {
 		return err
 	}
 	s.addNewViews()
-	p := &planner{sizes: &s.sizes, epoch: s.next.epoch, rowsLeft: s.rowsAtOnce(), rowsAtOnce: s.rowsAtOnce(), mostTasks: s.cfg.KeepBytes / taskBytes}
+	p := &planner{sizes: &s.sizes, epoch: s.next.epoch, rowsLeft: s.rowsAtOnce(), rowsAtOnce: s.rowsAtOnce(), mostTasks: s.cfg.KeepBytes / taskBytes, sweepCost: s.builder.sweepCost}
 	// Long windows join the pass of a dashboard's other panels, but must not hold those up.
 	var followers []*need
 	for _, d := range s.present() {

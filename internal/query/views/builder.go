@@ -36,6 +36,8 @@ type builder struct {
 
 	// The rest is the goroutine's own.
 	bulk bulkPace
+	// sweepCost is how many seconds sweepEffort took in the last sweep, and at least one.
+	sweepCost float64
 	// sweepsFrom is in the future if a sweep has lately lacked memory.
 	sweepsFrom time.Time
 	// blocksAtOnce is how many blocks a build has in memory together. A few rows of each of many shards bring
@@ -131,6 +133,7 @@ func (b *builder) dueTurn(now time.Time) int {
 func (b *builder) do(ctx context.Context, s *step, turn int) bool {
 	mt := b.mt
 	s.begin(ctx)
+	s.job.CPU.MarkBuild()
 	if s.warming {
 		s.job.CPU.Pace()
 	} else if turn > 0 && turn < lastTurn {

@@ -87,6 +87,13 @@ func (q *buildQueue) holdsUp(b *builder) bool {
 	return queued
 }
 
+// isBusy reports whether any builder is waiting, or has a long step under way.
+func (q *buildQueue) isBusy() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)+len(q.overlong) > 0
+}
+
 // withdraw takes a builder out of the queue, if it is there.
 func (q *buildQueue) withdraw(b *builder) {
 	q.mu.Lock()

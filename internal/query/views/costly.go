@@ -11,13 +11,17 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// A view outlives the queries that it was made for, and a plan can take seconds over each row. So a
-// step counts the work of each view's expressions, in a sql.Meter's units of about a
-// nanosecond. Unlike time, that does not grow when the node is short of processors.
-//
-// maxAbandonedWork is the most for a view whose queries were cancelled or timed out, unless that is under abandonedWorkPerRow.
-// An ordinary plan stays below it, with a pattern too, and so is built even if a scan would take too long.
-const maxAbandonedWork, abandonedWorkPerRow = 1 << 28, 512
+// A view outlives the queries that it was made for, and a plan can take seconds over each row. So a step counts the work of
+// each view's expressions, in a sql.Meter's units of a nanosecond at worst. Unlike time, that does not grow when the node is short of processors.
+const (
+	// maxAbandonedWork is the most for a view whose queries were cancelled or timed out.
+	maxAbandonedWork = 1 << 28
+	// Most patterns take a small part of what they count for. So that holds only in a step that has also computed for
+	// abandonedTime, and abandonedPerRow more for each row. An ordinary plan is thus built even if a scan would take too long.
+	abandonedTime, abandonedPerRow = 250 * time.Millisecond, 2 * time.Microsecond
+	// A task reports its work in lots of workLot.
+	workLot = 1 << 24
+)
 
 var errTooCostly = errors.New("the view's expressions take too long")
 
@@ -43,29 +47,36 @@ type taskContext struct {
 	step *step
 	view *view
 	// work is that of all the view's tasks in the step.
-	work     *atomic.Int64
-	deadline time.Time
+	work       *atomic.Int64
+	unreported *int
+	began      time.Time
 }
 
 func (c taskContext) Pause() error { return sql.Pause(c.Context) }
 
 func (c taskContext) CountWork(units int) error {
 	const unitsPerRow = 16
-	c.step.effort.begun.Add(int64(units) / unitsPerRow)
-	work := c.work.Add(int64(units))
-	if work > max(maxAbandonedWork, abandonedWorkPerRow*c.step.rowsRead.Load()) && c.view.interest.abandoned() || time.Now().After(c.deadline) {
+	*c.unreported += units
+	if *c.unreported < workLot {
+		return nil
+	}
+	s := c.step
+	units, *c.unreported = *c.unreported, 0
+	s.effort.begun.Add(int64(units) / unitsPerRow)
+	abandoned := c.work.Add(int64(units)) > maxAbandonedWork && c.view.interest.abandoned()
+	if abandoned && s.job.CPU.Used() > abandonedTime+time.Duration(s.rowsRead.Load())*abandonedPerRow || s.isOverdue(c.began) {
 		return errTooCostly
 	}
 	return nil
 }
 
-func (s *step) contextFor(ctx context.Context, v *view, deadline time.Time) taskContext {
+func (s *step) contextFor(ctx context.Context, v *view, began time.Time) taskContext {
 	s.resultsMu.Lock()
 	defer s.resultsMu.Unlock()
 	if s.work[v] == nil {
 		s.work[v] = new(atomic.Int64)
 	}
-	return taskContext{ctx, s, v, s.work[v], deadline}
+	return taskContext{ctx, s, v, s.work[v], new(int), began}
 }
 
 // unpublished is the bytes that steps under way have added to panes. Views are charged, and

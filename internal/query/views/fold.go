@@ -87,6 +87,7 @@ func (s *step) foldAll(folds []fold) error {
 		return nil
 	}
 	s.effort.begun.Add(rows / keptRowsPerRow)
+	s.rowsRead.Add(rows / keptRowsPerRow)
 	err := together(s.ctx, s.job.CPU, s.slot, len(batches), s.helpersFor(rows), func(ctx context.Context, _, i int) (err error) {
 		b := batches[i]
 		b.cube, err = engine.NewCube(ctx, b.plans, b.rows[0].Block, b.rows[0].within, s.cfg.Hurry)

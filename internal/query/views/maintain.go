@@ -128,7 +128,7 @@ func newMaintainer(set *viewSet) *maintainer {
 		advanced: time.Now(), tidied: time.Now(), cancel: func() {},
 	}
 	for lane := range mt.builders {
-		mt.builders[lane] = builder{mt: mt, lane: lane, woken: make(chan struct{}, 1), blocksAtOnce: mt.sizes.stepBlocks}
+		mt.builders[lane] = builder{mt: mt, lane: lane, woken: make(chan struct{}, 1), blocksAtOnce: mt.sizes.stepBlocks, sweepCost: 1}
 	}
 	return mt
 }
@@ -336,7 +336,7 @@ func (s *step) choose(now time.Time) func(*step) error {
 	if len(mt.untidy) > 0 {
 		return (*step).tidy
 	}
-	if guarded {
+	if guarded || mt.builds.isBusy() { // Queries are waiting for builds, and nobody for a backfill.
 		return nil
 	}
 	if lacked := s.lackedRows(now); !lacked.Empty() {

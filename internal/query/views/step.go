@@ -60,7 +60,7 @@ type step struct {
 	// effort takes the place of the maintainer's.
 	effort struct{ begun tally }
 
-	// rowsRead counts those of the blocks that it has set out to read.
+	// rowsRead counts those that it has set out to read from blocks, or as many as its folds take as long as.
 	rowsRead atomic.Int64
 	// grown is the step's part of what is unpublished.
 	grown atomic.Int64
@@ -155,9 +155,9 @@ type viewTask struct {
 func (s *step) runAll(tasks []viewTask, rows int64) error {
 	const rowsPerTask = 256 // take as long as setting out on one
 	s.effort.begun.Add(int64(len(tasks)) * rowsPerTask)
-	deadline := time.Now().Add(maxTasksTime)
+	began := time.Now()
 	return together(s.ctx, s.job.CPU, s.slot, len(tasks), s.helpersFor(rows), func(ctx context.Context, _, i int) error {
-		return s.run(ctx, deadline, tasks[i])
+		return s.run(ctx, began, tasks[i])
 	})
 }
 
@@ -165,15 +165,21 @@ func (s *step) runAll(tasks []viewTask, rows int64) error {
 // then are dropped: they hold up the set's others, and the collection of blocks in all of its shards.
 const maxTasksTime = 30 * time.Second
 
-func (s *step) run(ctx context.Context, deadline time.Time, task viewTask) error {
+// isOverdue gives tasks longer if they have mostly waited for processors. Their views would only be built again, on a node that is short of those.
+func (s *step) isOverdue(began time.Time) bool {
+	took := time.Since(began)
+	return took > maxTasksTime && (s.job.CPU.Used() > maxTasksTime/2 || took > maxLag)
+}
+
+func (s *step) run(ctx context.Context, allBegan time.Time, task viewTask) error {
 	// Each has an account of its own, so that only the view that is too large fails.
 	memory := s.cfg.Memory.Open(admit.Tenant(s.set.dataset.Tenant), admit.Upkeep, s.cfg.StepBytes)
 	defer memory.Close()
 	sum := s.next.views[task.view].shared.NewPartial(memory)
 	defer sum.Release()
 	began, err := time.Now(), errTooCostly
-	if began.Before(deadline) {
-		err = task.run(s.contextFor(ctx, task.view, deadline), sum)
+	if !s.isOverdue(allBegan) {
+		err = task.run(s.contextFor(ctx, task.view, allBegan), sum)
 	}
 	return s.blame(ctx, task.view, time.Since(began), err)
 }

@@ -28,6 +28,8 @@ const (
 	sweepEffort = 1 << 28
 	// Fetching and decoding a row takes as long as decodingViews do over it.
 	decodingViews = 8
+	// Text and patterns can make a step up to maxSweepCost times as long, and so as much smaller.
+	maxSweepCost = 16
 	// sweepPause is how long builds are ordinary after a sweep has lacked memory.
 	sweepPause = 10 * time.Second
 )
@@ -46,8 +48,8 @@ type pass struct {
 // A sweeper is a step's passes.
 type sweeper struct {
 	*step
-	deadline time.Time
-	memory   *budget.Account
+	began  time.Time
+	memory *budget.Account
 
 	mu sync.Mutex
 	// A pane's rows so far are in its pieces and its open results. A pass goes on with one of those unless it is to leave a
@@ -72,7 +74,7 @@ func (s *step) sweep(cells []cell, needs []*need) error {
 	panes, _ := s.planPanes(cells, needs)
 	passes := s.planPasses(panes)
 	s.slot.Release()
-	w := &sweeper{step: s, deadline: time.Now().Add(maxTasksTime), pieces: map[*newPane][]*piece{}, open: map[*newPane][]*engine.Partial{}}
+	w := &sweeper{step: s, began: time.Now(), pieces: map[*newPane][]*piece{}, open: map[*newPane][]*engine.Partial{}}
 	w.memory = s.cfg.Memory.Open(admit.Tenant(s.set.dataset.Tenant), admit.Upkeep, s.cfg.StepBytes)
 	defer w.memory.Close()
 	all, ctx := errgroup.WithContext(s.ctx)
@@ -94,6 +96,7 @@ func (s *step) sweep(cells []cell, needs []*need) error {
 		return err
 	}
 	s.counts.add(PaneSwept, len(panes))
+	s.builder.sweepCost = min(max(s.job.CPU.Used().Seconds()*sweepEffort/float64(rows+decodingViews*s.rowsRead.Load()+1), 1), maxSweepCost)
 	return s.addPanes(panes)
 }
 
@@ -157,8 +160,8 @@ func (s *step) keptPortions(times sql.Range, need fieldsNeeded) (portions []port
 // onView runs some work, and has the view dropped if that fails by its fault.
 func (w *sweeper) onView(ctx context.Context, v *view, work func(context.Context) error) error {
 	began, err := time.Now(), errTooCostly
-	if began.Before(w.deadline) {
-		err = work(w.contextFor(ctx, v, w.deadline))
+	if !w.isOverdue(w.began) {
+		err = work(w.contextFor(ctx, v, w.began))
 	}
 	if errors.Is(err, budget.ErrTooLarge) || errors.Is(err, budget.ErrBusy) {
 		return errSweepTooLarge
