@@ -18,7 +18,7 @@ const (
 // elasticSlots needs s.mu.
 func (s *Scheduler) elasticSlots(now time.Time) int {
 	if now.Sub(s.stretched) >= stretchEvery {
-		inUse := float64(s.running[longUpkeep] + s.running[build] + s.running[paced] + s.running[long])
+		inUse := float64(s.upkeepRunning() + s.running[paced] + s.running[long])
 		s.elastic = max(min(s.elastic, inUse+1)+(elasticLoad-s.Load())*float64(s.slots)/2, 0)
 		s.stretched = now
 	}
@@ -33,13 +33,23 @@ func (s *Scheduler) hasCrowdsShare(t *tenant, open openSlots, now time.Time) boo
 	return t.crowdSlots() >= max(open.crowded, min(s.elasticSlots(now), (s.slots+1)/2))
 }
 
+func (s *Scheduler) upkeepRunning() int {
+	return s.running[longUpkeep] + s.running[build] + s.running[panels]
+}
+
+// mayPassUpkeep reports whether a waiter for other builds may go, though alerts' views may be waiting. It needs s.mu.
+func (s *Scheduler) mayPassUpkeep(l *Slot, now time.Time) bool {
+	const longestWait = 10 * quantum // which leaves it a tenth of a slot
+	return l != nil && (len(s.waiting[longUpkeep])+len(s.waiting[build]) == 0 || now.Sub(s.served[l.class]) >= longestWait)
+}
+
 // isPaced needs the scheduler's lock.
 func (j *Job) isPaced(now time.Time) bool {
 	return j.paced || j.forPanels && j.s.isCrowded(j.tenant, now)
 }
 
-// PaceInACrowd marks upkeep that only dashboards are waiting for.
-func (j *Job) PaceInACrowd() {
+// YieldToAlerts marks upkeep that no alert needs yet. It is paced if its tenant is crowded.
+func (j *Job) YieldToAlerts() {
 	j.s.mu.Lock()
 	defer j.s.mu.Unlock()
 	j.forPanels = true

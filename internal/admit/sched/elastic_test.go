@@ -62,12 +62,30 @@ func TestACrowdHoldsBackItsPanelsBuildsButNotItsUpkeep(t *testing.T) {
 			got := slotsOf(t, func() *Job {
 				j := s.Begin(1, admit.Upkeep)
 				if forPanels {
-					j.PaceInACrowd()
+					j.YieldToAlerts()
 				}
 				return j
 			})
 			if got < want-0.5 || got > want+0.5 {
 				t.Errorf("for panels %v, it had %.1f slots", forPanels, got)
+			}
+		})
+	}
+}
+
+// UA1
+func TestPanelsAreBuiltWithWhatAlertsBuildsLeave(t *testing.T) {
+	for alerts, within := range map[int][2]float64{0: {2.9, 3.1}, 8: {0.05, 0.2}} {
+		simtime.Test(t, func(t *testing.T) {
+			s := New(4, time.Now)
+			saturate(t, s, 2, admit.Upkeep, alerts, 1000)
+			got := slotsOf(t, func() *Job {
+				j := s.Begin(1, admit.Upkeep)
+				j.YieldToAlerts()
+				return j
+			})
+			if got < within[0] || got > within[1] {
+				t.Errorf("beside %d builds of alerts they had %.2f slots", alerts, got)
 			}
 		})
 	}

@@ -48,8 +48,9 @@ const (
 	rule class = iota // short, with the priority of alerts
 	longRule
 	longUpkeep
-	build // long upkeep that makes what views lack
-	light // short, and its tenant has used little since it was last idle, and has few such
+	build  // long upkeep that makes what views lack
+	panels // a build that no alert needs yet
+	light  // short, and its tenant has used little since it was last idle, and has few such
 	short
 	paced
 	long
@@ -86,6 +87,7 @@ type Scheduler struct {
 
 	mu      sync.Mutex
 	running [classes]int
+	served  [classes]time.Time // when each was last granted a slot
 	// waiting holds, by class, the tenants that have a waiter in that class.
 	waiting [classes][]*tenant
 	tenants map[account]*tenant
@@ -215,6 +217,8 @@ func (s *Scheduler) classify(l *Slot) {
 		l.class = longRule
 	case j.priority == admit.Alert:
 		l.class = rule
+	case j.forPanels:
+		l.class = panels
 	case j.builds && doublings > 0:
 		l.class = build
 	case j.priority == admit.Upkeep && doublings > 0:
@@ -278,12 +282,13 @@ func (s *Scheduler) dispatch(now time.Time) {
 			return
 		}
 		t := l.job.tenant
-		if l.class != longRule && l.class != longUpkeep && l.class != build && l.class != paced && l.class != long && l.class != huge {
+		if l.class == rule || l.class == light || l.class == short || l.class >= background {
 			floor := s.floorOf(t.id)
 			*floor = max(*floor, t.used)
 		}
 		s.dequeue(l, now)
 		s.running[l.class]++
+		s.served[l.class] = now
 		t.running[l.class]++
 		if l.asleep {
 			l.asleep = false
@@ -342,24 +347,27 @@ func (s *Scheduler) next(open openSlots, now time.Time) *Slot {
 	running, busy := &s.running, s.busy()
 	brief := running[rule] + running[light] + running[short]
 	optional := running[background] + running[spare]
+	upkeepSlots := max(open.long, s.slots/2, 1)
 	wantsHuge := first[huge] != nil && running[huge] < s.hugeSlots(open, now)
 	// A job cannot be stopped in the middle of a merge or of decoding a column, so
-	// the first six classes do not count the slots of the classes after them. The
+	// the classes up to short do not count the slots of the classes after them. The
 	// kernel shares the processors until those next yield, and then they wait.
 	switch {
 	case first[rule] != nil && (running[rule] < s.slots || running[rule] < 2*s.slots && first[rule].job.tenant.running[rule] == 0):
 		return first[rule]
 	case first[longRule] != nil && running[longRule] < s.longSlots():
 		return first[longRule]
-	case first[longUpkeep] != nil && running[longUpkeep] < max(open.long, s.slots/2, 1):
+	case first[longUpkeep] != nil && running[longUpkeep] < upkeepSlots:
 		return first[longUpkeep]
-	case first[build] != nil && (running[build] == 0 || running[longUpkeep]+running[build] < max(open.long, s.slots/2)):
+	case first[build] != nil && (running[build] == 0 || running[longUpkeep]+running[build] < upkeepSlots):
 		return first[build]
+	case s.mayPassUpkeep(first[panels], now) && (running[panels] == 0 || s.upkeepRunning() < upkeepSlots):
+		return first[panels]
 	case first[light] != nil && running[light] < open.short:
 		return first[light]
 	case first[short] != nil && (running[short] == 0 || brief < open.short):
 		return first[short]
-	case first[paced] != nil && running[paced] < max(s.elasticSlots(now), s.slots/4, 1):
+	case s.mayPassUpkeep(first[paced], now) && running[paced] < max(s.elasticSlots(now), s.slots/4, 1):
 		return first[paced]
 	case first[background] != nil && (s.owesBackground(now) || !s.shedding && running[background] < max(open.spare/2, 1) && brief+running[background] < open.short):
 		return first[background]

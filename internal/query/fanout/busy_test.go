@@ -132,3 +132,44 @@ func TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent(t *testing.T) {
 		}
 	})
 }
+
+// UA1
+func TestOneUnreadableShardDoesNotMoveABusyNodesWork(t *testing.T) {
+	for busy, want := range map[bool]int{false: 1, true: maxUnreadable} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t, 2)
+			p := f.peers["q0"]
+			f.moods["q1"], p.Busy = cutFromLog, func() bool { return busy }
+			tries := 0
+			for ; !p.suspect(&f.members[1]); tries++ {
+				f.query(t, 64)
+			}
+			if tries != want {
+				t.Errorf("busy %v: it was passed over after %d tries", busy, tries)
+			}
+		})
+	}
+}
+
+// UA1
+func TestAStandInBuildsViewsOnlyIfASilenceLasts(t *testing.T) {
+	for m, wantAtFirst := range map[mood]bool{paused: true, dead: false} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t, 2)
+			f.query(t, 64)
+			f.moods["q1"] = m
+			f.query(t, 64)
+			p := f.peers["q0"]
+			isHedge := func() bool {
+				g := &gather[int]{Query: Query[int]{Anchor: func(s logtypes.Shard) logtypes.Shard { return s }}, peers: p, table: p.ranking()}
+				tries, _ := g.assign([]logtypes.Shard{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}, history{})
+				return tries[0].Hedge
+			}
+			atFirst := isHedge()
+			time.Sleep(briefSilence)
+			if later := isHedge(); atFirst != wantAtFirst || later {
+				t.Errorf("mood %d: its shards went elsewhere as hedges at first: %v, and later: %v", m, atFirst, later)
+			}
+		})
+	}
+}

@@ -58,7 +58,9 @@ func (p *Peers) Heard(n *place.Node, err error) {
 func (p *Peers) heard(h *health, err error) {
 	c, cordoned := errors.AsType[Cordon](err)
 	h.down, h.cordonHeard = err != nil && !cordoned, time.Now()
+	h.alive = time.Time{}
 	if !h.down {
+		h.alive = h.cordonHeard
 		p.setCordonOf(h, c)
 	}
 }

@@ -37,7 +37,7 @@ type Try struct {
 	Shards []logtypes.Shard
 	// Relay asks the node to gather the shards from others.
 	Relay bool
-	// Hedge says that the node that was asked first may yet reply.
+	// Hedge says that the node that was asked first may yet reply, or that the shards' own has only just gone silent.
 	Hedge bool
 	// Root is set with Relay if the shards are all that were asked for.
 	Root bool
@@ -142,8 +142,18 @@ func (g *gather[R]) assign(shards []logtypes.Shard, past history) (tries []Try, 
 			tries = append(tries, Try{Node: node, ReadTimeout: readTimeout, Hedge: past.hedged})
 		}
 		tries[i].Shards = append(tries[i].Shards, s)
+		tries[i].Hedge = tries[i].Hedge || len(past.nodes) == 0 && g.standsInBriefly(s, node)
 	}
 	return tries, hopeless
+}
+
+// standsInBriefly reports whether a node was chosen only because the shard's own may be about to reply again.
+func (g *gather[R]) standsInBriefly(s logtypes.Shard, chosen *place.Node) bool {
+	if g.Anchor == nil || g.Holders[s] != nil {
+		return false
+	}
+	ranked := g.table.Rank(g.Anchor(s))
+	return len(ranked) > 0 && ranked[0].Name != chosen.Name && g.peers.isBrieflySilent(ranked[0])
 }
 
 // choose never returns nil for an empty history.

@@ -28,6 +28,11 @@ const (
 	// or that was outrun maxOutrun times in a row.
 	shunFor   = 10 * time.Second
 	maxOutrun = 3
+	// Where processors are short, a read may time out on a node that is well. It is then shunned only after maxUnreadable within shunFor.
+	maxUnreadable = 3
+	// A node that has been silent for under briefSilence may only be busy. Others serve its shards meanwhile, but
+	// don't begin to build all of their views, which would make a busy cluster busier for a minute.
+	briefSilence = 1500 * time.Millisecond
 
 	// A hedge costs as much as this many replies earn. One that wins by far
 	// is free, so a slow node is always worked around, while a cluster that is
@@ -85,8 +90,13 @@ type health struct {
 	outrun       int
 	lastOutrun   time.Time
 	shunnedUntil time.Time
-	cordon       Cordon
-	cordonHeard  time.Time
+	// alive is when it last replied to a try or a ping, or zero if one has failed since.
+	alive time.Time
+	// unreadable counts the tries since unreadableFrom that gave up shards which others could read.
+	unreadable     int
+	unreadableFrom time.Time
+	cordon         Cordon
+	cordonHeard    time.Time
 }
 
 // NewPeers returns a node's view of a cluster that holds only itself.
@@ -218,22 +228,39 @@ func (p *Peers) failed(n *place.Node) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if n.Name != p.self.Name {
-		p.of(n).down = true
+		h := p.of(n)
+		h.down, h.alive = true, time.Time{}
 	}
 }
 
 func (p *Peers) shun(n *place.Node) {
+	busy := p.Busy != nil && p.Busy()
 	p.failovers.Add(1)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.of(n).shunnedUntil = time.Now().Add(shunFor)
+	h, now := p.of(n), time.Now()
+	if now.Sub(h.unreadableFrom) > shunFor {
+		h.unreadable, h.unreadableFrom = 0, now
+	}
+	h.unreadable++
+	if !busy || h.unreadable >= maxUnreadable {
+		h.shunnedUntil = now.Add(shunFor)
+	}
+}
+
+// isBrieflySilent is for a node that is suspect.
+func (p *Peers) isBrieflySilent(n *place.Node) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	h := p.health[n.Name]
+	return h != nil && h.cordon == Serving && time.Since(h.alive) < briefSilence+p.timeout() && time.Now().After(h.shunnedUntil)
 }
 
 func (p *Peers) replied(n *place.Node) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	h := p.of(n)
-	h.replied, h.outrun = time.Now(), 0
+	h.replied, h.alive, h.outrun = time.Now(), time.Now(), 0
 	p.allowance = min(p.allowance+1, maxAllowance)
 }
 

@@ -136,8 +136,8 @@ func (b *builder) do(ctx context.Context, s *step, turn int) bool {
 	s.job.CPU.MarkBuild()
 	if s.warming {
 		s.job.CPU.Pace()
-	} else if turn > 0 && turn < lastTurn {
-		s.job.CPU.PaceInACrowd()
+	} else if turn > 0 {
+		s.job.CPU.YieldToAlerts()
 	}
 	err := mt.builds.run(b, func() error { return s.attempt(func(s *step) error { return s.build(turn) }) })
 	var made *landing
