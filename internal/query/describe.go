@@ -6,16 +6,22 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
+// admitListing is admit for a call that reads no events. It goes before new queries, or a crowd would keep its own page from loading.
+func (n *Node) admitListing(ctx context.Context, tenant Tenant, call func(context.Context, time.Duration) error) error {
+	return n.admit(admit.WithPriority(ctx, max(admit.PriorityOf(ctx), admit.Repeating)), tenant, 0, call)
+}
+
 // Describe reports on a dataset, as freshly as a query would.
 func (n *Node) Describe(ctx context.Context, tenant Tenant, name string) (*Description, error) {
 	var reply *leaf.Reply
-	err := n.admit(ctx, tenant, 0, func(ctx context.Context, readTimeout time.Duration) (err error) {
+	err := n.admitListing(ctx, tenant, func(ctx context.Context, readTimeout time.Duration) (err error) {
 		reply, err = n.describe(ctx, tenant, name, readTimeout)
 		return err
 	})
@@ -47,7 +53,7 @@ func describeFields(c leaf.Contents) []Field {
 
 // Datasets returns the names of the tenant's datasets, sorted.
 func (n *Node) Datasets(ctx context.Context, tenant Tenant) (names []string, err error) {
-	err = n.admit(ctx, tenant, 0, func(ctx context.Context, readTimeout time.Duration) error {
+	err = n.admitListing(ctx, tenant, func(ctx context.Context, readTimeout time.Duration) error {
 		names, err = n.listDatasets(ctx, tenant, readTimeout)
 		return err
 	})
@@ -66,7 +72,7 @@ func (n *Node) listDatasets(ctx context.Context, tenant Tenant, readTimeout time
 
 // Unerased returns a dataset's deletes whose rows may still be on the disks, oldest first.
 func (n *Node) Unerased(ctx context.Context, tenant Tenant, name string) (deletes []shard.Predicate, err error) {
-	err = n.admit(ctx, tenant, 0, func(ctx context.Context, readTimeout time.Duration) error {
+	err = n.admitListing(ctx, tenant, func(ctx context.Context, readTimeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
 		deletes, err = n.datasets.Unerased(ctx, shard.DatasetID{Tenant: tenant.ID, Name: name})

@@ -163,6 +163,9 @@ func TestAQueryThatHasBegunIsNotRefusedWhenItSplits(t *testing.T) {
 	if _, err := c.try(Request{SQL: "SELECT count(*) FROM d"}); !apierr.Is(err, apierr.OverLimit) || c.total(passesOf, "ok") < 2 {
 		t.Errorf("after %d passes, a new query got: %v", c.total(passesOf, "ok"), err)
 	}
+	if _, err := c.nodes[0].Describe(c.Context(), tenant, "d"); err != nil {
+		t.Errorf("the dataset could not be described: %v", err)
+	}
 }
 
 // hookedStore calls a function before each read.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
@@ -30,7 +31,7 @@ const (
 	// A query that no state can serve waits for maxEpochs new epochs at most. The first is past its snapshots, and
 	// so serves it unless that can never be, as when a shard has been loaded again since the query took its own.
 	maxEpochs = 4
-	// A node that is short of processors refuses a query rather than scan over shedRows that a step will cover.
+	// A node that is short of processors refuses a query rather than scan over shedRows that a step will cover, unless it is a rule.
 	shedRows = 1 << 22
 	// Steps have other nodes' help with longGapRows or more, so a query that scanned them itself would only slow them down.
 	longGapRows = 1 << 25
@@ -241,7 +242,8 @@ func (w *waiter) backlogIsLong(r *reading) bool {
 }
 
 func (w *waiter) shouldShed(r *reading) bool {
-	return !w.job.Held && !w.job.Hedge && !w.scanning && w.set.manager.cfg.Contended() && w.rowsToScan(r) > shedRows
+	return w.job.CPU.Priority() != admit.Alert && !w.job.Held && !w.job.Hedge && !w.scanning &&
+		w.set.manager.cfg.Contended() && w.rowsToScan(r) > shedRows
 }
 
 // isMostlyLongGaps reports whether a plain scan, which other nodes share, would be quicker than this node's scan of the gaps.
