@@ -197,6 +197,7 @@ func (t *Interner) numberByNotes(s *vector.Scanner, c *block.Column, rows vector
 }
 
 func (t *Interner) numberByMemo(s *vector.Scanner, rows vector.Selection, refOf *vector.PerRow, useStubs bool) bool {
+	t.memo.MaySetOthers = useStubs // Otherwise the rows are those that notes have left over.
 	return t.memo.Classify(s, rows, refOf, func(fresh vector.Selection) {
 		allNew := t.firstBlock && t.memo.Distinguishes(s, t.exprs)
 		for len(fresh) > 0 && s.Err == nil {

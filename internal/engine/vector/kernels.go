@@ -174,7 +174,7 @@ func selectBits(out *[ChunkRows]uint16, rows Selection, matches []uint64, flip u
 	switch {
 	case found == len(rows):
 		return rows
-	case canCompress && found > len(rows)/128:
+	case hasWideVectors && found > len(rows)/128:
 		return out[:compressRows(&out[0], &rows[0], &matches[0], len(matches), flip)]
 	case hasVectors && found > len(rows)/12 && rows.solid():
 		return selectMany(out, matches, flip)

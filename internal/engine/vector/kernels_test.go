@@ -12,9 +12,9 @@ import (
 func TestCodeKernelsAtEveryWidthAndLength(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 5))
 	s := new(Scanner)
-	defer func(was bool) { canCompress = was }(canCompress)
+	defer func(was bool) { hasWideVectors = was }(hasWideVectors)
 	for round := range 8000 {
-		canCompress = canCompress && round < 4000
+		hasWideVectors = hasWideVectors && round < 4000
 		n, first := 1+rng.IntN(oneOf(rng, 200, ChunkRows)), rng.IntN(70)
 		top := oneOf[uint64](rng, math.MaxUint8, math.MaxUint16, math.MaxUint32, math.MaxUint64)
 		draw := func() uint64 { return oneOf(rng, 0, top, top/2, top/2+1, rng.Uint64()&top) }

@@ -28,8 +28,15 @@ func widen16(out *int64, codes *uint16, turns int, base int64)
 //go:noescape
 func widen32(out *int64, codes *uint32, turns int, base int64)
 
-// canCompress says whether compressRows may be used, which is selectMatches for some words.
-var canCompress = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2
+// hasWideVectors says whether the functions below may be used.
+var hasWideVectors = cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2
 
+// compressRows is selectMatches for some words.
+//
 //go:noescape
 func compressRows(out, rows *uint16, matches *uint64, words int, flip uint64) (n int)
+
+// lookUpFew sets classes[i] to table[codes[i]] - 1, for 16 codes in each of turns, and reports whether no entry was zero.
+//
+//go:noescape
+func lookUpFew(classes *uint32, codes *uint8, turns int, table *[fewCodes]uint32) (known bool)

@@ -109,3 +109,38 @@ loop:
 	MOVQ BX, n+40(FP)
 	VZEROUPPER
 	RET
+
+// func lookUpFew(classes *uint32, codes *uint8, turns int, table *[fewCodes]uint32) (known bool)
+TEXT ·lookUpFew(SB), NOSPLIT, $0-33
+	MOVQ         classes+0(FP), DI
+	MOVQ         codes+8(FP), SI
+	MOVQ         turns+16(FP), CX
+	MOVQ         table+24(FP), DX
+	MOVL         $1, AX
+	VPBROADCASTD AX, Z1
+	VMOVDQA32    Z1, Z2 // the least entry so far in each lane
+	VMOVDQU32 (DX), Z4
+	VMOVDQU32 64(DX), Z5
+	VMOVDQU32 128(DX), Z6
+	VMOVDQU32 192(DX), Z7
+	VPSLLD    $5, Z1, Z8
+
+loop:
+	VPMOVZXBD (SI), Z3
+	VPTESTMD  Z8, Z3, K1
+	VMOVDQA32 Z3, Z0
+	VPERMI2D  Z5, Z4, Z3
+	VPERMI2D  Z7, Z6, Z0
+	VMOVDQA32 Z0, K1, Z3
+	VPMINUD   Z3, Z2, Z2
+	VPSUBD    Z1, Z3, Z3
+	VMOVDQU32 Z3, (DI)
+	ADDQ      $64, DI
+	ADDQ      $16, SI
+	DECQ      CX
+	JNZ       loop
+	VPTESTNMD Z2, Z2, K1
+	KORTESTW  K1, K1
+	SETEQ     known+32(FP)
+	VZEROUPPER
+	RET

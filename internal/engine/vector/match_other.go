@@ -3,9 +3,11 @@
 package vector
 
 // Other CPUs use the plain loops, and never call these.
-var hasVectors, canCompress = false, false
+var hasVectors, hasWideVectors = false, false
 
 func compressRows(*uint16, *uint16, *uint64, int, uint64) int { panic("vector: no vectors") }
+
+func lookUpFew(*uint32, *uint8, int, *[fewCodes]uint32) bool { panic("vector: no vectors") }
 
 func match8(*uint64, *uint8, int, uint32, uint32)   { panic("vector: no vectors") }
 func match16(*uint64, *uint16, int, uint32, uint32) { panic("vector: no vectors") }

@@ -32,6 +32,9 @@ type Memo struct {
 	// exactTime is set if time is read other than by bucket.
 	exactTime bool
 
+	// MaySetOthers lets Classify overwrite the classes of rows that it was not given.
+	MaySetOthers bool
+
 	Ready bool
 	// Table is indexed by signature. If hashed is set it is a cache instead, of
 	// pairs of a signature and an entry. If it is nil, nothing is remembered.
@@ -40,6 +43,8 @@ type Memo struct {
 	// busy is set while so many signatures are new that a branch on it would be
 	// mispredicted all the time.
 	busy bool
+	// misses counts the chunks in which lookUpAll met a signature that is not known.
+	misses int
 	// numbered is set if a field's strings are a block.Numberer's.
 	numbered bool
 }
@@ -91,7 +96,7 @@ func (m *Memo) Reads(span sql.Range) (fields []int, time bool) { return m.fields
 func (m *Memo) Forget() { m.Ready, m.Table = false, nil }
 
 func (m *Memo) prepare(s *Scanner) {
-	m.Ready, m.Table = true, nil
+	m.Ready, m.Table, m.misses = true, nil, 0
 	m.numbered = slices.ContainsFunc(m.fields, func(slot int) bool { return slices.ContainsFunc(s.Fields[slot].Parts(), isNumbered) })
 	signatures, ok := m.countSignatures(s)
 	rows := uint64(s.RowCount())
@@ -260,6 +265,7 @@ func (m *Memo) Classify(s *Scanner, rows Selection, classOf *PerRow, work func(S
 			alike = true
 		case c == nil:
 			classifyBy(m, m.Table[offset:], s.signatures[:], rows, classOf, s.Buffer(), work)
+		case m.lookUpAll(s, m.Table[offset:], c, rows, classOf):
 		case c.Codes.U8 != nil:
 			classifyBy(m, m.Table[offset:], c.Codes.U8[s.Base:], rows, classOf, s.Buffer(), work)
 		case c.Codes.U16 != nil:
@@ -272,6 +278,24 @@ func (m *Memo) Classify(s *Scanner, rows Selection, classOf *PerRow, work func(S
 	}
 	s.Taken, s.Alike = taken, alike
 	return s.Err == nil
+}
+
+const fewCodes = 64
+
+// lookUpAll classifies every row up to the last of some, selected or not, or reports that it can't or that this does not pay.
+func (m *Memo) lookUpAll(s *Scanner, table []uint32, c *block.Column, rows Selection, classOf *PerRow) bool {
+	turns := int(rows[len(rows)-1])/16 + 1
+	if !hasWideVectors || !m.MaySetOthers || c.MaxCode >= fewCodes || s.Base+16*turns > len(c.Codes.U8) {
+		return false
+	}
+	if len(rows) <= max(turns, fewCodes) || m.misses > 2+(s.Base-s.from)/(4*ChunkRows) {
+		return false
+	}
+	var few [fewCodes]uint32
+	copy(few[:], table)
+	known := lookUpFew(&classOf[0], &c.Codes.U8[s.Base], turns, &few)
+	m.misses += OneIf(!known)
+	return known
 }
 
 // classifyAlike is classifyBy for rows that all have one signature.
