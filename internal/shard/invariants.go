@@ -7,9 +7,9 @@ import (
 )
 
 // CheckInvariants returns the first invariant that the state breaks. They hold after every
-// record. The check reads the whole state, so it is for tests.
+// record. The check is for tests: it reads the whole state, and every replica would stop at the same record, for good.
 //
-// Two more spa shards, and the model checks those: at most one shard accepts a key, and it has
+// Two more span shards, and the model checks those: at most one shard accepts a key, and it has
 // every receipt for that key; and every live block lies in its dataset's read set.
 func (m *Machine) CheckInvariants() error {
 	if err := m.rules.CheckInvariants(); err != nil {

@@ -16,9 +16,9 @@ func (n *Node) CheckInvariants() error {
 		if r == nil {
 			continue
 		}
-		broken := r.brokenInvariant()
-		if broken == "" && r.seq != nil {
-			broken = r.seq.brokenInvariant()
+		broken := r.brokenState()
+		if broken == "" {
+			broken = r.brokenEntries()
 		}
 		if broken != "" {
 			return fmt.Errorf("%s breaks the invariant that %s", logName(r.shard), broken)
@@ -34,7 +34,21 @@ func (n *Node) CheckInvariants() error {
 	return nil
 }
 
-func (r *replica) brokenInvariant() string {
+// assertInvariants checks one replica's state at each tick, in production too. A node that
+// stops costs a log one of its replicas. One that goes on from a broken state could cost it records.
+func (n *Node) assertInvariants() {
+	if len(n.replicas) == 0 {
+		return
+	}
+	if r := n.replicas[int(n.now)%len(n.replicas)]; r != nil {
+		if broken := r.brokenState(); broken != "" {
+			panic(fmt.Sprintf("%s breaks the invariant that %s", logName(r.shard), broken))
+		}
+	}
+}
+
+// brokenState checks what takes no pass over the entries.
+func (r *replica) brokenState() string {
 	switch {
 	case r.commit.pos < r.base || r.commit.pos > r.end():
 		return "every entry above the commit point is in memory"
@@ -58,7 +72,13 @@ func (r *replica) brokenInvariant() string {
 		return "a replica that was given up takes no part"
 	case r.pledge != nil && r.leader != nil && r.leader != r.pledge.holder:
 		return "a pledged replica follows nobody but the holder"
+	case r.seq != nil:
+		return r.seq.brokenRole()
 	}
+	return ""
+}
+
+func (r *replica) brokenEntries() string {
 	for i, c := range r.chunks {
 		next := r.base
 		if i+1 < len(r.chunks) {
@@ -78,10 +98,13 @@ func (r *replica) brokenInvariant() string {
 	if bytes != r.cachedBytes+r.uncommittedBytes {
 		return "the entries in memory are accounted for"
 	}
+	if r.seq != nil {
+		return r.seq.brokenChanges()
+	}
 	return ""
 }
 
-func (s *sequencer) brokenInvariant() string {
+func (s *sequencer) brokenRole() string {
 	self := s.node.self
 	switch {
 	case s.recoveryState != recovered || s.vote != self.id || s.leader != nil || s.election != nil:
@@ -110,6 +133,10 @@ func (s *sequencer) brokenInvariant() string {
 			return "a follower matches only entries that the sequencer has written"
 		}
 	}
+	return ""
+}
+
+func (s *sequencer) brokenChanges() string {
 	changes := 0
 	for pos := s.commit.pos + 1; pos <= s.end(); pos++ {
 		if e := s.at(pos); e.kind == entryMembers && e.epoch == s.epoch {

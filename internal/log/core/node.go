@@ -252,6 +252,7 @@ func (n *Node) place(members []log.Member) {
 
 // Tick advances the node's timers by TickInterval.
 func (n *Node) Tick() {
+	n.assertInvariants()
 	n.now++
 	n.tickClocks()
 	n.tickPeers()
