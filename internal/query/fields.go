@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -139,7 +138,7 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 		switch {
 		case i >= len(plan.Named)-len(plan.GroupedAliases):
 			if types != 0 {
-				return bind.AliasRefusal(name)
+				return parse.AliasRefusal(name)
 			}
 		case types == shard.Unlisted:
 			a.Warnings = append(a.Warnings, fmt.Sprintf(`the dataset has too many fields to tell whether any event has "%s"`, name))

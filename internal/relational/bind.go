@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // Limits on what a statement may expand to. A WITH query is bound again at each
@@ -274,7 +275,7 @@ func (s *selection) selectList() {
 			continue
 		}
 		bound := s.clause("the select list").expr(target.Val)
-		s.targets = append(s.targets, entry{name: cmp.Or(s.identifier(target.Name), s.columnName(target.Val), "?column?"), node: bound})
+		s.targets = append(s.targets, entry{name: s.Statement.TargetName(target, s.columnName), node: bound})
 	}
 }
 
@@ -315,44 +316,10 @@ func (s *selection) star(qualifier []*pg.Node) []entry {
 	return r.entries
 }
 
-// columnName returns the name that PostgreSQL would give a column, or "".
-func (s *selection) columnName(node *pg.Node) string {
-	switch n := node.GetNode().(type) {
-	case *pg.Node_ColumnRef:
-		_, name := s.resolve(s.scope, n.ColumnRef)
-		return name
-	case *pg.Node_TypeCast:
-		return cmp.Or(s.columnName(n.TypeCast.Arg), lastName(n.TypeCast.TypeName.Names))
-	case *pg.Node_CollateClause:
-		return s.columnName(n.CollateClause.Arg)
-	case *pg.Node_AIndirection:
-		return cmp.Or(lastName(n.AIndirection.Indirection), s.columnName(n.AIndirection.Arg))
-	case *pg.Node_CaseExpr:
-		return cmp.Or(s.columnName(n.CaseExpr.Defresult), "case")
-	case *pg.Node_GroupingFunc:
-		return "grouping"
-	case *pg.Node_SubLink:
-		return s.subqueryName(n.SubLink)
-	}
-	return bind.ColumnName(node)
-}
-
-func (s *selection) subqueryName(link *pg.SubLink) string {
-	switch link.SubLinkType {
-	case pg.SubLinkType_EXISTS_SUBLINK:
-		return "exists"
-	case pg.SubLinkType_ARRAY_SUBLINK:
-		return "array"
-	}
-	targets := link.Subselect.GetSelectStmt().GetTargetList()
-	if link.SubLinkType != pg.SubLinkType_EXPR_SUBLINK || len(targets) != 1 {
-		return ""
-	}
-	target := targets[0].GetResTarget()
-	if ref := target.Val.GetColumnRef(); ref != nil && target.Name == "" {
-		return s.identifier(lastName(ref.Fields))
-	}
-	return cmp.Or(s.identifier(target.Name), bind.ColumnName(target.Val))
+// columnName returns the name of the column that a reference stands for.
+func (s *selection) columnName(ref *pg.ColumnRef) string {
+	_, name := s.resolve(s.scope, ref)
+	return name
 }
 
 // onlyProjects reports whether the SELECT does no more than join, filter and compute columns.
@@ -390,14 +357,7 @@ func (s *selection) finish() *query {
 // target returns the index of the column that an ordinal or a bare name stands for, or -1.
 func (s *selection) target(clause string, node *pg.Node) int {
 	if constant := node.GetAConst(); constant != nil {
-		i := int(constant.GetIval().GetIval())
-		switch {
-		case constant.GetIval() == nil:
-			refuse("a constant in %s must be a column's position; names take double quotes or none", clause)
-		case i < 1 || i > len(s.targets):
-			refuse("%s position %d is not in the select list", clause, i)
-		}
-		return i - 1
+		return must(parse.Ordinal(clause, constant, len(s.targets)))
 	}
 	fields := node.GetColumnRef().GetFields()
 	if len(fields) != 1 {
@@ -432,7 +392,7 @@ func (s *selection) sortVariable(name string, node *pg.Node) *variable {
 			return v
 		}
 	}
-	q.hidden = append(q.hidden, s.define(cmp.Or(bind.ColumnName(node), "?column?"), bound))
+	q.hidden = append(q.hidden, s.define(cmp.Or(s.Statement.ColumnName(node, s.Statement.WrittenName), "?column?"), bound))
 	return q.hidden[len(q.hidden)-1]
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/relational/catalog"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // clause is where an expression stands, and so what it may hold.
@@ -93,7 +94,7 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 
 func (c clause) call(node *pg.Node) *pg.Node {
 	call := node.GetFuncCall()
-	name := lastName(call.Funcname)
+	name := parse.LastName(call.Funcname)
 	switch {
 	case call.Over != nil:
 		return c.windowCall(call)
@@ -287,7 +288,7 @@ func (c clause) subLink(link *pg.SubLink) *pg.Node {
 		v = c.variableLike("array", arrayNode([]*pg.Node{columns[0].node}))
 	case pg.SubLinkType_ANY_SUBLINK, pg.SubLinkType_ALL_SUBLINK:
 		if link.OperName != nil {
-			sub.operator = lastName(link.OperName)
+			sub.operator = parse.LastName(link.OperName)
 		}
 		for i, test := range tests {
 			if columns[i].slot.Declared.Kind == sql.Float && bind.ComparesAsFloats(c.typed(test), columns[i].slot) && test.GetParamRef() == nil {
@@ -360,7 +361,7 @@ func compareRows(symbol string, left, right []*pg.Node) *pg.Node {
 }
 
 func (c clause) rowComparison(n *pg.A_Expr) *pg.Node {
-	left, symbol := c.exprs(n.Lexpr.GetRowExpr().Args), lastName(n.Name)
+	left, symbol := c.exprs(n.Lexpr.GetRowExpr().Args), parse.LastName(n.Name)
 	row := func(node *pg.Node) []*pg.Node { return c.exprs(node.GetRowExpr().GetArgs()) }
 	switch n.Kind {
 	case pg.A_Expr_Kind_AEXPR_OP:

@@ -187,7 +187,7 @@ func (b *binder) rangeFunction(n *pg.RangeFunction, before *scope) (*joinSet, na
 	if n.Coldeflist != nil {
 		return b.records(n, before)
 	}
-	first := lastName(n.Functions[0].GetList().Items[0].GetFuncCall().GetFuncname())
+	first := parse.LastName(n.Functions[0].GetList().Items[0].GetFuncCall().GetFuncname())
 	if table := catalogFunctions[first]; table != "" && len(n.Functions) == 1 && !n.Ordinality {
 		set, columns := b.catalogTable(&pg.RangeVar{Relname: table})
 		return set, b.aliased(n.Alias, first, columns)
@@ -198,7 +198,7 @@ func (b *binder) rangeFunction(n *pg.RangeFunction, before *scope) (*joinSet, na
 	for _, item := range n.Functions {
 		function := item.GetList().Items[0]
 		call := function.GetFuncCall()
-		name = cmp.Or(name, lastName(call.GetFuncname()))
+		name = cmp.Or(name, parse.LastName(call.GetFuncname()))
 		for _, bound := range in.setCalls(function) {
 			functions.calls = append(functions.calls, bound)
 			for _, v := range bound.vars {
@@ -225,7 +225,7 @@ func (b *binder) rangeFunction(n *pg.RangeFunction, before *scope) (*joinSet, na
 // records binds jsonb_to_record or jsonb_to_recordset, as a subquery that takes each column out of the objects.
 func (b *binder) records(n *pg.RangeFunction, before *scope) (*joinSet, namespace) {
 	call := n.Functions[0].GetList().Items[0].GetFuncCall()
-	name := lastName(call.GetFuncname())
+	name := parse.LastName(call.GetFuncname())
 	kind, operation, _ := strings.Cut(name, "_")
 	if len(n.Functions) > 1 || n.Ordinality || kind != "json" && kind != "jsonb" || operation != "to_record" && operation != "to_recordset" {
 		refuse("a list of column definitions is supported only for jsonb_to_record and jsonb_to_recordset, without WITH ORDINALITY")
@@ -240,7 +240,7 @@ func (b *binder) records(n *pg.RangeFunction, before *scope) (*joinSet, namespac
 	for _, node := range n.Coldeflist {
 		column := node.GetColumnDef()
 		operator := "->>"
-		if strings.HasPrefix(lastName(column.TypeName.Names), "json") {
+		if strings.HasPrefix(parse.LastName(column.TypeName.Names), "json") {
 			operator = "->"
 		}
 		member := operatorNode(operator, object, pg.MakeAConstStrNode(b.identifier(column.Colname), 0))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // maxGroupingSets is CUBE of eight columns. Each set is a scan of its own.
@@ -36,7 +37,7 @@ func (s *selection) refuseAliasKeys() {
 		}
 		for _, e := range s.candidates(s.scope.entries, alias.name) {
 			if e.table != nil && s.hasField(e.table, alias.name) {
-				refuse("%v", bind.AliasRefusal(alias.name))
+				refuse("%v", parse.AliasRefusal(alias.name))
 			}
 		}
 	}

@@ -115,7 +115,7 @@ func systemCall(node *pg.Node) string {
 	if keyword := node.GetSqlvalueFunction(); keyword != nil {
 		name = strings.ToLower(strings.TrimPrefix(keyword.Op.String(), "SVFOP_"))
 	} else if cast := node.GetTypeCast(); cast != nil {
-		name = "to_" + lastName(cast.TypeName.Names)
+		name = "to_" + parse.LastName(cast.TypeName.Names)
 	}
 	if catalog.Function(name) == "" {
 		return ""
@@ -130,12 +130,12 @@ var plainTypes = map[string]string{
 
 // isCatalogExpr reports whether catalogExpr would bind a node.
 func isCatalogExpr(node *pg.Node) bool {
-	return systemCall(node) != "" || plainTypes[lastName(node.GetTypeCast().GetTypeName().GetNames())] != ""
+	return systemCall(node) != "" || plainTypes[parse.LastName(node.GetTypeCast().GetTypeName().GetNames())] != ""
 }
 
 // catalogExpr binds what clients write only when they read the catalog, or returns nil.
 func (c clause) catalogExpr(node *pg.Node) *pg.Node {
-	if path := node.GetAIndirection(); lastName(path.GetIndirection()) != "" {
+	if path := node.GetAIndirection(); parse.LastName(path.GetIndirection()) != "" {
 		// The only records are those of _pg_expandarray, which is for indexes, and so always NULL.
 		if c.readsOnlyCatalog() && c.typed(c.expr(path.Arg)).Type == value.TypeAny {
 			return nullNode()
@@ -149,14 +149,14 @@ func (c clause) catalogExpr(node *pg.Node) *pg.Node {
 		return c.systemFunction(name, nil)
 	}
 	arg := c.expr(cast.Arg)
-	if lastName(cast.TypeName.Names) == "oid" && arg.GetParamRef() != nil {
+	if parse.LastName(cast.TypeName.Names) == "oid" && arg.GetParamRef() != nil {
 		c.oidParams = append(c.oidParams, int(arg.GetParamRef().Number))
 	}
-	if lastName(cast.TypeName.Names) == "char" && !c.readsOnlyCatalog() {
+	if parse.LastName(cast.TypeName.Names) == "char" && !c.readsOnlyCatalog() {
 		refuse(`a cast to "char" is supported only over the catalog: use left(x, 1)`)
 	}
 	if name == "" {
-		plain := castNode(arg, plainTypes[lastName(cast.TypeName.Names)])
+		plain := castNode(arg, plainTypes[parse.LastName(cast.TypeName.Names)])
 		plain.GetTypeCast().TypeName.ArrayBounds = cast.TypeName.ArrayBounds
 		return plain
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // The set-returning functions that take an array or a JSON value apart.
@@ -160,13 +161,13 @@ var objectFunctions = map[string]bool{"extract_path": true, "extract_path_text":
 func readsObject(node *pg.Node) bool {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_AExpr:
-		return n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_OP && objectOperators[lastName(n.AExpr.Name)]
+		return n.AExpr.Kind == pg.A_Expr_Kind_AEXPR_OP && objectOperators[parse.LastName(n.AExpr.Name)]
 	case *pg.Node_TypeCast:
-		return strings.HasPrefix(lastName(n.TypeCast.TypeName.Names), "json")
+		return strings.HasPrefix(parse.LastName(n.TypeCast.TypeName.Names), "json")
 	case *pg.Node_AIndirection:
 		return true
 	case *pg.Node_FuncCall:
-		name := lastName(n.FuncCall.Funcname)
+		name := parse.LastName(n.FuncCall.Funcname)
 		_, operation, _ := strings.Cut(name, "_")
 		return strings.HasPrefix(name, "to_json") || strings.HasPrefix(name, "json") && objectFunctions[operation]
 	}
@@ -187,7 +188,7 @@ func (b *binder) isField(node *pg.Node) bool {
 }
 
 func takesMember(e *pg.A_Expr) bool {
-	return e.Kind == pg.A_Expr_Kind_AEXPR_OP && slices.Contains([]string{"->", "->>", "#>", "#>>", "?"}, lastName(e.Name))
+	return e.Kind == pg.A_Expr_Kind_AEXPR_OP && slices.Contains([]string{"->", "->>", "#>", "#>>", "?"}, parse.LastName(e.Name))
 }
 
 // withObjectOperand has the scan send the whole object for doc->key, if the key comes from elsewhere.
@@ -196,14 +197,14 @@ func (b *binder) withObjectOperand(node *pg.Node) *pg.Node {
 	if !b.isField(e.Lexpr) || b.reads(e.Rexpr).empty() {
 		return node
 	}
-	return operatorNode(lastName(e.Name), castNode(e.Lexpr, "jsonb"), e.Rexpr)
+	return operatorNode(parse.LastName(e.Name), castNode(e.Lexpr, "jsonb"), e.Rexpr)
 }
 
 // withObjectArguments spells out the to_jsonb that a function such as jsonb_agg applies to a
 // field, so that a scan can do that much of a call whose other arguments it does not have.
 func (b *binder) withObjectArguments(node *pg.Node) *pg.Node {
 	call := node.GetFuncCall()
-	kind, operation, _ := strings.Cut(lastName(call.Funcname), "_")
+	kind, operation, _ := strings.Cut(parse.LastName(call.Funcname), "_")
 	hasKeys := operation == "build_object" || operation == "object_agg"
 	if kind != "json" && kind != "jsonb" || call.AggDistinct || !hasKeys && operation != "build_array" && operation != "agg" {
 		return node

@@ -128,7 +128,7 @@ func (f *formatter) expr(node *pg.Node) {
 	case *pg.Node_ParamRef:
 		f.text("$", strconv.Itoa(int(n.ParamRef.Number)))
 	case *pg.Node_ColumnRef:
-		f.text(parse.FragmentAlias, ".", parse.QuoteField(lastName(n.ColumnRef.Fields)))
+		f.text(parse.FragmentAlias, ".", parse.QuoteField(parse.LastName(n.ColumnRef.Fields)))
 	case *pg.Node_ResTarget:
 		f.expr(n.ResTarget.Val)
 	case *pg.Node_GroupingSet:
@@ -234,7 +234,7 @@ func (f *formatter) constant(n *pg.A_Const) {
 }
 
 func (f *formatter) infix(n *pg.A_Expr) {
-	symbol := lastName(n.Name)
+	symbol := parse.LastName(n.Name)
 	not := ""
 	if symbol == "<>" || symbol[0] == '!' {
 		not = " NOT"

@@ -84,7 +84,7 @@ func (w *scanWriter) expr(node *pg.Node) *pg.Node {
 	if logic := node.GetBoolExpr(); logic != nil {
 		return flatLogicNode(logic.Boolop, logic.Args)
 	}
-	if e := node.GetAExpr(); e != nil && e.Lexpr == nil && lastName(e.Name) == "-" {
+	if e := node.GetAExpr(); e != nil && e.Lexpr == nil && parse.LastName(e.Name) == "-" {
 		return cmp.Or(negated(e.Rexpr.GetAConst()), node)
 	}
 	return node

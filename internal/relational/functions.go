@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // setCall is a bound call of a set-returning function.
@@ -37,7 +38,7 @@ func init() { // The functions refer back to the table, through the binder.
 // setCalls binds a function in FROM or in the select list. One that returns a single value gives one row.
 func (c clause) setCalls(node *pg.Node) []*setCall {
 	call := node.GetFuncCall()
-	name := lastName(call.GetFuncname())
+	name := parse.LastName(call.GetFuncname())
 	bind := setFunctions[name]
 	if bind == nil {
 		return []*setCall{c.oneValue(name, c.expr(node))}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // group plans GROUP BY, as one aggregation for each grouping set.
@@ -90,7 +91,7 @@ func hasOrder(s source) bool {
 // compileAggregate has string_agg and its like follow the order of the rows if that means something, as PostgreSQL's do.
 func (p *planner) compileAggregate(out *variable, node *pg.Node, rowsHaveOrder bool) *aggregateCall {
 	call := &aggregateCall{out: out, subqueries: p.subqueriesIn(node)}
-	if written := node.GetFuncCall(); rowsHaveOrder && written.AggOrder == nil && !written.AggDistinct && strings.HasSuffix(lastName(written.Funcname), "_agg") {
+	if written := node.GetFuncCall(); rowsHaveOrder && written.AggOrder == nil && !written.AggDistinct && strings.HasSuffix(parse.LastName(written.Funcname), "_agg") {
 		call.position = p.countVariable("position")
 		node = withoutWindow(written)
 		node.GetFuncCall().AggOrder = []*pg.Node{direction{}.node(call.position.node)}
@@ -177,7 +178,7 @@ func (p *planner) newGrouping(q *query, aggregates []*variable) *grouping {
 			continue
 		}
 		need = need.union(setOf(partials[i].result, partials[i].events))
-		if name := lastName(v.def.GetFuncCall().Funcname); name == "min" || name == "max" {
+		if name := parse.LastName(v.def.GetFuncCall().Funcname); name == "min" || name == "max" {
 			partials[i], calls[i] = nil, functionNode(name, partials[i].result.node)
 		}
 	}

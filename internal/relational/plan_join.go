@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // source plans an item of FROM. It applies the conditions, which read only the
@@ -204,8 +205,8 @@ func (p *planner) boundsIn(condition *pg.Node, right varSet) (bounds []bound, ha
 		bounds, hashed = append(bounds, bound{a, b, op}), op == "=" && aIsTime == bIsTime && !rounds
 	}
 	switch e := condition.GetAExpr(); {
-	case e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && e.Lexpr != nil && mirroredOperators[lastName(e.Name)] != "":
-		add(e.Lexpr, lastName(e.Name), e.Rexpr)
+	case e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && e.Lexpr != nil && mirroredOperators[parse.LastName(e.Name)] != "":
+		add(e.Lexpr, parse.LastName(e.Name), e.Rexpr)
 	case e.GetKind() == pg.A_Expr_Kind_AEXPR_BETWEEN:
 		add(e.Lexpr, ">=", e.Rexpr.GetList().Items[0])
 		add(e.Lexpr, "<=", e.Rexpr.GetList().Items[1])

@@ -258,9 +258,9 @@ func Needed(s *parse.Statement) bool {
 		case *pg.Node_SubLink, *pg.Node_GroupingSet, *pg.Node_GroupingFunc, *pg.Node_RowExpr:
 			return true
 		case *pg.Node_ColumnRef: // With no FROM, user can only be the function.
-			return len(tree.FromClause) == 0 && lastName(n.ColumnRef.Fields) == "user"
+			return len(tree.FromClause) == 0 && parse.LastName(n.ColumnRef.Fields) == "user"
 		case *pg.Node_FuncCall:
-			name := lastName(n.FuncCall.Funcname)
+			name := parse.LastName(n.FuncCall.Funcname)
 			return n.FuncCall.Over != nil || setFunctions[name] != nil || catalog.Function(name) != "" || name == setConfig
 		}
 		return isCatalogExpr(node)

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // These rewrites turn common ways of writing a query, which would need every
@@ -22,7 +23,7 @@ func (s *selection) existsAsMembership(sub *subquery) *pg.Node {
 		return nil
 	}
 	e := from.conditions[i].GetAExpr()
-	if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || lastName(e.Name) != "=" || e.Lexpr == nil {
+	if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || parse.LastName(e.Name) != "=" || e.Lexpr == nil {
 		return nil
 	}
 	rest := &joinSet{items: from.items, conditions: slices.Delete(slices.Clone(from.conditions), i, i+1)}
@@ -45,10 +46,10 @@ func (p *planner) firstRowsAsDistinctOn(q *query, conditions []*pg.Node) {
 	isFirst := func(condition *pg.Node) bool {
 		e := condition.GetAExpr()
 		v := p.variableOf(e.GetLexpr())
-		return e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && slices.Contains([]string{"=", "<="}, lastName(e.Name)) &&
+		return e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && slices.Contains([]string{"=", "<="}, parse.LastName(e.Name)) &&
 			e.Rexpr.GetAConst().GetIval().GetIval() == 1 && v != nil && v.def == number.node
 	}
-	if lastName(call.Funcname) != "row_number" || len(call.Over.PartitionClause) == 0 || !slices.ContainsFunc(conditions, isFirst) {
+	if parse.LastName(call.Funcname) != "row_number" || len(call.Over.PartitionClause) == 0 || !slices.ContainsFunc(conditions, isFirst) {
 		return
 	}
 	for _, v := range q.outputs() {
@@ -129,7 +130,7 @@ type partial struct {
 // the scan would have to send each different value of the argument. It returns nil if it can't.
 func (p *planner) pushPartial(j *joinSet, node *pg.Node, nullable bool) *partial {
 	call := node.GetFuncCall()
-	function := map[string]string{"count": "count", "min": "min", "max": "max", "sum": sql.PartialSumFunction, "avg": sql.PartialSumFunction}[lastName(call.Funcname)]
+	function := map[string]string{"count": "count", "min": "min", "max": "max", "sum": sql.PartialSumFunction, "avg": sql.PartialSumFunction}[parse.LastName(call.Funcname)]
 	if function == "" || len(call.Args) != 1 || call.AggDistinct || call.AggOrder != nil || p.reads(call.Args[0]).empty() || p.typed(call.Args[0]).Type == value.TypeInterval {
 		return nil
 	}

@@ -137,14 +137,10 @@ func (b *binder) chooseKnown(entries []entry, name string) *pg.Node {
 }
 
 func (b *binder) nameParts(fields []*pg.Node) []string {
-	parts := make([]string, len(fields))
-	for i, field := range fields {
-		if field.GetAStar() != nil {
-			refuse("* is only allowed alone in the select list, and in count(*)")
-		}
-		parts[i] = b.identifier(field.GetString_().GetSval())
+	if slices.ContainsFunc(fields, func(field *pg.Node) bool { return field.GetAStar() != nil }) {
+		refuse("* is only allowed alone in the select list, and in count(*)")
 	}
-	return parts
+	return b.Statement.NameParts(fields)
 }
 
 // findRelation returns the relation that a dotted name begins with, and the rest of the name.

@@ -188,14 +188,6 @@ func (b *binder) conjuncts(terms []*pg.Node, node *pg.Node) []*pg.Node {
 	return terms
 }
 
-// lastName returns a dotted name's last part.
-func lastName(parts []*pg.Node) string {
-	if len(parts) == 0 {
-		return ""
-	}
-	return parts[len(parts)-1].GetString_().GetSval()
-}
-
 func nameNodes(name string) []*pg.Node { return []*pg.Node{pg.MakeStrNode(name)} }
 
 func callNode(call *pg.FuncCall) *pg.Node { return &pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}} }

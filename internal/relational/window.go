@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // windowFunction is a window function that is not an aggregate.
@@ -37,7 +38,7 @@ var windowFunctions = map[string]*windowFunction{
 }
 
 func (c clause) windowCall(call *pg.FuncCall) *pg.Node {
-	name := lastName(call.Funcname)
+	name := parse.LastName(call.Funcname)
 	if !c.windows {
 		refuse("window functions such as %s are not allowed in %s", name, c.name)
 	}
@@ -184,7 +185,7 @@ func (p *planner) window(input *operator, vars []*variable, keep varSet) *operat
 	calls := make([]*windowCall, len(vars))
 	for i, v := range vars {
 		call := v.def.GetFuncCall()
-		calls[i] = &windowCall{out: v, frame: p.compileFrame(call.Over, orderBy), function: windowFunctions[lastName(call.Funcname)]}
+		calls[i] = &windowCall{out: v, frame: p.compileFrame(call.Over, orderBy), function: windowFunctions[parse.LastName(call.Funcname)]}
 		if calls[i].function != nil {
 			calls[i].args = p.compileAll(call.Args)
 		} else {

@@ -219,14 +219,7 @@ func RoundRat(r *big.Rat) *big.Int {
 	return TruncRat(half.Add(half, r))
 }
 
-// Short names for the tables of functions.
-const (
-	tAny      = value.TypeAny
-	tBool     = value.TypeBool
-	tNumber   = value.TypeNumber
-	tString   = value.TypeString
-	tTime     = value.TypeTime
-	tInterval = value.TypeInterval
-)
+// Short names for signatures.
+const tAny, tBool, tNumber, tString, tTime, tInterval = value.TypeAny, value.TypeBool, value.TypeNumber, value.TypeString, value.TypeTime, value.TypeInterval
 
 func takes(types ...value.Type) []value.Type { return types }

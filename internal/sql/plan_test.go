@@ -286,3 +286,22 @@ func TestQuotientsOfOtherTypesShareNoResults(t *testing.T) {
 		seen[plan.Fingerprint] = divisor
 	}
 }
+
+func TestAMalformedPlanIsNoticed(t *testing.T) {
+	for name, spoil := range map[string]func(*sql.Plan){
+		"a field is gone":       func(p *sql.Plan) { p.Fields = p.Fields[:1]; p.AssertWellFormed() },
+		"an aggregate is gone":  func(p *sql.Plan) { p.Aggs = nil; p.AssertWellFormed() },
+		"a list has a field":    func(p *sql.Plan) { p.Filter.Args[1] = p.Filter.Args[0]; p.Filter.AssertWellFormed() },
+		"an operand is missing": func(p *sql.Plan) { p.Having.Args = p.Having.Args[:1]; p.Having.AssertWellFormed() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			plan := mustBind(t, "SELECT k, sum(x) FROM d WHERE a IN (1, 2) GROUP BY 1 HAVING sum(x) > 1")
+			defer func() {
+				if got, _ := recover().(string); !strings.HasPrefix(got, "sql: ") {
+					t.Errorf("got %q", got)
+				}
+			}()
+			spoil(plan)
+		})
+	}
+}

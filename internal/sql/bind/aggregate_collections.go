@@ -72,7 +72,7 @@ func (b *builder) entry(keys []orderKey, item *sql.Expr, itemOrder sql.SortOrder
 	entry := b.constant(value.String(""))
 	for _, key := range append(keys[:len(keys):len(keys)], orderKey{item, itemOrder}) {
 		// A flattened object is read only as JSON, which the payload then is.
-		if key.expr == item && item.IsField() && payload.IsJSON() && b.Objects[item.Name] {
+		if key.expr == item && item.IsField() && payload.IsJSON() && b.objects[item.Name] {
 			key.expr = b.toJSON(item)
 		}
 		entry = b.call("sort_key", functions.WithSortKey, entry, b.Sortable(key.expr), b.constant(value.Int(int64(key.order))))

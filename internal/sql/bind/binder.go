@@ -260,12 +260,8 @@ func (t *Binder) keywordValue(n *pg.SQLValueFunction) *sql.Expr {
 	case pg.SQLValueFunctionOp_SVFOP_CURRENT_DATE:
 		return t.asWallClock(t.currentTime(), sql.Date)
 	}
-	t.Fail("%s is not supported", keywordName(op))
+	t.Fail("%s is not supported", parse.KeywordName(op))
 	return nil
-}
-
-func keywordName(op pg.SQLValueFunctionOp) string {
-	return strings.ToLower(strings.TrimSuffix(strings.TrimPrefix(op.String(), "SVFOP_"), "_N"))
 }
 
 func (t *Binder) booleanTest(n *pg.BooleanTest) *sql.Expr {

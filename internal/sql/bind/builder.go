@@ -24,7 +24,7 @@ const (
 //
 // Its methods report bad SQL by panicking with an *Error, which catch recovers.
 type builder struct {
-	Nodes map[string]*sql.Expr
+	nodes map[string]*sql.Expr
 	key   []byte // scratch
 	Spent int    // bytes held by nodes, constants and patterns
 
@@ -39,7 +39,7 @@ type builder struct {
 
 	paths   map[*sql.Expr]fieldPath // where the JSON that is read from fields lies
 	items   map[*sql.Expr]*sql.Expr // what each array_agg collects
-	Objects map[string]bool         // the fields that are read as JSON
+	objects map[string]bool         // the fields that are read as JSON
 
 	patternSteps *int // in all constant patterns
 
@@ -111,10 +111,10 @@ func (b *builder) intern(e sql.Expr) *sql.Expr {
 	}
 	b.key = key
 	b.spend(2*len(key) + 2*nodeWeight)
-	if known := b.Nodes[string(key)]; known != nil {
+	if known := b.nodes[string(key)]; known != nil {
 		return known
 	}
-	e.ID, e.Weight = len(b.Nodes), nodeWeight+len(e.Name)
+	e.ID, e.Weight = len(b.nodes), nodeWeight+len(e.Name)
 	if e.IsConst() {
 		e.Weight = e.Value.Size()
 	}
@@ -134,11 +134,11 @@ func (b *builder) intern(e sql.Expr) *sql.Expr {
 	if e.Weight > MaxWeight {
 		b.Fail("an expression is too large")
 	}
-	if b.Nodes == nil {
-		b.Nodes = make(map[string]*sql.Expr, 32)
+	if b.nodes == nil {
+		b.nodes = make(map[string]*sql.Expr, 32)
 	}
 	made := e
-	b.Nodes[string(key)] = &made
+	b.nodes[string(key)] = &made
 	return &made
 }
 
@@ -610,14 +610,7 @@ func (b *builder) WarnOfText(sentence string) {
 	}
 }
 
-// Short names for the tables of functions.
-const (
-	tAny      = value.TypeAny
-	tBool     = value.TypeBool
-	tNumber   = value.TypeNumber
-	tString   = value.TypeString
-	tTime     = value.TypeTime
-	tInterval = value.TypeInterval
-)
+// Short names for signatures.
+const tAny, tBool, tNumber, tString, tTime, tInterval = value.TypeAny, value.TypeBool, value.TypeNumber, value.TypeString, value.TypeTime, value.TypeInterval
 
 func takes(types ...value.Type) []value.Type { return types }

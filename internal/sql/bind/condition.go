@@ -24,7 +24,7 @@ func Condition(d sql.Dialect, s *parse.Statement, m *sql.Meter) (condition *sql.
 	if filter != nil && d == sql.DialectDecimal {
 		filter = t.keepDigits(filter, map[*sql.Expr]keptDigits{}).expr
 	}
-	var scan Layout
+	scan := Layout{forDelete: true}
 	scan.Place(filter)
 	return &sql.Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.Fields), ComparedQuotient: t.comparedQuotient,
 		Bytes: t.Spent, Dialect: d, Named: t.NamedFields(), Uses: t.uses, MayLoseDigits: filter != nil && (t.hasGaps || mayOverflow(filter))}, nil

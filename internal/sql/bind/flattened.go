@@ -32,10 +32,10 @@ func (b *builder) useAsObject(field *sql.Expr) string {
 	if b.inDelete {
 		b.Fail("JSON operators are not allowed on a field in a delete; name a member with dots, as in %s.id", sql.Abbreviate(field.Name))
 	}
-	if b.Objects == nil {
-		b.Objects = map[string]bool{}
+	if b.objects == nil {
+		b.objects = map[string]bool{}
 	}
-	b.Objects[field.Name] = true
+	b.objects[field.Name] = true
 	return field.Name
 }
 
@@ -43,7 +43,7 @@ func (b *builder) useAsObject(field *sql.Expr) string {
 // gives way to a DerivedHasMembers. It stays too if the plan also reads it plainly,
 // since that gives NULL for an object, and the answer must say so.
 func (b *builder) NamedWithObjects(plan *sql.Plan) []string {
-	if b.Objects == nil {
+	if b.objects == nil {
 		return plan.Named
 	}
 	plain, seen := map[string]bool{}, map[*sql.Expr]bool{}
@@ -71,7 +71,7 @@ func (b *builder) NamedWithObjects(plan *sql.Plan) []string {
 	}
 	var named []string
 	for _, name := range plan.Named {
-		if plain[name] || !b.Objects[name] {
+		if plain[name] || !b.objects[name] {
 			named = append(named, name)
 		} else {
 			named = append(named, sql.Derived{Kind: sql.DerivedHasMembers, Argument: name}.Name())
@@ -179,4 +179,25 @@ func (b *builder) derived(d sql.Derived, kind sql.DeclaredKind) *sql.Expr {
 	}
 	same := func(v, _, _ value.Value) value.Value { return v }
 	return b.call("derived", &sql.Function{Params: takes(tAny), Result: result, Declares: sql.Always(sql.Declared{Kind: kind}), Eval: same}, b.Field(d.Name()))
+}
+
+// NoMembersOfKeys is for the result part of a grouped plan, where a field that is a key may be
+// read as JSON. It is then just that key's value, so the members that it might have been
+// flattened into are NULL. They are added to over, unless the statement names them itself.
+func (b *builder) NoMembersOfKeys(keys []*sql.Expr, named []string, over map[*sql.Expr]*sql.Expr) {
+	for _, key := range keys {
+		if !key.IsField() || !b.objects[key.Name] {
+			continue
+		}
+		b.Work(len(b.nodes))
+		for _, e := range b.nodes {
+			name := e.Name
+			if derived, isDerived := sql.DerivedOf(name); isDerived && derived.Kind != sql.DerivedMatch {
+				name = derived.Argument + "."
+			}
+			if e.IsField() && over[e] == nil && strings.HasPrefix(name, key.Name+".") && !slices.Contains(named, e.Name) {
+				over[e] = &sql.Expr{Op: sql.OpConst}
+			}
+		}
+	}
 }

@@ -14,6 +14,8 @@ type Layout struct {
 	Fields []string
 	Sites  []sql.WarningSite
 	placed map[*sql.Expr]bool
+	// forDelete leaves out the assertions, since a stored delete must never be refused.
+	forDelete bool
 	// Reused has the warning bit of each node that was met again. Two nodes that differ
 	// only in their declared types have one String but two bits, so Strings can't tell.
 	Reused []byte
@@ -54,6 +56,9 @@ func (l *Layout) Place(e *sql.Expr) {
 		l.placed = map[*sql.Expr]bool{}
 	}
 	l.placed[e] = true
+	if !l.forDelete {
+		e.AssertWellFormed()
+	}
 	if e.IsCall(sql.SearchEvent) {
 		panic(errSearchAboveScan)
 	}

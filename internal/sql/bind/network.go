@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/functions"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // There is no type for addresses. But a cast to inet or cidr is understood as an
@@ -44,7 +45,7 @@ func IsNetworkCast(node *pg.Node) bool {
 	if len(typeName.GetNames()) == 0 || typeName.ArrayBounds != nil {
 		return false
 	}
-	name := typeName.Names[len(typeName.Names)-1].GetString_().GetSval()
+	name := parse.LastName(typeName.Names)
 	return name == "inet" || name == "cidr"
 }
 

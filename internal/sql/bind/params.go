@@ -65,7 +65,7 @@ func (in *inference) visit(m protoreflect.Message) {
 	switch n := m.Interface().(type) {
 	case *pg.TypeCast:
 		if names := n.TypeName.GetNames(); len(names) > 0 {
-			name := names[len(names)-1].GetString_().GetSval()
+			name := parse.LastName(names)
 			wallClock := map[string]sql.DeclaredKind{"date": sql.Date, "timestamp": sql.Timestamp}[name]
 			in.want(n.Arg, sql.Param{Type: castTypes[name], Array: n.TypeName.ArrayBounds != nil, WallClock: wallClock, Example: examples[name]})
 		}
@@ -89,7 +89,7 @@ func (in *inference) visit(m protoreflect.Message) {
 		in.compared(tests)
 		in.alike(results)
 	case *pg.FuncCall:
-		name := n.Funcname[len(n.Funcname)-1].GetString_().GetSval()
+		name := parse.LastName(n.Funcname)
 		if other, ok := synonyms[name]; ok {
 			name = other
 		}
@@ -122,7 +122,7 @@ func (in *inference) infix(n *pg.A_Expr) {
 	operands := append([]*pg.Node{n.Lexpr, n.Rexpr}, n.Rexpr.GetList().GetItems()...)
 	operands = append(operands, n.Rexpr.GetAArrayExpr().GetElements()...)
 	var want value.Type
-	switch n.Name[len(n.Name)-1].GetString_().GetSval() {
+	switch parse.LastName(n.Name) {
 	case "+", "-":
 		switch in.typeAmong(operands).Type {
 		case tTime:

@@ -46,11 +46,11 @@ func (c *RowCompiler) Slot(slot int, name string, like []*sql.Expr) *sql.Expr {
 		e.IntegerCast, e.ClockSpan = e.IntegerCast && from.IntegerCast, e.ClockSpan && isClockSpan(from)
 		e.Quotient = cmp.Or(e.Quotient, from.Quotient)
 	}
-	if c.t.Nodes == nil {
-		c.t.Nodes = map[string]*sql.Expr{}
+	if c.t.nodes == nil {
+		c.t.nodes = map[string]*sql.Expr{}
 	}
-	e.ID = len(c.t.Nodes)
-	c.t.Nodes["slot "+strconv.Itoa(e.ID)] = e
+	e.ID = len(c.t.nodes)
+	c.t.nodes["slot "+strconv.Itoa(e.ID)] = e
 	return e
 }
 
@@ -166,7 +166,7 @@ func (c *RowCompiler) Explain(w sql.Warnings) []string {
 func (c *RowCompiler) Infer(node *pg.Node, want value.Type, params []sql.Param, typeOfSlot func(int) value.Type) {
 	in := inference{statement: c.t.Statement, fields: bySlot(typeOfSlot), params: params, scratch: Binder{slotOf: c.t.slotOf}}
 	// The slots' ids must not be given out again.
-	in.scratch.builder, in.scratch.Nodes = c.t.builder, c.t.Nodes
+	in.scratch.builder, in.scratch.nodes = c.t.builder, c.t.nodes
 	in.want(node, sql.Param{Type: want})
 	parse.Walk(node.ProtoReflect(), in.visit)
 	c.t.params = make([]value.Value, len(params))

@@ -55,7 +55,7 @@ var DropOffset = &sql.Function{Params: takes(tAny), Result: tAny, Eval: func(v, 
 	return value.String(sql.WithoutOffset(v.Str()))
 }}
 
-func OverIntervals(f func(value.Value) value.Value) *sql.Function {
+func overIntervals(f func(value.Value) value.Value) *sql.Function {
 	return &sql.Function{Params: takes(tInterval), Result: tInterval, Eval: func(v, _, _ value.Value) value.Value { return f(v) }}
 }
 
@@ -68,14 +68,14 @@ func intervalOfParts(months, days, clock int64) value.Value {
 	return sql.WithDays(sql.MakeInterval(months, nanos), days)
 }
 
-func JustifyHours(v value.Value) value.Value { return value.Interval(v.Months(), v.Nanos()) }
+func justifyHours(v value.Value) value.Value { return value.Interval(v.Months(), v.Nanos()) }
 
-func JustifyDays(v value.Value) value.Value {
+func justifyDays(v value.Value) value.Value {
 	days := int64(v.Months())*30 + v.Days()
 	return intervalOfParts(days/30, days%30, v.Clock())
 }
 
-func JustifyInterval(v value.Value) value.Value {
+func justifyInterval(v value.Value) value.Value {
 	days, clock := int64(v.Months())*30+v.Nanos()/value.Day, v.Nanos()%value.Day
 	switch {
 	case days > 0 && clock < 0:
@@ -111,7 +111,7 @@ func isWholeWithin(v value.Value, least, most int) bool {
 	return v.Kind() == value.KindInt && v.Int() >= int64(least) && v.Int() <= int64(most)
 }
 
-func MakeDate(year, month, day value.Value) value.Value {
+func makeDate(year, month, day value.Value) value.Value {
 	y, m := int(year.Int()), time.Month(month.Int())
 	if !isWholeWithin(year, 1, 9999) || !isWholeWithin(month, 1, 12) || !isWholeWithin(day, 1, sql.DaysInMonth(y, m)) {
 		return value.Null
@@ -119,7 +119,7 @@ func MakeDate(year, month, day value.Value) value.Value {
 	return sql.FromGoTime(time.Date(y, m, int(day.Int()), 0, 0, 0, 0, time.UTC))
 }
 
-func MakeTime(hour, minute, seconds value.Value) value.Value {
+func makeTime(hour, minute, seconds value.Value) value.Value {
 	if !isWholeWithin(hour, 0, 23) || !isWholeWithin(minute, 0, 59) || seconds.Float() < 0 || seconds.Float() > 60 {
 		return value.Null
 	}

@@ -44,9 +44,9 @@ var Strings = map[string]*sql.Function{
 		sum := md5.Sum([]byte(s))
 		return hex.EncodeToString(sum[:])
 	}),
-	"length":       Measuring(utf8.RuneCountInString),
-	"octet_length": Measuring(func(s string) int { return len(s) }),
-	"ascii": Measuring(func(s string) int {
+	"length":       measuring(utf8.RuneCountInString),
+	"octet_length": measuring(func(s string) int { return len(s) }),
+	"ascii": measuring(func(s string) int {
 		for _, r := range s {
 			return int(r)
 		}
@@ -102,7 +102,7 @@ var Strings = map[string]*sql.Function{
 	"typeof": {Params: takes(tAny), Result: tString, Eval: func(a, _, _ value.Value) value.Value {
 		return value.String(a.Type().String())
 	}},
-	"bit_length": Measuring(func(s string) int { return 8 * len(s) }),
+	"bit_length": measuring(func(s string) int { return 8 * len(s) }),
 	"to_hex": {Params: takes(tNumber), Result: tString, Eval: func(n, _, _ value.Value) value.Value {
 		if n.Kind() != value.KindInt || n.Int() < 0 {
 			return value.Null // PostgreSQL's digits for a negative number depend on its width.
@@ -132,7 +132,7 @@ func overStrings(f func(string) string) *sql.Function {
 	}}
 }
 
-func Measuring(f func(string) int) *sql.Function {
+func measuring(f func(string) int) *sql.Function {
 	return &sql.Function{Params: OneString, Result: tNumber, Declares: AlwaysInteger, Eval: func(s, _, _ value.Value) value.Value {
 		return value.Int(int64(f(s.Str())))
 	}}

@@ -58,11 +58,11 @@ var Times = map[string]*sql.Function{
 		}
 		return value.Time(span.Nanos())
 	}},
-	"make_date":        {Params: takes(tNumber, tNumber, tNumber), Result: tTime, Declares: sql.Always(sql.Declared{Kind: sql.Date}), Eval: MakeDate},
-	"make_time":        {Params: takes(tNumber, tNumber, tNumber), Result: tInterval, Declares: sql.Always(sql.Declared{Kind: sql.TimeOfDay}), Eval: MakeTime},
-	"justify_hours":    OverIntervals(JustifyHours),
-	"justify_days":     OverIntervals(JustifyDays),
-	"justify_interval": OverIntervals(JustifyInterval),
+	"make_date":        {Params: takes(tNumber, tNumber, tNumber), Result: tTime, Declares: sql.Always(sql.Declared{Kind: sql.Date}), Eval: makeDate},
+	"make_time":        {Params: takes(tNumber, tNumber, tNumber), Result: tInterval, Declares: sql.Always(sql.Declared{Kind: sql.TimeOfDay}), Eval: makeTime},
+	"justify_hours":    overIntervals(justifyHours),
+	"justify_days":     overIntervals(justifyDays),
+	"justify_interval": overIntervals(justifyInterval),
 }
 
 func inSeconds(whole, nanos int64) value.Value {

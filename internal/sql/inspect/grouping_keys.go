@@ -412,33 +412,18 @@ func callsAggregate(m protoreflect.Message) (found bool) {
 	case *pg.SelectStmt:
 		return false
 	case *pg.FuncCall:
-		found = n.Over != nil || bind.IsAggregate(n.Funcname[len(n.Funcname)-1].GetString_().GetSval())
+		found = n.Over != nil || bind.IsAggregate(parse.LastName(n.Funcname))
 	}
 	parse.EachChild(m, func(child protoreflect.Message) { found = found || callsAggregate(child) })
 	return found
 }
 
+// outputName returns the name by which an outer query knows a column.
 func (f keyFinder) outputName(target *pg.ResTarget, from []relation) string {
-	if target.GetName() != "" {
-		return f.statement.Identifier(target.GetName())
-	}
-	if call := target.GetVal().GetFuncCall(); call != nil {
-		return call.Funcname[len(call.Funcname)-1].GetString_().GetSval()
-	}
-	return f.columnName(target.GetVal(), from)
-}
-
-// columnName returns the name by which an outer query knows an expression that has no alias, if there is one.
-func (f keyFinder) columnName(node *pg.Node, from []relation) string {
-	_, name := splitQualifier(from, f.nameParts(node))
-	inner := cmp.Or(node.GetTypeCast().GetArg(), node.GetCollateClause().GetArg(), node.GetCaseExpr().GetDefresult())
-	if inner != nil {
-		name = f.columnName(inner, from)
-	}
-	if name != "" {
+	return f.statement.TargetName(target, func(ref *pg.ColumnRef) string {
+		_, name := splitQualifier(from, f.statement.NameParts(ref.Fields))
 		return name
-	}
-	return bind.ColumnName(node)
+	})
 }
 
 // merge returns the sides of a join with USING or NATURAL, and then the join, whose common columns come first, and once.
@@ -554,14 +539,11 @@ func qualifierLength(from []relation, parts []string) int {
 }
 
 // nameParts returns nil unless the node is a name.
-func (f keyFinder) nameParts(node *pg.Node) (parts []string) {
-	for _, part := range node.GetColumnRef().GetFields() {
-		if part.GetAStar() != nil {
-			return append(parts, "*")
-		}
-		parts = append(parts, f.statement.Identifier(part.GetString_().GetSval()))
+func (f keyFinder) nameParts(node *pg.Node) []string {
+	if ref := node.GetColumnRef(); ref != nil {
+		return f.statement.NameParts(ref.Fields)
 	}
-	return parts
+	return nil
 }
 
 func flattenGroups(nodes []*pg.Node) (flat []*pg.Node) {

@@ -90,7 +90,7 @@ func itemsOf(node *pg.Node) []*pg.Node {
 }
 
 func isOperator(n *pg.A_Expr, names ...string) bool {
-	return n.GetKind() == pg.A_Expr_Kind_AEXPR_OP && slices.Contains(names, n.Name[len(n.Name)-1].GetString_().GetSval())
+	return n.GetKind() == pg.A_Expr_Kind_AEXPR_OP && slices.Contains(names, parse.LastName(n.Name))
 }
 
 func hasNumberLiteral(nodes []*pg.Node) bool {

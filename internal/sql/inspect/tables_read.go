@@ -57,5 +57,5 @@ func TablesRead(text string) ([]string, error) {
 }
 
 func endsIn(name []*pg.Node, pattern *regexp.Regexp) bool {
-	return len(name) > 0 && pattern.MatchString(name[len(name)-1].GetString_().GetSval())
+	return len(name) > 0 && pattern.MatchString(parse.LastName(name))
 }

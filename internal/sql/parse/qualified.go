@@ -87,11 +87,7 @@ func (s *Statement) noteDottedName(node protoreflect.Message) {
 	if !ok || len(ref.Fields) == 1 || ref.Fields[len(ref.Fields)-1].GetAStar() != nil {
 		return
 	}
-	parts := make([]string, len(ref.Fields))
-	for i, part := range ref.Fields {
-		parts[i] = s.Identifier(part.GetString_().GetSval())
-	}
-	s.dottedNames = append(s.dottedNames, parts)
+	s.dottedNames = append(s.dottedNames, s.NameParts(ref.Fields))
 }
 
 var choiceKeyword = regexp.MustCompile(`(?i)coalesce|case|greatest|least|array|nullif`)
@@ -143,10 +139,7 @@ func (s *Statement) noteField(node protoreflect.Message) {
 	if !ok {
 		return
 	}
-	parts := make([]string, len(ref.Fields))
-	for i, part := range ref.Fields {
-		parts[i] = s.Identifier(part.GetString_().GetSval())
-	}
+	parts := s.NameParts(ref.Fields)
 	const mostQualifiers = 2 // public.dataset
 	for i := range min(len(parts), mostQualifiers+1) {
 		s.typedFields = append(s.typedFields, strings.Join(parts[i:], "."))

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
@@ -28,27 +27,6 @@ func sortedFields(p *sql.Plan) (slots []*sql.Expr) {
 		}
 	}
 	return slots
-}
-
-// noMembersOfKeys is for the result part of a grouped plan, where a field that is a key may be
-// read as JSON. It is then just that key's value, so the members that it might have been
-// flattened into are NULL. They are added to over, unless the statement names them itself.
-func (p *planner) noMembersOfKeys(keys []*sql.Expr, over map[*sql.Expr]*sql.Expr) {
-	for _, key := range keys {
-		if !key.IsField() || !p.Objects[key.Name] {
-			continue
-		}
-		p.Work(len(p.Nodes))
-		for _, e := range p.Nodes {
-			name := e.Name
-			if derived, isDerived := sql.DerivedOf(name); isDerived && derived.Kind != sql.DerivedMatch {
-				name = derived.Argument + "."
-			}
-			if e.IsField() && over[e] == nil && strings.HasPrefix(name, key.Name+".") && !slices.Contains(p.out.Named, e.Name) {
-				over[e] = &sql.Expr{Op: sql.OpConst}
-			}
-		}
-	}
 }
 
 // finish splits the plan's expressions into the scan part and the result part.
@@ -80,7 +58,7 @@ func (p *planner) finish() *sql.Plan {
 		}
 	}
 	if out.Grouped {
-		p.noMembersOfKeys(out.Keys, over)
+		p.NoMembersOfKeys(out.Keys, out.Named, over)
 		for i, key := range out.Keys {
 			out.BadKey = cmp.Or(out.BadKey, p.QuotientRefusal(key))
 			out.Keys[i] = p.Canonical(key)
@@ -128,6 +106,7 @@ func (p *planner) finish() *sql.Plan {
 	if p.ReadsZones { // Another build may have other rules, and must not take this one's saved results.
 		out.Fingerprint = sha256.Sum256(append(out.Fingerprint[:], zone.Digest()...))
 	}
+	out.AssertWellFormed()
 	return &out
 }
 

@@ -70,7 +70,7 @@ func (p *planner) selectList(targets []*pg.Node) {
 			continue
 		}
 		e := p.Usable(p.Typed(p.Bind(target.Val)))
-		name := cmp.Or(p.Statement.Identifier(target.Name), p.ColumnName(target.Val), "?column?")
+		name := p.Statement.TargetName(target, p.FieldName)
 		p.out.Columns = append(p.out.Columns, sql.Column{Name: name, Expr: e})
 	}
 }
@@ -85,18 +85,17 @@ func (p *planner) isStar(parts []*pg.Node) bool {
 
 // byOrdinal returns the column that a literal such as the 1 of ORDER BY 1 stands for.
 func (p *planner) byOrdinal(clause string, n *pg.A_Const) *sql.Expr {
-	i, columns := int(n.GetIval().GetIval()), p.out.Columns
-	switch {
-	case n.GetIval() == nil:
-		p.Fail("a constant in %s must be a column's position; names take double quotes or none", clause)
+	switch i, columns := int(n.GetIval().GetIval()), p.out.Columns; {
 	case i == 1 && columns[0].Expr == nil:
 		return p.Field(sql.TimeField)
 	case i >= 1 && slices.ContainsFunc(columns[:min(i, len(columns))], func(c sql.Column) bool { return c.Expr == nil }):
 		p.Fail("%s can't count columns past *; use a name", clause)
-	case i < 1 || i > len(columns):
-		p.Fail("%s position %d is not in the select list", clause, i)
 	}
-	return columns[i-1].Expr
+	i, err := parse.Ordinal(clause, n, len(p.out.Columns))
+	if err != nil {
+		p.Fail("%v", err)
+	}
+	return p.out.Columns[i].Expr
 }
 
 // byName returns the column that node names, if it is a bare name and there is one.
