@@ -42,7 +42,7 @@ func BenchmarkWrapped(b *testing.B) {
 		{"window", "SELECT k, n - lag(n) OVER (ORDER BY k), total FROM (" + bare + ") a"},
 		{"two scans", "SELECT k, n, total FROM (" + bare + ") a WHERE n > (SELECT count(*) / 100 FROM d)"},
 		// Each $i is another number at every turn.
-		{"now", "WITH a AS (" + strings.Replace(bare, "v >= 0", "time > now() - interval '30000 days' AND v >= 0", 1) + ") SELECT * FROM a"},
+		{"now", "WITH a AS (" + strings.Replace(bare, "v >= 0", "time < now() - interval '1 second' AND v >= 0", 1) + ") SELECT * FROM a"},
 		{"quoted time", "WITH a AS (" + strings.Replace(bare, "v >= 0", "time > '1970-01-01T00:00:00.$iZ' AND v >= 0", 1) + ") SELECT * FROM a"},
 		{"list", "SELECT count(*) FROM d WHERE v IN (SELECT generate_series(1, 1000))"},
 		{"new", "WITH a AS (" + strings.Replace(bare, "v >= 0", "time < '1970-01-01' AND v >= $i", 1) + ") SELECT * FROM a"},

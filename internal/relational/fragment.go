@@ -185,7 +185,13 @@ func (w *scanWriter) hasRoomFor(values *valueSet) bool {
 
 func (w *scanWriter) param(v value.Value) *pg.Node {
 	w.params = append(w.params, v)
-	return pg.MakeParamRefNode(int32(len(w.params)), 0)
+	var made struct { // in one allocation, since a list has thousands
+		node pg.Node
+		kind pg.Node_ParamRef
+		ref  pg.ParamRef
+	}
+	made.node.Node, made.kind.ParamRef, made.ref.Number = &made.kind, &made.ref, int32(len(w.params))
+	return &made.node
 }
 
 func (w *scanWriter) subquery(v *variable, node *pg.SubPlan) (written *pg.Node) {

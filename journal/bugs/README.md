@@ -33,6 +33,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed | 376594f | `TestThePageShowsTheRightFigures` in test/browser | a read of the fields for a search that names any |
 | [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | fixed | 8ed9953 | `TestRecurringDecimalsAreCutAsInPostgreSQL` in internal/relational, with `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
 | [FL1](fl1-percentile-cont-dropped-whole-results.md) | `percentile_cont` of arithmetic left out the whole results of fractions | wrong answer | fixed | | `TestAnInterpolatedPercentileKeepsWholeResultsOfFractions` in internal/engine | none |
+| [DV1](dv1-div-rounded-the-largest-quotients.md) | `div` rounded quotients past 2^1023 | wrong answer | fixed | 160c7127 | `TestTheLargestWholeQuotientsAreExact` in internal/sql | none |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | fixed | | `TestAnOutageAgesNoKeyOfABatchOrADelete` in internal/ingest | An idle shard that holds keys gets a heartbeat twice a minute |
 | [A5](a5-one-node-counts-as-two.md) | One blob node counted as two copies when a dead host's address led to it | lost data | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestPeersAreDialledByName` in internal/node, `TestANodeDoesNotAnswerForAnother` in internal/api | the protocol is `shardlog-rpc/4` |
 | [A7, NR1](a7-copy-destroys-the-original.md) | `up` on a copy of a cluster's folder destroyed the original's blobs, and a copy's backup replaced the original's | lost data | fixed | 251f4a5 | `TestACopyOfAFolderCannotReachTheOriginalsBlobs` in internal/launch, `TestACopyOfAClusterDoesNotReplaceItsBackups` in internal/backup | one flag after a move; `DIR/folder.json`; the field `copy` in a copy's cluster file, which earlier builds refuse |
@@ -235,6 +236,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [T4](t4-blocks-that-decode-to-gigabytes.md) | A block that decoded to 3.6 GB killed query nodes and compactors | crash | fixed | 4ed0e53 | `TestTextIsChargedByItsDecodedSize` in internal/query, `TestRunsGoByDecodedTextAndByFields` in internal/compactor/plan | none |
 | [T6](t6-flipping-partitions.md) | Flipping partitions appended every remembered key again | crash | fixed | 4ed0e53 | `TestChangingBackAndForthWritesEachKeyOnce` and `TestChangesOfPartitionsAreLimited` in internal/ingest | none |
 | [T7](t7-long-deletes-on-many-partitions.md) | Ten long deletes on 64 partitions wrote 3.7 GB | crash | fixed | 25abcf0 | `TestLongConditionsAreLimitedByTheShardsThatKeepThem` in internal/ingest | none |
+| [DV2](dv2-a-shard-that-was-down-kept-a-bar-up.md) | One shard that was down kept an earlier build's bar on batches up in all | hang | fixed | a1a3efcb | `TestAShardThatIsDownKeepsNoBarUpInTheOthers` in internal/writer | none |
 | [A6](a6-addresses-of-joined-nodes.md) | Changing addresses stranded every node that had joined | hang | fixed | c77b942 | `TestTheFileDecidesTheAddressOfANodeThatJoined` in internal/control | none |
 | [B6](b6-paused-writer-blocks-puts.md) | One writer that was paused in mid-upload made every blob node refuse all others | hang | fixed | 2b3df14 | `TestAPausedWriterHoldsUpNoOther` and `TestAPausedReaderGivesItsRepliesUp` in internal/rpc | a caller that stalls for 10 s in mid-request or mid-reply loses its connection, and its calls fail; requests may hold an eighth more memory |
 | [B7](b7-full-log-was-never-trimmed.md) | Log disks that had filled with records were never trimmed again | hang | fixed | 09fb5dd | `TestALogIsFreedAfterAnotherProgramTookTheLastByte` in internal/log/logserver, `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | none |

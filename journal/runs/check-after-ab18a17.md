@@ -57,3 +57,19 @@ The manual now promises less than rows 89 and 97, which the list had not said. T
 | The tests of spared blocks (NZ2), `TestNoEndIsKeptOfARuleThatErasesLabels`, RQ1's, and the checker's rare field names | They follow rules that promise less. |
 
 `TestATryHeldUpOutsideTheClusterCountsOnce` (NT1) passes because its shard has no service meanwhile, as the new rule for keys allows. The other changes that were read are as strict, or follow the announced contract. Removed files were judged by their tests' names.
+
+## How they were tightened
+
+By another model, later that day. Each check but K9's was shown to fail under the bug in the last column.
+
+| Test | Now | Bug |
+| --- | --- | --- |
+| K9's | Nodes wait behind the store for one processor, over 50 times as long as they run. Of 400 batches 117 to 157 time out, against a limit of 100, so it is an expected failure again. | K9 |
+| K3's | Stamps are right for ten minutes, and then follow the clocks and go no further. | Five minutes of doubt |
+| The bar's | Back, and it found [DV2](../bugs/dv2-a-shard-that-was-down-kept-a-bar-up.md). | DV2 |
+| The judge | A notice needs a recorded cause: a fault that ended at most 40 s before it, or a client that went unserved. | A notice at each evaluation |
+| `test/alerts` | Before a test's fault a notice fails it, unless it came 2.5 s after its own time: only a starved machine keeps a log silent so long. | The same |
+| `sendBulk`, `bulkIndex` | A 409 needs an earlier try. Half of the checker's bulk batches now have whole seconds, which one in thousands had. | 409 for each first try |
+| `checkRestored` | A replay that matches a surviving delete must be refused, and no other unless a condition is erased. A new test erases none. | Refusing all; refusing none |
+| `test/differential` | 50 more queries a seed compare numerics with DuckDB's decimals. | Numerics as floats, which the old queries pass |
+| The flow's fuzzers | eab303af had given the seeds back. Under `-race` they still run a fifth of the rounds. | Not tried |
