@@ -28,10 +28,6 @@ const (
 	// slowestSave is the bytes a second that a large block is allowed on top of
 	// Config.SaveTimeout.
 	slowestSave = 2 << 20
-	// flushInterval is how often the blocks that lingered are sent. It follows the wall
-	// clock, so that all nodes' blocks share the wake-ups and fsyncs of blob and log
-	// nodes, which cost far more than their bytes.
-	flushInterval = 100 * time.Millisecond
 )
 
 var errBlobsBusy = apierr.New(apierr.OverLimit, "the blob service is overloaded: send the batch again shortly")
@@ -280,7 +276,7 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	if g.lingers {
-		ctx = blob.LeaveBy(log.InBurst(ctx), time.Now().Truncate(flushInterval).Add(flushInterval))
+		ctx = blob.LeaveBy(log.InBurst(ctx), departure(time.Now(), g.batches[0].received.Add(n.cfg.Linger)))
 	} else if g.commit != nil {
 		ctx = blob.LeaveBy(ctx, g.commit.leaveBy(time.Now()))
 	}
