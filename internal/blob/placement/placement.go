@@ -43,6 +43,9 @@ type Set [Groups / 8]byte
 // Add puts g in the set.
 func (s *Set) Add(g Group) { s[g/8] |= 1 << (g % 8) }
 
+// Remove takes g out of the set.
+func (s *Set) Remove(g Group) { s[g/8] &^= 1 << (g % 8) }
+
 // Has reports whether g is in the set.
 func (s *Set) Has(g Group) bool { return s[g/8]&(1<<(g%8)) != 0 }
 

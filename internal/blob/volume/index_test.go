@@ -109,6 +109,36 @@ func TestSelectPagesThroughSomeGroupsInOrder(t *testing.T) {
 	}
 }
 
+func TestAShardsListingFollowsItsCopies(t *testing.T) {
+	rng, f, model := rand.New(rand.NewPCG(5, 0)), open(t, newDisk(1)), map[string]bool{}
+	for step := range 5000 {
+		prefix := fmt.Sprintf("s/%05x/", rng.IntN(4))
+		name := fmt.Sprintf("%s%08x/%021x%03x", prefix, rng.IntN(2), 0, rng.IntN(6))
+		if rng.IntN(2) == 0 {
+			model[name] = true
+			f.index.set(name, location{})
+		} else {
+			delete(model, name)
+			f.index.remove(name)
+		}
+		var got, want []string
+		var groups placement.Set
+		for _, e := range f.List(prefix, "", 100) {
+			got = append(got, e.Name)
+		}
+		for name := range model {
+			if strings.HasPrefix(name, prefix) {
+				want = append(want, name)
+				groups.Add(placement.GroupOf(name))
+			}
+		}
+		slices.Sort(want)
+		if !slices.Equal(got, want) || f.index.groupsWith(prefix) != groups {
+			t.Fatalf("step %d: listed %v, want %v, or looked in other groups", step, got, want)
+		}
+	}
+}
+
 // BenchmarkLargeIndex asks four million copies for what repair and a search for orphans do.
 func BenchmarkLargeIndex(b *testing.B) {
 	v, err := Open(Config{Dir: newDisk(1)}, slog.New(slog.DiscardHandler))

@@ -213,7 +213,10 @@ func (v *Volume) Stats() Stats {
 func (v *Volume) List(prefix, after string, limit int) []Entry {
 	var entries []Entry
 	want := []byte(prefix)
-	v.walk(&everyGroup, max(prefix, after+"\x00"), func(name []byte, at location) bool {
+	v.mu.RLock()
+	groups := v.index.groupsWith(prefix)
+	v.mu.RUnlock()
+	v.walk(&groups, max(prefix, after+"\x00"), func(name []byte, at location) bool {
 		if !bytes.HasPrefix(name, want) {
 			return false
 		}
@@ -236,8 +239,6 @@ func (v *Volume) Select(groups *placement.Set, after, through string, limit int)
 	})
 	return entries
 }
-
-var everyGroup = placement.Set(bytes.Repeat([]byte{0xff}, len(placement.Set{})))
 
 // walk visits the groups' copies in order from a name on, letting writers in now and then.
 // Visit runs under the lock.
