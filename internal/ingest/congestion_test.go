@@ -130,33 +130,36 @@ func TestAnOverloadThatIsSpreadOverManyNodesIsShed(t *testing.T) {
 // runs for a millisecond, and waits behind the store's work for over 50 times as long.
 func TestBatchesThatDoNotFitStarvedNodesAreRefusedToo(t *testing.T) {
 	isolate.ExpectFailure(t, "K9", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			processor := make(processor, 1)
-			var ran, waited atomic.Int64
-			step := func(ctx context.Context) error {
-				began := time.Now()
-				err := processor.run(ctx, time.Millisecond)
-				ran.Add(int64(time.Millisecond))
-				waited.Add(int64(time.Since(began)))
-				return err
-			}
-			fleet := runningFleet(t, 20, Config{}, func(ctx context.Context) error { return cmp.Or(processor.run(ctx, 100*time.Millisecond), step(ctx)) })
-			load := openLoad{50 * time.Millisecond, 20 * time.Second, 20 * time.Second, always(4 * time.Second)}
-			got := load.sendBy(t, len(fleet), func(ctx context.Context, node int) error {
-				if err := step(ctx); err != nil { // to read the request
+		// The order of simultaneous steps varies, and about half of the orders pass. All must.
+		for round := 0; round < 16 && !t.Failed(); round++ {
+			simtime.Test(t, func(t *testing.T) {
+				processor := make(processor, 1)
+				var ran, waited atomic.Int64
+				step := func(ctx context.Context) error {
+					began := time.Now()
+					err := processor.run(ctx, time.Millisecond)
+					ran.Add(int64(time.Millisecond))
+					waited.Add(int64(time.Since(began)))
 					return err
 				}
-				_, err := fleet[node].Ingest(ctx, acme, request("", "{}"))
-				return err
+				fleet := runningFleet(t, 20, Config{}, func(ctx context.Context) error { return cmp.Or(processor.run(ctx, 100*time.Millisecond), step(ctx)) })
+				load := openLoad{50 * time.Millisecond, 20 * time.Second, 20 * time.Second, always(4 * time.Second)}
+				got := load.sendBy(t, len(fleet), func(ctx context.Context, node int) error {
+					if err := step(ctx); err != nil { // to read the request
+						return err
+					}
+					_, err := fleet[node].Ingest(ctx, acme, request("", "{}"))
+					return err
+				})
+				t.Logf("%+v, and the nodes waited %d times as long as they ran", got, waited.Load()/ran.Load())
+				if waited.Load() < 50*ran.Load() {
+					t.Fatal("the nodes were not starved, so this test shows nothing")
+				}
+				if got.lost > (got.saved+got.refused)/3 {
+					t.Errorf("%+v", got)
+				}
 			})
-			t.Logf("%+v, and the nodes waited %d times as long as they ran", got, waited.Load()/ran.Load())
-			if waited.Load() < 50*ran.Load() {
-				t.Fatal("the nodes were not starved, so this test shows nothing")
-			}
-			if got.lost > (got.saved+got.refused)/3 {
-				t.Errorf("%+v", got)
-			}
-		})
+		}
 	})
 }
 

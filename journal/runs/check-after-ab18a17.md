@@ -64,7 +64,7 @@ By another model, later that day. Each check but K9's was shown to fail under th
 
 | Test | Now | Bug |
 | --- | --- | --- |
-| K9's | Nodes wait behind the store for one processor, over 50 times as long as they run. Of 400 batches 117 to 157 time out, against a limit of 100, so it is an expected failure again. | K9 |
+| K9's | Nodes wait behind the store for one processor, over 50 times as long as they run. In half of the orders of simultaneous steps, 117 to 157 of 400 batches time out, against a limit of 100. It tries 16 times, and is an expected failure again. | K9 |
 | K3's | Stamps are right for ten minutes, and then follow the clocks and go no further. | Five minutes of doubt |
 | The bar's | Back, and it found [DV2](../bugs/dv2-a-shard-that-was-down-kept-a-bar-up.md). | DV2 |
 | The judge | A notice needs a recorded cause: a fault that ended at most 40 s before it, or a client that went unserved. | A notice at each evaluation |
