@@ -98,5 +98,7 @@ A node that restarts in a large fleet does that once for each of its peers.
 | One shard's copies by name, in a search for orphans | 0.03 ms | 3.9 ms |
 | `Open` with 2 million files, from memory | 6.2 s | 6.3 s |
 
-A listing by name now merges the trees. That is the worst case, a node that holds all 4,096 groups. In a fleet, where there are many shards to list, a node holds few groups. The scrub and the manifest go group by group, and merge nothing.
+A listing by name merges the trees. That is the worst case, a node that holds all 4,096 groups. In a fleet, where there are many shards to list, a node holds few groups. The scrub and the manifest go group by group, and merge nothing.
+
+On real machines such listings were still 6% of blob nodes' CPU. So the index now knows which groups each shard has copies in, which took one shard's listing from 6.5 to 0.13 ms (one run).
 A second index would have cost half as much memory again, and a filter of groups in each leaf gains only a constant factor. Those two were settled by argument.

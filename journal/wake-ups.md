@@ -67,7 +67,7 @@ None of these was committed: they were a system call, or constants.
 
 - *Huge pages for the heaps:* ingest 647 ms/s against 658.
 - *A linger of 250 ms:* the write path 634 ms/s against 646, for 90 ms of the p99. That is its fourth loss.
-- *A beat of 100 ms:* blob and log nodes 175 ms/s against 196, for 35 ms of the p99. That is a fixed 0.03 µs an event in `steady`, and incidents need the slack. Try it again with many ingest and blob nodes.
+- *A beat of 100 ms:* blob and log nodes 175 ms/s against 196, for 35 ms of the p99. That is a fixed 0.03 µs an event in `steady`, and incidents need the slack. It [won later](between-hosts.md), with more nodes.
 
 ## Wrong guesses, and what broke
 
