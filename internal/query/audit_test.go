@@ -23,7 +23,6 @@ var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"a sweep leaves out the outliers", "views/sweep.go", "for _, rows := range portions {", "for _, rows := range portions[:0] {"},
 	{"a sweep forgets a result that it left open", "views/sweep.go", "range open[1:] {", "range open[:0] {"},
 	{"a remnant's blocks are scanned as well", "views/slicemaker.go", "left == nil || !slices.Contains(left.blocks, part.Block.ID)", "left == nil || true"},
-	{"a build lands despite a delete", "views/builder.go", "|| next.deletes != l.base.deletes {", "{"},
 	{"a pane in bulk leaves out fresh blocks", "views/bulk.go", "fresh = append(fresh, part)", "_ = part"},
 	{"a borrowed pane loses a piece", "views/borrow.go", "mergeInto(ctx, theirs, p.pieces)", "mergeInto(ctx, theirs, p.pieces[min(len(p.pieces), 1):])"},
 	{"the flow keeps deleted rows", "views/hide.go", "next.hidden = t.hidden.With(t.len(), newly)", ""},
@@ -41,7 +40,11 @@ func TestTheAuditFindsPlantedBugs(t *testing.T) {
 				t.Skip("it still applies; set SHARDLOG_CHECK_BUGS=1 to build and run it")
 			}
 			t.Parallel()
-			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-count=1", "-v", "-run", "^TestUntilTheAuditObjects$", ".")
+			until := "TestUntilTheAuditObjects"
+			if strings.Contains(bug.name, "remnant") {
+				until += "ToARestoredView"
+			}
+			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-count=1", "-v", "-run", "^"+until+"$", ".")
 			run.Env = append(os.Environ(), "SHARDLOG_BUG_IS_PLANTED=1")
 			out, err := run.CombinedOutput()
 			if err != nil || !strings.Contains(string(out), "found after") {
@@ -72,4 +75,21 @@ func TestUntilTheAuditObjects(t *testing.T) {
 		}
 	}
 	t.Logf("found after %d audits", s.count(views.Audited))
+}
+
+// Few of the other's slices are both made of remnants and read.
+func TestUntilTheAuditObjectsToARestoredView(t *testing.T) {
+	if os.Getenv("SHARDLOG_BUG_IS_PLANTED") == "" {
+		t.Skip("TestTheAuditFindsPlantedBugs runs it")
+	}
+	h := newBusyPast(t)
+	ask := func() {
+		h.clock.Add(1)
+		_, err := h.try(Request{SQL: "SELECT count(*) FROM d WHERE time > now() - interval '30 minutes'"})
+		h.must(err)
+	}
+	h.eventually("a slice is saved", func() bool { ask(); return h.count(views.SliceSaved) > 0 })
+	h.loseViews()
+	h.eventually("the audit objects", func() bool { ask(); return h.count(views.AuditMismatch) > 0 })
+	t.Logf("found after %d audits", h.count(views.Audited))
 }

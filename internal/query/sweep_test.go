@@ -80,6 +80,25 @@ func TestSlicesOfASweepsResultsGiveThePlainAnswer(t *testing.T) {
 	}
 }
 
+func TestANewPanelIsSweptFromKeptRowsWithTheLateOnes(t *testing.T) {
+	t.Parallel()
+	s := withAlerts(t, "SELECT sum(v), count(DISTINCT who) FROM d WHERE time > now() - interval '3 minutes'")
+	for i := 0; s.count(views.PaneSweptFromFlow) < 20; i++ {
+		if i == 100 {
+			t.Fatal("too few panes were swept from the flow")
+		}
+		for range 10 {
+			s.stream(600)
+			s.compare("SELECT sum(v), count(DISTINCT who) FROM d WHERE time > now() - interval '3 minutes'")
+		}
+		text := fmt.Sprintf("SELECT count(DISTINCT who), sum(v), count(*) FROM d WHERE time > now() - interval '30 minutes' AND v <> %d", i)
+		s.within(time.Minute, "a view serves "+text, func() bool {
+			s.clock.Add(1)
+			return s.compare(text)
+		})
+	}
+}
+
 // Deletes undo the builds that are under way, but not for ever.
 func TestAViewIsBuiltDespiteAStreamOfDeletes(t *testing.T) {
 	t.Parallel()

@@ -123,6 +123,10 @@ func (s *step) planPasses(panes []*newPane) (passes []*pass) {
 		portions, parts := s.next.appendOutliers(nil, ranges{times}, s.next.snapshots), from.parts
 		if from.kept {
 			portions, parts = s.keptPortions(times, s.next.views[panes[0].need.view].needs), nil
+			s.counts.add(PaneSweptFromFlow, len(panes))
+			for _, p := range panes {
+				p.history = 1 << PaneSweptFromFlow
+			}
 		}
 		stable := map[*scan.Snapshot]*pass{}
 		for _, part := range parts {

@@ -269,41 +269,42 @@ type Event int
 
 // The events.
 const (
-	Served           Event = iota // a group of shards was read from a view
-	ServedFromFlow                // it had no view, and was read from kept rows
-	Advanced                      // a set moved to a new epoch
-	Backfilled                    // a segment was read from blocks
-	CaughtUp                      // a view's panes took in the late rows
-	PaneFolded                    // from a segment
-	PaneFromCube                  // one of those, without reading its rows
-	PaneBorrowed                  // from another view
-	PaneBuilt                     // from blocks
-	PaneSwept                     // a minute at once
-	PaneBuiltInBulk               // by a long scan
-	PaneRepaired                  // by subtracting deleted rows
-	PaneSpoiled                   // deleted rows could not be subtracted
-	PaneRolledUp                  // from narrower ones
-	PaneConsolidated              // its pieces were merged into one
-	Converted                     // a view moved to new dictionaries
-	Evicted                       // a view was dropped for lack of memory
-	Shed                          // a view was dropped because it did not pay, on a node that is short of memory, or was one of a crowd
-	Failed                        // a view was dropped because its plan failed or was too slow
-	Reset                         // a set lost track of the log, and dropped its views
-	Audited                       // a view agreed with a plain scan
-	AuditMismatch                 // it did not, and was dropped
-	SliceSaved                    // to the blob store
-	SaveFailed                    // a slice was not saved
-	RemnantSaved                  // a sweep's result spared a slice its scan
-	SliceRead                     // a slice was fetched
-	SliceRepaired                 // deleted rows were subtracted from a saved result
-	SliceUnusable                 // a result could not be saved or used, and blocks took its place
+	Served            Event = iota // a group of shards was read from a view
+	ServedFromFlow                 // it had no view, and was read from kept rows
+	Advanced                       // a set moved to a new epoch
+	Backfilled                     // a segment was read from blocks
+	CaughtUp                       // a view's panes took in the late rows
+	PaneFolded                     // from a segment
+	PaneFromCube                   // one of those, without reading its rows
+	PaneBorrowed                   // from another view
+	PaneBuilt                      // from blocks
+	PaneSwept                      // a minute at once
+	PaneSweptFromFlow              // one of those, from kept rows
+	PaneBuiltInBulk                // by a long scan
+	PaneRepaired                   // by subtracting deleted rows
+	PaneSpoiled                    // deleted rows could not be subtracted
+	PaneRolledUp                   // from narrower ones
+	PaneConsolidated               // its pieces were merged into one
+	Converted                      // a view moved to new dictionaries
+	Evicted                        // a view was dropped for lack of memory
+	Shed                           // a view was dropped because it did not pay, on a node that is short of memory, or was one of a crowd
+	Failed                         // a view was dropped because its plan failed or was too slow
+	Reset                          // a set lost track of the log, and dropped its views
+	Audited                        // a view agreed with a plain scan
+	AuditMismatch                  // it did not, and was dropped
+	SliceSaved                     // to the blob store
+	SaveFailed                     // a slice was not saved
+	RemnantSaved                   // a sweep's result spared a slice its scan
+	SliceRead                      // a slice was fetched
+	SliceRepaired                  // deleted rows were subtracted from a saved result
+	SliceUnusable                  // a result could not be saved or used, and blocks took its place
 	numEvents
 )
 
 // EventNames has a name for each Event.
 var EventNames = [numEvents]string{
 	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
-	"pane_built", "pane_swept", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
+	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
 	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable",
 }
