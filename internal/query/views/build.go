@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
@@ -51,10 +52,25 @@ func (s *step) needOf(d demand) *need {
 		return n
 	}
 	n.result = resultOf(d.plan, in)
-	if found := s.savedOf(s.set.dataset, s.next.snapshots, n.result); slices.ContainsFunc(n.holes, found.overlaps) {
+	if found := s.savedOf(s.set.dataset, s.next.snapshots, n.result); slices.ContainsFunc(n.holes, found.overlaps) && !s.wouldSpoil(n, found) {
 		n.saved = found
 	}
 	return n
+}
+
+// wouldSpoil reports whether a view's holes are few, and most likely come of a delete that its slices can't subtract either.
+// Finding that out for one slice after another takes many times as long as scanning.
+func (s *step) wouldSpoil(n *need, found saved) bool {
+	var seconds float64
+	for _, hole := range n.holes {
+		seconds += secondsOf(hole)
+	}
+	for i := 0; i < len(found) && !n.cold && seconds <= float64(panelWindow/value.Second); i++ {
+		if slices.ContainsFunc(found[i], func(old *shard.Slice) bool { return len(deletesSince(old, &s.next.snapshots[i])) > 0 }) {
+			return true
+		}
+	}
+	return false
 }
 
 // firstNeeds picks the needs for one step, which must have the same slices. Views that have no panes

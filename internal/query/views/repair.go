@@ -331,27 +331,24 @@ func (s *step) subtractAll(repairs []*repair) error {
 	var tasks []viewTask
 	left := subtractBytes * int64(s.cfg.CPU.Slots())
 	for _, v := range slices.SortedFunc(maps.Keys(s.next.views), func(a, b *view) int { return classes[a] - classes[b] }) {
-		c, bytes := s.next.views[v], int64(0)
-		for _, p := range c.panes {
-			// A pane is repaired for its deletes in their order, since each repair merges the pieces before it.
-			if first := slices.IndexFunc(repairs, func(r *repair) bool { return r.awaits(p) }); first >= 0 && repairs[first].removalFor(c, p) != nil {
-				bytes += p.bytes
-			}
-		}
-		if bytes == 0 || left <= 0 {
-			continue
-		}
-		c, left = s.edit(v), left-bytes
-		tasks = append(tasks, viewTask{v, func(ctx context.Context, sum *engine.Partial) (err error) {
-			for i := 0; i < len(c.panes) && err == nil; i++ {
-				was := c.panes[i]
-				c.panes[i], err = s.next.repaired(ctx, c, c.shared, was, sum)
-				if c.panes[i] != nil && !slices.Equal(c.panes[i].pieces, was.pieces) {
-					s.counts.add(PaneRepaired, 1)
+		c := s.next.views[v]
+		// One view with many groups can take seconds, so its panes are shared out between tasks and steps.
+		for from, to := 0, 0; from < len(c.panes) && left > 0; from = to {
+			var bytes int64
+			for ; to < len(c.panes) && bytes < subtractBytes/8; to++ {
+				// A pane is repaired for its deletes in their order, since each repair merges the pieces before it.
+				p := c.panes[to]
+				if first := slices.IndexFunc(repairs, func(r *repair) bool { return r.awaits(p) }); first >= 0 && repairs[first].removalFor(c, p) != nil {
+					bytes += p.bytes
 				}
 			}
-			return err
-		}})
+			if bytes == 0 {
+				break
+			}
+			c, left = s.edit(v), left-bytes
+			own, panes := c, c.panes[from:to]
+			tasks = append(tasks, viewTask{v, func(ctx context.Context, sum *engine.Partial) error { return s.repairEach(ctx, own, panes, sum) }})
+		}
 	}
 	if err := s.runAll(tasks, 16*(subtractBytes*int64(s.cfg.CPU.Slots())-left)); err != nil {
 		return err
@@ -366,6 +363,18 @@ func (s *step) subtractAll(repairs []*repair) error {
 		repairs[i].searches = 0
 	}
 	return nil
+}
+
+// repairEach replaces some of a view's panes, by nil if they are spoiled.
+func (s *step) repairEach(ctx context.Context, c *contents, panes []*pane, sum *engine.Partial) (err error) {
+	for i := 0; i < len(panes) && err == nil; i++ {
+		was := panes[i]
+		panes[i], err = s.next.repaired(ctx, c, c.shared, was, sum)
+		if panes[i] != nil && !slices.Equal(panes[i].pieces, was.pieces) {
+			s.counts.add(PaneRepaired, 1)
+		}
+	}
+	return err
 }
 
 // repaired returns a view's pane without the deleted rows that have been found, or nil if there is no telling what is left.

@@ -143,7 +143,7 @@ func (s *step) load(parts []scan.Part, fields []string) (loaded []engine.Block, 
 	return loaded, func() { _ = s.job.Memory.Grow(-bytes) }, err // Shrinking cannot fail.
 }
 
-// A viewTask is work on one view that no other task touches.
+// A viewTask is work on panes of one view that no other task touches.
 type viewTask struct {
 	view *view
 	// run is given an empty partial of the view's.
