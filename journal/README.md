@@ -18,6 +18,7 @@ These are one story, oldest first.
 | [The flow](flow.md) | Keep the rows of alerts' windows in memory. Fold each pane once, and let it owe late rows. | Stands. |
 | [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |
 | [The cost of queries](query-cost.md) | Keep a backfilled dataset narrow, and merge quiet panes once. Larger groups of shards lost. | Stands. |
+| [Builds and rushes](builds.md) | Build beside the upkeep, a minute at a time, and save slices from that pass. Keep upkeep out of the minute's rush. | Stands. A new dashboard on a very large tenant **misses** its limit. |
 | [The cost of a request](request-cost.md) | Keep sliding plans, name the owner, and ask the log once for rules that are due together. | Stands. |
 
 ## Queries

@@ -72,6 +72,8 @@ A run with dense history saves all of it 60 to 130 s after the start, once the p
 **Saving from the second run** (`savedRuns = 2`) was meant to find the build's columns still cached. At half of `steady`, one run each, query nodes fell from 1.84 to 1.46 µs an event in the measured minute.
 But saving took 13.4 seconds in all, against 12.3, and alerts waited longer during the warm-up. It had only moved the work out of sight, and was dropped. It does show that about 0.4 µs of that run is this backlog.
 
+Since then [a first build leaves its results to the slices](builds.md), and a slice with many deletes is saved again soon.
+
 ## Across builds
 
 Slices were keyed by the build, which took four bug fixes to identify, and made every upgrade start cold. They are now keyed by [what results mean](../docs/formats/slice.md). The price is that a developer must raise a number.

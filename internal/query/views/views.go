@@ -13,8 +13,10 @@
 //
 //	advance.go  takes the records since the epoch into the flow, and folds its rows into panes
 //	repair.go   subtracts the rows that deletes have hidden
-//	build.go    makes the panes that views lack, from the flow or from blocks
 //	tidy.go     rolls panes up into wider ones, and moves them to new dictionaries
+//
+// Two more make the panes that views lack (builder.go), from the flow or from blocks: narrow ones
+// by build.go, a busy dataset's minutes by sweep.go, and weeks by bulk.go.
 //
 // Long windows are also saved to the blob store in slices, from which any node builds its panes (slice.go).
 //
