@@ -38,7 +38,7 @@ func rewrite(inputs []block.MergeInput, fresh bool, effort block.Effort, layout 
 			cuts = plan.Cuts(merge.Times())
 		}
 		merge.Layout = layout
-		written, err := merge.Write(cuts, plan.MaxRows, effort)
+		written, err := merge.Write(plan.AppendHourCut(cuts, merge.Times()), plan.MaxRows, effort)
 		merge.Release()
 		if err != nil {
 			return nil, nil, err

@@ -152,3 +152,17 @@ func (r *regrouping) field() (field string) {
 	}
 	return field
 }
+
+// AppendHourCut appends the end of an hour, if ascending times cross just one with a block's worth on either side.
+// A block that straddled it could not be regrouped.
+func AppendHourCut(cuts, times []int64) []int64 {
+	if len(times) < 2*KeepRows {
+		return cuts
+	}
+	const hour = int64(time.Hour)
+	first, last := times[KeepRows-1]/hour, times[len(times)-KeepRows]/hour
+	if last != first+1 {
+		return cuts
+	}
+	return append(slices.Clip(cuts), last*hour)
+}

@@ -85,3 +85,19 @@ func TestSmallBucketsAreMergedButNotRegroupedAgain(t *testing.T) {
 		t.Errorf("%+v", jobs)
 	}
 }
+
+func TestOnlyLargeBlocksAreCutAtTheHour(t *testing.T) {
+	for _, c := range []struct {
+		before, rows int
+		step         time.Duration
+		want         int
+	}{{KeepRows, 2 * KeepRows, time.Millisecond, 1}, {KeepRows - 1, MaxRows, time.Millisecond, 0}, {KeepRows + 1, 2 * KeepRows, time.Millisecond, 0}, {KeepRows, MaxRows, time.Second, 0}} {
+		times := make([]int64, c.rows)
+		for i := range times {
+			times[i] = int64(start.Add(time.Duration(i-c.before) * c.step))
+		}
+		if cuts := AppendHourCut(nil, times); !slices.Equal(cuts, []int64{int64(start)}[:c.want]) {
+			t.Errorf("%+v: cut at %v", c, cuts)
+		}
+	}
+}
