@@ -42,7 +42,7 @@ func (s *Scanner) noteFiltered(id shard.DatasetID, e *sql.Expr) {
 		}
 	case e.Op == sql.OpByType:
 		s.noteFiltered(id, e.For(value.TypeString))
-	case (e.Op == sql.OpEq || e.Op == sql.OpIn) && e.Args[0].Op == sql.OpSlot && e.Args[1].Op == sql.OpConst && e.Args[1].Value.Kind() == value.KindString:
+	case (e.Op == sql.OpEq || e.Op == sql.OpIn) && len(e.Args) > 1 && e.Args[0].Op == sql.OpSlot && e.Args[1].Op == sql.OpConst && e.Args[1].Value.Kind() == value.KindString:
 		uses, ok := s.filtered.Get(id)
 		if !ok {
 			uses = &fieldUses{counts: map[string]int{}}
