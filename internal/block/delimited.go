@@ -34,21 +34,23 @@ func (d *decoder) readDelimited(data []byte, bounds []uint32, textBytes int) {
 	size := textBytes + len(bounds) - 1
 	d.plane = resize(d.plane, size+spareText)
 	text, err := zstdReader().DecodeAll(d.take(d.count(len(d.data))), d.plane[:0:size+spareText])
-	if err != nil || len(text) != size {
+	if err != nil || len(text) != size || text[size-1] != delimiter || bytes.Count(text, []byte{delimiter}) != len(bounds)-1 {
 		d.fail("bad zstd data")
 		return
 	}
-	at := int(bounds[0])
-	end := at + textBytes
-	for i := 1; i < len(bounds); i++ {
-		n := bytes.IndexByte(text, delimiter)
-		if n < 0 || n > end-at {
-			break
-		}
-		at += copy(data[at:], text[:n])
-		bounds[i], text = uint32(at), text[n+1:]
+	if &text[0] != &d.plane[0] { // The library found other room, which may have none to spare.
+		text = d.plane[:copy(d.plane, text)]
 	}
-	if at != end || len(text) != 0 {
-		d.fail("lengths do not add up")
+	undelimit(data[:int(bounds[0])+textBytes+spareText], text, bounds)
+}
+
+// undelimit copies text, which has a delimiter for each bound but the first and ends with one, to data.
+func undelimit(data, text []byte, bounds []uint32) {
+	if undelimitVectors(data, text, bounds) {
+		return
+	}
+	for i := 1; i < len(bounds); i++ {
+		n := copy(data[bounds[i-1]:], text[:bytes.IndexByte(text, delimiter)])
+		bounds[i], text = bounds[i-1]+uint32(n), text[n+1:]
 	}
 }

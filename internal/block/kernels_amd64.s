@@ -380,3 +380,34 @@ end:
 	MOVQ CX, done+24(FP)
 	VZEROUPPER
 	RET
+
+// func undelimit32(dst, src *byte, ends *uint32, n int, start uint32)
+TEXT ·undelimit32(SB), NOSPLIT, $0-36
+	MOVQ     dst+0(FP), DI
+	MOVQ     src+8(FP), SI
+	MOVQ     ends+16(FP), BX
+	MOVQ     n+24(FP), CX
+	MOVL     start+32(FP), DX
+	VPCMPEQB Y1, Y1, Y1
+
+move:
+	VMOVDQU   (SI), Y0
+	VMOVDQU   Y0, (DI)(DX*1)
+	VPCMPEQB  Y0, Y1, Y0
+	VPMOVMSKB Y0, AX
+	TESTL     AX, AX
+	JNZ       found
+	ADDQ      $32, SI
+	ADDQ      $32, DX
+	JMP       move
+
+found:
+	BSFL AX, AX
+	LEAQ 1(SI)(AX*1), SI
+	ADDQ AX, DX
+	MOVL DX, (BX)
+	ADDQ $4, BX
+	DECQ CX
+	JNZ  move
+	VZEROUPPER
+	RET

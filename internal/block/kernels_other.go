@@ -15,3 +15,5 @@ func lowerVectors([]uint64, []byte) int                   { return 0 }
 func splitVectors(_ []uint64, _, _ []uint32, _, _ uint32, _ int) (done, n int, all uint64) {
 	return 0, 0, 0
 }
+
+func undelimitVectors([]byte, []byte, []uint32) bool { return false }

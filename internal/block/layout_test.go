@@ -302,3 +302,14 @@ func TestForgedLayouts(t *testing.T) {
 		}
 	}
 }
+
+func TestDelimitedStringsOfEveryLength(t *testing.T) {
+	rows := make([]Row, minIndexedRows)
+	for i := range rows {
+		rows[i] = Row{int64(i), map[string]any{"text": fmt.Sprint(i, strings.Repeat("é", i%70)), "few": strings.Repeat("x", i%200)}}
+	}
+	for seed := range uint64(8) {
+		varyLayout(t, seed)
+		wantRows(t, []*Block{mustBuild(t, rows, Small)}, rows)
+	}
+}
