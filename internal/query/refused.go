@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"errors"
+	"maps"
 	"sync"
 	"time"
 
@@ -71,6 +72,14 @@ func (r *refusals) note(q refusedQuery, text textKey) {
 func (r *refusals) take(now time.Time) (queries map[textKey]refusedQuery, more bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for id, own := range r.byTenant {
+		r.count -= len(own)
+		maps.DeleteFunc(own, func(_ textKey, q refusedQuery) bool { return now.Sub(q.at) > refusedLife })
+		r.count += len(own)
+		if len(own) == 0 {
+			delete(r.byTenant, id)
+		}
+	}
 	if now.Sub(r.last) < calmAfter {
 		return nil, r.count > 0
 	}
@@ -87,7 +96,7 @@ func (n *Node) foreseeRefused(ctx context.Context) {
 	for {
 		queries, more := n.refused.take(time.Now())
 		for _, q := range queries {
-			if time.Since(q.at) < refusedLife && ctx.Err() == nil {
+			if ctx.Err() == nil {
 				n.foresee(ctx, q)
 			}
 		}
