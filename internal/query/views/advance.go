@@ -39,10 +39,7 @@ type advance struct {
 // advance also begins to read the rows of some times that the flow lacks.
 func (s *step) advance(lacked sql.Range) error {
 	a := &advance{step: s, old: &epoch{}}
-	s.flowBytes = s.allowed() / 8
-	if s.pressed(s.set.dataset.Tenant) {
-		s.flowBytes /= 4
-	}
+	s.flowBytes = s.roomForFlow()
 	if s.from != nil {
 		a.old = s.from.epoch
 	}

@@ -130,6 +130,17 @@ func (a *advance) eachFresh(parts []scan.Part, use func(scan.Part, engine.Block)
 	return nil
 }
 
+// roomForFlow returns a step's flowBytes. However short of memory the node is, that holds some seconds of rows. With less, segments
+// would close before their rows had come, or be skipped, and the scans and builds that followed would take far more than was saved.
+func (s *step) roomForFlow() int64 {
+	const leastSeconds = 12
+	bytes := s.allowed() / 8
+	if s.pressed(s.set.dataset.Tenant) {
+		bytes /= 4
+	}
+	return max(bytes, min(int64(s.pace.rate*leastSeconds*keptRowBytes), s.cfg.KeepBytes/8))
+}
+
 // maxSegmentBytes is where a segment is closed, whatever the time.
 func (s *step) maxSegmentBytes() int64 { return min(s.flowBytes, block.MaxTextBytes/2) }
 

@@ -12,8 +12,8 @@ import (
 //
 //   - a small window gets a view only once its query has kept coming, as in the ski rental problem;
 //   - a query over a small window scans what its view lacks, and waits for no step;
-//   - if it is memory that is short, a view is dropped once its query is overdue, or its upkeep since the last run has
-//     cost more than scanning. A node that dropped views for want of processors would then scan more, and stay short.
+//   - if it is memory that is short, a view is dropped once its query is overdue, or its window is small and its upkeep since the
+//     last run has cost more than scanning. A node that dropped views for want of processors would then scan more, and stay short.
 //
 // Costs are efforts, in rows. Like all of the registry, this decides no answer.
 
@@ -73,10 +73,8 @@ func (mt *maintainer) chargeUpkeep(effort int64) {
 	frugal, now := mt.shortOfMemory(), time.Now()
 	for _, v := range mt.active {
 		v.upkeep += effort / int64(len(mt.active))
-		tooCostly := v.saving > 0 && v.upkeep > upkeepScans*v.saving
-		if v.class() == 0 && v.saving >= smallScan { // That saving is not kept current, and a rule must not be left to scan.
-			tooCostly = false
-		}
+		// A larger saving is not kept current, and the scans would take more memory than the view does.
+		tooCostly := v.saving > 0 && v.saving < smallScan && v.upkeep > upkeepScans*v.saving
 		if frugal && (tooCostly || now.Sub(v.seen) > v.life(frugal)) {
 			unaffordable = append(unaffordable, v)
 		}
