@@ -33,7 +33,7 @@ func (b *byteSize) UnmarshalText(text []byte) error {
 }
 
 type memoryFlag struct {
-	Memory byteSize `placeholder:"SIZE" help:"Memory budget of each process, such as 2GiB. By default the nodes on a machine share 60% of it."`
+	Memory byteSize `placeholder:"SIZE" help:"Memory budget of each process, such as 2GiB. By default the nodes on a machine share 60% of it, and a host's query node may also use what the others seldom do."`
 }
 
 func (f memoryFlag) nodeArgs() []string {

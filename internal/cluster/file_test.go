@@ -54,12 +54,12 @@ func TestValidate(t *testing.T) {
 
 func TestMemorySharesFitTheMachine(t *testing.T) {
 	const machine = 64 << 30
-	for _, f := range []*File{planned("127.0.0.1", "127.0.0.2", "127.0.0.3"), planned("a")} {
+	for f, most := range map[*File]int64{planned("127.0.0.1", "127.0.0.2", "127.0.0.3"): machine / 10 * 6, planned("a"): machine / 100 * 85} {
 		var sum int64
 		for _, n := range f.Nodes {
 			sum += f.MemoryShare(n, machine)
 		}
-		if sum < machine/2 || sum > machine/10*6 {
+		if sum < most-machine/10 || sum > most {
 			t.Errorf("nodes that share a machine get %d of its %d bytes", sum, machine)
 		}
 	}

@@ -122,13 +122,22 @@ func (f *File) MemoryShare(self Node, machineBytes int64) int64 {
 		}
 		return host
 	}
-	var total int64
+	var total, queryNodes int64
 	for _, n := range f.Nodes {
 		if machine(n) == machine(self) {
 			total += memoryWeight[n.Role]
+			if n.Role == Query {
+				queryNodes++
+			}
 		}
 	}
 	// The rest is for the page cache, which blob reads live on.
 	usable := machineBytes / 10 * 6
-	return max(usable/max(total, 1)*memoryWeight[self.Role], minMemory)
+	share := usable / max(total, 1) * memoryWeight[self.Role]
+	if self.Role == Query && machine(self) != "localhost" {
+		// A host is there for its nodes, and the other roles seldom use a quarter of their shares.
+		others := usable / max(total, 1) * (total - queryNodes*memoryWeight[Query])
+		share += others / 4 * 3 / max(queryNodes, 1)
+	}
+	return max(share, minMemory)
 }
