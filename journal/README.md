@@ -16,6 +16,7 @@ These are one story, oldest first.
 | [Shelves](shelves.md) | Carry kept results through deletes and compaction. | **Replaced** by views, in 8251dcd. |
 | [Views](views.md) | Keep repeating aggregations current along the log, in panes of time. | Panes stand. How rows reach them was **replaced** by the flow. |
 | [The flow](flow.md) | Keep the rows of alerts' windows in memory. Fold each pane once, and let it owe late rows. | Stands. |
+| [An event's cost on query nodes](flow-cost.md) | Number many-valued fields once, in the node's dictionary, and let the heap's goal fall slowly. | Stands. |
 | [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |
 | [The cost of queries](query-cost.md) | Keep a backfilled dataset narrow, and merge quiet panes once. Larger groups of shards lost. | Stands. |
 | [Builds and rushes](builds.md) | Build beside the upkeep, a minute at a time, and save slices from that pass. Keep upkeep out of the minute's rush. | Stands. A new dashboard on a very large tenant **misses** its limit. |

@@ -81,4 +81,4 @@ Kept rows take 35 bytes an event, or about 130 with a message of free text.
 
 A new panel still reads from blocks whatever is older than the alerts' windows. A delete spoils most narrow panes of `approx_count_distinct`, and those too are then built from blocks.
 In `varied`, each new pattern decodes its window's text again, so the first builds outlast the warm-up, and a view whose query timed out is dropped and begun again. Leaving free text out came after that run, and was not measured.
-A field with many values is numbered twice, in its segment and in the node's dictionary.
+[Later work](flow-cost.md) traced the rest of the cost.
