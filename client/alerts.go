@@ -22,6 +22,8 @@ type Rule struct {
 	Notify        []Target          `json:"notify,omitempty"`
 	// EraseLabels, if false, keeps the labels of deleted events in the rule's history.
 	EraseLabels *bool `json:"erase_labels,omitempty" yaml:"erase_labels"`
+	// Weighted, if false, counts each event once in a dataset that has weights.
+	Weighted *bool `json:"weighted,omitempty"`
 	// A Paused rule is not evaluated, and its alerts keep their states.
 	Paused bool `json:"paused,omitempty"`
 }

@@ -94,6 +94,8 @@ type Query struct {
 	AllowMisspeltFields bool
 	// AlertPriority puts the query ahead of dashboards, as a rule is. Past the tenant's alert_queries_per_minute it only adds a warning.
 	AlertPriority bool
+	// Unweighted counts each event once in a dataset that has weights.
+	Unweighted bool
 	// Timeout is 30 s by default.
 	Timeout time.Duration
 	// Now, if set, is the value of now().
@@ -115,6 +117,8 @@ type Answer struct {
 	MissingShards    []int                     `json:"missing_shards"`
 	Warnings         []string                  `json:"warnings"`
 	Stats            Stats                     `json:"stats"`
+	// Weighted says that events were counted by their weights.
+	Weighted bool `json:"weighted,omitempty"`
 }
 
 // Column has the type "time", "string", "number", "boolean" or "mixed".
@@ -148,6 +152,9 @@ func (c *Client) Query(ctx context.Context, q Query) (*Answer, error) {
 	if q.AlertPriority {
 		request["priority"] = "alert"
 	}
+	if q.Unweighted {
+		request["weighted"] = false
+	}
 	if q.RefuseUnknownFields {
 		request["unknown_fields"] = "error"
 	} else if q.AllowMisspeltFields {
@@ -170,6 +177,10 @@ type Settings struct {
 	EraseWithin string `json:"erase_within,omitempty"`
 	// EqualRequests is "refuse" or "keep", for a shipper's request that may or may not be the retry of one with the same bytes.
 	EqualRequests string `json:"equal_requests,omitempty"`
+	// Derived has names and their SQL expressions. In a change it replaces them all.
+	Derived *map[string]string `json:"derived,omitempty"`
+	// Weight is the field that says how many times each event counts. In a change, "" ends that.
+	Weight *string `json:"weight,omitempty"`
 	// Warning is only in replies. It says why a setting gains nothing.
 	Warning string `json:"-"`
 }

@@ -760,6 +760,7 @@ components:
         for: {type: string, default: 0s}
         unknown_fields: {type: string, enum: ["null", error], default: error}
         erase_labels: {type: boolean, default: true, description: Erase the labels of deleted events from the history}
+        weighted: {type: boolean, default: true, description: As in a query}
         labels: {$ref: "#/components/schemas/Labels"}
         annotations: {$ref: "#/components/schemas/Labels"}
         paused: {type: boolean, default: false}
@@ -832,6 +833,7 @@ components:
         now: {$ref: "#/components/schemas/Time"}
         priority: {type: string, enum: [normal, alert], default: normal, description: "With alert, the query goes first as a rule does, within the limit alert_queries_per_minute"}
         until_now: {type: boolean, default: false, description: Leaves out events whose time is after now()}
+        weighted: {type: boolean, default: true, description: "If false, each event counts once in a dataset that has a weight"}
     Answer:
       type: object
       required: [columns, rows, positions, now, partial, missing_shards, warnings, stats]
@@ -852,6 +854,7 @@ components:
           additionalProperties: {$ref: "#/components/schemas/Expired"}
         now: {$ref: "#/components/schemas/Time"}
         partial: {type: boolean}
+        weighted: {type: boolean, description: Present if events were counted by their weights}
         missing_shards: {$ref: "#/components/schemas/Shards"}
         warnings: {$ref: "#/components/schemas/Strings"}
         stats: {type: object, required: [rows_scanned, blocks_scanned, blocks_cached, elapsed_ms], additionalProperties: {type: number}}
@@ -868,6 +871,8 @@ components:
         autoscale: {type: boolean}
         erase_within: {type: string, description: "How long deleted events may stay on the disks: 168h at first, and 10m at least"}
         equal_requests: {type: string, enum: [refuse, keep], description: "What becomes of a shipper's request that has the bytes of an earlier one, and no key, id or time finer than a second: refuse at first"}
+        derived: {type: object, additionalProperties: {type: string}, description: Names and their SQL expressions. It replaces all of them}
+        weight: {type: string, description: "The field that says how many times each event counts, or empty for none"}
         create: {type: boolean, default: true, description: "If false, a dataset that does not exist is 404"}
     Dataset:
       type: object
@@ -880,6 +885,8 @@ components:
         autoscale: {type: boolean}
         erase_within: {type: string}
         equal_requests: {type: string, enum: [keep], description: Absent if they are refused}
+        derived: {type: object, additionalProperties: {type: string}}
+        weight: {type: string}
         warning: {type: string, description: From a PUT that leaves more partitions than the cluster has shards}
         shards: {$ref: "#/components/schemas/Shards"}
         fields: {type: array, items: {type: object, properties: {name: {type: string}, types: {$ref: "#/components/schemas/Strings"}}}}

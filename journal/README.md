@@ -43,6 +43,7 @@ These are one story, oldest first.
 
 | Page | Decision | Since then |
 | --- | --- | --- |
+| [Definitions](definitions.md) | Bind derived fields and weights into the plan. Keep a state for each binary digit of the weights. | Stands. |
 | [The front end](sql-front-end.md) | PostgreSQL's own parser, behind a guard. | Stands. Metering made evaluation interruptible. |
 | [Quoted literals and dialects](quoted-literals-and-dialects.md) | A quoted literal takes the type of what it meets. A stored delete keeps its dialect. | Stands. |
 | [Known fields](known-fields.md) | Remember fields until the dataset is dropped, and refuse unknown ones. | Stands. |
@@ -58,6 +59,7 @@ These are one story, oldest first.
 | [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, its catalog by real tables, and its conversion to JSON by direct decoders. |
 | [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
 | [Owed ends](owed-ends.md) | An alert's end stays in the log until every late call has lapsed. | Stands. |
+| [Silences and paging](silences.md) | The log decides what is silenced. A PagerDuty key names one firing. | Stands. |
 | [Notices](notices.md) | While its log is down, a rule says `unknown` outside the order of its changes. | Stands. |
 | [TLS and the first page](tls-and-the-page.md) | One certificate for each machine. A page without libraries. | TLS stands. The page was **replaced** by the next. |
 | [The web page](the-page.md) | Libraries under the same content policy. Series are cut on the server. | Stands. |
@@ -127,6 +129,7 @@ These are one story, oldest first.
 
 | Page | Decision | Since then |
 | --- | --- | --- |
+| [Access within a tenant](access.md) | One check where a name becomes a dataset. A session is a token. | Stands. |
 | [Overload](overload.md) | Bound every queue, refuse early, and spread the retries. | Stands. |
 | [Isolation](isolation.md) | No long uninterruptible copies, spare threads, and a query's cost remembered. | Stands. |
 | [Metering](metering.md) | Count work as it runs, within a row too. | Stands. |

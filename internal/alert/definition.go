@@ -50,6 +50,8 @@ type Definition struct {
 	Notify        []Target          `json:"notify"`
 	// EraseLabels, if false, keeps deletes from changing the rule's history.
 	EraseLabels *bool `json:"erase_labels,omitempty"`
+	// Weighted is as in a query.
+	Weighted *bool `json:"weighted,omitempty"`
 	// A Paused rule is not evaluated.
 	Paused bool `json:"paused,omitempty"`
 	// FormerlyRead has the datasets that only the rule's earlier definitions read. In a request it is ignored.
@@ -109,7 +111,7 @@ func (d Definition) normalized(name string) (Definition, error) {
 	}
 	out := Definition{
 		SQL: d.SQL, Every: duration.Format(every), For: duration.Format(hold), UnknownFields: d.UnknownFields,
-		Labels: orEmpty(d.Labels), Annotations: orEmpty(d.Annotations), Notify: []Target{}, EraseLabels: d.EraseLabels, Paused: d.Paused,
+		Labels: orEmpty(d.Labels), Annotations: orEmpty(d.Annotations), Notify: []Target{}, EraseLabels: d.EraseLabels, Weighted: d.Weighted, Paused: d.Paused,
 	}
 	for _, target := range d.Notify {
 		switch {
@@ -171,6 +173,7 @@ type schedule struct {
 	unknownFields               query.UnknownFields
 	every, hold                 time.Duration
 	eraseLabels, paused         bool
+	unweighted                  bool
 	labels                      map[string]string
 	labelsJSON, annotationsJSON string
 	// within is set while a rule is tried for a token that is limited to datasets.
@@ -189,6 +192,7 @@ func parseSchedule(stored string) (*schedule, error) {
 	every, everyErr := duration.Parse(d.Every)
 	hold, holdErr := duration.Parse(d.For)
 	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels == nil || *d.EraseLabels, paused: d.Paused}
+	s.unweighted = d.Weighted != nil && !*d.Weighted
 	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)
 	if len(d.Labels) > 0 {
 		s.labels, s.labelsJSON = d.Labels, encodeObject(d.Labels)

@@ -305,7 +305,7 @@ func (e *Evaluator) query(ctx context.Context, tenant control.Tenant, s *schedul
 	asker := queryTenant(tenant)
 	asker.Datasets = s.within
 	answer, err := e.cfg.Queries.Query(ctx, asker,
-		query.Request{SQL: s.sql, UnknownFields: s.unknownFields, Now: at.now.Std(), Round: at.id, Timeout: timeout, ForAlert: true})
+		query.Request{SQL: s.sql, UnknownFields: s.unknownFields, Unweighted: s.unweighted, Now: at.now.Std(), Round: at.id, Timeout: timeout, ForAlert: true})
 	if err == nil && answer.Partial {
 		answer.Release()
 		return nil, errors.New("the answer is partial")

@@ -4,6 +4,7 @@ package api
 
 import (
 	"crypto/sha256"
+	"encoding/json"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -211,12 +212,14 @@ const forever = "forever"
 
 // settingsReply is a dataset's settings as the API writes them.
 type settingsReply struct {
-	Name          string `json:"name"`
-	Partitions    int    `json:"partitions"`
-	Retention     string `json:"retention"`
-	Autoscale     bool   `json:"autoscale"`
-	EraseWithin   string `json:"erase_within"`
-	EqualRequests string `json:"equal_requests,omitempty"`
+	Name          string          `json:"name"`
+	Partitions    int             `json:"partitions"`
+	Retention     string          `json:"retention"`
+	Autoscale     bool            `json:"autoscale"`
+	EraseWithin   string          `json:"erase_within"`
+	EqualRequests string          `json:"equal_requests,omitempty"`
+	Derived       json.RawMessage `json:"derived,omitempty"`
+	Weight        string          `json:"weight,omitempty"`
 }
 
 func formatRetention(d time.Duration) string {

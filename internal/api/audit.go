@@ -159,5 +159,11 @@ func describeAuditEntry(e shard.DatasetAuditEntry) (action, detail string) {
 	if e.Settings.KeepsEqual {
 		detail += " equal_requests=keep"
 	}
+	if d := e.Settings.Definitions; d.Derived != "" {
+		detail += " derived=" + d.Derived
+	}
+	if d := e.Settings.Definitions; d.Weight != "" {
+		detail += fmt.Sprintf(" weight=%q", d.Weight)
+	}
 	return "put_dataset", detail
 }

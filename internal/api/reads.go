@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"net/http"
 	"time"
 
@@ -107,6 +108,7 @@ func (s *server) query(r *http.Request, t control.Grant) (any, error) {
 		Now           time.Time `json:"now"`
 		UntilNow      bool      `json:"until_now"`
 		Priority      *string   `json:"priority"`
+		Weighted      *bool     `json:"weighted"`
 	}
 	if err := readJSON(r, &body); err != nil {
 		return nil, err
@@ -117,7 +119,7 @@ func (s *server) query(r *http.Request, t control.Grant) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	req.Now, req.UntilNow = body.Now, body.UntilNow
+	req.Now, req.UntilNow, req.Unweighted = body.Now, body.UntilNow, body.Weighted != nil && !*body.Weighted
 	if year := req.Now.Year(); !req.Now.IsZero() && (year < 1970 || year > 2261) {
 		return nil, apierr.New(apierr.BadRequest, "now must be a time from 1970 to 2261")
 	}
@@ -172,7 +174,8 @@ func (s *server) describe(r *http.Request, t control.Grant) (any, error) {
 		Blocks int64            `json:"blocks"`
 		Bytes  int64            `json:"bytes"`
 	}{
-		settingsReply{name, d.Partitions, formatRetention(d.Retention), d.Autoscale, formatRetention(d.EraseWithin), equalRequests[d.KeepsEqual]},
+		settingsReply{name, d.Partitions, formatRetention(d.Retention), d.Autoscale, formatRetention(d.EraseWithin), equalRequests[d.KeepsEqual],
+			json.RawMessage(d.Definitions.Derived), d.Definitions.Weight},
 		orEmpty(d.Shards), orEmpty(d.Fields), d.Blocks, d.Bytes,
 	}, nil
 }

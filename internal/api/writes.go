@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -117,17 +118,19 @@ func idempotencyKey(r *http.Request) (string, error) {
 
 func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 	var body struct {
-		Partitions    *shard.Width `json:"partitions"`
-		Retention     *string      `json:"retention"`
-		Autoscale     *bool        `json:"autoscale"`
-		EraseWithin   *string      `json:"erase_within"`
-		EqualRequests *string      `json:"equal_requests"`
-		Create        *bool        `json:"create"`
+		Partitions    *shard.Width      `json:"partitions"`
+		Retention     *string           `json:"retention"`
+		Autoscale     *bool             `json:"autoscale"`
+		EraseWithin   *string           `json:"erase_within"`
+		EqualRequests *string           `json:"equal_requests"`
+		Derived       map[string]string `json:"derived"`
+		Weight        *string           `json:"weight"`
+		Create        *bool             `json:"create"`
 	}
 	if err := readJSON(r, &body); err != nil {
 		return nil, shedUnread(err)
 	}
-	change := writer.Change{Partitions: body.Partitions, Autoscale: body.Autoscale, MustExist: body.Create != nil && !*body.Create}
+	change := writer.Change{Partitions: body.Partitions, Autoscale: body.Autoscale, Derived: body.Derived, Weight: body.Weight, MustExist: body.Create != nil && !*body.Create}
 	if body.EraseWithin != nil {
 		bound, err := parseRetention(*body.EraseWithin)
 		if err != nil || bound == 0 {
@@ -155,7 +158,8 @@ func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 		Warning string `json:"warning,omitempty"`
 	}
 	reply.settingsReply = settingsReply{name, int(now.Route.To), formatRetention(now.Settings.Retention), now.Settings.Autoscale,
-		formatRetention(now.Settings.ErasureBound()), equalRequests[now.Settings.KeepsEqual]}
+		formatRetention(now.Settings.ErasureBound()), equalRequests[now.Settings.KeepsEqual],
+		json.RawMessage(now.Settings.Definitions.Derived), now.Settings.Definitions.Weight}
 	if err == nil && reply.Partitions > s.Cluster.Shards {
 		reply.Warning = fmt.Sprintf("the cluster has %d shards for life, so these %d partitions share those, and take no more load than %[1]d would", s.Cluster.Shards, reply.Partitions)
 	}

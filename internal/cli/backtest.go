@@ -85,7 +85,8 @@ func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule clien
 		past := &answers[i]
 		past.now = end.Add(-time.Duration(len(answers)-1-i) * step)
 		queries.Go(func() error {
-			answer, err := api.Query(ctx, client.Query{SQL: text, Now: past.now, RefuseUnknownFields: rule.UnknownFields != "null", AllowMisspeltFields: true})
+			answer, err := api.Query(ctx, client.Query{SQL: text, Now: past.now, RefuseUnknownFields: rule.UnknownFields != "null", AllowMisspeltFields: true,
+				Unweighted: rule.Weighted != nil && !*rule.Weighted})
 			if err == nil {
 				past.warnings = answer.Warnings
 				past.alerts, past.unknown = observe(answer, keys, rule.Labels)

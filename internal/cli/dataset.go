@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -40,10 +42,40 @@ type datasetSettings struct {
 	EraseWithin   string `placeholder:"DURATION" help:"How long deleted events may stay on the disks: 10m at least."`
 	Autoscale     *bool  `negatable:"" help:"Whether partitions follow the load."`
 	EqualRequests string `placeholder:"refuse|keep" help:"What becomes of a shipper's request that has the same bytes as an earlier one, and no key, id or time finer than a second. With keep, its retries count twice."`
+
+	Derive   map[string]string `placeholder:"NAME=SQL" mapsep:"none" help:"Add or change a derived field, which queries can use like any other. Repeat for several."`
+	Underive []string          `placeholder:"NAME" sep:"none" help:"Remove a derived field."`
+	Weight   *string           `placeholder:"FIELD" help:"Count each event as many times as this field says, for sampled events. '' ends that."`
 }
 
-func (s datasetSettings) change() client.Settings {
-	return client.Settings{Partitions: s.Partitions, Retention: s.Retention, Autoscale: s.Autoscale, EraseWithin: s.EraseWithin, EqualRequests: s.EqualRequests}
+// change keeps the derived fields that it does not name.
+func (s datasetSettings) change(ctx context.Context, api *client.Client) (client.Settings, error) {
+	change := client.Settings{Partitions: s.Partitions, Retention: s.Retention, Autoscale: s.Autoscale, EraseWithin: s.EraseWithin,
+		EqualRequests: s.EqualRequests, Weight: s.Weight}
+	if len(s.Derive)+len(s.Underive) == 0 {
+		return change, nil
+	}
+	derived := map[string]string{}
+	switch d, err := api.Describe(ctx, s.Name); {
+	case err != nil && !isNotFound(err):
+		return change, err
+	case d.Derived != nil:
+		derived = *d.Derived
+	}
+	for _, name := range s.Underive {
+		if derived[name] == "" {
+			return change, fmt.Errorf("%s has no derived field %q", s.Name, name)
+		}
+		delete(derived, name)
+	}
+	maps.Copy(derived, s.Derive)
+	change.Derived = &derived
+	return change, nil
+}
+
+func isNotFound(err error) bool {
+	refusal, refused := errors.AsType[*client.Error](err)
+	return refused && refusal.Status == http.StatusNotFound
 }
 
 // Run runs the subcommand.
@@ -56,13 +88,21 @@ func (c *Dataset) Run(ctx context.Context, command *kong.Context) error {
 	case "show":
 		return c.show(ctx, api)
 	case "create":
-		return printSettings(api.Configure(ctx, c.Create.Name, c.Create.change()))
+		change, err := c.Create.change(ctx, api)
+		if err != nil {
+			return err
+		}
+		return printSettings(api.Configure(ctx, c.Create.Name, change))
 	case "set":
-		if c.Set.change() == (client.Settings{}) {
+		change, err := c.Set.change(ctx, api)
+		if err != nil {
+			return err
+		}
+		if change == (client.Settings{}) {
 			return errors.New("give a setting to change, such as --retention")
 		}
-		settings, err := api.Reconfigure(ctx, c.Set.Name, c.Set.change())
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusNotFound {
+		settings, err := api.Reconfigure(ctx, c.Set.Name, change)
+		if isNotFound(err) {
 			return fmt.Errorf("%w: 'shardlog dataset list' has the names, and 'shardlog dataset create' makes a new one", err)
 		}
 		return printSettings(settings, err)
@@ -85,6 +125,14 @@ func printSettings(s client.Settings, err error) error {
 	}
 	if s.EqualRequests != "" {
 		fmt.Println("equal requests", s.EqualRequests)
+	}
+	if s.Weight != nil {
+		fmt.Println("weight       ", *s.Weight)
+	}
+	if s.Derived != nil {
+		for _, name := range slices.Sorted(maps.Keys(*s.Derived)) {
+			fmt.Printf("derived       %s = %s\n", name, (*s.Derived)[name])
+		}
 	}
 	if s.Warning != "" {
 		fmt.Fprintln(os.Stderr, "WARNING:", s.Warning)

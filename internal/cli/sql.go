@@ -25,6 +25,7 @@ type SQL struct {
 	Query        string        `arg:"" optional:"" help:"The query. Standard input by default."`
 	Format       string        `short:"f" enum:"table,csv,json" default:"table" help:"One of table, csv and json, which is the whole answer with its positions."`
 	AllowPartial bool          `help:"Print an answer even if shards are missing. The exit status is then 3."`
+	Unweighted   bool          `help:"Count each event once, in a dataset that has weights."`
 	Timeout      time.Duration `default:"30s" help:"How long the query may take."`
 }
 
@@ -50,7 +51,7 @@ func (c *SQL) Run(ctx context.Context) error {
 		}
 		c.Query = string(text)
 	}
-	a, err := api.Query(ctx, client.Query{SQL: c.Query, AllowPartial: c.AllowPartial, Timeout: c.Timeout})
+	a, err := api.Query(ctx, client.Query{SQL: c.Query, AllowPartial: c.AllowPartial, Unweighted: c.Unweighted, Timeout: c.Timeout})
 	if err != nil {
 		return err
 	}
@@ -70,8 +71,8 @@ func (c *SQL) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Format == "table" {
-		fmt.Fprintf(os.Stderr, "\nrows: %d, scanned: %s, shards: %d, %.1f ms\n",
-			len(a.Rows), humanize.Comma(a.Stats.RowsScanned), len(a.Positions), a.Stats.ElapsedMS)
+		fmt.Fprintf(os.Stderr, "\nrows: %d, scanned: %s, shards: %d, %.1f ms%s\n",
+			len(a.Rows), humanize.Comma(a.Stats.RowsScanned), len(a.Positions), a.Stats.ElapsedMS, map[bool]string{true: ", weighted"}[a.Weighted])
 	}
 	for _, w := range a.Warnings {
 		fmt.Fprintln(os.Stderr, "warning:", printable(w))

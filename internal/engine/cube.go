@@ -43,6 +43,9 @@ type cubeMeasure struct {
 }
 
 func measureOf(call *sql.Agg) (m cubeMeasure, ok bool) {
+	if call.Weight != nil {
+		return m, false
+	}
 	switch call.Func {
 	case sql.AggCountRows:
 		return cubeMeasure{function: call.Func}, true

@@ -110,7 +110,7 @@ func bucketsOnly(plan *sql.Plan, slot int, span sql.Range) bool {
 		return !ok || vector.BucketsIn(grid, span) > 1
 	}
 	return !reads(plan.Filter) && !slices.ContainsFunc(plan.Keys, varies) &&
-		!slices.ContainsFunc(plan.Aggs, func(a *sql.Agg) bool { return reads(a.Arg) || reads(a.Filter) })
+		!slices.ContainsFunc(plan.Aggs, func(a *sql.Agg) bool { return reads(a.Arg) || reads(a.Filter) || reads(a.Weight) })
 }
 
 // inBlock returns a condition that does the same as e over one block, and is a

@@ -16,7 +16,7 @@ import (
 // SplitsByValue reports whether an aggregate's state grows with its values, and
 // can be computed in passes that each hold a part of them.
 func SplitsByValue(call *sql.Agg) bool {
-	return call.Func == sql.AggCountDistinct || agg.IsPercentile(call)
+	return call.Func == sql.AggCountDistinct || agg.IsPercentile(call) && call.Weight == nil
 }
 
 func (g *groups) listHashFilters() {

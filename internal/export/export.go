@@ -216,6 +216,7 @@ func (e *Export) planCondition(ctx context.Context, tenant query.Tenant, where s
 	if err != nil {
 		return apierr.New(apierr.BadQuery, "%v", err)
 	}
+	check.Unweighted = true
 	answer, err := e.exporter.Queries.Query(ctx, tenant, check)
 	if err != nil {
 		return err
@@ -224,6 +225,9 @@ func (e *Export) planCondition(ctx context.Context, tenant query.Tenant, where s
 	plan, err := planner.Plan(statement.Resolve(answer.Resolved), nil, answer.Now.UnixNano())
 	if err != nil || answer.Composite != nil || len(plan.Keys) > 0 || plan.Having != nil || plan.Limit != sql.NoLimit || plan.Offset != 0 {
 		return apierr.New(apierr.BadQuery, "give a condition on one event, with no subquery and nothing after it")
+	}
+	if plan.Defined && len(statement.QualifiedNames()) > 0 { // conditionStands could not tell what those meant
+		return apierr.New(apierr.BadQuery, "beside a derived field, the condition must name fields without their dataset, and give quoted literals a type")
 	}
 	e.Warnings, e.qualified, e.resolved = answer.Warnings, statement.QualifiedNames(), answer.Resolved
 	e.where = &sql.Condition{Range: plan.Range, Filter: plan.Filter, Fields: plan.Fields, Named: plan.Named, Dialect: sql.CurrentDialect}

@@ -45,11 +45,15 @@ type Request struct {
 	Round uint64
 	// UntilNow leaves out events that are later than now(), to show what a rule would have seen.
 	UntilNow bool
+	// Unweighted counts each event once, whatever its dataset's weight says.
+	Unweighted bool
 	// Session is set on the PostgreSQL port.
 	Session relational.Session
 
 	// checked is set for a dry run, whose names an ingest node has resolved and checked.
 	checked *DryRun
+	// definitions are those that the dataset is taken to have.
+	definitions *definitions
 	// within is set for one of a composite statement's scans, whose fragment takes the place of SQL.
 	within   *composite
 	fragment parse.Fragment
@@ -76,13 +80,15 @@ type Answer struct {
 	Datasets map[string]*DatasetReading
 	Now      time.Time
 	Partial  bool
+	// Weighted says that events were counted by their weights.
+	Weighted bool
 	// MissingShards is sorted.
 	MissingShards []logtypes.Shard
 	Warnings      []string
 	Stats         Stats
 	// Composite says more of each column, if package relational made them.
 	Composite []relational.Column
-	// Resolved maps each name that was qualified by the dataset's to its field.
+	// Resolved maps each name that was qualified by the dataset's to its field. It also has the definitions, if any was used.
 	Resolved map[string]string
 	// Affinity is set if one node has all of the query's views, and so could have answered with no other's help.
 	Affinity *affinity.Hint
@@ -150,6 +156,7 @@ type Description struct {
 	Retention   time.Duration
 	EraseWithin time.Duration
 	KeepsEqual  bool
+	Definitions shard.Definitions
 	// Shards is sorted, and is what an answer's positions list.
 	Shards []logtypes.Shard
 	// Fields is time, if there are events, and then the others by name.

@@ -47,6 +47,8 @@ type composite struct {
 	request    Request
 	// restarted turns off hedging against nodes that are merely slow, which would restart it again.
 	restarted bool
+	// weighted has the datasets that the statement was planned to have weights for.
+	weighted []string
 
 	hold leaf.Hold
 	// only is set if one scan is all that the statement reads, so that nothing need be held. A statement
@@ -64,7 +66,9 @@ func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statemen
 	req.AllowPartial = req.AllowPartial && relational.MayBePartial(statement)
 	kept := n.keptPlan(tenant, req.SQL)
 	err = n.withComposite(ctx, tenant, req, statement, readTimeout, func(c *composite, run relational.Request) error {
-		run.Kept = kept
+		if run.Weighted == nil {
+			run.Kept = kept
+		}
 		table, err := relational.Run(c.slot.Polite(ctx), run)
 		if err != nil {
 			return err
@@ -122,7 +126,8 @@ func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, st
 	for restarts := 0; restarts <= maxRestarts; restarts++ {
 		err := n.attempt(ctx, whole, nil, func(e *execution) error {
 			c := &composite{execution: e, ctx: ctx, slot: e.cpu.Slot(), tenant: tenant, request: req, restarted: restarts > 0,
-				hold: n.openHold(ctx, statement.TableNames()...), holders: map[logtypes.Shard]*place.Node{}, readings: map[string]*DatasetReading{},
+				weighted: n.weightedAmong(tenant.ID, &req, statement.TableNames()),
+				hold:     n.openHold(ctx, statement.TableNames()...), holders: map[logtypes.Shard]*place.Node{}, readings: map[string]*DatasetReading{},
 				answer: &Answer{Positions: map[logtypes.Shard]logtypes.Position{}, Now: req.Now}}
 			defer c.releaseHolds()
 			if err := c.slot.Acquire(ctx); err != nil {
@@ -130,7 +135,7 @@ func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, st
 			}
 			defer c.slot.Release()
 			return do(c, relational.Request{Statement: statement, Now: req.Now.UnixNano(), Params: req.Params, User: tenant.Name, Session: req.Session,
-				Source: c, Memory: e.memory, MaxRows: MaxRows})
+				Source: c, Weighted: c.weighted, Memory: e.memory, MaxRows: MaxRows})
 		})
 		if !errors.Is(err, errShardMoved) {
 			return err
@@ -177,6 +182,7 @@ func (c *composite) Scan(scan relational.Scan) (table *relational.Table, err err
 func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational.Table, error) {
 	req := c.request
 	req.SQL, req.fragment, req.Params, req.within, req.onePass = "", scan.Fragment, scan.Params, c, scan.Rows
+	req.Unweighted, req.definitions = !scan.Weighted, nil
 	start := time.Now()
 	answer, err := c.node.query(ctx, c.tenant, req, c.req.ReadTimeout)
 	if err != nil {
@@ -184,6 +190,7 @@ func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational
 	}
 	c.mu.Lock()
 	c.answer.Stats.add(answer.Stats)
+	c.answer.Weighted = c.answer.Weighted || answer.Weighted
 	c.mu.Unlock()
 	took := time.Since(start)
 	table := &relational.Table{Rows: answer.Rows, Warnings: answer.Warnings, Cost: func() []string { return costOf(answer, took) }}
@@ -229,6 +236,7 @@ func (c *composite) Dataset(name string) (*relational.Dataset, error) {
 		if len(reply.Failed) > 0 {
 			return missing(reply.Failed)
 		}
+		c.node.listDerived(e.req.Dataset, reply)
 		return c.noteRead(name, reply)
 	})
 	if err != nil {
@@ -268,12 +276,13 @@ func (c *composite) Listed(name string) (d *relational.Dataset, err error) {
 }
 
 // noteRead adds a reply's positions to the answer. It returns errShardMoved if
-// they differ from any that the statement has seen, or the dataset's shards do.
+// they differ from any that the statement has seen, or the dataset's shards do, or it has gained or lost weights.
 func (c *composite) noteRead(dataset string, reply *leaf.Reply) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	reading := &DatasetReading{Expired: map[logtypes.Shard]Expiry{}}
-	moved := false
+	hasWeights := reply.Home.Definitions.Weight != "" && !c.request.Unweighted
+	moved := hasWeights != slices.Contains(c.weighted, dataset)
 	for _, r := range reply.Read {
 		if r.Holder != nil {
 			c.holders[r.Shard] = r.Holder

@@ -30,7 +30,7 @@ func (n *Node) Describe(ctx context.Context, tenant Tenant, name string) (*Descr
 	}
 	d := &Description{
 		Name: name, Partitions: int(reply.Home.Width), Autoscale: reply.Home.Autoscale, Retention: reply.Home.Retention,
-		EraseWithin: reply.Home.EraseWithin, KeepsEqual: reply.Home.KeepsEqual, Fields: describeFields(reply.Contents),
+		EraseWithin: reply.Home.EraseWithin, KeepsEqual: reply.Home.KeepsEqual, Definitions: reply.Home.Definitions, Fields: describeFields(reply.Contents),
 		Blocks: reply.Contents.Blocks, Bytes: reply.Contents.Bytes, Rows: reply.Contents.Rows,
 	}
 	for _, r := range reply.Read {

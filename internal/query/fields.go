@@ -48,6 +48,9 @@ func (n *Node) describe(ctx context.Context, tenant Tenant, dataset string, read
 	if err == nil && len(reply.Failed) > 0 {
 		return nil, missing(reply.Failed)
 	}
+	if err == nil {
+		n.listDerived(id, reply)
+	}
 	return reply, err
 }
 
@@ -62,7 +65,7 @@ const maxResolutions = 8
 // snapshots, on either side if those are held. An answer therefore stands only if the fields in its own
 // snapshots lead to the same decision. Otherwise the statement runs again, by those fields.
 func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s *parse.Statement, readTimeout time.Duration) (*Answer, error) {
-	qualified := s.QualifiedNames()
+	qualified := req.definitions.withTypeQuestions(s.QualifiedNames())
 	if len(qualified) == 0 {
 		return n.run(ctx, tenant, req, s, nil, readTimeout)
 	}
@@ -88,9 +91,10 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 				answer.deciding[name] |= fields[name] | unlisted
 			}
 		}
+		maps.DeleteFunc(answer.deciding, func(name string, _ shard.Types) bool { return req.definitions.isDerived(name) })
 		maps.Copy(fields, answer.deciding)
 		if atScan, warnings := fields.Resolve(qualified); maps.Equal(atScan, resolved) {
-			answer.Warnings, answer.Resolved = append(answer.Warnings, warnings...), resolved
+			answer.Warnings = append(answer.Warnings, warnings...)
 			return answer, nil
 		}
 		answer.Release()

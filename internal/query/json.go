@@ -32,6 +32,9 @@ func (a *Answer) StreamJSON(dst []byte, send func(piece []byte)) []byte {
 	dst = a.AppendCoverage(append(dst, ','))
 	dst = value.AppendJSON(append(dst, `,"now":`...), value.Time(a.Now.UnixNano()))
 	dst = strconv.AppendBool(append(dst, `,"partial":`...), a.Partial)
+	if a.Weighted {
+		dst = append(dst, `,"weighted":true`...)
+	}
 	dst = appendList(append(dst, `,"missing_shards":`...), a.MissingShards, appendUint)
 	dst = appendList(append(dst, `,"warnings":`...), a.Warnings, appendText)
 	stats, _ := json.Marshal(a.Stats) // Finite numbers cannot fail.

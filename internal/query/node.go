@@ -208,6 +208,7 @@ type Node struct {
 	plans      *memo.Map[statementKey, *relational.Kept]
 	// These are guesses, which save time and decide nothing.
 	spans       *memo.Map[shard.DatasetID, uint32]
+	definitions *memo.Map[shard.DatasetID, *definitions]
 	waits       *memo.Map[queryKind, time.Duration]
 	costClasses *memo.Map[queryKind, sched.CostClass]
 	unpruned    *memo.Map[queryKind, time.Time]
@@ -245,6 +246,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		outbox:      budget.NewOutbox(memoryBytes / 100 * unsentShare),
 		statements:  memo.New[statementKey, keptStatement](int(memoryBytes / 100 * statementShare)),
 		plans:       memo.New[statementKey, *relational.Kept](int(memoryBytes / 100 * planShare)),
+		definitions: memo.New[shard.DatasetID, *definitions](maxDefinitionBytes),
 		spans:       memo.New[shard.DatasetID, uint32](maxGuesses),
 		waits:       memo.New[queryKind, time.Duration](maxGuesses),
 		costClasses: memo.New[queryKind, sched.CostClass](maxGuesses),

@@ -69,34 +69,39 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 	return answer, nil
 }
 
-func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeout time.Duration) (*Answer, error) {
-	if plan, err := n.keptPlanFor(ctx, tenant.ID, req); err != nil {
-		return nil, err
-	} else if plan != nil {
-		answer, err := n.runPlan(ctx, tenant, req, plan, nil, readTimeout)
-		if err != nil {
-			return nil, err
-		}
-		return n.unlessUnknown(ctx, tenant, req, plan.Dataset, answer, readTimeout)
-	}
-	statement, err := n.parse(ctx, req.source(tenant.ID))
+// queryAsDefined sets the request's definitions to those that it goes by, and returns their dataset.
+func (n *Node) queryAsDefined(ctx context.Context, tenant Tenant, req *Request, readTimeout time.Duration) (answer *Answer, dataset string, err error) {
+	plan, err := n.keptPlanFor(ctx, tenant.ID, *req)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	if req.checked != nil {
-		return n.run(ctx, tenant, req, statement, req.checked.Resolved, readTimeout)
+	if plan != nil {
+		dataset, req.definitions = plan.Dataset, n.definitionsOf(tenant.ID, plan.Dataset)
 	}
-	if req.within == nil && relational.Needed(statement) {
-		if req.foreseen {
-			return nil, errForeseen
+	if plan != nil && !req.definitions.affect(req, plan) {
+		answer, err = n.runPlan(ctx, tenant, *req, plan, nil, readTimeout)
+	} else {
+		var statement *parse.Statement
+		statement, err = n.parse(ctx, req.source(tenant.ID))
+		switch {
+		case err != nil:
+			return nil, dataset, err
+		case req.checked != nil:
+			answer, err = n.run(ctx, tenant, *req, statement, req.checked.Resolved, readTimeout)
+			return answer, "", err
+		case req.within == nil && relational.Needed(statement) && req.foreseen:
+			return nil, "", errForeseen
+		case req.within == nil && relational.Needed(statement):
+			answer, err = n.compose(ctx, tenant, *req, statement, readTimeout)
+			return answer, "", err
 		}
-		return n.compose(ctx, tenant, req, statement, readTimeout)
+		dataset, req.definitions = statement.Dataset, n.definitionsOf(tenant.ID, statement.Dataset)
+		answer, err = n.resolveAndRun(ctx, tenant, *req, statement, readTimeout)
 	}
-	answer, err := n.resolveAndRun(ctx, tenant, req, statement, readTimeout)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		answer, err = n.unlessUnknown(ctx, tenant, *req, dataset, answer, readTimeout)
 	}
-	return n.unlessUnknown(ctx, tenant, req, statement.Dataset, answer, readTimeout)
+	return answer, dataset, err
 }
 
 // unlessUnknown returns an answer, or the fault for the fields that it found unknown.
@@ -123,11 +128,22 @@ func (n *Node) run(ctx context.Context, tenant Tenant, req Request, statement *p
 	if err != nil {
 		return nil, err
 	}
-	plan, err := n.bind(ctx, tenant.ID, statement.Resolve(resolved), at.UnixNano(), req.Params)
+	defined := resolved
+	if req.definitions != nil {
+		defined = req.definitions.forRequest(&req).With(resolved)
+	}
+	plan, err := n.bind(ctx, tenant.ID, statement.Resolve(defined), at.UnixNano(), req.Params)
 	if err != nil {
 		return nil, err
 	}
-	return n.runPlan(ctx, tenant, req, plan, resolved, readTimeout)
+	if plan.Defined { // Otherwise other nodes can use the plans that they keep.
+		resolved = defined
+	}
+	answer, err := n.runPlan(ctx, tenant, req, plan, resolved, readTimeout)
+	if err == nil {
+		answer.Resolved = resolved
+	}
+	return answer, err
 }
 
 func (n *Node) runPlan(ctx context.Context, tenant Tenant, req Request, plan *sql.Plan, resolved map[string]string, readTimeout time.Duration) (*Answer, error) {
@@ -257,6 +273,10 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 	if e.req.ListOnly {
 		holders = holdersOf(reply.Read)
 	}
+	if req.checked == nil && !req.definitions.are(reply.Home.Definitions) {
+		e.node.noteDefinitions(e.req.Dataset, reply.Home.Definitions)
+		return nil, errRedefined
+	}
 	switch {
 	case len(reply.Failed) == 0 && !e.req.ListOnly:
 		took := time.Since(start)
@@ -298,7 +318,7 @@ func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, err
 		return nil, err
 	}
 	a := &Answer{
-		Rows: result.Rows, Warnings: result.Warnings, Affinity: e.affinity(reply.Read),
+		Rows: result.Rows, Warnings: result.Warnings, Weighted: e.plan.Weighted, Affinity: e.affinity(reply.Read),
 		Positions: make(map[logtypes.Shard]logtypes.Position, len(reply.Read)), Expired: map[logtypes.Shard]Expiry{},
 		Now: time.Unix(0, e.plan.Now).UTC(), liveBlocks: reply.Contents.Blocks,
 		Partial: len(reply.Failed) > 0, MissingShards: slices.Sorted(slices.Values(reply.Failed)),

@@ -52,7 +52,7 @@ const statementBytesPerChar = 40
 // plan plans the query of a request from its coordinator.
 func (n *Node) plan(ctx context.Context, req *leaf.Request) (*sql.Plan, error) {
 	from := source{req.Dataset.Tenant, req.SQL, req.Fragment}
-	if sliding, template := n.sliding(from); sliding != nil {
+	if sliding, template := n.sliding(from); sliding != nil && !parse.HasDefinitions(req.Resolved) {
 		if plan := sliding.At(req.Now, template); plan != nil {
 			return plan, nil
 		}

@@ -90,6 +90,8 @@ type table struct {
 	dataset string
 	vars    []*variable
 	byName  map[string]*variable
+	// weighted says that each event stands for as many rows as its weight.
+	weighted bool
 }
 
 // joinSet is the inner join of its items, on all of its conditions. With no items it has one row.

@@ -62,6 +62,8 @@ type Scan struct {
 	Params   []value.Value
 	// Rows is set if it groups only to send equal rows once, and returns every group.
 	Rows bool
+	// Weighted is set if its counts, sums and percentiles are to go by the events' weights.
+	Weighted bool
 	// Only is set if the statement makes no other call to its Source.
 	Only bool
 }
@@ -121,6 +123,8 @@ type Request struct {
 	Source  Source
 	Memory  Budget
 	MaxRows int
+	// Weighted has the datasets whose events have weights. A Kept must be shared only by requests that have the same.
+	Weighted []string
 	// Kept, if set, must be shared only by requests of one tenant, whose texts have one parse.Template.
 	Kept *Kept
 }
@@ -161,6 +165,7 @@ func (x *execution) plan() (p *plan, err error) {
 	defer catch(&err)
 	b := newBinder(x)
 	p = &plan{planner: &planner{binder: b}, query: b.statement()}
+	b.markWeighted(p.query)
 	b.now = b.newVariable("now()", b.ofType("timestamptz"))
 	b.compiler.ReadNowFrom(b.now.slot)
 	p.root = p.planner.query(p.query, p.query.outputs())

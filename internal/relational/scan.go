@@ -81,8 +81,8 @@ func (p *planner) pushQuery(q *query, columns []*variable) *operator {
 	if t == nil || len(columns) == 0 || len(q.sets) > 1 || q.groupings != nil || q.windows != nil || len(q.expansions) > 0 || q.distinctOn != nil || q.withTies {
 		return nil
 	}
-	if !q.grouped && !q.distinct && q.order == nil && q.limit == nil {
-		return nil // scanRows does better, by sending equal rows once.
+	if !q.grouped && !q.distinct && (q.order == nil && q.limit == nil || t.weighted) {
+		return nil // scanRows does better, by sending equal rows once, and only that can say how often an event counts.
 	}
 	fields := setOf(t.vars...)
 	keys := q.keyExpressions(fields)
@@ -154,7 +154,7 @@ func (p *planner) scanRows(t *table, need varSet, conditions []*pg.Node, filters
 		}
 		hasTime = hasTime || v.def == nil && v.name == sql.TimeField
 	}
-	s.grouped = !hasTime || len(s.groupBy) < len(s.columns) // Few rows have the same time.
+	s.grouped = !hasTime || len(s.groupBy) < len(s.columns) || t.weighted // Few rows have the same time.
 	s.counted = s.grouped
 	return p.filter(p.scan(s), rest)
 }
@@ -243,7 +243,7 @@ func (p *planner) scan(s *scan) *operator {
 		if written.Fragment.Code == "" {
 			w := &scanWriter{planner: p, scan: s}
 			tree := w.statement()
-			written = Scan{Dataset: s.table.dataset, Fragment: must(parse.NewFragment(s.table.dataset, tree)), Params: w.params, Rows: s.counted, Only: p.onlyScan}
+			written = Scan{Dataset: s.table.dataset, Fragment: must(parse.NewFragment(s.table.dataset, tree)), Params: w.params, Rows: s.counted, Weighted: s.table.weighted, Only: p.onlyScan}
 			p.charge(-w.nodes * nodeBytes)
 			if p.Statement.Explain != parse.NoExplain {
 				shown = tree
@@ -313,7 +313,7 @@ type scanResult struct {
 }
 
 func (x *execution) keyOfScan(s Scan) string {
-	key := []byte(s.Fragment.Code)
+	key := value.AppendBinary([]byte(s.Fragment.Code), value.Bool(s.Weighted))
 	for _, time := range s.Fragment.Times {
 		key = value.AppendBinary(key, value.String(time))
 	}

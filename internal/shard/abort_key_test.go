@@ -45,3 +45,11 @@ func TestStoredSettingForEqualRequests(t *testing.T) {
 	h.pinState("equal-requests", h.layout.Home(id))
 	fixture.Lines(t, "equal-requests.history", h.lines)
 }
+
+func TestStoredDefinitions(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	defined := Definitions{Derived: `{"slow":"duration_ms > 500"}`, Weight: "sample_rate"}
+	h.add(h.layout.Home(id), Applied, &Configure{Dataset: id, Settings: Settings{Version: 1, Requested: 1, Definitions: defined}, Width: 1})
+	h.pinState("definitions", h.layout.Home(id))
+	fixture.Lines(t, "definitions.history", h.lines)
+}

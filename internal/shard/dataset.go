@@ -86,6 +86,14 @@ type Field struct {
 	Types Types
 }
 
+// Definitions change what queries mean, and nothing that is stored.
+type Definitions struct {
+	// Derived is a JSON object of names and their expressions, or empty.
+	Derived string
+	// Weight is the field that says how many times each event counts, or empty.
+	Weight string
+}
+
 // Settings are chosen in the home shard, and copied to the others.
 type Settings struct {
 	Version   uint64
@@ -100,7 +108,8 @@ type Settings struct {
 	EraseWithin time.Duration
 	// KeepsEqual has a shipper's request saved each time that it comes, unless it is sure to be a retry. It is off because
 	// retries then count twice. Turn it on for messages that repeat within a second: see journal/equal-requests.md.
-	KeepsEqual bool
+	KeepsEqual  bool
+	Definitions Definitions
 
 	// LastDrop is the Version at which the latest drop began, or zero. Dropping is set until
 	// that is finished, which any node may do. DroppedBy is its caller meanwhile.

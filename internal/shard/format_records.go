@@ -269,7 +269,11 @@ func (s *Settings) sections() []codec.Section {
 		}),
 		codec.FlagSection(tagRetentionHeld, &s.RetentionHeld), timeSection(tagDoubtedBatches, &s.doubts.batches),
 		codec.FlagSection(tagBarsBatches, &s.BarsBatches),
-		codec.FlagSection(tagKeepsEqual, &s.KeepsEqual)}
+		codec.FlagSection(tagKeepsEqual, &s.KeepsEqual),
+		codec.Optional(tagDefinitions, s.Definitions != Definitions{}, func(c *codec.Codec) {
+			c.Text(&s.Definitions.Derived)
+			c.Text(&s.Definitions.Weight)
+		})}
 }
 
 func reachedSection(t *logtypes.Time) codec.Section {

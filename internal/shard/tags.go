@@ -61,6 +61,7 @@ const (
 	tagWitnessed          codec.Tag = 91
 	tagKeepsEqual         codec.Tag = 92
 	tagSources            codec.Tag = 110
+	tagDefinitions        codec.Tag = 124
 
 	tagKeepRetired   codec.Tag = 102
 	tagDoubtedFields codec.Tag = 103

@@ -168,6 +168,8 @@ type Agg struct {
 	Func   AggFunc
 	Arg    *Expr // nil for AggCountRows
 	Filter *Expr // FILTER (WHERE ...), or nil
+	// Weight, unless it is nil, gives how many times each row counts: an integer from 1 on.
+	Weight *Expr
 
 	Fraction float64 // of a percentile, from 0 to 1
 	Desc     bool    // WITHIN GROUP (ORDER BY x DESC)
@@ -176,7 +178,7 @@ type Agg struct {
 	Warn Warnings
 }
 
-// String returns a in the canonical form of Expr.String.
+// String returns a in the canonical form of Expr.String, without its weight.
 func (a *Agg) String() string {
 	arg := "*"
 	if a.Arg != nil {

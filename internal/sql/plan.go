@@ -33,6 +33,8 @@ type Plan struct {
 	GroupedAliases []string
 	// Deciding are the fields whose known types decide how the statement's QualifiedNames are resolved.
 	Deciding []string
+	// Defined says that the dataset's definitions went into the plan, and Weighted that its weight did.
+	Defined, Weighted bool
 
 	// If Grouped, the scan gives one row for each distinct value of Keys, and
 	// exactly one row if there are no Keys. Otherwise it gives a row for each

@@ -100,8 +100,11 @@ func (e *Expr) IsCount() bool {
 	if e.Op == OpAggregate {
 		a, ok = e.Agg, true
 	}
-	return ok && (a.Func <= AggCountDistinct || a.Func == AggApproxCountDistinct)
+	return ok && (a.Func <= AggCountDistinct || a.Func == AggApproxCountDistinct) || e.IsCall(WeightedCountFunction)
 }
+
+// WeightedCountFunction makes a count of a sum of weights.
+const WeightedCountFunction = "weighted_count"
 
 // TypeSet is a set of types, with bit t standing for the value.Type t.
 type TypeSet uint8

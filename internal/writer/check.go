@@ -72,6 +72,11 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 		}
 		return bind.CheckCost(condition)
 	})
+	if err == nil {
+		if refusal := RefuseDerived(home.Metadata.Settings.Definitions, condition.Named); refusal != nil {
+			return Checked{}, meaningFault{refusal}
+		}
+	}
 	if err == nil && !d.Force {
 		err = c.checkFields(ctx, id, shards, condition)
 	}

@@ -34,6 +34,9 @@ type Change struct {
 	EraseWithin *time.Duration // zero is the default
 	// A change's JSON is the content under its key, so a later setting must not show in it unless it is named.
 	KeepsEqual *bool `json:",omitempty"`
+	// Derived replaces all of the derived fields, and an empty Weight ends weighting.
+	Derived map[string]string `json:",omitzero"`
+	Weight  *string           `json:",omitempty"`
 	// MustExist refuses to create the dataset.
 	MustExist bool
 	// Caller, if set, is put in the dataset's audit trail.
@@ -42,7 +45,7 @@ type Change struct {
 
 // sets returns the settings that the change names. Their bits are stored, and so must keep their places.
 func (ch Change) sets() (named idempotency.Aspects) {
-	for i, isNamed := range []bool{ch.Partitions != nil, ch.Retention != nil, ch.Autoscale != nil, ch.EraseWithin != nil, ch.KeepsEqual != nil} {
+	for i, isNamed := range []bool{ch.Partitions != nil, ch.Retention != nil, ch.Autoscale != nil, ch.EraseWithin != nil, ch.KeepsEqual != nil, ch.Derived != nil, ch.Weight != nil} {
 		if isNamed {
 			named |= idempotency.Existence << (1 + i)
 		}
@@ -67,6 +70,12 @@ func (ch Change) recordFor(id shard.DatasetID, s shard.Metadata) *shard.Configur
 	if ch.KeepsEqual != nil {
 		r.Settings.KeepsEqual = *ch.KeepsEqual
 	}
+	if ch.Derived != nil {
+		r.Settings.Definitions.Derived = encodeDerived(ch.Derived)
+	}
+	if ch.Weight != nil {
+		r.Settings.Definitions.Weight = *ch.Weight
+	}
 	return r
 }
 
@@ -81,6 +90,9 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 	}
 	if e := ch.EraseWithin; e != nil && *e != 0 && *e < shard.MinEraseWithin {
 		return shard.Metadata{}, apierr.New(apierr.BadRequest, "erase_within must be at least %.0f minutes", shard.MinEraseWithin.Minutes())
+	}
+	if err := c.checkDefinitions(ctx, id, ch); err != nil {
+		return shard.Metadata{}, err
 	}
 	asked := ch
 	asked.Caller = ""
@@ -116,6 +128,9 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 		}
 		if refusal != nil {
 			return c.unlessMade(ctx, id, call, refusal)
+		}
+		if err := c.checkDerivedNames(ctx, id, s, ch); err != nil {
+			return c.unlessMade(ctx, id, call, err)
 		}
 		if !waited {
 			changes := ch.sets()

@@ -28,6 +28,7 @@ func TestThePageShowsTheRightFigures(t *testing.T) {
 		"stumbles":    testStumbles,
 		"tail":        testLiveTail,
 		"measures":    testSeveralMeasures,
+		"definitions": testDefinitions,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

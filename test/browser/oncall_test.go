@@ -170,3 +170,13 @@ func testSeveralMeasures(s shop) {
 	s.follow("view=alerts&rule=tail")
 	s.see("#recent h2", "p99.9 of duration_ms")
 }
+
+func testDefinitions(s shop) {
+	derived := map[string]string{"pace": "CASE WHEN duration_ms > 500 THEN 'slow' ELSE 'quick' END"}
+	_, err := s.api.Configure(s.t.Context(), "requests", client.Settings{Derived: &derived, Weight: new("duration_ms")})
+	s.must(err)
+	s.follow("dataset=requests&words=pace:slow&column=pace")
+	s.see("#chart .summary", "3,700")
+	s.see("#chart .footnote", "weighted")
+	s.seeOnly(".event td:last-child", "slow|slow|slow|slow|slow")
+}

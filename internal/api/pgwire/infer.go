@@ -23,7 +23,9 @@ type schema struct {
 	fetch  func() (*query.Description, error)
 	fields []query.Field
 	types  map[string][]string
-	err    error
+	// derived has those of the fields that a plain * leaves out.
+	derived map[string]string
+	err     error
 }
 
 func (c *schema) load() {
@@ -34,7 +36,7 @@ func (c *schema) load() {
 	var d *query.Description
 	d, c.err = c.fetch()
 	if c.err == nil {
-		c.fields = d.Fields
+		c.fields, c.derived = d.Fields, writer.DefinitionsOf(d.Definitions).Derived
 	}
 	for _, f := range c.fields {
 		c.types[f.Name] = f.Types
@@ -260,7 +262,7 @@ func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) 
 		}
 		columns = append(columns, column{name: sql.TimeField, oid: oidOf(value.TypeTime, false)})
 		for _, f := range o.schema.fields {
-			if f.Name != sql.TimeField {
+			if f.Name != sql.TimeField && o.schema.derived[f.Name] == "" {
 				columns = append(columns, column{name: f.Name, oid: oidOf(typeOfField(f.Types), false)})
 			}
 		}

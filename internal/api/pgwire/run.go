@@ -83,7 +83,8 @@ func (s *session) run(ctx context.Context, p *portal) error {
 
 // request returns a query with the session's settings.
 func (s *session) request(text string, params []value.Value) query.Request {
-	req := query.Request{SQL: text, Params: params, Timeout: s.timeout(), Session: s, AlertPriority: s.setting("shardlog.priority") == "alert"}
+	req := query.Request{SQL: text, Params: params, Timeout: s.timeout(), Session: s, AlertPriority: s.setting("shardlog.priority") == "alert",
+		Unweighted: s.setting("shardlog.weighted") == "off"}
 	req.UnknownFields, _ = query.ParseUnknownFields(s.setting("shardlog.unknown_fields")) // SET has checked it
 	return req
 }

@@ -74,6 +74,7 @@ var settings = []setting{
 	{name: "shardlog.report_positions", value: "on", accepts: "on|off", changes: true},
 	// Most clients never show a warning, so here an unknown field is an error by default.
 	{name: "shardlog.unknown_fields", value: "error", accepts: "error|null", changes: true},
+	{name: "shardlog.weighted", value: "on", accepts: "on|off", changes: true},
 	{name: "shardlog.priority", value: "normal", accepts: "normal|alert", changes: true},
 }
 

@@ -54,6 +54,13 @@ type collector interface {
 }
 
 func newAggregator(env *Env, agg *sql.Agg) Aggregator {
+	if agg.Weight != nil {
+		return &weighted{env: env, agg: agg, memo: vector.NewMemo(agg.Weight)}
+	}
+	return newUnweighted(env, agg)
+}
+
+func newUnweighted(env *Env, agg *sql.Agg) Aggregator {
 	var c collector
 	switch agg.Func {
 	case sql.AggCountRows:
@@ -76,7 +83,7 @@ func newAggregator(env *Env, agg *sql.Agg) Aggregator {
 		c = &extreme{side: 1, warn: agg.Warn}
 	case sql.AggPercentileDisc, sql.AggPercentileCont:
 		c = newPercentile(env, agg)
-		if isScaled(agg.Arg) {
+		if isScaled(agg.Arg) && agg.Weight == nil {
 			c = &scaledPercentile{c.(*percentile), newPercentile(env, agg)}
 		}
 	case sql.AggApproxPercentile:

@@ -14,7 +14,7 @@ import (
 func Estimates(call, other *sql.Agg) bool {
 	percentiles := call.Func == sql.AggApproxPercentile && (other.Func == sql.AggPercentileDisc || other.Func == sql.AggPercentileCont)
 	counts := call.Func == sql.AggApproxCountDistinct && other.Func == sql.AggCountDistinct
-	return (percentiles || counts) && call.Arg.Op == sql.OpSlot && !call.Arg.IsTime()
+	return (percentiles || counts) && call.Arg.Op == sql.OpSlot && !call.Arg.IsTime() && call.Weight == nil
 }
 
 // EstimateOf returns an exact state that appends as its approximate form does, or nil if it has values which that would skip.

@@ -27,7 +27,7 @@ func IsPercentile(agg *sql.Agg) bool {
 func New(env *Env, place int) Aggregator {
 	agg, pass := env.Plan.Aggs[place], env.Plan.Pass
 	switch {
-	case pass == nil || pass.IsWhole():
+	case pass == nil || pass.IsWhole() || agg.Weight != nil:
 	case IsPercentile(agg):
 		return newFeeder(&histogram{env: env, agg: agg, place: place}, agg)
 	case agg.Func == sql.AggCountDistinct && pass.Values != sql.AllHashes:

@@ -272,6 +272,10 @@ func (a *percentile) at(g uint32, index uint64) value.Value {
 	if w, clamped := a.windows[g]; clamped && !w.Contains(n) {
 		a.env.Unproven.Add(g)
 	}
+	return a.valueOf(n)
+}
+
+func (a *percentile) valueOf(n exact.Number) value.Value {
 	switch {
 	case n.IsFloat:
 		return value.Float(n.Float)
@@ -360,8 +364,8 @@ func (a *approxPercentile) addColumn(s *vector.Scanner, l vector.Located, groups
 	return true
 }
 
-func (a *approxPercentile) Append(dst []byte, _ Encoding) []byte {
-	for g := range uint32(a.groups) {
+func (a *approxPercentile) Append(dst []byte, how Encoding) []byte {
+	for g := range how.Groups(a.groups) {
 		dst = a.histograms.Append(dst, g)
 	}
 	return dst

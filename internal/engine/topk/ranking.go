@@ -57,7 +57,7 @@ func RankingOf(plan *sql.Plan) (r Ranking, b Threshold, ok bool) {
 }
 
 func addsUp(agg *sql.Agg) bool {
-	return agg.Func == sql.AggCountRows || agg.Func == sql.AggCount || agg.Func == sql.AggSum
+	return agg.Func == sql.AggCountRows || agg.Func == sql.AggCount || agg.Func == sql.AggSum && agg.Weight == nil
 }
 
 // UpperBoundOf returns the most that a part with some score, or no part at all, adds

@@ -122,6 +122,7 @@ func (p *Reply) Append(dst []byte, plan *sql.Plan, ask engine.Ask) ([]byte, erro
 		dst = wire.AppendVarint(dst, p.Home.Retention)
 		dst = wire.AppendVarint(dst, p.Home.EraseWithin)
 		dst = wire.AppendBool(dst, p.Home.KeepsEqual)
+		dst = wire.AppendString(wire.AppendString(dst, p.Home.Definitions.Derived), p.Home.Definitions.Weight)
 	}
 	for _, n := range []int64{p.Contents.Blocks, p.Contents.Bytes, p.Contents.Rows,
 		p.Stats.RowsScanned, p.Stats.BlocksScanned, p.Stats.BlocksCached} {
@@ -169,7 +170,7 @@ func DecodeReply(b []byte, plan *sql.Plan) (p *Reply, partial []byte, err error)
 		p.Home = &Home{
 			Position: logtypes.Position(r.Uvarint()), Exists: r.Bool(), Span: r.Uvarint32(),
 			Width: shard.Width(r.Uvarint32()), Autoscale: r.Bool(), Retention: time.Duration(r.Varint()),
-			EraseWithin: time.Duration(r.Varint()), KeepsEqual: r.Bool(),
+			EraseWithin: time.Duration(r.Varint()), KeepsEqual: r.Bool(), Definitions: shard.Definitions{Derived: r.Text(), Weight: r.Text()},
 		}
 	}
 	p.Contents = Contents{Blocks: r.Varint(), Bytes: r.Varint(), Rows: r.Varint()}

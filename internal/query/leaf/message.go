@@ -124,6 +124,7 @@ type Home struct {
 	Retention   time.Duration
 	EraseWithin time.Duration
 	KeepsEqual  bool
+	Definitions shard.Definitions
 }
 
 // Contents sums up live blocks.

@@ -154,6 +154,6 @@ func homeOf(s *replay.Snapshot) *Home {
 	return &Home{
 		Position: s.Position, Exists: s.Exists, Span: s.Span,
 		Width: s.Route.To, Autoscale: s.Settings.Autoscale, Retention: s.Settings.Retention, EraseWithin: s.Settings.ErasureBound(),
-		KeepsEqual: s.Settings.KeepsEqual,
+		KeepsEqual: s.Settings.KeepsEqual, Definitions: s.Settings.Definitions,
 	}
 }

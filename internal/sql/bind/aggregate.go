@@ -56,6 +56,9 @@ func (t *Binder) aggregate(name string, n *pg.FuncCall) *sql.Expr {
 	t.NoAggregates, t.Aliases, t.UsedAggregate = "another aggregate", nil, true
 	defer func() { t.NoAggregates, t.Aliases = "", aliases }()
 
+	if t.Statement.Weight() != "" {
+		t.weight = t.eventWeight
+	}
 	c := t.aggregateCall(name, n)
 	form, isPlain := aggregates[name]
 	switch {
@@ -189,7 +192,23 @@ func (b *builder) Aggregated(f sql.AggFunc, arg, filter *sql.Expr) *sql.Expr {
 	return b.aggregateNode(&sql.Agg{Func: f, Arg: arg, Filter: filter})
 }
 
+// aggregateNode is where every aggregate is made, and so where weights apply.
 func (b *builder) aggregateNode(agg *sql.Agg) *sql.Expr {
+	if b.weight == nil {
+		return b.internAggregate(agg)
+	}
+	switch agg.Func {
+	case sql.AggCount:
+		return b.weightedCount(agg.Arg, agg.Filter)
+	case sql.AggMin, sql.AggMax, sql.AggCountDistinct, sql.AggApproxCountDistinct, sql.AggCollect:
+		// Repeats change no extreme or distinct count, and a list has each event once.
+	default:
+		agg.Weight, b.Weighted = b.weight(), true
+	}
+	return b.internAggregate(agg)
+}
+
+func (b *builder) internAggregate(agg *sql.Agg) *sql.Expr {
 	if agg.Func == sql.AggMode {
 		agg.Arg = b.BeforeGrouping(agg.Arg)
 	}
@@ -217,8 +236,11 @@ func (b *builder) aggregateNode(agg *sql.Agg) *sql.Expr {
 		result = tString
 	}
 	identity := fmt.Sprint(uint8(agg.Func), agg.Fraction, agg.Desc)
-	return b.intern(sql.Expr{Op: sql.OpAggregate, Name: identity, Type: result, Declared: declaredOfAggregate(agg),
-		Args: []*sql.Expr{arg, filter}, Agg: agg, Aggregated: true})
+	args := []*sql.Expr{arg, filter}
+	if agg.Weight != nil {
+		args = append(args, agg.Weight)
+	}
+	return b.intern(sql.Expr{Op: sql.OpAggregate, Name: identity, Type: result, Declared: declaredOfAggregate(agg), Args: args, Agg: agg, Aggregated: true})
 }
 
 func (b *builder) fraction(name string, e *sql.Expr) float64 {

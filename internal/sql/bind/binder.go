@@ -46,6 +46,12 @@ type Binder struct {
 	Filled        []FilledPlaceholder // likewise
 	UsedAggregate bool
 	nesting       int
+
+	// derived has the derived fields met so far. While one is being bound it is nil there, and Statement is its own.
+	derived   map[string]*sql.Expr
+	outermost *parse.Statement
+	// UsedDerived is set once a derived field has been met.
+	UsedDerived bool
 }
 
 func (t *Binder) bindAll(nodes []*pg.Node) []*sql.Expr {
@@ -227,6 +233,9 @@ func (t *Binder) reference(name string) *sql.Expr {
 	}
 	if t.Statement.Dataset == "" && !t.inDelete {
 		t.Fail("the field %q needs a FROM clause", sql.Abbreviate(name))
+	}
+	if e := t.DerivedField(name); e != nil {
+		return e
 	}
 	t.named = append(t.named, name)
 	return t.Field(name)

@@ -41,6 +41,10 @@ type builder struct {
 	items   map[*sql.Expr]*sql.Expr // what each array_agg collects
 	objects map[string]bool         // the fields that are read as JSON
 
+	// weight, if set, gives how many times an event counts. Weighted is set once an aggregate has used it.
+	weight   func() *sql.Expr
+	Weighted bool
+
 	patternSteps *int // in all constant patterns
 
 	// original selects DialectOriginal. Whatever changes the result of an

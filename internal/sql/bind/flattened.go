@@ -68,6 +68,7 @@ func (b *builder) NamedWithObjects(plan *sql.Plan) []string {
 	for _, agg := range plan.Aggs {
 		visit(agg.Arg)
 		visit(agg.Filter)
+		visit(agg.Weight)
 	}
 	var named []string
 	for _, name := range plan.Named {

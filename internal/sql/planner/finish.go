@@ -96,6 +96,7 @@ func (p *planner) finish() *sql.Plan {
 	for _, agg := range out.Aggs {
 		l.Place(agg.Arg)
 		l.Place(agg.Filter)
+		l.Place(agg.Weight)
 		agg.Warn = l.Warning(agg)
 	}
 	inScan := l
@@ -123,6 +124,9 @@ func fingerprint(p *sql.Plan, reused, operands []byte) sql.Fingerprint {
 	}
 	for _, agg := range p.Aggs {
 		text = fmt.Appendln(text, "aggregate", agg)
+		if agg.Weight != nil {
+			text = fmt.Appendln(text, "weight", agg.Weight)
+		}
 	}
 	if !p.Grouped {
 		text = fmt.Appendln(text, "rows", p.Distinct, p.Offset, p.Limit)

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -140,7 +141,7 @@ func (p *planner) groupBy(items []*pg.Node) {
 		case node.GetAConst() != nil:
 			key = p.byOrdinal("GROUP BY", node.GetAConst())
 			p.ownKeys = append(p.ownKeys, key)
-		case key == nil || name == sql.TimeField || key.Aggregated || reads(key, name):
+		case key == nil || name == sql.TimeField || key.Aggregated || reads(key, name) || p.DerivedField(name) != nil:
 			key = p.Bind(node)
 			p.ownKeys = append(p.ownKeys, key)
 		default:
@@ -205,6 +206,7 @@ func (p *planner) outputAliases() map[string]*sql.Expr {
 	for _, key := range p.out.Keys {
 		hide(key)
 	}
+	maps.DeleteFunc(aliases, func(name string, _ *sql.Expr) bool { return seen[p.DerivedField(name)] })
 	return aliases
 }
 
@@ -275,6 +277,6 @@ func Plan(s *parse.Statement, m *sql.Meter, now int64, params ...value.Value) (p
 	defer bind.Catch(&err)
 	p := planner{Binder: bind.NewBinder(s, m, now, params)}
 	plan = p.plan()
-	plan.Deciding = s.DecidingFields()
+	plan.Deciding, plan.Defined, plan.Weighted = s.DecidingFields(), p.UsedDerived || p.Weighted, p.Weighted
 	return plan, nil
 }

@@ -120,6 +120,7 @@ export interface Answer {
   expired?: Record<string, {before: string}>;
   now: string;
   partial: boolean;
+  weighted?: boolean;
   missing_shards: number[];
   warnings: string[];
   stats: {elapsed_ms: number};
@@ -131,6 +132,7 @@ interface Query {
   unknown_fields?: string;
   now?: string;
   until_now?: boolean;
+  weighted?: boolean;
 }
 
 export const query = (body: Query, signal?: AbortSignal) => call<Answer>('query', {method: 'POST', body, signal});

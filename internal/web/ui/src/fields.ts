@@ -1,5 +1,5 @@
 // A dataset's fields, and checking what the user typed against them.
-import {APIError, listFields, query, type Field} from './api';
+import {APIError, call, listFields, pathOf, query, type Field} from './api';
 import {readWords} from './grammar';
 import {useLoad, useTick} from './hooks';
 import type {Search} from './search';
@@ -22,6 +22,14 @@ export async function loadFields(dataset: string, signal?: AbortSignal): Promise
 
 export const loadFieldNames = async (dataset: string, signal?: AbortSignal) =>
   (await loadFields(dataset, signal)).fields.map((field) => field.name);
+
+/** loadDerived returns those of some names that are derived fields, which SELECT * leaves out. */
+export async function loadDerived(dataset: string, names: string[]): Promise<string[]> {
+  if (names.length === 0) return [];
+  // That call needs every shard. Without it, the events are still shown as they are stored.
+  const {derived = {}} = await call<{derived?: object}>(pathOf('datasets', dataset)).catch(() => ({derived: {}}));
+  return names.filter((wanted) => Object.hasOwn(derived, wanted));
+}
 
 /** checkNames has the cluster judge a search's SQL and some names, over no events. It alone decides what is a misspelling. */
 export async function checkNames(search: Search, names: string[], signal?: AbortSignal) {

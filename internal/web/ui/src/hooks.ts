@@ -105,6 +105,7 @@ export function useClock(range: Range, live: boolean): Clock {
 export interface Coverage {
   period: Period;
   partial: boolean;
+  weighted: boolean;
   missingShards: number[];
   warnings: string[];
   /** Retention has deleted events before this time. */
@@ -148,6 +149,7 @@ function coverageOf(answers: Answer[], period: Period): Coverage {
   return {
     period,
     partial: answers.some((a) => a.partial),
+    weighted: answers.some((a) => a.weighted),
     missingShards: [...new Set(answers.flatMap((a) => a.missing_shards))].sort((a, b) => a - b),
     warnings: [...new Set(answers.flatMap((a) => a.warnings))],
     expiredBefore: expiries.reduce((a, b) => Math.max(a, b), -Infinity),

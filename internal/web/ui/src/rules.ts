@@ -21,6 +21,7 @@ export interface Rule {
   for: string;
   unknown_fields?: string;
   erase_labels?: boolean;
+  weighted?: boolean;
   paused?: boolean;
   labels: Labels;
   annotations: Labels;
@@ -53,8 +54,8 @@ export interface RuleChange {
 }
 
 export async function saveRule({content: rule, revision}: Revised<Rule>) {
-  const {sql, every, unknown_fields, erase_labels, paused, labels, annotations, notify} = rule;
-  const content = {sql, every, for: rule.for, unknown_fields, erase_labels, paused, labels, annotations, notify};
+  const {sql, every, unknown_fields, erase_labels, weighted, paused, labels, annotations, notify} = rule;
+  const content = {sql, every, for: rule.for, unknown_fields, erase_labels, weighted, paused, labels, annotations, notify};
   await saveOver('rule', rule.name, {content, revision});
 }
 

@@ -78,6 +78,7 @@ function Footnote({coverage}: {coverage: Coverage}) {
     <p class="footnote">
       <span class={coverage.partial ? 'dot warn' : 'dot good'}>{coverage.partial ? 'partial' : 'complete'}</span> as of{' '}
       {formatStamp(coverage.now).slice(11)} · {figure(Math.ceil(coverage.elapsedMs))} ms
+      {coverage.weighted && ' · weighted'}
       {hasExpired && ` · events before ${formatSecond(coverage.expiredBefore)} have expired`}
     </p>
   );

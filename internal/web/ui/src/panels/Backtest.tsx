@@ -24,7 +24,13 @@ function evaluate(rule: Rule, lengthMs: number, signal: AbortSignal): Promise<Ev
   return inTurn(times, async (time): Promise<Evaluation> => {
     signal.throwIfAborted();
     try {
-      const body = {sql: rule.sql, now: iso(time), until_now: true, unknown_fields: rule.unknown_fields ?? 'error'};
+      const body = {
+        sql: rule.sql,
+        now: iso(time),
+        until_now: true,
+        weighted: rule.weighted,
+        unknown_fields: rule.unknown_fields ?? 'error',
+      };
       const {rows, warnings} = await query(body, signal);
       const first = rows.slice(0, 5).map((row) => row.map(label).join(', '));
       const detail = [several(rows.length, 'row'), ...first].join('\n');

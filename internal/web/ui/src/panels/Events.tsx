@@ -3,10 +3,11 @@ import {useState} from 'preact/hooks';
 import type {Answer} from '../api';
 import {Answered, Nothing} from '../components/Answered';
 import {FilterButtons, Table, type OnFilter} from '../components/controls';
+import {loadDerived} from '../fields';
 import {useAnswers, type Clock} from '../hooks';
 import {href} from '../link';
 import type {Search} from '../search';
-import {rangeSQL, sourceSQL} from '../sql';
+import {name, rangeSQL, sourceSQL} from '../sql';
 import {clip, label, toJSON, type Value} from '../values';
 import {SpanEvents, spanEventsOf} from './SpanEvents';
 
@@ -36,13 +37,14 @@ interface Props {
 
 export function Events({search, clock, within, pageSize = 100, onFilter}: Props) {
   const [limit, setLimit] = useState(pageSize);
-  const {dataset, words, fields, where, filters} = search;
+  const {dataset, words, fields, where, filters, columns} = search;
   const loaded = useAnswers(
-    [dataset, words, fields, where, filters, within, limit],
+    [dataset, words, fields, where, filters, columns, within, limit],
     clock,
     async (ask, period) => {
       const source = sourceSQL(search, rangeSQL(period), ...(within ? [within] : []));
-      const events = eventsOf(await ask(`SELECT *\n${source}\nORDER BY time DESC LIMIT ${limit + 1}`));
+      const selected = ['*', ...(await loadDerived(dataset, columns)).map(name)].join(', ');
+      const events = eventsOf(await ask(`SELECT ${selected}\n${source}\nORDER BY time DESC LIMIT ${limit + 1}`));
       return {events: events.slice(0, limit), hasMore: events.length > limit};
     },
     search.unknown_fields,

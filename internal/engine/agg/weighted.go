@@ -1,0 +1,249 @@
+package agg
+
+import (
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/engine/vector"
+	"github.com/lanternwatch/shardlog/internal/exact"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// weighted is an aggregate that takes each row as many times as its weight. It has an ordinary state for each binary
+// digit, with the rows whose weights have that digit set. So rows are added by the ordinary kernels, and nothing is rounded.
+type weighted struct {
+	env    *Env
+	agg    *sql.Agg
+	groups int
+	digits []digit
+
+	memo vector.Memo
+	// weights is by the memo's classes, and ofRows by place in the rows being added.
+	weights, ofRows []uint64
+}
+
+// A digit has no state until a row needs it.
+type digit struct {
+	state Aggregator
+	rows  uint64
+}
+
+var errWeightsOverflow = apierr.New(apierr.NumericOverflow, "the events' weights add up to more than can be counted")
+
+func (a *weighted) state(place int) Aggregator {
+	a.digits = Extend(a.digits, place+1)
+	d := &a.digits[place]
+	if d.state == nil {
+		// Its bags are always encoded, so no other partial need find them.
+		bags := a.env.bags
+		d.state = newUnweighted(a.env, a.agg)
+		a.env.bags = bags
+		d.state.Grow(a.groups)
+	}
+	return d.state
+}
+
+func (a *weighted) each(visit func(place int, state Aggregator)) {
+	for place, d := range a.digits {
+		if d.state != nil {
+			visit(place, d.state)
+		}
+	}
+}
+
+func (a *weighted) Grow(n int) {
+	a.groups = n
+	a.each(func(_ int, state Aggregator) { state.Grow(n) })
+}
+
+func (a *weighted) Reset() {
+	clear(a.digits)
+	a.groups, a.digits = 0, a.digits[:0]
+	a.Bind()
+}
+
+func (a *weighted) Size() int {
+	size := 8 * (len(a.weights) + len(a.ofRows))
+	a.each(func(_ int, state Aggregator) { size += state.Size() })
+	return size
+}
+
+func (a *weighted) Bind() {
+	a.memo.Forget()
+	a.weights = a.weights[:0]
+	a.each(func(_ int, state Aggregator) { state.Bind() })
+}
+
+func (a *weighted) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
+	if a.memo.Table == nil {
+		a.weights = a.weights[:0]
+	}
+	weigh := func(fresh vector.Selection) {
+		for _, r := range fresh {
+			s.ClassOf[r] = uint32(len(a.weights))
+			a.weights = append(a.weights, uint64(s.Eval(a.agg.Weight, r).Int()))
+		}
+	}
+	if !s.Load(a.agg.Weight.Slots) || !a.memo.Classify(s, rows, &s.ClassOf, weigh) {
+		return
+	}
+	var used uint64
+	a.ofRows = Extend(a.ofRows, len(rows))
+	for i, r := range rows {
+		a.ofRows[i] = a.weights[s.ClassOf[r]]
+		used |= a.ofRows[i]
+	}
+	chosen, taken := s.Buffer(), s.Taken
+	for ; used != 0 && s.Err == nil; used &= used - 1 {
+		place, n := bits.TrailingZeros64(used), uint64(0)
+		for i, r := range rows {
+			chosen[n%vector.ChunkRows] = r
+			n += a.ofRows[i] >> place & 1
+		}
+		a.state(place).Add(s, chosen[:n], groupOf)
+		a.digits[place].rows += n
+		s.Taken = taken
+	}
+}
+
+// Append takes none of the shortcuts of percentiles: a digit's own ranks say nothing of the result's.
+func (a *weighted) Append(dst []byte, how Encoding) []byte {
+	dst = wire.AppendUvarint(dst, len(a.digits))
+	for _, d := range a.digits {
+		dst = wire.AppendUvarint(dst, d.rows)
+		if d.rows > 0 {
+			dst = d.state.Append(dst, Encoding{Only: how.Only})
+		}
+	}
+	return dst
+}
+
+func (a *weighted) Merge(in *Input, ids []uint32) {
+	plain := Input{Reader: in.Reader, Trusted: in.Trusted}
+	for place := range plain.Count(1) {
+		if place >= 64 {
+			plain.Fail()
+			break
+		}
+		if rows := plain.Uvarint(); rows > 0 {
+			a.state(place).Merge(&plain, ids)
+			a.digits[place].rows += rows
+		}
+	}
+	in.Reader = plain.Reader
+}
+
+func (a *weighted) SubtractFrom(*Cut) bool { return false }
+
+func (a *weighted) Result(g uint32, w *sql.Warnings) (value.Value, error) {
+	total := 0.0
+	for place, d := range a.digits {
+		total += float64(d.rows) * float64(uint64(1)<<place)
+	}
+	switch {
+	case total >= 1<<62:
+		return value.Null, errWeightsOverflow
+	case IsPercentile(a.agg):
+		return a.percentile(g, w)
+	}
+	// From the highest digit down, the sum so far is merged into itself and the next digit's state is added.
+	sum, first := newUnweighted(a.env, a.agg), []uint32{0}
+	sum.Grow(1)
+	var encoded []byte
+	add := func(state Aggregator, group uint32) {
+		encoded = state.Append(encoded[:0], Encoding{Only: []uint32{group}})
+		sum.Merge(&Input{Reader: *wire.NewReader(encoded), Trusted: true}, first)
+	}
+	for _, d := range slices.Backward(a.digits) {
+		add(sum, 0)
+		if d.state != nil {
+			add(d.state, g)
+		}
+	}
+	return sum.Result(0, w)
+}
+
+type weightedValue struct {
+	value.Value
+	times uint64
+}
+
+// percentile passes over other values if there are numbers, as it does without weights.
+func (a *weighted) percentile(g uint32, w *sql.Warnings) (value.Value, error) {
+	var most int
+	a.each(func(_ int, state Aggregator) {
+		most += int(stateOf(state).(*percentile).numbers.Count(g))
+	})
+	if budget, bytes := a.env.Budget, int64(most*(value.Null.Size()+8)); budget != nil && bytes > ChargeUnit {
+		defer budget.Grow(-bytes)
+		if err := budget.Grow(bytes); err != nil {
+			return value.Null, err
+		}
+	}
+	ranked, others := make([]weightedValue, 0, most), []weightedValue(nil)
+	a.each(func(place int, state Aggregator) {
+		p := stateOf(state).(*percentile)
+		p.numbers.Each(g, func(n exact.Number, times uint64) {
+			ranked = append(ranked, weightedValue{p.valueOf(n), times << place})
+		})
+		for v, times := range p.others[g] {
+			if v.IsNumber() {
+				ranked = append(ranked, weightedValue{v, times << place})
+			} else {
+				others = append(others, weightedValue{v, times << place})
+			}
+		}
+	})
+	if len(ranked) == 0 {
+		ranked = others
+	}
+	if len(ranked) == 0 {
+		return value.Null, nil
+	}
+	if slices.ContainsFunc(others, func(v weightedValue) bool { return v.Type() != ranked[0].Type() }) {
+		*w |= a.agg.Warn
+	}
+	var n uint64
+	for _, v := range ranked {
+		n += v.times
+	}
+	ranks := ranksOf(a.agg, n)
+	from := selectWeighted(ranked, ranks.from)
+	if ranks.to == ranks.from {
+		return from, nil
+	}
+	return ranks.interpolate(from, selectWeighted(ranked, ranks.to)), nil
+}
+
+// selectWeighted returns the value that would be at an index if all were repeated and sorted. It reorders them.
+func selectWeighted(values []weightedValue, index uint64) value.Value {
+	for {
+		pivot := values[rand.IntN(len(values))].Value
+		var below, equal uint64
+		lower, higher := 0, len(values)
+		for i := 0; i < higher; {
+			switch v := values[i]; value.OrderForms(v.Value, pivot) {
+			case -1:
+				values[i], values[lower] = values[lower], v
+				below, lower, i = below+v.times, lower+1, i+1
+			case 1:
+				higher--
+				values[i], values[higher] = values[higher], v
+			default:
+				equal, i = equal+v.times, i+1
+			}
+		}
+		switch {
+		case index < below:
+			values = values[:lower]
+		case index < below+equal || higher == len(values):
+			return pivot
+		default:
+			values, index = values[higher:], index-below-equal
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// A query is planned by the definitions that its dataset had when this node last read it. The home shard's
+// reply has those at the answer's own position, and the answer stands only if they are the same.
+
+// maxDefinitionBytes bounds those that a node remembers.
+const maxDefinitionBytes = 16 << 20
+
+var errRedefined = errors.New("the dataset has other definitions than the query was planned by")
+
+// definitions are a dataset's. They are never changed, and nil stands for none.
+type definitions struct {
+	parse.Definitions
+	stored shard.Definitions
+	exprs  map[string]*sql.Expr
+	// fields are the events' own that the expressions name.
+	fields []string
+}
+
+func (d *definitions) are(stored shard.Definitions) bool {
+	return d == nil && stored == shard.Definitions{} || d != nil && d.stored == stored
+}
+
+func (n *Node) definitionsOf(tenant TenantID, dataset string) *definitions {
+	d, _ := n.definitions.Get(shard.DatasetID{Tenant: tenant, Name: dataset})
+	return d
+}
+
+// noteDefinitions remembers those that a dataset's home shard has reported, and returns them.
+func (n *Node) noteDefinitions(id shard.DatasetID, stored shard.Definitions) *definitions {
+	d, _ := n.definitions.Get(id)
+	if d.are(stored) {
+		return d
+	}
+	d, bytes := nil, 64
+	if !d.are(stored) {
+		d = &definitions{Definitions: writer.DefinitionsOf(stored), stored: stored, exprs: map[string]*sql.Expr{}}
+		bytes += len(stored.Derived) * statementBytesPerChar
+		for name := range d.Derived {
+			e, fields, _ := planner.DerivedField(d.Definitions, name, nil) // a query that uses it is told what is wrong
+			d.exprs[name], d.fields = e, append(d.fields, fields...)
+		}
+	}
+	n.definitions.Put(id, d, bytes)
+	return d
+}
+
+// forRequest leaves the weight out if that is turned off.
+func (d *definitions) forRequest(req *Request) (own parse.Definitions) {
+	if d != nil {
+		own = d.Definitions
+	}
+	if req.Unweighted {
+		own.Weight = ""
+	}
+	return own
+}
+
+// affect reports whether a plan that was made without them may not hold.
+func (d *definitions) affect(req *Request, plan *sql.Plan) bool {
+	if d == nil {
+		return false
+	}
+	return d.forRequest(req).Weight != "" && plan.Grouped || slices.ContainsFunc(plan.Named, func(name string) bool {
+		if object, isObject := sql.DerivedOf(name); isObject {
+			name = object.Argument
+		}
+		return d.isDerived(name)
+	})
+}
+
+func (d *definitions) isDerived(name string) bool { return d != nil && d.Derived[name] != "" }
+
+// withTypeQuestions adds to a statement's qualified names, if it asks about any field's type, those that derived fields pass on.
+func (d *definitions) withTypeQuestions(qualified map[string]string) map[string]string {
+	if d != nil && slices.ContainsFunc(slices.Collect(maps.Keys(qualified)), sql.AsksType) {
+		for _, field := range d.fields {
+			qualified[sql.TypeQuestion+field] = field
+		}
+	}
+	return qualified
+}
+
+// listDerived adds a dataset's derived fields to the known ones in a description of it.
+func (n *Node) listDerived(id shard.DatasetID, reply *leaf.Reply) {
+	d := n.noteDefinitions(id, reply.Home.Definitions)
+	if d == nil {
+		return
+	}
+	fields := map[string]shard.Types{}
+	maps.Copy(fields, reply.Contents.Fields)
+	for name, e := range d.exprs {
+		fields[name] = shard.Boolean | shard.Number | shard.String
+		for types, sole := range soleType {
+			if e != nil && e.TypeOver(func(field string) value.Type { return soleType[reply.Contents.Fields[field]] }) == sole {
+				fields[name] = types
+			}
+		}
+	}
+	reply.Contents.Fields = fields
+}
+
+// query answers a statement, or one scan of a composite one.
+func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeout time.Duration) (*Answer, error) {
+	for range maxResolutions {
+		answer, dataset, err := n.queryAsDefined(ctx, tenant, &req, readTimeout)
+		if err == nil {
+			return answer, nil
+		}
+		if req.definitions != nil && slices.Contains(refusalsOfMeaning, n.classify(err).Code) {
+			// The fault may be that of definitions which are gone. A query that fails has not seen its dataset's.
+			if reply, _ := n.describe(ctx, tenant, dataset, readTimeout); reply != nil && !req.definitions.are(reply.Home.Definitions) {
+				continue
+			}
+		}
+		if !errors.Is(err, errRedefined) {
+			return nil, err
+		}
+	}
+	return nil, apierr.New(apierr.Unavailable, "the dataset's definitions kept changing while the statement ran: try again")
+}
+
+var refusalsOfMeaning = []apierr.Code{apierr.BadQuery, apierr.QueryTooLarge, apierr.NumericOverflow}
+
+// weightedAmong returns those of a statement's datasets that are taken to have weights.
+func (n *Node) weightedAmong(tenant TenantID, req *Request, names []string) (weighted []string) {
+	for _, name := range names {
+		if n.definitionsOf(tenant, name).forRequest(req).Weight != "" {
+			weighted = append(weighted, name)
+		}
+	}
+	return weighted
+}
