@@ -49,7 +49,8 @@ These are one story, oldest first.
 | [Known fields](known-fields.md) | Remember fields until the dataset is dropped, and refuse unknown ones. | Stands. |
 | [Skipped rows](skipped-rows.md) | A rule or a delete that would pass over numbers written as text is refused. | Stands. |
 | [Differences from PostgreSQL](postgresql-differences.md) | Test against a real PostgreSQL, and give expressions declared types. | Stands. |
-| [The relational layer](relational-layer.md) | Our own joins and windows above the engine, and not DuckDB. Hold snapshots between scans, make independent ones together, and keep plans while only times change. | Stands. |
+| [The relational layer](relational-layer.md) | Our own joins and windows above the engine, and not DuckDB. Hold snapshots between scans, make independent ones together, and keep plans while only times change. | Stands. Its scans as text were **replaced** by fragments. |
+| [Splitting `sql`](sql-packages.md) | Six packages around one typed plan. Scans go to other nodes as resolved trees. | Stands. |
 | [Held snapshots](held-snapshots.md) | A statement's hold is a lease that its coordinator renews. A long read holds only its own blobs. | Stands. |
 | [JSON and ordered aggregates](json-and-ordered-aggregates.md) | Rebuild flattened objects in the scan. Three new states serve the new aggregates. | Stands. |
 | [Patterns, lists and stars](text-search.md) | Look for literals first, then run a DFA. Read a `*` only for the events in the answer. | Stands. |

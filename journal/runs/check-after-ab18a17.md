@@ -73,3 +73,6 @@ By another model, later that day. Each check but K9's was shown to fail under th
 | `checkRestored` | A replay that matches a surviving delete must be refused, and no other unless a condition is erased. A new test erases none. | Refusing all; refusing none |
 | `test/differential` | 50 more queries a seed compare numerics with DuckDB's decimals. | Numerics as floats, which the old queries pass |
 | The flow's fuzzers | eab303af had given the seeds back. Under `-race` they still run a fifth of the rounds. | Not tried |
+
+The tightened checker passed seed 130101 (kills, pauses and cuts, with `--also bulk`). Seed 131901, with every fault and `--also all` on 14 cores at a load average of 100 to 180, **failed** `fresh` once:
+a minute after a lost host, a query node that was refusing queries with 429 gave no whole answer for 5 s. It was not run again. Its 52 faults gave no wrong answer and no notice, and 372 replies of 409 all had an earlier try.
