@@ -43,12 +43,18 @@ The other half filter or group by routes, users, durations or one service's fiel
 Histograms and sketches by class would add a quarter, for more memory than the rows of a narrow pane, and a delete spoils an extreme in nearly every pane of a cube. **So no cube was built, and this limit is missed.**
 Only a scan that is spread over ten times the cores would hold it.
 
+`steady` misses in the same way whenever its largest tenant opens a dashboard in the measured minute. In one run of c5be2dcd, 15 panels over 62M rows took 2.4 CPU-seconds and 1.2 s.
+That was the p99 of the ten largest tenants, and the run's only miss. The floor there is 0.5 s: the sweep used fewer than three of the five free cores.
+
 A delete has the same shape. Its rows lie on nearly every page of the panels' windows, and panels wait 1 to 4 s while those are fetched. Alerts don't, as their rows are in memory.
 
 ## `varied`
 
 Its cold start is bound by zstd: text takes about 180 ns a row, and each pattern that comes for the first time needs its window's. I estimate that at 330 CPU-seconds, and 90 s of warm-up have about 340 to spare in all.
 Keeping the text for them would take 12 GB.
+
+At half size and with one seed, the starting build missed both panel limits (5.7 and 8.8 s for the ten largest tenants). Now every limit held: alert p99 48 ms, panels 83 ms, long panels 65 ms.
+At full size it missed (alert p99 380 ms, 98.8% answered), but that run was before builds had their own class and kept their views. It has not been repeated.
 
 ## Wrong guesses
 
@@ -59,6 +65,8 @@ Keeping the text for them would take 12 GB.
 
 ## Not done
 
+- **A cold start of `steady` takes 60 to 80 s** until no panel is refused or waits for seconds, which is most of the warm-up. In the slowest run the largest tenant's sweeps had about one core.
+  I suspect that its waiting panels made it count as crowded, which paces the very builds that they wait for.
 - **Slices from panes,** which would spare steady state its second scan (110 to 220 ns an event). A pane less the rows of unlisted blocks would do, but only for a set of one shard, and most events are in wider ones.
 - **Remnants don't survive a delete,** so `whale` scans its history again for its slices.
 - **Fetching a delete's rows while it is only announced,** which would end the panels' wait.
