@@ -4,3 +4,46 @@
 One machine can't say: its packets cost next to nothing, and its hosts share their cores, so a lost zone takes no processors with it. [The one earlier try](../real-machines.md) at this rate collapsed, with a third of each machine in the network.
 
 **The smallest cluster that answers it** has about 70 cores, so that the largest tenants span hosts and each zone has several: twelve hosts of six cores, and two generators of eight.
+
+**The answer is no, but it is near.** At 78,000 events/s a core the hosts are 55% busy and no longer collapse. Two limits are missed narrowly, and only with more memory than the default of that build gave.
+That leaves no room to lose a zone. At 51,000 a core a zone's loss took 13 s, where the limit is 10.
+
+## The runs
+
+8 January 2027. AMD EPYC virtual machines of 6 cores and 24 GB, four to a zone, on a tunnelled network with a round trip of 2 ms, without TLS. `shardlog plan --zones` with its defaults: 8,192 shards, nine log nodes, and on each host a node of the other roles.
+`bench/standard --history 20M`, one run each. **Windows were thin,** since a disk held 24 GB: panels' were 6 to 15% full, and alerts' 100, 100, 48 and 82%. Waits are p99, for all tenants / the ten largest, and **bold** is over the limit.
+
+| | Commit | Events/s | Memory | Alerts | Panels to 1 h | Ack | Answered | Events per CPU-s | Query, ingest, blob, compactor, log (µs) |
+| --- | --- | --: | --- | --- | --- | --- | --: | --: | --- |
+| 1, calm | a467f4b | 5.6M | default | **6.1 s** / **refused** | **refused** | **510 ms** | **99.3%** | 164k | 2.48, 1.54, 1.14, 0.42, 0.42 |
+| 2, the same seed | a467f4b | 5.6M | `--memory 15GiB` | **146** / **124** ms | 176 / **310** ms | 350 ms | 100% | 198k | 1.60, 1.54, 0.96, 0.41, 0.45 |
+| 3, a zone lost | a467f4b | 5.6M | default | **refused** | **refused** | **620 ms** | **91.0%** | 181k | 2.14, 1.56, 0.92, 0.44, 0.37 |
+| 4, a zone lost, then an upgrade | 4423fa8 | 3.7M | `--memory 15GiB` | 76 / **305** ms | 160 / **580** ms | 300 ms | 99.99 / **99.87%** | 169k | 2.35, 1.49, 0.87, 0.49, 0.59 |
+
+Runs 1 and 2 measured 90 s after 290, run 3 125 s after 80, and run 4 400 s after 90. Nothing was wrong, lost or doubled: every position and total was checked, and 629 to 1,272 answers a run were recomputed.
+
+In run 2 our processes used 28 of the 72 cores, and the machines about 40. The rest is the tunnel and stolen time. 149 bytes an event crossed between zones.
+
+## What they showed
+
+**A cliff in memory.** Run 1 was much like run 2 for 230 s. Then one query node reached 6.9 GB of its 8.3, as the largest tenants passed 100M rows. Its host went to 97% busy for good, in collection, page faults and reading blobs again, while the others stayed near 60%.
+The host whose memory was read used only 10 of its 24 GB. With a larger budget the largest query node took 12.3 GB, and nothing tipped. That is one pair of runs, but it fits the profile. The default has since been raised ([flow](../flow.md)), which was not tried on real machines.
+
+**What is left in run 2** comes in bursts of 10 s. Machines lost up to 34% of their time to the hypervisor over 40 s, and the generators lagged too (p99 42 ms). I did not separate that from our own causes.
+
+**A zone needs its own headroom.** It was cut off from everyone, then lost power, and started again 55 s later. In run 3 the eight other hosts went from 55% busy to between 73 and 97%. Writes were back in about 10 s, but queries never:
+5,584 polled alerts got 429 while panels held their tenants' places, and 439 rules went `unknown`. The returning nodes took 34 to 58 s to warm, and the run ended first. In run 4, from about 42% busy, alerts and panels were back in 13 s, 39 writes had to be sent again, and no rule went `unknown`. The zone's return cost nothing.
+
+**The upgrade** was to a build of the same tree with the next cluster version. Seven of the twelve hosts were done when the run ended, so nothing was finalized. Most took about 23 s.
+One query node's handover ran out its 40 s, it took 65 s to warm again, and the largest tenants missed their limits around then and later. No write failed. 36 queries got 429 at some time in the run.
+
+**Stored bytes** fell from 28.6 an event to 21.6 between the two commits, with sorted blocks.
+
+## What I got wrong
+
+- I started each host right after its own `init`. Once, one `init` found the others already running and rightly refused, which cost five minutes. Format all hosts first.
+- The marks for the faults were 13 s and 3 s early, and were moved to the faults' logged times before judging.
+
+## The next question
+
+Whether run 2 holds with today's default memory and quiet generators. The larger runs wait for that.
