@@ -21,7 +21,8 @@ func TestDefinitions(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--hurry")
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
-		"refused": testRefusedDefinitions, "derived": testDerivedFields, "weights": testWeights, "redefined": testRedefinition, "rules": testRulesByDefinitions,
+		"refused": testRefusedDefinitions, "derived": testDerivedFields, "weights": testWeights, "redefined": testRedefinition,
+		"memory": testWeightsInLittleMemory, "rules": testRulesByDefinitions,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -176,6 +177,21 @@ func testWeights(t *testing.T, c *harness.Cluster, me caller) {
 	me.wantRows("SELECT count(*) FROM d WHERE ms > 0", "[[7]]")
 	me.configure(`{"weight": ""}`).ok()
 	me.wantRows("SELECT count(*) FROM d WHERE ms > 0", "[[3]]")
+}
+
+// testWeightsInLittleMemory has answers that take several passes.
+func testWeightsInLittleMemory(t *testing.T, c *harness.Cluster, me caller) {
+	me.configure(`{"partitions": 4, "derived": {"w": "1 + n % 3"}, "weight": "w"}`).ok()
+	const events = 300_000
+	for first := 0; first < events; first += events / 6 {
+		me.send("d", numbered(first, events/6)).ok()
+	}
+	me.as(c.AdminToken).call("PUT", "/v1/tenants/memory", `{"query_memory_bytes": 4000000}`).ok()
+	const median = "percentile_disc(0.5) WITHIN GROUP (ORDER BY n)"
+	awaitStatus(t, 422, func() reply { return me.query("SELECT " + median + " FROM d") }).refused(422, "query_too_large")
+	me.wantRows("SELECT n, sum(n), count(*) FROM d GROUP BY n ORDER BY 2 DESC LIMIT 2", "[[299999,899997,3],[299996,899988,3]]")
+	me.wantRows("SELECT div(n, 3), "+median+" FROM d GROUP BY 1 ORDER BY 2 DESC LIMIT 1", "[[99999,299998]]")
+	me.wantRows("SELECT count(DISTINCT n::text || 'a long tail to each'), avg(w * 3) FROM d", "[[300000,7]]")
 }
 
 // testRedefinition asks each statement often enough for its plan and results to be kept.
