@@ -241,10 +241,11 @@ func checkWordIndex(t *testing.T, b *Block) (share float64) {
 			for _, term := range terms {
 				hits, err := b.FindTerm(term, b.get)
 				_, end := b.Find(name)
-				if err != nil || !slices.Contains(hits.Columns, end-1) || Intersect(hits.Rows, []Span{{n, n + 1}}) == nil {
+				at := slices.Index(hits.Columns, end-1)
+				if err != nil || at < 0 || Intersect(hits.Rows[at], []Span{{n, n + 1}}) == nil {
 					t.Fatalf("%q is in %s of row %d, but its hits are %v, %v", term, name, n, hits, err)
 				}
-				for _, span := range hits.Rows {
+				for _, span := range b.Union(slices.Concat(hits.Rows...), 0) {
 					if string(term) == fmt.Sprintf("o%dx", row.Fields["serial"]) {
 						share += step * float64(span.Len()) / float64(b.Rows*b.Rows)
 					}
@@ -269,7 +270,7 @@ func TestTheWordIndexTellsThePages(t *testing.T) {
 	}
 	// Damage tells nothing.
 	hits, err := b.FindTerm("nowhere", func(_, length int64) ([]byte, error) { return make([]byte, length), nil })
-	if err != nil || !slices.Equal(hits.Rows, []Span{b.All()}) {
+	if err != nil || !slices.Equal(hits.Rows[0], []Span{b.All()}) {
 		t.Errorf("got %v, %v", hits, err)
 	}
 }

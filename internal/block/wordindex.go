@@ -232,10 +232,10 @@ func (z zonedColumn) rowsIn(h *Header, zones []int) (spans []Span) {
 	return h.Union(spans, 0)
 }
 
-// Hits is where a term may match: only in those columns, and only in those rows. Both ascend.
+// Hits is where a term may match: only in those ascending columns, and in each only in its Rows.
 type Hits struct {
 	Columns []int
-	Rows    []Span
+	Rows    [][]Span
 }
 
 // mostProbes is how many of a term's tokens are tried.
@@ -294,10 +294,9 @@ func (h *Header) FindTerm(term words.Term, get Get) (hits Hits, err error) {
 	}
 	for i, spans := range rows {
 		if spans != nil {
-			hits.Columns, hits.Rows = append(hits.Columns, i), append(hits.Rows, spans...)
+			hits.Columns, hits.Rows = append(hits.Columns, i), append(hits.Rows, spans)
 		}
 	}
-	hits.Rows = h.Union(hits.Rows, 0)
 	return hits, nil
 }
 

@@ -40,7 +40,7 @@ func needlesOf(e *sql.Expr, h *block.Header) (sets [][]Needle) {
 	case e == nil:
 	case e.Op == sql.OpCall:
 		if term, isSearch := e.SearchTerm(); isSearch {
-			set = []Needle{{Column: AnyColumn, Text: string(term)}}
+			set = []Needle{vector.TermNeedle(e, term)}
 		}
 	case e.Op == sql.OpAnd:
 		for _, arg := range e.Args {

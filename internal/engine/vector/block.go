@@ -44,4 +44,6 @@ type Columns interface {
 type Needle struct {
 	Column int
 	Text   string
+	// Field, if set, is the only one in which a term counts.
+	Field string
 }

@@ -88,7 +88,7 @@ func (c *comparison) Bind(s *Scanner) Outlook {
 			c.index, most = i, info.Count
 		}
 		verdict := c.judge(&info)
-		mayHave := func(text string) bool { return !slices.Contains(s.Absent, Needle{i, text}) }
+		mayHave := func(text string) bool { return !slices.Contains(s.Absent, Needle{Column: i, Text: text}) }
 		if len(c.strings) > 0 && !slices.ContainsFunc(c.strings, mayHave) {
 			verdict = decided(c.outside).Keeps
 		}

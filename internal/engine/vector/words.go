@@ -12,6 +12,15 @@ import (
 // AnyColumn is the Column of a Needle whose Text is a words.Term, which any string may match.
 const AnyColumn = -1
 
+// TermNeedle returns what a search for a term needs.
+func TermNeedle(search *sql.Expr, term words.Term) Needle {
+	needle := Needle{Column: AnyColumn, Text: string(term)}
+	if _, inAnyField := sql.DerivedOf(search.Args[0].Name); !inAnyField && search.Args[0].Op == sql.OpSlot {
+		needle.Field = search.Args[0].Name
+	}
+	return needle
+}
+
 // findTerm returns the rows in which any of the columns matches a term. Each
 // distinct string is tested once, and a column without a match costs nothing more.
 func (s *Scanner) findTerm(term words.Term, indexes []int) RowSet {
@@ -70,7 +79,7 @@ type searching struct {
 }
 
 func (p *searching) Bind(s *Scanner) Outlook {
-	if p.want && slices.Contains(s.Absent, Needle{AnyColumn, string(p.term)}) {
+	if p.want && slices.Contains(s.Absent, TermNeedle(p.expr, p.term)) {
 		return decided(false)
 	}
 	return p.evaluated.Bind(s)

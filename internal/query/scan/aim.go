@@ -125,5 +125,10 @@ func (t *task) rowsWith(ctx context.Context, store blockcache.Getter, needle eng
 		t.hits = map[words.Term][]int{}
 	}
 	t.hits[term] = hits.Columns
-	return hits.Rows, true, nil
+	for n, column := range hits.Columns {
+		if needle.Field == "" || needle.Field == h.Info(column).Name {
+			spans = append(spans, hits.Rows[n]...)
+		}
+	}
+	return spans, true, nil
 }
