@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
+	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -87,7 +88,7 @@ func (r *run) load(ctx context.Context, parts []Part, fields []string, visit fun
 		b.Columns = d
 		return visit(ctx, t.index, b, int64(size))
 	}
-	return r.visitAll(ctx, parts)
+	return r.visitAll(ctx, tasksOf(parts))
 }
 
 // Hidden is the rows of a block that some deletes hid.
@@ -115,13 +116,22 @@ func (s *Scanner) NewlyHidden(ctx context.Context, job *Job, parts []Part, field
 		}
 		return err
 	}
-	return found, r.visitAll(ctx, parts)
+	return found, r.visitAll(ctx, slices.DeleteFunc(tasksOf(parts), task.isMissed))
 }
 
-// visitAll runs the parts, and returns any block's failure as an error.
-func (r *run) visitAll(ctx context.Context, parts []Part) error {
+// isMissed reports whether the log alone shows that no delete above the snapshot's position hides a row of the block.
+func (t task) isMissed() bool {
+	h := replay.Hider{Block: t.Block}
+	return !slices.ContainsFunc(t.Snapshot.DeletesFor(t.Block), func(d shard.Predicate) bool {
+		_, known := h.Saved(&d) // which without a vector means none
+		return d.Position > t.Snapshot.Position && !known
+	})
+}
+
+// visitAll runs the tasks, and returns any block's failure as an error.
+func (r *run) visitAll(ctx context.Context, tasks []task) error {
 	r.inPassing = true
-	err := r.do(ctx, tasksOf(parts))
+	err := r.do(ctx, tasks)
 	for s, f := range r.failures {
 		err = errors.Join(err, &BlockError{s, f})
 	}
