@@ -77,7 +77,7 @@ func TestLayoutsChangeNoAnswerAndNoWarning(t *testing.T) {
 		"service = 's3' AND status >= 400", "status >= 400 AND service = 's3'", "service = 's3' AND " + edge, edge,
 		"who = 'u7'", "who = '7'", "who = 7", "who IN ('u8', 'u9') AND service = 's2'",
 		"search('o31000x')", "search(body, 'o31000x')", "search('c77x')", "search(cause, 'o31000x') OR search(cause, 'c77x')", "search(cause, 'waiting') AND search(body, 'c77x')", "search(service, 'c77x') OR search('c77x')",
- "search('c77x customer') AND service IN ('s1', 's2', 's3')", "search('o5x') OR search('o59999x')",
+		"search('c77x customer') AND service IN ('s1', 's2', 's3')", "search('o5x') OR search('o59999x')",
 		"search('\"waiting for\"') AND " + edge, "search('o1234*')", "search('nowhere')", "NOT search('o31000x')", "status >= 400 AND search('c77x')",
 		"search('s3') AND NOT search('c77x')", "body LIKE '%in 17 ms'", "body ~ 'c7[0-9]x' AND who <> 'u1' AND " + edge,
 	}
