@@ -62,3 +62,8 @@ States shared between views, panes updated in place and a lasting cube were not 
 
 On five cores, with 10 GiB for each query node, the first builds were still under way after 150 s, and eight limits were missed at a peak of 26 GB. A cold start takes about 270 CPU-seconds beyond the steady load, and five cores spare 150 in the warm-up.
 Each rule and each dashboard reads the same five minutes for itself. On eight cores the peak is 31 GB, half of it the cache of those blocks. Reading them into the flow first would spare both, but a flow can't add a field to rows that it has.
+
+On twelve hosts, one query node at its budget of 8.3 GB tipped over for good. Reading the code showed two ways in which a lack of memory made for more scans: open segments were cut to a few megabytes, and large panels were shed by a stale saving.
+Both are mended, and a host's query node now gets half of the host. **The collapse was not reproduced,** so its cause is not known. One tenant at 200,000 events/s on 2 GiB, where its rows don't fit, ran once on each build, side by side on four cores each.
+Alert p99 was 166 ms before and under 100 ms after, and the panels of new dashboards took 7.3 and 6.2 s. Neither run shed a view. The second also missed the level of live blocks.
+Rows that can never reach their windows' start still take up to 42% of the budget from the cache. Giving them up early is untried, since a brief burst would look the same.
