@@ -11,7 +11,7 @@ That leaves no room to lose a zone. At 51,000 a core a zone's loss took 13 s, wh
 ## The runs
 
 8 January 2027. AMD EPYC virtual machines of 6 cores and 24 GB, four to a zone, on a tunnelled network with a round trip of 2 ms, without TLS. `shardlog plan --zones` with its defaults: 8,192 shards, nine log nodes, and on each host a node of the other roles.
-`bench/standard --history 20M`, one run each. **Windows were thin,** since a disk held 24 GB: panels' were 6 to 15% full, and alerts' 100, 100, 48 and 82%. Waits are p99, for all tenants / the ten largest, and **bold** is over the limit.
+`bench/standard --history 20M`, one run each. **Windows were thin,** since a disk held 24 GB: panels' were 6 to 15% full, and alerts' 99, 100, 48 and 82%. Waits are p99, for all tenants / the ten largest, and **bold** is over the limit.
 
 | | Commit | Events/s | Memory | Alerts | Panels to 1 h | Ack | Answered | Events per CPU-s | Query, ingest, blob, compactor, log (µs) |
 | --- | --- | --: | --- | --- | --- | --- | --: | --: | --- |
@@ -32,10 +32,10 @@ The host whose memory was read used only 10 of its 24 GB. With a larger budget t
 **What is left in run 2** comes in bursts of 10 s. Machines lost up to 34% of their time to the hypervisor over 40 s, and the generators lagged too (p99 42 ms). I did not separate that from our own causes.
 
 **A zone needs its own headroom.** It was cut off from everyone, then lost power, and started again 55 s later. In run 3 the eight other hosts went from 55% busy to between 73 and 97%. Writes were back in about 10 s, but queries never:
-5,584 polled alerts got 429 while panels held their tenants' places, and 439 rules went `unknown`. The returning nodes took 34 to 58 s to warm, and the run ended first. In run 4, from about 42% busy, alerts and panels were back in 13 s, 39 writes had to be sent again, and no rule went `unknown`. The zone's return cost nothing.
+5,584 polled alerts got 429 while panels held their tenants' places, and 439 rules went `unknown`. The returning nodes took 34 to 58 s to warm, and the run ended first. In run 4, from about 42% busy, alerts and panels were back in 13 s, 39 writes had to be sent again, 36 queries got 429, and no rule went `unknown`. The zone's return cost nothing.
 
 **The upgrade** was to a build of the same tree with the next cluster version. Seven of the twelve hosts were done when the run ended, so nothing was finalized. Most took about 23 s.
-One query node's handover ran out its 40 s, it took 65 s to warm again, and the largest tenants missed their limits around then and later. No write failed. 36 queries got 429 at some time in the run.
+One query node's handover ran out its 40 s, it took 65 s to warm again, and the largest tenants missed their limits around then and later. No request failed.
 
 **Stored bytes** fell from 28.6 an event to 21.6 between the two commits, with sorted blocks.
 
