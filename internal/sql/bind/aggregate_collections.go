@@ -143,6 +143,9 @@ func (b *builder) totalOfDistinct(c aggregateCall, mean bool) *sql.Expr {
 func (b *builder) bitAggregate(c aggregateCall, operator *sql.Function) *sql.Expr {
 	b.expectArguments(c, 1)
 	item := b.call("whole_number", functions.WholeNumber, c.args[0])
+	if c.name == "bit_xor" && b.weight != nil {
+		item, b.Weighted = b.call("repeated_xor", functions.RepeatedXor, item, b.weight()), true
+	}
 	eval := func(collection, _, _ value.Value) (result value.Value) {
 		for v, count := range functions.CollectedCounts(collection) {
 			switch {

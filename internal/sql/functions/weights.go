@@ -43,3 +43,6 @@ var WeightedCount = &sql.Function{Params: takes(tNumber), Result: tNumber, Decla
 		}
 		return value.Null, sql.UnsuitableValue
 	}}
+
+// RepeatedXor takes a whole number and a weight, and gives the exclusive or of that many copies.
+var RepeatedXor = overInts(func(v, weight int64) int64 { return v * (weight % 2) })
