@@ -295,9 +295,7 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	defer w.job.CPU.Stall()()
 	var places chan struct{}
 	isLong := rows >= longGapRows && !isAlert
-	// Among many, an alert's long scan would only put off the builds that all of them are waiting for.
-	waiters := m.waiters.Load()
-	if w.mayScan && !isLong && (waiters <= fewWaiters || isAlert && (waiters <= manyWaiters || rows < smallScan)) && !m.cfg.Contended() {
+	if w.mayScan && !isLong && (isAlert || m.waiters.Load() <= fewWaiters) && !m.cfg.Contended() {
 		places = m.scanning
 	}
 	select {
