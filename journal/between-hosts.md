@@ -24,9 +24,10 @@ Twelve real machines at a467f4b0 moved 195 between zones. That excess was not tr
 | Lingering blocks leave every 100 ms, not 50. This had [lost](wake-ups.md#what-lost) on a smaller cluster | 0.13 µs an event, scaled to `steady` from a run with its requests and 7% of its events. Acknowledgements' p99 is 45 ms later, at 295 to 340 |
 | A block that has spent that wait in a queue leaves within 25 ms | Not timed. The p99 had reached 460 ms in `varied` at 85% busy |
 | Retention's and compactors' records wait for the log's next burst | Log nodes' fsyncs 116 to 77 a second, and their CPU 14% less. That pair also had the delayed commits below |
-| The linger probe starts over after a pause in the traffic | [Small batches](direct-decoders.md) linger when they come in spells |
+| The linger probe starts over after a pause in the traffic | [Small batches](direct-decoders.md#a-second-pass) linger when they come in spells |
 
-**The aim of 2 µs is missed.** Two later full-size runs, with the first two changes and on a noisier host, gave 2.56 and 2.68.
+**The aim of 2 µs is missed.** The last two full-size runs, with that day's other work too, gave 2.39 and 2.30, against 2.38 at the start: ingest 1.18 and 1.16, blob 0.57 and 0.50, compactor 0.36, log 0.28.
+Two runs in between gave 2.56 and 2.68, so the host's noise is as large as the gains.
 
 ## Where the rest is
 

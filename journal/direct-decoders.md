@@ -66,13 +66,43 @@ Comparing a guessed name by three words seemed to gain 5 to 10% on wide events, 
 Of wide OTLP logs, inflating is 19%, the key's SHA-256 15%, walking the protobuf and finding names about 20%, filling columns 30%, and encoding most of the rest. NDJSON has a cheaper hash, and its walk is in assembly.
 OTLP's JSON has twice the bytes of NDJSON: inflating and hashing nested events takes 3.3 µs, which is all that NDJSON takes. So no decoder alone brings that within 1.3.
 
+## A second pass
+
+- **Pairs of names and values are walked in assembly,** for OTLP and Loki, and their numbers and long texts are staged as NDJSON's are.
+- **OTLP's and Loki's keys are BLAKE3.** The key picks the shard, so while a dataset has an earlier build's receipts, the SHA-256 key is looked up too. A mark in the receipt's tail tells those apart.
+
+Ingest nodes' µs an event, ab18a17 → 6f9cfd82, with the ratio to NDJSON in gzip. Medians of three alternating runs on new seeds, on two cores of a busy AMD EPYC, with 1.1 to 2.1 s a cell.
+The last run was cut short, so **the new build has only two for narrow batches of 100 and 5,000.** One cell's runs can differ by over half.
+
+| Way | Narrow, 10 | Narrow, 100 | Narrow, 5,000 | Wide, 5,000 | Nested, 5,000 | Text, 5,000 |
+| --- | --- | --- | --- | --- | --- | --- |
+| ndjson-gzip | 56 → 31 | 8.6 → 2.9 | 2.5 → 1.0 | 15 → 8.6 | 5.6 → 3.5 | 11 → 5.9 |
+| ndjson-zstd | 63 → 24 | 7.2 → 3.4 | 1.8 → 1.2 (1.20) | 11 → 9.2 (1.27) | 4.3 → 3.5 (1.09) | 6.8 → 6.8 (1.11) |
+| ndjson-plain | 54 → 21 | 7.3 → 2.7 | 1.2 → 0.9 (0.88) | 9.1 → 7.9 (0.92) | 3.4 → 2.5 (0.84) | 5.8 → 6.0 (1.00) |
+| otlp-logs | 79 → 29 | 21 → 3.9 | 13 → 1.4 (1.38) | 112 → 9.9 (1.27) | 49 → 5.5 (1.56) | 23 → 6.8 (1.11) |
+| otlp-spans-grpc | 91 → 50 | 23 → 5.3 | 16 → 1.8 (1.79) | 117 → 12 (1.38) | 50 → 5.5 (1.66) | 25 → 7.1 (1.11) |
+| otlp-json | 106 → 28 | 42 → 4.5 | 36 → 2.6 (2.59) | 286 → 23 (2.33) | 116 → 9.8 (3.13) | 41 → 8.4 (1.34) |
+| loki | 77 → 22 | 17 → 3.4 | 8.8 → 1.5 (1.46) | 73 → 9.2 (1.07) | 23 → 3.4 (1.09) | 15 → 6.6 (1.05) |
+| loki-json | 78 → 29 | 25 → 4.0 | 19 → 1.9 (1.85) | 139 → 13 (1.53) | 55 → 5.5 (1.66) | 27 → 7.2 (1.22) |
+| bulk | 68 → 24 | 12 → 3.6 | 5.0 → 1.5 (1.51) | 22 → 13 (1.54) | 9.7 → 4.5 (1.38) | 16 → 8.8 (1.36) |
+| arrow | 59 → 26 | 7.4 → 3.7 | 1.7 → 1.3 (1.29) | 15 → 9.2 (1.00) | 4.3 → 4.2 (1.28) | 6.4 → 5.4 (0.89) |
+
+**In large batches 1.3 is met by Arrow, by Loki but for narrow events, and by OTLP's logs if wide or text. Spans, both JSON forms and `_bulk` miss it** on all but text, where they are about at it.
+
+Small batches of NDJSON alone, in 4 s cells, cost ingest, log and blob nodes together:
+
+| Three alternating runs | ab18a17 | 6f9cfd82 | Ratio |
+| --- | --- | --- | --- |
+| Batches of 10 | 116, 114, 113 | 16, 22, 21 | 0.14, 0.19, 0.19 |
+| Batches of 100 | 12.0, 11.4, 13.4 | 10.2, 2.9, 3.5 | **0.85**, 0.26, 0.26 |
+
+Much of that is lingering, which ab18a17 seems not to start in such short spells. The run that missed half cost what batches do when they don't linger, and its cause was not found.
+
 ## What lost, or was left
 
-None of these was built.
-
-- **BLAKE3 for shippers' keys** would save about a tenth. But the key picks the shard, so a retry across the upgrade would need a look-up of the old key for a key window, and a bulk request has several keys.
-- **Decoding where a request arrives, and forwarding columns.** Small blocks would have to be merged, which costs what parsing does. The price of forwarding as sent is a second inflation.
-- **A zstd decoder of our own.** zstd is 17% of an ingest node under the standard load, and 15 of those points are in the library's assembly already. Its gzip has none, and copies out of a window.
+- **BLAKE3 for `_bulk`'s keys** was not built. It would save a fifth, but a request has keys for its parts and refusals in several datasets, and all its tries must agree on them.
+- **Decoding where a request arrives, and forwarding columns,** was not built. Small blocks would have to be merged, which costs what parsing does. The price of forwarding as sent is a second inflation.
+- **A zstd decoder of our own** [was built later, and lost](between-hosts.md#what-lost).
 - **Keeping the former decoders for odd requests,** as the prototype did. Two decoders in the product would drift.
 
 ## Wrong guesses
