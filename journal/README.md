@@ -138,7 +138,8 @@ These are one story, oldest first.
 | [Small budgets](small-budgets.md) | Whoever allocates much waits for the collector. Connections and processors go by the budget. | Stands. |
 | [Attacks that were on no list](unlisted-attacks.md) | Charge memory where a thing is made, and not where it is kept. | Stands. |
 | [Quotas](quotas.md) | One table of limits, and no tally of what is kept. | Stands. |
-| [One admission controller](admission.md) | One scheduler, budget and limit, with rules first. A surge is slowed while rules run late. | Stands. |
+| [One admission controller](admission.md) | One scheduler, budget and limit, with rules first. A surge is slowed while rules run late. | Stands, but queries are now shed first. |
+| [Incidents, traced](incidents.md) | Queries are shed before events, crowds and handovers get only idle time, and a busy node's views are not built twice. | Stands. |
 | [Starvation](starvation.md) | A due merge goes before erasure. Admit queries by their wait for a core. | Stands. |
 
 ## Clusters, and measuring them
