@@ -54,7 +54,13 @@ Its cold start is bound by zstd: text takes about 180 ns a row, and each pattern
 Keeping the text for them would take 12 GB.
 
 At half size and with one seed, the starting build missed both panel limits (5.7 and 8.8 s for the ten largest tenants). Now every limit held: alert p99 48 ms, panels 83 ms, long panels 65 ms.
-At full size it missed (alert p99 380 ms, 98.8% answered), but that run was before builds had their own class and kept their views. It has not been repeated.
+At full size it missed (alert p99 380 ms, 98.8% answered) until builds had their own class and kept their views. With that seed, 6cfcd232 held every limit: 71, 87 and 82 ms.
+There is no margin: its cold start took the whole warm-up.
+
+## A kill with deletes pending
+
+`bench/deletes --millions 128 --lone 1 --gap 5s --burst 300`, on four cores, kills every query node once the burst has settled, and asks for its long panel 5 s later. That took 469 ms, against 167 before the burst.
+A billion rows, and a kill before the slices are saved again, have not been measured.
 
 ## Wrong guesses
 
