@@ -51,6 +51,8 @@ It is no larger on standard events, and 0.9 bytes larger on `varied`. A false hi
 
 A cold `LIKE` spent over twice as long on page faults as in zstd, since each worker decoded a block's 50 MB of text into new memory. It now decodes and scans pages into the same megabyte. That took a third off, in one run on a busy machine.
 
+The marks at the ends of strings first added 30% to decoding, in a profile of `varied`. They are now taken out in one pass of vectors, which was not timed alone.
+
 ## Results
 
 `bench/standard --rate 150k --dense 5m --history 2M`, old and new side by side on two cores each, one run. No answer was wrong.
@@ -62,3 +64,26 @@ A cold `LIKE` spent over twice as long on page faults as in zstd, since each wor
 | Alerts' and panels' p99, ms | 32, 182 | 26, 176 |
 
 Sorting adds about 20 ns to a merge, and writing less takes as much off.
+
+`--varied --rate 80k`, likewise, before those vectors: 56.3 bytes became 51.3, the compactor's 1.61 µs 1.64, query nodes' 3.21 **3.39**, and alerts' p99 102 ms 82. Over the cold start too, query nodes took 17% more.
+
+## Against ClickHouse
+
+CPU ms, cold and warm, in one run each. ClickHouse has its better figure, of zstd for the first rows and of zstd or LZ4 for TrainTicket. f42164c is from an earlier sitting, in which ClickHouse's figures were within a fifth of these.
+
+| | Word | `LIKE` | `ILIKE` | Regular expression | Id | Service |
+| --- | --: | --: | --: | --: | --: | --: |
+| 3M long messages: f42164c | 210, 21 | 1,480, 173 | 1,393, 234 | 1,900, 698 | 14, 4.6 | 1,422, 31 |
+| Now | 17, 2.4 | 1,307, 158 | 1,336, 245 | 1,784, 682 | 15, 1.2 | **132,** 13 |
+| ClickHouse | 34 | 839 | 1,156 | 1,347 | 17 | 23 |
+| TrainTicket: now | 9.8, 1.8 | **116,** 22 | **143,** 44 | **135,** 45 | 6.2, 1.1 | **22,** 2.1 |
+| ClickHouse | 7.7 | 39 | 68 | 43 | 7.3 | 5.4 |
+
+**The goal of twice its CPU is met warm and missed cold.** A cold scan pays for the new process's page faults, for moving the bytes from a blob node, and for Go's zstd. One service pays a request, and whole pages, for each stripe, and prose has short ones.
+**That of no more bytes is missed on real logs,** by 6% with its indexes and 22% without. Which columns make the difference is not known.
+
+## Not done
+
+- Longer stripes for old blocks, which would suit one service better. Erasure rewrites them anyway, but keeps their order.
+- Numbers as keys.
+- Reed-Solomon coding.

@@ -8,7 +8,7 @@
 - **The bucket is in the block's header,** and the log only marks the block as regrouped. The header is checksummed with the rows that it describes, and survives backups, salvage and erasure with no change to a shard's state.
   A compactor remembers the buckets, so a search reads nothing of the blocks that it passes over. After a restart it reads each header once.
 - **Strings and whole numbers are hashed,** whichever kind of column a number is in. Any other value goes in a bucket of its own, and a delete that names one searches everything. The hash is pinned by a test and by stored blocks, and fuzzed.
-- **A job takes at most half of a compactor's memory,** so a busy hour is many jobs, each of a shorter time. Blocks that straddle an hour's end are left as they are: one in ninety of a live stream's, but an eighth of the rows below, which came in large blocks.
+- **A job takes at most half of a compactor's memory,** so a busy hour is many jobs, each of a shorter time. Blocks that straddle an hour's end are left as they are. That was an eighth of the rows in the first run below, so a merge now cuts a large block there, which leaves 2 to 5%.
 
 ## When
 
@@ -23,6 +23,9 @@
 
 So these narrow rows pay it back in 35 deletes, and standard ones, which take twice as long to merge, in about 100. It is done when the pending deletes show eight searches by one field, and their rate, taken over at least a day, promises 100 more.
 A dataset with a short `erase_within` has few deletes pending, and so is never regrouped, though its erasure would gain most.
+
+With 300M rows over 40 hours, eight lone deletes took 33 CPU-seconds before and 13.8 after, of which I estimate 6.5 to be idle time. That is 11 and 3 ns a row, so **the goal of 1.5 is missed.**
+What is left is mostly on query and blob nodes, and was not profiled. After 300 deletes at once the next panel took 7.0 s, and 5.5 s after a restart. A billion rows were not run, and at that rate would miss 10 s.
 
 ## What a test found
 
