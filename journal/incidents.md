@@ -46,40 +46,48 @@ Alerts' windows were 83 to 98% full, and panels' under a quarter. No answer was 
 | `crowd`, small | f42164c | 0 | **15%** | **12 to 93 ms; 28 to 178** | **21 of 2,002** | 0 |
 | `crowd`, large | 07e77137 | 0 | all | 16 to 31 ms; 196 to 92 | 0 of 411 | 0 |
 | | 6b3a04ce | 0 | all | 19 to 24 ms; **32 to 94** | 0 of 143 | 0 |
+| | 83ba5794 | 0 | all | 10 to 16 ms; **21 to 46** | 0 of 75 | 0 |
 | `incident`, small | f42164c | 0 | **none** | **12 to 76 ms; 28 to 148** | **203 of 1,897** | 1,072 |
 | `incident`, large | 07e77137 | **5** | **none** | **16 to 96 ms**; 196 to 360 | **207 of 2,738** | 269 |
 | | 6b3a04ce | 0 | **3%** | **19 to 71 ms; 32 to 90** | **210 of 2,506** | 0 |
+| | 83ba5794 | 0 | **6%** | **10 to 72 ms; 21 to 69** | **73 of 1,955** | 779 |
 
-In the incidents the generator also dropped 466, 2,076 and 529 batches, since 256 were unanswered.
+In the incidents the generator also dropped 466, 2,076, 529 and up to 1,051 batches, since 256 were unanswered. Builds are named by the nearest commit.
+In the last, acknowledgements' p99 was **810 ms,** and the tenant of the earlier crowd, whose views had yet to lapse, had **59 ordinary panels refused,** until 36 s after the end.
 
 | Scenario | Build | Result |
 | --- | --- | --- |
 | `ramp:4`, small | f42164c | Every limit held to its end, at 76% busy |
+| `ramp:6`, large | 83ba5794 | **Held at 72% busy, and missed at 92%,** which was the next stretch |
 | `overload:5`, hosts | f71e88f4 | 98% saved, none refused, no rule `unknown`, back at once |
 | Each query node killed, hosts: alerts back | 07e77137 | **Not in 30 s**, 3, **12** s |
 | | d7d5db52 | 1, **19** s, **not in 30** |
 | | 8e97b82d | 4, 2, 2 s; everything in 7, 4, 2 |
 | | f71e88f4 | **9, 6** s, just after the overload |
+| | 83ba5794 | 0, **8**, 2 s. After the third, **a limit was still missed** when the outage came, 25 s later |
 | Each of two killed at 800,000 events/s on 8 cores | 8e97b82d | Alerts 5 and **19** s; everything 8 and **35**. **One rule `unknown`** |
 | `outage`, hosts: alerts back; everything | 07e77137 | 30 s; 45 s |
 | | d7d5db52 | **Not in 70 s** |
 | | 8e97b82d | **35** s; 37 s |
 | | f71e88f4 | **40** s; 44 s |
+| | 83ba5794 | **33** s; 35 s |
 | `add`, `drain`, hosts | f71e88f4 | No failure, and no limit missed |
 | `restart`, zones | f71e88f4 | The same, in 84 s |
-| `slow`, zones: alerts back | f42164c, 5add4891, f71e88f4 | 0, 5, 5 s |
+| `slow`, zones: alerts back | f42164c, d7d5db52, f71e88f4 | 0, 5, 5 s |
 | `kill-zone`, zones | f42164c | **Its return missed limits for 4 s** |
-| | 5add4891 | **Its return missed the panels' limit for 3 s** |
+| | d7d5db52 | **Its return missed the panels' limit for 3 s** |
 | | f71e88f4 | Back in 3 s, twice, but **one return missed the alerts' limit for 5 s** |
 | `cut-zone`, zones: alerts back | f42164c, f71e88f4 | 6, 6 s. In the second, **acknowledgements stalled for 5 s,** 11 s after it healed. That was not traced |
-| `lose-zone`, zones | 5add4891, f71e88f4 | Back in 1 and 8 s |
+| `lose-zone`, zones | d7d5db52, f71e88f4 | Back in 1 and 8 s |
 
-Every rule is `unknown` after an outage of two periods, as it should be. Left out: one outage that overlapped a restart, two restarts that were given too little time, and the first 200 s of 5add4891's run, in which the machine ran out of memory and stopped for 10 s.
+Every rule is `unknown` after an outage of two periods, as it should be. Left out: one outage that overlapped a restart, two restarts that were given too little time, and the first 200 s of d7d5db52's run, in which the machine ran out of memory and stopped for 10 s.
 That build, which still built second copies, needed 90 s to recover.
 
 ## Left
 
-- **An incident's crowd gets few answers** while its events fill the machine, and others' p99 more than doubles, though it stays within the limits.
+- **An incident's crowd gets few answers** while its events fill the machine, and others' p99 more than doubles, though their queries keep the limits.
+- **Events can still be slowed before a crowd is shed.** Panels are dropped only between advances, and one of 5.8 s outlasted the 5 s that shedding is given: 779 batches were refused, nearly all within 8 s. A node should report no delay while it has panels left to drop, and cut that advance short.
+- Shedding goes down to 32 panels of any tenant that has had a crowd in the last 75 s, and they come back too slowly.
 - When a zone returns, its first node to be warm is sent, cold, a shard that the balancer was moving to it from the second. It should warm for those too.
 - Twelve processes that start at once on shared cores delay the others' panels for a few seconds.
 - A stand-in that took over for a pause keeps its copy of the views for 75 s after the owner is back.

@@ -9,6 +9,6 @@
 
 **Cause.** On starved nodes a read that timed out, or a late ping, sent a node's queries to its standbys, which built all of its views too. Panels' builds took half of the slots meanwhile.
 
-**Fix.** Neither starts builds any more, and alerts' builds go first. At 250,000 events/s on four quiet cores, alerts were back in 35 and 40 s and everything in 37 and 44. Before, alerts took 30 s once, and over 70 once ([runs](../incidents.md#runs)).
+**Fix.** Neither starts builds any more, and alerts' builds go first. At 250,000 events/s on four quiet cores, alerts were back in 35, 40 and 33 s, and everything in 37, 44 and 35. Before, alerts took 30 s once, and over 70 once ([runs](../incidents.md#runs)).
 
 **What is left.** The goal is 30 s. Nothing of an alert's view is saved, so the builds bound it.
