@@ -169,5 +169,6 @@ These are one story, oldest first.
 | [Sizing](runs/sizing.md) | Two weeks of one tenant, and what was extrapolated from it |
 | [Checks under faults](runs/fault-checks.md) | Every run of the fault checker, and ten independent checks |
 | [The check after ab18a17](runs/check-after-ab18a17.md) | An independent check of the flow, decoders, zones, handover and priority, and of changed tests |
+| [The check of sorted blocks and teams](runs/check-of-sorted-blocks-and-teams.md) | An independent check of layouts, views, weights, tokens, paging and `send`, and of changed tests |
 | [Reference runs after ab18a17](runs/reference-after-ab18a17.md) | `steady`, `rules` and `whale`, beside ab18a17 |
 | [Three zones on real machines](runs/zones-on-real-machines.md) | 5.6M events/s on 72 cores, a lost zone and a rolling upgrade |
