@@ -31,7 +31,8 @@ Every line but the last was run again on 9cf4d48a, with new seeds where it has a
 | Three hosts restarted in turn with no failed try. In the crowd, rules, `"priority": "alert"` and writes never failed | 3 runs |
 | Deletes and searches over `7`, `"7"`, `7.0` and ids in either case. These runs never got regrouped blocks | 4 runs |
 
-With one event of about 140,000 hidden from it, the oracle rejected 10 of 137 answers. Three runs ended unjudged through faults in these clients, and one in little memory could not read its values back.
+The last runs left out the two open cases of rows 161 and 172: their crowd began after 15 s, and their smallest changed file had eight events.
+With one event of about 140,000 hidden from it, the oracle rejected 10 of 137 answers. Four runs ended unjudged through faults in these clients, and one in little memory could not read its values back.
 Two expectations were wrong and were corrected: a carriage return ends a line, and a weight of 2^53 + 1 counts in full, as the contract says, though the manual stops at 2^53.
 
 **Not tried:** Arrow, Kafka, sign-in, TLS, S3, power loss, a lost zone, shedding of 128 panels or more, and a real whale's rate. Replacing a lookup table is not built.
