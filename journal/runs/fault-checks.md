@@ -592,3 +592,14 @@ That deleted values leave memory. Log replicas that disagree, which only the sim
 Caches' paths for blocks of more than about 100,000 rows, unless the rates are raised. Past 12 nodes of a role, the others' links
 have no proxy, so partitions miss them, as they do the nodes that join a cluster of more than 50. A full, slow or failing disk needs root, and the last two need `strace`; otherwise they are skipped, visibly.
 On a saturated cluster the checker can take very long to give up, since each revoked token has its own two minutes to be refused.
+
+## Two failures on crowded cores, 8 January 2027
+
+Both failed only `fresh`, with refusals and no wrong answer, while the machine's load average was over 100. Each was run once more at b0c2a5c on six cores of its own, to tell starvation from a bug.
+
+| Run | On crowded cores | On its own cores |
+| --- | --- | --- |
+| `--seed 45103 --duration 110s --faults kill,pause,kill-all,cut-one-way,rolling-restart --rate 12000 --watch-rate 4000 --memory 256MiB` | Failed on three builds | Passed |
+| `--seed 131901 --also all` | Failed once | **No verdict:** it was stopped after seven minutes |
+
+The first fits [K9](../bugs/k9-collapse-of-a-starved-fleet.md). The second is still to be judged.
