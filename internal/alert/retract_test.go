@@ -33,10 +33,9 @@ func TestATriggerThatAnotherNodeHasEndedMeanwhileIsResolvedAgain(t *testing.T) {
 		r.evaluate(nil, labelsOf("a"))
 		r.add(&rules.Delivered{Rule: r.id, Address: address, Seq: 2})
 		time.Sleep(time.Minute)
-		close(pager)
 		var events [][2]string
-		for event := range pager {
-			events = append(events, event)
+		for len(pager) > 0 {
+			events = append(events, <-pager)
 		}
 		if len(events) == 0 || !slices.Equal(events, [][2]string{{"trigger", events[0][1]}, {"resolve", events[0][1]}}) {
 			t.Errorf("PagerDuty got %v", events)
