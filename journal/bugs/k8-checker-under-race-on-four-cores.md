@@ -11,3 +11,6 @@
 **Cause.** The collapse of [K1](k1-erasure-stops-merging.md) has gone, and nothing grows any more. The load does not fit: all four cores are busy, and 65% of the query nodes' time is in the race detector.
 
 **What was tried.** K1's and K6's fixes. The test is as it was. It has no twin that is expected to fail, since that would hold four cores for minutes beside CI's other tests.
+
+**On twelve cores too.** At 9cf4d48 it failed `fresh` once in its lane of CI, while other work ran on the machine. Its tightest time is the 15 s after all nodes are killed, when queries time out and are then refused.
+In that time the median read took 1.4 to 3.0 s at its worst in five runs on 10 or 12 cores, and 1.0 to 1.8 s in three of f42164c. One pair of profiles showed no more CPU in the newer build. So it may have got worse, which was not settled.

@@ -3,6 +3,35 @@
 `bench/standard --dense 5m --history 10M --cores 0-7 --gen-cores 16-31 --fill-cores 0-31`, alternating with ab18a17 on a 32-core AMD EPYC virtual machine, with a new seed each time. Panels' windows were a quarter full.
 No answer was wrong: every position was checked, and the rows of 18 to 600 answers a run. The host had other tenants. "Stolen" is how long the machine's cores waited for it, of about 2,500 CPU-seconds a run.
 
+## `steady`, 9cf4d48
+
+After [cheaper builds](../builds.md), [a cheaper flow](../flow-cost.md) and [clustered blocks](../clustering.md). Panels' windows were 19 to 28% full.
+
+| Build | Events per CPU-second | Query, ingest, blob, compactor, log (µs) | Alert p99 | Panel p99, all / ten largest | Limits missed | Peak memory | Stolen |
+| --- | --: | --- | --- | --- | --: | --- | --: |
+| ab18a17 | 111k | 5.09, 1.66, 1.02, 0.63, 0.50 | 148 ms | refused | 5 | 38 GB | 9 s |
+| New | 254k | 1.56, 1.23, 0.44, 0.39, 0.27 | 18 ms | 74 / 114 ms | 0 | 31 GB | 7 s |
+| ab18a17 | 131k | 3.56, 1.82, 0.97, 0.70, 0.53 | 41 ms | 97 / 158 ms | 0 | 37 GB | 6 s |
+| New | 251k | 1.52, 1.29, 0.46, 0.41, 0.26 | 20 ms | 61 / 77 ms | 0 | 34 GB | 2 s |
+| ab18a17 | 145k | 3.14, 1.69, 0.89, 0.59, 0.52 | 41 ms | 138 ms / 1.4 s | 1 | 36 GB | 2 s |
+| New | 131k | 4.31, 1.65, 0.74, 0.47, 0.37 | 112 ms | 8.4 / 8.6 s | 4 | 33 GB | 212 s |
+
+By the medians that is 1.92 times the events, where the goal is 2. Query nodes are at 0.44 (goal 0.4), and the write path at 0.63 (goal 0.6). Acknowledgements' p99 rose from 275 to 300 ms.
+
+## `rules`, e494473
+
+| Build | Events per CPU-second | Query, log (µs) | Alert p99 | Answered | Limits missed | Stolen |
+| --- | --: | --- | --- | --- | --: | --: |
+| ab18a17 | 59k | 11.2, 1.40 | refused | 98.0% | 6 | 13 s |
+| New | 90k | 6.7, 1.08 | 720 ms | 100% | 4 | 408 s |
+| ab18a17 | 59k | 10.7, 1.17 | refused | 67.8% | 7 | 1,164 s |
+| New | 56k | 13.9, 0.92 | refused | 97.3% | 6 | 307 s |
+| ab18a17 | 54k | 12.8, 1.34 | refused | 95.3% | 7 | 246 s |
+| New | 124k | 4.8, 0.80 | 16 ms | 100% | 0 | 1 s |
+
+In both sets the new build held every limit in its three runs on a quiet host, and missed in the three that had over 200 s stolen. In two of those its query nodes cost nearly three times as much, and the other roles 1.1 to 1.6 times.
+So stolen time alone does not explain them. My guess, not traced, is that the cold start then outlasts the warm-up and sustains itself.
+
 ## `steady`, 42628da
 
 | Build | Events per CPU-second | Query, ingest, blob, compactor, log (µs) | Alert p99 | Panel p99 | Limits missed | Peak memory | Stolen |
