@@ -28,8 +28,8 @@ const (
 	overdueAfter = confirmEvery + 250*time.Millisecond
 	// latestAnswer is how long a question is left open. It also bounds the wait for a slow log that has gone down since.
 	latestAnswer = time.Minute
-	// awaitLateFor is how long a request waits for a late answer.
-	awaitLateFor = 15 * time.Second
+	// awaitTrustFor is how long a request waits for a late answer, or for enough silence.
+	awaitTrustFor = 15 * time.Second
 )
 
 // mayVouch reports whether a token that the view holds may be accepted without asking the log.
@@ -86,17 +86,16 @@ func (v *View) askPatiently(ctx context.Context) bool {
 	return err == nil
 }
 
-// awaitLateAnswer reports whether a late answer has shown the view to be recent enough for a request that arrives now.
-// Such requests ask nothing themselves, which would only time out and add to the log's load.
-func (v *View) awaitLateAnswer(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, awaitLateFor)
-	defer cancel()
-	for arrived := time.Now(); v.answersComeLate() && beat.Sleep(ctx, awakeEvery/5); {
-		if v.Age() < trustFor+time.Since(arrived) {
-			return true
+// awaitTrust reports whether the view may vouch for a request's token, or a late answer has shown it to be recent enough.
+// It waits for that while worthWaiting. It asks nothing itself, which would only time out and add to the log's load.
+func (v *View) awaitTrust(ctx context.Context, arrived time.Time, worthWaiting func() bool) bool {
+	// The age is read last, so that a stall between the two readings can only make the view look older.
+	for !v.mayVouch() && trustFor+time.Since(arrived) <= v.Age() {
+		if !worthWaiting() || time.Since(arrived) >= awaitTrustFor || !beat.Sleep(ctx, awakeEvery/5) {
+			return false
 		}
 	}
-	return false
+	return true
 }
 
 // noteAwake returns how long this process has run since it last stalled.

@@ -280,3 +280,15 @@ func TestARevocationReachesANodeOrNamesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAStarvedNodeDelaysKnownTokensUntilItCanTellAnOutage(t *testing.T) {
+	for since := time.Duration(0); since < 20*time.Second; since += time.Second {
+		synctest.Test(t, func(t *testing.T) {
+			starved := newLaggard(t, 100)
+			starved.setLag(never)
+			time.Sleep(since)
+			starved.want(starved.good, "", awaitTrustFor)
+			starved.want("unknown", apierr.Unavailable, syncTimeout)
+		})
+	}
+}

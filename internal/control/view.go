@@ -361,8 +361,8 @@ func (v *View) Sync(ctx context.Context) error {
 // that the view is current; without one the error is apierr.Unavailable. A token that it
 // holds may have been revoked, so the same goes for accepting one, unless mayVouch.
 func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
-	hash := hashToken(token)
-	if v.mayVouch() || v.awaitLateAnswer(ctx) || v.mayVouch() {
+	hash, arrived := hashToken(token), time.Now()
+	if v.awaitTrust(ctx, arrived, v.answersComeLate) {
 		if g, ok, err := v.grant(ctx, hash); ok || err != nil {
 			return g, err
 		}
@@ -372,7 +372,7 @@ func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 	if synced {
 		v.noteConfirmed(began)
 	}
-	if synced || v.mayVouch() {
+	if synced || v.awaitTrust(ctx, arrived, func() bool { return v.holds(hash) }) {
 		if g, ok, err := v.grant(ctx, hash); ok || err != nil {
 			return g, err
 		}
@@ -381,6 +381,13 @@ func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 		return Grant{}, apierr.New(apierr.Unavailable, "this node cannot verify the token now: try again")
 	}
 	return Grant{}, apierr.New(apierr.Unauthorized, "the token is unknown, has expired or was revoked")
+}
+
+func (v *View) holds(hash string) bool {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	_, ok := v.machine.Tokens[hash]
+	return ok
 }
 
 func (v *View) grant(ctx context.Context, hash string) (g Grant, ok bool, err error) {
