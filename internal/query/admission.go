@@ -3,7 +3,6 @@ package query
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -11,14 +10,9 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/guard"
-	"github.com/lanternwatch/shardlog/internal/admit/limit"
-	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
-
-// leastQueries is how many of a tenant's queries may run at once, however many have timed out.
-const leastQueries = 3
 
 // priorityOf returns a query's priority, and a warning if that is less than it asked for.
 func (n *Node) priorityOf(tenant *Tenant, req *Request, text textKey) (p admit.Priority, warnings []string) {
@@ -35,27 +29,18 @@ func (n *Node) priorityOf(tenant *Tenant, req *Request, text textKey) (p admit.P
 	return n.answered.priority(text), warnings
 }
 
-// admit runs a client's call within its tenant's limit and its time, with ctx's priority.
-func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, call func(context.Context, time.Duration) error) error {
+// admit runs a client's call within its tenant's limit and its time, with ctx's priority. One that views may answer can be run twice.
+func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, mayBeWarm bool, call func(context.Context, time.Duration) error) error {
 	if timeout < 0 {
 		return apierr.New(apierr.BadRequest, "the timeout is negative")
 	}
 	timeout = min(cmp.Or(timeout, DefaultTimeout), MaxTimeout)
 	ctx, cancel := context.WithTimeoutCause(countingPlans(ctx), timeout, errTimeout)
 	defer cancel()
-	id, priority := admit.Tenant(tenant.ID), admit.PriorityOf(ctx)
-	err := n.gate.Enter(ctx, id, priority, int(tenant.Limits.Get(quota.ConcurrentQueries)))
-	if err == nil {
-		defer n.gate.Leave(id, priority)
-		run := func(ctx context.Context) error {
-			return guard.Run(func() error { return call(ctx, min(max(timeout*2/3, minReadTimeout), maxReadTimeout)) })
-		}
-		if priority == admit.Alert {
-			err = run(ctx)
-		} else {
-			err = n.withinLimits(ctx, tenant.ID, timeout, run)
-		}
+	run := func(ctx context.Context) error {
+		return guard.Run(func() error { return call(ctx, min(max(timeout*2/3, minReadTimeout), maxReadTimeout)) })
 	}
+	err := (&entrant{node: n, tenant: &tenant, timeout: timeout, run: run}).enter(ctx, mayBeWarm)
 	if err == nil {
 		return nil
 	}
@@ -63,27 +48,6 @@ func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, 
 		return f
 	}
 	return apierr.From(context.Cause(ctx)) // Whatever else went wrong followed from this.
-}
-
-// withinLimits runs a call under the limits that close, on this node and in a large fleet, once the tenant's
-// queries time out for want of processors. Those have used processors and memory for nothing.
-func (n *Node) withinLimits(ctx context.Context, tenant TenantID, timeout time.Duration, call func(context.Context) error) error {
-	// A client that hangs up has mostly closed a dashboard, which says nothing of the load.
-	ticket, admitted := n.limiter.Enter(context.Background(), tenant, leastQueries)
-	if !admitted {
-		return sched.ErrBusy
-	}
-	ctx, endPermits := n.withPermits(ctx, tenant)
-	err := call(ctx)
-	outcome := limit.Failed
-	if err == nil {
-		outcome = limit.Served
-	} else if timeout >= time.Second && errors.Is(ctx.Err(), context.DeadlineExceeded) && n.cpu.Contended() {
-		outcome = limit.Starved
-	}
-	ticket.Leave(outcome)
-	endPermits(outcome)
-	return err
 }
 
 // textKey is shared by a tenant's queries that differ only in the times that a dashboard writes into them.

@@ -98,7 +98,7 @@ func (n *Node) keptPlan(tenant Tenant, text string) *relational.Kept {
 // Outline returns the types of a composite statement's parameters and columns,
 // without running it. given is as for relational.Describe.
 func (n *Node) Outline(ctx context.Context, tenant Tenant, req Request, given []sql.Param) (outline *relational.Outline, err error) {
-	err = n.admit(ctx, tenant, req.Timeout, func(ctx context.Context, readTimeout time.Duration) error {
+	err = n.admit(ctx, tenant, req.Timeout, false, func(ctx context.Context, readTimeout time.Duration) error {
 		statement, err := n.parse(ctx, req.source(tenant.ID))
 		if err != nil {
 			return err
@@ -156,7 +156,7 @@ func (c *composite) wait(do func() error) error {
 
 // executionFor returns an execution for one of the statement's reads.
 func (c *composite) executionFor(req leaf.Request, plan *sql.Plan) *execution {
-	req.Priority = c.req.Priority
+	req.Priority, req.WarmOnly = c.req.Priority, c.req.WarmOnly
 	if !c.only {
 		req.Hold = c.hold
 	}

@@ -15,7 +15,7 @@ import (
 
 // admitListing is admit for a call that reads no events. It goes before new queries, or a crowd would keep its own page from loading.
 func (n *Node) admitListing(ctx context.Context, tenant Tenant, call func(context.Context, time.Duration) error) error {
-	return n.admit(admit.WithPriority(ctx, max(admit.PriorityOf(ctx), admit.Repeating)), tenant, 0, call)
+	return n.admit(admit.WithPriority(ctx, max(admit.PriorityOf(ctx), admit.Repeating)), tenant, 0, false, call)
 }
 
 // Describe reports on a dataset, as freshly as a query would.

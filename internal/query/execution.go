@@ -47,8 +47,7 @@ type execution struct {
 // queries hold the memory that it needs. Each time it first queues for twice what
 // it had reached, so little work is lost.
 func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do func(*execution) error) (err error) {
-	req.Priority = max(req.Priority, admit.PriorityOf(ctx))
-	cpu, err := n.cpu.BeginQuery(admit.Tenant(req.Dataset.Tenant), req.Priority)
+	cpu, err := n.beginJob(ctx, &req, plan)
 	if err != nil {
 		return err
 	}
@@ -182,6 +181,9 @@ func noteHolder(read []leaf.Reading, asked *place.Node) {
 // serve does a request on this node.
 func (e *execution) serve(ctx context.Context, req *leaf.Request) (*leaf.Reply, error) {
 	if !req.Relay {
+		if req.WarmOnly && req.Op == leaf.Scan && e.node.views.IsCold(req.Dataset, req.Shards, e.plan) {
+			return nil, sched.ErrBusy
+		}
 		reply, err := e.node.leaf.Serve(ctx, req, leaf.Resources{Plan: e.plan, CPU: e.cpu, Memory: e.memory, Spreader: e.spreader(req)})
 		if err == nil && !req.ListOnly {
 			e.node.tellStandbys(req, e.plan)

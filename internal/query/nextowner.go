@@ -27,7 +27,7 @@ func (n *Node) tellNextOwners(served *leaf.Request, plan *sql.Plan) {
 	}
 	for _, try := range n.peers.NextOwners(served.Shards, n.anchorIn(served.Dataset)) {
 		req := *served
-		req.Shards = try.Shards
+		req.Shards, req.WarmOnly = try.Shards, false
 		if !n.shadowing.start(func(ctx context.Context) { _, _ = n.pool.Call(ctx, try.Node.Addr, methodShadow, req.Append(nil)) }) {
 			return
 		}

@@ -180,12 +180,13 @@ type Node struct {
 	answered answeredTexts
 	refused  *refusals
 	lateness lateness
-	limiter  limit.Limiter[TenantID]
-	gate     *sched.Gate
-	cpu      *sched.Scheduler
-	memory   *budget.Pool
-	outbox   *budget.Outbox
-	members  atomic.Pointer[[]Member]
+	limiter  limit.Limiter[lane]
+	// warmGate is for queries that find gate full, and that views may answer at once.
+	gate, warmGate *sched.Gate
+	cpu            *sched.Scheduler
+	memory         *budget.Pool
+	outbox         *budget.Outbox
+	members        atomic.Pointer[[]Member]
 	// queries and tenantCPU are what tenants do here, and listings bounds the calls that ask for it.
 	queries   *activity.Queries
 	tenantCPU *activity.CPU
@@ -241,6 +242,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		shadowing:   newDetached(maxShadows, shadowTimeout),
 		releasing:   newDetached(maxReleases, releaseTimeout),
 		gate:        sched.NewGate(maxQueries, maxQueueWait),
+		warmGate:    sched.NewGate(maxQueries, maxQueueWait),
 		cpu:         sched.New(cmp.Or(cfg.Processors, runtime.GOMAXPROCS(0)), time.Now),
 		memory:      budget.NewPool(memoryBytes / 100 * workingShare),
 		outbox:      budget.NewOutbox(memoryBytes / 100 * unsentShare),

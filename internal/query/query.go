@@ -42,7 +42,7 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 	defer func() { end(err) }()
 	text := textKeyOf(tenant.ID, req.SQL)
 	priority, warnings := n.priorityOf(&tenant, &req, text)
-	err = n.admit(admit.WithPriority(listed, priority), tenant, req.Timeout, func(ctx context.Context, readTimeout time.Duration) error {
+	err = n.admit(admit.WithPriority(listed, priority), tenant, req.Timeout, !req.NoResultCache && !req.UntilNow, func(ctx context.Context, readTimeout time.Duration) error {
 		var lookups []string
 		if req.UntilNow {
 			req.SQL, lookups, err = n.boundByNow(ctx, tenant.ID, req.SQL)
@@ -91,6 +91,8 @@ func (n *Node) queryAsDefined(ctx context.Context, tenant Tenant, req *Request, 
 			return answer, "", err
 		case req.within == nil && relational.Needed(statement) && req.foreseen:
 			return nil, "", errForeseen
+		case req.within == nil && relational.Needed(statement) && isWarmOnly(ctx) && admit.PriorityOf(ctx) == admit.New:
+			return nil, "", sched.ErrBusy // Its joins may cost anything.
 		case req.within == nil && relational.Needed(statement):
 			answer, err = n.compose(ctx, tenant, *req, statement, readTimeout)
 			return answer, "", err
@@ -255,6 +257,9 @@ func sizeOf(rows [][]value.Value) (bytes int64) {
 }
 
 func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request) (*Answer, error) {
+	if e.req.WarmOnly && !mayBeWarm(&e.req, e.plan) {
+		return nil, sched.ErrBusy
+	}
 	if e.plan.Dataset == "" {
 		return e.answer(ctx, &leaf.Reply{})
 	}

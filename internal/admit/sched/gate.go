@@ -66,14 +66,19 @@ func (g *Gate) roomFor(p admit.Priority) *room {
 // Enter waits until the tenant runs fewer than limit queries. Unless it fails,
 // the caller must Leave.
 func (g *Gate) Enter(ctx context.Context, id admit.Tenant, p admit.Priority, limit int) error {
-	w, err := g.join(id, p, limit)
+	return g.EnterWithin(ctx, id, p, limit, g.timeout)
+}
+
+// EnterWithin is Enter with another timeout. Without any, it takes only a place that is free.
+func (g *Gate) EnterWithin(ctx context.Context, id admit.Tenant, p admit.Priority, limit int, timeout time.Duration) error {
+	w, err := g.join(id, p, limit, timeout > 0)
 	if w == nil {
 		return err
 	}
 	select {
 	case err := <-w.verdict:
 		return err
-	case <-time.After(g.timeout):
+	case <-time.After(timeout):
 		err = ErrBusy
 	case <-ctx.Done():
 		err = context.Cause(ctx)
@@ -91,13 +96,17 @@ func (g *Gate) Enter(ctx context.Context, id admit.Tenant, p admit.Priority, lim
 }
 
 // join returns a waiter, or nil if the matter is settled.
-func (g *Gate) join(id admit.Tenant, p admit.Priority, limit int) (*waiter, error) {
+func (g *Gate) join(id admit.Tenant, p admit.Priority, limit int, mayWait bool) (*waiter, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r := g.roomFor(p)
 	l := r.tenants[id]
 	if l == nil {
 		l = &line{}
+	}
+	l.mixed = l.mixed || p != admit.New
+	if !mayWait && !l.hasPlace(p, limit) {
+		return nil, ErrBusy
 	}
 	// A tenant may have only as many as are still free, so a few busy tenants
 	// cannot shut out a quiet one.
@@ -112,7 +121,6 @@ func (g *Gate) join(id admit.Tenant, p admit.Priority, limit int) (*waiter, erro
 	}
 	r.tenants[id] = l
 	r.inside++
-	l.mixed = l.mixed || p != admit.New
 	if l.hasPlace(p, limit) {
 		l.running++
 		return nil, nil

@@ -45,9 +45,14 @@ func (s *Scheduler) BeginQuery(id admit.Tenant, p admit.Priority) (*Job, error) 
 	if s.Swamped(id, p) {
 		return nil, ErrBusy
 	}
+	return s.BeginCheapQuery(id, p), nil
+}
+
+// BeginCheapQuery is for one that only Admit may refuse.
+func (s *Scheduler) BeginCheapQuery(id admit.Tenant, p admit.Priority) *Job {
 	j := s.Begin(id, p)
 	j.query = true
-	return j, nil
+	return j
 }
 
 // Swamped reports whether a tenant's queries arrive faster than it is served: it
@@ -190,7 +195,7 @@ func (j *Job) admit(ctx context.Context, rows int64) (queued bool, err error) {
 		if deadline, limited := ctx.Deadline(); limited {
 			most = min(most, time.Until(deadline)*3/4)
 		}
-		if s.waitBehind(t, own) > most {
+		if s.waitBehind(j, own) > most {
 			return false, ErrBusy
 		}
 		j.estimate = j.used + own
@@ -202,10 +207,13 @@ func (j *Job) admit(ctx context.Context, rows int64) (queued bool, err error) {
 	return queued, nil
 }
 
-// waitBehind estimates how long a tenant's scans will hold up another of that size. Far larger ones give way to it.
-func (s *Scheduler) waitBehind(t *tenant, size time.Duration) time.Duration {
+// waitBehind estimates how long a tenant's scans will hold up a job of that size. Far larger ones give way to it, and recent ones of lower priority.
+func (s *Scheduler) waitBehind(j *Job, size time.Duration) time.Duration {
 	var ahead time.Duration
-	for _, other := range t.scans {
+	for _, other := range j.tenant.scans {
+		if other.priority < j.priority && j.began.Sub(other.began) < headStart {
+			continue
+		}
 		left := max(time.Duration(float64(other.rows)*s.speed.perRow)-other.used, other.used/4)
 		ahead += min(left, max(2*size, hugeJob))
 	}

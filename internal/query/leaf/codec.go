@@ -42,6 +42,7 @@ func (q *Request) Append(dst []byte) []byte {
 	dst = wire.AppendBool(dst, q.Finish)
 	dst = wire.AppendBool(dst, q.IfWhole)
 	dst = wire.AppendBool(dst, q.ListOnly)
+	dst = wire.AppendBool(dst, q.WarmOnly)
 	return appendValues(q.Ask.Append(dst), q.Params)
 }
 
@@ -89,7 +90,7 @@ func DecodeRequest(b []byte) (*Request, error) {
 	}
 	q.SQL, q.Fragment = readStatement(r)
 	q.Resolved, q.Now, q.Round, q.MemoryBytes = readNames(r), r.Varint(), r.Uvarint(), r.Varint()
-	q.NoResultCache, q.Finish, q.IfWhole, q.ListOnly = r.Bool(), r.Bool(), r.Bool(), r.Bool()
+	q.NoResultCache, q.Finish, q.IfWhole, q.ListOnly, q.WarmOnly = r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Bool()
 	q.Ask, q.Params = engine.ReadAsk(r), readValues(r, 0)
 	if q.Op > Mention || q.Priority < admit.New || q.Priority > admit.Alert {
 		r.Fail()

@@ -59,6 +59,8 @@ type Request struct {
 	// MemoryBytes is the query's limit on each node, or zero for the default.
 	MemoryBytes   int64
 	NoResultCache bool
+	// WarmOnly wants sched.ErrBusy at once, unless views can answer without a build or a long scan.
+	WarmOnly bool
 	// Finish says that Shards are thought to be all of the dataset's. If so, the
 	// node should send the result, which may be far smaller than the partial one.
 	Finish bool

@@ -93,6 +93,8 @@ type Job struct {
 	Held bool
 	// Hedge says that another node is working on the same.
 	Hedge bool
+	// WarmOnly is as in leaf.Request.
+	WarmOnly bool
 }
 
 // Stats count what went into a result.

@@ -47,7 +47,11 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	var scanning bool
 	for _, q := range queries {
 		q.scanning = scanning
-		result, served, err := q.read(ctx)
+		read := q.read
+		if job.WarmOnly {
+			read = q.readWarm
+		}
+		result, served, err := read(ctx)
 		if q.scanning && !scanning {
 			scanning = true
 			defer func() { <-m.scanning }()
@@ -275,6 +279,9 @@ func (r *reading) allPortions(window sql.Range) []portion {
 
 func (q *query) serve(ctx context.Context, r *reading, mt *maintainer) (result scan.Result, served bool, err error) {
 	m := q.set.manager
+	if q.view != nil && !r.costly {
+		q.job.CPU.NoteRepeating()
+	}
 	result, err = m.evaluate(ctx, q.job, r)
 	if err != nil {
 		return scan.Result{}, false, err

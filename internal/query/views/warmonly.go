@@ -1,0 +1,50 @@
+package views
+
+import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/admit/sched"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// This file is for jobs that are WarmOnly.
+
+// IsCold reports whether the shards have been queried here, and none has a built view for the plan. Such a
+// job can be refused before it reads the log, and before it has a view made that its tenant has no room to wait for.
+func (m *Manager) IsCold(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan) (cold bool) {
+	for key := range m.groupsOf(id, shards) {
+		m.mu.RLock()
+		set := m.sets[key]
+		m.mu.RUnlock()
+		if set != nil && set.isWarmFor(plan) {
+			return false
+		}
+		cold = cold || set != nil
+	}
+	return cold
+}
+
+func (set *viewSet) isWarmFor(plan *sql.Plan) bool {
+	set.mu.Lock()
+	defer set.mu.Unlock()
+	v := set.find(plan)
+	return v != nil && v.active && !v.cold
+}
+
+// readWarm is read for a query that may wait for an advance, as any must after a delete, but for no build.
+func (q *query) readWarm(ctx context.Context) (result scan.Result, served bool, err error) {
+	if q.set == nil {
+		return scan.Result{}, false, nil // These shards have no blocks.
+	}
+	n, maintained := q.look()
+	if q.view == nil || !maintained || n.cold {
+		return scan.Result{}, false, sched.ErrBusy
+	}
+	if r := q.bestReading(n); r != nil && r.costly {
+		return scan.Result{}, false, sched.ErrBusy
+	}
+	return q.read(ctx)
+}
