@@ -11,4 +11,6 @@ Plans of composite statements are kept by the limit too. The test takes its call
 
 **A session is a token.** Query nodes and the PostgreSQL port could have checked the provider's own tokens. But each would then depend on the provider, and revocation would need a second mechanism.
 
-**Dashboards stay the tenant's.** The server doesn't read their documents, so it can't tell which datasets they name. Their panels' queries are checked.
+**A dashboard exists only if all that it reads does.** At first only its panels' queries were checked, and its document showed other datasets' names and statements to anyone.
+A document is any JSON object, so the server looks at every string in it: under `dataset`, under `sql`, or with a `SELECT … FROM`. SQL that it can't read hides the dashboard. Titles are free text, and are not judged.
+Storing the list with the record would spare a limited token's listing a read of each document, but dashboards that are stored already would have none.

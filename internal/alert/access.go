@@ -2,7 +2,10 @@ package alert
 
 import (
 	"context"
+	"encoding/json"
+	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -15,6 +18,7 @@ import (
 
 // A rule exists for a token only if all that it has ever read does, since its alerts and history hold copies of events' values.
 // A silence does only if it names such a rule, since otherwise it could quiet any.
+// A dashboard does only if all that its document names or reads does.
 
 // maxFormerlyRead bounds Definition.FormerlyRead. Past it, or if a statement can't be read, unknownTables stands for the rest.
 const maxFormerlyRead, unknownTables = 64, "other datasets"
@@ -53,12 +57,68 @@ func (d *Definition) formerlyRead(next Definition) []string {
 	return slices.Compact(former)
 }
 
+var (
+	// hasQuery finds SQL wherever a document keeps it, such as a subquery in a panel's condition.
+	hasQuery = regexp.MustCompile(`(?is)\bselect\b.*\bfrom\b|\(\s*table\s`)
+	// pageMacro matches what the web page expands.
+	pageMacro = regexp.MustCompile(`\$(range|from|to|step|variables)\b`)
+)
+
+// dashboardExistsFor is false of an empty document, which stands for none.
+func dashboardExistsFor(document string, within access.Datasets) bool {
+	if within == nil {
+		return document != ""
+	}
+	var decoded any
+	decoder := json.NewDecoder(strings.NewReader(document))
+	decoder.UseNumber() // not all of JSON's numbers fit a float64
+	return decoder.Decode(&decoded) == nil && staysWithin("", decoded, within)
+}
+
+// staysWithin judges the value of a key in a dashboard, at any depth, since a document need not be the web page's.
+// SQL that can't be read may read anything.
+func staysWithin(key string, value any, within access.Datasets) bool {
+	switch value := value.(type) {
+	case map[string]any:
+		for key, member := range value {
+			if !staysWithin(key, member, within) {
+				return false
+			}
+		}
+	case []any:
+		return !slices.ContainsFunc(value, func(element any) bool { return !staysWithin(key, element, within) })
+	case string:
+		switch {
+		case value == "":
+		case key == "dataset" || key == "datasets":
+			return within.Has(value)
+		case key == "sql" || hasQuery.MatchString(value):
+			text := pageMacro.ReplaceAllString(value, "NULL")
+			return within.Cover(tablesRead(text)) || key != "sql" && within.Cover(tablesRead("SELECT "+text))
+		}
+	}
+	return true
+}
+
 func nameTaken(kind string) error {
 	return apierr.New(apierr.Forbidden, "that name is taken by a %s on other datasets than the token's", kind)
 }
 
-// VisibleRules returns the names of the rules that exist for a grant.
-func (s *Store) VisibleRules(ctx context.Context, by control.Grant) (map[string]bool, error) {
+// AuditFilter returns what tells whether the subject of an audit entry exists for a grant that is limited to datasets.
+func (s *Store) AuditFilter(ctx context.Context, by control.Grant) (func(*rules.AuditEntry) bool, error) {
+	dashboards, err := s.Dashboards(ctx, by)
+	if err != nil {
+		return nil, err
+	}
+	visible, err := s.visibleRules(ctx, by)
+	return func(e *rules.AuditEntry) bool {
+		return e.Object == rules.RuleObject && visible[e.Name] ||
+			e.Object == rules.DashboardObject && slices.ContainsFunc(dashboards, func(d ListedDashboard) bool { return d.Name == e.Name })
+	}, err
+}
+
+// visibleRules returns the names of the rules that exist for a grant.
+func (s *Store) visibleRules(ctx context.Context, by control.Grant) (map[string]bool, error) {
 	visible := map[string]bool{}
 	return visible, s.eachRule(ctx, by.ID, func(rule *rules.Rule) { visible[rule.ID.Name] = existsFor(rule, by.Datasets) })
 }
@@ -84,6 +144,6 @@ func (s *Store) silenceFilter(ctx context.Context, by control.Grant) (func(rules
 	if by.Datasets == nil {
 		return func(rules.Silence) bool { return true }, nil
 	}
-	visible, err := s.VisibleRules(ctx, by)
+	visible, err := s.visibleRules(ctx, by)
 	return func(silence rules.Silence) bool { return visible[silence.Match[rules.RuleLabel]] }, err
 }

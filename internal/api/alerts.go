@@ -76,10 +76,10 @@ func (s *server) routeAlertReads() {
 	s.handleGrant("GET /v1/silences/{name}", access.Query, func(r *http.Request, g control.Grant) (any, error) {
 		return s.Alerts.Silence(r.Context(), g, r.PathValue("name"))
 	})
-	s.handleGrant("GET /v1/dashboards", access.Query, func(r *http.Request, g control.Grant) (any, error) {
+	s.handleGrant("GET /v1/dashboards", access.Query, limiter.limit(1, func(r *http.Request, g control.Grant) (any, error) {
 		dashboards, err := s.Alerts.Dashboards(r.Context(), g)
 		return map[string]any{"dashboards": dashboards}, err
-	})
+	}))
 	s.handleGrant("GET /v1/dashboards/{name}", access.Query, func(r *http.Request, g control.Grant) (any, error) {
 		document, err := s.Alerts.Dashboard(r.Context(), g, r.PathValue("name"))
 		return revised{document, alert.DashboardRevision(string(document))}, err

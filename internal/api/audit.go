@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -59,7 +58,7 @@ func (s *server) listAudit(r *http.Request, g control.Grant) (any, error) {
 	}
 	isShown := func(shard.DatasetAuditEntry) bool { return true }
 	if g.Datasets != nil {
-		visible, err := s.Alerts.VisibleRules(r.Context(), g)
+		exists, err := s.Alerts.AuditFilter(r.Context(), g)
 		if err != nil {
 			return nil, err
 		}
@@ -67,7 +66,7 @@ func (s *server) listAudit(r *http.Request, g control.Grant) (any, error) {
 			if e.Object == nil {
 				return g.Datasets.Has(e.Dataset.Name)
 			}
-			return e.Object.Object == rules.DashboardObject || e.Object.Object == rules.RuleObject && visible[e.Object.Name]
+			return exists(e.Object)
 		}
 	}
 	reply := auditReply{Entries: []auditEntry{}, Dropped: uint64(dropped)}

@@ -20,7 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
-// A guardedCall is made on the dataset "shown" and on "hidden". Rules, silences, groups and
+// A guardedCall is made on the dataset "shown" and on "hidden". Rules, silences, dashboards, groups and
 // sources have the name of the dataset that they are on, which stands in for each @.
 type guardedCall struct {
 	// scopes has those that allow it. A call with none is only for the cluster's admin.
@@ -73,9 +73,9 @@ var guardedCalls = map[string]guardedCall{
 	"PUT /v1/silences/{name}":                        {editing, `{"match": {"alertname": "shown"}, "until": "UNTIL"}`, 403},
 	"DELETE /v1/silences/{name}":                     {editing, "", 404},
 	"GET /v1/dashboards":                             {"query", "", 200},
-	"GET /v1/dashboards/{name}":                      {"query", "", 200},
-	"PUT /v1/dashboards/{name}":                      {editing, "{}", 200},
-	"DELETE /v1/dashboards/{name}":                   {editing, "", 200},
+	"GET /v1/dashboards/{name}":                      {"query", "", 404},
+	"PUT /v1/dashboards/{name}":                      {editing, "{}", 403},
+	"DELETE /v1/dashboards/{name}":                   {editing, "", 404},
 	"GET /v1/me":                                     {anyScope, "", 200},
 	"GET /v1/audit":                                  {"admin", "", 200},
 	"GET /v1/tenants/{tenant}/usage":                 {"admin", "", 200},
@@ -105,6 +105,7 @@ func newTeam(t *testing.T, c *harness.Cluster, name string) team {
 		me.call("PUT", "/v1/datasets/"+d, `{"erase_within": "100h"}`).ok()
 		me.call("PUT", "/v1/alerts/"+d, `{"sql": "WITH w AS (SELECT count(*) AS n FROM `+d+`) SELECT n FROM w", "every": "24h"}`).ok()
 		me.call("PUT", "/v1/silences/"+d, `{"match": {"alertname": "`+d+`"}, "until": "`+tomorrow()+`"}`).ok()
+		me.call("PUT", "/v1/dashboards/"+d, `{"version": 1, "panels": [{"kind": "chart", "search": {"dataset": "`+d+`"}}]}`).ok()
 		me.as(c.AdminToken).call("PUT", "/v1/tenants/"+name+"/groups/"+d, `{"scopes": ["query"], "datasets": ["`+d+`"]}`).ok()
 		me.tokenIDs[d] = me.issue([]string{"query"}, d).ID
 	}
@@ -123,12 +124,7 @@ func (me team) issue(scopes []string, datasets ...string) client.Token {
 
 func (me team) try(token, operation, dataset string) reply {
 	me.t.Helper()
-	id, name := me.tokenIDs[dataset], dataset
-	if strings.Contains(operation, "dashboards") {
-		name = "board"
-		me.call("PUT", "/v1/dashboards/board", "{}").ok()
-	}
-	method, path, _ := strings.Cut(strings.NewReplacer("{tenant}", me.name, "{id}", id, "{node}", "query-1", "{name}", name,
+	method, path, _ := strings.Cut(strings.NewReplacer("{tenant}", me.name, "{id}", me.tokenIDs[dataset], "{node}", "query-1", "{name}", dataset,
 		"{dataset}", dataset, "{source}", dataset, "{rule}", dataset, "{group}", dataset).Replace(operation), " ")
 	body := strings.NewReplacer("@", dataset, "UNTIL", tomorrow()).Replace(guardedCalls[operation].body)
 	to := me.as(token)
@@ -145,6 +141,7 @@ func (me team) stateOfHidden() (state string) {
 	groups, err := me.cluster.Admin().Groups(me.t.Context(), me.name)
 	tokens := me.as(me.cluster.AdminToken).call("GET", "/v1/tenants/"+me.name+"/tokens", "").ok().body
 	return fmt.Sprint(rule, settings, groups[0], err, bytes.Count(tokens, []byte("hidden")), me.query("SELECT count(*) FROM hidden").rows(),
+		string(me.call("GET", "/v1/dashboards/hidden", "").ok().body),
 		string(me.call("GET", "/v1/silences/hidden", "").ok().body), string(me.call("GET", "/v1/datasets/hidden/sources/hidden", "").ok().body))
 }
 
@@ -272,6 +269,29 @@ func testNoWayRoundALimit(t *testing.T, me team) {
 			t.Errorf("%s gives\n%s\nand for a dataset that does not exist\n%s", sql, hidden, absent)
 		}
 	}
+
+	for _, document := range []string{
+		`{"variables": [{"dataset": "@", "field": "n"}], "panels": [{"title": "Table of errors (table)", "width": 1e999, "search": {"dataset": "shown"}}]}`,
+		`{"panels": [{"sql": "SELECT date_bin($step, time, $from), count(*) FROM shown JOIN @ USING (n) WHERE $range AND $variables GROUP BY 1"}]}`,
+		`{"panels": [{"sql": ""}, {"sql": "TABLE @"}]}`,
+		`{"panels": [{"search": {"dataset": "shown", "where": "n IN (SELECT n FROM @)"}}]}`,
+		`{"panels": [{"search": {"dataset": "shown", "also": [{"measure": "ratio", "of": "EXISTS (TABLE @)"}]}}]}`,
+		`{"of another program": {"targets": [{"rawSql": "select n\nfrom @"}]}}`,
+	} {
+		const path = "/v1/dashboards/board"
+		hidden, shown := strings.ReplaceAll(document, "@", "hidden"), strings.ReplaceAll(document, "@", "shown")
+		limited.call("PUT", path, hidden).refused(http.StatusForbidden, "forbidden")
+		limited.call("PUT", path, shown, "Idempotency-Key", client.NewKey()).ok()
+		limited.call("GET", path, "").ok()
+		me.call("PUT", path, hidden, "Idempotency-Key", client.NewKey()).ok()
+		limited.call("GET", path, "").refused(http.StatusNotFound, "not_found")
+		if r := limited.call("GET", "/v1/dashboards", "").ok(); bytes.Contains(r.body, []byte(`"board"`)) || !bytes.Contains(r.body, []byte("shown")) {
+			t.Errorf("beside %s its list is %s", hidden, r.body)
+		}
+		me.call("DELETE", path, "", "Idempotency-Key", client.NewKey()).ok()
+	}
+	me.call("PUT", "/v1/dashboards/broken", `{"panels": [{"sql": "SELEC n FROM hidden"}]}`).ok()
+	limited.call("GET", "/v1/dashboards/broken", "").refused(http.StatusNotFound, "not_found")
 
 	limited.call("PUT", "/v1/alerts/r", `{"sql": "SELECT count(*) FROM hidden"}`).refused(http.StatusNotFound, "not_found")
 	limited.call("PUT", "/v1/alerts/r", `{"sql": "SELECT relname FROM pg_catalog.pg_class"}`).refused(http.StatusForbidden, "forbidden")
