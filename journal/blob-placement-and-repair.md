@@ -55,3 +55,22 @@ so a node is unsure for longer after a move than a search may last.
 - When more than a minority of disks are wiped together but one is left, the objects that it lacked become "not found" rather than "unavailable". Both are errors to every caller: a query fails the
   shard unless the log shows the block replaced, a compaction fails, a checkpoint gives way to an older one or to the log, and collection goes by the log alone. `TestMostBlobDisksWiped` shows the first two on real
   processes, and exact answers once the disks are restored. Keeping such nodes unsure for good would change only the wording. One thing is lost: the survivor drops a *damaged* copy of such an object.
+
+## Members that are out of date
+
+- **An old list of members is harmless.** A node takes, fetches and drops copies only by a list that it has read from the control log since it started. It takes none unless it is a member, nor once it is drained.
+  Every put, delete and offer carries the list's version. A node refuses an older one, and the writer takes the node's list and tries again. A removed node hands on whatever it holds.
+  A writer whose list the control log has not confirmed for 10 s needs an answer from one node more than a majority, since two that were forced out while silent may not know it.
+  If all of an object's nodes were forced out while silent, the put succeeds, but the shard refuses the record: batches, compactions and checkpoints carry the version that they were put by, and a forced removal returns only once every shard requires a later one.
+  What those nodes alone held from before that is given up, unless they return and hand it on.
+
+## The limits of absence, names and deletes
+
+- **Not found** is said only when fewer than a majority of one object's copies could be on nodes that are silent or *out of sync*. Otherwise the answer is "unavailable",
+  and a listing is marked incomplete. A node is out of sync from its start, or a change of zones, until it has compared copies with every other member, and for 6 s after moving copies away.
+  A node that started empty stays out of sync until it has met one that did not. So with most disks wiped, lost objects are "not found"; queries
+  and compactions that need them fail all the same, and nothing is collected on that word.
+- **Other bytes under a used name** are refused. This is a guard against bugs, not a lock: a node that lacked the object may serve the other bytes until the
+  client takes them back or repair finds them outvoted, and just after all of a name's nodes have changed, the second put may go unnoticed.
+- **Delete** returns once a majority know. A node that missed it learns from its peers, which remember deletes for as long as any node is away, across restarts, and for 10 to 20 minutes after that.
+  Memory has the last 524,288, and earlier ones take 16 bytes each on disk. If they can't be written, or take over a 64th of a disk that is full, or after a power cut just after the delete, the object comes back, and the retention worker's search for orphans deletes it again.

@@ -91,3 +91,20 @@ The first change looks worth having, and neither is a cure. Neither was measured
 evaluated rules by its own clock. No ordinary build showed it. A node now evaluates nothing until it has a prompt reading of stamps that advance, and keeps its last calibration while it can't get another.
 
 **An attack that was made harder did nothing.** With nine events in place of eight, each batch of `unmergeable-blocks` had too many names and was refused. `valid-run` caught that.
+
+## Recipes
+
+These flags of `go run ./test/check` reach what its usual run does not.
+
+| To check | Add |
+| --- | --- |
+| Clocks | `--faults clock-skew-watched,clock-skew-moves,clock-skew-across-restarts --hold 8s --key-window 60s --duration 0s` |
+| Pauses past the key window | `--faults long-pause,pause-with-backlog,pause-at-start --hold 14s --key-window 100s --duration 0s` |
+| A hostile tenant | `--attacks all --attack-for 10s --memory 128MiB --faults kill-all --duration 0s --rate 500 --watch-rate 200 --ease 2 --nodes 3,3,2,2,1,1` |
+| A starved cluster, on 4 cores | `--nodes 4,5,3,4,3,2 --key-window 80s --memory 128MiB --rate 2000` |
+| Views | `--duration 40s --rest 12s --hold 1s --faults kill-sequencer,pause,cut-one-way,empty-disk,kill-all --rate 500 --watch-rate 10000` |
+| Clustered and regrouped blocks | `--duration 100s --watch-rate 2000 --require compaction_clustered_blocks_total,compaction_missed_blocks_total` |
+| Saved slices | Those of views, with `--duration 100s --faults kill-all,kill,rolling-restart` |
+
+`--require COUNTER:LABEL,…` fails a run that never took a path. For views, require `query_view_events_total` with `served`, `pane_from_cube`, `caught_up`, `pane_repaired`, `pane_rolled_up`, `converted` and `audited`; `query_shortcuts_total` with `pages`, `candidates` and `windows`; and `query_pruning_retries_total`.
+For slices, require the first with `slice_saved`, `slice_read` and `slice_repaired`.

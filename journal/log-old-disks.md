@@ -102,3 +102,9 @@ count of attempts, and loses to any later one (`38e0d9f`). With both changes, se
 **Two more, found by other models.** A reviewing model broke the first version within minutes: a node that was started before later ones were listed asked only its own old roll. Frames now carry each
 sender's roll (80a1720). And seed 52055780, one of 100,000 new ones, had two sequencers in one epoch of a log with a single replica: a sole voter led before its vote was synced, and a power cut freed
 that vote. It had committed nothing. It now waits for the sync.
+
+## A process that was frozen and replaced
+
+A process that hears of a higher incarnation of *itself* may have been frozen and replaced, so it resigns and begins again at step 1.
+Clocks may be wrong, so a higher incarnation proves nothing: a peer that knows of another run answers with a higher one still, and believes the process only once it has outbid that very run. This adds a round trip to a start.
+A bid that is older than the peer's own run does not count, since the nodes that knew of it may have restarted and gone on with the other process. The peer then has the bidder outbid it again.

@@ -48,3 +48,33 @@ The plan now says which logs have been vouched for, and the command waits only f
 
 **Not covered.** A false word (an old copy, vouched for) can't be seen, unless a running node has read further in the control log. Nor can `init` on every log node's disk, on hosts with no blob folder left: that is a new cluster.
 A node that was down during an accepted loss knows of it only once it has read the new history. Nodes that were only cut off, and are a majority, serve the old generation to such nodes until they meet the new one. Blocks that only the given-up records name are collected as orphans.
+
+## How a loss is accepted, step by step
+
+The plan checks the word where it can. It does nothing while a log node still hears from a silent voter. And if a running node that stores nothing has seen a position of any log that its intact disks don't reach (ingest nodes note theirs on disk every 2 s),
+or any node has seen any log in a later history (see below), those disks are old copies or were left behind by an accepted loss. Every log that waits then needs `--accept-loss`.
+
+**No majority is intact.** The others may have committed records without those that are left. Only `--accept-loss` goes on, by **restarting** the log from the latest copy:
+
+- That replica commits its whole tail, becomes the only voter, and begins a new **generation**, which is the upper half of its epochs. Other nodes then join as learners.
+- The control log goes on from the latest state that the planner or 16 other nodes have, if that is later than the copy. So while any of them runs, no tenant, revocation or change of members is lost.
+- Positions skip to a later **history** (their upper bits), and all below is trimmed. So no position names two records, none goes backwards, and every reader meets a gap.
+- A process that sees a shard change history builds itself again from nothing (`log.WatchHistory`), since block numbers are used again and any cache may hold what was lost. Each append names the history that its process has seen, and the sequencer refuses it in another, so a record that was planned before the loss can't land after it. Tenant ids skip too, so that a new tenant never inherits a lost one's data.
+- Replicas of different generations never work together. One from an earlier generation rejoins empty if the new one began with all that it holds. Otherwise it is **given up**:
+  it notes that on its disk, keeps its data, takes no further part, and makes its node not ready. The node's other replicas move away if they can.
+- Replicas that were away can't know of the new generation. So the nodes that store nothing keep each log's latest history in their folders (`highwater`): the planner tells them, they ask eight others as they start, they note what they read, and none acknowledges a write before its history is on its disk.
+  A sequencer turns away a reader from a later history, and those nodes refuse replies from an earlier history, so the old replicas are never believed again, even if they resume by themselves because the new copy was wiped.
+
+**Reconciling.** A shard that has lost records has gone back in time, and the others have not. A dataset's home may have forgotten a widening, and its other shards may hold receipts for batches that are gone.
+So that shard answers no question and takes no batch until `recover` has run a round (`rollback/round.go`), which needs every log:
+
+1. Suspend the shards of each dataset that has had several shards, one of which lost records. They refuse batches, deletes and changes of settings.
+   If the copy names blocks that the lost records had merged and collected, **salvage** their datasets from the last checkpoint in the blob store. A checkpoint has only the latest keys. If it adds batches without theirs, all of that dataset's shards refuse the unknown keys that may be theirs, until those would have been forgotten. Other datasets are left alone.
+   While a shard that has had a loss still lacks a block, its orphans are not collected, since one of them may have that block's events.
+2. Give all of a dataset's shards the latest settings and width that any has, and put every shard with blocks in the read set.
+3. Drop the receipts of lost batches, and copy the others to the shards that now own their keys. List datasets that a directory shard has lost. From now on, refuse copies of the deletes that a home has lost.
+4. Begin [a new epoch](../docs/recovery.md#sending-lost-calls-again) in every shard, and put a collection hold on the eras of the lost records' blobs.
+5. Resume the shards, those with a loss last. A round that is cut short is simply run again, and voids the records of the one before.
+
+A node refuses orders that were planned for an earlier run of it, and refuses a restart if its clock is a minute ahead of the planner's, since a sole voter stamps by its own clock.
+A log of which no copy answers is never started empty.

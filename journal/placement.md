@@ -45,3 +45,13 @@ the limits on queries.** "Off" has hashing by name, no moves and fixed hedging. 
 - **I expected about 180 bytes an event.** Of the 315, compaction's two remote copies are 125, ingest's 66, forwarded batches 32 and repair 13. Compaction rewrote each row twice, because
   ten seconds of such small partitions is under the size that is kept. Query nodes still read 61 from other hosts (123 before), presumably as standbys and in races. A copy on the standby's host was not tried.
 - **Bytes are not the tunnel's whole cost.** It used 3.4 µs an event at 402 bytes, and 2.9 at 315.
+
+## What moving whole shards can even out
+
+Worked out, not measured, by `bench/fleet balance`: the busiest node's events over the mean at 40M events/s, hashed / evened.
+
+| `--partition-rate` | 16 nodes | 32 | 64 | 128 | 256 | 1,500 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000 | 1.2 / 1.04 | 1.4 / 1.04 | 1.8 / 1.04 | 2.2 / 1.04 | 3.2 / 1.04 | 10 / 5.7 |
+| 100,000, the default | 1.2 / 1.04 | 1.4 / 1.04 | 1.7 / 1.04 | 1.9 / 1.04 | 2.6 / 1.04 | 7.5 / 3.8 |
+| 25,000 | 1.1 / 1.04 | 1.2 / 1.04 | 1.4 / 1.04 | 1.6 / 1.04 | 1.9 / 1.04 | 4.3 / 2.0 |

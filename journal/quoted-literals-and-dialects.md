@@ -48,3 +48,13 @@ I expected the DFA to win, since a list of literals has a small one. But people 
 builds it again for every delete. It is in commit 9a133eb, and the next one removes it. The NFA is slower on a text, but always exists, and its worst case is a number that `Cost` returns.
 Where `regexp` wins it does so by searching for a common prefix, so the NFA now runs only if the text has that prefix. Queries use it too for large patterns,
 and so answer over long values where they were refused.
+
+## The dialects, up to 4
+
+| Dialect | Of | Meaning |
+| --- | --- | --- |
+| 0 | records that name none | A quoted literal beside a field is only a string. `/` never truncates. `.` stops at a newline. A field is never a time. A value past a limit counts as NULL. No type is worked out: `round` takes every half away from zero, a date is only a time, and a time cast to text is in RFC 3339. |
+| 1 | version 0.1.0 | Nothing is refused for differing. A string cast to `date` is first moved to UTC. A literal with a point is a float64. A quoted literal in `coalesce` beside a field is a string. `ILIKE` takes `ı` for `i`. `'5:30.5'` is in hours. |
+| 2 | builds just after 0.1.0 | Arithmetic rounds to float64 where digits are lost. An integer is not rounded where it meets a `double precision`, unless one of the two is a constant past 2^53 and they are compared. |
+| 3 | builds up to ab18a17 | A `numeric` is a float64, and is computed again with all digits where that may decide. A quotient of integers is not rounded. Literals and integer arithmetic round to float64 past int64. |
+| 4 | later builds | [The manual](../docs/sql.md). |

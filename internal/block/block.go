@@ -1,5 +1,5 @@
 // Package block is the column format: it builds, reads and merges immutable
-// blocks of events. It does no I/O. docs/formats/block.md has the bytes.
+// blocks of events. It does no I/O. format_doc.go has the bytes.
 //
 // A block is a header followed by columns. ReadHeader needs only the header,
 // which says where each column lies, and Header.Decode turns one column's bytes

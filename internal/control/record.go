@@ -16,7 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
-// formatVersion covers records and snapshots. See docs/formats/control.md.
+// formatVersion covers records and snapshots. See format_doc.go.
 const formatVersion = 1
 
 type op string

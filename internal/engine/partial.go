@@ -5,7 +5,7 @@
 // answer depends only on which events went in, not on their order or on how
 // they were cut into blocks and partials.
 //
-// This package groups rows, and makes and encodes results (docs/formats/partial.md). It builds on:
+// This package groups rows, and makes and encodes results (format_doc.go). It builds on:
 //
 //	topk    upper bounds, so that a top N merges only the groups that may be in it
 //	agg     the state of each aggregate function

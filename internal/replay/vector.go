@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// vectorVersion leads an encoded vector: see docs/formats/shard.md.
+// vectorVersion leads an encoded vector: see internal/shard/format_doc.go.
 const vectorVersion = 1
 
 // Matches is the content of a deletion vector: ascending rows, by a delete's ticket.

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
-// These share their numbers with a shard's other tags: see docs/formats/shard.md.
+// These share their numbers with a shard's other tags: see internal/shard/format_doc.go.
 const (
 	tagKeepUndelivered   codec.Tag = 17
 	tagWithStarts        codec.Tag = 100

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
-// formatVersion leads every record and encoded state: see docs/formats/shard.md.
+// formatVersion leads every record and encoded state: see format_doc.go.
 const formatVersion = 1
 
 // ErrTooNew means that a later build wrote this.

@@ -2,7 +2,7 @@ package shard
 
 import "github.com/lanternwatch/shardlog/internal/base/codec"
 
-// The tags of all sections: see docs/formats/shard.md. They are stored, so a number is never reused.
+// The tags of all sections: see format_doc.go. They are stored, so a number is never reused.
 // Package rules has 17, 100, 101 and 120 to 123.
 const (
 	tagDatasets           codec.Tag = 1

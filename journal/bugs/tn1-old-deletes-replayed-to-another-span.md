@@ -10,6 +10,6 @@ The build before gave those records the spans 4, 4, 1 and 1. Replayed with the f
 
 A span is in the verdict, the receipt and the digest of the keys. So after an upgrade, replicas that replay from different snapshots would [disagree](../../docs/log.md#replicas-that-disagree), and a log with no majority for either side takes no records.
 
-**Cause.** The fix changed what an existing record does, where [a new rule needs a new kind or section](../../docs/formats/shard.md#sections). No stored history had a delete that inherits a span.
+**Cause.** The fix changed what an existing record does, where [a new rule needs a new kind or section](../../docs/formats/README.md#changing-a-stored-format). No stored history had a delete that inherits a span.
 
 **Fix.** Only a delete with section 71 renews the span, and every new one without a key has it. The first test's history was written by the build before.

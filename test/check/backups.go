@@ -86,7 +86,7 @@ func (b *backups) take(limit time.Duration) error {
 		return fmt.Errorf("%w: %s", err, bytes.TrimSpace(out))
 	}
 	taken.Returned = b.record.Now()
-	// The manifest is as docs/formats/backup.md describes it. Its checksum follows the JSON.
+	// The manifest is as internal/backup/format_doc.go describes it. Its checksum follows the JSON.
 	paths, _ := filepath.Glob(filepath.Join(b.dir, "store", "manifests", "[0-9]*[0-9]")) // the pattern is valid
 	if len(paths) == 0 {
 		return errors.New("it left no manifest")

@@ -1,6 +1,6 @@
 // Package blobs3 is the blob.Store over the S3 API. The server must list
 // consistently and honour If-None-Match on PUT, as Amazon S3 and MinIO do.
-// docs/formats/blob-s3.md describes the objects.
+// format_doc.go describes the objects.
 package blobs3
 
 import (

@@ -1,5 +1,5 @@
 // Package volume keeps one blob node's copies in one folder. It knows nothing
-// of other nodes. docs/formats/blob-volume.md describes the files.
+// of other nodes. format_doc.go describes the files.
 //
 // A large object is a file of its own. Small ones are appended to segments and
 // share fsyncs. The few that outlive their neighbours are moved to segments of

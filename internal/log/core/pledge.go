@@ -31,7 +31,7 @@ import (
 // and the first process may then thaw with a pledge that has ended. Only B can have heard of both.
 // So B's disk names the process that holds its pledge, and B relies on no other: see mayRelyOn.
 //
-// Timers decide only when a pledge is asked for. docs/log.md has the whole argument.
+// Timers decide only when a pledge is asked for. journal/log-pledges.md has the whole argument.
 
 // A pledge is what binds a replica to form majorities only with the holder.
 type pledge struct {

@@ -14,7 +14,7 @@ import (
 )
 
 // recordKind is the first byte of a record in the write-ahead log. The layouts
-// are in docs/formats/log.md.
+// are in format_doc.go.
 type recordKind uint8
 
 const (

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
-// The layout is drawn in docs/formats/log.md.
+// The layout is drawn in format_doc.go.
 const (
 	batchMagic        = "SLW1"
 	batchHeaderBytes  = 48

@@ -11,7 +11,7 @@ import (
 
 // Fragment is the part of a composite statement's plan that one dataset's shards compute: a SELECT
 // whose names have all been resolved. It passes between nodes, and none parses it.
-// docs/formats/fragment.md has the layout. The zero value is no fragment.
+// format_doc.go has the layout. The zero value is no fragment.
 type Fragment struct {
 	// Code has placeholders for Times, as a Template's text does, so it stays the same when a dashboard refreshes.
 	Code  string

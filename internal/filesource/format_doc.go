@@ -1,0 +1,20 @@
+package filesource
+
+// # Files' sources
+//
+// A file's offsets count its events. An event's *content* is `eventfile.Event.Raw`: its JSON or its line as written,
+// or a CSV row's cells joined by the byte 0xff, which in the first row follow the columns' names. The *sum* of some
+// events is the first 16 bytes of the SHA-256 of each one's content and then its length (4 bytes).
+//
+//   - `shardlog-send:SUM.N`, with the sum of the first 16 events, or of all that the file had when it was first sent.
+//     N is the first unused number: The digest of the events up to `next`.
+//   - `shardlog-send:SUM.N.sample`. It has no events: The sample of the whole file, written before its batches.
+//   - `shardlog-send:path.HASH`, with the SHA-256 of the absolute path. It has no events: The source that was last
+//     sent from there. Once that is complete, a space and the whole file's sum.
+//
+// A digest is `version (1) | sum (16) | length of the last event (4) | the 6 highest XXH3-64s of single events (8
+// each) | the start of the sum of the first 1, 2, 4, … events (4 each, lowest bit set)`. A sample is `sample1:` and
+// then `SUM (16) | N (4) | the digest's first prefix (4) | floor (8) | up to 38 marks (4 each)`. It has a mark for
+// each distinct event whose XXH3-64 is at least the floor, lowest first: that hash plus 0x9e3779b2 for each time that
+// the event occurs, with the lowest bit set. Both are little-endian, without their trailing zero bytes, in unpadded
+// base64url. Sums and hashes elsewhere are hexadecimal.

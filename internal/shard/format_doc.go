@@ -1,0 +1,178 @@
+package shard
+
+// # Shard records and checkpoints
+//
+// Each layout is one function that both writes and reads it, in `format_records.go` and `format_state.go`: fields in
+// order, integers as varints, lists and strings behind their length, maps sorted by key. The log and the blob service
+// add the checksums.
+//
+// A record is `version (1) | kind | fields`. A reader that meets a version or kind that it does not know stops serving
+// the shard. It never skips one. The sequencer refuses such a record before ordering it.
+//
+// Each record's type states its effect and its outcomes.
+//
+// # Sections
+//
+// A record, a verdict or a state may end with optional sections, each `tag | content`, by rising tag (package codec).
+// One that is absent takes no bytes, so what an earlier build wrote still reads, and a state that uses nothing new
+// keeps its digest. An unknown tag stops the reader, as an unknown kind does. Old records must replay to the state
+// that they always did, so a new rule takes effect only through a record with a new kind or section.
+//
+//   - 1, in catalog: For each dataset that has sections: its name, those sections, and a zero.
+//   - 2, in Configure, Adopt, Open, dataset: `erase_within`, unless it was never set.
+//   - 3, in Expire, Reexpire, dataset: Nothing. Fields stay known when the last block goes. A Delete with tag 6 has
+//     this effect too.
+//   - 4, in Delete: Nothing. The dataset is being dropped, so its fields are forgotten.
+//   - 5, in Narrow: The fields of the shards that leave the read set, which the home shard takes over.
+//   - 6, in Delete, verdict, dataset, key table: A delete's SQL dialect and resolved names. Without it, the dialect is
+//     0. The verdict on a repeat has the first try's.
+//   - 7, in dataset: Deletes that no live block needs, until the blocks that had their rows are collected.
+//   - 8, in snapshot: As tag 1, for the datasets' key tables.
+//   - 9, in dataset: The position of the last Hasten.
+//   - 10, in catalog: The last record that dropped a delete's text, so that log nodes know to rewrite their files.
+//   - 12, in dataset: For each block, where its deletion vector is and which deletes it covers.
+//   - 13, in dataset: For each delete, the position of its announcement.
+//   - 14, in dataset: The announcement that no delete has taken yet.
+//   - 15, in Delete, Configure, PutRule, PutSilence, PutDashboard: Who called. With it the shard adds an entry to the
+//     dataset's or the tenant's audit trail.
+//   - 16, in snapshot: The datasets' audit trails, laid out in `audit.go`.
+//   - 17, in Evaluation: Nothing. It is refused when the tenant has no room, where without it undelivered changes are
+//     dropped.
+//   - 18, in snapshot: The positions that the shard has lost, and its round of reconciliation.
+//   - 19, in dataset: Its slices.
+//   - 20, in Open: Where its page of keys begins. Every taker has those before it.
+//   - 21, in snapshot: The datasets that were taken from a lost checkpoint, and the parts of one that have come in
+//     this round.
+//   - 22, in Reconcile, snapshot: The positions that home shards have lost. A copy of a delete from one of them is
+//     void.
+//   - 23, in Configure, Delete, PutRule, PutDashboard, snapshot: The call's date, target and key. The snapshot has
+//     what is remembered of targets and keys, laid out in `calls.go`. Without it a record is never late.
+//   - 24, in Data: Each batch's date.
+//   - 25, in Configure, Adopt, Open, Reconcile, dataset; Delete: The version at which the last drop began, whether it
+//     is unfinished, and its caller. In a Delete, the version of the drop that it belongs to.
+//   - 26, in Open, key table: The giver's stamp.
+//   - 27, in Reconcile, Open, key table: The latest time from which a key that a salvage or a backup did without would
+//     have been kept. Unknown keys that may be that old are refused.
+//   - 28, in Data, Compaction, Checkpoint; snapshot: The version of the list of members by which the blobs were put,
+//     unless it is zero. In a snapshot, the version that is required.
+//   - 29, in snapshot: The time of the last recovery, the eras whose orphans it spares, and what tells of an erasure
+//     since, laid out in `rollback_v1.go`.
+//   - 30, in Configure, Delete, PutRule, PutDashboard, NoteCall: A position that the shard had reached while the try
+//     was alive. An arrival from up to there that lies beyond the try's life is forgotten.
+//   - 31, in Delete: In a copy, the version of the last drop before the delete. The copy is void in a shard that knows
+//     of a later one. In the home shard it is the last drop that had ended when the delete was checked, and has no
+//     effect.
+//   - 32, in Data; Delete; Configure, PutRule, PutDashboard, NoteCall; snapshot: The whole hash of what was sent under
+//     a key. Data has each batch's tail. In a Delete it is empty, and gives the receipt a tail. A call has all 32
+//     bytes, and the snapshot has those by key. A call that is remembered without them is compared by its XXH3-64.
+//   - 33, in Configure, PutRule, PutDashboard, NoteCall: The name under which calls of this content are remembered,
+//     and for a try without a key its baseline: a position, a time, and whether it was held up. It is void if an
+//     identical call may be its repeat.
+//   - 34, in Configure, Adopt, Open, Reconcile, dataset: The key of the last drop's call.
+//   - 35, in Configure, Adopt, Open, Reconcile, dataset: The times up to which the home may have lost the keys of
+//     deletes, and of drops, that later events have outlived.
+//   - 36, in Reconcile: Whether the shard's part predates the last drop and is cleared, whether the home takes that
+//     drop's key, and the origin up to which a salvaged part takes no copies of deletes.
+//   - 37, in Delete: Nothing. The copy is remembered by its caller's key too, and has no effect if the shard has that
+//     key from an origin that the home has lost.
+//   - 39, in Delete: A position of the home shard. A new delete is void (`Busy`) if the shard remembers another of the
+//     dataset above it.
+//   - 44, wherever settings are: Nothing. The retention is held after an accepted loss, and no Expire or Reexpire
+//     takes effect.
+//   - 45, in Expire, Reexpire: Nothing. The record is void in a shard that has lost records and is not reconciled yet.
+//   - 46, in Spare; Delete; snapshot; a dataset's keys: In a Spare nothing: the shard lists the recovery, and awaits a
+//     Cleared for each retired delete. The snapshot has that list, with restores. A dataset has the time of the last
+//     of them that a batch has followed. A Delete has a time, and is void (`Stale`) if the dataset's is no earlier and
+//     it has blocks.
+//   - 47, wherever settings are: The time of a delete or a drop that outlived lost batches. A batch under an unknown
+//     UUIDv7 key up to then is void.
+//   - 48, in snapshot: A flag that retired deletes await a Cleared, and the sum of those so far, laid out as one.
+//   - 50, in Narrow: The version of the settings that it was decided on. It is void under any other, and during a
+//     drop.
+//   - 60, in Configure, PutRule, PutDashboard, NoteCall: The bits of what the call sets (existence, partitions,
+//     retention, autoscale, erase_within, equal_requests, derived, weight; all for a drop, a rule or a dashboard), and
+//     how far a wait for calls without a key has moved its date.
+//   - 61, in NoteCall: A position. The call counts as a change, and is void (`Stale`) if its target has been changed
+//     above that position.
+//   - 70, in Spare; snapshot: In a Spare nothing: the shard notes whose each erasure is. The snapshot has a flag, and
+//     the datasets in which one has ended the sparing. That list is ignored, and written empty.
+//   - 71, in Delete: Nothing. If it has no key and inherits an earlier delete's span, the home shard remembers that
+//     span for this one's life too.
+//   - 72, wherever settings are: Nothing. A Data record whose keys are new is void (`Busy`), unless the settings are
+//     those of an unfinished drop whose delete the shard has.
+//   - 80, in Delete, Configure; Data; snapshot: The epoch that the request named. In Data a flag follows: all batches
+//     named it. Otherwise no row matches the deletes up to the position and the settings' version that come next. The
+//     snapshot has the epoch and its period, laid out in `rollback_epoch.go`. During that, a new delete, drop or batch
+//     without this is void (`EpochRequired`).
+//   - 81, in Reconcile, key table: In the home, how many shards a rollback found the dataset on.
+//   - 82, in catalog: Collection holds: two eras and a position each.
+//   - 83, in snapshot: The position of each dataset's last NoteRemoval.
+//   - 90, in snapshot: Service: its total, the last tick's stamp and witnessed time, and up to 32 periods of stamps.
+//   - 91, in Data, AbortKey, Release, Expire, Reexpire, ExpireSources: The sender's witnessed time. From the first
+//     Heartbeat, or Data, AbortKey or Release with this, keys age by service.
+//   - 92, wherever settings are: Nothing: `equal_requests` is `keep`.
+//   - 100, in Evaluation, PutRule: Empty. The ends that the record makes carry their starts.
+//   - 101, in Delivered: A duration and a time. The ends among the changes stay owed for that long, from that time or
+//     the record's, whichever is later.
+//   - 102, in Collected: Empty. The retired deletes stay.
+//   - 103, in dataset: The names that are in doubt.
+//   - 110, in Data; dataset: For each batch, whether it has offsets, and those. The record is void unless each is its
+//     source's next. The dataset has its sources, and when a drop last took any, laid out in `format_sources.go`.
+//   - 120, in snapshot: For each tenant that has any: its silences, for each rule whether its being unknown is
+//     silenced, and its audit trail.
+//   - 121, in Evaluation: Empty. The ends of alerts carry their values.
+//   - 122, in Evaluation: Empty. A notice was sent, so no silence applies.
+//   - 123, in PutRule: When a paused rule resumed. Its pending alerts wait from then.
+//   - 124, wherever settings are: The derived fields as a JSON object, and the name of the weight. Either may be
+//     empty.
+//
+// # Deletion vectors
+//
+// A vector is `version (1) | block id | count | lists`, and a list is `ticket | count | rows`, each row as its gap
+// from the one before. All are varints. A ticket is the position of a delete's announcement, or else of the delete. A
+// list has the rows that its delete matches and no earlier one hides. The vectors of one search lie end to end in one
+// blob, which is garbage once no live block uses it. A reader that can't read a vector searches the block instead.
+//
+// # Verdicts and checkpoints
+//
+// The log keeps a verdict with each record, and delivers both.
+//
+// A checkpoint is `version | shard | shard count | catalog`, as it stood at a Mark. Its digest is XXH3-128 of those
+// bytes. Keys are not in it: they live in the log replicas' own snapshots. For a salvage, the blob may go on with a
+// trailer that readers skip: `keys | length of keys (4 bytes, little-endian) | XXH3-128 of keys`. That has up to 8,192
+// of the shard's latest receipts, by dataset, each list with the position above which it is complete
+// (`checkpoint_keys.go`). Salvage records carry it too. An alert's labels are a JSON object. If it begins with the
+// member `"":null`, an Alertmanager gets the label `shardlog_labels` too. Clients never see that member.
+//
+// A receipt is `key (16) | content | shard | position | kept`, and then a `tail (24)` if bit 32 of the shard's number
+// is set. It has that form wherever it goes: in snapshots, trailers, Open and Reconcile. The key is the first 16 bytes
+// of the idempotency key's SHA-256. The content is the first 8 bytes of the decompressed body's BLAKE3 (SHA-256 before
+// cluster version 2) or the condition's SHA-256, little-endian, and the tail is the rest of it. `B3v2` replaces the
+// last 4 bytes of a BLAKE3. An OTLP or Loki request's key is made from its BLAKE3. Before cluster version 2 it was
+// from its SHA-256, so that one is looked up first while a dataset has a receipt that may be so old: one with
+// `0x5e1ec7ed` (below), or a hash without `B3v2`. A receipt without a tail is an earlier build's, and only such a one
+// is compared by 64 bits. It may have an XXH3-64 instead: a batch from version 0.1.0 or before does, and a delete in a
+// dialect below 2. A shipper's batch may have a selection of the request's events as its content (`intake.Selection`),
+// and a tail of a 1 and 23 zeros. That is `0x5e1ec7ef` and 32 zero bits for all of them, or `0x5e1ec7ed` (`0x5e1ec7ee`
+// since text was mended and more forms of time read) and 32 bits of the `value_bytes` that it was sifted by, or the 14
+// bits `0x2d17`, 18 bits of a part's number and 32 that say which of the part's items it has. An AbortKey has none of
+// them. Under the request's own key, that stands for all parts. The refusal of an index that has never been a dataset
+// is such a receipt in another of the request's datasets: its key is the request's, a dash and 32 hex digits of the
+// SHA-256 of the index. One under the request's key and `-lodged` says that there are some. Keys have a digest of
+// their own, which ends a Mark's verdict, and replicas compare their verdicts.
+//
+// Alert rules and dashboards are not in a checkpoint either. They are the snapshot's section `tagTenants`, laid out in
+// `internal/rules/format.go`. A target has a byte of flags: 1 if it is removed, 2 if the time until which it is owed
+// repeats follows, and 4 if the number of the first end that it is owed follows. If any target has 4, the rule's
+// changes are followed by its ends, laid out in `rules/ends.go`. A change whose state has 64 added ends with the time of its
+// start. 32 is added if it is silenced, and 16 if it repeats one that was. An alert has the flags 1, firing, and 2,
+// silenced. An address of the type `pagerduty` ends with its routing key. PutSilence has the sections of a
+// PutDashboard.
+//
+// Blobs are named `s/<shard>/<era>/<96 bits>`, in hexadecimal. The era is a Unix second. The bits are random, except
+// that the 13th to 20th digits are counted up by each writer from a random start, and that the 6th to 12th digits name
+// a block's dataset: 1 + (XXH3-64 of its name, seeded with the complement of its tenant's id) mod (2^28 - 1). In other
+// blobs they are zero. Earlier builds left them random. They tell whose a given-up block is.
+//
+// A checkpoint whose blob's twelve unique bytes begin with `unstored` has no blob: the store was full. It lets the
+// floor rise like any other, and a reader takes the state from the log instead.
