@@ -75,6 +75,7 @@ func (n *Node) handleLate(_ context.Context, body []byte) ([]byte, error) {
 	if n.peers.Busy() {
 		if wire.NewReader(body).Bool() {
 			n.cpu.Shed(shedLasts)
+			n.views.ShedCrowds()
 		}
 		// One dataset's rules are too few for the slowest tenth, and those that never end are no samples.
 		delay = max(delay, n.views.Lag())

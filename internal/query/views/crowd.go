@@ -12,11 +12,15 @@ import (
 // rows took to come has more rows the next time, and rules scan all that it has yet to take in. So a set with a crowd
 // of panels drops the newer half of them when an advance is slow, or when the node sheds work for the sake of a
 // surge of events. It takes them back a dashboard at a time, as there is room. Meanwhile their queries are refused, since
-// scans would cost more than the views did.
+// scans would cost more than the views did. Panels that nobody looks at any more go first, and those from before the crowd last.
 
 const (
 	// A set has a crowd from crowdPanels on. For a surge, only those count that people have opened within crowdAge.
 	crowdPanels, crowdAge = 128, 15 * time.Minute
+	// If that many were opened within crowdGathers, the crowd began with them.
+	crowdGathers = 30 * time.Second
+	// A panel has been left once it has missed two refreshes, and has not been asked for in leftAfter.
+	leftAfter = 15 * time.Second
 	// leastPanels are never dropped.
 	leastPanels = 32
 	slowAdvance = 2 * time.Second
@@ -28,7 +32,8 @@ const (
 
 // panelLimit is a set's, and needs its lock. The zero value allows any number.
 type panelLimit struct {
-	most int
+	// regulars were there before the crowd. They go only if advances are still slow without it.
+	most, regulars int
 	// changed is when it was last cut or raised, and needed when it last did either or refused a panel.
 	cut, changed, needed time.Time
 }
@@ -67,9 +72,30 @@ func (m *Manager) Lag() (most time.Duration) {
 	return most
 }
 
-// panels returns the active views that no rule needs, the oldest first. It needs set.mu, as do the next two.
+// panels returns the active views that no rule needs, the oldest first. It needs set.mu, as do the next three.
 func (mt *maintainer) panels() []*view {
 	return slices.DeleteFunc(slices.Clone(mt.active), func(v *view) bool { return v.class() == 0 || v.forRule })
+}
+
+// dropLeftPanels does so if there is a crowd, or has been, and returns the others.
+func (mt *maintainer) dropLeftPanels(now time.Time) []*view {
+	panels := mt.panels()
+	if len(panels) < crowdPanels && !mt.set.panelLimit.inForce(now) {
+		return panels
+	}
+	return slices.DeleteFunc(panels, func(v *view) bool {
+		left := v.period != 0 && now.Sub(v.seen) > max(leftAfter, v.period*5/2) && v.interest.running.Load() == 0
+		if left {
+			mt.shed(v)
+		}
+		return left
+	})
+}
+
+func (mt *maintainer) shed(v *view) {
+	mt.counts.add(Shed, 1)
+	v.shed.Store(true)
+	mt.set.deactivate(v)
 }
 
 // shedCrowd follows each step.
@@ -79,23 +105,57 @@ func (mt *maintainer) shedCrowd(slow bool, now time.Time) {
 	if !slow && !shedding || now.Sub(limit.cut) < cutEvery {
 		return
 	}
-	panels, crowd := mt.panels(), 0
+	panels, crowd := mt.dropLeftPanels(now), 0
 	for _, v := range panels {
 		if slow || now.Sub(v.opened) < crowdAge {
 			crowd++
 		}
 	}
-	if crowd < crowdPanels && !limit.inForce(now) && !(slow && shedding) {
-		return
+	if !limit.inForce(now) {
+		if crowd < crowdPanels && !(slow && shedding) {
+			return
+		}
+		limit.regulars = regularsOf(panels)
 	}
-	*limit = panelLimit{most: max(len(panels)-(crowd+1)/2, leastPanels), cut: now, changed: now, needed: now}
-	for _, v := range panels[min(limit.most, len(panels)):] {
-		mt.counts.add(Shed, 1)
-		mt.set.deactivate(v)
+	most := max(len(panels)-(crowd+1)/2, leastPanels)
+	if !slow || limit.most > limit.regulars || !limit.inForce(now) {
+		most = max(most, limit.regulars)
+	}
+	if most >= len(panels) && limit.inForce(now) {
+		return // Or else the limit would last for as long as another tenant's surge.
+	}
+	*limit = panelLimit{most: most, regulars: min(limit.regulars, most), cut: now, changed: now, needed: now}
+	for _, v := range panels[min(most, len(panels)):] {
+		// A query that was let in to wait for its build would be refused late.
+		if slow || !v.cold || v.interest.running.Load() == 0 {
+			mt.shed(v)
+		}
 	}
 }
 
-// hasRoomFor reports whether a query that deserves a view may have it.
+// regularsOf counts the panels that are older than a sudden crowd. It returns zero if there is none.
+func regularsOf(panels []*view) int {
+	for i := 0; i+crowdPanels <= len(panels); i++ {
+		if first := panels[i].opened; !first.IsZero() && panels[i+crowdPanels-1].opened.Sub(first).Abs() < crowdGathers {
+			return i
+		}
+	}
+	return 0
+}
+
+// ShedCrowds is for when the node has been told to shed work. It does not wait for the advances under way, which may take seconds.
+func (m *Manager) ShedCrowds() {
+	now := time.Now()
+	for _, set := range m.allSets() {
+		set.mu.Lock()
+		if set.maintainer != nil {
+			set.maintainer.shedCrowd(false, now)
+		}
+		set.mu.Unlock()
+	}
+}
+
+// hasRoomFor reports whether a query that deserves a view may have it. It needs set.mu.
 func (set *viewSet) hasRoomFor(v *view, q *query, now time.Time) bool {
 	v.forRule = v.forRule || q.job.CPU.Priority() == admit.Alert
 	if v.active || v.standby || v.forRule || v.class() == 0 {
@@ -103,7 +163,7 @@ func (set *viewSet) hasRoomFor(v *view, q *query, now time.Time) bool {
 	}
 	v.opened = now
 	q.crowdedOut = set.maintainer != nil && set.panelLimit.inForce(now) &&
-		!set.panelLimit.allowsMore(set.maintainer.panels(), set.manager.cfg.CPU.HasTimeToSpare(), now)
+		!set.panelLimit.allowsMore(set.maintainer.dropLeftPanels(now), set.manager.cfg.CPU.HasTimeToSpare(), now)
 	return !q.crowdedOut
 }
 

@@ -81,3 +81,40 @@ func TestABusyNodeNeverRefusesARuleItsScan(t *testing.T) {
 		}
 	}
 }
+
+func TestPanelsFromBeforeACrowdGoLast(t *testing.T) {
+	now := time.Now()
+	mt := setOfPanels(500, now)
+	for _, v := range mt.active[:80] {
+		v.opened = now.Add(-time.Minute)
+	}
+	awaited := mt.active[499]
+	awaited.cold = true
+	awaited.interest.begin()
+	mt.cfg.CPU.Shed(time.Hour)
+	for range 10 {
+		now = now.Add(cutEvery)
+		mt.shedCrowd(false, now)
+	}
+	if len(mt.active) != 81 || !awaited.active {
+		t.Errorf("a surge leaves %d panels, and the one that a query waits for: %v", len(mt.active), awaited.active)
+	}
+	mt.shedCrowd(true, now.Add(cutEvery))
+	if len(mt.active) != 40 {
+		t.Errorf("%d are left when advances are slow all the same", len(mt.active))
+	}
+}
+
+func TestACrowdThatHasLeftCrowdsNobodyOut(t *testing.T) {
+	now := time.Now()
+	mt := setOfPanels(500, now.Add(-time.Minute))
+	for _, v := range mt.active[:440] {
+		v.period, v.seen = 10*time.Second, now.Add(-30*time.Second)
+	}
+	latest := mt.active[499]
+	mt.cfg.CPU.Shed(time.Hour)
+	mt.shedCrowd(false, now)
+	if len(mt.active) != 60 || !latest.active || mt.set.panelLimit.inForce(now) {
+		t.Errorf("%d panels are left, under the limit %+v", len(mt.active), mt.set.panelLimit)
+	}
+}

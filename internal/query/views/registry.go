@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -69,7 +70,9 @@ type view struct {
 	bans        int
 	bannedUntil time.Time
 
-	interest interest // needs no lock
+	// These need no lock. shed has the steps under way give up on a panel that has been crowded out.
+	interest interest
+	shed     atomic.Bool
 }
 
 // A viewSet is the views of one group of a dataset's shards.
@@ -275,6 +278,7 @@ func (set *viewSet) activate(v *view, now time.Time) {
 		set.maintainer = mt
 	}
 	v.active, v.cold = true, true
+	v.shed.Store(false)
 	v.buildsWanted++
 	set.manager.counts.active.Add(1)
 	set.maintainer.active = append(set.maintainer.active, v)

@@ -178,7 +178,7 @@ func (s *step) run(ctx context.Context, allBegan time.Time, task viewTask) error
 	sum := s.next.views[task.view].shared.NewPartial(memory)
 	defer sum.Release()
 	began, err := time.Now(), errTooCostly
-	if !s.isOverdue(allBegan) {
+	if !s.isOverdue(allBegan) && !task.view.shed.Load() {
 		err = task.run(s.contextFor(ctx, task.view, allBegan), sum)
 	}
 	return s.blame(ctx, task.view, time.Since(began), err)
