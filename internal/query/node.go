@@ -279,6 +279,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	}
 	n.peers.Patience, n.peers.CoreWait = cfg.peerTimeout, cfg.CoreWait
 	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad || n.cpu.Contended() }
+	n.cpu.Unhurried = func() bool { return n.peers.Cordon() != fanout.Serving } // Others serve its shards for as long as it takes.
 	n.lateness.busy = n.peers.Busy
 	n.datasets = writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Now: cfg.Now, Clock: cfg.Clock})
 	reclaimed := func() int64 {

@@ -25,6 +25,14 @@ func (s *Scheduler) elasticSlots(now time.Time) int {
 	return min(int(math.Round(s.elastic)), s.longSlots())
 }
 
+// pacedSlots is how many paced work may have, on average. It needs s.mu.
+func (s *Scheduler) pacedSlots(now time.Time) float64 {
+	if elastic := s.elasticSlots(now); !s.shedding && !s.Unhurried() {
+		return float64(max(elastic, s.slots/4, 1))
+	}
+	return max(min(s.elastic, float64(s.longSlots())), backgroundShare*float64(s.slots))
+}
+
 // HasTimeToSpare reports whether the machine could take on more elastic work.
 func (s *Scheduler) HasTimeToSpare() bool { return !s.Shedding() && s.Load() < elasticLoad }
 

@@ -131,3 +131,20 @@ func TestBuildsGetWhatOtherUpkeepLeaves(t *testing.T) {
 		}
 	})
 }
+
+func TestUnhurriedWorkTakesPartOfASlot(t *testing.T) {
+	for load, want := range map[float64]float64{0: 3, 1: 0.4} {
+		simtime.Test(t, func(t *testing.T) {
+			s := New(4, time.Now)
+			s.Load, s.Unhurried = func() float64 { return load }, func() bool { return true }
+			got := slotsOf(t, func() *Job {
+				j := s.Begin(1, admit.Upkeep)
+				j.Pace()
+				return j
+			})
+			if got < want*0.9 || got > want*1.1 {
+				t.Errorf("at a load of %v it had %.2f slots", load, got)
+			}
+		})
+	}
+}

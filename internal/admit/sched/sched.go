@@ -3,6 +3,7 @@
 package sched
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -79,8 +80,10 @@ type Scheduler struct {
 	// These must be set before the first job. CoreWait is as in pressure.Gauge.
 	CoreWait func() float64
 	// Load is how busy the machine has been since it was last asked, from 0 to 1.
-	Load  func() float64
-	Burst time.Duration
+	Load func() float64
+	// Unhurried reports whether paced work has no deadline, and so can do with a part of a slot on a busy machine.
+	Unhurried func() bool
+	Burst     time.Duration
 
 	slots int
 	now   func() time.Time
@@ -136,7 +139,7 @@ type tenant struct {
 // New returns a scheduler with that many slots. now must be monotonic.
 func New(slots int, now func() time.Time) *Scheduler {
 	return &Scheduler{
-		CoreWait: func() float64 { return 0 }, Load: func() float64 { return 1 }, Burst: time.Second / 2,
+		CoreWait: func() float64 { return 0 }, Load: func() float64 { return 1 }, Unhurried: func() bool { return false }, Burst: time.Second / 2,
 		slots: slots, now: now, tenants: map[account]*tenant{}, dutyCycle: 1, speed: speed{firstPerRow},
 	}
 }
@@ -171,10 +174,15 @@ func (s *Scheduler) release(l *Slot, spent time.Duration, now time.Time) {
 	if c == background {
 		s.backgroundDue = now.Add(time.Duration(float64(spent) * (1/(backgroundShare*float64(s.slots)) - 1)))
 	}
-	if s.dutyCycle == 1 {
+	duty := s.dutyCycle
+	if c == paced {
+		slots := s.pacedSlots(now)
+		duty = min(duty, slots/math.Ceil(slots))
+	}
+	if duty == 1 {
 		s.running[c]--
 	} else {
-		time.AfterFunc(min(time.Duration(float64(spent)*(1/s.dutyCycle-1)), maxRest), func() {
+		time.AfterFunc(min(time.Duration(float64(spent)*(1/duty-1)), maxRest), func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.running[c]--
@@ -367,7 +375,7 @@ func (s *Scheduler) next(open openSlots, now time.Time) *Slot {
 		return first[light]
 	case first[short] != nil && (running[short] == 0 || brief < open.short):
 		return first[short]
-	case s.mayPassUpkeep(first[paced], now) && running[paced] < max(s.elasticSlots(now), s.slots/4, 1):
+	case s.mayPassUpkeep(first[paced], now) && float64(running[paced]) < s.pacedSlots(now):
 		return first[paced]
 	case first[background] != nil && (s.owesBackground(now) || !s.shedding && running[background] < max(open.spare/2, 1) && brief+running[background] < open.short):
 		return first[background]

@@ -160,7 +160,9 @@ func (p *Peers) StandIns(shards int, c Cordon) []Try {
 	var own []logtypes.Shard
 	for s := range logtypes.Shard(shards) {
 		ranked := table.Rank(s)
-		if i := slices.IndexFunc(ranked, func(n *place.Node) bool { return isSelf(*n) || !p.suspect(n) }); i >= 0 && isSelf(*ranked[i]) {
+		// A shard that is on its way here comes at once if its owner is away too, as when a zone returns.
+		next := table.Next(s)
+		if i := slices.IndexFunc(ranked, func(n *place.Node) bool { return isSelf(*n) || !p.suspect(n) }); i >= 0 && isSelf(*ranked[i]) || next != nil && isSelf(*next) {
 			own = append(own, s)
 		}
 	}

@@ -122,3 +122,12 @@ func TestACordonCostsOneTryAndIsNoticedToEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestAReturningNodeWarmsForAShardThatIsOnItsWay(t *testing.T) {
+	c := newCordoned(Away)
+	const moving = 7
+	c.node.SetOverrides(place.Overrides{moving: {First: "0", Next: "0/q1"}})
+	if !slices.ContainsFunc(c.node.StandIns(cordonShards, Away), func(t Try) bool { return slices.Contains(t.Shards, moving) }) {
+		t.Error("it asks nobody for that shard's queries")
+	}
+}
