@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 )
@@ -10,8 +11,8 @@ import (
 // message costs more than sending it.
 type Buffer struct{ Bytes []byte }
 
-// idleAfter is how long a size of buffer may go unused before those that are kept are dropped.
-const idleAfter = 30 * time.Second
+// idleAfter is how long a buffer may go unused before it is dropped.
+const idleAfter = 10 * time.Second
 
 // kept holds released buffers, up to a limit. A sync.Pool would lose them at every second
 // collection, and a process whose heap is mostly buffers collects several times a second.
@@ -22,11 +23,15 @@ type bufferStacks struct {
 	bytes, limit int
 	// byClass has four sizes for each power of two, so at most a fifth of a buffer is wasted.
 	byClass [4 * 32]bufferStack
+	sweptAt time.Time
 }
 
-type bufferStack struct {
-	buffers  []*Buffer
-	lastUsed time.Time
+// bufferStack has the buffer that was released first at the bottom.
+type bufferStack []keptBuffer
+
+type keptBuffer struct {
+	*Buffer
+	since time.Time
 }
 
 // KeepBuffers sets how many bytes of released buffers the process keeps for reuse.
@@ -67,43 +72,34 @@ func (s *bufferStacks) take(class int) *Buffer {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for c := class; c <= min(class+4, len(s.byClass)-1); c++ {
-		if len(s.byClass[c].buffers) > 0 {
-			return s.pop(&s.byClass[c])
+		if last := len(s.byClass[c]) - 1; last >= 0 {
+			b := s.byClass[c][last].Buffer
+			s.byClass[c], s.bytes = slices.Delete(s.byClass[c], last, last+1), s.bytes-cap(b.Bytes)
+			return b
 		}
 	}
 	return nil
-}
-
-func (s *bufferStacks) pop(stack *bufferStack) *Buffer {
-	last := len(stack.buffers) - 1
-	b := stack.buffers[last]
-	stack.buffers[last] = nil
-	stack.buffers = stack.buffers[:last]
-	s.bytes -= cap(b.Bytes)
-	return b
 }
 
 func (s *bufferStacks) put(class int, b *Buffer) {
 	now := time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.bytes+cap(b.Bytes) > s.limit {
+	if now.Sub(s.sweptAt).Abs() > idleAfter/8 {
 		s.dropIdle(now)
 	}
-	if s.bytes+cap(b.Bytes) > s.limit {
-		return
+	if s.bytes+cap(b.Bytes) <= s.limit {
+		s.byClass[class], s.bytes = append(s.byClass[class], keptBuffer{b, now}), s.bytes+cap(b.Bytes)
 	}
-	stack := &s.byClass[class]
-	stack.buffers = append(stack.buffers, b)
-	stack.lastUsed = now
-	s.bytes += cap(b.Bytes)
 }
 
 func (s *bufferStacks) dropIdle(now time.Time) {
-	for c := range s.byClass {
-		stack := &s.byClass[c]
-		for len(stack.buffers) > 0 && now.Sub(stack.lastUsed) > idleAfter {
-			s.pop(stack)
+	s.sweptAt = now
+	for c, stack := range &s.byClass {
+		idle := 0
+		for ; idle < len(stack) && now.Sub(stack[idle].since) > idleAfter; idle++ {
+			s.bytes -= cap(stack[idle].Bytes)
 		}
+		s.byClass[c] = slices.Delete(stack, 0, idle)
 	}
 }

@@ -41,8 +41,6 @@ type Reply struct {
 	Parts [][]byte
 	// Sent, if set, is called once Parts are no longer needed. It must not block.
 	Sent func()
-	// Keep, if set, is given the memory of the request before the reply is sent, and must release it in time.
-	Keep func(request *Buffer)
 }
 
 type method struct {

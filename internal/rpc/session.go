@@ -163,10 +163,6 @@ func (s *session) readRequest(r *request, h header) error {
 func (s *session) answer(ctx context.Context, r *request) {
 	id := r.header.id
 	reply, err := r.method.handle(ctx, r.data)
-	if reply.Keep != nil {
-		reply.Keep(r.buffer)
-		r.buffer = nil
-	}
 	s.release(r)
 	s.mu.Lock()
 	delete(s.running, id)

@@ -10,9 +10,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 )
 
-// A large heap is mostly the index, which has no pointers and so is cheap to
-// mark: collecting it sooner than usual saves memory for little. A small heap is
-// mostly recycled buffers, which every collection throws away.
+// The heap is mostly the index, cached objects and buffers. Those have no pointers and
+// so are cheap to mark: collecting sooner than usual saves memory for little.
 const (
 	leastGCPercent    = 40
 	leastGarbageBytes = 32 << 20
@@ -25,7 +24,7 @@ func (s *Server) tuneGC(ctx context.Context) {
 	for current := leastGCPercent; beat.Next(ctx, time.Second); {
 		runtimemetrics.Read(live)
 		heap := max(int64(live[0].Value.Uint64()), 4<<20)
-		garbage := max((heap-s.recent.size())*leastGCPercent/100, leastGarbageBytes)
+		garbage := max(heap*leastGCPercent/100, leastGarbageBytes)
 		percent := int(100*garbage/heap) + 1
 		if percent != current {
 			current = percent

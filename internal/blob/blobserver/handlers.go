@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -85,16 +84,14 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 		if o.Err == nil {
 			s.metrics.storedCopies.Inc()
 			s.arrivals.Note(o.Name)
+			if o.Uncached && !o.Spare {
+				s.recent.keep(o, time.Now())
+			}
 		} else if o.Err != protocol.ErrOldList { // which is routine, and is sent again
 			s.metrics.refusedCopies.Inc()
 		}
 	}
-	reply := replyOf(results.Encode())
-	objects = slices.DeleteFunc(objects, func(o volume.Object) bool { return o.Err != nil || !o.Uncached })
-	if slices.ContainsFunc(objects, func(o volume.Object) bool { return !o.Spare }) {
-		reply.Keep = func(request *rpc.Buffer) { s.recent.keep(request, objects, time.Now()) }
-	}
-	return reply, nil
+	return replyOf(results.Encode()), nil
 }
 
 // smallReadBytes is the size up to which reads are bounded only by their number.
@@ -161,6 +158,7 @@ func (s *Server) handleGetAll(ctx context.Context, req []byte) (rpc.Reply, error
 	for i := 0; i < len(m) && ctx.Err() == nil; i++ {
 		if r, err := s.read(m[i].Name, 0, int64(m[i].Size)); err == nil {
 			readings = append(readings, r)
+			s.recent.noteMerging(m[i].Name, time.Now()) // Only compactors make this call.
 			if r.size == int64(m[i].Size) {
 				reply[i] = r.Span
 			}

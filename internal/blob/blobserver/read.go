@@ -20,8 +20,8 @@ func (s *Server) read(name string, offset, length int64) (reading, error) {
 		if err != nil {
 			return reading{}, err
 		}
-		if o, ok := s.recent.borrow(e); ok {
-			return reading{o.Around(offset, end), int64(e.Size), o.in.release}, nil
+		if o, ok := s.recent.get(e); ok {
+			return reading{o.Around(offset, end), int64(e.Size), func() {}}, nil
 		}
 	}
 	r, err := s.volume.Read(name, offset, length)

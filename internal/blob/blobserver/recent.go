@@ -1,94 +1,95 @@
 package blobserver
 
 import (
+	"bytes"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
-	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
-// recentFor is a little longer than a fresh block waits for its compactor, which is its last reader.
-const recentFor = 50 * time.Second
+const (
+	// recentFor is a little longer than a fresh block waits for its compactor.
+	recentFor = 50 * time.Second
+	// afterMerge is how long query nodes may still want a block that its compactor has read.
+	afterMerge = 3 * time.Second
+)
 
-// recent keeps the requests that brought small objects which were written past the page cache.
-// They are then read from where they arrived, with no system call and no copy.
+// recent caches small objects that were written past the page cache, until they have been merged.
 type recent struct {
 	limit int64
 
-	mu       sync.Mutex
-	bytes    int64
-	requests []*keptRequest // oldest first
-	objects  map[string]keptObject
-}
-
-type keptRequest struct {
-	buffer *rpc.Buffer
-	at     time.Time
-	names  []string
-	// users counts the replies being sent from it, and one more while it is kept.
-	users atomic.Int32
+	mu      sync.Mutex
+	bytes   int64
+	byAge   []*keptObject // oldest first
+	objects map[string]*keptObject
 }
 
 type keptObject struct {
 	checksum.Span
-	sum checksum.Sum
-	in  *keptRequest
+	name  string
+	sum   checksum.Sum
+	until time.Time
 }
 
-func (k *keptRequest) release() {
-	if k.users.Add(-1) == 0 {
-		k.buffer.Release()
+// keep copies the object, so that it holds none of its request's other bytes.
+func (r *recent) keep(o volume.Object, now time.Time) {
+	if int64(len(o.Data)) > r.limit {
+		return
 	}
-}
-
-// keep takes over a buffer, in which the objects lie.
-func (r *recent) keep(buffer *rpc.Buffer, objects []volume.Object, now time.Time) {
-	k := &keptRequest{buffer: buffer, at: now, names: make([]string, len(objects))}
-	k.users.Store(1)
+	k := &keptObject{checksum.Span{Table: bytes.Clone(o.Table), Data: bytes.Clone(o.Data)}, o.Name, o.Sum(), now.Add(recentFor)}
 	r.mu.Lock()
+	defer r.mu.Unlock()
 	if r.objects == nil {
-		r.objects = map[string]keptObject{}
+		r.objects = map[string]*keptObject{}
 	}
-	for i, o := range objects {
-		k.names[i], r.objects[o.Name] = o.Name, keptObject{o.Span, o.Sum(), k}
+	r.objects[k.name], r.byAge, r.bytes = k, append(r.byAge, k), r.bytes+k.size()
+	for len(r.byAge) > 0 && r.bytes > r.limit {
+		r.forget(r.byAge[0])
+		r.byAge[0], r.byAge = nil, r.byAge[1:]
 	}
-	r.requests, r.bytes = append(r.requests, k), r.bytes+int64(cap(buffer.Bytes))
-	r.mu.Unlock()
-	r.trim(now)
+}
+
+func (k *keptObject) size() int64 {
+	const overheadBytes = 256
+	return int64(cap(k.Data)) + overheadBytes
+}
+
+func (r *recent) forget(k *keptObject) {
+	r.bytes -= k.size()
+	if r.objects[k.name] == k {
+		delete(r.objects, k.name)
+	}
+}
+
+func (r *recent) noteMerging(name string, now time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if k := r.objects[name]; k != nil {
+		k.until = now.Add(afterMerge)
+	}
 }
 
 func (r *recent) trim(now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for len(r.requests) > 0 && (r.bytes > r.limit || now.Sub(r.requests[0].at) > recentFor) {
-		k := r.requests[0]
-		r.requests[0], r.requests, r.bytes = nil, r.requests[1:], r.bytes-int64(cap(k.buffer.Bytes))
-		for _, name := range k.names {
-			if r.objects[name].in == k {
-				delete(r.objects, name)
-			}
+	r.byAge = slices.DeleteFunc(r.byAge, func(k *keptObject) bool {
+		expired := now.After(k.until)
+		if expired {
+			r.forget(k)
 		}
-		k.release()
-	}
+		return expired
+	})
 }
 
-// borrow returns the bytes of a copy that the volume has, if they are kept. Release their request.
-func (r *recent) borrow(e volume.Entry) (keptObject, bool) {
+// get returns the bytes of a copy that the volume has, if they are kept.
+func (r *recent) get(e volume.Entry) (checksum.Span, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	o, ok := r.objects[e.Name]
-	if !ok || o.sum != e.Sum {
-		return keptObject{}, false
+	if k := r.objects[e.Name]; k != nil && k.sum == e.Sum {
+		return k.Span, true
 	}
-	o.in.users.Add(1)
-	return o, true
-}
-
-func (r *recent) size() int64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.bytes
+	return checksum.Span{}, false
 }

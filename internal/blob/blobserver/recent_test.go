@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
 	"github.com/lanternwatch/shardlog/internal/disk"
-	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
 func TestRecentObjectIsReadFromMemoryUntilItIsDeleted(t *testing.T) {
@@ -34,30 +33,33 @@ func TestRecentObjectIsReadFromMemoryUntilItIsDeleted(t *testing.T) {
 	}
 }
 
-func TestRecentRequestsAreBoundedAndOutliveTheirReaders(t *testing.T) {
+func TestRecentObjectsAreBoundedAndOutliveTheirReaders(t *testing.T) {
 	const size = 128 << 10
 	r, now := recent{limit: 5 * size}, time.Unix(1e9, 0)
 	keep := func(name string) volume.Entry {
-		buffer := rpc.NewBuffer(size)
-		copy(buffer.Bytes, blobtest.Content(name, size))
-		o := volume.Object{Name: name, Span: checksum.Seal(name, buffer.Bytes)}
-		r.keep(buffer, []volume.Object{o}, now)
+		o := volume.Object{Name: name, Span: checksum.Seal(name, blobtest.Content(name, size))}
+		r.keep(o, now)
+		clear(o.Data)
 		return volume.Entry{Name: name, Sum: o.Sum()}
 	}
 	first := keep("first")
-	borrowed, ok := r.borrow(first)
-	if _, other := r.borrow(volume.Entry{Name: "first", Sum: first.Sum + 1}); !ok || other {
+	held, ok := r.get(first)
+	if _, other := r.get(volume.Entry{Name: "first", Sum: first.Sum + 1}); !ok || other {
 		t.Fatalf("found: %v, and under another sum: %v", ok, other)
 	}
-	defer borrowed.in.release()
 	for i := range 20 {
 		keep(fmt.Sprint(i))
 	}
-	if _, still := r.borrow(first); still || r.size() > r.limit || !borrowed.Intact("first") {
-		t.Errorf("%d bytes are kept, the oldest: %v; or what was borrowed has been reused", r.size(), still)
+	if _, still := r.get(first); still || r.bytes > r.limit || !held.Intact("first") {
+		t.Errorf("%d bytes are kept, the oldest: %v; or what a reader holds has been reused", r.bytes, still)
+	}
+	r.noteMerging("19", now)
+	r.trim(now.Add(afterMerge + 1))
+	if merged, waiting := r.objects["19"] != nil, r.objects["18"] != nil; merged || !waiting {
+		t.Errorf("kept after its merge: %v, and before: %v", merged, waiting)
 	}
 	r.trim(now.Add(recentFor + 1))
-	if r.size() > 0 || len(r.objects) > 0 {
-		t.Errorf("%d bytes stay", r.size())
+	if r.bytes != 0 || len(r.objects) > 0 {
+		t.Errorf("%d bytes stay", r.bytes)
 	}
 }

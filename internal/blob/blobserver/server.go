@@ -94,7 +94,7 @@ func (c Config) pace() Pace {
 // Server is one blob node.
 type Server struct {
 	// outOfTurn is a moving share of the reads, out of wholeShare, that another home would get first.
-	outOfTurn atomic.Int64
+	outOfTurn shares
 
 	cfg     Config
 	pace    Pace

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 func TestANodeCachesWhatItIsAskedFor(t *testing.T) {
@@ -30,5 +31,13 @@ func TestANodeCachesWhatItIsAskedFor(t *testing.T) {
 	}
 	if n := spares(s.isAskedFirst); n < 500 || n > 700 {
 		t.Errorf("%d of 900 copies are spare, with readers that ask in turn", n)
+	}
+	for i := range 900 {
+		s.noteRead(fmt.Sprint(shard.BlobPrefixOf(7), i))
+	}
+	for i := range 900 {
+		if read, other := fmt.Sprint(shard.BlobPrefixOf(7), i), fmt.Sprint(shard.BlobPrefixOf(8), i); s.isSpare(read) || s.isSpare(other) == s.isAskedFirst(other) {
+			t.Fatalf("spare in the shard that is read out of turn: %v, and in another: %v", s.isSpare(read), s.isSpare(other))
+		}
 	}
 }
