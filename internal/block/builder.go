@@ -23,22 +23,61 @@ type Builder struct {
 	names intern.Table
 	// fields[i] has name i. Those past the last name are empty and wait for reuse.
 	fields []*Field
+	spare  spareArrays
+}
+
+// spareArrays are lent to fields by kind. If each field kept its own, then blocks
+// of many shapes would leave every field with the longest arrays of every kind.
+type spareArrays struct {
+	texts   []fieldTexts
+	numbers []numbers
+}
+
+func borrow[T any](to *T, from *[]T) {
+	if last := len(*from) - 1; last >= 0 {
+		*to = (*from)[last]
+		*from = slices.Delete(*from, last, last+1)
+	}
 }
 
 // Field takes one field's values. Each must be for a later row than the last,
 // and every such row must have been ended before the block is encoded.
 type Field struct {
-	textRows []uint32
-	// Once direct is set, entries is simply the values, and codes is not kept.
-	direct  bool
-	codes   []uint32
-	entries intern.Table
+	spare *spareArrays
+	fieldTexts
 
 	numbers numbers
 	// guess is the scale at which the last float was a decimal.
 	guess uint8
 
 	bools numbers
+}
+
+type fieldTexts struct {
+	textRows []uint32
+	// Once direct is set, entries is simply the values, and codes is not kept.
+	direct  bool
+	codes   []uint32
+	entries intern.Table
+}
+
+func (t *fieldTexts) size() int { return 4*(cap(t.textRows)+cap(t.codes)) + t.entries.Size() }
+
+func (f *Field) readyTexts() {
+	if f.textRows == nil {
+		borrow(&f.fieldTexts, &f.spare.texts)
+	}
+}
+
+func (f *Field) ready(n *numbers) {
+	if n.rows == nil {
+		borrow(n, &f.spare.numbers)
+	}
+}
+
+func (f *Field) add(n *numbers, row uint32, v int64, scale uint8) {
+	f.ready(n)
+	n.add(row, v, scale)
 }
 
 // Rows counts the rows ended so far, and so is the number of the next.
@@ -78,7 +117,7 @@ func (b *Builder) Field(name []byte) (*Field, error) {
 func (b *Builder) field(name []byte) *Field {
 	id := b.names.Intern(name)
 	if int(id) == len(b.fields) {
-		b.fields = append(b.fields, new(Field))
+		b.fields = append(b.fields, &Field{spare: &b.spare})
 	}
 	return b.fields[id]
 }
@@ -95,25 +134,29 @@ func (f *Field) AddBool(row uint32, v bool) {
 	if v {
 		n = 1
 	}
-	f.bools.add(row, n, 0)
+	f.add(&f.bools, row, n, 0)
 }
 
 // AddBools is AddBool for each of some rows, with 1 for true.
 func (f *Field) AddBools(rows []uint32, values []int64) {
 	n := &f.bools
+	f.ready(n)
 	n.rows, n.vals, n.scales = append(n.rows, rows...), append(n.vals, values...), append(n.scales, make([]uint8, len(rows))...)
 }
 
 // AddInt adds an integer.
-func (f *Field) AddInt(row uint32, v int64) { f.numbers.add(row, v, 0) }
+func (f *Field) AddInt(row uint32, v int64) { f.add(&f.numbers, row, v, 0) }
 
 // AddDecimal adds the float nearest to digits / 10^scale, without computing it.
 // digits is at most 2^53 in size, and scale at most MaxScale.
-func (f *Field) AddDecimal(row uint32, digits int64, scale uint8) { f.numbers.add(row, digits, scale) }
+func (f *Field) AddDecimal(row uint32, digits int64, scale uint8) {
+	f.add(&f.numbers, row, digits, scale)
+}
 
 // AddDecimals is AddDecimal for each of some rows.
 func (f *Field) AddDecimals(rows []uint32, digits []int64, scales []uint8) {
 	n := &f.numbers
+	f.ready(n)
 	n.rows, n.vals, n.scales = append(n.rows, rows...), append(n.vals, digits...), append(n.scales, scales...)
 }
 
@@ -136,12 +179,13 @@ func (f *Field) AddFloat(row uint32, v float64) {
 			return
 		}
 	}
-	f.numbers.add(row, floatKey(v), rawScale)
+	f.add(&f.numbers, row, floatKey(v), rawScale)
 }
 
 // AddText adds a copy of a string, which must be valid UTF-8. It may read, and
 // ignore, bytes between the length of s and its capacity.
 func (f *Field) AddText(row uint32, s []byte) {
+	f.readyTexts()
 	f.textRows = append(f.textRows, row)
 	if f.direct {
 		f.entries.Add(s)
@@ -170,6 +214,7 @@ func (f *Field) TextBytes() int { return len(f.entries.Data) }
 
 // AddShorts is AddText for a short string in each of some rows.
 func (f *Field) AddShorts(rows []uint32, strings []intern.Short) {
+	f.readyTexts()
 	f.textRows = append(f.textRows, rows...)
 	if f.direct {
 		for _, s := range strings {
@@ -213,11 +258,18 @@ func (b *Builder) byName() []uint32 {
 
 // Reset empties the builder and keeps its memory.
 func (b *Builder) Reset() {
-	for _, f := range b.fields[:b.Fields()] {
-		f.numbers.reset()
-		f.bools.reset()
-		f.entries.Reset()
-		f.guess, f.direct, f.textRows, f.codes = 0, false, f.textRows[:0], f.codes[:0]
+	for _, f := range slices.Backward(b.fields[:b.Fields()]) { // The first fields are mostly the fullest, and will borrow first.
+		for _, n := range []*numbers{&f.bools, &f.numbers} {
+			if n.rows != nil {
+				n.reset()
+				b.spare.numbers = append(b.spare.numbers, *n)
+			}
+		}
+		if f.textRows != nil {
+			f.entries.Reset()
+			b.spare.texts = append(b.spare.texts, fieldTexts{textRows: f.textRows[:0], codes: f.codes[:0], entries: f.entries})
+		}
+		*f = Field{spare: &b.spare}
 	}
 	b.times = b.times[:0]
 	b.names.Reset()
@@ -227,8 +279,13 @@ func (b *Builder) Reset() {
 func (b *Builder) Size() int {
 	size := 8*cap(b.times) + b.names.Size()
 	for _, f := range b.fields {
-		size += int(unsafe.Sizeof(*f)) + f.numbers.size() + f.bools.size() +
-			4*(cap(f.textRows)+cap(f.codes)) + f.entries.Size()
+		size += int(unsafe.Sizeof(*f)) + f.numbers.size() + f.bools.size() + f.fieldTexts.size()
+	}
+	for i := range b.spare.texts {
+		size += b.spare.texts[i].size()
+	}
+	for i := range b.spare.numbers {
+		size += b.spare.numbers[i].size()
 	}
 	return size
 }

@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"github.com/klauspost/compress/huff0"
+
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 )
 
 // maxPooledBytes keeps one huge block from leaving its scratch space behind.
@@ -56,10 +57,10 @@ type encoder struct {
 	huffman                          huff0.Scratch
 }
 
-var encoders = sync.Pool{New: func() any { return new(encoder) }}
+var encoders pool.Of[encoder]
 
 func newEncoder(effort Effort) *encoder {
-	e := encoders.Get().(*encoder)
+	e := encoders.Get()
 	e.output, e.effort, e.rowsID = &e.own, effort, 0
 	return e
 }

@@ -3,10 +3,10 @@ package block
 import (
 	"errors"
 	"math"
-	"sync"
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/base/intern"
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 )
 
 // MergeInput is a block to merge.
@@ -69,7 +69,7 @@ type mergeRoom struct {
 	classes, ids, numbers, recode []uint32
 }
 
-var mergeRooms = sync.Pool{New: func() any { return new(mergeRoom) }}
+var mergeRooms pool.Of[mergeRoom]
 
 // NewMerge orders the rows. It reads only the time columns.
 func NewMerge(inputs []MergeInput) (*Merge, error) {
@@ -80,7 +80,7 @@ func NewMerge(inputs []MergeInput) (*Merge, error) {
 	if total > MaxRows {
 		return nil, tooLarge("more than %d rows", MaxRows)
 	}
-	r, unit := mergeRooms.Get().(*mergeRoom), intPowers[scale]
+	r, unit := mergeRooms.Get(), intPowers[scale]
 	if err := r.readTimes(inputs, total, first, unit); err != nil {
 		return nil, err
 	}

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/base/intern"
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 )
 
 // mergeWriter writes a merge's outputs side by side, one field at a time, so that only one
@@ -50,10 +50,10 @@ type part struct {
 	first int
 }
 
-var mergeWriters = sync.Pool{New: func() any { return new(mergeWriter) }}
+var mergeWriters pool.Of[mergeWriter]
 
 func newMergeWriter(m *Merge, shapes []shape, effort Effort) *mergeWriter {
-	w := mergeWriters.Get().(*mergeWriter)
+	w := mergeWriters.Get()
 	w.Merge, w.encoder, w.ends = m, newEncoder(effort), w.ends[:0]
 	w.outputs, w.arrangement.key = make([]output, len(shapes)), w.arrangement.key[:0]
 	end, largest, inputBytes, inputRows := 0, 0, 0, 0

@@ -5,10 +5,10 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/base/words"
 )
 
@@ -40,10 +40,10 @@ type tokenSet struct {
 	edges  []uint32
 }
 
-var tokenSets = sync.Pool{New: func() any { return new(tokenSet) }}
+var tokenSets pool.Of[tokenSet]
 
 func newTokenSet() *tokenSet {
-	s := tokenSets.Get().(*tokenSet)
+	s := tokenSets.Get()
 	s.hashes, s.tooMany, s.text = s.hashes[:0], false, s.text[:0]
 	s.zone, s.columnOf, s.listed, s.list = 0, append(s.columnOf[:0], 0), 0, s.list[:0]
 	clear(s.recent[:])

@@ -5,8 +5,8 @@ package event
 import (
 	"errors"
 	"fmt"
-	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/block"
 )
 
@@ -69,7 +69,7 @@ type Body struct {
 	Reserve func(bytes int) error
 }
 
-var parsers = sync.Pool{New: func() any { return new(parser) }}
+var parsers pool.Of[parser]
 
 // Parser adds the events of one or more bodies to a builder. It learns their keys
 // once for all of them, and applies the bound on a batch's fields to them together.
@@ -77,7 +77,7 @@ type Parser struct{ p *parser }
 
 // NewParser takes an empty builder. Close it.
 func NewParser(b *block.Builder) Parser {
-	p := parsers.Get().(*parser)
+	p := parsers.Get()
 	p.start(b)
 	return Parser{p}
 }

@@ -59,7 +59,7 @@ func (n *Notes) Add(later Notes) {
 
 // Lines gives emit each event of a body as a line of JSON, which is good only during the call.
 func Lines(body Body, emit func(line []byte) error) (Notes, error) {
-	p := parsers.Get().(*parser)
+	p := parsers.Get()
 	p.start(nil)
 	defer p.release()
 	err := p.decode(body, emit)

@@ -4,7 +4,7 @@ import "errors"
 
 // scannerOf returns a parser that can read JSON, but has no builder to keep it in. Release it.
 func scannerOf(data []byte) *parser {
-	p := parsers.Get().(*parser)
+	p := parsers.Get()
 	p.data, p.lines, p.keys = data, false, p.keys[:0]
 	return p
 }

@@ -64,7 +64,7 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 	work := newWorkspace(n.memory, first.held)
 	defer work.Release()
 
-	events := builders.Get().(*block.Builder)
+	events := builders.Get()
 	defer putBuilder(events)
 	if err := n.parseAll(events, batches, work); err != nil {
 		return nil, err

@@ -2,8 +2,8 @@ package ingest
 
 import (
 	"math/bits"
-	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/block"
 )
 
@@ -15,10 +15,10 @@ const (
 	maxClass = 23
 )
 
-var bytePools [maxClass + 1]sync.Pool
+var bytePools [maxClass + 1]pool.Of[[]byte]
 
 // A builder is held only along with a processor, so there are few, and they stay in its cache.
-var builders = sync.Pool{New: func() any { return new(block.Builder) }}
+var builders pool.Of[block.Builder]
 
 func classOf(bytes int) int { return max(bits.Len(uint(max(bytes, 1)-1)), minClass) }
 
@@ -32,7 +32,7 @@ func roundBytes(n int) int {
 
 func getBytes(n int) []byte {
 	if class := classOf(n); class <= maxClass {
-		if b, ok := bytePools[class].Get().(*[]byte); ok {
+		if b := bytePools[class].Get(); *b != nil {
 			return (*b)[:0]
 		}
 	}

@@ -217,7 +217,7 @@ func (n *node) beCompactor() error {
 	if err != nil {
 		return err
 	}
-	n.spareCollections()
+	n.collectOften()
 	n.tasks = append(n.tasks, n.gauge.Run)
 	peers, timeout := rpc.NewPool(n.rpc()), searchHelpTimeout
 	n.closers = append(n.closers, peers.Close)

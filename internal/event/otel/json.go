@@ -3,11 +3,11 @@ package otel
 import (
 	"fmt"
 	"slices"
-	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/event"
 )
 
@@ -36,7 +36,7 @@ func SpansJSON(text []byte, to *event.Records) error {
 	return decodeJSON(text, to, tracesData, func(data []byte, to *event.Records) error { return decodeSpans(data, to, false) })
 }
 
-var transcoded = sync.Pool{New: func() any { return new([]byte) }}
+var transcoded pool.Of[[]byte]
 
 // decodeJSON leaves out the records that can't be read, and passes over unknown names, as OTLP says to.
 func decodeJSON(text []byte, to *event.Records, request *message, decode event.Decoder) error {
@@ -44,7 +44,7 @@ func decodeJSON(text []byte, to *event.Records, request *message, decode event.D
 	if !to.Hold(len(text)) { // the protobuf is seldom half as long
 		return to.Err()
 	}
-	room := transcoded.Get().(*[]byte)
+	room := transcoded.Get()
 	*room = slices.Grow(*room, len(text))
 	if cap(*room) <= maxPooledBytes {
 		defer transcoded.Put(room)
