@@ -82,11 +82,21 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		waiting, cancel := context.WithTimeout(ctx, left)
 		// A composite statement plans as it goes.
 		kept, resume := plannedBytes(ctx).Load(), cpu.StallForMemory()
+		impatience := time.AfterFunc(sched.MemoryPatience, func() {
+			if cpu.InCrowd() {
+				cancel()
+			}
+		})
 		memory, err = memory.Reopen(waiting, kept)
+		impatience.Stop()
 		resume()
 		cancel()
 		if err != nil {
 			return err
+		}
+		if !cpu.TakeTurn() {
+			memory.Close()
+			return budget.ErrBusy
 		}
 		left -= time.Since(start)
 	}

@@ -264,6 +264,9 @@ func (e *execution) coordinate(ctx context.Context, kind queryKind, req Request)
 		return e.answer(ctx, &leaf.Reply{})
 	}
 
+	if e.req.ListOnly && !e.cpu.TakeTurn() {
+		return nil, sched.ErrBusy
+	}
 	var holders []*place.Node
 	if e.req.ListOnly && !e.req.Hold.IsSet() {
 		hold := e.node.openHold(ctx, e.plan.Dataset)

@@ -53,6 +53,9 @@ func (s *Scheduler) begin(j *Job, of admit.Tenant) {
 	if j.priority == admit.Upkeep {
 		t.upkeep++
 	}
+	if j.priority == admit.Begun {
+		t.begun++
+	}
 	j.tenant = t
 }
 
@@ -74,6 +77,9 @@ func (s *Scheduler) end(j *Job) {
 	}
 	if j.priority == admit.Upkeep {
 		t.upkeep--
+	}
+	if j.priority == admit.Begun {
+		t.begun--
 	}
 	t.jobs--
 	if t.jobs == 0 {

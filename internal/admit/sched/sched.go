@@ -125,9 +125,11 @@ type tenant struct {
 	id                   account
 	jobs                 int
 	upkeep               int    // the part of jobs that are no queries
+	begun                int    // the part that has that priority
 	scans                []*Job // those that Admit has let in
 	stalled, outOfMemory []*Job
-	refused              time.Time // when a query last was, for those
+	refusals             fading    // for the sake of those
+	lackedMemory         time.Time // when one of a crowd was last refused for want of it
 	used                 time.Duration
 	spent                time.Duration    // the part of used since it was last idle
 	waiters              [classes][]*Slot // by rank

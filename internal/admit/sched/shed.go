@@ -26,8 +26,6 @@ const (
 	stallWait  = time.Second
 	scanWait   = 4 * time.Second
 	scanFactor = 4
-	// Of a crowd, only memoryJobs queue for memory, since nothing tells how long each will hold it. It is one until swampWait after its last refusal.
-	memoryJobs = 8
 	// A scan of under leastRows costs little more than its refusal.
 	leastRows = 1 << 18
 )
@@ -70,8 +68,12 @@ func (s *Scheduler) Swamped(id admit.Tenant, p admit.Priority) bool {
 	piledUp := func(jobs []*Job, many int, wait time.Duration) bool {
 		return len(jobs) >= many && now.Sub(slices.MinFunc(jobs, byAge).began) > wait
 	}
+	if p == admit.New && t.lacksMemory(now) {
+		t.refuseForMemory(now)
+		return true
+	}
 	if p == admit.New && (piledUp(t.stalled, crowdJobs, stallWait) || piledUp(t.outOfMemory, swampJobs, swampWait)) {
-		t.refused = now
+		t.refusals.note(now)
 		return true
 	}
 	stale := func(l *Slot) bool {
@@ -85,22 +87,6 @@ func byAge(a, b *Job) int { return a.began.Compare(b.began) }
 
 // Stall says that the job waits for work that it shares with others, such as a view's step, until resume is called.
 func (j *Job) Stall() (resume func()) { return j.join(&j.tenant.stalled) }
-
-// MayQueueForMemory is for a query that has found its memory taken for the first time.
-func (j *Job) MayQueueForMemory() bool {
-	j.s.mu.Lock()
-	defer j.s.mu.Unlock()
-	t, now := j.tenant, j.s.now()
-	crowd := t.jobs-t.upkeep >= crowdJobs || now.Sub(t.refused) < swampWait
-	if _, refusable := timeout(j.priority, 0); !refusable || j.long || !crowd || len(t.outOfMemory) < memoryJobs {
-		return true
-	}
-	t.refused = now
-	return false
-}
-
-// StallForMemory is Stall for a wait in which the tenant's jobs go one after another.
-func (j *Job) StallForMemory() (resume func()) { return j.join(&j.tenant.outOfMemory) }
 
 func (j *Job) join(jobs *[]*Job) (leave func()) {
 	j.s.mu.Lock()
