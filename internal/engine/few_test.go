@@ -34,3 +34,35 @@ func TestGroupsOfFewValuesAgreeWithReference(t *testing.T) {
 		}
 	}
 }
+
+// Each chunk has a few numbers that just beat, or just equal, the best of those before it.
+func TestExtremesThatCreepAgreeWithReference(t *testing.T) {
+	rng := rand.New(rand.NewPCG(6, 12))
+	for _, middle := range []int{0, -7000, 1 << 40, 1 << 60} {
+		events := make([]block.Row, 4*vector.ChunkRows)
+		for i := range events {
+			n := rng.IntN(1000) - 500
+			if rng.IntN(50) == 0 {
+				n = (2*rng.IntN(2) - 1) * (600 + i/vector.ChunkRows)
+			}
+			events[i] = block.Row{Time: epoch + int64(i), Fields: map[string]any{"k": rng.IntN(3), "n": middle + n}}
+			if rng.IntN(4) > 0 {
+				events[i].Fields["x"] = float64(middle%10000+n) / 1000
+			}
+		}
+		for _, text := range []string{
+			"SELECT min(n), max(n), min(x), max(x) FROM e",
+			"SELECT k, min(n), max(n), min(x), max(x) FROM e GROUP BY k",
+			"SELECT k, min(n), max(x), count(*) FROM e WHERE k > 0 GROUP BY k",
+		} {
+			ref := reference{plan: planOf(t, text)}
+			p := NewPartial(ref.plan, nil)
+			_ = p.Scan(t.Context(), blockOf(t, events...), ref.plan.Range) // Finish passes an error on.
+			got, err := p.Finish(t.Context(), Shape{})
+			if err != nil {
+				t.Fatalf("%s: %v", text, err)
+			}
+			compareAnswers(t, text, &ref, got, ref.answer(events, nil))
+		}
+	}
+}

@@ -75,6 +75,9 @@ func (g *groups) makeIndex() (b *topk.PageIndex, others []uint32) {
 		if n == 0 {
 			continue
 		}
+		for _, a := range g.encoded {
+			agg.Prefetch(a, ids[:n])
+		}
 		p := topk.Page{Number: uint32(first / topk.PageWidth)}
 		for _, id := range ids[:n] {
 			p.UpperBound = max(p.UpperBound, topk.UpperBoundOf(g.score(id)))
@@ -118,6 +121,7 @@ func (g *groups) mergePage(h topk.HeldIndex, i int) {
 	g.table.UseStubs(g.ids, vector.AllRows[:len(g.ids)])
 	for _, a := range g.encoded {
 		a.Grow(g.len())
+		agg.Prefetch(a, g.ids)
 		a.Merge(in, g.ids)
 	}
 	if in.Done() != nil {

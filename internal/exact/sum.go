@@ -12,6 +12,7 @@ import (
 	"unsafe"
 
 	"github.com/lanternwatch/shardlog/internal/base/grow"
+	"github.com/lanternwatch/shardlog/internal/base/prefetch"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
@@ -85,6 +86,12 @@ func (s *Sums) Size() int {
 		len(s.wides)*int(unsafe.Sizeof(wide{}))
 }
 
+// Prefetch has the sums of some groups fetched from memory together.
+func (s *Sums) Prefetch(groups []uint32) {
+	prefetch.Each(s.sums, groups)
+	prefetch.Each(s.rests, groups)
+}
+
 // AddInt adds v to group g.
 func (s *Sums) AddInt(g uint32, v int64) {
 	a := &s.sums[g]
@@ -131,6 +138,7 @@ func (s *Sums) AddInts(groups []uint32, values []int64) {
 		return
 	}
 	sums := s.sums
+	prefetch.Each(sums, groups)
 	for i, g := range groups[:len(values)] {
 		a := &sums[g]
 		a.whole.add(values[i])
@@ -186,6 +194,7 @@ func (s *Sums) AddDecimals(groups []uint32, digits []int64, divisor float64) {
 		return
 	}
 	sums, rests, g := s.sums, s.allRests()[:len(s.sums)], uint32(0)
+	s.Prefetch(groups)
 	for i, n := range digits {
 		if i < len(groups) {
 			g = groups[i]

@@ -57,11 +57,6 @@ func (d *Distinct) Reset() {
 
 // Add counts a token, and returns by how many bytes the sketch grew.
 func (d *Distinct) Add(token Token) int {
-	if d.ranks != nil {
-		r := &d.ranks[token>>(tokenBits-indexBits)%registers]
-		*r = max(*r, uint8(token%(1<<rankBits)))
-		return 0
-	}
 	return d.add(tally{token, 1})
 }
 
@@ -71,24 +66,79 @@ func (d *Distinct) AddUncounted(token Token) int { return d.add(tally{token, mat
 // AddAll counts tokens[i], unless it is zero, in sketches[groups[i]], or in the
 // first if groups is nil. It returns by how many bytes they grew.
 func AddAll(sketches []Distinct, groups, tokens []uint32) (grown int) {
-	d := &sketches[0]
-	for i, token := range tokens {
-		if i < len(groups) {
-			d = &sketches[groups[i]]
+	if groups == nil && sketches[0].ranks != nil {
+		ranks := sketches[0].ranks
+		for _, token := range tokens {
+			raise(ranks, Token(token))
 		}
-		if d.ranks != nil { // A zero changes nothing here.
-			r := &d.ranks[token>>(tokenBits-indexBits)%registers]
-			*r = max(*r, uint8(token%(1<<rankBits)))
-		} else if token != 0 {
-			grown += d.add(tally{Token(token), 1})
+		return 0
+	}
+	for ; len(tokens) > 0; tokens = tokens[min(len(tokens), batchRows):] {
+		some, in := tokens[:min(len(tokens), batchRows)], allInFirst[:]
+		if groups != nil {
+			in, groups = groups[:len(some)], groups[len(some):]
 		}
+		grown += addBatch(sketches, in[:len(some)], some)
 	}
 	return grown
 }
 
+const batchRows = 256
+
+var allInFirst [batchRows]uint32
+
+// addBatch sorts its rows by what they take, since no branch on that could be predicted.
+func addBatch(sketches []Distinct, groups, tokens []uint32) (grown int) {
+	var large, small [batchRows]uint8
+	var nLarge, nSmall, nNew uint
+	for i, token := range tokens {
+		isLarge := oneIf(sketches[groups[i]].ranks != nil)
+		large[nLarge%batchRows], small[nSmall%batchRows] = uint8(i), uint8(i)
+		nLarge, nSmall = nLarge+uint(isLarge), nSmall+uint(oneIf(token != 0)&^isLarge)
+	}
+	for _, i := range large[:nLarge] {
+		raise(sketches[groups[i]].ranks, Token(tokens[i]))
+	}
+	for _, i := range small[:nSmall] {
+		small[nNew%batchRows] = i
+		nNew += uint(1 - countAgain(sketches[groups[i]].tokens, Token(tokens[i])))
+	}
+	for _, i := range small[:nNew] {
+		grown += sketches[groups[i]].add(tally{Token(tokens[i]), 1})
+	}
+	return grown
+}
+
+// raise gives a token's register its rank, if that is higher. A zero changes nothing. The max of two bytes would compile to a branch.
+func raise(ranks *[registers]uint8, token Token) {
+	r := &ranks[token>>(tokenBits-indexBits)%registers]
+	lead := int32(*r) - int32(token%(1<<rankBits))
+	*r -= uint8(lead & (lead >> 31))
+}
+
+// countAgain counts a token that is in the first or second slot where it belongs, and then returns one.
+func countAgain(table []tally, token Token) uint32 {
+	if len(table) == 0 {
+		return 0
+	}
+	at, mask := uint32(token>>rankBits), uint32(len(table)-1)
+	slot := &table[(at+oneIf(table[at&mask].token != token))&mask]
+	found := oneIf(slot.token == token) & oneIf(slot.times != math.MaxUint32)
+	slot.times += found
+	return found
+}
+
+func oneIf(b bool) uint32 {
+	if b {
+		return 1
+	}
+	return 0
+}
+
 func (d *Distinct) add(t tally) int {
 	if d.ranks != nil {
-		return d.Add(t.token)
+		raise(d.ranks, t.token)
+		return 0
 	}
 	slot := d.find(t.token)
 	switch {
@@ -117,19 +167,19 @@ func (d *Distinct) grow(toRegisters bool) int {
 	old, before := d.tokens, tallyBytes*len(d.tables)
 	if toRegisters {
 		*d = Distinct{ranks: new([registers]uint8)}
-	} else {
-		// A table lies after its forerunners, so that Reset can keep them all.
-		n := max(4*len(old), 16)
-		d.tables = append(d.tables, make([]tally, n)...)
-		d.tokens, d.count = d.tables[len(d.tables)-n:], 0
+		for _, t := range old {
+			raise(d.ranks, t.token)
+		}
+		return registers - before
 	}
+	// A table lies after its forerunners, so that Reset can keep them all.
+	n := max(4*len(old), 16)
+	d.tables = append(d.tables, make([]tally, n)...)
+	d.tokens = d.tables[len(d.tables)-n:]
 	for _, t := range old {
 		if t.token != 0 {
-			d.add(t)
+			*d.find(t.token) = t
 		}
-	}
-	if toRegisters {
-		return registers - before
 	}
 	return tallyBytes*len(d.tables) - before
 }

@@ -40,9 +40,14 @@ type histogram struct {
 }
 
 // page counts the buckets from one power of two up to the next.
-type page struct {
-	used   uint64 // a bit for each count that is not zero
-	counts [pageBuckets]uint64
+type page [pageBuckets]uint64
+
+// used has a bit for each count that is not zero.
+func (p *page) used() (set uint64) {
+	for i := pageBuckets - 1; i >= 0; i-- {
+		set = set<<1 | uint64(oneIf(p[i] != 0))
+	}
+	return set
 }
 
 // magnitudes has the pages from first on. Those with no counts are nil.
@@ -100,9 +105,7 @@ func (h *Histograms) empty(m *magnitudes) {
 		if p == nil {
 			continue
 		}
-		for ; p.used != 0; p.used &= p.used - 1 {
-			p.counts[bits.TrailingZeros64(p.used)%pageBuckets] = 0
-		}
+		clear(p[:])
 		h.spare, m.pages[i] = append(h.spare, p), nil
 	}
 	m.pages = m.pages[:0]
@@ -138,13 +141,7 @@ func (h *Histograms) page(m *magnitudes, n int) *page {
 	return *p
 }
 
-func (p *page) add(bucket uint, times uint64) {
-	count := &p.counts[bucket%pageBuckets]
-	if *count == 0 {
-		p.used |= 1 << (bucket % pageBuckets)
-	}
-	*count += times
-}
+func (p *page) add(bucket uint, times uint64) { p[bucket%pageBuckets] += times }
 
 // Add counts a finite x in group g.
 func (h *Histograms) Add(g uint32, x float64) { h.AddTimes(g, x, 1) }
@@ -201,8 +198,8 @@ func (m *magnitudes) each(yield func(bucket int, count uint64) bool) {
 		if p == nil {
 			continue
 		}
-		for used := p.used; used != 0; used &= used - 1 {
-			if i := bits.TrailingZeros64(used); !yield((m.first+n)*pageBuckets+i, p.counts[i]) {
+		for used := p.used(); used != 0; used &= used - 1 {
+			if i := bits.TrailingZeros64(used); !yield((m.first+n)*pageBuckets+i, p[i]) {
 				return
 			}
 		}
@@ -265,9 +262,10 @@ func (m *magnitudes) append(dst []byte) []byte {
 		if p == nil {
 			continue
 		}
-		dst = wire.AppendUint64(wire.AppendUvarint(dst, m.first+n+1), p.used)
-		for used := p.used; used != 0; used &= used - 1 {
-			dst = wire.AppendUvarint(dst, p.counts[bits.TrailingZeros64(used)])
+		used := p.used()
+		dst = wire.AppendUint64(wire.AppendUvarint(dst, m.first+n+1), used)
+		for ; used != 0; used &= used - 1 {
+			dst = wire.AppendUvarint(dst, p[bits.TrailingZeros64(used)])
 		}
 	}
 	return append(dst, 0)
@@ -280,11 +278,10 @@ func (h *Histograms) merge(m *magnitudes, r *wire.Reader) {
 			return
 		}
 		p, used := h.page(m, int(n-1)), r.Uint64()
-		p.used |= used
 		counts := h.counts[:bits.OnesCount64(used)]
 		r.Uvarints(counts)
 		for _, count := range counts {
-			p.counts[bits.TrailingZeros64(used)%pageBuckets] += count
+			p[bits.TrailingZeros64(used)%pageBuckets] += count
 			used &= used - 1
 		}
 	}

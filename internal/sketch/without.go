@@ -36,7 +36,7 @@ func (m *magnitudes) appendWithout(dst []byte, r *wire.Reader) []byte {
 		r.Uvarints(left)
 		if at := int(n-1) - m.first; at >= 0 && at < len(m.pages) && m.pages[at] != nil {
 			for i, rest := 0, used; rest != 0; i, rest = i+1, rest&(rest-1) {
-				left[i] -= m.pages[at].counts[bits.TrailingZeros64(rest)]
+				left[i] -= m.pages[at][bits.TrailingZeros64(rest)]
 				if left[i] == 0 {
 					used &^= rest & -rest
 				}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/grow"
 	"github.com/lanternwatch/shardlog/internal/base/numeric"
+	"github.com/lanternwatch/shardlog/internal/base/prefetch"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -148,6 +149,7 @@ func (c *counter) count(s *vector.Scanner, rows int, groups []uint32) {
 		vector.CountFew(c.Counts, groups)
 	default:
 		counts := c.Counts
+		prefetch.Each(counts, groups)
 		for _, g := range groups {
 			counts[g]++
 		}
@@ -297,9 +299,9 @@ type extreme struct {
 	threshold []float64
 	// mixed is set for a group that has had values of several types. Its result raises warn.
 	mixed []bool
-	// hadTimes is set once any group may have a time for its best.
-	hadTimes bool
-	warn     sql.Warnings
+	// hadTimes is set once any group may have a time for its best, and hadOthers once any has had what is no number.
+	hadTimes, hadOthers bool
+	warn                sql.Warnings
 }
 
 func (a *extreme) Grow(n int) {
@@ -318,6 +320,7 @@ func (a *extreme) Size() int { return len(a.best)*(value.Null.Size()+9) + a.text
 
 func (a *extreme) addValue(g uint32, v value.Value) bool {
 	best := &a.best[g]
+	a.hadOthers = a.hadOthers || !v.IsNumber()
 	if !best.IsNull() && v.Type() != best.Type() {
 		a.mixed[g] = true
 	}
@@ -339,6 +342,10 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 	if l.Column.Kind == block.String || l.Column.Kind == block.Bool {
 		return false
 	}
+	l, groups = a.withoutLosers(s, l, groups)
+	if len(l.At) == 0 {
+		return true
+	}
 	if g, sole := s.SoleGroup(groups); sole && l.Column.Floats == nil {
 		return a.addValue(g, vector.ValueOfCode(l.Column, vector.BestCode(l, a.side)))
 	}
@@ -358,6 +365,35 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 		}
 	}
 	return true
+}
+
+// withoutLosers drops the numbers that would be no group's best. Among few groups that is soon nearly all, and takes one test of their codes.
+func (a *extreme) withoutLosers(s *vector.Scanner, l vector.Located, groups []uint32) (vector.Located, []uint32) {
+	const leastRows = 256
+	c, thresholds := l.Column, a.threshold
+	if g, sole := s.SoleGroup(groups); sole {
+		thresholds = thresholds[g : g+1]
+	}
+	if len(l.At) < max(leastRows, 4*len(thresholds)) || c.Floats != nil || c.Kind == block.Time || a.hadOthers {
+		return l, groups
+	}
+	weakest := slices.Min(thresholds)
+	if math.IsInf(weakest, 0) {
+		return l, groups
+	}
+	places := s.KeepCodes(vector.Located{Column: c, Rows: vector.AllRows[:len(l.At)], At: l.At, First: l.First}, vector.CodesBeyond(c, weakest*float64(a.side), a.side))
+	if len(places) > len(l.At)/4 {
+		return l, groups
+	}
+	rows, at, kept := s.Buffer()[:len(places)], s.Buffer()[:len(places)], s.Present[:len(places)]
+	for i, place := range places {
+		rows[i], at[i], kept[i] = l.Rows[place], l.At[place], vector.GroupAt(groups, int(place))
+	}
+	l.Rows, l.At = rows, at
+	if groups == nil {
+		return l, nil
+	}
+	return l, kept
 }
 
 // addDigits takes the integers of a column, or its decimals' digits. It divides only those that may be their group's best.

@@ -79,11 +79,11 @@ func (d *approxDistinct) Add(s *vector.Scanner, rows vector.Selection, groupOf *
 	if s.Err != nil || len(unknown) > 0 && !d.hashByMemo(s, unknown, tokens) {
 		return
 	}
-	selected := s.Present[:len(rows)]
-	for i, r := range rows {
-		selected[i] = tokens[r%vector.ChunkRows]
+	sketches, groups := d.sketches, s.GroupsOf(groupOf, rows)
+	if g, sole := s.SoleGroup(groups); sole {
+		sketches, groups = sketches[g:], nil
 	}
-	d.bytes += sketch.AddAll(d.sketches, s.GroupsOf(groupOf, rows), selected)
+	d.bytes += sketch.AddAll(sketches, groups, tokens.Of(rows, s.Present[:]))
 }
 
 // hashedColumn returns the column that keeps its strings' tokens for every query, if the argument has one.

@@ -4,7 +4,9 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/lanternwatch/shardlog/internal/base/prefetch"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -54,17 +56,44 @@ func (t *Interner) Reset() {
 
 // spareStubs has slices of zeros, by the logarithm of their room. A partial of a
 // few rows would otherwise spend its time clearing a word for all that a dictionary has.
-var spareStubs [32]sync.Pool
+var spareStubs [32]stubPool
+
+// A stubPool holds on to a few through garbage collections. The runtime would return their pages, and each would fault again.
+type stubPool struct {
+	kept   [2]atomic.Pointer[[]uint32]
+	others sync.Pool
+}
+
+const maxKeptStubs = 1 << 21
+
+func (p *stubPool) get(room int) []uint32 {
+	for i := range p.kept {
+		if stubs := p.kept[i].Swap(nil); stubs != nil {
+			return *stubs
+		}
+	}
+	if stubs, ok := p.others.Get().(*[]uint32); ok {
+		return *stubs
+	}
+	stubs := make([]uint32, room)
+	clear(stubs) // A fresh page that is read before it is written faults twice.
+	return stubs
+}
+
+func (p *stubPool) put(stubs []uint32) {
+	for i := 0; i < len(p.kept) && cap(stubs) <= maxKeptStubs; i++ {
+		if p.kept[i].CompareAndSwap(nil, &stubs) {
+			return
+		}
+	}
+	p.others.Put(&stubs)
+}
 
 // growStubs lengthens stubs to n. What lies beyond its length is always zero.
 func (t *Interner) growStubs(n int) {
 	if n > cap(t.Stubs) {
 		class := bits.Len(uint(n - 1))
-		longer, _ := spareStubs[class].Get().([]uint32)
-		if longer == nil {
-			longer = make([]uint32, 1<<class)
-		}
-		t.Stubs = append(longer[:0], t.Stubs...)
+		t.Stubs = append(spareStubs[class].get(1 << class)[:0], t.Stubs...)
 	}
 	t.Stubs = t.Stubs[:n]
 }
@@ -73,7 +102,7 @@ func (t *Interner) growStubs(n int) {
 func (t *Interner) Release() {
 	if len(t.Stubs) > 0 {
 		t.Reset()
-		spareStubs[bits.Len(uint(cap(t.Stubs)-1))].Put(t.Stubs) //lint:ignore SA6002 The slice's header is nothing beside it.
+		spareStubs[bits.Len(uint(cap(t.Stubs)-1))].put(t.Stubs)
 	}
 	*t = Interner{}
 }
@@ -222,28 +251,45 @@ func (t *Interner) UseStubs(refOf []uint32, rows vector.Selection) {
 	if t.Dictionary == nil || t.distinct {
 		return
 	}
-	stubs := t.Stubs
-	if len(stubs) > 4*dict.CachedSlots { // as KeyTable.warm does
-		var sum uint32
-		for _, r := range rows {
-			sum += stubs[min(int(refOf[r]-dict.SharedRef), len(stubs)-1)]
+	var ids [stubBatch]uint32
+	var lacking [stubBatch]uint16
+	for rows := range slices.Chunk(rows, stubBatch) {
+		for i, r := range rows {
+			ids[i%stubBatch] = refOf[r] - dict.SharedRef
 		}
-		t.Own.Touched = uint64(sum)
-	}
-	for _, r := range rows {
-		ref := &refOf[r]
-		if id := *ref - dict.SharedRef; int(id) < len(stubs) && stubs[id] != 0 {
-			*ref = stubs[id] - 1
-		} else {
-			*ref = t.addStub(*ref)
-			stubs = t.Stubs
+		prefetch.Each(t.Stubs, ids[:len(rows)])
+		for _, r := range lookUpStubs(t.Stubs, ids[:len(rows)], refOf, rows, &lacking) {
+			refOf[r] = t.stubOf(refOf[r])
 		}
 	}
 }
 
-func (t *Interner) addStub(ref uint32) uint32 {
+const stubBatch = 256
+
+// lookUpStubs replaces the refs that have a stub, given their numbers in the dictionary, and returns the other rows. It does not branch on which they are.
+//
+//go:noinline
+func lookUpStubs(stubs, ids, refOf []uint32, rows vector.Selection, lacking *[stubBatch]uint16) vector.Selection {
+	var n uint
+	for i, r := range rows[:len(ids)] {
+		var stub uint32
+		if id := ids[i]; uint(id) < uint(len(stubs)) {
+			stub = stubs[id]
+		}
+		lacks := uint32(vector.OneIf(stub == 0))
+		refOf[r], lacking[n%stubBatch] = stub-1+(refOf[r]+1)&-lacks, r
+		n += uint(lacks)
+	}
+	return lacking[:n]
+}
+
+// stubOf makes one if need be. A ref that is not shared stands for itself.
+func (t *Interner) stubOf(ref uint32) uint32 {
 	if ref < dict.SharedRef {
 		return ref
+	}
+	if id := int(ref - dict.SharedRef); id < len(t.Stubs) && t.Stubs[id] != 0 {
+		return t.Stubs[id] - 1
 	}
 	number := t.Own.AddStub(ref)
 	if int(ref-dict.SharedRef) >= len(t.Stubs) {

@@ -33,13 +33,7 @@ func readOrWriteNotes(s *vector.Scanner, c *block.Column, notes []atomic.Uint32,
 
 // readNotes sets noteOf for the located rows, and returns those of all the rows for which it is still zero.
 func readNotes(s *vector.Scanner, notes []atomic.Uint32, l vector.Located, rows vector.Selection, noteOf *vector.PerRow) vector.Selection {
-	least := uint32(vector.OneIf(len(l.Rows) == len(rows)))
-	for i, code := range s.CodesOf(l)[:len(l.Rows)] {
-		note := notes[code].Load()
-		noteOf[l.Rows[i]%vector.ChunkRows] = note
-		least = min(least, note)
-	}
-	if least != 0 {
+	if s.LookUpNotes(notes, l, noteOf) && len(l.Rows) == len(rows) {
 		return nil
 	}
 	unknown, n := s.Buffer(), 0
@@ -53,10 +47,10 @@ func readNotes(s *vector.Scanner, notes []atomic.Uint32, l vector.Located, rows 
 // writeNotes fills in the notes of the located rows' strings. The notes themselves tell which have been seen, so this needs no memo.
 func writeNotes(s *vector.Scanner, notes []atomic.Uint32, l vector.Located, work noteMaker) {
 	var batch [vector.BatchKeys]uint32
-	for codes := s.CodesOf(l); len(codes) > 0; {
+	for codes := s.NarrowCodes(l); len(codes) > 0; {
 		n := 0
 		for ; len(codes) > 0 && n < len(batch); codes = codes[1:] {
-			batch[n] = uint32(codes[0])
+			batch[n] = codes[0]
 			n += vector.OneIf(notes[codes[0]].Load() == 0)
 		}
 		entries, made := s.Present[:n], s.Present[n:][:n]

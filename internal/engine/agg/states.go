@@ -1,5 +1,7 @@
 package agg
 
+import "github.com/lanternwatch/shardlog/internal/base/prefetch"
+
 // AddStates adds group from[i] of other to group to[i] of a, and only reads other. Both must be counts, both
 // sums or averages, or both the same extreme. Except for counts, other must have had a field's numbers and nothing else.
 func AddStates(a, other Aggregator, to, from []uint32) {
@@ -23,9 +25,23 @@ func AddStates(a, other Aggregator, to, from []uint32) {
 	}
 }
 
-func stateOf(a Aggregator) collector {
-	if rows, counts := a.(*RowCounter); counts {
-		return &rows.counter
+// Prefetch has the states of some groups fetched from memory together, if they are counts or sums.
+func Prefetch(a Aggregator, groups []uint32) {
+	switch a := stateOf(a).(type) {
+	case *counter:
+		prefetch.Each(a.Counts, groups)
+	case *summer:
+		a.sums.Prefetch(groups)
 	}
-	return a.(*feeder).collector
+}
+
+// stateOf returns nil unless the aggregate is a count of rows or is fed values.
+func stateOf(a Aggregator) collector {
+	switch a := a.(type) {
+	case *RowCounter:
+		return &a.counter
+	case *feeder:
+		return a.collector
+	}
+	return nil
 }

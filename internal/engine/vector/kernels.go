@@ -61,6 +61,20 @@ func CodesBetween(c *block.Column, lower, upper Bound) CodeRange {
 	return CodeRange{lo: first, hi: last}
 }
 
+// CodesBeyond returns the codes of a column of numbers that may be above x if side is 1, or else below it. A few more do no harm.
+func CodesBeyond(c *block.Column, x float64, side int) CodeRange {
+	if c.Kind == block.Float {
+		x *= c.Divisor
+	}
+	switch {
+	case !(math.Abs(x) < 1<<50): // Rounding may have moved it by more than one.
+		return CodeRange{hi: c.MaxCode}
+	case side == 1:
+		return codesOfInts(c, int64(x)-2, math.MaxInt64)
+	}
+	return codesOfInts(c, math.MinInt64, int64(x)+2)
+}
+
 // intsBetween returns bounds that are integers or times as inclusive ones.
 func intsBetween(lower, upper Bound) (lo, hi int64, ok bool) {
 	end := func(b Bound, open, side int64) (int64, bool) {
@@ -100,7 +114,7 @@ func (s *Scanner) KeepCodes(l Located, r CodeRange) Selection {
 		return l.Rows[:len(l.Rows)*OneIf(!r.outside)]
 	}
 	out := s.Buffer()
-	if hasVectors && len(l.At) >= 64 && l.At.solid() && l.Column.Codes.U64 == nil {
+	if hasVectors && len(l.At) >= 64 && (hasWideVectors || l.At.solid()) && l.Column.Codes.U64 == nil {
 		return keepByVectors(out, l, r)
 	}
 	switch codes := &l.Column.Codes; {
@@ -141,11 +155,11 @@ func keepCodes[T block.Uint](out *[ChunkRows]uint16, codes []T, rows, at Selecti
 	return out[:n]
 }
 
-// keepByVectors is KeepCodes for 64 or more values without gaps. It tests 64 at
-// a time, and then spends time only on those that pass.
+// keepByVectors is KeepCodes for 64 or more values. It tests 64 at a time,
+// selected or not, and then spends time only on those that pass.
 func keepByVectors(out *[ChunkRows]uint16, l Located, r CodeRange) Selection {
 	var matches [ChunkRows/64 + 1]uint64
-	n, lo, width := len(l.At), uint32(r.lo), uint32(r.hi-r.lo)
+	n, lo, width := int(l.At[len(l.At)-1])+1, uint32(r.lo), uint32(r.hi-r.lo)
 	match := func(word, first, words int) {
 		switch codes := &l.Column.Codes; {
 		case codes.U8 != nil:
@@ -161,7 +175,15 @@ func keepByVectors(out *[ChunkRows]uint16, l Located, r CodeRange) Selection {
 	// The odd values are tested with some of those before them, which are shifted out.
 	match(last, l.First+n-64, 1)
 	matches[last] = (matches[last]^flip)>>(64-n%64) ^ flip
-	return selectBits(out, l.Rows, matches[:(n+63)/64], flip)
+	if n == len(l.At) {
+		return selectBits(out, l.Rows, matches[:(n+63)/64], flip)
+	}
+	var selected [ChunkRows / 64]uint64
+	for i := range matches {
+		matches[i] ^= flip
+	}
+	lookUpBits(&selected[0], &matches[0], &l.At[0], len(l.At))
+	return selectBits(out, l.Rows, selected[:(len(l.At)+63)/64], 0)
 }
 
 // selectBits returns the rows whose place has a bit in matches that differs from
@@ -279,6 +301,9 @@ func (s *Scanner) IntsOf(l Located) []int64 {
 	switch codes := &c.Codes; {
 	case hasVectors && step == 1 && len(out) >= widenTurn && l.At.solid() && codes.U64 == nil:
 		widenByVectors(out, codes, l.First, c.Base)
+	case hasWideVectors && step == 1 && len(out) >= widenTurn && codes.U32 != nil:
+		Gather(s.picked[:], codes.U32[l.First:], l.At, 0)
+		widenByVectors(out, &block.Uints{U32: s.picked[:]}, 0, c.Base)
 	case codes.U8 != nil:
 		widen(out, codes.U8[l.First:], l.At, c.Base, step)
 	case codes.U16 != nil:
@@ -335,16 +360,24 @@ func (s *Scanner) FloatsOf(l Located) []float64 {
 			out[i] = c.Floats[l.First+int(v)]
 		}
 	case c.Kind == block.Float:
-		divisor := c.Divisor
-		for i, n := range s.IntsOf(l)[:len(out)] {
-			out[i] = float64(n) / divisor
-		}
+		quotients(out, s.IntsOf(l), c.Divisor)
 	default:
 		for i, n := range s.IntsOf(l)[:len(out)] {
 			out[i] = float64(n)
 		}
 	}
 	return out
+}
+
+func quotients(out []float64, digits []int64, divisor float64) {
+	done := 0
+	if turns := len(digits) / 8; hasWideVectors && turns > 0 {
+		done = 8 * turns
+		divide(&out[:done][0], &digits[0], turns, divisor)
+	}
+	for i := done; i < len(digits); i++ {
+		out[i] = float64(digits[i]) / divisor
+	}
 }
 
 // GroupsOf returns the group of each row, or nil if GroupOf is nil, which
@@ -359,23 +392,15 @@ func (s *Scanner) GroupsOf(groupOf *PerRow, rows Selection) []uint32 {
 	if len(rows) == len(s.grouped) && &rows[0] == &s.grouped[0] && groupOf == &s.GroupOf {
 		return s.allGroups[:len(rows)]
 	}
-	return pickGroups(s.groups[:len(rows)], groupOf, rows)
+	return groupOf.Of(rows, s.groups[:])
 }
 
 // SetGrouped says that GroupOf is set for the chunk's selected rows, whose groups every aggregate will ask for.
 func (s *Scanner) SetGrouped(rows Selection) {
 	if !rows.solid() {
 		s.grouped = rows
-		pickGroups(s.allGroups[:len(rows)], &s.GroupOf, rows)
+		s.GroupOf.Of(rows, s.allGroups[:])
 	}
-}
-
-//go:noinline
-func pickGroups(out []uint32, groupOf *PerRow, rows Selection) []uint32 {
-	for i, r := range rows[:len(out)] {
-		out[i] = groupOf[r%ChunkRows]
-	}
-	return out
 }
 
 // GroupAt returns element i of what GroupsOf returned.
@@ -422,6 +447,18 @@ func greatest[T block.Uint](codes []T, at Selection, flip uint64) uint64 {
 //
 //go:noinline
 func CountFew(counts []uint64, groups []uint32) {
+	const comparedGroups = 16 // Up to so many, one pass of vectors for each is quicker.
+	if turns := len(groups) / 64; hasWideVectors && len(counts) <= comparedGroups && turns > 0 {
+		var narrowed [ChunkRows]uint8
+		narrow(&narrowed[:64*turns][0], &groups[0], 4*turns)
+		for g := range counts {
+			counts[g] += uint64(countByte(&narrowed[0], turns, uint8(g)))
+		}
+		for _, g := range groups[64*turns:] {
+			counts[g]++
+		}
+		return
+	}
 	var tallies [64][4]uint32
 	for ; len(groups) >= 4; groups = groups[4:] {
 		tallies[groups[0]%64][0]++
@@ -449,10 +486,14 @@ func (s *Scanner) CodesOf(l Located) []int64 {
 	return s.Ints[:len(l.At)]
 }
 
-// NarrowCodes returns the codes of a column that has none above 32 bits. The caller must not change them.
+// NarrowCodes is CodesOf in 32 bits. The caller must not change them.
 func (s *Scanner) NarrowCodes(l Located) []uint32 {
 	out := s.codes[:len(l.At)]
 	switch codes := &l.Column.Codes; {
+	case l.Column.Direct:
+		for i, at := range l.At {
+			out[i] = uint32(l.First + int(at))
+		}
 	case codes.U8 != nil:
 		pick(out, codes.U8[l.First:], l.At)
 	case codes.U16 != nil:
@@ -460,7 +501,7 @@ func (s *Scanner) NarrowCodes(l Located) []uint32 {
 	case l.At.solid():
 		return codes.U32[l.First:][:len(out)]
 	default:
-		pick(out, codes.U32[l.First:], l.At)
+		Gather(out, codes.U32[l.First:], l.At, 0)
 	}
 	return out
 }

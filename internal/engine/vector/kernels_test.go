@@ -33,7 +33,8 @@ func TestCodeKernelsAtEveryWidthAndLength(t *testing.T) {
 		}
 		rows, r := AllRows[:n], CodeRange{draw(), draw(), rng.IntN(2) == 0}
 		if rng.IntN(3) == 0 {
-			rows = slices.DeleteFunc(slices.Clone(rows), func(uint16) bool { return rng.IntN(9) == 0 })
+			dropped := oneOf(rng, 1, 1, 5, 8)
+			rows = slices.DeleteFunc(slices.Clone(rows), func(uint16) bool { return rng.IntN(9) < dropped })
 		}
 		want := slices.DeleteFunc(slices.Clone(rows), func(row uint16) bool {
 			code := c.Codes.At(first + int(row))
@@ -50,6 +51,47 @@ func TestCodeKernelsAtEveryWidthAndLength(t *testing.T) {
 			t.Fatalf("%d codes up to %d in %+v: got %v, want %v", n, top, r, got, want)
 		}
 	}
+}
+
+func TestVectorKernelsDoAsPlainLoops(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 5))
+	defer func(was bool) { hasWideVectors = was }(hasWideVectors)
+	for round := range 1000 {
+		hasWideVectors = hasWideVectors && round < 700
+		n, table := rng.IntN(oneOf(rng, 200, ChunkRows+1)), make([]uint32, 1+rng.IntN(64))
+		for i := range table {
+			table[i] = uint32(rng.IntN(50)) * oneOf[uint32](rng, 1, 1<<26)
+		}
+		groups, narrow, digits := make([]uint32, n), make([]uint16, n), make([]int64, n)
+		wantEntries, wantFloats, wantCounts, divisor := make([]uint32, n), make([]float64, n), make([]uint64, len(table)), math.Pow10(rng.IntN(12))
+		for i := range n {
+			g := rng.IntN(len(table))
+			groups[i], narrow[i], digits[i] = uint32(g), uint16(g), int64(rng.Uint64())>>(10+rng.IntN(54))
+			wantEntries[i], wantFloats[i] = table[g]-1, float64(digits[i])/divisor
+			wantCounts[g]++
+		}
+		wide, short, floats, counts := make([]uint32, n), make([]uint32, n), make([]float64, n), make([]uint64, len(table))
+		nonzero := !slices.Contains(wantEntries, math.MaxUint32)
+		if Gather(wide, table, groups, 1) != nonzero || Gather(short, table, narrow, 1) != nonzero || !slices.Equal(wide, wantEntries) || !slices.Equal(short, wantEntries) {
+			t.Fatalf("gathered %v and %v, want %v", wide, short, wantEntries)
+		}
+		quotients(floats, digits, divisor)
+		CountFew(counts, groups)
+		if !slices.Equal(floats, wantFloats) || !slices.Equal(counts, wantCounts) {
+			t.Fatalf("got %v and %v, want %v and %v", floats, counts, wantFloats, wantCounts)
+		}
+	}
+}
+
+func TestGatherPanicsPastTheTable(t *testing.T) {
+	defer func() {
+		if recover() == nil {
+			t.Error("an index past the table's end went unnoticed")
+		}
+	}()
+	indexes := make([]uint32, 64)
+	indexes[21] = 8
+	Gather(make([]uint32, 64), make([]uint32, 16)[:8], indexes, 0)
 }
 
 func oneOf[T any](rng *rand.Rand, from ...T) T { return from[rng.IntN(len(from))] }

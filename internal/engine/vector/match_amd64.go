@@ -40,3 +40,32 @@ func compressRows(out, rows *uint16, matches *uint64, words int, flip uint64) (n
 //
 //go:noescape
 func lookUpFew(classes *uint32, codes *uint8, turns int, table *[fewCodes]uint32) (known bool)
+
+// lookUpBits sets bit i of out to bit at[i] of a chunk's bits, for i below n. It clears the rest of the last 32.
+//
+//go:noescape
+func lookUpBits(out, bits *uint64, at *uint16, n int)
+
+// divide sets out[i] to float64(digits[i]) / divisor, for 8 in each of turns.
+//
+//go:noescape
+func divide(out *float64, digits *int64, turns int, divisor float64)
+
+// narrow cuts groups down to bytes, 16 in each of turns.
+//
+//go:noescape
+func narrow(out *uint8, groups *uint32, turns int)
+
+// countByte counts a group among 64 for each of turns.
+//
+//go:noescape
+func countByte(groups *uint8, turns int, group uint8) (n int)
+
+// Each of these sets out[i] to table[indexes[i]] - less, for 16 in each of turns. They read nothing past size,
+// and report whether all indexes were below that, and whether no entry was zero.
+
+//go:noescape
+func gather16(out, table *uint32, size int, indexes *uint16, turns int, less uint32) (within, nonzero bool)
+
+//go:noescape
+func gather32(out, table *uint32, size int, indexes *uint32, turns int, less uint32) (within, nonzero bool)

@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"bytes"
 	"math"
 	"math/bits"
 	"slices"
@@ -43,6 +44,8 @@ type Memo struct {
 	// busy is set while so many signatures are new that a branch on it would be
 	// mispredicted all the time.
 	busy bool
+	// settled is set if the last chunk that was looked up had no new signature.
+	settled bool
 	// misses counts the chunks in which lookUpAll met a signature that is not known.
 	misses int
 	// numbered is set if a field's strings are a block.Numberer's.
@@ -265,6 +268,9 @@ func (m *Memo) Classify(s *Scanner, rows Selection, classOf *PerRow, work func(S
 			alike = true
 		case c == nil:
 			classifyBy(m, m.Table[offset:], s.signatures[:], rows, classOf, s.Buffer(), work)
+		case s.inOneRun(c, rows):
+			classifyAlike(&m.Table[offset+uint32(c.Codes.U8[s.Base+int(rows[0])])], rows, classOf, work)
+			alike = true
 		case m.lookUpAll(s, m.Table[offset:], c, rows, classOf):
 		case c.Codes.U8 != nil:
 			classifyBy(m, m.Table[offset:], c.Codes.U8[s.Base:], rows, classOf, s.Buffer(), work)
@@ -278,6 +284,15 @@ func (m *Memo) Classify(s *Scanner, rows Selection, classOf *PerRow, work func(S
 	}
 	s.Taken, s.Alike = taken, alike
 	return s.Err == nil
+}
+
+// inOneRun reports whether it is easy to see that the rows have one code, as they often do in a clustered block's keys.
+func (s *Scanner) inOneRun(c *block.Column, rows Selection) bool {
+	if c.Codes.U8 == nil {
+		return false
+	}
+	codes := c.Codes.U8[s.Base+int(rows[0]) : s.Base+int(rows[len(rows)-1])+1]
+	return bytes.Equal(codes[1:], codes[:len(codes)-1])
 }
 
 const fewCodes = 64
@@ -321,8 +336,12 @@ func classifyBy[T block.Uint](m *Memo, table []uint32, signatures []T, rows Sele
 	if m.busy {
 		fresh = claim(table, signatures, rows, buffer)
 	} else {
+		if m.settled && rows.solid() && Gather(classOf[:], table, signatures[:len(rows)], 1) {
+			return
+		}
 		fresh = lookUp(table, signatures, rows, classOf, buffer)
-		if len(fresh) == 0 {
+		m.settled = len(fresh) == 0
+		if m.settled {
 			return
 		}
 	}

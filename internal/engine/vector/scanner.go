@@ -43,6 +43,15 @@ var AllRows = func() Selection {
 // solid reports whether rows is 0, 1, 2 and so on without a gap.
 func (rows Selection) solid() bool { return len(rows) == 0 || int(rows[len(rows)-1]) == len(rows)-1 }
 
+// Of returns the elements for some rows, in room unless they lie together already.
+func (p *PerRow) Of(rows Selection, room []uint32) []uint32 {
+	if rows.solid() {
+		return p[:len(rows)]
+	}
+	Gather(room, p[:], rows, 0)
+	return room[:len(rows)]
+}
+
 // Field is where one slot's values are in the current block.
 type Field struct {
 	name          string
@@ -90,6 +99,7 @@ type Scanner struct {
 	groups     PerRow // indexed by place in a selection, as are the rest
 	Present    [ChunkRows]uint32
 	codes      [ChunkRows]uint32
+	picked     [ChunkRows]uint32
 	allGroups  PerRow // of grouped, unless that is nil
 	grouped    Selection
 	Ints       [ChunkRows]int64

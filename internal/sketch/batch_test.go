@@ -1,0 +1,54 @@
+package sketch
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+)
+
+func talliesOf(d *Distinct) map[Token]uint32 {
+	all := map[Token]uint32{}
+	for _, t := range d.tokens {
+		if t != (tally{}) {
+			all[t.token] = t.times
+		}
+	}
+	return all
+}
+
+func TestTokensCountAlikeInBatchesAndOneByOne(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 9))
+	sizes := []uint64{1, 40, 500, maxTokens, maxTokens + 1, 100_000}
+	batched, single := make([]Distinct, len(sizes)), make([]Distinct, len(sizes))
+	tokenOf := func(n uint64) Token { return TokenOf(rand.NewPCG(n, 1).Uint64()) }
+	for g := range sizes {
+		batched[g].AddUncounted(tokenOf(0))
+		single[g].AddUncounted(tokenOf(0))
+	}
+	for range 300 {
+		tokens, sole := make([]uint32, rng.IntN(1000)), rng.IntN(2*len(sizes))
+		groups := make([]uint32, len(tokens))
+		for i := range tokens {
+			g := sole
+			if g >= len(sizes) {
+				g = rng.IntN(len(sizes))
+			}
+			groups[i] = uint32(g)
+			if rng.IntN(10) > 0 {
+				tokens[i] = uint32(tokenOf(rng.Uint64N(sizes[g])))
+				single[g].Add(Token(tokens[i]))
+			}
+		}
+		if sole < len(sizes) {
+			AddAll(batched[sole:], nil, tokens)
+		} else {
+			AddAll(batched, groups, tokens)
+		}
+	}
+	for g, size := range sizes {
+		a, b := &batched[g], &single[g]
+		if !maps.Equal(talliesOf(a), talliesOf(b)) || (a.ranks == nil) != (b.ranks == nil) || a.ranks != nil && *a.ranks != *b.ranks {
+			t.Errorf("the sketches of %d values differ, and estimate %d and %d", size, a.Estimate(), b.Estimate())
+		}
+	}
+}
