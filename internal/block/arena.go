@@ -44,9 +44,10 @@ func (a *arena) hold(p Presence) *Presence {
 }
 
 // allocateText returns n bytes, with spareText beyond them that may be written to until the next call.
-func (a *arena) allocateText(n int) []byte {
+// It adds room for more, unless that is another column's.
+func (a *arena) allocateText(n, more int) []byte {
 	if a == nil || a.text == nil {
-		return allocate[byte](a, n+spareText)[:n]
+		return allocate[byte](a, n+more+spareText)[:n]
 	}
 	lent := a.text[: n : n+spareText]
 	a.text = a.text[n:]

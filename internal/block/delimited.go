@@ -12,8 +12,11 @@ const (
 	minDelimitedLength = 32
 )
 
+// Text that shrinks thoroughRatio times is nearly all long matches. Looking harder for those costs little, and leaves fewer to decode.
+const thoroughRatio = 12
+
 // putDelimited writes a page's strings, if that is likely to pay.
-func (e *encoder) putDelimited(text []byte, lengths []uint32) bool {
+func (e *encoder) putDelimited(t *texts, text []byte, lengths []uint32) bool {
 	if e.effort != Small || e.rows < minIndexedRows || len(text) < max(minZstdBytes, minDelimitedLength*len(lengths)) || bytes.IndexByte(text, delimiter) >= 0 {
 		return false
 	}
@@ -23,34 +26,55 @@ func (e *encoder) putDelimited(text []byte, lengths []uint32) bool {
 		rest[copy(rest, text[:n])] = delimiter
 		rest, text = rest[n+1:], text[n:]
 	}
-	e.text = compress(e.text[:0], e.plane)
+	writers := quickWriters
+	if t.repetitive {
+		writers = thoroughWriters
+	}
+	e.text = compress(writers, e.text[:0], e.plane)
+	t.repetitive = len(e.text) <= len(e.plane)/thoroughRatio
 	e.body = append(binary.AppendUvarint(append(e.body, 0, 0), uint64(len(e.text))), e.text...)
 	e.hasDelimited = true
 	return true
 }
 
-// readDelimited fills data from bounds[0] on, and the other bounds.
-func (d *decoder) readDelimited(data []byte, bounds []uint32, textBytes int) {
-	size := textBytes + len(bounds) - 1
-	d.plane = resize(d.plane, size+spareText)
-	text, err := zstdReader().DecodeAll(d.take(d.count(len(d.data))), d.plane[:0:size+spareText])
-	if err != nil || len(text) != size || text[size-1] != delimiter || bytes.Count(text, []byte{delimiter}) != len(bounds)-1 {
-		d.fail("bad zstd data")
-		return
+// delimitedLead is how far past its place a page is decompressed. A vector that is moved back then overwrites none that is yet to be read.
+const delimitedLead = 32
+
+// spareForDelimiters is how much room past the end of a page's text lets it be decompressed in place.
+func spareForDelimiters(p page) int {
+	if p.count == 0 || p.textBytes < minDelimitedLength*p.count {
+		return 0
 	}
-	if &text[0] != &d.plane[0] { // The library found other room, which may have none to spare.
-		text = d.plane[:copy(d.plane, text)]
-	}
-	undelimit(data[:int(bounds[0])+textBytes+spareText], text, bounds)
+	return delimitedLead + p.count
 }
 
-// undelimit copies text, which has a delimiter for each bound but the first and ends with one, to data.
-func undelimit(data, text []byte, bounds []uint32) {
-	if undelimitVectors(data, text, bounds) {
-		return
+// readDelimited fills data from bounds[0] on, and the other bounds. It may overwrite the rest of data's capacity.
+func (d *decoder) readDelimited(data []byte, bounds []uint32, textBytes int) {
+	end := delimitedLead + textBytes + len(bounds) - 1
+	room := data[bounds[0]:cap(data)]
+	cramped := len(room) < end+spareText
+	if cramped {
+		d.plane = resize(d.plane, end+spareText)
+		room = d.plane
 	}
-	for i := 1; i < len(bounds); i++ {
-		n := copy(data[bounds[i-1]:], text[:bytes.IndexByte(text, delimiter)])
-		bounds[i], text = bounds[i-1]+uint32(n), text[n+1:]
+	d.decompress(room[delimitedLead:end:end+spareText], d.take(d.count(len(d.data))))
+	if d.failed() || room[end-1] != delimiter || !undelimit(room[:end], bounds) {
+		d.fail("bad zstd data")
+	} else if cramped {
+		copy(data[bounds[0]:], room[:textBytes])
 	}
+}
+
+// undelimit moves the strings that follow delimitedLead, the last of which must be ended, to the
+// start of room. It reports whether there was one for each bound but the first.
+func undelimit(room []byte, bounds []uint32) bool {
+	if ok, done := undelimitVectors(room, bounds); done {
+		return ok
+	}
+	text := room[delimitedLead:]
+	for ; len(bounds) > 1 && len(text) > 0; bounds = bounds[1:] {
+		n := copy(room, text[:bytes.IndexByte(text, delimiter)])
+		bounds[1], room, text = bounds[0]+uint32(n), room[n:], text[n+1:]
+	}
+	return len(bounds) == 1 && len(text) == 0
 }

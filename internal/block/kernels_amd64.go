@@ -145,13 +145,10 @@ func list32(dst *uint32, words *uint64, bytes, most int, how *[256][8]uint8) (n 
 //go:noescape
 func lower8(marked *uint64, text *byte, vectors int)
 
-// undelimitVectors is undelimit, if there are vectors. It reads and writes up to spareText bytes past the ends.
-func undelimitVectors(data, text []byte, bounds []uint32) bool {
-	if hasVectors {
-		undelimit32(&data[0], &text[0], &bounds[1], len(bounds)-1, bounds[0])
-	}
-	return hasVectors
+// undelimitVectors is undelimit, if there are vectors. It reads up to spareText bytes past the end.
+func undelimitVectors(room []byte, bounds []uint32) (ok, done bool) {
+	return hasVectors && undelimit32(&room[0], &room[delimitedLead], len(room)-delimitedLead, &bounds[1], len(bounds)-1, bounds[0]), hasVectors
 }
 
 //go:noescape
-func undelimit32(dst, src *byte, ends *uint32, n int, start uint32)
+func undelimit32(dst, src *byte, size int, ends *uint32, n int, start uint32) (ok bool)

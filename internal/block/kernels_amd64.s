@@ -381,13 +381,16 @@ end:
 	VZEROUPPER
 	RET
 
-// func undelimit32(dst, src *byte, ends *uint32, n int, start uint32)
-TEXT ·undelimit32(SB), NOSPLIT, $0-36
+// func undelimit32(dst, src *byte, size int, ends *uint32, n int, start uint32) (ok bool)
+TEXT ·undelimit32(SB), NOSPLIT, $0-49
 	MOVQ     dst+0(FP), DI
 	MOVQ     src+8(FP), SI
-	MOVQ     ends+16(FP), BX
-	MOVQ     n+24(FP), CX
-	MOVL     start+32(FP), DX
+	MOVQ     size+16(FP), R8
+	MOVQ     ends+24(FP), BX
+	MOVQ     n+32(FP), CX
+	MOVL     start+40(FP), DX
+	ADDQ     SI, R8
+	SUBQ     DX, DI
 	VPCMPEQB Y1, Y1, Y1
 
 move:
@@ -408,6 +411,13 @@ found:
 	MOVL DX, (BX)
 	ADDQ $4, BX
 	DECQ CX
-	JNZ  move
+	JZ   done
+	CMPQ SI, R8
+	JB   move
+
+done:
+	SUBQ  SI, R8
+	ORQ   R8, CX
+	SETEQ ok+48(FP)
 	VZEROUPPER
 	RET

@@ -16,4 +16,4 @@ func splitVectors(_ []uint64, _, _ []uint32, _, _ uint32, _ int) (done, n int, a
 	return 0, 0, 0
 }
 
-func undelimitVectors([]byte, []byte, []uint32) bool { return false }
+func undelimitVectors([]byte, []uint32) (ok, done bool) { return false, false }

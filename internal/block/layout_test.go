@@ -314,3 +314,16 @@ func TestDelimitedStringsOfEveryLength(t *testing.T) {
 		wantRows(t, []*Block{mustBuild(t, rows, Small)}, rows)
 	}
 }
+
+func TestTooFewOrTooManyDelimitersAreRefused(t *testing.T) {
+	for seed := range uint64(2) { // without vectors, and with
+		varyLayout(t, seed)
+		for count := 1; count < 6; count++ {
+			text := strings.Repeat(" ", delimitedLead) + "one\xff\xff" + strings.Repeat("three", 20) + "\xff"
+			room := append(make([]byte, 0, len(text)+spareText), text...)
+			if ok := undelimit(room, make([]uint32, count+1)); ok != (count == 3) {
+				t.Errorf("taking three strings for %d gave %t", count, ok)
+			}
+		}
+	}
+}

@@ -10,12 +10,9 @@ import (
 // A clustered block's stripes end at round times. So the rows of a view's pane, or of a chart's
 // bucket, are mostly whole stripes, and a scan of them need not look at each row's time.
 
-const (
-	// Stripes are cut at the narrowest width of time that has twice a Layout's MinRows, or stripeTextBytes of one column's prose.
-	stripeTextBytes = 3 << 20
-	// One that has stripeSlack times that, because its rows come in a burst, is cut anyway.
-	stripeSlack = 5
-)
+// Stripes are cut at the narrowest width of time that has twice a Layout's MinRows.
+// One that has stripeSlack times that, because its rows come in a burst, is cut anyway.
+const stripeSlack = 5
 
 // roundTimes are the widths at whose multiples stripes end, the roundest first.
 var roundTimes = [...]time.Duration{24 * time.Hour, 6 * time.Hour, time.Hour, 15 * time.Minute, 5 * time.Minute, time.Minute, 30 * time.Second, 15 * time.Second, 5 * time.Second, time.Second}
@@ -32,13 +29,8 @@ type striper struct {
 	cellRows int
 }
 
-// newStriper makes short stripes where there is prose, which takes a hundred times as long to decode as a number.
 func (m *Merge) newStriper(times []int64) striper {
-	prose := 0
-	for _, in := range m.inputs {
-		prose += in.Block.largestProse
-	}
-	return striper{times, max(min(stripeTextBytes/(prose/m.total+1), 2*m.Layout.MinRows), m.Layout.MinRows/4, 1<<minShift)}
+	return striper{times, max(2*m.Layout.MinRows, 1<<minShift)}
 }
 
 // appendEnds cuts the rows [from, to), whose times ascend.

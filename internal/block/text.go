@@ -37,17 +37,22 @@ const spareText = 2 * moveBytes
 
 // These options are constants that the library accepts, so it returns no error.
 var (
-	zstdWriters = sync.Pool{New: func() any {
-		w, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+	quickWriters, thoroughWriters = zstdWriters(zstd.SpeedFastest), zstdWriters(zstd.SpeedBetterCompression)
+	// A shared reader would take its tables in turn, so that none was ever in the processor's cache.
+	zstdReaders = sync.Pool{New: func() any {
+		r, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecodeAllCapLimit(true),
+			zstd.WithDecoderMaxMemory(2*MaxTextBytes))
+		return r
+	}}
+)
+
+func zstdWriters(level zstd.EncoderLevel) *sync.Pool {
+	return &sync.Pool{New: func() any {
+		w, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
 			zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true))
 		return w
 	}}
-	zstdReader = sync.OnceValue(func() *zstd.Decoder {
-		r, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true),
-			zstd.WithDecoderMaxMemory(2*MaxTextBytes))
-		return r
-	})
-)
+}
 
 // putTexts writes a String column. If there are as many entries as rows, they
 // are the values in order; otherwise they are distinct and codes picks from
@@ -109,6 +114,8 @@ type texts struct {
 	shape    idShape
 	packed   []byte
 	inPlanes bool
+	// repetitive says that the last page shrank thoroughRatio times.
+	repetitive bool
 }
 
 // start is where entry i begins, spelled out. i may be one past the last.
@@ -145,7 +152,7 @@ func (e *encoder) putEntries(t *texts, from, to int) {
 		e.lengths[i], start = n, end
 		lo, hi = min(lo, n), max(hi, n)
 	}
-	if lo < hi && e.putDelimited(t.entries.Data[t.start(from):t.start(to)], e.lengths) {
+	if lo < hi && e.putDelimited(t, t.entries.Data[t.start(from):t.start(to)], e.lengths) {
 		return
 	}
 	e.body = binary.AppendUvarint(e.body, uint64(lo))
@@ -216,9 +223,9 @@ func hasPattern(packed []byte, width int) bool {
 	return spareBits >= width
 }
 
-func compress(dst, text []byte) []byte {
-	w := zstdWriters.Get().(*zstd.Encoder)
-	defer zstdWriters.Put(w)
+func compress(writers *sync.Pool, dst, text []byte) []byte {
+	w := writers.Get().(*zstd.Encoder)
+	defer writers.Put(w)
 	return w.EncodeAll(text, dst)
 }
 
@@ -226,7 +233,7 @@ func (e *encoder) putText(text []byte) {
 	form := byte(textRaw)
 	switch {
 	case e.effort == Small && len(text) >= minZstdBytes:
-		form, e.text = textZstd, compress(e.text[:0], text)
+		form, e.text = textZstd, compress(quickWriters, e.text[:0], text)
 	case len(text) >= minS2Bytes && len(text) <= MaxTextBytes:
 		form, e.text = textS2, s2.Encode(resize(e.text, s2.MaxEncodedLen(len(text))), text)
 	}
@@ -256,7 +263,11 @@ func (d *decoder) newTexts(c *Column, e *entry, entries, textBytes int) {
 		c.Dict.data = allocate[byte](d.arena, entries*c.Dict.shape.bytes)
 		return
 	}
-	c.Dict.data = d.arena.allocateText(textBytes)
+	spare := 0
+	for _, p := range d.pages {
+		spare = max(spare, spareForDelimiters(p))
+	}
+	c.Dict.data = d.arena.allocateText(textBytes, spare)
 	c.Dict.bounds = allocate[uint32](d.arena, entries+1)
 	c.Dict.bounds[0] = 0
 }
@@ -295,15 +306,22 @@ func (d *decoder) texts(s *Strings, first int, in page) {
 			d.fail("bad S2 data")
 		}
 	case textZstd:
-		if out, err := zstdReader().DecodeAll(d.take(d.count(len(text))), text[:0]); err != nil || len(out) != len(text) {
-			d.fail("bad zstd data")
-		} else {
-			copy(text, out) // Nothing moves, unless the library found other room.
-		}
+		d.decompress(text, d.take(d.count(len(text))))
 	case textTails:
 		d.readTails(text, bounds, shortest, shortest+span)
 	default:
 		d.fail("bad text form")
+	}
+}
+
+// decompress fills text from a zstd frame. It may overwrite the rest of its capacity.
+func (d *decoder) decompress(text, frame []byte) {
+	r := zstdReaders.Get().(*zstd.Decoder)
+	defer zstdReaders.Put(r)
+	if out, err := r.DecodeAll(frame, text[:0]); err != nil || len(out) != len(text) {
+		d.fail("bad zstd data")
+	} else {
+		copy(text, out) // Nothing moves, unless the library found other room.
 	}
 }
 
