@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/numeric"
+	"github.com/lanternwatch/shardlog/internal/base/substring"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql/zone"
 )
@@ -47,6 +48,8 @@ type Function struct {
 	MatchLong   func(s string, m *Meter) bool
 	// Match, if set, is Eval for a function that only tests its first argument, a string.
 	Match func(s string) bool
+	// Sieve may rule out strings for which Match is false.
+	Sieve substring.Sieve
 	// PatternCost is what each byte costs a delete, if the function applies a regular expression.
 	PatternCost int
 	// CompilesEachRow says that its pattern is not a constant.

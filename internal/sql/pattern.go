@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/lanternwatch/shardlog/internal/base/substring"
 	"github.com/lanternwatch/shardlog/internal/base/words"
 )
 
@@ -24,6 +25,7 @@ const (
 // A TextTest is what a condition comes to if its first argument is a string of up to MaxBytes. It then raises no warning.
 type TextTest struct {
 	Match    func(string) bool
+	Sieve    substring.Sieve
 	MaxBytes int
 	// WorkPerByte is what to charge a Meter.
 	WorkPerByte int
@@ -39,7 +41,7 @@ func (e *Expr) TextTest() (TextTest, bool) {
 	if steps := e.Fn.PatternSteps; steps != nil {
 		most = min(most, MaxPatternWork / *steps)
 	}
-	return TextTest{e.Fn.Match, most, work}, true
+	return TextTest{e.Fn.Match, e.Fn.Sieve, most, work}, true
 }
 
 // A delete can't fail once it is in the log, and it must not give up on a long

@@ -8,3 +8,8 @@ var hasVectors = cpu.X86.HasAVX2
 //
 //go:noescape
 func candidateByVectors(s *byte, places int, sub *byte, last int) int
+
+// foldingByVectors needs as many, and a byte after the last.
+//
+//go:noescape
+func foldingByVectors(s *byte, places int) int

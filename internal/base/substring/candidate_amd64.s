@@ -42,7 +42,8 @@ loop:
 	JEQ       none
 	ADDQ      $32, DX
 	CMPQ      DX, CX
-	CMOVQGT   CX, DX
+	JLE       loop
+	MOVQ      CX, DX
 	JMP       loop
 
 found:
@@ -54,5 +55,57 @@ found:
 
 none:
 	MOVQ $-1, ret+32(FP)
+	VZEROUPPER
+	RET
+
+#define EVERY_LANE(value, x, y) \
+	MOVL         $value, AX; \
+	VMOVD        AX, x;      \
+	VPBROADCASTB x, y
+
+// func foldingByVectors(s *byte, places int) int
+TEXT ·foldingByVectors(SB), NOSPLIT, $0-24
+	MOVQ s+0(FP), SI
+	MOVQ places+8(FP), CX
+	EVERY_LANE(0xc4, X0, Y0)
+	EVERY_LANE(0xc5, X1, Y1)
+	EVERY_LANE(0xbf, X2, Y2)
+	EVERY_LANE(0x84, X3, Y3)
+	EVERY_LANE(0xaa, X4, Y4)
+	SUBQ $32, CX
+	XORQ DX, DX
+
+loop:
+	VMOVDQU   (SI)(DX*1), Y5
+	VMOVDQU   1(SI)(DX*1), Y6
+	VPCMPEQB  Y0, Y5, Y7
+	VPCMPEQB  Y1, Y5, Y8
+	VPCMPEQB  Y2, Y6, Y9
+	VPCMPEQB  Y3, Y5, Y5
+	VPCMPEQB  Y4, Y6, Y6
+	VPAND     Y8, Y9, Y8
+	VPAND     Y5, Y6, Y5
+	VPOR      Y7, Y8, Y7
+	VPOR      Y7, Y5, Y7
+	VPMOVMSKB Y7, AX
+	TESTL     AX, AX
+	JNZ       found
+	CMPQ      DX, CX
+	JEQ       none
+	ADDQ      $32, DX
+	CMPQ      DX, CX
+	JLE       loop
+	MOVQ      CX, DX
+	JMP       loop
+
+found:
+	BSFL AX, AX
+	ADDQ DX, AX
+	MOVQ AX, ret+16(FP)
+	VZEROUPPER
+	RET
+
+none:
+	MOVQ $-1, ret+16(FP)
 	VZEROUPPER
 	RET

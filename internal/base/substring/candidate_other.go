@@ -5,3 +5,5 @@ package substring
 const hasVectors = false
 
 func candidateByVectors(*byte, int, *byte, int) int { panic("there are no vectors") }
+
+func foldingByVectors(*byte, int) int { panic("there are no vectors") }

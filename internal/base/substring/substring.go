@@ -4,6 +4,7 @@ package substring
 import (
 	"encoding/binary"
 	"strings"
+	"unicode/utf8"
 	"unsafe"
 )
 
@@ -97,8 +98,20 @@ func IsASCII(s string) bool {
 
 // MayFoldToASCII reports whether s may have a character that Unicode folds to an ASCII letter, which
 // IndexFold would miss. They are İ, ı, ſ and the Kelvin sign.
-func MayFoldToASCII(s string) bool {
-	return !IsASCII(s) && (strings.IndexByte(s, "İ"[0]) >= 0 || strings.Contains(s, "ſ") || strings.Contains(s, "\u212a"))
+func MayFoldToASCII(s string) bool { return indexFolding(s) >= 0 }
+
+// indexFolding returns a place within the first character that may be one of those, or -1.
+func indexFolding(s string) int {
+	places := len(s) - 1
+	if hasVectors && places >= vectorBytes {
+		return foldingByVectors(unsafe.StringData(s), places)
+	}
+	for i := range max(places, 0) {
+		if pair := s[i : i+2]; pair[0] >= utf8.RuneSelf && (pair[0] == "İ"[0] || pair == "ſ" || pair == "\u212a"[1:]) {
+			return i
+		}
+	}
+	return -1
 }
 
 // candidate returns the first place at which sub's first, middle and last bytes are in s, but for caseBit, or -1.

@@ -2,6 +2,7 @@ package substring
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"unicode"
@@ -44,5 +45,36 @@ func TestEveryCharacterThatFoldsToASCIIIsKnown(t *testing.T) {
 		if least <= unicode.MaxASCII && !MayFoldToASCII("some text "+string(r)) {
 			t.Errorf("%U folds to %c", r, least)
 		}
+	}
+}
+
+func TestASieveKeepsEveryTextWithALiteral(t *testing.T) {
+	rng, ruledOut := rand.New(rand.NewPCG(3, 4)), 0
+	pieces := []string{"a", "B", "ab", "abc ", "é", "aaaaaaaaaaaaaaaaaaaa", strings.Repeat("-", 30), "ſ", "\u212a", "ı"}
+	for range 10_000 {
+		sieve := Sieve{[]string{"abb", "aaaba", strings.Repeat("a", 40)}[rng.IntN(3):], rng.IntN(2) == 0}
+		all, bounds := []byte("abb"), []uint32{3}
+		may := make([]bool, 1+rng.IntN(20))
+		for range may {
+			for range rng.IntN(6) {
+				all = append(all, pieces[rng.IntN(1+rng.IntN(len(pieces)))]...)
+			}
+			bounds = append(bounds, uint32(len(all)))
+		}
+		sieve.Sift(may, string(all)+"abb", bounds)
+		for i, kept := range may {
+			text := string(all[bounds[i]:bounds[i+1]])
+			folds := strings.ContainsAny(text, "ſ\u212aı")
+			has := slices.ContainsFunc(sieve.Literals, func(literal string) bool { return strings.Contains(lower(text), literal) })
+			if !kept && (has || folds && sieve.Folds) || MayFoldToASCII(text) != folds {
+				t.Fatalf("%+v misjudged %q in %q", sieve, text, all)
+			}
+			if !kept {
+				ruledOut++
+			}
+		}
+	}
+	if ruledOut < 50_000 {
+		t.Errorf("only %d texts were ruled out", ruledOut)
 	}
 }

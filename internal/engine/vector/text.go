@@ -3,9 +3,11 @@ package vector
 import (
 	"cmp"
 	"slices"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/base/substring"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -32,15 +34,18 @@ func shortcutFor(e *sql.Expr, want bool) shortcut {
 }
 
 func byTest(test sql.TextTest, want bool) shortcut {
+	var room []bool
 	return func(s *Scanner, l Located, passes *PerRow, open Selection) Selection {
-		strings := &l.Column.Dict
-		for i, code := range s.CodesOf(l)[:len(l.Rows)] {
+		strings, codes := &l.Column.Dict, s.CodesOf(l)[:len(l.Rows)]
+		may, first := sift(&room, test.Sieve, strings, codes)
+		for i, code := range codes {
 			text := strings.At(int(code))
 			switch {
 			case len(text) > test.MaxBytes:
 				open = append(open, l.Rows[i])
 			case s.Meter.Spend((1 + len(text)) * test.WorkPerByte):
-				passes[l.Rows[i]%ChunkRows] = uint32(OneIf(test.Match(text) == want))
+				matches := (may == nil || may[code-first]) && test.Match(text)
+				passes[l.Rows[i]%ChunkRows] = uint32(OneIf(matches == want))
 			default:
 				s.Err = cmp.Or(s.Err, s.Meter.Err())
 				return nil
@@ -48,6 +53,23 @@ func byTest(test sql.TextTest, want bool) shortcut {
 		}
 		return open
 	}
+}
+
+// sift tells which of some strings may match, by their codes less first. It returns nil unless they lie close together.
+func sift(room *[]bool, sieve substring.Sieve, strings *block.Strings, codes []int64) (may []bool, first int64) {
+	// A sieve can't be stopped, and takes some milliseconds over mostBytes.
+	const mostSpread, mostBytes = 4, 16 << 20
+	data, bounds := strings.Plain()
+	if sieve.Literals == nil || bounds == nil {
+		return nil, 0
+	}
+	first, end := slices.Min(codes), slices.Max(codes)+1
+	if end-first > mostSpread*int64(len(codes)) || bounds[end]-bounds[first] > mostBytes {
+		return nil, 0
+	}
+	*room = slices.Grow((*room)[:0], int(end-first))[:end-first]
+	sieve.Sift(*room, unsafe.String(unsafe.SliceData(data), len(data)), bounds[first:])
+	return *room, first
 }
 
 // byList decides the strings that a bitmap of hashes shows not to be in a list.

@@ -314,14 +314,20 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	if r.Whole() || len(columns) == 0 {
 		return nil
 	}
-	var pieces []block.Piece
+	var pieces, parts []block.Piece
 	for _, i := range columns {
+		before, bytes := len(pieces), int64(0)
 		for _, p := range r.pieces(i) {
 			if have := r.held(p); have != nil {
 				r.hold(p, have)
 			} else {
-				pieces = append(pieces, p)
+				pieces, bytes = append(pieces, p), bytes+p.Length
 			}
+		}
+		// A column that is cut only to be decoded in parts needs no request for each.
+		if whole := r.head.header.Whole(i); len(pieces) > before+1 && bytes >= whole.Length {
+			parts = append(parts, pieces[before:]...)
+			pieces = append(pieces[:before], whole)
 		}
 	}
 	b, got := r.Block, make([]any, len(pieces))
@@ -343,6 +349,12 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	}
 	for n, p := range pieces {
 		r.hold(p, got[n])
+	}
+	for _, p := range parts {
+		r.hold(p, r.fetched[uint64(p.Column)].([]byte)[p.Offset-r.head.header.Whole(p.Column).Offset:][:p.Length])
+	}
+	for _, p := range parts {
+		delete(r.fetched, uint64(p.Column)) // or it would be decoded whole
 	}
 	return nil
 }

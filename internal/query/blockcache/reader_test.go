@@ -93,6 +93,27 @@ func TestASlidingEdgeFetchesAndKeepsOnlyItsRows(t *testing.T) {
 	}
 }
 
+func TestAColumnThatIsDecodedInPartsIsFetchedAtOnce(t *testing.T) {
+	c, store, whole := openLong(t, 1)
+	whole.Scratch = new(block.Scratch)
+	r := whole.Only([]block.Span{{To: 1 << 15}, {From: 1 << 15, To: 1 << 17}, {From: 1 << 17, To: longRows}})
+	if err := r.Fetch(t.Context(), store, []int{columnN, columnWho}); err != nil || c.Stats().Fetches != 3 {
+		t.Fatalf("%+v, for a header and two columns: %v", c.Stats(), err)
+	}
+	for part := range r.Parts() {
+		n, errN := part.Column(t.Context(), columnN)
+		who, errWho := part.Column(t.Context(), columnWho)
+		if err := errors.Join(errN, errWho); err != nil {
+			t.Fatal(err)
+		}
+		for at := range part.Rows().Len() {
+			if row := part.Rows().From + at; n.Int(at) != nOf(row) || who.Text(at) != whoOf(row) {
+				t.Fatalf("row %d has %d and %s", row, n.Int(at), who.Text(at))
+			}
+		}
+	}
+}
+
 func TestAnEdgeNeedsNoRoomInTheCacheAndNoticesOnlyItsOwnDamage(t *testing.T) {
 	_, _, r := openLong(t, 1)
 	_, store, r := openLong(t, 1, r.Header().Info(columnN).Offset+10)

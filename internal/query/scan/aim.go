@@ -18,7 +18,7 @@ const gapShare = 32
 
 // proseBytes is how much of a column's text is decoded and scanned at a time. It so stays in the processor's cache, and needs no new memory.
 // That would not pay with more than maxCutColumns to be sliced each time.
-const proseBytes, maxCutColumns = 1 << 20, 32
+const proseBytes, maxCutColumns = 512 << 10, 32
 
 // aim is what is known of a plan's rows in a block.
 type aim struct {

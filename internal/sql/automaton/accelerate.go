@@ -3,6 +3,8 @@ package automaton
 import (
 	"regexp/syntax"
 	"sync/atomic"
+
+	"github.com/lanternwatch/shardlog/internal/base/substring"
 )
 
 const (
@@ -14,10 +16,14 @@ const (
 
 // Accelerate returns a test that agrees with match, which applies a pattern of so many steps. It looks for the
 // pattern's literals first, and goes over to a DFA once there has been text enough to pay for it. It is safe for concurrent use.
-func Accelerate(pattern *syntax.Regexp, steps int, match func(string) bool) func(string) bool {
+// The sieve has the best of those literals.
+func Accelerate(pattern *syntax.Regexp, steps int, match func(string) bool) (test func(string) bool, sieve substring.Sieve) {
 	choices := choicesOf(pattern)
+	if len(choices) > 0 {
+		sieve = substring.Sieve{Literals: choices[0], Folds: true}
+	}
 	if steps > maxDFASteps {
-		return func(text string) bool { return !rulesOut(choices, text) && match(text) }
+		return func(text string) bool { return !rulesOut(choices, text) && match(text) }, sieve
 	}
 	var built atomic.Pointer[dfa]
 	var bytesLeft atomic.Int64
@@ -37,5 +43,5 @@ func Accelerate(pattern *syntax.Regexp, steps int, match func(string) bool) func
 			}
 		}
 		return match(text)
-	}
+	}, sieve
 }

@@ -89,7 +89,7 @@ func TestOnlyTheFirstTextsAreLeftToRegexp(t *testing.T) {
 	const pattern = `^(up|down) .*\d{4}\b`
 	tree, _ := syntax.Parse(pattern, syntax.Perl)
 	slow, reference := 0, regexp.MustCompile(pattern)
-	match := Accelerate(tree, 20, func(s string) bool { slow += len(s); return reference.MatchString(s) })
+	match, _ := Accelerate(tree, 20, func(s string) bool { slow += len(s); return reference.MatchString(s) })
 	for i := range 20_000 {
 		if text := fmt.Sprint("down for ", i, " ms"); match(text) != (i >= 1000) {
 			t.Fatalf("wrong for %q", text)

@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"strings"
 
+	"github.com/lanternwatch/shardlog/internal/base/substring"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/automaton"
@@ -30,7 +31,7 @@ func (b *builder) withPattern(name string, f sql.Function, compile functions.Pat
 		}
 		*b.patternSteps += compiled.Work
 		f.Eval, f.PatternCost = compiled.Eval, compiled.Cost
-		f.PatternWork, f.MatchLong, f.Match = compiled.Work, compiled.Long, compiled.Match
+		f.PatternWork, f.MatchLong, f.Match, f.Sieve = compiled.Work, compiled.Long, compiled.Match, compiled.Sieve
 		b.Work(compiled.Steps * functions.CompileWorkPerStep)
 		// A constant is matched while planning, before any cost has been checked.
 		if compiled.Work > 0 && (!b.inExactDelete() || args[0].IsConst()) {
@@ -98,9 +99,9 @@ func (b *builder) matches(s, pattern *sql.Expr, flags string) *sql.Expr {
 		if err != nil {
 			return functions.CompiledPattern{}, err
 		}
-		quicker := func(match func(string) bool) func(string) bool {
+		quicker := func(match func(string) bool) (func(string) bool, substring.Sieve) {
 			if !constant {
-				return match // It meets only one text.
+				return match, substring.Sieve{} // It meets only one text.
 			}
 			return automaton.Accelerate(tree, steps, match)
 		}
@@ -109,17 +110,17 @@ func (b *builder) matches(s, pattern *sql.Expr, flags string) *sql.Expr {
 			nfa = automaton.Compile(tree)
 		}
 		if nfa == nil || nfa.Cost() > steps*sql.RegexpStepCost {
-			match := quicker(re.MatchString)
+			match, sieve := quicker(re.MatchString)
 			compiled := functions.ByRegexp(steps, functions.MatchedBy(match))
-			compiled.Match = match
+			compiled.Match, compiled.Sieve = match, sieve
 			compiled.Long = func(s string, m *sql.Meter) bool { return re.MatchReader(m.Runes(s, compiled.Cost)) }
 			return compiled, nil
 		}
-		match := quicker(nfa.Match)
+		match, sieve := quicker(nfa.Match)
 		long := func(s string, m *sql.Meter) bool {
 			return nfa.MatchWhile(s, func(bytes int) bool { return m.Spend(bytes * nfa.Cost()) })
 		}
-		return functions.CompiledPattern{Eval: functions.MatchedBy(match), Match: match, Long: long, Steps: steps, Work: nfa.Cost()/sql.RegexpStepCost + 1, Cost: nfa.Cost()}, nil
+		return functions.CompiledPattern{Eval: functions.MatchedBy(match), Match: match, Sieve: sieve, Long: long, Steps: steps, Work: nfa.Cost()/sql.RegexpStepCost + 1, Cost: nfa.Cost()}, nil
 	}, s, pattern)
 }
 
@@ -205,8 +206,8 @@ func (b *builder) like(s, pattern *sql.Expr, escape string, fold bool) *sql.Expr
 		folding = functions.FoldCase
 	}
 	return b.withPattern(name, f, func(pattern string) (functions.CompiledPattern, error) {
-		match, err := functions.CompileLike(pattern, escape, folding)
-		compiled := functions.CompiledPattern{Eval: functions.MatchedBy(match), Match: match}
+		match, sieve, err := functions.CompileLike(pattern, escape, folding)
+		compiled := functions.CompiledPattern{Eval: functions.MatchedBy(match), Match: match, Sieve: sieve}
 		// Without _, it is a search for substrings.
 		if strings.Contains(pattern, "_") {
 			compiled.Steps, compiled.Work = len(pattern), len(pattern)/(64*sql.RegexpStepCost)*2+1

@@ -31,6 +31,7 @@ type CompiledPattern struct {
 	Long func(s string, m *sql.Meter) bool // as function.MatchLong
 	// Match is eval, for a pattern that only tests its text.
 	Match func(s string) bool
+	Sieve substring.Sieve
 	// Steps measures its size, and work what each byte of text may take, in steps of Go's regexp.
 	Steps, Work int
 	// Cost is the work in the units of a delete's cost, or 0 if a delete may always use it.
@@ -149,9 +150,9 @@ func FoldThroughUpper(r rune) rune {
 }
 
 // CompileLike takes a nil fold if case matters.
-func CompileLike(pattern, escape string, fold func(rune) rune) (func(string) bool, error) {
+func CompileLike(pattern, escape string, fold func(rune) rune) (match func(string) bool, sieve substring.Sieve, err error) {
 	if len(pattern) > MaxPatternBytes {
-		return nil, ErrPatternTooLarge
+		return nil, sieve, ErrPatternTooLarge
 	}
 	var (
 		parts           []string // the text between one % and the next
@@ -180,23 +181,24 @@ func CompileLike(pattern, escape string, fold func(rune) rune) (func(string) boo
 		}
 	}
 	if escaped {
-		return nil, errors.New("it ends with the escape character")
+		return nil, sieve, errors.New("it ends with the escape character")
 	}
 	parts = append(parts, part.String())
-	match := func(s string) bool { return matchParts(s, parts, substring.Index) }
+	sieve = substring.SieveFor(string(characters), fold != nil) // Wildcards are not ASCII.
+	exact := func(s string) bool { return matchParts(s, parts, substring.Index) }
 	if hasAny {
-		match = automaton.NewWildcard(characters).Match
+		exact = automaton.NewWildcard(characters).Match
 	}
 	if fold == nil {
-		return match, nil
+		return exact, sieve, nil
 	}
 	plain := !hasAny && substring.IsASCII(pattern)
 	return func(s string) bool {
 		if plain && !substring.MayFoldToASCII(s) {
 			return matchParts(s, parts, substring.IndexFold)
 		}
-		return match(strings.Map(fold, s))
-	}, nil
+		return exact(strings.Map(fold, s))
+	}, sieve, nil
 }
 
 // matchParts reports whether s is the parts in order, with anything between them.
@@ -229,8 +231,8 @@ var AnyFieldMatches = &sql.Function{Params: takes(tAny, tString), Result: tBool,
 	Eval: func(matches, _, _ value.Value) value.Value { return value.Bool(matches.Bool()) }}
 
 func TextMatches(term words.Term) *sql.Function {
-	match := term.Matcher().Match
-	return &sql.Function{Params: takes(tAny, tString), Result: tBool, Match: match, Eval: func(text, _, _ value.Value) value.Value {
+	match, sieve := term.Matcher().Match, substring.SieveFor(strings.TrimSuffix(string(term), "*"), false)
+	return &sql.Function{Params: takes(tAny, tString), Result: tBool, Match: match, Sieve: sieve, Eval: func(text, _, _ value.Value) value.Value {
 		return value.Bool(text.Kind() == value.KindString && match(text.Str()))
 	}}
 }
