@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -38,6 +39,8 @@ type run struct {
 	token   string
 	history *history
 	rng     *rand.Rand
+	// idleCPU is what the last gap without a delete took, in seconds.
+	idleCPU float64
 }
 
 const rewrittenRows = "shardlog_compaction_rows_total"
@@ -72,8 +75,8 @@ func start(ctx context.Context, o options) error {
 		name string
 		do   func(context.Context) (string, error)
 	}{
-		{"fill", r.fill}, {"warm", r.warm}, {"idle", r.idle}, {"short", r.short}, {"lone", r.lone}, {"regroup", r.regroup},
-		{"idle", r.idle}, {"short", r.short}, {"lone", r.lone}, {"restart", r.restart}, {"burst", r.burst}, {"restart", r.restart},
+		{"fill", r.fill}, {"warm", r.warm}, {"short", r.short}, {"idle", r.idle}, {"lone", r.lone}, {"regroup", r.regroup},
+		{"short", r.short}, {"idle", r.idle}, {"lone", r.lone}, {"restart", r.restart}, {"burst", r.burst}, {"restart", r.restart},
 	} {
 		before := r.meter.Read(ctx)
 		result, err := phase.do(ctx)
@@ -132,11 +135,24 @@ func (r *run) warm(ctx context.Context) (string, error) {
 	return fmt.Sprint("panel ms ", waits), nil
 }
 
-// idle is lone without its deletes, for the processor time to be compared with.
+func (r *run) cpu(ctx context.Context) (seconds float64) {
+	for _, role := range r.meter.Read(ctx).Roles {
+		seconds += role.CPUSeconds
+	}
+	return seconds
+}
+
+// idle is lone without its deletes, until a gap takes about as much processor time as the one before.
 func (r *run) idle(ctx context.Context) (string, error) {
-	time.Sleep(r.Gap)
-	wait, err := r.panel(ctx)
-	return fmt.Sprintf("one gap, panel ms %d", wait), err
+	for last := math.Inf(1); ; last = r.idleCPU {
+		before := r.cpu(ctx)
+		time.Sleep(r.Gap)
+		wait, err := r.panel(ctx)
+		r.idleCPU = r.cpu(ctx) - before
+		if err != nil || r.idleCPU > 0.8*last && r.idleCPU < 1.25*last {
+			return fmt.Sprintf("CPU s for a gap %.2f, panel ms %d", r.idleCPU, wait), err
+		}
+	}
 }
 
 // deleteUser picks as traffic does, so the user is often in every block. It passes over
@@ -154,6 +170,7 @@ func (r *run) deleteUser(ctx context.Context) (int64, error) {
 
 func (r *run) lone(ctx context.Context) (string, error) {
 	acks, panels := make([]int64, r.Lone), make([]int64, r.Lone)
+	before, each := r.cpu(ctx), 0.0
 	for i := range r.Lone {
 		next := time.Now().Add(r.Gap)
 		var err error
@@ -165,15 +182,17 @@ func (r *run) lone(ctx context.Context) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if i+1 < r.Lone {
+		if i+1 < r.Lone { // The last may bring on the regrouping.
 			cluster.Sleep(ctx.Done(), next)
+			each = (r.cpu(ctx) - before) / float64(i+1)
 		}
 	}
-	return fmt.Sprint("delete ms ", acks, ", next panel ms ", panels), nil
+	nsPerRow := 1e3 / float64(r.Millions)
+	return fmt.Sprintf("%.2f ns a row (%.2f with idle time), delete ms %v, next panel ms %v", (each-r.idleCPU)*nsPerRow, each*nsPerRow, acks, panels), nil
 }
 
 func (r *run) regroup(ctx context.Context) (string, error) {
-	err := r.settle(ctx, 5*time.Second)
+	err := r.settle(ctx, 45*time.Second) // and until its hours may be saved as slices again
 	var described struct{ Bytes, Blocks int64 }
 	if err == nil {
 		err = r.client.JSON(ctx, http.MethodGet, "/v1/datasets/d", r.token, nil, &described)
@@ -186,7 +205,7 @@ func (r *run) short(ctx context.Context) (string, error) {
 	const ranges = 20
 	var spent [2]float64
 	for i, text := range []string{"SELECT sum(bytes) FROM d WHERE %s", "SELECT * FROM d WHERE %s ORDER BY time DESC LIMIT 100"} {
-		before := r.meter.Read(ctx)
+		before := r.cpu(ctx)
 		for range ranges {
 			from := time.Now().UTC().Add(-recent - time.Hour - time.Duration(r.rng.Int64N(int64(max(r.Span-time.Hour, 1)))))
 			within := fmt.Sprintf("time >= '%s' AND time < '%s'", from.Format(time.RFC3339), from.Add(5*time.Minute).Format(time.RFC3339))
@@ -194,9 +213,7 @@ func (r *run) short(ctx context.Context) (string, error) {
 				return "", err
 			}
 		}
-		for role, after := range r.meter.Read(ctx).Roles {
-			spent[i] += (after.CPUSeconds - before.Roles[role].CPUSeconds) * 1e3 / ranges
-		}
+		spent[i] = (r.cpu(ctx) - before) * 1e3 / ranges
 	}
 	return fmt.Sprintf("CPU ms for five minutes %.1f, for their latest events %.1f", spent[0], spent[1]), nil
 }
@@ -227,7 +244,6 @@ func (r *run) restart(ctx context.Context) (string, error) {
 			return "", err
 		}
 	}
-	time.Sleep(5 * time.Second) // up starts them again
-	wait, err := r.panel(ctx)
-	return fmt.Sprint("cold panel ms ", wait), err
+	wait, err := r.panel(ctx) // which insists until up has started them again
+	return fmt.Sprint("ms from the kill to the panel ", wait), err
 }

@@ -24,6 +24,8 @@ import (
 type logEvent struct {
 	service, id, message string
 	bytes                int64
+	// fineTime is set unless its time is known to be in whole milliseconds.
+	fineTime bool
 }
 
 // logs is events of any shape, which have at least a time, a service and an id.
@@ -106,7 +108,8 @@ func (l *logs) parse() error {
 				}
 				text := func(name string) string { s, _ := event[name].(string); return s }
 				size, _ := event["bytes"].(float64)
-				events[i] = append(events[i], logEvent{text("service"), text(l.idField), text("message"), int64(size)})
+				at, unread := time.Parse(time.RFC3339, text("time"))
+				events[i] = append(events[i], logEvent{text("service"), text(l.idField), text("message"), int64(size), unread != nil || at.Nanosecond()%1e6 != 0})
 				if err := out.Encode(event); err != nil {
 					return err
 				}
@@ -186,8 +189,7 @@ func (s *fieldSample) kind() int {
 // schema has a column for each field. One that an event lacks takes its type's zero, which costs less than a NULL.
 func (l *logs) schema(codec string) string {
 	precision := 3
-	var first struct{ Time string }
-	if line, _, _ := bytes.Cut(l.batches[0], []byte("\n")); json.Unmarshal(line, &first) == nil && len(first.Time) > len("2006-01-02T15:04:05.000Z") {
+	if slices.ContainsFunc(l.events, func(e logEvent) bool { return e.fineTime }) {
 		precision = 9
 	}
 	text := fmt.Sprintf("CREATE TABLE events (time DateTime64(%d, 'UTC') CODEC(Delta, %s)", precision, codec)
