@@ -154,6 +154,14 @@ func (h *Header) Between(least, greatest int64) Span {
 	return Span{from << h.markShift, (to + 1) << h.markShift}
 }
 
+// AllIn reports whether a span has all the rows that may have times from least to greatest.
+func (h *Header) AllIn(rows Span, least, greatest int64) bool {
+	if some, _ := h.StripesBetween(least, greatest); h.Clustered() && some.Len() == 0 {
+		return true // Between gives a row even then, and that may be the next stripe's.
+	}
+	return rows.Covers(h.Between(least, greatest))
+}
+
 // Piece is some neighbouring pages of a column, which can be decoded without the rest.
 type Piece struct {
 	Column int

@@ -143,7 +143,7 @@ func (p *Partial) Scan(ctx context.Context, b Block, within sql.Range) error {
 	if p.env.Err != nil || !within.Overlaps(b.Header.MinTime, b.Header.MaxTime) {
 		return p.env.Err
 	}
-	if b.Rows != (block.Span{}) && !b.Chosen && !within.Empty() && !b.Rows.Covers(b.Header.Between(within.Min, within.Max)) {
+	if b.Rows != (block.Span{}) && !b.Chosen && !within.Empty() && !b.Header.AllIn(b.Rows, within.Min, within.Max) {
 		p.env.Fail(errors.New("the columns lack rows that are in range"))
 		return p.env.Err
 	}

@@ -108,3 +108,28 @@ func TestOnlyAPlainEqualityIsASoleNeedle(t *testing.T) {
 		}
 	}
 }
+
+// A build loads a block's rows for several panes at once. The last of those may lie between two stripes.
+func TestAPaneBetweenTwoStripesNeedsNoRows(t *testing.T) {
+	const stripeRows = 1024
+	var events []block.Row
+	for i := range 2 * stripeRows {
+		at := epoch + int64(i/stripeRows)*value.Minute + int64(i)*value.Second/1000
+		events = append(events, block.Row{Time: at, Fields: map[string]any{"k": []string{"a", "b"}[i%2]}})
+	}
+	m, _ := block.NewMerge([]block.MergeInput{{Block: blockOf(t, events...).Columns.(*decoded).Block}})
+	m.Layout = block.Layout{Keys: []string{"k"}, MinRows: stripeRows / 2}
+	merged, err := m.Write(nil, block.MaxRows, block.Small)
+	if err != nil {
+		t.Fatal(err)
+	}
+	h, pane := merged[0].Header, sql.Range{Min: epoch + 10*value.Second, Max: epoch + 15*value.Second}
+	loaded := h.Between(epoch, pane.Max)
+	if !h.Clustered() || loaded.Len() != stripeRows {
+		t.Fatalf("the panes' rows are %v, want the first stripe", loaded)
+	}
+	p := NewPartial(planOf(t, "SELECT count(*) FROM e"), nil)
+	if err := p.Scan(t.Context(), Block{Header: h, Columns: merged[0], Rows: loaded}, pane); err != nil || !p.Empty() {
+		t.Errorf("the scan gave %v, and an empty result: %v", err, p.Empty())
+	}
+}

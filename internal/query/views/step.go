@@ -193,6 +193,9 @@ func (s *step) blame(ctx context.Context, v *view, took time.Duration, err error
 	s.resultsMu.Lock()
 	defer s.resultsMu.Unlock()
 	s.spent[v] += took
+	if err != nil && len(s.failed) == 0 {
+		s.logger.Info("a view was dropped", "dataset", s.set.dataset, "error", err)
+	}
 	if err != nil {
 		s.failed[v] = true
 	}
