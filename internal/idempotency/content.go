@@ -3,6 +3,7 @@ package idempotency
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"hash"
 	"slices"
 	"sync"
 
@@ -26,17 +27,17 @@ func (t Tail) IsZero() bool { return t == Tail{} }
 // SelectionTail marks a batch whose Content is no hash, but says which of a request's events it has.
 var SelectionTail = Tail{0: 1}
 
-// EarlierSelectionTag is the high half of the selections that earlier builds gave a request to OTLP or Loki.
-const EarlierSelectionTag = 0x5e1ec7ed
+// These are the high halves of the selections that no build before cluster version 2 gave.
+const LenientSelectionTag, WholeSelectionTag = 0x5e1ec7ee, 0x5e1ec7ef
 
 // blake3Mark ends the tail of a body's BLAKE3.
 const blake3Mark = "B3v2"
 
-// MayBeOfEarlierBuild reports whether a batch's receipt may be one that a build before cluster version 2 gave a request to OTLP or Loki.
+// MayBeOfEarlierBuild reports whether a batch's receipt may be one that a build before cluster version 2 gave a shipper's request.
 // It misses one such receipt in 2^32, and only matters of a dataset's last.
 func (r Receipt) MayBeOfEarlierBuild() bool {
 	if r.Tail == SelectionTail {
-		return r.Content>>32 == EarlierSelectionTag
+		return r.Content>>32 != LenientSelectionTag && r.Content>>32 != WholeSelectionTag
 	}
 	return string(r.Tail[len(r.Tail)-len(blake3Mark):]) != blake3Mark
 }
@@ -61,7 +62,7 @@ func split(sum [32]byte) (uint64, Tail) { return binary.LittleEndian.Uint64(sum[
 // serialBytes is the most that the library hashes without starting goroutines, which no tenant's share would count.
 const serialBytes = 48 << 10
 
-var hashers = sync.Pool{New: func() any { return blake3.New(32, nil) }}
+var hashers = sync.Pool{New: func() any { return NewBLAKE3() }}
 
 // BLAKE3 returns the hash of some parts, one after another.
 func BLAKE3(parts ...[]byte) (sum [32]byte) {
@@ -79,6 +80,9 @@ func BLAKE3(parts ...[]byte) (sum [32]byte) {
 	h.Sum(sum[:0])
 	return sum
 }
+
+// NewBLAKE3 is BLAKE3 for a body that comes in small pieces.
+func NewBLAKE3() hash.Hash { return blake3.New(32, nil) }
 
 // HashBody returns the hash of a decompressed body, as a receipt keeps it.
 func HashBody(data []byte) (uint64, Tail) {

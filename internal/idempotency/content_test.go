@@ -32,6 +32,7 @@ func TestEarlierBuildsReceiptsAreTold(t *testing.T) {
 		{Content: earlier.Earlier}:                          true,
 		{Content: earlier.Hash, Tail: earlier.Tail}:         true,
 		{Content: 0x5e1ec7ed_00100000, Tail: SelectionTail}: true,
+		{Content: 0x2d17<<50 | 1, Tail: SelectionTail}:      true,
 		{Content: 0x5e1ec7ee_00100000, Tail: SelectionTail}: false,
 		{Content: 0x5e1ec7ef_00000000, Tail: SelectionTail}: false,
 		{Content: hash, Tail: tail}:                         false,

@@ -148,9 +148,9 @@ package shard
 // is set. It has that form wherever it goes: in snapshots, trailers, Open and Reconcile. The key is the first 16 bytes
 // of the idempotency key's SHA-256. The content is the first 8 bytes of the decompressed body's BLAKE3 (SHA-256 before
 // cluster version 2) or the condition's SHA-256, little-endian, and the tail is the rest of it. `B3v2` replaces the
-// last 4 bytes of a BLAKE3. An OTLP or Loki request's key is made from its BLAKE3. Before cluster version 2 it was
+// last 4 bytes of a BLAKE3. A shipper's request's key is made from its BLAKE3. Before cluster version 2 it was
 // from its SHA-256, so that one is looked up first while a dataset has a receipt that may be so old: one with
-// `0x5e1ec7ed` (below), or a hash without `B3v2`. A receipt without a tail is an earlier build's, and only such a one
+// `0x5e1ec7ed` or `0x2d17` (below), or a hash without `B3v2`. A receipt without a tail is an earlier build's, and only such a one
 // is compared by 64 bits. It may have an XXH3-64 instead: a batch from version 0.1.0 or before does, and a delete in a
 // dialect below 2. A shipper's batch may have a selection of the request's events as its content (`intake.Selection`),
 // and a tail of a 1 and 23 zeros. That is `0x5e1ec7ef` and 32 zero bits for all of them, or `0x5e1ec7ed` (`0x5e1ec7ee`

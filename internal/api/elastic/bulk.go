@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -79,6 +80,8 @@ type request struct {
 	tenant ingest.Tenant
 	limits quota.Limits
 	key    string
+	// earlierKey returns the key that earlier builds gave it.
+	earlierKey func() string
 	// whole is set if the body can be saved as it was sent: it is just the actions and documents of one index, which seem good.
 	whole *intake.Body
 	// goodIndex is the last name that has passed check.
@@ -124,7 +127,8 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 		body := whole.Text
 		whole.Format, b.whole = event.Bulk, &whole
 		sent, encoding = body, "" // in case it must be skimmed
-		b.key = intake.Key(intake.Elasticsearch, r.PathValue("dataset"), r, body)
+		b.key = intake.QuickKey(intake.Elasticsearch, r.PathValue("dataset"), r, body)
+		b.earlierKey = sync.OnceValue(func() string { return intake.Key(intake.Elasticsearch, r.PathValue("dataset"), r, body) })
 		outcome.items, err = b.parse(body, r.PathValue("dataset"))
 		if err != nil {
 			return err
@@ -148,6 +152,9 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 		return nil, err
 	}
 	if err := b.prepay(batches); err != nil {
+		return nil, err
+	}
+	if err := b.takeEarlierKey(r.Context(), batches); err != nil {
 		return nil, err
 	}
 	if err := b.recallLodged(r.Context(), batches); err != nil {

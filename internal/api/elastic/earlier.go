@@ -1,12 +1,44 @@
 package elastic
 
 import (
+	"context"
+	"maps"
 	"regexp"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
 )
+
+// takeEarlierKey gives a request the key that an earlier build did, if any of its indexes knows that. The keys of its parts
+// and refusals are made from it, and have receipts only once it has. No such build runs beside this one, so all tries agree.
+func (b *request) takeEarlierKey(ctx context.Context, indexes map[string][]*item) error {
+	key := sync.OnceValues(func() (key string, err error) {
+		err = b.in.Convert(ctx, b.tenant, func() error { key = b.earlierKey(); return nil })
+		return key, err
+	})
+	var known atomic.Bool
+	err := forEach(slices.Collect(maps.Keys(indexes)), func(name string) error {
+		x := b.index(name, nil)
+		if !b.in.NeedsEarlierKeys(ctx, x.batch) {
+			return nil
+		}
+		earlier, err := key()
+		if err != nil {
+			return err
+		}
+		first, err := x.recall(ctx, earlier, nil)
+		known.CompareAndSwap(false, first.Known())
+		return err
+	})
+	if err == nil && known.Load() {
+		b.key, err = key()
+	}
+	return err
+}
 
 // A receipt says that its batch had the items that were good, and not which those were. Builds up to ab18a17
 // took fewer for good. So where the receipt is theirs, a resend must not be told that the others are saved.

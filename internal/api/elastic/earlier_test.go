@@ -2,6 +2,7 @@ package elastic
 
 import (
 	"fmt"
+	"maps"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -47,5 +48,43 @@ func TestAResendIsToldWhatAnEarlierBuildLeftOut(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestAResendAcrossTheUpgradeCountsOnce(t *testing.T) {
+	// The earlier build saved one of the indexes, and then failed.
+	for _, selection := range []intake.Selection{intake.Within(quota.Limits{}), intake.OfPart(0, 1)} {
+		for _, text := range []string{"plain", "to repair \xe9"} {
+			simtime.Test(t, func(t *testing.T) {
+				body := `{"index":{"_index":"a"}}` + "\n" + `{"id":0}` + "\n" + `{"index":{"_index":"b"}}` + "\n" + `{"id":1,"m":"` + text + `"}`
+				l, tenant := newLedger(), ingest.Tenant{ID: 1}
+				in := intake.New(l, 64<<20, nil, nil)
+				_, err := in.Save(t.Context(), intake.Batch{
+					Tenant: tenant, Dataset: "a", Memory: in.Reserve(tenant), Selection: selection, Lines: []byte(`{"id":0}`),
+					Key: intake.Key(intake.Elasticsearch, "", httptest.NewRequest("POST", "/", nil), []byte(body)),
+				})
+				if err != nil {
+					t.Fatal(err)
+				}
+				want := map[string]int{"0": 1, "1": 1}
+				for range 3 {
+					if got := told(t, l, l, quota.Limits{}, body); !maps.Equal(got, want) || !maps.Equal(l.saved, want) {
+						t.Errorf("%x, %q: told of %v, and saved %v", selection, text, got, l.saved)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestASkimmedRequestHasTheKeysOfAHeldOne(t *testing.T) {
+	body := strings.Repeat(`{"index":{"_index":"a"}}`+"\n"+`{"id":0}`+"\n", 5000)
+	in, r := intake.New(nil, 64<<20, nil, nil), httptest.NewRequest("POST", "/_bulk", nil)
+	b := &request{in: in, memory: in.Reserve(ingest.Tenant{})}
+	if _, err := b.skim(r, strings.NewReader(body), ""); err != nil {
+		t.Fatal(err)
+	}
+	if b.key != intake.QuickKey(intake.Elasticsearch, "", r, []byte(body)) || b.earlierKey() != intake.Key(intake.Elasticsearch, "", r, []byte(body)) {
+		t.Errorf("got %s and %s", b.key, b.earlierKey())
 	}
 }

@@ -21,6 +21,9 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 	var last item
 	// Text that is valid as a whole is so line by line.
 	needsRepair, asSent := intake.NeedsRepair(body), len(body) < mostAsSentBytes
+	if needsRepair && b.earlierKey != nil {
+		b.earlierKey() // while the bytes are as they were sent
+	}
 	mostItems := bytes.Count(body, []byte("\n"))/2 + 1 // unless some are deletes
 	for number := 1; len(body) > 0; number++ {
 		line, body = cutLine(body)

@@ -106,8 +106,8 @@ func TestARequestForSeveralIndexesIsTooLargeAsAWhole(t *testing.T) {
 			t.Fatalf("%d items were refused and %d blocks stored, and the request got %v", refused, puts.Load(), err)
 		}
 
-		// An earlier build has saved one of the batches, which the request's halves would save again.
-		key := intake.Key(intake.Elasticsearch, "", httptest.NewRequest("POST", "/_bulk", nil), []byte(body))
+		// An earlier try has saved one of the batches, which the request's halves would save again.
+		key := intake.QuickKey(intake.Elasticsearch, "", httptest.NewRequest("POST", "/_bulk", nil), []byte(body))
 		tenant := ingest.Tenant{ID: 1}
 		if _, err := large.Save(t.Context(), intake.Batch{Tenant: tenant, Dataset: "small", Key: key, Lines: []byte(`{"text":"x"}` + "\n"), Memory: large.Reserve(tenant)}); err != nil {
 			t.Fatal(err)

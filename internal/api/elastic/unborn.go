@@ -85,6 +85,9 @@ func (b *request) recallLodged(ctx context.Context, batches map[string][]*item) 
 }
 
 func forEach[T any](all []T, do func(T) error) error {
+	if len(all) == 1 { // as most requests have, and another goroutine would wake another thread
+		return do(all[0])
+	}
 	var g errgroup.Group
 	g.SetLimit(concurrentIndexes)
 	for _, one := range all {

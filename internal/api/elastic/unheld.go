@@ -23,6 +23,9 @@ func isUnheld(err error) bool {
 
 // refuseUnheld returns the refusal only once no other try has saved anything in those indexes, or still can.
 func (b *request) refuseUnheld(ctx context.Context, indexes map[string][]*item, refusal error) error {
+	if err := b.takeEarlierKey(ctx, indexes); err != nil {
+		return err
+	}
 	anySaved, err := b.voidAndRecall(ctx, "", indexes, true)
 	if anySaved {
 		return apierr.New(apierr.Unavailable, "a node with more memory has saved some or all of this request, and this one has no room to tell which: "+
@@ -38,13 +41,16 @@ func (b *request) skim(r *http.Request, sent io.Reader, encoding string) (map[st
 		return nil, unskimmed(err)
 	}
 	defer done()
-	hash, key := intake.StartKey(intake.Elasticsearch, r.PathValue("dataset"), r)
+	hash, key := intake.StartQuickKey(intake.Elasticsearch, r.PathValue("dataset"), r)
+	earlierHash, earlierKey := intake.StartKey(intake.Elasticsearch, r.PathValue("dataset"), r)
 	limited := &io.LimitedReader{R: body, N: event.MaxBodyBytes + 1}
-	indexes, err := b.indexesIn(io.TeeReader(limited, hash), r.PathValue("dataset"))
+	indexes, err := b.indexesIn(io.TeeReader(limited, io.MultiWriter(hash, earlierHash)), r.PathValue("dataset"))
 	if limited.N == 0 {
 		return nil, intake.ErrTooLarge
 	}
-	b.key = cmp.Or(b.key, key()) // one that is known is of the bytes as they were before parse repaired them
+	if b.key == "" { // Those that are known are of the bytes as they were before parse repaired them.
+		b.key, b.earlierKey = key(), earlierKey
+	}
 	return indexes, unskimmed(err)
 }
 

@@ -13,7 +13,6 @@ import (
 // A request's key is a hash of its decompressed bytes, and of whatever else gives them their meaning. That is a stored
 // format. Earlier builds took SHA-256, which was up to a fifth of a request's cost. So for as long as a dataset may
 // have their receipts, a request is hashed both ways, and keeps the earlier key if that is known.
-// A bulk request still has that one, since its items may be saved under several keys that are made from it.
 
 func keyPrefix(meaning string, r *http.Request) []byte {
 	return fmt.Appendf(nil, "%s %q ", meaning, r.Header.Get("Idempotency-Key"))
@@ -22,10 +21,20 @@ func keyPrefix(meaning string, r *http.Request) []byte {
 // QuickKey names a request by the BLAKE3 of its parts.
 func QuickKey(protocol Protocol, meaning string, r *http.Request, body ...[]byte) string {
 	sum := idempotency.BLAKE3(body...) // by itself, since it is quickest from the start of a chunk
-	return fmt.Sprintf("%s-b3-%x", protocol, idempotency.BLAKE3(append(keyPrefix(meaning, r), sum[:]...)))
+	return quickKeyOf(protocol, meaning, r, sum[:])
 }
 
-// Key names a request by its SHA-256.
+func quickKeyOf(protocol Protocol, meaning string, r *http.Request, bodySum []byte) string {
+	return fmt.Sprintf("%s-b3-%x", protocol, idempotency.BLAKE3(append(keyPrefix(meaning, r), bodySum...)))
+}
+
+// StartQuickKey is QuickKey for a body that is written piece by piece.
+func StartQuickKey(protocol Protocol, meaning string, r *http.Request) (body hash.Hash, key func() string) {
+	h := idempotency.NewBLAKE3()
+	return h, func() string { return quickKeyOf(protocol, meaning, r, h.Sum(nil)) }
+}
+
+// Key names a request by its SHA-256, as earlier builds did.
 func Key(protocol Protocol, meaning string, r *http.Request, body []byte) string {
 	h, key := StartKey(protocol, meaning, r)
 	h.Write(body)

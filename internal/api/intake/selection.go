@@ -22,8 +22,8 @@ type Selection uint64
 
 // A selection's highest bits tell its kind, and tell it from a hash.
 const (
-	limitTag, limitBits = idempotency.EarlierSelectionTag, 32
-	lenientTag          = 0x5e1ec7ee
+	limitTag, limitBits = 0x5e1ec7ed, 32
+	lenientTag          = idempotency.LenientSelectionTag
 	partTag, partBits   = 0x2d17, 18
 
 	// PartEvents is the most events that OfPart can choose among.
@@ -33,7 +33,7 @@ const (
 )
 
 // All selects every event of a request that was saved as it was sent, which so needs no second hash.
-const All Selection = 0x5e1ec7ef << limitBits
+const All Selection = idempotency.WholeSelectionTag << limitBits
 
 // Within is how earlier builds selected the events that pass a sifting under these limits.
 func Within(limits quota.Limits) Selection {
