@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api/loki"
 	"github.com/lanternwatch/shardlog/internal/api/otlp"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
@@ -31,9 +33,14 @@ type node struct {
 	keys int
 }
 
+// forgetful spares a benchmark the fresh memory that keeping its blocks would take.
+type forgetful struct{ blob.Store }
+
+func (forgetful) Put(context.Context, string, []byte) error { return nil }
+
 func newNode() *node {
 	machine := func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) }
-	n := ingest.New(ingest.Config{Log: logtest.New(machine), Blobs: blobtest.NewStore(), Shards: 1, Linger: -1}, slog.Default(), nil)
+	n := ingest.New(ingest.Config{Log: logtest.New(machine), Blobs: forgetful{blobtest.NewStore()}, Shards: 1, Linger: -1}, slog.Default(), nil)
 	return &node{Node: n, in: intake.New(n, 1<<30, nil, nil)}
 }
 

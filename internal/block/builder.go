@@ -191,22 +191,22 @@ func (f *Field) AddText(row uint32, s []byte) {
 		f.entries.Add(s)
 		return
 	}
-	code := f.entries.Intern(s)
-	f.codes = append(f.codes, code)
-	if len(f.codes) >= uniqueAfter && f.entries.Len() == len(f.codes) {
-		f.direct = true
-	}
+	f.noteCodes(append(f.codes, f.entries.Intern(s)))
 }
 
 // AddSpans is AddText for a part of data in each of some rows. A span has its start, and 32 bits higher its end.
 func (f *Field) AddSpans(rows []uint32, data []byte, spans []int64) {
-	for ; len(rows) > 0 && !f.direct; rows, spans = rows[1:], spans[1:] {
-		f.AddText(rows[0], data[uint32(spans[0]):spans[0]>>32])
-	}
+	f.readyTexts()
 	f.textRows = append(f.textRows, rows...)
-	for _, span := range spans {
-		f.entries.Add(data[uint32(span) : span>>32])
+	if f.direct {
+		f.entries.AddSpans(data, spans)
+	} else {
+		f.noteCodes(f.entries.InternSpans(f.codes, data, spans))
 	}
+}
+
+func (f *Field) noteCodes(codes []uint32) {
+	f.codes, f.direct = codes, len(codes) >= uniqueAfter && f.entries.Len() == len(codes)
 }
 
 // TextBytes is the size of the strings that the field has had to copy.
@@ -222,8 +222,7 @@ func (f *Field) AddShorts(rows []uint32, strings []intern.Short) {
 		}
 		return
 	}
-	f.codes = f.entries.InternShorts(f.codes, strings)
-	f.direct = len(f.codes) >= uniqueAfter && f.entries.Len() == len(f.codes)
+	f.noteCodes(f.entries.InternShorts(f.codes, strings))
 }
 
 // Encode returns the block, and leaves the builder as it was.

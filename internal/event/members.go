@@ -130,6 +130,15 @@ func shortNumber(w *window, at int) (v int64, places uint8, length int) {
 	return v, places, n
 }
 
+// ShortNumber reads digits / 10^places, if text begins with a JSON number that has no sign, no exponent and
+// up to seven digits on each side of a point. Otherwise length is zero. The text must go on for 96 bytes.
+func ShortNumber(text []byte) (digits int64, places uint8, length int) {
+	if !isDigit(text[0]) {
+		return 0, 0, 0
+	}
+	return shortNumber((*window)(text), 0)
+}
+
 // leadingDigits returns the value of the digits that a word starts with, if any, and their count.
 func leadingDigits(w uint64) (v int64, n int) {
 	const ones = 0x0101010101010101

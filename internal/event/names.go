@@ -11,6 +11,7 @@ import (
 // Name is a dotted field name that a decoder has met. Equal names are the same Name.
 type Name struct {
 	text []byte
+	id   uint32 // its place in names.all
 	// next is the last two names that came after it. Records repeat a few layouts, so one is nearly always right.
 	next [2]*Name
 	// parent and suffix are the parts that it was first given as.
@@ -25,6 +26,8 @@ type Name struct {
 
 	key  keyID
 	head pairHead
+	// member is how it begins a string in a JSON object.
+	member pairHead
 	// stage holds so many values of a kind that are not in field yet, and is never left full: see stage.go.
 	kind   stageKind
 	staged uint32
@@ -60,6 +63,9 @@ type names struct {
 	start        Name
 	record, mark uint32
 	joined       []byte
+	// proposed has names' ids: see stagedmembers.go.
+	proposed      []uint32
+	proposedBytes int
 }
 
 func (t *names) reset() {
@@ -67,6 +73,7 @@ func (t *names) reset() {
 		*n = Name{}
 	}
 	t.texts.Reset()
+	t.proposed, t.proposedBytes = t.proposed[:0], 0
 	t.withStages, t.start, t.record, t.mark = t.withStages[:0], Name{}, 0, 0
 }
 
@@ -117,10 +124,13 @@ func (r *Records) unguessedName(parent *Name, key []byte) *Name {
 	n := r.all[id]
 	if int(id) == known {
 		r.Hold(nameBytes + 2*len(text))
-		n.text, n.parent = r.texts.At(id), parent
+		n.text, n.id, n.parent = r.texts.At(id), id, parent
 		suffix := n.text[len(n.text)-suffixBytes:]
 		n.suffix, n.words = unsafe.String(unsafe.SliceData(suffix), len(suffix)), sampleOf(suffix)
 		n.head = pairHeadOf(n.suffix)
+		if parent == nil {
+			n.member = memberHeadOf(suffix)
+		}
 	}
 	return n
 }

@@ -2,6 +2,7 @@ package event
 
 import (
 	"bytes"
+	"encoding/binary"
 	"strconv"
 	"unsafe"
 
@@ -120,7 +121,15 @@ func (p *parser) addInteger(f *block.Field, digits []byte) {
 // PlainInteger reads a JSON number that is just digits, and within int64.
 func PlainInteger(literal []byte) (n int64, ok bool) {
 	const mostDigits = 19 // which can wrap only to a negative number
-	n, end := digitRun(literal, 0, 0)
+	end := 0
+	for ; end+8 <= len(literal); end += 8 {
+		eight, count := leadingDigits(binary.LittleEndian.Uint64(literal[end:]))
+		if count < 8 {
+			return 0, false
+		}
+		n = n*1e8 + eight
+	}
+	n, end = digitRun(literal, end, n)
 	return n, end == len(literal) && end > 0 && end <= mostDigits && n >= 0 && (literal[0] != '0' || end == 1)
 }
 

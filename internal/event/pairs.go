@@ -22,6 +22,13 @@ type Pairs struct {
 	Parent *Name
 	// Barred has the marks of the names that are not taken, none of which is zero.
 	Barred [2]uint32
+
+	// The rest is what the kernel is given and has done. Its places are indexes into Records.source.
+	// No pair is taken that begins at stop or ends after end, and no more than most.
+	at, stop, end, most int
+	record, row         uint32
+	// bytes counts those of the names and the strings, and scalars the other values.
+	taken, bytes, scalars int
 }
 
 // pairHead is how a Name is spelt in a pair: the length of its suffix, the suffix, and the value's tag.
@@ -40,16 +47,6 @@ func pairHeadOf(key string) (h pairHead) {
 	return h
 }
 
-// pairRun is what the kernel is given and has done. Its places are indexes into Records.source.
-type pairRun struct {
-	Pairs
-	// No pair is taken that begins at stop or ends after end, and no more than most.
-	at, stop, end, most int
-	record, row         uint32
-	// bytes counts those of the names and the strings, and scalars the other values.
-	taken, bytes, scalars int
-}
-
 // ReadFrom runs a decoder whose pairs, and most of whose texts, lie in data.
 func (r *Records) ReadFrom(data []byte, decode func()) {
 	r.source = data
@@ -66,15 +63,15 @@ func (r *Records) placeOf(part []byte) (at int, inSource bool) {
 // AddPairs adds some of the pairs that data begins with, but no more than most. It is as if each name had come from Name,
 // was neither Taken nor barred, and had been given to Text, Int, Float or Bool. It returns how many those were,
 // and the bytes of their whole names and their strings.
-func (r *Records) AddPairs(form *Pairs, data []byte, most int) (rest []byte, taken, bytes int) {
+func (r *Records) AddPairs(run *Pairs, data []byte, most int) (rest []byte, taken, bytes int) {
 	at, inSource := r.placeOf(data)
 	if !hasKernels || portably || r.p.aliased || !inSource {
 		return data, 0, 0
 	}
-	run := pairRun{Pairs: *form, at: at, end: at + len(data), most: most, record: r.record, row: r.p.row}
-	run.stop = min(run.end, cap(r.source)-pairSlack)
+	run.at, run.end, run.stop, run.most = at, at+len(data), min(at+len(data), cap(r.source)-pairSlack), most
+	run.record, run.row, run.taken, run.bytes, run.scalars = r.record, r.p.row, 0, 0, 0
 	for {
-		r.last = stagePairs(&run, unsafe.SliceData(r.source), r.last)
+		r.last = stagePairs(run, unsafe.SliceData(r.source), r.last)
 		if r.last.staged < stageValues {
 			break
 		}

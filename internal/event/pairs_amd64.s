@@ -1,5 +1,6 @@
 #include "go_asm.h"
 #include "textflag.h"
+#include "texts_amd64.h"
 
 // Throughout:
 //	R8   the run       R9   the source       R10  the last name       SI  the pair's place
@@ -9,32 +10,32 @@
 //	R14  the stage     R15  the next place in that
 
 // GUESS sets BX to a guess, and ZF if the text in Y0 and Y2 begins with its head.
-#define GUESS(i) \
+#define GUESS(i, head) \
 	MOVQ      (Name_next+8*i)(R10), BX;                  \
 	TESTQ     BX, BX;                                    \
 	JZ        done;                                      \
-	VPCMPEQB  (Name_head+pairHead_bytes)(BX), Y0, Y1;    \
-	VPCMPEQB  (Name_head+pairHead_bytes+32)(BX), Y2, Y3; \
+	VPCMPEQB  (head+pairHead_bytes)(BX), Y0, Y1;         \
+	VPCMPEQB  (head+pairHead_bytes+32)(BX), Y2, Y3;      \
 	VPMOVMSKB Y1, AX;                                    \
 	VPMOVMSKB Y3, CX;                                    \
 	SHLQ      $32, CX;                                   \
 	ORQ       CX, AX;                                    \
-	ANDNQ     (Name_head+pairHead_bits)(BX), AX, AX
+	ANDNQ     (head+pairHead_bits)(BX), AX, AX
 
-// func stagePairs(run *pairRun, source *byte, last *Name) *Name
+// func stagePairs(run *Pairs, source *byte, last *Name) *Name
 TEXT ·stagePairs(SB), NOSPLIT, $0-32
 	MOVQ    run+0(FP), R8
 	MOVQ    source+8(FP), R9
 	MOVQ    last+16(FP), R10
-	MOVQ    pairRun_at(R8), SI
-	MOVBLZX (pairRun_Pairs+Pairs_Tag)(R8), R11
+	MOVQ    Pairs_at(R8), SI
+	MOVBLZX Pairs_Tag(R8), R11
 	ORL     $((1<<3|2)<<16), R11
 
 pair:
-	CMPQ    SI, pairRun_stop(R8)
+	CMPQ    SI, Pairs_stop(R8)
 	JGE     done
-	MOVQ    pairRun_taken(R8), AX
-	CMPQ    AX, pairRun_most(R8)
+	MOVQ    Pairs_taken(R8), AX
+	CMPQ    AX, Pairs_most(R8)
 	JGE     done
 	MOVL    (R9)(SI*1), AX
 	ANDL    $0x00ff80ff, AX
@@ -42,13 +43,13 @@ pair:
 	JNE     done
 	MOVBLZX 1(R9)(SI*1), R12
 	LEAQ    2(SI)(R12*1), R12
-	CMPQ    R12, pairRun_end(R8)
+	CMPQ    R12, Pairs_end(R8)
 	JGT     done
 	VMOVDQU 3(R9)(SI*1), Y0
 	VMOVDQU 35(R9)(SI*1), Y2
-	GUESS(0)
+	GUESS(0, Name_head)
 	JZ      guessed
-	GUESS(1)
+	GUESS(1, Name_head)
 	JNZ     done
 
 guessed:
@@ -56,15 +57,15 @@ guessed:
 	TESTL   DI, DI
 	JZ      done
 	MOVQ    Name_parent(BX), AX
-	CMPQ    AX, (pairRun_Pairs+Pairs_Parent)(R8)
+	CMPQ    AX, Pairs_Parent(R8)
 	JNE     done
 	MOVL    Name_record(BX), AX
-	CMPL    AX, pairRun_record(R8)
+	CMPL    AX, Pairs_record(R8)
 	JEQ     done
 	MOVL    Name_Mark(BX), AX
-	CMPL    AX, (pairRun_Pairs+Pairs_Barred)(R8)
+	CMPL    AX, Pairs_Barred(R8)
 	JEQ     done
-	CMPL    AX, (pairRun_Pairs+Pairs_Barred+4)(R8)
+	CMPL    AX, (Pairs_Barred+4)(R8)
 	JEQ     done
 	LEAQ    4(SI)(DI*1), DI
 	MOVBLZX -1(R9)(DI*1), R13
@@ -74,7 +75,7 @@ guessed:
 	MOVQ    Name_stage(BX), R14
 	MOVL    Name_staged(BX), R15
 	MOVBLZX Name_kind(BX), DX
-	CMPB    (pairRun_Pairs+Pairs_Typed)(R8), $0
+	CMPB    Pairs_Typed(R8), $0
 	JEQ     text
 
 	// An AnyValue has one field, whose tag goes to AX.
@@ -106,11 +107,11 @@ text:
 
 staged:
 	ADDQ (Name_text+8)(BX), R13
-	ADDQ R13, pairRun_bytes(R8)
-	INCQ pairRun_taken(R8)
-	MOVL pairRun_record(R8), AX
+	ADDQ R13, Pairs_bytes(R8)
+	INCQ Pairs_taken(R8)
+	MOVL Pairs_record(R8), AX
 	MOVL AX, Name_record(BX)
-	MOVL pairRun_row(R8), AX
+	MOVL Pairs_row(R8), AX
 	MOVL AX, stage_rows(R14)(R15*4)
 	INCL R15
 	MOVL R15, Name_staged(BX)
@@ -121,7 +122,7 @@ staged:
 
 done:
 	VZEROUPPER
-	MOVQ SI, pairRun_at(R8)
+	MOVQ SI, Pairs_at(R8)
 	MOVQ R10, ret+24(FP)
 	RET
 
@@ -170,7 +171,7 @@ scalar:
 
 stagedScalar:
 	MOVQ CX, stage_numbers(R14)(R15*8)
-	INCQ pairRun_scalars(R8)
+	INCQ Pairs_scalars(R8)
 	XORL R13, R13
 	JMP  staged
 
@@ -200,3 +201,95 @@ notFloat:
 	CMPL    CX, $1
 	JLS     stagedScalar
 	JMP     done
+
+// Here SI is the place before the member, R11 the proposed ids, and R12 the end of the text so far.
+
+// func proposeMembers(run *memberRun, source *byte, last *Name, proposed *uint32) *Name
+TEXT ·proposeMembers(SB), NOSPLIT, $0-40
+	MOVQ run+0(FP), R8
+	MOVQ source+8(FP), R9
+	MOVQ last+16(FP), R10
+	MOVQ proposed+24(FP), R11
+	MOVQ memberRun_at(R8), SI
+	BEGIN_TEXTS
+	VPBROADCASTD X5, Y5
+	VPBROADCASTD X6, Y6
+	VPBROADCASTD X7, Y7
+
+member:
+	CMPQ    SI, memberRun_stop(R8)
+	JGE     done
+	VMOVDQU 1(R9)(SI*1), Y0
+	VMOVDQU 33(R9)(SI*1), Y2
+	GUESS(0, Name_member)
+	JZ      guessed
+	GUESS(1, Name_member)
+	JNZ     done
+
+guessed:
+	MOVL  (Name_member+pairHead_length)(BX), DI
+	TESTL DI, DI
+	JZ    done
+	MOVL  Name_Mark(BX), AX
+	CMPL  AX, memberRun_barred(R8)
+	JEQ   done
+	CMPL  AX, (memberRun_barred+4)(R8)
+	JEQ   done
+	CMPL  AX, (memberRun_barred+8)(R8)
+	JEQ   done
+	LEAQ  1(SI)(DI*1), DI
+	XORL  R13, R13
+
+text:
+	CMPL    R13, $const_maxStagedTextBytes
+	JEQ     done
+	LEAQ    (DI)(R13*1), R12
+	VMOVDQU (R9)(R12*1), Y0
+	FIND_UNPLAIN(Y0, Y1, Y2, Y5, Y6, Y7)
+	LEAQ    (R13)(DX*1), R13
+	JCS     text
+	ADDQ    DX, R12
+	CMPB    (R9)(R12*1), $'"'
+	JNE     done
+
+	MOVQ    Name_stage(BX), R14
+	MOVL    Name_staged(BX), R15
+	CMPB    Name_kind(BX), $const_shortTexts
+	JNE     anyText
+	CMPL    R13, $15
+	JHI     done
+	SHLL    $5, DX
+	LEAQ    ·shortForms(SB), CX
+	VPAND   (CX)(DX*1), X0, X0
+	VPOR    16(CX)(DX*1), X0, X0
+	ADDL    R15, R15
+	VMOVDQU X0, stage_shorts(R14)(R15*8)
+
+staged:
+	ADDQ (Name_text+8)(BX), R13
+	ADDQ R13, memberRun_bytes(R8)
+	MOVL memberRun_barred(R8), AX
+	MOVL AX, Name_Mark(BX)
+	MOVQ memberRun_count(R8), CX
+	MOVL Name_id(BX), AX
+	MOVL AX, (R11)(CX*4)
+	INCQ memberRun_count(R8)
+	MOVQ BX, R10
+	LEAQ 1(R12), SI
+	CMPB (R9)(SI*1), $','
+	JEQ  member
+
+done:
+	VZEROUPPER
+	MOVQ SI, memberRun_at(R8)
+	MOVQ R10, ret+32(FP)
+	RET
+
+anyText:
+	CMPB Name_kind(BX), $const_anyTexts
+	JNE  done
+	MOVQ R12, AX
+	SHLQ $32, AX
+	ORQ  DI, AX
+	MOVQ AX, stage_numbers(R14)(R15*8)
+	JMP  staged

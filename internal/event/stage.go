@@ -15,9 +15,9 @@ import (
 // else adds to its field, and all are flushed when two keys turn out to share a field.
 
 const (
-	stageValues = 32
+	stageValues = 64
 	// maxStages bounds a parser's memory. Further keys are left to the general code.
-	maxStages = 2048
+	maxStages = 1024
 	// maxStagedKeyBytes is the longest spelling of a key that the hot loop compares.
 	maxStagedKeyBytes = 32
 )

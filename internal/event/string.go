@@ -32,8 +32,8 @@ func plainRun(data []byte, i int) int {
 	return i
 }
 
-// PlainRun returns how many of a text's first bytes stand for themselves in a JSON string, and are ASCII.
-func PlainRun(text []byte) int { return plainRun(text, 0) }
+// PlainBytes returns how many of a word's first bytes stand for themselves in a JSON string, and are ASCII.
+func PlainBytes(word uint64) int { return bits.TrailingZeros64(unplain(word)) >> 3 }
 
 // string reads from the opening quote. The text is valid until the next call.
 func (p *parser) string(quote int) (text []byte, end int) {

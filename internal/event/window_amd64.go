@@ -48,4 +48,9 @@ var digitOrders = func() (orders [16][16][16]byte) {
 // stagePairs goes on from the name last, and returns the last that it took. It stops once that one's stage is full.
 //
 //go:noescape
-func stagePairs(run *pairRun, source *byte, last *Name) *Name
+func stagePairs(run *Pairs, source *byte, last *Name) *Name
+
+// proposeMembers goes on from the name last, and returns the last that it took. It appends their ids to proposed.
+//
+//go:noescape
+func proposeMembers(run *memberRun, source *byte, last *Name, proposed *uint32) *Name

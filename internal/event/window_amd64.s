@@ -1,5 +1,6 @@
 #include "go_asm.h"
 #include "textflag.h"
+#include "texts_amd64.h"
 
 // In the kernels:
 //	SI   data        R8   cursors      R9   their number    BX  how many are done
@@ -27,26 +28,6 @@
 	INCQ BX;              \
 	CMPQ BX, R9;          \
 	JNE  next
-
-#define SPLAT(word, x) \
-	MOVL         $word, CX; \
-	VMOVD        CX, x;     \
-	VPBROADCASTD x, x
-
-#define BEGIN_TEXTS \
-	SPLAT(0x02020202, X5); \
-	SPLAT(0x5c5c5c5c, X6); \
-	SPLAT(0x21212121, X7)
-
-// FIND_UNPLAIN sets DX to the index of the first byte in text that would end a plainRun, or else sets CF.
-// Flipping one bit puts the quote just above the control characters, and bytes compare as signed.
-#define FIND_UNPLAIN(text, a, b, twos, backslashes, limits) \
-	VPXOR     twos, text, a;        \
-	VPCMPEQB  backslashes, text, b; \
-	VPCMPGTB  a, limits, a;         \
-	VPOR      b, a, a;              \
-	VPMOVMSKB a, DX;                \
-	TZCNTL    DX, DX
 
 // func readShorts(v *windowValues, data *byte, cursors []cursor, ended *cursor) int
 TEXT ·readShorts(SB), NOSPLIT, $0-56

@@ -10,4 +10,6 @@ var (
 	partitionByHead                                func(l *link, data *byte, cursors []cursor, taken *cursor) int
 )
 
-func stagePairs(_ *pairRun, _ *byte, last *Name) *Name { return last }
+func stagePairs(_ *Pairs, _ *byte, last *Name) *Name { return last }
+
+func proposeMembers(_ *memberRun, _ *byte, last *Name, _ *uint32) *Name { return last }

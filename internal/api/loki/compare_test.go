@@ -2,6 +2,7 @@ package loki
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -154,20 +155,29 @@ func TestDecoderAgreesWithReference(t *testing.T) {
 }
 
 // regularRequest has many entries of one layout, in streams whose labels may have their names.
-func regularRequest(seed uint64) []byte {
+func regularRequest(seed uint64, isJSON bool) []byte {
 	r := rand.New(rand.NewPCG(seed, 1))
 	layout := eventtest.NewLayout(r, "", "a", "b", "a.b", "time", "timestamp", "body", "é")
 	var sent []byte
+	var streams []string
 	for range 1 + r.IntN(3) {
-		stream := bytesField(streamLabels, eventtest.Pick(r, `{a="x"}`, `{b="x", 0="y"}`))
+		labels := eventtest.Pick(r, [2]string{`{a="x"}`, `{"a":"x"}`}, [2]string{`{b="x", 0="y"}`, `{"b":"x","0":"y"}`})
+		stream := bytesField(streamLabels, labels[0])
+		var entries []string
 		for range r.IntN(40) {
 			entry := bytesField(entryLine, "line")
+			var members []string
 			for name, v := range layout.Record {
 				entry += bytesField(entryMetadata, bytesField(pairName, name)+bytesField(pairValue, fmt.Sprint(v)))
+				odd := map[any]string{2.0: "2", 1e300: `{"b":"x"}`, "aaa": `"a\n"`}
+				members = append(members, `"`+name+`":`+cmp.Or(odd[v], fmt.Sprint(`"`, v, `"`)))
 			}
-			stream += bytesField(streamEntries, entry)
+			stream, entries = stream+bytesField(streamEntries, entry), append(entries, `["0","line",{`+strings.Join(members, ",")+"}]")
 		}
-		sent = append(sent, bytesField(requestStreams, stream)...)
+		sent, streams = append(sent, bytesField(requestStreams, stream)...), append(streams, `{"stream":`+labels[1]+`,"values":[`+strings.Join(entries, ",")+"]}")
+	}
+	if isJSON {
+		sent = []byte(`{"streams":[` + strings.Join(streams, ",") + "]}")
 	}
 	if r.IntN(2) == 0 {
 		return eventtest.Damage(r, sent)
@@ -177,15 +187,23 @@ func regularRequest(seed uint64) []byte {
 
 func TestDecoderAgreesWithReferenceOnRegularRequests(t *testing.T) {
 	const requests = 150
-	withRows := 0
-	for seed := range uint64(requests) {
-		if compare(t, false, regularRequest(seed)) {
-			withRows++
+	for _, isJSON := range []bool{false, true} {
+		withRows := 0
+		for seed := range uint64(requests) {
+			if compare(t, isJSON, regularRequest(seed, isJSON)) {
+				withRows++
+			}
+		}
+		if withRows < requests/3 {
+			t.Errorf("only %d requests gave rows (JSON: %t)", withRows, isJSON)
 		}
 	}
-	if withRows < requests/3 {
-		t.Errorf("only %d requests gave rows", withRows)
-	}
+}
+
+func FuzzRegularRequests(f *testing.F) {
+	f.Fuzz(func(t *testing.T, isJSON bool, seed []byte) {
+		compare(t, isJSON, regularRequest(xxh3.Hash(seed), isJSON))
+	})
 }
 
 func FuzzDecoder(f *testing.F) {

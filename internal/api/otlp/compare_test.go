@@ -304,6 +304,31 @@ func TestPairsThatAreNearlyUsual(t *testing.T) {
 	}
 }
 
+func TestJSONThatIsNearlyUsual(t *testing.T) {
+	check := func(members string) {
+		padding := `{"body":{"stringValue":"` + strings.Repeat("x", 400) + `"}}`
+		compare(t, false, true, []byte(`{"resourceLogs":[{"scopeLogs":[{"logRecords":[{`+members+"},"+padding+"]}]}]}"))
+	}
+	pair := func(key, v string) string { return `"attributes":[{"key":"` + key + `","value":{` + v + "}}]" }
+	for _, v := range []string{`"stringValue":"ab"`, `"intValue":"120"`, `"intValue":10`, `"doubleValue":10.5`, `"boolValue":true`, `"boolValue":false`} {
+		for _, usual := range []string{pair("k", v), `"body":{` + v + "}"} {
+			for i := strings.IndexByte(usual, '{'); i < len(usual); i++ {
+				for _, other := range []string{"", "0", ".", `"`, " " + usual[i:i+1]} {
+					if changed := usual[:i] + other + usual[i+1:]; !strings.Contains(changed, `:10"`) { // which only the reference reads
+						check(changed)
+					}
+				}
+			}
+		}
+	}
+	for n := range 140 {
+		text := strings.Repeat("x", n)
+		check(pair(text, `"doubleValue":0.1`))
+		check(pair("k", `"stringValue":"`+text+`"`) + `,"body":{"stringValue":"` + text + `"}`)
+		check(pair("k", fmt.Sprintf(`"intValue":"%d"`, 1<<(n/4)+n%4-2)) + fmt.Sprintf(`,"body":{"doubleValue":%.*f}`, n%10, math.Exp(float64(n)/7)))
+	}
+}
+
 func TestUsualPairsCountAgainstTheBoundOnFields(t *testing.T) {
 	var pairs string
 	for i := range event.MaxEventFields {

@@ -50,3 +50,22 @@ func TestShortsAreInternedAsTheirStringsAre(t *testing.T) {
 		}
 	}
 }
+
+func TestSpansAreAddedAsTheirStrings(t *testing.T) {
+	data := make([]byte, 80)
+	for i := range data {
+		data[i] = byte(i)
+	}
+	var got, want List
+	for from := range data {
+		var spans []int64
+		for end := from; end <= len(data); end++ {
+			spans = append(spans, int64(end)<<32|int64(from))
+			want.Add(data[from:end])
+		}
+		got.AddSpans(data, spans)
+	}
+	if !slices.Equal(got.Data, want.Data) || !slices.Equal(got.Ends, want.Ends) {
+		t.Error("the lists differ")
+	}
+}

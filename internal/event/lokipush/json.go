@@ -84,7 +84,7 @@ func (d *jsonDecoder) stream() {
 			d.Fail(ErrGivenTwice)
 		case isLabels:
 			d.ofLabel = d.NewMark()
-			hasLabels, d.labels = true, d.fields(d.labels)
+			hasLabels, d.labels = true, d.fields(d.labels, false)
 		case isValues && hasLabels:
 			hasValues, entries = true, d.entries()
 		case isValues:
@@ -134,7 +134,8 @@ func (d *jsonDecoder) entry() bool {
 		if c := in.Peek(); c != '{' && c != 'n' {
 			return false
 		}
-		d.metadata = d.fields(d.metadata[:0])
+		d.metadata = d.fields(d.metadata[:0], true)
+		d.AddProposed()
 		for i := range d.metadata {
 			f := &d.metadata[i]
 			f.name = d.metadataName(f.name)
@@ -166,10 +167,14 @@ func jsonTime(sent []byte) value.Value {
 }
 
 // fields appends the members of an object, or of null. It keeps values that are not strings, which some shippers send, as they are.
-func (d *jsonDecoder) fields(list []field) []field {
-	in, seen := &d.in, d.NewMark()
+// If it may propose, it leaves out those that it has proposed.
+func (d *jsonDecoder) fields(list []field, mayPropose bool) []field {
+	in, seen, start := &d.in, d.NewMark(), d.in.At
 	contested := false
 	for more := !in.Null() && in.Open('{'); more; more = in.Next('}') {
+		if mayPropose && d.ProposeMembers(in, seen, [2]uint32{d.reserved, d.ofLabel}) {
+			continue
+		}
 		var f field
 		if key, text, ok := in.PlainMember(); ok {
 			f = field{name: d.Name(nil, key), value: text}
@@ -185,6 +190,11 @@ func (d *jsonDecoder) fields(list []field) []field {
 			f.name.Mark = seen
 		}
 		list = append(list, f)
+	}
+	if contested && mayPropose && !in.Failed() {
+		d.DropProposed()
+		in.At = start
+		return d.fields(list[:0], false)
 	}
 	if contested { // The last of equal names counts, and the order of the others must not decide what they are called.
 		slices.Reverse(list)

@@ -27,23 +27,35 @@ func (d *decoder) hasRoom() bool {
 	return d.reason == ""
 }
 
+// usualPairs adds those that the kernel takes of some KeyValues, and returns the rest.
+func (d *decoder) usualPairs(parent *event.Name, pairs []byte, number protowire.Number) []byte {
+	if len(pairs) == 0 || !d.going() {
+		return pairs
+	}
+	d.pairs.Tag, d.pairs.Parent = byte(number<<3|2), parent
+	rest, taken, bytes := d.AddPairs(&d.pairs, pairs, event.MaxEventFields-d.Fields())
+	d.messages += 2 * taken
+	d.spend(bytes + taken)
+	return rest
+}
+
 // attributes adds a repeated field of KeyValues. A name that is taken gets fallback before it.
-func (d *decoder) attributes(fallback string, parent *event.Name, pairs []byte, number protowire.Number) {
+func (d *decoder) attributes(fallback string, pairs []byte, number protowire.Number) {
+	if rest := d.usualPairs(nil, pairs, number); len(rest) > 0 {
+		d.otherPairs(fallback, nil, rest, number)
+	}
+}
+
+// otherPairs goes on from one that usualPairs has left.
+func (d *decoder) otherPairs(fallback string, parent *event.Name, pairs []byte, number protowire.Number) {
 	prefix := 0
 	if parent != nil {
 		prefix = len(parent.Bytes()) + 1
 	}
 	var v datum
-	form := event.Pairs{Tag: byte(number<<3 | 2), Typed: true, Parent: parent, Barred: [2]uint32{d.reserved, d.reserved}}
-	for len(pairs) > 0 && d.going() {
-		rest, taken, bytes := d.AddPairs(&form, pairs, event.MaxEventFields-d.Fields())
-		d.messages += 2 * taken
-		d.spend(bytes + taken)
-		if len(rest) == 0 {
-			return
-		}
+	for ; len(pairs) > 0 && d.going(); pairs = d.usualPairs(parent, pairs, number) {
 		var data []byte
-		data, pairs = d.nextItem(rest, number)
+		data, pairs = d.nextItem(pairs, number)
 		key := d.pair(data, &v)
 		d.spend(prefix + len(key) + 1)
 		if v.kind == 0 {
@@ -88,7 +100,9 @@ func (d *decoder) rename(fallback string, n *event.Name) *event.Name {
 func (d *decoder) flatten(fallback string, name *event.Name, data []byte) {
 	d.maps++
 	d.checkLevel(d.maps + 1)
-	d.attributes(fallback, name, d.items(mapValue, data), listValues)
+	if rest := d.items(mapValue, d.usualPairs(name, data, listValues)); len(rest) > 0 {
+		d.otherPairs(fallback, name, rest, listValues)
+	}
 	d.maps--
 }
 

@@ -75,9 +75,15 @@ func (t *transcoder) count() {
 
 func (t *transcoder) members(m *message, depth int) {
 	t.count()
-	var seen uint32
+	if t.Open('{') {
+		t.moreMembers(m, depth, 0)
+	}
+}
+
+// moreMembers begins at a name. seen has a bit for the number of each field so far.
+func (t *transcoder) moreMembers(m *message, depth int, seen uint32) {
 	chosen := false
-	for more := t.Open('{'); more; more = t.Next('}') {
+	for more := true; more; more = t.Next('}') {
 		f := t.field(m)
 		if f == nil {
 			t.Raw(maxJSONNesting)
@@ -104,10 +110,11 @@ func (t *transcoder) members(m *message, depth int) {
 
 // field reads a name, and returns nil if it is unknown.
 func (t *transcoder) field(m *message) *field {
-	if t.Peek() == '"' && t.At+1 < len(t.text) {
-		first := t.text[t.At+1]
+	if t.Peek() == '"' && len(t.text)-t.At >= literalBytes {
+		text := (*[literalBytes]byte)(t.text[t.At:])
 		for _, f := range m.fields {
-			if f.literal[1] == first && t.Take(f.literal) {
+			if f.literal.begins(text) {
+				t.At += f.literal.length
 				return f
 			}
 		}
@@ -125,7 +132,7 @@ func (t *transcoder) field(m *message) *field {
 }
 
 func (t *transcoder) item(f *field, depth int) {
-	if f.message == keyValue && t.usualPairs(f) {
+	if f.message == keyValue && depth+1 < maxJSONNesting && t.usualPairs(f, depth) {
 		return
 	}
 	switch c := t.Peek(); {
@@ -185,9 +192,11 @@ func (t *transcoder) value(f *field, depth int) {
 		t.scalar(f)
 		return
 	}
+	if f.message == anyValue && depth < maxJSONNesting && t.usualAnyValue(f) {
+		return
+	}
 	t.tag(f)
-	t.out = append(t.out, 0)
-	start := len(t.out)
+	start := t.leaveLength()
 	if depth < maxJSONNesting || t.Peek() != '{' {
 		t.members(f.message, depth+1)
 	} else if end := afterBrackets(t.text, t.At); end > 0 {
@@ -198,18 +207,20 @@ func (t *transcoder) value(f *field, depth int) {
 	t.putLength(start)
 }
 
-// putLength gives a message that began at start its length, for which one byte was left.
-func (t *transcoder) putLength(start int) {
-	t.out[start-1] = byte(len(t.out) - start)
-	if len(t.out)-start >= 0x80 {
-		t.putLongLength(start)
-	}
+// leaveLength leaves two bytes for the length of a message that begins after them. Protobuf
+// allows that for a short one too, and so hardly any has to be moved once its length is known.
+func (t *transcoder) leaveLength() (start int) {
+	t.out = append(t.out, 0, 0)
+	return len(t.out)
 }
 
-func (t *transcoder) putLongLength(start int) {
+func (t *transcoder) putLength(start int) {
 	length := len(t.out) - start
-	more := protowire.SizeVarint(uint64(length)) - 1
-	t.out = append(t.out, make([]byte, more)...)
-	copy(t.out[start+more:], t.out[start:])
-	protowire.AppendVarint(t.out[:start-1], uint64(length))
+	t.out[start-2], t.out[start-1] = byte(length)|0x80, byte(length>>7)
+	if length >= 1<<14 {
+		more := protowire.SizeVarint(uint64(length)) - 2
+		t.out = append(t.out, make([]byte, more)...)
+		copy(t.out[start+more:], t.out[start:])
+		protowire.AppendVarint(t.out[:start-2], uint64(length))
+	}
 }

@@ -2,6 +2,7 @@ package otel
 
 import (
 	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -25,6 +26,7 @@ type decoder struct {
 
 	// reserved marks the names that attributes never get, so that a field means one thing in every event.
 	reserved uint32
+	pairs    event.Pairs
 	names    struct {
 		scopeName, scopeVersion, traceID, spanID                                                 *event.Name
 		body, severity, severityNumber, eventName                                                *event.Name
@@ -60,6 +62,7 @@ func decodeSpans(data []byte, to *event.Records, needsIDs bool) error {
 
 func newDecoder(to *event.Records) *decoder {
 	d := &decoder{Records: to, reserved: to.NewMark()}
+	d.pairs = event.Pairs{Typed: true, Barred: [2]uint32{d.reserved, d.reserved}}
 	n := &d.names
 	d.reserve("time")
 	n.scopeName, n.scopeVersion, n.traceID, n.spanID = d.reserve("scope.name"), d.reserve("scope.version"), d.reserve("trace_id"), d.reserve("span_id")
@@ -125,10 +128,10 @@ func (d *decoder) record(m *message, data []byte, scope, resource *[fieldNumbers
 	}
 	d.ownText(d.names.scopeName, scope[scopeName].bytes)
 	d.ownText(d.names.scopeVersion, scope[scopeVersion].bytes)
-	d.attributes("attributes.", nil, parts[own].bytes, own)
+	d.attributes("attributes.", parts[own].bytes, own)
 	messages := d.messages
-	d.attributes("scope.attributes.", nil, scope[scopeAttributes].bytes, scopeAttributes)
-	d.attributes("resource.", nil, resource[resourceAttributes].bytes, resourceAttributes)
+	d.attributes("scope.attributes.", scope[scopeAttributes].bytes, scopeAttributes)
+	d.attributes("resource.", resource[resourceAttributes].bytes, resourceAttributes)
 	d.messages = messages
 	if d.reason == "" {
 		d.End()
@@ -144,19 +147,30 @@ func (d *decoder) reject(reason string) { d.reason = cmp.Or(d.reason, reason) }
 // going reports whether more of the record should be read.
 func (d *decoder) going() bool { return d.reason == "" && d.Err() == nil }
 
+// ownText and ownID are small enough to be inlined, since most are absent.
 func (d *decoder) ownText(n *event.Name, text []byte) {
-	if len(text) > 0 && d.hasRoom() {
-		d.work += len(text)
-		d.Text(n, text)
+	if len(text) > 0 {
+		d.addText(n, text)
 	}
 }
 
 func (d *decoder) ownID(n *event.Name, id []byte) {
 	if len(id) > 0 {
-		d.text = d.text[:0]
-		d.appendID(id)
-		d.ownText(n, d.text)
+		d.addID(n, id)
 	}
+}
+
+func (d *decoder) addText(n *event.Name, text []byte) {
+	if d.hasRoom() {
+		d.work += len(text)
+		d.Text(n, text)
+	}
+}
+
+func (d *decoder) addID(n *event.Name, id []byte) {
+	d.text = d.text[:0]
+	d.appendID(id)
+	d.ownText(n, d.text)
 }
 
 func isID(id []byte) bool { return slices.ContainsFunc(id, func(b byte) bool { return b != 0 }) }
@@ -164,8 +178,21 @@ func isID(id []byte) bool { return slices.ContainsFunc(id, func(b byte) bool { r
 // appendID writes nothing for an id of zeros, which stands for none.
 func (d *decoder) appendID(id []byte) {
 	if isID(id) && d.room(2*len(id)) {
+		for ; len(id) >= 4; id = id[4:] {
+			d.text = binary.BigEndian.AppendUint64(d.text, hexDigits(binary.BigEndian.Uint32(id)))
+		}
 		d.text = hex.AppendEncode(d.text, id)
 	}
+}
+
+// hexDigits gives each four bits a byte, and adds to each what makes it a digit or a letter.
+func hexDigits(n uint32) uint64 {
+	const ones = 0x0101010101010101
+	w := uint64(n)
+	w = (w | w<<16) & 0x0000ffff0000ffff
+	w = (w | w<<8) & 0x00ff00ff00ff00ff
+	w = (w | w<<4) & (0x0f * ones)
+	return w + '0'*ones + (w+6*ones)>>4&ones*('a'-'9'-1)
 }
 
 func repairNanos(n uint64) uint64 { return uint64(event.RepairNanos(int64(n))) }

@@ -27,7 +27,7 @@ type field struct {
 	repeated, exclusive bool // the latter is for the members of a oneof
 	message             *message
 	// literal is how it usually begins in JSON, from the opening quote through the colon.
-	literal string
+	literal literal
 	// idBytes is the length of a trace id or a span id, and zero for other fields.
 	idBytes int
 }
@@ -79,7 +79,7 @@ func compile(d protoreflect.MessageDescriptor) *message {
 	types[d.FullName()] = m
 	for i := range d.Fields().Len() {
 		fd := d.Fields().Get(i)
-		f := &field{FieldDescriptor: fd, number: fd.Number(), kind: fd.Kind(), repeated: fd.IsList(), exclusive: fd.ContainingOneof() != nil, literal: `"` + fd.JSONName() + `":`}
+		f := &field{FieldDescriptor: fd, number: fd.Number(), kind: fd.Kind(), repeated: fd.IsList(), exclusive: fd.ContainingOneof() != nil, literal: literalOf(`"` + fd.JSONName() + `":`)}
 		switch f.kind {
 		case protoreflect.MessageKind:
 			f.wire, f.message = protowire.BytesType, compile(fd.Message())
