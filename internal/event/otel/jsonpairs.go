@@ -143,7 +143,8 @@ func usualValue(out *window, to int, in *window, from int) (end, written int) {
 		from += intName.length
 		quotes := int(protowire.EncodeBool(in.at(from) == '"'))
 		digits, places, n := event.ShortNumber(in[from+quotes:])
-		if end = from + quotes + n; n > 0 && places == 0 && (quotes == 0 || in.at(end) == '"') {
+		end = from + quotes + n
+		if n > 0 && places == 0 && (quotes == 0 || in.at(end) == '"') {
 			field[0] = intValue << 3
 			return end + quotes, to + 1 + putSmallVarint(field[1:], uint32(digits))
 		}
