@@ -78,6 +78,13 @@ func (w *windowState) start() {
 }
 
 func (w *windowState) key(id keyID) *windowKey {
+	if int(id) >= len(w.keys) {
+		w.addKeys(id)
+	}
+	return w.keys[id]
+}
+
+func (w *windowState) addKeys(id keyID) {
 	for n := len(w.keys); n <= int(id); n++ {
 		w.keys = slices.Grow(w.keys, 1)[:n+1]
 		if w.keys[n] == nil {
@@ -86,7 +93,6 @@ func (w *windowState) key(id keyID) *windowKey {
 		k := w.keys[n]
 		*k = windowKey{after: reusedLinks(k.after), inside: reusedLinks(k.inside), waiting: k.waiting[:0], runs: k.runs[:0]}
 	}
-	return w.keys[id]
 }
 
 // parseWindow adds so many lines from i on, up to end. If that is none, no window is worth trying until after end.
