@@ -4,19 +4,24 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
 
+// Two peers dial each other, which is how each learns who is at the other's address, and when that process ends.
+// Both then send on just one of the two connections, so that TCP's acknowledgements ride with the frames.
+
 const (
-	// peerService carries frames one way, after a protocol.Hint that names the sender.
-	peerService = "log.peer.4"
+	// peerService carries frames both ways, after a greeting from each side. An empty frame is a keepalive.
+	peerService = "log.peer.5"
 	redialAfter = 100 * time.Millisecond
 	// silentRedialAfter spares a healed link from waiting out TCP's backoff.
 	silentRedialAfter = 3 * time.Second
@@ -94,24 +99,38 @@ func (s *Server) feedLink(ctx context.Context, l *link, conn *rpc.Conn) {
 	l.setHangUp(hangUp)
 	defer l.setHangUp(nil)
 	defer hangUp()
-	s.linksWG.Go(func() { // nothing comes this way but the news that the peer has died
-		_, _ = conn.Recv()
-		hangUp()
+	var process atomic.Uint64 // the peer's, once it has said
+	s.linksWG.Go(func() {
+		defer hangUp()
+		s.hearPeer(&receiver{conn: conn}, process.Store)
 	})
-	var self protocol.Hint
-	s.with(func(n *core.Node) { self = n.Self() })
-	send := func(frames [][]byte) (err error) {
-		for i := 0; i < len(frames) && err == nil; i++ {
-			err = conn.Send(frames[i])
+	var usedAt time.Time
+	send := func(frames [][]byte) error {
+		shared, ok := s.accepted.Load(process.Load())
+		if !ok || process.Load() > s.process {
+			return sendEach(conn, frames)
 		}
-		return err
+		defer context.AfterFunc(ctx, func() { shared.(*rpc.Conn).Close() })()
+		_ = sendEach(shared.(*rpc.Conn), frames) // If it has failed, the next go by this link's own.
+		if time.Since(usedAt) < peerReadTimeout/4 {
+			return nil
+		}
+		usedAt = time.Now()
+		return conn.Send()
 	}
-	for err := conn.Send(self.Append(nil)); err == nil; {
+	for err := s.greetPeer(conn); err == nil; {
 		_, err = l.out.pass(send)
 		if !l.out.wait(ctx) {
 			return
 		}
 	}
+}
+
+func sendEach(conn *rpc.Conn, frames [][]byte) (err error) {
+	for i := 0; i < len(frames) && err == nil; i++ {
+		err = conn.Send(frames[i])
+	}
+	return err
 }
 
 func (l *link) setHangUp(hangUp func()) {
@@ -121,17 +140,41 @@ func (l *link) setHangUp(hangUp func()) {
 }
 
 func (s *Server) servePeer(_ context.Context, conn *rpc.Conn) {
-	in := receiver{conn: conn, timeout: peerReadTimeout}
-	frame, ok := in.next()
+	if s.greetPeer(conn) != nil {
+		return
+	}
+	var process uint64
+	s.hearPeer(&receiver{conn: conn, timeout: peerReadTimeout}, func(its uint64) {
+		process = its
+		s.accepted.Store(process, conn)
+	})
+	s.accepted.CompareAndDelete(process, conn)
+}
+
+// greetPeer names this process and its node.
+func (s *Server) greetPeer(conn *rpc.Conn) error {
+	var self protocol.Hint
+	s.with(func(n *core.Node) { self = n.Self() })
+	return conn.Send(self.Append(wire.AppendUint64(nil, s.process)))
+}
+
+// hearPeer reads a greeting, and then frames until the connection ends.
+func (s *Server) hearPeer(in *receiver, greeted func(process uint64)) {
+	frame, _ := in.next()
+	greeting := wire.NewReader(frame)
+	process := greeting.Uint64()
+	from, ok := protocol.ParseHint(greeting.Rest())
 	if !ok {
 		return
 	}
-	from, ok := protocol.ParseHint(frame)
-	if !ok {
-		return
-	}
+	greeted(process)
 	s.with(func(n *core.Node) { n.Introduce(from) })
-	s.serveFrames(&in, func(n *core.Node, frame []byte) error { return n.Receive(from.ID, frame) })
+	s.serveFrames(in, func(n *core.Node, frame []byte) error {
+		if len(frame) == 0 {
+			return nil
+		}
+		return n.Receive(from.ID, frame)
+	})
 }
 
 func (s *Server) serveFrames(in *receiver, handle func(*core.Node, []byte) error) {
@@ -149,7 +192,7 @@ func (s *Server) serveFrames(in *receiver, handle func(*core.Node, []byte) error
 	}
 }
 
-// receiver reads frames into one buffer, and gives up on a silent connection.
+// receiver reads frames into one buffer, and gives up on a silent connection if it has a timeout.
 type receiver struct {
 	conn      *rpc.Conn
 	timeout   time.Duration
@@ -161,7 +204,7 @@ type receiver struct {
 const maxKeptFrameBytes = 256 << 10
 
 func (r *receiver) next() ([]byte, bool) {
-	if time.Since(r.renewedAt) > r.timeout/2 {
+	if r.timeout > 0 && time.Since(r.renewedAt) > r.timeout/2 {
 		r.renewedAt = time.Now()
 		_ = r.conn.SetReadDeadline(r.renewedAt.Add(r.timeout)) // a closed connection fails below
 	}
