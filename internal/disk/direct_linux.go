@@ -52,6 +52,27 @@ func (f *osFile) WriteThrough(offset int64, parts ...[]byte) error {
 	return writeAndSync(f, offset+int64(wholeBytes), tail)
 }
 
+// ReadThrough uses O_DIRECT. Whatever keeps that from giving the whole range is left to the usual way, which says why.
+func (f *osFile) ReadThrough(room []byte, offset int64) ([]byte, error) {
+	length, head := len(room)-ThroughSlack, int(offset%PageBytes)
+	pages := room[-placeInPage(room)&(PageBytes-1):][:(head+length+PageBytes-1)&^(PageBytes-1)]
+	var n int
+	err := onDescriptor(f.File, "read", func(fd int) (err error) {
+		if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT); err != nil {
+			return nil
+		}
+		n, err = unix.Pread(fd, pages, offset-int64(head))
+		if n < head+length && err != unix.EIO {
+			_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, 0)
+		}
+		return err
+	})
+	if err == nil && n < head+length {
+		return readCached(f, room, offset)
+	}
+	return pages[head:][:length], err
+}
+
 // cutParts returns the first n bytes and the others.
 func cutParts(parts [][]byte, n int) (before, after [][]byte) {
 	for _, p := range parts {

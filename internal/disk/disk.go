@@ -47,6 +47,9 @@ type File interface {
 	// of PageBytes. The file must have its first name still, and meanwhile only readers of earlier
 	// bytes, which ExpectRanges. A failure is as that of Sync.
 	WriteThrough(offset int64, parts ...[]byte) error
+	// ReadThrough reads a range past the page cache, and returns the part of room that has it. Room must be
+	// ThroughSlack bytes longer than the range. The handle may then only be closed.
+	ReadThrough(room []byte, offset int64) ([]byte, error)
 	// Reserve makes the file at least size bytes long, reading as zeros, so
 	// that writes below size cannot fail for lack of room.
 	Reserve(size int64) error
@@ -65,6 +68,15 @@ type File interface {
 
 // PageBytes is the unit in which a hole frees room. It suits direct I/O on every disk that we know of.
 const PageBytes = 4096
+
+// ThroughSlack lets a range be widened to whole pages, both in its file and in memory.
+const ThroughSlack = 3 * PageBytes
+
+func readCached(f File, room []byte, offset int64) ([]byte, error) {
+	room = room[:len(room)-ThroughSlack]
+	_, err := f.ReadAt(room, offset)
+	return room, err
+}
 
 func writeParts(f File, offset int64, parts [][]byte) error {
 	if len(parts) == 0 {

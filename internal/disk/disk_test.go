@@ -3,6 +3,7 @@ package disk
 import (
 	"bytes"
 	"errors"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"path/filepath"
@@ -120,6 +121,28 @@ func TestUncachedWritesOfManyParts(t *testing.T) {
 		must(t, f.WriteThrough(int64(offset), parts...))
 		if !bytes.Equal(content(t, d, "x"), want) {
 			t.Fatalf("after %d parts, the file has other bytes", count)
+		}
+	}
+}
+
+func TestUncachedReads(t *testing.T) {
+	d, err := OpenDir(t.TempDir())
+	must(t, err)
+	want := make([]byte, 3*PageBytes+100)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(want)
+	f, err := d.Create("x")
+	must(t, err)
+	must(t, errors.Join(f.WriteThrough(0, want), f.Close()))
+	places := []int{0, 1, PageBytes - 1, PageBytes, 2*PageBytes + 1, len(want), len(want) + 1}
+	for i, from := range places {
+		for _, to := range places[i+1:] {
+			f, err := d.Open("x")
+			must(t, err)
+			got, err := f.ReadThrough(make([]byte, i+to-from+ThroughSlack)[i:], int64(from))
+			if to > len(want) && err != io.EOF || to <= len(want) && (err != nil || !bytes.Equal(got, want[from:to])) {
+				t.Errorf("from %d to %d: %v, or other bytes", from, to, err)
+			}
+			must(t, f.Close())
 		}
 	}
 }

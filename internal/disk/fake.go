@@ -374,6 +374,10 @@ func (f *fakeFile) Sync() error {
 	})
 }
 
+func (f *fakeFile) ReadThrough(room []byte, offset int64) ([]byte, error) {
+	return readCached(f, room, offset)
+}
+
 func (f *fakeFile) WriteThrough(offset int64, parts ...[]byte) error {
 	return writeAndSync(f, offset, parts)
 }

@@ -19,6 +19,10 @@ func (*osFile) Uncache(_, _ int64) {}
 
 func (*osFile) ExpectRanges() {}
 
+func (f *osFile) ReadThrough(room []byte, offset int64) ([]byte, error) {
+	return readCached(f, room, offset)
+}
+
 func (f *osFile) WriteThrough(offset int64, parts ...[]byte) error {
 	return writeAndSync(f, offset, parts)
 }

@@ -89,7 +89,7 @@ func (n *node) spareCollections() {
 
 // collectOften is for a role whose heap is mostly flat columns and results. Those cost the
 // collector little, so the garbage that it allows follows the part that has pointers.
-func (n *node) collectOften() {
+func (n *node) collectOften(goal heapGoal) {
 	n.spareCollections()
 	if os.Getenv("GOGC") != "" {
 		return
@@ -97,7 +97,6 @@ func (n *node) collectOften() {
 	debug.SetGCPercent(mostGarbagePercent)
 	n.tasks = append(n.tasks, func(ctx context.Context) error {
 		heap := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
-		var goal heapGoal
 		for current, cycles := mostGarbagePercent, uint64(0); beat.Sleep(ctx, time.Second); {
 			// What has pointers is known only just after a collection, since garbage counts too from then on.
 			metrics.Read(heap)
@@ -119,8 +118,10 @@ const mostGarbagePercent = 60
 // A heapGoal is the size at which a heap is collected. It falls slowly: the runtime returns
 // whatever lies above it, and taking a gigabyte back costs a virtual machine a second or more.
 type heapGoal struct {
-	bytes float64
-	set   time.Time
+	// inWaves is set if the live part often falls to a fraction, and soon rises again.
+	inWaves bool
+	bytes   float64
+	set     time.Time
 }
 
 // percent returns the garbage to allow beside so many live bytes, of which some have pointers.
@@ -129,6 +130,9 @@ func (g *heapGoal) percent(now time.Time, live, scanned float64) int {
 	lately := g.bytes * math.Exp2(-now.Sub(g.set).Seconds()/halfLife.Seconds())
 	garbage := max(live/4, 8*scanned, 256<<20, lately-live)
 	percent := min(100*garbage/(live+1), mostGarbagePercent)
+	if g.inWaves {
+		percent = max(percent, 100*(lately-live)/(live+1))
+	}
 	g.bytes, g.set = live*(1+percent/100), now
 	return int(percent+2) / 4 * 4 // Each change stops every goroutine, so it goes in steps.
 }

@@ -132,7 +132,7 @@ func (n *node) beQuery() error {
 	if err != nil {
 		n.logger.Warn("going on without a disk cache", "error", err)
 	}
-	n.collectOften()
+	n.collectOften(heapGoal{})
 	n.tasks = append(n.tasks, n.gauge.Run)
 	takeShortTurns()
 	role, err := query.New(query.Config{
@@ -217,7 +217,7 @@ func (n *node) beCompactor() error {
 	if err != nil {
 		return err
 	}
-	n.collectOften()
+	n.collectOften(heapGoal{inWaves: true})
 	n.tasks = append(n.tasks, n.gauge.Run)
 	peers, timeout := rpc.NewPool(n.rpc()), searchHelpTimeout
 	n.closers = append(n.closers, peers.Close)

@@ -156,7 +156,7 @@ func (s *Server) handleGetAll(ctx context.Context, req []byte) (rpc.Reply, error
 	}
 	reply, readings := make(protocol.GetAllReply, len(m)), make([]reading, 0, len(m))
 	for i := 0; i < len(m) && ctx.Err() == nil; i++ {
-		if r, err := s.read(m[i].Name, 0, int64(m[i].Size)); err == nil {
+		if r, err := s.readBy(s.volume.ReadOnce, m[i].Name, 0, int64(m[i].Size)); err == nil {
 			readings = append(readings, r)
 			s.recent.noteMerging(m[i].Name, time.Now()) // Only compactors make this call.
 			if r.size == int64(m[i].Size) {

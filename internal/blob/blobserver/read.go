@@ -3,6 +3,7 @@ package blobserver
 import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/volume"
 )
 
 // reading is a range of an object of some size, widened to whole chunks, in borrowed memory.
@@ -12,8 +13,12 @@ type reading struct {
 	release func()
 }
 
-// read leaves it to the volume alone to say which objects there are.
 func (s *Server) read(name string, offset, length int64) (reading, error) {
+	return s.readBy(s.volume.Read, name, offset, length)
+}
+
+// readBy leaves it to the volume alone to say which objects there are.
+func (s *Server) readBy(fromDisk func(name string, offset, length int64) (volume.Reading, error), name string, offset, length int64) (reading, error) {
 	s.noteRead(name)
 	if e, ok := s.volume.Stat(name); ok {
 		end, err := blob.RangeEnd(int64(e.Size), offset, length)
@@ -24,6 +29,6 @@ func (s *Server) read(name string, offset, length int64) (reading, error) {
 			return reading{o.Around(offset, end), int64(e.Size), func() {}}, nil
 		}
 	}
-	r, err := s.volume.Read(name, offset, length)
+	r, err := fromDisk(name, offset, length)
 	return reading{r.Span, r.Size, r.Release}, err
 }

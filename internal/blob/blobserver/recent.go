@@ -12,12 +12,15 @@ import (
 
 const (
 	// recentFor is a little longer than a fresh block waits for its compactor.
-	recentFor = 50 * time.Second
+	recentFor = 60 * time.Second
+	// largeFor covers only the query nodes' reads. Larger blocks are most of the bytes and
+	// few of the reads, so their compactors get them from the disk.
+	largeFor = 8 * time.Second
 	// afterMerge is how long query nodes may still want a block that its compactor has read.
 	afterMerge = 3 * time.Second
 )
 
-// recent caches small objects that were written past the page cache, until they have been merged.
+// recent caches small objects that were written past the page cache.
 type recent struct {
 	limit int64
 
@@ -40,6 +43,9 @@ func (r *recent) keep(o volume.Object, now time.Time) {
 		return
 	}
 	k := &keptObject{checksum.Span{Table: bytes.Clone(o.Table), Data: bytes.Clone(o.Data)}, o.Name, o.Sum(), now.Add(recentFor)}
+	if len(o.Data) >= volume.DirectBytes {
+		k.until = now.Add(largeFor)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.objects == nil {

@@ -261,7 +261,7 @@ func wasUnseen(err error) bool { return errors.Is(err, ErrDiskFailed) || outOfRe
 
 // check reads a whole record.
 func (v *Volume) check(name string, at location) error {
-	r, err := v.readAt(name, at, 0, int64(at.size))
+	r, err := v.readAt(name, at, 0, int64(at.size), false)
 	if err == nil {
 		r.Release()
 	}

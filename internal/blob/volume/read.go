@@ -33,6 +33,19 @@ var ErrDiskFailed = errors.New("the disk failed to read")
 // Read returns a range of an object. If the copy turns out to be damaged, it
 // is flagged for repair.
 func (v *Volume) Read(name string, offset, length int64) (Reading, error) {
+	return v.read(name, offset, length, false)
+}
+
+// ReadOnce is Read for bytes that nobody is expected to ask for again.
+func (v *Volume) ReadOnce(name string, offset, length int64) (Reading, error) {
+	return v.read(name, offset, length, true)
+}
+
+// DirectBytes is the size from which an object that is read once is read past the page cache.
+// Finding pages for it would cost several times what the read does.
+const DirectBytes = 64 << 10
+
+func (v *Volume) read(name string, offset, length int64, once bool) (Reading, error) {
 	for {
 		at, open, ok := v.locate(name)
 		if !ok {
@@ -42,13 +55,13 @@ func (v *Volume) Read(name string, offset, length int64) (Reading, error) {
 		if err != nil {
 			return Reading{}, err
 		}
-		if open != nil {
+		if open != nil && !once {
 			// The appender may close this under us, so its failures prove nothing.
-			if r, err := readRange(open, name, at, offset, end); err == nil {
+			if r, err := readRange(open, name, at, offset, end, false); err == nil {
 				return r, nil
 			}
 		}
-		r, err := v.readAt(name, at, offset, end)
+		r, err := v.readAt(name, at, offset, end, once)
 		if !errors.Is(err, blob.ErrDamaged) || v.flagDamaged(name, at, err) {
 			return r, err
 		}
@@ -69,7 +82,7 @@ func (v *Volume) locate(name string) (at location, open disk.File, ok bool) {
 
 // readAt opens the file afresh. That costs a few microseconds, and spares us
 // both a limit on files and counting references to them.
-func (v *Volume) readAt(name string, at location, offset, end int64) (Reading, error) {
+func (v *Volume) readAt(name string, at location, offset, end int64, once bool) (Reading, error) {
 	f, err := v.cfg.Dir.Open(at.fileName())
 	if errors.Is(err, fs.ErrNotExist) {
 		return Reading{}, fmt.Errorf("%w: its file is gone", blob.ErrDamaged)
@@ -84,7 +97,7 @@ func (v *Volume) readAt(name string, at location, offset, end int64) (Reading, e
 	if !at.large || end-offset < int64(at.size) {
 		f.ExpectRanges() // What follows is other columns or objects, which would push useful pages out of the cache.
 	}
-	return readRange(f, name, at, offset, end)
+	return readRange(f, name, at, offset, end, once)
 }
 
 // outOfResources reports whether an error is about this process, and says nothing of the file.
@@ -92,16 +105,23 @@ func outOfResources(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-func readRange(f disk.File, name string, at location, offset, end int64) (Reading, error) {
+func readRange(f disk.File, name string, at location, offset, end int64, once bool) (Reading, error) {
 	r := Reading{Size: int64(at.size)}
 	from, to := checksum.Widen(r.Size, offset, end)
 	var intact bool
 	var err error
 	if to-from == r.Size {
-		r.buffer = rpc.NewBuffer(int(recordBytes(name, at.size)))
-		_, err = f.ReadAt(r.buffer.Bytes, int64(at.offset))
+		var record []byte
+		if size := int(recordBytes(name, at.size)); once && at.size >= DirectBytes {
+			r.buffer = rpc.NewBuffer(size + disk.ThroughSlack)
+			record, err = f.ReadThrough(r.buffer.Bytes, int64(at.offset))
+		} else {
+			r.buffer = rpc.NewBuffer(size)
+			record = r.buffer.Bytes
+			_, err = f.ReadAt(record, int64(at.offset))
+		}
 		if err == nil {
-			r.Span, intact = parseRecord(r.buffer.Bytes, name, at)
+			r.Span, intact = parseRecord(record, name, at)
 		}
 	} else {
 		table, split := int64(extentOf(name, at).offset), checksum.TableBytes(to-from)
@@ -156,7 +176,7 @@ func (v *Volume) Verify(name string) {
 	if !ok {
 		return
 	}
-	r, err := v.readAt(name, at, 0, int64(at.size))
+	r, err := v.readAt(name, at, 0, int64(at.size), true)
 	if err == nil {
 		r.Release()
 		if at.damaged {

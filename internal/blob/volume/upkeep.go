@@ -175,7 +175,7 @@ func prefixOf(records []record, size int64) (count int, bytes int64) {
 func (v *Volume) moveBatch(records []record) error {
 	var b batch
 	for _, rec := range records {
-		r, err := v.readAt(rec.name, rec.at, 0, int64(rec.at.size))
+		r, err := v.readAt(rec.name, rec.at, 0, int64(rec.at.size), true)
 		if errors.Is(err, blob.ErrDamaged) {
 			v.flagDamaged(rec.name, rec.at, err)
 			// Bytes that were never seen may be the last good copy. They keep their
