@@ -27,7 +27,7 @@ const (
 	// shedFrom is the delay from which nodes shed. No events are slowed for less.
 	shedFrom = 50 * time.Millisecond
 	// Shedding takes shedTakes to show in the delay. It lasts for shedLasts after it was last needed.
-	shedTakes, shedLasts = 5 * time.Second, 3 * time.Second
+	shedTakes, shedLasts = 7 * time.Second, 3 * time.Second
 	// askedNodes is how many query nodes of each kind one round asks.
 	askedNodes = 3
 )
@@ -73,8 +73,11 @@ func (l *lateness) delay() time.Duration {
 func (n *Node) handleLate(_ context.Context, body []byte) ([]byte, error) {
 	delay := n.lateness.delay()
 	if n.peers.Busy() {
-		if wire.NewReader(body).Bool() {
+		r := wire.NewReader(body)
+		if r.Bool() {
 			n.cpu.Shed(shedLasts)
+		}
+		if r.Bool() {
 			n.views.ShedCrowds()
 		}
 		// One dataset's rules are too few for the slowest tenth, and those that never end are no samples.
@@ -111,6 +114,8 @@ type LatenessPoller struct {
 	// latest is the node whose rules were latest last time, if any were.
 	latest   []Member
 	shedding shedding
+	// lateRounds counts those in a row in which rules were late.
+	lateRounds int
 }
 
 // NewLatenessPoller returns the poller of a node on that host.
@@ -126,12 +131,20 @@ func (p *LatenessPoller) SetMembers(members []Member) { p.members.Store(&members
 // RulesLate is called each second of a surge, and returns how late rules are because of it.
 // slowing says that events are being refused already. Calls must not overlap.
 func (p *LatenessPoller) RulesLate(ctx context.Context, slowing bool) time.Duration {
-	return p.shedding.blame(slowing, func(shed bool) time.Duration { return p.ask(ctx, shed) })
+	return p.shedding.blame(slowing, func(shed bool) time.Duration {
+		// Views take long to build again, and a single late moment shows in the delay for lateSpan.
+		delay := p.ask(ctx, shed, slowing || p.lateRounds > int(lateSpan/time.Second))
+		p.lateRounds++
+		if delay < shedFrom {
+			p.lateRounds = 0
+		}
+		return delay
+	})
 }
 
 // ask returns the longest delay of the node that had it last time, a few on this host, and a few of the rest.
 // One that does not reply counts as on time.
-func (p *LatenessPoller) ask(ctx context.Context, shed bool) (most time.Duration) {
+func (p *LatenessPoller) ask(ctx context.Context, shed, dropPanels bool) (most time.Duration) {
 	members := *p.members.Load()
 	asked := p.latest
 	byHost := map[bool]int{}
@@ -146,7 +159,7 @@ func (p *LatenessPoller) ask(ctx context.Context, shed bool) (most time.Duration
 	p.latest = nil
 	for _, node := range asked {
 		calls.Go(func() {
-			body, err := p.pool.Call(ctx, node.Addr, methodLate, wire.AppendBool(nil, shed))
+			body, err := p.pool.Call(ctx, node.Addr, methodLate, wire.AppendBool(wire.AppendBool(nil, shed), dropPanels))
 			mu.Lock()
 			defer mu.Unlock()
 			if delay := time.Duration(wire.NewReader(body).Varint()); err == nil && delay > most {

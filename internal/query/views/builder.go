@@ -92,6 +92,7 @@ func (b *builder) next(now time.Time, cancel context.CancelCauseFunc) (s *step, 
 		return nil, turn
 	}
 	b.step = &step{maintainer: mt, from: mt.current(), shards: mt.set.shards, builder: b, careful: careful, warming: mt.set.isOnlyWarming(now), cancelStep: cancel}
+	b.step.warming = b.step.warming || turn > 0 && mt.set.panelLimit.pacesBuilds(now)
 	for _, v := range mt.active {
 		b.step.demands = append(b.step.demands, v.demand(now))
 	}

@@ -23,6 +23,8 @@ const (
 	leftAfter = 15 * time.Second
 	// leastPanels are never dropped.
 	leastPanels = 32
+	// No new panel joins coldPanels that are being built. They would all be done later, and those that wait would time out.
+	coldPanels  = 48
 	slowAdvance = 2 * time.Second
 	// The limit is cut at most once in cutEvery, and ends once it has refused nothing for limitLasts.
 	cutEvery, limitLasts = time.Second, time.Minute
@@ -36,6 +38,15 @@ type panelLimit struct {
 	most, regulars int
 	// changed is when it was last cut or raised, and needed when it last did either or refused a panel.
 	cut, changed, needed time.Time
+	// ease is above zero if the machine has mostly had time to spare when panels were refused lately. One reading would often find a lull.
+	ease int
+	// queued is when a new panel last had to wait for its turn to be built.
+	queued time.Time
+}
+
+// pacesBuilds reports whether the set's panels are a crowd's, which could use every processor for a minute.
+func (l *panelLimit) pacesBuilds(now time.Time) bool {
+	return l.inForce(now) || now.Sub(l.queued) < leftAfter
 }
 
 func (l *panelLimit) inForce(now time.Time) bool { return now.Sub(l.needed) < limitLasts }
@@ -47,8 +58,13 @@ func (l *panelLimit) allowsMore(panels []*view, spare bool, now time.Time) bool 
 	}
 	l.needed = now
 	since, cold := now.Sub(l.changed), slices.ContainsFunc(panels, func(v *view) bool { return v.cold })
-	if since >= busyRiseEvery || since >= riseEvery && spare && !cold {
-		l.most, l.changed = l.most+risePanels, now
+	if spare && !cold {
+		l.ease++
+	} else if !cold {
+		l.ease = max(l.ease-2, -crowdPanels/2)
+	}
+	if since >= busyRiseEvery || since >= riseEvery && l.ease > 0 && !cold {
+		l.most, l.changed, l.ease = l.most+risePanels, now, -risePanels
 	}
 	return len(panels) < l.most
 }
@@ -98,7 +114,7 @@ func (mt *maintainer) shed(v *view) {
 	mt.set.deactivate(v)
 }
 
-// shedCrowd follows each step.
+// shedCrowd follows a slow advance, or word that rules are late.
 func (mt *maintainer) shedCrowd(slow bool, now time.Time) {
 	limit := &mt.set.panelLimit
 	shedding := mt.cfg.CPU.Shedding()
@@ -143,7 +159,7 @@ func regularsOf(panels []*view) int {
 	return 0
 }
 
-// ShedCrowds is for when the node has been told to shed work. It does not wait for the advances under way, which may take seconds.
+// ShedCrowds is for when rules are late in a surge. It does not wait for the advances under way, which may take seconds.
 func (m *Manager) ShedCrowds() {
 	now := time.Now()
 	for _, set := range m.allSets() {
@@ -164,7 +180,21 @@ func (set *viewSet) hasRoomFor(v *view, q *query, now time.Time) bool {
 	v.opened = now
 	q.crowdedOut = set.maintainer != nil && set.panelLimit.inForce(now) &&
 		!set.panelLimit.allowsMore(set.maintainer.dropLeftPanels(now), set.manager.cfg.CPU.HasTimeToSpare(), now)
+	if !q.crowdedOut && q.job.CPU.Priority() == admit.New && set.isBuildingMany() && scanEffort(q.snapshots, q.job.Plan.Range) > shedRows {
+		q.crowdedOut, set.panelLimit.queued = true, now
+	}
 	return !q.crowdedOut
+}
+
+func (set *viewSet) isBuildingMany() bool {
+	cold := 0
+	for i := 0; set.maintainer != nil && i < len(set.maintainer.active); i++ {
+		// Long windows are built after the others, and one that was taken over has no query yet.
+		if v := set.maintainer.active[i]; v.cold && v.class() == 1 && !v.opened.IsZero() {
+			cold++
+		}
+	}
+	return cold >= coldPanels
 }
 
 // refuseIfCrowdedOut is for a query that has no view, has lost it while it waited, or would wait for a first build.

@@ -118,3 +118,39 @@ func TestACrowdThatHasLeftCrowdsNobodyOut(t *testing.T) {
 		t.Errorf("%d panels are left, under the limit %+v", len(mt.active), mt.set.panelLimit)
 	}
 }
+
+func TestACrowdsPanelsAreBuiltAFewDashboardsAtATime(t *testing.T) {
+	now := time.Now()
+	for _, c := range []struct {
+		priority admit.Priority
+		cold     int
+		rows     uint32
+		room     bool
+	}{
+		{admit.New, coldPanels - 1, 2 * shedRows, true}, {admit.New, coldPanels, 2 * shedRows, false},
+		{admit.New, coldPanels, shedRows / 2, true}, {admit.Repeating, coldPanels, 2 * shedRows, true},
+	} {
+		mt := setOfPanels(100, now)
+		for _, v := range mt.active[:c.cold] {
+			v.cold = true
+		}
+		var rows scan.Snapshot
+		rows.Blocks = []*shard.Block{{Upload: shard.Upload{Rows: c.rows, MaxTime: value.Hour}}}
+		q := &query{job: &scan.Job{Plan: lastHour, CPU: mt.cfg.CPU.Begin(1, c.priority)}, snapshots: []scan.Snapshot{rows}, set: mt.set}
+		room := mt.set.hasRoomFor(&view{window: lastHour.Range, now: lastHour.Now}, q, now)
+		if err := q.refuseIfCrowdedOut(); room != c.room || (err == nil) != room || mt.set.panelLimit.pacesBuilds(now) == room {
+			t.Errorf("%+v: room %v, and %v", c, room, err)
+		}
+	}
+}
+
+func TestALullDoesNotBringACrowdBack(t *testing.T) {
+	now := time.Now()
+	mt := setOfPanels(400, now)
+	mt.shedCrowd(true, now)
+	for i := 1; i < 100; i++ {
+		if mt.set.panelLimit.allowsMore(mt.panels(), i%4 == 0, now.Add(time.Duration(i)*riseEvery/4)) {
+			t.Fatalf("a machine that is mostly busy takes panels back at its try %d", i)
+		}
+	}
+}

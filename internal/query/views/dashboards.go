@@ -45,7 +45,7 @@ func (set *viewSet) noteFirstSight(v *view, q *query, now time.Time) {
 	}
 	// Their queries scan. Without a view now, each would wait for a build of its own at the next refresh.
 	for _, p := range f.early {
-		if !p.active && !set.panelLimit.inForce(now) && isPanel(p.plan, q.snapshots) && scanEffort(q.snapshots, p.plan.Range) >= smallScan && set.setPlan(p.view, p.plan) {
+		if !p.active && !set.panelLimit.pacesBuilds(now) && isPanel(p.plan, q.snapshots) && scanEffort(q.snapshots, p.plan.Range) >= smallScan && set.setPlan(p.view, p.plan) {
 			p.opened = now
 			set.activate(p.view, now)
 		}

@@ -427,7 +427,9 @@ func (mt *maintainer) publish(s *step) {
 	}
 	mt.stepping, mt.failing = false, false
 	mt.chargeUpkeep(s.effort.begun.own.Load())
-	mt.shedCrowd(s.wasSlowAdvance(), time.Now())
+	if s.wasSlowAdvance() {
+		mt.shedCrowd(true, time.Now())
+	}
 	maps.DeleteFunc(s.next.views, func(v *view, _ *contents) bool { return !v.active })
 	states := slices.Clone(mt.states)
 	if s.from != nil && s.from.epoch == s.next.epoch {
