@@ -183,6 +183,7 @@ func (s *Shared) subtractPaged(f Encoded, gone *groups, cut func(Encoded) (Encod
 		}
 	}
 	p := s.NewPartial(nil)
+	defer p.Release()
 	g, h := p.state.(*groups), f.pageIndex.Held(0)
 	g.rankBy(f.pageIndex.By)
 	_ = p.MergeEncoded(Encoded{data: f.data})

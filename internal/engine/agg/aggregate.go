@@ -409,8 +409,14 @@ func (a *extreme) addDigits(digits []int64, groups []uint32, l vector.Located) {
 		if i == len(digits) {
 			return
 		}
-		if v := vector.ValueAt(l.Column, l.First+int(l.At[i])); v.Float()*float64(a.side) > a.threshold[groups[i]] {
-			a.addValue(groups[i], v)
+		g, v := groups[i], vector.ValueOfCode(l.Column, uint64(digits[i]-l.Column.Base))
+		switch x := v.Float() * float64(a.side); {
+		case x <= a.threshold[g]:
+		case a.hadOthers || math.Abs(x) >= 1<<52:
+			a.addValue(g, v)
+		default: // A number whose float is better is better.
+			a.textBytes += v.Size() - a.best[g].Size()
+			a.best[g], a.threshold[g] = v, x
 		}
 	}
 }
