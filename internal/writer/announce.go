@@ -67,6 +67,7 @@ func (c *Client) searchAhead(ctx context.Context, record *shard.Delete, shards [
 	}
 	ctx, cancel := context.WithTimeout(ctx, min(c.Search.Wait+time.Duration(total)*waitPerRow, c.Search.MaxWait))
 	defer cancel()
+	began := time.Now()
 	_ = forEach(large, func(_ int, at logtypes.Shard) error {
 		result, err := c.Append(ctx, at, &shard.Announce{Dataset: record.Dataset, Where: record.Where, Meaning: record.Meaning})
 		if err != nil || result.Outcome != shard.Applied && !result.Resent {
@@ -81,4 +82,5 @@ func (c *Client) searchAhead(ctx context.Context, record *shard.Delete, shards [
 		}
 		return nil
 	})
+	beat.Sleep(ctx, time.Since(began)/2) // Query nodes are still fetching the last rows that were found.
 }

@@ -107,16 +107,25 @@ func (s *Scanner) NewlyHidden(ctx context.Context, job *Job, parts []Part, field
 	r.columns = func(*task) []int { return nil }
 	r.findsNewlyHidden = true
 	r.visit = func(_ context.Context, w *worker, t *task) (err error) {
-		const most, always = 16, 4096
 		h := &found[t.index]
 		h.Count = len(t.newlyHidden)
-		if h.Count > 0 && h.Count <= max(int(t.Block.Rows)/most, always) {
-			slices.Sort(t.newlyHidden)
-			h.Rows, err = w.source.pick(t.newlyHidden, matching(t.reader.Header(), fields))
+		if !worthSubtracting(h.Count, t.Block) {
+			return nil
+		}
+		slices.Sort(t.newlyHidden)
+		columns := matching(t.reader.Header(), fields)
+		h.Rows = t.takeAnnounced(t.newlyHidden, columns)
+		if h.Rows == nil {
+			h.Rows, err = w.source.pick(t.newlyHidden, columns)
 		}
 		return err
 	}
 	return found, r.visitAll(ctx, slices.DeleteFunc(tasksOf(parts), task.isMissed))
+}
+
+func worthSubtracting(rows int, from *shard.Block) bool {
+	const most, always = 16, 4096
+	return rows > 0 && rows <= max(int(from.Rows)/most, always)
 }
 
 // isMissed reports whether the log alone shows that no delete above the snapshot's position hides a row of the block.

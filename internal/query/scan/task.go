@@ -29,6 +29,8 @@ type task struct {
 	newlyHidden []uint32
 	// vector is the block's deletion vector, once it has been fetched.
 	vector replay.Matches
+	// announced is nil unless rows were fetched ahead for the last of its deletes.
+	announced *announcedRows
 	// missed is the pending deletes that are known to match no row.
 	missed []logtypes.Position
 	aim
@@ -63,6 +65,9 @@ func (r *run) prepare(ctx context.Context, t *task) (ready bool) {
 	}
 	t.entry = r.group.Block(t.Block, t.Snapshot.Position)
 	r.recallHidden(t)
+	if r.findsNewlyHidden {
+		t.recallAnnounced()
+	}
 	t.reader = t.entry.Reader()
 	t.reader.Reuse = r.reuse()
 	if t.reader.Header() == nil || t.narrow(ctx, r.planToAim(), nil) != nil || t.ruledOut || t.wantsVector() {

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -87,6 +88,9 @@ type maintainer struct {
 	advanceBegan                          time.Time
 	lastAdvanceTook                       time.Duration
 	widening                              widening
+	// announced has blocks whose rows are to be fetched ahead. stopFetching is nil unless that is under way.
+	announced    []scan.Part
+	stopFetching context.CancelFunc
 	// remnants are for the slices that have yet to be saved.
 	remnants     map[remnantKey]*remnant
 	remnantBytes int64
@@ -204,6 +208,7 @@ func (mt *maintainer) record(s logtypes.Shard, c change) {
 		mt.backlog.rows += int64(c.block.Rows)
 	} else {
 		mt.backlog.deletes = true
+		mt.dropAnnounced()
 		mt.makeWay()
 	}
 	if mt.backlogDue() {
@@ -247,6 +252,9 @@ func (mt *maintainer) run(ctx context.Context) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for steps := 0; ctx.Err() == nil; {
+		if mt.beginFetching() {
+			building.Go(func() { mt.fetchAnnounced(ctx) })
+		}
 		s, work := mt.next(time.Now())
 		pause, woken := mt.sizes.advanceEvery/4, mt.woken
 		if s == nil {

@@ -219,7 +219,7 @@ func (m *Manager) forget(now time.Time) {
 }
 
 // Applied must be shown each record that changes a catalog, before any snapshot has it.
-// These four kinds are the only ones that add or hide rows, apart from retention,
+// No kind that it passes over adds or hides rows, apart from retention,
 // which a query takes from its own snapshot.
 func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, record shard.Record) {
 	switch r := record.(type) {
@@ -232,6 +232,8 @@ func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, record shard.Recor
 		m.withMaintainer(r.Dataset, s, func(mt *maintainer) {
 			mt.record(s, change{position: c.Position, delete: new(c.LastDelete(r))})
 		})
+	case *shard.Searched:
+		m.withMaintainer(r.Dataset, s, func(mt *maintainer) { mt.noteSearched(s, c, r) })
 	case *shard.Purge:
 		m.withMaintainer(r.Dataset, s, func(mt *maintainer) { mt.set.dropAll() })
 	case *shard.Reconcile:
@@ -300,6 +302,7 @@ const (
 	SliceRead                      // a slice was fetched
 	SliceRepaired                  // deleted rows were subtracted from a saved result
 	SliceUnusable                  // a result could not be saved or used, and blocks took its place
+	FetchedAhead                   // a block's rows, for an announced delete
 	numEvents
 )
 
@@ -308,7 +311,7 @@ var EventNames = [numEvents]string{
 	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
 	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
-	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable",
+	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable", "fetched_ahead",
 }
 
 type counts struct {
