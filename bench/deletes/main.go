@@ -23,8 +23,8 @@ import (
 type options struct {
 	Millions int           `default:"64" help:"Rows of history, in millions."`
 	Span     time.Duration `default:"16h" help:"The time that they cover."`
-	Lone     int           `default:"8" help:"Deletes that come one at a time, before any regrouping and again after it. Eight bring that on."`
-	Gap      time.Duration `default:"15s" help:"The time between those."`
+	Lone     int           `default:"8" help:"Deletes that come one at a time, once eight such have had the dataset regrouped."`
+	Gap      time.Duration `default:"11s" help:"The time between those. Under 50 ns a row, they count as a burst, and query nodes search for them too."`
 	Burst    int           `default:"250" help:"Deletes that then come one straight after another."`
 	Binary   string        `help:"The shardlog to start. By default it is built."`
 	Dir      string        `help:"Where to make the cluster's folder. By default the temporary folder."`
@@ -39,9 +39,12 @@ type run struct {
 	token   string
 	history *history
 	rng     *rand.Rand
-	// idleCPU is what the last gap without a delete took, in seconds.
+	// idleCPU is the share of a core that was last used without any delete.
 	idleCPU float64
 }
+
+// The first deletes are the fewest and the closest together that have a dataset regrouped.
+const firstDeletes, firstGap = 8, 11 * time.Second
 
 const rewrittenRows = "shardlog_compaction_rows_total"
 
@@ -75,8 +78,9 @@ func start(ctx context.Context, o options) error {
 		name string
 		do   func(context.Context) (string, error)
 	}{
-		{"fill", r.fill}, {"warm", r.warm}, {"short", r.short}, {"idle", r.idle}, {"lone", r.lone}, {"regroup", r.regroup},
-		{"short", r.short}, {"idle", r.idle}, {"lone", r.lone}, {"restart", r.restart}, {"burst", r.burst}, {"restart", r.restart},
+		{"fill", r.fill}, {"warm", r.warm}, {"short", r.short}, {"idle", r.idle}, {"lone", r.lone(firstDeletes, firstGap)}, {"regroup", r.rest},
+		{"short", r.short}, {"idle", r.idle}, {"lone", r.lone(r.Lone, r.Gap)}, {"restart", r.restart}, {"burst", r.burst},
+		{"restart", r.restart}, {"warm", r.warm}, {"rest", r.rest}, {"restart", r.restart},
 	} {
 		before := r.meter.Read(ctx)
 		result, err := phase.do(ctx)
@@ -144,13 +148,13 @@ func (r *run) cpu(ctx context.Context) (seconds float64) {
 
 // idle is lone without its deletes, until a gap takes about as much processor time as the one before.
 func (r *run) idle(ctx context.Context) (string, error) {
-	for last := math.Inf(1); ; last = r.idleCPU {
+	for last, tries := math.Inf(1), 6; ; last, tries = r.idleCPU, tries-1 {
 		before := r.cpu(ctx)
-		time.Sleep(r.Gap)
+		time.Sleep(firstGap)
 		wait, err := r.panel(ctx)
-		r.idleCPU = r.cpu(ctx) - before
-		if err != nil || r.idleCPU > 0.8*last && r.idleCPU < 1.25*last {
-			return fmt.Sprintf("CPU s for a gap %.2f, panel ms %d", r.idleCPU, wait), err
+		r.idleCPU = (r.cpu(ctx) - before) / firstGap.Seconds()
+		if err != nil || tries == 0 || r.idleCPU < min(1.25*last, 0.2) && r.idleCPU > 0.8*last {
+			return fmt.Sprintf("%.3f cores, panel ms %d", r.idleCPU, wait), err
 		}
 	}
 }
@@ -168,31 +172,34 @@ func (r *run) deleteUser(ctx context.Context) (int64, error) {
 	return time.Since(began).Milliseconds(), err
 }
 
-func (r *run) lone(ctx context.Context) (string, error) {
-	acks, panels := make([]int64, r.Lone), make([]int64, r.Lone)
-	before, each := r.cpu(ctx), 0.0
-	for i := range r.Lone {
-		next := time.Now().Add(r.Gap)
-		var err error
-		acks[i], err = r.deleteUser(ctx)
-		if err != nil {
-			return "", err
+func (r *run) lone(deletes int, gap time.Duration) func(context.Context) (string, error) {
+	return func(ctx context.Context) (_ string, err error) {
+		acks, panels := make([]int64, deletes), make([]int64, deletes)
+		before, began := r.cpu(ctx), time.Now()
+		var each, idle float64 // ns a row
+		for i := range deletes {
+			next := time.Now().Add(gap)
+			acks[i], err = r.deleteUser(ctx)
+			if err != nil {
+				return "", err
+			}
+			panels[i], err = r.panel(ctx)
+			if err != nil {
+				return "", err
+			}
+			if i+1 < deletes { // The last may bring on the regrouping.
+				cluster.Sleep(ctx.Done(), next)
+				scale := 1e3 / float64(r.Millions*(i+1))
+				each, idle = (r.cpu(ctx)-before)*scale, r.idleCPU*time.Since(began).Seconds()*scale
+			}
 		}
-		panels[i], err = r.panel(ctx)
-		if err != nil {
-			return "", err
-		}
-		if i+1 < r.Lone { // The last may bring on the regrouping.
-			cluster.Sleep(ctx.Done(), next)
-			each = (r.cpu(ctx) - before) / float64(i+1)
-		}
+		return fmt.Sprintf("%.2f ns a row (%.2f with idle time), delete ms %v, next panel ms %v", each-idle, each, acks, panels), nil
 	}
-	nsPerRow := 1e3 / float64(r.Millions)
-	return fmt.Sprintf("%.2f ns a row (%.2f with idle time), delete ms %v, next panel ms %v", (each-r.idleCPU)*nsPerRow, each*nsPerRow, acks, panels), nil
 }
 
-func (r *run) regroup(ctx context.Context) (string, error) {
-	err := r.settle(ctx, 45*time.Second) // and until its hours may be saved as slices again
+// rest waits until compaction is over, and results may be saved again.
+func (r *run) rest(ctx context.Context) (string, error) {
+	err := r.settle(ctx, 45*time.Second)
 	var described struct{ Bytes, Blocks int64 }
 	if err == nil {
 		err = r.client.JSON(ctx, http.MethodGet, "/v1/datasets/d", r.token, nil, &described)
@@ -227,10 +234,6 @@ func (r *run) burst(ctx context.Context) (string, error) {
 	}
 	took := time.Since(began).Milliseconds()
 	wait, err := r.panel(ctx)
-	if err == nil {
-		time.Sleep(r.Gap)
-		err = r.settle(ctx, r.Gap)
-	}
 	return fmt.Sprintf("all deletes ms %d, next panel ms %d", took, wait), err
 }
 

@@ -167,7 +167,7 @@ func (w *wave) fetch(ctx context.Context, t *task) error {
 	if err := t.reader.Open(ctx, w.store); err != nil {
 		return unreadable{err}
 	}
-	if err := t.narrow(ctx, w.planToAim(), w.store); err != nil {
+	if err := w.aim(ctx, t, w.store); err != nil {
 		return unreadable{err}
 	}
 	if t.ruledOut {

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/query/blockcache"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // task is the work on one part.
@@ -70,7 +69,7 @@ func (r *run) prepare(ctx context.Context, t *task) (ready bool) {
 	}
 	t.reader = t.entry.Reader()
 	t.reader.Reuse = r.reuse()
-	if t.reader.Header() == nil || t.narrow(ctx, r.planToAim(), nil) != nil || t.ruledOut || t.wantsVector() {
+	if t.reader.Header() == nil || r.aim(ctx, t, nil) != nil || t.ruledOut || t.wantsVector() {
 		return false
 	}
 	if t.reader.Whole() {
@@ -89,12 +88,20 @@ func (r *run) reuse() blockcache.Reuse {
 	return blockcache.Perhaps
 }
 
-// planToAim is nil for a run that visits all of its parts' rows.
-func (r *run) planToAim() *sql.Plan {
-	if r.visit != nil {
-		return nil
+// aim is task.narrow, for the rows that the run is after.
+func (r *run) aim(ctx context.Context, t *task, store blockcache.Getter) error {
+	if r.visit == nil {
+		return t.narrow(ctx, r.Plan, store)
 	}
-	return r.Plan
+	err := t.narrow(ctx, nil, store)
+	t.ruledOut = r.findsNewlyHidden && !slices.ContainsFunc(t.pending, func(d shard.Predicate) bool {
+		if d.Position <= t.Snapshot.Position {
+			return false
+		}
+		c, err := r.criterion(d)
+		return err != nil || c.MayMatch(t.reader.Header())
+	})
+	return err
 }
 
 func hasAll(has func(column int) bool, columns []int) bool {

@@ -16,6 +16,7 @@ import (
 const (
 	// A slice is quick to read after fewDeletes, or if they hid about fewRowsPerBlock.
 	fewDeletes, fewRowsPerBlock = 4, 32
+	sampledBlocks               = 8
 	// Corrections may take correctionBurst of processor time at once, and one part in correctionRest of a processor in
 	// the long run. Otherwise steady deletes would have weeks of history read over and over.
 	correctionBurst, correctionRest = 2 * time.Minute, 10
@@ -60,13 +61,25 @@ func isCorrection(times sql.Range, in *scan.Snapshot) bool {
 func (a saved) worthReading(snapshots []scan.Snapshot) saved {
 	worth := slices.Clone(a)
 	for i := range worth {
-		worth[i] = slices.DeleteFunc(slices.Clone(worth[i]), func(s *shard.Slice) bool {
-			if !hasManyDeletes(s, &snapshots[i]) || len(s.Blocks) == 0 {
-				return false
-			}
-			sample := snapshots[i].Block(s.Blocks[len(s.Blocks)/2])
-			return sample == nil || snapshots[i].FirstUnsearched(sample) != nil || sample.Vector != nil && sample.Vector.Rows > fewRowsPerBlock
-		})
+		worth[i] = slices.DeleteFunc(slices.Clone(worth[i]), func(s *shard.Slice) bool { return isRiddled(s, &snapshots[i]) })
 	}
 	return worth
+}
+
+// isRiddled reports whether most of a sample of a slice's blocks have lost over fewRowsPerBlock since it
+// was made, or may have. Of regrouped blocks, each delete touches only a few.
+func isRiddled(s *shard.Slice, in *scan.Snapshot) bool {
+	since := deletesSince(s, in)
+	if len(since) <= fewDeletes {
+		return false
+	}
+	samples, riddled := min(len(s.Blocks), sampledBlocks), 0
+	for n := range samples {
+		b := in.Block(s.Blocks[(2*n+1)*len(s.Blocks)/(2*samples)])
+		if b == nil || b.SearchedThrough() < since[len(since)-1-fewDeletes].Ticket() ||
+			b.Vector.Latest >= since[0].Ticket() && int(b.Vector.Rows)*len(since) > fewRowsPerBlock*max(len(in.DeletesFor(b)), len(since)) {
+			riddled++
+		}
+	}
+	return 2*riddled > samples
 }

@@ -197,7 +197,11 @@ func (r *sliceReader) findRemoved(ctx context.Context, slot *sched.Slot, fields 
 			room -= int64(found[i].Count)
 			switch {
 			case found[i].Count == 0:
-			case found[i].Rows == nil || room < 0:
+			case room < 0: // The next plan would get no further.
+				for _, unsearched := range slices.Compact(search.owners[from+i:]) {
+					err = r.giveUp(unsearched.slice, lastingly, allResults)
+				}
+			case found[i].Rows == nil:
 				err = r.giveUp(owner.slice, lastingly, allResults)
 			default:
 				var selection block.Selection
