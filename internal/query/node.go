@@ -71,6 +71,9 @@ const (
 	statementShare  = 4
 	planShare       = 2 // of composite statements, which mostly take a third of what they count for
 	unsentShare     = 4 // for each tenant
+	// Those shares are seldom all in use. So the cache and the flows' rows also get spareShare of a budget's part
+	// over tightBytes, for as long as the heap has room. Giving that up is no sign of a shortage.
+	spareShare, tightBytes = 14, 512 << 20
 
 	// maxQueries bounds the queries that clients have under way on one node, and
 	// maxQueueWait how long one waits for others of its tenant to finish.
@@ -268,7 +271,9 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	}
 	n.cpu.CoreWait, n.cpu.Load, n.rates = cfg.CoreWait, cfg.Load, quota.NewRates(nil)
 	// When the heap is full, the cache and the flows' rows give way first, then large queries, and views last.
-	n.memory.Shortage = func() int64 { return max(cfg.HeapExcess()-memoryBytes/100*(cacheShare-keptShare), 0) }
+	spare := max(memoryBytes-tightBytes, 0) / 100 * spareShare
+	excess := func() int64 { return max(cfg.HeapExcess()-spare, 0) }
+	n.memory.Shortage = func() int64 { return max(excess()-memoryBytes/100*(cacheShare-keptShare), 0) }
 	n.queryMemory = n.memory.Largest() * 2 / 3
 	n.peers = fanout.NewPeers(cfg.Name, n.ping)
 	n.queries, n.listings = activity.NewQueries(cfg.Name), sched.NewGate(maxQueries, maxQueueWait)
@@ -287,7 +292,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 			max(n.scanner.DictionaryBytes()-memoryBytes/100*dictionaryShare, 0)
 	}
 	n.cache = blockcache.New(blockcache.Config{
-		MemoryBytes: memoryBytes / 100 * cacheShare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
+		MemoryBytes: memoryBytes/100*cacheShare + spare, Dir: cfg.CacheDir, DiskBytes: cmp.Or(cfg.CacheDiskBytes, defaultCacheDiskBytes),
 		Reclaimed: reclaimed,
 	}, logger)
 	n.scanner = scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry)
@@ -301,8 +306,8 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.views = views.New(views.Config{
 		Layout: n.layout, Shards: n.shards, Writer: n.datasets, Follow: func(shards []logtypes.Shard) { n.leaf.Follow(shards) }, Scanner: n.scanner,
 		NewlyHidden: n.newlyHidden, CPU: n.cpu, Used: n.chargeCPU, Memory: n.memory, StepBytes: n.queryMemory / 2,
-		KeepBytes: memoryBytes / 100 * keptShare, RowBytes: func() int64 { return memoryBytes/100*rowShare - reclaimed() },
-		Lend: n.cache.Lend, Excess: cfg.HeapExcess, Contended: n.cpu.Contended,
+		KeepBytes: memoryBytes / 100 * keptShare, RowBytes: func() int64 { return memoryBytes/100*rowShare + spare - reclaimed() },
+		Lend: n.cache.Lend, Excess: excess, Contended: n.cpu.Contended,
 		Hurry: cfg.Hurry, Now: cfg.Now,
 	}, logger)
 	n.leaf = leaf.New(leaf.Config{
