@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
@@ -35,6 +36,8 @@ type duty struct {
 	// resumed is when the node last began to serve, and cold says that no other node had stood in for it.
 	resumed time.Time
 	cold    bool
+	// exits is when a node that is stopping does so, whether or not it has handed over. It may be nil.
+	exits atomic.Pointer[time.Time]
 }
 
 func (d *duty) change(change func()) {
@@ -148,6 +151,9 @@ func (n *Node) moveTo(ctx context.Context, d Duty, wanted fanout.Cordon) {
 
 // Leave hands the shards over, and returns once other nodes have stopped asking for them.
 func (n *Node) Leave(ctx context.Context) {
+	if deadline, limited := ctx.Deadline(); limited {
+		n.duty.exits.Store(&deadline)
+	}
 	n.ChangeDuty(func(d *Duty) { d.Stopping = true })
 	for n.HandingOver() && ctx.Err() == nil {
 		time.Sleep(warmPoll)

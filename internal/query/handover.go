@@ -33,8 +33,9 @@ const (
 	startTogether = 10 * time.Second
 	// A node that starts cold keeps its clients waiting for up to awaitOthers, until the others serve too.
 	awaitOthers, hurriedAwaitOthers = 3 * time.Second, 300 * time.Millisecond
-	// warmPoll is how often a build is looked at, and keepWarmEvery how often the finished ones are kept from lapsing.
-	warmPoll      = 10 * time.Millisecond
+	// warmPoll is how often a dataset's build is looked at, and allWarmPoll how often all are.
+	warmPoll, allWarmPoll = 10 * time.Millisecond, 100 * time.Millisecond
+	// keepWarmEvery is how often the finished ones are kept from lapsing.
 	keepWarmEvery = 10 * time.Second
 )
 
@@ -63,6 +64,11 @@ func (n *Node) inRounds(ctx context.Context, c fanout.Cordon, round func(context
 
 // warmStandIns has the nodes warm that will serve this one's shards once it has the cordon. It returns how many queries they were sent.
 func (n *Node) warmStandIns(ctx context.Context, c fanout.Cordon) int64 {
+	if exits := n.duty.exits.Load(); exits != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, *exits)
+		defer cancel()
+	}
 	var sent atomic.Int64
 	n.inRounds(ctx, c, func(ctx context.Context, standIn fanout.Try) error {
 		queries := n.repeatingIn(standIn.Shards)
@@ -226,6 +232,7 @@ func (n *Node) adopt(ctx context.Context, q repeatingQuery) (p plannedQuery, err
 
 // warm builds the queries' views, and returns once they are built. It takes one dataset at a time, which has
 // one pass over its blocks, so that the queries which this node is serving keep most of the processors.
+// But shards that came cold would hold those up far more. So once half of ctx's time has gone, it builds the rest at full speed.
 func (n *Node) warm(ctx context.Context, queries []repeatingQuery) {
 	var planned []plannedQuery
 	for _, q := range queries {
@@ -237,29 +244,40 @@ func (n *Node) warm(ctx context.Context, queries []repeatingQuery) {
 	slices.SortFunc(planned, func(a, b plannedQuery) int {
 		return cmp.Or(cmp.Compare(a.Dataset.Tenant, b.Dataset.Tenant), cmp.Compare(a.Dataset.Name, b.Dataset.Name), len(b.Shards)-len(a.Shards))
 	})
+	left := n.maxWarmUp
+	if deadline, limited := ctx.Deadline(); limited {
+		left = time.Until(deadline)
+	}
+	pacing, cancel := context.WithTimeout(ctx, left/2)
+	defer cancel()
 	areWarm := func(queries []plannedQuery) (warm bool) {
 		warm = true
 		for _, p := range queries {
-			warm = n.views.Warm(p.Dataset, p.Shards, p.plan, p.seen) && warm
+			warm = n.views.Warm(p.Dataset, p.Shards, p.plan, p.seen, pacing.Err() == nil) && warm
 		}
 		return warm
 	}
 	kept := time.Now()
+	await := func(ctx context.Context, from, to int, poll time.Duration) {
+		for ctx.Err() == nil && !areWarm(planned[from:to]) {
+			time.Sleep(poll)
+			if time.Since(kept) > keepWarmEvery {
+				kept, _ = time.Now(), areWarm(planned[:from])
+			}
+		}
+	}
 	for from, to := 0, 0; from < len(planned); from = to {
 		for to < len(planned) && planned[to].Dataset == planned[from].Dataset {
 			to++
 		}
 		select {
 		case n.warming <- struct{}{}:
-		case <-ctx.Done():
-			return
+			await(pacing, from, to, warmPoll)
+			<-n.warming
+		case <-pacing.Done():
 		}
-		for ctx.Err() == nil && !areWarm(planned[from:to]) {
-			time.Sleep(warmPoll)
-			if time.Since(kept) > keepWarmEvery {
-				kept, _ = time.Now(), areWarm(planned[:from])
-			}
-		}
-		<-n.warming
+	}
+	if pacing.Err() != nil {
+		await(ctx, 0, len(planned), allWarmPoll)
 	}
 }

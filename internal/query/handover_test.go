@@ -92,6 +92,20 @@ func TestANodeServesUntilItsStandInIsWarm(t *testing.T) {
 	h.wantWarm(h.standIn)
 }
 
+func TestAStandInStopsPacingItsBuildsBeforeTheOwnerExits(t *testing.T) {
+	h := newHandover(t)
+	stallWarming(h.standIn)
+	// It seems to have no time left, and yet never ends.
+	h.standIn.warm(pastDeadline{t.Context()}, h.owner.repeating.list(time.Now()))
+	h.owner.ChangeDuty(func(d *Duty) { d.Slow = true })
+	h.eventually("it is cordoned", func() bool { return h.owner.peers.Cordon() == fanout.Away })
+	h.wantWarm(h.standIn)
+}
+
+type pastDeadline struct{ context.Context }
+
+func (pastDeadline) Deadline() (time.Time, bool) { return time.Now(), true }
+
 func TestASlowNodeLeavesAtOnceAndReturnsWarm(t *testing.T) {
 	h := newHandover(t)
 	stallWarming(h.standIn)

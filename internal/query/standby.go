@@ -66,7 +66,7 @@ func (n *Node) standBy(ctx context.Context, req *leaf.Request) error {
 	switch {
 	case n.Warming(): // It must not drop what it has built.
 	case n.declineUnlessSteady() == nil && n.peers.IsFirst(n.anchorIn(req.Dataset)(req.Shards[0])):
-		n.views.Warm(req.Dataset, req.Shards, plan, now) // The sender has passed this node over only for a moment.
+		n.views.Warm(req.Dataset, req.Shards, plan, now, true) // The sender has passed this node over only for a moment.
 	default:
 		n.views.StandBy(req.Dataset, req.Shards, plan, now)
 	}

@@ -44,13 +44,15 @@ func (set *viewSet) standBy(v *view) {
 }
 
 // Warm builds the views of a query that was served elsewhere at some time, and is about to come here.
-// It reports whether there is nothing left to wait for. Calling it again keeps them alive.
-func (m *Manager) Warm(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time) (warm bool) {
+// It reports whether there is nothing left to wait for. Calling it again keeps them alive. Paced builds take only spare time.
+func (m *Manager) Warm(id shard.DatasetID, shards []logtypes.Shard, plan *sql.Plan, seen time.Time, paced bool) (warm bool) {
 	warm, now := true, time.Now()
 	m.withViews(id, shards, plan, seen, func(set *viewSet, v *view) {
 		v.slide(now)
 		set.activate(v, now)
-		set.warmed = now
+		if paced {
+			set.warmed = now
+		}
 		warm = warm && !(v.active && v.cold)
 	})
 	return warm
