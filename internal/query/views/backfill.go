@@ -22,7 +22,7 @@ func (mt *maintainer) putOffBackfill(times time.Duration) {
 func (s *step) lackedRows(now time.Time) sql.Range {
 	// All of a cold node's flows fall due together, and would take every processor.
 	crowded := int(s.backfills.Load()) >= max(s.cfg.CPU.Slots()/4, 1)
-	if now.Before(s.backfillDue) || crowded || s.cfg.Contended() {
+	if now.Before(s.backfillDue) || crowded || !s.hasTimeToSpare() {
 		return sql.NoTime
 	}
 	s.backfillDue = now.Add(s.sizes.backfillAfter / 4)

@@ -84,7 +84,7 @@ var (
 		waitRows: 1 << 16, advanceEvery: 10 * time.Second, advanceRows: 1 << 18,
 		stepRows: 1 << 21, stepBlocks: 1 << 16, bulkRows: 1 << 23, searchRows: 1 << 24, lateRows: 1 << 19, lateLife: 2 * time.Minute, maxTableAge: 20 * time.Minute,
 		tidyEvery: 10 * time.Second, forgetEvery: 10 * time.Second, auditEvery: 10 * time.Second,
-		longestGap: 20 * time.Second, stuckAfter: time.Second, regroupAfter: 10 * time.Second, takeOverAfter: 2 * time.Second,
+		longestGap: 8 * time.Second, stuckAfter: time.Second, regroupAfter: 10 * time.Second, takeOverAfter: 2 * time.Second,
 		minSavedReach: 12 * value.Minute, minSavedRows: 1 << 20, stableRows: 1 << 16,
 		series: []series{
 			{reach: 150 * value.Minute, resolution: value.Minute, widest: 15 * value.Minute},

@@ -14,7 +14,7 @@ import (
 
 // This file decides whether a query scans what its view lacks, or waits for a step that
 // does so once for all. If each scanned for itself, a node that fell behind would get more
-// work for it, and fall further.
+// work for it, and fall further. So a large scan that a step will make needless gets only idle processors (journal/settling.md).
 
 const (
 	// A build takes several times as long as a scan, and that of all of a dataset's alerts
@@ -222,7 +222,7 @@ func (w *waiter) stepsAreLong(mt *maintainer) bool {
 
 func (w *waiter) worthWaiting(n news, r *reading) bool {
 	switch {
-	case n.putOff, w.set.manager.frugal() && w.rowsToScan(r) < smallScan:
+	case (n.putOff || w.set.manager.frugal()) && w.rowsToScan(r) < smallScan:
 		return false
 	case r == nil:
 		return w.uselessEpochs <= maxEpochs && w.rowsInWindow() > w.set.manager.sizes.waitRows
@@ -292,10 +292,12 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	default:
 		w.scanDue = time.After(leastWait + time.Duration(rows)*waitPerRow)
 	}
-	defer w.job.CPU.Stall()()
+	if w.job.CPU.Priority() != admit.Alert { // A rush of rules is no crowd, and must not have the tenant's panels refused or their builds paced.
+		defer w.job.CPU.Stall()()
+	}
 	var places chan struct{}
 	isLong := rows >= longGapRows && !isAlert
-	if w.mayScan && !isLong && (isAlert || m.waiters.Load() <= fewWaiters) && !m.cfg.Contended() {
+	if w.mayScan && !isLong && (isAlert || m.waiters.Load() <= fewWaiters) && m.hasTimeToSpare() {
 		places = m.scanning
 	}
 	select {
@@ -305,11 +307,11 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 		if n, maintained := w.look(); maintained && w.awaitsBuild {
 			rows = w.rowsToScan(w.bestReading(n))
 		}
-		// A crowd that gave up on steps which are getting on would only starve them, and mostly be refused.
-		inCrowd := !isAlert && w.steps > 0 && m.waiters.Load() > manyWaiters
-		w.timedOut = !inCrowd && (!isLong || !w.stepsGetOn(n, rows))
+		// Queries that gave up on steps which are getting on would only starve them.
+		starves := !isAlert && m.waiters.Load() > manyWaiters || rows >= smallScan && !m.hasTimeToSpare()
+		w.timedOut = !(starves && w.steps > 0) && (!isLong || !w.stepsGetOn(n, rows))
 	case <-w.scanDue:
-		w.mayScan = w.stepsAreLong(n.maintainer)
+		w.mayScan = n.putOff || w.stepsAreLong(n.maintainer)
 		if !w.mayScan {
 			w.scanDue = time.After(leastWait)
 		}

@@ -27,6 +27,7 @@ func (w *widening) end(s *step, now time.Time) {
 	w.underWay = false
 	if s.from != nil && s.next.generation != s.from.generation {
 		w.note(s.job.CPU.Used(), s.sizes.longestGap, now)
+		time.AfterFunc(w.due.Sub(now), s.maintainer.wakeBuilders)
 	}
 }
 

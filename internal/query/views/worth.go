@@ -32,6 +32,9 @@ const (
 
 func (m *Manager) frugal() bool { return m.cfg.Contended() || m.shortOfMemory() }
 
+// hasTimeToSpare reports whether there are idle processors for work that can be done without, or that a step will do anyway.
+func (m *Manager) hasTimeToSpare() bool { return !m.cfg.Contended() && m.cfg.CPU.HasTimeToSpare() }
+
 // shortOfMemory reports whether the node lacks more than its cache of columns can give up.
 func (m *Manager) shortOfMemory() bool { return m.cfg.Excess() > m.cfg.KeepBytes/4 }
 

@@ -1,0 +1,29 @@
+package views
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/admit"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query/scan"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+func TestAQueryGivesUpOnStepsThatGetOnOnlyIfProcessorsAreIdle(t *testing.T) {
+	lastMinutes := &sql.Plan{Now: value.Hour, Range: sql.Range{Min: 55 * value.Minute, Max: value.Hour}}
+	for _, c := range []struct {
+		load  float64
+		steps int
+		rows  int64
+		scans bool
+	}{{1, 1, smallScan, false}, {0.5, 1, smallScan, true}, {1, 0, smallScan, true}, {1, 1, smallScan - 1, true}} {
+		mt := setOfPanels(0, time.Now())
+		mt.cfg.Contended, mt.cfg.CPU.Load = func() bool { return false }, func() float64 { return c.load }
+		job := &scan.Job{Plan: lastMinutes, CPU: mt.cfg.CPU.Begin(1, admit.Alert)}
+		w := waiter{query: &query{job: job, set: mt.set}, steps: c.steps, timeUp: time.After(0), scanDue: make(chan time.Time)}
+		if err := w.wait(t.Context(), news{maintainer: mt}, c.rows); err != nil || w.timedOut != c.scans {
+			t.Errorf("%+v: it scans: %v, %v", c, w.timedOut, err)
+		}
+	}
+}
