@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"iter"
@@ -43,6 +44,7 @@ var ways = []way{
 	{"ndjson-gzip", nativePath, linesType, "gzip", linesAfter("")},
 	{"ndjson-zstd", nativePath, linesType, "zstd", linesAfter("")},
 	{"ndjson-plain", nativePath, linesType, "", linesAfter("")},
+	{"ndjson-spans", nativePath, linesType, "gzip", spansAsLines},
 	{"otlp-logs", "/v1/logs", protobufType, "gzip", func(r []record) []byte { return must(proto.Marshal(otlpLogs(r))) }},
 	{"otlp-spans-grpc", "/opentelemetry.proto.collector.trace.v1.TraceService/Export", grpcType, "gzip", otlpSpans},
 	{"otlp-json", "/v1/logs", jsonType, "gzip", otlpJSON},
@@ -169,18 +171,37 @@ func otlpJSON(records []record) []byte {
 	return out.Bytes()
 }
 
-// otlpSpans gives each event the four more fields that a span must have: two ids, a duration and a status.
-func otlpSpans(records []record) []byte {
+// spanOf gives an event the four more fields that a span must have: two ids, a duration and a status.
+func spanOf(run []record, i int) *traces.Span {
 	const scatter = 0x9e3779b97f4a7c15
+	r := run[i]
+	start, trace := uint64(r.time.UnixNano()), uint64(run[i/10*10].time.UnixNano())*scatter
+	return &traces.Span{
+		TraceId: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, trace), trace*scatter), SpanId: binary.BigEndian.AppendUint64(nil, start*scatter),
+		StartTimeUnixNano: start, EndTimeUnixNano: start + uint64(len(r.message))*1e5, Name: r.message, Attributes: attributes(r.fields),
+	}
+}
+
+// spansAsLines has those fields too, and so is the yardstick for spans.
+func spansAsLines(records []record) []byte {
+	var wider []record
+	for run := range byOrigin(records) {
+		for i, r := range run {
+			s := spanOf(run, i)
+			r.fields = append([]member{{"trace_id", hex.EncodeToString(s.TraceId)}, {"span_id", hex.EncodeToString(s.SpanId)},
+				{"duration_ms", float64(s.EndTimeUnixNano-s.StartTimeUnixNano) / 1e6}, {"status_code", "unset"}}, r.fields...)
+			wider = append(wider, r)
+		}
+	}
+	return linesAfter("")(wider)
+}
+
+func otlpSpans(records []record) []byte {
 	request := new(traces.TracesData)
 	for run := range byOrigin(records) {
 		scope := new(traces.ScopeSpans)
-		for i, r := range run {
-			start, trace := uint64(r.time.UnixNano()), uint64(run[i/10*10].time.UnixNano())*scatter
-			scope.Spans = append(scope.Spans, &traces.Span{
-				TraceId: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, trace), trace*scatter), SpanId: binary.BigEndian.AppendUint64(nil, start*scatter),
-				StartTimeUnixNano: start, EndTimeUnixNano: start + uint64(len(r.message))*1e5, Name: r.message, Attributes: attributes(r.fields),
-			})
+		for i := range run {
+			scope.Spans = append(scope.Spans, spanOf(run, i))
 		}
 		request.ResourceSpans = append(request.ResourceSpans,
 			&traces.ResourceSpans{Resource: &resource.Resource{Attributes: attributes(run[0].origin)}, ScopeSpans: []*traces.ScopeSpans{scope}})

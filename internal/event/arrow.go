@@ -165,7 +165,7 @@ func (w *arrowWalk) visit(n int) bool {
 }
 
 func (w *arrowWalk) validText(text []byte) bool {
-	if plainRun(text, 0) == len(text) || utf8.Valid(text) {
+	if IsPlain(text) || utf8.Valid(text) {
 		return true
 	}
 	w.fail("invalid UTF-8")

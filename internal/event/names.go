@@ -21,6 +21,8 @@ type Name struct {
 	words sample
 	// Mark is the decoder's own. It means something only if it equals what NewMark has given.
 	Mark uint32
+	// HasMaps lets AddPairs enter a value of this name that is a map.
+	HasMaps bool
 	// record is the last that took it.
 	record uint32
 

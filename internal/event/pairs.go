@@ -22,13 +22,35 @@ type Pairs struct {
 	Parent *Name
 	// Barred has the marks of the names that are not taken, none of which is zero.
 	Barred [2]uint32
+	// Levels is how many maps, one within another, AddPairs may enter. It needs Typed.
+	Levels int
+	// Maps counts those that it has entered. It has stopped within Depth of them, and then Tag and Parent are the innermost's.
+	Maps, Depth int
 
 	// The rest is what the kernel is given and has done. Its places are indexes into Records.source.
 	// No pair is taken that begins at stop or ends after end, and no more than most.
 	at, stop, end, most int
 	record, row         uint32
 	// bytes counts those of the names and the strings, and scalars the other values.
-	taken, bytes, scalars int
+	taken, bytes, scalars, mapBytes int
+	outer                           [maxPairLevels]pairLevel
+}
+
+const maxPairLevels = 4
+
+// pairLevel is what the kernel goes back to at the end of a map.
+type pairLevel struct {
+	parent *Name
+	end    int
+	tag    byte
+}
+
+// Leave steps out of the map that AddPairs has stopped in, and returns the pairs that follow it.
+func (r *Records) Leave(run *Pairs) []byte {
+	run.Depth--
+	from, outer := run.end, &run.outer[run.Depth]
+	run.Tag, run.Parent, run.end = outer.tag, outer.parent, outer.end
+	return r.source[from:outer.end]
 }
 
 // pairHead is how a Name is spelt in a pair: the length of its suffix, the suffix, and the value's tag.
@@ -65,11 +87,12 @@ func (r *Records) placeOf(part []byte) (at int, inSource bool) {
 // and the bytes of their whole names and their strings.
 func (r *Records) AddPairs(run *Pairs, data []byte, most int) (rest []byte, taken, bytes int) {
 	at, inSource := r.placeOf(data)
+	run.Levels, run.Maps, run.Depth = min(run.Levels, maxPairLevels), 0, 0
 	if !hasKernels || portably || r.p.aliased || !inSource {
 		return data, 0, 0
 	}
-	run.at, run.end, run.stop, run.most = at, at+len(data), min(at+len(data), cap(r.source)-pairSlack), most
-	run.record, run.row, run.taken, run.bytes, run.scalars = r.record, r.p.row, 0, 0, 0
+	run.at, run.end, run.stop, run.most = at, at+len(data), cap(r.source)-pairSlack, most
+	run.record, run.row, run.taken, run.bytes, run.scalars, run.mapBytes = r.record, r.p.row, 0, 0, 0, 0
 	for {
 		r.last = stagePairs(run, unsafe.SliceData(r.source), r.last)
 		if r.last.staged < stageValues {
@@ -78,5 +101,5 @@ func (r *Records) AddPairs(run *Pairs, data []byte, most int) (rest []byte, take
 		r.addStaged(r.last)
 	}
 	r.fields, r.p.values, r.size = r.fields+run.taken, r.p.values+run.taken, r.size+run.bytes+len(`"":,`)*run.taken+run.scalars
-	return data[run.at-at:], run.taken, run.bytes
+	return r.source[run.at:run.end], run.taken, run.bytes + run.mapBytes
 }

@@ -22,6 +22,28 @@
 	ORQ       CX, AX;                                    \
 	ANDNQ     (head+pairHead_bits)(BX), AX, AX
 
+// LENGTH reads a length of one or two bytes after the tag at DI. It moves DI to the content, and sets AX to its end.
+#define LENGTH \
+	MOVWLZX 1(R9)(DI*1), AX; \
+	MOVBLZX AX, CX;          \
+	TESTB   AX, AX;          \
+	CMOVLPL CX, AX;          \
+	TESTW   AX, AX;          \
+	JMI     done;            \
+	SHRL    $7, CX;          \
+	LEAQ    2(DI)(CX*1), DI; \
+	MOVL    $0x7f7f, CX;     \
+	PEXTL   CX, AX, AX;      \
+	ADDQ    DI, AX
+
+// LAST_FIELD is LENGTH for a field with that tag, which must end where the pair does.
+#define LAST_FIELD(tag) \
+	CMPB (R9)(DI*1), $(tag); \
+	JNE  done;               \
+	LENGTH;                  \
+	CMPQ AX, R12;            \
+	JNE  done
+
 // func stagePairs(run *Pairs, source *byte, last *Name) *Name
 TEXT ·stagePairs(SB), NOSPLIT, $0-32
 	MOVQ    run+0(FP), R8
@@ -32,6 +54,8 @@ TEXT ·stagePairs(SB), NOSPLIT, $0-32
 	ORL     $((1<<3|2)<<16), R11
 
 pair:
+	CMPQ    SI, Pairs_end(R8)
+	JGE     leaveMap
 	CMPQ    SI, Pairs_stop(R8)
 	JGE     done
 	MOVQ    Pairs_taken(R8), AX
@@ -40,7 +64,7 @@ pair:
 	MOVL    (R9)(SI*1), AX
 	ANDL    $0x00ff80ff, AX
 	CMPL    AX, R11
-	JNE     done
+	JNE     enterMap
 	MOVBLZX 1(R9)(SI*1), R12
 	LEAQ    2(SI)(R12*1), R12
 	CMPQ    R12, Pairs_end(R8)
@@ -151,6 +175,8 @@ ascii:
 
 	// CX is the 8 bytes after the tag.
 scalar:
+	CMPL AX, $(6<<3|2)
+	JEQ  enterMap
 	MOVQ 1(R9)(DI*1), CX
 	CMPL DX, $const_decimals
 	JNE  notInteger
@@ -201,6 +227,71 @@ notFloat:
 	CMPL    CX, $1
 	JLS     stagedScalar
 	JMP     done
+
+	// Names stay reachable from Records, so these stores need no write barrier.
+enterMap:
+	CMPB    R11, (R9)(SI*1)
+	JNE     done
+	MOVQ    Pairs_Depth(R8), R13
+	CMPQ    R13, Pairs_Levels(R8)
+	JGE     done
+	MOVQ    SI, DI
+	LENGTH
+	MOVQ    AX, R12
+	CMPQ    R12, Pairs_end(R8)
+	JGT     done
+	CMPB    (R9)(DI*1), $(1<<3|2)
+	JNE     done
+	VMOVDQU 1(R9)(DI*1), Y0
+	VMOVDQU 33(R9)(DI*1), Y2
+	GUESS(0, Name_head)
+	JZ      guessedMap
+	GUESS(1, Name_head)
+	JNZ     done
+
+guessedMap:
+	MOVL   (Name_head+pairHead_length)(BX), AX
+	TESTL  AX, AX
+	JZ     done
+	ADDQ   AX, DI
+	MOVQ   Pairs_Parent(R8), R14
+	CMPQ   R14, Name_parent(BX)
+	JNE    done
+	CMPB   Name_HasMaps(BX), $0
+	JEQ    done
+	LAST_FIELD(2<<3|2)
+	LAST_FIELD(6<<3|2)
+	IMUL3Q $pairLevel__size, R13, R13
+	MOVQ   Pairs_end(R8), AX
+	MOVQ   R14, (Pairs_outer+pairLevel_parent)(R8)(R13*1)
+	MOVQ   AX, (Pairs_outer+pairLevel_end)(R8)(R13*1)
+	MOVB   R11, (Pairs_outer+pairLevel_tag)(R8)(R13*1)
+	MOVQ   (Name_text+8)(BX), AX
+	ADDQ   AX, Pairs_mapBytes(R8)
+	INCQ   Pairs_Maps(R8)
+	INCQ   Pairs_Depth(R8)
+	MOVQ   BX, R10
+	MOVQ   DI, SI
+	MOVL   $(1<<3|2), R11
+
+	// BX is the level's parent, R12 its end and R11 its tag.
+level:
+	MOVQ BX, Pairs_Parent(R8)
+	MOVQ R12, Pairs_end(R8)
+	MOVB R11, Pairs_Tag(R8)
+	ORL  $((1<<3|2)<<16), R11
+	JMP  pair
+
+leaveMap:
+	MOVQ    Pairs_Depth(R8), R13
+	SUBQ    $1, R13
+	JCS     done
+	MOVQ    R13, Pairs_Depth(R8)
+	IMUL3Q  $pairLevel__size, R13, R13
+	MOVQ    (Pairs_outer+pairLevel_parent)(R8)(R13*1), BX
+	MOVQ    (Pairs_outer+pairLevel_end)(R8)(R13*1), R12
+	MOVBLZX (Pairs_outer+pairLevel_tag)(R8)(R13*1), R11
+	JMP     level
 
 // Here SI is the place before the member, R11 the proposed ids, and R12 the end of the text so far.
 

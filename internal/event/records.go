@@ -285,11 +285,16 @@ func (r *Records) Text(n *Name, text []byte) {
 }
 
 func (r *Records) noteStaged(n *Name) {
-	n.stage.rows[n.staged%stageValues] = r.p.row
-	n.staged++
-	if n.staged == stageValues {
+	if n.noteStaged(r.p.row) {
 		r.addStaged(n)
 	}
+}
+
+// noteStaged counts the value that has been written to the stage's next place.
+func (n *Name) noteStaged(row uint32) (full bool) {
+	n.stage.rows[n.staged%stageValues] = row
+	n.staged++
+	return n.staged == stageValues
 }
 
 func (r *Records) textAsJSON(n *Name, text []byte) {

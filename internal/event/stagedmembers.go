@@ -40,7 +40,7 @@ const memberSlack = 1 + len(pairHead{}.bytes) + maxStagedTextBytes + 1
 
 // memberHeadOf returns a name in quotes, a colon and a quote, unless the name is long or needs escapes.
 func memberHeadOf(name []byte) (h pairHead) {
-	if len(name)+len(`"":"`) <= len(h.bytes) && plainRun(name, 0) == len(name) {
+	if len(name)+len(`"":"`) <= len(h.bytes) && IsPlain(name) {
 		h.length = uint32(len(append(append(append(h.bytes[:0], '"'), name...), `":"`...)))
 		h.bits = 1<<h.length - 1
 	}
@@ -53,7 +53,9 @@ func (r *Records) AddProposed() {
 	for _, id := range r.proposed {
 		n := r.all[id]
 		n.record = r.record
-		r.noteStaged(n)
+		if n.noteStaged(r.p.row) {
+			r.addStaged(n)
+		}
 	}
 	r.fields, r.p.values, r.size = r.fields+count, r.p.values+count, r.size+r.proposedBytes+len(`"":,`)*count
 	r.DropProposed()

@@ -32,6 +32,11 @@ func plainRun(data []byte, i int) int {
 	return i
 }
 
+// IsPlain reports whether all of a text is a plainRun. It may read, and ignore, bytes within its capacity.
+func IsPlain(text []byte) bool {
+	return plainRun(text[:min(cap(text), (len(text)+7)&^7)], 0) >= len(text)
+}
+
 // PlainBytes returns how many of a word's first bytes stand for themselves in a JSON string, and are ASCII.
 func PlainBytes(word uint64) int { return bits.TrailingZeros64(unplain(word)) >> 3 }
 

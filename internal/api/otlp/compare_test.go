@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -240,9 +241,19 @@ func regularRequest(seed uint64, inJSON bool) []byte {
 		return list
 	}
 	scope := &logs.ScopeLogs{Scope: &common.InstrumentationScope{Attributes: pairs(inner)}}
-	for range r.IntN(80) {
-		nested := &common.AnyValue{Value: &common.AnyValue_KvlistValue{KvlistValue: &common.KeyValueList{Values: pairs(inner)}}}
-		scope.LogRecords = append(scope.LogRecords, &logs.LogRecord{Attributes: append(pairs(own), &common.KeyValue{Key: "m", Value: nested})})
+	// Maps lie one within another, each between other pairs.
+	var nest func(levels int) *common.KeyValue
+	nest = func(levels int) *common.KeyValue {
+		list := pairs(inner)
+		if levels > 1 {
+			list = list[:min(len(list), 2)]
+			list = slices.Insert(list, len(list)/2, nest(levels-1))
+		}
+		return &common.KeyValue{Key: "m", Value: &common.AnyValue{Value: &common.AnyValue_KvlistValue{KvlistValue: &common.KeyValueList{Values: list}}}}
+	}
+	levels := eventtest.Pick(r, 1, 1, 1, 2, 3, 6, event.MaxDepth-r.IntN(2))
+	for range r.IntN(80) / max(levels/4, 1) {
+		scope.LogRecords = append(scope.LogRecords, &logs.LogRecord{Attributes: append(pairs(own), nest(levels))})
 	}
 	request := &logs.LogsData{ResourceLogs: []*logs.ResourceLogs{{ScopeLogs: []*logs.ScopeLogs{scope}}}}
 	sent, _ := proto.Marshal(request)
@@ -287,6 +298,8 @@ func requestOf(records ...string) []byte {
 
 func TestPairsThatAreNearlyUsual(t *testing.T) {
 	values := []string{"\x0a\x02ab", "\x0a\x10sixteen letters.", "\x18\x81\x01", "\x21\x00\x00\x00\x00\x00\x00\xf8\x3f", "\x10\x01"}
+	inMap := func(key string) string { return bytesField(1, bytesField(1, key), bytesField(2, values[0])) }
+	values = append(values, bytesField(6, inMap("a"), inMap("b")), bytesField(6, inMap(strings.Repeat("a", 55)), inMap(strings.Repeat("b", 55))))
 	padding := bytesField(5, bytesField(1, strings.Repeat("x", 200)))
 	for _, v := range values {
 		usual := pairField("k", v)
@@ -301,6 +314,22 @@ func TestPairsThatAreNearlyUsual(t *testing.T) {
 		for _, pair := range odd {
 			compare(t, false, false, requestOf(usual, usual, pair, pair, usual+padding))
 		}
+	}
+}
+
+func TestKnownMapsCountAgainstTheBoundOnLevels(t *testing.T) {
+	// A dotted key gives a map the name that it would have many levels down.
+	nested := func(keys ...string) string {
+		v := "\x10\x01"
+		for _, key := range slices.Backward(keys[1:]) {
+			v = bytesField(6, bytesField(1, bytesField(1, key), bytesField(2, v)))
+		}
+		return pairField(keys[0], v)
+	}
+	for levels := event.MaxDepth - 1; levels <= event.MaxDepth+1; levels++ {
+		keys := slices.Repeat([]string{"m"}, levels)
+		shallow, deep := nested(strings.Join(keys[3:], "."), "m", "m", "m"), nested(keys...)
+		compare(t, false, false, requestOf(shallow, shallow, deep, deep, deep, bytesField(5, bytesField(1, strings.Repeat("x", 200)))))
 	}
 }
 

@@ -26,6 +26,8 @@ type jsonDecoder struct {
 	in       event.Scanner
 	data     []byte
 	metadata []field
+	// unescaped has the texts of the present labels and metadata that had escapes.
+	unescaped []byte
 	// unknown is the first name in a stream that is not known, and lacking is set by a stream without labels or entries.
 	// Together they refuse the request, since what seems to be missing may be under that name.
 	unknown []byte
@@ -72,7 +74,7 @@ func (d *jsonDecoder) refuseName(name []byte) {
 
 func (d *jsonDecoder) stream() {
 	in := &d.in
-	d.labels = d.labels[:0]
+	d.labels, d.unescaped = d.labels[:0], d.unescaped[:0]
 	// Entries that come before the labels are passed over, and read from entriesAt once the stream has ended.
 	var hasLabels, hasValues bool
 	entriesAt, entries := 0, 0
@@ -134,6 +136,7 @@ func (d *jsonDecoder) entry() bool {
 		if c := in.Peek(); c != '{' && c != 'n' {
 			return false
 		}
+		ofLabels := len(d.unescaped)
 		d.metadata = d.fields(d.metadata[:0], true)
 		d.AddProposed()
 		for i := range d.metadata {
@@ -141,6 +144,7 @@ func (d *jsonDecoder) entry() bool {
 			f.name = d.metadataName(f.name)
 			d.add(f)
 		}
+		d.unescaped = d.unescaped[:ofLabels]
 		if in.Next(']') {
 			return false
 		}
@@ -214,7 +218,11 @@ func (d *jsonDecoder) field() field {
 	start := in.At
 	f.value = in.String()
 	if !in.Failed() && len(f.value) != in.At-start-len(`""`) { // it had escapes, and so will not last
-		f.value, f.isJSON = d.data[start:in.At], true
+		d.unescaped = d.Extend(d.unescaped, len(f.value))
+		if from := len(d.unescaped); d.Err() == nil {
+			d.unescaped = append(d.unescaped, f.value...)
+			f.value = d.unescaped[from:]
+		}
 	}
 	return f
 }

@@ -27,21 +27,39 @@ func (d *decoder) hasRoom() bool {
 	return d.reason == ""
 }
 
-// usualPairs adds those that the kernel takes of some KeyValues, and returns the rest.
-func (d *decoder) usualPairs(parent *event.Name, pairs []byte, number protowire.Number) []byte {
+// usualPairs adds those that the kernel takes of some KeyValues, or has begun to, and returns the rest.
+func (d *decoder) usualPairs(fallback string, parent *event.Name, pairs []byte, number protowire.Number) []byte {
 	if len(pairs) == 0 || !d.going() {
 		return pairs
 	}
-	d.pairs.Tag, d.pairs.Parent = byte(number<<3|2), parent
+	d.pairs.Tag, d.pairs.Parent, d.pairs.Levels = byte(number<<3|2), parent, event.MaxDepth-1-d.maps
 	rest, taken, bytes := d.AddPairs(&d.pairs, pairs, event.MaxEventFields-d.Fields())
-	d.messages += 2 * taken
-	d.spend(bytes + taken)
+	d.messages += 2*taken + 3*d.pairs.Maps - d.pairs.Depth // restOfMap counts a list
+	d.spend(bytes + taken + d.pairs.Maps)
+	if d.pairs.Depth > 0 {
+		return d.leaveMaps(fallback, d.pairs, rest)
+	}
 	return rest
+}
+
+func (d *decoder) leaveMaps(fallback string, run event.Pairs, rest []byte) []byte {
+	d.maps += run.Depth
+	for ; run.Depth > 0; d.maps-- {
+		d.restOfMap(fallback, run.Parent, rest)
+		rest = d.Leave(&run)
+	}
+	return rest
+}
+
+func (d *decoder) restOfMap(fallback string, name *event.Name, data []byte) {
+	if rest := d.items(mapValue, data); len(rest) > 0 {
+		d.otherPairs(fallback, name, rest, listValues)
+	}
 }
 
 // attributes adds a repeated field of KeyValues. A name that is taken gets fallback before it.
 func (d *decoder) attributes(fallback string, pairs []byte, number protowire.Number) {
-	if rest := d.usualPairs(nil, pairs, number); len(rest) > 0 {
+	if rest := d.usualPairs(fallback, nil, pairs, number); len(rest) > 0 {
 		d.otherPairs(fallback, nil, rest, number)
 	}
 }
@@ -53,7 +71,7 @@ func (d *decoder) otherPairs(fallback string, parent *event.Name, pairs []byte, 
 		prefix = len(parent.Bytes()) + 1
 	}
 	var v datum
-	for ; len(pairs) > 0 && d.going(); pairs = d.usualPairs(parent, pairs, number) {
+	for ; len(pairs) > 0 && d.going(); pairs = d.usualPairs(fallback, parent, pairs, number) {
 		var data []byte
 		data, pairs = d.nextItem(pairs, number)
 		key := d.pair(data, &v)
@@ -67,6 +85,7 @@ func (d *decoder) otherPairs(fallback string, parent *event.Name, pairs []byte, 
 		}
 		n := d.Name(parent, key)
 		if v.kind == mapValue {
+			n.HasMaps = true
 			d.flatten(fallback, n, v.bytes)
 			continue
 		}
@@ -100,9 +119,7 @@ func (d *decoder) rename(fallback string, n *event.Name) *event.Name {
 func (d *decoder) flatten(fallback string, name *event.Name, data []byte) {
 	d.maps++
 	d.checkLevel(d.maps + 1)
-	if rest := d.items(mapValue, d.usualPairs(name, data, listValues)); len(rest) > 0 {
-		d.otherPairs(fallback, name, rest, listValues)
-	}
+	d.restOfMap(fallback, name, d.usualPairs(fallback, name, data, listValues))
 	d.maps--
 }
 
@@ -170,7 +187,13 @@ func (d *decoder) appendRaw(text string) {
 	}
 }
 
-func (d *decoder) appendString(text []byte) { d.text = d.AppendQuoted(d.text, d.Repaired(text)) }
+func (d *decoder) appendString(text []byte) {
+	if !event.IsPlain(text) {
+		d.text = d.AppendQuoted(d.text, d.Repaired(text))
+	} else if d.room(len(text) + 2) {
+		d.text = append(append(append(d.text, '"'), text...), '"')
+	}
+}
 
 func (d *decoder) appendScalar(v value.Value) {
 	const mostBytes = 32

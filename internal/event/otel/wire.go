@@ -76,7 +76,8 @@ func (d *decoder) mistyped(f *field, tag protobuf.Tag) *field {
 // The caller must read or check each message that it is given.
 func (d *decoder) split(m *message, data []byte, parts []part) (last protowire.Number) {
 	d.messages++
-	for rest := data; len(rest) > 0; {
+	rest, last := d.splitUsual(m, data, parts)
+	for len(rest) > 0 {
 		tag, number, content, after := protobuf.Next(rest)
 		if tag == 0 || tag.Number() > protowire.MaxValidNumber {
 			d.Fail(ErrMalformed)
@@ -110,6 +111,38 @@ func (d *decoder) split(m *message, data []byte, parts []part) (last protowire.N
 		}
 	}
 	return last
+}
+
+// splitUsual begins split. It goes on for as long as fields are short, and come in the order of their numbers.
+func (d *decoder) splitUsual(m *message, data []byte, parts []part) (rest []byte, last protowire.Number) {
+	for len(data) > 1 && data[0] < 0x80 {
+		number := protowire.Number(data[0] >> 3)
+		f, end := m.byNumber[number], 0
+		if f == nil || number <= last || f.exclusive || f.wire != protowire.Type(data[0]&7) {
+			break
+		}
+		switch p := &parts[number]; {
+		case f.wire == protowire.BytesType && f.repeated:
+			end = len(data) - len(protobuf.SkipRun(data, data[0]))
+			if end > 0 {
+				p.bytes = data[:end]
+			}
+		case f.wire == protowire.BytesType:
+			if from, to := protobuf.Short(data); to <= len(data) {
+				p.bytes, end = data[from:to], to
+			}
+		case f.wire == protowire.Fixed64Type && len(data) > 8:
+			p.number, end = binary.LittleEndian.Uint64(data[1:]), 9
+		case f.wire == protowire.VarintType && data[1] < 0x80:
+			p.number, end = uint64(data[1]), 2
+		}
+		if end == 0 {
+			break
+		}
+		d.work++
+		data, last = data[end:], number
+	}
+	return data, last
 }
 
 // discard checks a field that will not be read as it is.
