@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"math"
 	"time"
 )
@@ -20,6 +21,9 @@ const (
 	// probeLateness does the same for batches that are on their way, or wait to be read. They
 	// would be a large part of those that are expected just after a probe.
 	probeLateness = 75 * time.Millisecond
+	// A stall of this node or of the senders looks like a slowdown, but their batches then all come at once.
+	// So one slowdown in a cycle is forgiven if it is made up for within catchUpTime.
+	catchUpTime = 100 * time.Millisecond
 	// A pause of the senders is no slowdown, and a probe that falls in one sees nothing. So after one, a node probes anew.
 	// That probe is its own, so it may end once it has had ampleProbed batches in leastProbeTime or more.
 	pause          = time.Second
@@ -40,10 +44,12 @@ type lingerProbe struct {
 	probedFrom    time.Time
 	probed, after int
 	// probing is set if this cycle has a probe, and otherwise probed is an earlier one's. Either took probeTook.
-	probing   bool
-	probeTook time.Duration
-	slowed    bool
-	last      time.Time // arrival
+	probing     bool
+	probeTook   time.Duration
+	slowed      bool
+	firstSlowed time.Time
+	forgiven    bool
+	last        time.Time // arrival
 	// overlapped is when a batch last came before another had been answered. One
 	// sender that waits for its receipts never does that.
 	overlapped time.Time
@@ -78,8 +84,11 @@ func (p *lingerProbe) arrive(now time.Time, overlaps bool) bool {
 	}
 	// A probe that saw more batches is less a matter of chance.
 	expected := float64(p.probed) * float64(held-probeLateness) / float64(p.probeTook)
-	if expected*max(0.5, 0.9-2/math.Sqrt(float64(p.probed))) > float64(p.after+probeSlack) {
-		p.slowed = true
+	switch {
+	case expected*max(0.5, 0.9-2/math.Sqrt(float64(p.probed))) > float64(p.after+probeSlack):
+		p.slowed, p.firstSlowed = true, cmp.Or(p.firstSlowed, now)
+	case p.slowed && !p.forgiven && float64(p.after) >= expected && now.Sub(p.firstSlowed) < catchUpTime:
+		p.slowed, p.forgiven = false, true
 	}
 	return !p.slowed && now.Sub(p.overlapped) < probeCycle
 }

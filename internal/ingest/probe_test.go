@@ -46,3 +46,22 @@ func TestSendersThatAwaitReceiptsAreHeldOnlyOnceInACycleForAllTheirPauses(t *tes
 		t.Errorf("they were held %d times", holds)
 	}
 }
+
+func TestSendersOnTimersLingerOnAfterAStall(t *testing.T) {
+	const gap, batches = 2 * time.Millisecond, 2000
+	const stallFrom, stallTo = 110 * time.Millisecond, 400 * time.Millisecond
+	var p lingerProbe
+	start, held := time.Unix(1_800_000_000, 0).Add(777*time.Millisecond), 0
+	for i := range batches {
+		at := time.Duration(i) * gap
+		if at > stallFrom {
+			at = max(at, stallTo)
+		}
+		if p.arrive(start.Add(at), i > 0) {
+			held++
+		}
+	}
+	if held < batches*8/10 {
+		t.Errorf("only %d batches were held", held)
+	}
+}
