@@ -1,12 +1,14 @@
 package ingest
 
 import (
+	"errors"
+	"runtime"
+
 	"github.com/klauspost/compress/snappy"
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/inflate"
-	"github.com/lanternwatch/shardlog/internal/base/unzstd"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
@@ -38,7 +40,7 @@ func decompress(text *buffer, sent []byte, encoding Encoding) ([]byte, error) {
 	case Gzip:
 		err = gunzip(text, sent)
 	case Zstd:
-		err = decodeZstd(text, sent)
+		err = unzstd(text, sent)
 	case Snappy:
 		err = unsnappy(text, sent)
 	default:
@@ -51,25 +53,10 @@ func decompress(text *buffer, sent []byte, encoding Encoding) ([]byte, error) {
 }
 
 func gunzip(body *buffer, packed []byte) error {
+	const mostRoom = event.MaxBodyBytes + inflate.Slack
+	hint := inflate.SizeHint(packed) + inflate.Slack
 	// The hint is believed once much of it has come true, since the end of a file that is cut short says anything.
-	return body.take(inflate.Gunzip(nil, packed, body.growth(packed, inflate.SizeHint(packed)+inflate.Slack, inflate.Slack)))
-}
-
-func decodeZstd(body *buffer, packed []byte) error {
-	if h := new(zstd.Header); h.Decode(packed) == nil && h.HasFCS {
-		if h.FrameContentSize > event.MaxBodyBytes {
-			return errBodyTooLarge
-		}
-		if err := body.grow(int(h.FrameContentSize) + unzstd.Slack); err != nil {
-			return err
-		}
-	}
-	return body.take(unzstd.Decode(body.data, packed, body.growth(packed, 0, unzstd.Slack)))
-}
-
-// growth returns how a decompressor makes room in the buffer. It probably needs hint bytes, of which slack are past the text.
-func (b *buffer) growth(packed []byte, hint, slack int) func(text []byte, n int) ([]byte, error) {
-	return func(text []byte, n int) ([]byte, error) {
+	text, err := inflate.Gunzip(nil, packed, func(text []byte, n int) ([]byte, error) {
 		if len(text)+n > event.MaxBodyBytes {
 			return nil, errBodyTooLarge
 		}
@@ -77,22 +64,59 @@ func (b *buffer) growth(packed []byte, hint, slack int) func(text []byte, n int)
 		if len(text)+n <= hint && hint <= 4*size {
 			size = hint
 		}
-		b.data = text
-		err := b.grow(min(size, event.MaxBodyBytes+slack))
-		return b.data, err
-	}
-}
-
-// take ends a decompression.
-func (b *buffer) take(text []byte, err error) error {
+		body.data = text
+		err := body.grow(min(size, mostRoom))
+		return body.data, err
+	})
 	if err != nil {
 		return err
 	}
-	b.data = text
+	body.data = text
 	if len(text) > event.MaxBodyBytes {
 		return errBodyTooLarge
 	}
 	return nil
+}
+
+// zstdReader decodes straight into the body, which so is its only window. Its
+// options are constants that the library accepts, so that returns no error.
+var zstdReader, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(runtime.NumCPU()), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxWindow(1<<31))
+
+func unzstd(body *buffer, packed []byte) error {
+	// The decoder is quickest with slack to write past the end. Running out of
+	// room has no error of its own, but happens only within a block of the end.
+	const slack, blockRoom = 16, 129 << 10
+	const mostRoom = event.MaxBodyBytes + blockRoom
+	size := usualRatio * len(packed)
+	if h := new(zstd.Header); h.Decode(packed) == nil && h.HasFCS {
+		if h.FrameContentSize > event.MaxBodyBytes {
+			return errBodyTooLarge
+		}
+		size = int(h.FrameContentSize)
+	}
+	for {
+		size = min(size, mostRoom)
+		if err := body.grow(size + slack); err != nil {
+			return err
+		}
+		out, err := zstdReader.DecodeAll(packed, body.data)
+		tooSmall := errors.Is(err, zstd.ErrDecoderSizeExceeded) || err != nil && len(out)+blockRoom > cap(body.data)
+		switch {
+		case len(out) > event.MaxBodyBytes || tooSmall && size == mostRoom:
+			return errBodyTooLarge
+		case tooSmall:
+			size = 4 * cap(body.data)
+			body.free()
+		case err != nil:
+			return err
+		default:
+			if len(out) > 0 && &out[0] != &body.data[:1][0] {
+				copy(body.data[:len(out)], out) // it moved after all
+			}
+			body.data = body.data[:len(out)]
+			return nil
+		}
+	}
 }
 
 func unsnappy(body *buffer, packed []byte) error {

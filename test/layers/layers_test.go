@@ -51,7 +51,7 @@ var innerLayers = map[string][][]string{
 		{"access"},
 		{"apierr", "codec", "elastic", "value"},
 		{"numeric", "words"},
-		{"beat", "crc32c", "drain", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "pool", "prefetch", "simtime", "socket", "substring", "unzstd", "version", "wire"},
+		{"beat", "crc32c", "drain", "duration", "grow", "inflate", "intern", "lazymap", "login", "logtypes", "pool", "prefetch", "simtime", "socket", "substring", "version", "wire"},
 	},
 }
 
