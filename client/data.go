@@ -64,13 +64,23 @@ func (c *Client) Send(ctx context.Context, dataset string, b Batch) (Receipt, er
 	return c.send(ctx, dataset, b, isNew)
 }
 
+// Replace swaps all of a dataset's events for one batch, as for a lookup table. No answer sees
+// both, or neither. It needs the manage scope, and creates the dataset if need be.
+func (c *Client) Replace(ctx context.Context, dataset string, b Batch) (Receipt, error) {
+	return c.upload(ctx, call{method: http.MethodPut, header: http.Header{"Idempotency-Key": {cmp.Or(b.Key, NewKey())}}}, dataset, b)
+}
+
 func (c *Client) send(ctx context.Context, dataset string, b Batch, unacknowledged bool) (Receipt, error) {
 	return c.post(ctx, dataset, b, http.Header{"Idempotency-Key": {b.Key}}, unacknowledged)
 }
 
 // post sends b's events with the header that identifies them.
 func (c *Client) post(ctx context.Context, dataset string, b Batch, header http.Header, unacknowledged bool) (Receipt, error) {
-	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/events", body: b.Body, header: header, unacknowledged: unacknowledged}
+	return c.upload(ctx, call{method: http.MethodPost, header: header, unacknowledged: unacknowledged}, dataset, b)
+}
+
+func (c *Client) upload(ctx context.Context, k call, dataset string, b Batch) (Receipt, error) {
+	k.path, k.body = datasetPath(dataset)+"/events", b.Body
 	k.header.Set("Content-Type", cmp.Or(b.ContentType, NDJSON))
 	if b.Compressed {
 		k.header.Set("Content-Encoding", "zstd")

@@ -32,6 +32,23 @@ paths:
       responses:
         "200": {description: Fsynced on a majority, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
         default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: replace
+      summary: Replace all of a dataset's events with one batch (manage)
+      parameters:
+        - {$ref: "#/components/parameters/dataset"}
+        - {$ref: "#/components/parameters/key"}
+        - {$ref: "#/components/parameters/epoch"}
+        - {$ref: "#/components/parameters/encoding"}
+      requestBody:
+        required: true
+        content:
+          application/x-ndjson: {}
+          application/vnd.apache.arrow.stream: {}
+          application/json: {schema: {oneOf: [{type: object}, {type: array, items: {type: object}}]}}
+      responses:
+        "200": {description: No shard has the old events, content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/datasets/{dataset}/sources/{source}:
     parameters: [{$ref: "#/components/parameters/dataset"}, {name: source, in: path, required: true, schema: {type: string}}]
     get:
@@ -409,7 +426,7 @@ paths:
                       properties:
                         position: {type: integer}
                         time: {type: string, format: date-time}
-                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, set_zones, finalize_upgrade, confirm_time, put_dataset, delete_events, drop_dataset,
+                        action: {type: string, enum: [put_tenant, drop_tenant, create_token, revoke_token, set_node, set_zones, finalize_upgrade, confirm_time, put_dataset, delete_events, replace_events, drop_dataset,
                           sign_in, put_group, drop_group, put_rule, delete_rule, put_silence, delete_silence, put_dashboard, delete_dashboard]}
                         shard: {type: integer, description: "The log that position is in, unless that is the control log"}
                         subject: {type: string, description: The tenant or the node}

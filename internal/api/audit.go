@@ -150,6 +150,8 @@ func describeAuditEntry(e shard.DatasetAuditEntry) (action, detail string) {
 	switch e.Action {
 	case shard.AuditDelete:
 		return "delete_events", detail
+	case shard.AuditReplace:
+		return "replace_events", detail
 	case shard.AuditDrop:
 		return "drop_dataset", detail
 	}

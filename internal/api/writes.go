@@ -35,6 +35,7 @@ const ingestRoute = "POST /v1/datasets/{dataset}/events"
 const (
 	deleteRoute    = "POST /v1/datasets/{dataset}/deletes"
 	configureRoute = "PUT /v1/datasets/{dataset}"
+	replaceRoute   = "PUT /v1/datasets/{dataset}/events"
 	dropRoute      = "DELETE /v1/datasets/{dataset}"
 )
 
@@ -50,6 +51,7 @@ func shedUnread(err error) error {
 
 func (s *server) routeWrites() {
 	s.handleGrant(ingestRoute, access.Ingest, s.ingest)
+	s.handleGrant(replaceRoute, access.Manage, s.ingest)
 	s.handleGrant("DELETE "+sourcePath, access.Manage, s.forgetSource)
 	s.handleGrant(deleteRoute, access.Manage, s.delete)
 	s.handleGrant(configureRoute, access.Manage, s.configure)
@@ -100,6 +102,13 @@ func (s *server) ingest(r *http.Request, t control.Grant) (any, error) {
 	}
 	if body, ok := r.Body.(*pacedBody); ok {
 		req.Interrupt = body.interrupt
+	}
+	if r.Pattern == replaceRoute {
+		if req.Offsets != nil {
+			return nil, apierr.New(apierr.BadRequest, "a replacement is no part of a source: give it an Idempotency-Key")
+		}
+		req.Replaces = true
+		return s.Writes.Ingest(r.Context(), auditedTenant(t), req)
 	}
 	return s.Writes.Ingest(r.Context(), ingestTenant(t), req)
 }

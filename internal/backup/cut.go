@@ -12,7 +12,7 @@ import (
 
 // The snapshots are taken at different moments, so one may have a delete, and another lack a batch that was
 // acknowledged before that was sent. After a restore the batch would be sent again, and land above the delete.
-// So each snapshot is brought forward, by replaying its log, to a causally consistent cut: with any delete, drop
+// So each snapshot is brought forward, by replaying its log, to a causally consistent cut: with any delete, drop, replacement
 // or change of settings (a call), the backup holds all of that dataset's records that were acknowledged before it.
 //
 // Stamps can't say which those are, since two logs' may differ by more than the time between two requests.
@@ -168,7 +168,7 @@ func needsOf(record shard.Record) map[logtypes.Shard]logtypes.Position {
 func datasetOf(record shard.Record) (id shard.DatasetID, isStep, changes bool) {
 	switch r := record.(type) {
 	case *shard.Data:
-		return r.Dataset, true, false
+		return r.Dataset, true, r.Replaces != nil
 	case *shard.Advance:
 		return r.Dataset, true, false
 	case *shard.TakeSources:

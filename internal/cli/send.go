@@ -24,7 +24,8 @@ type Send struct {
 	Dataset string   `arg:"" help:"Dataset to add to. The first batch creates it."`
 	Files   []string `arg:"" optional:"" help:"NDJSON, JSON, CSV or Arrow files, plain, gzip or zstd, or Parquet files. Each is checked first, and only what the dataset lacks of it is sent. By default standard input, all of which is sent."`
 	Again   bool     `help:"Send all of each file anew, even if it was sent before."`
-	Growing bool     `help:"The files are still being written: leave a last line that has no line end for the next run."`
+	Growing bool     `help:"The files are still being written: leave a last line that has no line end for the next run." xor:"growing"`
+	Replace bool     `help:"Replace all of the dataset's events with these in one step, as for a lookup table. It needs the manage scope." xor:"growing"`
 	eventfile.Options
 }
 
@@ -44,6 +45,9 @@ func (c *Send) Run(ctx context.Context) error {
 	}
 	if len(c.Text) > 0 && !slices.ContainsFunc(c.Files, c.IsCSV) {
 		return errors.New("--text is for CSV: give --format csv, or a file whose name ends in .csv")
+	}
+	if c.Replace {
+		return c.replace(ctx, api)
 	}
 	s, began := &sender{Send: c, api: api}, time.Now()
 	for _, name := range c.Files {
@@ -77,11 +81,10 @@ func (s *sender) send(ctx context.Context, name string) error {
 			return nil
 		}
 	}
-	events, err := eventfile.Open(file, s.Options)
+	events, err := s.open(file, name)
 	if err != nil {
 		return err
 	}
-	events.Warn = func(warning string) { fmt.Fprintf(os.Stderr, "warning: %s: %s\n", name, warning) }
 	if name != "-" && events.IsRegular() {
 		return s.sendFile(ctx, name, events)
 	}
@@ -92,14 +95,26 @@ func (s *sender) send(ctx context.Context, name string) error {
 	bar := newByteBar(total, "sending")
 	defer bar.Finish()
 	events.Progress = progress{bar}
-	// A read from a pipe or a terminal cannot be interrupted, so don't wait for one.
+	return unlessInterrupted(ctx, "batches under way may have been saved too", func() error { return s.sendStream(ctx, events) })
+}
+
+func (c *Send) open(file *os.File, name string) (*eventfile.File, error) {
+	events, err := eventfile.Open(file, c.Options)
+	if err == nil {
+		events.Warn = func(warning string) { fmt.Fprintf(os.Stderr, "warning: %s: %s\n", name, warning) }
+	}
+	return events, err
+}
+
+// unlessInterrupted does not wait for a read from a pipe or a terminal, which cannot be interrupted.
+func unlessInterrupted(ctx context.Context, outcome string, read func() error) error {
 	result := make(chan error, 1)
-	go func() { result <- s.sendStream(ctx, events) }()
+	go func() { result <- read() }()
 	select {
 	case err := <-result:
 		return err
 	case <-ctx.Done():
-		return errors.New("interrupted; batches under way may have been saved too")
+		return errors.New("interrupted; " + outcome)
 	}
 }
 

@@ -106,11 +106,14 @@ func (e *Export) readLog(ctx context.Context, t *shardTail) error {
 			if entry.Position > t.end.position || !bytes.Contains(entry.Record, []byte(e.dataset.Name)) {
 				continue
 			}
-			switch record, err := shard.Effect(entry); r := record.(type) {
-			case nil:
-				if err != nil {
-					return err
-				}
+			record, emptied, err := shard.Effect(entry)
+			if err != nil {
+				return err
+			}
+			if emptied == e.dataset && len(t.arrivals) > 0 {
+				t.snapshot.Deletes = append(t.snapshot.Deletes, shard.Predicate{Position: entry.Position, Time: entry.Time, Where: "true", Covers: shard.Always})
+			}
+			switch r := record.(type) {
 			case *shard.Data:
 				if r.Dataset == e.dataset {
 					if len(t.arrivals) < mostArrivals {

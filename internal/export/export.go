@@ -309,6 +309,12 @@ func (e *Export) takeSnapshots(ctx context.Context) error {
 	if e.snapshots[len(e.shards)-1] == nil {
 		return errors.New("the export was cancelled")
 	}
+	common := shard.AnyGeneration
+	for _, s := range e.snapshots {
+		if !common.Narrow(s.Generations()) {
+			return shard.ErrBeingReplaced
+		}
+	}
 	return nil
 }
 

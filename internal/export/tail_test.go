@@ -41,8 +41,7 @@ func newTailer(t *testing.T, where string) *tailer {
 	return r
 }
 
-// sendRows saves a batch twice under its key.
-func (r *tailer) sendRows(n int) {
+func (r *tailer) nextBlock(n int) writer.Block {
 	var rows []block.Row
 	for range n {
 		rows = append(rows, block.Row{Time: int64(r.sent % 7), Fields: map[string]any{"n": int64(r.sent)}})
@@ -51,13 +50,17 @@ func (r *tailer) sendRows(n int) {
 	}
 	data, upload, err := encodeRows(rows)
 	r.must(err)
-	key := shard.KeyOf(fmt.Sprint(r.sent))
+	batch := shard.Batch{Key: shard.KeyOf(fmt.Sprint(r.sent)), Keyed: true}
+	return writer.Block{Bytes: data, Upload: upload, Fields: []shard.Field{{Name: "n", Types: shard.Number}}, Batches: []shard.Batch{batch}}
+}
+
+// sendRows saves a batch twice under its key.
+func (r *tailer) sendRows(n int) {
+	b := r.nextBlock(n)
 	for range 2 {
-		to, err := r.writer.Route(r.Context(), r.id, key)
+		to, err := r.writer.Route(r.Context(), r.id, b.Batches[0].Key)
 		r.must(err)
-		_, err = r.writer.Save(r.Context(), r.id, to, writer.Block{
-			Bytes: data, Upload: upload, Fields: []shard.Field{{Name: "n", Types: shard.Number}}, Batches: []shard.Batch{{Key: key, Keyed: true}},
-		})
+		_, err = r.writer.Save(r.Context(), r.id, to, b)
 		r.must(err)
 	}
 }
@@ -126,6 +129,28 @@ func TestATailGivesEachEventOnceThroughWidthsDeletesAndDrops(t *testing.T) {
 				t.Errorf("it left out %v, said that it missed %d, and warned %q", slices.Sorted(maps.Keys(r.unread)), r.missed, r.warnings)
 			}
 		})
+	}
+}
+
+func TestATailGivesAReplacementAndNotWhatThatTook(t *testing.T) {
+	r := newTailer(t, "")
+	r.widen(4)
+	for round := range 6 {
+		for range 8 {
+			r.sendRows(2)
+		}
+		clear(r.unread)
+		_, err := r.writer.Replace(t.Context(), r.id, r.nextBlock(3), "")
+		r.must(err)
+		r.sendRows(2)
+		r.widen(2 << (round % 2))
+		if round%3 == 0 {
+			continue
+		}
+		r.readAll()
+		if len(r.unread) > 0 || r.missed > 0 || len(r.warnings) > 0 {
+			t.Fatalf("it left out %v, missed %d, and warned %q", r.unread, r.missed, r.warnings)
+		}
 	}
 }
 

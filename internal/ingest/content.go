@@ -20,6 +20,8 @@ func (b *batch) hash(text []byte) {
 	case b.selection != 0:
 		b.Content, b.Tail = b.selection, idempotency.SelectionTail
 		b.earlier = &shard.Content{Hash: b.selection, Earlier: b.selection}
+	case b.replaces:
+		b.Content, b.Tail = idempotency.HashBody(text)
 	case b.Keyed:
 		b.Content, b.Tail = idempotency.HashBody(text)
 		if b.earlier != nil || len(b.sent.data) > maxKeptBytes {
@@ -29,7 +31,7 @@ func (b *batch) hash(text []byte) {
 }
 
 // mayHashAgain reports whether a batch that has been parsed still needs its body.
-func (b *batch) mayHashAgain() bool { return b.Keyed && b.earlier == nil }
+func (b *batch) mayHashAgain() bool { return b.Keyed && b.earlier == nil && !b.replaces }
 
 // answerIfRepeat returns the refusal, unless the batch was saved when the quotas
 // still allowed it, or by a version that hashed its content otherwise. Its sender would

@@ -68,10 +68,11 @@ type batch struct {
 	charged bool
 	// earlier, unless it is nil, gets the hashes that earlier builds gave its body: see content.go.
 	earlier *shard.Content
-	// prepaid, selection and homeOnly are as in Request.
+	// prepaid, selection, homeOnly and replaces are as in Request.
 	prepaid   bool
 	selection uint64
 	homeOnly  bool
+	replaces  bool
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
 	// order is for a batch of a source.
@@ -122,7 +123,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	defer held.Release()
 	held.Beside(r.ConversionBytes)
 	b := &batch{
-		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly,
+		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly, replaces: r.Replaces,
 		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx),
 	}
 	defer b.sent.free()
@@ -170,6 +171,9 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 // admit saves a batch that has just arrived whole.
 func (n *Node) admit(ctx context.Context, b *batch) (receipt Receipt, err error) {
 	b.queueTimeout, b.received, b.hungUp = n.overload.queueTimeout(b.tenant.ID), time.Now(), ctx.Done()
+	if b.replaces {
+		return n.replace(ctx, b)
+	}
 	defer func() { n.sequencer.end(b, receipt.Position != 0) }()
 	receipt, err = n.save(ctx, b)
 	if b.Keyed && writer.IsRefusal(err) || b.rows > 0 && apierr.Is(err, apierr.KeyReused) {
@@ -272,8 +276,7 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 	} else if err != nil {
 		return writer.Saved{}, err
 	}
-	timeout := n.cfg.SaveTimeout + time.Duration(len(b.Bytes)/slowestSave)*time.Second
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), n.saveTimeout(b))
 	defer cancel()
 	if g.lingers {
 		ctx = blob.LeaveBy(log.InBurst(ctx), departure(time.Now(), g.batches[0].received.Add(n.cfg.Linger)))
@@ -289,19 +292,33 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 		}
 		return saved, err
 	}
-	if errors.Is(err, blob.ErrBusy) { // so no record of it was sent
-		return saved, errBlobsBusy
-	} else if err != nil {
-		n.metrics.warnings.Do(func() { n.logger.Warn("cannot save a block", "dataset", id, "shard", to, "error", err) })
-		if errors.Is(err, blob.ErrFull) {
-			return saved, apierr.New(apierr.Unavailable, "the cluster's disks are full: send the batch again later under its key, or drop data or shorten retention to make room")
-		}
-		return saved, apierr.New(apierr.Unavailable, "the batch may or may not be saved, so send it again under its key: %w", err)
+	if err != nil {
+		return saved, n.explainUnsaved(id, to, err)
 	}
 	if saved.Position != 0 {
-		n.backlog.noteWritten(id.Tenant, to)
-		n.metrics.blocks.Inc()
-		n.metrics.blockBytes.Add(float64(len(b.Bytes)))
+		n.noteSaved(id, to, b)
 	}
 	return saved, nil
+}
+
+func (n *Node) saveTimeout(b *writer.Block) time.Duration {
+	return n.cfg.SaveTimeout + time.Duration(len(b.Bytes)/slowestSave)*time.Second
+}
+
+func (n *Node) noteSaved(id shard.DatasetID, to logtypes.Shard, b *writer.Block) {
+	n.backlog.noteWritten(id.Tenant, to)
+	n.metrics.blocks.Inc()
+	n.metrics.blockBytes.Add(float64(len(b.Bytes)))
+}
+
+// explainUnsaved words a failure that is not the sender's fault.
+func (n *Node) explainUnsaved(id shard.DatasetID, to logtypes.Shard, err error) error {
+	if errors.Is(err, blob.ErrBusy) { // so no record of it was sent
+		return errBlobsBusy
+	}
+	n.metrics.warnings.Do(func() { n.logger.Warn("cannot save a block", "dataset", id, "shard", to, "error", err) })
+	if errors.Is(err, blob.ErrFull) {
+		return apierr.New(apierr.Unavailable, "the cluster's disks are full: send the batch again later under its key, or drop data or shorten retention to make room")
+	}
+	return apierr.New(apierr.Unavailable, "the batch may or may not be saved, so send it again under its key: %w", err)
 }

@@ -142,6 +142,8 @@ type Request struct {
 	Selection uint64
 	// HomeOnly makes the batch fail, for a reason that may pass, if its key belongs to any shard but the dataset's home.
 	HomeOnly bool
+	// Replaces has the batch take the place of all the dataset's events.
+	Replaces bool
 }
 
 // Receipt says where a batch was saved.

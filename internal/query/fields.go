@@ -41,9 +41,11 @@ func (n *Node) describe(ctx context.Context, tenant Tenant, dataset string, read
 		return nil, err
 	}
 	id := shard.DatasetID{Tenant: tenant.ID, Name: dataset}
-	err = n.attempt(ctx, leaf.Request{Op: leaf.Describe, Dataset: id, ReadTimeout: readTimeout}, nil, func(e *execution) error {
-		reply, err = e.readAll(ctx)
-		return err
+	err = betweenReplacements(ctx, func() error {
+		return n.attempt(ctx, leaf.Request{Op: leaf.Describe, Dataset: id, ReadTimeout: readTimeout}, nil, func(e *execution) error {
+			reply, err = e.readAll(ctx)
+			return err
+		})
 	})
 	if err == nil && len(reply.Failed) > 0 {
 		return nil, missing(reply.Failed)

@@ -299,7 +299,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
 		Applied: func(s logtypes.Shard, c *shard.Catalog, r shard.Record) {
-			n.scanner.Applied(r)
+			n.scanner.Applied(c, r)
 			n.views.Applied(s, c, r)
 		},
 	})

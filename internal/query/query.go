@@ -50,7 +50,10 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 				return err
 			}
 		}
-		answer, err = n.query(ctx, tenant, req, readTimeout)
+		err = betweenReplacements(ctx, func() error {
+			answer, err = n.query(ctx, tenant, req, readTimeout)
+			return err
+		})
 		if err == nil {
 			answer.Warnings = append(slices.Clip(answer.Warnings), append(lookups, warnings...)...)
 			n.answered.note(text)

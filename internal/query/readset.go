@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -31,7 +32,7 @@ func (e *execution) readAll(ctx context.Context) (*leaf.Reply, error) {
 		ifWhole = false
 		for _, p := range got.Replies {
 			if p.Result != nil { // One node had every shard that the home shard lists, and finished the query.
-				return p.Reply, checkCover(p.Reply, layout.ReadSet(id, p.Home.Span))
+				return p.Reply, cmp.Or(checkCover(p.Reply, layout.ReadSet(id, p.Home.Span)), checkGenerations(p.Read))
 			}
 		}
 		asked := span
@@ -50,7 +51,11 @@ func (e *execution) readAll(ctx context.Context) (*leaf.Reply, error) {
 			}
 			got.Add(rest)
 		}
-		return e.merge(ctx, got, shards)
+		reply, err := e.merge(ctx, got, shards)
+		if err != nil {
+			return nil, err
+		}
+		return reply, checkGenerations(reply.Read)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 // admit is the part of a Data verdict that comes before keys.
 func (r *Data) admit(c *Catalog, d *Dataset) Outcome {
 	for i := range r.Batches {
-		if !c.accepts(r.Dataset, d, r.Batches[i].Key) {
+		if r.Replaces == nil && !c.accepts(r.Dataset, d, r.Batches[i].Key) || r.Replaces != nil && !c.isHome(r.Dataset) {
 			return WrongShard
 		}
 	}
@@ -25,6 +25,9 @@ func (r *Data) apply(c *Catalog) Verdict {
 	if o := r.admit(c, d); o != Applied {
 		return void(o)
 	}
+	if r.Replaces != nil {
+		c.beginGeneration(d)
+	}
 	d.Exists = c.isHome(r.Dataset)
 	d.RowsIngested += uint64(r.Block.Rows)
 	d.addFields(r.Fields)
@@ -33,7 +36,7 @@ func (r *Data) apply(c *Catalog) Verdict {
 	c.advanceSources(d, r.Batches)
 	c.KeyWindow = r.KeyWindow
 	c.commit(r.Dataset, d)
-	return Verdict{FieldsSince: d.fieldsSince}
+	return Verdict{FieldsSince: d.fieldsSince, Emptied: r.Replaces != nil}
 }
 
 // addBlock may append in place, since no snapshot reaches past the old length.

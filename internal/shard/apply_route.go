@@ -49,6 +49,7 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 	if r.Route.Change > d.Route.Change || !r.Route.Changing() {
 		d.Route, d.opened = r.Route, nil
 	}
+	var v Verdict
 	if r.Settings.Version > d.Settings.Version {
 		// A shard that had left the read set has missed the drop's delete.
 		if r.Settings.LastDrop > d.Settings.Version && len(d.Blocks) == 0 {
@@ -59,9 +60,10 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 		if r.Settings.LastDrop > d.Settings.Version && !r.Settings.Dropping {
 			d.sources = sourceTable{}
 		}
-		d.Settings = r.Settings
+		v.Emptied = c.takeSettings(d, r.Settings)
 	}
-	return c.commit(r.Dataset, d)
+	c.commit(r.Dataset, d)
+	return v
 }
 
 // awaited reports whether the receipts are still to come. Once a shard accepts

@@ -18,7 +18,7 @@ import (
 //
 // An entry never holds a delete's condition, which must leave the disks with the events.
 
-// A trail keeps its latest entries. Deletes are counted apart from the rest, so that a flood
+// A trail keeps its latest entries. Deletes and replacements are counted apart from the rest, so that a flood
 // of them cannot push out a drop or a change of retention. Replicas must agree on these
 // numbers, so they are part of the stored format.
 const (
@@ -34,6 +34,7 @@ const (
 	AuditDelete AuditAction = iota
 	AuditConfigure
 	AuditDrop
+	AuditReplace
 	auditActions
 )
 
@@ -67,7 +68,7 @@ func (m *Machine) audit(id DatasetID, entry AuditEntry) {
 	}
 	trail := m.audits[id]
 	entries, limit := &trail.others, maxAuditedOthers
-	if entry.Action == AuditDelete {
+	if entry.Action == AuditDelete || entry.Action == AuditReplace {
 		entries, limit = &trail.deletes, maxAuditedDeletes
 	}
 	entry.Position, entry.Time = m.catalog.Position, max(entry.Time, m.catalog.Time)

@@ -4,6 +4,9 @@ import "github.com/lanternwatch/shardlog/internal/base/logtypes"
 
 // data is the path of every batch. A record that any check stops adds nothing, and its other batches go again.
 func (m *Machine) data(r *Data) Verdict {
+	if r.Replaces != nil {
+		return m.replace(r)
+	}
 	c := m.catalog
 	d := c.lookup(r.Dataset)
 	if v := m.judgeKeys(d, r); v.Outcome != Applied {

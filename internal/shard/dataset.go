@@ -110,6 +110,8 @@ type Settings struct {
 	// retries then count twice. Turn it on for messages that repeat within a second: see journal/equal-requests.md.
 	KeepsEqual  bool
 	Definitions Definitions
+	// Generation is the Version that the latest replacement made, or zero. A shard has no events from before it.
+	Generation uint64
 
 	// LastDrop is the Version at which the latest drop began, or zero. Dropping is set until
 	// that is finished, which any node may do. DroppedBy is its caller meanwhile.
@@ -195,6 +197,7 @@ type Dataset struct {
 	fieldsSince logtypes.Position // since when no field has been doubted or dropped; zero before the first batch
 	opened      []logtypes.Shard  // givers whose keys have arrived in this Route.Change
 	forgotten   logtypes.Position // the latest delete dropped from Deletes
+	emptiedBy   uint64            // the latest generation that took blocks from here
 	// doubtedFields, ascending, are among Fields, and no batch since fieldsSince has had them: see ForgetFields.
 	doubtedFields []string
 	// hidden lists blocks that left because all their rows were deleted, so

@@ -39,7 +39,7 @@ func (p Part) Predates(latest Settings) bool {
 // AfterDrop returns the settings that a finished drop leaves, with s's version.
 func (s Settings) AfterDrop() Settings {
 	fresh := DefaultSettings
-	fresh.Version, fresh.LastDrop, fresh.DropKey, fresh.doubts = s.Version, s.LastDrop, s.DropKey, s.doubts
+	fresh.Version, fresh.LastDrop, fresh.DropKey, fresh.doubts, fresh.Generation = s.Version, s.LastDrop, s.DropKey, s.doubts, s.Generation
 	return fresh
 }
 

@@ -2,11 +2,15 @@ package shard
 
 import "github.com/lanternwatch/shardlog/internal/base/logtypes"
 
-// Effect returns an entry's record, or nil if its verdict says that it changed nothing. It is for readers that have no catalog.
-func Effect(e logtypes.Entry) (Record, error) {
+// Effect returns an entry's record, or nil if it changed nothing, and the dataset that it emptied, if any. It is for readers that have no catalog.
+func Effect(e logtypes.Entry) (r Record, emptied DatasetID, _ error) {
 	verdict, err := DecodeVerdict(e.Verdict)
 	if err != nil || !verdict.changedState() {
-		return nil, err
+		return nil, emptied, err
 	}
-	return Decode(e.Record)
+	r, err = Decode(e.Record)
+	if r, ok := r.(emptier); ok && verdict.Emptied {
+		emptied = r.dataset()
+	}
+	return r, emptied, err
 }

@@ -125,6 +125,9 @@ package shard
 //   - 123, in PutRule: When a paused rule resumed. Its pending alerts wait from then.
 //   - 124, wherever settings are: The derived fields as a JSON object, and the name of the weight. Either may be
 //     empty.
+//   - 125, in Data; verdict; wherever settings are: The caller of a replacement, and then its call's sections. In a
+//     verdict nothing: the record began a generation. In settings, their generation.
+//   - 126, in dataset: The latest generation that took blocks from this shard.
 //
 // # Deletion vectors
 //

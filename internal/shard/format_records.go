@@ -78,6 +78,7 @@ func (r *Data) code(c *codec.Codec) {
 		}), r.Clearance.section(),
 		witnessedSection(&r.Witnessed),
 		codec.Optional(tagSources, slices.ContainsFunc(r.Batches, hasOffsets), r.codeOffsets),
+		codec.Optional(tagReplacement, r.Replaces != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Replaces).code(c) }),
 	)
 	c.Require(distinctKeys(r.Batches))
 }
@@ -273,7 +274,8 @@ func (s *Settings) sections() []codec.Section {
 		codec.Optional(tagDefinitions, s.Definitions != Definitions{}, func(c *codec.Codec) {
 			c.Text(&s.Definitions.Derived)
 			c.Text(&s.Definitions.Weight)
-		})}
+		}),
+		codec.Optional(tagReplacement, s.Generation != 0, func(c *codec.Codec) { codec.Number(c, &s.Generation) })}
 }
 
 func reachedSection(t *logtypes.Time) codec.Section {

@@ -51,6 +51,8 @@ type Data struct {
 	// Witnessed is the sender's witnessed time: see clock.Witness. It is zero in the records of earlier builds.
 	Witnessed logtypes.Time
 	Clearance Clearance
+	// Replaces is set if the block takes the place of all the dataset's events: see replace.go.
+	Replaces *Replacement
 }
 
 // Compaction swaps blocks for others that hold the same visible rows.

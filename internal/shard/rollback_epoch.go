@@ -180,7 +180,7 @@ type AskConditions struct {
 	Deletes []Predicate
 	// Erased has the origins of those whose conditions have left this shard. Another may still have them.
 	Erased []logtypes.Position
-	// MatchesAll is set by a drop, or by an erased condition of which not even the origin is left.
+	// MatchesAll is set by a drop, a replacement, or by an erased condition of which not even the origin is left.
 	MatchesAll bool
 }
 
@@ -190,7 +190,7 @@ func (q *AskConditions) answer(m *Machine) {
 		mem = &memory{}
 	}
 	q.Guard, q.Version, q.Extent = m.guard, d.Settings.Version, max(d.Span, mem.extent, 1)
-	q.MatchesAll = d.Settings.LastDrop != 0 || m.removedInAbsence[q.Dataset] != 0
+	q.MatchesAll = d.Settings.LastDrop != 0 || d.Settings.Generation != 0 || m.removedInAbsence[q.Dataset] != 0
 	deletes, hasText := slices.Clone(d.Deletes), map[logtypes.Position]bool{}
 	for _, r := range d.Retired {
 		deletes = append(deletes, r.Predicate)

@@ -184,7 +184,8 @@ func (r *Reconcile) apply(c *Catalog) Verdict {
 	if r.Clear {
 		c.clear(d)
 	}
-	d.Settings, d.Route, d.opened = r.Metadata.Settings, r.Metadata.Route, nil
+	c.takeSettings(d, r.Metadata.Settings)
+	d.Route, d.opened = r.Metadata.Route, nil
 	if c.isHome(r.Dataset) {
 		d.Exists, d.Span, d.Settled = r.Metadata.Exists, r.Metadata.Span, r.Metadata.Settings.Version
 	}

@@ -62,6 +62,8 @@ const (
 	tagKeepsEqual         codec.Tag = 92
 	tagSources            codec.Tag = 110
 	tagDefinitions        codec.Tag = 124
+	tagReplacement        codec.Tag = 125
+	tagEmptiedBy          codec.Tag = 126
 
 	tagKeepRetired   codec.Tag = 102
 	tagDoubtedFields codec.Tag = 103

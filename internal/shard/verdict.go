@@ -99,6 +99,7 @@ type Verdict struct {
 	Span        uint32            // of a Delete in the home shard
 	Meaning     Meaning           // of a repeated Delete in the home shard: the first one's
 	Raced       bool              // of a Compaction: a delete hit its inputs meanwhile
+	Emptied     bool              // of Data or an Adopt: it began a generation
 	Digest      Digest            // of a Mark
 	Keys        KeyDigest         // of a Mark, for the log's replicas to compare
 }
@@ -147,7 +148,7 @@ func (v *Verdict) code(c *codec.Codec) {
 		c.Raw(v.Digest[:])
 		codec.Number(c, &v.Keys)
 	}
-	if v.Meaning.Dialect != 0 || c.More() { // spares nearly every verdict an allocation
-		c.Sections(v.Meaning.section())
+	if v.Meaning.Dialect != 0 || v.Emptied || c.More() { // spares nearly every verdict an allocation
+		c.Sections(v.Meaning.section(), codec.FlagSection(tagReplacement, &v.Emptied))
 	}
 }

@@ -92,7 +92,7 @@ type screen struct {
 // has a screen only from when a shard asks for the epoch, so at other times this costs nothing.
 func (c *Client) clearance(ctx context.Context, id shard.DatasetID, k *knowledge, to logtypes.Shard, b *Block) (shard.Clearance, error) {
 	named := shard.Clearance{Epoch: b.Epoch, Named: b.Epoch != 0}
-	if s := k.screen.Load(); s == nil || named.Named && b.Epoch == s.epoch {
+	if s := k.screen.Load(); s == nil || b.replaces != nil || named.Named && b.Epoch == s.epoch {
 		return named, nil
 	}
 	s, err := c.freshScreen(ctx, id, k)

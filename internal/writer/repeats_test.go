@@ -98,6 +98,8 @@ func (s *story) repeat(n int) (err error) {
 	switch call {
 	case "drop":
 		err = s.Drop(clocktest.Arrive(ctx, key), id, "")
+	case "replacement":
+		_, err = s.replace(ctx, key, n)
 	case "delete":
 		_, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: conditionOf(s.calls[n]), Force: true, Key: key, KeyTime: clock.KeyTime(key)})
 	default:

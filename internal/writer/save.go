@@ -28,6 +28,11 @@ type Block struct {
 	Epoch shard.Epoch
 	// BeforeAppend, if set, is called once the block is stored. Save returns its error, and appends no record then.
 	BeforeAppend func(context.Context) error
+
+	// These are Replace's. The old events take frees bytes, and a repeat has had its verdict.
+	replaces *shard.Replacement
+	frees    int64
+	isRepeat bool
 }
 
 // Saved is a definite outcome. If Position is zero nothing was saved, and
@@ -47,9 +52,9 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 	}
 	defer end()
 	k := c.knowledge(id)
-	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow}
+	record := shard.Data{Dataset: id, Batches: b.Batches, Block: b.Upload, KeyWindow: c.KeyWindow, Replaces: b.replaces}
 	record.Block.Bytes = uint32(len(b.Bytes))
-	admitted := false
+	admitted := b.isRepeat
 	var outcome shard.Outcome
 	for range maxUploads {
 		record.Clearance, err = c.clearance(ctx, id, k, to, &b)
@@ -101,6 +106,9 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		case shard.Busy:
 			return Saved{}, c.clearFlag(ctx, id, func(s *shard.Settings) *bool { return &s.BarsBatches })
 		case shard.EpochRequired:
+			if b.replaces != nil {
+				return Saved{}, c.checkEpoch(ctx, id, nil)
+			}
 			k.screen.Store(&screen{})
 		case shard.StaleFields:
 			k.noteListed(to, nil, 0)
@@ -123,6 +131,9 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 // admitBlock checks a block against the quotas and the log node's memory. Call end once its record has a verdict or is given up.
 func (c *Client) admitBlock(ctx context.Context, tenant shard.TenantID, to logtypes.Shard, b *Block) (end func(), err error) {
 	adding := volumeOf(b)
+	if b.isRepeat || b.replaces != nil && adding.bytes <= 0 {
+		return func() {}, nil
+	}
 	end, err = c.admitVolume(ctx, tenant, adding)
 	if adding.sources > 0 && apierr.Is(err, apierr.QuotaExceeded) && c.expireSources(ctx, tenant) {
 		end, err = c.admitVolume(ctx, tenant, adding)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"regexp"
 	"slices"
@@ -256,10 +257,16 @@ func (c *Client) Resize(ctx context.Context, id shard.DatasetID, seen shard.Sett
 
 // Settle finishes any change of settings or width, or drop, whoever began it.
 func (c *Client) Settle(ctx context.Context, id shard.DatasetID) (shard.Metadata, error) {
+	return c.settleThrough(ctx, id, math.MaxUint64)
+}
+
+// settleThrough is Settle, but stops once every shard has a version of the settings.
+func (c *Client) settleThrough(ctx context.Context, id shard.DatasetID, version uint64) (shard.Metadata, error) {
 	for {
 		s, err := c.Metadata(ctx, id)
 		switch {
-		case err != nil:
+		case err != nil || s.Settled >= version:
+			return s, err
 		case s.Unsettled():
 			err = c.spread(ctx, id, s, c.Layout.ReadSet(id, s.Span))
 			if err == nil {

@@ -43,7 +43,7 @@ func (v volume) plus(other volume, times int64) volume {
 }
 
 func volumeOf(b *Block) volume {
-	v := volume{bytes: int64(len(b.Bytes))}
+	v := volume{bytes: int64(len(b.Bytes)) - b.frees}
 	for _, batch := range b.Batches {
 		if batch.Keyed {
 			v.keys++

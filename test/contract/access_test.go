@@ -54,6 +54,7 @@ var guardedCalls = map[string]guardedCall{
 	"POST /v1/datasets/{dataset}/tail":               {"query", "{}", 404},
 	"DELETE /v1/datasets/{dataset}/sources/{source}": {"manage", "", 404},
 	"PUT /v1/datasets/{dataset}":                     {"manage", `{"retention": "100h"}`, 403},
+	"PUT /v1/datasets/{dataset}/events":              {"manage", `[{"n": 1}, {"n": 1}]`, 403},
 	"DELETE /v1/datasets/{dataset}":                  {"manage", "", 404},
 	"POST /v1/datasets/{dataset}/deletes":            {"manage", `{"where": "true"}`, 404},
 	"GET /v1/datasets/{dataset}/deletes":             {"manage", "", 404},

@@ -124,6 +124,7 @@ func TestOpenAPIIsTrue(t *testing.T) {
 	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "n = 3"}`).ok()
 	s.try(me, "POST /v1/datasets/{dataset}/deletes", `{"where": "m = 3", "force": true, "dry_run": true, "timeout": "1m"}`).ok()
 	s.try(me, "GET /v1/datasets/{dataset}/deletes", "").ok()
+	s.try(me, "PUT /v1/datasets/{dataset}/events", `[{"n": 1}]`).ok()
 	s.params["source"] = "s"
 	me.send("d", "{}", "Shardlog-Source", "s", "Shardlog-Offsets", "0-1", "Shardlog-Source-Metadata", "m").ok()
 	s.try(me, "GET /v1/datasets/{dataset}/sources/{source}", "").ok()

@@ -35,6 +35,7 @@ var pages = []struct {
 	{name: "alert.md", prints: []string{`errors +(ok|unknown)`}},
 	{name: "page.md", prints: []string{"failing would be created", "failing created", `deploy .*service="cart".* new release`}},
 	{name: "investigate.md", prints: []string{`payments +charge +1 +950`}},
+	{name: "lookup.md", prints: []string{`free +12.5`, `gold +950`}},
 	{name: "sampled.md", prints: []string{`slow = duration_ms > 500`, `cart +1`, `200 +100`, `503 +1`, `stored\s+(-+\s+)?2`}},
 	{name: "team.md", prints: []string{`no dataset named "requests"`, `checkout +orders`, `put_group .*group="support"`}},
 	{name: "retention.md", prints: []string{`retention +336h`, `retention +8760h`, `retention +forever`}},

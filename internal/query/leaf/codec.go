@@ -107,6 +107,7 @@ func (p *Reply) Append(dst []byte, plan *sql.Plan, ask engine.Ask) ([]byte, erro
 		dst = wire.AppendUvarint(dst, s.Position)
 		dst = wire.AppendUvarint(dst, s.Expiry.Position)
 		dst = wire.AppendVarint(dst, s.Expiry.Before)
+		dst = wire.AppendUvarint(wire.AppendUvarint(dst, s.Generations.First), s.Generations.Last+1) // no end wraps to zero
 		dst = wire.AppendBool(dst, s.Holder != nil)
 		if s.Holder != nil {
 			dst = wire.AppendString(wire.AppendString(dst, s.Holder.Name), s.Holder.Addr)
@@ -160,7 +161,8 @@ func DecodeReply(b []byte, plan *sql.Plan) (p *Reply, partial []byte, err error)
 	for i := range p.Read {
 		p.Read[i] = Reading{
 			Shard: logtypes.Shard(r.Uvarint32()), Position: logtypes.Position(r.Uvarint()),
-			Expiry: shard.Expiry{Position: logtypes.Position(r.Uvarint()), Before: logtypes.Time(r.Varint())},
+			Expiry:      shard.Expiry{Position: logtypes.Position(r.Uvarint()), Before: logtypes.Time(r.Varint())},
+			Generations: shard.Generations{First: r.Uvarint(), Last: r.Uvarint() - 1},
 		}
 		if r.Bool() {
 			p.Read[i].Holder = &place.Node{Name: r.Text(), Addr: r.Text()}

@@ -120,7 +120,7 @@ func (l *Leaf) Serve(ctx context.Context, req *Request, resources Resources) (*R
 	reply := v.reply
 	reply.Read = make([]Reading, len(snapshots))
 	for i := range snapshots {
-		reply.Read[i] = Reading{Shard: snapshots[i].Shard, Position: snapshots[i].Position, Expiry: snapshots[i].Expiry}
+		reply.Read[i] = Reading{Shard: snapshots[i].Shard, Position: snapshots[i].Position, Expiry: snapshots[i].Expiry, Generations: snapshots[i].Generations()}
 		if req.Op == Describe {
 			reply.Contents.addBlocks(snapshots[i].Blocks)
 			if snapshots[i].FieldsTruncated {

@@ -109,9 +109,10 @@ func (r *Reply) IsWhole() bool {
 
 // Reading says where a shard was read.
 type Reading struct {
-	Shard    logtypes.Shard
-	Position logtypes.Position
-	Expiry   shard.Expiry
+	Shard       logtypes.Shard
+	Position    logtypes.Position
+	Expiry      shard.Expiry
+	Generations shard.Generations
 	// Holder is the node that read it, if the request had a Hold or that node was asked for every shard. Whoever asked that node fills it in.
 	Holder *place.Node
 }

@@ -157,7 +157,10 @@ func (s *Scanner) DictionaryCompactions() int64 { return s.dictionaries.compacti
 
 // Applied has deleted values erased from the dictionaries, if a record that this
 // node has replayed calls for it.
-func (s *Scanner) Applied(record shard.Record) {
+func (s *Scanner) Applied(c *shard.Catalog, record shard.Record) {
+	if id, emptied := c.Emptied(record); emptied {
+		s.dictionaries.deleted(id, time.Now(), false)
+	}
 	switch r := record.(type) {
 	case *shard.Delete:
 		s.dictionaries.deleted(r.Dataset, time.Now(), false)

@@ -222,6 +222,10 @@ func (m *Manager) forget(now time.Time) {
 // No kind that it passes over adds or hides rows, apart from retention,
 // which a query takes from its own snapshot.
 func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, record shard.Record) {
+	if id, emptied := c.Emptied(record); emptied {
+		m.withMaintainer(id, s, func(mt *maintainer) { mt.set.dropAll() })
+		return
+	}
 	switch r := record.(type) {
 	case *shard.Data:
 		m.withMaintainer(r.Dataset, s, func(mt *maintainer) {

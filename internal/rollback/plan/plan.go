@@ -3,7 +3,7 @@
 // shard may have receipts for batches that are gone. It does no I/O. Once its steps have been taken:
 //
 //   - all of the dataset's shards have the same settings and route, and no change is under way;
-//   - the last drop that any of them knew of is finished, and every other block is in the read set;
+//   - the last drop that any of them knew of is finished, as is the home's last replacement, and every other block is in the read set;
 //   - the shard that accepts a key has its receipt, or its source's offsets, just if the events are left.
 package plan
 
@@ -114,6 +114,8 @@ func (d *Dataset) settled(from shard.Metadata, skipVersions, skipChanges uint64,
 		s.Span = max(d.Home.Span, d.filled, d.layout.Span(width))
 	}
 	s.Settings.RetentionHeld = s.Settings.RetentionHeld || holdRetention && s.Settings.Retention != 0
+	// A replacement is finished just if the home has it, since the new events are there.
+	s.Settings.Generation = d.Home.Settings.Generation
 	s.Settings.Version = d.latest.Settings.Version + skipVersions
 	s.Settled, s.Route.Change = s.Settings.Version, d.lastChange+skipChanges
 	return s

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/eventfile"
+)
+
+// replace is `shardlog send --replace`, which sends all of the files as one batch.
+func (c *Send) replace(ctx context.Context, api *client.Client) error {
+	var body []byte
+	for _, name := range c.Files {
+		err := unlessInterrupted(ctx, "nothing was replaced", func() (err error) {
+			body, err = c.appendEvents(body, name)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	if len(body) == 0 {
+		return errors.New("there are no events to put in place of the dataset's: to empty it, use `shardlog delete`")
+	}
+	receipt, err := api.Replace(ctx, c.Dataset, client.Batch{Body: body})
+	if err == nil {
+		fmt.Fprintf(os.Stderr, "%s events replaced those of %s\n", humanize.Comma(int64(receipt.Events)), c.Dataset)
+	}
+	return err
+}
+
+func (c *Send) appendEvents(body []byte, name string) (_ []byte, err error) {
+	file := os.Stdin
+	if name != "-" {
+		file, err = os.Open(name)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+	}
+	events, err := c.open(file, name)
+	if err != nil {
+		return nil, err
+	}
+	err = events.Each(func(e eventfile.Event) error {
+		body = append(append(body, e.JSON...), '\n')
+		if len(body) > event.MaxBodyBytes {
+			return fmt.Errorf("a replacement is one batch, which may have %s of JSON", humanize.IBytes(event.MaxBodyBytes))
+		}
+		return nil
+	})
+	return body, err
+}

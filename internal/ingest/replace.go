@@ -1,0 +1,38 @@
+package ingest
+
+import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// replace saves a batch in place of all of its dataset's events.
+func (n *Node) replace(ctx context.Context, b *batch) (Receipt, error) {
+	// Its shard remembers it for an hour, as it does a change of settings.
+	if err := n.Take(b.tenant, quota.DefinitionChangesPerMinute, 1); err != nil {
+		return Receipt{}, err
+	}
+	block, err := n.build(ctx, []*batch{b})
+	if err != nil {
+		return Receipt{}, err
+	}
+	// Queries wait while only some shards have it, so its sender can't cancel it.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), n.saveTimeout(block))
+	defer cancel()
+	home := n.datasets.Layout.Home(b.dataset)
+	saved, err := n.datasets.Replace(ctx, b.dataset, *block, b.tenant.TokenID)
+	switch {
+	case writer.IsRefusal(err) || apierr.Is(err, apierr.KeyExpired) || apierr.Is(err, apierr.OverLimit):
+		return Receipt{}, err
+	case err != nil:
+		return Receipt{}, n.explainUnsaved(b.dataset, home, err)
+	case saved.Position == 0:
+		receipt, err := answerConflict(saved.Conflicts[0], b)
+		receipt.Duplicate = receipt.Duplicate && b.Keyed // Without a key, a concurrent one has replaced it at once.
+		return receipt, err
+	}
+	n.noteSaved(b.dataset, home, block)
+	return Receipt{Events: b.rows, Shard: home, Position: saved.Position}, nil
+}

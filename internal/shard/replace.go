@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+)
+
+// A replacement swaps all of a dataset's events for one block. It commits with that block's Data record, in the
+// home shard, and is also a change of settings: Settings.Generation becomes their new version. Any shard that
+// takes settings of a later generation gives up its events. So whatever spreads settings finishes a
+// replacement, be it another node, a change of width or a rollback. Readers never mix generations.
+
+// Replacement makes a Data record one. It is judged as a call, so that a late try can't undo a later replacement.
+//
+// Outcomes: as for Data, and Busy during a drop.
+type Replacement struct {
+	Call Call
+	// Caller, if set, is for the audit trail.
+	Caller string
+}
+
+func (r *Replacement) code(c *codec.Codec) {
+	c.Text(&r.Caller)
+	c.InnerSections(callSections(&r.Call)...)
+}
+
+// replace words its verdicts as those on a batch, so that the writer discards a block which was not added.
+func (m *Machine) replace(r *Data) Verdict {
+	c, call := m.catalog, &r.Replaces.Call
+	v := m.judgeCall(call, func() Verdict {
+		if m.yields(call) {
+			return void(Late)
+		}
+		if outcome := m.guard.judge(r.Clearance.Epoch, call.Date); outcome != Applied {
+			return void(outcome)
+		}
+		if c.lookup(r.Dataset).Settings.Dropping {
+			return void(Busy)
+		}
+		return r.apply(c)
+	})
+	switch {
+	case v.Outcome == Late:
+		return clash(Conflict{Clash: Outlived})
+	case v.First != 0:
+		return clash(Conflict{Clash: Duplicate, Shard: c.shard, Position: v.First})
+	case v.Outcome == Applied:
+		m.audit(r.Dataset, AuditEntry{Time: call.Latest, Action: AuditReplace, Caller: r.Replaces.Caller})
+	}
+	return v
+}
+
+// beginGeneration comes before a replacement's block is added.
+func (c *Catalog) beginGeneration(d *Dataset) {
+	next := d.Settings
+	next.Version++
+	next.Generation = next.Version
+	if d.Span == 1 && !d.Unsettled() { // there is no other shard to tell
+		d.Settled = next.Version
+	}
+	c.takeSettings(d, next)
+}
+
+// takeSettings reports whether they are of a later generation, and so have emptied the dataset's part here.
+func (c *Catalog) takeSettings(d *Dataset, s Settings) (emptied bool) {
+	emptied, d.Settings = s.Generation > d.Settings.Generation, s
+	if !emptied {
+		return false
+	}
+	hadBlocks := len(d.Blocks) > 0
+	d.keepsFields = true
+	c.removeHidden(d, func(*Block) bool { return true })
+	d.forgotten = c.Position
+	if hadBlocks {
+		d.emptiedBy = s.Generation
+		// The old events await erasure as those of a delete do. The oldest entry and the latest stand for all between.
+		waiting := 0
+		d.Retired = slices.Clip(without(d.Retired, func(r Retired) bool {
+			if r.Origin == 0 {
+				waiting++
+			}
+			return r.Origin == 0 && waiting > 1
+		}))
+		d.Retired = append(d.Retired, Retired{Predicate{Position: c.Position, Time: c.Time, Where: "true", Covers: Always}, c.Position})
+	}
+	return true
+}
+
+// Generations are those from First through Last.
+type Generations struct{ First, Last uint64 }
+
+// AnyGeneration has them all.
+var AnyGeneration = Generations{0, math.MaxUint64}
+
+// Generations returns those in which this part has just the events that it has now. Parts may be read together if they share one.
+func (d *Dataset) Generations() Generations {
+	if g := d.Settings.Generation; d.Exists || len(d.Blocks) > 0 {
+		return Generations{g, g}
+	}
+	return Generations{min(d.emptiedBy, d.Settings.Generation), math.MaxUint64} // a rollback may have lowered it
+}
+
+// Narrow keeps those that another part has too, and reports whether any are left.
+func (g *Generations) Narrow(other Generations) bool {
+	g.First, g.Last = max(g.First, other.First), min(g.Last, other.Last)
+	return g.First <= g.Last
+}
+
+// ErrBeingReplaced is for a reader whose parts share none.
+var ErrBeingReplaced = apierr.New(apierr.Unavailable, "the dataset's events are being replaced: try again")
+
+// Emptied reports whether r, which must be the last record applied, began a generation of some dataset here.
+func (c *Catalog) Emptied(r Record) (id DatasetID, emptied bool) {
+	if r, ok := r.(emptier); ok {
+		return r.dataset(), c.lookup(r.dataset()).forgotten == c.Position
+	}
+	return id, false
+}
+
+// An emptier is a record that can begin a generation.
+type emptier interface{ dataset() DatasetID }
+
+func (r *Data) dataset() DatasetID      { return r.Dataset }
+func (r *Adopt) dataset() DatasetID     { return r.Dataset }
+func (r *Reconcile) dataset() DatasetID { return r.Dataset }

@@ -1,0 +1,57 @@
+package writer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Replace swaps all of a dataset's events for a block of one batch: see shard/replace.go. It creates the
+// dataset if need be, and returns once no shard has the old events. The caller is as in Deletion.
+func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, caller string) (saved Saved, err error) {
+	home, content := c.Layout.Home(id), fmt.Sprintf("%x %x", b.Batches[0].Content, b.Batches[0].Tail[:])
+	call, err := c.BeginCall(ctx, home, id.Tenant, "events", id.Name, content, idempotency.AllAspects)
+	if err == nil {
+		_, err = c.AwaitKeyless(ctx, home, &call, idempotency.AllAspects, true)
+	}
+	if err != nil {
+		return Saved{}, err
+	}
+	earlier, seen, err := c.askCall(ctx, home, call)
+	if c.Clock.IsAlive(call.Date) {
+		call.Seen = seen
+	}
+	if earlier.Known { // No quota may refuse it, so it must be unable to add anything.
+		call.Date, b.isRepeat = call.Lapsed(), true
+	} else if err == nil {
+		b.frees, err = c.admitReplacement(ctx, id)
+	}
+	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller}
+	for err == nil && saved.Position == 0 && saved.Conflicts == nil {
+		saved, err = c.Save(ctx, id, home, b)
+	}
+	if err != nil || saved.Position == 0 && saved.Conflicts[0].Clash != shard.Duplicate {
+		return saved, err
+	}
+	s, err := c.Metadata(ctx, id)
+	if err == nil && s.Unsettled() {
+		_, err = c.settleThrough(ctx, id, s.Settings.Version) // later replacements may never let up
+	}
+	return saved, err
+}
+
+// admitReplacement lists a new dataset, and returns the bytes that the old events take in the home.
+func (c *Client) admitReplacement(ctx context.Context, id shard.DatasetID) (frees int64, _ error) {
+	q := shard.AskHoldings{Tenant: id.Tenant, WithBlocks: true}
+	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q)
+	for _, h := range q.Holdings {
+		if h.Name == id.Name && h.Exists {
+			return h.BlockBytes, err
+		}
+	}
+	_, refusal := c.askRoute(ctx, id, c.knowledge(id))
+	return 0, cmp.Or(err, refusal)
+}
