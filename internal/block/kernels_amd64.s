@@ -17,6 +17,12 @@
 	op           X7, x, x;     \
 	VMOVD        x, AX
 
+// LOAD_LANE is an eighth of a gather. The instruction for that is microcode on AMD's processors, and on many of Intel's.
+#define LOAD_LANE(i) \
+	MOVL         (4*i)(SI)(CX*1), AX; \
+	VPBROADCASTD (BX)(AX*4), Y5;      \
+	VPBLENDD     $(1<<i), Y5, Y4, Y4
+
 // func pick32(dst, table, at *uint32, vectors int, last, stop uint32) (done int)
 TEXT ·pick32(SB), NOSPLIT, $0-48
 	MOVQ dst+0(FP), DI
@@ -39,8 +45,15 @@ loop:
 	VPMOVMSKB  Y3, AX
 	INCL       AX
 	JNZ        end
-	VPXOR      Y4, Y4, Y4
-	VPGATHERDD Y3, (BX)(Y2*4), Y4
+	MOVL       (SI)(CX*1), AX
+	VMOVD      (BX)(AX*4), X4
+	LOAD_LANE(1)
+	LOAD_LANE(2)
+	LOAD_LANE(3)
+	LOAD_LANE(4)
+	LOAD_LANE(5)
+	LOAD_LANE(6)
+	LOAD_LANE(7)
 	VPTEST     Y1, Y4
 	JNZ        end
 	VMOVDQU    Y4, (DI)(CX*1)
