@@ -50,6 +50,15 @@ func (c *coalescing) addBodyReads(n int) { c.change(func() { c.bodyReads += n })
 
 func (c *coalescing) endRequest(lingered bool) { c.change(func() { c.lingered = lingered }) }
 
+func (c *coalescing) lastLingered() bool {
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lingered
+}
+
 // delay is how long a request may have waited for its tick.
 func (c *coalescing) delay() time.Duration {
 	if c == nil {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/grow"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
@@ -87,6 +88,9 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 			if x.multiplexed && headerFields(r.Header) > maxHeaderLines {
 				_ = conn.Close() // as over HTTP/1, and with it the other streams
 				return
+			}
+			if x.multiplexed && coalesce.lastLingered() {
+				grow.Stack() // Each stream has a new goroutine, and this one probably has a batch to save.
 			}
 			start := func() {}
 			if paced, ok := conn.(*headerConn); ok && x.multiplexed && r.ContentLength != 0 {

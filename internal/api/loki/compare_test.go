@@ -139,20 +139,22 @@ func randomRequest(seed uint64, isJSON bool) []byte {
 	return sent
 }
 
-func TestDecoderAgreesWithReference(t *testing.T) {
-	const requests = 1500
+// compareMany fails unless at least one in so many requests gives rows, in each form.
+func compareMany(t *testing.T, requests, oneIn int, request func(seed uint64, isJSON bool) []byte) {
 	for _, isJSON := range []bool{false, true} {
 		withRows := 0
 		for seed := range uint64(requests) {
-			if compare(t, isJSON, randomRequest(seed, isJSON)) {
+			if compare(t, isJSON, request(seed, isJSON)) {
 				withRows++
 			}
 		}
-		if withRows < requests/10 {
+		if withRows < requests/oneIn {
 			t.Errorf("only %d requests gave rows (JSON: %t)", withRows, isJSON)
 		}
 	}
 }
+
+func TestDecoderAgreesWithReference(t *testing.T) { compareMany(t, 1500, 10, randomRequest) }
 
 // regularRequest has many entries of one layout, in streams whose labels may have their names.
 func regularRequest(seed uint64, isJSON bool) []byte {
@@ -186,18 +188,7 @@ func regularRequest(seed uint64, isJSON bool) []byte {
 }
 
 func TestDecoderAgreesWithReferenceOnRegularRequests(t *testing.T) {
-	const requests = 150
-	for _, isJSON := range []bool{false, true} {
-		withRows := 0
-		for seed := range uint64(requests) {
-			if compare(t, isJSON, regularRequest(seed, isJSON)) {
-				withRows++
-			}
-		}
-		if withRows < requests/3 {
-			t.Errorf("only %d requests gave rows (JSON: %t)", withRows, isJSON)
-		}
-	}
+	compareMany(t, 150, 3, regularRequest)
 }
 
 func FuzzRegularRequests(f *testing.F) {

@@ -37,6 +37,8 @@ type cluster struct {
 	spec   log.Cluster
 	nodes  []*node
 	client *logclient.Client
+	// dial, if set, is how nodes reach each other.
+	dial func(ctx context.Context, addr string) (net.Conn, error)
 
 	mu    sync.Mutex
 	acked map[logtypes.Shard][]logtypes.Entry
@@ -125,8 +127,10 @@ func (c *cluster) start(n *node) {
 	defer file.Close()
 	listener, err := net.FileListener(file)
 	c.must(err)
+	calls := credentials
+	calls.Dial = c.dial
 	n.server, err = logserver.New(logserver.Config{
-		Name: n.Name, Cluster: c.spec, RPC: credentials, Listener: listener, Dir: hollowReserve{n.dir}, Machine: logtest.NewChain,
+		Name: n.Name, Cluster: c.spec, RPC: calls, Listener: listener, Dir: hollowReserve{n.dir}, Machine: logtest.NewChain,
 		Hurry: true, Clock: func() time.Time { return time.Now().Add(n.skew) },
 	}, logger().With("node", n.Name), prometheus.NewRegistry())
 	c.must(err)
