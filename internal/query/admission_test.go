@@ -165,3 +165,15 @@ func TestABusyNodeShedsACrowdsViewsForASurgeAndKeepsItsRules(t *testing.T) {
 		return n.views.Active() > kept
 	})
 }
+
+func TestAMachineIsFullAtTwoPollsInARow(t *testing.T) {
+	var l lateness
+	var full []bool
+	now := time.Now()
+	for i, load := range []float64{1, 0.5, 1, 1, 1, 0.5} {
+		full = append(full, l.noteLoad(load, now.Add(time.Duration(i)*time.Second)))
+	}
+	if fmt.Sprint(full) != "[false false false true true false]" {
+		t.Errorf("it was full: %v", full)
+	}
+}

@@ -28,6 +28,8 @@ const (
 	shedFrom = 50 * time.Millisecond
 	// Shedding takes shedTakes to show in the delay. It lasts for shedLasts after it was last needed.
 	shedTakes, shedLasts = 7 * time.Second, 3 * time.Second
+	// A machine is full once it has been so busy for so long.
+	fullLoad, fullFor = 0.9, time.Second / 2
 	// askedNodes is how many query nodes of each kind one round asks.
 	askedNodes = 3
 )
@@ -39,6 +41,24 @@ type lateness struct {
 	mu      sync.Mutex
 	samples [lateSamples]lateSample
 	next    int
+	// The machine has been full at each poll from fullFrom to fullUntil.
+	fullFrom, fullUntil time.Time
+}
+
+// noteLoad is for each poll, and so only for a surge. It reports whether the machine has been full for a while. Ingest
+// yields to queries there, and its senders would give events up long before any rule is late.
+func (l *lateness) noteLoad(load float64, now time.Time) (full bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if load < fullLoad {
+		l.fullUntil = time.Time{}
+		return false
+	}
+	if now.Sub(l.fullUntil) > lateSpan {
+		l.fullFrom = now
+	}
+	l.fullUntil = now
+	return now.Sub(l.fullFrom) >= fullFor
 }
 
 type lateSample struct {
@@ -72,12 +92,13 @@ func (l *lateness) delay() time.Duration {
 
 func (n *Node) handleLate(_ context.Context, body []byte) ([]byte, error) {
 	delay := n.lateness.delay()
+	full := n.lateness.noteLoad(n.cpu.Load(), time.Now())
 	if n.peers.Busy() {
 		r := wire.NewReader(body)
 		if r.Bool() {
 			n.cpu.Shed(shedLasts)
 		}
-		if r.Bool() {
+		if r.Bool() || full {
 			n.views.ShedCrowds()
 		}
 		// One dataset's rules are too few for the slowest tenth, and those that never end are no samples.

@@ -49,6 +49,13 @@ func (l *panelLimit) pacesBuilds(now time.Time) bool {
 	return l.inForce(now) || now.Sub(l.queued) < leftAfter
 }
 
+func (l *panelLimit) noteQueued(panels []*view, now time.Time) {
+	if !l.pacesBuilds(now) {
+		l.regulars = len(slices.DeleteFunc(panels, func(v *view) bool { return v.cold }))
+	}
+	l.queued = now
+}
+
 func (l *panelLimit) inForce(now time.Time) bool { return now.Sub(l.needed) < limitLasts }
 
 // allowsMore reports whether a panel may join those that have views.
@@ -114,11 +121,12 @@ func (mt *maintainer) shed(v *view) {
 	mt.set.deactivate(v)
 }
 
-// shedCrowd follows a slow advance, or word that rules are late.
+// shedCrowd follows a slow advance, or word that a surge needs the processors. Unless rules are
+// late because of that, only a crowd that is still asking for more has to make room.
 func (mt *maintainer) shedCrowd(slow bool, now time.Time) {
 	limit := &mt.set.panelLimit
-	shedding := mt.cfg.CPU.Shedding()
-	if !slow && !shedding || now.Sub(limit.cut) < cutEvery {
+	shedding, asking := mt.cfg.CPU.Shedding(), limit.pacesBuilds(now)
+	if !slow && !shedding && !asking || now.Sub(limit.cut) < cutEvery {
 		return
 	}
 	panels, crowd := mt.dropLeftPanels(now), 0
@@ -127,7 +135,7 @@ func (mt *maintainer) shedCrowd(slow bool, now time.Time) {
 			crowd++
 		}
 	}
-	if !limit.inForce(now) {
+	if !asking {
 		if crowd < crowdPanels && !(slow && shedding) {
 			return
 		}
@@ -159,7 +167,7 @@ func regularsOf(panels []*view) int {
 	return 0
 }
 
-// ShedCrowds is for when rules are late in a surge. It does not wait for the advances under way, which may take seconds.
+// ShedCrowds is for when a surge makes rules late, or fills the machine. It does not wait for the advances under way, which may take seconds.
 func (m *Manager) ShedCrowds() {
 	now := time.Now()
 	for _, set := range m.allSets() {
@@ -181,7 +189,8 @@ func (set *viewSet) hasRoomFor(v *view, q *query, now time.Time) bool {
 	q.crowdedOut = set.maintainer != nil && set.panelLimit.inForce(now) &&
 		!set.panelLimit.allowsMore(set.maintainer.dropLeftPanels(now), set.manager.cfg.CPU.HasTimeToSpare(), now)
 	if !q.crowdedOut && q.job.CPU.Priority() == admit.New && set.isBuildingMany() && scanEffort(q.snapshots, q.job.Plan.Range) > shedRows {
-		q.crowdedOut, set.panelLimit.queued = true, now
+		q.crowdedOut = true
+		set.panelLimit.noteQueued(set.maintainer.panels(), now)
 	}
 	return !q.crowdedOut
 }

@@ -154,3 +154,18 @@ func TestALullDoesNotBringACrowdBack(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdThatIsStillAskingMakesRoomBeforeRulesAreLate(t *testing.T) {
+	now := time.Now()
+	mt := setOfPanels(100, now)
+	for _, v := range mt.active[100-coldPanels:] {
+		v.cold = true
+	}
+	mt.set.panelLimit.noteQueued(mt.panels(), now)
+	for i := range 10 {
+		mt.shedCrowd(false, now.Add(time.Duration(i)*cutEvery))
+	}
+	if len(mt.active) != 100-coldPanels {
+		t.Errorf("%d panels are left", len(mt.active))
+	}
+}
