@@ -90,6 +90,16 @@ func (n *Node) HandingOver() bool {
 	return wanted != fanout.Serving && n.peers.Cordon() == fanout.Serving
 }
 
+// isCutOff lasts for some seconds after a cut has healed. Peers come back into reach one by one, and the first would be
+// sent every shard's queries, and take them all over. So the node's tries count as hedges until then, which build nothing.
+func (n *Node) isCutOff() bool {
+	if n.peers.Cordon() == fanout.Serving {
+		return false
+	}
+	d, _, _ := n.duty.read()
+	return d.CutOff
+}
+
 // declineUnlessSteady returns the reply for work that only a node should take which serves, and will go on doing so.
 func (n *Node) declineUnlessSteady() error {
 	if n.HandingOver() {

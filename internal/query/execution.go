@@ -142,7 +142,7 @@ func (e *execution) ask(ctx context.Context, ifWhole bool, shards []logtypes.Sha
 			req := e.req
 			req.Shards, req.Relay, req.ReadTimeout = try.Shards, try.Relay, try.ReadTimeout
 			req.IfWhole = ifWhole && len(try.Shards) == len(shards) && !try.Relay
-			req.Hedge = req.Hedge || try.Hedge
+			req.Hedge = req.Hedge || try.Hedge || e.node.isCutOff()
 			req.Finish = fromHome && len(try.Shards) == len(shards)
 			req.Ask.Share *= float64(len(try.Shards)) / float64(len(shards))
 			req.Root = try.Root
