@@ -71,6 +71,9 @@ func (s *step) advance(lacked sql.Range) error {
 	if err == nil {
 		err = a.retireRows()
 	}
+	if err == nil && newRepair == nil {
+		err = a.readEarly()
+	}
 	if err != nil {
 		return err
 	}

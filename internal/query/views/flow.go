@@ -15,7 +15,7 @@ import (
 //
 //   - to the open segment that covers it;
 //   - to the late rows, if it is at or before the cutoff;
-//   - past the last open segment, to the strays if it is an outlier. The segment that opens for it reads it again.
+//   - past the last open segment, to the early rows, and to the strays too if it is an outlier. The segment that opens for it reads it again.
 //
 // Once no more rows are expected for a segment it is closed: the cutoff passes it, and every
 // view folds it into one pane. It is then kept for as long as an alert's window reaches it.
@@ -34,6 +34,8 @@ type flow struct {
 	cutoff int64
 	// segments are in the order of their times. The open ones follow the cutoff without a gap.
 	segments []segment
+	// early has no table, or is a segment from some time after all others until the end of time. See early.go.
+	early segment
 	// late has the tables of late rows that may still be owed, and lateRows counts all so far.
 	late     []*rowTable
 	lateRows uint64
@@ -120,6 +122,9 @@ func (f *flow) tables() (all []**rowTable) {
 	for i := range f.strays {
 		all = append(all, &f.strays[i])
 	}
+	if f.early.rowTable != nil {
+		all = append(all, &f.early.rowTable)
+	}
 	return all
 }
 
@@ -127,7 +132,11 @@ func (f *flow) tables() (all []**rowTable) {
 // Segments serve only from floor on, since what retention hides depends on each row's block.
 func (f *flow) coverKept(r sql.Range, need fieldsNeeded, floor int64) (kept []segment, gaps []sql.Range) {
 	first := sort.Search(len(f.segments), func(i int) bool { return f.segments[i].times.Max >= max(r.Min, floor) })
-	for _, s := range f.segments[first:] {
+	for i := first; i < len(f.segments) || i == len(f.segments) && f.early.rowTable != nil; i++ {
+		s := f.early
+		if i < len(f.segments) {
+			s = f.segments[i]
+		}
 		s.times = s.times.Intersect(sql.Range{Min: max(r.Min, floor), Max: r.Max})
 		if s.times.Empty() {
 			break
@@ -204,6 +213,9 @@ func (f *flow) size() (needed, kept int64) {
 	}
 	for _, t := range slices.Concat(f.late, f.strays) {
 		needed += t.bytes
+	}
+	if f.early.rowTable != nil {
+		needed += f.early.bytes
 	}
 	return needed + sourceBytes*int64(len(f.sources)), kept
 }

@@ -84,6 +84,9 @@ func (a *advance) dropTables(unwanted func(*rowTable) bool) error {
 		f.segments = f.closed()
 	}
 	f.segments = slices.DeleteFunc(f.segments, func(s segment) bool { return unwanted(s.rowTable) })
+	if f.early.rowTable != nil && unwanted(f.early.rowTable) {
+		f.early = segment{}
+	}
 	f.dropStrays(upToLast(f.strays))
 	return a.retireLate(upToLast(f.late))
 }

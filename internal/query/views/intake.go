@@ -179,6 +179,7 @@ func (a *advance) openSegments(from *epoch) error {
 	times.Max = cellOf(times.Max, width).Max
 	opened, err := a.readSegments(from, times, width, nil)
 	f.segments = append(f.segments, opened...)
+	f.trimEarly()
 	return err
 }
 
@@ -305,6 +306,9 @@ func (a *advance) addBlock(p scan.Part, b engine.Block) error {
 	a.laggingRows += len(sorted[1].Rows)
 	f.lateRows += uint64(len(sorted[0].Rows) + len(sorted[1].Rows))
 	f.strays, err = a.appendTo(f.strays, early, 0)
+	if err == nil {
+		err = a.addEarly(p, b)
+	}
 	if err != nil {
 		return err
 	}

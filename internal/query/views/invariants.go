@@ -76,6 +76,9 @@ func (f *flow) check() error {
 		}
 		next = max(next, s.times.Max+1)
 	}
+	if f.early.rowTable != nil && f.early.times.Min < next {
+		return errors.New("the early rows' times are not past all segments")
+	}
 	end := f.lateRows
 	for _, t := range slices.Backward(f.late) {
 		if t.end() != end || t.span().Max > f.cutoff {

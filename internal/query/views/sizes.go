@@ -50,6 +50,8 @@ type sizes struct {
 	// A flow may have lateRows late rows however few others come, and keeps them for lateLife even if no alert owes them.
 	lateRows int
 	lateLife time.Duration
+	// A flow keeps the rows that are dated ahead while they are at most earlyRows.
+	earlyRows int
 	// A table's hidden rows are still in memory, so none is kept past maxTableAge, even while the log's time stands still.
 	maxTableAge time.Duration
 	// tidyEvery, forgetEvery and auditEvery are the periods of upkeep.
@@ -82,7 +84,7 @@ var (
 		segmentLimit: 6e6, widestSegment: 5 * value.Minute, closeSegmentAfter: value.Second, backfillAfter: assumedPeriod,
 		rollups: []int64{value.Minute, 5 * value.Minute, value.Hour, value.Day}, keepFine: 65 * value.Minute, quietPane: 90 * value.Second,
 		waitRows: 1 << 16, advanceEvery: 10 * time.Second, advanceRows: 1 << 18,
-		stepRows: 1 << 21, stepBlocks: 1 << 16, bulkRows: 1 << 23, searchRows: 1 << 24, lateRows: 1 << 19, lateLife: 2 * time.Minute, maxTableAge: 20 * time.Minute,
+		stepRows: 1 << 21, stepBlocks: 1 << 16, bulkRows: 1 << 23, searchRows: 1 << 24, earlyRows: 1 << 17, lateRows: 1 << 19, lateLife: 2 * time.Minute, maxTableAge: 20 * time.Minute,
 		tidyEvery: 10 * time.Second, forgetEvery: 10 * time.Second, auditEvery: 10 * time.Second,
 		longestGap: 8 * time.Second, stuckAfter: time.Second, regroupAfter: 10 * time.Second, takeOverAfter: 2 * time.Second,
 		minSavedReach: 12 * value.Minute, minSavedRows: 1 << 20, stableRows: 1 << 16,
@@ -99,7 +101,7 @@ var (
 		segmentLimit: 8e3, widestSegment: 5 * value.Second, closeSegmentAfter: value.Second / 4, backfillAfter: 50 * time.Millisecond,
 		rollups: []int64{5 * value.Second, value.Minute, value.Hour}, keepFine: 20 * value.Second, quietPane: 3 * value.Second,
 		waitRows: 1 << 8, advanceEvery: time.Second, advanceRows: 1 << 13,
-		stepRows: 1 << 16, stepBlocks: 8, bulkRows: 1 << 12, searchRows: 1 << 16, lateRows: 1 << 12, lateLife: time.Second / 2, maxTableAge: 40 * time.Second,
+		stepRows: 1 << 16, stepBlocks: 8, bulkRows: 1 << 12, searchRows: 1 << 16, earlyRows: 1 << 11, lateRows: 1 << 12, lateLife: time.Second / 2, maxTableAge: 40 * time.Second,
 		tidyEvery: time.Second, forgetEvery: time.Second, auditEvery: 250 * time.Millisecond,
 		longestGap: 200 * time.Millisecond, stuckAfter: 100 * time.Millisecond, regroupAfter: time.Second,
 		minSavedReach: 25 * value.Second, minSavedRows: 1 << 11, stableRows: 1 << 8,
