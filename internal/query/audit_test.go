@@ -18,6 +18,7 @@ var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"a segment is read without its outliers", "views/intake.go", "more[i] = from.outliersIn(segments[i].times)", "_ = i"},
 	{"the early rows are read without the outliers", "views/early.go", "a.extendEarly(f.outliersIn(times))", "a.extendEarly(addition{})"},
 	{"a new block's early rows are lost", "views/intake.go", "err = a.addEarly(p, b)", "_ = b"},
+	{"a segment that is read from blocks owes late rows that it has", "views/backfill.go", "read[i].owesFrom = f.lateRows", "read[i].owesFrom = f.firstLate()"},
 	{"a pane owes late rows that it has", "views/flow.go", "From: int(start - t.first)", "From: 0"},
 	{"late rows are lost when their table is dropped", "views/late.go", "	if some {", "	if false {"},
 	{"a build leaves out the outliers", "views/build.go", "t != nil && from.first == 0 && err == nil", "false"},

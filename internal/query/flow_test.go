@@ -309,3 +309,39 @@ func TestANewAlertIsFoldedFromKeptRows(t *testing.T) {
 		return s.count(views.PaneFolded) > folded && s.readsNoBlock(text)
 	})
 }
+
+func TestEventsDatedAheadAreReadFromTheFlow(t *testing.T) {
+	t.Parallel()
+	const text = "SELECT count(*), sum(v) FROM d WHERE time > now() - interval '25 seconds'"
+	s := newFlowStage(t, 1, 1)
+	for i := range int64(20) {
+		s.stream(100)
+		s.send([]event{{s.clock.Load() + (600+i)*second, i, i}})
+	}
+	_, err := s.compactInto(s.layout.Home(s.id), 4)
+	s.must(err)
+	s.within(time.Minute, "no block is read", func() bool {
+		s.clock.Add(1)
+		s.compare(text)
+		return s.readsNoBlock(text)
+	})
+}
+
+func TestAPanelsNextEdgeIsReadBetweenItsRefreshes(t *testing.T) {
+	t.Parallel()
+	const text = "SELECT service, sum(v) FROM d WHERE time > now() - interval '11 minutes' AND time <= now() GROUP BY 1"
+	s := newFlowStage(t, 1, 1)
+	list := make([]event, 14_000)
+	for i := range list {
+		list[i] = event{s.clock.Load() - int64(i)*second/20, int64(i % 200), int64(i)}
+	}
+	s.send(list)
+	s.within(time.Minute, "a refresh reads no block", func() bool {
+		s.send([]event{{s.clock.Add(2 * second), 1, 1}})
+		advanced := s.count(views.Advanced)
+		s.eventually("the set advances", func() bool { return s.nodes[0].views.Active() == 0 || s.count(views.Advanced) > advanced })
+		s.clock.Add(5*second + second/3)
+		s.compare(text)
+		return s.readsNoBlock(text) && s.count(views.EdgeRead) > 0
+	})
+}

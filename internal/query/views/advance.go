@@ -74,6 +74,9 @@ func (s *step) advance(lacked sql.Range) error {
 	if err == nil && newRepair == nil {
 		err = a.readEarly()
 	}
+	if err == nil && len(a.repairs) == 0 && newRepair == nil {
+		err = a.readEdges()
+	}
 	if err != nil {
 		return err
 	}

@@ -62,13 +62,25 @@ func (a *advance) backfill(lacked sql.Range) error {
 	}
 	times = times.Intersect(lacked)
 	read, err := a.readSegments(a.new, times, width, f.typical().freeText())
-	for i := 0; i < len(read) && err == nil; i++ {
-		read[i].owesFrom = f.lateRows
-		read[i].rowTable, err = read[i].finished(f.fields)
+	if err == nil {
+		err = a.keepClosed(read, times)
 	}
-	f.segments = append(slices.DeleteFunc(f.segments, func(s segment) bool { return overlap(s.times, times) }), read...)
-	slices.SortFunc(f.segments, func(a, b segment) int { return compareTimes(a.times, b.times) })
 	a.putOffBackfill(0)
 	a.counts.add(Backfilled, len(read))
 	return err
+}
+
+// keepClosed has segments that were just read for some times take the place of any others there.
+func (a *advance) keepClosed(read []segment, times sql.Range) (err error) {
+	f := &a.new.flow
+	for i := range read {
+		read[i].owesFrom = f.lateRows
+		read[i].rowTable, err = read[i].finished(f.fields)
+		if err != nil {
+			return err
+		}
+	}
+	f.segments = append(slices.DeleteFunc(f.segments, func(s segment) bool { return overlap(s.times, times) }), read...)
+	slices.SortFunc(f.segments, func(a, b segment) int { return compareTimes(a.times, b.times) })
+	return nil
 }

@@ -56,7 +56,7 @@ func (a *advance) readEarly() error {
 		return nil
 	}
 	parts := partsOf(a.new.blocksOver(times), a.new.snapshots, times)
-	if len(a.batchOf(parts)) < len(parts) || len(parts) > mostBlocks || a.new.rowsIn(times, math.MaxInt64) > int64(a.sizes.earlyRows/2) {
+	if len(a.batchOf(parts)) < len(parts) || len(parts) > mostBlocks {
 		return nil
 	}
 	f.early = segment{share{times: times}, a.newRowTable(fieldsHad{generation: f.generation})}
@@ -70,7 +70,7 @@ func (a *advance) readEarly() error {
 		})
 	}
 	if err != nil || f.early.rowTable == nil {
-		f.early = segment{}
+		f.early, a.earlyDue = segment{}, time.Now().Add(a.sizes.backfillAfter)
 		return a.slot.Acquire(a.ctx)
 	}
 	f.early.flush()

@@ -9,8 +9,8 @@ import (
 type fieldsHad struct {
 	// generation is the flow's when they were read. See flow.since.
 	generation int
-	// textLeftOut has the fields of free text that they lack all the same.
-	textLeftOut []string
+	// leftOut has the fields that they lack all the same: free text, or those that no panel needs of its edge.
+	leftOut []string
 }
 
 // fieldsNeeded are the stored fields that a view or a delete reads, and the first generation that has them all.
@@ -25,9 +25,12 @@ func (h fieldsHad) meet(n fieldsNeeded) bool {
 
 // leaveOut reports whether a field is left out, or any member of it if it is an object's prefix.
 func (h fieldsHad) leaveOut(field string) bool {
-	return slices.ContainsFunc(h.textLeftOut, func(name string) bool {
-		return name == field || strings.HasSuffix(field, ".") && strings.HasPrefix(name, field)
-	})
+	return slices.ContainsFunc(h.leftOut, func(name string) bool { return isOrHas(field, name) })
+}
+
+// isOrHas reports whether a field is the named one, or an object's prefix of which that is a member.
+func isOrHas(field, name string) bool {
+	return name == field || strings.HasSuffix(field, ".") && strings.HasPrefix(name, field)
 }
 
 // freeText returns the fields that each take about as much memory as all of the usual ones together. They
@@ -48,7 +51,7 @@ func (t *rowTable) withoutText() *rowTable {
 		return t
 	}
 	next := *t
-	next.textLeftOut = slices.Concat(t.textLeftOut, text)
+	next.leftOut = slices.Concat(t.leftOut, text)
 	next.setTable(t.table.Without(text))
 	return &next
 }
@@ -66,7 +69,7 @@ func (f *flow) typical() *rowTable {
 }
 
 func (f *flow) fieldsOf(h fieldsHad) []string {
-	if h.textLeftOut == nil {
+	if h.leftOut == nil {
 		return f.fields
 	}
 	return slices.DeleteFunc(slices.Clone(f.fields), h.leaveOut)

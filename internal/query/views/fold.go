@@ -131,7 +131,7 @@ func (a *advance) keepFrom() int64 {
 	return max(from, floorOf(a.new.snapshots), 0)
 }
 
-// dropSegments lets the closed ones go that no alert reaches, and the oldest for which there is no room.
+// dropSegments lets the closed ones go that no alert reaches and no panel starts in, and the oldest for which there is no room.
 func (a *advance) dropSegments() {
 	f := &a.new.flow
 	_, bytes := f.size()
@@ -146,7 +146,7 @@ func (a *advance) dropSegments() {
 		room /= 2 // Its alerts read their edges from blocks, and need the cache for that.
 	}
 	f.segments = slices.DeleteFunc(f.segments, func(s segment) bool {
-		drop := s.times.Max <= f.cutoff && (s.times.Max < from || bytes > room)
+		drop := s.times.Max <= f.cutoff && (s.times.Max < from && !a.isEdge(s.times) || bytes > room)
 		if drop {
 			bytes -= s.bytes
 			if s.times.Max >= from && time.Now().After(a.crowdedUntil) {

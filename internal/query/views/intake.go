@@ -184,8 +184,8 @@ func (a *advance) openSegments(from *epoch) error {
 }
 
 // readSegments returns segments of a width that have an epoch's rows in a range of times.
-func (s *step) readSegments(from *epoch, times sql.Range, width int64, textLeftOut []string) (segments []segment, err error) {
-	had := fieldsHad{s.next.generation, textLeftOut}
+func (s *step) readSegments(from *epoch, times sql.Range, width int64, leftOut []string) (segments []segment, err error) {
+	had := fieldsHad{s.next.generation, leftOut}
 	for rest := times; !rest.Empty(); {
 		cell := cellOf(rest.Min, width).Intersect(rest)
 		segments, rest.Min = append(segments, segment{share{times: cell}, s.newRowTable(had)}), cell.Max+1

@@ -112,8 +112,8 @@ type maintainer struct {
 	// laggingRows counts those of batches that were late as a whole, since all views last caught up.
 	laggingRows int
 	// deleteFields has when a delete last read each.
-	deleteFields                                    map[string]time.Time
-	advanced, opened, tidied, earlyDue, backfillDue time.Time
+	deleteFields                                              map[string]time.Time
+	advanced, opened, tidied, earlyDue, edgesDue, backfillDue time.Time
 }
 
 // backlog is what has come since the epoch, and how many blocks of it queries have scanned.

@@ -399,8 +399,8 @@ type demand struct {
 	spreader scan.Spreader
 	window   sql.Range
 	period   time.Duration
-	// stride is how far the window is expected to move before the next run.
-	stride int64
+	// stride is how far the window may move before the next run, and moves how far it has lately, or zero.
+	stride, moves int64
 	// class is lower the shorter the window, and turn the sooner the view's panes are built.
 	class, turn int
 	// build is the view's buildsWanted if a build is due, or else zero.
@@ -440,7 +440,7 @@ func (v *view) demand(now time.Time) demand {
 	if d.period == 0 {
 		d.period = assumedPeriod
 	}
-	d.stride = max(v.stride, int64(d.period))
+	d.stride, d.moves = max(v.stride, int64(d.period)), v.stride
 	if v.awaitsBuild() {
 		d.build = v.buildsWanted
 	}
