@@ -48,8 +48,9 @@ var (
 
 func zstdWriters(level zstd.EncoderLevel) *sync.Pool {
 	return &sync.Pool{New: func() any {
-		w, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
-			zstd.WithEncoderCRC(false), zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true))
+		// Given before the window, the fastest level would halve zstd's blocks, and so have twice the tables to build.
+		w, _ := zstd.NewWriter(nil, zstd.WithWindowSize(1<<20), zstd.WithEncoderLevel(level), zstd.WithEncoderConcurrency(1),
+			zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
 		return w
 	}}
 }
