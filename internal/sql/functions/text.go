@@ -11,6 +11,7 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/lanternwatch/shardlog/internal/base/substring"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -44,7 +45,7 @@ var Strings = map[string]*sql.Function{
 		sum := md5.Sum([]byte(s))
 		return hex.EncodeToString(sum[:])
 	}),
-	"length":       measuring(utf8.RuneCountInString),
+	"length":       measuring(countCharacters),
 	"octet_length": measuring(func(s string) int { return len(s) }),
 	"ascii": measuring(func(s string) int {
 		for _, r := range s {
@@ -294,3 +295,10 @@ var QuoteLiteral = &sql.Function{Params: OneString, Result: tString, OnNull: sql
 }}
 
 var FormatSpecifier = regexp.MustCompile(`^%(?:([1-9]\d{0,3})\$)?(-?)([1-9]\d{0,3})?([sLI])`)
+
+func countCharacters(s string) int {
+	if substring.IsASCII(s) {
+		return len(s)
+	}
+	return utf8.RuneCountInString(s)
+}
