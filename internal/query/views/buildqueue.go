@@ -32,6 +32,9 @@ const buildTurn = time.Second
 // turnDelay is how much longer a build waits than one of the turn before.
 const turnDelay = 10 * time.Second
 
+// longestPass is how long a pass keeps its place in the queue.
+const longestPass = 2 * turnDelay
+
 // enter reports whether a step may start now. If not, the builder is woken when it should ask again.
 func (q *buildQueue) enter(b *builder, turn int) bool {
 	q.mu.Lock()
@@ -39,6 +42,14 @@ func (q *buildQueue) enter(b *builder, turn int) bool {
 	due := time.Now().Add(time.Duration(turn) * turnDelay)
 	if earlier, queued := q.waiting[b]; queued && earlier.Before(due) {
 		due = earlier
+	}
+	// The steps of one pass over alerts' windows go in a row. Otherwise the largest datasets'
+	// rules would time out, while small ones were read again for every few rules.
+	if turn == 0 {
+		if due.Sub(b.passDue) > longestPass {
+			b.passDue = due
+		}
+		due = b.passDue
 	}
 	q.waiting[b] = due
 	ahead := 0

@@ -76,9 +76,10 @@ func (l *panelLimit) allowsMore(panels []*view, spare bool, now time.Time) bool 
 	return len(panels) < l.most
 }
 
-// wasSlowAdvance leaves out one that came alone, or that only waited, as for a disk or on a starved machine. It needs set.mu.
+// wasSlowAdvance leaves out one that came alone, took in new fields, or only waited, as for a disk or on a starved machine.
+// It needs set.mu.
 func (s *step) wasSlowAdvance() bool {
-	return s.from != nil && s.advancing && time.Since(s.advanceBegan) > slowAdvance &&
+	return s.from != nil && s.advancing && !s.widening.underWay && time.Since(s.advanceBegan) > slowAdvance &&
 		s.lastAdvanceTook > slowAdvance/2 && s.job.CPU.Used() > slowAdvance/4
 }
 
@@ -87,7 +88,7 @@ func (m *Manager) Lag() (most time.Duration) {
 	now := time.Now()
 	for _, set := range m.allSets() {
 		set.mu.Lock()
-		if mt := set.maintainer; mt != nil && mt.advancing && len(mt.states) > 0 {
+		if mt := set.maintainer; mt != nil && mt.advancing && !mt.widening.underWay && len(mt.states) > 0 {
 			most = max(most, now.Sub(mt.advanceBegan)-slowAdvance, mt.lastAdvanceTook-slowAdvance)
 		}
 		set.mu.Unlock()

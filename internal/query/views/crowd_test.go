@@ -76,7 +76,7 @@ func TestABusyNodeNeverRefusesARuleItsScan(t *testing.T) {
 	mt.cfg.Contended = func() bool { return true }
 	for p, want := range map[admit.Priority]bool{admit.Repeating: true, admit.Alert: false} {
 		w := waiter{query: &query{job: &scan.Job{CPU: mt.cfg.CPU.Begin(1, p)}, set: mt.set}}
-		if got := w.shouldShed(&reading{gapRows: 2 * shedRows}); got != want {
+		if got := w.shouldShed(2 * shedRows); got != want {
 			t.Errorf("at priority %d it is refused: %v", p, got)
 		}
 	}

@@ -56,6 +56,7 @@ type maintainer struct {
 	cancel context.CancelFunc
 	effort effort
 	phase  phase
+	began  time.Time
 	// builders run beside it.
 	builders [lanes]builder
 
@@ -128,7 +129,7 @@ func newMaintainer(set *viewSet) *maintainer {
 		changes: map[logtypes.Shard][]change{}, recorded: map[logtypes.Shard]logtypes.Position{},
 		lexicons: map[string]*block.Lexicon{},
 		holds:    map[*epoch]func(){}, conversions: map[*view]*conversion{}, deleteFields: map[string]time.Time{},
-		phase: newPhase(), remnants: map[remnantKey]*remnant{},
+		phase: newPhase(), began: time.Now(), remnants: map[remnantKey]*remnant{},
 		advanced: time.Now(), tidied: time.Now(), cancel: func() {},
 	}
 	for lane := range mt.builders {
@@ -396,7 +397,7 @@ func (s *step) attempt(work func(*step) error) error {
 func (mt *maintainer) endStep(s *step) {
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
-	if mt.advancing {
+	if mt.advancing && s.from != nil && !mt.widening.underWay {
 		mt.lastAdvanceTook = time.Since(mt.advanceBegan)
 	}
 	mt.widening.end(s, time.Now())

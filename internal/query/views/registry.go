@@ -188,14 +188,13 @@ func (set *viewSet) remember(plan *sql.Plan, now time.Time) (v *view, repeated b
 }
 
 // likelyToRepeat reports whether a query that was never seen should get a view. One that looks
-// like an alert does. So does a panel if processors are short, since a scan now and a build next
-// time would take twice the work, or if it comes with others, which can then share one build.
+// like an alert does. So does a panel if it comes with others, which can then share one build.
 func (set *viewSet) likelyToRepeat(q *query) bool {
 	plan := q.job.Plan
 	if set.isOpeningDashboard() {
 		return isPanel(plan, q.snapshots)
 	}
-	return slides(plan, alertWindow) || slides(plan, panelWindow) && set.manager.cfg.Contended()
+	return slides(plan, alertWindow)
 }
 
 // LooksLikeAlert reports whether a query gets a view at first sight, whatever else comes.

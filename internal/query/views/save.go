@@ -82,7 +82,11 @@ func (m *Manager) saveSlices(ctx context.Context) {
 			}
 			return
 		}
-		for i := 0; i < len(s.queue) && s.running < workers; {
+		most := workers
+		if !m.hasTimeToSpare() { // All shards' slices fall due together, and nobody waits for them.
+			most = max(workers/4, 1)
+		}
+		for i := 0; i < len(s.queue) && s.running < most; {
 			t := s.queue[i]
 			if s.byTenant[t.set.dataset.Tenant] >= workers/2 {
 				i++

@@ -48,6 +48,8 @@ type news struct {
 	building, cold bool
 	// putOff says that the build can't begin for a while, since the flow lacks one of its fields.
 	putOff bool
+	// settling says that the view is cold only because its set is new here.
+	settling bool
 }
 
 func (n *news) has(v *view) bool {
@@ -65,6 +67,7 @@ func (q *query) look() (n news, maintained bool) {
 	n = news{maintainer: mt, states: mt.states}
 	if q.view != nil {
 		n.building, n.cold = q.view.awaitsBuild(), q.view.cold
+		n.settling = n.cold && q.view.opened.Sub(mt.began) < minLife && len(mt.panels()) < crowdPanels
 		n.putOff = n.cold && !mt.widening.isDue(time.Now().Add(leastWait)) && mt.current().lacksFieldsOf(q.view)
 	}
 	for i := range q.snapshots {
@@ -122,7 +125,7 @@ func (q *query) read(ctx context.Context) (result scan.Result, served bool, err 
 			w.rows = w.rowsToScan(r)
 			w.awaitsBuild = r != nil && n.cold && r.gapRows > w.set.manager.sizes.stepRows
 			err = w.wait(ctx, n, w.rows)
-		case worthWaiting && w.shouldShed(r):
+		case worthWaiting && w.shouldShed(w.rowsToScan(r)):
 			err = sched.ErrBusy
 		case r == nil:
 			return q.readFlow(ctx)
@@ -241,9 +244,9 @@ func (w *waiter) backlogIsLong(r *reading) bool {
 	return r.backlog > maxBacklog || w.set.manager.frugal() && r.backlog*int64(w.job.CPU.Peers()) > maxBacklog
 }
 
-func (w *waiter) shouldShed(r *reading) bool {
+func (w *waiter) shouldShed(rows int64) bool {
 	return w.job.CPU.Priority() != admit.Alert && !w.job.Held && !w.job.Hedge && !w.scanning &&
-		w.set.manager.cfg.Contended() && w.rowsToScan(r) > shedRows
+		w.set.manager.cfg.Contended() && rows > shedRows
 }
 
 // isMostlyLongGaps reports whether a plain scan, which other nodes share, would be quicker than this node's scan of the gaps.
@@ -292,7 +295,9 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	default:
 		w.scanDue = time.After(leastWait + time.Duration(rows)*waitPerRow)
 	}
-	if w.job.CPU.Priority() != admit.Alert { // A rush of rules is no crowd, and must not have the tenant's panels refused or their builds paced.
+	// A rush of rules is no crowd, and nor are the dashboards that a cold set finds open. They must not have the tenant's other
+	// panels refused, which would then each need a pass of their own, or have the builds that they wait for paced.
+	if w.job.CPU.Priority() != admit.Alert && !n.settling {
 		defer w.job.CPU.Stall()()
 	}
 	var places chan struct{}
@@ -308,7 +313,7 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 			rows = w.rowsToScan(w.bestReading(n))
 		}
 		// Queries that gave up on steps which are getting on would only starve them.
-		starves := !isAlert && m.waiters.Load() > manyWaiters || rows >= smallScan && !m.hasTimeToSpare()
+		starves := !isAlert && m.waiters.Load() > manyWaiters || rows >= smallScan && !m.hasTimeToSpare() && !w.shouldShed(rows)
 		w.timedOut = !(starves && w.steps > 0) && (!isLong || !w.stepsGetOn(n, rows))
 	case <-w.scanDue:
 		w.mayScan = n.putOff || w.stepsAreLong(n.maintainer)
