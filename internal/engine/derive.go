@@ -16,7 +16,7 @@ var ErrNotDerivable = errors.New("the result has values that only a scan can jud
 // it differs only in the fractions of percentiles, or in estimating what the other works out exactly.
 func Derivable(plan, from *sql.Plan) bool {
 	sameAgg := func(a, b *sql.Agg) bool {
-		return (a.Func == b.Func || agg.Estimates(a, b)) && a.Warn == b.Warn &&
+		return (a.Func == b.Func || agg.Estimates(a, b)) && a.Of == b.Of && a.Warn == b.Warn &&
 			sameExpr(a.Arg, b.Arg) && sameExpr(a.Filter, b.Filter) && sameExpr(a.Weight, b.Weight)
 	}
 	return plan.Grouped && from.Grouped && plan.Pass == nil && from.Pass == nil && slices.Equal(plan.Fields, from.Fields) &&

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/engine/agg"
 )
 
 // Digest returns a hash of every group's key and aggregates, and of the warnings. It
@@ -27,7 +28,7 @@ func (p *Partial) Digest(ctx context.Context) (uint64, error) {
 			text = append(text, g.table.Key(group)...)
 		}
 		for _, a := range g.aggregates {
-			v, err := a.Result(group, &warnings)
+			v, err := agg.Comparable(a.Aggregator).Result(group, &warnings)
 			text = value.AppendBinary(text, v)
 			if err != nil {
 				text = append(text, err.Error()...)

@@ -30,6 +30,8 @@ type (
 	Shortcuts = agg.Shortcuts
 	// PercentileSearch finds one group's exact percentile from the histograms of successive passes.
 	PercentileSearch = agg.PercentileSearch
+	// Union merges the states that a scan below a join gives.
+	Union = agg.Union
 )
 
 // AnyColumn is the Column of a Needle that any string may match.
@@ -41,6 +43,7 @@ var (
 	ErrMalformed        = dict.ErrMalformed
 	ReadAsk             = agg.ReadAsk
 	NewPercentileSearch = agg.NewPercentileSearch
+	NewUnion            = agg.NewUnion
 	ShortcutNames       = agg.ShortcutNames
 	ErrStateTooLarge    = agg.ErrStateTooLarge
 )

@@ -1,6 +1,7 @@
 package exact
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"unsafe"
@@ -235,6 +236,23 @@ func (b *Bags) AppendApart(dst []byte, g uint32) []byte {
 			p.runs = slices.Concat(p.runs[:most], p.runs[most+1:])
 		}
 		piles = append(piles, p)
+	}
+	return appendPiles(dst, piles)
+}
+
+// AppendRuns is Append, except that runs are copied as they are, unless there are too many. Only loose keys are sorted.
+func (b *Bags) AppendRuns(dst []byte, g uint32) []byte {
+	var piles []*pile
+	for _, p := range b.piles(make([]*pile, 0, 4), g) {
+		for i := range p.runs {
+			piles = append(piles, &pile{scale: p.scale, runs: p.runs[i : i+1]})
+		}
+		if p.looseBytes() > 0 {
+			piles = append(piles, &pile{scale: p.scale, narrow: p.narrow, broad: p.broad, pages: p.pages})
+		}
+	}
+	if len(piles) > math.MaxUint8 {
+		return b.AppendApart(dst, g)
 	}
 	return appendPiles(dst, piles)
 }

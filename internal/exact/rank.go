@@ -16,7 +16,12 @@ type candidates struct {
 	// below and upTo are where the last pivot cut it.
 	below, upTo int
 	pile        int
+	// Each of its values counts 1<<shift times.
+	shift int
 }
+
+// weigh returns how many some of its values count for.
+func (c *candidates) weigh(values int) uint64 { return uint64(values) << c.shift }
 
 func (c *candidates) len() int { return c.hi - c.lo }
 
@@ -102,11 +107,34 @@ func (b *Bags) near(g uint32, rank, slack uint64) Number {
 			return piles[0].scale.number(c.key(b.unpacked(), c.lo))
 		}
 	}
+	return quickselect(b.unpacked(), piles, live, rank, slack)
+}
+
+// WeightedAt is At for a group of several bags together, where each number of bags[i] counts 1<<i times. Some may be nil.
+func WeightedAt(bags []*Bags, g uint32, rank uint64) Number {
+	var piles []*pile
+	var live []candidates
+	var scratch *unpacked
+	for shift, b := range bags {
+		if b == nil || b.Count(g) == 0 {
+			continue
+		}
+		first := len(piles)
+		piles, scratch = b.piles(piles, g), b.unpacked()
+		for _, c := range allCandidates(piles[first:]) {
+			c.pile, c.shift = first+c.pile, shift
+			live = append(live, c)
+		}
+	}
+	return quickselect(scratch, piles, live, rank, 0)
+}
+
+func quickselect(u *unpacked, piles []*pile, live []candidates, rank, slack uint64) Number {
 	limits := make([][2]keyLimit, len(piles))
 	random := rand.NewPCG(rank, 0)
 	for round := 1; ; round++ {
 		// Aiming does well on most data, and drawing keeps the worst case rare.
-		from, key := pickPivot(b.unpacked(), live, random, rank, round%4 != 0)
+		from, key := pickPivot(u, live, random, rank, round%4 != 0)
 		pivot := piles[from].scale.number(key)
 		for i, p := range piles {
 			limits[i] = p.scale.limitsOfKey(piles[from].scale, key)
@@ -114,8 +142,8 @@ func (b *Bags) near(g uint32, rank, slack uint64) Number {
 		var below, upTo uint64
 		for i := range live {
 			c := &live[i]
-			c.cut(b.unpacked(), limits[c.pile])
-			below, upTo = below+uint64(c.below-c.lo), upTo+uint64(c.upTo-c.lo)
+			c.cut(u, limits[c.pile])
+			below, upTo = below+c.weigh(c.below-c.lo), upTo+c.weigh(c.upTo-c.lo)
 		}
 		if below <= rank+slack && rank < upTo+slack {
 			return pivot
@@ -186,13 +214,14 @@ func allCandidates(piles []*pile) []candidates {
 func pickPivot(u *unpacked, live []candidates, random *rand.PCG, rank uint64, aim bool) (pile int, key int64) {
 	var values uint64
 	for i := range live {
-		values += uint64(live[i].len())
+		values += live[i].weigh(live[i].len())
 	}
-	at, i := int(random.Uint64()%max(values, 1)&math.MaxInt), 0
-	for ; at >= live[i].len(); i++ {
-		at -= live[i].len()
+	drawn, i := random.Uint64()%max(values, 1)&math.MaxInt, 0
+	for ; drawn >= live[i].weigh(live[i].len()); i++ {
+		drawn -= live[i].weigh(live[i].len())
 	}
 	c, share := &live[i], min(float64(rank)/float64(values|1), 1)
+	at := int(drawn >> c.shift)
 	switch n := c.len(); {
 	case !aim:
 	case c.run != nil:

@@ -277,9 +277,10 @@ func (f *formatter) call(n *pg.FuncCall) {
 	}
 	f.write(n.Args)
 	switch {
+	case n.AggOrder == nil:
 	case n.AggWithinGroup:
 		f.write(") WITHIN GROUP (ORDER BY ", n.AggOrder)
-	case n.AggOrder != nil:
+	default:
 		f.write(" ORDER BY ", n.AggOrder)
 	}
 	f.text(")")

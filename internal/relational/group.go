@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
@@ -68,7 +69,7 @@ type aggregateCall struct {
 	result     *sql.Expr // over partVars
 	// position, if set, is the row's place in the input, by which the call is ordered.
 	position *variable
-	// partial, if set, takes the place of the argument of a count, a sum or an average.
+	// partial, if set, takes the place of the argument.
 	partial *partial
 }
 
@@ -109,7 +110,12 @@ type aggregateState []accumulator
 func (x *execution) newState(call *aggregateCall, memory *reservation) aggregateState {
 	state := make(aggregateState, len(call.parts))
 	for i, part := range call.parts {
-		state[i] = newAccumulator(x, part, memory)
+		if call.partial != nil && call.partial.isState {
+			memory.grow(mergerBytes)
+			state[i] = &merger{counter{argument: argument{x, part, memory}}, engine.NewUnion(part)}
+		} else {
+			state[i] = newAccumulator(x, part, memory)
+		}
 	}
 	return state
 }
@@ -135,22 +141,6 @@ func (x *execution) accumulate(call *aggregateCall, state aggregateState, positi
 	}
 }
 
-// accumulatePartial takes a row that occurs count times: once for each event of
-// the partial result, times what the joins have multiplied that by.
-func (x *execution) accumulatePartial(p *partial, into accumulator, count int64) {
-	result := x.registers[p.result.id]
-	if result.IsNull() {
-		return
-	}
-	repeats := count / x.registers[p.events.id].Int()
-	switch into := into.(type) {
-	case *counter:
-		into.count = plus(into.count, times(result.Int(), repeats))
-	case *summer:
-		into.addPartial(result, repeats)
-	}
-}
-
 func (x *execution) resultOf(call *aggregateCall, state aggregateState) value.Value {
 	for i, v := range call.partVars {
 		x.registers[v.id] = state[i].result()
@@ -171,7 +161,7 @@ func (p *planner) newGrouping(q *query, aggregates []*variable) *grouping {
 	calls := make([]*pg.Node, len(aggregates))
 	need, partials := p.reads(keys...), make([]*partial, len(aggregates))
 	for i, v := range aggregates {
-		partials[i], calls[i] = p.pushPartial(q.from, v.def, false), v.def
+		partials[i], calls[i] = p.pushPartial(q.from, v.def), v.def
 		if partials[i] == nil {
 			calls[i] = p.pushOperands(q.from, v.def)
 			need = need.union(p.reads(calls[i]))

@@ -55,6 +55,8 @@ func (r *recorder) Scan(s Scan) (*Table, error) {
 			row = append(row, value.String("[1]"))
 		case c.Name == sql.PartialSumFunction:
 			row = append(row, value.String("0 1 1 1"))
+		case c.Name == sql.PartialStateFunction:
+			row = append(row, value.String("\x00")) // of no rows
 		case c.Expr.Type == value.TypeAny:
 			row = append(row, value.Int(1+r.number))
 		default:

@@ -5,7 +5,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
@@ -118,46 +117,4 @@ func (d direction) node(by *pg.Node) *pg.Node {
 		nulls = pg.SortByNulls_SORTBY_NULLS_FIRST
 	}
 	return pg.MakeSortByNode(by, way, nulls, 0)
-}
-
-// partial is an aggregate that a scan below a join has worked out for each of its rows: eager aggregation.
-type partial struct {
-	// result is over the events that the scan's row stands for, and events is their number.
-	result, events *variable
-}
-
-// pushPartial has a scan do part of an aggregate that reads only one dataset. Otherwise
-// the scan would have to send each different value of the argument. It returns nil if it can't.
-func (p *planner) pushPartial(j *joinSet, node *pg.Node, nullable bool) *partial {
-	call := node.GetFuncCall()
-	function := map[string]string{"count": "count", "min": "min", "max": "max", "sum": sql.PartialSumFunction, "avg": sql.PartialSumFunction}[parse.LastName(call.Funcname)]
-	if function == "" || len(call.Args) != 1 || call.AggDistinct || call.AggOrder != nil || p.reads(call.Args[0]).empty() || p.typed(call.Args[0]).Type == value.TypeInterval {
-		return nil
-	}
-	for _, item := range j.items {
-		switch item := item.(type) {
-		case *outerJoin:
-			if found := p.pushPartial(item.left, node, nullable || item.full); found != nil {
-				return found
-			}
-			if found := p.pushPartial(item.right, node, true); found != nil {
-				return found
-			}
-		case *table:
-			// A row of NULLs that an outer join adds has no partial result, so it must count for nothing.
-			plain := slices.DeleteFunc(slices.Clone(item.vars), func(v *variable) bool { return v.partial })
-			if !p.pushable(setOf(plain...), node) || nullable && call.Args[0].GetVar() == nil {
-				continue
-			}
-			result := p.tableVariable(item, callNode(&pg.FuncCall{Funcname: nameNodes(function), Args: call.Args, AggFilter: call.AggFilter}))
-			events := p.tableVariable(item, countRowsNode())
-			result.partial, events.partial = true, true
-			return &partial{result, events}
-		}
-	}
-	return nil
-}
-
-func countRowsNode() *pg.Node {
-	return callNode(&pg.FuncCall{Funcname: nameNodes("count"), AggStar: true})
 }

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -122,6 +123,10 @@ func ScaleOf(v value.Value) int {
 // that has not been rounded, so that the sum of such sums is rounded only once.
 const PartialSumFunction = "partial_sum"
 
+// PartialStateFunction wraps the call of an aggregate to get its AggState. It has
+// WITHIN GROUP without an order, so only a fragment can call it, and no text.
+const PartialStateFunction = "partial_state"
+
 // UnpackSum reads a result of PartialSumFunction. scale is the greatest ScaleOf its numbers.
 func UnpackSum(packed value.Value) (count int64, sum *big.Rat, scale int) {
 	parts := strings.Fields(packed.Str())
@@ -156,18 +161,20 @@ const (
 	AggMoments     // of numbers: PackMoments
 	AggPairMoments // of packed pairs: PackMoments
 	AggCollect     // of packed entries: PackCollection
+	AggState       // the engine's state of the aggregate Of, which is finished above a join
 )
 
 var aggNames = [...]string{"count", "count", "count_distinct", "sum", "avg", "min", "max",
-	"percentile_disc", "percentile_cont", "approx_percentile", "approx_count_distinct", "mode", "moments", "pair_moments", "collect"}
+	"percentile_disc", "percentile_cont", "approx_percentile", "approx_count_distinct", "mode", "moments", "pair_moments", "collect", "state"}
 
 func (f AggFunc) String() string { return aggNames[f] }
 
 // Agg is one aggregate. No two in a plan are the same.
 type Agg struct {
 	Func   AggFunc
-	Arg    *Expr // nil for AggCountRows
-	Filter *Expr // FILTER (WHERE ...), or nil
+	Of     AggFunc // see AggState
+	Arg    *Expr   // nil for AggCountRows
+	Filter *Expr   // FILTER (WHERE ...), or nil
 	// Weight, unless it is nil, gives how many times each row counts: an integer from 1 on.
 	Weight *Expr
 
@@ -178,9 +185,9 @@ type Agg struct {
 	Warn Warnings
 }
 
-// String returns a in the canonical form of Expr.String, without its weight.
+// String returns a in the canonical form of Expr.String, without its weight. An AggState looks like what it is the state of.
 func (a *Agg) String() string {
-	arg := "*"
+	arg, name := "*", cmp.Or(a.Of, a.Func)
 	if a.Arg != nil {
 		arg = a.Arg.String()
 	}
@@ -191,7 +198,7 @@ func (a *Agg) String() string {
 		arg += fmt.Sprint(", ", a.Fraction)
 	}
 	if a.Filter != nil {
-		return fmt.Sprintf("%s(%s) FILTER (WHERE %s)", a.Func, arg, a.Filter)
+		return fmt.Sprintf("%s(%s) FILTER (WHERE %s)", name, arg, a.Filter)
 	}
-	return fmt.Sprintf("%s(%s)", a.Func, arg)
+	return fmt.Sprintf("%s(%s)", name, arg)
 }

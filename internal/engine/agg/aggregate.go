@@ -55,6 +55,9 @@ type collector interface {
 }
 
 func newAggregator(env *Env, agg *sql.Agg) Aggregator {
+	if agg.Func == sql.AggState {
+		return newPartialState(env, agg)
+	}
 	if agg.Weight != nil {
 		return &weighted{env: env, agg: agg, memo: vector.NewMemo(agg.Weight)}
 	}
@@ -84,7 +87,7 @@ func newUnweighted(env *Env, agg *sql.Agg) Aggregator {
 		c = &extreme{side: 1, warn: agg.Warn}
 	case sql.AggPercentileDisc, sql.AggPercentileCont:
 		c = newPercentile(env, agg)
-		if isScaled(agg.Arg) && agg.Weight == nil {
+		if isScaled(agg.Arg) && agg.Weight == nil && agg.Of == 0 {
 			c = &scaledPercentile{c.(*percentile), newPercentile(env, agg)}
 		}
 	case sql.AggApproxPercentile:

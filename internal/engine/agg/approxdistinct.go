@@ -39,8 +39,8 @@ func (d *approxDistinct) Size() int {
 	return len(d.sketches)*int(unsafe.Sizeof(sketch.Distinct{})) + d.bytes
 }
 
-func (d *approxDistinct) Append(dst []byte, _ Encoding) []byte {
-	for i := range d.sketches {
+func (d *approxDistinct) Append(dst []byte, how Encoding) []byte {
+	for i := range how.Groups(len(d.sketches)) {
 		dst = d.sketches[i].Append(dst)
 	}
 	return dst

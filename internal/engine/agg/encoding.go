@@ -15,6 +15,8 @@ type Encoding struct {
 	WithoutBags bool
 	// RunsApart saves sorting a few numbers into many, and leaves a percentile two runs to search.
 	RunsApart bool
+	// RunsAsTheyAre merges none, for a reader that searches them only once.
+	RunsAsTheyAre bool
 	// Shared lets values be written as their numbers in the partial's dictionaries.
 	Shared bool
 	// Only, unless it is nil, has the groups to write. If shared is set, none may

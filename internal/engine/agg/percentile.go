@@ -123,18 +123,32 @@ func (a *percentile) addAll(s *vector.Scanner, groups []uint32, scale exact.Scal
 
 func (a *percentile) Append(dst []byte, how Encoding) []byte {
 	windows := maps.Clone(a.windows)
-	for g := uint32(0); int(g) < a.groups && !how.WithoutBags; g++ {
+	for g := range how.Groups(a.groups) {
+		if how.WithoutBags {
+			break
+		}
 		if w, ok := a.likelyWindow(g, &how); ok {
 			dst, windows = a.numbers.AppendClamped(dst, g, w), narrowed(windows, g, w)
 			a.env.Shortcuts |= Windows
+		} else if how.RunsAsTheyAre {
+			dst = a.numbers.AppendRuns(dst, g)
 		} else if how.RunsApart {
 			dst = a.numbers.AppendApart(dst, g)
 		} else {
 			dst = a.numbers.Append(dst, g)
 		}
 	}
-	dst = wire.AppendUvarint(dst, len(a.others))
-	for g, counts := range a.others {
+	others := a.others
+	if how.Only != nil {
+		others = map[uint32]map[value.Value]uint64{}
+		for i, g := range how.Only {
+			if a.others[g] != nil {
+				others[uint32(i)] = a.others[g]
+			}
+		}
+	}
+	dst = wire.AppendUvarint(dst, len(others))
+	for g, counts := range others {
 		dst = wire.AppendUvarint(wire.AppendUvarint(dst, g), len(counts))
 		for v, n := range counts {
 			dst = wire.AppendUvarint(value.AppendBinary(dst, v), n)

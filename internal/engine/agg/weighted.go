@@ -116,15 +116,19 @@ func (a *weighted) Append(dst []byte, how Encoding) []byte {
 	for _, d := range a.digits {
 		dst = wire.AppendUvarint(dst, d.rows)
 		if d.rows > 0 {
-			dst = d.state.Append(dst, Encoding{Only: how.Only})
+			dst = d.state.Append(dst, Encoding{Only: how.Only, RunsApart: how.RunsApart, RunsAsTheyAre: how.RunsAsTheyAre || how.WithoutBags || how.Pruned})
 		}
 	}
 	return dst
 }
 
-func (a *weighted) Merge(in *Input, ids []uint32) {
+func (a *weighted) Merge(in *Input, ids []uint32) { a.mergeShifted(in, ids, 0) }
+
+// mergeShifted multiplies the input's weights by a power of two.
+func (a *weighted) mergeShifted(in *Input, ids []uint32, shift int) {
 	plain := Input{Reader: in.Reader, Trusted: in.Trusted}
 	for place := range plain.Count(1) {
+		place += shift
 		if place >= 64 {
 			plain.Fail()
 			break
@@ -147,6 +151,8 @@ func (a *weighted) Result(g uint32, w *sql.Warnings) (value.Value, error) {
 	switch {
 	case total >= 1<<62:
 		return value.Null, errWeightsOverflow
+	case len(a.digits) == 1:
+		return a.state(0).Result(g, w)
 	case IsPercentile(a.agg):
 		return a.percentile(g, w)
 	}
@@ -175,9 +181,18 @@ type weightedValue struct {
 // percentile passes over other values if there are numbers, as it does without weights.
 func (a *weighted) percentile(g uint32, w *sql.Warnings) (value.Value, error) {
 	var most int
-	a.each(func(_ int, state Aggregator) {
-		most += int(stateOf(state).(*percentile).numbers.Count(g))
+	var n uint64
+	var valueOf func(exact.Number) value.Value
+	bags, onlyBags := make([]*exact.Bags, len(a.digits)), true
+	a.each(func(place int, state Aggregator) {
+		p := stateOf(state).(*percentile)
+		bags[place], valueOf, onlyBags = &p.numbers, p.valueOf, onlyBags && p.computedNumbers(g) == nil
+		most, n = most+int(p.numbers.Count(g)), n+p.numbers.Count(g)<<place
 	})
+	if onlyBags && n > 0 {
+		a.each(func(_ int, state Aggregator) { *w |= a.agg.Warn.When(stateOf(state).(*percentile).others[g] != nil) })
+		return ranksOf(a.agg, n).pick(func(index uint64) value.Value { return valueOf(exact.WeightedAt(bags, g, index)) }), nil
+	}
 	if budget, bytes := a.env.Budget, int64(most*(value.Null.Size()+8)); budget != nil && bytes > ChargeUnit {
 		defer budget.Grow(-bytes)
 		if err := budget.Grow(bytes); err != nil {
@@ -207,16 +222,19 @@ func (a *weighted) percentile(g uint32, w *sql.Warnings) (value.Value, error) {
 	if slices.ContainsFunc(others, func(v weightedValue) bool { return v.Type() != ranked[0].Type() }) {
 		*w |= a.agg.Warn
 	}
-	var n uint64
+	n = 0
 	for _, v := range ranked {
 		n += v.times
 	}
-	ranks := ranksOf(a.agg, n)
-	from := selectWeighted(ranked, ranks.from)
-	if ranks.to == ranks.from {
-		return from, nil
+	return ranksOf(a.agg, n).pick(func(index uint64) value.Value { return selectWeighted(ranked, index) }), nil
+}
+
+// pick returns the percentile, given the value at any index.
+func (r percentileRanks) pick(at func(index uint64) value.Value) value.Value {
+	if r.to == r.from {
+		return at(r.from)
 	}
-	return ranks.interpolate(from, selectWeighted(ranked, ranks.to)), nil
+	return r.interpolate(at(r.from), at(r.to))
 }
 
 // selectWeighted returns the value that would be at an index if all were repeated and sorted. It reorders them.

@@ -261,6 +261,11 @@ func fingerprint(plan *sql.Plan) []byte {
 		return nil
 	}
 	dst := append(make([]byte, 0, 32), plan.Fingerprint[:16]...)
+	for _, call := range plan.Aggs {
+		if call.Func == sql.AggState { // Even a finished result then has the format of partial ones.
+			dst = append(dst, engine.FormatVersion)
+		}
+	}
 	return wire.AppendUint64(wire.AppendUint64(dst, uint64(plan.Range.Min)), uint64(plan.Range.Max))
 }
 

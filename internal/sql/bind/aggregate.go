@@ -235,7 +235,7 @@ func (b *builder) internAggregate(agg *sql.Agg) *sql.Expr {
 	case agg.Func >= sql.AggMoments:
 		result = tString
 	}
-	identity := fmt.Sprint(uint8(agg.Func), agg.Fraction, agg.Desc)
+	identity := fmt.Sprint(uint8(agg.Func), agg.Fraction, agg.Desc, uint8(agg.Of))
 	args := []*sql.Expr{arg, filter}
 	if agg.Weight != nil {
 		args = append(args, agg.Weight)
@@ -319,11 +319,4 @@ func (b *builder) asFloats(e *sql.Expr, field *string) *sql.Expr {
 		return nil
 	}
 	return b.intern(sql.Expr{Op: e.Op, Name: sql.InDoubles, Type: tNumber, Declared: sql.Declared{Kind: sql.Float}, Args: args})
-}
-
-func init() {
-	composedAggregates[sql.PartialSumFunction] = func(t *Binder, c aggregateCall) *sql.Expr {
-		t.expectArguments(c, 1)
-		return t.Aggregated(sql.AggMoments, t.Coerce(c.args[0], tNumber, "sum"), c.filter)
-	}
 }

@@ -57,6 +57,11 @@ func (t *Binder) funcCall(n *pg.FuncCall) *sql.Expr {
 	case n.FuncVariadic:
 		t.Fail("VARIADIC is not supported")
 	}
+	if name == sql.PartialStateFunction && n.AggWithinGroup && len(n.AggOrder) == 0 && len(n.Args) == 1 {
+		if state := StateOf(t.Bind(n.Args[0])); state != nil {
+			return t.internAggregate(state)
+		}
+	}
 	if IsAggregate(name) || n.AggWithinGroup && IsHypotheticalRank(name) {
 		return t.aggregate(name, n)
 	}

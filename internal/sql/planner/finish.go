@@ -124,6 +124,9 @@ func fingerprint(p *sql.Plan, reused, operands []byte) sql.Fingerprint {
 	}
 	for _, agg := range p.Aggs {
 		text = fmt.Appendln(text, "aggregate", agg)
+		if agg.Func == sql.AggState {
+			text = fmt.Appendln(text, agg.Func)
+		}
 		if agg.Weight != nil {
 			text = fmt.Appendln(text, "weight", agg.Weight)
 		}
