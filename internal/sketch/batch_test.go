@@ -27,13 +27,13 @@ func TestTokensCountAlikeInBatchesAndOneByOne(t *testing.T) {
 	}
 	for range 300 {
 		tokens, sole := make([]uint32, rng.IntN(1000)), rng.IntN(2*len(sizes))
-		groups := make([]uint32, len(tokens))
+		groups, first := make([]uint32, len(tokens)), rng.IntN(len(sizes))
 		for i := range tokens {
 			g := sole
 			if g >= len(sizes) {
-				g = rng.IntN(len(sizes))
+				g = first + rng.IntN(len(sizes)-first)
 			}
-			groups[i] = uint32(g)
+			groups[i] = uint32(g - first)
 			if rng.IntN(10) > 0 {
 				tokens[i] = uint32(tokenOf(rng.Uint64N(sizes[g])))
 				single[g].Add(Token(tokens[i]))
@@ -42,7 +42,7 @@ func TestTokensCountAlikeInBatchesAndOneByOne(t *testing.T) {
 		if sole < len(sizes) {
 			AddAll(batched[sole:], nil, tokens)
 		} else {
-			AddAll(batched, groups, tokens)
+			AddAll(batched[first:], groups, tokens)
 		}
 	}
 	for g, size := range sizes {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
@@ -70,6 +71,12 @@ func AddAll(sketches []Distinct, groups, tokens []uint32) (grown int) {
 		ranks := sketches[0].ranks
 		for _, token := range tokens {
 			raise(ranks, Token(token))
+		}
+		return 0
+	}
+	if groups != nil && len(sketches) <= len(tokens) && !slices.ContainsFunc(sketches, func(d Distinct) bool { return d.ranks == nil }) {
+		for i, g := range groups[:len(tokens)] {
+			raise(sketches[g].ranks, Token(tokens[i]))
 		}
 		return 0
 	}
