@@ -16,7 +16,7 @@ var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"a cube leaves out a class", "../engine/cube.go", "Columns: c.classes}", "Columns: c.classes, Hidden: RowSet(nil).With(c.classes.Rows, []uint32{0})}"},
 	{"kept rows take the wrong numbers from a dictionary", "../block/lexicon.go", "p.codes[entries[i]] = number", "p.codes[entries[i]] = min(number, numbers[0])"},
 	{"a segment is read without its outliers", "views/intake.go", "more[i] = from.outliersIn(segments[i].times)", "_ = i"},
-	{"the early rows are read without the outliers", "views/early.go", "a.extendEarly(f.outliersIn(times))", "a.extendEarly(addition{})"},
+	{"the early rows are read without the outliers", "views/early.go", "a.extendEarly(a.new.outliersIn(times))", "a.extendEarly(addition{})"},
 	{"a new block's early rows are lost", "views/intake.go", "err = a.addEarly(p, b)", "_ = b"},
 	{"a segment that is read from blocks owes late rows that it has", "views/backfill.go", "read[i].owesFrom = f.lateRows", "read[i].owesFrom = f.firstLate()"},
 	{"a pane owes late rows that it has", "views/flow.go", "From: int(start - t.first)", "From: 0"},

@@ -89,6 +89,22 @@ func (s *step) advance(lacked sql.Range) error {
 	return nil
 }
 
+// ifQuick runs a read that the advance can do without, and gives it up for a delete or after a second. It reports whether that succeeded.
+func (a *advance) ifQuick(read func() error) (done bool, err error) {
+	whole := a.ctx
+	limited, stop := context.WithTimeout(whole, readTimeout)
+	defer stop()
+	reading, interrupt := context.WithCancelCause(limited)
+	defer interrupt(nil)
+	a.set.mu.Lock()
+	a.ctx, a.interrupt = reading, interrupt
+	deleting := a.backlog.deletes
+	a.set.mu.Unlock()
+	done = !deleting && read() == nil
+	a.ctx = whole
+	return done, a.slot.Acquire(whole)
+}
+
 // takeSnapshots starts the new epoch, and lists what lies between the two.
 func (a *advance) takeSnapshots() error {
 	a.cfg.Follow(a.shards)

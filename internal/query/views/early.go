@@ -60,19 +60,23 @@ func (a *advance) readEarly() error {
 		return nil
 	}
 	f.early = segment{share{times: times}, a.newRowTable(fieldsHad{generation: f.generation})}
-	err := a.extendEarly(f.outliersIn(times))
-	if err == nil {
-		err = a.eachBlock(parts, f.fields, func(p scan.Part, b engine.Block) error {
-			if err := a.readTimes(b); err != nil {
-				return err
-			}
-			return a.addEarly(p, b)
-		})
-	}
-	if err != nil || f.early.rowTable == nil {
+	done, err := a.ifQuick(func() error { return a.fillEarly(times, parts) })
+	if !done || f.early.rowTable == nil {
 		f.early, a.earlyDue = segment{}, time.Now().Add(a.sizes.backfillAfter)
-		return a.slot.Acquire(a.ctx)
+	} else {
+		f.early.flush()
 	}
-	f.early.flush()
-	return nil
+	return err
+}
+
+func (a *advance) fillEarly(times sql.Range, parts []scan.Part) error {
+	if err := a.extendEarly(a.new.outliersIn(times)); err != nil {
+		return err
+	}
+	return a.eachBlock(parts, a.new.fields, func(p scan.Part, b engine.Block) error {
+		if err := a.readTimes(b); err != nil {
+			return err
+		}
+		return a.addEarly(p, b)
+	})
 }

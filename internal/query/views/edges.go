@@ -77,8 +77,11 @@ func (a *advance) readEdges() error {
 			_, gaps := a.new.coverKept(edges[0].times, edges[0].needs, 0)
 			times, fields, lacked = hull(times, edges[0].times), append(fields, edges[0].needs.fields...), lacked || len(gaps) > 0
 		}
-		if lacked && a.hasRoomForEdge(times) && a.readEdge(times, fields) != nil {
-			return a.slot.Acquire(a.ctx)
+		if !lacked || !a.hasRoomForEdge(times) {
+			continue
+		}
+		if done, err := a.ifQuick(func() error { return a.readEdge(times, fields) }); !done || err != nil {
+			return err
 		}
 	}
 	return nil
