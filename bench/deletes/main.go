@@ -78,7 +78,7 @@ func start(ctx context.Context, o options) error {
 		name string
 		do   func(context.Context) (string, error)
 	}{
-		{"fill", r.fill}, {"warm", r.warm}, {"short", r.short}, {"idle", r.idle}, {"lone", r.lone(firstDeletes, firstGap)}, {"regroup", r.rest},
+		{"fill", r.fill}, {"warm", r.warm}, {"short", r.short}, {"idle", r.idle}, {"lone", r.lone(firstDeletes, firstGap)}, {"regroup", r.regroup},
 		{"short", r.short}, {"idle", r.idle}, {"lone", r.lone(r.Lone, r.Gap)}, {"restart", r.restart}, {"burst", r.burst},
 		{"restart", r.restart}, {"warm", r.warm}, {"rest", r.rest}, {"restart", r.restart},
 	} {
@@ -195,6 +195,12 @@ func (r *run) lone(deletes int, gap time.Duration) func(context.Context) (string
 		}
 		return fmt.Sprintf("%.2f ns a row (%.2f with idle time), delete ms %v, next panel ms %v", each-idle, each, acks, panels), nil
 	}
+}
+
+func (r *run) regroup(ctx context.Context) (string, error) {
+	// It begins only after the search for the last deletes, which waits for more to gather.
+	time.Sleep(time.Duration(r.Millions) * 50 * time.Millisecond)
+	return r.rest(ctx)
 }
 
 // rest waits until compaction is over, and results may be saved again.

@@ -1,5 +1,24 @@
 #include "textflag.h"
 
+// END_TURN goes back to loop, unless it can leave the first place that lanes has set in AX, or -1 after the last turn.
+#define END_TURN(lanes) \
+	VPMOVMSKB lanes, AX; \
+	TESTL     AX, AX;    \
+	JNZ       found;     \
+	MOVQ      $-1, AX;   \
+	CMPQ      DX, CX;    \
+	JEQ       done;      \
+	ADDQ      $32, DX;   \
+	CMPQ      DX, CX;    \
+	JLE       loop;      \
+	MOVQ      CX, DX;    \
+	JMP       loop;      \
+found:                   \
+	BSFL      AX, AX;    \
+	ADDQ      DX, AX;    \
+done:                    \
+	VZEROUPPER
+
 // func candidateByVectors(s *byte, places int, sub *byte, last int) int
 TEXT ·candidateByVectors(SB), NOSPLIT, $0-40
 	MOVQ s+0(FP), SI
@@ -35,27 +54,8 @@ loop:
 	VPCMPEQB  Y3, Y6, Y6
 	VPAND     Y4, Y5, Y4
 	VPAND     Y4, Y6, Y4
-	VPMOVMSKB Y4, AX
-	TESTL     AX, AX
-	JNZ       found
-	CMPQ      DX, CX
-	JEQ       none
-	ADDQ      $32, DX
-	CMPQ      DX, CX
-	JLE       loop
-	MOVQ      CX, DX
-	JMP       loop
-
-found:
-	BSFL AX, AX
-	ADDQ DX, AX
-	MOVQ AX, ret+32(FP)
-	VZEROUPPER
-	RET
-
-none:
-	MOVQ $-1, ret+32(FP)
-	VZEROUPPER
+	END_TURN(Y4)
+	MOVQ      AX, ret+32(FP)
 	RET
 
 #define EVERY_LANE(value, x, y) \
@@ -87,25 +87,6 @@ loop:
 	VPAND     Y5, Y6, Y5
 	VPOR      Y7, Y8, Y7
 	VPOR      Y7, Y5, Y7
-	VPMOVMSKB Y7, AX
-	TESTL     AX, AX
-	JNZ       found
-	CMPQ      DX, CX
-	JEQ       none
-	ADDQ      $32, DX
-	CMPQ      DX, CX
-	JLE       loop
-	MOVQ      CX, DX
-	JMP       loop
-
-found:
-	BSFL AX, AX
-	ADDQ DX, AX
-	MOVQ AX, ret+16(FP)
-	VZEROUPPER
-	RET
-
-none:
-	MOVQ $-1, ret+16(FP)
-	VZEROUPPER
+	END_TURN(Y7)
+	MOVQ      AX, ret+16(FP)
 	RET
