@@ -178,11 +178,11 @@ func (r *run) lone(deletes int, gap time.Duration) func(context.Context) (string
 		before, began := r.cpu(ctx), time.Now()
 		var each, idle float64 // ns a row
 		for i := range deletes {
-			next := time.Now().Add(gap)
 			acks[i], err = r.deleteUser(ctx)
 			if err != nil {
 				return "", err
 			}
+			next := time.Now().Add(gap)
 			panels[i], err = r.panel(ctx)
 			if err != nil {
 				return "", err
