@@ -9,7 +9,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
-	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // Limits on what a statement may expand to. A WITH query is bound again at each
@@ -19,7 +18,6 @@ const (
 	maxPlanningSteps = 4 << 20
 	maxVariables     = 20_000
 	maxItems         = 4000
-	maxColumns       = 1664
 )
 
 // About how much memory a node of a bound expression takes, and a variable with its share of the operators.
@@ -71,8 +69,8 @@ func (b *binder) identifier(parsed string) string { return b.Statement.Identifie
 
 func (b *binder) statement() *query {
 	q := b.query(b.Statement.Tree, nil)
-	if len(q.columns) > maxColumns {
-		refuse("a result may have at most %d columns", maxColumns)
+	if len(q.columns) > bind.MaxColumns {
+		refuse("a result may have at most %d columns", bind.MaxColumns)
 	}
 	return q
 }
@@ -214,8 +212,8 @@ func (b *binder) begin(tree *pg.SelectStmt, outer *scope) *selection {
 		refuse("INTO is not supported")
 	case tree.LockingClause != nil:
 		refuse("FOR UPDATE and FOR SHARE are not supported")
-	case max(len(tree.TargetList), len(tree.GroupClause), len(tree.SortClause), len(tree.DistinctClause)) > maxColumns:
-		refuse("a list may have at most %d columns", maxColumns)
+	case max(len(tree.TargetList), len(tree.GroupClause), len(tree.SortClause), len(tree.DistinctClause)) > bind.MaxColumns:
+		refuse("a list may have at most %d columns", bind.MaxColumns)
 	}
 	defer func(before bool) { b.underGroupingSets = before }(b.underGroupingSets)
 	b.underGroupingSets = slices.ContainsFunc(tree.GroupClause, func(n *pg.Node) bool { return n.GetGroupingSet() != nil })
@@ -268,8 +266,8 @@ func (s *selection) clause(name string) clause {
 func (s *selection) selectList() {
 	for _, node := range s.tree.TargetList {
 		target := node.GetResTarget()
-		if fields := target.Val.GetColumnRef().GetFields(); fields != nil && fields[len(fields)-1].GetAStar() != nil {
-			s.targets = append(s.targets, s.star(fields[:len(fields)-1])...)
+		if qualifier, isStar := bind.Star(target.Val); isStar {
+			s.targets = append(s.targets, s.star(qualifier)...)
 			s.checkWidth(s.targets)
 			s.checkNames(s.targets)
 			continue
@@ -356,25 +354,11 @@ func (s *selection) finish() *query {
 
 // target returns the index of the column that an ordinal or a bare name stands for, or -1.
 func (s *selection) target(clause string, node *pg.Node) int {
-	if constant := node.GetAConst(); constant != nil {
-		return must(parse.Ordinal(clause, constant, len(s.targets)))
+	if _, isBare := bind.BareName(s.Statement, node); isBare {
+		s.spend(len(s.targets) / 16)
 	}
-	fields := node.GetColumnRef().GetFields()
-	if len(fields) != 1 {
-		return -1
-	}
-	name, found := s.nameParts(fields)[0], -1
-	s.spend(len(s.targets) / 16)
-	for i, t := range s.targets {
-		switch {
-		case t.name != name:
-		case found < 0:
-			found = i
-		case s.canonical(t.node) != s.canonical(s.targets[found].node):
-			refuse("%s %q is ambiguous", clause, name)
-		}
-	}
-	return found
+	return must(bind.Output(s.Statement, clause, node, s.targets,
+		func(t entry, name string) bool { return t.name == name }, func(a, b entry) bool { return s.canonical(a.node) == s.canonical(b.node) }))
 }
 
 // sortVariable returns the column for an item of ORDER BY or DISTINCT ON, adding a hidden one if need be.

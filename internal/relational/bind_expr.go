@@ -53,7 +53,7 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
 		if c.aliases {
-			if aliased := c.selection.alias(n.ColumnRef); aliased != nil {
+			if aliased := c.selection.alias(node); aliased != nil {
 				return aliased
 			}
 		}

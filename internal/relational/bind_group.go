@@ -161,13 +161,10 @@ func (s *selection) isInput(target entry) bool {
 // alias returns the output that a bare name stands for inside HAVING or ORDER BY
 // of a grouped query, or nil. PostgreSQL would refuse such a name, unless a key reads
 // a column of that name or an outer query has one, so nothing that it accepts changes its meaning.
-func (s *selection) alias(ref *pg.ColumnRef) *pg.Node {
-	if len(ref.Fields) != 1 {
-		return nil
-	}
-	name := s.nameParts(ref.Fields)[0]
+func (s *selection) alias(node *pg.Node) *pg.Node {
+	name, isBare := bind.BareName(s.Statement, node)
 	i := slices.IndexFunc(s.targets, func(t entry) bool { return t.name == name })
-	if i < 0 {
+	if !isBare || i < 0 {
 		return nil
 	}
 	keyed := setOf(s.q.keys...).union(s.reads(definitions(s.q.keys)...))

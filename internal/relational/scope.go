@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 )
 
 // entry is a column that a name can refer to. If table is set, it stands for all
@@ -137,10 +138,7 @@ func (b *binder) chooseKnown(entries []entry, name string) *pg.Node {
 }
 
 func (b *binder) nameParts(fields []*pg.Node) []string {
-	if slices.ContainsFunc(fields, func(field *pg.Node) bool { return field.GetAStar() != nil }) {
-		refuse("* is only allowed alone in the select list, and in count(*)")
-	}
-	return b.Statement.NameParts(fields)
+	return must(bind.NameParts(b.Statement, fields))
 }
 
 // findRelation returns the relation that a dotted name begins with, and the rest of the name.
@@ -148,11 +146,9 @@ func findRelation(sc *scope, parts []string) (r *relation, at *scope, rest []str
 	for at = sc; at != nil; at = at.parent {
 		for i := range at.relations {
 			r = &at.relations[i]
-			switch {
-			case len(parts) > 1 && r.name == parts[0]:
-				return r, at, parts[1:]
-			case len(parts) > 2 && isSchema(parts[0]) && r.name == parts[1]:
-				return r, at, parts[2:]
+			n := bind.QualifierLength(parts, func(schema, name string) bool { return name == r.name && (schema == "" || isSchema(schema)) })
+			if n > 0 {
+				return r, at, parts[n:]
 			}
 		}
 	}

@@ -1,7 +1,6 @@
 package bind
 
 import (
-	"cmp"
 	"fmt"
 	"math/big"
 	"slices"
@@ -184,61 +183,6 @@ func (t *Binder) param(v value.Value) *sql.Expr {
 		return t.numberLiteral(v.String())
 	}
 	return t.constant(v)
-}
-
-// BuiltinName returns the name of a function, an operator or a type.
-func (t *Binder) BuiltinName(parts []*pg.Node) string {
-	if len(parts) == 2 && parts[0].GetString_().GetSval() == "pg_catalog" {
-		parts = parts[1:]
-	}
-	return t.Dotted(parts)
-}
-
-func (t *Binder) Dotted(parts []*pg.Node) string {
-	names := make([]string, len(parts))
-	for i, part := range parts {
-		if part.GetAStar() != nil {
-			t.Fail("* is only allowed alone in the select list, and in count(*)")
-		}
-		names[i] = t.Statement.Identifier(part.GetString_().GetSval())
-	}
-	return strings.Join(names, ".")
-}
-
-// FieldName joins a dotted name. The dataset's own name does not qualify a
-// field, since http.status must mean the same in a dataset called http. An
-// alias does, and so does public.dataset.
-func (t *Binder) FieldName(n *pg.ColumnRef) string {
-	parts, s := n.Fields, t.Statement
-	first := s.Identifier(parts[0].GetString_().GetSval())
-	if len(parts) > 1 && s.Alias != "" && first == s.Alias {
-		parts = parts[1:]
-	} else if len(parts) > 2 && s.Schema != "" && first == s.Schema && parts[1].GetString_().GetSval() == s.Dataset {
-		parts = parts[2:]
-	}
-	name := t.Dotted(parts)
-	if len(parts) == 1 || len(parts) < len(n.Fields) {
-		return name // A name in quotes has no qualifier, and no name has two.
-	}
-	if s.Resolved[name] == parse.Undecided {
-		t.Fail("the dataset has too many fields to tell whether %s is one field's whole name. If it is, write it in double quotes, as %q; "+
-			"if not, leave out the dataset's name or use an alias", sql.Abbreviate(name), sql.Abbreviate(name))
-	}
-	return cmp.Or(s.Resolved[name], name)
-}
-
-func (t *Binder) reference(name string) *sql.Expr {
-	if e := t.Aliases[name]; e != nil {
-		return e
-	}
-	if t.Statement.Dataset == "" && !t.inDelete {
-		t.Fail("the field %q needs a FROM clause", sql.Abbreviate(name))
-	}
-	if e := t.DerivedField(name); e != nil {
-		return e
-	}
-	t.named = append(t.named, name)
-	return t.Field(name)
 }
 
 func (b *builder) currentTime() *sql.Expr {

@@ -135,13 +135,10 @@ type relation struct {
 	merged bool
 }
 
-// maxListedItems is PostgreSQL's limit on a select list. Without one, each SELECT *, * over the last would double the list.
-const maxListedItems = 1664
-
-// appendItems keeps a list within maxListedItems.
+// appendItems keeps a list within bind.MaxColumns, since each SELECT *, * over the last would double it.
 func appendItems(items []outputItem, more ...outputItem) []outputItem {
 	items = append(items, more...)
-	if len(items) > maxListedItems {
+	if len(items) > bind.MaxColumns {
 		return []outputItem{blur(items)}
 	}
 	return items
@@ -395,11 +392,11 @@ func (f keyFinder) groupsOf(tree *pg.SelectStmt, from []relation) (groups []keyG
 func (f keyFinder) withoutRepeatedNames(nodes []*pg.Node) (kept []*pg.Node) {
 	seen := map[string]bool{}
 	for _, node := range nodes {
-		if parts := f.nameParts(node); len(parts) == 1 {
-			if seen[parts[0]] {
+		if name, isBare := bind.BareName(f.statement, node); isBare {
+			if seen[name] {
 				continue
 			}
-			seen[parts[0]] = true
+			seen[name] = true
 		}
 		kept = append(kept, node)
 	}
@@ -526,16 +523,9 @@ func splitQualifier(from []relation, parts []string) (qualifier, column string) 
 
 // qualifierLength returns how many of a name's parts are those of an item of FROM.
 func qualifierLength(from []relation, parts []string) int {
-	isTable := func(name string) bool {
-		return slices.ContainsFunc(from, func(r relation) bool { return r.name == name })
-	}
-	switch {
-	case len(parts) > 1 && isTable(parts[0]):
-		return 1
-	case len(parts) > 2 && parts[0] == "public" && isTable(parts[1]):
-		return 2
-	}
-	return 0
+	return bind.QualifierLength(parts, func(schema, name string) bool {
+		return (schema == "" || schema == "public") && slices.ContainsFunc(from, func(r relation) bool { return r.name == name })
+	})
 }
 
 // nameParts returns nil unless the node is a name.

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -107,12 +108,12 @@ func (r *timeReaders) markThroughStar(query *pg.SelectStmt) {
 	r.markThroughStar(query.Larg)
 	r.markThroughStar(query.Rarg)
 	for _, target := range query.TargetList {
-		switch names := target.GetResTarget().GetVal().GetColumnRef().GetFields(); {
-		case len(names) == 0 || names[len(names)-1].GetAStar() == nil:
-		case len(names) == 1:
+		switch qualifier, isStar := bind.Star(target.GetResTarget().GetVal()); {
+		case !isStar:
+		case len(qualifier) == 0:
 			r.mark(query.FromClause...)
 		default:
-			r.mark(r.named[names[len(names)-2].GetString_().GetSval()]...)
+			r.mark(r.named[parse.LastName(qualifier)]...)
 		}
 	}
 }

@@ -100,18 +100,6 @@ func KeywordName(op pg.SQLValueFunctionOp) string {
 	return strings.ToLower(strings.TrimSuffix(strings.TrimPrefix(op.String(), "SVFOP_"), "_N"))
 }
 
-// Ordinal returns the index of the column that a constant stands for, as the 1 of ORDER BY 1 does.
-func Ordinal(clause string, n *pg.A_Const, columns int) (int, error) {
-	i := int(n.GetIval().GetIval())
-	switch {
-	case n.GetIval() == nil:
-		return 0, sql.Errorf("a constant in %s must be a column's position; names take double quotes or none", clause)
-	case i < 1 || i > columns:
-		return 0, sql.Errorf("%s position %d is not in the select list", clause, i)
-	}
-	return i - 1, nil
-}
-
 // AliasRefusal is for one of a plan's GroupedAliases that is also a field.
 func AliasRefusal(name string) error {
 	return sql.Errorf("in GROUP BY, %s is both a field, which PostgreSQL would take, and a column of the select list: give the column another name", QuoteName(name))

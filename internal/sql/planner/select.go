@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -12,9 +13,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
-
-// maxColumns bounds the select list, as PostgreSQL does, and GROUP BY and ORDER BY too.
-const maxColumns = 1664
 
 // planner turns a SELECT into a Plan. Until finish, all of the plan's
 // expressions are over fields and hold their aggregates.
@@ -30,8 +28,8 @@ type planner struct {
 func (p *planner) plan() *sql.Plan {
 	tree, out := p.Statement.Tree, &p.out
 	out.Dataset, out.Now = p.Statement.Dataset, p.Now.Nanos()
-	if max(len(tree.TargetList), len(tree.GroupClause), len(tree.SortClause)) > maxColumns {
-		p.Fail("a list may have at most %d columns", maxColumns)
+	if max(len(tree.TargetList), len(tree.GroupClause), len(tree.SortClause)) > bind.MaxColumns {
+		p.Fail("a list may have at most %d columns", bind.MaxColumns)
 	}
 	out.Range, out.Filter = p.Where(tree.WhereClause)
 	p.selectList(tree.TargetList)
@@ -65,7 +63,7 @@ func (p *planner) selectList(targets []*pg.Node) {
 	}
 	for _, node := range targets {
 		target := node.GetResTarget()
-		if p.isStar(target.Val.GetColumnRef().GetFields()) {
+		if p.isStar(target.Val) {
 			p.out.Star = true
 			p.out.Columns = append(p.out.Columns, sql.Column{Name: "*"})
 			continue
@@ -76,44 +74,30 @@ func (p *planner) selectList(targets []*pg.Node) {
 	}
 }
 
-func (p *planner) isStar(parts []*pg.Node) bool {
+func (p *planner) isStar(node *pg.Node) bool {
 	s := p.Statement
-	if len(parts) == 0 || parts[len(parts)-1].GetAStar() == nil || s.Dataset == "" {
-		return false
-	}
-	return len(parts) == 1 || p.Dotted(parts[:len(parts)-1]) == cmp.Or(s.Alias, s.Dataset)
+	qualifier, isStar := bind.Star(node)
+	return isStar && s.Dataset != "" && (len(qualifier) == 0 || strings.Join(s.NameParts(qualifier), ".") == cmp.Or(s.Alias, s.Dataset))
 }
 
-// byOrdinal returns the column that a literal such as the 1 of ORDER BY 1 stands for.
-func (p *planner) byOrdinal(clause string, n *pg.A_Const) *sql.Expr {
-	switch i, columns := int(n.GetIval().GetIval()), p.out.Columns; {
+// output returns the column that a bare name or an ordinal stands for, or nil. Of those of a *, only time has a known place.
+func (p *planner) output(clause string, node *pg.Node) *sql.Expr {
+	columns := p.out.Columns
+	switch i := int(node.GetAConst().GetIval().GetIval()); {
 	case i == 1 && columns[0].Expr == nil:
 		return p.Field(sql.TimeField)
 	case i >= 1 && slices.ContainsFunc(columns[:min(i, len(columns))], func(c sql.Column) bool { return c.Expr == nil }):
 		p.Fail("%s can't count columns past *; use a name", clause)
 	}
-	i, err := parse.Ordinal(clause, n, len(p.out.Columns))
+	i, err := bind.Output(p.Statement, clause, node, columns,
+		func(c sql.Column, name string) bool { return c.Name == name && c.Expr != nil }, func(a, b sql.Column) bool { return a.Expr == b.Expr })
 	if err != nil {
 		p.Fail("%v", err)
 	}
-	return p.out.Columns[i].Expr
-}
-
-// byName returns the column that node names, if it is a bare name and there is one.
-func (p *planner) byName(clause string, node *pg.Node) (name string, found *sql.Expr) {
-	if len(node.GetColumnRef().GetFields()) != 1 {
-		return "", nil
+	if i < 0 {
+		return nil
 	}
-	name = p.FieldName(node.GetColumnRef())
-	for _, c := range p.out.Columns {
-		if c.Name == name && c.Expr != nil {
-			if found != nil && found != c.Expr {
-				p.Fail("%s %q is ambiguous", clause, name)
-			}
-			found = c.Expr
-		}
-	}
-	return name, found
+	return columns[i].Expr
 }
 
 // reads reports whether e reads the named field.
@@ -136,10 +120,10 @@ func (p *planner) groupBy(items []*pg.Node) {
 		if node.GetGroupingSet().GetKind() == pg.GroupingSetKind_GROUPING_SET_EMPTY {
 			continue
 		}
-		name, key := p.byName("GROUP BY", node)
+		name, _ := bind.BareName(p.Statement, node)
+		key := p.output("GROUP BY", node)
 		switch {
 		case node.GetAConst() != nil:
-			key = p.byOrdinal("GROUP BY", node.GetAConst())
 			p.ownKeys = append(p.ownKeys, key)
 		case key == nil || name == sql.TimeField || key.Aggregated || reads(key, name) || p.DerivedField(name) != nil:
 			key = p.Bind(node)
@@ -216,10 +200,8 @@ func (p *planner) orderBy(items []*pg.Node) {
 	}
 	for _, node := range items {
 		by := node.GetSortBy()
-		_, e := p.byName("ORDER BY", by.Node)
-		if by.Node.GetAConst() != nil {
-			e = p.byOrdinal("ORDER BY", by.Node.GetAConst())
-		} else if e == nil {
+		e := p.output("ORDER BY", by.Node)
+		if e == nil {
 			e = p.Usable(p.Bind(by.Node))
 		}
 		selected := func(c sql.Column) bool { return c.Expr == e || c.Expr == nil && e.Op == sql.OpSlot }
