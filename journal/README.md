@@ -49,6 +49,7 @@ These are one story, oldest first.
 | [Known fields](known-fields.md) | Remember fields until the dataset is dropped, and refuse unknown ones. | Stands. |
 | [Skipped rows](skipped-rows.md) | A rule or a delete that would pass over numbers written as text is refused. | Stands. |
 | [Differences from PostgreSQL](postgresql-differences.md) | Test against a real PostgreSQL, and give expressions declared types. | Stands. |
+| [Lookup tables](lookup-tables.md) | A replacement is one record, and a generation of the settings. Scans below a join send their aggregates' states. | Stands. |
 | [The relational layer](relational-layer.md) | Our own joins and windows above the engine, and not DuckDB. Hold snapshots between scans, make independent ones together, and keep plans while only times change. | Stands. Its scans as text were **replaced** by fragments. |
 | [Splitting `sql`](sql-packages.md) | Six packages around one typed plan. Scans go to other nodes as resolved trees. | Stands. |
 | [Held snapshots](held-snapshots.md) | A statement's hold is a lease that its coordinator renews. A long read holds only its own blobs. | Stands. |

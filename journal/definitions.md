@@ -21,6 +21,7 @@ The rewrite summed products, and collected pairs of a value and its weight. It w
 The engine now keeps **an ordinary state for each binary digit of the weights**. A row of weight 10 goes into those for 2 and 8, by the usual kernels. A result doubles and merges the states from the highest digit down,
 so it has the very bits that repeated rows would give. A state for each distinct weight would be quicker for three rates, but dynamic samplers have hundreds.
 
-**Left.** A weighted exact percentile sends all of its values to the coordinator, which selects among them on one core. Weighted states can't subtract deleted rows, so their panes are scanned again.
+An exact percentile first listed every digit's values, and selected among those. It now runs the plain quickselect over all digits' runs, with each counted by its weight.
+That takes 3.9 to 6.1 times as long as a plain one the first time, and 3.0 to 4.1 when repeated, in [the benchmark of lookups](lookup-tables.md). `approx_percentile` takes 3.7 to 5.1 times there.
 
-**Not built: replacing a lookup table in one step.** A delete and a batch are two records, and a dataset may have several shards. One record that does both would need its own rules for repeats, rollbacks, salvage and erasure.
+**Left.** A weighted exact percentile sends all of its values to the coordinator. Weighted states can't subtract deleted rows, so their panes are scanned again.

@@ -192,6 +192,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [W1](w1-long-values-in-deletes.md) | A delete's pattern gave up on long values | wrong answer | fixed | 9418ea5 | `TestADeleteIsExactHoweverLongTheValue` in internal/sql, `TestNoWrongZeros` in test/contract | none |
 | [W4, W5, E5, E6, Q8](w4-w5-e5-e6-sql-differs.md) | SQL gave other rows than PostgreSQL, also in deletes | wrong answer | fixed | 18aeb36 | `TestAgainstPostgreSQL` (conditions, known cases, generated deletes) in test/reference, `TestPostgres/dates_as_parameters` in test/postgres, `TestStoredDeletesKeepTheirMeaning` in internal/sql | A new SQL dialect. Some statements that ran with a warning are 400. Saved slices are made again, since fingerprints now hold the dialect. `coalesce(field, '0')` asks every shard for the field's type, and `round(avg(x))` has a second aggregate. |
 | [W8](w8-timestamp-fields.md) | Events with `@timestamp` got their time of arrival | wrong answer | fixed | 9418ea5 | `TestTimestampFieldsStandInForTime` and `TestArrowTimestampFieldsStandInForTime` in internal/event | none |
+| [TE1](te1-dashboards-of-other-datasets.md) | A token that was limited to datasets could read and change every dashboard | security | fixed | 0a69067c | `TestEveryCallAgainstEveryScopeAndDatasetLimit` in test/contract | Such a token's list reads each document |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | fixed |  | `TestARevocationReachesANodeOrNamesIt` in internal/control | A revocation asks every ingest and query node, and waits up to 5 s |
 | [CM8](cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | fixed |  | `TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure` in internal/retention | A search after a late upload, or a blob node's return |
 | [A2, A3, NR5](a2-control-log-goes-back.md) | After an accepted loss, tenant ids were used again, running nodes ignored the control log, and revocations were undone | security | fixed | 8b1ad55 | `TestAcceptedLoss` and `TestAcceptedLossKeepsWhatRunningNodesKnow` in test/scenario, `TestTheListOfMembersIsNewerThanAnyThatWasLost` in internal/control | none |
