@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"maps"
 	"math"
 	"sync"
 	"time"
@@ -14,8 +15,8 @@ const (
 	maxBorrowed = 30 * time.Second
 	// shareHalfLife is how fast old use stops counting toward a node's share.
 	shareHalfLife = 5 * time.Second
-	// idleAfter is how long a full bucket is remembered.
-	idleAfter = time.Minute
+	// idleAfter is how long a full bucket is remembered, and sweepEvery how often such buckets are looked for.
+	idleAfter, sweepEvery = time.Minute, 15 * time.Second
 	// longestPeriod is the most time that one report is taken to cover.
 	longestPeriod = 4 * time.Second
 )
@@ -47,8 +48,12 @@ type Rates struct {
 	// nodes counts this node and its peers, and silent names the peers that may be serving unheard.
 	nodes  int
 	silent map[string]bool
-	// drained is when Drain was last called.
-	drained time.Time
+	// unreported is what this node has granted since the last Drain.
+	unreported map[bucketKey]float64
+	// drained is when Drain was last called, and swept when it last removed idle buckets.
+	drained, swept time.Time
+	// halfLives is the time for which no peer has been silent, in units of shareHalfLife.
+	halfLives float64
 }
 
 type bucketKey struct {
@@ -62,15 +67,14 @@ type bucket struct {
 	tokens   float64
 	refilled time.Time
 	lastUsed time.Time
-	// unreported is what this node has granted since the last Drain.
-	unreported float64
-	// recent is each node's use, decayed by shareHalfLife. This node's name is "".
-	recent map[string]float64
+	// recent is each node's use, decayed up to halfLives. This node's name is "".
+	recent    map[string]float64
+	halfLives float64
 }
 
 // NewRates returns the limiter of a node that has no peers until SetPeers.
 func NewRates(limits func(Tenant) Limits) *Rates {
-	return &Rates{limits: limits, buckets: map[bucketKey]*bucket{}, nodes: 1}
+	return &Rates{limits: limits, buckets: map[bucketKey]*bucket{}, unreported: map[bucketKey]float64{}, nodes: 1}
 }
 
 // shape returns how fast a limit's bucket refills, and what it holds when full.
@@ -96,12 +100,13 @@ func (r *Rates) Take(t Tenant, l Limit, amount int64, now time.Time) error {
 func (r *Rates) TakeWithin(limits Limits, t Tenant, l Limit, amount int64, now time.Time) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	b := r.refill(bucketKey{t, l}, limits, now)
+	key := bucketKey{t, l}
+	b := r.refill(key, limits, now)
 	if b.tokens <= 0 {
 		wait := time.Duration((min(1, b.burst) - b.tokens) / b.perSecond * float64(time.Second))
 		return apierr.New(apierr.OverLimit, "the tenant is over its limit %s of %d %s", l, limits.Get(l), table[l].what).After(wait)
 	}
-	b.charge(float64(amount), now)
+	r.charge(key, b, float64(amount), now)
 	return nil
 }
 
@@ -110,12 +115,13 @@ func (r *Rates) Refund(t Tenant, l Limit, amount int64, now time.Time) {
 	limits := r.limits(t)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.refill(bucketKey{t, l}, limits, now).charge(-float64(amount), now)
+	key := bucketKey{t, l}
+	r.charge(key, r.refill(key, limits, now), -float64(amount), now)
 }
 
-func (b *bucket) charge(amount float64, now time.Time) {
+func (r *Rates) charge(key bucketKey, b *bucket, amount float64, now time.Time) {
 	b.tokens = min(b.tokens-amount, b.burst)
-	b.unreported += amount
+	r.unreported[key] += amount
 	b.lastUsed = now
 }
 
@@ -127,6 +133,7 @@ func (r *Rates) refill(key bucketKey, limits Limits, now time.Time) *bucket {
 	if b == nil || b.perSecond != perSecond || b.burst != burst {
 		b = &bucket{perSecond: perSecond, burst: burst, tokens: burst, refilled: now, lastUsed: now, recent: map[string]float64{}}
 		r.buckets[key] = b
+		delete(r.unreported, key)
 	}
 	if now.After(b.refilled) {
 		b.tokens = min(b.tokens+now.Sub(b.refilled).Seconds()*perSecond*r.heardShare(b), burst)
@@ -143,7 +150,7 @@ func (r *Rates) heardShare(b *bucket) float64 {
 	}
 	little := b.perSecond / float64(r.nodes)
 	total, unheard := little*float64(r.nodes), little*float64(len(r.silent))
-	for node, used := range b.recent {
+	for node, used := range r.shares(b) {
 		total += used
 		if r.silent[node] {
 			unheard += used
@@ -167,24 +174,43 @@ func (r *Rates) Drain(now time.Time) (report []Use) {
 	defer r.mu.Unlock()
 	elapsed := min(now.Sub(r.drained), longestPeriod).Seconds()
 	r.drained = now
-	decay := math.Exp2(-elapsed / shareHalfLife.Seconds())
-	for key, b := range r.buckets {
-		if math.Abs(b.unreported) >= b.perSecond*elapsed/float64(8*r.nodes) && b.unreported != 0 {
-			report = append(report, Use{key.tenant, key.limit, b.unreported})
+	for key, amount := range r.unreported {
+		if math.Abs(amount) >= r.buckets[key].perSecond*elapsed/float64(8*r.nodes) && amount != 0 {
+			report = append(report, Use{key.tenant, key.limit, amount})
 		}
-		if len(r.silent) == 0 { // otherwise the shares stay as they last were
-			b.recent[""] += max(b.unreported, 0)
-			for node := range b.recent {
-				b.recent[node] *= decay
-			}
-		}
-		b.unreported = 0
-		full := b.tokens+now.Sub(b.refilled).Seconds()*b.perSecond >= b.burst
-		if full && now.Sub(b.lastUsed) > idleAfter {
-			delete(r.buckets, key)
-		}
+		r.addShare(r.buckets[key], "", amount)
+	}
+	clear(r.unreported)
+	if len(r.silent) == 0 { // otherwise the shares stay as they last were
+		r.halfLives += elapsed / shareHalfLife.Seconds()
+	}
+	if now.Sub(r.swept) >= sweepEvery {
+		r.swept = now
+		maps.DeleteFunc(r.buckets, func(_ bucketKey, b *bucket) bool {
+			full := b.tokens+now.Sub(b.refilled).Seconds()*b.perSecond >= b.burst
+			return full && now.Sub(b.lastUsed) > idleAfter
+		})
 	}
 	return report
+}
+
+// addShare counts use toward a node's share, unless some peer is silent.
+func (r *Rates) addShare(b *bucket, node string, amount float64) {
+	if len(r.silent) == 0 {
+		r.shares(b)[node] += max(amount, 0)
+	}
+}
+
+// shares returns a bucket's recent use by each node. It decays here, so that an idle bucket costs Drain nothing.
+func (r *Rates) shares(b *bucket) map[string]float64 {
+	if b.halfLives < r.halfLives {
+		decay := math.Exp2(b.halfLives - r.halfLives)
+		for node := range b.recent {
+			b.recent[node] *= decay
+		}
+		b.halfLives = r.halfLives
+	}
+	return b.recent
 }
 
 // Hear charges what a peer reports that it has granted.
@@ -195,9 +221,7 @@ func (r *Rates) Hear(peer string, report []Use, now time.Time) {
 		b := r.refill(bucketKey{use.Tenant, use.Limit}, limits, now)
 		deepest := min(b.tokens, -maxBorrowed.Seconds()*b.perSecond)
 		b.tokens = min(max(b.tokens-use.Amount, deepest), b.burst)
-		if len(r.silent) == 0 {
-			b.recent[peer] += max(use.Amount, 0)
-		}
+		r.addShare(b, peer, use.Amount)
 		b.lastUsed = now
 		r.mu.Unlock()
 	}
