@@ -142,10 +142,14 @@ func Load(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
+	return parse(path, data)
+}
+
+func parse(path string, data []byte) (*File, error) {
 	dec := json.NewDecoder(bytes.NewReader(data))
 	dec.DisallowUnknownFields()
 	var f File
-	err = dec.Decode(&f)
+	err := dec.Decode(&f)
 	if err == nil {
 		err = f.Validate()
 	}

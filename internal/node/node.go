@@ -67,6 +67,7 @@ type Config struct {
 type node struct {
 	file     *cluster.File
 	filePath string
+	reloader cluster.Reloader
 	self     cluster.Node
 	dir      disk.Dir
 	tls      *certs.Identity // nil without TLS

@@ -126,7 +126,7 @@ func (n *node) connectLog() {
 
 // rereadFile returns the cluster file as it is now, for its list of nodes, or else as it was at the start.
 func (n *node) rereadFile() *cluster.File {
-	if file, err := cluster.Load(n.filePath); err == nil && file.ID == n.file.ID {
+	if file, err := n.reloader.Load(n.filePath); err == nil && file.ID == n.file.ID {
 		return file
 	}
 	return n.file
