@@ -20,7 +20,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 	var line, lastLine []byte
 	var last item
 	// Text that is valid as a whole is so line by line.
-	needsRepair, asSent := intake.NeedsRepair(body), len(body) < mostAsSentBytes
+	needsRepair, asSent, size, actionBytes := intake.NeedsRepair(body), true, len(body), 0
 	if needsRepair && b.earlierKey != nil {
 		b.earlierKey() // while the bytes are as they were sent
 	}
@@ -34,6 +34,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 		if len(line) > maxActionBytes {
 			return nil, apierr.New(apierr.BadRequest, "line %d must be an action, which may be %d bytes long", number, maxActionBytes)
 		}
+		actionBytes += len(line)
 		if !bytes.Equal(line, lastLine) {
 			before := last.index
 			if !usualAction(line, &last) {
@@ -73,7 +74,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 	if len(items) == 0 {
 		return nil, apierr.New(apierr.BadRequest, "the request has no actions")
 	}
-	if !asSent {
+	if !asSent || size >= mostAsSentBytes && actionBytes > size/negligibleShare {
 		b.whole = nil
 	}
 	return items, nil
@@ -84,8 +85,9 @@ const (
 	firstItems = 8192
 	// usualIDBytes is as much of an _id as itemBytes covers.
 	usualIDBytes = 48
-	// mostAsSentBytes keeps ingest from reserving memory for the actions of a large request as if they were events.
-	mostAsSentBytes = 4 << 20
+	// mostAsSentBytes keeps ingest from reserving memory for the actions of a large request as if they were events,
+	// unless those are under one part in negligibleShare of it.
+	mostAsSentBytes, negligibleShare = 4 << 20, 32
 )
 
 func cutLine(text []byte) (line, rest []byte) {

@@ -3,6 +3,7 @@ package elastic
 import (
 	"encoding/json"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
@@ -61,6 +62,17 @@ func TestABodyGoesAsItWasSentOnlyIfItIsJustItsDocuments(t *testing.T) {
 		}
 		if want && !eventtest.WantRowsOf(t, ingest.BodyOf(event.Bulk, whole.Text), linesOf(byIndex(items)["d"])) {
 			t.Errorf("%q has no rows", body)
+		}
+	}
+}
+
+func TestALargeBodyGoesAsItWasSentIfItsActionsAreLittleOfIt(t *testing.T) {
+	for textBytes, want := range map[int]bool{200: false, 2000: true} {
+		lines := `{"index":{}}` + "\n" + `{"m":"` + strings.Repeat("x", textBytes) + `"}` + "\n"
+		whole := intake.Plain(event.Bulk, []byte(strings.Repeat(lines, mostAsSentBytes/len(lines)+1)))
+		b := &request{memory: intake.New(nil, 64<<20, nil, nil).Reserve(ingest.Tenant{}), whole: &whole}
+		if _, err := b.parse(whole.Text, "d"); err != nil || (b.whole != nil) != want {
+			t.Errorf("texts of %d bytes go whole: %t (%v)", textBytes, b.whole != nil, err)
 		}
 	}
 }
