@@ -19,6 +19,7 @@ These were argued, not measured.
 - **The table's views are dropped.** Those of the events are by customer, and don't depend on the table, unless a filter on the table passes its keys to their scan.
 
 **What failed.** Emptying a shard forgot its fields, by a rule that is kept for old records, while the writer left out those that it had listed before. The second replacement then had no known fields. A test of rules caught it.
+A backup that was brought forward took a replacement for a batch, and so lacked its key and its audit entry. With the readers' comparison taken out, the test under kills saw mixed versions within 3 s.
 
 ## Aggregates below the join
 

@@ -103,9 +103,11 @@ func (n *Node) Outline(ctx context.Context, tenant Tenant, req Request, given []
 		if err != nil {
 			return err
 		}
-		return n.withComposite(ctx, tenant, req, statement, readTimeout, func(c *composite, run relational.Request) (err error) {
-			outline, err = relational.Describe(c.slot.Polite(ctx), run, given)
-			return err
+		return betweenReplacements(ctx, func() error {
+			return n.withComposite(ctx, tenant, req, statement, readTimeout, func(c *composite, run relational.Request) (err error) {
+				outline, err = relational.Describe(c.slot.Polite(ctx), run, given)
+				return err
+			})
 		})
 	})
 	return outline, err

@@ -42,7 +42,9 @@ func (r *AbortKey) code(c *codec.Codec) {
 func keysOf(record Record) *Data {
 	switch r := record.(type) {
 	case *Data:
-		return r
+		if r.Replaces == nil {
+			return r
+		}
 	case *AbortKey:
 		if r.Selection == 0 {
 			return nil

@@ -175,3 +175,18 @@ func TestReplacementsAwaitErasureWithoutPilingUp(t *testing.T) {
 		}
 	})
 }
+
+func TestABackupThatIsBroughtForwardKnowsAReplacementsKey(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.do("replacement", 2)
+		home := s.Layout.Home(id)
+		followed := shard.NewMachine(s.Layout, home)
+		for _, e := range must(s.logs.Read(t.Context(), home, 0, 1<<30)).Entries {
+			must(0, followed.Follow(e))
+		}
+		if !slices.Equal(followed.Snapshot(nil), s.machine(int(home), s.now()[home]).Snapshot(nil)) {
+			t.Error("its state differs from the log's")
+		}
+	})
+}
