@@ -44,6 +44,8 @@ One query node's handover ran out its 40 s, it took 65 s to warm again, and the 
 - I started each host right after its own `init`. Once, one `init` found the others already running and rightly refused, which cost five minutes. Format all hosts first.
 - The marks for the faults were 13 s and 3 s early, and were moved to the faults' logged times before judging.
 
-## The next question
+## The second visit
 
-Whether run 2 holds with today's default memory and quiet generators. The larger runs wait for that.
+**The question.** Does run 2 hold with the default memory and quiet generators, and then through a lost zone and a whole upgrade? Since the first visit, each cause that it showed was reproduced on one machine and changed:
+the cliff in memory, alerts refused behind waiting panels, the paced handover, and the cost of a warm panel. One machine still can't say whether that is enough, for the reasons at the top.
+The cluster is the same twelve hosts, with a third generator, since two lagged. The larger runs wait for this one to hold.
