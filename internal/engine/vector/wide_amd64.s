@@ -28,6 +28,14 @@
 	ADDQ       $64, DI;            \
 	DECQ       CX
 
+#define GATHER_END \
+	KORTESTW  K2, K2;         \
+	SETCS     within+48(FP);  \
+	VPTESTNMD Z5, Z5, K1;     \
+	KORTESTW  K1, K1;         \
+	SETEQ     nonzero+49(FP); \
+	VZEROUPPER
+
 // func lookUpBits(out *uint64, bits *uint64, at *uint16, n int)
 // The 2,048 bits are 128 words of 16, in four registers.
 TEXT ·lookUpBits(SB), NOSPLIT, $0-32
@@ -135,12 +143,7 @@ loop:
 	VPMOVZXWD (SI), Z0
 	GATHER_TURN(2)
 	JNZ       loop
-	KORTESTW  K2, K2
-	SETCS     within+48(FP)
-	VPTESTNMD Z5, Z5, K1
-	KORTESTW  K1, K1
-	SETEQ     nonzero+49(FP)
-	VZEROUPPER
+	GATHER_END
 	RET
 
 // func gather32(out, table *uint32, size int, indexes *uint32, turns int, less uint32) (within, nonzero bool)
@@ -151,10 +154,5 @@ loop:
 	VMOVDQU32 (SI), Z0
 	GATHER_TURN(4)
 	JNZ       loop
-	KORTESTW  K2, K2
-	SETCS     within+48(FP)
-	VPTESTNMD Z5, Z5, K1
-	KORTESTW  K1, K1
-	SETEQ     nonzero+49(FP)
-	VZEROUPPER
+	GATHER_END
 	RET

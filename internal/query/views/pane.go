@@ -31,7 +31,7 @@ type pane struct {
 }
 
 // A history is the events by which a pane got its rows or lost them, as a set. The audit samples each alike.
-type history uint32
+type history uint64
 
 func (h history) with(e Event) history { return h | 1<<e }
 

@@ -211,7 +211,7 @@ func (w *sweeper) partialFor(p *newPane, empty bool) *engine.Partial {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	last := len(w.open[p]) - 1
-	if last < 0 || empty {
+	if last < 0 || empty || last == 0 && w.cfg.Hurry { // Small passes seldom overlap by themselves.
 		return w.next.views[p.need.view].shared.NewPartial(w.memory)
 	}
 	sum := w.open[p][last]
@@ -256,6 +256,10 @@ func (w *sweeper) finishPane(ctx context.Context, p *newPane) error {
 	pieces, open := w.pieces[p], slices.DeleteFunc(w.open[p], (*engine.Partial).Empty)
 	if len(pieces)+len(open) == 0 {
 		return nil
+	}
+	if len(open) > 1 {
+		p.history = p.history.with(PaneSweptInParts)
+		w.counts.add(PaneSweptInParts, 1)
 	}
 	if len(pieces) > 1 && len(open) == 0 {
 		open = append(open, w.next.views[p.need.view].shared.NewPartial(w.memory))

@@ -288,6 +288,7 @@ const (
 	PaneBuilt                      // from blocks
 	PaneSwept                      // a minute at once
 	PaneSweptFromFlow              // one of those, from kept rows
+	PaneSweptInParts               // one of those, by passes that went side by side
 	PaneBuiltInBulk                // by a long scan
 	PaneRepaired                   // by subtracting deleted rows
 	PaneSpoiled                    // deleted rows could not be subtracted
@@ -314,7 +315,7 @@ const (
 // EventNames has a name for each Event.
 var EventNames = [numEvents]string{
 	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
-	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
+	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_swept_in_parts", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
 	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable", "fetched_ahead", "edge_read",
 }
