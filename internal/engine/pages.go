@@ -173,9 +173,8 @@ func (g *groups) heldBounds() []float64 {
 	return sums
 }
 
-// subtractPaged is Subtract for an Encoded with a page index. The pages that lose rows are
-// decoded, cut and made again, and the others are copied.
-func (s *Shared) subtractPaged(f Encoded, gone *groups, cut func(Encoded) (Encoded, bool)) (Encoded, bool) {
+// openTouched returns a partial with the groups of a paged Encoded that are on no page, or on one that has a group of gone.
+func (s *Shared) openTouched(f Encoded, gone *groups) (*Partial, topk.HeldIndex) {
 	touched := map[uint32]bool{}
 	for id := range uint32(gone.len()) {
 		if ref, ok := dict.StubRef(gone.table.Own.Key(id)); ok {
@@ -183,7 +182,6 @@ func (s *Shared) subtractPaged(f Encoded, gone *groups, cut func(Encoded) (Encod
 		}
 	}
 	p := s.NewPartial(nil)
-	defer p.Release()
 	g, h := p.state.(*groups), f.pageIndex.Held(0)
 	g.rankBy(f.pageIndex.By)
 	_ = p.MergeEncoded(Encoded{data: f.data})
@@ -192,6 +190,32 @@ func (s *Shared) subtractPaged(f Encoded, gone *groups, cut func(Encoded) (Encod
 			g.mergePage(h, i)
 		}
 	}
+	return p, h
+}
+
+// Split cuts a large result in two that add up to it, of which only the second has groups of gone. It reports false if there is no quick way to.
+func (s *Shared) Split(f Encoded, gone *Partial) (untouched, touched Encoded, ok bool) {
+	g, grouped := gone.state.(*groups)
+	if f.pageIndex == nil || !grouped || len(g.indexes) > 0 {
+		return Encoded{}, Encoded{}, false
+	}
+	p, h := s.openTouched(f, g)
+	defer p.Release()
+	touched, err := p.encode(agg.Encoding{Shared: true})
+	if err != nil {
+		return Encoded{}, Encoded{}, false
+	}
+	p.Reset()
+	untouched, err = p.encode(agg.Encoding{Shared: true})
+	untouched.pageIndex = h.ReplaceOpened(&topk.PageIndex{By: h.By})
+	return untouched, touched, err == nil
+}
+
+// subtractPaged is Subtract for an Encoded with a page index. The pages that lose rows are
+// decoded, cut and made again, and the others are copied.
+func (s *Shared) subtractPaged(f Encoded, gone *groups, cut func(Encoded) (Encoded, bool)) (Encoded, bool) {
+	p, h := s.openTouched(f, gone)
+	defer p.Release()
 	decoded, err := p.encode(agg.Encoding{Shared: true})
 	if err != nil {
 		return Encoded{}, false
@@ -201,7 +225,7 @@ func (s *Shared) subtractPaged(f Encoded, gone *groups, cut func(Encoded) (Encod
 	if !ok || p.MergeEncoded(decoded) != nil {
 		return Encoded{}, false
 	}
-	rest, err := p.encodePaged(g)
+	rest, err := p.encodePaged(p.state.(*groups))
 	if err == nil {
 		rest.pageIndex = h.ReplaceOpened(rest.pageIndex)
 	}

@@ -179,3 +179,29 @@ func TestSubtractOfManyApproximateValues(t *testing.T) {
 		}
 	}
 }
+
+func TestASplitResultLosesRowsInItsTouchedPartAlone(t *testing.T) {
+	var events []block.Row
+	for i := range 3 * minPagedGroups {
+		events = append(events, block.Row{Time: epoch + int64(i), Fields: map[string]any{"s": fmt.Sprint("s", i%(2*minPagedGroups)), "n": i}})
+	}
+	const text = "SELECT s, sum(n) FROM e GROUP BY s ORDER BY 2 DESC, 1 LIMIT 300"
+	ref, d := reference{plan: planOf(t, text)}, NewDictionary(1<<30)
+	shared := Share(ref.plan, func(string) *Dictionary { return d })
+	all, gone, left, last := shared.NewPartial(nil), shared.NewPartial(nil), shared.NewPartial(nil), len(events)-1
+	// Errors are passed on from one call to the next.
+	_ = all.Scan(t.Context(), blockOf(t, events...), sql.AllTime)
+	_ = gone.Scan(t.Context(), blockOf(t, events[last]), sql.AllTime)
+	whole, _ := all.Encode()
+	untouched, touched, split := shared.Split(whole, gone)
+	rest, known := shared.Subtract(touched, gone, nil, sql.AllTime)
+	if !split || !known || touched.Size() > whole.Size()/4 {
+		t.Fatalf("split: %v, subtracted: %v, and %d of %d bytes were touched", split, known, touched.Size(), whole.Size())
+	}
+	_, _ = left.MergeEncoded(untouched), left.MergeEncoded(rest)
+	got, err := left.Finish(t.Context(), Shape{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	compareAnswers(t, text, &ref, got, ref.answer(events[:last], nil))
+}

@@ -415,11 +415,16 @@ func (r *removal) subtractFrom(ctx context.Context, deletes uint64, shared *engi
 	for older < len(p.pieces) && p.pieces[older].deletes < deletes {
 		older++
 	}
-	whole := p.pieces[0]
+	var left []*piece
+	whole, merged := p.pieces[0], p.pieces[:older]
 	if older > 1 {
+		// The rows may be in any piece. Of a million groups, only those near the ones that lose rows are merged with the others.
+		if untouched, touched, ok := shared.Split(whole.Encoded, sum); ok {
+			left, merged = append(left, &piece{untouched, deletes}), append([]*piece{{Encoded: touched}}, merged[1:]...)
+		}
 		var err error
 		sum.Reset()
-		whole, err = sealBy(ctx, sum, p.pieces[:older], 0, sum.EncodeQuickly)
+		whole, err = sealBy(ctx, sum, merged, 0, sum.EncodeQuickly)
 		if err == nil {
 			err = sum.Scan(ctx, blockOf(r.removed), p.times)
 		}
@@ -433,7 +438,7 @@ func (r *removal) subtractFrom(ctx context.Context, deletes uint64, shared *engi
 	}
 	next := *p
 	next.history = p.history.with(PaneRepaired)
-	next.setPieces(append([]*piece{{rest, deletes}}, p.pieces[older:]...)...)
+	next.setPieces(slices.Concat(left, []*piece{{rest, deletes}}, p.pieces[older:])...)
 	return &next, nil
 }
 
