@@ -77,8 +77,11 @@ var plantedBugs = []plantedBug{
 		"if g.saved.Position != 0 {", "if g.saved.Position%32 == 1 {\nreturn Receipt{}, apierr.New(apierr.OverLimit, \"busy\")\n} else if g.saved.Position != 0 {", kills},
 	{history.Retention, "a change of settings forgets the expiry", "shard/apply_route.go",
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings, d.Expiry = true, r.Settings, Expiry{}", kills},
-	{history.Retention, "records are stamped by the sequencer's own clock", "log/core/sequencer.go",
+	// Stamps that are ahead void requests. They expire nothing, since that takes witnessed time too.
+	{history.Recovers, "records are stamped by the sequencer's own clock", "log/core/sequencer.go",
 		"n.stampFor(s.latest.voters)", "n.cfg.Clock()", "--faults=clock-skew --hold=4s --duration=30s"},
+	{history.Retention, "events expire ten seconds early", "shard/apply_blocks.go",
+		"return min(c.Time, cmp.Or(witnessed, c.Time))", "return min(c.Time, cmp.Or(witnessed, c.Time)).Add(10e9)", "--faults=clock-skew --hold=4s --duration=30s"},
 	{history.Exact, "now() is the query node's own clock", "node/roles.go",
 		"Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,\n\t}, n.logger, n.metrics)\n\tif err", "Hurry: n.file.Hurry, Now: n.now,\n\t}, n.logger, n.metrics)\n\tif err",
 		"--faults=clock-skew --hold=4s --duration=30s"},
