@@ -32,7 +32,7 @@ var errCannotStore = errors.New("cannot store a copy")
 // fetcher bounds repair. Copies are always pulled, never pushed, so that the
 // node that needs one gets it once and at its own pace, however many offer it.
 type fetcher struct {
-	rate   byteRate
+	rate   yieldingRate
 	memory gate
 	byName *singleflight.Group
 	// timeout is fetchTimeout, except in tests.
@@ -51,8 +51,8 @@ func (f fetcher) source(addr string) *source {
 	return s.(*source)
 }
 
-func newFetcher(bytesPerSecond int, memoryBytes int64) fetcher {
-	return fetcher{newByteRate(bytesPerSecond, 100*time.Millisecond), newGate(memoryBytes), new(singleflight.Group), fetchTimeout, new(sync.Map)}
+func newFetcher(rate yieldingRate, memoryBytes int64) fetcher {
+	return fetcher{rate, newGate(memoryBytes), new(singleflight.Group), fetchTimeout, new(sync.Map)}
 }
 
 // obtainAll fetches whichever of the copies this node lacks. It stops at the

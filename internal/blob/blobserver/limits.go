@@ -47,3 +47,35 @@ func (r byteRate) wait(ctx context.Context, size uint32) error {
 	}
 	return nil
 }
+
+// Repair slows down as its machine goes from yieldFrom to yieldUntil busy, but to no less than one part in mostYield.
+// A blob node goes before the other roles there, so at full speed it would hold up their acknowledgements and queries.
+const yieldFrom, yieldUntil, mostYield = 0.75, 0.9, 8
+
+// yieldingRate is a byteRate that does so.
+type yieldingRate struct {
+	rate byteRate
+	load func() float64
+	// first is held by the waiter that is next, so that none goes by a load from before its wait.
+	first *semaphore.Weighted
+}
+
+func newYieldingRate(perSecond int, load func() float64) yieldingRate {
+	if load == nil {
+		load = func() float64 { return 0 }
+	}
+	return yieldingRate{newByteRate(perSecond, 100*time.Millisecond), load, semaphore.NewWeighted(1)}
+}
+
+func (r yieldingRate) wait(ctx context.Context, size uint32) error {
+	err := r.first.Acquire(ctx, 1)
+	if err != nil {
+		return err
+	}
+	defer r.first.Release(1)
+	busy := min(max((r.load()-yieldFrom)/(yieldUntil-yieldFrom), 0), 1)
+	for times := 1 + int(busy*(mostYield-1)); times > 0 && err == nil; times-- {
+		err = r.rate.wait(ctx, size)
+	}
+	return err
+}

@@ -51,6 +51,8 @@ type Config struct {
 	Pace Pace
 	// MemoryBytes is the budget of the process, 8 GiB by default. It bounds the copies being read and fetched.
 	MemoryBytes int64
+	// Load, if set, tells how busy the machine is, from 0 to 1. Repair yields when that is high.
+	Load func() float64
 	// OwnsProcess lets the node tune the garbage collector, unless GOGC is set.
 	OwnsProcess bool
 }
@@ -139,7 +141,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	s.peers = newPeers(cfg.Name, placement.New(cfg.Members, cfg.Replicas), !formatted, s.pace, logger)
 	s.standing = &standing{self: cfg.Name, volume: s.volume}
 	memory := cmp.Or(cfg.MemoryBytes, 8<<30)
-	s.fetcher = newFetcher(s.pace.RepairBytesPerSecond, min(memory/8, 128<<20))
+	s.fetcher = newFetcher(newYieldingRate(s.pace.RepairBytesPerSecond, cfg.Load), min(memory/8, 128<<20))
 	s.smallPuts, s.largePuts = newGate(64<<20), newGate(512<<20) // their memory is bounded as they arrive
 	s.mediumReads, s.largeReads = newGate(memory/16), newGate(min(memory/5, 1<<30))
 	s.recent.limit = (memory - 256<<20) / 4 // a small budget is needed for the rest
