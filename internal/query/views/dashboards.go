@@ -1,9 +1,11 @@
 package views
 
 import (
+	"context"
 	"math"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/query/scan"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -40,10 +42,11 @@ func (set *viewSet) noteFirstSight(v *view, q *query, now time.Time) {
 	if !set.isOpeningDashboard() {
 		if v != nil && q.job.Plan.Bytes <= ordinaryPlanBytes && slides(q.job.Plan, math.MaxInt64) {
 			f.early = append(f.early, earlyPanel{v, q.job.Plan})
+			q.early, q.earlyUntil = v, f.since.Add(togetherWithin)
 		}
 		return
 	}
-	// Their queries scan. Without a view now, each would wait for a build of its own at the next refresh.
+	// Their queries may scan. Without a view now, each would wait for a build of its own at the next refresh.
 	for _, p := range f.early {
 		if !p.active && !set.panelLimit.pacesBuilds(now) && isPanel(p.plan, q.snapshots) && scanEffort(q.snapshots, p.plan.Range) >= smallScan && set.setPlan(p.view, p.plan) {
 			p.opened = now
@@ -51,6 +54,19 @@ func (set *viewSet) noteFirstSight(v *view, q *query, now time.Time) {
 		}
 	}
 	f.early = nil
+}
+
+// awaitCompany is for a query without a view. Before a large scan on busy processors, it waits to see whether it was the first of a dashboard.
+func (q *query) awaitCompany(ctx context.Context) {
+	if q.early == nil || q.job.Held || q.set.manager.hasTimeToSpare() || scanEffort(q.snapshots, q.job.Plan.Range) < smallScan {
+		return
+	}
+	beat.Sleep(ctx, time.Until(q.earlyUntil))
+	q.set.mu.Lock()
+	defer q.set.mu.Unlock()
+	if q.early.active {
+		q.view = q.early
+	}
 }
 
 // isOpeningDashboard reports whether a new query is most likely one of a dashboard's panels.

@@ -38,7 +38,11 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 	var total scan.Result
 	var unserved []scan.Snapshot
 	queries := m.observe(job, snapshots)
-	for _, q := range queries {
+	for i := range queries {
+		q := &queries[i]
+		if q.view == nil && !job.WarmOnly {
+			q.awaitCompany(ctx)
+		}
 		if q.view != nil {
 			q.view.interest.begin()
 			defer func() { q.view.interest.end(ctx.Err() != nil) }()
@@ -107,6 +111,9 @@ type query struct {
 	scanning bool
 	// crowdedOut is set if it would have a view, but for its set's panelLimit.
 	crowdedOut bool
+	// early is the view that it gets if enough other new queries come by earlyUntil, or nil.
+	early      *view
+	earlyUntil time.Time
 }
 
 func (m *Manager) observe(job *scan.Job, snapshots []scan.Snapshot) (queries []query) {
