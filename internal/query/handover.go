@@ -35,6 +35,8 @@ const (
 	awaitOthers, hurriedAwaitOthers = 3 * time.Second, 300 * time.Millisecond
 	// warmPoll is how often a dataset's build is looked at, and allWarmPoll how often all are.
 	warmPoll, allWarmPoll = 10 * time.Millisecond, 100 * time.Millisecond
+	// servingPoll is how often a node that warms checks on its stand-ins.
+	servingPoll = 250 * time.Millisecond
 	// keepWarmEvery is how often the finished ones are kept from lapsing.
 	keepWarmEvery = 10 * time.Second
 )
@@ -113,15 +115,40 @@ func (n *Node) takeBack(ctx context.Context, c fanout.Cordon) (queries int64, co
 		queries, err := decodeRepeating(body, time.Now())
 		answered.Store(true)
 		n.open()
+		ctx, stop := n.whileServing(ctx, standIn.Node)
 		if n.sharesMachine {
 			// After a crash the stand-in is building these too, and queries wait for that. It gets the processors first.
 			_, _ = n.pool.Call(ctx, standIn.Node.Addr, methodWarm, body)
 		}
 		listed.Add(int64(len(queries)))
 		n.warm(ctx, queries)
+		// Without the stand-in, waiting gains nothing. If it came back cold it would serve all shards, and build them again.
+		if gone := stop(); gone != nil {
+			answered.Store(false)
+			return gone
+		}
 		return err
 	})
 	return listed.Load(), !answered.Load() && n.restarted.Load()
+}
+
+// whileServing returns a context that ends once another node no longer serves. stop ends it too, and says why if that came first.
+func (n *Node) whileServing(ctx context.Context, other *Member) (_ context.Context, stop func() error) {
+	ctx, cancel := context.WithCancel(ctx)
+	gone := make(chan error, 1)
+	go func() {
+		defer close(gone)
+		for beat.Sleep(ctx, servingPoll) {
+			if err := n.ping(ctx, other.Addr); err != nil && ctx.Err() == nil {
+				gone <- err
+				cancel()
+			}
+		}
+	}()
+	return ctx, func() error {
+		cancel()
+		return <-gone
+	}
 }
 
 // settleIn follows the end of a cordon. It has the stand-ins drop their views, once nobody asks them any more.

@@ -126,6 +126,24 @@ func TestASlowNodeLeavesAtOnceAndReturnsWarm(t *testing.T) {
 	h.wantWarm(h.owner)
 }
 
+func TestANodeStopsWarmingOnceItsOnlyStandInHasGone(t *testing.T) {
+	h := newHandover(t)
+	stallWarming(h.owner)
+	h.owner.restarted.Store(true)
+	h.owner.repeating.list(time.Now().Add(2 * time.Hour)) // It forgets them all.
+	ended := make(chan bool, 1)
+	go func() {
+		_, cold := h.owner.takeBack(t.Context(), fanout.Away)
+		ended <- cold
+	}()
+	h.eventually("it has the stand-in's queries", func() bool { return len(h.owner.repeating.list(time.Now())) > 0 })
+	h.standIn.ChangeDuty(func(d *Duty) { d.Slow = true })
+	h.eventually("it has stopped warming", func() bool { return len(ended) > 0 })
+	if !<-ended {
+		t.Error("it does not know that it is cold")
+	}
+}
+
 func TestNodesThatStopTogetherDoNotWaitForEachOther(t *testing.T) {
 	h := newHandover(t)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

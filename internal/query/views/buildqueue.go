@@ -26,8 +26,9 @@ type tenantLane struct {
 
 func (b *builder) tenantLane() tenantLane { return tenantLane{b.mt.set.dataset.Tenant, b.lane} }
 
-// buildTurn is how long a step keeps its place.
-const buildTurn = time.Second
+// buildTurn is how long a step keeps its place. On busy processors every step is slow, and letting more begin would only have
+// all of them end late. So one that alerts wait for then keeps it for busyBuildTurn.
+const buildTurn, busyBuildTurn = time.Second, 8 * time.Second
 
 // turnDelay is how much longer a build waits than one of the turn before.
 const turnDelay = 10 * time.Second
@@ -79,7 +80,11 @@ func (q *buildQueue) run(b *builder, step func() error) error {
 		}
 		q.wakeAll()
 	}
-	turn := time.AfterFunc(buildTurn, func() { change(1, 1) })
+	keeps := buildTurn
+	if b.lane == 0 && !b.step.warming && !b.mt.hasTimeToSpare() {
+		keeps = busyBuildTurn
+	}
+	turn := time.AfterFunc(keeps, func() { change(1, 1) })
 	defer func() {
 		if turn.Stop() {
 			change(1, 0)
