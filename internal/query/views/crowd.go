@@ -51,7 +51,7 @@ func (l *panelLimit) pacesBuilds(now time.Time) bool {
 
 func (l *panelLimit) noteQueued(panels []*view, now time.Time) {
 	if !l.pacesBuilds(now) {
-		l.regulars = len(slices.DeleteFunc(panels, func(v *view) bool { return v.cold }))
+		l.regulars = len(slices.DeleteFunc(panels, func(v *view) bool { return now.Sub(v.opened) < crowdGathers }))
 	}
 	l.queued = now
 }

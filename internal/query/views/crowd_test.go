@@ -157,9 +157,9 @@ func TestALullDoesNotBringACrowdBack(t *testing.T) {
 
 func TestACrowdThatIsStillAskingMakesRoomBeforeRulesAreLate(t *testing.T) {
 	now := time.Now()
-	mt := setOfPanels(100, now)
-	for _, v := range mt.active[100-coldPanels:] {
-		v.cold = true
+	mt := setOfPanels(100, now.Add(-time.Minute))
+	for i, v := range mt.active[100-coldPanels:] {
+		v.opened, v.cold = now, i >= risePanels // The crowd's first are built already.
 	}
 	mt.set.panelLimit.noteQueued(mt.panels(), now)
 	for i := range 10 {
