@@ -92,6 +92,7 @@ The causes of the misses:
 - **OTLP's JSON** has about twice the bytes to inflate and hash, and is then transcoded and decoded. By the profile, nested events would be at about 1.35 even if transcoding were free.
 - **Spans.** Go's HTTP/2 server costs about 100 µs a request more than its HTTP/1 server. Ids are spelt in hex, and interned one at a time.
 - **Loki's JSON** is read row by row, and all its values are strings.
+- **Narrow `_bulk`** also splits its items, and answers each.
 - **Wide Loki and `_bulk`** are at about 1.1 in one thread with batches of 1,000. Why bodies of over 10 MB cost them more was not traced.
 
 Small batches meet the goal of half, for every way in all three runs. These are ingest, log and blob nodes together:
