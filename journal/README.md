@@ -88,7 +88,8 @@ These are one story, oldest first.
 | [The write path near its floor](write-path-floor.md) | Blob nodes keep large fresh blocks only for the query nodes. Kernels for nested OTLP and for Loki's JSON. The library's zstd stays. | Stands. Its table of protocols replaces that of Direct decoders. |
 | [The cost of storage](storage-cost.md) | Merge in vectors. Write fresh blocks to disk from the request, and serve them from it. | Stands. It replaces the write path's cached segments. |
 | [The block format](block-format.md) | One layout, with two efforts of compression. | Its Huffman-coded planes were **replaced** by the next page. |
-| [Clustering](clustering.md) | Sort kept blocks by keys that a trial chooses, in stripes that end at round times. Index words by page. | Stands. |
+| [Clustering](clustering.md) | Sort kept blocks by keys that a trial chooses, in stripes that end at round times. Index words by page. | Short stripes for prose, and its figures against ClickHouse, were **replaced** by cold searches. |
+| [Cold searches](cold-searches.md) | Long stripes for prose, decoded in place, and one search for a literal over many texts. | Stands. |
 | [Block pages](block-pages.md) | Packed integers with patches, in pages that can be read alone. | Stands. |
 | [Stored formats](stored-formats.md) | Pin formats by fixtures that are never rewritten. | Stands. |
 | [Hand-written parts](hand-written-parts.md) | Keep our own RPC layer, codecs and sets of ids, measured against gRPC, protobuf and Roaring. | Stands. |
