@@ -3,6 +3,7 @@ package query
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,9 @@ const (
 	keepWarmEvery = 10 * time.Second
 )
 
+// errStandInChanged asks for another round, which finds out how.
+var errStandInChanged = errors.New("the stand-in has stopped serving")
+
 // inRounds calls round with each stand-in side by side, and again until that is quick and they have all answered.
 func (n *Node) inRounds(ctx context.Context, c fanout.Cordon, round func(context.Context, fanout.Try) error) {
 	ctx, cancel := context.WithTimeout(ctx, n.maxWarmUp)
@@ -51,7 +55,9 @@ func (n *Node) inRounds(ctx context.Context, c fanout.Cordon, round func(context
 		began := time.Now()
 		for _, standIn := range n.peers.StandIns(int(n.layout.Shards), c) {
 			calls.Go(func() {
-				if err := round(ctx, standIn); err != nil && ctx.Err() == nil && rpc.CodeOf(err) != codeHandingOver {
+				if err := round(ctx, standIn); errors.Is(err, errStandInChanged) {
+					passedOver.Store(true)
+				} else if err != nil && ctx.Err() == nil && rpc.CodeOf(err) != codeHandingOver {
 					n.peers.Heard(standIn.Node, cordonIn(err))
 					passedOver.Store(true)
 				}
@@ -123,29 +129,31 @@ func (n *Node) takeBack(ctx context.Context, c fanout.Cordon) (queries int64, co
 		listed.Add(int64(len(queries)))
 		n.warm(ctx, queries)
 		// Without the stand-in, waiting gains nothing. If it came back cold it would serve all shards, and build them again.
-		if gone := stop(); gone != nil {
+		if gone := stop(); gone {
 			answered.Store(false)
-			return gone
+			return errStandInChanged
 		}
 		return err
 	})
 	return listed.Load(), !answered.Load() && n.restarted.Load()
 }
 
-// whileServing returns a context that ends once another node no longer serves. stop ends it too, and says why if that came first.
-func (n *Node) whileServing(ctx context.Context, other *Member) (_ context.Context, stop func() error) {
+// whileServing returns a context that ends once another node no longer serves, or has started again cold.
+// stop ends it too, and reports whether that came first.
+func (n *Node) whileServing(ctx context.Context, other *Member) (_ context.Context, stop func() bool) {
 	ctx, cancel := context.WithCancel(ctx)
-	gone := make(chan error, 1)
+	gone := make(chan bool, 1)
 	go func() {
 		defer close(gone)
 		for beat.Sleep(ctx, servingPoll) {
-			if err := n.ping(ctx, other.Addr); err != nil && ctx.Err() == nil {
-				gone <- err
+			body, err := n.pool.Call(ctx, other.Addr, methodRepeating, leaf.AppendShards(nil, nil))
+			if (err != nil || len(body) == 0) && ctx.Err() == nil {
+				gone <- true
 				cancel()
 			}
 		}
 	}()
-	return ctx, func() error {
+	return ctx, func() bool {
 		cancel()
 		return <-gone
 	}
@@ -215,6 +223,9 @@ func (n *Node) handleRepeating(_ context.Context, body []byte) ([]byte, error) {
 
 // repeatingIn returns the repeating queries, each cut down to the shards whose views lie with the anchors, which are sorted.
 func (n *Node) repeatingIn(anchors []logtypes.Shard) (queries []repeatingQuery) {
+	if len(anchors) == 0 {
+		return nil
+	}
 	for _, q := range n.repeating.list(time.Now()) {
 		req, err := leaf.DecodeRequest(q.request)
 		if err != nil {
