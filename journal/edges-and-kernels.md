@@ -63,7 +63,7 @@ The oracle has now checked `whale` at full size, on 5ef34b75 with `--check-for 6
 ## Rules
 
 With 1,000 polled rules at 100,000 events/s, query nodes took 4.1 ms for each query. 2.0 of that was the request, its wake-ups, RPC and the collector, 0.8 answering and 0.5 folding. The whole of 100 rules' load comes to about 1.4 ms by the same measure.
-So the requests alone take more than the goal leaves, and I changed nothing there. Real rules were not measured again.
+So the requests alone take more than the goal leaves, and I changed nothing there. That run held every limit. So did 170 real rules every 10 s at half size, at 5.0 µs an event, though the ten largest tenants' panels took 246 ms.
 
 Half of `varied` held every limit, with alerts' p99 at 39 ms and panels' at 60. Its cold start ended 20 s before the warm-up did.
 
