@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -78,7 +79,9 @@ type Catalog struct {
 	layout    Layout
 	shard     logtypes.Shard
 	lastBlock BlockID
-	datasets  map[DatasetID]*Dataset
+	// brokenByCommit is the first invariant that a changed dataset broke. It is no part of the state.
+	brokenByCommit string
+	datasets       map[DatasetID]*Dataset
 	// textDropped is the last record that took a delete's text out of the state, and
 	// textBound the shortest erase_within that the shard had then.
 	textDropped logtypes.Position
@@ -169,6 +172,9 @@ func (c *Catalog) Replay(e logtypes.Entry) (Record, error) {
 	if ours := record.apply(c); ours.Outcome != Applied || ours.Digest != theirs.Digest {
 		return nil, fmt.Errorf("%w: shard %d, %T at %d", ErrDiverged, c.shard, record, e.Position)
 	}
+	if err := c.assertInvariants(); err != nil {
+		return nil, err
+	}
 	return record, nil
 }
 
@@ -216,6 +222,7 @@ func (c *Catalog) commit(id DatasetID, d *Dataset) Verdict {
 	}
 	d.indexBlocks()
 	c.datasets[id] = d
+	c.brokenByCommit = cmp.Or(c.brokenByCommit, d.brokenCheapInvariant(c, id))
 	c.Changed, c.ChangedAt = c.Position, c.Time
 	return Verdict{}
 }

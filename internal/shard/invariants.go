@@ -8,6 +8,7 @@ import (
 
 // CheckInvariants returns the first invariant that the state breaks. They hold after every
 // record. The check is for tests: it reads the whole state, and every replica would stop at the same record, for good.
+// Readers assert a few that take constant time: see assertInvariants.
 //
 // Two more span shards, and the model checks those: at most one shard accepts a key, and it has
 // every receipt for that key; and every live block lies in its dataset's read set.
@@ -16,11 +17,11 @@ func (m *Machine) CheckInvariants() error {
 		return err
 	}
 	c := m.catalog
-	if broken := cmp.Or(c.brokenInvariant(), m.brokenRollbackInvariant()); broken != "" {
+	if broken := cmp.Or(c.brokenPositions(), c.brokenInvariant(), m.brokenRollbackInvariant()); broken != "" {
 		return fmt.Errorf("shard %d breaks the invariant that %s", c.shard, broken)
 	}
 	for id, d := range c.datasets {
-		if broken := d.brokenInvariant(c, id); broken != "" {
+		if broken := cmp.Or(d.brokenCheapInvariant(c, id), d.brokenInvariant(c, id)); broken != "" {
 			return fmt.Errorf("dataset %v in shard %d breaks the invariant that %s", id, c.shard, broken)
 		}
 	}
@@ -32,10 +33,33 @@ func (m *Machine) CheckInvariants() error {
 	return nil
 }
 
-func (c *Catalog) brokenInvariant() string {
+// assertInvariants follows each record that a reader applies. It has only those that every release has kept.
+// Those on routes are as cheap, but rest on what a record's writer knew, so a stored record might break them.
+func (c *Catalog) assertInvariants() error {
+	if broken := cmp.Or(c.brokenPositions(), c.brokenByCommit); broken != "" {
+		return fmt.Errorf("%w: at %d, shard %d breaks the invariant that %s", ErrDiverged, c.Position, c.shard, broken)
+	}
+	return nil
+}
+
+func (c *Catalog) brokenPositions() string {
 	if c.Floor > c.Position || c.Changed > c.Position {
 		return "no position in the state is ahead of the last record"
 	}
+	return ""
+}
+
+func (d *Dataset) brokenCheapInvariant(c *Catalog, id DatasetID) string {
+	switch n := len(d.Blocks); {
+	case d.Exists && !c.isHome(id):
+		return "only the home shard says that a dataset exists"
+	case n > 0 && d.Blocks[n-1].ID > c.lastBlock, n > 1 && d.Blocks[n-1].ID <= d.Blocks[n-2].ID:
+		return "the newest block has a fresh id"
+	}
+	return ""
+}
+
+func (c *Catalog) brokenInvariant() string {
 	garbage := make(map[BlobID]bool, len(c.Garbage))
 	for _, g := range c.Garbage {
 		garbage[g.Blob] = true
@@ -52,8 +76,6 @@ func (c *Catalog) brokenInvariant() string {
 
 func (d *Dataset) brokenInvariant(c *Catalog, id DatasetID) string {
 	switch {
-	case !c.isHome(id) && d.Exists:
-		return "only the home shard says that a dataset exists"
 	case c.isHome(id) && d.Span < c.layout.Span(max(d.Route.From, d.Route.To)):
 		return "the read set has every shard that may take a batch"
 	case c.isHome(id) && d.Route.Changing() && !d.Unsettled():
