@@ -236,8 +236,8 @@ func (w *Writer) Close(ctx context.Context) error {
 		_ = w.Flush(ctx)
 	}
 	w.abort() // Senders return at once, and so does a Write that holds the turn while it waits for one.
-	settle := context.WithoutCancel(ctx)
-	_ = w.withTurn(settle, func() error {
+	resolve := context.WithoutCancel(ctx)
+	_ = w.withTurn(resolve, func() error {
 		w.closed = true
 		if w.events > 0 {
 			batch, first := w.seal()
@@ -247,7 +247,7 @@ func (w *Writer) Close(ctx context.Context) error {
 		}
 		return nil
 	})
-	if err := w.Flush(settle); err != nil {
+	if err := w.Flush(resolve); err != nil {
 		return errors.Join(ctx.Err(), err)
 	}
 	return nil

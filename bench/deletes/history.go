@@ -52,7 +52,7 @@ func (r *run) fill(ctx context.Context) (string, error) {
 	if err := g.Wait(); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("%dM rows", r.Millions), r.settle(ctx, 35*time.Second)
+	return fmt.Sprintf("%dM rows", r.Millions), r.converge(ctx, 35*time.Second)
 }
 
 func (h *history) batch(rng *rand.Rand, from time.Time, length time.Duration) []byte {

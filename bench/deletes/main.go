@@ -101,8 +101,8 @@ func spent(before, after cluster.Usage) string {
 	return fmt.Sprintf("CPU %.2f s:%s; %.0fM rows rewritten", total, parts, (after.Sums[rewrittenRows]-before.Sums[rewrittenRows])/1e6)
 }
 
-// settle waits until compaction has written nothing for a while.
-func (r *run) settle(ctx context.Context, quiet time.Duration) error {
+// converge waits until compaction has written nothing for a while.
+func (r *run) converge(ctx context.Context, quiet time.Duration) error {
 	for last := -1.0; ; {
 		rows := r.meter.Read(ctx).Sums[rewrittenRows]
 		if rows == last {
@@ -205,7 +205,7 @@ func (r *run) regroup(ctx context.Context) (string, error) {
 
 // rest waits until compaction is over, and results may be saved again.
 func (r *run) rest(ctx context.Context) (string, error) {
-	err := r.settle(ctx, 45*time.Second)
+	err := r.converge(ctx, 45*time.Second)
 	var described struct{ Bytes, Blocks int64 }
 	if err == nil {
 		err = r.client.JSON(ctx, http.MethodGet, "/v1/datasets/d", r.token, nil, &described)

@@ -107,9 +107,9 @@ func (d *driver) finalReads(ctx context.Context) (final []keptRead) {
 	var mu sync.Mutex
 	_ = d.each(ctx, max(4, len(d.tenants)/50), func(ctx context.Context, t *tenant) error {
 		queries := []workload.Query{workload.Total()}
-		timeout := patience
+		timeout := checkTimeout
 		if d.Backfilled != "" {
-			timeout = hugePatience
+			timeout = hugeTimeout
 		} else if t == d.tenants[len(d.tenants)/2] {
 			queries = append(queries, t.Audit()...)
 		}

@@ -127,7 +127,7 @@ func (d *driver) monster(ctx context.Context, t *tenant, until time.Time) map[st
 	defer cancel()
 	outcomes := map[string]int{}
 	for ctx.Err() == nil {
-		reply, _ := d.client.Call(ctx, t.queryRequest(workload.Monster, patience, ""))
+		reply, _ := d.client.Call(ctx, t.queryRequest(workload.Monster, checkTimeout, ""))
 		if reply.Status == 0 {
 			outcomes["cancelled at the end"]++
 		} else {

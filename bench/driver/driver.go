@@ -50,14 +50,14 @@ type Config struct {
 const (
 	// maxInFlight bounds one tenant's unanswered batches, and its queries. Requests past it are missed.
 	maxInFlight = 256
-	// patience is how long a request is waited for, and a refused batch tried again.
-	patience = 30 * time.Second
+	// checkTimeout is how long a request is waited for, and a refused batch tried again.
+	checkTimeout = 30 * time.Second
 	// drainTime is how long after the run a write of unknown outcome is still tried.
 	drainTime = time.Minute
-	// hugePatience is how long a first-time query past a billion rows may take.
-	hugePatience = 15 * time.Minute
-	burstFactor  = 50
-	datasetPath  = "/v1/datasets/" + workload.Dataset
+	// hugeTimeout is how long a first-time query past a billion rows may take.
+	hugeTimeout = 15 * time.Minute
+	burstFactor = 50
+	datasetPath = "/v1/datasets/" + workload.Dataset
 )
 
 type tenant struct {

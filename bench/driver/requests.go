@@ -118,7 +118,7 @@ func (d *driver) fill(ctx context.Context, from, to time.Time, allRows float64) 
 func (d *driver) sendLive(ctx context.Context, t *tenant, b workload.Batch, due time.Time) error {
 	body := d.encode(b)
 	d.record(t, report.Lag, due, nil)
-	reply, err := d.send(ctx, t, b, body, due.Add(patience))
+	reply, err := d.send(ctx, t, b, body, due.Add(checkTimeout))
 	if err == nil {
 		t.changes.noteSaved(b)
 	}
@@ -201,7 +201,7 @@ func (t *tenant) queryRequest(sql string, timeout time.Duration, priority string
 
 // choosePriorities has alerts ask as an outside alerting system would, unless the build is too old to know priorities.
 func (d *driver) choosePriorities(ctx context.Context) {
-	reply, _ := d.client.Insist(ctx, d.tenants[0].queryRequest("SELECT 1", patience, "alert"), time.Time{})
+	reply, _ := d.client.Insist(ctx, d.tenants[0].queryRequest("SELECT 1", checkTimeout, "alert"), time.Time{})
 	if reply.Status == http.StatusBadRequest {
 		d.result.Notes = append(d.result.Notes, "this build has no priority for alerts")
 		return

@@ -106,7 +106,7 @@ func (d *driver) hear(t *tenant, r *http.Request) {
 
 // recordChanges waits for the last alerts that fell due in the run, and counts how long each took.
 func (d *driver) recordChanges(ctx context.Context) {
-	giveUp := d.end.Add(report.RuleEvery + patience)
+	giveUp := d.end.Add(report.RuleEvery + checkTimeout)
 	for _, t := range d.tenants {
 		heard := func(alert ruleAlert) time.Time {
 			t.changes.mu.Lock()

@@ -180,9 +180,9 @@ func (d *driver) query(ctx context.Context, t *tenant, class report.Class, due t
 	if volume.Rows > workload.ApproxPast {
 		q = q.Approximate()
 	}
-	timeout := patience
+	timeout := checkTimeout
 	if class == report.HugeFirstTime {
-		timeout = hugePatience
+		timeout = hugeTimeout
 	}
 	return func() error {
 		d.record(t, report.Lag, due, nil)

@@ -72,8 +72,8 @@ func (d *driver) measureStored(ctx context.Context, t *tenant, total *oracle.Rea
 
 // watchProgress logs a line every ten seconds, on requests old enough to have ended.
 func (d *driver) watchProgress(ctx context.Context) {
-	const gap, settle = 10, 2
-	for from := -d.Plan.Warmup; d.await(ctx, d.at(from+gap+settle)); from += gap {
+	const gap, convergence = 10, 2
+	for from := -d.Plan.Warmup; d.await(ctx, d.at(from+gap+convergence)); from += gap {
 		var line string
 		d.update(func(r *report.Result) { line = r.Progress(from, from+gap) })
 		d.Logf("%s", line)

@@ -33,7 +33,7 @@ func (b *balanceCommand) Run() error {
 				}
 				table := place.NewTable(members)
 				hashed = append(hashed, busiest(table, loads)*float64(nodes)/b.Rate)
-				table = settle(table, loads)
+				table = converge(table, loads)
 				evened = append(evened, busiest(table, loads)*float64(nodes)/b.Rate)
 				var share float64
 				for s := range table.Overrides() {
@@ -72,7 +72,7 @@ func busiest(table *place.Table, loads place.Loads) float64 {
 	return slices.Max(slices.Collect(maps.Values(byNode)))
 }
 
-func settle(table *place.Table, loads place.Loads) *place.Table {
+func converge(table *place.Table, loads place.Loads) *place.Table {
 	for overrides := (place.Overrides{}); ; table = table.WithOverrides(overrides) {
 		moves := table.Even(place.Strain{Loads: loads})
 		if len(moves) == 0 {

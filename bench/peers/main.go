@@ -119,8 +119,8 @@ func (t *trial) runAll(ctx context.Context) (scores []score, failures []error) {
 		trials[i] = new(*t)
 		if t.Systems[i] == "shardlog" {
 			// Its last merges come on timers: a few seconds of work in two minutes.
-			trials[i].meanwhile = func(settled context.Context) {
-				for next := i + 1; next < len(trials) && settled.Err() == nil; next++ {
+			trials[i].meanwhile = func(converged context.Context) {
+				for next := i + 1; next < len(trials) && converged.Err() == nil; next++ {
 					run(next)
 				}
 			}

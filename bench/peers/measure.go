@@ -48,7 +48,7 @@ type trial struct {
 	params   params
 	expected map[string]table // by the query's text, for all systems
 	// meanwhile, if set, runs while the system waits for its background work after ingest, until settled ends.
-	meanwhile func(settled context.Context)
+	meanwhile func(converged context.Context)
 	*system
 	score
 }
@@ -70,7 +70,7 @@ func (t *trial) run(ctx context.Context) error {
 		return err
 	}
 	if t.prepare != nil {
-		t.settle(ctx)
+		t.converge(ctx)
 		lap("preparing")
 	}
 	size, err := t.size(ctx)
@@ -130,11 +130,11 @@ func (t *trial) ingest(ctx context.Context) error {
 		return err
 	}
 	var other sync.WaitGroup
-	settled, done := context.WithCancel(ctx)
+	converged, done := context.WithCancel(ctx)
 	if t.meanwhile != nil {
-		other.Go(func() { t.meanwhile(settled) })
+		other.Go(func() { t.meanwhile(converged) })
 	}
-	t.EventsPerCPU = events / (t.settle(ctx) - before).Seconds()
+	t.EventsPerCPU = events / (t.converge(ctx) - before).Seconds()
 	done()
 	other.Wait()
 	size, err := t.size(ctx)
@@ -147,8 +147,8 @@ func (t *trial) ingest(ctx context.Context) error {
 	return err
 }
 
-// settle waits for background work to end, and returns the CPU time at which it had.
-func (t *trial) settle(ctx context.Context) time.Duration {
+// converge waits for background work to end, and returns the CPU time at which it had.
+func (t *trial) converge(ctx context.Context) time.Duration {
 	const gap, idleShare, atMost = 500 * time.Millisecond, 0.15, 5 * time.Minute
 	start := time.Now()
 	busyUntil, used, last := start, cpu(t.pids), cpu(t.pids)

@@ -108,10 +108,10 @@ func (t *table) cpuOf(ctx context.Context, work func() error) (map[string]float6
 // compare sends the same events each way, at the same rate. The ways take turns, so that the machine's moods
 // touch all alike. Batches recur under new keys, but never within a block.
 func (t *table) compare(ctx context.Context, s shape, size int) error {
-	const valuesPerSecond, mostRequestsPerSecond, turns = 1.2e6, 500, 3
+	const valuesPerSecond, mostRequestsPerSecond, rounds = 1.2e6, 500, 3
 	values := 5 + s.fields*s.levels + s.messageBytes/20
 	perSecond := *load * min(valuesPerSecond/float64(values*size), mostRequestsPerSecond)
-	requests := max(1, int(perSecond*duration.Seconds()/turns))
+	requests := max(1, int(perSecond*duration.Seconds()/rounds))
 	batches := slices.Collect(slices.Chunk(s.draw(*seed, size*(1+int(perSecond/3))), size))
 	var cells []*cell
 	for _, w := range ways {
@@ -129,14 +129,14 @@ func (t *table) compare(ctx context.Context, s shape, size int) error {
 		}
 		cells = append(cells, c)
 	}
-	for turn := range 1 + turns {
+	for turn := range 1 + rounds {
 		for _, c := range cells {
 			count := requests
 			if turn == 0 { // which makes the dataset, and warms up
 				count = 1 + requests/4
 			}
 			used, err := t.cpuOf(ctx, func() error { return c.send(ctx, count, perSecond) })
-			if err == nil && turn == turns {
+			if err == nil && turn == rounds {
 				err = c.checkAndDrop(ctx)
 			}
 			if err != nil {
@@ -147,7 +147,7 @@ func (t *table) compare(ctx context.Context, s shape, size int) error {
 			}
 		}
 	}
-	scale := 1e6 / float64(turns*requests*size)
+	scale := 1e6 / float64(rounds*requests*size)
 	for _, c := range cells {
 		fmt.Printf("%-7s %5d %-16s %7d %7.2f %6.2f %7.2f %6.2f\n", s.name, size, c.way.name, len(c.bodies[0])/size,
 			scale*c.ingestCPU, c.ingestCPU/cells[0].ingestCPU, scale*c.allCPU, c.allCPU/cells[0].allCPU)

@@ -11,8 +11,8 @@ const (
 	changeSlack = 5 * time.Second
 	// refuseWithin is how long a 429 may take.
 	refuseWithin = 2 * time.Second
-	// From crowdSettles seconds on, crowdShare of a crowd's panels must be answered within crowdWait.
-	crowdSettles, crowdShare, crowdWait = 30, 0.9, 10 * time.Second
+	// From crowdConverges seconds on, crowdShare of a crowd's panels must be answered within crowdWait.
+	crowdConverges, crowdShare, crowdWait = 30, 0.9, 10 * time.Second
 	// On a rising load, the limits must hold until the cores are leastBusy.
 	leastBusy = 0.75
 )
@@ -49,14 +49,14 @@ func (r *Result) judgeRefusals(d Disturbance) []Verdict {
 }
 
 func (r *Result) judgeCrowd(d Disturbance) Verdict {
-	all, settled := r.waits(between(d.At, d.At+d.For))[CrowdPanel], r.waits(between(d.At+crowdSettles, d.At+d.For))[CrowdPanel]
+	all, converged := r.waits(between(d.At, d.At+d.For))[CrowdPanel], r.waits(between(d.At+crowdConverges, d.At+d.For))[CrowdPanel]
 	v := Verdict{
-		Limit: fmt.Sprintf("%s panels p%.0f<=%s from %ds on", d, 100*crowdShare, short(crowdWait), crowdSettles),
-		Measured: fmt.Sprintf("%d of %d, p90 %s; in all %d of %d answered", settled.within(crowdWait), settled.count(), short(settled.quantile(crowdShare)),
+		Limit: fmt.Sprintf("%s panels p%.0f<=%s from %ds on", d, 100*crowdShare, short(crowdWait), crowdConverges),
+		Measured: fmt.Sprintf("%d of %d, p90 %s; in all %d of %d answered", converged.within(crowdWait), converged.count(), short(converged.quantile(crowdShare)),
 			all.count()-all[Never], all.count()),
-		Status: heldIf(settled.quantile(crowdShare) <= crowdWait),
+		Status: heldIf(converged.quantile(crowdShare) <= crowdWait),
 	}
-	if settled.count() == 0 {
+	if converged.count() == 0 {
 		v.Status = Unknown
 	}
 	return v

@@ -96,8 +96,8 @@ func BenchmarkEdge(b *testing.B) {
 		fetched = 0
 		for _, name := range []string{"time", "service", "status", "duration_ms"} {
 			i, _ := in.Find(name)
-			for _, p := range in.Pieces(i, rows) {
-				must(in.DecodePiece(p, in.Data()[p.Offset:][:p.Length]))
+			for _, p := range in.PageRuns(i, rows) {
+				must(in.DecodePageRun(p, in.Data()[p.Offset:][:p.Length]))
 				fetched += int(p.Length)
 			}
 		}

@@ -60,7 +60,7 @@ func (s *Store) setDashboard(ctx context.Context, by control.Grant, name, docume
 			err = tenant.Limits.Check(quota.Dashboards, int64(q.Count+1))
 		}
 		if err == nil {
-			err = s.checkRoom(ctx, tenant.ID, shard.StockDashboards, len(document)-len(q.Document))
+			err = s.checkCapacity(ctx, tenant.ID, shard.StockDashboards, len(document)-len(q.Document))
 		}
 		return &shard.RuleRecord{Change: &rules.PutDashboard{Tenant: tenant.ID, Name: name, Seen: seen, Document: document}, Call: call}, err
 	})

@@ -52,7 +52,7 @@ func TestANoticeIsSentWhileTheLogIsDownAndRecordedAfterwards(t *testing.T) {
 			r.directory.mu.Unlock()
 			back.Store(true)
 			pass(time.Second)
-			if rule := r.settled(); rule.Error == "" || r.notice != nil {
+			if rule := r.converged(); rule.Error == "" || r.notice != nil {
 				t.Fatalf("the log has the error %q, and the notice is %+v", rule.Error, r.notice)
 			}
 		})
@@ -80,7 +80,7 @@ func TestAZoneThatRejoinsDoesNotMakeARuleUnknownThatOthersEvaluated(t *testing.T
 					d.covered = time.Now()
 				}
 			})
-			if rule := r.settled(); evaluated != (rule.Error == "") || evaluated && r.calls("taken") > 0 {
+			if rule := r.converged(); evaluated != (rule.Error == "") || evaluated && r.calls("taken") > 0 {
 				t.Errorf("evaluated elsewhere: %v; the error is %q, after %v calls", evaluated, rule.Error, r.calls("taken"))
 			}
 		})

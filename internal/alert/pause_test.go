@@ -68,7 +68,7 @@ func TestAPauseAtTheEndOfAnEvaluationIsAGap(t *testing.T) {
 			r.run()
 			time.Sleep(time.Second)
 		}
-		if alerts := r.settled().Alerts; len(alerts) != 1 || alerts[0].Firing {
+		if alerts := r.converged().Alerts; len(alerts) != 1 || alerts[0].Firing {
 			t.Errorf("got %+v, want one that is pending: the hour without an answer does not count", alerts)
 		}
 	})

@@ -163,7 +163,7 @@ func TestAHeldCallHasLapsedOrIsAnswered(t *testing.T) {
 				t.Fatalf("a call that came %v after the end still fires", time.Since(ended))
 			}
 		}
-		if rule := r.settled(); rule != nil {
+		if rule := r.converged(); rule != nil {
 			t.Fatalf("the log still has %+v", rule)
 		}
 	})

@@ -52,29 +52,29 @@ type Report struct {
 	Undelivered []Backlog `json:"undelivered,omitempty"`
 }
 
-// listRoom is the bytes of alerts that a list of rules may still take. A tenant's alerts
+// listCapacity is the bytes of alerts that a list of rules may still take. A tenant's alerts
 // can be larger than a node's memory allows for one reply.
-type listRoom int
+type listCapacity int
 
-const maxListBytes listRoom = 8 << 20
+const maxListBytes listCapacity = 8 << 20
 
 // fit returns the report, without its alerts if there is no room for them.
-func (room *listRoom) fit(report Report) Report {
+func (capacity *listCapacity) fit(report Report) Report {
 	const bytesPerAlert = 96 // besides its labels and values
 	size := 0
 	for _, a := range report.Alerts {
 		size += bytesPerAlert + len(a.Labels) + len(a.Values)
 	}
-	if size > int(*room) {
+	if size > int(*capacity) {
 		report.Alerts, report.AlertsOmitted = []AlertReport{}, len(report.Alerts)
 		return report
 	}
-	*room -= listRoom(size)
+	*capacity -= listCapacity(size)
 	return report
 }
 
-// roomFor returns the room for the reports on one rule, which are always whole, or on all.
-func roomFor(wanted rules.ID) listRoom {
+// capacityFor returns the room for the reports on one rule, which are always whole, or on all.
+func capacityFor(wanted rules.ID) listCapacity {
 	if wanted.Name != "" {
 		return math.MaxInt
 	}
@@ -158,12 +158,12 @@ func (s *Store) reportsWithSecrets(ctx context.Context, wanted rules.ID) ([]Repo
 		beat.Sleep(searching, pause)
 	}
 
-	recorded, room := map[string]Report{}, roomFor(wanted)
+	recorded, capacity := map[string]Report{}, capacityFor(wanted)
 	err := s.eachRule(ctx, wanted.Tenant, func(rule *rules.Rule) {
 		name := rule.ID.Name
 		delete(recorded, name)
 		if !rule.Deleted() && (wanted.Name == "" || name == wanted.Name) {
-			recorded[name] = room.fit(newReport(rule, nil, cmp.Or(rule.Error, "no node is evaluating the rule")))
+			recorded[name] = capacity.fit(newReport(rule, nil, cmp.Or(rule.Error, "no node is evaluating the rule")))
 		}
 	})
 	return slices.AppendSeq([]Report{}, maps.Values(recorded)), err
@@ -180,12 +180,12 @@ func (e *Evaluator) handleReport(ctx context.Context, wanted rules.ID) ([]Report
 	}
 	waiting, cancel := context.WithTimeout(ctx, firstAnswerWait)
 	defer cancel()
-	reports, room := []Report{}, roomFor(wanted)
+	reports, capacity := []Report{}, capacityFor(wanted)
 	for _, r := range runners {
 		for r.awaitsFirstAnswer() && beat.Sleep(waiting, 5*time.Millisecond) {
 		}
 		if report, exists := r.report(); exists {
-			reports = append(reports, room.fit(report))
+			reports = append(reports, capacity.fit(report))
 		}
 	}
 	return reports, nil

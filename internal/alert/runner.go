@@ -368,22 +368,22 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	if len(record.Set)+len(record.Gone) == 0 && rule.Error == "" {
 		return answer, nil
 	}
-	if err := checkRoomForAlerts(r.ctx, e.cfg.Log, r.directory.shard, record); err != nil {
+	if err := checkCapacityForAlerts(r.ctx, e.cfg.Log, r.directory.shard, record); err != nil {
 		return nil, r.becomeUnknown(rule, s, err)
 	}
 	switch outcome, err := r.record(record); {
 	case err != nil:
 		return nil, err
 	case outcome == shard.OverQuota:
-		return nil, r.becomeUnknown(rule, s, noRoom(rule, record.MaxBytes))
+		return nil, r.becomeUnknown(rule, s, noCapacity(rule, record.MaxBytes))
 	case outcome != shard.Applied:
 		return nil, errSuperseded
 	}
 	return answer, nil
 }
 
-// checkRoomForAlerts refuses new alerts for which the log node has no room, beside other tenants'. Alerts may always resolve.
-func checkRoomForAlerts(ctx context.Context, log shard.Inspector, directory logtypes.Shard, record *rules.Evaluation) error {
+// checkCapacityForAlerts refuses new alerts for which the log node has no room, beside other tenants'. Alerts may always resolve.
+func checkCapacityForAlerts(ctx context.Context, log shard.Inspector, directory logtypes.Shard, record *rules.Evaluation) error {
 	if len(record.Set) == 0 {
 		return nil
 	}
@@ -396,7 +396,7 @@ func checkRoomForAlerts(ctx context.Context, log shard.Inspector, directory logt
 	return shard.Capacity(ctx, log, directory, record.Rule.Tenant, shard.StockRules).CheckNode(int64(adding))
 }
 
-func noRoom(rule *rules.Rule, limit uint64) error {
+func noCapacity(rule *rules.Rule, limit uint64) error {
 	undelivered := rule.Seq - rule.TakenByAll()
 	if undelivered > rules.HistoryLength {
 		return fmt.Errorf("a target has yet to take %d changes, and the tenant's limit %s of %d has no room for more", undelivered, quota.AlertStateBytes, limit)

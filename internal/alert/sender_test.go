@@ -49,10 +49,10 @@ func (r sendingRule) add(record rules.Record) *rules.Rule {
 	if outcome, err := r.directory.evaluator.append(r.ctx, 0, record); err != nil || outcome != shard.Applied {
 		r.t.Fatal(outcome, err)
 	}
-	return r.settled()
+	return r.converged()
 }
 
-func (r sendingRule) settled() *rules.Rule {
+func (r sendingRule) converged() *rules.Rule {
 	q := rules.AskRule{ID: r.id}
 	for range 2 {
 		if err := r.read(r.ctx, &q); err != nil {

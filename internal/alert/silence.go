@@ -95,7 +95,7 @@ func (s *Store) setSilence(ctx context.Context, by control.Grant, wanted rules.S
 		case !exists && len(inForce) >= maxSilences:
 			return nil, apierr.New(apierr.Conflict, "the tenant has %d silences: delete some", maxSilences)
 		case !exists:
-			err = s.checkRoom(ctx, tenant.ID, shard.StockDashboards, wanted.Size())
+			err = s.checkCapacity(ctx, tenant.ID, shard.StockDashboards, wanted.Size())
 		}
 		appended = true
 		return &shard.RuleRecord{Change: &rules.PutSilence{Tenant: tenant.ID, Silence: wanted, Seen: seen, Now: now}, Call: call}, err

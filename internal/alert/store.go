@@ -76,8 +76,8 @@ func unreadable(err error) error {
 	return apierr.New(apierr.Unavailable, "cannot read the tenant's rules and dashboards: %v", err)
 }
 
-// checkRoom refuses a definition that grows by more than the log node has room for, beside other tenants'.
-func (s *Store) checkRoom(ctx context.Context, tenant shard.TenantID, of shard.Stock, adding int) error {
+// checkCapacity refuses a definition that grows by more than the log node has room for, beside other tenants'.
+func (s *Store) checkCapacity(ctx context.Context, tenant shard.TenantID, of shard.Stock, adding int) error {
 	if adding <= 0 {
 		return nil
 	}
@@ -261,7 +261,7 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 	if q.Rule != nil {
 		adding -= len(q.Rule.Definition)
 	}
-	return &shard.RuleRecord{Change: record, Call: call}, s.checkRoom(ctx, id.Tenant, shard.StockRules, adding)
+	return &shard.RuleRecord{Change: record, Call: call}, s.checkCapacity(ctx, id.Tenant, shard.StockRules, adding)
 }
 
 // checkUsage refuses a definition that would raise the tenant's usage past a limit.

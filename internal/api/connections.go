@@ -24,9 +24,9 @@ const (
 	restingBytes = 64 << 20
 	// A connection that has been idle for less than minIdle is probably about to be used.
 	minIdle = time.Second
-	// roomWait is how long a newcomer waits for room, and how long it then has to show a token.
-	roomWait = 250 * time.Millisecond
-	roomPoll = 5 * time.Millisecond
+	// capacityWait is how long a newcomer waits for room, and how long it then has to show a token.
+	capacityWait = 250 * time.Millisecond
+	capacityPoll = 5 * time.Millisecond
 	// maxStreams is how many requests a connection may have in progress over HTTP/2.
 	maxStreams = 100
 	// minReplies lets all the streams of two connections be refused at once.
@@ -105,8 +105,8 @@ func (cs *connections) track(conn net.Conn, state http.ConnState) {
 	defer cs.mu.Unlock()
 	switch state {
 	case http.StateNew:
-		cs.shed(roomWait)
-		cs.awaitRoom()
+		cs.shed(capacityWait)
+		cs.awaitCapacity()
 		c := &connection{conn: conn}
 		cs.open[conn] = c
 		cs.requeue(c)
@@ -139,10 +139,10 @@ func (c *connection) setIdle(idle bool) {
 	}
 }
 
-func (cs *connections) awaitRoom() {
-	for began := time.Now(); len(cs.open) >= cs.limit && cs.allInUse() && time.Since(began) < roomWait; {
+func (cs *connections) awaitCapacity() {
+	for began := time.Now(); len(cs.open) >= cs.limit && cs.allInUse() && time.Since(began) < capacityWait; {
 		cs.mu.Unlock()
-		time.Sleep(roomPoll)
+		time.Sleep(capacityPoll)
 		cs.mu.Lock()
 	}
 }
@@ -161,30 +161,30 @@ func (cs *connections) shed(timeout time.Duration) {
 			longer = &cs.idle
 		}
 		switch oldest := oldestOf(longer); {
-		case time.Since(oldest.since) >= roomWait:
+		case time.Since(oldest.since) >= capacityWait:
 			cs.evict(oldest)
 		case time.Since(began) >= timeout:
 			return
 		default:
 			cs.mu.Unlock()
-			time.Sleep(roomPoll)
+			time.Sleep(capacityPoll)
 			cs.mu.Lock()
 		}
 	}
 }
 
-// makeRoom is for a request that has been granted much memory, and is about to take it.
-func (cs *connections) makeRoom() {
+// freeCapacity is for a request that has been granted much memory, and is about to take it.
+func (cs *connections) freeCapacity() {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	cs.shed(roomWait)
+	cs.shed(capacityWait)
 }
 
 // awaitStreams comes before each read of an HTTP/2 connection. Thousands of connections can each
 // open a hundred streams in less time than it takes to refuse them, or to close the connection.
 func (cs *connections) awaitStreams() {
-	for waited := time.Duration(0); cs.unclaimed.Load() > int64(cs.limit) && waited < roomWait; waited += roomPoll {
-		time.Sleep(roomPoll)
+	for waited := time.Duration(0); cs.unclaimed.Load() > int64(cs.limit) && waited < capacityWait; waited += capacityPoll {
+		time.Sleep(capacityPoll)
 	}
 }
 
@@ -192,7 +192,7 @@ func (cs *connections) awaitStreams() {
 func (cs *connections) victim() (c *connection, overdue bool) {
 	idle, anonymous := oldestOf(&cs.idle), oldestOf(&cs.anonymous)
 	if cs.anonymous.Len() > max(cs.limit/4, 1) {
-		return anonymous, time.Since(anonymous.since) >= roomWait
+		return anonymous, time.Since(anonymous.since) >= capacityWait
 	}
 	c = anonymous
 	if c == nil || idle != nil && idle.since.Before(c.since) {

@@ -60,7 +60,7 @@ func TestACrowdIsReadBeforeItIsEvicted(t *testing.T) {
 			c, _ := net.Pipe()
 			cs.track(c, http.StateNew)
 			served.Go(func() {
-				time.Sleep(roomWait / 2) // the process is busy
+				time.Sleep(capacityWait / 2) // the process is busy
 				cs.track(c, http.StateActive)
 				if c.SetDeadline(time.Time{}) != nil {
 					t.Error("a connection was closed with its request unread")
@@ -179,8 +179,8 @@ func TestStrangersGiveWayToALargeRequest(t *testing.T) {
 
 func TestTheLargestBatchFitsBesideATenantsConnections(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
-		const budget, largest, room = 512 << 20, 448 << 20, 462 << 20
-		ceiling := memory.NewCeiling(largest).Within(room)
+		const budget, largest, buffer = 512 << 20, 448 << 20, 462 << 20
+		ceiling := memory.NewCeiling(largest).Within(buffer)
 		cs := connectionsBeside(ceiling, budget)
 		// send begins as many of n requests as the tenant is allowed, each on a new connection.
 		send := func(tenant shard.TenantID, n int) (begun []*request) {
@@ -209,7 +209,7 @@ func TestTheLargestBatchFitsBesideATenantsConnections(t *testing.T) {
 			t.Fatalf("once they are idle, %d connections are left, and the largest batch gets: %v", len(cs.open), err)
 		}
 		slow = send(2, 1000)
-		if largest+len(slow)*connectionBytes > room {
+		if largest+len(slow)*connectionBytes > buffer {
 			t.Errorf("%d requests began beside the largest batch", len(slow))
 		}
 		if len(send(3, 1)) == 0 {

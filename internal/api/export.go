@@ -33,7 +33,7 @@ func (s *server) export(r *http.Request, t control.Grant) (any, error) {
 		for _, warning := range export.Warnings[:min(len(export.Warnings), maxWarningHeaders)] {
 			w.Header().Add("Shardlog-Warning", url.PathEscape(warning))
 		}
-		out := bufio.NewWriterSize(w, writePieceBytes)
+		out := bufio.NewWriterSize(w, writeChunkBytes)
 		err := export.Write(r.Context(), out)
 		if err == nil {
 			err = out.Flush()

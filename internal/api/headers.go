@@ -166,9 +166,9 @@ const http2Start = "PRI * HTTP/2.0"
 // add reports whether the header is still within its limit.
 func (h *headerLines) add(data []byte) bool {
 	for len(data) > 0 && !h.ended && h.lines <= maxHeaderLines {
-		piece, rest, whole := bytes.Cut(data, []byte("\n"))
-		copy(h.start[min(h.length, len(h.start)):], piece)
-		h.length += len(piece)
+		part, rest, whole := bytes.Cut(data, []byte("\n"))
+		copy(h.start[min(h.length, len(h.start)):], part)
+		h.length += len(part)
 		if whole {
 			h.endLine()
 		}

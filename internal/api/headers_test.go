@@ -18,14 +18,14 @@ func TestHeaderLinesAreBoundedHoweverTheyArrive(t *testing.T) {
 		first + lines(maxHeaderLines):                          false,
 		"\r\n\r\n" + first + lines(maxHeaderLines):             false,
 	} {
-		for _, piece := range []int{1, 3, len(text)} {
+		for _, part := range []int{1, 3, len(text)} {
 			var h headerLines
 			within := true
-			for data := range slices.Chunk([]byte(text), piece) {
+			for data := range slices.Chunk([]byte(text), part) {
 				within = within && h.add(data)
 			}
 			if within != allowed {
-				t.Errorf("%.30q in pieces of %d: within the limit is %v", text, piece, within)
+				t.Errorf("%.30q in pieces of %d: within the limit is %v", text, part, within)
 			}
 		}
 	}

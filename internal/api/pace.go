@@ -37,7 +37,7 @@ const (
 	timeout           = 15 * time.Second
 	minBytesPerSecond = 8 << 10
 	// Replies are written in pieces, each with its own deadline.
-	writePieceBytes = 128 << 10
+	writeChunkBytes = 128 << 10
 	// net/http discards this much of an unread body by itself.
 	smallBodyBytes = 256 << 10
 	drainTimeout   = 5 * time.Second
@@ -60,7 +60,7 @@ func connectionsBeside(ceiling *memory.Ceiling, memoryBytes int64) *connections 
 	open := newConnections(ConnectionLimit(memoryBytes))
 	if ceiling != nil {
 		open.spareBytes = func() int64 { return memoryBytes - restingBytes - ceiling.InUse() }
-		open.ceiling, ceiling.MakeRoom = ceiling, open.makeRoom
+		open.ceiling, ceiling.FreeCapacity = ceiling, open.freeCapacity
 	}
 	return open
 }
@@ -248,7 +248,7 @@ func (x *exchange) Write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		_ = x.control.SetWriteDeadline(time.Now().Add(timeout))
 		var n int
-		n, err = x.ResponseWriter.Write(p[written:min(written+writePieceBytes, len(p))])
+		n, err = x.ResponseWriter.Write(p[written:min(written+writeChunkBytes, len(p))])
 		written += n
 	}
 	x.written += int64(written)

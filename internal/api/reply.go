@@ -104,18 +104,18 @@ const maxPooledBytes = 512 << 10
 
 // writeAnswer sends a long answer in pieces, and so without a Content-Length.
 func writeAnswer(w http.ResponseWriter, answer *query.Answer) {
-	room := replyBuffers.Get().(*[]byte)
-	defer replyBuffers.Put(room)
+	buffer := replyBuffers.Get().(*[]byte)
+	defer replyBuffers.Put(buffer)
 	labelJSON(w.Header())
 	whole := true
-	rest := append(answer.StreamJSON((*room)[:0], func(piece []byte) {
+	rest := append(answer.StreamJSON((*buffer)[:0], func(part []byte) {
 		whole = false
-		if _, err := w.Write(piece); err != nil {
+		if _, err := w.Write(part); err != nil {
 			panic(http.ErrAbortHandler) // The client has left, and must not take a part for the whole.
 		}
 	}), '\n')
 	if cap(rest) <= maxPooledBytes {
-		*room = rest
+		*buffer = rest
 	}
 	if whole {
 		w.Header().Set("Content-Length", strconv.Itoa(len(rest)))

@@ -40,15 +40,15 @@ type pace struct {
 	period time.Duration
 	// handover lets the new node see each query that comes once a minute, and work it out.
 	handover time.Duration
-	// settle is how long the placement and the loads must have stood for the hosts'
+	// convergence is how long the placement and the loads must have stood for the hosts'
 	// readings to be of them.
-	settle time.Duration
+	convergence time.Duration
 	// floor is the load below which a node is no trouble, however idle the others are.
 	floor place.Load
 }
 
 var (
-	defaultPace = pace{period: period, handover: 75 * time.Second, settle: busyPeriods * period, floor: 50_000}
+	defaultPace = pace{period: period, handover: 75 * time.Second, convergence: busyPeriods * period, floor: 50_000}
 	hurryPace   = pace{period: 2 * time.Second, handover: 4 * time.Second}
 )
 
@@ -86,7 +86,7 @@ type move struct {
 
 // New returns a balancer, which the caller must Run. The registerer may be nil.
 func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Balancer {
-	b := &Balancer{cfg: cfg, pace: defaultPace, still: defaultPace.settle, logger: logger, moved: promauto.With(reg).NewCounter(prometheus.CounterOpts{
+	b := &Balancer{cfg: cfg, pace: defaultPace, still: defaultPace.convergence, logger: logger, moved: promauto.With(reg).NewCounter(prometheus.CounterOpts{
 		Name: "shardlog_shards_moved_total", Help: "Moves of a shard off a busy node that this worker began.",
 	})}
 	if cfg.Hurry {
@@ -155,7 +155,7 @@ func (b *Balancer) plan(p control.Placement, busy map[string]control.Busy) (move
 		b.still = 0
 	}
 	// A load is recorded two periods after it has changed.
-	settled := b.steady > max(b.pace.settle-3*b.pace.period, 0) && b.still >= b.pace.settle
+	converged := b.steady > max(b.pace.convergence-3*b.pace.period, 0) && b.still >= b.pace.convergence
 	moves, moving := control.Moves{}, map[move]time.Duration{}
 	for _, role := range roles {
 		table, leader := p.Table(role)
@@ -170,7 +170,7 @@ func (b *Balancer) plan(p control.Placement, busy map[string]control.Busy) (move
 				changes[s] = arrived
 			}
 		}
-		if len(changes) == 0 && settled {
+		if len(changes) == 0 && converged {
 			strain := place.Strain{Loads: p.Loads, Floor: b.pace.floor}
 			if role == cluster.Query {
 				strain.Busy = shares(busy)

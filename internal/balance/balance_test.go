@@ -134,14 +134,14 @@ func TestShardsMoveAfterAHandoverAndThenStay(t *testing.T) {
 			}
 		}
 
-		settled, _ := f.log.Committed(t.Context(), logtypes.Control)
+		converged, _ := f.log.Committed(t.Context(), logtypes.Control)
 		time.Sleep(10 * time.Minute)
 		f.burst.Store(50)
 		time.Sleep(time.Second)
 		f.burst.Store(0)
 		time.Sleep(10 * time.Minute)
-		if end, _ := f.log.Committed(t.Context(), logtypes.Control); end != settled {
-			t.Errorf("a steady load and a brief burst made %d control records", end-settled)
+		if end, _ := f.log.Committed(t.Context(), logtypes.Control); end != converged {
+			t.Errorf("a steady load and a brief burst made %d control records", end-converged)
 		}
 	})
 }

@@ -67,19 +67,19 @@ func (a *Appender) Append(selections []Selection, fields []string) error {
 	for i := range g.order {
 		g.order[i] = uint32(first + i)
 	}
-	room := max(1.05*float64(a.Expected)/float64(a.rows), 1.25)
-	if room > 12 {
-		room = 4 // The first rows say little of how often a field comes, and of how wide its codes will be.
+	growth := max(1.05*float64(a.Expected)/float64(a.rows), 1.25)
+	if growth > 12 {
+		growth = 4 // The first rows say little of how often a field comes, and of how wide its codes will be.
 	}
 	for _, name := range g.begin(selections, append(slices.Clip(fields), TimeField)) {
-		if err := g.findPieces(selections, g.order, name); err != nil {
+		if err := g.findParts(selections, g.order, name); err != nil {
 			return err
 		}
-		for kind, pieces := range g.pieces {
-			if len(pieces) == 0 {
+		for kind, parts := range g.parts {
+			if len(parts) == 0 {
 				continue
 			}
-			if err := a.column(name, Kind(kind)).append(g, pieces, room); err != nil {
+			if err := a.column(name, Kind(kind)).append(g, parts, growth); err != nil {
 				return err
 			}
 		}
@@ -103,41 +103,41 @@ func (a *Appender) column(name string, kind Kind) *growingColumn {
 }
 
 // lengthen adds n elements of any value. If s must move, it gets room for so many times its new length.
-func lengthen[T any](s []T, n int, room float64) []T {
+func lengthen[T any](s []T, n int, growth float64) []T {
 	if n > cap(s)-len(s) {
-		s = grow.By(slices.Clip(s), int(float64(len(s)+n)*room)-len(s))
+		s = grow.By(slices.Clip(s), int(float64(len(s)+n)*growth)-len(s))
 	}
 	return s[:len(s)+n]
 }
 
-func (c *growingColumn) append(g *gatherer, pieces []columnPiece, room float64) error {
+func (c *growingColumn) append(g *gatherer, parts []columnPart, growth float64) error {
 	n := 0
-	for i := range pieces {
-		n += len(pieces[i].from)
+	for i := range parts {
+		n += len(parts[i].from)
 	}
 	g.keys = resize(g.keys, n)
-	c.appendRows(pieces, n, room)
+	c.appendRows(parts, n, growth)
 	switch c.kind {
 	case String:
-		return c.appendStrings(g, pieces, room)
+		return c.appendStrings(g, parts, growth)
 	case Float:
-		c.appendFloats(g.keys, pieces, room)
+		c.appendFloats(g.keys, parts, growth)
 	default:
-		c.appendIntegers(g.keys, pieces, room)
+		c.appendIntegers(g.keys, parts, growth)
 	}
 	c.count += n
 	return nil
 }
 
-func (c *growingColumn) appendRows(pieces []columnPiece, n int, room float64) {
-	last := pieces[len(pieces)-1].to
+func (c *growingColumn) appendRows(parts []columnPart, n int, growth float64) {
+	last := parts[len(parts)-1].to
 	if c.rows == nil && int(last[len(last)-1]) == c.count+n-1 {
 		return
 	}
 	c.listRows()
-	c.rows = lengthen(c.rows, n, room)[:c.count]
-	for i := range pieces {
-		c.rows = append(c.rows, pieces[i].to...)
+	c.rows = lengthen(c.rows, n, growth)[:c.count]
+	for i := range parts {
+		c.rows = append(c.rows, parts[i].to...)
 	}
 }
 
@@ -148,18 +148,18 @@ func (c *growingColumn) listRows() {
 }
 
 // appendIntegers is for times and booleans too.
-func (c *growingColumn) appendIntegers(numbers []uint64, pieces []columnPiece, room float64) {
+func (c *growingColumn) appendIntegers(numbers []uint64, parts []columnPart, growth float64) {
 	// Steps are powers of ten and divide their columns' bases, so the least divides every time.
 	step := int64(1)
 	if c.kind == Time {
-		step = slices.MinFunc(pieces, func(a, b columnPiece) int { return cmp.Compare(a.Step, b.Step) }).Step
+		step = slices.MinFunc(parts, func(a, b columnPart) int { return cmp.Compare(a.Step, b.Step) }).Step
 		if c.count > 0 {
 			step = min(step, intPowers[c.scale])
 		}
 	}
 	rest := numbers
-	for i := range pieces {
-		p, base, factor := &pieces[i], int64(0), int64(1)
+	for i := range parts {
+		p, base, factor := &parts[i], int64(0), int64(1)
 		switch c.kind {
 		case Time:
 			base, factor = p.Base/step, p.Step/step
@@ -169,38 +169,38 @@ func (c *growingColumn) appendIntegers(numbers []uint64, pieces []columnPiece, r
 		pickCodes(rest, &p.Codes, p.from, uint64(base), uint64(factor))
 		rest = rest[len(p.from):]
 	}
-	c.appendNumbers(numbers, intPowers[c.scale]/step, room)
+	c.appendNumbers(numbers, intPowers[c.scale]/step, growth)
 	c.scale = uint8(slices.Index(intPowers[:], step))
 }
 
 // appendFloats keeps decimals as codes while they all fit the finest scale among them. Scaling
 // the digits and the divisor alike leaves the quotient, and so its rounding, as it was.
-func (c *growingColumn) appendFloats(numbers []uint64, pieces []columnPiece, room float64) {
+func (c *growingColumn) appendFloats(numbers []uint64, parts []columnPart, growth float64) {
 	if c.floats == nil {
 		was := float64(intPowers[c.scale])
 		decimal, divisor, size := true, was, float64(max(-c.least, c.greatest))/was
-		for i := range pieces {
-			p := &pieces[i]
+		for i := range parts {
+			p := &parts[i]
 			decimal, divisor, size = decimal && p.Floats == nil, max(divisor, p.Divisor), max(size, -p.info.MinFloat, p.info.MaxFloat)
 		}
 		if decimal && size*divisor <= maxExact/4 { // The base may lie as far below the least as the greatest above.
 			rest := numbers
-			for i := range pieces {
-				p := &pieces[i]
+			for i := range parts {
+				p := &parts[i]
 				factor := int64(divisor) / int64(p.Divisor)
 				pickCodes(rest, &p.Codes, p.from, uint64(p.Base*factor), uint64(factor))
 				rest = rest[len(p.from):]
 			}
-			c.appendNumbers(numbers, int64(divisor)/int64(was), room)
+			c.appendNumbers(numbers, int64(divisor)/int64(was), growth)
 			c.scale = uint8(slices.Index(intPowers[:], int64(divisor)))
 			return
 		}
 		c.spellOutDecimals()
 	}
-	c.floats = lengthen(c.floats, len(numbers), room)[:c.count]
-	for i := range pieces {
-		for _, from := range pieces[i].from {
-			x := pieces[i].Float(int(from))
+	c.floats = lengthen(c.floats, len(numbers), growth)[:c.count]
+	for i := range parts {
+		for _, from := range parts[i].from {
+			x := parts[i].Float(int(from))
 			c.floats, c.least, c.greatest = append(c.floats, x), min(c.least, floatKey(x)), max(c.greatest, floatKey(x))
 		}
 	}
@@ -220,7 +220,7 @@ func (c *growingColumn) spellOutDecimals() {
 }
 
 // appendNumbers takes int64s, after multiplying those that the column has by factor.
-func (c *growingColumn) appendNumbers(numbers []uint64, factor int64, room float64) {
+func (c *growingColumn) appendNumbers(numbers []uint64, factor int64, growth float64) {
 	least, greatest := int64(math.MaxInt64), int64(math.MinInt64)
 	if c.count > 0 {
 		least, greatest = c.least*factor, c.greatest*factor
@@ -234,7 +234,7 @@ func (c *growingColumn) appendNumbers(numbers []uint64, factor int64, room float
 		c.base = base
 	}
 	c.least, c.greatest = least, greatest
-	storeCodes(c.moreCodes(len(numbers), uint64(greatest-c.base), room), numbers, uint64(c.base))
+	storeCodes(c.moreCodes(len(numbers), uint64(greatest-c.base), growth), numbers, uint64(c.base))
 }
 
 // baseFor leaves as much room below the numbers as they span, so that a column is recoded a few times at most.
@@ -265,19 +265,19 @@ func (c *growingColumn) recode(offset, factor, span uint64) {
 }
 
 // moreCodes returns the places for n more, of at most span.
-func (c *growingColumn) moreCodes(n int, span uint64, room float64) Uints {
+func (c *growingColumn) moreCodes(n int, span uint64, growth float64) Uints {
 	if wanted := newUints(nil, 0, span); wanted.width() > c.codes.width() {
 		c.recode(0, 1, span)
 	}
 	switch u := &c.codes; {
 	case u.U8 != nil:
-		u.U8 = lengthen(u.U8, n, room)
+		u.U8 = lengthen(u.U8, n, growth)
 	case u.U16 != nil:
-		u.U16 = lengthen(u.U16, n, room)
+		u.U16 = lengthen(u.U16, n, growth)
 	case u.U32 != nil:
-		u.U32 = lengthen(u.U32, n, room)
+		u.U32 = lengthen(u.U32, n, growth)
 	default:
-		u.U64 = lengthen(u.U64, n, room)
+		u.U64 = lengthen(u.U64, n, growth)
 	}
 	return c.codes.slice(c.count, c.count+n)
 }
@@ -310,36 +310,36 @@ func storeCodesIn[T Uint, N int64 | uint64](dst []T, numbers []N, base N) {
 	}
 }
 
-func (c *growingColumn) appendStrings(g *gatherer, pieces []columnPiece, room float64) error {
+func (c *growingColumn) appendStrings(g *gatherer, parts []columnPart, growth float64) error {
 	if c.strings == nil && c.lexicon == nil {
 		c.strings, _ = spareStrings(c.name).Get().(*intern.Table)
 		c.strings, c.bounds = cmp.Or(c.strings, new(intern.Table)), []uint32{0}
 	}
-	for i := range pieces {
-		p := &pieces[i]
+	for i := range parts {
+		p := &parts[i]
 		g.codes = g.codes[:0]
 		if c.lexicon != nil {
-			if c.appendNumbered(g, p, room) {
+			if c.appendNumbered(g, p, growth) {
 				continue
 			}
 			c.leaveLexicon()
 		}
 		data := c.strings.Data
 		c.strings.Data = lengthen(data, len(p.Dict.data)+2*intern.MaxShort, 3)[:len(data)]
-		g.internPiece(c.strings, p)
+		g.internPart(c.strings, p)
 		if len(c.strings.Data) > MaxTextBytes {
 			return tooLarge("more than %d bytes of text in a column", MaxTextBytes)
 		}
 		ends := c.strings.Ends[len(c.bounds)-1:]
 		c.bounds, c.entries = append(lengthen(c.bounds, len(ends), 3)[:len(c.bounds)], ends...), c.strings.Len()
-		c.appendCodes(p, room)
+		c.appendCodes(p, growth)
 	}
 	return nil
 }
 
-// appendCodes takes a piece of strings that have been given their codes.
-func (c *growingColumn) appendCodes(p *columnPiece, room float64) {
-	codes := c.moreCodes(len(p.from), uint64(c.entries-1), room)
+// appendCodes takes a part of strings that have been given their codes.
+func (c *growingColumn) appendCodes(p *columnPart, growth float64) {
+	codes := c.moreCodes(len(p.from), uint64(c.entries-1), growth)
 	p.to, c.count = nil, c.count+len(p.from)
 	moveCodes(&codes, p, recoding{table: p.codes})
 }
@@ -444,32 +444,32 @@ func (c *Column) tighten() {
 	case isListed(c.Count, c.Rows):
 		c.Present.List = trimmed(c.Present.List)
 	default:
-		c.Present = bitmapOf(c.Rows, []columnPiece{{to: c.Present.List}})
+		c.Present = bitmapOf(c.Rows, []columnPart{{to: c.Present.List}})
 	}
 }
 
 // notesFor returns a column that has room for the notes of so many strings, and has those that readers have made so far.
 func notesFor(old *Column, entries int, last bool) *Column {
-	if old != nil && entries <= old.noteRoom && !last {
+	if old != nil && entries <= old.noteCapacity && !last {
 		return old
 	}
-	noted := &Column{noteRoom: entries}
+	noted := &Column{noteCapacity: entries}
 	if !last {
-		noted.noteRoom *= 2
+		noted.noteCapacity *= 2
 	}
 	if old != nil {
-		copyNotes(&noted.notes, old.notes.Load(), noted.noteRoom)
-		copyNotes(&noted.hashes, old.hashes.Load(), noted.noteRoom)
+		copyNotes(&noted.notes, old.notes.Load(), noted.noteCapacity)
+		copyNotes(&noted.hashes, old.hashes.Load(), noted.noteCapacity)
 	}
 	return noted
 }
 
-func copyNotes(to *atomic.Pointer[notes], from *notes, room int) {
+func copyNotes(to *atomic.Pointer[notes], from *notes, growth int) {
 	if from == nil {
 		return
 	}
-	n := &notes{from.owner, make([]atomic.Uint32, room)}
-	for i := range min(room, len(from.numbers)) {
+	n := &notes{from.owner, make([]atomic.Uint32, growth)}
+	for i := range min(growth, len(from.numbers)) {
 		if note := from.numbers[i].Load(); note != 0 {
 			n.numbers[i].Store(note)
 		}

@@ -12,7 +12,7 @@ func TestEachOfAnAppendersTablesKeepsExactlyTheRowsThatItHad(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 8))
 		a := Appender{Expected: r.IntN(2000)}
 		if seed >= 300 {
-			l := &Lexicon{Numberer: &listNumberer{room: 1 << r.IntN(12)}}
+			l := &Lexicon{Numberer: &listNumberer{scratch: 1 << r.IntN(12)}}
 			a.LexiconOf = func(string) *Lexicon { return l }
 		}
 		var want []Row
@@ -57,8 +57,8 @@ func TestEachOfAnAppendersTablesKeepsExactlyTheRowsThatItHad(t *testing.T) {
 
 // listNumberer has room for so many strings, and leaves a number unused after each.
 type listNumberer struct {
-	texts []string
-	room  int
+	texts   []string
+	scratch int
 }
 
 func (n *listNumberer) Warm([]uint32)              {}
@@ -77,5 +77,5 @@ func (n *listNumberer) NumberStrings(list *Strings, entries, numbers []uint32) b
 		}
 		numbers[i], _ = n.FindString(list.At(int(entry)))
 	}
-	return len(n.texts) <= n.room
+	return len(n.texts) <= n.scratch
 }

@@ -12,7 +12,7 @@ import (
 const minAscent = 8
 
 // putAscents writes vals minus base, if they seldom fall.
-func putAscents[T integer](e *encoder, room *integerRoom[T], vals []T, base T) bool {
+func putAscents[T integer](e *encoder, scratch *integerScratch[T], vals []T, base T) bool {
 	const sample, mostFalls = 128, 2
 	if len(vals) < minCoded || len(vals) > maxCopiedValues {
 		return false
@@ -25,8 +25,8 @@ func putAscents[T integer](e *encoder, room *integerRoom[T], vals []T, base T) b
 			return false
 		}
 	}
-	room.deltas = resize(room.deltas, len(vals))
-	starts, all := falls(e.exceptions[:0], room.deltas, vals)
+	scratch.deltas = resize(scratch.deltas, len(vals))
+	starts, all := falls(e.exceptions[:0], scratch.deltas, vals)
 	e.exceptions = starts
 	if len(starts) > len(vals)/minAscent {
 		return false
@@ -39,7 +39,7 @@ func putAscents[T integer](e *encoder, room *integerRoom[T], vals []T, base T) b
 		}
 		e.body = binary.AppendUvarint(binary.AppendUvarint(e.body, uint64(end-start-1)), uint64(vals[start]-base))
 	}
-	putWords(e, room, room.deltas, 0, uint64(all))
+	putWords(e, scratch, scratch.deltas, 0, uint64(all))
 	return true
 }
 
@@ -77,7 +77,7 @@ func readAscents[W word](d *decoder, out []W, scratch *[]W, span uint64) {
 }
 
 // putWrapped writes vals minus base, if they are wide and mostly repeat the one before, as the codes of a trace's events do.
-func putWrapped[T integer](e *encoder, room *integerRoom[T], vals []T, base T, span uint64) bool {
+func putWrapped[T integer](e *encoder, scratch *integerScratch[T], vals []T, base T, span uint64) bool {
 	const sample, leastWidth = 32, 10
 	width, repeats := bits.Len64(span), 0
 	if len(vals) < minCoded || len(vals) > maxCopiedValues || width < leastWidth || width > maxPackedWidth {
@@ -91,12 +91,12 @@ func putWrapped[T integer](e *encoder, room *integerRoom[T], vals []T, base T, s
 	if repeats < sample/3 {
 		return false
 	}
-	room.deltas = resize(room.deltas, len(vals))
+	scratch.deltas = resize(scratch.deltas, len(vals))
 	for i, v := range vals {
-		room.deltas[i], base = (v-base)&T(lowBits(width)), v
+		scratch.deltas[i], base = (v-base)&T(lowBits(width)), v
 	}
 	e.body = append(e.body, markWrapped)
-	putWords(e, room, room.deltas, 0, lowBits(width))
+	putWords(e, scratch, scratch.deltas, 0, lowBits(width))
 	return true
 }
 

@@ -7,7 +7,7 @@
 // it holds, and a row has a value in at most one of them.
 //
 // A large column is cut into pages, so that a reader can take only a range of
-// times (Header.Pieces), a few rows (Picker) or one string's rows (Header.Search).
+// times (Header.PageRuns), a few rows (Picker) or one string's rows (Header.Search).
 package block
 
 import (

@@ -73,7 +73,7 @@ func (m *Merge) partByBucket(maxRows int) (shapes []shape, err error) {
 			}
 		}
 		if c.Kind == String {
-			numberStrings(dst, c, &m.room.recode, by.ofText)
+			numberStrings(dst, c, &m.scratch.recode, by.ofText)
 		}
 	})
 	if err != nil {

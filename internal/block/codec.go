@@ -46,8 +46,8 @@ type encoder struct {
 	// inRuns says that the column is sure to ascend in runs.
 	inRuns bool
 
-	narrow                           integerRoom[uint32]
-	wide                             integerRoom[int64]
+	narrow                           integerScratch[uint32]
+	wide                             integerScratch[int64]
 	vals                             []int64
 	patched                          []uint64
 	codes, lengths, exceptions, gaps []uint32
@@ -125,9 +125,9 @@ func (e *encoder) finish() ([]byte, error) {
 		b[PrefixBytes] = markShift
 	}
 	b = binary.AppendUvarint(b, uint64(o.columns))
-	pieces := make([][]byte, 1, 2+len(o.written))
+	parts := make([][]byte, 1, 2+len(o.written))
 	for _, f := range o.written {
-		b, pieces = append(b, o.directory[f.directory.From:f.directory.To]...), append(pieces, o.body[f.body.From:f.body.To])
+		b, parts = append(b, o.directory[f.directory.From:f.directory.To]...), append(parts, o.body[f.body.From:f.body.To])
 	}
 	b = append(b, tail...)
 	if isLaidOut {
@@ -136,8 +136,8 @@ func (e *encoder) finish() ([]byte, error) {
 	binary.LittleEndian.PutUint32(b[8:], uint32(len(b)))
 	binary.LittleEndian.PutUint32(b[12:], uint32(o.rows))
 	binary.LittleEndian.PutUint32(b[4:], checksum(b[8:]))
-	pieces[0] = b
-	return bytes.Join(append(pieces, o.body[filterStart:]), nil), nil // Unlike make, this does not clear what it is about to fill.
+	parts[0] = b
+	return bytes.Join(append(parts, o.body[filterStart:]), nil), nil // Unlike make, this does not clear what it is about to fill.
 }
 
 // layout returns all that follows the entries in a header of versionWithLayout.

@@ -43,8 +43,8 @@ type Column struct {
 	// A slice keeps its notes in noted, from number firstNote on.
 	noted     *Column
 	firstNote int
-	// noteRoom is how many notes a column keeps that has no strings of its own.
-	noteRoom int
+	// noteCapacity is how many notes a column keeps that has no strings of its own.
+	noteCapacity int
 }
 
 // Index returns the number of row's value, if it has one.

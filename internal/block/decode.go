@@ -7,7 +7,7 @@ import (
 	"github.com/klauspost/compress/huff0"
 )
 
-// decoder reads one piece of a column. Apart from the cursor it is scratch space.
+// decoder reads one page run of a column. Apart from the cursor it is scratch space.
 type decoder struct {
 	cursor
 	// arena, if set, is where the column's memory comes from.
@@ -35,8 +35,8 @@ func (h *Header) Decode(i int, data []byte) (*Column, error) {
 	return h.decode(&e, 0, e.pages(), data, nil)
 }
 
-// DecodePiece is Decode for a piece, whose first row becomes row zero.
-func (h *Header) DecodePiece(p Piece, data []byte) (*Column, error) {
+// DecodePageRun is Decode for a page run, whose first row becomes row zero.
+func (h *Header) DecodePageRun(p PageRun, data []byte) (*Column, error) {
 	e := h.entry(p.Column)
 	return h.decode(&e, p.first, p.end, data, nil)
 }

@@ -51,30 +51,30 @@ func spareForDelimiters(p page) int {
 // readDelimited fills data from bounds[0] on, and the other bounds. It may overwrite the rest of data's capacity.
 func (d *decoder) readDelimited(data []byte, bounds []uint32, textBytes int) {
 	end := delimitedLead + textBytes + len(bounds) - 1
-	room := data[bounds[0]:cap(data)]
-	cramped := len(room) < end+spareText
+	scratch := data[bounds[0]:cap(data)]
+	cramped := len(scratch) < end+spareText
 	if cramped {
 		d.plane = resize(d.plane, end+spareText)
-		room = d.plane
+		scratch = d.plane
 	}
-	d.decompress(room[delimitedLead:end:end+spareText], d.take(d.count(len(d.data))))
-	if d.failed() || room[end-1] != delimiter || !undelimit(room[:end], bounds) {
+	d.decompress(scratch[delimitedLead:end:end+spareText], d.take(d.count(len(d.data))))
+	if d.failed() || scratch[end-1] != delimiter || !undelimit(scratch[:end], bounds) {
 		d.fail("bad zstd data")
 	} else if cramped {
-		copy(data[bounds[0]:], room[:textBytes])
+		copy(data[bounds[0]:], scratch[:textBytes])
 	}
 }
 
 // undelimit moves the strings that follow delimitedLead, the last of which must be ended, to the
 // start of room. It reports whether there was one for each bound but the first.
-func undelimit(room []byte, bounds []uint32) bool {
-	if ok, done := undelimitVectors(room, bounds); done {
+func undelimit(scratch []byte, bounds []uint32) bool {
+	if ok, done := undelimitVectors(scratch, bounds); done {
 		return ok
 	}
-	text := room[delimitedLead:]
+	text := scratch[delimitedLead:]
 	for ; len(bounds) > 1 && len(text) > 0; bounds = bounds[1:] {
-		n := copy(room, text[:bytes.IndexByte(text, delimiter)])
-		bounds[1], room, text = bounds[0]+uint32(n), room[n:], text[n+1:]
+		n := copy(scratch, text[:bytes.IndexByte(text, delimiter)])
+		bounds[1], scratch, text = bounds[0]+uint32(n), scratch[n:], text[n+1:]
 	}
 	return len(bounds) == 1 && len(text) == 0
 }

@@ -50,9 +50,9 @@ func pageChecksum(column uint32, page int, data []byte) uint32 {
 func (e *encoder) putFilter(column *entry, entries *intern.List, shape idShape, packed []byte) {
 	filter := e.extend(column.filterPages * filterPageBytes)
 	clear(filter)
-	var room [256]uint64
-	for first := 0; first < column.entries; first += len(room) {
-		hashes := room[:min(len(room), column.entries-first)]
+	var scratch [256]uint64
+	for first := 0; first < column.entries; first += len(scratch) {
+		hashes := scratch[:min(len(scratch), column.entries-first)]
 		for i := range hashes {
 			if shape.bytes != 0 {
 				hashes[i], packed = xxh3.Hash(packed[:shape.bytes]), packed[shape.bytes:]

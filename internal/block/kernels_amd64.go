@@ -146,8 +146,8 @@ func list32(dst *uint32, words *uint64, bytes, most int, how *[256][8]uint8) (n 
 func lower8(marked *uint64, text *byte, vectors int)
 
 // undelimitVectors is undelimit, if there are vectors. It reads up to spareText bytes past the end.
-func undelimitVectors(room []byte, bounds []uint32) (ok, done bool) {
-	return hasVectors && undelimit32(&room[0], &room[delimitedLead], len(room)-delimitedLead, &bounds[1], len(bounds)-1, bounds[0]), hasVectors
+func undelimitVectors(scratch []byte, bounds []uint32) (ok, done bool) {
+	return hasVectors && undelimit32(&scratch[0], &scratch[delimitedLead], len(scratch)-delimitedLead, &bounds[1], len(bounds)-1, bounds[0]), hasVectors
 }
 
 //go:noescape

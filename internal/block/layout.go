@@ -94,7 +94,7 @@ func (m *Merge) cluster(shapes []shape) error {
 
 // classify numbers the inputs' rows, by origin, in the order of their keys. It returns nil if no key is of use.
 func (m *Merge) classify() (classes []uint32, err error) {
-	r, product := m.room, 1
+	r, product := m.scratch, 1
 	r.classes = resize(r.classes, m.total)
 	clear(r.classes)
 	for _, key := range m.Layout.Keys {
@@ -133,7 +133,7 @@ func (m *Merge) classify() (classes []uint32, err error) {
 // numberRows returns a number for each of the inputs' rows, by origin, which is good until the next call. number gives
 // those of the values in a column of the field that is wanted. Other rows get zero.
 func (m *Merge) numberRows(field string, wanted func(*entry) bool, number func(c *Column, dst []uint32)) ([]uint32, error) {
-	r := m.room
+	r := m.scratch
 	r.ids = resize(r.ids, m.total)
 	clear(r.ids)
 	rest := r.ids
@@ -198,7 +198,7 @@ func numberStrings(dst []uint32, c *Column, scratch *[]uint32, number func([]byt
 
 // sortBy sorts the places [from, to) stably by the classes of their origins.
 func (m *Merge) sortBy(classes []uint32, from, to int) {
-	r, rows := m.room, m.room.sorted.slice(uint32(from), uint32(to))
+	r, rows := m.scratch, m.scratch.sorted.slice(uint32(from), uint32(to))
 	keyed, all := r.unsorted.times[:to-from], uint32(1)
 	for i, origin := range rows.origins {
 		keyed[i], all = uint64(classes[origin])<<32|uint64(i), all|classes[origin]

@@ -320,8 +320,8 @@ func TestTooFewOrTooManyDelimitersAreRefused(t *testing.T) {
 		varyLayout(t, seed)
 		for count := 1; count < 6; count++ {
 			text := strings.Repeat(" ", delimitedLead) + "one\xff\xff" + strings.Repeat("three", 20) + "\xff"
-			room := append(make([]byte, 0, len(text)+spareText), text...)
-			if ok := undelimit(room, make([]uint32, count+1)); ok != (count == 3) {
+			scratch := append(make([]byte, 0, len(text)+spareText), text...)
+			if ok := undelimit(scratch, make([]uint32, count+1)); ok != (count == 3) {
 				t.Errorf("taking three strings for %d gave %t", count, ok)
 			}
 		}

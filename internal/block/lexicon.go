@@ -25,7 +25,7 @@ type Lexicon struct {
 }
 
 // number reports false from when nearly every row has brought a new string, as ids of events do.
-func (l *Lexicon) number(p *columnPiece, entries, numbers []uint32) bool {
+func (l *Lexicon) number(p *columnPart, entries, numbers []uint32) bool {
 	const sample = 1 << 16
 	if l.rows >= sample {
 		if l.novel > l.rows/4*3 {
@@ -42,8 +42,8 @@ func (l *Lexicon) number(p *columnPiece, entries, numbers []uint32) bool {
 // Numberer returns the one whose numbers the strings' places are, or nil.
 func (s *Strings) Numberer() Numberer { return s.numberer }
 
-// appendNumbered reports false, and adds nothing, if the lexicon does not take all of a piece's strings.
-func (c *growingColumn) appendNumbered(g *gatherer, p *columnPiece, room float64) bool {
+// appendNumbered reports false, and adds nothing, if the lexicon does not take all of a part's strings.
+func (c *growingColumn) appendNumbered(g *gatherer, p *columnPart, growth float64) bool {
 	p.codes = carve(&g.codes, p.Dict.Len())
 	clear(p.codes)
 	markUsed(p) // A string that only hidden rows have must not get in.
@@ -60,7 +60,7 @@ func (c *growingColumn) appendNumbered(g *gatherer, p *columnPiece, room float64
 		p.codes[entries[i]] = number
 	}
 	c.entries = c.lexicon.Numberer.Len()
-	c.appendCodes(p, room)
+	c.appendCodes(p, growth)
 	return true
 }
 

@@ -32,9 +32,9 @@ type Merge struct {
 	origins []uint32
 	// places[i][row] is the index in origins of that row of input i. For a dropped
 	// row it is len(origins), a spare place that spares the loops a branch.
-	places [][]uint32
-	times  []int64
-	room   *mergeRoom
+	places  [][]uint32
+	times   []int64
+	scratch *mergeScratch
 }
 
 // FieldsFit reports whether some blocks together have at most MaxFields.
@@ -60,8 +60,8 @@ func FieldsFit(inputs []*Header) bool {
 // MergeBytesPerRow is the scratch space of a Merge.
 const MergeBytesPerRow = 96
 
-// mergeRoom is the memory of a Merge itself.
-type mergeRoom struct {
+// mergeScratch is the memory of a Merge itself.
+type mergeScratch struct {
 	sorter
 	arena                         arena
 	spare                         []uint64
@@ -69,7 +69,7 @@ type mergeRoom struct {
 	classes, ids, numbers, recode []uint32
 }
 
-var mergeRooms pool.Of[mergeRoom]
+var mergeScratches pool.Of[mergeScratch]
 
 // NewMerge orders the rows. It reads only the time columns.
 func NewMerge(inputs []MergeInput) (*Merge, error) {
@@ -80,14 +80,14 @@ func NewMerge(inputs []MergeInput) (*Merge, error) {
 	if total > MaxRows {
 		return nil, tooLarge("more than %d rows", MaxRows)
 	}
-	r, unit := mergeRooms.Get(), intPowers[scale]
+	r, unit := mergeScratches.Get(), intPowers[scale]
 	if err := r.readTimes(inputs, total, first, unit); err != nil {
 		return nil, err
 	}
 	r.sorted.resize(len(r.unsorted.times))
 	r.sort(r.sorted, r.unsorted)
 
-	m := &Merge{inputs: inputs, total: total, origins: r.sorted.origins, places: make([][]uint32, len(inputs)), room: r}
+	m := &Merge{inputs: inputs, total: total, origins: r.sorted.origins, places: make([][]uint32, len(inputs)), scratch: r}
 	m.times = unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(r.sorted.times))), len(r.sorted.times))
 	widen(m.times, r.sorted.times, first, unit)
 	return m, nil
@@ -95,7 +95,7 @@ func NewMerge(inputs []MergeInput) (*Merge, error) {
 
 // findPlaces is called once origins is in its last order.
 func (m *Merge) findPlaces() {
-	places := m.room.unsorted.origins[:m.total]
+	places := m.scratch.unsorted.origins[:m.total]
 	if len(m.origins) < m.total {
 		fill(places, uint32(len(m.origins)))
 	}
@@ -108,7 +108,7 @@ func (m *Merge) findPlaces() {
 }
 
 // readTimes sets unsorted to the rows that are kept, with their times in units since first.
-func (r *mergeRoom) readTimes(inputs []MergeInput, total int, first, unit int64) error {
+func (r *mergeScratch) readTimes(inputs []MergeInput, total int, first, unit int64) error {
 	r.unsorted.resize(total)
 	kept, origin := 0, 0
 	for _, in := range inputs {
@@ -140,8 +140,8 @@ func (r *mergeRoom) readTimes(inputs []MergeInput, total int, first, unit int64)
 
 // Release lets another merge have this one's memory. Neither it nor its Times may be used again.
 func (m *Merge) Release() {
-	if 8*cap(m.room.unsorted.times) <= maxPooledBytes {
-		mergeRooms.Put(m.room)
+	if 8*cap(m.scratch.unsorted.times) <= maxPooledBytes {
+		mergeScratches.Put(m.scratch)
 	}
 	*m = Merge{}
 }

@@ -36,7 +36,7 @@ func (c *Column) notesIn(kept *atomic.Pointer[notes], owner uint64) []atomic.Uin
 		if old != nil && old.owner == owner {
 			return old.numbers
 		}
-		n := &notes{owner, make([]atomic.Uint32, max(c.Dict.Len(), c.noteRoom))}
+		n := &notes{owner, make([]atomic.Uint32, max(c.Dict.Len(), c.noteCapacity))}
 		if old != nil && old.owner > owner || kept.CompareAndSwap(old, n) {
 			return n.numbers
 		}

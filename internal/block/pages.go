@@ -162,23 +162,23 @@ func (h *Header) AllIn(rows Span, least, greatest int64) bool {
 	return rows.Covers(h.Between(least, greatest))
 }
 
-// Piece is some neighbouring pages of a column, which can be decoded without the rest.
-type Piece struct {
+// PageRun is some neighbouring pages of a column, which can be decoded without the rest.
+type PageRun struct {
 	Column int
-	// Rows is empty in a piece that is only a dictionary.
+	// Rows is empty in a page run that is only a dictionary.
 	Rows Span
-	// Offset and Length are the range of the block that DecodePiece needs.
+	// Offset and Length are the range of the block that DecodePageRun needs.
 	Offset, Length int64
 
-	// ID tells a block's pieces apart. That of a whole column is the column's number.
+	// ID tells a block's page runs apart. That of a whole column is the column's number.
 	ID uint64
 
 	first, end int // pages
 }
 
-func (h *Header) piece(i int, e *entry, first, end int) Piece {
+func (h *Header) pageRun(i int, e *entry, first, end int) PageRun {
 	start := e.pageStart(first)
-	p := Piece{i, h.All(), int64(h.places[i].offset) + int64(start), int64(e.pageStart(end) - start), uint64(i), first, end}
+	p := PageRun{i, h.All(), int64(h.places[i].offset) + int64(start), int64(e.pageStart(end) - start), uint64(i), first, end}
 	if end-first < e.pages() {
 		p.ID = uint64(i+1)<<40 | uint64(first)<<20 | uint64(end)
 	}
@@ -189,14 +189,14 @@ func (h *Header) piece(i int, e *entry, first, end int) Piece {
 }
 
 // Whole is all of column i.
-func (h *Header) Whole(i int) Piece {
+func (h *Header) Whole(i int) PageRun {
 	e := h.entry(i)
-	return h.piece(i, &e, 0, e.pages())
+	return h.pageRun(i, &e, 0, e.pages())
 }
 
-// Pieces returns what is needed for some rows of column i, at least one: a piece
+// PageRuns returns what is needed for some rows of column i, at least one: a page run
 // that has them, and perhaps a second with their dictionary. Column.Slice joins them.
-func (h *Header) Pieces(i int, rows Span) []Piece {
+func (h *Header) PageRuns(i int, rows Span) []PageRun {
 	e := h.entry(i)
 	first, end, rowPages := 0, 1, e.rowPages(h.Rows)
 	if e.shift != 0 {
@@ -204,9 +204,9 @@ func (h *Header) Pieces(i int, rows Span) []Piece {
 	}
 	switch {
 	case end-first == rowPages:
-		return []Piece{h.piece(i, &e, 0, e.pages())}
+		return []PageRun{h.pageRun(i, &e, 0, e.pages())}
 	case rowPages == e.pages():
-		return []Piece{h.piece(i, &e, first, end)}
+		return []PageRun{h.pageRun(i, &e, first, end)}
 	}
-	return []Piece{h.piece(i, &e, first, end), h.piece(i, &e, rowPages, e.pages())}
+	return []PageRun{h.pageRun(i, &e, first, end), h.pageRun(i, &e, rowPages, e.pages())}
 }

@@ -23,16 +23,16 @@ func (b *Block) get(offset, length int64) ([]byte, error) { return b.data[offset
 
 // span decodes only what some rows of column i need.
 func (b *Block) span(i int, rows Span) (*Column, error) {
-	pieces := b.Pieces(i, rows)
+	parts := b.PageRuns(i, rows)
 	var decoded [2]*Column
-	for n, p := range pieces {
+	for n, p := range parts {
 		var err error
-		decoded[n], err = b.DecodePiece(p, b.data[p.Offset:][:p.Length])
+		decoded[n], err = b.DecodePageRun(p, b.data[p.Offset:][:p.Length])
 		if err != nil {
 			return nil, err
 		}
 	}
-	first := pieces[0].Rows.From
+	first := parts[0].Rows.From
 	return decoded[0].Slice(Span{rows.From - first, rows.To - first}, decoded[1]), nil
 }
 

@@ -49,21 +49,21 @@ func choosePatching[T integer](vals []T, base T, width int) (offset uint64, low 
 func lowBits(n int) uint64 { return 1<<n - 1 }
 
 // putPatched writes vals minus base, at least minCoded of them, if patches pay.
-func putPatched[T integer](e *encoder, room *integerRoom[T], vals []T, base T, width int) bool {
+func putPatched[T integer](e *encoder, scratch *integerScratch[T], vals []T, base T, width int) bool {
 	offset, low := choosePatching(vals, base, width)
 	if low == width {
 		return false
 	}
 	base += T(offset)
-	room.highs, e.patched = resize(room.highs, len(vals)), resize(e.patched, (len(vals)+63)/64)
-	n, allHighs := splitBits(e.patched, room.highs, vals, base, lowBits(width), low)
+	scratch.highs, e.patched = resize(scratch.highs, len(vals)), resize(e.patched, (len(vals)+63)/64)
+	n, allHighs := splitBits(e.patched, scratch.highs, vals, base, lowBits(width), low)
 
 	start := len(e.body)
 	e.body = binary.AppendUvarint(append(e.body, markPatched, byte(width)), offset)
 	e.body = binary.AppendUvarint(e.body, uint64(n))
 	putPacked(e, vals, base, low)
 	if n > 0 {
-		putPacked(e, room.highs[:n], 0, packedWidth(bits.Len64(allHighs)))
+		putPacked(e, scratch.highs[:n], 0, packedWidth(bits.Len64(allHighs)))
 		e.putPlaces(n, len(vals))
 	}
 	if len(e.body)-start > len(vals)*width/8 { // The sample misled.

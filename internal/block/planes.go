@@ -48,7 +48,7 @@ func (e *encoder) putByteRuns(chunk []byte) bool {
 	isRun := func(at int) bool {
 		return at+8 <= len(chunk) && binary.LittleEndian.Uint64(chunk[at:]) == uint64(chunk[at])*0x0101010101010101
 	}
-	start, room := len(e.body), len(chunk)/4
+	start, capacity := len(e.body), len(chunk)/4
 	e.body = append(e.body, chunkRuns)
 	for at := 0; at < len(chunk); {
 		from, repeated := at, chunk[at]
@@ -59,12 +59,12 @@ func (e *encoder) putByteRuns(chunk []byte) bool {
 			at++
 		}
 		others := at
-		for at < len(chunk) && at-others <= room && !isRun(at) {
+		for at < len(chunk) && at-others <= capacity && !isRun(at) {
 			at++
 		}
 		e.body = binary.AppendUvarint(append(binary.AppendUvarint(e.body, uint64(others-from-1)), repeated), uint64(at-others))
 		e.body = append(e.body, chunk[others:at]...)
-		if len(e.body)-start > room {
+		if len(e.body)-start > capacity {
 			e.body = e.body[:start]
 			return false
 		}

@@ -168,7 +168,7 @@ func fillBitmap(bitmap []byte, places []uint32, first uint32) {
 	}
 }
 
-// newPresence makes room for c's, which is a piece of a column with count values in so many rows.
+// newPresence makes room for c's, which is a page run of a column with count values in so many rows.
 func (d *decoder) newPresence(c *Column, count, rows int) *Presence {
 	switch {
 	case count == rows || c.Rows == 0:

@@ -8,8 +8,8 @@ type recoding struct {
 	offset, factor uint64
 }
 
-// moveCodes puts a piece's values in their places in dst. Strings that have no places go in their order.
-func moveCodes(dst *Uints, p *columnPiece, by recoding) {
+// moveCodes puts a part's values in their places in dst. Strings that have no places go in their order.
+func moveCodes(dst *Uints, p *columnPart, by recoding) {
 	switch {
 	case dst.U8 != nil:
 		moveCodesTo(dst.U8, p, by)
@@ -22,7 +22,7 @@ func moveCodes(dst *Uints, p *columnPiece, by recoding) {
 	}
 }
 
-func moveCodesTo[D Uint](dst []D, p *columnPiece, by recoding) {
+func moveCodesTo[D Uint](dst []D, p *columnPart, by recoding) {
 	switch src := &p.Codes; {
 	case p.Direct: // A string's number is its code.
 		for i, from := range p.from {
@@ -63,8 +63,8 @@ func recode[D, S Uint](dst []D, src []S, from, to []uint32, by recoding) {
 	}
 }
 
-// markUsed sets p.codes to 1 for each string that one of the piece's values is.
-func markUsed(p *columnPiece) {
+// markUsed sets p.codes to 1 for each string that one of the part's values is.
+func markUsed(p *columnPart) {
 	switch src := &p.Codes; {
 	case p.Direct:
 		for _, from := range p.from {

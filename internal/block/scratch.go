@@ -13,8 +13,8 @@ type Scratch struct {
 // These are apart from the other arenas, which stay small.
 var scratches = sync.Pool{New: func() any { return new(arena) }}
 
-// DecodePiece is Header.DecodePiece, except that the column and its strings are good only until Release.
-func (s *Scratch) DecodePiece(h *Header, p Piece, data []byte) (*Column, error) {
+// DecodePageRun is Header.DecodePageRun, except that the column and its strings are good only until Release.
+func (s *Scratch) DecodePageRun(h *Header, p PageRun, data []byte) (*Column, error) {
 	if s.arena == nil {
 		s.arena = scratches.Get().(*arena)
 	}

@@ -3,7 +3,7 @@ package block
 import "math/bits"
 
 // Slice returns some of c's rows, at least one, numbered from zero. From must be a
-// multiple of 64, and so must To unless it is c's end. dict is nil, or the piece
+// multiple of 64, and so must To unless it is c's end. dict is nil, or the page run
 // with the dictionary that c was decoded without. Memory and notes stay shared.
 func (c *Column) Slice(rows Span, dict *Column) *Column {
 	if dict == nil {

@@ -86,8 +86,8 @@ type gatherer struct {
 	// placeOf has, for each selection that lacks some value, one more than the place of each row, or zero.
 	placeOf  [][]uint32
 	placeAll []uint32
-	pieces   [numKinds][]columnPiece
-	indexes  []uint32 // backs the pieces' lists
+	parts    [numKinds][]columnPart
+	indexes  []uint32 // backs the parts' lists
 	codes    []uint32 // likewise
 	strings  intern.Table
 	text     []byte
@@ -99,8 +99,8 @@ type gatherer struct {
 var gatherers = sync.Pool{New: func() any { return new(gatherer) }}
 
 func (g *gatherer) release() {
-	for kind := range g.pieces {
-		clear(g.pieces[kind][:cap(g.pieces[kind])])
+	for kind := range g.parts {
+		clear(g.parts[kind][:cap(g.parts[kind])])
 	}
 	clear(g.placeOf)
 	g.maySpare = false
@@ -110,8 +110,8 @@ func (g *gatherer) release() {
 	}
 }
 
-// columnPiece says that value from[i] of a column goes to place to[i] of the table's.
-type columnPiece struct {
+// columnPart says that value from[i] of a column goes to place to[i] of the table's.
+type columnPart struct {
 	*Column
 	info     ColumnInfo
 	from, to []uint32
@@ -216,14 +216,14 @@ func (g *gatherer) gather(times tableColumn, selections []Selection, places []ui
 		if name == TimeField {
 			continue
 		}
-		if err := g.findPieces(selections, places, name); err != nil {
+		if err := g.findParts(selections, places, name); err != nil {
 			return nil, err
 		}
-		for kind, pieces := range g.pieces {
-			if len(pieces) == 0 {
+		for kind, parts := range g.parts {
+			if len(parts) == 0 {
 				continue
 			}
-			c, err := g.column(name, Kind(kind), pieces, len(places))
+			c, err := g.column(name, Kind(kind), parts, len(places))
 			if err != nil {
 				return nil, err
 			}
@@ -275,10 +275,10 @@ func headerOf(columns []tableColumn) *Header {
 	return h
 }
 
-// findPieces lists, by kind, the selected values of a field.
-func (g *gatherer) findPieces(selections []Selection, places []uint32, name string) error {
-	for kind := range g.pieces {
-		g.pieces[kind] = g.pieces[kind][:0]
+// findParts lists, by kind, the selected values of a field.
+func (g *gatherer) findParts(selections []Selection, places []uint32, name string) error {
+	for kind := range g.parts {
+		g.parts[kind] = g.parts[kind][:0]
 	}
 	g.indexes = g.indexes[:0]
 	for n, s := range selections {
@@ -292,21 +292,21 @@ func (g *gatherer) findPieces(selections []Selection, places []uint32, name stri
 			if err != nil {
 				return err
 			}
-			p := columnPiece{Column: c, info: s.Header.Info(i), from: s.Rows, to: to}
+			p := columnPart{Column: c, info: s.Header.Info(i), from: s.Rows, to: to}
 			if c.Present != nil {
 				p.from, p.to = g.presentOnly(n, c, s.Rows, to)
 			}
 			if len(p.from) > 0 {
 				p.pickFewStrings()
-				g.pieces[c.Kind] = append(g.pieces[c.Kind], p)
+				g.parts[c.Kind] = append(g.parts[c.Kind], p)
 			}
 		}
 	}
 	return nil
 }
 
-// pickFewStrings gives a piece a column of just its own values, if going through its dictionary would cost far more.
-func (p *columnPiece) pickFewStrings() {
+// pickFewStrings gives a part a column of just its own values, if going through its dictionary would cost far more.
+func (p *columnPart) pickFewStrings() {
 	const entriesPerValue = 32
 	own := p.Dict.numberer == nil
 	if p.Kind != String || own && len(p.from)*entriesPerValue > p.Dict.Len() {
@@ -397,35 +397,35 @@ func carve(slab *[]uint32, n int) []uint32 {
 	return (*slab)[len(*slab)-n:]
 }
 
-func (g *gatherer) column(name string, kind Kind, pieces []columnPiece, rows int) (tableColumn, error) {
+func (g *gatherer) column(name string, kind Kind, parts []columnPart, rows int) (tableColumn, error) {
 	c := &Column{Kind: kind, Rows: rows, Step: 1}
-	for i := range pieces {
-		c.Count += len(pieces[i].from)
+	for i := range parts {
+		c.Count += len(parts[i].from)
 	}
 	if c.Count < rows {
-		g.numberValues(c, pieces)
+		g.numberValues(c, parts)
 	}
 	e := entry{name: []byte(name), kind: kind, count: c.Count}
 	switch kind {
 	case String:
-		err := g.copyStrings(c, pieces)
+		err := g.copyStrings(c, parts)
 		e.entries, e.textBytes = c.Dict.Len(), len(c.Dict.data)
 		return tableColumn{e, c}, err
 	case Float:
-		e.scale, e.base, e.span = g.copyFloats(c, pieces)
+		e.scale, e.base, e.span = g.copyFloats(c, parts)
 	default:
-		g.copyInts(c, pieces)
+		g.copyInts(c, parts)
 		e.base, e.span = c.Base, c.MaxCode
 	}
 	return tableColumn{e, c}, nil
 }
 
-// bitmapOf returns which of so many rows the pieces go to.
-func bitmapOf(rows int, pieces []columnPiece) *Presence {
+// bitmapOf returns which of so many rows the parts go to.
+func bitmapOf(rows int, parts []columnPart) *Presence {
 	words := (rows + 63) / 64
 	present := &Presence{Bits: make([]uint64, words), ranks: make([]uint32, words+1)}
-	for i := range pieces {
-		for _, row := range pieces[i].to {
+	for i := range parts {
+		for _, row := range parts[i].to {
 			present.Bits[row/64] |= 1 << (row % 64)
 		}
 	}
@@ -435,31 +435,31 @@ func bitmapOf(rows int, pieces []columnPiece) *Presence {
 	return present
 }
 
-// numberValues sets c.Present, and turns the pieces' places from rows into numbers of values.
-func (g *gatherer) numberValues(c *Column, pieces []columnPiece) {
-	present := bitmapOf(c.Rows, pieces)
-	for i := range pieces {
-		values := carve(&g.indexes, len(pieces[i].to))
-		for j, row := range pieces[i].to {
+// numberValues sets c.Present, and turns the parts' places from rows into numbers of values.
+func (g *gatherer) numberValues(c *Column, parts []columnPart) {
+	present := bitmapOf(c.Rows, parts)
+	for i := range parts {
+		values := carve(&g.indexes, len(parts[i].to))
+		for j, row := range parts[i].to {
 			values[j] = present.ranks[row/64] + uint32(bits.OnesCount64(present.Bits[row/64]&(1<<(row%64)-1)))
 		}
-		pieces[i].to = values
+		parts[i].to = values
 	}
 	c.Present = present
 }
 
-func (g *gatherer) copyInts(c *Column, pieces []columnPiece) {
+func (g *gatherer) copyInts(c *Column, parts []columnPart) {
 	c.MaxCode = 1
 	if c.Kind == Int {
 		least, greatest := int64(math.MaxInt64), int64(math.MinInt64)
-		for i := range pieces {
-			least, greatest = min(least, pieces[i].info.MinInt), max(greatest, pieces[i].info.MaxInt)
+		for i := range parts {
+			least, greatest = min(least, parts[i].info.MinInt), max(greatest, parts[i].info.MaxInt)
 		}
 		c.Base, c.MaxCode = least, uint64(greatest-least)
 	}
 	c.Codes = newUints(nil, c.Count, c.MaxCode)
-	for i := range pieces {
-		p, offset := &pieces[i], uint64(0)
+	for i := range parts {
+		p, offset := &parts[i], uint64(0)
 		if c.Kind == Int {
 			offset = uint64(p.Base - c.Base)
 		}
@@ -469,44 +469,44 @@ func (g *gatherer) copyInts(c *Column, pieces []columnPiece) {
 
 // copyFloats keeps decimals as codes if they all fit the finest scale among them. Scaling
 // the digits and the divisor alike leaves the quotient, and so its rounding, as it was.
-func (g *gatherer) copyFloats(c *Column, pieces []columnPiece) (scale uint8, base int64, span uint64) {
+func (g *gatherer) copyFloats(c *Column, parts []columnPart) (scale uint8, base int64, span uint64) {
 	decimal, least, greatest := true, math.Inf(1), math.Inf(-1)
-	for i := range pieces {
-		p := &pieces[i]
+	for i := range parts {
+		p := &parts[i]
 		decimal, c.Divisor = decimal && p.Floats == nil, max(c.Divisor, p.Divisor)
 		least, greatest = min(least, p.info.MinFloat), max(greatest, p.info.MaxFloat)
 	}
 	if !decimal || max(-least, greatest)*c.Divisor > maxExact/2 {
 		c.Floats, c.Divisor = make([]float64, c.Count), 0
-		for i := range pieces {
-			for j, from := range pieces[i].from {
-				c.Floats[pieces[i].to[j]] = pieces[i].Float(int(from))
+		for i := range parts {
+			for j, from := range parts[i].from {
+				c.Floats[parts[i].to[j]] = parts[i].Float(int(from))
 			}
 		}
 		return rawScale, floatKey(least), uint64(floatKey(greatest) - floatKey(least))
 	}
-	factorOf := func(p *columnPiece) int64 { return int64(c.Divisor) / int64(p.Divisor) }
+	factorOf := func(p *columnPart) int64 { return int64(c.Divisor) / int64(p.Divisor) }
 	top := int64(math.MinInt64)
 	c.Base = math.MaxInt64
-	for i := range pieces {
-		p := &pieces[i]
+	for i := range parts {
+		p := &parts[i]
 		c.Base, top = min(c.Base, p.Base*factorOf(p)), max(top, (p.Base+int64(p.MaxCode))*factorOf(p))
 	}
 	c.MaxCode = uint64(top - c.Base)
 	c.Codes = newUints(nil, c.Count, c.MaxCode)
-	for i := range pieces {
-		p := &pieces[i]
+	for i := range parts {
+		p := &parts[i]
 		moveCodes(&c.Codes, p, recoding{offset: uint64(p.Base*factorOf(p) - c.Base), factor: uint64(factorOf(p))})
 	}
 	return uint8(slices.Index(intPowers[:], int64(c.Divisor))), c.Base, c.MaxCode
 }
 
 // copyStrings gives c a dictionary of just the strings that its rows have.
-func (g *gatherer) copyStrings(c *Column, pieces []columnPiece) error {
+func (g *gatherer) copyStrings(c *Column, parts []columnPart) error {
 	g.strings.Reset()
 	g.codes = g.codes[:0]
-	for i := range pieces {
-		g.internPiece(&g.strings, &pieces[i])
+	for i := range parts {
+		g.internPart(&g.strings, &parts[i])
 		if len(g.strings.Data) > MaxTextBytes {
 			return tooLarge("more than %d bytes of text in a column", MaxTextBytes)
 		}
@@ -517,14 +517,14 @@ func (g *gatherer) copyStrings(c *Column, pieces []columnPiece) error {
 		c.Dict.tags = new(tags)
 	}
 	c.Codes = newUints(nil, c.Count, c.MaxCode)
-	for i := range pieces {
-		moveCodes(&c.Codes, &pieces[i], recoding{table: pieces[i].codes})
+	for i := range parts {
+		moveCodes(&c.Codes, &parts[i], recoding{table: parts[i].codes})
 	}
 	return nil
 }
 
-// internPiece sets p.codes to the table's numbers of the strings that the piece uses.
-func (g *gatherer) internPiece(table *intern.Table, p *columnPiece) {
+// internPart sets p.codes to the table's numbers of the strings that the part uses.
+func (g *gatherer) internPart(table *intern.Table, p *columnPart) {
 	p.codes = carve(&g.codes, p.Dict.Len())
 	clear(p.codes)
 	if nearlyAll := len(p.from) >= p.Count-p.Count/16 && len(p.from) > 8*len(p.codes); g.maySpare && nearlyAll {

@@ -26,8 +26,8 @@ const (
 	minCoded  = 256
 )
 
-// integerRoom is scratch space for encoding one type of integer.
-type integerRoom[T integer] struct{ copied, deltas, highs []T }
+// integerScratch is scratch space for encoding one type of integer.
+type integerScratch[T integer] struct{ copied, deltas, highs []T }
 
 // putUints writes vals minus base, which are at most span. Nothing is written
 // if that is zero.
@@ -49,23 +49,23 @@ func putUints[T integer](e *encoder, vals []T, base T, span uint64) {
 	}
 }
 
-func putIntegers[T integer](e *encoder, room *integerRoom[T], vals []T, base T, span uint64) {
+func putIntegers[T integer](e *encoder, scratch *integerScratch[T], vals []T, base T, span uint64) {
 	if len(vals) >= minDeltas && len(vals) <= maxCopiedValues && vals[0] <= vals[len(vals)-1] {
-		room.deltas = resize(room.deltas, len(vals)-1)
-		if all, ascending := differences(room.deltas, vals); ascending {
+		scratch.deltas = resize(scratch.deltas, len(vals)-1)
+		if all, ascending := differences(scratch.deltas, vals); ascending {
 			e.body = binary.AppendUvarint(append(e.body, markDeltas), uint64(vals[0]-base))
-			putWords(e, room, room.deltas, 0, uint64(all))
+			putWords(e, scratch, scratch.deltas, 0, uint64(all))
 			return
 		}
 	}
 	start := len(e.body)
-	if e.stripes == nil || !putAscents(e, room, vals, base) && !putWrapped(e, room, vals, base, span) {
-		putWords(e, room, vals, base, span)
+	if e.stripes == nil || !putAscents(e, scratch, vals, base) && !putWrapped(e, scratch, vals, base, span) {
+		putWords(e, scratch, vals, base, span)
 		return
 	}
 	// Values that are nearly all the same also ascend in runs, and are better patched.
 	if middle := len(e.body); !e.inRuns && middle-start > len(vals)/256 {
-		putWords(e, room, vals, base, span)
+		putWords(e, scratch, vals, base, span)
 		if len(e.body)-middle < middle-start {
 			middle = start + copy(e.body[start:], e.body[middle:])
 		}
@@ -73,9 +73,9 @@ func putIntegers[T integer](e *encoder, room *integerRoom[T], vals []T, base T, 
 	}
 }
 
-func putWords[T integer](e *encoder, room *integerRoom[T], vals []T, base T, span uint64) {
+func putWords[T integer](e *encoder, scratch *integerScratch[T], vals []T, base T, span uint64) {
 	width := packedWidth(bits.Len64(span))
-	if len(vals) >= minCoded && width > 0 && (e.effort == Small || hasOutliers(vals, width)) && putPatched(e, room, vals, base, width) {
+	if len(vals) >= minCoded && width > 0 && (e.effort == Small || hasOutliers(vals, width)) && putPatched(e, scratch, vals, base, width) {
 		return
 	}
 	putPacked(e, vals, base, width)

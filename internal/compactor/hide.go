@@ -77,10 +77,10 @@ func (t *task) hider(ctx context.Context, b *shard.Block) *replay.Hider {
 
 // columnsOf decodes no more of a block's text than the compactor has room for.
 func (t *task) columnsOf(header *block.Header, from engine.Columns) engine.Block {
-	room := t.cfg.MemoryBytes
+	capacity := t.cfg.MemoryBytes
 	return replay.DecodeOnce(header, from, func(textBytes int64) error {
-		room -= textBytes
-		if room < 0 {
+		capacity -= textBytes
+		if capacity < 0 {
 			return errTooLarge
 		}
 		return nil

@@ -20,8 +20,8 @@ const (
 
 // stagingBuffers are aligned as direct I/O needs.
 var stagingBuffers = sync.Pool{New: func() any {
-	room := make([]byte, stagingBytes+PageBytes)
-	return (*[stagingBytes]byte)(room[(PageBytes-placeInPage(room))%PageBytes:])
+	buffer := make([]byte, stagingBytes+PageBytes)
+	return (*[stagingBytes]byte)(buffer[(PageBytes-placeInPage(buffer))%PageBytes:])
 }}
 
 func placeInPage(p []byte) int { return int(uintptr(unsafe.Pointer(unsafe.SliceData(p))) % PageBytes) }
@@ -53,9 +53,9 @@ func (f *osFile) WriteThrough(offset int64, parts ...[]byte) error {
 }
 
 // ReadThrough uses O_DIRECT. Whatever keeps that from giving the whole range is left to the usual way, which says why.
-func (f *osFile) ReadThrough(room []byte, offset int64) ([]byte, error) {
-	length, head := len(room)-ThroughSlack, int(offset%PageBytes)
-	pages := room[-placeInPage(room)&(PageBytes-1):][:(head+length+PageBytes-1)&^(PageBytes-1)]
+func (f *osFile) ReadThrough(buffer []byte, offset int64) ([]byte, error) {
+	length, head := len(buffer)-ThroughSlack, int(offset%PageBytes)
+	pages := buffer[-placeInPage(buffer)&(PageBytes-1):][:(head+length+PageBytes-1)&^(PageBytes-1)]
 	var n int
 	err := onDescriptor(f.File, "read", func(fd int) (err error) {
 		if _, err := unix.FcntlInt(uintptr(fd), unix.F_SETFL, unix.O_DIRECT); err != nil {
@@ -68,7 +68,7 @@ func (f *osFile) ReadThrough(room []byte, offset int64) ([]byte, error) {
 		return err
 	})
 	if err == nil && n < head+length {
-		return readCached(f, room, offset)
+		return readCached(f, buffer, offset)
 	}
 	return pages[head:][:length], err
 }

@@ -49,7 +49,7 @@ type File interface {
 	WriteThrough(offset int64, parts ...[]byte) error
 	// ReadThrough reads a range past the page cache, and returns the part of room that has it. Room must be
 	// ThroughSlack bytes longer than the range. The handle may then only be closed.
-	ReadThrough(room []byte, offset int64) ([]byte, error)
+	ReadThrough(buffer []byte, offset int64) ([]byte, error)
 	// Reserve makes the file at least size bytes long, reading as zeros, so
 	// that writes below size cannot fail for lack of room.
 	Reserve(size int64) error
@@ -72,10 +72,10 @@ const PageBytes = 4096
 // ThroughSlack lets a range be widened to whole pages, both in its file and in memory.
 const ThroughSlack = 3 * PageBytes
 
-func readCached(f File, room []byte, offset int64) ([]byte, error) {
-	room = room[:len(room)-ThroughSlack]
-	_, err := f.ReadAt(room, offset)
-	return room, err
+func readCached(f File, buffer []byte, offset int64) ([]byte, error) {
+	buffer = buffer[:len(buffer)-ThroughSlack]
+	_, err := f.ReadAt(buffer, offset)
+	return buffer, err
 }
 
 func writeParts(f File, offset int64, parts [][]byte) error {

@@ -374,8 +374,8 @@ func (f *fakeFile) Sync() error {
 	})
 }
 
-func (f *fakeFile) ReadThrough(room []byte, offset int64) ([]byte, error) {
-	return readCached(f, room, offset)
+func (f *fakeFile) ReadThrough(buffer []byte, offset int64) ([]byte, error) {
+	return readCached(f, buffer, offset)
 }
 
 func (f *fakeFile) WriteThrough(offset int64, parts ...[]byte) error {

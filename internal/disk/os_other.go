@@ -19,8 +19,8 @@ func (*osFile) Uncache(_, _ int64) {}
 
 func (*osFile) ExpectRanges() {}
 
-func (f *osFile) ReadThrough(room []byte, offset int64) ([]byte, error) {
-	return readCached(f, room, offset)
+func (f *osFile) ReadThrough(buffer []byte, offset int64) ([]byte, error) {
+	return readCached(f, buffer, offset)
 }
 
 func (f *osFile) WriteThrough(offset int64, parts ...[]byte) error {

@@ -70,7 +70,7 @@ func (g *groups) survey(ctx context.Context, b topk.Threshold, counts func(group
 	}
 	slices.SortFunc(order, func(a, b uint32) int { return cmp.Compare(upperBounds[b], upperBounds[a]) })
 	for _, number := range order {
-		s.closed = enough(upperBounds[number], b.Settle())
+		s.closed = enough(upperBounds[number], b.Resolve())
 		if s.closed {
 			g.env.Shortcuts |= agg.SkippedPages
 			break
@@ -88,7 +88,7 @@ func (g *groups) survey(ctx context.Context, b topk.Threshold, counts func(group
 			}
 		}
 	}
-	s.threshold = b.Settle()
+	s.threshold = b.Resolve()
 	return s
 }
 
@@ -164,11 +164,11 @@ func (g *groups) markUnproven(groups []uint32) {
 		}
 	}
 	for _, group := range groups {
-		if most, _ := o.Missing(group); topk.UpperBoundOf(g.score(group))+most >= 0.9*likely.Settle() {
+		if most, _ := o.Missing(group); topk.UpperBoundOf(g.score(group))+most >= 0.9*likely.Resolve() {
 			g.env.Unproven.Add(group)
 		}
 	}
-	g.env.Unproven.Hopeless = g.env.Unproven.Hopeless || len(g.env.Unproven.Groups) == 0 || !topk.Below(o.Bound, likely.Settle())
+	g.env.Unproven.Hopeless = g.env.Unproven.Hopeless || len(g.env.Unproven.Groups) == 0 || !topk.Below(o.Bound, likely.Resolve())
 }
 
 // rankBy sets score.

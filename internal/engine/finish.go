@@ -103,7 +103,7 @@ type output struct {
 	charged  int // bytes, when check last looked
 	seen     map[string]struct{}
 	key      []byte
-	room     []value.Value // for rows to come
+	spare    []value.Value // for rows to come
 	fields   []string      // for each column, the field that it shows, or ""
 }
 
@@ -141,11 +141,11 @@ func (o *output) newRow(width int) []value.Value {
 	if o.partial.plan.Distinct {
 		return make([]value.Value, width)
 	}
-	if len(o.room) < width {
-		o.room = make([]value.Value, width*min(len(o.Rows)+1, 64))
+	if len(o.spare) < width {
+		o.spare = make([]value.Value, width*min(len(o.Rows)+1, 64))
 	}
-	row := o.room[:width:width]
-	o.room = o.room[width:]
+	row := o.spare[:width:width]
+	o.spare = o.spare[width:]
 	return row
 }
 

@@ -69,8 +69,8 @@ func (r *reference) is(e *sql.Expr, want bool, slots []value.Value) bool {
 	case e.Op == sql.OpNot:
 		return r.is(e.Args[0], !want, slots)
 	case e.Op == sql.OpAnd || e.Op == sql.OpOr:
-		settles := (e.Op == sql.OpOr) == want
-		return settles == slices.ContainsFunc(e.Args, func(term *sql.Expr) bool { return r.is(term, want, slots) == settles })
+		resolves := (e.Op == sql.OpOr) == want
+		return resolves == slices.ContainsFunc(e.Args, func(term *sql.Expr) bool { return r.is(term, want, slots) == resolves })
 	}
 	return e.Eval(slots, &r.warnings) == value.Bool(want)
 }

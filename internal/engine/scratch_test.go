@@ -17,7 +17,7 @@ type borrowed struct {
 
 func (b borrowed) Column(i int) (*block.Column, error) {
 	p := b.Whole(i)
-	return b.scratch.DecodePiece(b.Header, p, b.data[p.Offset:][:p.Length])
+	return b.scratch.DecodePageRun(b.Header, p, b.data[p.Offset:][:p.Length])
 }
 
 func TestAPartialKeepsNothingOfTheColumnsThatItHasScanned(t *testing.T) {

@@ -13,18 +13,18 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-// pieces decodes only what some rows of a block need.
-type pieces struct {
+// pageRuns decodes only what some rows of a block need.
+type pageRuns struct {
 	*block.Block
 	rows block.Span
 }
 
-func (p pieces) Column(i int) (*block.Column, error) {
+func (p pageRuns) Column(i int) (*block.Column, error) {
 	var decoded [2]*block.Column
-	needed := p.Pieces(i, p.rows)
-	for n, piece := range needed {
+	needed := p.PageRuns(i, p.rows)
+	for n, pageRun := range needed {
 		var err error
-		decoded[n], err = p.DecodePiece(piece, p.Data()[piece.Offset:][:piece.Length])
+		decoded[n], err = p.DecodePageRun(pageRun, p.Data()[pageRun.Offset:][:pageRun.Length])
 		if err != nil {
 			return nil, err
 		}
@@ -78,7 +78,7 @@ func TestSomeRowsOfALargeBlockAgreeWithReference(t *testing.T) {
 		rows := opened.Between(within.Min, within.Max)
 		later += vector.OneIf(rows.From > 0)
 		p := Share(ref.plan, func(string) *Dictionary { return NewDictionary(1 << 30) }).NewPartial(nil)
-		_ = p.Scan(t.Context(), Block{Header: opened.Header, Columns: pieces{opened, rows}, Rows: rows, Hidden: hidden}, within.Intersect(ref.plan.Range))
+		_ = p.Scan(t.Context(), Block{Header: opened.Header, Columns: pageRuns{opened, rows}, Rows: rows, Hidden: hidden}, within.Intersect(ref.plan.Range))
 		got, err := p.Finish(t.Context(), shape)
 		if err != nil {
 			t.Fatalf("%s: %v", text, err)
@@ -89,7 +89,7 @@ func TestSomeRowsOfALargeBlockAgreeWithReference(t *testing.T) {
 		t.Errorf("only %d scans began past the first row", later)
 	}
 	p := Share(planOf(t, "SELECT count(*) FROM d"), nil).NewPartial(nil)
-	if rows := (block.Span{To: 64}); p.Scan(t.Context(), Block{Header: opened.Header, Columns: pieces{opened, rows}, Rows: rows}, sql.AllTime) == nil {
+	if rows := (block.Span{To: 64}); p.Scan(t.Context(), Block{Header: opened.Header, Columns: pageRuns{opened, rows}, Rows: rows}, sql.AllTime) == nil {
 		t.Error("scanned all time with some of the rows")
 	}
 }

@@ -179,13 +179,13 @@ func TestBadArrowEvents(t *testing.T) {
 	wantBad(t, Arrow, string(whole)+string(whole), 2, "after the end")
 }
 
-var errNoRoom = errors.New("no room")
+var errNoCapacity = errors.New("no room")
 
-func parseWithin(data []byte, room int) error {
+func parseWithin(data []byte, capacity int) error {
 	return Parse(new(block.Builder), Body{Format: Arrow, Data: data, Reserve: func(n int) error {
-		room -= n
-		if room < 0 {
-			return errNoRoom
+		capacity -= n
+		if capacity < 0 {
+			return errNoCapacity
 		}
 		return nil
 	}})
@@ -196,16 +196,16 @@ func TestArrowBombs(t *testing.T) {
 		fromJSON(t, text, `["`+strings.Repeat("x", 1<<20)+`"]`))
 	zeros := array.NewUint8Data(array.NewData(numeric.Uint8, 1<<24, []*memory.Buffer{nil, memory.NewBufferBytes(make([]byte, 1<<24))}, nil, 0, 0))
 	for name, c := range map[string]struct {
-		data []byte
-		room int
-		want error
+		data     []byte
+		capacity int
+		want     error
 	}{
 		"rows of nothing":      {stream(t, "x", []arrow.Array{array.NewNull(1 << 30)}), math.MaxInt, ErrTooLarge},
 		"one string, repeated": {stream(t, "x", []arrow.Array{repeats}), math.MaxInt, ErrTooLarge},
-		"past the reserve":     {stream(t, "x", []arrow.Array{repeats}), 8 << 20, errNoRoom},
-		"compressed":           {stream(t, "x", []arrow.Array{zeros}, ipc.WithZstd()), 8 << 20, errNoRoom},
+		"past the reserve":     {stream(t, "x", []arrow.Array{repeats}), 8 << 20, errNoCapacity},
+		"compressed":           {stream(t, "x", []arrow.Array{zeros}, ipc.WithZstd()), 8 << 20, errNoCapacity},
 	} {
-		if err := parseWithin(c.data, c.room); !errors.Is(err, c.want) {
+		if err := parseWithin(c.data, c.capacity); !errors.Is(err, c.want) {
 			t.Errorf("%s: got %v, want %v", name, err, c.want)
 		}
 	}

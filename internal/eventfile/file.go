@@ -106,7 +106,7 @@ func (f *File) Each(emit func(Event) error) error {
 	defer check.Close()
 	err := f.read(func(e Event) (err error) {
 		if !f.checked || f.times.rewrote {
-			e.JSON, err = f.times.settle(e.JSON)
+			e.JSON, err = f.times.resolve(e.JSON)
 		}
 		if err == nil && !f.checked {
 			err = check.Event(e.JSON)

@@ -48,8 +48,8 @@ type candidate struct {
 	value []byte
 }
 
-// settle returns the event, changed if an ingest node would not give it the right time as it is.
-func (t *timeReader) settle(object []byte) ([]byte, error) {
+// resolve returns the event, changed if an ingest node would not give it the right time as it is.
+func (t *timeReader) resolve(object []byte) ([]byte, error) {
 	switch {
 	case t.none:
 		return t.rewrite(object, nil, "")

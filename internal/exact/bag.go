@@ -157,11 +157,11 @@ func (b *Bags) AddTo(g uint32, scale Scale, keys []int64) {
 		b.Add(g, scale, keys[0])
 		p := b.pile(g, scale)
 		keys = keys[1:]
-		held, room := len(p.narrow), max(min(len(keys), pageKeys-len(p.narrow)), 0)
-		if held+room > cap(p.narrow) {
-			p.narrow = grow.By(p.narrow, min(max(room, held), pageKeys-held))
+		held, capacity := len(p.narrow), max(min(len(keys), pageKeys-len(p.narrow)), 0)
+		if held+capacity > cap(p.narrow) {
+			p.narrow = grow.By(p.narrow, min(max(capacity, held), pageKeys-held))
 		}
-		n := copyNarrow(p.narrow[held:held+room], keys)
+		n := copyNarrow(p.narrow[held:held+capacity], keys)
 		p.narrow, keys, b.bytes = p.narrow[:held+n], keys[n:], b.bytes+4*n
 	}
 }

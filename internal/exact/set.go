@@ -115,7 +115,7 @@ func (s *Sets) add(groups []uint32, g uint32, ids []uint32) {
 		return
 	}
 	for i, loose := 0, 0; ; {
-		i, loose = addWhileRoom(s.sets, groups, g, ids, i)
+		i, loose = addUntilFull(s.sets, groups, g, ids, i)
 		s.bytes += 4 * loose
 		if i == len(ids) {
 			return
@@ -123,7 +123,7 @@ func (s *Sets) add(groups []uint32, g uint32, ids []uint32) {
 		if groups != nil {
 			g = groups[i]
 		}
-		s.makeRoom(&s.sets[g])
+		s.ensureCapacity(&s.sets[g])
 	}
 }
 
@@ -155,10 +155,10 @@ func (s *Sets) addMany(t *set, ids []uint32) {
 	s.bytes += t.size() - before
 }
 
-// addWhileRoom adds ids from i on. It returns where it stopped, and how many it left loose.
+// addUntilFull adds ids from i on. It returns where it stopped, and how many it left loose.
 //
 //go:noinline
-func addWhileRoom(sets []set, groups []uint32, g uint32, ids []uint32, i int) (next, loose int) {
+func addUntilFull(sets []set, groups []uint32, g uint32, ids []uint32, i int) (next, loose int) {
 	for ; uint(i) < uint(len(ids)); i++ {
 		if i < len(groups) {
 			g = groups[i]
@@ -179,8 +179,8 @@ func addWhileRoom(sets []set, groups []uint32, g uint32, ids []uint32, i int) (n
 	return i, loose
 }
 
-// makeRoom makes sure that t can take any id so far.
-func (s *Sets) makeRoom(t *set) {
+// ensureCapacity makes sure that t can take any id so far.
+func (s *Sets) ensureCapacity(t *set) {
 	before, few := t.size(), t.largeEncoded() != nil
 	if !few && len(t.loose) >= 256 && !s.worthBitmap(t) {
 		s.dropRepeats(t)

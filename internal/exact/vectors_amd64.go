@@ -8,14 +8,14 @@ var hasVectors = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ
 // boundVectors returns the least and the greatest key in each of sixteen lanes.
 //
 //go:noescape
-func boundVectors(keys *int32, turns int, least, greatest *[vectorLanes]int32)
+func boundVectors(keys *int32, rounds int, least, greatest *[vectorLanes]int32)
 
 // dropZeroVectors is dropZeros.
 //
 //go:noescape
-func dropZeroVectors(places, counts *uint32, turns int) (n int)
+func dropZeroVectors(places, counts *uint32, rounds int) (n int)
 
 // splitVectors is split for each float64(digits[i]) / divisor.
 //
 //go:noescape
-func splitVectors(wholes, fractions, digits *int64, turns int, divisor float64)
+func splitVectors(wholes, fractions, digits *int64, rounds int, divisor float64)

@@ -1,9 +1,9 @@
 #include "textflag.h"
 
-// func boundVectors(keys *int32, turns int, least, greatest *[16]int32)
+// func boundVectors(keys *int32, rounds int, least, greatest *[16]int32)
 TEXT ·boundVectors(SB), NOSPLIT, $0-32
 	MOVQ      keys+0(FP), SI
-	MOVQ      turns+8(FP), CX
+	MOVQ      rounds+8(FP), CX
 	VMOVDQU32 (SI), Z0
 	VMOVDQU32 (SI), Z1
 
@@ -24,13 +24,13 @@ DATA lanes<>+0(SB)/8, $0x0706050403020100
 DATA lanes<>+8(SB)/8, $0x0f0e0d0c0b0a0908
 GLOBL lanes<>(SB), RODATA|NOPTR, $16
 
-// func dropZeroVectors(places, counts *uint32, turns int) (n int)
+// func dropZeroVectors(places, counts *uint32, rounds int) (n int)
 // Whole vectors are stored, which never reach past the one that has just been read.
 TEXT ·dropZeroVectors(SB), NOSPLIT, $0-32
 	MOVQ         places+0(FP), DI
 	MOVQ         counts+8(FP), DX
 	MOVQ         DX, SI
-	MOVQ         turns+16(FP), CX
+	MOVQ         rounds+16(FP), CX
 	VPMOVZXBD    lanes<>(SB), Z0
 	MOVL         $16, AX
 	VPBROADCASTD AX, Z1
@@ -55,12 +55,12 @@ loop:
 	VZEROUPPER
 	RET
 
-// func splitVectors(wholes, fractions, digits *int64, turns int, divisor float64)
+// func splitVectors(wholes, fractions, digits *int64, rounds int, divisor float64)
 TEXT ·splitVectors(SB), NOSPLIT, $0-40
 	MOVQ         wholes+0(FP), DI
 	MOVQ         fractions+8(FP), DX
 	MOVQ         digits+16(FP), SI
-	MOVQ         turns+24(FP), CX
+	MOVQ         rounds+24(FP), CX
 	SHLQ         $7, CX
 	VBROADCASTSD divisor+32(FP), Z0
 	MOVQ         $0x43e0000000000000, AX // 2^63

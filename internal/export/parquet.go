@@ -268,7 +268,7 @@ func (w *columnWriter) writeBlock(b *openBlock) error {
 
 func (w *columnWriter) flush() error {
 	// The text was copied from its column, and is about to be copied into a page.
-	pressure.MakeRoom(2 * int64(w.textBytes))
+	pressure.FreeCapacity(2 * int64(w.textBytes))
 	_, err := w.to.WriteRowValues(w.values)
 	w.values, w.textBytes = w.values[:0], 0
 	return cmp.Or(err, w.pages.charge(w.memory), sql.Pause(w.ctx))

@@ -73,8 +73,8 @@ func BLAKE3(parts ...[]byte) (sum [32]byte) {
 	defer hashers.Put(h)
 	h.Reset()
 	for _, part := range parts {
-		for piece := range slices.Chunk(part, serialBytes) {
-			h.Write(piece)
+		for chunk := range slices.Chunk(part, serialBytes) {
+			h.Write(chunk)
 		}
 	}
 	h.Sum(sum[:0])

@@ -54,8 +54,8 @@ type Table struct {
 
 // hash is that of a table's nth receipt.
 func (r *Receipt) hash(n uint64) uint64 {
-	var room [len(Key{}) + 5*8 + len(Tail{})]byte
-	b := append(room[:0], r.Key[:]...)
+	var scratch [len(Key{}) + 5*8 + len(Tail{})]byte
+	b := append(scratch[:0], r.Key[:]...)
 	for _, v := range [...]uint64{n, r.Content, uint64(r.Shard), uint64(r.Position), uint64(r.Kept)} {
 		b = binary.LittleEndian.AppendUint64(b, v)
 	}

@@ -73,7 +73,7 @@ func sendLongDeletes(t *testing.T, n *Node, tenant Tenant, dataset string) error
 	return nil
 }
 
-func wantNoRoom(t *testing.T, err error) {
+func wantNoCapacity(t *testing.T, err error) {
 	t.Helper()
 	if !errors.Is(err, shard.ErrNoCapacity) || !apierr.Is(err, apierr.OverLimit) {
 		t.Fatalf("got %v, want a 429 for lack of room", err)
@@ -95,7 +95,7 @@ func TestTenantsTogetherCannotFillAShardWithDeletes(t *testing.T) {
 				break
 			}
 		}
-		wantNoRoom(t, err)
+		wantNoCapacity(t, err)
 		first, small := Tenant{ID: 1}, Tenant{ID: 100}
 		load := shard.AskDeleteLoad{Dataset: shard.DatasetID{Tenant: first.ID, Name: datasetInShardZero(first)}}
 		_, err = shard.Ask(t.Context(), c.log, 0, &load)
@@ -137,7 +137,7 @@ func TestTenantsTogetherCannotFillALogNode(t *testing.T) {
 					c.must(err)
 					err = fill(t, n, Tenant{ID: id})
 				}
-				wantNoRoom(t, err)
+				wantNoCapacity(t, err)
 			})
 		})
 	}
@@ -171,10 +171,10 @@ func TestTenantsTogetherCannotFillALogNodeWithKeys(t *testing.T) {
 			tenant.ID = shard.TenantID(1 + i%3)
 			_, err = n.Ingest(t.Context(), tenant, one(fmt.Sprint(i/3)))
 		}
-		wantNoRoom(t, err)
+		wantNoCapacity(t, err)
 		_, before := c.saved()
 		_, err = n.Ingest(t.Context(), tenant, one("new"))
-		wantNoRoom(t, err)
+		wantNoCapacity(t, err)
 		if receipt, err := n.Ingest(t.Context(), tenant, one("0")); err != nil || !receipt.Duplicate {
 			t.Errorf("a repeat got %+v, %v", receipt, err)
 		}
@@ -220,20 +220,20 @@ func TestKeysThatHaveAgedOutKeepNoBatchOut(t *testing.T) {
 					_, err := n.Ingest(t.Context(), Tenant{ID: id}, r)
 					return err
 				}
-				const room = budget / 2 / shard.KeyBytes
+				const capacity = budget / 2 / shard.KeyBytes
 				var err error
-				for err == nil && sent < 2*room {
-					if sent == room/2 {
+				for err == nil && sent < 2*capacity {
+					if sent == capacity/2 {
 						time.Sleep(30 * time.Minute)
 					}
 					err = send(c.fillers[sent%len(c.fillers)])
 				}
-				wantNoRoom(t, err)
+				wantNoCapacity(t, err)
 				for range c.wait / (30 * time.Second) {
 					time.Sleep(30 * time.Second)
 					_ = send(1) // as a refused sender would, which keeps the node asking for every batch
 				}
-				for i := range room / 7 {
+				for i := range capacity / 7 {
 					if err := send(1); err != nil {
 						t.Fatalf("batch %d: %v", i, err)
 					}
@@ -273,7 +273,7 @@ func TestALoneTenantCannotFillALogNode(t *testing.T) {
 				for ; err == nil && added*c.bytes < budget*5/8; added++ {
 					err = c.add(t, n, added)
 				}
-				wantNoRoom(t, err)
+				wantNoCapacity(t, err)
 				if added*c.bytes < budget/16 {
 					t.Errorf("it was refused after %d", added)
 				}

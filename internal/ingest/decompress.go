@@ -53,7 +53,7 @@ func decompress(text *buffer, sent []byte, encoding Encoding) ([]byte, error) {
 }
 
 func gunzip(body *buffer, packed []byte) error {
-	const mostRoom = event.MaxBodyBytes + inflate.Slack
+	const maxCapacity = event.MaxBodyBytes + inflate.Slack
 	hint := inflate.SizeHint(packed) + inflate.Slack
 	// The hint is believed once much of it has come true, since the end of a file that is cut short says anything.
 	text, err := inflate.Gunzip(nil, packed, func(text []byte, n int) ([]byte, error) {
@@ -65,7 +65,7 @@ func gunzip(body *buffer, packed []byte) error {
 			size = hint
 		}
 		body.data = text
-		err := body.grow(min(size, mostRoom))
+		err := body.grow(min(size, maxCapacity))
 		return body.data, err
 	})
 	if err != nil {
@@ -85,8 +85,8 @@ var zstdReader, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(runtime.NumC
 func unzstd(body *buffer, packed []byte) error {
 	// The decoder is quickest with slack to write past the end. Running out of
 	// room has no error of its own, but happens only within a block of the end.
-	const slack, blockRoom = 16, 129 << 10
-	const mostRoom = event.MaxBodyBytes + blockRoom
+	const slack, blockCapacity = 16, 129 << 10
+	const maxCapacity = event.MaxBodyBytes + blockCapacity
 	size := usualRatio * len(packed)
 	if h := new(zstd.Header); h.Decode(packed) == nil && h.HasFCS {
 		if h.FrameContentSize > event.MaxBodyBytes {
@@ -95,14 +95,14 @@ func unzstd(body *buffer, packed []byte) error {
 		size = int(h.FrameContentSize)
 	}
 	for {
-		size = min(size, mostRoom)
+		size = min(size, maxCapacity)
 		if err := body.grow(size + slack); err != nil {
 			return err
 		}
 		out, err := zstdReader.DecodeAll(packed, body.data)
-		tooSmall := errors.Is(err, zstd.ErrDecoderSizeExceeded) || err != nil && len(out)+blockRoom > cap(body.data)
+		tooSmall := errors.Is(err, zstd.ErrDecoderSizeExceeded) || err != nil && len(out)+blockCapacity > cap(body.data)
 		switch {
-		case len(out) > event.MaxBodyBytes || tooSmall && size == mostRoom:
+		case len(out) > event.MaxBodyBytes || tooSmall && size == maxCapacity:
 			return errBodyTooLarge
 		case tooSmall:
 			size = 4 * cap(body.data)

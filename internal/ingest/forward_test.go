@@ -118,7 +118,7 @@ func (c heldConn) Read(p []byte) (int, error) {
 
 // ND5: the gatherer is silent for longer than a peer usually may be, and then goes on.
 func TestABatchThatCouldOnlyFailWaitsForAStalledGatherer(t *testing.T) {
-	const usualPatience = 250 * time.Millisecond
+	const usualTimeout = 250 * time.Millisecond
 	c := newCluster(t)
 	var gate sync.RWMutex
 	gatherer, _, other := c.pair(func(cfg *Config, transport rpc.Config) {
@@ -132,14 +132,14 @@ func TestABatchThatCouldOnlyFailWaitsForAStalledGatherer(t *testing.T) {
 			t.Cleanup(pool.Close)
 			return pool
 		}
-		cfg.Peers, cfg.PatientPeers = poolWith(usualPatience), poolWith(time.Hour)
+		cfg.Peers, cfg.PatientPeers = poolWith(usualTimeout), poolWith(time.Hour)
 	})
 	var stalled atomic.Bool
 	c.blobs.SetHook(func(context.Context, blobtest.Op, string) error {
 		if gatherer.memory.InUse() != 0 && !stalled.Swap(true) {
 			gate.Lock()
 			defer gate.Unlock()
-			time.Sleep(4 * usualPatience)
+			time.Sleep(4 * usualTimeout)
 		}
 		return nil
 	})

@@ -40,11 +40,11 @@ func threadNiceness() int {
 	return 20 - inverted
 }
 
-// takeShortTurns is for the roles that a query passes through. It wakes a dozen
+// takeShortTimeSlices is for the roles that a query passes through. It wakes a dozen
 // threads in turn, and on a busy machine each would wait up to 3 ms for the running
 // one's turn to end. Since Linux 6.12 a thread may ask for shorter turns, which come
 // sooner. Its share stays the same, and threads that it starts inherit them.
-func takeShortTurns() {
+func takeShortTimeSlices() {
 	const turn = 300 * time.Microsecond
 	eachThread(func(id int) {
 		attr, err := unix.SchedGetAttr(id, 0)

@@ -8,4 +8,4 @@ import "github.com/lanternwatch/shardlog/internal/cluster"
 
 func takePlace(cluster.Role) {}
 func yieldThread(int)        {}
-func takeShortTurns()        {}
+func takeShortTimeSlices()   {}

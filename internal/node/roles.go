@@ -134,7 +134,7 @@ func (n *node) beQuery() error {
 	}
 	n.collectOften(heapGoal{})
 	n.tasks = append(n.tasks, n.gauge.Run)
-	takeShortTurns()
+	takeShortTimeSlices()
 	role, err := query.New(query.Config{
 		Name: n.self.Name, Host: n.self.Host, Members: queryServers.founders(n.file), Duty: query.Duty{Starting: true}, Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers, SharesMachine: !n.spansMachines(),

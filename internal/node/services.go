@@ -220,7 +220,7 @@ func (n *node) openBlobs() (blob.Store, error) {
 func (n *node) beLog() error {
 	logserver.UseFewThreads()
 	n.tasks = append(n.tasks, elastic.Run)
-	takeShortTurns()
+	takeShortTimeSlices()
 	listener, err := n.listenRPC()
 	if err != nil {
 		return err
@@ -298,7 +298,7 @@ func (n *node) carryTime(attribute string, now func() logtypes.Time, note func(l
 
 func (n *node) beBlob() error {
 	n.tasks = append(n.tasks, elastic.Run)
-	takeShortTurns()
+	takeShortTimeSlices()
 	listener, err := n.listenRPC()
 	if err != nil {
 		return err

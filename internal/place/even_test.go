@@ -43,8 +43,8 @@ func busiest(t *Table, loads Loads) float64 {
 	return slices.Max(slices.Collect(maps.Values(by))) * float64(len(t.nodes)) / total
 }
 
-// settle plans moves and carries them out, until there are none.
-func settle(t *testing.T, table *Table, loads Loads) *Table {
+// converge plans moves and carries them out, until there are none.
+func converge(t *testing.T, table *Table, loads Loads) *Table {
 	for range 10 {
 		moves, all := table.Even(Strain{Loads: loads}), Overrides{}
 		if len(moves) == 0 {
@@ -81,7 +81,7 @@ func TestFewMovesEvenOutTheLoad(t *testing.T) {
 	loads := zipf()
 	for _, size := range []int{16, 64, 128} {
 		hashed := NewTable(hosts("query", size))
-		even := settle(t, hashed, loads)
+		even := converge(t, hashed, loads)
 		t.Logf("%d nodes: %.2f to %.2f by %d moves", size, busiest(hashed, loads), busiest(even, loads), len(even.Overrides()))
 		if got := busiest(even, loads); got > tolerated || busiest(hashed, loads) <= tolerated {
 			t.Errorf("the busiest of %d has %.2f times the mean", size, got)
@@ -102,9 +102,9 @@ func TestFewMovesEvenOutTheLoad(t *testing.T) {
 
 func TestATenthOfTheNodesMoveAboutATenthOfAnEvenLoad(t *testing.T) {
 	loads, nodes := zipf(), hosts("query", 66)
-	before := settle(t, NewTable(nodes[:60]), loads)
+	before := converge(t, NewTable(nodes[:60]), loads)
 	for _, size := range []int{54, 66} {
-		after := settle(t, before.WithNodes(nodes[:size]), loads)
+		after := converge(t, before.WithNodes(nodes[:size]), loads)
 		shards := 0
 		for s := range loads {
 			if before.Rank(s)[0].Host != after.Rank(s)[0].Host {
@@ -121,7 +121,7 @@ func TestATenthOfTheNodesMoveAboutATenthOfAnEvenLoad(t *testing.T) {
 
 func TestRolesOnTheSameHostsAgree(t *testing.T) {
 	loads := zipf()
-	queries := settle(t, NewTable(hosts("query", 20)), loads)
+	queries := converge(t, NewTable(hosts("query", 20)), loads)
 	compactors := NewTable(hosts("compactor", 20)).WithOverrides(queries.Overrides())
 	if !queries.SameSeats(compactors) || shareMoved(queries, compactors, loads) != 0 {
 		t.Error("a shard's query node and compactor are on different hosts")

@@ -131,7 +131,7 @@ func (h *heapWatch) advance() int64 {
 	return h.excess
 }
 
-func (h *heapWatch) observe(live, room int64) {
-	target := int64(float64(room) * heapShare)
-	h.excess = min(max(h.excess+min((live-target)/2, max(target/riseSteps, live-room*9/10)), 0), target)
+func (h *heapWatch) observe(live, capacity int64) {
+	target := int64(float64(capacity) * heapShare)
+	h.excess = min(max(h.excess+min((live-target)/2, max(target/riseSteps, live-capacity*9/10)), 0), target)
 }

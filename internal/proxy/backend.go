@@ -151,9 +151,9 @@ func (p *pool) readyNode(name string) *backend {
 }
 
 func (p *pool) probeSome(ctx context.Context, round int, starved func(cluster.Member) bool) {
-	turns := (len(p.backends) + idleProbesPerRound - 1) / idleProbesPerRound
+	rounds := (len(p.backends) + idleProbesPerRound - 1) / idleProbesPerRound
 	for i, b := range p.backends {
-		due := i%turns == round%turns || b.inFlight.Load() > 0 || health(b.health.Load()) != ready
+		due := i%rounds == round%rounds || b.inFlight.Load() > 0 || health(b.health.Load()) != ready
 		if due && b.probing.CompareAndSwap(false, true) {
 			go b.probe(ctx, p.timeoutWith(b), starved)
 		}

@@ -149,7 +149,7 @@ func (n *Node) moveTo(ctx context.Context, d Duty, wanted fanout.Cordon) {
 		queries, cold := n.takeBack(ctx, was)
 		n.duty.change(func() { n.duty.resumed, n.duty.cold = time.Now(), cold })
 		n.logger.Info("warmed", "queries", queries, "took", time.Since(began))
-		defer n.settleIn(ctx, was, cold)
+		defer n.releaseStandIns(ctx, was, cold)
 	case was == fanout.Serving && !d.Slow && !d.CutOff: // Even a cold node answers sooner than a slow one.
 		queries := n.warmStandIns(ctx, wanted)
 		n.logger.Info("handed its shards over", "queries", queries, "took", time.Since(began))

@@ -69,7 +69,7 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		return do(&execution{node: n, req: req, plan: plan, cpu: cpu, memory: memory})
 	}
 	memory := n.memory.Open(admit.Tenant(req.Dataset.Tenant), req.Priority, req.MemoryBytes)
-	memory.LeaveRoomFor(plannedBytes(ctx).Load())
+	memory.LeaveCapacityFor(plannedBytes(ctx).Load())
 	for left := maxMemoryWait; ; {
 		err = once(memory)
 		if !errors.Is(err, budget.ErrBusy) || left <= 0 {
@@ -82,13 +82,13 @@ func (n *Node) attempt(ctx context.Context, req leaf.Request, plan *sql.Plan, do
 		waiting, cancel := context.WithTimeout(ctx, left)
 		// A composite statement plans as it goes.
 		kept, resume := plannedBytes(ctx).Load(), cpu.StallForMemory()
-		impatience := time.AfterFunc(sched.MemoryPatience, func() {
+		memoryTimer := time.AfterFunc(sched.MemoryTimeout, func() {
 			if cpu.InCrowd() {
 				cancel()
 			}
 		})
 		memory, err = memory.Reopen(waiting, kept)
-		impatience.Stop()
+		memoryTimer.Stop()
 		resume()
 		cancel()
 		if err != nil {

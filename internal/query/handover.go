@@ -159,11 +159,11 @@ func (n *Node) whileServing(ctx context.Context, other *Member) (_ context.Conte
 	}
 }
 
-// settleIn follows the end of a cordon. It has the stand-ins drop their views, once nobody asks them any more.
+// releaseStandIns follows the end of a cordon. It has the stand-ins drop their views, once nobody asks them any more.
 //
 // When all nodes start cold, the first would be sent every shard's queries for a moment, and begin to build all of their views.
 // So before it opens to clients, it waits for the others.
-func (n *Node) settleIn(ctx context.Context, ended fanout.Cordon, cold bool) {
+func (n *Node) releaseStandIns(ctx context.Context, ended fanout.Cordon, cold bool) {
 	waiting, cancel := context.WithTimeout(ctx, n.awaitOthers)
 	defer cancel()
 	members := *n.members.Load()

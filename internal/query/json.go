@@ -23,7 +23,7 @@ const streamBytes = 256 << 10
 
 // StreamJSON is AppendJSON that calls send, unless that is nil, with pieces of a long answer, and
 // returns only the rest. JSON can be six times the size of the rows, which is all that was charged.
-func (a *Answer) StreamJSON(dst []byte, send func(piece []byte)) []byte {
+func (a *Answer) StreamJSON(dst []byte, send func(chunk []byte)) []byte {
 	dst = appendList(append(dst, `{"columns":`...), a.Columns, func(dst []byte, c Column) []byte {
 		dst = appendText(append(dst, `{"name":`...), c.Name)
 		return append(appendText(append(dst, `,"type":`...), c.Type), '}')

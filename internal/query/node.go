@@ -130,7 +130,7 @@ type Config struct {
 	// Load tells how busy the node's processors are, from 0 to 1, counting other
 	// processes too. Work that can be spared is left out when it is high. Nil means 0.
 	Load func() float64
-	// peerTimeout is fanout.Peers.Patience, for tests that must know which node serves a shard.
+	// peerTimeout is fanout.Peers.ExtraTimeout, for tests that must know which node serves a shard.
 	peerTimeout time.Duration
 	// CoreWait and HeapExcess are those of a pressure.Gauge. Nil means 0.
 	CoreWait   func() float64
@@ -282,7 +282,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	if err != nil {
 		logger.Warn("the tenants' processor time starts from zero", "error", err)
 	}
-	n.peers.Patience, n.peers.CoreWait = cfg.peerTimeout, cfg.CoreWait
+	n.peers.ExtraTimeout, n.peers.CoreWait = cfg.peerTimeout, cfg.CoreWait
 	n.peers.Busy = func() bool { return cfg.Load() > hedgingLoad || n.cpu.Contended() }
 	n.cpu.Unhurried = func() bool { return n.peers.Cordon() != fanout.Serving } // Others serve its shards for as long as it takes.
 	n.lateness.busy = n.peers.Busy

@@ -69,7 +69,7 @@ func TestWhicheverCallFailsAnswersAreExactOrRefused(t *testing.T) {
 				s.rng = rand.New(rand.NewPCG(seed, 2))
 				s.TB = markedTB{t, context.WithValue(t.Context(), testsOwn{}, true)}
 				inject(s, c)
-				s.settleMoreHistory()
+				s.addMoreHistory()
 				for n := range int64(24 + 100*min(seeds, 3)) {
 					s.failNth(t, c, 1+n%48)
 				}

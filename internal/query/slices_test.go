@@ -229,7 +229,7 @@ func TestRestoredViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
 					if polls == 100 {
 						t.Fatal("nothing is saved")
 					}
-					s.settleMoreHistory()
+					s.addMoreHistory()
 					askAll()
 					time.Sleep(time.Duration(polls) * 50 * time.Millisecond)
 				}
@@ -251,8 +251,8 @@ func TestRestoredViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
 	}
 }
 
-// settleMoreHistory sends about twenty seconds of events, and compacts them.
-func (s *stage) settleMoreHistory() {
+// addMoreHistory sends about twenty seconds of events, and compacts them.
+func (s *stage) addMoreHistory() {
 	for range 40 {
 		s.arrive()
 	}

@@ -383,7 +383,7 @@ func TestTheMemoryOfSlidingViewsStaysLevel(t *testing.T) {
 	leastOver := func(rounds int) int64 {
 		least := int64(math.MaxInt64)
 		for range rounds {
-			s.settleMoreHistory()
+			s.addMoreHistory()
 			s.delete()
 			for range 2 {
 				for i := range stageQueries {

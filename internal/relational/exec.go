@@ -419,19 +419,19 @@ func mayRound(a, b *sql.Expr) bool {
 // keyCopies allows for the old buffer while a key grows, and for its copy in a table.
 const keyCopies = 2
 
-// makeRoom grows a key's buffer to take v, and charges for the longest key so far. Many columns
+// ensureCapacity grows a key's buffer to take v, and charges for the longest key so far. Many columns
 // can share one long string, so a key can be far larger than the row that it is made from.
-func (x *execution) makeRoom(key []byte, v value.Value) []byte {
+func (x *execution) ensureCapacity(key []byte, v value.Value) []byte {
 	need := len(key) + v.Size()
 	if need <= max(cap(key), chargeUnit) {
 		return key
 	}
-	room := need + need/2
-	if room > x.longestKey {
-		x.charge(int64(keyCopies * (room - x.longestKey)))
-		x.longestKey = room
+	capacity := need + need/2
+	if capacity > x.longestKey {
+		x.charge(int64(keyCopies * (capacity - x.longestKey)))
+		x.longestKey = capacity
 	}
-	return append(make([]byte, 0, room), key...)
+	return append(make([]byte, 0, capacity), key...)
 }
 
 // appendKey appends bytes that two values of an expression share just if they are not distinct.
@@ -440,7 +440,7 @@ func (x *execution) appendKey(key []byte, of *sql.Expr, v value.Value) []byte {
 		x.work(len(v.Str()))
 		v = value.String(jsontext.Reduced(v.Str()))
 	}
-	key = x.makeRoom(key, v)
+	key = x.ensureCapacity(key, v)
 	if v.Kind() == value.KindInterval { // A month equals 30 days.
 		days, nanos := int64(v.Months())*30+v.Nanos()/value.Day, v.Nanos()%value.Day
 		if nanos < 0 {
@@ -466,7 +466,7 @@ func (x *execution) keyOf(key []byte, vars []*variable) []byte {
 func (x *execution) exactKeyOf(key []byte, vars []*variable) []byte {
 	key = key[:0]
 	for _, v := range vars {
-		key = value.AppendBinary(x.makeRoom(key, x.registers[v.id]), x.registers[v.id])
+		key = value.AppendBinary(x.ensureCapacity(key, x.registers[v.id]), x.registers[v.id])
 	}
 	x.work(rowWork + len(key))
 	return key
@@ -505,17 +505,17 @@ func (t *keyTable) numberRow(vars []*variable) (n int, added bool) {
 // collect returns a statement's rows.
 func (x *execution) collect(root *operator, columns []*variable) [][]value.Value {
 	rows := [][]value.Value{}
-	var room []value.Value
+	var capacity []value.Value
 	for count := range root.rows {
 		if count > int64(x.MaxRows-len(rows)) {
 			tooLarge("the result has more than %d rows; add a LIMIT or narrow the query", x.MaxRows)
 		}
 		for range count {
-			if len(room) < len(columns) {
-				room = make([]value.Value, len(columns)*min(len(rows)+1, 64))
+			if len(capacity) < len(columns) {
+				capacity = make([]value.Value, len(columns)*min(len(rows)+1, 64))
 			}
-			row, bytes := room[:len(columns):len(columns)], rowOverhead
-			room = room[len(columns):]
+			row, bytes := capacity[:len(columns):len(columns)], rowOverhead
+			capacity = capacity[len(columns):]
 			for i, v := range columns {
 				row[i] = x.registers[v.id]
 				bytes += row[i].Size()

@@ -168,7 +168,7 @@ func (w *scanWriter) keyFilter(filter *keyFilter) *pg.Node {
 		}
 		ends := pg.MakeListNode([]*pg.Node{w.param(values.least), w.param(values.most)})
 		return pg.MakeAExprNode(pg.A_Expr_Kind_AEXPR_BETWEEN, nameNodes("BETWEEN"), inner, ends, 0)
-	case values.tooMany || filter.op != "=" || !w.hasRoomFor(values):
+	case values.tooMany || filter.op != "=" || !w.hasCapacityFor(values):
 		return nil
 	default:
 		return w.membership(filter.inner, values, false)
@@ -179,7 +179,7 @@ func anyNode(symbol string, left, array *pg.Node) *pg.Node {
 	return pg.MakeAExprNode(pg.A_Expr_Kind_AEXPR_OP_ANY, nameNodes(symbol), left, array, 0)
 }
 
-func (w *scanWriter) hasRoomFor(values *valueSet) bool {
+func (w *scanWriter) hasCapacityFor(values *valueSet) bool {
 	return len(w.params)+len(values.members) <= 3*maxListValues
 }
 
@@ -211,7 +211,7 @@ func (w *scanWriter) subquery(v *variable, node *pg.SubPlan) (written *pg.Node) 
 		written = pg.MakeAExprNode(pg.A_Expr_Kind_AEXPR_IN, nameNodes("="), w.expr(test), unknownNode("(subquery)"), 0)
 	} else {
 		values := sub.planned.valueSet()
-		if values.tooMany || !w.hasRoomFor(values) {
+		if values.tooMany || !w.hasCapacityFor(values) {
 			check(&largeSubquery{sub.link})
 		}
 		written = w.membership(test, values, values.types&nullType != 0)

@@ -318,7 +318,7 @@ func (x *execution) keyOfScan(s Scan) string {
 		key = value.AppendBinary(key, value.String(time))
 	}
 	for _, v := range s.Params {
-		key = value.AppendBinary(x.makeRoom(key, v), v)
+		key = value.AppendBinary(x.ensureCapacity(key, v), v)
 	}
 	return string(key)
 }

@@ -112,7 +112,7 @@ func TestAWorkerFinishesADrop(t *testing.T) {
 		s := newTimedShard(t)
 		s.write()
 		begun := shard.Settings{Version: 2, Requested: 1, LastDrop: 2, Dropping: true}
-		for _, r := range []shard.Record{&shard.Configure{Dataset: s.id, Settings: begun, Width: 1}, &shard.Settle{Dataset: s.id, Version: 2}} {
+		for _, r := range []shard.Record{&shard.Configure{Dataset: s.id, Settings: begun, Width: 1}, &shard.Converge{Dataset: s.id, Version: 2}} {
 			if _, err := s.Append(t.Context(), 0, r); err != nil {
 				t.Fatal(err)
 			}

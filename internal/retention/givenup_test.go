@@ -116,7 +116,7 @@ func (a *afterALoss) resize(width shard.Width) {
 	a.must(err)
 	now.Settings.Version, now.Settings.Autoscale, now.Settings.Requested = now.Settings.Version+1, false, width
 	a.append(a.home, &shard.Configure{Dataset: a.id, Settings: now.Settings, Width: width})
-	_, err = a.writer.Settle(a.Context(), a.id)
+	_, err = a.writer.Converge(a.Context(), a.id)
 	a.must(err)
 }
 

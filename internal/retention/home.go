@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// settleAfter is how long whoever began a change is left to finish it, and settlePerShard how much longer for a wide dataset.
-	settleAfter, settlePerShard = 3 * time.Second, 2 * time.Millisecond
-	rateWindow                  = 3 * time.Second
+	// convergeAfter is how long whoever began a change is left to finish it, and convergePerShard how much longer for a wide dataset.
+	convergeAfter, convergePerShard = 3 * time.Second, 2 * time.Millisecond
+	rateWindow                      = 3 * time.Second
 	// headroom is how much more than the present load a new width can take.
 	headroom = 1.5
 	// A load that leaps past surge times the limit is likely still rising, and
@@ -41,10 +41,10 @@ func (n *Node) lookAtHome(ctx context.Context, v worker.View, d worker.Dataset, 
 		h = &home{version: d.Settings.Version, seen: now, narrowed: now}
 		n.homes[d.ID] = h
 	}
-	if d.Unsettled() || d.Settings.Dropping {
-		if due(h.seen.Add(settleAfter + time.Duration(d.Span)*settlePerShard)) {
+	if d.Converging() || d.Settings.Dropping {
+		if due(h.seen.Add(convergeAfter + time.Duration(d.Span)*convergePerShard)) {
 			n.start(ctx, chore{"settle", s, d.ID}, func(ctx context.Context) error {
-				_, err := n.client.Settle(ctx, d.ID)
+				_, err := n.client.Converge(ctx, d.ID)
 				return err
 			})
 		}

@@ -37,7 +37,7 @@ func (n *Node) round(ctx context.Context, v worker.View) error {
 	var failure error
 	if needsCheckpoint(&v.Upkeep) {
 		limited, cancel := context.WithTimeout(ctx, choreLimit/3)
-		failure = n.withRoomFor(limited, v, n.checkpoint)
+		failure = n.withCapacityFor(limited, v, n.checkpoint)
 		cancel()
 	}
 	// v is from before that checkpoint, so readers have had a round to move.
@@ -63,8 +63,8 @@ func (n *Node) release() *shard.Release {
 	return &shard.Release{Grace: n.timing.grace, Witnessed: n.cfg.Clock.Witnessed()}
 }
 
-// withRoomFor waits until there is memory for a shard's image. Hundreds of shards may be due at once.
-func (n *Node) withRoomFor(ctx context.Context, v worker.View, do func(context.Context, logtypes.Shard) error) error {
+// withCapacityFor waits until there is memory for a shard's image. Hundreds of shards may be due at once.
+func (n *Node) withCapacityFor(ctx context.Context, v worker.View, do func(context.Context, logtypes.Shard) error) error {
 	const bytesPerEntry, copies = 64, 4 // it grows as it is encoded, and is sent and read back
 	bytes := int64(len(v.Garbage)) * bytesPerEntry
 	var batches uint64

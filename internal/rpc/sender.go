@@ -87,13 +87,13 @@ type stream struct {
 
 // cut takes the next frame off the stream, appending its body to parts.
 func (s *stream) cut(parts [][]byte) (header, [][]byte) {
-	for room := chunkBytes; len(s.rest) > 0; s.rest = s.rest[1:] {
+	for capacity := chunkBytes; len(s.rest) > 0; s.rest = s.rest[1:] {
 		p := s.rest[0]
-		if len(p) > room {
-			parts, s.rest[0] = append(parts, p[:room]), p[room:]
+		if len(p) > capacity {
+			parts, s.rest[0] = append(parts, p[:capacity]), p[capacity:]
 			break
 		}
-		parts, room = append(parts, p), room-len(p)
+		parts, capacity = append(parts, p), capacity-len(p)
 	}
 	h := s.header
 	s.header = header{kind: kindMore, id: h.id}

@@ -53,7 +53,7 @@ func (m *Machine) update(at Entry, t *tenantState, rule *ruleState, change func(
 func (t *tenantState) admits(r *Evaluation, rule *ruleState, grow uint64) bool {
 	addsAlerts := len(r.Set) > 0
 	if !r.KeepUndelivered {
-		return t.makeRoom(grow, r.MaxBytes) || !addsAlerts
+		return t.freeCapacity(grow, r.MaxBytes) || !addsAlerts
 	}
 	if rule.TakenByAll() >= rule.beforeHistory() {
 		return t.ruleBytes+grow <= r.MaxBytes || !addsAlerts
@@ -61,10 +61,10 @@ func (t *tenantState) admits(r *Evaluation, rule *ruleState, grow uint64) bool {
 	return t.ruleBytes+grow <= r.MaxBytes-r.MaxBytes/4 || !addsAlerts && rule.Error == ""
 }
 
-// makeRoom judges the evaluations of earlier builds. It reports whether a tenant's rules may
+// freeCapacity judges the evaluations of earlier builds. It reports whether a tenant's rules may
 // grow by some bytes. If that takes it, it gives up the oldest undelivered changes of the
 // rules that have the most. The sender finds the gap, and counts those changes as lost.
-func (t *tenantState) makeRoom(grow, limit uint64) bool {
+func (t *tenantState) freeCapacity(grow, limit uint64) bool {
 	if t.ruleBytes+grow <= limit {
 		return true
 	}

@@ -112,15 +112,15 @@ func (q *AskRule) answer(m *Machine) {
 	}
 	q.Rule = &rule.Rule
 	first := sort.Search(len(rule.changes), func(i int) bool { return rule.changes[i].Last() > q.After })
-	room, bytes := q.Limit, uint64(0)
+	capacity, bytes := q.Limit, uint64(0)
 	for _, set := range rule.changes[first:] {
-		if room == 0 || bytes >= rulePageBytes {
+		if capacity == 0 || bytes >= rulePageBytes {
 			return
 		}
 		set = set.after(q.After)
-		set.Changes = set.Changes[:min(room, uint64(len(set.Changes)))]
+		set.Changes = set.Changes[:min(capacity, uint64(len(set.Changes)))]
 		q.Changes = append(q.Changes, set)
-		room -= uint64(len(set.Changes))
+		capacity -= uint64(len(set.Changes))
 		bytes += set.size()
 	}
 }

@@ -84,12 +84,12 @@ func (r *Open) apply(c *Catalog) Verdict {
 	return v
 }
 
-func (r *Settle) apply(c *Catalog) Verdict {
+func (r *Converge) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
-	if !c.isHome(r.Dataset) || r.Version != d.Settings.Version || !d.Unsettled() {
+	if !c.isHome(r.Dataset) || r.Version != d.Settings.Version || !d.Converging() {
 		return void(Stale)
 	}
-	d.Settled, d.Route.From, d.opened = r.Version, d.Route.To, nil
+	d.Converged, d.Route.From, d.opened = r.Version, d.Route.To, nil
 	return c.commit(r.Dataset, d)
 }
 
@@ -113,14 +113,14 @@ func (r *Narrow) apply(c *Catalog) Verdict {
 func (r *Drop) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
 	inUse := d.Route.To != 1 || len(d.Blocks) > 0
-	if !d.Exists || r.Version != d.Settings.Version || d.Unsettled() || inUse && !d.Settings.Dropping {
+	if !d.Exists || r.Version != d.Settings.Version || d.Converging() || inUse && !d.Settings.Dropping {
 		return void(Stale)
 	}
 	if d.Settings.Dropping {
 		// The new version voids whatever was decided for the dropped dataset, such as a change of width.
 		fresh := d.Settings.AfterDrop()
 		fresh.Version++
-		d.Settings, d.Settled = fresh, fresh.Version
+		d.Settings, d.Converged = fresh, fresh.Version
 	}
 	if inUse {
 		return c.commit(r.Dataset, d)

@@ -43,7 +43,7 @@ func TestStoredHistoryOfLateTries(t *testing.T) {
 	adopt := Adopt{Dataset: id, Settings: settings, Route: Route{Change: 1, From: 1, To: 2}}
 	h.add(second, Applied, &Open{Adopt: adopt, Giver: home, Last: true, Reached: h.now.Add(time.Minute)})
 	h.add(second, KeyConflict, data(3, keyIn(1), 10*time.Second))
-	h.add(home, Applied, &Settle{Dataset: id, Version: 1})
+	h.add(home, Applied, &Converge{Dataset: id, Version: 1})
 	h.add(home, Applied, &Expire{Dataset: id, KeepFields: true})
 	h.add(home, Applied, &RuleRecord{Change: &rules.PutDashboard{Tenant: 7, Name: "d", Seen: h.last, Document: "{}"}, Call: NewCall(h.dated(0), 7, "dashboard", "d", "", "")})
 	h.add(home, Late, &RuleRecord{Change: &rules.PutRule{Rule: rules.ID{Tenant: 7, Name: "r"}, Seen: h.last, Definition: "{}"}, Call: NewCall(h.dated(time.Hour), 7, "rule", "r", "", "")})
@@ -51,7 +51,7 @@ func TestStoredHistoryOfLateTries(t *testing.T) {
 
 	settings.Version, settings.LastDrop, settings.Dropping, settings.DroppedBy = 2, 2, true, "token"
 	h.add(home, Applied, &Configure{Dataset: id, Settings: settings, Width: 1, Call: call(0, "drop", "drop")})
-	h.add(home, Applied, &Settle{Dataset: id, Version: 2})
+	h.add(home, Applied, &Converge{Dataset: id, Version: 2})
 	all := &Delete{Dataset: id, Where: "true", Covers: Always, Key: KeyOf("drop"), ForgetFields: true, DropVersion: 2}
 	h.add(home, Applied, all)
 	h.add(home, Stale, &Expire{Dataset: id, KeepFields: true})

@@ -48,10 +48,10 @@ func (q *AskRecentKeys) answer(m *Machine) {
 	slices.SortStableFunc(ids, func(a, b DatasetID) int {
 		return cmp.Compare(len(m.memories[a].batches.All()), len(m.memories[b].batches.All()))
 	})
-	all, room := map[DatasetID]recentKeys{}, MaxCheckpointKeys
+	all, capacity := map[DatasetID]recentKeys{}, MaxCheckpointKeys
 	for i, id := range ids {
-		all[id] = m.memories[id].recentKeys(c.shard, q.Through, room/(len(ids)-i))
-		room -= len(all[id].receipts)
+		all[id] = m.memories[id].recentKeys(c.shard, q.Through, capacity/(len(ids)-i))
+		capacity -= len(all[id].receipts)
 	}
 	body := codec.Encode(nil, func(c *codec.Codec) { codeRecentKeys(c, &all) })
 	digest := digestOf(body)

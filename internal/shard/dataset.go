@@ -159,15 +159,15 @@ type Metadata struct {
 	Exists bool
 	// Span is the size of the read set: see [Layout.ReadSet].
 	Span uint32
-	// Settled is the latest Settings.Version that the whole read set holds.
-	Settled uint64
+	// Converged is the latest Settings.Version that the whole read set holds.
+	Converged uint64
 
 	// Listed means something only in the tenant's directory shard.
 	Listed bool
 }
 
-// Unsettled reports whether a change of settings or width is unfinished.
-func (s Metadata) Unsettled() bool { return s.Settled != s.Settings.Version }
+// Converging reports whether a change of settings or width is unfinished.
+func (s Metadata) Converging() bool { return s.Converged != s.Settings.Version }
 
 // Dataset is one shard's part of a dataset. A copy is a snapshot: the elements
 // of its slices never change, and must not be changed.

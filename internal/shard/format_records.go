@@ -168,7 +168,7 @@ func (r *Open) code(c *codec.Codec) {
 	c.Sections(codec.ByTag(append(r.Settings.sections(), cursor, reachedSection(&r.Reached), keylessSection(&r.Keyless)))...)
 }
 
-func (r *Settle) code(c *codec.Codec) {
+func (r *Converge) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	codec.Number(c, &r.Version)
 }

@@ -14,7 +14,7 @@ func (s *Metadata) code(c *codec.Codec) {
 	s.Route.code(c)
 	c.Flag(&s.Exists)
 	codec.Number(c, &s.Span)
-	codec.Number(c, &s.Settled)
+	codec.Number(c, &s.Converged)
 	c.Flag(&s.Listed)
 }
 

@@ -32,7 +32,7 @@ func TestStoredHistoryOfAHeldRetention(t *testing.T) {
 	h.add(home, Applied, &Suspend{Round: 1})
 	settings.Version, settings.RetentionHeld = 1025, true
 	h.add(home, Applied, &Reconcile{
-		Round: 1, Dataset: id, Metadata: Metadata{Settings: settings, Route: Route{Change: 1024, From: 1, To: 1}, Exists: true, Span: 1, Settled: 1025},
+		Round: 1, Dataset: id, Metadata: Metadata{Settings: settings, Route: Route{Change: 1024, From: 1, To: 1}, Exists: true, Span: 1, Converged: 1025},
 		HomeLosses: h.machines[home].reconciliation.Losses,
 	})
 	h.add(home, Applied, &Resume{Round: 1})

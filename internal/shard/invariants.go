@@ -78,7 +78,7 @@ func (d *Dataset) brokenInvariant(c *Catalog, id DatasetID) string {
 	switch {
 	case c.isHome(id) && d.Span < c.layout.Span(max(d.Route.From, d.Route.To)):
 		return "the read set has every shard that may take a batch"
-	case c.isHome(id) && d.Route.Changing() && !d.Unsettled():
+	case c.isHome(id) && d.Route.Changing() && !d.Converging():
 		return "a change of width is settled only once its keys have moved"
 	case len(d.opened) > 0 && !d.Route.Changing():
 		return "givers are listed only during a change of width"

@@ -20,7 +20,7 @@ var kinds = [256]kindInfo{
 	6:  record[Configure](logtypes.Removes), // with the next four and NoteCall, the steps of a change of retention
 	7:  record[Adopt](logtypes.Removes),
 	8:  record[Open](logtypes.Removes),
-	9:  record[Settle](logtypes.Removes),
+	9:  record[Converge](logtypes.Removes),
 	10: record[Narrow](logtypes.Removes),
 	11: record[Drop](logtypes.Removes),
 	12: record[Enlist](logtypes.Removes),

@@ -147,7 +147,7 @@ func TestModelOfKeyHandover(t *testing.T) {
 		w.configure(2, 0)
 		growth := w.handover(w.adopt(), taker)
 		w.append(giver, growth)
-		w.append(w.home, &Settle{w.id, 1})
+		w.append(w.home, &Converge{w.id, 1})
 
 		var saved logtypes.Position
 		try := func(s logtypes.Shard) func() {
@@ -172,7 +172,7 @@ func TestModelOfKeyHandover(t *testing.T) {
 		return w, []actor{
 			{
 				func() { w.configure(1, 0); a = w.adopt() }, fence, read,
-				func() { w.append(taker, open); w.append(w.home, &Settle{w.id, 2}) },
+				func() { w.append(taker, open); w.append(w.home, &Converge{w.id, 2}) },
 				func() { w.resize(2) },
 			},
 			{try(giver), try(giver)},

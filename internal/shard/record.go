@@ -197,9 +197,9 @@ type Open struct {
 	Keyless logtypes.Time
 }
 
-// Settle tells the home shard that the whole read set holds a version of the
+// Converge tells the home shard that the whole read set holds a version of the
 // settings, and that every key has reached its shard.
-type Settle struct {
+type Converge struct {
 	Dataset DatasetID
 	Version uint64
 }
@@ -218,7 +218,7 @@ type Narrow struct {
 	Version uint64
 }
 
-// Drop makes a dataset not exist. It must have one partition, settled at
+// Drop makes a dataset not exist. It must have one partition, converged at
 // Version, and no blocks in any shard. If the settings say Dropping, it resets them and
 // raises their version, and blocks that have come since the drop's delete make a new dataset.
 type Drop struct {

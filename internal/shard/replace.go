@@ -58,8 +58,8 @@ func (c *Catalog) beginGeneration(d *Dataset) {
 	next := d.Settings
 	next.Version++
 	next.Generation = next.Version
-	if d.Span == 1 && !d.Unsettled() { // there is no other shard to tell
-		d.Settled = next.Version
+	if d.Span == 1 && !d.Converging() { // there is no other shard to tell
+		d.Converged = next.Version
 	}
 	c.takeSettings(d, next)
 }

@@ -41,7 +41,7 @@ func TestEveryPairOfSnapshotsRestoresSoundly(t *testing.T) {
 		handover := AskHandover{Dataset: id, Change: adopt.Route.Change}
 		handover.answer(h.machines[giver])
 		add(taker, &Open{Adopt: adopt, Giver: giver, Receipts: handover.Receipts, Horizon: handover.Horizon, Last: true})
-		add(home, &Settle{Dataset: id, Version: version})
+		add(home, &Converge{Dataset: id, Version: version})
 	}
 	write(home, 1)
 	write(home, 2)
@@ -83,7 +83,7 @@ func TestEveryPairOfSnapshotsRestoresSoundly(t *testing.T) {
 			}
 
 			metadata := machines[home].catalog.Dataset(id).Metadata
-			if len(machines[second].LiveBlocks()) > 0 && (!metadata.Exists || metadata.Span < 2) || metadata.Unsettled() || metadata.Route.Changing() {
+			if len(machines[second].LiveBlocks()) > 0 && (!metadata.Exists || metadata.Span < 2) || metadata.Converging() || metadata.Route.Changing() {
 				t.Errorf("%s: the metadata is %+v", pair, metadata)
 			}
 			if metadata.Exists && !machines[h.layout.Directory(7)].catalog.Dataset(id).Listed {

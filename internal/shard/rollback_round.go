@@ -76,7 +76,7 @@ func (m *Machine) AwaitsReconciliation() bool {
 // are among them because the home shard's span decides where they are copied to.
 func changesWhatARoundReads(record Record) bool {
 	switch record.(type) {
-	case *Data, *AbortKey, *Delete, *Configure, *Adopt, *Open, *Settle, *Narrow, *Drop, *Advance, *TakeSources, *ForgetSource, *ExpireSources:
+	case *Data, *AbortKey, *Delete, *Configure, *Adopt, *Open, *Converge, *Narrow, *Drop, *Advance, *TakeSources, *ForgetSource, *ExpireSources:
 		return true
 	}
 	return false
@@ -98,7 +98,7 @@ type Resume struct{ Round uint64 }
 type Reconcile struct {
 	Round   uint64
 	Dataset DatasetID
-	// Metadata must be settled. Its Listed is ignored.
+	// Metadata must be converged. Its Listed is ignored.
 	Metadata Metadata
 	// Forget names the losses whose receipts the shard is to drop.
 	Forget []Loss
@@ -187,7 +187,7 @@ func (r *Reconcile) apply(c *Catalog) Verdict {
 	c.takeSettings(d, r.Metadata.Settings)
 	d.Route, d.opened = r.Metadata.Route, nil
 	if c.isHome(r.Dataset) {
-		d.Exists, d.Span, d.Settled = r.Metadata.Exists, r.Metadata.Span, r.Metadata.Settings.Version
+		d.Exists, d.Span, d.Converged = r.Metadata.Exists, r.Metadata.Span, r.Metadata.Settings.Version
 	}
 	return c.commit(r.Dataset, d)
 }

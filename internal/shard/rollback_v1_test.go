@@ -86,7 +86,7 @@ func TestStoredHistoryOfABarOnBatches(t *testing.T) {
 	configure := func(s Settings) {
 		s.Requested = 1
 		h.add(home, Applied, &Configure{Dataset: id, Settings: s, Width: 1})
-		h.add(home, Applied, &Settle{Dataset: id, Version: s.Version})
+		h.add(home, Applied, &Converge{Dataset: id, Version: s.Version})
 	}
 	data(Applied, 1)
 	configure(Settings{Version: 1, BarsBatches: true})

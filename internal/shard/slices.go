@@ -60,10 +60,10 @@ func (s *Slice) Bytes() (bytes int64) {
 	return bytes
 }
 
-// HasRoomFor reports whether a dataset may have those slices. Their blobs may take half as many
+// HasCapacityFor reports whether a dataset may have those slices. Their blobs may take half as many
 // bytes as its blocks do, and their lists a fixed multiple of its list of blocks.
 // Records are judged by these figures, so they can't change without a new kind of record.
-func (d *Dataset) HasRoomFor(all []*Slice) bool {
+func (d *Dataset) HasCapacityFor(all []*Slice) bool {
 	bytes, entries := int64(1<<20), 8192+16*len(d.Blocks)
 	for _, b := range d.Blocks {
 		bytes += int64(b.Bytes / 2)
@@ -119,7 +119,7 @@ func (r *SaveSlice) apply(c *Catalog) Verdict {
 	added := r.Slice
 	added.Added = c.Time
 	replaced := func(s *Slice) bool { return slices.Contains(r.Replaces, s.Blob) }
-	if !d.HasRoomFor(append(slices.Clip(without(d.Slices, replaced)), &added)) {
+	if !d.HasCapacityFor(append(slices.Clip(without(d.Slices, replaced)), &added)) {
 		return void(OverQuota)
 	}
 	c.dropSlices(d, replaced)

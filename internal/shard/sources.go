@@ -248,7 +248,7 @@ func (r *TakeSources) apply(c *Catalog) Verdict {
 type ForgetSource struct {
 	Dataset DatasetID
 	Key     Key
-	// Change is that of the dataset's route, which must have been settled. A later one may have made new copies.
+	// Change is that of the dataset's route, which must have been converged. A later one may have made new copies.
 	Change uint64
 	Call   Call
 }

@@ -44,7 +44,7 @@ func TestStoredHistoryOfSources(t *testing.T) {
 	h.add(second, Applied, data(batch(moves, Offsets{From: 20, To: 30, Metadata: "c"})))
 	h.add(second, Applied, take) // a late copy changes nothing
 	h.add(second, KeyConflict, data(batch(moves, Offsets{From: 20, To: 30})))
-	h.add(home, Applied, &Settle{Dataset: id, Version: 1})
+	h.add(home, Applied, &Converge{Dataset: id, Version: 1})
 	h.pinState("sources", second)
 
 	heldUpBatch, heldUpForget := batch(moves, Offsets{From: 20, To: 30, Starts: true}), forget(moves, 1)

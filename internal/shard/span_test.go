@@ -14,7 +14,7 @@ func repeatAfterNarrowing(h *storedHistory, template Delete) (spans []uint32) {
 	home := h.layout.Home(id)
 	configure := func(version uint64, w Width) {
 		h.add(home, Applied, &Configure{Dataset: id, Settings: Settings{Version: version, Requested: w}, Width: w})
-		h.add(home, Applied, &Settle{Dataset: id, Version: version})
+		h.add(home, Applied, &Converge{Dataset: id, Version: version})
 	}
 	configure(1, 4)
 	for n := range 4 {

@@ -61,7 +61,7 @@ func (h *storedHistory) add(s logtypes.Shard, want Outcome, r Record) Verdict {
 
 // kindName is as the fixtures have it.
 func kindName(r any) string {
-	return strings.Replace(reflect.TypeOf(unwrapped(r)).Elem().Name(), "AbortKey", "Forgo", 1)
+	return strings.NewReplacer("AbortKey", "Forgo", "Converge", "Settle").Replace(reflect.TypeOf(unwrapped(r)).Elem().Name())
 }
 
 func (h *storedHistory) upload(n byte, from, to time.Duration) Upload {
@@ -130,7 +130,7 @@ func TestStoredHistoryOfVersion1(t *testing.T) {
 	handover.answer(h.machines[home])
 	h.add(second, Applied, &Open{Adopt: adopt, Giver: home, Receipts: handover.Receipts, Horizon: handover.Horizon, Last: true})
 	h.add(second, KeyConflict, data(keyIn(1), 13, h.upload(10, -time.Minute, 0)))
-	h.add(home, Applied, &Settle{Dataset: id, Version: 2})
+	h.add(home, Applied, &Converge{Dataset: id, Version: 2})
 	wide := Delete{Dataset: id, Where: "status >= 500", Key: KeyOf("wide"), KeyWindow: window}
 	h.add(home, Applied, &wide)
 	wide.Origin = h.last
@@ -138,7 +138,7 @@ func TestStoredHistoryOfVersion1(t *testing.T) {
 	h.add(home, Stale, &Narrow{Dataset: id, Change: adopt.Route.Change, Span: 1})
 
 	h.add(h.layout.Home(other), Applied, &Configure{Dataset: other, Settings: Settings{Version: 1, Requested: 1}, Width: 1})
-	h.add(h.layout.Home(other), Applied, &Settle{Dataset: other, Version: 1})
+	h.add(h.layout.Home(other), Applied, &Converge{Dataset: other, Version: 1})
 	h.add(h.layout.Home(other), Applied, &Drop{Dataset: other, Version: 1})
 	h.add(h.layout.Home(other), Applied, &Purge{Dataset: other})
 
@@ -203,13 +203,13 @@ func TestStoredHistoryOfCheckedDeletes(t *testing.T) {
 	adopt := Adopt{Dataset: id, Settings: settings, Route: Route{Change: 1, From: 1, To: 2}}
 	h.add(h.layout.Partition(id, 1), Applied, &adopt)
 	h.add(h.layout.Partition(id, 1), Applied, &Open{Adopt: adopt, Giver: home, Last: true})
-	h.add(home, Applied, &Settle{Dataset: id, Version: 1})
+	h.add(home, Applied, &Converge{Dataset: id, Version: 1})
 	h.add(home, Applied, data(1, 2*time.Hour))
 	h.add(home, Applied, &Expire{Dataset: id, KeepFields: true})
 	h.add(home, Stale, &Reexpire{Dataset: id, Kept: Interval{From: 1, To: 2}, KeepFields: true})
 	settings.Version, settings.Requested = 2, 1
 	h.add(home, Applied, &Configure{Dataset: id, Settings: settings, Width: 1})
-	h.add(home, Applied, &Settle{Dataset: id, Version: 2})
+	h.add(home, Applied, &Converge{Dataset: id, Version: 2})
 	h.add(home, Applied, &Narrow{Dataset: id, Change: 2, Span: 1, Fields: []Field{{Name: "user", Types: String}}})
 	if d := h.machines[home].catalog.Dataset(id); len(d.Blocks) != 0 || len(d.Fields) != 2 {
 		t.Errorf("%d blocks and the fields %v are left", len(d.Blocks), d.Fields)
@@ -309,7 +309,7 @@ func TestStoredHistoryOfAReconciliation(t *testing.T) {
 	h.add(home, Stale, &Suspend{Round: 2})
 	settings := Settings{Version: 1025, Requested: 2, EraseWithin: time.Hour}
 	mend := Reconcile{
-		Round: 1, Dataset: id, Metadata: Metadata{Settings: settings, Route: Route{Change: 1025, From: 2, To: 2}, Exists: true, Span: 2, Settled: 1025},
+		Round: 1, Dataset: id, Metadata: Metadata{Settings: settings, Route: Route{Change: 1025, From: 2, To: 2}, Exists: true, Span: 2, Converged: 1025},
 		Forget: []Loss{loss}, Receipts: []Receipt{{Key: keyIn(2), Content: 5, Shard: h.layout.Partition(id, 1), Position: 9, Kept: h.now}}, Horizon: 1,
 	}
 	h.add(home, Stale, &mend)
@@ -515,7 +515,7 @@ func TestStoredHistoryOfANarrowWithAVersion(t *testing.T) {
 	home := h.layout.Home(id)
 	configure := func(s Settings, w Width) {
 		h.add(home, Applied, &Configure{Dataset: id, Settings: s, Width: w})
-		h.add(home, Applied, &Settle{Dataset: id, Version: s.Version})
+		h.add(home, Applied, &Converge{Dataset: id, Version: s.Version})
 	}
 	configure(Settings{Version: 1, Requested: 4}, 4)
 	configure(Settings{Version: 2, Requested: 1}, 1)

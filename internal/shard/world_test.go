@@ -141,7 +141,7 @@ func (w *world) resize(width Width) {
 	a := w.adopt()
 	w.append(giver, &a)
 	w.append(taker, w.handover(a, giver))
-	w.append(w.home, &Settle{w.id, a.Settings.Version})
+	w.append(w.home, &Converge{w.id, a.Settings.Version})
 }
 
 // visible is what a query would find in a block.

@@ -102,7 +102,7 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 	case e.Op == OpCall:
 		v := e.call(a, b, c, w, m)
 		if len(v.Str()) >= longResultBytes {
-			pressure.MakeRoom(int64(len(v.Str())))
+			pressure.FreeCapacity(int64(len(v.Str())))
 		}
 		return m.read(v, w)
 	case a.IsNull():

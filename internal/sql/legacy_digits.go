@@ -22,15 +22,15 @@ var WithAllDigits = &Function{Params: takes(tAny), AcceptsNull: true}
 func (e *Expr) evalWithAllDigits(row []value.Value, w *Warnings, m *Meter) value.Value {
 	var raised Warnings
 	v := e.eval(row, &raised, m)
-	if !e.Legacy.Decides || raised&RoundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoRoomForFraction(row[slot]) }) {
+	if !e.Legacy.Decides || raised&RoundedDecimal != 0 || slices.ContainsFunc(e.Slots, func(slot int) bool { return hasNoCapacityForFraction(row[slot]) }) {
 		v = exactRun{row: row, w: &raised, m: m}.consume(e)
 	}
 	*w |= raised &^ RoundedDecimal
 	return v
 }
 
-// hasNoRoomForFraction reports whether v is an integer of more than the 15 digits that a float64 always keeps.
-func hasNoRoomForFraction(v value.Value) bool {
+// hasNoCapacityForFraction reports whether v is an integer of more than the 15 digits that a float64 always keeps.
+func hasNoCapacityForFraction(v value.Value) bool {
 	return v.Kind() == value.KindInt && Magnitude(v.Int()) >= 1e15
 }
 

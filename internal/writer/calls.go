@@ -201,7 +201,7 @@ func (c *Client) Shed(ctx context.Context, id shard.DatasetID, refusal error) er
 	if err := c.noteRefusedChange(ctx, id, shard.NewCall(date, id.Tenant, "dataset", id.Name, "", ""), true); err != nil {
 		return err
 	}
-	_, err = c.Settle(ctx, id) // one that got in before the note is finished
+	_, err = c.Converge(ctx, id) // one that got in before the note is finished
 	return cmp.Or(err, refusal)
 }
 
@@ -211,7 +211,7 @@ func (c *Client) unlessMade(ctx context.Context, id shard.DatasetID, call shard.
 	if err := c.UnlessSucceeded(ctx, c.Layout.Home(id), call, refusal); err != nil {
 		return shard.Metadata{}, err
 	}
-	return c.Settle(ctx, id)
+	return c.Converge(ctx, id)
 }
 
 // stepOfCall is step for a record that has a Call. If an earlier try has made that call, it succeeds and changes nothing.
@@ -220,7 +220,7 @@ func (c *Client) stepOfCall(ctx context.Context, id shard.DatasetID, r shard.Rec
 	_, isNote := r.(*shard.NoteCall)
 	switch {
 	case err == nil && result.Outcome == shard.Applied && result.First != 0 && isNote:
-		_, err = c.Settle(ctx, id) // that try may have begun its work since this one looked
+		_, err = c.Converge(ctx, id) // that try may have begun its work since this one looked
 		return err
 	case err != nil || result.Outcome == shard.Applied:
 		return err

@@ -120,7 +120,7 @@ func TestAFirstTryNeverStrikesAfterItsRepeat(t *testing.T) {
 					before := w.blocks()
 					close(wake)
 					<-result
-					if s := must(w.Settle(t.Context(), id)); w.blocks() != before || s.Settings.Retention != 0 || s.Route.To != 4 {
+					if s := must(w.Converge(t.Context(), id)); w.blocks() != before || s.Settings.Retention != 0 || s.Route.To != 4 {
 						t.Errorf("a %s with key %q woke at step %d, and left %d of %d blocks, and %+v", name, key, step, w.blocks(), before, s)
 					}
 				})
@@ -277,7 +277,7 @@ func TestADeleteDuringADropSparesTheNextDataset(t *testing.T) {
 			}
 			var result chan error
 			stopped, result = w.stopAt(step, "", deletion, func() error { <-wake; return nil })
-			must(w.Settle(ctx, id))
+			must(w.Converge(ctx, id))
 			if err := deletion(ctx, w.Client); !apierr.Is(err, apierr.NotFound) {
 				t.Errorf("the repeat at step %d gave %v", step, err)
 			}
@@ -296,7 +296,7 @@ func TestADropThatIsCutOffIsWholeOrNothing(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
 			w := newWide(t)
 			stopped, _ = w.stopAt(step, "", drop, func() error { return log.ErrUnavailable })
-			s := must(w.Settle(t.Context(), id))
+			s := must(w.Converge(t.Context(), id))
 			untouched := s.Exists && w.blocks() == 24 && s.Settings.Retention == 24*time.Hour && s.Route.To == 4
 			if gone := !s.Exists && w.blocks() == 0 && s.Settings.Retention == 0; !gone && !untouched {
 				t.Errorf("step %d left %d blocks, and %+v", step, w.blocks(), s)
@@ -388,7 +388,7 @@ func (w *wide) wantSpared(what string, wake chan struct{}, result chan error) {
 	before := w.blocks()
 	close(wake)
 	err := <-result
-	if s := must(w.Settle(w.t.Context(), id)); w.blocks() != before || s.Settings.Retention != 0 {
+	if s := must(w.Converge(w.t.Context(), id)); w.blocks() != before || s.Settings.Retention != 0 {
 		w.t.Errorf("%s left %d of %d blocks, and a retention of %v: %v", what, w.blocks(), before, s.Settings.Retention, err)
 	}
 }
@@ -443,7 +443,7 @@ func resize(ctx context.Context, c *Client, to shard.Width) error {
 // wantWidth fails the test unless the dataset has 4 partitions.
 func (w *wide) wantWidth(what string, err error) {
 	w.t.Helper()
-	if s := must(w.Settle(w.t.Context(), id)); s.Route.To != 4 {
+	if s := must(w.Converge(w.t.Context(), id)); s.Route.To != 4 {
 		w.t.Errorf("%s has left %d partitions: %v", what, s.Route.To, err)
 	}
 }

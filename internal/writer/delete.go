@@ -236,7 +236,7 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 	}
 	if slices.Contains(positions, 0) {
 		// The drop takes all that this delete would have, but only once it is finished.
-		s, err := c.Settle(ctx, record.Dataset)
+		s, err := c.Converge(ctx, record.Dataset)
 		if err != nil {
 			return nil, err
 		}
@@ -379,7 +379,7 @@ func notFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no
 // Drop deletes a dataset's events and settings. A batch that arrives meanwhile
 // is either deleted with the rest, or creates the dataset anew. The caller is as in Deletion.
 //
-// One record begins the drop, and from then on Settle finishes it, on whichever node.
+// One record begins the drop, and from then on Converge finishes it, on whichever node.
 func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) error {
 	call, err := c.callOn(ctx, id, shard.DropContent, idempotency.AllAspects)
 	if err != nil {
@@ -399,7 +399,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	}
 	for existed := s.Exists; err == nil || errors.Is(err, errOvertaken); {
 		// A drop that is under way may have passed events that this one must take.
-		s, err = c.Settle(ctx, id)
+		s, err = c.Converge(ctx, id)
 		if err != nil {
 			return err
 		}
@@ -410,7 +410,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 			}
 			if call.Key == (shard.Key{}) && (err == nil || apierr.Is(err, apierr.NotFound)) {
 				// The note stops an identical call that has yet to begin. One that has begun since the last look would take later batches.
-				_, unfinished := c.Settle(ctx, id)
+				_, unfinished := c.Converge(ctx, id)
 				return cmp.Or(unfinished, err)
 			}
 			return err
@@ -422,7 +422,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 		begin.Settings.DropKey = call.Key
 		err = c.stepOfCall(ctx, id, begin)
 		if err == nil {
-			if _, err := c.Settle(ctx, id); err != nil {
+			if _, err := c.Converge(ctx, id); err != nil {
 				return apierr.New(apierr.Unavailable, "the drop has begun, and will be finished once all shards answer: %v", err)
 			}
 			return nil
@@ -431,7 +431,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	return err
 }
 
-// finishDrop is for a settled dataset that is being dropped. All who help write the same delete,
+// finishDrop is for a converged dataset that is being dropped. All who help write the same delete,
 // so each shard takes it once, and none takes it after the settings' version has moved on.
 func (c *Client) finishDrop(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
 	all := *shard.DeleteOfDrop(id, s.Settings.Version)

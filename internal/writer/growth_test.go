@@ -36,7 +36,7 @@ func TestABatchWaitsOnlyForItsOwnHandover(t *testing.T) {
 		if to := must(c.Route(ctx, id, shard.KeyOf(keyOf(3)))); time.Since(began) > 0 || to != c.Layout.Partition(id, 1) {
 			t.Errorf("after %v, a key that is not fenced went to shard %d", time.Since(began), to)
 		}
-		must(c.Settle(ctx, id))
+		must(c.Converge(ctx, id))
 		if again, duplicate := send(ctx, c, keyOf(3)); !duplicate || again != first {
 			t.Errorf("its receipt was %v, and after the change %v", first, again)
 		}

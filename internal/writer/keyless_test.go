@@ -43,7 +43,7 @@ func TestAChangeOutlastsTheFirstTryOfTheCallBeforeIt(t *testing.T) {
 						seen := sent.Add(min(time.Since(sent), clock.UnnoticedStall-1))
 						_ = first(clock.WithArrival(ctx, clock.Arrival{Between: func() (time.Time, time.Time) { return seen, time.Now() }}), w.first)
 					}
-					if got := must(w.Settle(ctx, id)); got.Settings != want.Settings || got.Exists != want.Exists {
+					if got := must(w.Converge(ctx, id)); got.Settings != want.Settings || got.Exists != want.Exists {
 						t.Errorf("a %s with key %q was undone by a try that woke at step %d: %+v", name, key, step, got)
 					}
 				})
@@ -135,7 +135,7 @@ func TestACallThatFindsItsJobDoneIsNotUndone(t *testing.T) {
 					close(wake)
 					calls.Wait()
 					stopped = int(steps.Load()) > step
-					if got := must(w.Settle(ctx, id)).Route.To; got != 8 {
+					if got := must(w.Converge(ctx, id)).Route.To; got != 8 {
 						t.Errorf("a first try that paused at step %d has left %d partitions", step, got)
 					}
 				})

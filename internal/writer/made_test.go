@@ -56,7 +56,7 @@ func TestADropIsAnsweredOnlyOnceItIsFinished(t *testing.T) {
 						return
 					}
 					send(ctx, w.Client, "after")
-					must(w.Settle(ctx, id))
+					must(w.Converge(ctx, id))
 					if n := w.blocks(); n != 1 {
 						t.Errorf("existed %v, step %d, %v: after the drop's answer a batch was saved, and %d are left", existed, step, failure, n)
 					}
@@ -89,7 +89,7 @@ func TestAChangeIsAnsweredOnlyOnceAllShardsHaveIt(t *testing.T) {
 			w.beginOnly("key", create)
 			close(wake)
 			err := <-result
-			if s := must(w.Metadata(t.Context(), id)); err == nil && (s.Unsettled() || told.Route.To != 2) {
+			if s := must(w.Metadata(t.Context(), id)); err == nil && (s.Converging() || told.Route.To != 2) {
 				t.Errorf("step %d: it was told of %d partitions, with the route %+v", step, told.Route.To, s.Route)
 			}
 		})

@@ -205,7 +205,7 @@ func (p pair) run(t *testing.T) (held [3]bool) {
 		return held
 	}
 	if strings.HasPrefix(p.call, "delete") && p.state == "half dropped" {
-		must(w.Settle(ctx, id)) // nobody was told that the drop is done, so it may take any batch
+		must(w.Converge(ctx, id)) // nobody was told that the drop is done, so it may take any batch
 	}
 	if p.call == "put" || p.call == "put if there" {
 		must(w.Configure(clocktest.Arrive(ctx, "later"), id, Change{Retention: new(time.Minute)}))
@@ -214,7 +214,7 @@ func (p pair) run(t *testing.T) (held [3]bool) {
 	before := must(w.Metadata(ctx, id))
 	_ = tries[0].finish()
 	synctest.Wait()
-	after := must(w.Settle(ctx, id))
+	after := must(w.Converge(ctx, id))
 	for _, s := range w.Layout.ReadSet(id, after.Span) {
 		for _, b := range w.part(s).Blocks {
 			later = slices.DeleteFunc(later, func(at logtypes.Time) bool { return at == b.MinTime })

@@ -55,7 +55,7 @@ func (s *story) checkBatchesStay() {
 		s.nextKeyOf(1 - partition)
 		want = append(want, s.do("batch", 1))
 	}
-	if m := must(s.Settle(s.t.Context(), id)); m.Settings.BarsBatches || !slices.Equal(s.batches(), want) {
+	if m := must(s.Converge(s.t.Context(), id)); m.Settings.BarsBatches || !slices.Equal(s.batches(), want) {
 		s.t.Errorf("of the batches %v, %v are left, under %+v", want, s.batches(), m.Settings)
 	}
 }
@@ -103,7 +103,7 @@ func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
 				m.Settings.BarsBatches = true
 				m.Settings.Version++
 				must(s.Append(ctx, s.Layout.Home(id), &shard.Configure{Dataset: id, Settings: m.Settings, Width: m.Route.To}))
-				must(s.Settle(ctx, id))
+				must(s.Converge(ctx, id))
 				if lifted {
 					must(0, s.clearFlag(ctx, id, func(s *shard.Settings) *bool { return &s.BarsBatches }))
 				} else {
@@ -124,9 +124,9 @@ func TestBatchesGoOnAfterASetbackInTheRepeatOfADrop(t *testing.T) {
 	}
 }
 
-// An earlier build put a bar up, and died before or after it had settled that. A batch that meets it calls clearFlag.
+// An earlier build put a bar up, and died before or after it had converged that. A batch that meets it calls clearFlag.
 func TestAShardThatIsDownKeepsNoBarUpInTheOthers(t *testing.T) {
-	for _, settled := range []bool{true, false} {
+	for _, converged := range []bool{true, false} {
 		simtime.Test(t, func(t *testing.T) {
 			s, ctx := newStory(t), t.Context()
 			s.widen(2)
@@ -134,8 +134,8 @@ func TestAShardThatIsDownKeepsNoBarUpInTheOthers(t *testing.T) {
 			m.Settings.BarsBatches = true
 			m.Settings.Version++
 			must(s.Append(ctx, s.Layout.Home(id), &shard.Configure{Dataset: id, Settings: m.Settings, Width: m.Route.To}))
-			if settled {
-				must(s.Settle(ctx, id))
+			if converged {
+				must(s.Converge(ctx, id))
 			}
 			s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
 				if call.Shard == s.Layout.Partition(id, 1) {

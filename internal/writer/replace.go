@@ -37,8 +37,8 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 		return saved, err
 	}
 	s, err := c.Metadata(ctx, id)
-	if err == nil && s.Unsettled() {
-		_, err = c.settleThrough(ctx, id, s.Settings.Version) // later replacements may never let up
+	if err == nil && s.Converging() {
+		_, err = c.convergeThrough(ctx, id, s.Settings.Version) // later replacements may never let up
 	}
 	return saved, err
 }

@@ -101,7 +101,7 @@ func TestAReplacementFinishesADropAndOutlivesIt(t *testing.T) {
 			s.do("batch", 8)
 			s.dieAfter(calls, func() { _ = s.try("drop") })
 			n := s.do("replacement", 1)
-			must(s.Settle(t.Context(), id))
+			must(s.Converge(t.Context(), id))
 			if got, ok := s.read(s.now()); !ok || !slices.Equal(got, []int{n}) || len(must(s.List(t.Context(), id.Tenant))) != 1 {
 				t.Errorf("after %d steps of a drop there are %v", calls, got)
 			}

@@ -168,7 +168,7 @@ func (c *Client) help(ctx context.Context, id shard.DatasetID, k *knowledge, giv
 	defer k.helping.Delete(giver)
 	ctx, cancel := context.WithTimeout(ctx, helpTimeout)
 	defer cancel()
-	if s, err := c.Metadata(ctx, id); err == nil && s.Unsettled() && c.Layout.Offset(id, giver) < s.Span {
+	if s, err := c.Metadata(ctx, id); err == nil && s.Converging() && c.Layout.Offset(id, giver) < s.Span {
 		_ = c.spread(ctx, id, s, []logtypes.Shard{giver})
 	}
 }

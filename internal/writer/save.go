@@ -156,7 +156,7 @@ func (c *Client) AbortKey(ctx context.Context, id shard.DatasetID, key shard.Key
 		return false, err
 	}
 	s, err := c.Metadata(ctx, id)
-	for ; err == nil; s, err = c.Settle(ctx, id) {
+	for ; err == nil; s, err = c.Converge(ctx, id) {
 		record := shard.AbortKey{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow, Witnessed: c.Clock.Witnessed()}
 		if isUnborn(s) {
 			record.Selection = 0

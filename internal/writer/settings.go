@@ -104,7 +104,7 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 	}
 	var refusal error // once it is noted
 	for metered, waited := true, false; ; {
-		s, err := c.Settle(ctx, id)
+		s, err := c.Converge(ctx, id)
 		if err != nil {
 			return s, err
 		}
@@ -177,7 +177,7 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 		r.Call = call
 		switch err := c.stepOfCall(ctx, id, r); {
 		case err == nil:
-			return c.Settle(ctx, id)
+			return c.Converge(ctx, id)
 		case !errors.Is(err, errOvertaken):
 			return s, err
 		}
@@ -230,7 +230,7 @@ func (c *Client) TellOfDrop(ctx context.Context, id shard.DatasetID, to logtypes
 	if err != nil || s.Settings.LastDrop <= there.Settings.Version || there.Settings.Version == 0 {
 		return err
 	}
-	if s.Unsettled() || s.Settings.Dropping || c.Layout.Offset(id, to) < s.Span {
+	if s.Converging() || s.Settings.Dropping || c.Layout.Offset(id, to) < s.Span {
 		return nil // a change is under way, or the shard hears of changes anyway
 	}
 	_, err = c.Append(ctx, to, &shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}) // void only if it has later ones
@@ -241,7 +241,7 @@ func (c *Client) TellOfDrop(ctx context.Context, id shard.DatasetID, to logtypes
 // are no longer those that the decision rested on.
 func (c *Client) Resize(ctx context.Context, id shard.DatasetID, seen shard.Settings, w shard.Width) error {
 	s, err := c.Metadata(ctx, id)
-	if err != nil || s.Settings != seen || s.Unsettled() {
+	if err != nil || s.Settings != seen || s.Converging() {
 		return err
 	}
 	if err := c.prepareShards(ctx, id, s, w); err != nil {
@@ -251,26 +251,26 @@ func (c *Client) Resize(ctx context.Context, id shard.DatasetID, seen shard.Sett
 	if _, err := c.Append(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: seen, Width: w}); err != nil {
 		return err
 	}
-	_, err = c.Settle(ctx, id)
+	_, err = c.Converge(ctx, id)
 	return err
 }
 
-// Settle finishes any change of settings or width, or drop, whoever began it.
-func (c *Client) Settle(ctx context.Context, id shard.DatasetID) (shard.Metadata, error) {
-	return c.settleThrough(ctx, id, math.MaxUint64)
+// Converge finishes any change of settings or width, or drop, whoever began it.
+func (c *Client) Converge(ctx context.Context, id shard.DatasetID) (shard.Metadata, error) {
+	return c.convergeThrough(ctx, id, math.MaxUint64)
 }
 
-// settleThrough is Settle, but stops once every shard has a version of the settings.
-func (c *Client) settleThrough(ctx context.Context, id shard.DatasetID, version uint64) (shard.Metadata, error) {
+// convergeThrough is Converge, but stops once every shard has a version of the settings.
+func (c *Client) convergeThrough(ctx context.Context, id shard.DatasetID, version uint64) (shard.Metadata, error) {
 	for {
 		s, err := c.Metadata(ctx, id)
 		switch {
-		case err != nil || s.Settled >= version:
+		case err != nil || s.Converged >= version:
 			return s, err
-		case s.Unsettled():
+		case s.Converging():
 			err = c.spread(ctx, id, s, c.Layout.ReadSet(id, s.Span))
 			if err == nil {
-				err = c.step(ctx, c.Layout.Home(id), &shard.Settle{Dataset: id, Version: s.Settings.Version})
+				err = c.step(ctx, c.Layout.Home(id), &shard.Converge{Dataset: id, Version: s.Settings.Version})
 			}
 		case s.Settings.Dropping:
 			err = c.finishDrop(ctx, id, s)
@@ -423,7 +423,7 @@ func (c *Client) lacking(ctx context.Context, id shard.DatasetID, taker logtypes
 }
 
 // Narrow takes out of the read set the shards that a shrunken dataset has no
-// more blocks in. s must be a settled metadata from the home shard.
+// more blocks in. s must be a converged metadata from the home shard.
 func (c *Client) Narrow(ctx context.Context, id shard.DatasetID, s shard.Metadata) error {
 	span, needed := s.Span, c.Layout.Span(s.Route.To)
 	for stride := uint32(1); span > needed; stride = min(2*stride, fanOut) {
@@ -470,14 +470,14 @@ func (c *Client) ResumeRetention(ctx context.Context, id shard.DatasetID) error 
 // clearFlag clears one of a dataset's settings. It can't undo a change that is made meanwhile.
 func (c *Client) clearFlag(ctx context.Context, id shard.DatasetID, flag func(*shard.Settings) *bool) error {
 	for {
-		// Settling comes last, so that a shard that is down keeps the flag set in no other.
+		// Converging comes last, so that a shard that is down keeps the flag set in no other.
 		s, err := c.Metadata(ctx, id)
 		if err == nil && s.Exists && *flag(&s.Settings) && !s.Settings.Dropping {
 			s.Settings.Version, *flag(&s.Settings) = s.Settings.Version+1, false
 			err = c.step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To})
 		}
 		if err == nil || errors.Is(err, errOvertaken) {
-			s, err = c.Settle(ctx, id)
+			s, err = c.Converge(ctx, id)
 		}
 		if err != nil || !s.Exists || !*flag(&s.Settings) {
 			return err

@@ -93,7 +93,7 @@ func (c *Client) AllowStart(ctx context.Context, lacking *shard.AskSource, o *sh
 			o.Starts, o.LastDrop = true, settings.LastDrop
 			return true, nil
 		}
-		if _, err := c.Settle(ctx, id); err != nil {
+		if _, err := c.Converge(ctx, id); err != nil {
 			return false, err
 		}
 	}
@@ -139,7 +139,7 @@ func (c *Client) ForgetSource(ctx context.Context, id shard.DatasetID, key shard
 }
 
 func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard.Key, call shard.Call) error {
-	s, err := c.Settle(ctx, id)
+	s, err := c.Converge(ctx, id)
 	if err != nil {
 		return err
 	}

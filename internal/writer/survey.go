@@ -223,7 +223,7 @@ func (c *Client) Receipt(ctx context.Context, id shard.DatasetID, key shard.Key)
 				return q.Receipt, q.Known, err
 			}
 		}
-		_, err = c.Settle(ctx, id)
+		_, err = c.Converge(ctx, id)
 		if err != nil {
 			return receipt, false, err
 		}

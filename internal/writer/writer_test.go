@@ -68,7 +68,7 @@ func TestKeysSurviveEveryWidth(t *testing.T) {
 		c, _ := newClient(shards)
 		first := map[int]receipt{}
 		for i, width := range []shard.Width{1, 32, 8192, 4, 16, 1} {
-			if s := must(c.Configure(t.Context(), id, Change{Partitions: &width})); s.Route.To != width || s.Unsettled() {
+			if s := must(c.Configure(t.Context(), id, Change{Partitions: &width})); s.Route.To != width || s.Converging() {
 				t.Fatalf("%+v", s)
 			}
 			sendAll(t, c, 100*(i+1), first)

@@ -58,7 +58,7 @@ func (b *backups) start(pause time.Duration) (stop func()) {
 				return
 			case <-time.After(pause):
 			}
-			limit := drive.Patience
+			limit := drive.Timeout
 			if try%killedEvery == 0 {
 				limit = time.Duration(100+try*37%400) * time.Millisecond
 			}
@@ -66,7 +66,7 @@ func (b *backups) start(pause time.Duration) (stop func()) {
 			if err != nil {
 				b.failed++
 			}
-			if err != nil && limit == drive.Patience {
+			if err != nil && limit == drive.Timeout {
 				fmt.Printf("%v a backup failed: %.300v\n", b.record.Now(), err)
 			}
 		}
@@ -142,7 +142,7 @@ func (b *backups) restore(d *drive.Driver, taken numberedBackup) error {
 		cancel()
 		_ = up.Wait() // it was told to stop
 	}()
-	for deadline := time.Now().Add(drive.Patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+	for deadline := time.Now().Add(drive.Timeout); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
 		text, _ := os.ReadFile(filepath.Join(dir, "cluster.json")) // it appears once the cluster serves
 		var cluster struct{ URL string }
 		if json.Unmarshal(text, &cluster) == nil {

@@ -64,7 +64,7 @@ func (f *loadFlags) chooseClients(canBackUp bool) error {
 
 // connect waits for a cluster, and creates the run's datasets in it.
 func (f loadFlags) connect(t *nemesis.Topology, record *history.Recorder) (*drive.Driver, error) {
-	if err := t.AwaitRepair(drive.Patience); err != nil {
+	if err := t.AwaitRepair(drive.Timeout); err != nil {
 		return nil, fmt.Errorf("the cluster did not start: %w", err)
 	}
 	return drive.New(drive.Config{
@@ -88,7 +88,7 @@ func nodesOf(t *nemesis.Topology) (nodes drive.Nodes) {
 // finish checks a cluster whose faults are over, and stops its clients.
 func finish(d *drive.Driver, stop func(time.Duration) bool, record *history.Recorder) {
 	d.CheckHealthy()
-	if settle(d, stop, record) {
+	if converge(d, stop, record) {
 		d.Audit()
 		d.CheckExpiry()
 		time.Sleep(3 * time.Second) // for the last blocks to be compacted
@@ -96,10 +96,10 @@ func finish(d *drive.Driver, stop func(time.Duration) bool, record *history.Reco
 	}
 }
 
-// settle stops the clients, and reports whether all their keyed requests were acknowledged. If that was late the run fails, but its answers can be judged.
-func settle(d *drive.Driver, stop func(time.Duration) bool, record *history.Recorder) bool {
+// converge stops the clients, and reports whether all their keyed requests were acknowledged. If that was late the run fails, but its answers can be judged.
+func converge(d *drive.Driver, stop func(time.Duration) bool, record *history.Recorder) bool {
 	began := time.Now()
-	inTime := stop(drive.Patience)
+	inTime := stop(drive.Timeout)
 	took := time.Since(began).Round(time.Second)
 	fmt.Println(record.Now(), "the clients took", took, "to stop")
 	if d.GaveUp() {
@@ -136,7 +136,7 @@ func (c *driveCommand) Run() error {
 	stop := d.Start(true)
 	fmt.Println("driving; every fault must be healed by", record.Now().Add(c.Duration))
 	time.Sleep(c.Duration)
-	if err := errors.Join(t.AwaitRepair(drive.Patience), d.AwaitService()); err != nil {
+	if err := errors.Join(t.AwaitRepair(drive.Timeout), d.AwaitService()); err != nil {
 		record.Lapse(history.Recovers, "at the end: %v", err)
 	}
 	finish(d, stop, record)

@@ -149,14 +149,14 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		stopBackups = operator.start(c.Hold * time.Duration(2*max(1, c.Ease)))
 	}
 	err = cluster.Run(nemesis.Schedule{
-		Seed: c.Seed, Kinds: c.Faults, Then: c.Then, Length: c.Duration, Hold: c.Hold, Rest: c.Rest, Patience: drive.Patience,
+		Seed: c.Seed, Kinds: c.Faults, Then: c.Then, Length: c.Duration, Hold: c.Hold, Rest: c.Rest, Timeout: drive.Timeout,
 		Clients: clients{d}, Record: record, Progress: os.Stdout,
 		Enough: func() bool { return d.HasEnough(judge.LeastPerDataset) },
 	})
 	stopBackups()
 	if errors.Is(err, nemesis.ErrStuck) {
 		// The run has failed. What is left to learn is whether the cluster serves without load, and whether its answers were exact.
-		if settle(d, stop, record) {
+		if converge(d, stop, record) {
 			d.Audit()
 		}
 	} else if err != nil {
@@ -235,7 +235,7 @@ func (c *runCommand) doom(cluster *nemesis.Cluster, d *drive.Driver, record *his
 	err := cluster.Doom(c.Doom, c.Seed, record, func() {
 		stop := d.Start(true)
 		_ = d.AwaitService() // the judge counts what was served
-		stop(drive.Patience)
+		stop(drive.Timeout)
 	})
 	for _, withWriters := range []bool{false, true} {
 		stop := d.Start(withWriters)

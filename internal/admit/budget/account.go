@@ -54,9 +54,9 @@ func (a *Account) Part() *Account {
 	return &Account{pool: a.pool, tenant: a.tenant, priority: a.priority, limit: a.limit, whole: a}
 }
 
-// LeaveRoomFor lowers the limit to what can be had while the same query keeps so many bytes
+// LeaveCapacityFor lowers the limit to what can be had while the same query keeps so many bytes
 // in other accounts, or it would wait for itself. Nothing else may be using the account.
-func (a *Account) LeaveRoomFor(bytes int64) {
+func (a *Account) LeaveCapacityFor(bytes int64) {
 	if limits := &a.pool.limits; bytes > limits.Idle {
 		a.limit = max(min(a.limit, limits.Share+limits.Idle-bytes, a.share-bytes), 1)
 	}
@@ -64,12 +64,12 @@ func (a *Account) LeaveRoomFor(bytes int64) {
 
 // Reopen is for a query that met ErrBusy. It closes the account, and waits for one in which
 // twice as much is sure to be had. Of one priority, the smallest requests go first.
-// If ctx ends first, the error is ErrBusy. kept is as for LeaveRoomFor.
+// If ctx ends first, the error is ErrBusy. kept is as for LeaveCapacityFor.
 func (a *Account) Reopen(ctx context.Context, kept int64) (*Account, error) {
 	a.Close()
 	p := a.pool
 	next := &Account{pool: p, tenant: a.tenant, priority: a.priority, limit: a.limit, share: a.share, granted: make(chan struct{})}
-	next.LeaveRoomFor(kept)
+	next.LeaveCapacityFor(kept)
 	p.mu.Lock()
 	next.reserved = min(2*a.peak, next.limit)
 	p.waits++
@@ -114,7 +114,7 @@ func (a *Account) Grow(n int64) error {
 	large := a.peak > a.pool.Largest()/largeShare
 	a.pool.mu.Unlock()
 	if err == nil && n > 0 && large {
-		pressure.MakeRoom(n)
+		pressure.FreeCapacity(n)
 	}
 	return err
 }

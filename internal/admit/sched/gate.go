@@ -19,10 +19,10 @@ type Gate struct {
 	timeout  time.Duration
 
 	mu            sync.Mutex
-	rules, others room
+	rules, others occupancy
 }
 
-type room struct {
+type occupancy struct {
 	inside  int // running or waiting
 	tenants map[admit.Tenant]*line
 }
@@ -56,7 +56,7 @@ func NewGate(capacity int, timeout time.Duration) *Gate {
 	return g
 }
 
-func (g *Gate) roomFor(p admit.Priority) *room {
+func (g *Gate) occupancyOf(p admit.Priority) *occupancy {
 	if p == admit.Alert {
 		return &g.rules
 	}
@@ -88,7 +88,7 @@ func (g *Gate) EnterWithin(ctx context.Context, id admit.Tenant, p admit.Priorit
 	if len(w.verdict) > 0 {
 		return <-w.verdict // It came just now.
 	}
-	r := g.roomFor(p)
+	r := g.occupancyOf(p)
 	l := r.tenants[id]
 	l.waiters = slices.DeleteFunc(l.waiters, func(other *waiter) bool { return other == w })
 	r.inside--
@@ -99,7 +99,7 @@ func (g *Gate) EnterWithin(ctx context.Context, id admit.Tenant, p admit.Priorit
 func (g *Gate) join(id admit.Tenant, p admit.Priority, limit int, mayWait bool) (*waiter, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r := g.roomFor(p)
+	r := g.occupancyOf(p)
 	l := r.tenants[id]
 	if l == nil {
 		l = &line{}
@@ -137,7 +137,7 @@ func (g *Gate) join(id admit.Tenant, p admit.Priority, limit int, mayWait bool) 
 func (g *Gate) Leave(id admit.Tenant, p admit.Priority) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	r := g.roomFor(p)
+	r := g.occupancyOf(p)
 	r.inside--
 	l := r.tenants[id]
 	l.running--

@@ -13,8 +13,8 @@ import (
 
 const (
 	memoryJobs, begunJobs = 8, 2
-	// MemoryPatience is how long one of a crowd waits for its first turn.
-	MemoryPatience = time.Second
+	// MemoryTimeout is how long one of a crowd waits for its first turn.
+	MemoryTimeout = time.Second
 )
 
 // InCrowd reports whether the job may be refused, and is one of many.

@@ -81,12 +81,12 @@ func (m Message) EndIn(rule *rules.Rule) (end Message, ended bool) {
 
 // clipAll returns as much of some pairs as fits in maxDetailBytes.
 func clipAll(pairs []pair) map[string]string {
-	object, room := map[string]string{}, maxDetailBytes
+	object, capacity := map[string]string{}, maxDetailBytes
 	for _, p := range pairs {
-		room -= len(p.name) + 1
-		if room > 0 {
-			object[p.name] = clip(p.text, room/2)
-			room -= len(object[p.name])
+		capacity -= len(p.name) + 1
+		if capacity > 0 {
+			object[p.name] = clip(p.text, capacity/2)
+			capacity -= len(object[p.name])
 		}
 	}
 	return object

@@ -54,7 +54,7 @@ func (m Message) annotations() (annotations map[string]string) {
 	if !strings.Contains(m.set.Annotations, "{{") {
 		return annotations
 	}
-	labels, values, room := m.labels(), pairsOf(m.change.Values), maxQuotedBytes
+	labels, values, capacity := m.labels(), pairsOf(m.change.Values), maxQuotedBytes
 	for _, name := range slices.Sorted(maps.Keys(annotations)) {
 		annotations[name] = placeholder.ReplaceAllStringFunc(annotations[name], func(found string) (text string) {
 			switch parts := placeholder.FindStringSubmatch(found); {
@@ -65,8 +65,8 @@ func (m Message) annotations() (annotations map[string]string) {
 			case len(values) > 0:
 				text = values[0].text
 			}
-			text = clip(text, room)
-			room -= len(text)
+			text = clip(text, capacity)
+			capacity -= len(text)
 			return text
 		})
 	}

@@ -211,15 +211,15 @@ func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (inge
 	}
 	var saves errgroup.Group
 	saves.SetLimit(concurrentIndexes)
-	room := semaphore.NewWeighted(concurrentBytes)
+	capacity := semaphore.NewWeighted(concurrentBytes)
 	for index, items := range batches {
 		if index == first {
 			continue
 		}
 		size := int64(min(sizeOf(items), concurrentBytes))
-		_ = room.Acquire(context.Background(), size) // the saves before it end with ctx
+		_ = capacity.Acquire(context.Background(), size) // the saves before it end with ctx
 		saves.Go(func() error {
-			defer room.Release(size)
+			defer capacity.Release(size)
 			_, err := b.index(index, items).saveAsAWhole(ctx)
 			err = refuseIfFinal(items, err)
 			results <- err

@@ -44,11 +44,11 @@ func TestARequestThatIsTooLargeVoidsTheTryThatIsUnderWay(t *testing.T) {
 	for _, body := range []string{wideItems("d", 0, 5), large + wideItems("d", 2, 5)} {
 		simtime.Test(t, func(t *testing.T) {
 			f, release, slow := newFleet(t), make(chan struct{}), make(chan error)
-			roomy, small := f.add(quota.Limits{}), f.add(quota.Limits{})
+			ample, small := f.add(quota.Limits{}), f.add(quota.Limits{})
 			go func() {
-				_, err := f.try(roomy, ingestFunc{roomy, func(ctx context.Context, t ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
+				_, err := f.try(ample, ingestFunc{ample, func(ctx context.Context, t ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
 					<-release
-					return roomy.Ingest(ctx, t, r)
+					return ample.Ingest(ctx, t, r)
 				}}, body)
 				slow <- err
 			}()
@@ -61,7 +61,7 @@ func TestARequestThatIsTooLargeVoidsTheTryThatIsUnderWay(t *testing.T) {
 				t.Errorf("the repeat got %v, the first try then %v, and %d items are saved", refusal, err, len(f.saved()))
 			}
 			time.Sleep(3 * time.Second)
-			if _, err := f.try(roomy, roomy, body); err != nil {
+			if _, err := f.try(ample, ample, body); err != nil {
 				t.Errorf("a later try got %v", err)
 			}
 		})
@@ -82,13 +82,13 @@ func tryOnBothNodes(t *testing.T, requestBytes int64, encoding string, canSkim b
 	for _, held := range []bool{false, true} {
 		simtime.Test(t, func(t *testing.T) {
 			f, release, first := newFleet(t), make(chan struct{}), make(chan error, 1)
-			roomy, small := f.add(quota.Limits{}), f.add(quota.Limits{})
+			ample, small := f.add(quota.Limits{}), f.add(quota.Limits{})
 			go func() {
-				_, err := f.try(roomy, ingestFunc{roomy, func(ctx context.Context, t ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
+				_, err := f.try(ample, ingestFunc{ample, func(ctx context.Context, t ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
 					if held {
 						<-release
 					}
-					return roomy.Ingest(ctx, t, r)
+					return ample.Ingest(ctx, t, r)
 				}}, body)
 				first <- err
 			}()

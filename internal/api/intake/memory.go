@@ -25,11 +25,11 @@ type Reservation struct {
 
 // Borrow returns an empty buffer with room for n bytes.
 func (h *Reservation) Borrow(n int) ([]byte, error) {
-	room, err := ingest.Borrow(h.Reservation, n)
+	buffer, err := ingest.Borrow(h.Reservation, n)
 	if err == nil {
-		h.texts = append(h.texts, room)
+		h.texts = append(h.texts, buffer)
 	}
-	return room, err
+	return buffer, err
 }
 
 // Release also ends the life of what was borrowed or decompressed.

@@ -21,11 +21,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 )
 
-var roomy = intake.New(nil, 1<<32, nil, nil)
+var ample = intake.New(nil, 1<<32, nil, nil)
 
 // compare fails unless the product's decoder and the reference agree on a request's events, or both refuse it. It reports whether there were rows.
 func compare(t *testing.T, isJSON bool, sent []byte) bool {
-	want := &eventWriter{memory: roomy.Reserve(ingest.Tenant{})}
+	want := &eventWriter{memory: ample.Reserve(ingest.Tenant{})}
 	defer want.memory.Release()
 	read, body := readProtobuf, ingest.BodyOf(event.Loki, sent)
 	if isJSON {

@@ -38,11 +38,11 @@ func emptyRequest(spans bool) (Signal, proto.Message) {
 // bareExponent finds a number such as 1e, which is not JSON, and which only the reference reads.
 var bareExponent = regexp.MustCompile(`\d[eE][-+]?[\s,\]}]`)
 
-var roomy = intake.New(nil, 1<<32, nil, nil)
+var ample = intake.New(nil, 1<<32, nil, nil)
 
 // compare fails unless the product's decoder and the reference agree on a request's events, or on why it is refused. It reports whether there were rows.
 func compare(t *testing.T, spans, inJSON bool, sent []byte) bool {
-	held := roomy.Reserve(ingest.Tenant{})
+	held := ample.Reserve(ingest.Tenant{})
 	defer held.Release()
 	signal, request := emptyRequest(spans)
 	body, spelt, want := intake.Plain(signal.inProtobuf, bytes.Clone(sent)), protobufForm, newFlattener(held)

@@ -205,7 +205,7 @@ func (f *flattener) noteRejected(records int, reason string) {
 
 func (f *flattener) attributes(fallback, prefix string, list []*common.KeyValue) {
 	for _, a := range list {
-		if !f.room(0) {
+		if !f.ensureCapacity(0) {
 			return
 		}
 		f.work += len(prefix) + len(a.Key) + 1
@@ -252,7 +252,7 @@ func (f *flattener) key(name string) bool {
 	} else if len(f.names) == event.MaxEventFields {
 		f.reject(tooManyFields)
 	}
-	if !f.room(0) {
+	if !f.ensureCapacity(0) {
 		return false
 	}
 	if len(f.names) > 0 {

@@ -10,8 +10,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event"
 )
 
-// room reports whether n bytes should be written, and makes space for them.
-func (f *flattener) room(n int) bool {
+// ensureCapacity reports whether n bytes should be written, and makes space for them.
+func (f *flattener) ensureCapacity(n int) bool {
 	if f.err == nil && (len(f.out)+n > event.MaxBodyBytes || f.work > maxWorkBytes) {
 		f.err = errTooLarge
 	}
@@ -23,7 +23,7 @@ func (f *flattener) room(n int) bool {
 }
 
 func (f *flattener) raw(text string) {
-	if f.room(len(text)) {
+	if f.ensureCapacity(len(text)) {
 		f.out = append(f.out, text...)
 		f.work += len(text)
 	}
@@ -32,7 +32,7 @@ func (f *flattener) raw(text string) {
 func (f *flattener) write(v value.Value) {
 	const scalarBytes, escapeBytes = 40, 6
 	most := scalarBytes
-	if v.Kind() == value.KindString && f.room(0) {
+	if v.Kind() == value.KindString && f.ensureCapacity(0) {
 		for _, c := range []byte(v.Str()) {
 			most++
 			if c < ' ' || c == '"' || c == '\\' {
@@ -40,7 +40,7 @@ func (f *flattener) write(v value.Value) {
 			}
 		}
 	}
-	if before := len(f.out); f.room(most) {
+	if before := len(f.out); f.ensureCapacity(most) {
 		f.out = value.AppendJSON(f.out, v)
 		f.work += len(f.out) - before
 	}
@@ -62,7 +62,7 @@ func (f *flattener) anyValue(v *common.AnyValue, level int) {
 		}
 		f.write(number)
 	case *common.AnyValue_BytesValue:
-		if f.room(base64.StdEncoding.EncodedLen(len(v.BytesValue)) + 2) {
+		if f.ensureCapacity(base64.StdEncoding.EncodedLen(len(v.BytesValue)) + 2) {
 			f.write(value.String(base64.StdEncoding.EncodeToString(v.BytesValue)))
 		}
 	case *common.AnyValue_ArrayValue:
@@ -93,7 +93,7 @@ func (f *flattener) object(pairs []*common.KeyValue, level int) {
 
 func (f *flattener) list(open rune, n int, end rune, item func(i int)) {
 	f.raw(string(open))
-	for i := 0; i < n && f.room(0); i++ {
+	for i := 0; i < n && f.ensureCapacity(0); i++ {
 		if i > 0 {
 			f.raw(",")
 		}

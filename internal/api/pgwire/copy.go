@@ -79,8 +79,8 @@ func (s *session) sendCopy(ctx context.Context, p *portal) error {
 	f := p.statement.copy
 	s.wire.Send(&pgproto3.CopyOutResponse{ColumnFormatCodes: make([]uint16, len(p.columns))})
 	var line, field []byte
-	room := rowRoom{session: s}
-	defer room.free()
+	capacity := rowCapacity{session: s}
+	defer capacity.free()
 	send := func() {
 		line = append(line[:max(len(line)-1, 0)], '\n') // in place of the last delimiter
 		s.wire.Send(&pgproto3.CopyData{Data: line})
@@ -95,7 +95,7 @@ func (s *session) sendCopy(ctx context.Context, p *portal) error {
 	}
 	for _, row := range p.rows {
 		for i, v := range row {
-			if err := room.fit(len(line)); err != nil {
+			if err := capacity.fit(len(line)); err != nil {
 				return err
 			}
 			if v.IsNull() {

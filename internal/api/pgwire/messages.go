@@ -11,11 +11,11 @@ import (
 
 const (
 	// A message up to freeMessageBytes costs less than its session. A tenant's longer
-	// ones may come to maxReceivedBytes at once, and the others wait up to roomTimeout.
+	// ones may come to maxReceivedBytes at once, and the others wait up to capacityTimeout.
 	freeMessageBytes = 16 << 10
 	maxReceivedBytes = maxMessageBytes + 1<<20
-	roomTimeout      = time.Minute
-	roomPoll         = 10 * time.Millisecond
+	capacityTimeout  = time.Minute
+	capacityPoll     = 10 * time.Millisecond
 
 	headerBytes = 5 // a message's type and length
 )
@@ -47,8 +47,8 @@ func (s *session) awaitMessage(ctx context.Context) (done func(), err error) {
 	if length <= freeMessageBytes || length > maxMessageBytes { // the decoder refuses the latter unread
 		return func() {}, nil
 	}
-	for began := time.Now(); !s.receiving(length); time.Sleep(roomPoll) {
-		if time.Since(began) > roomTimeout || ctx.Err() != nil {
+	for began := time.Now(); !s.receiving(length); time.Sleep(capacityPoll) {
+		if time.Since(began) > capacityTimeout || ctx.Err() != nil {
 			return func() {}, errorf(limitExceeded, "the tenant's other long statements leave no room for this one")
 		}
 	}

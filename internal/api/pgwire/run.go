@@ -224,14 +224,14 @@ func (s *session) sendColumns(columns []column, f formats) {
 	s.sent(bytes)
 }
 
-// rowRoom counts the buffer of a long row against the tenant. A row is one message, so it is encoded
+// rowCapacity counts the buffer of a long row against the tenant. A row is one message, so it is encoded
 // whole, and its columns may all share one long string that the answer holds once.
-type rowRoom struct {
+type rowCapacity struct {
 	session *session
 	held    int
 }
 
-func (r *rowRoom) fit(bytes int) error {
+func (r *rowCapacity) fit(bytes int) error {
 	more := bytes - flushBytes - r.held
 	if more <= 0 {
 		return nil
@@ -244,7 +244,7 @@ func (r *rowRoom) fit(bytes int) error {
 	return nil
 }
 
-func (r *rowRoom) free() {
+func (r *rowCapacity) free() {
 	if r.held > 0 {
 		r.session.free(r.held)
 	}
@@ -260,8 +260,8 @@ func (s *session) sendRows(ctx context.Context, p *portal, limit int) error {
 		n = min(n, limit)
 	}
 	message := pgproto3.DataRow{Values: make([][]byte, len(p.columns))}
-	scratch, ends, room := make([]byte, 0, 1024), make([]int, len(p.columns)), rowRoom{session: s}
-	defer room.free()
+	scratch, ends, capacity := make([]byte, 0, 1024), make([]int, len(p.columns)), rowCapacity{session: s}
+	defer capacity.free()
 	for _, row := range p.rows[:n] {
 		scratch = scratch[:0]
 		for i, v := range row {
@@ -270,7 +270,7 @@ func (s *session) sendRows(ctx context.Context, p *portal, limit int) error {
 			}
 			var err error
 			scratch, err = s.encode(scratch, p.columns[i], p.formats.of(i), v)
-			if err := cmp.Or(err, room.fit(len(scratch))); err != nil {
+			if err := cmp.Or(err, capacity.fit(len(scratch))); err != nil {
 				return err
 			}
 			ends[i] = len(scratch)

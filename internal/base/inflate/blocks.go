@@ -50,7 +50,7 @@ type decoder struct {
 	dynamic codes
 }
 
-func (d *decoder) room(n int) (err error) {
+func (d *decoder) reserve(n int) (err error) {
 	if cap(d.out)-len(d.out) < n {
 		d.out, err = d.grow(d.out, n)
 	}
@@ -93,7 +93,7 @@ func (d *decoder) storedBlock() error {
 	if d.read+length > len(d.in) {
 		return io.ErrUnexpectedEOF
 	}
-	if err := d.room(length); err != nil {
+	if err := d.reserve(length); err != nil {
 		return err
 	}
 	d.out, d.read = append(d.out, d.in[d.read:][:length]...), d.read+length
@@ -153,7 +153,7 @@ func (d *decoder) symbols(c *codes) error {
 		d.take(e.bits())
 		switch {
 		case e&isLiteral != 0:
-			if err := d.room(1); err != nil {
+			if err := d.reserve(1); err != nil {
 				return err
 			}
 			d.out = append(d.out, byte(e>>16))
@@ -167,7 +167,7 @@ func (d *decoder) symbols(c *codes) error {
 		if (e|far)&unusual != 0 || from < d.start {
 			return errCorrupt
 		}
-		if err := d.room(length); err != nil {
+		if err := d.reserve(length); err != nil {
 			return err
 		}
 		for end := len(d.out) + length; len(d.out) < end; { // a match may overlap its own copy

@@ -107,7 +107,7 @@ func (t *Table) InternShorts(ids []uint32, strings []Short) []uint32 {
 	ids = slices.Grow(ids, len(strings))
 	for len(strings) > 0 {
 		ids, strings = append(ids, t.internShort(strings[0])), strings[1:] // which makes any room that is lacking
-		n := t.internWhileRoom(ids[len(ids):len(ids)+len(strings)], strings)
+		n := t.internUntilFull(ids[len(ids):len(ids)+len(strings)], strings)
 		ids, strings = ids[:len(ids)+n], strings[n:]
 	}
 	return ids

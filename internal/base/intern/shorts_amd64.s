@@ -62,7 +62,7 @@ taken:
 	JMP  probe
 
 add:
-	DECQ  room+56(FP)
+	DECQ  capacity+56(FP)
 	JLT   done
 	MOVOU (SI), X0
 	MOVQ  t+0(FP), R11

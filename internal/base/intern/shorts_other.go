@@ -2,8 +2,8 @@
 
 package intern
 
-// internWhileRoom numbers strings up to the first that is new, or not in its first slot.
-func (t *Table) internWhileRoom(ids []uint32, strings []Short) int {
+// internUntilFull numbers strings up to the first that is new, or not in its first slot.
+func (t *Table) internUntilFull(ids []uint32, strings []Short) int {
 	for i, s := range strings {
 		id := t.slots[key(s).hash()&t.mask] - 1
 		if uint(id) >= uint(len(t.keys)) || t.keys[id] != key(s) {

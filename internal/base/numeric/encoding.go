@@ -29,9 +29,9 @@ func Read(r *wire.Reader) Decimal {
 		return Decimal{}
 	}
 	var d Decimal
-	if room := [16]byte{}; len(magnitude) <= len(room) {
-		copy(room[len(room)-len(magnitude):], magnitude)
-		d = Decimal{small: fromBytes(room), scale: int32(head / 2)}
+	if scratch := [16]byte{}; len(magnitude) <= len(scratch) {
+		copy(scratch[len(scratch)-len(magnitude):], magnitude)
+		d = Decimal{small: fromBytes(scratch), scale: int32(head / 2)}
 	} else {
 		d = FromBig(new(big.Int).SetBytes(magnitude), int(head/2))
 	}

@@ -46,8 +46,8 @@ func Parse(text string) (d Decimal, ok bool) {
 
 // FromFloat returns the finite f rounded to so many digits, or with 0 to the fewest that read back the same.
 func FromFloat(f float64, digits int) Decimal {
-	var room [32]byte
-	d, _ := Parse(string(strconv.AppendFloat(room[:0], f, 'e', digits-1, 64)))
+	var scratch [32]byte
+	d, _ := Parse(string(strconv.AppendFloat(scratch[:0], f, 'e', digits-1, 64)))
 	return d.Trim()
 }
 
@@ -60,10 +60,10 @@ func (d Decimal) Float64() (f float64) {
 	if d.large == nil && d.small.hi == 0 && d.small.lo <= 1<<53 && d.scale <= exactPowers {
 		f = float64(d.small.lo) / math.Pow10(d.Scale())
 	} else {
-		var room [48]byte
+		var scratch [48]byte
 		d := d
 		d.negative = false
-		f, _ = strconv.ParseFloat(string(d.Append(room[:0])), 64) // Out of range, it is infinite.
+		f, _ = strconv.ParseFloat(string(d.Append(scratch[:0])), 64) // Out of range, it is infinite.
 	}
 	if d.negative {
 		return -f

@@ -27,10 +27,10 @@ func Read(fd uintptr, p []byte) (int, error) {
 func writev(fd uintptr, b net.Buffers) (int, error) {
 	var iovecs [maxIovecs]syscall.Iovec
 	count := 0
-	for room := maxCallBytes; count < min(len(b), maxIovecs) && room > 0; count++ {
+	for capacity := maxCallBytes; count < min(len(b), maxIovecs) && capacity > 0; count++ {
 		iovecs[count].Base = unsafe.SliceData(b[count])
-		iovecs[count].SetLen(min(len(b[count]), room))
-		room -= len(b[count])
+		iovecs[count].SetLen(min(len(b[count]), capacity))
+		capacity -= len(b[count])
 	}
 	n, _, errno := syscall.RawSyscall(syscall.SYS_WRITEV, fd, uintptr(unsafe.Pointer(&iovecs)), uintptr(count))
 	if errno != 0 {

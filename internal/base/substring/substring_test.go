@@ -50,14 +50,14 @@ func TestEveryCharacterThatFoldsToASCIIIsKnown(t *testing.T) {
 
 func TestASieveKeepsEveryTextWithALiteral(t *testing.T) {
 	rng, ruledOut := rand.New(rand.NewPCG(3, 4)), 0
-	pieces := []string{"a", "B", "ab", "abc ", "é", "aaaaaaaaaaaaaaaaaaaa", strings.Repeat("-", 30), "ſ", "\u212a", "ı"}
+	parts := []string{"a", "B", "ab", "abc ", "é", "aaaaaaaaaaaaaaaaaaaa", strings.Repeat("-", 30), "ſ", "\u212a", "ı"}
 	for range 10_000 {
 		sieve := Sieve{[]string{"abb", "aaaba", strings.Repeat("a", 40)}[rng.IntN(3):], rng.IntN(2) == 0}
 		all, bounds := []byte("abb"), []uint32{3}
 		may := make([]bool, 1+rng.IntN(20))
 		for range may {
 			for range rng.IntN(6) {
-				all = append(all, pieces[rng.IntN(1+rng.IntN(len(pieces)))]...)
+				all = append(all, parts[rng.IntN(1+rng.IntN(len(parts)))]...)
 			}
 			bounds = append(bounds, uint32(len(all)))
 		}

@@ -37,20 +37,20 @@ const MaxTokenBytes = 64
 
 // Tokens calls visit with each longest run of ASCII letters and digits, in lower case and
 // cut at MaxTokenBytes. The token is kept in room, and is good until visit returns.
-func Tokens(text []byte, room *[MaxTokenBytes]byte, visit func(token []byte)) {
+func Tokens(text []byte, scratch *[MaxTokenBytes]byte, visit func(token []byte)) {
 	n := 0
 	for _, c := range text {
 		switch low := lowered[c]; {
 		case low == 0 && n > 0:
-			visit(room[:n])
+			visit(scratch[:n])
 			n = 0
 		case low != 0 && n < MaxTokenBytes:
-			room[n] = low
+			scratch[n] = low
 			n++
 		}
 	}
 	if n > 0 {
-		visit(room[:n])
+		visit(scratch[:n])
 	}
 }
 
@@ -71,10 +71,10 @@ func Parse(search string) ([]Term, error) {
 	}
 	var terms []Term
 	inQuotes := false
-	for piece := range strings.SplitSeq(search, `"`) {
-		texts := strings.FieldsSeq(piece)
+	for part := range strings.SplitSeq(search, `"`) {
+		texts := strings.FieldsSeq(part)
 		if inQuotes {
-			texts = slices.Values([]string{strings.TrimSpace(piece)})
+			texts = slices.Values([]string{strings.TrimSpace(part)})
 		}
 		for text := range texts {
 			bare := strings.TrimSuffix(text, "*")

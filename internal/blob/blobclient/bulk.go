@@ -19,10 +19,10 @@ const (
 )
 
 // gather sends each node its request and hands the answers to record, on the
-// caller's goroutine. Once settled says that the answers so far will do, the
+// caller's goroutine. Once resolved says that the answers so far will do, the
 // remaining nodes get only a little longer, and none if they seem to be down.
 func (c *Client) gather(ctx context.Context, v *view, method string, requests map[placement.Node][]byte,
-	record func(placement.Node, []byte, error), settled func() bool) {
+	record func(placement.Node, []byte, error), resolved func() bool) {
 	type answer struct {
 		node  placement.Node
 		reply []byte
@@ -47,7 +47,7 @@ func (c *Client) gather(ctx context.Context, v *view, method string, requests ma
 			waiting = slices.DeleteFunc(waiting, func(n placement.Node) bool { return n == a.node })
 			record(a.node, a.reply, a.err)
 		}
-		if lastCall == nil && settled() {
+		if lastCall == nil && resolved() {
 			lastCall = time.After(stragglerWait)
 		}
 		if lastCall != nil && !slices.ContainsFunc(waiting, alive) {

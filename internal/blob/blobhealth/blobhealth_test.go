@@ -15,12 +15,12 @@ import (
 // smallStore refuses objects larger than its room.
 type smallStore struct {
 	blob.Store
-	room    atomic.Int64
-	refusal error
+	capacity atomic.Int64
+	refusal  error
 }
 
 func (s *smallStore) Put(ctx context.Context, name string, data []byte) error {
-	if int64(len(data)) > s.room.Load() {
+	if int64(len(data)) > s.capacity.Load() {
 		return s.refusal
 	}
 	return s.Store.Put(ctx, name, data)
@@ -39,7 +39,7 @@ func TestAFailedPutIsAProblemUntilOneOfItsSizeSucceeds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simtime.Test(t, func(t *testing.T) {
 				store := &smallStore{Store: blobtest.NewStore(), refusal: c.refusal}
-				store.room.Store(100)
+				store.capacity.Store(100)
 				m := New(store, c.cfg)
 				go m.Run(t.Context())
 
@@ -51,7 +51,7 @@ func TestAFailedPutIsAProblemUntilOneOfItsSizeSucceeds(t *testing.T) {
 					t.Fatalf("the problem is %v, want %v", m.Problem(), c.want)
 				}
 
-				store.room.Store(10_000)
+				store.capacity.Store(10_000)
 				time.Sleep(3 * retryEvery)
 				left, _, err := blobtest.ListAll(t.Context(), store, probePrefix, 10)
 				if m.Problem() != nil || len(left) > 0 || err != nil {

@@ -13,8 +13,8 @@ const leastCostBytes = 8 << 10
 
 // gate bounds the bytes being worked on. What is larger than the bound goes alone.
 type gate struct {
-	bytes int64
-	room  *semaphore.Weighted
+	bytes    int64
+	capacity *semaphore.Weighted
 }
 
 func newGate(bytes int64) gate { return gate{bytes, semaphore.NewWeighted(bytes)} }
@@ -23,12 +23,12 @@ func newGate(bytes int64) gate { return gate{bytes, semaphore.NewWeighted(bytes)
 // storing even if its sender has just died.
 func (g gate) enter(ctx context.Context, size int64) (leave func(), err error) {
 	size = min(max(size, leastCostBytes), g.bytes)
-	if !g.room.TryAcquire(size) {
-		if err := g.room.Acquire(ctx, size); err != nil {
+	if !g.capacity.TryAcquire(size) {
+		if err := g.capacity.Acquire(ctx, size); err != nil {
 			return nil, err
 		}
 	}
-	return func() { g.room.Release(size) }, nil
+	return func() { g.capacity.Release(size) }, nil
 }
 
 // byteRate paces background work.

@@ -333,10 +333,10 @@ func (p *peers) silentSince(then time.Time, names []string) (silent []string) {
 	return silent
 }
 
-// unsettled returns nil if the last visits found this node's groups whole on all their holders.
+// unconverged returns nil if the last visits found this node's groups whole on all their holders.
 // Copies that are only on their way do not count, or it would flicker under any load.
 // Copies that could not be read were in no comparison, so only visits since they were regained count.
-func (p *peers) unsettled(regainedAt time.Time) error {
+func (p *peers) unconverged(regainedAt time.Time) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for name, pe := range p.sharers {

@@ -78,11 +78,11 @@ func (s *Server) reconcile(ctx context.Context, v visit) error {
 	if groups.Empty() {
 		return nil
 	}
-	e := &exchange{Server: s, visit: v, groups: groups, unsettled: map[placement.Group]int{}}
+	e := &exchange{Server: s, visit: v, groups: groups, unconverged: map[placement.Group]int{}}
 	if err := e.run(ctx); err != nil {
 		return err
 	}
-	s.peers.update(v, func(pe *peer) { pe.gaps = e.unsettled })
+	s.peers.update(v, func(pe *peer) { pe.gaps = e.unconverged })
 	return e.fetchErr
 }
 
@@ -129,9 +129,9 @@ func combinedDigest(tallies *[placement.Groups]volume.Tally, groups *placement.S
 type exchange struct {
 	*Server
 	visit
-	groups    placement.Set
-	unsettled map[placement.Group]int
-	fetchErr  error
+	groups      placement.Set
+	unconverged map[placement.Group]int
+	fetchErr    error
 }
 
 func (e *exchange) run(ctx context.Context) error {
@@ -206,7 +206,7 @@ func (e *exchange) tally(entries []protocol.Entry, verdicts []protocol.Verdict) 
 	e.peers.update(e.visit, func(pe *peer) {
 		for i, entry := range entries {
 			if g := placement.GroupOf(entry.Name); verdicts[i] == protocol.Lacking || verdicts[i] == protocol.Refused {
-				e.unsettled[g]++
+				e.unconverged[g]++
 			} else if pe.gaps[g] > 0 {
 				pe.gaps[g]--
 			}

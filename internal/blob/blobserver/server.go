@@ -180,7 +180,7 @@ func (s *Server) Ready() error { return s.peers.ready() }
 
 // Problem returns why this node cannot take new copies, or nil. It still serves those that it has.
 func (s *Server) Problem() error {
-	err := s.volume.CheckSteadyRoom()
+	err := s.volume.CheckSteadyCapacity()
 	if err != nil {
 		return fmt.Errorf("has no room for new copies (add a blob node, drop data or shorten retention): %w", err)
 	}

@@ -97,7 +97,7 @@ func (s *Server) unsafe(status Status, regainedAt time.Time) string {
 	case status.Misplaced > 0:
 		return fmt.Sprintf("%d copies are yet to move to other nodes", status.Misplaced)
 	}
-	if err := s.peers.unsettled(regainedAt); err != nil {
+	if err := s.peers.unconverged(regainedAt); err != nil {
 		return err.Error()
 	}
 	return ""

@@ -193,7 +193,7 @@ func TestCopiesThatReadAgainAreNotSafeUntilPeersHaveThem(t *testing.T) {
 			}
 			c.awaitReady(c.nodes...)
 			since := time.Now()
-			c.eventually("compared", func() error { last.hurry(); return last.peers.unsettled(since) })
+			c.eventually("compared", func() error { last.hurry(); return last.peers.unconverged(since) })
 
 			gate := make(chan struct{})
 			open := sync.OnceFunc(func() { close(gate) })

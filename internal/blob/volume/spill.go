@@ -32,8 +32,8 @@ const (
 type storedTombstone [tombstoneBytes]byte
 
 func storedForm(key xxh3.Uint128) storedTombstone {
-	var room storedTombstone
-	return storedTombstone(wire.AppendUint64(wire.AppendUint64(room[:0], key.Lo), key.Hi))
+	var scratch storedTombstone
+	return storedTombstone(wire.AppendUint64(wire.AppendUint64(scratch[:0], key.Lo), key.Hi))
 }
 
 func (t storedTombstone) compare(o storedTombstone) int { return bytes.Compare(t[:], o[:]) }
@@ -147,14 +147,14 @@ func (v *Volume) removeRuns(levels []int) (err error) {
 }
 
 // spillTombstones runs under upkeepMu. Without room they wait in memory, as far as they fit there.
-func (v *Volume) spillTombstones(hasRoom bool) error {
+func (v *Volume) spillTombstones(hasCapacity bool) error {
 	v.mu.RLock()
 	evicted, lapsed := v.deleted.evicted, v.deleted.lapsed()
 	v.mu.RUnlock()
-	if len(v.spilled.runs) > 0 && (lapsed || !hasRoom && v.runsCrowdTheDisk()) {
+	if len(v.spilled.runs) > 0 && (lapsed || !hasCapacity && v.runsCrowdTheDisk()) {
 		return v.removeRuns(slices.Collect(maps.Keys(v.spilled.runs)))
 	}
-	if len(evicted) == 0 || !hasRoom {
+	if len(evicted) == 0 || !hasCapacity {
 		return nil
 	}
 	var fresh []storedTombstone

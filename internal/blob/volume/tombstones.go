@@ -33,8 +33,8 @@ type tombstones struct {
 	unsaved []xxh3.Uint128
 	// evicted are the ages that were pushed out while held, oldest first, until they are spilled. They never change.
 	evicted []map[xxh3.Uint128]struct{}
-	// turnsUnheld counts the turns of age since they were last held.
-	turnsUnheld int
+	// roundsUnheld counts the turns of age since they were last held.
+	roundsUnheld int
 }
 
 func (t *tombstones) add(name string) { t.addKey(xxh3.HashString128(name)) }
@@ -67,10 +67,10 @@ func (t *tombstones) has(name string) bool {
 
 func (t *tombstones) age(now time.Time) {
 	if t.held {
-		t.turnedAt, t.turnsUnheld = now, 0
+		t.turnedAt, t.roundsUnheld = now, 0
 	} else if now.Sub(t.turnedAt) >= tombstoneLife {
 		t.newer, t.older, t.turnedAt = nil, t.newer, now
-		t.turnsUnheld++
+		t.roundsUnheld++
 	}
 	if t.lapsed() {
 		t.evicted = nil
@@ -78,7 +78,7 @@ func (t *tombstones) age(now time.Time) {
 }
 
 // lapsed reports whether all that were held have aged out.
-func (t *tombstones) lapsed() bool { return !t.held && t.turnsUnheld >= 2 }
+func (t *tombstones) lapsed() bool { return !t.held && t.roundsUnheld >= 2 }
 
 func (t *tombstones) all() []xxh3.Uint128 {
 	var keys []xxh3.Uint128
@@ -112,12 +112,12 @@ func (v *Volume) loadTombstones(names []string) {
 }
 
 // saveTombstones runs under upkeepMu. On a full disk they wait in memory.
-func (v *Volume) saveTombstones(hasRoom bool) error {
+func (v *Volume) saveTombstones(hasCapacity bool) error {
 	v.mu.Lock()
 	held, keys := v.deleted.held, v.deleted.unsaved
 	overflowed := len(keys) >= 2*tombstonesPerAge
 	afresh := v.savedTombstones == 0 || overflowed || v.savedTombstones+len(keys) > 4*tombstonesPerAge
-	if hasRoom && len(keys) > 0 {
+	if hasCapacity && len(keys) > 0 {
 		v.deleted.unsaved = nil
 		if afresh {
 			keys = v.deleted.all()
@@ -130,7 +130,7 @@ func (v *Volume) saveTombstones(hasRoom bool) error {
 			return err
 		}
 	}
-	if !hasRoom || len(keys) == 0 {
+	if !hasCapacity || len(keys) == 0 {
 		return nil
 	}
 	open := v.cfg.Dir.Open

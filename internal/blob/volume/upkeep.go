@@ -31,11 +31,11 @@ const (
 func (s *segment) treatment(now time.Time, eraseAfter time.Duration, nearlyFull, pressed bool) treatment {
 	overdue := !s.firstDeath.IsZero() && now.Sub(s.firstDeath) >= eraseAfter
 	lull := time.Duration(float64(eraseAfter) * float64(s.liveBytes) / float64(max(s.size, 1)))
-	settled := now.Sub(s.lastDeath) >= max(lull, eraseAfter/10, 2*time.Second)
+	quiet := now.Sub(s.lastDeath) >= max(lull, eraseAfter/10, 2*time.Second)
 	closed := s.appender == nil
 	switch {
 	case closed && s.liveBytes*32 <= s.size,
-		s.liveBytes*2 < s.size && (overdue || settled || nearlyFull && closed),
+		s.liveBytes*2 < s.size && (overdue || quiet || nearlyFull && closed),
 		s.liveBytes*8 < s.size*7 && pressed,
 		s.unaccounted && overdue:
 		return rewrite
@@ -52,7 +52,7 @@ func (v *Volume) Upkeep(ctx context.Context) error {
 	defer v.upkeepMu.Unlock()
 	v.noteHeld()
 	defer v.noteHeld()
-	now, nearlyFull, pressed := v.cfg.Now(), v.isNearlyFull(), v.CheckRoom() != nil || v.full.Load()
+	now, nearlyFull, pressed := v.cfg.Now(), v.isNearlyFull(), v.CheckCapacity() != nil || v.full.Load()
 	due := map[treatment][]*segment{}
 	v.mu.Lock()
 	v.deleted.age(now)
@@ -107,22 +107,22 @@ func (v *Volume) rewrite(ctx context.Context, segments []*segment) (stuck []*seg
 			})
 		}
 	}
-	var noRoom error
+	var noCapacity error
 	for i, seg := range segments {
-		err := v.checkRoomToMove(seg)
+		err := v.checkCapacityToMove(seg)
 		if err != nil { // it may be taken by segments that were removed, until the folder is synced
 			_ = v.syncMarks() // on a full disk the marks themselves may have to wait; Upkeep tries again
-			err = v.checkRoomToMove(seg)
+			err = v.checkCapacityToMove(seg)
 		}
 		if err == nil {
 			err = v.move(ctx, survivors[seg.id])
 		} else if errors.Is(err, disk.ErrFull) {
-			if failed := v.moveWithoutRoom(ctx, seg, survivors[seg.id]); !errors.Is(failed, errors.ErrUnsupported) {
+			if failed := v.moveWithoutCapacity(ctx, seg, survivors[seg.id]); !errors.Is(failed, errors.ErrUnsupported) {
 				err = failed
 			}
 		}
 		if errors.Is(err, disk.ErrFull) { // the next may yet free some room in place
-			stuck, noRoom = append(stuck, seg), err
+			stuck, noCapacity = append(stuck, seg), err
 			continue
 		}
 		if err == nil && v.isEmpty(seg) {
@@ -134,7 +134,7 @@ func (v *Volume) rewrite(ctx context.Context, segments []*segment) (stuck []*seg
 			return append(stuck, segments[i:]...), err
 		}
 	}
-	return stuck, noRoom
+	return stuck, noCapacity
 }
 
 func (v *Volume) hasUnerased(seg *segment) bool {

@@ -82,7 +82,7 @@ type Volume struct {
 	full         atomic.Bool   // the last write was refused for lack of room
 	refusing     atomic.Bool   // so was the last check of it
 	writeFailed  atomic.Bool
-	lastFull     atomic.Pointer[time.Time] // when CheckRoom last failed
+	lastFull     atomic.Pointer[time.Time] // when CheckCapacity last failed
 	segmentBytes atomic.Int64              // Config.SegmentBytes, or less on a small disk
 	counters     struct{ syncs, diskErrors, damageFound, movedBytes, erasedBytes atomic.Int64 }
 

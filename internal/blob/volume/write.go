@@ -117,7 +117,7 @@ func (a *appender) submit(writes []*write) (uncached bool, _ error) {
 	if b.callers > 1 { // a lone caller would gain nothing by waiting
 		a.nextSync = time.Now().Add(syncSpacing)
 	}
-	b.err = a.volume.checkRoom(b.bytes)
+	b.err = a.volume.checkCapacity(b.bytes)
 	if b.err == nil {
 		b.err = a.commit(b)
 	}
@@ -277,7 +277,7 @@ func (a *appender) closeSegment() {
 func (v *Volume) writeLarge(w *write) error {
 	at := w.placedAt(newFileID(), 0)
 	at.large = true
-	if err := v.checkRoom(recordBytes(w.name, at.size)); err != nil {
+	if err := v.checkCapacity(recordBytes(w.name, at.size)); err != nil {
 		return err
 	}
 	dir, partial := v.cfg.Dir, at.file.name(partialSuffix)
@@ -286,7 +286,7 @@ func (v *Volume) writeLarge(w *write) error {
 		return err
 	}
 	front := append(appendHeader(nil, w.name, at), w.object.Table...)
-	err = v.claimRoom(f, recordBytes(w.name, at.size))
+	err = v.claimCapacity(f, recordBytes(w.name, at.size))
 	for rest, offset := w.object.Data, 0; len(rest) > 0 && err == nil; {
 		n := min(len(rest), leastSliceBytes+int(v.sliceGrowth.Load())-len(front)) // so that it ends with a page
 		err = v.writeSlice(f, offset, front, rest[:n])

@@ -126,11 +126,11 @@ func (p Policy) fitRegroup(blocks []*shard.Block) (n int, rows uint64) {
 	for _, b := range blocks {
 		total += Memory(b)
 	}
-	room := cmp.Or(p.JobBytes/2, total+1)
-	share := total / (total/room + 1)
+	capacity := cmp.Or(p.JobBytes/2, total+1)
+	share := total / (total/capacity + 1)
 	for ; n < min(len(blocks), maxInputs) && taken < share && rows < MaxRows<<4; n++ {
 		taken += Memory(blocks[n])
-		if n > 0 && taken > room {
+		if n > 0 && taken > capacity {
 			break
 		}
 		rows += uint64(blocks[n].Rows)

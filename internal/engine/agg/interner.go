@@ -66,7 +66,7 @@ type stubPool struct {
 
 const maxKeptStubs = 1 << 21
 
-func (p *stubPool) get(room int) []uint32 {
+func (p *stubPool) get(capacity int) []uint32 {
 	for i := range p.kept {
 		if stubs := p.kept[i].Swap(nil); stubs != nil {
 			return *stubs
@@ -75,7 +75,7 @@ func (p *stubPool) get(room int) []uint32 {
 	if stubs, ok := p.others.Get().(*[]uint32); ok {
 		return *stubs
 	}
-	stubs := make([]uint32, room)
+	stubs := make([]uint32, capacity)
 	clear(stubs) // A fresh page that is read before it is written faults twice.
 	return stubs
 }

@@ -36,7 +36,7 @@ type keptIDMap struct {
 
 // get returns the id map for a reply of some keys from a dictionary of the
 // given length. It may be shorter than that, or nil, so that all fit in room bytes.
-func (ts *idMaps) get(id DictionaryID, length, keys int, room int64) IDMap {
+func (ts *idMaps) get(id DictionaryID, length, keys int, capacity int64) IDMap {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	ts.replies++
@@ -55,7 +55,7 @@ func (ts *idMaps) get(id DictionaryID, length, keys int, room int64) IDMap {
 		return stale
 	})
 	length += length / 4
-	if ts.bytes.Load()+4*int64(length-len(refs)) > room {
+	if ts.bytes.Load()+4*int64(length-len(refs)) > capacity {
 		return refs
 	}
 	longer := make(IDMap, length)
@@ -72,7 +72,7 @@ func (ts *idMaps) get(id DictionaryID, length, keys int, room int64) IDMap {
 	return longer
 }
 
-func (d *Dictionary) idMapRoom() int64 { return max(d.size.Load()/2, minIDMapBytes) }
+func (d *Dictionary) idMapCapacity() int64 { return max(d.size.Load()/2, minIDMapBytes) }
 
 func (t IDMap) size() int64 { return 4 * int64(len(t)) }
 

@@ -3,11 +3,11 @@ package dict
 import "testing"
 
 func TestIDMapsStayBounded(t *testing.T) {
-	const room = 10_000
+	const capacity = 10_000
 	var ts idMaps
 	for i := range 3 * staleAfter {
-		ts.get(DictionaryID{byte(i), byte(i >> 8)}, 400, 400, room)
-		if ts.bytes.Load() > room {
+		ts.get(DictionaryID{byte(i), byte(i >> 8)}, 400, 400, capacity)
+		if ts.bytes.Load() > capacity {
 			t.Fatalf("%d bytes", ts.bytes.Load())
 		}
 	}

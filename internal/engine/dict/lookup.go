@@ -113,5 +113,5 @@ func (d *Dictionary) NewIDLookup(field string, to DictionaryID, refs IDMap, spel
 // IDMapTo returns what is known of the numbers that another dictionary gives d's values,
 // or nil if a reply of so many keys is not worth a map.
 func (d *Dictionary) IDMapTo(to DictionaryID, keys int) IDMap {
-	return d.idMaps.get(to, d.Len(), keys, d.idMapRoom())
+	return d.idMaps.get(to, d.Len(), keys, d.idMapCapacity())
 }

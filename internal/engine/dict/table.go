@@ -74,8 +74,8 @@ func (t *KeyTable) AppendKeys(dst []byte, used []uint64, n int, gaps bool) []byt
 	for _, word := range used {
 		count += bits.OnesCount64(word)
 	}
-	room := count * (t.end(n)/max(n, 1) + 2)
-	dst = grow.By(dst, room+vector.OneIf(gaps)*len(NullKey)*(n-count))
+	capacity := count * (t.end(n)/max(n, 1) + 2)
+	dst = grow.By(dst, capacity+vector.OneIf(gaps)*len(NullKey)*(n-count))
 	for id := 0; id < n; {
 		rest, next := used[id/64]>>(id%64), min((id|63)+1, n)
 		if rest&1 != 0 {
@@ -204,7 +204,7 @@ func (t *KeyTable) probe(hash uint32, key []byte) *uint64 {
 }
 
 func (t *KeyTable) add(key []byte) uint32 {
-	t.makeRoom(len(key))
+	t.ensureCapacity(len(key))
 	t.Starts = append(t.Starts, uint32(len(t.Data)))
 	t.Data = wire.AppendBytes(t.Data, key)
 	return uint32(len(t.Starts) - 1)
@@ -214,14 +214,14 @@ func (t *KeyTable) add(key []byte) uint32 {
 func (t *KeyTable) AddStub(ref uint32) uint32 {
 	at := len(t.Data)
 	if cap(t.Data)-at < 8 || len(t.Starts) == cap(t.Starts) {
-		t.makeRoom(stubBytes)
+		t.ensureCapacity(stubBytes)
 	}
 	binary.LittleEndian.PutUint64(t.Data[at:at+8], stubBytes|stubMark<<8|uint64(ref)<<16)
 	t.Data, t.Starts = t.Data[:at+1+stubBytes], append(t.Starts, uint32(at))
 	return uint32(len(t.Starts) - 1)
 }
 
-func (t *KeyTable) makeRoom(keyBytes int) {
+func (t *KeyTable) ensureCapacity(keyBytes int) {
 	if need := keyBytes + binary.MaxVarintLen32; cap(t.Data)-len(t.Data) < need {
 		t.Data = grow.By(t.Data, len(t.Data)+need) // append alone would grow by only a quarter.
 	}

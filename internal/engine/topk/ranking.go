@@ -78,7 +78,7 @@ type Threshold struct {
 	Score  float64
 	Needed int // zero without a top N
 	scores []float64
-	raised bool // since settle
+	raised bool // since Resolve
 }
 
 // Offer takes the score of a group that HAVING keeps.
@@ -86,13 +86,13 @@ func (b *Threshold) Offer(score float64) {
 	if b.Needed > 0 && score > b.Score {
 		b.scores, b.raised = append(b.scores, score), true
 		if len(b.scores) >= 2*b.Needed+32 {
-			b.Settle()
+			b.Resolve()
 		}
 	}
 }
 
-// Settle raises Score as far as the offers so far allow, and returns it.
-func (b *Threshold) Settle() float64 {
+// Resolve raises Score as far as the offers so far allow, and returns it.
+func (b *Threshold) Resolve() float64 {
 	if b.raised && len(b.scores) >= b.Needed {
 		slices.SortFunc(b.scores, func(x, y float64) int { return cmp.Compare(y, x) })
 		b.scores, b.Score, b.raised = b.scores[:b.Needed], b.scores[b.Needed-1], false

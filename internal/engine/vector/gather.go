@@ -13,15 +13,15 @@ import (
 func Gather[T block.Uint](out, table []uint32, indexes []T, less uint32) (nonzero bool) {
 	const turn = 16
 	out, nonzero = out[:len(indexes)], true
-	if width, turns := unsafe.Sizeof(T(0)), len(indexes)/turn; hasWideVectors && turns > 0 && (width == 2 || width == 4) {
+	if width, rounds := unsafe.Sizeof(T(0)), len(indexes)/turn; hasWideVectors && rounds > 0 && (width == 2 || width == 4) {
 		within, first := false, unsafe.Pointer(&indexes[0])
 		if width == 2 {
-			within, nonzero = gather16(&out[0], &table[0], len(table), (*uint16)(first), turns, less)
+			within, nonzero = gather16(&out[0], &table[0], len(table), (*uint16)(first), rounds, less)
 		} else {
-			within, nonzero = gather32(&out[0], &table[0], len(table), (*uint32)(first), turns, less)
+			within, nonzero = gather32(&out[0], &table[0], len(table), (*uint32)(first), rounds, less)
 		}
 		if within { // Otherwise the loop below panics, as on any processor.
-			out, indexes = out[turn*turns:], indexes[turn*turns:]
+			out, indexes = out[turn*rounds:], indexes[turn*rounds:]
 		}
 	}
 	var borrows uint64

@@ -321,14 +321,14 @@ const widenTurn = 16
 
 // widenByVectors sets out to base plus each of the codes from first on.
 func widenByVectors(out []int64, codes *block.Uints, first int, base int64) {
-	widenFrom := func(at, turns int) {
-		switch n := turns * widenTurn; {
+	widenFrom := func(at, rounds int) {
+		switch n := rounds * widenTurn; {
 		case codes.U8 != nil:
-			widen8(&out[at:][:n][0], &codes.U8[first+at:][:n][0], turns, base)
+			widen8(&out[at:][:n][0], &codes.U8[first+at:][:n][0], rounds, base)
 		case codes.U16 != nil:
-			widen16(&out[at:][:n][0], &codes.U16[first+at:][:n][0], turns, base)
+			widen16(&out[at:][:n][0], &codes.U16[first+at:][:n][0], rounds, base)
 		default:
-			widen32(&out[at:][:n][0], &codes.U32[first+at:][:n][0], turns, base)
+			widen32(&out[at:][:n][0], &codes.U32[first+at:][:n][0], rounds, base)
 		}
 	}
 	widenFrom(0, len(out)/widenTurn)
@@ -371,9 +371,9 @@ func (s *Scanner) FloatsOf(l Located) []float64 {
 
 func quotients(out []float64, digits []int64, divisor float64) {
 	done := 0
-	if turns := len(digits) / 8; hasWideVectors && turns > 0 {
-		done = 8 * turns
-		divide(&out[:done][0], &digits[0], turns, divisor)
+	if rounds := len(digits) / 8; hasWideVectors && rounds > 0 {
+		done = 8 * rounds
+		divide(&out[:done][0], &digits[0], rounds, divisor)
 	}
 	for i := done; i < len(digits); i++ {
 		out[i] = float64(digits[i]) / divisor
@@ -448,13 +448,13 @@ func greatest[T block.Uint](codes []T, at Selection, flip uint64) uint64 {
 //go:noinline
 func CountFew(counts []uint64, groups []uint32) {
 	const comparedGroups = 16 // Up to so many, one pass of vectors for each is quicker.
-	if turns := len(groups) / 64; hasWideVectors && len(counts) <= comparedGroups && turns > 0 {
+	if rounds := len(groups) / 64; hasWideVectors && len(counts) <= comparedGroups && rounds > 0 {
 		var narrowed [ChunkRows]uint8
-		narrow(&narrowed[:64*turns][0], &groups[0], 4*turns)
+		narrow(&narrowed[:64*rounds][0], &groups[0], 4*rounds)
 		for g := range counts {
-			counts[g] += uint64(countByte(&narrowed[0], turns, uint8(g)))
+			counts[g] += uint64(countByte(&narrowed[0], rounds, uint8(g)))
 		}
-		for _, g := range groups[64*turns:] {
+		for _, g := range groups[64*rounds:] {
 			counts[g]++
 		}
 		return

@@ -110,11 +110,11 @@ loop:
 	VZEROUPPER
 	RET
 
-// func lookUpFew(classes *uint32, codes *uint8, turns int, table *[fewCodes]uint32) (known bool)
+// func lookUpFew(classes *uint32, codes *uint8, rounds int, table *[fewCodes]uint32) (known bool)
 TEXT ·lookUpFew(SB), NOSPLIT, $0-33
 	MOVQ         classes+0(FP), DI
 	MOVQ         codes+8(FP), SI
-	MOVQ         turns+16(FP), CX
+	MOVQ         rounds+16(FP), CX
 	MOVQ         table+24(FP), DX
 	MOVL         $1, AX
 	VPBROADCASTD AX, Z1

@@ -44,8 +44,8 @@ type Memo struct {
 	// busy is set while so many signatures are new that a branch on it would be
 	// mispredicted all the time.
 	busy bool
-	// settled is set if the last chunk that was looked up had no new signature.
-	settled bool
+	// converged is set if the last chunk that was looked up had no new signature.
+	converged bool
 	// misses counts the chunks in which lookUpAll met a signature that is not known.
 	misses int
 	// numbered is set if a field's strings are a block.Numberer's.
@@ -299,16 +299,16 @@ const fewCodes = 64
 
 // lookUpAll classifies every row up to the last of some, selected or not, or reports that it can't or that this does not pay.
 func (m *Memo) lookUpAll(s *Scanner, table []uint32, c *block.Column, rows Selection, classOf *PerRow) bool {
-	turns := int(rows[len(rows)-1])/16 + 1
-	if !hasWideVectors || !m.MaySetOthers || c.MaxCode >= fewCodes || s.Base+16*turns > len(c.Codes.U8) {
+	rounds := int(rows[len(rows)-1])/16 + 1
+	if !hasWideVectors || !m.MaySetOthers || c.MaxCode >= fewCodes || s.Base+16*rounds > len(c.Codes.U8) {
 		return false
 	}
-	if len(rows) <= max(turns, fewCodes) || m.misses > 2+(s.Base-s.from)/(4*ChunkRows) {
+	if len(rows) <= max(rounds, fewCodes) || m.misses > 2+(s.Base-s.from)/(4*ChunkRows) {
 		return false
 	}
 	var few [fewCodes]uint32
 	copy(few[:], table)
-	known := lookUpFew(&classOf[0], &c.Codes.U8[s.Base], turns, &few)
+	known := lookUpFew(&classOf[0], &c.Codes.U8[s.Base], rounds, &few)
 	m.misses += OneIf(!known)
 	return known
 }
@@ -336,12 +336,12 @@ func classifyBy[T block.Uint](m *Memo, table []uint32, signatures []T, rows Sele
 	if m.busy {
 		fresh = claim(table, signatures, rows, buffer)
 	} else {
-		if m.settled && rows.solid() && Gather(classOf[:], table, signatures[:len(rows)], 1) {
+		if m.converged && rows.solid() && Gather(classOf[:], table, signatures[:len(rows)], 1) {
 			return
 		}
 		fresh = lookUp(table, signatures, rows, classOf, buffer)
-		m.settled = len(fresh) == 0
-		if m.settled {
+		m.converged = len(fresh) == 0
+		if m.converged {
 			return
 		}
 	}

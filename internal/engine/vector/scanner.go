@@ -44,12 +44,12 @@ var AllRows = func() Selection {
 func (rows Selection) solid() bool { return len(rows) == 0 || int(rows[len(rows)-1]) == len(rows)-1 }
 
 // Of returns the elements for some rows, in room unless they lie together already.
-func (p *PerRow) Of(rows Selection, room []uint32) []uint32 {
+func (p *PerRow) Of(rows Selection, scratch []uint32) []uint32 {
 	if rows.solid() {
 		return p[:len(rows)]
 	}
-	Gather(room, p[:], rows, 0)
-	return room[:len(rows)]
+	Gather(scratch, p[:], rows, 0)
+	return scratch[:len(rows)]
 }
 
 // Field is where one slot's values are in the current block.

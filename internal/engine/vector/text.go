@@ -34,10 +34,10 @@ func shortcutFor(e *sql.Expr, want bool) shortcut {
 }
 
 func byTest(test sql.TextTest, want bool) shortcut {
-	var room []bool
+	var scratch []bool
 	return func(s *Scanner, l Located, passes *PerRow, open Selection) Selection {
 		strings, codes := &l.Column.Dict, s.CodesOf(l)[:len(l.Rows)]
-		may, first := sift(&room, test.Sieve, strings, codes)
+		may, first := sift(&scratch, test.Sieve, strings, codes)
 		for i, code := range codes {
 			text := strings.At(int(code))
 			switch {
@@ -56,7 +56,7 @@ func byTest(test sql.TextTest, want bool) shortcut {
 }
 
 // sift tells which of some strings may match, by their codes less first. It returns nil unless they lie close together.
-func sift(room *[]bool, sieve substring.Sieve, strings *block.Strings, codes []int64) (may []bool, first int64) {
+func sift(scratch *[]bool, sieve substring.Sieve, strings *block.Strings, codes []int64) (may []bool, first int64) {
 	// A sieve can't be stopped, and takes some milliseconds over mostBytes.
 	const mostSpread, mostBytes = 4, 16 << 20
 	data, bounds := strings.Plain()
@@ -67,9 +67,9 @@ func sift(room *[]bool, sieve substring.Sieve, strings *block.Strings, codes []i
 	if end-first > mostSpread*int64(len(codes)) || bounds[end]-bounds[first] > mostBytes {
 		return nil, 0
 	}
-	*room = slices.Grow((*room)[:0], int(end-first))[:end-first]
-	sieve.Sift(*room, unsafe.String(unsafe.SliceData(data), len(data)), bounds[first:])
-	return *room, first
+	*scratch = slices.Grow((*scratch)[:0], int(end-first))[:end-first]
+	sieve.Sift(*scratch, unsafe.String(unsafe.SliceData(data), len(data)), bounds[first:])
+	return *scratch, first
 }
 
 // byList decides the strings that a bitmap of hashes shows not to be in a list.

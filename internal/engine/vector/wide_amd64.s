@@ -8,7 +8,7 @@
 	MOVQ         table+8(FP), DX;    \
 	MOVQ         size+16(FP), AX;    \
 	MOVQ         indexes+24(FP), SI; \
-	MOVQ         turns+32(FP), CX;   \
+	MOVQ         rounds+32(FP), CX;   \
 	VPBROADCASTD AX, Z4;             \
 	MOVL         less+40(FP), AX;    \
 	VPBROADCASTD AX, Z6;             \
@@ -81,11 +81,11 @@ whole:
 	VZEROUPPER
 	RET
 
-// func divide(out *float64, digits *int64, turns int, divisor float64)
+// func divide(out *float64, digits *int64, rounds int, divisor float64)
 TEXT ·divide(SB), NOSPLIT, $0-32
 	MOVQ         out+0(FP), DI
 	MOVQ         digits+8(FP), SI
-	MOVQ         turns+16(FP), CX
+	MOVQ         rounds+16(FP), CX
 	VBROADCASTSD divisor+24(FP), Z1
 
 loop:
@@ -99,11 +99,11 @@ loop:
 	VZEROUPPER
 	RET
 
-// func narrow(out *uint8, groups *uint32, turns int)
+// func narrow(out *uint8, groups *uint32, rounds int)
 TEXT ·narrow(SB), NOSPLIT, $0-24
 	MOVQ out+0(FP), DI
 	MOVQ groups+8(FP), SI
-	MOVQ turns+16(FP), CX
+	MOVQ rounds+16(FP), CX
 
 loop:
 	VMOVDQU32 (SI), Z0
@@ -115,10 +115,10 @@ loop:
 	VZEROUPPER
 	RET
 
-// func countByte(groups *uint8, turns int, group uint8) (n int)
+// func countByte(groups *uint8, rounds int, group uint8) (n int)
 TEXT ·countByte(SB), NOSPLIT, $0-32
 	MOVQ         groups+0(FP), SI
-	MOVQ         turns+8(FP), CX
+	MOVQ         rounds+8(FP), CX
 	MOVBLZX      group+16(FP), AX
 	VPBROADCASTB AX, Z1
 	XORL         BX, BX
@@ -135,7 +135,7 @@ loop:
 	VZEROUPPER
 	RET
 
-// func gather16(out, table *uint32, size int, indexes *uint16, turns int, less uint32) (within, nonzero bool)
+// func gather16(out, table *uint32, size int, indexes *uint16, rounds int, less uint32) (within, nonzero bool)
 TEXT ·gather16(SB), NOSPLIT, $0-50
 	GATHER_SETUP
 
@@ -146,7 +146,7 @@ loop:
 	GATHER_END
 	RET
 
-// func gather32(out, table *uint32, size int, indexes *uint32, turns int, less uint32) (within, nonzero bool)
+// func gather32(out, table *uint32, size int, indexes *uint32, rounds int, less uint32) (within, nonzero bool)
 TEXT ·gather32(SB), NOSPLIT, $0-50
 	GATHER_SETUP
 

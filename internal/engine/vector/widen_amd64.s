@@ -8,7 +8,7 @@
 #define WIDEN_SETUP \
 	MOVQ out+0(FP), DI;    \
 	MOVQ codes+8(FP), SI;  \
-	MOVQ turns+16(FP), CX; \
+	MOVQ rounds+16(FP), CX; \
 	VPBROADCASTQ base+24(FP), Y0
 
 #define WIDEN_FOUR(extend, size, i) \
@@ -26,7 +26,7 @@
 	ADDQ $128, DI;               \
 	DECQ CX
 
-// func widen8(out *int64, codes *uint8, turns int, base int64)
+// func widen8(out *int64, codes *uint8, rounds int, base int64)
 TEXT ·widen8(SB), NOSPLIT, $0-32
 	WIDEN_SETUP
 
@@ -36,7 +36,7 @@ loop:
 	VZEROUPPER
 	RET
 
-// func widen16(out *int64, codes *uint16, turns int, base int64)
+// func widen16(out *int64, codes *uint16, rounds int, base int64)
 TEXT ·widen16(SB), NOSPLIT, $0-32
 	WIDEN_SETUP
 
@@ -46,7 +46,7 @@ loop:
 	VZEROUPPER
 	RET
 
-// func widen32(out *int64, codes *uint32, turns int, base int64)
+// func widen32(out *int64, codes *uint32, rounds int, base int64)
 TEXT ·widen32(SB), NOSPLIT, $0-32
 	WIDEN_SETUP
 

@@ -19,8 +19,8 @@ var (
 	nameTooLong   = fmt.Sprintf("a name is longer than %d bytes", block.MaxNameBytes)
 )
 
-// hasRoom reports whether the record should get another field.
-func (d *decoder) hasRoom() bool {
+// hasCapacity reports whether the record should get another field.
+func (d *decoder) hasCapacity() bool {
 	if d.Fields() >= event.MaxEventFields {
 		d.reject(tooManyFields)
 	}
@@ -92,7 +92,7 @@ func (d *decoder) otherPairs(fallback string, parent *event.Name, pairs []byte, 
 		if d.Taken(n) || n.Mark == d.reserved || prefix+len(key) == 0 {
 			n = d.rename(fallback, n)
 		}
-		if !d.hasRoom() {
+		if !d.hasCapacity() {
 			return
 		}
 		d.add(n, &v)
@@ -176,13 +176,13 @@ func (d *decoder) add(n *event.Name, v *datum) {
 
 // The functions below append JSON to d.text.
 
-func (d *decoder) room(n int) bool {
+func (d *decoder) ensureCapacity(n int) bool {
 	d.text = d.Extend(d.text, n)
 	return d.Err() == nil
 }
 
 func (d *decoder) appendRaw(text string) {
-	if d.room(len(text)) {
+	if d.ensureCapacity(len(text)) {
 		d.text = append(d.text, text...)
 	}
 }
@@ -190,14 +190,14 @@ func (d *decoder) appendRaw(text string) {
 func (d *decoder) appendString(text []byte) {
 	if !event.IsPlain(text) {
 		d.text = d.AppendQuoted(d.text, d.Repaired(text))
-	} else if d.room(len(text) + 2) {
+	} else if d.ensureCapacity(len(text) + 2) {
 		d.text = append(append(append(d.text, '"'), text...), '"')
 	}
 }
 
 func (d *decoder) appendScalar(v value.Value) {
 	const mostBytes = 32
-	if d.room(mostBytes) {
+	if d.ensureCapacity(mostBytes) {
 		d.text = value.AppendJSON(d.text, v)
 	}
 }
@@ -219,7 +219,7 @@ func (d *decoder) appendValue(v *datum, level int) {
 		}
 		d.appendScalar(number)
 	case bytesValue:
-		if d.room(base64.StdEncoding.EncodedLen(len(v.bytes)) + 2) {
+		if d.ensureCapacity(base64.StdEncoding.EncodedLen(len(v.bytes)) + 2) {
 			d.text = append(base64.StdEncoding.AppendEncode(append(d.text, '"'), v.bytes), '"')
 		}
 	case arrayValue:

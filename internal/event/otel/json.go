@@ -44,12 +44,12 @@ func decodeJSON(text []byte, to *event.Records, request *message, decode event.D
 	if !to.Hold(len(text)) { // the protobuf is seldom half as long
 		return to.Err()
 	}
-	room := transcoded.Get()
-	*room = slices.Grow(*room, len(text))
-	if cap(*room) <= maxPooledBytes {
-		defer transcoded.Put(room)
+	scratch := transcoded.Get()
+	*scratch = slices.Grow(*scratch, len(text))
+	if cap(*scratch) <= maxPooledBytes {
+		defer transcoded.Put(scratch)
 	}
-	t := &transcoder{Scanner: event.NewScanner(text), to: to, text: text, out: *room}
+	t := &transcoder{Scanner: event.NewScanner(text), to: to, text: text, out: *scratch}
 	defer t.Close()
 	t.members(request, 1)
 	t.End()

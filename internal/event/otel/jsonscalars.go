@@ -63,9 +63,9 @@ func (t *transcoder) scalar(f *field) {
 // bytes reads base64. Ids are hex, which is the one way in which OTLP's JSON is not protobuf's,
 // but one in base64 is taken if that gives it its right length.
 func (t *transcoder) bytes(f *field, text []byte) {
-	var room [traceIDBytes]byte
+	var scratch [traceIDBytes]byte
 	if f.idBytes > 0 && len(text) == 2*f.idBytes {
-		if id, err := hex.AppendDecode(room[:0], text); err == nil {
+		if id, err := hex.AppendDecode(scratch[:0], text); err == nil {
 			t.putBytes(f, id)
 			return
 		}

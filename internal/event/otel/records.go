@@ -161,7 +161,7 @@ func (d *decoder) ownID(n *event.Name, id []byte) {
 }
 
 func (d *decoder) addText(n *event.Name, text []byte) {
-	if d.hasRoom() {
+	if d.hasCapacity() {
 		d.work += len(text)
 		d.Text(n, text)
 	}
@@ -177,7 +177,7 @@ func isID(id []byte) bool { return slices.ContainsFunc(id, func(b byte) bool { r
 
 // appendID writes nothing for an id of zeros, which stands for none.
 func (d *decoder) appendID(id []byte) {
-	if isID(id) && d.room(2*len(id)) {
+	if isID(id) && d.ensureCapacity(2*len(id)) {
 		for ; len(id) >= 4; id = id[4:] {
 			d.text = binary.BigEndian.AppendUint64(d.text, hexDigits(binary.BigEndian.Uint32(id)))
 		}
@@ -248,7 +248,7 @@ func (d *decoder) log(r *[fieldNumbers]part) {
 	d.value(r[logBody].bytes, &body)
 	if body.kind == mapValue {
 		d.flatten("", n.body, body.bytes)
-	} else if body.kind != 0 && d.hasRoom() {
+	} else if body.kind != 0 && d.hasCapacity() {
 		d.add(n.body, &body)
 	}
 }
@@ -298,7 +298,7 @@ func (d *decoder) spanList(n *event.Name, items []byte, number protowire.Number)
 		if number == spanEvents {
 			attributes = eventAttributes
 			d.appendRaw(`{"time":"`)
-			if d.room(len(time.RFC3339Nano)) {
+			if d.ensureCapacity(len(time.RFC3339Nano)) {
 				d.text = time.Unix(0, int64(repairNanos(p[eventTime].number))).UTC().AppendFormat(d.text, time.RFC3339Nano)
 			}
 			d.appendRaw(`","name":`)

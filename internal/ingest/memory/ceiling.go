@@ -7,8 +7,8 @@ import "sync/atomic"
 //
 // Its last sixteenth is kept for tenants that hold little, and for usual work, which is what frees bodies.
 type Ceiling struct {
-	// MakeRoom, if set, frees memory that no budget counts. It is called before a large allocation.
-	MakeRoom func()
+	// FreeCapacity, if set, frees memory that no budget counts. It is called before a large allocation.
+	FreeCapacity func()
 
 	requestBytes, bytes int64
 	used                atomic.Int64

@@ -112,10 +112,10 @@ func (r *Reservation) Bytes() int { return r.bytes }
 func (r *Reservation) Grow(bytes int) error {
 	err := r.charge(bytes)
 	if err == nil && bytes > largeBytes {
-		if c := r.budget.limits.Ceiling; c != nil && c.MakeRoom != nil {
-			c.MakeRoom()
+		if c := r.budget.limits.Ceiling; c != nil && c.FreeCapacity != nil {
+			c.FreeCapacity()
 		}
-		pressure.MakeRoom(int64(bytes))
+		pressure.FreeCapacity(int64(bytes))
 	}
 	return err
 }

@@ -88,11 +88,11 @@ func (s *sequencer) refusesForSpace(record []byte) bool {
 }
 
 func (s *sequencer) outOfSpaceFor(purpose logtypes.Purpose) bool {
-	roomy := func(p *peer) bool { return p.health&spaceLimits[purpose].stoppedBy == 0 }
+	hasSpace := func(p *peer) bool { return p.health&spaceLimits[purpose].stoppedBy == 0 }
 	// A dead voter's room is of no use. But if the dead alone are what a majority lacks, room is not the trouble.
-	useful := func(p *peer) bool { return roomy(p) && (p.alive || p == s.node.self) }
+	useful := func(p *peer) bool { return hasSpace(p) && (p.alive || p == s.node.self) }
 	voters := s.latest.voters
-	return !roomy(s.node.self) || voters.count(useful) < voters.majority() && voters.count(roomy) < len(voters)
+	return !hasSpace(s.node.self) || voters.count(useful) < voters.majority() && voters.count(hasSpace) < len(voters)
 }
 
 func (s *sequencer) proposeFor(q *request, e entry) {

@@ -45,7 +45,7 @@ func TestARetiredReplicasRecordsLeaveTheFiles(t *testing.T) {
 		a.run(second)
 		a.replicas[1].raiseEpoch(9) // which also writes down the commit point
 		a.replicas[1].becomeUninitialized(state{})
-		a.settle()
+		a.converge()
 		if restarts {
 			a.restart()
 		}

@@ -47,16 +47,16 @@ func (p *rewrite) admitState(r *replica, bytes, estimate int) bool {
 		p.owed, p.underestimated, margin = max(0, p.owed)+more, true, more/32
 	}
 	r.growth = growth
-	if r.node.outOfRoom(p, margin) {
+	if r.node.outOfCapacity(p, margin) {
 		r.missed, r.missedAt = growth-(estimate-r.estimated), estimate
 		return false
 	}
 	return true
 }
 
-// outOfRoom reports whether what a rewrite has yet to write is more than the disk can take. In doubt it is
+// outOfCapacity reports whether what a rewrite has yet to write is more than the disk can take. In doubt it is
 // not: what an abandoned rewrite has written is wasted, so the next needs more room than this one does.
-func (n *Node) outOfRoom(p *rewrite, margin int64) bool {
+func (n *Node) outOfCapacity(p *rewrite, margin int64) bool {
 	s := &n.space
 	if s.reserve == 0 && !p.underestimated { // others have taken the room, and none is held against them
 		return false

@@ -60,11 +60,11 @@ func (a *alone) restart() {
 func (a *alone) run(ticks Ticks) {
 	for range ticks {
 		a.Tick()
-		a.settle()
+		a.converge()
 	}
 }
 
-func (a *alone) settle() {
+func (a *alone) converge() {
 	for {
 		a.Flush()
 		batch := a.Write()
@@ -94,7 +94,7 @@ func (a *alone) Send(frame []byte) {
 func (a *alone) call(q protocol.Request) protocol.Reply {
 	a.replies = nil
 	a.must(a.Serve(NewSession(a), q.Append(nil)))
-	a.settle()
+	a.converge()
 	return a.replies[0]
 }
 
@@ -214,7 +214,7 @@ func (a *alone) rewriteBesideAppends() logtest.Chain {
 			work()()
 		}
 		a.diskHangs = true
-		a.settle()
+		a.converge()
 	}
 	appended := a.append(0, []byte("meanwhile"))
 	a.call(protocol.Request{Op: protocol.OpTrim, Position: appended.Position})
@@ -258,7 +258,7 @@ func TestAHugeStateIsNeverOneRecord(t *testing.T) {
 	a := newAlone(t, func(logtypes.Shard) log.Machine { return &padded{} })
 	want := a.append(0, []byte("a")).Payload
 	a.replicas[1].checkpoint() // as after a snapshot from a peer
-	a.settle()
+	a.converge()
 	var largest largestRecord
 	_, err := wal.Open(a.cfg.walOptions(), &largest)
 	a.must(err)

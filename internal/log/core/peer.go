@@ -43,9 +43,9 @@ const (
 	// holdsGivenUp means that the node keeps replicas that were given up. An operator
 	// has to empty its folder, so its other replicas move away if they can.
 	holdsGivenUp
-	// noRoomToRemove and noRoomToReclaim follow lowOnSpace as the headroom is used up.
-	noRoomToRemove
-	noRoomToReclaim
+	// noCapacityToRemove and noCapacityToReclaim follow lowOnSpace as the headroom is used up.
+	noCapacityToRemove
+	noCapacityToReclaim
 	// slow means that the node should order no logs, though it still holds them: see slow.go.
 	slow
 	// refusesEntries means that the node has no room for them: see room.go.
@@ -58,7 +58,7 @@ const (
 var spaceLimits = [...]struct {
 	stoppedBy health
 	divisor   int64
-}{logtypes.Adds: {lowOnSpace, 1}, logtypes.Removes: {noRoomToRemove, 2}, logtypes.Reclaims: {noRoomToReclaim, 8}}
+}{logtypes.Adds: {lowOnSpace, 1}, logtypes.Removes: {noCapacityToRemove, 2}, logtypes.Reclaims: {noCapacityToReclaim, 8}}
 
 // peer is what this node knows of one node, itself included. Liveness and flow
 // control are kept here and not per log, which is why an idle log costs nothing.
@@ -401,8 +401,8 @@ func (p *peer) releaseHeld(ticket wal.Ticket) {
 	p.out, *held = append(p.out, *held...), (*held)[:0]
 }
 
-// hasRoom reports whether the peer can take more entries now.
-func (n *Node) hasRoom(p *peer) bool {
+// hasCapacity reports whether the peer can take more entries now.
+func (n *Node) hasCapacity(p *peer) bool {
 	return p.alive && p.health&(stalled|refusesEntries) == 0 && p.sent-p.acked+uint64(len(p.out)) < uint64(n.cfg.Tuning.WindowBytes)
 }
 
@@ -418,7 +418,7 @@ func (n *Node) await(p *peer, r *replica) {
 
 func (n *Node) flushPeers() {
 	for _, p := range n.peers {
-		for len(p.waiting) > 0 && n.hasRoom(p) {
+		for len(p.waiting) > 0 && n.hasCapacity(p) {
 			r := p.waiting[0]
 			fed := fedAll
 			if r.seq != nil {

@@ -46,7 +46,7 @@ func TestANodeNoticesThatItsOldestFileIsGone(t *testing.T) {
 	a.append(0, []byte("in a chunk"))
 	a.restart()
 	a.each((*replica).checkpoint)
-	a.settle()
+	a.converge()
 	names, err := a.cfg.Dir.List()
 	a.must(err)
 	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".wal") })
@@ -108,12 +108,12 @@ func TestALargeStateIsEncodedForOthersWhileTheNodeGoesOn(t *testing.T) {
 	for range maxSlowInspections + 1 {
 		a.must(a.Serve(session, (&protocol.Request{Op: protocol.OpInspect}).Append(nil)))
 	}
-	a.settle()
+	a.converge()
 	if len(a.replies) != 1 || a.replies[0].Status != protocol.StatusBusy || a.append(0, []byte("b")).Status != protocol.StatusOK {
 		t.Fatalf("while answers are being built, the replies are %+v", a.replies)
 	}
 	a.diskHangs, a.replies = false, nil
-	a.settle()
+	a.converge()
 	isAsOfBefore := func(p protocol.Reply) bool {
 		return p.Position == before.Position && slices.Equal(p.Payload, before.Payload)
 	}

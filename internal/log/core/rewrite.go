@@ -79,14 +79,14 @@ func (n *Node) checkHealth() {
 	s := &n.space
 	var h health
 	for _, limit := range spaceLimits {
-		room := s.usable()
+		capacity := s.usable()
 		switch limit.stoppedBy {
 		case lowOnSpace:
-			room = s.spare()
-		case noRoomToReclaim: // only these records can shrink a state that has outgrown the disk
-			room += s.growth + s.growth/32
+			capacity = s.spare()
+		case noCapacityToReclaim: // only these records can shrink a state that has outgrown the disk
+			capacity += s.growth + s.growth/32
 		}
-		if room < n.cfg.Tuning.HeadroomBytes/limit.divisor+n.rewriteBytes(s.stateBytes) { // what a rewrite needs once all is trimmed
+		if capacity < n.cfg.Tuning.HeadroomBytes/limit.divisor+n.rewriteBytes(s.stateBytes) { // what a rewrite needs once all is trimmed
 			h |= limit.stoppedBy
 		}
 	}
@@ -178,7 +178,7 @@ func (n *Node) advanceRewrite() {
 	if p == nil || n.wal.Segment() < p.keepFrom {
 		return
 	}
-	if p.ticket != n.wal.Ticket() && n.outOfRoom(p, 0) {
+	if p.ticket != n.wal.Ticket() && n.outOfCapacity(p, 0) {
 		n.abandonRewrite(p)
 		return
 	}
@@ -200,7 +200,7 @@ func (n *Node) advanceRewrite() {
 			return
 		case errors.Is(err, errEncoding):
 			return
-		case errors.Is(err, errNoRoom):
+		case errors.Is(err, errNoCapacity):
 			n.abandonRewrite(p)
 			return
 		case err != nil:
@@ -220,8 +220,8 @@ func (n *Node) advanceRewrite() {
 }
 
 var (
-	errEncoding = errors.New("the state is still being encoded")
-	errNoRoom   = errors.New("the state is too large for the disk")
+	errEncoding   = errors.New("the state is still being encoded")
+	errNoCapacity = errors.New("the state is too large for the disk")
 )
 
 // step writes one more record for a replica, which may be nil, and reports whether that was its checkpoint.
@@ -233,7 +233,7 @@ func (p *rewrite) step(r *replica) (done bool, err error) {
 		return false, errEncoding
 	case r.frozen != nil:
 		if r.frozen.written == 0 && !p.admitState(r, len(r.frozen.encoded), r.frozen.estimate) {
-			return false, errNoRoom
+			return false, errNoCapacity
 		}
 		return r.writeFrozenPart(), nil
 	}
@@ -254,7 +254,7 @@ func (p *rewrite) step(r *replica) (done bool, err error) {
 		return false, nil
 	}
 	if r.node.pressed() && !p.admitState(r, len(r.state.append(nil)), r.estimate()) {
-		return false, errNoRoom
+		return false, errNoCapacity
 	}
 	r.checkpoint()
 	return true, nil

@@ -139,7 +139,7 @@ func (s *sequencer) flush() {
 			continue
 		}
 		// Bulk goes through the peer's queue, where logs take turns.
-		if f.snapshot != nil || f.sent < s.base || !s.node.hasRoom(f.peer) || s.feed(f) != fedAll {
+		if f.snapshot != nil || f.sent < s.base || !s.node.hasCapacity(f.peer) || s.feed(f) != fedAll {
 			s.node.await(f.peer, s.replica)
 		}
 	}
@@ -349,8 +349,8 @@ func (s *sequencer) onTimer() {
 		}
 		waiting = true
 		if f.peer.health&refusesEntries != 0 || s.spares(f) {
-			s.helpToFreeRoom(f)
-		} else if f.snapshot == nil && n.hasRoom(f.peer) {
+			s.helpToFreeCapacity(f)
+		} else if f.snapshot == nil && n.hasCapacity(f.peer) {
 			s.sendEntries(f, nil)
 		}
 	}

@@ -124,8 +124,8 @@ func (n *Node) isSlow(s *Session) bool {
 	return s.client != nil && len(s.out)+s.client.Backlog() >= n.cfg.Tuning.WindowBytes
 }
 
-// hasRoomForPage reports whether another page may be begun for the client.
-func (n *Node) hasRoomForPage(s *Session) bool {
+// hasCapacityForPage reports whether another page may be begun for the client.
+func (n *Node) hasCapacityForPage(s *Session) bool {
 	return !n.isSlow(s) && s.unfinishedBytes < n.cfg.Tuning.WindowBytes
 }
 
@@ -133,7 +133,7 @@ func (n *Node) hasRoomForPage(s *Session) bool {
 func (r *replica) read(q *request) {
 	switch n, s := r.node, q.session; {
 	case s.client == nil:
-	case q.unfinished != nil || len(s.reads) == 0 && n.hasRoomForPage(s):
+	case q.unfinished != nil || len(s.reads) == 0 && n.hasCapacityForPage(s):
 		r.sendPage(q)
 	default:
 		if len(s.reads) == 0 {
@@ -188,7 +188,7 @@ func (r *replica) sendPage(q *request) {
 
 func (n *Node) flushSessions() {
 	n.slow = slices.DeleteFunc(n.slow, func(s *Session) bool {
-		for len(s.reads) > 0 && n.hasRoomForPage(s) {
+		for len(s.reads) > 0 && n.hasCapacityForPage(s) {
 			q := &s.reads[0]
 			s.reads = s.reads[1:]
 			slot, _ := n.slotOf(q.Shard)

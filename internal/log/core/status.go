@@ -51,10 +51,10 @@ type Status struct {
 	Rewriting bool `json:"rewriting"`
 	// MembersVersion is that of the list of members that the node goes by.
 	MembersVersion logtypes.Position `json:"members_version"`
-	// Unsettled counts the logs, here or meant to be, that lack a full set of good voters where they belong.
+	// Unconverged counts the logs, here or meant to be, that lack a full set of good voters where they belong.
 	// While there are any, Unsafe says why no other node should be taken away.
-	Unsettled int    `json:"unsettled"`
-	Unsafe    string `json:"unsafe,omitempty"`
+	Unconverged int    `json:"unsettled"`
+	Unsafe      string `json:"unsafe,omitempty"`
 	// Unreachable names the members that have gone silent.
 	Unreachable []string `json:"unreachable,omitempty"`
 	Counters    Counters `json:"-"`
@@ -110,7 +110,7 @@ func (n *Node) Status() Status {
 		s.Why = "it has not read the list of members from the control log yet, so it cannot tell which logs belong on it"
 	}
 	s.MembersVersion = n.self.membersVersion
-	s.Unsettled, s.Unsafe = n.unsettledLogs()
+	s.Unconverged, s.Unsafe = n.unconvergedLogs()
 	if s.Why == "" && n.lacksLogs() {
 		s.Why = "this disk lacks logs that belong on it, and no peer has sent them yet"
 	}
@@ -122,15 +122,15 @@ func (n *Node) Status() Status {
 	return s
 }
 
-// unsettledLogs counts the logs that the loss of one more host could stop, or that are
+// unconvergedLogs counts the logs that the loss of one more host could stop, or that are
 // yet to pass through such a state. Each is reported by all its voters and by the nodes that
 // it belongs on, so none goes unseen between two sequencers, or for want of any replica.
-func (n *Node) unsettledLogs() (count int, first string) {
+func (n *Node) unconvergedLogs() (count int, first string) {
 	targets := n.allTargets()
 	for slot, r := range n.replicas {
 		target, why := targets[slot], ""
 		if r != nil && r.latest.voters.has(n.self) && !r.givenUp {
-			why = r.whyUnsettled(target)
+			why = r.whyUnconverged(target)
 		} else if n.membersRead && target.has(n.self) {
 			why = "belongs on this node, and has not moved here yet"
 		}
@@ -148,19 +148,19 @@ func (n *Node) unsettledLogs() (count int, first string) {
 	return count, first
 }
 
-// settleWithin is how long a voter may be silent, or unheard by a new sequencer, before its log
-// is called unsettled. Without it every transfer of leadership would show in the cluster's status.
-const settleWithin = 3 * second
+// convergeWithin is how long a voter may be silent, or unheard by a new sequencer, before its log
+// is called unconverged. Without it every transfer of leadership would show in the cluster's status.
+const convergeWithin = 3 * second
 
-func (r *replica) whyUnsettled(target voters) string {
+func (r *replica) whyUnconverged(target voters) string {
 	n, v := r.node, r.latest.voters
 	for _, p := range v {
 		switch {
 		case !p.listed:
 			return fmt.Sprintf("is a replica short until %s, which is no member, has been replaced", p.describe())
-		case !p.alive && n.now-p.changedAt > settleWithin:
+		case !p.alive && n.now-p.changedAt > convergeWithin:
 			return fmt.Sprintf("is a replica short while %s is silent", p.describe())
-		case r.seq != nil && p.alive && !r.seq.working(p) && n.now-r.seq.since > settleWithin:
+		case r.seq != nil && p.alive && !r.seq.working(p) && n.now-r.seq.since > convergeWithin:
 			return fmt.Sprintf("is a replica short while %s catches up", p.describe())
 		}
 	}
@@ -273,9 +273,9 @@ type LogStatus struct {
 	Uninitialized bool
 	// GivenUp means that it only keeps the records of an earlier generation.
 	GivenUp bool
-	// Voters are as of the last entry, and Settled says that they are committed.
-	Voters  []placement.NodeID
-	Settled bool
+	// Voters are as of the last entry, and Converged says that they are committed.
+	Voters    []placement.NodeID
+	Converged bool
 }
 
 // LogStatus describes this node's replica of a shard.
@@ -288,7 +288,7 @@ func (n *Node) LogStatus(shard logtypes.Shard) LogStatus {
 	s := LogStatus{
 		Epoch: uint64(r.epoch), Committed: r.commit.pos, Last: r.end(), Trimmed: r.trimmed, Sequencer: r.seq != nil,
 		Sound: r.recoveryState == recovered && !r.hasGaps() && r.ticket <= n.wal.Synced(), Uninitialized: r.uninitialized,
-		Settled: r.latest.pos == r.members.pos, GivenUp: r.givenUp,
+		Converged: r.latest.pos == r.members.pos, GivenUp: r.givenUp,
 	}
 	for _, p := range r.latest.voters {
 		s.Voters = append(s.Voters, p.id)

@@ -19,7 +19,7 @@ func TestAnUnhurriedRecordWaitsOnlyWhileOthersKeepComing(t *testing.T) {
 		if !callsForWrite(true, 1) {
 			t.Fatal("it waits on a node that has no others")
 		}
-		a.settle()
+		a.converge()
 	}
 	for what, ends := range map[string]func() bool{
 		"another record": func() bool { return callsForWrite(false, 1) },
@@ -36,7 +36,7 @@ func TestAnUnhurriedRecordWaitsOnlyWhileOthersKeepComing(t *testing.T) {
 		if callsForWrite(true, 1) || !ends() {
 			t.Errorf("it does not wait, or not until %s", what)
 		}
-		a.settle()
+		a.converge()
 		if len(a.replies) == 0 || a.replies[0].Status != protocol.StatusOK {
 			t.Errorf("after %s, the replies are %v", what, a.replies)
 		}

@@ -129,7 +129,7 @@ func (q *pageQueue) take() *call {
 	return k
 }
 
-func (q *pageQueue) waitForRoom() {
+func (q *pageQueue) waitForCapacity() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for q.bytes > maxQueuedPageBytes && !q.closed {

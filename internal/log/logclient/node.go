@@ -260,7 +260,7 @@ func (c *Client) receive(n *node, conn *rpc.Conn, w *watch) error {
 			buf = frame
 		}
 		w.quiet.Store(notListening)
-		c.pages.waitForRoom()
+		c.pages.waitForCapacity()
 		w.quiet.Store(0)
 	}
 }

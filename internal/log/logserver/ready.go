@@ -18,8 +18,8 @@ const (
 
 // readiness remembers when the node was last found with nothing amiss.
 type readiness struct {
-	mu          sync.Mutex
-	lastSettled time.Time // zero until the first time
+	mu            sync.Mutex
+	lastConverged time.Time // zero until the first time
 }
 
 // Ready returns nil once every replica here counts and knows its sequencer.
@@ -32,8 +32,8 @@ func (r *readiness) judge(status Status, now time.Time) error {
 	case status.Why != "":
 		return errors.New(status.Why)
 	case status.Leaderless == 0:
-		r.lastSettled = now
-	case now.Sub(r.lastSettled) > electionAllowance:
+		r.lastConverged = now
+	case now.Sub(r.lastConverged) > electionAllowance:
 		return fmt.Errorf("%d logs have no sequencer", status.Leaderless)
 	}
 	return nil

@@ -68,7 +68,7 @@ func (o *oracle) checkVoters(s core.LogStatus) {
 		if onSite[h.site[0]] > 2 {
 			o.failf("has three voters on the site of %s", h.name)
 		}
-		if h.drained && s.Settled && s.Committed > o.committed {
+		if h.drained && s.Converged && s.Committed > o.committed {
 			o.failf("has %s as a voter, which has said that it is drained", h.name)
 		}
 	}

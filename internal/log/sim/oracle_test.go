@@ -148,7 +148,7 @@ func (w *world) observe(p *process) {
 	}
 	for _, o := range w.logs {
 		s := p.LogStatus(o.shard)
-		if s.Committed >= o.committed && s.Settled && s.Sequencer && s.Epoch >= o.epoch {
+		if s.Committed >= o.committed && s.Converged && s.Sequencer && s.Epoch >= o.epoch {
 			o.voters = o.voters[:0]
 		}
 		if s.Sequencer {

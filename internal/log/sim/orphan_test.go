@@ -18,10 +18,10 @@ func (s script) replaceBAndC(members string) {
 	s.runFor(2 * time.Second)
 }
 
-// expectSettled checks that A is ready, and holds just the logs of which it is a voter.
-func (s script) expectSettled() {
+// expectConverged checks that A is ready, and holds just the logs of which it is a voter.
+func (s script) expectConverged() {
 	s.runFor(30 * time.Second)
-	if status := s.a.process.Status(); status.Leaderless+status.Waiting+status.Unsettled > 0 {
+	if status := s.a.process.Status(); status.Leaderless+status.Waiting+status.Unconverged > 0 {
 		s.failf("A has %+v", status)
 	}
 	for _, o := range s.logs {
@@ -66,7 +66,7 @@ func TestANodeThatMissedTheReplacementOfAllItsPeersFindsItsLogs(t *testing.T) {
 					leave(s)
 					s.replaceBAndC(members)
 					s.mendNetwork()
-					s.expectSettled()
+					s.expectConverged()
 				})
 			})
 		}

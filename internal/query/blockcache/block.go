@@ -24,10 +24,10 @@ type kind uint8
 
 const (
 	kindHead    kind = iota // *head
-	kindBytes               // a piece's []byte
+	kindBytes               // a page run's []byte
 	kindColumn              // *block.Column
-	kindFetched             // a note that a piece was fetched before
-	kindFile                // a piece's file
+	kindFetched             // a note that a page run was fetched before
+	kindFile                // a page run's file
 	kindPage                // the []byte of a filter or an index at an offset
 	kindDerived             // what Keep was given
 )
@@ -37,8 +37,8 @@ type key struct {
 	kind kind
 }
 
-// pieceKey takes a block.Piece's ID, which for a whole column is its index.
-func pieceKey(k kind, piece uint64) key { return key{Tag{Serial: piece}, k} }
+// pageRunKey takes a block.PageRun's ID, which for a whole column is its index.
+func pageRunKey(k kind, pageRun uint64) key { return key{Tag{Serial: pageRun}, k} }
 
 // Block is all that is cached of one block.
 type Block struct {

@@ -15,23 +15,23 @@ import (
 const (
 	// requestBytes is about what costs as much to move as to ask for.
 	requestBytes = 48 << 10
-	// mostJoinedBytes bounds a request for several pieces.
+	// mostJoinedBytes bounds a request for several page runs.
 	mostJoinedBytes = 1 << 20
 )
 
-// coalesce returns a getter for each of some pieces. Small ones that lie close together share a request.
-func coalesce(from Getter, pieces []block.Piece) []Getter {
-	order, getters := make([]int, len(pieces)), make([]Getter, len(pieces))
+// coalesce returns a getter for each of some page runs. Small ones that lie close together share a request.
+func coalesce(from Getter, pageRuns []block.PageRun) []Getter {
+	order, getters := make([]int, len(pageRuns)), make([]Getter, len(pageRuns))
 	for i := range order {
 		order[i], getters[i] = i, from
 	}
-	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(pieces[a].Offset, pieces[b].Offset) })
-	order = slices.DeleteFunc(order, func(i int) bool { return pieces[i].Length > requestBytes })
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(pageRuns[a].Offset, pageRuns[b].Offset) })
+	order = slices.DeleteFunc(order, func(i int) bool { return pageRuns[i].Length > requestBytes })
 	for len(order) > 0 {
-		j := &joined{from: from, start: pieces[order[0]].Offset}
+		j := &joined{from: from, start: pageRuns[order[0]].Offset}
 		n := 0
 		for j.end = j.start; n < len(order); n++ {
-			p := pieces[order[n]]
+			p := pageRuns[order[n]]
 			if p.Offset-j.end > requestBytes/2 || p.Offset+p.Length-j.start > mostJoinedBytes {
 				break
 			}
@@ -65,5 +65,5 @@ func (j *joined) Get(ctx context.Context, name string, offset, length int64) ([]
 	if int64(len(j.data)) != j.end-j.start {
 		return nil, fmt.Errorf("%w: got %d of %d bytes", block.ErrDamaged, len(j.data), j.end-j.start)
 	}
-	return bytes.Clone(j.data[offset-j.start:][:length]), nil // The cache counts only the piece.
+	return bytes.Clone(j.data[offset-j.start:][:length]), nil // The cache counts only the page run.
 }

@@ -122,7 +122,7 @@ func (d *files) run() {
 			stuck, again = d.remove(stuck), nil
 		case w := <-d.writes:
 			f := newFile(serial, w.data)
-			if len(stuck) > maxStuck || !d.hasRoom() || d.create(f, w.data) != nil || !w.index(f) {
+			if len(stuck) > maxStuck || !d.hasCapacity() || d.create(f, w.data) != nil || !w.index(f) {
 				d.discard(f)
 			}
 		}
@@ -219,8 +219,8 @@ func (d *files) readVerified(f file) []byte {
 	return data
 }
 
-// hasRoom keeps the cache out of the space that storage nodes on the same disk need in order to free any.
-func (d *files) hasRoom() bool {
+// hasCapacity keeps the cache out of the space that storage nodes on the same disk need in order to free any.
+func (d *files) hasCapacity() bool {
 	space, err := d.dir.Space()
 	return err == nil && space.Free > min(space.Capacity/4, 1<<30)
 }

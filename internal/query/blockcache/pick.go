@@ -38,7 +38,7 @@ func (r *Reader) Find(i int, text string) (rows []uint32, ok bool, err error) {
 func (r *Reader) decoded(i int) *block.Column {
 	c, ok := r.fetched[uint64(i)].(*block.Column)
 	if !ok {
-		c, _ = r.get(pieceKey(kindColumn, uint64(i))).(*block.Column)
+		c, _ = r.get(pageRunKey(kindColumn, uint64(i))).(*block.Column)
 	}
 	return c
 }
@@ -56,7 +56,7 @@ func (r *Reader) FetchRows(ctx context.Context, from Getter, rows []uint32, colu
 	if err != nil {
 		return nil, err
 	}
-	var lacking []block.Piece
+	var lacking []block.PageRun
 	for _, i := range picker.Columns() {
 		p := r.head.header.Whole(i)
 		switch have := r.held(p).(type) {
@@ -87,7 +87,7 @@ func (r *Reader) FetchRows(ctx context.Context, from Getter, rows []uint32, colu
 }
 
 // neighbours returns the first of some columns, and any more that are cheaper to fetch whole along with it than to ask for.
-func neighbours(columns []block.Piece) []block.Piece {
+func neighbours(columns []block.PageRun) []block.PageRun {
 	end := func(i int) int64 { return columns[i].Offset + columns[i].Length }
 	n := 1
 	for n < len(columns) && columns[0].Length <= requestBytes && columns[n].Offset >= end(n-1) &&
@@ -98,7 +98,7 @@ func neighbours(columns []block.Piece) []block.Piece {
 }
 
 // feed has the picker fetch some ascending columns, with one request if they are several.
-func feed(picker *block.Picker, columns []block.Piece, get block.Get) error {
+func feed(picker *block.Picker, columns []block.PageRun, get block.Get) error {
 	if n := len(columns); n > 1 && columns[n-1].Offset > columns[0].Offset {
 		data, err := get(columns[0].Offset, columns[n-1].Offset+columns[n-1].Length-columns[0].Offset)
 		if err != nil {

@@ -33,7 +33,7 @@ func (r *Reader) pages(ctx context.Context, from Getter) block.Get {
 		return cutFrom(r.head.whole, 0)
 	}
 	return func(offset, length int64) ([]byte, error) {
-		k := pieceKey(kindPage, uint64(offset))
+		k := pageRunKey(kindPage, uint64(offset))
 		if data, ok := r.get(k).([]byte); ok {
 			return data, nil
 		}

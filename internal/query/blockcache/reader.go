@@ -16,12 +16,12 @@ import (
 )
 
 const (
-	// wholeBytes is the largest block that is fetched in one piece. Between them,
+	// wholeBytes is the largest block that is fetched whole. Between them,
 	// the queries that meet a fresh block read most of its columns.
 	wholeBytes = 512 << 10
 	// parallelColumns bounds the fetches under way for one block.
 	parallelColumns = 8
-	// maxSpareRows is how many more rows than it needs a reader takes, to share another's pieces.
+	// maxSpareRows is how many more rows than it needs a reader takes, to share another's page runs.
 	maxSpareRows = 1 << 17
 )
 
@@ -52,8 +52,8 @@ type head struct {
 	spans [4]block.Span
 }
 
-// share returns rows, or a few more whose pieces are likely to be cached. So the
-// start of a window, as it slides through a block, does not leave a trail of pieces.
+// share returns rows, or a few more whose page runs are likely to be cached. So the
+// start of a window, as it slides through a block, does not leave a trail of page runs.
 func (h *head) share(rows block.Span) block.Span {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -96,7 +96,7 @@ type Reader struct {
 	// rows is zero unless the reader is narrowed to one span, and spans is nil unless to several.
 	rows    block.Span
 	spans   []block.Span
-	fetched map[uint64]any // by piece: []byte or *block.Column
+	fetched map[uint64]any // by page run: []byte or *block.Column
 	// partScratch, if set, has in place of Scratch what is for one of several Parts alone.
 	partScratch *block.Scratch
 	// These have a bit for each column, modulo 64, that readAgain was asked about, and for each that it said yes to.
@@ -194,7 +194,7 @@ func (r *Reader) Within(least, greatest int64) Reader {
 	narrowed, header := *r, r.head.header
 	switch rows := header.Between(least, greatest); {
 	case r.rows.Covers(rows):
-	case r.Reuse == Never && rows.Len() < header.Rows: // It has no pieces to share.
+	case r.Reuse == Never && rows.Len() < header.Rows: // It has no page runs to share.
 		narrowed.rows = rows
 	case rows.Len() <= header.Rows/2:
 		narrowed.rows = r.head.share(rows)
@@ -242,53 +242,53 @@ func (r *Reader) Parts() iter.Seq[*Reader] {
 // Rows is the rows that a narrowed reader's columns hold, and otherwise zero.
 func (r *Reader) Rows() block.Span { return r.rows }
 
-// pieces returns what the reader needs of column i.
-func (r *Reader) pieces(i int) []block.Piece {
+// pageRuns returns what the reader needs of column i.
+func (r *Reader) pageRuns(i int) []block.PageRun {
 	h := r.head.header
 	if r.rows == (block.Span{}) && r.spans == nil || r.fetched[uint64(i)] != nil {
-		return []block.Piece{h.Whole(i)}
+		return []block.PageRun{h.Whole(i)}
 	}
 	if c := r.decoded(i); c != nil {
 		r.fetched[uint64(i)] = c // It must not be evicted now that the reader relies on it.
-		return []block.Piece{h.Whole(i)}
+		return []block.PageRun{h.Whole(i)}
 	}
 	if r.spans == nil {
-		return h.Pieces(i, r.rows)
+		return h.PageRuns(i, r.rows)
 	}
-	var pieces []block.Piece
+	var pageRuns []block.PageRun
 	for _, span := range r.spans {
-		for _, p := range h.Pieces(i, span) {
-			if !slices.Contains(pieces[max(len(pieces)-2, 0):], p) && !slices.Contains(pieces[:min(len(pieces), 2)], p) { // as the last span's, or the dictionary
-				pieces = append(pieces, p)
+		for _, p := range h.PageRuns(i, span) {
+			if !slices.Contains(pageRuns[max(len(pageRuns)-2, 0):], p) && !slices.Contains(pageRuns[:min(len(pageRuns), 2)], p) { // as the last span's, or the dictionary
+				pageRuns = append(pageRuns, p)
 			}
 		}
 	}
-	return pieces
+	return pageRuns
 }
 
-func (r *Reader) has(piece uint64) bool {
-	return r.fetched[piece] != nil || r.get(pieceKey(kindColumn, piece)) != nil
+func (r *Reader) has(pageRun uint64) bool {
+	return r.fetched[pageRun] != nil || r.get(pageRunKey(kindColumn, pageRun)) != nil
 }
 
 // Holds reports whether column i is in memory now, decoded or not. The reader must be open.
 func (r *Reader) Holds(i int) bool {
-	return r.Whole() || !slices.ContainsFunc(r.pieces(i), func(p block.Piece) bool { return r.held(p) == nil })
+	return r.Whole() || !slices.ContainsFunc(r.pageRuns(i), func(p block.PageRun) bool { return r.held(p) == nil })
 }
 
-// held returns a piece's *block.Column or else its []byte, if either is in memory.
-func (r *Reader) held(p block.Piece) any {
-	if have := cmp.Or(r.get(pieceKey(kindColumn, p.ID)), r.fetched[p.ID]); have != nil {
+// held returns a page run's *block.Column or else its []byte, if either is in memory.
+func (r *Reader) held(p block.PageRun) any {
+	if have := cmp.Or(r.get(pageRunKey(kindColumn, p.ID)), r.fetched[p.ID]); have != nil {
 		return have
 	}
-	if all, ok := r.get(pieceKey(kindBytes, uint64(p.Column))).([]byte); ok {
+	if all, ok := r.get(pageRunKey(kindBytes, uint64(p.Column))).([]byte); ok {
 		return all[p.Offset-r.head.header.Whole(p.Column).Offset:][:p.Length]
 	}
-	return r.get(pieceKey(kindBytes, p.ID))
+	return r.get(pageRunKey(kindBytes, p.ID))
 }
 
 // Has reports whether column i is decoded, or needs no call to Fetch for some other reason. The reader must be open.
 func (r *Reader) Has(i int) bool {
-	return r.Whole() || r.has(uint64(i)) || !slices.ContainsFunc(r.pieces(i), func(p block.Piece) bool { return !r.has(p.ID) })
+	return r.Whole() || r.has(uint64(i)) || !slices.ContainsFunc(r.pageRuns(i), func(p block.PageRun) bool { return !r.has(p.ID) })
 }
 
 // TextToDecode is about the text that Column would decode, which is none if it is cached. The reader must be open.
@@ -302,7 +302,7 @@ func (r *Reader) TextToDecode(i int) int64 {
 // FetchBytes is the most that Fetch fetches. The reader must be open.
 func (r *Reader) FetchBytes(columns []int) (bytes int64) {
 	for _, i := range columns {
-		for _, p := range r.pieces(i) {
+		for _, p := range r.pageRuns(i) {
 			bytes += p.Length
 		}
 	}
@@ -314,30 +314,30 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	if r.Whole() || len(columns) == 0 {
 		return nil
 	}
-	var pieces, parts []block.Piece
+	var pageRuns, parts []block.PageRun
 	for _, i := range columns {
-		before, bytes := len(pieces), int64(0)
-		for _, p := range r.pieces(i) {
+		before, bytes := len(pageRuns), int64(0)
+		for _, p := range r.pageRuns(i) {
 			if have := r.held(p); have != nil {
 				r.hold(p, have)
 			} else {
-				pieces, bytes = append(pieces, p), bytes+p.Length
+				pageRuns, bytes = append(pageRuns, p), bytes+p.Length
 			}
 		}
 		// A column that is cut only to be decoded in parts needs no request for each.
-		if whole := r.head.header.Whole(i); len(pieces) > before+1 && bytes >= whole.Length {
-			parts = append(parts, pieces[before:]...)
-			pieces = append(pieces[:before], whole)
+		if whole := r.head.header.Whole(i); len(pageRuns) > before+1 && bytes >= whole.Length {
+			parts = append(parts, pageRuns[before:]...)
+			pageRuns = append(pageRuns[:before], whole)
 		}
 	}
-	b, got := r.Block, make([]any, len(pieces))
+	b, got := r.Block, make([]any, len(pageRuns))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelColumns)
-	for n, from := range coalesce(from, pieces) {
-		p := pieces[n]
+	for n, from := range coalesce(from, pageRuns) {
+		p := pageRuns[n]
 		fetch := func() (err error) {
-			got[n], err = b.load(ctx, pieceKey(kindBytes, p.ID), bulk, timeoutOf(from, p.Length), func() (any, int, error) {
-				data, err := b.fetchPiece(ctx, from, p, r.Reuse)
+			got[n], err = b.load(ctx, pageRunKey(kindBytes, p.ID), bulk, timeoutOf(from, p.Length), func() (any, int, error) {
+				data, err := b.fetchPageRun(ctx, from, p, r.Reuse)
 				return data, cap(data), err
 			})
 			return err
@@ -347,7 +347,7 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for n, p := range pieces {
+	for n, p := range pageRuns {
 		r.hold(p, got[n])
 	}
 	for _, p := range parts {
@@ -359,10 +359,10 @@ func (r *Reader) Fetch(ctx context.Context, from Getter, columns []int) error {
 	return nil
 }
 
-// fetchPiece reads from the disk if it can. A piece goes to disk only when it is
+// fetchPageRun reads from the disk if it can. A page run goes to disk only when it is
 // fetched again before it would have expired, so a working set that fits in memory costs no writes.
-func (b *Block) fetchPiece(ctx context.Context, from Getter, p block.Piece, reuse Reuse) ([]byte, error) {
-	c, fileKey := b.cache, pieceKey(kindFile, p.ID)
+func (b *Block) fetchPageRun(ctx context.Context, from Getter, p block.PageRun, reuse Reuse) ([]byte, error) {
+	c, fileKey := b.cache, pageRunKey(kindFile, p.ID)
 	if f, ok := b.get(fileKey).(file); ok {
 		data, lost := c.files.read(ctx, f)
 		if data != nil {
@@ -377,7 +377,7 @@ func (b *Block) fetchPiece(ctx context.Context, from Getter, p block.Piece, reus
 	if err != nil || c.files == nil || reuse != Perhaps || p.Length > c.diskBytes/4 {
 		return data, err
 	}
-	if note := pieceKey(kindFetched, p.ID); b.get(note) == nil {
+	if note := pageRunKey(kindFetched, p.ID); b.get(note) == nil {
 		b.put(note, true, 0, hot)
 	} else if b.get(fileKey) == nil {
 		c.files.write(data, func(f file) bool { return b.put(fileKey, f, f.diskBytes(), onDisk) })
@@ -389,27 +389,27 @@ func (b *Block) fetchPiece(ctx context.Context, from Getter, p block.Piece, reus
 // be open.
 func (r *Reader) Column(ctx context.Context, i int) (*block.Column, error) {
 	if r.rows == (block.Span{}) {
-		if c, ok := r.get(pieceKey(kindColumn, uint64(i))).(*block.Column); ok {
+		if c, ok := r.get(pageRunKey(kindColumn, uint64(i))).(*block.Column); ok {
 			return c, nil
 		}
 		return r.decode(ctx, r.head.header.Whole(i))
 	}
 	var decoded [2]*block.Column
-	pieces := r.pieces(i)
-	for n, p := range pieces {
+	pageRuns := r.pageRuns(i)
+	for n, p := range pageRuns {
 		var err error
 		decoded[n], err = r.decode(ctx, p)
 		if decoded[n] == nil {
 			return nil, err
 		}
 	}
-	first := pieces[0].Rows.From
+	first := pageRuns[0].Rows.From
 	return decoded[0].Slice(block.Span{From: r.rows.From - first, To: r.rows.To - first}, decoded[1]), nil
 }
 
-// decode returns nil for a piece that must be fetched first.
-func (r *Reader) decode(ctx context.Context, p block.Piece) (*block.Column, error) {
-	k := pieceKey(kindColumn, p.ID)
+// decode returns nil for a page run that must be fetched first.
+func (r *Reader) decode(ctx context.Context, p block.PageRun) (*block.Column, error) {
+	k := pageRunKey(kindColumn, p.ID)
 	if c, ok := r.get(k).(*block.Column); ok {
 		return c, nil
 	}
@@ -448,7 +448,7 @@ func (r *Reader) decode(ctx context.Context, p block.Piece) (*block.Column, erro
 	return c, err
 }
 
-// readAgain reports whether another reader has decoded a column lately. It gives one answer for all of the column's pieces.
+// readAgain reports whether another reader has decoded a column lately. It gives one answer for all of the column's page runs.
 func (r *Reader) readAgain(column int) bool {
 	bit := uint64(1) << (column % 64)
 	if r.asked&bit == 0 && r.decodedLately(column) {
@@ -458,18 +458,18 @@ func (r *Reader) readAgain(column int) bool {
 	return r.again&bit != 0
 }
 
-func (r *Reader) hold(p block.Piece, piece any) {
+func (r *Reader) hold(p block.PageRun, pageRun any) {
 	if r.fetched == nil {
 		r.fetched = map[uint64]any{}
 	}
-	r.fetched[p.ID] = piece
+	r.fetched[p.ID] = pageRun
 }
 
-func (r *Reader) decodeBytes(p block.Piece, data []byte, into *block.Scratch) (c *block.Column, err error) {
+func (r *Reader) decodeBytes(p block.PageRun, data []byte, into *block.Scratch) (c *block.Column, err error) {
 	if into != nil {
-		c, err = into.DecodePiece(r.head.header, p, data)
+		c, err = into.DecodePageRun(r.head.header, p, data)
 	} else {
-		c, err = r.head.header.DecodePiece(p, data)
+		c, err = r.head.header.DecodePageRun(p, data)
 	}
 	if err != nil {
 		r.distrust(p)
@@ -477,9 +477,9 @@ func (r *Reader) decodeBytes(p block.Piece, data []byte, into *block.Scratch) (c
 	return c, err
 }
 
-// leaveBytes is called once a piece's bytes have been read. They stay if this reader or an earlier one expects them to be read again.
-func (r *Reader) leaveBytes(p block.Piece, reuse Reuse) {
-	it, now := cmp.Or(r.use(pieceKey(kindBytes, uint64(p.Column))), r.use(pieceKey(kindBytes, p.ID))), r.cache.now.Load()
+// leaveBytes is called once a page run's bytes have been read. They stay if this reader or an earlier one expects them to be read again.
+func (r *Reader) leaveBytes(p block.PageRun, reuse Reuse) {
+	it, now := cmp.Or(r.use(pageRunKey(kindBytes, uint64(p.Column))), r.use(pageRunKey(kindBytes, p.ID))), r.cache.now.Load()
 	switch {
 	case it == nil:
 	case reuse != Never:
@@ -490,12 +490,12 @@ func (r *Reader) leaveBytes(p block.Piece, reuse Reuse) {
 }
 
 // distrust makes the next try start from the blob service.
-func (r *Reader) distrust(p block.Piece) {
+func (r *Reader) distrust(p block.PageRun) {
 	if r.Whole() {
 		r.forget(key{kind: kindHead})
 	}
 	for _, id := range []uint64{p.ID, uint64(p.Column)} { // It may have been cut from the whole column.
-		r.forget(pieceKey(kindBytes, id))
-		r.forget(pieceKey(kindFile, id))
+		r.forget(pageRunKey(kindBytes, id))
+		r.forget(pageRunKey(kindFile, id))
 	}
 }

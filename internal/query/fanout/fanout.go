@@ -216,13 +216,13 @@ func (g *gather[R]) all(ctx context.Context, tries []Try, past history) (total R
 	timer := time.AfterFunc(g.hedgeDelay(tries[0]), func() { close(slow) })
 	defer timer.Stop()
 	if len(tries) == 1 {
-		o := g.settle(ctx, tries[0], past, slow)
+		o := g.resolve(ctx, tries[0], past, slow)
 		return o.Result, o.err
 	}
 
 	outcomes := make(chan outcome[R], len(tries))
 	for _, try := range tries {
-		go func() { outcomes <- g.settle(ctx, try, past, slow) }()
+		go func() { outcomes <- g.resolve(ctx, try, past, slow) }()
 	}
 	for left := len(tries) - 1; left >= 0; left-- {
 		o := <-outcomes

@@ -31,8 +31,8 @@ type hedgedTry[R any] struct {
 	postponed bool
 }
 
-// settle accounts for all of try's shards, with other nodes' help if need be.
-func (g *gather[R]) settle(ctx context.Context, try Try, past history, slow <-chan struct{}) outcome[R] {
+// resolve accounts for all of try's shards, with other nodes' help if need be.
+func (g *gather[R]) resolve(ctx context.Context, try Try, past history, slow <-chan struct{}) outcome[R] {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel() // Stops the loser.
 	r := &hedgedTry[R]{gather: g, try: try, past: past.with(try.Node), first: make(chan outcome[R], 1), began: time.Now()}

@@ -17,8 +17,8 @@ const (
 	silentAfter = 250 * time.Millisecond
 	// A ping waits about this many times for a processor. If this node's own are
 	// late, that much of the silence says nothing about the other node.
-	turnsPerPing = 8
-	pingTimeout  = 5 * time.Second
+	roundsPerPing = 8
+	pingTimeout   = 5 * time.Second
 	// Above a CoreWait of starvedWait, checks are slowed in proportion, up to maxSlowdown times.
 	starvedWait = 5
 	maxSlowdown = 20
@@ -59,8 +59,8 @@ const (
 type Peers struct {
 	// Busy, if set before the first query, stops hedging against slow nodes while it is true.
 	Busy func() bool
-	// Patience, if set before the first query, is added to how long a node may go unheard before it seems quiet or silent.
-	Patience time.Duration
+	// ExtraTimeout, if set before the first query, is added to how long a node may go unheard before it seems quiet or silent.
+	ExtraTimeout time.Duration
 	// CoreWait, if set before the first query, is as in pressure.Gauge.
 	CoreWait func() float64
 
@@ -159,10 +159,10 @@ func (p *Peers) checkPeriod() time.Duration {
 }
 
 // timeout is how much longer than usual a node may go unheard.
-func (p *Peers) timeout() time.Duration { return p.Patience + p.checkPeriod() - checkEvery }
+func (p *Peers) timeout() time.Duration { return p.ExtraTimeout + p.checkPeriod() - checkEvery }
 
 func (h *health) pulse(timeout time.Duration) pulse {
-	switch unheard := min(time.Since(h.pinged), time.Since(h.replied)) - turnsPerPing*h.late - timeout; {
+	switch unheard := min(time.Since(h.pinged), time.Since(h.replied)) - roundsPerPing*h.late - timeout; {
 	case h.down || h.pinging && unheard >= silentAfter:
 		return silent
 	case h.pinging && unheard >= quietAfter:

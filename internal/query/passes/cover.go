@@ -70,8 +70,8 @@ func (r *ranges) take() (a attempt, ok bool) {
 	return a, true
 }
 
-// settle takes in how an attempt went. It returns an error if there is no going on.
-func (r *ranges) settle(a attempt) error {
+// resolve takes in how an attempt went. It returns an error if there is no going on.
+func (r *ranges) resolve(a attempt) error {
 	width := a.hashes.Width()
 	switch {
 	case errors.Is(a.err, errNarrower):
@@ -143,7 +143,7 @@ func cover(ctx context.Context, concurrency int, work rangeWork) error {
 		if running == 0 {
 			return context.Cause(ctx)
 		}
-		if err := todo.settle(<-finished); err != nil {
+		if err := todo.resolve(<-finished); err != nil {
 			cancel(err)
 		}
 		if todo.isHopeless(concurrency, time.Since(began), timeLeft(ctx)) {

@@ -66,8 +66,8 @@ type run struct {
 	seed uint64
 	// passTime is the longest that one pass may take.
 	passTime time.Duration
-	// turns has a value for each pass under way.
-	turns chan struct{}
+	// permits has a value for each pass under way.
+	permits chan struct{}
 
 	mu       sync.Mutex
 	passes   int
@@ -77,7 +77,7 @@ type run struct {
 // Run returns the plan's result, which must be Splittable.
 func Run(ctx context.Context, q Query) (result *engine.Result, err error) {
 	r := &run{Query: q, seed: rand.Uint64(), passTime: timeLeft(ctx) / 2,
-		turns: make(chan struct{}, q.Concurrency), combiner: engine.NewCombiner(q.Plan, q.Shape, q.Memory)}
+		permits: make(chan struct{}, q.Concurrency), combiner: engine.NewCombiner(q.Plan, q.Shape, q.Memory)}
 	defer r.combiner.Release()
 	err = r.byValue(ctx, sql.AllHashes)
 	if errors.Is(err, errManyGroups) {
@@ -122,8 +122,8 @@ func (r *run) pass(ctx context.Context, pass sql.Pass) (Output, error) {
 		return Output{}, ErrTooLarge
 	}
 	select {
-	case r.turns <- struct{}{}:
-		defer func() { <-r.turns }()
+	case r.permits <- struct{}{}:
+		defer func() { <-r.permits }()
 	case <-ctx.Done():
 		return Output{}, context.Cause(ctx)
 	}

@@ -39,7 +39,7 @@ type advance struct {
 // advance also begins to read the rows of some times that the flow lacks.
 func (s *step) advance(lacked sql.Range) error {
 	a := &advance{step: s, old: &epoch{}}
-	s.flowBytes = s.roomForFlow()
+	s.flowBytes = s.capacityForFlow()
 	if s.from != nil {
 		a.old = s.from.epoch
 	}

@@ -80,7 +80,7 @@ func (s *step) unkept() (times sql.Range, fields []string) {
 	for _, d := range s.present() {
 		c, lacked := s.next.views[d.view], sql.NoTime
 		for _, p := range c.panes {
-			if len(p.pieces) == 0 {
+			if len(p.fragments) == 0 {
 				continue
 			}
 			if _, gaps := s.next.coverKept(p.times, c.needs, p.times.Min); len(gaps) > 0 {

@@ -173,7 +173,7 @@ func (m *Manager) pickSample(q *query, s *state) {
 	}
 	for v, c := range s.views {
 		for _, p := range c.panes {
-			for h := p.history; h != 0 && (len(p.pieces) > 0 || rand.IntN(8) == 0); h &= h - 1 {
+			for h := p.history; h != 0 && (len(p.fragments) > 0 || rand.IntN(8) == 0); h &= h - 1 {
 				samples[bits.TrailingZeros64(uint64(h))].offer(v, p.times)
 			}
 		}

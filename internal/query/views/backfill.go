@@ -42,7 +42,7 @@ func (s *step) lackedRows(now time.Time) sql.Range {
 	for _, kept := range closed[max(len(closed)-maxNewSegments, 0):] {
 		rows, bytes = rows+int64(kept.len()), bytes+kept.withoutText().bytes
 	}
-	if e.rowsIn(wanted, 1<<40)*(bytes/rows) > s.roomForRows(s.rowBytes.Load())/8*7 {
+	if e.rowsIn(wanted, 1<<40)*(bytes/rows) > s.capacityForRows(s.rowBytes.Load())/8*7 {
 		return sql.NoTime
 	}
 	return gaps[0]

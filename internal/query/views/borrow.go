@@ -84,7 +84,7 @@ func (s *step) derive(ctx context.Context, p *pane, from *engine.Shared, sum *en
 	defer memory.Close()
 	theirs := from.NewPartial(memory)
 	defer theirs.Release()
-	if mergeInto(ctx, theirs, p.pieces) != nil {
+	if mergeInto(ctx, theirs, p.fragments) != nil {
 		return nil, ctx.Err()
 	}
 	err := sum.MergeDerived(theirs)

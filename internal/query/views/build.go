@@ -152,7 +152,7 @@ type planner struct {
 
 // visit splits a range, which lies within a cell of widths[level] or is all time, until
 // its parts are small enough for a pane each.
-func (p *planner) visit(times sql.Range, level int, blocks []settled) {
+func (p *planner) visit(times sql.Range, level int, blocks []onTime) {
 	wanted, cut := false, false
 	for _, n := range p.needs {
 		if slices.ContainsFunc(n.holes, func(hole sql.Range) bool { return overlap(hole, times) }) {
@@ -217,7 +217,7 @@ func (p *planner) mayStayCoarse(times sql.Range, width int64) bool {
 }
 
 // costOf guesses what building a cell of so many rows takes in time and memory, as a number of rows to scan.
-func (p *planner) costOf(times sql.Range, blocks []settled, rows int64) int64 {
+func (p *planner) costOf(times sql.Range, blocks []onTime, rows int64) int64 {
 	const savedBytesPerRow, searchedRowsPerRow = 32, 64
 	if !p.needs[0].saved.overlaps(times) {
 		return rows

@@ -152,7 +152,7 @@ func (b *builder) do(ctx context.Context, s *step, turn int) bool {
 	} else if ctx.Err() == nil {
 		mt.fail(err, false)
 	}
-	defer mt.makeRoom()
+	defer mt.freeCapacity()
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
 	b.step, b.failing = nil, err != nil && ctx.Err() == nil

@@ -53,7 +53,7 @@ func (s *step) inside(n *need) sql.Range {
 	return sql.Range{Min: max(s.keepFineUntil(n.extent)+1, 0), Max: last - last%narrowest - 1}
 }
 
-// rowsIn guesses how many settled rows a range has. It stops counting at limit.
+// rowsIn guesses how many on-time rows a range has. It stops counting at limit.
 func (e *epoch) rowsIn(r sql.Range, limit int64) (rows int64) {
 	for b := range e.blocksIn(r) {
 		rows += b.rowsIn(r)
@@ -165,9 +165,9 @@ func (s *step) scanInBulk(job scan.Job, scans []*bulkScan) error {
 	return all.Wait()
 }
 
-// scanPane evaluates a view's plan over the epoch's settled rows in a pane's times.
+// scanPane evaluates a view's plan over the epoch's on-time rows in a pane's times.
 func (s *step) scanPane(ctx context.Context, job scan.Job, b *bulkScan) error {
-	// All of a merged block's rows are settled, so any node can scan it. A fresh block may have outliers.
+	// All of a merged block's rows are on time, so any node can scan it. A fresh block may have outliers.
 	merged := make([][]*shard.Block, len(s.next.snapshots))
 	var fresh []scan.Part
 	for in := range s.next.blocksIn(b.pane.times) {

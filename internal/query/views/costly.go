@@ -99,18 +99,18 @@ func (u *unpublished) add(id shard.TenantID, bytes int64) (total int64, greedy b
 	return u.bytes, u.tenants[id]*int64(len(u.tenants)) >= u.bytes
 }
 
-var errNoRoom = errors.New("the view's new panes do not fit")
+var errNoCapacity = errors.New("the view's new panes do not fit")
 
 // grow counts bytes that a task would add to its view, or fails if there is no room for them.
 func (s *step) grow(bytes int64) error {
-	if bytes <= smallPieceBytes {
+	if bytes <= smallFragmentBytes {
 		return nil // These are bounded by the number of tasks.
 	}
 	tenant := s.set.dataset.Tenant
 	total, greedy := s.unpublished.add(tenant, bytes)
 	if greedy && total > s.cfg.KeepBytes/2 {
 		s.unpublished.add(tenant, -bytes)
-		return errNoRoom
+		return errNoCapacity
 	}
 	s.grown.Add(bytes)
 	return nil

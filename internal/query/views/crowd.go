@@ -180,8 +180,8 @@ func (m *Manager) ShedCrowds() {
 	}
 }
 
-// hasRoomFor reports whether a query that deserves a view may have it. It needs set.mu.
-func (set *viewSet) hasRoomFor(v *view, q *query, now time.Time) bool {
+// hasCapacityFor reports whether a query that deserves a view may have it. It needs set.mu.
+func (set *viewSet) hasCapacityFor(v *view, q *query, now time.Time) bool {
 	v.forRule = v.forRule || q.job.CPU.Priority() == admit.Alert
 	if v.active || v.standby || v.forRule || v.class() == 0 {
 		return true

@@ -64,9 +64,9 @@ func TestAPanelThatIsCrowdedOutIsRefusedUntilThereIsRoom(t *testing.T) {
 		mt.shedCrowd(true, now)
 		mt.cfg.CPU.Load = func() float64 { return c.load }
 		q := &query{job: &scan.Job{Plan: lastHour, CPU: mt.cfg.CPU.Begin(1, c.priority)}, snapshots: []scan.Snapshot{large}, set: mt.set}
-		hasRoom := mt.set.hasRoomFor(&view{window: lastHour.Range, now: lastHour.Now}, q, now.Add(c.after))
-		if err := q.refuseIfCrowdedOut(); err != c.want || hasRoom != (err == nil) {
-			t.Errorf("%+v: room %v, and %v", c, hasRoom, err)
+		hasCapacity := mt.set.hasCapacityFor(&view{window: lastHour.Range, now: lastHour.Now}, q, now.Add(c.after))
+		if err := q.refuseIfCrowdedOut(); err != c.want || hasCapacity != (err == nil) {
+			t.Errorf("%+v: room %v, and %v", c, hasCapacity, err)
 		}
 	}
 }
@@ -125,7 +125,7 @@ func TestACrowdsPanelsAreBuiltAFewDashboardsAtATime(t *testing.T) {
 		priority admit.Priority
 		cold     int
 		rows     uint32
-		room     bool
+		capacity bool
 	}{
 		{admit.New, coldPanels - 1, 2 * shedRows, true}, {admit.New, coldPanels, 2 * shedRows, false},
 		{admit.New, coldPanels, shedRows / 2, true}, {admit.Repeating, coldPanels, 2 * shedRows, true},
@@ -137,9 +137,9 @@ func TestACrowdsPanelsAreBuiltAFewDashboardsAtATime(t *testing.T) {
 		var rows scan.Snapshot
 		rows.Blocks = []*shard.Block{{Upload: shard.Upload{Rows: c.rows, MaxTime: value.Hour}}}
 		q := &query{job: &scan.Job{Plan: lastHour, CPU: mt.cfg.CPU.Begin(1, c.priority)}, snapshots: []scan.Snapshot{rows}, set: mt.set}
-		room := mt.set.hasRoomFor(&view{window: lastHour.Range, now: lastHour.Now}, q, now)
-		if err := q.refuseIfCrowdedOut(); room != c.room || (err == nil) != room || mt.set.panelLimit.pacesBuilds(now) == room {
-			t.Errorf("%+v: room %v, and %v", c, room, err)
+		capacity := mt.set.hasCapacityFor(&view{window: lastHour.Range, now: lastHour.Now}, q, now)
+		if err := q.refuseIfCrowdedOut(); capacity != c.capacity || (err == nil) != capacity || mt.set.panelLimit.pacesBuilds(now) == capacity {
+			t.Errorf("%+v: room %v, and %v", c, capacity, err)
 		}
 	}
 }

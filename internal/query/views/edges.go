@@ -77,7 +77,7 @@ func (a *advance) readEdges() error {
 			_, gaps := a.new.coverKept(edges[0].times, edges[0].needs, 0)
 			times, fields, lacked = hull(times, edges[0].times), append(fields, edges[0].needs.fields...), lacked || len(gaps) > 0
 		}
-		if !lacked || !a.hasRoomForEdge(times) {
+		if !lacked || !a.hasCapacityForEdge(times) {
 			continue
 		}
 		if done, err := a.ifQuick(func() error { return a.readEdge(times, fields) }); !done || err != nil {
@@ -87,10 +87,10 @@ func (a *advance) readEdges() error {
 	return nil
 }
 
-func (a *advance) hasRoomForEdge(times sql.Range) bool {
+func (a *advance) hasCapacityForEdge(times sql.Range) bool {
 	_, kept := a.new.size()
 	rows := a.new.rowsIn(times, a.rowsAtOnce())
-	return rows < a.rowsAtOnce() && kept+2*rows*keptRowBytes < a.roomForRows(a.rowBytes.Load())/4*3
+	return rows < a.rowsAtOnce() && kept+2*rows*keptRowBytes < a.capacityForRows(a.rowBytes.Load())/4*3
 }
 
 func (a *advance) readEdge(times sql.Range, fields []string) error {

@@ -22,15 +22,15 @@ type epoch struct {
 	flow
 }
 
-// settled is the rows that are read from a block: all but its outliers.
-type settled struct {
+// onTime is the rows that are read from a block: all but its outliers.
+type onTime struct {
 	snapshot int // the index of the block's
 	block    *shard.Block
 	times    sql.Range
 }
 
 // rowsIn guesses how many of the rows lie in a range that overlaps their times.
-func (b *settled) rowsIn(r sql.Range) int64 {
+func (b *onTime) rowsIn(r sql.Range) int64 {
 	return int64(float64(b.block.Rows) * (secondsOf(b.times.Intersect(r)) / secondsOf(b.times)))
 }
 
@@ -55,7 +55,7 @@ type repairFront struct {
 }
 
 func (r *repairFront) awaits(p *pane) bool {
-	return p.repaired < r.deletes && len(p.pieces) > 0 && p.pieces[0].deletes < r.deletes
+	return p.repaired < r.deletes && len(p.fragments) > 0 && p.fragments[0].deletes < r.deletes
 }
 
 // removalFor returns one that has all of the rows which a pane of a view must lose, or nil.
@@ -105,9 +105,9 @@ func (e *epoch) indexOf(s logtypes.Shard) int {
 	return slices.IndexFunc(e.snapshots, func(snapshot scan.Snapshot) bool { return snapshot.Shard == s })
 }
 
-// blocksIn yields the blocks that have settled rows in a range.
-func (e *epoch) blocksIn(r sql.Range) iter.Seq[settled] {
-	return func(yield func(settled) bool) {
+// blocksIn yields the blocks that have on-time rows in a range.
+func (e *epoch) blocksIn(r sql.Range) iter.Seq[onTime] {
+	return func(yield func(onTime) bool) {
 		for i := range e.snapshots {
 			for b := range e.snapshots[i].BlocksBetween(r.Min, r.Max) {
 				times := scan.Times(b)
@@ -116,7 +116,7 @@ func (e *epoch) blocksIn(r sql.Range) iter.Seq[settled] {
 						times = s.core
 					}
 				}
-				if overlap(times, r) && !yield(settled{i, b, times}) {
+				if overlap(times, r) && !yield(onTime{i, b, times}) {
 					return
 				}
 			}
@@ -124,10 +124,10 @@ func (e *epoch) blocksIn(r sql.Range) iter.Seq[settled] {
 	}
 }
 
-func (e *epoch) blocksOver(r sql.Range) []settled { return slices.Collect(e.blocksIn(r)) }
+func (e *epoch) blocksOver(r sql.Range) []onTime { return slices.Collect(e.blocksIn(r)) }
 
 // overlapping returns the blocks that have times in a range.
-func overlapping(blocks []settled, r sql.Range) (found []settled) {
+func overlapping(blocks []onTime, r sql.Range) (found []onTime) {
 	for i := range blocks {
 		if overlap(blocks[i].times, r) {
 			found = append(found, blocks[i])
@@ -137,7 +137,7 @@ func overlapping(blocks []settled, r sql.Range) (found []settled) {
 }
 
 // partsOf returns the blocks' rows in a range, less what the snapshots' deletes hide.
-func partsOf(blocks []settled, snapshots []scan.Snapshot, r sql.Range) (parts []scan.Part) {
+func partsOf(blocks []onTime, snapshots []scan.Snapshot, r sql.Range) (parts []scan.Part) {
 	for _, b := range blocks {
 		if within := b.times.Intersect(r); !within.Empty() {
 			parts = append(parts, scan.Part{Snapshot: &snapshots[b.snapshot], Block: b.block, Within: within})

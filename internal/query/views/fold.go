@@ -135,18 +135,18 @@ func (a *advance) keepFrom() int64 {
 func (a *advance) dropSegments() {
 	f := &a.new.flow
 	_, bytes := f.size()
-	from, room := a.alertsFrom, a.roomForRows(a.rowBytes.Load())
+	from, capacity := a.alertsFrom, a.capacityForRows(a.rowBytes.Load())
 	for i, s := range f.closed() {
-		if bytes > room/4*3 { // The rest is for a backfill.
+		if bytes > capacity/4*3 { // The rest is for a backfill.
 			f.segments[i].rowTable = s.withoutText()
 			bytes -= s.bytes - f.segments[i].bytes
 		}
 	}
 	if time.Now().Before(a.crowdedUntil) {
-		room /= 2 // Its alerts read their edges from blocks, and need the cache for that.
+		capacity /= 2 // Its alerts read their edges from blocks, and need the cache for that.
 	}
 	f.segments = slices.DeleteFunc(f.segments, func(s segment) bool {
-		drop := s.times.Max <= f.cutoff && (s.times.Max < from && !a.isEdge(s.times) || bytes > room)
+		drop := s.times.Max <= f.cutoff && (s.times.Max < from && !a.isEdge(s.times) || bytes > capacity)
 		if drop {
 			bytes -= s.bytes
 			if s.times.Max >= from && time.Now().After(a.crowdedUntil) {

@@ -78,10 +78,10 @@ func (a *advance) startOver() error {
 // freshBlocks returns the latest of the new epoch's, up to a bounded number of rows.
 func (a *advance) freshBlocks() (parts []scan.Part) {
 	for i := range a.new.snapshots {
-		s, room := &a.new.snapshots[i], min(1<<24, a.job.Memory.Limit()/32)
+		s, capacity := &a.new.snapshots[i], min(1<<24, a.job.Memory.Limit()/32)
 		for _, b := range slices.Backward(s.Blocks) {
-			if b.Level == 0 && room >= 0 && len(parts) < maxSources {
-				parts, room = append(parts, scan.Part{Snapshot: s, Block: b, Within: sql.AllTime}), room-int64(b.Rows)
+			if b.Level == 0 && capacity >= 0 && len(parts) < maxSources {
+				parts, capacity = append(parts, scan.Part{Snapshot: s, Block: b, Within: sql.AllTime}), capacity-int64(b.Rows)
 			}
 		}
 	}
@@ -130,9 +130,9 @@ func (a *advance) eachFresh(parts []scan.Part, use func(scan.Part, engine.Block)
 	return nil
 }
 
-// roomForFlow returns a step's flowBytes. However short of memory the node is, that holds some seconds of rows. With less, segments
+// capacityForFlow returns a step's flowBytes. However short of memory the node is, that holds some seconds of rows. With less, segments
 // would close before their rows had come, or be skipped, and the scans and builds that followed would take far more than was saved.
-func (s *step) roomForFlow() int64 {
+func (s *step) capacityForFlow() int64 {
 	const leastSeconds = 12
 	bytes := s.allowed() / 8
 	if s.pressed(s.set.dataset.Tenant) {

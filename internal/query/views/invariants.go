@@ -95,13 +95,13 @@ func (p *pane) checkIn(e *epoch) error {
 		return fmt.Errorf("it is empty, or reaches past the cutoff at %d", e.cutoff)
 	case p.times.Min < floorOf(e.snapshots):
 		return errors.New("it reaches below what has expired")
-	case p.span.Empty() != (len(p.pieces) == 0) || !p.span.Empty() && !covers(p.times, p.span):
-		return fmt.Errorf("its %d pieces are said to have rows from %d to %d", len(p.pieces), p.span.Min, p.span.Max)
-	case p.bytes != sizeOf(p.pieces):
-		return fmt.Errorf("it is charged for %d bytes, and holds %d", p.bytes, sizeOf(p.pieces))
-	case !slices.IsSortedFunc(p.pieces, func(a, b *piece) int { return cmp.Compare(a.deletes, b.deletes) }):
+	case p.span.Empty() != (len(p.fragments) == 0) || !p.span.Empty() && !covers(p.times, p.span):
+		return fmt.Errorf("its %d pieces are said to have rows from %d to %d", len(p.fragments), p.span.Min, p.span.Max)
+	case p.bytes != sizeOf(p.fragments):
+		return fmt.Errorf("it is charged for %d bytes, and holds %d", p.bytes, sizeOf(p.fragments))
+	case !slices.IsSortedFunc(p.fragments, func(a, b *fragment) int { return cmp.Compare(a.deletes, b.deletes) }):
 		return errors.New("its pieces are not in the order of the deletes that they have seen")
-	case len(p.pieces) > 0 && p.pieces[len(p.pieces)-1].deletes > e.deletes:
+	case len(p.fragments) > 0 && p.fragments[len(p.fragments)-1].deletes > e.deletes:
 		return errors.New("a piece has seen deletes that the epoch has not")
 	}
 	return nil

@@ -205,15 +205,15 @@ func (a *lateAdder) addTo(ctx context.Context, p *pane) error {
 	if a.sum.Empty() {
 		return nil
 	}
-	// A repair must find the pieces that came before its deletes apart from those after.
+	// A repair must find the fragments that came before its deletes apart from those after.
 	frozen := 0
-	for stale := a.stale(p); stale && frozen < len(p.pieces) && p.pieces[frozen].deletes < a.deletes; {
+	for stale := a.stale(p); stale && frozen < len(p.fragments) && p.fragments[frozen].deletes < a.deletes; {
 		frozen++
 	}
-	kept := len(p.pieces) - absorbable(p.pieces, frozen)
-	last, err := seal(ctx, a.sum, p.pieces[kept:], a.deletes)
+	kept := len(p.fragments) - absorbable(p.fragments, frozen)
+	last, err := seal(ctx, a.sum, p.fragments[kept:], a.deletes)
 	if err == nil {
-		p.setPieces(append(p.pieces[:kept:kept], last)...)
+		p.setFragments(append(p.fragments[:kept:kept], last)...)
 		p.span, p.addedAt, p.history = span, a.cutoff, p.history.with(CaughtUp)
 	}
 	return err

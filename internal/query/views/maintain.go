@@ -375,7 +375,7 @@ func (mt *maintainer) do(ctx context.Context, s *step, work func(*step) error) b
 	}
 	mt.endStep(s)
 	mt.releaseUnused()
-	mt.makeRoom()
+	mt.freeCapacity()
 	return err == nil
 }
 

@@ -11,22 +11,22 @@ import (
 
 // A pane is a plan's result over a range of time. It is immutable.
 //
-// Invariant: in a state, the pieces of a pane that is not stale add up to the plan's
+// Invariant: in a state, the fragments of a pane that is not stale add up to the plan's
 // result over exactly the epoch's rows in its share. Each pane holds this by
 // itself. So panes may nest or overlap, and any of them may be dropped at any time.
 type pane struct {
 	share
-	// span covers the times of the rows in the pieces, and is sql.NoTime if there are none.
-	span   sql.Range
-	pieces []*piece // oldest first
-	bytes  int64    // of the pieces
+	// span covers the times of the rows in the fragments, and is sql.NoTime if there are none.
+	span      sql.Range
+	fragments []*fragment // oldest first
+	bytes     int64       // of the fragments
 	// added counts the rows that have gone in other than by a build. A pane with many
 	// is too coarse for a window's edge, and a rollup counts as having any number.
 	added int64
-	// addedAt is the epoch's cutoff when it last got a piece that way.
+	// addedAt is the epoch's cutoff when it last got a fragment that way.
 	addedAt int64
 	history history
-	// repaired is the count of deletes up to which it has been rid of their rows, if its pieces are older.
+	// repaired is the count of deletes up to which it has been rid of their rows, if its fragments are older.
 	repaired uint64
 }
 
@@ -35,22 +35,24 @@ type history uint64
 
 func (h history) with(e Event) history { return h | 1<<e }
 
-// setPieces is for a pane that is still being made.
-func (p *pane) setPieces(pieces ...*piece) { p.pieces, p.bytes = pieces, sizeOf(pieces) }
+// setFragments is for a pane that is still being made.
+func (p *pane) setFragments(fragments ...*fragment) {
+	p.fragments, p.bytes = fragments, sizeOf(fragments)
+}
 
-// A piece is the result over some of a pane's rows. Its bytes hold no pointers.
-type piece struct {
+// A fragment is the result over some of a pane's rows. Its bytes hold no pointers.
+type fragment struct {
 	engine.Encoded
-	// deletes is the epoch's count of deletes when the piece was made.
+	// deletes is the epoch's count of deletes when the fragment was made.
 	deletes uint64
 }
 
-// What a pane and a piece take besides their results.
-const paneBytes, pieceBytes = 144, 64
+// What a pane and a fragment take besides their results.
+const paneBytes, fragmentBytes = 144, 64
 
 // contents is a view's panes in one state. A step works on a copy.
 type contents struct {
-	// shared has the dictionaries whose numbers the pieces use.
+	// shared has the dictionaries whose numbers the fragments use.
 	shared         *engine.Shared
 	needs          fieldsNeeded
 	triedBorrowing bool
@@ -73,9 +75,9 @@ func (c *contents) size() (bytes int64) {
 	return bytes
 }
 
-func sizeOf(pieces []*piece) (bytes int64) {
-	for _, p := range pieces {
-		bytes += pieceBytes + int64(p.Size())
+func sizeOf(fragments []*fragment) (bytes int64) {
+	for _, p := range fragments {
+		bytes += fragmentBytes + int64(p.Size())
 	}
 	return bytes
 }
@@ -112,9 +114,9 @@ func cover(panes []*pane, window sql.Range, usable func(*pane) bool) (used []*pa
 	return used, append(gaps, sql.Range{Min: next, Max: window.Max})
 }
 
-// mergeInto adds pieces to a partial of their view.
-func mergeInto(ctx context.Context, sum *engine.Partial, pieces []*piece) error {
-	for _, p := range pieces {
+// mergeInto adds fragments to a partial of their view.
+func mergeInto(ctx context.Context, sum *engine.Partial, fragments []*fragment) error {
+	for _, p := range fragments {
 		if err := cmp.Or(ctx.Err(), sum.MergeEncoded(p.Encoded)); err != nil {
 			return err
 		}
@@ -122,12 +124,12 @@ func mergeInto(ctx context.Context, sum *engine.Partial, pieces []*piece) error 
 	return nil
 }
 
-// seal makes a piece of what a partial holds and of some more pieces, and empties the partial.
-func seal(ctx context.Context, sum *engine.Partial, more []*piece, deletes uint64) (*piece, error) {
+// seal makes a fragment of what a partial holds and of some more fragments, and empties the partial.
+func seal(ctx context.Context, sum *engine.Partial, more []*fragment, deletes uint64) (*fragment, error) {
 	return sealBy(ctx, sum, more, deletes, sum.Encode)
 }
 
-func sealBy(ctx context.Context, sum *engine.Partial, more []*piece, deletes uint64, encode func() (engine.Encoded, error)) (*piece, error) {
+func sealBy(ctx context.Context, sum *engine.Partial, more []*fragment, deletes uint64, encode func() (engine.Encoded, error)) (*fragment, error) {
 	defer sum.Reset()
 	if err := mergeInto(ctx, sum, more); err != nil {
 		return nil, err
@@ -136,18 +138,18 @@ func sealBy(ctx context.Context, sum *engine.Partial, more []*piece, deletes uin
 	if task, inStep := ctx.(taskContext); inStep && err == nil {
 		err = task.step.grow(int64(encoded.Size()) - sizeOf(more))
 	}
-	return &piece{encoded, deletes}, err
+	return &fragment{encoded, deletes}, err
 }
 
-// fill adds what a partial holds to a pane that is still being made, which keeps one piece at most.
+// fill adds what a partial holds to a pane that is still being made, which keeps one fragment at most.
 func (p *pane) fill(ctx context.Context, sum *engine.Partial, span sql.Range, deletes uint64) error {
 	if sum.Empty() {
 		return nil
 	}
-	only, err := seal(ctx, sum, p.pieces, deletes)
+	only, err := seal(ctx, sum, p.fragments, deletes)
 	if err == nil {
 		p.span = hull(p.span, span)
-		p.setPieces(only)
+		p.setFragments(only)
 	}
 	return err
 }
@@ -161,24 +163,24 @@ func sharesOf(panes []*pane, within sql.Range) []share {
 }
 
 const (
-	// A piece of up to smallPieceBytes costs less to write again than to have beside another.
-	smallPieceBytes = 600
-	maxPieces       = 4
+	// A fragment of up to smallFragmentBytes costs less to write again than to have beside another.
+	smallFragmentBytes = 600
+	maxFragments       = 4
 )
 
-// absorbable returns how many of a pane's last pieces should be merged with a new one.
+// absorbable returns how many of a pane's last fragments should be merged with a new one.
 // It leaves the first frozen alone. The sizes are tiered, so that a trickle of late rows
-// does not have a large piece written again and again.
-func absorbable(pieces []*piece, frozen int) int {
-	pieces = pieces[frozen:]
-	switch n := len(pieces); {
+// does not have a large fragment written again and again.
+func absorbable(fragments []*fragment, frozen int) int {
+	fragments = fragments[frozen:]
+	switch n := len(fragments); {
 	case n == 0:
 		return 0
-	case pieces[n-1].Size() <= smallPieceBytes:
+	case fragments[n-1].Size() <= smallFragmentBytes:
 		return 1
-	case n < maxPieces:
+	case n < maxFragments:
 		return 0
-	case sizeOf(pieces[1:]) < sizeOf(pieces[:1])/4:
+	case sizeOf(fragments[1:]) < sizeOf(fragments[:1])/4:
 		return n - 1
 	default:
 		return n

@@ -156,7 +156,7 @@ type reading struct {
 	kept     []share
 	// unkept has the times that neither covers.
 	unkept []ranges
-	// parts are the settled rows in those, and the blocks that came after the epoch.
+	// parts are the on-time rows in those, and the blocks that came after the epoch.
 	parts []scan.Part
 	// backlog is what those blocks cost to scan, in small blocks.
 	backlog int64
@@ -349,10 +349,10 @@ func (m *Manager) evaluate(ctx context.Context, job *scan.Job, r *reading) (scan
 	result.Stats.RowsScanned += rowsOfPortions(portions)
 	result.Stats.BlocksCached += int64(len(portions))
 	for _, p := range r.panes {
-		if err := cmp.Or(slot.Yield(ctx), mergeInto(ctx, result.Partial, p.pieces)); err != nil {
+		if err := cmp.Or(slot.Yield(ctx), mergeInto(ctx, result.Partial, p.fragments)); err != nil {
 			return scan.Result{}, err
 		}
-		result.Stats.BlocksCached += int64(len(p.pieces))
+		result.Stats.BlocksCached += int64(len(p.fragments))
 	}
 	return result, nil
 }

@@ -221,7 +221,7 @@ func (set *viewSet) observe(q *query, shards []logtypes.Shard, now time.Time) *v
 	if !repeated {
 		set.noteFirstSight(v, q, now)
 	}
-	if v != nil && (v.active || set.deserves(v, q, repeated)) && set.hasRoomFor(v, q, now) && set.setPlan(v, plan) {
+	if v != nil && (v.active || set.deserves(v, q, repeated)) && set.hasCapacityFor(v, q, now) && set.setPlan(v, plan) {
 		set.activate(v, now)
 		v.upkeep = 0
 		if v.active && v.spreader == nil && q.job.Spreader != nil && v.class() == 2 {

@@ -21,7 +21,7 @@ const remnantLife = 5 * time.Minute
 type remnant struct {
 	view   *view
 	shared *engine.Shared
-	result *piece // or nil
+	result *fragment // or nil
 	blocks []shard.BlockID
 	// generation and position are the snapshot's, and deletes is the epoch's count.
 	generation, deletes uint64
@@ -47,7 +47,7 @@ func (s *step) leavesRemnant(p *pass, n *need) bool {
 	return p.stable && times == cellOf(times.Min, s.sizes.narrowestSlice) && !s.isUnusable(unusableKey{dataset: s.set.dataset, result: n.result.key})
 }
 
-func (s *step) noteRemnant(p *pass, n *need, result *piece) {
+func (s *step) noteRemnant(p *pass, n *need, result *fragment) {
 	in := p.parts[0].Snapshot
 	r := &remnant{n.view, s.next.views[n.view].shared, result, nil, in.Generation, s.next.deletes, in.Position, time.Now()}
 	for _, part := range p.parts {

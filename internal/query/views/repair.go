@@ -43,7 +43,7 @@ type repair struct {
 	everywhere []*sql.Condition
 
 	// unsearched is by last time, and is taken from its end.
-	unsearched []settled
+	unsearched []onTime
 	// searches counts the steps that have searched since the last that subtracted.
 	searches int
 	// searchRows is how many rows the next should search, if that is more than sizes says.
@@ -128,7 +128,7 @@ func (s *step) queueRepair(r *repair) {
 		b := &r.unsearched[i]
 		b.times, b.block = b.times.Intersect(within), s.next.epoch.withVector(r.base.snapshots[b.snapshot].Shard, b.block)
 	}
-	slices.SortFunc(r.unsearched, func(a, b settled) int { return cmp.Compare(a.times.Max, b.times.Max) })
+	slices.SortFunc(r.unsearched, func(a, b onTime) int { return cmp.Compare(a.times.Max, b.times.Max) })
 	s.repairs = append(s.repairs, r)
 	if len(s.repairs) <= maxRepairs && !s.repairsCostMoreThanBuilding() {
 		return
@@ -212,8 +212,8 @@ func (s *step) shouldSearch(r *repair) bool {
 	if r.found == nil {
 		return true
 	}
-	roomy := r.found.rows() < min(maxRemoved, s.rowsAtOnce())/4
-	return len(r.unsearched) > 0 && (r.searches == 0 || r.searches < maxSearches && roomy)
+	small := r.found.rows() < min(maxRemoved, s.rowsAtOnce())/4
+	return len(r.unsearched) > 0 && (r.searches == 0 || r.searches < maxSearches && small)
 }
 
 func (s *state) anyAwaits(r *repairFront) bool {
@@ -257,14 +257,14 @@ func (s *step) nextSearchRows(rows int64, found []scan.Hidden, took time.Duratio
 	for _, h := range found {
 		hidden += h.Count
 	}
-	room := float64(min(maxRemoved, s.rowsAtOnce())) / 4
-	return int64(float64(rows) * min(mostGrowth, room/float64(hidden), float64(bulkStepTime)/float64(took+1)))
+	capacity := float64(min(maxRemoved, s.rowsAtOnce())) / 4
+	return int64(float64(rows) * min(mostGrowth, capacity/float64(hidden), float64(bulkStepTime)/float64(took+1)))
 }
 
 func (s *step) search(r *repair) error {
 	// Panes may have been dropped since the repair began, and their blocks need no search.
 	awaited := s.next.awaitedTimes(r.repairFront)
-	needless, _ := slices.BinarySearchFunc(r.unsearched, awaited.Min, func(b settled, t int64) int { return cmp.Compare(b.times.Max, t) })
+	needless, _ := slices.BinarySearchFunc(r.unsearched, awaited.Min, func(b onTime, t int64) int { return cmp.Compare(b.times.Max, t) })
 	r.unsearched = r.unsearched[needless:]
 	from, rows := len(r.unsearched), int64(0)
 	for from > 0 && rows < max(r.searchRows, s.sizes.searchRows) {
@@ -336,7 +336,7 @@ func (s *step) subtractAll(repairs []*repair) error {
 		for from, to := 0, 0; from < len(c.panes) && left > 0; from = to {
 			var bytes int64
 			for ; to < len(c.panes) && bytes < subtractBytes/8; to++ {
-				// A pane is repaired for its deletes in their order, since each repair merges the pieces before it.
+				// A pane is repaired for its deletes in their order, since each repair merges the fragments before it.
 				p := c.panes[to]
 				if first := slices.IndexFunc(repairs, func(r *repair) bool { return r.awaits(p) }); first >= 0 && repairs[first].removalFor(c, p) != nil {
 					bytes += p.bytes
@@ -370,7 +370,7 @@ func (s *step) repairEach(ctx context.Context, c *contents, panes []*pane, sum *
 	for i := 0; i < len(panes) && err == nil; i++ {
 		was := panes[i]
 		panes[i], err = s.next.repaired(ctx, c, c.shared, was, sum)
-		if panes[i] != nil && !slices.Equal(panes[i].pieces, was.pieces) {
+		if panes[i] != nil && !slices.Equal(panes[i].fragments, was.fragments) {
 			s.counts.add(PaneRepaired, 1)
 		}
 	}
@@ -412,15 +412,15 @@ func (r *removal) subtractFrom(ctx context.Context, deletes uint64, shared *engi
 	}
 	// Rows that came after the deletes may match them too, and must stay.
 	older := 0
-	for older < len(p.pieces) && p.pieces[older].deletes < deletes {
+	for older < len(p.fragments) && p.fragments[older].deletes < deletes {
 		older++
 	}
-	var left []*piece
-	whole, merged := p.pieces[0], p.pieces[:older]
+	var left []*fragment
+	whole, merged := p.fragments[0], p.fragments[:older]
 	if older > 1 {
-		// The rows may be in any piece. Of a million groups, only those near the ones that lose rows are merged with the others.
+		// The rows may be in any fragment. Of a million groups, only those near the ones that lose rows are merged with the others.
 		if untouched, touched, ok := shared.Split(whole.Encoded, sum); ok {
-			left, merged = append(left, &piece{untouched, deletes}), append([]*piece{{Encoded: touched}}, merged[1:]...)
+			left, merged = append(left, &fragment{untouched, deletes}), append([]*fragment{{Encoded: touched}}, merged[1:]...)
 		}
 		var err error
 		sum.Reset()
@@ -438,7 +438,7 @@ func (r *removal) subtractFrom(ctx context.Context, deletes uint64, shared *engi
 	}
 	next := *p
 	next.history = p.history.with(PaneRepaired)
-	next.setPieces(slices.Concat(left, []*piece{{rest, deletes}}, p.pieces[older:])...)
+	next.setFragments(slices.Concat(left, []*fragment{{rest, deletes}}, p.fragments[older:])...)
 	return &next, nil
 }
 

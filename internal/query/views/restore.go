@@ -181,7 +181,7 @@ func (r *sliceReader) planSearch() (search sliceSearch) {
 
 // findRemoved searches a few blocks at a time, so that it stops before a large delete's rows fill the memory.
 func (r *sliceReader) findRemoved(ctx context.Context, slot *sched.Slot, fields []string) error {
-	search, room := r.planSearch(), min(maxRemoved, r.sizes.rowsIn(r.job.Memory.Limit()))
+	search, capacity := r.planSearch(), min(maxRemoved, r.sizes.rowsIn(r.job.Memory.Limit()))
 	selections := map[*fetchedSlice][]block.Selection{}
 	for from, to := 0, 0; from < len(search.parts); from = to {
 		for rows := int64(0); to < len(search.parts) && rows < r.sizes.searchRows; to++ {
@@ -194,10 +194,10 @@ func (r *sliceReader) findRemoved(ctx context.Context, slot *sched.Slot, fields 
 		}
 		for i := 0; i < len(found) && err == nil; i++ {
 			owner := search.owners[from+i]
-			room -= int64(found[i].Count)
+			capacity -= int64(found[i].Count)
 			switch {
 			case found[i].Count == 0:
-			case room < 0: // The next plan would get no further.
+			case capacity < 0: // The next plan would get no further.
 				for _, unsearched := range slices.Compact(search.owners[from+i:]) {
 					err = r.giveUp(unsearched.slice, lastingly, allResults)
 				}

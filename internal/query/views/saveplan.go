@@ -68,10 +68,10 @@ func (z *sizes) isStable(b *shard.Block, d *shard.Dataset) bool {
 // nextSlices returns the slices that are due for one cell, if any. The shorter windows go first, and the later times.
 func (m *Manager) nextSlices(id shard.DatasetID, snapshots []scan.Snapshot, views []savedView, maxBytes int64) (orders []*sliceOrder) {
 	d := &snapshots[0].Dataset
-	var blocks []settled
+	var blocks []onTime
 	for _, b := range d.Blocks {
 		if m.sizes.isStable(b, d) {
-			blocks = append(blocks, settled{block: b, times: scan.Times(b)})
+			blocks = append(blocks, onTime{block: b, times: scan.Times(b)})
 		}
 	}
 	p := &savePlanner{sizes: &m.sizes, snapshots: snapshots, now: m.cfg.Now().UnixNano(), maxBytes: maxBytes, corrects: m.mayCorrect(&snapshots[0])}
@@ -95,7 +95,7 @@ func (m *Manager) nextSlices(id shard.DatasetID, snapshots []scan.Snapshot, view
 }
 
 // alongWith returns the order, if one is due, for a closed cell whose blocks are about to be read for another series.
-func (p *savePlanner) alongWith(cell sql.Range, blocks []settled, cohorts []*cohort) *sliceOrder {
+func (p *savePlanner) alongWith(cell sql.Range, blocks []onTime, cohorts []*cohort) *sliceOrder {
 	// A slice within another's wider bucket would leave the rest of that bucket to be scanned.
 	cohorts = slices.DeleteFunc(cohorts, func(c *cohort) bool { return !overlap(c.window, cell) || c.saved.overlaps(cell) })
 	order, _ := p.weigh(cell, cell.Max-cell.Min+1, overlapping(blocks, cell), cohorts)
@@ -103,7 +103,7 @@ func (p *savePlanner) alongWith(cell sql.Range, blocks []settled, cohorts []*coh
 }
 
 // cohortsOf groups a series' views, less those that are cheap to build again or can't be saved.
-func (m *Manager) cohortsOf(id shard.DatasetID, p *savePlanner, views []savedView, blocks []settled) (cohorts []*cohort) {
+func (m *Manager) cohortsOf(id shard.DatasetID, p *savePlanner, views []savedView, blocks []onTime) (cohorts []*cohort) {
 	views = slices.DeleteFunc(slices.Clone(views), func(v savedView) bool {
 		return v.series != p.series || m.isUnusable(unusableKey{dataset: id, result: v.id.key}) || !hasRows(blocks, v.window, m.sizes.minSavedRows)
 	})
@@ -126,7 +126,7 @@ func (m *Manager) cohortsOf(id shard.DatasetID, p *savePlanner, views []savedVie
 	return cohorts
 }
 
-func hasRows(blocks []settled, r sql.Range, rows int64) bool {
+func hasRows(blocks []onTime, r sql.Range, rows int64) bool {
 	for i := len(blocks) - 1; i >= 0 && rows > 0; i-- {
 		if overlap(blocks[i].times, r) {
 			rows -= blocks[i].rowsIn(r)
@@ -136,7 +136,7 @@ func hasRows(blocks []settled, r sql.Range, rows int64) bool {
 }
 
 // visit looks for a slice to make of a range, which lies within a cell of widths[level] or is all time, or of a part of it.
-func (p *savePlanner) visit(times sql.Range, level int, blocks []settled, cohorts []*cohort) *sliceOrder {
+func (p *savePlanner) visit(times sql.Range, level int, blocks []onTime, cohorts []*cohort) *sliceOrder {
 	cohorts = slices.DeleteFunc(slices.Clone(cohorts), func(c *cohort) bool { return !overlap(c.window, times) })
 	if len(cohorts) == 0 || times.Max < p.earliest {
 		return nil
@@ -162,7 +162,7 @@ func (p *savePlanner) visit(times sql.Range, level int, blocks []settled, cohort
 	return p.visitParts(times, level, blocks, cohorts)
 }
 
-func (p *savePlanner) visitParts(times sql.Range, level int, blocks []settled, cohorts []*cohort) *sliceOrder {
+func (p *savePlanner) visitParts(times sql.Range, level int, blocks []onTime, cohorts []*cohort) *sliceOrder {
 	if level < len(widths) && widths[level] <= p.narrowestSlice {
 		return nil
 	}
@@ -177,17 +177,17 @@ func (p *savePlanner) visitParts(times sql.Range, level int, blocks []settled, c
 }
 
 // isClosed reports whether a range is a whole cell whose blocks have stopped changing, for the most part.
-func (p *savePlanner) isClosed(times sql.Range, width int64, blocks []settled) bool {
+func (p *savePlanner) isClosed(times sql.Range, width int64, blocks []onTime) bool {
 	age := p.now - times.Max
 	if times.Min < p.earliest || times.Max-times.Min+1 != width || age < p.closeAfter+width/3 {
 		return false
 	}
 	// New blocks in old history are most likely from an erasure, which would void slice after slice as it went through the cell.
-	return age < 30*p.closeAfter || !slices.ContainsFunc(blocks, func(b settled) bool { return p.now-int64(b.block.Added) < p.closeAfter })
+	return age < 30*p.closeAfter || !slices.ContainsFunc(blocks, func(b onTime) bool { return p.now-int64(b.block.Added) < p.closeAfter })
 }
 
 // weigh returns the order for a closed cell, or else the cohorts that a part of it may be worth saving for.
-func (p *savePlanner) weigh(times sql.Range, width int64, blocks []settled, cohorts []*cohort) (order *sliceOrder, inParts []*cohort) {
+func (p *savePlanner) weigh(times sql.Range, width int64, blocks []onTime, cohorts []*cohort) (order *sliceOrder, inParts []*cohort) {
 	var due []*cohort
 	var bytes int64
 	someLacking := false

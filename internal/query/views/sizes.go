@@ -32,7 +32,7 @@ type sizes struct {
 	// keepFine is how far ahead of a window's start the panes under a rollup are kept.
 	// Further ahead they are dropped, and built again when the start comes near.
 	keepFine int64
-	// quietPane is how long a pane must have had no new rows before its pieces are merged.
+	// quietPane is how long a pane must have had no new rows before its fragments are merged.
 	quietPane int64
 	// waitRows is the most rows that a query scans itself rather than wait for a step.
 	waitRows int64

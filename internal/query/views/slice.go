@@ -242,7 +242,7 @@ type recipe struct {
 }
 
 // recipeFor needs the blocks to include all that the slices list, if they have times in the range.
-func recipeFor(snapshots []scan.Snapshot, blocks []settled, from saved, r sql.Range) *recipe {
+func recipeFor(snapshots []scan.Snapshot, blocks []onTime, from saved, r sql.Range) *recipe {
 	plan, bySnapshot := &recipe{}, make([][]tile, len(snapshots))
 	for i, list := range from {
 		bySnapshot[i] = tilesOf(i, list, r)

@@ -29,7 +29,7 @@ type sliceMaker struct {
 	snapshots []scan.Snapshot // just one
 	times     sql.Range
 	// blocks are those that the slices list, and rows about how many they have in the cell.
-	blocks []settled
+	blocks []onTime
 	rows   int64
 }
 
@@ -120,7 +120,7 @@ func (k *sliceMaker) listBlocks() {
 	sources := slices.Concat(saved{snapshot.Slices}.within(k.times)...)
 	for b := range snapshot.BlocksBetween(k.times.Min, k.times.Max) {
 		if k.sizes.isStable(b, &snapshot.Dataset) || slices.ContainsFunc(sources, func(s *shard.Slice) bool { return s.Lists(b.ID) }) {
-			listed := settled{block: b, times: scan.Times(b)}
+			listed := onTime{block: b, times: scan.Times(b)}
 			k.blocks, k.rows = append(k.blocks, listed), k.rows+listed.rowsIn(k.times)
 		}
 	}
@@ -350,7 +350,7 @@ func (d *draft) superseded(views []savedView) (blobs []shard.BlobID, fits bool) 
 			unwanted = append(unwanted, s)
 		}
 	}
-	for !snapshot.HasRoomFor(slices.Concat(kept, unwanted)) {
+	for !snapshot.HasCapacityFor(slices.Concat(kept, unwanted)) {
 		if len(unwanted) == 0 {
 			return nil, false
 		}

@@ -52,9 +52,9 @@ type sweeper struct {
 	memory *budget.Account
 
 	mu sync.Mutex
-	// A pane's rows so far are in its pieces and its open results. A pass goes on with one of those unless it is to leave a
+	// A pane's rows so far are in its fragments and its open results. A pass goes on with one of those unless it is to leave a
 	// remnant, since encoding a result with many groups, and merging that, takes as long as making it.
-	pieces    map[*newPane][]*piece
+	fragments map[*newPane][]*fragment
 	open      map[*newPane][]*engine.Partial
 	openBytes int64
 }
@@ -74,7 +74,7 @@ func (s *step) sweep(cells []cell, needs []*need) error {
 	panes, _ := s.planPanes(cells, needs)
 	passes := s.planPasses(panes)
 	s.slot.Release()
-	w := &sweeper{step: s, began: time.Now(), pieces: map[*newPane][]*piece{}, open: map[*newPane][]*engine.Partial{}}
+	w := &sweeper{step: s, began: time.Now(), fragments: map[*newPane][]*fragment{}, open: map[*newPane][]*engine.Partial{}}
 	w.memory = s.cfg.Memory.Open(admit.Tenant(s.set.dataset.Tenant), admit.Upkeep, s.cfg.StepBytes)
 	defer w.memory.Close()
 	all, ctx := errgroup.WithContext(s.ctx)
@@ -114,7 +114,7 @@ func (s *step) planPasses(panes []*newPane) (passes []*pass) {
 	}
 	for from, panes := range readers {
 		times, rest := panes[0].times, []*pass{{panes: panes}}
-		withRoom := func() *pass {
+		withCapacity := func() *pass {
 			if rest[len(rest)-1].rows() >= s.sizes.stepRows/2 {
 				rest = append(rest, &pass{panes: panes})
 			}
@@ -132,7 +132,7 @@ func (s *step) planPasses(panes []*newPane) (passes []*pass) {
 		for _, part := range parts {
 			into := stable[part.Snapshot]
 			if !s.sizes.isStable(part.Block, &part.Snapshot.Dataset) {
-				into = withRoom()
+				into = withCapacity()
 			} else if into == nil {
 				into = &pass{panes: panes, stable: true}
 				stable[part.Snapshot] = into
@@ -140,7 +140,7 @@ func (s *step) planPasses(panes []*newPane) (passes []*pass) {
 			into.parts = append(into.parts, part)
 		}
 		for _, rows := range portions {
-			into := withRoom()
+			into := withCapacity()
 			into.portions = append(into.portions, rows)
 		}
 		passes = slices.AppendSeq(append(passes, rest...), maps.Values(stable))
@@ -201,7 +201,7 @@ func (w *sweeper) makePass(ctx context.Context, p *pass) error {
 	}
 	for i, into := range sinks {
 		if err == nil && !into.failed && (saved[i] || !w.leaveOpen(p.panes[i], into.sum)) {
-			err = into.do(ctx, func(ctx context.Context) error { return w.addPiece(ctx, p, p.panes[i], into.sum, saved[i]) })
+			err = into.do(ctx, func(ctx context.Context) error { return w.addFragment(ctx, p, p.panes[i], into.sum, saved[i]) })
 		}
 	}
 	return err
@@ -230,9 +230,9 @@ func (w *sweeper) leaveOpen(p *newPane, sum *engine.Partial) bool {
 	return fits
 }
 
-func (w *sweeper) addPiece(ctx context.Context, of *pass, p *newPane, sum *engine.Partial, saved bool) (err error) {
+func (w *sweeper) addFragment(ctx context.Context, of *pass, p *newPane, sum *engine.Partial, saved bool) (err error) {
 	defer sum.Release()
-	var result *piece
+	var result *fragment
 	if !sum.Empty() {
 		result, err = seal(ctx, sum, nil, w.next.deletes)
 	}
@@ -241,7 +241,7 @@ func (w *sweeper) addPiece(ctx context.Context, of *pass, p *newPane, sum *engin
 	}
 	w.mu.Lock()
 	if result != nil {
-		w.pieces[p] = append(w.pieces[p], result)
+		w.fragments[p] = append(w.fragments[p], result)
 	}
 	if saved {
 		w.noteRemnant(of, p.need, result)
@@ -250,18 +250,18 @@ func (w *sweeper) addPiece(ctx context.Context, of *pass, p *newPane, sum *engin
 	return sql.Pause(ctx)
 }
 
-// finishPane gives a pane one piece for all of its results, once the passes have ended.
+// finishPane gives a pane one fragment for all of its results, once the passes have ended.
 func (w *sweeper) finishPane(ctx context.Context, p *newPane) error {
 	p.history = p.history.with(PaneSwept)
-	pieces, open := w.pieces[p], slices.DeleteFunc(w.open[p], (*engine.Partial).Empty)
-	if len(pieces)+len(open) == 0 {
+	fragments, open := w.fragments[p], slices.DeleteFunc(w.open[p], (*engine.Partial).Empty)
+	if len(fragments)+len(open) == 0 {
 		return nil
 	}
 	if len(open) > 1 {
 		p.history = p.history.with(PaneSweptInParts)
 		w.counts.add(PaneSweptInParts, 1)
 	}
-	if len(pieces) > 1 && len(open) == 0 {
+	if len(fragments) > 1 && len(open) == 0 {
 		open = append(open, w.next.views[p.need.view].shared.NewPartial(w.memory))
 	}
 	if len(open) > 0 {
@@ -272,14 +272,14 @@ func (w *sweeper) finishPane(ctx context.Context, p *newPane) error {
 			}
 			other.Release()
 		}
-		whole, err := seal(ctx, open[0], pieces, w.next.deletes)
+		whole, err := seal(ctx, open[0], fragments, w.next.deletes)
 		if err != nil {
 			return err
 		}
-		pieces = []*piece{whole}
+		fragments = []*fragment{whole}
 	}
 	p.span = p.times
-	p.setPieces(pieces...)
+	p.setFragments(fragments...)
 	return nil
 }
 

@@ -192,7 +192,7 @@ func (s *step) merged(ctx context.Context, r rollup, sum *engine.Partial) (*pane
 		}
 	}
 	for _, p := range r.tiles {
-		if err := mergeInto(ctx, sum, p.pieces); err != nil {
+		if err := mergeInto(ctx, sum, p.fragments); err != nil {
 			return nil, err
 		}
 		span, wide.history = hull(span, p.span), wide.history|p.history.with(PaneRolledUp)
@@ -202,11 +202,11 @@ func (s *step) merged(ctx context.Context, r rollup, sum *engine.Partial) (*pane
 
 // A conversion is a view's move to other dictionaries. A value can't be taken out of
 // one, so the node replaces them from time to time, and the old ones go with their last
-// view. Pieces are converted over several steps, and all take their places at once.
+// view. Fragments are converted over several steps, and all take their places at once.
 type conversion struct {
-	to     *engine.Shared
-	began  time.Time
-	pieces map[*piece]*piece
+	to        *engine.Shared
+	began     time.Time
+	fragments map[*fragment]*fragment
 }
 
 // convert works until a deadline, and reports whether the view uses the node's dictionaries.
@@ -217,20 +217,20 @@ func (s *step) convert(d demand, deadline time.Time) (done bool, err error) {
 		if to.Fingerprint() == c.shared.Fingerprint() {
 			return true, nil
 		}
-		job = &conversion{to, time.Now(), map[*piece]*piece{}}
+		job = &conversion{to, time.Now(), map[*fragment]*fragment{}}
 		s.conversions[d.view] = job
 	}
 	err = s.runAll([]viewTask{{d.view, func(ctx context.Context, sum *engine.Partial) error {
 		for _, p := range c.panes {
-			for _, old := range p.pieces {
-				if job.pieces[old] != nil {
+			for _, old := range p.fragments {
+				if job.fragments[old] != nil {
 					continue
 				}
 				encoded, err := job.to.Convert(old.Encoded, sum)
 				if err != nil {
 					return err
 				}
-				job.pieces[old] = (&piece{encoded, old.deletes})
+				job.fragments[old] = (&fragment{encoded, old.deletes})
 				if time.Now().After(deadline) || ctx.Err() != nil {
 					return nil
 				}
@@ -247,12 +247,12 @@ func (s *step) convert(d demand, deadline time.Time) (done bool, err error) {
 	}
 	c = s.edit(d.view)
 	for i, p := range c.panes {
-		next, pieces := *p, make([]*piece, len(p.pieces))
-		for j, old := range p.pieces {
-			pieces[j] = job.pieces[old]
+		next, fragments := *p, make([]*fragment, len(p.fragments))
+		for j, old := range p.fragments {
+			fragments[j] = job.fragments[old]
 		}
 		next.history = p.history.with(Converted)
-		next.setPieces(pieces...)
+		next.setFragments(fragments...)
 		c.panes[i] = &next
 	}
 	c.shared = job.to

@@ -141,14 +141,14 @@ func (u *usage) keepRows(before, now int64) {
 	u.rows, u.flows = u.rows+now-before, u.flows+min(now, 1)-min(before, 1)
 }
 
-// roomForRows returns what a flow that holds some closed segments may hold. If there is
+// capacityForRows returns what a flow that holds some closed segments may hold. If there is
 // no room for all flows', those with more than an equal share give some up.
-func (m *Manager) roomForRows(held int64) int64 {
+func (m *Manager) capacityForRows(held int64) int64 {
 	u, allowed := &m.usage, m.cfg.RowBytes()
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	room := max(allowed-u.bytes, 0)
-	return max(room-(u.rows-held), min(held, room/max(u.flows, 1)))
+	capacity := max(allowed-u.bytes, 0)
+	return max(capacity-(u.rows-held), min(held, capacity/max(u.flows, 1)))
 }
 
 // allowed is what views may hold now. They cost far more to make again than the cache's columns, and
@@ -184,9 +184,9 @@ func (m *Manager) greediest() (ids []shard.TenantID) {
 	return ids
 }
 
-// makeRoom drops the largest views of the tenants that hold most, until the rest fit. All of their
+// freeCapacity drops the largest views of the tenants that hold most, until the rest fit. All of their
 // panels go before any ordinary alert. A tenant with less than an equal share loses nothing.
-func (m *Manager) makeRoom() {
+func (m *Manager) freeCapacity() {
 	if !m.usage.evicting.TryLock() {
 		return
 	}

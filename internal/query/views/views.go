@@ -178,7 +178,7 @@ func (m *Manager) Run(ctx context.Context) {
 	m.background.Go(func() { m.saveSlices(ctx) })
 	for beat.Sleep(ctx, m.sizes.forgetEvery) {
 		m.forget(time.Now())
-		m.makeRoom() // A standby takes no steps, which otherwise see to this.
+		m.freeCapacity() // A standby takes no steps, which otherwise see to this.
 	}
 	m.mu.Lock()
 	m.stop()
@@ -293,7 +293,7 @@ const (
 	PaneRepaired                   // by subtracting deleted rows
 	PaneSpoiled                    // deleted rows could not be subtracted
 	PaneRolledUp                   // from narrower ones
-	PaneConsolidated               // its pieces were merged into one
+	PaneConsolidated               // its fragments were merged into one
 	Converted                      // a view moved to new dictionaries
 	Evicted                        // a view was dropped for lack of memory
 	Shed                           // a view was dropped because it did not pay, on a node that is short of memory, or was one of a crowd

@@ -48,8 +48,8 @@ type news struct {
 	building, cold bool
 	// putOff says that the build can't begin for a while, since the flow lacks one of its fields.
 	putOff bool
-	// settling says that the view is cold only because its set is new here.
-	settling bool
+	// converging says that the view is cold only because its set is new here.
+	converging bool
 }
 
 func (n *news) has(v *view) bool {
@@ -67,7 +67,7 @@ func (q *query) look() (n news, maintained bool) {
 	n = news{maintainer: mt, states: mt.states}
 	if q.view != nil {
 		n.building, n.cold = q.view.awaitsBuild(), q.view.cold
-		n.settling = n.cold && q.view.opened.Sub(mt.began) < minLife && len(mt.panels()) < crowdPanels
+		n.converging = n.cold && q.view.opened.Sub(mt.began) < minLife && len(mt.panels()) < crowdPanels
 		n.putOff = n.cold && !mt.widening.isDue(time.Now().Add(leastWait)) && mt.current().lacksFieldsOf(q.view)
 	}
 	for i := range q.snapshots {
@@ -297,7 +297,7 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	}
 	// A rush of rules is no crowd, and nor are the dashboards that a cold set finds open. They must not have the tenant's other
 	// panels refused, which would then each need a pass of their own, or have the builds that they wait for paced.
-	if w.job.CPU.Priority() != admit.Alert && !n.settling {
+	if w.job.CPU.Priority() != admit.Alert && !n.converging {
 		defer w.job.CPU.Stall()()
 	}
 	var places chan struct{}

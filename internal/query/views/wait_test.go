@@ -30,15 +30,15 @@ func TestAQueryGivesUpOnStepsThatGetOnOnlyIfProcessorsAreIdle(t *testing.T) {
 
 func TestTheDashboardsThatAColdSetFindsOpenAreNoCrowd(t *testing.T) {
 	for _, c := range []struct {
-		panels   int
-		after    time.Duration
-		settling bool
+		panels     int
+		after      time.Duration
+		converging bool
 	}{{crowdPanels - 1, 0, true}, {crowdPanels, 0, false}, {1, 2 * minLife, false}} {
 		mt := setOfPanels(c.panels, time.Now().Add(c.after))
 		q := query{job: &scan.Job{}, set: mt.set, view: mt.active[0]}
 		q.view.cold = true
-		if n, _ := q.look(); n.settling != c.settling {
-			t.Errorf("%+v: it is settling: %v", c, n.settling)
+		if n, _ := q.look(); n.converging != c.converging {
+			t.Errorf("%+v: it is settling: %v", c, n.converging)
 		}
 	}
 }

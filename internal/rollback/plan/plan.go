@@ -87,7 +87,7 @@ func (d *Dataset) Exists() bool { return d.filled > 0 || d.homeOutlivesDrops() }
 // AfterLoss returns the metadata for all of the dataset's shards after an accepted loss: the latest that any has.
 // Every change begins in the home, so only if that has lost records can the retention be stale.
 func (d *Dataset) AfterLoss(homeLost bool) shard.Metadata {
-	return d.settled(d.latest, versionSkip, versionSkip, homeLost)
+	return d.converged(d.latest, versionSkip, versionSkip, homeLost)
 }
 
 // AfterRestore is AfterLoss for a new cluster, which no paused node can reach. A change that the
@@ -100,11 +100,11 @@ func (d *Dataset) AfterRestore() shard.Metadata {
 	if d.latest.Settings.Dropping {
 		versions = 1 // as the end of the drop would take
 	}
-	return d.settled(from, versions, 0, true)
+	return d.converged(from, versions, 0, true)
 }
 
-// settled numbers its settings and its route from the highest in any shard, so that each accepts the next change.
-func (d *Dataset) settled(from shard.Metadata, skipVersions, skipChanges uint64, holdRetention bool) shard.Metadata {
+// converged numbers its settings and its route from the highest in any shard, so that each accepts the next change.
+func (d *Dataset) converged(from shard.Metadata, skipVersions, skipChanges uint64, holdRetention bool) shard.Metadata {
 	s := shard.Metadata{Settings: from.Settings.AfterDrop(), Route: shard.Route{From: 1, To: 1}, Span: 1, Exists: d.Exists()}
 	if s.Exists {
 		width := from.Route.To
@@ -117,7 +117,7 @@ func (d *Dataset) settled(from shard.Metadata, skipVersions, skipChanges uint64,
 	// A replacement is finished just if the home has it, since the new events are there.
 	s.Settings.Generation = d.Home.Settings.Generation
 	s.Settings.Version = d.latest.Settings.Version + skipVersions
-	s.Settled, s.Route.Change = s.Settings.Version, d.lastChange+skipChanges
+	s.Converged, s.Route.Change = s.Settings.Version, d.lastChange+skipChanges
 	return s
 }
 

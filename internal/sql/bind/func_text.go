@@ -49,15 +49,15 @@ func (t *Binder) format(args []*sql.Expr) *sql.Expr {
 		t.Fail("format needs a constant format")
 	}
 	text := func(s string) *sql.Expr { return t.constant(value.String(s)) }
-	pieces, next := []*sql.Expr{text("")}, 1
+	fragments, next := []*sql.Expr{text("")}, 1
 	for rest := args[0].Value.Str(); rest != ""; {
 		plain, _, _ := strings.Cut(rest, "%")
 		if plain != "" {
-			pieces, rest = append(pieces, text(plain)), rest[len(plain):]
+			fragments, rest = append(fragments, text(plain)), rest[len(plain):]
 			continue
 		}
 		if strings.HasPrefix(rest, "%%") {
-			pieces, rest = append(pieces, text("%")), rest[2:]
+			fragments, rest = append(fragments, text("%")), rest[2:]
 			continue
 		}
 		match := functions.FormatSpecifier.FindStringSubmatch(rest)
@@ -70,10 +70,10 @@ func (t *Binder) format(args []*sql.Expr) *sql.Expr {
 		if next >= len(args) {
 			t.Fail("format has too few arguments")
 		}
-		pieces = append(pieces, t.formatted(args[next], match[4], match[3], match[2] == "-"))
+		fragments = append(fragments, t.formatted(args[next], match[4], match[3], match[2] == "-"))
 		next, rest = next+1, rest[len(match[0]):]
 	}
-	return joinAll(pieces, t.concatenation)
+	return joinAll(fragments, t.concatenation)
 }
 
 func (t *Binder) formatted(e *sql.Expr, verb, width string, padRight bool) *sql.Expr {

@@ -165,11 +165,11 @@ func (b *builder) noteRounding(e *sql.Expr) {
 // originalToChar formats a time. It refuses letters that it has no code for, which
 // PostgreSQL might give a meaning.
 func (b *builder) originalToChar(t, format *sql.Expr) *sql.Expr {
-	type piece struct{ text, layout string }
-	var pieces []piece
+	type fragment struct{ text, layout string }
+	var fragments []fragment
 	for rest := format.Value.Str(); rest != ""; {
 		i := slices.IndexFunc(functions.OriginalTimeCodes, func(code [2]string) bool { return strings.HasPrefix(rest, code[0]) })
-		var next piece
+		var next fragment
 		switch {
 		case i >= 0 && !strings.HasPrefix(rest, "SSSS"):
 			next.layout, rest = functions.OriginalTimeCodes[i][1], rest[len(functions.OriginalTimeCodes[i][0]):]
@@ -180,11 +180,11 @@ func (b *builder) originalToChar(t, format *sql.Expr) *sql.Expr {
 		default:
 			next.text, rest = rest[:1], rest[1:]
 		}
-		pieces = append(pieces, next)
+		fragments = append(fragments, next)
 	}
 	eval := func(t, _, _ value.Value) value.Value {
 		var out strings.Builder
-		for _, p := range pieces {
+		for _, p := range fragments {
 			out.WriteString(p.text)
 			out.WriteString(strings.TrimPrefix(sql.GoTime(t).Format(p.layout), "."))
 		}

@@ -99,8 +99,8 @@ var WithSortKey = &sql.Function{Params: takes(tString, tAny, tNumber), Result: t
 		case v.IsNull():
 			return value.String(before.Str() + "\xff")
 		}
-		var room [64]byte
-		key := appendSortKey(append(room[:0], before.Str()...), v)
+		var scratch [64]byte
+		key := appendSortKey(append(scratch[:0], before.Str()...), v)
 		for i := len(before.Str()); i < len(key) && order&sql.SortDescending != 0; i++ {
 			key[i] ^= 0xff
 		}
@@ -113,8 +113,8 @@ var WithPayload = &sql.Function{Params: takes(tString, tAny), Result: tString, A
 		if keys.IsNull() {
 			return keys
 		}
-		var room [128]byte
-		entry := value.AppendBinary(append(room[:0], keys.Str()...), v)
+		var scratch [128]byte
+		entry := value.AppendBinary(append(scratch[:0], keys.Str()...), v)
 		return value.String(string(binary.BigEndian.AppendUint32(entry, uint32(len(entry)-len(keys.Str())))))
 	}}
 
@@ -150,8 +150,8 @@ func CollectedCounts(collection value.Value) iter.Seq2[value.Value, int64] {
 }
 
 var PackPair = &sql.Function{Params: takes(tNumber, tNumber), Result: tString, Eval: func(x, y, _ value.Value) value.Value {
-	var room [32]byte
-	return value.String(string(value.AppendBinary(value.AppendBinary(room[:0], x), y)))
+	var scratch [32]byte
+	return value.String(string(value.AppendBinary(value.AppendBinary(scratch[:0], x), y)))
 }}
 
 func UnpackMoments(packed value.Value) (m Moments) {

@@ -27,10 +27,10 @@ const (
 
 // NewCondition is Condition for a delete that can still be refused.
 func NewCondition(ctx context.Context, text string, resolved map[string]string) (*sql.Condition, error) {
-	room := int64(conditionBytes + conditionBytesPerChar*len(text))
+	capacity := int64(conditionBytes + conditionBytesPerChar*len(text))
 	m := sql.NewPlanningMeter(ctx, func(bytes int64) error {
-		room -= bytes
-		if room < 0 {
+		capacity -= bytes
+		if capacity < 0 {
 			return sql.Errorf("the condition's constants and patterns expand too far: give their values instead, or split the delete")
 		}
 		return nil

@@ -45,7 +45,7 @@ var receivers = []string{"steady", "flaky"}
 func (d *Driver) newPager() (*pager, error) {
 	p, rng := &pager{Driver: d, called: true, told: map[[3]string]history.Change{}}, d.rand(7)
 	p.receivers = httptest.NewServer(http.HandlerFunc(p.receive))
-	ready := d.within(Patience, func() bool {
+	ready := d.within(Timeout, func() bool {
 		if !d.admin(rng, "PUT", "/v1/tenants/pager", struct{}{}, nil) {
 			return false
 		}
@@ -220,6 +220,6 @@ func (p *pager) checkTimely() {
 	}
 	await("steady", history.InstantRule, limit)
 	await("steady", history.HeldRule, limit+history.HeldFor)
-	await("flaky", history.InstantRule, Patience)
-	await("flaky", history.HeldRule, Patience)
+	await("flaky", history.InstantRule, Timeout)
+	await("flaky", history.HeldRule, Timeout)
 }

@@ -25,7 +25,7 @@ func (d *Driver) CheckHealthy() {
 	alerts.Go(d.pager.checkTimely)
 	rng := d.rand(2)
 	for _, l := range d.lanes {
-		if !d.within(Patience, func() bool { return l.Standard != nil || d.try(rng, l, d.newBatch(rng, l)) }) {
+		if !d.within(Timeout, func() bool { return l.Standard != nil || d.try(rng, l, d.newBatch(rng, l)) }) {
 			d.record.Lapse(history.Recovers, "%v takes no batch", l)
 		}
 		// The judge sees to it that a complete answer has the batch in it.
@@ -52,13 +52,13 @@ func (d *Driver) CheckMerged() {
 			Blocks, Bytes int
 			Shards        []int
 		}
-		merged := d.within(Patience, func() bool {
+		merged := d.within(Timeout, func() bool {
 			var op history.Op
 			d.call(&op, request{node: d.queryNode(rng), method: "GET", path: "/v1/datasets/" + l.Name, token: l.token, timeout: freshWithin}, &got)
 			return op.OK() && got.Blocks <= smallPerShard*len(got.Shards)+got.Bytes/largeBytes
 		})
 		if !merged {
-			d.record.Lapse(history.Recovers, "%v still has %d blocks of %d bytes in %d shards after %v", l, got.Blocks, got.Bytes, len(got.Shards), Patience)
+			d.record.Lapse(history.Recovers, "%v still has %d blocks of %d bytes in %d shards after %v", l, got.Blocks, got.Bytes, len(got.Shards), Timeout)
 			return
 		}
 	}

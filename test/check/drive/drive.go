@@ -17,8 +17,8 @@ import (
 	"github.com/lanternwatch/shardlog/test/check/model"
 )
 
-// Patience is how long a cluster with no fault in force may take to serve again.
-const Patience = 2 * time.Minute
+// Timeout is how long a cluster with no fault in force may take to serve again.
+const Timeout = 2 * time.Minute
 
 // A Node is one node that clients call.
 type Node struct{ Name, URL, Postgres string }
@@ -90,7 +90,7 @@ func New(cfg Config, record *history.Recorder) (*Driver, error) {
 	for i, set := range model.Datasets(cfg.Seed, cfg.Also) {
 		l := &lane{Dataset: set, index: i}
 		d.lanes = append(d.lanes, l)
-		ok := d.within(Patience, func() bool {
+		ok := d.within(Timeout, func() bool {
 			limits := map[string]int{}
 			if l.QueryMemory != 0 {
 				limits["query_memory_bytes"] = l.QueryMemory
@@ -211,11 +211,11 @@ func (d *Driver) Start(withWriters bool) (stop func(limit time.Duration) (inTime
 	d.pager.start(ctx, withWriters)
 	return func(limit time.Duration) bool {
 		cancel()
-		return d.settle(limit)
+		return d.converge(limit)
 	}
 }
 
-func (d *Driver) settle(limit time.Duration) (inTime bool) {
+func (d *Driver) converge(limit time.Duration) (inTime bool) {
 	done := make(chan struct{})
 	go func() {
 		d.pending.Wait()
@@ -267,7 +267,7 @@ func (d *Driver) pace(ctx context.Context, rng *rand.Rand, l *lane, c client) {
 func (d *Driver) AwaitService() error {
 	since := d.record.Now()
 	var waiting *lane
-	served := d.within(Patience, func() bool {
+	served := d.within(Timeout, func() bool {
 		for _, waiting = range d.lanes {
 			waiting.mu.Lock()
 			oldest := min(waiting.wrote, waiting.read)
@@ -279,7 +279,7 @@ func (d *Driver) AwaitService() error {
 		return true
 	})
 	if !served {
-		return fmt.Errorf("%v has not both taken a write and given a complete answer in %v", waiting, Patience)
+		return fmt.Errorf("%v has not both taken a write and given a complete answer in %v", waiting, Timeout)
 	}
 	return nil
 }

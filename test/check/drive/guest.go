@@ -105,7 +105,7 @@ const (
 // ErasureBounds returns the bounds for a cluster with or without --hurry.
 func ErasureBounds(hurry bool) Erasure {
 	if hurry {
-		return Erasure{Committed: Patience, Orphaned: Patience}
+		return Erasure{Committed: Timeout, Orphaned: Timeout}
 	}
 	return Erasure{Committed: usualCollection, Orphaned: usualOrphanSearch + usualCollection}
 }
@@ -115,7 +115,7 @@ func ErasureBounds(hurry bool) Erasure {
 func (d *Driver) CheckErased(bounds Erasure, search func(*regexp.Regexp) map[string]string) {
 	rng, g := d.rand(5), d.newGuest()
 	var p pass
-	seen := d.within(Patience, func() (ok bool) {
+	seen := d.within(Timeout, func() (ok bool) {
 		p, ok = g.arrive(rng)
 		if ok {
 			g.visit(rng, p)
@@ -164,19 +164,19 @@ func (d *Driver) CheckHiddenErased(hurry bool, search func(*regexp.Regexp) map[s
 		return op.OK()
 	}
 	file := func() string { return search(mark)[strconv.Itoa(p.stay)] }
-	seen := d.within(Patience, func() (ok bool) {
+	seen := d.within(Timeout, func() (ok bool) {
 		p, ok = g.arrive(rng)
 		return ok && send("POST", "/events", fmt.Appendf(nil, `[{"n":1},{"n":2,"mark":"MarkOf%dStay"},{"n":3}]`, p.stay)) && file() != ""
 	})
 	// A fresh block is rewritten anyway, within 7.5 s, or 30 s without --hurry. After that, only erasure will touch it.
-	fresh, bound := 12*time.Second, Patience
+	fresh, bound := 12*time.Second, Timeout
 	if !hurry {
 		fresh, bound = 45*time.Second, 10*time.Minute
-		seen = seen && d.within(Patience, func() bool { return send("PUT", "", map[string]string{"erase_within": "10m"}) })
+		seen = seen && d.within(Timeout, func() bool { return send("PUT", "", map[string]string{"erase_within": "10m"}) })
 	}
 	time.Sleep(fresh)
 	where := fmt.Sprintf("n = 2 OR mark = 'MarkOf%dStay'", p.stay)
-	if !seen || !d.within(Patience, func() bool { return send("POST", "/deletes", map[string]string{"where": where}) }) {
+	if !seen || !d.within(Timeout, func() bool { return send("POST", "/deletes", map[string]string{"where": where}) }) {
 		d.record.Lapse(history.Valid, "an event can't be found on the disks and deleted, so its erasure can't be checked")
 		return
 	}

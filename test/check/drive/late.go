@@ -68,7 +68,7 @@ func keyed(r request, key string) request {
 // insist repeats a call until it has a definite outcome, and reports whether it found what it was about.
 func (s *script) insist(r request, reply any) (found bool) {
 	var op history.Op
-	if s.failure == nil && !s.within(Patience, func() bool {
+	if s.failure == nil && !s.within(Timeout, func() bool {
 		op = history.Op{}
 		s.call(&op, r, reply)
 		return op.Status > 0 && op.Status < 500 && op.Status != 429
@@ -80,7 +80,7 @@ func (s *script) insist(r request, reply any) (found bool) {
 
 // hold sends a try to the victim. wait returns its status.
 func (s *script) hold(r request) (wait func() int) {
-	r.node, r.timeout = s.victim, Patience
+	r.node, r.timeout = s.victim, Timeout
 	status := make(chan int, 1)
 	go func() {
 		var op history.Op
@@ -284,7 +284,7 @@ func (d *Driver) FillBacklog(victim string) (check func() (bit bool)) {
 		sender.end()
 	})
 	return func() (bit bool) {
-		deadline := time.Now().Add(Patience)
+		deadline := time.Now().Add(Timeout)
 		for _, conn := range conns {
 			_ = conn.SetReadDeadline(deadline) // one that is broken reads nothing
 			n, _ := conn.Read(make([]byte, 1))

@@ -102,7 +102,7 @@ func (d *Driver) Audit() {
 	rng := d.rand(1)
 	for _, l := range d.lanes {
 		for _, q := range auditQueries(l) {
-			if !d.within(Patience, func() bool { return d.ask(d.queryNode(rng), l, q, 30*time.Second) }) {
+			if !d.within(Timeout, func() bool { return d.ask(d.queryNode(rng), l, q, 30*time.Second) }) {
 				d.record.Lapse(history.Recovers, "%v has no complete answer to %s", l, l.SQL(q))
 				return
 			}

@@ -94,7 +94,7 @@ func (d *Driver) checkRevocation(rng *rand.Rand, l *lane) {
 		}
 		return s.ask(ctx, "SELECT count(*) FROM "+l.Name, false)
 	}
-	revoked := d.within(Patience, func() bool {
+	revoked := d.within(Timeout, func() bool {
 		id, token = d.newToken(rng, l.Tenant)
 		s.close()
 		s = &session{node: node}
@@ -117,7 +117,7 @@ func (d *Driver) CheckRevoked(all bool) {
 	refused := func(r revocation, node Node, show func(Node, *lane, string) *history.Op) bool {
 		var op *history.Op
 		accepted := func() bool { return op.OK() || op.Status == http.StatusBadRequest || op.Status == http.StatusNotFound }
-		d.within(Patience, func() bool {
+		d.within(Timeout, func() bool {
 			op = show(node, l, r.token)
 			return op.Status == http.StatusUnauthorized || accepted() && op.Sent > due
 		})

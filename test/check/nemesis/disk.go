@@ -17,7 +17,7 @@ import (
 	"time"
 )
 
-const roomy = "size=4g"
+const ample = "size=4g"
 
 // makeDisk puts a few nodes on file systems that can be made full. The rest keep a real disk's timing.
 func (c *Cluster) makeDisk(n *node) error {
@@ -25,7 +25,7 @@ func (c *Cluster) makeDisk(n *node) error {
 		return err
 	}
 	if c.cfg.Mounts && n.hasDisk() && (n.inRole == 0 || n.inRole == 3) {
-		n.mounted = syscall.Mount("tmpfs", n.Dir, "tmpfs", 0, roomy+",mode=700") == nil
+		n.mounted = syscall.Mount("tmpfs", n.Dir, "tmpfs", 0, ample+",mode=700") == nil
 	}
 	return nil
 }
@@ -44,7 +44,7 @@ func (n *node) fill() (free func() error, err error) {
 			break
 		}
 	}
-	return func() error { return resize(roomy) }, err
+	return func() error { return resize(ample) }, err
 }
 
 func (n *node) isFull() bool {

@@ -339,7 +339,7 @@ func (s *strike) restartBesideDeadLog() func() bool {
 	s.stop(syscall.SIGKILL, restarted)
 	s.err = restarted.save()
 	s.start(restarted)
-	s.err = errors.Join(s.err, s.AwaitRepair(stepPatience))
+	s.err = errors.Join(s.err, s.AwaitRepair(stepTimeout))
 	bit := s.stop(syscall.SIGKILL, dead)
 	time.Sleep(pledgesMade)
 	held, _ := s.status(restarted.Member) // it is not whole
@@ -351,7 +351,7 @@ func (s *strike) restartBesideDeadLog() func() bool {
 	}
 	s.start(restarted)
 	if spoil != nil && s.Replicas <= 3 { // such a disk does not name the holder of its pledges; five replicas need none
-		s.err = errors.Join(s.err, until(time.Now().Add(stepPatience), s.vouching))
+		s.err = errors.Join(s.err, until(time.Now().Add(stepTimeout), s.vouching))
 	}
 	s.err = errors.Join(s.err, s.clients.AwaitService())
 	// No request need fail, so the nodes must tell that the logs were served without the first.

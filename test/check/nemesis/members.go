@@ -17,8 +17,8 @@ import (
 // A step is one thing that the operator does or waits for. It is repeated until it succeeds.
 type step func() error
 
-// stepPatience is for steps that are taken while no fault is in force.
-const stepPatience = 2 * time.Minute
+// stepTimeout is for steps that are taken while no fault is in force.
+const stepTimeout = 2 * time.Minute
 
 func perform(deadline time.Time, steps []step) error {
 	for _, do := range steps {
@@ -32,7 +32,7 @@ func perform(deadline time.Time, steps []step) error {
 // begin takes the first steps now, so that the next fault meets their effects, and leaves the rest until it is healed.
 // A step that fails here is left too, so that it counts against recovery if it never succeeds.
 func (s *strike) begin(first int, steps ...step) {
-	deadline := time.Now().Add(stepPatience)
+	deadline := time.Now().Add(stepTimeout)
 	for ; first > 0 && until(deadline, steps[0]) == nil; first-- {
 		steps = steps[1:]
 	}
@@ -41,7 +41,7 @@ func (s *strike) begin(first int, steps ...step) {
 
 // admin makes a call about a node, on the first ingest node that takes it.
 func (s *strike) admin(method string, n *node, suffix string) (err error) {
-	limit := replyPatience
+	limit := replyTimeout
 	if method == "DELETE" && n.paused {
 		limit = 30 * time.Second // the ingest node first waits for a word from it
 	}
@@ -65,8 +65,8 @@ func (s *strike) adding(n *node) step   { return func() error { return s.admin("
 func (s *strike) draining(n *node) step { return func() error { return s.admin("POST", n, "/drain") } }
 func (s *strike) removing(n *node) step { return func() error { return s.admin("DELETE", n, "") } }
 
-// settling waits until all of a role's nodes are whole.
-func (s *strike) settling(role string) step {
+// converging waits until all of a role's nodes are whole.
+func (s *strike) converging(role string) step {
 	return func() error {
 		for _, n := range s.nodes {
 			if n.Role == role {
@@ -143,7 +143,7 @@ func (s *strike) replace(roles ...string) func() bool {
 			break
 		}
 		s.begin(oneOf(s.rng, 1, 3, 3, 5),
-			s.adding(n), s.settling(role), s.draining(old), s.emptying(old), s.removing(old), s.retiring(old))
+			s.adding(n), s.converging(role), s.draining(old), s.emptying(old), s.removing(old), s.retiring(old))
 	}
 	return func() bool { return s.err == nil }
 }
@@ -236,7 +236,7 @@ func (s *strike) pauseAcrossChanges() func() bool {
 	if len(logs) < 3 || s.Replicas < 3 {
 		return func() bool { return false }
 	}
-	sleeper, hadReplicas := logs[0], until(time.Now().Add(stepPatience), s.holdingData(logs[0])) == nil
+	sleeper, hadReplicas := logs[0], until(time.Now().Add(stepTimeout), s.holdingData(logs[0])) == nil
 	wake := s.pause(s.aim(slices.Concat(logs[:1], s.spare("ingest"), s.spare("query"))...))
 	var steps []step
 	for _, old := range logs[:3] {
@@ -260,7 +260,7 @@ func (s *strike) pauseAcrossChanges() func() bool {
 	if removed {
 		s.unfinished = append(s.unfinished, s.retiring(sleeper))
 	} else {
-		s.unfinished = slices.Concat(s.unfinished, []step{s.settling("log")}, s.leaving(sleeper))
+		s.unfinished = slices.Concat(s.unfinished, []step{s.converging("log")}, s.leaving(sleeper))
 	}
 	return func() bool { return bit }
 }
@@ -292,7 +292,7 @@ func (s *strike) loseHost() func() bool {
 	for _, n := range lost {
 		steps = append(steps, s.holdingData(n))
 	}
-	steps = append(steps, s.settling("log"), s.settling("blob"))
+	steps = append(steps, s.converging("log"), s.converging("blob"))
 	s.begin(len(steps), steps...)
 	if len(s.unfinished) > 0 {
 		return func() bool { return false } // with copies still missing, the loss would be beyond the failure model
@@ -307,7 +307,7 @@ func (s *strike) loseHost() func() bool {
 	}
 	time.Sleep(hostGivenUp)
 	s.err = errors.Join(s.err, s.clients.AwaitServiceDuringFault())
-	s.unfinished = []step{s.settling("log"), s.settling("blob")}
+	s.unfinished = []step{s.converging("log"), s.converging("blob")}
 	for _, n := range joined {
 		s.unfinished = append(s.unfinished, s.leaving(n)...)
 	}

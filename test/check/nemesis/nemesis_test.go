@@ -48,7 +48,7 @@ func TestNoNodeIsAskedOnlyAfterAnotherHasAnswered(t *testing.T) {
 		case <-r.Context().Done():
 		}
 	})
-	if err := c.recover(Schedule{Patience: time.Minute, Clients: served{}}, nil, true); err != nil {
+	if err := c.recover(Schedule{Timeout: time.Minute, Clients: served{}}, nil, true); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -85,7 +85,7 @@ func TestRecoveryFails(t *testing.T) {
 					fmt.Fprint(w, `{"ready":true}`)
 				}
 			})
-			err := c.recover(Schedule{Patience: 2 * time.Second, Clients: served{}}, nil, true)
+			err := c.recover(Schedule{Timeout: 2 * time.Second, Clients: served{}}, nil, true)
 			if err == nil || !strings.Contains(err.Error(), x.want) {
 				t.Fatalf("got %v, want %s", err, x.want)
 			}

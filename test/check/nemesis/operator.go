@@ -22,7 +22,7 @@ func (s *strike) powerCutWithoutALogNode() func() bool {
 	gone := s.aim(s.role("log")[0])[0]
 	s.stop(syscall.SIGKILL, s.nodes...)
 	s.startAll(slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return n == gone }))
-	s.err = until(time.Now().Add(stepPatience), s.vouching)
+	s.err = until(time.Now().Add(stepTimeout), s.vouching)
 	if s.err == nil {
 		s.err = s.clients.AwaitService()
 	}

@@ -16,7 +16,7 @@ const pollEvery = 50 * time.Millisecond
 
 // recover waits, after a healing, until the cluster is whole and serves. One deadline covers all of that.
 func (c *Cluster) recover(s Schedule, unfinished []step, damaged bool) error {
-	deadline := time.Now().Add(s.Patience)
+	deadline := time.Now().Add(s.Timeout)
 	if err := perform(deadline, unfinished); err != nil {
 		return err
 	}
@@ -58,7 +58,7 @@ func (c *Cluster) awaitScrub(deadline time.Time) error {
 	var first sync.Map
 	began := time.Now()
 	return awaitEach(deadline, blobs, func() {}, func(m Member) error {
-		passes, ok := c.metrics(m, replyPatience)["blob_scrub_passes_total"]
+		passes, ok := c.metrics(m, replyTimeout)["blob_scrub_passes_total"]
 		if !ok {
 			return fmt.Errorf("%s gives no metrics", m.Name)
 		}

@@ -30,7 +30,7 @@ type Schedule struct {
 	Enough func() bool
 	// Hold is about how long a fault lasts, and Rest how long the cluster is left alone before it.
 	Hold, Rest time.Duration
-	Patience   time.Duration
+	Timeout    time.Duration
 	Clients    Clients
 	Record     *history.Recorder
 	Progress   io.Writer

@@ -101,11 +101,11 @@ func (t *Topology) URL(m Member) string {
 	return "http://" + m.HTTP
 }
 
-// replyPatience is how long a node may take over one of the operator's calls.
-const replyPatience = 5 * time.Second
+// replyTimeout is how long a node may take over one of the operator's calls.
+const replyTimeout = 5 * time.Second
 
 func (t *Topology) get(m Member, path string) ([]byte, error) {
-	return t.callWithin(replyPatience, m, "GET", path, nil)
+	return t.callWithin(replyTimeout, m, "GET", path, nil)
 }
 
 func (t *Topology) callWithin(limit time.Duration, m Member, method, path string, body []byte) ([]byte, error) {
@@ -182,8 +182,8 @@ var counted = []string{
 	"shards_moved_total", "query_dictionary_compactions_total", "query_passes_total", "query_spread_chunks_total", "query_restarts_total",
 }
 
-// countPatience is how long a node may take to give its counters. They are lost with it, and one of them reports wrong answers.
-const countPatience = 30 * time.Second
+// countTimeout is how long a node may take to give its counters. They are lost with it, and one of them reports wrong answers.
+const countTimeout = 30 * time.Second
 
 // Count adds to sums how much background work the nodes have done since they started.
 func (t *Topology) Count(sums map[string]float64) { t.count(sums, t.Nodes) }
@@ -193,7 +193,7 @@ func (t *Topology) count(sums map[string]float64, nodes []Member) {
 	each := make([]map[string]float64, len(nodes))
 	var asking sync.WaitGroup
 	for i, m := range nodes {
-		asking.Go(func() { each[i] = t.metrics(m, countPatience) })
+		asking.Go(func() { each[i] = t.metrics(m, countTimeout) })
 	}
 	asking.Wait()
 	for _, metrics := range each {

@@ -19,7 +19,7 @@ func onAZone(inject func(*strike, []*node) func() bool) func(*strike) func() boo
 		if s.zones == nil {
 			s.err = s.giveZones()
 		}
-		s.err = errors.Join(s.err, until(time.Now().Add(stepPatience), s.survivingAZone))
+		s.err = errors.Join(s.err, until(time.Now().Add(stepTimeout), s.survivingAZone))
 		if s.err != nil {
 			return func() bool { return false }
 		}
@@ -37,8 +37,8 @@ func (s *strike) giveZones() error {
 		s.zones[n.Host] = zoneNames[n.inRole%len(zoneNames)]
 	}
 	body, _ := json.Marshal(map[string]any{"zones": s.zones}) // strings never fail
-	err := until(time.Now().Add(stepPatience), func() error {
-		_, err := s.callWithin(replyPatience, s.role("ingest")[0].Member, "PUT", "/v1/cluster/zones", body)
+	err := until(time.Now().Add(stepTimeout), func() error {
+		_, err := s.callWithin(replyTimeout, s.role("ingest")[0].Member, "PUT", "/v1/cluster/zones", body)
 		return err
 	})
 	time.Sleep(time.Duration(s.rng.Int64N(int64(time.Second))))

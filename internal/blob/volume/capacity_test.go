@@ -212,12 +212,12 @@ func TestAMomentOfRoomDoesNotEndAFullDisk(t *testing.T) {
 	f.upkeepAfter(0)
 	f.dir.SetCapacity(1 << 30)
 	f.upkeepAfter(time.Second)
-	if err := f.CheckSteadyRoom(); !errors.Is(err, disk.ErrFull) {
+	if err := f.CheckSteadyCapacity(); !errors.Is(err, disk.ErrFull) {
 		t.Errorf("a second after it was full: %v", err)
 	}
 	f.fill(1, 100) // puts don't wait for that
 	f.upkeepAfter(steadyAfter)
-	if err := f.CheckSteadyRoom(); err != nil {
+	if err := f.CheckSteadyCapacity(); err != nil {
 		t.Errorf("long after: %v", err)
 	}
 }

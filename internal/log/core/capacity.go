@@ -77,8 +77,8 @@ func (s *sequencer) spares(f *follower) bool {
 	return s.latest.voters.count(working) >= s.latest.voters.majority()
 }
 
-// helpToFreeRoom tells a follower that gets no entries how much of what it has is committed, and trimmed.
-func (s *sequencer) helpToFreeRoom(f *follower) {
+// helpToFreeCapacity tells a follower that gets no entries how much of what it has is committed, and trimmed.
+func (s *sequencer) helpToFreeCapacity(f *follower) {
 	if f.snapshot != nil {
 		s.rewind(f, f.match)
 	}

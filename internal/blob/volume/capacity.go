@@ -31,9 +31,9 @@ const (
 	steadyAfter = 10 * time.Second
 )
 
-// CheckRoom fails unless there is room for a small object now.
-func (v *Volume) CheckRoom() error {
-	err := v.checkRoom(64 << 10)
+// CheckCapacity fails unless there is room for a small object now.
+func (v *Volume) CheckCapacity() error {
+	err := v.checkCapacity(64 << 10)
 	if errors.Is(err, disk.ErrFull) {
 		now := v.cfg.Now()
 		v.lastFull.Store(&now)
@@ -41,10 +41,10 @@ func (v *Volume) CheckRoom() error {
 	return err
 }
 
-// CheckSteadyRoom also fails for a while after CheckRoom has. At the brink, each collection of
+// CheckSteadyCapacity also fails for a while after CheckCapacity has. At the brink, each collection of
 // compaction's garbage makes room for a moment, and a status that followed that would flap.
-func (v *Volume) CheckSteadyRoom() error {
-	err := v.CheckRoom()
+func (v *Volume) CheckSteadyCapacity() error {
+	err := v.CheckCapacity()
 	if last := v.lastFull.Load(); err == nil && last != nil && v.cfg.Now().Sub(*last) < steadyAfter {
 		return fmt.Errorf("%w until under %v ago", disk.ErrFull, steadyAfter)
 	}
@@ -66,9 +66,9 @@ func (v *Volume) noteHeld() {
 	v.heldBytes = stats.Bytes + stats.DeadBytes
 }
 
-// checkRoom fails if a new object would eat into the reserve. After one refusal it
+// checkCapacity fails if a new object would eat into the reserve. After one refusal it
 // waits for an eighth more, so that a trickle of small objects can't hold the disk at the brink.
-func (v *Volume) checkRoom(size int64) error {
+func (v *Volume) checkCapacity(size int64) error {
 	space, err := v.cfg.Dir.Space()
 	if err != nil {
 		return err
@@ -78,8 +78,8 @@ func (v *Volume) checkRoom(size int64) error {
 	v.mu.RUnlock()
 	// Room is the disk without whatever else is on it, as far as that can be told. Dead
 	// records count, or the reserve would shrink just when it is needed to reclaim them.
-	room := space.Free + min(space.Capacity-space.Free, maxSharers*stored)
-	reserve := min(reserveSegments*v.cfg.SegmentBytes, room/reserveShare)
+	capacity := space.Free + min(space.Capacity-space.Free, maxSharers*stored)
+	reserve := min(reserveSegments*v.cfg.SegmentBytes, capacity/reserveShare)
 	v.segmentBytes.Store(min(v.cfg.SegmentBytes, max(reserve/reserveSegments, leastSegmentBytes)))
 
 	if v.refusing.Load() {
@@ -93,18 +93,18 @@ func (v *Volume) checkRoom(size int64) error {
 	return nil
 }
 
-// claimRoom takes a large object's room before any of it is written, or puts that arrive together
+// claimCapacity takes a large object's room before any of it is written, or puts that arrive together
 // would each count on the same free bytes. It looks again afterwards, since another node on this
 // disk may have done the same meanwhile. After an error the caller removes the file.
-func (v *Volume) claimRoom(f disk.File, size int64) error {
+func (v *Volume) claimCapacity(f disk.File, size int64) error {
 	v.claimMu.Lock()
 	defer v.claimMu.Unlock()
-	err := v.checkRoom(size)
+	err := v.checkCapacity(size)
 	if err == nil {
 		err = f.Reserve(size)
 	}
 	if err == nil {
-		err = v.checkRoom(0)
+		err = v.checkCapacity(0)
 	}
 	if err != nil {
 		_ = f.Truncate(0) // at once, since a removed file's room comes back slowly
@@ -112,10 +112,10 @@ func (v *Volume) claimRoom(f disk.File, size int64) error {
 	return err
 }
 
-// moveWithoutRoom empties a segment whose live records can't all be copied first. It frees what
+// moveWithoutCapacity empties a segment whose live records can't all be copied first. It frees what
 // is dead where it lies. Then it frees each step's records as soon as their copies are durable,
 // so it needs room for only one step, and stopping half way has cost none.
-func (v *Volume) moveWithoutRoom(ctx context.Context, seg *segment, records []record) error {
+func (v *Volume) moveWithoutCapacity(ctx context.Context, seg *segment, records []record) error {
 	slices.SortFunc(records, byOffset)
 	v.mu.RLock()
 	size := seg.size
@@ -128,7 +128,7 @@ func (v *Volume) moveWithoutRoom(ctx context.Context, seg *segment, records []re
 	}
 	for next := 0; next < len(records); {
 		count, bytes := prefixOf(records[next:], v.segmentBytes.Load()/stepsPerSegment)
-		if err := cmp.Or(ctx.Err(), v.checkRoomToCopy(bytes)); err != nil {
+		if err := cmp.Or(ctx.Err(), v.checkCapacityToCopy(bytes)); err != nil {
 			return err
 		}
 		if err := v.moveBatch(records[next : next+count]); err != nil {
@@ -183,16 +183,16 @@ func (v *Volume) hollow(seg *segment, keep []record, end int64) error {
 	return v.sync(f) // some file systems hand the pages out again only after this
 }
 
-// checkRoomToMove fails unless a segment's live records can be copied, even if
+// checkCapacityToMove fails unless a segment's live records can be copied, even if
 // the disk's other nodes do the same. A copy that stopped half way would free nothing.
-func (v *Volume) checkRoomToMove(seg *segment) error {
+func (v *Volume) checkCapacityToMove(seg *segment) error {
 	v.mu.RLock()
 	live := seg.liveBytes
 	v.mu.RUnlock()
-	return v.checkRoomToCopy(live)
+	return v.checkCapacityToCopy(live)
 }
 
-func (v *Volume) checkRoomToCopy(live int64) error {
+func (v *Volume) checkCapacityToCopy(live int64) error {
 	if live == 0 {
 		return nil
 	}

@@ -49,7 +49,7 @@ func TestTenantsTogetherCannotFillALogNodeWithDefinitions(t *testing.T) {
 
 		evaluate := func(record rules.Evaluation) error {
 			record.Rule.Tenant = 1
-			return checkRoomForAlerts(ctx, s.Log, layout.Directory(1), &record)
+			return checkCapacityForAlerts(ctx, s.Log, layout.Directory(1), &record)
 		}
 		many, one := []rules.Alert{{Labels: large, Values: large}}, []rules.Alert{{Labels: "{}"}}
 		if err := evaluate(rules.Evaluation{Set: many}); !errors.Is(err, shard.ErrNoCapacity) {

@@ -49,9 +49,9 @@ func MemoryLimit() int64 {
 	return debug.SetMemoryLimit(-1)
 }
 
-// MakeRoom is called before, or just after, allocating that many bytes. If the heap
+// FreeCapacity is called before, or just after, allocating that many bytes. If the heap
 // has no room for them, it returns only after a collection. Hold no lock across it.
-func MakeRoom(bytes int64) {
+func FreeCapacity(bytes int64) {
 	if heap.untilCheck.Add(-bytes) > 0 {
 		return
 	}
@@ -82,13 +82,13 @@ var scratch = sync.OnceValues(func() (*semaphore.Weighted, int64) {
 // Scratch waits until a step that can be neither charged nor stopped halfway may take about that many
 // bytes. The step must not wait for anything before it calls done. One that is too large runs alone.
 func Scratch(ctx context.Context, bytes int64) (done func(), err error) {
-	turns, size := scratch()
+	permits, size := scratch()
 	weight := min(bytes, size)
-	if err := turns.Acquire(ctx, weight); err != nil {
+	if err := permits.Acquire(ctx, weight); err != nil {
 		return nil, err
 	}
-	MakeRoom(bytes)
-	return func() { turns.Release(weight) }, nil
+	FreeCapacity(bytes)
+	return func() { permits.Release(weight) }, nil
 }
 
 // Outside lowers the runtime's limit by bytes that C is about to allocate, until release is called.
