@@ -30,7 +30,7 @@ func TestEarlierReceiptsAreFoundInAnyPartition(t *testing.T) {
 func TestTheLogIsAskedForEarlierReceiptsUntilItHasSaidNo(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		c, logs := newClient(4)
-		batch := shard.Batch{Key: shard.KeyOf("k"), Keyed: true, Tail: idempotency.SelectionTail}
+		batch := shard.Batch{Key: shard.KeyOf("k"), Keyed: true, Tail: idempotency.SelectionTail, Content: idempotency.WholeSelectionTag << 32}
 		must(c.Save(t.Context(), id, must(c.Route(t.Context(), id, batch.Key)), Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{batch}}))
 		var down atomic.Bool
 		logs.SetHook(func(context.Context, logtest.Call) error {
