@@ -8,7 +8,7 @@ Follows [builds](builds.md) and [an event's cost](flow-cost.md).
 **Missed:** `steady` on 5 cores fits in 24 GB, but settles too late to hold its limits. A takeover at its peak, and a cold start of everything, are no quicker. [K8](bugs/k8-checker-under-race-on-four-cores.md) stays.
 
 All figures are **single runs** of `bench/standard --dense 5m` on an EPYC virtual machine whose other cores were busy. Stacks were sampled and sorted by cause, and a build that was not kept logged each slow query and step.
-"Before" is 5ef34b75. Kernels and the write path changed in the same hours, so only the shares of a profile are these changes' own. No answer was wrong.
+"Before" is 5ef34b75. Kernels and the write path changed in the same hours, so only the shares of a profile are these changes' own. No checked answer was wrong.
 
 ## Causes
 
@@ -52,6 +52,14 @@ Reading each row once for all would take about 100.
 | The other, a minute later, while the first still warmed | **Not in 45 s,** and 153 rules `unknown` | |
 
 Those fixes were run only at 60k/s, where the second kill then cost 2 s. The first kill is bound by its builds, which had 4 to 5 cores: the first pass over cold blocks costs 130 ns a row, and later ones 25.
+
+| With all changes | Before | After |
+| --- | --- | --- |
+| A 30 s outage of three hosts, 250k/s on four cores: alerts back | [33 to 40 s](incidents.md#runs), in other sittings | **45 s** |
+| One of 20 s, 110k/s on two cores each, side by side | Not in 45 s | **Not in 45 s** |
+| 1,000 rules, 120k/s likewise: answered from 90 to 110 s | 86% | **95%** |
+
+The pairs had `--dense 4m` and were cut off before their answers were checked.
 
 ## Wrong guesses, and what was left out
 

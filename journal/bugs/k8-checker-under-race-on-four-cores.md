@@ -14,3 +14,6 @@
 
 **On twelve cores too.** At 9cf4d48 it failed `fresh` once in its lane of CI, while other work ran on the machine. Its tightest time is the 15 s after all nodes are killed, when queries time out and are then refused.
 In that time the median read took 1.4 to 3.0 s at its worst in five runs on 10 or 12 cores, and 1.0 to 1.8 s in three of f42164c. One pair of profiles showed no more CPU in the newer build. So it may have got worse, which was not settled.
+
+**A profile of the collapse,** near 828cfc4b on four shared cores, where it failed `fresh`, `recovers` and `valid-run`, was flat: scans 23% of query nodes' time, parsing and planning 14%, views' steps 10%. Queries of 3 ms waited 2 to 4 s, and every traced 429 was for a swamped tenant.
+A starved node closes all but one of its slots for short queries. With all left open, on four quiet cores with `GOMAXPROCS=10`, 2,376 and 1,525 reads were answered in 70 s, against 1,672 and 1,362. It still collapsed, so that was not kept.
