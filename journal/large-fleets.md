@@ -80,3 +80,20 @@ a fleet of 1,500 may take 2 s longer to learn of a revoked token. A longer time 
 
 **Wrong guess.** I blamed the 1 s waits of 1,500 query nodes on their low priority. At normal priority, on two machines fewer, queries and acknowledgements were far worse. More cores mended it ([figures](runs/scale.md#with-more-cores)).
 On the small machines, the worst seconds came just after the benchmark had read every process's metrics.
+
+## The `fleet` run does not fit 32 cores
+
+[It collapsed](runs/reference-after-ab18a17.md#fleet-5ef34b7), and that is **not mended.** I had taken it for a light load. But `--event-scale` leaves each tenant its 20 producers, so 200,000 events/s come as 45,000 batches.
+A 26th of it, 114 tenants on 64 processes, held every limit on waits in one run, with 1.7 cores and 0.4 more for the generator. In proportion the whole needs 45 and 10, or somewhat fewer, since that run had more processes for each tenant.
+
+In the collapse, 47% of the nodes' CPU was in the kernel, and about half of that in waking and switching threads. No function of ours had 1%. So a cure must make fewer calls for each small block, and cheaper code won't do.
+A seventh of the batches collapsed too, which cost alone may not explain. Nodes lost touch with the control log, took each other's copies, and held requests while they doubted their tokens. I did not trace what began it.
+
+Two costs that grow with the fleet were removed:
+
+| | Before | Now |
+| --- | --- | --- |
+| Each ingest node decayed every tenant's buckets for each report, under the lock that batches take (a4ed9e3) | 1.9% of the CPU of an overloaded fleet of 128. With 3,000 buckets, of which ten are busy, 247 to 322 µs | 3.7 µs. With only the ten, 1.8 µs against 1.6 |
+| A node that was out of touch parsed the cluster file again and again (82d07ce) | 1.3% of that fleet's CPU | It compares the bytes. Not measured |
+
+Go's monitor thread was another 7% there, and reading each thread's `schedstat` 2%.

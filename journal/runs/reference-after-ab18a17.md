@@ -1,7 +1,41 @@
 # Reference runs of the shared flow and the new write path
 
 `bench/standard --dense 5m --history 10M --cores 0-7 --gen-cores 16-31 --fill-cores 0-31`, alternating with ab18a17 on a 32-core AMD EPYC virtual machine, with a new seed each time. Panels' windows were a quarter full.
-No answer was wrong: every position was checked, and the rows of 18 to 600 answers a run. The host had other tenants. "Stolen" is how long the machine's cores waited for it, of about 2,500 CPU-seconds a run.
+Outside `fleet`, no answer was wrong: every position was checked, and the rows of 18 to 600 answers a run. The host had other tenants. "Stolen" is how long the machine's cores waited for it, of about 2,500 CPU-seconds a run.
+
+## `steady`, ea2aac6
+
+Alerts' windows were 98 to 99% full, and panels' 22 to 27%.
+
+| Build | Events per CPU-second | Query, ingest, blob, compactor, log (µs) | Alert p99 | Panel p99, all / ten largest | Limits missed | Peak memory | Stolen |
+| --- | --: | --- | --- | --- | --: | --- | --: |
+| ab18a17 | 105k | 4.68, 1.92, 1.47, 0.84, 0.52 | refused | refused | 8 | 33 GB | 2,019 s |
+| New | 218k | 1.87, 1.44, 0.51, 0.40, 0.29 | 28 ms | 71 / 112 ms | 0 | 32 GB | 136 s |
+| ab18a17 | 113k | 4.27, 1.98, 1.10, 0.77, 0.62 | 86 ms | 184 / 930 ms | 2 | 36 GB | 2 s |
+| New | 232k | 1.72, 1.32, 0.52, 0.42, 0.28 | 21 ms | 58 / 80 ms | 0 | 33 GB | 5 s |
+| ab18a17 | 128k | 3.89, 1.79, 0.91, 0.62, 0.54 | 44 ms | 2.3 / 3.0 s | 3 | 35 GB | 9 s |
+| New | 237k | 1.63, 1.35, 0.50, 0.41, 0.27 | 20 ms | 68 / 106 ms | 0 | 32 GB | 5 s |
+
+By the medians that is 2.05 times the events, where the goal is 2. **The margin is within the noise:** the two quiet pairs give 2.05 and 1.85, and 9cf4d48's quiet runs below, on another machine, were faster than any of these.
+Query nodes are at 0.40 (goal 0.4), and the write path at 0.57 (goal 0.6).
+
+## `fleet`, 5ef34b7
+
+```sh
+standard --rate 40M --event-scale 0.005 --query-scale 0.05 --dense 5m --warmup 60s --duration 30s --cores 0-25 --gen-cores 26-31 \
+  -- --shards 16384 --log 16 --blob 64 --ingest 64 --query 320 --compactor 32 --retention 16
+```
+
+**Both builds collapsed within the warm-up.** They had taken the history at about 3M events/s. Each run was stopped after 220 s, so **no answer was checked,** and there is no figure for the windows.
+
+| Build | Batches a second, computed | Events saved a second at the end, of 200,000 | Machine's memory in use | Stolen |
+| --- | --: | --- | --- | --: |
+| ab18a17 | 45,000 | none reported | 45 GB | 18 s |
+| New | 45,000 | 0 | 61 GB | 8 s |
+| ab18a17, `--send-every 10s` | 6,000 | 300 to 2,000 | 59 GB | 3 s |
+| New, `--send-every 10s` | 6,000 | 5 to 95 | 68 GB | 57 s |
+
+The generator's six cores were full too, and it held 9 to 18 GB of that memory. [Large fleets](../large-fleets.md#the-fleet-run-does-not-fit-32-cores) has the profile.
 
 ## `steady`, 9cf4d48
 
@@ -67,4 +101,4 @@ The next try should fix that with `--start-at`, and also try closing each datase
 One pair, from before the cube and from before a fix to waiting queries. Both builds filled the eight cores: ab18a17 answered 45% at 9.8 µs an event on query nodes, and the new one 48% at 10.7. It has since run only [at half size](../flow.md).
 That build's `steady` was no better than ab18a17's either (110k against 108k), although every small run had been. **Small runs with thin windows hid the regression.**
 
-`varied`, `hour` and `fleet` were not run at full size.
+`varied` was not run at full size.
