@@ -83,12 +83,65 @@ In the last, acknowledgements' p99 was **810 ms,** and the tenant of the earlier
 Every rule is `unknown` after an outage of two periods, as it should be. Left out: one outage that overlapped a restart, two restarts that were given too little time, and the first 200 s of d7d5db52's run, in which the machine ran out of memory and stopped for 10 s.
 That build, which still built second copies, needed 90 s to recover.
 
+## Warm queries, and a crowd's turn
+
+| What showed | Cause | Change |
+| --- | --- | --- |
+| [On real machines](runs/zones-on-real-machines.md), warm alerts got 429 | Queries that wait for a build hold their places. Polled alerts have places of their own, so most likely cold alerts held those. Only a shard's node knows which query is warm | One that finds no place first tries a second lane, in which that node refuses all that is not warm (bdae0290). Tested with every place held, and not on real machines |
+| A crowd on 50M rows got 7% of its panels, and 119 timed out | 150 views were built together, which took 50 s | 48 at a time: 41%, and no timeout (f4a68762) |
+| In a surge its views were dropped and built again every 25 s | One late moment halved them three times, and any lull took them back, unpaced | Both need a lasting sign |
+| That alone cost events: 963 batches, from none | Ingest yields to queries, and starves before a rule is late | A full machine sheds a crowd too. **No run shows that this is enough** |
+| An earlier crowd had ordinary panels refused | Views were dropped only by age | Those that nobody asks for go first, and those from before the crowd last |
+| Late refusals for memory | [UA2](bugs/ua2-late-refusals.md) | |
+
+**Not built.** A query could give its place up while it waits, but its coordinator would need a second reply to learn of that.
+And a crowd's panels share no state. The cube already serves those that differ in a few-valued field. This crowd's differ in a threshold on `duration_ms`: 56 kinds, eight times each.
+Half of their cost is exact percentiles, distinct users and top users, whose states take about as long to merge as to make. From one profile I put the gain at 1.5 times, where the goal needs over three.
+
+**Wrong guess.** I took a set's built panels for its usual ones, and so kept a crowd's first dashboards while events were refused. Runs 1 and 2 below have that fault (mended in d0b60349).
+
+### Runs
+
+Four quiet cores, data in memory, `--real-rules 3`. No answer was wrong, and no rule went `unknown` outside the outage. **Windows were thin:** `--dense 3m`.
+The rest of the machine was very busy, and the same load took 33 to 72% of the cores. **No scenario here has three runs of one build.**
+
+`--rate 400k --disturb incident@15s+45s,crowd@80s+45s,ramp:4@138s+30s,overload:5@178s+12s`:
+
+| | 1: 332935be | 2: 332935be | 3: d0b60349 |
+| --- | --- | --- | --- |
+| Busy beforehand | 47% | 33% | 72% |
+| Incident: panels in time, from 30 s on | **20%** | **10%** | **1%** |
+| Others' alert p99; panel p99, in ms | **15 to 62; 36 to 112** | **13 to 64; 33 to 128** | **55 to 152**; 128 to 242 |
+| Late failures | 0 of 1,606 | **41 of 1,495** | 0 of 1,870 |
+| Batches refused, or dropped by the generator, of about 9,000 in the surge | **5,300** | **1,954** | **7,021** |
+| Ordinary panels refused | 0 | **20** | 0 |
+| Back in | 1 s | 1 s | 1 s |
+| Crowd: panels in time | **46%** | **57%** | **2%** |
+| Others' p99 | **15 to 60**; 36 to 68 | **13 to 31; 33 to 196** | 55 to 92; 128 to 158 |
+| Late failures | 0 of 1,193 | 0 of 1,243 | **99 of 1,900** |
+| Back in | 0 s | **One dashboard took 300 ms, 12 s later** | 4 s |
+| Ramp: held at, missed at | **67%**, 95% | 79%, 93% | **63%**, 84% |
+| Five times the events: saved; back in | 1.76M/s; 4 s | 1.63M/s; **11 s** | 1.53M/s; **not in 15 s, and 6 panels refused** |
+
+The ramp has three stretches, too few to find 75%. ab18a17 was not run beside the overload.
+Two earlier runs at 350,000 events/s gave the figures in the first table. Their incidents got 9% and 5% of the panels, and others' alerts went from 22 to 57 ms and from 34 to 400.
+A third, at 400,000, ran out of its time unjudged. It had batches refused throughout its incident, and alerts took over 4 s for 10 s after a query node was killed.
+
+`--hosts 3 --host-flag=--memory=4GiB --rate 280k` on 332935be, about half busy, one run each:
+
+| Scenario | Result |
+| --- | --- |
+| `restart`, `add`, `drain`, given 58, 22 and 30 s | **Not finished,** so they overlapped. A returning node took 28 to 47 s to warm |
+| The same, given 100, 50 and 70 s | Done in 89, 18 and 23 s. No failure, and no limit missed |
+| `kill:query-3`, after the first of those | Back in 1 s |
+| `slow`, likewise | Everything back in 7 s, **and alerts no sooner** |
+| `outage`, likewise | **Alerts back in 35 s,** and everything in 38 |
+
 ## Left
 
-- **An incident's crowd gets few answers** while its events fill the machine, and others' p99 more than doubles, though their queries keep the limits.
-- **Events can still be slowed before a crowd is shed.** Panels are dropped only between advances, and one of 5.8 s outlasted the 5 s that shedding is given: 779 batches were refused, nearly all within 8 s. A node should report no delay while it has panels left to drop, and cut that advance short.
-- Shedding goes down to 32 panels of any tenant that has had a crowd in the last 75 s, and they come back too slowly.
-- When a zone returns, its first node to be warm is sent, cold, a shard that the balancer was moving to it from the second. It should warm for those too.
+- **An incident fills these machines by its events alone.** Its crowd gets few answers, others' p99 rises up to fivefold, and much of the surge is refused.
+- A panel that is let in to wait for its build can still time out, since a build's cost is not foreseen.
+- A crowd is known by its queue for builds, so one on windows of under 4M rows is shed only once rules are late. The dataset's ordinary panels can be refused meanwhile.
 - Twelve processes that start at once on shared cores delay the others' panels for a few seconds.
 - A stand-in that took over for a pause keeps its copy of the views for 75 s after the owner is back.
 - Alerts are built in a dozen batches that each read the blocks again. One pass would cost about a third, but all would wait for it.

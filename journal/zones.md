@@ -55,3 +55,34 @@ Three hosts with a node of each role, one run each:
 
 So `plan` takes four shards for each of a hundred times its hosts. The largest cost is a backup, which writes a file for each shard: 5 to 6 s with 4,096, against 0.1 s with 64. `up` keeps 64.
 The cost under load was not compared. More partitions than shards get a warning and no refusal, since programs that ask for them work.
+
+## A zone's return
+
+Seconds of processor time by role showed three things that filled the cores when a zone came back:
+
+| Cause | Change |
+| --- | --- |
+| Each returning query node warmed with a whole core at least, and the first was sent cold a shard that was being moved to it | Down to a tenth of its processors, and it warms for those shards too (b41a646d) |
+| As a cut healed, its rules were tried again on whichever peers came into reach first. Those began to build all views of shards that weren't theirs | Its tries count as hedges until it has rejoined (0ebb2a93) |
+| Blob nodes compare copies every 10 s, and then each fetched 128 MiB/s, ahead of the other roles | Repair yields from 75% busy, down to an eighth (e4dbc40f). A host that stays full regains its copies that much more slowly |
+
+The last is the likeliest cause of [the stall of acknowledgements](incidents.md#runs) 11 s after a cut had healed, in a run with all hosts on one disk. **That is not proved.**
+With data in memory, eight cuts showed no such stall. In some, blob nodes took one or two cores 5 to 10 s after the cut healed, and acknowledgements up to 1.1 s.
+
+`--hosts 6 --host-flag=--memory=3GiB --rate 220k --dense 4m --real-rules 3 --disturb give-zones@5s+20s,cut-zone@30s+25s,kill-zone@95s+20s,lose-zone@160s`, with data in memory.
+All 36 processes shared four cores of a very busy machine, so a lost zone took no processors with it, and a returning one took the others'. Panels' windows were thin.
+Nothing was lost or wrong, no rule went `unknown`, and requests failed only at the cuts. Misses are in bold.
+
+| | 0ebb2a93 | Again | Again | With repair yielding |
+| --- | --- | --- | --- | --- |
+| Busy beforehand | 39% | 41% | 53% | 57% |
+| `give-zones`: alert, panel and acknowledgement p99, in ms | **182, 335, 650** | **375, 2,140, 910** | **1,140, 2,600, 1,860** | 71, 74, 305, but **the ten largest missed a limit** |
+| `cut-zone`: back in | 7 s | **14 s, and misses in 3 later seconds** | **15 s, and in 2** | Not looked at apart |
+| Its return: limits last missed after | **2 s** | **9 s** | **10 s** | **2 s** |
+| `kill-zone`: back in | 2 s | 3 s | 2 s | Not run |
+| Its return | No miss | **Panels, once, 35 s later** | **13 s** | Not run |
+| `lose-zone`: back in | 2 s | 2 s | 3 s | Not run |
+
+A run at 180,000 events/s, a third busy and with only the first change, held every limit: two cuts were back in 8 and 5 s, a kill in 7 and a loss in 1.
+One of 5ef34b75 at 250,000, with 2 GiB a process, missed limits for 13, 6 and 11 s after its three returns. Those two differ in load, so they don't measure the change.
+**A return still misses limits at half busy.** Logs and compactors catch up unpaced.

@@ -12,7 +12,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NV5](nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/admit/budget, with `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
 | [UA1](ua1-slow-after-a-cold-start.md) | Alerts are slow for over a minute after a cold start | hang | partly fixed | 3a3bd1b0 | `TestOneUnreadableShardDoesNotMoveABusyNodesWork` and `TestAStandInBuildsViewsOnlyIfASilenceLasts` in internal/query/fanout, `TestPanelsAreBuiltWithWhatAlertsBuildsLeave` in internal/admit/sched | A paused node's standby begins its builds 1.5 s later. A busy cluster takes three tries to pass over a node that can't read |
 | [WH1](wh1-a-pane-between-two-stripes.md) | A pane between two stripes of a block had its view dropped | hang | fixed | | `TestAPaneBetweenTwoStripesNeedsNoRows` in internal/engine | none |
-| [UA2](ua2-late-refusals.md) | A refusal for want of memory can come after 15 s | hang | partly fixed | e875cea5 | `TestAQueryThatHasBegunIsNotRefusedWhenItSplits` in internal/query, `TestOnlyAFewOfACrowdQueueForMemory` in internal/admit/sched | Of a crowd, a query that finds eight queueing for memory gets 429 at once, though it might have been served |
+| [UA2](ua2-late-refusals.md) | A refusal for want of memory can come after 15 s | hang | partly fixed | e875cea5 | `TestAQueryThatHasBegunIsNotRefusedWhenItSplits` in internal/query, `TestOnlyAFewOfACrowdQueueForMemory` and `TestACrowdThatLacksMemoryIsRefusedBeforeItBegins` in internal/admit/sched | While a crowd lacks memory, a new query that finds four running gets 429 at once, though it might have been served |
 | [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
 | [TA1](ta1-writes-in-flight-use-up-the-reserve.md) | Writes in flight used up a log node's reserve | hang | partly fixed | b7c047f | `TestWritesInFlightLeaveTheRoomForRemovals` and `TestAWriteThatFindsTheDiskFullStopsFurtherRecords` in internal/log/logserver, `TestARewriteStopsWhenOthersTakeItsRoom` in internal/log/core; `TestASuddenBurstLeavesTheRoomForRemovals` in internal/log/logserver is expected to fail | A log node holds up to 64 MiB more of its disk, if that leaves 256 MiB free. |
 | [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md) | A full log with a large state does not rewrite away the little that stops its removals | hang | open | c52d0a9 | `TestAFullLogWithALargeStateTakesRemovalsAfterSomeUpkeep` in internal/log/core is expected to fail | None |

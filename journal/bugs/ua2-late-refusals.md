@@ -2,8 +2,8 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestAQueryThatHasBegunIsNotRefusedWhenItSplits` in internal/query, `TestOnlyAFewOfACrowdQueueForMemory` in internal/admit/sched
-- Cost: Of a crowd, a query that finds eight queueing for memory gets 429 at once, though it might have been served
+- Test: `TestAQueryThatHasBegunIsNotRefusedWhenItSplits` in internal/query, `TestOnlyAFewOfACrowdQueueForMemory` and `TestACrowdThatLacksMemoryIsRefusedBeforeItBegins` in internal/admit/sched
+- Cost: While a crowd lacks memory, a new query that finds four running gets 429 at once, though it might have been served
 
 **How it showed.** On nodes of 512 MiB, 120 clients each grouped 2 million rows by a million new values, with a timeout of 20 s.
 
@@ -18,4 +18,15 @@
 | 64 | Admitted once | 26 | 303 of 1,084 |
 | 64 | And the bound | 53 | 2 of 4,088 |
 
-**What is left.** Nothing tells how long those ahead will hold their memory. So one of the eight can still get 429 after 15 s, or 422 because its passes no longer fit its timeout, as two did in the last run.
+All of those eight could still go on into passes, and wait for each other. Now two do, the others wait 1 s at most, and while a crowd lacks memory only four of it run.
+With 100 clients, 600,000 groups and nodes of 512 MiB, in three runs of 25 s each on busy cores:
+
+| Queries | Answered before | After | Failures after over 2 s, before | After |
+| --- | --- | --- | --- | --- |
+| That fit alone | 131, 135, 157 | 324, 219, 313 | 0, 0, 81 | 0, 0, 0 |
+| That need passes | 13, 23, 20 | 28, 20, 19 | 62, 6, 13 | 0, 0, 0 |
+
+The short wait alone made it worse (287 late), since more of the crowd then began, and worked before it was refused.
+
+**What is left.** Nothing foresees what a costly expression or a view's build will take. Of 260 panels with costly patterns, an independent check saw 127 time out and 17 get 429 after 5 s.
+Among fewer than 32 queries, one can still wait 15 s for memory.
