@@ -67,6 +67,9 @@ func (d *Driver) askIn(s *session, rng *rand.Rand, l *lane) {
 	case refused:
 		op.Status = cmp.Or(statusOfState[refusal.Code], statusOfState[refusal.Code[:2]], http.StatusInternalServerError)
 		op.Code, op.Message, op.RetryAfter = refusal.Code, refusal.Message, true
+		if refusal.Code == "54000" { // which the judge allows just where it does over HTTP
+			op.Status, op.Code = http.StatusUnprocessableEntity, "query_too_large"
+		}
 	default:
 		op.Message = err.Error()
 	}
