@@ -4,7 +4,7 @@ Follows [builds](builds.md) and [an event's cost](flow-cost.md).
 
 **Problem.** With much stolen time, query nodes cost three times as much and [missed their limits](runs/reference-after-ab18a17.md). [On real machines](runs/zones-on-real-machines.md) one that neared its budget tipped over for good. Neither was traced.
 
-**Result.** Both were reproduced by taking cores or memory away, and both now come back. Stolen time itself was not simulated.
+**Result.** Both were reproduced by taking cores or memory away, and both now come back if the steady load fits. Stolen time itself was not simulated.
 **Missed:** `steady` on 5 cores fits in 24 GB, but settles too late to hold its limits. A takeover at its peak, and a cold start of everything, are no quicker. [K8](bugs/k8-checker-under-race-on-four-cores.md) stays.
 
 All figures are **single runs** of `bench/standard --dense 5m` on an EPYC virtual machine whose other cores were busy. Stacks were sampled and sorted by cause, and a build that was not kept logged each slow query and step.
@@ -57,9 +57,11 @@ Those fixes were run only at 60k/s, where the second kill then cost 2 s. The fir
 | --- | --- | --- |
 | A 30 s outage of three hosts, 250k/s on four cores: alerts back | [33 to 40 s](incidents.md#runs), in other sittings | **45 s** |
 | One of 20 s, 110k/s on two cores each, side by side | Not in 45 s | **Not in 45 s** |
-| 1,000 rules, 120k/s likewise: answered from 90 to 110 s | 86% | **95%** |
+| 1,000 rules, 120k/s likewise: answered from 90 to 110 s | 86% | 95% |
 
 The pairs had `--dense 4m` and were cut off before their answers were checked.
+
+A last pair, at 320k/s on two cores each, met a host so slow that even the generator took twice its usual time. **Neither build came back.** They answered 23% and 35%, and saved 81k and 116k events/s. The new one also dropped 25 views as failed.
 
 ## Wrong guesses, and what was left out
 
