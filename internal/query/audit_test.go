@@ -27,7 +27,7 @@ var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"a sweep forgets a result that it left open", "views/sweep.go", "range open[1:] {", "range open[:0] {"},
 	{"a remnant's blocks are scanned as well", "views/slicemaker.go", "left == nil || !slices.Contains(left.blocks, part.Block.ID)", "left == nil || true"},
 	{"a pane in bulk leaves out fresh blocks", "views/bulk.go", "fresh = append(fresh, part)", "_ = part"},
-	{"a borrowed pane loses a piece", "views/borrow.go", "mergeInto(ctx, theirs, p.pieces)", "mergeInto(ctx, theirs, p.pieces[min(len(p.pieces), 1):])"},
+	{"a borrowed pane loses a piece", "views/borrow.go", "mergeInto(ctx, theirs, p.fragments)", "mergeInto(ctx, theirs, p.fragments[min(len(p.fragments), 1):])"},
 	{"the flow keeps deleted rows", "views/hide.go", "next.hidden = t.hidden.With(t.len(), newly)", ""},
 	{"a repair leaves the deleted rows in", "views/repair.go", "if r.removed == nil {", "if true {"},
 	{"a rollup forgets the late rows that it owes", "views/tidy.go", "share{r.times, r.tiles[0].owesFrom}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if ", "share{r.times, s.next.lateRows}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if false && "},
