@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"time"
 
@@ -21,6 +22,9 @@ import (
 
 // statusOfState gives a PostgreSQL error, by its class or in full, the status that the judge knows it by.
 var statusOfState = map[string]int{"28": 401, "42P01": 404, "53": 429, "57": 504, "58": 503, "08": 503}
+
+// portLimit matches the limits that only this port has. They share a state with query_too_large.
+var portLimit = regexp.MustCompile("leave no room for this one|a row is too long to send|open portals would pass")
 
 const postgresTimeout = 8 * time.Second
 
@@ -67,7 +71,7 @@ func (d *Driver) askIn(s *session, rng *rand.Rand, l *lane) {
 	case refused:
 		op.Status = cmp.Or(statusOfState[refusal.Code], statusOfState[refusal.Code[:2]], http.StatusInternalServerError)
 		op.Code, op.Message, op.RetryAfter = refusal.Code, refusal.Message, true
-		if refusal.Code == "54000" { // which the judge allows just where it does over HTTP
+		if refusal.Code == "54000" && !portLimit.MatchString(refusal.Message) { // The judge allows it just where it does over HTTP.
 			op.Status, op.Code = http.StatusUnprocessableEntity, "query_too_large"
 		}
 	default:
