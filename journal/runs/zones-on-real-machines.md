@@ -49,3 +49,5 @@ One query node's handover ran out its 40 s, it took 65 s to warm again, and the 
 **The question.** Does run 2 hold with the default memory and quiet generators, and then through a lost zone and a whole upgrade? Since the first visit, each cause that it showed was reproduced on one machine and changed:
 the cliff in memory, alerts refused behind waiting panels, the paced handover, and the cost of a warm panel. One machine still can't say whether that is enough, for the reasons at the top.
 The cluster is the same twelve hosts, with a third generator, since two lagged. The larger runs wait for this one to hold.
+
+**A second question,** after run 7 did not come back from its lost zone: would 5ef34b75 have, on the same crowded machines?
