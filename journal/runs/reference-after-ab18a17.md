@@ -19,6 +19,19 @@ Alerts' windows were 98 to 99% full, and panels' 22 to 27%.
 By the medians that is 2.05 times the events, where the goal is 2. **The margin is within the noise:** the two quiet pairs give 2.05 and 1.85, and 9cf4d48's quiet runs below, on another machine, were faster than any of these.
 Query nodes are at 0.40 (goal 0.4), and the write path at 0.57 (goal 0.6).
 
+## `hour`
+
+`--rate 100k --dense 1h --duration 30m` on two cores, with **all windows full.** One run each, on a machine whose other cores were overloaded, more so in the second: the generator took 1.8 and 2.2 µs an event. ab18a17 was not run.
+
+| Build | Events per CPU-second | Query (µs) | Alert p99 | Panels' p50, p90, p99 | Long panels' p99 | Levels | Peak memory |
+| --- | --: | --: | --- | --- | --- | --- | --- |
+| 5ef34b7 | 126k | 3.19 | 64 ms | 59, 204, **530** ms | 510 ms | All four held | 14.5 GB |
+| 332935b | 107k | 4.06 | **182 ms** | 33, 140, **1,140** ms | **18 s** | **Memory rose 20%, and uncollected blobs 44%** | 10.7 GB |
+
+The first showed what thin windows had hidden: a warm dashboard took 200 ms, for [its window's first edge](../edges-and-kernels.md). That was mended, and the median fell.
+**But the second run is worse at the tail.** It had 26 deletes where the first had 17, and one of them [stalled panels for a minute](../bugs/dp1-a-delete-stalls-panels.md). Its cold start also outlasted the warm-up by 42 s, against 18.
+One pair can't separate the build from the noise and the seed. The two levels were not traced.
+
 ## `fleet`, 5ef34b7
 
 ```sh
