@@ -36,8 +36,6 @@ type builder struct {
 
 	// The rest is the goroutine's own.
 	bulk bulkPace
-	// passDue is when it first queued since it last finished a view, or zero.
-	passDue time.Time
 	// sweepCost is how many seconds sweepEffort took in the last sweep, and at least one.
 	sweepCost float64
 	// sweepsFrom is in the future if a sweep has lately lacked memory.
@@ -81,7 +79,7 @@ func (b *builder) next(now time.Time, cancel context.CancelCauseFunc) (s *step, 
 	turn = b.dueTurn(now)
 	deleting := mt.backlog.deletes || mt.takingDeletes
 	if turn < 0 {
-		b.stuckSince, b.passDue = time.Time{}, time.Time{}
+		b.stuckSince = time.Time{}
 	} else if deleting {
 		b.noteStuck(now)
 	}
@@ -137,15 +135,12 @@ func (b *builder) do(ctx context.Context, s *step, turn int) bool {
 	mt := b.mt
 	s.begin(ctx)
 	s.job.CPU.MarkBuild()
-	if s.warming || turn == lastTurn { // Nobody waits for it yet.
+	if s.warming {
 		s.job.CPU.Pace()
 	} else if turn > 0 {
 		s.job.CPU.YieldToAlerts()
 	}
 	err := mt.builds.run(b, func() error { return s.attempt(func(s *step) error { return s.build(turn) }) })
-	if len(s.built) > 0 {
-		b.passDue = time.Time{}
-	}
 	var made *landing
 	if err == nil {
 		made = s.landing()

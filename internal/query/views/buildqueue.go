@@ -26,15 +26,11 @@ type tenantLane struct {
 
 func (b *builder) tenantLane() tenantLane { return tenantLane{b.mt.set.dataset.Tenant, b.lane} }
 
-// buildTurn is how long a step keeps its place. On busy processors every step is slow, and letting more begin would only have
-// all of them end late. So one that alerts wait for then keeps it for busyBuildTurn.
-const buildTurn, busyBuildTurn = time.Second, 8 * time.Second
+// buildTurn is how long a step keeps its place.
+const buildTurn = time.Second
 
 // turnDelay is how much longer a build waits than one of the turn before.
 const turnDelay = 10 * time.Second
-
-// longestPass is how long a pass keeps its place in the queue.
-const longestPass = 2 * turnDelay
 
 // enter reports whether a step may start now. If not, the builder is woken when it should ask again.
 func (q *buildQueue) enter(b *builder, turn int) bool {
@@ -43,14 +39,6 @@ func (q *buildQueue) enter(b *builder, turn int) bool {
 	due := time.Now().Add(time.Duration(turn) * turnDelay)
 	if earlier, queued := q.waiting[b]; queued && earlier.Before(due) {
 		due = earlier
-	}
-	// The steps of one pass over alerts' windows go in a row. Otherwise the largest datasets'
-	// rules would time out, while small ones were read again for every few rules.
-	if turn == 0 {
-		if due.Sub(b.passDue) > longestPass {
-			b.passDue = due
-		}
-		due = b.passDue
 	}
 	q.waiting[b] = due
 	ahead := 0
@@ -80,11 +68,7 @@ func (q *buildQueue) run(b *builder, step func() error) error {
 		}
 		q.wakeAll()
 	}
-	keeps := buildTurn
-	if b.lane == 0 && !b.step.warming && !b.mt.hasTimeToSpare() {
-		keeps = busyBuildTurn
-	}
-	turn := time.AfterFunc(keeps, func() { change(1, 1) })
+	turn := time.AfterFunc(buildTurn, func() { change(1, 1) })
 	defer func() {
 		if turn.Stop() {
 			change(1, 0)

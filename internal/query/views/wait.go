@@ -14,7 +14,7 @@ import (
 
 // This file decides whether a query scans what its view lacks, or waits for a step that
 // does so once for all. If each scanned for itself, a node that fell behind would get more
-// work for it, and fall further. So a large scan that a step will make needless gets only idle processors (journal/settling.md).
+// work for it, and fall further. So a panel's large scan that a step will make needless gets only idle processors (journal/settling.md).
 
 const (
 	// A build takes several times as long as a scan, and that of all of a dataset's alerts
@@ -302,7 +302,7 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	}
 	var places chan struct{}
 	isLong := rows >= longGapRows && !isAlert
-	if w.mayScan && !isLong && (isAlert || m.waiters.Load() <= fewWaiters) && m.hasTimeToSpare() {
+	if w.mayScan && !isLong && (isAlert && !m.cfg.Contended() || m.waiters.Load() <= fewWaiters && m.hasTimeToSpare()) {
 		places = m.scanning
 	}
 	select {
@@ -313,7 +313,7 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 			rows = w.rowsToScan(w.bestReading(n))
 		}
 		// Queries that gave up on steps which are getting on would only starve them.
-		starves := !isAlert && m.waiters.Load() > manyWaiters || rows >= smallScan && !m.hasTimeToSpare() && !w.shouldShed(rows)
+		starves := !isAlert && (m.waiters.Load() > manyWaiters || rows >= smallScan && !m.hasTimeToSpare() && !w.shouldShed(rows))
 		w.timedOut = !(starves && w.steps > 0) && (!isLong || !w.stepsGetOn(n, rows))
 	case <-w.scanDue:
 		w.mayScan = n.putOff || w.stepsAreLong(n.maintainer)

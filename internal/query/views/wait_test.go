@@ -10,17 +10,22 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
-func TestAQueryGivesUpOnStepsThatGetOnOnlyIfProcessorsAreIdle(t *testing.T) {
-	lastMinutes := &sql.Plan{Now: value.Hour, Range: sql.Range{Min: 55 * value.Minute, Max: value.Hour}}
+func TestAPanelGivesUpOnStepsThatGetOnOnlyIfProcessorsAreIdle(t *testing.T) {
+	const panel, alert = 30 * value.Minute, 5 * value.Minute
 	for _, c := range []struct {
-		load  float64
-		steps int
-		rows  int64
-		scans bool
-	}{{1, 1, smallScan, false}, {0.5, 1, smallScan, true}, {1, 0, smallScan, true}, {1, 1, smallScan - 1, true}} {
+		window int64
+		load   float64
+		steps  int
+		rows   int64
+		scans  bool
+	}{
+		{panel, 1, 1, smallScan, false}, {panel, 0.5, 1, smallScan, true}, {panel, 1, 0, smallScan, true}, {panel, 1, 1, smallScan - 1, true},
+		{alert, 1, 1, smallScan, true},
+	} {
 		mt := setOfPanels(0, time.Now())
 		mt.cfg.Contended, mt.cfg.CPU.Load = func() bool { return false }, func() float64 { return c.load }
-		job := &scan.Job{Plan: lastMinutes, CPU: mt.cfg.CPU.Begin(1, admit.Alert)}
+		plan := &sql.Plan{Now: value.Hour, Range: sql.Range{Min: value.Hour - c.window, Max: value.Hour}}
+		job := &scan.Job{Plan: plan, CPU: mt.cfg.CPU.Begin(1, admit.Alert)}
 		w := waiter{query: &query{job: job, set: mt.set}, steps: c.steps, timeUp: time.After(0), scanDue: make(chan time.Time)}
 		if err := w.wait(t.Context(), news{maintainer: mt}, c.rows); err != nil || w.timedOut != c.scans {
 			t.Errorf("%+v: it scans: %v, %v", c, w.timedOut, err)
