@@ -10,6 +10,8 @@ Follows [builds](builds.md) and [an event's cost](flow-cost.md).
 All figures are **single runs** of `bench/standard --dense 5m` on an EPYC virtual machine whose other cores were busy. Stacks were sampled and sorted by cause, and a build that was not kept logged each slow query and step.
 "Before" is 5ef34b75. Kernels and the write path changed in the same hours, so only the shares of a profile are these changes' own. No checked answer was wrong.
 
+**Partly taken back.** After [a collapse on real machines](runs/zones-on-real-machines.md#the-second-visit), f2c2583 lets alerts scan as before, and no step or pass keeps its place for longer. The rule stands for panels. The runs below were not repeated with it.
+
 ## Causes
 
 | Found | Change |

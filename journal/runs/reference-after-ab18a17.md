@@ -19,6 +19,21 @@ Alerts' windows were 98 to 99% full, and panels' 22 to 27%.
 By the medians that is 2.05 times the events, where the goal is 2. **The margin is within the noise:** the two quiet pairs give 2.05 and 1.85, and 9cf4d48's quiet runs below, on another machine, were faster than any of these.
 Query nodes are at 0.40 (goal 0.4), and the write path at 0.57 (goal 0.6).
 
+## Five cores, the baseline and a lighter fleet
+
+The build is 1ca95ca, but for the baseline. Panels' windows were 21 to 27% full.
+
+| Run | Events per CPU-second | Limits missed | Answered | Alert p99 | Peak memory | Stolen |
+| --- | --: | --: | --: | --- | --- | --: |
+| `steady` on 5 cores, `--memory 8GiB` | 157k | **8** | 94.3% | refused | 20.0 GB | 188 s |
+| Again | 170k | **7** | 98.3% | 4.75 s | 20.7 GB | 0 s |
+| Again | 164k | **7** | 97.7% | 15.2 s | 19.8 GB | 1 s |
+| `steady` on 8 cores, 2631253, only once | 91k | 8 | 68.7% | refused | 40.3 GB | 319 s |
+| `fleet --send-every 60s`, `GOMAXPROCS=2` | 9.4k | **3** | 100% | 265 ms | 76 GB | 2 s |
+| The same with `10s` | **collapsed** | | | | | 52 s |
+
+On 5 cores query nodes took 3.3 µs an event, against 1.7 on 8. Memory and cores were not told apart as the cause.
+
 ## `hour`
 
 `--rate 100k --dense 1h --duration 30m` on two cores, with **all windows full.** One run each, on a machine whose other cores were overloaded, more so in the second: the generator took 1.8 and 2.2 µs an event. ab18a17 was not run.

@@ -50,4 +50,26 @@ One query node's handover ran out its 40 s, it took 65 s to warm again, and the 
 the cliff in memory, alerts refused behind waiting panels, the paced handover, and the cost of a warm panel. One machine still can't say whether that is enough, for the reasons at the top.
 The cluster is the same twelve hosts, with a third generator, since two lagged. The larger runs wait for this one to hold.
 
-**A second question,** after run 7 did not come back from its lost zone: would 5ef34b75 have, on the same crowded machines?
+Run 7 raised two more: would 5ef34b75 have come back on the same machines, and does taking back the changes to alerts' builds mend it?
+
+**The answer is still no.** No run held every limit, so one tenant at 4.7M events/s, and 40M in all, were not tried. The hypervisor took much of the machines' time, and a different share in each run.
+All had the default memory and `--real-rules 2`. Panels' windows were 13 to 15% full, and alerts' 100% in run 5 and 83 to 87% in the others. Nothing was wrong, lost or doubled, with 861 to 1,330 answers a run recomputed.
+
+| | Commit | Events/s | Busy, of which stolen; the worst host's | Alerts | Panels to 1 h | Answered | Rules `unknown` | Back in | Events per CPU-s |
+| --- | --- | --: | --- | --- | --- | --- | --: | --- | --: |
+| 5, calm | 46ffa00 | 5.6M | 72, 13; 48% | **208** / **650** ms | **530 ms** / **8.5 s** | 100% | 0 | | 175k |
+| 7, a zone lost | b5fd605 | 3.7M | 70, 30; 67% | **refused** | **refused** | **65 / 36%** | **1,338** | **Not in 380 s** | 98k |
+| 8, the same seed | 5ef34b7 | 3.7M | 58, 17; 43% | **2.2** / **5.9** s | **4.4 s** / **refused** | 99.9 / **98.9%** | 0 | **Not in 180 s** | 145k |
+| 9, the same seed | f2c2583 | 3.7M | 50, 9; 23% | **136** / **260** ms | 214 / **640** ms | 100% | 0 | **26 s** | 156k |
+
+Run 5 measured 90 s after 290, run 7 440 s after 150, and the last two 240 s after 150. In runs 7 to 9 the shares of time are those of the eight surviving hosts, in the minute before the loss. During it, 18, 13 and 5% were stolen.
+
+**The cliff in memory did not recur** in run 5, where the largest query node took 11.7 GB. In its warm-up 69,000 batches got 429 as a surge, most likely since the tenants had been idle before it.
+
+**Run 7 collapsed, and stayed so** after the zone had returned ([ZL1](../bugs/zl1-no-way-back-from-a-lost-zone.md)). Events were still saved. `status` did not succeed while the load ran, so the upgrade under load never began.
+On two nodes, views' steps had only an eighth of the time in slots. Over all nodes, 16% of the CPU went to queries working out what their views lacked, and one node had 17,000 goroutines.
+I blamed [four changes](../settling.md) that had been tried only on one machine: alerts waited instead of scanning, a step kept its place for 8 s, a pass kept its place, and builds that were put off were paced. f2c2583 takes them back.
+
+**That is not proved.** The three runs are in the same order by result as by stolen time, and each is one run. It does fit the runs on one machine, where a takeover and a cold start had also become slower with those changes.
+
+**What I got wrong.** Run 6 never began: its start time had passed when its generators started. I did not look, and held the idle cluster for 20 minutes. With no load, all twelve hosts were upgraded and finalized in 54 s.
