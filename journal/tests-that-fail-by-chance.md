@@ -20,6 +20,7 @@ so a few that each fail once in fifty runs are enough to make a pass a matter of
 | The simulation never ended | Twice in about 150 runs | A query that no view could serve kept asking for the next step, and in virtual time its timer never fired | It waits for four steps at most |
 | A gRPC client got `Internal` for a bad token | About 40 of 240 | The proxy cut off the request's body once the node had begun to refuse it, and so lost the trailer. A 429 would have gone the same way, and clients don't retry `Internal`. | The proxy reads the whole refusal first. None in 240 |
 | A known token got 503 while the control log was down | Once, on crowded cores | A starved node needs up to 16 s of silence to tell an outage, and a request gave up after 3 | The request waits for it, as it does for late answers |
+| A data race as the flow's rows took new strings | Once, in `TestRecoveryByAnOperator` | Readers load 16 bytes of a short text if its capacity allows, and mask the rest, which the appender was writing. `TestATableIsReadWhileItsAppenderGoesOn` reproduces it | A growing table's texts have no spare capacity |
 | Goroutines ran with late timers | Once | [The monitor thread's slack](write-path-cost.md) was inherited | Removed |
 
 ## What failed

@@ -370,7 +370,7 @@ func spareStrings(name string) *sync.Pool { return &spareStringTables[nameTag(na
 func (a *Appender) ScratchSize() (bytes int) {
 	for _, c := range a.columns {
 		if c.strings != nil {
-			bytes += c.strings.Size() - cap(c.strings.Data)
+			bytes += c.strings.Size() - len(c.strings.Data)
 		}
 	}
 	return bytes
@@ -408,6 +408,9 @@ func (c *growingColumn) asOf(rows int, last bool) tableColumn {
 		e.entries = min(c.entries, c.count) // A header allows no more.
 	case c.kind == String:
 		out.Dict, out.MaxCode = Strings{data: c.strings.Data, bounds: c.bounds}, uint64(c.strings.Len()-1)
+		if !last { // Readers load whole words up to a text's capacity, where the next strings will be written.
+			out.Dict.data = slices.Clip(out.Dict.data)
+		}
 		e.entries, e.textBytes = out.Dict.Len(), len(out.Dict.data)
 		c.noted = notesFor(c.noted, e.entries, last)
 		out.noted = c.noted

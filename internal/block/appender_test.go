@@ -1,6 +1,7 @@
 package block
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -78,4 +79,31 @@ func (n *listNumberer) NumberStrings(list *Strings, entries, numbers []uint32) b
 		numbers[i], _ = n.FindString(list.At(int(entry)))
 	}
 	return len(n.texts) <= n.scratch
+}
+
+// Only the race detector can see a reader that loads bytes beyond the table's own.
+func TestATableIsReadWhileItsAppenderGoesOn(t *testing.T) {
+	for seed := range uint64(60) {
+		r, names := rand.New(rand.NewPCG(seed, 9)), map[string]bool{}
+		first, _ := randomSelections(t, r, seed, names)
+		more, _ := randomSelections(t, r, seed, names)
+		fields := slices.Collect(maps.Keys(names))
+		var a, copied Appender
+		if err := a.Append(first, fields); err != nil {
+			t.Fatal(err)
+		}
+		table := a.Table()
+		if table == nil {
+			continue
+		}
+		all := Selection{Header: table.Header, Columns: table}
+		for row := range uint32(table.Rows) {
+			all.Rows = append(all.Rows, row)
+		}
+		appended := make(chan error)
+		go func() { appended <- a.Append(more, fields) }()
+		if err := cmp.Or(copied.Append([]Selection{all}, fields), <-appended); err != nil || copied.Finish().Rows != table.Rows {
+			t.Fatalf("seed %d: the copy is not whole: %v", seed, err)
+		}
+	}
 }

@@ -17,3 +17,5 @@ In that time the median read took 1.4 to 3.0 s at its worst in five runs on 10 o
 
 **A profile of the collapse,** near 828cfc4b on four shared cores, where it failed `fresh`, `recovers` and `valid-run`, was flat: scans 23% of query nodes' time, parsing and planning 14%, views' steps 10%. Queries of 3 ms waited 2 to 4 s, and every traced 429 was for a swamped tenant.
 A starved node closes all but one of its slots for short queries. With all left open, on four quiet cores with `GOMAXPROCS=10`, 2,376 and 1,525 reads were answered in 70 s, against 1,672 and 1,362. It still collapsed, so that was not kept.
+
+**On twelve cores too.** At e4a1591, in CI's own lane on an otherwise quiet machine, `fresh` failed twice in one run, late in it. It was not traced. The run before, without f2c2583, had passed.
