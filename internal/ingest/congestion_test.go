@@ -126,36 +126,48 @@ func TestAnOverloadThatIsSpreadOverManyNodesIsShed(t *testing.T) {
 	})
 }
 
-// K9 is open for this. The load is that above, but the nodes share the store's one processor. Each step of theirs
-// runs for a millisecond, and waits behind the store's work for over 50 times as long.
+// overloadStarvedNodes sends the load above to nodes that share the store's one processor. Each step of theirs
+// runs for a millisecond, and must wait behind the store's work for over 50 times as long.
+func overloadStarvedNodes(t *testing.T) outcomes {
+	processor := make(processor, 1)
+	var ran, waited atomic.Int64
+	step := func(ctx context.Context) error {
+		began := time.Now()
+		err := processor.run(ctx, time.Millisecond)
+		ran.Add(int64(time.Millisecond))
+		waited.Add(int64(time.Since(began)))
+		return err
+	}
+	fleet := runningFleet(t, 20, Config{}, func(ctx context.Context) error { return cmp.Or(processor.run(ctx, 100*time.Millisecond), step(ctx)) })
+	load := openLoad{50 * time.Millisecond, 20 * time.Second, 20 * time.Second, always(4 * time.Second)}
+	got := load.sendBy(t, len(fleet), func(ctx context.Context, node int) error {
+		if err := step(ctx); err != nil { // to read the request
+			return err
+		}
+		_, err := fleet[node].Ingest(ctx, acme, request("", "{}"))
+		return err
+	})
+	t.Logf("%+v, and the nodes waited %d times as long as they ran", got, waited.Load()/ran.Load())
+	if waited.Load() < 50*ran.Load() {
+		t.Fatal("the nodes were not starved, so this test shows nothing")
+	}
+	return got
+}
+
+// An expected failure passes whatever makes it fail, so this checks that the next test's nodes are starved.
+func TestNodesThatShareAnOverloadedProcessorAreStarved(t *testing.T) {
+	for range 16 {
+		simtime.Test(t, func(t *testing.T) { overloadStarvedNodes(t) })
+	}
+}
+
+// K9 is open for this.
 func TestBatchesThatDoNotFitStarvedNodesAreRefusedToo(t *testing.T) {
 	isolate.ExpectFailure(t, "K9", isolate.Limits{}, func(t *testing.T) {
 		// The order of simultaneous steps varies, and about half of the orders pass. All must.
 		for round := 0; round < 16 && !t.Failed(); round++ {
 			simtime.Test(t, func(t *testing.T) {
-				processor := make(processor, 1)
-				var ran, waited atomic.Int64
-				step := func(ctx context.Context) error {
-					began := time.Now()
-					err := processor.run(ctx, time.Millisecond)
-					ran.Add(int64(time.Millisecond))
-					waited.Add(int64(time.Since(began)))
-					return err
-				}
-				fleet := runningFleet(t, 20, Config{}, func(ctx context.Context) error { return cmp.Or(processor.run(ctx, 100*time.Millisecond), step(ctx)) })
-				load := openLoad{50 * time.Millisecond, 20 * time.Second, 20 * time.Second, always(4 * time.Second)}
-				got := load.sendBy(t, len(fleet), func(ctx context.Context, node int) error {
-					if err := step(ctx); err != nil { // to read the request
-						return err
-					}
-					_, err := fleet[node].Ingest(ctx, acme, request("", "{}"))
-					return err
-				})
-				t.Logf("%+v, and the nodes waited %d times as long as they ran", got, waited.Load()/ran.Load())
-				if waited.Load() < 50*ran.Load() {
-					t.Fatal("the nodes were not starved, so this test shows nothing")
-				}
-				if got.lost > (got.saved+got.refused)/3 {
+				if got := overloadStarvedNodes(t); got.lost > (got.saved+got.refused)/3 {
 					t.Errorf("%+v", got)
 				}
 			})

@@ -193,8 +193,6 @@ func Eventually(t testing.TB, what string, check func() error) {
 	}
 }
 
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|panic in a call`)
-
 // secret matches a tenant's token or an admin token.
 var secret = regexp.MustCompile(`sl[at]_[A-Z2-7]{26}`)
 
@@ -206,8 +204,8 @@ func CheckLogs(t testing.TB, dir string) {
 	logs := make([][]byte, len(paths))
 	for i, path := range paths {
 		logs[i], _ = os.ReadFile(path)
-		if at := crash.FindIndex(logs[i]); at != nil {
-			t.Errorf("%s:\n%.6000s", filepath.Base(path), logs[i][at[0]:])
+		if report := FirstCrash(logs[i]); report != nil {
+			t.Errorf("%s:\n%s", filepath.Base(path), report)
 		}
 		// The demo prints its token for the user, and that is not a line of a log.
 		for line := range bytes.Lines(logs[i]) {

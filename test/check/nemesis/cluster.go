@@ -12,10 +12,11 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"regexp"
 	"slices"
 	"syscall"
 	"time"
+
+	"github.com/lanternwatch/shardlog/test/harness"
 )
 
 // Roles lists the roles, in the order of Config.Nodes.
@@ -183,14 +184,12 @@ func (c *Cluster) Counters() map[string]float64 {
 	return c.counters
 }
 
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|panic in a call`)
-
-// Crashes returns the start of each panic or data race in the nodes' logs.
+// Crashes returns the first panic or data race in each node's log.
 func (c *Cluster) Crashes() (found []string) {
 	for _, n := range c.all {
 		text, _ := os.ReadFile(n.Dir + ".log") // no log, no panic
-		if at := crash.FindIndex(text); at != nil {
-			found = append(found, fmt.Sprintf("%s: %.1500s", n.Name, bytes.TrimSpace(text[at[0]:])))
+		if report := harness.FirstCrash(text); report != nil {
+			found = append(found, fmt.Sprintf("%s: %s", n.Name, report))
 		}
 	}
 	return found
