@@ -55,7 +55,7 @@ func runNode(encoded string) error {
 	}
 	registry := prometheus.NewRegistry()
 	server, err := blobserver.New(blobserver.Config{
-		Name: spec.Name, Dir: dir, Listener: l, RPC: credentials, Members: spec.Members, Replicas: copies, OwnsProcess: true,
+		Name: spec.Name, Dir: dir, Listener: l, RPC: credentials, Members: spec.Members, Replicas: copies, OwnsProcess: true, Coding: true,
 	}, logger, registry)
 	if err != nil {
 		return err
@@ -138,14 +138,14 @@ type cluster struct {
 }
 
 // startCluster returns a cluster to close even if it fails.
-func startCluster(parent string) (c *cluster, err error) {
+func startCluster(parent string, nodes int) (c *cluster, err error) {
 	c = &cluster{}
 	c.dir, err = os.MkdirTemp(parent, "blobbench")
 	if err != nil {
 		return c, err
 	}
 	var members []blob.Member
-	for i := range copies {
+	for i := range nodes {
 		l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		if err != nil {
 			return c, err
@@ -180,7 +180,11 @@ func startCluster(parent string) (c *cluster, err error) {
 // await returns the nodes' summed reports once all are ready and have every
 // copy of the given number of objects.
 func (c *cluster) await(objects int) (report, error) {
-	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+	return c.awaitPieces(copies*objects, 10*time.Millisecond)
+}
+
+func (c *cluster) awaitPieces(pieces int, askEvery time.Duration) (report, error) {
+	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(askEvery) {
 		var sum report
 		for _, p := range c.nodes {
 			r, err := p.report()
@@ -192,11 +196,11 @@ func (c *cluster) await(objects int) (report, error) {
 				sum.Fsyncs + r.Fsyncs, sum.Repaired + r.Repaired, sum.Unready + r.Unready,
 			}
 		}
-		if sum.Unready == 0 && sum.Objects == int64(copies*objects) {
+		if sum.Unready == 0 && sum.Objects == int64(pieces) {
 			return sum, nil
 		}
 	}
-	return report{}, fmt.Errorf("the nodes did not reach %d objects each", objects)
+	return report{}, fmt.Errorf("the nodes did not reach %d copies and fragments", pieces)
 }
 
 func (c *cluster) close() {

@@ -25,7 +25,7 @@ func main() {
 	flag.IntVar(&o.rounds, "rounds", 3, "rounds of each measurement")
 	flag.DurationVar(&o.duration, "duration", 5*time.Second, "length of a round of small puts")
 	flag.IntVar(&o.objects, "objects", 1_000_000, "objects for the memory and restart figures")
-	parts := flag.String("parts", "large,small,million", "what to measure")
+	parts := flag.String("parts", "large,small,million", "what to measure, which may also be coding, on ten nodes")
 	node := flag.String("node", "", "used by the benchmark to start its nodes")
 	flag.Parse()
 	var err error
@@ -42,11 +42,15 @@ func main() {
 
 func run(o options, parts []string) error {
 	for _, part := range parts {
-		measure := map[string]func(*cluster, options) error{"large": large, "small": small, "million": million}[part]
+		measure := map[string]func(*cluster, options) error{"large": large, "small": small, "million": million, "coding": coding}[part]
 		if measure == nil {
 			return fmt.Errorf("no part %q", part)
 		}
-		c, err := startCluster(o.dir)
+		nodes := copies
+		if part == "coding" {
+			nodes = codingNodes
+		}
+		c, err := startCluster(o.dir, nodes)
 		if err == nil {
 			err = measure(c, o)
 		}

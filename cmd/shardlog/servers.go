@@ -79,6 +79,7 @@ type shapeFlags struct {
 	BlobStore string        `placeholder:"s3://BUCKET/PREFIX" help:"Keep blobs in S3 instead of on blob nodes, with credentials from the AWS_ variables. Add ?endpoint=URL&region=NAME for other stores."`
 
 	PartitionRate float64 `placeholder:"EVENTS" help:"Events a second at which autoscaling splits a partition."`
+	ErasureCoding bool    `help:"Keep settled blobs as Reed-Solomon fragments, in half the room of three copies. Needs blob nodes on seven hosts."`
 }
 
 func (f shapeFlags) shape() cluster.Shape {
@@ -89,7 +90,7 @@ func (f shapeFlags) shape() cluster.Shape {
 	return cluster.Shape{
 		Network: network,
 		Shards:  f.Shards, Replicas: f.Replicas, KeyWindow: f.KeyWindow, BlobStore: f.BlobStore,
-		Tuning: cluster.Tuning{Hurry: f.Hurry, PartitionRate: f.PartitionRate},
+		Tuning: cluster.Tuning{Hurry: f.Hurry, PartitionRate: f.PartitionRate, ErasureCoding: f.ErasureCoding},
 		Counts: map[cluster.Role]int{
 			cluster.Log: f.Log, cluster.Blob: f.Blob, cluster.Ingest: f.Ingest,
 			cluster.Query: f.Query, cluster.Compactor: f.Compactor, cluster.Retention: f.Retention,

@@ -2,6 +2,8 @@
 // how nodes are ranked, and which of them may hold copies of one thing.
 package topology
 
+import "slices"
+
 // Site is where a node runs. A host, or a whole zone, may fail at once.
 type Site struct {
 	Host string
@@ -42,19 +44,34 @@ type Rule struct {
 // The sites are those of all members that take copies, dead or alive. So the rule stands while a zone
 // is away, and things stay a copy short: a second copy in one zone would be a majority that it could lose.
 func NewRule(copies int, sites []Site) Rule {
-	hosts, zoned := make([]Site, 0, len(sites)), false
-	seen := map[string]bool{}
-	for _, s := range sites {
-		if !seen[s.Host] {
-			seen[s.Host], hosts, zoned = true, append(hosts, s), zoned || s.Zone != ""
-		}
-	}
+	hosts := Hosts(sites)
+	zoned := slices.ContainsFunc(hosts, func(s Site) bool { return s.Zone != "" })
 	for perZone := max(copies/2, 1); zoned && perZone < copies; perZone++ {
 		if r := (Rule{copies, perZone}); r.MostOn(hosts) == copies {
 			return r
 		}
 	}
 	return Rule{Copies: copies}
+}
+
+// Hosts returns the first site of each host.
+func Hosts(sites []Site) []Site {
+	hosts, seen := make([]Site, 0, len(sites)), map[string]bool{}
+	for _, s := range sites {
+		if !seen[s.Host] {
+			seen[s.Host], hosts = true, append(hosts, s)
+		}
+	}
+	return hosts
+}
+
+// ForFragments returns the rule for the fragments of a code that can spare some. If the copies that they
+// replace outlast a zone, so must they, even if that leaves them without enough places: see MostOn.
+func (r Rule) ForFragments(fragments, spare int) Rule {
+	if r.perZone == 0 {
+		return Rule{Copies: fragments}
+	}
+	return Rule{fragments, spare}
 }
 
 // Majority is how many copies make a write durable.

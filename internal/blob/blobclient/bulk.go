@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 )
 
 const (
@@ -142,12 +143,17 @@ func (c *Client) Delete(ctx context.Context, names []string) error {
 func (c *Client) deleteBatch(parent context.Context, names []string) error {
 	v := c.view.Load()
 	targets, byNode := map[placement.Group][]placement.Node{}, map[placement.Node]protocol.Names{}
+	coding := c.coding.Load()
 	for _, name := range names {
 		g := placement.GroupOf(name)
 		if targets[g] == nil {
 			targets[g] = v.deleteTargets(g)
 		}
-		for _, n := range targets[g] {
+		nodes := targets[g]
+		if coding {
+			nodes = v.withStripes(g, nodes)
+		}
+		for _, n := range nodes {
 			byNode[n] = append(byNode[n], name)
 		}
 	}
@@ -175,8 +181,11 @@ func (c *Client) deleteBatch(parent context.Context, names []string) error {
 	}
 	ctx, cancel := context.WithTimeout(parent, deleteTimeout)
 	defer cancel()
-	c.gather(ctx, v, protocol.MethodDelete, requests, func(n placement.Node, _ []byte, err error) {
+	c.gather(ctx, v, protocol.MethodDelete, requests, func(n placement.Node, reply []byte, err error) {
 		told[n] = err == nil
+		if len(reply) > 0 {
+			c.coding.Store(true)
+		}
 		if err != nil {
 			errs = append(errs, err)
 		}
@@ -184,7 +193,7 @@ func (c *Client) deleteBatch(parent context.Context, names []string) error {
 			better = append(better, n)
 		}
 	}, func() bool { return len(better) > 0 || enough() })
-	if len(better) > 0 && c.catchUp(ctx, v, better[0]) {
+	if len(better) > 0 && c.catchUp(ctx, v, better[0]) || coding != c.coding.Load() {
 		return errAimAgain
 	}
 	if len(better) == 0 && enough() {
@@ -204,6 +213,15 @@ func (v *view) deleteTargets(g placement.Group) []placement.Node {
 		}
 	}
 	return targets
+}
+
+// withStripes adds the nodes that may have fragments. They would hear from the homes anyway, but by comparing whole groups.
+func (v *view) withStripes(g placement.Group, nodes []placement.Node) []placement.Node {
+	for _, s := range stripe.Schemes {
+		nodes = slices.Concat(nodes, v.Stripe(g, s))
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
 }
 
 // Erase implements blob.Store.

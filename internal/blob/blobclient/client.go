@@ -64,11 +64,14 @@ type Client struct {
 	seed    maphash.Seed
 
 	hedgeAfter hedgeDelay
+	layouts    layouts
+	// coding is set once a node has said that the cluster has fragments.
+	coding atomic.Bool
 
 	// slowReaders has the nodes that lost to a hedge, and slowWriters those that are slow to store copies.
 	slowReaders, slowWriters *outlier.Detector
 
-	hedges, abandoned, ejections prometheus.Counter
+	hedges, abandoned, ejections, degraded prometheus.Counter
 }
 
 var _ blob.Store = (*Client)(nil)
@@ -105,6 +108,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Cl
 		hedges:      counter("hedged_reads_total", "Reads sent to another node because the first was slow."),
 		abandoned:   counter("abandoned_copies_total", "Copies left to repair because their node was too far behind."),
 		ejections:   counter("ejections_total", "Times that new objects were steered away from a node that was slow to store them."),
+		degraded:    counter("degraded_reads_total", "Ranges of fragments that were rebuilt from the others for a reader."),
 		slowReaders: outlier.New(1), slowWriters: outlier.New(slowPutsToEject),
 	}
 	c.batcher.client, c.hedgeAfter.least = c, cfg.HedgeAfter

@@ -23,16 +23,30 @@ const (
 	localHedgeAfter = 300 * time.Millisecond
 	// readTimeout ends a read from nodes whose processes live but whose disks hang.
 	readTimeout = 2 * time.Minute
+	// moveTries bounds how often a read begins again because fragments have moved under it.
+	moveTries = 4
 )
 
 // Get implements blob.Store. It asks the object's homes one by one, hedging
-// against a slow one, and if none has it, every other node.
+// against a slow one, and if none has it, every other node. One that has a fragment instead says so.
 func (c *Client) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if err := blob.CheckName(name); err != nil {
 		return nil, err
 	}
 	if _, err := blob.RangeEnd(blob.MaxObjectBytes, offset, length); err != nil {
 		return nil, err
+	}
+	for range moveTries {
+		if data, err := c.get(ctx, name, offset, length); err != errMoved {
+			return data, err
+		}
+	}
+	return nil, unavailable("get "+name, []error{errMoved})
+}
+
+func (c *Client) get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if layout, ok := c.layouts.get(name); ok {
+		return c.getCoded(ctx, name, layout, offset, length)
 	}
 	reply, err := c.find(ctx, protocol.Get{Name: name, Offset: offset, Length: length})
 	if err == nil && reply.Outcome == protocol.SizeOnly {
@@ -42,11 +56,22 @@ func (c *Client) Get(ctx context.Context, name string, offset, length int64) ([]
 	if err != nil {
 		return nil, err
 	}
+	if reply.Outcome == protocol.Coded {
+		c.layouts.set(name, reply.Layout)
+		return c.getCoded(ctx, name, reply.Layout, offset, length)
+	}
 	if length == blob.ToEnd {
 		length = reply.Size - offset
 	}
 	return reply.Span.Trim(offset, offset+length), nil
 }
+
+func (c *Client) hedgeFor(length int64) time.Duration {
+	return c.hedgeAfter.get() + time.Duration(max(length, 0))*time.Second/hedgeBytesPerSecond
+}
+
+// avoids reports whether a node should be read from only as a last resort.
+func (c *Client) avoids(addr string) bool { return c.slowReaders.Avoid(addr) || c.pool.Suspect(addr) }
 
 // search is one lookup of a range of one object.
 type search struct {
@@ -81,7 +106,7 @@ func (c *Client) find(parent context.Context, request protocol.Get) (protocol.Ge
 		asked: map[string]bool{}, waiting: map[string]bool{},
 	}
 	s.orderHomes()
-	hedge, hedged := c.hedgeAfter.get()+time.Duration(max(request.Length, 0))*time.Second/hedgeBytesPerSecond, false
+	hedge, hedged := c.hedgeFor(request.Length), false
 	if s.localFirst {
 		hedge = max(hedge, localHedgeAfter)
 	}
@@ -128,7 +153,7 @@ func (s *search) orderHomes() {
 	for i := range homes {
 		home := homes[(i+s.view.FirstAsked(group))%len(homes)]
 		n := s.view.nodes[home]
-		if s.client.slowReaders.Avoid(n.addr) || s.client.pool.Suspect(n.addr) {
+		if s.client.avoids(n.addr) {
 			suspects = append(suspects, n)
 		} else {
 			d := s.view.site.To(s.view.Members[home].Site())

@@ -145,7 +145,7 @@ func (c *cluster) startFrom(n *testNode, founders []blob.Member) {
 	}
 	server, err := New(Config{
 		Name: n.name, Addr: n.name, Dir: n.folder(), Listener: pausableListener{l, n}, RPC: c.rpcConfig(),
-		Members: founders, Replicas: c.replicas, Hurry: true, Pace: c.pace,
+		Members: founders, Replicas: c.replicas, Hurry: true, Pace: c.pace, Coding: c.pace.CodeAfter > 0,
 	}, quiet, nil)
 	if err != nil {
 		c.t.Fatal(err)

@@ -51,6 +51,10 @@ func (f fetcher) source(addr string) *source {
 	return s.(*source)
 }
 
+func (f fetcher) timeoutFor(size uint32) time.Duration {
+	return f.timeout + time.Duration(size)*time.Second/slowFetchBytesPerSecond
+}
+
 func newFetcher(rate yieldingRate, memoryBytes int64) fetcher {
 	return fetcher{rate, newGate(memoryBytes), new(singleflight.Group), fetchTimeout, new(sync.Map)}
 }
@@ -82,6 +86,12 @@ func (s *Server) judge(e protocol.Entry) protocol.Verdict {
 		return protocol.Conflicting
 	case ok && !own.Damaged:
 		return protocol.Held
+	case !ok:
+		if f, coded := s.fragmentOf(e.Name); coded && f.Sum != e.Sum {
+			return protocol.Conflicting
+		} else if coded && s.peers.assignment.Load().Fits(f.Scheme) {
+			return protocol.Replaced
+		}
 	}
 	return protocol.Lacking
 }
@@ -122,7 +132,7 @@ func (s *Server) fetch(ctx context.Context, from string, e protocol.Entry) (prot
 	defer done()
 
 	req := protocol.Get{Name: e.Name, Length: int64(e.Size)}
-	served, timeout := source.served.Load(), s.fetcher.timeout+time.Duration(e.Size)*time.Second/slowFetchBytesPerSecond
+	served, timeout := source.served.Load(), s.fetcher.timeoutFor(e.Size)
 	began := time.Now()
 	b, err := s.call(ctx, timeout, from, protocol.MethodGet, req.Encode())
 	wasPaused := time.Since(began) > timeout+2*time.Second // this process, and not the peer

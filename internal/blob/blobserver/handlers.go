@@ -25,7 +25,11 @@ func (s *Server) newRPCServer() *rpc.Server {
 		protocol.MethodRetract:   s.handleRetract,
 		protocol.MethodMembers:   s.handleMembers,
 		protocol.MethodCompare:   s.handleCompare,
-		protocol.MethodInventory: s.handleInventory,
+		protocol.MethodInventory: s.inventoryOf(volume.Copies),
+		protocol.MethodFragments: s.inventoryOf(volume.Fragments),
+		protocol.MethodSlots:     s.handleSlots,
+		protocol.MethodSurvey:    s.handleSurvey,
+		protocol.MethodStore:     s.handleStore,
 		protocol.MethodOffer:     s.handleOffer,
 	} {
 		succeeded, failed := s.metrics.calls.WithLabelValues(method, "ok"), s.metrics.calls.WithLabelValues(method, "error")
@@ -131,6 +135,9 @@ func (s *Server) handleGet(ctx context.Context, req []byte) (rpc.Reply, error) {
 		leave()
 	}
 	if errors.Is(err, blob.ErrNotFound) {
+		if f, ok := s.fragmentOf(m.Name); ok {
+			return rpc.Reply{Parts: protocol.GetReply{Outcome: protocol.Coded, Layout: f.Layout}.Encode()}, nil
+		}
 		assignment := s.peers.assignment.Load()
 		absent := protocol.GetReply{Outcome: protocol.Absent, SyncState: s.syncStateSince(before)}
 		for _, n := range assignment.holders[placement.GroupOf(m.Name)] {
@@ -210,6 +217,9 @@ func (s *Server) handleDelete(_ context.Context, req []byte) (rpc.Reply, error) 
 	if m.Version < s.standing.version() {
 		return rpc.Reply{}, protocol.ErrOldList
 	}
+	if s.coder.inUse.Load() {
+		return replyOf([]byte{1}), nil
+	}
 	return rpc.Reply{}, nil
 }
 
@@ -244,7 +254,7 @@ func (s *Server) handleCompare(_ context.Context, req []byte) (rpc.Reply, error)
 	}
 	stats := s.volume.Stats()
 	reply := protocol.CompareReply{Blank: s.peers.blank.Load(), Impaired: stats.Damaged+stats.Unreadable > 0}
-	reply.Refusing = stats.WriteFailed
+	reply.Refusing, reply.Coding = stats.WriteFailed, s.coder.inUse.Load()
 	if m.Waiter != "" {
 		reply.RoundAge = s.peers.roundAge(m.Waiter, *s.handedOffFrom.Load())
 		s.hurry()
@@ -258,13 +268,15 @@ func (s *Server) handleCompare(_ context.Context, req []byte) (rpc.Reply, error)
 	return replyOf(reply.Encode()), nil
 }
 
-func (s *Server) handleInventory(_ context.Context, req []byte) (rpc.Reply, error) {
-	m, err := protocol.DecodeInventory(req)
-	if err != nil {
-		return rpc.Reply{}, err
+func (s *Server) inventoryOf(kind volume.Kind) rpc.BorrowingHandler {
+	return func(_ context.Context, req []byte) (rpc.Reply, error) {
+		m, err := protocol.DecodeInventory(req)
+		if err != nil {
+			return rpc.Reply{}, err
+		}
+		entries := s.selectEntries(kind, &m.Groups, m.After, "", protocol.MaxNames)
+		return replyOf(protocol.InventoryReply{Entries: entries, More: len(entries) == protocol.MaxNames}.Encode()), nil
 	}
-	entries := s.selectEntries(&m.Groups, m.After, "", protocol.MaxNames)
-	return replyOf(protocol.InventoryReply{Entries: entries, More: len(entries) == protocol.MaxNames}.Encode()), nil
 }
 
 func (s *Server) handleOffer(ctx context.Context, req []byte) (rpc.Reply, error) {

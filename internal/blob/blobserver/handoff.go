@@ -42,7 +42,7 @@ func (s *Server) handOff(ctx context.Context) {
 			}
 		}
 		for after := ""; !groups.Empty() && ctx.Err() == nil && s.peers.assignment.Load() == r; {
-			entries := s.selectEntries(&groups, after, "", protocol.MaxNames)
+			entries := s.selectEntries(volume.Copies, &groups, after, "", protocol.MaxNames)
 			if len(entries) == 0 {
 				break
 			}
@@ -83,6 +83,12 @@ func (s *Server) place(ctx context.Context, r *assignment, entries []protocol.En
 	if len(outvoted) > 0 {
 		s.volume.Drop(outvoted)
 	}
+	s.dropMoved(r, moved)
+	s.spread(ctx, r, entries, votes)
+}
+
+// dropMoved drops pieces that others keep, unless the assignment by which they were asked has changed.
+func (s *Server) dropMoved(r *assignment, moved []volume.Entry) {
 	s.peers.withAssignment(func(current *assignment) {
 		if current == r && len(moved) > 0 {
 			s.peers.lastMoveAt.Store(new(time.Now()))
@@ -91,7 +97,6 @@ func (s *Server) place(ctx context.Context, r *assignment, entries []protocol.En
 			s.metrics.handedOff.Add(float64(len(moved)))
 		}
 	})
-	s.spread(ctx, r, entries, votes)
 }
 
 // spread has stand-ins take the copies that holders have refused, as a writer would. Otherwise an
@@ -214,8 +219,11 @@ func (s *Server) offer(ctx context.Context, r *assignment, to placement.Node, en
 		var deleted []string
 		for i, b := range reply {
 			verdicts[from+i] = protocol.Verdict(b)
-			if verdicts[from+i] == protocol.Deleted {
+			switch verdicts[from+i] {
+			case protocol.Deleted:
 				deleted = append(deleted, entries[from+i].Name)
+			case protocol.Replaced:
+				s.coder.noteLeftover(entries[from+i].Name)
 			}
 		}
 		if len(deleted) > 0 {

@@ -35,13 +35,14 @@ type assignment struct {
 	self    placement.Node
 	listed  bool // whether the members were read from the control log, and are not just the founders
 	member  bool // whether self is valid, which it is only if they were
+	lost    func(placement.Node) bool
 	holders [placement.Groups][]placement.Node
 	mine    placement.Set
 	shared  []placement.Set // by node: the groups that both it and this node hold
 }
 
 func newAssignment(m *placement.Map, listed bool, self string, lost func(placement.Node) bool) *assignment {
-	r := &assignment{Map: m, listed: listed, shared: make([]placement.Set, len(m.Members))}
+	r := &assignment{Map: m, listed: listed, lost: lost, shared: make([]placement.Set, len(m.Members))}
 	if listed {
 		r.self, r.member = m.Find(self)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/blob/volume"
 )
 
 // rebuildsToDiscard times Pace.RebuildAfter is how long a file must stay unreadable, with
@@ -32,7 +33,8 @@ func (s *Server) recheck(ctx context.Context) {
 				s.peers.blank.Store(false)
 			}
 		}
-		if s.cfg.Replicas == 1 || !s.volume.HasUnreadable() || s.volume.Stats().Damaged > 0 || !s.peers.allSound() {
+		if s.cfg.Replicas == 1 || !s.volume.HasUnreadable() || s.volume.Stats().Damaged > 0 || !s.peers.allSound() ||
+			s.coder.unconverged(s.peers.assignment.Load()) != nil {
 			soundRounds = 0
 		} else {
 			soundRounds++
@@ -52,8 +54,13 @@ func (s *Server) rereadDamaged(ctx context.Context, limit byteRate) {
 			groups.Add(placement.Group(g))
 		}
 	}
+	for at, tally := range s.volume.FragmentTallies() {
+		if tally.Damaged > 0 {
+			groups.Add(at.Group)
+		}
+	}
 	for after := ""; !groups.Empty(); {
-		page := s.volume.Select(&groups, after, "", protocol.MaxNames)
+		page := s.volume.SelectOf(volume.Both, &groups, after, "", protocol.MaxNames)
 		if len(page) == 0 {
 			return
 		}

@@ -33,7 +33,7 @@ func (s *Server) repair(ctx context.Context, checked <-chan struct{}) {
 	for damage := int64(0); ; {
 		found := s.volume.DamageFound()
 		tallies := sync.OnceValue(s.volume.Tallies)
-		hasCopies := func(g placement.Group) bool { return tallies()[g].Copies > 0 }
+		hasCopies := func(g placement.Group) bool { return s.coder.inUse.Load() || tallies()[g].Copies > 0 } // any peer may share a stripe
 		for _, v := range s.peers.due(time.Now(), found != damage, hasCopies) {
 			visits.Go(func() {
 				if err := s.reconcile(ctx, v); ctx.Err() == nil {
@@ -102,6 +102,9 @@ func (s *Server) compare(ctx context.Context, v visit, groups *placement.Set) (m
 	reply, err := protocol.DecodeCompareReply(b)
 	if err != nil {
 		return nil, err
+	}
+	if reply.Coding {
+		s.coder.noteInUse()
 	}
 	s.peers.update(v, func(pe *peer) {
 		pe.formatted, pe.impaired, pe.refusing = !reply.Blank, reply.Impaired, reply.Refusing
@@ -174,7 +177,7 @@ func (e *exchange) take(ctx context.Context, theirs []protocol.Entry) {
 // give offers our copies in (after, through] that are not among the peer's.
 func (e *exchange) give(ctx context.Context, theirs []protocol.Entry, after, through string) {
 	for more := true; more && ctx.Err() == nil; {
-		ours := e.selectEntries(&e.groups, after, through, protocol.MaxNames)
+		ours := e.selectEntries(volume.Copies, &e.groups, after, through, protocol.MaxNames)
 		more = len(ours) == protocol.MaxNames
 		if more {
 			after = ours[len(ours)-1].Name
@@ -214,8 +217,8 @@ func (e *exchange) tally(entries []protocol.Entry, verdicts []protocol.Verdict) 
 	})
 }
 
-func (s *Server) selectEntries(groups *placement.Set, after, through string, limit int) []protocol.Entry {
-	selected := s.volume.Select(groups, after, through, limit)
+func (s *Server) selectEntries(kind volume.Kind, groups *placement.Set, after, through string, limit int) []protocol.Entry {
+	selected := s.volume.SelectOf(kind, groups, after, through, limit)
 	entries := make([]protocol.Entry, len(selected))
 	for i, e := range selected {
 		entries[i] = protocol.Entry(e)

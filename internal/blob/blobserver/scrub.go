@@ -78,7 +78,7 @@ func nextToScrub(v *volume.Volume, after string) []volume.Entry {
 	for g := first; g < placement.Groups; g, after = g+1, "" {
 		var group placement.Set
 		group.Add(g)
-		if page := v.Select(&group, after, "", pageCopies); len(page) > 0 {
+		if page := v.SelectOf(volume.Both, &group, after, "", pageCopies); len(page) > 0 {
 			return page
 		}
 	}

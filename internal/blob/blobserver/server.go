@@ -9,6 +9,7 @@ package blobserver
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -47,6 +48,10 @@ type Config struct {
 	Replicas int
 	// Hurry makes repair, scrubbing and erasing come round within seconds.
 	Hurry bool
+	// Coding replaces the copies of settled objects by Reed-Solomon fragments, where there are hosts enough. That halves
+	// their disk. It is off by default because they are then read over the network, and rebuilt at six times the cost.
+	// Turn it on where history fills the disks. What is coded is kept up without it. See journal/erasure-coding.md.
+	Coding bool
 	// Pace overrides the defaults that Hurry picks, where it is not zero.
 	Pace Pace
 	// MemoryBytes is the budget of the process, 8 GiB by default. It bounds the copies being read and fetched.
@@ -71,11 +76,14 @@ type Pace struct {
 	RepairBytesPerSecond int
 	// ScrubBytesPerSecond is what the scrub reads, unless a pass would then take over two weeks.
 	ScrubBytesPerSecond int
+	// CodeAfter and CodeFromBytes are the age and the size from which an object is coded.
+	CodeAfter     time.Duration
+	CodeFromBytes uint32
 }
 
 var (
-	usualPace   = Pace{10 * time.Second, 5 * time.Minute, 5 * time.Minute, 10 * time.Minute, 128 << 20, 16 << 20}
-	hurriedPace = Pace{500 * time.Millisecond, 5 * time.Second, 3 * time.Second, time.Second, 512 << 20, 128 << 20}
+	usualPace   = Pace{10 * time.Second, 5 * time.Minute, 5 * time.Minute, 10 * time.Minute, 128 << 20, 16 << 20, time.Hour, 512 << 10}
+	hurriedPace = Pace{500 * time.Millisecond, 5 * time.Second, 3 * time.Second, time.Second, 512 << 20, 128 << 20, 2 * time.Second, 2 << 10}
 )
 
 func (c Config) pace() Pace {
@@ -90,6 +98,8 @@ func (c Config) pace() Pace {
 		ScrubEvery:           cmp.Or(p.ScrubEvery, d.ScrubEvery),
 		RepairBytesPerSecond: cmp.Or(p.RepairBytesPerSecond, d.RepairBytesPerSecond),
 		ScrubBytesPerSecond:  cmp.Or(p.ScrubBytesPerSecond, d.ScrubBytesPerSecond),
+		CodeAfter:            cmp.Or(p.CodeAfter, d.CodeAfter),
+		CodeFromBytes:        cmp.Or(p.CodeFromBytes, d.CodeFromBytes),
 	}
 }
 
@@ -106,6 +116,7 @@ type Server struct {
 	peers   *peers
 	pool    *rpc.Pool // open while Run runs
 	fetcher fetcher
+	coder   coder
 
 	standing *standing
 	// handOffNow cuts the pause before the next hand-off short. handedOffFrom is when the last whole one began.
@@ -132,6 +143,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	if err != nil {
 		return nil, err
 	}
+	cfg.Members = slices.Clone(cfg.Members)
 	s := &Server{cfg: cfg, pace: cfg.pace(), logger: logger, handOffNow: make(chan struct{}, 1), erasing: make(chan struct{}, 1)}
 	s.handedOffFrom.Store(new(time.Time))
 	s.volume, err = volume.Open(volume.Config{Dir: cfg.Dir, EraseAfter: s.pace.EraseAfter}, logger)
@@ -145,6 +157,8 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	s.smallPuts, s.largePuts = newGate(64<<20), newGate(512<<20) // their memory is bounded as they arrive
 	s.mediumReads, s.largeReads = newGate(memory/16), newGate(min(memory/5, 1<<30))
 	s.recent.limit = (memory - 256<<20) / 4 // a small budget is needed for the rest
+	s.coder.now = make(chan struct{}, 1)
+	s.coder.inUse.Store(len(s.volume.FragmentTallies()) > 0)
 	s.metrics = newMetrics(s, registerer)
 	logger.Info("opened the blob volume", "copies", s.volume.Stats().Copies, "formatted", formatted)
 	return s, nil
@@ -160,6 +174,7 @@ func (s *Server) Run(ctx context.Context) error {
 	tasks.Go(func() error { return s.newRPCServer().Serve(ctx, s.cfg.Listener) })
 	tasks.Go(func() error { s.scrub(ctx, checked); return nil })
 	tasks.Go(func() error { s.repair(ctx, checked); return nil })
+	tasks.Go(func() error { s.code(ctx, checked); return nil })
 	tasks.Go(func() error { s.recheck(ctx); return nil })
 	tasks.Go(func() error { s.handOff(ctx); return nil })
 	tasks.Go(func() error { s.upkeep(ctx); return nil })
@@ -176,7 +191,17 @@ func (s *Server) Run(ctx context.Context) error {
 // Ready returns nil once this node and each peer that it can reach have given
 // each other what they lacked. It is about this node's start: Status.Unsafe says
 // whether the next node may be taken down. Puts and gets are served before that.
-func (s *Server) Ready() error { return s.peers.ready() }
+func (s *Server) Ready() error {
+	err := s.peers.ready()
+	switch {
+	case err != nil:
+	case !s.coder.inUse.Load(): // its peers would have said so by now
+		s.coder.filled.Store(true)
+	case !s.coder.filled.Load():
+		return errors.New("waiting for its fragments to be compared and rebuilt")
+	}
+	return err
+}
 
 // Problem returns why this node cannot take new copies, or nil. It still serves those that it has.
 func (s *Server) Problem() error {
@@ -192,11 +217,13 @@ func (s *Server) Problem() error {
 // that it cannot hand on are rebuilt.
 func (s *Server) SetMembers(members []blob.Member, version logtypes.Position) {
 	s.peers.setMembers(members, func() { s.standing.set(protocol.Members{Version: version, List: slices.Clone(members)}) })
+	s.coder.hurry()
 }
 
-// hurry begins the next comparisons and the next hand-off now.
+// hurry begins the next comparisons, hand-off and round now.
 func (s *Server) hurry() {
 	s.peers.hurry()
+	s.coder.hurry()
 	select {
 	case s.handOffNow <- struct{}{}:
 	default:

@@ -1,6 +1,7 @@
 package blobserver
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,10 +18,14 @@ import (
 
 // Status is a node's view of itself, for operators.
 type Status struct {
-	// Objects and Bytes count the copies here. DeadBytes awaits reclaiming.
+	// Objects and Bytes count the copies here, of which a fragment is one. DeadBytes awaits reclaiming.
 	Objects   int   `json:"objects"`
 	Bytes     int64 `json:"bytes"`
 	DeadBytes int64 `json:"dead_bytes"`
+	// Coding is the scheme by which settled objects are coded, or "none" for want of hosts. It is empty if that is off.
+	Coding string `json:"coding,omitempty"`
+	// Fragments counts those here, by scheme.
+	Fragments map[string]int `json:"fragments,omitempty"`
 	// ShortOfCopies counts the objects of this node's groups that lacked a good
 	// copy somewhere at the last comparison. Each holder counts such an object,
 	// so a sum over nodes overstates it.
@@ -80,6 +85,7 @@ func (s *Server) Status() Status {
 			status.ShortOfCopies += max(gaps[g], int(t.Damaged))
 		}
 	}
+	s.countFragments(&status, r, away)
 	status.Unsafe = s.unsafe(status, stats.RegainedAt)
 	return status
 }
@@ -97,7 +103,7 @@ func (s *Server) unsafe(status Status, regainedAt time.Time) string {
 	case status.Misplaced > 0:
 		return fmt.Sprintf("%d copies are yet to move to other nodes", status.Misplaced)
 	}
-	if err := s.peers.unconverged(regainedAt); err != nil {
+	if err := cmp.Or(s.peers.unconverged(regainedAt), s.coder.unconverged(s.peers.assignment.Load())); err != nil {
 		return err.Error()
 	}
 	return ""
@@ -145,7 +151,7 @@ func (s *Server) FreshStatus() Status {
 func (s *Server) pingSharers() (names []string) {
 	r := s.peers.assignment.Load()
 	for i, member := range r.Members {
-		if member.Name == s.cfg.Name || r.shared[i].Empty() {
+		if member.Name == s.cfg.Name || r.shared[i].Empty() && (member.Draining || !s.coder.inUse.Load()) {
 			continue
 		}
 		names = append(names, member.Name)
@@ -162,7 +168,8 @@ type metrics struct {
 	calls                         *prometheus.CounterVec
 	storedCopies, refusedCopies   prometheus.Counter
 	repairedCopies, repairedBytes prometheus.Counter
-	handedOff                     prometheus.Counter
+	suppliedPieces                *prometheus.CounterVec
+	handedOff, codedCopies        prometheus.Counter
 	scrubbedBytes, scrubPasses    prometheus.Counter
 }
 
@@ -177,6 +184,10 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		calls: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: metricPrefix + "calls_total", Help: "Calls answered."}, []string{"method", "outcome"}),
+		suppliedPieces: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: metricPrefix + "supplied_fragments_total", Help: "Fragments given to nodes: coded, resumed after a break in that, rebuilt or moved.",
+		}, []string{"how"}),
+		codedCopies:    counter("coded_copies_total", "Copies dropped because fragments replace them."),
 		storedCopies:   counter("stored_copies_total", "Copies taken from clients."),
 		refusedCopies:  counter("refused_copies_total", "Copies from clients that could not be stored."),
 		repairedCopies: counter("repaired_copies_total", "Copies fetched from peers."),
@@ -214,6 +225,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	emit(counter, "fsyncs_total", "Fsyncs of files.", stats.Syncs)
 	emit(counter, "disk_errors_total", "Failed disk operations.", stats.DiskErrors)
 	emit(counter, "damage_found_total", "Damaged copies found.", c.server.volume.DamageFound())
+	emit(counter, "damaged_fragments_total", "Those of them that were fragments.", stats.DamagedFragments)
 	emit(counter, "moved_bytes_total", "Bytes copied between segments to reclaim space.", stats.MovedBytes)
 	emit(counter, "erased_bytes_total", "Deleted bytes overwritten in place.", stats.ErasedBytes)
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/blob/volume"
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
@@ -52,7 +53,7 @@ func TestPassingReadErrorsCostNoCopy(t *testing.T) {
 	}
 	c.await(last, "has met its peers", func(s Status) bool { return len(s.Unreachable) == 0 })
 	r := last.peers.assignment.Load()
-	last.place(t.Context(), r, last.selectEntries(&r.mine, "", "", 100))
+	last.place(t.Context(), r, last.selectEntries(volume.Copies, &r.mine, "", "", 100))
 	if s := last.Status(); s.Objects != len(all) {
 		t.Fatalf("the last copies were dropped: %+v", s)
 	}

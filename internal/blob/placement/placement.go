@@ -10,10 +10,12 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
@@ -26,9 +28,10 @@ const Groups = 4096
 type Group uint16
 
 // GroupOf returns the group of a name. One that ends in a random id takes its group
-// from the last digits, so that its writer can choose (see blob.Advisor).
+// from the last digits, so that its writer can choose (see blob.Advisor). A fragment is in its object's.
 func GroupOf(name string) Group {
 	const idChars, groupChars = 24, 3
+	name = stripe.ObjectOf(name)
 	if n := len(name); n > idChars && name[n-idChars-1] == '/' {
 		if g, err := strconv.ParseUint(name[n-groupChars:], 16, 16); err == nil {
 			return Group(g)
@@ -77,8 +80,9 @@ type Map struct {
 	Fingerprint uint64
 	Rule        topology.Rule
 
-	seeds []uint64
-	homes [Groups][]Node
+	seeds     []uint64
+	homes     [Groups][]Node
+	stripings func() map[stripe.Scheme]*striping
 }
 
 // Check reports whether a service can start with these members.
@@ -110,6 +114,7 @@ func New(members []blob.Member, replicas int) *Map {
 		}
 	}
 	m.Rule = topology.NewRule(replicas, active)
+	m.stripings = sync.OnceValue(func() map[stripe.Scheme]*striping { return newStripings(m.Rule, active) })
 	for i := range m.Members {
 		if zone := m.Zoning(Node(i)); zone != "" {
 			m.Fingerprint += xxh3.HashStringSeed(zone, m.seeds[i])
@@ -213,9 +218,11 @@ func (m *Map) extend(chosen []Node, g Group, count int, skip func(Node) bool) []
 }
 
 // Crowds reports whether n is among the others, or the rule forbids it a copy beside theirs.
-func (m *Map) Crowds(n Node, others []Node) bool {
+func (m *Map) Crowds(n Node, others []Node) bool { return m.crowds(m.Rule, n, others) }
+
+func (m *Map) crowds(rule topology.Rule, n Node, others []Node) bool {
 	siteOf := func(n Node) topology.Site { return m.Members[n].Site() }
-	return slices.Contains(others, n) || topology.Conflict(m.Rule, n, others, siteOf) != topology.Apart
+	return slices.Contains(others, n) || topology.Conflict(rule, n, others, siteOf) != topology.Apart
 }
 
 // score is never 0. Changing it moves every object in every cluster.

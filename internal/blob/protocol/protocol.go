@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -22,7 +23,7 @@ const (
 	MethodGet     = "blob.get"     // Get, answered by GetReply
 	MethodGetAll  = "blob.getall"  // GetAll, answered by GetAllReply
 	MethodList    = "blob.list"    // List, answered by ListReply
-	MethodDelete  = "blob.delete"  // Delete
+	MethodDelete  = "blob.delete"  // Delete, answered by a byte if the cluster has fragments
 	MethodErase   = "blob.erase"   // a prefix
 	MethodRetract = "blob.retract" // Retract
 	MethodMembers = "blob.members" // nothing, answered by Members
@@ -178,6 +179,7 @@ const (
 	Found    Outcome = iota + 1 // Size and Span
 	SizeOnly                    // Size
 	Absent                      // SyncState and Holders
+	Coded                       // Layout: the node has no copy, but a fragment
 )
 
 // GetReply answers a Get.
@@ -190,11 +192,15 @@ type GetReply struct {
 	// Holders are the addresses at which this node would look, for the sake of a
 	// client whose member list is old.
 	Holders []string
+	Layout  stripe.Layout
 }
 
 // Encode leaves the data where it is.
 func (m GetReply) Encode() [][]byte {
 	b := append(make([]byte, 0, 32+len(m.Span.Table)), byte(m.Outcome))
+	if m.Outcome == Coded {
+		return [][]byte{appendLayout(b, m.Layout)}
+	}
 	if m.Outcome == Absent {
 		return [][]byte{Names(m.Holders).append(m.SyncState.append(b))}
 	}
@@ -210,6 +216,8 @@ func DecodeGetReply(b []byte, asked Get) (GetReply, error) {
 	switch m.Outcome {
 	case Absent:
 		m.SyncState, m.Holders = readSyncState(r), readNames(r)
+	case Coded:
+		m.Layout = readLayout(r)
 	case Found, SizeOnly:
 		m.Size, m.Span = r.Varint(), checksum.Span{Start: r.Varint(), Table: r.Bytes(), Data: r.Rest()}
 	default:

@@ -55,6 +55,8 @@ type CompareReply struct {
 	Impaired bool
 	// Refusing is set if it cannot store copies, because its disk is full or fails.
 	Refusing bool
+	// Coding is set if it knows of any fragments in the cluster.
+	Coding bool
 	// RoundAge is the time since it began its last whole round, in which it offered each
 	// copy to the holders that lack it, and to stand-ins for those that refuse it.
 	// It is set only for a Waiter, and is endless if an offer to that one has failed since.
@@ -66,7 +68,7 @@ type CompareReply struct {
 // Encode returns the message's bytes.
 func (m CompareReply) Encode() []byte {
 	b := wire.AppendBool(wire.AppendBool(wire.AppendBool(nil, m.Blank), m.Impaired), m.Refusing)
-	b = wire.AppendUvarint(wire.AppendVarint(b, int64(m.RoundAge)), len(m.Groups))
+	b = wire.AppendUvarint(wire.AppendVarint(wire.AppendBool(b, m.Coding), int64(m.RoundAge)), len(m.Groups))
 	for _, g := range m.Groups {
 		b = wire.AppendUvarint(wire.AppendUint64(wire.AppendUvarint(b, g.Group), g.Digest), g.Copies)
 	}
@@ -76,7 +78,7 @@ func (m CompareReply) Encode() []byte {
 // DecodeCompareReply is the inverse of Encode.
 func DecodeCompareReply(b []byte) (CompareReply, error) {
 	r := wire.NewReader(b)
-	m := CompareReply{Blank: r.Bool(), Impaired: r.Bool(), Refusing: r.Bool(), RoundAge: time.Duration(r.Varint())}
+	m := CompareReply{Blank: r.Bool(), Impaired: r.Bool(), Refusing: r.Bool(), Coding: r.Bool(), RoundAge: time.Duration(r.Varint())}
 	m.Groups = make([]GroupDigest, readCount(r))
 	for i := range m.Groups {
 		group := r.Uvarint()
@@ -96,11 +98,23 @@ type Entry struct {
 	Damaged bool
 }
 
+func appendEntry(b []byte, e Entry) []byte {
+	b = wire.AppendUvarint(wire.AppendString(b, e.Name), e.Size)
+	return wire.AppendBool(wire.AppendUint32(b, uint32(e.Sum)), e.Damaged)
+}
+
+func readEntry(r *wire.Reader) Entry {
+	e := Entry{Name: r.Text(), Size: r.Uvarint32(), Sum: checksum.Sum(r.Uint32()), Damaged: r.Bool()}
+	if e.Size > blob.MaxObjectBytes {
+		r.Fail()
+	}
+	return e
+}
+
 func appendEntries(b []byte, entries []Entry) []byte {
 	b = wire.AppendUvarint(b, len(entries))
 	for _, e := range entries {
-		b = wire.AppendUvarint(wire.AppendString(b, e.Name), e.Size)
-		b = wire.AppendBool(wire.AppendUint32(b, uint32(e.Sum)), e.Damaged)
+		b = appendEntry(b, e)
 	}
 	return b
 }
@@ -108,10 +122,7 @@ func appendEntries(b []byte, entries []Entry) []byte {
 func readEntries(r *wire.Reader) []Entry {
 	entries := make([]Entry, readCount(r))
 	for i := range entries {
-		entries[i] = Entry{Name: r.Text(), Size: r.Uvarint32(), Sum: checksum.Sum(r.Uint32()), Damaged: r.Bool()}
-		if entries[i].Size > blob.MaxObjectBytes {
-			r.Fail()
-		}
+		entries[i] = readEntry(r)
 	}
 	return entries
 }
@@ -193,4 +204,6 @@ const (
 	Gone
 	// Refused is Lacking because the node's disk is full or fails. Another should stand in for it.
 	Refused
+	// Replaced means that it has a fragment in place of a copy.
+	Replaced
 )

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
@@ -100,18 +101,27 @@ func (v *Volume) count(name string, at location, sign int) {
 	if at.large {
 		v.largeCopies += int(sign)
 	}
-	tally := &v.tallies[at.group]
-	tally.Copies += int32(sign)
+	if f, ok := stripe.Parse(name); ok {
+		v.countFragment(f, at, sign)
+	} else {
+		v.tallies[at.group].count(xxh3.HashStringSeed(name, uint64(at.sum)+1), at.damaged, sign)
+	}
 	v.stats.Copies += sign
 	v.stats.Bytes += int64(sign) * int64(at.size)
 	if at.damaged {
-		tally.Damaged += int32(sign)
 		v.stats.Damaged += sign
-	} else {
-		tally.Digest ^= xxh3.HashStringSeed(name, uint64(at.sum)+1)
 	}
 	if seg := v.segments[at.file]; seg != nil {
 		seg.liveBytes += int64(sign) * recordBytes(name, at.size)
+	}
+}
+
+func (t *Tally) count(hash uint64, damaged bool, sign int) {
+	t.Copies += int32(sign)
+	if damaged {
+		t.Damaged += int32(sign)
+	} else {
+		t.Digest ^= hash
 	}
 }
 

@@ -41,6 +41,9 @@ func (v *Volume) CheckCapacity() error {
 	return err
 }
 
+// IsRefusing reports whether there is no room. It asks the disk only if the last check found none.
+func (v *Volume) IsRefusing() bool { return v.refusing.Load() && v.CheckCapacity() != nil }
+
 // CheckSteadyCapacity also fails for a while after CheckCapacity has. At the brink, each collection of
 // compaction's garbage makes room for a moment, and a status that followed that would flap.
 func (v *Volume) CheckSteadyCapacity() error {

@@ -8,13 +8,14 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // index maps names to locations, with a tree for each placement group. Repair asks for the
 // copies of a few groups, and so never has to pass over the others'. A listing by name merges all.
 type index struct {
-	groups [placement.Groups]tree
+	groups, fragments [placement.Groups]tree
 	// groupsOf has the groups that have a name with a shard's prefix. Most listings are of one shard, and
 	// looking into every group for its few copies would be most of their cost.
 	groupsOf map[shardPrefix]*placement.Set
@@ -27,7 +28,28 @@ func shardPrefixOf(name string) (p shardPrefix, ok bool) {
 	return p, ok
 }
 
-func (x *index) get(name string) (location, bool) { return x.groups[placement.GroupOf(name)].get(name) }
+// Kind picks copies, fragments or both.
+type Kind int
+
+// The kinds.
+const (
+	Copies Kind = 1 << iota
+	Fragments
+	Both = Copies | Fragments
+)
+
+func (x *index) treesOf(g placement.Group) [2]*tree { return [2]*tree{&x.groups[g], &x.fragments[g]} }
+
+func (x *index) treeFor(name string, g placement.Group) *tree {
+	if stripe.IsFragment(name) {
+		return &x.fragments[g]
+	}
+	return &x.groups[g]
+}
+
+func (x *index) get(name string) (location, bool) {
+	return x.treeFor(name, placement.GroupOf(name)).get(name)
+}
 
 func (x *index) set(name string, loc location) (old location, had bool) {
 	g := placement.GroupOf(name)
@@ -39,16 +61,19 @@ func (x *index) set(name string, loc location) (old location, had bool) {
 		}
 		groups.Add(g)
 	}
-	return x.groups[g].set(name, loc)
+	return x.treeFor(name, g).set(name, loc)
 }
 
 func (x *index) remove(name string) (old location, had bool) {
 	g := placement.GroupOf(name)
-	old, had = x.groups[g].remove(name)
+	old, had = x.treeFor(name, g).remove(name)
 	if p, ok := shardPrefixOf(name); ok && had {
-		if c, more := x.groups[g].seek(name[:len(p)]); !more || !bytes.HasPrefix(c.name(), p[:]) {
-			x.groupsOf[p].Remove(g)
+		for _, t := range x.treesOf(g) {
+			if c, more := t.seek(name[:len(p)]); more && bytes.HasPrefix(c.name(), p[:]) {
+				return old, had
+			}
 		}
+		x.groupsOf[p].Remove(g)
 	}
 	return old, had
 }
@@ -68,11 +93,14 @@ var everyGroup = placement.Set(bytes.Repeat([]byte{0xff}, len(placement.Set{})))
 type visitor func(name []byte, at location) bool
 
 // ascend visits the groups' names from one on, in order.
-func (x *index) ascend(groups *placement.Set, from string, visit visitor) {
+func (x *index) ascend(kind Kind, groups *placement.Set, from string, visit visitor) {
 	var cursors cursorHeap
 	for g := range groups.All() {
-		if c, ok := x.groups[g].seek(from); ok {
-			cursors = append(cursors, &c)
+		if kind&Copies != 0 {
+			cursors = cursors.with(&x.groups[g], from)
+		}
+		if kind&Fragments != 0 {
+			cursors = cursors.with(&x.fragments[g], from)
 		}
 	}
 	heap.Init(&cursors)
@@ -87,6 +115,13 @@ func (x *index) ascend(groups *placement.Set, from string, visit visitor) {
 
 // cursorHeap has the cursor with the least name first.
 type cursorHeap []*cursor
+
+func (h cursorHeap) with(t *tree, from string) cursorHeap {
+	if c, ok := t.seek(from); ok {
+		return append(h, new(c))
+	}
+	return h
+}
 
 func (h cursorHeap) Len() int           { return len(h) }
 func (h cursorHeap) Less(i, j int) bool { return bytes.Compare(h[i].name(), h[j].name()) < 0 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
@@ -46,7 +47,11 @@ func (v *Volume) putAll(a *appender, objects []Object) {
 	var left []*Object
 	for i := range objects {
 		if o := &objects[i]; o.Err == nil {
-			o.Err = blob.CheckPut(o.Name, o.Data)
+			name := o.Name
+			if f, ok := stripe.Parse(name); ok && len(name) <= blob.MaxNameBytes {
+				name = f.Object
+			}
+			o.Err = blob.CheckPut(name, o.Data)
 			if o.Err == nil {
 				left = append(left, o)
 			}
@@ -123,7 +128,7 @@ func (v *Volume) holds(w *write) (bool, error) {
 		return false, ErrDeleted
 	}
 	e, ok := v.Stat(w.name)
-	if ok && e.Sum != w.sum {
+	if ok && e.Sum != w.sum || v.isCodedFromOther(w.name, w.sum) {
 		return false, blob.ErrConflict
 	}
 	if !ok || e.Damaged {

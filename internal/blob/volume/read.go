@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 )
@@ -160,6 +161,9 @@ func (v *Volume) flagDamaged(name string, at location, cause error) bool {
 	if fresh {
 		v.sealIfOpen(at.file) // the repaired copy should not go to the same file
 		v.counters.damageFound.Add(1)
+		if stripe.IsFragment(name) {
+			v.counters.damagedFragments.Add(1)
+		}
 		if errors.Is(cause, ErrDiskFailed) {
 			v.counters.diskErrors.Add(1)
 		}

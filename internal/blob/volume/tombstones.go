@@ -10,6 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 )
 
 const (
@@ -56,7 +57,7 @@ func (t *tombstones) addKey(key xxh3.Uint128) {
 }
 
 func (t *tombstones) has(name string) bool {
-	key := xxh3.HashString128(name)
+	key := xxh3.HashString128(stripe.ObjectOf(name))
 	_, inNewer := t.newer[key]
 	_, inOlder := t.older[key]
 	return inNewer || inOlder || slices.ContainsFunc(t.evicted, func(age map[xxh3.Uint128]struct{}) bool {

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
@@ -54,7 +55,7 @@ type Tally struct {
 	Copies, Damaged int32
 }
 
-// Stats are a volume's totals.
+// Stats are a volume's totals. A fragment counts as a copy.
 type Stats struct {
 	Copies, Damaged int
 	// Unreadable counts the files that Volume.Unreadable names.
@@ -68,7 +69,7 @@ type Stats struct {
 	// WriteFailed is set if the last write failed, for that reason or any other.
 	WriteFailed bool
 	// The rest count from the start of the process.
-	Syncs, DiskErrors, MovedBytes, ErasedBytes int64
+	Syncs, DiskErrors, MovedBytes, ErasedBytes, DamagedFragments int64
 }
 
 // Volume is safe for concurrent use. Locks are taken in the order loadMu, upkeepMu,
@@ -84,7 +85,7 @@ type Volume struct {
 	writeFailed  atomic.Bool
 	lastFull     atomic.Pointer[time.Time] // when CheckCapacity last failed
 	segmentBytes atomic.Int64              // Config.SegmentBytes, or less on a small disk
-	counters     struct{ syncs, diskErrors, damageFound, movedBytes, erasedBytes atomic.Int64 }
+	counters     struct{ syncs, diskErrors, damageFound, damagedFragments, movedBytes, erasedBytes atomic.Int64 }
 
 	loadMu   sync.Mutex // held to read or remove the unreadable files
 	claimMu  sync.Mutex // held while a large object claims its room
@@ -112,6 +113,8 @@ type Volume struct {
 	serving     bool                // Open has returned
 	// heldBytes is the live and dead bytes at the last Upkeep.
 	heldBytes int64
+
+	fragmentTallies map[placement.GroupSlot]Tally
 }
 
 // Open reads the folder, and makes all that it finds durable before vouching for it.
@@ -151,6 +154,9 @@ func (v *Volume) Delete(names []string) {
 	for _, name := range names {
 		v.deleted.add(name)
 		v.unbind(name)
+		for _, fragment := range v.fragmentsOf(name) {
+			v.unbind(fragment.Name)
+		}
 	}
 	v.mu.Unlock()
 	v.recordDeaths()
@@ -174,7 +180,7 @@ func (v *Volume) Deleted(name string) bool {
 	v.mu.RLock()
 	recent := v.deleted.has(name)
 	v.mu.RUnlock()
-	return recent || v.spilled.has(name) // in this order, since one leaves memory only once it is on disk
+	return recent || v.spilled.has(stripe.ObjectOf(name)) // in this order, since one leaves memory only once it is on disk
 }
 
 // Stat describes the copy of an object, if there is one.
@@ -204,23 +210,25 @@ func (v *Volume) Stats() Stats {
 	v.mu.RUnlock()
 	c := &v.counters
 	s.Full, s.Syncs, s.DiskErrors = v.full.Load(), c.syncs.Load(), c.diskErrors.Load()
-	s.WriteFailed = v.writeFailed.Load()
+	s.WriteFailed, s.DamagedFragments = v.writeFailed.Load(), c.damagedFragments.Load()
 	s.MovedBytes, s.ErasedBytes = c.movedBytes.Load(), c.erasedBytes.Load()
 	return s
 }
 
-// List returns up to limit copies with the prefix, in order, above after.
+// List returns up to limit objects with the prefix, in order, above after. Each is described by its first piece.
 func (v *Volume) List(prefix, after string, limit int) []Entry {
 	var entries []Entry
 	want := []byte(prefix)
 	v.mu.RLock()
 	groups := v.index.groupsWith(prefix)
 	v.mu.RUnlock()
-	v.walk(&groups, max(prefix, after+"\x00"), func(name []byte, at location) bool {
+	v.walk(Both, &groups, max(prefix, after+stripe.Past), func(name []byte, at location) bool {
 		if !bytes.HasPrefix(name, want) {
 			return false
 		}
-		entries = append(entries, at.entry(string(name)))
+		if object := stripe.ObjectOf(string(name)); len(entries) == 0 || entries[len(entries)-1].Name != object {
+			entries = append(entries, at.entry(object))
+		}
 		return len(entries) < limit
 	})
 	return entries
@@ -229,8 +237,13 @@ func (v *Volume) List(prefix, after string, limit int) []Entry {
 // Select returns up to limit copies in the groups, in order, above after and,
 // unless through is empty, not above through.
 func (v *Volume) Select(groups *placement.Set, after, through string, limit int) []Entry {
+	return v.SelectOf(Copies, groups, after, through, limit)
+}
+
+// SelectOf is Select for any kind of piece.
+func (v *Volume) SelectOf(kind Kind, groups *placement.Set, after, through string, limit int) []Entry {
 	var entries []Entry
-	v.walk(groups, after+"\x00", func(name []byte, at location) bool {
+	v.walk(kind, groups, after+"\x00", func(name []byte, at location) bool {
 		if through != "" && string(name) > through {
 			return false
 		}
@@ -242,13 +255,13 @@ func (v *Volume) Select(groups *placement.Set, after, through string, limit int)
 
 // walk visits the groups' copies in order from a name on, letting writers in now and then.
 // Visit runs under the lock.
-func (v *Volume) walk(groups *placement.Set, from string, visit visitor) {
+func (v *Volume) walk(kind Kind, groups *placement.Set, from string, visit visitor) {
 	const stride = 4 * placement.Groups // well above what it takes to find its place again
 	for more := true; more; {
 		more = false
 		seen := 0
 		v.mu.RLock()
-		v.index.ascend(groups, from, func(name []byte, at location) bool {
+		v.index.ascend(kind, groups, from, func(name []byte, at location) bool {
 			seen++
 			if seen > stride {
 				from, more = string(name), true
@@ -260,11 +273,13 @@ func (v *Volume) walk(groups *placement.Set, from string, visit visitor) {
 	}
 }
 
-// walkGroup visits all of one group's copies, under the lock.
+// walkGroup visits all of one group's pieces, under the lock.
 func (v *Volume) walkGroup(g placement.Group, visit func(name []byte, at location)) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	for c, ok := v.index.groups[g].seek(""); ok; ok = c.advance() {
-		visit(c.name(), c.rest.location(0))
+	for _, t := range v.index.treesOf(g) {
+		for c, ok := t.seek(""); ok; ok = c.advance() {
+			visit(c.name(), c.rest.location(0))
+		}
 	}
 }

@@ -38,6 +38,7 @@ type Config struct {
 	KeyWindow        time.Duration
 	Memory           string
 	Hurry, TLS       bool
+	ErasureCoding    bool
 	PartitionRate    float64
 	// BlobStore is an s3:// URL in place of blob nodes, and BlobFiles is where its server keeps objects.
 	BlobStore, BlobFiles string
@@ -87,7 +88,7 @@ func Start(cfg Config) (*Cluster, error) {
 	c := &Cluster{cfg: cfg, net: newNetwork(), counters: map[string]float64{}, Topology: Topology{
 		Version: 1, ID: rand.Text(), Secret: rand.Text() + rand.Text(), AdminToken: "sla_" + rand.Text(),
 		Shards: cfg.Shards, Replicas: cfg.Replicas, KeyWindow: Duration(cfg.KeyWindow), Hurry: cfg.Hurry, PartitionRate: cfg.PartitionRate,
-		BlobStore: cfg.BlobStore,
+		BlobStore: cfg.BlobStore, ErasureCoding: cfg.ErasureCoding,
 	}}
 	// The nodes listen on a loopback address that nothing else uses, so no port can be taken while one is down.
 	c.host, c.port = fmt.Sprintf("127.%d.%d.%d", 2+mathrand.IntN(250), mathrand.IntN(250), 1+mathrand.IntN(250)), 10_000

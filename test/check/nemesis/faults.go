@@ -87,6 +87,9 @@ var kinds = []kind{
 	{name: "pause-zone", inject: onAZone((*strike).pause), alone: true, named: true},
 	{name: "cut-zone", inject: onAZone(func(s *strike, zone []*node) func() bool { return s.cut(zone, true) }), alone: true, named: true},
 	{name: "lose-zone", inject: onAZone((*strike).loseZone), damages: true, alone: true, named: true},
+	{name: "lose-coded-hosts", inject: (*strike).loseCodedHosts, damages: true, alone: true, named: true, masked: true},
+	{name: "damaged-fragments", inject: (*strike).damageFragments, damages: true, alone: true, named: true, masked: true},
+	{name: "power-cut-in-coding", inject: (*strike).cutPowerInCoding, damages: true, alone: true, named: true},
 }
 
 // A strike is one fault as it is injected.

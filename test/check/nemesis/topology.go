@@ -30,6 +30,7 @@ type Topology struct {
 	KeyWindow     Duration `json:"key_window"`
 	Hurry         bool     `json:"hurry"`
 	PartitionRate float64  `json:"partition_rate,omitzero"`
+	ErasureCoding bool     `json:"erasure_coding,omitzero"`
 	BlobStore     string   `json:"blob_store,omitzero"`
 	TLSDir        string   `json:"tls_dir,omitzero"`
 	Nodes         []Member `json:"nodes"`
@@ -132,12 +133,14 @@ type status struct {
 	Ready  bool
 	Detail struct {
 		Objects, Sequencers, Waiting, Leaderless, Moving, Damaged int
-		Short                                                     int      `json:"short_of_copies"`
-		Unreachable                                               []string // of a log node
-		InSync                                                    *bool    `json:"in_sync"`
-		Drained                                                   bool     // of a blob node
-		Replicas                                                  *int     // of a log node
-		DiskFull                                                  bool     `json:"disk_full"`
+		Short                                                     int            `json:"short_of_copies"`
+		Unreachable                                               []string       // of a log node
+		InSync                                                    *bool          `json:"in_sync"`
+		Drained                                                   bool           // of a blob node
+		Replicas                                                  *int           // of a log node
+		Coding, Unsafe                                            string         // of a blob node
+		Fragments                                                 map[string]int // likewise
+		DiskFull                                                  bool           `json:"disk_full"`
 	}
 }
 
@@ -180,6 +183,7 @@ var counted = []string{
 	"readers_evicted_total", "log_elections_total", "log_damage_total", "blob_repaired_copies_total", "query_blocks_cached_total",
 	"query_view_events_total", "log_disagreements_total", "query_shortcuts_total", "query_pruning_retries_total",
 	"shards_moved_total", "query_dictionary_compactions_total", "query_passes_total", "query_spread_chunks_total", "query_restarts_total",
+	"blob_supplied_fragments_total", "blob_coded_copies_total", "blob_damaged_fragments_total", "blob_client_degraded_reads_total",
 }
 
 // countTimeout is how long a node may take to give its counters. They are lost with it, and one of them reports wrong answers.

@@ -1,0 +1,127 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
+	"github.com/lanternwatch/shardlog/internal/topology"
+)
+
+// GroupSlot is where fragments belong: one node should have all of these.
+type GroupSlot struct {
+	Group Group
+	stripe.Slot
+}
+
+// SlotOf returns where a fragment belongs.
+func SlotOf(f stripe.Fragment) GroupSlot {
+	return GroupSlot{GroupOf(f.Object), stripe.Slot{Scheme: f.Scheme, Index: f.Index}}
+}
+
+// striping places the fragments of one scheme. A group's nodes are worked out when they are first asked for.
+type striping struct {
+	rule  topology.Rule
+	spare bool
+	nodes [Groups]atomic.Pointer[[]Node]
+}
+
+// newStripings has an entry for each scheme that fits on these sites.
+func newStripings(copies topology.Rule, sites []topology.Site) map[stripe.Scheme]*striping {
+	hosts, all := topology.Hosts(sites), map[stripe.Scheme]*striping{}
+	for _, s := range stripe.Schemes {
+		// One copy takes less room than fragments do, and five survive more.
+		if rule := copies.ForFragments(s.Width(), s.Parity); copies.Copies == 3 && rule.MostOn(hosts) == s.Width() {
+			all[s] = &striping{rule: rule, spare: len(hosts) > s.Width()}
+		}
+	}
+	return all
+}
+
+// Fits reports whether each fragment of a scheme can have a host, with no more in a zone than can be rebuilt.
+func (m *Map) Fits(s stripe.Scheme) bool { return m.stripings()[s] != nil }
+
+// Scheme returns the strongest one that fits with a host to spare, or that just fits and is among those
+// that an object has already. So replacing a host codes nothing twice. It is zero if there is none.
+func (m *Map) Scheme(has ...stripe.Scheme) stripe.Scheme {
+	for _, s := range stripe.Schemes {
+		if m.Fits(s) && (m.stripings()[s].spare || slices.Contains(has, s)) {
+			return s
+		}
+	}
+	return stripe.Scheme{}
+}
+
+// Stripe returns the node for each fragment of a group's objects, or nil if the scheme does not fit. The group's
+// homes are among them, so one that is asked for a copy can tell the reader more. The caller must not change the slice.
+func (m *Map) Stripe(g Group, s stripe.Scheme) []Node {
+	striping := m.stripings()[s]
+	if striping == nil {
+		return nil
+	}
+	if known := striping.nodes[g].Load(); known != nil {
+		return *known
+	}
+	var chosen []Node
+	for _, n := range slices.Concat(m.homes[g], m.ranked(g)) {
+		if len(chosen) < s.Width() && !m.Members[n].Draining && !m.crowds(striping.rule, n, chosen) {
+			chosen = append(chosen, n)
+		}
+	}
+	nodes := m.seat(g, chosen)
+	striping.nodes[g].Store(&nodes)
+	return nodes
+}
+
+// ChooseStripe is Stripe with stand-ins for the nodes that are lost. One for which the rule allows none stays.
+func (m *Map) ChooseStripe(g Group, s stripe.Scheme, lost func(Node) bool) []Node {
+	nodes := m.Stripe(g, s)
+	if !slices.ContainsFunc(nodes, lost) {
+		return nodes
+	}
+	nodes, ranked := slices.Clone(nodes), m.ranked(g)
+	for i := range nodes {
+		others := slices.Concat(nodes[:i], nodes[i+1:])
+		for _, n := range ranked {
+			if lost(nodes[i]) && !lost(n) && !m.Members[n].Draining && !m.crowds(m.stripings()[s].rule, n, others) {
+				nodes[i] = n
+			}
+		}
+	}
+	return nodes
+}
+
+// ranked returns all nodes, the group's best first.
+func (m *Map) ranked(g Group) []Node {
+	nodes := make([]Node, len(m.Members))
+	for i := range nodes {
+		nodes[i] = Node(i)
+	}
+	slices.SortFunc(nodes, func(a, b Node) int { return cmp.Compare(m.score(g, b), m.score(g, a)) })
+	return nodes
+}
+
+// seat gives each node an index, the best pairs first. In the order of their rank, one
+// new node would shift half of the others. Changing this moves every fragment in every cluster.
+func (m *Map) seat(g Group, chosen []Node) []Node {
+	type pair struct {
+		node  Node
+		index int
+		score uint64
+	}
+	var pairs []pair
+	for _, n := range chosen {
+		for i := range chosen {
+			pairs = append(pairs, pair{n, i, topology.Score(m.score(g, n), uint64(i))})
+		}
+	}
+	slices.SortFunc(pairs, func(a, b pair) int { return cmp.Compare(b.score, a.score) })
+	nodes := slices.Repeat([]Node{-1}, len(chosen))
+	for _, p := range pairs {
+		if nodes[p.index] < 0 && !slices.Contains(nodes, p.node) {
+			nodes[p.index] = p.node
+		}
+	}
+	return nodes
+}

@@ -1,0 +1,67 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
+	"github.com/lanternwatch/shardlog/test/fixture"
+)
+
+// hostsIn has a host for each letter, which is its zone, or none for a dot. The first host has two nodes.
+func hostsIn(zones string) (members []blob.Member) {
+	for i, zone := range zones[:1] + zones {
+		m := blob.Member{Name: fmt.Sprint("node-", i), Host: fmt.Sprint("host-", max(i, 1))}
+		if zone != '.' {
+			m.Zone = string(zone)
+		}
+		members = append(members, m)
+	}
+	return members
+}
+
+func TestStripesOutliveAZoneOrTheirParityInHosts(t *testing.T) {
+	for zones, want := range map[string]string{
+		"......": "0+0", ".......": "4+2", ".........": "4+2", "..........": "6+3", "aaaaaaaaaa": "6+3", "aaaaabbbbb": "0+0",
+		"aaabbbc": "0+0", "aaabbcc": "4+2", "aaaabbbbcc": "4+2", "aaaabbbccc": "6+3", "aaaaaaaabbbcd.": "6+3",
+	} {
+		m := New(hostsIn(zones), 3)
+		s := m.Scheme()
+		if s.String() != want {
+			t.Errorf("%s: %v, want %s", zones, s, want)
+		}
+		for g := Group(0); g < Groups; g += 13 {
+			nodes, inHost, inZone := m.ChooseStripe(g, s, func(n Node) bool { return g>>n&3 == 0 }), map[string]int{}, map[string]int{}
+			for _, n := range nodes {
+				inHost[m.Members[n].Host]++
+				inZone[m.Members[n].Zone]++
+			}
+			if len(inHost) != s.Width() || len(inZone) > 1 && max(inZone["a"], inZone["b"], inZone["c"]) > s.Parity {
+				t.Fatalf("%s: group %d is on %v, in %v", zones, g, inHost, inZone)
+			}
+		}
+	}
+	for _, replicas := range []int{1, 5} {
+		if s := New(hostsIn(".........."), replicas).Scheme(); s != (stripe.Scheme{}) {
+			t.Errorf("%d copies are replaced by %v", replicas, s)
+		}
+	}
+}
+
+func TestStoredStripesStayWhereTheyAre(t *testing.T) {
+	m, grown := New(hostsIn("abcabcabcabc"), 3), New(hostsIn("abcabcabcabca"), 3)
+	var lines []string
+	for _, s := range stripe.Schemes {
+		moved := 0
+		for g := range Group(Groups) {
+			for i, n := range m.Stripe(g, s) {
+				if m.Members[n].Name != grown.Members[grown.Stripe(g, s)[i]].Name {
+					moved++
+				}
+			}
+		}
+		lines = append(lines, fmt.Sprintf("%v: group 7 is on %v, and one more node moves %d of %d slots", s, m.Stripe(7, s), moved, Groups*s.Width()))
+	}
+	fixture.Lines(t, "stripes.txt", lines)
+}
