@@ -158,7 +158,7 @@ func NewCube(ctx context.Context, plans []*sql.Plan, b Block, within sql.Range, 
 
 // plan returns one whose keys are the dimensions, and gives the cube a state for each of its aggregates.
 func (c *Cube) plan(all []cubeNeeds) *sql.Plan {
-	env := &agg.Env{Plan: &sql.Plan{Grouped: true}}
+	env := &agg.Env{Plan: &sql.Plan{Grouped: true, Counted: true}}
 	plan := env.Plan
 	field := func(name string) *sql.Expr {
 		slot := len(plan.Fields)

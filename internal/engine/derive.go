@@ -56,6 +56,7 @@ func (p *Partial) MergeDerived(other *Partial) error {
 		}
 		g.encoded[slices.Index(own, g.aggregates[i].Aggregator)] = estimate
 	}
-	head := wire.AppendUvarint(append([]byte{formatVersion}, p.fingerprint(false)...), other.warnings)
-	return p.merge(agg.Input{Reader: *wire.NewReader(g.append(head, agg.Encoding{})), Trusted: true})
+	data := other.append(nil, agg.Encoding{})
+	copy(data[1:], p.fingerprint(false))
+	return p.merge(agg.Input{Reader: *wire.NewReader(data), Trusted: true})
 }

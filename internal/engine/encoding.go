@@ -16,6 +16,8 @@ const (
 	// out, and numberedMark to that of one with sets in the reader's numbers.
 	prunedMark   = 0x80
 	numberedMark = 0x40
+	// countedMark is added to that of a Counted plan's.
+	countedMark = 0x20
 	// fingerprintBytes is how much of the plan's fingerprint an encoding carries.
 	fingerprintBytes = 8
 )
@@ -31,7 +33,9 @@ func (p *Partial) Append(dst []byte, ask Ask) ([]byte, error) {
 
 func (p *Partial) append(dst []byte, how agg.Encoding) []byte {
 	how.Pruned, how.Numbered, p.env.Lookups = how.Pruned || p.pruned, len(how.Ask.Numbering) > 0 || p.numbered, nil
-	dst = append(append(dst, formatVersion|byte(prunedMark*vector.OneIf(how.Pruned)|numberedMark*vector.OneIf(how.Numbered))), p.fingerprint(how.Shared)...)
+	how.Counted = p.plan.Counted && !how.Numbered
+	marks := prunedMark*vector.OneIf(how.Pruned) | numberedMark*vector.OneIf(how.Numbered) | countedMark*vector.OneIf(how.Counted)
+	dst = append(append(dst, formatVersion|byte(marks)), p.fingerprint(how.Shared)...)
 	return p.state.append(wire.AppendUvarint(dst, p.warnings), how)
 }
 
@@ -55,9 +59,9 @@ func (p *Partial) merge(from agg.Input) error {
 	in := &p.in
 	*in = from
 	version := in.Byte()
-	in.Pruned, in.Numbered = version&prunedMark != 0, version&numberedMark != 0
+	in.Pruned, in.Numbered, in.Counted = version&prunedMark != 0, version&numberedMark != 0, version&countedMark != 0
 	p.pruned, p.numbered = p.pruned || in.Pruned, p.numbered || in.Numbered
-	if version&^(prunedMark|numberedMark) != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.fingerprint(in.Shared)) {
+	if version&^(prunedMark|numberedMark|countedMark) != formatVersion || !bytes.Equal(in.Raw(fingerprintBytes), p.fingerprint(in.Shared)) {
 		p.env.Fail(fmt.Errorf("%w: it is of another plan or version", ErrMalformed))
 		return p.env.Err
 	}

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/engine/agg"
@@ -9,13 +10,31 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
+// Counted returns a plan, unless that is nil, for results that are to be kept and so may have rows subtracted.
+// Its extremes and distinct counts cost more to make, but no more to merge into those of a plain plan.
+func Counted(plan *sql.Plan) *sql.Plan {
+	gains := func(a *sql.Agg) bool {
+		f := a.Func
+		if f == sql.AggState {
+			f = a.Of
+		}
+		return f == sql.AggMin || f == sql.AggMax || f == sql.AggCountDistinct || f == sql.AggApproxCountDistinct
+	}
+	if plan == nil || !slices.ContainsFunc(plan.Aggs, gains) {
+		return plan
+	}
+	counted := *plan
+	counted.Counted = true
+	return &counted
+}
+
 // Subtract returns what f would be had some of its rows been hidden, at about the
 // cost of copying it. gone is a partial of s that was given just those rows. If
 // ok is false there is no telling, and the others must be scanned again. That is
 // so if one of the rows raised a warning, or may be alone in holding a minimum, a
 // maximum or a distinct value.
 //
-// deletes settle the last: a value that one of them matches is in no row that is
+// A Counted plan mostly knows the last, and otherwise deletes may settle it: a value that one of them matches is in no row that is
 // left. So give only those that hide their matches in every block that f stands
 // for. within must cover the times of f's rows.
 func (s *Shared) Subtract(f Encoded, gone *Partial, deletes []*sql.Condition, within sql.Range) (rest Encoded, ok bool) {
@@ -34,7 +53,9 @@ func (s *Shared) Subtract(f Encoded, gone *Partial, deletes []*sql.Condition, wi
 		return s.subtractPaged(f, g, func(decoded Encoded) (Encoded, bool) { return s.Subtract(decoded, gone, deletes, within) })
 	}
 	c := &agg.Cut{Input: agg.Input{Reader: *wire.NewReader(f.data)}, Deletes: deletes, Within: within}
-	if c.Byte() != formatVersion || !bytes.Equal(c.Raw(fingerprintBytes), gone.fingerprint(true)) {
+	version := c.Byte()
+	c.Counted = version&countedMark != 0
+	if version&^countedMark != formatVersion || !bytes.Equal(c.Raw(fingerprintBytes), gone.fingerprint(true)) {
 		return Encoded{}, false
 	}
 	c.Uvarint() // The warnings stay.
@@ -82,7 +103,7 @@ func (g *groups) subtractFrom(c *agg.Cut) bool {
 		}
 	case left == 0: // The one group stays, with nothing in it.
 		c.Rest()
-		c.Out = g.partial.shared.NewPartial(nil).state.append(c.Out, agg.Encoding{Shared: true})
+		c.Out = g.partial.shared.NewPartial(nil).state.append(c.Out, agg.Encoding{Shared: true, Counted: c.Counted})
 		return true
 	}
 	for _, a := range g.encoded {

@@ -76,7 +76,13 @@ func answerOf(t *testing.T, s *Shared, f Encoded, remote bool) (string, error) {
 }
 
 func TestSubtractAgreesWithRescan(t *testing.T) {
-	for seed := range *datasets {
+	subtractAndRescan(t, *datasets, func(plan *sql.Plan) *sql.Plan { return plan })
+}
+
+func TestCountedSubtractAgreesWithRescan(t *testing.T) { subtractAndRescan(t, *datasets/2, Counted) }
+
+func subtractAndRescan(t *testing.T, seeds uint64, kept func(*sql.Plan) *sql.Plan) {
+	for seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(seed, 12))
@@ -92,7 +98,8 @@ func TestSubtractAgreesWithRescan(t *testing.T) {
 				if rng.IntN(4) == 0 {
 					text = "SELECT " + pick(rng, q.field(), q.bucket(), "1 + 1") + ", count(DISTINCT who), " + q.aggregate() + " FROM e GROUP BY 1"
 				}
-				s := Share(planOf(t, text), func(string) *Dictionary { return pick(rng, nil, NewDictionary(limit)) })
+				plain := Share(planOf(t, text), func(string) *Dictionary { return pick(rng, nil, NewDictionary(limit)) })
+				s := plain.For(kept(plain.plan))
 				f, err := scanAll(t, s, blocks).Encode()
 				for now, step := blocks, 0; step < 3 && err == nil; step++ {
 					user := fmt.Sprint("who = '", events[rng.IntN(len(events))].Fields["who"], "'")
@@ -106,8 +113,11 @@ func TestSubtractAgreesWithRescan(t *testing.T) {
 						continue
 					}
 					remote := rng.IntN(2) == 0
-					got, gotErr := answerOf(t, s, rest, remote)
-					if want, wantErr := answerOf(t, s, f, remote); got != want || (gotErr == nil) != (wantErr == nil) {
+					if s.plan.Counted {
+						f, _ = scanAll(t, plain, now).Encode()
+					}
+					got, gotErr := answerOf(t, plain, rest, remote)
+					if want, wantErr := answerOf(t, plain, f, remote); got != want || (gotErr == nil) != (wantErr == nil) {
 						t.Fatalf("%s\nless %s\n got %.2000s, %v\nwant %.2000s, %v", text, by, got, gotErr, want, wantErr)
 					}
 					f, told = rest, told+vector.OneIf(!gone.Empty())

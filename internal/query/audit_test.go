@@ -30,6 +30,9 @@ var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"a borrowed pane loses a piece", "views/borrow.go", "mergeInto(ctx, theirs, p.fragments)", "mergeInto(ctx, theirs, p.fragments[min(len(p.fragments), 1):])"},
 	{"the flow keeps deleted rows", "views/hide.go", "next.hidden = t.hidden.With(t.len(), newly)", ""},
 	{"a repair leaves the deleted rows in", "views/repair.go", "if r.removed == nil {", "if true {"},
+	{"an extreme stays when its last rows go", "../engine/agg/cut.go", "a.ties[g] < ties", "a.ties[g] <= ties"},
+	{"a distinct value stays when its last rows go", "../engine/agg/valuecounts.go", "if gone > 0 && gone < times {", "if gone > 0 {"},
+	{"a distinct count's register forgets its next rank", "../sketch/counted.go", "return cell(next)<<rankShift | unknown,", "return unknown,"},
 	{"a rollup forgets the late rows that it owes", "views/tidy.go", "share{r.times, r.tiles[0].owesFrom}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if ", "share{r.times, s.next.lateRows}, span: sql.NoTime, added: math.MaxInt64}, sql.NoTime\n	if false && "},
 	{"a slice's blocks are scanned as well", "views/slice.go", "rest.Min = t.times.Max + 1", "rest.Min = t.times.Max - 1e9"},
 	{"a slice keeps the rows that were deleted after it", "views/restore.go", "if len(since) == 0 {", "if len(since) >= 0 {"},
@@ -46,6 +49,8 @@ func TestTheAuditFindsPlantedBugs(t *testing.T) {
 			until := "TestUntilTheAuditObjects"
 			if strings.Contains(bug.name, "remnant") {
 				until += "ToARestoredView"
+			} else if strings.Contains(bug.name, "distinct") {
+				until += "ToADistinctCount"
 			}
 			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-count=1", "-v", "-run", "^"+until+"$", ".")
 			run.Env = append(os.Environ(), "SHARDLOG_BUG_IS_PLANTED=1")
@@ -94,5 +99,22 @@ func TestUntilTheAuditObjectsToARestoredView(t *testing.T) {
 	h.eventually("a slice is saved", func() bool { ask(); return h.count(views.SliceSaved) > 0 })
 	h.loseViews()
 	h.eventually("the audit objects", func() bool { ask(); return h.count(views.AuditMismatch) > 0 })
+	t.Logf("found after %d audits", h.count(views.Audited))
+}
+
+// The first's panes have too few values for registers, and seldom lose a value's last row.
+func TestUntilTheAuditObjectsToADistinctCount(t *testing.T) {
+	if os.Getenv("SHARDLOG_BUG_IS_PLANTED") == "" {
+		t.Skip("TestTheAuditFindsPlantedBugs runs it")
+	}
+	h := newBusyPast(t)
+	h.eventually("the audit objects", func() bool {
+		h.clock.Add(1)
+		_, err := h.try(Request{SQL: "SELECT approx_count_distinct(v * 1000 + k), count(DISTINCT k + 1) FROM d"})
+		h.must(err)
+		_, err = h.deleteKey(h.count(views.Audited))
+		h.must(err)
+		return h.count(views.AuditMismatch) > 0
+	})
 	t.Logf("found after %d audits", h.count(views.Audited))
 }

@@ -42,7 +42,9 @@ type assignment struct {
 	// finish asks for the pass's rows, and not for a partial result.
 	finish bool
 	// readOnce is as in scan.Job.
-	readOnce  bool
+	readOnce bool
+	// counted is as in sql.Plan. It comes last, and only if it is set.
+	counted   bool
 	snapshots []scan.Snapshot
 }
 
@@ -62,7 +64,11 @@ func (a *assignment) append(dst []byte) []byte {
 	if a.pass != nil {
 		dst = a.pass.Append(dst)
 	}
-	return scan.AppendSnapshots(dst, a.snapshots)
+	dst = scan.AppendSnapshots(dst, a.snapshots)
+	if a.counted {
+		dst = wire.AppendBool(dst, true)
+	}
+	return dst
 }
 
 func decodeAssignment(b []byte) (*assignment, error) {
@@ -75,6 +81,7 @@ func decodeAssignment(b []byte) (*assignment, error) {
 		a.pass = sql.ReadPass(r)
 	}
 	a.snapshots = scan.ReadSnapshots(r)
+	a.counted = r.Len() > 0 && r.Bool()
 	return a, errors.Join(err, r.Done())
 }
 
@@ -91,7 +98,7 @@ func (n *Node) planOf(ctx context.Context, a *assignment) (*sql.Plan, error) {
 	if !fits || plan.Fingerprint != a.fingerprint || a.query.OtherDialect {
 		return nil, errOtherDialect
 	}
-	plan.Range = a.within
+	plan.Range, plan.Counted = a.within, a.counted
 	return plan, nil
 }
 
@@ -229,7 +236,7 @@ func (h helpers) IsFinal(err error) bool { return isQueryError(err) }
 
 func (h helpers) Scan(ctx context.Context, node *place.Node, job *scan.Job, snapshots []scan.Snapshot) (spread.Reply, error) {
 	a := newAssignment(h.served, h.plan, snapshots)
-	a.within, a.readOnce = job.Plan.Range, job.ReadOnce
+	a.within, a.readOnce, a.counted = job.Plan.Range, job.ReadOnce, job.Plan.Counted
 	body, err := h.node.askForHelp(ctx, node, a)
 	r := wire.NewReader(body)
 	reply := spread.Reply{Stats: scan.ReadStats(r)}

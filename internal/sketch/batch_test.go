@@ -2,6 +2,7 @@ package sketch
 
 import (
 	"maps"
+	"math"
 	"math/rand/v2"
 	"testing"
 )
@@ -22,8 +23,8 @@ func TestTokensCountAlikeInBatchesAndOneByOne(t *testing.T) {
 	batched, single := make([]Distinct, len(sizes)), make([]Distinct, len(sizes))
 	tokenOf := func(n uint64) Token { return TokenOf(rand.NewPCG(n, 1).Uint64()) }
 	for g := range sizes {
-		batched[g].AddUncounted(tokenOf(0))
-		single[g].AddUncounted(tokenOf(0))
+		batched[g].AddTimes(tokenOf(0), math.MaxUint32)
+		single[g].AddTimes(tokenOf(0), math.MaxUint32)
 	}
 	for range 300 {
 		tokens, sole := make([]uint32, rng.IntN(1000)), rng.IntN(2*len(sizes))

@@ -17,6 +17,8 @@ const (
 
 	tokenBits = 31
 	rankBits  = 6
+	// aboveRanks has the bits of eight registers that no rank has.
+	aboveRanks = 0xc0c0c0c0c0c0c0c0
 	// maxTokens is about where a set of tokens gets as large as the registers.
 	maxTokens = registers / 8
 )
@@ -25,9 +27,13 @@ const (
 // set of shortened hashes instead, which is smaller and all but exact. The zero
 // value is empty.
 type Distinct struct {
-	ranks *[registers]uint8
+	// Counted, if set while it is empty, gives it cells in place of ranks, so that AppendWithout can nearly always tell.
+	Counted bool
+	ranks   *[registers]uint8
+	cells   *[registers]cell
 	// tokens is an open hash table at most half full.
 	tokens []tally
+	// count is that of the tokens, or over maxTokens once there are registers.
 	count  int
 	tables []tally
 }
@@ -51,9 +57,16 @@ func TokenOf(hash uint64) Token {
 	return Token(hash>>(64-tokenBits))&^(1<<rankBits-1) | Token(rank)
 }
 
+func (t Token) register() int { return int(t >> (tokenBits - indexBits) % registers) }
+
+func (d *Distinct) hasRegisters() bool { return d.count > maxTokens }
+
 // Reset empties the sketch, and keeps the memory of one that has no registers.
 func (d *Distinct) Reset() {
-	*d = Distinct{tables: d.tables[:0]}
+	if d.cells != nil {
+		spareCells.Put(d.cells)
+	}
+	*d = Distinct{Counted: d.Counted, tables: d.tables[:0]}
 }
 
 // Add counts a token, and returns by how many bytes the sketch grew.
@@ -61,11 +74,11 @@ func (d *Distinct) Add(token Token) int {
 	return d.add(tally{token, 1})
 }
 
-// AddUncounted is Add for a token that came any number of times, and so can't be taken out again.
-func (d *Distinct) AddUncounted(token Token) int { return d.add(tally{token, math.MaxUint32}) }
+// AddTimes is Add for a token that came several times. math.MaxUint32 stands for any number, and then it can't be taken out again.
+func (d *Distinct) AddTimes(token Token, times uint32) int { return d.add(tally{token, times}) }
 
 // AddAll counts tokens[i], unless it is zero, in sketches[groups[i]], or in the
-// first if groups is nil. It returns by how many bytes they grew.
+// first if groups is nil. All or none must be Counted. It returns by how many bytes they grew.
 func AddAll(sketches []Distinct, groups, tokens []uint32) (grown int) {
 	if groups == nil && sketches[0].ranks != nil {
 		ranks := sketches[0].ranks
@@ -74,10 +87,15 @@ func AddAll(sketches []Distinct, groups, tokens []uint32) (grown int) {
 		}
 		return 0
 	}
-	if groups != nil && len(sketches) <= len(tokens) && !slices.ContainsFunc(sketches, func(d Distinct) bool { return d.ranks == nil }) {
-		for i, g := range groups[:len(tokens)] {
-			raise(sketches[g].ranks, Token(tokens[i]))
+	if groups == nil && sketches[0].cells != nil {
+		cells := sketches[0].cells
+		for _, token := range tokens {
+			count(cells, Token(token))
 		}
+		return 0
+	}
+	if groups != nil && len(sketches) <= len(tokens) && !slices.ContainsFunc(sketches, func(d Distinct) bool { return !d.hasRegisters() }) {
+		raiseAll(sketches, groups, tokens)
 		return 0
 	}
 	for ; len(tokens) > 0; tokens = tokens[min(len(tokens), batchRows):] {
@@ -90,22 +108,34 @@ func AddAll(sketches []Distinct, groups, tokens []uint32) (grown int) {
 	return grown
 }
 
+// raiseAll is for groups that have registers.
+func raiseAll(sketches []Distinct, groups, tokens []uint32) {
+	if len(tokens) == 0 || !sketches[0].Counted {
+		for i, g := range groups[:len(tokens)] {
+			raise(sketches[g].ranks, Token(tokens[i]))
+		}
+		return
+	}
+	for i, g := range groups[:len(tokens)] {
+		count(sketches[g].cells, Token(tokens[i]))
+	}
+}
+
 const batchRows = 256
 
 var allInFirst [batchRows]uint32
 
 // addBatch sorts its rows by what they take, since no branch on that could be predicted.
 func addBatch(sketches []Distinct, groups, tokens []uint32) (grown int) {
-	var large, small [batchRows]uint8
+	var small [batchRows]uint8
+	var largeGroups, largeTokens [batchRows]uint32
 	var nLarge, nSmall, nNew uint
 	for i, token := range tokens {
-		isLarge := oneIf(sketches[groups[i]].ranks != nil)
-		large[nLarge%batchRows], small[nSmall%batchRows] = uint8(i), uint8(i)
+		isLarge := oneIf(sketches[groups[i]].hasRegisters())
+		largeGroups[nLarge%batchRows], largeTokens[nLarge%batchRows], small[nSmall%batchRows] = groups[i], token, uint8(i)
 		nLarge, nSmall = nLarge+uint(isLarge), nSmall+uint(oneIf(token != 0)&^isLarge)
 	}
-	for _, i := range large[:nLarge] {
-		raise(sketches[groups[i]].ranks, Token(tokens[i]))
-	}
+	raiseAll(sketches, largeGroups[:nLarge], largeTokens[:nLarge])
 	for _, i := range small[:nSmall] {
 		small[nNew%batchRows] = i
 		nNew += uint(1 - countAgain(sketches[groups[i]].tokens, Token(tokens[i])))
@@ -147,6 +177,11 @@ func (d *Distinct) add(t tally) int {
 		raise(d.ranks, t.token)
 		return 0
 	}
+	if d.cells != nil {
+		c := &d.cells[t.token.register()]
+		*c = c.with(cellOf(t))
+		return 0
+	}
 	slot := d.find(t.token)
 	switch {
 	case slot != nil && slot.token != 0:
@@ -173,11 +208,11 @@ func (d *Distinct) find(token Token) *tally {
 func (d *Distinct) grow(toRegisters bool) int {
 	old, before := d.tokens, tallyBytes*len(d.tables)
 	if toRegisters {
-		*d = Distinct{ranks: new([registers]uint8)}
+		size := d.makeRegisters()
 		for _, t := range old {
-			raise(d.ranks, t.token)
+			d.add(t)
 		}
-		return registers - before
+		return size - before
 	}
 	// A table lies after its forerunners, so that Reset can keep them all.
 	n := max(4*len(old), 16)
@@ -191,14 +226,34 @@ func (d *Distinct) grow(toRegisters bool) int {
 	return tallyBytes*len(d.tables) - before
 }
 
+// makeRegisters leaves the sketch just empty ones, and returns their bytes.
+func (d *Distinct) makeRegisters() int {
+	*d = Distinct{Counted: d.Counted, count: maxTokens + 1}
+	if !d.Counted {
+		d.ranks = new([registers]uint8)
+		return registers
+	}
+	d.cells = spareCells.Get().(*[registers]cell)
+	clear(d.cells[:])
+	return 4 * registers
+}
+
+// allRanks needs registers.
+func (d *Distinct) allRanks() []uint8 {
+	if d.cells != nil {
+		return appendRanks(nil, d.cells)
+	}
+	return d.ranks[:]
+}
+
 // Estimate returns about how many distinct hashes were added. It uses Otmar
 // Ertl's improved raw estimator (2017), which needs no table of corrections.
 func (d *Distinct) Estimate() int64 {
-	if d.ranks == nil {
+	if !d.hasRegisters() {
 		return int64(d.count)
 	}
 	var withRank [1 << rankBits]int
-	for _, r := range d.ranks {
+	for _, r := range d.allRanks() {
 		withRank[r%(1<<rankBits)]++
 	}
 	// Ertl's term for full registers matters only near 2^64 values.
@@ -230,16 +285,27 @@ func sigma(x float64) float64 {
 
 // Append encodes the sketch.
 func (d *Distinct) Append(dst []byte) []byte {
-	if d.ranks != nil {
-		return append(wire.AppendUvarint(dst, maxTokens+1), d.ranks[:]...)
-	}
 	dst = wire.AppendUvarint(dst, d.count)
+	if d.ranks != nil {
+		return append(dst, d.ranks[:]...)
+	}
+	if d.cells != nil {
+		return appendRanks(dst, d.cells)
+	}
 	for _, t := range d.tokens {
 		if t.token != 0 {
 			dst = t.append(dst)
 		}
 	}
 	return dst
+}
+
+// AppendCounted is Append that keeps what a Counted sketch has besides.
+func (d *Distinct) AppendCounted(dst []byte) []byte {
+	if d.hasRegisters() {
+		return appendCells(wire.AppendUvarint(dst, d.count), d.cells)
+	}
+	return d.Append(dst)
 }
 
 func (t tally) append(dst []byte) []byte {
@@ -249,7 +315,12 @@ func (t tally) append(dst []byte) []byte {
 func readTally(r *wire.Reader) tally { return tally{Token(r.Uint32()), r.Uvarint32()} }
 
 // Merge adds a sketch that Append wrote, and returns by how many bytes d grew.
-func (d *Distinct) Merge(r *wire.Reader) (grown int) {
+func (d *Distinct) Merge(r *wire.Reader) int { return d.merge(r, false) }
+
+// MergeCounted is Merge for what AppendCounted wrote.
+func (d *Distinct) MergeCounted(r *wire.Reader) int { return d.merge(r, true) }
+
+func (d *Distinct) merge(r *wire.Reader, counted bool) (grown int) {
 	n := int(r.Uvarint32())
 	if n <= maxTokens {
 		for range n {
@@ -262,24 +333,30 @@ func (d *Distinct) Merge(r *wire.Reader) (grown int) {
 		}
 		return grown
 	}
-	other := r.Raw(registers)
-	if len(other) != registers {
+	other, ok := readCells(r, counted)
+	if !ok {
 		return 0
 	}
-	if d.ranks == nil {
+	if !d.hasRegisters() {
 		grown = d.grow(true)
+	}
+	if d.cells != nil {
+		if !other.mergeInto(d.cells) {
+			r.Fail()
+		}
+		return grown
 	}
 	// Eight registers at a time. Ranks are below 64, so a byte's top bit is free
 	// to catch the borrow that tells which is larger.
 	const tops = 0x8080808080808080
 	var seen uint64
 	for i := 0; i < registers; i += 8 {
-		a, b := binary.LittleEndian.Uint64(d.ranks[i:]), binary.LittleEndian.Uint64(other[i:])
+		a, b := binary.LittleEndian.Uint64(d.ranks[i:]), binary.LittleEndian.Uint64(other.ranks[i:])
 		keep := ((a | tops) - b) & tops >> 7 * 0xff
 		binary.LittleEndian.PutUint64(d.ranks[i:], a&keep|b&^keep)
 		seen |= b
 	}
-	if seen&(tops|tops>>1) != 0 {
+	if seen&aboveRanks != 0 {
 		r.Fail()
 	}
 	return grown

@@ -54,11 +54,11 @@ func (m *magnitudes) appendWithout(dst []byte, r *wire.Reader) []byte {
 	return append(dst, 0)
 }
 
-// SkipDistinct passes over a Distinct.
-func SkipDistinct(r *wire.Reader) {
+// SkipDistinct passes over a Distinct. counted says that AppendCounted wrote it.
+func SkipDistinct(r *wire.Reader, counted bool) {
 	n := r.Uvarint32()
 	if n > maxTokens {
-		r.Raw(registers)
+		readCells(r, counted)
 		return
 	}
 	for range n {
@@ -68,14 +68,13 @@ func SkipDistinct(r *wire.Reader) {
 
 // AppendWithout appends a sketch as it would be had d's hashes not gone into it,
 // which they must have, or reports that there is no telling.
-func (d *Distinct) AppendWithout(dst []byte, r *wire.Reader) (_ []byte, ok bool) {
+func (d *Distinct) AppendWithout(dst []byte, r *wire.Reader, counted bool) (_ []byte, ok bool) {
 	n := r.Uvarint32()
-	if d.ranks != nil {
+	if d.hasRegisters() {
 		return dst, false
 	}
 	if n > maxTokens {
-		ranks := r.Raw(registers)
-		return append(wire.AppendUvarint(dst, n), ranks...), d.leftNoMark(ranks)
+		return d.appendRegistersWithout(wire.AppendUvarint(dst, n), r, counted)
 	}
 	left := make([]tally, 0, n)
 	for range n {
@@ -97,16 +96,13 @@ func (d *Distinct) AppendWithout(dst []byte, r *wire.Reader) (_ []byte, ok bool)
 	return dst, true
 }
 
-func (d *Distinct) leftNoMark(ranks []byte) bool {
+func (d *Distinct) appendRegistersWithout(dst []byte, r *wire.Reader, counted bool) (_ []byte, ok bool) {
+	start, after := len(dst), *r
+	readCells(&after, counted)
+	dst = append(dst, r.Raw(r.Len()-after.Len())...)
+	left, ok := readCells(wire.NewReader(dst[start:]), counted)
 	for _, t := range d.tokens {
-		if t.token != 0 && uint8(t.token%(1<<rankBits)) >= ranks[t.token>>(tokenBits-indexBits)%registers] {
-			return false
-		}
+		ok = ok && (t.token == 0 || left.remove(t))
 	}
-	// The others must be enough to have made it turn to registers.
-	others := 0
-	for i := 0; i < len(ranks) && others <= maxTokens; i++ {
-		others += int(min(ranks[i], 1))
-	}
-	return d.count == 0 || others > maxTokens
+	return dst, ok && (d.count == 0 || left.showsManyTokens())
 }

@@ -42,6 +42,8 @@ type Plan struct {
 	Grouped bool
 	Keys    []*Expr
 	Aggs    []*Agg
+	// Counted has extremes and distinct counts keep what it takes to subtract rows from them. It changes no result, and no Fingerprint.
+	Counted bool
 	// BadKey, if set, refuses a statement that a client wrote. A scan for a composite statement
 	// may group by anything, just to count equal rows.
 	BadKey error

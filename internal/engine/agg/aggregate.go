@@ -78,13 +78,13 @@ func newUnweighted(env *Env, agg *sql.Agg) Aggregator {
 	case sql.AggSum, sql.AggAvg:
 		c = &summer{agg: agg, mean: agg.Func == sql.AggAvg}
 	case sql.AggMin:
-		c = &extreme{side: -1, warn: agg.Warn}
+		c = newExtreme(env, agg, -1)
 		time, sign := agg.FirstByTime()
 		if time != nil {
 			return &firstByTime{feeder: newFeeder(c, agg), timeSlot: time.Slots, sign: sign}
 		}
 	case sql.AggMax:
-		c = &extreme{side: 1, warn: agg.Warn}
+		c = newExtreme(env, agg, 1)
 	case sql.AggPercentileDisc, sql.AggPercentileCont:
 		c = newPercentile(env, agg)
 		if isScaled(agg.Arg) && agg.Weight == nil && agg.Of == 0 {
@@ -302,13 +302,27 @@ type extreme struct {
 	threshold []float64
 	// mixed is set for a group that has had values of several types. Its result raises warn.
 	mixed []bool
-	// hadTimes is set once any group may have a time for its best, and hadOthers once any has had what is no number.
+	// hadTimes is set once any group may have a time for its best, and hadOthers once any has had what is no number of a column.
 	hadTimes, hadOthers bool
 	warn                sql.Warnings
+
+	// ties is at most how many rows have each group's best, if counted is set. It is exact while it is below
+	// enoughTies, unless merged is set. Until then the threshold lets such rows pass.
+	ties            []uint64
+	counted, merged bool
+}
+
+const enoughTies = 1 << 10
+
+func newExtreme(env *Env, agg *sql.Agg, side int) *extreme {
+	return &extreme{side: side, warn: agg.Warn, counted: env.Plan.Counted}
 }
 
 func (a *extreme) Grow(n int) {
 	a.best, a.mixed = Extend(a.best, n), Extend(a.mixed, n)
+	if a.counted {
+		a.ties = Extend(a.ties, n)
+	}
 	for len(a.threshold) < n {
 		a.threshold = append(a.threshold, math.Inf(-1))
 	}
@@ -317,28 +331,57 @@ func (a *extreme) Grow(n int) {
 func (a *extreme) Reset() {
 	clear(a.best)
 	a.best, a.threshold, a.mixed, a.textBytes = a.best[:0], a.threshold[:0], a.mixed[:0], 0
+	a.ties, a.merged = a.ties[:0], false
 }
 
-func (a *extreme) Size() int { return len(a.best)*(value.Null.Size()+9) + a.textBytes }
+func (a *extreme) Size() int { return len(a.best)*(value.Null.Size()+9) + 8*len(a.ties) + a.textBytes }
 
 func (a *extreme) addValue(g uint32, v value.Value) bool {
-	best := &a.best[g]
+	a.addRows(g, v, 1)
+	return true
+}
+
+func (a *extreme) wantsTies(g uint32) bool { return a.counted && a.ties[g] < enoughTies }
+
+// tiesOf is for a group that has a best.
+func (a *extreme) tiesOf(g uint32) uint64 {
+	if a.counted {
+		return a.ties[g]
+	}
+	return 1
+}
+
+// addRows takes a value that so many have.
+func (a *extreme) addRows(g uint32, v value.Value, rows uint64) {
+	best, order := &a.best[g], a.side
 	a.hadOthers = a.hadOthers || !v.IsNumber()
 	if !best.IsNull() && v.Type() != best.Type() {
 		a.mixed[g] = true
 	}
-	if !best.IsNull() && value.OrderForms(v, *best) != a.side {
-		return true
+	if !best.IsNull() {
+		order = value.OrderForms(v, *best)
 	}
-	a.textBytes += v.Size() - best.Size()
-	*best, a.hadTimes = Detach(v), a.hadTimes || v.Kind() == value.KindTime
+	switch {
+	case order == a.side:
+		a.textBytes += v.Size() - best.Size()
+		*best, a.hadTimes = Detach(v), a.hadTimes || v.Kind() == value.KindTime
+	case order == 0 && a.counted:
+		rows += a.ties[g]
+	default:
+		return
+	}
+	if a.counted {
+		a.ties[g] = rows
+	}
 	if v.IsNumber() || v.Kind() == value.KindTime {
 		a.threshold[g] = v.Float() * float64(a.side)
-		if math.Abs(a.threshold[g]) >= 1<<53 { // Different integers can have this float.
+		// Different integers can have a large float, and a column's number may be a better form of a computed one.
+		computed := v.IsNumber() && math.Abs(v.Float()) < 1<<53 && v != value.Float(v.Float())
+		a.hadOthers = a.hadOthers || computed
+		if math.Abs(a.threshold[g]) >= 1<<53 || computed || a.wantsTies(g) {
 			a.threshold[g] = math.Nextafter(a.threshold[g], math.Inf(-1))
 		}
 	}
-	return true
 }
 
 func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32) bool {
@@ -350,7 +393,12 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 		return true
 	}
 	if g, sole := s.SoleGroup(groups); sole && l.Column.Floats == nil {
-		return a.addValue(g, vector.ValueOfCode(l.Column, vector.BestCode(l, a.side)))
+		code, rows := vector.BestCode(l, a.side), 1
+		if a.counted {
+			rows = len(placesOfCodes(s, l, vector.OneCode(code)))
+		}
+		a.addRows(g, vector.ValueOfCode(l.Column, code), uint64(rows))
+		return true
 	}
 	side, ofTimes := float64(a.side), l.Column.Kind == block.Time
 	if c := l.Column; groups != nil && !ofTimes && !a.hadTimes && c.Floats == nil {
@@ -370,6 +418,12 @@ func (a *extreme) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 	return true
 }
 
+// placesOfCodes returns those in l.At whose codes are in a range.
+func placesOfCodes(s *vector.Scanner, l vector.Located, codes vector.CodeRange) vector.Selection {
+	l.Rows = vector.AllRows[:len(l.At)]
+	return s.KeepCodes(l, codes)
+}
+
 // withoutLosers drops the numbers that would be no group's best. Among few groups that is soon nearly all, and takes one test of their codes.
 func (a *extreme) withoutLosers(s *vector.Scanner, l vector.Located, groups []uint32) (vector.Located, []uint32) {
 	const leastRows = 256
@@ -384,7 +438,7 @@ func (a *extreme) withoutLosers(s *vector.Scanner, l vector.Located, groups []ui
 	if math.IsInf(weakest, 0) {
 		return l, groups
 	}
-	places := s.KeepCodes(vector.Located{Column: c, Rows: vector.AllRows[:len(l.At)], At: l.At, First: l.First}, vector.CodesBeyond(c, weakest*float64(a.side), a.side))
+	places := placesOfCodes(s, l, vector.CodesBeyond(c, weakest*float64(a.side), a.side))
 	if len(places) > len(l.At)/4 {
 		return l, groups
 	}
@@ -415,7 +469,7 @@ func (a *extreme) addDigits(digits []int64, groups []uint32, l vector.Located) {
 		g, v := groups[i], vector.ValueOfCode(l.Column, uint64(digits[i]-l.Column.Base))
 		switch x := v.Float() * float64(a.side); {
 		case x <= a.threshold[g]:
-		case a.hadOthers || math.Abs(x) >= 1<<52:
+		case a.hadOthers || a.counted || math.Abs(x) >= 1<<52:
 			a.addValue(g, v)
 		default: // A number whose float is better is better.
 			a.textBytes += v.Size() - a.best[g].Size()
@@ -464,17 +518,30 @@ func (a *extreme) contenders(s *vector.Scanner, formula *sql.Expr, rows vector.S
 func (a *extreme) Append(dst []byte, how Encoding) []byte {
 	for g := range how.Groups(len(a.best)) {
 		dst = wire.AppendBool(value.AppendBinary(dst, a.best[g]), a.mixed[g])
+		if how.Counted {
+			dst = wire.AppendUvarint(dst, a.ties[g])
+		}
 	}
 	return dst
 }
 
 func (a *extreme) Merge(in *Input, ids []uint32) {
 	for _, g := range ids {
-		if v := in.value(); !v.IsNull() {
-			a.addValue(g, v)
+		best, mixed, ties := readExtreme(in)
+		if !best.IsNull() {
+			a.addRows(g, best, ties)
 		}
-		a.mixed[g] = in.Bool() || a.mixed[g]
+		a.mixed[g] = a.mixed[g] || mixed
 	}
+	a.merged = true
+}
+
+func readExtreme(in *Input) (best value.Value, mixed bool, ties uint64) {
+	best, mixed, ties = in.value(), in.Bool(), 1
+	if in.Counted {
+		ties = in.Uvarint()
+	}
+	return best, mixed, ties
 }
 
 func (a *extreme) Result(g uint32, w *sql.Warnings) (value.Value, error) {

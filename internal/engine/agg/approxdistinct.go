@@ -24,7 +24,13 @@ func newApproxDistinct(env *Env, agg *sql.Agg) *approxDistinct {
 	return &approxDistinct{env: env, arg: []*sql.Expr{agg.Arg}, memo: vector.NewMemo(agg.Arg)}
 }
 
-func (d *approxDistinct) Grow(n int) { d.sketches = extendEmptied(d.sketches, n) }
+func (d *approxDistinct) Grow(n int) {
+	from := len(d.sketches)
+	d.sketches = extendEmptied(d.sketches, n)
+	for i := from; i < n; i++ {
+		d.sketches[i].Counted = d.env.Plan.Counted
+	}
+}
 
 func (d *approxDistinct) Bind() { d.memo.Forget() }
 
@@ -41,14 +47,25 @@ func (d *approxDistinct) Size() int {
 
 func (d *approxDistinct) Append(dst []byte, how Encoding) []byte {
 	for i := range how.Groups(len(d.sketches)) {
-		dst = d.sketches[i].Append(dst)
+		dst = appendSketch(dst, &d.sketches[i], &how)
 	}
 	return dst
 }
 
+func appendSketch(dst []byte, d *sketch.Distinct, how *Encoding) []byte {
+	if how.Counted {
+		return d.AppendCounted(dst)
+	}
+	return d.Append(dst)
+}
+
 func (d *approxDistinct) Merge(in *Input, ids []uint32) {
 	for i, g := range ids {
-		d.bytes += d.sketches[g].Merge(&in.Reader)
+		if in.Counted {
+			d.bytes += d.sketches[g].MergeCounted(&in.Reader)
+		} else {
+			d.bytes += d.sketches[g].Merge(&in.Reader)
+		}
 		if i%vector.BatchKeys == vector.BatchKeys-1 && !d.env.Charge(0) {
 			return
 		}

@@ -114,10 +114,17 @@ func (a *summer) SubtractFrom(c *Cut) bool {
 }
 
 func (a *extreme) SubtractFrom(c *Cut) bool {
-	return c.States(func(*wire.Reader) { c.value(); c.Bool() }, func(g uint32) bool {
-		best, mixed := c.value(), c.Bool()
+	return c.States(func(*wire.Reader) { readExtreme(&c.Input) }, func(g uint32) bool {
+		best, mixed, ties := readExtreme(&c.Input)
+		stays := a.best[g].IsNull() || !mixed && value.OrderForms(best, a.best[g]) == a.side
+		if !stays && !mixed && a.wantsTies(g) && !a.merged && a.ties[g] < ties {
+			stays, ties = true, ties-a.ties[g]
+		}
 		c.Out = wire.AppendBool(value.AppendBinary(c.Out, best), mixed)
-		return a.best[g].IsNull() || !mixed && value.OrderForms(best, a.best[g]) == a.side
+		if c.Counted {
+			c.Out = wire.AppendUvarint(c.Out, ties)
+		}
+		return stays
 	})
 }
 
@@ -143,8 +150,8 @@ func (a *approxPercentile) SubtractFrom(c *Cut) bool {
 }
 
 func (d *approxDistinct) SubtractFrom(c *Cut) bool {
-	return c.States(sketch.SkipDistinct, func(g uint32) (ok bool) {
-		c.Out, ok = d.sketches[g].AppendWithout(c.Out, &c.Reader)
+	return c.States(func(r *wire.Reader) { sketch.SkipDistinct(r, c.Counted) }, func(g uint32) (ok bool) {
+		c.Out, ok = d.sketches[g].AppendWithout(c.Out, &c.Reader, c.Counted)
 		return ok
 	})
 }
@@ -152,37 +159,48 @@ func (d *approxDistinct) SubtractFrom(c *Cut) bool {
 func (d *distinct) SubtractFrom(c *Cut) bool {
 	t, head := &d.values, len(c.Out)
 	n := c.Count(1)
-	values, places := c.Reader, slices.Repeat([]uint32{dict.NotFound}, t.Own.Len())
-	t.Match(c, n, func(place int, ref uint32) { places[ref] = uint32(place) })
+	values, places, refs := c.Reader, slices.Repeat([]uint32{dict.NotFound}, t.Own.Len()), slices.Repeat([]uint32{dict.NotFound}, n)
+	t.Match(c, n, func(place int, ref uint32) { places[ref], refs[place] = uint32(place), ref })
 	skip := func(r *wire.Reader) {
 		exact.SkipSet(r)
 		if t.Dictionary != nil {
 			exact.SkipSet(r)
 		}
 	}
-	erased := d.erasedBy(c)
-	ok := c.States(skip, func(g uint32) bool {
-		d.ids = d.own.AppendIDs(d.ids[:0], g)
-		for i, ref := range d.ids {
-			d.ids[i] = places[ref]
-			if d.ids[i] == dict.NotFound || !erased(ref) {
-				return false
-			}
-		}
-		slices.Sort(d.ids)
-		c.Out = exact.AppendSetWithout(c.Out, &c.Reader, d.ids)
-		if t.Dictionary == nil {
-			return true
-		}
-		d.ids = d.shared.AppendIDs(d.ids[:0], g)
-		slices.Sort(d.ids)
-		c.Out = exact.AppendSetWithout(c.Out, &c.Reader, d.ids)
-		return !slices.ContainsFunc(d.ids, func(id uint32) bool { return !erased(id | dict.SharedRef) })
-	})
-	if ok {
-		c.Out = slices.Insert(c.Out, head, d.valuesInUse(values, n, c.Out[head:])...)
+	after := c.Input
+	for range c.Groups {
+		skip(&after.Reader)
 	}
-	return ok
+	counts, staying, counted := d.counts.subtractFrom(readCounts(&after), encodedSets{c.Reader, c.Groups, t.Dictionary != nil}, c.Losses, refs)
+	erased, sure := d.erasedBy(c), true
+	// cut appends a set without those values of group g that lose their last row. Its refs start at first.
+	cut := func(sets *exact.Sets, g, first uint32) {
+		d.ids = slices.DeleteFunc(sets.AppendIDs(d.ids[:0], g), func(id uint32) bool {
+			sure = sure && (counted || erased(first+id))
+			return staying.Times(pairOf(g, first+id)) > 0
+		})
+		for i := 0; i < len(d.ids) && first == 0; i++ {
+			d.ids[i] = places[d.ids[i]]
+			sure = sure && d.ids[i] != dict.NotFound
+		}
+		slices.Sort(d.ids)
+		c.Out = exact.AppendSetWithout(c.Out, &c.Reader, d.ids)
+	}
+	ok := c.States(skip, func(g uint32) bool {
+		cut(&d.own, g, 0)
+		if t.Dictionary != nil {
+			cut(&d.shared, g, dict.SharedRef)
+		}
+		return sure
+	})
+	if !ok {
+		return false
+	}
+	c.Reader, c.Out = after.Reader, slices.Insert(c.Out, head, d.valuesInUse(values, n, c.Out[head:])...)
+	if c.Counted {
+		c.Out = wire.AppendBytes(c.Out, counts)
+	}
+	return true
 }
 
 // erasedBy returns a test of whether the deletes leave no row with a ref's value.

@@ -18,6 +18,7 @@ type distinct struct {
 	values Interner
 	// own and shared hold the two kinds of ref.
 	own, shared exact.Sets
+	counts      valueCounts
 	theirs      theirs
 	place       int // among the plan's aggregates
 	groups      int
@@ -27,12 +28,13 @@ type distinct struct {
 func newDistinct(env *Env, agg *sql.Agg) *distinct {
 	d := &distinct{values: NewInterner(env, agg.Arg), place: slices.Index(env.Plan.Aggs, agg)}
 	d.values.distinct = true
+	d.counts.restart(env.Plan.Counted)
 	return d
 }
 
 func (d *distinct) Bind() { d.values.Bind() }
 func (d *distinct) Size() int {
-	return d.values.Size() + d.own.Size() + d.shared.Size() + d.theirs.Size()
+	return d.values.Size() + d.own.Size() + d.shared.Size() + d.counts.Size() + d.theirs.Size()
 }
 
 func (d *distinct) Grow(n int) {
@@ -47,12 +49,13 @@ func (d *distinct) Reset() {
 	d.values.Reset()
 	d.own.Reset()
 	d.shared.Reset()
+	d.counts.restart(d.values.env.Plan.Counted)
 	d.theirs = theirs{}
 }
 
 func (d *distinct) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector.PerRow) {
 	if c := d.values.notedColumn(s); c != nil && c.Present == nil && d.values.numbered(c) {
-		addIDs(s, &d.shared, rows, groupOf, s.NarrowCodes(s.Locate(c, rows)))
+		d.addIDs(s, dict.SharedRef, rows, groupOf, s.NarrowCodes(s.Locate(c, rows)))
 		return
 	}
 	refOf := &s.ClassOf
@@ -66,39 +69,89 @@ func (d *distinct) Add(s *vector.Scanner, rows vector.Selection, groupOf *vector
 	}
 	switch {
 	case some < dict.SharedRef:
-		addIDs(s, &d.own, rows, groupOf, ids)
+		d.addIDs(s, 0, rows, groupOf, ids)
 	case all != 0 && some < dict.NoRef:
-		addIDs(s, &d.shared, rows, groupOf, ids)
+		d.addIDs(s, dict.SharedRef, rows, groupOf, ids)
 	default:
-		addRefsFrom(s, &d.own, 0, rows, groupOf)
-		addRefsFrom(s, &d.shared, dict.SharedRef, rows, groupOf)
+		d.addRefsFrom(s, 0, rows, groupOf)
+		d.addRefsFrom(s, dict.SharedRef, rows, groupOf)
 	}
 }
 
-func addIDs(s *vector.Scanner, sets *exact.Sets, rows vector.Selection, groupOf *vector.PerRow, ids []uint32) {
-	if groupOf != nil && s.OneGroup {
+// addIDs adds the rows' refs, which are first more than ids.
+func (d *distinct) addIDs(s *vector.Scanner, first uint32, rows vector.Selection, groupOf *vector.PerRow, ids []uint32) {
+	sets := &d.own
+	if first == dict.SharedRef {
+		sets = &d.shared
+	}
+	switch {
+	case len(rows) == 0:
+	case groupOf != nil && s.OneGroup:
 		sets.AddTo(groupOf[rows[0]], ids)
-	} else {
-		sets.AddAll(s.GroupsOf(groupOf, rows), ids)
+		d.counts.addRows(nil, groupOf[rows[0]], first, ids)
+	default:
+		groups := s.GroupsOf(groupOf, rows)
+		sets.AddAll(groups, ids)
+		d.counts.addRows(groups, 0, first, ids)
 	}
 }
 
-// addRefsFrom adds to sets those refs in s.ClassOf that are of the kind that starts at first.
-func addRefsFrom(s *vector.Scanner, sets *exact.Sets, first uint32, rows vector.Selection, groupOf *vector.PerRow) {
+// addRefsFrom adds those refs in s.ClassOf that are of the kind that starts at first.
+func (d *distinct) addRefsFrom(s *vector.Scanner, first uint32, rows vector.Selection, groupOf *vector.PerRow) {
 	kept, n := s.Buffer(), 0
 	for _, r := range rows {
 		id := s.ClassOf[r%vector.ChunkRows] - first
 		kept[n%vector.ChunkRows], s.Present[n%vector.ChunkRows] = r, id
 		n += vector.OneIf(id < dict.NoRef-dict.SharedRef)
 	}
-	sets.AddAll(s.GroupsOf(groupOf, kept[:n]), s.Present[:n])
+	d.addIDs(s, first, kept[:n], groupOf, s.Present[:n])
 }
 
 func (d *distinct) Append(dst []byte, how Encoding) []byte {
 	if how.Numbered {
 		return d.appendNumbered(dst, how)
 	}
-	return d.appendOwn(dst, how)
+	start := len(dst)
+	dst = d.appendOwn(dst, how)
+	if how.Counted {
+		return d.appendCounts(dst, wire.NewReader(dst[start:]), how)
+	}
+	return dst
+}
+
+// appendCounts is given what appendOwn has just written.
+func (d *distinct) appendCounts(dst []byte, written *wire.Reader, how Encoding) []byte {
+	if !d.counts.whole {
+		return wire.AppendBytes(dst, nil)
+	}
+	values := written.Count(1)
+	for range values {
+		written.Bytes()
+	}
+	d.refs = d.refs[:0]
+	if d.values.Dictionary != nil && !how.Shared {
+		d.listSpelledOut()
+	}
+	return d.counts.append(dst, encodedSets{*written, d.groups, d.values.Dictionary != nil && how.Shared}, d.refs)
+}
+
+// listSpelledOut appends to d.refs that of each value which appendSpelledOut writes.
+func (d *distinct) listSpelledOut() {
+	used, gaps := d.spelling()
+	for ref := range uint32(d.values.Own.Len()) {
+		d.refs = append(d.refs, ref)
+	}
+	for id := range uint32(64 * len(used)) {
+		if gaps || used[id/64]>>(id%64)%2 == 1 {
+			d.refs = append(d.refs, dict.SharedRef+id)
+		}
+	}
+}
+
+// spelling returns which of the dictionary's values are used, and whether to leave gaps for the others. That can cost less than renumbering the sets.
+func (d *distinct) spelling() (used []uint64, gaps bool) {
+	used, held := d.shared.Union()
+	return used, d.values.Own.Len() == 0 && held > 2*64*len(used)
 }
 
 func (d *distinct) appendOwn(dst []byte, how Encoding) []byte {
@@ -117,11 +170,10 @@ func (d *distinct) appendOwn(dst []byte, how Encoding) []byte {
 
 // appendSpelledOut writes what a partial without a dictionary can read.
 func (d *distinct) appendSpelledOut(dst []byte) []byte {
-	used, held := d.shared.Union()
-	if d.values.Own.Len() > 0 || held <= 2*64*len(used) {
+	used, gaps := d.spelling()
+	if !gaps {
 		return d.appendRenumbered(dst, used)
 	}
-	// Renumbering the sets would cost more than leaving gaps among the values.
 	dst = d.appendValues(dst, used, true)
 	for g := range uint32(d.groups) {
 		dst = d.shared.Append(dst, g)
@@ -167,17 +219,20 @@ func (d *distinct) appendRenumbered(dst []byte, used []uint64) []byte {
 
 func (d *distinct) Merge(in *Input, groups []uint32) {
 	d.refs = d.values.Merge(in, d.refs)
+	sets := encodedSets{in.Reader, len(groups), in.Shared && d.values.Dictionary != nil}
 	for i, g := range groups {
 		d.ids = exact.ReadSet(d.ids[:0], &in.Reader, len(d.refs))
 		d.addRefs(g, d.ids)
-		if in.Shared && d.values.Dictionary != nil {
+		if sets.withShared {
 			d.shared.Merge(g, &in.Reader)
 		}
 		if (i%vector.BatchKeys == vector.BatchKeys-1 || len(d.ids) > vector.ChunkRows) && !d.values.env.Charge(0) {
 			return
 		}
 	}
+	d.counts.merge(in, sets, groups, d.refs)
 	if in.Numbered {
+		d.counts.giveUp()
 		d.mergeNumbered(in, groups)
 	}
 }

@@ -29,6 +29,8 @@ type Encoding struct {
 	Whole  map[uint32]bool
 	// Numbered adds sets in another node's numbers.
 	Numbered bool
+	// Counted adds what the states of a Counted plan have besides.
+	Counted bool
 	// Spread, if set, calls work for each number below n, perhaps side by side.
 	Spread func(n int, work func(i int))
 }
@@ -56,8 +58,8 @@ type Input struct {
 	wire.Reader
 	// Trusted bytes came from Encode in this process. Others are also put
 	// through the checks that cost more than merging does.
-	Trusted                  bool
-	Shared, Pruned, Numbered bool // as in encoding
+	Trusted                           bool
+	Shared, Pruned, Numbered, Counted bool // as in encoding
 	// From has the bags that were left out, if they were.
 	From *Env
 }

@@ -56,21 +56,21 @@ func floatOf(n exact.Number) float64 {
 
 type distinctEstimate struct{ *distinct }
 
-func (d distinctEstimate) Append(dst []byte, _ Encoding) []byte {
+func (d distinctEstimate) Append(dst []byte, how Encoding) []byte {
 	const hashedShare = 256
-	var one sketch.Distinct
+	one := sketch.Distinct{Counted: how.Counted}
 	add := func(sets *exact.Sets, g, firstRef uint32) {
 		d.ids = sets.AppendIDs(d.ids[:0], g)
 		// Hashing a whole dictionary pays if it is done once for all panes and groups.
 		if firstRef == dict.SharedRef && len(d.ids) >= d.values.Dictionary.Len()/hashedShare {
 			tokens := d.values.Dictionary.Hashes(tokenOf)
 			for _, id := range d.ids {
-				one.AddUncounted(sketch.Token(tokens[id]))
+				one.AddTimes(sketch.Token(tokens[id]), d.counts.of(g, firstRef+id))
 			}
 			return
 		}
 		for _, id := range d.ids {
-			one.AddUncounted(sketch.Token(tokenOf(d.values.Key(firstRef + id))))
+			one.AddTimes(sketch.Token(tokenOf(d.values.Key(firstRef+id))), d.counts.of(g, firstRef+id))
 		}
 	}
 	for g := range uint32(d.groups) {
@@ -78,7 +78,7 @@ func (d distinctEstimate) Append(dst []byte, _ Encoding) []byte {
 		if d.values.Dictionary != nil {
 			add(&d.shared, g, dict.SharedRef)
 		}
-		dst = one.Append(dst)
+		dst = appendSketch(dst, &one, &how)
 		one.Reset()
 	}
 	return dst

@@ -17,9 +17,10 @@ func AddStates(a, other Aggregator, to, from []uint32) {
 		theirs := stateOf(other).(*extreme)
 		for i, g := range to {
 			if theirs.threshold[from[i]] >= a.threshold[g] && !theirs.best[from[i]].IsNull() {
-				a.addValue(g, theirs.best[from[i]])
+				a.addRows(g, theirs.best[from[i]], theirs.tiesOf(from[i]))
 			}
 		}
+		a.merged = true
 	default:
 		panic("engine: the aggregate's states can't be added")
 	}

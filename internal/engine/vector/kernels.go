@@ -75,6 +75,9 @@ func CodesBeyond(c *block.Column, x float64, side int) CodeRange {
 	return codesOfInts(c, math.MinInt64, int64(x)+2)
 }
 
+// OneCode returns the range of just that.
+func OneCode(code uint64) CodeRange { return CodeRange{lo: code, hi: code} }
+
 // intsBetween returns bounds that are integers or times as inclusive ones.
 func intsBetween(lower, upper Bound) (lo, hi int64, ok bool) {
 	end := func(b Bound, open, side int64) (int64, bool) {

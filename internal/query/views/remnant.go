@@ -53,7 +53,7 @@ func (s *step) noteRemnant(p *pass, n *need, result *fragment) {
 	for _, part := range p.parts {
 		r.blocks = append(r.blocks, part.Block.ID)
 	}
-	if r.size() > s.sizes.seriesOf(n.reach).maxBytes(p.rows()) {
+	if r.size() > s.sizes.seriesOf(n.reach).maxBytes(n.plan, p.rows()) {
 		s.markUnusable(unusableKey{dataset: s.set.dataset, result: n.result.key}, unsavedFor)
 	} else {
 		s.remnants[remnantKey{in.Shard, n.plan.Fingerprint, p.panes[0].times.Min}] = r

@@ -452,7 +452,7 @@ func (r *reading) repairPanes(ctx context.Context, job *scan.Job, z *sizes) erro
 	if err := slot.Acquire(ctx); err != nil {
 		return err
 	}
-	shared := r.contents.shared.For(job.Plan)
+	shared := r.contents.shared.For(engine.Counted(job.Plan))
 	sum := shared.NewPartial(job.Memory)
 	defer sum.Release()
 	var panes []*pane

@@ -38,12 +38,16 @@ type series struct {
 
 // maxBytes bounds the results over so many rows that are worth saving. One of 8 bytes a row is no quicker to read than its blocks, but may
 // shrink as buckets are merged. One that stays as it is must be several times quicker, since making it takes a scan too.
-func (s *series) maxBytes(rows int64) int64 {
+func (s *series) maxBytes(plan *sql.Plan, rows int64) int64 {
 	const alwaysWorthSaving = 64 << 10
+	most := max(8*rows, alwaysWorthSaving)
 	if s.mergeFrom == 0 {
-		return max(2*rows, alwaysWorthSaving)
+		most = max(2*rows, alwaysWorthSaving)
 	}
-	return max(8*rows, alwaysWorthSaving)
+	if slices.ContainsFunc(plan.Aggs, func(a *sql.Agg) bool { return a.Func == sql.AggApproxCountDistinct }) {
+		return 2 * most // Half of a sketch is its notes, which are quick to read.
+	}
+	return most
 }
 
 // seriesOf returns nil for a window that is too short to be worth saving.

@@ -298,7 +298,7 @@ func (k *sliceMaker) endBucket(ctx context.Context, r *savedResult, reader *slic
 	}
 	partial, err := r.sink.sum.Append(nil, engine.Ask{})
 	r.buckets, r.bytes = append(r.buckets, bucket{start, partial}), r.bytes+int64(len(partial))
-	if r.bytes > r.series.maxBytes(k.rows) {
+	if r.bytes > r.series.maxBytes(r.plan, k.rows) {
 		return errResultTooLarge
 	}
 	return cmp.Or(err, r.memory.Grow(int64(cap(partial))))

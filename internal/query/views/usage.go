@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -60,7 +61,7 @@ func (set *viewSet) setPlan(v *view, plan *sql.Plan) bool {
 		if more := planSize(plan) - planSize(v.plan); more != 0 {
 			m.charge(set.dataset.Tenant, more)
 		}
-		v.plan = plan
+		v.plan = engine.Counted(plan)
 		return true
 	}
 	set.deactivate(v)
