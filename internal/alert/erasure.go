@@ -339,7 +339,7 @@ func (s *schedule) datasets() []string {
 	s.findDatasets.Do(func() {
 		statement, err := parse.Query(s.sql)
 		if err == nil {
-			s.tableNames = statement.TableNames()
+			s.tableNames = statement.TableNames
 		}
 	})
 	return s.tableNames

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // Limits on what a statement may expand to. A WITH query is bound again at each
@@ -23,13 +24,20 @@ const (
 // About how much memory a node of a bound expression takes, and a variable with its share of the operators.
 const nodeBytes, variableBytes = 160, 2 << 10
 
-// binder resolves a statement's names, and checks its types.
+// binder gives a statement's names their variables, and checks its types.
 type binder struct {
 	*execution
 	planning  *sql.Meter
 	compiler  *bind.RowCompiler
 	variables []*variable
 	datasets  map[string]bool // that the statement mentions
+	// names is the statement whose tree is being bound, which may be a system function's.
+	names *parse.Statement
+	// These say what its parts are bound to. Each mention of a WITH query binds that one's anew.
+	// A scope is deleted when it ends, since all together could take far more memory than has been charged.
+	visible    map[*parse.Scope]namespace
+	recursions map[*pg.CommonTableExpr]*recursion
+	subqueries map[*pg.SubLink]*subquery
 	// inferred is set while the types of parameters are being inferred.
 	inferred  []sql.Param
 	oidParams []int // the n of each $n::oid
@@ -50,10 +58,10 @@ type binder struct {
 }
 
 func newBinder(x *execution) *binder {
-	b := &binder{execution: x, datasets: map[string]bool{}, ownColumns: map[*pg.Node]int{}}
+	b := &binder{execution: x, datasets: map[string]bool{}, ownColumns: map[*pg.Node]int{}, names: x.Statement, recursions: map[*pg.CommonTableExpr]*recursion{},
+		visible: map[*parse.Scope]namespace{}, subqueries: map[*pg.SubLink]*subquery{}}
 	b.planning = sql.NewPlanningMeter(x.ctx, x.reserve)
-	b.compiler = bind.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot })
-	b.compiler.LearnTypesFrom(b.typeForLiteral)
+	b.compiler = bind.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot }, b.typeForLiteral)
 	return b
 }
 
@@ -68,7 +76,7 @@ func (b *binder) spend(steps int) {
 func (b *binder) identifier(parsed string) string { return b.Statement.Identifier(parsed) }
 
 func (b *binder) statement() *query {
-	q := b.query(b.Statement.Tree, nil)
+	q := b.query(b.Statement.Tree)
 	if len(q.columns) > bind.MaxColumns {
 		refuse("a result may have at most %d columns", bind.MaxColumns)
 	}
@@ -181,7 +189,7 @@ type selection struct {
 	tree *pg.SelectStmt
 	q    *query
 	// scope has the columns of FROM.
-	scope *scope
+	scope *parse.Scope
 	// targets is the select list. Until finish, it is over the columns of FROM.
 	targets []entry
 	// aliasKeys are the targets that GROUP BY has found by their names.
@@ -192,8 +200,8 @@ type selection struct {
 	known map[string]*variable
 }
 
-func (b *binder) query(tree *pg.SelectStmt, outer *scope) *query {
-	return b.begin(tree, outer).finish()
+func (b *binder) query(tree *pg.SelectStmt) *query {
+	return b.begin(tree, b.names.Scope(tree)).finish()
 }
 
 // countItem counts a SELECT or an item of FROM.
@@ -205,7 +213,7 @@ func (b *binder) countItem() {
 }
 
 // begin binds WITH, FROM, WHERE and the select list.
-func (b *binder) begin(tree *pg.SelectStmt, outer *scope) *selection {
+func (b *binder) begin(tree *pg.SelectStmt, sc *parse.Scope) *selection {
 	b.countItem()
 	switch {
 	case tree.IntoClause != nil:
@@ -217,19 +225,19 @@ func (b *binder) begin(tree *pg.SelectStmt, outer *scope) *selection {
 	}
 	defer func(before bool) { b.underGroupingSets = before }(b.underGroupingSets)
 	b.underGroupingSets = slices.ContainsFunc(tree.GroupClause, func(n *pg.Node) bool { return n.GetGroupingSet() != nil })
-	outer = b.with(tree.WithClause, outer)
-	s := &selection{binder: b, tree: tree, q: &query{from: &joinSet{}}, scope: &scope{parent: outer}, known: map[string]*variable{}}
+	b.checkWith(tree.WithClause)
+	s := &selection{binder: b, tree: tree, q: &query{from: &joinSet{}}, scope: sc, known: map[string]*variable{}}
 	switch {
 	case tree.Op != pg.SetOperation_SETOP_NONE:
-		s.selectAll(b.combine(tree, b.query(tree.Larg, outer), b.query(tree.Rarg, outer)))
+		s.selectAll(b.combine(tree, b.query(tree.Larg), b.query(tree.Rarg)))
 	case tree.ValuesLists != nil:
-		s.selectAll(b.values(tree.ValuesLists, outer))
+		s.selectAll(b.values(tree.ValuesLists, sc.Parent))
 	default:
-		for _, item := range tree.FromClause {
-			set, names := b.fromItem(item, s.scope, false)
+		for _, item := range sc.Items() {
+			set, _ := b.fromItem(item, false)
 			s.q.from.absorb(set)
-			s.scope.namespace = s.scope.plus(names)
-			b.checkWidth(s.scope.entries)
+			b.checkWidth(b.visible[item.After].entries)
+			delete(b.visible, item.After.Before)
 		}
 		s.q.from.conditions = append(s.q.from.conditions, clause{binder: b, scope: s.scope, name: "WHERE"}.condition(tree.WhereClause)...)
 		s.selectList()
@@ -237,9 +245,9 @@ func (b *binder) begin(tree *pg.SelectStmt, outer *scope) *selection {
 	return s
 }
 
-func (b *binder) with(with *pg.WithClause, sc *scope) *scope {
+func (b *binder) checkWith(with *pg.WithClause) {
 	var names []string
-	for i, node := range with.GetCtes() {
+	for _, node := range with.GetCtes() {
 		cte := node.GetCommonTableExpr()
 		switch {
 		case cte.Ctequery.GetSelectStmt() == nil:
@@ -248,14 +256,12 @@ func (b *binder) with(with *pg.WithClause, sc *scope) *scope {
 			refuse("WITH names %q more than once", b.identifier(cte.Ctename))
 		}
 		names = append(names, cte.Ctename)
-		sc = &scope{parent: sc, cte: cte, recursive: with.Recursive, later: with.Ctes[i+1:]}
 	}
-	return sc
 }
 
 // selectAll makes the selection SELECT * FROM item.
 func (s *selection) selectAll(item source, columns []entry) {
-	s.q.from.items, s.scope.entries, s.targets = []source{item}, columns, slices.Clone(columns)
+	s.q.from.items, s.visible[s.scope], s.targets = []source{item}, namespace{entries: columns}, slices.Clone(columns)
 }
 
 // clause returns the context for an expression that comes after grouping.
@@ -266,8 +272,8 @@ func (s *selection) clause(name string) clause {
 func (s *selection) selectList() {
 	for _, node := range s.tree.TargetList {
 		target := node.GetResTarget()
-		if qualifier, isStar := bind.Star(target.Val); isStar {
-			s.targets = append(s.targets, s.star(qualifier)...)
+		if name := s.names.Name(target.Val.GetColumnRef()); name.Star {
+			s.targets = append(s.targets, s.star(name)...)
 			s.checkWidth(s.targets)
 			s.checkNames(s.targets)
 			continue
@@ -299,25 +305,16 @@ func (b *binder) checkNames(columns []entry) {
 	}
 }
 
-func (s *selection) star(qualifier []*pg.Node) []entry {
-	if len(qualifier) == 0 {
-		if len(s.tree.FromClause) == 0 {
-			refuse("* needs a FROM clause")
-		}
-		return s.scope.entries
+func (s *selection) star(name parse.Name) []entry {
+	switch {
+	case name.Bare && s.scope.Last == nil:
+		refuse("* needs a FROM clause")
+	case name.Bare:
+		return s.visible[s.scope].entries
+	case name.Scope != s.scope || name.Column != "*":
+		refuse("%q is not in this query's FROM, so it has no *", name.Parts[len(name.Parts)-2])
 	}
-	parts := s.nameParts(qualifier)
-	r, at, rest := findRelation(s.scope, append(parts, "*"))
-	if at != s.scope || len(rest) != 1 {
-		refuse("%q is not in this query's FROM, so it has no *", parts[len(parts)-1])
-	}
-	return r.entries
-}
-
-// columnName returns the name of the column that a reference stands for.
-func (s *selection) columnName(ref *pg.ColumnRef) string {
-	_, name := s.resolve(s.scope, ref)
-	return name
+	return s.relation(name.Item, name.Scope).entries
 }
 
 // onlyProjects reports whether the SELECT does no more than join, filter and compute columns.
@@ -329,6 +326,7 @@ func (s *selection) onlyProjects() bool {
 
 // finish binds the remaining clauses.
 func (s *selection) finish() *query {
+	defer delete(s.visible, s.scope)
 	q, tree := s.q, s.tree
 	s.targets = s.expand(s.targets)
 	s.groupBy(tree.GroupClause)
@@ -354,10 +352,10 @@ func (s *selection) finish() *query {
 
 // target returns the index of the column that an ordinal or a bare name stands for, or -1.
 func (s *selection) target(clause string, node *pg.Node) int {
-	if _, isBare := bind.BareName(s.Statement, node); isBare {
+	if s.names.Name(node.GetColumnRef()).Bare {
 		s.spend(len(s.targets) / 16)
 	}
-	return must(bind.Output(s.Statement, clause, node, s.targets,
+	return must(bind.Output(s.names, clause, node, s.targets,
 		func(t entry, name string) bool { return t.name == name }, func(a, b entry) bool { return s.canonical(a.node) == s.canonical(b.node) }))
 }
 
@@ -428,7 +426,7 @@ func (s *selection) rowCount(name string, node *pg.Node) *pg.Node {
 	if node == nil {
 		return nil
 	}
-	bound := clause{binder: s.binder, scope: s.scope.parent, name: name}.expr(node)
+	bound := clause{binder: s.binder, scope: s.scope.Parent, name: name}.expr(node)
 	s.infer(bound, value.TypeNumber)
 	bound = castNode(bound, "int8")
 	s.typed(bound)
@@ -501,8 +499,7 @@ func (b *binder) alike(column []*pg.Node) []*pg.Node {
 
 // widenedNode converts the numbers among a node's values to a kind of float. Unlike a cast, it leaves strings alone.
 func widenedNode(node *pg.Node, kind sql.DeclaredKind) *pg.Node {
-	null := &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}}
-	return coalesceNode(node, castNode(null, kind.TypeName()))
+	return coalesceNode(node, castNode(nullNode(), kind.TypeName()))
 }
 
 // likeFields returns a quoted literal as coalesce would read it beside the others, which depends on their fields' known types.

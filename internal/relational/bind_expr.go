@@ -16,7 +16,7 @@ import (
 // clause is where an expression stands, and so what it may hold.
 type clause struct {
 	*binder
-	scope *scope
+	scope *parse.Scope
 	name  string
 	// selection collects the aggregates, window calls and set-returning calls, where any are allowed.
 	selection           *selection
@@ -53,12 +53,11 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 	switch n := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
 		if c.aliases {
-			if aliased := c.selection.alias(node); aliased != nil {
+			if aliased := c.selection.alias(c.names.Name(n.ColumnRef)); aliased != nil {
 				return aliased
 			}
 		}
-		bound, _ := c.resolve(c.scope, n.ColumnRef)
-		return bound
+		return c.reference(c.scope, n.ColumnRef)
 	case *pg.Node_AConst:
 		if isQuoted(node) {
 			return c.quoted(node)
@@ -157,17 +156,17 @@ func (c clause) aggregate(name string, node *pg.Node) *pg.Node {
 
 // wholeRow returns the relation that t.* stands for, or a bare t that is no column. Otherwise it returns nil.
 func (c clause) wholeRow(node *pg.Node) *relation {
-	fields := node.GetColumnRef().GetFields()
-	starred := len(fields) == 2 && fields[1].GetAStar() != nil
-	if !starred && (len(fields) != 1 || fields[0].GetAStar() != nil) {
+	name := c.names.Name(node.GetColumnRef())
+	item, at := name.Item, name.Scope
+	if name.Bare && !name.Star {
+		item, at = c.scope.Find(name.Column)
+	} else if !name.Star || len(name.Parts) != 2 {
 		return nil
 	}
-	name := c.nameParts(fields[:1])[0]
-	r, at, _ := findRelation(c.scope, []string{name, "*"})
-	if r == nil || at != c.scope || !starred && c.chooseKnown(at.entries, name) != nil {
+	if item == nil || at != c.scope || name.Bare && c.chooseKnown(c.visible[at].entries, name.Column) != nil {
 		return nil
 	}
-	return r
+	return c.relation(item, at)
 }
 
 // anyEvent returns, for count(t.*) of a dataset, a column that is NULL just where an outer join found no event.
@@ -182,7 +181,7 @@ func (c clause) anyEvent(node *pg.Node) *pg.Node {
 // exprOrRow is expr, but takes a whole row for the JSON object of its columns.
 func (c clause) exprOrRow(node *pg.Node) *pg.Node {
 	r := c.wholeRow(node)
-	if r == nil || c.scope.hasOuterJoin { // A row that an outer join left NULL can't be told from a row of NULLs.
+	if r == nil || c.visible[c.scope].hasOuterJoin { // A row that an outer join left NULL can't be told from a row of NULLs.
 		return c.expr(node)
 	}
 	var members []*pg.Node
@@ -255,9 +254,15 @@ func subPlanNode(v *variable, tests []*pg.Node) *pg.Node {
 	return &pg.Node{Node: &pg.Node_SubPlan{SubPlan: plan}}
 }
 
+func (b *binder) beginSubquery(sub *subquery) *selection {
+	tree := sub.link.Subselect.GetSelectStmt()
+	b.subqueries[sub.link] = sub
+	return b.begin(tree, b.names.Scope(tree))
+}
+
 func (c clause) subLink(link *pg.SubLink) *pg.Node {
 	sub := &subquery{kind: link.SubLinkType, link: link, operator: "="}
-	s := c.begin(link.Subselect.GetSelectStmt(), &scope{parent: c.scope, subquery: sub})
+	s := c.beginSubquery(sub)
 	if sub.kind == pg.SubLinkType_EXISTS_SUBLINK && s.onlyProjects() {
 		s.targets = nil // So * needs no list of fields.
 		if outer := s.existsAsMembership(sub); outer != nil {
@@ -323,7 +328,7 @@ func (sub *subquery) comparison(tests []*pg.Node) *pg.Node {
 // subqueryRow returns the columns of a subquery that gives one row at most.
 func (c clause) subqueryRow(link *pg.SubLink) (columns []*pg.Node) {
 	sub := &subquery{kind: link.SubLinkType, link: link}
-	sub.query = c.query(link.Subselect.GetSelectStmt(), &scope{parent: c.scope, subquery: sub})
+	sub.query = c.beginSubquery(sub).finish()
 	c.dropUnusedParams(sub)
 	for i, column := range sub.query.columns {
 		v := c.variableLike(column.name, column.out.node)

@@ -13,29 +13,29 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
-// fromItem binds an item of FROM. before has the items that a LATERAL one may
-// use. nullable says that an outer join may turn the item's columns into NULLs.
-func (b *binder) fromItem(node *pg.Node, before *scope, nullable bool) (*joinSet, namespace) {
+// fromItem binds an item of FROM. nullable says that an outer join may turn its columns into NULLs.
+func (b *binder) fromItem(item *parse.Item, nullable bool) (set *joinSet, names namespace) {
 	b.countItem()
-	switch n := node.GetNode().(type) {
+	switch n := item.Node.GetNode().(type) {
 	case *pg.Node_RangeVar:
-		return b.named(n.RangeVar, before.parent, nullable)
+		set, names = b.named(n.RangeVar, item.With, nullable)
 	case *pg.Node_RangeSubselect:
-		outer := before.parent
-		if n.RangeSubselect.Lateral {
-			outer = before
-		}
-		set, columns := b.derived(n.RangeSubselect.Subquery.GetSelectStmt(), outer, nullable)
-		return set, b.aliased(n.RangeSubselect.Alias, "", columns)
+		tree := n.RangeSubselect.Subquery.GetSelectStmt()
+		merged, columns := b.derived(tree, b.names.Scope(tree), nullable)
+		set, names = merged, b.aliased(n.RangeSubselect.Alias, "", columns)
 	case *pg.Node_RangeFunction:
-		return b.rangeFunction(n.RangeFunction, before)
+		set, names = b.rangeFunction(n.RangeFunction, item)
 	case *pg.Node_JoinExpr:
-		return b.join(n.JoinExpr, before, nullable)
+		set, names = b.join(n.JoinExpr, item, nullable)
 	case *pg.Node_RangeTableSample:
 		refuse("TABLESAMPLE is not supported: no result may depend on chance")
+	default:
+		refuse("this kind of item (%s) is not supported in FROM", parse.KindName(item.Node))
 	}
-	refuse("this kind of item (%s) is not supported in FROM", parse.KindName(node))
-	return nil, namespace{}
+	if item.After != nil {
+		b.visible[item.After] = b.visible[item.After.Before].plus(names)
+	}
+	return set, names
 }
 
 // aliased returns the namespace of one relation.
@@ -57,40 +57,23 @@ func (b *binder) renamed(columns []entry, names []*pg.Node, of string) []entry {
 	if len(names) > len(columns) {
 		refuse("%q has %d columns, but %d are named", of, len(columns), len(names))
 	}
-	for i, name := range b.nameParts(names) {
+	for i, name := range b.Statement.NameParts(names) {
 		columns[i].name = name
 	}
 	return columns
 }
 
 // named binds a WITH query, a table of the system catalog, or a dataset.
-func (b *binder) named(ref *pg.RangeVar, sc *scope, nullable bool) (*joinSet, namespace) {
+func (b *binder) named(ref *pg.RangeVar, with parse.With, nullable bool) (*joinSet, namespace) {
 	name := b.identifier(ref.Relname)
-	for ; sc != nil && ref.Schemaname == ""; sc = sc.parent {
-		isNamed := func(n *pg.Node) bool { return n.GetCommonTableExpr().Ctename == ref.Relname }
-		if sc.self != nil && slices.ContainsFunc(sc.later, isNamed) {
-			refuse("in WITH RECURSIVE, put %q before the queries that read it", name)
-		}
-		if sc.cte == nil || sc.cte.Ctename != ref.Relname {
-			continue
-		}
-		var set *joinSet
-		var columns []entry
-		switch {
-		case sc.self != nil:
-			set, columns = b.previousRound(sc.self, name)
-		case sc.recursive:
-			set, columns = b.recursiveQuery(sc, nullable)
-		default:
-			set, columns = b.derived(sc.cte.Ctequery.GetSelectStmt(), sc.parent, nullable)
-		}
-		return set, b.aliased(ref.Alias, name, b.renamed(columns, sc.cte.Aliascolnames, name))
-	}
 	switch {
+	case with.Query != nil:
+		set, columns := b.withQuery(with, name, nullable)
+		return set, b.aliased(ref.Alias, name, b.renamed(columns, with.Query.Aliascolnames, name))
 	case b.isCatalog(ref):
 		set, columns := b.catalogTable(ref)
 		return set, b.aliased(ref.Alias, name, columns)
-	case ref.Schemaname != "public" && isSchema(ref.Schemaname):
+	case ref.Schemaname != "public" && parse.IsSchema(ref.Schemaname):
 		check(apierr.New(apierr.NotFound, "the system catalog here has no table %s.%s", ref.Schemaname, name))
 	case ref.Schemaname != "" && ref.Schemaname != "public":
 		refuse("there is no schema %q: name the dataset alone", ref.Schemaname)
@@ -104,8 +87,8 @@ func (b *binder) named(ref *pg.RangeVar, sc *scope, nullable bool) (*joinSet, na
 
 // derived binds a subquery in FROM. Where it can, it merges the subquery into the
 // query around it, whose filters and aggregates can then reach the dataset.
-func (b *binder) derived(tree *pg.SelectStmt, outer *scope, nullable bool) (*joinSet, []entry) {
-	s := b.begin(tree, outer)
+func (b *binder) derived(tree *pg.SelectStmt, sc *parse.Scope, nullable bool) (*joinSet, []entry) {
+	s := b.begin(tree, sc)
 	// An outer join sets variables to NULL, which need not make NULL of an expression over them.
 	inputs := b.produces(s.q.from)
 	computed := func(e entry) bool {
@@ -117,6 +100,7 @@ func (b *binder) derived(tree *pg.SelectStmt, outer *scope, nullable bool) (*joi
 				s.targets[i].node = castNode(target.node, "text")
 			}
 		}
+		delete(b.visible, sc)
 		return s.q.from, b.keepApart(s.targets, inputs)
 	}
 	q := s.finish()
@@ -159,7 +143,7 @@ func (b *binder) keepApart(columns []entry, inputs varSet) []entry {
 	return columns
 }
 
-func (b *binder) values(lists []*pg.Node, outer *scope) (*valuesSource, []entry) {
+func (b *binder) values(lists []*pg.Node, outer *parse.Scope) (*valuesSource, []entry) {
 	source := &valuesSource{}
 	for _, list := range lists {
 		row, _ := mapList(list.GetList().Items, clause{binder: b, scope: outer, name: "VALUES"}.expr)
@@ -183,23 +167,19 @@ func (b *binder) values(lists []*pg.Node, outer *scope) (*valuesSource, []entry)
 	return source, columns
 }
 
-func (b *binder) rangeFunction(n *pg.RangeFunction, before *scope) (*joinSet, namespace) {
+func (b *binder) rangeFunction(n *pg.RangeFunction, item *parse.Item) (*joinSet, namespace) {
 	if n.Coldeflist != nil {
-		return b.records(n, before)
+		return b.records(n, &parse.Scope{Parent: item.Inside})
 	}
 	first := parse.LastName(n.Functions[0].GetList().Items[0].GetFuncCall().GetFuncname())
 	if table := catalogFunctions[first]; table != "" && len(n.Functions) == 1 && !n.Ordinality {
 		set, columns := b.catalogTable(&pg.RangeVar{Relname: table})
 		return set, b.aliased(n.Alias, first, columns)
 	}
-	functions, in := &functionSource{}, clause{binder: b, scope: before, name: "FROM"}
+	functions, in := &functionSource{}, clause{binder: b, scope: item.Inside, name: "FROM"}
 	var columns []entry
-	name := ""
-	for _, item := range n.Functions {
-		function := item.GetList().Items[0]
-		call := function.GetFuncCall()
-		name = cmp.Or(name, parse.LastName(call.GetFuncname()))
-		for _, bound := range in.setCalls(function) {
+	for _, function := range n.Functions {
+		for _, bound := range in.setCalls(function.GetList().Items[0]) {
 			functions.calls = append(functions.calls, bound)
 			for _, v := range bound.vars {
 				columns = append(columns, entry{name: v.name, node: v.node})
@@ -219,11 +199,11 @@ func (b *binder) rangeFunction(n *pg.RangeFunction, before *scope) (*joinSet, na
 		functions.ordinality = b.countVariable("ordinality")
 		columns = append(columns, entry{name: "ordinality", node: functions.ordinality.node})
 	}
-	return &joinSet{items: []source{functions}}, b.aliased(n.Alias, name, append(columns, extra...))
+	return &joinSet{items: []source{functions}}, b.aliased(n.Alias, item.Name, append(columns, extra...))
 }
 
 // records binds jsonb_to_record or jsonb_to_recordset, as a subquery that takes each column out of the objects.
-func (b *binder) records(n *pg.RangeFunction, before *scope) (*joinSet, namespace) {
+func (b *binder) records(n *pg.RangeFunction, sc *parse.Scope) (*joinSet, namespace) {
 	call := n.Functions[0].GetList().Items[0].GetFuncCall()
 	name := parse.LastName(call.GetFuncname())
 	kind, operation, _ := strings.Cut(name, "_")
@@ -234,8 +214,9 @@ func (b *binder) records(n *pg.RangeFunction, before *scope) (*joinSet, namespac
 	tree, object := &pg.SelectStmt{Op: pg.SetOperation_SETOP_NONE}, castNode(call.Args[0], kind)
 	if operation == "to_recordset" {
 		elements := pg.MakeListNode([]*pg.Node{functionNode(kind+"_array_elements", object)})
-		tree.FromClause = []*pg.Node{{Node: &pg.Node_RangeFunction{RangeFunction: &pg.RangeFunction{Functions: []*pg.Node{elements}}}}}
-		object = pg.MakeColumnRefNode(nameNodes("value"), 0)
+		item := &parse.Item{Node: &pg.Node{Node: &pg.Node_RangeFunction{RangeFunction: &pg.RangeFunction{Functions: []*pg.Node{elements}}}}, Inside: sc}
+		item.After = sc.Plus(item)
+		sc, object = item.After, pg.MakeColumnRefNode(nameNodes("value"), 0)
 	}
 	for _, node := range n.Coldeflist {
 		column := node.GetColumnDef()
@@ -250,7 +231,7 @@ func (b *binder) records(n *pg.RangeFunction, before *scope) (*joinSet, namespac
 		cast := &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: member, TypeName: column.TypeName}}}
 		tree.TargetList = append(tree.TargetList, pg.MakeResTargetNodeWithNameAndVal(column.Colname, cast, 0))
 	}
-	set, columns := b.derived(tree, before, true)
+	set, columns := b.derived(tree, sc, true)
 	return set, b.aliased(n.Alias, name, columns)
 }
 
@@ -260,19 +241,18 @@ func (b *binder) countVariable(name string) *variable {
 	return v
 }
 
-func (b *binder) join(n *pg.JoinExpr, before *scope, nullable bool) (*joinSet, namespace) {
+func (b *binder) join(n *pg.JoinExpr, item *parse.Item, nullable bool) (*joinSet, namespace) {
 	kind := n.Jointype
 	full := kind == pg.JoinType_JOIN_FULL
-	left, leftNames := b.fromItem(n.Larg, before, nullable || full || kind == pg.JoinType_JOIN_RIGHT)
-	beside := &scope{parent: before.parent, namespace: before.namespace}
-	if kind == pg.JoinType_JOIN_INNER || kind == pg.JoinType_JOIN_LEFT {
-		beside.namespace = before.plus(leftNames)
-	}
-	right, rightNames := b.fromItem(n.Rarg, beside, nullable || full || kind == pg.JoinType_JOIN_LEFT)
+	left, leftNames := b.fromItem(item.Left, nullable || full || kind == pg.JoinType_JOIN_RIGHT)
+	right, rightNames := b.fromItem(item.Right, nullable || full || kind == pg.JoinType_JOIN_LEFT)
 
 	names := leftNames.plus(rightNames)
 	b.checkWidth(names.entries)
-	on := clause{binder: b, scope: &scope{parent: before.parent, namespace: names}, name: "ON"}.condition(n.Quals)
+	b.visible[item.Inside] = names
+	on := clause{binder: b, scope: item.Inside, name: "ON"}.condition(n.Quals)
+	delete(b.visible, item.Inside)
+	delete(b.visible, item.Left.After)
 	if n.UsingClause != nil || n.IsNatural {
 		names.entries, on = b.using(n, leftNames.entries, rightNames.entries)
 	}
@@ -297,7 +277,7 @@ func (b *binder) join(n *pg.JoinExpr, before *scope, nullable bool) (*joinSet, n
 
 // using returns the columns and the conditions of JOIN ... USING or NATURAL JOIN.
 func (b *binder) using(n *pg.JoinExpr, left, right []entry) (columns []entry, on []*pg.Node) {
-	names := b.nameParts(n.UsingClause)
+	names := b.Statement.NameParts(n.UsingClause)
 	if n.IsNatural {
 		left, right = b.expand(left), b.expand(right)
 		for _, e := range left {

@@ -35,7 +35,7 @@ func (s *selection) refuseAliasKeys() {
 		if !s.reads(alias.node).within(setOf(others...)) {
 			continue
 		}
-		for _, e := range s.candidates(s.scope.entries, alias.name) {
+		for _, e := range s.candidates(s.visible[s.scope].entries, alias.name) {
 			if e.table != nil && s.hasField(e.table, alias.name) {
 				refuse("%v", parse.AliasRefusal(alias.name))
 			}
@@ -147,7 +147,7 @@ func sources(functions []*functionSource) (items []source) {
 // isInput reports whether an output's name is also a column of FROM, which
 // PostgreSQL prefers in GROUP BY.
 func (s *selection) isInput(target entry) bool {
-	for _, e := range s.candidates(s.scope.entries, target.name) {
+	for _, e := range s.candidates(s.visible[s.scope].entries, target.name) {
 		if e.table == nil || target.name == sql.TimeField || s.reads(target.node).overlaps(setOf(s.q.aggregates...)) {
 			return true
 		}
@@ -161,14 +161,14 @@ func (s *selection) isInput(target entry) bool {
 // alias returns the output that a bare name stands for inside HAVING or ORDER BY
 // of a grouped query, or nil. PostgreSQL would refuse such a name, unless a key reads
 // a column of that name or an outer query has one, so nothing that it accepts changes its meaning.
-func (s *selection) alias(node *pg.Node) *pg.Node {
-	name, isBare := bind.BareName(s.Statement, node)
+func (s *selection) alias(ref parse.Name) *pg.Node {
+	name := ref.Column
 	i := slices.IndexFunc(s.targets, func(t entry) bool { return t.name == name })
-	if !isBare || i < 0 {
+	if !ref.Bare || i < 0 {
 		return nil
 	}
 	keyed := setOf(s.q.keys...).union(s.reads(definitions(s.q.keys)...))
-	for _, e := range s.candidates(s.scope.entries, name) {
+	for _, e := range s.candidates(s.visible[s.scope].entries, name) {
 		if e.table == nil && s.reads(e.node).within(keyed) || e.table != nil && e.table.byName[name] != nil && keyed.has(e.table.byName[name]) {
 			return nil
 		}
@@ -181,9 +181,9 @@ func (s *selection) alias(node *pg.Node) *pg.Node {
 
 // isOuterColumn reports whether an outer query has a column of this name, and this query has none.
 func (s *selection) isOuterColumn(name string) bool {
-	for at := s.scope.parent; at != nil; at = at.parent {
-		if s.chooseKnown(at.entries, name) != nil {
-			return s.chooseKnown(s.scope.entries, name) == nil
+	for at := s.scope.Parent; at != nil; at = at.Parent {
+		if s.chooseKnown(s.visible[at].entries, name) != nil {
+			return s.chooseKnown(s.visible[s.scope].entries, name) == nil
 		}
 	}
 	return false

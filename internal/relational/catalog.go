@@ -14,10 +14,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
-func isSchema(name string) bool {
-	return name == catalog.Public || name == catalog.System || name == catalog.Information
-}
-
 // mayBeCatalog reports whether a name in FROM is that of a table of the system catalog.
 func mayBeCatalog(ref *pg.RangeVar) bool {
 	return catalog.Find(ref.GetSchemaname(), ref.GetRelname()) != nil
@@ -113,7 +109,7 @@ func (p *planner) catalogRows(s *catalogSource, conditions []*pg.Node, filters [
 func systemCall(node *pg.Node) string {
 	name := ""
 	if keyword := node.GetSqlvalueFunction(); keyword != nil {
-		name = strings.ToLower(strings.TrimPrefix(keyword.Op.String(), "SVFOP_"))
+		name = parse.KeywordName(keyword.Op)
 	} else if cast := node.GetTypeCast(); cast != nil {
 		name = "to_" + parse.LastName(cast.TypeName.Names)
 	}
@@ -170,22 +166,25 @@ func (c clause) catalogExpr(node *pg.Node) *pg.Node {
 	return c.systemFunction(name, []*pg.Node{arg})
 }
 
-// systemExpressions has the parse tree of each system function that has been used.
+// systemExpressions has a parsed SELECT of each system function that has been used.
 var systemExpressions sync.Map
 
 // systemFunction binds the expression that a system function stands for.
 func (b *binder) systemFunction(name string, args []*pg.Node) *pg.Node {
-	tree, known := systemExpressions.Load(name)
+	parsed, known := systemExpressions.Load(name)
 	if !known {
-		tree = must(parse.Query("SELECT " + catalog.Function(name))).Tree.TargetList[0].GetResTarget().Val
-		systemExpressions.Store(name, tree)
+		parsed = must(parse.Query("SELECT " + catalog.Function(name)))
+		systemExpressions.Store(name, parsed)
 	}
-	sc := &scope{}
-	sc.entries = []entry{{name: "_user", node: castNode(pg.MakeAConstStrNode(b.User, 0), "text")}}
+	entries := []entry{{name: "_user", node: castNode(pg.MakeAConstStrNode(b.User, 0), "text")}}
 	for i, arg := range append(slices.Clip(args), nullNode(), nullNode(), nullNode(), nullNode()) {
-		sc.entries = append(sc.entries, entry{name: "_" + strconv.Itoa(i+1), node: arg})
+		entries = append(entries, entry{name: "_" + strconv.Itoa(i+1), node: arg})
 	}
-	return clause{binder: b, scope: sc, name: name}.expr(tree.(*pg.Node))
+	defer func(outer *parse.Statement) { b.names = outer }(b.names)
+	b.names = parsed.(*parse.Statement)
+	sc := b.names.Scope(b.names.Tree)
+	b.visible[sc] = namespace{entries: entries}
+	return clause{binder: b, scope: sc, name: name}.expr(b.names.Tree.TargetList[0].GetResTarget().Val)
 }
 
 const setConfig = "set_config"

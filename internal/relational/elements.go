@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/functions"
 	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
@@ -83,15 +84,7 @@ func (b *binder) jsonValue(function string) (*variable, func(string) value.Value
 	if !strings.HasSuffix(function, "_text") {
 		return b.newVariable("value", b.ofType(jsonTypeOf(function))), value.String
 	}
-	return b.newVariable("value", b.ofType("text")), func(text string) value.Value {
-		switch jsontext.KindOf(text) {
-		case jsontext.Null:
-			return value.Null
-		case jsontext.String:
-			return value.String(jsontext.Unquote(text))
-		}
-		return value.String(text)
-	}
+	return b.newVariable("value", b.ofType("text")), functions.JSONToText
 }
 
 func jsonTypeOf(function string) string {
@@ -226,16 +219,16 @@ func (c clause) inScanIfObject(node *pg.Node) *pg.Node {
 		return node
 	}
 	sc := c.scope
-	for sc != nil && sc.subquery == nil {
-		sc = sc.parent
+	for sc != nil && sc.Link == nil {
+		sc = sc.Parent
 	}
-	if read := c.reads(node); sc == nil || read.empty() || !read.within(setOf(sc.subquery.params...)) {
+	if read := c.reads(node); sc == nil || read.empty() || !read.within(setOf(c.subqueries[sc.Link].params...)) {
 		return node
 	}
 	if c.contains(node, func(n *pg.Node) bool { return n.GetSubPlan() != nil }) {
 		return node
 	}
-	sub := sc.subquery
+	sub := c.subqueries[sc.Link]
 	outside := c.rewrite(node, func(n *pg.Node) *pg.Node {
 		for i, param := range sub.params {
 			if n == param.node {
@@ -244,5 +237,5 @@ func (c clause) inScanIfObject(node *pg.Node) *pg.Node {
 		}
 		return nil
 	})
-	return c.carry(outside, c.describe(node), sc, sc.parent)
+	return c.carry(outside, c.describe(node), sc, sc.Parent)
 }

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // recursion is a WITH RECURSIVE query: first UNION [ALL] next, where next reads
@@ -26,17 +27,22 @@ type previousRound struct {
 	vars []*variable
 }
 
-// recursiveQuery binds a query of WITH RECURSIVE, which need not be recursive itself.
-func (b *binder) recursiveQuery(named *scope, nullable bool) (*joinSet, []entry) {
-	tree, r := named.cte.Ctequery.GetSelectStmt(), &recursion{}
-	outer := &scope{parent: named.parent, cte: named.cte, later: named.later, self: r}
-	if tree.Op != pg.SetOperation_SETOP_UNION || tree.WithClause != nil || tree.SortClause != nil || tree.LimitCount != nil || tree.LimitOffset != nil {
-		return b.derived(tree, outer, nullable)
+// withQuery binds a mention of a WITH query. One of WITH RECURSIVE need not be recursive itself.
+func (b *binder) withQuery(with parse.With, name string, nullable bool) (*joinSet, []entry) {
+	if with.Ahead {
+		refuse("in WITH RECURSIVE, put %q before the queries that read it", name)
+	} else if with.Within {
+		return b.previousRound(b.recursions[with.Query], name)
+	}
+	tree, r := with.Query.Ctequery.GetSelectStmt(), &recursion{}
+	b.recursions[with.Query] = r
+	if !with.Recursive || tree.Op != pg.SetOperation_SETOP_UNION || tree.WithClause != nil || tree.SortClause != nil || tree.LimitCount != nil || tree.LimitOffset != nil {
+		return b.derived(tree, b.names.Scope(tree), nullable)
 	}
 	catalogTables := b.catalogTables
-	first := b.query(tree.Larg, outer)
+	first := b.query(tree.Larg)
 	r.left, r.round, r.allowed = first, b.newVariable("round"), b.catalogTables > catalogTables && len(b.datasets) == 0
-	op, columns := b.combine(tree, first, b.query(tree.Rarg, outer))
+	op, columns := b.combine(tree, first, b.query(tree.Rarg))
 	if !r.mentioned {
 		return &joinSet{items: []source{op}}, columns
 	}

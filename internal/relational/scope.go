@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // entry is a column that a name can refer to. If table is set, it stands for all
@@ -46,22 +47,6 @@ func (n namespace) plus(other namespace) namespace {
 		}
 	}
 	return namespace{slices.Concat(n.relations, other.relations), slices.Concat(n.entries, other.entries), n.hasOuterJoin || other.hasOuterJoin}
-}
-
-// scope is one level of names. What it lacks is looked for in its parent.
-type scope struct {
-	parent *scope
-	namespace
-	// subquery, if set, takes what is found beyond this scope as a parameter.
-	subquery *subquery
-	// cte, if set, is a query that WITH has named.
-	cte *pg.CommonTableExpr
-	// recursive is set for the queries of WITH RECURSIVE.
-	recursive bool
-	// later has the queries that follow cte in its WITH.
-	later []*pg.Node
-	// self is set inside such a query, where its name stands for its previous round.
-	self *recursion
 }
 
 // fieldVariable returns the variable for a dataset's field.
@@ -137,43 +122,40 @@ func (b *binder) chooseKnown(entries []entry, name string) *pg.Node {
 	return nil
 }
 
-func (b *binder) nameParts(fields []*pg.Node) []string {
-	return must(bind.NameParts(b.Statement, fields))
+func (b *binder) relation(item *parse.Item, in *parse.Scope) *relation {
+	all := b.visible[in].relations
+	return &all[slices.IndexFunc(all, func(r relation) bool { return r.name == item.Name })]
 }
 
-// findRelation returns the relation that a dotted name begins with, and the rest of the name.
-func findRelation(sc *scope, parts []string) (r *relation, at *scope, rest []string) {
-	for at = sc; at != nil; at = at.parent {
-		for i := range at.relations {
-			r = &at.relations[i]
-			n := bind.QualifierLength(parts, func(schema, name string) bool { return name == r.name && (schema == "" || isSchema(schema)) })
-			if n > 0 {
-				return r, at, parts[n:]
-			}
-		}
+// columnName returns the name of the column that a reference stands for. In a dataset http, http.status may be a field's whole name.
+func (b *binder) columnName(ref *pg.ColumnRef) string {
+	name := b.names.Name(ref)
+	if name.Star {
+		check(bind.ErrStar)
+	} else if name.Qualifier != 1 {
+		return name.Column
 	}
-	return nil, nil, parts
+	r, whole := b.relation(name.Item, name.Scope), strings.Join(name.Parts, ".")
+	if !r.bare || !b.hasField(r.entries[0].table, whole) {
+		return name.Column
+	}
+	if b.hasField(r.entries[0].table, name.Column) {
+		b.warn("the dataset " + r.name + " has both " + quoteName(whole) + " and " + quoteName(name.Column) + ", and " + whole + " was taken for the first")
+	}
+	return whole
 }
 
-// resolve returns the expression for a column reference, and the column's name.
-func (b *binder) resolve(sc *scope, ref *pg.ColumnRef) (*pg.Node, string) {
-	parts := b.nameParts(ref.Fields)
-	r, at, rest := findRelation(sc, parts)
-	name := strings.Join(rest, ".")
-	if r == nil {
-		return b.unqualified(sc, name), name
+// reference returns the expression for a column reference.
+func (b *binder) reference(sc *parse.Scope, ref *pg.ColumnRef) *pg.Node {
+	name, column := b.names.Name(ref), b.columnName(ref)
+	if name.Item == nil {
+		return b.unqualified(sc, column)
 	}
-	if whole := strings.Join(parts, "."); r.bare && len(rest) == len(parts)-1 && b.hasField(r.entries[0].table, whole) {
-		if b.hasField(r.entries[0].table, name) {
-			b.warn("the dataset " + r.name + " has both " + quoteName(whole) + " and " + quoteName(name) + ", and " + whole + " was taken for the first")
-		}
-		name = whole
-	}
-	node := b.choose(r.entries, name)
+	node := b.choose(b.relation(name.Item, name.Scope).entries, column)
 	if node == nil {
-		refuseColumn(r.name + "." + name)
+		refuseColumn(name.Item.Name + "." + column)
 	}
-	return b.carry(node, name, sc, at), name
+	return b.carry(node, column, sc, name.Scope)
 }
 
 func refuseColumn(name string) {
@@ -181,12 +163,12 @@ func refuseColumn(name string) {
 }
 
 // unqualified finds a name in the innermost scope that has it.
-func (b *binder) unqualified(sc *scope, name string) *pg.Node {
-	var possible []*scope
+func (b *binder) unqualified(sc *parse.Scope, name string) *pg.Node {
+	var possible []*parse.Scope
 	sameDataset := true
 	var first entry
-	for at := sc; at != nil; at = at.parent {
-		found := b.candidates(at.entries, name)
+	for at := sc; at != nil; at = at.Parent {
+		found := b.candidates(b.visible[at].entries, name)
 		if len(found) == 0 {
 			continue
 		}
@@ -203,20 +185,20 @@ func (b *binder) unqualified(sc *scope, name string) *pg.Node {
 	}
 	if len(possible) > 1 && !sameDataset {
 		for _, at := range possible {
-			if node := b.chooseKnown(at.entries, name); node != nil {
+			if node := b.chooseKnown(b.visible[at].entries, name); node != nil {
 				return b.carry(node, name, sc, at)
 			}
 		}
 	}
-	return b.carry(b.choose(possible[0].entries, name), name, sc, possible[0])
+	return b.carry(b.choose(b.visible[possible[0]].entries, name), name, sc, possible[0])
 }
 
 // notAColumn deals with a name that no scope has.
-func (b *binder) notAColumn(sc *scope, name string) *pg.Node {
+func (b *binder) notAColumn(sc *parse.Scope, name string) *pg.Node {
 	if name == "user" { // The parser is told to take this for a field.
 		return b.systemFunction("current_user", nil)
 	}
-	if r, _, _ := findRelation(sc, []string{name, ""}); r != nil {
+	if item, _ := sc.Find(name); item != nil {
 		refuse("%q is a table, and a whole row is a value only to to_jsonb and jsonb_agg, where there is no outer join; name its columns", name)
 	}
 	refuseColumn(name)
@@ -225,12 +207,12 @@ func (b *binder) notAColumn(sc *scope, name string) *pg.Node {
 
 // carry makes an expression that was found in an outer scope usable in an inner
 // one, by passing it as a parameter to each subquery in between.
-func (b *binder) carry(node *pg.Node, name string, inner, outer *scope) *pg.Node {
+func (b *binder) carry(node *pg.Node, name string, inner, outer *parse.Scope) *pg.Node {
 	if inner == outer {
 		return node
 	}
-	node = b.carry(node, name, inner.parent, outer)
-	sub := inner.subquery
+	node = b.carry(node, name, inner.Parent, outer)
+	sub := b.subqueries[inner.Link]
 	if sub == nil || b.reads(node).empty() && b.ownColumns[node] == 0 {
 		return node
 	}

@@ -1,8 +1,9 @@
 package bind
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -21,7 +22,7 @@ func InferParams(s *parse.Statement, fields sql.FieldTypes) []sql.Param {
 		in.want(s.Tree.LimitOffset, sql.Param{Type: tNumber})
 		in.want(s.Tree.WhereClause, sql.Param{Type: tBool})
 		in.having(s.Tree)
-		parse.Walk(s.Tree.ProtoReflect(), in.visit)
+		parse.Walk(s.Tree, in.visit)
 	}
 	return in.params
 }
@@ -56,13 +57,13 @@ func (in *inference) having(tree *pg.SelectStmt) {
 		}
 	}
 	in.scratch.Aliases = aliases
-	parse.Walk(tree.HavingClause.ProtoReflect(), in.visit)
+	parse.Walk(tree.HavingClause, in.visit)
 	in.scratch.Aliases = nil
 }
 
 // visit must meet the innermost expressions first, so that a cast outranks what is round it.
-func (in *inference) visit(m protoreflect.Message) {
-	switch n := m.Interface().(type) {
+func (in *inference) visit(m any) {
+	switch n := m.(type) {
 	case *pg.TypeCast:
 		if names := n.TypeName.GetNames(); len(names) > 0 {
 			name := parse.LastName(names)
@@ -174,10 +175,7 @@ func (in *inference) want(node *pg.Node, p sql.Param) {
 
 // typeAmong returns the first type that it can tell, if some node is a parameter that needs one.
 func (in *inference) typeAmong(nodes []*pg.Node) (p sql.Param) {
-	needed := false
-	for _, node := range nodes {
-		needed = needed || in.open(node) != nil
-	}
+	needed := slices.ContainsFunc(nodes, func(node *pg.Node) bool { return in.open(node) != nil })
 	for _, node := range nodes {
 		if !needed || node == nil || node.GetList() != nil || in.open(node) != nil {
 			continue

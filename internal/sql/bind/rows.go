@@ -21,13 +21,11 @@ type RowCompiler struct {
 	nowSlot *sql.Expr
 }
 
-// NewRowCompiler returns a compiler. slotOf gives what Slot returned for a Var or a SubPlan.
-func NewRowCompiler(planning *sql.Meter, now int64, params []value.Value, slotOf func(*pg.Node) *sql.Expr) *RowCompiler {
-	return &RowCompiler{t: Binder{builder: builder{meter: planning, Now: value.Time(now)}, Statement: &parse.Statement{}, params: params, slotOf: slotOf}}
+// NewRowCompiler returns a compiler. slotOf gives what Slot returned for a Var or a SubPlan, and slotType
+// the type that a slot's fields are known to have. That is asked only for a quoted literal's sake.
+func NewRowCompiler(planning *sql.Meter, now int64, params []value.Value, slotOf func(*pg.Node) *sql.Expr, slotType func(slot int) value.Type) *RowCompiler {
+	return &RowCompiler{t: Binder{builder: builder{meter: planning, Now: value.Time(now)}, Statement: &parse.Statement{}, params: params, slotOf: slotOf, slotType: slotType}}
 }
-
-// LearnTypesFrom gives the compiler the type that a slot's fields are known to have. It asks only for a quoted literal's sake.
-func (c *RowCompiler) LearnTypesFrom(slotType func(slot int) value.Type) { c.t.slotType = slotType }
 
 // slotName is how a slot appears in a warning.
 type slotName string
@@ -168,7 +166,7 @@ func (c *RowCompiler) Infer(node *pg.Node, want value.Type, params []sql.Param, 
 	// The slots' ids must not be given out again.
 	in.scratch.builder, in.scratch.nodes = c.t.builder, c.t.nodes
 	in.want(node, sql.Param{Type: want})
-	parse.Walk(node.ProtoReflect(), in.visit)
+	parse.Walk(node, in.visit)
 	c.t.params = make([]value.Value, len(params))
 	for i, p := range params {
 		c.t.params[i] = p.Sample()

@@ -1,14 +1,12 @@
 package inspect
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/bind"
@@ -80,11 +78,11 @@ func placed(items []outputItem) int {
 // FindGroupingKeys reads a statement that has been run. In one that does not parse it finds none.
 func FindGroupingKeys(text string) *GroupingKeys {
 	s, parsed, err := parse.Any(text)
-	if err != nil {
+	if err != nil || parsed.Stmts[0].Stmt.GetSelectStmt() == nil {
 		return &GroupingKeys{}
 	}
 	clearLocations(parsed.Stmts[0].Stmt)
-	items := keyFinder{statement: s}.outputs(parsed.Stmts[0].Stmt.GetSelectStmt(), nil)
+	items := keyFinder{s, map[*pg.CommonTableExpr][]outputItem{}, map[*parse.Item][]relation{}}.outputs(parsed.Stmts[0].Stmt.GetSelectStmt())
 	// Columns are counted from either end of the answer, which does not reach those between two runs.
 	first, last := placed(items), len(items)-1
 	for last > first && !items[last].star {
@@ -123,8 +121,8 @@ func (k *GroupingKeys) Has(index, columns int, name string) bool {
 
 type keyFinder struct {
 	statement *parse.Statement
-	// before has the items of FROM to the left of the one being read, and outer those that LATERAL lets a subquery see.
-	before, outer []relation
+	with      map[*pg.CommonTableExpr][]outputItem
+	from      map[*parse.Item][]relation
 }
 
 // relation is a WITH query or an item of FROM.
@@ -190,14 +188,14 @@ func isField(items []outputItem, name string) bool {
 	return placed(items) < len(items) || dotted && isField(items, rest)
 }
 
-func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
+func (f keyFinder) outputs(tree *pg.SelectStmt) []outputItem {
 	for _, node := range tree.GetWithClause().GetCtes() {
-		cte := node.GetCommonTableExpr()
-		items := f.outputs(cte.GetCtequery().GetSelectStmt(), with)
-		with = append([]relation{f.relationOf(cte.GetCtename(), items, cte.GetAliascolnames())}, with...)
+		if cte := node.GetCommonTableExpr(); cte.Ctequery.GetSelectStmt() != nil {
+			f.with[cte] = f.relationOf("", f.outputs(cte.Ctequery.GetSelectStmt()), cte.Aliascolnames).items
+		}
 	}
 	if tree.GetLarg() != nil {
-		return combineSides(f.outputs(tree.Larg, with), f.outputs(tree.Rarg, with))
+		return combineSides(f.outputs(tree.Larg), f.outputs(tree.Rarg))
 	}
 	var items []outputItem
 	if rows := tree.GetValuesLists(); len(rows) > 0 {
@@ -207,35 +205,36 @@ func (f keyFinder) outputs(tree *pg.SelectStmt, with []relation) []outputItem {
 		return items
 	}
 	var from []relation
-	for _, node := range tree.GetFromClause() {
-		f.before = from
-		from = append(from, f.relations(node, with)...)
+	scope := f.statement.Scope(tree)
+	for _, item := range scope.Items() {
+		from = append(from, f.relations(item)...)
 	}
 	if len(tree.GetDistinctClause()) > 0 && tree.DistinctClause[0].GetNode() == nil && tree.GroupClause == nil {
 		markDistinct(from)
 	}
 	inputs := starOver(from, "")
+	for outer := scope.Parent; len(from) == 0 && outer != nil; outer = outer.Parent {
+		for _, item := range outer.Items() {
+			inputs = appendItems(inputs, starOver(f.from[item], "")...)
+		}
+	}
 	groups := f.groupsOf(tree, from)
 	for _, node := range tree.GetTargetList() {
 		target := node.GetResTarget()
-		parts := f.nameParts(target.GetVal())
-		qualifier, column := splitQualifier(from, parts)
-		columns := inputs
-		if qualifier != "" {
-			columns = starOver(from, qualifier)
-		} else if table, name := splitQualifier(f.outer, parts); table != "" || len(from) == 0 {
-			columns, column = starOver(f.outer, table), name
+		name, columns := f.statement.Name(target.Val.GetColumnRef()), inputs
+		if name.Item != nil {
+			columns = starOver(f.from[name.Item], name.Item.Name)
 		}
-		if len(parts) > 0 && parts[len(parts)-1] == "*" {
-			if column != "*" {
+		if name.Star {
+			if name.Column != "*" {
 				columns = []outputItem{blur(inputs)} // It names no item of FROM that is known here.
 			}
 			items = appendItems(items, markGrouped(columns, groups)...)
 			continue
 		}
-		item := outputItem{name: f.outputName(target, from)}
-		if parts != nil {
-			item.key, item.field = lookUp(columns, column), isField(columns, column)
+		item := outputItem{name: f.outputName(target)}
+		if target.Val.GetColumnRef() != nil {
+			item.key, item.field = lookUp(columns, name.Column), isField(columns, name.Column)
 		}
 		if own := f.groupOf(target.GetVal(), from); slices.ContainsFunc(groups, func(g keyGroup) bool { return g.target == target || g.sameAs(own) }) {
 			item.key = surelyKey
@@ -343,19 +342,26 @@ func (f keyFinder) groupOf(node *pg.Node, from []relation) (g keyGroup) {
 	if constant := node.GetAConst(); constant != nil {
 		return keyGroup{ordinal: int(constant.GetIval().GetIval())}
 	}
-	if parts := f.nameParts(node); parts != nil {
-		g.isColumn = true
-		g.table, g.column = splitQualifier(from, parts)
-		return g
+	isOfFrom := func(name parse.Name) bool {
+		return name.Item != nil && slices.ContainsFunc(from, func(r relation) bool { return r.name == name.Item.Name })
 	}
-	bare := proto.CloneOf(node)
-	parse.Walk(bare.ProtoReflect(), func(m protoreflect.Message) {
-		if n, ok := m.Interface().(*pg.Node); ok && n.GetColumnRef() != nil {
-			ref := n.GetColumnRef()
-			ref.Fields = ref.Fields[qualifierLength(from, f.nameParts(n)):]
+	if name := f.statement.Name(node.GetColumnRef()); isOfFrom(name) {
+		return keyGroup{isColumn: true, table: name.Item.Name, column: name.Column}
+	} else if node.GetColumnRef() != nil {
+		return keyGroup{isColumn: true, column: f.statement.WrittenName(node.GetColumnRef())}
+	}
+	g.expr = encodeNode(node)
+	written := map[*pg.ColumnRef][]*pg.Node{}
+	parse.Walk(node, func(part any) {
+		if ref, ok := part.(*pg.ColumnRef); ok && isOfFrom(f.statement.Name(ref)) {
+			written[ref], ref.Fields = ref.Fields, ref.Fields[f.statement.Name(ref).Qualifier:]
 		}
 	})
-	return keyGroup{expr: encodeNode(node), bare: encodeNode(bare)}
+	g.bare = encodeNode(node)
+	for ref, fields := range written {
+		ref.Fields = fields
+	}
+	return g
 }
 
 func encodeNode(node *pg.Node) string {
@@ -368,18 +374,18 @@ func encodeNode(node *pg.Node) string {
 func (f keyFinder) groupsOf(tree *pg.SelectStmt, from []relation) (groups []keyGroup) {
 	named := map[string]*pg.ResTarget{}
 	for _, node := range slices.Backward(tree.GetTargetList()) {
-		named[f.outputName(node.GetResTarget(), from)] = node.GetResTarget()
+		named[f.outputName(node.GetResTarget())] = node.GetResTarget()
 	}
 	for _, node := range f.withoutRepeatedNames(flattenGroups(tree.GetGroupClause())) {
 		g := f.groupOf(node, from)
-		if target := named[g.column]; target != nil && len(f.nameParts(node)) == 1 && !callsAggregate(target.GetVal().ProtoReflect()) {
+		if target := named[g.column]; target != nil && len(node.GetColumnRef().GetFields()) == 1 && !callsAggregate(target.GetVal()) {
 			g.target = target
 		}
 		groups = append(groups, g)
 	}
 	for _, node := range f.withoutRepeatedNames(flattenGroups(tree.GetDistinctClause())) {
 		g := f.groupOf(node, from)
-		if target := named[g.column]; target != nil && len(f.nameParts(node)) == 1 {
+		if target := named[g.column]; target != nil && len(node.GetColumnRef().GetFields()) == 1 {
 			g = f.groupOf(target.GetVal(), from)
 			g.target, g.ordinal = target, 0
 		}
@@ -392,11 +398,11 @@ func (f keyFinder) groupsOf(tree *pg.SelectStmt, from []relation) (groups []keyG
 func (f keyFinder) withoutRepeatedNames(nodes []*pg.Node) (kept []*pg.Node) {
 	seen := map[string]bool{}
 	for _, node := range nodes {
-		if name, isBare := bind.BareName(f.statement, node); isBare {
-			if seen[name] {
+		if name := f.statement.Name(node.GetColumnRef()); name.Bare {
+			if seen[name.Column] {
 				continue
 			}
-			seen[name] = true
+			seen[name.Column] = true
 		}
 		kept = append(kept, node)
 	}
@@ -404,23 +410,20 @@ func (f keyFinder) withoutRepeatedNames(nodes []*pg.Node) (kept []*pg.Node) {
 }
 
 // callsAggregate does not look into subqueries.
-func callsAggregate(m protoreflect.Message) (found bool) {
-	switch n := m.Interface().(type) {
+func callsAggregate(m any) (found bool) {
+	switch n := m.(type) {
 	case *pg.SelectStmt:
 		return false
 	case *pg.FuncCall:
 		found = n.Over != nil || bind.IsAggregate(parse.LastName(n.Funcname))
 	}
-	parse.EachChild(m, func(child protoreflect.Message) { found = found || callsAggregate(child) })
+	parse.EachChild(m, func(child any) { found = found || callsAggregate(child) })
 	return found
 }
 
 // outputName returns the name by which an outer query knows a column.
-func (f keyFinder) outputName(target *pg.ResTarget, from []relation) string {
-	return f.statement.TargetName(target, func(ref *pg.ColumnRef) string {
-		_, name := splitQualifier(from, f.statement.NameParts(ref.Fields))
-		return name
-	})
+func (f keyFinder) outputName(target *pg.ResTarget) string {
+	return f.statement.TargetName(target, func(ref *pg.ColumnRef) string { return f.statement.Name(ref).Column })
 }
 
 // merge returns the sides of a join with USING or NATURAL, and then the join, whose common columns come first, and once.
@@ -462,15 +465,13 @@ func (f keyFinder) merge(join *pg.JoinExpr, left, right []relation) []relation {
 	return append(sides, relation{items: items})
 }
 
-func (f keyFinder) relations(node *pg.Node, with []relation) []relation {
-	var name string
+func (f keyFinder) relations(item *parse.Item) (found []relation) {
+	defer func() { f.from[item] = found }()
 	var alias *pg.Alias
 	items := []outputItem{{star: true}} // a dataset's fields or a function's columns
-	switch n := node.GetNode().(type) {
+	switch n := item.Node.GetNode().(type) {
 	case *pg.Node_JoinExpr:
-		left := f.relations(n.JoinExpr.Larg, with)
-		f.before = slices.Concat(f.before, left)
-		right := f.relations(n.JoinExpr.Rarg, with)
+		left, right := f.relations(item.Left), f.relations(item.Right)
 		joined := slices.Concat(left, right)
 		if n.JoinExpr.IsNatural || len(n.JoinExpr.UsingClause) > 0 {
 			joined = f.merge(n.JoinExpr, left, right)
@@ -481,19 +482,16 @@ func (f keyFinder) relations(node *pg.Node, with []relation) []relation {
 		}
 		items = starOver(joined, "")
 	case *pg.Node_RangeSubselect:
-		if n.RangeSubselect.Lateral {
-			f.outer = slices.Concat(f.outer, f.before)
-		}
-		alias, items = n.RangeSubselect.Alias, f.outputs(n.RangeSubselect.Subquery.GetSelectStmt(), with)
+		alias, items = n.RangeSubselect.Alias, f.outputs(n.RangeSubselect.Subquery.GetSelectStmt())
 	case *pg.Node_RangeFunction:
 		alias = n.RangeFunction.Alias
 	case *pg.Node_RangeVar:
-		name, alias = n.RangeVar.Relname, n.RangeVar.Alias
-		if i := slices.IndexFunc(with, func(w relation) bool { return w.name == f.statement.Identifier(name) }); i >= 0 && n.RangeVar.Schemaname == "" {
-			items = slices.Clone(with[i].items)
+		alias = n.RangeVar.Alias
+		if columns, isWith := f.with[item.With.Query]; isWith {
+			items = slices.Clone(columns)
 		}
 	}
-	return []relation{f.relationOf(cmp.Or(alias.GetAliasname(), name), items, alias.GetColnames())}
+	return []relation{f.relationOf(item.Name, items, alias.GetColnames())}
 }
 
 // relationOf names a query's result, and applies a list of column names, as in WITH t (a, b).
@@ -502,7 +500,6 @@ func (f keyFinder) relationOf(name string, items []outputItem, names []*pg.Node)
 	if len(names) > n && n < len(items) {
 		items = append(items[:n], blur(items[n:])) // There is no telling which of these are renamed.
 	}
-	name = f.statement.Identifier(name)
 	for i := range items {
 		items[i].table = name
 		if i < min(n, len(names)) {
@@ -510,30 +507,6 @@ func (f keyFinder) relationOf(name string, items []outputItem, names []*pg.Node)
 		}
 	}
 	return relation{name: name, items: items}
-}
-
-// splitQualifier tells t.status, a column of t, from http.status, a field with a dotted name.
-func splitQualifier(from []relation, parts []string) (qualifier, column string) {
-	n := qualifierLength(from, parts)
-	if n > 0 {
-		qualifier = parts[n-1]
-	}
-	return qualifier, strings.Join(parts[n:], ".")
-}
-
-// qualifierLength returns how many of a name's parts are those of an item of FROM.
-func qualifierLength(from []relation, parts []string) int {
-	return bind.QualifierLength(parts, func(schema, name string) bool {
-		return (schema == "" || schema == "public") && slices.ContainsFunc(from, func(r relation) bool { return r.name == name })
-	})
-}
-
-// nameParts returns nil unless the node is a name.
-func (f keyFinder) nameParts(node *pg.Node) []string {
-	if ref := node.GetColumnRef(); ref != nil {
-		return f.statement.NameParts(ref.Fields)
-	}
-	return nil
 }
 
 func flattenGroups(nodes []*pg.Node) (flat []*pg.Node) {
@@ -553,7 +526,8 @@ func flattenGroups(nodes []*pg.Node) (flat []*pg.Node) {
 
 // clearLocations makes two copies of an expression equal, wherever in the text they were.
 func clearLocations(node *pg.Node) {
-	parse.Walk(node.ProtoReflect(), func(m protoreflect.Message) {
+	parse.Walk(node, func(part any) {
+		m := part.(proto.Message).ProtoReflect()
 		if field := m.Descriptor().Fields().ByName("location"); field != nil {
 			m.Clear(field)
 		}

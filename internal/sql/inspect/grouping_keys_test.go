@@ -202,3 +202,15 @@ func TestGroupingKeysOfDistinctOverNamedFields(t *testing.T) {
 		"SELECT DISTINCT k, n FROM " + counts + " c JOIN e USING (k, n)":                               "+k n",
 	})
 }
+
+// NM1. These keys were missed for as long as they were looked for with a scope of their own.
+func TestGroupingKeysGoByTheNamesThatTheAnswerDoes(t *testing.T) {
+	const x = "(SELECT k, count(*) n FROM d GROUP BY 1)"
+	checkGroupingKeys(t, map[string]string{
+		"SELECT unnest.unnest, count(*) n FROM d, unnest(codes) GROUP BY unnest":          "+unnest n",
+		"SELECT DISTINCT unnest.* FROM d, unnest(codes)":                                  "+unnest",
+		"SELECT l.k, l.n FROM " + x + " a, LATERAL (SELECT a.k, a.n) l":                   "+k n",
+		"SELECT pg_catalog.pg_class.relnatts, count(*) n FROM pg_class GROUP BY relnatts": "+relnatts n",
+		`SELECT "*", count(*) n FROM d GROUP BY 1`:                                        "+* n",
+	})
+}

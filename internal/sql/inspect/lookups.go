@@ -5,19 +5,17 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
 // lookupTables returns the datasets whose time a statement never reads, if it reads that of another.
 // The times of their rows say only when they were loaded. In doubt, a dataset is not one.
-func lookupTables(root protoreflect.Message) (lookups []string) {
+func lookupTables(root any) (lookups []string) {
 	r := timeReaders{named: map[string][]*pg.Node{}, with: map[string][]*pg.SelectStmt{}, seen: map[any]bool{}, timed: map[string]bool{}}
-	parse.Walk(root, func(m protoreflect.Message) {
-		node, _ := m.Interface().(*pg.Node)
+	parse.Walk(root, func(m any) {
+		node, _ := m.(*pg.Node)
 		table := node.GetRangeVar()
 		alias := cmp.Or(table.GetAlias(), node.GetRangeSubselect().GetAlias(), node.GetJoinExpr().GetAlias())
 		if name := cmp.Or(alias.GetAliasname(), table.GetRelname()); name != "" {
@@ -46,9 +44,9 @@ type timeReaders struct {
 }
 
 // visit goes through m, which lies in the SELECT scope.
-func (r *timeReaders) visit(m protoreflect.Message, scope *pg.SelectStmt) {
+func (r *timeReaders) visit(m any, scope *pg.SelectStmt) {
 	isTime := func(name *pg.Node) bool { return name.GetString_().GetSval() == sql.TimeField }
-	switch n := m.Interface().(type) {
+	switch n := m.(type) {
 	case *pg.SelectStmt:
 		if len(n.FromClause) > 0 {
 			scope = n
@@ -71,7 +69,7 @@ func (r *timeReaders) visit(m protoreflect.Message, scope *pg.SelectStmt) {
 			r.mark(r.named[qualifier]...)
 		}
 	}
-	parse.EachChild(m, func(child protoreflect.Message) { r.visit(child, scope) })
+	parse.EachChild(m, func(child any) { r.visit(child, scope) })
 }
 
 func (r *timeReaders) isNew(key any) bool {
@@ -108,12 +106,12 @@ func (r *timeReaders) markThroughStar(query *pg.SelectStmt) {
 	r.markThroughStar(query.Larg)
 	r.markThroughStar(query.Rarg)
 	for _, target := range query.TargetList {
-		switch qualifier, isStar := bind.Star(target.GetResTarget().GetVal()); {
-		case !isStar:
-		case len(qualifier) == 0:
+		switch parts := target.GetResTarget().GetVal().GetColumnRef().GetFields(); {
+		case len(parts) == 0 || parts[len(parts)-1].GetAStar() == nil:
+		case len(parts) == 1:
 			r.mark(query.FromClause...)
 		default:
-			r.mark(r.named[parse.LastName(qualifier)]...)
+			r.mark(r.named[parse.LastName(parts[:len(parts)-1])]...)
 		}
 	}
 }

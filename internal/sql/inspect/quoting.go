@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
@@ -56,8 +55,8 @@ func rewriteComparisons(condition string, change func(operand *pg.Node)) (string
 	if err != nil {
 		return "", err
 	}
-	parse.Walk(parsed.ProtoReflect(), func(m protoreflect.Message) {
-		if operands := comparedIn(m.Interface()); hasNumberLiteral(operands) {
+	parse.Walk(parsed, func(m any) {
+		if operands := comparedIn(m); hasNumberLiteral(operands) {
 			for _, operand := range operands {
 				change(operand)
 			}

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
@@ -21,41 +20,21 @@ func TablesRead(text string) ([]string, error) {
 		return nil, err
 	}
 	const catalog = "the system catalog"
-	tables, visible := []string{}, map[string]int{}
-	var visit func(protoreflect.Message)
-	visit = func(m protoreflect.Message) {
-		switch n := m.Interface().(type) {
-		case *pg.RangeVar:
-			if n.Schemaname != "" && n.Schemaname != "public" {
-				tables = append(tables, catalog)
-			} else if n.Schemaname != "" || visible[n.Relname] == 0 {
-				tables = append(tables, s.Identifier(n.Relname))
-			}
-		case *pg.FuncCall:
-			if endsIn(n.Funcname, asksCatalog) {
-				tables = append(tables, catalog)
-			}
-		case *pg.TypeName:
-			if endsIn(n.Names, asksCatalog) {
-				tables = append(tables, catalog)
-			}
-		case *pg.WithClause:
-			return // its statement has been through it
-		case *pg.SelectStmt:
-			for _, node := range n.GetWithClause().GetCtes() {
-				visit(node.ProtoReflect())
-				name := node.GetCommonTableExpr().GetCtename()
-				visible[name]++
-				defer func() { visible[name]-- }()
-			}
+	tables := []string{}
+	for _, table := range s.Tables {
+		if table.Schemaname != "" && table.Schemaname != "public" {
+			tables = append(tables, catalog)
+		} else {
+			tables = append(tables, s.Identifier(table.Relname))
 		}
-		parse.EachChild(m, visit)
 	}
-	visit(parsed.ProtoReflect())
+	parse.Walk(parsed, func(part any) {
+		call, _ := part.(*pg.FuncCall)
+		cast, _ := part.(*pg.TypeName)
+		if asksCatalog.MatchString(parse.LastName(call.GetFuncname()) + parse.LastName(cast.GetNames())) {
+			tables = append(tables, catalog)
+		}
+	})
 	slices.Sort(tables)
 	return slices.Compact(tables), nil
-}
-
-func endsIn(name []*pg.Node, pattern *regexp.Regexp) bool {
-	return len(name) > 0 && pattern.MatchString(parse.LastName(name))
 }

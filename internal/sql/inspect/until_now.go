@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
@@ -22,15 +21,15 @@ func UntilNow(text string) (string, error) {
 		return "", err
 	}
 	withNames := map[string]bool{}
-	parse.Walk(parsed.ProtoReflect(), func(m protoreflect.Message) {
-		if cte, ok := m.Interface().(*pg.CommonTableExpr); ok {
+	parse.Walk(parsed, func(m any) {
+		if cte, ok := m.(*pg.CommonTableExpr); ok {
 			withNames[cte.Ctename] = true
 		}
 	})
-	if readsDatasetAmong(withNames, parsed.ProtoReflect(), map[string]int{}) {
+	if slices.ContainsFunc(s.Tables, func(table *pg.RangeVar) bool { return withNames[table.Relname] }) {
 		return "", sql.Errorf("a WITH query has the name of a dataset that the statement reads: give it another")
 	}
-	lookups := lookupTables(parsed.ProtoReflect())
+	lookups := lookupTables(parsed)
 	isDataset := func(node *pg.Node) bool {
 		name := node.GetRangeVar().GetRelname()
 		_, isLookup := slices.BinarySearch(lookups, name)
@@ -51,8 +50,8 @@ func UntilNow(text string) (string, error) {
 		subquery := &pg.RangeSubselect{Subquery: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: inner}}, Alias: alias}
 		return &pg.Node{Node: &pg.Node_RangeSubselect{RangeSubselect: subquery}}
 	}
-	parse.Walk(parsed.ProtoReflect(), func(m protoreflect.Message) {
-		switch n := m.Interface().(type) {
+	parse.Walk(parsed, func(m any) {
+		switch n := m.(type) {
 		case *pg.JoinExpr:
 			n.Larg, n.Rarg = wrap(n.Larg), wrap(n.Rarg)
 		case *pg.SelectStmt:
@@ -78,30 +77,10 @@ func UntilNowWarnings(text string) (warnings []string) {
 	if err != nil {
 		return nil
 	}
-	for _, name := range lookupTables(parsed.ProtoReflect()) {
+	for _, name := range lookupTables(parsed) {
 		warnings = append(warnings, fmt.Sprintf("the statement does not read the time of %q, so that is taken for a lookup table, and read as it is today", name))
 	}
 	return warnings
-}
-
-// readsDatasetAmong reports whether one of the names is used as a table where it means no WITH query: with a
-// schema, or before, inside or outside the query of that name. visible counts the names that are in scope at m.
-func readsDatasetAmong(names map[string]bool, m protoreflect.Message, visible map[string]int) (found bool) {
-	switch n := m.Interface().(type) {
-	case *pg.RangeVar:
-		return names[n.Relname] && (n.Schemaname != "" || visible[n.Relname] == 0)
-	case *pg.WithClause:
-		return false // its statement has been through it
-	case *pg.SelectStmt:
-		for _, node := range n.GetWithClause().GetCtes() {
-			found = found || readsDatasetAmong(names, node.ProtoReflect(), visible)
-			name := node.GetCommonTableExpr().GetCtename()
-			visible[name]++
-			defer func() { visible[name]-- }()
-		}
-	}
-	parse.EachChild(m, func(child protoreflect.Message) { found = found || readsDatasetAmong(names, child, visible) })
-	return found
 }
 
 func notAfterNow() *pg.Node {

@@ -53,7 +53,7 @@ func (f Fragment) Decode(m *sql.Meter) (*Statement, error) {
 			return nil, err
 		}
 	}
-	s := &Statement{Alias: FragmentAlias, Tree: &pg.SelectStmt{Op: pg.SetOperation_SETOP_NONE}}
+	s := &Statement{Tree: &pg.SelectStmt{Op: pg.SetOperation_SETOP_NONE}}
 	var read fragmentCodec
 	err := codec.Decode([]byte(f.Code), func(c *codec.Codec) {
 		read.statement(c, &s.Dataset, s.Tree)
@@ -64,7 +64,8 @@ func (f Fragment) Decode(m *sql.Meter) (*Statement, error) {
 	}
 	s.Placeholders, s.Params = read.placeholders, read.params
 	if read.hasOpenType {
-		s.noteTypeQuestions()
+		Walk(s.Tree, s.noteChoice)
+		s.noteTypeQuestions(s.Tree)
 	}
 	return s, nil
 }

@@ -36,7 +36,8 @@ func fragmentOf(t testing.TB, text string) (Fragment, *Statement) {
 
 // bare clears what no plan depends on, and fills in the times.
 func bare(s *Statement) *pg.SelectStmt {
-	Walk(s.Tree.ProtoReflect(), func(m protoreflect.Message) {
+	Walk(s.Tree, func(part any) {
+		m := part.(proto.Message).ProtoReflect()
 		for _, name := range []protoreflect.Name{"location", "funcformat", "typemod", "argnumber", "limit_option"} {
 			if field := m.Descriptor().Fields().ByName(name); field != nil {
 				m.Clear(field)

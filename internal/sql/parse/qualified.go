@@ -1,12 +1,10 @@
 package parse
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -55,10 +53,11 @@ func (s *Statement) Resolve(resolved map[string]string) *Statement {
 }
 
 func (s *Statement) qualifiedBy(dataset string) (names map[string]string) {
-	for _, parts := range s.dottedNames {
+	for _, name := range s.dotted {
+		parts := name.Parts
 		var field []string
 		switch {
-		case parts[0] == s.Alias || parts[0] == s.Schema:
+		case name.Star || parts[0] == s.Alias || parts[0] == s.Schema:
 			continue // These always qualify.
 		case parts[0] == dataset:
 			field = parts[1:]
@@ -81,29 +80,10 @@ func (s *Statement) qualifiedBy(dataset string) (names map[string]string) {
 	return names
 }
 
-// noteDottedName keeps the parts of a node that is a name with more than one.
-func (s *Statement) noteDottedName(node protoreflect.Message) {
-	ref, ok := node.Interface().(*pg.ColumnRef)
-	if !ok || len(ref.Fields) == 1 || ref.Fields[len(ref.Fields)-1].GetAStar() != nil {
-		return
-	}
-	s.dottedNames = append(s.dottedNames, s.NameParts(ref.Fields))
-}
-
-var choiceKeyword = regexp.MustCompile(`(?i)coalesce|case|greatest|least|array|nullif`)
-
-// noteTypeQuestions finds the fields whose types a quoted literal or a parameter may take.
-func (s *Statement) noteTypeQuestions() {
-	Walk(s.Tree.ProtoReflect(), s.noteChoice)
-	if s.needsTypes {
-		Walk(s.Tree.ProtoReflect(), s.noteField)
-	}
-}
-
 // noteChoice keeps the fields in a choice among alternatives, if the type of one of those is open.
-func (s *Statement) noteChoice(node protoreflect.Message) {
+func (s *Statement) noteChoice(node any) {
 	var alternatives []*pg.Node
-	switch n := node.Interface().(type) {
+	switch n := node.(type) {
 	case *pg.CoalesceExpr:
 		alternatives = n.Args
 	case *pg.MinMaxExpr:
@@ -133,15 +113,15 @@ func CastsToOtherType(text string) bool {
 	return !sql.ParseNumber(text).IsNull() || !sql.ParseBool(text).IsNull()
 }
 
-// noteField keeps each field that a name could stand for, with or without a qualifier.
-func (s *Statement) noteField(node protoreflect.Message) {
-	ref, ok := node.Interface().(*pg.ColumnRef)
-	if !ok {
-		return
-	}
-	parts := s.NameParts(ref.Fields)
-	const mostQualifiers = 2 // public.dataset
-	for i := range min(len(parts), mostQualifiers+1) {
-		s.typedFields = append(s.typedFields, strings.Join(parts[i:], "."))
+// noteTypeQuestions keeps each field that a name could stand for, with or without a qualifier, if noteChoice has found a need.
+func (s *Statement) noteTypeQuestions(part any) {
+	if ref, ok := part.(*pg.ColumnRef); ok {
+		parts := s.NameParts(ref.Fields)
+		const mostQualifiers = 2 // public.dataset
+		for i := range min(len(parts), mostQualifiers+1) {
+			s.typedFields = append(s.typedFields, strings.Join(parts[i:], "."))
+		}
+	} else if s.needsTypes {
+		EachChild(part, s.noteTypeQuestions)
 	}
 }

@@ -1,11 +1,7 @@
 package parse
 
 import (
-	"slices"
-	"strings"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
@@ -29,14 +25,17 @@ type Statement struct {
 	// Placeholders gives the place in Times of each literal that stands for one, if a Template was parsed.
 	Placeholders map[string]int
 	Times        []string
+	// TableNames has the names in all FROM clauses, once each. They include every dataset that the statement reads.
+	TableNames []string
+	// Tables has each mention of one that is not of an earlier WITH query.
+	Tables []*pg.RangeVar
 
+	scopes      map[*pg.SelectStmt]*Scope
+	dotted      map[*pg.ColumnRef]*Name
 	longNames   map[string]string // by the stand-in that was parsed
 	hexNames    bool              // some are written as by QuoteField
-	dottedNames [][]string        // the parts of each name that has several
 	needsTypes  bool              // of its fields, to give a quoted literal one
 	typedFields []string          // those to ask about
-	froms       int               // how many times the text has FROM or TABLE
-	tableNames  []string          // unless dataset is the only one
 }
 
 // Query parses one SELECT, or an EXPLAIN of one. Its expressions are checked when it is planned.
@@ -48,10 +47,7 @@ func Query(text string) (*Statement, error) {
 	if s.NotPlain == nil {
 		s.NotPlain = s.readFrom()
 	}
-	if s.NotPlain != nil || s.froms > len(s.Tree.FromClause) {
-		Walk(s.Tree.ProtoReflect(), s.noteTableName)
-	}
-	if len(s.tableNames) > maxTableNames {
+	if len(s.TableNames) > maxTableNames {
 		return nil, sql.Errorf("a statement may name at most %d datasets and WITH queries", maxTableNames)
 	}
 	return s, nil
@@ -79,12 +75,6 @@ func parseAny(text string) (*Statement, error) {
 		}
 	}
 	s.Tree = statement.GetSelectStmt()
-	if s.Tree != nil && strings.Contains(text, ".") {
-		Walk(s.Tree.ProtoReflect(), s.noteDottedName)
-	}
-	if s.Tree != nil && strings.ContainsAny(text, "'$") && choiceKeyword.MatchString(text) {
-		s.noteTypeQuestions()
-	}
 	var unsupported string
 	switch tree := s.Tree; {
 	case tree == nil:
@@ -168,21 +158,6 @@ const TimeLiteralMark = -2
 // TimeLiteral returns the node for one of Times, which a RowCompiler tells from other literals.
 func TimeLiteral(text string) *pg.Node { return pg.MakeAConstStrNode(text, TimeLiteralMark) }
 
-// TableNames returns the names in all FROM clauses, which include every dataset that the statement reads.
-func (s *Statement) TableNames() []string {
-	if s.tableNames == nil && s.Dataset != "" {
-		return []string{s.Dataset}
-	}
-	return s.tableNames
-}
-
-func (s *Statement) noteTableName(node protoreflect.Message) {
-	table, ok := node.Interface().(*pg.RangeVar)
-	if ok && len(s.tableNames) <= maxTableNames && !slices.Contains(s.tableNames, s.Identifier(table.Relname)) {
-		s.tableNames = append(s.tableNames, s.Identifier(table.Relname))
-	}
-}
-
 // readExplain returns the statement that is to be explained.
 func (s *Statement) readExplain(explain *pg.ExplainStmt) (*pg.Node, error) {
 	s.Explain = ExplainPlan
@@ -205,20 +180,23 @@ func (s *Statement) readExplain(explain *pg.ExplainStmt) (*pg.Node, error) {
 	return explain.Query, nil
 }
 
-// Any reads one statement, and leaves it to the caller what it may hold.
+// Any reads one statement and resolves its names. It leaves it to the caller what it may hold.
 func Any(text string) (*Statement, *pg.ParseResult, error) {
 	defer acquirePermit(text)()
-	s := &Statement{}
+	s := &Statement{scopes: map[*pg.SelectStmt]*Scope{}, dotted: map[*pg.ColumnRef]*Name{}}
 	text, err := s.prepare(text)
 	if err != nil {
 		return nil, nil, err
 	}
-	parsed, err := pg.Parse(text)
+	parsed, err := parseOne(text)
 	if err != nil {
-		return nil, nil, parserError(err)
+		return nil, nil, err
 	}
-	if len(parsed.Stmts) != 1 {
-		return nil, nil, sql.Errorf("expected one statement, but there are %d", len(parsed.Stmts))
+	r := resolver{Statement: s}
+	r.visit(parsed.Stmts[0].Stmt, nil)
+	if r.steps > maxResolverSteps {
+		return nil, nil, sql.Errorf("the query is too complex to plan")
 	}
+	s.noteTypeQuestions(parsed)
 	return s, parsed, nil
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 // Template is a text with placeholders for its quoted times. A dashboard writes new times
@@ -71,8 +70,8 @@ func (t Template) Parse() *Statement {
 		s.Placeholders[placeholder(i)] = i
 	}
 	missing := maps.Clone(s.Placeholders)
-	Walk(s.Tree.ProtoReflect(), func(m protoreflect.Message) {
-		if constant, ok := m.Interface().(*pg.A_Const); ok {
+	Walk(s.Tree, func(m any) {
+		if constant, ok := m.(*pg.A_Const); ok {
 			delete(missing, constant.GetSval().GetSval())
 		}
 	})

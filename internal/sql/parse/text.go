@@ -74,6 +74,23 @@ func scan(text string) (*pg.ScanResult, error) {
 	return scanned, nil
 }
 
+// scanForParser is scan, and refuses a text that is not safe to parse.
+func scanForParser(text string, opens func(pg.Token) bool) (*pg.ScanResult, error) {
+	scanned, err := scan(text)
+	return scanned, cmp.Or(err, checkSize(scanned.GetTokens()), checkGrammar(scanned.GetTokens(), opens))
+}
+
+func parseOne(text string) (*pg.ParseResult, error) {
+	parsed, err := pg.Parse(text)
+	if err != nil {
+		return nil, parserError(err)
+	}
+	if len(parsed.Stmts) != 1 {
+		return nil, sql.Errorf("expected one statement, but there are %d", len(parsed.Stmts))
+	}
+	return parsed, nil
+}
+
 // Split cuts a script at its semicolons. It drops empty statements, and the
 // comments before and after the others.
 func Split(script string) ([]string, error) {
@@ -125,14 +142,8 @@ func QuoteName(name string) string {
 // prepare checks that text is safe to parse, and rewrites the names that the
 // parser would get wrong.
 func (s *Statement) prepare(text string) (string, error) {
-	scanned, err := scan(text)
+	scanned, err := scanForParser(text, opensQuery)
 	if err != nil {
-		return "", err
-	}
-	if err := checkSize(scanned.Tokens); err != nil {
-		return "", err
-	}
-	if err := checkGrammar(scanned.Tokens, opensQuery); err != nil {
 		return "", err
 	}
 	var out strings.Builder
@@ -140,9 +151,6 @@ func (s *Statement) prepare(text string) (string, error) {
 	for i, token := range scanned.Tokens {
 		word := text[token.Start:max(token.Start, min(token.End, int32(len(text))))]
 		switch {
-		case (token.Token == pg.Token_FROM || token.Token == pg.Token_TABLE) && !isFieldKeyword(scanned.Tokens, i):
-			s.froms++
-			continue
 		case token.Token == pg.Token_PARAM:
 			var n int
 			if _, err := fmt.Sscanf(word, "$%d", &n); err != nil || n < 1 || n > maxParams {

@@ -2,29 +2,33 @@ package parse
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
-// Walk visits every node of a tree, the innermost first.
-func Walk(m protoreflect.Message, visit func(protoreflect.Message)) {
-	EachChild(m, func(child protoreflect.Message) { Walk(child, visit) })
-	visit(m)
+// Walk visits every part of a tree, the innermost first: each *pg.Node, and what it holds, such as a *pg.FuncCall.
+func Walk(part any, visit func(any)) {
+	EachChild(part, func(child any) { Walk(child, visit) })
+	visit(part)
 }
 
-func EachChild(m protoreflect.Message, visit func(protoreflect.Message)) {
-	m.Range(func(f protoreflect.FieldDescriptor, v protoreflect.Value) bool {
-		if f.Message() != nil && f.IsList() {
-			for i := range v.List().Len() {
-				visit(v.List().Get(i).Message())
+// EachChild goes by the order of a part's fields. Protobuf's own reflection is far slower, and its order varies by build.
+func EachChild(part any, visit func(any)) {
+	fields := reflect.Indirect(reflect.ValueOf(part))
+	for i := 0; fields.IsValid() && i < fields.NumField(); i++ {
+		switch f := fields.Field(i); {
+		case f.Kind() == reflect.Pointer && !f.IsNil():
+			visit(f.Interface())
+		case f.Kind() == reflect.Interface: // a oneof, whose wrapper is no part
+			EachChild(f.Interface(), visit)
+		case f.Kind() == reflect.Slice:
+			for j := range f.Len() {
+				visit(f.Index(j).Interface())
 			}
-		} else if f.Message() != nil {
-			visit(v.Message())
 		}
-		return true
-	})
+	}
 }
 
 // KindName names a node's kind, for a message.

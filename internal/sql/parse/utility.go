@@ -44,14 +44,8 @@ const (
 // UtilityOf parses a statement that begins with DECLARE, FETCH, MOVE, CLOSE or COPY.
 func UtilityOf(text string) (*Utility, error) {
 	defer acquirePermit(text)()
-	scanned, err := scan(text)
+	scanned, err := scanForParser(text, opensUtility)
 	if err != nil {
-		return nil, err
-	}
-	if err := checkSize(scanned.Tokens); err != nil {
-		return nil, err
-	}
-	if err := checkGrammar(scanned.Tokens, opensUtility); err != nil {
 		return nil, err
 	}
 	u := &Utility{}
@@ -61,12 +55,9 @@ func UtilityOf(text string) (*Utility, error) {
 	if len(text) > longTextBytes {
 		return nil, sql.Errorf("apart from its query, the statement may be at most %d bytes long", longTextBytes)
 	}
-	parsed, err := pg.Parse(text)
+	parsed, err := parseOne(text)
 	if err != nil {
-		return nil, parserError(err)
-	}
-	if len(parsed.Stmts) != 1 {
-		return nil, sql.Errorf("expected one statement, but there are %d", len(parsed.Stmts))
+		return nil, err
 	}
 	switch n := parsed.Stmts[0].Stmt.Node.(type) {
 	case *pg.Node_DeclareCursorStmt:

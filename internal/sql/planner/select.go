@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -25,13 +24,13 @@ type planner struct {
 	ownKeys []*sql.Expr
 }
 
-func (p *planner) plan() *sql.Plan {
+func (p *planner) plan(where *pg.Node) *sql.Plan {
 	tree, out := p.Statement.Tree, &p.out
 	out.Dataset, out.Now = p.Statement.Dataset, p.Now.Nanos()
 	if max(len(tree.TargetList), len(tree.GroupClause), len(tree.SortClause)) > bind.MaxColumns {
 		p.Fail("a list may have at most %d columns", bind.MaxColumns)
 	}
-	out.Range, out.Filter = p.Where(tree.WhereClause)
+	out.Range, out.Filter = p.Where(where)
 	p.selectList(tree.TargetList)
 	p.groupBy(tree.GroupClause)
 	if tree.HavingClause != nil {
@@ -75,9 +74,8 @@ func (p *planner) selectList(targets []*pg.Node) {
 }
 
 func (p *planner) isStar(node *pg.Node) bool {
-	s := p.Statement
-	qualifier, isStar := bind.Star(node)
-	return isStar && s.Dataset != "" && (len(qualifier) == 0 || strings.Join(s.NameParts(qualifier), ".") == cmp.Or(s.Alias, s.Dataset))
+	s, ref := p.Statement, node.GetColumnRef()
+	return s.Name(ref).Star && s.Dataset != "" && (s.Name(ref).Bare || s.WrittenName(ref) == cmp.Or(s.Alias, s.Dataset)+".*")
 }
 
 // output returns the column that a bare name or an ordinal stands for, or nil. Of those of a *, only time has a known place.
@@ -120,7 +118,7 @@ func (p *planner) groupBy(items []*pg.Node) {
 		if node.GetGroupingSet().GetKind() == pg.GroupingSetKind_GROUPING_SET_EMPTY {
 			continue
 		}
-		name, _ := bind.BareName(p.Statement, node)
+		name := p.Statement.Name(node.GetColumnRef()).Column
 		key := p.output("GROUP BY", node)
 		switch {
 		case node.GetAConst() != nil:
@@ -258,7 +256,7 @@ func Plan(s *parse.Statement, m *sql.Meter, now int64, params ...value.Value) (p
 	}
 	defer bind.Catch(&err)
 	p := planner{Binder: bind.NewBinder(s, m, now, params)}
-	plan = p.plan()
+	plan = p.plan(s.Tree.WhereClause)
 	plan.Deciding, plan.Defined, plan.Weighted = s.DecidingFields(), p.UsedDerived || p.Weighted, p.Weighted
 	return plan, nil
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -40,19 +39,18 @@ func NewSliding(s *parse.Statement, m *sql.Meter) *Sliding {
 	var refused error // Plan will say why
 	defer bind.Catch(&refused)
 
-	sliding, rest := new(Sliding), *s
-	others := slices.DeleteFunc(terms(nil, s.Tree.WhereClause), func(term *pg.Node) bool {
+	sliding, where := new(Sliding), s.Tree.WhereClause
+	others := slices.DeleteFunc(terms(nil, where), func(term *pg.Node) bool {
 		bounds := boundsOf(bind.NewBinder(s, m, anyNow, nil), term)
 		sliding.bounds = append(sliding.bounds, bounds...)
 		return bounds != nil
 	})
 	if len(sliding.bounds) > 0 {
-		rest.Tree = proto.CloneOf(s.Tree)
 		always := &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Val: &pg.A_Const_Boolval{Boolval: &pg.Boolean{Boolval: true}}}}}
-		rest.Tree.WhereClause = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, append(others, always), 0)
+		where = pg.MakeBoolExprNode(pg.BoolExprType_AND_EXPR, append(others, always), 0)
 	}
-	p := planner{Binder: bind.NewBinder(&rest, m, anyNow, nil)}
-	sliding.unbounded = p.plan()
+	p := planner{Binder: bind.NewBinder(s, m, anyNow, nil)}
+	sliding.unbounded = p.plan(where)
 	sliding.fixed = p.Filled
 	if p.Folds.Now {
 		return nil
