@@ -483,10 +483,7 @@ func (b *binder) alike(column []*pg.Node) []*pg.Node {
 			column[i] = b.likeFields(node, column)
 		}
 	}
-	typed := make([]*sql.Expr, len(column))
-	for i, node := range column {
-		typed[i] = b.typed(node)
-	}
+	typed := sql.Map(column, b.typed)
 	if kind := bind.CommonFloat(typed); kind != sql.Undeclared {
 		for i, node := range column {
 			if typed[i].Declared.Kind != kind {
@@ -509,10 +506,7 @@ func (b *binder) likeFields(literal *pg.Node, others []*pg.Node) *pg.Node {
 	if len(others) == 0 || !bind.ReadsAsOtherType(text) {
 		return literal
 	}
-	typed := make([]*sql.Expr, len(others))
-	for i, node := range others {
-		typed[i] = b.typed(node)
-	}
+	typed := sql.Map(others, b.typed)
 	known := bind.TypeOverSlots(typed, b.typeForLiteral)
 	if _, err := bind.ParseLiteral(text, known); err != nil || known != value.TypeNumber && known != value.TypeBool {
 		return literal

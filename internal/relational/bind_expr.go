@@ -411,9 +411,6 @@ func (b *binder) describe(node *pg.Node) string {
 }
 
 func (b *binder) describeAll(nodes []*pg.Node, separator string) string {
-	texts := make([]string, len(nodes))
-	for i, node := range nodes {
-		texts[i] = b.describe(node)
-	}
+	texts := sql.Map(nodes, b.describe)
 	return strings.Join(slices.Compact(texts), separator)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -104,10 +105,7 @@ func (b *binder) derived(tree *pg.SelectStmt, sc *parse.Scope, nullable bool) (*
 		return s.q.from, b.keepApart(s.targets, inputs)
 	}
 	q := s.finish()
-	columns := make([]entry, len(q.columns))
-	for i, c := range q.columns {
-		columns[i] = entry{name: c.name, node: c.out.node}
-	}
+	columns := sql.Map(q.columns, func(c output) entry { return entry{name: c.name, node: c.out.node} })
 	oneRow := q.grouped && len(q.keys) == 0 && len(q.sets) == 1 && q.having == nil && q.limit == nil && q.offset == nil && len(q.expansions) == 0
 	if !oneRow || nullable || !b.freeIn(q).empty() {
 		return &joinSet{items: []source{q}}, columns

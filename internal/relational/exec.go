@@ -212,11 +212,7 @@ func (p *planner) compile(node *pg.Node) *expression {
 }
 
 func (p *planner) compileAll(nodes []*pg.Node) []*expression {
-	all := make([]*expression, len(nodes))
-	for i, node := range nodes {
-		all[i] = p.compile(node)
-	}
-	return all
+	return sql.Map(nodes, p.compile)
 }
 
 // compileConditions returns a test of whether all of the conditions are true.

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // planner turns bound queries into operators.
@@ -165,19 +166,11 @@ func (p *planner) distinct(input *operator, by []*variable) *operator {
 }
 
 func names(vars []*variable) string {
-	list := make([]string, len(vars))
-	for i, v := range vars {
-		list[i] = v.name
-	}
-	return strings.Join(list, ", ")
+	return strings.Join(sql.Map(vars, func(v *variable) string { return v.name }), ", ")
 }
 
 func describeOrder(keys []sortKey) string {
-	list := make([]string, len(keys))
-	for i, key := range keys {
-		list[i] = key.of.name + key.String()
-	}
-	return strings.Join(list, ", ")
+	return strings.Join(sql.Map(keys, func(key sortKey) string { return key.of.name + key.String() }), ", ")
 }
 
 func (p *planner) sort(input *operator, keys []sortKey, keep varSet) *operator {
@@ -250,10 +243,7 @@ func (p *planner) limit(input *operator, q *query) *operator {
 }
 
 func (p *planner) values(s *valuesSource) *operator {
-	rows := make([][]*expression, len(s.rows))
-	for i, row := range s.rows {
-		rows[i] = p.compileAll(row)
-	}
+	rows := sql.Map(s.rows, p.compileAll)
 	return p.operator(func() string { return "Values: " + names(s.vars) }, func(yield func(int64) bool) {
 		for _, row := range rows {
 			p.assign(s.vars, row)

@@ -74,11 +74,7 @@ type output struct {
 }
 
 func (q *query) outputs() []*variable {
-	vars := make([]*variable, len(q.columns))
-	for i, c := range q.columns {
-		vars[i] = c.out
-	}
-	return vars
+	return sql.Map(q.columns, func(c output) *variable { return c.out })
 }
 
 // source is an item of FROM: a *table, *query, *joinSet, *outerJoin,
@@ -184,11 +180,7 @@ func (b *binder) reads(nodes ...*pg.Node) (vars varSet) {
 
 // definitions returns the expressions that compute the variables.
 func definitions(vars []*variable) []*pg.Node {
-	nodes := make([]*pg.Node, len(vars))
-	for i, v := range vars {
-		nodes[i] = v.def
-	}
-	return nodes
+	return sql.Map(vars, func(v *variable) *pg.Node { return v.def })
 }
 
 // keyExpression returns what a key groups by. A key that is a column of the

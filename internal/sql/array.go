@@ -72,9 +72,6 @@ func (d Declared) ArrayText(array string) string {
 
 const ArraySpace = " \t\n\r\v\f"
 
-// ParseArrayLiteral is ArrayElements for the PostgreSQL port's parameters.
-func ParseArrayLiteral(text string) (array string, ok bool) { return ArrayElements(text) }
-
 // ArrayElements reads PostgreSQL's form of an array as a JSON array of strings.
 func ArrayElements(text string) (array string, ok bool) {
 	text = strings.Trim(text, ArraySpace)

@@ -69,7 +69,7 @@ var errBadArray = errors.New("it is not an array of one dimension")
 // arrayElements cuts an array into its elements, of which a NULL is nil.
 func arrayElements(format int16, data []byte) (elements [][]byte, err error) {
 	if format == pgtype.TextFormatCode {
-		array, ok := sql.ParseArrayLiteral(string(data))
+		array, ok := sql.ArrayElements(string(data))
 		if !ok || !utf8.Valid(data) {
 			return nil, errBadArray
 		}

@@ -85,10 +85,7 @@ func (b *builder) joinElements(elements []*sql.Expr) *sql.Expr {
 // arrayOf is ARRAY[...].
 func (b *builder) arrayOf(items []*sql.Expr) *sql.Expr {
 	items = b.alike(items)
-	elements := make([]*sql.Expr, len(items))
-	for i, item := range items {
-		elements[i] = b.elementJSON(item)
-	}
+	elements := sql.Map(items, b.elementJSON)
 	return b.declare(b.joinElements(elements), arrayDeclared(&sql.Expr{Op: sql.OpCoalesce, Type: commonType(items), Declared: commonDeclared(items)}))
 }
 
@@ -148,11 +145,7 @@ func forEachElement(inner *sql.Expr, d sql.Declared, array string, operand value
 // mapElements returns the array of what convert makes of each element.
 func (b *builder) mapElements(array *sql.Expr, convert func(*sql.Expr) *sql.Expr) *sql.Expr {
 	if isText(array) && array.Value.Str() != "[]" {
-		elements := b.constantElements(array)
-		for i, element := range elements {
-			elements[i] = convert(element)
-		}
-		return b.arrayOf(elements)
+		return b.arrayOf(sql.Map(b.constantElements(array), convert))
 	}
 	converted := convert(b.elementPlaceholder(array))
 	inner, from := b.orJSONNull(b.elementJSON(converted)), array.Declared

@@ -54,11 +54,7 @@ type Binder struct {
 }
 
 func (t *Binder) bindAll(nodes []*pg.Node) []*sql.Expr {
-	exprs := make([]*sql.Expr, len(nodes))
-	for i, n := range nodes {
-		exprs[i] = t.Bind(n)
-	}
-	return exprs
+	return sql.Map(nodes, t.Bind)
 }
 
 func (t *Binder) Bind(node *pg.Node) *sql.Expr {

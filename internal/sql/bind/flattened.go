@@ -96,10 +96,7 @@ func (b *builder) atPath(p fieldPath) *sql.Expr { return b.located(p, sql.JSONB)
 
 // located is atPath for either kind of JSON.
 func (b *builder) located(p fieldPath, kind sql.DeclaredKind) *sql.Expr {
-	quotedKeys := make([]string, len(p.keys))
-	for i, key := range p.keys {
-		quotedKeys[i] = jsontext.Quote(key)
-	}
+	quotedKeys := sql.Map(p.keys, jsontext.Quote)
 	inText := b.call("parse_json", functions.ParseJSON(p.keys), b.Field(p.field), b.constant(value.String(strings.Join(quotedKeys, "."))))
 	if kind == sql.JSON {
 		inText = b.withCaveat(inText, functions.RewrittenNumber, b.Field(p.field))

@@ -60,11 +60,7 @@ func (t *Binder) castToArray(arg *pg.Node, element func(*sql.Expr) *sql.Expr) *s
 	if len(written) == 0 {
 		return t.mapElements(t.asArray(t.beforeCast(t.Bind(arg), "array")), element)
 	}
-	items := t.bindAll(written)
-	for i, item := range items {
-		items[i] = element(item)
-	}
-	return t.arrayOf(items)
+	return t.arrayOf(sql.Map(t.bindAll(written), element))
 }
 
 // inFirstDimension gives result if the dimension is 1 and the array is not empty, and otherwise NULL.

@@ -251,10 +251,7 @@ func init() {
 		define("to_"+prefix, 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.DeclareAs(t.toJSON(args[0]), kind) })
 		define(prefix+"_build_object", 0, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.DeclareAs(t.buildObject(args), kind) })
 		define(prefix+"_build_array", 0, maxArguments, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
-			elements := make([]*sql.Expr, len(args))
-			for i, arg := range args {
-				elements[i] = t.toJSON(arg)
-			}
+			elements := sql.Map(args, t.toJSON)
 			return t.DeclareAs(t.joinElements(elements), kind)
 		})
 	}

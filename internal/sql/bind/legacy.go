@@ -63,10 +63,7 @@ func (b *builder) readsFractions(e *sql.Expr) *sql.Expr {
 	case kind != sql.NumericOrFloat:
 		return b.call("is_fraction", functions.IsFraction, e)
 	}
-	ofArgs := make([]*sql.Expr, len(e.Args))
-	for i, arg := range e.Args {
-		ofArgs[i] = b.readsFractions(arg)
-	}
+	ofArgs := sql.Map(e.Args, b.readsFractions)
 	return b.logic(sql.OpOr, ofArgs...)
 }
 
