@@ -118,6 +118,9 @@ func (p *partition) locate(ctx context.Context) (at position, end int64, err err
 		return at, 0, err
 	}
 	at.next = int64(s.Next)
+	if b.noEpochs {
+		at.epoch = -1
+	}
 	start, end, err := b.of(p.number)
 	switch {
 	case err != nil:

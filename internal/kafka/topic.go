@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,13 +33,17 @@ type bounds struct {
 	id           [16]byte
 	partitions   int
 	starts, ends map[int32]kadm.ListedOffset
+	// unlisted says why those lack any partitions.
+	unlisted error
+	// noEpochs is set if the brokers can't be asked whether they still have a message.
+	noEpochs bool
 }
 
 // of returns a partition's first offset, and the one after its last.
 func (b bounds) of(partition int32) (start, end int64, err error) {
 	s, e := b.starts[partition], b.ends[partition]
 	if s.Topic == "" || e.Topic == "" || s.Err != nil || e.Err != nil {
-		return 0, 0, fmt.Errorf("no broker lists the offsets of partition %d: %w", partition, cmp.Or(s.Err, e.Err, error(kerr.LeaderNotAvailable)))
+		return 0, 0, fmt.Errorf("no broker lists the offsets of partition %d: %w", partition, cmp.Or(s.Err, e.Err, b.unlisted, error(kerr.LeaderNotAvailable)))
 	}
 	return s.Offset, e.Offset, nil
 }
@@ -78,13 +83,22 @@ func (t *topic) ask(ctx context.Context) (b bounds, err error) {
 	}
 	// A broker that is down fails only its own partitions, which of reports.
 	admin := kadm.NewClient(t.kafka)
-	var listing sync.WaitGroup
-	listing.Go(func() {
-		starts, _ := admin.ListStartOffsets(ctx, t.name)
-		b.starts = starts[t.name]
-	})
-	ends, _ := admin.ListEndOffsets(ctx, t.name)
-	listing.Wait()
-	b.ends = ends[t.name]
+	var (
+		asking    sync.WaitGroup
+		starts    kadm.ListedOffsets
+		startsErr error
+	)
+	asking.Go(func() { starts, startsErr = admin.ListStartOffsets(ctx, t.name) })
+	asking.Go(func() { b.noEpochs = t.lacks(ctx, kmsg.OffsetForLeaderEpoch) })
+	ends, endsErr := admin.ListEndOffsets(ctx, t.name)
+	asking.Wait()
+	b.starts, b.ends, b.unlisted = starts[t.name], ends[t.name], cmp.Or(startsErr, endsErr)
 	return b, nil
+}
+
+// lacks reports whether a broker says that it does not take a kind of request.
+func (t *topic) lacks(ctx context.Context, request kmsg.Key) bool {
+	versions, err := kmsg.NewPtrApiVersionsRequest().RequestWith(ctx, t.kafka)
+	return err == nil && versions.ErrorCode == 0 &&
+		!slices.ContainsFunc(versions.ApiKeys, func(k kmsg.ApiVersionsResponseApiKey) bool { return k.ApiKey == request.Int16() })
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"github.com/twmb/franz-go/pkg/kversion"
 	"github.com/twmb/franz-go/pkg/sasl/scram"
 
 	"github.com/lanternwatch/shardlog/client"
@@ -34,6 +35,7 @@ func TestFeed(t *testing.T) {
 		"unparsed": testUnparsed, "backlog": testBacklog, "gaps": testGaps, "unread": testGapInAnUnreadPartition, "anew": testTopicMadeAnew,
 		"truncated": testTruncatedLog, "dropped": testDrop, "back": testOffsetGoesBack, "open": testOpenTransaction,
 		"groups": testGroups, "secure": testTLSAndSASL, "grown": testNewPartitions, "recovered": testGapOfARecovery,
+		"epochless": testBrokerThatChecksNoEpochs, "unlisted": testOffsetsThatCannotBeListed,
 	} {
 		all.Go(func() { t.Run(name, func(t *testing.T) { test(t, c) }) })
 	}
@@ -158,6 +160,29 @@ func testTruncatedLog(t *testing.T, c *harness.Cluster) {
 	s.awaitRows(countAndSum, "[[10 45]]")
 	s.feed("--accept-gap")
 	s.awaitRows(countAndSum, "[[20 190]]")
+}
+
+func without(request kmsg.Key) kfake.Opt {
+	versions := kversion.Stable()
+	versions.SetMaxKeyVersion(request.Int16(), -1)
+	return kfake.MaxVersions(versions)
+}
+
+// NM3. Such a broker may still give its messages epochs.
+func testBrokerThatChecksNoEpochs(t *testing.T, c *harness.Cluster) {
+	s := newSetup(t, c, 1, without(kmsg.OffsetForLeaderEpoch))
+	s.produce(0, numbered(0, 10)...)
+	feeder := s.feed()
+	s.awaitOffset(0, 10)
+	stopCleanly(feeder)
+	s.produce(0, numbered(10, 20)...)
+	s.feed()
+	s.awaitRows(countAndSum, "[[20 190]]")
+}
+
+func testOffsetsThatCannotBeListed(t *testing.T, c *harness.Cluster) {
+	s := newSetup(t, c, 1, without(kmsg.ListOffsets))
+	fails(s.feed(), "no broker lists the offsets.*broker is too old")
 }
 
 func testDrop(t *testing.T, c *harness.Cluster) {
