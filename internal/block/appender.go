@@ -53,7 +53,7 @@ func (a *Appender) Rows() int { return a.rows }
 
 // Append adds the selected rows, with fields as Gather takes them. After an error the appender is of no use.
 func (a *Appender) Append(selections []Selection, fields []string) error {
-	g := gatherers.Get().(*gatherer)
+	g := gatherers.Get()
 	defer g.release()
 	g.maySpare = true
 	first := a.rows

@@ -1,8 +1,9 @@
 package block
 
 import (
-	"sync"
 	"unsafe"
+
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 )
 
 // arena lends memory to columns that are dropped together, as a merge's are
@@ -17,9 +18,9 @@ type arena struct {
 	presences []Presence
 }
 
-var arenas = sync.Pool{New: func() any { return new(arena) }}
+var arenas pool.Of[arena]
 
-func borrowArena() *arena { return arenas.Get().(*arena) }
+func borrowArena() *arena { return arenas.Get() }
 
 func (a *arena) release() {
 	a.reset()

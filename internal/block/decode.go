@@ -2,9 +2,10 @@ package block
 
 import (
 	"encoding/binary"
-	"sync"
 
 	"github.com/klauspost/compress/huff0"
+
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 )
 
 // decoder reads one page run of a column. Apart from the cursor it is scratch space.
@@ -27,7 +28,7 @@ type page struct {
 	rows, count, textBytes int
 }
 
-var decoders = sync.Pool{New: func() any { return new(decoder) }}
+var decoders pool.Of[decoder]
 
 // Decode verifies and decodes column i, given exactly the range that Info names.
 func (h *Header) Decode(i int, data []byte) (*Column, error) {
@@ -46,7 +47,7 @@ func (h *Header) decode(e *entry, first, end int, data []byte, a *arena) (*Colum
 	if len(data) != e.pageStart(end)-e.pageStart(first) {
 		return nil, damaged("column %q is cut short", e.name)
 	}
-	d, c := decoders.Get().(*decoder), new(Column)
+	d, c := decoders.Get(), new(Column)
 	if err := d.decode(c, h, e, first, end, data, a); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package block
 
-import "sync"
+import (
+	"github.com/lanternwatch/shardlog/internal/base/pool"
+)
 
 // Scratch is memory for columns that are read once. Using it again and again spares the garbage
 // collector, and stays in the processor's cache. The zero value is ready. It is for one goroutine.
@@ -11,12 +13,12 @@ type Scratch struct {
 }
 
 // These are apart from the other arenas, which stay small.
-var scratches = sync.Pool{New: func() any { return new(arena) }}
+var scratches pool.Of[arena]
 
 // DecodePageRun is Header.DecodePageRun, except that the column and its strings are good only until Release.
 func (s *Scratch) DecodePageRun(h *Header, p PageRun, data []byte) (*Column, error) {
 	if s.arena == nil {
-		s.arena = scratches.Get().(*arena)
+		s.arena = scratches.Get()
 	}
 	e := h.entry(p.Column)
 	return h.decode(&e, p.first, p.end, data, s.arena)

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/base/intern"
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 )
 
 // Table is rows of several blocks, gathered in memory: decoded columns for some
@@ -68,7 +68,7 @@ type Selection struct {
 // places has the table's row for each of them, one selection after another.
 // A field whose name ends in a dot stands for all that begin so.
 func Gather(selections []Selection, fields []string) (t *Table, places []uint32, err error) {
-	g := gatherers.Get().(*gatherer)
+	g := gatherers.Get()
 	defer g.release()
 	times, places, err := g.sortByTime(selections)
 	if err != nil || len(places) == 0 {
@@ -96,7 +96,7 @@ type gatherer struct {
 	maySpare bool
 }
 
-var gatherers = sync.Pool{New: func() any { return new(gatherer) }}
+var gatherers pool.Of[gatherer]
 
 func (g *gatherer) release() {
 	for kind := range g.parts {

@@ -1,6 +1,8 @@
 package exact
 
-import "sync"
+import (
+	"github.com/lanternwatch/shardlog/internal/base/pool"
+)
 
 // This file adds up a batch of small numbers in plain 64-bit words, and each group's total to its sum.
 
@@ -24,7 +26,7 @@ type tallies struct {
 // A decimalTally has the fractions' sum as its low 64 bits and the sum of their high halves.
 type decimalTally struct{ whole, low, high, _ uint64 }
 
-var spareTallies = sync.Pool{New: func() any { return new(tallies) }} // with no sums in them
+var spareTallies pool.Of[tallies] // with no sums in them
 
 func (s *Sums) worthTallies(rows int) bool {
 	return len(s.sums) <= tallyGroups && rows >= max(tallyGain*len(s.sums), 2*vectorLanes) && rows <= tallyRows
@@ -41,7 +43,7 @@ func (s *Sums) AddSmallInts(groups []uint32, values []int64) {
 		s.AddInts(groups, values)
 		return
 	}
-	t := spareTallies.Get().(*tallies)
+	t := spareTallies.Get()
 	tallyInts(&t.ints, groups, values)
 	for g := range s.sums {
 		s.sums[g].addTally(t.ints[g][0] + t.ints[g][1])
@@ -71,7 +73,7 @@ func (s *Sums) AddSmallDecimals(groups []uint32, sole uint32, digits []int64, di
 	if n == 0 {
 		return
 	}
-	t := spareTallies.Get().(*tallies)
+	t := spareTallies.Get()
 	splitVectors(&t.wholes[0], &t.fractions[0], &digits[0], n/vectorLanes, divisor)
 	if groups == nil {
 		s.addDecimalTally(sole, totalOf(t.wholes[:n], t.fractions[:n]))

@@ -8,7 +8,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 )
 
 var (
@@ -33,11 +34,11 @@ func SizeHint(src []byte) int {
 	return int(min(int64(binary.LittleEndian.Uint32(src[len(src)-4:])), maxRatio*int64(len(src))))
 }
 
-var decoders = sync.Pool{New: func() any { return new(decoder) }}
+var decoders pool.Of[decoder]
 
 // Gunzip appends the text of all of src's members to dst. An error from grow ends it.
 func Gunzip(dst, src []byte, grow Grow) ([]byte, error) {
-	d := decoders.Get().(*decoder)
+	d := decoders.Get()
 	defer func() {
 		d.stream, d.grow = stream{}, nil
 		decoders.Put(d)

@@ -1,9 +1,9 @@
 package dict
 
 import (
-	"sync"
 	"unsafe"
 
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
@@ -50,14 +50,14 @@ func (d *Dictionary) ReferStrings(scratch *vector.KeyBatch, strings *block.Strin
 	}
 }
 
-var keyBatches = sync.Pool{New: func() any { return new(vector.KeyBatch) }}
+var keyBatches pool.Of[vector.KeyBatch]
 
 // NumberStrings gives up once half of d's room is taken, and leaves the rest to the values that queries select.
 func (d *Dictionary) NumberStrings(strings *block.Strings, entries, numbers []uint32) bool {
 	if d.Closed() || d.size.Load() > int64(d.limit/2) || d.allowance != nil && d.allowance.Used.Load() > d.allowance.Limit/2 {
 		return false
 	}
-	scratch := keyBatches.Get().(*vector.KeyBatch)
+	scratch := keyBatches.Get()
 	defer keyBatches.Put(scratch)
 	all := uint32(SharedRef)
 	for from := 0; from < len(entries) && all != 0; from += vector.BatchKeys {

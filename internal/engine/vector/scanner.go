@@ -10,8 +10,8 @@ import (
 	"context"
 	"slices"
 	"sort"
-	"sync"
 
+	"github.com/lanternwatch/shardlog/internal/base/pool"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -108,11 +108,11 @@ type Scanner struct {
 	computed   block.Column
 }
 
-var scanners = sync.Pool{New: func() any { return new(Scanner) }}
+var scanners pool.Of[Scanner]
 
 // NewScanner starts on the rows of b whose times are within a range. names are the fields of the slots. The caller must Release it.
 func NewScanner(ctx context.Context, b Block, names []string, within sql.Range) *Scanner {
-	s := scanners.Get().(*Scanner)
+	s := scanners.Get()
 	s.Ctx, s.Block, s.Warnings, s.Err = ctx, b, 0, nil
 	s.Meter.Reset(ctx, false)
 	s.Span = within.Intersect(sql.Range{Min: b.Header.MinTime, Max: b.Header.MaxTime})
