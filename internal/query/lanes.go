@@ -99,6 +99,10 @@ func (e *entrant) withinLimits(ctx context.Context) error {
 func (n *Node) beginJob(ctx context.Context, req *leaf.Request, plan *sql.Plan) (*sched.Job, error) {
 	id := admit.Tenant(req.Dataset.Tenant)
 	req.Priority, req.WarmOnly = max(req.Priority, admit.PriorityOf(ctx)), req.WarmOnly || isWarmOnly(ctx)
+	// To refuse a statement's later scans would waste its earlier ones.
+	if deadline, limited := ctx.Deadline(); limited && n.cpu.TooLate(id, req.Priority, time.Until(deadline)) && !n.leaf.IsHeld(req) {
+		return nil, sched.ErrBusy
+	}
 	job, err := n.cpu.BeginQuery(id, req.Priority)
 	if err != nil && mayBeWarm(req, plan) {
 		req.WarmOnly = true

@@ -76,3 +76,29 @@ func TestAWarmQueryPassesThoseThatWaitForBuilds(t *testing.T) {
 		})
 	}
 }
+
+// K8
+func TestAQueryThatWouldTimeOutInTheQueueIsRefused(t *testing.T) {
+	t.Parallel()
+	const timeout = 10 * time.Second
+	c := newCluster(t, 1, 1, func(cfg *Config) { cfg.Processors = 1 })
+	c.send(events(1000, 0))
+	n, id := c.nodes[0], admit.Tenant(tenant.ID)
+	slot, err := n.cpu.Acquire(t.Context(), id, 0)
+	c.must(err)
+	var ahead sync.WaitGroup
+	for range 8 {
+		ahead.Go(func() {
+			if slot, err := n.cpu.Acquire(t.Context(), id, 0); err == nil {
+				slot.Release()
+			}
+		})
+	}
+	c.eventually("the queue stands", func() bool { return n.cpu.TooLate(id, admit.New, timeout) })
+	if _, err := n.Query(t.Context(), tenant, Request{SQL: "SELECT sum(k) FROM d", Timeout: timeout}); !apierr.Is(err, apierr.OverLimit) {
+		t.Errorf("it got %v", err)
+	}
+	slot.Release()
+	ahead.Wait()
+	c.expect("SELECT sum(k) FROM d", "[[4500]]")
+}

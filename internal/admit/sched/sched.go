@@ -108,6 +108,8 @@ type Scheduler struct {
 	// elastic is what elasticSlots worked out when it last stretched.
 	elastic   float64
 	stretched time.Time
+	// strainedUntil is in the future while Strained holds.
+	strainedUntil time.Time
 	// shedding is set from Shed until shedEnd fires.
 	shedding  bool
 	shedEnd   *time.Timer
@@ -296,6 +298,7 @@ func (s *Scheduler) dispatch(now time.Time) {
 			floor := s.floorOf(t.id)
 			*floor = max(*floor, t.used)
 		}
+		s.noteTurn(l, now)
 		s.dequeue(l, now)
 		s.running[l.class]++
 		s.served[l.class] = now

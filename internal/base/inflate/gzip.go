@@ -8,8 +8,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
-
-	"github.com/lanternwatch/shardlog/internal/base/pool"
+	"sync"
 )
 
 var (
@@ -34,11 +33,11 @@ func SizeHint(src []byte) int {
 	return int(min(int64(binary.LittleEndian.Uint32(src[len(src)-4:])), maxRatio*int64(len(src))))
 }
 
-var decoders pool.Of[decoder]
+var decoders = sync.Pool{New: func() any { return new(decoder) }}
 
 // Gunzip appends the text of all of src's members to dst. An error from grow ends it.
 func Gunzip(dst, src []byte, grow Grow) ([]byte, error) {
-	d := decoders.Get()
+	d := decoders.Get().(*decoder)
 	defer func() {
 		d.stream, d.grow = stream{}, nil
 		decoders.Put(d)

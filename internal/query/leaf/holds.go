@@ -49,6 +49,13 @@ func (l *Leaf) HoldLease() time.Duration {
 	return holdLease
 }
 
+// IsHeld reports whether the request's statement has read here before, and still has its snapshots.
+func (l *Leaf) IsHeld(req *Request) bool {
+	l.holds.mu.Lock()
+	defer l.holds.mu.Unlock()
+	return req.Hold.IsSet() && l.holds.find(req) != nil
+}
+
 // holds has the held snapshots. They go when the coordinator releases them, or stops renewing them.
 type holds struct {
 	mu      sync.Mutex

@@ -12,8 +12,10 @@ import (
 //
 //   - a small window gets a view only once its query has kept coming, as in the ski rental problem;
 //   - a query over a small window scans what its view lacks, and waits for no step;
-//   - if it is memory that is short, a view is dropped once its query is overdue, or its window is small and its upkeep since the
-//     last run has cost more than scanning. A node that dropped views for want of processors would then scan more, and stay short.
+//   - if memory is short, or queries queue, a small window's view is dropped once its query is overdue, or its upkeep since the
+//     last run has cost more than scanning. While queries queue, so is one that has yet to be earned;
+//   - a large window's view is dropped only if memory is short and its query overdue. A node that dropped
+//     those for want of processors would then scan more, and stay short.
 //
 // Costs are efforts, in rows. Like all of the registry, this decides no answer.
 
@@ -30,7 +32,9 @@ const (
 	rowsPerOpenedBlock = 1024
 )
 
-func (m *Manager) frugal() bool { return m.cfg.Contended() || m.shortOfMemory() }
+func (m *Manager) frugal() bool {
+	return m.cfg.Contended() || m.cfg.CPU.Strained() || m.shortOfMemory()
+}
 
 // hasTimeToSpare reports whether there are idle processors for work that can be done without, or that a step will do anyway.
 func (m *Manager) hasTimeToSpare() bool { return !m.cfg.Contended() && m.cfg.CPU.HasTimeToSpare() }
@@ -54,11 +58,16 @@ func (set *viewSet) deserves(v *view, q *query, repeated bool) bool {
 	if !repeated && !set.likelyToRepeat(q) {
 		return set.hasLender(plan)
 	}
-	least := int64(smallScan)
-	if repeated && v.isAlert() && !set.manager.shortOfMemory() {
-		least /= provenRuns // It will keep coming, and its scans would keep the node busy for minutes.
-	}
+	least := set.manager.largeScan(repeated && v.isAlert())
 	return !set.manager.frugal() || v.runs >= provenRuns || scanEffort(q.snapshots, plan.Range) >= least || set.hasLender(plan)
+}
+
+// largeScan is the effort from which a query need not prove to a frugal node that it keeps coming.
+func (m *Manager) largeScan(isRepeatingAlert bool) int64 {
+	if isRepeatingAlert && !m.shortOfMemory() {
+		return smallScan / provenRuns // It will keep coming, and its scans would keep the node busy for minutes.
+	}
+	return smallScan
 }
 
 // life is how long a view is maintained after its query last came.
@@ -73,18 +82,22 @@ func (v *view) life(frugal bool) time.Duration {
 // can't afford. It needs set.mu.
 func (mt *maintainer) chargeUpkeep(effort int64) {
 	var unaffordable []*view
-	frugal, now := mt.shortOfMemory(), time.Now()
+	lacksMemory, strained, now := mt.shortOfMemory(), mt.cfg.CPU.Strained(), time.Now()
 	for _, v := range mt.active {
 		v.upkeep += effort / int64(len(mt.active))
-		// A larger saving is not kept current, and the scans would take more memory than the view does.
-		tooCostly := v.saving > 0 && v.saving < smallScan && v.upkeep > upkeepScans*v.saving
-		if frugal && (tooCostly || now.Sub(v.seen) > v.life(frugal)) {
+		if !lacksMemory && !strained {
+			continue
+		}
+		// A larger saving is not kept current, and the scans would take more of either than the view does.
+		small, overdue := v.saving > 0 && v.saving < mt.largeScan(v.isAlert()), now.Sub(v.seen) > v.life(true)
+		if overdue && (small || lacksMemory) || small && v.upkeep > upkeepScans*v.saving {
+			unaffordable, v.runs = append(unaffordable, v), 0
+		} else if small && strained && v.runs < provenRuns {
 			unaffordable = append(unaffordable, v)
 		}
 	}
 	for _, v := range unaffordable {
 		mt.counts.add(Shed, 1)
 		mt.set.deactivate(v)
-		v.runs = 0
 	}
 }
