@@ -196,6 +196,8 @@ type selection struct {
 	aliasKeys []entry
 	// timesGrouped counts the items of GROUP BY that have led to each key.
 	timesGrouped map[*variable]int
+	// targetKeys are the keys that it has found in the select list.
+	targetKeys varSet
 	// known has the variables that have been made for expressions, by their canonical text.
 	known map[string]*variable
 }

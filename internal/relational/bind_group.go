@@ -1,6 +1,7 @@
 package relational
 
 import (
+	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -95,6 +96,7 @@ func (s *selection) keySet(node *pg.Node) (set varSet) {
 	}
 	var bound *pg.Node
 	if i := s.target("GROUP BY", node); i >= 0 && (node.GetAConst() != nil || !s.isInput(s.targets[i])) {
+		defer func() { s.targetKeys = s.targetKeys.union(set) }()
 		bound = s.targets[i].node
 		if node.GetAConst() == nil {
 			s.aliasKeys = append(s.aliasKeys, s.targets[i])
@@ -189,9 +191,40 @@ func (s *selection) isOuterColumn(name string) bool {
 	return false
 }
 
+// optionalSubqueries returns the outlines of those that are written in the keys which some grouping set lacks.
+// PostgreSQL makes NULL there of an equal subquery too, and none are matched here.
+func (s *selection) optionalSubqueries(inputs varSet) map[string]bool {
+	outlines := map[string]bool{}
+	for _, key := range s.q.keys {
+		if slices.ContainsFunc(s.q.sets, func(set varSet) bool { return !set.has(key) }) {
+			s.rewrite(s.q.keyExpression(key, inputs), func(n *pg.Node) *pg.Node {
+				if s.ownColumns[n] > 0 {
+					return n
+				} else if n.GetSubPlan() != nil && s.variableOf(n).subquery.link != nil {
+					outlines[s.outline(n)] = true
+				}
+				return nil
+			})
+		}
+	}
+	return outlines
+}
+
+// outline returns what equal subqueries share, however their columns are spelt: their tables and functions.
+func (b *binder) outline(subPlan *pg.Node) string {
+	names := map[string]bool{}
+	parse.Walk(b.variableOf(subPlan).subquery.link.GetSubselect(), func(part any) {
+		b.spend(1)
+		node, _ := part.(*pg.Node)
+		names[node.GetRangeVar().GetRelname()+parse.LastName(node.GetFuncCall().GetFuncname())] = true
+	})
+	return fmt.Sprint(names)
+}
+
 // overGroups rewrites all that comes after grouping in terms of the keys.
 func (s *selection) overGroups() {
 	q, inputs := s.q, s.produces(s.q.from)
+	optional := s.optionalSubqueries(inputs)
 	regroup := func(node *pg.Node) *pg.Node {
 		return s.rewrite(node, func(n *pg.Node) *pg.Node {
 			if len(q.keys) > 0 && (n.GetAConst() == nil || s.ownColumns[n] > 0) && isValue(n) {
@@ -201,14 +234,20 @@ func (s *selection) overGroups() {
 			}
 			if v := s.variableOf(n); v != nil && inputs.has(v) {
 				refuse("the column %q must appear in GROUP BY or be used in an aggregate", v.name)
+			} else if n.GetSubPlan() != nil && len(optional) > 0 && optional[s.outline(n)] {
+				refuse("a subquery that is a key of grouping sets may be written only once: give it an alias, and group by that")
 			}
 			return nil
 		})
 	}
 	q.having, _ = mapList(q.having, regroup)
+	var shown varSet
 	for _, v := range slices.Concat(q.windows, q.outputs(), q.hidden) {
 		if key := s.known["key "+s.canonical(v.def)]; key != nil {
-			v.def = key.node
+			if shown.has(key) && s.targetKeys.has(key) && s.timesGrouped[key] > 1 && len(q.sets) > 1 { // PostgreSQL would make two keys.
+				refuse("%s is a key of grouping sets, so it may be in the select list only once", key.name)
+			}
+			v.def, shown = key.node, shown.union(setOf(key))
 		} else {
 			v.def = regroup(v.def)
 		}

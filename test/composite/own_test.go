@@ -138,6 +138,14 @@ func testRefusals(a asker) {
 		"SELECT generate_series(1, 2, 0)", "must not be zero",
 		"SELECT count(*) OVER (ROWS -1 PRECEDING) FROM m", "negative",
 		"SELECT * FROM no_such_function(1)", "no_such_function",
+		// NM2. PostgreSQL takes the subqueries for one key, and the columns for two.
+		"SELECT (SELECT max(g.g) FROM generate_series(1, 8) g) + 1 GROUP BY ROLLUP ((SELECT max(g) FROM generate_series(1, 8) g))", "only once",
+		"SELECT (SELECT 8), (SELECT 8) GROUP BY ROLLUP (1)", "only once",
+		"SELECT a, a FROM generate_series(1, 2) a GROUP BY ROLLUP (1, 2)", "only once",
+		"SELECT a AS p, a AS q FROM generate_series(1, 2) a GROUP BY a, ROLLUP (q)", "only once",
+		"SELECT (SELECT max(8)) AS s, (SELECT count(*)) GROUP BY ROLLUP (s) ORDER BY s LIMIT 1", "[[8 1]]",
+		"SELECT (SELECT 8) FROM generate_series(1, 1) a GROUP BY (SELECT 8), ROLLUP (a)", "[[8] [8]]",
+		"SELECT a, a FROM generate_series(1, 1) a GROUP BY GROUPING SETS (a, a)", "[[1 1] [1 1]]",
 	)
 }
 
