@@ -318,10 +318,7 @@ func (b *binder) dropUnusedParams(sub *subquery) {
 
 // comparison returns what ANY or ALL tests for each of the subquery's rows.
 func (sub *subquery) comparison(tests []*pg.Node) *pg.Node {
-	var columns []*pg.Node
-	for _, v := range sub.query.outputs() {
-		columns = append(columns, v.node)
-	}
+	columns := sql.Map(sub.query.columns, func(c output) *pg.Node { return c.out.node })
 	return compareRows(sub.operator, tests, columns)
 }
 

@@ -139,11 +139,8 @@ func (s *selection) expandBeforeGrouping(key *pg.Node) *pg.Node {
 	return key
 }
 
-func sources(functions []*functionSource) (items []source) {
-	for _, f := range functions {
-		items = append(items, f)
-	}
-	return items
+func sources(functions []*functionSource) []source {
+	return sql.Map(functions, func(f *functionSource) source { return f })
 }
 
 // isInput reports whether an output's name is also a column of FROM, which

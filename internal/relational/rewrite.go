@@ -100,11 +100,8 @@ func (p *planner) pushFirstRows(q *query, columns []*variable) *operator {
 	return p.scan(s)
 }
 
-func ascending(vars []*variable) (keys []sortKey) {
-	for _, v := range vars {
-		keys = append(keys, sortKey{of: v})
-	}
-	return keys
+func ascending(vars []*variable) []sortKey {
+	return sql.Map(vars, func(v *variable) sortKey { return sortKey{of: v} })
 }
 
 // node returns an item of ORDER BY.

@@ -69,16 +69,10 @@ func (b *builder) elementJSON(e *sql.Expr) *sql.Expr {
 // joinElements makes the JSON array of some JSON values.
 func (b *builder) joinElements(elements []*sql.Expr) *sql.Expr {
 	if !slices.ContainsFunc(elements, func(e *sql.Expr) bool { return !e.IsConst() }) {
-		texts := make([]string, len(elements))
-		for i, e := range elements {
-			texts[i] = cmp.Or(e.Value.Str(), "null")
-		}
+		texts := sql.Map(elements, func(e *sql.Expr) string { return cmp.Or(e.Value.Str(), "null") })
 		return b.DeclareAs(b.constant(value.String(jsontext.ArrayOf(texts))), sql.JSONB)
 	}
-	singletons := make([]*sql.Expr, len(elements))
-	for i, e := range elements {
-		singletons[i] = b.call("json_singleton", functions.JSONSingleton, b.orJSONNull(e))
-	}
+	singletons := sql.Map(elements, func(e *sql.Expr) *sql.Expr { return b.call("json_singleton", functions.JSONSingleton, b.orJSONNull(e)) })
 	return joinAll(singletons, func(left, right *sql.Expr) *sql.Expr { return b.call("json_concat", functions.JSONConcat, left, right) })
 }
 

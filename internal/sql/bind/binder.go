@@ -369,10 +369,7 @@ func (b *builder) quantified(symbol string, left *sql.Expr, list []*sql.Expr, al
 	if symbol == "=" && !all || symbol == "<>" && all {
 		return b.notIf(all, b.in(left, list))
 	}
-	tests := make([]*sql.Expr, len(list))
-	for i, item := range list {
-		tests[i] = b.binary(symbol, left, item)
-	}
+	tests := sql.Map(list, func(item *sql.Expr) *sql.Expr { return b.binary(symbol, left, item) })
 	if all {
 		return b.logic(sql.OpAnd, tests...)
 	}

@@ -38,10 +38,7 @@ func (b *builder) callPlain(name string, f *sql.Function, args ...*sql.Expr) *sq
 	case b.inDelete:
 		b.hasGaps = true
 	default:
-		numbers := make([]*sql.Expr, len(args))
-		for i, arg := range args {
-			numbers[i] = b.Coerce(arg, tNumber, name)
-		}
+		numbers := sql.Map(args, func(arg *sql.Expr) *sql.Expr { return b.Coerce(arg, tNumber, name) })
 		args = append([]*sql.Expr{b.withCaveat(numbers[0], c, numbers[1:]...)}, numbers[1:]...)
 	}
 	return b.call(name, f, args...)

@@ -36,10 +36,9 @@ func init() {
 }
 
 func (b *builder) countNulls(args []*sql.Expr, negate bool) *sql.Expr {
-	ones := make([]*sql.Expr, len(args))
-	for i, arg := range args {
-		ones[i] = b.call("to_integer", functions.ToInteger, b.notIf(negate, b.isNull(arg)))
-	}
+	ones := sql.Map(args, func(arg *sql.Expr) *sql.Expr {
+		return b.call("to_integer", functions.ToInteger, b.notIf(negate, b.isNull(arg)))
+	})
 	return joinAll(ones, func(left, right *sql.Expr) *sql.Expr { return b.arithmetic(sql.OpAdd, left, right) })
 }
 

@@ -17,10 +17,7 @@ func (b *builder) withoutNot(e *sql.Expr, negate bool) *sql.Expr {
 	case e.Op == sql.OpNot:
 		return b.withoutNot(e.Args[0], !negate)
 	case e.Op == sql.OpAnd || e.Op == sql.OpOr:
-		args := make([]*sql.Expr, len(e.Args))
-		for i, arg := range e.Args {
-			args[i] = b.withoutNot(arg, negate)
-		}
+		args := sql.Map(e.Args, func(arg *sql.Expr) *sql.Expr { return b.withoutNot(arg, negate) })
 		if (e.Op == sql.OpAnd) != negate {
 			return b.logic(sql.OpAnd, args...)
 		}
