@@ -90,7 +90,7 @@ func (s *Server) code(ctx context.Context, checked <-chan struct{}) {
 				c.filled.Store(true)
 			}
 			due = beat.After(s.pace.CompareEvery)
-			if !c.filled.Load() {
+			if r.repairsOnly {
 				due = time.After(min(max(retryAfter, time.Since(r.began)), s.pace.CompareEvery))
 			}
 		}
@@ -202,20 +202,23 @@ func (s *Server) handleStore(ctx context.Context, req []byte) (rpc.Reply, error)
 		return rpc.Reply{}, err
 	}
 	defer leave()
+	return rpc.Reply{}, s.store(puts[0])
+}
+
+func (s *Server) store(piece protocol.Put) error {
 	done, err := s.standing.admit()
 	if err != nil {
-		return rpc.Reply{}, err
+		return err
 	}
 	defer done()
-	piece := puts[0]
 	switch {
 	case piece.Version < s.standing.version():
-		return rpc.Reply{}, protocol.ErrOldList
+		return protocol.ErrOldList
 	case !piece.Object.Intact(piece.Name):
-		return rpc.Reply{}, fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
+		return fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
 	}
 	s.coder.noteInUse()
-	return rpc.Reply{}, s.volume.Restore(piece.Name, piece.Object)
+	return s.volume.Restore(piece.Name, piece.Object)
 }
 
 // countFragments adds coded objects to a status.

@@ -36,6 +36,8 @@ type round struct {
 	*assignment
 	version logtypes.Position
 	began   time.Time
+	// repairsOnly is set while the node is not ready, so that moves and coding don't hold that up.
+	repairsOnly bool
 	// silent marks the nodes that are not called again in this round, and refusing those that are sent no more pieces.
 	silent, refusing []atomic.Bool
 
@@ -54,6 +56,7 @@ type round struct {
 func (s *Server) newRound() *round {
 	r := &round{server: s, began: time.Now(), queued: map[string]bool{}}
 	s.peers.withAssignment(func(current *assignment) { r.assignment, r.version = current, s.standing.version() })
+	r.repairsOnly = r.member && !s.coder.filled.Load()
 	r.silent, r.refusing = make([]atomic.Bool, len(r.Members)), make([]atomic.Bool, len(r.Members))
 	for n, away := range s.peers.away(r.assignment) {
 		r.silent[n].Store(away)
@@ -300,6 +303,9 @@ func (r *round) findStrays(ctx context.Context) {
 // findSettled finds the objects that are to be coded, or coded more strongly.
 // It stops in time for the next round's repairs, and goes on from there in that one.
 func (r *round) findSettled(ctx context.Context) {
+	if r.repairsOnly {
+		return
+	}
 	s, best := r.server, r.Scheme()
 	var weaker placement.Set
 	for at := range s.volume.FragmentTallies() {
@@ -307,7 +313,7 @@ func (r *round) findSettled(ctx context.Context) {
 			weaker.Add(at.Group)
 		}
 	}
-	settledBefore := shard.Era(time.Now().Add(-s.pace.CodeAfter).Unix())
+	settledBefore := shard.Era(s.cfg.Now().Add(-s.pace.CodeAfter).Unix())
 	until, tallies := time.Now().Add(2*s.pace.CompareEvery), s.volume.Tallies()
 	for range placement.Groups {
 		g := s.coder.nextGroup

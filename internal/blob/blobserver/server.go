@@ -52,6 +52,8 @@ type Config struct {
 	// their disk. It is off by default because they are then read over the network, and rebuilt at six times the cost.
 	// Turn it on where history fills the disks. What is coded is kept up without it. See journal/erasure-coding.md.
 	Coding bool
+	// Now, time.Now by default, decides only when an object counts as settled.
+	Now func() time.Time
 	// Pace overrides the defaults that Hurry picks, where it is not zero.
 	Pace Pace
 	// MemoryBytes is the budget of the process, 8 GiB by default. It bounds the copies being read and fetched.
@@ -142,6 +144,9 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	formatted, err := checkIdentity(cfg.Dir, cfg.RPC.Cluster, cfg.Name)
 	if err != nil {
 		return nil, err
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
 	}
 	cfg.Members = slices.Clone(cfg.Members)
 	s := &Server{cfg: cfg, pace: cfg.pace(), logger: logger, handOffNow: make(chan struct{}, 1), erasing: make(chan struct{}, 1)}

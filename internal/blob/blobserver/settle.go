@@ -195,6 +195,9 @@ func (c *census) supplier(piece string) placement.Node {
 
 // duties returns the indexes in the goal of the pieces that this node is to supply now.
 func (r *round) duties(c *census) (duties []int) {
+	if r.repairsOnly && !c.isShort(r.Replicas) {
+		return nil
+	}
 	for i, want := range c.goal {
 		switch _, ok := c.intact(want); {
 		case ok:
@@ -303,7 +306,12 @@ func (r *round) send(ctx context.Context, to placed, piece checksum.Span, how st
 	limited, cancel := context.WithTimeout(ctx, s.fetcher.timeoutFor(uint32(len(piece.Data))))
 	defer cancel()
 	req := protocol.Puts{{Name: to.name, Object: piece, Version: r.version}}
-	_, err := s.pool.Call(limited, r.Members[to.node].Addr, protocol.MethodStore, req.Encode()...)
+	var err error
+	if r.isSelf(to.node) { // behind NAT, it may not reach its own address
+		err = s.store(req[0])
+	} else {
+		_, err = s.pool.Call(limited, r.Members[to.node].Addr, protocol.MethodStore, req.Encode()...)
+	}
 	switch err := protocol.FromWire(err); {
 	case err == nil:
 		s.metrics.suppliedPieces.WithLabelValues(how).Inc()
