@@ -103,6 +103,14 @@ func (s *Server) code(ctx context.Context, checked <-chan struct{}) {
 	}
 }
 
+// pieceMemoryBytes is about what a fragment takes in the index, with the garbage collector's share.
+const pieceMemoryBytes = 160
+
+// hasMemoryToCode keeps the index, which coding makes three times as long, within a third of the budget.
+func (s *Server) hasMemoryToCode() bool {
+	return int64(s.volume.Stats().Copies)*pieceMemoryBytes < s.cfg.MemoryBytes/3
+}
+
 // readWhole reads an object as a client would, from whatever pieces there are.
 func (s *Server) readWhole(ctx context.Context, m *placement.Map, object string, size uint32) (_ []byte, err error) {
 	c := &s.coder
@@ -225,7 +233,7 @@ func (s *Server) store(piece protocol.Put) error {
 func (s *Server) countFragments(status *Status, r *assignment, away []bool) {
 	if s.cfg.Coding {
 		status.Coding = "none"
-		if scheme := r.Scheme(); scheme != (stripe.Scheme{}) {
+		if scheme := r.Scheme(); scheme != (stripe.Scheme{}) && s.hasMemoryToCode() {
 			status.Coding = scheme.String()
 		}
 	}

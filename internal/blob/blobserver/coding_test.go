@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/stripe"
@@ -454,5 +455,29 @@ func TestAPieceIsDroppedOnlyOnTheWordOfAWholeStripe(t *testing.T) {
 	r.conclude(survey())
 	if _, ok := home.volume.Stat(name); ok {
 		t.Error("the copy stays beside a whole stripe")
+	}
+}
+
+func TestCodingStopsBeforeTheIndexOutgrowsMemory(t *testing.T) {
+	var members []blob.Member
+	for i := range 7 {
+		members = append(members, blob.Member{Name: fmt.Sprint(i), Addr: "unused"})
+	}
+	s := must(New(Config{
+		Name: "0", Dir: emptyDisk(), Members: members, Replicas: 3, Coding: true, Pace: codingPace, MemoryBytes: 3 * 2 * pieceMemoryBytes,
+	}, quiet, nil))
+	s.SetMembers(members, 0)
+	s.coder.filled.Store(true)
+	s.pace.CompareEvery = time.Hour // so that one search goes through all groups
+	for i, want := range []string{"1 to code, 4+2", "0 to code, none"} {
+		name := shard.BlobID{Era: shard.Era(1 + i)}.Name(1)
+		if err := s.volume.Put(name, checksum.Seal(name, make([]byte, 1000))); err != nil {
+			t.Fatal(err)
+		}
+		r := s.newRound()
+		r.findSettled(t.Context())
+		if got := fmt.Sprintf("%d to code, %s", len(r.queue), s.Status().Coding); got != want {
+			t.Errorf("with %d copies: %s, want %s", 1+i, got, want)
+		}
 	}
 }

@@ -313,6 +313,7 @@ func (r *round) findSettled(ctx context.Context) {
 			weaker.Add(at.Group)
 		}
 	}
+	codes := s.cfg.Coding && s.hasMemoryToCode()
 	settledBefore := shard.Era(s.cfg.Now().Add(-s.pace.CodeAfter).Unix())
 	until, tallies := time.Now().Add(2*s.pace.CompareEvery), s.volume.Tallies()
 	for range placement.Groups {
@@ -326,7 +327,7 @@ func (r *round) findSettled(ctx context.Context) {
 		begins := nodes != nil && !slices.ContainsFunc(nodes, func(n placement.Node) bool { return r.silent[n].Load() || r.refusing[n].Load() })
 		for _, object := range s.volume.CopiesFrom(g, s.pace.CodeFromBytes) {
 			era := shard.EraOfName(object)
-			settled := s.cfg.Coding && begins && era != 0 && era < settledBefore && len(object)+stripe.SuffixBytes <= blob.MaxNameBytes
+			settled := codes && begins && era != 0 && era < settledBefore && len(object)+stripe.SuffixBytes <= blob.MaxNameBytes
 			if _, begun := s.fragmentOf(object); settled || begun {
 				r.suspect(ctx, object)
 			}

@@ -148,7 +148,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
-	cfg.Members = slices.Clone(cfg.Members)
+	cfg.Members, cfg.MemoryBytes = slices.Clone(cfg.Members), cmp.Or(cfg.MemoryBytes, 8<<30)
 	s := &Server{cfg: cfg, pace: cfg.pace(), logger: logger, handOffNow: make(chan struct{}, 1), erasing: make(chan struct{}, 1)}
 	s.handedOffFrom.Store(new(time.Time))
 	s.volume, err = volume.Open(volume.Config{Dir: cfg.Dir, EraseAfter: s.pace.EraseAfter}, logger)
@@ -157,7 +157,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	}
 	s.peers = newPeers(cfg.Name, placement.New(cfg.Members, cfg.Replicas), !formatted, s.pace, logger)
 	s.standing = &standing{self: cfg.Name, volume: s.volume}
-	memory := cmp.Or(cfg.MemoryBytes, 8<<30)
+	memory := cfg.MemoryBytes
 	s.fetcher = newFetcher(newYieldingRate(s.pace.RepairBytesPerSecond, cfg.Load), min(memory/8, 128<<20))
 	s.smallPuts, s.largePuts = newGate(64<<20), newGate(512<<20) // their memory is bounded as they arrive
 	s.mediumReads, s.largeReads = newGate(memory/16), newGate(min(memory/5, 1<<30))

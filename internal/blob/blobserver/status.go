@@ -22,7 +22,7 @@ type Status struct {
 	Objects   int   `json:"objects"`
 	Bytes     int64 `json:"bytes"`
 	DeadBytes int64 `json:"dead_bytes"`
-	// Coding is the scheme by which settled objects are coded, or "none" for want of hosts. It is empty if that is off.
+	// Coding is the scheme by which settled objects are coded, or "none" for want of hosts or memory. It is empty if that is off.
 	Coding string `json:"coding,omitempty"`
 	// Fragments counts those here, by scheme.
 	Fragments map[string]int `json:"fragments,omitempty"`
