@@ -123,14 +123,3 @@ func TestLanesRunSideBySideAndShareNoCore(t *testing.T) {
 		t.Errorf("a lane that wants more cores than there are got %v", got)
 	}
 }
-
-func TestAGuestGivesWayToItsHostAndSparesOneThatIsShortOfCores(t *testing.T) {
-	policy := func(setting) []step { return []step{command("sh", "-c", "chrt --pid $$")} }
-	for wanted, idlers := range map[int]int{1: 1, 2: 0} {
-		out, passed := run(t, must(allowedCores())[:1],
-			lane{name: "host", cores: wanted, steps: policy}, lane{name: "guest", host: "host", cores: 1, steps: policy})
-		if !passed || strings.Count(out, "SCHED_IDLE") != idlers || strings.Count(out, "SCHED_") != 2 {
-			t.Errorf("the host wants %d cores, and has one:\n%s", wanted, out)
-		}
-	}
-}

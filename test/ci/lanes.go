@@ -14,24 +14,19 @@ type lane struct {
 	name, about string
 	// cores is how many the lane waits for. On a machine with fewer, it waits for all.
 	cores int
-	// host names the lane before it, if this one can live on the time that that leaves idle on some of its cores.
-	// It then gives way at once, so none of its tests may depend on real time.
-	host  string
 	needs []program
 	steps func(setting) []step
 }
 
-// lanes start in this order, as cores come free. On 32 cores the first six, which take longest, start at once.
+// lanes start in this order, as cores come free. On 32 cores the first five, which take longest, start at once.
 //
 // The checker's promise of fresh answers is for nodes that have the cores they need, so it has three lanes to itself.
-// Under the race detector its load keeps seven cores busy, and eight have proved too few.
+// Under the race detector its load needs five or six cores, and has twice that for a slow machine.
 var lanes = []lane{
 	{name: "faults", cores: 4, steps: checkFaults, needs: []program{shardlog},
 		about: "the checker, under every kind of fault"},
 	{name: "race-checker", cores: 12, steps: raceChecker, needs: []program{shardlogRace, versitygw},
 		about: "the checker's short runs, with the race detector"},
-	{name: "sim", cores: 4, host: "race-checker", steps: simulate,
-		about: "the log's simulator on more seeds, and its planted bugs"},
 	{name: "race-cluster", cores: 7, steps: raceClusters, needs: []program{shardlogRace, versitygw},
 		about: "the packages under test/, with the race detector"},
 	{name: "race-query", cores: 5, steps: raceQuery,
@@ -40,6 +35,8 @@ var lanes = []lane{
 		about: "go test ./..."},
 	{name: "race", cores: 8, steps: raceOthers,
 		about: "the other packages, with the race detector"},
+	{name: "sim", cores: 4, steps: simulate,
+		about: "the log's simulator on more seeds, and its planted bugs"},
 	{name: "checker", cores: 4, steps: testChecker, needs: []program{shardlog, versitygw},
 		about: "the checker's short runs"},
 	{name: "lint", cores: 2, steps: lint, needs: []program{staticcheck},

@@ -80,32 +80,16 @@ func runLanes(ctx context.Context, lanes []lane, machine setting, r *report) {
 		}
 	}
 	release(machine.cores)
-	start := func(group *sync.WaitGroup, l lane, cores []string) {
+	for _, l := range lanes {
 		own := machine
-		own.cores, own.costs = cores, filepath.Join(machine.scratch, l.name+".costs")
-		group.Go(func() { l.run(ctx, own, r) })
-	}
-	for len(lanes) > 0 {
-		l := lanes[0]
-		lanes, l.host = lanes[1:], ""
 		// Cores that no lane asks for are shared out in proportion.
-		cores := make([]string, min(total, max(l.cores, l.cores*total/wanted)))
-		for i := range cores {
-			cores[i] = <-free
-		}
-		var host, guest sync.WaitGroup
-		start(&host, l, cores)
-		lent := 0
-		if len(lanes) > 0 && lanes[0].host == l.name && len(cores) >= l.cores {
-			lent = lanes[0].cores
-			start(&guest, lanes[0], cores[:lent])
-			lanes = lanes[1:]
+		own.cores, own.costs = make([]string, min(total, max(l.cores, l.cores*total/wanted))), filepath.Join(machine.scratch, l.name+".costs")
+		for i := range own.cores {
+			own.cores[i] = <-free
 		}
 		running.Go(func() {
-			host.Wait()
-			release(cores[lent:])
-			guest.Wait()
-			release(cores[:lent])
+			l.run(ctx, own, r)
+			release(own.cores)
 		})
 	}
 	running.Wait()
@@ -114,9 +98,6 @@ func runLanes(ctx context.Context, lanes []lane, machine setting, r *report) {
 func (l lane) run(ctx context.Context, s setting, r *report) {
 	began, whole := time.Now(), cost{Name: fmt.Sprintf("%s, on %d cores from %v", l.name, len(s.cores), r.elapsed())}
 	for _, step := range l.steps(s) {
-		if l.host != "" {
-			step.args = append([]string{"chrt", "--idle", "0"}, step.args...)
-		}
 		whole.CPU += step.run(ctx, l.name, s.cores, r)
 	}
 	whole.Wall = time.Since(began)
