@@ -429,6 +429,11 @@ func TestAPieceIsDroppedOnlyOnTheWordOfAWholeStripe(t *testing.T) {
 	plan := survey()[0]
 	last := slices.IndexFunc(plan.goal, func(p placed) bool { return !r.isSelf(p.node) })
 	peer := c.nodes[plan.goal[last].node]
+	other := *plan
+	other.layout.Sum++
+	if r.recode(t.Context(), &other, []int{last}) == nil {
+		t.Error("a fragment was made of bytes that are not the writer's")
+	}
 	if err := r.recode(t.Context(), plan, []int{0, 1, 2, 3, 4, 5}); err != nil {
 		t.Fatal(err)
 	}
@@ -455,6 +460,12 @@ func TestAPieceIsDroppedOnlyOnTheWordOfAWholeStripe(t *testing.T) {
 	r.conclude(survey())
 	if _, ok := home.volume.Stat(name); ok {
 		t.Error("the copy stays beside a whole stripe")
+	}
+
+	peer.volume.Delete([]string{name})
+	late := plan.goal[last].name
+	if err := peer.store(protocol.Put{Name: late, Object: checksum.Seal(late, []byte{1})}); !errors.Is(err, volume.ErrDeleted) {
+		t.Errorf("a fragment that came after its object's delete: %v", err)
 	}
 }
 
