@@ -54,6 +54,7 @@ These are one story, oldest first.
 | [Lookup tables](lookup-tables.md) | A replacement is one record, and a generation of the settings. Scans below a join send their aggregates' states. | Stands. |
 | [The relational layer](relational-layer.md) | Our own joins and windows above the engine, and not DuckDB. Hold snapshots between scans, make independent ones together, and keep plans while only times change. | Stands. Its scans as text were **replaced** by fragments. |
 | [Splitting `sql`](sql-packages.md) | Six packages around one typed plan. Scans go to other nodes as resolved trees. | Stands. |
+| [Resolving names once](one-resolver.md) | One pass in the parser says what each name means, with no fields known. | Stands. |
 | [Held snapshots](held-snapshots.md) | A statement's hold is a lease that its coordinator renews. A long read holds only its own blobs. | Stands. |
 | [JSON and ordered aggregates](json-and-ordered-aggregates.md) | Rebuild flattened objects in the scan. Three new states serve the new aggregates. | Stands. |
 | [Patterns, lists and stars](text-search.md) | Look for literals first, then run a DFA. Read a `*` only for the events in the answer. | Stands. |

@@ -40,13 +40,9 @@ The times are noisy. Four more pairs of the last took 18.1 and 17.2 CPU-seconds 
 
 **What failed.** The fragment first followed a request's parameters, which are read to the end. Every other node refused the request, the coordinator read all shards itself, and 13,000 statements still agreed with PostgreSQL. Two tests of held snapshots caught it.
 
-## One set of rules for names, and three scopes
+## Names
 
-`bind/names.go` says what a qualifier, a star, an ordinal or an output's name refers to, and `parse/names.go` what a column is called. Before and after that move, 10,498 real and mutated statements had the same plans, errors and rules' keys.
-No node resolves a composite statement's names again. But the plain planner, `relational` and `inspect` each still walk a statement with a scope of their own. Merging those would change behaviour:
-
-- **Plain statements through `relational`.** It types every expression before the planner does, and asks for a dataset's fields for `*`. Both make a first query dearer.
-- **A rule's keys from the bound query.** That would remove 550 lines. But `inspect` works with no fields known, and refuses a rule whose labels could change as fields appear. A binder needs the fields, and would accept it.
+The rules for names were first moved to one place, with 10,498 real and mutated statements the same before and after. Later [one pass came to resolve them](one-resolver.md).
 
 ## Sameness
 

@@ -83,7 +83,7 @@ func Feed(ctx context.Context, api *client.Client, dataset string, o Options, lo
 	return err
 }
 
-// A fault is an error that no retry mends.
+// A fault is an error that no retry fixes.
 type fault struct{ error }
 
 func faultf(format string, args ...any) error { return fault{fmt.Errorf(format, args...)} }

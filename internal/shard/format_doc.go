@@ -95,7 +95,7 @@ package shard
 //   - 61, in NoteCall: A position. The call counts as a change, and is void (`Stale`) if its target has been changed
 //     above that position.
 //   - 70, in Spare; snapshot: In a Spare nothing: the shard notes whose each erasure is. The snapshot has a flag, and
-//     the datasets in which one has ended the sparing. That list is ignored, and written empty.
+//     the datasets in which one has ended the collection hold. That list is ignored, and written empty.
 //   - 71, in Delete: Nothing. If it has no key and inherits an earlier delete's span, the home shard remembers that
 //     span for this one's life too.
 //   - 72, wherever settings are: Nothing. A Data record whose keys are new is void (`Busy`), unless the settings are

@@ -3,7 +3,7 @@
 //
 // Its packages make a plan from text, and none does I/O:
 //
-//	parse      text to a tree, within bounds on time and memory
+//	parse      text to a tree with its names resolved, within bounds on time and memory
 //	functions  what each function, operator and cast computes from values
 //	bind       a tree's expressions to typed ones, with their constants folded
 //	planner    a SELECT over one dataset to a Plan, and a delete to a Condition

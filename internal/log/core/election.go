@@ -13,8 +13,8 @@ type election struct {
 	yes     voters
 }
 
-// strike removes p's support.
-func (b *election) strike(p *peer) {
+// withdraw removes p's support.
+func (b *election) withdraw(p *peer) {
 	b.yes = slices.DeleteFunc(b.yes, func(q *peer) bool { return q == p })
 }
 

@@ -285,7 +285,7 @@ func (r *replica) onRestart(p *peer) {
 		return
 	}
 	if r.election != nil {
-		r.election.strike(p)
+		r.election.withdraw(p)
 	}
 	// The holder's earlier process may only be frozen. The next epoch's first entry refutes its pledge: see outlived.
 	if r.seq != nil && r.pledge != nil && r.pledge.holder == p {

@@ -1,4 +1,4 @@
 // Package bind turns the expressions of a parse tree into typed ones. It reads literals as the
 // types beside them, chooses functions, folds constants, and adds the checks behind warnings.
-// Builder makes expressions from others, and Binder from a tree.
+// A builder makes expressions from others, and Binder from a tree.
 package bind
