@@ -133,7 +133,7 @@ var plantedBugs = []plantedBug{
 	{history.Timely, "a sender is slow to start", "alert/sender.go",
 		"	defer s.stop()\n", "	defer s.stop()\ntime.Sleep(8 * time.Second)\n", kills},
 	{history.Once, "a shipper's resend gets another key", "api/intake/keys.go",
-		"h.Write(body)", "h.Write(body)\nif len(body) > 0 && body[0] == '{' && body[2] == 'c' {\nfmt.Fprintf(h, \"%p\", r)\n}", kills + " --also=bulk"},
+		"sum := idempotency.BLAKE3(body...)", "if protocol == Elasticsearch {\nmeaning += fmt.Sprintf(\"%p\", r)\n}\nsum := idempotency.BLAKE3(body...)", kills + " --also=bulk"},
 	{history.Deleted, "an export ignores deletes", "export/blocks.go",
 		"b.hidden, b.filtered = in.Hidden, e.where != nil", "b.filtered = e.where != nil", kills + " --also=exports"},
 	{history.Durable, "a dry run counts nothing", "query/dryrun.go",
