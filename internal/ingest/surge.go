@@ -23,7 +23,8 @@ import (
 const methodRates = "ingest.rates.1"
 
 const (
-	// A tenant's usual rate is the median of up to usualSamples, of usualTicks each. It has none before leastSamples.
+	// A tenant's usual rate is the median of those of the last usualSamples, of usualTicks each, in which it sent anything:
+	// a pause says nothing of its rate. It has none while those are under leastSamples.
 	usualTicks, usualSamples, leastSamples = 10, 180, 3
 	// A tenant surges from surgeFactor times its usual rate plus surgeMargin events a second, and is never slowed below that.
 	surgeFactor, surgeMargin = 2, 1000
@@ -66,7 +67,7 @@ type pace struct {
 	// saved and refused are since the last tick, and sampled is the sum of the rates since the last sample.
 	saved, sampled float64
 	refused        bool
-	// rate is at this node, elsewhere at the others, and usual at all together.
+	// rate is at this node, elsewhere at the others, and usual at all together, or zero if it has none.
 	rate, elsewhere, usual float64
 	samples                []float32
 
@@ -78,7 +79,7 @@ type pace struct {
 // excess is how many times the start of a surge the tenant sends, or zero if it has none.
 func (p *pace) excess() float64 {
 	times := (p.rate + p.elsewhere) / (surgeFactor*p.usual + surgeMargin)
-	if len(p.samples) < leastSamples || times <= 1 || p.rate < leastReported {
+	if p.usual == 0 || times <= 1 || p.rate < leastReported {
 		return 0
 	}
 	return times
@@ -223,11 +224,15 @@ func (s *surges) sample() map[shard.TenantID]float64 {
 			rates[tenant] = rate
 		}
 		p.samples, p.sampled = append(p.samples[max(len(p.samples)+1-usualSamples, 0):], float32(rate+p.elsewhere)), 0
-		sorted = append(sorted[:0], p.samples...)
+		sorted = slices.DeleteFunc(append(sorted[:0], p.samples...), func(rate float32) bool { return rate == 0 })
 		slices.Sort(sorted)
-		p.usual = float64(sorted[len(sorted)/2])
-		if sorted[len(sorted)-1] == 0 {
+		switch {
+		case len(sorted) == 0:
 			delete(s.tenants, tenant)
+		case len(sorted) < leastSamples:
+			p.usual = 0
+		default:
+			p.usual = float64(sorted[len(sorted)/2])
 		}
 	}
 	if len(rates) == 0 {

@@ -98,3 +98,15 @@ func TestStandingInForAnotherNodeIsNoSurge(t *testing.T) {
 		t.Errorf("in a true surge it saved %v", saved)
 	}
 }
+
+func TestComingBackFromAPauseIsNoSurge(t *testing.T) {
+	m := newSurgeModel(0, 100_000, 10_000)
+	m.run(900, 0, 10_000)
+	if saved := m.run(60, 100_000, 10_000); saved[0] != 100_000 {
+		t.Errorf("at its earlier rate, %v events a second were saved", saved)
+	}
+	m.run(300, 0, 10_000)
+	if saved := m.run(60, 1_000_000, 10_000); saved[0] > 300_000 {
+		t.Errorf("at ten times that rate, %v were", saved)
+	}
+}
