@@ -12,6 +12,8 @@ import (
 const (
 	// checkEvery is Peers.checkPeriod on a node that is not starved.
 	checkEvery = 50 * time.Millisecond
+	// The period grows with a try's age, up to longestCheck.
+	checksPerAge, longestCheck = 4, time.Second
 	// A node that is merely busy often keeps a try waiting for less than earlyUntil.
 	// A hedge that begins sooner is a gamble, made only with allowance to spare.
 	earlyUntil = 250 * time.Millisecond
@@ -84,10 +86,23 @@ func (g *gather[R]) resolve(ctx context.Context, try Try, past history, slow <-c
 				r.postponed = false
 				r.hedgeIfAffordable(ctx)
 			}
+			if next := r.nextCheck(pulse, time.Since(r.began)); next != period {
+				period = next
+				check.Reset(period)
+			}
 		case <-ctx.Done():
 			return outcome[R]{err: context.Cause(ctx)}
 		}
 	}
+}
+
+// nextCheck spaces the checks of a long try on a node that is alive. A thousand queries that wait
+// for their views would otherwise keep the builds from the processors.
+func (r *hedgedTry[R]) nextCheck(last pulse, age time.Duration) time.Duration {
+	if last != beating {
+		return r.peers.checkPeriod()
+	}
+	return max(r.peers.checkPeriod(), min(age/checksPerAge, longestCheck))
 }
 
 func (r *hedgedTry[R]) hasRival() bool { return r.choose(r.try.Shards[0], r.past) != nil }
