@@ -93,6 +93,8 @@ type Job struct {
 	Held bool
 	// Hedge says that another node is working on the same.
 	Hedge bool
+	// ForRule says that the cluster itself evaluates a rule, which is unknown without an answer.
+	ForRule bool
 	// WarmOnly is as in leaf.Request.
 	WarmOnly bool
 }

@@ -40,6 +40,7 @@ type advance struct {
 func (s *step) advance(lacked sql.Range) error {
 	a := &advance{step: s, old: &epoch{}}
 	s.flowBytes = s.capacityForFlow()
+	s.rankAsLong()
 	if s.from != nil {
 		a.old = s.from.epoch
 	}

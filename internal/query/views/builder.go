@@ -33,6 +33,7 @@ type builder struct {
 	stuckSince, carefulUntil time.Time
 	// failing is set while it rests after a step has failed. Nobody waits meanwhile.
 	failing bool
+	pace    buildPace
 
 	// The rest is the goroutine's own.
 	bulk bulkPace
@@ -77,6 +78,7 @@ func (b *builder) next(now time.Time, cancel context.CancelCauseFunc) (s *step, 
 	defer mt.set.mu.Unlock()
 	b.failing = false
 	turn = b.dueTurn(now)
+	b.pace.noteDue(turn, now)
 	deleting := mt.backlog.deletes || mt.takingDeletes
 	if turn < 0 {
 		b.stuckSince = time.Time{}
@@ -135,6 +137,7 @@ func (b *builder) do(ctx context.Context, s *step, turn int) bool {
 	mt := b.mt
 	s.begin(ctx)
 	s.job.CPU.MarkBuild()
+	s.rankAsLong()
 	if s.warming {
 		s.job.CPU.Pace()
 	} else if turn > 0 {
@@ -151,6 +154,7 @@ func (b *builder) do(ctx context.Context, s *step, turn int) bool {
 	mt.set.mu.Lock()
 	defer mt.set.mu.Unlock()
 	b.step, b.failing = nil, err != nil && ctx.Err() == nil
+	b.pace.rows += s.rowsRead.Load()
 	if made != nil && !mt.ended && mt.land(s, made) {
 		b.stuckSince = time.Time{}
 	} else {

@@ -67,9 +67,9 @@ type maintainer struct {
 	// recorded is the position of each shard's last change.
 	recorded map[logtypes.Shard]logtypes.Position
 	// states ends with the current one. The slice is never changed in place.
-	states    []*state
-	replaced  []time.Time   // when each but the last was
-	published chan struct{} // closed when there is news for a waiting query
+	states   []*state
+	replaced []time.Time // when each but the last was
+	watches  []*watch    // of the queries that wait
 	// urgent asks for an advance at once. backlog is what the next would take in.
 	urgent  bool
 	backlog backlog
@@ -125,7 +125,7 @@ type backlog struct {
 
 func newMaintainer(set *viewSet) *maintainer {
 	mt := &maintainer{
-		Manager: set.manager, set: set, woken: make(chan struct{}, 1), published: make(chan struct{}),
+		Manager: set.manager, set: set, woken: make(chan struct{}, 1),
 		changes: map[logtypes.Shard][]change{}, recorded: map[logtypes.Shard]logtypes.Position{},
 		lexicons: map[string]*block.Lexicon{},
 		holds:    map[*epoch]func(){}, conversions: map[*view]*conversion{}, deleteFields: map[string]time.Time{},
@@ -153,16 +153,10 @@ func (mt *maintainer) wakeBuilders() {
 	}
 }
 
-// hasten asks for an advance at once. It needs set.mu, as do the next five.
+// hasten asks for an advance at once. It needs set.mu, as do the next four.
 func (mt *maintainer) hasten() {
 	mt.urgent = true
 	mt.wake()
-}
-
-// announce wakes the queries that are waiting.
-func (mt *maintainer) announce() {
-	close(mt.published)
-	mt.published = make(chan struct{})
 }
 
 // end takes the maintainer from its set, which must have no active view.

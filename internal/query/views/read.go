@@ -48,9 +48,9 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 			defer func() { q.view.interest.end(ctx.Err() != nil) }()
 		}
 	}
-	var scanning bool
+	var scanning, waited bool
 	for _, q := range queries {
-		q.scanning = scanning
+		q.scanning, q.waited = scanning, waited
 		read := q.read
 		if job.WarmOnly {
 			read = q.readWarm
@@ -58,7 +58,11 @@ func (m *Manager) Scan(ctx context.Context, job *scan.Job, snapshots []scan.Snap
 		result, served, err := read(ctx)
 		if q.scanning && !scanning {
 			scanning = true
-			defer func() { <-m.scanning }()
+			defer m.leavePlace(job, time.Now())
+		}
+		if q.waited && !waited {
+			waited = true
+			defer m.waiters.Add(-1)
 		}
 		if !served && err == nil {
 			unserved = append(unserved, q.snapshots...)
@@ -107,8 +111,8 @@ type query struct {
 	snapshots []scan.Snapshot // by shard number
 	set       *viewSet
 	view      *view // nil if there is none
-	// scanning is set if it has a place in Manager.scanning.
-	scanning bool
+	// scanning is set if it has a place in Manager.scanning, and waited if it counts among Manager.waiters.
+	scanning, waited bool
 	// crowdedOut is set if it would have a view, but for its set's panelLimit.
 	crowdedOut bool
 	// early is the view that it gets if enough other new queries come by earlyUntil, or nil.

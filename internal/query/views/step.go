@@ -27,6 +27,8 @@ const (
 	readTimeout, contendedReadTimeout = time.Second, 8 * time.Second
 	// bytesPerRow is a guess at what a row takes in memory while a step works on it.
 	bytesPerRow = 256
+	// longStep is more than the scheduler takes for a short job.
+	longStep = 50 * time.Millisecond
 )
 
 // A step makes a set's next state from its current one. It runs as a job of the
@@ -87,6 +89,17 @@ func (s *step) begin(ctx context.Context) {
 	}
 	s.changed, s.built, s.failed = map[*view]bool{}, map[*view]uint64{}, map[*view]bool{}
 	s.work, s.spent, s.remnants = map[*view]*atomic.Int64{}, map[*view]time.Duration{}, map[remnantKey]*remnant{}
+}
+
+// rankAsLong is for a step that queries wait for. If their windows are large, it takes one of upkeep's own slots from the
+// start. Among short jobs, those of the tenant that has used most get no turn while others keep coming.
+func (s *step) rankAsLong() {
+	s.set.mu.Lock()
+	large := slices.ContainsFunc(s.active, func(v *view) bool { return v.saving >= smallScan })
+	s.set.mu.Unlock()
+	if large {
+		s.job.CPU.Expect(longStep)
+	}
 }
 
 func (s *step) finish() {

@@ -92,9 +92,11 @@ type Manager struct {
 	// unusable has the saved results that are being done without, and until when.
 	unusable *memo.Map[unusableKey, time.Time]
 	// waiters counts the queries under way that have waited for a step, and scanning has a
-	// place for each that may scan what a step will soon cover.
-	waiters  atomic.Int32
-	scanning chan struct{}
+	// place for each that may scan what a step will soon cover. The cluster's rules have theirs apart.
+	waiters                 atomic.Int32
+	scanning, rulesScanning chan struct{}
+	// scanTook is for how many nanoseconds such a place has lately been held.
+	scanTook atomic.Int64
 	// backfills counts those under way.
 	backfills atomic.Int32
 
@@ -128,6 +130,7 @@ func New(cfg Config, logger *slog.Logger) *Manager {
 	m.unusable = memo.New[unusableKey, time.Time](maxUnusable)
 	m.builds = buildQueue{free: max(cfg.CPU.Slots()/2, 2), waiting: map[*builder]time.Time{}, overlong: map[tenantLane]int{}}
 	m.scanning = make(chan struct{}, max(cfg.CPU.Slots()/2, 1))
+	m.rulesScanning = make(chan struct{}, cap(m.scanning))
 	m.unpublished.tenants = map[shard.TenantID]int64{}
 	m.usage.tenants = map[shard.TenantID]*tenantUsage{}
 	m.open, m.stop = context.WithCancel(context.Background())

@@ -26,7 +26,7 @@ const (
 	// machine is, and a scan would be no quicker and would add to its load.
 	// So are those that have done less than patientScans of the query's own, since the build would read its rows all the same.
 	smallEffort, patientScans = 1 << 22, 4
-	// A query waits for up to backlogWaits steps rather than scan over maxBacklog small blocks.
+	// A query waits for up to backlogWaits epochs rather than scan over maxBacklog small blocks.
 	maxBacklog, backlogWaits = 1024, 2
 	// A query that no state can serve waits for maxEpochs new epochs at most. The first is past its snapshots, and
 	// so serves it unless that can never be, as when a shard has been loaded again since the query took its own.
@@ -42,8 +42,9 @@ type news struct {
 	maintainer *maintainer
 	states     []*state
 	changes    [][]change // by the query's snapshots
-	// more is closed when there is more. It is nil if that is not worth waiting for.
-	more <-chan struct{}
+	// moreComing says that further steps are worth waiting for, and failing that they would be if one had not just failed.
+	moreComing, failing bool
+	buildsDone          uint64 // the view's
 	// building says that a build of the query's view is due, and cold that none has ended yet.
 	building, cold bool
 	// putOff says that the build can't begin for a while, since the flow lacks one of its fields.
@@ -52,9 +53,15 @@ type news struct {
 	converging bool
 }
 
-func (n *news) has(v *view) bool {
-	return len(n.states) > 0 && n.states[len(n.states)-1].views[v] != nil
+// latest returns nil before the first step.
+func (n *news) latest() *state {
+	if len(n.states) == 0 {
+		return nil
+	}
+	return n.states[len(n.states)-1]
 }
+
+func (n *news) has(v *view) bool { return n.latest() != nil && n.latest().views[v] != nil }
 
 // look returns false if the query's view, or its set if it has none, is not being maintained.
 func (q *query) look() (n news, maintained bool) {
@@ -66,7 +73,7 @@ func (q *query) look() (n news, maintained bool) {
 	}
 	n = news{maintainer: mt, states: mt.states}
 	if q.view != nil {
-		n.building, n.cold = q.view.awaitsBuild(), q.view.cold
+		n.building, n.cold, n.buildsDone = q.view.awaitsBuild(), q.view.cold, q.view.buildsDone
 		n.converging = n.cold && q.view.opened.Sub(mt.began) < minLife && len(mt.panels()) < crowdPanels
 		n.putOff = n.cold && !mt.widening.isDue(time.Now().Add(leastWait)) && mt.current().lacksFieldsOf(q.view)
 	}
@@ -75,12 +82,9 @@ func (q *query) look() (n news, maintained bool) {
 	}
 	sameShards := slices.EqualFunc(q.set.shards, q.snapshots, func(s logtypes.Shard, in scan.Snapshot) bool { return s == in.Shard })
 	// The next states will be past a held snapshot, and of no use to it.
-	failing := mt.failing
-	for i := range mt.builders {
-		failing = failing || mt.builders[i].failing
-	}
-	if sameShards && !failing && !q.job.Held && !q.job.Hedge {
-		n.more = mt.published
+	if sameShards && !q.job.Held && !q.job.Hedge {
+		n.failing = mt.isFailing()
+		n.moreComing = !n.failing
 	}
 	return n, true
 }
@@ -94,11 +98,6 @@ func (q *query) read(ctx context.Context) (result scan.Result, served bool, err 
 		return q.readFlow(ctx)
 	}
 	w := waiter{query: q, timedOut: q.scanning}
-	defer func() {
-		if w.scanDue != nil {
-			q.set.manager.waiters.Add(-1)
-		}
-	}()
 	for {
 		n, maintained := q.look()
 		if !maintained {
@@ -109,24 +108,18 @@ func (q *query) read(ctx context.Context) (result scan.Result, served bool, err 
 				return scan.Result{}, false, err
 			}
 		}
-		// Working out a reading takes a look at each block of its gaps, and a build publishes hundreds of steps.
-		if n.cold && n.more != nil && w.awaitsBuild && !w.timedOut {
-			if err := w.wait(ctx, n, w.rows); err != nil {
-				return scan.Result{}, false, err
-			}
-			continue
-		}
 		r := q.bestReading(n)
 		w.noteEpoch(n, r)
 		worthWaiting := w.worthWaiting(n, r)
 		switch {
-		case worthWaiting && n.more != nil && !w.timedOut:
-			w.askForStep(n, r)
-			w.rows = w.rowsToScan(r)
-			w.awaitsBuild = r != nil && n.cold && r.gapRows > w.set.manager.sizes.stepRows
-			err = w.wait(ctx, n, w.rows)
+		case worthWaiting && n.moreComing && !w.timedOut:
+			w.awaited = w.askForStep(n, r)
+			err = w.await(ctx, n, w.rowsToScan(r))
 		case worthWaiting && w.shouldShed(w.rowsToScan(r)):
 			err = sched.ErrBusy
+		case worthWaiting && n.failing && !w.timedOut && w.mustQueueToScan(w.rowsToScan(r)):
+			w.awaited, w.overdue = recovery, true
+			err = w.await(ctx, n, w.rowsToScan(r))
 		case r == nil:
 			return q.readFlow(ctx)
 		case w.isMostlyLongGaps(r):
@@ -167,16 +160,23 @@ func (q query) readFlow(ctx context.Context) (result scan.Result, served bool, e
 type waiter struct {
 	*query
 	askedForBuild, timedOut bool
-	steps                   int // that it has waited for
+	// steps counts the times that it has found a new state, and epochs those that it has waited for.
+	steps, epochs int
+	// met is closed when what is awaited has happened, and nil once that has been seen.
+	awaited awaited
+	met     <-chan struct{}
+	began   time.Time
 	// timeUp ends the wait. From scanDue on, it may end for a place in Manager.scanning.
 	timeUp, scanDue <-chan time.Time
 	mayScan         bool
+	// overdue says that its time is up, and that it waits only for such a place.
+	overdue bool
 	// effortBefore is that of the steps which had ended when the wait began.
 	effortBefore int64
-	// rowsBefore is what it would have had to scan then, and rows what it would when it last looked.
-	rowsBefore, rows int64
-	// awaitsBuild says that it need not look again until its first build has ended, or its wait.
-	awaitsBuild bool
+	// rowsBefore is what it would have had to scan then.
+	rowsBefore int64
+	// judgeDue is its last chance to be refused early.
+	judgeDue <-chan time.Time
 	// uselessEpochs counts those that it has seen and could not be served from, of which lastEpoch is the latest.
 	uselessEpochs int
 	lastEpoch     *epoch
@@ -229,7 +229,7 @@ func (w *waiter) worthWaiting(n news, r *reading) bool {
 		return false
 	case r == nil:
 		return w.uselessEpochs <= maxEpochs && w.rowsInWindow() > w.set.manager.sizes.waitRows
-	case w.backlogIsLong(r) && w.steps < backlogWaits:
+	case w.backlogIsLong(r) && w.epochs < backlogWaits:
 		return true
 	case n.cold && r.gapRows > w.set.manager.sizes.waitRows && !w.set.manager.cfg.Contended():
 		return true // The first build is about to read the same rows.
@@ -262,38 +262,65 @@ func (w *waiter) rowsToScan(r *reading) int64 {
 	return r.gapRows + r.backlog*rowsPerBlock
 }
 
-func (w *waiter) askForStep(n news, r *reading) {
+// askForStep returns what to wait for.
+func (w *waiter) askForStep(n news, r *reading) awaited {
 	w.set.mu.Lock()
 	defer w.set.mu.Unlock()
+	longBuild := r != nil && r.gapRows > w.set.manager.sizes.stepRows && (n.cold || r.costly && !r.stale && n.building)
 	switch {
 	case r == nil && n.building && !n.has(w.view): // Its first build will add it, and may have been put off.
 		n.maintainer.wakeBuilders()
-	case r == nil || w.backlogIsLong(r):
+		return newPanes
+	case r == nil || w.backlogIsLong(r) && w.epochs < backlogWaits && !longBuild:
 		n.maintainer.hasten()
+		w.epochs++
+		return newEpoch
 	case n.cold: // Its first build is still due.
 	case !w.askedForBuild:
 		w.view.buildsWanted, w.askedForBuild = w.view.buildsWanted+1, true
 		n.maintainer.wakeBuilders()
 	}
+	switch {
+	case longBuild:
+		return buildEnd
+	case r.stale || !w.view.awaitsBuild():
+		return anyChange
+	}
+	return newPanes
 }
 
+// await returns once the query should work out its reading again. Without steps it would scan so many rows.
+func (w *waiter) await(ctx context.Context, n news, rows int64) error {
+	var stop func()
+	w.met, stop = n.watch(w.view, w.awaited)
+	defer stop()
+	for w.met != nil && !w.timedOut {
+		if err := w.wait(ctx, n, rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wait handles the next thing that happens to the wait.
 func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	m, isAlert := w.set.manager, classOf(w.job.Plan.Range, w.job.Plan.Now) == 0
 	if w.scanDue == nil {
-		m.waiters.Add(1)
+		w.countAsWaiter()
+		w.began = time.Now()
 		w.effortBefore, w.rowsBefore = n.maintainer.effort.ended.Load(), rows
+		w.scanDue, w.judgeDue = time.After(leastWait), time.After(judgeAfter)
+		if !isAlert {
+			w.scanDue = time.After(leastWait + time.Duration(rows)*waitPerRow)
+		}
+		if w.isHopeless(ctx, n, rows) {
+			return sched.ErrBusy
+		}
 	}
 	// A query keeps the time that it takes two nodes to give up on a block, and half of
 	// the rest for scanning what the steps have not got to.
 	if deadline, limited := ctx.Deadline(); limited && w.timeUp == nil {
 		w.timeUp = time.After((time.Until(deadline) - w.job.ReadTimeout*8/5) / 2)
-	}
-	switch {
-	case w.scanDue != nil:
-	case isAlert:
-		w.scanDue = time.After(leastWait)
-	default:
-		w.scanDue = time.After(leastWait + time.Duration(rows)*waitPerRow)
 	}
 	// A rush of rules is no crowd, and nor are the dashboards that a cold set finds open. They must not have the tenant's other
 	// panels refused, which would then each need a pass of their own, or have the builds that they wait for paced.
@@ -302,30 +329,68 @@ func (w *waiter) wait(ctx context.Context, n news, rows int64) error {
 	}
 	var places chan struct{}
 	isLong := rows >= longGapRows && !isAlert
-	if w.mayScan && !isLong && (isAlert && !m.cfg.Contended() || m.waiters.Load() <= fewWaiters && m.hasTimeToSpare()) {
-		places = m.scanning
+	if w.overdue || w.mayScan && !isLong && (isAlert && !m.cfg.Contended() || m.waiters.Load() <= fewWaiters && m.hasTimeToSpare()) {
+		places = m.placesFor(w.job)
 	}
 	select {
-	case <-n.more:
-		w.steps++
+	case <-w.met:
+		w.steps, w.met = w.steps+1, nil
+	case <-w.judgeDue:
+		if n, maintained := w.look(); maintained && w.isHopeless(ctx, n, rows) {
+			return sched.ErrBusy
+		}
 	case <-w.timeUp:
-		if n, maintained := w.look(); maintained && w.awaitsBuild {
-			rows = w.rowsToScan(w.bestReading(n))
+		if now, maintained := w.look(); maintained && now.latest() != n.latest() {
+			w.steps, rows = w.steps+1, w.rowsToScan(w.bestReading(now))
 		}
 		// Queries that gave up on steps which are getting on would only starve them.
 		starves := !isAlert && (m.waiters.Load() > manyWaiters || rows >= smallScan && !m.hasTimeToSpare() && !w.shouldShed(rows))
 		w.timedOut = !(starves && w.steps > 0) && (!isLong || !w.stepsGetOn(n, rows))
-	case <-w.scanDue:
-		w.mayScan = n.putOff || w.stepsAreLong(n.maintainer)
-		if !w.mayScan {
-			w.scanDue = time.After(leastWait)
+		if w.timedOut && w.mustQueueToScan(rows) {
+			w.timedOut, w.overdue = false, true
 		}
+		if !w.timedOut && w.isHopeless(ctx, n, rows) { // Steps have slowed down since it came.
+			return sched.ErrBusy
+		}
+	case <-w.scanDue:
+		now, _ := w.look()
+		w.mayScan = w.mayScan || now.putOff || w.stepsAreLong(n.maintainer)
+		w.scanDue = time.After(max(leastWait, time.Since(w.began)/2))
+		w.timedOut = w.overdue && !w.mustQueueToScan(rows)
 	case places <- struct{}{}:
 		w.timedOut, w.scanning = true, true
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
 	return nil
+}
+
+func (m *Manager) placesFor(job *scan.Job) chan struct{} {
+	if job.ForRule {
+		return m.rulesScanning
+	}
+	return m.scanning
+}
+
+func (m *Manager) leavePlace(job *scan.Job, taken time.Time) {
+	const scans = 4 // over which it is averaged
+	m.scanTook.Add((int64(time.Since(taken)) - m.scanTook.Load()) / scans)
+	<-m.placesFor(job)
+}
+
+func (q *query) countAsWaiter() {
+	if !q.waited {
+		q.waited = true
+		q.set.manager.waiters.Add(1)
+	}
+}
+
+// mustQueueToScan is for a query that gives up on steps. Many must not do so at once on busy processors. Their scans
+// would take the time and the memory for want of which the steps were slow, or failed.
+func (w *waiter) mustQueueToScan(rows int64) bool {
+	w.countAsWaiter()
+	m := w.set.manager
+	return rows >= smallScan && m.waiters.Load() > manyWaiters && !m.hasTimeToSpare()
 }
 
 // stepsGetOn reports whether steps have got through a long gap's worth, and so are doing as well as the query could.
