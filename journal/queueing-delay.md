@@ -13,7 +13,7 @@ On twelve such cores a8d38bd collapsed at once. One query node answered 200 of 6
 
 | Found | Change | By itself |
 | --- | --- | --- |
-| A scanner has 100 KB of buffers. Under `-race` a `sync.Pool` drops a quarter of what it is given, so new scanners were 57% of all bytes allocated, with two collections a second | Scanners and decoders use [the stack](../internal/base/pool/pool.go) that encoders already did | On **six** cores, 40% of queries answered. This gain is mostly the race detector's |
+| A scanner has 100 KB of buffers. Under `-race` a `sync.Pool` drops a quarter of what it is given, so new scanners were 57% of all bytes allocated, with two collections a second | Scanners and decoders use the stack in `base/pool` that encoders already did | On **six** cores, 40% of queries answered. This gain is mostly the race detector's |
 | Views' upkeep had 72% of the slots' time. Over windows this small, views cost more than scans: query nodes took 3 to 4 cores with them, and 1.5 to 2.7 with none. A node was to become frugal at a wait for cores of 3, but closing slots holds that figure near 3: it read 2.6 | A node is **strained** for 10 s once two tenants' short queries have each waited 100 ms for a turn. It is then frugal, and drops the small views that don't pay | Not run alone. Always frugal, upkeep fell to 18%, but no more was answered until the next change |
 | A tenant was swamped only after a wait of 3 or 6 s, whatever its clients' timeouts. So queues stood longer than those, and much that was let in timed out | A query is refused if one turn now takes a tenth of the time that it has left. A statement's later scans are not | Side by side for 60 s on six cores each: 458 timeouts became about 200, and 3,770 answers about 3,460 |
 

@@ -73,3 +73,8 @@ I blamed [four changes](../settling.md) that had been tried only on one machine:
 **That is not proved.** The three runs are in the same order by result as by stolen time, and each is one run. It does fit the runs on one machine, where a takeover and a cold start had also become slower with those changes.
 
 **What I got wrong.** Run 6 never began: its start time had passed when its generators started. I did not look, and held the idle cluster for 20 minutes. With no load, all twelve hosts were upgraded and finalized in 54 s.
+
+## The third visit
+
+**The question.** [ZL1](../bugs/zl1-no-way-back-from-a-lost-zone.md) has since been reproduced on one machine, and changed. Does run 7 now come back from its lost zone, and can all twelve hosts then be upgraded and finalized under load with no failed request?
+No run has yet got through a whole upgrade, and on one machine a lost zone takes no processors with it. The hosts and the rate are those of runs 7 to 9, so that they compare, with two generators, which were enough for run 4.
