@@ -96,8 +96,8 @@ type Tuning struct {
 	// PartitionRate is the events a second at which autoscaling splits a
 	// partition. Zero means the retention workers' default.
 	PartitionRate float64 `json:"partition_rate,omitempty"`
-	// ErasureCoding is blobserver.Config.Coding.
-	ErasureCoding bool `json:"erasure_coding,omitempty"`
+	// ErasureCoding is blobserver.Config.Coding. Nil means true.
+	ErasureCoding *bool `json:"erasure_coding,omitempty"`
 }
 
 // Member is what other nodes know of a node.

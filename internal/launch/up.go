@@ -270,6 +270,7 @@ func openTopology(ctx context.Context, dir string, cfg UpConfig, claims portClai
 	}
 	log.Info("bringing back a cluster, in the shape that it was founded with",
 		"shards", file.Shards, "replicas", file.Replicas, "nodes", len(file.Nodes))
+	shape.Tuning.ErasureCoding = cmp.Or(shape.Tuning.ErasureCoding, file.ErasureCoding)
 	file.Tuning, file.TLSDir = shape.Tuning, cmp.Or(file.TLSDir, shape.Network.TLSDir)
 	for i, n := range file.Nodes {
 		file.Nodes[i].Dir = filepath.Join(dir, n.Name) // the folder may have been moved or copied

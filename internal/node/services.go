@@ -309,7 +309,7 @@ func (n *node) beBlob() error {
 	server, err := blobserver.New(blobserver.Config{
 		Name: n.self.Name, Addr: rpc.Address(n.self.Name, n.self.RPC), Dir: n.dir, Listener: listener, RPC: calls,
 		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,
-		Coding: n.file.ErasureCoding, Now: n.now, MemoryBytes: n.memory, OwnsProcess: true, Load: new(loadMeter).Load,
+		Coding: *cmp.Or(n.file.ErasureCoding, new(true)), Now: n.now, MemoryBytes: n.memory, OwnsProcess: true, Load: new(loadMeter).Load,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err

@@ -49,8 +49,7 @@ type Config struct {
 	// Hurry makes repair, scrubbing and erasing come round within seconds.
 	Hurry bool
 	// Coding replaces the copies of settled objects by Reed-Solomon fragments, where there are hosts enough. That halves
-	// their disk. It is off by default because they are then read over the network, and rebuilt at six times the cost.
-	// Turn it on where history fills the disks. What is coded is kept up without it. See journal/erasure-coding.md.
+	// their disk, but they are then read over the network. What is coded is kept up without it. See journal/erasure-coding.md.
 	Coding bool
 	// Now, time.Now by default, decides only when an object counts as settled.
 	Now func() time.Time

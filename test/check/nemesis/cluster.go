@@ -38,7 +38,7 @@ type Config struct {
 	KeyWindow        time.Duration
 	Memory           string
 	Hurry, TLS       bool
-	ErasureCoding    bool
+	ErasureCoding    *bool
 	PartitionRate    float64
 	// BlobStore is an s3:// URL in place of blob nodes, and BlobFiles is where its server keeps objects.
 	BlobStore, BlobFiles string

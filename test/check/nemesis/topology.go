@@ -30,7 +30,7 @@ type Topology struct {
 	KeyWindow     Duration `json:"key_window"`
 	Hurry         bool     `json:"hurry"`
 	PartitionRate float64  `json:"partition_rate,omitzero"`
-	ErasureCoding bool     `json:"erasure_coding,omitzero"`
+	ErasureCoding *bool    `json:"erasure_coding,omitzero"`
 	BlobStore     string   `json:"blob_store,omitzero"`
 	TLSDir        string   `json:"tls_dir,omitzero"`
 	Nodes         []Member `json:"nodes"`
