@@ -129,7 +129,7 @@ These are one story, oldest first.
 | [Service and witnessed time](service-and-witnessed-time.md) | Keys age only while their shard could take a retry, and events only by time that steady clocks saw. | Stands. |
 | [The control log](control-log.md) | Check tokens against a local copy, and make late repeats harmless. | Stands, extended by the next page. |
 | [The control log down](control-log-down.md) | A starting node takes the latest control state from running ones. | Stands. |
-| [Erasure coding](erasure-coding.md) | Blob nodes turn settled copies into fragments by themselves, and record nothing. | Stands. |
+| [Erasure coding](erasure-coding.md) | Blob nodes turn cold copies into fragments by themselves, and record nothing. | Stands. |
 | [Blobs on disk](blob-layout.md) | Small objects share segments, and large ones get files. The index has a tree for each placement group. | Stands. |
 | [Blob placement and repair](blob-placement-and-repair.md) | Groups by rendezvous hashing, and one repair by comparing digests. | Stands. |
 

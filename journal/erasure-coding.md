@@ -4,7 +4,7 @@
 
 ## Options
 
-These were settled by argument, unless a figure is given.
+These were cold by argument, unless a figure is given.
 
 | Question | Chosen | Not chosen |
 | --- | --- | --- |
@@ -17,6 +17,6 @@ These were settled by argument, unless a figure is given.
 | What is coded? | Single blobs of 512 KiB or more | Whole groups of blocks make fewer fragments, but one erased block would mean coding its group again |
 | What does the switch undo? | Nothing. Off only stops new work | Going back to copies: while hosts restart one by one, some would code what others undo |
 
-Coding, repair, moving, a change of scheme and the way back to copies are one job, whose rule for dropping is in `blobserver/settle.go`. A rebuilt object must have its writer's sum before any fragment is made of it.
+Coding, repair, moving, a change of scheme and the way back to copies are one job, whose rule for dropping is in `blobserver/converge.go`. A rebuilt object must have its writer's sum before any fragment is made of it.
 
 **The cluster version.** Fragments are part of version 2. ab18a17 can neither run beside this build nor open its folders, and that step has no `finalize`, so there is nothing to gate. A new scheme would need one.

@@ -180,10 +180,10 @@ func startCluster(parent string, nodes int) (c *cluster, err error) {
 // await returns the nodes' summed reports once all are ready and have every
 // copy of the given number of objects.
 func (c *cluster) await(objects int) (report, error) {
-	return c.awaitPieces(copies*objects, 10*time.Millisecond)
+	return c.awaitParts(copies*objects, 10*time.Millisecond)
 }
 
-func (c *cluster) awaitPieces(pieces int, askEvery time.Duration) (report, error) {
+func (c *cluster) awaitParts(parts int, askEvery time.Duration) (report, error) {
 	for deadline := time.Now().Add(5 * time.Minute); time.Now().Before(deadline); time.Sleep(askEvery) {
 		var sum report
 		for _, p := range c.nodes {
@@ -196,11 +196,11 @@ func (c *cluster) awaitPieces(pieces int, askEvery time.Duration) (report, error
 				sum.Fsyncs + r.Fsyncs, sum.Repaired + r.Repaired, sum.Unready + r.Unready,
 			}
 		}
-		if sum.Unready == 0 && sum.Objects == int64(pieces) {
+		if sum.Unready == 0 && sum.Objects == int64(parts) {
 			return sum, nil
 		}
 	}
-	return report{}, fmt.Errorf("the nodes did not reach %d copies and fragments", pieces)
+	return report{}, fmt.Errorf("the nodes did not reach %d copies and fragments", parts)
 }
 
 func (c *cluster) close() {

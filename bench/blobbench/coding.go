@@ -20,8 +20,8 @@ const (
 	codingNodes = 10
 	// A busy stream's blocks are of about this size.
 	codedObjects, codedBytes = 200, 4 << 20
-	// settlesIn is how long the objects stay copies, which must be enough to put and to read them.
-	settlesIn = 20 * time.Second
+	// coldIn is how long the objects stay copies, which must be enough to put and to read them.
+	coldIn = 20 * time.Second
 )
 
 // codingRun follows objects from copies to 6+3, and through the loss of three nodes.
@@ -37,9 +37,9 @@ func coding(c *cluster, _ options) error {
 	r := &codingRun{cluster: c, content: make([]byte, codedBytes+codedObjects), running: c.nodes}
 	random := rand.NewChaCha8([32]byte{byte(rand.Int()), byte(rand.Int())})
 	_, _ = random.Read(r.content) // it never fails
-	settles := time.Now().Add(settlesIn)
+	coldAt := time.Now().Add(coldIn)
 	for i := range codedObjects {
-		id := shard.BlobID{Era: shard.Era(settles.Add(-time.Hour).Unix())}
+		id := shard.BlobID{Era: shard.Era(coldAt.Add(-time.Hour).Unix())}
 		_, _ = random.Read(id.Unique[:])
 		r.names = append(r.names, id.Name(1))
 		if err := c.client.Put(context.Background(), r.names[i], r.content[i:][:codedBytes]); err != nil {
@@ -52,10 +52,10 @@ func coding(c *cluster, _ options) error {
 	if err := r.readAllWays("copies"); err != nil {
 		return err
 	}
-	if time.Now().After(settles) {
+	if time.Now().After(coldAt) {
 		return errors.New("coding began before the copies had been read")
 	}
-	time.Sleep(time.Until(settles))
+	time.Sleep(time.Until(coldAt))
 	if err := errors.Join(r.awaitFragments("coding"), r.readAllWays("coded")); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (r *codingRun) diskBytes() (sum int64) {
 // awaitFragments asks seldom, since the reports would otherwise be much of what is measured.
 func (r *codingRun) awaitFragments(what string) error {
 	began, before := time.Now(), r.cpu()
-	_, err := r.awaitPieces(9*codedObjects, time.Second)
+	_, err := r.awaitParts(9*codedObjects, time.Second)
 	fmt.Printf("%s: %.2f ns of CPU for each byte of the objects, in %.0f s\n", what, float64(r.cpu()-before)/(codedObjects*codedBytes), time.Since(began).Seconds())
 	return err
 }

@@ -79,7 +79,7 @@ type shapeFlags struct {
 	BlobStore string        `placeholder:"s3://BUCKET/PREFIX" help:"Keep blobs in S3 instead of on blob nodes, with credentials from the AWS_ variables. Add ?endpoint=URL&region=NAME for other stores."`
 
 	PartitionRate float64 `placeholder:"EVENTS" help:"Events a second at which autoscaling splits a partition."`
-	ErasureCoding *bool   `negatable:"" help:"With blob nodes on seven hosts or more, keep settled blobs as Reed-Solomon fragments, in half the room. On by default. The cluster remembers it."`
+	ErasureCoding *bool   `negatable:"" help:"With blob nodes on seven hosts or more, keep cold blobs as Reed-Solomon fragments, in half the room. On by default. The cluster remembers it."`
 }
 
 func (f shapeFlags) shape() cluster.Shape {

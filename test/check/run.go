@@ -43,7 +43,7 @@ type runCommand struct {
 	TLS        bool          `help:"Have every port speak TLS."`
 	BlobStore  string        `help:"An s3:// URL to use in place of blob nodes. Give --nodes none of those, and --faults only kinds that need none."`
 	BlobFiles  string        `help:"With --blob-store: the folder in which the S3 server keeps objects, to be searched for what must be erased."`
-	Coding     *bool         `name:"erasure-coding" negatable:"" help:"Whether settled blobs are coded, as they are by default on seven blob nodes or more."`
+	Coding     *bool         `name:"erasure-coding" negatable:"" help:"Whether cold blobs are coded, as they are by default on seven blob nodes or more."`
 	Require    []string      `help:"Counters that must not stay at zero, as the report names them, such as query_shortcuts_total:pages. They show that a path was taken."`
 	Binary     string        `help:"The shardlog to check. By default it is built from this tree."`
 	NextBinary string        `help:"A build of the next cluster version, for the fault mixed-versions. By default it is linked from this tree."`

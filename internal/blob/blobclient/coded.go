@@ -16,7 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 )
 
-// errMoved means that a piece was not where it was expected.
+// errMoved means that a part was not where it was expected.
 var errMoved = errors.New("it is not on that node")
 
 // codedRead is one read of a range of an object from its fragments.
@@ -33,7 +33,7 @@ type codedRead struct {
 }
 
 // run reads only the fragments that hold the range, unless one of those fails or is slow.
-func (r *codedRead) run(ctx context.Context, offset, length int64, patience time.Duration) ([]byte, error) {
+func (r *codedRead) run(ctx context.Context, offset, length int64, timeout time.Duration) ([]byte, error) {
 	end, err := blob.RangeEnd(int64(r.layout.Size), offset, length)
 	if err != nil {
 		return nil, err
@@ -41,7 +41,7 @@ func (r *codedRead) run(ctx context.Context, offset, length int64, patience time
 	if end == offset {
 		return []byte{}, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience+4*r.client.hedgeFor(end-offset))
+	ctx, cancel := context.WithTimeout(ctx, timeout+4*r.client.hedgeFor(end-offset))
 	defer cancel()
 	ranges := r.layout.Ranges(offset, end)
 	parts := make([][]byte, len(ranges))
@@ -156,7 +156,7 @@ func (r *codedRead) fetch(ctx context.Context, part stripe.Range) ([]byte, error
 	return once()
 }
 
-// getFrom reads a range of known length of one node's piece.
+// getFrom reads a range of known length of one node's part.
 func (c *Client) getFrom(ctx context.Context, addr string, request protocol.Get) ([]byte, error) {
 	b, err := c.call(ctx, addr, protocol.MethodGet, request.Encode())
 	if err != nil {

@@ -101,7 +101,7 @@ func (c *Client) locate(ctx context.Context, v *view, name string) *located {
 			trusted++
 		}
 		l.deleted = l.deleted || reply.Holdings[0].Deleted
-		for _, p := range reply.Holdings[0].Pieces {
+		for _, p := range reply.Holdings[0].Parts {
 			f, ok := stripe.Parse(p.Name)
 			if !ok {
 				l.copies[v.nodes[n].addr], readable = p.Size, readable || !p.Damaged

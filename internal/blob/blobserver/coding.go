@@ -19,7 +19,7 @@ import (
 )
 
 // coder is the state of a node's work on coded objects. That goes in rounds:
-// round.go finds the objects that are not as they should be, and settle.go puts each right.
+// round.go finds the objects that are not as they should be, and converge.go puts each right.
 type coder struct {
 	// inUse is set once this node has had a fragment, or has heard that a peer has.
 	inUse atomic.Bool
@@ -36,7 +36,7 @@ type coder struct {
 	reader    *blobclient.Client
 	readsBy   *placement.Map
 
-	// nextGroup is where the search for settled objects goes on. It belongs to the rounds' goroutine.
+	// nextGroup is where the search for cold objects goes on. It belongs to the rounds' goroutine.
 	nextGroup placement.Group
 }
 
@@ -103,15 +103,15 @@ func (s *Server) code(ctx context.Context, checked <-chan struct{}) {
 	}
 }
 
-// pieceMemoryBytes is about what a fragment takes in the index, with the garbage collector's share.
-const pieceMemoryBytes = 160
+// partMemoryBytes is about what a fragment takes in the index, with the garbage collector's share.
+const partMemoryBytes = 160
 
 // hasMemoryToCode keeps the index, which coding makes three times as long, within a third of the budget.
 func (s *Server) hasMemoryToCode() bool {
-	return int64(s.volume.Stats().Copies)*pieceMemoryBytes < s.cfg.MemoryBytes/3
+	return int64(s.volume.Stats().Copies)*partMemoryBytes < s.cfg.MemoryBytes/3
 }
 
-// readWhole reads an object as a client would, from whatever pieces there are.
+// readWhole reads an object as a client would, from whatever parts there are.
 func (s *Server) readWhole(ctx context.Context, m *placement.Map, object string, size uint32) (_ []byte, err error) {
 	c := &s.coder
 	c.mu.Lock()
@@ -141,12 +141,12 @@ func (r *assignment) seats(n placement.Node, at placement.GroupSlot) bool {
 	return nodes != nil && nodes[at.Index] == n
 }
 
-// keeps reports whether a piece is in its place on this node. It may yet give way to a stronger scheme.
-func (r *assignment) keeps(piece string) bool {
-	if f, ok := stripe.Parse(piece); ok {
+// keeps reports whether a part is in its place on this node. It may yet give way to a stronger scheme.
+func (r *assignment) keeps(part string) bool {
+	if f, ok := stripe.Parse(part); ok {
 		return r.member && r.seats(r.self, placement.SlotOf(f))
 	}
-	return r.mine.Has(placement.GroupOf(piece))
+	return r.mine.Has(placement.GroupOf(part))
 }
 
 // fragmentOf returns one of this node's fragments of an object, of the strongest scheme.
@@ -154,11 +154,11 @@ func (s *Server) fragmentOf(object string) (stripe.Fragment, bool) {
 	if !s.coder.inUse.Load() {
 		return stripe.Fragment{}, false
 	}
-	pieces := s.volume.Pieces(object)
-	if len(pieces) == 0 {
+	parts := s.volume.Parts(object)
+	if len(parts) == 0 {
 		return stripe.Fragment{}, false
 	}
-	return stripe.Parse(pieces[len(pieces)-1].Name)
+	return stripe.Parse(parts[len(parts)-1].Name)
 }
 
 func (s *Server) slots() protocol.Slots {
@@ -173,20 +173,20 @@ func (s *Server) handleSlots(context.Context, []byte) (rpc.Reply, error) {
 	return replyOf(s.slots().Encode()), nil
 }
 
-// holdings answers a survey. Others drop pieces on this word, so it is given under one assignment.
+// holdings answers a survey. Others drop parts on this word, so it is given under one assignment.
 func (s *Server) holdings(objects []string) protocol.SurveyReply {
 	reply, before := protocol.SurveyReply{Holdings: make([]protocol.Holding, len(objects))}, s.syncState()
 	s.peers.withAssignment(func(r *assignment) {
 		reply.Version, reply.Accepting = s.standing.version(), r.member && !s.volume.IsRefusing()
 		for i, object := range objects {
 			h := &reply.Holdings[i]
-			for _, e := range s.volume.Pieces(object) {
-				h.Pieces = append(h.Pieces, protocol.Piece{Entry: protocol.Entry(e), Kept: !e.Damaged && r.keeps(e.Name)})
+			for _, e := range s.volume.Parts(object) {
+				h.Parts = append(h.Parts, protocol.Part{Entry: protocol.Entry(e), Kept: !e.Damaged && r.keeps(e.Name)})
 			}
 		}
 	})
 	for i, object := range objects { // this may read the disk
-		reply.Holdings[i].Deleted = len(reply.Holdings[i].Pieces) == 0 && s.volume.Deleted(object)
+		reply.Holdings[i].Deleted = len(reply.Holdings[i].Parts) == 0 && s.volume.Deleted(object)
 	}
 	reply.SyncState = s.syncStateSince(before)
 	return reply
@@ -213,20 +213,20 @@ func (s *Server) handleStore(ctx context.Context, req []byte) (rpc.Reply, error)
 	return rpc.Reply{}, s.store(puts[0])
 }
 
-func (s *Server) store(piece protocol.Put) error {
+func (s *Server) store(part protocol.Put) error {
 	done, err := s.standing.admit()
 	if err != nil {
 		return err
 	}
 	defer done()
 	switch {
-	case piece.Version < s.standing.version():
+	case part.Version < s.standing.version():
 		return protocol.ErrOldList
-	case !piece.Object.Intact(piece.Name):
+	case !part.Object.Intact(part.Name):
 		return fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
 	}
 	s.coder.noteInUse()
-	return s.volume.Restore(piece.Name, piece.Object)
+	return s.volume.Restore(part.Name, part.Object)
 }
 
 // countFragments adds coded objects to a status.

@@ -29,8 +29,8 @@ var (
 	sixThree, fourTwo = stripe.Schemes[0], stripe.Schemes[1]
 )
 
-// fillSettled puts objects whose names say that they are decades old.
-func (c *cluster) fillSettled(era shard.Era, count int) objects {
+// fillCold puts objects whose names say that they are decades old.
+func (c *cluster) fillCold(era shard.Era, count int) objects {
 	c.t.Helper()
 	all := objects{}
 	for i := range count {
@@ -58,20 +58,20 @@ func (c *cluster) awaitCoded(all objects, scheme stripe.Scheme, lost ...*testNod
 		for name := range all {
 			index := slices.Index(m.ChooseStripe(placement.GroupOf(name), scheme, isLost), self)
 			c.eventually(name+" on "+n.name, func() error {
-				pieces := n.volume.Pieces(name)
-				if len(pieces) == 1 {
-					if f, _ := stripe.Parse(pieces[0].Name); f.Scheme == scheme && f.Index == index {
-						_, err := n.volume.Read(pieces[0].Name, 0, blob.ToEnd)
+				parts := n.volume.Parts(name)
+				if len(parts) == 1 {
+					if f, _ := stripe.Parse(parts[0].Name); f.Scheme == scheme && f.Index == index {
+						_, err := n.volume.Read(parts[0].Name, 0, blob.ToEnd)
 						return err
 					}
 				}
-				if len(pieces) > 0 || index >= 0 {
-					return fmt.Errorf("has %v, want fragment %d of %v", pieces, index, scheme)
+				if len(parts) > 0 || index >= 0 {
+					return fmt.Errorf("has %v, want fragment %d of %v", parts, index, scheme)
 				}
 				return nil
 			})
 		}
-		c.eventually(n.name+" settled", func() error {
+		c.eventually(n.name+" converged", func() error {
 			if s := n.Status(); s.ShortOfCopies+s.Damaged+s.Misplaced > 0 {
 				return fmt.Errorf("%+v", s)
 			}
@@ -128,7 +128,7 @@ func (c *cluster) calls(method string) (sum int) {
 
 func TestCodedBlobsOutliveThreeHosts(t *testing.T) {
 	c, scheme := newCluster(t, 10, 3, codingPace), sixThree
-	all, rng := c.fillSettled(1, 30), rand.New(rand.NewPCG(45, 1))
+	all, rng := c.fillCold(1, 30), rand.New(rand.NewPCG(45, 1))
 	c.awaitCoded(all, scheme)
 
 	victims := c.nodes[:scheme.Parity]
@@ -144,7 +144,7 @@ func TestCodedBlobsOutliveThreeHosts(t *testing.T) {
 	}
 	c.awaitCoded(all, scheme)
 	rebuilders := slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool {
-		return counterValue(n.metrics.suppliedPieces.WithLabelValues("rebuilt")) == 0
+		return counterValue(n.metrics.suppliedParts.WithLabelValues("rebuilt")) == 0
 	})
 	if len(rebuilders) < scheme.Data {
 		t.Errorf("only %d nodes took part in the repair", len(rebuilders))
@@ -184,7 +184,7 @@ func TestNoCopyIsDroppedUntilEveryFragmentIsSynced(t *testing.T) {
 		}
 		return nil
 	})
-	all, m := c.fillSettled(2, 20), placement.New(c.members, 3)
+	all, m := c.fillCold(2, 20), placement.New(c.members, 3)
 	stuck := maps.Clone(all)
 	maps.DeleteFunc(stuck, func(name string, _ int) bool {
 		g := placement.GroupOf(name)
@@ -268,7 +268,7 @@ func TestARangeIsReadFromItsFragmentAlone(t *testing.T) {
 
 func TestCodedBlobsAreListedDeletedAndErased(t *testing.T) {
 	c := newCluster(t, 7, 3, codingPace)
-	all := c.fillSettled(5, 20)
+	all := c.fillCold(5, 20)
 	old := c.nodes[1].dir.Clone()
 	c.awaitCoded(all, fourTwo)
 	c.nodes[1].stop()
@@ -323,7 +323,7 @@ func TestCodedBlobsAreListedDeletedAndErased(t *testing.T) {
 	awaitListed(nil)
 	c.eventually("erased", func() error { return c.client.Erase(t.Context(), shard.BlobPrefixOf(1)) })
 	if found := onDisk(); found > 0 {
-		t.Errorf("%d pieces of deleted objects are on the disks", found)
+		t.Errorf("%d parts of deleted objects are on the disks", found)
 	}
 	c.eventually("not found", func() error {
 		if _, err := c.client.Get(t.Context(), names[0], 0, 1); !errors.Is(err, blob.ErrNotFound) {
@@ -335,7 +335,7 @@ func TestCodedBlobsAreListedDeletedAndErased(t *testing.T) {
 
 func TestCodingFollowsTheHostsUnderReads(t *testing.T) {
 	c := newCluster(t, 6, 3, codingPace)
-	all := c.fillSettled(6, 16)
+	all := c.fillCold(6, 16)
 	defer c.keepReading(all)()
 	c.awaitCopies(all)
 	if calls, coding := c.calls(protocol.MethodSlots), c.nodes[0].Status().Coding; calls > 0 || coding != "none" {
@@ -375,7 +375,7 @@ func TestCodingFollowsTheHostsUnderReads(t *testing.T) {
 
 func TestCodedBlobsOutliveAZoneAndAreKeptUpWithCodingOff(t *testing.T) {
 	c := newCluster(t, 7, 3, codingPace)
-	all := c.fillSettled(7, 20)
+	all := c.fillCold(7, 20)
 	c.awaitCoded(all, fourTwo)
 	c.pace.CodeAfter, c.pace.RebuildAfter = 0, time.Second
 	for _, n := range c.nodes {
@@ -387,7 +387,7 @@ func TestCodedBlobsOutliveAZoneAndAreKeptUpWithCodingOff(t *testing.T) {
 	}
 	c.announce()
 	c.awaitCoded(all, fourTwo)
-	later := c.fillSettled(8, 3)
+	later := c.fillCold(8, 3)
 	c.awaitRounds(c.nodes...)
 	c.awaitCopies(later)
 
@@ -405,9 +405,9 @@ func TestCodedBlobsOutliveAZoneAndAreKeptUpWithCodingOff(t *testing.T) {
 }
 
 // Races seldom reach these guards, so each is forced.
-func TestAPieceIsDroppedOnlyOnTheWordOfAWholeStripe(t *testing.T) {
+func TestAPartIsDroppedOnlyOnTheWordOfAWholeStripe(t *testing.T) {
 	c := newCluster(t, 7, 3, Pace{CompareEvery: time.Hour})
-	name := slices.Collect(maps.Keys(c.fillSettled(9, 1)))[0]
+	name := slices.Collect(maps.Keys(c.fillCold(9, 1)))[0]
 	c.eventually("three copies", func() error {
 		if copies := copiesOn(c.nodes, name); copies < 3 {
 			return fmt.Errorf("%d", copies)
@@ -437,7 +437,7 @@ func TestAPieceIsDroppedOnlyOnTheWordOfAWholeStripe(t *testing.T) {
 	if err := r.recode(t.Context(), plan, []int{0, 1, 2, 3, 4, 5}); err != nil {
 		t.Fatal(err)
 	}
-	peer.volume.Drop([]volume.Entry{peer.volume.Pieces(name)[len(peer.volume.Pieces(name))-1]})
+	peer.volume.Drop([]volume.Entry{peer.volume.Parts(name)[len(peer.volume.Parts(name))-1]})
 	stays("a fragment is missing", survey())
 	if err := r.recode(t.Context(), plan, []int{last}); err != nil {
 		t.Fatal(err)
@@ -475,7 +475,7 @@ func TestCodingStopsBeforeTheIndexOutgrowsMemory(t *testing.T) {
 		members = append(members, blob.Member{Name: fmt.Sprint(i), Addr: "unused"})
 	}
 	s := must(New(Config{
-		Name: "0", Dir: emptyDisk(), Members: members, Replicas: 3, Coding: true, Pace: codingPace, MemoryBytes: 3 * 2 * pieceMemoryBytes,
+		Name: "0", Dir: emptyDisk(), Members: members, Replicas: 3, Coding: true, Pace: codingPace, MemoryBytes: 3 * 2 * partMemoryBytes,
 	}, quiet, nil))
 	s.SetMembers(members, 0)
 	s.coder.filled.Store(true)
@@ -486,7 +486,7 @@ func TestCodingStopsBeforeTheIndexOutgrowsMemory(t *testing.T) {
 			t.Fatal(err)
 		}
 		r := s.newRound()
-		r.findSettled(t.Context())
+		r.findCold(t.Context())
 		if got := fmt.Sprintf("%d to code, %s", len(r.queue), s.Status().Coding); got != want {
 			t.Errorf("with %d copies: %s, want %s", 1+i, got, want)
 		}

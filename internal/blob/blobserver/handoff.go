@@ -87,7 +87,7 @@ func (s *Server) place(ctx context.Context, r *assignment, entries []protocol.En
 	s.spread(ctx, r, entries, votes)
 }
 
-// dropMoved drops pieces that others keep, unless the assignment by which they were asked has changed.
+// dropMoved drops parts that others keep, unless the assignment by which they were asked has changed.
 func (s *Server) dropMoved(r *assignment, moved []volume.Entry) {
 	s.peers.withAssignment(func(current *assignment) {
 		if current == r && len(moved) > 0 {

@@ -38,7 +38,7 @@ type round struct {
 	began   time.Time
 	// repairsOnly is set while the node is not ready, so that moves and coding don't hold that up.
 	repairsOnly bool
-	// silent marks the nodes that are not called again in this round, and refusing those that are sent no more pieces.
+	// silent marks the nodes that are not called again in this round, and refusing those that are sent no more parts.
 	silent, refusing []atomic.Bool
 
 	// short counts the objects that were left short of a fragment, and lacking those of
@@ -66,7 +66,7 @@ func (s *Server) newRound() *round {
 
 // run does repairs first, then moves, and then codes for a while.
 func (r *round) run(ctx context.Context) {
-	for _, step := range []func(context.Context){r.findGaps, r.findStrays, r.findSettled} {
+	for _, step := range []func(context.Context){r.findGaps, r.findStrays, r.findCold} {
 		step(ctx)
 		r.flush(ctx)
 	}
@@ -136,7 +136,7 @@ func (r *round) ownNode() placement.Node {
 	return r.self
 }
 
-// suspect has an object settled in this round.
+// suspect has an object converged in this round.
 func (r *round) suspect(ctx context.Context, object string) {
 	if r.queued[object] {
 		return
@@ -152,7 +152,7 @@ func (r *round) suspect(ctx context.Context, object string) {
 
 func (r *round) flush(ctx context.Context) {
 	if len(r.queue) > 0 && r.goesOn(ctx) {
-		r.settle(ctx, r.queue)
+		r.converge(ctx, r.queue)
 	}
 	r.unvisited.Store(max(r.unvisited.Load()-int64(len(r.queue)), 0))
 	r.queue = nil
@@ -300,9 +300,9 @@ func (r *round) findStrays(ctx context.Context) {
 	}
 }
 
-// findSettled finds the objects that are to be coded, or coded more strongly.
+// findCold finds the objects that are to be coded, or coded more strongly.
 // It stops in time for the next round's repairs, and goes on from there in that one.
-func (r *round) findSettled(ctx context.Context) {
+func (r *round) findCold(ctx context.Context) {
 	if r.repairsOnly {
 		return
 	}
@@ -314,7 +314,7 @@ func (r *round) findSettled(ctx context.Context) {
 		}
 	}
 	codes := s.cfg.Coding && s.hasMemoryToCode()
-	settledBefore := shard.Era(s.cfg.Now().Add(-s.pace.CodeAfter).Unix())
+	coldBefore := shard.Era(s.cfg.Now().Add(-s.pace.CodeAfter).Unix())
 	until, tallies := time.Now().Add(2*s.pace.CompareEvery), s.volume.Tallies()
 	for range placement.Groups {
 		g := s.coder.nextGroup
@@ -327,8 +327,8 @@ func (r *round) findSettled(ctx context.Context) {
 		begins := nodes != nil && !slices.ContainsFunc(nodes, func(n placement.Node) bool { return r.silent[n].Load() || r.refusing[n].Load() })
 		for _, object := range s.volume.CopiesFrom(g, s.pace.CodeFromBytes) {
 			era := shard.EraOfName(object)
-			settled := codes && begins && era != 0 && era < settledBefore && len(object)+stripe.SuffixBytes <= blob.MaxNameBytes
-			if _, begun := s.fragmentOf(object); settled || begun {
+			cold := codes && begins && era != 0 && era < coldBefore && len(object)+stripe.SuffixBytes <= blob.MaxNameBytes
+			if _, begun := s.fragmentOf(object); cold || begun {
 				r.suspect(ctx, object)
 			}
 		}

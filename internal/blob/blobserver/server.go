@@ -48,10 +48,10 @@ type Config struct {
 	Replicas int
 	// Hurry makes repair, scrubbing and erasing come round within seconds.
 	Hurry bool
-	// Coding replaces the copies of settled objects by Reed-Solomon fragments, where there are hosts enough. That halves
+	// Coding replaces the copies of cold objects by Reed-Solomon fragments, where there are hosts enough. That halves
 	// their disk, but they are then read over the network. What is coded is kept up without it. See journal/erasure-coding.md.
 	Coding bool
-	// Now, time.Now by default, decides only when an object counts as settled.
+	// Now, time.Now by default, decides only when an object counts as cold.
 	Now func() time.Time
 	// Pace overrides the defaults that Hurry picks, where it is not zero.
 	Pace Pace

@@ -22,7 +22,7 @@ type Status struct {
 	Objects   int   `json:"objects"`
 	Bytes     int64 `json:"bytes"`
 	DeadBytes int64 `json:"dead_bytes"`
-	// Coding is the scheme by which settled objects are coded, or "none" for want of hosts or memory. It is empty if that is off.
+	// Coding is the scheme by which cold objects are coded, or "none" for want of hosts or memory. It is empty if that is off.
 	Coding string `json:"coding,omitempty"`
 	// Fragments counts those here, by scheme.
 	Fragments map[string]int `json:"fragments,omitempty"`
@@ -168,7 +168,7 @@ type metrics struct {
 	calls                         *prometheus.CounterVec
 	storedCopies, refusedCopies   prometheus.Counter
 	repairedCopies, repairedBytes prometheus.Counter
-	suppliedPieces                *prometheus.CounterVec
+	suppliedParts                 *prometheus.CounterVec
 	handedOff, codedCopies        prometheus.Counter
 	scrubbedBytes, scrubPasses    prometheus.Counter
 }
@@ -184,7 +184,7 @@ func newMetrics(s *Server, registerer prometheus.Registerer) *metrics {
 	return &metrics{
 		calls: factory.NewCounterVec(
 			prometheus.CounterOpts{Name: metricPrefix + "calls_total", Help: "Calls answered."}, []string{"method", "outcome"}),
-		suppliedPieces: factory.NewCounterVec(prometheus.CounterOpts{
+		suppliedParts: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: metricPrefix + "supplied_fragments_total", Help: "Fragments given to nodes: coded, resumed after a break in that, rebuilt or moved.",
 		}, []string{"how"}),
 		codedCopies:    counter("coded_copies_total", "Copies dropped because fragments replace them."),

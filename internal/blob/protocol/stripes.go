@@ -9,12 +9,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 )
 
-// The methods that are called only where objects are coded. A piece is a copy or a fragment.
+// The methods that are called only where objects are coded. A part is a copy or a fragment.
 const (
 	MethodSlots     = "blob.slots"     // nothing, answered by Slots
 	MethodFragments = "blob.fragments" // Inventory, answered by an InventoryReply of fragments
 	MethodSurvey    = "blob.survey"    // Survey, answered by SurveyReply
-	MethodStore     = "blob.store"     // Puts with one piece of an object that is not new
+	MethodStore     = "blob.store"     // Puts with one part of an object that is not new
 )
 
 func appendLayout(b []byte, l stripe.Layout) []byte {
@@ -64,7 +64,7 @@ func DecodeSlots(b []byte) (Slots, error) {
 	return m, r.Done()
 }
 
-// Survey asks which pieces a node has of some objects.
+// Survey asks which parts a node has of some objects.
 type Survey Names
 
 // Encode returns the message's bytes.
@@ -77,8 +77,8 @@ func DecodeSurvey(b []byte) (Survey, error) {
 	return m, r.Done()
 }
 
-// Piece is a durable copy or fragment on one node.
-type Piece struct {
+// Part is a durable copy or fragment on one node.
+type Part struct {
 	Entry
 	// Kept is set if it is undamaged, and the node thinks that it belongs there.
 	Kept bool
@@ -87,14 +87,14 @@ type Piece struct {
 // Holding is what a node has of one object.
 type Holding struct {
 	Deleted bool
-	Pieces  []Piece
+	Parts   []Part
 }
 
 // SurveyReply answers a Survey.
 type SurveyReply struct {
-	// Version is that of the list of members by which pieces are Kept.
+	// Version is that of the list of members by which parts are Kept.
 	Version logtypes.Position
-	// Accepting is set if the node would store a piece now.
+	// Accepting is set if the node would store a part now.
 	Accepting bool
 	SyncState SyncState
 	Holdings  []Holding
@@ -104,8 +104,8 @@ type SurveyReply struct {
 func (m SurveyReply) Encode() []byte {
 	b := m.SyncState.append(wire.AppendBool(wire.AppendUvarint(nil, m.Version), m.Accepting))
 	for _, h := range m.Holdings {
-		b = wire.AppendUvarint(wire.AppendBool(b, h.Deleted), len(h.Pieces))
-		for _, p := range h.Pieces {
+		b = wire.AppendUvarint(wire.AppendBool(b, h.Deleted), len(h.Parts))
+		for _, p := range h.Parts {
 			b = wire.AppendBool(appendEntry(b, p.Entry), p.Kept)
 		}
 	}
@@ -117,9 +117,9 @@ func DecodeSurveyReply(b []byte, count int) (SurveyReply, error) {
 	r := wire.NewReader(b)
 	m := SurveyReply{logtypes.Position(r.Uvarint()), r.Bool(), readSyncState(r), make([]Holding, count)}
 	for i := range m.Holdings {
-		m.Holdings[i] = Holding{r.Bool(), make([]Piece, readCount(r))}
-		for j := range m.Holdings[i].Pieces {
-			m.Holdings[i].Pieces[j] = Piece{readEntry(r), r.Bool()}
+		m.Holdings[i] = Holding{r.Bool(), make([]Part, readCount(r))}
+		for j := range m.Holdings[i].Parts {
+			m.Holdings[i].Parts[j] = Part{readEntry(r), r.Bool()}
 		}
 	}
 	return m, r.Done()

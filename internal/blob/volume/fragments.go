@@ -35,8 +35,8 @@ func (v *Volume) countFragment(f stripe.Fragment, at location, sign int) {
 	}
 }
 
-// Pieces returns the copy and the fragments that are here of an object, as of one moment.
-func (v *Volume) Pieces(object string) (entries []Entry) {
+// Parts returns the copy and the fragments that are here of an object, as of one moment.
+func (v *Volume) Parts(object string) (entries []Entry) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	if at, ok := v.index.get(object); ok {

@@ -215,7 +215,7 @@ func (v *Volume) Stats() Stats {
 	return s
 }
 
-// List returns up to limit objects with the prefix, in order, above after. Each is described by its first piece.
+// List returns up to limit objects with the prefix, in order, above after. Each is described by its first part.
 func (v *Volume) List(prefix, after string, limit int) []Entry {
 	var entries []Entry
 	want := []byte(prefix)
@@ -240,7 +240,7 @@ func (v *Volume) Select(groups *placement.Set, after, through string, limit int)
 	return v.SelectOf(Copies, groups, after, through, limit)
 }
 
-// SelectOf is Select for any kind of piece.
+// SelectOf is Select for any kind of part.
 func (v *Volume) SelectOf(kind Kind, groups *placement.Set, after, through string, limit int) []Entry {
 	var entries []Entry
 	v.walk(kind, groups, after+"\x00", func(name []byte, at location) bool {
@@ -273,7 +273,7 @@ func (v *Volume) walk(kind Kind, groups *placement.Set, from string, visit visit
 	}
 }
 
-// walkGroup visits all of one group's pieces, under the lock.
+// walkGroup visits all of one group's parts, under the lock.
 func (v *Volume) walkGroup(g placement.Group, visit func(name []byte, at location)) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()

@@ -21,15 +21,15 @@ import (
 )
 
 // Coding an object, rebuilding or moving a fragment, changing the scheme and going back to copies are all
-// one job: ask every node what it has, supply the pieces that the object should have, and drop the others.
+// one job: ask every node what it has, supply the parts that the object should have, and drop the others.
 //
-// A node drops only its own pieces, and only once every piece that the object should have is durable on a node
+// A node drops only its own parts, and only once every part that the object should have is durable on a node
 // that means to keep it, by the same list of members. Within one list, an object only goes from a scheme that does
 // not fit to copies or to one that does, or else to a stronger one. So no two forms are each dropped on the other's word.
 // Within one form, the argument is that of Server.place. Nothing is recorded, so a crash leaves nothing to undo.
 
-// settleWorkers is enough for small fragments to share fsyncs.
-const settleWorkers = 8
+// supplyWorkers is enough for small fragments to share fsyncs.
+const supplyWorkers = 8
 
 // census is what the nodes have of one object, and what they should have.
 type census struct {
@@ -38,26 +38,26 @@ type census struct {
 	// layout is the object's goal. Its scheme is zero for copies.
 	layout stripe.Layout
 	goal   []placed
-	pieces []heldPiece
+	parts  []heldPart
 	coded  bool
 }
 
-// placed is a piece's name, and a node.
+// placed is a part's name, and a node.
 type placed struct {
 	name string
 	node placement.Node
 }
 
-type heldPiece struct {
-	protocol.Piece
+type heldPart struct {
+	protocol.Part
 	node placement.Node
 }
 
-func (r *round) settle(ctx context.Context, objects []string) {
+func (r *round) converge(ctx context.Context, objects []string) {
 	var supplied []string
 	var others []*census
 	var workers errgroup.Group
-	workers.SetLimit(settleWorkers)
+	workers.SetLimit(supplyWorkers)
 	for _, c := range r.survey(ctx, objects) {
 		if c.isShort(r.Replicas) {
 			r.sawShort.Store(true)
@@ -93,9 +93,9 @@ func (r *round) survey(ctx context.Context, objects []string) []*census {
 		}
 		for i, h := range reply.Holdings {
 			all[i].deleted = all[i].deleted || h.Deleted
-			for _, p := range h.Pieces {
+			for _, p := range h.Parts {
 				p.Kept = p.Kept && reply.Version == r.version
-				all[i].pieces = append(all[i].pieces, heldPiece{p, n})
+				all[i].parts = append(all[i].parts, heldPart{p, n})
 			}
 		}
 	}
@@ -106,7 +106,7 @@ func (r *round) survey(ctx context.Context, objects []string) []*census {
 }
 
 // layoutOf has a zero scheme for a copy.
-func layoutOf(p heldPiece) stripe.Layout {
+func layoutOf(p heldPart) stripe.Layout {
 	if f, ok := stripe.Parse(p.Name); ok {
 		return f.Layout
 	}
@@ -115,12 +115,12 @@ func layoutOf(p heldPiece) stripe.Layout {
 
 // aim sets an object's goal. It has none if it is gone, or while repair has yet to outvote other bytes under its name.
 func (r *round) aim(c *census) {
-	if c.deleted || len(c.pieces) == 0 {
+	if c.deleted || len(c.parts) == 0 {
 		return
 	}
 	var has []stripe.Scheme
-	c.layout = layoutOf(c.pieces[0])
-	for _, p := range c.pieces {
+	c.layout = layoutOf(c.parts[0])
+	for _, p := range c.parts {
 		l := layoutOf(p)
 		if l.Size != c.layout.Size || l.Sum != c.layout.Sum {
 			return
@@ -141,19 +141,19 @@ func (r *round) aim(c *census) {
 	}
 }
 
-// intact returns the piece of that name on that node, unless it is damaged.
-func (c *census) intact(want placed) (heldPiece, bool) {
-	i := slices.IndexFunc(c.pieces, func(p heldPiece) bool { return p.node == want.node && p.Name == want.name && !p.Damaged })
+// intact returns the part of that name on that node, unless it is damaged.
+func (c *census) intact(want placed) (heldPart, bool) {
+	i := slices.IndexFunc(c.parts, func(p heldPart) bool { return p.node == want.node && p.Name == want.name && !p.Damaged })
 	if i < 0 {
-		return heldPiece{}, false
+		return heldPart{}, false
 	}
-	return c.pieces[i], true
+	return c.parts[i], true
 }
 
 // count returns the number of undamaged copies, or of a scheme's different fragments, wherever they are.
 func (c *census) count(s stripe.Scheme) int {
 	copies, indexes := 0, uint(0)
-	for _, p := range c.pieces {
+	for _, p := range c.parts {
 		switch f, ok := stripe.Parse(p.Name); {
 		case p.Damaged || f.Scheme != s:
 		case ok:
@@ -175,25 +175,25 @@ func (c *census) isShort(replicas int) bool {
 	return c.coded && c.count(stripe.Scheme{}) < replicas && !slices.ContainsFunc(stripe.Schemes[:], whole)
 }
 
-// supplier returns the node that is to supply a piece: one that has just that, or else a copy, or else any fragment.
+// supplier returns the node that is to supply a part: one that has just that, or else a copy, or else any fragment.
 // Among equals it goes by the object, so all nodes share the work. If two of them differ on it, work is only done twice, or later.
-func (c *census) supplier(piece string) placement.Node {
-	rank := func(p heldPiece) int {
+func (c *census) supplier(part string) placement.Node {
+	rank := func(p heldPart) int {
 		switch {
 		case p.Damaged:
 			return 0
-		case p.Name == piece:
+		case p.Name == part:
 			return 3
 		case p.Name == c.object:
 			return 2
 		}
 		return 1
 	}
-	score := func(p heldPiece) uint64 { return topology.Score(uint64(c.layout.Sum), uint64(p.node)) }
-	return slices.MaxFunc(c.pieces, func(a, b heldPiece) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(score(a), score(b))) }).node
+	score := func(p heldPart) uint64 { return topology.Score(uint64(c.layout.Sum), uint64(p.node)) }
+	return slices.MaxFunc(c.parts, func(a, b heldPart) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(score(a), score(b))) }).node
 }
 
-// duties returns the indexes in the goal of the pieces that this node is to supply now.
+// duties returns the indexes in the goal of the parts that this node is to supply now.
 func (r *round) duties(c *census) (duties []int) {
 	if r.repairsOnly && !c.isShort(r.Replicas) {
 		return nil
@@ -215,8 +215,8 @@ func (r *round) duties(c *census) (duties []int) {
 	return duties
 }
 
-func (r *round) has(c *census, piece string) bool {
-	_, ok := c.intact(placed{piece, r.ownNode()})
+func (r *round) has(c *census, part string) bool {
+	_, ok := c.intact(placed{part, r.ownNode()})
 	return ok
 }
 
@@ -247,18 +247,18 @@ func (r *round) supply(ctx context.Context, c *census, duties []int) error {
 
 func (r *round) passOn(ctx context.Context, c *census, duties []int) error {
 	for _, i := range duties {
-		piece, err := r.server.volume.ReadOnce(c.goal[i].name, 0, blob.ToEnd)
+		part, err := r.server.volume.ReadOnce(c.goal[i].name, 0, blob.ToEnd)
 		if err != nil {
 			return err
 		}
-		if r.send(ctx, c.goal[i], piece.Span, "moved") {
-			piece.Release()
+		if r.send(ctx, c.goal[i], part.Span, "moved") {
+			part.Release()
 		}
 	}
 	return nil
 }
 
-// recode makes pieces from the whole object.
+// recode makes parts from the whole object.
 func (r *round) recode(ctx context.Context, c *census, duties []int) (err error) {
 	var object volume.Reading
 	how, own := "rebuilt", r.has(c, c.object)
@@ -278,9 +278,9 @@ func (r *round) recode(ctx context.Context, c *census, duties []int) (err error)
 	if object.Sum() != c.layout.Sum {
 		return fmt.Errorf("%s does not have the sum that its writer gave it", c.object)
 	}
-	pieces := slices.Repeat([][]byte{object.Data}, len(c.goal))
+	parts := slices.Repeat([][]byte{object.Data}, len(c.goal))
 	if c.layout.Valid() {
-		pieces, err = c.layout.Encode(object.Data)
+		parts, err = c.layout.Encode(object.Data)
 		if err != nil {
 			return err
 		}
@@ -288,7 +288,7 @@ func (r *round) recode(ctx context.Context, c *census, duties []int) (err error)
 	var sends sync.WaitGroup
 	sent := make([]bool, len(duties))
 	for at, i := range duties {
-		sends.Go(func() { sent[at] = r.send(ctx, c.goal[i], checksum.Seal(c.goal[i].name, pieces[i]), how) })
+		sends.Go(func() { sent[at] = r.send(ctx, c.goal[i], checksum.Seal(c.goal[i].name, parts[i]), how) })
 	}
 	sends.Wait()
 	if own && !slices.Contains(sent, false) {
@@ -297,15 +297,15 @@ func (r *round) recode(ctx context.Context, c *census, duties []int) (err error)
 	return nil
 }
 
-// send reports whether the piece was stored. If not, the call may still be reading its memory.
-func (r *round) send(ctx context.Context, to placed, piece checksum.Span, how string) bool {
+// send reports whether the part was stored. If not, the call may still be reading its memory.
+func (r *round) send(ctx context.Context, to placed, part checksum.Span, how string) bool {
 	if r.refusing[to.node].Load() {
 		return false
 	}
 	s := r.server
-	limited, cancel := context.WithTimeout(ctx, s.fetcher.timeoutFor(uint32(len(piece.Data))))
+	limited, cancel := context.WithTimeout(ctx, s.fetcher.timeoutFor(uint32(len(part.Data))))
 	defer cancel()
-	req := protocol.Puts{{Name: to.name, Object: piece, Version: r.version}}
+	req := protocol.Puts{{Name: to.name, Object: part, Version: r.version}}
 	var err error
 	if r.isSelf(to.node) { // behind NAT, it may not reach its own address
 		err = s.store(req[0])
@@ -314,7 +314,7 @@ func (r *round) send(ctx context.Context, to placed, piece checksum.Span, how st
 	}
 	switch err := protocol.FromWire(err); {
 	case err == nil:
-		s.metrics.suppliedPieces.WithLabelValues(how).Inc()
+		s.metrics.suppliedParts.WithLabelValues(how).Inc()
 	case errors.Is(err, blob.ErrConflict): // it was deleted meanwhile
 	case !r.refusing[to.node].Swap(true) && ctx.Err() == nil:
 		s.logger.Warn("cannot give a peer its fragments", "peer", r.Members[to.node].Name, "error", err)
@@ -345,7 +345,7 @@ func (r *round) conclude(all []*census) {
 				r.lacking.Add(1)
 			}
 		}
-		for _, p := range c.pieces {
+		for _, p := range c.parts {
 			switch {
 			case !reached || p.node != r.ownNode() || slices.Contains(c.goal, placed{p.Name, p.node}):
 			case p.Name == c.object && seated: // a reader that asks here is told of the fragments, so none can miss the object
