@@ -66,10 +66,10 @@ package engine
 // Mark 0x20, counted. Views keep and save their results so. Any other reader passes over these parts.
 //
 //   - `min`, `max`: each group ends with a number of rows that have its value. There may be more.
-//   - `approx_count_distinct`: registers are followed by 16,384 notes (1), and escapes behind their length. A note has
-//     how far the register's next lower rank lies below (3 bits), and how many rows have its rank (5 bits), each 0 if
-//     unknown. Or it is 0xff, and the next escape (4) has 63 less the first (6 bits) and the second (20 bits), each all
-//     ones if unknown.
+//   - `approx_count_distinct`: there are up to 2,304 tokens, and 2,305 stands for registers. After those come 16,384
+//     notes (1), and escapes behind their length. A note has how far the register's next lower rank lies below (3
+//     bits), and how many rows have its rank (5 bits), each 0 if unknown. Or it is 0xff, and the next escape (4) has 63
+//     less the first (6 bits) and the second (20 bits), each all ones if unknown.
 //   - `count(DISTINCT)`: after the last set, and behind their length: the rows of each number of each set, in the order
 //     in which those are written (2^32-1 for that many or more). There are none if the values or groups were too many.
 //

@@ -84,6 +84,7 @@ func (l *standardLoad) plans(b *testing.B) map[string][]*sql.Plan {
 			b.Fatal(err)
 		}
 		plan, _ := planner.Plan(statement, nil, now.UnixNano())
+		plan = Counted(plan)
 		plans["all"] = append(plans["all"], plan)
 		if *byKind {
 			plans[q.Kind] = append(plans[q.Kind], plan)

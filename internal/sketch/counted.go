@@ -161,22 +161,11 @@ func split(cells *[registers]cell, ranks, notes *[registers]byte) {
 	}
 }
 
-// appendRanksAndNotes returns the notes too.
-func appendRanksAndNotes(dst []byte, cells *[registers]cell) ([]byte, *[registers]byte) {
+func appendCells(dst []byte, cells *[registers]cell) []byte {
 	start := len(dst)
 	dst = slices.Grow(dst, 2*registers)[:start+2*registers]
 	notes := (*[registers]byte)(dst[start+registers:])
 	split(cells, (*[registers]byte)(dst[start:]), notes)
-	return dst, notes
-}
-
-func appendRanks(dst []byte, cells *[registers]cell) []byte {
-	dst, _ = appendRanksAndNotes(dst, cells)
-	return dst[:len(dst)-registers]
-}
-
-func appendCells(dst []byte, cells *[registers]cell) []byte {
-	dst, notes := appendRanksAndNotes(dst, cells)
 	dst = wire.AppendUvarint(dst, escapeBytesOf(notes[:]))
 	for i := range eachEscaped(notes) {
 		dst = wire.AppendUint32(dst, uint32(cells[i]&unknown))

@@ -13,7 +13,7 @@ func TestACountedSketchLosesTokensAsIfTheyHadNeverCome(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 21))
 		// The first are crowded into few registers, and are those that go.
 		const crowded = 300
-		all := make([]tally, []int{maxTokens + 30, 2700, 6000}[seed%3])
+		all := make([]tally, []int{maxTokens + 20, maxCountedTokens + crowded/2, 6000}[seed%3])
 		parts := []Distinct{{Counted: true}, {Counted: true}, {Counted: seed%4 != 3}}
 		for i := range all {
 			hash := rng.Uint64()
@@ -39,6 +39,9 @@ func TestACountedSketchLosesTokensAsIfTheyHadNeverCome(t *testing.T) {
 				if r.Done() != nil {
 					t.Fatal(r.Err())
 				}
+			}
+			if into[0].Estimate() != into[1].Estimate() || len(into[0].Append(nil)) != len(into[1].Append(nil)) {
+				t.Fatalf("seed %d: a plain sketch estimates %d, and a counted one %d", seed, into[0].Estimate(), into[1].Estimate())
 			}
 			return into[0].Append(nil), into[1].AppendCounted(nil)
 		}
@@ -73,7 +76,7 @@ func TestACountedSketchLosesTokensAsIfTheyHadNeverCome(t *testing.T) {
 			}
 			encoded = [][]byte{rest, again}[rng.IntN(2)]
 		}
-		if seed%3 > 0 && parts[2].Counted && told < steps*3/4 {
+		if parts[2].Counted && told < steps*3/4 {
 			t.Errorf("seed %d: it could tell only %d times", seed, told)
 		}
 	}

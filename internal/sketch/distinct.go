@@ -21,6 +21,8 @@ const (
 	aboveRanks = 0xc0c0c0c0c0c0c0c0
 	// maxTokens is about where a set of tokens gets as large as the registers.
 	maxTokens = registers / 8
+	// Registers can't show that they have a few more than that, so a Counted sketch keeps its tokens a little longer.
+	maxCountedTokens = maxTokens + maxTokens/8
 )
 
 // Distinct is a HyperLogLog sketch of 64-bit hashes. Up to maxTokens it keeps a
@@ -31,9 +33,9 @@ type Distinct struct {
 	Counted bool
 	ranks   *[registers]uint8
 	cells   *[registers]cell
-	// tokens is an open hash table at most half full.
+	// tokens is an open hash table, at most about half full.
 	tokens []tally
-	// count is that of the tokens, or over maxTokens once there are registers.
+	// count is that of the tokens, or over maxCountedTokens once there are registers.
 	count  int
 	tables []tally
 }
@@ -59,7 +61,14 @@ func TokenOf(hash uint64) Token {
 
 func (t Token) register() int { return int(t >> (tokenBits - indexBits) % registers) }
 
-func (d *Distinct) hasRegisters() bool { return d.count > maxTokens }
+func (d *Distinct) hasRegisters() bool { return d.count > maxCountedTokens }
+
+func mostTokens(counted bool) int {
+	if counted {
+		return maxCountedTokens
+	}
+	return maxTokens
+}
 
 // Reset empties the sketch, and keeps the memory of one that has no registers.
 func (d *Distinct) Reset() {
@@ -186,8 +195,10 @@ func (d *Distinct) add(t tally) int {
 	switch {
 	case slot != nil && slot.token != 0:
 		slot.times = uint32(min(uint64(slot.times)+uint64(t.times), math.MaxUint32))
-	case 2*d.count == len(d.tokens):
-		return d.grow(d.count == maxTokens) + d.add(t)
+	case d.count == mostTokens(d.Counted):
+		return d.grow(true) + d.add(t)
+	case 2*d.count == len(d.tokens) && d.count < maxTokens:
+		return d.grow(false) + d.add(t)
 	default:
 		*slot = t
 		d.count++
@@ -228,7 +239,7 @@ func (d *Distinct) grow(toRegisters bool) int {
 
 // makeRegisters leaves the sketch just empty ones, and returns their bytes.
 func (d *Distinct) makeRegisters() int {
-	*d = Distinct{Counted: d.Counted, count: maxTokens + 1}
+	*d = Distinct{Counted: d.Counted, count: maxCountedTokens + 1}
 	if !d.Counted {
 		d.ranks = new([registers]uint8)
 		return registers
@@ -238,22 +249,31 @@ func (d *Distinct) makeRegisters() int {
 	return 4 * registers
 }
 
-// allRanks needs registers.
-func (d *Distinct) allRanks() []uint8 {
-	if d.cells != nil {
-		return appendRanks(nil, d.cells)
+// plain returns what the sketch would be if it were not Counted.
+func (d *Distinct) plain() *Distinct {
+	if !d.Counted || d.count <= maxTokens {
+		return d
 	}
-	return d.ranks[:]
+	plain := new(Distinct)
+	plain.makeRegisters()
+	if d.cells != nil {
+		split(d.cells, plain.ranks, new([registers]byte))
+	}
+	for _, t := range d.tokens {
+		plain.add(t)
+	}
+	return plain
 }
 
 // Estimate returns about how many distinct hashes were added. It uses Otmar
 // Ertl's improved raw estimator (2017), which needs no table of corrections.
 func (d *Distinct) Estimate() int64 {
-	if !d.hasRegisters() {
+	d = d.plain()
+	if d.ranks == nil {
 		return int64(d.count)
 	}
 	var withRank [1 << rankBits]int
-	for _, r := range d.allRanks() {
+	for _, r := range d.ranks {
 		withRank[r%(1<<rankBits)]++
 	}
 	// Ertl's term for full registers matters only near 2^64 values.
@@ -285,13 +305,15 @@ func sigma(x float64) float64 {
 
 // Append encodes the sketch.
 func (d *Distinct) Append(dst []byte) []byte {
-	dst = wire.AppendUvarint(dst, d.count)
+	d = d.plain()
 	if d.ranks != nil {
-		return append(dst, d.ranks[:]...)
+		return append(wire.AppendUvarint(dst, maxTokens+1), d.ranks[:]...)
 	}
-	if d.cells != nil {
-		return appendRanks(dst, d.cells)
-	}
+	return d.appendTokens(dst)
+}
+
+func (d *Distinct) appendTokens(dst []byte) []byte {
+	dst = wire.AppendUvarint(dst, d.count)
 	for _, t := range d.tokens {
 		if t.token != 0 {
 			dst = t.append(dst)
@@ -305,7 +327,7 @@ func (d *Distinct) AppendCounted(dst []byte) []byte {
 	if d.hasRegisters() {
 		return appendCells(wire.AppendUvarint(dst, d.count), d.cells)
 	}
-	return d.Append(dst)
+	return d.appendTokens(dst)
 }
 
 func (t tally) append(dst []byte) []byte {
@@ -322,7 +344,7 @@ func (d *Distinct) MergeCounted(r *wire.Reader) int { return d.merge(r, true) }
 
 func (d *Distinct) merge(r *wire.Reader, counted bool) (grown int) {
 	n := int(r.Uvarint32())
-	if n <= maxTokens {
+	if n <= mostTokens(counted) {
 		for range n {
 			t := readTally(r)
 			if rank := t.token % (1 << rankBits); rank == 0 || rank > maxRank || t.token>>tokenBits != 0 || t.times == 0 {

@@ -57,7 +57,7 @@ func (m *magnitudes) appendWithout(dst []byte, r *wire.Reader) []byte {
 // SkipDistinct passes over a Distinct. counted says that AppendCounted wrote it.
 func SkipDistinct(r *wire.Reader, counted bool) {
 	n := r.Uvarint32()
-	if n > maxTokens {
+	if int(n) > mostTokens(counted) {
 		readCells(r, counted)
 		return
 	}
@@ -73,7 +73,7 @@ func (d *Distinct) AppendWithout(dst []byte, r *wire.Reader, counted bool) (_ []
 	if d.hasRegisters() {
 		return dst, false
 	}
-	if n > maxTokens {
+	if int(n) > mostTokens(counted) {
 		return d.appendRegistersWithout(wire.AppendUvarint(dst, n), r, counted)
 	}
 	left := make([]tally, 0, n)
