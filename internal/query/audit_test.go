@@ -30,7 +30,6 @@ var auditBugs = []struct{ name, file, correct, wrong string }{
 	{"a borrowed pane loses a piece", "views/borrow.go", "mergeInto(ctx, theirs, p.fragments)", "mergeInto(ctx, theirs, p.fragments[min(len(p.fragments), 1):])"},
 	{"the flow keeps deleted rows", "views/hide.go", "next.hidden = t.hidden.With(t.len(), newly)", ""},
 	{"a repair leaves the deleted rows in", "views/repair.go", "if r.removed == nil {", "if true {"},
-	{"a repair that shares a search takes the next one's rows too", "views/search.go", "by <= last &&", "last > 0 &&"},
 	{"an extreme stays when its last rows go", "../engine/agg/cut.go", "a.ties[g] < ties", "a.ties[g] <= ties"},
 	{"a distinct value stays when its last rows go", "../engine/agg/valuecounts.go", "if gone > 0 && gone < times {", "if gone > 0 {"},
 	{"a distinct count's register forgets its next rank", "../sketch/counted.go", "return cell(next)<<rankShift | unknown,", "return unknown,"},
@@ -48,10 +47,10 @@ func TestTheAuditFindsPlantedBugs(t *testing.T) {
 			}
 			t.Parallel()
 			until := "TestUntilTheAuditObjects"
-			for word, other := range map[string]string{"remnant": "ToARestoredView", "distinct": "ToADistinctCount", "shares a search": "AfterABurst"} {
-				if strings.Contains(bug.name, word) {
-					until += other
-				}
+			if strings.Contains(bug.name, "remnant") {
+				until += "ToARestoredView"
+			} else if strings.Contains(bug.name, "distinct") {
+				until += "ToADistinctCount"
 			}
 			run := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay, "-count=1", "-v", "-run", "^"+until+"$", ".")
 			run.Env = append(os.Environ(), "SHARDLOG_BUG_IS_PLANTED=1")
@@ -118,19 +117,4 @@ func TestUntilTheAuditObjectsToADistinctCount(t *testing.T) {
 		return h.count(views.AuditMismatch) > 0
 	})
 	t.Logf("found after %d audits", h.count(views.Audited))
-}
-
-// The first's repairs need just one search each.
-func TestUntilTheAuditObjectsAfterABurst(t *testing.T) {
-	if os.Getenv("SHARDLOG_BUG_IS_PLANTED") == "" {
-		t.Skip("TestTheAuditFindsPlantedBugs runs it")
-	}
-	s := newBurstStage(t)
-	s.deleteDuringARepair()
-	s.eventually("the audit objects", func() bool {
-		_, err := s.try(Request{SQL: burstQuery})
-		s.must(err)
-		return s.count(views.AuditMismatch) > 0
-	})
-	t.Logf("found after %d audits", s.count(views.Audited))
 }

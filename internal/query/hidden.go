@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/place"
@@ -17,7 +16,7 @@ import (
 // A view of weeks of history must be rid of a delete's rows, which lie in tens of thousands of blocks.
 // Other nodes help to fetch them as they help with a long scan: from a list of blocks, and without a log.
 
-const methodHidden = "query.hidden.2"
+const methodHidden = "query.hidden.1"
 
 // hiddenRequest asks for what scan.Scanner.NewlyHidden gives for all of some snapshots' blocks.
 type hiddenRequest struct {
@@ -95,9 +94,6 @@ func appendHidden(dst []byte, found []scan.Hidden) []byte {
 			rows = h.Rows.Data()
 		}
 		dst = wire.AppendBytes(wire.AppendUvarint(dst, h.Count), rows)
-		for _, position := range h.By {
-			dst = wire.AppendUvarint(dst, position)
-		}
 	}
 	return dst
 }
@@ -114,9 +110,6 @@ func decodeHidden(b []byte, blocks int) (found []scan.Hidden, err error) {
 		found[i].Rows, err = block.Open(rows)
 		if err != nil {
 			return nil, err
-		}
-		for n := 0; n < found[i].Rows.Rows && r.Err() == nil; n++ {
-			found[i].By = append(found[i].By, logtypes.Position(r.Uvarint()))
 		}
 	}
 	return found, r.Done()

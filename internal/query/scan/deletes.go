@@ -38,12 +38,6 @@ type hiddenRows struct {
 	many engine.RowSet
 }
 
-// A hiddenRow has the position of the first delete that hid it.
-type hiddenRow struct {
-	row uint32
-	by  logtypes.Position
-}
-
 var noneHidden = &hiddenRows{}
 
 // maxFew is where a list gets larger than a set, and about where scanning the
@@ -125,9 +119,7 @@ func (w *worker) applyPending(ctx context.Context, t *task) error {
 			h.few = append(h.few, added...)
 		}
 		if w.findsNewlyHidden && d.Position > t.Snapshot.Position {
-			for _, row := range added {
-				t.newlyHidden = append(t.newlyHidden, hiddenRow{row, d.Position})
-			}
+			t.newlyHidden = append(t.newlyHidden, added...)
 		}
 	})
 	if err != nil {

@@ -1,7 +1,6 @@
 package scan
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -98,8 +97,6 @@ type Hidden struct {
 	// Rows has time and the fields that were asked for. It is nil if there are none, or
 	// if they are so many that scanning the others is about as quick as subtracting them.
 	Rows *block.Block
-	// By has, for each of Rows, the position of the first delete that hid it.
-	By []logtypes.Position
 }
 
 // NewlyHidden returns, for each part, the rows of its whole block that are hidden by the deletes
@@ -115,16 +112,11 @@ func (s *Scanner) NewlyHidden(ctx context.Context, job *Job, parts []Part, field
 		if !worthSubtracting(h.Count, t.Block) {
 			return nil
 		}
-		slices.SortFunc(t.newlyHidden, func(a, b hiddenRow) int { return cmp.Compare(a.row, b.row) })
-		rows := make([]uint32, h.Count)
-		h.By = make([]logtypes.Position, h.Count)
-		for i, hidden := range t.newlyHidden {
-			rows[i], h.By[i] = hidden.row, hidden.by
-		}
+		slices.Sort(t.newlyHidden)
 		columns := matching(t.reader.Header(), fields)
-		h.Rows = t.takeAnnounced(rows, columns)
+		h.Rows = t.takeAnnounced(t.newlyHidden, columns)
 		if h.Rows == nil {
-			h.Rows, err = w.source.pick(rows, columns)
+			h.Rows, err = w.source.pick(t.newlyHidden, columns)
 		}
 		return err
 	}

@@ -25,7 +25,7 @@ type task struct {
 	// pending are the deletes that hidden does not cover yet.
 	pending []shard.Predicate
 	// newlyHidden has the rows that are first hidden by a delete above the snapshot's position.
-	newlyHidden []hiddenRow
+	newlyHidden []uint32
 	// vector is the block's deletion vector, once it has been fetched.
 	vector replay.Matches
 	// announced is nil unless rows were fetched ahead for the last of its deletes.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -129,21 +130,31 @@ func (s *step) queueRepair(r *repair) {
 	}
 	slices.SortFunc(r.unsearched, func(a, b onTime) int { return cmp.Compare(a.times.Max, b.times.Max) })
 	s.repairs = append(s.repairs, r)
-	if len(s.repairs) <= maxRepairs {
+	if len(s.repairs) <= maxRepairs && !s.repairsCostMoreThanBuilding() {
 		return
 	}
-	s.spoil(func(_ *contents, p *pane) bool { return s.repairs[0].awaits(p) })
-	s.repairs, s.next.repairs = slices.Delete(s.repairs, 0, 1), s.next.repairs[1:]
-}
-
-// spoil has some panes built again.
-func (s *step) spoil(which func(*contents, *pane) bool) {
 	for _, d := range s.present() {
 		c := s.edit(d.view)
 		before := len(c.panes)
-		c.panes = slices.DeleteFunc(c.panes, func(p *pane) bool { return which(c, p) })
+		c.panes = slices.DeleteFunc(c.panes, s.repairs[0].awaits)
 		s.noteSpoiled(d.view, before-len(c.panes))
 	}
+	s.repairs, s.next.repairs = slices.Delete(s.repairs, 0, 1), s.next.repairs[1:]
+}
+
+// repairsCostMoreThanBuilding reports whether a burst of deletes has left so many passes over
+// a long history that one more, which builds the panes again, would be quicker.
+func (s *step) repairsCostMoreThanBuilding() bool {
+	const passesPerBuild = 4
+	var all, longest int64
+	for _, r := range s.repairs {
+		var rows int64
+		for _, b := range r.unsearched {
+			rows += int64(b.block.Rows)
+		}
+		all, longest = all+rows, max(longest, rows)
+	}
+	return longest >= longGapRows && all > passesPerBuild*longest
 }
 
 // withVector returns an earlier epoch's block with the deletion vector that it has in e. A
@@ -180,8 +191,8 @@ func (s *step) repair() error {
 		}
 	}
 	var err error
-	if next := repairs[furthestBehind]; s.shouldSearch(next, repairs) {
-		err = s.search(next, repairs)
+	if next := repairs[furthestBehind]; s.shouldSearch(next) {
+		err = s.search(next)
 	} else {
 		err = s.subtractAll(repairs)
 	}
@@ -197,11 +208,11 @@ func (s *step) repair() error {
 	return nil
 }
 
-func (s *step) shouldSearch(r *repair, all []*repair) bool {
+func (s *step) shouldSearch(r *repair) bool {
 	if r.found == nil {
 		return true
 	}
-	small := !slices.ContainsFunc(all, func(q *repair) bool { return q.searches > 0 && q.found.rows() >= min(maxRemoved, s.rowsAtOnce())/4 })
+	small := r.found.rows() < min(maxRemoved, s.rowsAtOnce())/4
 	return len(r.unsearched) > 0 && (r.searches == 0 || r.searches < maxSearches && small)
 }
 
@@ -212,6 +223,103 @@ func (s *state) anyAwaits(r *repairFront) bool {
 		}
 	}
 	return false
+}
+
+// fieldsAwaiting returns the fields of just those views that may hold rows of the parts. Most views have short
+// windows, and fetching their fields too from weeks of blocks would take several times as long.
+//
+// The rows that are found then lack the other fields. No other view will subtract them: a pane that is made
+// from now on does not await the repair.
+func (s *step) fieldsAwaiting(r *repair, parts []scan.Part) []string {
+	times := sql.NoTime
+	for _, p := range parts {
+		times = hull(times, p.Within)
+	}
+	var awaiting []demand
+	for v, c := range s.next.views {
+		if !slices.ContainsFunc(c.panes, func(p *pane) bool { return r.needsSearch(c, p) && overlap(p.times, times) }) {
+			continue
+		}
+		at := slices.IndexFunc(s.demands, func(d demand) bool { return d.view == v })
+		if at < 0 {
+			return r.base.fields // The view is not active, so its plan is not known, but it may yet become active again.
+		}
+		awaiting = append(awaiting, s.demands[at])
+	}
+	return fieldsOf(awaiting)
+}
+
+// nextSearchRows sizes a repair's next search by its last. The first is small, for the sake of short windows. Later
+// ones grow until other nodes can share them, but stay short, and find no more rows than the repair can hold.
+func (s *step) nextSearchRows(rows int64, found []scan.Hidden, took time.Duration) int64 {
+	const mostGrowth = 4
+	hidden := 1
+	for _, h := range found {
+		hidden += h.Count
+	}
+	capacity := float64(min(maxRemoved, s.rowsAtOnce())) / 4
+	return int64(float64(rows) * min(mostGrowth, capacity/float64(hidden), float64(bulkStepTime)/float64(took+1)))
+}
+
+func (s *step) search(r *repair) error {
+	// Panes may have been dropped since the repair began, and their blocks need no search.
+	awaited := s.next.awaitedTimes(r.repairFront)
+	needless, _ := slices.BinarySearchFunc(r.unsearched, awaited.Min, func(b onTime, t int64) int { return cmp.Compare(b.times.Max, t) })
+	r.unsearched = r.unsearched[needless:]
+	from, rows := len(r.unsearched), int64(0)
+	for from > 0 && rows < max(r.searchRows, s.sizes.searchRows) {
+		from--
+		rows += int64(r.unsearched[from].block.Rows)
+	}
+	parts := partsOf(r.unsearched[from:], r.after, sql.AllTime)
+	s.noteEffort(parts, 1)
+	began := time.Now()
+	found, err := s.cfg.NewlyHidden(s.ctx, s.job, parts, s.fieldsAwaiting(r, parts))
+	r.searchRows = s.nextSearchRows(rows, found, time.Since(began))
+	if err == nil {
+		err = s.slot.Acquire(s.ctx)
+	}
+	if err != nil {
+		return err
+	}
+
+	var selections []block.Selection
+	held, next := 0, removal{everywhere: r.everywhere}
+	if r.found != nil {
+		next = *r.found
+	}
+	if t := next.removed; t != nil {
+		span := t.RowsBetween(awaited.Min, awaited.Max)
+		selections, held = append(selections, block.Selection{Header: t.Header, Columns: t, Rows: rowsOf(span)}), span.Len()
+	}
+	for i, hidden := range found {
+		switch {
+		case hidden.Count == 0:
+		case hidden.Rows == nil || int64(held+hidden.Count) > min(maxRemoved, s.rowsAtOnce()):
+			next.spoiled = append(slices.Clip(next.spoiled), parts[i].Within)
+		default:
+			selection, err := selectWithin(hidden.Rows, parts[i].Within)
+			if err != nil {
+				return err
+			}
+			selections, held = append(selections, selection), held+len(selection.Rows)
+		}
+	}
+	r.unsearched, r.searches = r.unsearched[:from], r.searches+1
+	next.from, r.found = r.searchedFrom(), &next
+	next.removed, _, err = block.Gather(selections, r.base.fields)
+	return err
+}
+
+func selectWithin(b *block.Block, within sql.Range) (block.Selection, error) {
+	s := block.Selection{Header: b.Header, Columns: b}
+	times, err := b.Column(block.TimeColumn)
+	for row := 0; err == nil && row < b.Rows; row++ {
+		if within.Contains(times.Int(row)) {
+			s.Rows = append(s.Rows, uint32(row))
+		}
+	}
+	return s, err
 }
 
 // subtractAll repairs the panes of some views whose deleted rows have been found, those of alerts first.

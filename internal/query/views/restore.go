@@ -205,7 +205,7 @@ func (r *sliceReader) findRemoved(ctx context.Context, slot *sched.Slot, fields 
 				err = r.giveUp(owner.slice, lastingly, allResults)
 			default:
 				var selection block.Selection
-				selection, err = selectOwn(found[i], search.parts[from+i])
+				selection, err = selectWithin(found[i].Rows, search.parts[from+i].Within)
 				selections[owner] = append(selections[owner], selection)
 			}
 		}

@@ -12,7 +12,7 @@
 // step publishes an immutable state, so readers take no lock while they work:
 //
 //	advance.go  takes the records since the epoch into the flow, and folds its rows into panes
-//	repair.go   subtracts the rows that deletes have hidden, which search.go finds
+//	repair.go   subtracts the rows that deletes have hidden
 //	tidy.go     rolls panes up into wider ones, and moves them to new dictionaries
 //
 // Two more make the panes that views lack (builder.go), from the flow or from blocks: narrow ones
@@ -312,7 +312,6 @@ const (
 	SliceUnusable                  // a result could not be saved or used, and blocks took its place
 	FetchedAhead                   // a block's rows, for an announced delete
 	EdgeRead                       // the rows where some panels' next windows start
-	SearchShared                   // a block was read once for one more repair
 	numEvents
 )
 
@@ -321,7 +320,7 @@ var EventNames = [numEvents]string{
 	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
 	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_swept_in_parts", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
-	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable", "fetched_ahead", "edge_read", "search_shared",
+	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable", "fetched_ahead", "edge_read",
 }
 
 type counts struct {
