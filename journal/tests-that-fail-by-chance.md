@@ -31,3 +31,8 @@ They now retry for a named reason, and that was model-reviewed again. One relaxa
 **A new file replaced an old one of the same name,** and took the test of every answer against a model with it. Nothing failed. Comparing the lists of test names between two commits shows such a loss at once.
 
 **A wrong guess.** A node that seemed to have a new token and an old limit looked like a hole in the control log. The test had in fact used an old token, and had been mended since it failed. Read the test at the commit that failed.
+
+**A test that used 46 to 53 s of its 60,** `TestEventsDatedAheadAreReadFromTheFlow`, did so only on few cores. A new node's usual rate of queries is zero, so any brisk load was a rush for 45 s, and upkeep waited it out. A rush now holds upkeep back for 16 s at most, and the test takes 14 to 16.
+
+**Half a minute of stolen processors** failed four tests at once under `-race`, at eac0d73, with every process stalling for up to 2.5 s at a time: `TestAPI/commands` (`status` got no answer from one node), `TestAnswersGoByOneRecentDefinitionWhileNodesFail` (a query timed out),
+and `TestFeed/epochless` and `TestEachMessageCountsOnceThroughFaults` (the feeder exits if it can't reach Kafka at its start, as documented). Neither they nor the product were changed.

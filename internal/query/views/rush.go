@@ -28,7 +28,9 @@ type rush struct {
 	mu sync.Mutex
 	// present and usual are in queries a second, as of noted.
 	present, usual float64
-	noted, last    time.Time
+	noted          time.Time
+	// first and last are those of the latest rush.
+	first, last time.Time
 }
 
 func (r *rush) note(now time.Time, slots int) {
@@ -39,9 +41,13 @@ func (r *rush) note(now time.Time, slots int) {
 		return rate*math.Exp(-passed/span.Seconds()) + 1/span.Seconds()
 	}
 	r.present, r.usual, r.noted = count(r.present, presentSpan), count(r.usual, usualSpan), now
-	if r.present > max(rushFactor*r.usual, float64(rushPerSlot*slots)) {
-		r.last = now
+	if r.present <= max(rushFactor*r.usual, float64(rushPerSlot*slots)) {
+		return
 	}
+	if now.Sub(r.last) > rushSpread {
+		r.first = now
+	}
+	r.last = now
 }
 
 // A phase is from 0 to 1.
@@ -49,11 +55,11 @@ type phase float64
 
 func newPhase() phase { return phase(rand.Float64()) }
 
-// holds reports whether upkeep of that phase should wait.
+// holds reports whether upkeep of that phase should wait. A load that has risen for good, as on a new node, is a rush for only longestRush.
 func (r *rush) holds(p phase, now time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return now.Sub(r.last) < presentSpan+time.Duration(float64(p)*float64(rushSpread))
+	return max(now.Sub(r.last), now.Sub(r.first)-time.Duration(longestRush)) < presentSpan+time.Duration(float64(p)*float64(rushSpread))
 }
 
 // closeUntil returns the time up to which an advance closes segments.

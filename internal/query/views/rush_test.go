@@ -32,6 +32,18 @@ func TestUpkeepWaitsForARushAndNotForASteadyLoad(t *testing.T) {
 	}
 }
 
+func TestALoadThatStaysIsSoonNoRush(t *testing.T) {
+	var r rush
+	began := time.Unix(1_800_000_000, 0)
+	for passed := time.Duration(0); passed < time.Minute; passed += time.Millisecond {
+		r.note(began.Add(passed), 8)
+		held := r.holds(1, began.Add(passed))
+		if held && passed > 17*time.Second || !held && passed == 10*time.Second {
+			t.Fatalf("after %v, upkeep waits: %v", passed, held)
+		}
+	}
+}
+
 func TestNewFieldsAreTakenInEverFurtherApartUntilTheyStopComing(t *testing.T) {
 	const used, longestGap = 100 * time.Millisecond, 20 * time.Second
 	var w widening
