@@ -78,3 +78,15 @@ I blamed [four changes](../settling.md) that had been tried only on one machine:
 
 **The question.** [ZL1](../bugs/zl1-no-way-back-from-a-lost-zone.md) has since been reproduced on one machine, and changed. Does run 7 now come back from its lost zone, and can all twelve hosts then be upgraded and finalized under load with no failed request?
 No run has yet got through a whole upgrade, and on one machine a lost zone takes no processors with it. The hosts and the rate are those of runs 7 to 9, so that they compare, with two generators, which were enough for run 4.
+
+**It came back, but in 28 s, and the upgrade was again not finished.** Run 10 is one run of e091b48 at 3.7M events/s, 465 s after 120, with `--real-rules 2`. Alerts' windows were 89% full, and panels' 16%.
+Hosts were 37 to 64% busy, and only 8% of their time was stolen (25% on the worst), so it does not show what hosts as crowded as run 7's would do. Nothing was wrong, lost or doubled: all 387,312 positions were checked, and the rows of 305 answers.
+
+| | |
+| --- | --- |
+| A zone cut off, and without power | Alerts back in **21 s,** and everything in **28 s.** Four queries of the whole run got 429, and 30 batches 503. None of 17,422 rules' changes was late, and no rule went `unknown` |
+| Its return, after 57 s | Back at once. `status` succeeded 60 s later |
+| The upgrade | Eight hosts were done in 320 s, and the load ended during the ninth. A host took 15 to 89 s, and I had allowed for 28. In ten-second spans alerts' p99 was 51 to **144** ms, and panels' 80 to **610** |
+| The whole run, all tenants / the ten largest | Alerts **166 ms** / **1.4 s,** panels 238 / **610** ms, acknowledgements 340 ms, and 156k events per CPU-second. **Memory grew by 55%** while windows filled. 305 tries of batches got 429 as a surge, which was not traced |
+
+No rate has held every limit, so the larger runs were again not made.
