@@ -35,6 +35,7 @@ These are one story, oldest first.
 | [Distinct counts](distinct-counts.md) | Number a field's values once on each node, and merge bitmaps. | Stands. |
 | [Renewing dictionaries](dictionary-renewal.md) | Erase deleted values by moving results to an empty dictionary. | The idea stands. Its mechanism was **replaced**: each view moves itself. |
 | [Taking rows out](taking-rows-out.md) | Subtract deleted rows from an encoded result. | Stands, now for views' panes. |
+| [Counted results](counted-results.md) | Count the rows behind extremes and distinct values, so that deletes subtract. | Stands. |
 | [Merging between nodes](merging-between-nodes.md) | The receiver remembers the sender's numbers for values. | **Replaced** by the next page, and removed in f03d126. |
 | [Abridged replies](abridged-replies.md) | Send only what can matter to a top N or a percentile, check, and retry if in doubt. | Stands. The code calls it pruning. |
 | [Taking over](taking-over.md) | A shard's next node remembers its repeating queries, and computes them on taking over. | Stands, but it now builds views, and [hands them back warm](handover.md). |

@@ -75,4 +75,5 @@ A billion rows, and a kill before the slices are saved again, have not been meas
   I suspect that its waiting panels made it count as crowded, which paces the very builds that they wait for.
 - **Slices from panes,** which would spare steady state its second scan (110 to 220 ns an event). A pane less the rows of unlisted blocks would do, but only for a set of one shard, and most events are in wider ones.
 - **Remnants don't survive a delete,** so `whale` scans its history again for its slices.
-- **Fetching a delete's rows while it is only announced,** which would end the panels' wait.
+
+A delete's rows have since been [fetched while it is only announced](edges-and-kernels.md), and it [spoils few panes](counted-results.md).

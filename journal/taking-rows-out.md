@@ -34,7 +34,7 @@ on a shared machine with a load average of 44. Scanning that block's decoded col
 
 Exact percentiles fell to 693 µs once each total was read from the old bytes and not from the word just written. Both figures are from before they were packed as gaps.
 
-**Not solved.** The 42% is the exact count of hosts: nothing says whether a host has other rows. A count for each group and value would,
+**Since solved by [counted results](counted-results.md).** The 42% is the exact count of hosts: nothing says whether a host has other rows. A count for each group and value would,
 but would be paid for in every scan and merge, where a set of hosts is now a bitmap of 60 bytes. By my estimate, not measured, that loses for five-minute
 windows and wins only for long ones, which ask for the approximate count. An approximate count of users is also scanned again whenever the deleted user may
 hold a register, which for a block's few tens of thousands is often. Leaving the sketch as it was would be within its error, but two nodes would then disagree.
