@@ -1,7 +1,50 @@
 # Reference runs of the shared flow and the new write path
 
 `bench/standard --dense 5m --history 10M --cores 0-7 --gen-cores 16-31 --fill-cores 0-31`, alternating with ab18a17 on a 32-core AMD EPYC virtual machine, with a new seed each time. Panels' windows were a quarter full.
-Outside `fleet`, no answer was wrong: every position was checked, and the rows of 18 to 600 answers a run. The host had other tenants. "Stolen" is how long the machine's cores waited for it, of about 2,500 CPU-seconds a run.
+Outside `fleet`, no answer was wrong: every position was checked, and the rows of 16 to 600 answers a run. The host had other tenants. "Stolen" is how long the machine's cores waited for it, of about 2,500 CPU-seconds a run.
+
+## `whale`, 8d9617d
+
+Alerts' windows were 99% full, and panels' 19 to 22%. Each run had two deletes. **ab18a17 ran only once,** for lack of time.
+
+| Build | Events per CPU-second | Query, ingest, blob, compactor, log (µs) | Alert p99 | Panels' and long panels' p99 | Answered | Limits missed | Uncollected blobs | Peak memory | Stolen |
+| --- | --: | --- | --- | --- | --: | --: | --: | --- | --: |
+| ab18a17 | 77k | 9.75, 1.29, 0.93, 0.59, 0.34 | refused | refused | 46.6% | 6 | -29% | 37 GB | 7 s |
+| New | 154k | 4.17, 0.96, 0.66, 0.39, 0.27 | 76 ms | **5.6, 6.1 s** | 100% | 2 | **+61%** | 32 GB | 6 s |
+| New | 115k | 6.07, 1.06, 0.80, 0.41, 0.29 | 76 ms | **9.1, 12.4 s** | 100% | 2 | **+53%** | 32 GB | 128 s |
+| New | 161k | 3.88, 0.95, 0.67, 0.40, 0.26 | 48 ms | **4.7, 5.0 s** | 100% | 2 | **+51%** | 34 GB | 1 s |
+
+**The goal of every limit is missed,** and so is one level, which was not traced. In each new run the slowest panel was due at 75 s.
+Outside the measured time, at least 24 to 63 long panels and first-time queries a run were refused or timed out. The second new run was sent SIGTERM after 420 s, and still printed its result.
+
+## `rules` as real rules, 461a5fd
+
+`--rate 400k --real-rules 170 --warmup 120s --duration 60s`. Each rule runs every 10 s, which makes 1,020 evaluations a minute for each tenant, beside the 100 polled alerts. **That is the pace of 1,000 rules, with a sixth of their statements,** and without their rush at the start of each minute.
+Alerts' windows were 90 to 94% full, and panels' 20 to 28%.
+
+| Build | Events per CPU-second | Query, ingest, blob, compactor, log (µs) | Alert p99 | Panel p99, all / ten largest | Limits missed | Peak memory | Stolen |
+| --- | --: | --- | --- | --- | --: | --- | --: |
+| ab18a17 | 83k | 6.11, 2.20, 0.85, 0.85, 1.90 | 28 ms | 46 / 49 ms | 0 | 21 GB | 864 s |
+| New | 93k | 6.43, 1.62, 0.58, 0.53, 1.44 | 28 ms | 63 / 71 ms | 0 | 16 GB | 137 s |
+| ab18a17 | 98k | 5.17, 1.77, 0.72, 0.75, 1.73 | 23 ms | 33 / 38 ms | 0 | 20 GB | 0 s |
+| New | 111k | 5.47, 1.21, 0.57, 0.46, 1.18 | 21 ms | 29 / 34 ms | 0 | 17 GB | 1 s |
+| ab18a17 | 97k | 5.16, 1.81, 0.72, 0.70, 1.76 | 19 ms | 30 / 30 ms | 0 | 19 GB | 1 s |
+| New | 101k | 5.95, 1.37, 0.61, 0.51, 1.36 | 36 ms | 116 / 172 ms | 0 | 16 GB | 19 s |
+
+In every run no rule went `unknown`, and all 21,080 changes came within 10.2 s. The level of uncollected blobs could not be judged.
+**Query nodes cost 5 to 15% more than ab18a17's in each pair,** which was not traced, and over three times what they do in `steady`, where the goal is twice.
+
+## `varied`, a8d38bd
+
+Alerts' windows were 99% full, and panels' 21 to 26%. **ab18a17 has no figures:** it took the history at 0.55M events/s, and each of its three runs was still filling when stopped at 500 s. The new build's whole run took 240 to 266 s.
+
+| Events per CPU-second | Query, ingest, blob, compactor, log (µs) | Alert p99 | Panel p99, all / ten largest | Limits missed | Peak memory | Stolen |
+| --: | --- | --- | --- | --: | --- | --: |
+| 103k | 4.11, 2.63, 0.98, 1.43, 0.44 | 67 ms | 55 / 57 ms | 0 | 39 GB | 11 s |
+| 124k | 2.89, 2.48, 0.83, 1.40, 0.41 | 58 ms | 44 / 56 ms | 0 | 39 GB | 102 s |
+| 115k | 3.24, 2.63, 0.93, 1.42, 0.41 | 66 ms | 52 / 58 ms | 0 | 41 GB | 193 s |
+
+All levels held, but for uncollected blobs in the first run, which could not be judged.
 
 ## `steady`, ea2aac6
 
@@ -126,7 +169,5 @@ The next try should fix that with `--start-at`, and also try closing each datase
 
 ## `whale`, 26677bd
 
-One pair, from before the cube and from before a fix to waiting queries. Both builds filled the eight cores: ab18a17 answered 45% at 9.8 µs an event on query nodes, and the new one 48% at 10.7. It has since run only [at half size](../flow.md).
+One pair, from before the cube and from before a fix to waiting queries. Both builds filled the eight cores: ab18a17 answered 45% at 9.8 µs an event on query nodes, and the new one 48% at 10.7.
 That build's `steady` was no better than ab18a17's either (110k against 108k), although every small run had been. **Small runs with thin windows hid the regression.**
-
-`varied` was not run at full size.
