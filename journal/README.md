@@ -20,6 +20,7 @@ These are one story, oldest first.
 | [Saved slices](saved-slices.md) | Save the results of long windows by lists of blocks, so that a restart scans little. | Stands. |
 | [The cost of queries](query-cost.md) | Keep a backfilled dataset narrow, and merge quiet panes once. Larger groups of shards lost. | Stands. |
 | [Builds and rushes](builds.md) | Build beside the upkeep, a minute at a time, and save slices from that pass. Keep upkeep out of the minute's rush. | Stands. A new dashboard on a very large tenant **misses** its limit. |
+| [Waiting for views](waiting-for-views.md) | A waiter wakes only for what it needs, few scan at once, and one whose build can't end in time is refused. | Stands. Late failures, and a crowd's share, **miss** their goals. |
 | [Cold starts on a full machine](settling.md) | Scan what a build will cover only on idle processors, and do not take a cold start for a crowd. | Stands for panels, and taken back for alerts. Five cores, and a takeover at the peak, **miss** their limits. |
 | [Edges and kernels](edges-and-kernels.md) | Read a dashboard's next edge, events that are dated ahead and an announced delete's rows before any query needs them. | Stands. A new dashboard on a very large tenant still **misses** its limit. |
 | [The cost of a request](request-cost.md) | Keep sliding plans, name the owner, and ask the log once for rules that are due together. | Stands. |

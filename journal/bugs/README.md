@@ -8,7 +8,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
-| [ZL1](zl1-no-way-back-from-a-lost-zone.md) | On crowded hosts, queries may not come back from a lost zone | hang | partly fixed | f2c2583 | None reproduces it | On busy cores, cold alerts scan rows that their builds also read |
+| [ZL1](zl1-no-way-back-from-a-lost-zone.md) | On crowded hosts, queries may not come back from a lost zone | hang | partly fixed | 46e6c68d | `TestManyWhoseTimeIsUpScanAFewAtATime`, `TestAQueryIsWokenOnlyByWhatItWaitsFor` and `TestAQueryWhoseBuildCannotEndInTimeIsRefusedAtOnce` in internal/query/views | Some queries get 429 that would have been answered after 15 to 25 s. A node that pauses during a long query is passed over up to 2 s later |
 | [K9](k9-collapse-of-a-starved-fleet.md) | With 300 processes on 8 cores, hardly any query was answered | hang | partly fixed | 9f7fbdb | `TestALargeStarvedFleetRefusesQueriesThatWouldTimeOut`, `TestTurnsAreLimitedOnlyAfterATimeoutAndComeBack` and `TestAStatementThatEndsWithinALeaseSendsNoRenewals` in internal/query, `TestAStarvedNodeNeitherPingsOftenNorTakesSlowPeersForSilent` in internal/query/fanout, `TestWideDeletesThatDoNotFitAreRefusedAndNotLeftToTimeOut` and `TestAWideDeleteThatComesAloneIsNotRefusedForSilentShards` in internal/writer, `TestAHurriedScrubDoesNotReadMoreAsCopiesPileUp` in internal/blob/blobserver, `TestBatchesThatDoNotFitAFleetAreRefusedAndNotLeftToTimeOut`, `TestALastingOverloadIsShedAndThenForgotten` and `TestNoBatchIsRefusedWhereThatWouldNotHelp` in internal/ingest, with `TestAnOverloadThatIsSpreadOverManyNodesIsShed` there. `TestBatchesThatDoNotFitStarvedNodesAreRefusedToo` there is expected to fail | With over 48 query nodes, a query whose coordinator is short of processors takes one more round trip, and may get 429 after others of its tenant have timed out. A starved coordinator takes longer to pass over a paused node: up to 3 s in place of 0.3 s. A delete on 64 or more shards, most of which are slow or down, gets 429 if another has just begun; its record then has a new section (39), which earlier builds cannot read. With `--hurry`, a blob node with over 1,000 copies finds damage up to 14 s later. While storage is slow and a third of a tenant's senders give up, its other batches may get 429. If the cause is not the load, that lasts until a minute or two after the last such sender. |
 | [NV5](nv5-scans-starve-views.md) | A tenant's scans held the memory that its views needed | hang | partly fixed | e00c70e | `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/admit/budget, with `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there | A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before |
 | [UA1](ua1-slow-after-a-cold-start.md) | Alerts are slow for over a minute after a cold start | hang | partly fixed | 3a3bd1b0 | `TestOneUnreadableShardDoesNotMoveABusyNodesWork` and `TestAStandInBuildsViewsOnlyIfASilenceLasts` in internal/query/fanout, `TestPanelsAreBuiltWithWhatAlertsBuildsLeave` in internal/admit/sched | A paused node's standby begins its builds 1.5 s later. A busy cluster takes three tries to pass over a node that can't read |

@@ -28,5 +28,6 @@ With 100 clients, 600,000 groups and nodes of 512 MiB, in three runs of 25 s eac
 
 The short wait alone made it worse (287 late), since more of the crowd then began, and worked before it was refused.
 
-**What is left.** Nothing foresees what a costly expression or a view's build will take. Of 260 panels with costly patterns, an independent check saw 127 time out and 17 get 429 after 5 s.
+**What is left.** A build's time is [now forecast](../waiting-for-views.md), but only from its pace so far. Nothing foresees what a costly expression will take, or that a view will be dropped. Of 260 panels with costly patterns, an independent check saw 127 time out and 17 get 429 after 5 s.
+With the forecast, and exact distinct counts of 200,000 users on nodes of 2 GiB, it saw 238 views fail. Of 2,019 tries, 127 timed out and 112 got 429 after 5 s.
 Among fewer than 32 queries, one can still wait 15 s for memory.

@@ -2,11 +2,13 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestAPanelGivesUpOnStepsThatGetOnOnlyIfProcessorsAreIdle` in internal/query/views pins the change. No test reproduces the collapse
-- Cost: On busy cores, cold alerts scan rows that their builds also read
+- Test: `TestManyWhoseTimeIsUpScanAFewAtATime`, `TestAQueryIsWokenOnlyByWhatItWaitsFor` and `TestAQueryWhoseBuildCannotEndInTimeIsRefusedAtOnce` in internal/query/views. [A run of bench/standard](../waiting-for-views.md#runs) reproduces the collapse
+- Cost: Some queries get 429 that would have been answered after 15 to 25 s. A node that pauses during a long query is passed over up to 2 s later
 
 [On real machines](../runs/zones-on-real-machines.md), runs 3 and 7 lost a zone that the others had no processors to replace. Queries timed out and rules went `unknown`, also after the zone had returned. Nothing was lost or wrong.
 
-**Cause.** The survivors must build the lost nodes' views while they serve those nodes' queries cold. Waiting queries are let in until they time out, and work out their gaps again after each step.
+**Cause.** The survivors must build the lost nodes' views while they serve those nodes' queries cold. All that waited gave up together and scanned, and so kept the steps from ending.
 
-**What is left.** f2c2583 took back changes that probably made it worse. Nothing refuses a query whose build can't end in time, and standbys are cold.
+**Fix.** [Those scans queue for a few places](../waiting-for-views.md), waiting costs next to nothing, and a query whose build can't end in time is refused.
+
+**What is left.** Standbys are cold, so the builds bound the way back, and the largest tenant's end last. Rules still go `unknown` where the load does not fit. It has not been tried on real machines.
