@@ -1,6 +1,6 @@
 # Checks under faults
 
-Past runs, newest first, as they were reported then. [Testing](../../docs/testing.md) has the checker as it is now.
+Past runs, newest first, as they were reported then. [Testing](../../docs/testing.md) has the checker as it is now, and [the latest check](check-of-coded-blobs.md) has its own page.
 Each independent check was made by a model that wrote none of the code. Its scripts (`r`, `rig.py`, `rig_ops.py`, `aimed.py`) and reproductions are not in the repository, so those runs can't be repeated from it.
 
 ## The tenth independent check of 5 January 2027, on 8b5e6d6 to 57ad399
