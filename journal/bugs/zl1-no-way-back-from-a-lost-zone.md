@@ -11,4 +11,4 @@
 
 **Fix.** [Those scans queue for a few places](../waiting-for-views.md), waiting costs next to nothing, and a query whose build can't end in time is refused.
 
-**What is left.** Standbys are cold, so the builds bound the way back, and the largest tenant's end last. Rules still go `unknown` where the load does not fit. It has not been tried on real machines.
+**What is left.** Standbys are cold, so the builds bound the way back, and the largest tenant's end last. Rules still go `unknown` where the load does not fit. [One run on real machines](../runs/zones-on-real-machines.md#the-third-visit) was back in 28 s, but its hosts were not crowded.

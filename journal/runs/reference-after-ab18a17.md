@@ -90,6 +90,9 @@ The first showed what thin windows had hidden: a warm dashboard took 200 ms, for
 **But the second run is worse at the tail.** It had 26 deletes where the first had 17, and one of them [stalled panels for a minute](../bugs/dp1-a-delete-stalls-panels.md). Its cold start also outlasted the warm-up by 42 s, against 18.
 One pair can't separate the build from the noise and the seed. The two levels were not traced.
 
+**A third run, of a123429, held all nine limits,** but it measured only 18 minutes, after 150 s of warm-up, and kept its data in memory. It had 12 deletes, and no panel took over 560 ms.
+It gave 129k events per CPU-second, 3.00 µs in query nodes, and p99s of 77, 234 and 248 ms. **Memory rose 16%,** with a peak of 10.6 GB. In its cold start 28 panels timed out, and 30 were refused.
+
 ## `fleet`, 5ef34b7
 
 ```sh
