@@ -36,6 +36,6 @@ Debian and conda-forge have clients, but no broker. `shardlog kafka` can't feed 
 Asking for `ApiVersions` 2 gets past only the first, so it was not kept. A build with that one change was run against three mock brokers, set to offer older versions of the next two requests (and on 2.14.1 of the group's others).
 Two feeders took 120,000 to 220,000 of kcat's messages on 12 partitions, in five compressions. For 50 s feeders were killed and paused, brokers went down, and leaders moved.
 
-That found two faults of ours: [NM3](bugs/nm3-feeder-stuck-without-epoch-checks.md), and that any failure to list offsets was reported as an election.
+That found two faults of ours: [NM7](bugs/nm7-feeder-stuck-without-epoch-checks.md), and that any failure to list offsets was reported as an election.
 After those fixes, 37 of 38 runs ended exact, and none doubled a message. **In one, on 2.0.2, about half the partitions were still not read 60 s later,** and its log was lost.
 Four stalls of the same shape, of up to 55 s, were each the last row's refusal, some of them several times running. So that is likely, but not shown.

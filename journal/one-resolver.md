@@ -41,11 +41,11 @@ It caught two slips: `d.*` taken for a field's name, and the scope of a first `W
 
 The recorded statements were all the same. Among the others, no plan, answer or query's error differed. These did:
 
-- A rule's keys, where they had disagreed with its answer's names ([NM1](bugs/nm1-keys-by-a-scope-of-their-own.md)).
+- A rule's keys, where they had disagreed with its answer's names ([NM5](bugs/nm5-keys-by-a-scope-of-their-own.md)).
 - What `inspect` says of some statements that can't run, such as one whose `WITH RECURSIVE` repeats a name.
 - Past 32 million dotted names times items of `FROM`, a statement is now too complex at once, since no meter can stop the resolver.
 
 ## Size
 
-`sql`, `relational`, `shard` and `writer` had 40,786 lines at ab18a17, tests aside, and 40,770 before this. The resolver added about 40 more than it replaced, and [NM2](bugs/nm2-keys-of-grouping-sets.md)'s fix as many.
+`sql`, `relational`, `shard` and `writer` had 40,786 lines at ab18a17, tests aside, and 40,770 before this. The resolver added about 40 more than it replaced, and [NM6](bugs/nm6-keys-of-grouping-sets.md)'s fix as many.
 One `sql.Map` for some 25 loops brought that to 40,779.

@@ -161,8 +161,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RP2](rp2-grouping-keys-beside-unknown-columns.md) | A `*` over a dataset, a function or a `USING` join found a rule's keys by name only | wrong answer | fixed | 212a2bf | `TestGroupingKeysKeepTheirPlacesBesideUnknownColumns`, `TestGroupingKeysAmongUnknownColumns` and `TestGroupingKeysInDoubtAreRefused` in internal/sql, `TestAStoredRuleWhoseKeysAreInDoubtHasNoAlerts` in internal/alert, `TestARuleWhoseKeysAreInDoubtIsRefused` in test/alerts | a rule is 400 if its `*` leaves its keys in doubt (docs/alerts.md lists the forms), even if they are all strings and it used to work. |
 | [RP3](rp3-a-handover-put-off-unknown.md) | A rule that had not yet failed at a handover became unknown late | wrong answer | fixed | 97f55ab | `TestAHandoverDoesNotPutOffUnknown` in internal/alert | a rule whose last answer came later than it was due can be called unknown that much early after a handover, by less than a period. Heartbeats also list the rules that are being evaluated. |
 | [RP4](rp4-fields-that-sql-cannot-name.md) | One event with a field named "" made a `*` fail | wrong answer | fixed | 06da377 | `TestAStarReadsFieldsThatSQLCannotName` in test/alerts, `TestAScanCanNameAnyField` in internal/sql | none |
-| [NM1](nm1-keys-by-a-scope-of-their-own.md) | A rule's keys went by other names than its answer | wrong answer | fixed | d0bc4d2 | `TestGroupingKeysGoByTheNamesThatTheAnswerDoes` in internal/sql/inspect | none |
-| [NM2](nm2-keys-of-grouping-sets.md) | Grouping sets had other keys than in PostgreSQL | wrong answer | fixed | 51ff018 | `TestOwnRules` in test/composite | those forms are refused, also where their rows happened to be right |
+| [NM5](nm5-keys-by-a-scope-of-their-own.md) | A rule's keys went by other names than its answer | wrong answer | fixed | d0bc4d2 | `TestGroupingKeysGoByTheNamesThatTheAnswerDoes` in internal/sql/inspect | none |
+| [NM6](nm6-keys-of-grouping-sets.md) | Grouping sets had other keys than in PostgreSQL | wrong answer | fixed | 51ff018 | `TestOwnRules` in test/composite | those forms are refused, also where their rows happened to be right |
 | [RR1](rr1-grouping-keys-and-the-scope-of-names.md) | A rule's keys were matched by spelling, not by what their names meant | wrong answer | fixed | 212a2bf | `TestGroupingKeysFollowTheScopeOfNames` in internal/sql | none |
 | [RV1](rv1-distinct-over-distinct-on-lost-its-keys.md) | A rule's `SELECT DISTINCT` over `DISTINCT ON (id) *` lost its keys | wrong answer | fixed | f7e2364 | `TestGroupingKeysOfDistinctOverADatasetsFields` in internal/sql | none |
 | [S1](s1-keys-forgotten-early.md) | Keys that were a second old were forgotten when the stamp caught up | wrong answer | fixed | 696b331 | `TestKeysLastTheirWindowHoweverFarStampsTrail` in internal/ingest, `TestStoredHistoryOfLateTries` in internal/shard | Keys other than UUIDv7 are kept for 4 minutes longer, about 7% more memory. Each batch's record grows by about 24 bytes |
@@ -242,7 +242,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [T4](t4-blocks-that-decode-to-gigabytes.md) | A block that decoded to 3.6 GB killed query nodes and compactors | crash | fixed | 4ed0e53 | `TestTextIsChargedByItsDecodedSize` in internal/query, `TestRunsGoByDecodedTextAndByFields` in internal/compactor/plan | none |
 | [T6](t6-flipping-partitions.md) | Flipping partitions appended every remembered key again | crash | fixed | 4ed0e53 | `TestChangingBackAndForthWritesEachKeyOnce` and `TestChangesOfPartitionsAreLimited` in internal/ingest | none |
 | [T7](t7-long-deletes-on-many-partitions.md) | Ten long deletes on 64 partitions wrote 3.7 GB | crash | fixed | 25abcf0 | `TestLongConditionsAreLimitedByTheShardsThatKeepThem` in internal/ingest | none |
-| [NM3](nm3-feeder-stuck-without-epoch-checks.md) | `kafka` never resumed from a broker that can't check leader epochs | hang | fixed | a12e28e | `TestFeed` in test/kafka | one small request every 5 s |
+| [NM7](nm7-feeder-stuck-without-epoch-checks.md) | `kafka` never resumed from a broker that can't check leader epochs | hang | fixed | a12e28e | `TestFeed` in test/kafka | one small request every 5 s |
 | [DV2](dv2-a-shard-that-was-down-kept-a-bar-up.md) | One shard that was down kept an earlier build's bar on batches up in all | hang | fixed | a1a3efcb | `TestAShardThatIsDownKeepsNoBarUpInTheOthers` in internal/writer | none |
 | [A6](a6-addresses-of-joined-nodes.md) | Changing addresses stranded every node that had joined | hang | fixed | c77b942 | `TestTheFileDecidesTheAddressOfANodeThatJoined` in internal/control | none |
 | [B6](b6-paused-writer-blocks-puts.md) | One writer that was paused in mid-upload made every blob node refuse all others | hang | fixed | 2b3df14 | `TestAPausedWriterHoldsUpNoOther` and `TestAPausedReaderGivesItsRepliesUp` in internal/rpc | a caller that stalls for 10 s in mid-request or mid-reply loses its connection, and its calls fail; requests may hold an eighth more memory |

@@ -9,7 +9,7 @@ The clients other than `test/check` were written for this check, and are not kep
 
 | Run | Commit | Result |
 | --- | --- | --- |
-| 3,000 random statements with clashing names, against PostgreSQL 15 | a8d38bdd | **Two forms of `ROLLUP` gave other rows, with no warning** ([NM2](../bugs/nm2-keys-of-grouping-sets.md)). 51ff0180 refuses them, and with them a few statements that had been right |
+| 3,000 random statements with clashing names, against PostgreSQL 15 | a8d38bdd | **Two forms of `ROLLUP` gave other rows, with no warning** ([NM6](../bugs/nm6-keys-of-grouping-sets.md)). 51ff0180 refuses them, and with them a few statements that had been right |
 | 260 new panels with distinct counts over 8 million rows, on 5 cores (seed 190501) | e091b48f | **[Row 162](../../docs/promise-list.md) broke,** as in [UA2](../bugs/ua2-late-refusals.md). Of 2,019 tries, 127 timed out, 112 got 429 after 5 s, and 8 were answered. Two tries of older panels timed out too. The rule and alerts' queries never failed |
 | The same (190502) | 79a474df | **Likewise.** Of 2,263 tries, 143 timed out, 92 got 429 after 5 s, and 109 were answered. Six tries of older panels timed out. The client also failed the run for one `query_too_large` at 30 s, which [passes](../../docs/queries.md#past-one-nodes-memory) may give. All 2,164 answers of both runs were right |
 
@@ -26,7 +26,7 @@ The clients other than `test/check` were written for this check, and are not kep
 | Random repeating extremes, distinct counts and percentiles over 1.7 million events, with 86 deletes, kills and a pause (190402) | a123429c | 3,493 answers, 735 slices repaired. 130 answers with estimates equalled a plain scan's |
 | Folders of bc6673b, 8f3940e, c1f1f1e, f18f650 and ab18a17, and backups of the last four, since the first has none | a123429c | Every value and key of 42,000 events each, and a delete |
 | The README's commands and an alert, as an ordinary user, after `go install` in a fresh clone and from the release archive | a123429c | Once each |
-| Statements with clashing names, against a8d38bdd, and three in four against PostgreSQL | 781d74a3 | 2,000. Only NM2's refusals differ from a8d38bdd |
+| Statements with clashing names, against a8d38bdd, and three in four against PostgreSQL | 781d74a3 | 2,000. Only NM6's refusals differ from a8d38bdd |
 
 The runs on coded blobs wiped a zone, put old disks back, flipped bits, took most hosts away, drained and removed hosts, and restored a backup that was made while a zone's blob nodes were away. Nearly every fault was followed by a read of all events through empty caches.
 A power cut dropped every blob node's unsynced writes. A marked value was found in a fragment and deleted while its node was away, and was gone within 2 s of the node's return.

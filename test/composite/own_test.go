@@ -138,7 +138,7 @@ func testRefusals(a asker) {
 		"SELECT generate_series(1, 2, 0)", "must not be zero",
 		"SELECT count(*) OVER (ROWS -1 PRECEDING) FROM m", "negative",
 		"SELECT * FROM no_such_function(1)", "no_such_function",
-		// NM2. PostgreSQL takes the subqueries for one key, and the columns for two.
+		// NM6. PostgreSQL takes the subqueries for one key, and the columns for two.
 		"SELECT (SELECT max(g.g) FROM generate_series(1, 8) g) + 1 GROUP BY ROLLUP ((SELECT max(g) FROM generate_series(1, 8) g))", "only once",
 		"SELECT (SELECT 8), (SELECT 8) GROUP BY ROLLUP (1)", "only once",
 		"SELECT a, a FROM generate_series(1, 2) a GROUP BY ROLLUP (1, 2)", "only once",

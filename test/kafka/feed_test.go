@@ -168,7 +168,7 @@ func without(request kmsg.Key) kfake.Opt {
 	return kfake.MaxVersions(versions)
 }
 
-// NM3. Such a broker may still give its messages epochs.
+// NM7. Such a broker may still give its messages epochs.
 func testBrokerThatChecksNoEpochs(t *testing.T, c *harness.Cluster) {
 	s := newSetup(t, c, 1, without(kmsg.OffsetForLeaderEpoch))
 	s.produce(0, numbered(0, 10)...)

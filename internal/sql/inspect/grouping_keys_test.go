@@ -203,7 +203,7 @@ func TestGroupingKeysOfDistinctOverNamedFields(t *testing.T) {
 	})
 }
 
-// NM1. These keys were missed for as long as they were looked for with a scope of their own.
+// NM5. These keys were missed for as long as they were looked for with a scope of their own.
 func TestGroupingKeysGoByTheNamesThatTheAnswerDoes(t *testing.T) {
 	const x = "(SELECT k, count(*) n FROM d GROUP BY 1)"
 	checkGroupingKeys(t, map[string]string{

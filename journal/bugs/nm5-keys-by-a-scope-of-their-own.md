@@ -1,4 +1,4 @@
-# NM1: A rule's keys went by other names than its answer
+# NM5: A rule's keys went by other names than its answer
 
 - Status: fixed
 - Kind: wrong answer

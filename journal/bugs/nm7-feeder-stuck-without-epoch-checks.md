@@ -1,4 +1,4 @@
-# NM3: `kafka` never resumed from a broker that can't check leader epochs
+# NM7: `kafka` never resumed from a broker that can't check leader epochs
 
 - Status: fixed
 - Kind: hang

@@ -1,4 +1,4 @@
-# NM2: Grouping sets had other keys than in PostgreSQL
+# NM6: Grouping sets had other keys than in PostgreSQL
 
 - Status: fixed
 - Kind: wrong answer
