@@ -182,5 +182,5 @@ These are one story, oldest first.
 | [The check of sorted blocks and teams](runs/check-of-sorted-blocks-and-teams.md) | An independent check of layouts, views, weights, tokens, paging and `send`, and of changed tests |
 | [The check of the final code](runs/check-of-the-final-code.md) | An independent check of zones, upgrades, Kafka, sign-in, S3, lookup tables, old data and the shorter manual |
 | [The check of coded blobs](runs/check-of-coded-blobs.md) | An independent check of erasure coding, deletes in views, names, 300 processes and all planted bugs |
-| [Reference runs after ab18a17](runs/reference-after-ab18a17.md) | `steady`, `rules` and `whale`, beside ab18a17 |
+| [Reference runs after ab18a17](runs/reference-after-ab18a17.md) | `steady`, `rules`, `whale` and `varied`, beside ab18a17 |
 | [Three zones on real machines](runs/zones-on-real-machines.md) | 5.6M events/s on 72 cores, a lost zone and a rolling upgrade |

@@ -3,6 +3,22 @@
 `bench/standard --dense 5m --history 10M --cores 0-7 --gen-cores 16-31 --fill-cores 0-31`, alternating with ab18a17 on a 32-core AMD EPYC virtual machine, with a new seed each time. Panels' windows were a quarter full.
 Outside `fleet`, no answer was wrong: every position was checked, and the rows of 16 to 600 answers a run. The host had other tenants. "Stolen" is how long the machine's cores waited for it, of about 2,500 CPU-seconds a run.
 
+## `steady`, 781d74a
+
+Alerts' windows were 98 to 99% full. Panels' were 20 to 24% in the new build's runs, and 22 to 29% in ab18a17's.
+
+| Build | Events per CPU-second | Query, ingest, blob, compactor, log (µs) | Alert p99, all / ten largest | Panel p99, likewise | Limits missed | Peak memory | Stolen |
+| --- | --: | --- | --- | --- | --: | --- | --: |
+| ab18a17 | 133k | 3.68, 1.65, 1.02, 0.60, 0.51 | 80 / 295 ms | 680 / 730 ms | 2 | 37 GB | 1 s |
+| New | 226k | 1.79, 1.34, 0.54, 0.41, 0.29 | 21 / 26 ms | 71 / 162 ms | 0 | 34 GB | 78 s |
+| ab18a17 | 132k | 3.45, 1.87, 0.90, 0.70, 0.59 | 97 / 420 ms | 186 / 1,060 ms | 2 | 36 GB | 518 s |
+| New | 233k | 1.70, 1.40, 0.49, 0.36, 0.29 | 27 / 42 ms | 58 / 92 ms | 0 | 35 GB | 17 s |
+| ab18a17 | 132k | 3.47, 1.84, 0.97, 0.70, 0.55 | 64 / 275 ms | 86 / 630 ms | 2 | 36 GB | 2 s |
+| New | 275k | 1.39, 1.18, 0.42, 0.34, 0.24 | 16 / 19 ms | 52 / 83 ms | 0 | 35 GB | 1 s |
+
+**By the medians that is 1.77 times the events, which misses the goal of 2.** Query nodes are at 0.49 (goal 0.4), and the write path at 0.63 (goal 0.6). Only the last pair had a quiet host for both builds, and it gives 2.09.
+The new build's median is that of ea2aac6 below. The ratio fell because ab18a17 did better here.
+
 ## `whale`, 8d9617d
 
 Alerts' windows were 99% full, and panels' 19 to 22%. Each run had two deletes. **ab18a17 ran only once,** for lack of time.
