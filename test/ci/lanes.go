@@ -78,7 +78,7 @@ const (
 
 // slowest start first, so that no lane ends with one long package. The summary of a run names them.
 var slowest = []string{
-	"./test/scenario", "./test/reference", "./test/composite", "./test/backup", "./test/simulation", "./test/contract",
+	"./test/scenario", "./test/reference", "./test/composite", "./test/contract", "./test/upgrade", "./test/howto", "./test/backup", "./test/simulation",
 	"./internal/engine", "./internal/blob/blobserver", "./internal/sql", "./internal/event", "./internal/ingest", "./internal/block",
 	"./internal/writer", "./internal/log/logserver", "./internal/shard",
 }
