@@ -13,8 +13,11 @@ type Cluster uint32
 // Baseline is the version of a cluster that records none. Builds before it had no version, and can't run beside it.
 const Baseline Cluster = 2
 
+// V3 is the version after that of the release d33a325. docs/formats/README.md lists what it adds.
+const V3 Cluster = 3
+
 // latest is a variable only so that test/upgrade can link a build that has another.
-var latest = "2"
+var latest = "3"
 
 // Latest is the newest version that this build speaks.
 func Latest() Cluster {
