@@ -45,6 +45,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Every copy of a block is gone. Bring back a disk that held it."}
+      - alert: ShardlogBlocksUnreachable
+        expr: sum(shardlog_unreachable_blocks) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "A block cannot be read without blob nodes that are silent or catching up. Bring them back."}
       - alert: ShardlogDiskFull
         expr: shardlog_blob_disk_full == 1
         labels: {severity: page}

@@ -2,11 +2,9 @@ package retention
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -21,10 +19,7 @@ import (
 // tell when every copy of an object is gone, since only the log says that it
 // should exist, and a query finds out only if it needs that block.
 
-// maxConfirmations bounds the reads that one audit of a shard makes.
-const maxConfirmations = 16
-
-// auditRestFactor is how many times as long as a listing took the audit rests. Each has every blob node search all of its groups.
+// auditRestFactor is how many times as long as a survey took the audit rests.
 const auditRestFactor = 9
 
 // missingBlocks is what the last audit of each shard found.
@@ -34,15 +29,16 @@ type missingBlocks struct {
 }
 
 // loss counts a shard's missing blocks, and names a dataset that has one.
+// Unreachable blocks are counted apart: a blob node that is silent or catching up may have them.
 type loss struct {
-	blocks  int
-	dataset shard.DatasetID
+	blocks, unreachable int
+	dataset             shard.DatasetID
 }
 
 func (m *missingBlocks) set(s logtypes.Shard, l loss) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if l.blocks == 0 {
+	if l == (loss{}) {
 		delete(m.byShard, s)
 		return
 	}
@@ -52,11 +48,12 @@ func (m *missingBlocks) set(s logtypes.Shard, l loss) {
 	m.byShard[s] = l
 }
 
-func (m *missingBlocks) snapshot() (byShard map[logtypes.Shard]loss, total int) {
+func (m *missingBlocks) snapshot() (byShard map[logtypes.Shard]loss, total loss) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, l := range m.byShard {
-		total += l.blocks
+		total.blocks += l.blocks
+		total.unreachable += l.unreachable
 	}
 	return maps.Clone(m.byShard), total
 }
@@ -64,12 +61,13 @@ func (m *missingBlocks) snapshot() (byShard map[logtypes.Shard]loss, total int) 
 // missingProblem reports live blocks that the blob store does not have, or nil.
 func (n *Node) missingProblem() error {
 	byShard, total := n.missing.snapshot()
-	if total == 0 {
+	if total.blocks == 0 {
 		return nil
 	}
+	maps.DeleteFunc(byShard, func(_ logtypes.Shard, l loss) bool { return l.blocks == 0 })
 	first := slices.Min(slices.Collect(maps.Keys(byShard)))
 	return fmt.Errorf("the blob store lacks at least %d live blocks, in %d shards (first: shard %d, dataset %s). Queries that need them are refused: bring back a disk that held them",
-		total, len(byShard), first, byShard[first].dataset)
+		total.blocks, len(byShard), first, byShard[first].dataset)
 }
 
 // auditBlocks audits each of this worker's shards in turn, and one that has a loss more often.
@@ -97,7 +95,7 @@ func (n *Node) auditBlocks(ctx context.Context) {
 				n.missing.set(s, loss{})
 				continue
 			}
-			// A store that can't be listed shows elsewhere. The last finding stands.
+			// A store that can't be surveyed shows elsewhere. The last finding stands.
 			found, err := n.auditShard(ctx, view)
 			if err == nil {
 				n.missing.set(s, found)
@@ -106,62 +104,51 @@ func (n *Node) auditBlocks(ctx context.Context) {
 	}
 }
 
-// auditShard takes a view from before the listing, so each of its blocks was put before that began.
-func (n *Node) auditShard(ctx context.Context, view worker.View) (loss, error) {
-	unlisted := map[shard.BlobID]shard.DatasetID{}
+// auditShard takes a view from before the survey, so each of its blocks was put before that began.
+// A block counts only if the log still names it afterwards, since it may have been merged and collected.
+func (n *Node) auditShard(ctx context.Context, view worker.View) (found loss, err error) {
+	var names []string
 	for _, d := range view.Datasets {
 		for _, b := range d.Blocks {
-			unlisted[b.Blob] = d.ID
+			names = append(names, b.Blob.Name(view.Shard))
 		}
 	}
-	// A blob's name is the prefix, the shard, the era and a unique part.
-	parts := strings.Split(shard.BlobID{}.Name(view.Shard), "/")
-	prefix := parts[0] + "/" + parts[1] + "/"
-	for after := ""; len(unlisted) > 0; {
-		if !beat.Sleep(ctx, max(n.timing.auditRest, n.auditRest)) {
-			return loss{}, ctx.Err()
-		}
-		limited, cancel := context.WithTimeout(ctx, choreLimit)
-		began := time.Now()
-		page, err := n.cfg.Blobs.List(limited, prefix, after, listPage)
-		cancel()
-		n.auditRest = min(auditRestFactor*time.Since(began), longestListRest)
-		if err != nil {
-			return loss{}, err
-		}
-		for _, name := range page.Names {
-			_, id, _ := shard.ParseBlobName(name)
-			delete(unlisted, id)
-			after = name
-		}
-		if !page.More || len(page.Names) == 0 {
-			break
-		}
+	if len(names) == 0 || !beat.Sleep(ctx, max(n.timing.auditRest, n.auditRest)) {
+		return loss{}, ctx.Err()
 	}
-	return n.confirmMissing(ctx, view.Shard, unlisted)
-}
-
-// confirmMissing counts a block only if reading it fails, and the log still names it
-// afterwards. A listing may be incomplete, and a block may have been merged and collected.
-func (n *Node) confirmMissing(ctx context.Context, s logtypes.Shard, unlisted map[shard.BlobID]shard.DatasetID) (found loss, err error) {
-	ctx, cancel := context.WithTimeout(ctx, choreLimit)
+	slices.Sort(names)
+	names = slices.Compact(names)
+	ctx, cancel := context.WithTimeout(ctx, choreLimit*time.Duration(1+len(names)/listPage))
 	defer cancel()
-	reads := 0
-	for id, dataset := range unlisted {
-		if reads == maxConfirmations {
-			break
+	began := time.Now()
+	conditions, err := blob.Survey(ctx, n.cfg.Blobs, shard.BlobPrefixOf(view.Shard), names)
+	n.auditRest = min(auditRestFactor*time.Since(began), longestListRest)
+	if err != nil {
+		return loss{}, err
+	}
+	unreadable := map[shard.BlobID]blob.Condition{}
+	for i, condition := range conditions {
+		if condition != blob.Readable {
+			_, id, _ := shard.ParseBlobName(names[i])
+			unreadable[id] = condition
 		}
-		reads++
-		_, err := n.cfg.Blobs.Get(ctx, id.Name(s), 0, 1)
-		if err == nil || errors.Is(err, blob.ErrBusy) {
+	}
+	for _, d := range view.Datasets {
+		if !slices.ContainsFunc(d.Blocks, func(b *shard.Block) bool { _, ok := unreadable[b.Blob]; return ok }) {
 			continue
 		}
-		fresh, err := n.worker.Reader.Fresh(ctx, s, dataset)
+		fresh, err := n.worker.Reader.Fresh(ctx, view.Shard, d.ID)
 		if err != nil {
 			return loss{}, err
 		}
-		if slices.ContainsFunc(fresh.Blocks, func(b *shard.Block) bool { return b.Blob == id }) {
-			found = loss{blocks: found.blocks + 1, dataset: dataset}
+		for _, b := range fresh.Blocks {
+			switch condition, ok := unreadable[b.Blob]; {
+			case !ok:
+			case condition == blob.Unreachable:
+				found.unreachable++
+			default:
+				found.blocks, found.dataset = found.blocks+1, d.ID
+			}
 		}
 		fresh.Release()
 	}

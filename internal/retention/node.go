@@ -57,7 +57,7 @@ type timing struct {
 	orphans     time.Duration // between searches for orphans
 	recent      time.Duration // between searches for recent ones, if that is not often enough: see recent.go
 	audit       time.Duration // between audits of one shard's blocks
-	auditRest   time.Duration // before each page that an audit lists
+	auditRest   time.Duration // before each audit
 	shrink      time.Duration // how long load must stay low before a dataset shrinks
 }
 
@@ -172,10 +172,16 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	n.resizes.WithLabelValues("grow")
 	n.resizes.WithLabelValues("shrink")
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "shardlog_missing_blocks", Help: "Live blocks that the last audits did not find in the blob store: at most 16 for each shard.",
+		Name: "shardlog_missing_blocks", Help: "Live blocks of which the last audits found too little in the whole blob store.",
 	}, func() float64 {
 		_, total := n.missing.snapshot()
-		return float64(total)
+		return float64(total.blocks)
+	})
+	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardlog_unreachable_blocks", Help: "Live blocks that the last audits could not read, while blob nodes were silent or catching up.",
+	}, func() float64 {
+		_, total := n.missing.snapshot()
+		return float64(total.unreachable)
 	})
 	n.imageBytes = cmp.Or(cfg.MemoryBytes, 1<<30) / 4
 	n.images = semaphore.NewWeighted(n.imageBytes)

@@ -84,19 +84,9 @@ type located struct {
 }
 
 func (c *Client) locate(ctx context.Context, v *view, name string) *located {
-	ctx, cancel := context.WithTimeout(ctx, protocol.SearchTimeout)
-	defer cancel()
 	l := &located{client: c, name: name, copies: map[string]uint32{}, stripes: map[stripe.Layout]*codedRead{}}
-	trusted, readable, intact := 0, false, map[stripe.Layout]int{}
-	c.gather(ctx, v, protocol.MethodSurvey, v.toAll(protocol.Survey{name}.Encode()), func(n placement.Node, b []byte, err error) {
-		var reply protocol.SurveyReply
-		if err == nil {
-			reply, err = protocol.DecodeSurveyReply(b, 1)
-		}
-		if err != nil {
-			l.errs = append(l.errs, err)
-			return
-		}
+	trusted := 0
+	_, l.errs = c.survey(ctx, v, []string{name}, func(n placement.Node, reply protocol.SurveyReply) {
 		if v.trustsAbsence(reply.SyncState) {
 			trusted++
 		}
@@ -104,22 +94,18 @@ func (c *Client) locate(ctx context.Context, v *view, name string) *located {
 		for _, p := range reply.Holdings[0].Parts {
 			f, ok := stripe.Parse(p.Name)
 			if !ok {
-				l.copies[v.nodes[n].addr], readable = p.Size, readable || !p.Damaged
+				l.copies[v.nodes[n].addr] = p.Size
 				continue
 			}
 			if l.stripes[f.Layout] == nil {
 				l.stripes[f.Layout] = c.newCodedRead(name, f.Layout)
 			}
 			addr := &l.stripes[f.Layout].addrs[f.Index]
-			if *addr == "" && !p.Damaged {
-				intact[f.Layout]++
-				readable = readable || intact[f.Layout] >= f.Data
-			}
 			if *addr == "" || !p.Damaged { // the damage may be in another range
 				*addr = v.nodes[n].addr
 			}
 		}
-	}, func() bool { return l.deleted || readable })
+	})
 	l.certain = trusted == len(v.nodes)
 	return l
 }

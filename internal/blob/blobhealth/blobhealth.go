@@ -87,6 +87,11 @@ func (m *Monitor) GetAll(ctx context.Context, objects []blob.Sized) [][]byte {
 	return blob.GetAll(ctx, m.Store, objects)
 }
 
+// Survey implements blob.Surveyor.
+func (m *Monitor) Survey(ctx context.Context, prefix string, names []string) ([]blob.Condition, error) {
+	return blob.Survey(ctx, m.Store, prefix, names)
+}
+
 // HostsOf implements blob.Locator. A store that is not one has no host.
 func (m *Monitor) HostsOf(name string) []string {
 	locator, ok := m.Store.(blob.Locator)

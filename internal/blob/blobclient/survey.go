@@ -1,0 +1,90 @@
+package blobclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
+)
+
+// surveyNames is how many objects are asked about at once. A node may read its disk for each that it lacks.
+const surveyNames = 512
+
+// Survey implements blob.Surveyor.
+func (c *Client) Survey(ctx context.Context, _ string, names []string) ([]blob.Condition, error) {
+	if err := blob.CheckNames(names); err != nil {
+		return nil, err
+	}
+	var all []blob.Condition
+	for batch := range slices.Chunk(names, surveyNames) {
+		conditions, _ := c.survey(ctx, c.view.Load(), batch, nil)
+		if slices.Contains(conditions, blob.Lost) {
+			// Some nodes may have answered before their fragments came, and the homes after they dropped their copies.
+			again, _ := c.survey(ctx, c.view.Load(), batch, nil)
+			for i := range conditions {
+				if conditions[i] == blob.Lost {
+					conditions[i] = again[i]
+				}
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		all = append(all, conditions...)
+	}
+	return all, nil
+}
+
+// survey asks every node what it has of some objects, and also returns the errors of those that did not say.
+// It waits for all of them, since any may know of a delete, unless it is for a reader, which is given each reply.
+func (c *Client) survey(ctx context.Context, v *view, names []string, reader func(placement.Node, protocol.SurveyReply)) (_ []blob.Condition, errs []error) {
+	ctx, cancel := context.WithTimeout(ctx, protocol.SearchTimeout)
+	defer cancel()
+	conditions, stocks, trusted := make([]blob.Condition, len(names)), make([]stripe.Stock, len(names)), 0
+	answered := make([]bool, len(v.nodes))
+	c.gather(ctx, v, protocol.MethodSurvey, v.toAll(protocol.Survey(names).Encode()), func(n placement.Node, b []byte, err error) {
+		answered[n] = true
+		var reply protocol.SurveyReply
+		if err == nil {
+			reply, err = protocol.DecodeSurveyReply(b, len(names))
+		}
+		if err != nil {
+			errs = append(errs, err)
+			return
+		}
+		if v.trustsAbsence(reply.SyncState) {
+			trusted++
+		}
+		for i, h := range reply.Holdings {
+			for _, p := range h.Parts {
+				if !p.Damaged {
+					stocks[i].Add(v.Members[n].Host, p.Name)
+				}
+			}
+			if h.Deleted {
+				conditions[i] = blob.Deleted
+			} else if conditions[i] == blob.Unreachable && stocks[i].Readable() {
+				conditions[i] = blob.Readable
+			}
+		}
+		if reader != nil {
+			reader(n, reply)
+		}
+	}, func() bool {
+		for n, node := range v.nodes {
+			if reader == nil && !answered[n] && !c.pool.Suspect(node.addr) {
+				return false
+			}
+		}
+		return !slices.Contains(conditions, blob.Unreachable)
+	})
+	for i := range conditions {
+		if conditions[i] == blob.Unreachable && trusted == len(v.nodes) {
+			conditions[i] = blob.Lost
+		}
+	}
+	return conditions, errs
+}

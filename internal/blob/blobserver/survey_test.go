@@ -1,0 +1,52 @@
+package blobserver
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/blobhealth"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+func TestSurveyTellsLostFromUnreachable(t *testing.T) {
+	c := newCluster(t, 7, 3, codingPace)
+	all := c.fillCold(1, 20)
+	c.awaitCoded(all, fourTwo)
+	names, victims := slices.Sorted(maps.Keys(all)), c.nodes[:3]
+	ruined := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return slices.ContainsFunc(victims, func(n *testNode) bool { return len(n.volume.Parts(name)) == 0 })
+	})
+	if len(ruined) == 0 || len(ruined) == len(names) {
+		t.Fatalf("%d objects are on all three", len(ruined))
+	}
+	await := func(ofRuined blob.Condition) {
+		c.eventually(ofRuined.String(), func() error {
+			store := blobhealth.New(c.client, blobhealth.Config{})
+			for i, got := range must(blob.Survey(t.Context(), store, shard.BlobPrefixOf(1), names)) {
+				want := blob.Readable
+				if slices.Contains(ruined, names[i]) {
+					want = ofRuined
+				}
+				if got != want && got != blob.Unreachable {
+					t.Fatalf("%s is %v, want %v", names[i], got, want)
+				} else if got != want {
+					return fmt.Errorf("%s is %v", names[i], got)
+				}
+			}
+			return nil
+		})
+	}
+	await(blob.Readable)
+	c.cutPower(victims...)
+	await(blob.Unreachable)
+	for _, n := range victims {
+		n.dir = emptyDisk()
+		c.start(n)
+	}
+	await(blob.Lost)
+	victims[0].volume.Delete(ruined)
+	await(blob.Deleted)
+}
