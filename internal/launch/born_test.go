@@ -19,7 +19,7 @@ func TestACopyAtTheRootOfAnotherVolumeIsACopy(t *testing.T) {
 		copied = t.TempDir()
 	}
 	file, log := &cluster.File{BlobStore: "s3://bucket/prefix"}, slog.New(slog.DiscardHandler)
-	if err := noteFolder(original); err != nil {
+	if err := noteFolder(original, file); err != nil {
 		t.Fatal(err)
 	}
 	if err := separateCopy(original, file, log); err != nil {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -47,21 +48,73 @@ func (f folder) is(o folder) bool {
 	return f.Inode == o.Inode && !bornApart && (f.Device == o.Device || f.Path == o.Path)
 }
 
-// noteFolder records that the cluster in dir belongs there.
-func noteFolder(dir string) error {
+// folderNote is what folderName holds.
+type folderNote struct {
+	folder
+	// Stores are the folders of the log and blob nodes, each of which may be a disk of its own.
+	Stores []folder `json:"stores,omitempty"`
+}
+
+// storesIn returns those folders, as far as they exist.
+func storesIn(dir string, file *cluster.File) (stores []folder) {
+	for _, n := range file.Nodes {
+		if store, err := folderAt(filepath.Join(dir, n.Name)); err == nil && n.Role.Stores() {
+			stores = append(stores, store)
+		}
+	}
+	return stores
+}
+
+// noteFolder records that the cluster in dir belongs there. Whatever founds one calls it before the topology has its name.
+func noteFolder(dir string, file *cluster.File) error {
 	here, err := folderAt(dir)
 	if err != nil {
 		return err
 	}
-	if noted, ok := notedFolder(dir); ok && noted == here {
+	stores := storesIn(dir, file)
+	if noted, ok := notedFolder(dir); ok && noted.folder == here && slices.Equal(noted.Stores, stores) {
 		return nil
 	}
-	return cluster.WriteJSON(filepath.Join(dir, folderName), here)
+	return cluster.WriteJSON(filepath.Join(dir, folderName), folderNote{here, stores})
 }
 
-func notedFolder(dir string) (noted folder, ok bool) {
+func notedFolder(dir string) (noted folderNote, ok bool) {
 	text, err := os.ReadFile(filepath.Join(dir, folderName))
 	return noted, err == nil && json.Unmarshal(text, &noted) == nil
+}
+
+// checkOwnsStores fails if the copy in dir would write to the original's files, through a mount or a link.
+func checkOwnsStores(dir string, file *cluster.File, original folderNote) error {
+	root, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return err
+	}
+	for _, store := range storesIn(dir, file) {
+		paths := []string{store.Path}
+		entries, err := os.ReadDir(store.Path)
+		if err != nil {
+			return err
+		}
+		for _, entry := range entries {
+			paths = append(paths, filepath.Join(store.Path, entry.Name()))
+		}
+		if slices.ContainsFunc(original.Stores, store.is) || slices.ContainsFunc(paths, func(path string) bool { return isLinkedOutside(root, path) }) {
+			return fmt.Errorf("%s is not the folder in which this cluster last ran, at %s, and may share %s with it through a link or a mount. "+
+				"A copy would delete the original's events there: copy the files themselves, as 'cp -rL' does. If the original will never run again, add --original-is-gone",
+				dir, original.Path, filepath.Base(store.Path))
+		}
+	}
+	return nil
+}
+
+// isLinkedOutside reports whether a path leads out of root, or to a file that has another name too.
+func isLinkedOutside(root, path string) bool {
+	target, err := filepath.EvalSymlinks(path)
+	var stat syscall.Stat_t
+	if err != nil || syscall.Stat(target, &stat) != nil {
+		return false // it leads nowhere
+	}
+	return !strings.HasPrefix(target, root+string(filepath.Separator)) || stat.Mode&syscall.S_IFMT == syscall.S_IFREG && stat.Nlink > 1
 }
 
 // separateCopy makes sure that, if dir is a copy, its cluster can't harm the original.
@@ -74,16 +127,19 @@ func separateCopy(dir string, file *cluster.File, log *slog.Logger) error {
 	original, ok := notedFolder(dir)
 	if !ok { // an earlier build ran it, and left only the path
 		path := filepath.Dir(file.Nodes[0].Dir)
-		original, _ = folderAt(path) // if there is nothing there, it is no match
+		original.folder, _ = folderAt(path) // if there is nothing there, it is no match
 		original.Path = path
 	}
-	if here.is(original) {
+	if here.is(original.folder) {
 		return nil
 	}
 	if file.BlobStore != "" || slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool { return n.Joins }) {
 		return fmt.Errorf("%s is not the folder in which this cluster last ran, at %s. A copy would share the original's blob store, or the nodes that joined it, "+
 			"and delete its events there. If the original will never run again, add --original-is-gone. For a second cluster, use 'shardlog backup' and 'restore'",
 			dir, original.Path)
+	}
+	if err := checkOwnsStores(dir, file, original); err != nil {
+		return err
 	}
 	// Nodes that only the control log lists may still be the original's. They refuse another secret.
 	log.Warn("this folder is a copy, so its cluster gets a secret of its own, and needs its own place for backups", "original", original.Path)

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -76,6 +77,43 @@ func TestACopyOfAFolderCannotReachTheOriginalsBlobs(t *testing.T) {
 					t.Errorf("a cluster that has moved is not the same: %v", err)
 				}
 			}
+		}
+	}
+}
+
+func openFolder(t *testing.T, dir string) (*cluster.File, error) {
+	claims := portClaims{}
+	defer claims.release()
+	shape := cluster.Shape{Shards: 1, Replicas: 1, KeyWindow: time.Hour, Counts: map[cluster.Role]int{cluster.Log: 1, cluster.Blob: 1}}
+	return openTopology(t.Context(), dir, UpConfig{Shape: shape}, claims, slog.New(slog.DiscardHandler))
+}
+
+func TestACopyThatSharesANodesFilesIsRefused(t *testing.T) {
+	sharers := map[string]func(original, copied string) error{
+		"a linked folder": func(original, copied string) error {
+			return errors.Join(os.RemoveAll(copied), os.Symlink(original, copied))
+		},
+		"linked files": func(original, copied string) error {
+			return errors.Join(os.Remove(copied+"/IDENTITY"), os.Symlink(original+"/IDENTITY", copied+"/IDENTITY"))
+		},
+		"hard links": func(original, copied string) error {
+			return errors.Join(os.Remove(copied+"/IDENTITY"), os.Link(original+"/IDENTITY", copied+"/IDENTITY"))
+		},
+		"the very folder, as a mount does": func(original, copied string) error {
+			return errors.Join(os.RemoveAll(copied), os.Rename(original, copied))
+		},
+	}
+	for how, share := range sharers {
+		original, copied := t.TempDir(), t.TempDir()
+		_, err := openFolder(t, original)
+		if err := errors.Join(err, os.CopyFS(copied, os.DirFS(original)), share(original+"/blob-1", copied+"/blob-1")); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := openFolder(t, copied); err == nil || !strings.Contains(err.Error(), "may share blob-1") {
+			t.Errorf("a copy that has %s got %v", how, err)
+		}
+		if _, err := openFolder(t, original); err != nil {
+			t.Errorf("beside a copy that has %s, the original got %v", how, err)
 		}
 	}
 }

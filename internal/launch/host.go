@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/url"
@@ -141,7 +142,7 @@ func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 	} else {
 		err = file.MayRun(nodes...)
 	}
-	if err != nil {
+	if err := errors.Join(err, eachDir(nodes, node.CheckRestoreFinished)); err != nil {
 		return err
 	}
 	var handovers []func(context.Context)

@@ -13,11 +13,9 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/backup"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/node"
 )
-
-// unfinishedName is in a folder while a restore fills it. Up refuses to found an empty cluster beside it.
-const unfinishedName = "RESTORE-UNFINISHED"
 
 // RestoreConfig describes the cluster that a backup is restored to.
 type RestoreConfig struct {
@@ -76,12 +74,13 @@ func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (restored
 	// The new cluster has an id and a secret of its own, so that its nodes and the old one's refuse each other.
 	file := cluster.New(cfg.shape(), dir)
 	file.AdminToken, file.MuteAlerts = cfg.Manifest.AdminToken, cfg.MuteAlerts
-	topology, unfinished := filepath.Join(dir, TopologyName), filepath.Join(dir, unfinishedName)
+	topology, unfinished := filepath.Join(dir, TopologyName), filepath.Join(dir, node.UnfinishedName)
 	defer func() {
 		if err == nil {
 			return
 		}
 		os.Remove(topology)
+		os.Remove(filepath.Join(dir, folderName))
 		for _, n := range file.Nodes {
 			err = errors.Join(err, os.RemoveAll(n.Dir))
 		}
@@ -98,17 +97,43 @@ func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (restored
 	if err := file.Validate(); err != nil {
 		return restored, err
 	}
-	if err := cluster.WriteJSON(unfinished, "A restore into this folder did not finish. Empty the folder, and restore again."); err != nil {
+	if err := markUnfinished(dir); err != nil {
 		return restored, err
 	}
 	restored, err = node.FormatFrom(ctx, file, file.Nodes, cfg.From, cfg.Manifest, cfg.Copied, log)
 	if err != nil {
 		return restored, err
 	}
+	if err := noteFolder(dir, file); err != nil {
+		return restored, err
+	}
 	if err := file.Save(topology); err != nil {
 		return restored, err
 	}
-	return restored, os.Remove(unfinished)
+	return restored, markFinished(dir)
+}
+
+func markUnfinished(dir string) error {
+	if _, err := disk.OpenDir(dir); err != nil { // which makes it
+		return err
+	}
+	return cluster.WriteJSON(filepath.Join(dir, node.UnfinishedName), "A restore into this folder did not finish. Empty the folder, and restore again.")
+}
+
+func markFinished(dir string) error {
+	d, err := disk.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Remove(node.UnfinishedName), d.Sync())
+}
+
+// eachDir tries every node's folder.
+func eachDir(nodes []cluster.Node, do func(dir string) error) (err error) {
+	for _, n := range nodes {
+		err = errors.Join(err, do(n.Dir))
+	}
+	return err
 }
 
 // PlanRestore makes a new cluster's file one for the backup: RestoreHost then takes the place of Init.
@@ -119,7 +144,7 @@ func PlanRestore(file *cluster.File, m *backup.Manifest) {
 }
 
 // RestoreHost fills the empty folders of a host's founders from the backup that the cluster file
-// names. After a failure they are empty again. progress is given the backup's size, and returns
+// names. After a failure they are empty again, and if it is cut off no node starts on them. progress is given the backup's size, and returns
 // what is told of each block's bytes.
 func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Destination, progress func(total int64) func(int64), log *slog.Logger) (_ *backup.Manifest, restored node.Restored, _ error) {
 	file, nodes, err := nodesOn(clusterPath, host)
@@ -141,6 +166,9 @@ func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Des
 		return nil, restored, err
 	}
 	nodes = slices.DeleteFunc(nodes, func(n cluster.Node) bool { return !n.Role.Stores() || n.Joins })
+	if err := eachDir(nodes, node.CheckRestoreFinished); err != nil {
+		return nil, restored, err
+	}
 	for _, n := range nodes {
 		entries, _ := os.ReadDir(n.Dir) // it need not exist yet
 		if len(entries) > 0 {
@@ -153,7 +181,13 @@ func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Des
 	if err := checkNeverFormatted(clusterPath, file, host); err != nil {
 		return nil, restored, err
 	}
-	restored, err = node.FormatFrom(ctx, file, nodes, from, manifest, progress(manifest.Bytes), log)
+	err = eachDir(nodes, markUnfinished)
+	if err == nil {
+		restored, err = node.FormatFrom(ctx, file, nodes, from, manifest, progress(manifest.Bytes), log)
+	}
+	if err == nil {
+		err = eachDir(nodes, markFinished)
+	}
 	if err == nil {
 		noteFormatted(clusterPath, file, host)
 		return manifest, restored, nil

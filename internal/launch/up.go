@@ -285,7 +285,7 @@ func openTopology(ctx context.Context, dir string, cfg UpConfig, claims portClai
 	if err := file.Save(path); err != nil {
 		return nil, err
 	}
-	return file, noteFolder(dir)
+	return file, noteFolder(dir, file)
 }
 
 // checkShape refuses a flag that asks for another shape than the cluster has. Whoever
@@ -316,8 +316,8 @@ func checkShape(file *cluster.File, shape cluster.Shape, asked map[string]bool) 
 // founding that was cut short is known never to have served, and is done over.
 func found(dir string, shape cluster.Shape, claims portClaims) (*cluster.File, error) {
 	path := filepath.Join(dir, TopologyName)
-	if _, err := os.Stat(filepath.Join(dir, unfinishedName)); err == nil {
-		return nil, fmt.Errorf("a restore into %s did not finish: empty it, and restore again", dir)
+	if err := node.CheckRestoreFinished(dir); err != nil {
+		return nil, err
 	}
 	draft := path + ".draft"
 	if abandoned, err := cluster.Load(draft); err == nil {
@@ -344,7 +344,7 @@ func found(dir string, shape cluster.Shape, claims portClaims) (*cluster.File, e
 			return nil, err
 		}
 	}
-	if err := noteFolder(dir); err != nil {
+	if err := noteFolder(dir, file); err != nil {
 		return nil, err
 	}
 	return file, cluster.Rename(draft, path)

@@ -261,6 +261,9 @@ func (n *node) recordFlight() {
 
 // openDir also locks the folder, since two processes on one would ruin it.
 func (n *node) openDir() (err error) {
+	if err := CheckRestoreFinished(n.self.Dir); err != nil {
+		return err
+	}
 	n.dir, err = disk.OpenDir(n.self.Dir)
 	if err != nil {
 		return err

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,6 +24,17 @@ import (
 )
 
 const concurrentRestores = 16
+
+// UnfinishedName is in a folder while a restore fills it.
+const UnfinishedName = "RESTORE-UNFINISHED"
+
+// CheckRestoreFinished fails for a folder that may have only a part of a backup, and would pass for whole.
+func CheckRestoreFinished(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, UnfinishedName)); err == nil {
+		return fmt.Errorf("a restore into %s did not finish: empty it, and restore again", dir)
+	}
+	return nil
+}
 
 // Restored is what the operator must know of a restore.
 type Restored struct {
