@@ -310,6 +310,7 @@ func (n *node) beBlob() error {
 		Name: n.self.Name, Addr: rpc.Address(n.self.Name, n.self.RPC), Dir: n.dir, Listener: listener, RPC: calls,
 		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,
 		Coding: *cmp.Or(n.file.ErasureCoding, new(true)), Now: n.now, MemoryBytes: n.memory, OwnsProcess: true, Load: new(loadMeter).Load,
+		ClusterVersion: n.view.ClusterVersion,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err

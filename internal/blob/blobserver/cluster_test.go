@@ -48,6 +48,8 @@ type cluster struct {
 	members  []blob.Member
 	version  logtypes.Position
 	client   *blobclient.Client
+	// cut has the pairs of names of which the first can make no new connection to the second.
+	cut sync.Map
 
 	mu    sync.Mutex
 	nodes []*testNode
@@ -111,12 +113,14 @@ func (c *cluster) newNode() *testNode {
 	return n
 }
 
-func (c *cluster) rpcConfig() rpc.Config {
+func (c *cluster) rpcConfig() rpc.Config { return c.rpcConfigOf("") }
+
+func (c *cluster) rpcConfigOf(caller string) rpc.Config {
 	return rpc.Config{Cluster: "test", Secret: "hush", Dial: func(ctx context.Context, name string) (net.Conn, error) {
 		c.mu.Lock()
 		addr := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.name == name })].addr
 		c.mu.Unlock()
-		if addr == "" {
+		if _, cut := c.cut.Load([2]string{caller, name}); cut || addr == "" {
 			return nil, errors.New("connection refused")
 		}
 		return new(net.Dialer).DialContext(ctx, "tcp", addr)
@@ -144,7 +148,7 @@ func (c *cluster) startFrom(n *testNode, founders []blob.Member) {
 		c.t.Fatal(err)
 	}
 	server, err := New(Config{
-		Name: n.name, Addr: n.name, Dir: n.folder(), Listener: pausableListener{l, n}, RPC: c.rpcConfig(),
+		Name: n.name, Addr: n.name, Dir: n.folder(), Listener: pausableListener{l, n}, RPC: c.rpcConfigOf(n.name),
 		Members: founders, Replicas: c.replicas, Hurry: true, Pace: c.pace, Coding: c.pace.CodeAfter > 0,
 	}, quiet, nil)
 	if err != nil {

@@ -269,6 +269,11 @@ func (c *coder) short() int {
 	return int(short)
 }
 
+func (c *coder) isCramped() bool {
+	r := c.last.Load()
+	return r != nil && r.cramped.Load() > 0
+}
+
 // unconverged is peers.unconverged for fragments.
 func (c *coder) unconverged(current *assignment) error {
 	switch r := c.last.Load(); {

@@ -1,11 +1,9 @@
 package blobserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 	"sync"
 
@@ -17,11 +15,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
-	"github.com/lanternwatch/shardlog/internal/topology"
 )
 
 // Coding an object, rebuilding or moving a fragment, changing the scheme and going back to copies are all
-// one job: ask every node what it has, supply the parts that the object should have, and drop the others.
+// one job: ask every node what it has (census.go), supply the parts that the object should have, and drop the others.
 //
 // A node drops only its own parts, and only once every part that the object should have is durable on a node
 // that means to keep it, by the same list of members. Within one list, an object only goes from a scheme that does
@@ -31,35 +28,30 @@ import (
 // supplyWorkers is enough for small fragments to share fsyncs.
 const supplyWorkers = 8
 
-// census is what the nodes have of one object, and what they should have.
-type census struct {
-	object  string
-	deleted bool
-	// layout is the object's goal. Its scheme is zero for copies.
-	layout stripe.Layout
-	goal   []placed
-	parts  []heldPart
-	coded  bool
-}
-
-// placed is a part's name, and a node.
-type placed struct {
-	name string
-	node placement.Node
-}
-
-type heldPart struct {
-	protocol.Part
-	node placement.Node
-}
-
+// converge takes another turn whenever it has found a node unfit, so that others stand in for that one.
 func (r *round) converge(ctx context.Context, objects []string) {
-	var supplied []string
+	all := r.survey(ctx, objects)
+	for {
+		refusals := r.refusals.Load()
+		supplied := r.supplyAll(ctx, all)
+		if len(supplied) == 0 {
+			return
+		}
+		all = r.survey(ctx, supplied)
+		if r.refusals.Load() == refusals {
+			r.conclude(all)
+			return
+		}
+	}
+}
+
+// supplyAll returns the objects for which this node had duties, and concludes the others.
+func (r *round) supplyAll(ctx context.Context, all []*census) (supplied []string) {
 	var others []*census
 	var workers errgroup.Group
 	workers.SetLimit(supplyWorkers)
-	for _, c := range r.survey(ctx, objects) {
-		if c.isShort(r.Replicas) {
+	for _, c := range all {
+		if c.short {
 			r.sawShort.Store(true)
 		}
 		duties := r.duties(c)
@@ -74,143 +66,27 @@ func (r *round) converge(ctx context.Context, objects []string) {
 		r.server.logger.Warn("cannot code a blob, or rebuild its fragments", "error", err)
 	}
 	r.conclude(others)
-	if len(supplied) > 0 {
-		r.conclude(r.survey(ctx, supplied))
-	}
-}
-
-func (r *round) survey(ctx context.Context, objects []string) []*census {
-	replies := askAll(ctx, r, protocol.MethodSurvey, protocol.Survey(objects).Encode(),
-		func() protocol.SurveyReply { return r.server.holdings(objects) },
-		func(b []byte) (protocol.SurveyReply, error) { return protocol.DecodeSurveyReply(b, len(objects)) })
-	all := make([]*census, len(objects))
-	for i, object := range objects {
-		all[i] = &census{object: object}
-	}
-	for n, reply := range replies {
-		if n >= 0 && (!reply.Accepting || reply.Version != r.version) {
-			r.refusing[n].Store(true)
-		}
-		for i, h := range reply.Holdings {
-			all[i].deleted = all[i].deleted || h.Deleted
-			for _, p := range h.Parts {
-				p.Kept = p.Kept && reply.Version == r.version
-				all[i].parts = append(all[i].parts, heldPart{p, n})
-			}
-		}
-	}
-	for _, c := range all {
-		r.aim(c)
-	}
-	return all
-}
-
-// layoutOf has a zero scheme for a copy.
-func layoutOf(p heldPart) stripe.Layout {
-	if f, ok := stripe.Parse(p.Name); ok {
-		return f.Layout
-	}
-	return stripe.Layout{Size: p.Size, Sum: p.Sum}
-}
-
-// aim sets an object's goal. It has none if it is gone, or while repair has yet to outvote other bytes under its name.
-func (r *round) aim(c *census) {
-	if c.deleted || len(c.parts) == 0 {
-		return
-	}
-	var has []stripe.Scheme
-	c.layout = layoutOf(c.parts[0])
-	for _, p := range c.parts {
-		l := layoutOf(p)
-		if l.Size != c.layout.Size || l.Sum != c.layout.Sum {
-			return
-		}
-		if l.Valid() {
-			has = append(has, l.Scheme)
-		}
-	}
-	g := placement.GroupOf(c.object)
-	c.layout.Scheme, c.coded = r.Scheme(has...), len(has) > 0
-	for i, n := range r.stripe(g, c.layout.Scheme) {
-		c.goal = append(c.goal, placed{stripe.Fragment{Object: c.object, Layout: c.layout, Index: i}.Name(), n})
-	}
-	if !c.layout.Valid() {
-		for _, n := range r.holders[g] {
-			c.goal = append(c.goal, placed{c.object, n})
-		}
-	}
-}
-
-// intact returns the part of that name on that node, unless it is damaged.
-func (c *census) intact(want placed) (heldPart, bool) {
-	i := slices.IndexFunc(c.parts, func(p heldPart) bool { return p.node == want.node && p.Name == want.name && !p.Damaged })
-	if i < 0 {
-		return heldPart{}, false
-	}
-	return c.parts[i], true
-}
-
-// count returns the number of undamaged copies, or of a scheme's different fragments, wherever they are.
-func (c *census) count(s stripe.Scheme) int {
-	copies, indexes := 0, uint(0)
-	for _, p := range c.parts {
-		switch f, ok := stripe.Parse(p.Name); {
-		case p.Damaged || f.Scheme != s:
-		case ok:
-			indexes |= 1 << f.Index
-		default:
-			copies++
-		}
-	}
-	return copies + bits.OnesCount(indexes)
-}
-
-func (c *census) isReadable() bool {
-	return c.count(stripe.Scheme{}) > 0 || slices.ContainsFunc(stripe.Schemes[:], func(s stripe.Scheme) bool { return c.count(s) >= s.Data })
-}
-
-// isShort reports whether the object has fragments, and neither all of a scheme's nor all its copies.
-func (c *census) isShort(replicas int) bool {
-	whole := func(s stripe.Scheme) bool { return c.count(s) == s.Width() }
-	return c.coded && c.count(stripe.Scheme{}) < replicas && !slices.ContainsFunc(stripe.Schemes[:], whole)
-}
-
-// supplier returns the node that is to supply a part: one that has just that, or else a copy, or else any fragment.
-// Among equals it goes by the object, so all nodes share the work. If two of them differ on it, work is only done twice, or later.
-func (c *census) supplier(part string) placement.Node {
-	rank := func(p heldPart) int {
-		switch {
-		case p.Damaged:
-			return 0
-		case p.Name == part:
-			return 3
-		case p.Name == c.object:
-			return 2
-		}
-		return 1
-	}
-	score := func(p heldPart) uint64 { return topology.Score(uint64(c.layout.Sum), uint64(p.node)) }
-	return slices.MaxFunc(c.parts, func(a, b heldPart) int { return cmp.Or(rank(a)-rank(b), cmp.Compare(score(a), score(b))) }).node
+	return supplied
 }
 
 // duties returns the indexes in the goal of the parts that this node is to supply now.
 func (r *round) duties(c *census) (duties []int) {
-	if r.repairsOnly && !c.isShort(r.Replicas) {
+	if r.repairsOnly && !c.short {
 		return nil
 	}
+	readable := c.stock.Readable() || r.has(c, c.object)
 	for i, want := range c.goal {
-		switch _, ok := c.intact(want); {
-		case ok:
-		case r.silent[want.node].Load() || r.refusing[want.node].Load():
-			if !c.isShort(r.Replicas) {
-				return nil // a part of the goal would only take room
-			}
-		case c.supplier(want.name) == r.ownNode():
+		// Fragments that are too few to be read can still be passed on as they are.
+		if !c.lacks(want) || !r.takes(want.node) || !readable && !r.has(c, want.name) {
+			continue
+		}
+		supplier := r.supplier(c, want.name)
+		if c.short {
+			r.owed[supplier]++
+		}
+		if supplier == r.ownNode() {
 			duties = append(duties, i)
 		}
-	}
-	if len(duties) > 0 && !c.isReadable() { // fragments can still be passed on as they are
-		return slices.DeleteFunc(duties, func(i int) bool { return !r.has(c, c.goal[i].name) })
 	}
 	return duties
 }
@@ -316,7 +192,7 @@ func (r *round) send(ctx context.Context, to placed, part checksum.Span, how str
 	case err == nil:
 		s.metrics.suppliedParts.WithLabelValues(how).Inc()
 	case errors.Is(err, blob.ErrConflict): // it was deleted meanwhile
-	case !r.refusing[to.node].Swap(true) && ctx.Err() == nil:
+	case r.refuse(to.node, !errors.Is(err, protocol.ErrOldList)) && ctx.Err() == nil:
 		s.logger.Warn("cannot give a peer its fragments", "peer", r.Members[to.node].Name, "error", err)
 	}
 	return err == nil
@@ -331,23 +207,19 @@ func (r *round) conclude(all []*census) {
 		if c.deleted {
 			deleted = append(deleted, c.object)
 		}
-		reached, seated, lacking := len(c.goal) >= r.Replicas, false, false
-		for _, want := range c.goal {
-			p, ok := c.intact(want)
-			reached = reached && p.Kept
-			if r.isSelf(want.node) {
-				seated, lacking = true, !ok
-			}
-		}
-		if c.isShort(r.Replicas) {
+		seated := slices.ContainsFunc(c.goal, func(want placed) bool { return r.isSelf(want.node) })
+		if c.short {
 			r.short.Add(1)
-			if lacking && c.isReadable() && !r.refusing[r.self].Load() {
-				r.lacking.Add(1)
-			}
+		}
+		if c.cramped {
+			r.cramped.Add(1)
+		}
+		if r.awaits(c) {
+			r.lacking.Add(1)
 		}
 		for _, p := range c.parts {
 			switch {
-			case !reached || p.node != r.ownNode() || slices.Contains(c.goal, placed{p.Name, p.node}):
+			case p.node != r.ownNode() || !r.isSuperseded(c, p):
 			case p.Name == c.object && seated: // a reader that asks here is told of the fragments, so none can miss the object
 				replaced = append(replaced, volume.Entry(p.Entry))
 			default:
@@ -365,4 +237,28 @@ func (r *round) conclude(all []*census) {
 			s.metrics.codedCopies.Add(float64(len(replaced)))
 		}
 	})
+}
+
+// isSuperseded reports whether this node may drop a part, since the goal is reached without it.
+func (r *round) isSuperseded(c *census, p heldPart) bool {
+	if len(c.goal) == 0 || slices.ContainsFunc(c.goal, c.lacks) || slices.Contains(c.goal, placed{p.Name, p.node}) {
+		return false
+	}
+	passing := func(want placed) bool { held, _ := c.intact(want); return !held.Kept }
+	if f, ok := stripe.Parse(p.Name); ok && f.Layout == c.layout && !c.final {
+		// One fragment has moved ahead of the others. That must not give its zone more than it will have in the end.
+		to := c.goal[f.Index]
+		return !r.keeps(p.Name) && !passing(to) && r.inZoneOf(to.node, c.goal) <= r.inZoneOf(to.node, r.seatsOf(c, c.layout))
+	}
+	// Peers may be dropping their parts on the word of another scheme's fragments, but not on that of copies beside a scheme that fits.
+	return !slices.ContainsFunc(c.goal, passing) && (c.final || c.layout.Valid() && p.Name == c.object)
+}
+
+func (r *round) inZoneOf(n placement.Node, goal []placed) (parts int) {
+	for _, want := range goal {
+		if want.node != nowhere && r.SharesZone(n, want.node) {
+			parts++
+		}
+	}
+	return parts
 }

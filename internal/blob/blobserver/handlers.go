@@ -29,6 +29,7 @@ func (s *Server) newRPCServer() *rpc.Server {
 		protocol.MethodFragments: s.inventoryOf(volume.Fragments),
 		protocol.MethodSlots:     s.handleSlots,
 		protocol.MethodSurvey:    s.handleSurvey,
+		protocol.MethodRoom:      s.handleRoom,
 		protocol.MethodStore:     s.handleStore,
 		protocol.MethodOffer:     s.handleOffer,
 	} {

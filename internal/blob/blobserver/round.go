@@ -39,12 +39,18 @@ type round struct {
 	// repairsOnly is set while the node is not ready, so that moves and coding don't hold that up.
 	repairsOnly bool
 	// silent marks the nodes that are not called again in this round, and refusing those that are sent no more parts.
-	silent, refusing []atomic.Bool
+	// Those that are unfit refuse them because of their disks, so others stand in.
+	silent, refusing, unfit []atomic.Bool
+	refusals                atomic.Int64
+	atV3                    bool
+	// debts is from the rounds before. owed counts the repairs that this one has found, by supplier.
+	debts map[placement.Node]debt
+	owed  map[placement.Node]int
 
-	// short counts the objects that were left short of a fragment, and lacking those of
-	// them whose fragment this node awaits. unvisited estimates how many are still to come.
-	short, lacking, unvisited atomic.Int64
-	sawShort                  atomic.Bool
+	// short counts the objects that were left short of a fragment, and lacking those of them that this node
+	// awaits. unvisited estimates how many are still to come. cramped counts those that wait for room.
+	short, lacking, unvisited, cramped atomic.Int64
+	sawShort                           atomic.Bool
 	// failure says why the round may have missed some. It can be read once the round has ended.
 	failure  error
 	failOnce sync.Once
@@ -54,10 +60,14 @@ type round struct {
 }
 
 func (s *Server) newRound() *round {
-	r := &round{server: s, began: time.Now(), queued: map[string]bool{}}
+	r := &round{server: s, began: time.Now(), queued: map[string]bool{}, owed: map[placement.Node]int{}, atV3: s.isAtV3()}
 	s.peers.withAssignment(func(current *assignment) { r.assignment, r.version = current, s.standing.version() })
 	r.repairsOnly = r.member && !s.coder.filled.Load()
 	r.silent, r.refusing = make([]atomic.Bool, len(r.Members)), make([]atomic.Bool, len(r.Members))
+	r.unfit = make([]atomic.Bool, len(r.Members))
+	if last := s.coder.last.Load(); last != nil && last.assignment == r.assignment {
+		r.debts = last.carryDebts()
+	}
 	for n, away := range s.peers.away(r.assignment) {
 		r.silent[n].Store(away)
 	}
@@ -85,6 +95,25 @@ func (r *round) goesOn(ctx context.Context) bool {
 func (r *round) fail(err error) { r.failOnce.Do(func() { r.failure = err }) }
 
 func (r *round) isSelf(n placement.Node) bool { return r.member && n == r.self }
+
+// takes reports whether a part can be sent to a node now.
+func (r *round) takes(n placement.Node) bool {
+	return n != nowhere && !r.silent[n].Load() && !r.refusing[n].Load()
+}
+
+// refuse has no more parts sent to a node in this round, and reports whether that is news.
+func (r *round) refuse(n placement.Node, unfit bool) bool {
+	if unfit {
+		r.unfit[n].Store(true)
+	}
+	news := !r.refusing[n].Swap(true)
+	if news {
+		r.refusals.Add(1)
+	}
+	return news
+}
+
+func (r *round) scheme(has ...stripe.Scheme) stripe.Scheme { return r.Scheme(has...) }
 
 // ask calls a peer unless it is silent, and reports whether take accepted its reply.
 func (r *round) ask(ctx context.Context, n placement.Node, method string, req []byte, take func([]byte) error) bool {
@@ -185,7 +214,7 @@ func (r *round) findGaps(ctx context.Context) {
 	}
 }
 
-// gap is how one of this node's slots differs from the others of its stripes.
+// gap is how this node's fragments of one group and scheme differ from the others'.
 type gap struct {
 	// peers has one node for each other digest.
 	peers []placement.Node
@@ -193,40 +222,54 @@ type gap struct {
 	objects int
 }
 
+// compareSlots looks at the stripes in which this node has a seat. Until it is ready
+// it looks at all, since it may have had fragments that were out of place.
 func (r *round) compareSlots(ctx context.Context) map[placement.GroupSlot]gap {
+	type held struct {
+		protocol.SlotDigest
+		node placement.Node
+	}
 	slots := askAll(ctx, r, protocol.MethodSlots, nil, r.server.slots, protocol.DecodeSlots)
+	strays := map[placement.GroupSlot][]held{} // for each stripe in use, under index 0
+	for n, theirs := range slots {
+		for at, digest := range theirs {
+			first := at
+			first.Index = 0
+			found := strays[first]
+			if !r.seats(n, at) {
+				found = append(found, held{digest, n})
+			}
+			strays[first] = found
+		}
+	}
 	gaps := map[placement.GroupSlot]gap{}
-	for _, scheme := range stripe.Schemes {
-		var used placement.Set
-		for _, theirs := range slots {
-			for at := range theirs {
-				if at.Scheme == scheme {
-					used.Add(at.Group)
-				}
+	for first, all := range strays {
+		var ours protocol.SlotDigest
+		at, nodes := first, r.stripe(first.Group, first.Scheme)
+		for i, n := range nodes {
+			if at.Index = i; slots[n] != nil {
+				all = append(all, held{slots[n][at], n})
+			}
+			if r.isSelf(n) {
+				ours = slots[n][at]
 			}
 		}
-		for g := range used.All() {
-			nodes := r.stripe(g, scheme)
-			own := placement.GroupSlot{Group: g, Slot: stripe.Slot{Scheme: scheme, Index: slices.Index(nodes, r.ownNode())}}
-			if own.Index < 0 {
-				continue
-			}
-			ours := slots[r.self][own]
-			seen := []uint64{ours.Digest}
-			for i, n := range nodes {
-				at := own
-				at.Index = i
-				if theirs := slots[n][at]; slots[n] != nil && !slices.Contains(seen, theirs.Digest) {
-					excess := ours.Fragments - theirs.Fragments
-					seen, gaps[own] = append(seen, theirs.Digest), gap{append(gaps[own].peers, n), max(gaps[own].objects, excess, -excess, 1)}
-				}
+		regular := len(strays[first]) == 0 && !slices.ContainsFunc(all, func(h held) bool { return h.Digest != all[0].Digest })
+		if regular || !r.repairsOnly && !slices.Contains(nodes, r.ownNode()) {
+			continue
+		}
+		seen := []uint64{ours.Digest}
+		for _, theirs := range all {
+			if !slices.Contains(seen, theirs.Digest) && theirs.node != r.ownNode() {
+				excess := ours.Fragments - theirs.Fragments
+				seen, gaps[first] = append(seen, theirs.Digest), gap{append(gaps[first].peers, theirs.node), max(gaps[first].objects, excess, -excess, 1)}
 			}
 		}
 	}
 	return gaps
 }
 
-// compareFragments goes through a peer's fragments and this node's, a page at a time. Only those in their places count.
+// compareFragments goes through a peer's fragments and this node's, a page at a time. Its own count only in their places.
 func (r *round) compareFragments(ctx context.Context, peer placement.Node, groups *placement.Set) {
 	for after, more := "", true; more && r.goesOn(ctx); {
 		var page protocol.InventoryReply
@@ -243,9 +286,13 @@ func (r *round) compareFragments(ctx context.Context, peer placement.Node, group
 		}
 		theirs := map[stripe.Fragment]bool{} // all with index 0
 		for _, e := range page.Entries {
-			if f, ok := stripe.Parse(e.Name); ok && !e.Damaged && r.seats(peer, placement.SlotOf(f)) {
+			switch f, ok := stripe.Parse(e.Name); {
+			case !ok || e.Damaged:
+			case r.seats(peer, placement.SlotOf(f)):
 				f.Index = 0
 				theirs[f] = true
+			default:
+				r.suspect(ctx, f.Object)
 			}
 		}
 		for f, damaged := range r.ownFragments(ctx, groups, after, through) {
@@ -306,10 +353,10 @@ func (r *round) findCold(ctx context.Context) {
 	if r.repairsOnly {
 		return
 	}
-	s, best := r.server, r.Scheme()
+	s, best, roomy := r.server, r.scheme(), r.server.volume.Headroom() > 0
 	var weaker placement.Set
 	for at := range s.volume.FragmentTallies() {
-		if r.Scheme(at.Scheme) != at.Scheme {
+		if roomy && r.scheme(at.Scheme) != at.Scheme {
 			weaker.Add(at.Group)
 		}
 	}
@@ -336,7 +383,7 @@ func (r *round) findCold(ctx context.Context) {
 			var group placement.Set
 			group.Add(g)
 			for f := range r.ownFragments(ctx, &group, "", "") {
-				if r.Scheme(f.Scheme) != f.Scheme {
+				if r.scheme(f.Scheme) != f.Scheme {
 					r.suspect(ctx, f.Object)
 				}
 			}

@@ -92,6 +92,32 @@ func (m *Map) ChooseStripe(g Group, s stripe.Scheme, lost func(Node) bool) []Nod
 	return nodes
 }
 
+// SharesHost reports whether n is on the host of any of the others.
+func (m *Map) SharesHost(n Node, others []Node) bool { return m.crowds(topology.Rule{}, n, others) }
+
+// SharesZone reports whether two nodes are on different hosts of one zone.
+func (m *Map) SharesZone(a, b Node) bool {
+	return m.Members[a].Site().To(m.Members[b].Site()) == topology.SameZone
+}
+
+// Refuge returns a node for a part that can't have its proper place: on a host
+// without any of the others, and in the zone with the fewest. Skip may reject it.
+func (m *Map) Refuge(g Group, others []Node, skip func(Node) bool) (Node, bool) {
+	free := slices.DeleteFunc(m.ranked(g), func(n Node) bool { return m.Members[n].Draining || skip(n) || m.SharesHost(n, others) })
+	if len(free) == 0 {
+		return 0, false
+	}
+	neighbours := func(n Node) (count int) {
+		for _, other := range others {
+			if m.SharesZone(n, other) {
+				count++
+			}
+		}
+		return count
+	}
+	return slices.MinFunc(free, func(a, b Node) int { return neighbours(a) - neighbours(b) }), true
+}
+
 // ranked returns all nodes, the group's best first.
 func (m *Map) ranked(g Group) []Node {
 	nodes := make([]Node, len(m.Members))

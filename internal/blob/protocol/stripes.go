@@ -15,6 +15,7 @@ const (
 	MethodFragments = "blob.fragments" // Inventory, answered by an InventoryReply of fragments
 	MethodSurvey    = "blob.survey"    // Survey, answered by SurveyReply
 	MethodStore     = "blob.store"     // Puts with one part of an object that is not new
+	MethodRoom      = "blob.room"      // nothing, answered by Room. From cluster version 3.
 )
 
 func appendLayout(b []byte, l stripe.Layout) []byte {
@@ -61,6 +62,19 @@ func DecodeSlots(b []byte) (Slots, error) {
 		}
 		m[placement.GroupSlot{Group: placement.Group(group), Slot: slot}] = SlotDigest{r.Uint64(), int(r.Uvarint32())}
 	}
+	return m, r.Done()
+}
+
+// Room is the bytes that a node can spare for giving objects another form.
+type Room int64
+
+// Encode returns the message's bytes.
+func (m Room) Encode() []byte { return wire.AppendVarint(nil, int64(m)) }
+
+// DecodeRoom is the inverse of Encode.
+func DecodeRoom(b []byte) (Room, error) {
+	r := wire.NewReader(b)
+	m := Room(r.Varint())
 	return m, r.Done()
 }
 

@@ -34,6 +34,9 @@ type Layout struct {
 // Valid reports whether an object can be coded so.
 func (l Layout) Valid() bool { return l.Size > 0 && slices.Contains(Schemes[:], l.Scheme) }
 
+// In returns the layout of the same object in another scheme.
+func (l Layout) In(s Scheme) Layout { return Layout{s, l.Size, l.Sum} }
+
 // FragmentBytes is the size of each fragment.
 func (l Layout) FragmentBytes() int64 { return (int64(l.Size) + int64(l.Data) - 1) / int64(l.Data) }
 

@@ -23,6 +23,8 @@ const (
 	// On a small disk the reserve is at most this fraction of the room, and segments shrink with it.
 	reserveShare      = 8
 	leastSegmentBytes = 256 << 10
+	// newObjectsShare is the fraction of the room that Headroom leaves out.
+	newObjectsShare = 5
 	// maxSharers is how many nodes are allowed for on one disk.
 	maxSharers = 4
 	// stepsPerSegment is how many steps it takes to move a segment's worth of records without room.
@@ -69,6 +71,26 @@ func (v *Volume) noteHeld() {
 	v.heldBytes = stats.Bytes + stats.DeadBytes
 }
 
+func (v *Volume) reserveOf(space disk.Space) int64 {
+	v.mu.RLock()
+	stored := max(v.stats.Bytes, v.heldBytes)
+	v.mu.RUnlock()
+	// Room is the disk without whatever else is on it, as far as that can be told. Dead
+	// records count, or the reserve would shrink just when it is needed to reclaim them.
+	capacity := space.Free + min(space.Capacity-space.Free, maxSharers*stored)
+	return min(reserveSegments*v.cfg.SegmentBytes, capacity/reserveShare)
+}
+
+// Headroom returns how much work that can wait may add here, and still leave a share of this node's room to new objects.
+func (v *Volume) Headroom() int64 {
+	space, err := v.cfg.Dir.Space()
+	if err != nil {
+		return 0
+	}
+	free := space.Free - v.reserveOf(space)
+	return max(free-(free+v.Stats().Bytes)/newObjectsShare, 0)
+}
+
 // checkCapacity fails if a new object would eat into the reserve. After one refusal it
 // waits for an eighth more, so that a trickle of small objects can't hold the disk at the brink.
 func (v *Volume) checkCapacity(size int64) error {
@@ -76,13 +98,7 @@ func (v *Volume) checkCapacity(size int64) error {
 	if err != nil {
 		return err
 	}
-	v.mu.RLock()
-	stored := max(v.stats.Bytes, v.heldBytes)
-	v.mu.RUnlock()
-	// Room is the disk without whatever else is on it, as far as that can be told. Dead
-	// records count, or the reserve would shrink just when it is needed to reclaim them.
-	capacity := space.Free + min(space.Capacity-space.Free, maxSharers*stored)
-	reserve := min(reserveSegments*v.cfg.SegmentBytes, capacity/reserveShare)
+	reserve := v.reserveOf(space)
 	v.segmentBytes.Store(min(v.cfg.SegmentBytes, max(reserve/reserveSegments, leastSegmentBytes)))
 
 	if v.refusing.Load() {

@@ -1,0 +1,183 @@
+package blobserver
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/blob/stripe"
+	"github.com/lanternwatch/shardlog/internal/disk"
+)
+
+// hostsWith returns the most nodes that have different parts of one form of an object, and how many a read of that needs.
+// It looks at the volumes, and shares no code with the repair that it checks.
+func hostsWith(nodes []*testNode, object string) (hosts, needed int) {
+	needed = 1
+	for _, scheme := range append([]stripe.Scheme{{}}, stripe.Schemes[:]...) {
+		holders, parts := map[string]bool{}, map[string]bool{}
+		for _, n := range nodes {
+			for _, p := range n.volume.Parts(object) {
+				if f, _ := stripe.Parse(p.Name); f.Scheme == scheme && !p.Damaged {
+					holders[n.name], parts[p.Name] = true, true
+				}
+			}
+		}
+		count := len(holders)
+		if scheme.Data > 0 {
+			count = min(count, len(parts))
+		}
+		if count-max(scheme.Data, 1) > hosts-needed {
+			hosts, needed = count, max(scheme.Data, 1)
+		}
+	}
+	return hosts, needed
+}
+
+func canLose(nodes []*testNode, all objects, spare int) error {
+	for name := range all {
+		if hosts, needed := hostsWith(nodes, name); hosts-needed < spare {
+			return fmt.Errorf("%s is on %d nodes, and needs %d", name, hosts, needed)
+		}
+	}
+	return nil
+}
+
+func (c *cluster) replaceDisk(n *testNode) {
+	n.stop()
+	n.dir = emptyDisk()
+	c.start(n)
+}
+
+func fillDisk(n *testNode) { n.dir.SetCapacity(0) }
+
+// hangWrites leaves a disk readable, as freezing its file system does.
+func hangWrites(n *testNode) (thaw func()) {
+	gate := make(chan struct{})
+	n.dir.SetHook(func(op disk.Op, _ string) error {
+		if op == disk.OpWrite || op == disk.OpSync {
+			<-gate
+		}
+		return nil
+	})
+	return func() { close(gate) }
+}
+
+func TestDisksCanBeReplacedInTurnWhileAnotherFormIsOutOfReach(t *testing.T) {
+	t.Parallel()
+	join := func(c *cluster) { c.start(c.newNode()) }
+	for what, test := range map[string]struct {
+		hosts  int
+		spoil  func(*testNode)
+		change func(*cluster)
+	}{
+		"a stronger scheme on full disks":    {9, fillDisk, join},
+		"a stronger scheme on failing disks": {9, func(n *testNode) { n.dir.SetHook(failing(disk.OpWrite)) }, join},
+		"other seats":                        {7, fillDisk, join},
+		"copies":                             {7, fillDisk, func(c *cluster) { c.members[5].Draining, c.members[6].Draining = true, true }},
+	} {
+		t.Run(what, func(t *testing.T) {
+			c := newCluster(t, test.hosts, 3, codingPace)
+			all := c.fillCold(1, 24)
+			c.awaitCoded(all, fourTwo)
+			for _, n := range c.nodes {
+				test.spoil(n)
+			}
+			test.change(c)
+			c.announce()
+			for _, n := range c.nodes[:4] {
+				c.replaceDisk(n)
+				c.awaitReady(n)
+			}
+			// Nothing is given more time, and any two hosts must still be spare.
+			c.cutPower(c.nodes[4:6]...)
+			c.readAll(c.newClient(), all)
+		})
+	}
+}
+
+func TestOneSickPeerHoldsUpNoRepair(t *testing.T) {
+	t.Parallel()
+	for what, sicken := range map[string]func(c *cluster, sick, wiped *testNode) (heal func()){
+		"its round hangs": func(c *cluster, sick, _ *testNode) func() { // as behind a write to its own disk
+			return must(sick.fetcher.memory.enter(c.t.Context(), 1<<40))
+		},
+		"its link is cut": func(c *cluster, sick, wiped *testNode) func() {
+			c.cut.Store([2]string{sick.name, wiped.name}, true)
+			return c.cut.Clear
+		},
+	} {
+		t.Run(what, func(t *testing.T) {
+			c := newCluster(t, 7, 3, codingPace)
+			all := c.fillCold(1, 40)
+			c.awaitCoded(all, fourTwo)
+			sick, wiped := c.nodes[4], c.nodes[5]
+			defer sicken(c, sick, wiped)()
+			c.replaceDisk(wiped)
+			c.awaitReady(wiped)
+			if err := canLose(c.nodes, all, 2); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+}
+
+func TestAnAddedHostFreesRoomOnFullOnes(t *testing.T) {
+	c := newCluster(t, 9, 3, codingPace)
+	all := c.fillCold(1, 100)
+	c.awaitCoded(all, fourTwo)
+	var before []int64
+	for _, n := range c.nodes {
+		fillDisk(n)
+		before = append(before, n.Status().Bytes)
+	}
+	c.start(c.newNode())
+	c.announce()
+	for i, had := range before {
+		c.eventually("room on "+c.nodes[i].name, func() error {
+			if has := c.nodes[i].Status().Bytes; has >= had {
+				return fmt.Errorf("it had %d bytes, and has %d", had, has)
+			}
+			return nil
+		})
+	}
+	c.readAll(c.client, all)
+}
+
+func TestRemovingHostsLeavesRoomForNewObjects(t *testing.T) {
+	pace := codingPace
+	pace.EraseAfter = time.Second
+	c := newCluster(t, 7, 3, pace)
+	all := c.fillCold(1, 200)
+	c.awaitCoded(all, fourTwo)
+	left := c.nodes[:5]
+	for _, n := range left { // three copies would take 2.8 times what each has
+		c.eventually("the copies' room reclaimed", func() error {
+			if s := n.Status(); s.DeadBytes > s.Bytes/10 {
+				return fmt.Errorf("%+v", s)
+			}
+			return nil
+		})
+		n.dir.SetCapacity(n.dir.Used() + n.Status().Bytes*3/2)
+	}
+	c.cutPower(c.nodes[5:]...)
+	c.members = slices.Clone(c.members[:5])
+	c.announceTo(left...)
+	for range 3 {
+		c.awaitRounds(left...)
+	}
+	for _, n := range left {
+		if err := n.Problem(); err != nil {
+			t.Fatal(n.name, err)
+		}
+	}
+	if err := c.client.Put(t.Context(), "new", blobtest.Content("new", 50_000)); err != nil {
+		t.Fatal(err)
+	}
+	c.eventually("a fragment on each host", func() error { return canLose(left, all, 1) })
+	for _, n := range left {
+		n.dir.SetCapacity(1 << 40)
+	}
+	c.awaitCopies(all)
+}
