@@ -251,6 +251,7 @@ func TestRepairKeepsToItsRate(t *testing.T) {
 	pace.RepairBytesPerSecond = 200_000
 	c := newCluster(t, 3, 3, pace)
 	c.fill("a", 50)
+	c.client.Close() // or third copies that are still on their way would pass for repair
 	n := c.nodes[0]
 	n.stop()
 	n.dir = emptyDisk()
