@@ -77,6 +77,9 @@ func (r Rule) ForFragments(fragments, spare int) Rule {
 // Majority is how many copies make a write durable.
 func (r Rule) Majority() int { return r.Copies/2 + 1 }
 
+// HeedsZones reports whether the rule limits the copies in a zone.
+func (r Rule) HeedsZones() bool { return r.perZone > 0 }
+
 // SurvivesAZone reports whether every zone is kept to a minority. Any majority is then in two zones or more.
 func (r Rule) SurvivesAZone() bool { return r.perZone > 0 && r.perZone < r.Majority() }
 

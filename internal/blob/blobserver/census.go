@@ -248,8 +248,7 @@ func (r *round) awaits(c *census) bool {
 			spare++
 		}
 	}
-	unplaced := func(want placed) bool { return want.node == nowhere && !r.Members[r.self].Draining }
 	return spare >= 0 && slices.ContainsFunc(c.goal, func(want placed) bool {
-		return unplaced(want) || want.node != nowhere && c.lacks(want) && !r.silent[want.node].Load()
+		return want.node == nowhere || c.lacks(want) && !r.silent[want.node].Load()
 	})
 }

@@ -80,7 +80,7 @@ func (s *Server) code(ctx context.Context, checked <-chan struct{}) {
 	<-checked
 	for {
 		var due <-chan time.Time
-		if r := s.newRound(); r.listed && (c.inUse.Load() || s.cfg.Coding && r.Scheme() != stripe.Scheme{}) {
+		if r := s.newRound(); r.listed && (c.inUse.Load() || s.cfg.Coding && r.scheme() != stripe.Scheme{}) {
 			started := s.peers.ready() == nil
 			c.current.Store(r)
 			r.run(ctx)
@@ -149,7 +149,7 @@ func (r *assignment) keeps(part string) bool {
 	return r.mine.Has(placement.GroupOf(part))
 }
 
-// fragmentOf returns one of this node's fragments of an object, of the strongest scheme.
+// fragmentOf returns one of this node's fragments of an object.
 func (s *Server) fragmentOf(object string) (stripe.Fragment, bool) {
 	if !s.coder.inUse.Load() {
 		return stripe.Fragment{}, false
@@ -233,7 +233,7 @@ func (s *Server) store(part protocol.Put) error {
 func (s *Server) countFragments(status *Status, r *assignment, away []bool) {
 	if s.cfg.Coding {
 		status.Coding = "none"
-		if scheme := r.Scheme(); scheme != (stripe.Scheme{}) && s.hasMemoryToCode() {
+		if scheme := r.Scheme(s.isAtV3()); scheme != (stripe.Scheme{}) && s.hasMemoryToCode() {
 			status.Coding = scheme.String()
 		}
 	}

@@ -26,7 +26,8 @@ import (
 
 var (
 	codingPace        = Pace{CompareEvery: 300 * time.Millisecond, EraseAfter: time.Hour, RebuildAfter: time.Hour, CodeAfter: time.Hour, CodeFromBytes: 1000}
-	sixThree, fourTwo = stripe.Schemes[0], stripe.Schemes[1]
+	sixThree, fourTwo = stripe.Scheme{Data: 6, Parity: 3}, stripe.Scheme{Data: 4, Parity: 2}
+	threeThree        = stripe.Scheme{Data: 3, Parity: 3}
 )
 
 // fillCold puts objects whose names say that they are decades old.
@@ -386,13 +387,13 @@ func TestCodedBlobsOutliveAZoneAndAreKeptUpWithCodingOff(t *testing.T) {
 		c.members[i].Zone = fmt.Sprint("zone-", i%3)
 	}
 	c.announce()
-	c.awaitCoded(all, fourTwo)
+	c.awaitCoded(all, threeThree)
 	later := c.fillCold(8, 3)
 	c.awaitRounds(c.nodes...)
 	c.awaitCopies(later)
 
 	c.nodes[0].stop()
-	c.awaitCoded(all, fourTwo, c.nodes[0])
+	c.awaitCoded(all, threeThree, c.nodes[0])
 	c.nodes[3].stop()
 	c.nodes[6].stop()
 	c.readAll(c.newClient(), all)

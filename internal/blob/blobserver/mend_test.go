@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
@@ -52,16 +53,9 @@ func (c *cluster) replaceDisk(n *testNode) {
 
 func fillDisk(n *testNode) { n.dir.SetCapacity(0) }
 
-// hangWrites leaves a disk readable, as freezing its file system does.
-func hangWrites(n *testNode) (thaw func()) {
-	gate := make(chan struct{})
-	n.dir.SetHook(func(op disk.Op, _ string) error {
-		if op == disk.OpWrite || op == disk.OpSync {
-			<-gate
-		}
-		return nil
-	})
-	return func() { close(gate) }
+// hangRounds has a node answer every call and supply nothing, as when its round waits for a write to a frozen disk.
+func (c *cluster) hangRounds(n *testNode) (thaw func()) {
+	return must(n.fetcher.memory.enter(c.t.Context(), 1<<40))
 }
 
 func TestDisksCanBeReplacedInTurnWhileAnotherFormIsOutOfReach(t *testing.T) {
@@ -100,8 +94,8 @@ func TestDisksCanBeReplacedInTurnWhileAnotherFormIsOutOfReach(t *testing.T) {
 func TestOneSickPeerHoldsUpNoRepair(t *testing.T) {
 	t.Parallel()
 	for what, sicken := range map[string]func(c *cluster, sick, wiped *testNode) (heal func()){
-		"its round hangs": func(c *cluster, sick, _ *testNode) func() { // as behind a write to its own disk
-			return must(sick.fetcher.memory.enter(c.t.Context(), 1<<40))
+		"its round hangs": func(c *cluster, sick, _ *testNode) func() {
+			return c.hangRounds(sick)
 		},
 		"its link is cut": func(c *cluster, sick, wiped *testNode) func() {
 			c.cut.Store([2]string{sick.name, wiped.name}, true)
@@ -180,4 +174,27 @@ func TestRemovingHostsLeavesRoomForNewObjects(t *testing.T) {
 		n.dir.SetCapacity(1 << 40)
 	}
 	c.awaitCopies(all)
+}
+
+func TestCodedBlobsOutliveAZoneAndAHostOnceFinalized(t *testing.T) {
+	c := newCluster(t, 9, 3, codingPace)
+	c.unfinalized.Store(true)
+	for i := range c.members {
+		c.members[i].Zone = fmt.Sprint("zone-", i/3)
+	}
+	c.announce()
+	all := c.fillCold(1, 20)
+	c.awaitCoded(all, fourTwo)
+	if calls := c.calls(protocol.MethodRoom); calls > 0 {
+		t.Errorf("%d calls that the last release does not know", calls)
+	}
+	c.unfinalized.Store(false)
+	c.awaitCoded(all, threeThree)
+	c.cutPower(c.nodes[5:]...)
+	c.readAll(c.newClient(), all)
+
+	c.start(c.nodes[5])
+	c.members = slices.Clone(c.members[:6])
+	c.announceTo(c.nodes[:6]...)
+	c.awaitCoded(all, threeThree, c.nodes[6:]...)
 }

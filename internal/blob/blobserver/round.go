@@ -113,7 +113,7 @@ func (r *round) refuse(n placement.Node, unfit bool) bool {
 	return news
 }
 
-func (r *round) scheme(has ...stripe.Scheme) stripe.Scheme { return r.Scheme(has...) }
+func (r *round) scheme(has ...stripe.Scheme) stripe.Scheme { return r.Scheme(r.atV3, has...) }
 
 // ask calls a peer unless it is silent, and reports whether take accepted its reply.
 func (r *round) ask(ctx context.Context, n placement.Node, method string, req []byte, take func([]byte) error) bool {

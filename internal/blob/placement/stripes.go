@@ -30,10 +30,23 @@ type striping struct {
 // newStripings has an entry for each scheme that fits on these sites.
 func newStripings(copies topology.Rule, sites []topology.Site) map[stripe.Scheme]*striping {
 	hosts, all := topology.Hosts(sites), map[stripe.Scheme]*striping{}
+	sharesZones := slices.ContainsFunc(hosts, func(a topology.Site) bool {
+		return slices.ContainsFunc(hosts, func(b topology.Site) bool { return a.To(b) == topology.SameZone })
+	})
 	for _, s := range stripe.Schemes {
+		perZone, spare := s.Parity, len(hosts) > s.Width()
+		switch {
+		case !s.ForZones():
+		case !sharesZones || !copies.HeedsZones():
+			continue
+		case copies.SurvivesAZone():
+			perZone--
+		default: // In two zones, copies are safer. This is for what was coded while there was a third.
+			spare = false
+		}
 		// One copy takes less room than fragments do, and five survive more.
-		if rule := copies.ForFragments(s.Width(), s.Parity); copies.Copies == 3 && rule.MostOn(hosts) == s.Width() {
-			all[s] = &striping{rule: rule, spare: len(hosts) > s.Width()}
+		if rule := copies.ForFragments(s.Width(), perZone); copies.Copies == 3 && rule.MostOn(hosts) == s.Width() {
+			all[s] = &striping{rule: rule, spare: spare}
 		}
 	}
 	return all
@@ -42,11 +55,17 @@ func newStripings(copies topology.Rule, sites []topology.Site) map[stripe.Scheme
 // Fits reports whether each fragment of a scheme can have a host, with no more in a zone than can be rebuilt.
 func (m *Map) Fits(s stripe.Scheme) bool { return m.stripings()[s] != nil }
 
-// Scheme returns the strongest one that fits with a host to spare, or that just fits and is among those
-// that an object has already. So replacing a host codes nothing twice. It is zero if there is none.
-func (m *Map) Scheme(has ...stripe.Scheme) stripe.Scheme {
+// Scheme returns the strongest one that fits with a host to spare, or that just fits and is among those that an
+// object has already. So replacing a host codes nothing twice. A coded object also takes a narrowest one that just fits,
+// before it goes back to copies. It is zero if there is none. No scheme for zones is begun unless forZones is set.
+func (m *Map) Scheme(forZones bool, has ...stripe.Scheme) stripe.Scheme {
+	narrowest := stripe.Schemes[len(stripe.Schemes)-1].Width()
 	for _, s := range stripe.Schemes {
-		if m.Fits(s) && (m.stripings()[s].spare || slices.Contains(has, s)) {
+		if !m.Fits(s) {
+			continue
+		}
+		begins := m.stripings()[s].spare || len(has) > 0 && s.Width() == narrowest
+		if slices.Contains(has, s) || begins && (forZones || !s.ForZones()) {
 			return s
 		}
 	}

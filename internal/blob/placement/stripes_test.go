@@ -27,7 +27,7 @@ func TestStripesOutliveAZoneOrTheirParityInHosts(t *testing.T) {
 		"aaabbbc": "0+0", "aaabbcc": "4+2", "aaaabbbbcc": "4+2", "aaaabbbccc": "6+3", "aaaaaaaabbbcd.": "6+3",
 	} {
 		m := New(hostsIn(zones), 3)
-		s := m.Scheme()
+		s := m.Scheme(false)
 		if s.String() != want {
 			t.Errorf("%s: %v, want %s", zones, s, want)
 		}
@@ -43,15 +43,40 @@ func TestStripesOutliveAZoneOrTheirParityInHosts(t *testing.T) {
 		}
 	}
 	for _, replicas := range []int{1, 5} {
-		if s := New(hostsIn(".........."), replicas).Scheme(); s != (stripe.Scheme{}) {
+		if s := New(hostsIn(".........."), replicas).Scheme(true); s != (stripe.Scheme{}) {
 			t.Errorf("%d copies are replaced by %v", replicas, s)
 		}
 	}
 }
 
+func TestStripesOutliveAZoneAndAHost(t *testing.T) {
+	for zones, want := range map[string]string{
+		".......": "4+2", "abcdefg": "4+2", "aabbcc": "0+0", "aaaabbbb": "0+0", "aaabbbc": "0+0",
+		"aaabbcc": "3+3", "aaabbbccc": "3+3", "aabbccdd": "3+3", "aaaabbbccc": "5+4", "aaaaaaaabbbcd.": "5+4",
+	} {
+		m := New(hostsIn(zones), 3)
+		s := m.Scheme(true)
+		if s.String() != want {
+			t.Errorf("%s: %v, want %s", zones, s, want)
+		}
+		for g := Group(0); g < Groups; g += 13 {
+			inZone := map[string]int{}
+			for _, n := range m.ChooseStripe(g, s, func(n Node) bool { return g>>n&3 == 0 }) {
+				inZone[m.Members[n].Zone]++
+			}
+			if s.Data > 0 && max(inZone["a"], inZone["b"], inZone["c"])+1 > s.Parity {
+				t.Fatalf("%s: group %d is in %v", zones, g, inZone)
+			}
+		}
+	}
+	if s := New(hostsIn("aaabbb"), 3).Scheme(true, stripe.Scheme{Data: 4, Parity: 2}); s.String() != "3+3" {
+		t.Errorf("once a zone is removed, coded objects are to be %v", s)
+	}
+}
+
 func TestStoredStripesStayWhereTheyAre(t *testing.T) {
 	m, grown := New(hostsIn("abcabcabcabc"), 3), New(hostsIn("abcabcabcabca"), 3)
-	var lines []string
+	lines := map[bool][]string{}
 	for _, s := range stripe.Schemes {
 		moved := 0
 		for g := range Group(Groups) {
@@ -61,7 +86,8 @@ func TestStoredStripesStayWhereTheyAre(t *testing.T) {
 				}
 			}
 		}
-		lines = append(lines, fmt.Sprintf("%v: group 7 is on %v, and one more node moves %d of %d slots", s, m.Stripe(7, s), moved, Groups*s.Width()))
+		lines[s.ForZones()] = append(lines[s.ForZones()], fmt.Sprintf("%v: group 7 is on %v, and one more node moves %d of %d slots", s, m.Stripe(7, s), moved, Groups*s.Width()))
 	}
-	fixture.Lines(t, "stripes.txt", lines)
+	fixture.Lines(t, "stripes.txt", lines[false])
+	fixture.Lines(t, "stripes-v3.txt", lines[true])
 }

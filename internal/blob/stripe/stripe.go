@@ -16,8 +16,12 @@ import (
 // Scheme is a code: any Data of its fragments give the object. The zero Scheme stands for whole copies.
 type Scheme struct{ Data, Parity int }
 
-// Schemes are those in use, the strongest first. Each takes 1.5 times the object's size.
-var Schemes = [...]Scheme{{6, 3}, {4, 2}}
+// Schemes are those in use, the strongest first.
+var Schemes = [...]Scheme{{5, 4}, {3, 3}, {6, 3}, {4, 2}}
+
+// ForZones reports whether a scheme outlasts one of three zones and then another host, as three copies do.
+// Those are written from cluster version 3.
+func (s Scheme) ForZones() bool { return s.Parity > s.Width()/3 }
 
 // Width is the number of fragments.
 func (s Scheme) Width() int { return s.Data + s.Parity }

@@ -64,18 +64,20 @@ func TestRangesHoldTheObjectsBytes(t *testing.T) {
 // Another version of the library must go on making the same parity.
 func TestStoredFragments(t *testing.T) {
 	object := []byte("what is stored must stay readable")
-	var lines []string
-	for _, s := range Schemes {
-		fragments, _ := s.Encode(object)
-		for i, data := range fragments {
-			f := Fragment{"s/00001/name", Layout{s, uint32(len(object)), 0xfeedf00d}, i}
-			if parsed, ok := Parse(f.Name()); !ok || parsed != f {
-				t.Errorf("%s is read as %v", f.Name(), parsed)
+	for file, schemes := range map[string][]Scheme{"fragments.txt": {{6, 3}, {4, 2}}, "fragments-v3.txt": {{5, 4}, {3, 3}}} {
+		var lines []string
+		for _, s := range schemes {
+			fragments, _ := s.Encode(object)
+			for i, data := range fragments {
+				f := Fragment{"s/00001/name", Layout{s, uint32(len(object)), 0xfeedf00d}, i}
+				if parsed, ok := Parse(f.Name()); !ok || parsed != f {
+					t.Errorf("%s is read as %v", f.Name(), parsed)
+				}
+				lines = append(lines, fmt.Sprintf("%s %x", f.Name(), data))
 			}
-			lines = append(lines, fmt.Sprintf("%s %x", f.Name(), data))
 		}
+		fixture.Lines(t, file, lines)
 	}
-	fixture.Lines(t, "fragments.txt", lines)
 	for _, name := range []string{"a", "a#6300000021feedf00d9", "a#5300000021feedf00d0", "a#6300000000feedf00d0", "a#63000000x1feedf00d0"} {
 		if _, ok := Parse(name); ok {
 			t.Errorf("%s passes for a fragment", name)
