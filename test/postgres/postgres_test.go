@@ -129,6 +129,7 @@ func TestPostgres(t *testing.T) {
 	f.token = f.Tenant("acme")
 	f.send(t, "requests", events)
 	t.Run("values", f.values)
+	t.Run("formats", f.formats)
 	t.Run("parameters", f.parameters)
 	t.Run("changing fields", f.changingFields)
 	t.Run("unknown fields", f.unknownFields)

@@ -98,8 +98,8 @@ func (s *session) encode(dst []byte, c column, format int16, v value.Value) ([]b
 		return s.encodeArray(dst, c, format, v.Str())
 	case t == pgtype.JSONBOID && !inText:
 		return append(append(dst, jsonbVersion), v.Str()...), nil
-	case t == pgtype.NumericOID && inText && v.Kind() == value.KindFloat:
-		return strconv.AppendFloat(dst, v.Float(), 'f', -1, 64), nil
+	case t == pgtype.NumericOID && inText:
+		return appendNumeric(dst, v), nil
 	case v.Type() >= value.TypeTime && inText && timeLayouts[t] != "":
 		return microseconds(v).AppendFormat(dst, timeLayouts[t]), nil
 	case t == pgtype.TimeOID:
@@ -118,12 +118,22 @@ func (s *session) encode(dst []byte, c column, format int16, v value.Value) ([]b
 		return binary.BigEndian.AppendUint64(dst, uint64(v.Int())), nil
 	case v.Kind() == value.KindTime:
 		return s.codecs.Encode(t, format, microseconds(v), dst)
-	case v.Kind() != value.KindFloat:
-		return s.codecs.Encode(t, format, pgtype.Numeric{Int: v.Big(), Valid: true}, dst)
 	}
-	whole, fraction, _ := strings.Cut(strconv.FormatFloat(v.Float(), 'f', -1, 64), ".")
-	digits, _ := new(big.Int).SetString(whole+fraction, 10)
+	// A binary numeric goes by way of its text, so that the two formats can't differ.
+	whole, fraction, _ := strings.Cut(string(appendNumeric(nil, v)), ".")
+	digits, isNumber := new(big.Int).SetString(whole+fraction, 10)
+	if !isNumber {
+		return nil, errResultChanged
+	}
 	return s.codecs.Encode(t, format, pgtype.Numeric{Int: digits, Exp: int32(-len(fraction)), Valid: true}, dst)
+}
+
+// appendNumeric writes a number without an exponent.
+func appendNumeric(dst []byte, v value.Value) []byte {
+	if v.Kind() == value.KindFloat {
+		return strconv.AppendFloat(dst, v.Float(), 'f', -1, 64)
+	}
+	return value.AppendText(dst, v)
 }
 
 // microseconds cuts a time to what PostgreSQL's clients can read.
