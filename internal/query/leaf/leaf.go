@@ -156,6 +156,8 @@ func (v *visit) scan(ctx context.Context, snapshots []scan.Snapshot, resources R
 			if result.Snapshots != nil {
 				snapshots = result.Snapshots
 			}
+			// All that the reply says must be of the snapshots that were scanned.
+			v.noteHome(snapshots)
 			v.noteKnown(snapshots, resources.Plan)
 			return snapshots, nil
 		}

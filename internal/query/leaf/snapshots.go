@@ -77,19 +77,16 @@ func (v *visit) snapshots(ctx context.Context, shards []logtypes.Shard, round ui
 	}
 
 	snapshots := make([]scan.Snapshot, 0, len(shards))
-	home := v.cfg.Layout.Home(v.req.Dataset)
 	for i := range attempts {
 		switch a := &attempts[i]; {
 		case a.err == nil:
 			v.held = append(v.held, a.snapshot)
 			snapshots = append(snapshots, scan.SnapshotOf(a.shard, a.snapshot))
-			if a.shard == home {
-				v.reply.Home = homeOf(a.snapshot)
-			}
 		case ctx.Err() == nil:
 			v.fail(a.shard, a.err)
 		}
 	}
+	v.noteHome(snapshots)
 	return snapshots, context.Cause(ctx)
 }
 
@@ -150,7 +147,17 @@ func (v *visit) advancing(attempts []attempt) (advanced bool) {
 	return advanced
 }
 
-func homeOf(s *replay.Snapshot) *Home {
+// noteHome has the reply go by the home shard's snapshot, if that is among them.
+func (v *visit) noteHome(snapshots []scan.Snapshot) {
+	home := v.cfg.Layout.Home(v.req.Dataset)
+	for i := range snapshots {
+		if snapshots[i].Shard == home {
+			v.reply.Home = homeOf(&snapshots[i])
+		}
+	}
+}
+
+func homeOf(s *scan.Snapshot) *Home {
 	return &Home{
 		Position: s.Position, Exists: s.Exists, Span: s.Span,
 		Width: s.Route.To, Autoscale: s.Settings.Autoscale, Retention: s.Settings.Retention, EraseWithin: s.Settings.ErasureBound(),
