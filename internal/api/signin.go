@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/signin"
 )
@@ -65,6 +66,10 @@ func (s *server) signIn(r *http.Request) (any, error) {
 	if err := s.Alerts.Charge(tenant); err != nil {
 		return nil, err
 	}
-	id, token, err := s.admin.SignIn(r.Context(), who.Person, roles[0])
+	var account string
+	if s.View.ClusterVersion() >= version.V3 {
+		account = who.Issuer + "#" + who.Subject // An issuer has no fragment.
+	}
+	id, token, err := s.admin.SignIn(r.Context(), who.Person, account, roles[0])
 	return tokenReply{ID: id, Token: token, Tenant: tenant.Name, Rights: roles[0].Rights, Person: who.Person}, err
 }

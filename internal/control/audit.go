@@ -60,7 +60,11 @@ func describe(r record) auditNote {
 	case opAddToken:
 		detail := fmt.Sprintf("id=%s %s", r.TokenID, describeRights(r.rights()))
 		if r.Person != "" {
-			return auditNote{"sign_in", fmt.Sprintf("%s person=%q", detail, r.Person)}
+			detail += fmt.Sprintf(" person=%q", r.Person)
+			if r.Account != "" {
+				detail += fmt.Sprintf(" account=%q", r.Account)
+			}
+			return auditNote{"sign_in", detail}
 		}
 		if r.TokenName != "" {
 			detail += fmt.Sprintf(" name=%q", r.TokenName)

@@ -11,7 +11,8 @@ package control
 //     named.
 //   - `drop_tenant`: `tenant`. Removes it and its tokens, and adds its id to `dropped`, by which its data is erased.
 //   - `add_token`: `tenant`, `token_id`, `token_hash`, `scopes`, and optionally `datasets`, `token_name`,
-//     `token_lifetime` (ns), `person` and `groups`. `token_hash` is SHA-256 in hex. The token itself is stored
+//     `token_lifetime` (ns), `person`, `groups` and, from cluster version 3, `account` (issuer#subject), which tells people apart.
+//     `token_hash` is SHA-256 in hex. The token itself is stored
 //     nowhere. With `person` it is a session: void unless its `groups` still give those rights, and it removes the
 //     tenant's expired and surplus sessions.
 //   - `revoke_token`: `tenant`, `token_id`.

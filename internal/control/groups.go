@@ -124,12 +124,12 @@ next:
 	return roles
 }
 
-// SignIn makes a session for a person whom the identity provider has put in a role's groups.
-func (a *Admin) SignIn(ctx context.Context, person string, role Role) (id, token string, err error) {
+// SignIn makes a session for a person whom the identity provider has put in a role's groups. account is as in Token.
+func (a *Admin) SignIn(ctx context.Context, person, account string, role Role) (id, token string, err error) {
 	if err := checkName("person", person); err != nil {
 		return "", "", err
 	}
-	return a.addToken(ctx, record{Op: opAddToken, Tenant: role.Tenant, Person: person, Groups: role.Groups}, TokenSpec{Rights: role.Rights, Lifetime: SessionLifetime})
+	return a.addToken(ctx, record{Op: opAddToken, Tenant: role.Tenant, Person: person, Account: account, Groups: role.Groups}, TokenSpec{Rights: role.Rights, Lifetime: SessionLifetime})
 }
 
 // admitSession refuses one whose groups have changed since they were read. Otherwise it makes room for it.
@@ -141,9 +141,9 @@ func (m *Machine) admitSession(session Token) verdict {
 	ending, own, all := map[string]bool{}, 1, 1
 	for _, t := range slices.Backward(m.sessionsOf(session.Tenant)) {
 		switch {
-		case t.Expires < session.Created || all == maxSessionsPerTenant || t.Person == session.Person && own == maxSessionsPerPerson:
+		case t.Expires < session.Created || all == maxSessionsPerTenant || t.samePerson(session) && own == maxSessionsPerPerson:
 			ending[t.ID] = true
-		case t.Person == session.Person:
+		case t.samePerson(session):
 			own, all = own+1, all+1
 		default:
 			all++

@@ -59,6 +59,7 @@ type record struct {
 	Scopes        []access.Scope  `json:"scopes,omitempty"`
 	Datasets      access.Datasets `json:"datasets,omitempty"`
 	Person        string          `json:"person,omitempty"`
+	Account       string          `json:"account,omitempty"`
 	Groups        []string        `json:"groups,omitempty"`
 	Group         string          `json:"group,omitempty"`
 	Member        Member          `json:"member,omitzero"`

@@ -40,6 +40,13 @@ type Token struct {
 	// Person is set in a session: the token of someone who has signed in, with the rights of some Groups.
 	Person string   `json:"person,omitempty"`
 	Groups []string `json:"groups,omitempty"`
+	// Account is the person's issuer and subject. Sessions from before cluster version 3 have none.
+	Account string `json:"account,omitempty"`
+}
+
+// samePerson reports whether two sessions are one person's. Two people may go by one name.
+func (t Token) samePerson(other Token) bool {
+	return t.Account == other.Account && (t.Account != "" || t.Person == other.Person)
 }
 
 // TokenSpec is what an admin chooses about a token.
@@ -147,7 +154,7 @@ func (a *Admin) RevokeToken(ctx context.Context, by Grant, id string) error {
 
 func (m *Machine) addToken(at logtypes.Time, r record) verdict {
 	token := Token{
-		ID: r.TokenID, Tenant: r.Tenant, Rights: r.rights(), Created: cmp.Or(r.Call.Latest, at), Name: r.TokenName, Person: r.Person, Groups: r.Groups,
+		ID: r.TokenID, Tenant: r.Tenant, Rights: r.rights(), Created: cmp.Or(r.Call.Latest, at), Name: r.TokenName, Person: r.Person, Groups: r.Groups, Account: r.Account,
 	}
 	if r.TokenLifetime > 0 {
 		token.Expires = token.Created.Add(r.TokenLifetime)

@@ -40,7 +40,7 @@ type Provider struct {
 
 type discovery struct {
 	oauth    oauth2.Config
-	verifier *oidc.IDTokenVerifier
+	provider *oidc.Provider
 }
 
 // New takes the client's secret, which is empty for a public client, and the clock by which ID tokens expire.
@@ -68,7 +68,7 @@ func (p *Provider) discover(ctx context.Context) (*discovery, error) {
 		}
 		p.discovered.Store(&discovery{
 			oauth:    oauth2.Config{ClientID: p.config.ClientID, ClientSecret: p.secret, Endpoint: provider.Endpoint(), Scopes: scopes},
-			verifier: provider.Verifier(&oidc.Config{ClientID: p.config.ClientID, Now: p.now}),
+			provider: provider,
 		})
 		return nil, nil
 	})
@@ -94,7 +94,9 @@ type Proof struct {
 
 // Identity is whom the provider vouches for.
 type Identity struct {
-	Person  string
+	// Subject is who they are to the issuer. Person is only what to call them, and may be another's name too.
+	Issuer, Subject, Person string
+
 	Groups  []string
 	IDToken string
 }
@@ -117,15 +119,14 @@ func (p *Provider) Identify(ctx context.Context, proof Proof) (Identity, error) 
 	if err != nil {
 		return Identity{}, err
 	}
-	token, err := d.verifier.Verify(ctx, proof.IDToken)
-	var claims map[string]any
-	if err == nil {
-		err = token.Claims(&claims)
+	token, claims, err := p.verify(ctx, d.provider, proof.IDToken)
+	if err != nil {
+		return Identity{}, err
 	}
-	if err != nil || token.Subject == "" {
-		return Identity{}, apierr.New(apierr.Unauthorized, "the ID token is not accepted: %.300s", cmp.Or(err, errors.New("it has no subject")).Error())
-	}
-	return Identity{personOf(claims, token.Subject), groupsOf(claims[cmp.Or(p.config.GroupsClaim, "groups")]), proof.IDToken}, nil
+	return Identity{
+		Issuer: p.config.Issuer, Subject: token.Subject, Person: personOf(claims, token.Subject),
+		Groups: groupsOf(claims[cmp.Or(p.config.GroupsClaim, "groups")]), IDToken: proof.IDToken,
+	}, nil
 }
 
 func (p *Provider) exchange(ctx context.Context, oauth oauth2.Config, proof Proof) (idToken string, err error) {
@@ -147,10 +148,12 @@ func (p *Provider) exchange(ctx context.Context, oauth oauth2.Config, proof Proo
 // personOf takes no name that the provider says people may have chosen for themselves.
 func personOf(claims map[string]any, subject string) string {
 	email, _ := claims["email"].(string)
-	if verified := claims["email_verified"]; email == "" || verified == false || verified == "false" {
-		return subject
+	for _, claim := range []string{"email_verified", "xms_edov"} { // The second is Entra ID's.
+		if verified := claims[claim]; verified == false || verified == "false" || verified == "0" {
+			return subject
+		}
 	}
-	return email
+	return cmp.Or(email, subject)
 }
 
 // groupsOf reads a claim that is a list, or a single name. Some providers write groups as paths, whose first slash no URL of the API could hold.

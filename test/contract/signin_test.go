@@ -106,4 +106,18 @@ func TestSigningIn(t *testing.T) {
 	if session := decode[client.Token](signIn(provider.IDToken(map[string]any{"groups": "leads", "email": "ada@example.com", "email_verified": false}))); session.Person != "u1" {
 		t.Errorf("with an address that nobody has checked: %+v", session)
 	}
+	if session := decode[client.Token](signIn(provider.IDToken(map[string]any{"groups": "leads", "email": "ada@example.com", "xms_edov": false}))); session.Person != "u1" {
+		t.Errorf("with an address that Entra ID has not checked: %+v", session)
+	}
+
+	// A namesake's sessions don't count as hers.
+	as := func(subject string) string {
+		return decode[client.Token](signIn(provider.IDToken(map[string]any{"groups": "leads", "email": "ann@example.com", "sub": subject}))).Token
+	}
+	ann, namesake := as("ann"), as("guest")
+	for range 10 {
+		as("guest")
+	}
+	me.as(ann).call("GET", "/v1/me", "").ok()
+	me.as(namesake).call("GET", "/v1/me", "").refused(http.StatusUnauthorized, "unauthorized")
 }

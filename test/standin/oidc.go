@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,8 +26,10 @@ const ClientID = "shardlog"
 type IdentityProvider struct {
 	URL string
 
-	t      testing.TB
-	signer jose.Signer
+	t   testing.TB
+	key atomic.Pointer[ecdsa.PrivateKey]
+	// KeysDown has requests for its keys fail.
+	KeysDown atomic.Bool
 
 	mu      sync.Mutex
 	visitor map[string]any
@@ -35,15 +38,8 @@ type IdentityProvider struct {
 
 // NewIdentityProvider serves until the test ends.
 func NewIdentityProvider(t testing.TB) *IdentityProvider {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		t.Fatal(err)
-	}
 	p, mux := &IdentityProvider{t: t, codes: map[string]url.Values{}}, http.NewServeMux()
-	p.signer, err = jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: key}, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
+	p.ReplaceKey()
 	server := httptest.NewUnstartedServer(mux)
 	p.URL = "http://" + server.Listener.Addr().String()
 	mux.HandleFunc("GET /.well-known/openid-configuration", func(w http.ResponseWriter, _ *http.Request) {
@@ -53,7 +49,11 @@ func NewIdentityProvider(t testing.TB) *IdentityProvider {
 		})
 	})
 	mux.HandleFunc("GET /keys", func(w http.ResponseWriter, _ *http.Request) {
-		reply(w, http.StatusOK, jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: key.Public(), Algorithm: string(jose.ES256)}}})
+		if p.KeysDown.Load() {
+			w.WriteHeader(http.StatusBadGateway)
+			return
+		}
+		reply(w, http.StatusOK, jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: p.key.Load().Public(), Algorithm: string(jose.ES256)}}})
 	})
 	mux.HandleFunc("GET /authorize", p.authorize)
 	mux.HandleFunc("POST /token", p.exchange)
@@ -77,14 +77,32 @@ func (p *IdentityProvider) Flags() []string {
 func (p *IdentityProvider) Expect(email string, groups ...string) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.visitor = map[string]any{"email": email, "groups": groups}
+	p.visitor = map[string]any{"sub": "id of " + email, "email": email, "groups": groups}
+}
+
+// ReplaceKey withdraws the signing key, for a new one.
+func (p *IdentityProvider) ReplaceKey() {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	p.key.Store(key)
 }
 
 // IDToken returns a good one, but for some claims.
-func (p *IdentityProvider) IDToken(claims map[string]any) string {
-	all := map[string]any{"iss": p.URL, "aud": ClientID, "sub": "u1", "exp": time.Now().Add(time.Hour).Unix()}
+func (p *IdentityProvider) IDToken(claims map[string]any) string { return p.Token("JWT", claims) }
+
+// Token is IDToken with another type in its header. A claim that is nil is left out.
+func (p *IdentityProvider) Token(kind jose.ContentType, claims map[string]any) string {
+	signer, err := jose.NewSigner(jose.SigningKey{Algorithm: jose.ES256, Key: p.key.Load()}, new(jose.SignerOptions).WithType(kind))
+	if err != nil {
+		p.t.Error(err)
+		return ""
+	}
+	all := map[string]any{"iss": p.URL, "aud": ClientID, "sub": "u1", "iat": time.Now().Unix(), "exp": time.Now().Add(time.Hour).Unix()}
 	maps.Copy(all, claims)
-	token, err := jwt.Signed(p.signer).Claims(all).Serialize()
+	maps.DeleteFunc(all, func(_ string, claim any) bool { return claim == nil })
+	token, err := jwt.Signed(signer).Claims(all).Serialize()
 	if err != nil {
 		p.t.Error(err)
 	}
