@@ -34,6 +34,8 @@ type RecoveryPlan struct {
 	Loss string `json:"loss,omitempty"`
 	// Keyless is set by Reconcile, once every log serves.
 	Keyless []KeylessDataset `json:"keyless,omitempty"`
+	// LostReplacements is set with Keyless.
+	LostReplacements []LostReplacement `json:"lost_replacements,omitempty"`
 	// Held and the rest are set by Review, once every log serves.
 	Held []HeldRetention `json:"held,omitempty"`
 	// Epoch is set while requests that could be harmful replays must name it.
@@ -66,6 +68,12 @@ type KeylessDataset struct {
 	Tenant  string    `json:"tenant"`
 	Dataset string    `json:"dataset"`
 	Until   time.Time `json:"until"`
+}
+
+// LostReplacement names a dataset that has given up events for a replacement which an accepted loss then took.
+type LostReplacement struct {
+	Tenant  string `json:"tenant"`
+	Dataset string `json:"dataset"`
 }
 
 // LogDisk is what a log node holds.

@@ -763,6 +763,10 @@ components:
           type: array
           description: With reconcile, once every log serves. Datasets that have got batches back without their keys
           items: {type: object, required: [tenant, dataset, until], properties: {tenant: {type: string}, dataset: {type: string}, until: {$ref: "#/components/schemas/Time"}}}
+        lost_replacements:
+          type: array
+          description: Likewise. Datasets that have given up events for a replacement which is lost
+          items: {type: object, required: [tenant, dataset], properties: {tenant: {type: string}, dataset: {type: string}}}
     RuleName: {type: string, pattern: "^[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}$"}
     Labels: {type: object, additionalProperties: {type: string}}
     Values: {type: object, additionalProperties: {type: number}}

@@ -150,7 +150,7 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 	}
 	reply := struct {
 		*recovery.Plan
-		Keyless []keylessDataset `json:"keyless,omitempty"`
+		salvageReport
 		review
 	}{Plan: plan}
 	if request.Review != nil && len(plan.Waiting) == 0 {
@@ -165,7 +165,7 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 	}
 	if request.Reconcile && len(plan.Waiting) == 0 && slices.ContainsFunc(surveys, wentBack) {
 		var err error
-		reply.Keyless, err = s.keylessDatasets(r.Context())
+		reply.salvageReport, err = s.reportSalvage(r.Context())
 		if err != nil {
 			return nil, apierr.New(apierr.Unavailable, "cannot ask the shards what was salvaged, so try again: %v", err)
 		}
@@ -177,29 +177,49 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 type Reconciler interface {
 	Reconcile(context.Context) error
 	Aftermath(context.Context) (rollback.Aftermath, error)
+	LostReplacements(context.Context) (map[shard.DatasetID]bool, error)
 	EndReplays(context.Context, shard.Epoch) error
 	DiscardGivenUp(context.Context, logtypes.Shard, []shard.CollectionHold) error
 }
 
-// keylessDataset was taken from a checkpoint, and has got back batches without their keys.
-type keylessDataset struct {
-	Tenant  string    `json:"tenant"`
-	Dataset string    `json:"dataset"`
-	Until   time.Time `json:"until"`
+// salvageReport names the datasets that an accepted loss has left in need of their owners' care.
+type salvageReport struct {
+	Keyless          []keylessDataset `json:"keyless,omitempty"`
+	LostReplacements []tenantsDataset `json:"lost_replacements,omitempty"`
 }
 
-func (s *server) keylessDatasets(ctx context.Context) (list []keylessDataset, err error) {
+type tenantsDataset struct {
+	Tenant  string `json:"tenant"`
+	Dataset string `json:"dataset"`
+}
+
+// keylessDataset was taken from a checkpoint, and has got back batches without their keys.
+type keylessDataset struct {
+	tenantsDataset
+	Until time.Time `json:"until"`
+}
+
+func (s *server) reportSalvage(ctx context.Context) (report salvageReport, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	after, err := s.Reconciler.Aftermath(ctx)
+	if err != nil {
+		return report, err
+	}
+	unreplaced, err := s.Reconciler.LostReplacements(ctx)
 	for _, tenant := range s.View.Tenants() {
 		for id, at := range after.Keyless {
 			if id.Tenant == tenant.ID {
-				list = append(list, keylessDataset{tenant.Name, id.Name, at.Std()})
+				report.Keyless = append(report.Keyless, keylessDataset{tenantsDataset{tenant.Name, id.Name}, at.Std()})
+			}
+		}
+		for id := range unreplaced {
+			if id.Tenant == tenant.ID {
+				report.LostReplacements = append(report.LostReplacements, tenantsDataset{tenant.Name, id.Name})
 			}
 		}
 	}
-	return list, err
+	return report, err
 }
 
 // reconcile goes on if its caller leaves, since the shards that it has suspended refuse batches until it ends.
@@ -211,6 +231,9 @@ func (s *server) reconcile(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), reconcileTimeout)
 	defer cancel()
 	err := s.fenceAgain(ctx)
+	if err == nil {
+		err = s.admin.VoidDeletes(ctx) // first, so that a block which the round finds readable stays so
+	}
 	if err == nil {
 		err = s.Reconciler.Reconcile(ctx)
 	}

@@ -66,6 +66,9 @@ func (c *Recover) Run(ctx context.Context) error {
 			"  Until a key window and 5 minutes after that time, it refuses unknown keys, and shippers must wait. "+
 			"Send other batches without a key, or under a UUIDv7 made over 5 minutes after it.\n", d.Dataset, d.Tenant, d.Until.Format(time.RFC3339Nano))
 	}
+	for _, d := range plan.LostReplacements {
+		fmt.Printf("Dataset %s of tenant %s has lost a replacement that had already removed earlier events. IT HAS NEITHER VERSION WHOLE until you replace its events again.\n", d.Dataset, d.Tenant)
+	}
 	if plan.ShortOfReplicas > 0 {
 		fmt.Printf("%d logs have fewer replicas than they should. They regain them by themselves on log nodes that start on empty folders.\n", plan.ShortOfReplicas)
 	}

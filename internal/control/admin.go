@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -104,6 +105,18 @@ func (a *Admin) Retire(ctx context.Context, name string, status Status) error {
 // the list. It is void under any other: the node's drain may have been cancelled since.
 func (a *Admin) RemoveAsOf(ctx context.Context, name string, version logtypes.Position) error {
 	return a.setMember(ctx, name, &version, a.retiring(name, Removed))
+}
+
+// VoidDeletes has the blob nodes forget the deletions so far, which records that are now given up may have ordered.
+// It does nothing until the cluster version has the record.
+func (a *Admin) VoidDeletes(ctx context.Context) error {
+	if a.view.ClusterVersion() < version.V3 {
+		return nil
+	}
+	if err := a.submit(ctx, record{Op: opVoidDeletes}); err != nil {
+		return err
+	}
+	return a.view.Sync(ctx)
 }
 
 // Renumber gives the members, as they are, a version above one that the control log has given out and then forgotten.

@@ -78,7 +78,7 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	if err := version.CheckRunnable("the backup", m.ClusterVersion); err != nil {
 		return nil, err
 	}
-	m.Members, m.Zones, m.MembersVersion = map[string]Member{}, nil, 0
+	m.Members, m.Zones, m.MembersVersion, m.DeletesFrom = map[string]Member{}, nil, 0, 0
 	m.Loads, m.Overrides, m.Busy, m.MovesVersion = nil, nil, nil, 0
 	m.Backups, m.BackupRuns = nil, nil
 	m.CallsForgotten = 0 // the new log's stamps start afresh

@@ -25,6 +25,8 @@ package control
 //     own. If that changes any, it is a change of members like `set_member`.
 //   - `renumber_members`: `above`. Makes the members' version at least `above` + 1. It follows a removal that finds a
 //     shard requiring a version which the control log has forgotten.
+//   - `void_deletes`, from cluster version 3. Raises the members' version as `set_member` does, and sets the state's
+//     `deletes_from` to it. It comes before each round of reconciliation.
 //   - `set_loads`: `loads`. Sets the named shards' loads, in events a second. 0 removes one.
 //   - `set_busy`: `host`, `percent`. Notes the share of its processors that the host has used, and forgets all such
 //     notes older than 3 minutes.

@@ -34,6 +34,7 @@ const (
 	opSetBusy      op = "set_busy"
 	opMoveShards   op = "move_shards"
 	opNoteBackup   op = "note_backup"
+	opVoidDeletes  op = "void_deletes"
 	opRenumber     op = "renumber_members"
 	opFirstTime    op = "first_time"
 	opWitness      op = "witness"
@@ -122,7 +123,7 @@ func decodeRecord(data []byte) (record, error) {
 		return r, errors.New("control record has no request id")
 	}
 	switch r.Op {
-	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opPutGroup, opDropGroup, opSetMember, opSetZones, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber,
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opPutGroup, opDropGroup, opSetMember, opSetZones, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber, opVoidDeletes,
 		opFirstTime, opWitness, opConfirmTime, opHeartbeat, opRaiseVersion:
 		return r, nil
 	}

@@ -62,8 +62,10 @@ type state struct {
 	Zones cluster.Zones `json:"zones,omitempty"`
 	// MembersVersion is the position of the last change to either, or higher after Admin.Renumber. It only rises.
 	MembersVersion logtypes.Position `json:"members_version"`
-	Tenants        map[string]Tenant `json:"tenants"`
-	LastTenant     shard.TenantID    `json:"last_tenant"`
+	// DeletesFrom is as in MemberList.
+	DeletesFrom logtypes.Position `json:"deletes_from,omitempty"`
+	Tenants     map[string]Tenant `json:"tenants"`
+	LastTenant  shard.TenantID    `json:"last_tenant"`
 	// Dropped holds the tenants whose data is to be erased.
 	Dropped map[shard.TenantID]bool `json:"dropped"`
 	// Tokens are found by their hash.

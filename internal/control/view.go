@@ -459,6 +459,8 @@ type MemberList struct {
 	// Version is the position of the last change to any member, or zero if there
 	// has been none, or higher after Admin.Renumber. Of two lists, the one with the higher version is the later.
 	Version logtypes.Position
+	// DeletesFrom is the Version that the last Admin.VoidDeletes made. No deletion of a blob under an earlier one counts any more.
+	DeletesFrom logtypes.Position
 	// Read is false until the view has loaded the control state. Members are then
 	// only the founders, who may all have been removed long ago. A storage node
 	// never starts from a borrowed state, so there Read means that the list was current at
@@ -509,5 +511,5 @@ func (v *View) MemberList() MemberList {
 	for i, m := range members {
 		members[i].Zone = cmp.Or(v.machine.Zones[m.Host], m.Zone)
 	}
-	return MemberList{Members: members, Version: v.machine.MembersVersion, Read: v.loaded}
+	return MemberList{Members: members, Version: v.machine.MembersVersion, DeletesFrom: v.machine.DeletesFrom, Read: v.loaded}
 }

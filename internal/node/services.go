@@ -326,6 +326,7 @@ func (n *node) beBlob() error {
 	})
 	n.problems = append(n.problems, server.Problem)
 	n.watchDisk()
+	n.watchers.Lists = append(n.watchers.Lists, func(list control.MemberList) { server.VoidDeletes(list.DeletesFrom) })
 	blobMembers.watchVersions(n, server.SetMembers)
 	n.api.Detail = func() any { return server.FreshStatus() }
 	return nil

@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
@@ -45,6 +46,26 @@ func (c *Cluster) Aftermath(ctx context.Context) (Aftermath, error) {
 		}
 	}
 	return a, err
+}
+
+// LostReplacements returns the datasets that have given up events for a replacement which their home has lost, and could not salvage.
+func (c *Cluster) LostReplacements(ctx context.Context) (map[shard.DatasetID]bool, error) {
+	var mu sync.Mutex
+	lost := map[shard.DatasetID]bool{}
+	return lost, each(c.allShards(), salvagesAtOnce, func(_ int, s logtypes.Shard) error {
+		catalog, err := c.catalog(ctx, s)
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, id := range catalog.Datasets() {
+			if d := catalog.Dataset(id); d.LacksReplacement() {
+				lost[id] = true
+			}
+		}
+		return nil
+	})
 }
 
 // EndReplays ends an epoch's replay period in every shard.

@@ -38,13 +38,14 @@ func (c *Cluster) Reconcile(ctx context.Context) error {
 	if _, err := r.now(ctx); err != nil { // the round could not end without it
 		return err
 	}
-	if _, err := r.suspend(ctx); err != nil {
+	datasets, err := r.suspend(ctx)
+	if err != nil {
 		return err
 	}
-	if err := r.salvage(ctx); err != nil {
+	if err := r.salvage(ctx, datasets); err != nil {
 		return err
 	}
-	datasets, err := r.suspend(ctx) // a salvaged dataset may have spread further
+	datasets, err = r.suspend(ctx) // a salvaged dataset may have spread further
 	if err != nil {
 		return err
 	}

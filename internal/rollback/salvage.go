@@ -1,48 +1,133 @@
 package rollback
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/rollback/plan"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 const (
 	// salvagesAtOnce is low because each holds two catalogs in memory.
 	salvagesAtOnce = 8
-	listPage       = 2000
 	// salvagePartBytes keeps a Salvage record well below the log's limit.
 	salvagePartBytes = 1 << 20
 )
 
-// salvage brings forward the datasets whose blocks were collected by records that are lost: see shard/rollback_salvage.go.
-func (r *round) salvage(ctx context.Context) error {
-	return each(r.shards, salvagesAtOnce, func(_ int, q shard.AskRoutes) error {
-		if !q.Unreconciled {
-			return nil
-		}
-		return r.salvageShard(ctx, q.LastLoss())
-	})
+// ErrBlobNodesSilent keeps a round from giving up what may only be out of reach. Once a shard has gone on, it can't be salvaged.
+var ErrBlobNodesSilent = errors.New("silent blob nodes may have events that can't be read without them: bring those nodes back on their own disks. " +
+	"Only if the disks are gone for good, start the nodes on empty folders, or remove them with --force")
+
+// prospect is what a shard that has lost records could get back. It has no catalog, since all shards' are held at once.
+type prospect struct {
+	loss       shard.Loss
+	checkpoint shard.BlobID
+	offers     map[shard.DatasetID]plan.Offer
+	// unreadable lists the datasets that now name a block which can't be read.
+	unreadable []shard.DatasetID
+	// uncertain is set if a later checkpoint may be out of reach.
+	uncertain bool
+	// taken lists the datasets that are to be salvaged.
+	taken []shard.DatasetID
 }
 
-func (r *round) salvageShard(ctx context.Context, loss shard.Loss) error {
-	survivor, err := r.takeStock(ctx, loss.Shard)
-	if err != nil || len(survivor.gone) == 0 {
+// salvage brings forward the datasets that need what the lost records did: see shard/rollback_salvage.go.
+func (r *round) salvage(ctx context.Context, datasets []*plan.Dataset) error {
+	prospects := make([]prospect, len(r.shards))
+	err := each(r.shards, salvagesAtOnce, func(s int, q shard.AskRoutes) (err error) {
+		if q.Unreconciled {
+			prospects[s], err = r.prospect(ctx, &q.Reconciliation)
+		}
+		return err
+	})
+	if err == nil {
+		err = r.choose(datasets, prospects)
+	}
+	if err != nil {
 		return err
 	}
-	later, trailer, err := r.lastCheckpoint(ctx, loss, survivor)
-	if err != nil || later == nil {
-		return err
+	return each(prospects, salvagesAtOnce, func(_ int, p prospect) error { return r.take(ctx, p) })
+}
+
+func (c *Cluster) prospect(ctx context.Context, state *shard.Reconciliation) (p prospect, _ error) {
+	p.loss, p.offers = state.LastLoss(), map[shard.DatasetID]plan.Offer{}
+	survivor, err := c.catalog(ctx, p.loss.Shard)
+	if err != nil {
+		return p, err
 	}
-	rest, digest := survivor.catalog.Salvage(later, survivor.gone)
-	if len(rest) > 0 {
-		rest = append(rest, trailer...)
+	later, err := c.lastCheckpoint(ctx, p.loss, survivor)
+	if err != nil {
+		return p, err
 	}
+	p.checkpoint, p.uncertain = later.blob, later.uncertain
+	unreadable, err := c.unreadable(ctx, p.loss.Shard, liveBlobs(survivor, later.Catalog))
+	if err != nil {
+		return p, err
+	}
+	isUnreadable := func(b *shard.Block) bool { return unreadable[b.Blob] }
+	for _, id := range survivor.Datasets() {
+		if slices.ContainsFunc(survivor.Dataset(id).Blocks, isUnreadable) {
+			p.unreadable = append(p.unreadable, id)
+		}
+	}
+	if later.Catalog == nil {
+		return p, nil
+	}
+	live, uncollectable := liveBlobs(later.Catalog), later.Uncollectable()
+	for _, id := range slices.Concat(survivor.Datasets(), later.Datasets()) {
+		if state.SalvagedAt(id) >= later.Position {
+			continue // by a round that was cut short
+		}
+		d := later.Dataset(id)
+		offer := plan.Offer{Whole: !slices.ContainsFunc(d.Blocks, isUnreadable), Generation: d.Settings.Generation}
+		for _, b := range survivor.Dataset(id).Blocks {
+			if !live[b.Blob] {
+				offer.Broken, offer.Doomed = offer.Broken || isUnreadable(b), offer.Doomed || !uncollectable[b.Blob]
+			}
+		}
+		p.offers[id] = offer
+	}
+	return p, nil
+}
+
+// choose fills in what each shard takes. It fails if that would leave a dataset short of something that may yet be had.
+func (c *Cluster) choose(datasets []*plan.Dataset, prospects []prospect) error {
+	for _, d := range datasets {
+		shards, offers := c.Layout.ReadSet(d.ID, d.Extent), map[logtypes.Shard]plan.Offer{}
+		for _, s := range shards {
+			offers[s] = prospects[s].offers[d.ID]
+		}
+		takes := d.Salvages(offers)
+		for i, s := range shards {
+			p := &prospects[s]
+			short := slices.Contains(p.unreadable, d.ID)
+			if takes[s] {
+				p.taken, short = append(p.taken, d.ID), !offers[s].Whole
+			}
+			if p.uncertain && (short || i == 0 && d.AwaitsReplacement(offers, takes)) {
+				return fmt.Errorf("dataset %v in shard %d: %w", d.ID, s, ErrBlobNodesSilent)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *round) take(ctx context.Context, p prospect) error {
+	if len(p.taken) == 0 {
+		return nil
+	}
+	later, trailer, err := r.readCheckpoint(ctx, p.loss, p.checkpoint)
+	if later == nil {
+		return fmt.Errorf("reading a checkpoint of shard %d again: %w", p.loss.Shard, cmp.Or(err, blob.ErrNotFound))
+	}
+	rest, digest := later.Salvage(p.taken)
+	rest = append(rest, trailer...)
 	for offset := 0; len(rest) > 0; {
 		size := min(len(rest), salvagePartBytes)
 		record := shard.Salvage{Round: r.number, Offset: uint64(offset), Part: rest[:size]}
@@ -50,84 +135,9 @@ func (r *round) salvageShard(ctx context.Context, loss shard.Loss) error {
 		if len(rest) == 0 {
 			record.Digest = digest
 		}
-		if err := r.append(ctx, loss.Shard, &record); err != nil {
+		if err := r.append(ctx, p.loss.Shard, &record); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// stock compares a shard's catalog with the blob store.
-type stock struct {
-	catalog *shard.Catalog
-	// gone has the live blocks that the store does not list, and others the rest of what it does, oldest first.
-	gone   map[shard.BlobID]bool
-	others []shard.BlobID
-}
-
-func (c *Cluster) takeStock(ctx context.Context, s logtypes.Shard) (stock, error) {
-	var q shard.AskSurvivor
-	if _, err := shard.Ask(ctx, c.Log, s, &q); err != nil {
-		return stock{}, err
-	}
-	catalog, err := shard.LoadCatalog(c.Layout, s, q.Encoded, q.Digest)
-	if err != nil {
-		return stock{}, err
-	}
-	st := stock{catalog: catalog, gone: map[shard.BlobID]bool{}}
-	for _, id := range catalog.Datasets() {
-		for _, b := range catalog.Dataset(id).Blocks {
-			st.gone[b.Blob] = true
-		}
-	}
-	for after, more := "", len(st.gone) > 0; more; {
-		page, err := c.Blobs.List(ctx, shard.BlobPrefixOf(s), after, listPage)
-		if err != nil {
-			return stock{}, fmt.Errorf("listing the blobs of shard %d: %w", s, err)
-		}
-		for _, name := range page.Names {
-			if _, b, ok := shard.ParseBlobName(name); ok && st.gone[b] {
-				delete(st.gone, b)
-			} else if ok {
-				st.others = append(st.others, b)
-			}
-			after = name
-		}
-		more = page.More && len(page.Names) > 0
-	}
-	return st, nil
-}
-
-// LacksBlocks reports whether the blob store does not list some block that a shard needs.
-// It may also say so of a block that is collected during the call.
-func (c *Cluster) LacksBlocks(ctx context.Context, s logtypes.Shard) (bool, error) {
-	st, err := c.takeStock(ctx, s)
-	return len(st.gone) > 0, err
-}
-
-// lastCheckpoint returns the latest that the lost records wrote, or nil, and its trailer. Its name does not tell it from a block.
-func (c *Cluster) lastCheckpoint(ctx context.Context, loss shard.Loss, st stock) (last *shard.Catalog, trailer []byte, err error) {
-	oldest := st.catalog.OpenEra
-	for _, b := range slices.Backward(st.others) {
-		if b.Era < oldest {
-			break
-		}
-		data, err := c.Blobs.Get(ctx, b.Name(loss.Shard), 0, 1)
-		if err == nil && shard.MayBeCheckpoint(data[0]) {
-			data, err = c.Blobs.Get(ctx, b.Name(loss.Shard), 0, blob.ToEnd)
-		}
-		if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrInvalid) {
-			continue
-		}
-		if err != nil {
-			return nil, nil, fmt.Errorf("looking for a checkpoint of shard %d: %w", loss.Shard, err)
-		}
-		if found := loss.LostCheckpoint(c.Layout, data); found != nil && (last == nil || found.Position > last.Position) {
-			last, oldest = found, b.Era
-			_, trailer = shard.SplitCheckpoint(data)
-			// Its stamp may have trailed the agreed time, which its name and its batches' keys went by.
-			last.Time = max(last.Time, logtypes.Time(b.Era)*logtypes.Time(time.Second))
-		}
-	}
-	return last, trailer, nil
 }

@@ -17,7 +17,7 @@ import (
 // copy, some of the batches that it adds can't be told from new ones when they are sent again.
 // Until their keys would have been forgotten anyway, all of the dataset's shards then refuse every
 // unknown key that may be one of them. That is why only the datasets that could not otherwise be
-// read are salvaged.
+// read whole are salvaged: see plan.Dataset.Salvages.
 
 // Salvaged says that a dataset was taken from the checkpoint at a position that the log has lost.
 type Salvaged struct {
@@ -65,21 +65,28 @@ func (l Loss) LostCheckpoint(layout Layout, blob []byte) *Catalog {
 	return c
 }
 
-// Salvage encodes what a later checkpoint has of the datasets in which c names a block that
-// has gone, and that the checkpoint does without. It returns nil if there is no such dataset.
-func (c *Catalog) Salvage(later *Catalog, gone map[BlobID]bool) ([]byte, Digest) {
+// Salvage encodes what a checkpoint has of some datasets.
+func (c *Catalog) Salvage(ids []DatasetID) ([]byte, Digest) {
 	excerpt := NewCatalog(c.layout, c.shard)
-	excerpt.Position, excerpt.Time, excerpt.datasets = later.Position, later.Time, map[DatasetID]*Dataset{}
-	for id, d := range c.datasets {
-		live := later.lookup(id).blobs()
-		if slices.ContainsFunc(d.Blocks, func(b *Block) bool { return gone[b.Blob] && !live[b.Blob] }) {
-			excerpt.datasets[id] = later.lookup(id)
-		}
-	}
-	if len(excerpt.datasets) == 0 {
-		return nil, Digest{}
+	excerpt.Position, excerpt.Time, excerpt.datasets = c.Position, c.Time, map[DatasetID]*Dataset{}
+	for _, id := range ids {
+		excerpt.datasets[id] = c.lookup(id)
 	}
 	return excerpt.Encode()
+}
+
+// Uncollectable returns the garbage that nobody may delete as long as c is the newest checkpoint: see Upkeep.Covered.
+func (c *Catalog) Uncollectable() map[BlobID]bool {
+	covered, blobs := c.Floor, map[BlobID]bool{}
+	for _, earlier := range c.Checkpoints {
+		covered = max(covered, earlier.At)
+	}
+	for _, g := range c.Garbage {
+		if g.Removed > covered {
+			blobs[g.Blob] = true
+		}
+	}
+	return blobs
 }
 
 func (d *Dataset) blobs() map[BlobID]bool {
@@ -238,4 +245,9 @@ func codeSalvaged(c *codec.Codec, s *Salvaged) {
 	s.Dataset.code(c)
 	codec.Number(c, &s.At)
 	codec.Signed(c, &s.KeylessUntil)
+}
+
+// LacksReplacement reports whether this part gave up its events for a replacement that a rollback then took from the home.
+func (d *Dataset) LacksReplacement() bool {
+	return d.emptiedBy > max(d.Settings.Generation, d.Settings.LastDrop)
 }

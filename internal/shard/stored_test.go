@@ -343,7 +343,7 @@ func TestStoredHistoryOfASalvage(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	encoded, digest := survivor.catalog.Salvage(lost.catalog, map[BlobID]bool{first.Blob: true})
+	encoded, digest := lost.catalog.Salvage(survivor.catalog.Datasets())
 	survivor.NoteLoss(loss.Kept, loss.Resumed)
 	h.last = loss.Resumed
 

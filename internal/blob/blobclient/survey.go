@@ -64,7 +64,7 @@ func (c *Client) survey(ctx context.Context, v *view, names []string, reader fun
 					stocks[i].Add(v.Members[n].Host, p.Name)
 				}
 			}
-			if h.Deleted {
+			if h.Deleted && reply.Version >= v.version { // a later list may have voided it
 				conditions[i] = blob.Deleted
 			} else if conditions[i] == blob.Unreachable && stocks[i].Readable() {
 				conditions[i] = blob.Readable

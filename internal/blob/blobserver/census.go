@@ -63,7 +63,7 @@ func (r *round) survey(ctx context.Context, objects []string) []*census {
 			r.refuse(n, reply.Version == r.version)
 		}
 		for i, h := range reply.Holdings {
-			all[i].deleted = all[i].deleted || h.Deleted
+			all[i].deleted = all[i].deleted || h.Deleted && reply.Version >= r.version // see deletes.go
 			for _, p := range h.Parts {
 				p.Kept = p.Kept && reply.Version == r.version
 				all[i].parts = append(all[i].parts, heldPart{p, n})

@@ -228,7 +228,7 @@ func (r *round) conclude(all []*census) {
 		}
 	}
 	if len(deleted) > 0 {
-		s.volume.Delete(deleted)
+		s.delete(deleted, r.version)
 	}
 	s.dropMoved(r.assignment, moved)
 	s.peers.withAssignment(func(current *assignment) {

@@ -214,7 +214,7 @@ func (s *Server) handleDelete(_ context.Context, req []byte) (rpc.Reply, error) 
 	if err != nil {
 		return rpc.Reply{}, err
 	}
-	s.volume.Delete(m.Names)
+	s.delete(m.Names, m.Version)
 	if m.Version < s.standing.version() {
 		return rpc.Reply{}, protocol.ErrOldList
 	}
@@ -285,6 +285,7 @@ func (s *Server) handleOffer(ctx context.Context, req []byte) (rpc.Reply, error)
 	if err != nil {
 		return rpc.Reply{}, err
 	}
+	behind := s.standing.version() < m.Version
 	verdicts, err := s.obtainAll(ctx, m.From, m.Entries) // any other failure shows as Lacking
 	refusing := errors.Is(err, errCannotStore)
 	reply := make([]byte, len(verdicts))
@@ -298,6 +299,8 @@ func (s *Server) handleOffer(ctx context.Context, req []byte) (rpc.Reply, error)
 			switch {
 			case verdicts[i] == protocol.Held && current && ok && own.Sum == e.Sum && !own.Damaged && r.mine.Has(placement.GroupOf(e.Name)):
 				verdicts[i] = protocol.Kept
+			case verdicts[i] == protocol.Deleted && behind: // see deletes.go
+				verdicts[i] = protocol.Lacking
 			case verdicts[i] == protocol.Lacking && refusing && !e.Damaged:
 				verdicts[i] = protocol.Refused
 			}

@@ -227,7 +227,7 @@ func (s *Server) offer(ctx context.Context, r *assignment, to placement.Node, en
 			}
 		}
 		if len(deleted) > 0 {
-			s.volume.Delete(deleted)
+			s.delete(deleted, req.Version)
 		}
 	}
 	return verdicts

@@ -123,6 +123,7 @@ type Server struct {
 	coder   coder
 
 	standing *standing
+	deletes  deleteFence
 	// handOffNow cuts the pause before the next hand-off short. handedOffFrom is when the last whole one began.
 	handOffNow    chan struct{}
 	handedOffFrom atomic.Pointer[time.Time]

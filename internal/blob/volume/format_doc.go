@@ -15,6 +15,8 @@ package volume
 //     or lost: The scrub begins elsewhere.
 //   - `DELETES`: While a peer is away, the XXH3-128 of each deleted name, low half first; never fsynced. If it is
 //     damaged or lost: A node that missed those deletes brings the objects back, and they are deleted again.
+//     After an accepted loss it also has the hash of "\x00after N", where N is the control state's `deletes_from`.
+//     Without that, it and the `DELETES.N` are void, and are removed.
 //   - `DELETES.N`: Earlier hashes of that kind, which memory has no room for, sorted by their bytes; written as
 //     `DELETES.new`, fsynced and renamed. If it is damaged or lost: Likewise. Earlier builds ignore these files.
 //   - `ID.tmp`: An `ID.obj` that is not yet fsynced. If it is damaged or lost: Removed at start.

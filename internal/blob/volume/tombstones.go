@@ -2,6 +2,7 @@ package volume
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"slices"
@@ -36,6 +37,8 @@ type tombstones struct {
 	evicted []map[xxh3.Uint128]struct{}
 	// roundsUnheld counts the turns of age since they were last held.
 	roundsUnheld int
+	// mark, if any, is saved with them, and says which VoidDeletes they all came after.
+	mark []xxh3.Uint128
 }
 
 func (t *tombstones) add(name string) { t.addKey(xxh3.HashString128(name)) }
@@ -82,7 +85,7 @@ func (t *tombstones) age(now time.Time) {
 func (t *tombstones) lapsed() bool { return !t.held && t.roundsUnheld >= 2 }
 
 func (t *tombstones) all() []xxh3.Uint128 {
-	var keys []xxh3.Uint128
+	keys := slices.Clone(t.mark)
 	for _, age := range append(slices.Clip(t.evicted), t.older, t.newer) {
 		keys = slices.AppendSeq(keys, maps.Keys(age))
 	}
@@ -100,6 +103,30 @@ func (v *Volume) HoldDeletes(hold bool) {
 	case !hold:
 		t.held, t.unsaved = false, nil
 	}
+}
+
+// VoidDeletes forgets all deletes for good, unless they came after an earlier call with the same number.
+func (v *Volume) VoidDeletes(number uint64) (err error) {
+	v.upkeepMu.Lock()
+	defer v.upkeepMu.Unlock()
+	mark := fmt.Sprint("\x00after ", number) // no object has that name
+	if !v.Deleted(mark) {
+		v.mu.Lock()
+		v.deleted = tombstones{turnedAt: v.cfg.Now(), held: v.deleted.held}
+		v.mu.Unlock()
+		v.savedTombstones = 0
+		err = v.cfg.Dir.Remove(tombstonesName)
+		if errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+		err = errors.Join(err, v.removeRuns(slices.Collect(maps.Keys(v.spilled.runs))), v.cfg.Dir.Sync())
+	}
+	if err == nil {
+		v.mu.Lock()
+		v.deleted.mark = []xxh3.Uint128{xxh3.HashString128(mark)}
+		v.mu.Unlock()
+	}
+	return err
 }
 
 func (v *Volume) loadTombstones(names []string) {

@@ -1,0 +1,131 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rollback"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// storeCheckpoints does as a retention worker until all of a shard's garbage may be collected, and returns that.
+func storeCheckpoints(ctx context.Context, c *Client, s logtypes.Shard) (garbage []string) {
+	for range 2 {
+		at := must(c.Append(ctx, s, &shard.Mark{})).Position
+		image, digest := c.catalog(ctx, s).Encode()
+		keys, name := shard.AskRecentKeys{Through: at}, must(c.NewBlob(ctx, s, 0))
+		must(shard.Ask(ctx, c.Log, s, &keys))
+		must(0, c.Blobs.Put(ctx, name.Name(s), append(image, keys.Trailer...)))
+		must(c.Append(ctx, s, &shard.Checkpoint{At: at, Digest: digest, Blob: name}))
+	}
+	for _, g := range c.catalog(ctx, s).Garbage {
+		garbage = append(garbage, g.Blob.Name(s))
+	}
+	return garbage
+}
+
+func visibleRows(ctx context.Context, c *Client) (rows uint64) {
+	for _, s := range c.Layout.ReadSet(id, must(c.Metadata(ctx, id)).Span) {
+		d := c.catalog(ctx, s).Dataset(id)
+		rows += d.Rows()
+	}
+	return rows
+}
+
+func sevenRows() Block {
+	return Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 7}, Batches: make([]shard.Batch, 1)}
+}
+
+// The old version lies outside the home, which therefore lacks no block when it loses the replacement.
+func TestALossLeavesOneVersionOfATableOrNamesIt(t *testing.T) {
+	for _, tc := range []struct {
+		otherLoses, collected, homeHasCheckpoint bool
+		rows                                     uint64
+	}{{true, true, true, 7}, {false, true, true, 7}, {true, false, false, 1}, {true, true, false, 0}, {false, true, false, 0}} {
+		ctx, width := t.Context(), shard.Width(2)
+		c, logs := newClient(2)
+		home, other := c.Layout.Home(id), c.Layout.Partition(id, 1)
+		must(c.Configure(ctx, id, Change{Partitions: &width}))
+		key := "k"
+		for must(c.Route(ctx, id, shard.KeyOf(key))) != other {
+			key += "k"
+		}
+		send(ctx, c, key)
+		inHome, inOther := must(logs.Committed(ctx, home)), must(logs.Committed(ctx, other))
+
+		must(c.Replace(ctx, id, sevenRows(), ""))
+		if garbage := storeCheckpoints(ctx, c, other); tc.collected {
+			must(0, c.Blobs.Delete(ctx, garbage))
+		}
+		if tc.homeHasCheckpoint {
+			storeCheckpoints(ctx, c, home)
+		}
+		if tc.otherLoses {
+			must(0, logs.Lose(other, inOther))
+		}
+		must(0, errors.Join(logs.Lose(home, inHome), c.cluster().Reconcile(ctx)))
+		if rows, named := visibleRows(ctx, c), must(c.cluster().LostReplacements(ctx))[id]; rows != tc.rows || named != (rows == 0) {
+			t.Errorf("%+v: the table has %d rows, and named is %v", tc, rows, named)
+		}
+
+		c = New(c.Config)
+		again := sevenRows()
+		again.Epoch = must(c.cluster().Aftermath(ctx)).Epoch
+		must(c.Replace(WithEpoch(ctx, again.Epoch), id, again, ""))
+		if rows, named := visibleRows(ctx, c), must(c.cluster().LostReplacements(ctx))[id]; rows != 7 || named {
+			t.Errorf("%+v: replaced again, the table has %d rows, and named is %v", tc, rows, named)
+		}
+	}
+}
+
+// loseACollectableMerge returns the ten blocks that the log has kept, and that its lost records had merged and were free to delete.
+func loseACollectableMerge(t *testing.T, c *Client, logs *logtest.Log) (inputs []string) {
+	ctx := t.Context()
+	sendAll(t, c, 10, map[int]receipt{})
+	before, merged := c.catalog(ctx, 0), shard.Upload{Blob: must(c.NewBlob(ctx, 0, 0)), Rows: 10, Level: 1}
+	merge := shard.Compaction{Dataset: id, Stamp: before.Position, Outputs: []shard.Upload{merged}}
+	for _, b := range before.Dataset(id).Blocks {
+		merge.Inputs = append(merge.Inputs, b.ID)
+	}
+	must(0, c.Blobs.Put(ctx, merged.Blob.Name(0), []byte("SLB")))
+	must(c.Append(ctx, 0, &merge))
+	inputs = storeCheckpoints(ctx, c, 0)
+	must(0, logs.Lose(0, before.Position))
+	return inputs
+}
+
+func TestBlocksThatTheLostRecordsMayHaveDeletedAreNotCountedOn(t *testing.T) {
+	ctx := t.Context()
+	c, logs := newClient(1)
+	stale := loseACollectableMerge(t, c, logs)
+	must(0, errors.Join(c.cluster().Reconcile(ctx), c.Blobs.Delete(ctx, stale)))
+	if must(c.cluster().LacksBlocks(ctx, 0)) || visibleRows(ctx, c) != 10 {
+		t.Error("the events went with the stale copies")
+	}
+}
+
+// mostlySilent is a store of which only a node without copies answers.
+type mostlySilent struct{ blob.Store }
+
+func (mostlySilent) List(context.Context, string, string, int) (blob.Listing, error) {
+	return blob.Listing{Incomplete: true, Partial: true}, nil
+}
+
+func TestARecoveryWaitsForBlobNodesThatMayHaveWhatItLacks(t *testing.T) {
+	ctx := t.Context()
+	c, logs := newClient(1)
+	must(0, c.Blobs.Delete(ctx, loseACollectableMerge(t, c, logs)))
+	early := c.cluster()
+	early.Blobs = mostlySilent{c.Blobs}
+	if err := early.Reconcile(ctx); !errors.Is(err, rollback.ErrBlobNodesSilent) {
+		t.Errorf("without the nodes, got %v", err)
+	}
+	must(0, c.cluster().Reconcile(ctx))
+	if must(c.cluster().LacksBlocks(ctx, 0)) || visibleRows(ctx, c) != 10 {
+		t.Error("the events were not salvaged once the nodes were back")
+	}
+}
