@@ -159,7 +159,7 @@ func (w *SourceWriter) save(ctx context.Context, b SourceBatch, before *pendingB
 		if before.err != nil {
 			return before.err
 		}
-		if at, refused := OffsetMismatch(err); refused && at.Next <= b.From { // it overtook the one before
+		if at, refused := OffsetMismatch(err); refused && at.Exists() && at.Next <= b.From { // it overtook the one before
 			receipt, err = w.client.SendSource(ctx, w.dataset, w.source, b)
 			lostAnswer = lostAnswer || errors.Is(err, ErrOutcomeUnknown)
 		}

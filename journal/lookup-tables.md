@@ -13,6 +13,7 @@ These were argued, not measured.
 | **A generation in the settings** | Chosen. The home's record raises it, and a shard that adopts it gives up its events. Whatever spreads settings then finishes a replacement: a retention node, a change of width, a restore. |
 
 - **Readers compare, and take no lock.** Each snapshot says in which generations it would have just its events, and a query runs again unless all share one. An empty partition fits any since it was last emptied, so a table that is only ever replaced makes nobody wait.
+- **The other shards are fenced first,** since [CON2](bugs/con2-replacement-takes-later-batches.md).
 - **It is a call, and not a batch.** A batch's key picks its shard, and knows nothing of order. A try that was held up must not undo the next replacement.
 - **After a loss the home decides.** If it lost the replacement, its old events stay. Carrying the removal over, as for a drop, would leave neither version.
 - **Erasure** goes by a retired delete of `true`. Keeping one for each replacement would use up `pending_deletes`. With only the latest, a table that is replaced often would never be erased. So the oldest and the latest are kept.

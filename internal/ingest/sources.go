@@ -8,6 +8,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -51,6 +53,9 @@ func (b *batch) hasNoEvents() bool {
 
 // joinInTurn is batcher.join for a source's batch.
 func (n *Node) joinInTurn(ctx context.Context, to logtypes.Shard, b *batch, alone bool) (*group, int) {
+	if n.datasets.ClusterVersion() >= version.V3 {
+		b.Source.Opened = b.order.opened
+	}
 	// A small batch waits before it joins, so that it shares a block and keeps no other waiting for its predecessors.
 	// A large one's predecessors are likely at other nodes. It goes alone, so that it is parsed and stored meanwhile.
 	large := b.own != nil || len(b.sent.data) > maxForwardBytes && !b.hasNoEvents()
@@ -109,6 +114,8 @@ func (n *Node) awaitTurn(ctx context.Context, to logtypes.Shard, b *batch, patie
 			return errMoved
 		case q.Source == nil:
 			return n.start(ctx, q, b)
+		case shard.MayPredate(b.try(), q.Ended):
+			return sourceGone("the source may have been forgotten, or dropped with its dataset, while the batch was on its way, and has begun again: read its offsets")
 		case b.Source.Extend(q.Source):
 			return nil
 		case q.Source.Last().Next >= b.Source.From || isBack:
@@ -144,14 +151,24 @@ func awaitEnd(ctx context.Context, t *turn) error {
 	}
 }
 
-func (n *Node) start(ctx context.Context, lacking *shard.AskSource, b *batch) error {
+// try returns the date of a source's batch, from when its request began to arrive.
+func (b *batch) try() idempotency.Date {
 	try := b.Date
 	try.Earliest = b.order.opened
-	allowed, err := n.datasets.AllowStart(ctx, lacking, b.Source, try)
+	return try
+}
+
+func (n *Node) start(ctx context.Context, lacking *shard.AskSource, b *batch) error {
+	allowed, err := n.datasets.AllowStart(ctx, lacking, b.Source, b.try())
 	if allowed || err != nil {
 		return err
 	}
-	refusal := apierr.New(apierr.OffsetMismatch, "the source does not exist, and this batch can't start it. It may have been forgotten, or dropped with its dataset, while the batch was on its way")
+	return sourceGone("the source does not exist, and this batch can't start it. It may have been forgotten, or dropped with its dataset, while the batch was on its way")
+}
+
+// sourceGone gives no offsets. Those of a later source could make the sender take its batch for saved.
+func sourceGone(message string) error {
+	refusal := apierr.New(apierr.OffsetMismatch, "%s", message)
 	refusal.Offsets = new(apierr.Offsets)
 	return refusal
 }

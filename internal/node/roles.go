@@ -68,7 +68,7 @@ func (n *node) beIngest() error {
 	batchBytes := n.largestBatchBytes()
 	n.ceiling = n.newCeiling()
 	cfg := ingest.Config{
-		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.cordoned,
+		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.cordoned, ClusterVersion: n.view.ClusterVersion,
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
 		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,

@@ -8,12 +8,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
-	// convergeAfter is how long whoever began a change is left to finish it, and convergePerShard how much longer for a wide dataset.
-	convergeAfter, convergePerShard = 3 * time.Second, 2 * time.Millisecond
-	rateWindow                      = 3 * time.Second
+	rateWindow = 3 * time.Second
 	// headroom is how much more than the present load a new width can take.
 	headroom = 1.5
 	// A load that leaps past surge times the limit is likely still rising, and
@@ -41,12 +40,9 @@ func (n *Node) lookAtHome(ctx context.Context, v worker.View, d worker.Dataset, 
 		h = &home{version: d.Settings.Version, seen: now, narrowed: now}
 		n.homes[d.ID] = h
 	}
-	if d.Converging() || d.Settings.Dropping {
-		if due(h.seen.Add(convergeAfter + time.Duration(d.Span)*convergePerShard)) {
-			n.start(ctx, chore{"settle", s, d.ID}, func(ctx context.Context) error {
-				_, err := n.client.Converge(ctx, d.ID)
-				return err
-			})
+	if d.Converging() || d.Settings.Dropping || d.Settings.BarsBatches {
+		if due(h.seen.Add(writer.HelpAfter(d.Span))) {
+			n.start(ctx, chore{"settle", s, d.ID}, func(ctx context.Context) error { return n.client.LiftFence(ctx, d.ID) })
 		}
 		return
 	}

@@ -26,7 +26,7 @@ func (r *Data) apply(c *Catalog) Verdict {
 		return void(o)
 	}
 	if r.Replaces != nil {
-		c.beginGeneration(d)
+		c.beginGeneration(d, r.Replaces)
 	}
 	d.Exists = c.isHome(r.Dataset)
 	d.RowsIngested += uint64(r.Block.Rows)

@@ -120,9 +120,9 @@ type Settings struct {
 	DroppedBy string
 	// DropKey is that drop's Call.Key. It is for a home that has lost records: see drops.go.
 	DropKey Key
-	// doubts and BarsBatches were set only by cluster version 1: see rollback_v1.go. The bar makes new
-	// batches Busy until a drop's delete. The writer that meets one which was left up lifts it.
-	doubts      doubts
+	// doubts were set only by cluster version 1: see rollback_v1.go.
+	doubts doubts
+	// BarsBatches makes new batches Busy, until a replacement or a drop's delete. Any node lifts a bar that was left up.
 	BarsBatches bool
 }
 

@@ -22,8 +22,8 @@ func (r *Delete) RefusedCall() Call {
 // isSuperseded reports whether a delete was held up until a repeat of it had been refused, or
 // its dataset had been dropped. Whatever it would find now came after that.
 func (m *Machine) isSuperseded(r *Delete) bool {
-	overtakenAt := func(target Key) bool { return r.Call.IsOvertaken(m.calls.LastArrival(&r.Call, target)) }
-	return r.DropVersion == 0 && (overtakenAt(r.RefusedCall().Target) || overtakenAt(DropCall(r.Call.Date, r.Dataset).Target))
+	refused := m.calls.LastArrival(&r.Call, r.RefusedCall().Target)
+	return r.DropVersion == 0 && (r.Call.IsOvertaken(refused) || m.predatesDrop(r.Dataset, &r.Call))
 }
 
 func (r *Delete) isKeyless() bool { return r.Call.Earliest != 0 && !r.Call.Independent }

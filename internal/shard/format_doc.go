@@ -128,6 +128,13 @@ package shard
 //   - 125, in Data; verdict; wherever settings are: The caller of a replacement, and then its call's sections. In a
 //     verdict nothing: the record began a generation. In settings, their generation.
 //   - 126, in dataset: The latest generation that took blocks from this shard.
+//   - 140, among a replacement's sections: Nothing. It is void (`Busy`) unless the dataset is fenced, and if it was held
+//     up past a drop. It lifts the fence, which is tag 72. This and the next two are of cluster version 3.
+//   - 141, in Data, Advance; TakeSources, ReconcileSources, dataset: For each batch with offsets, when its request
+//     began to arrive, and the last end of its source that the writer knew of. For each source, when its last
+//     incarnation ended. A batch or a ForgetSource that may have arrived by then is void.
+//   - 142, in ForgetSource; TakeSources, dataset: In a ForgetSource nothing: the shard notes the source's end. Otherwise
+//     the latest such ends, each a key and a time, and the time that stands for all earlier ones.
 //
 // # Deletion vectors
 //

@@ -79,6 +79,7 @@ func (r *Data) code(c *codec.Codec) {
 		witnessedSection(&r.Witnessed),
 		codec.Optional(tagSources, slices.ContainsFunc(r.Batches, hasOffsets), r.codeOffsets),
 		codec.Optional(tagReplacement, r.Replaces != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Replaces).code(c) }),
+		triesSection(r.Batches),
 	)
 	c.Require(distinctKeys(r.Batches))
 }

@@ -47,6 +47,28 @@ func (r *Data) codeOffsets(c *codec.Codec) {
 	}
 }
 
+// triesSection must follow the batches' offsets.
+func triesSection(batches []Batch) codec.Section {
+	isDated := func(b Batch) bool { return b.Source != nil && b.Source.Opened != 0 }
+	return codec.Optional(tagIncarnation, slices.ContainsFunc(batches, isDated), func(c *codec.Codec) {
+		for i := range batches {
+			if o := batches[i].Source; o != nil {
+				codec.Signed(c, &o.Opened)
+				codec.Signed(c, &o.After)
+			}
+		}
+	})
+}
+
+// incarnationsSection must follow the sources.
+func incarnationsSection(sources *[]*Source) codec.Section {
+	return codec.Optional(tagIncarnation, slices.ContainsFunc(*sources, func(s *Source) bool { return s.After != 0 }), func(c *codec.Codec) {
+		for _, s := range *sources {
+			codec.Signed(c, &s.After)
+		}
+	})
+}
+
 func (s *Source) code(c *codec.Codec) {
 	c.Raw(s.Key[:])
 	codec.Number(c, &s.First)
@@ -80,6 +102,7 @@ func (r *Advance) code(c *codec.Codec) {
 	c.Raw(r.Batch.Key[:])
 	r.Batch.Date.Code(c)
 	codec.Pointee(c, &r.Batch.Source).code(c)
+	c.Sections(triesSection([]Batch{r.Batch}))
 }
 
 func (r *TakeSources) code(c *codec.Codec) {
@@ -87,14 +110,14 @@ func (r *TakeSources) code(c *codec.Codec) {
 	codec.Number(c, &r.Giver)
 	codeSources(c, &r.Sources)
 	c.Require(r.Route.Changing())
-	c.Sections(r.Settings.sections()...)
+	c.Sections(codec.ByTag(append(r.Settings.sections(), incarnationsSection(&r.Sources), r.Ends.section()))...)
 }
 
 func (r *ForgetSource) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	c.Raw(r.Key[:])
 	codec.Number(c, &r.Change)
-	c.Sections(callSections(&r.Call)...)
+	c.Sections(append(callSections(&r.Call), codec.FlagSection(tagSourceEnds, &r.Ends))...)
 }
 
 func (r *ExpireSources) code(c *codec.Codec) {
@@ -107,6 +130,7 @@ func (r *ReconcileSources) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	codeSources(c, &r.Put)
 	codec.List(c, &r.Remove, func(c *codec.Codec, key *Key) { c.Raw(key[:]) })
+	c.Sections(incarnationsSection(&r.Put))
 }
 
 func (q *AskSource) ask(c *codec.Codec) {
@@ -131,4 +155,5 @@ func (q *AskSources) reply(c *codec.Codec) {
 	q.Route.code(c)
 	codeSources(c, &q.Sources)
 	c.Raw(q.Next[:])
+	c.Sections(incarnationsSection(&q.Sources), q.Ends.section())
 }

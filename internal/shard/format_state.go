@@ -66,7 +66,7 @@ func (d *Dataset) sections() []codec.Section {
 		d.doubtedFieldsSection(),
 		codec.Optional(tagEmptiedBy, d.emptiedBy != 0, func(c *codec.Codec) { codec.Number(c, &d.emptiedBy) }),
 	)
-	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section()))
+	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section(), incarnationsSection(&d.sources.byKey), d.sources.ends.section()))
 }
 
 func codePredicate(c *codec.Codec, p *Predicate) {

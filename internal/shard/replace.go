@@ -12,32 +12,43 @@ import (
 // home shard, and is also a change of settings: Settings.Generation becomes their new version. Any shard that
 // takes settings of a later generation gives up its events. So whatever spreads settings finishes a
 // replacement, be it another node, a change of width or a rollback. Readers never mix generations.
+//
+// The commit shows at once, and the other shards give up their events only later. A batch that one of them took in
+// between would be lost, though it followed the replacement. So the writer first fences them all, by
+// Settings.BarsBatches, and the settings that empty a shard are those that let it take batches again.
 
 // Replacement makes a Data record one. It is judged as a call, so that a late try can't undo a later replacement.
 //
-// Outcomes: as for Data, and Busy during a drop.
+// Outcomes: as for Data, and Busy during a drop or without its fence.
 type Replacement struct {
 	Call Call
 	// Caller, if set, is for the audit trail.
 	Caller string
+	// Fenced has the home check the fence, and lift it. Only cluster version 2 leaves it out.
+	Fenced bool
+}
+
+// IsFenced reports, of the home's metadata, whether no other shard can take a batch until it gets later settings.
+func (s Metadata) IsFenced(l Layout) bool {
+	return !s.Route.Changing() && l.Span(s.Route.To) == 1 || s.Settings.BarsBatches && !s.Converging()
 }
 
 func (r *Replacement) code(c *codec.Codec) {
 	c.Text(&r.Caller)
-	c.InnerSections(callSections(&r.Call)...)
+	c.InnerSections(append(callSections(&r.Call), codec.FlagSection(tagFenced, &r.Fenced))...)
 }
 
 // replace words its verdicts as those on a batch, so that the writer discards a block which was not added.
 func (m *Machine) replace(r *Data) Verdict {
 	c, call := m.catalog, &r.Replaces.Call
 	v := m.judgeCall(call, func() Verdict {
-		if m.yields(call) {
+		if m.yields(call) || r.Replaces.Fenced && m.predatesDrop(r.Dataset, call) {
 			return void(Late)
 		}
 		if outcome := m.guard.judge(r.Clearance.Epoch, call.Date); outcome != Applied {
 			return void(outcome)
 		}
-		if c.lookup(r.Dataset).Settings.Dropping {
+		if d := c.lookup(r.Dataset); d.Settings.Dropping || r.Replaces.Fenced && !d.IsFenced(c.layout) {
 			return void(Busy)
 		}
 		return r.apply(c)
@@ -54,10 +65,10 @@ func (m *Machine) replace(r *Data) Verdict {
 }
 
 // beginGeneration comes before a replacement's block is added.
-func (c *Catalog) beginGeneration(d *Dataset) {
+func (c *Catalog) beginGeneration(d *Dataset, r *Replacement) {
 	next := d.Settings
 	next.Version++
-	next.Generation = next.Version
+	next.Generation, next.BarsBatches = next.Version, next.BarsBatches && !r.Fenced
 	if d.Span == 1 && !d.Converging() { // there is no other shard to tell
 		d.Converged = next.Version
 	}

@@ -112,6 +112,7 @@ func (m *Machine) Rewind(now logtypes.Time) {
 	for _, d := range c.datasets {
 		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), 0))
 		d.Announcement = nil
+		d.sources.rewind()
 		back(&d.sources.dropped, &d.Settings.doubts.batches)
 		for i, b := range d.Blocks {
 			rewound := *b

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,6 +43,8 @@ type Source struct {
 	Segments []Segment
 	// Started is when its first batch arrived, and Active the stamp of its last.
 	Started, Active logtypes.Time
+	// After is when the last source of its name ended, or zero: see incarnation.go.
+	After logtypes.Time
 	// Expires lets ExpireSources take it.
 	Expires bool
 }
@@ -74,6 +77,17 @@ type Offsets struct {
 	// The writer sets them, once it has found that the batch arrived after that drop.
 	Starts   bool
 	LastDrop uint64
+
+	// Opened is Date.Earliest, less the time that the batch's body took to come. After is for a batch that Starts: the
+	// source's last end, as far as the writer has found. Cluster version 2 has neither, and Append leaves them out.
+	Opened, After logtypes.Time
+}
+
+// try returns the date of a source's batch, from when its sender chose the offsets.
+func (b *Batch) try() idempotency.Date {
+	try := b.Date
+	try.Earliest = cmp.Or(b.Source.Opened, try.Earliest)
+	return try
 }
 
 // MetadataHash is never zero. It is stored, so it must not change.
@@ -90,6 +104,7 @@ type sourceTable struct {
 	byKey []*Source
 	// dropped is when a drop last took sources. It means something only in the home shard, which has them all by then.
 	dropped logtypes.Time
+	ends    SourceEnds
 }
 
 func (t *sourceTable) search(key Key) (int, bool) {
@@ -137,7 +152,8 @@ func (m *Machine) sourceConflicts(id DatasetID, batches []Batch) (out []Conflict
 		if s == nil {
 			s = d.sources.find(b.Key)
 		}
-		if s != nil && b.Source.Extend(s) || s == nil && m.mayStart(id, d, b) {
+		isNext := s != nil && b.Source.Extend(s) || s == nil && m.mayStart(id, d, b)
+		if isNext && !d.sources.predatesSource(b.try(), b.Key, s) {
 			ahead.put(m.catalog.extended(d, s, b))
 		} else {
 			out = append(out, Conflict{Batch: uint32(i), Clash: Misplaced})
@@ -149,12 +165,6 @@ func (m *Machine) sourceConflicts(id DatasetID, batches []Batch) (out []Conflict
 func (m *Machine) mayStart(id DatasetID, d *Dataset, b *Batch) bool {
 	return b.Source.Starts && b.Source.LastDrop == d.Settings.LastDrop && !d.Settings.Dropping &&
 		!MayPredate(b.Date, m.sourceForgotten(id, b.Key))
-}
-
-// MayPredate reports whether a try may have arrived before a time, which may be zero.
-// A time beyond the try's life is from clocks that were wrong, and must not keep all tries out until it comes.
-func MayPredate(try idempotency.Date, t logtypes.Time) bool {
-	return try.Earliest != 0 && try.Earliest <= t && !try.EndsBefore(t)
 }
 
 // advanceSources follows the verdict, so it checks nothing.
@@ -171,6 +181,11 @@ func (c *Catalog) extended(d *Dataset, old *Source, b *Batch) *Source {
 	s := Source{Key: b.Key, First: b.Source.From, Started: b.Date.Latest, Expires: b.Source.Expires}
 	if old != nil {
 		s = *old
+	} else {
+		s.After = max(b.Source.After, d.sources.ends.of(b.Key))
+	}
+	if b.Date.EndsBefore(s.After) {
+		s.After = 0 // wrong clocks dated it, and it would keep batches out when that time came
 	}
 	last, kept := Segment{d.Route.Change, c.shard, c.Position, b.Source.To, b.Source.Metadata}, s.Segments
 	if old != nil && old.Last().Shard == c.shard {
@@ -228,6 +243,7 @@ type TakeSources struct {
 	Adopt
 	Giver   logtypes.Shard
 	Sources []*Source
+	Ends    SourceEnds
 }
 
 func (r *TakeSources) apply(c *Catalog) Verdict {
@@ -237,6 +253,7 @@ func (r *TakeSources) apply(c *Catalog) Verdict {
 		for _, s := range r.Sources {
 			c.datasets[r.Dataset].sources.put(s)
 		}
+		c.datasets[r.Dataset].sources.ends.merge(r.Ends)
 	}
 	return v
 }
@@ -251,6 +268,8 @@ type ForgetSource struct {
 	// Change is that of the dataset's route, which must have been converged. A later one may have made new copies.
 	Change uint64
 	Call   Call
+	// Ends has the shard note the source's end. Only cluster version 2 leaves it out of the record with the Call.
+	Ends bool
 }
 
 // ForgetSourceCall returns the Call of a ForgetSource. idempotencyKey may be empty.
@@ -270,10 +289,13 @@ func (r *ForgetSource) apply(c *Catalog) Verdict {
 		return void(Stale)
 	case s == nil:
 		return void(NoDataset)
-	case r.Call.IsOvertaken(s.Started) && !r.Call.EndsBefore(s.Started):
+	case r.Call.IsOvertaken(s.Started) && !r.Call.EndsBefore(s.Started), d.sources.predatesSource(r.Call.Date, r.Key, s):
 		return void(Late) // it was meant for an earlier source of that name
 	}
 	d.sources.remove(r.Key)
+	if r.Ends {
+		d.sources.ends.merge(SourceEnds{Recent: []SourceEnd{{r.Key, max(c.Time, r.Call.Latest)}}})
+	}
 	return c.commit(r.Dataset, d)
 }
 
@@ -330,7 +352,8 @@ func (q *AskSource) answer(m *Machine) {
 	d := m.catalog.lookup(q.Dataset)
 	// A round of reconciliation sets the route first, and moves the sources afterwards.
 	q.Accepts = m.catalog.accepts(q.Dataset, d, q.Key) && !m.AwaitsReconciliation()
-	q.Source, q.Ended, q.Metadata = d.sources.find(q.Key), m.sourceForgotten(q.Dataset, q.Key), d.Metadata
+	q.Source, q.Metadata = d.sources.find(q.Key), d.Metadata
+	q.Ended = max(m.sourceForgotten(q.Dataset, q.Key), d.sources.lastEnd(q.Key, q.Source))
 	if m.catalog.isHome(q.Dataset) {
 		q.Ended = max(q.Ended, d.sources.dropped)
 	}
@@ -348,6 +371,8 @@ type AskSources struct {
 	Sources []*Source // by key
 	// Next is the Cursor of the following page, or zero after the last.
 	Next Key
+	// Ends comes with the last page.
+	Ends SourceEnds
 }
 
 func (q *AskSources) answer(m *Machine) {
@@ -356,6 +381,8 @@ func (q *AskSources) answer(m *Machine) {
 	rest := d.sources.byKey[from:]
 	if len(rest) > SourcesPerPage {
 		q.Next, rest = rest[SourcesPerPage].Key, rest[:SourcesPerPage]
+	} else {
+		q.Ends = d.sources.ends
 	}
 	q.Route, q.Sources = d.Route, slices.Clone(rest)
 }

@@ -67,4 +67,8 @@ const (
 
 	tagKeepRetired   codec.Tag = 102
 	tagDoubtedFields codec.Tag = 103
+
+	tagFenced      codec.Tag = 140
+	tagIncarnation codec.Tag = 141
+	tagSourceEnds  codec.Tag = 142
 )

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -29,9 +30,21 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 	} else if err == nil {
 		b.frees, err = c.admitReplacement(ctx, id)
 	}
-	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller}
+	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller, Fenced: c.ClusterVersion() >= version.V3}
+	fenced := false
+	if b.replaces.Fenced && !b.isRepeat {
+		b.BeforeAppend = func(ctx context.Context) error { // so no batch waits for the upload
+			fenced = true
+			return c.fence(ctx, id)
+		}
+	}
 	for err == nil && saved.Position == 0 && saved.Conflicts == nil {
 		saved, err = c.Save(ctx, id, home, b)
+	}
+	if fenced && saved.Position == 0 {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), liftTimeout)
+		defer cancel()
+		_ = c.LiftFence(ctx, id) // or else a batch that meets it does, or a retention node
 	}
 	if err != nil || saved.Position == 0 && saved.Conflicts[0].Clash != shard.Duplicate {
 		return saved, err

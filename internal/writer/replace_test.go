@@ -2,10 +2,12 @@ package writer
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
@@ -187,6 +189,81 @@ func TestABackupThatIsBroughtForwardKnowsAReplacementsKey(t *testing.T) {
 		}
 		if !slices.Equal(followed.Snapshot(nil), s.machine(int(home), s.now()[home]).Snapshot(nil)) {
 			t.Error("its state differs from the log's")
+		}
+	})
+}
+
+// CON2. The node dies at each step, and batches then go to every partition.
+func TestAReplacementTakesNoBatchThatFollowsItsCommit(t *testing.T) {
+	for calls, finished := 0, false; !finished; calls++ {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			s.widen(4)
+			s.do("replacement", 1)
+			s.dieAfter(calls, func() { finished = s.try("replacement") == nil })
+			want, _ := s.read(s.now())
+			for partition := range uint32(4) {
+				for s.Layout.Owner(id, shard.KeyOf(fmt.Sprint(len(s.calls))), 4) != s.Layout.Partition(id, 3-partition) {
+					s.calls = append(s.calls, "a key of another partition")
+				}
+				want = append(want, s.do("batch", 1))
+			}
+			must(s.Converge(t.Context(), id))
+			if got, ok := s.read(s.now()); !ok || !slices.Equal(got, want) {
+				t.Errorf("after %d steps there are the batches %v, want %v", calls, got, want)
+			}
+		})
+	}
+}
+
+// The node stands still just before its commit, until a batch has lifted its fence. It then dies just after the commit.
+func TestAReplacementWhoseFenceWasLiftedPutsItUpAgain(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.widen(2)
+		var paused, dead atomic.Bool
+		s.logs.SetHook(func(ctx context.Context, c logtest.Call) error {
+			record, _ := shard.Decode(c.Record)
+			r, _ := record.(*shard.Data)
+			switch {
+			case dead.Load():
+				return log.ErrUnavailable
+			case r == nil || r.Replaces == nil:
+			case !paused.Swap(true):
+				s.do("batch", 1)
+			case c.Done:
+				dead.Store(must(s.Metadata(ctx, id)).Settings.Generation != 0)
+			}
+			return nil
+		})
+		_ = s.try("replacement")
+		s.logs.SetHook(nil)
+		s.nextKeyOf(1)
+		later := s.do("batch", 1)
+		must(s.Converge(t.Context(), id))
+		if !dead.Load() || !slices.Equal(s.batches(), []int{0, later}) {
+			t.Errorf("there are the batches %v", s.batches())
+		}
+	})
+}
+
+func TestAReplacementThatCannotFenceAShardChangesNothing(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.widen(4)
+		old := s.do("replacement", 1)
+		s.logs.SetHook(func(_ context.Context, c logtest.Call) error {
+			if c.Shard == s.Layout.Partition(id, 3) {
+				return log.ErrUnavailable
+			}
+			return nil
+		})
+		err, began := s.try("replacement"), time.Now()
+		s.nextKeyOf(1)
+		later := s.do("batch", 1)
+		s.logs.SetHook(nil)
+		if err == nil || time.Since(began) >= HelpAfter(0) || !slices.Equal(s.batches(), []int{old, later}) {
+			t.Errorf("it got %v, and after %v there are the batches %v", err, time.Since(began), s.batches())
 		}
 	})
 }

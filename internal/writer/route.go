@@ -29,7 +29,8 @@ const (
 type knowledge struct {
 	route   atomic.Pointer[seenRoute]
 	asking  atomic.Pointer[routeQuestion]
-	helping sync.Map // by giver
+	helping sync.Map    // by giver
+	lifting atomic.Bool // a fence
 	// screen is nil unless a shard has lately asked for the epoch. screening is a lock that a caller can give up on.
 	screen    atomic.Pointer[screen]
 	screening chan struct{}

@@ -104,7 +104,11 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			k.route.Store(nil)
 			return Saved{}, nil
 		case shard.Busy:
-			return Saved{}, c.clearFlag(ctx, id, func(s *shard.Settings) *bool { return &s.BarsBatches })
+			if b.replaces != nil { // a drop is under way, or its fence is not whole
+				_, err := c.Converge(ctx, id)
+				return Saved{}, err
+			}
+			return Saved{}, c.awaitFence(ctx, id, to, b.Batches[0].Key)
 		case shard.EpochRequired:
 			if b.replaces != nil {
 				return Saved{}, c.checkEpoch(ctx, id, nil)

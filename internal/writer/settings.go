@@ -298,7 +298,7 @@ func (c *Client) spread(ctx context.Context, id shard.DatasetID, s shard.Metadat
 		if len(takers[to]) == 0 {
 			return nil
 		}
-		if err := c.handOverSources(ctx, adopt, to); err != nil {
+		if err := c.handOverSources(ctx, adopt, to, takers[to]); err != nil {
 			return err
 		}
 		return c.handOver(ctx, adopt, to, takers[to])

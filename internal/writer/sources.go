@@ -1,15 +1,16 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -90,7 +91,7 @@ func (c *Client) AllowStart(ctx context.Context, lacking *shard.AskSource, o *sh
 			return false, err
 		}
 		if settings := home.Metadata.Settings; !settings.Dropping {
-			o.Starts, o.LastDrop = true, settings.LastDrop
+			o.Starts, o.LastDrop, o.After = true, settings.LastDrop, max(lacking.Ended, home.Ended)
 			return true, nil
 		}
 		if _, err := c.Converge(ctx, id); err != nil {
@@ -131,7 +132,7 @@ func (c *Client) ForgetSource(ctx context.Context, id shard.DatasetID, key shard
 	for {
 		switch err := c.forgetCopies(ctx, id, key, call); {
 		case err == nil:
-			return c.awaitRestart(ctx, date.Latest)
+			return c.awaitRestart(ctx, c.LogTime())
 		case !errors.Is(err, errOvertaken):
 			return err
 		}
@@ -150,6 +151,9 @@ func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard
 			others = append(others, at)
 		}
 	}
+	if known, err := c.recallForget(ctx, append(others, owner), call); known || err != nil {
+		return err
+	}
 	err = forEach(others, func(_ int, at logtypes.Shard) error {
 		q, err := askSource(ctx, c.Log, at, id, key)
 		if err != nil || q.Source == nil {
@@ -160,17 +164,46 @@ func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard
 	if err != nil {
 		return err
 	}
-	record.Call = call
+	record.Call, record.Ends = call, c.ClusterVersion() >= version.V3
 	result, err := c.AppendCall(ctx, owner, &record)
 	switch {
-	case err != nil || result.Outcome == shard.Applied || result.Outcome == shard.NoDataset && result.Resent:
+	case err != nil || result.Outcome == shard.Applied:
 		return err
+	case result.Outcome == shard.NoDataset && call.Key != shard.Key{}:
+		return c.noteNoSource(ctx, owner, call)
+	case result.Outcome == shard.NoDataset && result.Resent:
+		return nil
 	case result.Outcome == shard.NoDataset:
 		return ErrNoSource
 	case result.Outcome == shard.Stale:
 		return errOvertaken
 	}
 	return clock.ErrLate
+}
+
+// recallForget returns the answer to an earlier try under the call's key. That is remembered
+// by the shard that had the source then, so all that it can lie on are asked.
+func (c *Client) recallForget(ctx context.Context, shards []logtypes.Shard, call shard.Call) (known bool, err error) {
+	if call.Key == (shard.Key{}) {
+		return false, nil
+	}
+	answers := make([]shard.AskCall, len(shards))
+	err = forEach(shards, func(i int, at logtypes.Shard) (err error) {
+		answers[i], _, err = c.askCall(ctx, at, call)
+		return err
+	})
+	known = slices.ContainsFunc(answers, func(q shard.AskCall) bool { return q.Known })
+	if err == nil && known && !slices.ContainsFunc(answers, func(q shard.AskCall) bool { return q.Succeeded }) {
+		err = ErrNoSource
+	}
+	return known, err
+}
+
+// noteNoSource has a shard remember the key of a call that found nothing to forget, so that its repeat spares a later source.
+func (c *Client) noteNoSource(ctx context.Context, at logtypes.Shard, call shard.Call) error {
+	call.Target = shard.KeyOf(string(call.Key[:])) // an arrival on its own target would count as the source's end
+	result, err := c.AppendCall(ctx, at, &shard.NoteCall{Call: call, Missing: true})
+	return cmp.Or(err, RefusalOfCall(result.Outcome, ErrNoSource))
 }
 
 // AwaitSourcesRestart follows a drop. If that took any sources, it returns once a new batch could start them again.
@@ -192,8 +225,8 @@ func (c *Client) awaitRestart(ctx context.Context, ended logtypes.Time) error {
 	return nil
 }
 
-// handOverSources copies a fenced giver's sources to their takers.
-func (c *Client) handOverSources(ctx context.Context, adopt shard.Adopt, giver logtypes.Shard) error {
+// handOverSources copies a fenced giver's sources, and the ends of earlier ones, to their takers.
+func (c *Client) handOverSources(ctx context.Context, adopt shard.Adopt, giver logtypes.Shard, takers []logtypes.Shard) error {
 	id, route := adopt.Dataset, adopt.Route
 	return eachSourcePage(ctx, c.Log, id, giver, func(page *shard.AskSources) error {
 		if page.Route != route {
@@ -205,8 +238,12 @@ func (c *Client) handOverSources(ctx context.Context, adopt shard.Adopt, giver l
 				leaving[taker] = append(leaving[taker], s)
 			}
 		}
-		return forEach(slices.Sorted(maps.Keys(leaving)), func(_ int, taker logtypes.Shard) error {
-			return c.step(ctx, taker, &shard.TakeSources{Adopt: adopt, Giver: giver, Sources: leaving[taker]})
+		return forEach(takers, func(_ int, taker logtypes.Shard) error {
+			ends := page.Ends.Only(func(key shard.Key) bool { return c.Layout.Owner(id, key, route.To) == taker })
+			if len(leaving[taker]) == 0 && ends.IsZero() {
+				return nil
+			}
+			return c.step(ctx, taker, &shard.TakeSources{Adopt: adopt, Giver: giver, Sources: leaving[taker], Ends: ends})
 		})
 	})
 }

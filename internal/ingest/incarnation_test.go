@@ -1,0 +1,169 @@
+package ingest
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// movingSource is one that leaves the home when its dataset grows.
+var movingSource = func() string {
+	layout, id := shard.Layout{Shards: testShards}, shard.DatasetID{Tenant: acme.ID, Name: "logs"}
+	for n := 0; ; n++ {
+		if name := fmt.Sprint("s", n); layout.Owner(id, shard.SourceKey(name), 2) != layout.Home(id) {
+			return name
+		}
+	}
+}()
+
+func (c *cluster) repartition(n *Node, widths ...shard.Width) {
+	for _, w := range widths {
+		_, err := n.Configure(c.Context(), acme, "logs", writer.Change{Partitions: &w})
+		c.must(err)
+	}
+}
+
+// hold sends a try that is held up somewhere until the function that it returns is called.
+func (c *cluster) hold(n *Node, r Request, where string) (release func() error) {
+	gate, ctx := make(chan struct{}), c.Context()
+	switch where {
+	case "socket":
+		ctx = clocktest.Arrive(ctx, "")
+	case "body":
+		r.Body = gatedReader{gate, r.Body}
+	case "upload":
+		c.blobs.SetHook(func(context.Context, blobtest.Op, string) error { <-gate; return nil })
+	}
+	var held sync.WaitGroup
+	var err error
+	held.Go(func() {
+		if where == "socket" {
+			<-gate
+		}
+		_, err = n.Ingest(ctx, acme, r)
+	})
+	time.Sleep(200 * time.Millisecond)
+	c.blobs.SetHook(nil)
+	return func() error {
+		close(gate)
+		held.Wait()
+		return err
+	}
+}
+
+// STR1 and CON3. A try of offset 0 would start the source again, and one of offset 1 extend the next.
+func TestALateTryLeavesTheNextSourceOfItsNameAlone(t *testing.T) {
+	t.Parallel()
+	for _, end := range []string{"drop", "forget"} {
+		for _, heldIn := range []string{"socket", "body", "upload"} {
+			for _, widths := range [][3]shard.Width{{1, 1, 1}, {2, 2, 2}, {1, 2, 2}, {2, 1, 1}, {1, 1, 2}, {2, 1, 2}} {
+				for offset := range uint64(2) {
+					t.Run(fmt.Sprint(end, " ", heldIn, widths, offset), func(t *testing.T) {
+						simtime.Test(t, func(t *testing.T) {
+							c := newCluster(t)
+							slow, n := c.datingNode(0), c.datingNode(time.Hour)
+							sendEarlier := func() {
+								if offset > 0 {
+									c.send(n, part(movingSource, 0, offset, 0))
+								}
+							}
+							c.repartition(n, widths[0])
+							sendEarlier()
+							release := c.hold(slow, part(movingSource, offset, offset+1, 0), heldIn)
+							c.send(n, part(movingSource, offset, offset+1, 0))
+							if end == "drop" {
+								c.must(n.Drop(keyed(t, "k"), acme, "logs"))
+							} else {
+								c.must(n.ForgetSource(keyed(t, "k"), acme, "logs", movingSource))
+							}
+							c.repartition(n, widths[1])
+							sendEarlier()
+							c.repartition(n, widths[2])
+							if err := release(); !apierr.Is(err, apierr.OffsetMismatch) || *apierr.From(err).Offsets != (apierr.Offsets{}) {
+								t.Fatalf("the late try got %v", err)
+							}
+							c.send(slow, part(movingSource, offset, offset+1, 0))
+						})
+					})
+				}
+			}
+		}
+	}
+}
+
+func keyed(t *testing.T, key string) context.Context { return clocktest.Arrive(t.Context(), key) }
+
+// CON3.
+func TestTheRepeatOfASourcesDeleteGetsItsFirstAnswerAtAnyWidth(t *testing.T) {
+	t.Parallel()
+	for _, existed := range []bool{true, false} {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			n := c.datingNode(0)
+			c.repartition(n, 2)
+			want := error(writer.ErrNoSource)
+			if existed {
+				c.send(n, part(movingSource, 0, 1, 0))
+				want = nil
+			}
+			for i, width := range []shard.Width{2, 2, 1, 4} {
+				c.repartition(n, width)
+				err := n.ForgetSource(keyed(t, "k"), acme, "logs", movingSource)
+				if next := c.nextOffset(movingSource); fmt.Sprint(err) != fmt.Sprint(want) || next != uint64(i) {
+					t.Fatalf("try %d got %v, and left the source at %d", i, err, next)
+				}
+				c.send(n, part(movingSource, uint64(i), uint64(i+1), 0))
+			}
+		})
+	}
+}
+
+func TestNoFenceOrIncarnationIsWrittenBeforeVersion3(t *testing.T) {
+	t.Parallel()
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.node(Config{Clock: clocktest.Run(t, 0), ClusterVersion: func() version.Cluster { return version.Baseline }})
+		for _, width := range []shard.Width{2, 1} {
+			c.send(n, part(movingSource, 0, 1, 0))
+			c.send(n, part(movingSource, 1, 1, 0))
+			c.repartition(n, width)
+			table := request("", `{"id":"row"}`)
+			table.Replaces = true
+			c.send(n, table)
+			c.must(n.ForgetSource(t.Context(), acme, "logs", movingSource))
+		}
+		for s := range logtypes.Shard(testShards) {
+			page, err := c.log.Read(t.Context(), s, 0, 1<<30)
+			c.must(err)
+			for _, e := range page.Entries {
+				record, err := shard.Decode(e.Record)
+				c.must(err)
+				isNew := false
+				switch r := record.(type) {
+				case *shard.Data:
+					isNew = r.Replaces != nil && r.Replaces.Fenced || r.Replaces == nil && r.Batches[0].Source.Opened != 0
+				case *shard.Advance:
+					isNew = r.Batch.Source.Opened != 0
+				case *shard.ForgetSource:
+					isNew = r.Ends
+				case *shard.TakeSources:
+					isNew = !r.Ends.IsZero() || r.Sources[0].After != 0
+				}
+				if isNew {
+					t.Errorf("the last release can't read %+v", record)
+				}
+			}
+		}
+	})
+}
