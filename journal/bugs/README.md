@@ -4,6 +4,37 @@ Every bug that was known at bc6673b or has been found since, by kind, worst firs
 The commit is the one that gave the page its status, which is the fix itself or follows it shortly. A page says so if the fix had already come with 8f3940e. Costs are from reading the code, unless the page gives a figure.
 O6 and O8 have no page: they are clear refusals under too much load, and break no promise.
 
+## Worked on since d33a325
+
+[The README](../../README.md#known-issues) lists the open ones that have no page yet.
+
+| Id | Bug | Kind | Status | Test | Cost |
+| --- | --- | --- | --- | --- | --- |
+| [CI1](ci1-late-copies-pass-for-repair.md) | `TestRepairKeepsToItsRate` failed by chance | flaky test | fixed | `TestRepairKeepsToItsRate` in internal/blob/blobserver | none |
+| [CON1](con1-binary-numerics.md) | Binary numerics lost their decimal point | wrong answer | fixed | `TestPostgres/formats` in test/postgres | none |
+| [CON2](con2-replacement-takes-later-batches.md) | A replacement that answers showed as done later took batches that were acknowledged after it | lost data | fixed | `TestAReplacementTakesNoBatchThatFollowsItsCommit`, `TestAReplacementWhoseFenceWasLiftedPutsItUpAgain` and `TestAReplacementThatCannotFenceAShardChangesNothing` in internal/writer | with several partitions, a replacement takes three more rounds of appends, and batches wait meanwhile and are uploaded again. They wait about 3 s if its node dies or one of its shards is down. One partition costs one more read |
+| [CON3](con3-repartitioning-forgets-a-sources-delete.md) | Repartitioning forgot a source's DELETE, so offsets counted twice | wrong answer | fixed | `TestTheRepeatOfASourcesDeleteGetsItsFirstAnswerAtAnyWidth` and `TestALateTryLeavesTheNextSourceOfItsNameAlone` in internal/ingest | a `DELETE` with a key reads up to 14 shards once more. A handover may take one more record for each taker |
+| [OPS13](ops13-cut-off-restore-passes-for-whole.md) | A host whose restore was cut off passed for restored | broken promise | fixed | `TestAHostWhoseRestoreWasCutOffDoesNotPassForRestored` in internal/launch | none |
+| [OPS14](ops14-copy-with-linked-folders.md) | A copy of a folder whose blob folders were links destroyed the original | lost data | fixed | `TestACopyThatSharesANodesFilesIsRefused` in internal/launch | a copy whose links lead to disks of its own is refused too, since the original's links may have changed since it last ran |
+| [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | partly fixed | `TestALossLeavesOneVersionOfATableOrNamesIt` in internal/writer | `recover --accept-loss` reads every shard's catalog once more |
+| [OPS5](ops5-copy-of-a-restored-folder.md) | A copy of a restored folder deleted the original's blobs in S3 | lost data | fixed | `TestACopyOfARestoredFolderThatNeverRanIsACopy` in internal/launch | none |
+| [OUT1](out1-another-applications-token.md) | Another application's token signed a person in | security | fixed | `TestOnlyAnIDTokenOfThisClientSignsIn` in internal/signin | none |
+| [OUT2](out2-withdrawn-key.md) | A withdrawn signing key went on working | security | fixed | `TestAWithdrawnKeySignsNobodyIn` in internal/signin | Each sign-in reads the provider's keys, and is 503 if it can't |
+| [OUT3](out3-old-id-token.md) | A revoked person signed in again with an old ID token | security | fixed | `TestAnOldIDTokenSignsNobodyIn` in internal/signin | Whoever takes over five minutes to choose a role signs in again |
+| [OUT8](out8-namesakes.md) | A namesake ended a person's sessions | security | fixed | `TestSigningIn` in test/contract | none |
+| [REC1](rec1-stale-definitions.md) | A repeating query went by replaced definitions | wrong answer | fixed | `TestHomeIsOfTheSnapshotThatWasScanned` in internal/query/leaf | A query that meets a change of definitions while it waits for its view runs again |
+| [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed | `TestSurveyTellsLostFromUnreachable` in internal/blob/blobserver, and `TestTheAuditCountsLostAndUnreachableBlocksApart` in internal/retention | a block counts as missing only once dead blob nodes are replaced or removed |
+| [STO1](sto1-returning-nodes-delete-kept-events.md) | Blob nodes that returned after an accepted loss deleted the events that it had kept | lost data | fixed | `TestVoidedDeletesTakeNoCopy` in internal/blob/blobserver, `TestDeletesAreVoidedBeforeShardsAreReconciled` in internal/api | after an accepted loss, blobs that were rightly deleted may be copied again before the search for orphans takes them |
+| [STO2](sto2-stale-copies-prevent-a-salvage.md) | A stale blob node's copies kept a dataset from being salvaged, and were then deleted | lost data | fixed | `TestBlocksThatTheLostRecordsMayHaveDeletedAreNotCountedOn` and `TestARecoveryWaitsForBlobNodesThatMayHaveWhatItLacks` in internal/writer | every shard that has lost records is searched for a checkpoint, and slightly more datasets are salvaged. A recovery may wait for blob nodes |
+| [STO4](sto4-lone-fragment-is-no-block.md) | Ruined coded blocks never counted as missing | broken promise | fixed | `TestSurveyTellsLostFromUnreachable` in internal/blob/blobserver, and `TestTheAuditCountsLostAndUnreachableBlocksApart` in internal/retention | the audit sends the names of live blocks to every blob node |
+| [STO5](sto5-hung-supplier.md) | A node whose writes hung held up repair | hang | fixed | `TestOneSickPeerHoldsUpNoRepair` in internal/blob/blobserver | a repair may be done twice |
+| [STO6](sto6-repair-before-conversion.md) | Replacing full disks in turn destroyed coded blobs | lost data | fixed | `TestDisksCanBeReplacedInTurnWhileAnotherFormIsOutOfReach` in internal/blob/blobserver | a starting node surveys every stripe that is irregular |
+| [STO7](sto7-added-host-frees-no-room.md) | A tenth node freed no room on nine full ones | broken promise | fixed | `TestAnAddedHostFreesRoomOnFullOnes` in internal/blob/blobserver | blobs keep the weaker scheme while nodes are over four fifths full |
+| [STR1](str1-late-try-extends-a-restarted-source.md) | A late try extended a source that had begun again | deleted data returns, and lost data | fixed | `TestALateTryLeavesTheNextSourceOfItsNameAlone` in internal/ingest, and `TestNoRecordTouchesALaterIncarnation` in internal/shard | about 10 bytes in the record of a source's batch, and up to 7 KB in each shard of a dataset whose sources have been deleted |
+| [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed | `TestRemovingHostsLeavesRoomForNewObjects` in internal/blob/blobserver | a drain that changes the scheme waits while other nodes are over four fifths full |
+| [STR3](str3-zone-and-a-host.md) | Coded history did not outlast a zone and a restart | broken promise | fixed | `TestCodedBlobsOutliveAZoneAndAHostOnceFinalized` in internal/blob/blobserver | with zones, coded blobs take 2 or 1.8 times their size, not 1.5 |
+| [STR4](str4-cut-link-stops-repair.md) | One cut link held up repair | hang | fixed | `TestOneSickPeerHoldsUpNoRepair` in internal/blob/blobserver | a repair may be done twice |
+
 ## Open
 
 | Id | Bug | Kind | Status | Commit | Test | Cost |
