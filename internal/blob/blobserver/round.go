@@ -247,7 +247,8 @@ func (r *round) compareSlots(ctx context.Context) map[placement.GroupSlot]gap {
 		var ours protocol.SlotDigest
 		at, nodes := first, r.stripe(first.Group, first.Scheme)
 		for i, n := range nodes {
-			if at.Index = i; slots[n] != nil {
+			at.Index = i
+			if slots[n] != nil {
 				all = append(all, held{slots[n][at], n})
 			}
 			if r.isSelf(n) {
