@@ -39,7 +39,9 @@ Two files with the very same events look like a copy, and the second is skipped 
 **Half a last line.** Leaving it out by default would let a truncated download succeed, and would never send the last row of the many CSV files that lack a final line end.
 Asking whether the file is open for writing fails for a script that holds its temporary file open. So it is left out only with `--growing`, or if the file grows within half a second.
 
-**Idle files are forgotten only at the quota.** Forgetting them on day 31 would double every file that is sent again after that, for no gain while there is room.
+**Idle files were forgotten only at the quota,** and [now never are](bugs/kn5-idle-files-are-forgotten.md). Forgetting them on day 31 would double every file that is sent again after that, for no gain while there is room.
 
 **Cost.** The file is parsed for the check and hashed twice. 3M events (294 MB) took 5.1, 5.8 and 6.1 s, against 3.1, 3.2 and 3.5 s with ab18a17's `send`: in turn, into one cluster on the same three busy cores.
 Interrupted after 560,000 and then run twice at once, that file left exactly 3,000,000 rows, with the right sum.
+
+Outlines [have since taken over](bugs/inp2-a-joined-or-cut-file-counts-twice.md) most of the sample's work.

@@ -26,7 +26,7 @@ const (
 const (
 	sourcePath     = "/v1/datasets/{dataset}/sources/{source...}"
 	maxSourceBytes = 512
-	// fileSourcePrefix begins the names that `shardlog send` gives to files. Only those sources expire.
+	// fileSourcePrefix begins the names that `shardlog send` gives to files. Only their outlines expire.
 	fileSourcePrefix = "shardlog-send:"
 	// fileSamplePrefix begins the metadata by which it knows an edited copy of a file.
 	fileSamplePrefix = "sample"

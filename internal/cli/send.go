@@ -21,11 +21,12 @@ import (
 // Send is `shardlog send`.
 type Send struct {
 	Connection
-	Dataset string   `arg:"" help:"Dataset to add to. The first batch creates it."`
-	Files   []string `arg:"" optional:"" help:"NDJSON, JSON, CSV or Arrow files, plain, gzip or zstd, or Parquet files. Each is checked first, and only what the dataset lacks of it is sent. By default standard input, all of which is sent."`
-	Again   bool     `help:"Send all of each file anew, even if it was sent before."`
-	Growing bool     `help:"The files are still being written: leave a last line that has no line end for the next run." xor:"growing"`
-	Replace bool     `help:"Replace all of the dataset's events with these in one step, as for a lookup table. It needs the manage scope." xor:"growing"`
+	Dataset      string   `arg:"" help:"Dataset to add to. The first batch creates it."`
+	Files        []string `arg:"" optional:"" help:"NDJSON, JSON, CSV or Arrow files, plain, gzip or zstd, or Parquet files. Each is checked first, and only what the dataset lacks of it is sent. By default standard input, all of which is sent."`
+	Again        bool     `help:"Send all of each file anew, even if it was sent before."`
+	AllowOverlap bool     `help:"Resume each file as usual, and send the rest of it even if that seems to have events of another file."`
+	Growing      bool     `help:"The files are still being written: leave a last line that has no line end for the next run." xor:"growing"`
+	Replace      bool     `help:"Replace all of the dataset's events with these in one step, as for a lookup table. It needs the manage scope." xor:"growing"`
 	eventfile.Options
 }
 
@@ -49,7 +50,7 @@ func (c *Send) Run(ctx context.Context) error {
 	if c.Replace {
 		return c.replace(ctx, api)
 	}
-	s, began := &sender{Send: c, api: api}, time.Now()
+	s, began := &sender{Send: c, api: api, files: filesource.Sender{Client: api, Dataset: c.Dataset, Again: c.Again, AllowOverlap: c.AllowOverlap}}, time.Now()
 	for _, name := range c.Files {
 		err = s.send(ctx, name)
 		if err != nil {
@@ -64,6 +65,7 @@ func (c *Send) Run(ctx context.Context) error {
 type sender struct {
 	*Send
 	api   *client.Client
+	files filesource.Sender
 	saved atomic.Int64
 }
 
@@ -149,26 +151,17 @@ func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.Fi
 			return err
 		}
 	}
-	source := filesource.Sender{Client: s.api, Dataset: s.Dataset, Again: s.Again, Say: say}
-	source.Sending = func(skipped, total int64) error {
+	source := &s.files
+	source.Say = say
+	source.Sending = func(skipped, total int64) {
 		_ = bar.Finish()
 		bar, events.Progress = newCountBar(total-skipped, "sending"), nil
-		if skipped == 0 {
-			return nil
-		}
-		retyped, err := events.Retyped(skipped)
-		for _, warning := range retyped {
-			events.Warn(warning)
-		}
-		return err
 	}
 	source.Saved = func(events int64) {
 		s.saved.Add(events)
 		_ = bar.Add64(events)
 	}
-	err = source.Send(ctx, filesource.File{Path: path, Each: func(visit func(json, content []byte) error) error {
-		return events.Each(func(e eventfile.Event) error { return visit(e.JSON, e.Raw) })
-	}})
+	err = source.Send(ctx, filesource.File{Path: path, Each: events.Each, Resuming: events.CheckTypesSince})
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted: to go on, send it once more, without --again")

@@ -11,7 +11,7 @@ const allRows = -1
 
 // readCSV reads a regular file twice, since a column's type depends on all of its cells.
 func (f *File) readCSV(text io.Reader, emit func(Event) error) error {
-	t, err := openTable(text, f.options)
+	t, err := openTable(text, f.options, f.regular)
 	if err != nil {
 		return err
 	}
@@ -46,7 +46,7 @@ func (f *File) survey(rows int64) (*survey, error) {
 	if err != nil {
 		return nil, err
 	}
-	t, err := openTable(text, f.options)
+	t, err := openTable(text, f.options, f.regular)
 	if err != nil {
 		return nil, err
 	}
@@ -54,24 +54,24 @@ func (f *File) survey(rows int64) (*survey, error) {
 	return s, t.each(rows, func(r row) error { s.add(r); return nil })
 }
 
-// Retyped is for a file that Each has read whole. It has a sentence for each CSV column
-// that would have had another type if the file had ended after so many events.
-func (f *File) Retyped(events int64) (changes []string, err error) {
+// CheckTypesSince is for a file that Each has read whole, and that was sent when it had so many
+// events. It fails if a CSV column had another type then, since the saved events keep theirs.
+func (f *File) CheckTypesSince(events int64) error {
 	if f.columns == nil {
-		return nil, nil
+		return nil
 	}
 	s, err := f.survey(events)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	before, _ := s.decide(func(string, string, ...any) {}) // if that part alone is refused, it was never sent alone
 	for i, was := range before {
 		if now := f.columns[i]; s.retyped(i, was, now) {
-			changes = append(changes, fmt.Sprintf("column %q is read as %s, but its first %d rows alone as %s: "+
-				"if they were sent before the file grew, they are stored that way", now.name, now.kind, events, was.kind))
+			return fmt.Errorf("column %q was saved as %s from the first %d rows, and the rows since then make it %s. Nothing was sent. "+
+				"Mend those rows, or give --text %[1]q to save them as text beside the earlier values", now.name, was.kind, events, now.kind)
 		}
 	}
-	return changes, nil
+	return nil
 }
 
 // A pipe's rows are held for this long, or up to this size, so that types rest on many and a live stream still flows.
@@ -175,7 +175,7 @@ func (w *rowWriter) write(r row) error {
 		json = w.columns[i].appendMember(json, c)
 	}
 	raw := append(append(w.event.Raw[:0], w.names...), r.raw[:len(r.raw)-1]...)
-	w.event, w.names = Event{append(json, '}'), raw}, ""
+	w.event, w.names = Event{append(json, '}'), raw, len(w.names)}, ""
 	if err := w.emit(w.event); err != nil {
 		return atLine(r.line, err)
 	}

@@ -54,6 +54,27 @@ func TestCSVLayouts(t *testing.T) {
 	})
 }
 
+func TestStrayQuotesSwallowNoRows(t *testing.T) {
+	const terms = "term\tn\n\"red shoes\t1\nbag\t2\nmonitor 27\"\t3\n"
+	try(t, "in.tsv", map[string]sample{
+		"rows between":     {content: terms, refusal: "line 2: a quote begins a cell that ends only on line 4"},
+		"as text":          {content: terms, options: Options{Quotes: "none"}, events: `{"term":"\"red shoes","n":1} {"term":"bag","n":2} {"term":"monitor 27\"","n":3}`},
+		"as one cell":      {content: terms, options: Options{Quotes: "csv"}, events: `{"term":"red shoes\t1\nbag\t2\nmonitor 27","n":3}`},
+		"ditto marks":      {content: "n,city\n1,Rome\n2,\"\n3,\"\n", refusal: "--quotes none"},
+		"one column":       {content: "term\n\"red\nbag\n27\"\n", refusal: "--quotes none"},
+		"in the header":    {content: "\"term\tn\nbag\t2\n27\"\tx\n", refusal: "--quotes none"},
+		"a short row too":  {content: strings.Replace(terms, "bag\t2", "bag", 1), refusal: "--quotes none"},
+		"beside true ones": {content: "s,n\n\"a,b\",0\n\"red,1\n" + strings.Repeat("bag,2\n", 9) + "27\",3\n", refusal: "--quotes none"},
+		"text after one":   {content: "term\tn\n\"red\" shoes\t1\n", refusal: "--quotes none"},
+		"lines of text":    {content: "n\ts\n1\t\"a\nb\"\n", events: `{"n":1,"s":"a\nb"}`},
+		"proven later":     {content: "n,s\n1,\"Hi\nyes, do\"\n2,\"a,b\"\n", events: `{"n":1,"s":"Hi\nyes, do"} {"n":2,"s":"a,b"}`},
+	})
+	pipe := &File{warned: map[string]bool{}}
+	if err := pipe.readCSV(strings.NewReader(terms), func(e Event) error { t.Errorf("a pipe gave %s", e.JSON); return nil }); err == nil {
+		t.Error("a pipe was not refused")
+	}
+}
+
 func TestCSVTypesGoByColumn(t *testing.T) {
 	try(t, "in.csv", map[string]sample{
 		"three parts":       {content: "v\n1.10\n1.1\n1.10.2", events: `{"v":"1.10"} {"v":"1.1"} {"v":"1.10.2"}`, warning: `"1.10.2" on line 4`},
@@ -88,12 +109,10 @@ func TestCSVTypesGoByColumn(t *testing.T) {
 func TestAGrownFileSaysWhichColumnsChanged(t *testing.T) {
 	f := open(t, "in.csv", "a,b,c\n1,1,\n2,2,\nx,3,4\n", Options{})
 	must(eventsOf(f))
-	if changes := must(f.Retyped(2)); len(changes) != 1 || !strings.Contains(changes[0], `"a" is read as text, but its first 2 rows alone as numbers`) {
-		t.Errorf("got %q", changes)
+	if err := f.CheckTypesSince(2); err == nil || !strings.Contains(err.Error(), `"a" was saved as numbers from the first 2 rows`) {
+		t.Errorf("got %v", err)
 	}
-	if changes := must(f.Retyped(3)); changes != nil {
-		t.Errorf("got %q", changes)
-	}
+	must(0, f.CheckTypesSince(3))
 }
 
 func TestALivePipeOfCSVFlows(t *testing.T) {
@@ -136,6 +155,7 @@ func FuzzCSV(f *testing.F) {
 			return
 		}
 		s := must(newRowScanner(strings.NewReader(text), ","))
+		s.quotes.trusted = true
 		for _, cells := range want {
 			if strings.TrimSpace(strings.Join(cells, "")) == "" {
 				continue

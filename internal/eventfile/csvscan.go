@@ -2,6 +2,7 @@ package eventfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -44,10 +45,12 @@ type row struct {
 type rowScanner struct {
 	lines *lineReader
 	// separator is zero until the first row has shown it.
-	separator byte
-	text      []byte
-	ends      []int
-	cells     []cell
+	separator     byte
+	quotesAreText bool
+	quotes        quoteCheck
+	text          []byte
+	ends          []int
+	cells         []cell
 }
 
 const separators = ",;\t|"
@@ -69,7 +72,9 @@ func newRowScanner(in io.Reader, separator string) (*rowScanner, error) {
 func (s *rowScanner) next() (row, error) {
 	for {
 		line, err := s.nextLine()
-		if err != nil {
+		if err == io.EOF {
+			return row{}, cmp.Or(s.quotes.finish(), err)
+		} else if err != nil {
 			return row{}, err
 		}
 		line = bytes.TrimPrefix(line, []byte(byteOrderMark))
@@ -84,8 +89,11 @@ func (s *rowScanner) next() (row, error) {
 			s.separator = commonestSeparator(line)
 		}
 		r, err := s.split(line)
-		if err != nil || slices.ContainsFunc(r.cells, cell.filled) {
+		if err != nil {
 			return r, err
+		}
+		if slices.ContainsFunc(r.cells, cell.filled) {
+			return r, s.quotes.endRow(r, s.lines.number, s.separator)
 		}
 	}
 }
@@ -123,10 +131,12 @@ func (s *rowScanner) skipPadding(text []byte) []byte {
 }
 
 func (s *rowScanner) split(rest []byte) (r row, err error) {
-	r.line = s.lines.number
+	r.line, s.quotes.lines, s.quotes.likeRows = s.lines.number, 0, 0
+	s.quotes.addLine(rest, s.separator)
 	s.text, s.ends, s.cells = s.text[:0], s.ends[:0], s.cells[:0]
 	for more := true; more; {
 		inside, quoted := bytes.CutPrefix(s.skipPadding(rest), []byte(`"`))
+		quoted = quoted && !s.quotesAreText
 		if quoted {
 			rest, err = s.unquote(inside)
 			if err != nil {
@@ -139,7 +149,7 @@ func (s *rowScanner) split(rest []byte) (r row, err error) {
 			bare = trimLineEnd(bare)
 		}
 		if quoted && len(bare) > 0 {
-			return r, fmt.Errorf(`line %d: %.20q follows the quote that ends a cell: a quote inside a cell is written ""`, s.lines.number, bare)
+			return r, fmt.Errorf(`line %d: %.20q follows the quote that ends a cell: a quote inside a cell is written "". %s`, s.lines.number, bare, adviseNoQuotes)
 		}
 		s.text = append(append(s.text, bare...), 0xff)
 		s.ends, s.cells = append(s.ends, len(s.text)-1), append(s.cells, cell{quoted: quoted})
@@ -167,10 +177,11 @@ func (s *rowScanner) unquote(rest []byte) ([]byte, error) {
 			var err error
 			rest, err = s.nextLine()
 			if err == io.EOF || len(s.text) > event.MaxBodyBytes {
-				return nil, atLine(opened, errors.New("a quote is never closed"))
+				return nil, atLine(opened, errors.New("a quote is never closed. "+adviseNoQuotes))
 			} else if err != nil {
 				return nil, err
 			}
+			s.quotes.addLine(rest, s.separator)
 		case len(after) > 0 && after[0] == '"':
 			s.text, rest = append(s.text, '"'), after[1:]
 		default:

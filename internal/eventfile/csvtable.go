@@ -19,11 +19,12 @@ type table struct {
 	header row
 }
 
-func openTable(text io.Reader, o Options) (*table, error) {
+func openTable(text io.Reader, o Options, isRegular bool) (*table, error) {
 	rows, err := newRowScanner(text, o.Separator)
 	if err != nil {
 		return nil, err
 	}
+	rows.quotesAreText, rows.quotes = o.Quotes == "none", quoteCheck{trusted: o.Quotes == "csv", canWait: isRegular, width: len(o.Columns)}
 	t := &table{rows: rows, names: o.Columns}
 	if len(t.names) == 0 {
 		if err := t.readNames(o.Header); err != nil {
@@ -75,7 +76,7 @@ func (t *table) next() (row, error) {
 	// One cell too many, even an empty one, may come from a separator in a text, which has moved all that follow.
 	if len(r.cells) != len(t.names) {
 		return r, fmt.Errorf("line %d: the row has %d cells separated by %q, but the header names %d columns (%.60s): "+
-			"check its quotes, and that no title stands above the header", r.line, len(r.cells), t.rows.separator, len(t.names), strings.Join(t.names, ", "))
+			"check its quotes (--quotes none makes them text), and that no title stands above the header", r.line, len(r.cells), t.rows.separator, len(t.names), strings.Join(t.names, ", "))
 	}
 	return r, nil
 }

@@ -26,6 +26,7 @@ type Options struct {
 	TimeFormat string   `placeholder:"FORMAT" help:"How times are written: unix, or as for strptime, such as '%d/%m/%Y %H:%M'."`
 	Text       []string `placeholder:"COLUMN" help:"CSV columns that stay text, exactly as they are written."`
 	Separator  string   `placeholder:"CHAR" help:"What separates a CSV's cells. By default, whichever of comma, semicolon, tab and | its first row has most of."`
+	Quotes     string   `enum:"auto,csv,none" default:"auto" help:"What a quote at the start of a cell means. With csv it encloses the cell, and with none it is text, as in many TSVs. By default csv, but a file is refused if that would make rows into one cell."`
 	Decimal    string   `enum:"auto,point,comma" default:"auto" help:"A CSV's decimal mark, point or comma. The other one groups thousands."`
 	Columns    []string `placeholder:"NAME" xor:"names" help:"The names of a CSV's columns, if it has no row of names."`
 	Header     bool     `xor:"names" help:"Take a CSV's first row for names, even if it looks like data or can't be told from it."`
@@ -54,6 +55,8 @@ type Event struct {
 	// Raw is its content in a form that does not depend on the rest of the file, as a CSV's types do.
 	// That of half a line begins that of the whole. Files' sources keep hashes of it, so it must not change.
 	Raw []byte
+	// NameBytes is how much of Raw is a CSV's names, which lead its first row.
+	NameBytes int
 }
 
 // File is a regular file, which can be read any number of times, or a pipe, which can be read once.
@@ -104,6 +107,7 @@ func (f *File) warn(topic, format string, args ...any) {
 func (f *File) Each(emit func(Event) error) error {
 	check := NewChecker()
 	defer check.Close()
+	f.times.dated, f.times.undated = 0, 0
 	err := f.read(func(e Event) (err error) {
 		if !f.checked || f.times.rewrote {
 			e.JSON, err = f.times.resolve(e.JSON)
@@ -128,7 +132,7 @@ func (f *File) read(emit func(Event) error) error {
 	if err != nil {
 		return err
 	}
-	whole := func(json []byte) error { return emit(Event{json, json}) }
+	whole := func(json []byte) error { return emit(Event{JSON: json, Raw: json}) }
 	format := f.options.formatOf(f.file.Name())
 	switch {
 	case format == "parquet" || format == "json" && begins(in, "PAR1"):

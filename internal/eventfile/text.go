@@ -137,6 +137,6 @@ func (f *File) readLines(in io.Reader, emit func(Event) error) error {
 			f.warn("encoding", "line %d: %v. Its stray bytes become U+FFFD", lines.number, errNotUTF8)
 		}
 		json = append(appendString(append(json[:0], `{"body":`...), string(line)), '}')
-		return emit(Event{json, line})
+		return emit(Event{JSON: json, Raw: line})
 	})
 }

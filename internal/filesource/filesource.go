@@ -2,17 +2,20 @@
 // each is saved once however often the file is sent. docs/sources.md is its contract.
 //
 // A file is known by its events, and so stays the same when it is moved, copied, compressed or added to.
-// Its path and a sample of its events serve to notice that it was edited. All that is remembered of it is in the cluster.
+// Its path, an outline and a sample serve to notice that it was edited, cut or joined. All that is remembered of it is in the cluster.
 package filesource
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/eventfile"
 )
 
 const (
@@ -28,32 +31,42 @@ const (
 type File struct {
 	// Path is absolute.
 	Path string
-	// Each visits the same events at every call, and fails at one that a cluster would refuse. It gives each as a
-	// line of JSON, and as content that does not depend on how the file is read. Its error must wrap visit's.
-	Each func(visit func(json, content []byte) error) error
+	// Each visits the same events at every call, and fails at one that a cluster would refuse. Its error must wrap visit's.
+	Each func(visit func(eventfile.Event) error) error
+	// Resuming fails if the rest of the file can't be read as it was when it had so many events.
+	Resuming func(events int64) error
 }
 
-// Sender sends files to one dataset.
+// Sender sends files to one dataset, one at a time.
 type Sender struct {
 	Client  *client.Client
 	Dataset string
 	// Again sends all of a file, whatever the dataset has of it.
 	Again bool
+	// AllowOverlap resumes a file as usual, and sends the rest even if that seems to be in another file.
+	AllowOverlap bool
 	// Say is told whatever a user should know about which events are sent.
 	Say func(string)
 	// Sending is called between the check and the first batch, with counts of the file's events. Saved is told of each batch.
-	Sending func(skipped, total int64) error
+	Sending func(skipped, total int64)
 	Saved   func(events int64)
+
+	// files is the last listing of the dataset's files, which the next file begins with.
+	files map[string]description
 }
 
 // job is the sending of one file.
 type job struct {
-	Sender
+	*Sender
 	file File
+	// again is Again, until the job has saved something.
+	again bool
 	// last is the path's note from before this job, until the job has saved something.
 	last pathNote
 	// rounds counts those since it last did.
 	rounds int
+	// candidates is the most that a round has found.
+	candidates int
 }
 
 // errOvertaken means that a source is not as it was found, so the file must be compared with it again.
@@ -70,12 +83,12 @@ func badFile(err error) error {
 }
 
 // Send checks all of a file, and then saves those of its events that the dataset lacks.
-func (s Sender) Send(ctx context.Context, f File) error {
+func (s *Sender) Send(ctx context.Context, f File) error {
 	heads, err := f.heads()
 	if err != nil || len(heads) == 0 {
 		return badFile(err)
 	}
-	j := &job{Sender: s, file: f}
+	j := &job{Sender: s, file: f, again: s.Again}
 	j.last, err = j.readNote(ctx)
 	for ; err == nil; j.rounds++ {
 		if err := j.round(ctx, heads); err != errOvertaken || j.rounds == maxRounds {
@@ -90,36 +103,59 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 	if err != nil {
 		return err
 	}
+	if len(candidates) > j.candidates { // it was overtaken by a sender that got somewhere
+		j.candidates, j.rounds = len(candidates), 0
+	}
+	// What is known of a candidate must not be older than its offsets.
+	if j.files == nil || slices.ContainsFunc(candidates, func(c *candidate) bool { return j.files[c.name].events() < c.Next }) {
+		j.files, err = j.list(ctx)
+		if err != nil {
+			return err
+		}
+	}
 	file := compare(candidates, j.last.source)
-	err = j.file.Each(func(_, content []byte) error {
-		file.add(content)
+	err = j.file.Each(func(e eventfile.Event) error {
+		file.add(e)
 		return ctx.Err()
 	})
 	if err != nil {
 		return badFile(err)
 	}
 	var id identity
-	if !j.Again {
+	if !j.again {
 		id, err = file.identify(j.last)
-		// What was added to a file in its place is new, whatever it resembles.
-		if err == nil && id.saved < file.events && (id.source == nil || id.source != file.last) {
-			err = j.checkUnsent(ctx, &id, file)
+		if err != nil {
+			return err
 		}
 	}
-	if err != nil {
-		return err
+	if j.Again || j.AllowOverlap {
+		id.vouched = file.events
 	}
 	if id.source == nil {
 		id.source = &candidate{name: unused}
 	}
-	j.announce(id, file.events)
-	err = j.complete(ctx, id, file)
+	if id.saved < file.events {
+		err = j.claim(ctx, &id, file)
+	}
+	if _, overlaps := err.(overlapError); overlaps && j.hasNewCandidate(ctx, heads, candidates) {
+		return errOvertaken
+	}
+	if err == nil {
+		j.announce(id, file.events)
+		err = j.complete(ctx, id, file)
+	}
 	if at, refused := client.OffsetMismatch(err); refused && !at.Exists() && id.source.Exists() {
 		return errors.New("the dataset was dropped meanwhile, or the file's source forgotten")
 	} else if refused || err == errOvertaken {
 		return j.yield(ctx, id.source.name)
 	}
 	return err
+}
+
+// hasNewCandidate reports whether a source has started meanwhile that may be the file's own, as it was a moment earlier or later.
+func (j *job) hasNewCandidate(ctx context.Context, heads []sum, known []*candidate) bool {
+	now, _, err := j.lookUp(ctx, heads)
+	return err == nil && len(now) > len(known)
 }
 
 func (j *job) announce(id identity, events uint64) {
@@ -134,9 +170,10 @@ func (j *job) announce(id identity, events uint64) {
 }
 
 // yield waits until a source has stood still, and returns errOvertaken. Two senders would only void each other's batches.
+// The wait varies, so that two which have withdrawn each other's sources don't meet again.
 func (j *job) yield(ctx context.Context, name string) error {
 	j.Say("another sender is at work on it: waiting for that")
-	for last := (client.Source{}); beat.Sleep(ctx, quietFor); {
+	for last := (client.Source{}); beat.Sleep(ctx, quietFor+rand.N(quietFor/2)); {
 		now, err := j.Client.Source(ctx, j.Dataset, name)
 		if err != nil {
 			return err
@@ -155,10 +192,7 @@ func (j *job) complete(ctx context.Context, id identity, file *comparison) error
 	var err error
 	if id.saved < file.events {
 		// The note comes first, so that a run which is cut short is resumed in this source, and not in an earlier one.
-		err = j.writeNote(ctx, pathNote{source: s.name})
-		if err == nil {
-			err = j.writeSample(ctx, s.name, file)
-		}
+		err = j.writeNote(ctx, pathNote{source: s.name, vouched: id.vouched})
 		if err == nil {
 			err = j.sendRest(ctx, s, file.digester)
 		}
@@ -170,8 +204,15 @@ func (j *job) complete(ctx context.Context, id identity, file *comparison) error
 		}
 		_, err = j.Client.SendSource(ctx, j.Dataset, s.name, touch)
 	}
+	// A sender that lost a race for this source may have described its own file, and an earlier release left no outline.
+	if err == nil && s.Next == file.events {
+		err = j.describe(ctx, s.name, file)
+		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "quota_exceeded" {
+			err = nil // all of it is saved, and known as well as it was before
+		}
+	}
 	if err == nil {
-		err = j.writeNote(ctx, pathNote{s.name, fmt.Sprintf("%x", file.sum())})
+		err = j.writeNote(ctx, pathNote{source: s.name, whole: fmt.Sprintf("%x", file.sum())})
 	}
 	if s.isPrefix && s.lastGrew && err == nil {
 		return fmt.Errorf("event %s was saved while its line was only half written, and stays so: delete it and send that line by itself. "+
@@ -183,11 +224,9 @@ func (j *job) complete(ctx context.Context, id identity, file *comparison) error
 // sendRest reads the file again, and sends the events from the source's next on.
 func (j *job) sendRest(ctx context.Context, s *candidate, checked *digester) error {
 	skipped, isProven := s.Next, true
-	if err := j.Sending(int64(skipped), int64(checked.events)); err != nil {
-		return err
-	}
+	j.Sending(int64(skipped), int64(checked.events))
 	w := j.Client.NewSourceWriter(j.Dataset, s.name, s.Source, client.SourceWriterConfig{OnSaved: func(b client.SourceBatch, r client.Receipt) {
-		j.Again, j.last, j.rounds = false, pathNote{source: s.name}, 0
+		j.again, j.last, j.rounds = false, pathNote{source: s.name}, 0
 		s.Next, isProven = b.To, !r.Duplicate
 		j.Saved(int64(b.To - b.From))
 	}})
@@ -198,15 +237,15 @@ func (j *job) sendRest(ctx context.Context, s *candidate, checked *digester) err
 		batch = client.SourceBatch{From: batch.To, Body: make([]byte, 0, len(batch.Body)+len(batch.Body)/8)}
 		return err
 	}
-	err := j.file.Each(func(json, content []byte) error {
-		if g.events >= batch.From+batchEvents || len(batch.Body) > 0 && len(batch.Body)+len(json) >= batchBytes {
+	err := j.file.Each(func(e eventfile.Event) error {
+		if g.events >= batch.From+batchEvents || len(batch.Body) > 0 && len(batch.Body)+len(e.JSON) >= batchBytes {
 			if err := send(); err != nil {
 				return err
 			}
 		}
-		g.add(content)
+		g.add(e.Raw)
 		if g.events > skipped {
-			batch.Body = append(append(batch.Body, json...), '\n')
+			batch.Body = append(append(batch.Body, e.JSON...), '\n')
 		}
 		return ctx.Err()
 	})

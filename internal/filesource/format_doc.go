@@ -10,7 +10,11 @@ package filesource
 //     N is the first unused number: The digest of the events up to `next`.
 //   - `shardlog-send:SUM.N.sample`. It has no events: The sample of the whole file, written before its batches.
 //   - `shardlog-send:path.HASH`, with the SHA-256 of the absolute path. It has no events: The source that was last
-//     sent from there. Once that is complete, a space and the whole file's sum.
+//     sent from there. Once that is complete, a space and the whole file's sum. Until then, after --again or
+//     --allow-overlap, a space, a plus and the number of its events.
+//   - `shardlog-send:SUM.N.outline.I`, from 0 on. They have no events: The pages of the file's outline.
+//
+// A file's source whose metadata is `withdrawn` has no events, and only uses up its N.
 //
 // A digest is `version (1) | sum (16) | length of the last event (4) | the 6 highest XXH3-64s of single events (8
 // each) | the start of the sum of the first 1, 2, 4, … events (4 each, lowest bit set)`. A sample is `sample1:` and
@@ -18,3 +22,7 @@ package filesource
 // each distinct event whose XXH3-64 is at least the floor, lowest first: that hash plus 0x9e3779b2 for each time that
 // the event occurs, with the lowest bit set. Both are little-endian, without their trailing zero bytes, in unpadded
 // base64url. Sums and hashes elsewhere are hexadecimal.
+//
+// A page is `sample2:` and then, in unpadded base64url, `SUM (16) | N (uvarint)` and landmarks. A landmark describes a run of
+// 2^scale events: `its end less that of the page's last landmark (uvarint) | scale + 16 × strength (1) | hash (6)`. The
+// hash is the low bytes of the polynomial of its events' XXH3-64s that `roller` computes.

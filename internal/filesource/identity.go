@@ -2,12 +2,14 @@ package filesource
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/eventfile"
 )
 
 // A candidate is a source that may be a file's.
@@ -20,14 +22,17 @@ type candidate struct {
 	// isPrefix says that the file begins with the source's events. lastGrew says
 	// that the last of those has become longer, as a line does that was only half written.
 	isPrefix, lastGrew bool
-	// sampled says which of digest.Sample the file has anywhere.
-	sampled [len(digest{}.Sample)]bool
+	// sampled has, for each of digest.Sample, how many of the file's events there are up to the last like it, or zero.
+	sampled [len(digest{}.Sample)]uint64
 }
+
+func (s *candidate) isWithdrawn() bool { return s.Metadata == withdrawn }
 
 // A comparison reads a file beside its candidates.
 type comparison struct {
 	*digester
-	sampler sampler
+	sampler  sampler
+	outliner *outliner
 	// last is the candidate that was last sent from the file's path, or nil.
 	last       *candidate
 	candidates []*candidate
@@ -37,7 +42,7 @@ type comparison struct {
 
 func compare(candidates []*candidate, lastSource string) *comparison {
 	slices.SortStableFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.Next, b.Next) })
-	c := &comparison{digester: newDigester(), sampler: sampler{kept: map[uint64]occurrences{}}, candidates: candidates, unreached: candidates}
+	c := &comparison{digester: newDigester(), outliner: newOutliner(), sampler: sampler{kept: map[uint64]occurrences{}}, candidates: candidates, unreached: candidates}
 	for _, s := range candidates {
 		if s.name == lastSource {
 			c.last = s
@@ -46,7 +51,9 @@ func compare(candidates []*candidate, lastSource string) *comparison {
 	return c
 }
 
-func (c *comparison) add(event []byte) {
+func (c *comparison) add(e eventfile.Event) {
+	event := e.Raw
+	c.outliner.add(e)
 	for ; len(c.unreached) > 0 && c.unreached[0].Next == c.events+1; c.unreached = c.unreached[1:] {
 		s := c.unreached[0]
 		saved := min(int(s.digest.LastBytes), len(event))
@@ -58,7 +65,7 @@ func (c *comparison) add(event []byte) {
 		return
 	}
 	if i := slices.Index(c.last.digest.Sample[:], own); i >= 0 {
-		c.last.sampled[i] = true
+		c.last.sampled[i] = c.events
 	}
 }
 
@@ -69,10 +76,13 @@ type identity struct {
 	saved  uint64
 	// remark, if set, says why a file is taken for new although something was known of it.
 	remark string
+	// vouched is as in pathNote.
+	vouched uint64
+	// suspects begin as the file does or had its path, and it does not go on from them.
+	suspects []*candidate
 }
 
-// identify follows the file's last event. It fails if it can't tell which of them are saved, and
-// there is reason to think that many are: to go on would then either skip or double some.
+// identify follows the file's last event. It finds the source whose events are just the file's first ones.
 func (c *comparison) identify(note pathNote) (identity, error) {
 	whole, last := c.digest(), c.last
 	var longest *candidate
@@ -80,7 +90,7 @@ func (c *comparison) identify(note pathNote) (identity, error) {
 		switch {
 		case s.First > 0 && s.isPrefix || !s.hasDigest:
 			if s == last || last == nil || !last.isPrefix {
-				return identity{}, refusal("a recovery gave up some of this file's events and kept later ones, so it can't be resumed")
+				return identity{}, errors.New("a recovery gave up some of this file's events and kept later ones, so it can't be resumed" + adviseAgain)
 			}
 		case s.isPrefix:
 			longest = s
@@ -89,31 +99,44 @@ func (c *comparison) identify(note pathNote) (identity, error) {
 	switch {
 	case last == nil:
 	case last.isPrefix:
-		return identity{source: last, saved: last.Next}, nil
+		return identity{source: last, saved: last.Next, vouched: note.vouched}, nil
 	case last.First == 0 && last.Next > c.events && note.whole == fmt.Sprintf("%x", whole.Sum): // a longer copy has gone on from it
 		return identity{source: last, saved: c.events}, nil
-	case longest != nil && longest.Next >= min(c.events, last.Next): // another file has been moved here
-	case c.mayBeStartOf(last):
-		return identity{}, refusal("it has %s events, and had %s when it was last sent", count(c.events), count(last.Next))
-	case last.resemblesFile() || whole.sharedEvents(&last.digest) >= headEvents:
-		return identity{}, refusal("it has been changed since %s of its events were saved, and not only by adding to its end", count(last.Next))
 	}
-	for _, s := range c.candidates {
-		if c.mayBeStartOf(s) && (longest == nil || longest.Next < c.events) {
-			return identity{}, refusal("it seems to be the start of a file whose %s events are saved already", count(s.Next))
-		}
-	}
+	id := identity{suspects: slices.DeleteFunc(slices.Clone(c.candidates), func(s *candidate) bool { return s.isPrefix && !s.lastGrew })}
 	switch {
 	case longest != nil && (!longest.lastGrew || longest.Next > headEvents): // after few events, a longer line is more likely another file's
-		return identity{source: longest, saved: longest.Next}, nil
-	case slices.ContainsFunc(c.candidates, c.beginsWithHalfOf):
-		return identity{}, errEditedCopy
+		id.source, id.saved = longest, longest.Next
 	case slices.ContainsFunc(c.candidates, func(s *candidate) bool { return s != last }):
-		return identity{remark: "it begins like a file that was sent before, but differs later on, so all of it is sent as a new file"}, nil
+		id.remark = "it begins like a file that was sent before, but differs later on, so all of it is sent as a new file"
 	case last != nil:
-		return identity{remark: "it is not the file that was last sent under this name, so all of it is sent"}, nil
+		id.remark = "it is not the file that was last sent under this name, so all of it is sent"
 	}
-	return identity{}, nil
+	return id, nil
+}
+
+// doubtAbout says why the file seems to be an edit of a suspect, going by that one's digest, or is empty.
+// It finds what is too short or monotonous for an outline, and files that have none.
+func (c *comparison) doubtAbout(s *candidate, found *search, outline []landmark) string {
+	shared := c.partial.sharedEvents(&s.digest)
+	beginsAlike := shared >= headEvents && shared > found.from && !c.isBanner(shared)
+	mayBeStart := c.mayBeStartOf(s) && !found.departsFrom(outline)
+	switch {
+	case mayBeStart && s == c.last:
+		return fmt.Sprintf("it has %s events, and had %s when it was last sent", count(c.events), count(s.Next))
+	case mayBeStart:
+		return fmt.Sprintf("it seems to be the start of a file whose %s events are saved already", count(s.Next))
+	case found.hasOtherTimes(outline) || found.from >= s.Next:
+	case s == c.last && (c.resembles(s, shared) || beginsAlike && outline == nil):
+		return fmt.Sprintf("it has been changed since %s of its events were saved, and not only by adding to its end", count(s.Next))
+	case beginsAlike && 2*shared >= s.Next:
+		return editedCopy
+	}
+	return ""
+}
+
+func (c *comparison) isBanner(shared uint64) bool {
+	return c.outliner.names == 0 && isBanner(shared, c.events)
 }
 
 // mayBeStartOf reports whether the file is shorter than a source, and agrees with it as far as can be told.
@@ -121,29 +144,35 @@ func (c *comparison) mayBeStartOf(s *candidate) bool {
 	return c.events < s.Next && 2*c.partial.sharedEvents(&s.digest) > c.events
 }
 
-// beginsWithHalfOf tells an edited copy by the order of its events, which is all that there is to go by if those repeat.
-func (c *comparison) beginsWithHalfOf(s *candidate) bool {
-	shared := c.partial.sharedEvents(&s.digest)
-	return shared >= headEvents && 2*shared >= s.Next
-}
-
-// resemblesFile reports whether the file has at least half of the source's events, going by the sample.
-func (s *candidate) resemblesFile() bool {
+// resembles reports whether the file has at least half of the source's events, going by the digest's sample. That means
+// nothing if it has few kinds of event, or for those in a banner, which is less than twice as long as is known to be shared.
+func (c *comparison) resembles(s *candidate, shared uint64) bool {
 	balance := 0
 	for i, hash := range s.digest.Sample {
-		if s.sampled[i] {
+		if at := s.sampled[i]; at > 0 && (at >= 2*shared || !c.isBanner(shared)) {
 			balance++
 		} else if hash != 0 {
 			balance--
 		}
 	}
-	return balance >= 0
+	return balance >= 0 && !c.sampler.isRepetitive()
 }
 
-var errEditedCopy = refusal("it seems to be an edited copy of a file that was sent before, since many of their events are the same, and those would count twice")
+const (
+	editedCopy  = "it seems to be an edited copy of a file that was sent before, or to be cut or joined from one, and the events that they share would count twice"
+	adviseAgain = ". Nothing was sent. To send all of it anew, beside the events that are saved, give --again"
+)
 
-func refusal(format string, args ...any) error {
-	return fmt.Errorf(format+". Nothing was sent. To send all of it anew, beside the events that are saved, give --again", args...)
+// An overlapError says that some of the unsent events seem to be saved already. To go on would either skip or double some.
+type overlapError string
+
+func (e overlapError) Error() string { return string(e) }
+
+func (id *identity) refusal(reason string) error {
+	if id.saved > 0 {
+		return overlapError(fmt.Sprintf("%s. Nothing was sent. To send all that follows its first %s events even so, give --allow-overlap", reason, count(id.saved)))
+	}
+	return overlapError(reason + adviseAgain + ", or --allow-overlap if a later run is to resume it")
 }
 
 func count(n uint64) string { return humanize.Comma(int64(n)) }

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/eventfile"
 )
 
 const (
@@ -27,8 +29,8 @@ func sourceName(head sum, n int) string { return fmt.Sprintf("%s%x.%d", namePref
 // heads returns the sums of the file's first event, its first two, and so on up to headEvents.
 func (f File) heads() (heads []sum, err error) {
 	g, enough := newDigester(), errors.New("enough")
-	err = f.Each(func(_, content []byte) error {
-		g.add(content)
+	err = f.Each(func(e eventfile.Event) error {
+		g.add(e.Raw)
 		heads = append(heads, g.sum())
 		if len(heads) == headEvents {
 			return enough
@@ -60,14 +62,14 @@ func (j *job) lookUp(ctx context.Context, heads []sum) (found []*candidate, unus
 		return nil, "", err
 	}
 	found, unused = slices.Concat(chains...), sourceName(heads[len(heads)-1], len(chains[len(heads)-1]))
-	if j.last.source == "" || slices.ContainsFunc(found, func(c *candidate) bool { return c.name == j.last.source }) {
-		return found, unused, nil
+	if j.last.source != "" && !slices.ContainsFunc(found, func(c *candidate) bool { return c.name == j.last.source }) {
+		var c *candidate
+		c, err = j.candidate(ctx, j.last.source)
+		if c != nil {
+			found = append(found, c)
+		}
 	}
-	c, err := j.candidate(ctx, j.last.source)
-	if c != nil {
-		found = append(found, c)
-	}
-	return found, unused, err
+	return slices.DeleteFunc(found, (*candidate).isWithdrawn), unused, err
 }
 
 // candidate returns nil if there is no source of that name.
@@ -86,6 +88,8 @@ type pathNote struct {
 	source string
 	// whole is the sum of all of the file, in hexadecimal, once that is saved.
 	whole string
+	// vouched counts, until then, the first events that the user wants saved whatever they resemble.
+	vouched uint64
 }
 
 func (f File) noteName() string {
@@ -95,21 +99,18 @@ func (f File) noteName() string {
 func (j *job) readNote(ctx context.Context) (n pathNote, err error) {
 	s, err := j.Client.Source(ctx, j.Dataset, j.file.noteName())
 	n.source, n.whole, _ = strings.Cut(s.Metadata, " ")
+	if digits, ok := strings.CutPrefix(n.whole, "+"); ok {
+		n.vouched, _ = strconv.ParseUint(digits, 10, 64) // or else none are
+		n.whole = ""
+	}
 	return n, err
 }
 
 func (j *job) writeNote(ctx context.Context, n pathNote) error {
-	return j.overwrite(ctx, j.file.noteName(), strings.TrimSpace(n.source+" "+n.whole))
-}
-
-// writeSample keeps a file's sample as the metadata of a third source.
-func (j *job) writeSample(ctx context.Context, source string, file *comparison) error {
-	s, err := file.sampler.sample(source)
-	if err != nil {
-		return err
+	if n.vouched > 0 {
+		n.whole = fmt.Sprint("+", n.vouched)
 	}
-	s.First = file.partial.Prefixes[0]
-	return j.overwrite(ctx, source+".sample", s.String())
+	return j.overwrite(ctx, j.file.noteName(), strings.TrimSpace(n.source+" "+n.whole))
 }
 
 // overwrite sets the metadata of a source that has no events.
@@ -123,36 +124,4 @@ func (j *job) overwrite(ctx context.Context, name, metadata string) error {
 		return nil // the other sender's is as recent
 	}
 	return err
-}
-
-// checkUnsent compares the events that are about to be sent with every other file of the dataset.
-func (j *job) checkUnsent(ctx context.Context, id *identity, file *comparison) error {
-	events := file.sampler.after(id.saved)
-	samples, err := j.Client.FileSamples(ctx, j.Dataset)
-	if err != nil {
-		return err
-	}
-	for _, metadata := range samples {
-		other, ok := parseSample(metadata)
-		if !ok || id.source != nil && id.source.name == other.source() {
-			continue
-		}
-		some, most := events.overlap(&other)
-		needsRemark := some && id.source == nil && id.remark == ""
-		mayBeStart := id.source == nil && file.events < headEvents && other.First == file.partial.Prefixes[0]
-		if !most && !needsRemark && !mayBeStart {
-			continue
-		}
-		// A sample is written before its file's first batch, and may outlive its source.
-		switch s, err := j.candidate(ctx, other.source()); {
-		case err != nil:
-			return err
-		case s == nil:
-		case most || mayBeStart && file.mayBeStartOf(s):
-			return errEditedCopy
-		case needsRemark:
-			id.remark = "some of its events are also in a file that was sent before, but too few for an edited copy, so all of it is sent"
-		}
-	}
-	return nil
 }

@@ -12,8 +12,8 @@ const (
 	samplePrefix = "sample1:"
 	// keptEvents is how many of its events a file is compared by. It finds a saved file that is an 800th of it.
 	keptEvents = 1 << 15
-	// bannerEvents is how many events a new file may have in common with one that is much longer or shorter, such as a banner.
-	bannerEvents = 4
+	// fewEvents is how many sampled events a new file may have in common with one that is much longer or shorter.
+	fewEvents = 4
 )
 
 // A sample is a MinHash of a file, by which an edited copy is known wherever it lies and however it begins.
@@ -41,8 +41,8 @@ func parseSample(metadata string) (s sample, ok bool) {
 
 // A sampler keeps the distinct events of a file that have the highest hashes.
 type sampler struct {
-	floor uint64
-	kept  map[uint64]occurrences
+	floor, events uint64
+	kept          map[uint64]occurrences
 }
 
 type occurrences struct {
@@ -55,6 +55,7 @@ type occurrences struct {
 func mark(hash uint64, times uint32) uint32 { return (uint32(hash) + times*0x9e3779b2) | 1 }
 
 func (s *sampler) add(hash, index uint64) {
+	s.events = index + 1
 	if hash < s.floor {
 		return
 	}
@@ -68,6 +69,17 @@ func (s *sampler) add(hash, index uint64) {
 		s.floor = slices.Sorted(maps.Keys(s.kept))[keptEvents]
 		maps.DeleteFunc(s.kept, func(hash uint64, _ occurrences) bool { return hash < s.floor })
 	}
+}
+
+// isRepetitive reports whether over a quarter of the file's kinds of event recur.
+func (s *sampler) isRepetitive() bool {
+	recurring := 0
+	for _, o := range s.kept {
+		if o.times > 1 {
+			recurring++
+		}
+	}
+	return 4*recurring > len(s.kept)
 }
 
 // sample describes the whole file as that of a source.
@@ -91,14 +103,24 @@ func (s *sampler) sample(source string) (*sample, error) {
 // unsent is what a sampler has of the events that are about to be sent.
 type unsent struct {
 	hashes []uint64 // ascending
-	marks  map[uint32]bool
+	// marks has the number of events before each one's first occurrence.
+	marks map[uint32]uint64
+	// early has the hashes of the events that a banner could hold, by that number less from.
+	early        [bannerEvents]uint64
+	from, events uint64
+	// isTable says that the file can have no banner.
+	isTable bool
 }
 
-func (s *sampler) after(saved uint64) unsent {
-	u := unsent{marks: map[uint32]bool{}}
+func (s *sampler) after(saved uint64) *unsent {
+	u := &unsent{marks: map[uint32]uint64{}, from: saved, events: s.events - saved}
 	for hash, o := range s.kept {
-		if o.first >= saved {
-			u.hashes, u.marks[mark(hash, o.times)] = append(u.hashes, hash), true
+		if o.first < saved {
+			continue
+		}
+		u.hashes, u.marks[mark(hash, o.times)] = append(u.hashes, hash), o.first
+		if o.first-saved < bannerEvents {
+			u.early[o.first-saved] = hash
 		}
 	}
 	slices.Sort(u.hashes)
@@ -106,21 +128,39 @@ func (s *sampler) after(saved uint64) unsent {
 }
 
 // overlap says whether the events share any with a saved file, and whether so many that one must be taken for an edit of the other.
-func (u unsent) overlap(saved *sample) (some, most bool) {
+func (u *unsent) overlap(saved *sample) (some, most bool) {
 	var theirs, shared int
+	var reach uint64
 	for _, mark := range saved.Marks {
 		if mark != 0 {
 			theirs++
 		}
-		if u.marks[mark] {
-			shared++
+		if first, ok := u.marks[mark]; ok {
+			shared, reach = shared+1, max(reach, first-u.from+1)
 		}
 	}
 	below, _ := slices.BinarySearch(u.hashes, saved.Floor)
 	ours := len(u.hashes) - below
-	if shared <= bannerEvents {
-		return shared > 0, 2*shared > max(theirs, ours)
+	switch {
+	case shared == 0 || shared == theirs:
+		return shared > 0, shared > 0
+	case !u.isTable && isBanner(reach, u.events) && u.sampledAmong(reach, saved.Floor) == shared:
+		return true, false
+	case u.from > 0: // the few lines that a log has gained may all be like another's
+		return true, shared > fewEvents && reach >= bannerEvents && 2*shared >= theirs
+	case shared <= fewEvents:
+		return true, 2*shared > max(theirs, ours)
 	}
 	// Ours may be only a few, so it takes a larger share of them to rule out chance.
 	return true, 2*shared >= theirs || 4*shared >= 3*ours
+}
+
+// sampledAmong returns how many of so many first events a sample with that floor would have.
+func (u *unsent) sampledAmong(events, floor uint64) (n int) {
+	for _, hash := range u.early[:events] {
+		if hash >= max(floor, 1) {
+			n++
+		}
+	}
+	return n
 }

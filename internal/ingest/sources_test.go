@@ -216,26 +216,34 @@ func TestATryThatIsHeldUpPastItsSourcesEndDoesNotStartItAgain(t *testing.T) {
 	}
 }
 
-func TestOnlyIdleFilesMakeRoomWithinTheQuotaOfSources(t *testing.T) {
+func TestOnlyOldOutlinesMakeRoomWithinTheQuotaOfSources(t *testing.T) {
 	t.Parallel()
 	simtime.Test(t, func(t *testing.T) {
 		c := newCluster(t)
-		n := c.node(Config{Limits: func(shard.TenantID) quota.Limits { return quota.Limits{quota.Sources: 3} }})
-		for _, name := range []string{"stream", "idle file", "busy file"} {
+		n := c.node(Config{Limits: func(shard.TenantID) quota.Limits { return quota.Limits{quota.Sources: 4} }})
+		for _, name := range []string{"stream", "idle file", "idle outline", "busy outline"} {
 			r := part(name, 0, 1, 0)
 			r.Offsets.Expires = name != "stream"
+			if strings.HasSuffix(name, "outline") {
+				r.Offsets.Metadata = shard.OutlinePrefix
+			}
 			c.send(n, r)
 		}
 		_, err := n.Configure(t.Context(), acme, "logs", writer.Change{Partitions: new(shard.Width(4))})
 		c.must(err)
 		wantCode(t, n, acme, part("fourth", 0, 1, 0), apierr.QuotaExceeded)
-		time.Sleep(shard.SourceIdleLimit - time.Hour)
-		c.send(n, part("busy file", 1, 1, 0))
+		time.Sleep(shard.OutlineIdleLimit - time.Hour)
+		touch := part("busy outline", 1, 1, 0)
+		touch.Offsets.Metadata = shard.OutlinePrefix
+		c.send(n, touch)
 		wantCode(t, n, acme, part("fourth", 0, 1, 0), apierr.QuotaExceeded)
 		time.Sleep(24 * time.Hour)
 		c.send(n, part("fourth", 0, 1, 0))
 		wantCode(t, n, acme, part("fifth", 0, 1, 0), apierr.QuotaExceeded)
-		for name, want := range map[string]uint64{"stream": 1, "idle file": 0, "busy file": 1} {
+		time.Sleep(shard.SourceIdleLimit)
+		c.send(n, part("fifth", 0, 1, 0))
+		wantCode(t, n, acme, part("sixth", 0, 1, 0), apierr.QuotaExceeded)
+		for name, want := range map[string]uint64{"stream": 1, "idle file": 1, "idle outline": 0, "busy outline": 0} {
 			if next := c.nextOffset(name); next != want {
 				t.Errorf("the %s is at %d", name, next)
 			}

@@ -135,6 +135,7 @@ package shard
 //     incarnation ended. A batch or a ForgetSource that may have arrived by then is void.
 //   - 142, in ForgetSource; TakeSources, dataset: In a ForgetSource nothing: the shard notes the source's end. Otherwise
 //     the latest such ends, each a key and a time, and the time that stands for all earlier ones.
+//   - 170, in ExpireSources, from version 3: Nothing. It takes only those whose metadata begins with `sample2:`.
 //
 // # Deletion vectors
 //

@@ -122,7 +122,7 @@ func (r *ForgetSource) code(c *codec.Codec) {
 
 func (r *ExpireSources) code(c *codec.Codec) {
 	r.Dataset.code(c)
-	c.Sections(witnessedSection(&r.Witnessed))
+	c.Sections(witnessedSection(&r.Witnessed), codec.FlagSection(tagOnlyOutlines, &r.OnlyOutlines))
 }
 
 func (r *ReconcileSources) code(c *codec.Codec) {

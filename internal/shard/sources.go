@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,6 +26,8 @@ const (
 	MaxSourceMetadata = 256
 	// SourceIdleLimit is how long a source that expires must have had no batch before it may be forgotten.
 	SourceIdleLimit = 30 * 24 * time.Hour
+	// OutlineIdleLimit is that for one whose metadata begins with OutlinePrefix. It only describes a file, which is known without it.
+	OutlineIdleLimit, OutlinePrefix = 7 * 24 * time.Hour, "sample2:"
 	// maxSegments is above the number of shards that one key can lie on, which is one for each width.
 	maxSegments = 16
 	// sourceBytes is about what a source takes in memory, and more than it takes in a snapshot.
@@ -306,15 +309,20 @@ type ExpireSources struct {
 	Dataset DatasetID
 	// Witnessed is as in Data.
 	Witnessed logtypes.Time
+	// OnlyOutlines spares all but outlines, and goes by their limit. Only earlier releases' records lack it.
+	OnlyOutlines bool
 }
 
-func (s *Source) isIdleAt(now logtypes.Time) bool {
+func (s *Source) isIdleAt(now logtypes.Time, onlyOutlines bool) bool {
+	if onlyOutlines {
+		return s.Expires && s.Active < now.Add(-OutlineIdleLimit) && strings.HasPrefix(s.Last().Metadata, OutlinePrefix)
+	}
 	return s.Expires && s.Active < now.Add(-SourceIdleLimit)
 }
 
 func (r *ExpireSources) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
-	isIdle := func(s *Source) bool { return s.isIdleAt(c.expiryTime(r.Witnessed)) }
+	isIdle := func(s *Source) bool { return s.isIdleAt(c.expiryTime(r.Witnessed), r.OnlyOutlines) }
 	if !slices.ContainsFunc(d.sources.byKey, isIdle) {
 		return void(Stale)
 	}
@@ -329,7 +337,7 @@ func (c *Catalog) countSources(id DatasetID, d *Dataset, lately logtypes.Time) (
 		if c.layout.Owner(id, s.Key, d.Route.To) == c.shard {
 			owned++
 		}
-		anyIdle = anyIdle || s.isIdleAt(max(c.Time, lately))
+		anyIdle = anyIdle || s.isIdleAt(max(c.Time, lately), true)
 	}
 	return owned, anyIdle
 }

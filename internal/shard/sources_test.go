@@ -79,7 +79,20 @@ func TestStoredHistoryOfASourceThatOutlivesALeapOfTheClocks(t *testing.T) {
 	h.add(home, Applied, &Advance{id, Batch{Source: &Offsets{To: 1, Starts: true, Expires: true}}})
 	witnessed := h.now
 	h.now = h.now.Add(2 * SourceIdleLimit)
-	h.add(home, Stale, &ExpireSources{id, witnessed})
-	h.add(home, Applied, &ExpireSources{id, h.now})
+	h.add(home, Stale, &ExpireSources{Dataset: id, Witnessed: witnessed})
+	h.add(home, Applied, &ExpireSources{Dataset: id, Witnessed: h.now})
 	fixture.Lines(t, "sources-witnessed.history", h.lines)
+}
+
+func TestStoredHistoryOfAnOutlineThatExpiresAlone(t *testing.T) {
+	h := newStoredHistory(t)
+	id := DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	h.add(home, Applied, &Advance{id, Batch{Key: Key{1}, Source: &Offsets{To: 1, Starts: true, Expires: true}}})
+	h.add(home, Applied, &Advance{id, Batch{Key: Key{2}, Source: &Offsets{To: 1, Starts: true, Expires: true, Metadata: OutlinePrefix}}})
+	h.now = h.now.Add(2 * SourceIdleLimit)
+	h.add(home, Applied, &ExpireSources{Dataset: id, OnlyOutlines: true})
+	h.add(home, Applied, &Advance{id, Batch{Key: Key{1}, Source: &Offsets{From: 1, To: 2}}})
+	h.add(home, KeyConflict, &Advance{id, Batch{Key: Key{2}, Source: &Offsets{From: 1, To: 2}}})
+	fixture.Lines(t, "sources-outlines.history", h.lines)
 }

@@ -71,4 +71,6 @@ const (
 	tagFenced      codec.Tag = 140
 	tagIncarnation codec.Tag = 141
 	tagSourceEnds  codec.Tag = 142
+
+	tagOnlyOutlines codec.Tag = 170
 )

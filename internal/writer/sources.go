@@ -261,9 +261,12 @@ func eachSourcePage(ctx context.Context, log shard.Inspector, id shard.DatasetID
 	}
 }
 
-// expireSources forgets the idle sources that the tenant's last survey found, and reports whether there were any.
-// Nothing else does, since a file whose source is forgotten would be saved again.
+// expireSources forgets the old outlines of files that the tenant's last survey found, and reports whether there were any.
+// Their other sources stay, since a file whose source is forgotten would be saved again.
 func (c *Client) expireSources(ctx context.Context, tenant shard.TenantID) (found bool) {
+	if c.ClusterVersion() < version.V3 {
+		return false
+	}
 	a := &c.account(tenant).volume
 	select {
 	case a.surveying <- struct{}{}:
@@ -275,7 +278,7 @@ func (c *Client) expireSources(ctx context.Context, tenant shard.TenantID) (foun
 		for _, h := range holdings {
 			if h.HasIdleSources {
 				// If this fails, the batch is refused after all, and the next one tries again.
-				_, _ = c.Append(ctx, at, &shard.ExpireSources{Dataset: shard.DatasetID{Tenant: tenant, Name: h.Name}, Witnessed: c.Clock.Witnessed()})
+				_, _ = c.Append(ctx, at, &shard.ExpireSources{Dataset: shard.DatasetID{Tenant: tenant, Name: h.Name}, Witnessed: c.Clock.Witnessed(), OnlyOutlines: true})
 				found = true
 			}
 		}

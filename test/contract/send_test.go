@@ -2,9 +2,12 @@ package contract
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/test/harness"
@@ -19,6 +22,24 @@ type sendStep struct {
 	rows int
 }
 
+// requests returns a log with sixty kinds of event, and no times.
+func requests(seed uint64, events int) (lines []string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range events {
+		lines = append(lines, fmt.Sprintf("{\"page\": %d}\n", random.IntN(60)))
+	}
+	return lines
+}
+
+// dated is numbered for events with times.
+func dated(from, events int) string {
+	var lines strings.Builder
+	for n := from; n < from+events; n++ {
+		fmt.Fprintf(&lines, "{\"time\": %d}\n", 1767600000+n)
+	}
+	return lines.String()
+}
+
 func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "4")
@@ -30,6 +51,8 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 	edited := func(content string) []sendStep {
 		return []sendStep{first, {"b", content, "", 1, "--again", 100}, {"a", content, "", 1, "--again", 100}, {"a", numbered(0, 101), "", 0, "resuming", 101}}
 	}
+	join := func(lines []string) string { return strings.Join(lines, "") }
+	monday, tuesday, longBanner := requests(1, 2000), requests(2, 2000), numbered(-20, 20)
 	for name, steps := range map[string][]sendStep{
 		"grown": {
 			{"a", numbered(0, 1), "", 0, "", 1}, {"a", numbered(0, 12_000), "", 0, "1 of its 12,000", 12_000},
@@ -52,6 +75,29 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 		"edited_grown":  edited(other + numbered(1, 12_000)),
 		"edited_short":  {{"a", numbered(0, 3), "", 0, "", 3}, {"b", other + numbered(1, 2), "", 1, "edited copy", 3}, {"b", other + numbered(1, 2), "--again", 0, "", 6}},
 		"joined":        {first, {"b", numbered(100, 50), "", 0, "", 150}, {"c", numbered(0, 150), "", 1, "edited copy", 150}},
+		"joined_in_place": {
+			first, {"b", numbered(100, 50), "", 0, "", 150}, {"a", numbered(0, 150), "", 1, "--allow-overlap", 150},
+			{"a", numbered(0, 150), "--allow-overlap", 0, "resuming", 200}, {"a", numbered(0, 151), "", 0, "resuming", 201},
+		},
+		"joined_to_itself": {{"a", dated(0, 50), "", 0, "", 50}, {"a", dated(0, 50) + dated(0, 50), "", 1, "its earlier events", 50}},
+		"joined_tiny":      {{"a", numbered(500, 3), "", 0, "", 3}, {"b", hundred + numbered(500, 3) + other, "", 1, "joined", 3}},
+		"joined_csv":       {{"a.csv", "n,m\n1,2\n", "", 0, "", 1}, {"b.csv", "n,m\n3,4\n5,6\nn,m\n1,2\n", "", 1, "joined", 1}},
+		"excerpts": {
+			{"a", dated(0, 4000), "", 0, "", 4000}, {"b", dated(1001, 70), "", 1, "cut", 4000}, {"b", dated(3995, 1000), "", 1, "cut", 4000},
+			{"b", strings.ReplaceAll(dated(0, 4000), " ", ""), "", 1, "edited copy", 4000},
+		},
+		"repetitive": {
+			{"a", join(monday), "", 0, "", 2000}, {"a", join(tuesday), "", 0, "not the file", 4000},
+			{"b", join(monday) + join(tuesday), "", 1, "count twice", 4000}, {"b", join(monday[100:]), "", 1, "count twice", 4000},
+		},
+		"rotated_with_banner": {
+			{"a", longBanner + numbered(0, 1), "", 0, "", 21}, {"a", longBanner + numbered(100, 500), "", 0, "all of it is sent", 541},
+		},
+		"rotated_with_times": {
+			{"a", longBanner + dated(0, 300), "", 0, "20 of the events have no time", 320}, {"a", longBanner + dated(300, 1), "", 0, "all of it is sent", 341},
+			{"a", longBanner + dated(301, 2), "", 0, "all of it is sent", 363},
+		},
+		"retyped": {{"a.csv", "v\n1\n", "", 0, "", 1}, {"a.csv", "v\n1\nx\n", "", 1, "--text", 1}, {"a.csv", "v\n1\nx\n", "--text=v", 0, "resuming", 2}},
 		"banners": {
 			{"a", numbered(0, 3) + other, "", 0, "", 4}, {"b", numbered(0, 3) + numbered(100, 50), "", 0, "too few", 57},
 			{"c", numbered(200, 20) + numbered(300, 200), "", 0, "", 277}, {"d", numbered(200, 20) + numbered(500, 200), "", 0, "as a new file", 497},
@@ -93,5 +139,34 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 				me.wantRows("SELECT count(*) FROM "+name, fmt.Sprintf("[[%d]]", step.rows))
 			}
 		})
+	}
+}
+
+func TestOfFilesThatRaceOnlyUnrelatedOnesAreAllSaved(t *testing.T) {
+	t.Parallel()
+	c := startSmallest(t)
+	me, dir := newTenant(t, c, "acme"), t.TempDir()
+	for dataset, tc := range map[string]struct {
+		content func(i int) string
+		saved   int
+	}{
+		"copies":  {func(i int) string { return dated(-1-i, 1) + dated(0, 999) }, 1},
+		"banners": {func(i int) string { return numbered(0, 20) + dated(1000*i, 980) }, 3},
+	} {
+		var senders sync.WaitGroup
+		for i := range 3 {
+			path := filepath.Join(dir, fmt.Sprint(dataset, i))
+			if err := os.WriteFile(path, []byte(tc.content(i)), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			send := exec.CommandContext(t.Context(), harness.Binary(t), "send", "--url", c.URL, "--token", me.token, dataset, path)
+			senders.Go(func() {
+				if said, err := send.CombinedOutput(); err != nil && !strings.Contains(string(said), "edited copy") {
+					t.Errorf("%v: %s", err, said)
+				}
+			})
+		}
+		senders.Wait()
+		me.wantRows("SELECT count(*) FROM "+dataset, fmt.Sprintf("[[%d]]", 1000*tc.saved))
 	}
 }
