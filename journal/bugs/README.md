@@ -14,6 +14,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CON1](con1-binary-numerics.md) | Binary numerics lost their decimal point | wrong answer | fixed | `TestPostgres/formats` in test/postgres | none |
 | [CON2](con2-replacement-takes-later-batches.md) | A replacement that answers showed as done later took batches that were acknowledged after it | lost data | fixed | `TestAReplacementTakesNoBatchThatFollowsItsCommit`, `TestAReplacementWhoseFenceWasLiftedPutsItUpAgain` and `TestAReplacementThatCannotFenceAShardChangesNothing` in internal/writer | with several partitions, a replacement takes three more rounds of appends, and batches wait meanwhile and are uploaded again. They wait about 3 s if its node dies or one of its shards is down. One partition costs one more read |
 | [CON3](con3-repartitioning-forgets-a-sources-delete.md) | Repartitioning forgot a source's DELETE, so offsets counted twice | wrong answer | fixed | `TestTheRepeatOfASourcesDeleteGetsItsFirstAnswerAtAnyWidth` and `TestALateTryLeavesTheNextSourceOfItsNameAlone` in internal/ingest | a `DELETE` with a key reads up to 14 shards once more. A handover may take one more record for each taker |
+| [INP2](inp2-a-joined-or-cut-file-counts-twice.md) | a joined or cut file counted twice, if it was joined in place or its lines repeat | wrong answer | fixed | `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract; `TestAnOutlineFindsPiecesOfItsFile` and `TestAnOutlineLetsOtherLogsOfItsProgramPass` in internal/filesource | one to eight more sources for each file, a longer listing, and one more reading of a file that has events to send |
+| [INP5](inp5-stray-quotes-swallow-rows.md) | two stray quotes in a TSV swallowed the rows between them | lost data | fixed | `TestStrayQuotesSwallowNoRows` in internal/eventfile | a CSV whose only cells of several lines look like rows needs `--quotes csv` |
+| [KN1](kn1-a-tiny-file-counts-twice-once-joined.md) | a file of up to four events counted twice once it was joined to another | wrong answer | fixed | `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract, cases `joined_tiny` and `joined_csv` | a log that holds all of a tiny earlier one needs `--allow-overlap` |
+| [KN2](kn2-edited-copies-that-race.md) | two edited copies that were sent at once were both saved | wrong answer | fixed | `TestOfFilesThatRaceOnlyUnrelatedOnesAreAllSaved` in test/contract | one more listing for each run, and another reading of the file if another sender has described one meanwhile |
+| [KN5](kn5-idle-files-are-forgotten.md) | at the quota of sources idle files were forgotten, and then counted twice | wrong answer | fixed | `TestOnlyOldOutlinesMakeRoomWithinTheQuotaOfSources` in internal/ingest | a tenant with about 33,000 files needs a higher `sources` quota |
+| [KN6](kn6-a-grown-csv-changes-a-columns-type.md) | a CSV that grew changed a column's type between runs | wrong answer | partly fixed | `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract, case `retyped` | such a file is not resumed until its rows are mended or `--text` is given |
 | [OPS13](ops13-cut-off-restore-passes-for-whole.md) | A host whose restore was cut off passed for restored | broken promise | fixed | `TestAHostWhoseRestoreWasCutOffDoesNotPassForRestored` in internal/launch | none |
 | [OPS14](ops14-copy-with-linked-folders.md) | A copy of a folder whose blob folders were links destroyed the original | lost data | fixed | `TestACopyThatSharesANodesFilesIsRefused` in internal/launch | a copy whose links lead to disks of its own is refused too, since the original's links may have changed since it last ran |
 | [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | partly fixed | `TestALossLeavesOneVersionOfATableOrNamesIt` in internal/writer | `recover --accept-loss` reads every shard's catalog once more |
