@@ -152,11 +152,11 @@ func Run(ctx context.Context, req Request) (*Table, error) {
 			}
 		}
 		table, err := p.run()
-		x.warnings = 0 // Their bits mean nothing to another plan.
 		large, again := errors.AsType[*largeSubquery](err)
 		if !again {
-			return table, err
+			return table, err // The plan may be kept, and x be another run's by now.
 		}
+		x.warnings = 0             // Their bits mean nothing to another plan.
 		x.large[large.link] = true // The scans that were made are not repeated.
 	}
 }
