@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -259,7 +260,9 @@ func TestAReplacementThatCannotFenceAShardChangesNothing(t *testing.T) {
 			return nil
 		})
 		err, began := s.try("replacement"), time.Now()
-		s.nextKeyOf(1)
+		for s.Layout.Owner(id, shard.KeyOf(strconv.Itoa(len(s.calls))), 4) != s.Layout.Partition(id, 1) {
+			s.calls = append(s.calls, "a key of another partition")
+		}
 		later := s.do("batch", 1)
 		s.logs.SetHook(nil)
 		if err == nil || time.Since(began) >= HelpAfter(0) || !slices.Equal(s.batches(), []int{old, later}) {

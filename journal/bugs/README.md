@@ -11,6 +11,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | Id | Bug | Kind | Status | Test | Cost |
 | --- | --- | --- | --- | --- | --- |
 | [CI1](ci1-late-copies-pass-for-repair.md) | `TestRepairKeepsToItsRate` failed by chance | flaky test | fixed | `TestRepairKeepsToItsRate` in internal/blob/blobserver | none |
+| [CI3](ci3-a-kept-plan-written-after-its-run.md) | A run could clear the warnings of the next run of its kept plan | wrong answer | fixed | `TestPromises` in test/check under `-race`, which shows it only by chance | none |
 | [CON1](con1-binary-numerics.md) | Binary numerics lost their decimal point | wrong answer | fixed | `TestPostgres/formats` in test/postgres | none |
 | [CON2](con2-replacement-takes-later-batches.md) | A replacement that answers showed as done later took batches that were acknowledged after it | lost data | fixed | `TestAReplacementTakesNoBatchThatFollowsItsCommit`, `TestAReplacementWhoseFenceWasLiftedPutsItUpAgain` and `TestAReplacementThatCannotFenceAShardChangesNothing` in internal/writer | with several partitions, a replacement takes three more rounds of appends, and batches wait meanwhile and are uploaded again. They wait about 3 s if its node dies or one of its shards is down. One partition costs one more read |
 | [CON3](con3-repartitioning-forgets-a-sources-delete.md) | Repartitioning forgot a source's DELETE, so offsets counted twice | wrong answer | fixed | `TestTheRepeatOfASourcesDeleteGetsItsFirstAnswerAtAnyWidth` and `TestALateTryLeavesTheNextSourceOfItsNameAlone` in internal/ingest | a `DELETE` with a key reads up to 14 shards once more. A handover may take one more record for each taker |
