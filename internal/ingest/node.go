@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/drain"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -90,6 +91,8 @@ type Config struct {
 	Now func() time.Time
 	// Clock, if set, takes its place, and dates requests: see docs/time.md.
 	Clock *clock.Clock
+	// ClusterVersion is as in writer.Config.
+	ClusterVersion func() version.Cluster
 }
 
 // Tenant is who a call is for.
@@ -209,7 +212,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		cfg: cfg, logger: logger,
 		rates: rates, slowGatherers: outlier.New(slowForwardsToEject),
 		datasets: writer.New(writer.Config{
-			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)},
+			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)}, ClusterVersion: cfg.ClusterVersion,
 			KeyWindow: cfg.KeyWindow, Search: cfg.Search, Now: cfg.Now, Clock: cfg.Clock, Limits: cfg.Limits, Rates: rates,
 			ShardFieldBytes: min(cfg.MemoryBytes/8, maxShardFieldBytes), ShardDeleteBytes: min(cfg.MemoryBytes/16, maxShardDeleteBytes),
 			AcquirePlanner: func(ctx context.Context, t shard.TenantID) (func(), error) {

@@ -70,7 +70,7 @@ func (n *node) beIngest() error {
 	cfg := ingest.Config{
 		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.cordoned,
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),
-		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
+		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling, ClusterVersion: n.view.ClusterVersion,
 		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
 	}
 	if n.file.Hurry {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -40,6 +41,8 @@ type Config struct {
 	Now func() time.Time
 	// Clock, if set, gives the agreed time. Without it requests are not dated.
 	Clock *clock.Clock
+	// ClusterVersion gives the active version. Without it, that is the latest.
+	ClusterVersion func() version.Cluster
 	// Limits and Rates, if set, hold tenants to their quotas: see admit.go.
 	Limits func(shard.TenantID) quota.Limits
 	Rates  *quota.Rates
@@ -77,6 +80,9 @@ func New(cfg Config) *Client {
 	}
 	if cfg.Now == nil {
 		cfg.Now = time.Now
+	}
+	if cfg.ClusterVersion == nil {
+		cfg.ClusterVersion = version.Latest
 	}
 	c := &Client{Config: cfg, known: map[shard.DatasetID]*knowledge{}, accounts: map[shard.TenantID]*account{}}
 	var start [4]byte
