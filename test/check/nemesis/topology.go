@@ -17,23 +17,26 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
 // A Topology is a cluster file, as docs/formats/cluster-file.md describes it.
 type Topology struct {
-	Version       int      `json:"version"`
-	ID            string   `json:"id"`
-	Secret        string   `json:"secret"`
-	AdminToken    string   `json:"admin_token"`
-	Shards        int      `json:"shards"`
-	Replicas      int      `json:"replicas"`
-	KeyWindow     Duration `json:"key_window"`
-	Hurry         bool     `json:"hurry"`
-	PartitionRate float64  `json:"partition_rate,omitzero"`
-	ErasureCoding *bool    `json:"erasure_coding,omitzero"`
-	BlobStore     string   `json:"blob_store,omitzero"`
-	TLSDir        string   `json:"tls_dir,omitzero"`
-	Nodes         []Member `json:"nodes"`
+	Version        int             `json:"version"`
+	ID             string          `json:"id"`
+	Secret         string          `json:"secret"`
+	AdminToken     string          `json:"admin_token"`
+	ClusterVersion version.Cluster `json:"cluster_version"`
+	Shards         int             `json:"shards"`
+	Replicas       int             `json:"replicas"`
+	KeyWindow      Duration        `json:"key_window"`
+	Hurry          bool            `json:"hurry"`
+	PartitionRate  float64         `json:"partition_rate,omitzero"`
+	ErasureCoding  *bool           `json:"erasure_coding,omitzero"`
+	BlobStore      string          `json:"blob_store,omitzero"`
+	TLSDir         string          `json:"tls_dir,omitzero"`
+	Nodes          []Member        `json:"nodes"`
 
 	// Authority is the file that clients must trust, and Trust the same for HTTP. Both are empty without TLS.
 	Authority string      `json:"-"`
