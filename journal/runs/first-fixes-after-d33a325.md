@@ -13,7 +13,11 @@ Nobody has yet tried to break the fixes.
 - `TestRepairKeepsToItsRate`: see CI1's page.
 - `TestAReplacementThatCannotFenceAShardChangesNothing` chose its batch's key for two partitions, not four, and so sent it to the shard that it had taken down.
 - `TestSigningIn` wanted a surplus session refused on every node at once.
-- `TestRemovingHostsLeavesRoomForNewObjects` once waited in vain for dead bytes to be reclaimed before it began. Why they stayed was not traced.
+- The checker's cluster file named no version, so `mixed-versions` put a build of version 4 beside a cluster at 2. It now begins at the latest, as `plan`'s do.
+
+## CI4
+
+`TestRemovingHostsLeavesRoomForNewObjects` once waited in vain for dead bytes to be reclaimed before it began. Why they stayed was not traced. With those bytes counted as room in place of the wait, a disk filled in 1 of 20 runs, which may be more of STR2. The test is unchanged.
 
 ## CI2
 
