@@ -4,9 +4,10 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
+	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -140,19 +141,33 @@ func TestAnAddedHostFreesRoomOnFullOnes(t *testing.T) {
 }
 
 func TestRemovingHostsLeavesRoomForNewObjects(t *testing.T) {
-	pace := codingPace
-	pace.EraseAfter = time.Second
-	c := newCluster(t, 7, 3, pace)
-	all := c.fillCold(1, 200)
+	c := newCluster(t, 7, 3, codingPace)
+	// The fragments are stored as such, since the room of dropped copies may or may not be reclaimed.
+	all, m := objects{}, placement.New(c.members, 3)
+	for _, n := range c.nodes {
+		n.stop()
+		c.startFrom(n, c.members) // which repairs nothing meanwhile
+	}
+	for i := range 200 {
+		name, size := fmt.Sprintf("coded/%04d", i), 1000+i*7919%60_000
+		content := blobtest.Content(name, size)
+		layout := stripe.Layout{Scheme: fourTwo, Size: uint32(size), Sum: checksum.Seal(name, content).Sum()}
+		for index, data := range must(fourTwo.Encode(content)) {
+			part, n := stripe.Fragment{Object: name, Layout: layout, Index: index}.Name(), m.Stripe(placement.GroupOf(name), fourTwo)[index]
+			if err := c.nodes[n].volume.Restore(part, checksum.Seal(part, data)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		all[name] = size
+	}
+	for _, n := range c.nodes {
+		n.stop()
+		c.start(n)
+	}
+	c.awaitReady(c.nodes...)
 	c.awaitCoded(all, fourTwo)
 	left := c.nodes[:5]
 	for _, n := range left { // three copies would take 2.8 times what each has
-		c.eventually("the copies' room reclaimed", func() error {
-			if s := n.Status(); s.DeadBytes > s.Bytes/10 {
-				return fmt.Errorf("%+v", s)
-			}
-			return nil
-		})
 		n.dir.SetCapacity(n.dir.Used() + n.Status().Bytes*3/2)
 	}
 	c.cutPower(c.nodes[5:]...)
