@@ -17,7 +17,7 @@ Nobody has yet tried to break the fixes.
 
 ## CI4
 
-`TestRemovingHostsLeavesRoomForNewObjects` once waited in vain for dead bytes to be reclaimed before it began. Why they stayed was not traced. With those bytes counted as room in place of the wait, a disk filled in 1 of 20 runs, which may be more of STR2. The test is unchanged.
+`TestRemovingHostsLeavesRoomForNewObjects` once waited in vain for dead bytes to be reclaimed before it began. Why they stayed was not traced. With those bytes counted as room in place of the wait, a disk filled in 1 of 20 runs, which may be more of STR2. Its setup was then replaced, with the same assertions, and passed 20 of 20 runs on busy cores.
 
 ## CI2
 
