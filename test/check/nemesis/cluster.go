@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
@@ -86,7 +87,7 @@ type node struct {
 // Start formats a new cluster and starts its nodes.
 func Start(cfg Config) (*Cluster, error) {
 	c := &Cluster{cfg: cfg, net: newNetwork(), counters: map[string]float64{}, Topology: Topology{
-		Version: 1, ID: rand.Text(), Secret: rand.Text() + rand.Text(), AdminToken: "sla_" + rand.Text(),
+		Version: 1, ID: rand.Text(), Secret: rand.Text() + rand.Text(), ClusterVersion: version.Latest(), AdminToken: "sla_" + rand.Text(),
 		Shards: cfg.Shards, Replicas: cfg.Replicas, KeyWindow: Duration(cfg.KeyWindow), Hurry: cfg.Hurry, PartitionRate: cfg.PartitionRate,
 		BlobStore: cfg.BlobStore, ErasureCoding: cfg.ErasureCoding,
 	}}
