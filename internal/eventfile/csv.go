@@ -1,6 +1,7 @@
 package eventfile
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -23,10 +24,9 @@ func (f *File) readCSV(text io.Reader, emit func(Event) error) error {
 		if err != nil {
 			return err
 		}
-		if err := s.checkLayout(); err != nil {
+		if err := cmp.Or(s.checkTotals(true), s.checkTop()); err != nil {
 			return err
 		}
-		s.warnOfHeader(f.warn)
 		columns, err := s.decide(f.warn)
 		if err != nil {
 			return err
@@ -100,7 +100,7 @@ func (f *File) streamCSV(t *table, emit func(Event) error) error {
 		if ended && readErr != nil && s.rows == 0 {
 			return readErr
 		}
-		if err := f.sendWindow(s, &w, window, ended && s.rows == 0); err != nil {
+		if err := f.sendWindow(s, &w, window, ended && readErr == nil); err != nil {
 			return err
 		}
 		if ended {
@@ -129,18 +129,18 @@ func nextWindow(rows <-chan row) (window []row, ended bool) {
 	return window, false
 }
 
-func (f *File) sendWindow(s *survey, w *rowWriter, window []row, isWhole bool) error {
+func (f *File) sendWindow(s *survey, w *rowWriter, window []row, ended bool) error {
 	earlier := survey{profiles: slices.Clone(s.profiles)}
 	for _, r := range window {
 		s.add(r)
 	}
-	if isWhole {
-		if err := s.checkLayout(); err != nil {
-			return err
-		}
+	if err := s.checkTotals(ended); err != nil {
+		return err
 	}
 	if w.columns == nil {
-		s.warnOfHeader(f.warn)
+		if err := s.checkTop(); err != nil {
+			return err
+		}
 	}
 	columns, err := s.decide(f.warn)
 	if err != nil {
@@ -148,7 +148,8 @@ func (f *File) sendWindow(s *survey, w *rowWriter, window []row, isWhole bool) e
 	}
 	for i, was := range w.columns {
 		if now := columns[i]; earlier.retyped(i, was, now) {
-			f.warn("retyped "+now.name, "column %q was sent as %s, and is %s from line %d on: --text keeps a column text from the start", now.name, was.kind, now.kind, window[0].line)
+			return fmt.Errorf("column %q was sent as %s, and the rows from line %d on make it %s, so they are not sent. "+
+				"--text %[1]q or --decimal settles its type from the start, and so does naming a file", now.name, was.kind, window[0].line, now.kind)
 		}
 	}
 	w.columns = columns

@@ -36,16 +36,17 @@ func TestCSVLayouts(t *testing.T) {
 		"Windows-1252 named": {content: with("ä", "\xe4"), options: Options{Encoding: "windows-1252"}, events: events},
 		"Windows-1252":       {content: with("ä", "\xe4"), refusal: "line 3: the text is not UTF-8: name its encoding"},
 		"bare UTF-16":        {content: utf16(clean, unicode.IgnoreBOM), refusal: "UTF-16"},
-		"quotes":             {content: "a,b\n\"x,\r\n\"\"y\"\"\",5\" disk\n", events: `{"a":"x,\n\"y\"","b":"5\" disk"}`, warning: "taken for the header"},
-		"an index":           {content: ",a\n0,x\n", events: `{"column_1":0,"a":"x"}`, warning: "taken for the header"},
+		"quotes":             {content: "a,b\n\"x,\r\n\"\"y\"\"\",5\" disk\n", events: `{"a":"x,\n\"y\"","b":"5\" disk"}`, options: Options{Header: true}},
+		"an index":           {content: ",a\n0,x\n", events: `{"column_1":0,"a":"x"}`, options: Options{Header: true}},
 		"no header":          {content: "0.5,200\n1.5,200\n", refusal: "the first row looks like data"},
 		"names given":        {content: "0.5,200\n", options: Options{Columns: []string{"ms", "status"}}, events: `{"ms":0.5,"status":200}`},
 		"years for names":    {content: "land,2026\nx,1\n", options: Options{Header: true}, events: `{"land":"x","2026":1}`},
 		"empty":              {refusal: "the file is empty"},
 		"a title":            {content: "Report\n\n" + clean, refusal: "no title stands above the header"},
-		"a padded title":     {content: "Report,,\n,,\n" + clean, refusal: "line 3: the row looks like units or a second header"},
+		"a padded title":     {content: "Report,,\n,,\n" + clean, refusal: `line 1: "Report" looks like a title`},
+		"units":              {content: "a,n\n,ms\nx,1\ny,5\n", refusal: "line 2: the row looks like units or a second header"},
 		"title, semicolons":  {content: "Report\n" + with(",", ";"), refusal: `the separator ";"`},
-		"totals":             {content: "a,n\nx,1\ny,2.5\nTotal,3.5\n", refusal: "line 4: the last row has the totals"},
+		"totals":             {content: "a,n\nx,1\ny,2.5\nTotal,3.5\n", refusal: "line 4: the row has the totals"},
 		"a short row":        {content: "a,b\n\"1\n\",2\n\n3\n", refusal: "line 5: the row has 1 cells"},
 		"an open quote":      {content: "a,b\n1,\"x\n2,y\n", refusal: "line 2: a quote is never closed"},
 		"a stray quote":      {content: "a,b\n1,\"x\"y\"\n", refusal: "line 2: \"y\\\"\" follows the quote"},
@@ -92,7 +93,7 @@ func TestCSVTypesGoByColumn(t *testing.T) {
 		"booleans":          {content: "a,b,c\nTrue,t,f\nFALSE,f,f", events: `{"a":true,"b":true,"c":"f"} {"a":false,"b":false,"c":"f"}`},
 		"NULL":              {content: "s,n\n\"\\N\",1\n\\N,\\N", events: `{"s":"\\N","n":1} {}`},
 		"no value":          {content: "land,n\nNA,1\nDE,NA", events: `{"land":"NA","n":1} {"land":"DE"}`, warning: `"NA" on line 3 is taken for no value`},
-		"padding":           {content: "a,b\n x ,\" y \"", events: `{"a":"x","b":" y "}`, warning: "loses the spaces"},
+		"padding":           {content: "a,b\n x ,\" y \"", events: `{"a":"x","b":" y "}`, warning: "loses the spaces", options: Options{Header: true}},
 		"--text":            {content: "a,b\n 1,2", options: Options{Text: []string{"a"}}, events: `{"a":" 1","b":2}`},
 		"--text of nothing": {content: "a\n1", options: Options{Text: []string{"b"}}, refusal: `no column "b"`},
 		"decimal commas":    {content: "a;b\n1.234,5;1.234\n-0,25;1\u00a0000", events: `{"a":1234.5,"b":1234} {"a":-0.25,"b":1000}`},
@@ -119,11 +120,7 @@ func TestALivePipeOfCSVFlows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		in, out := io.Pipe()
 		events, done := make(chan string, 9), make(chan error)
-		f := &File{warned: map[string]bool{}, Warn: func(w string) {
-			if strings.Contains(w, "was sent as numbers, and is text from line 4 on") {
-				events <- "warning"
-			}
-		}}
+		f := &File{warned: map[string]bool{}}
 		go func() { done <- f.readCSV(in, func(e Event) error { events <- string(e.JSON); return nil }) }()
 		must(io.WriteString(out, "a,b\n1,1\n2,y\n"))
 		time.Sleep(2 * windowWait)
@@ -132,8 +129,10 @@ func TestALivePipeOfCSVFlows(t *testing.T) {
 		}
 		must(io.WriteString(out, "x,3\n"))
 		out.Close()
-		must(0, <-done)
-		for _, want := range []string{`{"a":1,"b":"1"}`, `{"a":2,"b":"y"}`, "warning", `{"a":"x","b":"3"}`} {
+		if err := <-done; err == nil || !strings.Contains(err.Error(), `"a" was sent as numbers, and the rows from line 4 on make it text`) || len(events) != 2 {
+			t.Errorf("a change of type gave %v, and %d events in all", err, len(events))
+		}
+		for _, want := range []string{`{"a":1,"b":"1"}`, `{"a":2,"b":"y"}`} {
 			if got := <-events; got != want {
 				t.Errorf("got %s, want %s", got, want)
 			}
@@ -168,27 +167,63 @@ func FuzzCSV(f *testing.F) {
 }
 
 func TestARowOfTextIsNotTakenForAHeaderInSilence(t *testing.T) {
-	const data = "the first row looks like data"
+	const data, either = "the first row looks like data", "give --header"
 	try(t, "in.csv", map[string]sample{
-		"can't be told":     {content: "alice,paris\nbob,rome\n", events: `{"alice":"bob","paris":"rome"}`, warning: `line 1 ("alice, paris") is taken for the header`},
-		"one row":           {content: "alice,paris\n", warning: `"alice, paris"`},
-		"one column":        {content: "alice\nbob\n", events: `{"alice":"bob"}`, warning: `"alice"`},
-		"a gap over digits": {content: "alice,\nbob,7\n", events: `{"alice":"bob","column_2":7}`, warning: "taken for the header"},
-		"NA over digits":    {content: "alice,NA\nbob,7\n", events: `{"alice":"bob","NA":7}`, warning: "taken for the header"},
+		"can't be told":     {content: "alice,paris\nbob,rome\n", refusal: either},
+		"one row":           {content: "alice,paris\n", refusal: either},
+		"one column":        {content: "alice\nbob\n", refusal: either},
+		"a gap over digits": {content: "alice,\nbob,7\n", refusal: either},
+		"NA over digits":    {content: "alice,NA\nbob,7\n", refusal: either},
 		"values recur":      {content: "cart,info\npay,info\ncart,error\n", refusal: data},
 		"addresses":         {content: "alice,a@example.com\nbob,b@example.com\n", refusal: data},
 		"paths":             {content: "GET,/cart\nPUT,/pay\n", refusal: data},
 		"hosts":             {content: "10.0.0.1,up\n10.0.0.2,down\n", refusal: data},
 		"booleans":          {content: "alice,true\nbob,false\n", refusal: data},
+		"usual names":       {content: "name,city\nbob,rome\n", events: `{"name":"bob","city":"rome"}`},
+		"a key":             {content: "shop_id,motto\nx,y\n", events: `{"shop_id":"x","motto":"y"}`},
+		"usual values":      {content: "Red team,Mexico City\nBlue team,Kansas City\n", refusal: either},
+		"a word over paths": {content: "verb,page\nGET,/cart\n", events: `{"verb":"GET","page":"/cart"}`},
 		"names given":       {content: "alice,paris\n", options: Options{Columns: []string{"who", "city"}}, events: `{"who":"alice","city":"paris"}`},
 		"said to be one":    {content: "who,city\nbob,rome\n", options: Options{Header: true}, events: `{"who":"bob","city":"rome"}`},
-		"a name recurs":     {content: "error,who\nerror,bob\n", events: `{"error":"error","who":"bob"}`, warning: "taken for the header"},
+		"a name recurs":     {content: "error,who\nerror,bob\n", refusal: either},
 		"a word over times": {content: "time,who\n2026-01-06T09:00:00Z,bob\n", events: `{"time":"2026-01-06T09:00:00Z","who":"bob"}`},
 	})
-	var warnings string
-	pipe := &File{warned: map[string]bool{}, Warn: func(w string) { warnings += w }}
-	must(0, pipe.readCSV(strings.NewReader("alice,paris\nbob,rome\n"), func(Event) error { return nil }))
-	if !strings.Contains(warnings, `"alice, paris"`) {
-		t.Errorf("a pipe got the warnings %q", warnings)
+	pipe := &File{warned: map[string]bool{}}
+	if err := pipe.readCSV(strings.NewReader("alice,paris\nbob,rome\n"), func(e Event) error { t.Errorf("a pipe gave %s", e.JSON); return nil }); err == nil {
+		t.Error("a pipe was not refused")
 	}
+}
+
+func TestAPointThatMayGroupThousandsIsNotGuessed(t *testing.T) {
+	const views, either = "a;n\nx;987\ny;1.234\n", `"1.234" on line 3, which may have a decimal point or a thousands separator`
+	try(t, "in.csv", map[string]sample{
+		"semicolons":      {content: views, refusal: either},
+		"--decimal comma": {content: views, options: Options{Decimal: "comma"}, events: `{"a":"x","n":987} {"a":"y","n":1234}`},
+		"--decimal point": {content: views, options: Options{Decimal: "point"}, events: `{"a":"x","n":987} {"a":"y","n":1.234}`},
+		"shown elsewhere": {content: "a;n\n0.5;1.234\n", events: `{"a":0.5,"n":1.234}`},
+		"uneven":          {content: "a\tn\nx\t987\ny\t1.234\nz\t12.500\n", refusal: either},
+		"tabs":            {content: "a\tn\nx\t1.234\n", events: `{"a":"x","n":1.234}`, warning: "--decimal comma"},
+		"commas":          {content: "a,n\nx,0\ny,1.230\n", events: `{"a":"x","n":0} {"a":"y","n":1.230}`},
+	})
+}
+
+func TestTotalsAndTitlesAreNoEvents(t *testing.T) {
+	const totals = "the row has the totals"
+	try(t, "in.csv", map[string]sample{
+		"decimal commas":    {content: "a;n\nx;10,5\ny;20,25\nz;30\nTotal;60,75\n", refusal: "line 5: " + totals},
+		"thousands":         {content: "a,n\nx,\"1,200.50\"\ny,300.25\nTotal,\"1,500.75\"\n", refusal: totals},
+		"rounded":           {content: "a,n\nx,3.33\ny,3.33\nz,3.33\nTotal,10.00\n", refusal: totals},
+		"money":             {content: "a,n\nx,$5\ny,($2)\nTotal (USD),$3\n", refusal: totals},
+		"German":            {content: "a;n\nx;1\ny;4\nSumme;5\n", refusal: totals},
+		"subtotals":         {content: "a,n\nx,1\ny,4\nEast Total,5\nz,1\n", refusal: "line 4: " + totals},
+		"on top":            {content: "a,n\nTotal,5\nx,1\ny,4\n", refusal: "line 2: " + totals},
+		"no label":          {content: "a,n\nx,1\ny,4\nz,2\n,7\n", refusal: totals},
+		"no sum":            {content: "a,b,n\nx,p,1\ny,q,4\nTotal,,2.5\n", refusal: totals},
+		"kept":              {content: "a,n\nx,1\ny,4\nsum,5\n", options: Options{KeepTotals: true}, events: `{"a":"x","n":1} {"a":"y","n":4} {"a":"sum","n":5}`},
+		"a company":         {content: "a,n\nBP,1\nEni,4\nTotal,4\n", events: `{"a":"BP","n":1} {"a":"Eni","n":4} {"a":"Total","n":4}`},
+		"a gauge":           {content: "time,a,n\n1767690000,used,4\n1767690000,total,4\n", events: `{"time":1767690000,"a":"used","n":4} {"time":1767690000,"a":"total","n":4}`},
+		"titles over tabs":  {content: "Costs\nJanuary\na\tn\nx\t5\nPage 1\n", refusal: "remove any title"},
+		"a title over bars": {content: "Costs\na|n\nx|5\n", refusal: "remove any title"},
+		"padded titles":     {content: "Costs\t\nJanuary\t\ntime\tp95\n2026-01-06\t5\n", refusal: "looks like a title"},
+	})
 }

@@ -33,6 +33,14 @@ const (
 	shapes = iota
 )
 
+const anyDigit = "0123456789"
+
+// isFigure reports whether a text begins as a number, a date or a postcode does, and as hardly a name does.
+func isFigure(text string) bool {
+	_, text = cutSign(text)
+	return text != "" && text[0]-'0' < 10
+}
+
 const groupSpaces = "\u00a0\u202f'’"
 
 var (

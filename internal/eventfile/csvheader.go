@@ -28,6 +28,10 @@ func (s *survey) headerIsSure() bool {
 		}
 		p := &s.profiles[i]
 		_, notTime := event.ParseTime(appendString(nil, s.last.cells[i].value()))
+		hasForm := isFigure(s.first.cells[i].value()) && 2*p.figures >= p.values && !p.hasName || valueForm.MatchString(s.first.cells[i].value()) && valueForm.MatchString(s.last.cells[i].value())
+		if hasForm && !strings.ContainsAny(name, anyDigit+"/@") && !valueForm.MatchString(name) {
+			return true
+		}
 		if p.all(numeric) || p.all(boolean) || notTime == nil && plainShape(s.last.cells[i].value()) == 0 {
 			return true
 		}
@@ -38,14 +42,15 @@ func (s *survey) headerIsSure() bool {
 // valueForm matches what hardly names a column: a date or an IP address, a path, a URL, an e-mail address, a UUID, a boolean.
 var valueForm = regexp.MustCompile(`^\d+[-/.:]\d+[-/.:]\d|^/\w|^\w+://|^[\w.+-]+@[\w-]+\.\w|^[[:xdigit:]]{8}-[[:xdigit:]]{4}-|^(?i:true|false)$`)
 
-// checkHeader refuses a first row that is like the rows below it.
+// checkHeader refuses a first row that may be an event.
 func (s *survey) checkHeader() error {
-	if s.rows == 0 || s.headerIsSure() {
+	if s.headerIsSure() {
 		return nil
 	}
 	var repeated []string
-	for i, name := range s.table.names {
-		if below := s.last.cells[i].value(); valueForm.MatchString(name) && valueForm.MatchString(below) {
+	for i, c := range s.last.cells {
+		name := s.table.names[i]
+		if below := c.value(); valueForm.MatchString(name) && valueForm.MatchString(below) {
 			return s.table.notAHeader(fmt.Sprintf("it has %.40q above %.40q", name, below))
 		}
 		if s.profiles[i].hasName {
@@ -56,13 +61,31 @@ func (s *survey) checkHeader() error {
 	if len(repeated) > 1 && 2*len(repeated) > len(s.table.names) {
 		return s.table.notAHeader(fmt.Sprintf("%.40q and %.40q are also values in their columns", repeated[0], repeated[1]))
 	}
-	return nil
+	if s.hasUsualNames() {
+		return nil
+	}
+	return fmt.Errorf("line %d: nothing shows whether %.80q is the header or an event: give --header if it names the columns, and otherwise name them with --columns",
+		s.table.header.line, strings.Join(s.table.names, ", "))
 }
 
-// warnOfHeader quotes a first row that may be an event, so that it is never lost in silence.
-func (s *survey) warnOfHeader(warn func(topic, format string, args ...any)) {
-	if !s.headerIsSure() {
-		warn("header", "line %d (%.80q) is taken for the header, so neither it nor a row that equals it is sent. Nothing in the file shows that it is one: "+
-			"give --header if it is, and otherwise name the columns with --columns", s.table.header.line, strings.Join(s.table.names, ", "))
+var (
+	// usualName matches what ends in a word for a kind of value, and keyName what nothing but a column is called.
+	usualName = regexp.MustCompile(`(?i)(^|[ _.])(id|key|code|name|title|label|description|comment|text|message|body|value|count|amount|price|type|kind|category|group|level|severity|` +
+		`status|state|tier|plan|role|user|username|customer|owner|team|department|company|email|phone|address|city|country|region|zone|host|hostname|service|env|product|method|path|url|ip|version)$`)
+	keyName = regexp.MustCompile(`^\pL+((?i:[ _](id|name|code))|\p{Ll}(Id|ID|Name|Code))$`)
+)
+
+func (s *survey) hasUsualNames() bool {
+	usual := 0
+	for i, name := range s.table.names {
+		switch {
+		case s.profiles[i].hasName:
+		case s.rows > 0 && keyName.MatchString(s.first.cells[i].value()): // it lists columns
+		case keyName.MatchString(name):
+			usual += 2
+		case usualName.MatchString(name) && (s.rows == 0 || !usualName.MatchString(s.first.cells[i].value())):
+			usual++
+		}
 	}
+	return 2*usual > len(s.table.names)
 }

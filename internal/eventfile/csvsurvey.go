@@ -2,9 +2,7 @@ package eventfile
 
 import (
 	"fmt"
-	"math"
 	"math/bits"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -29,15 +27,17 @@ type profile struct {
 	// values counts the cells that are neither empty nor missing, and counts those of each shape.
 	values int
 	counts [shapes]int
-	// bare counts the plain numbers without quotes, and sum adds up all plain numbers.
-	bare int
-	sum  float64
+	// bare counts the plain numbers without quotes, and figures the values for which isFigure holds.
+	bare, figures int
+	tally         tally
+	// sumLine is the last line whose number was the sum of those above it.
+	sumLine int
 	// These are the first cells that were not plain numbers, not numeric, stand-ins for no value, padded with
-	// spaces, and a second spelling of a number.
-	notPlain, notNumeric, missing, spaced, respelt example
-	spellings                                      map[float64]string
-	// hasName is set once a cell has equalled the column's name.
-	hasName bool
+	// spaces, a second spelling of a number, and a plain number with a point.
+	notPlain, notNumeric, missing, spaced, respelt, pointed example
+	spellings                                               map[float64]string
+	// hasName is set once a cell has equalled the column's name, and hasWhole once a plain number other than 0 has had no point.
+	hasName, hasWhole bool
 }
 
 func (p *profile) count(s shape) int { return p.counts[bits.TrailingZeros16(uint16(s))] }
@@ -65,8 +65,13 @@ func (p *profile) add(line int, c cell) {
 	for rest := uint16(s); rest != 0; rest &= rest - 1 {
 		p.counts[bits.TrailingZeros16(rest)]++
 	}
+	if isFigure(text) {
+		p.figures++
+	}
 	if s&numeric == 0 {
 		p.notNumeric.note(line, text)
+	} else if p.tally.add(text) {
+		p.sumLine = line
 	}
 	if s&plain == 0 || s&doubtful != 0 {
 		p.notPlain.note(line, text)
@@ -78,9 +83,13 @@ func (p *profile) add(line int, c cell) {
 func (p *profile) addNumber(line int, text string, s shape, quoted bool) {
 	const mostSpellings = 1024           // versions are few, and measurements many
 	v, _ := strconv.ParseFloat(text, 64) // too many digits give an infinity
-	p.sum += v
 	if !quoted {
 		p.bare++
+	}
+	if s&marked != 0 {
+		p.pointed.note(line, text)
+	} else if v != 0 {
+		p.hasWhole = true
 	}
 	if s&marked == 0 || len(p.spellings) == mostSpellings {
 		return
@@ -101,10 +110,12 @@ type survey struct {
 	options  Options
 	profiles []profile
 	rows     int
-	// firstLine and firstHasDigits describe the first row below the header.
-	firstLine      int
-	firstHasDigits bool
-	last           row
+	// first is the row below the header.
+	first, last row
+	// totalsLine is that of the first row that is called a total, and sums up those above it.
+	totalsLine int
+	// runs is for a table of one column, with one for each of the separators.
+	runs [len(separators)]separatorRun
 }
 
 func newSurvey(t *table, o Options) *survey {
@@ -114,61 +125,44 @@ func newSurvey(t *table, o Options) *survey {
 func (s *survey) add(r row) {
 	s.rows++
 	if s.rows == 1 {
-		s.firstLine, s.firstHasDigits = r.line, strings.ContainsAny(r.raw, "0123456789")
+		s.first = row{r.line, slices.Clone(r.cells), r.raw}
 	}
 	s.last.line, s.last.cells = r.line, append(s.last.cells[:0], r.cells...)
+	hasSum := false
 	for i, c := range r.cells {
 		p := &s.profiles[i]
 		p.add(r.line, c)
 		p.hasName = p.hasName || c.value() == s.table.names[i]
+		hasSum = hasSum || p.sumLine == r.line
+	}
+	if hasSum && s.totalsLine == 0 && (s.rows > 2 && r.has(totalPhrase) || r.has(totalLabel)) && !s.isDated(r) {
+		s.totalsLine = r.line
+	}
+	if len(r.cells) == 1 {
+		for i := range s.runs {
+			s.runs[i].add(r.cells[0], separators[i:i+1])
+		}
 	}
 }
 
-// checkLayout refuses a whole table in which a row is no event, or the header is not the first.
-func (s *survey) checkLayout() error {
-	if err := s.checkHeader(); err != nil {
+// checkTop refuses a table whose header is not its first row alone.
+func (s *survey) checkTop() error {
+	if err := s.checkTitle(); err != nil {
 		return err
 	}
-	if len(s.profiles) == 1 {
-		if p := &s.profiles[0]; s.options.Separator == "" && len(s.options.Text) == 0 && s.rows > 1 {
-			for _, separator := range []string{";", "\t"} {
-				if n := strings.Count(p.notPlain.text, separator); n > 0 && p.notPlain.line == s.firstLine && !s.last.cells[0].quoted && n == strings.Count(s.last.cells[0].text, separator) {
-					return fmt.Errorf("the header names one column, but the rows seem to have the separator %q: remove any title above the header, or give --separator ,", separator)
-				}
-			}
-		}
-		return nil
-	}
-	if s.endsInTotals() {
-		return fmt.Errorf("line %d: the last row has the totals of the others, and is no event: remove it", s.last.line)
-	}
-	if name, unit, ok := s.secondHeader(); ok {
+	if name, unit, ok := s.secondHeader(); ok && len(s.profiles) > 1 {
 		return fmt.Errorf("line %d: the row looks like units or a second header, since column %q has %.40q there and numbers below: remove it, or give --text %[2]q", unit.line, name, unit.text)
 	}
-	return nil
-}
-
-var totalLabel = regexp.MustCompile(`(?i)^((grand )?totals?|sum):?$`)
-
-func (s *survey) endsInTotals() bool {
-	if s.rows < 3 || !slices.ContainsFunc(s.last.cells, func(c cell) bool { return totalLabel.MatchString(c.value()) }) {
-		return false
-	}
-	for i, c := range s.last.cells {
-		if v, err := strconv.ParseFloat(c.value(), 64); err == nil && v != 0 && math.Abs(s.profiles[i].sum-2*v) < 1e-6*math.Abs(v) {
-			return true
-		}
-	}
-	return false
+	return s.checkHeader()
 }
 
 // secondHeader finds a first row with no number in it, that has a word above a column of numbers.
 func (s *survey) secondHeader() (name string, unit example, ok bool) {
 	for i := range s.profiles {
 		p := &s.profiles[i]
-		if p.notPlain.line == s.firstLine && p.values > 2 && p.count(plain) == p.values-1 && !slices.Contains(s.options.Text, s.table.names[i]) {
+		if p.notPlain.line == s.first.line && p.values > 2 && p.count(plain) == p.values-1 && !slices.Contains(s.options.Text, s.table.names[i]) {
 			name, unit, ok = s.table.names[i], p.notPlain, true
 		}
 	}
-	return name, unit, ok && !s.firstHasDigits
+	return name, unit, ok && !strings.ContainsAny(s.first.raw, anyDigit)
 }

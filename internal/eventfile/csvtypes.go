@@ -13,7 +13,8 @@ import (
 // decide gives each column the one type that all of its cells have. It warns where a user
 // might have expected another, and fails where numbers could be read in two ways.
 func (s *survey) decide(warn func(topic, format string, args ...any)) ([]column, error) {
-	columns, mark := make([]column, len(s.profiles)), s.decimalMark()
+	columns := make([]column, len(s.profiles))
+	mark, hasFractions := s.decimalMark()
 	quotesText := slices.ContainsFunc(s.profiles, func(p profile) bool { return p.bare > 0 })
 	for i, name := range s.table.names {
 		c, p := &columns[i], &s.profiles[i]
@@ -26,6 +27,11 @@ func (s *survey) decide(warn func(topic, format string, args ...any)) ([]column,
 		if !ok {
 			return nil, p.ambiguity(name)
 		}
+		if c.kind == numbers && mark == 0 && !hasFractions && p.any(marked) && p.all(withComma) {
+			if err := s.checkPoints(p, name, warn); err != nil {
+				return nil, err
+			}
+		}
 		if doubt := s.doubt(p, c); doubt != "" {
 			warn("column "+name, "column %q %s", name, doubt)
 		}
@@ -33,8 +39,22 @@ func (s *survey) decide(warn func(topic, format string, args ...any)) ([]column,
 	return columns, nil
 }
 
+// checkPoints is for a column all of whose points may group thousands. They are likely to where the
+// comma seems to be taken, or if 12.500 stands beside 987, which would be 987.000 if those were decimals.
+func (s *survey) checkPoints(p *profile, name string, warn func(topic, format string, args ...any)) error {
+	separator, isUneven := s.table.rows.separator, p.any(padded) && p.hasWhole
+	switch {
+	case separator == ';' || isUneven:
+		return fmt.Errorf("column %q has %v, which may have a decimal point or a thousands separator: give --decimal point, --decimal comma or --text %[1]q", name, p.pointed)
+	case separator != ',':
+		warn("column "+name, "column %q has %v, which is read as a fraction: if its point groups thousands, give --decimal comma", name, p.pointed)
+	}
+	return nil
+}
+
 // decimalMark returns withPoint or withComma if the option or the file's own numbers say how 1,234 is meant.
-func (s *survey) decimalMark() shape {
+// hasFractions says that a column has a point that groups no thousands.
+func (s *survey) decimalMark() (mark shape, hasFractions bool) {
 	var point, grouped, comma bool
 	for i := range s.profiles {
 		p := &s.profiles[i]
@@ -44,14 +64,14 @@ func (s *survey) decimalMark() shape {
 	}
 	switch {
 	case s.options.Decimal == "point":
-		return withPoint
+		return withPoint, point
 	// Spreadsheets separate by semicolons where the comma is taken. Elsewhere 1,2 may be a list.
 	case s.options.Decimal == "comma" || comma && !point && s.table.rows.separator == ';':
-		return withComma
+		return withComma, point
 	case grouped && !comma:
-		return withPoint
+		return withPoint, point
 	}
-	return 0
+	return 0, point
 }
 
 var namesVersion = regexp.MustCompile(`(^|[^A-Za-z])(?i:version|ver|release)$|[a-z]Version$`)

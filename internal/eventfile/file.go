@@ -30,6 +30,7 @@ type Options struct {
 	Decimal    string   `enum:"auto,point,comma" default:"auto" help:"A CSV's decimal mark, point or comma. The other one groups thousands."`
 	Columns    []string `placeholder:"NAME" xor:"names" help:"The names of a CSV's columns, if it has no row of names."`
 	Header     bool     `xor:"names" help:"Take a CSV's first row for names, even if it looks like data or can't be told from it."`
+	KeepTotals bool     `help:"Take a CSV's rows for events even if they look like the totals of others."`
 }
 
 func (o Options) formatOf(name string) string {

@@ -2,6 +2,7 @@ package eventfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -243,24 +244,43 @@ func (t *timeReader) rewrite(object []byte, nanos *int64, from string) ([]byte, 
 	return t.out, err
 }
 
-var namesTheTime = regexp.MustCompile(`(?i)^[_@]?((event|log)[-_ ]?)?(date|time|date[-_/ ]?time|time[-_ ]?stamp|ts)([-_ ]?\(?utc\)?)?$`)
+var (
+	namesTheTime = regexp.MustCompile(`(?i)^[_@$]*((event|log|asc|local|utc|unix|epoch|realtime)[-_ ]?)?(date|time|date[-_/ ]?time|time[-_ ]?stamp|ts|epoch)` +
+		`([-_ ]?\(?(utc|gmt|local|iso(8601)?|unix|epoch|generated|millis?|micros?|unix_?nano)\)?)*$`)
+	// isDate matches a JSON string that is a date in some form, and perhaps a time of day.
+	isDate = regexp.MustCompile(`(?i)^"\[?(\pL{2,9}\.?,? )?(\d\d?[-/.]\d\d?[-/.](19|20)\d\d|\d\d?/\d\d?/\d\d|\d\d?[-.]\d\d?[-.]\d\d,? \d\d?:|` +
+		`(19|20)\d\d([-/.年]\d\d?[-/.月]\d\d?日?|[01]\d[0-3]\d[T _-]\d{4})|(\d\d?\.?[-/ ])?(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL{0,6}\.?[-/ ]+(\d\d?,? )?((19|20)\d\d|\d\d?:)|\\?/Date\()` +
+		`([^\pL]|\b\pL{2,4}\b|[TZ])*$`)
+)
 
-// withoutTime looks through the first events that have no time, for one under another name.
-func (t *timeReader) withoutTime(object []byte) (refusal error) {
-	const sample = 100
+// withoutTime looks through a sample of the events that have no time, for one under another name.
+func (t *timeReader) withoutTime(object []byte) error {
+	const first, thenEvery = 100, 101
 	t.undated++
-	if t.undated > sample || t.dated > 0 {
+	if t.undated > first && t.undated%thenEvery != 0 || t.dated > 0 {
 		return nil
 	}
-	_ = event.Members(object, func(name, value []byte) { // it has been scanned
+	return t.findTime("", object)
+}
+
+func (t *timeReader) findTime(parent string, object []byte) (refusal error) {
+	_ = event.Members(object, func(key, value []byte) { // it has been scanned
+		name := parent + string(key)
+		if value[0] == '{' {
+			refusal = cmp.Or(refusal, t.findTime(name+".", value))
+		}
 		nanos, err := t.parse(value)
 		isTime := err == nil && nanos >= event.Year2000 && nanos < t.horizon
+		_, inDigits := err.(digitsError)
 		switch {
-		case namesTheTime.Match(name) && (isTime || looksDated.Match(value)):
+		case refusal != nil:
+		case namesTheTime.Match(key) && (isTime || inDigits || value[0] == '"' && looksDated.Match(value)):
 			refusal = fmt.Errorf("no field is called time, but %q has %.40s: give --time-field %[1]q, or --time-field none for the time of arrival", name, value)
-		case isTime && value[0] == '"':
+		case isTime || err == nil && value[0] == '"' && nanos < t.horizon:
 			t.warn("arrival", "events get the time of arrival, though %q has times: --time-field %[1]q takes those", name)
-		case slices.Contains(TimeNames[:], strings.ToLower(string(name))):
+		case inDigits || isDate.Match(value):
+			t.warn("arrival", "events get the time of arrival, though %q has %.40s: --time-field %[1]q with --time-format takes such times", name, value)
+		case slices.Contains(TimeNames[:], strings.ToLower(name)) || namesTheTime.Match(key) && looksDated.Match(value):
 			t.warn("arrival", "events get the time of arrival, since %q has %.40s, which is not a time", name, value)
 		}
 	})

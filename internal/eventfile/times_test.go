@@ -65,3 +65,24 @@ func TestAPipeIsWarnedOfTimesThatAFileIsRefusedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestNoTimeGivesWayToThatOfArrivalInSilence(t *testing.T) {
+	samples := map[string]sample{}
+	for line, field := range map[string]string{
+		`{"time_local":"05/Jan/2026:09:00:00 +0000"}`: "time_local",
+		`{"meta":{"ts":"2026-01-05T09:00:00Z"}}`:      "meta.ts",
+		`{"t":{"$date":"2026-01-05T09:00:00Z"}}`:      "t.$date",
+		`{"timeMillis":1767600000123}`:                "timeMillis",
+		`{"__REALTIME_TIMESTAMP":"1767600000123456"}`: "__REALTIME_TIMESTAMP",
+	} {
+		samples[field] = sample{content: line, refusal: `give --time-field "` + field}
+	}
+	for _, value := range []string{`"01/05/2026 09:00"`, `"Mon, 05 Jan 2026 09:00:00 GMT"`, `"Jan  5 09:00:00"`, `"January 5, 2026"`, `"5.1.2026"`, `"20260105T090000Z"`, `20260105`, `1767600000`, `{"seconds":1767600000}`} {
+		line := `{"created":` + value + `}`
+		samples[value] = sample{content: line, events: line, warning: `--time-field "created`}
+	}
+	const none = `{"time_ms":2012.5,"v":"1.2.26","ip":"10.1.20.19","body":"may 2026 be better than the last"}`
+	samples["none"] = sample{content: none, events: none}
+	samples["late"] = sample{content: strings.Repeat("{}\n", 150) + strings.Repeat(`{"ts":1767600000}`+"\n", 150), refusal: "--time-field"}
+	try(t, "in.json", samples)
+}

@@ -3,10 +3,11 @@
 - Status: fixed
 - Kind: lost data
 - Test: `TestARowOfTextIsNotTakenForAHeaderInSilence` in internal/eventfile
-- Cost: a warning for CSVs of only text, unless they are sent with `--header`
+- Cost: a CSV of only text, under unusual names, needs `--header`
+- Upgrade: `send` refuses a CSV whose first row can't be told from an event, where it used to warn. Give `--header` or `--columns`.
 
 **How it showed.** `alice,paris` and `bob,rome` became the one event `{"alice": "bob", "paris": "rome"}`, with no message.
 
 **Cause.** Only a number or a time made a first row suspect. Anything else was a header without proof.
 
-**Fix.** The first row is compared with the rest. It is refused if its cells recur in their columns, or if it has an address, a path, a date, a UUID or a boolean above another. If nothing shows either way, a warning quotes it. [Why not a refusal](../ordinary-inputs.md#a-header-or-a-row-of-text).
+**Fix.** The first row is compared with the rest. It is refused if its cells recur in their columns, or if it has an address, a path, a date, a UUID or a boolean above another. If nothing shows either way, the file is refused too, unless most of the names are usual ones. At first [that case got only a warning](../ordinary-inputs.md#a-header-or-a-row-of-text), and the row was still lost.
