@@ -1,13 +1,13 @@
 package export
 
 import (
-	"bytes"
 	"context"
 	"errors"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -26,11 +26,11 @@ type shardTail struct {
 	// at is the tail's place, and end the shard's. at is zero for a shard that the dataset has only just spread to.
 	at, end place
 	isNew   bool
-	// wentBack says that a restore or an accepted loss has taken the shard back behind the tail.
+	// wentBack says that a restore or an accepted loss has come since the tail's place.
 	wentBack bool
 	// arrivals are oldest first. The log no longer has the events between at and the first.
 	arrivals []arrival
-	// snapshot has only the deletes since the first arrival.
+	// snapshot has only what hides rows of the arrivals.
 	snapshot replay.Snapshot
 }
 
@@ -79,8 +79,9 @@ func (e *Export) findArrivals(ctx context.Context, from cursor) (tails []*shardT
 			if !t.isNew {
 				t.at = from[i]
 			}
-			t.wentBack = t.at.rows > t.end.rows || t.at.position > t.end.position
-			if from == nil || t.wentBack || t.at.rows == t.end.rows {
+			rolledBack := !t.isNew && t.at.position.History() != t.end.position.History()
+			t.wentBack = rolledBack || t.at.rows > t.end.rows || t.at.position > t.end.position
+			if from == nil || !rolledBack && (t.wentBack || t.at.rows == t.end.rows) {
 				t.at = t.end
 			} else if err := e.readLog(ctx, t); err != nil {
 				return unreadable(s, err)
@@ -93,50 +94,42 @@ func (e *Export) findArrivals(ctx context.Context, from cursor) (tails []*shardT
 
 // readLog goes to the end even if it has enough blocks, for the deletes, and to count the events.
 func (e *Export) readLog(ctx context.Context, t *shardTail) error {
-	var rows uint64
-	for after := t.at.position; after < t.end.position; {
-		page, err := e.exporter.Log.Read(ctx, t.shard, after, logPageBytes)
-		if gap, trimmed := errors.AsType[*log.GapError](err); trimmed && gap.Trimmed > after {
-			after, rows, t.arrivals = gap.Trimmed, 0, nil
-			continue
-		} else if err != nil {
+	r := logReader{Export: e, tail: t}
+	r.restart(t.at.position)
+	if t.at.position > t.end.position { // it is from another restore of the same backup
+		r.restart(logtypes.StartOfHistory(t.end.position.History()))
+	}
+	if err := r.readThrough(ctx, t.end.position); err != nil {
+		return err
+	}
+	if r.seen.Expired {
+		expiry, at, err := e.askExpiry(ctx, t.shard)
+		if err != nil {
 			return err
 		}
-		for _, entry := range page.Entries {
-			if entry.Position > t.end.position || !bytes.Contains(entry.Record, []byte(e.dataset.Name)) {
-				continue
-			}
-			record, emptied, err := shard.Effect(entry)
-			if err != nil {
-				return err
-			}
-			if emptied == e.dataset && len(t.arrivals) > 0 {
-				t.snapshot.Deletes = append(t.snapshot.Deletes, shard.Predicate{Position: entry.Position, Time: entry.Time, Where: "true", Covers: shard.Always})
-			}
-			switch r := record.(type) {
-			case *shard.Data:
-				if r.Dataset == e.dataset {
-					if len(t.arrivals) < mostArrivals {
-						b := &shard.Block{Upload: r.Block, Stamp: entry.Position, Added: entry.Time}
-						t.arrivals = append(t.arrivals, arrival{source{b, t.shard, &t.snapshot}, rows})
-					}
-					rows += uint64(r.Block.Rows)
-				}
-			case *shard.Delete:
-				if r.Dataset == e.dataset && len(t.arrivals) > 0 {
-					t.snapshot.Deletes = append(t.snapshot.Deletes, r.Predicate(entry.Position, entry.Time))
-				}
-			}
+		t.snapshot.Expiry = expiry
+		if err := r.readThrough(ctx, at); err != nil {
+			return err
 		}
-		after = page.Through
 	}
-	if rows > t.end.rows { // its count has begun anew
+	t.snapshot.Deletes = r.seen.Deletes
+	if r.rows > t.end.rows { // its count has begun anew
 		t.at, t.arrivals, t.wentBack = t.end, nil, true
 		return nil
 	}
-	unlogged := t.end.rows - rows
+	unlogged := t.end.rows - r.rows
 	for i := range t.arrivals {
 		t.arrivals[i].before += unlogged
+	}
+	// No position names two records, so the arrivals are new to the tail, whatever it had counted of records that are lost.
+	if t.wentBack && (len(t.arrivals) == 0 || t.arrivals[0].Stamp != t.at.position+1) {
+		t.at.rows = min(t.at.rows, unlogged)
+	}
+	if t.at.rows == t.end.rows {
+		t.at = t.end
+	}
+	if t.isNew {
+		t.at.position = max(t.at.position, r.began)
 	}
 	if t.isNew && unlogged > 0 {
 		return e.skipEarlierLife(ctx, t, unlogged)
@@ -144,17 +137,78 @@ func (e *Export) readLog(ctx context.Context, t *shardTail) error {
 	return nil
 }
 
+// A logReader gathers a shard's arrivals since the last gap in its log.
+type logReader struct {
+	*Export
+	tail         *shardTail
+	began, after logtypes.Position
+	seen         shard.Arrivals
+	// rows counts the events up to the tail's end.
+	rows uint64
+}
+
+func (r *logReader) restart(after logtypes.Position) {
+	r.began, r.after, r.rows, r.tail.arrivals = after, after, 0, nil
+	r.seen = shard.Arrivals{Dataset: r.dataset, IsHome: r.exporter.Layout.Home(r.dataset) == r.tail.shard}
+}
+
+func (r *logReader) readThrough(ctx context.Context, through logtypes.Position) error {
+	for t := r.tail; r.after < through; {
+		page, err := r.exporter.Log.Read(ctx, t.shard, r.after, logPageBytes)
+		if gap, trimmed := errors.AsType[*log.GapError](err); trimmed && gap.Trimmed > r.after {
+			r.restart(gap.Trimmed)
+			continue
+		} else if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			switch b, isGap, err := r.seen.Follow(entry); {
+			case err != nil:
+				return err
+			case isGap:
+				r.restart(entry.Position)
+			case b != nil && entry.Position <= t.end.position:
+				if len(t.arrivals) < mostArrivals {
+					t.arrivals = append(t.arrivals, arrival{source{b, t.shard, &t.snapshot}, r.rows})
+				}
+				r.rows += uint64(b.Rows)
+			}
+		}
+		r.after = page.Through
+	}
+	return nil
+}
+
+func (e *Export) askExpiry(ctx context.Context, s logtypes.Shard) (shard.Expiry, logtypes.Position, error) {
+	if e.exporter.ClusterVersion() < version.V3 {
+		d, at, err := e.askDataset(ctx, s)
+		return d.Expiry, at, err
+	}
+	q := shard.AskExpiry{Dataset: e.dataset}
+	at, err := shard.Ask(ctx, e.exporter.Log, s, &q)
+	return q.Expiry, at, err
+}
+
+// askDataset fetches the shard's whole catalog.
+func (e *Export) askDataset(ctx context.Context, s logtypes.Shard) (shard.Dataset, logtypes.Position, error) {
+	var q shard.AskCatalog
+	at, err := shard.Ask(ctx, e.exporter.Log, s, &q)
+	if err != nil {
+		return shard.Dataset{}, 0, err
+	}
+	catalog, err := shard.LoadCatalog(e.exporter.Layout, s, q.Encoded, q.Digest)
+	if err != nil {
+		return shard.Dataset{}, 0, err
+	}
+	return catalog.Dataset(e.dataset), at, nil
+}
+
 // skipEarlierLife is for a shard that the dataset may have lain on before. It left that empty, so only live events can have been missed.
 func (e *Export) skipEarlierLife(ctx context.Context, t *shardTail, unlogged uint64) error {
-	var q shard.AskCatalog
-	if _, err := shard.Ask(ctx, e.exporter.Log, t.shard, &q); err != nil {
-		return err
-	}
-	catalog, err := shard.LoadCatalog(e.exporter.Layout, t.shard, q.Encoded, q.Digest)
+	d, _, err := e.askDataset(ctx, t.shard)
 	if err != nil {
 		return err
 	}
-	d := catalog.Dataset(e.dataset)
 	t.at.rows = min(d.RowsIngested-min(d.Rows(), d.RowsIngested), unlogged)
 	return nil
 }

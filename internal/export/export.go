@@ -25,6 +25,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -67,6 +68,8 @@ type Exporter struct {
 	MemoryBytes int64
 	Hurry       bool
 	Logger      *slog.Logger
+	// ClusterVersion returns the one in force.
+	ClusterVersion func() version.Cluster
 
 	mu      sync.Mutex
 	running map[shard.TenantID]int
@@ -90,6 +93,8 @@ type Export struct {
 	where *sql.Condition
 	// qualified are the condition's parse.Statement.QualifiedNames, and resolved is what its count made of them.
 	qualified, resolved map[string]string
+	// isDefined says that the condition names a derived field. Then resolved has just the definitions.
+	isDefined bool
 
 	reader *replay.Reader
 	// pin is the reader's name in the shards.
@@ -230,14 +235,23 @@ func (e *Export) planCondition(ctx context.Context, tenant query.Tenant, where s
 		return apierr.New(apierr.BadQuery, "beside a derived field, the condition must name fields without their dataset, and give quoted literals a type")
 	}
 	e.Warnings, e.qualified, e.resolved = answer.Warnings, statement.QualifiedNames(), answer.Resolved
+	e.isDefined = plan.Defined
 	e.where = &sql.Condition{Range: plan.Range, Filter: plan.Filter, Fields: plan.Fields, Named: plan.Named, Dialect: sql.CurrentDialect}
 	return nil
 }
 
 // conditionStands reports whether the condition means in the export's snapshots what it meant
-// to its count. A field's first batch, or a drop, may have come between the two.
+// to its count. A field's first batch, a change of definitions or a drop may have come between the two.
 func (e *Export) conditionStands() bool {
 	if slices.ContainsFunc(e.where.Named, e.isUnknown) {
+		return false
+	}
+	definitions := e.snapshots[0].Settings.Definitions
+	if e.isDefined {
+		definitions.Weight = ""
+		return maps.Equal(writer.DefinitionsOf(definitions).With(nil), e.resolved)
+	}
+	if writer.RefuseDerived(definitions, e.where.Named) != nil {
 		return false
 	}
 	if len(e.qualified) == 0 {

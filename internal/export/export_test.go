@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -51,7 +52,7 @@ func newFixtureOf(t *testing.T, shards int) *fixture {
 	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
 	f := &fixture{
 		T: t, id: shard.DatasetID{Tenant: 7, Name: "d"},
-		exporter: Exporter{Log: logs, Blobs: blobs, Layout: layout, Logger: logger},
+		exporter: Exporter{Log: logs, Blobs: blobs, Layout: layout, Logger: logger, ClusterVersion: version.Latest},
 		writer:   writer.New(writer.Config{Log: logs, Blobs: blobs, Layout: layout, KeyWindow: time.Hour, Now: time.Now}),
 	}
 	transport := rpc.Config{Cluster: "test", Secret: "secret"}
@@ -79,7 +80,7 @@ func (f *fixture) must(err error) {
 func (f *fixture) send(field string) {
 	data, upload, err := encodeRows([]block.Row{{Time: 1, Fields: map[string]any{field: int64(5)}}})
 	f.must(err)
-	_, err = f.writer.Save(f.Context(), f.id, 0, writer.Block{
+	_, err = f.writer.Save(f.Context(), f.id, f.exporter.Layout.Home(f.id), writer.Block{
 		Bytes: data, Upload: upload, Fields: []shard.Field{{Name: field, Types: shard.Number}},
 		Batches: []shard.Batch{{Key: shard.KeyOf(rand.Text())}},
 	})
@@ -162,6 +163,23 @@ func TestAConditionIsNotResolvedByAFullList(t *testing.T) {
 		t.Errorf("in the race: %s", got)
 	}
 	if got, _ := f.export("d.n = 5", func() {}); !strings.Contains(got, "too many fields") {
+		t.Errorf("in peace: %s", got)
+	}
+}
+
+// REC2.
+func TestAnExportSelectsByTheDefinitionsAtItsPositions(t *testing.T) {
+	f := newFixture(t)
+	f.send("n")
+	define := func(text string) {
+		_, err := f.writer.Configure(t.Context(), f.id, writer.Change{Derived: map[string]string{"twice": text}, Weight: new("n")})
+		f.must(err)
+	}
+	define("n * 3")
+	if got, unavailable := f.export("twice = 10", func() { define("n * 2") }); !unavailable {
+		t.Errorf("in the race: %s", got)
+	}
+	if got, _ := f.export("twice = 10", func() { f.send("n") }); !strings.HasPrefix(got, "2 rows") {
 		t.Errorf("in peace: %s", got)
 	}
 }

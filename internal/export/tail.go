@@ -101,7 +101,7 @@ func (x *Exporter) Tail(ctx context.Context, tenant query.Tenant, req TailReques
 	}
 	page.Cursor, page.Warnings = next.encode(e.dataset), e.Warnings
 	if slices.ContainsFunc(tails, func(t *shardTail) bool { return t.wentBack }) {
-		page.Warnings = append(page.Warnings, "the cluster has gone back to an earlier state, so the tail has skipped to the present")
+		page.Warnings = append(page.Warnings, "the cluster has gone back to an earlier state: events that it has lost will come again if they are sent again, and a tail that is behind may leave out more than it counts")
 	}
 	return page, nil
 }
@@ -109,7 +109,7 @@ func (x *Exporter) Tail(ctx context.Context, tenant query.Tenant, req TailReques
 // planTail checks the condition by a query that reads no event. Fields come and go while a tail runs, so only its first call refuses one.
 func (e *Export) planTail(ctx context.Context, tenant query.Tenant, req TailRequest) error {
 	if req.Cursor != "" {
-		req.UnknownFields = query.UnknownIsNull
+		req.UnknownFields = query.AnyUnknownIsNull
 	}
 	never := "time < '1970-01-01' AND time > '1970-01-01' AND (" + req.Where + "\n)"
 	check := query.Request{SQL: selectWhere("1", req.Dataset, never), UnknownFields: req.UnknownFields}
@@ -135,8 +135,7 @@ func (req TailRequest) pick(tails []*shardTail) (due []*dueBlock) {
 	for _, t := range tails {
 		for _, a := range t.arrivals {
 			if done := t.at.rows - min(a.before, t.at.rows); done < uint64(a.Rows) {
-				isDeleted := slices.ContainsFunc(t.snapshot.DeletesFor(a.Block), func(p shard.Predicate) bool { return p.Covers.Has(a.MinTime) && p.Covers.Has(a.MaxTime) })
-				due = append(due, &dueBlock{arrival: a, tail: t, first: int(done), isDeleted: isDeleted})
+				due = append(due, &dueBlock{arrival: a, tail: t, first: int(done), isDeleted: t.snapshot.WhollyHidden(a.Block)})
 			}
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -208,18 +209,25 @@ func TestATailMissesNothingOfAShardsEarlierLife(t *testing.T) {
 	}
 }
 
-func TestATailSaysThatTheClusterWentBack(t *testing.T) {
-	r := newTailer(t, "")
-	home := r.exporter.Layout.Home(r.id)
-	kept, err := r.exporter.Log.Committed(t.Context(), home)
-	r.must(err)
-	r.sendRows(5)
-	r.readAll()
-	r.must(r.exporter.Log.(*logtest.Log).Lose(home, kept))
-	r.must((&rollback.Cluster{Log: r.exporter.Log, Blobs: r.exporter.Blobs, Layout: r.exporter.Layout, KeyWindow: time.Hour}).Reconcile(t.Context()))
-	r.readAll()
-	if len(r.warnings) != 1 {
-		t.Errorf("it warned %q", r.warnings)
+// KN21. None, fewer, as many and more events come after the loss than it took.
+func TestATailSaysThatTheClusterWentBackAndGivesAllThatFollows(t *testing.T) {
+	for _, later := range []int{0, 2, 5, 9} {
+		r := newTailer(t, "")
+		home := r.exporter.Layout.Home(r.id)
+		kept, err := r.exporter.Log.Committed(t.Context(), home)
+		r.must(err)
+		r.sendRows(5)
+		r.readAll()
+		r.must(r.exporter.Log.(*logtest.Log).Lose(home, kept))
+		r.must((&rollback.Cluster{Log: r.exporter.Log, Blobs: r.exporter.Blobs, Layout: r.exporter.Layout, KeyWindow: time.Hour}).Reconcile(t.Context()))
+		for range later {
+			r.sendRows(1)
+		}
+		r.readAll()
+		r.readAll()
+		if len(r.unread) > 0 || r.missed > 0 || len(r.warnings) != 1 {
+			t.Errorf("of %d events it left out %d, missed %d, and warned %q", later, len(r.unread), r.missed, r.warnings)
+		}
 	}
 }
 
@@ -259,5 +267,55 @@ func TestATailRefuses(t *testing.T) {
 				t.Errorf("%+v: got %v, want %s", request, err, code)
 			}
 		}
+	}
+}
+
+// REC3 and STR5. The events are from 1970, so any retention takes them.
+func TestATailLeavesOutWhatHasExpired(t *testing.T) {
+	for _, active := range []version.Cluster{version.V3 - 1, version.V3} {
+		for _, thenDrop := range []bool{false, true} {
+			t.Run(fmt.Sprint(active, thenDrop), func(t *testing.T) {
+				r := newTailer(t, "")
+				r.exporter.ClusterVersion = func() version.Cluster { return active }
+				sendWidely := func() {
+					r.widen(4)
+					for range 20 {
+						r.sendRows(1)
+					}
+				}
+				sendWidely()
+				s, err := r.writer.Configure(t.Context(), r.id, writer.Change{Partitions: new(shard.Width(1)), Retention: new(time.Hour)})
+				r.must(err)
+				for at := range logtypes.Shard(4) {
+					_, err := r.writer.Append(t.Context(), at, &shard.Expire{Dataset: r.id, KeepFields: true})
+					r.must(err)
+				}
+				clear(r.unread)
+				if thenDrop {
+					r.must(r.writer.Narrow(t.Context(), r.id, s))
+					r.must(r.writer.Drop(t.Context(), r.id, ""))
+				}
+				sendWidely()
+				r.readAll()
+				if len(r.unread) > 0 || r.missed > 0 {
+					t.Errorf("it left out %d, and missed %d", len(r.unread), r.missed)
+				}
+			})
+		}
+	}
+}
+
+// CON8.
+func TestAFieldInAnotherCaseOrTypeDoesNotEndATail(t *testing.T) {
+	r := newTailer(t, "n >= 0 OR level = 'error' OR level LIKE 'e%'")
+	r.must(r.writer.Drop(t.Context(), r.id, ""))
+	for _, field := range []string{"N", "level"} {
+		r.send(field)
+		r.readAll()
+	}
+	r.sendRows(2)
+	r.readAll()
+	if len(r.unread) > 0 {
+		t.Errorf("it left out %v", r.unread)
 	}
 }

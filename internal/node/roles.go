@@ -154,6 +154,7 @@ func (n *node) beQuery() error {
 	n.api.Reads = role
 	n.api.Exports = &export.Exporter{
 		Log: n.log, Blobs: blobs, Layout: n.layout(), Queries: role, MemoryBytes: n.memory, Hurry: n.file.Hurry, Logger: n.logger,
+		ClusterVersion: n.view.ClusterVersion,
 	}
 	n.evaluateAlerts(role, server, peers)
 	return n.servePostgres(role)

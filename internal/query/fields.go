@@ -27,6 +27,8 @@ const (
 	UnknownIsNull
 	// UnknownIsError refuses the query, with a fault that wraps writer.ErrUnknownField.
 	UnknownIsError
+	// AnyUnknownIsNull is UnknownIsNull without its exception, for a condition whose names were checked earlier.
+	AnyUnknownIsNull
 )
 
 // ParseUnknownFields reads the API's "null" or "error".
@@ -168,7 +170,7 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 // refuseUnknown returns the fault, if any, for fields that an answer found unknown.
 // Only now are the other fields' names fetched, since few queries get this far.
 func (n *Node) refuseUnknown(ctx context.Context, tenant Tenant, req Request, dataset string, a *Answer, readTimeout time.Duration) error {
-	if len(a.unknown)+len(a.unlisted) == 0 {
+	if len(a.unknown)+len(a.unlisted) == 0 || req.UnknownFields == AnyUnknownIsNull {
 		return nil
 	}
 	reply, err := n.describe(ctx, tenant, dataset, readTimeout)

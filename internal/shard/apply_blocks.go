@@ -128,9 +128,9 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 		for _, u := range r.Outputs {
 			c.addBlock(d, u, r.Stamp)
 		}
-		if slices.ContainsFunc(d.Blocks[len(d.Blocks)-len(r.Outputs):], d.whollyHidden) {
+		if slices.ContainsFunc(d.Blocks[len(d.Blocks)-len(r.Outputs):], d.WhollyHidden) {
 			firstOutput := d.Blocks[len(d.Blocks)-len(r.Outputs)].ID
-			c.removeHidden(d, func(b *Block) bool { return b.ID >= firstOutput && d.whollyHidden(b) })
+			c.removeHidden(d, func(b *Block) bool { return b.ID >= firstOutput && d.WhollyHidden(b) })
 		}
 		d.tidy(c.Position)
 		c.commit(r.Dataset, d)

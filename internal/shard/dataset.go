@@ -290,8 +290,8 @@ func (d *Dataset) wasHidden(id BlockID) bool {
 	return ok
 }
 
-// whollyHidden reports whether b's time range proves that no row is visible.
-func (d *Dataset) whollyHidden(b *Block) bool {
+// WhollyHidden reports whether b's time range proves that no row is visible.
+func (d *Dataset) WhollyHidden(b *Block) bool {
 	if d.whollyExpired(b) {
 		return true
 	}

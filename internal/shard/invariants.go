@@ -96,7 +96,7 @@ func (d *Dataset) brokenInvariant(c *Catalog, id DatasetID) string {
 			return "blocks are in the order of their ids, which are never reused"
 		case b.Stamp < d.forgotten:
 			return "a delete is forgotten only once every live block has had it applied"
-		case d.whollyHidden(b):
+		case d.WhollyHidden(b):
 			return "no live block is wholly hidden"
 		}
 	}

@@ -106,6 +106,7 @@ var kinds = [256]kindInfo{
 	195: question[AskProgress](),
 	196: question[AskFieldBytes](),
 	197: question[AskCapacity](),
+	198: question[AskExpiry](),
 }
 
 type kindInfo struct {

@@ -1,0 +1,19 @@
+# REC2: An export selected by definitions older than its positions
+
+- Status: fixed
+- Kind: wrong answer
+- Found by: a model's outside test
+- Test: `TestAnExportSelectsByTheDefinitionsAtItsPositions` in internal/export
+- Cost: an export that names a derived field gets 503 if the derived fields change while it begins
+
+## How it showed
+
+A derived field was redefined while an export counted. The file had the later positions, and the old expression's rows.
+
+## Cause
+
+`conditionStands` compared only fields.
+
+## Fix
+
+It compares the home snapshot's definitions too.
