@@ -46,6 +46,9 @@ type Token struct {
 	Datasets []string `json:"datasets,omitempty"`
 	// Person is set if the token comes from signing in.
 	Person string `json:"person,omitempty"`
+	// Maker is the id of the token that made it, and MadeBy the person whom it comes from. Tokens sets them.
+	Maker  string `json:"maker,omitempty"`
+	MadeBy string `json:"made_by,omitempty"`
 	// Tenant is set by Me and SignIn.
 	Tenant string `json:"tenant,omitempty"`
 }
@@ -155,23 +158,40 @@ func (c *Client) Tokens(ctx context.Context, tenant string) ([]Token, error) {
 
 // RevokeToken ends a token on every node, or returns ErrUnconfirmed.
 func (c *Client) RevokeToken(ctx context.Context, tenant, id string) error {
-	return c.revoke(ctx, tenantPath(tenant)+"/tokens/"+url.PathEscape(id))
+	_, err := c.Revoke(ctx, tenant, id, false)
+	return err
+}
+
+// Revocation has the ids of the tokens that a revoked one made: those that still work, and those that ended with it.
+type Revocation struct{ Made, Ended []string }
+
+// Revoke is RevokeToken, and tells of the tokens that the token made. They end too withMade, or if it is someone else's session.
+func (c *Client) Revoke(ctx context.Context, tenant, id string, withMade bool) (Revocation, error) {
+	path := tenantPath(tenant) + "/tokens/" + url.PathEscape(id)
+	if withMade {
+		path += "?with_made=true"
+	}
+	return c.endTokens(ctx, call{method: http.MethodDelete, path: path}, nil)
 }
 
 // ErrUnconfirmed means that tokens are revoked for good, but that some nodes honour them until they hear of it. Don't repeat the call.
 var ErrUnconfirmed = errors.New("the revocation is recorded, but some nodes have not confirmed it")
 
 func (c *Client) revoke(ctx context.Context, path string) error {
-	return c.endTokens(ctx, call{method: http.MethodDelete, path: path}, nil)
+	_, err := c.endTokens(ctx, call{method: http.MethodDelete, path: path}, nil)
+	return err
 }
 
-func (c *Client) endTokens(ctx context.Context, k call, request any) error {
-	var reply struct{ Unconfirmed []string }
+func (c *Client) endTokens(ctx context.Context, k call, request any) (Revocation, error) {
+	var reply struct {
+		Revocation
+		Unconfirmed []string
+	}
 	err := c.callJSON(ctx, k, request, &reply)
 	if err == nil && len(reply.Unconfirmed) > 0 {
 		err = fmt.Errorf("%w: %s. If they are running, see that they can reach the log nodes, or stop them", ErrUnconfirmed, strings.Join(reply.Unconfirmed, ", "))
 	}
-	return err
+	return reply.Revocation, err
 }
 
 // Status asks every node how it is doing.

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 )
 
 // Me describes the client's own token.
@@ -20,6 +21,8 @@ type Group struct {
 	Scopes []string `json:"scopes"`
 	// Datasets, unless nil, are the only ones that exist for them.
 	Datasets []string `json:"datasets,omitzero"`
+	// Expires is set by Groups, if whoever gave the rights has an end.
+	Expires time.Time `json:"expires,omitzero"`
 }
 
 func groupPath(tenant, name string) string {
@@ -28,7 +31,8 @@ func groupPath(tenant, name string) string {
 
 // PutGroup sets a group's rights. If they change, its members must sign in again. It may return ErrUnconfirmed.
 func (c *Client) PutGroup(ctx context.Context, tenant string, g Group) error {
-	return c.endTokens(ctx, call{method: http.MethodPut, path: groupPath(tenant, g.Name)}, Group{Scopes: g.Scopes, Datasets: g.Datasets})
+	_, err := c.endTokens(ctx, call{method: http.MethodPut, path: groupPath(tenant, g.Name)}, Group{Scopes: g.Scopes, Datasets: g.Datasets})
+	return err
 }
 
 // Groups lists those that have rights in a tenant, by name.

@@ -451,7 +451,7 @@ paths:
       responses:
         "200": {description: The tenant, content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
         default: {$ref: "#/components/responses/Error"}
-    delete: {operationId: dropTenant, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a tenant and all that it has (admin), responses: &revoked {"200": {description: Recorded, content: {application/json: {schema: {type: object, properties: {unconfirmed: {type: array, items: {type: string}, description: The nodes that may still honour the tokens}}}}}}, default: {$ref: "#/components/responses/Error"}}}
+    delete: {operationId: dropTenant, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a tenant and all that it has (admin), responses: &revoked {"200": {description: Recorded, content: {application/json: {schema: {type: object, properties: {unconfirmed: {type: array, items: {type: string}, description: The nodes that may still honour the tokens}, made: {type: array, items: {type: string}, description: The tokens that a revoked one made and that still work}, ended: {type: array, items: {type: string}, description: Those that ended with it}}}}}}, default: {$ref: "#/components/responses/Error"}}}
   /v1/tenants/{tenant}/tokens:
     parameters: [{$ref: "#/components/parameters/tenant"}]
     get:
@@ -473,7 +473,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/tenants/{tenant}/tokens/{id}:
     parameters: [{$ref: "#/components/parameters/tenant"}, {name: id, in: path, required: true, schema: {type: string}}]
-    delete: {operationId: revokeToken, parameters: [{$ref: "#/components/parameters/key"}], summary: "Revoke a token (admin, or a tenant's admin)", responses: *revoked}
+    delete: {operationId: revokeToken, parameters: [{$ref: "#/components/parameters/key"}, {name: with_made, in: query, description: Also end the tokens that it made, schema: {type: boolean}}], summary: "Revoke a token (admin, or a tenant's admin)", responses: *revoked}
   /v1/tenants/{tenant}/groups:
     parameters: [{$ref: "#/components/parameters/tenant"}]
     get:
@@ -962,6 +962,8 @@ components:
         datasets: {$ref: "#/components/schemas/Datasets"}
         name: {type: string}
         person: {type: string, description: Who signed in}
+        maker: {type: string, description: The id of the token that made it}
+        made_by: {type: string, description: The person whom it comes from}
         created: {$ref: "#/components/schemas/Time"}
         expires: {$ref: "#/components/schemas/Time"}
     Session:
@@ -974,7 +976,7 @@ components:
     Group:
       type: object
       required: [scopes]
-      properties: {name: {type: string, readOnly: true}, scopes: {$ref: "#/components/schemas/Scopes"}, datasets: {$ref: "#/components/schemas/Datasets"}}
+      properties: {name: {type: string, readOnly: true}, expires: {type: string, format: date-time, readOnly: true}, scopes: {$ref: "#/components/schemas/Scopes"}, datasets: {$ref: "#/components/schemas/Datasets"}}
     Member:
       type: object
       required: [role, host, http]

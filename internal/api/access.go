@@ -2,14 +2,14 @@ package api
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/api/elastic"
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/query"
 )
@@ -172,9 +172,9 @@ func (s *server) checkAdmin(r *http.Request) error {
 	return apierr.New(apierr.Forbidden, "this call needs the admin token")
 }
 
+// isAdmin compares hashes, so its timing tells nothing of the token.
 func (s *server) isAdmin(token string) bool {
-	hash := sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(hash[:], s.adminHash[:]) == 1
+	return slices.Contains(s.adminHashes, cluster.HashToken(token))
 }
 
 func bearer(r *http.Request) (string, error) {

@@ -3,7 +3,6 @@
 package api
 
 import (
-	"crypto/sha256"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -84,7 +83,7 @@ type server struct {
 	reconciling sync.Mutex
 	mux         *http.ServeMux
 	admin       *control.Admin
-	adminHash   [sha256.Size]byte
+	adminHashes []string
 	bodies      *smallBodies
 	log         *slog.Logger
 	metrics     prometheus.Gatherer
@@ -95,13 +94,13 @@ type server struct {
 // NewHandler returns a node's calls, to be served by NewHTTPServer.
 func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http.Handler {
 	s := &server{
-		Config:    cfg,
-		bodies:    newSmallBodies(cfg.MemoryBytes),
-		mux:       http.NewServeMux(),
-		admin:     control.NewAdmin(cfg.View, cfg.Cluster.Replicas),
-		adminHash: sha256.Sum256([]byte(cfg.Cluster.AdminToken)),
-		log:       log,
-		metrics:   metrics,
+		Config:      cfg,
+		bodies:      newSmallBodies(cfg.MemoryBytes),
+		mux:         http.NewServeMux(),
+		admin:       control.NewAdmin(cfg.View, cfg.Cluster.Replicas),
+		adminHashes: cfg.Cluster.AdminHashes(),
+		log:         log,
+		metrics:     metrics,
 		requests: promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_http_requests_total", Help: "API calls answered, by route and error code.",
 		}, []string{"route", "code"}),

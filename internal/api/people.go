@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/access"
@@ -20,7 +21,11 @@ const groupPath = "/v1/tenants/{tenant}/groups/{group...}"
 func (s *server) routePeopleWrites() {
 	s.handleTenantAdmin("POST /v1/tenants/{tenant}/tokens", s.createToken)
 	s.handleTenantAdmin("DELETE /v1/tenants/{tenant}/tokens/{id}", func(r *http.Request, g control.Grant) (any, error) {
-		return s.revokeToken(r, g, r.PathValue("id"))
+		withMade, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get("with_made"), "false"))
+		if err != nil {
+			return nil, apierr.New(apierr.BadRequest, "with_made must be true or false")
+		}
+		return s.revokeToken(r, g, r.PathValue("id"), withMade)
 	})
 	s.handleTenantAdmin("PUT "+groupPath, s.putGroup)
 	s.handleTenantAdmin("DELETE "+groupPath, func(r *http.Request, g control.Grant) (any, error) {
@@ -34,7 +39,7 @@ func (s *server) routePeopleWrites() {
 		if g.Person == "" { // others may be using it
 			return nil, apierr.New(apierr.Forbidden, "only someone who has signed in can sign out: an admin revokes other tokens")
 		}
-		return s.revokeToken(r, g, g.TokenID)
+		return s.revokeToken(r, g, g.TokenID, false)
 	})
 }
 
@@ -52,8 +57,11 @@ type tokenReply struct {
 	Token  string `json:"token,omitempty"`
 	Tenant string `json:"tenant,omitempty"`
 	access.Rights
-	Name    string    `json:"name,omitempty"`
-	Person  string    `json:"person,omitempty"`
+	Name   string `json:"name,omitempty"`
+	Person string `json:"person,omitempty"`
+	// Maker and MadeBy are the token and the person that it comes from.
+	Maker   string    `json:"maker,omitempty"`
+	MadeBy  string    `json:"made_by,omitempty"`
 	Created time.Time `json:"created,omitzero"`
 	Expires time.Time `json:"expires,omitzero"`
 }
@@ -108,13 +116,41 @@ func (s *server) createToken(r *http.Request, g control.Grant) (any, error) {
 }
 
 // revokeToken charges only for a token that is unknown, so that whoever has stolen one can't use up the rate that would end it.
-func (s *server) revokeToken(r *http.Request, g control.Grant, id string) (any, error) {
-	if !slices.ContainsFunc(s.View.Tokens(g.Name), func(t control.Token) bool { return t.ID == id && g.Datasets.Cover(t.Datasets) }) {
+func (s *server) revokeToken(r *http.Request, g control.Grant, id string, withMade bool) (any, error) {
+	if _, known := s.tokensFor(g)[id]; !known {
 		if err := cmp.Or(s.charge(g), checkTokenID(id)); err != nil {
 			return nil, err
 		}
 	}
-	return s.confirmRevocation(r.Context(), s.admin.RevokeToken(r.Context(), g, id))
+	if err := s.View.Sync(r.Context()); err != nil {
+		return nil, err
+	}
+	before := s.tokensFor(g)
+	reply, err := s.confirmRevocation(r.Context(), s.admin.RevokeToken(r.Context(), g, id, withMade))
+	revoked, known := before[id]
+	if err != nil || !known {
+		return reply, err
+	}
+	after := s.tokensFor(g)
+	for _, made := range slices.Sorted(slices.Values(control.MadeBy(revoked, slices.Collect(maps.Values(before))))) {
+		if _, works := after[made]; !works {
+			reply.Ended = append(reply.Ended, made)
+		} else if revoked.Person == "" {
+			reply.Made = append(reply.Made, made)
+		}
+	}
+	return reply, nil
+}
+
+// tokensFor returns those that exist for a grant, by id.
+func (s *server) tokensFor(g control.Grant) map[string]control.Token {
+	tokens := map[string]control.Token{}
+	for _, t := range s.View.Tokens(g.Name) {
+		if g.Datasets.Cover(t.Datasets) {
+			tokens[t.ID] = t
+		}
+	}
+	return tokens
 }
 
 // checkTokenID keeps long ones out of the control log.
@@ -128,10 +164,11 @@ func checkTokenID(id string) error {
 
 func (s *server) listTokens(r *http.Request, g control.Grant) (any, error) {
 	err := s.View.Sync(r.Context())
-	list := []tokenReply{}
+	list, visible := []tokenReply{}, s.tokensFor(g)
 	for _, t := range s.View.Tokens(g.Name) {
 		if g.Datasets.Cover(t.Datasets) {
-			list = append(list, tokenReply{ID: t.ID, Rights: t.Rights, Name: t.Name, Person: t.Person, Created: t.Created.Std(), Expires: optionalTime(t.Expires)})
+			list = append(list, tokenReply{ID: t.ID, Rights: t.Rights, Name: t.Name, Person: t.Person,
+				Maker: visible[t.Maker.ID].ID, MadeBy: t.Maker.Person, Created: t.Created.Std(), Expires: optionalTime(t.Expires)})
 		}
 	}
 	return map[string]any{"tokens": list}, err
@@ -152,12 +189,13 @@ func (s *server) listGroups(r *http.Request, g control.Grant) (any, error) {
 	type groupReply struct {
 		Name string `json:"name"`
 		access.Rights
+		Expires time.Time `json:"expires,omitzero"`
 	}
 	err := s.View.Sync(r.Context())
 	list, groups := []groupReply{}, s.View.Groups(g.Name)
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		if g.Datasets.Cover(groups[name].Datasets) {
-			list = append(list, groupReply{name, groups[name]})
+			list = append(list, groupReply{name, groups[name].Rights, optionalTime(groups[name].Expires)})
 		}
 	}
 	return map[string]any{"groups": list}, err

@@ -16,12 +16,15 @@ import (
 type revocationReply struct {
 	// Unconfirmed names the nodes that may still honour them.
 	Unconfirmed []string `json:"unconfirmed,omitempty"`
+	// Made has the ids of the tokens that a revoked one made and that still work, and Ended of those that ended with it.
+	Made  []string `json:"made,omitempty"`
+	Ended []string `json:"ended,omitempty"`
 }
 
 // confirmRevocation takes the result of such a call.
-func (s *server) confirmRevocation(ctx context.Context, err error) (any, error) {
+func (s *server) confirmRevocation(ctx context.Context, err error) (revocationReply, error) {
 	if err != nil {
-		return nil, err
+		return revocationReply{}, err
 	}
 	positionOnly := fmt.Sprint("/v1/node/control?after=", uint64(math.MaxUint64))
 	names, err := s.View.Unconfirmed(ctx, func(ctx context.Context, m cluster.Member) (logtypes.Position, error) {
@@ -32,5 +35,5 @@ func (s *server) confirmRevocation(ctx context.Context, err error) (any, error) 
 		}
 		return theirs.Position, err
 	})
-	return revocationReply{names}, err
+	return revocationReply{Unconfirmed: names}, err
 }

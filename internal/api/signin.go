@@ -52,7 +52,11 @@ func (s *server) signIn(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	roles := slices.DeleteFunc(s.View.Roles(who.Groups), func(role control.Role) bool {
+	now, err := s.View.Clock.Now(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	roles := slices.DeleteFunc(s.View.Roles(who.Groups, now), func(role control.Role) bool {
 		return body.Tenant != "" && body.Tenant != role.Tenant || body.Group != "" && !slices.Contains(role.Groups, strings.TrimPrefix(body.Group, "/"))
 	})
 	switch {

@@ -18,10 +18,11 @@ import (
 
 // parametersOf lists the query parameters of each route that has any.
 var parametersOf = map[string][]string{
-	"DELETE /v1/cluster/nodes/{node}": {"force"},
-	"GET /v1/node/control":            {"after"},
-	"PUT /v1/alerts/{rule}":           {"dry_run"},
-	"GET /v1/audit":                   {"subject"},
+	"DELETE /v1/cluster/nodes/{node}":         {"force"},
+	"GET /v1/node/control":                    {"after"},
+	"PUT /v1/alerts/{rule}":                   {"dry_run"},
+	"DELETE /v1/tenants/{tenant}/tokens/{id}": {"with_made"},
+	"GET /v1/audit":                           {"subject"},
 }
 
 // takesBody reports whether a call's handler reads the body, and so checks it.

@@ -9,6 +9,7 @@ package backup
 //
 //   - `manifests/NUMBER`: JSON: `version` (1), the `cluster_version` that a build must speak to restore it, the run's
 //     name, the cluster's id (followed by its `copy`, if any), admin token and shape, and each shard's position.
+//     From cluster version 3 it has `admin_token_hashes` in place of the token.
 //     `place` names the destination, and `noted` is the number of its last note in the control log (package control),
 //     which failed runs raise too. `noted_run` is the latest run there whose name that log took. With `rewind_to`, a
 //     restore takes later stamps back to that time. It is written last, and removed first.

@@ -48,14 +48,17 @@ type Manifest struct {
 	// RewindTo, if set, has a restore take stamps that are ahead back to that time.
 	RewindTo time.Time `json:"rewind_to,omitzero"`
 
-	Cluster    string               `json:"cluster"`
-	AdminToken string               `json:"admin_token"`
-	Shards     int                  `json:"shards"`
-	Replicas   int                  `json:"replicas"`
-	KeyWindow  cluster.Duration     `json:"key_window"`
-	TLS        bool                 `json:"tls,omitempty"`
-	BlobStore  string               `json:"blob_store,omitempty"`
-	Nodes      map[cluster.Role]int `json:"nodes"`
+	Cluster   string               `json:"cluster"`
+	Shards    int                  `json:"shards"`
+	Replicas  int                  `json:"replicas"`
+	KeyWindow cluster.Duration     `json:"key_window"`
+	TLS       bool                 `json:"tls,omitempty"`
+	BlobStore string               `json:"blob_store,omitempty"`
+	Nodes     map[cluster.Role]int `json:"nodes"`
+
+	// From cluster version 3 a backup has only the hashes, so that it does not open the running cluster.
+	AdminToken       string   `json:"admin_token,omitempty"`
+	AdminTokenHashes []string `json:"admin_token_hashes,omitempty"`
 
 	// Positions is by shard. Control is the control log's.
 	Positions []logtypes.Position `json:"positions"`
@@ -64,6 +67,15 @@ type Manifest struct {
 	Bytes     int64               `json:"bytes"`
 	// Revisions, if set, says by shard how often the run superseded its state. Each revision has a name of its own.
 	Revisions []int `json:"revisions,omitempty"`
+}
+
+// AdmitAdmin has a new cluster take the admin token of the backup's.
+func (m *Manifest) AdmitAdmin(file *cluster.File) {
+	if m.AdminToken != "" {
+		file.AdminToken = m.AdminToken
+		return
+	}
+	file.AdminTokenHashes = slices.Concat(m.AdminTokenHashes, file.AdminHashes())
 }
 
 func manifestName(number int) string { return fmt.Sprintf("%s%010d", manifestPrefix, number) }

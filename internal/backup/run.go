@@ -139,6 +139,11 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 		r.manifest.RewindTo = time.Now().UTC()
 	}
 	r.manifest.ClusterVersion = r.clusterVersion(ctx)
+	if r.manifest.ClusterVersion >= version.V3 {
+		r.manifest.AdminTokenHashes = r.from.File.AdminHashes()
+	} else {
+		r.manifest.AdminToken = r.from.File.AdminToken
+	}
 	r.mayBeFinished = true
 	text, _ := json.MarshalIndent(r.manifest, "", "  ")
 	if err := to.write(ctx, manifestName(r.manifest.Number), append(text, '\n')); err != nil {
@@ -157,7 +162,7 @@ func (r *run) begin(ctx context.Context) error {
 	file := r.from.File
 	r.manifest = &Manifest{
 		Version: formatVersion, Number: 1, Run: r.lease.run, Place: r.lease.run, Began: time.Now().UTC(),
-		Cluster: file.Lineage(), AdminToken: file.AdminToken, Shards: file.Shards, Replicas: file.Replicas, KeyWindow: file.KeyWindow,
+		Cluster: file.Lineage(), Shards: file.Shards, Replicas: file.Replicas, KeyWindow: file.KeyWindow,
 		TLS: file.TLSDir != "", BlobStore: file.BlobStore, Nodes: map[cluster.Role]int{}, Positions: make([]logtypes.Position, file.Shards),
 	}
 	numbers, pruned, err := r.to.finished(ctx)

@@ -144,7 +144,7 @@ func syncFolder(path string) error {
 	return errors.Join(dir.Sync(), dir.Close())
 }
 
-// makeDurably creates a folder for its owner alone, since a backup holds events and the admin token.
+// makeDurably creates a folder for its owner alone, since a backup holds events.
 func makeDurably(dir string) error {
 	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -28,6 +28,13 @@ func (f rightsFlags) datasets(command *kong.Context) []string {
 
 func describeDatasets(datasets []string) string { return cmp.Or(strings.Join(datasets, ","), "(all)") }
 
+func describeEnd(expires time.Time) string {
+	if expires.IsZero() {
+		return ""
+	}
+	return expires.Format(time.RFC3339)
+}
+
 func printNewToken(ctx context.Context, api *client.Client, tenant string, spec client.TokenSpec) error {
 	token, err := api.IssueToken(ctx, tenant, spec)
 	if err == nil {
@@ -49,8 +56,9 @@ type Token struct {
 		Tenant string `arg:""`
 	} `cmd:"" help:"List a tenant's tokens."`
 	Revoke struct {
-		Tenant string `arg:""`
-		ID     string `arg:"" help:"From the list."`
+		Tenant   string `arg:""`
+		ID       string `arg:"" help:"From the list."`
+		WithMade bool   `help:"Also end the tokens that it made. Those of someone who has signed in end in any case."`
 	} `cmd:"" help:"End a token."`
 }
 
@@ -65,19 +73,23 @@ func (c *Token) Run(ctx context.Context, command *kong.Context) error {
 		spec := client.TokenSpec{Scopes: c.Create.Scopes, Datasets: c.Create.datasets(command), Name: c.Create.Name, ExpiresIn: c.Create.ExpiresIn}
 		return printNewToken(ctx, api, c.Create.Tenant, spec)
 	case "revoke":
-		return api.RevokeToken(ctx, c.Revoke.Tenant, c.Revoke.ID)
+		others, err := api.Revoke(ctx, c.Revoke.Tenant, c.Revoke.ID, c.Revoke.WithMade)
+		if len(others.Ended) > 0 {
+			fmt.Println("These ended with it:", strings.Join(others.Ended, " "))
+		}
+		if len(others.Made) > 0 {
+			fmt.Println("It made these, which still work:", strings.Join(others.Made, " "))
+		}
+		return err
 	}
 	tokens, err := api.Tokens(ctx, c.List.Tenant)
 	if err != nil {
 		return err
 	}
-	rows := [][]string{{"id", "scopes", "created", "expires", "name", "datasets"}}
+	rows := [][]string{{"id", "scopes", "created", "expires", "name", "datasets", "made by"}}
 	for _, t := range tokens {
-		expires := ""
-		if !t.Expires.IsZero() {
-			expires = t.Expires.Format(time.RFC3339)
-		}
-		rows = append(rows, []string{t.ID, strings.Join(t.Scopes, ","), t.Created.Format(time.RFC3339), expires, cmp.Or(t.Name, t.Person), describeDatasets(t.Datasets)})
+		rows = append(rows, []string{t.ID, strings.Join(t.Scopes, ","), t.Created.Format(time.RFC3339), describeEnd(t.Expires),
+			cmp.Or(t.Name, t.Person), describeDatasets(t.Datasets), cmp.Or(t.MadeBy, t.Maker)})
 	}
 	writeTable(os.Stdout, rows, nil)
 	return nil
@@ -117,9 +129,9 @@ func (c *Group) Run(ctx context.Context, command *kong.Context) error {
 	if err != nil {
 		return err
 	}
-	rows := [][]string{{"group", "scopes", "datasets"}}
+	rows := [][]string{{"group", "scopes", "datasets", "expires"}}
 	for _, g := range groups {
-		rows = append(rows, []string{g.Name, strings.Join(g.Scopes, ","), describeDatasets(g.Datasets)})
+		rows = append(rows, []string{g.Name, strings.Join(g.Scopes, ","), describeDatasets(g.Datasets), describeEnd(g.Expires)})
 	}
 	writeTable(os.Stdout, rows, nil)
 	return nil

@@ -54,11 +54,13 @@ type File struct {
 	// Copy tells a cluster that was started from a copy of another's folders from that one, whose ID it has.
 	Copy string `json:"copy,omitempty"`
 	// Secret is what nodes prove to each other that they know.
-	Secret     string   `json:"secret"`
-	AdminToken string   `json:"admin_token"`
-	Shards     int      `json:"shards"`
-	Replicas   int      `json:"replicas"`
-	KeyWindow  Duration `json:"key_window"`
+	Secret     string `json:"secret"`
+	AdminToken string `json:"admin_token"`
+	// AdminTokenHashes are those of tokens that count as AdminToken, which a restore sets: see AdminHashes.
+	AdminTokenHashes []string `json:"admin_token_hashes,omitempty"`
+	Shards           int      `json:"shards"`
+	Replicas         int      `json:"replicas"`
+	KeyWindow        Duration `json:"key_window"`
 	// ClusterVersion is the one that the cluster began with. Upgrades are recorded in the control log.
 	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 	Tuning

@@ -189,6 +189,9 @@ func (a *Admin) submitFresh(parent context.Context, r record, refresh func(conte
 		return unreachable(err)
 	}
 	r.Version, r.Request, r.After = formatVersion, rand.Text(), after
+	if active := a.view.ClusterVersion(); active >= version.V3 && r.Op != opRaiseVersion {
+		r.ClusterVersion = active
+	}
 	if err := a.date(ctx, &r); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
@@ -84,7 +85,7 @@ func (r *record) sets() (named idempotency.Aspects) {
 // date fills in the call of a record that an admin's request has led to. After must be set.
 func (a *Admin) date(ctx context.Context, r *record) (err error) {
 	asked := string(encode(record{Op: r.Op, Tenant: r.Tenant, Limits: r.Limits, TokenID: r.TokenID, Member: r.Member, Zones: r.Zones,
-		Group: r.Group, Scopes: r.Scopes, Datasets: r.Datasets}))
+		Group: r.Group, Scopes: r.Scopes, Datasets: r.Datasets, WithMade: r.WithMade}))
 	switch {
 	case r.Op == opRevokeToken || r.Op == opAddToken:
 		// These are never late, and a revocation must not wait for the time to be known.
@@ -99,14 +100,14 @@ func (a *Admin) date(ctx context.Context, r *record) (err error) {
 	case r.target() != "":
 		r.Call.Date, err = a.view.Clock.DateOfCall(ctx, clock.MaxLife)
 		if err == nil && r.Call.Earliest != 0 {
-			r.Call.Identical = hashToken("twins " + asked)[:32]
+			r.Call.Identical = cluster.HashToken("twins " + asked)[:32]
 			r.Call.Sets = r.sets() | idempotency.Existence
 			r.Call.Baseline, err = clock.BaselineOf(ctx, r.Call.Date, func() (logtypes.Position, error) { return r.After, nil })
 		}
 	}
 	// A new token's secret is not kept, so a repeat could not be told it.
 	if key := clock.ArrivalOf(ctx).Key; key != "" && r.Op != opAddToken {
-		r.Call.Key, r.Call.Content = hashToken(r.target() + r.TokenID + " " + key)[:32], hashToken(asked)
+		r.Call.Key, r.Call.Content = cluster.HashToken(r.target() + r.TokenID + " " + key)[:32], cluster.HashToken(asked)
 	}
 	if apierr.Is(err, apierr.KeyExpired) {
 		return a.view.unlessRemembered(ctx, r.Call.Key, err)
@@ -235,7 +236,7 @@ func (m *Machine) judgeCall(pos logtypes.Position, at logtypes.Time, r record) (
 		return membersChanged
 	case !r.Call.Unchanged:
 		v = m.change(pos, at, r)
-		if v.Code == "" {
+		if v.Code == "" && (changes || !r.isV3()) {
 			m.audit(pos, max(at, c.Latest), r)
 		}
 	}

@@ -185,8 +185,8 @@ func TestARepeatIsToldWhatItsFirstTryDid(t *testing.T) {
 		id, _, err := a.CreateToken(ctx, acmeAdmin, TokenSpec{Rights: reading})
 		wantCode(t, err, "")
 		for range 2 {
-			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "1"), acmeAdmin, id), "")
-			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "2"), acmeAdmin, "mistyped"), apierr.NotFound)
+			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "1"), acmeAdmin, id, false), "")
+			wantCode(t, a.RevokeToken(clocktest.Arrive(ctx, "2"), acmeAdmin, "mistyped", false), apierr.NotFound)
 		}
 		for range 2 {
 			wantCode(t, a.DropTenant(clocktest.Arrive(ctx, "3"), "acme"), "")

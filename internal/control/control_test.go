@@ -75,7 +75,7 @@ func TestTokenLife(t *testing.T) {
 	wantCode(t, err, apierr.Unavailable)
 	l.SetHook(nil)
 
-	wantCode(t, admin.RevokeToken(ctx, acmeAdmin, id), "")
+	wantCode(t, admin.RevokeToken(ctx, acmeAdmin, id, false), "")
 	wantCode(t, other.Sync(ctx), "")
 	_, err = other.Authenticate(ctx, token)
 	wantCode(t, err, apierr.Unauthorized)

@@ -15,7 +15,7 @@ package control
 //     `token_hash` is SHA-256 in hex. The token itself is stored
 //     nowhere. With `person` it is a session: void unless its `groups` still give those rights, and it removes the
 //     tenant's expired and surplus sessions.
-//   - `revoke_token`: `tenant`, `token_id`.
+//   - `revoke_token`: `tenant`, `token_id` and, from cluster version 3, `with_made`, which also ends what it has made.
 //   - `put_group`, `drop_group`: `tenant`, `group`, `scopes`, `datasets`. Sets or removes a group's rights. If that
 //     changes them, it removes the sessions that name the group.
 //   - `set_member`: `member`, `members_seen`. Void unless `members_seen` is the members' version, which then becomes
@@ -43,6 +43,10 @@ package control
 //
 // A record with `caller_hash` is void unless that token is still the tenant's. It reaches only the tokens and groups
 // within that token's datasets.
+//
+// From cluster version 3 an admin's record has `cluster_version`, and these rules apply to it. A token keeps its `maker`.
+// Revoking someone else's session is `with_made`. A group `expires` with the rights of its giver. A session may be the
+// sum of groups that don't add up in pairs. A record that changes nothing is not audited.
 //
 // A verdict is `{}`, or the `code` and `message` of a refusal.
 //

@@ -23,6 +23,10 @@ func (m *Machine) Freeze() func(dst []byte) []byte {
 	s := m.state
 	s.Members, s.Tenants, s.Dropped, s.Tokens = maps.Clone(s.Members), maps.Clone(s.Tenants), maps.Clone(s.Dropped), maps.Clone(s.Tokens)
 	s.Busy, s.Calls, s.Recent, s.Audit = maps.Clone(s.Busy), maps.Clone(s.Calls), slices.Clone(s.Recent), slices.Clone(s.Audit)
+	s.Groups = maps.Clone(s.Groups)
+	for tenant, groups := range s.Groups {
+		s.Groups[tenant] = maps.Clone(groups)
+	}
 	return func(dst []byte) []byte { return append(dst, encode(s)...) }
 }
 

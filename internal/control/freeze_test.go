@@ -26,7 +26,7 @@ func TestALargeControlStateCanBeEncodedWhileItChanges(t *testing.T) {
 		apply(record{Op: opPutTenant, Tenant: name})
 		apply(record{Op: opDropTenant, Tenant: name})
 		apply(record{Op: opPutTenant, Tenant: name})
-		apply(record{Op: opAddToken, Tenant: name, TokenID: name, TokenHash: hashToken(name)})
+		apply(record{Op: opAddToken, Tenant: name, TokenID: name, TokenHash: cluster.HashToken(name)})
 		apply(record{Op: opSetMember, Member: Member{cluster.Member{Name: name}, Active}})
 		apply(record{Op: opSetBusy, Host: name, Percent: 50})
 		apply(record{Op: opSetLoads, Loads: place.Loads{logtypes.Shard(pos): 1}})

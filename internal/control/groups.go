@@ -10,6 +10,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
 // A tenant gives rights to groups of the identity provider. Signing in makes a session, which is an ordinary
@@ -21,6 +23,13 @@ const (
 	SessionLifetime = 12 * time.Hour
 )
 
+// Group is what a tenant has given to one of the identity provider's.
+type Group struct {
+	access.Rights
+	// Expires, if set, is when the rights of whoever gave them end.
+	Expires logtypes.Time `json:"expires,omitempty"`
+}
+
 // PutGroup gives a group some rights in place of those it had, and ends the sessions that rest on those.
 func (a *Admin) PutGroup(ctx context.Context, by Grant, name string, rights access.Rights) error {
 	if name == "" {
@@ -28,6 +37,9 @@ func (a *Admin) PutGroup(ctx context.Context, by Grant, name string, rights acce
 	}
 	if err := cmp.Or(checkName("group", name), checkTenantName(by.Name), by.checkGiving(rights)); err != nil {
 		return err
+	}
+	if by.Expires != 0 && by.Person == "" && a.view.ClusterVersion() < version.V3 {
+		return apierr.New(apierr.Forbidden, "until 'shardlog upgrade finalize', a token that expires can give a group no rights")
 	}
 	r := by.record(opPutGroup)
 	r.Group = name
@@ -45,14 +57,31 @@ func (a *Admin) DropGroup(ctx context.Context, by Grant, name string) error {
 	return a.submit(ctx, r)
 }
 
+// groupAfter returns what a record makes of its group. Rights that the group already had last no less long.
+func (m *Machine) groupAfter(r *record) Group {
+	g := Group{Rights: r.rights()}
+	if r.Op == opPutGroup && r.isV3() {
+		g.Expires = m.endOfGift(m.Tokens[r.CallerHash], g.Rights)
+		if old, exists := m.Groups[r.Tenant][r.Group]; exists && old.Cover(g.Rights) {
+			g.Expires = later(g.Expires, old.Expires)
+		}
+	}
+	return g
+}
+
+func (g Group) sameRights(other Group) bool {
+	return slices.Equal(g.Scopes, other.Scopes) && slices.Equal(g.Datasets, other.Datasets)
+}
+
 func (m *Machine) changesGroup(r *record) bool {
-	old := m.Groups[r.Tenant][r.Group]
-	return !slices.Equal(old.Scopes, r.Scopes) || !slices.Equal(old.Datasets, r.Datasets)
+	old, next := m.Groups[r.Tenant][r.Group], m.groupAfter(r)
+	return !old.sameRights(next) || old.Expires != next.Expires
 }
 
 func (m *Machine) setGroup(r record) verdict {
 	groups := m.Groups[r.Tenant]
 	old, exists := groups[r.Group]
+	next := m.groupAfter(&r)
 	hidden := exists && !m.Tokens[r.CallerHash].Datasets.Cover(old.Datasets)
 	switch {
 	case r.Op == opDropGroup && (!exists || hidden):
@@ -66,15 +95,17 @@ func (m *Machine) setGroup(r record) verdict {
 	case r.Op == opDropGroup:
 		delete(groups, r.Group)
 	default:
-		lazymap.Put(&groups, r.Group, r.rights())
+		lazymap.Put(&groups, r.Group, next)
 		lazymap.Put(&m.Groups, r.Tenant, groups)
 	}
-	m.endTokens(r.Tenant, func(t Token) bool { return slices.Contains(t.Groups, r.Group) })
+	if !old.sameRights(next) {
+		m.endTokens(r.Tenant, func(t Token) bool { return slices.Contains(t.Groups, r.Group) })
+	}
 	return verdict{}
 }
 
 // Groups returns a tenant's, by name.
-func (v *View) Groups(tenant string) map[string]access.Rights {
+func (v *View) Groups(tenant string) map[string]Group {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	return maps.Clone(v.machine.Groups[tenant])
@@ -87,8 +118,9 @@ type Role struct {
 	access.Rights
 }
 
-// Roles returns those of a member of some groups, by tenant. A tenant has several if no one token could be all of them.
-func (v *View) Roles(groups []string) (roles []Role) {
+// Roles returns those that a member of some groups has now, by tenant. A tenant has several if no one token could be all of them.
+func (v *View) Roles(groups []string, now logtypes.Time) (roles []Role) {
+	takesSums := v.ClusterVersion() >= version.V3
 	member := map[string]bool{}
 	for _, name := range groups {
 		member[name] = true
@@ -96,23 +128,43 @@ func (v *View) Roles(groups []string) (roles []Role) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	for tenant := range v.machine.Groups {
-		roles = append(roles, v.machine.rolesIn(tenant, func(name string) bool { return member[name] })...)
+		own := v.machine.rolesIn(tenant, now, func(name string) bool { return member[name] })
+		if sum, isExact := sumOf(own); isExact && takesSums {
+			own = []Role{sum}
+		}
+		roles = append(roles, own...)
 	}
 	slices.SortStableFunc(roles, func(a, b Role) int { return cmp.Compare(a.Tenant, b.Tenant) })
 	return roles
 }
 
-func (m *Machine) rolesIn(tenant string, isMember func(group string) bool) (roles []Role) {
+// sumOf returns the least role that has all of some roles, and whether it allows no more than they do.
+func sumOf(roles []Role) (sum Role, isExact bool) {
+	if len(roles) == 0 {
+		return sum, false
+	}
+	sum = Role{Tenant: roles[0].Tenant, Rights: roles[0].Rights}
+	var parts []access.Rights
+	for _, role := range roles {
+		sum.Rights, _ = sum.Join(role.Rights)
+		sum.Groups, parts = append(sum.Groups, role.Groups...), append(parts, role.Rights)
+	}
+	slices.Sort(sum.Groups)
+	return sum, sum.WithinSum(parts)
+}
+
+// rolesIn joins each group to the first role that it fits.
+func (m *Machine) rolesIn(tenant string, now logtypes.Time, isMember func(group string) bool) (roles []Role) {
 	var names []string
-	for name := range m.Groups[tenant] {
-		if isMember(name) {
+	for name, g := range m.Groups[tenant] {
+		if isMember(name) && (g.Expires == 0 || now < g.Expires) {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
 next:
 	for _, name := range names {
-		rights := m.Groups[tenant][name]
+		rights := m.Groups[tenant][name].Rights
 		for i, role := range roles {
 			if joined, ok := role.Join(rights); ok {
 				roles[i].Rights, roles[i].Groups = joined, append(role.Groups, name)
@@ -133,9 +185,9 @@ func (a *Admin) SignIn(ctx context.Context, person, account string, role Role) (
 }
 
 // admitSession refuses one whose groups have changed since they were read. Otherwise it makes room for it.
-func (m *Machine) admitSession(session Token) verdict {
-	roles := m.rolesIn(session.Tenant, func(name string) bool { return slices.Contains(session.Groups, name) })
-	if len(roles) != 1 || !roles[0].Cover(session.Rights) {
+func (m *Machine) admitSession(session Token, takesSums bool) verdict {
+	roles := m.rolesIn(session.Tenant, session.Created, func(name string) bool { return slices.Contains(session.Groups, name) })
+	if sum, isExact := sumOf(roles); !isExact || !sum.Cover(session.Rights) || len(roles) > 1 && !takesSums {
 		return refuse(apierr.Unavailable, "the tenant's groups changed meanwhile: sign in again")
 	}
 	ending, own, all := map[string]bool{}, 1, 1

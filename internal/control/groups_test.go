@@ -88,3 +88,23 @@ func TestSessionsAreBoundedAndHideNoOtherAuditEntries(t *testing.T) {
 		t.Errorf("the sessions are %v", h.Tokens)
 	}
 }
+
+func TestAnEndedGroupSignsNobodyIn(t *testing.T) {
+	h := newPeopleHistory(t)
+	h.add("", `"op":"drop_group","group":"readers"`)
+	h.add("", `"op":"add_token","token_id":"a","token_hash":"a","scopes":["admin","query"],"token_lifetime":60000000000`)
+	h.add("", `"op":"put_group","group":"readers","scopes":["query"],"caller_hash":"a","cluster_version":3`)
+	h.add("", sessionFields, "early", "ada")
+	h.now = h.now.Add(time.Minute)
+	h.add(apierr.Unavailable, sessionFields, "late", "ada")
+}
+
+func TestAFrozenStateKeepsItsGroups(t *testing.T) {
+	h := newPeopleHistory(t)
+	want, frozen := string(h.Snapshot(nil)), h.Freeze()
+	h.add("", `"op":"drop_group","group":"readers"`)
+	h.add("", `"op":"drop_tenant"`)
+	if got := string(frozen(nil)); got != want {
+		t.Errorf("got %s, want %s", got, want)
+	}
+}

@@ -63,6 +63,7 @@ type record struct {
 	Account       string          `json:"account,omitempty"`
 	Groups        []string        `json:"groups,omitempty"`
 	Group         string          `json:"group,omitempty"`
+	WithMade      bool            `json:"with_made,omitempty"`
 	Member        Member          `json:"member,omitzero"`
 	Zones         cluster.Zones   `json:"zones,omitempty"`
 	// MembersSeen is the members' version that the sender's checks were made against.
@@ -83,7 +84,8 @@ type record struct {
 	Follows string `json:"follows,omitempty"`
 
 	// Time has been reached: see time.go.
-	Time           logtypes.Time   `json:"time,omitempty"`
+	Time logtypes.Time `json:"time,omitempty"`
+	// ClusterVersion is the one to raise to. In other changes it is the one whose rules apply, from version 3 on.
 	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 
 	Call call `json:"call,omitzero"`
@@ -94,6 +96,8 @@ type record struct {
 	// Audit is absent from the records of builds that kept no audit log, which so keep their effect.
 	Audit auditNote `json:"audit,omitzero"`
 }
+
+func (r *record) isV3() bool { return r.ClusterVersion >= version.V3 }
 
 func (r *record) rights() access.Rights { return access.Rights{Scopes: r.Scopes, Datasets: r.Datasets} }
 

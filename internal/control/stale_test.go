@@ -66,12 +66,12 @@ func TestARevocationReachesAViewWhoseSubscriptionIsSilent(t *testing.T) {
 				}
 				start(t, v, watchers)
 				time.Sleep(time.Minute)
-				if _, good, _ := v.grant(t.Context(), hashToken(token)); !good || v.Age() > 5*time.Second != (way == "a peer") {
+				if _, good, _ := v.grant(t.Context(), cluster.HashToken(token)); !good || v.Age() > 5*time.Second != (way == "a peer") {
 					t.Fatalf("before the revocation the token is good: %v, and the view's age is %v", good, v.Age())
 				}
-				wantCode(t, admin.RevokeToken(ctx, acmeAdmin, id), "")
+				wantCode(t, admin.RevokeToken(ctx, acmeAdmin, id, false), "")
 				time.Sleep(5 * time.Second)
-				if _, good, _ := v.grant(t.Context(), hashToken(token)); good {
+				if _, good, _ := v.grant(t.Context(), cluster.HashToken(token)); good {
 					t.Error("the token is still good")
 				}
 			})

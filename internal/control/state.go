@@ -6,7 +6,6 @@ package control
 import (
 	"regexp"
 
-	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
@@ -71,7 +70,7 @@ type state struct {
 	// Tokens are found by their hash.
 	Tokens map[string]Token `json:"tokens"`
 	// Groups has, by tenant and then by name, what the identity provider's groups may do.
-	Groups map[string]map[string]access.Rights `json:"groups,omitempty"`
+	Groups map[string]map[string]Group `json:"groups,omitempty"`
 	// Loads and Overrides are replaced, never changed, since views hand them out.
 	Loads     place.Loads `json:"loads,omitempty"`
 	Overrides Moves       `json:"overrides,omitempty"`

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,6 +14,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
 // Every node holds every token. Replicas must agree on the numbers of tokens, so those are part of the stored format.
@@ -42,6 +42,8 @@ type Token struct {
 	Groups []string `json:"groups,omitempty"`
 	// Account is the person's issuer and subject. Sessions from before cluster version 3 have none.
 	Account string `json:"account,omitempty"`
+	// Maker is zero for a session, a token of the cluster's admin, and one from before cluster version 3.
+	Maker Maker `json:"maker,omitzero"`
 }
 
 // samePerson reports whether two sessions are one person's. Two people may go by one name.
@@ -85,12 +87,6 @@ func (g Grant) record(op op) record {
 	return record{Op: op, Tenant: g.Name, CallerHash: g.hash, caller: g.Caller()}
 }
 
-// hashToken needs no salt or stretching, since tokens are 128 random bits.
-func hashToken(secret string) string {
-	sum := sha256.Sum256([]byte(secret))
-	return hex.EncodeToString(sum[:])
-}
-
 func checkName(of, name string) error {
 	if len(name) > maxNameBytes || strings.ContainsFunc(name, unicode.IsControl) {
 		return apierr.New(apierr.BadRequest, "a %s's name may have %d bytes, and no control characters", of, maxNameBytes)
@@ -119,8 +115,7 @@ func describeRights(r access.Rights) string {
 	return fmt.Sprintf("scopes=%v datasets=%v", r.Scopes, r.Datasets)
 }
 
-// CreateToken returns a new token and its id. Only the token's hash is kept. It ends no later than the one
-// that made it, unless that is a session: a person's rights do not end with it.
+// CreateToken returns a new token and its id. Only the token's hash is kept. It ends no later than its maker's rights.
 func (a *Admin) CreateToken(ctx context.Context, by Grant, spec TokenSpec) (id, token string, err error) {
 	const maxLifetime = 100 * 365 * 24 * time.Hour
 	if spec.Lifetime < 0 || spec.Lifetime > maxLifetime {
@@ -134,7 +129,7 @@ func (a *Admin) CreateToken(ctx context.Context, by Grant, spec TokenSpec) (id, 
 
 func (a *Admin) addToken(ctx context.Context, r record, spec TokenSpec) (id, token string, err error) {
 	id, token = strings.ToLower(rand.Text()[:16]), "slt_"+rand.Text()
-	r.TokenID, r.TokenHash, r.TokenName, r.TokenLifetime = id, hashToken(token), spec.Name, spec.Lifetime
+	r.TokenID, r.TokenHash, r.TokenName, r.TokenLifetime = id, cluster.HashToken(token), spec.Name, spec.Lifetime
 	r.setRights(spec.Sorted())
 	if err := a.submit(ctx, r); err != nil {
 		return "", "", err
@@ -142,13 +137,16 @@ func (a *Admin) addToken(ctx context.Context, r record, spec TokenSpec) (id, tok
 	return id, token, nil
 }
 
-// RevokeToken ends a token.
-func (a *Admin) RevokeToken(ctx context.Context, by Grant, id string) error {
+// RevokeToken ends a token. Those that are MadeBy it end too on request, or if it is someone else's session.
+func (a *Admin) RevokeToken(ctx context.Context, by Grant, id string, withMade bool) error {
 	if err := checkTenantName(by.Name); err != nil {
 		return err
 	}
+	if withMade && a.view.ClusterVersion() < version.V3 {
+		return apierr.New(apierr.Conflict, "tokens record their makers only after 'shardlog upgrade finalize': revoke each by its id")
+	}
 	r := by.record(opRevokeToken)
-	r.TokenID = id
+	r.TokenID, r.WithMade = id, withMade
 	return a.submit(ctx, r)
 }
 
@@ -159,11 +157,14 @@ func (m *Machine) addToken(at logtypes.Time, r record) verdict {
 	if r.TokenLifetime > 0 {
 		token.Expires = token.Created.Add(r.TokenLifetime)
 	}
-	if maker := m.Tokens[r.CallerHash]; maker.Expires != 0 && maker.Person == "" {
-		token.Expires = min(cmp.Or(token.Expires, maker.Expires), maker.Expires)
+	maker := m.Tokens[r.CallerHash]
+	token.Expires = earlier(token.Expires, m.endOfGift(maker, token.Rights))
+	if r.isV3() {
+		token.Maker = maker.asMaker()
 	}
 	if r.Person != "" {
-		if v := m.admitSession(token); v.Code != "" {
+		token.Expires = earlier(token.Expires, m.endOfGroups(token))
+		if v := m.admitSession(token, r.isV3()); v.Code != "" {
 			return v
 		}
 	} else if own := m.tokensBy[r.Tenant]; len(own) >= maxTokensPerTenant && len(own)-len(m.sessionsOf(r.Tenant)) >= maxTokensPerTenant {
@@ -180,23 +181,30 @@ func (m *Machine) indexToken(tenant, hash string) {
 	m.tokensBy[tenant] = own
 }
 
-// endTokens removes those of a tenant that match, and counts them.
-func (m *Machine) endTokens(tenant string, match func(Token) bool) (ended int) {
+// endTokens removes those of a tenant that match.
+func (m *Machine) endTokens(tenant string, match func(Token) bool) {
+	makerOfEnded := map[string]string{}
 	for hash := range m.tokensBy[tenant] {
-		if match(m.Tokens[hash]) {
+		if t := m.Tokens[hash]; match(t) {
 			delete(m.Tokens, hash)
 			delete(m.tokensBy[tenant], hash)
-			ended++
+			makerOfEnded[t.ID] = t.Maker.ID
 		}
 	}
-	return ended
+	m.passOnMade(tenant, makerOfEnded)
 }
 
 func (m *Machine) revokeToken(r record) verdict {
-	within := m.Tokens[r.CallerHash].Datasets
-	if m.endTokens(r.Tenant, func(t Token) bool { return t.ID == r.TokenID && within.Cover(t.Datasets) }) == 0 {
+	caller, tokens := m.Tokens[r.CallerHash], m.tokensOf(r.Tenant)
+	i := slices.IndexFunc(tokens, func(t Token) bool { return t.ID == r.TokenID && caller.Datasets.Cover(t.Datasets) })
+	if i < 0 {
 		return refuse(apierr.NotFound, "tenant %q has no such token", r.Tenant)
 	}
+	ending := []string{r.TokenID}
+	if revoked := tokens[i]; r.WithMade || r.isV3() && revoked.Person != "" && !caller.samePerson(revoked) {
+		ending = append(ending, MadeBy(revoked, tokens)...)
+	}
+	m.endTokens(r.Tenant, func(t Token) bool { return slices.Contains(ending, t.ID) && caller.Datasets.Cover(t.Datasets) })
 	return verdict{}
 }
 

@@ -43,7 +43,7 @@ func newLaggard(t *testing.T, coreWait float64) *laggard {
 	_, good, err := admin.CreateToken(t.Context(), acmeAdmin, TokenSpec{Rights: reading})
 	wantCode(t, err, "")
 	n.doomed, n.good = doomed, good
-	n.revoke = func() { wantCode(t, admin.RevokeToken(t.Context(), acmeAdmin, id), "") }
+	n.revoke = func() { wantCode(t, admin.RevokeToken(t.Context(), acmeAdmin, id, false), "") }
 
 	l.SetHook(func(ctx context.Context, call logtest.Call) error {
 		if ctx.Value(n) != nil && !call.Done && !beat.Sleep(ctx, time.Duration(n.lag.Load())) {

@@ -361,7 +361,7 @@ func (v *View) Sync(ctx context.Context) error {
 // that the view is current; without one the error is apierr.Unavailable. A token that it
 // holds may have been revoked, so the same goes for accepting one, unless mayVouch.
 func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
-	hash, arrived := hashToken(token), time.Now()
+	hash, arrived := cluster.HashToken(token), time.Now()
 	if v.awaitTrust(ctx, arrived, v.answersComeLate) {
 		if g, ok, err := v.grant(ctx, hash); ok || err != nil {
 			return g, err

@@ -73,7 +73,8 @@ func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (restored
 
 	// The new cluster has an id and a secret of its own, so that its nodes and the old one's refuse each other.
 	file := cluster.New(cfg.shape(), dir)
-	file.AdminToken, file.MuteAlerts = cfg.Manifest.AdminToken, cfg.MuteAlerts
+	file.MuteAlerts = cfg.MuteAlerts
+	cfg.Manifest.AdmitAdmin(file)
 	topology, unfinished := filepath.Join(dir, TopologyName), filepath.Join(dir, node.UnfinishedName)
 	defer func() {
 		if err == nil {
@@ -139,7 +140,8 @@ func eachDir(nodes []cluster.Node, do func(dir string) error) (err error) {
 // PlanRestore makes a new cluster's file one for the backup: RestoreHost then takes the place of Init.
 // The file names the backup, since hosts that restored different ones would have logs that disagree.
 func PlanRestore(file *cluster.File, m *backup.Manifest) {
-	file.Shards, file.KeyWindow, file.AdminToken = m.Shards, m.KeyWindow, m.AdminToken
+	file.Shards, file.KeyWindow = m.Shards, m.KeyWindow
+	m.AdmitAdmin(file)
 	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run}
 }
 

@@ -128,7 +128,7 @@ func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, st
 	for restarts := 0; restarts <= maxRestarts; restarts++ {
 		err := n.attempt(ctx, whole, nil, func(e *execution) error {
 			c := &composite{execution: e, ctx: ctx, slot: e.cpu.Slot(), tenant: tenant, request: req, restarted: restarts > 0,
-				weighted: n.weightedAmong(tenant.ID, &req, statement.TableNames),
+				weighted: n.weightedAmong(tenant, &req, statement.TableNames),
 				hold:     n.openHold(ctx, statement.TableNames...), holders: map[logtypes.Shard]*place.Node{}, readings: map[string]*DatasetReading{},
 				answer: &Answer{Positions: map[logtypes.Shard]logtypes.Position{}, Now: req.Now}}
 			defer c.releaseHolds()

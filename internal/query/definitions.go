@@ -38,8 +38,12 @@ func (d *definitions) are(stored shard.Definitions) bool {
 	return d == nil && stored == shard.Definitions{} || d != nil && d.stored == stored
 }
 
-func (n *Node) definitionsOf(tenant TenantID, dataset string) *definitions {
-	d, _ := n.definitions.Get(shard.DatasetID{Tenant: tenant, Name: dataset})
+// definitionsOf returns none for a dataset that is hidden from the caller, as for one that does not exist.
+func (n *Node) definitionsOf(tenant Tenant, dataset string) *definitions {
+	if !tenant.Datasets.Has(dataset) {
+		return nil
+	}
+	d, _ := n.definitions.Get(shard.DatasetID{Tenant: tenant.ID, Name: dataset})
 	return d
 }
 
@@ -140,7 +144,7 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 var refusalsOfMeaning = []apierr.Code{apierr.BadQuery, apierr.QueryTooLarge, apierr.NumericOverflow}
 
 // weightedAmong returns those of a statement's datasets that are taken to have weights.
-func (n *Node) weightedAmong(tenant TenantID, req *Request, names []string) (weighted []string) {
+func (n *Node) weightedAmong(tenant Tenant, req *Request, names []string) (weighted []string) {
 	for _, name := range names {
 		if n.definitionsOf(tenant, name).forRequest(req).Weight != "" {
 			weighted = append(weighted, name)

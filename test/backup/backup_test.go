@@ -264,8 +264,8 @@ func TestBackupsUnderLoadAndKillsRestoreExactly(t *testing.T) {
 			t.Errorf("it printed %s", out)
 		}
 		restored := harness.StartIn(t, dir, "--hurry")
-		if restored.AdminToken != c.AdminToken || i == 0 && len(restored.Nodes) != len(c.Nodes) {
-			t.Errorf("the restored cluster has another admin token or shape")
+		if _, err := restored.Client(c.AdminToken).Tenants(t.Context()); err != nil || i == 0 && len(restored.Nodes) != len(c.Nodes) {
+			t.Errorf("the restored cluster has another shape, or refuses the admin token: %v", err)
 		}
 		api := restored.Client(token)
 		if i == 0 {

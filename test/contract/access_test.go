@@ -243,9 +243,11 @@ func testNoWayRoundALimit(t *testing.T, me team) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	me.call("PUT", "/v1/datasets/hidden", `{"derived": {"flagged": "n > 123456"}, "weight": "n"}`).ok()
 	// Plans and results are kept by the time that the limited token asks. It must get just what it would for a dataset that nobody has.
 	for _, sql := range []string{
 		"SELECT count(*) FROM @", "SELECT count(*) FROM @ WHERE time > now() - interval '5 minutes'", "SELECT * FROM @", "SELECT * FROM public.@ WHERE false",
+		"SELECT flagged + 1 FROM @", "SELECT flagged, count(*) FROM @", "SELECT (SELECT sum(flagged) FROM @)", "SELECT count(*) FROM @ a JOIN @ b USING (n)",
 		"SELECT @.n FROM @ LIMIT 0", "SELECT of_hiden FROM @", "EXPLAIN SELECT * FROM @", "EXPLAIN SELECT count(*) FROM @", "EXPLAIN ANALYZE SELECT n FROM @",
 		"SELECT * FROM shown JOIN @ USING (n)", "SELECT n FROM shown WHERE n IN (SELECT n FROM @)", "WITH shown AS (TABLE @) TABLE shown",
 		"SELECT 1 WHERE false AND EXISTS (SELECT 1 FROM @)", "SELECT * FROM (SELECT * FROM @) s LIMIT 0", "SELECT '@'::regclass", "SELECT to_regclass('@')",

@@ -87,6 +87,22 @@ func (r Rights) Cover(others Rights) bool {
 	return r.Datasets.Cover(others.Datasets) && !slices.ContainsFunc(others.Scopes, func(s Scope) bool { return !r.Has(s) })
 }
 
+// WithinSum reports whether all that they allow is allowed by one of some others.
+func (r Rights) WithinSum(others []Rights) bool {
+	places := []Datasets{nil}
+	if r.Datasets != nil {
+		places = slices.Collect(slices.Chunk(r.Datasets, 1))
+	}
+	for _, place := range places {
+		for scope := range slices.Chunk(r.Scopes, 1) {
+			if !slices.ContainsFunc(others, func(o Rights) bool { return o.Cover(Rights{scope, place}) }) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // Join returns the rights that allow just what either of two does, if there are any. Reading
 // every dataset and managing one must not add up to managing all.
 func (r Rights) Join(other Rights) (joined Rights, ok bool) {
