@@ -53,7 +53,10 @@ func (d Declared) ElementText(text string) string {
 }
 
 // ArrayText writes an Array as PostgreSQL does, as in {a,"b c",NULL}.
-func (d Declared) ArrayText(array string) string {
+func (d Declared) ArrayText(array string) string { return ArrayLiteral(array, d.ElementText) }
+
+// ArrayLiteral is ArrayText with another way to write the elements that are not NULL.
+func ArrayLiteral(array string, textOf func(element string) string) string {
 	escape := strings.NewReplacer(`"`, `\"`, `\`, `\\`)
 	var items []string
 	for element := range jsontext.Elements(array) {
@@ -61,7 +64,7 @@ func (d Declared) ArrayText(array string) string {
 			items = append(items, "NULL")
 			continue
 		}
-		text := d.ElementText(element)
+		text := textOf(element)
 		if text == "" || strings.EqualFold(text, "null") || strings.ContainsAny(text, "{},\"\\"+ArraySpace) {
 			text = `"` + escape.Replace(text) + `"`
 		}

@@ -55,3 +55,18 @@ func (f fixture) settings(t *testing.T) {
 		c.want("0A000", "SET app.user = '"+strings.Repeat("x", 2000)+"'")
 	}
 }
+
+func (f fixture) settingsInAScript(t *testing.T) {
+	c := f.connect(t, "")
+	for _, set := range []string{"SET LOCAL shardlog.weighted = off", "SELECT set_config('shardlog.weighted', 'off', true)"} {
+		results, err := c.PgConn().Exec(t.Context(), set+"; SHOW shardlog.weighted").ReadAll()
+		if err != nil || string(results[1].Rows[0][0]) != "off" {
+			t.Errorf("%s had no effect (%v)", set, err)
+		}
+		c.want("on", "SHOW shardlog.weighted")
+	}
+	if _, err := c.PgConn().Exec(t.Context(), "SET app.kept = 1; COMMIT; SET shardlog.weighted = off; SELECT nothing()").ReadAll(); err == nil {
+		t.Error("the script did not fail")
+	}
+	c.want("1 on", "SELECT current_setting('app.kept'), current_setting('shardlog.weighted')")
+}

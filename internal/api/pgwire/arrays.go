@@ -1,8 +1,10 @@
 package pgwire
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -32,12 +34,50 @@ func arrayOf(element oid) oid {
 	return pgtype.TextArrayOID
 }
 
+// hasOpenElements reports whether a column is an array whose elements have the types that the events give them.
+func (c column) hasOpenElements() bool {
+	return c.declared.Kind == sql.Array && c.declared.ElementType == value.TypeAny
+}
+
+// elementTypesIn returns the types of the elements of a column's arrays.
+func elementTypesIn(rows [][]value.Value, column int) (types []value.Type) {
+	for _, row := range rows {
+		if row[column].IsNull() {
+			continue
+		}
+		for text := range jsontext.Elements(row[column].Str()) {
+			if v := (sql.Declared{}).ElementValue(text); !v.IsNull() && !slices.Contains(types, v.Type()) {
+				types = append(types, v.Type())
+			}
+		}
+	}
+	return types
+}
+
+// narrowArrays gives arrays the type that all of their elements have, as other columns have that of their rows.
+func narrowArrays(columns []column, rows [][]value.Value) {
+	for i, c := range columns {
+		if !c.hasOpenElements() || c.oid != pgtype.TextArrayOID {
+			continue
+		}
+		if types := elementTypesIn(rows, i); len(types) == 1 {
+			columns[i].oid = arrayOf(oidOf(types[0], false))
+		}
+	}
+}
+
 // encodeArray appends an array, which the answer has as JSON text.
 func (s *session) encodeArray(dst []byte, c column, format int16, array string) ([]byte, error) {
-	if format == pgtype.TextFormatCode {
-		return append(dst, c.declared.ArrayText(array)...), nil
-	}
 	element, length := column{oid: elementTypes[c.oid]}, uint32(jsontext.Length(array))
+	if format == pgtype.TextFormatCode {
+		var failure error
+		literal := sql.ArrayLiteral(array, func(text string) string {
+			encoded, err := s.encode(nil, element, format, c.declared.ElementValue(text))
+			failure = cmp.Or(failure, err)
+			return string(encoded)
+		})
+		return append(dst, literal...), failure
+	}
 	header := []uint32{1, 1, element.oid, length, 1} // one dimension, which may have NULLs, and starts at 1
 	if length == 0 {
 		header = []uint32{0, 0, element.oid}

@@ -67,9 +67,6 @@ func (s *session) command(original string) *command {
 			if err := checkIsolation(rest); err != nil {
 				return err
 			}
-			if s.transaction == idle {
-				s.settings.begin()
-			}
 			s.transaction = inTransaction
 			return nil
 		})

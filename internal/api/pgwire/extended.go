@@ -31,7 +31,11 @@ type statement struct {
 	inferred bool
 	// columns are fixed once the client has been told, since it may not ask again.
 	columns []column
-	bytes   int
+	// described is set once the client has asked about the statement itself, and so counts on those in every portal.
+	described bool
+	// bytes includes columnBytes.
+	columnBytes int
+	bytes       int
 }
 
 // portal is a statement with its parameters, and then with the rows not yet sent.
@@ -42,6 +46,8 @@ type portal struct {
 	// text is run in place of the statement's, if its parameters need casts.
 	text string
 	ran  bool
+	// describedAnew is set if the client is told this portal's own columns, so that they may differ from the last ones.
+	describedAnew bool
 	result
 	cursor *cursor // or nil
 	bytes  int
@@ -73,7 +79,7 @@ func (s *session) parse(ctx context.Context, m *pgproto3.Parse) error {
 	}
 	st.params, st.declared, st.quoted = make([]oid, count), make([]bool, count), make([]bool, count)
 	for i, t := range m.ParameterOIDs {
-		if t != unknownType {
+		if t != unknownType && t != openType {
 			st.params[i], st.declared[i] = t, t != 0
 		}
 	}
@@ -157,7 +163,12 @@ func (s *session) describe(ctx context.Context, m *pgproto3.Describe) error {
 				return err
 			}
 		}
-		s.wire.Send(&pgproto3.ParameterDescription{ParameterOIDs: st.params})
+		st.described = true
+		told := make([]oid, len(st.params))
+		for i, t := range st.params {
+			told[i] = cmp.Or(t, openType)
+		}
+		s.wire.Send(&pgproto3.ParameterDescription{ParameterOIDs: told})
 		s.sent(4 * len(st.params))
 		if st.around != nil {
 			s.sendColumns(nil, nil)
@@ -176,6 +187,7 @@ func (s *session) describe(ctx context.Context, m *pgproto3.Describe) error {
 	}
 	// The rows tell their types best, and reading changes nothing.
 	if c := s.command(p.statement.text); c == nil || c.columns != nil {
+		p.describedAnew = !p.statement.described
 		if err := s.run(ctx, p); err != nil {
 			return err
 		}
@@ -194,14 +206,11 @@ func (s *session) describe(ctx context.Context, m *pgproto3.Describe) error {
 }
 
 func (s *session) fix(st *statement, columns []column) error {
-	if st.columns != nil {
-		return nil
-	}
-	bytes := sizeOf(columns)
-	if err := s.hold(bytes); err != nil {
+	more := max(0, sizeOf(columns)-st.columnBytes)
+	if err := s.hold(more); err != nil {
 		return err
 	}
-	st.columns, st.bytes = columns, st.bytes+bytes
+	st.columns, st.columnBytes, st.bytes = columns, st.columnBytes+more, st.bytes+more
 	return nil
 }
 

@@ -253,7 +253,11 @@ func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) 
 	var columns []column
 	for _, c := range plan.Columns {
 		if c.Expr != nil {
-			columns = append(columns, newColumn(c.Name, c.Expr.TypeOver(o.schema.typeOf), c.Expr.IsCount(), c.Expr.Declared))
+			next := newColumn(c.Name, c.Expr.TypeOver(o.schema.typeOf), c.Expr.IsCount(), c.Expr.Declared)
+			if next.hasOpenElements() && next.oid == pgtype.TextArrayOID {
+				next.oid = arrayOf(oidOf(bind.CollectedType(c.Expr, o.schema.typeOf), false))
+			}
+			columns = append(columns, next)
 			continue
 		}
 		o.schema.load()

@@ -53,6 +53,7 @@ func (s *session) run(ctx context.Context, p *portal) error {
 	if p.ran {
 		return nil
 	}
+	s.settings.begin()
 	parsed, c, err := s.recognize(ctx, p.statement.text)
 	switch {
 	case err != nil:
@@ -99,9 +100,13 @@ func (s *session) query(ctx context.Context, parsed *parse.Statement, p *portal)
 			answer.Release()
 		}
 	}()
-	r = result{columns: p.statement.columns, rows: answer.Rows, answer: answer}
+	r = result{rows: answer.Rows, answer: answer}
+	if !p.describedAnew {
+		r.columns = p.statement.columns
+	}
 	if r.columns == nil && relational.Needed(parsed) {
 		r.columns = compositeColumns(answer.Composite)
+		narrowArrays(r.columns, r.rows)
 	} else if r.columns == nil {
 		plan, err := s.bindSQL(ctx, parsed.Resolve(answer.Resolved), answer.Now.UnixNano(), p.params)
 		if err != nil {
@@ -114,6 +119,7 @@ func (s *session) query(ctx context.Context, parsed *parse.Statement, p *portal)
 			}
 			r.columns = append(r.columns, newColumn(c.Name, t, e.IsCount(), e.Declared))
 		}
+		narrowArrays(r.columns, r.rows)
 	} else if !conforms(answer, r.columns) {
 		return result{}, errResultChanged
 	} else if err := s.checkStillText(ctx, p.statement, answer); err != nil {
@@ -163,6 +169,10 @@ func conforms(answer *query.Answer, columns []column) bool {
 		if want != value.TypeString && slices.ContainsFunc(answer.Rows, func(row []value.Value) bool {
 			return !row[i].IsNull() && row[i].Type() != want
 		}) {
+			return false
+		}
+		if want := kinds[elementTypes[c.oid]]; c.hasOpenElements() && want != value.TypeString &&
+			slices.ContainsFunc(elementTypesIn(answer.Rows, i), func(t value.Type) bool { return t != want }) {
 			return false
 		}
 	}

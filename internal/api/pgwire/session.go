@@ -214,6 +214,8 @@ func (s *session) converse(ctx context.Context) error {
 				skipping = true
 				if s.transaction == inTransaction {
 					s.transaction = aborted
+				} else if s.transaction == idle {
+					s.settings.end(false)
 				}
 				_ = s.flush()
 			}
@@ -292,6 +294,7 @@ func (s *session) script(ctx context.Context, text string) error {
 
 func (s *session) ready() error {
 	if s.transaction == idle {
+		s.settings.end(true)
 		s.dropPortals(func(p *portal) bool { return p.cursor == nil || !p.cursor.hold })
 	}
 	s.atRest = s.transaction == idle

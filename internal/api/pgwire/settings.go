@@ -104,8 +104,11 @@ type sessionSettings struct {
 	ifCommitted, ifRolledBack map[string]string
 }
 
+// begin comes before each statement. Outside a block, those that are sent together are one transaction.
 func (s *sessionSettings) begin() {
-	s.ifCommitted, s.ifRolledBack = maps.Clone(s.current), maps.Clone(s.current)
+	if s.ifCommitted == nil {
+		s.ifCommitted, s.ifRolledBack = maps.Clone(s.current), maps.Clone(s.current)
+	}
 }
 
 func (s *sessionSettings) end(commits bool) {
@@ -124,7 +127,7 @@ func (s *sessionSettings) get(name string) string {
 	return cmp.Or(s.current[def.name], def.value)
 }
 
-// set changes a setting. A local change lasts until the transaction ends, and so does nothing outside one.
+// set changes a setting. A local change lasts until the transaction ends.
 func (s *sessionSettings) set(name, to string, local bool) error {
 	def, err := findSetting(name)
 	if err != nil {
@@ -151,11 +154,8 @@ func (s *sessionSettings) set(name, to string, local bool) error {
 
 func (s *sessionSettings) store(name, to string, local bool) {
 	name, to = strings.Clone(name), strings.Clone(to) // Either may be a slice of a megabyte.
-	inTransaction := s.ifCommitted != nil
-	if inTransaction || !local {
-		s.current[name] = to
-	}
-	if inTransaction && !local {
+	s.current[name] = to
+	if s.ifCommitted != nil && !local {
 		s.ifCommitted[name] = to
 	}
 }

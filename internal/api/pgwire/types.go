@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
 	"strconv"
@@ -28,6 +29,10 @@ type oid = uint32
 const jsonbVersion = 1
 
 const unknownType = pgtype.UnknownOID
+
+// openType is cstring, which a client is told for a parameter that has no one type.
+// Every driver can send a string as that, and pgx also a number, as it can't for text.
+const openType = 2275
 
 // maxBinaryNumberBytes is enough for any float64, and keeps decoding cheap.
 const maxBinaryNumberBytes = 1 << 10
@@ -106,6 +111,9 @@ func (s *session) encode(dst []byte, c column, format int16, v value.Value) ([]b
 		return binary.BigEndian.AppendUint64(dst, uint64(v.Nanos()/1000)), nil
 	case t == pgtype.BoolOID:
 		return s.codecs.Encode(t, format, v.Bool(), dst)
+	case t == pgtype.IntervalOID && inText:
+		whole, fraction, _ := strings.Cut(v.String(), ".")
+		return append(append(dst, whole...), strings.TrimRight("."+fraction[:min(len(fraction), 6)], ".0")...), nil
 	case t == pgtype.IntervalOID:
 		return s.codecs.Encode(t, format, pgtype.Interval{
 			Months: v.Months(), Days: int32(v.Days()), Microseconds: v.Clock() / 1000, Valid: true,
@@ -128,12 +136,16 @@ func (s *session) encode(dst []byte, c column, format int16, v value.Value) ([]b
 	return s.codecs.Encode(t, format, pgtype.Numeric{Int: digits, Exp: int32(-len(fraction)), Valid: true}, dst)
 }
 
-// appendNumeric writes a number without an exponent.
+// appendNumeric writes a number without an exponent. A whole float has all of its digits, since they are read back as an exact integer.
 func appendNumeric(dst []byte, v value.Value) []byte {
-	if v.Kind() == value.KindFloat {
-		return strconv.AppendFloat(dst, v.Float(), 'f', -1, 64)
+	if v.Kind() != value.KindFloat {
+		return value.AppendText(dst, v)
 	}
-	return value.AppendText(dst, v)
+	places := -1
+	if v.Float() == math.Trunc(v.Float()) {
+		places = 0
+	}
+	return strconv.AppendFloat(dst, v.Float(), 'f', places, 64)
 }
 
 // microseconds cuts a time to what PostgreSQL's clients can read.

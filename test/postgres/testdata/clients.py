@@ -57,6 +57,8 @@ async def pooled():
     async with asyncpg.create_pool(url, min_size=1, max_size=2) as pool:
         for _ in range(3):  # A connection is reset each time that it goes back.
             expect(await pool.fetchval("SELECT count(*) FROM requests WHERE service = ANY($1)", ["cart"]), 2)
+            expect(await pool.fetchval("SELECT count(*) FROM requests WHERE code = $1", "200"), 2)
+            expect(await pool.fetchval("SELECT array_agg(ok ORDER BY time) FROM requests"), [True, False, None])
             expect(await pool.fetchval("SELECT count(*) FROM requests WHERE status = ANY($1)", [503]), 1)
             expect(await pool.fetchval("WITH r AS (SELECT * FROM requests WHERE status = ANY($1::int[])) SELECT count(*) FROM r WHERE ms < $2", [200], 0), 1)
         async with pool.acquire() as connection, connection.transaction():
