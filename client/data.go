@@ -67,7 +67,7 @@ func (c *Client) Send(ctx context.Context, dataset string, b Batch) (Receipt, er
 // Replace swaps all of a dataset's events for one batch, as for a lookup table. No answer sees
 // both, or neither. It needs the manage scope, and creates the dataset if need be.
 func (c *Client) Replace(ctx context.Context, dataset string, b Batch) (Receipt, error) {
-	return c.upload(ctx, call{method: http.MethodPut, header: http.Header{"Idempotency-Key": {cmp.Or(b.Key, NewKey())}}}, dataset, b)
+	return c.upload(ctx, call{method: http.MethodPut, header: http.Header{"Idempotency-Key": {cmp.Or(b.Key, NewKey())}}, unacknowledged: b.Key == ""}, dataset, b)
 }
 
 func (c *Client) send(ctx context.Context, dataset string, b Batch, unacknowledged bool) (Receipt, error) {

@@ -27,10 +27,12 @@ func TestTheClientNamesTheEpochOnlyUnderItsOwnKeys(t *testing.T) {
 		fmt.Fprint(w, `{}`)
 	}))
 	send := func(c *Client, key string) error { _, err := c.Send(t.Context(), "d", Batch{Key: key}); return err }
+	replace := func(c *Client, key string) error { _, err := c.Replace(t.Context(), "d", Batch{Key: key}); return err }
 	remove := func(c *Client, key string) error { _, err := c.Delete(t.Context(), "d", "true", key); return err }
 	for name, call := range map[string]func() error{
 		"Send":        func() error { return send(c, "") },
 		"Delete":      func() error { return remove(c, "") },
+		"Replace":     func() error { return replace(c, "") },
 		"DropDataset": func() error { return c.DropDataset(t.Context(), "d") },
 		"a Writer": func() error {
 			w := c.NewWriter("d", WriterConfig{})
@@ -42,7 +44,7 @@ func TestTheClientNamesTheEpochOnlyUnderItsOwnKeys(t *testing.T) {
 			t.Errorf("%s should be refused just once: %v", name, err)
 		}
 	}
-	for _, call := range []func(*Client, string) error{send, remove} {
+	for _, call := range []func(*Client, string) error{send, replace, remove} {
 		refusal, _ := errors.AsType[*Error](call(c, "the caller's"))
 		if refusal == nil || refusal.Epoch != fmt.Sprint(epoch.Load()) {
 			t.Fatalf("a call that may be a replay got %v", refusal)

@@ -122,7 +122,14 @@ func unlessInterrupted(ctx context.Context, outcome string, read func() error) e
 
 func (s *sender) sendStream(ctx context.Context, events *eventfile.File) error {
 	w := s.api.NewWriter(s.Dataset, client.WriterConfig{OnReceipt: func(r client.Receipt) { s.saved.Add(int64(r.Events)) }})
-	err := events.Each(func(e eventfile.Event) error { return w.WriteJSON(ctx, e.JSON) })
+	err := events.Each(func(e eventfile.Event) error {
+		if e.BeginsBatch {
+			if err := w.Flush(ctx); err != nil {
+				return err
+			}
+		}
+		return w.WriteJSON(ctx, e.JSON)
+	})
 	if err != nil {
 		_ = w.Discard(ctx) // so that a short input is saved whole or not at all. If ctx has ended, Close says so
 	}

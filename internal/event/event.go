@@ -16,7 +16,7 @@ const (
 	MaxBodyBytes = 64 << 20
 	// MaxDepth bounds nested objects and arrays. The event itself is level 1.
 	MaxDepth = 32
-	// MaxEventFields bounds the values in one event, its time among them.
+	// MaxEventFields bounds the values in one event. Its time does not count, since every saved event has one.
 	MaxEventFields = 1024
 	// MaxBatchFields bounds the distinct field names in one batch.
 	MaxBatchFields = 8192
@@ -88,6 +88,12 @@ func (p Parser) Close() { p.p.release() }
 // Add returns an *Error, ErrTooLarge or what Reserve did, after which the parser
 // may only be closed and the builder only reset.
 func (p Parser) Add(body Body) error { return p.p.add(body) }
+
+// Keys counts the keys of the bodies so far, those of objects and nulls among them.
+func (p Parser) Keys() int { return len(p.p.keys) - 1 }
+
+// KeyName returns the dotted name of one of those, in the order of their coming.
+func (p Parser) KeyName(i int) []byte { return p.p.name(keyID(i + 1)) }
 
 // Parse fills an empty builder with one body's events.
 func Parse(b *block.Builder, body Body) error {

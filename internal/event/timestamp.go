@@ -53,7 +53,6 @@ func (p *parser) takeTime(nanos int64, err error) {
 		p.doubtful = doubtfulTime{true, nanos, err}
 		return
 	}
-	p.values++
 	p.time, p.timeSource = nanos, fromTime
 }
 
@@ -70,7 +69,6 @@ func (p *parser) resolveTime(text []byte, keep func(keyID) bool) bool {
 		p.fail("%v", explainTime(d.err, text))
 		return false
 	}
-	p.values++
 	p.time, p.timeSource = d.nanos, fromTime
 	return true
 }

@@ -12,11 +12,21 @@ type Checker struct {
 	scratch block.Builder
 	parser  event.Parser
 	held    int
+	// names has those of the events since the last that began a batch.
+	names map[string]bool
+}
+
+// A Verdict is what an ingest node would make of an event.
+type Verdict struct {
+	// Undated says that it would get the time of arrival.
+	Undated bool
+	// BeginsBatch says that it may have too many names to share a batch with the events before it.
+	BeginsBatch bool
 }
 
 // NewChecker returns one that needs closing.
 func NewChecker() *Checker {
-	c := new(Checker)
+	c := &Checker{names: map[string]bool{}}
 	c.parser = event.NewParser(&c.scratch)
 	return c
 }
@@ -24,22 +34,39 @@ func NewChecker() *Checker {
 // Close frees the parser.
 func (c *Checker) Close() { c.parser.Close() }
 
-// Event says why an ingest node would refuse a line of JSON.
-func (c *Checker) Event(json []byte) error {
-	const mostHeld = 256 << 10
-	err := c.parser.Add(event.Body{Data: json})
-	alone := c.held == 0
+func (c *Checker) restart() {
+	c.parser.Close()
+	c.scratch.Reset()
+	c.parser, c.held = event.NewParser(&c.scratch), 0
+}
+
+// Event fails with the reason for which an ingest node would refuse a line of JSON.
+func (c *Checker) Event(json []byte) (Verdict, error) {
+	const mostHeld, noTime = 256 << 10, -1
+	if c.held > mostHeld {
+		c.restart()
+	}
+	alone, first, known := c.held == 0, len(c.names) == 0, c.parser.Keys()
 	c.held += len(json)
-	if err != nil || c.held > mostHeld {
-		c.parser.Close()
-		c.scratch.Reset()
-		c.parser, c.held = event.NewParser(&c.scratch), 0
+	if err := c.parser.Add(event.Body{Data: json, Arrival: noTime}); err != nil {
+		c.restart()
+		if !alone { // the events before it may have used up a batch's names
+			return c.Event(json)
+		}
+		if bad, ok := errors.AsType[*event.Error](err); ok {
+			err = errors.New(bad.Reason)
+		}
+		return Verdict{}, err
 	}
-	if err != nil && !alone { // the events before it may have used up a batch's names
-		return c.Event(json)
+	for i := known; i < c.parser.Keys(); i++ {
+		c.names[string(c.parser.KeyName(i))] = true
 	}
-	if bad, ok := errors.AsType[*event.Error](err); ok {
-		return errors.New(bad.Reason)
+	if len(c.names) > event.MaxBatchFields && !first {
+		c.restart()
+		clear(c.names)
+		v, err := c.Event(json)
+		v.BeginsBatch = true
+		return v, err
 	}
-	return err
+	return Verdict{Undated: c.scratch.Time(c.scratch.Rows()-1) == noTime}, nil
 }

@@ -93,3 +93,19 @@ func TestArrow(t *testing.T) {
 		"no date":      {content: arrowOf(false, "time", arrow.FixedWidthTypes.Time32s, `[{"time":34200}]`), refusal: `row 1: field "time": time "09:30:00" is a time of day`},
 	})
 }
+
+func TestATimeBefore2000StaysTheTime(t *testing.T) {
+	const old, recent = "1995-05-01T00:00:00Z", "2026-03-01T09:00:00Z"
+	type saved struct {
+		Time      string `parquet:"time"`
+		Timestamp string `parquet:"timestamp"`
+	}
+	var export bytes.Buffer
+	must(0, parquet.Write(&export, []saved{{old, recent}}, parquet.KeyValueMetadata("shardlog.positions", "{}")))
+	with := func(name string) string { return `{"time":"` + old + `","` + name + `":"` + recent + `"}` }
+	try(t, "in", map[string]sample{
+		"another case": {content: with("Timestamp"), events: with("Timestamp")},
+		"an export":    {content: export.String(), events: with("shardlog.timestamp"), warning: "before 2000"},
+		"--time-field": {content: with("timestamp"), options: Options{TimeField: []string{"time"}}, events: with("shardlog.timestamp"), warning: "before 2000"},
+	})
+}

@@ -176,7 +176,7 @@ func (w *rowWriter) write(r row) error {
 		json = w.columns[i].appendMember(json, c)
 	}
 	raw := append(append(w.event.Raw[:0], w.names...), r.raw[:len(r.raw)-1]...)
-	w.event, w.names = Event{append(json, '}'), raw, len(w.names)}, ""
+	w.event, w.names = Event{JSON: append(json, '}'), Raw: raw, NameBytes: len(w.names)}, ""
 	if err := w.emit(w.event); err != nil {
 		return atLine(r.line, err)
 	}

@@ -58,6 +58,8 @@ type Event struct {
 	Raw []byte
 	// NameBytes is how much of Raw is a CSV's names, which lead its first row.
 	NameBytes int
+	// BeginsBatch says that it must not share a batch with any event before it.
+	BeginsBatch bool
 }
 
 // File is a regular file, which can be read any number of times, or a pipe, which can be read once.
@@ -76,7 +78,9 @@ type File struct {
 	columns []column
 	// checked is set once all of it has been read without a fault.
 	checked bool
-	warned  map[string]bool
+	// batchStarts has the numbers of the events that begin a batch.
+	batchStarts map[int]bool
+	warned      map[string]bool
 }
 
 // Open reads nothing yet. What is appended to a regular file from now on is left out.
@@ -85,7 +89,7 @@ func Open(file *os.File, options Options) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &File{file: file, options: options, regular: info.Mode().IsRegular(), size: info.Size(), warned: map[string]bool{}}
+	f := &File{file: file, options: options, regular: info.Mode().IsRegular(), size: info.Size(), batchStarts: map[int]bool{}, warned: map[string]bool{}}
 	if f.regular {
 		// Standard input may be a file of which a script has read the start. Files under /proc claim to be empty.
 		at, err := file.Seek(0, io.SeekCurrent)
@@ -109,16 +113,23 @@ func (f *File) Each(emit func(Event) error) error {
 	check := NewChecker()
 	defer check.Close()
 	f.times.dated, f.times.undated = 0, 0
+	number := 0
 	err := f.read(func(e Event) (err error) {
+		number++
 		if !f.checked || f.times.rewrote {
 			e.JSON, err = f.times.resolve(e.JSON)
 		}
 		if err == nil && !f.checked {
-			err = check.Event(e.JSON)
+			var v Verdict
+			v, err = check.Event(e.JSON)
+			if v.BeginsBatch {
+				f.batchStarts[number] = true
+			}
 		}
 		if err != nil {
 			return err
 		}
+		e.BeginsBatch = f.batchStarts[number]
 		return emit(e)
 	})
 	if err == nil {

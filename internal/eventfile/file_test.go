@@ -11,6 +11,9 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/event"
 )
 
 func must[T any](v T, err error) T {
@@ -85,25 +88,26 @@ func gzipped(text string) string {
 func TestJSON(t *testing.T) {
 	const two, lines = `{"a":1} {"a":2}`, "{\"a\":1}\n{\"a\":2}\n"
 	try(t, "in.json", map[string]sample{
-		"empty":            {},
-		"blank lines":      {content: "\n{\"a\":1}\r\n\n  \n{\"a\":2}", events: two},
-		"CR":               {content: "{\"a\":1}\r{\"a\":2}\r", events: two},
-		"one line":         {content: "{\"a\":1}{\"a\":2}\n", events: two},
-		"indented":         {content: "{\n\"a\":1\n}\n{\"a\":2}", events: two},
-		"arrays":           {content: ` [{"a":1},{"a":2}] [{}] `, events: two + " {}"},
-		"marks":            {content: "\uFEFF{\"a\":1}\n\uFEFF{\"a\":2}", events: two},
-		"UTF-16":           {content: utf16(lines, unicode.UseBOM), events: two},
-		"gzip":             {content: gzipped("\uFEFF" + lines), events: two},
-		"zstd":             {content: string(must(zstd.NewWriter(nil)).EncodeAll([]byte(lines), nil)), events: two},
-		"bare UTF-16":      {content: utf16(lines, unicode.IgnoreBOM), refusal: "UTF-16"},
-		"Latin-1":          {content: "{}\n{\"a\":\"\xfc\"}", refusal: "line 2: the text is not UTF-8: name its encoding"},
-		"CSV":              {content: "a,b\n1,2\n", refusal: "--format csv"},
-		"a workbook":       {content: "PK\x03\x04", refusal: "save it as CSV"},
-		"a bad line":       {content: "\n\n{}\n\n{\"a\":NaN}", refusal: "line 5: NaN"},
-		"a bad first line": {content: `{"a":NaN}`, refusal: "line 1: NaN"},
-		"a bad item":       {content: "\n[\n{},\n\n{\"a\":1,\n\"a\":2}]", refusal: `line 5: the name "a" is given twice`},
-		"a bad comma":      {content: "[\n{},\n{\"a\":1,\n\"b\":2,\n}]", refusal: "line 5: invalid JSON"},
-		"no object":        {content: `[1]`, refusal: "expected an object"},
+		"empty":               {},
+		"blank lines":         {content: "\n{\"a\":1}\r\n\n  \n{\"a\":2}", events: two},
+		"CR":                  {content: "{\"a\":1}\r{\"a\":2}\r", events: two},
+		"one line":            {content: "{\"a\":1}{\"a\":2}\n", events: two},
+		"indented":            {content: "{\n\"a\":1\n}\n{\"a\":2}", events: two},
+		"arrays":              {content: ` [{"a":1},{"a":2}] [{}] `, events: two + " {}"},
+		"marks":               {content: "\uFEFF{\"a\":1}\n\uFEFF{\"a\":2}", events: two},
+		"UTF-16":              {content: utf16(lines, unicode.UseBOM), events: two},
+		"gzip":                {content: gzipped("\uFEFF" + lines), events: two},
+		"zstd":                {content: string(must(zstd.NewWriter(nil)).EncodeAll([]byte(lines), nil)), events: two},
+		"bare UTF-16":         {content: utf16(lines, unicode.IgnoreBOM), refusal: "UTF-16"},
+		"Latin-1":             {content: "{}\n{\"a\":\"\xfc\"}", refusal: "line 2: the text is not UTF-8: name its encoding"},
+		"CSV":                 {content: "a,b\n1,2\n", refusal: "--format csv"},
+		"a workbook":          {content: "PK\x03\x04", refusal: "save it as CSV"},
+		"a bad line":          {content: "\n\n{}\n\n{\"a\":NaN}", refusal: "line 5: NaN"},
+		"a bad first line":    {content: `{"a":NaN}`, refusal: "line 1: NaN"},
+		"a bad item":          {content: "\n[\n{},\n\n{\"a\":1,\n\"a\":2}]", refusal: `line 5: the name "a" is given twice`},
+		"a bad comma":         {content: "[\n{},\n{\"a\":1,\n\"b\":2,\n}]", refusal: "line 5: invalid JSON"},
+		"two on a later line": {content: "{}\n{}{}", options: Options{TimeField: []string{"none"}}, refusal: "line 2: more follows"},
+		"no object":           {content: `[1]`, refusal: "expected an object"},
 		// A file that is cut short must never pass for a whole one.
 		"cut after an item":  {content: `[{"a":1}`, refusal: "ends inside an array"},
 		"cut after a comma":  {content: `[{"a":1},`, refusal: "ends inside an array"},
@@ -128,9 +132,33 @@ func TestAFileMayHaveMoreNamesThanABatch(t *testing.T) {
 	for i := range 10_000 {
 		fmt.Fprintf(&content, "{\"%d\":1}\n", i)
 	}
-	if _, err := eventsOf(open(t, "in.json", content.String(), Options{})); err != nil {
-		t.Fatal(err)
+	f := open(t, "in.json", content.String(), Options{})
+	for pass := range 2 {
+		batches := [][]byte{nil}
+		must(0, f.Each(func(e Event) error {
+			if e.BeginsBatch {
+				batches = append(batches, nil)
+			}
+			batches[len(batches)-1] = fmt.Appendf(batches[len(batches)-1], "%s\n", e.JSON)
+			return nil
+		}))
+		for _, batch := range batches {
+			if err := event.Parse(new(block.Builder), event.Body{Data: batch}); err != nil || len(batches) != 2 {
+				t.Errorf("pass %d gave %d batches: %v", pass, len(batches), err)
+			}
+		}
 	}
+}
+
+func TestTheWidestEventHasRoomForItsTime(t *testing.T) {
+	line := `{"time":1767600000`
+	for i := range event.MaxEventFields {
+		line += fmt.Sprintf(`,"f%d":1`, i)
+	}
+	try(t, "in.json", map[string]sample{
+		"at the limit": {content: line + "}", events: line + "}"},
+		"past it":      {content: line + `,"more":1}`, refusal: "may have 1024"},
+	})
 }
 
 func TestWhatIsAppendedAfterOpeningIsLeftOut(t *testing.T) {

@@ -56,7 +56,7 @@ func readJSON(in *bufio.Reader, emit func([]byte) error) error {
 }
 
 // byteOrderMark turns up inside a file that was joined from several.
-const byteOrderMark = "\uFEFF"
+const byteOrderMark = event.ByteOrderMark
 
 // documents reads JSON values that may span lines.
 type documents struct {

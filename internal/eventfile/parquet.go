@@ -25,6 +25,7 @@ func (f *File) readParquet(emit func([]byte) error) error {
 	if listed, ok := file.Lookup("shardlog.json_columns"); ok {
 		_ = json.Unmarshal([]byte(listed), &a.asJSON) // or else they stay text
 	}
+	_, f.times.isExport = file.Lookup("shardlog.positions")
 	root, err := a.plan(file.Root())
 	if err != nil {
 		return err

@@ -31,6 +31,8 @@ type timeReader struct {
 	onePass bool
 	// horizon is later than any event is likely to be.
 	horizon int64
+	// isExport is set if the events have been saved before, so that their times are settled.
+	isExport bool
 
 	// rewrote is set once any event has been changed.
 	rewrote        bool
@@ -72,7 +74,7 @@ func (t *timeReader) resolve(object []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	best, nanos, err := t.choose(found[:])
+	best, nanos, err := t.choose(t.contenders(found))
 	switch {
 	case err != nil && (found[0].name == block.TimeField || best.value != nil):
 		return nil, err
@@ -84,10 +86,23 @@ func (t *timeReader) resolve(object []byte) ([]byte, error) {
 		t.warn("1970", "time %s is taken for a Unix time, in %d: if it is none, give --time-field FIELD, or --time-field none", best.value, time.Unix(0, nanos).UTC().Year())
 	}
 	t.dated++
-	if slices.Contains(TimeNames[:], best.name) && t.format == "" {
+	if slices.Contains(TimeNames[:], best.name) && t.format == "" && (nanos >= event.Year2000 || !t.isExport) {
 		return object, nil
 	}
 	return t.rewrite(object, &nanos, best.name)
+}
+
+// contenders lets a `time` that is written as a date give way to no field that a node would pass over, and in an export to none.
+func (t *timeReader) contenders(found [len(TimeNames)]candidate) [len(TimeNames)]candidate {
+	own := found[0]
+	for i, c := range found {
+		if i > 0 && c.value != nil && (t.isExport || c.name != TimeNames[i]) && own.name == block.TimeField && own.value[0] == '"' {
+			if _, err := t.parse(own.value); err == nil {
+				found[i] = candidate{}
+			}
+		}
+	}
+	return found
 }
 
 // loseTime is for an event that would get the time of arrival although it seems to have its own.
@@ -105,7 +120,7 @@ func isAbsent(value []byte) bool { return string(value) == "null" || string(valu
 var looksDated = regexp.MustCompile(`\b(19|20)\d\d\b.*\d|\d.*\b(19|20)\d\d\b|\b\d\d?[-/.]\d\d?[-/.]\d\d\b|\d:\d\d|^"?(19|20)\d\d[01]\d[0-3]\d`)
 
 // choose follows the rule of package event: the first time from 2000 on, or else the first time.
-func (t *timeReader) choose(found []candidate) (best candidate, nanos int64, fault error) {
+func (t *timeReader) choose(found [len(TimeNames)]candidate) (best candidate, nanos int64, fault error) {
 	for _, c := range found {
 		if c.value == nil {
 			continue
@@ -237,6 +252,11 @@ func (t *timeReader) rewrite(object []byte, nanos *int64, from string) ([]byte, 
 		kept := string(name)
 		if kept == block.TimeField {
 			kept = event.DisplacedTimeField
+		} else if nanos != nil && *nanos < event.Year2000 && slices.Contains(TimeNames[:], kept) {
+			if rival, err := event.ParseTime(value); err == nil && rival >= event.Year2000 {
+				t.warn("rival", "where %q would take the place of a time before 2000, it is saved as \"shardlog.%[1]s\"", kept)
+				kept = "shardlog." + kept
+			}
 		}
 		t.out = append(append(appendString(appendComma(t.out), kept), ':'), value...)
 	})

@@ -238,7 +238,7 @@ func (j *job) sendRest(ctx context.Context, s *candidate, checked *digester) err
 		return err
 	}
 	err := j.file.Each(func(e eventfile.Event) error {
-		if g.events >= batch.From+batchEvents || len(batch.Body) > 0 && len(batch.Body)+len(e.JSON) >= batchBytes {
+		if g.events >= batch.From+batchEvents || len(batch.Body) > 0 && (e.BeginsBatch || len(batch.Body)+len(e.JSON) >= batchBytes) {
 			if err := send(); err != nil {
 				return err
 			}

@@ -7,13 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"strconv"
 	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/event/otel"
 	"github.com/lanternwatch/shardlog/internal/eventfile"
@@ -76,10 +76,13 @@ func (b *batch) add(read format, r *kgo.Record, check *eventfile.Checker) {
 	}
 	if !r.Attrs.IsControl() {
 		leftOut, err := read(r.Value, func(line []byte) error {
-			at := len(b.body)
-			b.body = appendDated(b.body, r, line)
-			if err := check.Event(b.body[at:]); err != nil {
-				addUnparsed(at, err.Error(), line)
+			switch verdict, err := check.Event(line); {
+			case err != nil:
+				addUnparsed(len(b.body), err.Error(), line)
+			case verdict.Undated:
+				b.body = append(appendDated(b.body, r, line), '\n')
+			default:
+				b.body = append(append(b.body, line...), '\n')
 			}
 			return nil
 		})
@@ -100,7 +103,7 @@ func (b *batch) add(read format, r *kgo.Record, check *eventfile.Checker) {
 // readJSON reads objects, and arrays of them, laid out in any way.
 func readJSON(text []byte, emit func([]byte) error) (string, error) {
 	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF")))
-	if bytes.HasPrefix(text, []byte("{")) && bytes.IndexByte(text, '\n') < 0 {
+	if bytes.HasPrefix(text, []byte("{")) && bytes.IndexByte(text, '\n') < 0 && event.Members(text, func(_, _ []byte) {}) != event.ErrTrailing {
 		return "", emit(text)
 	}
 	var line bytes.Buffer
@@ -136,12 +139,13 @@ func readLine(text []byte, emit func([]byte) error) (string, error) {
 	return "", emit(append(appendText([]byte(`{"body":`), string(text)), '}'))
 }
 
-// otlp reads an export request. One in protobuf never begins with a brace.
+// otlp reads an export request. One in protobuf never begins with a brace, but may with a line end and a brace.
 func otlp(inProtobuf, inJSON event.Body) format {
 	return func(data []byte, emit func([]byte) error) (string, error) {
 		body := inProtobuf
-		if bytes.HasPrefix(bytes.TrimLeft(data, " \t\r"), []byte("{")) {
-			body = inJSON
+		if bytes.HasPrefix(bytes.TrimLeft(data, event.ByteOrderMark+" \t\r"), []byte("{")) || json.Valid(data) {
+			body, data = inJSON, bytes.Clone(data)
+			event.RepairJSON(data)
 		}
 		body.Data = data
 		notes, err := event.Lines(body, func(line []byte) error { return emit(bytes.TrimSpace(line)) })
@@ -154,18 +158,16 @@ func otlp(inProtobuf, inJSON event.Body) format {
 
 // appendDated gives an event that has no time its message's, which is not that of its arrival when a backlog is read.
 func appendDated(dst []byte, r *kgo.Record, object []byte) []byte {
-	hasTime, members := bytes.HasPrefix(object, []byte(`{"time":`)), 0
-	if hasTime || event.Members(object, func(name, _ []byte) {
-		members++
-		hasTime = hasTime || slices.Contains(eventfile.TimeNames[:], string(name))
-	}) != nil || hasTime {
-		return append(append(dst, object...), '\n')
-	}
 	dst = appendTime(dst, r)
-	if members == 0 {
-		dst = bytes.TrimSuffix(dst, []byte(","))
+	if len(bytes.TrimSpace(object[1:])) > len("}") && !bytes.Contains(object, []byte(`"time"`)) && !bytes.Contains(object, []byte(`\u`)) {
+		return append(dst, object[1:]...)
 	}
-	return append(append(dst, object[1:]...), '\n')
+	_ = event.Members(object, func(name, value []byte) { // it has been checked
+		if string(name) != block.TimeField { // which has no value
+			dst = append(append(append(appendText(dst, string(name)), ':'), value...), ',')
+		}
+	})
+	return append(bytes.TrimSuffix(dst, []byte(",")), '}')
 }
 
 // appendTime opens an object, with the message's time and a comma if it has a time.

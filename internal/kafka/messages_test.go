@@ -24,13 +24,28 @@ func TestMessagesBecomeEvents(t *testing.T) {
 	inProtobuf, _ := proto.Marshal(&logs.LogsData{ResourceLogs: []*logs.ResourceLogs{{ScopeLogs: []*logs.ScopeLogs{{LogRecords: []*logs.LogRecord{
 		{Body: &common.AnyValue{Value: &common.AnyValue_StringValue{StringValue: "hi"}}},
 	}}}}}})
+	logOf := func(body string) string {
+		return `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{"body": {"stringValue": "` + body + `"}}]}]}]}`
+	}
 	// Each line of a body must have its part.
 	for _, tc := range []struct {
 		format, value string
 		parts         []string
 	}{
 		{"json", `{"a": 1}`, []string{dated + `,"a": 1}`}},
-		{"json", "\uFEFF { } \r\n", []string{dated + ` }`}},
+		{"json", "\uFEFF { } \r\n", []string{dated + `}`}},
+		// CON4
+		{"json", `{"time":null,"a":1}`, []string{dated + `,"a":1}`}},
+		{"json", `{"t\u0069me": { }}`, []string{dated + `}`}},
+		{"json", `{"@timestamp": null}`, []string{dated}},
+		{"json", `{"timestamp": {"seconds": 12}}`, []string{dated + `,"timestamp": {"seconds": 12}}`}},
+		{"json", `[{"timestamp": 0}, {"timestamp": "Sep 21 14:13:20"}]`, []string{dated, dated}},
+		// CON5
+		{"json", `{}{"n":2} [{"n":3}]`, []string{dated + `}`, dated + `,"n":2}`, dated + `,"n":3}`}},
+		{"json", `{"n":1} x`, []string{place}},
+		// CON16
+		{"otlp-logs", "\uFEFF" + logOf("\xff"+`\ud83d`), []string{"\"body\":\"?\uFFFD\"}"}},
+		{"otlp-logs", "\n" + logOf("hi"), []string{dated + `,"body":"hi"}`}},
 		{"json", `{"a": 1, "@timestamp": 1700000000}`, []string{`{"a": 1, "@timestamp": 1700000000}`}},
 		{"json", "{\n  \"a\": 12345678901234567890\n}", []string{dated + `,"a":12345678901234567890}`}},
 		{"json", "{\"a\": 1}\n[{\"a\": 2}, {\"a\": 3, \"a\": 3}]", []string{`"a":1`, `"a":2`, place + `,"body":"{\"a\":3,\"a\":3}"`}},

@@ -143,7 +143,7 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 		cl.creates = cl.creates && (h.Name != id.Name || !h.Exists)
 	}
 	slices.SortFunc(q.Fields, shard.FieldHash.Compare)
-	for _, f := range fields {
+	for _, f := range withinQuota(fields) {
 		_, listed := slices.BinarySearchFunc(q.Fields, f.Hash(), shard.FieldHash.Compare)
 		if !listed {
 			cl.fields = append(cl.fields, f.Hash())

@@ -35,7 +35,7 @@ func TestFeed(t *testing.T) {
 		"unparsed": testUnparsed, "backlog": testBacklog, "gaps": testGaps, "unread": testGapInAnUnreadPartition, "anew": testTopicMadeAnew,
 		"truncated": testTruncatedLog, "dropped": testDrop, "back": testOffsetGoesBack, "open": testOpenTransaction,
 		"groups": testGroups, "secure": testTLSAndSASL, "grown": testNewPartitions, "recovered": testGapOfARecovery,
-		"epochless": testBrokerThatChecksNoEpochs, "unlisted": testOffsetsThatCannotBeListed,
+		"epochless": testBrokerThatChecksNoEpochs, "unlisted": testOffsetsThatCannotBeListed, "names": testNamesThatFillTheirQuota,
 	} {
 		all.Go(func() { t.Run(name, func(t *testing.T) { test(t, c) }) })
 	}
@@ -71,6 +71,31 @@ func testUnparsed(t *testing.T, c *harness.Cluster) {
 	s.awaitRows(countAndSum, "[[22 190]]")
 	s.awaitRows(`SELECT "kafka.offset", left(body, 6), "shardlog.error" LIKE '%value_bytes%', "shardlog.cut_bytes" > 0 FROM d WHERE n IS NULL ORDER BY 1`,
 		`[[10 {"n": false <nil>] [11 {"n":  true true]]`)
+}
+
+// CON6
+func testNamesThatFillTheirQuota(t *testing.T, c *harness.Cluster) {
+	s := newSetup(t, c, 1)
+	const limit = 10_000
+	var messages []string
+	for first := 0; first < limit-1000; first += 1000 {
+		messages = append(messages, withNames(first, 1000))
+	}
+	messages = append(messages, withNames(limit-1000, 995))
+	for n := limit - 5; n < limit+2; n++ {
+		messages = append(messages, withNames(n, 1))
+	}
+	s.produce(0, slices.Concat(numbered(0, 5), messages, numbered(5, 10))...)
+	s.feed()
+	s.awaitRows(`SELECT count(*), sum(n), count("shardlog.error") > 0 FROM d`, "[[27 45 true]]")
+}
+
+func withNames(first, count int) string {
+	var members []string
+	for n := range count {
+		members = append(members, fmt.Sprintf(`"u%d": 1`, first+n))
+	}
+	return "{" + strings.Join(members, ",") + "}"
 }
 
 // The backlog is larger than an inbox, so its partition is paused and resumed.

@@ -20,7 +20,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 	var line, lastLine []byte
 	var last item
 	// Text that is valid as a whole is so line by line.
-	needsRepair, asSent, size, actionBytes := intake.NeedsRepair(body), true, len(body), 0
+	needsRepair, asSent, size, actionBytes := event.NeedsRepair(body), true, len(body), 0
 	if needsRepair && b.earlierKey != nil {
 		b.earlierKey() // while the bytes are as they were sent
 	}
@@ -65,7 +65,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 			line, body = cutLine(body)
 			it.document = bytes.TrimSpace(line)
 			// Repairing must not add to an index's items, since cut goes by their places.
-			it.repaired = needsRepair && bytes.HasPrefix(it.document, []byte("{")) && intake.RepairJSON(it.document)
+			it.repaired = needsRepair && bytes.HasPrefix(it.document, []byte("{")) && event.RepairJSON(it.document)
 			number++
 		}
 		it.refusal = b.check(it)
@@ -137,7 +137,7 @@ func parseAction(line []byte) (it item, ok bool) {
 		Index string          `json:"_index"`
 		ID    json.RawMessage `json:"_id"`
 	}
-	if json.Unmarshal(bytes.TrimPrefix(line, []byte(intake.ByteOrderMark)), &action) != nil || len(action) != 1 {
+	if json.Unmarshal(bytes.TrimPrefix(line, []byte(event.ByteOrderMark)), &action) != nil || len(action) != 1 {
 		return item{}, false
 	}
 	for name, target := range action {

@@ -50,7 +50,7 @@ func TestABodyGoesAsItWasSentOnlyIfItIsJustItsDocuments(t *testing.T) {
 	const action, document = `{"index":{"_index":"d"}}`, `{"time":1772359200,"n":1}`
 	const one = action + "\n" + document + "\n"
 	for body, want := range map[string]bool{
-		one + one: true, one + one + "\n": true, one + action + "\r\n" + document: true, intake.ByteOrderMark + one + `{"create":{}}` + "\n{}\r\n": true,
+		one + one: true, one + one + "\n": true, one + action + "\r\n" + document: true, event.ByteOrderMark + one + `{"create":{}}` + "\n{}\r\n": true,
 		one + "\n" + one: false, one + " ": false, one + action + "\n": false, one + action + "\n{}\u00a0": false, one + `{"delete":{}}` + "\n" + one: false,
 		one + `{"index":{"_index":"e"}}` + "\n{}": false, one + action + "\n" + `{"a":"` + "\xff" + `"}`: false, one + action + "\n" + `{"a":"\ud83d"}`: false,
 	} {

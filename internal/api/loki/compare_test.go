@@ -30,7 +30,7 @@ func compare(t *testing.T, isJSON bool, sent []byte) bool {
 	read, body := readProtobuf, ingest.BodyOf(event.Loki, sent)
 	if isJSON {
 		read, body = readJSON, ingest.BodyOf(event.LokiJSON, bytes.Clone(sent))
-		intake.RepairJSON(body.Data)
+		event.RepairJSON(body.Data)
 	}
 	wantErr := read(bytes.Clone(sent), want)
 	eventtest.WantStopWithoutMemory(t, body)

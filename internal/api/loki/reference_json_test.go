@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -15,7 +14,7 @@ import (
 
 // readJSON reads {"streams": [{"stream": {labels}, "values": [["nanoseconds", "line", {metadata}]]}]}.
 func readJSON(body []byte, events *eventWriter) error {
-	intake.RepairJSON(body)
+	event.RepairJSON(body)
 	var request struct {
 		Streams []struct {
 			Stream map[string]json.RawMessage

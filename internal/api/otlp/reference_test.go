@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/event/otel"
@@ -42,7 +41,7 @@ func decode(body []byte, f form, into proto.Message, events *flattener) (err err
 	held := events.held
 	var messages int
 	if f == jsonForm {
-		intake.RepairJSON(body)
+		event.RepairJSON(body)
 		cutDeepJSON(body)
 		messages = countOutsideStrings(body, '{') + countListedStrings(body)
 	} else {
