@@ -33,7 +33,6 @@ func (p *parser) usualMembers(parent, last keyID, i, depth int) (keyID, int) {
 				break
 			}
 			k.seen, r.at = p.row+1, r.valueAt+length+2
-			r.taken++
 		} else {
 			break
 		}

@@ -151,12 +151,12 @@ func TestAFileMayHaveMoreNamesThanABatch(t *testing.T) {
 }
 
 func TestTheWidestEventHasRoomForItsTime(t *testing.T) {
-	line := `{"time":1767600000`
+	line := `{"time":"2026-01-05T09:00:00Z"`
 	for i := range event.MaxEventFields {
 		line += fmt.Sprintf(`,"f%d":1`, i)
 	}
 	try(t, "in.json", map[string]sample{
-		"at the limit": {content: line + "}", events: line + "}"},
+		"at the limit": {content: line + "}\n" + line + "}", events: line + "} " + line + "}"},
 		"past it":      {content: line + `,"more":1}`, refusal: "may have 1024"},
 	})
 }

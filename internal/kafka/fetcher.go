@@ -1,11 +1,13 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -16,8 +18,8 @@ const (
 	allInboxBytes, leastInboxBytes, mostInboxBytes = 256 << 20, 256 << 10, 8 << 20
 	// recordBytes is about what a record takes besides its key and value.
 	recordBytes = 200
-	// fetchWait is also how long a partition that was paused may wait for its next fetch.
-	fetchWait = 100 * time.Millisecond
+	// A fetch's wait is also how long a partition that was paused may wait for its next, so a longer one lasts only for raisedFor.
+	usualFetchWait, longestFetchWait, raisedFor = 100 * time.Millisecond, 10 * time.Second, 5 * time.Minute
 )
 
 // A fetcher reads partitions into their inboxes, over one set of connections.
@@ -25,25 +27,38 @@ const (
 // Offsets have holes, so a partition can't tell whether a record follows the last one. It relies on getting none
 // from before it opened its inbox. That holds because one goroutine both polls and changes what is consumed.
 type fetcher struct {
-	kafka *kgo.Client
-	topic string
+	connection []kgo.Opt
+	topic      string
+	// link belongs to that goroutine. breaks counts for all the links that there have been.
+	link   *link
+	breaks atomic.Uint64
 
 	mu        sync.Mutex
 	wanted    map[int32]*inbox
 	interrupt context.CancelFunc
+	wait      time.Duration
+	raised    time.Time
 }
 
-func newFetcher(connection []kgo.Opt, topic string) (*fetcher, error) {
-	kafka, err := kgo.NewClient(append([]kgo.Opt{
-		kgo.FetchIsolationLevel(kgo.ReadCommitted()), kgo.KeepControlRecords(), // a transaction's end has an offset too
-		kgo.ConsumeResetOffset(kgo.NoResetOffset()), kgo.FetchMaxWait(fetchWait),
-	}, connection...)...)
-	return &fetcher{kafka: kafka, topic: topic, wanted: map[int32]*inbox{}, interrupt: func() {}}, err
+func newFetcher(connection []kgo.Opt, topic string) *fetcher {
+	return &fetcher{connection: connection, topic: topic, wanted: map[int32]*inbox{}, interrupt: func() {}, wait: usualFetchWait}
+}
+
+// waitLonger is for a partition that has got nothing since some moment, although Kafka has messages for it.
+// Kafka 3.6 and 3.7 cancel a read from tiered storage once the fetch's wait has passed.
+func (f *fetcher) waitLonger(since time.Time) time.Duration {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.raised.Before(since) {
+		f.wait, f.raised = min(5*f.wait, longestFetchWait), time.Now()
+		f.interrupt()
+	}
+	return f.wait
 }
 
 // open starts reading a partition. Its last inbox must have been closed.
 func (f *fetcher) open(partition int32, from kgo.Offset) *inbox {
-	in := &inbox{fetcher: f, partition: partition, from: from, arrived: make(chan struct{}, 1), full: make(chan struct{}, 1)}
+	in := &inbox{fetcher: f, partition: partition, from: from, breaks: f.breaks.Load(), arrived: make(chan struct{}, 1), full: make(chan struct{}, 1)}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.wanted[partition] = in
@@ -51,29 +66,50 @@ func (f *fetcher) open(partition int32, from kgo.Offset) *inbox {
 	return in
 }
 
-func (f *fetcher) run(ctx context.Context, log *slog.Logger) {
+func (f *fetcher) run(ctx context.Context, log *slog.Logger) error {
+	defer f.unlink()
 	for active := map[int32]*inbox(nil); ctx.Err() == nil; {
-		unchanged, interrupt := context.WithCancel(ctx)
+		unchanged, interrupt := context.WithTimeout(ctx, raisedFor)
 		f.mu.Lock()
 		wanted := maps.Clone(f.wanted)
+		if time.Since(f.raised) >= raisedFor {
+			f.wait = usualFetchWait
+		}
+		wait := f.wait
 		f.interrupt = interrupt
 		f.mu.Unlock()
+		if f.link == nil || f.link.wait != wait {
+			next, err := newLink(f.connection, wait, &f.breaks)
+			if err != nil {
+				return err
+			}
+			f.unlink()
+			f.link, active = next, nil
+		}
 		f.consume(active, wanted)
 		active = wanted
 		limit := min(max(allInboxBytes/max(len(active), 1), leastInboxBytes), mostInboxBytes)
 		for unchanged.Err() == nil {
-			for _, fetch := range f.kafka.PollFetches(unchanged) {
+			for _, fetch := range f.link.PollFetches(unchanged) {
 				for _, topic := range fetch.Topics {
 					for _, p := range topic.Partitions {
 						if in := active[p.Partition]; in != nil && topic.Topic == f.topic {
 							in.put(p, topic.TopicID, limit)
-						} else if p.Err != nil && !errors.Is(p.Err, context.Canceled) {
+						} else if p.Err != nil && !errors.Is(p.Err, unchanged.Err()) {
 							log.Warn("trouble with fetching", "error", p.Err)
 						}
 					}
 				}
 			}
 		}
+	}
+	return nil
+}
+
+func (f *fetcher) unlink() {
+	if f.link != nil {
+		f.link.Close()
+		f.breaks.Add(1) // which also keeps the inboxes from getting their records again
 	}
 }
 
@@ -85,8 +121,8 @@ func (f *fetcher) consume(active, wanted map[int32]*inbox) {
 		}
 	}
 	if len(removed) > 0 {
-		f.kafka.RemoveConsumePartitions(map[string][]int32{f.topic: removed})
-		f.kafka.ResumeFetchPartitions(map[string][]int32{f.topic: removed})
+		f.link.RemoveConsumePartitions(map[string][]int32{f.topic: removed})
+		f.link.ResumeFetchPartitions(map[string][]int32{f.topic: removed})
 	}
 	added := map[int32]kgo.Offset{}
 	for partition, in := range wanted {
@@ -95,7 +131,7 @@ func (f *fetcher) consume(active, wanted map[int32]*inbox) {
 		}
 	}
 	if len(added) > 0 {
-		f.kafka.AddConsumePartitions(map[string]map[int32]kgo.Offset{f.topic: added})
+		f.link.AddConsumePartitions(map[string]map[int32]kgo.Offset{f.topic: added})
 	}
 }
 
@@ -104,13 +140,15 @@ type inbox struct {
 	fetcher   *fetcher
 	partition int32
 	from      kgo.Offset
+	// breaks is the fetcher's count from when it was opened.
+	breaks uint64
 	// arrived and full each hold a token from when that is so until the next take.
 	arrived, full chan struct{}
 
-	mu      sync.Mutex
-	waiting delivery
-	bytes   int
-	paused  bool
+	mu       sync.Mutex
+	waiting  delivery
+	bytes    int
+	pausedOn *link
 }
 
 type delivery struct {
@@ -128,14 +166,17 @@ func (in *inbox) put(p kgo.FetchPartition, topicID [16]byte, limit int) {
 	if in.waiting.err != nil {
 		return
 	}
+	if in.breaks != in.fetcher.breaks.Load() {
+		p.Records, p.Err = nil, cmp.Or(p.Err, errBroken)
+	}
 	in.waiting = delivery{append(in.waiting.records, p.Records...), topicID, p.HighWatermark, p.Err}
 	for _, r := range p.Records {
 		in.bytes += recordBytes + len(r.Key) + len(r.Value)
 	}
 	signal(in.arrived)
 	if in.bytes >= limit {
-		in.fetcher.kafka.PauseFetchPartitions(map[string][]int32{in.fetcher.topic: {in.partition}})
-		in.paused = true
+		in.pausedOn = in.fetcher.link
+		in.pausedOn.PauseFetchPartitions(map[string][]int32{in.fetcher.topic: {in.partition}})
 		signal(in.full)
 	}
 }
@@ -150,8 +191,8 @@ func signal(token chan struct{}) {
 func (in *inbox) take() delivery {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.paused {
-		in.fetcher.kafka.ResumeFetchPartitions(map[string][]int32{in.fetcher.topic: {in.partition}})
+	if in.pausedOn != nil {
+		in.pausedOn.ResumeFetchPartitions(map[string][]int32{in.fetcher.topic: {in.partition}})
 	}
 	for _, token := range [...]chan struct{}{in.arrived, in.full} {
 		select {
@@ -160,7 +201,7 @@ func (in *inbox) take() delivery {
 		}
 	}
 	d := in.waiting
-	in.waiting.records, in.bytes, in.paused = nil, 0, false
+	in.waiting.records, in.bytes, in.pausedOn = nil, 0, nil
 	return d
 }
 

@@ -48,7 +48,7 @@ func (f *feed) share(ctx context.Context, connection []kgo.Opt) error {
 	f.log.Info("feeding", "topic", f.Topic, "dataset", f.dataset, "group", name)
 
 	var fetching sync.WaitGroup
-	fetching.Go(func() { f.fetcher.run(ctx, f.log) })
+	fetching.Go(func() { f.fail(f.fetcher.run(ctx, f.log)) })
 	for ctx.Err() == nil {
 		round, cancel := context.WithTimeout(ctx, checkEvery)
 		for round.Err() == nil {

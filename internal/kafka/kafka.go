@@ -6,9 +6,12 @@ package kafka
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/url"
 	"slices"
 	"time"
 
@@ -18,6 +21,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 )
 
 const (
@@ -47,7 +51,7 @@ type feed struct {
 }
 
 // Feed runs until ctx ends, and then returns nil. It rides out outages on both sides, and
-// returns an error only at its start or for what needs a person.
+// returns an error only for what needs a person.
 func Feed(ctx context.Context, api *client.Client, dataset string, o Options, log *slog.Logger, registry prometheus.Registerer) error {
 	connection, err := o.connection()
 	if err != nil {
@@ -67,13 +71,16 @@ func Feed(ctx context.Context, api *client.Client, dataset string, o Options, lo
 		failures: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_kafka_failures_total", Help: "Times that a partition was started again after an error."}),
 	}
-	f.fetcher, err = newFetcher(connection, o.Topic)
+	f.topic, f.fetcher = &topic{name: o.Topic}, newFetcher(connection, o.Topic)
+	f.topic.kafka, err = kgo.NewClient(append(slices.Clip(connection), kgo.WithHooks(f.topic))...)
 	if err != nil {
 		return err
 	}
-	defer f.fetcher.kafka.Close()
-	f.topic = &topic{name: o.Topic, kafka: f.fetcher.kafka}
-	err = f.enrol(running)
+	defer f.topic.kafka.Close()
+	for err = f.enrol(running); isOutage(err) && running.Err() == nil; err = f.enrol(running) {
+		log.Warn("waiting to start", "error", err)
+		beat.Sleep(running, checkEvery)
+	}
 	if err == nil {
 		err = f.share(running, slices.Clip(connection))
 	}
@@ -96,6 +103,19 @@ func needsPerson(err error) bool {
 	return isFault || slices.ContainsFunc([]error{
 		kerr.TopicAuthorizationFailed, kerr.GroupAuthorizationFailed, kerr.SaslAuthenticationFailed, kerr.InvalidSessionTimeout,
 	}, func(target error) bool { return errors.Is(err, target) })
+}
+
+// isOutage tells a side that can't be reached or is not ready from one that turns this process away, as for wrong flags.
+func isOutage(err error) bool {
+	if refusal, ok := errors.AsType[*client.Error](err); ok {
+		return !needsPerson(refusal)
+	}
+	if op, ok := errors.AsType[*net.OpError](err); ok && (op.Op == "dial" || op.Timeout()) {
+		return true
+	}
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, ofCluster := errors.AsType[*url.Error](err)
+	return ofCluster && !untrusted || errors.Is(err, context.DeadlineExceeded) || kerr.IsRetriable(err) && !errors.Is(err, kerr.UnknownTopicOrPartition)
 }
 
 func isDataLoss(err error) bool {

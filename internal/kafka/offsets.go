@@ -30,9 +30,17 @@ type position struct {
 	epoch int32
 	// accepted is the source's first offset, once a person has accepted the gap below that.
 	accepted uint64
+	// last is the fingerprint of the message before next, or zero if there is none to compare.
+	last uint64
 }
 
-func (p position) metadata() string { return fmt.Sprintf("%s %d %d", p.topicID, p.epoch, p.accepted) }
+func (p position) metadata() string {
+	words := fmt.Sprintf("%s %d %d", p.topicID, p.epoch, p.accepted)
+	if p.last != 0 {
+		words += fmt.Sprintf(" %d", p.last)
+	}
+	return words
+}
 
 func (b bounds) start() position { return position{topicID: fmt.Sprintf("%x", b.id), epoch: -1} }
 
@@ -110,7 +118,7 @@ func (p *partition) locate(ctx context.Context) (at position, end int64, err err
 	at = b.start()
 	topicID := p.topicID
 	if s.Exists() {
-		if _, err := fmt.Sscan(s.Metadata, &topicID, &at.epoch, &at.accepted); err != nil {
+		if _, err := fmt.Sscan(s.Metadata+" 0", &topicID, &at.epoch, &at.accepted, &at.last); err != nil {
 			return at, 0, faultf("the source %q is another program's: give --source with another name", p.source)
 		}
 	}
@@ -122,6 +130,9 @@ func (p *partition) locate(ctx context.Context) (at position, end int64, err err
 		at.epoch = -1
 	}
 	start, end, err := b.of(p.number)
+	if at.next <= start {
+		at.last = 0
+	}
 	switch {
 	case err != nil:
 		return at, 0, err

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
@@ -37,6 +36,8 @@ type partition struct {
 	stopped chan struct{}
 
 	at position
+	// starved is since when Kafka has had messages for it and given none, or zero.
+	starved time.Time
 	// saved is at.next for other goroutines.
 	saved atomic.Int64
 	lag   prometheus.Gauge
@@ -87,11 +88,10 @@ func (p *partition) run(ctx context.Context) {
 		case ctx.Err() != nil:
 			return
 		case isDataLoss(err) && !p.AcceptGap:
-			p.fail(fmt.Errorf("partition %d: Kafka has lost messages that are saved, and given their offsets to others, which are not: "+
-				"to go on without those, give --accept-gap (%w)", p.number, err))
+			p.fail(fmt.Errorf("partition %d: %w", p.number, lostByKafka(err.Error())))
 		case needsPerson(err):
 			p.fail(fmt.Errorf("partition %d: %w", p.number, err))
-		case err != errOvertaken:
+		case err != errOvertaken && err != errBroken:
 			p.failures.Inc()
 			p.log.Warn("starting again from the saved offset", "error", err)
 		}
@@ -107,40 +107,62 @@ func (p *partition) follow(ctx context.Context) error {
 	}
 	p.moveTo(at)
 	p.noteLag(end)
-	from := kgo.NoResetOffset().At(at.next)
-	if !p.AcceptGap {
-		from = from.WithEpoch(at.epoch)
-	}
-	in := p.fetcher.open(p.number, from)
+	in := p.fetcher.open(p.number, p.readFrom())
 	defer in.close()
+	joined := false
+	p.starved = time.Time{}
 	for check := time.After(untilNext(checkEvery)); ; {
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-check:
 			// No batch would find out that a quiet partition's source has gone back, or that its topic has gone.
-			if at, _, err := p.locate(ctx); err != nil || at.next != p.at.next {
+			at, end, err := p.locate(ctx)
+			if err != nil || at.next != p.at.next {
 				return cmp.Or(err, errOvertaken)
 			}
+			p.noteHunger(end > at.next && len(in.arrived) == 0 && p.topic.hasCommitted(ctx, p.number, at.next))
 			check = time.After(untilNext(checkEvery))
 			continue
 		case <-in.arrived:
+			p.noteHunger(false)
 		}
 		select {
 		case <-ctx.Done():
 		case <-in.full:
 		case <-time.After(untilNext(p.Linger)):
 		}
-		if err := p.saveAll(ctx, in.take()); err != nil {
+		d := in.take()
+		if err := p.checkTopicID(p.at.topicID, d.topicID); err != nil {
+			return err
+		}
+		if !joined && len(d.records) > 0 {
+			joined = true
+			d.records, err = p.joinSaved(ctx, d.records)
+			if err != nil {
+				return err
+			}
+		}
+		if err := p.saveAll(ctx, d); err != nil {
 			return err
 		}
 	}
 }
 
-func (p *partition) saveAll(ctx context.Context, d delivery) error {
-	if err := p.checkTopicID(p.at.topicID, d.topicID); err != nil {
-		return err
+// noteHunger is told whether Kafka has messages for the partition and has given none.
+func (p *partition) noteHunger(starves bool) {
+	switch {
+	case !starves:
+		p.starved = time.Time{}
+	case p.starved.IsZero():
+		p.starved = time.Now()
+	case time.Since(p.starved) > checkEvery*3/2:
+		p.log.Warn("Kafka has messages, and gives none", "offset", p.at.next, "next_fetches_wait", p.fetcher.waitLonger(p.starved))
+		p.starved = time.Now()
 	}
+}
+
+func (p *partition) saveAll(ctx context.Context, d delivery) error {
 	for records := d.records; len(records) > 0; {
 		messages := readMessages(p.Format, records, batchBytes)
 		if err := p.save(ctx, messages); err != nil {
@@ -180,7 +202,7 @@ func (p *partition) save(ctx context.Context, b batch) error {
 
 func (p *partition) saveAsIs(ctx context.Context, b batch) error {
 	last, to := b.each[len(b.each)-1].record, p.at
-	to.next, to.epoch = last.Offset+1, last.LeaderEpoch
+	to.next, to.epoch, to.last = last.Offset+1, last.LeaderEpoch, fingerprint(last)
 	if err := p.send(ctx, p.at, to, b.body); err != nil {
 		return err
 	}

@@ -6,8 +6,10 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -20,11 +22,20 @@ import (
 type topic struct {
 	name  string
 	kafka *kgo.Client
+	// turnedAway is set if a broker hung up on a sign-in since Kafka was last asked.
+	turnedAway atomic.Bool
 
 	mu    sync.Mutex
 	asked time.Time
 	last  bounds
 	err   error
+}
+
+// OnBrokerE2E sees what the client's retries would hide.
+func (t *topic) OnBrokerE2E(_ kgo.BrokerMetadata, key int16, call kgo.BrokerE2E) {
+	if key == kmsg.SASLAuthenticate.Int16() && errors.Is(call.Err(), io.EOF) {
+		t.turnedAway.Store(true)
+	}
 }
 
 // bounds is what Kafka had of a topic at some moment.
@@ -66,11 +77,14 @@ func (t *topic) look(ctx context.Context) (bounds, error) {
 }
 
 func (t *topic) ask(ctx context.Context) (b bounds, err error) {
+	t.turnedAway.Store(false)
 	request := kmsg.NewPtrMetadataRequest()
 	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &t.name}}
 	metadata, err := request.RequestWith(ctx, t.kafka)
 	if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); untrusted {
 		return b, fmt.Errorf("asking Kafka: %v: give its authority's certificate as --kafka-ca", err)
+	} else if err != nil && t.turnedAway.Load() {
+		return b, fmt.Errorf("the brokers hang up on the sign-in, so check the flags for SASL: %v", err)
 	} else if err != nil {
 		// A broker may just hang up on a client that it refuses.
 		return b, fmt.Errorf("no broker answers, so check --brokers, and the flags for TLS and SASL: %w", err)
@@ -94,6 +108,25 @@ func (t *topic) ask(ctx context.Context) (b bounds, err error) {
 	asking.Wait()
 	b.starts, b.ends, b.unlisted = starts[t.name], ends[t.name], cmp.Or(startsErr, endsErr)
 	return b, nil
+}
+
+// isUncompacted reports whether Kafka says that it drops messages only from the start of the topic's partitions.
+func (t *topic) isUncompacted(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, kafkaTimeout)
+	defer cancel()
+	described, _ := kadm.NewClient(t.kafka).DescribeTopicConfigs(ctx, t.name) // the ACLs need not allow it
+	return len(described) == 1 && slices.ContainsFunc(described[0].Configs, func(c kadm.Config) bool {
+		return c.Key == "cleanup.policy" && c.MaybeValue() == "delete"
+	})
+}
+
+// hasCommitted reports whether Kafka says that a partition has an offset, and no open transaction holds it back.
+func (t *topic) hasCommitted(ctx context.Context, partition int32, offset int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, checkEvery)
+	defer cancel()
+	ends, _ := kadm.NewClient(t.kafka).ListCommittedOffsets(ctx, t.name) // other partitions' faults don't matter
+	end, ok := ends.Lookup(t.name, partition)
+	return ok && end.Err == nil && end.Offset > offset
 }
 
 // lacks reports whether a broker says that it does not take a kind of request.

@@ -36,6 +36,8 @@ func TestFeed(t *testing.T) {
 		"truncated": testTruncatedLog, "dropped": testDrop, "back": testOffsetGoesBack, "open": testOpenTransaction,
 		"groups": testGroups, "secure": testTLSAndSASL, "grown": testNewPartitions, "recovered": testGapOfARecovery,
 		"epochless": testBrokerThatChecksNoEpochs, "unlisted": testOffsetsThatCannotBeListed, "names": testNamesThatFillTheirQuota,
+		"restored": restoredKafka(false, false), "beneath": restoredKafka(true, false), "aborted": restoredKafka(false, true),
+		"slow": testSlowReads, "outage": testOutageAtTheStart,
 	} {
 		all.Go(func() { t.Run(name, func(t *testing.T) { test(t, c) }) })
 	}

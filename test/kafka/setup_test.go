@@ -46,11 +46,16 @@ func newSetup(t *testing.T, c *harness.Cluster, partitions int32, options ...kfa
 	token, err := c.Admin().CreateToken(t.Context(), tenantOf(t), "ingest")
 	s.must(err)
 	s.token = token.Token
+	s.startBroker(partitions, options...)
+	return s
+}
+
+func (s *setup) startBroker(partitions int32, options ...kfake.Opt) {
+	var err error
 	s.broker, err = kfake.NewCluster(append(options, kfake.SeedTopics(partitions, topic), kfake.GroupMinSessionTimeout(time.Second))...)
 	s.must(err)
-	t.Cleanup(s.broker.Close)
+	s.Cleanup(s.broker.Close)
 	s.producer = s.connect()
-	return s
 }
 
 func (s *setup) connect(options ...kgo.Opt) *kgo.Client {
