@@ -126,12 +126,12 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 		s.routeAdminReads()
 		s.routePeopleReads()
 	}
-	s.handle("/", func(r *http.Request) (any, error) {
+	s.handleWith("/", func(r *http.Request) (any, error) {
 		if role := RoleFor(r); role != cfg.Role {
 			return nil, apierr.New(apierr.NotFound, "this node's role is %s: if that call exists, %s nodes answer it", cfg.Role, role)
 		}
 		return nil, apierr.New(apierr.NotFound, "there is no call %s %.200s", r.Method, r.URL.Path)
-	})
+	}, writeNoSuchCall)
 	if cfg.Writes == nil && cfg.Reads == nil {
 		return refuseMisdirected(cfg.Name, refuseUncleanPaths(s.mux))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api/loki"
 	"github.com/lanternwatch/shardlog/internal/api/otlp"
 	"github.com/lanternwatch/shardlog/internal/base/access"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/control"
 )
 
@@ -74,6 +75,19 @@ func passwordOf(r *http.Request) (token string, ok bool) {
 	return key, strings.EqualFold(scheme, "ApiKey")
 }
 
+func isRsyslogsDocument(r *http.Request) bool {
+	return r.Method == http.MethodPost && elastic.IsRsyslog(r) && !strings.HasPrefix(r.URL.Path, "/v1/") && strings.Count(r.URL.Path, "/") <= 3
+}
+
+// writeNoSuchCall answers a call that no route takes.
+func writeNoSuchCall(w http.ResponseWriter, r *http.Request, err error) {
+	if isRsyslogsDocument(r) {
+		elastic.WriteError(w, r, apierr.New(apierr.UnsupportedMediaType, `documents are taken only by _bulk: set bulkmode="on"`))
+		return
+	}
+	WriteError(w, err)
+}
+
 // shipperErrorWriter returns nil unless the request is in a shipper's protocol.
 func shipperErrorWriter(r *http.Request) errorWriter {
 	for _, signal := range otlp.Signals {
@@ -82,7 +96,7 @@ func shipperErrorWriter(r *http.Request) errorWriter {
 		}
 	}
 	switch {
-	case elastic.IsBulk(r.URL.Path):
+	case elastic.IsBulk(r.URL.Path) || isRsyslogsDocument(r):
 		return elastic.WriteError
 	case r.URL.Path == loki.PushPath:
 		return loki.WriteError

@@ -67,6 +67,8 @@ type Body struct {
 	// Reserve, if set, is told as an Arrow stream or a Decoder comes to need more memory, and
 	// its error ends the parse. JSON cannot unfold like that, and never calls it.
 	Reserve func(bytes int) error
+	// MaxTextBytes, if set, has Lines cut a longer string to just over that. With its escapes, the whole might not fit any batch.
+	MaxTextBytes int
 }
 
 var parsers pool.Of[parser]

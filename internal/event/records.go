@@ -299,6 +299,9 @@ func (n *Name) noteStaged(row uint32) (full bool) {
 
 func (r *Records) textAsJSON(n *Name, text []byte) {
 	if r.emit != nil {
+		if r.body.MaxTextBytes > 0 {
+			text = text[:min(len(text), r.body.MaxTextBytes+utf8.UTFMax)]
+		}
 		r.line = append(r.AppendQuoted(append(r.AppendQuoted(r.line, n.text), ':'), r.Repaired(text)), ',')
 	} else {
 		r.line = r.AppendQuoted(r.line[:0], r.Repaired(text))

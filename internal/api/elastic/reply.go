@@ -43,12 +43,16 @@ func typeOf(code apierr.Code) string {
 }
 
 // WriteError answers a whole request with err.
-func WriteError(w http.ResponseWriter, _ *http.Request, err error) {
+func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	f := apierr.From(err)
 	setHeader(w.Header())
 	status := intake.PrepareFailure(w.Header(), f)
 	if status == http.StatusUnauthorized {
 		w.Header().Set("WWW-Authenticate", `Basic realm="shardlog"`) // some clients wait for this before they send a password
+	}
+	if IsRsyslog(r) {
+		failRsyslog(w, status, f)
+		return
 	}
 	w.WriteHeader(status)
 	_ = json.NewEncoder(w).Encode(map[string]any{"status": status, "error": failure{typeOf(f.Code), f.Message, f.Code, f.Message}}) // the client has left

@@ -134,7 +134,7 @@ func TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain(t *testing
 			limits, rejected := quota.Limits{quota.EventsPerSecond: 100, quota.ValueBytes: valueBytes}, 0
 			l.set(limits, -1)
 			batch := intake.Batch{Protocol: intake.OTLP, Tenant: tenant, Limits: limits, Dataset: "d", Key: "k", Lines: []byte(lines), Memory: in.Reserve(tenant)}
-			_, err := in.SaveSifted(t.Context(), batch, func([]byte, *apierr.Error) []byte { rejected++; return nil })
+			_, err := in.SaveSifted(t.Context(), batch, func(intake.Refused) []byte { rejected++; return nil })
 			if err != nil || rejected != 1 || !maps.Equal(l.saved, map[string]int{"1": 300}) {
 				t.Errorf("at %d bytes, %d are rejected and %v saved: %v", valueBytes, rejected, l.saved, err)
 			}

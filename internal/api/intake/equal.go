@@ -6,9 +6,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
 )
@@ -19,23 +19,23 @@ import (
 
 // ErrRepeat is what the sender of a repeat that is not identified is told, in a way that it does not retry.
 var ErrRepeat = apierr.New(apierr.BadRequest, "not saved again: a request with the same bytes was saved within the key window, and nothing tells this one from a retry of that. "+
-	`If it is meant as new, give events ids or times finer than a second, send an Idempotency-Key, or set the dataset's "equal_requests" to "keep"`)
+	`If it is meant as new, give events ids or times finer than a millisecond, send an Idempotency-Key, or set the dataset's "equal_requests" to "keep"`)
 
 // HasKey reports whether a request is identified by its header.
 func HasKey(r *http.Request) bool { return r.Header.Get("Idempotency-Key") != "" }
 
-// HasFineTime reports whether any line of JSON is an event whose own time is not a whole second.
+// HasFineTime reports whether any line of JSON is an event whose own time is not a whole millisecond. Two replicas can log one line in the same one.
 func HasFineTime(lines []byte, scratch *block.Builder) bool {
 	for line := range bytes.Lines(lines) {
 		scratch.Reset()
-		if event.Parse(scratch, event.Body{Format: event.NDJSON, Data: line}) == nil && scratch.Rows() > 0 && scratch.Time(0)%value.Second != 0 {
+		if event.Parse(scratch, event.Body{Format: event.NDJSON, Data: line}) == nil && scratch.Rows() > 0 && scratch.Time(0)%int64(time.Millisecond) != 0 {
 			return true
 		}
 	}
 	return false
 }
 
-var errFineTime = errors.New("an event has a time finer than a second")
+var errFineTime = errors.New("an event has a time finer than a millisecond")
 
 // identify reports whether a batch's events identify it, and if not how many they are.
 func identify(b Batch) (identified bool, events int, err error) {

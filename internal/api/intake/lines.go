@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 // eachLine gives emit the batch's events as lines of JSON, each good only during the call.
@@ -20,6 +21,7 @@ func (b *Batch) eachLine(emit func(line []byte) error) (event.Notes, error) {
 		return event.Notes{}, nil
 	}
 	body, reserved := ingest.BodyOf(b.Whole.Format, b.Whole.Text), 0
+	body.MaxTextBytes = int(b.Limits.Get(quota.ValueBytes))
 	body.Reserve = func(bytes int) error {
 		err := b.Memory.Grow(bytes)
 		if err == nil {

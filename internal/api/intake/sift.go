@@ -19,6 +19,15 @@ func CheckEvent(line []byte, limits quota.Limits, scratch *block.Builder) *apier
 	return readEvent(line, limits, scratch)
 }
 
+// FieldsOf returns the fields of one event, and whether it could be saved.
+func FieldsOf(line []byte, limits quota.Limits, scratch *block.Builder) (fields []shard.FieldHash, ok bool) {
+	defer scratch.Reset()
+	if readEvent(line, limits, scratch) != nil {
+		return nil, false
+	}
+	return NewNames(scratch, nil), true
+}
+
 func readEvent(line []byte, limits quota.Limits, scratch *block.Builder) *apierr.Error {
 	err := event.Parse(scratch, event.Body{Format: event.NDJSON, Data: line})
 	if bad, ok := errors.AsType[*event.Error](err); ok {
@@ -102,10 +111,18 @@ type Saved struct {
 	Events int
 }
 
+// Refused is an event that SaveSifted can't save as it is.
+type Refused struct {
+	Line  []byte
+	Fault *apierr.Error
+	// Known has the fields of the request's earlier events.
+	Known map[shard.FieldHash]bool
+}
+
 // SaveSifted is Save for senders that throw a whole request away if it is refused. If only some of its
 // events are at fault, it saves the others, and for each of those the line that replace gives, if any.
 // A resend is sifted by the limits of the try that was saved.
-func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []byte, fault *apierr.Error) []byte) (saved Saved, err error) {
+func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(Refused) []byte) (saved Saved, err error) {
 	if err := b.Tenant.Datasets.CheckWrite(b.Dataset); err != nil {
 		return saved, err
 	}
@@ -135,7 +152,7 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(line []b
 }
 
 // saveOnce leaves the sifted lines in b, so that no line is replaced twice.
-func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, replace func(line []byte, fault *apierr.Error) []byte) (ingest.Receipt, error) {
+func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, replace func(Refused) []byte) (ingest.Receipt, error) {
 	if whole := b.Whole; whole != nil && in.odd.has(b) {
 		if odd, err := in.toLines(ctx, b, notes); err != nil || !odd { // the answer must not depend on this look
 			b.Memory.Adjust(-cap(b.Lines))
@@ -181,9 +198,9 @@ func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, re
 			} else {
 				bad++
 				original := line
-				line = replace(original, fault)
+				line = replace(Refused{original, fault, sift.names})
 				if line != nil && fault != ErrTooManyNames && sift.check(line) == ErrTooManyNames {
-					line = replace(original, ErrTooManyNames)
+					line = replace(Refused{original, ErrTooManyNames, sift.names})
 				}
 			}
 			sifted, err = b.Memory.Extend(sifted, len(line))

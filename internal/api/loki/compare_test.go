@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event/eventtest"
 	"github.com/lanternwatch/shardlog/internal/event/lokipush"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 var ample = intake.New(nil, 1<<32, nil, nil)
@@ -52,7 +53,7 @@ func compare(t *testing.T, isJSON bool, sent []byte) bool {
 		t.Fatalf("%q gives\n%s, and should give\n%s", sent, lines, want.out)
 	}
 	for i, line := range got { // whose members may come in another order
-		if !eventtest.WantRowsOf(t, event.Body{Data: line}, wanted[i]) && !bytes.Equal(salvage(line, errBadEntry, 1<<20), salvage(wanted[i], errBadEntry, 1<<20)) {
+		if !eventtest.WantRowsOf(t, event.Body{Data: line}, wanted[i]) && !bytes.Equal(salvage(intake.Refused{Line: line, Fault: errBadEntry}, quota.Limits{}), salvage(intake.Refused{Line: wanted[i], Fault: errBadEntry}, quota.Limits{})) {
 			t.Fatalf("%s is not salvaged as %s is", line, wanted[i])
 		}
 	}

@@ -31,9 +31,7 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 	if err := in.Convert(r.Context(), tenant, func() error { return unpack(r, sent, &batch, needsEarlier) }); err != nil {
 		return nil, err
 	}
-	saved, err := in.SaveSifted(r.Context(), batch, func(line []byte, fault *apierr.Error) []byte {
-		return salvage(line, fault, int(limits.Get(quota.ValueBytes)))
-	})
+	saved, err := in.SaveSifted(r.Context(), batch, func(refused intake.Refused) []byte { return salvage(refused, limits) })
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		intake.SetReceipt(w.Header(), saved.Receipt)
 		if saved.Ambiguous {

@@ -80,8 +80,8 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 	var saved intake.Saved
 	var sifted event.Notes
 	if len(body.Text) > 0 {
-		saved, err = in.SaveSifted(r.Context(), batch, func(_ []byte, fault *apierr.Error) []byte {
-			sifted.Add(event.Notes{Rejected: 1, Reason: fault.Message})
+		saved, err = in.SaveSifted(r.Context(), batch, func(refused intake.Refused) []byte {
+			sifted.Add(event.Notes{Rejected: 1, Reason: refused.Fault.Message})
 			return nil
 		})
 	}

@@ -47,7 +47,7 @@ type flattener struct {
 	firstReason string
 	// ignored is the first thing in the request that was not understood.
 	ignored error
-	// identified is set by a span id, or by a time finer than a second that the lines may not show.
+	// identified is set by a span id, or by a time finer than a millisecond that the lines may not show.
 	identified bool
 
 	// Of the record being written.
@@ -148,7 +148,7 @@ func (f *flattener) addSpan(s *traces.Span) {
 func repairNanos(n uint64) uint64 { return uint64(event.RepairNanos(int64(n))) }
 
 func (f *flattener) noteIdentity(spanID []byte, nanos uint64) {
-	f.identified = f.identified || idText(spanID) != "" || nanos >= 1e17 && nanos%1e9 != 0
+	f.identified = f.identified || idText(spanID) != "" || nanos >= 1e17 && nanos%1e6 != 0
 }
 
 // part writes a span's event or link.
