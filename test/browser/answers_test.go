@@ -29,6 +29,13 @@ func TestThePageShowsTheRightFigures(t *testing.T) {
 		"tail":        testLiveTail,
 		"measures":    testSeveralMeasures,
 		"definitions": testDefinitions,
+		"moving":      testANewQuestionMovesTheRange,
+		"bounds":      testBoundsTakeTheFieldsType,
+		"replacing":   testReplacingAPanel,
+		"deleting":    testDeletingAChangedDashboard,
+		"quiet":       testARulesPage,
+		"cut":         testATailOutlastsACut,
+		"logs":        testATraceFindsItsLogs,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,7 +2,7 @@
 import {call} from './api';
 import {loadRevised, saveOver, type Revised} from './saved';
 import {describeMeasure, groupingsOf, listOf, measuresOf, readSearch, textOf, withParts, type Search} from './search';
-import {messageOf} from './values';
+import {messageOf, toJSON} from './values';
 import type {Variable} from './variables';
 
 export const searchKinds = ['chart', 'number', 'top', 'events'] as const;
@@ -16,10 +16,10 @@ export type Content = {kind: SearchKind; search: Search} | {kind: (typeof sqlKin
 interface Unreadable {
   kind: 'unreadable';
   error: string;
-  raw: unknown;
 }
 
-export type Panel = {title: string; width: number} & (Content | Unreadable);
+/** raw is the panel as it was read, whose other keys are saved again. */
+export type Panel = {title: string; width: number; raw?: {search?: object}} & (Content | Unreadable);
 
 /** shownBy leaves out of a search what a kind of panel can't show. */
 export function shownBy(kind: SearchKind, search: Search): Search {
@@ -36,6 +36,10 @@ export function titleOf(kind: SearchKind, search: Search): string {
     : measuresOf(shown).map(describeMeasure).join(', ') + (shown.by && ` by ${groupingsOf(shown).join(', ')}`);
 }
 
+/** markOf tells a panel from others of the same title, in a link. */
+export const markOf = (panel: Panel) =>
+  ([...toJSON(panel.raw)].reduce((sum, c) => (Math.imul(sum, 31) + c.charCodeAt(0)) | 0, 0) >>> 0).toString(36);
+
 export interface Dashboard {
   version: 1;
   variables: Variable[];
@@ -48,7 +52,7 @@ const maxPanels = 60;
 const maxVariables = 12;
 
 function readPanel(raw: any): Panel {
-  const common = {title: textOf(raw?.title), width: [3, 4, 6, 8, 12].includes(raw?.width) ? raw.width : 6};
+  const common = {title: textOf(raw?.title), width: [3, 4, 6, 8, 12].includes(raw?.width) ? raw.width : 6, raw};
   if (sqlKinds.includes(raw?.kind)) return {...common, kind: raw.kind, sql: textOf(raw.sql)};
   try {
     if (!searchKinds.includes(raw?.kind)) throw new Error(`Its kind must be one of ${[...searchKinds, ...sqlKinds].join(', ')}.`);
@@ -58,15 +62,16 @@ function readPanel(raw: any): Panel {
       ...common,
       kind: 'unreadable',
       error: `The panel ${common.title && `“${common.title}” `}can’t be read. ${messageOf(error)}`,
-      raw,
     };
   }
 }
 
 /** documentOf is the reverse of readDashboard. */
 export function documentOf(dashboard: Dashboard) {
-  const written = (panel: Panel) =>
-    panel.kind === 'unreadable' ? Object.assign({}, panel.raw, {title: panel.title, width: panel.width}) : panel;
+  const written = ({raw, ...panel}: Panel) =>
+    panel.kind === 'unreadable'
+      ? Object.assign({}, raw, {title: panel.title, width: panel.width})
+      : {...raw, sql: undefined, ...panel, search: 'search' in panel ? {...raw?.search, ...panel.search} : undefined};
   return {...dashboard, panels: dashboard.panels.map(written)};
 }
 
@@ -74,11 +79,11 @@ export function documentOf(dashboard: Dashboard) {
 export function readDashboard(raw: any): Dashboard {
   if (raw?.version !== 1 || !Array.isArray(raw.panels))
     throw new Error('This is not a dashboard: it needs "version": 1 and "panels".');
-  const variables = listOf(raw.variables).map((v) => ({dataset: textOf(v?.dataset), field: textOf(v?.field)}));
+  const variables = listOf(raw.variables).map((v) => ({...v, dataset: textOf(v?.dataset), field: textOf(v?.field)}));
   if (raw.panels.length > maxPanels || variables.length > maxVariables) {
     throw new Error(`A dashboard may have ${maxPanels} panels and ${maxVariables} variables.`);
   }
-  return {version: 1, variables, panels: raw.panels.map(readPanel)};
+  return {...raw, version: 1, variables, panels: raw.panels.map(readPanel)};
 }
 
 export async function listDashboards(signal?: AbortSignal) {

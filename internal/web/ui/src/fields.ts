@@ -1,4 +1,5 @@
 // A dataset's fields, and checking what the user typed against them.
+import {useMemo} from 'preact/hooks';
 import {APIError, call, listFields, pathOf, query, type Field} from './api';
 import {readWords} from './grammar';
 import {useLoad, useTick} from './hooks';
@@ -56,18 +57,28 @@ export function useChecked(search: Search, refreshes: number): Checked {
   const needsCluster = /[:=<>~]/.test(words);
   const check = async (signal: AbortSignal) => {
     if (!needsCluster) return [];
-    const known = await loadFieldNames(dataset, signal);
+    const known = (await loadFields(dataset, signal)).fields;
     const {strangers} = readWords(words, known);
     if (strangers.length > 0) {
       await checkNames({...search, where: ''}, strangers, signal).catch((error) => {
         throw new Error(`${messageOf(error)}. To search for text as it is, put it in double quotes.`);
       });
     }
-    return known.filter((field) => words.includes(field));
+    return known.filter((field) => words.includes(field.name));
+  };
+  // A search that has passed stays so while the cluster can't be asked, or a short cut would end its tail.
+  const passed = useMemo((): {fields?: Field[]} => ({}), [dataset, words, unknown_fields]);
+  const recheck = async (signal: AbortSignal) => {
+    try {
+      return (passed.fields = await check(signal));
+    } catch (error) {
+      if (passed.fields && !(error instanceof APIError && error.status === 404)) return passed.fields;
+      throw error;
+    }
   };
   // It is checked again now and then, since a failure may pass, and a field may come to be.
   const tick = useTick(10_000, needsCluster);
-  const loaded = useLoad([dataset, words, unknown_fields], check, {...tick, count: tick.count + refreshes});
+  const loaded = useLoad([dataset, words, unknown_fields], recheck, {...tick, count: tick.count + refreshes});
   if (needsCluster && (loaded.outdated || !loaded.value)) return {notes: [], error: loaded.outdated ? undefined : loaded.error};
   const fields = needsCluster ? loaded.value! : [];
   try {

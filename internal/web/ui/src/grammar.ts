@@ -5,8 +5,9 @@
 //   one  = ("NOT" | "-") one | "(" any ")" | field ":" "(" any ")" | field operator value | text
 //
 // A name is a field only if the dataset has it, since "user=bob" and "error: refused" are also things that logs say.
+import type {Field} from './api';
 import type {Filter} from './search';
-import {clip, isValue, tryParseJSON} from './values';
+import {clip, isValue, tryParseJSON, type Value} from './values';
 
 export type Term =
   | {kind: 'and' | 'or'; terms: Term[]}
@@ -32,7 +33,7 @@ export interface Reading {
 }
 
 /** readWords throws an error that says what to change, if it can't read all of the text. */
-export function readWords(text: string, fields: string[]): Reading {
+export function readWords(text: string, fields: Field[]): Reading {
   return new Reader(text, fields).read();
 }
 
@@ -58,6 +59,13 @@ const allOf = (clauses: Clause[]) =>
     clauses.map((clause) => clause.term),
   );
 
+/** boundOf gives the other side of a comparison a type that the field has. Quotes decide only if it has several. */
+function boundOf(text: string, isQuoted: boolean, types: string[]): Value {
+  const parsed = tryParseJSON(text) ?? (/^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i.test(text) ? Number(text) : text);
+  const isText = types.includes('string') && (isQuoted || types.length === 1);
+  return !isText && isValue(parsed) ? parsed : text;
+}
+
 class Reader {
   private at = 0;
   private depth = 0;
@@ -68,7 +76,7 @@ class Reader {
 
   constructor(
     private readonly text: string,
-    private readonly fields: string[],
+    private readonly fields: Field[],
   ) {}
 
   read(): Reading {
@@ -112,7 +120,11 @@ class Reader {
     if (field === undefined || !match) return undefined;
     const operator = match[1] ?? ':';
     // Nobody looks for one instant, but many logs say "time=12ms".
-    return {field, operator, isKnown: this.fields.includes(field) && (field !== 'time' || /[<>]/.test(operator))};
+    return {
+      field,
+      operator,
+      isKnown: this.fields.some(({name}) => name === field) && (field !== 'time' || /[<>]/.test(operator)),
+    };
   }
 
   private atCondition(): boolean {
@@ -251,8 +263,8 @@ class Reader {
     const phrase = this.phrase();
     const text = phrase ?? this.run();
     if (order) {
-      const parsed = phrase ?? tryParseJSON(text);
-      return {kind: 'filter', filter: {field, op: order, value: isValue(parsed) && parsed !== null ? parsed : text}};
+      const {types} = this.fields.find(({name}) => name === field)!;
+      return {kind: 'filter', filter: {field, op: order, value: boundOf(text, phrase !== undefined, types)}};
     }
     if (phrase === undefined && text === '*') return {kind: 'filter', filter: {field, op: '=', value: null, not: true}};
     if (phrase === undefined && text.includes('*')) return {kind: 'pattern', field, pattern: text};

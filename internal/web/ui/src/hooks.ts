@@ -93,11 +93,12 @@ export interface Clock {
   refresh(): void;
 }
 
-export function useClock(range: Range, live: boolean): Clock {
+/** A range that ends now moves on with each new question, whether or not it is live. */
+export function useClock(range: Range, live: boolean, question?: unknown): Clock {
   // The rest keeps a slow query from occupying the cluster.
   const tick = {...useTick(5000, live && 'last' in range, isReading), rest: 3};
   const [refreshes, setRefreshes] = useState(0);
-  const period = useMemo(() => resolve(range, now()), [toJSON(range), tick.count, refreshes]);
+  const period = useMemo(() => resolve(range, now()), [toJSON([range, question]), tick.count, refreshes]);
   return {range, period, tick, refreshes, refresh: () => setRefreshes((n) => n + 1)};
 }
 

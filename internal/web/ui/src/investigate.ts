@@ -3,7 +3,7 @@ import {now} from './api';
 import {rangeChanges, searchChanges, searchOf, type Changes} from './link';
 import {conjunctsOf, flattened, is, itemsOf, nameOf, selectsOf, tokenize, written, type Select, type Token} from './outline';
 import type {Labels, Rule} from './rules';
-import {measures, readSearch, withFilters, type Filter, type Search} from './search';
+import {maxGroupings, measures, readSearch, withFilters, type Filter, type Search} from './search';
 import {isNameable, measureSQL, name, quoted} from './sql';
 import {floorTo, minute, second} from './time';
 import {isValue, tryParseJSON} from './values';
@@ -11,6 +11,8 @@ import {isValue, tryParseJSON} from './values';
 /** An Origin says which events a rule reads, and how its alerts' labels come from them. */
 export interface Origin {
   search: Search;
+  /** What the rule measures, if that is the share which those events have among others. */
+  ratio?: Search;
   /** The expression behind each label that is known. An alert lacks a key's label only if it is NULL. */
   labels: Map<string, {expression: Token[]; isKey: boolean}>;
   /** What narrows the rule's events, and can't be put in a search. */
@@ -97,13 +99,13 @@ function filterOf(tokens: Token[]): Filter | undefined {
   return op && isValue(value) && value !== null && typeof value !== 'string' ? {field, op, value} : undefined;
 }
 
+const allOf = (conditions: string[]) =>
+  conditions.map((sql) => (conditions.length > 1 && tokenize(sql).some((t) => is(t, 'or')) ? `(${sql})` : sql)).join(' AND ');
+
 function narrowed(search: Search, conditions: Token[][]): Search {
   const others = [search.where, ...conditions.filter((condition) => !filterOf(condition)).map(written)].filter(Boolean);
-  const where = others
-    .map((sql) => (others.length > 1 && tokenize(sql).some((t) => is(t, 'or')) ? `(${sql})` : sql))
-    .join(' AND ');
   return withFilters(
-    {...search, where},
+    {...search, where: allOf(others)},
     conditions.flatMap((condition) => filterOf(condition) ?? []),
   );
 }
@@ -208,9 +210,29 @@ export function originOf(rule: Rule, fields: string[]): Origin | undefined {
   const leftOut = [...conditions.filter((condition) => !usable.includes(condition)), ...outer].map(written);
   if (readers > 1 || path.some((select) => select.tables.length > 1)) leftOut.push('its other tables and subqueries');
 
-  const by = [...labels.values()].map(({expression, isKey}) => isKey && fieldOf(expression)).find(Boolean);
-  const search = readSearch({dataset: table.dataset, by, unknown_fields: rule.unknown_fields, ...measureOf(computed, isOwn)});
-  return {search: narrowed(search, usable), labels, leftOut};
+  const [by, ...then_by] = [...labels.values()]
+    .map(({expression, isKey}) => isKey && fieldOf(expression))
+    .filter(Boolean)
+    .slice(0, maxGroupings);
+  const search = readSearch({
+    dataset: table.dataset,
+    by,
+    then_by,
+    unknown_fields: rule.unknown_fields,
+    ...measureOf(computed, isOwn),
+  });
+  const isRatio = isOnePick && /count \(\*\) filter \(where .*\) \/ nullif \(count \(\*\) , 0\)/.test(shapeOf(computed));
+  const ratio = isRatio
+    ? {
+        ...narrowed(
+          search,
+          usable.filter((c) => !picks[0].includes(c)),
+        ),
+        measure: 'ratio',
+        of: allOf(picks[0].map(written)),
+      }
+    : undefined;
+  return {search: narrowed(search, usable), ratio, labels, leftOut};
 }
 
 /** investigation is the link to an alert's events around a time. */

@@ -1,4 +1,5 @@
 // A search says which events to look at, and what to measure. Links, panels and new rules all hold one.
+import type {Field} from './api';
 import {readWords, type Term} from './grammar';
 import {isSame, isValue, label, toJSON, type Value} from './values';
 
@@ -34,7 +35,7 @@ export interface Search extends Measure {
   /** What the search box holds: see grammar.ts. */
   words: string;
   /** The fields that the words may name. useChecked finds them, and they are never saved. */
-  fields?: string[];
+  fields?: Field[];
   /** A condition in SQL. */
   where: string;
   filters: Filter[];
@@ -121,7 +122,7 @@ function filterOf(term: Term): Filter | undefined {
 }
 
 /** withTyped takes what the search box holds. A comparison that all events must meet, such as status>=500, becomes a filter. */
-export function withTyped(search: Search, typed: string, fields: string[]): Search {
+export function withTyped(search: Search, typed: string, fields: Field[]): Search {
   const asTyped = {...search, words: typed.trim()};
   try {
     const {clauses} = readWords(typed, fields);

@@ -5,7 +5,7 @@ import {Failure} from '../components/Answered';
 import {Dialog, Input, Labelled, Select, Table} from '../components/controls';
 import {Pairs} from '../components/Pairs';
 import {useAction} from '../hooks';
-import type {Labels} from '../rules';
+import type {Labels, Rule} from '../rules';
 import {formatStamp, iso, parseDuration} from '../time';
 
 export interface Silence {
@@ -16,6 +16,15 @@ export interface Silence {
 }
 
 export const loadSilences = async (signal: AbortSignal) => (await call<{silences: Silence[]}>('silences', {signal})).silences;
+
+/** isSilenced is about one of a rule's alerts, or without labels about all that it may have. */
+export function isSilenced(silences: Silence[], rule: Rule, labels?: Labels): boolean {
+  const all = new Map(Object.entries({...labels, ...rule.labels, alertname: rule.name}));
+  return silences.some(
+    ({match, until}) =>
+      Date.parse(until) > now() && Object.entries(match).every(([label, value]) => (all.get(label) ?? (labels && '')) === value),
+  );
+}
 
 /** Silences lists all of them, or those that can apply to one rule. */
 export function Silences({silences, rule, onChange}: {silences: Silence[]; rule?: string; onChange(): void}) {
@@ -57,6 +66,7 @@ export function NewSilence({rule, labels, onSaved, onClose}: {rule: string; labe
       <p>
         <Pairs pairs={match} />
       </p>
+      {Object.keys(labels).length === 0 && <p>That is every alert of this rule.</p>}
       <p class="muted">New alerts that match are recorded, and not sent. Whoever was told of one still hears of its end.</p>
       <Labelled text="For">
         <Select name="length" value={length} options={['30m', '2h', '12h', '1d', '7d']} onChange={setLength} />

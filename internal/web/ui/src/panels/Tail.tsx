@@ -4,7 +4,8 @@ import {useEffect, useMemo, useState} from 'preact/hooks';
 import {APIError, call, pathOf} from '../api';
 import {Failure} from '../components/Answered';
 import {Table, type OnFilter} from '../components/controls';
-import {isReading} from '../hooks';
+import {loadDerived} from '../fields';
+import {isReading, useLoad} from '../hooks';
 import type {Search} from '../search';
 import {conditionSQL} from '../sql';
 import {clip, figure, messageOf, several, toJSON, type Value} from '../values';
@@ -63,6 +64,7 @@ export function Tail({search, onFilter}: {search: Search; onFilter: OnFilter}) {
   const [{events, count, missed, warnings, status, error}, setFollowed] = useState(nothingYet);
   const [restarts, setRestarts] = useState(0);
   const {dataset, words, where, filters, unknown_fields} = search;
+  const derived = useLoad([dataset, search.columns], () => loadDerived(dataset, search.columns)).value ?? [];
   useEffect(() => {
     const controller = new AbortController();
     setFollowed(nothingYet);
@@ -84,6 +86,7 @@ export function Tail({search, onFilter}: {search: Search; onFilter: OnFilter}) {
           The list has fallen behind, and has left out up to {several(missed, 'event')}.
         </p>
       )}
+      {derived.length > 0 && <p class="notice">A tail has no derived fields, so only Events shows {derived.join(', ')}.</p>}
       {warnings.map((warning) => (
         <p class="notice">{clip(warning, 500)}</p>
       ))}

@@ -4,6 +4,7 @@ import {
   emptyDashboard,
   listDashboards,
   loadDashboard,
+  markOf,
   saveDashboard,
   searchKinds,
   shownBy,
@@ -25,6 +26,17 @@ function contentsOf(source: Search | string): Content[] {
   return kinds.map((kind) => ({kind, search: shownBy(kind, source)}));
 }
 
+/** placeFor finds the panel that the user agrees to replace: the one that was opened, or else the one of that title. Otherwise it gives -1. */
+function placeFor(panels: Panel[], title: string, openedMark: string | null): number {
+  const agrees = (place: number) => confirm(`Replace the panel “${panels[place].title}”?`);
+  const opened = panels.findIndex((panel) => markOf(panel) === openedMark);
+  if (opened >= 0 && agrees(opened)) return opened;
+  const namesakes = panels.flatMap((panel, i) => (panel.title === title ? [i] : []));
+  if (namesakes.length === 0) return -1;
+  if (namesakes.length === 1 && namesakes[0] !== opened && agrees(namesakes[0])) return namesakes[0];
+  throw new Error('Choose another title.');
+}
+
 export function AddToDashboard({link, source, onClose}: {link: Link; source: Search | string; onClose(): void}) {
   const existing = useLoad([], listDashboards);
   const [name, setName] = useState(link.get('dashboard') ?? '');
@@ -33,15 +45,14 @@ export function AddToDashboard({link, source, onClose}: {link: Link; source: Sea
   const content = contents.find((other) => other.kind === kind) ?? contents[0];
   // A title that the page made up follows what is shown.
   const madeUp = 'search' in content ? titleOf(content.kind, content.search) : '';
-  const [ownTitle, setOwnTitle] = useState(link.get('panel') === madeUp ? null : link.get('panel'));
+  const [ownTitle, setOwnTitle] = useState(link.has('made_up') ? null : link.get('panel'));
   const title = ownTitle ?? madeUp;
 
   const save = async () => {
     const found = await loadDashboard(name).catch(unlessMissing);
     const {content: dashboard, revision} = found ?? {content: emptyDashboard, revision: noRevision};
-    const same = dashboard.panels.findIndex((other) => other.title === title);
-    if (same >= 0 && !confirm(`Replace the panel “${title}”?`)) throw new Error('Choose another title.');
-    const panel: Panel = {title, width: dashboard.panels[same]?.width ?? 6, ...content};
+    const same = placeFor(dashboard.panels, title, ownTitle === null || title === link.get('panel') ? link.get('mark') : null);
+    const panel: Panel = {title, width: dashboard.panels[same]?.width ?? 6, raw: dashboard.panels[same]?.raw, ...content};
     // A choice goes back to its variable. On a dashboard without that variable it stays a filter, or the figures would change.
     if ('search' in panel) {
       const filters = panel.search.filters.filter((filter) => !follows(filter, dashboard.variables));

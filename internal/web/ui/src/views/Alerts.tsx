@@ -11,7 +11,7 @@ import {datasetOf, investigation, originOf} from '../investigate';
 import {go, href, rangeChanges, searchChanges, type Link} from '../link';
 import {Backtest} from '../panels/Backtest';
 import {Chart} from '../panels/Chart';
-import {loadSilences, NewSilence, Silences} from '../panels/Silences';
+import {isSilenced, loadSilences, NewSilence, Silences, type Silence} from '../panels/Silences';
 import {saveRule, type Labels, type Rule, type RuleChange, type RuleStatus} from '../rules';
 import {loadRevised, type Revised} from '../saved';
 import {describeEvents, describeMeasure, type Search} from '../search';
@@ -27,6 +27,11 @@ const urgency = ['firing', 'unknown', 'pending', 'paused', 'ok'];
 
 function State({state, silenced}: {state: string; silenced?: boolean}) {
   return silenced ? <span class="badge">{state}, silenced</span> : <span class={`badge ${tones[state] ?? ''}`}>{state}</span>;
+}
+
+function RuleState({rule, silences}: {rule: RuleStatus; silences: Silence[]}) {
+  const coversAll = rule.alerts.length > 0 && rule.alerts.every((alert) => isSilenced(silences, rule, alert.labels));
+  return <State state={rule.state} silenced={isSilenced(silences, rule) || (coversAll && rule.state === 'firing')} />;
 }
 
 export function Alerts({link}: {link: Link}) {
@@ -53,7 +58,7 @@ function RuleList() {
                   .map((rule) => (
                     <tr key={rule.name}>
                       <td>
-                        <State state={rule.state} />
+                        <RuleState rule={rule} silences={silences.value ?? []} />
                       </td>
                       <td>
                         <a href={href({view: 'alerts', rule: rule.name})}>{rule.name}</a>{' '}
@@ -98,6 +103,7 @@ function OneRule({name, link}: {name: string; link: Link}) {
           <RuleDetail
             rule={saved.content}
             changes={changes}
+            silences={silences}
             link={link}
             onEdit={() => setEditing(saved)}
             onSilence={setSilencing}
@@ -121,6 +127,7 @@ async function loadOrigin(rule: Rule, signal: AbortSignal) {
 interface DetailProps {
   rule: RuleStatus;
   changes: RuleChange[];
+  silences: Silence[];
   link: Link;
   onEdit(): void;
   onSilence(labels: Labels): void;
@@ -128,7 +135,7 @@ interface DetailProps {
   children: ComponentChildren;
 }
 
-function RuleDetail({rule, changes, link, onEdit, onSilence, onPause, children}: DetailProps) {
+function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, children}: DetailProps) {
   const source = useLoad(
     [rule.sql, rule.annotations, rule.unknown_fields],
     (signal) => loadOrigin(rule, signal),
@@ -147,8 +154,14 @@ function RuleDetail({rule, changes, link, onEdit, onSilence, onPause, children}:
         Investigate
       </a>
     );
-  const silence = (labels: Labels) => (
-    <button class="silence" onClick={() => onSilence(labels)}>
+  // An alert lacks the label of a key that is NULL. A silence must say so, or it would match the other alerts too.
+  const keys = [...(origin?.labels ?? [])].flatMap(([label, {isKey}]) => (isKey ? [label] : []));
+  const seen = rule.alerts.flatMap((alert) => Object.keys(alert.labels));
+  const lacking = Object.fromEntries(
+    [...keys, ...seen].filter((label) => !Object.hasOwn(rule.labels, label)).map((label) => [label, '']),
+  );
+  const silence = (labels?: Labels) => (
+    <button class="silence" onClick={() => onSilence(labels ? {...lacking, ...labels} : {})}>
       Silence
     </button>
   );
@@ -160,12 +173,12 @@ function RuleDetail({rule, changes, link, onEdit, onSilence, onPause, children}:
     <div class="stack">
       <div class="row" id="rule">
         <h1>{rule.name}</h1>
-        <State state={rule.state} />
+        <RuleState {...{rule, silences}} />
         <span class="muted grow">
           every {rule.every}, for {rule.for}
           {rule.evaluated_at && ` · last whole answer at ${formatStamp(rule.evaluated_at)} UTC`}
         </span>
-        {silence({})}
+        {silence()}
         <button onClick={() => run(() => onPause(!rule.paused))}>{rule.paused ? 'Resume' : 'Pause'}</button>
         <button onClick={onEdit}>Edit</button>
         <button class="danger" onClick={() => run(remove)}>
@@ -204,7 +217,7 @@ function RuleDetail({rule, changes, link, onEdit, onSilence, onPause, children}:
             {rule.alerts.slice(0, maxListed).map((alert) => (
               <tr>
                 <td>
-                  <State state={alert.state} silenced={alert.silenced} />
+                  <State state={alert.state} silenced={alert.silenced || isSilenced(silences, rule, alert.labels)} />
                 </td>
                 <td>
                   <Pairs pairs={alert.labels} />
@@ -223,7 +236,7 @@ function RuleDetail({rule, changes, link, onEdit, onSilence, onPause, children}:
         </section>
       )}
       {children}
-      {origin?.leftOut.length === 0 && <RecentChart search={origin.search} isAnnotated={!!explore} at={at} />}
+      {origin?.leftOut.length === 0 && <RecentChart search={origin.ratio ?? origin.search} isAnnotated={!!explore} at={at} />}
       <section class="card stack">
         <pre>{rule.sql}</pre>
         <p>

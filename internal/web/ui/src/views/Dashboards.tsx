@@ -7,7 +7,7 @@ import {documentOf, listDashboards, loadDashboard, readDashboard, saveDashboard,
 import {checkNames} from '../fields';
 import {useAction, useAnswers, useClock, useLoad, type Clock} from '../hooks';
 import {change, go, href, rangeOf, type Link} from '../link';
-import {noRevision, type Revised} from '../saved';
+import {loadRevised, noRevision, type Revised} from '../saved';
 import {readSearch} from '../search';
 import {topSQL} from '../sql';
 import {formatStamp} from '../time';
@@ -97,7 +97,7 @@ function download(name: string, dashboard: Dashboard) {
 }
 
 function OneDashboard({name, link}: {name: string; link: Link}) {
-  const clock = useClock(rangeOf(link), isLive(link));
+  const clock = useClock(rangeOf(link), isLive(link), String(link));
   // In an outage the panels may still have answers, so they stay if only their layout can't be read again.
   const lastRead = useRef<Revised<Dashboard>>(undefined);
   const load = async (signal: AbortSignal): Promise<Revised<Dashboard> & {problem?: string}> => {
@@ -122,6 +122,8 @@ function OneDashboard({name, link}: {name: string; link: Link}) {
   };
   const remove = async () => {
     if (!confirm(`Delete the dashboard “${name}”?`)) return;
+    const isChanged = draft && (await loadRevised('dashboard', name)).revision !== draft.revision;
+    if (isChanged && !confirm('Someone has changed this dashboard since you opened it. Delete their version too?')) return;
     await call(pathOf('dashboards', name), {method: 'DELETE'});
     setDraft(undefined);
     go({view: 'dashboards'});

@@ -61,7 +61,7 @@ function selectionSQL(box: Box, search: Search): string {
 }
 
 function Dataset({link}: {link: Link}) {
-  const clock = useClock(rangeOf(link), isLive(link));
+  const clock = useClock(rangeOf(link), isLive(link), searchOf(link));
   const checked = useChecked(searchOf(link), clock.refreshes);
   const search = checked.search ?? searchOf(link);
   const datasets = useLoad(clock.refreshes, listDatasets).value ?? [];
@@ -177,11 +177,7 @@ function SearchBar({search, checked, fields = [], applyTyped, onUnchanged}: Sear
   );
   const submit = () => {
     if (condition.error) condition.reload();
-    const next = withTyped(
-      {...search, where},
-      typed,
-      fields.map((field) => field.name),
-    );
+    const next = withTyped({...search, where}, typed, fields);
     if (toJSON(next) === toJSON(search)) onUnchanged();
     setTyped(next.words);
     setSearch(next);

@@ -2,7 +2,7 @@
 import {Failure, Unfiltered} from '../components/Answered';
 import {WithChecked} from '../components/Checked';
 import type {OnFilter} from '../components/controls';
-import {titleOf, type Panel, type SearchKind} from '../dashboard';
+import {markOf, titleOf, type Panel, type SearchKind} from '../dashboard';
 import type {Clock} from '../hooks';
 import {go, href, rangeChanges, searchChanges, setRange, type Changes, type Link} from '../link';
 import {Chart} from '../panels/Chart';
@@ -23,7 +23,13 @@ export function PanelView({panel, chosen, link, clock}: {panel: Panel; chosen: F
       </>
     );
   }
-  const origin = {dashboard: link.get('dashboard')!, panel: panel.title, kind: panel.kind, ...rangeChanges(clock.range)};
+  const origin = {
+    dashboard: link.get('dashboard')!,
+    panel: panel.title,
+    mark: markOf(panel),
+    kind: panel.kind,
+    ...rangeChanges(clock.range),
+  };
   const heading = (changes: Changes, hint: string) => (
     <h2 title={hint}>
       <a href={href({...changes, ...origin})}>{panel.title}</a>
@@ -52,7 +58,7 @@ export function PanelView({panel, chosen, link, clock}: {panel: Panel; chosen: F
           {panel.kind === 'number' && search.by && `, not split by ${search.by}`}
         </small>
       )}
-      {heading(searchChanges(search), describeEvents(search))}
+      {heading({...searchChanges(search), made_up: caption === panel.title ? 'title' : ''}, describeEvents(search))}
       <Unfiltered fields={ignoredFields(chosen, applied)} />
       <WithChecked search={search} refreshes={clock.refreshes}>
         {(checked) => <Drawn kind={panel.kind} search={checked} clock={clock} />}

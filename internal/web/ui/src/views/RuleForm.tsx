@@ -13,6 +13,7 @@ import {ruleSQL, saveRule, targetTypes, type Rule} from '../rules';
 import {noRevision, type Revised} from '../saved';
 import {describeEvents, describeMeasure, groupingsOf} from '../search';
 import {floorTo, parseDuration} from '../time';
+import {useUnsaved} from '../unsaved';
 import {toJSON} from '../values';
 
 function RuleSettings({rule, onChange}: {rule: Rule; onChange(rule: Rule): void}) {
@@ -71,6 +72,7 @@ export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSav
   const {explore, ...annotations} = draft.annotations;
   const questionOf = (rule: Rule) => toJSON(originOf({...rule, annotations}, [])?.search);
   const outgrowsLink = !!explore && questionOf(draft) !== questionOf(saved.content);
+  useUnsaved((next) => next.get('rule') !== draft.name && toJSON(draft) !== toJSON(saved.content));
   const save = () => saveRule({...saved, content: outgrowsLink ? {...draft, annotations} : draft}).then(onSaved);
   return (
     <Dialog title={`Edit ${draft.name}`} action="Save" onSubmit={save} onClose={onClose}>

@@ -56,7 +56,7 @@ export function Sql({link}: {link: Link}) {
   const sql = link.get('sql') ?? '';
   const variables = searchOf(link).filters;
   const tab = link.get('tab') ?? 'answer';
-  const clock = useClock(rangeOf(link), false);
+  const clock = useClock(rangeOf(link), false, [sql, variables]);
   const [adding, setAdding] = useState('');
   const [editorError, setEditorError] = useState('');
   const host = useRef<HTMLDivElement>(null);

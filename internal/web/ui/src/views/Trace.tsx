@@ -75,8 +75,21 @@ async function loadTrace(ask: Ask, period: Period, trace: string, dataset: strin
   };
 }
 
+/** findLogs looks for a dataset with the ids of traces, unless there is one named logs. */
+async function findLogs(spans: string, signal: AbortSignal): Promise<string | undefined> {
+  const maxTried = 20;
+  const others = (await listDatasets(signal)).filter((name) => name !== spans);
+  for (const name of others.includes('logs') ? [] : others.slice(0, maxTried)) {
+    if ((await loadFieldNames(name, signal)).includes('trace_id')) return name;
+  }
+}
+
 export function Trace({link}: {link: Link}) {
-  const [dataset, logs, trace] = [link.get('dataset') ?? 'traces', link.get('logs') ?? 'logs', link.get('trace') ?? ''];
+  const [dataset, trace] = [link.get('dataset') ?? 'traces', link.get('trace') ?? ''];
+  const found = useLoad([dataset, link.has('logs')], async (signal) =>
+    link.has('logs') ? undefined : findLogs(dataset, signal),
+  );
+  const logs = link.get('logs') ?? found.value ?? 'logs';
   const around = floorTo(parseTime(link.get('at') ?? ''), minute);
   const clock = useClock(Number.isNaN(around) ? rangeOf(link) : {from: around - hour, to: around + hour}, false);
   const datasets = useLoad([], listDatasets);
