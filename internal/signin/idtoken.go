@@ -65,6 +65,8 @@ func checkKind(raw string, claims map[string]any) error {
 	switch subject, _ := claims["sub"].(string); {
 	case claims["scp"] != nil: // Entra ID's and Okta's
 		return errors.New("it is an access token")
+	case (claims["scope"] != nil || claims["token_type"] != nil) && claims["azp"] == nil && claims["at_hash"] == nil:
+		return errors.New("it looks like an access token, and has no azp to say whose")
 	case claims["events"] != nil:
 		return errors.New("it is a logout token")
 	case subject == "" || len(subject) > maxSubjectBytes:

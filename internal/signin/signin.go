@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"strings"
@@ -149,7 +150,7 @@ func (p *Provider) exchange(ctx context.Context, oauth oauth2.Config, proof Proo
 func personOf(claims map[string]any, subject string) string {
 	email, _ := claims["email"].(string)
 	for _, claim := range []string{"email_verified", "xms_edov"} { // The second is Entra ID's.
-		if verified := claims[claim]; verified == false || verified == "false" || verified == "0" {
+		if verified := fmt.Sprint(claims[claim]); strings.EqualFold(verified, "false") || verified == "0" {
 			return subject
 		}
 	}

@@ -38,18 +38,19 @@ func TestOnlyAnIDTokenOfThisClientSignsIn(t *testing.T) {
 		expect(what, idp.IDToken(c), "")
 	}
 	for what, c := range map[string]claims{
-		"another's ID token":                 {"aud": both, "azp": "wiki"},
-		"another's, for our audience alone":  {"azp": "wiki"},
-		"two audiences and no party":         {"aud": both},
-		"a party that is no string":          {"azp": both},
-		"Keycloak's access token":            {"typ": "Bearer", "azp": standin.ClientID},
-		"Cognito's access token":             {"token_use": "access"},
-		"an access token with scopes":        {"scp": "read"},
-		"another's access token of RFC 9068": {"client_id": "wiki"},
-		"another's access token from Entra":  {"appid": "wiki"},
-		"another's access token from Okta":   {"cid": "wiki"},
-		"a logout token":                     {"events": claims{}},
-		"one without a subject":              {"sub": nil},
+		"another's ID token":                        {"aud": both, "azp": "wiki"},
+		"another's, for our audience alone":         {"azp": "wiki"},
+		"two audiences and no party":                {"aud": both},
+		"a party that is no string":                 {"azp": both},
+		"Keycloak's access token":                   {"typ": "Bearer", "azp": standin.ClientID},
+		"Cognito's access token":                    {"token_use": "access"},
+		"an access token with scopes":               {"scp": "read"},
+		"an access token with a scope and no party": {"scope": "read"},
+		"another's access token of RFC 9068":        {"client_id": "wiki"},
+		"another's access token from Entra":         {"appid": "wiki"},
+		"another's access token from Okta":          {"cid": "wiki"},
+		"a logout token":                            {"events": claims{}},
+		"one without a subject":                     {"sub": nil},
 	} {
 		expect(what, idp.IDToken(c), apierr.Unauthorized)
 	}

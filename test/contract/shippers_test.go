@@ -114,7 +114,7 @@ func testLokiPush(t *testing.T, c *harness.Cluster, me caller) {
 	}
 	packed, _ := base64.StdEncoding.DecodeString(fromWinston)
 	push(204, "application/x-protobuf", string(packed), basic(me.token)...)
-	push(204, "application/x-protobuf", string(packed), "Content-Encoding", "snappy")
+	push(400, "application/x-protobuf", string(packed), "Content-Encoding", "snappy") // Its time is a whole millisecond.
 	me.wantRows("SELECT count(*), min(job), min(level), min(substr(body, 1, 13)), min(time) FROM logs",
 		`[[1,"api","info","hello \"world\"","2027-01-04T19:20:34.978Z"]]`)
 
@@ -158,7 +158,7 @@ func testLokiPush(t *testing.T, c *harness.Cluster, me caller) {
 		wide = append(wide, `["1", "wide", {`+strings.Join(names, ",")+`}]`)
 	}
 	push(204, client.JSON, `{"streams": [{"stream": {"job": "j"}, "values": [`+strings.Join(wide, ",")+`, ["1", "plain"]]}]}`, "Shardlog-Dataset", "wide")
-	me.wantRows(`SELECT count(*), count(job), count(shardlog.error), count(shardlog.rest) FROM wide`, `[[10,9,1,1]]`)
+	me.wantRows(`SELECT count(*), count(job), count(shardlog.error), count(shardlog.rest) FROM wide`, `[[10,10,1,1]]`)
 
 	// Each entry repeats its stream's labels, so a small request can stand for any amount.
 	bomb := `{"streams": [{"stream": {"a": "` + strings.Repeat("x", 1<<20) + `"}, "values": [` + strings.Repeat(`["1",""],`, 1000) + `["1",""]]}]}`

@@ -21,7 +21,8 @@ func (b *Batch) eachLine(emit func(line []byte) error) (event.Notes, error) {
 		return event.Notes{}, nil
 	}
 	body, reserved := ingest.BodyOf(b.Whole.Format, b.Whole.Text), 0
-	body.MaxTextBytes = int(b.Limits.Get(quota.ValueBytes))
+	// A lowered limit cuts nothing more, since an earlier try may be known by the hash of its lines.
+	body.MaxTextBytes = int(max(b.Limits.Get(quota.ValueBytes), quota.Limits{}.Get(quota.ValueBytes)))
 	body.Reserve = func(bytes int) error {
 		err := b.Memory.Grow(bytes)
 		if err == nil {

@@ -33,20 +33,16 @@ type member struct {
 // The others go into restField as JSON text. Strings are cut to the limit.
 func salvage(refused intake.Refused, limits quota.Limits) []byte {
 	members := membersOf(refused, limits)
-	taken := map[shard.FieldHash]bool{shard.Field{Name: errorField}.Hash(): true, shard.Field{Name: restField}.Hash(): true}
+	room := event.MaxEventFields - intake.SpareNames
 	kept, rest := []string{stringMember(errorField, refused.Fault.Message, limits)}, []string(nil)
 	for _, isNew := range []bool{false, true} {
 		for _, m := range members {
 			switch {
 			case m.isNew != isNew:
-			case !m.fits || isNew && refused.Fault == intake.ErrTooManyNames || len(kept) >= event.MaxEventFields-1 ||
-				len(taken)+len(m.fields) >= event.MaxEventFields || slices.ContainsFunc(m.fields, func(f shard.FieldHash) bool { return taken[f] }):
+			case !m.fits || isNew && refused.Fault == intake.ErrTooManyNames || max(1, len(m.fields)) > room:
 				rest = append(rest, m.text)
 			default:
-				kept = append(kept, m.text)
-				for _, f := range m.fields {
-					taken[f] = true
-				}
+				kept, room = append(kept, m.text), room-max(1, len(m.fields))
 			}
 		}
 	}
@@ -64,6 +60,7 @@ func membersOf(refused intake.Refused, limits quota.Limits) (members []member) {
 		return []member{{text: stringMember("body", string(refused.Line), limits), fits: true}}
 	}
 	var others []member
+	uses := map[shard.FieldHash]int{shard.Field{Name: errorField}.Hash(): 1, shard.Field{Name: restField}.Hash(): 1}
 	in, scratch := json.NewDecoder(bytes.NewReader(refused.Line)), new(block.Builder)
 	for _, _ = in.Token(); in.More(); { // The line is a valid object.
 		key, _ := in.Token()
@@ -81,6 +78,12 @@ func membersOf(refused intake.Refused, limits quota.Limits) (members []member) {
 		}
 		m.isNew = slices.ContainsFunc(m.fields, func(f shard.FieldHash) bool { return !refused.Known[f] })
 		others = append(others, m)
+		for _, f := range m.fields {
+			uses[f]++
+		}
+	}
+	for i, m := range others { // Nothing says which of two values for one field is meant.
+		others[i].fits = m.fits && !slices.ContainsFunc(m.fields, func(f shard.FieldHash) bool { return uses[f] > 1 })
 	}
 	for i := range others {
 		members = append(members, others[[]int{len(others) - 1 - i/2, i / 2}[i%2]])
