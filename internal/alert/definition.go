@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rules"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
 const (
@@ -176,12 +177,16 @@ type schedule struct {
 	unweighted                  bool
 	labels                      map[string]string
 	labelsJSON, annotationsJSON string
+	formerlyRead                []string
 	// within is set while a rule is tried for a token that is limited to datasets.
 	within access.Datasets
 
 	// tableNames is found when it is first needed: see datasets.
 	findDatasets sync.Once
 	tableNames   []string
+	// keys is found at the first answer that has rows.
+	findKeys sync.Once
+	keys     *inspect.GroupingKeys
 }
 
 func parseSchedule(stored string) (*schedule, error) {
@@ -192,6 +197,7 @@ func parseSchedule(stored string) (*schedule, error) {
 	every, everyErr := duration.Parse(d.Every)
 	hold, holdErr := duration.Parse(d.For)
 	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels == nil || *d.EraseLabels, paused: d.Paused}
+	s.formerlyRead = d.FormerlyRead
 	s.unweighted = d.Weighted != nil && !*d.Weighted
 	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)
 	if len(d.Labels) > 0 {

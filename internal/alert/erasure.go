@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rules"
@@ -22,6 +24,7 @@ import (
 // events made a label is not recorded, and a delete's condition may be on another field. So the
 // question is turned round. Halfway through the dataset's erase_within, each label that was
 // observed before the delete is looked for in the events that remain, and erased if none has it.
+// A computed label is in no field, so the rule's query is also run again as of the time when it gave the label.
 
 // erasedLabel stands for a label's value that was erased.
 const erasedLabel = "[erased]"
@@ -46,6 +49,8 @@ var (
 type erasure struct {
 	// deletes is the time of the latest delete that is being dealt with, or has been.
 	deletes logtypes.Time
+	// ownDeletes is the same for the datasets that the rule reads now. The others' deletes reach only what predates its definition.
+	ownDeletes logtypes.Time
 	// within is the shortest erase_within among those deletes' datasets, and giveUp the time
 	// from which labels are erased even if they cannot be looked for.
 	within time.Duration
@@ -53,6 +58,8 @@ type erasure struct {
 	// checked is the last change that has been examined since then.
 	checked    uint64
 	unfinished bool
+	// alertsChecked says that a paused rule's alerts have been.
+	alertsChecked bool
 	// onlyEnds says that all that is unfinished is a rewrite of the log's files, for ends that were still owed at the last.
 	onlyEnds bool
 }
@@ -203,14 +210,15 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 	if s == nil {
 		return false, nil
 	}
-	// The rule's own datasets matter, and also any other that an earlier definition may have read.
-	redefined := rule.Seq > rule.HistoryAfter && r.predatesDefinition(ctx, rule)
-	relevant := slices.DeleteFunc(slices.Clone(deletes), func(d shard.AskDeleteTimes) bool {
-		return !redefined && !slices.Contains(s.datasets(), d.Dataset.Name)
-	})
-	next, due := r.erasure.next(relevant, e.clock.now(), e.erasureTiming)
-	if due {
-		r.erasure = next
+	in := func(datasets []string) []shard.AskDeleteTimes {
+		return slices.DeleteFunc(slices.Clone(deletes), func(d shard.AskDeleteTimes) bool {
+			return !slices.Contains(datasets, d.Dataset.Name) && !slices.Contains(datasets, unknownTables)
+		})
+	}
+	now := e.clock.now()
+	if next, due := r.erasure.next(in(s.everRead()), now, e.erasureTiming); due {
+		own, _ := erasure{}.next(in(s.datasets()), now, e.erasureTiming)
+		r.erasure, r.erasure.ownDeletes = next, own.deletes
 	}
 	if len(r.endsGoAt) > 0 && e.clock.now() > r.endsGoAt[0] {
 		r.endsGoAt, r.erasure.unfinished, r.erasure.onlyEnds = r.endsGoAt[1:], true, !r.erasure.unfinished
@@ -223,15 +231,23 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 	if answered <= observedBy && rule.Error == "" {
 		r.evaluateNow() // its alerts may rest on deleted events, and its period may be long
 	}
+	var failure error
+	if s.paused && answered <= observedBy && !r.erasure.alertsChecked && (rule.Error == "" || len(rule.Alerts) == 0) {
+		failure = r.endErasedAlerts(ctx, rule, s, search)
+		rule, r.erasure.alertsChecked = r.recorded(), failure == nil
+		if apierr.Is(failure, apierr.NotFound) {
+			failure = nil // Its dataset was dropped, so it keeps its alerts as an unknown rule does.
+		}
+	}
 	taken := rule.TakenByAll()
 	if r.erasure.checked < taken {
-		err := r.eraseChanges(ctx, s, observedBy, taken, search)
+		err := r.eraseChanges(ctx, rule, s, taken, search)
 		if err != nil {
 			return false, err
 		}
 		r.erasure.checked = taken
 	}
-	finished = (answered > observedBy || s.paused) && taken == rule.Seq
+	finished = (answered > observedBy || r.erasure.alertsChecked) && taken == rule.Seq
 	var owedUntil logtypes.Time
 	for _, target := range rule.Targets {
 		owedUntil = max(owedUntil, target.RepeatUntil)
@@ -239,7 +255,7 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 	if finished && owedUntil != 0 {
 		r.endsGoAt = slices.Compact(append(r.endsGoAt, owedUntil.Add(time.Minute)))
 	}
-	return finished, nil
+	return finished, failure
 }
 
 func (r *runner) evaluateNow() {
@@ -250,22 +266,58 @@ func (r *runner) evaluateNow() {
 	}
 }
 
-// predatesDefinition reports whether a rule's history may have changes from an earlier definition.
-func (r *runner) predatesDefinition(ctx context.Context, rule *rules.Rule) bool {
-	if r.historySince == rule.Defined {
-		return false
+// mayHaveDeleted reports whether the deletes may have taken the events behind one of a rule's answers.
+func (r *runner) mayHaveDeleted(rule *rules.Rule, answered logtypes.Time) bool {
+	latest := r.erasure.ownDeletes
+	spread := r.directory.evaluator.erasureTiming.spread
+	if answered <= rule.DefinedAt.Add(spread) { // that stamp may trail
+		latest = r.erasure.deletes
 	}
-	q := rules.AskRule{ID: r.id, After: rule.HistoryAfter, Limit: 1}
-	err := r.read(ctx, &q)
-	if err != nil || len(q.Changes) > 0 && q.Changes[0].Recorded < rule.DefinedAt {
-		return true
-	}
-	r.historySince = rule.Defined
-	return false
+	return answered <= latest.Add(spread)
 }
 
-// eraseChanges examines the changes up to a number, for labels that were observed by some time.
-func (r *runner) eraseChanges(ctx context.Context, s *schedule, observedBy logtypes.Time, through uint64, search *labelSearch) error {
+// endErasedAlerts ends those alerts of a paused rule that have a label which no event has. No evaluation
+// would, and their targets must have the end before the label can go.
+func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *schedule, search *labelSearch) error {
+	suspects := map[uint64]sighting{}
+	for i, a := range rule.Alerts {
+		suspects[uint64(i)] = sighting{decodeLabels(a.Labels), a.Since}
+	}
+	erased, err := r.withoutDeletedValues(ctx, s, suspects, search)
+	if err != nil || len(erased) == 0 {
+		return err
+	}
+	e := r.directory.evaluator
+	now, err := e.clock.Now(ctx)
+	if err != nil {
+		return err
+	}
+	result, err := e.query(ctx, search.tenant, s, round{now: now}, maxQueryTime)
+	if err != nil {
+		return err
+	}
+	defer result.Release()
+	present, err := s.observe(result, rule.Alerts, len(result.Rows))
+	if err != nil {
+		return err
+	}
+	record := r.newRecord(rule, s, now, maxQueryTime)
+	record.Positions = sortedPositions(result.Positions)
+	for _, change := range erased {
+		labels := rule.Alerts[change.Seq].Labels
+		if _, stays := rules.FindAlert(present, labels); !stays {
+			record.Gone = append(record.Gone, labels)
+		}
+	}
+	outcome, err := r.record(record)
+	if err == nil && outcome != shard.Applied {
+		return errSuperseded
+	}
+	return err
+}
+
+// eraseChanges examines the changes up to a number, for labels that were observed before the deletes.
+func (r *runner) eraseChanges(ctx context.Context, rule *rules.Rule, s *schedule, through uint64, search *labelSearch) error {
 	e := r.directory.evaluator
 	// firedLater has the alerts whose labels an answer has shown since the deletes.
 	firedLater := map[string]bool{}
@@ -275,16 +327,16 @@ func (r *runner) eraseChanges(ctx context.Context, s *schedule, observedBy logty
 		if err != nil || len(q.Changes) == 0 {
 			return err
 		}
-		suspects := map[uint64]map[string]string{}
+		suspects := map[uint64]sighting{}
 		for _, set := range q.Changes {
 			for i, change := range set.Changes {
 				after = set.First + uint64(i)
-				if change.State == rules.Firing && set.Now > observedBy {
+				if change.State == rules.Firing && !r.mayHaveDeleted(rule, set.Now) {
 					firedLater[notify.PlainLabels(change.Labels)] = true
 				}
 				ofAnAlert := change.State == rules.Firing || change.State == rules.Resolved
 				if ofAnAlert && !firedLater[notify.PlainLabels(change.Labels)] && after > r.erasure.checked && after <= through {
-					suspects[after] = decodeLabels(change.Labels)
+					suspects[after] = sighting{decodeLabels(change.Labels), cmp.Or(change.Start, set.Now)}
 				}
 			}
 		}
@@ -305,10 +357,10 @@ func decodeLabels(text string) (labels map[string]string) {
 }
 
 // withoutDeletedValues returns those of the changes, given by number, that have a label which no event has.
-func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes map[uint64]map[string]string, search *labelSearch) ([]rules.ErasedChange, error) {
+func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes map[uint64]sighting, search *labelSearch) ([]rules.ErasedChange, error) {
 	missing, names := map[string]bool{}, map[string]bool{}
-	for _, labels := range changes {
-		for name, text := range labels {
+	for _, seen := range changes {
+		for name, text := range seen.labels {
 			fromTheRule := s.labels[name] == text || strings.Contains(s.sql, "'"+text+"'")
 			if !fromTheRule && text != erasedLabel && text != "true" && text != "false" {
 				missing[text], names[name] = true, true
@@ -316,12 +368,15 @@ func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes 
 		}
 	}
 	err := search.removeFound(ctx, s, names, missing)
+	if err == nil {
+		err = search.removeComputed(ctx, s, changes, missing)
+	}
 	if err != nil && (ctx.Err() != nil || r.directory.evaluator.clock.now() < r.erasure.giveUp) {
 		return nil, err
 	}
 	var erased []rules.ErasedChange
 	for _, seq := range slices.Sorted(maps.Keys(changes)) {
-		labels, changed := changes[seq], false
+		labels, changed := changes[seq].labels, false
 		for name, text := range labels {
 			if missing[text] {
 				labels[name], changed = erasedLabel, true
@@ -344,6 +399,9 @@ func (s *schedule) datasets() []string {
 	})
 	return s.tableNames
 }
+
+// everRead adds those that only its earlier definitions read.
+func (s *schedule) everRead() []string { return slices.Concat(s.datasets(), s.formerlyRead) }
 
 // mentions reports whether a field's name stands in the rule's query as a word.
 func (s *schedule) mentions(field string) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/place"
+	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
 func TestANoticeIsSentWhileTheLogIsDownAndRecordedAfterwards(t *testing.T) {
@@ -100,4 +101,26 @@ func TestWhoSeemsCutOff(t *testing.T) {
 			t.Errorf("with the capitals of %s silent: %v", zones, !want)
 		}
 	}
+}
+
+// TEA5.
+func TestANewEvaluatorSendsASilencedUnknownWhenItsSilenceEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newSendingRule(t, true)
+		r.put(`{"sql": "SELECT 1", "every": "10m", "for": "0s"}`, manager)
+		now := r.directory.evaluator.clock.now()
+		r.add(&rules.PutSilence{Tenant: 1, Seen: 1 << 40, Silence: rules.Silence{Name: "s", Until: now.Add(time.Second)}})
+		rule := r.add(&rules.Evaluation{Rule: r.id, Version: r.recorded().Version, Now: now, Deadline: now.Add(time.Second), Error: "broken"})
+		time.Sleep(2 * time.Second)
+
+		r.directory.decided = time.Now()
+		next := newRunner(t.Context(), r.directory, r.id)
+		next.busy = true // so that it evaluates nothing
+		next.start(rule, peerStatus{}, time.Hour)
+		defer next.stop()
+		time.Sleep(2 * time.Second)
+		if !rule.UnknownSilenced || next.recorded().UnknownSilenced {
+			t.Errorf("it was %+v, and is %+v", rule, next.recorded())
+		}
+	})
 }

@@ -230,9 +230,13 @@ func (r *runner) report() (report Report, exists bool) {
 
 // newReport takes the last whole answer if one is known, and why the rule is unknown if it is.
 func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
-	report := Report{Definition: definitionOf(rule), State: stateOK, Error: unknown, Alerts: []AlertReport{}}
+	report := Report{Definition: definitionOf(rule), State: stateOK, Alerts: []AlertReport{}}
 	report.Name = rule.ID.Name
 	for _, a := range withLatestValues(rule.Alerts, latest) {
+		if latest == nil && a.Since != rule.Now && a.Values != "{}" {
+			// The log has the values of the alert's own last change, which are not those at the rule's positions.
+			a.Values, unknown = "{}", cmp.Or(unknown, "the rule's evaluator has yet to have an answer")
+		}
 		state := statePending
 		if a.Firing {
 			state = stateFiring
@@ -243,7 +247,7 @@ func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
 		report.Alerts = append(report.Alerts, AlertReport{json.RawMessage(notify.PlainLabels(a.Labels)), json.RawMessage(a.Values), state, a.Since.Std(), a.Silenced})
 	}
 	if unknown != "" {
-		report.State = stateUnknown
+		report.State, report.Error = stateUnknown, unknown
 	}
 	if report.Paused {
 		report.State, report.Error = statePaused, ""

@@ -16,3 +16,17 @@ func TestAListOfRulesSaysWhichAlertsItHadNoRoomFor(t *testing.T) {
 		}
 	}
 }
+
+// REC4. The second alert began later, and the log has the first one's values from before that.
+func TestAReportHasNoValuesFromBeforeItsPositions(t *testing.T) {
+	rule := &rules.Rule{Definition: plainRule, Now: 2, Alerts: []rules.Alert{
+		{Labels: labelsOf("a"), Values: `{"n":1}`, Since: 1, Firing: true}, {Labels: labelsOf("b"), Values: `{"n":2}`, Since: 2, Firing: true},
+	}}
+	if report := newReport(rule, nil, ""); report.State != stateUnknown || string(report.Alerts[0].Values) != "{}" || string(report.Alerts[1].Values) != `{"n":2}` {
+		t.Errorf("without an answer: %s", encode(report))
+	}
+	latest := &wholeAnswer{now: 3, alerts: []rules.Alert{{Labels: labelsOf("a"), Values: `{"n":9}`}, rule.Alerts[1]}}
+	if report := newReport(rule, latest, ""); report.State != stateFiring || string(report.Alerts[0].Values) != `{"n":9}` {
+		t.Errorf("with one: %s", encode(report))
+	}
+}

@@ -14,12 +14,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
-	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
 const (
@@ -52,7 +49,6 @@ type runner struct {
 	rule *rules.Rule
 	// schedule is nil if the rule is deleted, or this build cannot read its definition.
 	schedule *schedule
-	keys     *inspect.GroupingKeys // found at the first answer that has rows
 	// due starts the next evaluation, and overdue records that the rule is unknown.
 	due, overdue *time.Timer
 	// busy is set while an evaluation is queued or running.
@@ -77,9 +73,8 @@ type runner struct {
 	// silences are the tenant's, as the directory last read them.
 	silences rules.Silences
 
-	// These belong to eraseHistory, and not to mu. historySince is a definition that no change in the history predates.
-	erasure      erasure
-	historySince logtypes.Position
+	// These belong to eraseHistory, and not to mu.
+	erasure erasure
 	// endsGoAt has, for each finished erasure, when the log will have forgotten the ends that it then owed.
 	endsGoAt []logtypes.Time
 }
@@ -117,7 +112,9 @@ func (r *runner) start(rule *rules.Rule, peers peerStatus, delay time.Duration) 
 		r.answered, r.unwatched = time.Now(), time.Since(recorded) > r.schedule.unknownAfter()
 	}
 	r.due.Reset(min(delay, r.schedule.every))
-	r.overdue.Reset(time.Until(r.answered.Add(r.schedule.unknownAfter())))
+	if !rule.UnknownSilenced { // or else it is due as soon as its silence ends
+		r.overdue.Reset(time.Until(r.answered.Add(r.schedule.unknownAfter())))
+	}
 }
 
 func (r *runner) stop() {
@@ -171,7 +168,7 @@ func (r *runner) redefine() {
 	if !r.schedule.runs() || time.Since(r.answered) <= r.schedule.unknownAfter() {
 		r.answered = time.Now()
 	}
-	r.schedule, r.keys, r.latest, r.failures, r.problem, r.slow = nil, nil, nil, 0, "", false
+	r.schedule, r.latest, r.failures, r.problem, r.slow = nil, nil, 0, "", false
 	if r.rule.Deleted() {
 		return
 	}
@@ -337,16 +334,11 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 		return nil, err
 	}
 	answer := &wholeAnswer{now: now, positions: sortedPositions(result.Positions), warnings: result.Warnings}
-	columns, err := r.columns(s, result)
-	err = cmp.Or(err, sql.RuleRefusal(result.Warnings))
-	if err == nil {
-		answer.alerts, err = Observe(columns, result.Rows, s.labels, int(tenant.Limits.Get(quota.AlertsPerRule)))
-	}
+	answer.alerts, err = s.observe(result, rule.Alerts, int(tenant.Limits.Get(quota.AlertsPerRule)))
 	result.Release()
 	if err != nil {
 		return nil, r.becomeUnknown(rule, s, err)
 	}
-	markAmbiguous(answer.alerts, rule.Alerts, columns, s.labels)
 
 	answer.checked = time.Now()
 	peers := r.directory.peerStatus()
@@ -402,30 +394,6 @@ func noCapacity(rule *rules.Rule, limit uint64) error {
 		return fmt.Errorf("a target has yet to take %d changes, and the tenant's limit %s of %d has no room for more", undelivered, quota.AlertStateBytes, limit)
 	}
 	return fmt.Errorf("the tenant's rules and their changes are at its limit %s of %d", quota.AlertStateBytes, limit)
-}
-
-// columns fails for a rule whose keys are in doubt, which only an earlier build can have taken.
-func (r *runner) columns(s *schedule, result *query.Answer) ([]Column, error) {
-	if len(result.Rows) == 0 {
-		return nil, nil
-	}
-	r.mu.Lock()
-	keys := r.keys
-	current := r.schedule == s
-	r.mu.Unlock()
-	if keys == nil || !current {
-		keys = inspect.FindGroupingKeys(s.sql)
-		r.mu.Lock()
-		if r.schedule == s {
-			r.keys = keys
-		}
-		r.mu.Unlock()
-	}
-	columns := make([]Column, len(result.Columns))
-	for i, c := range result.Columns {
-		columns[i] = Column{c.Name, keys.Has(i, len(columns), c.Name)}
-	}
-	return columns, keys.Err()
 }
 
 func (r *runner) newRecord(rule *rules.Rule, s *schedule, now logtypes.Time, queryTime time.Duration) *rules.Evaluation {

@@ -8,10 +8,12 @@ import (
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
 // maxSoughtBytes is the longest label that is looked for. A longer one counts as not found.
@@ -22,9 +24,14 @@ const maxSoughtBytes = 4 << 10
 type labelSearch struct {
 	evaluator *Evaluator
 	tenant    control.Tenant
-	// found has the values that some event has, and absent those that a field has not.
-	found  map[string]bool
-	absent map[soughtValue]bool
+	// has says whether a field has a value, if that is known.
+	has map[soughtValue]bool
+}
+
+// sighting is an alert's labels, and the now() of an answer that had them.
+type sighting struct {
+	labels map[string]string
+	at     logtypes.Time
 }
 
 // column is a field of a dataset.
@@ -38,10 +45,9 @@ type soughtValue struct {
 // removeFound takes out of missing the values that some event still has, in a field that a
 // rule's query mentions or that has the name of one of its labels.
 func (l *labelSearch) removeFound(ctx context.Context, s *schedule, labelNames, missing map[string]bool) error {
-	if l.found == nil {
-		l.found, l.absent = map[string]bool{}, map[soughtValue]bool{}
+	if l.has == nil {
+		l.has = map[soughtValue]bool{}
 	}
-	maps.DeleteFunc(missing, func(text string, _ bool) bool { return l.found[text] })
 	if len(missing) == 0 {
 		return nil
 	}
@@ -61,10 +67,46 @@ func (l *labelSearch) removeFound(ctx context.Context, s *schedule, labelNames, 
 	return nil
 }
 
+// removeComputed takes out of missing the values that the rule's query still gives, as of the times when they were seen.
+func (l *labelSearch) removeComputed(ctx context.Context, s *schedule, sightings map[uint64]sighting, missing map[string]bool) error {
+	if len(missing) == 0 {
+		return nil
+	}
+	past := &schedule{sql: s.sql, unknownFields: s.unknownFields, unweighted: s.unweighted}
+	if text, err := inspect.UntilNow(s.sql); err == nil {
+		past.sql = text
+	}
+	asked := map[logtypes.Time]bool{}
+	for _, seen := range sightings {
+		if asked[seen.at] || !slices.ContainsFunc(slices.Collect(maps.Values(seen.labels)), func(text string) bool { return missing[text] }) {
+			continue
+		}
+		asked[seen.at] = true
+		answer, err := l.evaluator.query(ctx, l.tenant, past, round{now: seen.at}, maxQueryTime)
+		if apierr.Is(err, apierr.NotFound) || apierr.Is(err, apierr.BadQuery) {
+			return nil // its dataset or its fields have gone
+		}
+		if err != nil {
+			return err
+		}
+		alerts, _ := s.observe(answer, nil, len(answer.Rows)) // an answer that a rule can't use shows no label
+		for _, a := range alerts {
+			for _, text := range decodeLabels(a.Labels) {
+				delete(missing, text)
+			}
+		}
+		answer.Release()
+	}
+	return nil
+}
+
 // columns lists the fields that a rule's labels may have come from, those named like a label first.
 func (l *labelSearch) columns(ctx context.Context, s *schedule, labelNames map[string]bool) ([]column, error) {
 	var named, mentioned []column
-	for _, dataset := range s.datasets() {
+	for _, dataset := range s.everRead() {
+		if dataset == unknownTables {
+			continue
+		}
 		description, err := l.evaluator.cfg.Queries.Describe(ctx, queryTenant(l.tenant), dataset)
 		if apierr.Is(err, apierr.NotFound) {
 			continue // it was dropped, or the name is that of a WITH query
@@ -86,11 +128,12 @@ func (l *labelSearch) columns(ctx context.Context, s *schedule, labelNames map[s
 }
 
 func (l *labelSearch) search(ctx context.Context, c column, recent bool, missing map[string]bool) error {
+	maps.DeleteFunc(missing, func(text string, _ bool) bool { return l.has[soughtValue{c, text}] })
 	// The values are parameters, so that the list of slow queries does not show them.
 	var params []value.Value
 	var placeholders []string
 	for _, text := range slices.Sorted(maps.Keys(missing)) {
-		if len(text) <= maxSoughtBytes && !l.absent[soughtValue{c, text}] {
+		if _, known := l.has[soughtValue{c, text}]; !known && len(text) <= maxSoughtBytes {
 			params = append(params, value.String(text))
 			placeholders = append(placeholders, fmt.Sprint("$", len(params)))
 		}
@@ -110,12 +153,12 @@ func (l *labelSearch) search(ctx context.Context, c column, recent bool, missing
 	}
 	defer answer.Release()
 	for _, row := range answer.Rows {
-		l.found[row[0].String()] = true
+		l.has[soughtValue{c, strings.Clone(row[0].String())}] = true
 		delete(missing, row[0].String())
 	}
 	if !recent {
 		for text := range missing {
-			l.absent[soughtValue{c, text}] = true
+			l.has[soughtValue{c, text}] = false
 		}
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -207,15 +208,13 @@ func (s *Store) checked(ctx context.Context, id rules.ID, d Definition) (Definit
 	return d, err
 }
 
-// try runs a definition's query, unless it only pauses that: a rule that fails must be one that can be paused.
-func (s *Store) try(ctx context.Context, by control.Grant, id rules.ID, d Definition) error {
-	if d.Paused {
-		q := rules.AskRule{ID: id}
-		if _, err := s.ask(ctx, id.Tenant, &q); err != nil || existsFor(q.Rule, by.Datasets) && definitionOf(q.Rule).SQL == d.SQL {
-			return err
-		}
+// try runs a definition's query. That of a paused one is only read.
+func (s *Store) try(ctx context.Context, by control.Grant, id rules.ID, d Definition) (err error) {
+	if !d.Paused {
+		err = s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, by.Datasets, string(encode(d))})
+	} else if _, unreadable := parse.Query(d.SQL); unreadable != nil {
+		err = apierr.New(apierr.BadQuery, "%v", unreadable)
 	}
-	err := s.Peers.try(ctx, s.Layout.Directory(id.Tenant), tryRequest{by.Tenant, by.Datasets, string(encode(d))})
 	if err == nil && !d.existsFor(by.Datasets) { // a run need not reach all of them
 		return apierr.New(apierr.Forbidden, "the rule reads %q, and the token is limited to %q", tablesRead(d.SQL), by.Datasets)
 	}

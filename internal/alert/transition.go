@@ -12,7 +12,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rules"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
 // maxAnswerBytes bounds the labels and values of one answer. An evaluation's record
@@ -24,6 +27,24 @@ type Column struct {
 	Name string
 	// Key is set for a grouping key, which is a label whatever its type.
 	Key bool
+}
+
+// observe returns the alerts in a rule's answer, given those before it. An error means that the answer makes the rule unknown.
+func (s *schedule) observe(answer *query.Answer, before []rules.Alert, maxAlerts int) ([]rules.Alert, error) {
+	if err := sql.RuleRefusal(answer.Warnings); err != nil || len(answer.Rows) == 0 {
+		return nil, err
+	}
+	s.findKeys.Do(func() { s.keys = inspect.FindGroupingKeys(s.sql) })
+	if err := s.keys.Err(); err != nil {
+		return nil, err // only an earlier build can have taken such a rule
+	}
+	columns := make([]Column, len(answer.Columns))
+	for i, c := range answer.Columns {
+		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name)}
+	}
+	alerts, err := Observe(columns, answer.Rows, s.labels, maxAlerts)
+	markAmbiguous(alerts, before, columns, s.labels)
+	return alerts, err
 }
 
 // Observe turns the rows of an answer into alerts, ordered by their labels. Only their

@@ -173,3 +173,79 @@ func TestADeletedRuleLeavesTheDisks(t *testing.T) {
 	me.must(me.DeleteRule(t.Context(), "r"))
 	awaitErased(t, c, secret)
 }
+
+func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "2", "--hurry", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1")
+	for name, test := range map[string]func(*testing.T, tenant){"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, newTenant(t, c, name))
+		})
+	}
+}
+
+// addUsers gives a dataset the users ada and bob, and waits for some rules on it to fire for them.
+func (me tenant) addUsers(dataset string, rules ...string) {
+	_, err := me.Send(me.t.Context(), dataset, client.Batch{Body: []byte(`{"who": "ada"}` + "\n" + `{"who": "bob"}`)})
+	me.must(err)
+	for _, name := range rules {
+		me.put(client.Rule{Name: name, SQL: "SELECT who FROM " + dataset, Every: "1s"})
+		me.awaitHistory(name, "firing who=ada, firing who=bob")
+	}
+}
+
+func (me tenant) deleteUser(dataset, who string) {
+	_, err := me.Delete(me.t.Context(), dataset, "who = '"+who+"'", "")
+	me.must(err)
+}
+
+const withoutAda = "firing who=[erased], firing who=bob, resolved who=[erased]"
+
+// TEA12. No field has a computed label, and the rule has been edited since it fired.
+func sparedLabels(t *testing.T, me tenant) {
+	me.addUsers("scratch", "witness")
+	me.addUsers("users")
+	me.addUsers("untouched")
+	for _, dataset := range []string{"users", "untouched"} {
+		for _, every := range []string{"1s", "2s"} {
+			me.put(client.Rule{Name: dataset, SQL: "SELECT upper(who) AS name FROM " + dataset, Every: every})
+			me.awaitHistory(dataset, "firing name=ADA, firing name=BOB")
+		}
+	}
+	me.deleteUser("scratch", "ada")
+	me.awaitHistory("witness", withoutAda)
+	me.deleteUser("users", "ada")
+	me.awaitHistory("users", "firing name=[erased], firing name=BOB, resolved name=[erased]")
+	me.awaitHistory("untouched", "firing name=ADA, firing name=BOB")
+}
+
+// TEA4.
+func labelsOfAPausedRule(t *testing.T, me tenant) {
+	me.addUsers("users", "r")
+	rule := me.awaitState("r", "firing").Rule
+	rule.Paused = true
+	me.put(rule)
+	me.awaitState("r", "paused")
+	me.deleteUser("users", "ada")
+	me.awaitHistory("r", withoutAda)
+	if alerts := me.awaitState("r", "paused").Alerts; len(alerts) != 1 || alerts[0].Labels["who"] != "bob" {
+		t.Errorf("its alerts are %+v", alerts)
+	}
+	rule.Paused = false
+	me.put(rule)
+	me.awaitState("r", "firing")
+	me.awaitHistory("r", withoutAda)
+}
+
+// TEA9. Rules are examined in any order, so each dataset has several.
+func labelsThatAnotherDatasetHas(t *testing.T, me tenant) {
+	rules := []string{"a", "b", "c", "d"}
+	me.addUsers("diagnoses", rules...)
+	me.addUsers("logins", "e", "f", "g", "h")
+	me.deleteUser("logins", "bob")
+	me.deleteUser("diagnoses", "ada")
+	for _, name := range rules {
+		me.awaitHistory(name, withoutAda)
+	}
+}

@@ -260,7 +260,9 @@ func testRefusals(t *testing.T, me *onCall) {
 		wantRefusal(t, err, http.StatusBadRequest, "bad_request", mention)
 	}
 	_, err := me.CheckRule(t.Context(), client.Rule{Name: "r", SQL: "SELECT 1 FROM nosuch", Paused: true})
-	wantRefusal(t, err, http.StatusNotFound, "not_found", "nosuch")
+	me.must(err) // TEA16: its query is not run
+	_, err = me.CheckRule(t.Context(), client.Rule{Name: "r", SQL: "SELEC", Paused: true})
+	wantRefusal(t, err, http.StatusBadRequest, "bad_query", "SELEC")
 	checked, err := me.CheckRule(t.Context(), me.rule)
 	if rules, listErr := me.Rules(t.Context()); err != nil || listErr != nil || checked.For != "0s" || len(rules) > 0 {
 		t.Errorf("a dry run gave %+v (%v), and left %v (%v)", checked, err, rules, listErr)

@@ -41,8 +41,8 @@ func (r Redactor) placeholder(scope, secret string) string {
 // IsRedacted reports whether a text has a placeholder.
 func IsRedacted(text string) bool { return placeholderPattern.MatchString(text) }
 
-// replaceSecrets replaces each part of a URL that may grant access: the password, or a user name
-// that has none, the query's values, the fragment, and the tokens in the path.
+// replaceSecrets replaces each part of a URL that may grant access: the user name and the
+// password, the query's values, the fragment, and the tokens in the path.
 func replaceSecrets(rawURL, placeholder string, pathIsSecret bool) string {
 	u, err := url.Parse(rawURL)
 	if err != nil {
@@ -57,13 +57,14 @@ func replaceSecrets(rawURL, placeholder string, pathIsSecret bool) string {
 		return placeholder
 	}
 	if password, _ := u.User.Password(); password != "" {
-		u.User = url.UserPassword(u.User.Username(), replace(password))
+		u.User = url.UserPassword(replace(u.User.Username()), replace(password))
 	} else if u.User != nil {
 		u.User = url.User(replace(u.User.Username()))
 	}
 
-	segments, restIsSecret := strings.Split(u.Path, "/"), pathIsSecret || strings.HasPrefix(strings.ToLower(u.Host), "hooks.slack")
+	segments, restIsSecret := strings.Split(u.EscapedPath(), "/"), pathIsSecret || strings.HasPrefix(strings.ToLower(u.Host), "hooks.slack")
 	for i, segment := range segments {
+		segment, _ = url.PathUnescape(segment) // it has just been escaped
 		switch {
 		case segment == "services": // as in Slack's webhooks, also behind a relay
 			restIsSecret = true
@@ -71,7 +72,8 @@ func replaceSecrets(rawURL, placeholder string, pathIsSecret bool) string {
 			segments[i] = replace(segment)
 		}
 	}
-	u.Path = strings.Join(segments, "/")
+	u.RawPath = strings.Join(segments, "/")
+	u.Path, _ = url.PathUnescape(u.RawPath)
 
 	parameters := strings.Split(u.RawQuery, "&")
 	for i, parameter := range parameters {

@@ -9,7 +9,8 @@ import (
 func TestWhichPartsOfAURLAreSecret(t *testing.T) {
 	for rawURL, want := range map[string]string{
 		"HTTP://h:9093/alert%2Fmanager/":                     "HTTP://h:9093/alert%2Fmanager/",
-		"http://ada:p%40ss@h/hook":                           "http://ada:X@h/hook",
+		"http://ada:p%40ss@h/hook":                           "http://X:X@h/hook",
+		"http://h/a%2Fb/Ab1dEf3hIjKlMn0p%2FQr5tUvWx9zAbCdE":  "http://h/a%2Fb/X",
 		"http://token@h":                                     "http://X@h",
 		"http://token:@h":                                    "http://X@h",
 		"https://hooks.slack.com/services/T0/B0/abc":         "https://hooks.slack.com/services/X/X/X",

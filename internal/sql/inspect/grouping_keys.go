@@ -14,7 +14,7 @@ import (
 )
 
 // GroupingKeys tells which columns of a statement's result are grouping keys: items of
-// GROUP BY or of DISTINCT ON, the plain columns of SELECT DISTINCT, and columns that pass
+// GROUP BY or of DISTINCT ON, those of SELECT DISTINCT that follow from keys alone, and columns that pass
 // such a key on unchanged from a subquery or a WITH.
 //
 // They are found from the text, which does not say what fields a dataset has. Where that
@@ -209,7 +209,8 @@ func (f keyFinder) outputs(tree *pg.SelectStmt) []outputItem {
 	for _, item := range scope.Items() {
 		from = append(from, f.relations(item)...)
 	}
-	if len(tree.GetDistinctClause()) > 0 && tree.DistinctClause[0].GetNode() == nil && tree.GroupClause == nil {
+	distinct := len(tree.GetDistinctClause()) > 0 && tree.DistinctClause[0].GetNode() == nil && tree.GroupClause == nil
+	if distinct {
 		markDistinct(from)
 	}
 	inputs := starOver(from, "")
@@ -235,6 +236,8 @@ func (f keyFinder) outputs(tree *pg.SelectStmt) []outputItem {
 		item := outputItem{name: f.outputName(target)}
 		if target.Val.GetColumnRef() != nil {
 			item.key, item.field = lookUp(columns, name.Column), isField(columns, name.Column)
+		} else if distinct {
+			item.key = f.computedKey(target.Val, inputs)
 		}
 		if own := f.groupOf(target.GetVal(), from); slices.ContainsFunc(groups, func(g keyGroup) bool { return g.target == target || g.sameAs(own) }) {
 			item.key = surelyKey
@@ -270,6 +273,29 @@ func markDistinct(from []relation) {
 			}
 		}
 	}
+}
+
+// computedKey is for an item of SELECT DISTINCT. What is computed from keys alone is one. Constants, aggregates and windows are values.
+func (f keyFinder) computedKey(node *pg.Node, inputs []outputItem) keyness {
+	var keys []keyness
+	parse.Walk(node, func(part any) {
+		switch part := part.(type) {
+		case *pg.FuncCall:
+			if part.Over != nil {
+				keys = append(keys, notKey)
+			}
+		case *pg.ColumnRef:
+			name, columns := f.statement.Name(part), inputs
+			if name.Item != nil {
+				columns = starOver(f.from[name.Item], name.Item.Name)
+			}
+			keys = append(keys, lookUp(columns, name.Column))
+		}
+	})
+	if len(keys) == 0 || callsAggregate(node) {
+		return notKey
+	}
+	return slices.Min(keys)
 }
 
 // markGrouped returns the columns of a *, with those marked that are grouped by name.
