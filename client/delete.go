@@ -40,6 +40,8 @@ func (c *Client) DeleteEvents(ctx context.Context, dataset string, d Deletion) (
 type Matches struct {
 	Matched   int64          `json:"matched"`
 	Positions map[int]uint64 `json:"positions"`
+	// Warnings are those of a query with the same condition.
+	Warnings []string `json:"warnings"`
 }
 
 // CountMatches is a delete's dry run. It is refused as the delete would be, and

@@ -145,13 +145,13 @@ paths:
               required: [where]
               properties:
                 where: {type: string}
-                force: {type: boolean, description: "Accept a field, or a type of a field, that is not known"}
+                force: {type: boolean, description: "Accept a field, or a type of a field, that is not known, and matches that PostgreSQL may not have"}
                 dry_run: {type: boolean, description: Only count the events that match}
                 timeout: {type: string, description: Of a dry run, default: 30s}
       responses:
         "200":
           description: Every shard has it, or else a dry run's count
-          content: {application/json: {schema: {type: object, required: [positions], properties: {matched: {$ref: "#/components/schemas/Count"}, positions: {$ref: "#/components/schemas/Positions"}}}}}
+          content: {application/json: {schema: {type: object, required: [positions], properties: {matched: {$ref: "#/components/schemas/Count"}, warnings: {type: array, items: {type: string}}, positions: {$ref: "#/components/schemas/Positions"}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/queries:
     get:

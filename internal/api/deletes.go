@@ -36,6 +36,10 @@ func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout})
 		return matches.Matched, err
 	}
+	d.CountInDoubt = func(ctx context.Context, meaning shard.Meaning) (int64, []string, error) {
+		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout, InDoubt: true})
+		return matches.Matched, matches.Warnings, err
+	}
 	if body.DryRun {
 		return s.dryRun(r.Context(), grant, d, body.Timeout)
 	}

@@ -22,7 +22,7 @@ type Delete struct {
 	Where   string        `arg:"" help:"An SQL condition, such as \"user_id = 'u7'\"."`
 	Yes     bool          `short:"y" help:"Do not ask before deleting."`
 	DryRun  bool          `help:"Only print how many events match."`
-	Force   bool          `help:"Accept a field, or a type of a field, that the dataset has never had."`
+	Force   bool          `help:"Accept a condition that looks like a mistake, such as one with a field that the dataset has never had."`
 	Key     string        `help:"Finish the delete that was begun under this idempotency key."`
 	Timeout time.Duration `default:"5m" help:"How long counting the events may take."`
 }
@@ -39,6 +39,9 @@ func (c *Delete) Run(ctx context.Context) error {
 		return errors.New(strings.Replace(err.Error(), `"force": true`, "--force", 1))
 	}
 	fmt.Printf("%s events match in %s\n", humanize.Comma(matches.Matched), c.Dataset)
+	for _, warning := range matches.Warnings {
+		fmt.Fprintln(os.Stderr, "warning:", printable(warning))
+	}
 	if c.DryRun {
 		return nil
 	}

@@ -61,9 +61,10 @@ type Deletion struct {
 	Key string
 	// Force accepts a condition that names fields or types which the dataset has not had.
 	Force bool
-	// Rehearse and Count are as in writer.Deletion.
-	Rehearse func(context.Context, shard.Meaning) error
-	Count    func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
+	// Rehearse, Count and CountInDoubt are as in writer.Deletion.
+	Rehearse     func(context.Context, shard.Meaning) error
+	Count        func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
+	CountInDoubt func(context.Context, shard.Meaning) (count int64, reasons []string, err error)
 }
 
 // Delete returns the delete's position in each shard.
@@ -76,7 +77,7 @@ func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.S
 	defer cancel()
 	positions, err := n.datasets.Delete(ctx, id, writer.Deletion{
 		Where: d.Where, Key: d.Key, KeyTime: clock.KeyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
-		Rehearse: d.Rehearse, Count: d.Count,
+		Rehearse: d.Rehearse, Count: d.Count, CountInDoubt: d.CountInDoubt,
 		Charge: func() (func(), error) {
 			return func() { n.Refund(t, quota.DeletesPerSecond, 1) }, n.Take(t, quota.DeletesPerSecond, 1)
 		},
@@ -93,7 +94,7 @@ func (n *Node) CheckDelete(ctx context.Context, t Tenant, d Deletion) (shard.Mea
 	}
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
-	checked, err := n.datasets.Check(ctx, id, writer.Deletion{Where: d.Where, Force: d.Force, Count: d.Count, Limits: n.cfg.Limits(t.ID)})
+	checked, err := n.datasets.Check(ctx, id, writer.Deletion{Where: d.Where, Force: d.Force, Count: d.Count, CountInDoubt: d.CountInDoubt, Limits: n.cfg.Limits(t.ID)})
 	return checked.Meaning, classify(err)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -29,12 +31,16 @@ type DryRun struct {
 	Where    string
 	Resolved map[string]string
 	Timeout  time.Duration
+	// InDoubt counts only the matches that PostgreSQL may keep.
+	InDoubt bool `json:",omitempty"`
 }
 
 // Matches is the reply to a DryRun.
 type Matches struct {
 	Matched   int64                                `json:"matched"`
 	Positions map[logtypes.Shard]logtypes.Position `json:"positions"`
+	// Warnings is nil only from a build of cluster version 2, which also ignores InDoubt.
+	Warnings []string `json:"warnings"`
 }
 
 type dryRunReply struct {
@@ -47,6 +53,11 @@ func (n *Node) handleDryRun(ctx context.Context, body []byte) ([]byte, error) {
 	if err := json.Unmarshal(body, &d); err != nil {
 		return nil, err
 	}
+	if d.InDoubt {
+		resolved := map[string]string{sql.OnlyInDoubt: "true"}
+		maps.Copy(resolved, d.Resolved)
+		d.Resolved = resolved
+	}
 	answer, err := n.Query(ctx, d.Tenant, Request{
 		SQL:     "SELECT count(*) FROM " + parse.QuoteName(d.Dataset) + " WHERE\n" + d.Where,
 		Timeout: d.Timeout, NoResultCache: true, checked: &d,
@@ -55,7 +66,7 @@ func (n *Node) handleDryRun(ctx context.Context, body []byte) ([]byte, error) {
 		return json.Marshal(dryRunReply{Fault: apierr.From(err)})
 	}
 	defer answer.Release()
-	return json.Marshal(dryRunReply{Matches: Matches{answer.Rows[0][0].Int(), answer.Positions}})
+	return json.Marshal(dryRunReply{Matches: Matches{answer.Rows[0][0].Int(), answer.Positions, append([]string{}, answer.Warnings...)}})
 }
 
 // DryRunner passes dry runs to query nodes. It is safe for concurrent use.
@@ -74,7 +85,7 @@ func NewDryRunner(pool *rpc.Pool, members []Member) *DryRunner {
 // SetMembers replaces the query nodes.
 func (r *DryRunner) SetMembers(members []Member) { r.members.Store(&members) }
 
-// DryRun tries the query nodes in turn, until one replies.
+// DryRun tries the query nodes in turn, until one of this build replies. Failing that, a plain count may be an older build's.
 func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
 	request, err := json.Marshal(d)
 	if err != nil {
@@ -82,6 +93,7 @@ func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
 	}
 	members := *r.members.Load()
 	err = errors.New("the cluster has none")
+	var older *Matches
 	for _, i := range rand.Perm(len(members)) {
 		var reply dryRunReply
 		reply, err = r.call(ctx, members[i].Addr, request, d.Timeout)
@@ -91,7 +103,16 @@ func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
 		if reply.Fault != nil {
 			return Matches{}, reply.Fault
 		}
-		return reply.Matches, nil
+		if reply.Matches.Warnings != nil {
+			return reply.Matches, nil
+		}
+		older = &reply.Matches
+	}
+	if older != nil && d.InDoubt {
+		err = errors.New("those that replied are yet to be upgraded")
+	} else if older != nil {
+		older.Warnings = []string{"a query node that is yet to be upgraded counted the events, and it reports no warnings: run the condition as a query to see them"}
+		return *older, nil
 	}
 	return Matches{}, apierr.New(apierr.Unavailable, "no query node could count the events: %v", err)
 }

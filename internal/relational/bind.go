@@ -472,11 +472,14 @@ func (b *binder) alike(column []*pg.Node) []*pg.Node {
 			common, declared = e.Type, e.Declared
 		}
 	}
+	uuid := slices.IndexFunc(column, func(node *pg.Node) bool { return node.GetParamRef() == nil && b.typed(node).Declared.Kind == sql.UUID })
 	for i, node := range column {
 		b.infer(node, common)
 		switch {
 		case declared.Kind >= sql.JSON && b.typed(node).Declared.Kind < sql.JSON:
 			column[i] = asStructured(node, declared) // A field's text, too, is not canonical.
+		case uuid >= 0:
+			column[i] = b.besideUUID(node, b.typed(column[uuid]))
 		case isQuoted(node) && declared.Kind >= sql.Real:
 			column[i] = castNode(node, declared.Kind.TypeName())
 		case isQuoted(node) && common != value.TypeAny:
@@ -494,6 +497,14 @@ func (b *binder) alike(column []*pg.Node) []*pg.Node {
 		}
 	}
 	return column
+}
+
+// besideUUID writes out the cast that a quoted literal, a parameter or a field gets beside a uuid, so that equal values have one key.
+func (b *binder) besideUUID(node *pg.Node, other *sql.Expr) *pg.Node {
+	if other.Declared.Kind == sql.UUID && (isQuoted(node) || node.GetParamRef() != nil || b.typed(node).Type == value.TypeAny) {
+		return castNode(node, "uuid")
+	}
+	return node
 }
 
 // widenedNode converts the numbers among a node's values to a kind of float. Unlike a cast, it leaves strings alone.

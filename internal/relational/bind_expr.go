@@ -296,6 +296,7 @@ func (c clause) subLink(link *pg.SubLink) *pg.Node {
 			sub.operator = parse.LastName(link.OperName)
 		}
 		for i, test := range tests {
+			tests[i] = c.besideUUID(test, columns[i].slot)
 			if columns[i].slot.Declared.Kind == sql.Float && bind.ComparesAsFloats(c.typed(test), columns[i].slot) && test.GetParamRef() == nil {
 				tests[i] = widenedNode(test, sql.Float) // so that it can be looked up
 			}

@@ -188,6 +188,7 @@ func (p *planner) boundsIn(condition *pg.Node, right varSet) (bounds []bound, ha
 		if bind.ComparesAsFloats(p.typed(a), p.typed(b)) {
 			a, b = widenedNode(a, sql.Float), widenedNode(b, sql.Float)
 		}
+		a, b = p.besideUUID(a, p.typed(b)), p.besideUUID(b, p.typed(a))
 		if !keysAgree(p.typed(a), p.typed(b)) || op != "=" && isStructured(p.typed(a)) {
 			return
 		}

@@ -1,5 +1,7 @@
 package sql
 
+import "fmt"
+
 // Condition is a delete's WHERE. It matches an event whose time is in Range
 // and for which Filter is nil or true. It is immutable.
 type Condition struct {
@@ -30,3 +32,22 @@ func (c *Condition) Covered() (Range, bool) {
 	}
 	return c.Range, true
 }
+
+// SameAs reports whether two readings of one text are the same expression.
+func (c *Condition) SameAs(other *Condition) bool {
+	return c.Range == other.Range && fmt.Sprint(c.Filter) == fmt.Sprint(other.Filter)
+}
+
+// Doubts says what could make a condition match an event that PostgreSQL would keep.
+type Doubts struct {
+	// Values is set if some values of its fields could.
+	Values bool
+	// Objects are the fields that could by being flattened objects, and so NULL.
+	Objects []string
+}
+
+// OnlyInDoubt, among a statement's resolved names, narrows its WHERE to such events.
+const OnlyInDoubt = "\x00only in doubt"
+
+// UnlessWarned is true if its argument is, and raised no warning. Expr.eval computes it.
+var UnlessWarned = &Function{Params: takes(tBool), Result: tBool, AcceptsNull: true}

@@ -43,6 +43,8 @@ const (
 	Timestamp // without time zone
 	TimeOfDay // an interval from midnight
 
+	UUID // a string in lower case, with its four dashes
+
 	// These are strings of JSON text. JSON differs from JSONB only in its warnings.
 	JSON
 	JSONB
@@ -156,7 +158,7 @@ func (d Declared) HasReals() bool { return d.Kind == Real || d.ElementKind == Re
 var ScalesOfParts = map[string]int{"epoch": 6, "second": 6, "millisecond": 3, "microsecond": 0}
 
 var castsByDeclared = map[DeclaredKind]string{Numeric: "numeric", Real: "float4", Float: "float8", Date: "date", Timestamp: "timestamp", TimeOfDay: "time",
-	JSON: "json", JSONB: "jsonb"}
+	UUID: "uuid", JSON: "json", JSONB: "jsonb"}
 
 // TypeName returns the type that a cast to the kind names, or "" if there is none.
 func (k DeclaredKind) TypeName() string { return castsByDeclared[k] }

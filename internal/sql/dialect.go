@@ -28,7 +28,10 @@ const (
 	// DialectNumeric has PostgreSQL's numeric where the others had float64, and never
 	// rounds an integer: builder.floating marks each difference.
 	DialectNumeric Dialect = 4
+	// DialectTyped reads a quoted literal as a uuid beside one, and as a time beside a field's
+	// string that holds one: builder.textual marks each difference.
+	DialectTyped Dialect = 5
 
 	// CurrentDialect is that of queries and of new deletes.
-	CurrentDialect = DialectNumeric
+	CurrentDialect = DialectTyped
 )

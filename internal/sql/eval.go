@@ -58,6 +58,12 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 	if e.Fn == WithAllDigits {
 		return e.Args[0].evalWithAllDigits(row, w, m)
 	}
+	if e.Fn == UnlessWarned {
+		var raised Warnings
+		holds := e.Args[0].eval(row, &raised, m).Bool()
+		*w |= raised
+		return value.Bool(holds && raised == 0)
+	}
 	var args [3]value.Value
 	if !e.evalArgs(args[:], row, w, m) {
 		return value.Null
@@ -115,7 +121,7 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 		if order, ok := value.Compare(a, b); ok {
 			holds := e.Op.Holds(order)
 			if e.Op > OpNe && a.Kind() == value.KindString && timesCompareOtherwise(e.Op, a.Str(), b.Str(), holds) {
-				*w |= timesAsStrings
+				*w |= TimesAsStrings
 			}
 			if e.Op > OpNe && a.Kind() == value.KindString && e.numbersCompareOtherwise(a, b, holds) {
 				*w |= numberAsText

@@ -281,16 +281,26 @@ func ParseRFC3339(s string) (time.Time, bool) {
 	return t.Add(leap), err == nil
 }
 
-// timesCompareOtherwise reports whether two strings are both RFC 3339 times, of
+// TimeInString returns the time that a string plainly holds: a full ISO date, alone or before a time
+// of day. A cast reads more, such as 2026-3-1 and 2026-03-21-01, but those may well be ids.
+func TimeInString(s string) (time.Time, bool) {
+	const date = len(time.DateOnly)
+	if len(s) < date || s[4] != '-' || s[7] != '-' || len(s) > date && (!strings.Contains("Tt ", s[date:date+1]) || !strings.Contains(s, ":")) {
+		return time.Time{}, false
+	}
+	return ParseTime(s)
+}
+
+// timesCompareOtherwise reports whether two strings both hold times, of
 // which the comparison op would not give the result that it gave of the strings.
 func timesCompareOtherwise(op Op, a, b string, ofStrings bool) bool {
-	if !MayBeRFC3339(a) || !MayBeRFC3339(b) {
-		return false
-	}
-	if len(a) == len(b) && a[10] == b[10] && a[len(a)-1] == 'Z' && b[len(b)-1] == 'Z' {
+	if MayBeRFC3339(a) && len(a) == len(b) && a[10] == b[10] && a[len(a)-1] == 'Z' && b[len(b)-1] == 'Z' {
 		return false // Times that are written alike sort alike.
 	}
-	first, firstOK := ParseRFC3339(a)
-	second, secondOK := ParseRFC3339(b)
-	return firstOK && secondOK && op.Holds(first.Compare(second)) != ofStrings
+	second, ok := TimeInString(b)
+	if !ok {
+		return false
+	}
+	first, ok := TimeInString(a)
+	return ok && op.Holds(first.Compare(second)) != ofStrings
 }

@@ -127,8 +127,9 @@ func TestAStringIsATimeBesideOne(t *testing.T) {
 		"'2016-12-31t23:59:60z'::text + interval '0'": `"2017-01-01T00:00:00Z"`,
 		"day < time": null, "s < time": null, "n < time": null, "date_trunc('day', day)": null, "day + interval '1 day'": null,
 
-		"started > '2027-01-04T08:00:00Z'": "true", "started = '2027-01-04T09:00:30Z'": "false",
-		"started > '2027-01-04T09:30:00Z'": "true ! ::timestamptz",
+		"started > '2027-01-04T08:00:00Z'": "true", "started = '2027-01-04T09:00:30Z'": "true",
+		"started > '2027-01-04T09:30:00Z'": "false", "started::text > '2027-01-04T09:30:00Z'": "true ! ::timestamptz",
+		"started < '2027-01-04 09:01'": "true", "started::text = '2027-01-04T09:00:30Z'": "false", "day >= '2027-01-04 00:00'": "true",
 	})
 }
 

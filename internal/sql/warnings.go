@@ -18,9 +18,9 @@ type Warnings uint64
 // answer: fail the query as too large.
 const TooLarge Warnings = 1 << 63
 
-// timesAsStrings is raised when two RFC 3339 strings were compared as strings, and
-// the times that they hold would have given the opposite result.
-const timesAsStrings Warnings = 1 << 62
+// TimesAsStrings is raised when two strings were compared as strings, and
+// the times that they hold may have given the opposite result.
+const TimesAsStrings Warnings = 1 << 62
 
 // overflow is raised when an integer or a numeric has grown out of range. It refuses the answer.
 const overflow Warnings = 1 << 61
@@ -43,7 +43,7 @@ var generalWarnings = []struct {
 	sentence string
 }{
 	{numberAsText, numberAsTextWarning},
-	{timesAsStrings, "strings that hold times were compared as strings, which put some in another order: cast one side with ::timestamptz"},
+	{TimesAsStrings, "strings that hold times were compared as strings, which put some in another order: cast one side with ::timestamptz"},
 	{ArrayAsString, "in a sort, a min or max, or a conversion to text, " + ArrayAsStringAdvice},
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -21,6 +22,9 @@ import (
 )
 
 const forceAdvice = `Nothing was deleted; if the condition is right, send it with "force": true`
+
+var errNeedsDialect = apierr.New(apierr.BadQuery, "the build before this one would compare the condition's times or uuids as text. "+
+	"Until 'shardlog upgrade finalize', cast both sides, as in ended::timestamptz < '2026-03-21'::timestamptz. Nothing was deleted")
 
 // Checked is a delete's condition that may be accepted.
 type Checked struct {
@@ -70,6 +74,12 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 		if err != nil {
 			return err
 		}
+		if c.ClusterVersion() < version.V3 {
+			meaning.Dialect = uint8(sql.DialectNumeric)
+			if earlier, err := parseCondition(d.Where, meaning); err != nil || !earlier.SameAs(condition) {
+				return meaningFault{errNeedsDialect}
+			}
+		}
 		return bind.CheckCost(condition)
 	})
 	if err == nil {
@@ -82,6 +92,9 @@ func (c *Client) Check(ctx context.Context, id shard.DatasetID, d Deletion) (Che
 	}
 	if err == nil && !d.Force {
 		err = c.checkNumbers(ctx, id, shards, d, meaning, condition)
+	}
+	if err == nil && !d.Force {
+		err = c.checkDoubts(ctx, id, shards, d, meaning, condition)
 	}
 	if len(qualified) > 0 && apierr.Is(err, apierr.BadQuery) {
 		err = meaningFault{err}

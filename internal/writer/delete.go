@@ -23,7 +23,7 @@ type Deletion struct {
 	// Key is the idempotency key, or empty. KeyTime is as in shard.Batch.
 	Key     string
 	KeyTime logtypes.Time
-	// Force accepts fields, and types of fields, that are not known.
+	// Force accepts fields, and types of fields, that are not known, and matches that are in doubt.
 	Force  bool
 	Limits quota.Limits
 	// Caller, if set, is put in the dataset's audit trail.
@@ -37,6 +37,8 @@ type Deletion struct {
 	Rehearse func(context.Context, shard.Meaning) error
 	// Count, if set, counts the events that match some other condition.
 	Count func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
+	// CountInDoubt, if set, counts the matching events that PostgreSQL may keep.
+	CountInDoubt func(context.Context, shard.Meaning) (count int64, reasons []string, err error)
 }
 
 // Positions are where a delete is in each shard.

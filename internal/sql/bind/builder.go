@@ -56,6 +56,11 @@ type builder struct {
 	beforeDecimal bool
 	// floating selects one before DialectNumeric.
 	floating bool
+	// textual selects one before DialectTyped.
+	textual bool
+
+	// trustsWholes leaves out the warnings that a whole value was taken for an integer column's. That is what it is defined to be.
+	trustsWholes bool
 
 	// hasGaps is set once a delete's condition has left out a caveat that a query would have.
 	hasGaps bool
@@ -365,6 +370,7 @@ func (b *builder) isNull(e *sql.Expr) *sql.Expr {
 func (b *builder) comparable(left, right *sql.Expr) (*sql.Expr, *sql.Expr) {
 	left, right = b.besideField(left, right), b.besideField(right, left)
 	left, right = b.literalLike(left, right), b.literalLike(right, left)
+	left, right = b.besideUUID(left, right), b.besideUUID(right, left)
 	b.expectComparable(left, right)
 	b.expectComparable(right, left)
 	if left.Type == tTime || right.Type == tTime {
@@ -408,6 +414,13 @@ func (b *builder) compareAsWritten(op sql.Op, left, right *sql.Expr) *sql.Expr {
 	if op != sql.OpEq && op != sql.OpNe {
 		b.refuseOrderOfDigits(left, right)
 		b.refuseOrderOfDigits(right, left)
+		if order := b.timeOrder(left, right); order != nil {
+			left, right = order, b.constant(value.Int(0))
+		} else if order := b.timeOrder(right, left); order != nil {
+			left, right = b.constant(value.Int(0)), order
+		}
+	} else {
+		left, right = b.timesForEquality(left, right)
 	}
 	order := b.structuredOrder(left, right)
 	if order != nil {
@@ -431,7 +444,7 @@ func (b *builder) notDistinct(left, right *sql.Expr) *sql.Expr {
 		bothNull := b.logic(sql.OpAnd, b.isNull(both[0]), b.isNull(both[1]))
 		return b.coalesce(b.compare(sql.OpEq, order, b.constant(value.Int(0))), bothNull)
 	}
-	left, right = b.comparable(both[0], both[1])
+	left, right = b.comparable(b.timesForEquality(both[0], both[1]))
 	if left.Quoted {
 		left, right = right, left
 	}
@@ -448,24 +461,31 @@ func (b *builder) in(e *sql.Expr, list []*sql.Expr) *sql.Expr {
 	if isFloat && e.Declared.MayBeNumeric() && !b.floating {
 		e = b.widened(e)
 	}
-	args := []*sql.Expr{e}
+	// There is a list for e itself, and one for each way in which its text is respelled.
+	lists := [][]*sql.Expr{{e}}
 	var alternatives []*sql.Expr
 	for _, item := range list {
-		left, right := b.comparable(e, item)
+		left, right := b.comparable(b.timesForEquality(e, item))
+		i := slices.IndexFunc(lists, func(args []*sql.Expr) bool { return args[0] == left })
+		if i < 0 && (isUUID(left) || left.Fn == functions.InstantText) {
+			i, lists = len(lists), append(lists, []*sql.Expr{left})
+		}
 		isRounded := (isFloat || e.Declared.IsFloat()) && right.IsConst() && sql.MayBeLong(right) && !b.beforeDecimal
 		if isRounded {
 			right = b.widened(right)
 		}
 		needsOwnTest := isRounded || e.IsStructured() || item.IsStructured() || !b.inDelete && spellsArray(item)
-		if left == e && right.IsConst() && len(list) > 1 && !needsOwnTest {
-			args = append(args, right)
+		if i >= 0 && right.IsConst() && len(list) > 1 && !needsOwnTest {
+			lists[i] = append(lists[i], right)
 		} else {
 			alternatives = append(alternatives, b.compare(sql.OpEq, left, right))
 		}
 	}
-	if len(args) > 1 {
-		b.refuseQuotients(e)
-		alternatives = append(alternatives, b.comparison(sql.Expr{Op: sql.OpIn, Type: tBool, Args: args}))
+	for _, args := range lists {
+		if len(args) > 1 {
+			b.refuseQuotients(e)
+			alternatives = append(alternatives, b.comparison(sql.Expr{Op: sql.OpIn, Type: tBool, Args: args}))
+		}
 	}
 	return b.logic(sql.OpOr, alternatives...)
 }
@@ -537,7 +557,7 @@ func (b *builder) timeOperand(op sql.Op, e, other *sql.Expr) *sql.Expr {
 // alike reads the strings among alternative results as times, and the quoted
 // literals as intervals, if another of them is one. Other types may be mixed freely.
 func (b *builder) alike(results []*sql.Expr) []*sql.Expr {
-	results = b.widenedAlike(b.besideArrayLiterals(b.structuredAlike(results)))
+	results = b.widenedAlike(b.besideArrayLiterals(b.structuredAlike(b.uuidsAlike(results))))
 	i := slices.IndexFunc(results, func(e *sql.Expr) bool { return e.Type == tTime || e.Type == tInterval })
 	if i < 0 {
 		return results

@@ -55,7 +55,7 @@ func (b *builder) castTo(e *sql.Expr, name string, to value.Type) *sql.Expr {
 	} else if e.IsJSON() && to == tNumber {
 		e = b.call("to_numeric", anyToNumeric, e)
 	}
-	if name == "uuid" || name == "time" {
+	if name == "time" {
 		b.expectTypes(e, sql.TypesOf(tString))
 	}
 	e = b.beforeCast(e, name)
@@ -68,11 +68,7 @@ func (b *builder) castTo(e *sql.Expr, name string, to value.Type) *sql.Expr {
 	case name == "jsonb":
 		return b.castToJSON(e, sql.JSONB)
 	case name == "uuid":
-		uuid := b.call("to_uuid", functions.ToUUID, e)
-		if e.IsConst() && !uuid.IsConst() {
-			b.Fail("%s is not a valid uuid", sql.Abbreviate(e.String()))
-		}
-		return uuid
+		return b.asUUID(e)
 	case name == "time":
 		clock := b.asTimeOfDay(e)
 		if e.IsConst() && !clock.IsConst() {

@@ -19,7 +19,7 @@ func CheckCost(c *sql.Condition) (err error) {
 func Condition(d sql.Dialect, s *parse.Statement, m *sql.Meter) (condition *sql.Condition, err error) {
 	defer Catch(&err)
 	t := Binder{Statement: s, builder: builder{original: d == sql.DialectOriginal, earlier: d < sql.DialectStrict,
-		beforeDecimal: d < sql.DialectDecimal, floating: d < sql.DialectNumeric, inDelete: true, meter: m}}
+		beforeDecimal: d < sql.DialectDecimal, floating: d < sql.DialectNumeric, textual: d < sql.DialectTyped, inDelete: true, meter: m}}
 	times, filter := t.Where(s.Tree.WhereClause)
 	if filter != nil && d == sql.DialectDecimal {
 		filter = t.keepDigits(filter, map[*sql.Expr]keptDigits{}).expr
@@ -42,7 +42,7 @@ func sourceFields(fields []string, e *sql.Expr) []string {
 	case e.Type != tAny:
 	case e.Op == sql.OpSlot:
 		fields = append(fields, e.Name)
-	case e.Op == sql.OpCase, e.Op == sql.OpCoalesce, e.IsCall("greatest"), e.IsCall("least"), e.IsCall("as_double"), e.IsCall("as_real"):
+	case e.Op == sql.OpCase, e.Op == sql.OpCoalesce, e.IsCall("greatest"), e.IsCall("least"), e.IsCall("as_double"), e.IsCall("as_real"), e.IsCall("instant_text"):
 		// The conditions of a CASE are of type boolean, and so add nothing.
 		for _, arg := range e.Args {
 			fields = sourceFields(fields, arg)

@@ -85,7 +85,7 @@ func (b *builder) truncateToWhole(x *sql.Expr) *sql.Expr {
 
 // warnOfWholes gives x a caveat if it is a numeric only where its fields' values are whole.
 func (b *builder) warnOfWholes(x *sql.Expr, c *sql.Caveat, other ...*sql.Expr) *sql.Expr {
-	if x.Declared.Kind != sql.NumericOrFloat {
+	if x.Declared.Kind != sql.NumericOrFloat || b.trustsWholes {
 		return x
 	}
 	return b.withCaveat(x, c, other...)

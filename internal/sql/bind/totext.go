@@ -13,6 +13,8 @@ func (b *builder) asText(e *sql.Expr) *sql.Expr {
 		return b.DeclareAs(b.beforeWritingJSON(e, rewrittenText), sql.Undeclared)
 	case d.Kind == sql.Array:
 		return b.arrayAsText(e)
+	case d.Kind == sql.UUID:
+		return b.DeclareAs(e, sql.Undeclared)
 	case e.Type == tString:
 		return e
 	case b.original:

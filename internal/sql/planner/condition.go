@@ -39,6 +39,16 @@ func NewCondition(ctx context.Context, text string, resolved map[string]string) 
 	return parseCondition(sql.CurrentDialect, text, resolved, m)
 }
 
+// Doubts says what could make a new delete's condition match an event that PostgreSQL would keep.
+func Doubts(ctx context.Context, text string, resolved map[string]string, types sql.FieldTypes) (sql.Doubts, error) {
+	s, err := parse.Condition(text, resolved)
+	if err != nil {
+		return sql.Doubts{}, err
+	}
+	// NewCondition has bounded its memory.
+	return bind.Doubts(s, sql.NewPlanningMeter(ctx, func(int64) error { return nil }), types)
+}
+
 func parseCondition(d sql.Dialect, text string, resolved map[string]string, m *sql.Meter) (*sql.Condition, error) {
 	if d > sql.CurrentDialect {
 		return nil, ErrUnknownDialect

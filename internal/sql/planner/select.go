@@ -31,6 +31,9 @@ func (p *planner) plan(where *pg.Node) *sql.Plan {
 		p.Fail("a list may have at most %d columns", bind.MaxColumns)
 	}
 	out.Range, out.Filter = p.Where(where)
+	if p.Statement.Resolved[sql.OnlyInDoubt] != "" {
+		out.Filter = p.InDoubt(out.Filter)
+	}
 	p.selectList(tree.TargetList)
 	p.groupBy(tree.GroupClause)
 	if tree.HavingClause != nil {
