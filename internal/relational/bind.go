@@ -446,16 +446,21 @@ func (b *binder) combine(tree *pg.SelectStmt, left, right *query) (*setOperation
 	for i, c := range left.columns {
 		sides := []*output{&left.columns[i], &right.columns[i]}
 		for j, def := range b.alike([]*pg.Node{sides[0].out.def, sides[1].out.def}) {
-			if out := sides[j].out; def != out.def {
-				out.def, out.like = def, []*sql.Expr{b.typed(def)}
-				out.slot = b.compiler.Slot(out.id, out.name, out.like)
-			}
+			b.redefine(sides[j].out, def)
 		}
 		v := b.variableLike(c.name, sides[0].out.def, sides[1].out.def)
 		v.like = append(v.like[:0], sides[0].out.slot, sides[1].out.slot) // Scans report types for these.
 		op.vars, columns = append(op.vars, v), append(columns, entry{name: c.name, node: v.node})
 	}
 	return op, columns
+}
+
+// redefine gives an output of a finished query another expression, and so another type.
+func (b *binder) redefine(out *variable, def *pg.Node) {
+	if def != out.def {
+		out.def, out.like = def, []*sql.Expr{b.typed(def)}
+		out.slot = b.compiler.Slot(out.id, out.name, out.like)
+	}
 }
 
 // typeNames are the names by which to cast to each type.

@@ -297,6 +297,9 @@ func (c clause) subLink(link *pg.SubLink) *pg.Node {
 		}
 		for i, test := range tests {
 			tests[i] = c.besideUUID(test, columns[i].slot)
+			if test.GetParamRef() == nil {
+				c.redefine(columns[i], c.besideUUID(columns[i].def, c.typed(test)))
+			}
 			if columns[i].slot.Declared.Kind == sql.Float && bind.ComparesAsFloats(c.typed(test), columns[i].slot) && test.GetParamRef() == nil {
 				tests[i] = widenedNode(test, sql.Float) // so that it can be looked up
 			}

@@ -29,8 +29,10 @@ func (s *selection) existsAsMembership(sub *subquery) *pg.Node {
 	for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
 		inner, param := sides[0], slices.Index(sub.params, s.variableOf(sides[1]))
 		if read := s.reads(inner); param >= 0 && !read.empty() && read.within(s.produces(from)) && s.freeIn(rest).empty() {
+			outer := sub.args[param]
+			inner, outer = s.besideUUID(inner, s.typed(outer)), s.besideUUID(outer, s.typed(inner))
 			s.q.from, s.targets, sub.kind = rest, []entry{{name: "?column?", node: inner}}, pg.SubLinkType_ANY_SUBLINK
-			return sub.args[param]
+			return outer
 		}
 	}
 	return nil

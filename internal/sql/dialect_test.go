@@ -129,7 +129,7 @@ func TestADeleteIsExactHoweverLongTheValue(t *testing.T) {
 		"s ILIKE '%" + strings.Repeat("A_", 200) + "%.COM'",
 		"length(s || s) > 2000000",
 	} {
-		for d, want := range map[sql.Dialect]bool{sql.DialectOriginal: false, sql.DialectExact: true, sql.DialectStrict: true, sql.DialectDecimal: true, sql.DialectNumeric: true} {
+		for d, want := range map[sql.Dialect]bool{sql.DialectOriginal: false, sql.DialectExact: true, sql.DialectStrict: true, sql.DialectDecimal: true, sql.DialectNumeric: true, sql.DialectTyped: true} {
 			c, err := planner.Condition(d, where, nil)
 			if err == nil && d == sql.CurrentDialect {
 				err = bind.CheckCost(c)

@@ -218,7 +218,7 @@ func (c *Client) checkNumbers(ctx context.Context, id shard.DatasetID, shards []
 	}
 	var probe string
 	err := c.planning(ctx, id.Tenant, func() (err error) {
-		probe, err = inspect.MissedAsText(d.Where)
+		probe, err = inspect.MissedAsText(d.Where, meaning.Resolved, mixed)
 		return err
 	})
 	if err != nil {

@@ -40,7 +40,7 @@ func testOrdinaryPostgreSQL(t *testing.T, me caller) {
 		{count + "msg ~ 'panic.*db'", "[[1]]", ""},
 		{count + "status::int / 100 = 4", "[[1]]", ""},
 		{count + "started BETWEEN time - interval '10 s' AND time", "[[2]]", ""},
-		{count + "started BETWEEN '2027-01-04T09:00:00Z' AND '2027-01-04T09:01:00Z'", "[[1]]", "::timestamptz"},
+		{count + "started BETWEEN '2027-01-04T09:00:00Z' AND '2027-01-04T09:01:00Z'", "[[2]]", ""},
 		{"SELECT (extract(epoch FROM time)::int / 60) * 60, count(*) FROM d GROUP BY 1 ORDER BY 1", "[[1799053200,2],[1799053260,1]]", ""},
 		{"SELECT max(status) FROM d HAVING min(status) = '404'", `[["503"]]`, "written as text"},
 	} {

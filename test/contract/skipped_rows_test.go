@@ -85,7 +85,9 @@ func testDoubtfulDeletes(_ *testing.T, me caller) {
 		return me.callWith("POST", "/v1/datasets/d/deletes", map[string]any{"where": where, option: true})
 	}
 	for _, where := range []string{"uid = 7", "7 = d.uid -- a comment", "uid IN (1, 7)", "uid BETWEEN 6 AND 8", "NOT uid <> 7", "uid = ANY (ARRAY[7])",
-		"uid IS NOT DISTINCT FROM 7", "CASE uid WHEN 7 THEN true END", "ms > 500", "uid + 1 = 8", "uid = 7.0", "uid = 7;"} {
+		"uid IS NOT DISTINCT FROM 7", "CASE uid WHEN 7 THEN true END", "ms > 500", "uid + 1 = 8", "uid = 7.0", "uid = 7;",
+		"uid = 7::bigint", "d.uid = CAST(7 AS integer)", "uid = ANY('{7,9}'::bigint[])", "uid = ANY(ARRAY[7, 9]::bigint[])", "uid = '7'::int",
+		"uid = 3 + 4", "abs(uid) = 7", "coalesce(uid, 0) = 7"} {
 		me.remove(where).refusedNaming("quote the number")
 		remove(where, "dry_run").refusedNaming("quote the number")
 	}

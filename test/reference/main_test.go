@@ -20,6 +20,8 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("numerics", func(t *testing.T) { testNumerics(t, pair, random{rand.New(rand.NewPCG(*seed, 11))}) })
 	t.Run("numerics through views", func(t *testing.T) { testNumericsThroughViews(t, pair, random{rand.New(rand.NewPCG(*seed, 12))}) })
 	t.Run("conditions", func(t *testing.T) { testConditions(t, pair) })
+	t.Run("uuids and times in strings", func(t *testing.T) { testTypedStrings(t, pair) })
+	t.Run("deletes in doubt", func(t *testing.T) { testDeletesInDoubt(t, pair) })
 	pair.Load(t, "longs", longColumns, longEvents)
 	t.Run("deletes of late events", func(t *testing.T) { testDeletesOfLateEvents(t, pair) })
 	t.Run("deletes that cancel", func(t *testing.T) { testDeletesThatCancel(t, pair) })

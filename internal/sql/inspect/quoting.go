@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -11,59 +12,49 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
-// MissedAsText returns a condition for the events that a delete's condition misses only
-// because they have a number as text: those that it would match with its numbers quoted,
-// or with the fields beside them read as numbers.
-func MissedAsText(condition string) (string, error) {
+// MissedAsText returns a condition for the events that a delete's condition misses only because they have a number
+// as text: those that it would match with its numbers quoted, or with the given fields read as numbers throughout.
+func MissedAsText(condition string, resolved map[string]string, fields []string) (string, error) {
+	readAsNumbers := func(s *parse.Statement, part any) {
+		if node, _ := part.(*pg.Node); node.GetColumnRef() != nil {
+			if name := s.WrittenName(node.GetColumnRef()); slices.Contains(fields, cmp.Or(resolved[name], name)) {
+				readAsNumber(node)
+			}
+		}
+	}
 	var forms []any
-	for _, change := range []func(*pg.Node){quoteNumber, readAsNumber, func(*pg.Node) {}} {
-		form, err := rewriteComparisons(condition, change)
+	for _, change := range []func(*parse.Statement, any){quoteNumbers, readAsNumbers, func(*parse.Statement, any) {}} {
+		s, parsed, err := parse.Any("SELECT WHERE\n" + condition)
 		if err != nil {
 			return "", err
 		}
-		forms = append(forms, form)
+		parse.Walk(parsed, func(part any) { change(s, part) })
+		text, err := s.Deparse(parsed)
+		if err != nil {
+			return "", err
+		}
+		forms = append(forms, strings.TrimPrefix(text, "SELECT WHERE "))
 	}
 	return fmt.Sprintf("((%s) OR (%s)) AND (%s) IS NOT TRUE", forms...), nil
 }
 
-func quoteNumber(operand *pg.Node) {
-	if text, ok := numberLiteral(operand); ok {
-		operand.Node = pg.MakeAConstStrNode(text, -1).Node
+func quoteNumbers(_ *parse.Statement, part any) {
+	for _, operand := range comparedIn(part) {
+		if text, ok := numberLiteral(operand); ok {
+			operand.Node = pg.MakeAConstStrNode(text, -1).Node
+		}
 	}
 }
 
-// readAsNumber casts the strings of the fields that an operand is, or computes with.
-func readAsNumber(operand *pg.Node) {
-	if n := operand.GetAExpr(); isOperator(n, "+", "-", "*", "/", "%") && hasNumberLiteral([]*pg.Node{n.Lexpr, n.Rexpr}) {
-		readAsNumber(n.Lexpr)
-		readAsNumber(n.Rexpr)
-	}
-	if operand.GetColumnRef() == nil {
-		return
-	}
-	field := &pg.Node{Node: operand.Node}
+// readAsNumber casts those strings of a field that hold numbers.
+func readAsNumber(reference *pg.Node) {
+	field := &pg.Node{Node: reference.Node}
 	typeOf := pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode("typeof")}, []*pg.Node{field}, -1)
 	isString := pg.MakeAExprNode(pg.A_Expr_Kind_AEXPR_OP, []*pg.Node{pg.MakeStrNode("=")}, typeOf, pg.MakeAConstStrNode("string", -1), -1)
 	cast := &pg.TypeCast{Arg: field, TypeName: &pg.TypeName{Names: []*pg.Node{pg.MakeStrNode("pg_catalog"), pg.MakeStrNode("numeric")}}}
 	when := pg.MakeCaseWhenNode(isString, &pg.Node{Node: &pg.Node_TypeCast{TypeCast: cast}}, -1)
-	operand.Node = &pg.Node_CaseExpr{CaseExpr: &pg.CaseExpr{Args: []*pg.Node{when}, Defresult: field}}
-}
-
-// rewriteComparisons returns a condition in which change has been through the operands of each comparison with a number.
-func rewriteComparisons(condition string, change func(operand *pg.Node)) (string, error) {
-	s, parsed, err := parse.Any("SELECT WHERE\n" + condition)
-	if err != nil {
-		return "", err
-	}
-	parse.Walk(parsed, func(m any) {
-		if operands := comparedIn(m); hasNumberLiteral(operands) {
-			for _, operand := range operands {
-				change(operand)
-			}
-		}
-	})
-	text, err := s.Deparse(parsed)
-	return strings.TrimPrefix(text, "SELECT WHERE "), err
+	number := &pg.Node{Node: &pg.Node_CaseExpr{CaseExpr: &pg.CaseExpr{Args: []*pg.Node{when}}}}
+	reference.Node = &pg.Node_CoalesceExpr{CoalesceExpr: &pg.CoalesceExpr{Args: []*pg.Node{number, field}}}
 }
 
 // comparedIn returns the values that a node compares with each other.
@@ -90,13 +81,6 @@ func itemsOf(node *pg.Node) []*pg.Node {
 
 func isOperator(n *pg.A_Expr, names ...string) bool {
 	return n.GetKind() == pg.A_Expr_Kind_AEXPR_OP && slices.Contains(names, parse.LastName(n.Name))
-}
-
-func hasNumberLiteral(nodes []*pg.Node) bool {
-	return slices.ContainsFunc(nodes, func(node *pg.Node) bool {
-		_, ok := numberLiteral(node)
-		return ok
-	})
 }
 
 func numberLiteral(node *pg.Node) (text string, ok bool) {
