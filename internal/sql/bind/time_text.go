@@ -46,7 +46,8 @@ func (b *builder) instantOf(text string) (instant time.Time, isTime bool) {
 		b.Fail("in a delete, write the time %s like '2026-03-21T22:00:00Z', or cast it to text", sql.Literal(value.String(text)))
 	}
 	text = b.isoTime(text)
-	if instant, isTime = sql.ParseTime(text); isTime {
+	instant, isTime = sql.ParseTime(text)
+	if isTime {
 		b.noteZoneOfClock(text)
 		return instant, true
 	}
