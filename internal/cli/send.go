@@ -26,6 +26,7 @@ type Send struct {
 	Again        bool     `help:"Send all of each file anew, even if it was sent before."`
 	AllowOverlap bool     `help:"Resume each file as usual, and send the rest of it even if that seems to have events of another file."`
 	Growing      bool     `help:"The files are still being written: leave a last line that has no line end for the next run." xor:"growing"`
+	Finished     bool     `help:"The files are whole, even if one has no line end after its last line and seems to be in use." xor:"growing"`
 	Replace      bool     `help:"Replace all of the dataset's events with these in one step, as for a lookup table. It needs the manage scope." xor:"growing"`
 	eventfile.Options
 }
@@ -50,7 +51,7 @@ func (c *Send) Run(ctx context.Context) error {
 	if c.Replace {
 		return c.replace(ctx, api)
 	}
-	s, began := &sender{Send: c, api: api, files: filesource.Sender{Client: api, Dataset: c.Dataset, Again: c.Again, AllowOverlap: c.AllowOverlap}}, time.Now()
+	s, began := &sender{Send: c, api: api, files: filesource.Sender{Client: api, Dataset: c.Dataset, Again: c.Again, AllowOverlap: c.AllowOverlap, Rotated: c.Growing}}, time.Now()
 	for _, name := range c.Files {
 		err = s.send(ctx, name)
 		if err != nil {
@@ -157,6 +158,10 @@ func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.Fi
 		if err := events.OmitLastLine(); err != nil {
 			return err
 		}
+	} else if events.EndsInMidLine() && !s.Finished {
+		if err := events.CheckFinished(); err != nil {
+			return err
+		}
 	}
 	source := &s.files
 	source.Say = say
@@ -168,7 +173,7 @@ func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.Fi
 		s.saved.Add(events)
 		_ = bar.Add64(events)
 	}
-	err = source.Send(ctx, filesource.File{Path: path, Each: events.Each, Resuming: events.CheckTypesSince})
+	err = source.Send(ctx, filesource.File{Path: path, Each: events.Each, Resuming: events.CheckTypesSince, Typing: s.Typing()})
 	switch {
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted: to go on, send it once more, without --again")

@@ -12,7 +12,16 @@ import (
 // the JSON that means the same. The row is good only during the call. A fault of the stream is an *Error.
 func ArrowToJSON(stream io.Reader, emit func(row []byte) error) error {
 	w := &arrowWalk{parser: new(parser), mostDecompressed: maxUnfoldedBytes}
-	r := ipc.NewStreamReader(stream, w)
+	return w.spellAll(ipc.NewStreamReader(stream, w), emit)
+}
+
+// ArrowFileToJSON is ArrowToJSON for an Arrow file.
+func ArrowFileToJSON(file *io.SectionReader, emit func(row []byte) error) error {
+	w := &arrowWalk{parser: new(parser), mostDecompressed: maxUnfoldedBytes}
+	return w.spellAll(ipc.NewFileReader(file, w), emit)
+}
+
+func (w *arrowWalk) spellAll(r *ipc.Reader, emit func(row []byte) error) error {
 	for {
 		var batch *ipc.Array
 		w.decompressed = 0

@@ -2,6 +2,7 @@ package eventfile
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"math"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"github.com/apache/arrow-go/v18/arrow/memory"
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/deprecated"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
 )
 
 func parquetOf[T any](rows ...T) string {
@@ -84,13 +87,15 @@ func TestArrow(t *testing.T) {
 	const rows, events = `[{"n":1},{},{"n":2}]`, `{"n":1} {} {"n":2}`
 	stream, file := arrowOf(false, "n", arrow.PrimitiveTypes.Int64, rows), arrowOf(true, "n", arrow.PrimitiveTypes.Int64, rows)
 	try(t, "in.arrow", map[string]sample{
-		"a stream":     {content: stream, events: events},
-		"a file":       {content: file, events: events},
-		"gzip":         {content: gzipped(stream), events: events},
-		"a cut stream": {content: stream[:len(stream)-12], refusal: "cut short"},
-		"a cut file":   {content: file[:len(file)-12], refusal: "cut short"},
-		"two streams":  {content: stream + stream, refusal: "after the end"},
-		"no date":      {content: arrowOf(false, "time", arrow.FixedWidthTypes.Time32s, `[{"time":34200}]`), refusal: `row 1: field "time": time "09:30:00" is a time of day`},
+		"a stream":       {content: stream, events: events},
+		"a file":         {content: file, events: events},
+		"a file in gzip": {content: gzipped(file), events: events},
+		"as from Polars": {content: file[:8] + strings.Repeat("\x04\x00\x00\x00", 2) + file[16:], events: events}, // no frame precedes the schema
+		"gzip":           {content: gzipped(stream), events: events},
+		"a cut stream":   {content: stream[:len(stream)-12], refusal: "cut short"},
+		"a cut file":     {content: file[:len(file)-12], refusal: "cut short"},
+		"two streams":    {content: stream + stream, refusal: "after the end"},
+		"no date":        {content: arrowOf(false, "time", arrow.FixedWidthTypes.Time32s, `[{"time":34200}]`), refusal: `row 1: field "time": time "09:30:00" is a time of day`},
 	})
 }
 
@@ -108,4 +113,41 @@ func TestATimeBefore2000StaysTheTime(t *testing.T) {
 		"an export":    {content: export.String(), events: with("shardlog.timestamp"), warning: "before 2000"},
 		"--time-field": {content: with("timestamp"), options: Options{TimeField: []string{"time"}}, events: with("shardlog.timestamp"), warning: "before 2000"},
 	})
+}
+
+// annotated is a file of one value of fixed length, with an annotation that parquet-go would not write.
+func annotated(annotation format.LogicalTypeValue, value ...byte) string {
+	file := []byte(parquetColumn("x", parquet.Leaf(parquet.FixedLenByteArrayType(len(value))), parquet.FixedLenByteArrayValue(value)))
+	metadata := must(parquet.OpenFile(bytes.NewReader(file), int64(len(file)))).Metadata()
+	metadata.Schema[1].LogicalType.Value = annotation
+	footer := must(thrift.Marshal(new(thrift.CompactProtocol), metadata))
+	return string(binary.LittleEndian.AppendUint32(append(file, footer...), uint32(len(footer)))) + parquetMagic
+}
+
+func TestParquetsOwnSchemaDecidesTypes(t *testing.T) {
+	wideTime := &format.TimestampType{Unit: parquet.Nanosecond.TimeUnit()}
+	try(t, "in", map[string]sample{
+		"FLOAT16":     {content: annotated(&format.Float16Type{}, 0x00, 0x38), events: `{"x":0.5}`},
+		"a wide time": {content: annotated(wideTime, make([]byte, 16)...), refusal: "column x has a type that events lack"},
+	})
+}
+
+func TestDamagedLZ4IsRefused(t *testing.T) {
+	type row struct {
+		Text string `parquet:"text,plain"`
+		Kind string `parquet:"kind,dict"`
+		None *int64 `parquet:"none"`
+	}
+	text := "<" + strings.Repeat("a", 300)
+	for version := 1; version <= 2; version++ {
+		var file bytes.Buffer
+		must(0, parquet.Write(&file, []row{{text, "k", nil}}, parquet.Compression(&parquet.Lz4Raw), parquet.DataPageVersion(version), parquet.DataPageStatistics(false)))
+		damaged := bytes.Clone(file.Bytes())
+		_, match, _ := bytes.Cut(damaged, []byte("<a"))
+		copy(bytes.TrimLeft(match, "a"), "\xff\xff") // it now refers to before the page
+		try(t, "in", map[string]sample{
+			"sound":   {content: file.String(), events: `{"text":"` + text + `","kind":"k"}`},
+			"damaged": {content: string(damaged), refusal: "damaged in column text"},
+		})
+	}
 }

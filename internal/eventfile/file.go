@@ -5,7 +5,6 @@ package eventfile
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -49,6 +48,17 @@ func (o Options) formatOf(name string) string {
 // IsCSV reports whether a file of that name is read as CSV.
 func (o Options) IsCSV(name string) bool { return o.formatOf(name) == "csv" }
 
+// Typing returns the flags that settle the types of a CSV's columns.
+func (o Options) Typing() (flags []string) {
+	if o.Decimal == "point" || o.Decimal == "comma" {
+		flags = append(flags, "--decimal="+o.Decimal)
+	}
+	for _, column := range o.Text {
+		flags = append(flags, "--text="+column)
+	}
+	return flags
+}
+
 // Event is good only during the call that it is given to.
 type Event struct {
 	// JSON is one object, with no line end.
@@ -66,7 +76,7 @@ type Event struct {
 type File struct {
 	// Warn, if set, is told once of each choice that the user may not expect.
 	Warn func(string)
-	// Progress, if set, is given the bytes that the events come from. Parquet gives it none.
+	// Progress, if set, is given the bytes that the events come from. Parquet and Arrow files give it few.
 	Progress io.Writer
 
 	file    *os.File
@@ -147,12 +157,13 @@ func (f *File) read(emit func(Event) error) error {
 	whole := func(json []byte) error { return emit(Event{JSON: json, Raw: json}) }
 	format := f.options.formatOf(f.file.Name())
 	switch {
-	case format == "parquet" || format == "json" && begins(in, "PAR1"):
+	case format == "parquet" || format == "json" && begins(in, parquetMagic):
 		return f.readParquet(whole)
-	case begins(in, "\xff\xff") || begins(in, event.ArrowFileMagic):
-		return readArrow(in, whole)
-	case begins(in, "PK\x03\x04"):
-		return errors.New("this is a zip archive or a workbook: unpack it, or save it as CSV")
+	case begins(in, arrowStreamMagic) || begins(in, event.ArrowFileMagic):
+		return f.readArrow(in, whole)
+	}
+	if err := refuseOtherFormats(in); err != nil {
+		return err
 	}
 	text, err := decode(in, f.options.Encoding)
 	switch {
@@ -183,13 +194,13 @@ func (f *File) open(progress io.Writer) (*bufio.Reader, error) {
 func decompress(raw io.Reader) (*bufio.Reader, error) {
 	in := bufio.NewReaderSize(&steadyReader{from: raw}, bufferBytes)
 	switch {
-	case begins(in, "\x1f\x8b"):
+	case begins(in, gzipMagic):
 		plain, err := gzip.NewReader(in)
 		if err != nil {
 			return nil, err
 		}
 		return decompress(plain)
-	case begins(in, "\x28\xb5\x2f\xfd"):
+	case begins(in, zstdMagic) || begins(in, pzstdMagic):
 		plain, err := zstd.NewReader(in, zstd.WithDecoderConcurrency(1)) // with no goroutines, it needs no closing
 		if err != nil {
 			return nil, err
@@ -210,14 +221,4 @@ func (r *steadyReader) Read(p []byte) (n int, err error) {
 		n, r.err = r.from.Read(p)
 	}
 	return n, r.err
-}
-
-// begins waits for no more of a pipe than it must. A failure comes again at the next read.
-func begins(in *bufio.Reader, magic string) bool {
-	for n := 1; n <= len(magic); n++ {
-		if start, _ := in.Peek(n); string(start) != magic[:n] {
-			return false
-		}
-	}
-	return true
 }

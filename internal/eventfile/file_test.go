@@ -1,6 +1,7 @@
 package eventfile
 
 import (
+	"archive/tar"
 	"bytes"
 	"fmt"
 	"os"
@@ -167,4 +168,20 @@ func TestWhatIsAppendedAfterOpeningIsLeftOut(t *testing.T) {
 	if got, err := eventsOf(f); got != `{"n":1}` || err != nil {
 		t.Errorf("got %s, %v", got, err)
 	}
+}
+
+func TestArchivesAreNotReadAsText(t *testing.T) {
+	var archive bytes.Buffer
+	w := tar.NewWriter(&archive)
+	must(0, w.WriteHeader(&tar.Header{Name: "app.log", Size: 2}))
+	must(w.Write([]byte("a\n")))
+	must(0, w.Close())
+	lines := Options{Format: "lines", Encoding: "latin1"}
+	try(t, "old", map[string]sample{
+		"tar":   {content: gzipped(archive.String()), options: lines, refusal: "tar archive"},
+		"xz":    {content: "\xfd7zXZ\x00\x00\x04", options: lines, refusal: "with xz"},
+		"bzip2": {content: "BZh91AY&SY\x01", options: lines, refusal: "with bzip2"},
+		"text":  {content: "BZh9", options: lines, events: `{"body":"BZh9"}`},
+		"pzstd": {content: pzstdMagic + "\x00\x00\x00\x00" + string(must(zstd.NewWriter(nil)).EncodeAll([]byte("a\n"), nil)), options: lines, events: `{"body":"a"}`},
+	})
 }

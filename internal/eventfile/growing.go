@@ -2,14 +2,22 @@ package eventfile
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"strings"
 	"time"
+
+	"golang.org/x/text/encoding/htmlindex"
 
 	"github.com/lanternwatch/shardlog/internal/event"
 )
 
-// resolveTime is how long a file that ends in mid-line must have stood still to be taken for finished.
-const resolveTime = 500 * time.Millisecond
+const (
+	// resolveTime is how long a file that ends in mid-line is watched for growth.
+	resolveTime = 500 * time.Millisecond
+	// settleTime is how long it must have stood still to pass for finished, where nothing else shows that.
+	settleTime = time.Minute
+)
 
 // IsRegular reports whether the file can be read more than once.
 func (f *File) IsRegular() bool { return f.regular }
@@ -17,19 +25,40 @@ func (f *File) IsRegular() bool { return f.regular }
 // Size returns how many bytes of a regular file are read.
 func (f *File) Size() int64 { return f.size }
 
-// notLines has the starts of files in which the byte of a line end ends no event:
-// gzip, zstd, Parquet, Arrow streams and files, and UTF-16.
-var notLines = []string{"\x1f\x8b", "\x28\xb5\x2f\xfd", "PAR1", "\xff\xff", event.ArrowFileMagic, "\xff\xfe", "\xfe\xff"}
+// notLines has the starts of files in which the byte of a line end ends no event.
+var notLines = []string{gzipMagic, zstdMagic, pzstdMagic, parquetMagic, arrowStreamMagic, event.ArrowFileMagic}
+
+// lineEnds returns what ends a line for a regular file's reader, in the file's encoding, or nil if it is not plain text.
+func (f *File) lineEnds() []string {
+	var start [8]byte
+	n, _ := f.file.ReadAt(start[:], 0) // a failure comes again in Each
+	has := func(magic string) bool { return bytes.HasPrefix(start[:n], []byte(magic)) }
+	lf := "\n"
+	switch named, err := htmlindex.Get(f.options.Encoding); {
+	case slices.ContainsFunc(notLines, has):
+		return nil
+	case has("\xff\xfe"):
+		lf = "\n\x00"
+	case has("\xfe\xff"):
+		lf = "\x00\n"
+	case err == nil && !has(byteOrderMark):
+		lf, _ = named.NewEncoder().String(lf) // every encoding has it
+	}
+	if f.options.formatOf(f.file.Name()) == "lines" {
+		return []string{lf}
+	}
+	return []string{lf, strings.Replace(lf, "\n", "\r", 1)}
+}
 
 // EndsInMidLine reports whether a regular file is plain text with no line end after its last line.
-// A failure to read it comes again in Each.
 func (f *File) EndsInMidLine() bool {
-	var start [8]byte
-	var last [1]byte
-	n, _ := f.file.ReadAt(start[:], 0)
-	_, err := f.file.ReadAt(last[:], f.size-1)
-	return err == nil && last[0] != '\n' && last[0] != '\r' &&
-		!slices.ContainsFunc(notLines, func(magic string) bool { return bytes.HasPrefix(start[:n], []byte(magic)) })
+	ends := f.lineEnds()
+	if ends == nil {
+		return false
+	}
+	last := make([]byte, len(ends[0]))
+	_, err := f.file.ReadAt(last, f.size-int64(len(last)))
+	return f.size%int64(len(last)) != 0 || err == nil && !slices.Contains(ends, string(last))
 }
 
 // IsGrowing reports whether a regular file has grown since Open. If it was written to just now, that takes a moment to tell.
@@ -42,17 +71,41 @@ func (f *File) IsGrowing() bool {
 	return err == nil && info.Size() > f.size
 }
 
+// CheckFinished is for a file that EndsInMidLine. It fails if that may be half a line which would pass for a whole one.
+func (f *File) CheckFinished() error {
+	const advice = ". Nothing was sent. Give --growing to leave that line for the next run, or --finished if it is whole"
+	info, err := f.file.Stat()
+	if err != nil || f.options.formatOf(f.file.Name()) == "json" {
+		return err
+	}
+	switch isOpen, known := isOpenForWriting(f.file); {
+	case isOpen:
+		return errors.New("its last line has no line end, and a program has it open for writing" + advice)
+	case !known && time.Since(info.ModTime()) < settleTime:
+		return errors.New("its last line has no line end, and it was written to just now" + advice)
+	}
+	return nil
+}
+
 // OmitLastLine leaves out what follows the last line end of a file that EndsInMidLine. It must come before Each.
 func (f *File) OmitLastLine() error {
+	ends := f.lineEnds()
+	if ends == nil {
+		return errors.New("it was changed while it was being read")
+	}
+	width := len(ends[0])
+	f.size -= f.size % int64(width)
 	for buffer := make([]byte, bufferBytes); f.size > 0; {
 		tail := buffer[:min(f.size, bufferBytes)]
 		f.size -= int64(len(tail))
 		if _, err := f.file.ReadAt(tail, f.size); err != nil {
 			return err
 		}
-		if end := bytes.LastIndexByte(tail, '\n'); end >= 0 {
-			f.size += int64(end) + 1
-			break
+		for n := len(tail); n > 0; n -= width {
+			if slices.Contains(ends, string(tail[n-width:n])) {
+				f.size += int64(n)
+				return nil
+			}
 		}
 	}
 	return nil

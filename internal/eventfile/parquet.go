@@ -21,7 +21,12 @@ func (f *File) readParquet(emit func([]byte) error) error {
 	if err := unpanic(func() (err error) { file, err = parquet.OpenFile(f.file, f.size); return err }); err != nil {
 		return err
 	}
-	a := &assembler{warn: f.warn}
+	if !f.checked {
+		if err := unpanic(func() error { return checkLZ4(file) }); err != nil {
+			return err
+		}
+	}
+	a := &assembler{warn: f.warn, unplanned: file.Metadata().Schema}
 	if listed, ok := file.Lookup("shardlog.json_columns"); ok {
 		_ = json.Unmarshal([]byte(listed), &a.asJSON) // or else they stay text
 	}
@@ -63,7 +68,7 @@ func eachRowOf(group parquet.RowGroup, visit func(parquet.Row) error) error {
 	rows := group.Rows()
 	defer rows.Close()
 	batch := make([]parquet.Row, 256)
-	for {
+	for read := int64(0); ; {
 		var n int
 		readErr := unpanic(func() (err error) { n, err = rows.ReadRows(batch); return err })
 		for _, row := range batch[:n] {
@@ -71,10 +76,13 @@ func eachRowOf(group parquet.RowGroup, visit func(parquet.Row) error) error {
 				return err
 			}
 		}
-		if errors.Is(readErr, io.EOF) {
+		read += int64(n)
+		switch {
+		case errors.Is(readErr, io.EOF) && read != group.NumRows():
+			return fmt.Errorf("the Parquet file is damaged: a group of %d rows has %d", group.NumRows(), read)
+		case errors.Is(readErr, io.EOF):
 			return nil
-		}
-		if readErr != nil {
+		case readErr != nil:
 			return readErr
 		}
 	}
@@ -96,7 +104,9 @@ type node struct {
 // assembler puts rows together from their leaves' values, by the repetition and definition levels of Dremel.
 type assembler struct {
 	asJSON []string
-	warn   func(topic, format string, args ...any)
+	// unplanned is the rest of the footer's schema, which has the columns depth first.
+	unplanned []format.SchemaElement
+	warn      func(topic, format string, args ...any)
 	// pending has each leaf's values that are still to be written in this row.
 	pending [][]parquet.Value
 	out     []byte
@@ -107,13 +117,15 @@ type assembler struct {
 // plan refuses a file before anything is sent, if a column's values could not be kept.
 func (a *assembler) plan(c *parquet.Column) (*node, error) {
 	n := &node{Column: c, path: strings.Join(c.Path(), "."), key: keyOf(c.Name()), first: len(a.pending)}
+	stated := a.unplanned[0]
+	a.unplanned = a.unplanned[1:]
 	if c.Leaf() {
 		a.pending = append(a.pending, nil)
-		n.convert = converterFor(n.path, c.Type())
+		n.convert = converterFor(n.path, c.Type(), stated)
 		if slices.Contains(a.asJSON, n.path) {
 			n.convert = appendRaw
 		} else if n.convert == nil {
-			return nil, fmt.Errorf("column %s has the type %v, which events lack: cast it to text", n.path, c.Type())
+			return nil, fmt.Errorf("column %s has a type that events lack (%v, stored as %v): cast it to text", n.path, c.Type(), stated.Type.V)
 		}
 	}
 	for _, column := range c.Columns() {

@@ -1,6 +1,7 @@
 package eventfile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -32,9 +33,14 @@ func annotationOf(t parquet.Type) format.LogicalTypeValue {
 	return t.LogicalType().Value
 }
 
-// converterFor returns nil for a type that it does not know.
-func converterFor(name string, t parquet.Type) converter {
-	switch logical := annotationOf(t).(type) {
+// converterFor returns nil for a type that it does not know. It goes by what the footer states,
+// since parquet-go drops the annotations that it lacks, and takes the others' physical types for granted.
+func converterFor(name string, t parquet.Type, stated format.SchemaElement) converter {
+	annotation := cmp.Or(annotationOf(t), stated.LogicalType.Value)
+	if _, isNull := annotation.(*format.NullType); !isNull && t.Kind() != parquet.Kind(stated.Type.V) {
+		return nil
+	}
+	switch logical := annotation.(type) {
 	case nil:
 		if t.Kind() == parquet.FixedLenByteArray {
 			return appendHex

@@ -35,6 +35,8 @@ type File struct {
 	Each func(visit func(eventfile.Event) error) error
 	// Resuming fails if the rest of the file can't be read as it was when it had so many events.
 	Resuming func(events int64) error
+	// Typing has the flags that settle its types, if it is a table.
+	Typing []string
 }
 
 // Sender sends files to one dataset, one at a time.
@@ -45,6 +47,8 @@ type Sender struct {
 	Again bool
 	// AllowOverlap resumes a file as usual, and sends the rest even if that seems to be in another file.
 	AllowOverlap bool
+	// Rotated says that the files are logs, which turn up under new names.
+	Rotated bool
 	// Say is told whatever a user should know about which events are sent.
 	Say func(string)
 	// Sending is called between the check and the first batch, with counts of the file's events. Saved is told of each batch.
@@ -136,6 +140,8 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 	}
 	if id.saved < file.events {
 		err = j.claim(ctx, &id, file)
+	} else {
+		err = j.checkCopy(ctx, id, file)
 	}
 	if _, overlaps := err.(overlapError); overlaps && j.hasNewCandidate(ctx, heads, candidates) {
 		return errOvertaken
@@ -150,6 +156,18 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 		return j.yield(ctx, id.source.name)
 	}
 	return err
+}
+
+// checkCopy is for a file whose events are all saved. If they came from another path, it may be no copy, but a second report that says the same.
+func (j *job) checkCopy(ctx context.Context, id identity, file *comparison) error {
+	if j.AllowOverlap || j.Rotated || j.last.source == id.source.name || id.source.lastGrew || !file.mayRecur() {
+		return nil
+	}
+	// Another sender of this path may have begun since the job did.
+	if note, err := j.readNote(ctx); err != nil || note.source == id.source.name {
+		return err
+	}
+	return fmt.Errorf("its %s events are already saved from another file, and have no times to show that it is a copy of that%s. If it is one, --allow-overlap skips it", count(file.events), adviseAgain)
 }
 
 // hasNewCandidate reports whether a source has started meanwhile that may be the file's own, as it was a moment earlier or later.

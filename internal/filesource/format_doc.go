@@ -13,6 +13,8 @@ package filesource
 //     sent from there. Once that is complete, a space and the whole file's sum. Until then, after --again or
 //     --allow-overlap, a space, a plus and the number of its events.
 //   - `shardlog-send:SUM.N.outline.I`, from 0 on. They have no events: The pages of the file's outline.
+//   - `shardlog-send:SUM.N.typing`, only for a CSV that was sent with --text or --decimal. It has no events: Those
+//     flags, percent-encoded and with spaces between them, as many as fit.
 //
 // A file's source whose metadata is `withdrawn` has no events, and only uses up its N.
 //

@@ -139,6 +139,12 @@ func (c *comparison) isBanner(shared uint64) bool {
 	return c.outliner.names == 0 && isBanner(shared, c.events)
 }
 
+// mayRecur reports whether another file may well have just the same events: it is a table or short, and has no times.
+func (c *comparison) mayRecur() bool {
+	const fewEvents = 100
+	return c.outliner.recent[c.events%recentEvents].lastDated == 0 && (c.outliner.names != 0 || c.events < fewEvents)
+}
+
 // mayBeStartOf reports whether the file is shorter than a source, and agrees with it as far as can be told.
 func (c *comparison) mayBeStartOf(s *candidate) bool {
 	return c.events < s.Next && 2*c.partial.sharedEvents(&s.digest) > c.events

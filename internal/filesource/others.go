@@ -108,6 +108,9 @@ func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
 	} else if err == nil {
 		err = j.reserve(ctx, id.source.name, file)
 	}
+	if err == nil && file.outliner.names != 0 {
+		err = j.keepTyping(ctx, id)
+	}
 	if err == nil {
 		err = j.describe(ctx, id.source.name, file)
 	}

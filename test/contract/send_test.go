@@ -102,6 +102,14 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 			{"a", numbered(0, 3) + other, "", 0, "", 4}, {"b", numbered(0, 3) + numbered(100, 50), "", 0, "too few", 57},
 			{"c", numbered(200, 20) + numbered(300, 200), "", 0, "", 277}, {"d", numbered(200, 20) + numbered(500, 200), "", 0, "as a new file", 497},
 		},
+		"typed_by_a_flag": {
+			{"a.csv", "v\n1\n", "--text=v", 0, "", 1}, {"a.csv", "v\n1\n2\n", "", 1, "sent with --text=v", 1}, {"a.csv", "v\n1\n2\n", "--text=v", 0, "resuming", 2},
+		},
+		"equal_reports": {
+			{"a.csv", "n\n1\n", "", 0, "", 1}, {"a.csv", "n\n1\n", "", 0, "already saved", 1}, {"b.csv", "n\n1\n", "", 1, "no times", 1}, {"b.csv", "n\n1\n", "--again", 0, "", 2},
+			{"c.csv", "n\n1\n", "--allow-overlap", 0, "already saved", 2}, {"c.csv", "n\n1\n", "", 0, "already saved", 2},
+			{"d", dated(0, 1), "", 0, "", 3}, {"e", dated(0, 1), "", 0, "already saved", 3},
+		},
 		"few_kinds": {
 			{"a", strings.Repeat(banner+other, 20), "", 0, "", 40}, {"b", strings.Repeat(other+banner, 30), "", 0, "", 100},
 			{"c", strings.Repeat(banner+other, 19) + strings.Repeat(other, 9), "", 1, "edited copy", 100},
@@ -140,6 +148,26 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 			}
 		})
 	}
+}
+
+// KN3
+func TestSendSavesNoHalfLineOfAFileInUse(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "2")
+	me := caller{t, c.URL, c.Tenant("acme")}
+	file, err := os.Create(filepath.Join(t.TempDir(), "a.csv"))
+	if err == nil {
+		defer file.Close()
+		_, err = file.WriteString("n\n100\n12")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	me.shardlog(1, "", "send", "d", file.Name())
+	me.shardlog(0, "", "send", "d", file.Name(), "--growing")
+	me.wantRows("SELECT sum(n) FROM d", "[[100]]")
+	me.shardlog(0, "", "send", "d", file.Name(), "--finished")
+	me.wantRows("SELECT sum(n) FROM d", "[[112]]")
 }
 
 func TestOfFilesThatRaceOnlyUnrelatedOnesAreAllSaved(t *testing.T) {

@@ -41,6 +41,9 @@ type Reader struct {
 	data []byte
 	// stream, if set, is read in place of data.
 	stream io.Reader
+	// file, if set, has blocks, each of which is the stream for one message.
+	file   *io.SectionReader
+	blocks []io.Reader
 	budget Budget
 
 	schema       *Column
@@ -71,17 +74,13 @@ const (
 // Next returns the next batch as a Struct, valid until the next call, or io.EOF.
 func (r *Reader) Next() (*Array, error) {
 	for {
-		message, body, err := r.message()
+		message, body, err := r.nextMessage()
 		if err != nil {
 			return nil, err
 		}
 		switch kind, header := message.int(1, 1, 0), message.table(2); {
 		case kind == messageSchema && r.schema == nil:
-			if header.int(0, 2, 0) != 0 {
-				return nil, errors.New("big-endian streams are not supported")
-			}
-			r.schema = &Column{Type: Struct}
-			r.schema.Children, err = r.readChildren(header, 1, 1)
+			err = r.readSchema(header)
 		case kind == messageDictionary && r.schema != nil:
 			err = r.readDictionary(header, body)
 		case kind == messageBatch && r.schema != nil:
@@ -96,6 +95,15 @@ func (r *Reader) Next() (*Array, error) {
 			return nil, err
 		}
 	}
+}
+
+func (r *Reader) readSchema(header table) (err error) {
+	if header.int(0, 2, 0) != 0 {
+		return errors.New("big-endian streams are not supported")
+	}
+	r.schema = &Column{Type: Struct}
+	r.schema.Children, err = r.readChildren(header, 1, 1)
+	return err
 }
 
 func (r *Reader) message() (message table, body []byte, err error) {

@@ -1,0 +1,36 @@
+package filesource
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strings"
+)
+
+// keepTyping fails if a file is resumed without an option that gave its saved values their types. It stores those of this run.
+func (j *job) keepTyping(ctx context.Context, id *identity) error {
+	const mostBytes = 256 // of a source's metadata
+	name := id.source.name + ".typing"
+	if id.saved > 0 {
+		s, err := j.Client.Source(ctx, j.Dataset, name)
+		if err != nil {
+			return err
+		}
+		for word := range strings.FieldsSeq(s.Metadata) {
+			if option, err := url.PathUnescape(word); err == nil && !slices.Contains(j.file.Typing, option) {
+				return fmt.Errorf("it was sent with %s, without which its later values may get another type. Nothing was sent. Give that option again", option)
+			}
+		}
+	}
+	words := ""
+	for _, option := range j.file.Typing {
+		if more := strings.TrimSpace(words + " " + url.PathEscape(option)); len(more) <= mostBytes {
+			words = more
+		}
+	}
+	if words == "" {
+		return nil
+	}
+	return j.overwrite(ctx, name, words)
+}
