@@ -24,7 +24,7 @@ func (f *File) readCSV(text io.Reader, emit func(Event) error) error {
 		if err != nil {
 			return err
 		}
-		if err := cmp.Or(s.checkTotals(true), s.checkTop()); err != nil {
+		if err := cmp.Or(s.checkTotals(true), s.checkTop(f.warn)); err != nil {
 			return err
 		}
 		columns, err := s.decide(f.warn)
@@ -138,7 +138,7 @@ func (f *File) sendWindow(s *survey, w *rowWriter, window []row, ended bool) err
 		return err
 	}
 	if w.columns == nil {
-		if err := s.checkTop(); err != nil {
+		if err := s.checkTop(f.warn); err != nil {
 			return err
 		}
 	}

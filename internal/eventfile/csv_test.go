@@ -103,7 +103,7 @@ func TestCSVTypesGoByColumn(t *testing.T) {
 		"--decimal comma":   {content: "a\n\"1,234\"", options: Options{Decimal: "comma"}, events: `{"a":1.234}`},
 		"brackets":          {content: "a\n1.5\n(0.25)", refusal: `column "a" has numbers, but "(0.25)" on line 3`},
 		"infinity":          {content: "a\n1.5\ninf", refusal: `"inf" on line 3 is not a finite number`},
-		"percentages":       {content: "a\n5%", events: `{"a":"5%"}`},
+		"percentages":       {content: "a\n5%", events: `{"a":"5%"}`, warning: `is sent as text, since "5%" on line 2`},
 	})
 }
 
@@ -170,7 +170,7 @@ func TestARowOfTextIsNotTakenForAHeaderInSilence(t *testing.T) {
 	const data, either = "the first row looks like data", "give --header"
 	try(t, "in.csv", map[string]sample{
 		"can't be told":     {content: "alice,paris\nbob,rome\n", refusal: either},
-		"one row":           {content: "alice,paris\n", refusal: either},
+		"one row":           {content: "alice,paris\n", warning: `nothing is sent, since its only row ("alice, paris")`},
 		"one column":        {content: "alice\nbob\n", refusal: either},
 		"a gap over digits": {content: "alice,\nbob,7\n", refusal: either},
 		"NA over digits":    {content: "alice,NA\nbob,7\n", refusal: either},

@@ -43,7 +43,7 @@ func (s *survey) headerIsSure() bool {
 var valueForm = regexp.MustCompile(`^\d+[-/.:]\d+[-/.:]\d|^/\w|^\w+://|^[\w.+-]+@[\w-]+\.\w|^[[:xdigit:]]{8}-[[:xdigit:]]{4}-|^(?i:true|false)$`)
 
 // checkHeader refuses a first row that may be an event.
-func (s *survey) checkHeader() error {
+func (s *survey) checkHeader(warn func(topic, format string, args ...any)) error {
 	if s.headerIsSure() {
 		return nil
 	}
@@ -62,6 +62,10 @@ func (s *survey) checkHeader() error {
 		return s.table.notAHeader(fmt.Sprintf("%.40q and %.40q are also values in their columns", repeated[0], repeated[1]))
 	}
 	if s.hasUsualNames() {
+		return nil
+	}
+	if s.rows == 0 && !slices.ContainsFunc(s.table.names, valueForm.MatchString) { // as a report is on a quiet day
+		warn("header", "nothing is sent, since its only row (%.80q) is taken for the header: if that is an event, name the columns with --columns", strings.Join(s.table.names, ", "))
 		return nil
 	}
 	return fmt.Errorf("line %d: nothing shows whether %.80q is the header or an event: give --header if it names the columns, and otherwise name them with --columns",

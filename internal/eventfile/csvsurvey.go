@@ -146,14 +146,14 @@ func (s *survey) add(r row) {
 }
 
 // checkTop refuses a table whose header is not its first row alone.
-func (s *survey) checkTop() error {
+func (s *survey) checkTop(warn func(topic, format string, args ...any)) error {
 	if err := s.checkTitle(); err != nil {
 		return err
 	}
 	if name, unit, ok := s.secondHeader(); ok && len(s.profiles) > 1 {
 		return fmt.Errorf("line %d: the row looks like units or a second header, since column %q has %.40q there and numbers below: remove it, or give --text %[2]q", unit.line, name, unit.text)
 	}
-	return s.checkHeader()
+	return s.checkHeader(warn)
 }
 
 // secondHeader finds a first row with no number in it, that has a word above a column of numbers.

@@ -121,10 +121,11 @@ func TestJSON(t *testing.T) {
 func TestLines(t *testing.T) {
 	lines := Options{Format: "lines"}
 	try(t, "in.log", map[string]sample{
-		"plain":   {content: "\uFEFFone \"1\"\r\n\n 5%\r9%", options: lines, events: `{"body":"one \"1\""} {"body":" 5%\u000d9%"}`},
-		"Latin-1": {content: "a\nM\xfcller", options: lines, refusal: "line 2: the text is not UTF-8"},
-		"named":   {content: "M\xfcller", options: Options{Format: "lines", Encoding: "latin1"}, events: `{"body":"Müller"}`},
-		"unknown": {content: "a", options: Options{Format: "lines", Encoding: "morse"}, refusal: `"morse" is not known`},
+		"plain":    {content: "\uFEFFone \"1\"\r\n\n 5%\r9%", options: lines, events: `{"body":"one \"1\""} {"body":" 5%\u000d9%"}`},
+		"Latin-1":  {content: "a\nM\xfcller", options: lines, refusal: "line 2: the text is not UTF-8"},
+		"named":    {content: "M\xfcller", options: Options{Format: "lines", Encoding: "latin1"}, events: `{"body":"Müller"}`},
+		"only CRs": {content: "one\rtwo\r", options: lines, refusal: "CRs and no LF"},
+		"unknown":  {content: "a", options: Options{Format: "lines", Encoding: "morse"}, refusal: `"morse" is not known`},
 	})
 }
 

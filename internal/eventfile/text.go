@@ -45,6 +45,8 @@ type lineReader struct {
 	number int
 	// keepCR makes a CR without an LF a part of its line.
 	keepCR bool
+	// hadLF is set once a line has ended in one.
+	hadLF bool
 }
 
 func newLineReader(in io.Reader) *lineReader {
@@ -84,6 +86,7 @@ func (r *lineReader) lineLength(data []byte) int {
 func (r *lineReader) next() ([]byte, error) {
 	if r.scanner.Scan() {
 		r.number++
+		r.hadLF = r.hadLF || bytes.HasSuffix(r.scanner.Bytes(), []byte("\n"))
 		return r.scanner.Bytes(), nil
 	}
 	switch err := r.scanner.Err(); err {
@@ -130,6 +133,8 @@ func (f *File) readLines(in io.Reader, emit func(Event) error) error {
 		switch {
 		case lines.number == 1 && beginsAsUTF16(line):
 			return errNUL
+		case !lines.hadLF && bytes.IndexByte(line, '\r') > 0:
+			return errors.New(`the text has CRs and no LF, and a CR alone ends no line, since progress bars write those: if they are line ends, change them with tr '\r' '\n'`)
 		case utf8.Valid(line):
 		case f.regular:
 			return errNotUTF8

@@ -1,6 +1,6 @@
 # FS2: a CSV of only text with no header lost its first row in silence
 
-- Status: fixed
+- Status: partly fixed: a file of just one row of text sends nothing, with a warning, since an empty report looks the same and is far more common
 - Kind: lost data
 - Test: `TestARowOfTextIsNotTakenForAHeaderInSilence` in internal/eventfile
 - Cost: a CSV of only text, under unusual names, needs `--header`
