@@ -12,17 +12,34 @@ import (
 
 // Of is a stack of spare items. As in a sync.Pool, the second garbage collection
 // frees one that has not been taken. The zero value is ready.
+//
+// Nobody waits for its lock. Callers hold a scheduler's slot, and in a busy process a queue
+// at a lock moves so slowly that all slots would idle there while requests are refused.
 type Of[T any] struct {
 	mu    sync.Mutex
 	fresh []*T
 	aged  []weak.Pointer[T]
 	// watching is set while age awaits a collection.
 	watching bool
+	// bypass serves those who find the lock taken.
+	bypass sync.Pool
 }
 
 // Get returns a spare item, or else a zero one.
-func (p *Of[T]) Get() (item *T) {
-	p.mu.Lock()
+func (p *Of[T]) Get() *T {
+	if item := p.pop(); item != nil {
+		return item
+	}
+	if item, ok := p.bypass.Get().(*T); ok {
+		return item
+	}
+	return new(T)
+}
+
+func (p *Of[T]) pop() (item *T) {
+	if !p.mu.TryLock() {
+		return nil
+	}
 	defer p.mu.Unlock()
 	if last := len(p.fresh) - 1; last >= 0 {
 		item, p.fresh[last], p.fresh = p.fresh[last], nil, p.fresh[:last]
@@ -30,15 +47,15 @@ func (p *Of[T]) Get() (item *T) {
 	for last := len(p.aged) - 1; item == nil && last >= 0; last-- {
 		item, p.aged = p.aged[last].Value(), p.aged[:last]
 	}
-	if item == nil {
-		item = new(T)
-	}
 	return item
 }
 
 // Put gives an item back.
 func (p *Of[T]) Put(item *T) {
-	p.mu.Lock()
+	if !p.mu.TryLock() {
+		p.bypass.Put(item)
+		return
+	}
 	defer p.mu.Unlock()
 	p.fresh = append(p.fresh, item)
 	if !p.watching {

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 	"weak"
 )
 
@@ -55,4 +56,20 @@ func TestAnItemHasOneUser(t *testing.T) {
 		})
 	}
 	users.Wait()
+}
+
+func TestNobodyWaitsForAUserThatHasLostItsProcessor(t *testing.T) {
+	var p Of[scratch]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	used := make(chan struct{})
+	go func() {
+		p.Put(p.Get())
+		close(used)
+	}()
+	select {
+	case <-used:
+	case <-time.After(time.Minute):
+		t.Fatal("it waits for the lock")
+	}
 }
