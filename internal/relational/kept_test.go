@@ -3,8 +3,10 @@ package relational
 import (
 	"fmt"
 	"regexp"
+	"runtime"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -86,5 +88,32 @@ func TestKeepingAPlanChangesNoRealStatement(t *testing.T) {
 	}
 	if reused < 300 {
 		t.Errorf("plans were reused only %d times", reused)
+	}
+}
+
+// Once a run has put its plan back, the plan is the next run's. The race detector sees any later touch.
+func TestRunsThatShareAKeptPlanKeepTheirWarnings(t *testing.T) {
+	statement, err := parse.Query("SELECT ('x' || n)::int FROM (SELECT count(*) AS n FROM d) s")
+	if err != nil {
+		t.Fatal(err)
+	}
+	kept := new(Kept)
+	var runs sync.WaitGroup
+	for range 4 {
+		runs.Go(func() {
+			for range 200 {
+				r := new(recorder)
+				table, err := Run(t.Context(), Request{Statement: statement, Source: r, Memory: r, MaxRows: 1, Kept: kept})
+				if err != nil || len(table.Warnings) != 1 {
+					t.Errorf("got %v and %v, want one warning", table, err)
+					return
+				}
+				runtime.Gosched()
+			}
+		})
+	}
+	runs.Wait()
+	if kept.plan.Load() == nil {
+		t.Error("no plan was kept")
 	}
 }

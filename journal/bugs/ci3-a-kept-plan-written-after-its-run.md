@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: wrong answer
 - Found by: the race detector, in CI
-- Test: `TestPromises` in test/check under `-race`, which shows it only by chance
+- Test: `TestRunsThatShareAKeptPlanKeepTheirWarnings` in internal/relational, under `-race`
 - Cost: none
 
 ## How it showed
