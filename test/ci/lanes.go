@@ -18,31 +18,31 @@ type lane struct {
 	steps func(setting) []step
 }
 
-// lanes start in this order, as cores come free. On 32 cores the first five, which take longest, start at once.
+// lanes start in this order, as cores come free. On 32 cores the first four start at once.
 //
 // The checker's promise of fresh answers is for nodes that have the cores they need, so it has three lanes to itself.
-// Under the race detector its load needs five or six cores, and has twice that for a slow machine.
+// Under the race detector its load needs five or six cores, and has twice that for a slow machine. So has "faults", which needs four.
 var lanes = []lane{
-	{name: "faults", cores: 4, steps: checkFaults, needs: []program{shardlog},
-		about: "the checker, under every kind of fault"},
 	{name: "race-checker", cores: 12, steps: raceChecker, needs: []program{shardlogRace, versitygw},
 		about: "the checker's short runs, with the race detector"},
-	{name: "race-cluster", cores: 7, steps: raceClusters, needs: []program{shardlogRace, versitygw},
+	{name: "race-cluster", cores: 9, steps: raceClusters, needs: []program{shardlogRace, versitygw},
 		about: "the packages under test/, with the race detector"},
 	{name: "race-query", cores: 5, steps: raceQuery,
 		about: "internal/query, with the race detector"},
-	{name: "test", cores: 4, steps: testAll, needs: []program{shardlog, versitygw},
+	{name: "test", cores: 6, steps: testAll, needs: []program{shardlog, versitygw},
 		about: "go test ./..."},
 	{name: "race", cores: 8, steps: raceOthers,
 		about: "the other packages, with the race detector"},
+	{name: "modules", cores: 4, steps: testModules, needs: []program{shardlog, versitygw},
+		about: "the tests in nested modules"},
+	{name: "faults", cores: 8, steps: checkFaults, needs: []program{shardlog},
+		about: "the checker, under every kind of fault"},
+	{name: "checker", cores: 6, steps: testChecker, needs: []program{shardlog, versitygw},
+		about: "the checker's short runs"},
 	{name: "sim", cores: 4, steps: simulate,
 		about: "the log's simulator on more seeds, and its planted bugs"},
-	{name: "checker", cores: 4, steps: testChecker, needs: []program{shardlog, versitygw},
-		about: "the checker's short runs"},
 	{name: "lint", cores: 2, steps: lint, needs: []program{staticcheck},
 		about: "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files"},
-	{name: "modules", cores: 2, steps: testModules, needs: []program{shardlog, versitygw},
-		about: "the tests in nested modules"},
 }
 
 // A program is built once, into the scratch folder, before the lanes start.
@@ -78,7 +78,7 @@ const (
 
 // slowest start first, so that no lane ends with one long package. The summary of a run names them.
 var slowest = []string{
-	"./test/scenario", "./test/reference", "./test/composite", "./test/contract", "./test/upgrade", "./test/howto", "./test/backup", "./test/simulation",
+	"./test/upgrade", "./test/scenario", "./test/reference", "./test/composite", "./test/contract", "./test/howto", "./test/backup", "./test/simulation",
 	"./internal/engine", "./internal/blob/blobserver", "./internal/sql", "./internal/event", "./internal/ingest", "./internal/block",
 	"./internal/writer", "./internal/log/logserver", "./internal/shard",
 }
@@ -102,7 +102,7 @@ func raceChecker(s setting) []step {
 // in time. With go test's default of one package for each core, they starve each other.
 func raceClusters(s setting) []step {
 	clusters, _ := racePackages(s.tree)
-	return []step{s.goTest(len(s.cores)/2, append([]string{"-race"}, clusters...)...).with(shardlogRace.forHarness(s))}
+	return []step{s.goTest(len(s.cores)/3, append([]string{"-race"}, clusters...)...).with(shardlogRace.forHarness(s))}
 }
 
 func raceQuery(s setting) []step { return []step{s.goTest(len(s.cores), "-race", query)} }
@@ -131,7 +131,7 @@ func simulate(s setting) []step {
 }
 
 func testAll(s setting) []step {
-	return []step{s.goTest(len(s.cores), "./...", "-skip="+shortRuns).with(shardlog.forHarness(s))}
+	return []step{s.goTest(len(s.cores)*2/3, "./...", "-skip="+shortRuns).with(shardlog.forHarness(s))}
 }
 
 func testModules(s setting) (steps []step) {
