@@ -135,7 +135,8 @@ package block
 // bits above its zone, which has as many bits as the last zone needs. The checksum starts from 0x776f7264 plus the
 // page's number.
 //
-// Version 3 has a filter of the tokens instead, with the same checksums.
+// A page that has entries in its first ten places also has the tokens of the strings as a person sees them: see words.Seen.
+// Readers pass over other pages, and the filter of tokens that version 3 has instead.
 //
 // # What readers check
 //

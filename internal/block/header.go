@@ -70,7 +70,6 @@ type Header struct {
 	wordStarts []uint32
 	zoned      []zonedColumn
 	zones      int
-	wordPages  int // the length of version 3's word filter
 }
 
 // place locates a column's entry in the header, and its bytes in the block.
@@ -238,8 +237,7 @@ func ReadHeader(data []byte) (*Header, error) {
 		h.readMarks(&c)
 	}
 	if data[3] == versionWithWords && !c.failed() {
-		h.wordPages = c.count(int(MaxBytes-h.Bytes) / filterPageBytes)
-		h.Bytes += int64(h.wordPages * filterPageBytes)
+		h.Bytes += int64(c.count(int(MaxBytes-h.Bytes)/filterPageBytes) * filterPageBytes) // its word filter, which is not read
 	}
 	if data[3] == versionWithLayout && !c.failed() {
 		h.readStripes(&c)

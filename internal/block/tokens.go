@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
@@ -62,6 +63,14 @@ func (s *tokenSet) enter(zone int) {
 func (s *tokenSet) release() {
 	if 8*cap(s.hashes)+8*cap(s.spare) <= maxPooledBytes {
 		tokenSets.Put(s)
+	}
+}
+
+// addString adds the tokens of a string as it is seen, and as it is stored, which earlier builds search.
+func (s *tokenSet) addString(text []byte) {
+	s.add(text)
+	if seen := words.Seen(unsafe.String(unsafe.SliceData(text), len(text))); seen != string(text) {
+		s.add([]byte(seen))
 	}
 }
 

@@ -40,9 +40,6 @@ func lacks(t *testing.T, b *Block, search string) bool {
 
 // checkWordFilter searches for many pieces of the block's own strings.
 func checkWordFilter(t *testing.T, b *Block) {
-	if !b.HasWords() {
-		t.Fatal("the block has no word filter")
-	}
 	for i := range b.NumColumns() {
 		c, err := b.Column(i)
 		if err != nil {
@@ -84,6 +81,9 @@ func TestWordFiltersMissNothingAndRuleOutNearlyAllElse(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, b := range append(blocks, erased) {
+		if !b.HasWords() {
+			t.Fatal("the block has no word index")
+		}
 		checkWordFilter(t, b)
 	}
 	// Those of "joined" and "text" could be the start of a UUID, for all that a header tells.
@@ -96,6 +96,23 @@ func TestWordFiltersMissNothingAndRuleOutNearlyAllElse(t *testing.T) {
 		}
 		if ruledOut < 170 {
 			t.Errorf("only %d of another block's 200 values of %s are ruled out", ruledOut, field)
+		}
+	}
+}
+
+func TestNoIndexHidesAWordBehindAnEscape(t *testing.T) {
+	rows := make([]Row, minIndexedRows)
+	for i := range rows {
+		rows[i] = Row{Time: 1.8e18 + int64(i), Fields: map[string]any{"events": `["failed\nCaused by"]`, "body": "\x1b[31mERROR"}}
+	}
+	own := mustBuild(t, rows, Small)
+	earlier, err := Open(fixture.File(t, "v4-unmarked-words.block", own.Data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range []*Block{own, earlier} {
+		if !b.HasWords() || lacks(t, b, "caused") || lacks(t, b, "error") || lacks(t, b, "absent") != (b == own) {
+			t.Errorf("the index is missing or misleads, in the block that this build wrote: %t", b == own)
 		}
 	}
 }

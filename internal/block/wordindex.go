@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -35,6 +36,9 @@ const (
 	checkBits     = 6
 	pageSlotsBits = 10
 	pageSlots     = 1 << pageSlotsBits
+	// A page has entries in its first seenMarks places if it has the tokens of words.Seen. Earlier builds take those
+	// for tokens, and one of their pages in 2^60 has them all by chance.
+	seenMarks = 10
 	// wordSeed starts the checksums of the pages.
 	wordSeed = 0x776f7264
 )
@@ -63,7 +67,7 @@ func (e *encoder) addTokens(column *entry, rows []uint32, entries *intern.List, 
 		e.tokens = newTokenSet()
 	}
 	set, shift := e.tokens, uint8(0)
-	if t.shape.bytes != 0 && column.filterPages > 0 {
+	if t.shape.bytes != 0 && column.filterPages > 0 && !strings.Contains(t.shape.prefix, "\x1b") {
 		set.enter(0)
 		set.add([]byte(t.shape.prefix))
 		return
@@ -88,9 +92,9 @@ func (e *encoder) addTokens(column *entry, rows []uint32, entries *intern.List, 
 		}
 		if w := t.shape.bytes; w != 0 {
 			spelled = t.shape.spell(spelled[:0], t.packed[i*w:][:w])
-			set.add(spelled)
+			set.addString(spelled)
 		} else {
-			set.add(entries.At(uint32(i)))
+			set.addString(entries.At(uint32(i)))
 		}
 	}
 }
@@ -116,6 +120,11 @@ func (e *encoder) putWordIndex() (directory []byte) {
 	pages := set.distinct()/pageSlots + 1
 	for i, hash := range set.hashes {
 		set.hashes[i] = placeOf(hash, pages)<<zoneBits | hash&(1<<zoneBits-1)
+	}
+	for page := range pages {
+		for mark := range seenMarks {
+			set.hashes = append(set.hashes, uint64(page<<(pageSlotsBits+checkBits)|mark)<<zoneBits)
+		}
 	}
 	// The sort is stable, so each token's zones stay in order, but for zone zero.
 	set.hashes, set.spare = radixSort(set.hashes, set.spare, zoneBits, bits.Len(uint(pages-1))+pageSlotsBits+checkBits)
@@ -191,7 +200,7 @@ func (h *Header) readWordIndex(c *cursor) {
 	h.wordStarts[pages] = uint32(h.Bytes)
 }
 
-// zonesWith returns the zones that may have a token, perhaps with repeats. If the page is damaged, that is not known.
+// zonesWith returns the zones that may have a token, perhaps with repeats. If the page is damaged or lacks its marks, that is not known.
 func (h *Header) zonesWith(token string, get Get) (zones []int, known bool, err error) {
 	place := placeOf(xxh3.HashString(token), len(h.wordStarts)-1)
 	page := place >> (pageSlotsBits + checkBits)
@@ -209,14 +218,19 @@ func (h *Header) zonesWith(token string, get Get) (zones []int, known bool, err 
 	rest := make([]uint32, n)
 	readPacked(d, rest, d.byte())
 	slot, check, i := int(place>>checkBits%pageSlots), uint32(place%(1<<checkBits)), 0
+	marks := uint64(0)
 	for at, set := range bitmap {
 		for ; set != 0; set, i = set&(set-1), i+1 {
-			if 8*at+bits.TrailingZeros8(set)-i == slot && rest[i]>>width == check {
+			own := 8*at + bits.TrailingZeros8(set) - i
+			if own == 0 && rest[i]>>width < seenMarks {
+				marks |= 1 << (rest[i] >> width)
+			}
+			if own == slot && rest[i]>>width == check {
 				zones = append(zones, int(rest[i]&(1<<width-1)))
 			}
 		}
 	}
-	return zones, !d.failed(), nil
+	return zones, !d.failed() && marks == 1<<seenMarks-1, nil
 }
 
 // rowsIn returns the rows of a column that some zones have.
@@ -242,7 +256,7 @@ type Hits struct {
 const mostProbes = 4
 
 // HasWords reports whether FindTerm has anything to read.
-func (h *Header) HasWords() bool { return h.wordPages > 0 || h.wordStarts != nil }
+func (h *Header) HasWords() bool { return h.wordStarts != nil }
 
 // FindTerm makes a few small reads. What it finds damaged tells it nothing.
 func (h *Header) FindTerm(term words.Term, get Get) (hits Hits, err error) {
@@ -264,7 +278,7 @@ func (h *Header) FindTerm(term words.Term, get Get) (hits Hits, err error) {
 		if !h.HasWords() || !slices.ContainsFunc(rows, func(spans []Span) bool { return spans != nil }) {
 			break
 		}
-		zones, known, err := h.lookUp(token, get)
+		zones, known, err := h.zonesWith(token, get)
 		if err != nil {
 			return Hits{}, err
 		}
@@ -298,17 +312,4 @@ func (h *Header) FindTerm(term words.Term, get Get) (hits Hits, err error) {
 		}
 	}
 	return hits, nil
-}
-
-// lookUp is zonesWith, also for a block of version 3. That has a Bloom filter of tokens, and so one zone.
-func (h *Header) lookUp(token string, get Get) (zones []int, known bool, err error) {
-	if h.wordPages == 0 {
-		return h.zonesWith(token, get)
-	}
-	page, picks := locate(xxh3.HashString(token), h.wordPages)
-	lacks, err := Probe{h.Bytes - int64((h.wordPages-page)*filterPageBytes), filterPageBytes, wordSeed, page, picks}.Ask(get)
-	if lacks {
-		return nil, true, err
-	}
-	return []int{0}, true, err
 }

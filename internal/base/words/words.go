@@ -146,8 +146,9 @@ func inWord(r rune) bool {
 		!unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar)
 }
 
-// Match reports whether text has the term.
+// Match reports whether text has the term, as it is Seen.
 func (m *Matcher) Match(text string) bool {
+	text = Seen(text)
 	// Folding case keeps every character on its side of ASCII, and in or out of words.
 	if !m.ascii {
 		if substring.IsASCII(text) {
