@@ -289,9 +289,13 @@ func (c *hostCommand) Run(ctx context.Context, command *kong.Context, log *slog.
 	if err != nil {
 		return err
 	}
+	file, err := cluster.Load(c.Cluster)
+	if err != nil {
+		return err
+	}
 	return launch.Host(ctx, launch.HostConfig{
 		ClusterPath: c.Cluster, Host: c.Host, Restart: !c.NoRestart, NodeArgs: append(c.nodeArgs(), notifyArgs...), InsecureNetwork: c.InsecureNetwork,
-		Handover: untilInterrupted(), Listen: c.Listen, Joiners: cluster.Joiners(c.Host, c.Zone, c.Join, c.Dir, c.FirstPort),
+		Handover: untilInterrupted(), Listen: c.Listen, Joiners: file.Joiners(c.Host, c.Zone, c.Join, c.Dir, c.FirstPort),
 	}, log)
 }
 

@@ -116,3 +116,9 @@ func TestThePublicCertificateWinsForAllButTheMachinesOwnName(t *testing.T) {
 		}
 	}
 }
+
+func TestAJoinedHostsCertificateIsRenewedToo(t *testing.T) {
+	dir, now := t.TempDir(), time.Now()
+	issue(t, dir, map[string][]string{"a": nil, "joined": nil}, now, "a", "joined")
+	issue(t, dir, map[string][]string{"a": nil}, now.Add(machineLife-10*day), "a", "joined")
+}

@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -31,13 +32,19 @@ const (
 
 // Issue gives each machine a certificate for its own name and its other names,
 // unless it has a good one that is not due for renewal. It founds the authority
-// if dir has none, and returns the machines whose files are new.
+// if dir has none, renews those of other machines in dir too, and returns the machines whose files are new.
 func Issue(dir string, machines map[string][]string, now time.Time) (issued []string, err error) {
 	ca, err := authority(dir, now)
 	if err != nil {
 		return nil, err
 	}
-	for _, machine := range slices.Sorted(maps.Keys(machines)) {
+	all, err := machinesIn(dir, ca.Leaf)
+	if err != nil {
+		return nil, err
+	}
+	all = slices.AppendSeq(all, maps.Keys(machines))
+	slices.Sort(all)
+	for _, machine := range slices.Compact(all) {
 		if machine == authorityName || machine == publicName || machine != filepath.Base(machine) {
 			return issued, fmt.Errorf("a machine cannot be called %q: use its full name or its address", machine)
 		}
@@ -59,6 +66,21 @@ func Issue(dir string, machines map[string][]string, now time.Time) (issued []st
 		issued = append(issued, machine)
 	}
 	return issued, nil
+}
+
+// machinesIn returns those that have a certificate of the authority's in dir.
+func machinesIn(dir string, ca *x509.Certificate) (machines []string, err error) {
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		name, isCertificate := strings.CutSuffix(file.Name(), ".crt")
+		if !isCertificate || name == authorityName || name == publicName {
+			continue
+		}
+		if pair, err := loadPair(dir, name); err == nil && pair.Leaf.CheckSignatureFrom(ca) == nil {
+			machines = append(machines, name)
+		}
+	}
+	return machines, err
 }
 
 // authority never replaces a ca.crt, which would shut out every running node.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -16,15 +17,24 @@ var notInNames = regexp.MustCompile(`[^a-z0-9_.-]`)
 
 // Joiners returns a node of each role for a host that joins after the founding.
 // They are named after the host, so hosts that join at once cannot pick one name.
-func Joiners(host, zone string, roles []Role, dir string, firstPort int) []Node {
+// One that the file lists keeps its addresses, and the others get the first free ports.
+func (f *File) Joiners(host, zone string, roles []Role, dir string, firstPort int) []Node {
 	var nodes []Node
-	port := firstPort
+	taken, port := map[string]bool{}, firstPort
+	for _, n := range f.Nodes {
+		for _, addr := range n.Addresses() {
+			taken[*addr] = true
+		}
+	}
 	for _, role := range roles {
 		name := fmt.Sprintf("%s-%s", role, notInNames.ReplaceAllString(strings.ToLower(host), "-"))
 		n := Node{Member: Member{Name: name, Role: role, Host: host, Zone: zone}, Dir: filepath.Join(dir, name), Joins: true}
+		listed, err := f.Node(name)
+		n.RPC, n.HTTP, n.Postgres = listed.RPC, listed.HTTP, listed.Postgres
 		for _, addr := range n.Addresses() {
-			*addr = net.JoinHostPort(host, strconv.Itoa(port))
-			port++
+			for ; err != nil && (*addr == "" || taken[*addr]); port++ {
+				*addr = net.JoinHostPort(host, strconv.Itoa(port))
+			}
 		}
 		nodes = append(nodes, n)
 	}
@@ -59,12 +69,12 @@ func (f *File) List(nodes []Node) (changed bool, err error) {
 // The nodes of a host share one file, so it holds a lock meanwhile.
 func ListIn(path string, nodes []Node) (*File, error) {
 	// The folder of `up` is locked for as long as that runs, so the lock is a file of its own.
-	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR, 0o600)
+	lock, err := os.OpenFile(path+".lock", os.O_CREATE|os.O_RDWR|syscall.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
-	err = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX)
+	err = errors.Join(ownLike(lock, path), syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"slices"
 	"time"
 
@@ -28,11 +29,12 @@ type joiner struct {
 }
 
 // run tries until the nodes are members, the cluster refuses them, or ctx ends.
+// A refused token is tried again, since it may be a new one that the other hosts have yet to get.
 func (j *joiner) run(ctx context.Context) error {
 	for {
 		err := j.try(ctx)
 		refusal, refused := errors.AsType[*client.Error](err)
-		if err == nil || refused && refusal.Status/100 == 4 {
+		if err == nil || refused && refusal.Status/100 == 4 && refusal.Status != http.StatusUnauthorized {
 			return err
 		}
 		j.log.Warn("this host has not joined yet", "because", err)
@@ -92,6 +94,10 @@ func (j *joiner) try(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
 		err = admin.AddNode(ctx, client.Member{Name: n.Name, Role: string(n.Role), Host: n.Host, Zone: n.Zone, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
+		if refusal, refused := errors.AsType[*client.Error](err); refused && refusal.Status == http.StatusConflict && len(outsiders) < len(j.own) {
+			j.log.Warn("a node cannot join, and this host's members go on without it", "node", n.Name, "because", err)
+			continue
+		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}

@@ -264,10 +264,10 @@ func TestHostJoinsWithOneCommandAndTakesAnyCall(t *testing.T) {
 
 	copied := filepath.Join(t.TempDir(), "cluster.json")
 	f.must(f.file.Save(copied))
-	front := f.host(4) + ":7400"
+	front, roles := f.host(4)+":7400", "log,blob,ingest,query,compactor"
 	join := func() (stop func()) {
 		return harness.Background(t, filepath.Join(f.dir, "logs", "joiner.log"), "host", "--cluster", copied, "--host", f.host(4),
-			"--dir", f.dir, "--listen", front, "--join", "log,blob,ingest,query,compactor")
+			"--dir", f.dir, "--listen", front, "--join", roles)
 	}
 	awaitMembers := func(want int) {
 		harness.Eventually(t, "every node is a member and ready", func() error {
@@ -287,7 +287,7 @@ func TestHostJoinsWithOneCommandAndTakesAnyCall(t *testing.T) {
 	f.must(err)
 
 	stop()
-	join()
+	stop = join()
 	awaitMembers(len(f.file.Nodes) + 5)
 	token, err := f.admin.CreateToken(t.Context(), "acme", client.ScopeIngest, client.ScopeQuery)
 	f.must(err)
@@ -303,4 +303,11 @@ func TestHostJoinsWithOneCommandAndTakesAnyCall(t *testing.T) {
 	if err != nil || !removed.Retired {
 		t.Errorf("the new host's file has %+v, %v", removed, err)
 	}
+
+	// The API retires a node in no file. The host's start must get past that one, to a role that is new.
+	f.must(f.admin.RemoveNode(t.Context(), "query-"+f.host(4)))
+	stop()
+	roles += ",retention"
+	join()
+	awaitMembers(len(f.file.Nodes) + 4)
 }
