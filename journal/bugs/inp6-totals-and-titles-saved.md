@@ -4,7 +4,7 @@
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestTotalsAndTitlesAreNoEvents` in internal/eventfile
-- Cost: none
+- Cost: every number of a CSV is added up twice. In one run, two million rows took 8.7 s for 7.4 s
 - Upgrade: `send` refuses more rows of totals. Give `--keep-totals` if such a row is an event.
 
 ## How it showed

@@ -37,7 +37,7 @@ func TestFeed(t *testing.T) {
 		"groups": testGroups, "secure": testTLSAndSASL, "grown": testNewPartitions, "recovered": testGapOfARecovery,
 		"epochless": testBrokerThatChecksNoEpochs, "unlisted": testOffsetsThatCannotBeListed, "names": testNamesThatFillTheirQuota,
 		"restored": restoredKafka(false, false), "beneath": restoredKafka(true, false), "aborted": restoredKafka(false, true),
-		"slow": testSlowReads, "outage": testOutageAtTheStart,
+		"slow": testSlowReads, "outage": testOutageAtTheStart, "compacted": testLastSavedMessageCompactedAway,
 	} {
 		all.Go(func() { t.Run(name, func(t *testing.T) { test(t, c) }) })
 	}

@@ -143,3 +143,25 @@ func testOutageAtTheStart(t *testing.T, c *harness.Cluster) {
 	s.startBroker(1, port.broker(disks)...)
 	s.awaitRows(countAndSum, "[[10 45]]")
 }
+
+func testLastSavedMessageCompactedAway(t *testing.T, c *harness.Cluster) {
+	s := newSetup(t, c, 1)
+	s.must(s.broker.DeleteTopic(topic))
+	s.must(s.broker.CreateTopic(topic, 1, map[string]string{"cleanup.policy": "compact"}))
+	s.producer = s.connect()
+	put := func(key string, n int) {
+		s.must(s.producer.ProduceSync(t.Context(), kgo.KeyStringRecord(key, numbered(n, n+1)[0])).FirstErr())
+	}
+	put("kept", 1)
+	put("replaced", 2)
+	feeder := s.feed()
+	s.awaitRows(countAndSum, "[[2 3]]")
+	stopCleanly(feeder)
+	put("replaced", 4)
+	put("last", 8)
+	s.broker.Compact()
+	s.feed()
+	s.awaitRows(countAndSum, "[[4 15]]")
+	s.feed("--source", "anew") // which shows that the message is gone
+	s.awaitRows(countAndSum, "[[7 28]]")
+}
