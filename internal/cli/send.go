@@ -52,10 +52,13 @@ func (c *Send) Run(ctx context.Context) error {
 		return c.replace(ctx, api)
 	}
 	s, began := &sender{Send: c, api: api, files: filesource.Sender{Client: api, Dataset: c.Dataset, Again: c.Again, AllowOverlap: c.AllowOverlap, Rotated: c.Growing}}, time.Now()
-	for _, name := range c.Files {
+	for i, name := range c.Files {
 		err = s.send(ctx, name)
 		if err != nil {
 			err = fmt.Errorf("%s: %w", name, err)
+			if c.Again && len(c.Files) > 1 {
+				err = fmt.Errorf("%w. Of the other files, the %d before it were sent anew, and the %d after it still need --again", err, i, len(c.Files)-i-1)
+			}
 			break
 		}
 	}
@@ -175,6 +178,8 @@ func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.Fi
 	}
 	err = source.Send(ctx, filesource.File{Path: path, Each: events.Each, Resuming: events.CheckTypesSince, Typing: s.Typing()})
 	switch {
+	case err != nil && ctx.Err() != nil && source.NeedsAgain():
+		return errors.New("interrupted before any of it was sent: to go on, send it once more with --again")
 	case err != nil && ctx.Err() != nil:
 		return errors.New("interrupted: to go on, send it once more, without --again")
 	case errors.Is(err, filesource.ErrBadFile) && events.EndsInMidLine():

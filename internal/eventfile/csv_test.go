@@ -58,17 +58,23 @@ func TestCSVLayouts(t *testing.T) {
 func TestStrayQuotesSwallowNoRows(t *testing.T) {
 	const terms = "term\tn\n\"red shoes\t1\nbag\t2\nmonitor 27\"\t3\n"
 	try(t, "in.tsv", map[string]sample{
-		"rows between":     {content: terms, refusal: "line 2: a quote begins a cell that ends only on line 4"},
-		"as text":          {content: terms, options: Options{Quotes: "none"}, events: `{"term":"\"red shoes","n":1} {"term":"bag","n":2} {"term":"monitor 27\"","n":3}`},
-		"as one cell":      {content: terms, options: Options{Quotes: "csv"}, events: `{"term":"red shoes\t1\nbag\t2\nmonitor 27","n":3}`},
-		"ditto marks":      {content: "n,city\n1,Rome\n2,\"\n3,\"\n", refusal: "--quotes none"},
-		"one column":       {content: "term\n\"red\nbag\n27\"\n", refusal: "--quotes none"},
-		"in the header":    {content: "\"term\tn\nbag\t2\n27\"\tx\n", refusal: "--quotes none"},
-		"a short row too":  {content: strings.Replace(terms, "bag\t2", "bag", 1), refusal: "--quotes none"},
-		"beside true ones": {content: "s,n\n\"a,b\",0\n\"red,1\n" + strings.Repeat("bag,2\n", 9) + "27\",3\n", refusal: "--quotes none"},
-		"text after one":   {content: "term\tn\n\"red\" shoes\t1\n", refusal: "--quotes none"},
-		"lines of text":    {content: "n\ts\n1\t\"a\nb\"\n", events: `{"n":1,"s":"a\nb"}`},
-		"proven later":     {content: "n,s\n1,\"Hi\nyes, do\"\n2,\"a,b\"\n", events: `{"n":1,"s":"Hi\nyes, do"} {"n":2,"s":"a,b"}`},
+		"rows between":      {content: terms, refusal: "line 2: a quote begins a cell that ends only on line 4"},
+		"as text":           {content: terms, options: Options{Quotes: "none"}, events: `{"term":"\"red shoes","n":1} {"term":"bag","n":2} {"term":"monitor 27\"","n":3}`},
+		"as one cell":       {content: terms, options: Options{Quotes: "csv"}, events: `{"term":"red shoes\t1\nbag\t2\nmonitor 27","n":3}`},
+		"ditto marks":       {content: "n,city\n1,Rome\n2,\"\n3,\"\n", refusal: "--quotes none"},
+		"one column":        {content: "term\n\"red\nbag\n27\"\n", refusal: "--quotes none"},
+		"in the header":     {content: "\"term\tn\nbag\t2\n27\"\tx\n", refusal: "--quotes none"},
+		"a short row too":   {content: strings.Replace(terms, "bag\t2", "bag", 1), refusal: "--quotes none"},
+		"beside true ones":  {content: "s,n\n\"a,b\",0\n\"red,1\n" + strings.Repeat("bag,2\n", 9) + "27\",3\n", refusal: "--quotes none"},
+		"text after one":    {content: "term\tn\n\"red\" shoes\t1\n", refusal: "--quotes none"},
+		"an empty cell":     {content: "n\tterm\n1\t\"red\n2\t\"\"\n3\t27\"\n", refusal: "--quotes none"},
+		"a few beside true": {content: "n,s\n1,\"a,b\"\n2,\"red\n3,27\"\n", refusal: "--quotes none"},
+		"words beside true": {content: "who,s\nann,\"a,b\"\nbob,\"red\ncy,hat\ndi,27\"\n", options: Options{Header: true}, refusal: "--quotes none"},
+		"one column, empty": {content: "term\n\"red\n\"\"\nbag\n27\"\n", refusal: "--quotes none"},
+		"JSON":              {content: "n,s\n1,\"[\n" + strings.Repeat("1,\n", 9) + "1\n]\"\n", events: `{"n":1,"s":"[\n` + strings.Repeat(`1,\n`, 9) + `1\n]"}`},
+		"all in quotes":     {content: "\"a\",\"s\"\n\"x\",\"Hi\nyes, do\"\n", options: Options{Header: true}, events: `{"a":"x","s":"Hi\nyes, do"}`},
+		"lines of text":     {content: "n\ts\n1\t\"a\nb\"\n", events: `{"n":1,"s":"a\nb"}`},
+		"proven later":      {content: "n,s\n1,\"Hi\nyes, do\"\n2,\"a,b\"\n", events: `{"n":1,"s":"Hi\nyes, do"} {"n":2,"s":"a,b"}`},
 	})
 	pipe := &File{warned: map[string]bool{}}
 	if err := pipe.readCSV(strings.NewReader(terms), func(e Event) error { t.Errorf("a pipe gave %s", e.JSON); return nil }); err == nil {

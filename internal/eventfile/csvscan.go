@@ -131,8 +131,8 @@ func (s *rowScanner) skipPadding(text []byte) []byte {
 }
 
 func (s *rowScanner) split(rest []byte) (r row, err error) {
-	r.line, s.quotes.lines, s.quotes.likeRows = s.lines.number, 0, 0
-	s.quotes.addLine(rest, s.separator)
+	r.line, s.quotes.text = s.lines.number, s.quotes.text[:0]
+	s.quotes.addLine(rest)
 	s.text, s.ends, s.cells = s.text[:0], s.ends[:0], s.cells[:0]
 	for more := true; more; {
 		inside, quoted := bytes.CutPrefix(s.skipPadding(rest), []byte(`"`))
@@ -181,7 +181,7 @@ func (s *rowScanner) unquote(rest []byte) ([]byte, error) {
 			} else if err != nil {
 				return nil, err
 			}
-			s.quotes.addLine(rest, s.separator)
+			s.quotes.addLine(rest)
 		case len(after) > 0 && after[0] == '"':
 			s.text, rest = append(s.text, '"'), after[1:]
 		default:

@@ -57,7 +57,12 @@ type Sender struct {
 
 	// files is the last listing of the dataset's files, which the next file begins with.
 	files map[string]description
+	// isNoted says that the path of the present file names the source that it is sent as.
+	isNoted bool
 }
+
+// NeedsAgain reports whether the last Send ended before the cluster knew of Again, so that a run without it would skip the file.
+func (s *Sender) NeedsAgain() bool { return s.Again && !s.isNoted }
 
 // job is the sending of one file.
 type job struct {
@@ -88,6 +93,7 @@ func badFile(err error) error {
 
 // Send checks all of a file, and then saves those of its events that the dataset lacks.
 func (s *Sender) Send(ctx context.Context, f File) error {
+	s.isNoted = false
 	heads, err := f.heads()
 	if err != nil || len(heads) == 0 {
 		return badFile(err)
@@ -126,13 +132,15 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 		return badFile(err)
 	}
 	var id identity
+	// A run with Again may have ended between its note and its first batch.
+	j.again = j.again || j.last.vouched > 0 && j.last.source == unused && slices.ContainsFunc(candidates, func(c *candidate) bool { return c.isPrefix })
 	if !j.again {
 		id, err = file.identify(j.last)
 		if err != nil {
 			return err
 		}
 	}
-	if j.Again || j.AllowOverlap {
+	if j.Again || j.again || j.AllowOverlap {
 		id.vouched = file.events
 	}
 	if id.source == nil {
@@ -210,8 +218,9 @@ func (j *job) complete(ctx context.Context, id identity, file *comparison) error
 	var err error
 	if id.saved < file.events {
 		// The note comes first, so that a run which is cut short is resumed in this source, and not in an earlier one.
-		err = j.writeNote(ctx, pathNote{source: s.name, vouched: id.vouched})
+		err = id.unlessResumedAtQuota(j.writeNote(ctx, pathNote{source: s.name, vouched: id.vouched}))
 		if err == nil {
+			j.isNoted = true
 			err = j.sendRest(ctx, s, file.digester)
 		}
 	} else {
@@ -224,13 +233,10 @@ func (j *job) complete(ctx context.Context, id identity, file *comparison) error
 	}
 	// A sender that lost a race for this source may have described its own file, and an earlier release left no outline.
 	if err == nil && s.Next == file.events {
-		err = j.describe(ctx, s.name, file)
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "quota_exceeded" {
-			err = nil // all of it is saved, and known as well as it was before
-		}
+		err = id.unlessResumedAtQuota(j.describe(ctx, s.name, file))
 	}
 	if err == nil {
-		err = j.writeNote(ctx, pathNote{source: s.name, whole: fmt.Sprintf("%x", file.sum())})
+		err = id.unlessResumedAtQuota(j.writeNote(ctx, pathNote{source: s.name, whole: fmt.Sprintf("%x", file.sum())}))
 	}
 	if s.isPrefix && s.lastGrew && err == nil {
 		return fmt.Errorf("event %s was saved while its line was only half written, and stays so: delete it and send that line by itself. "+

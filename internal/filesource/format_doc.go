@@ -27,4 +27,5 @@ package filesource
 //
 // A page is `sample2:` and then, in unpadded base64url, `SUM (16) | N (uvarint)` and landmarks. A landmark describes a run of
 // 2^scale events: `its end less that of the page's last landmark (uvarint) | scale + 16 × strength (1) | hash (6)`. The
-// hash is the low bytes of the polynomial of its events' XXH3-64s that `roller` computes.
+// hash is the low bytes of the polynomial of its events' XXH3-64s that `roller` computes. One of strength 2 is followed by
+// `lead (2)`: that hash for the 16 events up to its end, with the lowest bit set, or zero if there are fewer.

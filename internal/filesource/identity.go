@@ -53,14 +53,14 @@ func compare(candidates []*candidate, lastSource string) *comparison {
 
 func (c *comparison) add(e eventfile.Event) {
 	event := e.Raw
-	c.outliner.add(e)
+	isDated := c.outliner.add(e)
 	for ; len(c.unreached) > 0 && c.unreached[0].Next == c.events+1; c.unreached = c.unreached[1:] {
 		s := c.unreached[0]
 		saved := min(int(s.digest.LastBytes), len(event))
 		s.isPrefix, s.lastGrew = c.sumWith(event[:saved]) == s.digest.Sum, saved < len(event)
 	}
 	own := c.digester.add(event)
-	c.sampler.add(own, c.events-1)
+	c.sampler.add(own, c.events-1, isDated)
 	if c.last == nil {
 		return
 	}
@@ -117,7 +117,7 @@ func (c *comparison) identify(note pathNote) (identity, error) {
 
 // doubtAbout says why the file seems to be an edit of a suspect, going by that one's digest, or is empty.
 // It finds what is too short or monotonous for an outline, and files that have none.
-func (c *comparison) doubtAbout(s *candidate, found *search, outline []landmark) string {
+func (c *comparison) doubtAbout(s *candidate, found *search, outline []landmark, isOtherLog bool) string {
 	shared := c.partial.sharedEvents(&s.digest)
 	beginsAlike := shared >= headEvents && shared > found.from && !c.isBanner(shared)
 	mayBeStart := c.mayBeStartOf(s) && !found.departsFrom(outline)
@@ -126,7 +126,7 @@ func (c *comparison) doubtAbout(s *candidate, found *search, outline []landmark)
 		return fmt.Sprintf("it has %s events, and had %s when it was last sent", count(c.events), count(s.Next))
 	case mayBeStart:
 		return fmt.Sprintf("it seems to be the start of a file whose %s events are saved already", count(s.Next))
-	case found.hasOtherTimes(outline) || found.from >= s.Next:
+	case isOtherLog || found.from >= s.Next:
 	case s == c.last && (c.resembles(s, shared) || beginsAlike && outline == nil):
 		return fmt.Sprintf("it has been changed since %s of its events were saved, and not only by adding to its end", count(s.Next))
 	case beginsAlike && 2*shared >= s.Next:

@@ -3,6 +3,7 @@ package filesource
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -100,6 +101,14 @@ func (j *job) describe(ctx context.Context, source string, file *comparison) err
 	return writes.Wait()
 }
 
+// unlessResumedAtQuota passes on an error in noting something of a file, unless the file is known without that and there was no room for it.
+func (id *identity) unlessResumedAtQuota(err error) error {
+	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Code == "quota_exceeded" && id.saved > 0 {
+		return nil
+	}
+	return err
+}
+
 // claim makes sure that no other file has the events that are about to be sent, and that no other sender will save them.
 func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
 	err := j.checkUnsent(ctx, id, file, j.files)
@@ -109,10 +118,10 @@ func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
 		err = j.reserve(ctx, id.source.name, file)
 	}
 	if err == nil && file.outliner.names != 0 {
-		err = j.keepTyping(ctx, id)
+		err = id.unlessResumedAtQuota(j.keepTyping(ctx, id))
 	}
 	if err == nil {
-		err = j.describe(ctx, id.source.name, file)
+		err = id.unlessResumedAtQuota(j.describe(ctx, id.source.name, file))
 	}
 	if err != nil {
 		return err
@@ -146,13 +155,14 @@ func (j *job) checkUnsent(ctx context.Context, id *identity, file *comparison, o
 			return badFile(err)
 		}
 	}
+	sampled := file.sampler.after(from)
+	sampled.isTable, sampled.replaced = file.outliner.names != 0, j.last.source
+	isOtherLog := func(d description) bool { return sampled.isOtherLog(d.sample, found.otherTimes(d.outline)) }
 	for _, s := range id.suspects {
-		if doubt := file.doubtAbout(s, found, others[s.name].outline); doubt != "" {
+		if doubt := file.doubtAbout(s, found, others[s.name].outline, isOtherLog(others[s.name])); doubt != "" {
 			return id.refusal(doubt)
 		}
 	}
-	sampled := file.sampler.after(from)
-	sampled.isTable = file.outliner.names != 0
 	for source, d := range others {
 		if source == id.source.name {
 			if found.repeatsItself(slices.DeleteFunc(slices.Clone(d.outline), func(m landmark) bool { return m.end > id.saved })) {
@@ -161,7 +171,7 @@ func (j *job) checkUnsent(ctx context.Context, id *identity, file *comparison, o
 			continue
 		}
 		var some, most, mayBeStart bool
-		if d.sample != nil && !found.hasOtherTimes(d.outline) {
+		if d.sample != nil && !isOtherLog(d) {
 			some, most = sampled.overlap(d.sample)
 			mayBeStart = from == 0 && file.events < headEvents && d.sample.First == file.partial.Prefixes[0] && !found.departsFrom(d.outline)
 		}

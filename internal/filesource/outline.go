@@ -25,6 +25,8 @@ type landmark struct {
 	end uint64
 	run
 	strength strength
+	// lead is a short hash of the events that lead up to a dated one. Two sensors may agree at one time, but hardly at so many in a row.
+	lead uint16
 }
 
 // A run stands for 1<<scale consecutive events.
@@ -61,6 +63,9 @@ func pagesOf(head sum, n uint32, marks []landmark) (pages []string) {
 			m := marks[0]
 			longer := append(binary.AppendUvarint(page, m.end-end), m.scale|uint8(m.strength)<<4)
 			longer = append(longer, binary.LittleEndian.AppendUint64(nil, m.hash)[:hashBytes]...)
+			if m.strength == dated {
+				longer = binary.LittleEndian.AppendUint16(longer, m.lead)
+			}
 			if len(longer) > pageBytes {
 				break
 			}
@@ -82,7 +87,7 @@ func parsePage(metadata string) (source string, marks []landmark, ok bool) {
 		return "", nil, false
 	}
 	source, page = sourceName(sum(page), int(n)), page[len(sum{})+size:]
-	for end := uint64(0); len(page) > 0; page = page[size+1+hashBytes:] {
+	for end := uint64(0); len(page) > 0; {
 		var gap uint64
 		gap, size = binary.Uvarint(page)
 		if size <= 0 || len(page) < size+1+hashBytes || page[size]&15 > maxScale {
@@ -91,7 +96,15 @@ func parsePage(metadata string) (source string, marks []landmark, ok bool) {
 		var hash [8]byte
 		copy(hash[:hashBytes], page[size+1:])
 		end += gap
-		marks = append(marks, landmark{end, run{binary.LittleEndian.Uint64(hash[:]), page[size] & 15}, strength(page[size] >> 4)})
+		m := landmark{end: end, run: run{binary.LittleEndian.Uint64(hash[:]), page[size] & 15}, strength: strength(page[size] >> 4)}
+		page = page[size+1+hashBytes:]
+		if m.strength == dated {
+			if len(page) < 2 {
+				return "", nil, false
+			}
+			m.lead, page = binary.LittleEndian.Uint16(page), page[2:]
+		}
+		marks = append(marks, m)
 	}
 	return source, marks, true
 }

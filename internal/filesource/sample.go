@@ -1,8 +1,10 @@
 package filesource
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 )
@@ -47,21 +49,28 @@ type sampler struct {
 
 type occurrences struct {
 	// first counts the events before the first one.
-	first uint64
-	times uint32
+	first   uint64
+	times   uint32
+	isDated bool
 }
 
-// mark stands for an event and how often it occurs. The latter tells apart files that have only a few kinds of event. It is never zero.
-func mark(hash uint64, times uint32) uint32 { return (uint32(hash) + times*0x9e3779b2) | 1 }
+// markStep is twice an odd number, and stepInverse is that number's inverse modulo 1<<31.
+const markStep, stepInverse = 0x9e3779b2, 0x30110369
 
-func (s *sampler) add(hash, index uint64) {
+// mark stands for an event and how often it occurs. The latter tells apart files that have only a few kinds of event. It is never zero.
+func mark(hash uint64, times uint32) uint32 { return (uint32(hash) + times*markStep) | 1 }
+
+// steps undoes mark: it is greater by 2 for each time that an event occurs.
+func steps(mark uint32) uint32 { return mark &^ 1 * stepInverse }
+
+func (s *sampler) add(hash, index uint64, isDated bool) {
 	s.events = index + 1
 	if hash < s.floor {
 		return
 	}
 	o, seen := s.kept[hash]
 	if !seen {
-		o.first = index
+		o.first, o.isDated = index, isDated
 	}
 	o.times++
 	s.kept[hash] = o
@@ -71,11 +80,11 @@ func (s *sampler) add(hash, index uint64) {
 	}
 }
 
-// isRepetitive reports whether over a quarter of the file's kinds of event recur.
+// isRepetitive reports whether over a quarter of the file's kinds of event have no time, and recur.
 func (s *sampler) isRepetitive() bool {
 	recurring := 0
 	for _, o := range s.kept {
-		if o.times > 1 {
+		if o.times > 1 && !o.isDated {
 			recurring++
 		}
 	}
@@ -103,40 +112,115 @@ func (s *sampler) sample(source string) (*sample, error) {
 // unsent is what a sampler has of the events that are about to be sent.
 type unsent struct {
 	hashes []uint64 // ascending
-	// marks has the number of events before each one's first occurrence.
-	marks map[uint32]uint64
-	// early has the hashes of the events that a banner could hold, by that number less from.
+	marks  map[uint32]occurrences
+	kinds  []kind // by their steps
+	// dated counts the kinds that are.
+	dated int
+	// early has the hashes of the events that a banner could hold, by the number of events before each less from.
 	early        [bannerEvents]uint64
 	from, events uint64
 	// isTable says that the file can have no banner.
 	isTable bool
+	// replaced is the source that was last sent from the file's path.
+	replaced string
 }
 
+// A kind is a distinct event.
+type kind struct {
+	occurrences
+	hash uint64
+}
+
+func (k kind) steps() uint32 { return steps(mark(k.hash, 0)) }
+
 func (s *sampler) after(saved uint64) *unsent {
-	u := &unsent{marks: map[uint32]uint64{}, from: saved, events: s.events - saved}
+	u := &unsent{marks: map[uint32]occurrences{}, from: saved, events: s.events - saved}
 	for hash, o := range s.kept {
 		if o.first < saved {
 			continue
 		}
-		u.hashes, u.marks[mark(hash, o.times)] = append(u.hashes, hash), o.first
+		u.hashes, u.kinds, u.marks[mark(hash, o.times)] = append(u.hashes, hash), append(u.kinds, kind{o, hash}), o
+		if o.isDated {
+			u.dated++
+		}
 		if o.first-saved < bannerEvents {
 			u.early[o.first-saved] = hash
 		}
 	}
 	slices.Sort(u.hashes)
+	slices.SortFunc(u.kinds, func(a, b kind) int { return cmp.Compare(a.steps(), b.steps()) })
 	return u
+}
+
+// isOtherLog reports whether the events and a saved file are logs of different times, which share only
+// banners and stack traces. Those have few kinds of line. A single time in each may be only a heading's.
+func (u *unsent) isOtherLog(saved *sample, otherTimes int) bool {
+	return !u.isTable && u.dated*otherTimes > 1 && len(u.kinds)-u.dated < 2*bannerEvents &&
+		(saved == nil || !slices.ContainsFunc(saved.Marks[:], func(mark uint32) bool { return u.marks[mark].isDated }))
+}
+
+// recount finds the event of a mark however often it occurs, and says how often it does in the mark's file.
+func (u *unsent) recount(mark uint32, floor uint64) (ours occurrences, theirs uint32, ok bool) {
+	const mostTimes = 1 << 20
+	i, _ := slices.BinarySearchFunc(u.kinds, steps(mark), func(k kind, steps uint32) int { return cmp.Compare(k.steps(), steps) })
+	for _, k := range slices.Backward(u.kinds[:i]) {
+		times := (steps(mark) - k.steps()) / 2
+		if times > mostTimes {
+			break
+		}
+		if k.hash >= floor && times/32 <= k.times {
+			return k.occurrences, times, true
+		}
+	}
+	return occurrences{}, 0, false
+}
+
+// isThinned reports whether one file seems to be the other less some rows: no event is more frequent in it.
+// That holds for any shorter log with few kinds of line too. So without times the files must have one path, and chance must not explain it.
+func (u *unsent) isThinned(saved *sample) bool {
+	var shared, dated int
+	var fewer, more bool
+	counts := map[[2]uint32]bool{} // lines that are always written together count once
+	for _, mark := range saved.Marks {
+		if k, times, ok := u.recount(mark, saved.Floor); ok {
+			shared, fewer, more, counts[[2]uint32{k.times, times}] = shared+1, fewer || k.times < times, more || k.times > times, true
+			if k.isDated {
+				dated++
+			}
+		}
+	}
+	return shared > fewEvents && fewer != more && (2*dated > shared || saved.source() == u.replaced && chanceOfOneSide(counts) < 1e-3)
+}
+
+// chanceOfOneSide is about how likely it is that of two unrelated files, the shorter has no event more often than the longer.
+func chanceOfOneSide(counts map[[2]uint32]bool) float64 {
+	var ours, theirs float64
+	for pair := range counts {
+		ours, theirs = ours+float64(pair[0]), theirs+float64(pair[1])
+	}
+	share, chance := min(ours, theirs)/(ours+theirs), 1.0
+	for pair := range counts {
+		n := float64(pair[0]) + float64(pair[1])
+		chance *= math.Erfc((n*share-math.Floor(n/2)-0.5)/math.Sqrt(2*n*share*(1-share))) / 2
+	}
+	return chance
 }
 
 // overlap says whether the events share any with a saved file, and whether so many that one must be taken for an edit of the other.
 func (u *unsent) overlap(saved *sample) (some, most bool) {
 	var theirs, shared int
 	var reach uint64
+	isThinned := u.isThinned(saved)
 	for _, mark := range saved.Marks {
 		if mark != 0 {
 			theirs++
 		}
-		if first, ok := u.marks[mark]; ok {
-			shared, reach = shared+1, max(reach, first-u.from+1)
+		o, ok := u.marks[mark]
+		if !ok && isThinned {
+			o, _, ok = u.recount(mark, saved.Floor)
+		}
+		if ok {
+			shared, reach = shared+1, max(reach, o.first-u.from+1)
 		}
 	}
 	below, _ := slices.BinarySearch(u.hashes, saved.Floor)
@@ -149,7 +233,7 @@ func (u *unsent) overlap(saved *sample) (some, most bool) {
 	case u.from > 0: // the few lines that a log has gained may all be like another's
 		return true, shared > fewEvents && reach >= bannerEvents && 2*shared >= theirs
 	case shared <= fewEvents:
-		return true, 2*shared > max(theirs, ours)
+		return true, 2*shared > max(theirs, ours) || shared > 2 && shared == ours && (u.isTable || reach >= bannerEvents)
 	}
 	// Ours may be only a few, so it takes a larger share of them to rule out chance.
 	return true, 2*shared >= theirs || 4*shared >= 3*ours

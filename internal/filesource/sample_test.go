@@ -14,7 +14,7 @@ func samplerOf(seed int, ranges ...[2]int) *sampler {
 	s, index := &sampler{kept: map[uint64]occurrences{}}, uint64(0)
 	for _, r := range ranges {
 		for n := r[0]; n < r[1]; n++ {
-			s.add(xxh3.Hash(fmt.Append(nil, seed, n)), index)
+			s.add(xxh3.Hash(fmt.Append(nil, seed, n)), index, false)
 			index++
 		}
 	}
@@ -49,6 +49,18 @@ func TestASampleTellsEditedCopiesFromNewFiles(t *testing.T) {
 				t.Errorf("%s, seed %d: taken for a copy: %v", name, seed, most)
 			}
 		}
+	}
+}
+
+func TestASampleFindsMostEighthsOfAFile(t *testing.T) {
+	found := 0
+	for seed := range 100 {
+		if _, most := samplerOf(seed, [2]int{1000, 1500}).after(0).overlap(sampleOf(t, samplerOf(seed, [2]int{0, 4000}))); most {
+			found++
+		}
+	}
+	if found < 75 {
+		t.Errorf("it finds %d of 100", found)
 	}
 }
 

@@ -11,6 +11,6 @@
 
 **Cause.** A quote at the start of a cell always began a quoted cell, though many TSVs have no quoting.
 
-**Fix.** A row of several lines is in doubt if most of them would be whole rows with quotes as text. The file is then refused, unless some cell has needed its quotes and the lines are too few to rule out chance. `--quotes` decides.
+**Fix.** A row of several lines is in doubt if most of them would be whole rows with quotes as text. The file is then refused, unless some cell has needed its quotes and the lines are too few to rule out chance. `--quotes` decides. [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) has since narrowed that exception.
 
 Refusing every such row was rejected: in a long table of two columns, some true comment has one comma in its second line.

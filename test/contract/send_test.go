@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -40,6 +41,29 @@ func dated(from, events int) string {
 	return lines.String()
 }
 
+// written returns so many lines, less those for which line gives nothing.
+func written(lines int, line func(n int) string) string {
+	var all strings.Builder
+	for n := range lines {
+		if text := line(n); text != "" {
+			all.WriteString(text + "\n")
+		}
+	}
+	return all.String()
+}
+
+// without leaves out some lines.
+func without(text string, drop func(line string) bool) string {
+	return strings.Join(slices.DeleteFunc(strings.SplitAfter(text, "\n"), drop), "")
+}
+
+// thinned leaves out a tenth of the lines, and the first.
+func thinned(text string) string {
+	random := rand.New(rand.NewPCG(1, 1))
+	_, rest, _ := strings.Cut(text, "\n")
+	return without(rest, func(string) bool { return random.IntN(10) == 0 })
+}
+
 func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "4")
@@ -53,7 +77,37 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 	}
 	join := func(lines []string) string { return strings.Join(lines, "") }
 	monday, tuesday, longBanner := requests(1, 2000), requests(2, 2000), numbered(-20, 20)
+	const lines = "--format=lines"
+	random := rand.New(rand.NewPCG(1, 2))
+	hosts := "time,host\n" + written(5760, func(n int) string { return fmt.Sprintf("%d,web%d", 1767600000+n/4, n%4) })
+	hits := written(12_000, func(n int) string { return fmt.Sprintf("%d GET /%d", 1767600000+n/20, random.IntN(2)) })
+	plugins := written(20, func(n int) string { return fmt.Sprintf("plugin %d, built 2026-11-10 09:00:00", n) })
+	sensor := func() string {
+		return written(3000, func(n int) string { return fmt.Sprintf(`{"time": %d, "degrees": %d}`, 1767600000+n, random.IntN(6)) })
+	}
+	orders := written(80, func(n int) string { return fmt.Sprintf("A%d,%d", n, n%13) })
 	for name, steps := range map[string][]sendStep{
+		"filtered": {
+			{"a.csv", hosts, "", 0, "", 5760}, {"a.csv", strings.ReplaceAll(hosts, "web3", "db"), "", 1, "--again", 5760},
+			{"b.csv", without(hosts, func(line string) bool { return strings.Contains(line, "web3") }), "", 1, "--again", 5760},
+		},
+		"thinned":         {{"a", hits, lines, 0, "", 12_000}, {"a", thinned(hits), lines, 1, "--again", 12_000}, {"b", thinned(hits), lines, 1, "--again", 12_000}},
+		"thinned_undated": {{"a", join(monday), "", 0, "", 2000}, {"a", thinned(join(monday)), "", 1, "--again", 2000}},
+		"one_time": {
+			{"a", "began 09:00:00\n" + numbered(0, 1499), lines, 0, "", 1500}, {"a", numbered(0, 1499), lines, 1, "--again", 1500},
+			{"b", numbered(750, 749), lines, 1, "--again", 1500}, {"b", "began 10:00:00\n" + thinned(numbered(0, 1499)), lines, 1, "--again", 1500},
+		},
+		"dated_banner": {
+			{"a", plugins + dated(0, 1000), lines, 0, "", 1020}, {"b", plugins + dated(1000, 1000), lines, 0, "all of it is sent", 2040},
+			{"b", plugins + dated(1000, 1000) + plugins + dated(2000, 1000), lines, 0, "resuming", 3060},
+		},
+		"sensors":     {{"a", sensor(), "", 0, "saved", 3000}, {"b", sensor(), "", 0, "saved", 6000}, {"c", sensor(), "", 0, "saved", 9000}},
+		"short_twice": {{"a.csv", "order,n\n" + orders, "", 0, "", 80}, {"a.csv", "order,n\n" + orders + orders, "", 1, "its earlier events", 80}},
+		"tiny_twice":  {{"a", dated(0, 3), "", 0, "", 3}, {"a", dated(0, 3) + dated(0, 3), "", 1, "its earlier events", 3}},
+		"five_times": {
+			{"a", dated(0, 2000), "", 0, "", 2000}, {"a", strings.Repeat(dated(0, 2000), 5), "", 1, "its earlier events", 2000},
+			{"b", join(monday), "", 0, "", 4000}, {"b", strings.Repeat(join(monday), 5), "", 1, "its earlier events", 4000},
+		},
 		"grown": {
 			{"a", numbered(0, 1), "", 0, "", 1}, {"a", numbered(0, 12_000), "", 0, "1 of its 12,000", 12_000},
 			{"a", numbered(0, 12_000), "", 0, "already saved", 12_000}, {"b", numbered(0, 12_001), "", 0, "resuming", 12_001},

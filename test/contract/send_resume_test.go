@@ -1,0 +1,97 @@
+package contract
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+func putFile(t *testing.T, dir, name, content string) string {
+	t.Helper()
+	path := filepath.Join(dir, name)
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// CNX4
+func TestAnInterruptedAgainGoesOnAsItSays(t *testing.T) {
+	t.Parallel()
+	c := startSmallest(t)
+	me, path := newTenant(t, c, "acme"), putFile(t, t.TempDir(), "a", dated(0, 100))
+	target, err := url.Parse(c.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for dataset, isHeld := range map[string]func(*http.Request) bool{
+		"first_call":  func(*http.Request) bool { return true },
+		"first_batch": func(r *http.Request) bool { return r.ContentLength != 0 },
+	} {
+		me.shardlog(0, "", "send", dataset, path)
+		held := make(chan struct{})
+		hold := sync.OnceFunc(func() { close(held) })
+		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if !isHeld(r) {
+				httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+				return
+			}
+			_, _ = io.Copy(io.Discard, r.Body) // only then does the server notice that the client has gone
+			hold()
+			<-r.Context().Done()
+		}))
+		t.Cleanup(proxy.Close)
+		var said strings.Builder
+		send := exec.CommandContext(t.Context(), harness.Binary(t), "send", "--url", proxy.URL, "--token", me.token, "--again", dataset, path)
+		send.Stderr = &said
+		if err := send.Start(); err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			<-held
+			_ = send.Process.Signal(os.Interrupt) // if it has ended, it says the wrong thing
+		}()
+		if err := send.Wait(); err == nil || !strings.Contains(said.String(), "interrupted") {
+			t.Fatalf("%s: %v: %s", dataset, err, &said)
+		}
+		if strings.Contains(said.String(), "without --again") {
+			me.shardlog(0, "", "send", dataset, path)
+		} else {
+			me.shardlog(0, "", "send", dataset, path, "--again")
+		}
+		me.shardlog(0, "", "send", dataset, path)
+		me.wantRows("SELECT count(*) FROM "+dataset, "[[200]]")
+	}
+}
+
+// CNX8
+func TestAKnownFileIsResumedAtTheQuotaOfSources(t *testing.T) {
+	t.Parallel()
+	c := startSmallest(t)
+	admin, me, dir := caller{t, c.URL, c.AdminToken}, newTenant(t, c, "acme"), t.TempDir()
+	me.shardlog(0, "", "send", "d", putFile(t, dir, "a", numbered(0, 100)))
+	admin.call("PUT", "/v1/tenants/acme", `{"sources": 8}`)
+	for n := 0; ; n++ {
+		other := putFile(t, dir, fmt.Sprint(n), dated(n, 1))
+		said, err := exec.CommandContext(t.Context(), harness.Binary(t), "send", "--url", c.URL, "--token", me.token, "d", other).CombinedOutput()
+		if strings.Contains(string(said), "quota") {
+			break
+		} else if err != nil || n == 5000 {
+			t.Fatalf("file %d did not meet the quota: %v: %s", n, err, said)
+		}
+	}
+	me.shardlog(0, "", "send", "d", putFile(t, dir, "a", numbered(0, 4000)))
+	me.shardlog(0, "", "send", "d", putFile(t, dir, "moved", numbered(0, 5000)))
+	me.wantRows("SELECT count(n) FROM d", "[[5000]]")
+}
