@@ -256,7 +256,7 @@ func (g *groups) finish(ctx context.Context, out *output) error {
 func (g *groups) finishAmong(ctx context.Context, out *output, ids iter.Seq[uint32]) error {
 	plan := g.partial.plan
 	row := g.newRow()
-	top := newTopGroups(plan)
+	top := newTopGroups(plan, g.env)
 	step := uint32(0)
 	for id := range ids {
 		if err := out.check(ctx, step, top.size()); err != nil {

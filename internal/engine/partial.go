@@ -75,6 +75,7 @@ func (s *Shared) NewPartial(budget Budget) *Partial {
 	p := &Partial{plan: plan, shared: s, warnings: s.found.warnings, filter: vector.CompileFilter(plan.Filter)}
 	p.env = agg.Env{Plan: plan, Dictionaries: &s.dictionaries, Hurry: s.hurry, Budget: budget}
 	p.meter.Reset(context.Background(), false)
+	p.env.Meter = &p.meter
 	if plan.Grouped {
 		p.state = newGroups(p)
 	} else {

@@ -1,8 +1,11 @@
 package engine
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -58,4 +61,43 @@ func TestAnInterpolatedPercentileKeepsWholeResultsOfFractions(t *testing.T) {
 		t.Fatal(err)
 	}
 	compareAnswers(t, text, &ref, got, want)
+}
+
+func manyOperands(t *testing.T) Block {
+	values := make([]any, 50_000)
+	for i := range values {
+		values[i] = i
+	}
+	return blockOf(t, column(values...)...)
+}
+
+func TestOneOddValueDoesNotHaveEveryOperandScaled(t *testing.T) {
+	many, p := manyOperands(t), NewPartial(planOf(t, "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY x / 1000.0) FROM e"), nil)
+	if err := errors.Join(p.Scan(t.Context(), many, p.plan.Range), p.Scan(t.Context(), blockOf(t, column(-1)...), p.plan.Range)); err != nil {
+		t.Fatal(err)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	got, err := p.Finish(t.Context(), Shape{})
+	runtime.ReadMemStats(&after)
+	if perRow := int(after.TotalAlloc-before.TotalAlloc) / many.Header.Rows; err != nil || got.Rows[0][0].Float() != 24.999 || perRow > 48 {
+		t.Errorf("got %v and %v, with %d bytes for each row", got, err, perRow)
+	}
+}
+
+// endsWhenPaused is a context whose deadline passes once the work is under way.
+type endsWhenPaused struct{ context.Context }
+
+func (endsWhenPaused) Pause() error { return context.DeadlineExceeded }
+
+func TestALastSortEndsAtTheDeadline(t *testing.T) {
+	for _, text := range []string{"SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY (x - 1) / 1000.0) FROM e", "SELECT md5(x::text) FROM e GROUP BY 1 ORDER BY 1 LIMIT 1 OFFSET 40000"} {
+		p := NewPartial(planOf(t, text), nil)
+		if err := p.Scan(t.Context(), manyOperands(t), p.plan.Range); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := p.Finish(endsWhenPaused{t.Context()}, Shape{}); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("%s: got %v", text, err)
+		}
+	}
 }

@@ -3,9 +3,9 @@ package engine
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/engine/agg"
 	"github.com/lanternwatch/shardlog/internal/engine/dict"
 	"github.com/lanternwatch/shardlog/internal/engine/topk"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -99,6 +99,7 @@ type rankedGroup struct {
 // topGroups keeps the groups that sort first. It gathers twice as many as are
 // needed and then drops the later half, whose best is a threshold for all to come.
 type topGroups struct {
+	env       *agg.Env
 	orderBy   []sql.SortKey
 	needed    int
 	width     int
@@ -108,8 +109,8 @@ type topGroups struct {
 	spare     []value.Value // room for the values of groups to come
 }
 
-func newTopGroups(plan *sql.Plan) *topGroups {
-	t := &topGroups{orderBy: plan.OrderBy, needed: topk.RowsNeeded(plan), width: len(plan.OrderBy) + len(plan.Keys)}
+func newTopGroups(plan *sql.Plan, env *agg.Env) *topGroups {
+	t := &topGroups{env: env, orderBy: plan.OrderBy, needed: topk.RowsNeeded(plan), width: len(plan.OrderBy) + len(plan.Keys)}
 	if plan.Distinct {
 		t.needed = math.MaxInt / 4 // Any number of the first may turn out to be repeats.
 	}
@@ -157,7 +158,7 @@ func (t *topGroups) offer(row *groupRow, w *sql.Warnings) {
 }
 
 func (t *topGroups) sorted() []rankedGroup {
-	slices.SortFunc(t.kept, func(a, b rankedGroup) int { return compareRows(t.orderBy, a.order, b.order) })
+	agg.Sort(t.env, t.kept, func(a, b rankedGroup) int { return compareRows(t.orderBy, a.order, b.order) })
 	if len(t.kept) > t.needed {
 		t.threshold, t.kept = t.kept[t.needed].order, t.kept[:t.needed]
 	}

@@ -18,6 +18,8 @@ type Env struct {
 	// GroupKeys numbers the groups. It is nil if the plan has no keys.
 	GroupKeys *Interner
 
+	// Meter, if set, has the context of the present call.
+	Meter *sql.Meter
 	// Err is the first error. From then on the states may hold only part of what was being added.
 	Err error
 

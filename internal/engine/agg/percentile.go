@@ -229,10 +229,7 @@ func (a *percentile) Result(g uint32, w *sql.Warnings) (value.Value, error) {
 	n, computed := a.numbers.Count(g), a.computedNumbers(g)
 	switch {
 	case computed != nil:
-		if len(computed) < len(a.others[g]) {
-			*w |= a.agg.Warn
-		}
-		return a.rankWithComputed(g, computed), nil
+		return a.rank(a.allNumbers(g, computed, w)), a.env.Err
 	case n == 0:
 		ranked := a.rankOthers(a.others[g])
 		for v := range a.others[g] {
@@ -257,28 +254,34 @@ func (a *percentile) computedNumbers(g uint32) (numbers []value.Value) {
 			numbers = append(numbers, v)
 		}
 	}
-	slices.SortFunc(numbers, value.OrderForms)
+	Sort(a.env, numbers, value.OrderForms)
 	return numbers
 }
 
-// rankWithComputed returns the percentile of those and the group's bag together.
-func (a *percentile) rankWithComputed(g uint32, computed []value.Value) value.Value {
+// allNumbers returns those and the group's bag together, and warns if the group has other values too.
+func (a *percentile) allNumbers(g uint32, computed []value.Value, w *sql.Warnings) ascending {
 	if _, clamped := a.windows[g]; clamped {
 		a.env.Unproven.Add(g)
 	}
-	inBag, before := a.numbers.Count(g), make([]uint64, len(computed)+1)
-	for i, v := range computed {
-		before[i+1] = before[i] + a.others[g][v]
+	if len(computed) < len(a.others[g]) {
+		*w |= a.agg.Warn
 	}
-	bagBelow := func(v value.Value) uint64 {
-		return uint64(sort.Search(int(inBag), func(i int) bool { return value.OrderForms(a.at(g, uint64(i)), v) > 0 }))
+	before := make([]uint64, len(computed)+1)
+	for i := 0; i < len(computed) && a.env.Err == nil; i++ {
+		before[i+1] = before[i] + a.others[g][computed[i]]
 	}
-	index := discreteIndex(a.agg, inBag+before[len(computed)])
-	next := sort.Search(len(computed), func(i int) bool { return bagBelow(computed[i])+before[i+1] > index })
-	if next < len(computed) && bagBelow(computed[next])+before[next] <= index {
-		return computed[next]
+	inBag := ascending{a.numbers.Count(g), func(index uint64) value.Value { return a.at(g, index) }}
+	return inBag.with(ascending{before[len(computed)], func(index uint64) value.Value {
+		return computed[sort.Search(len(computed), func(i int) bool { return before[i+1] > index })]
+	}})
+}
+
+func (a *percentile) rank(numbers ascending) value.Value {
+	if a.env.Err != nil {
+		return value.Null
 	}
-	return a.at(g, index-before[next])
+	ranks := ranksOf(a.agg, numbers.count)
+	return ranks.interpolate(numbers.at(ranks.from), numbers.at(ranks.to))
 }
 
 func (a *percentile) at(g uint32, index uint64) value.Value {
@@ -342,7 +345,9 @@ func (a *percentile) rankOthers(counts map[value.Value]uint64) value.Value {
 		total += n
 	}
 	index := discreteIndex(a.agg, total)
-	for _, v := range slices.SortedFunc(maps.Keys(counts), value.Order) {
+	values := slices.Collect(maps.Keys(counts))
+	Sort(a.env, values, value.Order)
+	for _, v := range values {
 		if index < counts[v] {
 			return v
 		}

@@ -1,14 +1,12 @@
 package agg
 
 import (
-	"maps"
 	"math"
 
 	"github.com/lanternwatch/shardlog/internal/base/numeric"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
-	"github.com/lanternwatch/shardlog/internal/exact"
 	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
@@ -124,24 +122,9 @@ func (a *scaledPercentile) Result(g uint32, w *sql.Warnings) (value.Value, error
 		row[a.agg.Arg.Args[0].Slot] = value.Int(operand)
 		return a.agg.Input(a.agg.Arg.Eval(row, w))
 	}
-	switch {
-	case n == 0:
+	if n == 0 {
 		return a.percentile.Result(g, w)
-	case a.numbers.Count(g) == 0 && a.others[g] == nil:
-		ranks := ranksOf(a.agg, n)
-		return ranks.interpolate(scaled(a.operands.at(g, ranks.from).Int()), scaled(a.operands.at(g, ranks.to).Int())), nil
 	}
-	all := &percentile{env: a.env, agg: a.agg}
-	all.Grow(1)
-	all.numbers.Join(0, &a.numbers, g)
-	if others := a.others[g]; others != nil {
-		all.others = map[uint32]map[value.Value]uint64{0: maps.Clone(others)}
-	}
-	a.operands.numbers.Each(g, func(operand exact.Number, times uint64) {
-		v := scaled(operand.Int)
-		for range times {
-			all.addValue(0, v)
-		}
-	})
-	return all.Result(0, w)
+	operands := ascending{n, func(index uint64) value.Value { return scaled(a.operands.at(g, index).Int()) }}
+	return a.rank(operands.with(a.allNumbers(g, a.computedNumbers(g), w))), a.env.Err
 }
