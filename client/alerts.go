@@ -71,6 +71,7 @@ type Backlog struct {
 
 // Change is what a webhook gets. State is "firing" or "resolved" for an alert, and
 // "unknown" or "known" for the rule. One with a Seq of 0 is a notice: the rule is unknown, and its log is down.
+// If it is "known", it ends a notice that the log did not bear out.
 type Change struct {
 	ID          string                 `json:"id"`
 	Seq         uint64                 `json:"seq"`

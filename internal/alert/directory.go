@@ -50,6 +50,8 @@ type directory struct {
 	decided time.Time
 	// isolated is when this node last had neither the log nor enough peers, unless it has heard them all since.
 	isolated time.Time
+	// wasCutOff says that it was cutOff meanwhile. A cut that refuses connections looks like the others' death.
+	wasCutOff bool
 	// unreadableToAll is set while every ranked node says that it cannot read the shard.
 	unreadableToAll bool
 	// cutOff is set unless most of the ranked nodes, this one included, answer or are known to be dead.
@@ -138,7 +140,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		d.willingAt = began // give the nodes above the benefit of the doubt
 	}
 	d.decided, d.standby, d.unreadableToAll = began, false, d.unreadable
-	var silent []*place.Node
+	var silent, unheard []*place.Node
 	for i, node := range slices.Concat(above, below) {
 		reply := replies[node.Name]
 		if reply == nil {
@@ -153,6 +155,9 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		}
 		d.unreadableToAll = d.unreadableToAll && h.Unreadable
 		slow := reply.shards == nil && !reply.dead
+		if reply.shards == nil {
+			unheard = append(unheard, node)
+		}
 		if reply.shards == nil && !reply.refused {
 			silent = append(silent, node)
 		}
@@ -165,10 +170,11 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 			d.standby = true
 		}
 	}
-	d.cutOff = seemsCutOff(d.evaluator.cfg.Peers.rank(d.shard), silent)
-	if d.cutOff && d.unreadable {
-		d.isolated = time.Now()
-	} else if len(silent) == 0 {
+	ranked := d.evaluator.cfg.Peers.rank(d.shard)
+	d.cutOff = seemsCutOff(ranked, silent)
+	if d.unreadable && seemsCutOff(ranked, unheard) {
+		d.isolated, d.wasCutOff = time.Now(), d.cutOff
+	} else if len(unheard) == 0 || d.wasCutOff && len(silent) == 0 {
 		d.isolated = time.Time{}
 	}
 	switch {
@@ -222,7 +228,8 @@ func (d *directory) peerStatus() peerStatus {
 }
 
 func (d *directory) peerStatusLocked() peerStatus {
-	return peerStatus{time.Since(d.decided) < decisionLasts, d.covered, d.unanswered, d.unreadableToAll, d.cutOff, time.Since(d.isolated) < rejoinGrace}
+	isolated := time.Since(d.isolated) < rejoinGrace
+	return peerStatus{time.Since(d.decided) < decisionLasts, d.covered, d.unanswered, d.unreadableToAll, d.cutOff || isolated && d.wasCutOff, isolated}
 }
 
 // poll brings the directory up to date with everything that was committed before the call.

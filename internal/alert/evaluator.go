@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -51,6 +52,10 @@ type Config struct {
 	Notifier *notify.Client
 	Clock    Clock
 	Hurry    bool
+	// Muted holds back what is undelivered, and silences what begins.
+	Muted bool
+	// ClusterVersion is the View's.
+	ClusterVersion func() version.Cluster
 	// Dir is the node's folder.
 	Dir disk.Dir
 	// Cordoned, if set, reports whether the node should leave its rules to any other that is willing.
@@ -65,12 +70,13 @@ type Queries interface {
 
 // Evaluator runs the rules of the directory shards that fall to its node.
 type Evaluator struct {
-	cfg     Config
-	logger  *slog.Logger
-	metrics *metrics
-	clock   clock
-	queue   *queue
-	rounds  rounds
+	cfg      Config
+	logger   *slog.Logger
+	metrics  *metrics
+	clock    clock
+	queue    *queue
+	rounds   rounds
+	resolves resolves
 
 	erasureTiming   erasureTiming
 	coverageAtStart coverage
@@ -138,6 +144,8 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		e.decide(ctx)
 	}
 }
+
+func (e *Evaluator) isAtV3() bool { return e.cfg.ClusterVersion() >= version.V3 }
 
 func (e *Evaluator) cordoned() bool { return e.cfg.Cordoned != nil && e.cfg.Cordoned() }
 

@@ -47,10 +47,6 @@ func TestANoticeIsSentWhileTheLogIsDownAndRecordedAfterwards(t *testing.T) {
 				}
 			}
 
-			// Another node has had answers all along, but the targets are owed a "known".
-			r.directory.mu.Lock()
-			r.directory.covered = time.Now()
-			r.directory.mu.Unlock()
 			back.Store(true)
 			pass(time.Second)
 			if rule := r.converged(); rule.Error == "" || r.notice != nil {
@@ -75,7 +71,7 @@ func TestAZoneThatRejoinsDoesNotMakeARuleUnknownThatOthersEvaluated(t *testing.T
 				}
 				synctest.Wait()
 			}
-			pass(30, func(d *directory) { d.isolated = time.Now() })
+			pass(30, func(d *directory) { d.isolated, d.wasCutOff = time.Now(), true })
 			pass(15, func(d *directory) {
 				if evaluated {
 					d.covered = time.Now()

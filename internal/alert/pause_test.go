@@ -56,7 +56,7 @@ func TestAPauseAtTheEndOfAnEvaluationIsAGap(t *testing.T) {
 			t.Fatal(err)
 		}
 		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) })
-		e := &Evaluator{cfg: Config{Log: logs, View: view, Queries: oneRow{}}, clock: clock{trueClock{}}, logger: quiet}
+		e := &Evaluator{cfg: Config{Log: logs, View: view, Queries: oneRow{}, ClusterVersion: atV3}, clock: clock{trueClock{}}, logger: quiet}
 		e.metrics = newMetrics(e, prometheus.NewRegistry())
 		r := sendingRule{newRunner(ctx, &directory{evaluator: e}, rules.ID{Tenant: tenant.ID, Name: "r"}), t, logs}
 		r.rule, r.due, r.overdue = new(rules.Rule), time.NewTimer(0), time.NewTimer(0)

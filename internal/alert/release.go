@@ -21,6 +21,14 @@ func (r *runner) setSilences(silences rules.Silences) {
 	}
 }
 
+// silencesInForce needs r.mu.
+func (r *runner) silencesInForce() rules.Silences {
+	if r.directory.evaluator.cfg.Muted {
+		return rules.Muting
+	}
+	return r.silences
+}
+
 // withReleased adds to an evaluation's alerts the silenced ones that are still in its answer, and whose silences have ended.
 func withReleased(set []rules.Alert, rule *rules.Rule, answer *wholeAnswer, silences rules.Silences) []rules.Alert {
 	for _, a := range rule.Alerts {
@@ -38,7 +46,7 @@ func withReleased(set []rules.Alert, rule *rules.Rule, answer *wholeAnswer, sile
 
 // unknownOnceUnsilenced returns why a rule that became unknown in a silence is so, once that has ended. It needs r.mu.
 func (r *runner) unknownOnceUnsilenced(s *schedule) error {
-	if r.silences.Until(r.id.Name, s.labelsJSON) > r.directory.evaluator.clock.now() {
+	if r.silencesInForce().Until(r.id.Name, s.labelsJSON) > r.directory.evaluator.clock.now() {
 		return nil
 	}
 	return errors.New(cmp.Or(r.problem, r.rule.Error))

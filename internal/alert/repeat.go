@@ -35,11 +35,12 @@ func holdsLeases(rule *rules.Rule, target rules.Target) bool {
 	return rule.Error != "" && !rule.UnknownSilenced
 }
 
-// repeat sends what is due to a target that has taken all its changes, and returns the wait until more is.
+// repeat sends what is due to a target, and returns the wait until more is.
 // Ends go a page at a time, so that they hold up neither new changes nor the leases of what fires.
 func (s *sender) repeat(rule *rules.Rule, target rules.Target) time.Duration {
 	if !time.Now().Before(s.repeatAt) {
 		s.repeatAt, s.repeatingEnds = time.Now().Add(repeatEvery), target.RepeatUntil != 0
+		s.repeatedAt = time.Now()
 		if holdsLeases(rule, target) && s.repeatFiring(rule) != nil {
 			s.repeatAt = time.Now().Add(3 * minBackoff)
 		}

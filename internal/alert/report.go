@@ -260,8 +260,8 @@ func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
 	}
 	report.Positions, report.Warnings = notify.PositionsByShard(latest.positions), latest.warnings
 	for _, target := range rule.Targets {
-		if owed := rule.Owed(target); owed > target.Delivered {
-			report.Undelivered = append(report.Undelivered, Backlog{Target: Target(target.Address), Changes: owed - target.Delivered})
+		if changes := rule.Undelivered(target); changes > 0 {
+			report.Undelivered = append(report.Undelivered, Backlog{Target: Target(target.Address), Changes: changes})
 		}
 	}
 	return report

@@ -100,6 +100,7 @@ func (r *runner) start(rule *rules.Rule, peers peerStatus, delay time.Duration) 
 	defer r.mu.Unlock()
 	r.due, r.overdue = time.AfterFunc(time.Hour, r.enqueue), time.AfterFunc(time.Hour, r.checkOverdue)
 	r.adopt(rule)
+	r.resumeResolves(rule)
 	if !r.schedule.runs() {
 		return
 	}
@@ -294,7 +295,7 @@ func (r *runner) untilNext() time.Duration {
 		if !a.Firing {
 			wait = min(wait, max(time.Duration(a.Since.Add(r.schedule.hold)-now), minRetry))
 		} else if a.Silenced {
-			wait = min(wait, max(time.Duration(r.silences.Until(r.id.Name, a.Labels)-now), minRetry))
+			wait = min(wait, max(time.Duration(r.silencesInForce().Until(r.id.Name, a.Labels)-now), minRetry))
 		}
 	}
 	return wait
@@ -343,7 +344,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	answer.checked = time.Now()
 	peers := r.directory.peerStatus()
 	r.mu.Lock()
-	gap, restart, silences := r.gap(s, peers), r.unwatched || rule.Error != "", r.silences
+	gap, restart, silences := r.gap(s, peers), r.unwatched || rule.Error != "", r.silencesInForce()
 	r.mu.Unlock()
 	switch {
 	case !peers.current:
@@ -397,11 +398,19 @@ func noCapacity(rule *rules.Rule, limit uint64) error {
 }
 
 func (r *runner) newRecord(rule *rules.Rule, s *schedule, now logtypes.Time, queryTime time.Duration) *rules.Evaluation {
+	e := r.directory.evaluator
 	return &rules.Evaluation{
 		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
 		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true, WithStarts: true,
 		WithValues: notify.QuotesValues(s.annotationsJSON),
+		Muted:      e.isAtV3() && e.cfg.Muted, CapsBacklogs: e.isAtV3(),
 	}
+}
+
+// nextOutage names the stretch for which a rule would be unknown next. All nodes that have one reading of it
+// agree, so a notice is about the same as the record that follows. The time tells clusters apart.
+func nextOutage(rule *rules.Rule) uint64 {
+	return xxh3.HashString(fmt.Sprintln(rule.TenantName, cmp.Or(rule.Now, rule.DefinedAt), rule.Seq))
 }
 
 // record appends an evaluation, and then reads the rule again whatever the verdict was.
@@ -443,7 +452,8 @@ func (r *runner) lastAnswered(peers peerStatus) time.Time {
 
 // gap says why the rule is unknown, if it has had no whole answer for too long. It needs r.mu.
 func (r *runner) gap(s *schedule, peers peerStatus) error {
-	if r.notice != nil && r.notice.sent {
+	covered := time.Since(peers.coveredFor(r.id, s.every, r.directory.evaluator.clock)) <= s.unknownAfter()
+	if r.notice != nil && r.notice.sent && !covered {
 		return r.notice.reason
 	}
 	if time.Since(r.lastAnswered(peers)) <= s.unknownAfter() {
@@ -497,6 +507,9 @@ func (r *runner) recordUnknown(rule *rules.Rule, s *schedule, reason error) erro
 	r.mu.Unlock()
 	record := r.newRecord(rule, s, r.directory.evaluator.clock.now(), 0)
 	record.Error, record.Noticed = describe(reason), noticed
+	if r.directory.evaluator.isAtV3() {
+		record.Outage = nextOutage(rule)
+	}
 	err := errSuperseded
 	if !r.directory.peerStatus().isolated { // the log may come back into reach before the peers do
 		_, err = r.record(record)

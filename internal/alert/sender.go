@@ -2,6 +2,7 @@ package alert
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -49,16 +50,20 @@ type sender struct {
 	// failedAt is when the last try failed, if it did. expired counts changes that were given up, until that is reported.
 	failedAt time.Time
 	expired  uint64
+	// told has what it has been told since the last reading that bore that out: see correct.go.
+	told notify.Beliefs
+	// failing says that the last call which was made failed.
+	failing bool
 	// slow is set once the address has outlasted minTryTimeout.
 	slow bool
 	// problem is why the last try failed. The runner's lock guards it.
 	problem string
 
-	// repeatAt is when the next round of repeats is due. While one has ends left, repeatingEnds
+	// repeatAt is when the next round of repeats is due, and repeatedAt when the last began. While one has ends left, repeatingEnds
 	// is set, and endsAfter is the last that it has covered.
-	repeatAt      time.Time
-	repeatingEnds bool
-	endsAfter     uint64
+	repeatAt, repeatedAt time.Time
+	repeatingEnds        bool
+	endsAfter            uint64
 }
 
 // hasWork reports whether a target needs a sender.
@@ -81,6 +86,7 @@ func (r *runner) updateSenders() {
 			continue
 		}
 		s := &sender{runner: r, address: target.Address, wake: make(chan struct{}, 1), taken: target.Delivered, noted: target.Delivered, lastNoted: time.Now()}
+		s.told, s.repeatedAt = notify.Beliefs{}, time.Now()
 		s.ctx, s.stop = context.WithCancel(r.ctx)
 		if r.senders == nil {
 			r.senders = map[rules.Address]*sender{}
@@ -102,6 +108,7 @@ func findTarget(rule *rules.Rule, address rules.Address) (rules.Target, bool) {
 }
 
 func (s *sender) run() {
+	defer s.runner.correct(s.address, s.told)
 	defer s.stop()
 	for s.ctx.Err() == nil {
 		rule, advanced, err := s.sendBacklog()
@@ -115,6 +122,9 @@ func (s *sender) run() {
 			rule = s.runner.recorded()
 		}
 		wait := pollEvery
+		if s.runner.directory.evaluator.cfg.Muted && err == nil {
+			wait = repeatEvery
+		}
 		if target, listed := findTarget(rule, s.address); listed && s.taken >= rule.Owed(target) {
 			wait = s.repeat(rule, target)
 		}
@@ -164,7 +174,7 @@ func (s *sender) sendBacklog() (rule *rules.Rule, advanced bool, err error) {
 	}
 	s.noted = max(s.noted, target.Delivered)
 	if target.Delivered > s.taken {
-		// Another node has sent some. This node's last call may have undone them, which a repeat puts right.
+		// Another node has sent some. This node's last call may have undone them, which a repeat or a correction puts right.
 		s.taken, s.repeatAt = target.Delivered, time.Time{}
 	}
 	owed := q.Rule.Owed(target)
@@ -179,9 +189,12 @@ func (s *sender) sendBacklog() (rule *rules.Rule, advanced bool, err error) {
 			messages = append(messages, m)
 		}
 	}
+	if len(messages) > 0 && time.Since(s.repeatedAt) >= repeatEvery {
+		s.repeat(q.Rule, target) // it may never catch up
+	}
 	for len(messages) > 0 && s.ctx.Err() == nil {
 		batch := notify.NextBatch(s.address.Type, messages)
-		news := slices.DeleteFunc(slices.Clone(batch), notify.Message.Silenced)
+		news := slices.DeleteFunc(slices.Clone(batch), func(m notify.Message) bool { return !m.IsFor(target) })
 		// A target that was removed will not hear of the other alert's end.
 		if s.address.Type == notify.Alertmanager && !target.Removed {
 			news = notify.WithoutSharedEnds(q.Rule, news)
@@ -221,6 +234,10 @@ func (s *sender) note() error {
 // sender is to read the rule again first.
 func (s *sender) deliver(batch []notify.Message) bool {
 	e := s.runner.directory.evaluator
+	if e.cfg.Muted {
+		s.noteProblem(errMuted)
+		return false
+	}
 	expired := func() bool { return e.clock.now() > batch[len(batch)-1].Happened().Add(giveUpAfter) }
 	// A receiver that hangs would take longer to refuse its old changes than new ones take to come.
 	if expired() && time.Since(s.failedAt) < maxBackoff {
@@ -239,8 +256,11 @@ func (s *sender) deliver(batch []notify.Message) bool {
 			timeout = maxTryTimeout
 		}
 		err := s.try(timeout, batch)
-		s.retract(batch[0])
+		if s.isPeople() && notify.MayHaveTaken(err) {
+			s.told.Add(s.address.Type, slices.DeleteFunc(slices.Clone(batch), func(m notify.Message) bool { return err != nil && m.IsEnd() })...)
+		}
 		if err == nil {
+			e.repeatResolves(s.address, batch)
 			s.failedAt = time.Time{}
 			return true
 		}
@@ -256,10 +276,15 @@ func (s *sender) deliver(batch []notify.Message) bool {
 	return false
 }
 
+// isPeople reports whether the address believes whatever it hears last, and gets no repeats of what holds.
+func (s *sender) isPeople() bool {
+	return s.address.Type == notify.Slack || s.address.Type == notify.PagerDuty
+}
+
 // isOvertaken reports whether another node has got through. People can't drop what they have seen, and a
 // stale firing would page them after its end. So before a call to them, a node that was held up asks the log.
 func (s *sender) isOvertaken() bool {
-	if (s.address.Type == notify.Slack || s.address.Type == notify.PagerDuty) && time.Since(s.checkedAt) > noteEvery {
+	if s.isPeople() && time.Since(s.checkedAt) > noteEvery {
 		_ = s.runner.read(s.ctx, &rules.AskRule{ID: s.runner.id}) // without the log, a repeat is better than no page
 		s.checkedAt = time.Now()
 	}
@@ -267,41 +292,35 @@ func (s *sender) isOvertaken() bool {
 	return target.Delivered > max(s.taken, s.noted)
 }
 
-// retract follows a call to PagerDuty. If this node was held up just as it made that, another may have
-// sent the alert's end first, and the call has then opened an alert that nobody else would close.
-func (s *sender) retract(m notify.Message) {
-	if s.address.Type != notify.PagerDuty || time.Since(s.checkedAt) <= 2*noteEvery {
-		return
+func (s *sender) try(timeout time.Duration, batch []notify.Message) error {
+	err := s.runner.directory.evaluator.send(s.ctx, timeout, s.address, batch, s.readAt, s.failing)
+	if !errors.Is(err, notify.ErrCrowded) {
+		s.failing = err != nil
 	}
-	e, q := s.runner.directory.evaluator, rules.AskRule{ID: s.runner.id}
-	ctx := context.WithoutCancel(s.ctx) // the node may have just learned that it is a standby
-	if s.runner.read(ctx, &q) != nil {
-		return
-	}
-	target, listed := findTarget(q.Rule, s.address)
-	if end, ended := m.EndIn(q.Rule); ended && (!listed || target.Delivered > m.Seq) {
-		_ = e.send(ctx, maxTryTimeout, s.address, []notify.Message{end}, s.readAt) // nothing is owed, so once is all
-	}
+	s.noteProblem(err)
+	return err
 }
 
-func (s *sender) try(timeout time.Duration, batch []notify.Message) error {
-	r := s.runner
-	err := r.directory.evaluator.send(s.ctx, timeout, s.address, batch, s.readAt)
-	r.mu.Lock()
-	defer r.mu.Unlock()
+func (s *sender) noteProblem(err error) {
+	s.runner.mu.Lock()
+	defer s.runner.mu.Unlock()
 	s.problem = ""
 	if err != nil {
 		s.problem = describe(err)
 	}
-	return err
 }
 
+var errMuted = errors.New("alerts are muted: --no-mute-alerts ends that")
+
 // send makes one call to a target.
-func (e *Evaluator) send(ctx context.Context, timeout time.Duration, to rules.Address, batch []notify.Message, readAt logtypes.Time) error {
+func (e *Evaluator) send(ctx context.Context, timeout time.Duration, to rules.Address, batch []notify.Message, readAt logtypes.Time, isRetry bool) error {
+	if e.cfg.Muted {
+		return errMuted
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	outcome := "taken"
-	err := e.cfg.Notifier.Send(ctx, to, batch, readAt.Std())
+	err := e.cfg.Notifier.Send(ctx, to, batch, readAt.Std(), isRetry)
 	if err != nil {
 		outcome = "failed"
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/rules"
@@ -24,19 +25,24 @@ type trueClock struct{}
 func (trueClock) Now(context.Context) (logtypes.Time, error) { return logtypes.TimeOf(time.Now()), nil }
 func (trueClock) Estimate() time.Time                        { return time.Now() }
 
-// A sendingRule has senders, and evaluates nothing. Its calls are taken if they are muted, and otherwise fail.
+// A sendingRule has senders, and evaluates nothing. Its calls are all taken, or all fail.
 type sendingRule struct {
 	*runner
 	t   *testing.T
 	log *logtest.Log
 }
 
+func atV3() version.Cluster { return version.V3 }
+
 var manager = rules.Address{Type: notify.Alertmanager, URL: "nowhere://"}
 
-func newSendingRule(t *testing.T, muted bool) sendingRule {
+func newSendingRule(t *testing.T, taken bool) sendingRule {
 	l := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) })
 	e := &Evaluator{cfg: Config{Log: l, Notifier: notify.NewClient(new(notify.Policy))}, clock: clock{trueClock{}}, logger: slog.New(slog.DiscardHandler)}
-	e.cfg.Notifier.Muted, e.metrics = muted, newMetrics(e, prometheus.NewRegistry())
+	e.ctx, e.metrics, e.cfg.ClusterVersion = t.Context(), newMetrics(e, prometheus.NewRegistry()), atV3
+	if taken {
+		e.cfg.Notifier = notify.NewClientOver(new(postOnly))
+	}
 	r := sendingRule{newRunner(t.Context(), &directory{evaluator: e}, rules.ID{Tenant: 1, Name: "r"}), t, l}
 	r.rule, r.due, r.overdue = new(rules.Rule), time.NewTimer(0), time.NewTimer(0)
 	r.put(`{"sql": "SELECT 1", "every": "1s", "for": "0s"}`, manager)

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	agreed "github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -38,6 +39,8 @@ type Store struct {
 	PublicURL string
 	// Clock, if set, dates changes, so that one which was held up can't undo a later one.
 	Clock *agreed.Clock
+	// ClusterVersion is needed only to put rules.
+	ClusterVersion func() version.Cluster
 	// Charge counts a call against the tenant's rate, or refuses it. Only writes need it.
 	Charge func(control.Tenant) error
 }
@@ -249,6 +252,7 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 		return nil, err
 	}
 	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
+	record.KeepsEnds = s.ClusterVersion() >= version.V3
 	err = checkUsage(by.Tenant.Limits, &q, record)
 	if err == nil && old.Paused && !d.Paused {
 		record.Resumed, err = s.now(ctx)

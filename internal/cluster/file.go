@@ -70,7 +70,7 @@ type File struct {
 	BlobStore string `json:"blob_store,omitempty"`
 	// NotifyAllow lists where alert rules may send their changes. Each node adds its --notify-allow.
 	NotifyAllow []string `json:"notify_allow,omitempty"`
-	// MuteAlerts has alerts' changes recorded and then dropped, as in a drill.
+	// MuteAlerts has alerts' changes recorded and not sent, as in a drill.
 	MuteAlerts bool `json:"mute_alerts,omitempty"`
 	// Restores names the backup that the founders' folders are filled from, if they do not start empty.
 	Restores *Backup `json:"restores,omitempty"`

@@ -42,21 +42,23 @@ func onEveryMachine(fronts, addresses []string) (all []string) {
 func (n *node) alertStore(queryNodes *rpc.Pool) *alert.Store {
 	peers := alert.NewPeers(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, peers.SetMembers)
-	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Redactor: notify.Redactor{Key: n.file.Secret}, PublicURL: n.site.PublicURL, Clock: n.clock}
+	return &alert.Store{Log: n.log, Layout: n.layout(), Policy: n.notifyPolicy, Peers: peers, Redactor: notify.Redactor{Key: n.file.Secret}, PublicURL: n.site.PublicURL, Clock: n.clock,
+		ClusterVersion: n.view.ClusterVersion}
 }
 
 func (n *node) evaluateAlerts(queries alert.Queries, server *rpc.Server, queryNodes *rpc.Pool) {
 	n.api.Alerts = n.alertStore(queryNodes)
 	notifier := notify.NewClient(n.notifyPolicy)
-	notifier.Muted, notifier.PublicURL = n.file.MuteAlerts, n.site.PublicURL
+	notifier.PublicURL = n.site.PublicURL
 	notifier.Sender = notify.SenderOf(n.file.ID)
-	if notifier.Muted {
+	if n.file.MuteAlerts {
 		n.logger.Warn("alerts are muted: rules are evaluated, and nobody is notified")
 	}
 	n.closers = append(n.closers, notifier.Close)
 	evaluator := alert.NewEvaluator(alert.Config{
 		Name: n.self.Name, Log: n.log, Layout: n.layout(), View: n.view, Peers: n.api.Alerts.Peers,
 		Server: server, Queries: queries, Notifier: notifier, Clock: n.clock, Hurry: n.file.Hurry, Dir: n.dir, Cordoned: n.cordoned,
+		Muted: n.file.MuteAlerts, ClusterVersion: n.view.ClusterVersion,
 	}, n.logger, n.metrics)
 	n.tasks = append(n.tasks, evaluator.Run)
 	n.handovers = append(n.handovers, evaluator.Leave)

@@ -28,9 +28,10 @@ func (m *Machine) update(at Entry, t *tenantState, rule *ruleState, change func(
 	rule.Touched, t.touched = at.Position, at.Position
 	lazymap.Put(&m.tenants, rule.ID.Tenant, t)
 
-	rule.Targets = slices.DeleteFunc(rule.Targets, func(target Target) bool {
-		return target.Removed && target.Delivered >= target.Until && target.RepeatUntil == 0
-	})
+	for i := range rule.Targets {
+		rule.Targets[i].passOver(rule.Seq)
+	}
+	rule.Targets = slices.DeleteFunc(rule.Targets, func(target Target) bool { return target.hasTakenAll() && target.RepeatUntil == 0 })
 	if rule.Deleted() && len(rule.Targets) == 0 {
 		delete(t.rules, rule.ID.Name)
 		t.removed, t.removedSeq = at.Position, max(t.removedSeq, rule.Seq)
@@ -55,11 +56,23 @@ func (t *tenantState) admits(r *Evaluation, rule *ruleState, grow uint64) bool {
 	if !r.KeepUndelivered {
 		return t.freeCapacity(grow, r.MaxBytes) || !addsAlerts
 	}
-	if rule.TakenByAll() >= rule.beforeHistory() {
-		return t.ruleBytes+grow <= r.MaxBytes || !addsAlerts
+	forBacklogs := r.MaxBytes - r.MaxBytes/4
+	if rule.isBacklogged() {
+		return t.ruleBytes+grow <= forBacklogs || !addsAlerts && rule.Error == ""
 	}
-	return t.ruleBytes+grow <= r.MaxBytes-r.MaxBytes/4 || !addsAlerts && rule.Error == ""
+	if t.ruleBytes+grow <= r.MaxBytes || !addsAlerts {
+		return true
+	}
+	// Ends may have taken the backlogs past their share.
+	for _, other := range t.rules {
+		if !other.isBacklogged() {
+			grow += other.size()
+		}
+	}
+	return r.CapsBacklogs && forBacklogs+grow <= r.MaxBytes
 }
+
+func (r *Rule) isBacklogged() bool { return r.TakenByAll() < r.beforeHistory() }
 
 // freeCapacity judges the evaluations of earlier builds. It reports whether a tenant's rules may
 // grow by some bytes. If that takes it, it gives up the oldest undelivered changes of the
@@ -125,7 +138,7 @@ func (r *PutRule) judge(m *Machine, at Entry) Outcome {
 				rule.Alerts[i].Since = r.Resumed
 			}
 		}
-		rule.retarget(r.Addresses)
+		rule.retarget(r.Addresses, r.KeepsEnds)
 	})
 	t.audit(at, RuleObject, r.Rule.Name, r.Definition == "")
 	return Applied
@@ -152,14 +165,22 @@ func (r *ruleState) resolveAll(at Entry, withStarts bool) {
 
 // retarget starts new addresses at the next change, and ends those that are left out
 // at the latest.
-func (r *Rule) retarget(addresses []Address) {
+func (r *Rule) retarget(addresses []Address, keepsEnds bool) {
 	for i := range r.Targets {
 		target := &r.Targets[i]
 		listed := slices.Contains(addresses, target.Address)
 		if listed && target.OnlyOwedRepeats() {
 			target.Delivered = r.Seq // it is as new
 		}
-		target.Until, target.Removed = r.Owed(*target), !listed
+		if !target.Removed {
+			target.Until = r.Seq
+		}
+		if listed {
+			target.Awaited = nil
+		} else if !target.Removed && keepsEnds {
+			target.Awaited = r.unended()
+		}
+		target.Removed = !listed
 	}
 	for _, address := range addresses {
 		if !slices.ContainsFunc(r.Targets, func(t Target) bool { return t.Address == address }) {
@@ -192,14 +213,17 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 		return Stale
 	}
 	set := ChangeSet{Recorded: at.Time, Now: r.Now, Positions: r.Positions, Annotations: r.Annotations, Error: r.Error}
-	now := max(r.Now, at.Time)
+	now, silences := max(r.Now, at.Time), t.silences
+	if r.Muted {
+		silences = Muting
+	}
 	if r.Error != "" {
-		silenced := !r.Noticed && t.silences.Until(r.Rule.Name, r.Labels) > now
+		silenced := !r.Noticed && silences.Until(r.Rule.Name, r.Labels) > now
 		if rule.Error != "" && (silenced || !rule.UnknownSilenced) {
 			return Stale
 		}
 		// Not held to the quota, since this is how a rule says that it has met it.
-		set.Changes = []Change{{State: Unknown, Labels: r.Labels, Silenced: silenced, Released: rule.UnknownSilenced}}
+		set.Changes = []Change{{State: Unknown, Labels: r.Labels, Silenced: silenced, Released: rule.UnknownSilenced, Outage: r.Outage}}
 		m.update(at, t, rule, func() {
 			rule.Version, rule.Error, rule.UnknownLabels, rule.UnknownSilenced = at.Position, r.Error, r.Labels, silenced
 			rule.record(set)
@@ -216,7 +240,7 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 	if !ok {
 		return Stale
 	}
-	set.Changes = append(set.Changes, rule.silence(changes, alerts, t.silences, now)...)
+	set.Changes = append(set.Changes, rule.silence(changes, alerts, silences, now)...)
 	if r.WithStarts {
 		rule.addStarts(set.Changes)
 	}

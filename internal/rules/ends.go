@@ -30,7 +30,7 @@ type End struct {
 func (e *End) size() uint64 { return uint64(2*itemBytes + len(e.Labels) + len(e.Values)) }
 
 func (e *End) isOwedTo(t Target) bool {
-	return t.FirstEnd != 0 && t.FirstEnd <= e.Seq && e.First <= t.Delivered
+	return t.FirstEnd != 0 && t.FirstEnd <= e.Seq && e.First <= t.Delivered && (len(t.Awaited) == 0 || e.First <= t.Until || t.awaited(e.Change) != nil)
 }
 
 func codeEnd(c *codec.Codec, e *End) {
@@ -43,7 +43,7 @@ func codeEnd(c *codec.Codec, e *End) {
 
 // OnlyOwedRepeats reports whether a target is owed no more changes, and stays only until RepeatUntil.
 func (t Target) OnlyOwedRepeats() bool {
-	return t.Removed && t.Delivered >= t.Until && t.RepeatUntil != 0
+	return t.hasTakenAll() && t.RepeatUntil != 0
 }
 
 func (r *Rule) owesEnds() bool {
@@ -69,7 +69,7 @@ func (r *ruleState) oweEnds(target *Target, through uint64, until logtypes.Time)
 	}
 	for _, set := range r.changes {
 		for seq := max(set.First, target.Delivered+1); seq <= min(set.Last(), through); seq++ {
-			if change := set.Changes[seq-set.First]; change.State.IsEnd() && !change.Silenced {
+			if change := set.Changes[seq-set.First]; change.State.IsEnd() && !change.Silenced && (len(target.Awaited) == 0 || target.Gets(seq, change)) {
 				merge(End{change, seq, seq, set.Now, until})
 				target.FirstEnd, target.RepeatUntil = cmp.Or(target.FirstEnd, seq), max(target.RepeatUntil, until)
 			}

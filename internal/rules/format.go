@@ -18,6 +18,10 @@ const (
 	tagWithValues        codec.Tag = 121
 	tagNoticed           codec.Tag = 122
 	tagResumed           codec.Tag = 123
+	tagKeepsEnds         codec.Tag = 220
+	tagOutage            codec.Tag = 221
+	tagMuted             codec.Tag = 222
+	tagCapsBacklogs      codec.Tag = 223
 )
 
 func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
@@ -29,7 +33,7 @@ func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
 	codec.Number(c, &r.Load)
 	c.Require(len(r.Addresses) <= maxTargets && (r.Definition != "" || len(r.Addresses) == 0))
 	resumed := codec.Optional(tagResumed, r.Resumed != 0, func(c *codec.Codec) { codec.Signed(c, &r.Resumed) })
-	c.Sections(append(call, codec.FlagSection(tagWithStarts, &r.WithStarts), resumed)...)
+	c.Sections(append(call, codec.FlagSection(tagWithStarts, &r.WithStarts), resumed, codec.FlagSection(tagKeepsEnds, &r.KeepsEnds))...)
 }
 
 func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
@@ -45,7 +49,9 @@ func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
 	c.Text(&r.Annotations)
 	codec.Number(c, &r.MaxBytes)
 	c.Sections(codec.FlagSection(tagKeepUndelivered, &r.KeepUndelivered), codec.FlagSection(tagWithStarts, &r.WithStarts),
-		codec.FlagSection(tagWithValues, &r.WithValues), codec.FlagSection(tagNoticed, &r.Noticed))
+		codec.FlagSection(tagWithValues, &r.WithValues), codec.FlagSection(tagNoticed, &r.Noticed),
+		codec.Optional(tagOutage, r.Outage != 0, func(c *codec.Codec) { codec.Number(c, &r.Outage) }),
+		codec.FlagSection(tagMuted, &r.Muted), codec.FlagSection(tagCapsBacklogs, &r.CapsBacklogs))
 	c.Require(slices.IsSorted(r.Gone))
 	c.Require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
 }
@@ -157,8 +163,8 @@ func codeOptionalRule(c *codec.Codec, p **Rule) {
 func codeTarget(c *codec.Codec, t *Target) {
 	codeAddress(c, &t.Address)
 	codec.Number(c, &t.Delivered)
-	hasRepeatUntil, hasFirstEnd := t.RepeatUntil != 0, t.FirstEnd != 0
-	codeFlags(c, &t.Removed, &hasRepeatUntil, &hasFirstEnd)
+	hasRepeatUntil, hasFirstEnd, hasAwaited := t.RepeatUntil != 0, t.FirstEnd != 0, len(t.Awaited) > 0
+	codeFlags(c, &t.Removed, &hasRepeatUntil, &hasFirstEnd, &hasAwaited)
 	codec.Number(c, &t.Until)
 	if hasRepeatUntil {
 		codec.Signed(c, &t.RepeatUntil)
@@ -166,11 +172,20 @@ func codeTarget(c *codec.Codec, t *Target) {
 	if hasFirstEnd {
 		codec.Number(c, &t.FirstEnd)
 	}
+	if hasAwaited {
+		codec.List(c, &t.Awaited, func(c *codec.Codec, a *AwaitedEnd) {
+			codec.Number(c, &a.Subject)
+			codec.Number(c, &a.Seq)
+		})
+	}
 }
 
 func codeChange(c *codec.Codec, change *Change) {
-	const released, silenced, hasStart = 16, 32, 64
+	const released, silenced, hasStart, hasOutage = 16, 32, 64, 128
 	state := change.State
+	if change.Outage != 0 {
+		state |= hasOutage
+	}
 	if change.Start != 0 {
 		state |= hasStart
 	}
@@ -182,13 +197,16 @@ func codeChange(c *codec.Codec, change *Change) {
 	}
 	codec.Number(c, &state)
 	if c.Decoding() {
-		change.State, change.Silenced, change.Released = state&^(released|silenced|hasStart), state&silenced != 0, state&released != 0
+		change.State, change.Silenced, change.Released = state&^(released|silenced|hasStart|hasOutage), state&silenced != 0, state&released != 0
 	}
 	c.Require(change.State < changeStates)
 	c.Text(&change.Labels)
 	c.Text(&change.Values)
 	if state&hasStart != 0 {
 		codec.Signed(c, &change.Start)
+	}
+	if state&hasOutage != 0 {
+		codec.Number(c, &change.Outage)
 	}
 }
 

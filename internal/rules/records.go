@@ -31,6 +31,8 @@ type PutRule struct {
 	WithStarts bool
 	// Resumed, if set, is when a paused rule runs again. Its pending alerts wait from then.
 	Resumed logtypes.Time
+	// KeepsEnds has the targets that it removes stay for the ends of what they were told. It takes cluster version 3.
+	KeepsEnds bool
 }
 
 // Evaluation records an answer that changes a rule's alerts, or that the rule is unknown.
@@ -65,6 +67,15 @@ type Evaluation struct {
 	WithValues bool
 	// Noticed says that targets have had a notice of Error. They are owed its end, so no silence applies.
 	Noticed bool
+
+	// The rest take cluster version 3.
+
+	// Outage, beside Error, is as in Change.
+	Outage uint64
+	// Muted silences whatever begins.
+	Muted bool
+	// CapsBacklogs has other rules' undelivered changes count as at most three quarters of MaxBytes.
+	CapsBacklogs bool
 }
 
 // Delivered says that an address has taken a rule's changes up to Seq. Numbers are

@@ -90,6 +90,8 @@ type Target struct {
 	// A target that is Removed from its rule is still owed the changes up to Until.
 	Removed bool
 	Until   uint64
+	// Awaited has the later ends that it is owed too, by Subject: see removed.go.
+	Awaited []AwaitedEnd
 	// Until RepeatUntil the target is owed repeats of the ends that it has taken, from number
 	// FirstEnd on: see ends.go. FirstEnd is at most Delivered, and is zero if RepeatUntil is.
 	RepeatUntil logtypes.Time
@@ -107,10 +109,14 @@ func (r *Rule) target(address Address) *Target {
 
 // Owed returns the last change that a target is to get.
 func (r *Rule) Owed(t Target) uint64 {
-	if t.Removed {
-		return t.Until
+	if !t.Removed {
+		return r.Seq
 	}
-	return r.Seq
+	last := t.Until
+	for _, a := range t.Awaited {
+		last = max(last, a.Seq)
+	}
+	return last
 }
 
 // ChangeState is what a change says.
@@ -141,6 +147,8 @@ type Change struct {
 	// Start is, in an end, the now() at which what it ends began. It is zero without WithStarts.
 	// A firing that is Released has it too.
 	Start logtypes.Time
+	// Outage, if set, names one stretch of a rule's being unknown, in its beginning and its end.
+	Outage uint64
 	// A Silenced change is not sent. A Released one repeats a silenced beginning, whose silence has ended.
 	Silenced, Released bool
 }

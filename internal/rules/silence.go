@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
@@ -44,6 +45,9 @@ func (s Silence) Size() int {
 
 // Silences are a tenant's, by name. A list is replaced, never changed.
 type Silences []Silence
+
+// Muting silences every alert for as long as it is in force.
+var Muting = Silences{{Until: math.MaxInt64}}
 
 // Find returns the index of a name, or where it would go.
 func (all Silences) Find(name string) (int, bool) {

@@ -65,6 +65,7 @@ type ruleState struct {
 const (
 	itemBytes     = 64
 	positionBytes = 16
+	awaitedBytes  = 16
 )
 
 func (a Alert) size() uint64 { return uint64(itemBytes + len(a.Labels) + len(a.Values)) }
@@ -83,7 +84,7 @@ func (r *ruleState) size() uint64 {
 		size += a.size()
 	}
 	for _, t := range r.Targets {
-		size += uint64(itemBytes + len(t.URL) + len(t.RoutingKey))
+		size += uint64(itemBytes + len(t.URL) + len(t.RoutingKey) + len(t.Awaited)*awaitedBytes)
 	}
 	return size
 }
@@ -96,7 +97,8 @@ func (r *ruleState) addStarts(changes []Change) {
 			j, _ := FindAlert(r.Alerts, change.Labels)
 			changes[i].Start = r.Alerts[j].Since
 		case change.State.IsEnd() && len(r.changes) > 0:
-			changes[i].Start = r.changes[len(r.changes)-1].Now // no change follows Unknown but its end
+			last := &r.changes[len(r.changes)-1] // no change follows Unknown but its end
+			changes[i].Start, changes[i].Outage = last.Now, last.Changes[len(last.Changes)-1].Outage
 		}
 	}
 }
@@ -108,6 +110,9 @@ func (r *ruleState) record(set ChangeSet) {
 	}
 	set.First = r.Seq + 1
 	r.Seq = set.Last()
+	for _, t := range r.Targets {
+		t.noteEnds(&set)
+	}
 	r.changes = append(r.changes, set)
 	r.changeBytes += set.size()
 }

@@ -122,3 +122,28 @@ func TestStoredHistoryOfEnds(t *testing.T) {
 	}
 	fixture.Lines(t, "ends.history", h.lines)
 }
+
+func TestStoredHistoryOfAwaitedEnds(t *testing.T) {
+	h := newRuleHistory(t, hook)
+	evaluate := func(fire, gone string, muted bool) {
+		t.Helper()
+		e := h.evaluation(fire, gone)
+		e.WithStarts, e.KeepUndelivered, e.CapsBacklogs, e.Muted = true, true, true, muted
+		h.add(h.shard, Applied, e)
+	}
+	evaluate("a", "", false)
+	evaluate("b", "", true)
+	unknown := h.evaluation("", "")
+	unknown.Error, unknown.Positions, unknown.Outage = "broken", nil, 1<<63
+	h.add(h.shard, Applied, unknown)
+	h.add(h.shard, Applied, &rules.PutRule{Rule: h.id, Seen: h.last, Definition: "v2", KeepsEnds: true})
+	evaluate("c", "b", false)
+	h.add(h.shard, Applied, &rules.Delivered{Rule: h.id, Address: hook, Seq: 4})
+	evaluate("", "a", false)
+	h.wantChanges("1 firing a, 2 firing b, 3 unknown, 4 known, 5 resolved b, 6 firing c, 7 resolved a")
+	q := h.read()
+	if target := q.Rule.Targets[0]; target.Delivered != 6 || q.Rule.Undelivered(target) != 1 || q.Changes[3].Changes[0].Outage != unknown.Outage {
+		t.Errorf("got %+v with %+v", target, q.Changes)
+	}
+	fixture.Lines(t, "awaited-ends.history", h.lines)
+}

@@ -136,6 +136,11 @@ package shard
 //   - 142, in ForgetSource; TakeSources, dataset: In a ForgetSource nothing: the shard notes the source's end. Otherwise
 //     the latest such ends, each a key and a time, and the time that stands for all earlier ones.
 //   - 170, in ExpireSources, from version 3: Nothing. It takes only those whose metadata begins with `sample2:`.
+//   - 220, in PutRule: Empty. The targets that it removes await the ends of what holds. This and the next three are of
+//     cluster version 3.
+//   - 221, in Evaluation: A number that names this stretch of the rule's being unknown.
+//   - 222, in Evaluation: Empty. Alerts are muted, so whatever begins is silenced.
+//   - 223, in Evaluation: Empty. Other rules' backlogs count as at most three quarters of the limit.
 //
 // # Deletion vectors
 //
@@ -178,7 +183,8 @@ package shard
 // changes are followed by its ends, laid out in `rules/ends.go`. A change whose state has 64 added ends with the time of its
 // start. 32 is added if it is silenced, and 16 if it repeats one that was. An alert has the flags 1, firing, and 2,
 // silenced. An address of the type `pagerduty` ends with its routing key. PutSilence has the sections of a
-// PutDashboard.
+// PutDashboard. From cluster version 3, a target with the flag 8 ends with the ends that it awaits, each the XXH3 of
+// an alert's labels and a number, and a change whose state has 128 added ends with the number of tag 221.
 //
 // Blobs are named `s/<shard>/<era>/<96 bits>`, in hexadecimal. The era is a Unix second. The bits are random, except
 // that the 13th to 20th digits are counted up by each writer from a random start, and that the 6th to 12th digits name

@@ -82,6 +82,13 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		r.bodies[change.ID], r.notices = string(body), append(r.notices, change)
 		return
 	}
+	if change.Seq == 0 && change.State == "known" && change.Reason == "notice_ended" {
+		if !r.faulted.Load() && len(r.notices) == 0 {
+			r.t.Errorf("a healthy cluster ended a notice that it never sent: %s", body)
+		}
+		r.bodies[change.ID] = string(body)
+		return
+	}
 	for _, earlier := range r.changes {
 		if earlier.Rule == change.Rule && earlier.Seq >= change.Seq {
 			r.t.Errorf("seq %d came after %d", change.Seq, earlier.Seq)

@@ -18,10 +18,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// Calls under way are bounded for each tenant and for each of its URLs, and not for the
-// node as a whole. So a receiver that hangs uses up only its own share.
+// Calls under way are bounded for each tenant, and for each of its hosts and URLs, and not for the node
+// as a whole. Tries that follow a failure have bounds of their own. So receivers that hang use up only their own share.
 const (
 	maxCallsPerURL    = 256
+	maxCallsPerHost   = 512
 	maxCallsPerTenant = 2048
 	maxReplyBytes     = 16 << 10
 )
@@ -38,8 +39,6 @@ func SenderOf(clusterID string) string {
 
 // Client calls targets. It is safe for concurrent use.
 type Client struct {
-	// Muted has every change count as taken, and sends none.
-	Muted bool
 	// Sender, if set, goes in each call's SenderHeader.
 	Sender string
 	// PublicURL, if set, is where people reach the web page. Messages link to it.
@@ -51,10 +50,11 @@ type Client struct {
 	slots map[slotKey]*slots
 }
 
-// slotKey names a tenant's URL, or with no URL the tenant.
+// slotKey names a tenant's URL, or with no URL its host, or with neither the tenant.
 type slotKey struct {
-	tenant shard.TenantID
-	url    string
+	tenant    shard.TenantID
+	host, url string
+	isRetry   bool
 }
 
 type slots struct {
@@ -92,10 +92,7 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 //
 // readAt is when the reading of the log that gave the batch began. A Lease counts from
 // then, and not from the call, so that no pause in between can make it last longer.
-func (c *Client) Send(ctx context.Context, to rules.Address, batch []Message, readAt time.Time) error {
-	if c.Muted {
-		return nil
-	}
+func (c *Client) Send(ctx context.Context, to rules.Address, batch []Message, readAt time.Time, isRetry bool) error {
 	target, err := url.Parse(URLOf(to))
 	if err != nil {
 		return errors.New("the URL is not valid")
@@ -112,13 +109,11 @@ func (c *Client) Send(ctx context.Context, to rules.Address, batch []Message, re
 		whole = slackBody(batch, c.PublicURL)
 	case to.Type == PagerDuty:
 		whole = batch[0].pagerDutyBody(to.RoutingKey, c.PublicURL)
-	case batch[0].change.State == rules.Withdrawn:
-		return nil // Webhooks hear "known" only with an answer.
 	default:
 		whole = batch[0].JSON(c.PublicURL)
 	}
 
-	release, err := c.acquireBoth(ctx, slotKey{tenant: batch[0].rule.ID.Tenant, url: URLOf(to)})
+	release, err := c.acquireAll(ctx, slotKey{batch[0].rule.ID.Tenant, target.Host, URLOf(to), isRetry})
 	if err != nil {
 		return err
 	}
@@ -175,6 +170,15 @@ type refusal struct {
 
 func (r *refusal) Error() string { return fmt.Sprint("the receiver answered ", r.status) }
 
+// ErrCrowded means that a call was not made.
+var ErrCrowded = errors.New("too many of the tenant's calls are waiting for their receivers")
+
+// MayHaveTaken reports whether a receiver may act on a call that Send returned err for.
+func MayHaveTaken(err error) bool {
+	r, refused := errors.AsType[*refusal](err)
+	return !errors.Is(err, ErrCrowded) && (!refused || r.status >= http.StatusInternalServerError) // a proxy may have passed it on
+}
+
 // RetryAfter returns the wait that Slack or PagerDuty asked for when it refused a call, up to a minute.
 func RetryAfter(to rules.Address, err error) time.Duration {
 	if r, ok := errors.AsType[*refusal](err); ok && (to.Type == Slack || to.Type == PagerDuty) {
@@ -183,19 +187,22 @@ func RetryAfter(to rules.Address, err error) time.Duration {
 	return 0
 }
 
-// acquireBoth takes a slot of a URL, and one of its tenant.
-func (c *Client) acquireBoth(ctx context.Context, key slotKey) (release func(), err error) {
-	releaseURL, err := c.acquire(ctx, key, maxCallsPerURL)
-	if err != nil {
-		return nil, err
+// acquireAll takes a slot of a URL, one of its host, and one of its tenant.
+func (c *Client) acquireAll(ctx context.Context, ofURL slotKey) (release func(), err error) {
+	ofHost := slotKey{tenant: ofURL.tenant, host: ofURL.host, isRetry: ofURL.isRetry}
+	ofTenant := slotKey{tenant: ofURL.tenant, isRetry: ofURL.isRetry}
+	limits := [...]int{maxCallsPerURL, maxCallsPerHost, maxCallsPerTenant}
+	release = func() {}
+	for i, key := range [...]slotKey{ofURL, ofHost, ofTenant} {
+		releaseThis, err := c.acquire(ctx, key, limits[i])
+		if err != nil {
+			release()
+			return nil, err
+		}
+		releaseOthers := release
+		release = func() { releaseThis(); releaseOthers() }
 	}
-	key.url = ""
-	releaseTenant, err := c.acquire(ctx, key, maxCallsPerTenant)
-	if err != nil {
-		releaseURL()
-		return nil, err
-	}
-	return func() { releaseTenant(); releaseURL() }, nil
+	return release, nil
 }
 
 func (c *Client) acquire(ctx context.Context, key slotKey, limit int) (release func(), err error) {
@@ -220,6 +227,6 @@ func (c *Client) acquire(ctx context.Context, key slotKey, limit int) (release f
 		return func() { <-s.taken; leave() }, nil
 	case <-ctx.Done():
 		leave()
-		return nil, errors.New("too many of the tenant's calls are waiting for their receivers")
+		return nil, ErrCrowded
 	}
 }

@@ -53,7 +53,7 @@ func Messages(rule *rules.Rule, sets []rules.ChangeSet) []Message {
 // Notice says that a rule is unknown, before the log has taken the record of that. Its Seq is 0.
 func Notice(rule *rules.Rule, record *rules.Evaluation) Message {
 	set := &rules.ChangeSet{Now: record.Now, Annotations: record.Annotations, Error: record.Error}
-	return Message{Recorded: record.Now, rule: rule, set: set, change: rules.Change{State: rules.Unknown, Labels: record.Labels}, notice: true}
+	return Message{Recorded: record.Now, rule: rule, set: set, change: rules.Change{State: rules.Unknown, Labels: record.Labels, Outage: record.Outage}, notice: true}
 }
 
 // Active describes what fires now as if each alert had just fired, for an Alertmanager.
@@ -82,8 +82,11 @@ func (m Message) id() string {
 // Erased reports whether the change has lost labels that came from deleted events.
 func (m Message) Erased() bool { return m.change.Erased() }
 
-// Silenced reports whether the change is only recorded.
-func (m Message) Silenced() bool { return m.change.Silenced }
+// IsFor reports whether the change is one to send to a target.
+func (m Message) IsFor(t rules.Target) bool { return t.Gets(m.Seq, m.change) }
+
+// IsEnd reports whether it ends an alert, or a rule's being unknown.
+func (m Message) IsEnd() bool { return m.change.State.IsEnd() }
 
 // link returns the address of the rule's page at the change's time, or nothing without the cluster's public URL.
 func (m Message) link(publicURL string) string {
@@ -129,7 +132,10 @@ func (m Message) JSON(publicURL string) []byte {
 	}{
 		ID: m.id(), Seq: m.Seq, Tenant: m.rule.TenantName, Rule: m.rule.ID.Name, State: m.change.State.String(),
 		Labels: object(PlainLabels(m.change.Labels)), Values: object(m.values()), Annotations: m.annotations(),
-		Now: m.set.Now.Std(), Error: m.set.Error, Erased: m.Erased(), Silenced: m.Silenced(), URL: m.link(publicURL),
+		Now: m.set.Now.Std(), Error: m.set.Error, Erased: m.Erased(), Silenced: m.change.Silenced, URL: m.link(publicURL),
+	}
+	if m.change.State == rules.Withdrawn {
+		body.State = rules.Known.String()
 	}
 	if m.change.Released {
 		body.Reason = "silence_ended"
@@ -137,6 +143,8 @@ func (m Message) JSON(publicURL string) []byte {
 	switch {
 	case m.set.Deleted:
 		body.Reason = "deleted"
+	case m.Seq == 0 && m.IsEnd():
+		body.Reason = "notice_ended"
 	case m.set.Error == "":
 		body.Positions = PositionsByShard(m.set.Positions)
 	}
@@ -163,16 +171,13 @@ func PositionsByShard(positions []rules.ShardPosition) map[logtypes.Shard]logtyp
 }
 
 // NextBatch returns the first messages of a list that go in one call. For a webhook and for
-// PagerDuty that is one. For the others it is those of one record, which are all of different alerts.
+// PagerDuty that is one. For Slack it is some of one record. An Alertmanager takes all, in their order.
 func NextBatch(targetType string, messages []Message) []Message {
-	n, most := 1, 1
-	switch targetType {
-	case Alertmanager:
-		most = len(messages)
-	case Slack:
-		most = min(len(messages), changesPerSlackMessage)
+	if targetType == Alertmanager {
+		return messages
 	}
-	for n < most && messages[n].set == messages[0].set {
+	n := 1
+	for targetType == Slack && n < min(len(messages), changesPerSlackMessage) && messages[n].set == messages[0].set {
 		n++
 	}
 	return messages[:n]

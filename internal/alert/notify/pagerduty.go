@@ -60,23 +60,22 @@ func (m Message) pagerDutyBody(routingKey, publicURL string) []byte {
 	return encode(event)
 }
 
-// dedupKey is that of one stretch of an alert's firing, so that an end which comes late or twice can't close the next.
-// A rule's being unknown has one key for good, since a notice does not know the start that will be recorded.
+// dedupKey is that of one stretch of an alert's firing, or of a rule's being unknown, so that an end which comes late
+// or twice can't close the next, nor another cluster's. Before cluster version 3, the latter has one key for good.
 func (m Message) dedupKey() string {
 	subject := fmt.Sprint(m.rule.ID)
-	if m.change.State == rules.Firing || m.change.State == rules.Resolved {
+	if m.isOfAnAlert() {
 		subject = fmt.Sprint(subject, cmp.Or(m.change.Start, m.set.Now), m.change.Labels)
+	} else if m.change.Outage != 0 {
+		subject = fmt.Sprint(subject, m.change.Outage)
 	}
 	hash := xxh3.HashString128(subject).Bytes()
 	return fmt.Sprintf("%s/%x", m.rule.ID.Name, hash[:])
 }
 
-// EndIn returns the end of what a message began, unless that still holds in a later reading of its rule, which may be nil.
-func (m Message) EndIn(rule *rules.Rule) (end Message, ended bool) {
-	holds := rule != nil && slices.ContainsFunc(Active(rule, rule.Alerts, ""), func(active Message) bool { return active.dedupKey() == m.dedupKey() })
-	end = m
-	end.change.State, ended = map[rules.ChangeState]rules.ChangeState{rules.Firing: rules.Resolved, rules.Unknown: rules.Known}[m.change.State]
-	return end, ended && !holds
+// Resolve returns as much of an end as PagerDuty needs, if no repeat of that can close a later alert.
+func (m Message) Resolve() (resolve Message, isSafe bool) {
+	return Message{rule: &rules.Rule{ID: m.rule.ID}, set: &rules.ChangeSet{Now: m.set.Now}, change: m.change}, m.IsEnd() && (m.isOfAnAlert() || m.change.Outage != 0)
 }
 
 // clipAll returns as much of some pairs as fits in maxDetailBytes.

@@ -190,6 +190,8 @@ func (p *Policy) dial(ctx context.Context, network, address string) (net.Conn, e
 	for _, ip := range addrs {
 		conn, err = dialer.DialContext(ctx, network, netip.AddrPortFrom(ip, port).String())
 		if err == nil {
+			// Or else the kernel would go on sending a try that was given up, and it could arrive after its alert's end.
+			_ = conn.(*net.TCPConn).SetLinger(0) // which fails only if the connection has
 			break
 		}
 	}

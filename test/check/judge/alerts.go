@@ -53,6 +53,8 @@ func (v *Verdict) checkAlerts() {
 	}
 	// taken is the highest seq that each receiver has taken of each rule.
 	taken := map[[2]string]int{}
+	// noticed has the rules of which any receiver has had a notice.
+	noticed := map[string]bool{}
 	for _, op := range ops {
 		seen := op.Alerting
 		if seen.Report != nil {
@@ -68,6 +70,11 @@ func (v *Verdict) checkAlerts() {
 		}
 		if notice, ok := asNotice(seen.Delivery); ok {
 			j.checkNotice(op, notice)
+			noticed[notice.Rule] = true
+		} else if endsNotice(notice) {
+			if !noticed[notice.Rule] {
+				v.violate(history.Alerts, "a notice is ended that was never sent: "+seen.Delivery, op)
+			}
 		} else if seen.Delivery != "" {
 			change := j.note(op, seen.Delivery)
 			stream := [2]string{seen.Receiver, change.Rule}
@@ -93,6 +100,11 @@ func (v *Verdict) checkAlerts() {
 func asNotice(text string) (c history.Change, ok bool) {
 	ok = json.Unmarshal([]byte(text), &c) == nil && c.Seq == 0 && c.State == "unknown" && c.ID != "" && len(c.Positions) == 0
 	return c, ok
+}
+
+// endsNotice reports whether a delivery only takes back a notice that the log did not bear out. That is no change either.
+func endsNotice(c history.Change) bool {
+	return c.Seq == 0 && c.State == "known" && c.Reason == "notice_ended" && c.ID != "" && len(c.Positions) == 0
 }
 
 // checkNotice checks that the record has a cause for a notice: a fault, or a machine so busy that clients went unserved too.

@@ -1,0 +1,391 @@
+package alert
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/rules"
+)
+
+var pager = rules.Address{Type: notify.PagerDuty, URL: "http://pagerduty", RoutingKey: "k"}
+
+var everyKind = []rules.Address{
+	{Type: notify.Webhook, URL: "http://webhook"}, {Type: notify.Alertmanager, URL: "http://alertmanager"}, {Type: notify.Slack, URL: "http://slack"}, pager,
+}
+
+// audience is a target of each kind. Each keeps what is open, as the real one would: a host's name, or "unknown".
+type audience struct {
+	mu sync.Mutex
+	// open is by kind, and then by what that kind tells alerts apart by.
+	open  map[[2]string]string
+	heard []string
+	// before, if set, gives the status for a call to PagerDuty, and may hold it up.
+	before func(body string) int
+}
+
+var slackLine = regexp.MustCompile(`\*(\w+)\* r(?: host=(\w+))?`)
+
+func (a *audience) RoundTrip(request *http.Request) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	body, err := io.ReadAll(request.Body)
+	a.mu.Lock()
+	before := a.before
+	a.mu.Unlock()
+	if before != nil && request.Host == notify.PagerDuty {
+		w.WriteHeader(before(string(body)))
+	}
+	if w.Code == http.StatusOK {
+		a.take(request.Host, body)
+	}
+	return w.Result(), err
+}
+
+func (a *audience) beforePagerDuty(before func(body string) int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.before = before
+}
+
+func (a *audience) take(kind string, body []byte) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	set := func(key, host string, isOpen bool) {
+		if host == "" {
+			host = "unknown"
+		}
+		delete(a.open, [2]string{kind, key})
+		if isOpen {
+			a.open[[2]string{kind, key}] = host
+		}
+		a.heard = append(a.heard, host)
+	}
+	var call struct {
+		State, Text string
+		Labels      struct{ Host string }
+		Key         string `json:"dedup_key"`
+		Action      string `json:"event_action"`
+		Payload     struct {
+			Details struct{ Labels struct{ Host string } } `json:"custom_details"`
+		}
+	}
+	var posted []postedAlert
+	_, _ = json.Unmarshal(body, &call), json.Unmarshal(body, &posted) // it is one or the other
+	for _, p := range posted {
+		set(p.Labels["host"], p.Labels["host"], p.EndsAt.After(time.Now()))
+	}
+	for _, line := range slackLine.FindAllStringSubmatch(call.Text, -1) {
+		set(line[2], line[2], line[1] == "firing" || line[1] == "unknown")
+	}
+	switch kind {
+	case notify.Webhook:
+		set(call.Labels.Host, call.Labels.Host, call.State != "resolved" && call.State != "known")
+	case notify.PagerDuty:
+		set(call.Key, call.Payload.Details.Labels.Host, call.Action == "trigger")
+	}
+}
+
+// A heardRule notifies an audience.
+type heardRule struct {
+	sendingRule
+	audience *audience
+}
+
+func newHeardRule(t *testing.T, a *audience) heardRule {
+	r := heardRule{newSendingRule(t, false), a}
+	r.directory.evaluator.cfg.Notifier = notify.NewClientOver(a)
+	r.put(plainRule, everyKind...)
+	return r
+}
+
+func withAudience(t *testing.T, test func(r heardRule)) {
+	synctest.Test(t, func(t *testing.T) { test(newHeardRule(t, &audience{open: map[[2]string]string{}})) })
+}
+
+// answer records an answer that has some hosts, which must be sorted.
+func (r heardRule) answer(hosts ...string) {
+	r.t.Helper()
+	time.Sleep(time.Millisecond)
+	rule, answer := r.recorded(), &wholeAnswer{now: r.directory.evaluator.clock.now()}
+	for _, host := range hosts {
+		answer.alerts = append(answer.alerts, rules.Alert{Labels: labelsOf(host)})
+	}
+	record := r.newRecord(rule, r.schedule, answer.now, 0)
+	record.Set, record.Gone = Transition(rule.Alerts, answer.alerts, answer.now, 0, false)
+	record.Set, record.MaxBytes = withReleased(record.Set, rule, answer, r.silencesInForce()), 1<<30
+	r.add(record)
+}
+
+func (r heardRule) fail() {
+	_ = r.recordUnknown(r.recorded(), r.schedule, io.EOF) // the log may be down
+	synctest.Wait()
+}
+
+func (r heardRule) setLogDown(down bool) {
+	synctest.Wait()
+	r.log.SetHook(func(context.Context, logtest.Call) error {
+		if down {
+			return log.ErrUnavailable
+		}
+		return nil
+	})
+}
+
+// wantOpen checks what some kinds of target, or else all, believe half a minute later.
+func (r heardRule) wantOpen(want string, kinds ...string) {
+	r.t.Helper()
+	time.Sleep(30 * time.Second)
+	synctest.Wait()
+	if kinds == nil {
+		kinds = notify.Types
+	}
+	r.audience.mu.Lock()
+	defer r.audience.mu.Unlock()
+	for _, kind := range kinds {
+		var open []string
+		for key, host := range r.audience.open {
+			if key[0] == kind {
+				open = append(open, host)
+			}
+		}
+		slices.Sort(open)
+		if got := strings.Join(open, " "); got != want {
+			r.t.Errorf("%s has %q open, want %q", kind, got, want)
+		}
+	}
+}
+
+func (r heardRule) wantUnheard(host string) {
+	r.t.Helper()
+	r.audience.mu.Lock()
+	defer r.audience.mu.Unlock()
+	if slices.Contains(r.audience.heard, host) {
+		r.t.Errorf("a target has heard of %s", host)
+	}
+}
+
+// TEA21 and KN15.
+func TestARemovedTargetGetsJustTheEndsOfWhatItWasTold(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.answer("a", "b")
+		r.fail()
+		r.add(&rules.PutRule{Rule: r.id, Seen: 1 << 40, Definition: plainRule + " ", KeepsEnds: true})
+		r.restart()
+		r.wantOpen("a b unknown")
+		r.answer("a", "b", "c")
+		r.answer("b")
+		r.answer("a", "b")
+		r.wantOpen("b")
+		if rule := r.converged(); rule.TakenByAll() != rule.Seq {
+			t.Errorf("changes are kept for the removed targets: %+v", rule)
+		}
+		r.put("")
+		r.wantOpen("")
+		r.wantUnheard("c")
+		time.Sleep(endsOwedFor)
+		if rule := r.converged(); rule != nil {
+			t.Errorf("the log still has %+v", rule)
+		}
+	})
+}
+
+// TEA17.
+func TestDeletingAnUnknownRuleEndsThat(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.fail()
+		r.wantOpen("unknown")
+		r.put("")
+		r.wantOpen("")
+	})
+}
+
+// OUT6.
+func TestALateKnownSparesALaterOutage(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.fail()
+		r.audience.beforePagerDuty(func(string) int { return http.StatusTooManyRequests })
+		r.answer()
+		r.audience.beforePagerDuty(nil)
+		r.setLogDown(true)
+		r.fail()
+		r.wantOpen("unknown", notify.PagerDuty)
+	})
+}
+
+// OUT7.
+func TestTwoClustersPageApart(t *testing.T) {
+	withAudience(t, func(first heardRule) {
+		time.Sleep(time.Second)
+		second := newHeardRule(first.t, first.audience)
+		first.fail()
+		second.fail()
+		first.answer()
+		first.wantOpen("unknown", notify.PagerDuty)
+	})
+}
+
+// OPS6.
+func TestWhatHoldsWhenMutingEndsIsSent(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		mute := func(muted bool) {
+			r.stop()
+			synctest.Wait()
+			r.directory.evaluator.cfg.Muted, r.stopped = muted, false
+			r.restart()
+		}
+		mute(true)
+		r.evaluate([]rules.Alert{{Labels: labelsOf("a"), Firing: true, Since: r.directory.evaluator.clock.now()}}) // as a backup has it
+		r.answer("a", "b", "brief")
+		r.answer("a", "b")
+		time.Sleep(2 * giveUpAfter)
+		r.wantOpen("")
+		mute(false)
+		r.answer("a", "b")
+		r.wantOpen("a b")
+		r.wantUnheard("brief")
+	})
+}
+
+// TEA22 and KN15.
+func TestAFalseAlarmIsEndedAndNotRecorded(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.setLogDown(true)
+		r.fail()
+		r.wantOpen("unknown")
+		r.setLogDown(false)
+		r.directory.covered, r.directory.decided = time.Now(), time.Now()
+		r.checkOverdue()
+		r.stop()
+		r.wantOpen("")
+		if rule := r.converged(); rule.Seq != 0 {
+			t.Errorf("the log has %+v", rule)
+		}
+	})
+}
+
+func TestANoticeAndItsRecordAreOnePage(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.setLogDown(true)
+		r.fail()
+		r.setLogDown(false)
+		r.fail()
+		r.wantOpen("unknown")
+		r.answer()
+		r.wantOpen("")
+	})
+}
+
+// KN15. A proxy passes a trigger on once more, minutes after the resolve.
+func TestATriggerThatWasHeldUpIsResolved(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		held := make(chan string, 1)
+		r.audience.beforePagerDuty(func(body string) int { held <- body; return http.StatusOK })
+		r.answer("a")
+		r.audience.beforePagerDuty(nil)
+		r.put("")
+		time.Sleep(resolvesLast - 10*time.Second)
+		r.audience.take(notify.PagerDuty, []byte(<-held))
+		r.wantOpen("")
+	})
+}
+
+// Two nodes send one backlog. This one's term ends between its trigger and its resolve, and the other has noted nothing yet.
+func TestASenderThatStopsHalfwayCorrectsItsLastWord(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		arrive := make(chan struct{})
+		r.audience.beforePagerDuty(func(string) int { <-arrive; return http.StatusOK })
+		r.answer("a")
+		r.answer()
+		r.stop()
+		close(arrive)
+		r.wantOpen("")
+	})
+}
+
+// slowly takes each call after a while, unless that is given up first.
+type slowly struct {
+	http.RoundTripper
+	delay func(*http.Request) time.Duration
+}
+
+func (s slowly) RoundTrip(request *http.Request) (*http.Response, error) {
+	select {
+	case <-time.After(s.delay(request)):
+		return s.RoundTripper.RoundTrip(request)
+	case <-request.Context().Done():
+		return nil, request.Context().Err()
+	}
+}
+
+// TEA14.
+func TestASlowAlertmanagerGetsRepeats(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, m := heardRule{sendingRule: newSendingRule(t, false)}, new(postOnly)
+		r.directory.evaluator.cfg.Notifier = notify.NewClientOver(slowly{m, func(*http.Request) time.Duration { return 1500 * time.Millisecond }})
+		for i := 1; i <= 100; i++ {
+			r.answer(fmt.Sprint("h", i), "steady")
+			time.Sleep(time.Second)
+			if i%20 == 0 {
+				if _, heard := m.last.LoadAndDelete("steady"); !heard {
+					t.Fatalf("no repeat in the 20 s before second %d", i)
+				}
+			}
+		}
+	})
+}
+
+// TEA20. The receivers that hang are on one host, or have a host each and have failed once.
+func TestReceiversThatHangHoldUpNoOther(t *testing.T) {
+	for pattern, settling := range map[string]time.Duration{"http://hung/%d": time.Second, "http://hung%d": 22 * time.Second} {
+		withAudience(t, func(r heardRule) {
+			r.directory.evaluator.cfg.Notifier = notify.NewClientOver(slowly{r.audience, func(request *http.Request) time.Duration {
+				return time.Duration(strings.Count(request.Host, "hung")) * time.Hour
+			}})
+			for i := range 40 {
+				var hung []rules.Address
+				for j := range 64 {
+					hung = append(hung, rules.Address{Type: notify.Webhook, URL: fmt.Sprintf(pattern, 64*i+j)})
+				}
+				r.sibling(fmt.Sprint(i), hung...).answer("h")
+			}
+			time.Sleep(settling)
+			r.answer("a")
+			if len(r.audience.open) != len(everyKind) {
+				t.Errorf("beside %s only these were told at once: %v", pattern, r.audience.open)
+			}
+		})
+	}
+}
+
+// sibling makes another rule of the same tenant.
+func (r heardRule) sibling(name string, targets ...rules.Address) heardRule {
+	r.runner = newRunner(r.ctx, r.directory, rules.ID{Tenant: r.id.Tenant, Name: name})
+	r.rule, r.due, r.overdue = new(rules.Rule), time.NewTimer(0), time.NewTimer(0)
+	r.put(plainRule, targets...)
+	return r
+}
+
+// TEA19. The first rule's ends take it past the whole limit.
+func TestADeadReceiversEndsLeaveRoomForOtherRules(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := heardRule{sendingRule: newSendingRule(t, false)}
+		r.flapMany(1000)
+		other := r.sibling("other")
+		record := other.newRecord(other.recorded(), other.schedule, r.directory.evaluator.clock.now(), 0)
+		record.Set, record.MaxBytes = oneAlert, 128<<10
+		other.add(record)
+	})
+}
