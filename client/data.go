@@ -135,6 +135,8 @@ type Answer struct {
 type Column struct {
 	Name string `json:"name"`
 	Type string `json:"type"`
+	// Interval says that its strings are intervals.
+	Interval bool `json:"interval,omitempty"`
 }
 
 // Expiry is a shard's latest retention delete.

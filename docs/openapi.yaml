@@ -833,7 +833,7 @@ components:
         now: {$ref: "#/components/schemas/Time"}
         positions: {$ref: "#/components/schemas/Positions"}
         error: {type: string}
-        reason: {type: string, enum: [deleted, silence_ended]}
+        reason: {type: string, enum: [deleted, silence_ended, notice_ended]}
         silenced: {type: boolean, description: It was not sent}
         url: {type: string, description: The rule's page at that time}
         erased: {type: boolean, description: Labels that came from deleted events have been replaced}
@@ -861,7 +861,7 @@ components:
       properties:
         columns:
           type: array
-          items: {type: object, required: [name, type], properties: {name: {type: string}, type: {type: string, enum: [time, string, number, boolean, mixed]}}}
+          items: {type: object, required: [name, type], properties: {name: {type: string}, type: {type: string, enum: [time, string, number, boolean, mixed]}, interval: {type: boolean, description: Its strings are intervals}}}
         rows: {type: array, items: {type: array, items: {nullable: true}}}
         positions: {$ref: "#/components/schemas/Positions"}
         expired: {$ref: "#/components/schemas/Expired"}

@@ -1,8 +1,10 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -19,6 +21,7 @@ import (
 // A rule exists for a token only if all that it has ever read does, since its alerts and history hold copies of events' values.
 // A silence does only if it names such a rule, since otherwise it could quiet any.
 // A dashboard does only if all that its document names or reads does.
+// What an earlier holder of a name has left does not, since nothing says any more what that one read.
 
 // maxFormerlyRead bounds Definition.FormerlyRead. Past it, or if a statement can't be read, unknownTables stands for the rest.
 const maxFormerlyRead, unknownTables = 64, "other datasets"
@@ -110,17 +113,58 @@ func (s *Store) AuditFilter(ctx context.Context, by control.Grant) (func(*rules.
 	if err != nil {
 		return nil, err
 	}
+	made, err := s.makings(ctx, by.ID)
+	if err != nil {
+		return nil, err
+	}
 	visible, err := s.visibleRules(ctx, by)
 	return func(e *rules.AuditEntry) bool {
-		return e.Object == rules.RuleObject && visible[e.Name] ||
+		if first, exists := made.first[namedObject{e.Object, e.Name}]; !exists || e.Position < first {
+			return false
+		}
+		return e.Object == rules.RuleObject && visible[e.Name] != 0 ||
 			e.Object == rules.DashboardObject && slices.ContainsFunc(dashboards, func(d ListedDashboard) bool { return d.Name == e.Name })
 	}, err
 }
 
-// visibleRules returns the names of the rules that exist for a grant.
-func (s *Store) visibleRules(ctx context.Context, by control.Grant) (map[string]bool, error) {
-	visible := map[string]bool{}
-	return visible, s.eachRule(ctx, by.ID, func(rule *rules.Rule) { visible[rule.ID.Name] = existsFor(rule, by.Datasets) })
+type namedObject struct {
+	kind rules.Object
+	name string
+}
+
+// makings is what a tenant's audit trail says of how its objects came about.
+type makings struct {
+	// first has each one's earliest entry since its name was last deleted.
+	first   map[namedObject]logtypes.Position
+	callers map[logtypes.Position]string
+}
+
+func (s *Store) makings(ctx context.Context, tenant shard.TenantID) (makings, error) {
+	q := shard.AskAudit{Tenant: tenant, Limit: math.MaxUint32}
+	_, err := shard.Ask(ctx, boundedLog{s.Log}, s.Layout.Directory(tenant), &q)
+	made := makings{map[namedObject]logtypes.Position{}, map[logtypes.Position]string{}}
+	for _, e := range q.Entries {
+		if e.Object == nil {
+			continue
+		}
+		object := namedObject{e.Object.Object, e.Object.Name}
+		made.first[object], made.callers[e.Position] = cmp.Or(made.first[object], e.Position), e.Object.Caller
+		if e.Object.Deleted {
+			delete(made.first, object)
+		}
+	}
+	return made, err
+}
+
+// visibleRules returns the rules that exist for a grant, each with the position of its definition.
+func (s *Store) visibleRules(ctx context.Context, by control.Grant) (map[string]logtypes.Position, error) {
+	visible := map[string]logtypes.Position{}
+	return visible, s.eachRule(ctx, by.ID, func(rule *rules.Rule) {
+		delete(visible, rule.ID.Name)
+		if existsFor(rule, by.Datasets) {
+			visible[rule.ID.Name] = rule.Defined
+		}
+	})
 }
 
 // eachRule visits a tenant's rules, deleted ones too. One that changes meanwhile comes again.
@@ -144,6 +188,14 @@ func (s *Store) silenceFilter(ctx context.Context, by control.Grant) (func(rules
 	if by.Datasets == nil {
 		return func(rules.Silence) bool { return true }, nil
 	}
+	made, err := s.makings(ctx, by.ID)
+	if err != nil {
+		return nil, err
+	}
 	visible, err := s.visibleRules(ctx, by)
-	return func(silence rules.Silence) bool { return visible[silence.Match[rules.RuleLabel]] }, err
+	return func(silence rules.Silence) bool {
+		name := silence.Match[rules.RuleLabel]
+		isOwn := silence.Defined == 0 || made.callers[silence.Defined] == by.Caller() // the first is being put
+		return visible[name] != 0 && (isOwn || silence.Defined > cmp.Or(made.first[namedObject{rules.RuleObject, name}], visible[name]))
+	}, err
 }

@@ -3,7 +3,6 @@ package alert
 import (
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -17,8 +16,7 @@ import (
 
 const (
 	// A change of rules is announced, so polls only catch lost announcements, the work of
-	// another evaluator, and a log that has become unreadable. A node that stands by, or a
-	// shard without rules, can wait longer: a node that takes over polls at once.
+	// another evaluator, and a log that has become unreadable. A shard without rules can wait longer.
 	pollEvery     = time.Second
 	pollIdleEvery = 10 * time.Second
 	pollTimeout   = 3 * time.Second
@@ -30,7 +28,7 @@ const (
 )
 
 // directory is one directory shard, as a node that is ranked for it follows it. While a
-// node above it evaluates the rules, it only counts them.
+// node above it evaluates the rules, it only reads them.
 type directory struct {
 	evaluator *Evaluator
 	shard     logtypes.Shard
@@ -42,6 +40,7 @@ type directory struct {
 
 	mu         sync.Mutex
 	count      uint64
+	last       reading
 	unreadable bool
 	// standby is set while a node above is willing. willingAt is when one last said so.
 	standby   bool
@@ -72,10 +71,8 @@ type term struct {
 	ctx context.Context
 	end context.CancelFunc
 	// through is the position up to which runners reflect the shard.
-	through  logtypes.Position
-	tenants  []shard.TenantID
-	runners  map[rules.ID]*runner
-	silences map[shard.TenantID]rules.Silences
+	through logtypes.Position
+	runners map[rules.ID]*runner
 }
 
 func newDirectory(e *Evaluator, s logtypes.Shard) *directory {
@@ -94,7 +91,7 @@ func (d *directory) run() {
 	for {
 		wait := pollEvery
 		err := d.poll(d.ctx)
-		if err == nil && !d.needsFrequentPolls() {
+		if err == nil && !d.hasRules() {
 			wait = pollIdleEvery
 		}
 		select {
@@ -104,12 +101,6 @@ func (d *directory) run() {
 		case <-time.After(wait):
 		}
 	}
-}
-
-func (d *directory) needsFrequentPolls() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.count > 0 && !d.standby
 }
 
 func (d *directory) hasRules() bool {
@@ -124,7 +115,7 @@ func (d *directory) heartbeat() heartbeat {
 	if d.count == 0 {
 		signal(d.wake) // the caller has seen rules here
 	}
-	h := heartbeat{Willing: !d.standby && !d.unreadable && !d.evaluator.cordoned(), Unreadable: d.unreadable, CoveredAt: d.coveredAt, Unanswered: d.unanswered}
+	h := heartbeat{Willing: !d.standby && !d.unreadable && !d.evaluator.cordoned(), Unreadable: d.unreadable, Blind: d.count == 0, CoveredAt: d.coveredAt, Unanswered: d.unanswered}
 	if !d.evaluated.IsZero() {
 		h.EvaluatedAgo = new(time.Since(d.evaluated))
 	}
@@ -141,18 +132,14 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 	}
 	d.decided, d.standby, d.unreadableToAll = began, false, d.unreadable
 	var silent, unheard []*place.Node
+	speaks := d.unreadable
 	for i, node := range slices.Concat(above, below) {
 		reply := replies[node.Name]
 		if reply == nil {
 			reply = &peerReply{} // the members changed during the round
 		}
-		h := reply.shards[d.shard]
-		if h.EvaluatedAgo != nil {
-			d.covered = later(d.covered, began.Add(-*h.EvaluatedAgo))
-		}
-		if h.CoveredAt > d.coveredAt {
-			d.coveredAt, d.unanswered = h.CoveredAt, h.Unanswered
-		}
+		h, follows := reply.shards[d.shard]
+		speaks = speaks && (i >= len(above) || !follows || h.Blind)
 		d.unreadableToAll = d.unreadableToAll && h.Unreadable
 		slow := reply.shards == nil && !reply.dead
 		if reply.shards == nil {
@@ -170,6 +157,15 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 			d.standby = true
 		}
 	}
+	for _, reply := range replies { // stand-ins' too
+		h := reply.shards[d.shard]
+		if h.EvaluatedAgo != nil {
+			d.covered = later(d.covered, began.Add(-*h.EvaluatedAgo))
+		}
+		if h.CoveredAt > d.coveredAt {
+			d.coveredAt, d.unanswered = h.CoveredAt, h.Unanswered
+		}
+	}
 	ranked := d.evaluator.cfg.Peers.rank(d.shard)
 	d.cutOff = seemsCutOff(ranked, silent)
 	if d.unreadable && seemsCutOff(ranked, unheard) {
@@ -181,11 +177,25 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 	case d.standby:
 		d.endTerm()
 	case d.term == nil && d.ctx.Err() == nil:
-		d.term = &term{runners: map[rules.ID]*runner{}, silences: map[shard.TenantID]rules.Silences{}}
+		d.term = &term{runners: map[rules.ID]*runner{}}
 		d.term.ctx, d.term.end = context.WithCancel(d.ctx)
 		go d.eraseLabels(d.term)
 		signal(d.wake)
 	}
+	// While no node can read the shard, each has a term. The first that knows the rules runs them, and so gives notice.
+	if speaks && d.term != nil && len(d.term.runners) < len(d.last.rules) {
+		spread := d.startSpread()
+		for _, rule := range d.last.rules {
+			d.install(rule, spread)
+		}
+	}
+}
+
+// isUncovered reports whether no node is known to have evaluated the rules lately.
+func (d *directory) isUncovered() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Since(later(d.covered, d.evaluated)) > silentAfter
 }
 
 func later(a, b time.Time) time.Time {
@@ -259,7 +269,7 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	defer cancel()
 	d.mu.Lock()
 	term := d.term
-	q := rules.AskRules{CountOnly: term == nil}
+	q := rules.AskRules{After: d.last.through}
 	if term != nil {
 		q.After = term.through
 	}
@@ -285,17 +295,23 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 		signal(e.decideNow)
 	}
 	d.count, d.unreadable = q.Count, false
+	for _, id := range d.last.add(&q, position) {
+		if d.term != nil && d.term.runners[id] != nil {
+			d.term.runners[id].stop()
+			delete(d.term.runners, id)
+		}
+	}
 	if d.count == 0 {
 		d.endTerm()
 		d.standby, d.decided = false, time.Time{}
 	}
 	if term == nil || term != d.term {
-		return false, nil
+		return q.More, nil
 	}
 	if d.covered.IsZero() && d.evaluated.IsZero() && d.coveredAt != 0 {
 		d.covered = e.clock.monotonic(d.coveredAt) // No running node has evaluated these rules.
 	}
-	d.takeIn(&q, position)
+	d.takeIn(&q)
 	// An isolated node's failures would pass for later news than its stand-in's answers.
 	if peers := d.peerStatusLocked(); peers.current && !peers.isolated {
 		d.evaluated, d.coveredAt, d.unanswered = began, e.clock.now(), d.listUnanswered(q.More)
@@ -303,45 +319,37 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	return q.More, nil
 }
 
-// takeIn starts, updates and stops runners. It needs d.mu.
-func (d *directory) takeIn(q *rules.AskRules, position logtypes.Position) {
-	term := d.term
-	if len(q.Remaining) > 0 || !slices.Equal(q.Tenants, term.tenants) {
-		term.tenants = q.Tenants
-		for id, r := range term.runners {
-			_, tenantRemains := slices.BinarySearch(q.Tenants, id.Tenant)
-			names, listed := q.Remaining[id.Tenant]
-			_, ruleRemains := slices.BinarySearch(names, id.Name)
-			if !tenantRemains || listed && !ruleRemains {
-				r.stop()
-				delete(term.runners, id)
-			}
-		}
-	}
+// takeIn starts and updates runners. It needs d.mu.
+func (d *directory) takeIn(q *rules.AskRules) {
 	if len(q.Silences) > 0 {
-		maps.Copy(term.silences, q.Silences)
-		for id, r := range term.runners {
+		for id, r := range d.term.runners {
 			if silences, changed := q.Silences[id.Tenant]; changed {
 				r.setSilences(silences)
 			}
 		}
 	}
-	unstarted := max(int(q.Count)-len(term.runners), 1)
-	spread := min(time.Duration(unstarted)*startGap, maxStartSpread)
+	spread := d.startSpread()
 	for _, rule := range q.Rules {
-		r := term.runners[rule.ID]
-		if r == nil {
-			r = newRunner(term.ctx, d, rule.ID)
-			term.runners[rule.ID], r.silences = r, term.silences[rule.ID.Tenant]
-			r.start(&rule, d.peerStatusLocked(), rand.N(spread))
-		} else {
-			r.install(&rule)
-		}
+		d.install(d.last.rules[rule.ID], spread)
 	}
-	term.through = position
-	if q.More {
-		term.through = q.Rules[len(q.Rules)-1].Touched
+	d.term.through = d.last.through
+}
+
+// startSpread needs d.mu.
+func (d *directory) startSpread() time.Duration {
+	unstarted := max(int(d.count)-len(d.term.runners), 1)
+	return min(time.Duration(unstarted)*startGap, maxStartSpread)
+}
+
+// install needs d.mu.
+func (d *directory) install(rule *rules.Rule, spread time.Duration) {
+	if r := d.term.runners[rule.ID]; r != nil {
+		r.install(rule)
+		return
 	}
+	r := newRunner(d.term.ctx, d, rule.ID)
+	d.term.runners[rule.ID], r.silences = r, d.last.silences[rule.ID.Tenant]
+	r.start(rule, d.peerStatusLocked(), rand.N(spread))
 }
 
 var errNotEvaluating = errors.New("this node does not evaluate the tenant's rules")

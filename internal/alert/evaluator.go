@@ -77,6 +77,7 @@ type Evaluator struct {
 	queue    *queue
 	rounds   rounds
 	resolves resolves
+	standIns standIns
 
 	erasureTiming   erasureTiming
 	coverageAtStart coverage
@@ -119,6 +120,7 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		e.stop()
 	}()
 	e.following.Go(func() { e.keepCoverage(ctx) })
+	e.following.Go(func() { e.watchForOrphans(ctx) })
 	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
 	var table *place.Table
@@ -170,12 +172,12 @@ func signal(ch chan struct{}) {
 	}
 }
 
-// rankOf returns the nodes that rank above and below this one for a shard.
+// rankOf returns the nodes that rank above and below this one for a shard. A stand-in ranks last.
 func (e *Evaluator) rankOf(s logtypes.Shard) (above, below []*place.Node, ranked bool) {
 	nodes := e.cfg.Peers.rank(s)
 	i := slices.IndexFunc(nodes, func(n *place.Node) bool { return n.Name == e.cfg.Name })
 	if i < 0 {
-		return nil, nil, false
+		return nodes, nil, e.standIns.has(s)
 	}
 	return nodes[:i], nodes[i+1:], true
 }
@@ -219,6 +221,8 @@ type heartbeat struct {
 	Willing bool
 	// Unreadable says that it cannot read the shard.
 	Unreadable bool
+	// Blind says that it has seen no rules there.
+	Blind bool `json:",omitempty"`
 	// EvaluatedAgo is how long ago it last evaluated them with the shard readable, if ever.
 	EvaluatedAgo *time.Duration
 	// CoveredAt is the last time at which it knows any node to have, also before it restarted.
@@ -243,7 +247,11 @@ func (e *Evaluator) decide(ctx context.Context) {
 	questions := map[place.Node][]logtypes.Shard{}
 	for _, d := range directories {
 		above, below, _ := e.rankOf(d.shard)
-		for _, node := range slices.Concat(above, below) {
+		var reserves []*place.Node
+		if d.isUncovered() { // one may have stood in
+			reserves = slices.DeleteFunc(e.cfg.Peers.reserves(d.shard), func(n *place.Node) bool { return n.Name == e.cfg.Name })
+		}
+		for _, node := range slices.Concat(above, below, reserves[:min(len(reserves), place.Depth)]) {
 			questions[*node] = append(questions[*node], d.shard)
 		}
 	}

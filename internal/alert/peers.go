@@ -74,6 +74,7 @@ func handle[Request, Reply any](server *rpc.Server, method string, serve func(co
 
 // firstReply calls a shard's nodes in order until one replies. It goes on to the next
 // when a call fails or has taken as long as stagger, and leaves slow calls running.
+// If it can reach none of them, it looks for their stand-in.
 func firstReply[Reply any](ctx context.Context, p *Peers, s logtypes.Shard, stagger time.Duration, method string, request any) (Reply, error) {
 	type result struct {
 		reply Reply
@@ -86,6 +87,7 @@ func firstReply[Reply any](ctx context.Context, p *Peers, s logtypes.Shard, stag
 
 	nodes := p.rank(s)
 	results := make(chan result, len(nodes))
+	reached, reservesTried := false, 0
 	last := result{err: errors.New("the cluster has no query node")}
 	for running := 0; len(nodes) > 0 || running > 0; {
 		var hedge <-chan time.Time
@@ -104,6 +106,14 @@ func firstReply[Reply any](ctx context.Context, p *Peers, s logtypes.Shard, stag
 			running--
 			if last.err == nil {
 				return last.reply, nil
+			}
+			_, answered := errors.AsType[*rpc.Error](last.err)
+			reached = reached || answered
+		}
+		if len(nodes)+running == 0 && !reached && ctx.Err() == nil {
+			if reserves := p.reserves(s); reservesTried < len(reserves) {
+				nodes = reserves[reservesTried:][:1]
+				reservesTried++
 			}
 		}
 	}

@@ -135,8 +135,12 @@ func (s *Store) reports(ctx context.Context, by control.Grant, wanted rules.ID) 
 	for i, report := range reports {
 		id := rules.ID{Tenant: wanted.Tenant, Name: report.Name}
 		reports[i].Definition = s.redacted(id, report.Definition)
-		for j, backlog := range report.Undelivered {
-			report.Undelivered[j].Target = s.redactedTarget(id, backlog.Target)
+		reports[i].Undelivered = nil
+		for _, backlog := range report.Undelivered {
+			if by.Datasets == nil || slices.Contains(report.Notify, backlog.Target) { // a removed one may be a hidden namesake's
+				backlog.Target = s.redactedTarget(id, backlog.Target)
+				reports[i].Undelivered = append(reports[i].Undelivered, backlog)
+			}
 		}
 	}
 	return reports, err

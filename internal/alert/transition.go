@@ -27,6 +27,8 @@ type Column struct {
 	Name string
 	// Key is set for a grouping key, which is a label whatever its type.
 	Key bool
+	// Interval is set for a column of intervals, which a client gets as strings.
+	Interval bool
 }
 
 // observe returns the alerts in a rule's answer, given those before it. An error means that the answer makes the rule unknown.
@@ -40,7 +42,7 @@ func (s *schedule) observe(answer *query.Answer, before []rules.Alert, maxAlerts
 	}
 	columns := make([]Column, len(answer.Columns))
 	for i, c := range answer.Columns {
-		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name)}
+		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name), c.Interval}
 	}
 	alerts, err := Observe(columns, answer.Rows, s.labels, maxAlerts)
 	markAmbiguous(alerts, before, columns, s.labels)
@@ -62,7 +64,7 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 		labels, values := map[string]string{}, []string{} // values keep their order, for {{ $value }}
 		for i, v := range row {
 			switch {
-			case v.IsNull():
+			case v.IsNull(), columns[i].Interval && !columns[i].Key:
 			case columns[i].Key || v.Type() == value.TypeString || v.Type() == value.TypeBool:
 				labels[names[i]] = v.String()
 			case v.IsNumber():

@@ -124,6 +124,12 @@ type Column struct {
 	Name string `json:"name"`
 	// Type is time, string, number, boolean or mixed.
 	Type string `json:"type"`
+	// Interval says that its strings are intervals.
+	Interval bool `json:"interval,omitempty"`
+}
+
+func columnOf(name string, t value.Type) Column {
+	return Column{Name: name, Type: t.ColumnName(), Interval: t == value.TypeInterval}
 }
 
 // Expiry is a shard's latest retention delete.

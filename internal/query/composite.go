@@ -310,7 +310,7 @@ func (c *composite) finish(table *relational.Table) *Answer {
 	a := c.answer
 	a.Rows, a.Warnings, a.Composite = table.Rows, table.Warnings, table.Columns
 	for _, column := range table.Columns {
-		a.Columns = append(a.Columns, Column{column.Name, column.Type.ColumnName()})
+		a.Columns = append(a.Columns, columnOf(column.Name, column.Type))
 	}
 	if len(c.readings) > 1 {
 		a.Datasets = c.readings

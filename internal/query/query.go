@@ -336,7 +336,7 @@ func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, err
 		Stats: Stats{RowsScanned: reply.Stats.RowsScanned, BlocksScanned: reply.Stats.BlocksScanned, BlocksCached: reply.Stats.BlocksCached},
 	}
 	for _, c := range result.Columns {
-		a.Columns = append(a.Columns, Column{c.Name, c.Type.ColumnName()})
+		a.Columns = append(a.Columns, columnOf(c.Name, c.Type))
 	}
 	for _, r := range reply.Read {
 		a.Positions[r.Shard] = r.Position

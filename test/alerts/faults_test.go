@@ -24,6 +24,11 @@ import (
 // rankedEvaluators returns two query nodes in the order in which they take the first tenant's rules. To
 // see which of them evaluates would not tell: on a busy machine the second may stand in for a while.
 func rankedEvaluators(t *testing.T, c *harness.Cluster) (first, second *harness.Node) {
+	ranked := allRankedEvaluators(t, c)
+	return ranked[0], ranked[1]
+}
+
+func allRankedEvaluators(t *testing.T, c *harness.Cluster) (ranked []*harness.Node) {
 	file, err := cluster.Load(filepath.Join(c.Dir, "topology.json"))
 	if err != nil {
 		t.Fatal(err)
@@ -34,8 +39,10 @@ func rankedEvaluators(t *testing.T, c *harness.Cluster) (first, second *harness.
 			members = append(members, place.Node{Name: n.Name, Host: n.Host})
 		}
 	}
-	ranked := place.NewTable(members).Rank(shard.Layout{Shards: uint32(file.Shards)}.Directory(1))
-	return c.Node(ranked[0].Name), c.Node(ranked[1].Name)
+	for _, n := range place.NewTable(members).Rank(shard.Layout{Shards: uint32(file.Shards)}.Directory(1)) {
+		ranked = append(ranked, c.Node(n.Name))
+	}
+	return ranked
 }
 
 // awaitSoleEvaluator waits until one node evaluates rules, and the other does not.
@@ -275,4 +282,47 @@ func TestRulesAreEvaluatedAfterAnAcceptedLoss(t *testing.T) {
 	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
 	me.add("a", 1)
 	hook.await("firing service=a")
+}
+
+// TEA7.
+func TestAStandbyGivesNoticeIfTheEvaluatorIsLostWithTheLog(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "2", "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart")
+	me, hook := newTenant(t, c, "acme"), newReceiver(t)
+	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
+	hook.faulted.Store(true)
+	// Only evaluating shows from outside that a node has read the rule.
+	first, second := rankedEvaluators(t, c)
+	first.Kill()
+	awaitEvaluations(t, second, 1)
+	first.Start()
+	awaitSoleEvaluator(t, first, second)
+
+	c.Node("log-1").Kill()
+	first.Kill()
+	killed := time.Now()
+	harness.Eventually(t, "the webhook has a notice, or knew already", func() error {
+		hook.mu.Lock()
+		defer hook.mu.Unlock()
+		knew := len(hook.changes) > 0 && hook.changes[len(hook.changes)-1].State == "unknown"
+		if !knew && !slices.ContainsFunc(hook.notices, func(c client.Change) bool { return c.Now.After(killed) }) {
+			return errors.New("it has none")
+		}
+		return nil
+	})
+}
+
+// TEA8.
+func TestRulesRunWhileAnyQueryNodeDoes(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "2", "--query", fmt.Sprint(place.Depth+1), "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart")
+	me, hook := newTenant(t, c, "acme"), newReceiver(t)
+	hook.faulted.Store(true)
+	for _, n := range allRankedEvaluators(t, c) {
+		n.Kill()
+	}
+	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
+	me.add("a", 1)
+	hook.await("firing service=a")
+	me.awaitState("r", "firing")
 }

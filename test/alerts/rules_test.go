@@ -330,6 +330,9 @@ func commands(t *testing.T, c *harness.Cluster, me tenant) {
 
 	// The old event fires and resolves. The new one would fire all day, if later events were not left out.
 	run(true, []string{"test", rules}, "3 changes in 145 evaluations", `firing    {service="past", tier="1"}`, `resolved  {service="past", tier="1"}`, "{n=5}")
+	// TEA3. An interval is no label.
+	run(true, []string{"test", "--over", "10m", file(`rules: [{name: quiet, for: 3s, sql: "SELECT service, now() - max(time) AS quiet FROM d WHERE service = 'past' GROUP BY 1"}]`)},
+		"1 changes", `{service="past"}`)
 	run(true, []string{"apply", rules}, "errors created")
 	run(true, []string{"apply", "--prune", rules}, "errors unchanged", "stray deleted")
 	me.awaitState("errors", "firing")

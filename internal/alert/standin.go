@@ -1,0 +1,98 @@
+package alert
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/place"
+)
+
+// If all the nodes that are ranked for a shard are dead, the first of the others that lives stands in. They count from
+// the best ranked one, round the list of all nodes. So a node can be needed only if the one before it in that
+// list is dead, and it watches no other until then.
+
+const (
+	watchEvery = 2 * time.Second
+	// standInStays is how long a stand-in follows a shard after it was last needed, to tell the others what it covered.
+	standInStays = time.Minute
+)
+
+// reserves returns the nodes that are not ranked for a shard, in the order in which they stand in.
+func (p *Peers) reserves(s logtypes.Shard) (reserves []*place.Node) {
+	table := p.table.Load()
+	all, ranked := table.Nodes(), table.Rank(s)
+	first := slices.IndexFunc(all, func(n place.Node) bool { return n.Name == ranked[0].Name })
+	for i := range all {
+		if n := &all[(first+i)%len(all)]; !slices.Contains(ranked, n) {
+			reserves = append(reserves, n)
+		}
+	}
+	return reserves
+}
+
+// orphans returns those of some shards that a node is to stand in for. It lists them only if it must.
+func (p *Peers) orphans(self string, lives func(*place.Node) bool, shards func() []logtypes.Shard) (orphans []logtypes.Shard) {
+	table := p.table.Load()
+	all := table.Nodes()
+	at := slices.IndexFunc(all, func(n place.Node) bool { return n.Name == self })
+	if at < 0 || len(all) <= place.Depth {
+		return nil
+	}
+	var deadBefore []*place.Node
+	for i := len(all) - 1; i > 0 && !lives(&all[(at+i)%len(all)]); i-- {
+		deadBefore = append(deadBefore, &all[(at+i)%len(all)])
+	}
+	if len(deadBefore) == 0 {
+		return nil
+	}
+	for _, s := range shards() {
+		if ranked := table.Rank(s); slices.Contains(deadBefore, ranked[0]) && !slices.ContainsFunc(ranked, lives) {
+			orphans = append(orphans, s)
+		}
+	}
+	return orphans
+}
+
+// standIns has, for each shard that this node has stood in for, when that was last needed.
+type standIns struct{ needed sync.Map }
+
+func (all *standIns) has(s logtypes.Shard) bool {
+	_, has := all.needed.Load(s)
+	return has
+}
+
+// watchForOrphans works until ctx ends.
+func (e *Evaluator) watchForOrphans(ctx context.Context) {
+	shards := func() (shards []logtypes.Shard) {
+		for _, id := range e.cfg.View.TenantIDs(0) {
+			shards = append(shards, e.cfg.Layout.Directory(id))
+		}
+		return shards
+	}
+	for beat.Sleep(ctx, watchEvery) {
+		living := map[string]bool{e.cfg.Name: true}
+		lives := func(n *place.Node) bool {
+			if _, known := living[n.Name]; !known {
+				ctx, cancel := context.WithTimeout(ctx, silentAfter)
+				defer cancel()
+				_, err := call[map[logtypes.Shard]heartbeat](ctx, e.cfg.Peers, n, methodHeartbeat, []logtypes.Shard{})
+				living[n.Name] = err == nil
+			}
+			return living[n.Name]
+		}
+		for _, s := range e.cfg.Peers.orphans(e.cfg.Name, lives, shards) {
+			e.standIns.needed.Store(s, time.Now())
+			e.follow(s)
+		}
+		for s, needed := range e.standIns.needed.Range {
+			if time.Since(needed.(time.Time)) > standInStays {
+				e.standIns.needed.Delete(s)
+				e.dropUnranked()
+			}
+		}
+	}
+}

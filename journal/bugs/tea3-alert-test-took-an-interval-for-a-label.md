@@ -1,0 +1,20 @@
+# TEA3: alert test took an interval for a label
+
+- Status: fixed, but the command still goes by the default `alerts_per_rule`, since a tenant's token can't read its limits
+- Kind: wrong answer
+- Found by: a model's outside test
+- Test: `TestHealthyCluster/commands` in test/alerts
+- Cost: none
+- Upgrade: An answer's column of intervals now has `"interval": true` beside its type `string`.
+
+## How it showed
+
+A rule that fired once had 31 firings in its test.
+
+## Cause
+
+An answer gave intervals as plain strings, and the command had its own copy of the evaluator's steps.
+
+## Fix
+
+A column of intervals says so. The command feeds its answers to the evaluator's own functions and a state machine of its own.
