@@ -26,7 +26,11 @@ const streamBytes = 256 << 10
 func (a *Answer) StreamJSON(dst []byte, send func(chunk []byte)) []byte {
 	dst = appendList(append(dst, `{"columns":`...), a.Columns, func(dst []byte, c Column) []byte {
 		dst = appendText(append(dst, `{"name":`...), c.Name)
-		return append(appendText(append(dst, `,"type":`...), c.Type), '}')
+		dst = appendText(append(dst, `,"type":`...), c.Type)
+		if c.Interval {
+			dst = append(dst, `,"interval":true`...)
+		}
+		return append(dst, '}')
 	})
 	dst = appendRows(append(dst, `,"rows":`...), a.Rows, send)
 	dst = a.AppendCoverage(append(dst, ','))

@@ -345,7 +345,7 @@ func TestRepeatedTimesInJSON(t *testing.T) {
 func TestTheJSONOfAnAnswer(t *testing.T) {
 	at := time.Date(2027, 1, 4, 9, 0, 41, 250e6, time.UTC)
 	a := &Answer{
-		Columns: []Column{{`a"b`, "mixed"}}, Rows: [][]value.Value{{value.Int(1)}, {value.Null}}, Now: at,
+		Columns: []Column{{Name: `a"b`, Type: "mixed"}}, Rows: [][]value.Value{{value.Int(1)}, {value.Null}}, Now: at,
 		Positions: map[logtypes.Shard]logtypes.Position{17: 48300, 2: 0}, Expired: map[logtypes.Shard]Expiry{17: {48100, at}},
 	}
 	const want = `{"columns": [{"name": "a\"b", "type": "mixed"}], "rows": [[1], [null]], "positions": {"2": 0, "17": 48300},
