@@ -13,4 +13,4 @@ A node that is cut off can't tell that from the loss of all the others. Silence 
 
 **A wrong guess:** the first version took any quick failure of a heartbeat for a dead node. The pool fails fast on a node that it can't reach, so a zone that was cut off sent false notices after 11 s. Only a refused connection counts now.
 
-**Not covered:** a node that starts during the outage has no rules, and so knows no targets.
+**Later:** [a notice that others covered is ended without a record](bugs/tea22-a-false-unknown-after-a-cut.md), and [a node that starts during the outage knows the targets](bugs/kn39-a-starting-node-knew-no-targets.md).

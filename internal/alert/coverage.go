@@ -26,7 +26,7 @@ import (
 const (
 	coverageFile      = "alerts-evaluated.json"
 	saveCoverageEvery = time.Second
-	maxCoverageBytes  = 16 << 20
+	maxFileBytes      = 64 << 20
 )
 
 // coverage has times of the log's clock.
@@ -92,22 +92,22 @@ func sinceDue(id rules.ID, every time.Duration, at logtypes.Time) time.Duration 
 	return time.Duration((uint64(at) - phaseOf(id, uint64(every))) % uint64(every))
 }
 
-// loadCoverage returns nothing if the file is missing or damaged.
-func loadCoverage(dir disk.Dir) coverage {
-	f, err := dir.Open(coverageFile)
+// loadJSON returns nothing if the file is missing or damaged.
+func loadJSON[T any](dir disk.Dir, name string) (nothing T) {
+	f, err := dir.Open(name)
 	if err != nil {
-		return nil
+		return nothing
 	}
 	defer f.Close()
 	size, err := f.Size()
-	if err != nil || size > maxCoverageBytes {
-		return nil
+	if err != nil || size > maxFileBytes {
+		return nothing
 	}
 	text := make([]byte, size)
 	_, _ = f.ReadAt(text, 0) // what is missing fails to parse
-	var saved coverage
+	var saved T
 	if json.Unmarshal(text, &saved) != nil {
-		return nil
+		return nothing
 	}
 	return saved
 }

@@ -42,6 +42,8 @@ type directory struct {
 	count      uint64
 	last       reading
 	unreadable bool
+	// hasNews says that last has changed since it was saved: see contacts.go.
+	hasNews bool
 	// standby is set while a node above is willing. willingAt is when one last said so.
 	standby   bool
 	willingAt time.Time
@@ -295,6 +297,7 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 		signal(e.decideNow)
 	}
 	d.count, d.unreadable = q.Count, false
+	d.hasNews = d.hasNews || q.After == 0 || len(q.Rules)+len(q.Remaining)+len(q.Silences) > 0 || !slices.Equal(q.Tenants, d.last.tenants)
 	for _, id := range d.last.add(&q, position) {
 		if d.term != nil && d.term.runners[id] != nil {
 			d.term.runners[id].stop()

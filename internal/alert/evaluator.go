@@ -98,7 +98,7 @@ func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registere
 		cfg: cfg, logger: logger, clock: clock{cfg.Clock}, queue: newQueue(),
 		decideNow: make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
 	}
-	e.erasureTiming, e.coverageAtStart = defaultErasure, loadCoverage(cfg.Dir)
+	e.erasureTiming, e.coverageAtStart = defaultErasure, loadJSON[coverage](cfg.Dir, coverageFile)
 	if cfg.Hurry {
 		e.erasureTiming = hurriedErasure
 	}
@@ -121,6 +121,7 @@ func (e *Evaluator) Run(ctx context.Context) error {
 	}()
 	e.following.Go(func() { e.keepCoverage(ctx) })
 	e.following.Go(func() { e.watchForOrphans(ctx) })
+	e.following.Go(func() { e.keepContacts(ctx) })
 	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
 	var table *place.Table
@@ -185,9 +186,19 @@ func (e *Evaluator) rankOf(s logtypes.Shard) (above, below []*place.Node, ranked
 // follow returns a shard's directory, or nil if this node is not ranked for it.
 func (e *Evaluator) follow(s logtypes.Shard) *directory {
 	_, _, ranked := e.rankOf(s)
-	if !ranked || uint32(s) >= e.cfg.Layout.Shards || e.cfg.View.Ready() != nil {
+	if !ranked || uint32(s) >= e.cfg.Layout.Shards {
 		return nil
 	}
+	if e.cfg.View.Ready() == nil {
+		return e.directoryOf(s)
+	}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.directories[s] // see contacts.go
+}
+
+// directoryOf starts to follow a shard if need be. It may return nil once the evaluator has stopped.
+func (e *Evaluator) directoryOf(s logtypes.Shard) *directory {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.directories[s] == nil && e.ctx.Err() == nil {

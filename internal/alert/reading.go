@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
@@ -20,13 +21,23 @@ type reading struct {
 
 // add takes in a page, and returns the rules that have gone.
 func (r *reading) add(q *rules.AskRules, position logtypes.Position) (gone []rules.ID) {
-	if len(q.Remaining) > 0 || !slices.Equal(q.Tenants, r.tenants) {
+	// A page from the start has all the silences, and perhaps all the rules. Any others are of a history that was lost.
+	whole := map[rules.ID]bool{}
+	isWhole := q.After == 0 && !q.More
+	for i := 0; isWhole && i < len(q.Rules); i++ {
+		whole[q.Rules[i].ID] = true
+	}
+	if q.After == 0 {
+		r.silences = nil
+	}
+	if isWhole || len(q.Remaining) > 0 || !slices.Equal(q.Tenants, r.tenants) {
 		r.tenants = q.Tenants
+		maps.DeleteFunc(r.silences, func(id shard.TenantID, _ rules.Silences) bool { return !slices.Contains(q.Tenants, id) })
 		for id := range r.rules {
 			_, tenantRemains := slices.BinarySearch(q.Tenants, id.Tenant)
 			names, listed := q.Remaining[id.Tenant]
 			_, ruleRemains := slices.BinarySearch(names, id.Name)
-			if !tenantRemains || listed && !ruleRemains {
+			if !tenantRemains || listed && !ruleRemains || isWhole && !whole[id] {
 				gone = append(gone, id)
 				delete(r.rules, id)
 			}

@@ -300,12 +300,16 @@ func TestAStandbyGivesNoticeIfTheEvaluatorIsLostWithTheLog(t *testing.T) {
 
 	c.Node("log-1").Kill()
 	first.Kill()
-	killed := time.Now()
-	harness.Eventually(t, "the webhook has a notice, or knew already", func() error {
-		hook.mu.Lock()
-		defer hook.mu.Unlock()
-		knew := len(hook.changes) > 0 && hook.changes[len(hook.changes)-1].State == "unknown"
-		if !knew && !slices.ContainsFunc(hook.notices, func(c client.Change) bool { return c.Now.After(killed) }) {
+	hook.awaitNotice(time.Now())
+}
+
+func (r *receiver) awaitNotice(after time.Time) {
+	r.t.Helper()
+	harness.Eventually(r.t, "the webhook has a notice, or knew already", func() error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		knew := len(r.changes) > 0 && r.changes[len(r.changes)-1].State == "unknown"
+		if !knew && !slices.ContainsFunc(r.notices, func(c client.Change) bool { return c.Now.After(after) }) {
 			return errors.New("it has none")
 		}
 		return nil
@@ -325,4 +329,30 @@ func TestRulesRunWhileAnyQueryNodeDoes(t *testing.T) {
 	me.add("a", 1)
 	hook.await("firing service=a")
 	me.awaitState("r", "firing")
+}
+
+// KN39.
+func TestANodeThatStartsWhileTheLogIsDownGivesNotice(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "2", "--query", "1", "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart", "--hurry")
+	me, hook, node := newTenant(t, c, "acme"), newReceiver(t), c.Node("query-1")
+	hook.faulted.Store(true)
+	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "10s", Notify: []client.Target{hook.target()}})
+	harness.Eventually(t, "the node has noted the target, and that it evaluates", func() error {
+		noted, err := os.ReadFile(filepath.Join(node.Dir, "alerts-evaluated.json"))
+		if !json.Valid(noted) || filepath.Base(fileOf(node, hook.url)) != "alert-contacts.json" {
+			return errors.New("it has not")
+		}
+		return err
+	})
+	node.Kill()
+	c.Node("log-1").Kill()
+	killed := time.Now()
+	node.Start()
+	hook.awaitNotice(killed)
+
+	c.Node("log-1").Start()
+	me.add("a", 1)
+	hook.await("firing service=a")
+	hook.awaitLatest("known")
 }
