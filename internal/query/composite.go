@@ -47,8 +47,8 @@ type composite struct {
 	request    Request
 	// restarted turns off hedging against nodes that are merely slow, which would restart it again.
 	restarted bool
-	// weighted has the datasets that the statement was planned to have weights for.
-	weighted []string
+	// definitions are those that the statement was planned by.
+	definitions map[string]*definitions
 
 	hold leaf.Hold
 	// only is set if one scan is all that the statement reads, so that nothing need be held. A statement
@@ -66,7 +66,7 @@ func (n *Node) compose(ctx context.Context, tenant Tenant, req Request, statemen
 	req.AllowPartial = req.AllowPartial && relational.MayBePartial(statement)
 	kept := n.keptPlan(tenant, req.SQL)
 	err = n.withComposite(ctx, tenant, req, statement, readTimeout, func(c *composite, run relational.Request) error {
-		if run.Weighted == nil {
+		if run.Weighted == nil && len(run.Derived) == 0 {
 			run.Kept = kept
 		}
 		table, err := relational.Run(c.slot.Polite(ctx), run)
@@ -126,20 +126,28 @@ func (n *Node) withComposite(ctx context.Context, tenant Tenant, req Request, st
 	}
 	req.Now = now
 	for restarts := 0; restarts <= maxRestarts; restarts++ {
+		assumed := map[string]*definitions{}
+		for _, name := range statement.TableNames {
+			assumed[name] = n.definitionsOf(tenant, name)
+		}
 		err := n.attempt(ctx, whole, nil, func(e *execution) error {
 			c := &composite{execution: e, ctx: ctx, slot: e.cpu.Slot(), tenant: tenant, request: req, restarted: restarts > 0,
-				weighted: n.weightedAmong(tenant, &req, statement.TableNames),
-				hold:     n.openHold(ctx, statement.TableNames...), holders: map[logtypes.Shard]*place.Node{}, readings: map[string]*DatasetReading{},
+				definitions: assumed,
+				hold:        n.openHold(ctx, statement.TableNames...), holders: map[logtypes.Shard]*place.Node{}, readings: map[string]*DatasetReading{},
 				answer: &Answer{Positions: map[logtypes.Shard]logtypes.Position{}, Now: req.Now}}
 			defer c.releaseHolds()
 			if err := c.slot.Acquire(ctx); err != nil {
 				return err
 			}
 			defer c.slot.Release()
+			weighted, derived := forPlanning(assumed, &req)
 			return do(c, relational.Request{Statement: statement, Now: req.Now.UnixNano(), Params: req.Params, User: tenant.Name, Session: req.Session,
-				Source: c, Weighted: c.weighted, Memory: e.memory, MaxRows: MaxRows})
+				Source: c, Weighted: weighted, Derived: derived, Memory: e.memory, MaxRows: MaxRows})
 		})
-		if !errors.Is(err, errShardMoved) {
+		isRedefined := func(name string) bool {
+			return n.refusedAsRedefined(ctx, tenant, name, assumed[name], err, readTimeout)
+		}
+		if !errors.Is(err, errShardMoved) && !slices.ContainsFunc(statement.TableNames, isRedefined) {
 			return err
 		}
 		n.metrics.restarts.Inc()
@@ -278,13 +286,12 @@ func (c *composite) Listed(name string) (d *relational.Dataset, err error) {
 }
 
 // noteRead adds a reply's positions to the answer. It returns errShardMoved if
-// they differ from any that the statement has seen, or the dataset's shards do, or it has gained or lost weights.
+// they differ from any that the statement has seen, or the dataset's shards do, or its definitions.
 func (c *composite) noteRead(dataset string, reply *leaf.Reply) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	reading := &DatasetReading{Expired: map[logtypes.Shard]Expiry{}}
-	hasWeights := reply.Home.Definitions.Weight != "" && !c.request.Unweighted
-	moved := hasWeights != slices.Contains(c.weighted, dataset)
+	moved := !c.definitions[dataset].are(reply.Home.Definitions)
 	for _, r := range reply.Read {
 		if r.Holder != nil {
 			c.holders[r.Shard] = r.Holder

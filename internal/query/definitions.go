@@ -128,27 +128,40 @@ func (n *Node) query(ctx context.Context, tenant Tenant, req Request, readTimeou
 		if err == nil {
 			return answer, nil
 		}
-		if req.definitions != nil && slices.Contains(refusalsOfMeaning, n.classify(err).Code) {
-			// The fault may be that of definitions which are gone. A query that fails has not seen its dataset's.
-			if reply, _ := n.describe(ctx, tenant, dataset, readTimeout); reply != nil && !req.definitions.are(reply.Home.Definitions) {
-				continue
-			}
-		}
-		if !errors.Is(err, errRedefined) {
+		if !errors.Is(err, errRedefined) && (req.within != nil || !n.refusedAsRedefined(ctx, tenant, dataset, req.definitions, err, readTimeout)) {
 			return nil, err
 		}
 	}
 	return nil, apierr.New(apierr.Unavailable, "the dataset's definitions kept changing while the statement ran: try again")
 }
 
-var refusalsOfMeaning = []apierr.Code{apierr.BadQuery, apierr.QueryTooLarge, apierr.NumericOverflow}
+// refusedAsRedefined reports whether a statement's error, which may be nil, could be the fault of the definitions
+// that it was planned by, and the dataset now has others. A statement that fails has not seen its dataset's.
+func (n *Node) refusedAsRedefined(ctx context.Context, tenant Tenant, dataset string, assumed *definitions, err error, readTimeout time.Duration) bool {
+	if err == nil || dataset == "" {
+		return false
+	}
+	_, isBad := errors.AsType[*sql.Error](err)
+	if !isBad && !apierr.Is(err, apierr.BadQuery) && (assumed == nil || !slices.Contains(refusalsOfSize, n.classify(err).Code)) {
+		return false
+	}
+	reply, _ := n.describe(ctx, tenant, dataset, readTimeout)
+	return reply != nil && !assumed.are(reply.Home.Definitions)
+}
 
-// weightedAmong returns those of a statement's datasets that are taken to have weights.
-func (n *Node) weightedAmong(tenant Tenant, req *Request, names []string) (weighted []string) {
-	for _, name := range names {
-		if n.definitionsOf(tenant, name).forRequest(req).Weight != "" {
+var refusalsOfSize = []apierr.Code{apierr.QueryTooLarge, apierr.NumericOverflow}
+
+// forPlanning returns what package relational must know of some datasets' definitions.
+func forPlanning(all map[string]*definitions, req *Request) (weighted []string, derived map[string]map[string]*sql.Expr) {
+	derived = map[string]map[string]*sql.Expr{}
+	for name, d := range all {
+		own := d.forRequest(req)
+		if own.Weight != "" {
 			weighted = append(weighted, name)
 		}
+		if len(own.Derived) > 0 {
+			derived[name] = d.exprs
+		}
 	}
-	return weighted
+	return weighted, derived
 }

@@ -25,7 +25,7 @@ func (b *binder) fromItem(item *parse.Item, nullable bool) (set *joinSet, names 
 		merged, columns := b.derived(tree, b.names.Scope(tree), nullable)
 		set, names = merged, b.aliased(n.RangeSubselect.Alias, "", columns)
 	case *pg.Node_RangeFunction:
-		set, names = b.rangeFunction(n.RangeFunction, item)
+		set, names = b.rangeFunction(n.RangeFunction, item, nullable)
 	case *pg.Node_JoinExpr:
 		set, names = b.join(n.JoinExpr, item, nullable)
 	case *pg.Node_RangeTableSample:
@@ -165,9 +165,9 @@ func (b *binder) values(lists []*pg.Node, outer *parse.Scope) (*valuesSource, []
 	return source, columns
 }
 
-func (b *binder) rangeFunction(n *pg.RangeFunction, item *parse.Item) (*joinSet, namespace) {
+func (b *binder) rangeFunction(n *pg.RangeFunction, item *parse.Item, nullable bool) (*joinSet, namespace) {
 	if n.Coldeflist != nil {
-		return b.records(n, &parse.Scope{Parent: item.Inside})
+		return b.records(n, &parse.Scope{Parent: item.Inside}, nullable)
 	}
 	first := parse.LastName(n.Functions[0].GetList().Items[0].GetFuncCall().GetFuncname())
 	if table := catalogFunctions[first]; table != "" && len(n.Functions) == 1 && !n.Ordinality {
@@ -201,7 +201,7 @@ func (b *binder) rangeFunction(n *pg.RangeFunction, item *parse.Item) (*joinSet,
 }
 
 // records binds jsonb_to_record or jsonb_to_recordset, as a subquery that takes each column out of the objects.
-func (b *binder) records(n *pg.RangeFunction, sc *parse.Scope) (*joinSet, namespace) {
+func (b *binder) records(n *pg.RangeFunction, sc *parse.Scope, nullable bool) (*joinSet, namespace) {
 	call := n.Functions[0].GetList().Items[0].GetFuncCall()
 	name := parse.LastName(call.GetFuncname())
 	kind, operation, _ := strings.Cut(name, "_")
@@ -229,7 +229,7 @@ func (b *binder) records(n *pg.RangeFunction, sc *parse.Scope) (*joinSet, namesp
 		cast := &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: member, TypeName: column.TypeName}}}
 		tree.TargetList = append(tree.TargetList, pg.MakeResTargetNodeWithNameAndVal(column.Colname, cast, 0))
 	}
-	set, columns := b.derived(tree, sc, true)
+	set, columns := b.derived(tree, sc, nullable)
 	return set, b.aliased(n.Alias, name, columns)
 }
 

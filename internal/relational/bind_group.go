@@ -229,7 +229,10 @@ func (s *selection) overGroups() {
 					return key.node
 				}
 			}
-			if v := s.variableOf(n); v != nil && inputs.has(v) {
+			if v := s.variableOf(n); v != nil && inputs.has(v) && s.followsFromKeys(v) {
+				s.known["key "+s.canonical(n)], q.keys = v, append(q.keys, v)
+				q.sets = crossSets(q.sets, []varSet{setOf(v)})
+			} else if v != nil && inputs.has(v) {
 				refuse("the column %q must appear in GROUP BY or be used in an aggregate", v.name)
 			} else if n.GetSubPlan() != nil && len(optional) > 0 && optional[s.outline(n)] {
 				refuse("a subquery that is a key of grouping sets may be written only once: give it an alias, and group by that")
@@ -263,6 +266,23 @@ func (s *selection) overGroups() {
 			return key.node
 		})
 	}
+}
+
+// followsFromKeys reports whether v is a derived field that reads only keys of every grouping set. As one more key, it splits no group.
+func (s *selection) followsFromKeys(v *variable) bool {
+	if v.table == nil || v.def != nil {
+		return false
+	}
+	var varies func(e *sql.Expr) bool
+	varies = func(e *sql.Expr) bool {
+		if e.Op != sql.OpSlot {
+			return slices.ContainsFunc(e.Args, varies)
+		}
+		field := v.table.byName[e.Name]
+		return field == nil || slices.ContainsFunc(s.q.sets, func(set varSet) bool { return !set.has(field) })
+	}
+	derived := s.Derived[v.table.dataset][v.name]
+	return derived != nil && !varies(derived) && !slices.ContainsFunc(s.q.sets, varSet.empty)
 }
 
 // isValue reports whether a node is an expression in its own right, and not just a part of one.

@@ -133,7 +133,7 @@ func unknownNode(what string) *pg.Node {
 // asWritten keeps 1.0 and 1.00 apart in a scan that groups only to send equal rows once, since what is computed from them may differ.
 func (w *scanWriter) asWritten(node *pg.Node) *pg.Node {
 	v := w.variableOf(node)
-	if w.counted && v != nil && v.def != nil && !v.partial && (v.slot.Declared.MayBeNumeric() || v.slot.Type == value.TypeNumber && v.slot.Declared.Kind == sql.Undeclared) {
+	if w.counted && v != nil && !v.partial && (v.slot.Declared.MayBeNumeric() || v.slot.Type == value.TypeNumber && v.slot.Declared.Kind == sql.Undeclared) {
 		return functionNode(bind.AsWrittenFunction, node)
 	}
 	return node

@@ -161,6 +161,9 @@ func (p *planner) newGrouping(q *query, aggregates []*variable) *grouping {
 	calls := make([]*pg.Node, len(aggregates))
 	need, partials := p.reads(keys...), make([]*partial, len(aggregates))
 	for i, v := range aggregates {
+		if v.listsWeighted {
+			refuse("%s would repeat events by their weights here, as other aggregates need: list them in a subquery of its own, add DISTINCT, or turn weights off", v.name)
+		}
 		partials[i], calls[i] = p.pushPartial(q.from, v.def), v.def
 		if partials[i] == nil {
 			calls[i] = p.pushOperands(q.from, v.def)

@@ -26,6 +26,8 @@ type variable struct {
 	table *table
 	// partial says that def is an aggregate, over the events that a row of the table's scan stands for.
 	partial bool
+	// listsWeighted says that def is an aggregate such as array_agg, over rows that are repeated by their weights.
+	listsWeighted bool
 	// subquery gives it, from its column of that number.
 	subquery *subquery
 	column   int

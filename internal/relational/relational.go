@@ -125,6 +125,8 @@ type Request struct {
 	MaxRows int
 	// Weighted has the datasets whose events have weights. A Kept must be shared only by requests that have the same.
 	Weighted []string
+	// Derived has the expressions of each dataset's derived fields. A Kept needs the same of these too.
+	Derived map[string]map[string]*sql.Expr
 	// Kept, if set, must be shared only by requests of one tenant, whose texts have one parse.Template.
 	Kept *Kept
 }

@@ -56,8 +56,11 @@ func (b *binder) fieldVariable(t *table, name string) *variable {
 		var like []*sql.Expr
 		if name == sql.TimeField {
 			like = append(like, b.ofType("timestamptz"))
+		} else if derived := b.Derived[t.dataset][name]; derived != nil {
+			like = append(like, derived)
 		}
 		v = b.newVariable(name, like...)
+		v.like = nil // Those are over fields, and not over variables.
 		v.table, t.byName[name], t.vars = t, v, append(t.vars, v)
 	}
 	return v
@@ -73,6 +76,21 @@ func (b *binder) hasField(t *table, name string) bool {
 			"and group by expressions and not by their aliases", t.dataset, name)
 	}
 	return known
+}
+
+// hasObject reports whether a dataset has fields that were flattened from an object of this name.
+func (b *binder) hasObject(t *table, name string) bool {
+	if name == sql.TimeField {
+		return false
+	}
+	fields, prefix := b.fieldsOf(t.dataset), name+"."
+	b.work(len(fields) * rowWork)
+	for field := range fields {
+		if strings.HasPrefix(field, prefix) {
+			return true
+		}
+	}
+	return false
 }
 
 // candidates returns the entries that are, or may be, the named column.
@@ -111,7 +129,7 @@ func (b *binder) choose(entries []entry, name string) *pg.Node {
 
 // chooseKnown is choose among the columns that certainly exist.
 func (b *binder) chooseKnown(entries []entry, name string) *pg.Node {
-	found := slices.DeleteFunc(b.candidates(entries, name), func(e entry) bool { return e.table != nil && !b.hasField(e.table, name) })
+	found := slices.DeleteFunc(b.candidates(entries, name), func(e entry) bool { return e.table != nil && !b.hasObject(e.table, name) && !b.hasField(e.table, name) })
 	switch len(found) {
 	case 0:
 		return nil

@@ -121,8 +121,20 @@ func (e *Expr) IsNull() bool { return e.Op == OpConst && e.Value.IsNull() }
 
 func (e *Expr) IsCall(name string) bool { return e.Op == OpCall && e.Name == name }
 
-// String returns e in a canonical form that resembles SQL. Expressions over the
-// same slots with the same String compute the same.
+// AppendIdentity appends all that decides what a node makes of its arguments. Both a statement's
+// nodes and kept results are shared by it, so no two expressions can be apart in one and alike in the other.
+func (e *Expr) AppendIdentity(key []byte) []byte {
+	key = append(key, byte(e.Op), byte(e.Type), byte(e.Declared.Kind), byte(e.Declared.Scale), byte(e.Declared.ElementType), byte(e.Declared.ElementKind))
+	for _, part := range [...]value.Value{e.Value, value.String(e.Name), value.Bool(e.Clamped), value.Bool(e.Quoted)} {
+		key = value.AppendBinary(key, part)
+	}
+	if e.Fn != nil && e.Fn.Captures != "" {
+		key = value.AppendBinary(key, value.String(e.Fn.Captures))
+	}
+	return key
+}
+
+// String returns e in a canonical form that resembles SQL. It leaves out declared types.
 func (e *Expr) String() string {
 	var out strings.Builder
 	e.write(&out)

@@ -18,6 +18,8 @@ type Function struct {
 	Result value.Type   // TypeAny: that of the arguments
 	// ResultVaries says that a result of TypeAny may be of any type instead.
 	ResultVaries bool
+	// Captures stands for whatever decides the result besides the call's name and arguments.
+	Captures string
 	// PassesOn, if set, is the expression whose value the function unpacks.
 	PassesOn *Expr
 	Eval     EvalFunc

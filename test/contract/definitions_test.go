@@ -22,7 +22,7 @@ func TestDefinitions(t *testing.T) {
 	c := harness.Start(t, "--hurry")
 	for name, test := range map[string]func(*testing.T, *harness.Cluster, caller){
 		"refused": testRefusedDefinitions, "derived": testDerivedFields, "weights": testWeights, "redefined": testRedefinition,
-		"memory": testWeightsInLittleMemory, "rules": testRulesByDefinitions,
+		"memory": testWeightsInLittleMemory, "rules": testRulesByDefinitions, "unseen": testUnseenDefinitions,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -102,6 +102,20 @@ func testDerivedFields(t *testing.T, c *harness.Cluster, me caller) {
 	me.wantRows("SELECT count(*), max(x) FROM d", "[[1,2]]")
 }
 
+// SQL5. Each statement is the first after its definition, and would be refused without that.
+func testUnseenDefinitions(_ *testing.T, _ *harness.Cluster, me caller) {
+	for i, c := range []struct{ sql, rows string }{
+		{"SELECT status, failed, count(*) FROM %s GROUP BY status", "[[503,true,1]]"},
+		{"SELECT status, failed, rank() OVER () FROM %s GROUP BY status", "[[503,true,1]]"},
+		{"SELECT count(*) OVER () FROM %s WHERE code / 100 = 5", "[[1]]"},
+	} {
+		dataset := fmt.Sprint("d", i)
+		me.send(dataset, `{"status": 503}`).ok()
+		me.call("PUT", "/v1/datasets/"+dataset, `{"derived": {"failed": "status >= 500", "code": "status::int"}}`).ok()
+		me.wantRows(fmt.Sprintf(c.sql, dataset), c.rows)
+	}
+}
+
 func testWeights(t *testing.T, c *harness.Cluster, me caller) {
 	me.configure(`{"weight": "w"}`).ok()
 	me.send("d", `{"ms": 1}`).ok()
@@ -111,7 +125,7 @@ func testWeights(t *testing.T, c *harness.Cluster, me caller) {
 	me.send("d", `{"ms": 10, "w": 97}`+"\n"+`{"ms": 1000, "w": 2.0}`).ok()
 	const totals = "SELECT count(*), sum(ms), avg(ms), percentile_disc(0.9) WITHIN GROUP (ORDER BY ms), abs(approx_percentile(ms, 0.9) - 10) < 0.1 FROM d"
 	me.wantRows(totals, "[[100,2971,29.71,10,true]]")
-	for sql, want := range map[string]bool{totals: true, "SELECT max(ms) FROM d": false, "SELECT ms FROM d": false, "SELECT count(*) FROM d a JOIN d b USING (ms)": true} {
+	for sql, want := range map[string]bool{totals: true, "SELECT max(ms) FROM d": false, "SELECT ms FROM d": false, "SELECT count(*) FROM d a JOIN (SELECT DISTINCT ms FROM d) b USING (ms)": true} {
 		if got := me.query(sql).answer().Weighted; got != want {
 			t.Errorf("%s: weighted is %v", sql, got)
 		}
@@ -154,13 +168,12 @@ func testWeights(t *testing.T, c *harness.Cluster, me caller) {
 		t.Errorf("a prepared * gives %v, %v", all, err)
 	}
 
-	for i, bad := range []string{"0", "-3", "2.5", `"7"`, "true", "1e300"} {
+	for i, bad := range []string{"0", "-3", "2.5", `"many"`, "true", "1e300"} {
 		me.send("d", fmt.Sprintf(`{"bad": %d, "w": %s}`, i, bad)).ok()
-		a := me.query(fmt.Sprint("SELECT count(*) FROM d WHERE bad = ", i)).answer()
-		if fmt.Sprint(a.Rows) != "[[1]]" || len(a.Warnings) != 1 {
-			t.Errorf("a weight of %s gives %v, %q", bad, a.Rows, a.Warnings)
-		}
+		me.query(fmt.Sprint("SELECT count(*) FROM d WHERE bad = ", i)).refusedNaming("not a whole number")
 	}
+	me.send("d", `{"quoted": 2, "w": "7"}`+"\n"+`{"quoted": 2, "w": ""}`).ok()
+	me.wantRows("SELECT count(*), sum(quoted) FROM d WHERE quoted = 2", "[[8,16]]")
 	if a := me.query("SELECT count(*) FROM d WHERE ms > 0").answer(); len(a.Warnings) > 0 {
 		t.Errorf("events that are left out are warned of: %q", a.Warnings)
 	}

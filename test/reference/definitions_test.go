@@ -94,6 +94,9 @@ func TestDerivedFieldsAgainstPostgreSQL(t *testing.T) {
 		"SELECT DISTINCT ON (g) g, n FROM e ORDER BY g, id",
 		"SELECT n, g FROM (SELECT * FROM e) x WHERE ok",
 		"SELECT n FROM e UNION SELECT status FROM e",
+		// SQL4.
+		"SELECT status / 100, sum(status / 7) FROM e WHERE status / 100 > 2 GROUP BY 1",
+		"SELECT a.status / 100, round(max(b.half)) FROM e a JOIN e b USING (id) GROUP BY 1, id",
 	} {
 		pair.MustAgree(t, sql)
 	}
@@ -137,8 +140,15 @@ func TestWeightsAgainstPostgreSQL(t *testing.T) {
 		"SELECT team, count(*), count(id) FROM teams FULL JOIN @ USING (g) GROUP BY 1",
 		"SELECT team, (SELECT count(*) FROM @ x WHERE x.g = teams.g) FROM teams",
 		"SELECT team, c FROM teams, LATERAL (SELECT sum(n) c FROM @ x WHERE x.g = teams.g) y",
-		"SELECT count(*), sum(a.n) FROM @ a JOIN @ b ON a.id = b.id + 1",
-		"SELECT count(*), sum(a.n) FROM @ a JOIN @ b USING (time)",
+		"SELECT max(b.n), count(DISTINCT a.n) FROM @ a JOIN @ b ON a.id = b.id + 1",
+		"SELECT count(*), sum(a.n) FROM @ a JOIN (SELECT DISTINCT time FROM @ ) b USING (time)",
+		"SELECT team, array_agg(id ORDER BY id), max(n) FROM e JOIN teams USING (g) GROUP BY 1",
+		"SELECT count(*) FROM @ WHERE id > (SELECT id FROM @ ORDER BY id OFFSET (SELECT div(count(*), 2) FROM @ ) LIMIT 1)",
+		"SELECT id FROM @ ORDER BY id OFFSET (SELECT div(count(*), 2) FROM @ ) LIMIT 1",
+		"SELECT count(*), avg(id) FROM @ WHERE id IN (SELECT id FROM @ ORDER BY id DESC LIMIT 20)",
+		"SELECT count(*) FROM @ WHERE id IN (SELECT id FROM (SELECT id, row_number() OVER (ORDER BY id) r FROM @ ) x WHERE r < 30)",
+		"SELECT max(id) FROM (SELECT id FROM @ ORDER BY id LIMIT 50) x",
+		"SELECT id FROM e WHERE id IN (SELECT id FROM e ORDER BY id DESC LIMIT 20)",
 		"SELECT count(*) FROM @ WHERE g IN (SELECT g FROM teams)",
 		"SELECT count(*) FROM teams WHERE g IN (SELECT g FROM e)",
 		"SELECT count(*) FROM teams WHERE EXISTS (SELECT FROM e WHERE e.g = teams.g)",
@@ -174,6 +184,17 @@ func TestWeightsAgainstPostgreSQL(t *testing.T) {
 		"WITH w AS MATERIALIZED (SELECT id, n FROM e) SELECT id, (SELECT count(*) FROM w) FROM w": "SELECT id, (SELECT count(*) FROM repeated) FROM e",
 	} {
 		if outcome := pair.Compare(t, Query{SQL: sql, Postgres: theirs}); outcome.Verdict != Agrees {
+			t.Errorf("%s\n\t%s", sql, outcome)
+		}
+	}
+
+	// KN9.
+	for _, sql := range []string{
+		"SELECT count(*), sum(a.n) FROM @ a JOIN @ b ON a.id = b.id + 1",
+		"SELECT count(*), sum(a.n) FROM @ a LEFT JOIN (SELECT * FROM @ ORDER BY id LIMIT 9) b USING (time)",
+		"SELECT team, count(*), array_agg(id ORDER BY id) FROM @ JOIN teams USING (g) GROUP BY 1",
+	} {
+		if outcome := compare(sql); outcome.Verdict != Refused || !strings.Contains(outcome.Detail, "weights") {
 			t.Errorf("%s\n\t%s", sql, outcome)
 		}
 	}

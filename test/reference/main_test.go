@@ -22,6 +22,8 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("conditions", func(t *testing.T) { testConditions(t, pair) })
 	t.Run("uuids and times in strings", func(t *testing.T) { testTypedStrings(t, pair) })
 	t.Run("deletes in doubt", func(t *testing.T) { testDeletesInDoubt(t, pair) })
+	t.Run("nested objects", func(t *testing.T) { testNestedObjects(t, pair) })
+	t.Run("long totals", func(t *testing.T) { testLongTotals(t, pair) })
 	pair.Load(t, "longs", longColumns, longEvents)
 	t.Run("deletes of late events", func(t *testing.T) { testDeletesOfLateEvents(t, pair) })
 	t.Run("deletes that cancel", func(t *testing.T) { testDeletesThatCancel(t, pair) })

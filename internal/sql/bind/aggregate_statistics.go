@@ -67,5 +67,5 @@ func (b *builder) totalOfIntervals(span, filter *sql.Expr, mean bool) *sql.Expr 
 	days := share(total("days", value.Value.Days), value.Interval(0, value.Day))
 	nanos := total("clock", value.Value.Clock)
 	whole := b.arithmetic(sql.OpAdd, b.arithmetic(sql.OpAdd, months, days), share(nanos, value.Interval(0, 1)))
-	return b.call("as_precise_as", functions.AsPreciseAs, whole, nanos)
+	return b.call("as_precise_as", functions.AsPreciseAs, whole, b.withCaveat(nanos, functions.LongTotal, b.isNull(whole)))
 }

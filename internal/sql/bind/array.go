@@ -143,7 +143,6 @@ func (b *builder) mapElements(array *sql.Expr, convert func(*sql.Expr) *sql.Expr
 	}
 	converted := convert(b.elementPlaceholder(array))
 	inner, from := b.orJSONNull(b.elementJSON(converted)), array.Declared
-	new(Layout).Place(inner)
 	f := functions.Limited(functions.OneString, tString, sql.Always(arrayDeclared(converted)), func(v, _, _ value.Value) (value.Value, sql.Problem) {
 		var elements []string
 		size := 0
@@ -156,6 +155,7 @@ func (b *builder) mapElements(array *sql.Expr, convert func(*sql.Expr) *sql.Expr
 		}
 		return value.String(jsontext.ArrayOf(elements)), trouble
 	})
+	f.Captures = placeApart(inner)
 	return b.call("each["+inner.String()+"]"+from.Suffix(), f, array)
 }
 
@@ -179,7 +179,6 @@ func (b *builder) quantifiedOver(symbol string, left, right *sql.Expr, all bool)
 		operand = b.placeholder(1, left.Type, left.Declared)
 	}
 	inner, from := b.binary(symbol, operand, b.elementPlaceholder(array)), array.Declared
-	new(Layout).Place(inner)
 	f := functions.Limited(takes(tAny, tAny), tBool, nil, func(v, elements, _ value.Value) (value.Value, sql.Problem) {
 		if elements.IsNull() {
 			return value.Null, sql.NoProblem
@@ -194,6 +193,7 @@ func (b *builder) quantifiedOver(symbol string, left, right *sql.Expr, all bool)
 		return result, trouble
 	})
 	f.AcceptsNull = true // Nothing is in an empty array, not even NULL.
+	f.Captures = placeApart(inner)
 	name := "any["
 	if all {
 		name = "all["

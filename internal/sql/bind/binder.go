@@ -49,6 +49,8 @@ type Binder struct {
 	// derived has the derived fields met so far. While one is being bound it is nil there, and Statement is its own.
 	derived   map[string]*sql.Expr
 	outermost *parse.Statement
+	// derivedForms says how each of them is written.
+	derivedForms map[string]integerForm
 	// UsedDerived is set once a derived field has been met.
 	UsedDerived bool
 }

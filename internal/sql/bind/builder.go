@@ -109,12 +109,7 @@ func (b *builder) intern(e sql.Expr) *sql.Expr {
 	if !b.floating && (e.Declared.MayBeNumeric() || e.Declared.Element().MayBeNumeric()) {
 		e.Declared.Scale = sql.ScaleOfValue
 	}
-	key := append(b.key[:0], byte(e.Op), byte(e.Type), byte(e.Declared.Kind), byte(e.Declared.Scale),
-		byte(e.Declared.ElementType), byte(e.Declared.ElementKind))
-	key = value.AppendBinary(key, e.Value)
-	key = value.AppendBinary(key, value.String(e.Name))
-	key = value.AppendBinary(key, value.Bool(e.Clamped))
-	key = value.AppendBinary(key, value.Bool(e.Quoted))
+	key := e.AppendIdentity(b.key[:0])
 	for _, arg := range e.Args {
 		key = binary.AppendUvarint(key, uint64(arg.ID))
 	}

@@ -26,14 +26,21 @@ func (t *Binder) DerivedField(name string) *sql.Expr {
 		t.Fail("the derived field %q: %v", name, err)
 	}
 	if t.derived == nil {
-		t.derived = map[string]*sql.Expr{}
+		t.derived, t.derivedForms = map[string]*sql.Expr{}, map[string]integerForm{}
 	}
 	t.derived[name], t.UsedDerived = nil, true
 
 	statement, outermost, aliases, clause := t.Statement, t.outermost, t.Aliases, t.NoAggregates
 	t.Statement, t.outermost, t.Aliases, t.NoAggregates = own, outer, nil, "a derived field"
 	e := t.Usable(t.Typed(t.Bind(own.Tree.WhereClause)))
+	t.derivedForms[name] = t.integerForm(own.Tree.WhereClause)
 	t.Statement, t.outermost, t.Aliases, t.NoAggregates = statement, outermost, aliases, clause
 	t.derived[name] = e
 	return e
+}
+
+// DerivedColumn is DerivedField for one that exists, with what a RowCompiler's slot must know of how it is written.
+func (t *Binder) DerivedColumn(name string) *sql.Expr {
+	e := t.DerivedField(name)
+	return t.asColumn(e, t.derivedForms[name])
 }

@@ -34,6 +34,10 @@ func (t *Binder) integerForm(node *pg.Node) integerForm {
 		if t.slotOf(node).IntegerCast {
 			return integerCasts
 		}
+	case *pg.Node_ColumnRef:
+		if name := t.FieldName(n.ColumnRef); t.Aliases[name] == nil {
+			return t.derivedForms[name]
+		}
 	case *pg.Node_TypeCast:
 		if slices.Contains([]string{"int2", "int4", "int8"}, t.BuiltinName(n.TypeCast.TypeName.Names)) {
 			return integerCasts

@@ -3,6 +3,7 @@ package bind
 import (
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -132,6 +133,9 @@ func (b *builder) structuredOperator(symbol string, left, right *sql.Expr) *sql.
 	case "<@":
 		return b.structuredOperator("@>", right, left)
 	case "@>":
+		if left.IsField() && right.Quoted && right.Value.Str() == "{}" && !b.inDelete { // an empty object, or an empty array
+			return b.unlessFlattened(fieldPath{field: b.useAsObject(left)}, b.constant(value.Bool(true)), b.arrayContains(left, right))
+		}
 		if isArray || !left.IsJSON() && !right.IsJSON() && (isArrayLiteral(left) || isArrayLiteral(right)) {
 			return b.arrayContains(left, right)
 		}
@@ -145,7 +149,8 @@ func (b *builder) structuredOperator(symbol string, left, right *sql.Expr) *sql.
 		mayBeJSON := func(e *sql.Expr) bool {
 			return e.IsJSON() || e.Quoted || e.IsField() && e.Declared.Kind == sql.Undeclared
 		}
-		if (left.IsJSON() || right.IsJSON()) && mayBeJSON(left) && mayBeJSON(right) {
+		isMerge := !b.textual && (left.IsField() && spellsObject(right) || right.IsField() && spellsObject(left))
+		if (left.IsJSON() || right.IsJSON() || isMerge) && mayBeJSON(left) && mayBeJSON(right) {
 			if (left.Declared.Kind == sql.JSON || right.Declared.Kind == sql.JSON) && (left.Quoted || right.Quoted) {
 				b.failUnlessStored("PostgreSQL joins json and a quoted literal as text; cast it to jsonb to merge them")
 			}
@@ -158,11 +163,31 @@ func (b *builder) structuredOperator(symbol string, left, right *sql.Expr) *sql.
 		if (left.IsJSON() || left.IsField()) && right.Declared.Kind == sql.Array {
 			return b.call("json_without_keys", functions.JSONWithoutKeys, b.asJSON(left), right)
 		}
-		if left.IsJSON() {
-			return b.call("json_without", functions.JSONWithout, left, right)
+		if left.IsJSON() || !b.textual && left.IsField() && spellsOnlyKey(right) {
+			return b.call("json_without", functions.JSONWithout, b.asJSON(left), right)
 		}
 	}
 	return nil
+}
+
+// OnlyEditsJSON reports whether - or || with this operand on its right takes a field on its left for JSON.
+func OnlyEditsJSON(symbol string, right *sql.Expr) bool {
+	return symbol == "-" && spellsOnlyKey(right) || symbol == "||" && spellsObject(right)
+}
+
+// spellsObject reports whether e is a quoted JSON object that has members.
+func spellsObject(e *sql.Expr) bool {
+	text := jsontext.Trim(e.Value.Str())
+	return e.Quoted && strings.HasPrefix(text, "{") && strings.Contains(text, ":") && jsontext.Valid(text)
+}
+
+// spellsOnlyKey reports whether e is a quoted literal that no arithmetic could subtract.
+func spellsOnlyKey(e *sql.Expr) bool {
+	if !e.Quoted {
+		return false
+	}
+	_, isTime := sql.ParseTime(e.Value.Str())
+	return !isTime && sql.ParseNumber(e.Value.Str()).IsNull() && sql.ParseInterval(e.Value.Str()).IsNull()
 }
 
 func (b *builder) hasKeys(e, keys *sql.Expr, all bool) *sql.Expr {

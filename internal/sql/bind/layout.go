@@ -2,7 +2,7 @@ package bind
 
 import (
 	"cmp"
-	"math/bits"
+	"encoding/binary"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -13,14 +13,11 @@ import (
 type Layout struct {
 	Fields []string
 	Sites  []sql.WarningSite
-	placed map[*sql.Expr]bool
+	placed map[*sql.Expr]int
 	// forDelete leaves out the assertions, since a stored delete must never be refused.
 	forDelete bool
-	// Reused has the warning bit of each node that was met again. Two nodes that differ
-	// only in their declared types have one String but two bits, so Strings can't tell.
-	Reused []byte
-	// Operands has the types of numbers, which decide how they are computed with. Strings lack those too.
-	Operands []byte
+	// Identity has each node in the order met, and for one that was met before, its number.
+	Identity []byte
 }
 
 func (l *Layout) Warning(s sql.WarningSite) sql.Warnings {
@@ -43,19 +40,21 @@ func (l *Layout) slotOf(field string) int {
 
 // Place fills in Slot, Slots and Warn throughout e, which may be nil.
 func (l *Layout) Place(e *sql.Expr) {
-	if e == nil || e.IsConst() {
+	if e == nil {
 		return
 	}
-	if l.placed[e] {
-		if e.Op != sql.OpSlot {
-			l.Reused = append(l.Reused, byte(len(l.Sites)), byte(bits.Len64(uint64(e.Warn))))
-		}
+	l.Identity = binary.AppendUvarint(l.Identity, uint64(l.placed[e]))
+	if l.placed[e] > 0 {
 		return
 	}
+	l.Identity = binary.AppendUvarint(e.AppendIdentity(l.Identity), uint64(len(e.Args)))
 	if l.placed == nil {
-		l.placed = map[*sql.Expr]bool{}
+		l.placed = map[*sql.Expr]int{}
 	}
-	l.placed[e] = true
+	l.placed[e] = len(l.placed) + 1
+	if e.IsConst() {
+		return
+	}
 	if !l.forDelete {
 		e.AssertWellFormed()
 	}
@@ -72,18 +71,19 @@ func (l *Layout) Place(e *sql.Expr) {
 	for _, arg := range e.Args {
 		l.Place(arg)
 		e.Slots = append(e.Slots, arg.Slots...)
-		if arg.Type == tNumber {
-			l.Operands = append(l.Operands, byte(arg.Declared.Kind), byte(arg.Value.Kind()))
-		}
-	}
-	if e.Type == tNumber {
-		l.Operands = append(l.Operands, byte(e.Declared.Kind))
 	}
 	slices.Sort(e.Slots)
 	e.Slots = slices.Clone(slices.Compact(e.Slots))
 	if e.Op == sql.OpIn || e.Op == sql.OpByType || e.Op > sql.OpNot {
 		e.Warn = l.Warning(e)
 	}
+}
+
+// placeApart lays out an expression that a function evaluates over a row of its own, and returns that function's Captures.
+func placeApart(inner *sql.Expr) string {
+	var l Layout
+	l.Place(inner)
+	return string(l.Identity)
 }
 
 // OverRows returns a copy of e that reads keys and aggregates from the scan's

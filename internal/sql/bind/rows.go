@@ -56,11 +56,14 @@ func (c *RowCompiler) Slot(slot int, name string, like []*sql.Expr) *sql.Expr {
 func (c *RowCompiler) Check(node *pg.Node) (e *sql.Expr, err error) {
 	defer Catch(&err)
 	defer func(before Folded) { c.t.Folds = before }(c.t.Folds)
-	translated := c.t.Bind(node)
-	checked := *translated
-	checked.Quotient = c.t.quotientIn(translated)
-	checked.IntegerCast = c.t.integerForm(node) == integerCasts
-	return &checked, nil
+	return c.t.asColumn(c.t.Bind(node), c.t.integerForm(node)), nil
+}
+
+// asColumn returns a copy of e that tells a slot how its values divide.
+func (b *builder) asColumn(e *sql.Expr, form integerForm) *sql.Expr {
+	column := *e
+	column.Quotient, column.IntegerCast = b.quotientIn(e), form == integerCasts
+	return &column
 }
 
 // Compile translates an expression that has no aggregates.

@@ -15,6 +15,13 @@ var InterpolatedDays = &sql.Caveat{
 	Sentence:  "%s is written in hours, where PostgreSQL may write days. Use justify_hours",
 }
 
+// LongTotal is for a part of a sum of intervals, beside whether the whole is out of range.
+var LongTotal = &sql.Caveat{
+	Name:     "maybe_too_long",
+	Applies:  func(_, isOutOfRange value.Value) bool { return isOutOfRange.Bool() },
+	Sentence: "an interval holds 292 years of days and hours, and the total around %s is longer. Add up seconds instead, as in sum(extract(epoch FROM ...))",
+}
+
 // joinCollected joins the payloads of a collection, which are strings.
 func joinCollected(collection value.Value, distinct bool, open, separator, end string) (value.Value, sql.Problem) {
 	var out strings.Builder

@@ -9,6 +9,13 @@ import (
 const maxWeight = 1 << 53
 
 func weightOf(v value.Value) (weight int64, valid bool) {
+	if v.Kind() == value.KindString {
+		number := sql.ParseNumber(v.Str())
+		if number.IsNull() {
+			return 1, v.Str() == ""
+		}
+		v = number
+	}
 	if !v.IsNumber() || v.Float() < 1 || v.Float() > maxWeight {
 		return 1, v.IsNull()
 	}
@@ -19,10 +26,10 @@ func weightOf(v value.Value) (weight int64, valid bool) {
 }
 
 var BadWeight = &sql.Caveat{
-	Name:      "as_weight",
-	OnlyWarns: true,
-	Applies:   func(v, _ value.Value) bool { _, valid := weightOf(v); return !valid },
-	Sentence:  "some events count once, since their weight, %s, is not a positive whole number",
+	Name:    "as_weight",
+	Applies: func(v, _ value.Value) bool { _, valid := weightOf(v); return !valid },
+	Sentence: "the weight of some events, %s, is not a whole number from 1 to 2^53. Leave them out, turn weights off, " +
+		"or name a derived field as the weight, such as greatest(round(rate::numeric), 1), or round(1 / share) for a probability",
 }
 
 // Weight is how many times an event counts.

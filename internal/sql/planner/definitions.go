@@ -11,7 +11,7 @@ import (
 func DerivedField(d parse.Definitions, name string, m *sql.Meter) (e *sql.Expr, fields []string, err error) {
 	defer bind.Catch(&err)
 	b := bind.NewBinder(&parse.Statement{Dataset: "dataset", Resolved: d.With(nil)}, m, 0, nil)
-	e = b.DerivedField(name)
+	e = b.DerivedColumn(name)
 	// Joins and clients take a field to be of one of the types that events have.
 	if e.IsStructured() || e.Type == value.TypeTime || e.Type == value.TypeInterval {
 		b.Fail("it must give a number, text or a boolean, as a field does: cast it")

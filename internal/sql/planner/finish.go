@@ -103,7 +103,7 @@ func (p *planner) finish() *sql.Plan {
 	for _, e := range results {
 		l.Place(*e)
 	}
-	out.Fields, out.Sites, out.Fingerprint = l.Fields, l.Sites, fingerprint(&out, inScan.Reused, inScan.Operands)
+	out.Fields, out.Sites, out.Fingerprint = l.Fields, l.Sites, fingerprint(&out, inScan.Identity)
 	if p.ReadsZones { // Another build may have other rules, and must not take this one's saved results.
 		out.Fingerprint = sha256.Sum256(append(out.Fingerprint[:], zone.Digest()...))
 	}
@@ -111,11 +111,8 @@ func (p *planner) finish() *sql.Plan {
 	return &out
 }
 
-func fingerprint(p *sql.Plan, reused, operands []byte) sql.Fingerprint {
-	text := fmt.Appendf(make([]byte, 0, 512), "dialect %d grouped %t star %t reused %x\n", sql.CurrentDialect, p.Grouped, p.Star, reused)
-	if len(operands) > 0 {
-		text = fmt.Appendf(text, "operands %x\n", operands)
-	}
+func fingerprint(p *sql.Plan, identity []byte) sql.Fingerprint {
+	text := fmt.Appendf(make([]byte, 0, 512), "dialect %d grouped %t star %t nodes %x\n", sql.CurrentDialect, p.Grouped, p.Star, sha256.Sum256(identity))
 	if p.Filter != nil {
 		text = fmt.Appendln(text, "where", p.Filter)
 	}

@@ -1,0 +1,20 @@
+# SQL8: `-` and `||` did not read an event's JSON
+
+- Status: fixed
+- Kind: wrong answer
+- Found by: a model's outside test
+- Test: `TestAgainstPostgreSQL/nested_objects` in test/reference
+- Cost: none
+- Upgrade: A field joined by `||` with a quoted JSON object is now merged as JSON: cast the field to `text` to join strings.
+
+## How it showed
+
+`attrs - 'password'`, `attrs || '{"password": "*"}'`, `attrs @> '{}'` and `jsonb_to_record(attrs)` were NULL.
+
+## Cause
+
+The operators were JSON's only if one side was JSON already. `jsonb_to_record` ran above the scan, where an object's members are gone.
+
+## Fix
+
+A quoted key or object now decides it, and `jsonb_to_record` is merged into the query around it. Two plain fields still join as text.
