@@ -100,7 +100,8 @@ func (q queryMaker) instant() string {
 func (q queryMaker) scalar() string {
 	switch q.IntN(14) {
 	case 0:
-		return q.field() + pick(q.Rand, " + ", " * ", " / ", " - ", " % ") + pick(q.Rand, q.field(), "7", "0.25", "1000", "'3'", "'x'")
+		text := q.field() + pick(q.Rand, " + ", " * ", " / ", " - ", " % ") + pick(q.Rand, q.field(), "7", "0.25", "1000", "'3'", "'x'")
+		return strings.Replace(text, "- 'x'", "- '03'", 1) // Neither is a number, but the first would remove a key from JSON.
 	case 1:
 		return fmt.Sprintf("coalesce(%s, %s)", q.field(), q.field())
 	case 2:

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/engine/agg"
 	"github.com/lanternwatch/shardlog/internal/engine/topk"
 	"github.com/lanternwatch/shardlog/internal/engine/vector"
-	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // groups is the state of a plan with GROUP BY or aggregates. A group is known
@@ -287,7 +286,7 @@ func (g *groups) finishAmong(ctx context.Context, out *output, ids iter.Seq[uint
 			values[c] = row.eval(column.Expr, &out.warnings)
 		}
 		for _, sorted := range plan.SortedFields {
-			out.warnings |= sql.ArrayWarning(row.eval(sorted, &out.warnings))
+			out.warnings |= plan.SortWarning(sorted, row.eval(sorted, &out.warnings))
 		}
 		if row.err != nil {
 			return row.err

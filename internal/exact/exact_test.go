@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
@@ -54,7 +55,7 @@ func TestSumsAgreeWithArbitraryPrecision(t *testing.T) {
 			}
 			r := new(big.Rat).SetFloat64(x)
 			want.Add(want, r)
-			whole = whole && r.IsInt() && r.Num().IsInt64()
+			whole = whole && r.IsInt() && (r.Num().IsInt64() || value.Float(x).IsLongInteger())
 		}
 		for g := range uint32(4) {
 			r := wire.NewReader(parts.Append(nil, g))

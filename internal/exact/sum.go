@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/grow"
 	"github.com/lanternwatch/shardlog/internal/base/prefetch"
+	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 )
 
@@ -113,7 +114,7 @@ func (s *Sums) AddFloat(g uint32, x float64) {
 		b.rounded = b.rounded || f != 0
 		return
 	}
-	b.rounded = true
+	b.rounded = b.rounded || !value.Float(x).IsLongInteger()
 	s.wideOf(b).addFloat(x)
 }
 
@@ -243,11 +244,14 @@ func (s *Sums) wideOf(a *rest) *wide {
 // Count is how many numbers went into group g.
 func (s *Sums) Count(g uint32) uint64 { return s.sums[g].count }
 
-// Whole reports whether all of group g's addends were whole numbers within int64.
+// Whole reports whether all of group g's addends were integers: within int64, or such as value.IsLongInteger.
 func (s *Sums) Whole(g uint32) bool { return int(g) >= len(s.rests) || !s.rests[g].rounded }
 
-// Int returns the sum of a Whole group: as small if it fits, or else as large.
+// Int returns the sum of a Whole group: as large, unless that is nil, and otherwise as small.
 func (s *Sums) Int(g uint32) (small int64, large *big.Int) {
+	if s.at(g).wide != 0 {
+		return 0, s.Rat(g).Num()
+	}
 	w := s.sums[g].whole
 	if w.fitsInt64() {
 		return int64(w.lo), nil
@@ -258,7 +262,7 @@ func (s *Sums) Int(g uint32) (small int64, large *big.Int) {
 // Float returns group g's sum rounded once, to nearest and ties to even. It is
 // infinite if float64 cannot hold it.
 func (s *Sums) Float(g uint32) float64 {
-	if w := s.sums[g].whole; s.Whole(g) && w.fitsInt64() {
+	if w := s.sums[g].whole; s.Whole(g) && w.fitsInt64() && s.at(g).wide == 0 {
 		return float64(int64(w.lo))
 	}
 	a := s.at(g)

@@ -50,7 +50,7 @@ func (s *Sums) AppendWithout(dst []byte, r *wire.Reader, g uint32) (_ []byte, su
 	if a.count == 0 {
 		*b = rest{}
 	}
-	return left.Append(dst, 0), !gone.rounded || a.count == 0 || b.fraction != int128{} || b.wide != 0
+	return left.Append(dst, 0), !gone.rounded || a.count == 0 || b.fraction != int128{} || b.wide != 0 && !left.Rat(0).IsInt()
 }
 
 // SkipSet passes over a set.

@@ -137,10 +137,10 @@ func (s *summer) add(count int64) {
 	}
 	s.count = plus(s.count, count)
 	s.scales.add(sql.ScaleOf(v), count, s.memory)
-	if v.IsDouble() {
+	if sql.ScaleOf(v) == sql.DoubleScale {
 		s.addDouble(new(big.Float).SetPrec(exactBits).SetFloat64(v.Float()), count)
 	} else {
-		addTimes(&s.decimals, v.Decimal(), count, s.memory)
+		addTimes(&s.decimals, sql.AsExact(v), count, s.memory)
 	}
 }
 

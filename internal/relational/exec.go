@@ -384,6 +384,18 @@ func (b *buffer) order(keys []sortKey) []int {
 	return b.x.sorted(b.len(), b.comparer(keys))
 }
 
+// warnOfRanks warns if sorted rows have a field's numbers out of order, because those are text.
+func (b *buffer) warnOfRanks(order []int, keys []sortKey) {
+	if len(keys) == 0 || !keys[0].of.slot.MayHoldArray() {
+		return
+	}
+	valueIn := b.column(keys[0].of)
+	for i := 1; i < len(order); i++ {
+		b.x.work(rowWork + len(valueIn(order[i]).Str()))
+		b.x.warnings |= sql.OrderWarning(valueIn(order[i-1]), valueIn(order[i]))
+	}
+}
+
 // sorted returns the numbers below n in the given order. Ties keep theirs.
 func (x *execution) sorted(n int, compare func(i, j int) int) []int {
 	order := make([]int, n)

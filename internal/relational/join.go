@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // join looks each row of its left side up in an index of its right side.
@@ -108,7 +109,8 @@ type index struct {
 	inner, outer []*expression // the sides of the equalities
 	sortedBy     *expression
 	above, below []*expression // bounds on sortedBy, taken as inclusive
-	mismatch     func()        // warns that keys of different types were compared
+	keyForms     []sql.NumberForms
+	mismatch     func() // warns that keys of different types were compared
 
 	rows      *buffer
 	keys      *keyTable
@@ -173,7 +175,7 @@ func (ix *index) prepare() {
 	ix.rows.clear()
 	ix.keys.release()
 	ix.keys, ix.buckets, ix.keyTypes = ix.newKeyTable(), nil, make([]typeSet, len(ix.inner))
-	ix.sortKeys, ix.sortTypes = nil, 0
+	ix.sortKeys, ix.sortTypes, ix.keyForms = nil, 0, make([]sql.NumberForms, len(ix.inner))
 	for count := range ix.input.rows {
 		ix.insert(count)
 	}
@@ -229,6 +231,7 @@ func (ix *index) lookup() []int {
 		}
 		if ix.keyTypes[i]&^(typeOf(v)|nullType) != 0 {
 			ix.mismatch()
+			ix.warnings |= ix.keyForms[i].Against(sql.NumberForms{}.With(v))
 		}
 		ix.key = ix.appendKey(ix.key, e.compiled, v)
 	}

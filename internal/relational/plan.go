@@ -58,7 +58,7 @@ func (p *planner) query(q *query, wanted []*variable) *operator {
 		op = p.distinct(op, columns)
 	}
 	if q.order != nil {
-		op = p.sort(op, q.order, setOf(columns...))
+		op = p.sort(op, q, setOf(columns...))
 	}
 	if q.distinctOn != nil {
 		op = p.distinct(op, q.distinctOn)
@@ -173,14 +173,19 @@ func describeOrder(keys []sortKey) string {
 	return strings.Join(sql.Map(keys, func(key sortKey) string { return key.of.name + key.String() }), ", ")
 }
 
-func (p *planner) sort(input *operator, keys []sortKey, keep varSet) *operator {
+func (p *planner) sort(input *operator, q *query, keep varSet) *operator {
+	keys := q.order
 	return p.operator(func() string { return "Sort: " + describeOrder(keys) }, func(yield func(int64) bool) {
 		rows := p.newBuffer(keep)
 		defer rows.release()
 		for count := range input.rows {
 			rows.add(count)
 		}
-		for _, i := range rows.order(keys) {
+		order := rows.order(keys)
+		if q.limit != nil || q.offset != nil {
+			rows.warnOfRanks(order, keys)
+		}
+		for _, i := range order {
 			p.yield()
 			if !yield(rows.restore(i)) {
 				return
@@ -299,8 +304,13 @@ func (p *planner) setOperation(s *setOperation, need varSet) *operator {
 		defer keys.release()
 		defer rows.release()
 		var counts [][2]int64 // of each distinct row, on each side
+		forms := make([][2]sql.NumberForms, len(vars))
 		for side := range sides {
 			each(side, func(count int64) bool {
+				for i, v := range vars {
+					forms[i][side] = forms[i][side].With(p.registers[v.id])
+					p.warnings |= forms[i][0].Against(forms[i][1])
+				}
 				n, added := keys.numberRow(vars)
 				if added {
 					rows.add(1)

@@ -212,6 +212,7 @@ func (p *planner) window(input *operator, vars []*variable, keep varSet) *operat
 			for end < len(order) && differ(order[0], order[end]) == 0 {
 				end++
 			}
+			rows.warnOfRanks(order[:end], orderBy)
 			if !newPartition(rows, order[:end], orderBy).run(calls, yield) {
 				return
 			}

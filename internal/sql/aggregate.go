@@ -64,8 +64,8 @@ type Total struct {
 func (t *Total) Add(v value.Value) {
 	t.Count++
 	switch {
-	case !v.IsDouble():
-		t.Decimal = t.Decimal.Add(v.Decimal())
+	case ScaleOf(v) != DoubleScale:
+		t.Decimal = t.Decimal.Add(AsExact(v))
 	case t.Doubles == nil:
 		t.Doubles = v.Rat()
 	default:
@@ -98,6 +98,9 @@ func (a *Agg) ResultOf(t Total) (v value.Value, err error) {
 		v = value.Numeric(t.Decimal.Quo(numeric.New(t.Count, 0)))
 	case t.Decimal.Scale() == 0:
 		v = integerOf(t.Decimal)
+		if v.Kind() == value.KindBig && a.OfFloats() {
+			v = value.Float(v.Float())
+		}
 	default:
 		v = value.Numeric(t.Decimal)
 	}
@@ -113,7 +116,7 @@ const DoubleScale = numeric.MaxScale + 1
 
 // ScaleOf returns a number's scale, or DoubleScale.
 func ScaleOf(v value.Value) int {
-	if v.IsDouble() {
+	if v.IsDouble() && !v.IsLongInteger() {
 		return DoubleScale
 	}
 	return v.Scale()

@@ -29,7 +29,7 @@ const (
 	// rounds an integer: builder.floating marks each difference.
 	DialectNumeric Dialect = 4
 	// DialectTyped reads a quoted literal as a uuid beside one, and as a time beside a field's
-	// string that holds one: builder.textual marks each difference.
+	// string that holds one. It keeps integers past uint64 exact: builder.textual marks each difference.
 	DialectTyped Dialect = 5
 
 	// CurrentDialect is that of queries and of new deletes.

@@ -260,3 +260,13 @@ func TestADeleteMayNotKeepDigitsAtAnyCost(t *testing.T) {
 		}
 	}
 }
+
+// CHK3.
+func TestOnlyNewDeletesComputeExactlyPastUint64(t *testing.T) {
+	events := []event{{sql.TimeField: value.Time(testNow), "n": value.Float(0x1p70)}}
+	for _, where := range []string{"n - 3 < n", "n::numeric % 10 = 4", "div(n, 10) % 10 = 2", "round(n, 1) % 10 = 4", "trunc(n, 1) % 10 = 4"} {
+		if old, now := matchedEvents(sql.DialectNumeric, where, events), matchedEvents(sql.DialectTyped, where, events); old != "0000" || now != "0001" {
+			t.Errorf("%s matches %s in dialect 4, and %s in dialect 5", where, old, now)
+		}
+	}
+}

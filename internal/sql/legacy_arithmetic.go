@@ -165,6 +165,8 @@ func (e *Expr) outgrewInteger(a, b, v value.Value) bool {
 // legacyNotes is what an expression of such a dialect needs beyond any other.
 type legacyNotes struct {
 	Floating bool // It is of such a dialect.
+	// OnlyUint64 says that it is of a dialect before DialectTyped, and takes longer integers for floats.
+	OnlyUint64 bool
 	// Rounds says that it may raise RoundedDecimal, where PostgreSQL would not compute in double precision.
 	Rounds bool
 	// Fractional says that mayRound holds here or below. decides has Expr.checked look at its result.

@@ -33,6 +33,38 @@ func (a *Agg) RankWarning(v value.Value) Warnings {
 	return (a.Warn | numberAsText).When(ranks && a.Arg.Type == tAny && isNumberText(v))
 }
 
+// SortWarning returns the warnings for the value that a row of the answer has in one of the plan's SortedFields.
+func (p *Plan) SortWarning(field *Expr, v value.Value) Warnings {
+	choosesRows := len(p.OrderBy) > 0 && field == p.OrderBy[0].Expr && (p.Limit != NoLimit || p.Offset > 0)
+	return ArrayWarning(v) | numberAsText.When(choosesRows && isNumberText(v))
+}
+
+// OrderWarning returns the warning for two values that have been ranked, if as numbers they would rank otherwise.
+func OrderWarning(a, b value.Value) Warnings {
+	x, y := numberIn(a), numberIn(b)
+	return numberAsText.When(x.IsNumber() && y.IsNumber() && value.Order(x, y)*value.Order(a, b) < 0)
+}
+
+func numberIn(v value.Value) value.Value {
+	if isNumberText(v) {
+		return ParseNumber(v.Str())
+	}
+	return v
+}
+
+// NumberForms says whether some values have had numbers among them, and numbers as text.
+type NumberForms struct{ number, text bool }
+
+// With returns the forms of those values and of v.
+func (f NumberForms) With(v value.Value) NumberForms {
+	return NumberForms{f.number || v.IsNumber(), f.text || isNumberText(v)}
+}
+
+// Against returns the warning for matching those values with others.
+func (f NumberForms) Against(other NumberForms) Warnings {
+	return numberAsText.When(f.number && other.text || f.text && other.number)
+}
+
 // mismatch returns the warnings for two values that e can't compare or compute with.
 func (e *Expr) mismatch(a, b value.Value) Warnings {
 	wantsNumbers := a.IsNumber() || b.IsNumber() || e.Type == tNumber

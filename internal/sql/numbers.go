@@ -8,7 +8,7 @@ import (
 // compute is e, an operator of arithmetic, for two numbers. A divisor must not be zero.
 func (e *Expr) compute(a, b value.Value, w *Warnings, m *Meter) (v value.Value) {
 	switch {
-	case e.Name == InDoubles || a.IsDouble() && !e.Args[0].holdsUint64(a) || b.IsDouble() && !e.Args[1].holdsUint64(b):
+	case e.Name == InDoubles || a.IsDouble() && !e.takesAsInteger(0, a) || b.IsDouble() && !e.takesAsInteger(1, b):
 		v = value.Double(FloatArithmetic(e.Op, a.Float(), b.Float()))
 		*w |= e.Warn.When(v.IsNull())
 		return v
@@ -60,18 +60,22 @@ func integerOf(d numeric.Decimal) value.Value {
 	return value.Big(d.Coefficient())
 }
 
-// holdsUint64 reports whether v is a field's integer just past int64, which an event keeps as a float64 if that is exact.
-func (e *Expr) holdsUint64(v value.Value) bool {
-	return e.Op == OpSlot && e.Type == tAny && IsUint64(v)
+// takesAsInteger reports whether an argument's value is a field's integer past int64.
+func (e *Expr) takesAsInteger(arg int, v value.Value) bool {
+	return e.Args[arg].Op == OpSlot && e.Args[arg].Type == tAny && v.IsLongInteger() && (!e.Legacy.OnlyUint64 || IsUint64(v))
 }
 
+// IsUint64 reports whether v is one of the long integers that DialectNumeric knew.
 func IsUint64(v value.Value) bool {
 	return v.Kind() == value.KindFloat && v.Float() >= 0x1p63 && v.Float() <= 0x1p64
 }
 
-// AsExact is Value.Decimal, but with all the digits of a float64 that IsUint64.
-func AsExact(v value.Value) numeric.Decimal {
-	if v.Kind() == value.KindFloat && IsUint64(v) {
+// AsExact is Value.Decimal, but with all the digits of a float64 that IsLongInteger.
+func AsExact(v value.Value) numeric.Decimal { return ExactIf(value.Value.IsLongInteger, v) }
+
+// ExactIf is AsExact for a dialect's own long integers.
+func ExactIf(isInteger func(value.Value) bool, v value.Value) numeric.Decimal {
+	if isInteger(v) {
 		return numeric.FromRat(v.Rat(), 0)
 	}
 	return v.Decimal()

@@ -60,7 +60,7 @@ type Plan struct {
 	Offset   int64
 	Limit    int64 // or NoLimit
 
-	// SortedFields are slots of the result part whose values should be passed to ArrayWarning, for each row of the answer.
+	// SortedFields are slots of the result part whose values should be passed to SortWarning, for each row of the answer.
 	SortedFields []*Expr
 
 	// Fingerprint is equal for two plans only if their scans compute the same

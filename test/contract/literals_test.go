@@ -15,7 +15,7 @@ func TestNoWrongZeros(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, caller){
 		"queries": testOrdinaryPostgreSQL, "quoted_deletes": testQuotedDeletes, "long_values": testDeletesOverLongValues,
 		"numbers_as_text": testNumbersAsText, "doubtful_deletes": testDoubtfulDeletes, "misspelt_fields": testMisspeltFields,
-		"rules_over_text": testRulesOverNumbersAsText, "lookups": testBacktestsReadLookupTablesWhole,
+		"ranks_of_text": testRulesThatRankText, "rules_over_text": testRulesOverNumbersAsText, "lookups": testBacktestsReadLookupTablesWhole,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

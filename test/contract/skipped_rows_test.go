@@ -172,3 +172,20 @@ func testBacktestsReadLookupTablesWhole(t *testing.T, me caller) {
 		}
 	}
 }
+
+// TEA2.
+func testRulesThatRankText(_ *testing.T, me caller) {
+	me.send("d", `{"a": "1200", "b": "500", "n": 90}`+"\n"+`{"a": "90"}`).ok()
+	for _, sql := range []string{
+		"SELECT count(*) AS c FROM d WHERE greatest(a, b) = '1200'",
+		"SELECT count(*) AS c FROM (SELECT a FROM d ORDER BY a DESC LIMIT 1) t WHERE a = '1200'",
+		"SELECT count(*) AS c FROM (SELECT a FROM d UNION SELECT b FROM d ORDER BY a LIMIT 1) t WHERE a = '90'",
+		"SELECT count(*) AS c FROM (SELECT a, rank() OVER (ORDER BY a) r FROM d) t WHERE r = 1 AND a = '90'",
+		"SELECT count(*) AS c FROM (SELECT a FROM d INTERSECT SELECT n FROM d) t",
+		"SELECT count(*) AS c FROM d x JOIN d y ON x.a = y.n",
+		"SELECT count(y.n) AS c FROM d x FULL JOIN d y ON x.a = y.n",
+		"SELECT count(*) AS c FROM d WHERE n IN (SELECT a FROM d)",
+	} {
+		me.callWith("PUT", "/v1/alerts/ranks", map[string]any{"sql": sql + " HAVING count(*) > 0", "every": "1s"}).refusedNaming("written as text")
+	}
+}

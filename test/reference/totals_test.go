@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"encoding/json"
 	"strings"
 	"testing"
 )
@@ -19,4 +20,24 @@ func testLongTotals(t *testing.T, pair *Pair) {
 	}
 	pair.MustAgree(t, "SELECT id, extract(epoch FROM sum(days * interval '1 day')) FROM terms GROUP BY id")
 	pair.MustAgree(t, "SELECT extract(epoch FROM avg(days * interval '1 day')) FROM terms")
+}
+
+// CHK2 and CHK3. A float64 holds each of the integers.
+func testLongIntegers(t *testing.T, pair *Pair) {
+	var events []Event
+	for i, n := range []json.Number{"10000000000000000000", "2", "1180591620717411303424", "-4", "-9223372036854777856", "6"} {
+		events = append(events, Event{"id": i, "g": i / 2, "n": n})
+	}
+	pair.Load(t, "past_int64", "id bigint, g bigint, n numeric, f float8", append(events, Event{"f": 1e30}))
+	for _, sql := range []string{
+		"SELECT g, sum(n), avg(n), sum(DISTINCT n) FROM past_int64 GROUP BY g",
+		"SELECT id, sum(n) OVER (ORDER BY id) FROM past_int64",
+		"SELECT b.g, sum(a.n) FROM past_int64 a JOIN past_int64 b USING (id) GROUP BY 1",
+		"SELECT n - 3, n * 3, n % 1000, n::numeric, div(n, 7), round(n, -1), f::numeric FROM past_int64",
+		"SELECT sum(n - 3), count(*) FILTER (WHERE n - 3 < n) FROM past_int64",
+	} {
+		if outcome := pair.Compare(t, Query{SQL: sql, AllDigits: true}); outcome.Verdict != Agrees {
+			t.Errorf("%s\n\t%s", sql, outcome)
+		}
+	}
 }

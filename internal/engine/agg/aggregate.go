@@ -209,6 +209,8 @@ func (a *summer) addValue(g uint32, v value.Value) bool {
 	switch {
 	case v == value.Int(v.Int()):
 		a.sums.AddInt(g, v.Int())
+	case v.IsLongInteger():
+		a.sums.AddFloat(g, v.Float())
 	case v.IsDouble():
 		a.sums.AddDouble(g, v.Float())
 	case v.IsNumber():

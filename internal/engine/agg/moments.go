@@ -76,7 +76,7 @@ func (m *moments) addValue(g uint32, v value.Value) bool {
 			m.decimals[1].add(g, x.Mul(x), 1)
 		} else if v.IsNumber() {
 			m.addNumber(g, factorOf(v))
-			m.doubles.Counts[g] += uint64(vector.OneIf(v.IsDouble()))
+			m.doubles.Counts[g] += uint64(vector.OneIf(sql.ScaleOf(v) == sql.DoubleScale))
 		}
 		return v.IsNumber()
 	}
@@ -97,7 +97,7 @@ func (m *moments) addColumn(s *vector.Scanner, l vector.Located, groups []uint32
 		for i, x := range s.FloatsOf(l) {
 			g := vector.GroupAt(groups, i)
 			m.addNumber(g, exact.FloatFactor(x))
-			m.doubles.Counts[g] += uint64(vector.OneIf(value.Float(x).IsDouble()))
+			m.doubles.Counts[g] += uint64(vector.OneIf(sql.ScaleOf(value.Float(x)) == sql.DoubleScale))
 		}
 	default:
 		return false

@@ -172,7 +172,7 @@ func (b *builder) Usable(e *sql.Expr) *sql.Expr {
 func (b *builder) operator(e sql.Expr) *sql.Expr {
 	constant := !slices.ContainsFunc(e.Args, func(arg *sql.Expr) bool { return !arg.IsConst() })
 	b.noteZoneOf(&e)
-	e.Declared, e.Legacy.Floating = b.inferDeclared(&e), b.floating
+	e.Declared, e.Legacy.Floating, e.Legacy.OnlyUint64 = b.inferDeclared(&e), b.floating, b.textual
 	if e.Op >= sql.OpAdd && e.Op <= sql.OpDiv && e.Declared.Kind == sql.Float && !b.beforeDecimal {
 		e.Name = sql.InDoubles
 	}

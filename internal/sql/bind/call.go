@@ -214,6 +214,11 @@ func (b *builder) extreme(isGreatest bool, args []*sql.Expr) *sql.Expr {
 			want = arg.Type
 		}
 	}
+	if want == tAny && !b.inDelete {
+		checked := *f
+		checked.Check = func(a, b, _ value.Value) sql.Warnings { return sql.OrderWarning(a, b) }
+		f = &checked
+	}
 	result := b.null(want)
 	for i, arg := range args {
 		if want != tAny {

@@ -53,7 +53,7 @@ func (b *builder) castTo(e *sql.Expr, name string, to value.Type) *sql.Expr {
 	if e.IsJSON() && to == tNumber && b.floating {
 		e = b.declare(b.call("to_number", functions.FloatingJSONToNumber, e), sql.NumericType(sql.ScaleUnknown))
 	} else if e.IsJSON() && to == tNumber {
-		e = b.call("to_numeric", anyToNumeric, e)
+		e = b.call("to_numeric", functions.AnyToNumeric, e)
 	}
 	if name == "time" {
 		b.expectTypes(e, sql.TypesOf(tString))

@@ -79,6 +79,9 @@ func (b *builder) definition(name string, current *sql.Function) *sql.Function {
 	if earlier := functions.FloatingDialect[name]; b.floating && earlier != nil {
 		return earlier
 	}
+	if earlier := functions.TextualDialect[current]; b.textual && earlier != nil {
+		return earlier
+	}
 	if b.inExactDelete() && current == functions.Concatenate {
 		return functions.ExactConcatenate
 	}

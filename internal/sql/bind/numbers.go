@@ -43,7 +43,7 @@ func (b *builder) unlessZero(e *sql.Expr) *sql.Expr {
 	return b.choose([]*sql.Expr{b.compareAsWritten(sql.OpEq, e, b.constant(value.Int(0)))}, []*sql.Expr{b.null(tAny), e})
 }
 
-var anyToNumeric, doubleToNumeric, realToNumeric = functions.ToNumeric(15, false), functions.ToNumeric(15, true), functions.ToNumeric(6, true)
+var doubleToNumeric, realToNumeric = functions.ToNumeric(15, true), functions.ToNumeric(6, true)
 
 // asNumeric casts e to numeric.
 func (b *builder) asNumeric(e *sql.Expr) *sql.Expr {
@@ -55,9 +55,9 @@ func (b *builder) asNumeric(e *sql.Expr) *sql.Expr {
 	case d.Kind == sql.Float && !b.floating:
 		return b.call("double_to_numeric", doubleToNumeric, e)
 	case d.Kind == sql.NumericOrFloat:
-		return b.declare(b.call("to_numeric", anyToNumeric, e), sql.NumericType(sql.ScaleUnknown))
+		return b.declare(b.call("to_numeric", functions.AnyToNumeric, e), sql.NumericType(sql.ScaleUnknown))
 	}
-	return b.call("to_numeric", anyToNumeric, e)
+	return b.call("to_numeric", functions.AnyToNumeric, e)
 }
 
 // declaredOfWhole is the type of floor(x) and its like.

@@ -184,3 +184,11 @@ func originalText(v value.Value) string {
 // OriginalTimeCodes pairs to_char's codes with Go's layouts. A code comes before any that it starts with.
 var OriginalTimeCodes = [][2]string{{"YYYY", "2006"}, {"YY", "06"}, {"MM", "01"}, {"Mon", "Jan"}, {"DDD", "002"}, {"DD", "02"}, {"Dy", "Mon"},
 	{"HH24", "15"}, {"HH12", "03"}, {"HH", "03"}, {"MI", "04"}, {"SS", "05"}, {"MS", ".000"}, {"US", ".000000"}, {"AM", "PM"}, {"PM", "PM"}}
+
+// TextualDialect has what some functions were before DialectTyped, when no integer past uint64 was exact.
+var TextualDialect = map[*sql.Function]*sql.Function{
+	Math["round"]: toPlaces(math.Round, numeric.Nearest, sql.IsUint64),
+	Math["trunc"]: toPlaces(math.Trunc, numeric.TowardZero, sql.IsUint64),
+	Math["div"]:   wholeQuotient(func(v value.Value) *big.Rat { return sql.ExactIf(sql.IsUint64, v).Rat() }, inRange),
+	AnyToNumeric:  toNumeric(15, false, sql.IsUint64),
+}

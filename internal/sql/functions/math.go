@@ -43,8 +43,8 @@ var Math = map[string]*sql.Function{
 	}},
 	"floor": ToWhole(math.Floor, numeric.Down),
 	"ceil":  ToWhole(math.Ceil, numeric.Up),
-	"round": toPlaces(math.Round, numeric.Nearest),
-	"trunc": toPlaces(math.Trunc, numeric.TowardZero),
+	"round": toPlaces(math.Round, numeric.Nearest, value.Value.IsLongInteger),
+	"trunc": toPlaces(math.Trunc, numeric.TowardZero, value.Value.IsLongInteger),
 	"power": {Params: takes(tNumber, tNumber), Result: tNumber, Declares: NumericOrFloat(sql.ScaleUnknown), Eval: power, OverNumerics: numeric.Decimal.Pow},
 	"div":   wholeQuotient(func(v value.Value) *big.Rat { return sql.AsExact(v).Rat() }, inRange),
 	"log": {Params: takes(tNumber, tNumber), Result: tNumber, Declares: sql.Always(sql.NumericType(sql.ScaleUnknown)), Eval: func(base, x, _ value.Value) value.Value {
@@ -158,7 +158,7 @@ func ToWhole(f func(float64) float64, how numeric.Rounding) *sql.Function {
 
 // toPlaces gives a numeric. It rounds a double precision as that is written:
 // round(1.005, 2) is 1.01, though the float64 lies just below 1.005.
-func toPlaces(whole func(float64) float64, how numeric.Rounding) *sql.Function {
+func toPlaces(whole func(float64) float64, how numeric.Rounding, isInteger func(value.Value) bool) *sql.Function {
 	eval := func(a, b, _ value.Value) value.Value {
 		if b.Kind() != value.KindInt {
 			return value.Null
@@ -171,7 +171,7 @@ func toPlaces(whole func(float64) float64, how numeric.Rounding) *sql.Function {
 				return value.Numeric(numeric.New(int64(whole(scaled)), places))
 			}
 		}
-		return value.Numeric(sql.AsExact(a).Round(places, how))
+		return value.Numeric(sql.ExactIf(isInteger, a).Round(places, how))
 	}
 	return &sql.Function{Params: takes(tNumber, tNumber), Optional: []value.Value{value.Int(0)}, Result: tNumber, Declares: alwaysNumeric, Eval: eval}
 }

@@ -14,11 +14,18 @@ import (
 // ToNumeric is a cast to numeric, which keeps 15 digits of a double precision and 6 of a real.
 // ofFloats says that whole numbers are such too.
 func ToNumeric(digits int, ofFloats bool) *sql.Function {
+	return toNumeric(digits, ofFloats, value.Value.IsLongInteger)
+}
+
+// AnyToNumeric is the cast of a value that has no declared type.
+var AnyToNumeric = ToNumeric(15, false)
+
+func toNumeric(digits int, ofFloats bool, isInteger func(value.Value) bool) *sql.Function {
 	return converting(tNumber, alwaysNumeric, func(v value.Value) value.Value {
 		switch {
 		case v.Kind() == value.KindString:
 			return sql.ParseExactly(v.Str())
-		case v.IsNumber() && ofFloats || v.IsDouble() && !sql.IsUint64(v):
+		case v.IsNumber() && ofFloats || v.IsDouble() && !isInteger(v):
 			return value.Numeric(numeric.FromFloat(v.Float(), digits))
 		case v.IsDouble():
 			return v.Canonical()
