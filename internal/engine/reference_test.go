@@ -185,7 +185,7 @@ func (r *reference) sum(agg *sql.Agg, values []value.Value) value.Value {
 	scale, isDouble, isPlain := 0, mean && agg.OfFloats(), !agg.Arg.Declared.MayBeNumeric()
 	for _, v := range values {
 		total.Add(total, v.Rat())
-		scale, isDouble, isPlain = max(scale, v.Scale()), isDouble || v.IsDouble(), isPlain && !v.IsNumeric() && v.Kind() != value.KindBig
+		scale, isDouble, isPlain = max(scale, v.Scale()), isDouble || v.IsDouble() && !v.IsLongInteger(), isPlain && !v.IsNumeric() && v.Kind() != value.KindBig
 	}
 	f, _ := total.Float64()
 	switch {
@@ -193,6 +193,7 @@ func (r *reference) sum(agg *sql.Agg, values []value.Value) value.Value {
 		r.overflow = true
 	case !isDouble && mean:
 		return value.Numeric(numeric.FromRat(total, scale).Quo(numeric.New(n, 0)))
+	case !isDouble && scale == 0 && agg.OfFloats() && !total.Num().IsInt64():
 	case !isDouble && scale == 0:
 		return value.Big(total.Num())
 	case !isDouble:
@@ -252,6 +253,11 @@ func (r *reference) answer(events []block.Row, fields []string) [][]value.Value 
 			key = value.AppendKey(key, v)
 		}
 		if !r.plan.Distinct || !seen[string(key)] {
+			if place := int64(len(answer)) - r.plan.Offset; place >= 0 && (r.plan.Limit == sql.NoLimit || place < r.plan.Limit) {
+				for _, sorted := range r.plan.SortedFields {
+					r.warnings |= r.plan.SortWarning(sorted, row.slots[sorted.Slot])
+				}
+			}
 			answer, seen[string(key)] = append(answer, values), true
 		}
 	}

@@ -201,6 +201,7 @@ func (ix *index) insert(count int64) {
 	for i, e := range ix.inner {
 		v := e.eval()
 		ix.key, ix.keyTypes[i], matchable = ix.appendKey(ix.key, e.compiled, v), ix.keyTypes[i]|typeOf(v), matchable && !v.IsNull()
+		ix.keyForms[i] = ix.keyForms[i].With(v)
 	}
 	if ix.sortedBy != nil {
 		v := ix.sortedBy.eval()

@@ -121,7 +121,7 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 		if order, ok := value.Compare(a, b); ok {
 			holds := e.Op.Holds(order)
 			if e.Op > OpNe && a.Kind() == value.KindString && timesCompareOtherwise(e.Op, a.Str(), b.Str(), holds) {
-				*w |= TimesAsStrings
+				*w |= TimesAsStrings | misorderedTimes.When(e.Args[0].Type == tAny && e.Args[1].Type == tAny)
 			}
 			if e.Op > OpNe && a.Kind() == value.KindString && e.numbersCompareOtherwise(a, b, holds) {
 				*w |= numberAsText
@@ -163,6 +163,7 @@ func (op Op) Holds(order int) bool {
 type ValueSet struct {
 	Members map[value.Value]struct{}
 	Types   uint8 // a bit for each value.Type present; TypeAny's stands for NULL
+	Forms   NumberForms
 	// Doubles and numerics have the float64s of such members, since one kind is rounded beside the other.
 	Doubles, Numerics map[float64]bool
 }
@@ -188,7 +189,7 @@ func (e *Expr) in(v value.Value, w *Warnings) value.Value {
 		return value.Bool(false)
 	}
 	if others != 1<<value.TypeAny {
-		*w |= e.Warn | numberAsText.When(others&(1<<tNumber) != 0 && isNumberText(v))
+		*w |= e.Warn | e.InSet.Forms.Against(NumberForms{}.With(v))
 	}
 	return value.Null
 }

@@ -34,8 +34,11 @@ const ArrayAsString Warnings = 1 << 59
 // numberAsText is raised when a string that holds a number was skipped for its type, or compared as text.
 const numberAsText Warnings = 1 << 58
 
+// misorderedTimes is TimesAsStrings for two fields, of which nobody said that they are text. It refuses the answer.
+const misorderedTimes Warnings = 1 << 57
+
 // MaxSites is the number of bits left for places. Any further places share the last.
-const MaxSites = 58
+const MaxSites = 57
 
 // generalWarnings are those that belong to no place.
 var generalWarnings = []struct {
@@ -96,6 +99,9 @@ func (p *Plan) Explain(w Warnings) []string {
 func (p *Plan) Refusal(w Warnings) error {
 	if w&overflow != 0 {
 		return errOverflow
+	}
+	if w&misorderedTimes != 0 {
+		return Errorf("two fields hold times that compare otherwise as text: cast one side to timestamptz, or to text")
 	}
 	for i, s := range p.Sites {
 		if w&(1<<i) != 0 && Refuses(s) {

@@ -53,6 +53,11 @@ var onceWarnedOf = []string{
 
 // refused would give other rows than PostgreSQL.
 var refused = []string{
+	"SELECT count(*) FROM e WHERE words = '{}'",
+	"SELECT count(*) FROM e WHERE codes IN ('{200}', '{404,200,3}')",
+	"SELECT count(*) FROM e WHERE codes > '{300}'",
+	"SELECT count(*) FROM e WHERE codes IS DISTINCT FROM '{200}'",
+	`SELECT count(*) FROM e WHERE tags = '["a", "b"]'`,
 	"SELECT word::char(4) FROM e",
 	"SELECT pg_typeof(n)::text FROM e",
 	`SELECT substring(msg FROM '^.*?(\d+)') FROM e`,
@@ -78,11 +83,6 @@ var warnedOf = []string{
 	"SELECT doc->'in' FROM unusual",
 	"SELECT 0.1::real",
 	"SELECT x FROM (VALUES (0.1::real)) v (x)",
-	"SELECT count(*) FROM e WHERE words = '{}'",
-	"SELECT count(*) FROM e WHERE codes IN ('{200}', '{404,200,3}')",
-	"SELECT count(*) FROM e WHERE codes > '{300}'",
-	"SELECT count(*) FROM e WHERE codes IS DISTINCT FROM '{200}'",
-	`SELECT count(*) FROM e WHERE tags = '["a", "b"]'`,
 	"SELECT id, coalesce(words, '{}') FROM e",
 	"SELECT id, words::text FROM e",
 	"SELECT id, words || '{z}' FROM e",

@@ -25,6 +25,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("nested objects", func(t *testing.T) { testNestedObjects(t, pair) })
 	t.Run("long totals", func(t *testing.T) { testLongTotals(t, pair) })
 	t.Run("long integers", func(t *testing.T) { testLongIntegers(t, pair) })
+	t.Run("roll-ups by subqueries", func(t *testing.T) { testRollUpsBySubqueries(t, pair) })
 	pair.Load(t, "longs", longColumns, longEvents)
 	t.Run("deletes of late events", func(t *testing.T) { testDeletesOfLateEvents(t, pair) })
 	t.Run("deletes that cancel", func(t *testing.T) { testDeletesThatCancel(t, pair) })

@@ -41,3 +41,19 @@ func testLongIntegers(t *testing.T, pair *Pair) {
 		}
 	}
 }
+
+// KN68. PostgreSQL 15 takes such a key for a constant even above the grouping sets that make it NULL.
+// So it is asked with the grouping in a subquery of its own.
+func testRollUpsBySubqueries(t *testing.T, pair *Pair) {
+	const grouped = "(SELECT max(id) FROM e) AS k, 1 AS one FROM e GROUP BY ROLLUP (1)"
+	for _, q := range []Query{
+		{SQL: "SELECT DISTINCT " + grouped, Postgres: "SELECT DISTINCT * FROM (SELECT " + grouped + " OFFSET 0) t"},
+		{SQL: "SELECT " + grouped + " ORDER BY 1 NULLS FIRST", Postgres: "SELECT * FROM (SELECT " + grouped + " OFFSET 0) t ORDER BY 1 NULLS FIRST", Ordered: true},
+		{SQL: "SELECT " + grouped + " ORDER BY 1", Postgres: "SELECT * FROM (SELECT " + grouped + " OFFSET 0) t ORDER BY 1", Ordered: true},
+	} {
+		if outcome := pair.Compare(t, q); outcome.Verdict != Agrees {
+			t.Errorf("%s\n\t%s", q.SQL, outcome)
+		}
+		t.Logf("as written, %s %s", q.SQL, pair.Compare(t, Query{SQL: q.SQL, Ordered: q.Ordered}))
+	}
+}

@@ -40,6 +40,18 @@ func testTypedStrings(t *testing.T, pair *Pair) {
 	pair.MustAgree(t, "SELECT id FROM typed WHERE uid::uuid IN (SELECT uid FROM typed WHERE id = 1)")
 	pair.MustAgree(t, "SELECT id FROM typed WHERE uid = (SELECT uid::uuid FROM typed WHERE id = 1)")
 	pair.MustAgree(t, "SELECT uid::uuid FROM typed UNION SELECT '"+id+"'")
+
+	// KN11.
+	pair.Load(t, "spans_in_text", "began timestamptz, ended timestamptz", []Event{{"began": "2026-03-21T12:00:00Z", "ended": "2026-03-21T12:00:00.5Z"}})
+	for sql, want := range map[string]Verdict{
+		"SELECT count(*) FROM spans_in_text WHERE began < ended":                           Refused,
+		"SELECT count(*) FROM (SELECT * FROM spans_in_text LIMIT 5) t WHERE began < ended": Refused,
+		"SELECT count(*) FROM spans_in_text WHERE began::timestamptz < ended":              Agrees,
+	} {
+		if outcome := pair.Compare(t, Query{SQL: sql}); outcome.Verdict != want {
+			t.Errorf("%s\n\t%s", sql, outcome)
+		}
+	}
 }
 
 // SQL1 and CLI3. Each condition would take the first event, which PostgreSQL keeps.
@@ -51,7 +63,7 @@ func testDeletesInDoubt(t *testing.T, pair *Pair) {
 		{"id": 3, "expires": "2030-01-01", "name": "Ada"},
 		{"id": 4},
 	}
-	conditions := []string{"expires::date IS NULL OR expires::date < '2026-01-01'", `name !~ '^\w+$'`, "owner IS NULL", "flags <> '{}'"}
+	conditions := []string{"expires::date IS NULL OR expires::date < '2026-01-01'", `name !~ '^\w+$'`, "owner IS NULL", "flags::text <> '{}'"}
 	for i, outcome := range compareDeletes(t, pair, "doubts", columns, events, conditions) {
 		if outcome.Verdict != Refused || !strings.Contains(outcome.Detail, "PostgreSQL may keep") {
 			t.Errorf("a delete of %s\n\t%s", conditions[i], outcome)
@@ -61,6 +73,9 @@ func testDeletesInDoubt(t *testing.T, pair *Pair) {
 		if outcome.Verdict != Agrees {
 			t.Errorf("without the first event, a delete of %s\n\t%s", conditions[i], outcome)
 		}
+	}
+	if outcome := compareDeletes(t, pair, "arrays", columns, events, []string{"flags <> '{}'"})[0]; outcome.Verdict != Refused {
+		t.Errorf("a delete by an array's literal\n\t%s", outcome)
 	}
 	matches, err := pair.Client.CountMatches(t.Context(), "doubts", client.Deletion{Where: conditions[3], Force: true}, 0)
 	if err != nil || len(matches.Warnings) == 0 {

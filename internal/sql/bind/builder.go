@@ -469,6 +469,7 @@ func (b *builder) in(e *sql.Expr, list []*sql.Expr) *sql.Expr {
 		if isRounded {
 			right = b.widened(right)
 		}
+		b.hasGaps = b.hasGaps || b.inDelete && spellsArray(item)
 		needsOwnTest := isRounded || e.IsStructured() || item.IsStructured() || !b.inDelete && spellsArray(item)
 		if i >= 0 && right.IsConst() && len(list) > 1 && !needsOwnTest {
 			lists[i] = append(lists[i], right)
@@ -592,6 +593,7 @@ func newValueSet(constants []*sql.Expr) *sql.ValueSet {
 	for _, c := range constants {
 		s.Members[c.Value.Canonical()] = struct{}{}
 		s.Types |= 1 << c.Value.Type()
+		s.Forms = s.Forms.With(c.Value)
 		if c.Value.IsDouble() {
 			s.Doubles[c.Value.Float()] = true
 		} else if c.Value.Kind() == value.KindNumeric {

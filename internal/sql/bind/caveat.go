@@ -69,9 +69,9 @@ func (b *builder) besideArrayLiteral(op sql.Op, e, other *sql.Expr) *sql.Expr {
 	case !e.MayHoldArray() || !spellsArray(other):
 		return e
 	case (op == sql.OpEq || op == sql.OpNe) && !isArrayLiteral(other):
-		return b.withCaveat(e, functions.ArrayWrittenOtherwise, other)
+		return b.withQueryCaveat(e, functions.ArrayWrittenOtherwise, other)
 	}
-	return b.withCaveat(e, functions.ArrayBesideLiteral)
+	return b.withQueryCaveat(e, functions.ComparedArray)
 }
 
 // besideArrayLiterals returns the alternatives of a choice, such as coalesce(tags, '{}').

@@ -26,9 +26,10 @@ var ArrayBesideLiteral = &sql.Caveat{
 	Sentence:  "in %s " + sql.ArrayAsStringAdvice,
 }
 
+var ComparedArray = &sql.Caveat{Name: "maybe_compared_array", Applies: ArrayBesideLiteral.Applies, Sentence: ArrayWrittenOtherwise.Sentence}
+
 var ArrayWrittenOtherwise = &sql.Caveat{
-	Name:      "maybe_same_array",
-	OnlyWarns: true,
+	Name: "maybe_same_array",
 	Applies: func(v, literal value.Value) bool {
 		if v == literal || !sql.HoldsArray(v) {
 			return false
@@ -37,7 +38,7 @@ var ArrayWrittenOtherwise = &sql.Caveat{
 		other, _ := jsontext.Canonical(jsontext.Trim(literal.Str()))
 		return jsontext.Reduced(text) == jsontext.Reduced(other)
 	},
-	Sentence: ArrayBesideLiteral.Sentence,
+	Sentence: `%s is an array, which is kept as its JSON text. Cast the field to text[] or to jsonb, or write that text, as in '[]' or '["a","b"]'`,
 }
 
 var SubscriptedField = &sql.Caveat{
