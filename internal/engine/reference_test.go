@@ -253,7 +253,7 @@ func (r *reference) answer(events []block.Row, fields []string) [][]value.Value 
 			key = value.AppendKey(key, v)
 		}
 		if !r.plan.Distinct || !seen[string(key)] {
-			if place := int64(len(answer)) - r.plan.Offset; place >= 0 && (r.plan.Limit == sql.NoLimit || place < r.plan.Limit) {
+			if place := int64(len(answer)) - r.plan.Offset; (place >= 0 || r.plan.Distinct && r.plan.Grouped) && (r.plan.Limit == sql.NoLimit || place < r.plan.Limit) {
 				for _, sorted := range r.plan.SortedFields {
 					r.warnings |= r.plan.SortWarning(sorted, row.slots[sorted.Slot])
 				}

@@ -54,6 +54,5 @@ func testRollUpsBySubqueries(t *testing.T, pair *Pair) {
 		if outcome := pair.Compare(t, q); outcome.Verdict != Agrees {
 			t.Errorf("%s\n\t%s", q.SQL, outcome)
 		}
-		t.Logf("as written, %s %s", q.SQL, pair.Compare(t, Query{SQL: q.SQL, Ordered: q.Ordered}))
 	}
 }
