@@ -22,7 +22,7 @@ func testRepeated(t *testing.T, pair *Pair, r random) {
 	pair.Load(t, "live", columns, recent())
 	from := fmt.Sprintf(" FROM live WHERE time > '%s' ", time.Now().Add(-2*time.Minute).UTC().Format(time.RFC3339))
 	queries := []Query{
-		{SQL: "SELECT count(*)" + from + "AND search('u00e9')", Postgres: "SELECT count(*)" + from + "AND body ~ 'u00e9'"},
+		{SQL: "SELECT count(*)" + from + "AND search('é')", Postgres: "SELECT count(*)" + from + "AND (body ~ 'u00e9' OR doc->>'k' ~ 'é')"},
 		{SQL: "SELECT count(*)" + from + "AND search(msg, 'qux')", Postgres: "SELECT count(*)" + from + "AND msg ~ 'QUX'"},
 		{SQL: "SELECT doc->'in', count(*) FILTER (WHERE doc ? 'n')" + from + "GROUP BY 1"},
 		{SQL: "SELECT g, stddev(ms), corr(ms, half), mode() WITHIN GROUP (ORDER BY n)" + from + "GROUP BY g"},
