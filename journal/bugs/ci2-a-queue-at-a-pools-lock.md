@@ -22,5 +22,5 @@ The three takeover tests together, under `-race`, on two cores with `GOMAXPROCS=
 
 | | Runs that failed | Waits of over 300 ms for a slot | Longest |
 | --- | --- | --- | --- |
-| Before | 3 of 3 | 597 to 1,089 | 6.1 s |
+| Before | 4 of 4 | 371 to 1,089 | 6.1 s |
 | After | 0 of 4 | 5 to 19 | 1.9 s |

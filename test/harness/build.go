@@ -59,13 +59,20 @@ func Binary(t testing.TB) string {
 	return path
 }
 
-func build() (string, error) {
-	// A test in a nested module lacks the binary's dependencies, so build in the root.
+func moduleRoot() (string, error) {
 	dir, err := exec.Command("go", "list", "-find", "-f", "{{.Module.Dir}}", command).Output()
 	if err != nil {
 		return "", fmt.Errorf("find shardlog's module: %w", err)
 	}
-	root := strings.TrimSpace(string(dir))
+	return strings.TrimSpace(string(dir)), nil
+}
+
+func build() (string, error) {
+	// A test in a nested module lacks the binary's dependencies, so build in the root.
+	root, err := moduleRoot()
+	if err != nil {
+		return "", err
+	}
 	if err := touchSources(root); err != nil {
 		return "", err
 	}

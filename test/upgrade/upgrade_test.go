@@ -1,6 +1,7 @@
 // Package upgrade follows "Upgrade" in docs/operations.md, and docs/handover.md, on three hosts under load.
 //
-// Its builds are of this tree, and differ in what the linker sets: their names, cluster versions and dialects.
+// One test starts from the last release, which it builds from the repository's history.
+// The others' builds are of this tree, and differ in what the linker sets: their names, cluster versions and dialects.
 // SHARDLOG_UPGRADE_FROM names an older binary to start from, which must be able to run beside
 // this tree's. With SHARDLOG_UPGRADE_STOPS=1 it must not.
 package upgrade
