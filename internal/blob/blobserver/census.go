@@ -67,17 +67,26 @@ func (r *round) survey(ctx context.Context, objects []string) []*census {
 			for _, p := range h.Parts {
 				p.Kept = p.Kept && reply.Version == r.version
 				all[i].parts = append(all[i].parts, heldPart{p, n})
-				if n >= 0 && !p.Damaged {
-					all[i].stock.Add(r.Members[n].Host, p.Name)
-				}
 			}
 		}
 	}
 	room := r.newRoom(ctx)
 	for _, c := range all {
+		r.takeStock(c)
 		r.aim(c, room)
 	}
 	return all
+}
+
+// takeStock counts on the unfit nodes first. So of two that have the same fragment, the one that is left free can take another.
+func (r *round) takeStock(c *census) {
+	for _, unfit := range []bool{true, false} {
+		for _, p := range c.parts {
+			if p.node >= 0 && !p.Damaged && r.unfit[p.node].Load() == unfit {
+				c.stock.Add(r.Members[p.node].Host, p.Name)
+			}
+		}
+	}
 }
 
 // layoutOf has a zero scheme for a copy.
@@ -115,7 +124,7 @@ func (r *round) aim(c *census, room room) {
 	}
 	c.coded = len(has) > 0
 	c.short = c.coded && !whole
-	c.holds = r.member && slices.Contains(c.stock.Hosts(present), r.Members[r.self].Host)
+	c.holds = r.member && c.stock.Needs(r.Members[r.self].Host, present)
 
 	seats := r.seatsOf(c, present)
 	c.layout, c.goal, c.final = present, seats, present == wanted

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
@@ -212,4 +213,38 @@ func TestCodedBlobsOutliveAZoneAndAHostOnceFinalized(t *testing.T) {
 	c.members = slices.Clone(c.members[:6])
 	c.announceTo(c.nodes[:6]...)
 	c.awaitCoded(all, threeThree, c.nodes[6:]...)
+}
+
+// An old disk may have a fragment that has since moved to a peer, and lack the one that took its place.
+func TestAFragmentThatAPeerHasTooDoesNotMakeANodeReady(t *testing.T) {
+	c := newCluster(t, 7, 3, codingPace)
+	all := c.fillCold(1, 24)
+	c.awaitCoded(all, fourTwo)
+	old, peers := c.nodes[0], c.nodes[1:]
+	var thaws []func()
+	for _, n := range c.nodes {
+		thaws = append(thaws, c.hangRounds(n))
+	}
+	for name := range all {
+		if own := old.volume.Parts(name); len(own) > 0 {
+			old.volume.Drop(own)
+			peer := peers[slices.IndexFunc(peers, func(n *testNode) bool { return len(n.volume.Parts(name)) > 0 })]
+			theirs := peer.volume.Parts(name)[0].Name
+			if err := old.volume.Restore(theirs, must(peer.volume.ReadOnce(theirs, 0, blob.ToEnd)).Span); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	old.stop()
+	for _, n := range peers {
+		fillDisk(n)
+	}
+	for _, thaw := range thaws {
+		thaw()
+	}
+	c.start(old)
+	c.awaitReady(old)
+	if err := canLose(c.nodes, all, 2); err != nil {
+		t.Fatalf("%s is ready, but %v", old.name, err)
+	}
 }

@@ -47,7 +47,7 @@ func (s *Stock) Best() (form Layout, spare int) {
 }
 
 func (s *Stock) spare(form Layout) int {
-	hosts := len(slices.DeleteFunc(s.Hosts(form), func(host string) bool { return host == "" }))
+	hosts := s.spread(form)
 	if !form.Valid() {
 		return hosts - 1
 	}
@@ -61,7 +61,7 @@ func (s *Stock) spare(form Layout) int {
 }
 
 // Hosts returns the hosts of the copies or, by index, a different host for as many of a form's fragments as can have one.
-// The others have "": they are missing, or would be lost together with another.
+// The others have "": they are missing, or would be lost together with another. The hosts that were added first are preferred.
 func (s *Stock) Hosts(form Layout) []string {
 	hosts := make([]string, form.Width())
 	if !form.Valid() {
@@ -72,25 +72,38 @@ func (s *Stock) Hosts(form Layout) []string {
 		}
 		return hosts
 	}
-	// This is a bipartite matching, by augmenting paths.
-	var tried []string
-	var match func(index int) bool
-	match = func(index int) bool {
+	// This is a bipartite matching, by augmenting paths. A host that is matched stays so.
+	tried := make([]bool, len(hosts))
+	var match func(host string) bool
+	match = func(host string) bool {
 		for _, p := range s.parts {
-			if p.layout != form || p.index != index || slices.Contains(tried, p.host) {
+			if p.layout != form || p.host != host || tried[p.index] {
 				continue
 			}
-			tried = append(tried, p.host)
-			if other := slices.Index(hosts, p.host); other < 0 || match(other) {
-				hosts[index] = p.host
+			tried[p.index] = true
+			if other := hosts[p.index]; other == "" || match(other) {
+				hosts[p.index] = host
 				return true
 			}
 		}
 		return false
 	}
-	for index := range hosts {
-		tried = tried[:0]
-		match(index)
+	for _, p := range s.parts {
+		if p.layout == form && !slices.Contains(hosts, p.host) {
+			clear(tried)
+			match(p.host)
+		}
 	}
 	return hosts
+}
+
+// Needs reports whether a form would be on fewer hosts without that one. It would not if another has the same fragment, and no other.
+func (s *Stock) Needs(host string, form Layout) bool {
+	rest := Stock{slices.DeleteFunc(slices.Clone(s.parts), func(p stocked) bool { return p.host == host })}
+	return rest.spread(form) < s.spread(form)
+}
+
+// spread counts a form's Hosts.
+func (s *Stock) spread(form Layout) int {
+	return len(slices.DeleteFunc(s.Hosts(form), func(host string) bool { return host == "" }))
 }
