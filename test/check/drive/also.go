@@ -46,7 +46,11 @@ func (d *Driver) sendBulk(rng *rand.Rand, l *lane, op *history.Op) {
 	var body []byte
 	events := model.Events(op.ID, op.Batch)
 	for line := range bytes.Lines(model.NDJSON(events)) {
-		body = fmt.Appendf(body, "{\"create\":{}}\n%s", line)
+		id := ""
+		if !op.Batch.WholeSeconds { // Milliseconds do not tell a retry from an equal request, and ids do.
+			id = fmt.Sprintf(`"_id":"%d-%d"`, op.ID, len(body))
+		}
+		body = fmt.Appendf(body, "{\"create\":{%s}}\n%s", id, line)
 	}
 	r := d.toIngest(rng, l, "POST", "", body, anyTimeout(rng))
 	r.path, r.header = "/"+l.Name+"/_bulk", map[string]string{"Content-Type": "application/x-ndjson"}

@@ -1,0 +1,19 @@
+# CI5: The checker's bulk client retried a repeat for ever
+
+- Status: fixed
+- Kind: test
+- Found by: a run of the checker
+- Test: `go run ./test/check --also bulk`, with a fault that loses a reply
+- Cost: none
+
+## How it showed
+
+A run with `--also all` did not end. A repeated bulk request got 409 for each item, which the client took for a failure.
+
+## Cause
+
+The client held times in milliseconds to identify a request. By promise 152 only finer ones do. No lane of CI gave `--also`.
+
+## Fix
+
+The half of its batches that are meant to be identified carry `_id`s. What it accepts is as before.
