@@ -123,7 +123,8 @@ func (c *Client) Tenants(ctx context.Context) ([]Tenant, error) {
 
 // DropTenant deletes a tenant with its tokens and data. It may return ErrUnconfirmed, as RevokeToken does.
 func (c *Client) DropTenant(ctx context.Context, name string) error {
-	return c.revoke(ctx, tenantPath(name))
+	_, err := c.endTokens(ctx, call{method: http.MethodDelete, path: tenantPath(name), unacknowledged: true}, nil)
+	return err
 }
 
 // CreateToken makes a token. If a reply is lost, a token that nobody knows may stay in the list.

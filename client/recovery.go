@@ -42,6 +42,8 @@ type RecoveryPlan struct {
 	Epoch string `json:"epoch,omitempty"`
 	// GivenUp lists the shards that keep the blocks which an accepted loss gave up.
 	GivenUp []int `json:"given_up,omitempty"`
+	// ForgottenTenants counts those that were lost, and whose datasets stay until what was given up is discarded.
+	ForgottenTenants int `json:"forgotten_tenants,omitempty"`
 	// MembersBehind means that batches are refused because the control log has gone back, and may have forgotten a forced removal.
 	MembersBehind bool `json:"members_behind,omitempty"`
 	// Unwitnessed is set by Review if events expire late.

@@ -59,7 +59,7 @@ func (c *Client) FileSamples(ctx context.Context, dataset string) ([]string, err
 
 // ForgetSource forgets a source's offsets, so that its next batch starts it anew. Its events stay.
 func (c *Client) ForgetSource(ctx context.Context, dataset, source string) error {
-	return c.remove(ctx, sourcePath(dataset, source))
+	return c.callJSON(ctx, call{method: http.MethodDelete, path: sourcePath(dataset, source), unacknowledged: true}, nil, nil)
 }
 
 // SendSource saves one batch of a source. If that is not the source's next, the

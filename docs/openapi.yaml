@@ -67,7 +67,7 @@ paths:
     delete:
       operationId: forgetSource
       summary: Forget a source's offsets, and keep its events (manage)
-      parameters: [{$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/epoch"}]
       responses:
         "200": {description: Done, content: {application/json: {schema: {type: object}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -451,7 +451,7 @@ paths:
       responses:
         "200": {description: The tenant, content: {application/json: {schema: {$ref: "#/components/schemas/Tenant"}}}}
         default: {$ref: "#/components/responses/Error"}
-    delete: {operationId: dropTenant, parameters: [{$ref: "#/components/parameters/key"}], summary: Delete a tenant and all that it has (admin), responses: &revoked {"200": {description: Recorded, content: {application/json: {schema: {type: object, properties: {unconfirmed: {type: array, items: {type: string}, description: The nodes that may still honour the tokens}, made: {type: array, items: {type: string}, description: The tokens that a revoked one made and that still work}, ended: {type: array, items: {type: string}, description: Those that ended with it}}}}}}, default: {$ref: "#/components/responses/Error"}}}
+    delete: {operationId: dropTenant, parameters: [{$ref: "#/components/parameters/key"}, {$ref: "#/components/parameters/epoch"}], summary: Delete a tenant and all that it has (admin), responses: &revoked {"200": {description: Recorded, content: {application/json: {schema: {type: object, properties: {unconfirmed: {type: array, items: {type: string}, description: The nodes that may still honour the tokens}, made: {type: array, items: {type: string}, description: The tokens that a revoked one made and that still work}, ended: {type: array, items: {type: string}, description: Those that ended with it}}}}}}, default: {$ref: "#/components/responses/Error"}}}
   /v1/tenants/{tenant}/tokens:
     parameters: [{$ref: "#/components/parameters/tenant"}]
     get:
@@ -733,6 +733,7 @@ components:
         members_behind: {type: boolean}
         epoch: {type: string, description: Set during a replay period}
         given_up: {$ref: "#/components/schemas/Shards"}
+        forgotten_tenants: {type: integer}
         disks:
           type: array
           items:

@@ -35,9 +35,7 @@ const drainRoute = "POST /v1/cluster/nodes/{node}/drain"
 
 func (s *server) routeAdminWrites() {
 	s.handleAdmin("PUT /v1/tenants/{tenant}", s.putTenant)
-	s.handleAdmin("DELETE /v1/tenants/{tenant}", func(r *http.Request) (any, error) {
-		return s.confirmRevocation(r.Context(), s.admin.DropTenant(r.Context(), r.PathValue("tenant")))
-	})
+	s.handleAdmin("DELETE /v1/tenants/{tenant}", s.dropTenant)
 	s.handleAdmin("PUT /v1/cluster/nodes/{node}", s.addNode)
 	s.handleAdmin(drainRoute, func(r *http.Request) (any, error) {
 		return done{}, s.admin.Retire(r.Context(), r.PathValue("node"), control.Draining)

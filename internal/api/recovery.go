@@ -178,6 +178,8 @@ type Reconciler interface {
 	Reconcile(context.Context) error
 	Aftermath(context.Context) (rollback.Aftermath, error)
 	LostReplacements(context.Context) (map[shard.DatasetID]bool, error)
+	PurgedTenants(context.Context) (map[shard.TenantID]logtypes.Time, error)
+	UnreadableBlocks(context.Context) (int64, error)
 	EndReplays(context.Context, shard.Epoch) error
 	DiscardGivenUp(context.Context, logtypes.Shard, []shard.CollectionHold) error
 }
@@ -202,6 +204,9 @@ type keylessDataset struct {
 func (s *server) reportSalvage(ctx context.Context) (report salvageReport, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
+	if err := s.finishTenantDrops(ctx); err != nil {
+		return report, err
+	}
 	after, err := s.Reconciler.Aftermath(ctx)
 	if err != nil {
 		return report, err

@@ -65,7 +65,7 @@ func (s *server) removeNode(r *http.Request) (any, error) {
 	if i < 0 || !list.Members[i].Role.Stores() || list.Members[i].Status == control.Removed {
 		return done{}, s.admin.Retire(ctx, name, control.Removed)
 	}
-	removal := removal{leaver: list.Members[i], list: list, replicas: s.Cluster.Replicas, ask: s.askStorage}
+	removal := removal{leaver: list.Members[i], list: list, replicas: s.Cluster.Replicas, ask: s.askStorage, unreadable: s.Reconciler.UnreadableBlocks}
 	if err := removal.check(ctx); err != nil {
 		return nil, err
 	}
@@ -120,6 +120,8 @@ type removal struct {
 	list     control.MemberList
 	replicas int
 	ask      func(context.Context, control.Member) (_ storageReport, answered bool)
+	// unreadable counts the live blocks that can't be read now.
+	unreadable func(context.Context) (int64, error)
 }
 
 func (r removal) check(ctx context.Context) error {
@@ -158,6 +160,16 @@ func (r removal) checkSilent(ctx context.Context) error {
 	if len(silent) > 0 {
 		return apierr.New(apierr.Conflict, "%s does not answer, and neither does %s on another host, so between them they may have the only copies of some data: "+
 			"bring one of them back, or, if they are gone for good, see that they are switched off and force the removal", r.leaver.Name, strings.Join(silent, ", "))
+	}
+	if r.leaver.Role != cluster.Blob {
+		return ctx.Err()
+	}
+	// One that answers may have lost its disk since this one fell silent, and does not know what it had.
+	switch count, err := r.unreadable(ctx); {
+	case count > 0:
+		return apierr.New(apierr.Conflict, "%s does not answer, and %d blocks can't be read without it: bring it back, or force its removal and lose those", r.leaver.Name, count)
+	case err != nil:
+		return apierr.New(apierr.Unavailable, "cannot tell whether %s has the only copy of some block: try again, or force its removal (%v)", r.leaver.Name, err)
 	}
 	return ctx.Err()
 }

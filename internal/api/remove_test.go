@@ -40,6 +40,7 @@ func TestWhenAStorageNodeMayBeRemoved(t *testing.T) {
 				}
 				r.list.Members[0].Status = c.status
 				r.leaver = r.list.Members[0]
+				r.unreadable = func(context.Context) (int64, error) { return 0, nil }
 				r.ask = func(_ context.Context, m control.Member) (storageReport, bool) {
 					if m == r.leaver && c.missed > 0 {
 						c.missed--
@@ -50,6 +51,11 @@ func TestWhenAStorageNodeMayBeRemoved(t *testing.T) {
 				}
 				if err := r.check(t.Context()); c.allowed && err != nil || !c.allowed && !apierr.Is(err, apierr.Conflict) {
 					t.Errorf("got %v", err)
+				}
+				// ADM3. Another node has lost its disk since this one fell silent.
+				r.unreadable = func(context.Context) (int64, error) { return 1, nil }
+				if _, answers := c.reports["a1"]; !answers && !apierr.Is(r.check(t.Context()), apierr.Conflict) {
+					t.Error("it may go with the only copy of a block")
 				}
 			})
 		})

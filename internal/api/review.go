@@ -24,6 +24,8 @@ type review struct {
 	Epoch string `json:"epoch,omitempty"`
 	// GivenUp lists the shards that hold given-up blocks.
 	GivenUp []logtypes.Shard `json:"given_up,omitempty"`
+	// ForgottenTenants counts those that the control log has lost, and whose datasets stay until what was given up is discarded.
+	ForgottenTenants int `json:"forgotten_tenants,omitempty"`
 	// MembersBehind means that some shard requires a later list of members than the control log has, and so refuses every batch.
 	MembersBehind bool `json:"members_behind,omitempty"`
 	// Unwitnessed is how late events expire, because no steady clock has seen that much time pass.
@@ -83,6 +85,9 @@ func (s *server) reviewRecovery(ctx context.Context, confirmed confirmations) (l
 	after, err := s.Reconciler.Aftermath(ctx)
 	if err == nil {
 		err = s.endAftermath(ctx, &after, confirmed)
+	}
+	if err == nil {
+		left.ForgottenTenants, err = s.reviewTenants(ctx, after.Tenants, confirmed.DiscardGivenUp)
 	}
 	if err != nil {
 		return left, err

@@ -94,7 +94,7 @@ type run struct {
 }
 
 // Run makes a backup. A Result beside an error means that the backup is finished, and that
-// older ones were not all removed.
+// older ones were not all removed, or are damaged.
 //
 // It is a reader like any other. It pins each shard, takes a snapshot of its state from the
 // log, brings that forward to a cut (see cut.go), and copies the blocks which it names.
@@ -127,6 +127,10 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if err := r.checkNotBehind(); err != nil {
 		return nil, err
 	}
+	leftovers, err := r.removeLeftovers(ctx)
+	if err != nil {
+		return nil, err
+	}
 	result, err := r.copyBlocks(ctx)
 	if err != nil {
 		return nil, err
@@ -153,7 +157,14 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	if err := lease.check(ctx); err != nil {
 		return nil, err
 	}
-	result.Removed, err = r.prune(ctx)
+	pruned, err := r.prune(ctx)
+	result.Removed = leftovers + pruned
+	if err != nil {
+		return result, fmt.Errorf("older ones were not all removed: %w", err)
+	}
+	if options.Verify {
+		err = r.verifyEarlier(ctx)
+	}
 	return result, err
 }
 
@@ -468,17 +479,9 @@ func (r *run) prune(ctx context.Context) (removed int, err error) {
 	markNeeded(needed, r.manifest, r.blocks)
 	surplus := max(0, len(numbers)-(r.options.Keep-1))
 	for _, number := range numbers[surplus:] {
-		m, err := r.to.Manifest(ctx, number)
+		m, blocks, err := r.to.blocksOf(ctx, number)
 		if err != nil {
 			return 0, err
-		}
-		blocks := make([][]shard.Upload, m.Shards)
-		for s := range blocks {
-			machine, err := r.to.Machine(ctx, m, logtypes.Shard(s))
-			if err != nil {
-				return 0, err
-			}
-			blocks[s] = machine.LiveBlocks()
 		}
 		markNeeded(needed, m, blocks)
 	}
@@ -489,7 +492,11 @@ func (r *run) prune(ctx context.Context) (removed int, err error) {
 		}
 	}
 	needed[prunedName(pruned)] = true
-	for _, prefix := range []string{manifestPrefix, statePrefix, blockPrefix, prunedPrefix} {
+	return r.removeAllBut(ctx, needed, manifestPrefix, statePrefix, blockPrefix, prunedPrefix)
+}
+
+func (r *run) removeAllBut(ctx context.Context, needed map[string]bool, prefixes ...string) (removed int, _ error) {
+	for _, prefix := range prefixes {
 		names, err := r.to.list(ctx, prefix)
 		if err != nil {
 			return removed, err

@@ -24,7 +24,7 @@ type Backup struct {
 	Cluster string `required:"" env:"SHARDLOG_CLUSTER" placeholder:"DIR|FILE" help:"The folder of 'up', or a cluster file."`
 	To      string `required:"" placeholder:"FOLDER|s3://BUCKET/PREFIX" help:"Where this cluster's backups are kept. For S3, add ?endpoint=URL&region=NAME if need be."`
 	Keep    int    `default:"1" help:"How many backups to keep, this one included. What only older ones needed is removed."`
-	Verify  bool   `help:"Also read the blocks that earlier runs copied, and copy any again that is damaged."`
+	Verify  bool   `help:"Also read the blocks that earlier runs copied, copy any again that is damaged, and fail if an older backup stays damaged."`
 	Rewind  bool   `help:"For a cluster whose stamps have followed clocks that were ahead: a restore of this backup takes them back to this machine's time."`
 }
 
@@ -61,7 +61,7 @@ func (c *Backup) Run(ctx context.Context) error {
 		result.Number, result.Began.Format(time.RFC3339), humanize.Comma(result.Blocks), humanize.IBytes(uint64(result.Bytes)),
 		humanize.Comma(result.CopiedBlocks), humanize.IBytes(uint64(result.CopiedBytes)), humanize.Comma(int64(result.Removed)))
 	if err != nil {
-		return fmt.Errorf("the backup is finished, but older ones were not all removed: %w", err)
+		return fmt.Errorf("the backup is finished, but %w", err)
 	}
 	return nil
 }

@@ -35,12 +35,14 @@ func (c *Delete) Run(ctx context.Context) error {
 	}
 	d := client.Deletion{Where: c.Where, Force: c.Force, Key: cmp.Or(c.Key, client.NewKey())}
 	matches, err := api.CountMatches(ctx, c.Dataset, d, c.Timeout)
-	if err != nil {
-		return errors.New(strings.Replace(err.Error(), `"force": true`, "--force", 1))
-	}
-	fmt.Printf("%s events match in %s\n", humanize.Comma(matches.Matched), c.Dataset)
-	for _, warning := range matches.Warnings {
-		fmt.Fprintln(os.Stderr, "warning:", printable(warning))
+	switch refusal, refused := errors.AsType[*client.Error](err); {
+	case err == nil:
+		fmt.Printf("%s events match in %s\n", humanize.Comma(matches.Matched), c.Dataset)
+	case refused && (refusal.Code == "bad_query" || refusal.Code == "not_found" || refusal.Code == "quota_exceeded") && c.Key != "" && !c.DryRun:
+		// A repeat is not checked again, and a new delete gets the same checks as its count.
+		fmt.Fprintln(os.Stderr, "the events that match can't be counted:", printable(refusal.Message))
+	default:
+		return inFlags(err)
 	}
 	if c.DryRun {
 		return nil
@@ -59,10 +61,14 @@ func (c *Delete) Run(ctx context.Context) error {
 		return fmt.Errorf("%w\nSome shards may have the delete already. To finish it, run this again with --key %s", err, d.Key)
 	}
 	if err != nil {
-		return err
+		return inFlags(err)
 	}
 	fmt.Fprintf(os.Stderr, "deleted, in %d shards\n", len(positions))
 	return nil
+}
+
+func inFlags(refusal error) error {
+	return errors.New(strings.Replace(refusal.Error(), `"force": true`, "--force", 1))
 }
 
 // confirm returns an error unless the next line of standard input is one of the answers.

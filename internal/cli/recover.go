@@ -122,6 +122,10 @@ func writeAftermath(w io.Writer, plan client.RecoveryPlan) {
 		fmt.Fprintf(w, "The epoch is %s. For a key window, and at least an hour, deletes, drops and the batches that match one are refused unless they name it, and shippers get 503.\n"+
 			"  Once senders have nothing more to replay, 'shardlog recover --end-replays' ends that.\n", plan.Epoch)
 	}
+	if plan.ForgottenTenants > 0 {
+		fmt.Fprintf(w, "%d tenants were lost, and their datasets are still stored. NO TOKEN REACHES THOSE.\n"+
+			"  'shardlog recover --discard-given-up' erases them, once any upgrade is finalized.\n", plan.ForgottenTenants)
+	}
 	if len(plan.GivenUp) > 0 {
 		fmt.Fprintf(w, "%s keep the blocks that an accepted loss gave up. NO DELETE OR DROP ERASES THOSE.\n"+
 			"  Once nobody hopes to salvage them, run 'shardlog recover --discard-given-up'.\n", nameLogs(client.WaitingLogs{Shards: plan.GivenUp}))

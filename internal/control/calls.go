@@ -71,6 +71,11 @@ func (r *record) target() string {
 	return ""
 }
 
+// keyOf returns the name under which an idempotency key of this call is remembered.
+func (r *record) keyOf(key string) string {
+	return cluster.HashToken(r.target() + r.TokenID + " " + key)[:32]
+}
+
 // sets returns the aspects of its target that a record names.
 func (r *record) sets() (named idempotency.Aspects) {
 	if r.Op != opPutTenant {
@@ -107,7 +112,7 @@ func (a *Admin) date(ctx context.Context, r *record) (err error) {
 	}
 	// A new token's secret is not kept, so a repeat could not be told it.
 	if key := clock.ArrivalOf(ctx).Key; key != "" && r.Op != opAddToken {
-		r.Call.Key, r.Call.Content = cluster.HashToken(r.target() + r.TokenID + " " + key)[:32], cluster.HashToken(asked)
+		r.Call.Key, r.Call.Content = r.keyOf(key), cluster.HashToken(asked)
 	}
 	if apierr.Is(err, apierr.KeyExpired) {
 		return a.view.unlessRemembered(ctx, r.Call.Key, err)

@@ -27,6 +27,8 @@ package control
 //     shard requiring a version which the control log has forgotten.
 //   - `void_deletes`, from cluster version 3. Raises the members' version as `set_member` does, and sets the state's
 //     `deletes_from` to it. It comes before each round of reconciliation.
+//   - `give_up_tenants`, from cluster version 3: `purged`, a time for each id. Marks an unknown id as dropped. Drops a
+//     known one if the audit log shows that it is older than that time.
 //   - `set_loads`: `loads`. Sets the named shards' loads, in events a second. 0 removes one.
 //   - `set_busy`: `host`, `percent`. Notes the share of its processors that the host has used, and forgets all such
 //     notes older than 3 minutes.

@@ -53,7 +53,7 @@ func (m *Machine) Check(data []byte) error {
 func (m *Machine) Purpose(data []byte) logtypes.Purpose {
 	r, _ := decodeRecord(data) // it has passed Check
 	switch r.Op {
-	case opDropTenant, opRevokeToken, opDropGroup, opSetMember, opRenumber, opVoidDeletes, opFirstTime, opWitness, opConfirmTime:
+	case opDropTenant, opRevokeToken, opDropGroup, opSetMember, opRenumber, opVoidDeletes, opGiveUpTenants, opFirstTime, opWitness, opConfirmTime:
 		return logtypes.Removes
 	}
 	return logtypes.Adds
@@ -114,6 +114,9 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		return verdict{}
 	case opSetZones:
 		return m.setZones(pos, r)
+	case opGiveUpTenants:
+		m.giveUpTenants(pos, at, r.Purged)
+		return verdict{}
 	case opVoidDeletes:
 		m.MembersVersion = max(pos, m.MembersVersion+1)
 		m.DeletesFrom = m.MembersVersion

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // formatVersion covers records and snapshots. See format_doc.go.
@@ -22,25 +23,26 @@ const formatVersion = 1
 type op string
 
 const (
-	opPutTenant    op = "put_tenant"
-	opDropTenant   op = "drop_tenant"
-	opAddToken     op = "add_token"
-	opRevokeToken  op = "revoke_token"
-	opPutGroup     op = "put_group"
-	opDropGroup    op = "drop_group"
-	opSetMember    op = "set_member"
-	opSetZones     op = "set_zones"
-	opSetLoads     op = "set_loads"
-	opSetBusy      op = "set_busy"
-	opMoveShards   op = "move_shards"
-	opNoteBackup   op = "note_backup"
-	opVoidDeletes  op = "void_deletes"
-	opRenumber     op = "renumber_members"
-	opFirstTime    op = "first_time"
-	opWitness      op = "witness"
-	opConfirmTime  op = "confirm_time"
-	opHeartbeat    op = "heartbeat"
-	opRaiseVersion op = "raise_version"
+	opPutTenant     op = "put_tenant"
+	opDropTenant    op = "drop_tenant"
+	opAddToken      op = "add_token"
+	opRevokeToken   op = "revoke_token"
+	opPutGroup      op = "put_group"
+	opDropGroup     op = "drop_group"
+	opSetMember     op = "set_member"
+	opSetZones      op = "set_zones"
+	opSetLoads      op = "set_loads"
+	opSetBusy       op = "set_busy"
+	opMoveShards    op = "move_shards"
+	opNoteBackup    op = "note_backup"
+	opGiveUpTenants op = "give_up_tenants"
+	opVoidDeletes   op = "void_deletes"
+	opRenumber      op = "renumber_members"
+	opFirstTime     op = "first_time"
+	opWitness       op = "witness"
+	opConfirmTime   op = "confirm_time"
+	opHeartbeat     op = "heartbeat"
+	opRaiseVersion  op = "raise_version"
 )
 
 type record struct {
@@ -70,6 +72,8 @@ type record struct {
 	MembersSeen logtypes.Position `json:"members_seen,omitempty"`
 	// Above is a version that the members' must exceed from here on.
 	Above logtypes.Position `json:"above,omitempty"`
+	// Purged is as in Admin.GiveUpTenants.
+	Purged map[shard.TenantID]logtypes.Time `json:"purged,omitempty"`
 
 	Loads   place.Loads `json:"loads,omitempty"`
 	Host    string      `json:"host,omitempty"`
@@ -127,7 +131,7 @@ func decodeRecord(data []byte) (record, error) {
 		return r, errors.New("control record has no request id")
 	}
 	switch r.Op {
-	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opPutGroup, opDropGroup, opSetMember, opSetZones, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber, opVoidDeletes,
+	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opPutGroup, opDropGroup, opSetMember, opSetZones, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber, opVoidDeletes, opGiveUpTenants,
 		opFirstTime, opWitness, opConfirmTime, opHeartbeat, opRaiseVersion:
 		return r, nil
 	}

@@ -220,3 +220,22 @@ func (t *Calls) Sections(entriesTag, hashesTag codec.Tag) []codec.Section {
 		})
 	})}
 }
+
+// Succeeded is the key of a call that was made at a position.
+type Succeeded struct {
+	Key     Key
+	Content uint64
+	Hash    CallHash
+	First   logtypes.Position
+}
+
+// Successes returns the remembered keys of calls that succeeded, by position.
+func (t *Calls) Successes() map[logtypes.Position]Succeeded {
+	all := map[logtypes.Position]Succeeded{}
+	for name, e := range t.entries {
+		if e.hash != (CallHash{}) && e.position != 0 {
+			all[e.position] = Succeeded{name, e.value, e.hash, e.position}
+		}
+	}
+	return all
+}

@@ -70,7 +70,7 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 		return nil, err
 	}
 	limits := n.cfg.Limits(first.tenant.ID)
-	if err := limits.Check(quota.ValueBytes, int64(events.LongestText(int(limits.Get(quota.ValueBytes))))); err != nil {
+	if err := limits.Check(quota.ValueBytes, int64(events.LongestText(int(limits.Get(quota.ValueBytes))))); err != nil && !first.isRepeat {
 		return nil, err
 	}
 	if len(batches) == 1 && !first.mayHashAgain() {
@@ -175,7 +175,7 @@ func encode(events *block.Builder, batches []*batch) (*writer.Block, error) {
 	}
 	out.Epoch = batches[0].epoch
 	for _, b := range batches {
-		out.Batches = append(out.Batches, b.Batch)
+		out.Batches, out.Arrivals = append(out.Batches, b.Batch), append(out.Arrivals, b.arrival)
 		if b.epoch != out.Epoch {
 			out.Epoch = 0
 		}

@@ -73,6 +73,8 @@ type batch struct {
 	selection uint64
 	homeOnly  bool
 	replaces  bool
+	// isRepeat is set for a replacement whose key its shard knows, which no quota may refuse.
+	isRepeat bool
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
 	// order is for a batch of a source.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -15,6 +16,14 @@ func (n *Node) replace(ctx context.Context, b *batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	block, err := n.build(ctx, []*batch{b})
+	if refusal := err; b.Keyed && writer.IsRefusal(refusal) {
+		b.isRepeat, err = n.datasets.KnowsReplacement(ctx, b.dataset)
+		if !b.isRepeat {
+			return Receipt{}, cmp.Or(err, refusal)
+		}
+		b.charged = true
+		block, err = n.build(ctx, []*batch{b})
+	}
 	if err != nil {
 		return Receipt{}, err
 	}

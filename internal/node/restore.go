@@ -69,8 +69,12 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 	}
 
 	if !m.RewindTo.IsZero() {
+		old := control.NewMachine()
+		if err := old.Restore(snapshot); err != nil {
+			return Restored{}, err
+		}
 		for _, machine := range machines {
-			machine.Rewind(logtypes.TimeOf(m.RewindTo))
+			machine.Rewind(logtypes.TimeOf(m.RewindTo), old.Witnessed)
 		}
 	}
 	// The new cluster's id is random, and every host has it.

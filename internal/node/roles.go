@@ -110,7 +110,7 @@ func (n *node) beIngest() error {
 	queryMembers.watch(n, dryRuns.SetMembers)
 	n.api.DryRuns = dryRuns
 	n.api.Shards = writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), Now: n.clock.Estimate, Clock: n.clock})
-	n.api.Reconciler = &rollback.Cluster{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Clock: n.clock}
+	n.api.Reconciler = &rollback.Cluster{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Clock: n.clock, ClusterVersion: n.view.ClusterVersion}
 	n.api.Alerts = n.alertStore(queryNodes)
 	n.api.Alerts.Charge = func(t control.Tenant) error {
 		return role.Take(ingest.Tenant{ID: t.ID}, quota.DefinitionChangesPerMinute, 1)
@@ -250,7 +250,7 @@ func (n *node) beRetention() error {
 	}
 	role := retention.New(retention.Config{
 		Name: n.self.Name, Members: retentionMembers.founders(n.file), Log: n.log, Blobs: blobs, Layout: n.layout(),
-		MemoryBytes: n.memory, Dropped: n.view.Dropped,
+		MemoryBytes: n.memory, Dropped: n.view.Dropped, ClusterVersion: n.view.ClusterVersion,
 		PartitionRate: n.file.PartitionRate, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)
 	n.add(role)

@@ -72,7 +72,8 @@ func (n *Node) finishErasure(ctx context.Context, c chore, v worker.View) error 
 		err = n.cfg.Blobs.Erase(ctx, shard.BlobPrefixOf(v.Shard))
 	}
 	if err == nil {
-		_, err = n.append(ctx, v.Shard, &shard.Collected{Through: e.through})
+		afterDrop := slices.ContainsFunc(v.Datasets, func(d worker.Dataset) bool { return e.concerns(d) && d.Settings.LastDrop != 0 })
+		_, err = n.append(ctx, v.Shard, &shard.Collected{Through: e.through, AfterDrop: afterDrop && n.isAtV3()})
 	}
 
 	n.mu.Lock()

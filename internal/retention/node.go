@@ -25,6 +25,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/balance"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -92,6 +93,8 @@ type Config struct {
 	Now     func() time.Time
 	// Clock, if set, paces the work. Without it the last stamp does.
 	Clock *clock.Clock
+	// ClusterVersion is as in writer.Config.
+	ClusterVersion func() version.Cluster
 }
 
 // Node is a retention worker.
@@ -154,7 +157,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	}
 	n := &Node{
 		cfg: cfg, timing: defaultTiming, logger: logger, thin: newThinQueue(),
-		client:      writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock}),
+		client:      writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock, ClusterVersion: cfg.ClusterVersion}),
 		checkpoints: counter("shardlog_checkpoints_total", "Checkpoints committed."),
 		collected:   counter("shardlog_blobs_collected_total", "Blobs deleted, orphans included."),
 		orphans:     counter("shardlog_orphans_collected_total", "Blobs deleted that no record had committed."),
@@ -313,7 +316,7 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 		if n.cfg.Dropped != nil && n.cfg.Dropped(d.ID.Tenant) {
 			delete(n.homes, d.ID)
 			n.start(ctx, chore{"purge", v.Shard, d.ID}, func(ctx context.Context) error {
-				_, err := n.append(ctx, v.Shard, &shard.Purge{Dataset: d.ID})
+				_, err := n.append(ctx, v.Shard, &shard.Purge{Dataset: d.ID, Noted: n.isAtV3()})
 				return err
 			})
 			continue
@@ -456,3 +459,5 @@ func (n *Node) expire(ctx context.Context, s logtypes.Shard, id shard.DatasetID)
 
 // SetCordoned has other workers do this one's shards, or ends that.
 func (n *Node) SetCordoned(ctx context.Context, cordoned bool) { n.worker.SetCordoned(ctx, cordoned) }
+
+func (n *Node) isAtV3() bool { return n.client.ClusterVersion() >= version.V3 }

@@ -109,7 +109,7 @@ func (n *Node) checkpoint(ctx context.Context, s logtypes.Shard) error {
 		if err != nil {
 			return err
 		}
-		keys := shard.AskRecentKeys{Through: image.At}
+		keys := shard.AskRecentKeys{Through: image.At, WithCalls: n.isAtV3()}
 		if _, err := shard.Ask(ctx, n.cfg.Log, s, &keys); err != nil {
 			return err
 		}

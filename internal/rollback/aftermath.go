@@ -21,13 +21,17 @@ type Aftermath struct {
 	GivenUp map[logtypes.Shard][]shard.CollectionHold
 	// Keyless has the datasets to which the latest salvages brought batches without their keys, each with the time of the last.
 	Keyless map[shard.DatasetID]logtypes.Time
+	// Tenants has all of which some shard has a dataset. The control log may have lost some.
+	Tenants map[shard.TenantID]bool
 }
 
 // Aftermath asks every shard.
 func (c *Cluster) Aftermath(ctx context.Context) (Aftermath, error) {
 	shards, datasets, err := c.survey(ctx)
 	a := Aftermath{Retentions: map[shard.DatasetID]time.Duration{}, GivenUp: map[logtypes.Shard][]shard.CollectionHold{}, Keyless: map[shard.DatasetID]logtypes.Time{}}
+	a.Tenants = map[shard.TenantID]bool{}
 	for _, d := range datasets {
+		a.Tenants[d.ID.Tenant] = true
 		if d.Home.Exists && d.Home.Settings.RetentionHeld {
 			a.Retentions[d.ID] = d.Home.Settings.Retention
 		}
@@ -50,21 +54,37 @@ func (c *Cluster) Aftermath(ctx context.Context) (Aftermath, error) {
 
 // LostReplacements returns the datasets that have given up events for a replacement which their home has lost, and could not salvage.
 func (c *Cluster) LostReplacements(ctx context.Context) (map[shard.DatasetID]bool, error) {
-	var mu sync.Mutex
 	lost := map[shard.DatasetID]bool{}
-	return lost, each(c.allShards(), salvagesAtOnce, func(_ int, s logtypes.Shard) error {
-		catalog, err := c.catalog(ctx, s)
-		if err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
+	return lost, c.eachCatalog(ctx, func(catalog *shard.Catalog) {
 		for _, id := range catalog.Datasets() {
 			if d := catalog.Dataset(id); d.LacksReplacement() {
 				lost[id] = true
 			}
 		}
-		return nil
+	})
+}
+
+// PurgedTenants returns those for whose drop some shard has given up a dataset, and when one last did.
+func (c *Cluster) PurgedTenants(ctx context.Context) (map[shard.TenantID]logtypes.Time, error) {
+	purged := map[shard.TenantID]logtypes.Time{}
+	return purged, c.eachCatalog(ctx, func(catalog *shard.Catalog) {
+		for tenant, at := range catalog.PurgedTenants() {
+			purged[tenant] = max(purged[tenant], at)
+		}
+	})
+}
+
+// eachCatalog visits one at a time.
+func (c *Cluster) eachCatalog(ctx context.Context, visit func(*shard.Catalog)) error {
+	var mu sync.Mutex
+	return each(c.allShards(), salvagesAtOnce, func(_ int, s logtypes.Shard) error {
+		catalog, err := c.catalog(ctx, s)
+		if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			visit(catalog)
+		}
+		return err
 	})
 }
 

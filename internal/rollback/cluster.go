@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -30,6 +31,8 @@ type Cluster struct {
 	KeyWindow time.Duration
 	// Clock gives the agreed time, by which blobs are named. Without it stamps do.
 	Clock *clock.Clock
+	// ClusterVersion returns the active one. Without it, that is this build's latest.
+	ClusterVersion func() version.Cluster
 }
 
 var errOvertaken = errors.New("overtaken by another recovery")

@@ -9,6 +9,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
+// historyStride spreads restores over so many histories. Two of one backup then almost never use the same positions.
+const historyStride = 1024
+
 // Restore turns the snapshots of all of a cluster's shards, in order, into the states that a new cluster starts from,
 // and returns the position at which its logs start. The result depends on nothing else, so every host reaches the same.
 //
@@ -25,7 +28,7 @@ func Restore(machines []*shard.Machine, epoch shard.Epoch, keyWindow time.Durati
 	var now logtypes.Time
 	for s, m := range machines {
 		position, stamp := m.Position()
-		start, now, parts[s] = max(start, logtypes.StartOfHistory(position.History()+1)), max(now, stamp), m.Parts()
+		start, now, parts[s] = max(start, logtypes.StartOfHistory(position.History()+1+uint64(epoch-1)%historyStride)), max(now, stamp), m.Parts()
 		for _, part := range parts[s] {
 			holders[part.Dataset] = append(holders[part.Dataset], logtypes.Shard(s))
 		}

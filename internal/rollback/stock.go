@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -69,6 +70,33 @@ func (c *Cluster) LacksBlocks(ctx context.Context, s logtypes.Shard) (bool, erro
 	}
 	unreadable, err := c.unreadable(ctx, s, liveBlobs(catalog))
 	return len(unreadable) > 0, err
+}
+
+// UnreadableBlocks counts the live blocks of all shards that can't be read now.
+func (c *Cluster) UnreadableBlocks(ctx context.Context) (int64, error) {
+	var count atomic.Int64
+	err := each(c.allShards(), salvagesAtOnce, func(_ int, s logtypes.Shard) error {
+		catalog, err := c.catalog(ctx, s)
+		if err != nil {
+			return err
+		}
+		live := liveBlobs(catalog)
+		if len(live) == 0 {
+			return nil
+		}
+		unreadable, err := c.unreadable(ctx, s, live)
+		if err != nil || len(unreadable) == 0 {
+			return err
+		}
+		catalog, err = c.catalog(ctx, s) // they may have been collected meanwhile
+		for b := range liveBlobs(catalog) {
+			if unreadable[b] {
+				count.Add(1)
+			}
+		}
+		return err
+	})
+	return count.Load(), err
 }
 
 // lostCheckpoint is the latest that a shard's lost records wrote. Its Catalog is nil if none was found.

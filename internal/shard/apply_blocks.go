@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -203,6 +204,10 @@ func (r *Purge) apply(c *Catalog) Verdict {
 	delete(c.datasets, r.Dataset)
 	if len(d.Retired) > 0 || d.Announcement != nil || slices.ContainsFunc(d.Deletes, func(p Predicate) bool { return p.Meaning.Dialect != 0 }) {
 		c.noteTextDropped()
+	}
+	if r.Noted {
+		lazymap.Put(&c.purged, r.Dataset.Tenant, c.Time)
+		c.hastenText()
 	}
 	return Verdict{}
 }

@@ -72,5 +72,8 @@ func (r *Collected) apply(c *Catalog) Verdict {
 		}
 		d.hidden = without(d.hidden, func(h hiddenBlock) bool { return h.at <= r.Through })
 	}
+	if r.AfterDrop {
+		c.hastenText()
+	}
 	return Verdict{}
 }

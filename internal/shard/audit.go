@@ -91,7 +91,7 @@ func (m *Machine) configure(r *Configure) Verdict {
 		if r.Settings.Version == m.catalog.lookup(r.Dataset).Settings.Version+1 && m.yields(&r.Call) {
 			return void(Late)
 		}
-		if outcome := m.guard.judge(r.Epoch, r.Call.Date); outcome != Applied && r.Settings.Dropping {
+		if outcome := m.guard.Judge(r.Epoch, r.Call.Date); outcome != Applied && r.Settings.Dropping {
 			return void(outcome)
 		}
 		return r.apply(m.catalog)

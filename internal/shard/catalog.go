@@ -86,6 +86,10 @@ type Catalog struct {
 	// textBound the shortest erase_within that the shard had then.
 	textDropped logtypes.Position
 	textBound   time.Duration
+	// textHastened is the time of the last such record that followed a drop.
+	textHastened logtypes.Time
+	// purged says when the shard last gave up a dataset of each dropped tenant. The control log may lose that drop.
+	purged map[TenantID]logtypes.Time
 	// holds are ascending, and do not overlap.
 	holds []CollectionHold
 }
@@ -110,6 +114,9 @@ func (c *Catalog) Has(id DatasetID) bool { return c.datasets[id] != nil }
 func (c *Catalog) Datasets() []DatasetID {
 	return slices.SortedFunc(maps.Keys(c.datasets), DatasetID.compare)
 }
+
+// PurgedTenants returns the tenants of which the shard has given up a dataset, and when.
+func (c *Catalog) PurgedTenants() map[TenantID]logtypes.Time { return maps.Clone(c.purged) }
 
 // Orphans returns those of the given blobs that nothing refers to or ever can.
 func (c *Catalog) Orphans(blobs []BlobID) []BlobID { return c.unnamed(blobs, c.OpenEra) }

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
@@ -23,34 +24,48 @@ type recentKeys struct {
 	after    logtypes.Position
 	horizon  logtypes.Time
 	receipts []Receipt
+	calls    recentCalls
 }
 
 // AskRecentKeys asks for the trailer of the checkpoint at Through.
 type AskRecentKeys struct {
 	Through logtypes.Position
+	// WithCalls needs cluster version 3.
+	WithCalls bool
 
 	Trailer []byte
 }
 
-func (q *AskRecentKeys) ask(c *codec.Codec)   { codec.Number(c, &q.Through) }
+func (q *AskRecentKeys) ask(c *codec.Codec) {
+	codec.Number(c, &q.Through)
+	c.Sections(codec.FlagSection(tagRecentCalls, &q.WithCalls))
+}
+
 func (q *AskRecentKeys) reply(c *codec.Codec) { c.Bytes(&q.Trailer) }
 
 func (q *AskRecentKeys) answer(m *Machine) {
 	c := m.catalog
+	memoryOf := func(id DatasetID) *memory { return cmp.Or(m.memories[id], &memory{}) }
+	var calls map[DatasetID]recentCalls
+	if q.WithCalls {
+		calls = m.recentCalls(q.Through)
+	}
 	ids := slices.DeleteFunc(c.Datasets(), func(id DatasetID) bool {
-		mem := m.memories[id]
-		return len(c.datasets[id].Blocks) == 0 || mem == nil || m.mayLackReceipt(mem, 0, c.KeyWindow)
+		_, hasCalls := calls[id]
+		return (len(c.datasets[id].Blocks) == 0 || m.memories[id] == nil) && !hasCalls || m.mayLackReceipt(memoryOf(id), 0, c.KeyWindow)
 	})
 	if len(ids) == 0 || q.Through.History() != c.Position.History() {
 		return
 	}
 	// The quiet datasets come first, and leave the rest of their shares to the busy ones.
 	slices.SortStableFunc(ids, func(a, b DatasetID) int {
-		return cmp.Compare(len(m.memories[a].batches.All()), len(m.memories[b].batches.All()))
+		return cmp.Compare(len(memoryOf(a).batches.All()), len(memoryOf(b).batches.All()))
 	})
 	all, capacity := map[DatasetID]recentKeys{}, MaxCheckpointKeys
 	for i, id := range ids {
-		all[id] = m.memories[id].recentKeys(c.shard, q.Through, capacity/(len(ids)-i))
+		keys := memoryOf(id).recentKeys(c.shard, q.Through, capacity/(len(ids)-i))
+		keys.calls, keys.after = calls[id], max(keys.after, calls[id].after)
+		all[id] = keys
 		capacity -= len(all[id].receipts)
 	}
 	body := codec.Encode(nil, func(c *codec.Codec) { codeRecentKeys(c, &all) })
@@ -81,6 +96,15 @@ func codeRecentKeys(c *codec.Codec, all *map[DatasetID]recentKeys) {
 		codec.Signed(c, &keys.horizon)
 		codec.List(c, &keys.receipts, idempotency.CodeReceipt)
 	})
+	ids := slices.SortedFunc(maps.Keys(*all), DatasetID.compare)
+	anyCalls := slices.ContainsFunc(ids, func(id DatasetID) bool { return (*all)[id].calls.count() > 0 })
+	c.Sections(codec.Optional(tagRecentCalls, anyCalls, func(c *codec.Codec) {
+		for _, id := range ids {
+			keys := (*all)[id]
+			keys.calls.code(c)
+			(*all)[id] = keys
+		}
+	}))
 }
 
 // trailerEnd is the size of what follows a trailer's body: its length and its digest.

@@ -110,7 +110,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 		return void(Stale)
 	}
 	// A drop was judged when it began.
-	if outcome := m.guard.judge(r.Epoch, r.Call.Date); outcome != Applied && r.DropVersion == 0 && !leftToADrop {
+	if outcome := m.guard.Judge(r.Epoch, r.Call.Date); outcome != Applied && r.DropVersion == 0 && !leftToADrop {
 		return void(outcome)
 	}
 	if m.isSuperseded(r) || m.mayBeRepeated(r) {
@@ -120,6 +120,9 @@ func (m *Machine) delete(r *Delete) Verdict {
 		// Only the home shard may say no: the others must finish what it began.
 		if r.Origin == 0 && r.UnlessAfter != 0 && slices.ContainsFunc(mem.deletes.All(), func(other Receipt) bool { return other.Position > r.UnlessAfter }) {
 			return void(Busy)
+		}
+		if mem.wasSalvaged(r) {
+			return Verdict{First: c.Position, Span: c.lookup(r.Dataset).Span, Meaning: r.Meaning}
 		}
 		return r.apply(c)
 	})

@@ -89,6 +89,13 @@ func (c *Catalog) noteTextDropped() {
 	}
 }
 
+// hastenText is for a record that may have dropped the text of a dataset whose settings are gone.
+func (c *Catalog) hastenText() {
+	if c.textDropped == c.Position {
+		c.textBound, c.textHastened = MinEraseWithin, c.Time
+	}
+}
+
 // Obsolete implements log.Eraser. The log gets a tenth of the shortest erase_within in
 // the shard, which is part of what the compactor leaves for the steps after its own.
 //
@@ -97,6 +104,9 @@ func (c *Catalog) noteTextDropped() {
 func (m *Machine) Obsolete() (through logtypes.Position, within time.Duration) {
 	c := m.catalog
 	through = max(c.textDropped, min(m.rules.LastRemoval(), c.Floor))
+	if c.textHastened != 0 && c.Time < c.textHastened.Add(MinEraseWithin) { // a later record must not put that off
+		return through, MinEraseWithin / 10
+	}
 	return through, cmp.Or(c.textBound, DefaultEraseWithin) / 10
 }
 

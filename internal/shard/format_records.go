@@ -193,11 +193,15 @@ func (r *Expire) code(c *codec.Codec) {
 }
 
 func (r *Enlist) code(c *codec.Codec) { r.Dataset.code(c) }
-func (r *Purge) code(c *codec.Codec)  { r.Dataset.code(c) }
 func (*Mark) code(*codec.Codec)       {}
 func (r *Collected) code(c *codec.Codec) {
 	codec.Number(c, &r.Through)
-	c.Sections(codec.FlagSection(tagKeepRetired, &r.KeepRetired))
+	c.Sections(codec.FlagSection(tagKeepRetired, &r.KeepRetired), codec.FlagSection(tagAfterDrop, &r.AfterDrop))
+}
+
+func (r *Purge) code(c *codec.Codec) {
+	r.Dataset.code(c)
+	c.Sections(codec.FlagSection(tagPurged, &r.Noted))
 }
 
 func (r *Reexpire) code(c *codec.Codec) {

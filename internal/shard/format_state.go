@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
@@ -139,6 +140,13 @@ func (cat *Catalog) sections() []codec.Section {
 			codec.Signed(c, &cat.textBound)
 		}),
 		codec.Optional(tagHolds, len(cat.holds) > 0, func(c *codec.Codec) { codeHolds(c, &cat.holds) }),
+		timeSection(tagAfterDrop, &cat.textHastened),
+		codec.Optional(tagPurged, len(cat.purged) > 0, func(c *codec.Codec) {
+			codec.Table(c, &cat.purged, cmp.Compare, func(c *codec.Codec, tenant *TenantID, at *logtypes.Time) {
+				codec.Number(c, tenant)
+				codec.Signed(c, at)
+			})
+		}),
 	}
 }
 

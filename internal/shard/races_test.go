@@ -311,7 +311,7 @@ func FuzzRecords(f *testing.F) {
 	seeds := []Record{
 		w.data(Batch{Keyed: true}, row{start, "a"}), w.compaction(all), w.restamp(), &Delete{Dataset: w.id, Covers: Always},
 		&Expire{Dataset: w.id}, &Configure{w.id, Settings{Version: 2, Retention: 1, Autoscale: true, Requested: 2, EraseWithin: time.Hour}, 2, "caller", Call{}, 0}, &a, &Open{Adopt: a, Receipts: []Receipt{{}}, Last: true},
-		&Converge{w.id, 1}, &Narrow{w.id, 1, 1, []Field{{"a", Number}}, 1}, &Drop{w.id, 1}, &Enlist{w.id}, &Purge{w.id}, &Mark{},
+		&Converge{w.id, 1}, &Narrow{w.id, 1, 1, []Field{{"a", Number}}, 1}, &Drop{w.id, 1}, &Enlist{w.id}, &Purge{Dataset: w.id}, &Mark{},
 		&Reexpire{w.id, Always, []BlockID{1}, true, true, 1}, &Checkpoint{At: 5}, &Pin{"r", 1}, &Evict{"r", 9}, &Release{}, &Collected{},
 		&Postpone{w.id, 1, []BlobID{{}}},
 	}

@@ -112,7 +112,7 @@ type Delete struct {
 	UnlessAfter logtypes.Position
 	// Epoch is the one that the request named, or zero.
 	Epoch Epoch
-	// UnlessResumed is only in stored records: see rollback_v1.go.
+	// UnlessResumed is the earliest that its first try can have been. It matters only after a rollback of cluster version 1: see rollback_v1.go.
 	UnlessResumed logtypes.Time
 	// RenewsSpan has the home shard remember a span that the delete inherits for the delete's own life: see
 	// rememberKeyless. Only earlier builds left it out of a delete without a key.
@@ -230,7 +230,11 @@ type Drop struct {
 type Enlist struct{ Dataset DatasetID }
 
 // Purge forgets all about a dataset whose tenant was dropped.
-type Purge struct{ Dataset DatasetID }
+type Purge struct {
+	Dataset DatasetID
+	// Noted has the shard remember the tenant's drop, and is also as Collected.AfterDrop. Only cluster version 2 leaves it out.
+	Noted bool
+}
 
 // Mark has everyone who replays it hash the catalog and compare with the
 // verdict. The catalog as it stands here may become a checkpoint.
@@ -277,4 +281,6 @@ type Collected struct {
 	Through logtypes.Position
 	// KeepRetired leaves the retired deletes listed, since their events' bytes may still be on the disks.
 	KeepRetired bool
+	// AfterDrop says that a drop may have taken the erase_within of those deletes. Their text then goes as soon as any could ask.
+	AfterDrop bool
 }

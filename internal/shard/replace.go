@@ -45,7 +45,7 @@ func (m *Machine) replace(r *Data) Verdict {
 		if m.yields(call) || r.Replaces.Fenced && m.predatesDrop(r.Dataset, call) {
 			return void(Late)
 		}
-		if outcome := m.guard.judge(r.Clearance.Epoch, call.Date); outcome != Applied {
+		if outcome := m.guard.Judge(r.Clearance.Epoch, call.Date); outcome != Applied {
 			return void(outcome)
 		}
 		if d := c.lookup(r.Dataset); d.Settings.Dropping || r.Replaces.Fenced && !d.IsFenced(c.layout) {

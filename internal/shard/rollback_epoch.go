@@ -63,9 +63,9 @@ type ReplayGuard struct {
 	endedAt logtypes.Time
 }
 
-// judge is for a delete or a drop that the shard does not recognize. A try that arrived
+// Judge is for a call that gives up events or their offsets, and is not recognized. A try that arrived
 // during the period does not count after it either, since its sender may have given up on a refusal.
-func (g *ReplayGuard) judge(named Epoch, arrival idempotency.Date) Outcome {
+func (g *ReplayGuard) Judge(named Epoch, arrival idempotency.Date) Outcome {
 	switch {
 	case named != g.Epoch && g.Active:
 		return EpochRequired

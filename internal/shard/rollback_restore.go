@@ -76,7 +76,7 @@ func (m *Machine) StartHistory(start logtypes.Position, epoch Epoch, keyWindow t
 	c.Checkpoints, c.Pins, c.Garbage, c.holds = nil, nil, nil, nil
 	c.textDropped, c.textBound = 0, 0
 	for _, d := range c.datasets {
-		d.hidden, d.Retired, d.Slices = nil, nil, nil
+		d.hidden, d.Slices = nil, nil // Retired stays, since an erasure also forgets the names of fields
 		for i, b := range d.Blocks {
 			bare := *b
 			bare.Vector = nil // compactors search again
@@ -96,7 +96,8 @@ func (m *Machine) StartHistory(start logtypes.Position, epoch Epoch, keyWindow t
 // StartHistory. A running log can't do that, since its readers rely on stamps that never fall.
 //
 // Events keep their times. Those that were expired too early return if their blocks still hold them.
-func (m *Machine) Rewind(now logtypes.Time) {
+// There are none unless the cluster's witnessed time, which is zero if it kept none, was ahead too.
+func (m *Machine) Rewind(now, witnessed logtypes.Time) {
 	c := m.catalog
 	if c.Time <= now {
 		return
@@ -106,11 +107,15 @@ func (m *Machine) Rewind(now logtypes.Time) {
 			*t = min(*t, now)
 		}
 	}
+	tooEarly := c.Time - now // at most
+	if witnessed != 0 && witnessed <= now {
+		tooEarly = 0
+	}
 	back(&c.Time, &c.ChangedAt, &c.Released)
 	m.service.Rewind(now)
 	c.OpenEra = min(c.OpenEra, EraOf(now))
 	for _, d := range c.datasets {
-		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), 0))
+		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), d.Expiry.Before-tooEarly, 0), now)
 		d.Announcement = nil
 		d.sources.rewind()
 		back(&d.sources.dropped, &d.Settings.doubts.batches)
@@ -118,6 +123,9 @@ func (m *Machine) Rewind(now logtypes.Time) {
 			rewound := *b
 			back(&rewound.Added)
 			d.Blocks[i] = &rewound
+		}
+		for i := range d.Retired {
+			back(&d.Retired[i].Time)
 		}
 		for i := range d.Deletes {
 			back(&d.Deletes[i].Time)

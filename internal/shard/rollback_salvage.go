@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
@@ -38,6 +39,8 @@ type Salvage struct {
 	Part   []byte
 	// Digest is zero except in the last part.
 	Digest Digest
+	// KeepRetired lets the erasures that were under way finish. Only cluster version 2 leaves it out.
+	KeepRetired bool
 }
 
 // AskSurvivor is AskCatalog for a round of reconciliation. An unreconciled shard answers it.
@@ -50,6 +53,7 @@ func (r *Salvage) code(c *codec.Codec) {
 	codec.Number(c, &r.Offset)
 	c.Bytes(&r.Part)
 	c.Raw(r.Digest[:])
+	c.Sections(codec.FlagSection(tagKeepRetired, &r.KeepRetired))
 }
 
 // MayBeCheckpoint tells most other blobs from checkpoints by their first byte.
@@ -72,6 +76,7 @@ func (c *Catalog) Salvage(ids []DatasetID) ([]byte, Digest) {
 	for _, id := range ids {
 		excerpt.datasets[id] = c.lookup(id)
 	}
+	excerpt.purged = c.purged
 	return excerpt.Encode()
 }
 
@@ -113,9 +118,15 @@ func (r *Salvage) judgeRound(m *Machine) Outcome {
 	if err != nil {
 		return Stale
 	}
+	for tenant, at := range later.purged {
+		lazymap.Put(&m.catalog.purged, tenant, at)
+	}
 	keys := keysIn(m.salvage)
 	for _, id := range later.Datasets() {
 		if state.SalvagedAt(id) < later.Position {
+			if !r.KeepRetired {
+				later.datasets[id].Retired = nil
+			}
 			m.adopt(id, later, m.adoptKeys(id, keys))
 		}
 	}
@@ -137,6 +148,7 @@ func (m *Machine) adoptKeys(id DatasetID, all map[DatasetID]recentKeys) (complet
 			mem.batches.Add(receipt)
 		}
 	}
+	m.adoptCalls(id, keys.calls, kept)
 	return keys.after <= kept
 }
 
@@ -156,7 +168,7 @@ func (m *Machine) adopt(id DatasetID, later *Catalog, hasKeys bool) {
 	// The blobs that only the old state named are left to the search for orphans.
 	live := d.blobs()
 	c.Garbage = without(c.Garbage, func(g Garbage) bool { return live[g.Blob] })
-	d.hidden, d.Retired, d.Slices, d.zones = nil, nil, nil, nil
+	d.hidden, d.Slices, d.zones = nil, nil, nil
 	d.Listed = d.Listed || old.Listed
 	for _, b := range d.Blocks {
 		c.lastBlock++

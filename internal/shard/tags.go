@@ -73,4 +73,8 @@ const (
 	tagSourceEnds  codec.Tag = 142
 
 	tagOnlyOutlines codec.Tag = 170
+
+	tagAfterDrop   codec.Tag = 180
+	tagPurged      codec.Tag = 181
+	tagRecentCalls codec.Tag = 182
 )

@@ -165,6 +165,9 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	if err != nil {
 		return nil, err
 	}
+	if d.Key != "" && record.Epoch == 0 { // A rollback under cluster version 1 began no epoch.
+		record.UnlessResumed = cmp.Or(d.KeyTime, max(c.LogTime().Add(-max(c.KeyWindow, idempotency.CallKeyWindow)), 1))
+	}
 	record.Meaning, record.Covers, record.LastDrop = checked.Meaning, checked.Covers, checked.finishedDrop
 	refund = func() {}
 	if d.Charge != nil {
@@ -369,6 +372,9 @@ func refusal(id shard.DatasetID, r Result) error {
 		return apierr.New(apierr.Unavailable, "the delete's outcome is unknown: send it again")
 	case r.Outcome == shard.KeyConflict:
 		return apierr.New(apierr.KeyExpired, "this key's time is outside the key window")
+	case r.Outcome == shard.Stale:
+		return apierr.New(apierr.KeyExpired, "this may be the repeat of a delete that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
+			"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
 	case r.Outcome == shard.NoDataset:
 		return notFound(id)
 	default:

@@ -10,8 +10,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // This is the writer's side of the replay period that follows a rollback: see shard/rollback_epoch.go.
@@ -34,7 +37,7 @@ func NamedEpoch(ctx context.Context) shard.Epoch {
 
 // What a replay would do, and when its sender may name the epoch.
 const (
-	removalHarm = "and take events that were saved after it. If it is meant for all that is there now"
+	removalHarm = "and take what was saved after it. If it is meant for all that is there now"
 	batchHarm   = "and bring back events that a delete or a drop took. If it has never been acknowledged, or has none of those"
 )
 
@@ -42,6 +45,18 @@ func epochRequired(e shard.Epoch, harm string) error {
 	refusal := apierr.New(apierr.EpochRequired, "this may be the replay of a request from before a restore or an accepted loss, %s, send it with the header Shardlog-Epoch: %v, or --epoch %[2]v", harm, e)
 	refusal.Epoch = e.String()
 	return refusal
+}
+
+// CheckReplay is for a call that gives up events or their offsets, whose key is not known, and that no shard judges by itself.
+// The guard may be any shard's.
+func CheckReplay(ctx context.Context, guard shard.ReplayGuard, arrival idempotency.Date) error {
+	switch guard.Judge(NamedEpoch(ctx), arrival) {
+	case shard.EpochRequired:
+		return epochRequired(guard.Epoch, removalHarm)
+	case shard.Late:
+		return clock.ErrLate
+	}
+	return nil
 }
 
 // checkEpoch refuses a delete or a drop that the home would refuse if it did not recognize it. That comes
@@ -86,6 +101,8 @@ type screen struct {
 	// criteria are by origin. They are all that there are, unless matchesAll is set.
 	criteria   map[logtypes.Position]*engine.Criterion
 	matchesAll bool
+	// timed has the conditions among them that depend on time.
+	timed []*sql.Condition
 }
 
 // clearance returns what a block's record needs to be taken, or refuses the block. A dataset
@@ -106,7 +123,7 @@ func (c *Client) clearance(ctx context.Context, id shard.DatasetID, k *knowledge
 	matches := s.matchesAll
 	if !matches && len(s.criteria) > 0 {
 		err = c.planning(ctx, id.Tenant, func() (err error) {
-			matches, err = matchesAny(ctx, b.Bytes, slices.Collect(maps.Values(s.criteria)))
+			matches, err = s.matches(ctx, b)
 			return err
 		})
 	}
@@ -179,6 +196,9 @@ func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, e
 					return fmt.Errorf("this node cannot read the delete at %d: %v", origin, err) // not %w: it is not the sender's fault
 				}
 				s.criteria[origin] = engine.NewCriterion(condition)
+				if !condition.Range.Empty() && (condition.Range != sql.AllTime || slices.Contains(condition.Fields, sql.TimeField)) {
+					s.timed = append(s.timed, condition)
+				}
 			}
 			return nil
 		})
@@ -188,13 +208,59 @@ func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, e
 	return s, err
 }
 
-func matchesAny(ctx context.Context, data []byte, criteria []*engine.Criterion) (bool, error) {
-	header, err := block.ReadHeader(data)
+// matches reports whether a delete may have taken a row of the block, had that been saved earlier.
+func (s *screen) matches(ctx context.Context, b *Block) (bool, error) {
+	header, err := block.ReadHeader(b.Bytes)
 	if err != nil {
 		return false, err
 	}
-	rows, err := engine.Search(ctx, engine.Block{Header: header, Columns: wholeBlock{header, data, map[int]*block.Column{}}}, criteria)
-	return slices.ContainsFunc(rows, func(matching []uint32) bool { return len(matching) > 0 }), err
+	events := engine.Block{Header: header, Columns: wholeBlock{header, b.Bytes, map[int]*block.Column{}}}
+	rows, err := engine.Search(ctx, events, slices.Collect(maps.Values(s.criteria)))
+	if found := slices.ContainsFunc(rows, func(matching []uint32) bool { return len(matching) > 0 }); found || err != nil || len(s.timed) == 0 {
+		return found, err
+	}
+	times, err := events.Columns.Column(block.TimeColumn)
+	if err != nil {
+		return false, err
+	}
+	var undated []uint32
+	for row := range header.Rows {
+		if slices.Contains(b.Arrivals, times.Int(row)) {
+			undated = append(undated, uint32(row))
+		}
+	}
+	for _, condition := range s.timed {
+		if rows, err := matchAtSomeTime(ctx, events, *condition, undated); len(rows) > 0 || err != nil {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// matchAtSomeTime returns those of some rows that match if every part of the condition that reads the time is true.
+func matchAtSomeTime(ctx context.Context, events engine.Block, c sql.Condition, among []uint32) (rows []uint32, _ error) {
+	switch e := c.Filter; {
+	case e == nil || len(among) == 0:
+		return among, nil
+	case !slices.Contains(e.Slots, slices.Index(c.Fields, sql.TimeField)):
+		c.Range = sql.AllTime
+		matching, err := engine.Hide(ctx, events, &c)
+		return slices.DeleteFunc(slices.Clone(among), func(row uint32) bool { return !matching.Has(int(row)) }), err
+	case e.Op == sql.OpAnd || e.Op == sql.OpOr:
+		for _, c.Filter = range e.Args {
+			some, err := matchAtSomeTime(ctx, events, c, among)
+			if err != nil {
+				return nil, err
+			}
+			if e.Op == sql.OpAnd {
+				rows, among = nil, some
+			}
+			rows = append(rows, some...)
+		}
+		slices.Sort(rows)
+		return slices.Compact(rows), nil
+	}
+	return among, nil
 }
 
 // wholeBlock decodes each column of a block in memory once.

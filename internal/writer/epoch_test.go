@@ -120,7 +120,7 @@ func (s *story) erase(partition uint32) {
 		must(0, s.step(ctx, at, &shard.Checkpoint{At: mark.Position, Digest: mark.Digest, Blob: must(s.NewBlob(ctx, at, 0))}))
 	}
 	must(0, s.step(ctx, at, &shard.Release{Grace: time.Hour}))
-	must(0, s.step(ctx, at, &shard.Collected{Through: through}))
+	must(0, s.step(ctx, at, &shard.Collected{Through: through, AfterDrop: slices.Contains(s.calls, "drop")}))
 	time.Sleep(screenLife)
 }
 

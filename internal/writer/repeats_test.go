@@ -166,7 +166,7 @@ func (s *story) restore(to cut) {
 	for i, at := range to {
 		machines = append(machines, s.machine(i, at))
 	}
-	rollback.Restore(machines, shard.Epoch(rand.Uint64()|1), s.KeyWindow)
+	rollback.Restore(machines, shard.Epoch(rand.Uint64()<<10|1), s.KeyWindow) // which picks the next history, as Lose does
 	s.logs = logtest.New(func(i logtypes.Shard) log.Machine {
 		m := shard.NewMachine(s.Layout, i)
 		must(0, cmp.Or(m.Restore(machines[i].Snapshot(nil)), m.CheckInvariants()))

@@ -14,7 +14,7 @@ import (
 // dataset if need be, and returns once no shard has the old events. The caller is as in Deletion.
 func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, caller string) (saved Saved, err error) {
 	home, content := c.Layout.Home(id), fmt.Sprintf("%x %x", b.Batches[0].Content, b.Batches[0].Tail[:])
-	call, err := c.BeginCall(ctx, home, id.Tenant, "events", id.Name, content, idempotency.AllAspects)
+	call, err := c.BeginCall(ctx, home, id.Tenant, replacementKind, id.Name, content, idempotency.AllAspects)
 	if err == nil {
 		_, err = c.AwaitKeyless(ctx, home, &call, idempotency.AllAspects, true)
 	}
@@ -54,6 +54,20 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 		_, err = c.convergeThrough(ctx, id, s.Settings.Version) // later replacements may never let up
 	}
 	return saved, err
+}
+
+// replacementKind is part of the name under which a replacement's key is stored.
+const replacementKind = "events"
+
+// KnowsReplacement reports whether a replacement has been made under the key of ctx's request.
+func (c *Client) KnowsReplacement(ctx context.Context, id shard.DatasetID) (bool, error) {
+	home := c.Layout.Home(id)
+	call, err := c.BeginCall(ctx, home, id.Tenant, replacementKind, id.Name, "", idempotency.AllAspects)
+	if err != nil {
+		return false, err
+	}
+	q, _, err := c.askCall(ctx, home, call)
+	return q.Known && err == nil, err
 }
 
 // admitReplacement lists a new dataset, and returns the bytes that the old events take in the home.

@@ -17,7 +17,7 @@ func storeCheckpoints(ctx context.Context, c *Client, s logtypes.Shard) (garbage
 	for range 2 {
 		at := must(c.Append(ctx, s, &shard.Mark{})).Position
 		image, digest := c.catalog(ctx, s).Encode()
-		keys, name := shard.AskRecentKeys{Through: at}, must(c.NewBlob(ctx, s, 0))
+		keys, name := shard.AskRecentKeys{Through: at, WithCalls: true}, must(c.NewBlob(ctx, s, 0))
 		must(shard.Ask(ctx, c.Log, s, &keys))
 		must(0, c.Blobs.Put(ctx, name.Name(s), append(image, keys.Trailer...)))
 		must(c.Append(ctx, s, &shard.Checkpoint{At: at, Digest: digest, Blob: name}))

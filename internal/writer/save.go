@@ -26,6 +26,8 @@ type Block struct {
 	Batches []shard.Batch
 	// Epoch is the one that all of their requests named, or zero.
 	Epoch shard.Epoch
+	// Arrivals are the times that its events got if they gave none. In an earlier try they got others.
+	Arrivals []int64
 	// BeforeAppend, if set, is called once the block is stored. Save returns its error, and appends no record then.
 	BeforeAppend func(context.Context) error
 

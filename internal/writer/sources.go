@@ -154,6 +154,13 @@ func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard
 	if known, err := c.recallForget(ctx, append(others, owner), call); known || err != nil {
 		return err
 	}
+	var guard shard.AskGuard
+	if _, err := shard.Ask(ctx, c.Log, owner, &guard); err != nil {
+		return err
+	}
+	if err := CheckReplay(ctx, guard.ReplayGuard, call.Date); err != nil {
+		return err
+	}
 	err = forEach(others, func(_ int, at logtypes.Shard) error {
 		q, err := askSource(ctx, c.Log, at, id, key)
 		if err != nil || q.Source == nil {

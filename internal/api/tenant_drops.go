@@ -1,0 +1,77 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// guardsAsked is how many shards a tenant's drop asks about the replay period. One answer will do.
+const guardsAsked, guardTimeout = 16, 10 * time.Second
+
+func (s *server) dropTenant(r *http.Request) (any, error) {
+	ctx, name := r.Context(), r.PathValue("tenant")
+	isNew, arrival, err := s.admin.WouldDropTenant(ctx, name)
+	if isNew {
+		err = s.checkReplay(ctx, arrival)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.confirmRevocation(ctx, s.admin.DropTenant(ctx, name))
+}
+
+func (s *server) checkReplay(ctx context.Context, arrival idempotency.Date) error {
+	ctx, cancel := context.WithTimeout(ctx, guardTimeout)
+	defer cancel()
+	answers := make(chan shard.ReplayGuard, guardsAsked)
+	for at := range logtypes.Shard(min(s.Cluster.Shards, guardsAsked)) {
+		go func() {
+			var q shard.AskGuard
+			if _, err := shard.Ask(ctx, s.Log, at, &q); err == nil {
+				answers <- q.ReplayGuard
+			}
+		}()
+	}
+	select {
+	case guard := <-answers:
+		return writer.CheckReplay(ctx, guard, arrival)
+	case <-ctx.Done():
+		return apierr.New(apierr.Unavailable, "no shard says whether this may be a replay: send the request again")
+	}
+}
+
+// finishTenantDrops follows an accepted loss. The control log may have lost a drop for which some shard has given up events.
+func (s *server) finishTenantDrops(ctx context.Context) error {
+	purged, err := s.Reconciler.PurgedTenants(ctx)
+	if err != nil {
+		return err
+	}
+	return s.admin.GiveUpTenants(ctx, purged)
+}
+
+// reviewTenants counts, or gives up, those that shards have and the control log has forgotten. The shards must have been read first.
+func (s *server) reviewTenants(ctx context.Context, inShards map[shard.TenantID]bool, discard bool) (int, error) {
+	if err := s.View.Sync(ctx); err != nil {
+		return 0, err
+	}
+	forgotten := map[shard.TenantID]logtypes.Time{}
+	for id := range inShards {
+		if !s.View.Dropped(id) {
+			forgotten[id] = 0
+		}
+	}
+	for _, tenant := range s.View.Tenants() {
+		delete(forgotten, tenant.ID)
+	}
+	if discard {
+		return 0, s.admin.GiveUpTenants(ctx, forgotten)
+	}
+	return len(forgotten), nil
+}

@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// blocksOf returns a finished backup's blocks, by shard.
+func (d *Destination) blocksOf(ctx context.Context, number int) (*Manifest, [][]shard.Upload, error) {
+	m, err := d.Manifest(ctx, number)
+	if err != nil {
+		return nil, nil, err
+	}
+	blocks := make([][]shard.Upload, m.Shards)
+	for s := range blocks {
+		machine, err := d.Machine(ctx, m, logtypes.Shard(s))
+		if err != nil {
+			return nil, nil, err
+		}
+		blocks[s] = machine.LiveBlocks()
+	}
+	return m, blocks, nil
+}
+
+// removeLeftovers removes the blocks that only failed runs needed. They may take the room that this one needs.
+func (r *run) removeLeftovers(ctx context.Context) (removed int, _ error) {
+	numbers, _, err := r.to.finished(ctx)
+	if err != nil {
+		return 0, err
+	}
+	needed := map[string]bool{}
+	markNeeded(needed, r.manifest, r.blocks)
+	for _, number := range numbers {
+		m, blocks, err := r.to.blocksOf(ctx, number)
+		if err != nil {
+			return 0, nil // Nothing tells what that backup needs, and this run may be about to replace it.
+		}
+		markNeeded(needed, m, blocks)
+	}
+	return r.removeAllBut(ctx, needed, blockPrefix)
+}
+
+// verifyEarlier reads the blocks that only earlier backups need. The cluster has given those up, so they can't be copied again.
+func (r *run) verifyEarlier(ctx context.Context) error {
+	numbers, _, err := r.to.finished(ctx)
+	if err != nil {
+		return err
+	}
+	sound := map[string]bool{}
+	markNeeded(sound, r.manifest, r.blocks)
+	var failures []error
+	for _, number := range slices.DeleteFunc(numbers, func(number int) bool { return number == r.manifest.Number }) {
+		m, blocks, err := r.to.blocksOf(ctx, number)
+		var reads errgroup.Group
+		reads.SetLimit(concurrentCopies)
+		for s := range logtypes.Shard(len(blocks)) {
+			for _, u := range blocks[s] {
+				if !sound[blockName(s, u.Blob)] {
+					reads.Go(func() error {
+						_, err := r.to.Block(ctx, s, u)
+						return err
+					})
+				}
+			}
+		}
+		if err := cmp.Or(err, reads.Wait()); err != nil {
+			failures = append(failures, fmt.Errorf("backup %d can't be restored: %w", number, err))
+		} else {
+			markNeeded(sound, m, blocks)
+		}
+	}
+	return errors.Join(failures...)
+}

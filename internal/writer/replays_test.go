@@ -1,0 +1,176 @@
+package writer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/rollback"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// OPS19. The block's events are from long after the deletes' times.
+func TestAReplayThatIsDatedOnArrivalMeetsDeletesByTime(t *testing.T) {
+	const now = int64(40 * 365 * 24 * time.Hour)
+	for where, refused := range map[string]bool{
+		"time < '1980-01-01'":                               true,
+		"who = 'ann' AND time < '1980-01-01'":               true,
+		"who = 'bob' AND time < '1980-01-01'":               false,
+		"who = 'ann' AND time < '1980-01-01' OR who = 'cy'": true,
+		"who = 'bob' AND time < '1980-01-01' OR who = 'cy'": false,
+		"who = 'ann' AND extract(year FROM time) % 2 = 1":   true,
+	} {
+		eachRollback(t, func(s *story, goBack func(cut)) {
+			s.do("batch", 1)
+			before := s.now()
+			s.do("batch", 1)
+			goBack(before)
+			must(s.Delete(clocktest.Arrive(s.inEpoch(), "k"), id, Deletion{Where: where, Key: "k", Force: true}))
+			for _, arrival := range []int64{now, now + 1} {
+				b := sevenRows()
+				b.Bytes, b.Arrivals = must(block.Build([]block.Row{{Time: now, Fields: map[string]any{"who": "ann"}}}, block.Fast)), []int64{arrival}
+				if _, err := s.Save(s.t.Context(), id, s.Layout.Home(id), b); needsEpoch(err) != (refused && arrival == now) || err != nil && !needsEpoch(err) {
+					s.t.Errorf("after %s, the batch that arrived at %d got %v", where, arrival, err)
+				}
+			}
+		})
+	}
+}
+
+// OPS21, and OPS18 for a salvage.
+func TestASalvagedCallDoesNotStrikeAgain(t *testing.T) {
+	for _, call := range []string{"replacement", "delete"} {
+		simtime.Test(t, func(t *testing.T) {
+			s, ctx := newStory(t), t.Context()
+			s.widen(4)
+			s.do("batch", 24)
+			before := s.now()
+			n := s.do(call, 1)
+			s.do("batch", 24)
+			for at := range logtypes.Shard(storyShards) {
+				must(0, s.Blobs.Delete(ctx, storeCheckpoints(ctx, s.Client, at)))
+			}
+			s.lose(before)
+			if len(must(s.Unerased(ctx, id))) != 1 {
+				t.Errorf("the %s's erasure is forgotten", call)
+			}
+			for range 2 {
+				if err := s.insist(n); err != nil || len(after(n, s.batches())) != 24 {
+					t.Errorf("the repeat of the %s got %v, and left %v", call, err, s.batches())
+				}
+			}
+		})
+	}
+}
+
+// OPS18.
+func TestAnErasureGoesOnAfterARestore(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.do("batch", 1)
+		s.do("delete", 1)
+		s.restore(s.now())
+		if left := s.catalog(t.Context(), s.Layout.Home(id)).Dataset(id).Retired; len(left) != 1 {
+			t.Errorf("the retired deletes are %v", left)
+		}
+	})
+}
+
+// ADM6.
+func TestAReplayDoesNotForgetASource(t *testing.T) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		ctx := s.t.Context()
+		sendNext(ctx, s.Client, 0)
+		before := s.now()
+		must(0, s.ForgetSource(clocktest.Arrive(ctx, "k"), id, sourceKey(0)))
+		goBack(before)
+		if err := s.ForgetSource(clocktest.Arrive(ctx, "k"), id, sourceKey(0)); !needsEpoch(err) {
+			s.t.Fatalf("the replay got %v", err)
+		}
+		must(0, s.ForgetSource(clocktest.Arrive(s.inEpoch(), "k"), id, sourceKey(0)))
+		must(0, s.ForgetSource(clocktest.Arrive(ctx, "k"), id, sourceKey(0)))
+	})
+}
+
+// OPS20.
+func TestARollbackOfVersionOneStillGuardsAgainstReplayedDeletes(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"delete"}
+		time.Sleep(time.Minute)
+		must(0, s.step(t.Context(), s.Layout.Home(id), &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}))
+		s.do("batch", 1)
+		if err := s.repeat(0); !apierr.Is(err, apierr.KeyExpired) || len(s.batches()) != 1 {
+			t.Errorf("the replay got %v, and left %v", err, s.batches())
+		}
+		s.do("delete", 1)
+	})
+}
+
+// OPS15.
+func TestTwoRestoresOfOneBackupHaveOtherPositions(t *testing.T) {
+	start := func(seed string) logtypes.Position {
+		return rollback.Restore([]*shard.Machine{shard.NewMachine(shard.Layout{Shards: 1}, 0)}, shard.EpochFrom(seed), time.Hour)
+	}
+	if start("one") == start("another") {
+		t.Errorf("both start at %d", start("one"))
+	}
+}
+
+// ADM5. The retention is lengthened after an expiry.
+func TestARewindKeepsWhatHadRightlyExpired(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		home := s.Layout.Home(id)
+		must(s.Configure(t.Context(), id, Change{Retention: new(24 * time.Hour)}))
+		must(0, s.step(t.Context(), home, &shard.Expire{Dataset: id}))
+		must(s.Configure(t.Context(), id, Change{Retention: new(720 * time.Hour)}))
+		for _, witnessedAhead := range []time.Duration{0, time.Minute} {
+			m := s.machine(int(home), s.now()[home])
+			before, now := m.Catalog().Dataset(id).Expiry.Before, m.Catalog().Time.Add(-time.Minute)
+			m.Rewind(now, now.Add(witnessedAhead))
+			if fall := time.Duration(before - m.Catalog().Dataset(id).Expiry.Before); fall != witnessedAhead {
+				t.Errorf("with the witnessed time %v ahead, the expiry went back by %v", witnessedAhead, fall)
+			}
+		}
+	})
+}
+
+// ADM1 and ADM7.
+func TestAPurgeIsRememberedThroughASalvageAndHastensErasure(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s, ctx := newStory(t), t.Context()
+		home := s.Layout.Home(id)
+		s.do("batch", 1)
+		s.do("delete of ann", 1)
+		before := s.now()
+		must(0, s.step(ctx, home, &shard.Purge{Dataset: id, Noted: true}))
+		if _, within := s.machine(int(home), s.now()[home]).Obsolete(); within >= shard.MinEraseWithin {
+			t.Errorf("the log has %v to erase the condition", within)
+		}
+		must(0, s.Blobs.Delete(ctx, storeCheckpoints(ctx, s.Client, home)))
+		s.lose(before)
+		if purged := must(s.cluster().PurgedTenants(ctx)); len(purged) != 1 || purged[id.Tenant] == 0 {
+			t.Errorf("the purged tenants are %v", purged)
+		}
+	})
+}
+
+// ADM7.
+func TestADropDoesNotPutOffTheErasureOfACondition(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		for _, call := range []string{"batch", "delete of ann", "drop"} {
+			s.do(call, 1)
+		}
+		s.erase(0)
+		home := s.Layout.Home(id)
+		if through, within := s.machine(int(home), s.now()[home]).Obsolete(); through == 0 || within >= shard.MinEraseWithin {
+			t.Errorf("the log has %v to erase through %d", within, through)
+		}
+	})
+}
