@@ -21,7 +21,7 @@ import (
 // replace puts batch n in place of all others.
 func (s *story) replace(ctx context.Context, key string, n int) (Saved, error) {
 	b := Block{Bytes: []byte("x"), Epoch: NamedEpoch(ctx), Upload: shard.Upload{Rows: uint32(n + 1)}, Batches: []shard.Batch{{Content: uint64(n)}}}
-	return s.Replace(clocktest.Arrive(ctx, key), id, b, "")
+	return s.Replace(clocktest.Arrive(ctx, key), id, b, "token")
 }
 
 // dieAfter runs what a node does until it has made some calls to the logs.

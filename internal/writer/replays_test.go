@@ -22,7 +22,7 @@ func TestAReplayThatIsDatedOnArrivalMeetsDeletesByTime(t *testing.T) {
 		"who = 'bob' AND time < '1980-01-01'":               false,
 		"who = 'ann' AND time < '1980-01-01' OR who = 'cy'": true,
 		"who = 'bob' AND time < '1980-01-01' OR who = 'cy'": false,
-		"who = 'ann' AND extract(year FROM time) % 2 = 1":   true,
+		"who = 'ann' AND extract(year FROM time) % 2 = 0":   true,
 	} {
 		eachRollback(t, func(s *story, goBack func(cut)) {
 			s.do("batch", 1)
