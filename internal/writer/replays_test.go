@@ -59,7 +59,7 @@ func TestASalvagedCallDoesNotStrikeAgain(t *testing.T) {
 				t.Errorf("the %s's erasure is forgotten", call)
 			}
 			for range 2 {
-				if err := s.insist(n); err != nil || len(after(n, s.batches())) != 24 {
+				if err := s.insist(n); err != nil || len(after(n+1, s.batches())) != 24 {
 					t.Errorf("the repeat of the %s got %v, and left %v", call, err, s.batches())
 				}
 			}
