@@ -19,7 +19,7 @@ func TestABackupHoldsOneWholeVersionOfATable(t *testing.T) {
 	token, tables := c.Tenant("acme"), []string{"a", "b", "c"}
 	api := c.Client(token)
 	replace := func(table string, version int) error {
-		_, err := api.Replace(t.Context(), table, client.Batch{Body: []byte(strings.Repeat(fmt.Sprintf(`{"version": %d, "n": 1}`+"\n", version), 10))})
+		_, err := api.Replace(t.Context(), table, client.Batch{Key: client.NewKey(), Body: []byte(strings.Repeat(fmt.Sprintf(`{"version": %d, "n": 1}`+"\n", version), 10))})
 		for i := 0; i < 3 && err == nil; i++ { // These go to any partition.
 			_, err = api.Send(t.Context(), table, client.Batch{Body: fmt.Appendf(nil, `{"version": %d}`, version)})
 		}
