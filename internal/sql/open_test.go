@@ -1,0 +1,34 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/planner"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+// In PostgreSQL each condition is true of its values, which are those of its fields in turn.
+func TestOpenDifferences(t *testing.T) {
+	for bug, c := range map[string]struct {
+		where  string
+		values []string
+	}{
+		// Only an event that is saved after the delete's rehearsal meets the condition with such a value.
+		"RG6":  {"written::date = '2027-01-04'", []string{"2027/01/04"}},
+		"KN11": {"greatest(began, ended) = ended", []string{"2027-01-04T12:00:00Z", "2027-01-04T12:00:00.5Z"}},
+	} {
+		t.Run(bug, func(t *testing.T) {
+			condition, err := planner.Condition(sql.CurrentDialect, c.where, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			isolate.ExpectFailure(t, bug, isolate.Limits{}, func(t *testing.T) {
+				if !condition.Filter.Eval(sql.Map(c.values, value.String), new(sql.Warnings)).Bool() {
+					t.Errorf("%s does not match %q", c.where, c.values)
+				}
+			})
+		})
+	}
+}
