@@ -161,7 +161,7 @@ func testCoverage(a asker) {
 		}
 	}
 	_, empty := a.ask("WITH e AS (SELECT * FROM m, n WHERE false) SELECT name, big, http.status > 1, lag(name) OVER () FROM e")
-	if got := fmt.Sprint(empty.Columns); got != "[{name string} {big number} {?column? boolean} {lag string}]" {
+	if got := fmt.Sprint(empty.Columns); got != "[{name string false} {big number false} {?column? boolean false} {lag string false}]" {
 		a.Errorf("with no rows the columns are %s", got)
 	}
 }
