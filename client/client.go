@@ -357,6 +357,10 @@ func (c *Client) tryInEpoch(ctx context.Context, base string, k call, reply any)
 func (c *Client) try(ctx context.Context, base string, k call, epoch string, reply any) error {
 	ctx, cancel := context.WithTimeout(ctx, k.timeout)
 	defer cancel()
+	if k.stream != nil && len(c.reads.urls) > 1 {
+		ctx, cancel = c.whileAlive(ctx, base)
+		defer cancel()
+	}
 	req, err := http.NewRequestWithContext(ctx, k.method, base+k.path, bytes.NewReader(k.body))
 	if err != nil {
 		return err
