@@ -22,6 +22,8 @@ type candidate struct {
 	// isPrefix says that the file begins with the source's events. lastGrew says
 	// that the last of those has become longer, as a line does that was only half written.
 	isPrefix, lastGrew bool
+	// outline is that of those events, if isPrefix.
+	outline []landmark
 	// sampled has, for each of digest.Sample, how many of the file's events there are up to the last like it, or zero.
 	sampled [len(digest{}.Sample)]uint64
 }
@@ -58,6 +60,9 @@ func (c *comparison) add(e eventfile.Event) {
 		s := c.unreached[0]
 		saved := min(int(s.digest.LastBytes), len(event))
 		s.isPrefix, s.lastGrew = c.sumWith(event[:saved]) == s.digest.Sum, saved < len(event)
+		if s.isPrefix {
+			s.outline = c.outliner.outline()
+		}
 	}
 	own := c.digester.add(event)
 	c.sampler.add(own, c.events-1, isDated)
@@ -119,7 +124,10 @@ func (c *comparison) identify(note pathNote) (identity, error) {
 // It finds what is too short or monotonous for an outline, and files that have none.
 func (c *comparison) doubtAbout(s *candidate, found *search, outline []landmark, isOtherLog bool) string {
 	shared := c.partial.sharedEvents(&s.digest)
-	beginsAlike := shared >= headEvents && shared > found.from && !c.isBanner(shared)
+	// Only an outline can show that a banner or a few kinds of line are all that two files share.
+	isBanner := outline != nil && c.isBanner(shared)
+	resembles := s == c.last && s.resemblesFile(isBanner, shared) && (outline == nil || !c.sampler.isRepetitive())
+	beginsAlike := shared >= headEvents && shared > found.from && !isBanner
 	mayBeStart := c.mayBeStartOf(s) && !found.departsFrom(outline)
 	switch {
 	case mayBeStart && s == c.last:
@@ -127,7 +135,7 @@ func (c *comparison) doubtAbout(s *candidate, found *search, outline []landmark,
 	case mayBeStart:
 		return fmt.Sprintf("it seems to be the start of a file whose %s events are saved already", count(s.Next))
 	case isOtherLog || found.from >= s.Next:
-	case s == c.last && (c.resembles(s, shared) || beginsAlike && outline == nil):
+	case resembles || s == c.last && beginsAlike && outline == nil:
 		return fmt.Sprintf("it has been changed since %s of its events were saved, and not only by adding to its end", count(s.Next))
 	case beginsAlike && 2*shared >= s.Next:
 		return editedCopy
@@ -150,18 +158,18 @@ func (c *comparison) mayBeStartOf(s *candidate) bool {
 	return c.events < s.Next && 2*c.partial.sharedEvents(&s.digest) > c.events
 }
 
-// resembles reports whether the file has at least half of the source's events, going by the digest's sample. That means
-// nothing if it has few kinds of event, or for those in a banner, which is less than twice as long as is known to be shared.
-func (c *comparison) resembles(s *candidate, shared uint64) bool {
+// resemblesFile reports whether the file has at least half of the source's events, going by the digest's sample. That means
+// nothing for those in a banner, which is less than twice as long as is known to be shared.
+func (s *candidate) resemblesFile(isBanner bool, shared uint64) bool {
 	balance := 0
 	for i, hash := range s.digest.Sample {
-		if at := s.sampled[i]; at > 0 && (at >= 2*shared || !c.isBanner(shared)) {
+		if at := s.sampled[i]; at > 0 && (at >= 2*shared || !isBanner) {
 			balance++
 		} else if hash != 0 {
 			balance--
 		}
 	}
-	return balance >= 0 && !c.sampler.isRepetitive()
+	return balance >= 0
 }
 
 const (

@@ -136,7 +136,7 @@ func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
 			changed[source] = d
 		}
 	}
-	j.files, id.suspects = now, nil
+	j.files, id.suspects, id.source.outline = now, nil, nil
 	return j.checkUnsent(ctx, id, file, changed)
 }
 
@@ -146,7 +146,12 @@ func (j *job) checkUnsent(ctx context.Context, id *identity, file *comparison, o
 	if from >= file.events {
 		return nil
 	}
-	found := newSearch(from)
+	found, own := newSearch(from), id.source.outline
+	// An interrupted file has gained nothing.
+	if slices.Equal(others[id.source.name].outline, file.outliner.outline()) {
+		own = nil
+	}
+	found.lookFor(own)
 	for _, d := range others {
 		found.lookFor(d.outline)
 	}
@@ -154,6 +159,9 @@ func (j *job) checkUnsent(ctx context.Context, id *identity, file *comparison, o
 		if err := j.file.Each(func(e eventfile.Event) error { found.add(e); return ctx.Err() }); err != nil {
 			return badFile(err)
 		}
+	}
+	if found.repeatsItself(own) {
+		return id.refusal("what was added to it repeats its earlier events, which would count twice")
 	}
 	sampled := file.sampler.after(from)
 	sampled.isTable, sampled.replaced = file.outliner.names != 0, j.last.source
@@ -165,14 +173,11 @@ func (j *job) checkUnsent(ctx context.Context, id *identity, file *comparison, o
 	}
 	for source, d := range others {
 		if source == id.source.name {
-			if found.repeatsItself(slices.DeleteFunc(slices.Clone(d.outline), func(m landmark) bool { return m.end > id.saved })) {
-				return id.refusal("what was added to it repeats its earlier events, which would count twice")
-			}
 			continue
 		}
 		var some, most, mayBeStart bool
 		if d.sample != nil && !isOtherLog(d) {
-			some, most = sampled.overlap(d.sample)
+			some, most = sampled.overlap(d.sample, d.outline == nil && j.last.source != id.source.name)
 			mayBeStart = from == 0 && file.events < headEvents && d.sample.First == file.partial.Prefixes[0] && !found.departsFrom(d.outline)
 		}
 		most = most || found.repeats(d.outline)

@@ -74,7 +74,7 @@ func (s *search) repeats(marks []landmark) bool {
 
 // repeatsItself is repeats for the landmarks of the file's own saved events. A log may well say the same few things twice in a second.
 func (s *search) repeatsItself(marks []landmark) bool {
-	return len(marks) > 1 && marks[len(marks)-1].end == s.from && s.hasAll(marks) ||
+	return len(marks) > 1 && s.hasAll(marks) ||
 		slices.ContainsFunc(s.shifts(marks), func(shift int64) bool { return s.hasStretch(marks, shift, 4) })
 }
 

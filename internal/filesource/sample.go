@@ -207,7 +207,8 @@ func chanceOfOneSide(counts map[[2]uint32]bool) float64 {
 }
 
 // overlap says whether the events share any with a saved file, and whether so many that one must be taken for an edit of the other.
-func (u *unsent) overlap(saved *sample) (some, most bool) {
+// If isStrict, no more than a few pass for a banner: there is no outline to find what that would miss.
+func (u *unsent) overlap(saved *sample, isStrict bool) (some, most bool) {
 	var theirs, shared int
 	var reach uint64
 	isThinned := u.isThinned(saved)
@@ -228,12 +229,12 @@ func (u *unsent) overlap(saved *sample) (some, most bool) {
 	switch {
 	case shared == 0 || shared == theirs:
 		return shared > 0, shared > 0
-	case !u.isTable && isBanner(reach, u.events) && u.sampledAmong(reach, saved.Floor) == shared:
+	case !isStrict && !u.isTable && isBanner(reach, u.events) && u.sampledAmong(reach, saved.Floor) == shared:
 		return true, false
-	case u.from > 0: // the few lines that a log has gained may all be like another's
+	case !isStrict && u.from > 0: // the few lines that a log has gained may all be like another's
 		return true, shared > fewEvents && reach >= bannerEvents && 2*shared >= theirs
 	case shared <= fewEvents:
-		return true, 2*shared > max(theirs, ours) || shared > 2 && shared == ours && (u.isTable || reach >= bannerEvents)
+		return true, 2*shared > max(theirs, ours) || shared > 2 && shared == ours && (u.isTable || !isStrict && reach >= bannerEvents)
 	}
 	// Ours may be only a few, so it takes a larger share of them to rule out chance.
 	return true, 2*shared >= theirs || 4*shared >= 3*ours

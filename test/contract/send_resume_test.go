@@ -95,3 +95,34 @@ func TestAKnownFileIsResumedAtTheQuotaOfSources(t *testing.T) {
 	me.shardlog(0, "", "send", "d", putFile(t, dir, "moved", numbered(0, 5000)))
 	me.wantRows("SELECT count(n) FROM d", "[[5000]]")
 }
+
+// Files of d33a325 have no outlines, and those of others may be forgotten at the quota.
+func TestAFileWithoutAnOutlineIsNotDoubled(t *testing.T) {
+	t.Parallel()
+	c := startSmallest(t)
+	me, dir := newTenant(t, c, "acme"), t.TempDir()
+	target, err := url.Parse(c.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.Header.Get("Shardlog-Source"), ".outline.") {
+			r.Header.Del("Shardlog-Source-Metadata")
+		}
+		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	log := requests(1, 2000)
+	for dataset, contents := range map[string][2]string{
+		"cut":    {strings.Join(log, ""), strings.Join(log[1000:], "")},
+		"edited": {numbered(0, 50), numbered(0, 40) + numbered(100, 200)},
+		"twice":  {dated(0, 500), dated(0, 500) + dated(0, 500)},
+	} {
+		path := putFile(t, dir, dataset, contents[0])
+		if said, err := exec.CommandContext(t.Context(), harness.Binary(t), "send", "--url", proxy.URL, "--token", me.token, dataset, path).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, said)
+		}
+		me.shardlog(1, "", "send", dataset, putFile(t, dir, dataset, contents[1]))
+		me.wantRows("SELECT count(*) FROM "+dataset, fmt.Sprintf("[[%d]]", strings.Count(contents[0], "\n")))
+	}
+}
