@@ -59,8 +59,8 @@ func TestAnswersListEveryShardAndWarnOfUnknownFields(t *testing.T) {
 		}
 	}
 	for text, want := range map[string]string{
-		"SELECT k, max(v), min(nope) FROM d WHERE false GROUP BY k": "[{k number} {max number} {min mixed}]",
-		"SELECT * FROM d WHERE false":                               "[{time time} {k number} {v number}]",
+		"SELECT k, max(v), min(nope) FROM d WHERE false GROUP BY k": "[{k number false} {max number false} {min mixed false}]",
+		"SELECT * FROM d WHERE false":                               "[{time time false} {k number false} {v number false}]",
 	} {
 		if a := c.expect(text, "[]"); fmt.Sprint(a.Columns) != want {
 			t.Errorf("%s has the columns %v", text, a.Columns)
