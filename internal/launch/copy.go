@@ -84,7 +84,8 @@ func notedFolder(dir string) (noted folderNote, ok bool) {
 }
 
 // checkOwnsStores fails if the copy in dir would write to the original's files, through a mount or a link.
-func checkOwnsStores(dir string, file *cluster.File, original folderNote) error {
+func checkOwnsStores(here folder, file *cluster.File, original folderNote) error {
+	dir := here.Path
 	root, err := filepath.EvalSymlinks(dir)
 	if err != nil {
 		return err
@@ -98,7 +99,11 @@ func checkOwnsStores(dir string, file *cluster.File, original folderNote) error 
 		for _, entry := range entries {
 			paths = append(paths, filepath.Join(store.Path, entry.Name()))
 		}
-		if slices.ContainsFunc(original.Stores, store.is) || slices.ContainsFunc(paths, func(path string) bool { return isLinkedOutside(root, path) }) {
+		shared := slices.ContainsFunc(original.Stores, store.is)
+		if len(original.Stores) == 0 { // an earlier build ran it, so any mounted disk may be one of its own
+			shared = store.Device != here.Device || isMountPoint(store.Path)
+		}
+		if shared || slices.ContainsFunc(paths, func(path string) bool { return isLinkedOutside(root, path) }) {
 			return fmt.Errorf("%s is not the folder in which this cluster last ran, at %s, and may share %s with it through a link or a mount. "+
 				"A copy would delete the original's events there: copy the files themselves, as 'cp -rL' does. If the original will never run again, add --original-is-gone",
 				dir, original.Path, filepath.Base(store.Path))
@@ -138,7 +143,7 @@ func separateCopy(dir string, file *cluster.File, log *slog.Logger) error {
 			"and delete its events there. If the original will never run again, add --original-is-gone. For a second cluster, use 'shardlog backup' and 'restore'",
 			dir, original.Path)
 	}
-	if err := checkOwnsStores(dir, file, original); err != nil {
+	if err := checkOwnsStores(here, file, original); err != nil {
 		return err
 	}
 	// Nodes that only the control log lists may still be the original's. They refuse another secret.

@@ -93,7 +93,8 @@ func checkNeverFormatted(clusterPath string, file *cluster.File, host string) er
 		"and run 'shardlog recover' if logs then wait. To begin again with no data, plan a new cluster", path)
 }
 
-// checkNotFounded fails if a log node that answers has records. With three replicas or more, a log
+// checkNotFounded fails if a log node that answers has a log that has begun. A restored one
+// has a position from the start, so that goes by its epoch. With three replicas or more, a log
 // begins only once all log nodes but one have started, and that one can start on an empty folder.
 func checkNotFounded(ctx context.Context, clusterPath string, file *cluster.File, own []cluster.Node) error {
 	foundsLogs := slices.ContainsFunc(own, func(n cluster.Node) bool { return n.Role == cluster.Log && !n.Joins })
@@ -106,8 +107,12 @@ func checkNotFounded(ctx context.Context, clusterPath string, file *cluster.File
 		trust, _ = certs.Trust(dir) // a new host may have no certificates yet, and then nobody answers
 	}
 	logNodes := slices.DeleteFunc(activeMembers(file.Nodes), func(m cluster.Member) bool { return m.Role != cluster.Log })
-	for _, survey := range api.NewNodes(trust).Of(file).Survey(ctx, logNodes, file.AdminToken) {
-		if slices.ContainsFunc(survey.Replicas, func(r recovery.Replica) bool { return r.Last.Position > 0 }) {
+	return checkNoLogHasBegun(api.NewNodes(trust).Of(file).Survey(ctx, logNodes, file.AdminToken))
+}
+
+func checkNoLogHasBegun(surveys []recovery.Survey) error {
+	for _, survey := range surveys {
+		if slices.ContainsFunc(survey.Replicas, func(r recovery.Replica) bool { return r.Last.Epoch > 0 }) {
 			return fmt.Errorf("%s already has records, so this is no new cluster, and nothing was formatted: "+
 				"start this host on empty folders, and run 'shardlog recover' if logs then wait", survey.Node)
 		}

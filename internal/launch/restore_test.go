@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/backup"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/node"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -100,5 +101,14 @@ func TestAHostWhoseRestoreWasCutOffDoesNotPassForRestored(t *testing.T) {
 	}
 	if err := errors.Join(os.RemoveAll(data), restore(func() {}), eachDir(file.Nodes, node.CheckRestoreFinished)); err != nil {
 		t.Errorf("a restore onto the emptied folders got %v", err)
+	}
+}
+
+func TestAHostCanBeRestoredUntilALogHasBegun(t *testing.T) {
+	for epoch := range uint64(2) {
+		restored := recovery.Replica{Last: recovery.EntryID{Epoch: epoch, Position: 100}}
+		if err := checkNoLogHasBegun([]recovery.Survey{{Node: "log-1", Replicas: []recovery.Replica{restored}}}); (err != nil) != (epoch > 0) {
+			t.Errorf("beside a restored log in epoch %d, the restore got %v", epoch, err)
+		}
 	}
 }

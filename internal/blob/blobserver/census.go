@@ -141,8 +141,9 @@ func (r *round) aim(c *census, room room) {
 	if attainable < len(next) && !(c.short && attainable-max(wanted.Data, 1) > spare) {
 		return
 	}
-	// Coding copies frees room, and an object that can lose nothing more goes before new ones.
-	if present.Valid() && spare > 0 && !room.claim(c, wanted, next) {
+	// Coding copies frees room. Any other change waits for it, even if the object can lose nothing more:
+	// that is true of nearly all once a zone is gone, and their copies would stop every write.
+	if present.Valid() && !room.claim(c, wanted, next) {
 		c.cramped = true
 		return
 	}

@@ -141,7 +141,11 @@ func TestAnAddedHostFreesRoomOnFullOnes(t *testing.T) {
 	c.readAll(c.client, all)
 }
 
-func TestRemovingHostsLeavesRoomForNewObjects(t *testing.T) {
+func TestRemovingHostsLeavesRoomForNewObjects(t *testing.T) { removeHostsDownTo(t, 5) }
+
+func TestObjectsWithNoSpareFragmentLeaveRoomForNewOnes(t *testing.T) { removeHostsDownTo(t, 4) }
+
+func removeHostsDownTo(t *testing.T, hosts int) {
 	c := newCluster(t, 7, 3, codingPace)
 	// The fragments are stored as such, since the room of dropped copies may or may not be reclaimed.
 	all, m := objects{}, placement.New(c.members, 3)
@@ -151,6 +155,9 @@ func TestRemovingHostsLeavesRoomForNewObjects(t *testing.T) {
 	}
 	for i := range 200 {
 		name, size := fmt.Sprintf("coded/%04d", i), 1000+i*7919%60_000
+		if seats := slices.Sorted(slices.Values(m.Stripe(placement.GroupOf(name), fourTwo))); int(seats[fourTwo.Data-1]) >= hosts {
+			continue // it would be lost
+		}
 		content := blobtest.Content(name, size)
 		layout := stripe.Layout{Scheme: fourTwo, Size: uint32(size), Sum: checksum.Seal(name, content).Sum()}
 		for index, data := range must(fourTwo.Encode(content)) {
@@ -167,12 +174,12 @@ func TestRemovingHostsLeavesRoomForNewObjects(t *testing.T) {
 	}
 	c.awaitReady(c.nodes...)
 	c.awaitCoded(all, fourTwo)
-	left := c.nodes[:5]
-	for _, n := range left { // three copies would take 2.8 times what each has
+	left := c.nodes[:hosts]
+	for _, n := range left { // three copies would take at least 2.8 times what each has
 		n.dir.SetCapacity(n.dir.Used() + n.Status().Bytes*3/2)
 	}
-	c.cutPower(c.nodes[5:]...)
-	c.members = slices.Clone(c.members[:5])
+	c.cutPower(c.nodes[hosts:]...)
+	c.members = slices.Clone(c.members[:hosts])
 	c.announceTo(left...)
 	for range 3 {
 		c.awaitRounds(left...)
@@ -185,7 +192,7 @@ func TestRemovingHostsLeavesRoomForNewObjects(t *testing.T) {
 	if err := c.client.Put(t.Context(), "new", blobtest.Content("new", 50_000)); err != nil {
 		t.Fatal(err)
 	}
-	c.eventually("a fragment on each host", func() error { return canLose(left, all, 1) })
+	c.eventually("a fragment on each host", func() error { return canLose(left, all, hosts-fourTwo.Data) })
 	for _, n := range left {
 		n.dir.SetCapacity(1 << 40)
 	}
