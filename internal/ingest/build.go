@@ -190,24 +190,8 @@ func Describe(data []byte) (*writer.Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &writer.Block{Bytes: data, Fields: fieldsOf(h), Upload: shard.Upload{
+	return &writer.Block{Bytes: data, Fields: shard.FieldsOf(h), Upload: shard.Upload{
 		Rows: uint32(h.Rows), HeaderBytes: uint32(h.Info(block.TimeColumn).Offset),
 		MinTime: logtypes.Time(h.MinTime), MaxTime: logtypes.Time(h.MaxTime),
 	}}, nil
-}
-
-var fieldTypes = [...]shard.Types{
-	block.Bool: shard.Boolean, block.Int: shard.Number, block.Float: shard.Number, block.String: shard.String,
-}
-
-func fieldsOf(h *block.Header) []shard.Field {
-	fields := make([]shard.Field, 0, h.NumColumns()-1)
-	for i := block.TimeColumn + 1; i < h.NumColumns(); i++ {
-		info := h.Info(i)
-		if len(fields) == 0 || fields[len(fields)-1].Name != info.Name {
-			fields = append(fields, shard.Field{Name: info.Name})
-		}
-		fields[len(fields)-1].Types |= fieldTypes[info.Kind]
-	}
-	return fields
 }

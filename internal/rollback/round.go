@@ -126,6 +126,13 @@ func (r *round) mayDisagree(d *plan.Dataset) bool {
 func (r *round) reconcile(ctx context.Context, d *plan.Dataset) error {
 	shards := r.Layout.ReadSet(d.ID, d.Extent)
 	home := &r.shards[shards[0]]
+	table, err := r.findTable(ctx, d)
+	if err != nil {
+		return fmt.Errorf("dataset %v: %w", d.ID, err)
+	}
+	if table != nil {
+		d.Reinstate()
+	}
 	metadata := d.AfterLoss(home.Unreconciled)
 	keys, err := readKeys(d.ID, metadata.Route.To, shards, func(s logtypes.Shard, q shard.Question) error {
 		_, err := shard.Ask(ctx, r.Log, s, q)
@@ -135,6 +142,9 @@ func (r *round) reconcile(ctx context.Context, d *plan.Dataset) error {
 		return fmt.Errorf("dataset %v: %w", d.ID, err)
 	}
 	steps := d.Steps(metadata, keys, func(s logtypes.Shard) []shard.Loss { return r.shards[s].LossesOf(d.ID) })
+	if table != nil {
+		steps[shards[0]].Reinstates, steps[shards[0]].Fields = true, shard.FieldsOf(table)
+	}
 	if home.Unreconciled && home.SalvagedAt(d.ID) > home.LastLoss().Kept {
 		steps[shards[0]].RecallDrop = true // a checkpoint has the drop's settings, but not its key
 	}

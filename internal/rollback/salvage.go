@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/rollback/plan"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -141,4 +142,26 @@ func (r *round) take(ctx context.Context, p prospect) error {
 		}
 	}
 	return nil
+}
+
+// findTable returns the header of the block of a replacement that the home has just lost, or nil if there is none to be had.
+func (r *round) findTable(ctx context.Context, d *plan.Dataset) (*block.Header, error) {
+	home := r.Layout.Home(d.ID)
+	table, lost := d.LostTable()
+	if !lost || !r.shards[home].Unreconciled {
+		return nil, nil
+	}
+	data, err := r.Blobs.Get(ctx, table.Blob.Name(home), 0, blob.ToEnd)
+	switch {
+	case errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged):
+		return nil, nil
+	case errors.Is(err, blob.ErrUnavailable):
+		return nil, ErrBlobNodesSilent
+	case err != nil:
+		return nil, err
+	}
+	if header, err := block.ReadHeader(data); err == nil {
+		return header, nil
+	}
+	return nil, nil // LostReplacements will name the dataset
 }

@@ -27,17 +27,21 @@ func (r *Data) apply(c *Catalog) Verdict {
 		return void(o)
 	}
 	if r.Replaces != nil {
-		c.beginGeneration(d, r.Replaces)
+		c.beginGeneration(d, r.Replaces, r.Block)
 	}
 	d.Exists = c.isHome(r.Dataset)
-	d.RowsIngested += uint64(r.Block.Rows)
-	d.addFields(r.Fields)
-	d.fieldsSince = cmp.Or(d.fieldsSince, c.Position)
-	c.addBlock(d, r.Block, c.Position)
+	c.ingest(d, r.Block, r.Fields)
 	c.advanceSources(d, r.Batches)
 	c.KeyWindow = r.KeyWindow
 	c.commit(r.Dataset, d)
 	return Verdict{FieldsSince: d.fieldsSince, Emptied: r.Replaces != nil}
+}
+
+func (c *Catalog) ingest(d *Dataset, u Upload, fields []Field) {
+	d.RowsIngested += uint64(u.Rows)
+	d.addFields(fields)
+	d.fieldsSince = cmp.Or(d.fieldsSince, c.Position)
+	c.addBlock(d, u, c.Position)
 }
 
 // addBlock may append in place, since no snapshot reaches past the old length.

@@ -42,6 +42,9 @@ func (a *Arrivals) Follow(e logtypes.Entry) (added *Block, isGap bool, _ error) 
 	if err != nil {
 		return nil, false, err
 	}
+	if r, ok := record.(*Reconcile); ok && r.Dataset == a.Dataset && r.Metadata.Settings.Generation != 0 {
+		return nil, true, nil // its verdict does not say whether it has finished a replacement
+	}
 	if r, ok := record.(emptier); ok && verdict.Emptied {
 		a.hideAll(r.dataset(), e)
 	}

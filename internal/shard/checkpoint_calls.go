@@ -72,8 +72,7 @@ func (r recentCalls) above(last logtypes.Position) recentCalls {
 func (m *Machine) adoptCalls(id DatasetID, calls recentCalls, kept logtypes.Position) {
 	for _, key := range calls.keys {
 		if key.First > kept {
-			call := Call{Key: key.Key, Content: key.Content, Hash: key.Hash, KeyWindow: idempotency.CallKeyWindow}
-			m.calls.RecordKey(m.now(), &call, m.catalog.Time, key.First)
+			m.recallKey(key)
 		}
 	}
 	mem := m.memory(id)
@@ -89,6 +88,11 @@ func (m *Machine) adoptCalls(id DatasetID, calls recentCalls, kept logtypes.Posi
 	}
 }
 
+func (m *Machine) recallKey(key idempotency.Succeeded) {
+	call := Call{Key: key.Key, Content: key.Content, Hash: key.Hash, KeyWindow: idempotency.CallKeyWindow}
+	m.calls.RecordKey(m.now(), &call, m.catalog.Time, key.First)
+}
+
 // salvagedKey is what the home remembers a salvaged delete under. Its repeat needs a new origin
 // all the same, since other shards may lack it, and take no copy from one that was lost.
 func salvagedKey(key Key) Key { return KeyOf("\x00salvaged " + string(key[:])) }
@@ -101,11 +105,13 @@ func (m *memory) wasSalvaged(r *Delete) bool {
 }
 
 func (r *recentCalls) code(c *codec.Codec) {
-	codec.List(c, &r.keys, func(c *codec.Codec, key *idempotency.Succeeded) {
-		c.Raw(key.Key[:])
-		codec.Number(c, &key.Content)
-		c.Raw(key.Hash[:])
-		codec.Number(c, &key.First)
-	})
+	codec.List(c, &r.keys, codeSucceeded)
 	codec.List(c, &r.deletes, idempotency.CodeReceipt)
+}
+
+func codeSucceeded(c *codec.Codec, key *idempotency.Succeeded) {
+	c.Raw(key.Key[:])
+	codec.Number(c, &key.Content)
+	c.Raw(key.Hash[:])
+	codec.Number(c, &key.First)
 }

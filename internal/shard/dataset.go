@@ -112,6 +112,8 @@ type Settings struct {
 	Definitions Definitions
 	// Generation is the Version that the latest replacement made, or zero. A shard has no events from before it.
 	Generation uint64
+	// Table is what that replacement put in the home, or zero under cluster version 2.
+	Table Table
 
 	// LastDrop is the Version at which the latest drop began, or zero. Dropping is set until
 	// that is finished, which any node may do. DroppedBy is its caller meanwhile.

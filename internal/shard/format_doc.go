@@ -141,10 +141,12 @@ package shard
 //   - 221, in Evaluation: A number that names this stretch of the rule's being unknown.
 //   - 222, in Evaluation: Empty. Alerts are muted, so whatever begins is silenced.
 //   - 223, in Evaluation: Empty. Other rules' backlogs count as at most three quarters of the limit.
-//   - 102, in Salvage, from version 3 as are the next three: Nothing. The datasets keep their retired deletes.
+//   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
 //   - 180, in Collected; catalog: Nothing. The text that it drops goes by the shortest erase_within; when that last was.
 //   - 181, in Purge; catalog: Nothing. It is as 180, and the shard notes the tenant; each such tenant, and the time.
 //   - 182, in AskRecentKeys; a checkpoint's trailer: Nothing; for each dataset, its calls' keys and its deletes' receipts.
+//   - 183, among a replacement's sections; settings: Nothing; the block and the key of the latest that had it.
+//   - 184, in Reconcile: A flag, and the fields of that block, which the home adds if it begins the generation.
 //
 // # Deletion vectors
 //

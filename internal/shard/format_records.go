@@ -280,7 +280,8 @@ func (s *Settings) sections() []codec.Section {
 			c.Text(&s.Definitions.Derived)
 			c.Text(&s.Definitions.Weight)
 		}),
-		codec.Optional(tagReplacement, s.Generation != 0, func(c *codec.Codec) { codec.Number(c, &s.Generation) })}
+		codec.Optional(tagReplacement, s.Generation != 0, func(c *codec.Codec) { codec.Number(c, &s.Generation) }),
+		codec.Optional(tagTable, s.Table != Table{}, s.Table.code)}
 }
 
 func reachedSection(t *logtypes.Time) codec.Section {

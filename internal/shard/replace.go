@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // A replacement swaps all of a dataset's events for one block. It commits with that block's Data record, in the
@@ -26,6 +27,20 @@ type Replacement struct {
 	Caller string
 	// Fenced has the home check the fence, and lift it. Only cluster version 2 leaves it out.
 	Fenced bool
+	// NotesTable has the settings note the block. It needs cluster version 3 too.
+	NotesTable bool
+}
+
+// Table is a replacement's block and key. They go with the settings that empty the other shards, so that
+// a recovery can finish a replacement which the home has lost: see Reconcile.Reinstates.
+type Table struct {
+	Block Upload
+	Call  idempotency.Succeeded
+}
+
+func (t *Table) code(c *codec.Codec) {
+	codeUpload(c, &t.Block)
+	codeSucceeded(c, &t.Call)
 }
 
 // IsFenced reports, of the home's metadata, whether no other shard can take a batch until it gets later settings.
@@ -35,7 +50,7 @@ func (s Metadata) IsFenced(l Layout) bool {
 
 func (r *Replacement) code(c *codec.Codec) {
 	c.Text(&r.Caller)
-	c.InnerSections(append(callSections(&r.Call), codec.FlagSection(tagFenced, &r.Fenced))...)
+	c.InnerSections(append(callSections(&r.Call), codec.FlagSection(tagFenced, &r.Fenced), codec.FlagSection(tagTable, &r.NotesTable))...)
 }
 
 // replace words its verdicts as those on a batch, so that the writer discards a block which was not added.
@@ -65,8 +80,12 @@ func (m *Machine) replace(r *Data) Verdict {
 }
 
 // beginGeneration comes before a replacement's block is added.
-func (c *Catalog) beginGeneration(d *Dataset, r *Replacement) {
+func (c *Catalog) beginGeneration(d *Dataset, r *Replacement, b Upload) {
 	next := d.Settings
+	next.Table = Table{}
+	if r.NotesTable && d.Span > 1 {
+		next.Table = Table{b, idempotency.Succeeded{Key: r.Call.Key, Content: r.Call.Content, Hash: r.Call.Hash, First: c.Position}}
+	}
 	next.Version++
 	next.Generation, next.BarsBatches = next.Version, next.BarsBatches && !r.Fenced
 	if d.Span == 1 && !d.Converging() { // there is no other shard to tell

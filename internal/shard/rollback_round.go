@@ -113,6 +113,9 @@ type Reconcile struct {
 	Clear bool
 	// RecallDrop is set for a home that may have lost the key of that drop.
 	RecallDrop bool
+	// Reinstates has a home that has lost the settings' replacement add its Table, whose fields are Fields.
+	Reinstates bool
+	Fields     []Field
 	// UnknownThrough is only in stored records. The shard takes no more copies of the deletes up to that origin.
 	UnknownThrough logtypes.Position
 }
@@ -163,6 +166,9 @@ func (r *Reconcile) judgeRound(m *Machine) Outcome {
 	if r.Clear && m.catalog.isHome(r.Dataset) {
 		m.noteCarriedDrop(r.Dataset, r.Metadata.Settings, m.catalog.Position)
 	}
+	if call := r.Metadata.Settings.Table.Call; r.Reinstates && call.Key != (Key{}) {
+		m.recallKey(call)
+	}
 	if r.RecallDrop {
 		m.recallDrop(r.Metadata.Settings, m.catalog.Time)
 	}
@@ -184,7 +190,9 @@ func (r *Reconcile) apply(c *Catalog) Verdict {
 	if r.Clear {
 		c.clear(d)
 	}
-	c.takeSettings(d, r.Metadata.Settings)
+	if emptied := c.takeSettings(d, r.Metadata.Settings); emptied && r.Reinstates {
+		c.ingest(d, d.Settings.Table.Block, r.Fields)
+	}
 	d.Route, d.opened = r.Metadata.Route, nil
 	if c.isHome(r.Dataset) {
 		d.Exists, d.Span, d.Converged = r.Metadata.Exists, r.Metadata.Span, r.Metadata.Settings.Version
@@ -266,13 +274,18 @@ func (r *Reconcile) code(c *codec.Codec) {
 	codec.List(c, &r.Receipts, idempotency.CodeReceipt)
 	codec.Signed(c, &r.Horizon)
 	c.Require(!r.Metadata.Route.Changing())
+	reinstates := codec.Optional(tagReinstates, r.Reinstates, func(c *codec.Codec) {
+		c.Flag(&r.Reinstates)
+		codeFields(c, &r.Fields)
+		c.Require(r.Metadata.Settings.Table != Table{})
+	})
 	drops := codec.Optional(tagCarriedDrop, r.Clear || r.RecallDrop || r.UnknownThrough != 0, func(c *codec.Codec) {
 		c.Flag(&r.Clear)
 		c.Flag(&r.RecallDrop)
 		codec.Number(c, &r.UnknownThrough)
 	})
 
-	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), drops, extentSection(&r.Extent)))...)
+	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), drops, reinstates, extentSection(&r.Extent)))...)
 }
 
 func extentSection(extent *uint32) codec.Section {

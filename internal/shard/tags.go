@@ -77,4 +77,6 @@ const (
 	tagAfterDrop   codec.Tag = 180
 	tagPurged      codec.Tag = 181
 	tagRecentCalls codec.Tag = 182
+	tagTable       codec.Tag = 183
+	tagReinstates  codec.Tag = 184
 )

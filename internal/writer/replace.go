@@ -31,6 +31,7 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 		b.frees, err = c.admitReplacement(ctx, id)
 	}
 	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller, Fenced: c.ClusterVersion() >= version.V3}
+	b.replaces.NotesTable = b.replaces.Fenced
 	fenced := false
 	if b.replaces.Fenced && !b.isRepeat {
 		b.BeforeAppend = func(ctx context.Context) error { // so no batch waits for the upload

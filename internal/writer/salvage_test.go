@@ -3,10 +3,14 @@ package writer
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -127,5 +131,37 @@ func TestARecoveryWaitsForBlobNodesThatMayHaveWhatItLacks(t *testing.T) {
 	must(0, c.cluster().Reconcile(ctx))
 	if must(c.cluster().LacksBlocks(ctx, 0)) || visibleRows(ctx, c) != 10 {
 		t.Error("the events were not salvaged once the nodes were back")
+	}
+}
+
+// ADM4 and OPS3. Only the home goes back, to before the replacement or before the table, and it has no checkpoint.
+func TestAReplacementThatOnlyTheHomeHasLostIsFinished(t *testing.T) {
+	for _, homeKeepsTheTable := range []bool{true, false} {
+		simtime.Test(t, func(t *testing.T) {
+			s, ctx := newStory(t), t.Context()
+			before := s.now()
+			s.widen(4)
+			s.do("batch", 12)
+			if homeKeepsTheTable {
+				before = s.now()
+			}
+			s.calls = append(s.calls, "replacement")
+			table := sevenRows()
+			table.Bytes, table.Upload.Rows = must(block.Build([]block.Row{{Time: 1, Fields: map[string]any{"new": true}}}, block.Fast)), 13
+			must(s.Replace(clocktest.Arrive(ctx, "k"), id, table, ""))
+			s.nextKeyOf(1)
+			later := s.do("batch", 1)
+			s.lose(s.but(s.now(), 0, before))
+			for _, when := range []string{"the recovery", "the repeat"} {
+				if home := s.catalog(ctx, s.Layout.Home(id)).Dataset(id); !slices.Equal(s.batches(), []int{12, later}) || home.FieldTypes("new") != shard.Boolean {
+					t.Fatalf("after %s, there are the batches %v and the fields %v", when, s.batches(), home.Fields)
+				}
+				table.Epoch = NamedEpoch(s.inEpoch())
+				must(s.Replace(clocktest.Arrive(s.inEpoch(), "k"), id, table, ""))
+			}
+			if len(must(s.cluster().LostReplacements(ctx))) > 0 {
+				t.Error("it is called lost")
+			}
+		})
 	}
 }

@@ -1,6 +1,6 @@
 # OPS3: After an accepted loss, a lookup table had neither version
 
-- Status: partly fixed
+- Status: fixed
 - Kind: lost data, wrong answer
 - Found by: a model's outside test
 - Test: `TestALossLeavesOneVersionOfATableOrNamesIt` in internal/writer
@@ -15,5 +15,4 @@ The same happened if only the home went back.
 
 **Fix.** A round first learns what every shard could get back, and `plan.Dataset.Salvages` then decides for the whole dataset. The home goes forward whenever another part has, and no part that can still be read goes further than the home can.
 
-**What is left.** If another shard has given up its events, and the home wrote no checkpoint after the replacement, the table still has neither version whole. The new block is then an orphan that nothing tells from a refused upload.
-`recover` names such a dataset, but queries answer with what is left. Where the other shard has yet to collect its old blocks, a new record could take them back from its garbage. That was not tried.
+That left the case in which the home wrote no checkpoint after the replacement. [ADM4](adm4-a-loss-in-the-home-left-half-a-table.md) mends it.

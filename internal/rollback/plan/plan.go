@@ -115,7 +115,7 @@ func (d *Dataset) converged(from shard.Metadata, skipVersions, skipChanges uint6
 	}
 	s.Settings.RetentionHeld = s.Settings.RetentionHeld || holdRetention && s.Settings.Retention != 0
 	// A replacement is finished just if the home has it, since the new events are there.
-	s.Settings.Generation = d.Home.Settings.Generation
+	s.Settings.Generation, s.Settings.Table = d.Home.Settings.Generation, d.Home.Settings.Table
 	s.Settings.Version = d.latest.Settings.Version + skipVersions
 	s.Converged, s.Route.Change = s.Settings.Version, d.lastChange+skipChanges
 	return s
