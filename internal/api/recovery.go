@@ -280,6 +280,11 @@ func (s *server) tellWitnesses(ctx context.Context, begun map[logtypes.Shard]uin
 	return highest
 }
 
+// Seen returns the highest position of each log that any of its clients knows, of those that answer.
+func (n *Nodes) Seen(ctx context.Context, witnesses []cluster.Member, adminToken string) map[logtypes.Shard]logtypes.Position {
+	return n.callWitnesses(ctx, witnesses, adminToken, nil)
+}
+
 func (n *Nodes) callWitnesses(ctx context.Context, witnesses []cluster.Member, adminToken string, begun map[logtypes.Shard]uint64) map[logtypes.Shard]logtypes.Position {
 	news, _ := json.Marshal(begun) // a map of numbers can't fail
 	var mu sync.Mutex

@@ -96,18 +96,35 @@ func checkNeverFormatted(clusterPath string, file *cluster.File, host string) er
 // checkNotFounded fails if a log node that answers has a log that has begun. A restored one
 // has a position from the start, so that goes by its epoch. With three replicas or more, a log
 // begins only once all log nodes but one have started, and that one can start on an empty folder.
+// It also fails if a client remembers one of this host's logs, since all of their replicas may be lost.
 func checkNotFounded(ctx context.Context, clusterPath string, file *cluster.File, own []cluster.Node) error {
 	foundsLogs := slices.ContainsFunc(own, func(n cluster.Node) bool { return n.Role == cluster.Log && !n.Joins })
-	if !foundsLogs || file.Replicas == 1 {
+	if !foundsLogs {
 		return nil
 	}
 	var trust *tls.Config
 	dir := file.CertsDir(clusterPath)
 	if dir != "" {
-		trust, _ = certs.Trust(dir) // a new host may have no certificates yet, and then nobody answers
+		trust, _ = certs.Trust(dir)
+		if trust == nil { // a new host may have no certificates yet, and must not send the token in the clear
+			return nil
+		}
 	}
-	logNodes := slices.DeleteFunc(activeMembers(file.Nodes), func(m cluster.Member) bool { return m.Role != cluster.Log })
-	return checkNoLogHasBegun(api.NewNodes(trust).Of(file).Survey(ctx, logNodes, file.AdminToken))
+	peers := api.NewNodes(trust).Of(file)
+	if file.Replicas > 1 {
+		logNodes := slices.DeleteFunc(activeMembers(file.Nodes), func(m cluster.Member) bool { return m.Role != cluster.Log })
+		if err := checkNoLogHasBegun(peers.Survey(ctx, logNodes, file.AdminToken)); err != nil {
+			return err
+		}
+	}
+	witnesses := slices.DeleteFunc(activeMembers(file.Nodes), func(m cluster.Member) bool { return m.Role.Stores() })
+	for shard, seen := range peers.Seen(ctx, witnesses, file.AdminToken) {
+		if seen > 0 && slices.ContainsFunc(own, func(n cluster.Node) bool { return node.FoundsLog(file, n.Name, shard) }) {
+			return errors.New("other nodes have seen records in this host's logs, so this is no new cluster, and nothing was formatted: " +
+				"start this host on empty folders, and run 'shardlog recover' if logs then wait")
+		}
+	}
+	return nil
 }
 
 func checkNoLogHasBegun(surveys []recovery.Survey) error {

@@ -18,3 +18,6 @@ No scheme fitted two zones, so all became three copies, with no check for room.
 ## Fix
 
 Lost fragments are rebuilt in their own scheme, and a change of form leaves a fifth of each node's room. Repair itself is not held back, so disks that were over two thirds full can still fill. The removal does not check for that.
+
+Two ways to close that were weighed, and not built. A node can't tell this repair from any other, so holding it back would leave blobs short on every disk that is over four fifths full.
+Refusing `--force` would block recoveries that wait for silent nodes, unless the call gained a further option. A check at the removal needs each node's room in its status.
