@@ -133,14 +133,19 @@ func (x *Exporter) Start(ctx context.Context, tenant query.Tenant, name, where s
 			e.Close()
 		}
 	}()
+	count := query.Request{SQL: selectWhere("count(*)", name, where), UnknownFields: query.UnknownIsError, Timeout: query.MaxTimeout}
 	if where != "" {
-		count := query.Request{SQL: selectWhere("count(*)", name, where), UnknownFields: query.UnknownIsError, Timeout: query.MaxTimeout}
 		if err := e.planCondition(ctx, tenant, where, count); err != nil {
 			return nil, err
 		}
 	}
 	if err := e.takeSnapshots(ctx); err != nil {
 		return nil, refusal(err)
+	}
+	if e.isDefined && !e.conditionStands() { // The snapshots' definitions are new, so a count that begins now most likely goes by them.
+		if err := e.planCondition(ctx, tenant, where, count); err != nil {
+			return nil, err
+		}
 	}
 	if e.where != nil && !e.conditionStands() {
 		return nil, apierr.New(apierr.Unavailable, "the fields in the condition changed while the export began: try again")

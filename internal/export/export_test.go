@@ -176,7 +176,7 @@ func TestAnExportSelectsByTheDefinitionsAtItsPositions(t *testing.T) {
 		f.must(err)
 	}
 	define("n * 3")
-	if got, unavailable := f.export("twice = 10", func() { define("n * 2") }); !unavailable {
+	if got, _ := f.export("twice = 10", func() { define("n * 2") }); !strings.HasPrefix(got, "1 rows") {
 		t.Errorf("in the race: %s", got)
 	}
 	if got, _ := f.export("twice = 10", func() { f.send("n") }); !strings.HasPrefix(got, "2 rows") {

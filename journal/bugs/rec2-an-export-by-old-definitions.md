@@ -4,7 +4,7 @@
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestAnExportSelectsByTheDefinitionsAtItsPositions` in internal/export
-- Cost: an export that names a derived field gets 503 if the derived fields change while it begins
+- Cost: an export that names a derived field counts twice if the derived fields change while it begins
 
 ## How it showed
 
@@ -16,4 +16,4 @@ A derived field was redefined while an export counted. The file had the later po
 
 ## Fix
 
-It compares the home snapshot's definitions too.
+It compares the home snapshot's definitions too, and counts again if they differ. It answers 503 only if they have changed once more by then. A first version refused at once, which starved exports beside frequent changes.
