@@ -49,7 +49,7 @@ groups:
         expr: sum(shardlog_unreachable_blocks) > 0
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "A block cannot be read without blob nodes that are silent or catching up. Bring them back."}
+        annotations: {summary: "A block cannot be read without blob nodes that are silent. Bring them back."}
       - alert: ShardlogDiskFull
         expr: shardlog_blob_disk_full == 1
         labels: {severity: page}

@@ -6,11 +6,11 @@ import "context"
 type Condition int
 
 const (
-	// Unreachable means that it can't be read now, but that some node is silent or catching up. Ask again later.
+	// Unreachable means that it can't be read now, but that some node is silent or has another list of members. Ask again later.
 	Unreachable Condition = iota
 	// Readable means that there is an intact copy, or enough intact fragments.
 	Readable
-	// Lost means that every node has answered and is in sync, and that they have too little of it, or nothing.
+	// Lost means that every node has answered, and that they have too little of it, or nothing.
 	Lost
 	// Deleted means that some node knows of its delete. Any parts that others still have are about to go.
 	Deleted

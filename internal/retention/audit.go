@@ -29,7 +29,7 @@ type missingBlocks struct {
 }
 
 // loss counts a shard's missing blocks, and names a dataset that has one.
-// Unreachable blocks are counted apart: a blob node that is silent or catching up may have them.
+// Unreachable blocks are counted apart: a blob node that is silent may have them.
 type loss struct {
 	blocks, unreachable int
 	dataset             shard.DatasetID

@@ -181,7 +181,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		return float64(total.blocks)
 	})
 	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "shardlog_unreachable_blocks", Help: "Live blocks that the last audits could not read, while blob nodes were silent or catching up.",
+		Name: "shardlog_unreachable_blocks", Help: "Live blocks that the last audits could not read, while blob nodes were silent.",
 	}, func() float64 {
 		_, total := n.missing.snapshot()
 		return float64(total.unreachable)

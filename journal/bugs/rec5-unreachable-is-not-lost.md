@@ -17,4 +17,4 @@ Any failed read counted.
 
 ## Fix
 
-A block is lost only if every node answers and is in sync. Others count as `unreachable_blocks`.
+A block is lost only if every node answers. Others count as `unreachable_blocks`. Asking that all be in sync too caused [COR1](cor1-every-disk-emptied.md).

@@ -86,7 +86,7 @@ type located struct {
 func (c *Client) locate(ctx context.Context, v *view, name string) *located {
 	l := &located{client: c, name: name, copies: map[string]uint32{}, stripes: map[stripe.Layout]*codedRead{}}
 	trusted := 0
-	_, l.errs = c.survey(ctx, v, []string{name}, func(n placement.Node, reply protocol.SurveyReply) {
+	_, l.errs = c.survey(ctx, v, []string{name}, make([]stripe.Stock, 1), func(n placement.Node, reply protocol.SurveyReply) {
 		if v.trustsAbsence(reply.SyncState) {
 			trusted++
 		}

@@ -20,10 +20,12 @@ func (c *Client) Survey(ctx context.Context, _ string, names []string) ([]blob.C
 	}
 	var all []blob.Condition
 	for batch := range slices.Chunk(names, surveyNames) {
-		conditions, _ := c.survey(ctx, c.view.Load(), batch, nil)
+		stocks := make([]stripe.Stock, len(batch))
+		conditions, _ := c.survey(ctx, c.view.Load(), batch, stocks, nil)
 		if slices.Contains(conditions, blob.Lost) {
-			// Some nodes may have answered before their fragments came, and the homes after they dropped their copies.
-			again, _ := c.survey(ctx, c.view.Load(), batch, nil)
+			// A node may have answered before a part came to it, and the last holder after dropping it.
+			// A part that moves during one survey is seen by the other.
+			again, _ := c.survey(ctx, c.view.Load(), batch, stocks, nil)
 			for i := range conditions {
 				if conditions[i] == blob.Lost {
 					conditions[i] = again[i]
@@ -38,12 +40,12 @@ func (c *Client) Survey(ctx context.Context, _ string, names []string) ([]blob.C
 	return all, nil
 }
 
-// survey asks every node what it has of some objects, and also returns the errors of those that did not say.
+// survey asks every node what it has of some objects, and adds that to their stocks. It also returns the errors of those that did not say.
 // It waits for all of them, since any may know of a delete, unless it is for a reader, which is given each reply.
-func (c *Client) survey(ctx context.Context, v *view, names []string, reader func(placement.Node, protocol.SurveyReply)) (_ []blob.Condition, errs []error) {
+func (c *Client) survey(ctx context.Context, v *view, names []string, stocks []stripe.Stock, reader func(placement.Node, protocol.SurveyReply)) (_ []blob.Condition, errs []error) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.SearchTimeout)
 	defer cancel()
-	conditions, stocks, trusted := make([]blob.Condition, len(names)), make([]stripe.Stock, len(names)), 0
+	conditions, agreed := make([]blob.Condition, len(names)), 0
 	answered := make([]bool, len(v.nodes))
 	c.gather(ctx, v, protocol.MethodSurvey, v.toAll(protocol.Survey(names).Encode()), func(n placement.Node, b []byte, err error) {
 		answered[n] = true
@@ -55,8 +57,9 @@ func (c *Client) survey(ctx context.Context, v *view, names []string, reader fun
 			errs = append(errs, err)
 			return
 		}
-		if v.trustsAbsence(reply.SyncState) {
-			trusted++
+		// It need not be in sync, and may never be: it can only catch up from the others, which are asked too.
+		if reply.SyncState.Members == v.Fingerprint {
+			agreed++
 		}
 		for i, h := range reply.Holdings {
 			for _, p := range h.Parts {
@@ -82,7 +85,7 @@ func (c *Client) survey(ctx context.Context, v *view, names []string, reader fun
 		return !slices.Contains(conditions, blob.Unreachable)
 	})
 	for i := range conditions {
-		if conditions[i] == blob.Unreachable && trusted == len(v.nodes) {
+		if conditions[i] == blob.Unreachable && agreed == len(v.nodes) {
 			conditions[i] = blob.Lost
 		}
 	}

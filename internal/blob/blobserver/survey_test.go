@@ -50,3 +50,28 @@ func TestSurveyTellsLostFromUnreachable(t *testing.T) {
 	victims[0].volume.Delete(ruined)
 	await(blob.Deleted)
 }
+
+// No peer is left to refill these nodes, so they are never in sync.
+func TestSurveyFindsAllLostOnceEveryDiskIsEmptied(t *testing.T) {
+	t.Parallel()
+	for _, nodes := range []int{1, 3} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			c := newCluster(t, nodes, nodes, testPace)
+			names := slices.Sorted(maps.Keys(c.fill("a", 5)))
+			c.client.Close() // or a late copy may land on an emptied disk
+			c.cutPower(c.nodes...)
+			for _, n := range c.nodes {
+				c.replaceDisk(n)
+			}
+			c.awaitReady(c.nodes...)
+			client := c.newClient()
+			c.eventually("lost", func() error {
+				got := must(client.Survey(t.Context(), "a", names))
+				if !slices.Equal(got, slices.Repeat([]blob.Condition{blob.Lost}, len(names))) {
+					return fmt.Errorf("they are %v", got)
+				}
+				return nil
+			})
+		})
+	}
+}
