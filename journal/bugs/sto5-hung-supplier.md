@@ -16,4 +16,4 @@ Each fragment had one supplier, and nobody took over from one that answered call
 
 ## Fix
 
-Each node counts the repairs that it leaves to each peer, and passes over one whose count has not fallen for three pauses between rounds. Having only the receiver rebuild would put all the work on one node.
+Each node notes the repairs that it leaves to each peer, and passes over one that has done none for three pauses between rounds ([COR5](cor5-deletes-are-not-progress.md)). Having only the receiver rebuild would put all the work on one node.

@@ -108,15 +108,19 @@ func (c *cluster) keepReading(all objects) (stop func()) {
 // awaitRounds waits until each node has been through two whole rounds.
 func (c *cluster) awaitRounds(nodes ...*testNode) {
 	for range 2 {
-		since := time.Now()
-		for _, n := range nodes {
-			c.eventually("a round on "+n.name, func() error {
-				if r := n.coder.last.Load(); r == nil || r.began.Before(since) {
-					return errors.New("none yet")
-				}
-				return nil
-			})
-		}
+		c.awaitRound(nodes...)
+	}
+}
+
+func (c *cluster) awaitRound(nodes ...*testNode) {
+	since := time.Now()
+	for _, n := range nodes {
+		c.eventually("a round on "+n.name, func() error {
+			if r := n.coder.last.Load(); r == nil || r.began.Before(since) {
+				return errors.New("none yet")
+			}
+			return nil
+		})
 	}
 }
 

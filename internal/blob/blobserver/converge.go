@@ -82,7 +82,7 @@ func (r *round) duties(c *census) (duties []int) {
 		}
 		supplier := r.supplier(c, want.name)
 		if c.short {
-			r.owed[supplier]++
+			r.noteOwed(supplier, c.object)
 		}
 		if supplier == r.ownNode() {
 			duties = append(duties, i)

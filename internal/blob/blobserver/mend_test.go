@@ -2,6 +2,7 @@ package blobserver
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -116,6 +117,58 @@ func TestOneSickPeerHoldsUpNoRepair(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestDeletesDoNotPassForAStalledPeersProgress(t *testing.T) {
+	c := newCluster(t, 7, 3, codingPace)
+	all := c.fillCold(1, 200)
+	maps.Copy(all, c.fillCold(2, 200))
+	maps.Copy(all, c.fillCold(3, 200))
+	c.awaitCoded(all, fourTwo)
+	sick, wiped := c.nodes[6], c.nodes[5]
+	defer c.hangRounds(sick)()
+	c.replaceDisk(wiped)
+	// The sick node owes about 100 repairs. After each round, every node sees one of those objects go.
+	for deleted := 0; deleted < 70; {
+		c.awaitRound(c.nodes[:6]...)
+		short := slices.DeleteFunc(slices.Sorted(maps.Keys(all)), func(name string) bool { return canLose(c.nodes, objects{name: 0}, 2) == nil })
+		if len(short) == 0 {
+			c.awaitReady(wiped)
+			return
+		}
+		var doomed []string
+		for _, n := range c.nodes {
+			holds := func(name string) bool { return len(n.volume.Parts(name)) > 0 }
+			if i := slices.IndexFunc(short, holds); i >= 0 && !slices.ContainsFunc(doomed, holds) {
+				doomed = append(doomed, short[i])
+				delete(all, short[i])
+			}
+		}
+		for _, n := range c.nodes {
+			n.volume.Delete(doomed)
+		}
+		deleted += len(doomed)
+	}
+	t.Errorf("nobody stood in: %v", canLose(c.nodes, all, 2))
+}
+
+func TestANodeGetsReadyBesideAPeerWhoseWritesHang(t *testing.T) {
+	c := newCluster(t, 3, 3, testPace)
+	hung, restarted, thawed := c.nodes[0], c.nodes[1], make(chan struct{})
+	defer close(thawed)
+	hung.dir.SetHook(func(op disk.Op, _ string) error {
+		if op == disk.OpWrite {
+			<-thawed
+		}
+		return nil
+	})
+	c.fill("a", 5)
+	restarted.stop()
+	c.start(restarted)
+	c.awaitReady(restarted)
+	if s := restarted.Status(); s.Objects != 5 || s.Unsafe == "" {
+		t.Errorf("while a peer lacks all five copies: %+v", s)
 	}
 }
 

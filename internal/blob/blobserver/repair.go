@@ -22,6 +22,9 @@ const (
 	betweenLooks = 50 * time.Millisecond
 	// callTimeout ends a call to a peer whose process lives but whose disk hangs.
 	callTimeout = 30 * time.Second
+	// firstOffersFor is how long a first visit waits for its offers in all. This node is not ready
+	// until that visit ends, and what a peer has yet to store is no reason for that. Later visits offer the rest.
+	firstOffersFor = 10 * time.Second
 )
 
 // repair visits each peer on a goroutine of its own, so that a slow one holds
@@ -135,6 +138,7 @@ type exchange struct {
 	groups      placement.Set
 	unconverged map[placement.Group]int
 	fetchErr    error
+	gaveFor     time.Duration
 }
 
 func (e *exchange) run(ctx context.Context) error {
@@ -176,6 +180,12 @@ func (e *exchange) take(ctx context.Context, theirs []protocol.Entry) {
 
 // give offers our copies in (after, through] that are not among the peer's.
 func (e *exchange) give(ctx context.Context, theirs []protocol.Entry, after, through string) {
+	offering, began := ctx, time.Now()
+	if e.first {
+		var cancel context.CancelFunc
+		offering, cancel = context.WithTimeout(ctx, firstOffersFor-e.gaveFor)
+		defer cancel()
+	}
 	for more := true; more && ctx.Err() == nil; {
 		ours := e.selectEntries(volume.Copies, &e.groups, after, through, protocol.MaxNames)
 		more = len(ours) == protocol.MaxNames
@@ -192,7 +202,7 @@ func (e *exchange) give(ctx context.Context, theirs []protocol.Entry, after, thr
 				missing = append(missing, own)
 			}
 		}
-		verdicts := e.offer(ctx, e.assignment, e.node, missing)
+		verdicts := e.offer(offering, e.assignment, e.node, missing)
 		e.tally(missing, verdicts)
 		var refused []protocol.Entry
 		for i, own := range missing {
@@ -200,8 +210,9 @@ func (e *exchange) give(ctx context.Context, theirs []protocol.Entry, after, thr
 				refused = append(refused, own)
 			}
 		}
-		e.place(ctx, e.assignment, slices.Concat(disputed, refused))
+		e.place(offering, e.assignment, slices.Concat(disputed, refused))
 	}
+	e.gaveFor += time.Since(began)
 }
 
 // tally keeps the count of objects short of copies up to date.

@@ -43,9 +43,9 @@ type round struct {
 	silent, refusing, unfit []atomic.Bool
 	refusals                atomic.Int64
 	atV3                    bool
-	// debts is from the rounds before. owed counts the repairs that this one has found, by supplier.
+	// debts is from the rounds before. owed names the objects that this one has found in need of repair, by supplier.
 	debts map[placement.Node]debt
-	owed  map[placement.Node]int
+	owed  map[placement.Node]map[string]bool
 
 	// short counts the objects that were left short of a fragment, and lacking those of them that this node
 	// awaits. unvisited estimates how many are still to come. cramped counts those that wait for room.
@@ -60,7 +60,7 @@ type round struct {
 }
 
 func (s *Server) newRound() *round {
-	r := &round{server: s, began: time.Now(), queued: map[string]bool{}, owed: map[placement.Node]int{}, atV3: s.isAtV3()}
+	r := &round{server: s, began: time.Now(), queued: map[string]bool{}, owed: map[placement.Node]map[string]bool{}, atV3: s.isAtV3()}
 	s.peers.withAssignment(func(current *assignment) { r.assignment, r.version = current, s.standing.version() })
 	r.repairsOnly = r.member && !s.coder.filled.Load()
 	r.silent, r.refusing = make([]atomic.Bool, len(r.Members)), make([]atomic.Bool, len(r.Members))

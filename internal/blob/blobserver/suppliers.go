@@ -41,10 +41,20 @@ const stallRounds = 3
 // debt is the repairs that this node has been leaving to one peer. That one may answer every call and
 // still supply nothing, because its disk hangs or a link is cut, so it is judged by its progress alone.
 type debt struct {
-	// parts is the fewest that any round has found, and since is when that was first.
-	parts   int
+	// objects has those that it has owed for longest, and since is when it last repaired one of them.
+	objects map[string]bool
 	since   time.Time
 	stalled bool
+}
+
+// noteOwed records that an object's repair falls to a node. Of very many, it keeps the first and those that are watched already.
+func (r *round) noteOwed(n placement.Node, object string) {
+	if r.owed[n] == nil {
+		r.owed[n] = map[string]bool{}
+	}
+	if len(r.owed[n]) < maxRemembered/len(r.Members) || r.debts[n].objects[object] {
+		r.owed[n][object] = true
+	}
 }
 
 // carryDebts returns the debts after a round that has ended. A peer stays stalled until no repair is left.
@@ -55,10 +65,21 @@ func (r *round) carryDebts() map[placement.Node]debt {
 			debts[n] = d
 		}
 	}
-	for n, parts := range r.owed {
-		d, known := r.debts[n]
-		if !known || parts < d.parts {
-			d = debt{parts: parts, since: time.Now()}
+	for n, owed := range r.owed {
+		before, known := r.debts[n]
+		d := debt{objects: map[string]bool{}, since: before.since}
+		if !known {
+			d.since = time.Now()
+		}
+		for object := range before.objects {
+			if owed[object] {
+				d.objects[object] = true
+			} else if len(r.server.volume.Parts(object)) > 0 { // or else it may only have been deleted
+				d.since = time.Now()
+			}
+		}
+		if len(d.objects) == 0 {
+			d.objects = owed
 		}
 		d.stalled = n != r.ownNode() && r.began.Sub(d.since) > stallRounds*r.server.pace.CompareEvery
 		debts[n] = d
