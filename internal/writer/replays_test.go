@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // OPS19. The block's events are from long after the deletes' times.
@@ -172,5 +174,42 @@ func TestADropDoesNotPutOffTheErasureOfACondition(t *testing.T) {
 		if through, within := s.machine(int(home), s.now()[home]).Obsolete(); through == 0 || within >= shard.MinEraseWithin {
 			t.Errorf("the log has %v to erase through %d", within, through)
 		}
+	})
+}
+
+func TestALostDeletesRepeatSparesWhatCameAfterTheRollback(t *testing.T) {
+	isolate.ExpectFailure(t, "KN18", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			s.made = map[int]logtypes.Time{}
+			s.do("batch", 1)
+			before := s.now()
+			lost := s.do("delete", 1)
+			s.restore(before)
+			later := s.do("batch", 1)
+			if err := s.insist(lost); err != nil || !slices.Equal(s.batches(), []int{later}) {
+				t.Errorf("the repeat got %v, and left %v", err, s.batches())
+			}
+		})
+	})
+}
+
+func TestALossLeavesNoGapInASource(t *testing.T) {
+	isolate.ExpectFailure(t, "KN19", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			s, ctx, moving := newStory(t), t.Context(), 0
+			for s.Layout.Owner(id, sourceKey(moving), 4) == s.Layout.Home(id) {
+				moving++
+			}
+			sendNext(ctx, s.Client, moving)
+			before := s.now()
+			sendNext(ctx, s.Client, moving)
+			s.widen(4)
+			sendNext(ctx, s.Client, moving)
+			s.lose(s.but(s.now(), 0, before))
+			if source := must(ReadSource(ctx, s.logs, s.Layout, id, sourceKey(moving))); source.First != 0 {
+				t.Errorf("no sender can save the offsets below %d again", source.First)
+			}
+		})
 	})
 }
