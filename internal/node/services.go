@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/elastic"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/blob/blobhealth"
@@ -229,6 +230,7 @@ func (n *node) beLog() error {
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
 		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry,
+		MayBeJoint: func() bool { return n.view.ClusterVersion() >= version.V3 },
 		Machine: func(id logtypes.Shard) log.Machine {
 			if id == logtypes.Control {
 				return control.NewMachine()

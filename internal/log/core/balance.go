@@ -18,7 +18,7 @@ import (
 //     That covers a node that was removed while it was silent, and so never heard.
 //
 // And no change may weaken a log. Its voters keep to the topology's rule, or else it stays one short.
-// They crowd a host or a zone only while one replaces another there, which is then the next to leave.
+// They crowd a host or a zone only while one replaces another there, which is then the next to leave: see joint.go.
 // A log that is found crowded, as when a cluster is given zones, gets less so with each step.
 
 // sweep visits a share of the replicas at each tick.
@@ -141,7 +141,7 @@ func (s *sequencer) moveReplicas() bool {
 			s.announceTo(f.peer) // so that it need not wait for its audit to be drained
 		}
 	}
-	if len(s.latest.voters) > n.cfg.Cluster.Replicas && s.removeVoter(target) {
+	if len(s.latest.voters) > n.cfg.Cluster.Replicas && (s.undoJoint(target) || s.removeVoter(target)) {
 		return true
 	}
 	// A node that crowds no voter goes first, since the log is never the weaker for it.
@@ -226,9 +226,23 @@ func (s *sequencer) promoteLearner() {
 	f := s.learner
 	caughtUp := f.counts() && f.match >= s.seal && f.match+closeEnough >= s.commit.pos
 	if caughtUp && s.transferee == nil && s.latest.pos == s.members.pos && s.node.hasLatestMembers() && s.mayJoin(f.peer) {
+		if s.latest.isJoint() {
+			s.endJoint()
+			return
+		}
 		s.setLearner(nil)
-		s.propose(entry{kind: entryMembers, data: append(slices.Clone(s.latest.voters), f.peer).append(nil)})
+		s.proposeVoters(s.withVoter(f.peer))
 	}
+}
+
+func (s *sequencer) proposeVoters(m membership) {
+	s.propose(entry{kind: entryMembers, data: m.appendVoters(nil)})
+}
+
+// dropVoter does not send p the entry: it could then have the latest log and no right to campaign.
+func (s *sequencer) dropVoter(p *peer) {
+	s.dropFollower(s.follower(p))
+	s.proposeVoters(membership{voters: s.latest.voters.without(p)})
 }
 
 func (s *sequencer) removeVoter(target voters) bool {
@@ -247,7 +261,7 @@ func (s *sequencer) removeVoter(target voters) bool {
 	if victim == n.self { // a sequencer never removes itself
 		return s.transferLeadership(target.has)
 	}
-	rest := slices.DeleteFunc(slices.Clone(s.latest.voters), func(p *peer) bool { return p == victim })
+	rest := v.without(victim)
 	if up := rest.count(working); up < rest.majority() || up < len(rest) && working(victim) {
 		return false
 	}
@@ -269,9 +283,10 @@ func (s *sequencer) removeVoter(target voters) bool {
 	if knowing < min(len(rest), rest.majority()+spareWitnesses) {
 		return false
 	}
-	// The victim must not get the entry: it could then have the latest log and no right to campaign.
-	s.dropFollower(s.follower(victim))
-	s.propose(entry{kind: entryMembers, data: rest.append(nil)})
+	if s.latest.staying.has(victim) {
+		return s.endJoint()
+	}
+	s.dropVoter(victim)
 	return true
 }
 

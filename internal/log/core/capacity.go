@@ -74,7 +74,7 @@ func (s *sequencer) spares(f *follower) bool {
 	working := func(p *peer) bool {
 		return p.health&(lowOnSpace|stalled) == 0 && (p == s.node.self || p.alive && s.follower(p).counts())
 	}
-	return s.latest.voters.count(working) >= s.latest.voters.majority()
+	return s.latest.isQuorum(working)
 }
 
 // helpToFreeCapacity tells a follower that gets no entries how much of what it has is committed, and trimmed.

@@ -92,7 +92,7 @@ func (s *sequencer) outOfSpaceFor(purpose logtypes.Purpose) bool {
 	// A dead voter's room is of no use. But if the dead alone are what a majority lacks, room is not the trouble.
 	useful := func(p *peer) bool { return hasSpace(p) && (p.alive || p == s.node.self) }
 	voters := s.latest.voters
-	return !hasSpace(s.node.self) || voters.count(useful) < voters.majority() && voters.count(hasSpace) < len(voters)
+	return !hasSpace(s.node.self) || !s.latest.isQuorum(useful) && voters.count(hasSpace) < len(voters)
 }
 
 func (s *sequencer) proposeFor(q *request, e entry) {
@@ -164,7 +164,7 @@ func (s *sequencer) answerConfirmed() {
 	if !s.sealed() {
 		return
 	}
-	confirmed := agreed(s.latest.voters, func(p *peer) uint64 {
+	confirmed := agreedByQuorum(s.latest, func(p *peer) uint64 {
 		if p == s.node.self {
 			return s.asked
 		}

@@ -97,14 +97,14 @@ func (c *clocks) believe(t logtypes.Time) { c.believed = max(c.believed, t) }
 func (c *clocks) isLeap(t logtypes.Time) bool { return c.believed != 0 && t > c.believed.Add(maxStep) }
 
 // reachedBy returns a time that a majority's clocks have reached, or zero.
-func (n *Node) reachedBy(v voters) logtypes.Time {
-	return agreed(v, func(p *peer) logtypes.Time { return n.clocks.shown(p.reading) })
+func (n *Node) reachedBy(m membership) logtypes.Time {
+	return agreedByQuorum(m, func(p *peer) logtypes.Time { return n.clocks.shown(p.reading) })
 }
 
 // stampFor returns a time that is not ahead, even if most of the voters' clocks have just leapt.
-func (n *Node) stampFor(v voters) logtypes.Time {
+func (n *Node) stampFor(m membership) logtypes.Time {
 	n.readClocks()
-	reached := n.reachedBy(v)
+	reached := n.reachedBy(m)
 	if n.clocks.isLeap(reached) {
 		return n.clocks.believed
 	}
@@ -143,7 +143,7 @@ func (n *Node) witnessedTime() logtypes.Time {
 	const triesPerTick = 64
 	for range min(triesPerTick, len(n.replicas)) {
 		if r := n.replicas[n.clocks.witness]; r != nil && r.latest.voters.has(n.self) {
-			if reached := n.reachedBy(r.latest.voters); reached != 0 && n.clocks.mayGoBy(reached, r.latest.voters) {
+			if reached := n.reachedBy(r.latest); reached != 0 && n.clocks.mayGoBy(reached, r.latest) {
 				return reached
 			}
 		}
@@ -154,23 +154,23 @@ func (n *Node) witnessedTime() logtypes.Time {
 
 // mayGoBy keeps a new cluster from taking its first time from one slow clock, while a voter is not
 // yet heard. The right time would then be doubted as a leap, and stamps would trail for longestDoubt.
-func (c *clocks) mayGoBy(reached logtypes.Time, v voters) bool {
+func (c *clocks) mayGoBy(reached logtypes.Time, m membership) bool {
 	fresh := func(p *peer) bool { return c.isFresh(p.reading) }
 	near := func(p *peer) bool { return fresh(p) && time.Duration(p.reading.clock-reached).Abs() <= maxStep }
-	return c.believed != 0 || v.count(fresh) == len(v) || v.count(near) >= v.majority()
+	return c.believed != 0 || m.voters.count(fresh) == len(m.voters) || m.isQuorum(near)
 }
 
 // agreedTime returns what a majority of the voters' clocks show, or else why that is unknown.
 func (s *sequencer) agreedTime() (now logtypes.Time, whyNot string) {
 	s.node.readClocks()
-	c, v := &s.node.clocks, s.latest.voters
+	c, m := &s.node.clocks, s.latest
 	// This node's own reading is the most exact, as long as it fits the others'.
-	now = min(max(c.wall, agreed(v, c.earliest)), agreed(v, c.latest))
+	now = min(max(c.wall, agreedByQuorum(m, c.earliest)), agreedByQuorum(m, c.latest))
 	agrees := func(p *peer) bool {
 		return c.isFresh(p.reading) && c.earliest(p) <= now.Add(clocksAgreeWithin) && c.latest(p) >= now.Add(-clocksAgreeWithin)
 	}
 	switch {
-	case v.count(agrees) < v.majority():
+	case !m.isQuorum(agrees):
 		return 0, "no majority of the log nodes is in reach with clocks that agree"
 	case now.Add(clocksAgreeWithin) < s.commitTime:
 		return 0, "the log nodes' clocks are behind the log's last stamp, " + s.commitTime.Std().Format(time.RFC3339)

@@ -125,6 +125,8 @@ type Config struct {
 	Tuning     Tuning
 	Dir        disk.Dir
 	Machine    func(logtypes.Shard) log.Machine
+	// MayBeJoint reports whether every node reads joint configurations. Nil means no.
+	MayBeJoint func() bool
 	// Send passes a frame to a peer, or loses it. It must not block, and owns the frame.
 	Send func(to Destination, frame []byte)
 	// Background runs work without holding up the node, and then runs what that returns as an input to the node.

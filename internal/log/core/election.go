@@ -18,12 +18,12 @@ func (b *election) withdraw(p *peer) {
 	b.yes = slices.DeleteFunc(b.yes, func(q *peer) bool { return q == p })
 }
 
-// tally adds p's support and reports whether that makes a majority.
-func (b *election) tally(p *peer, v voters) bool {
+// tally adds p's support and reports whether that makes a quorum.
+func (b *election) tally(p *peer, m membership) bool {
 	if !b.yes.has(p) {
 		b.yes = append(b.yes, p)
 	}
-	return v.count(b.yes.has) >= v.majority()
+	return m.isQuorum(b.yes.has)
 }
 
 // campaignDelay lets the log's favourite among the live replicas go first, so that
@@ -42,14 +42,14 @@ func (r *replica) campaignDelay() Ticks {
 func (r *replica) mayCampaign() bool {
 	self := r.node.self
 	return r.recoveryState == recovered && r.halted == nil && !r.outvoted && !r.hasGaps() && !r.leavesElectionsToOthers() &&
-		r.latest.voters.has(self) && r.latest.voters.majorityAlive()
+		r.latest.voters.has(self) && r.latest.quorumAlive()
 }
 
 func (r *replica) startPreVote() {
 	r.node.rounds++
 	r.election = &election{preVote: r.node.rounds}
 	r.sendToVoters(message{kind: msgPreVote, serial: r.election.preVote})
-	if r.election.tally(r.node.self, r.latest.voters) {
+	if r.election.tally(r.node.self, r.latest) {
 		r.campaign()
 	}
 }
@@ -62,7 +62,7 @@ func (r *replica) campaign() {
 	r.noteCandidacy(r.node.self, r.epoch)
 	r.snooze(r.backoff() + staggerBy) // two fsyncs are on the way
 	r.sendToVoters(message{kind: msgRequestVote})
-	if r.election.tally(r.node.self, r.latest.voters) {
+	if r.election.tally(r.node.self, r.latest) {
 		r.node.soleCampaigns = append(r.node.soleCampaigns, soleCampaign{r, r.election, r.ticket})
 	}
 }
@@ -127,7 +127,7 @@ func (r *replica) onPreVoteReply(from *peer, m *message) {
 	}
 	if m.epoch > r.epoch {
 		r.raiseEpoch(m.epoch)
-	} else if m.has(flagYes) && r.election.tally(from, r.latest.voters) && !r.hasLeader() {
+	} else if m.has(flagYes) && r.election.tally(from, r.latest) && !r.hasLeader() {
 		r.campaign()
 	}
 }
@@ -146,7 +146,7 @@ func (r *replica) onRequestVote(from *peer, m *message) {
 }
 
 func (r *replica) onVote(from *peer, m *message) {
-	if r.election != nil && r.election.preVote == 0 && m.has(flagYes) && r.election.tally(from, r.latest.voters) {
+	if r.election != nil && r.election.preVote == 0 && m.has(flagYes) && r.election.tally(from, r.latest) {
 		r.lead()
 	}
 }

@@ -104,8 +104,8 @@ func (v voters) count(matches func(*peer) bool) (n int) {
 	return n
 }
 
-func (v voters) majorityAlive() bool {
-	return v.count(func(p *peer) bool { return p.alive }) >= v.majority()
+func (v voters) without(p *peer) voters {
+	return slices.DeleteFunc(slices.Clone(v), func(q *peer) bool { return q == p })
 }
 
 // agreed returns the highest value that a majority has reached.
@@ -119,13 +119,6 @@ func agreed[T ~int64 | ~uint64](v voters, reached func(*peer) T) T {
 	return values[len(v)-v.majority()]
 }
 
-func (v voters) append(dst []byte) []byte {
-	for _, p := range v {
-		dst = wire.AppendUint64(dst, uint64(p.id))
-	}
-	return dst
-}
-
 func (n *Node) parseVoters(b []byte) (v voters) {
 	for r := wire.NewReader(b); r.Len() >= 8; {
 		v = append(v, n.peer(placement.NodeID(r.Uint64())))
@@ -137,6 +130,36 @@ func (n *Node) parseVoters(b []byte) (v voters) {
 type membership struct {
 	pos    logtypes.Position
 	voters voters
+	// staying is set in a joint configuration, and has all but the two of which one replaces the other: see joint.go.
+	staying voters
+}
+
+// appendVoters marks those two by clearing the lowest bit, which every id has.
+func (m membership) appendVoters(dst []byte) []byte {
+	for _, p := range m.voters {
+		id := uint64(p.id)
+		if m.isJoint() && !m.staying.has(p) {
+			id &^= 1
+		}
+		dst = wire.AppendUint64(dst, id)
+	}
+	return dst
+}
+
+func (n *Node) parseMembership(pos logtypes.Position, b []byte) membership {
+	m := membership{pos: pos}
+	for r := wire.NewReader(b); r.Len() >= 8; {
+		id := placement.NodeID(r.Uint64())
+		p := n.peer(id | 1)
+		m.voters = append(m.voters, p)
+		if id == p.id {
+			m.staying = append(m.staying, p)
+		}
+	}
+	if len(m.staying) == len(m.voters) {
+		m.staying = nil
+	}
+	return m
 }
 
 func (m membership) newerThan(o membership) bool {
@@ -144,7 +167,7 @@ func (m membership) newerThan(o membership) bool {
 }
 
 func (m membership) append(dst []byte) []byte {
-	return m.voters.append(wire.AppendUvarint(wire.AppendUvarint(dst, m.pos), len(m.voters)))
+	return m.appendVoters(wire.AppendUvarint(wire.AppendUvarint(dst, m.pos), len(m.voters)))
 }
 
 func (n *Node) readMembership(r *wire.Reader) membership {
@@ -152,5 +175,5 @@ func (n *Node) readMembership(r *wire.Reader) membership {
 	if count > maxVoters {
 		r.Fail()
 	}
-	return membership{pos, n.parseVoters(r.Raw(8 * count))}
+	return n.parseMembership(pos, r.Raw(8*count))
 }

@@ -62,7 +62,7 @@ func (r *replica) push(e entry) {
 	r.tail = append(r.tail, e)
 	r.account(0, e.bytes())
 	if e.kind == entryMembers {
-		r.latest = membership{r.end(), r.node.parseVoters(e.data)}
+		r.latest = r.node.parseMembership(r.end(), e.data)
 	}
 }
 

@@ -28,3 +28,6 @@ package core
 // for a trim (a position uv). A node's id is the XXH3 of its name with the lowest bit set. The upper 32 bits of an
 // epoch are its generation, which is zero until an operator accepts a loss. From then on a state has an origin: the
 // last entry of the copy that its generation began with.
+//
+// From cluster version 3, voters may be a joint configuration, in entries, states and messages alike. The ids of the
+// voter that leaves and of the one that replaces it, which is last, then have their lowest bit cleared.

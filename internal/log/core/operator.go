@@ -71,7 +71,7 @@ func (r *replica) awaitsReconciliation() bool {
 }
 
 func (s *sequencer) serving() bool {
-	return s.sealed() && s.latest.voters.count(s.working) >= s.latest.voters.majority()
+	return s.sealed() && s.latest.isQuorum(s.working)
 }
 
 func (m entryID) surveyed() recovery.EntryID {
@@ -82,6 +82,9 @@ func (m membership) surveyed() recovery.Voters {
 	v := recovery.Voters{Position: m.pos}
 	for _, p := range m.voters {
 		v.Names = append(v.Names, p.describe())
+	}
+	for _, p := range m.staying {
+		v.Staying = append(v.Staying, p.describe())
 	}
 	return v
 }
@@ -166,7 +169,7 @@ func (r *replica) startGeneration(restart recovery.Restart) error {
 	}
 	st := r.state
 	st.commit, st.trimmed, st.origin = to, to.pos, &from
-	st.members = membership{to.pos, voters{r.node.self}}
+	st.members = membership{pos: to.pos, voters: voters{r.node.self}}
 	r.reset(st, nil, to.pos, nil)
 	r.setGivenUp(false)
 	r.damaged, r.recoveryState = false, recovered

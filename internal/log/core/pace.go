@@ -81,11 +81,11 @@ func (r *replica) pace() Ticks {
 			paces = append(paces, r.node.paceOf(p))
 		}
 	}
-	if len(paces) < r.latest.voters.majority() {
+	if !r.latest.quorumAlive() {
 		return 0
 	}
 	slices.Sort(paces)
-	return paces[r.latest.voters.majority()-1]
+	return paces[min(len(paces), r.latest.voters.majority())-1]
 }
 
 // batchIsOverdue reports whether the batch under way has taken long, and much longer than the peers' do.
@@ -101,7 +101,7 @@ func (n *Node) batchIsOverdue() bool {
 // leavesElectionsToOthers reports whether this node is stalled, and a majority of the voters is not.
 func (r *replica) leavesElectionsToOthers() bool {
 	able := func(p *peer) bool { return p.alive && p.health&stalled == 0 }
-	return !able(r.node.self) && r.latest.voters.count(able) >= r.latest.voters.majority()
+	return !able(r.node.self) && r.latest.isQuorum(able)
 }
 
 // outpaces reports whether p is enough faster than this node to be worth an election. That p is

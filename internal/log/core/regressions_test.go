@@ -31,7 +31,7 @@ func TestARetirementIsObeyedUnlessALaterAttemptHasBegun(t *testing.T) {
 		r.raiseEpoch(c.ownEpoch)
 		r.attempt = 10
 		r.receive(sequencer, &message{
-			kind: msgRetire, epoch: 5, serial: c.serial, pos: 100, body: membership{100, voters{sequencer}}.append(nil),
+			kind: msgRetire, epoch: 5, serial: c.serial, pos: 100, body: membership{pos: 100, voters: voters{sequencer}}.append(nil),
 		})
 		if r.uninitialized != c.retires {
 			t.Errorf("%s: retired is %v", name, r.uninitialized)

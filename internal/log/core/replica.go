@@ -177,7 +177,7 @@ func (r *replica) apply(pos logtypes.Position, e *entry) error {
 		}
 		e.verdict, r.verdicts = slices.Clone(verdict), verdictHash(xxh3.HashSeed(verdict, uint64(r.verdicts)))
 	case entryMembers:
-		r.members = membership{pos, r.node.parseVoters(e.data)}
+		r.members = r.node.parseMembership(pos, e.data)
 	case entryTrim:
 		r.trimmed = max(r.trimmed, min(pos, logtypes.Position(wire.NewReader(e.data).Uvarint())))
 	}

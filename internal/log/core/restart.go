@@ -65,12 +65,12 @@ func (o *round) put(rep report) {
 // committed ones, unless the latest log holds a further change. That change may have been
 // committed without any of the reporters knowing. If it was not, using it is still safe:
 // it adds or removes one voter, so its majorities overlap those of the voters before it.
-func (o *round) requiredVoters() voters {
+func (o *round) requiredVoters() membership {
 	members := o.committedMembers()
 	if best := o.best(func(*peer) bool { return true }); best != nil && best.latest.newerThan(members) {
 		members = best.latest
 	}
-	return members.voters
+	return members
 }
 
 // committedMembers returns the newest that any report knows to be committed.
@@ -110,36 +110,24 @@ const (
 	enoughIfVouched
 )
 
-func (o *round) evaluate(v voters, self *peer) finding {
-	var heard, recoveredVoters, undamaged, trusted int
-	for _, p := range v {
+func (o *round) evaluate(m membership, self *peer) finding {
+	v := m.voters
+	heard, undamaged := v.count(func(p *peer) bool { return o.from(p) != nil }), v.count(o.undamaged)
+	isRecovered := func(p *peer) bool { return o.undamaged(p) && o.from(p).flags&flagRecovered != 0 && p != self }
+	// A replica without an entry may be a lost disk that was formatted again, and has not
+	// met a peer that could tell it so. No operator's word makes it evidence.
+	trusted := func(p *peer) bool {
 		rep := o.from(p)
-		if rep == nil {
-			continue
-		}
-		heard++
-		if rep.flags&flagDamaged != 0 {
-			continue
-		}
-		undamaged++
-		isRecovered := rep.flags&flagRecovered != 0 && p != self
-		if isRecovered {
-			recoveredVoters++
-		}
-		// A replica without an entry may be a lost disk that was formatted again, and has not
-		// met a peer that could tell it so. No operator's word makes it evidence.
-		if isRecovered || rep.flags&flagVouched != 0 && rep.last.epoch > 0 {
-			trusted++
-		}
+		return isRecovered(p) || o.undamaged(p) && rep.flags&flagVouched != 0 && rep.last.epoch > 0
 	}
 	switch {
-	case recoveredVoters >= v.majority():
+	case m.isQuorum(isRecovered):
 		return enough
-	case trusted >= v.majority():
+	case m.isQuorum(trusted):
 		return enoughIfVouched
 	case heard == len(v) && undamaged >= v.majority():
 		return enoughUnlessMoved
-	case heard == len(v) && len(v) > 2 && o.meetsEveryMajority(v) && o.meetsEveryMajority(o.committedMembers().voters):
+	case heard == len(v) && len(v) > 2 && o.meetsEveryQuorum(m) && o.meetsEveryQuorum(o.committedMembers()):
 		// Half will do while a voter is being replaced, and there is an even number. The two may share a host, and be
 		// lost together. The change may not have been committed, so the voters before it must be met as well.
 		return enoughUnlessMoved
@@ -147,10 +135,14 @@ func (o *round) evaluate(v voters, self *peer) finding {
 	return tooFew
 }
 
-// meetsEveryMajority reports whether each majority of v has a voter that reports an undamaged log.
-func (o *round) meetsEveryMajority(v voters) bool {
-	undamaged := func(p *peer) bool { return o.from(p) != nil && o.from(p).flags&flagDamaged == 0 }
-	return v.count(undamaged) > len(v)-v.majority()
+func (o *round) undamaged(p *peer) bool {
+	rep := o.from(p)
+	return rep != nil && rep.flags&flagDamaged == 0
+}
+
+// meetsEveryQuorum reports whether each has a voter that reports an undamaged log.
+func (o *round) meetsEveryQuorum(m membership) bool {
+	return !m.isQuorum(func(p *peer) bool { return !o.undamaged(p) })
 }
 
 // spareWitnesses is how many of the nodes that a log may have gone to need not
@@ -194,9 +186,9 @@ func (r *replica) mayHaveMoved() bool {
 // probeTargets returns those that the round has to ask. If the voters have no more
 // to say and that settles nothing, another node may know where the log has gone.
 func (r *replica) probeTargets() voters {
-	o, v := r.round, r.round.requiredVoters()
+	o, v := r.round, r.round.requiredVoters().voters
 	awaited := func(p *peer) bool { return p.mayHoldLogs && o.from(p) == nil }
-	finding := o.evaluate(v, r.node.self)
+	finding := o.evaluate(o.requiredVoters(), r.node.self)
 	votersHeard := v.count(awaited) == 0 || r.node.vouched || finding == enoughIfVouched
 	if r.recoveryState != recovered && votersHeard && finding != enough {
 		return slices.Clip(r.node.peers)
@@ -332,9 +324,9 @@ func (r *replica) onReport(from *peer, m *message) {
 }
 
 // roundIsComplete reports whether the round has all the reports that it needs.
-func (r *replica) roundIsComplete(requiredVoters voters) bool {
-	o := r.round
-	switch finding := o.evaluate(requiredVoters, r.node.self); {
+func (r *replica) roundIsComplete(required membership) bool {
+	o, requiredVoters := r.round, required.voters
+	switch finding := o.evaluate(required, r.node.self); {
 	case finding == tooFew:
 		return false
 	case finding == enough || r.recoveryState == recovered:
@@ -349,10 +341,11 @@ func (r *replica) roundIsComplete(requiredVoters voters) bool {
 
 func (r *replica) concludeRound() {
 	o, self := r.round, r.node.self
-	requiredVoters := o.requiredVoters()
+	required := o.requiredVoters()
+	requiredVoters := required.voters
 	if pledged := r.withPledge(requiredVoters); pledged != nil {
 		o = pledged
-	} else if !r.roundIsComplete(requiredVoters) {
+	} else if !r.roundIsComplete(required) {
 		return
 	}
 	if r.recoveryState != recovered && r.awaitsFounders(o, requiredVoters) {

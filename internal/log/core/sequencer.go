@@ -108,7 +108,7 @@ func (s *sequencer) propose(e entry) logtypes.Position {
 	if len(s.tail) > 0 {
 		previous = s.tail[len(s.tail)-1].time
 	}
-	e.epoch, e.time = s.epoch, max(previous, n.stampFor(s.latest.voters))
+	e.epoch, e.time = s.epoch, max(previous, n.stampFor(s.latest))
 	if s.written == s.end() {
 		n.proposing = append(n.proposing, s)
 	}
@@ -275,7 +275,7 @@ func (s *sequencer) onAck(f *follower, m *message) {
 // an earlier epoch is never committed by counting its copies, since a later sequencer
 // could still replace it (figure 8 of the Raft paper). It commits along with the seal.
 func (s *sequencer) advanceCommit() {
-	pos := agreed(s.latest.voters, func(p *peer) logtypes.Position {
+	pos := agreedByQuorum(s.latest, func(p *peer) logtypes.Position {
 		if p == s.node.self {
 			return s.synced
 		}
@@ -331,7 +331,7 @@ func (s *sequencer) onRestart(p *peer) {
 func (s *sequencer) onTimer() {
 	n := s.node
 	// A sequencer with gaps could not bring a follower up to date, and may need one to commit.
-	if !s.latest.voters.majorityAlive() || s.hasGaps() {
+	if !s.latest.quorumAlive() || s.hasGaps() {
 		s.resign()
 		return
 	}

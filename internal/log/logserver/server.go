@@ -58,6 +58,8 @@ type Config struct {
 	Clock func() time.Time
 	// Hurry replaces dead replicas and reclaims space within seconds.
 	Hurry bool
+	// MayBeJoint reports whether every node reads joint configurations. Nil means no.
+	MayBeJoint func() bool
 }
 
 // Status is a node's view of itself, for operators.
@@ -125,7 +127,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	started := time.Now()
 	s.node, err = core.Open(core.Config{
 		Name: cfg.Name, Cluster: cfg.Cluster, MemberList: cfg.MemberList, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
-		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger,
+		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger, MayBeJoint: cfg.MayBeJoint,
 		Clock:  func() logtypes.Time { return logtypes.TimeOf(cfg.Clock()) },
 		Steady: func() time.Duration { return time.Since(started) },
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

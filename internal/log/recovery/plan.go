@@ -197,6 +197,7 @@ type logView struct {
 	replicas   []nodeReplica
 	generation uint64 // the latest that any replica knows of
 	voters     []string
+	staying    []string // see Voters
 	// source has the latest copy. Its Replica is nil if there is none.
 	source nodeReplica
 	// seen is the highest position that any client has seen.
@@ -229,8 +230,14 @@ func newLogView(replicas []nodeReplica, seen logtypes.Position) logView {
 	if latestIntact != nil && latestIntact.Latest.newerThan(voters) {
 		voters = latestIntact.Latest
 	}
-	v.voters = slices.Sorted(slices.Values(voters.Names))
+	v.voters, v.staying = slices.Sorted(slices.Values(voters.Names)), voters.Staying
 	return v
+}
+
+// isQuorum reports whether these voters can decide for the log.
+func (v *logView) isQuorum(names []string) bool {
+	staying := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(v.staying, name) })
+	return len(names) > len(v.voters)/2 || len(staying) > len(v.staying)/2
 }
 
 func (v *logView) intact(r nodeReplica) bool {
@@ -267,7 +274,7 @@ func (v *logView) covered(r nodeReplica) bool {
 // judge returns the log's group, which has no Need if the log serves.
 func (v *logView) judge(answered map[string]bool, mayVouch bool) Group {
 	var g Group
-	current, vouched := 0, 0
+	var current, vouched []string
 	for _, name := range v.voters {
 		i := slices.IndexFunc(v.replicas, func(r nodeReplica) bool { return r.node == name })
 		switch {
@@ -280,14 +287,13 @@ func (v *logView) judge(answered map[string]bool, mayVouch bool) Group {
 		default:
 			g.Intact = append(g.Intact, name)
 			if v.replicas[i].vouched {
-				vouched++
+				vouched = append(vouched, name)
 			}
 			if r := v.replicas[i]; r.State == Current && (r.PledgedTo == "" || answered[r.PledgedTo]) {
-				current++
+				current = append(current, name)
 			}
 		}
 	}
-	majority := len(v.voters)/2 + 1
 	sequencer := slices.IndexFunc(v.replicas, func(r nodeReplica) bool { return r.Serving && v.intact(r) })
 	covered := slices.IndexFunc(v.replicas, v.covered)
 	switch {
@@ -295,10 +301,10 @@ func (v *logView) judge(answered map[string]bool, mayVouch bool) Group {
 		if v.replicas[sequencer].AwaitsReconciliation {
 			g.Need = NeedsReconciling
 		}
-	case current >= majority && !v.superseded():
+	case v.isQuorum(current) && !v.superseded():
 		g.Need = NeedsTime
-	case len(g.Intact) >= majority && mayVouch:
-		g.Need, g.Vouched = NeedsVouching, vouched >= majority
+	case v.isQuorum(g.Intact) && mayVouch:
+		g.Need, g.Vouched = NeedsVouching, v.isQuorum(vouched)
 	case covered >= 0 && mayVouch:
 		g.Need, g.Vouched = NeedsVouching, v.replicas[covered].vouched
 	case v.source.Replica != nil:

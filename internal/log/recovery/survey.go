@@ -34,6 +34,8 @@ func FirstEpoch(generation uint64) uint64 { return generation << generationShift
 type Voters struct {
 	Position logtypes.Position `json:"position,omitzero"`
 	Names    []string          `json:"names,omitempty"`
+	// Staying is set in a joint configuration. A majority of these decides too.
+	Staying []string `json:"staying,omitempty"`
 }
 
 func (v Voters) newerThan(o Voters) bool {

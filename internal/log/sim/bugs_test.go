@@ -40,7 +40,7 @@ var plantedBugs = []plantedBug{
 	{"confirm before committing in the new epoch", "core/clients.go", "if !s.sealed() {", "if false {"},
 	{"confirm in a round that began before the question", "core/clients.go", "readRequest{*q, s.asked + 1,", "readRequest{*q, max(1, s.asked),"},
 	{"commit an earlier epoch's entry by counting copies", "core/sequencer.go", " || pos < s.seal {", " {"},
-	{"stamp by the sequencer's own clock", "core/sequencer.go", "n.stampFor(s.latest.voters)", "n.cfg.Clock()"},
+	{"stamp by the sequencer's own clock", "core/sequencer.go", "n.stampFor(s.latest)", "n.cfg.Clock()"},
 	{"count a follower that has other verdicts", "core/sequencer.go", "f.flags&(flagRecovered|flagDiffers) == flagRecovered", "f.flags&flagRecovered != 0"},
 	{"rebuild a follower on the sequencer's word alone", "core/verdicts.go", "case f.differsAt <= s.upheldThrough():", "case true:"},
 	{"let go of entries that a frozen state lacks", "core/entrylog.go", "if r.frozen != nil {", "if false {"},
@@ -50,7 +50,7 @@ var plantedBugs = []plantedBug{
 
 // plantedRecoveryBugs are in the rules for pledges and for recovery by an operator, which have scripts of their own.
 var plantedRecoveryBugs = []plantedBug{
-	{"resume on one vouched disk", "core/restart.go", "case trusted >= v.majority():", "case trusted > 0:"},
+	{"resume on one vouched disk", "core/restart.go", "case m.isQuorum(trusted):", "case v.count(trusted) > 0:"},
 	{"believe a disk that was formatted again", "core/message.go", "r.checkFormattedAgain(m.epoch)", ""},
 	{"vouch for a disk that has never had an entry", "core/restart.go", " && rep.last.epoch > 0", ""},
 	{"take orders meant for an earlier run", "core/operator.go", "orders.Incarnation != uint64(n.self.incarnation)", "false"},

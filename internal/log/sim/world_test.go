@@ -43,6 +43,8 @@ func (a agenda) Less(i, j int) bool {
 
 // world is one run.
 type world struct {
+	unfinalized bool // so no configuration is joint
+
 	// allowedLead is how far stamps may be ahead of the true time.
 	allowedLead time.Duration
 
@@ -299,6 +301,7 @@ func (w *world) config(h *host) core.Config {
 		Clock:      func() logtypes.Time { return startTime.Add(w.now + h.skew) },
 		Steady:     func() time.Duration { return w.now },
 		Background: func(work func() func()) { w.inBackground(h, work) },
+		MayBeJoint: func() bool { return !w.unfinalized },
 		Send:       func(to core.Destination, frame []byte) { w.send(h, to, frame) },
 	}
 }

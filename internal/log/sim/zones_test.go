@@ -15,6 +15,11 @@ func TestSeedsWithZones(t *testing.T) {
 	runWorlds(t, (*world).buildZoned, envNumber(t, "SHARDLOG_SIM_ZONE_SEEDS", 60))
 }
 
+func TestSeedsWithoutJointConfigurations(t *testing.T) {
+	unfinalized := func(w *world) { w.unfinalized = true }
+	runWorlds(t, (*world).buildZoned, envNumber(t, "SHARDLOG_SIM_ZONE_SEEDS", 60), unfinalized)
+}
+
 func (w *world) buildZoned() {
 	replicas := pick(w, 3, 3, 3, 5)
 	w.zones = pick(w, "xyzxyz", "xyzxyx", "xyzxyzx", "xyzwxy")
@@ -106,4 +111,32 @@ func TestAVoterThatDiesDuringASwapIsReplacedFromItsZone(t *testing.T) {
 		s.askAll(s.logs, 20*time.Second)
 		s.expectVoters("BDE")
 	})
+}
+
+func TestALogOutlivesItsZoneAtAnyMomentOfAMoveWithinIt(t *testing.T) {
+	for _, after := range []time.Duration{0, ms, 3 * ms, 10 * ms, 30 * ms, 100 * ms, time.Second} {
+		for _, drains := range []bool{true, false} {
+			someSeeds(t, "abcde", func(s script) {
+				s.zones = "xyzxw"
+				if drains {
+					s.listInZones("aBCD", s.zones)
+				} else {
+					s.listInZones("ABC", s.zones)
+					s.expectService(true, 4*time.Second)
+					s.stop(s.a, true)
+					s.listInZones("BCD", s.zones)
+				}
+				for !strings.Contains(s.voters(s.oracle(0)), "D") {
+					s.runFor(ms)
+				}
+				s.runFor(after)
+				s.stopAll(s.a, s.hosts[3])
+				s.expectService(true, 4*time.Second)
+
+				s.listInZones("BCE", s.zones)
+				s.askAll(s.logs, 20*time.Second)
+				s.expectVoters("BCE")
+			})
+		}
+	}
 }
