@@ -137,7 +137,7 @@ var plantedBugs = []plantedBug{
 	{history.Deleted, "an export ignores deletes", "export/blocks.go",
 		"b.hidden, b.filtered = in.Hidden, e.where != nil", "b.filtered = e.where != nil", kills + " --also=exports"},
 	{history.Durable, "a dry run counts nothing", "query/dryrun.go",
-		"Matches{answer.Rows[0][0].Int(), answer.Positions}", "Matches{0, answer.Positions}", kills + " --also=dry-runs"},
+		"Matches{answer.Rows[0][0].Int(), answer.Positions,", "Matches{0, answer.Positions,", kills + " --also=dry-runs"},
 	{history.Known, "a change of partitions forgets a shard's fields", "shard/apply_route.go",
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings = true, r.Settings\nd.forgetFields()", kills + " --also=known-fields"},
 	{history.Refusals, "a delete may name an unknown field", "writer/check.go",
