@@ -6,41 +6,193 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 ## Worked on since d33a325
 
-[The README](../../README.md#known-issues) lists the open ones that have no page yet.
+[The README](../../README.md#known-issues) lists the open ones that have no page yet. Each page names its test and its cost. Four were found twice: CON7 is REC3, CON14 is OPS12, OUT11 is CON4, and INP8 is TEA2.
 
-| Id | Bug | Kind | Status | Test | Cost |
-| --- | --- | --- | --- | --- | --- |
-| [CI1](ci1-late-copies-pass-for-repair.md) | `TestRepairKeepsToItsRate` failed by chance | flaky test | fixed | `TestRepairKeepsToItsRate` in internal/blob/blobserver | none |
-| [CI3](ci3-a-kept-plan-written-after-its-run.md) | A run could clear the warnings of the next run of its kept plan | wrong answer | fixed | `TestPromises` in test/check under `-race`, which shows it only by chance | none |
-| [CON1](con1-binary-numerics.md) | Binary numerics lost their decimal point | wrong answer | fixed | `TestPostgres/formats` in test/postgres | none |
-| [CON2](con2-replacement-takes-later-batches.md) | A replacement that answers showed as done later took batches that were acknowledged after it | lost data | fixed | `TestAReplacementTakesNoBatchThatFollowsItsCommit`, `TestAReplacementWhoseFenceWasLiftedPutsItUpAgain` and `TestAReplacementThatCannotFenceAShardChangesNothing` in internal/writer | with several partitions, a replacement takes three more rounds of appends, and batches wait meanwhile and are uploaded again. They wait about 3 s if its node dies or one of its shards is down. One partition costs one more read |
-| [CON3](con3-repartitioning-forgets-a-sources-delete.md) | Repartitioning forgot a source's DELETE, so offsets counted twice | wrong answer | fixed | `TestTheRepeatOfASourcesDeleteGetsItsFirstAnswerAtAnyWidth` and `TestALateTryLeavesTheNextSourceOfItsNameAlone` in internal/ingest | a `DELETE` with a key reads up to 14 shards once more. A handover may take one more record for each taker |
-| [INP2](inp2-a-joined-or-cut-file-counts-twice.md) | a joined or cut file counted twice, if it was joined in place or its lines repeat | wrong answer | fixed | `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract; `TestAnOutlineFindsPiecesOfItsFile` and `TestAnOutlineLetsOtherLogsOfItsProgramPass` in internal/filesource | one to eight more sources for each file, a longer listing, and one more reading of a file that has events to send |
-| [INP5](inp5-stray-quotes-swallow-rows.md) | two stray quotes in a TSV swallowed the rows between them | lost data | fixed | `TestStrayQuotesSwallowNoRows` in internal/eventfile | a CSV whose only cells of several lines look like rows needs `--quotes csv` |
-| [KN1](kn1-a-tiny-file-counts-twice-once-joined.md) | a file of up to four events counted twice once it was joined to another | wrong answer | fixed | `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract, cases `joined_tiny` and `joined_csv` | a log that holds all of a tiny earlier one needs `--allow-overlap` |
-| [KN2](kn2-edited-copies-that-race.md) | two edited copies that were sent at once were both saved | wrong answer | fixed | `TestOfFilesThatRaceOnlyUnrelatedOnesAreAllSaved` in test/contract | one more listing for each run, and another reading of the file if another sender has described one meanwhile |
-| [KN5](kn5-idle-files-are-forgotten.md) | at the quota of sources idle files were forgotten, and then counted twice | wrong answer | fixed | `TestOnlyOldOutlinesMakeRoomWithinTheQuotaOfSources` in internal/ingest | a tenant with about 33,000 files needs a higher `sources` quota |
-| [KN6](kn6-a-grown-csv-changes-a-columns-type.md) | a CSV that grew changed a column's type between runs | wrong answer | partly fixed | `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract, case `retyped` | such a file is not resumed until its rows are mended or `--text` is given |
-| [OPS13](ops13-cut-off-restore-passes-for-whole.md) | A host whose restore was cut off passed for restored | broken promise | fixed | `TestAHostWhoseRestoreWasCutOffDoesNotPassForRestored` in internal/launch | none |
-| [OPS14](ops14-copy-with-linked-folders.md) | A copy of a folder whose blob folders were links destroyed the original | lost data | fixed | `TestACopyThatSharesANodesFilesIsRefused` in internal/launch | a copy whose links lead to disks of its own is refused too, since the original's links may have changed since it last ran |
-| [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | partly fixed | `TestALossLeavesOneVersionOfATableOrNamesIt` in internal/writer | `recover --accept-loss` reads every shard's catalog once more |
-| [OPS5](ops5-copy-of-a-restored-folder.md) | A copy of a restored folder deleted the original's blobs in S3 | lost data | fixed | `TestACopyOfARestoredFolderThatNeverRanIsACopy` in internal/launch | none |
-| [OUT1](out1-another-applications-token.md) | Another application's token signed a person in | security | fixed | `TestOnlyAnIDTokenOfThisClientSignsIn` in internal/signin | none |
-| [OUT2](out2-withdrawn-key.md) | A withdrawn signing key went on working | security | fixed | `TestAWithdrawnKeySignsNobodyIn` in internal/signin | Each sign-in reads the provider's keys, and is 503 if it can't |
-| [OUT3](out3-old-id-token.md) | A revoked person signed in again with an old ID token | security | fixed | `TestAnOldIDTokenSignsNobodyIn` in internal/signin | Whoever takes over five minutes to choose a role signs in again |
-| [OUT8](out8-namesakes.md) | A namesake ended a person's sessions | security | fixed | `TestSigningIn` in test/contract | none |
-| [REC1](rec1-stale-definitions.md) | A repeating query went by replaced definitions | wrong answer | fixed | `TestHomeIsOfTheSnapshotThatWasScanned` in internal/query/leaf | A query that meets a change of definitions while it waits for its view runs again |
-| [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed | `TestSurveyTellsLostFromUnreachable` in internal/blob/blobserver, and `TestTheAuditCountsLostAndUnreachableBlocksApart` in internal/retention | a block counts as missing only once dead blob nodes are replaced or removed |
-| [STO1](sto1-returning-nodes-delete-kept-events.md) | Blob nodes that returned after an accepted loss deleted the events that it had kept | lost data | fixed | `TestVoidedDeletesTakeNoCopy` in internal/blob/blobserver, `TestDeletesAreVoidedBeforeShardsAreReconciled` in internal/api | after an accepted loss, blobs that were rightly deleted may be copied again before the search for orphans takes them |
-| [STO2](sto2-stale-copies-prevent-a-salvage.md) | A stale blob node's copies kept a dataset from being salvaged, and were then deleted | lost data | fixed | `TestBlocksThatTheLostRecordsMayHaveDeletedAreNotCountedOn` and `TestARecoveryWaitsForBlobNodesThatMayHaveWhatItLacks` in internal/writer | every shard that has lost records is searched for a checkpoint, and slightly more datasets are salvaged. A recovery may wait for blob nodes |
-| [STO4](sto4-lone-fragment-is-no-block.md) | Ruined coded blocks never counted as missing | broken promise | fixed | `TestSurveyTellsLostFromUnreachable` in internal/blob/blobserver, and `TestTheAuditCountsLostAndUnreachableBlocksApart` in internal/retention | the audit sends the names of live blocks to every blob node |
-| [STO5](sto5-hung-supplier.md) | A node whose writes hung held up repair | hang | fixed | `TestOneSickPeerHoldsUpNoRepair` in internal/blob/blobserver | a repair may be done twice |
-| [STO6](sto6-repair-before-conversion.md) | Replacing full disks in turn destroyed coded blobs | lost data | fixed | `TestDisksCanBeReplacedInTurnWhileAnotherFormIsOutOfReach` in internal/blob/blobserver | a starting node surveys every stripe that is irregular |
-| [STO7](sto7-added-host-frees-no-room.md) | A tenth node freed no room on nine full ones | broken promise | fixed | `TestAnAddedHostFreesRoomOnFullOnes` in internal/blob/blobserver | blobs keep the weaker scheme while nodes are over four fifths full |
-| [STR1](str1-late-try-extends-a-restarted-source.md) | A late try extended a source that had begun again | deleted data returns, and lost data | fixed | `TestALateTryLeavesTheNextSourceOfItsNameAlone` in internal/ingest, and `TestNoRecordTouchesALaterIncarnation` in internal/shard | about 10 bytes in the record of a source's batch, and up to 7 KB in each shard of a dataset whose sources have been deleted |
-| [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed | `TestRemovingHostsLeavesRoomForNewObjects` in internal/blob/blobserver | a drain that changes the scheme waits while other nodes are over four fifths full |
-| [STR3](str3-zone-and-a-host.md) | Coded history did not outlast a zone and a restart | broken promise | fixed | `TestCodedBlobsOutliveAZoneAndAHostOnceFinalized` in internal/blob/blobserver | with zones, coded blobs take 2 or 1.8 times their size, not 1.5 |
-| [STR4](str4-cut-link-stops-repair.md) | One cut link held up repair | hang | fixed | `TestOneSickPeerHoldsUpNoRepair` in internal/blob/blobserver | a repair may be done twice |
+| Id | Bug | Kind | Status |
+| --- | --- | --- | --- |
+| [ADM1](adm1-a-dropped-tenant-came-back-in-part.md) | An accepted loss brought back parts of a dropped tenant | wrong answer, deleted data returns | fixed |
+| [ADM2](adm2-a-replayed-tenant-drop.md) | The replay of a tenant's drop needed no epoch | lost data | fixed |
+| [ADM3](adm3-a-removal-took-the-only-copies.md) | `node remove` without `--force` took the only copies | lost data | fixed |
+| [ADM4](adm4-a-loss-in-the-home-left-half-a-table.md) | A loss in the home alone left half a lookup table | lost data, wrong answer | fixed |
+| [ADM5](adm5-a-rewind-brought-back-expired-events.md) | A rewind brought back expired events | deleted data returns | fixed |
+| [ADM6](adm6-a-replayed-source-delete.md) | The replay of a source's `DELETE` counted events twice | wrong answer | fixed |
+| [ADM7](adm7-a-drop-kept-a-condition.md) | A drop kept a delete's condition past `erase_within` | broken promise | fixed |
+| [ADM8](adm8-a-forgotten-tenant-was-never-erased.md) | A tenant that a loss forgot could never be erased | broken promise | fixed |
+| [CHK2](chk2-sums-past-int64.md) | `sum` and `avg` rounded a field's integers past int64 | wrong answer | fixed |
+| [CHK3](chk3-arithmetic-past-uint64.md) | Arithmetic rounded a stored integer past uint64 | wrong answer | fixed |
+| [CI1](ci1-late-copies-pass-for-repair.md) | `TestRepairKeepsToItsRate` failed by chance | flaky test | fixed |
+| [CI2](ci2-a-queue-at-a-pools-lock.md) | Batches were refused while every processor waited for a lock | needless refusal | fixed |
+| [CI3](ci3-a-kept-plan-written-after-its-run.md) | A run could clear the warnings of the next run of its kept plan | wrong answer | fixed |
+| [CI4](ci4-an-old-disks-stale-fragment.md) | A blob node on an old disk was ready while a blob still lacked its fragment | risk of loss | fixed |
+| [CI5](ci5-the-checkers-bulk-client.md) | The checker's bulk client retried a repeat for ever | test | fixed |
+| [CLI1](cli1-cast-numbers-in-deletes.md) | A cast got a number past a delete's guard | wrong answer | fixed |
+| [CLI2](cli2-salvage-strips-good-labels.md) | A salvaged Loki entry lost good labels and metadata | wrong answer | fixed |
+| [CLI3](cli3-ascii-classes-in-deletes.md) | A delete by `[[:alpha:]]` took names with accents | lost data | fixed |
+| [CLI4](cli4-one-line-refuses-a-request.md) | One oversized line of NULs lost a whole Loki or OTLP request | lost data | fixed |
+| [CLI5](cli5-delete-refused-its-own-repeat.md) | `shardlog delete --key` refused its own repeat | broken promise | fixed |
+| [CNX1](cnx1-a-filtered-file-counted-twice.md) | a file with times counted twice once it was filtered | wrong answer | fixed |
+| [CNX2](cnx2-one-dated-line-hid-a-copy.md) | one dated line hid a file's copy | wrong answer | fixed |
+| [CNX3](cnx3-a-file-gained-its-own-events.md) | a file that was added to itself counted twice | wrong answer | fixed |
+| [CNX4](cnx4-an-interrupted-again-was-never-sent.md) | an interrupted `send --again` was never sent | lost data | fixed |
+| [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed |
+| [CNX6](cnx6-a-dated-banner-refused-later-logs.md) | a banner with dates refused every later log | broken promise | fixed |
+| [CNX7](cnx7-an-export-waited-for-a-paused-node.md) | an export waited a day for a paused query node | hang | fixed |
+| [CNX8](cnx8-a-known-file-at-the-quota.md) | at the quota of sources a known file was not resumed | broken promise | fixed |
+| [CNX10](cnx10-a-thinned-log-counted-twice.md) | a file with equal rows counted twice once it was thinned | wrong answer | fixed |
+| [CON1](con1-binary-numerics.md) | Binary numerics lost their decimal point | wrong answer | fixed |
+| [CON2](con2-replacement-takes-later-batches.md) | A replacement that answers showed as done later took batches that were acknowledged after it | lost data | fixed |
+| [CON3](con3-repartitioning-forgets-a-sources-delete.md) | Repartitioning forgot a source's DELETE, so offsets counted twice | wrong answer | fixed |
+| [CON4](con4-kafka-backlog-dated-today.md) | `kafka` dated a backlog's events today if their time was null | wrong answer | fixed |
+| [CON5](con5-kafka-objects-on-one-line.md) | `kafka` saved several objects on one line as one error | broken promise | fixed |
+| [CON6](con6-kafka-stalls-at-field-names.md) | A message that passed `field_names` stopped its partition for good | hang | fixed |
+| [CON8](con8-a-new-field-ended-a-tail.md) | A field in another case ended a tail | broken promise | fixed |
+| [CON9](con9-uuids-compared-as-text.md) | A literal beside a uuid was compared as text | lost data | fixed |
+| [CON10](con10-set-local-in-a-script.md) | `SET LOCAL` among statements that were sent together did nothing | wrong answer | fixed |
+| [CON11](con11-parameter-of-no-type.md) | asyncpg could not compare a field of two types with a parameter | broken promise | fixed |
+| [CON12](con12-arrays-and-intervals-in-text.md) | psycopg misread arrays and intervals | wrong answer | partly fixed |
+| [CON13](con13-columns-fixed-by-one-run.md) | A statement that psycopg had prepared kept failing with `0A000` | broken promise | fixed |
+| [CON15](con15-a-quota-refused-a-replacements-repeat.md) | A quota refused a saved replacement's repeat | broken promise | fixed |
+| [CON16](con16-kafka-otlp-not-mended.md) | `kafka` left out OTLP records that HTTP mends | broken promise | fixed |
+| [COR1](cor1-every-disk-emptied.md) | `status` was green with every block lost | broken promise | fixed |
+| [COR4](cor4-ready-beside-a-hung-disk.md) | One hung disk kept restarted peers from being ready | hang | fixed |
+| [COR5](cor5-deletes-are-not-progress.md) | Deletes passed for a stalled supplier's progress | hang | fixed |
+| [FLO1](flo1-scaled-percentile-expands.md) | One negative value took a percentile past twice the memory | crash | fixed |
+| [FLO2](flo2-last-sort-ignores-the-deadline.md) | A percentile worked on for seconds after its timeout | broken promise | fixed |
+| [FLO4](flo4-one-identity.md) | Two different repeating queries shared one view | wrong answer | fixed |
+| [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | partly fixed |
+| [FS3](fs3-a-file-without-an-outline.md) | an edit of a file that d33a325 had sent counted twice | wrong answer | fixed |
+| [GRP1](grp1-frozen-state-shares-groups.md) | A frozen control state shared its groups with the live one | crash | fixed |
+| [INP1](inp1-rsyslog-loses-lines.md) | rsyslog lost lines while the ingest node restarted, and all lines in its default mode | lost data | fixed |
+| [INP2](inp2-a-joined-or-cut-file-counts-twice.md) | a joined or cut file counted twice, if it was joined in place or its lines repeat | wrong answer | fixed |
+| [INP3](inp3-search-misses-escaped-words.md) | `search` missed words in arrays and in spans' events | wrong answer | fixed |
+| [INP4](inp4-thousands-read-as-fractions.md) | With semicolons, 1.234 was read as a fraction | wrong answer | fixed |
+| [INP5](inp5-stray-quotes-swallow-rows.md) | two stray quotes in a TSV swallowed the rows between them | lost data | fixed |
+| [INP6](inp6-totals-and-titles-saved.md) | Rows of totals, and titles above a TSV, were saved | wrong answer | fixed |
+| [INP7](inp7-times-replaced-in-silence.md) | A file's times gave way to the time of arrival in silence | wrong answer | fixed |
+| [INP9](inp9-growing-saved-half-a-line.md) | `--growing` saved half a line | wrong answer | fixed |
+| [INP10](inp10-polars-arrow-file-refused.md) | An Arrow file from Polars was refused as cut short | broken promise | fixed |
+| [INP11](inp11-archives-read-as-text.md) | A tar.gz was saved as text, and xz and bzip2 were refused for a wrong cause | wrong answer | fixed |
+| [INP12](inp12-a-log-of-crs-was-one-event.md) | A log with only CRs became one event, and amounts became text, in silence | wrong answer | fixed |
+| [KN1](kn1-a-tiny-file-counts-twice-once-joined.md) | a file of up to four events counted twice once it was joined to another | wrong answer | fixed |
+| [KN2](kn2-edited-copies-that-race.md) | two edited copies that were sent at once were both saved | wrong answer | fixed |
+| [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | partly fixed |
+| [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | partly fixed |
+| [KN5](kn5-idle-files-are-forgotten.md) | at the quota of sources idle files were forgotten, and then counted twice | wrong answer | fixed |
+| [KN6](kn6-a-column-changed-its-type.md) | A column's type changed between sends | wrong answer | fixed |
+| [KN6](kn6-a-grown-csv-changes-a-columns-type.md) | a CSV that grew changed a column's type between runs | wrong answer | partly fixed |
+| [KN7](kn7-a-millisecond-is-no-identity.md) | A second request with the same bytes was acknowledged and not saved, for a time in milliseconds | lost data | fixed |
+| [KN9](kn9-joins-of-weights.md) | A join of two weighted datasets multiplied the weights | wrong answer | fixed |
+| [KN10](kn10-bad-weights.md) | A weight that is not a whole number counted as 1 | wrong answer | fixed |
+| [KN11](kn11-differences-that-only-warned.md) | Some results differed from PostgreSQL's with only a warning | wrong answer | partly fixed |
+| [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | partly fixed |
+| [KN18](kn18-the-runbook-can-do-harm.md) | The runbook's own steps can do harm | lost data, deleted data returns | open |
+| [KN19](kn19-a-gap-in-a-source.md) | A gap in a source can't be filled | lost data | open |
+| [KN20](kn20-kafka-loss-without-epochs.md) | Kafka's loss of messages went unnoticed without epochs or topic ids | lost data | fixed |
+| [KN21](kn21-a-tail-across-a-rollback.md) | A tail left out events after a rollback | wrong answer | partly fixed |
+| [KN22](kn22-made-tokens-outlive-their-maker.md) | Revoking someone left the tokens that they had made | security | fixed |
+| [KN24](kn24-admin-token-in-backups.md) | A backup held the admin token | security | fixed |
+| [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | partly fixed |
+| [KN40](kn40-kafka-exits-in-an-outage-at-its-start.md) | `kafka` exited if either side was out at its start | broken promise | fixed |
+| [KN60](kn60-upgrade-from-a-real-release.md) | No test upgraded between two different builds | test | fixed |
+| [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
+| [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | partly fixed |
+| [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
+| [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | fixed |
+| [OPS4](ops4-joined-host-never-starts.md) | A joined host never started again once one of its nodes was removed by the API | crash | fixed |
+| [OPS5](ops5-copy-of-a-restored-folder.md) | A copy of a restored folder deleted the original's blobs in S3 | lost data | fixed |
+| [OPS6](ops6-muted-alerts-were-never-sent.md) | Alerts that fired while muted were never sent | broken promise | fixed |
+| [OPS7](ops7-root-locks-the-service-out.md) | `node remove` as root locked a host out of its cluster file | crash | fixed |
+| [OPS8](ops8-joined-certificate-not-renewed.md) | `certs` did not renew a joined host's certificate | broken promise | fixed |
+| [OPS9](ops9-added-role-takes-used-ports.md) | Adding a role to `--join` gave it another node's ports | broken promise | fixed |
+| [OPS10](ops10-export-came-back-with-other-times.md) | An export came back with other times | wrong answer | fixed |
+| [OPS11](ops11-wide-exports-refused.md) | `send` refused the exports of wide datasets | broken promise | fixed |
+| [OPS12](ops12-replace-names-no-epoch.md) | `send --replace` did not name the epoch | broken promise | fixed |
+| [OPS13](ops13-cut-off-restore-passes-for-whole.md) | A host whose restore was cut off passed for restored | broken promise | fixed |
+| [OPS14](ops14-copy-with-linked-folders.md) | A copy of a folder whose blob folders were links destroyed the original | lost data | fixed |
+| [OPS15](ops15-two-restores-shared-positions.md) | Two restores of one backup gave out the same positions | broken promise | fixed |
+| [OPS16](ops16-a-failed-backup-filled-its-place.md) | A failed backup filled its place for good | broken promise | fixed |
+| [OPS17](ops17-verify-passed-over-older-backups.md) | `--verify` passed over older backups | broken promise | fixed |
+| [OPS18](ops18-a-restore-cut-an-erasure-short.md) | A restore cut a delete's erasure short | deleted data returns | fixed |
+| [OPS19](ops19-a-replay-got-past-a-delete-by-time.md) | A replay got past a delete by time | deleted data returns | fixed |
+| [OPS20](ops20-an-upgrade-ended-a-guard.md) | An upgrade ended the guard against replayed deletes | lost data | partly fixed |
+| [OPS21](ops21-a-salvaged-call-struck-again.md) | A salvaged replacement struck again | lost data | fixed |
+| [OUT1](out1-another-applications-token.md) | Another application's token signed a person in | security | fixed |
+| [OUT2](out2-withdrawn-key.md) | A withdrawn signing key went on working | security | fixed |
+| [OUT3](out3-old-id-token.md) | A revoked person signed in again with an old ID token | security | fixed |
+| [OUT4](out4-restored-kafka-skipped.md) | After Kafka was restored from a copy, `kafka` skipped messages in silence | lost data | fixed |
+| [OUT5](out5-parquet-half-floats-as-hex.md) | Parquet's FLOAT16 was saved as hex text | wrong answer | fixed |
+| [OUT6](out6-a-late-known-closed-a-later-page.md) | A late known closed the page for a later outage | broken promise | fixed |
+| [OUT7](out7-one-cluster-resolved-anothers-page.md) | One cluster resolved another's PagerDuty alert | broken promise | fixed |
+| [OUT8](out8-namesakes.md) | A namesake ended a person's sessions | security | fixed |
+| [OUT9](out9-tiered-topic-never-read.md) | `kafka` never read a tiered topic of Kafka 3.6 or 3.7 | hang | fixed |
+| [OUT10](out10-damaged-lz4-took-all-memory.md) | One flipped bit in an LZ4 Parquet file crashed `send` | crash | fixed |
+| [OUT12](out12-large-float-does-not-match.md) | A large float from the PostgreSQL port did not match its own event | wrong answer | fixed |
+| [PAG1](pag1-old-range-in-sql.md) | An edited statement ran over an old range | wrong answer | fixed |
+| [PAG2](pag2-old-range-in-explore.md) | With Live off, a new search counted an old range | wrong answer | fixed |
+| [PAG3](pag3-namesake-panel-replaced.md) | Saving one panel overwrote another of the same title | lost data | fixed |
+| [PAG4](pag4-made-up-title-stays.md) | A changed panel kept its made-up title | wrong answer | fixed |
+| [PAG5](pag5-delete-takes-unseen-panels.md) | Deleting a dashboard took a colleague's panels that it never showed | lost data | fixed |
+| [PAG7](pag7-silence-not-shown.md) | A firing alert looked the same once it was silenced | broken promise | fixed |
+| [PAG8](pag8-ratio-drawn-as-count.md) | The page of a ratio rule drew another figure | wrong answer | fixed |
+| [PAG9](pag9-unknown-keys-dropped.md) | Saving a dashboard dropped keys that the page doesn't know | lost data | fixed |
+| [PAG10](pag10-back-loses-an-edit.md) | Back threw away an edit of a rule | lost data | fixed |
+| [PAG11](pag11-bounds-of-the-wrong-type.md) | Some comparisons in the search box matched nothing | wrong answer | fixed |
+| [PAG12](pag12-trace-without-logs.md) | A trace opened from a span had no logs in the demo | broken promise | fixed |
+| [PAG13](pag13-silence-of-a-null-group.md) | Silencing an alert whose group is NULL silenced the whole rule | missed alert | fixed |
+| [PAG15](pag15-cut-empties-tail.md) | A short network cut emptied Live tail, and skipped events | wrong answer | fixed |
+| [PAG16](pag16-derived-column-in-tail.md) | A derived field's column was blank in Live tail | wrong answer | fixed |
+| [REC1](rec1-stale-definitions.md) | A repeating query went by replaced definitions | wrong answer | fixed |
+| [REC2](rec2-an-export-by-old-definitions.md) | An export selected by definitions older than its positions | wrong answer | fixed |
+| [REC3](rec3-a-tail-gave-expired-events.md) | A tail gave events that retention had deleted | deleted data returns | fixed |
+| [REC4](rec4-old-values-at-new-positions.md) | A rule reported old values at new positions | wrong answer | fixed |
+| [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed |
+| [SQL1](sql1-deletes-in-doubt.md) | A delete took events for which a query only warned | lost data | fixed |
+| [SQL2](sql2-times-in-strings.md) | Times in strings were misordered without a warning | wrong answer | fixed |
+| [SQL3](sql3-names-of-objects.md) | A nested object's name was bound to another dataset | wrong answer | fixed |
+| [SQL4](sql4-casts-of-derived-fields.md) | A derived field lost its cast | wrong answer | fixed |
+| [SQL5](sql5-unseen-definitions.md) | A node refused a derived field's statement until another query had run | broken promise | fixed |
+| [SQL6](sql6-long-sums-of-intervals.md) | A sum of intervals past 292 years was NULL | wrong answer | fixed |
+| [SQL7](sql7-weights-in-subqueries.md) | Weights stopped at a subquery with LIMIT or OFFSET | wrong answer | fixed |
+| [SQL8](sql8-minus-and-concat-of-json.md) | `-` and `\|\|` did not read an event's JSON | wrong answer | fixed |
+| [STO1](sto1-returning-nodes-delete-kept-events.md) | Blob nodes that returned after an accepted loss deleted the events that it had kept | lost data | fixed |
+| [STO2](sto2-stale-copies-prevent-a-salvage.md) | A stale blob node's copies kept a dataset from being salvaged, and were then deleted | lost data | fixed |
+| [STO3](sto3-zone-lost-during-a-move.md) | A zone that was lost while logs moved within it stopped them | hang | fixed |
+| [STO4](sto4-lone-fragment-is-no-block.md) | Ruined coded blocks never counted as missing | broken promise | fixed |
+| [STO5](sto5-hung-supplier.md) | A node whose writes hung held up repair | hang | fixed |
+| [STO6](sto6-repair-before-conversion.md) | Replacing full disks in turn destroyed coded blobs | lost data | fixed |
+| [STO7](sto7-added-host-frees-no-room.md) | A tenth node freed no room on nine full ones | broken promise | fixed |
+| [STR1](str1-late-try-extends-a-restarted-source.md) | A late try extended a source that had begun again | deleted data returns, and lost data | fixed |
+| [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed |
+| [STR3](str3-zone-and-a-host.md) | Coded history did not outlast a zone and a restart | broken promise | fixed |
+| [STR4](str4-cut-link-stops-repair.md) | One cut link held up repair | hang | fixed |
+| [STR5](str5-a-tail-gave-a-dropped-datasets-events.md) | A tail gave a dropped dataset's events | deleted data returns | fixed |
+| [TEA1](tea1-hidden-definitions-in-errors.md) | Error messages showed a limited token a hidden dataset's derived fields | security | fixed |
+| [TEA2](tea2-weights-as-text.md) | A rule passed over weights that were written as text | wrong answer | fixed |
+| [TEA3](tea3-alert-test-took-an-interval-for-a-label.md) | alert test took an interval for a label | wrong answer | fixed |
+| [TEA4](tea4-a-paused-rule-kept-erased-labels.md) | A paused rule kept a deleted user's label | deleted data returned | fixed |
+| [TEA5](tea5-a-restart-held-back-an-unknown.md) | A restart held back an unknown after its silence | wrong answer | fixed |
+| [TEA6](tea6-lasting-rights-through-a-group.md) | An expiring token gave lasting rights through a group | security | fixed |
+| [TEA7](tea7-no-notice-from-a-standby.md) | No notice came if the evaluator was lost with the log | wrong answer | fixed |
+| [TEA8](tea8-rules-stopped-while-query-nodes-ran.md) | Rules stopped while other query nodes served | wrong answer | fixed |
+| [TEA9](tea9-a-label-found-in-another-dataset.md) | A deleted label stayed if another dataset had it | broken promise | fixed |
+| [TEA10](tea10-parts-of-secrets-in-replies.md) | Replies showed parts of targets' secrets | security | fixed |
+| [TEA11](tea11-a-namesake-showed-what-was-hidden.md) | A rule's namesake showed what was hidden | security | fixed |
+| [TEA12](tea12-a-delete-elsewhere-erased-a-history.md) | A delete elsewhere erased an edited rule's history | lost data | fixed |
+| [TEA13](tea13-computed-items-of-distinct.md) | A computed number in SELECT DISTINCT was no label | wrong answer | fixed |
+| [TEA14](tea14-a-slow-alertmanager-got-no-repeats.md) | A slow Alertmanager got no repeats | broken promise | fixed |
+| [TEA15](tea15-groups-add-up-by-order.md) | Whether groups added up depended on their names | broken promise | fixed |
+| [TEA16](tea16-a-paused-rules-put-ran-its-query.md) | The PUT of a paused rule ran its query | broken promise | fixed |
+| [TEA17](tea17-no-end-of-a-deleted-rules-unknown.md) | A webhook never got the end of a deleted rule's unknown | broken promise | fixed |
+| [TEA18](tea18-repeats-are-audited.md) | Each repeat of `group set` added an audit entry | broken promise | fixed |
+| [TEA19](tea19-a-dead-receiver-silenced-other-rules.md) | A dead receiver silenced other rules | wrong answer | fixed |
+| [TEA20](tea20-hung-receivers-held-up-others.md) | Receivers that hung held up a healthy target | broken promise | fixed |
+| [TEA21](tea21-a-removed-target-got-no-end.md) | A removed target never got an alert's end | broken promise | fixed |
+| [TEA22](tea22-a-false-unknown-after-a-cut.md) | A returning evaluator recorded a false unknown | wrong answer | fixed |
+| [TEA23](tea23-a-try-outlived-its-connection.md) | A short cut left a PagerDuty alert open | wrong answer | fixed |
+| [TEA24](tea24-alert-test-fired-across-gaps.md) | alert test showed a firing that the rule would not have had | wrong answer | fixed |
+| [UPG4](upg4-copy-on-an-earlier-releases-mounts.md) | A copy of a folder that d33a325 last ran started on the original's disks | lost data | fixed |
+| [UPG5](upg5-no-spare-fragment-fills-disks.md) | Removing a zone filled the disks with copies of blobs that had no spare fragment | broken promise | fixed |
+| [UPG7](upg7-restore-again-beside-a-running-host.md) | A cut-off restore could not be made again once another host ran | broken promise | fixed |
 
 ## Open
 
@@ -69,7 +221,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | fixed | 024816e | `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestSendersReplayBlindlyAfterARestore` in test/scenario | For a key window after a rollback, new deletes and drops must name the epoch |
 | [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed | | `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention | After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time` |
 | [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | fixed | | `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract | A third source for each file, and one more call |
-| [FS2](fs2-a-row-of-text-taken-for-a-header.md) | A CSV of only text with no header lost its first row in silence | lost data | fixed | | `TestARowOfTextIsNotTakenForAHeaderInSilence` in internal/eventfile | A warning for CSVs of only text, unless they are sent with `--header` |
 | [IN1](in1-ordinary-inputs-misread.md) | Ordinary files, shippers' requests and S3's replies were misread in silence | lost data | fixed | 1919033 | `TestSendersMistakesAreMendedOrNamed` in test/contract | `send` takes 1.3 µs more for each event of NDJSON |
 | [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed | 376594f | `TestThePageShowsTheRightFigures` in test/browser | a read of the fields for a search that names any |
 | [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | fixed | 8ed9953 | `TestRecurringDecimalsAreCutAsInPostgreSQL` in internal/relational, with `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
@@ -117,7 +268,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NP1](np1-repeated-bulk-request.md) | A repeated bulk request reports items as saved that are not | lost data | fixed | cdc6b87 | `TestARepeatedBulkRequestSaysWhichItemsAreSaved` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` and `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | a request that leaves events out reads each alone, and may look its key up. Its receipt holds a selection in place of a hash, and so does the message that passes a batch between ingest nodes. |
 | [NP4](np4-bulk-items-and-their-neighbours.md) | Plain bulk items are refused for good because of other items' fields | lost data | fixed | cdc6b87 | `TestABulkItemIsNotRefusedForItsNeighboursFields` in test/contract; `TestEveryTryOfARequestTellsWhichItemsAreSaved` in internal/api/elastic | such an index's items are saved as several batches, with a key for each 32 items, so a query may see some before the others. They were all refused before. |
 | [NQ1](nq1-note-of-a-failed-run.md) | The note of a failed backup let a rolled-back cluster replace the next one | lost data | fixed | 61fe60b | `TestTheNoteOfAFailedRunStandsForNoLaterBackup` in internal/backup | none |
-| [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed | f2860ea | `TestInitRefusesAReplacedDiskThoughNoNodeAnswers` in internal/launch, `TestInitRefusesToReplaceLostDisks` and `TestInitWhileEveryLogNodeIsDownLosesNothing` in test/scenario | a small file beside the cluster file |
 | [NR9](nr9-two-backups-at-once.md) | With clocks that differ, two backups ran in one place at once, and one pruned what the other needed | lost data | fixed | 053a634 | `TestARunWhoseLeaseWasTakenDoesNotGoOn` in internal/backup | one small read at each renewal, and before each batch of removals |
 | [NR13](nr13-paused-run-replaces-a-manifest.md) | A backup that was paused could put its manifest over a later run's | lost data | fixed | c853645 | `TestARunThatWasPausedReplacesNoLaterBackup` in internal/backup | one more small read in each run |
 | [NR14](nr14-rolled-back-cluster-replaces-its-backups.md) | A cluster that was rolled back as a whole replaced its backups once it had run on past them | lost data | fixed | 2f77f41 | `TestARolledBackClusterNeverReplacesItsBackups` in internal/backup, `TestStoredNotesOfBackups` in internal/control | a new control record, `note_backup`, for each backup; 30 bytes of control state for each place ever backed up to; the fields `place` and `noted` in manifests, which earlier builds refuse |

@@ -79,7 +79,7 @@ var plantedBugs = []plantedBug{
 		"d.Exists, d.Settings = true, r.Settings", "d.Exists, d.Settings, d.Expiry = true, r.Settings, Expiry{}", kills},
 	// Stamps that are ahead void requests. They expire nothing, since that takes witnessed time too.
 	{history.Recovers, "records are stamped by the sequencer's own clock", "log/core/sequencer.go",
-		"n.stampFor(s.latest.voters)", "n.cfg.Clock()", "--faults=clock-skew --hold=4s --duration=30s"},
+		"n.stampFor(s.latest)", "n.cfg.Clock()", "--faults=clock-skew --hold=4s --duration=30s"},
 	{history.Retention, "events expire ten seconds early", "shard/apply_blocks.go",
 		"return min(c.Time, cmp.Or(witnessed, c.Time))", "return min(c.Time, cmp.Or(witnessed, c.Time)).Add(10e9)", "--faults=clock-skew --hold=4s --duration=30s"},
 	{history.Exact, "now() is the query node's own clock", "node/roles.go",
