@@ -93,7 +93,7 @@ func (s *server) asTenant(route string, scopes []access.Scope, call grantCall) f
 		if route == queryRoute && unverified(r.Context(), err) {
 			s.Reads.CountUnverified()
 		}
-		if route == deleteRoute || route == configureRoute || route == dropRoute {
+		if slices.Contains([]string{deleteRoute, configureRoute, dropRoute, replaceRoute, forgetRoute}, route) {
 			err = shedUnread(err)
 		}
 		if err != nil {

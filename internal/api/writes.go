@@ -31,12 +31,13 @@ type Writes interface {
 
 const ingestRoute = "POST /v1/datasets/{dataset}/events"
 
-// The calls that can remove events.
+// The calls that can remove events or offsets.
 const (
 	deleteRoute    = "POST /v1/datasets/{dataset}/deletes"
 	configureRoute = "PUT /v1/datasets/{dataset}"
 	replaceRoute   = "PUT /v1/datasets/{dataset}/events"
 	dropRoute      = "DELETE /v1/datasets/{dataset}"
+	forgetRoute    = "DELETE " + sourcePath
 )
 
 // shedUnread is for such a call that the node is too busy to read. The writer voids a call's earlier
@@ -52,7 +53,7 @@ func shedUnread(err error) error {
 func (s *server) routeWrites() {
 	s.handleGrant(ingestRoute, access.Ingest, s.ingest)
 	s.handleGrant(replaceRoute, access.Manage, s.ingest)
-	s.handleGrant("DELETE "+sourcePath, access.Manage, s.forgetSource)
+	s.handleGrant(forgetRoute, access.Manage, s.forgetSource)
 	s.handleGrant(deleteRoute, access.Manage, s.delete)
 	s.handleGrant(configureRoute, access.Manage, s.configure)
 	s.handleGrant(dropRoute, access.Manage, func(r *http.Request, grant control.Grant) (any, error) {

@@ -98,6 +98,9 @@ func (n *Node) Ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	if isShed(err) {
 		err = apierr.From(err).After(n.overload.shed(t.ID, time.Now()))
 	}
+	if r.Replaces && (apierr.Is(err, apierr.OverLimit) || apierr.Is(err, apierr.QuotaExceeded)) {
+		err = n.shedReplacement(ctx, shard.DatasetID{Tenant: t.ID, Name: r.Dataset}, err)
+	}
 	if err == nil && !receipt.Duplicate {
 		n.surges.noteSaved(t.ID, receipt.Events, time.Now())
 	}

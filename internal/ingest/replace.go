@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -44,4 +45,11 @@ func (n *Node) replace(ctx context.Context, b *batch) (Receipt, error) {
 	}
 	n.noteSaved(b.dataset, home, block)
 	return Receipt{Events: b.rows, Shard: home, Position: saved.Position}, nil
+}
+
+// shedReplacement refuses a replacement, whichever limit it met. By then the request holds no memory.
+func (n *Node) shedReplacement(ctx context.Context, id shard.DatasetID, refusal error) error {
+	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
+	defer cancel()
+	return n.datasets.ShedReplacement(ctx, id, refusal)
 }

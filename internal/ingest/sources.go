@@ -237,13 +237,13 @@ func (n *Node) advance(ctx context.Context, to logtypes.Shard, b *batch) (writer
 // ForgetSource forgets a source's offsets. Its events stay.
 func (n *Node) ForgetSource(ctx context.Context, t Tenant, dataset, source string) error {
 	id, err := identify(t, dataset, "")
-	if err == nil {
-		err = n.Take(t, quota.DefinitionChangesPerMinute, 1)
-	}
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
+	if err := n.Take(t, quota.DefinitionChangesPerMinute, 1); err != nil {
+		return classify(n.datasets.ShedForget(ctx, id, shard.SourceKey(source), err))
+	}
 	return classify(n.datasets.ForgetSource(ctx, id, shard.SourceKey(source)))
 }

@@ -91,6 +91,9 @@ func (m *Machine) configure(r *Configure) Verdict {
 		if r.Settings.Version == m.catalog.lookup(r.Dataset).Settings.Version+1 && m.yields(&r.Call) {
 			return void(Late)
 		}
+		if r.Settings.Dropping && m.predatesReplacement(r.Dataset, &r.Call) {
+			return void(Late)
+		}
 		if outcome := m.guard.Judge(r.Epoch, r.Call.Date); outcome != Applied && r.Settings.Dropping {
 			return void(outcome)
 		}

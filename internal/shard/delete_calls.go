@@ -20,10 +20,10 @@ func (r *Delete) RefusedCall() Call {
 }
 
 // isSuperseded reports whether a delete was held up until a repeat of it had been refused, or
-// its dataset had been dropped. Whatever it would find now came after that.
+// its dataset had been dropped or replaced. Whatever it would find now came after that.
 func (m *Machine) isSuperseded(r *Delete) bool {
 	refused := m.calls.LastArrival(&r.Call, r.RefusedCall().Target)
-	return r.DropVersion == 0 && (r.Call.IsOvertaken(refused) || m.predatesDrop(r.Dataset, &r.Call))
+	return r.DropVersion == 0 && (r.Call.IsOvertaken(refused) || m.predatesDrop(r.Dataset, &r.Call) || m.predatesReplacement(r.Dataset, &r.Call))
 }
 
 func (r *Delete) isKeyless() bool { return r.Call.Earliest != 0 && !r.Call.Independent }

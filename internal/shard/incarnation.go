@@ -26,6 +26,19 @@ func (m *Machine) predatesDrop(id DatasetID, call *Call) bool {
 	return call.IsOvertaken(m.calls.LastArrival(call, DropCall(call.Date, id).Target))
 }
 
+// predatesReplacement is predatesDrop for a drop or a delete whose dataset's events have been replaced since.
+func (m *Machine) predatesReplacement(id DatasetID, call *Call) bool {
+	return call.IsOvertaken(m.calls.LastArrival(call, replacedCall(id, call).Target))
+}
+
+// replacedCall is what the home remembers of a replacement that it has applied. The replacement's own
+// target will not do: earlier releases record arrivals there, and their drops and deletes must replay as they did.
+func replacedCall(id DatasetID, of *Call) *Call {
+	call := NewCall(of.Date, id.Tenant, "replaced", id.Name, "", "")
+	call.Waited = of.Waited
+	return &call
+}
+
 // predatesSource reports whether a try may have been sent to an earlier incarnation of a source. s is the present
 // one, or nil. Offsets mean nothing in another, so here a try that is concurrent with the end is void too.
 func (t *sourceTable) predatesSource(try idempotency.Date, key Key, s *Source) bool {

@@ -129,7 +129,7 @@ func (m *Machine) judge(record Record) Verdict {
 	case *Advance:
 		return m.advance(r)
 	case *ForgetSource:
-		return m.judgeCall(&r.Call, func() Verdict { return r.apply(c) })
+		return m.forgetSource(r)
 	case *Delete:
 		if m.originWasLost(r.Dataset, r.Origin) {
 			return void(Stale)

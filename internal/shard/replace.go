@@ -74,6 +74,9 @@ func (m *Machine) replace(r *Data) Verdict {
 	case v.First != 0:
 		return clash(Conflict{Clash: Duplicate, Shard: c.shard, Position: v.First})
 	case v.Outcome == Applied:
+		if r.Replaces.Fenced {
+			m.calls.Record(m.now(), replacedCall(r.Dataset, call), c.Position)
+		}
 		m.audit(r.Dataset, AuditEntry{Time: call.Latest, Action: AuditReplace, Caller: r.Replaces.Caller})
 	}
 	return v

@@ -285,6 +285,20 @@ func (m *Machine) sourceForgotten(id DatasetID, key Key) logtypes.Time {
 	return m.calls.LastArrival(&Call{}, ForgetSourceCall(idempotency.Date{Earliest: 1}, id, key, "").Target)
 }
 
+// RefusedForgetTarget is where a refused ForgetSource is noted. On its own target, it would count as the source's end.
+func RefusedForgetTarget(id DatasetID, key Key) Key {
+	return NewCall(idempotency.Date{Earliest: 1}, id.Tenant, "kept source", string(key[:])+id.Name, "", "").Target
+}
+
+func (m *Machine) forgetSource(r *ForgetSource) Verdict {
+	return m.judgeCall(&r.Call, func() Verdict {
+		if r.Ends && r.Call.IsOvertaken(m.calls.LastArrival(&r.Call, RefusedForgetTarget(r.Dataset, r.Key))) {
+			return void(Late)
+		}
+		return r.apply(m.catalog)
+	})
+}
+
 func (r *ForgetSource) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
 	switch s := d.sources.find(r.Key); {

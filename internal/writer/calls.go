@@ -173,23 +173,50 @@ func (c *Client) noteCall(ctx context.Context, id shard.DatasetID, call shard.Ca
 // The key stays free, so only its arrival tells them. A wait may have moved theirs as far as it has moved
 // this one's, so the note waits that long too, and then until their order is beyond doubt.
 func (c *Client) noteRefusedChange(ctx context.Context, id shard.DatasetID, call shard.Call, outwaited bool) error {
+	if outwaited {
+		call.Waited = idempotency.RepeatAfter
+	}
+	return c.noteRefusedIn(ctx, []logtypes.Shard{c.Layout.Home(id)}, call)
+}
+
+// noteRefusedIn is noteRefusedChange for all the shards that may judge a call.
+func (c *Client) noteRefusedIn(ctx context.Context, shards []logtypes.Shard, call shard.Call) error {
 	date, err := c.Date(ctx)
 	if err != nil || date.Earliest == 0 {
 		return err
 	}
-	moved := call.Waited
-	if outwaited {
-		moved = idempotency.RepeatAfter
-	}
-	if err := clock.Postpone(ctx, &date, moved+idempotency.RepeatAfter); err != nil {
+	if err := clock.Postpone(ctx, &date, call.Waited+idempotency.RepeatAfter); err != nil {
 		return err
 	}
-	return c.noteCall(ctx, id, shard.Call{Date: date, Target: call.Target, Identical: call.Identical}, false)
+	return c.noteArrival(ctx, shards, shard.Call{Date: date, Target: call.Target, Identical: call.Identical})
+}
+
+// noteArrival has shards remember a call that has no key.
+func (c *Client) noteArrival(ctx context.Context, shards []logtypes.Shard, call shard.Call) error {
+	return forEach(shards, func(_ int, to logtypes.Shard) error {
+		result, err := c.AppendCall(ctx, to, &shard.NoteCall{Call: call})
+		if err == nil && result.Outcome != shard.Applied {
+			return clock.ErrLate
+		}
+		return err
+	})
 }
 
 // Shed returns the answer to a drop or a change of settings that is over a rate. Its sender may give up on that
 // refusal, so it is given only once no earlier try can be applied any more. Otherwise the outcome is unknown.
 func (c *Client) Shed(ctx context.Context, id shard.DatasetID, refusal error) error {
+	return c.shed(ctx, id, "dataset", refusal)
+}
+
+// ShedIn is Shed for a call that is one record, in one of some shards. call.Waited is the most that an earlier try may have waited.
+func (c *Client) ShedIn(ctx context.Context, tenant shard.TenantID, shards []logtypes.Shard, call shard.Call, refusal error) error {
+	if err := c.admitVoids(tenant, len(shards)); err != nil {
+		return err
+	}
+	return cmp.Or(c.noteRefusedIn(ctx, shards, call), refusal)
+}
+
+func (c *Client) shed(ctx context.Context, id shard.DatasetID, kind string, refusal error) error {
 	date, err := c.Date(ctx)
 	if err != nil || date.Earliest == 0 {
 		return cmp.Or(err, refusal)
@@ -198,7 +225,7 @@ func (c *Client) Shed(ctx context.Context, id shard.DatasetID, refusal error) er
 		return err
 	}
 	// The note has no key, which would be kept for an hour. And there is no telling here whether an earlier try has waited.
-	if err := c.noteRefusedChange(ctx, id, shard.NewCall(date, id.Tenant, "dataset", id.Name, "", ""), true); err != nil {
+	if err := c.noteRefusedChange(ctx, id, shard.NewCall(date, id.Tenant, kind, id.Name, "", ""), true); err != nil {
 		return err
 	}
 	_, err = c.Converge(ctx, id) // one that got in before the note is finished

@@ -147,13 +147,7 @@ func (c *Client) voidCopies(ctx context.Context, id shard.DatasetID, call shard.
 	if err := c.admitVoids(id.Tenant, len(others)); err != nil {
 		return err
 	}
-	return forEach(others, func(_ int, to logtypes.Shard) error {
-		result, err := c.AppendCall(ctx, to, &shard.NoteCall{Call: call})
-		if err == nil && result.Outcome != shard.Applied {
-			return clock.ErrLate
-		}
-		return err
-	})
+	return c.noteArrival(ctx, others, call)
 }
 
 // admitDelete completes the record of a new delete, or says why it must not be written.
@@ -412,6 +406,9 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 			return err
 		}
 		if !s.Exists {
+			if err := c.noteEmptyDrop(ctx, id, call); err != nil {
+				return err
+			}
 			err = c.noteJobDone(ctx, id, &call, s.Settings, !existed, outwaits)
 			if errors.Is(err, errOvertaken) {
 				continue
@@ -437,6 +434,14 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 		}
 	}
 	return err
+}
+
+// noteEmptyDrop is for a drop that finds no dataset. It voids a replacement that is held up, as the drop's own delete would have.
+func (c *Client) noteEmptyDrop(ctx context.Context, id shard.DatasetID, call shard.Call) error {
+	if call.Earliest == 0 {
+		return nil
+	}
+	return c.noteArrival(ctx, []logtypes.Shard{c.Layout.Home(id)}, shard.DropCall(call.Date, id))
 }
 
 // finishDrop is for a converged dataset that is being dropped. All who help write the same delete,

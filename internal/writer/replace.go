@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -69,6 +70,18 @@ func (c *Client) KnowsReplacement(ctx context.Context, id shard.DatasetID) (bool
 	}
 	q, _, err := c.askCall(ctx, home, call)
 	return q.Known && err == nil, err
+}
+
+// ShedReplacement is Shed for a replacement that a rate or a quota has refused. Its body need not have been read.
+func (c *Client) ShedReplacement(ctx context.Context, id shard.DatasetID, refusal error) error {
+	if err := c.shed(ctx, id, replacementKind, refusal); !apierr.Is(err, apierr.QuotaExceeded) {
+		return err
+	}
+	known, err := c.KnowsReplacement(ctx, id)
+	if known {
+		return apierr.New(apierr.Unavailable, "another try under this key was accepted meanwhile: send the replacement again for its receipt")
+	}
+	return cmp.Or(err, refusal)
 }
 
 // admitReplacement lists a new dataset, and returns the bytes that the old events take in the home.

@@ -139,6 +139,21 @@ func (c *Client) ForgetSource(ctx context.Context, id shard.DatasetID, key shard
 	}
 }
 
+// ShedForget is Shed for ForgetSource.
+func (c *Client) ShedForget(ctx context.Context, id shard.DatasetID, key shard.Key, refusal error) error {
+	return c.ShedIn(ctx, id.Tenant, c.ownersAtAnyWidth(id, key), shard.Call{Target: shard.RefusedForgetTarget(id, key)}, refusal)
+}
+
+// ownersAtAnyWidth returns the shards that a key can lie on.
+func (c *Client) ownersAtAnyWidth(id shard.DatasetID, key shard.Key) (owners []logtypes.Shard) {
+	for w := shard.Width(1); w <= shard.MaxWidth; w *= 2 {
+		if at := c.Layout.Owner(id, key, w); !slices.Contains(owners, at) {
+			owners = append(owners, at)
+		}
+	}
+	return owners
+}
+
 func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard.Key, call shard.Call) error {
 	s, err := c.Converge(ctx, id)
 	if err != nil {
@@ -146,10 +161,8 @@ func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard
 	}
 	owner, record := c.Layout.Owner(id, key, s.Route.To), shard.ForgetSource{Dataset: id, Key: key, Change: s.Route.Change}
 	var others []logtypes.Shard
-	for w := shard.Width(1); w <= shard.MaxWidth && s.Route.Change > 0; w *= 2 {
-		if at := c.Layout.Owner(id, key, w); at != owner && !slices.Contains(others, at) {
-			others = append(others, at)
-		}
+	if s.Route.Change > 0 {
+		others = slices.DeleteFunc(c.ownersAtAnyWidth(id, key), func(at logtypes.Shard) bool { return at == owner })
 	}
 	if known, err := c.recallForget(ctx, append(others, owner), call); known || err != nil {
 		return err
