@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"sync"
+	"time"
 )
 
 // Source is how much of a numbered stream, such as a Kafka partition, a dataset has.
@@ -65,14 +67,60 @@ func (c *Client) ForgetSource(ctx context.Context, dataset, source string) error
 // SendSource saves one batch of a source. If that is not the source's next, the
 // error is one that OffsetMismatch reads. See SourceWriter for a stream of batches.
 func (c *Client) SendSource(ctx context.Context, dataset, source string, b SourceBatch) (Receipt, error) {
-	header := http.Header{"Shardlog-Source": {source}, "Shardlog-Offsets": {fmt.Sprintf("%d-%d", b.From, b.To)}}
+	s := sourceSend{client: c, dataset: dataset, source: source, batch: b}
+	s.try(ctx)
+	s.retryWhileCurrent(ctx, func(now Source) bool {
+		return now.Metadata != "" && (now.Next == b.From && now.Metadata == b.Follows || now.Next == b.To && now.Metadata == b.Metadata)
+	})
+	return s.receipt, s.err
+}
+
+// sourceSend is a batch of a source, and the outcome of its tries so far.
+type sourceSend struct {
+	client          *Client
+	dataset, source string
+	batch           SourceBatch
+	receipt         Receipt
+	err             error
+}
+
+// retryWhileCurrent follows a refusal without offsets. A node that has stalled can't tell whether a try came before the
+// end of an earlier source of that name, and refuses it. So it goes again if it builds on nothing, or on the source that is there.
+func (s *sourceSend) retryWhileCurrent(ctx context.Context, isItsSource func(Source) bool) {
+	const pause = 250 * time.Millisecond
+	isFirst := s.batch.From == 0 && s.batch.To > 0 && s.batch.Follows == ""
+	for giveUp := time.Now().Add(s.client.cfg.RetryFor); time.Now().Before(giveUp); s.try(ctx) {
+		if at, refused := OffsetMismatch(s.err); !refused || at.Exists() {
+			return
+		}
+		sleep(ctx, pause)
+		now, err := s.client.Source(ctx, s.dataset, s.source)
+		if err != nil {
+			s.setOutcome(Receipt{}, err)
+		}
+		if err != nil || !isFirst && !isItsSource(now) {
+			return
+		}
+	}
+}
+
+func (s *sourceSend) setOutcome(receipt Receipt, err error) {
+	if err != nil && errors.Is(s.err, ErrOutcomeUnknown) && !errors.Is(err, ErrOutcomeUnknown) {
+		err = fmt.Errorf("%w (%w)", err, ErrOutcomeUnknown)
+	}
+	s.receipt, s.err = receipt, err
+}
+
+func (s *sourceSend) try(ctx context.Context) {
+	b := s.batch
+	header := http.Header{"Shardlog-Source": {s.source}, "Shardlog-Offsets": {fmt.Sprintf("%d-%d", b.From, b.To)}}
 	if b.Metadata != "" {
 		header.Set("Shardlog-Source-Metadata", b.Metadata)
 	}
 	if b.Follows != "" {
 		header.Set("Shardlog-Source-Follows", b.Follows)
 	}
-	return c.post(ctx, dataset, Batch{Body: b.Body, Compressed: b.Compressed, ContentType: b.ContentType}, header, false)
+	s.setOutcome(s.client.post(ctx, s.dataset, Batch{Body: b.Body, Compressed: b.Compressed, ContentType: b.ContentType}, header, false))
 }
 
 // OffsetMismatch reports whether a batch was refused for not being its source's next. It returns the source's
@@ -96,13 +144,16 @@ type SourceWriterConfig struct {
 // SourceWriter sends the consecutive batches of one source, several at a time. Use it from one goroutine.
 //
 // It stops at the first batch that fails, and every call returns that error from then on. After an
-// OffsetMismatch another sender has written to the source: read its offsets again, and go on with a new writer.
+// OffsetMismatch another sender has written to the source, or it may have ended: read its offsets again, and go on with a new writer.
+// Give batches Metadata. Only by that can the writer tell its source from a later one of the same name, if a node that stalled could not.
 type SourceWriter struct {
 	client          *Client
 	dataset, source string
 	cfg             SourceWriterConfig
 	// at is where the source will be once the batches so far are saved.
 	at Source
+	// marks has the metadata for each offset at which this writer's batches may have left the source.
+	marks sync.Map
 	// inFlight is oldest first. exists is set once the source is known to.
 	inFlight []*pendingBatch
 	exists   bool
@@ -137,6 +188,8 @@ func (w *SourceWriter) Send(ctx context.Context, b SourceBatch) error {
 	if w.at.Exists() {
 		b.Follows = cmp.Or(w.at.Metadata, "*")
 	}
+	w.marks.Store(b.From, w.at.Metadata)
+	w.marks.Store(b.To, b.Metadata)
 	w.at.Next, w.at.Metadata = b.To, b.Metadata
 	var before *pendingBatch
 	if len(w.inFlight) > 0 {
@@ -152,25 +205,34 @@ func (w *SourceWriter) Send(ctx context.Context, b SourceBatch) error {
 }
 
 func (w *SourceWriter) save(ctx context.Context, b SourceBatch, before *pendingBatch) error {
-	receipt, err := w.client.SendSource(ctx, w.dataset, w.source, b)
-	lostAnswer := errors.Is(err, ErrOutcomeUnknown)
+	s := sourceSend{client: w.client, dataset: w.dataset, source: w.source, batch: b}
+	s.try(ctx)
 	if before != nil {
 		<-before.done
 		if before.err != nil {
 			return before.err
 		}
-		if at, refused := OffsetMismatch(err); refused && at.Exists() && at.Next <= b.From { // it overtook the one before
-			receipt, err = w.client.SendSource(ctx, w.dataset, w.source, b)
-			lostAnswer = lostAnswer || errors.Is(err, ErrOutcomeUnknown)
+		if at, refused := OffsetMismatch(s.err); refused && at.Exists() && at.Next <= b.From { // it overtook the one before
+			s.try(ctx)
 		}
 	}
-	if at, refused := OffsetMismatch(err); refused && lostAnswer && at.Exists() && at.First <= b.From && b.To <= at.Next {
-		receipt, err = Receipt{Duplicate: true}, nil
+	s.retryWhileCurrent(ctx, func(now Source) bool {
+		if !now.Exists() {
+			return b.Follows == "" && b.From < b.To
+		}
+		mark, _ := w.marks.Load(now.Next)
+		return now.Metadata != "" && mark == now.Metadata
+	})
+	if b.From < b.To {
+		w.marks.Delete(b.From)
 	}
-	if err == nil && w.cfg.OnSaved != nil {
-		w.cfg.OnSaved(b, receipt)
+	if at, refused := OffsetMismatch(s.err); refused && errors.Is(s.err, ErrOutcomeUnknown) && at.Exists() && at.First <= b.From && b.To <= at.Next {
+		s.setOutcome(Receipt{Duplicate: true}, nil)
 	}
-	return err
+	if s.err == nil && w.cfg.OnSaved != nil {
+		w.cfg.OnSaved(b, s.receipt)
+	}
+	return s.err
 }
 
 // await returns once no more than so many batches are in flight, or one has failed.

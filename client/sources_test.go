@@ -17,9 +17,20 @@ type scriptedSource struct {
 	next    uint64
 	heldUp  map[uint64]bool
 	unheard map[uint64]bool
+	// stalls has the number of the try at an offset that a stalled node refuses, and tries counts them.
+	stalls, tries map[uint64]int
+	metadata      string
+	saves         int
 }
 
 func (s *scriptedSource) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Method == http.MethodGet {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		reply := httptest.NewRecorder()
+		fmt.Fprintf(reply, `{"next": %d, "metadata": %q}`, s.next, s.metadata)
+		return reply.Result(), nil
+	}
 	var from, to uint64
 	if _, err := fmt.Sscanf(r.Header.Get("Shardlog-Offsets"), "%d-%d", &from, &to); err != nil {
 		return nil, err
@@ -30,12 +41,21 @@ func (s *scriptedSource) RoundTrip(r *http.Request) (*http.Response, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reply := httptest.NewRecorder()
+	if s.stalls != nil {
+		s.tries[from]++
+		if s.tries[from] == s.stalls[from] {
+			reply.WriteHeader(http.StatusConflict)
+			fmt.Fprint(reply, `{"error": {"code": "offset_mismatch", "first": 0, "next": 0}}`)
+			return reply.Result(), nil
+		}
+	}
 	if starts := s.next == 0 && r.Header.Get("Shardlog-Source-Follows") == ""; from != s.next && !starts {
 		reply.WriteHeader(http.StatusConflict)
 		fmt.Fprintf(reply, `{"error": {"code": "offset_mismatch", "first": 0, "next": %d}}`, s.next)
 		return reply.Result(), nil
 	}
-	s.next = to
+	s.next, s.metadata = to, r.Header.Get("Shardlog-Source-Metadata")
+	s.saves++
 	if s.unheard[from] {
 		reply.WriteHeader(http.StatusServiceUnavailable)
 	}
@@ -69,4 +89,47 @@ func TestASourceWriterSavesInOrderAndStopsOnceItsSourceIsGone(t *testing.T) {
 			t.Errorf("after a drop the source is at %d", cluster.next)
 		}
 	})
+}
+
+func stallingSource(t *testing.T, stalls map[uint64]int) (*scriptedSource, *Client) {
+	cluster := &scriptedSource{stalls: stalls, tries: map[uint64]int{}}
+	c, err := New(Config{URLs: []string{"http://cluster"}, HTTPClient: &http.Client{Transport: cluster}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return cluster, c
+}
+
+func TestASourceWriterGoesOnPastAStalledNodesRefusals(t *testing.T) {
+	for _, first := range []uint64{0, 1} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, c := stallingSource(t, map[uint64]int{0: 1, 1: 1, 2: 1, 3: 1, 8: 2})
+			cluster.unheard = map[uint64]bool{8: true}
+			saved := 0
+			w := c.NewSourceWriter("d", "s", Source{}, SourceWriterConfig{OnSaved: func(SourceBatch, Receipt) { saved++ }})
+			for from := first; from < first+12; from++ {
+				if err := w.Send(t.Context(), SourceBatch{From: from, To: from + 1, Metadata: fmt.Sprint("m", from)}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err := w.Flush(t.Context()); err != nil || saved != 12 || cluster.saves != 12 {
+				t.Errorf("%d batches were saved and %d reported, and then: %v", cluster.saves, saved, err)
+			}
+		})
+	}
+}
+
+func TestABatchThatWasRefusedWithoutOffsetsGoesAgainOnlyToItsOwnSource(t *testing.T) {
+	for follows, isCurrent := range map[string]bool{"new": true, "old": false, "*": false, "": false} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, c := stallingSource(t, map[uint64]int{0: 1, 1: 1})
+			if _, err := c.SendSource(t.Context(), "d", "s", SourceBatch{To: 1, Metadata: "new"}); err != nil {
+				t.Fatal(err)
+			}
+			_, err := c.SendSource(t.Context(), "d", "s", SourceBatch{From: 1, To: 2, Follows: follows})
+			if at, refused := OffsetMismatch(err); refused == isCurrent || at.Exists() || (cluster.next == 2) != isCurrent {
+				t.Errorf("a batch that follows %q got %v, and left the source at %d", follows, err, cluster.next)
+			}
+		})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
@@ -43,6 +44,9 @@ type Store struct {
 	ClusterVersion func() version.Cluster
 	// Charge counts a call against the tenant's rate, or refuses it. Only writes need it.
 	Charge func(control.Tenant) error
+
+	// shedder is kept because it counts the refusals that it has noted.
+	shedder atomic.Pointer[writer.Client]
 }
 
 func (s *Store) ask(ctx context.Context, tenant shard.TenantID, q rules.Question) (logtypes.Position, error) {
@@ -102,6 +106,10 @@ func (s *Store) unlessMade(ctx context.Context, tenant shard.TenantID, call shar
 	return s.calls().UnlessSucceeded(ctx, s.Layout.Directory(tenant), call, refusal)
 }
 
+func isLimit(err error) bool {
+	return apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.OverLimit)
+}
+
 // write appends the record that next makes from a fresh reading, until one counts or
 // next finds nothing to do. If that is so from the start, a call that deletes returns missing.
 func (s *Store) write(ctx context.Context, by control.Grant, call shard.Call, missing error, next func(context.Context) (shard.Record, error)) error {
@@ -128,7 +136,15 @@ func (s *Store) write(ctx context.Context, by control.Grant, call shard.Call, mi
 		record, err = next(ctx)
 	}
 	if apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.Conflict) || errors.Is(err, shard.ErrNoCapacity) {
-		return s.unlessMade(ctx, tenant.ID, call, err)
+		if err := s.unlessMade(ctx, tenant.ID, call, err); !isLimit(err) {
+			return err
+		}
+	}
+	if isLimit(err) && call.Earliest != 0 { // an earlier try may have passed that limit, and then waited
+		call.Waited = idempotency.RepeatAfter
+		directory := []logtypes.Shard{s.Layout.Directory(tenant.ID)}
+		s.shedder.CompareAndSwap(nil, s.calls())
+		return s.unlessMade(ctx, tenant.ID, call, s.shedder.Load().ShedIn(ctx, tenant.ID, directory, call, err))
 	}
 	if err != nil {
 		return err

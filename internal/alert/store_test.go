@@ -175,3 +175,26 @@ func TestACallThatChangesNothingIsCharged(t *testing.T) {
 		}
 	})
 }
+
+func TestNoDeleteOfADefinitionStrikesAfterItsRepeatWasRefused(t *testing.T) {
+	for _, key := range []string{"", "key"} {
+		simtime.Test(t, func(t *testing.T) {
+			ctx, tenant, layout := t.Context(), control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
+			var limit error
+			s := Store{
+				Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+				Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return limit },
+			}
+			if err := s.PutDashboard(ctx, tenant, "d", []byte("{}")); err != nil {
+				t.Fatal(err)
+			}
+			first := clocktest.Arrive(ctx, key)
+			limit = apierr.New(apierr.OverLimit, "too many")
+			refusal := s.DeleteDashboard(clocktest.Arrive(ctx, key), tenant, "d")
+			limit = nil
+			if err := s.DeleteDashboard(first, tenant, "d"); !apierr.Is(refusal, apierr.OverLimit) || !apierr.Is(err, apierr.Unavailable) {
+				t.Errorf("with key %q the repeat got %v, and then the first try %v", key, refusal, err)
+			}
+		})
+	}
+}

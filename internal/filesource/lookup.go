@@ -120,8 +120,10 @@ func (j *job) overwrite(ctx context.Context, name, metadata string) error {
 		return err
 	}
 	_, err = j.Client.SendSource(ctx, j.Dataset, name, client.SourceBatch{From: s.Next, To: s.Next + 1, Metadata: metadata})
-	if _, raced := client.OffsetMismatch(err); raced {
+	if at, refused := client.OffsetMismatch(err); at.Exists() {
 		return nil // the other sender's is as recent
+	} else if refused && s.Exists() { // it may have ended since it was read
+		return j.overwrite(ctx, name, metadata)
 	}
 	return err
 }

@@ -92,7 +92,7 @@ func (f *feed) enrol(ctx context.Context) error {
 // startSource leaves a source that exists as it is.
 func (f *feed) startSource(ctx context.Context, name string, next int64, metadata string) error {
 	_, err := f.api.SendSource(ctx, f.dataset, name, client.SourceBatch{To: uint64(next), Metadata: metadata})
-	if _, exists := client.OffsetMismatch(err); exists {
+	if at, _ := client.OffsetMismatch(err); at.Exists() {
 		return nil
 	}
 	return err
