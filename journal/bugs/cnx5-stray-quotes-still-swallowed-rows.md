@@ -1,6 +1,6 @@
 # CNX5: stray quotes still swallowed a few rows
 
-- Status: fixed
+- Status: partly fixed: in a file with real quotes too, a few rows can still be swallowed
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestStrayQuotesSwallowNoRows` in internal/eventfile
