@@ -292,7 +292,7 @@ func TestStoredBlocksOfVersion4(t *testing.T) {
 func TestForgedLayouts(t *testing.T) {
 	r := rand.New(rand.NewPCG(4, 22))
 	for _, good := range []*Block{proseBlocks(t, Buckets{})[0], proseBlocks(t, Buckets{"serial", 2})[0]} {
-		for range 100 {
+		for range 400 {
 			data := slices.Clone(good.Data())
 			at := len(good.raw) - 1 - r.IntN(min(200, len(good.raw)))
 			if info := good.Info(r.IntN(good.NumColumns())); r.IntN(2) == 0 && info.Length > 0 {

@@ -64,10 +64,13 @@ func TestANewPackageOrModuleNeedsNoList(t *testing.T) {
 	if want := []string{
 		"[go run] . ./test/check false",
 		"[go run] . ./test/check false",
+		"[go run] . ./test/check false",
 		"[go test] . ./... false",
+		"[go test] . ./internal/blob/blobserver false",
 		"[go test] . ./internal/log/sim false",
 		"[go test] . ./internal/novel/deep true",
 		"[go test] . ./internal/query true",
+		"[go test] . ./test/check false",
 		"[go test] . ./test/check false",
 		"[go test] . ./test/check true",
 		"[go test] . ./test/heavyweight true",

@@ -20,7 +20,7 @@ type lane struct {
 
 // lanes start in this order, as cores come free. On 32 cores the first four start at once.
 //
-// The checker's promise of fresh answers is for nodes that have the cores they need, so it has three lanes to itself.
+// The checker's promise of fresh answers is for nodes that have the cores they need, so it has lanes to itself.
 // Under the race detector its load needs five or six cores, and has twice that for a slow machine. So has "faults", which needs four.
 var lanes = []lane{
 	{name: "race-checker", cores: 12, steps: raceChecker, needs: []program{shardlogRace, versitygw},
@@ -39,6 +39,10 @@ var lanes = []lane{
 		about: "the checker, under every kind of fault"},
 	{name: "checker", cores: 6, steps: testChecker, needs: []program{shardlog, versitygw},
 		about: "the checker's short runs"},
+	{name: "coding", cores: 6, steps: checkCoding, needs: []program{shardlog},
+		about: "coded blobs under faults, with all the checker's clients"},
+	{name: "planted", cores: 4, steps: plantBugs,
+		about: "the checker, on builds with bugs that it must catch"},
 	{name: "sim", cores: 4, steps: simulate,
 		about: "the log's simulator on more seeds, and its planted bugs"},
 	{name: "lint", cores: 2, steps: lint, needs: []program{staticcheck},
@@ -92,6 +96,17 @@ func testChecker(s setting) []step {
 	return []step{s.goTest(len(s.cores), checker).with(shardlog.forHarness(s)),
 		command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "5,5,2,3,2,2",
 			"--faults", "cut-zone,kill-zone", "--binary", shardlog.path(s))}
+}
+
+func checkCoding(s setting) []step {
+	return []step{command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "3,10,3,3,3,3",
+		"--faults", "lose-coded-hosts,damaged-fragments,power-cut-in-coding", "--also", "all",
+		"--require", "blob_coded_copies_total,blob_client_degraded_reads_total", "--binary", shardlog.path(s)),
+		s.goTest(1, "./internal/blob/blobserver", "-run=^TestARandomOperatorLosesNothing$", "-operator-seeds=4")}
+}
+
+func plantBugs(s setting) []step {
+	return []step{s.goTest(1, checker, "-parallel=1", "-run=^TestPlantedBugsAreCaught$/(first_millisecond|only_crosses_it)$").with("SHARDLOG_CHECK_BUGS=1")}
 }
 
 func raceChecker(s setting) []step {
