@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -82,9 +83,10 @@ func (l *LameDuck) Drain(ctx context.Context, listener *net.TCPListener, until t
 	accepting, cancel := context.WithDeadline(ctx, until)
 	defer cancel()
 	l.Calls.AwaitQuiet(accepting)
-	keepsQueue := socket.RefuseConnections(listener) == nil
-	if !keepsQueue {
-		listener.Close()
+	err := socket.RefuseConnections(listener)
+	keepsQueue := err == nil
+	if !keepsQueue && !errors.Is(err, net.ErrClosed) {
+		closeWhenEmpty(ctx, listener)
 	}
 	for queued := true; queued && ctx.Err() == nil; {
 		queued = keepsQueue && !isEmpty(listener)
@@ -93,4 +95,12 @@ func (l *LameDuck) Drain(ctx context.Context, listener *net.TCPListener, until t
 		l.Calls.End()
 		l.Calls.AwaitQuiet(ctx)
 	}
+}
+
+// closeWhenEmpty resets only a connection that is made between its last look and the close.
+func closeWhenEmpty(ctx context.Context, listener *net.TCPListener) {
+	for ctx.Err() == nil && !isEmpty(listener) {
+		time.Sleep(time.Millisecond)
+	}
+	listener.Close()
 }

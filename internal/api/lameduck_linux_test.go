@@ -56,3 +56,33 @@ func TestALameDuckAnswersTheCallsInItsListenersQueue(t *testing.T) {
 	}
 	<-drained
 }
+
+func TestAListenerThatCannotKeepItsQueueIsClosedOnceThatIsEmpty(t *testing.T) {
+	port, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	queued, err := net.Dial("tcp", port.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer queued.Close()
+	for isEmpty(port) {
+		time.Sleep(time.Millisecond)
+	}
+	accepted := make(chan error)
+	time.AfterFunc(50*time.Millisecond, func() {
+		conn, err := port.Accept()
+		if err == nil {
+			conn.Close()
+		}
+		accepted <- err
+	})
+	closeWhenEmpty(t.Context(), port)
+	if err := <-accepted; err != nil {
+		t.Errorf("the queued connection was lost: %v", err)
+	}
+	if _, err := port.Accept(); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("the listener gives %v", err)
+	}
+}

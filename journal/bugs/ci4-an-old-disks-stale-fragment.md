@@ -16,4 +16,4 @@ The old disk had a fragment that had since moved to a peer. Either of the two co
 
 ## Fix
 
-A node has its share only if the blob would be on fewer hosts without it. Of two nodes with the same fragment, one that can store nothing is counted first, which leaves the other free for the missing one.
+A node has its share only if the blob would be on fewer hosts without it. Of two nodes with the same fragment, one that can store nothing is counted first, which leaves the other free for the missing one. The seed then passed 20 of 20 runs.
