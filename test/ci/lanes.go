@@ -100,7 +100,7 @@ func testChecker(s setting) []step {
 
 func checkCoding(s setting) []step {
 	return []step{command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "3,10,3,3,3,3",
-		"--faults", "lose-coded-hosts,damaged-fragments,power-cut-in-coding", "--also", "all",
+		"--faults", "lose-coded-hosts,damaged-fragments,power-cut-in-coding", "--also", "all", "--rest", "10s", // A dataset must grow before a query of it takes passes.
 		"--require", "blob_coded_copies_total,blob_client_degraded_reads_total", "--binary", shardlog.path(s)),
 		s.goTest(1, "./internal/blob/blobserver", "-run=^TestARandomOperatorLosesNothing$", "-operator-seeds=4")}
 }
