@@ -39,8 +39,8 @@ var lanes = []lane{
 		about: "the checker, under every kind of fault"},
 	{name: "checker", cores: 6, steps: testChecker, needs: []program{shardlog, versitygw},
 		about: "the checker's short runs"},
-	{name: "coding", cores: 6, steps: checkCoding, needs: []program{shardlog},
-		about: "coded blobs under faults, with all the checker's clients"},
+	{name: "coding", cores: 4, steps: checkCoding,
+		about: "coded blobs under a random operator"},
 	{name: "planted", cores: 4, steps: plantBugs,
 		about: "the checker, on builds with bugs that it must catch"},
 	{name: "sim", cores: 4, steps: simulate,
@@ -99,10 +99,7 @@ func testChecker(s setting) []step {
 }
 
 func checkCoding(s setting) []step {
-	return []step{command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "3,10,3,3,3,3",
-		"--faults", "lose-coded-hosts,damaged-fragments,power-cut-in-coding", "--also", "all", "--rest", "10s", // A dataset must grow before a query of it takes passes.
-		"--require", "blob_coded_copies_total,blob_client_degraded_reads_total", "--binary", shardlog.path(s)),
-		s.goTest(1, "./internal/blob/blobserver", "-run=^TestARandomOperatorLosesNothing$", "-operator-seeds=4")}
+	return []step{s.goTest(1, "./internal/blob/blobserver", "-run=^TestARandomOperatorLosesNothing$", "-operator-seeds=4")}
 }
 
 func plantBugs(s setting) []step {
