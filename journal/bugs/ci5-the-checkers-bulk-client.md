@@ -17,3 +17,5 @@ The client held times in milliseconds to identify a request. By promise 152 only
 ## Fix
 
 The half of its batches that are meant to be identified carry `_id`s. What it accepts is as before.
+
+With the three coding faults, `--also all` and seed 1, the checker then passed four runs of four. Two more with `--rest 10s`, side by side on six cores of an overloaded machine, both failed `fresh` and nothing else. That is not traced, so the run is not in CI. Reverting a9108631 puts it there.
