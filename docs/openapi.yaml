@@ -977,7 +977,7 @@ components:
     Group:
       type: object
       required: [scopes]
-      properties: {name: {type: string, readOnly: true}, expires: {type: string, format: date-time, readOnly: true}, scopes: {$ref: "#/components/schemas/Scopes"}, datasets: {$ref: "#/components/schemas/Datasets"}}
+      properties: {name: {type: string, readOnly: true}, expires: {type: string, format: date-time, readOnly: true}, afterwards: {type: object, readOnly: true, description: The rights that it keeps then, properties: {scopes: {$ref: "#/components/schemas/Scopes"}, datasets: {$ref: "#/components/schemas/Datasets"}}}, scopes: {$ref: "#/components/schemas/Scopes"}, datasets: {$ref: "#/components/schemas/Datasets"}}
     Member:
       type: object
       required: [role, host, http]

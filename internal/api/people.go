@@ -189,13 +189,14 @@ func (s *server) listGroups(r *http.Request, g control.Grant) (any, error) {
 	type groupReply struct {
 		Name string `json:"name"`
 		access.Rights
-		Expires time.Time `json:"expires,omitzero"`
+		Expires    time.Time     `json:"expires,omitzero"`
+		Afterwards access.Rights `json:"afterwards,omitzero"`
 	}
 	err := s.View.Sync(r.Context())
 	list, groups := []groupReply{}, s.View.Groups(g.Name)
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		if g.Datasets.Cover(groups[name].Datasets) {
-			list = append(list, groupReply{name, groups[name].Rights, optionalTime(groups[name].Expires)})
+			list = append(list, groupReply{name, groups[name].Rights, optionalTime(groups[name].Expires), groups[name].Afterwards})
 		}
 	}
 	return map[string]any{"groups": list}, err

@@ -47,7 +47,7 @@ package control
 // within that token's datasets.
 //
 // From cluster version 3 an admin's record has `cluster_version`, and these rules apply to it. A token keeps its `maker`.
-// Revoking someone else's session is `with_made`. A group `expires` with the rights of its giver. A session may be the
+// Revoking someone else's session is `with_made`. A group `expires` with the rights of its giver, but for `afterwards`. A session may be the
 // sum of groups that don't add up in pairs. A record that changes nothing is not audited.
 //
 // A verdict is `{}`, or the `code` and `message` of a refusal.

@@ -28,7 +28,19 @@ type Group struct {
 	access.Rights
 	// Expires, if set, is when the rights of whoever gave them end.
 	Expires logtypes.Time `json:"expires,omitempty"`
+	// Afterwards are those that it keeps then, since it had them with no end.
+	Afterwards access.Rights `json:"afterwards,omitzero"`
 }
+
+// at returns the group as it is at a time. It has no scopes once all have ended.
+func (g Group) at(now logtypes.Time) Group {
+	if g.Expires == 0 || now < g.Expires {
+		return g
+	}
+	return Group{Rights: g.Afterwards}
+}
+
+func (g Group) lasting() access.Rights { return g.at(g.Expires).Rights }
 
 // PutGroup gives a group some rights in place of those it had, and ends the sessions that rest on those.
 func (a *Admin) PutGroup(ctx context.Context, by Grant, name string, rights access.Rights) error {
@@ -62,9 +74,14 @@ func (m *Machine) groupAfter(r *record) Group {
 	g := Group{Rights: r.rights()}
 	if r.Op == opPutGroup && r.isV3() {
 		g.Expires = m.endOfGift(m.Tokens[r.CallerHash], g.Rights)
-		if old, exists := m.Groups[r.Tenant][r.Group]; exists && old.Cover(g.Rights) {
-			g.Expires = later(g.Expires, old.Expires)
+		old := m.Groups[r.Tenant][r.Group]
+		if old.lasting().Cover(g.Rights) || g.Expires == 0 {
+			return Group{Rights: g.Rights}
 		}
+		if old.Cover(g.Rights) {
+			g.Expires = max(g.Expires, old.Expires)
+		}
+		g.Afterwards = g.Meet(old.lasting())
 	}
 	return g
 }
@@ -157,14 +174,14 @@ func sumOf(roles []Role) (sum Role, isExact bool) {
 func (m *Machine) rolesIn(tenant string, now logtypes.Time, isMember func(group string) bool) (roles []Role) {
 	var names []string
 	for name, g := range m.Groups[tenant] {
-		if isMember(name) && (g.Expires == 0 || now < g.Expires) {
+		if isMember(name) && g.at(now).Scopes != nil {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
 next:
 	for _, name := range names {
-		rights := m.Groups[tenant][name].Rights
+		rights := m.Groups[tenant][name].at(now).Rights
 		for i, role := range roles {
 			if joined, ok := role.Join(rights); ok {
 				roles[i].Rights, roles[i].Groups = joined, append(role.Groups, name)

@@ -108,3 +108,15 @@ func TestAFrozenStateKeepsItsGroups(t *testing.T) {
 		t.Errorf("got %s, want %s", got, want)
 	}
 }
+
+func TestAGroupKeepsItsLastingRightsWhenAddedOnesEnd(t *testing.T) {
+	h := newPeopleHistory(t)
+	h.add("", `"op":"add_token","token_id":"a","token_hash":"a","scopes":["admin","query"],"token_lifetime":60000000000`)
+	h.add("", `"op":"put_group","group":"readers","scopes":["admin","query"],"caller_hash":"a","cluster_version":3`)
+	h.now = h.now.Add(time.Minute)
+	h.add("", sessionFields, "reader", "ada")
+	h.add(apierr.Unavailable, sessionFields+`,"scopes":["admin"]`, "admin", "ada")
+	if got := h.Tokens["reader"]; got.Expires != got.Created.Add(SessionLifetime) {
+		t.Errorf("the session is %+v", got)
+	}
+}

@@ -20,13 +20,18 @@ func (t Token) asMaker() Maker {
 	return Maker{t.ID, cmp.Or(t.Person, t.Maker.Person), cmp.Or(t.Account, t.Maker.Account)}
 }
 
+// comesFrom reports whether a token is, or was made by, any session of one session's person.
+func (t Token) comesFrom(session Token) bool {
+	from := t.asMaker()
+	return session.samePerson(Token{Person: from.Person, Account: from.Account})
+}
+
 // MadeBy returns the ids of those among a tenant's tokens that one has made, itself or through others.
 // For a session they are all that its person has made, and the person's other sessions.
 func MadeBy(maker Token, tokens []Token) (ids []string) {
 	made := map[string][]string{}
 	for _, t := range tokens {
-		from := t.asMaker()
-		if maker.Person != "" && t.ID != maker.ID && maker.samePerson(Token{Person: from.Person, Account: from.Account}) {
+		if maker.Person != "" && t.ID != maker.ID && t.comesFrom(maker) {
 			t.Maker.ID = maker.ID
 		}
 		made[t.Maker.ID] = append(made[t.Maker.ID], t.ID)
@@ -56,9 +61,7 @@ func (m *Machine) endOfGift(giver Token, given access.Rights) logtypes.Time {
 	}
 	var lasting []access.Rights
 	for _, name := range giver.Groups {
-		if g := m.Groups[giver.Tenant][name]; g.Expires == 0 {
-			lasting = append(lasting, g.Rights)
-		}
+		lasting = append(lasting, m.Groups[giver.Tenant][name].lasting())
 	}
 	if given.WithinSum(lasting) {
 		return 0
@@ -68,17 +71,10 @@ func (m *Machine) endOfGift(giver Token, given access.Rights) logtypes.Time {
 
 func (m *Machine) endOfGroups(session Token) (end logtypes.Time) {
 	for _, name := range session.Groups {
-		end = earlier(end, m.Groups[session.Tenant][name].Expires)
+		end = earlier(end, m.Groups[session.Tenant][name].at(session.Created).Expires)
 	}
 	return end
 }
 
-// earlier and later compare ends, of which zero stands for none.
+// earlier compares ends, of which zero stands for none.
 func earlier(a, b logtypes.Time) logtypes.Time { return min(cmp.Or(a, b), cmp.Or(b, a)) }
-
-func later(a, b logtypes.Time) logtypes.Time {
-	if a == 0 || b == 0 {
-		return 0
-	}
-	return max(a, b)
-}

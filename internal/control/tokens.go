@@ -201,7 +201,7 @@ func (m *Machine) revokeToken(r record) verdict {
 		return refuse(apierr.NotFound, "tenant %q has no such token", r.Tenant)
 	}
 	ending := []string{r.TokenID}
-	if revoked := tokens[i]; r.WithMade || r.isV3() && revoked.Person != "" && !caller.samePerson(revoked) {
+	if revoked := tokens[i]; r.WithMade || r.isV3() && revoked.Person != "" && !caller.comesFrom(revoked) {
 		ending = append(ending, MadeBy(revoked, tokens)...)
 	}
 	m.endTokens(r.Tenant, func(t Token) bool { return slices.Contains(ending, t.ID) && caller.Datasets.Cover(t.Datasets) })

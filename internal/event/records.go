@@ -133,12 +133,18 @@ const scalarBytes = 48
 // AppendQuoted appends valid text as a JSON string, by way of Extend.
 func (r *Records) AppendQuoted(buf, text []byte) []byte {
 	const longestEscape = len(`\u0000`)
+	if r.body.MaxTextBytes > 0 {
+		text = text[:min(len(text), r.body.MaxTextBytes+utf8.UTFMax)]
+	}
 	if cap(buf)-len(buf) < longestEscape*len(text)+scalarBytes {
 		size := len(text) + scalarBytes
 		for _, c := range text {
 			if c < ' ' || c == '"' || c == '\\' {
 				size += longestEscape - 1
 			}
+		}
+		if r.emit == nil && size > MaxBodyBytes {
+			r.badEvent("a string in it is too long")
 		}
 		buf = r.Extend(buf, size)
 		if r.err != nil {
@@ -299,9 +305,6 @@ func (n *Name) noteStaged(row uint32) (full bool) {
 
 func (r *Records) textAsJSON(n *Name, text []byte) {
 	if r.emit != nil {
-		if r.body.MaxTextBytes > 0 {
-			text = text[:min(len(text), r.body.MaxTextBytes+utf8.UTFMax)]
-		}
 		r.line = append(r.AppendQuoted(append(r.AppendQuoted(r.line, n.text), ':'), r.Repaired(text)), ',')
 	} else {
 		r.line = r.AppendQuoted(r.line[:0], r.Repaired(text))

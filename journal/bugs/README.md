@@ -34,7 +34,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CNX2](cnx2-one-dated-line-hid-a-copy.md) | one dated line hid a file's copy | wrong answer | fixed |
 | [CNX3](cnx3-a-file-gained-its-own-events.md) | a file that was added to itself counted twice | wrong answer | fixed |
 | [CNX4](cnx4-an-interrupted-again-was-never-sent.md) | an interrupted `send --again` was never sent | lost data | fixed |
-| [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed |
+| [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | partly fixed |
 | [CNX6](cnx6-a-dated-banner-refused-later-logs.md) | a banner with dates refused every later log | broken promise | fixed |
 | [CNX7](cnx7-an-export-waited-for-a-paused-node.md) | an export waited a day for a paused query node | hang | fixed |
 | [CNX8](cnx8-a-known-file-at-the-quota.md) | at the quota of sources a known file was not resumed | broken promise | fixed |
@@ -54,8 +54,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CON15](con15-a-quota-refused-a-replacements-repeat.md) | A quota refused a saved replacement's repeat | broken promise | fixed |
 | [CON16](con16-kafka-otlp-not-mended.md) | `kafka` left out OTLP records that HTTP mends | broken promise | fixed |
 | [COR1](cor1-every-disk-emptied.md) | `status` was green with every block lost | broken promise | fixed |
+| [COR2](cor2-replacement-strikes-after-a-refused-repeat.md) | A held replacement struck after its repeat was refused | lost data | fixed |
+| [COR3](cor3-held-drop-takes-a-later-replacement.md) | A held drop or delete took a replacement that was acknowledged after it was sent | lost data | fixed |
 | [COR4](cor4-ready-beside-a-hung-disk.md) | One hung disk kept restarted peers from being ready | hang | fixed |
 | [COR5](cor5-deletes-are-not-progress.md) | Deletes passed for a stalled supplier's progress | hang | fixed |
+| [COR6](cor6-a-stalled-node-stopped-a-sender.md) | A stalled node's refusal stopped the sender of a source that had begun again | availability | partly fixed |
 | [FLO1](flo1-scaled-percentile-expands.md) | One negative value took a percentile past twice the memory | crash | fixed |
 | [FLO2](flo2-last-sort-ignores-the-deadline.md) | A percentile worked on for seconds after its timeout | broken promise | fixed |
 | [FLO4](flo4-one-identity.md) | Two different repeating queries shared one view | wrong answer | fixed |
@@ -190,6 +193,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TEA22](tea22-a-false-unknown-after-a-cut.md) | A returning evaluator recorded a false unknown | wrong answer | fixed |
 | [TEA23](tea23-a-try-outlived-its-connection.md) | A short cut left a PagerDuty alert open | wrong answer | fixed |
 | [TEA24](tea24-alert-test-fired-across-gaps.md) | alert test showed a firing that the rule would not have had | wrong answer | fixed |
+| [UB1](ub1-a-stopping-node-reset-queued-connections.md) | A stopping node reset the connections in its listener's queue | test | fixed |
 | [UPG4](upg4-copy-on-an-earlier-releases-mounts.md) | A copy of a folder that d33a325 last ran started on the original's disks | lost data | fixed |
 | [UPG5](upg5-no-spare-fragment-fills-disks.md) | Removing a zone filled the disks with copies of blobs that had no spare fragment | broken promise | fixed |
 | [UPG7](upg7-restore-again-beside-a-running-host.md) | A cut-off restore could not be made again once another host ran | broken promise | fixed |
@@ -539,7 +543,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TC2](tc2-grafana-test-needed-a-quiet-node.md) | `TestPostgres/grafana` failed on a node that was short of processors | test | fixed | 9685552 | `TestPostgres/grafana` in test/postgres | none |
 | [TC3](tc3-the-demo-took-minutes-to-start.md) | On a slow machine the demo took minutes to say where to look | test | fixed | e95a4cb | `TestOnlyASlowMachineLeavesAGapInTheDemosPast` in internal/cli | on a machine that can't make up the demo's 15 minutes of past in 15 s, its charts open with a gap |
 | [TC4](tc4-a-cancel-during-the-check-of-a-token.md) | A PostgreSQL statement that was canceled while its token was checked said "try again" | test | fixed | a4e0e41 | `TestAStatementCanBeCanceledWhileItsTokenIsChecked` in internal/api/pgwire | none |
-| [UB1](ub1-a-stopping-node-reset-queued-connections.md) | A stopping node reset the connections in its listener's queue | test | fixed | | `TestALameDuckAnswersTheCallsInItsListenersQueue` in internal/api | half a second more to stop |
 | [W7](w7-stored-formats-unpinned.md) | No test pinned a stored format | test | fixed | 9418ea5 | `TestHashesThatPlaceThings` and `TestClusterStoredByBc6673b` in test/stored, and stored_test.go in each package that has a format | none |
 | [A16](a16-public-certificate-not-served.md) | A name that was once given to `certs --also` never got `public.crt` | docs | fixed | b7ff074 | `TestThePublicCertificateWinsForAllButTheMachinesOwnName` in internal/certs | none |
 | [F4, F5](f4-f5-benchmarks.md) | The benchmark's checks of levels passed steady growth, and its page cited a tag that a clone lacks | docs | fixed | 868acd1 | `TestSteadyGrowthIsNotLevel` in bench/report | none |

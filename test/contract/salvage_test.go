@@ -53,4 +53,6 @@ func TestABadEntryLosesOnlyWhatIsBad(t *testing.T) {
 	me.wantRows("SELECT count(*), count(shardlog.error) FROM loki", "[[2,1]]")
 	post("/v1/logs", "otlp", "application/x-protobuf", nested(nested("good", 2, 5, 1)+nested(zeros, 2, 5, 1), 1, 2))
 	me.wantRows("SELECT body FROM otlp", `[["good"]]`)
+	post("/v1/logs", "lists", "application/x-protobuf", nested(nested("good", 2, 5, 1)+nested(zeros, 2, 5, 5, 1, 1), 1, 2))
+	me.wantRows("SELECT body FROM lists", `[["good"]]`)
 }

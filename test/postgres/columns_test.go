@@ -28,6 +28,7 @@ func (f fixture) typedArraysAndIntervals(t *testing.T) {
 		}
 		wantCell(t, list("time"), pgtype.TimestamptzArrayOID, `{"2026-01-01 00:00:10.123456+00","2026-01-01 00:04:00+00"}`)
 		wantCell(t, list("status"), pgtype.NumericArrayOID, "{200,503}")
+		wantCell(t, list("ms::numeric(10,2)"), pgtype.NumericArrayOID, "{0.10,0.00}")
 		wantCell(t, list("ok"), pgtype.BoolArrayOID, "{t,f}")
 		wantCell(t, list("code"), pgtype.TextArrayOID, "{200,200}")
 	}

@@ -66,13 +66,22 @@ func narrowArrays(columns []column, rows [][]value.Value) {
 	}
 }
 
+// elementValue keeps the final zeros of a numeric.
+func (c column) elementValue(text string) value.Value {
+	declared := c.declared
+	if declared.ElementKind == sql.Numeric {
+		declared.Scale = sql.ScaleOfValue
+	}
+	return declared.ElementValue(text)
+}
+
 // encodeArray appends an array, which the answer has as JSON text.
 func (s *session) encodeArray(dst []byte, c column, format int16, array string) ([]byte, error) {
 	element, length := column{oid: elementTypes[c.oid]}, uint32(jsontext.Length(array))
 	if format == pgtype.TextFormatCode {
 		var failure error
 		literal := sql.ArrayLiteral(array, func(text string) string {
-			encoded, err := s.encode(nil, element, format, c.declared.ElementValue(text))
+			encoded, err := s.encode(nil, element, format, c.elementValue(text))
 			failure = cmp.Or(failure, err)
 			return string(encoded)
 		})
@@ -87,7 +96,7 @@ func (s *session) encodeArray(dst []byte, c column, format int16, array string) 
 	}
 	for text := range jsontext.Elements(array) {
 		dst = binary.BigEndian.AppendUint32(dst, ^uint32(0)) // the length of NULL
-		v, start := c.declared.ElementValue(text), len(dst)
+		v, start := c.elementValue(text), len(dst)
 		if v.IsNull() {
 			continue
 		}

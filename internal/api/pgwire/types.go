@@ -138,6 +138,9 @@ func (s *session) encode(dst []byte, c column, format int16, v value.Value) ([]b
 
 // appendNumeric writes a number without an exponent. A whole float has all of its digits, since they are read back as an exact integer.
 func appendNumeric(dst []byte, v value.Value) []byte {
+	if v.IsNumeric() {
+		return append(dst, v.Decimal().String()...)
+	}
 	if v.Kind() != value.KindFloat {
 		return value.AppendText(dst, v)
 	}

@@ -103,6 +103,16 @@ func (r Rights) WithinSum(others []Rights) bool {
 	return true
 }
 
+// Meet returns the rights that allow just what both of two do. They are zero if that is nothing.
+func (r Rights) Meet(other Rights) (both Rights) {
+	both.Scopes = slices.DeleteFunc(union(r.Scopes, other.Scopes), func(s Scope) bool { return !r.Has(s) || !other.Has(s) })
+	both.Datasets = slices.DeleteFunc(union(r.Datasets, other.Datasets), func(name string) bool { return !r.Datasets.Has(name) || !other.Datasets.Has(name) })
+	if len(both.Scopes) == 0 || both.Datasets != nil && len(both.Datasets) == 0 {
+		return Rights{}
+	}
+	return both
+}
+
 // Join returns the rights that allow just what either of two does, if there are any. Reading
 // every dataset and managing one must not add up to managing all.
 func (r Rights) Join(other Rights) (joined Rights, ok bool) {
