@@ -418,7 +418,7 @@ func (e *events) finish(ctx context.Context, out *output) error {
 			}
 		}
 		for _, sorted := range e.plan.SortedFields {
-			out.warnings |= e.plan.SortWarning(sorted, e.keys[sorted.Slot])
+			out.warnings |= e.plan.SortWarning(sorted, e.keys[sorted.Slot], &out.chosen)
 		}
 		out.add(row)
 	}

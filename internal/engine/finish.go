@@ -79,6 +79,7 @@ func (p *Partial) finishWith(ctx context.Context, shape Shape, write func(*outpu
 		return nil, p.env.Err
 	}
 	out.resolveTypes()
+	out.warnings |= out.cutWarning()
 	out.Warnings, out.Raised = p.plan.Explain(out.warnings), out.warnings
 	return &out.Result, nil
 }
@@ -105,6 +106,14 @@ type output struct {
 	key      []byte
 	spare    []value.Value // for rows to come
 	fields   []string      // for each column, the field that it shows, or ""
+
+	chosen sql.ChosenNumbers
+	// cutChecked says that every row that was left out has been compared with chosen.
+	cutChecked bool
+}
+
+func (o *output) cutWarning() sql.Warnings {
+	return o.partial.plan.CutWarning(&o.chosen, len(o.Rows)).When(!o.cutChecked)
 }
 
 func (o *output) addColumn(name string, t value.Type, field string) {

@@ -247,7 +247,26 @@ func (g *groups) finish(ctx context.Context, out *output) error {
 		return ErrMalformed
 	}
 	err := g.finishAmong(ctx, out, among.Groups(g.len()))
+	if err == nil && g.score == nil && out.cutWarning() != 0 {
+		err = g.checkCut(ctx, out)
+	}
 	return cmp.Or(g.proveAnswer(&out.shape.Asked), err) // An error may come of an unproven value.
+}
+
+// checkCut settles whether the groups that were chosen by numbers written as text are those that numbers would choose.
+func (g *groups) checkCut(ctx context.Context, out *output) error {
+	plan, row := g.partial.plan, g.newRow()
+	for id := range uint32(g.len()) {
+		row.moveTo(id)
+		if plan.Having == nil || row.eval(plan.Having, &out.warnings).Bool() {
+			out.warnings |= out.chosen.Against(row.eval(plan.OrderBy[0].Expr, &out.warnings))
+		}
+		if err := cmp.Or(row.err, out.check(ctx, id, 0)); err != nil {
+			return err
+		}
+	}
+	out.cutChecked = true
+	return nil
 }
 
 // finishAmong works out, for each group, only what HAVING and ORDER BY need, and the
@@ -286,7 +305,7 @@ func (g *groups) finishAmong(ctx context.Context, out *output, ids iter.Seq[uint
 			values[c] = row.eval(column.Expr, &out.warnings)
 		}
 		for _, sorted := range plan.SortedFields {
-			out.warnings |= plan.SortWarning(sorted, row.eval(sorted, &out.warnings))
+			out.warnings |= plan.SortWarning(sorted, row.eval(sorted, &out.warnings), &out.chosen)
 		}
 		if row.err != nil {
 			return row.err

@@ -164,7 +164,7 @@ func (c *Combiner) Finish(ctx context.Context) (*Result, error) {
 				values[i] = p.evalOutput(column.Expr, ranked[len(c.plan.OrderBy):], &out.warnings)
 			}
 			for _, sorted := range c.plan.SortedFields {
-				out.warnings |= c.plan.SortWarning(sorted, ranked[len(c.plan.OrderBy)+sorted.Slot])
+				out.warnings |= c.plan.SortWarning(sorted, ranked[len(c.plan.OrderBy)+sorted.Slot], &out.chosen)
 			}
 			out.add(values)
 		}

@@ -238,6 +238,7 @@ func (r *reference) answer(events []block.Row, fields []string) [][]value.Value 
 		return r.plan.Having != nil && !r.plan.Having.Eval(row.slots, &r.warnings).Bool()
 	})
 	slices.SortFunc(rows, r.compare)
+	var chosen sql.ChosenNumbers
 	answer, seen := [][]value.Value{}, map[string]bool{}
 	for _, row := range rows {
 		var values []value.Value
@@ -255,7 +256,7 @@ func (r *reference) answer(events []block.Row, fields []string) [][]value.Value 
 		if !r.plan.Distinct || !seen[string(key)] {
 			if place := int64(len(answer)) - r.plan.Offset; (place >= 0 || r.plan.Distinct && r.plan.Grouped) && (r.plan.Limit == sql.NoLimit || place < r.plan.Limit) {
 				for _, sorted := range r.plan.SortedFields {
-					r.warnings |= r.plan.SortWarning(sorted, row.slots[sorted.Slot])
+					r.warnings |= r.plan.SortWarning(sorted, row.slots[sorted.Slot], &chosen)
 				}
 			}
 			answer, seen[string(key)] = append(answer, values), true
@@ -264,6 +265,13 @@ func (r *reference) answer(events []block.Row, fields []string) [][]value.Value 
 	answer = answer[min(int(r.plan.Offset), len(answer)):]
 	if r.plan.Limit != sql.NoLimit {
 		answer = answer[:min(int(r.plan.Limit), len(answer))]
+	}
+	if cut := r.plan.CutWarning(&chosen, len(answer)); cut != 0 && r.plan.Grouped {
+		for _, row := range rows {
+			r.warnings |= chosen.Against(row.order[0])
+		}
+	} else {
+		r.warnings |= cut
 	}
 	return answer
 }

@@ -23,6 +23,8 @@ type clause struct {
 	aggregates, windows bool
 	// aliases lets a bare name stand for a column of the select list.
 	aliases bool
+	// objects are the operands that the enclosing expression may read as flattened objects.
+	objects []*pg.Node
 }
 
 // condition binds a condition, which may be nil, and returns the terms that must all be true.
@@ -50,6 +52,8 @@ func (c clause) exprs(nodes []*pg.Node) []*pg.Node {
 func (c clause) expr(node *pg.Node) *pg.Node {
 	c.spend(1)
 	c.charge(nodeBytes)
+	asObject := slices.Contains(c.objects, node)
+	c.objects = objectOperands(node)
 	switch n := node.GetNode().(type) {
 	case *pg.Node_ColumnRef:
 		if c.aliases {
@@ -57,7 +61,7 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 				return aliased
 			}
 		}
-		return c.reference(c.scope, n.ColumnRef)
+		return c.reference(c.scope, n.ColumnRef, asObject)
 	case *pg.Node_AConst:
 		if isQuoted(node) {
 			return c.quoted(node)
@@ -82,6 +86,9 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 			return c.inScanIfObject(c.withObjectOperand(mapChildren(node, c.expr)))
 		}
 	case *pg.Node_NullTest:
+		if ref := n.NullTest.Arg.GetColumnRef(); ref != nil && !c.aliases && c.variableOf(c.reference(c.scope, ref, true)) != c.variableOf(c.reference(c.scope, ref, false)) {
+			refuseAmbiguous(c.columnName(ref)) // One table's object could be meant as well as another's field.
+		}
 		if row := n.NullTest.Arg.GetRowExpr(); len(row.GetArgs()) > 0 {
 			tests, _ := mapList(c.exprs(row.Args), func(column *pg.Node) *pg.Node {
 				return &pg.Node{Node: &pg.Node_NullTest{NullTest: &pg.NullTest{Arg: column, Nulltesttype: n.NullTest.Nulltesttype}}}
@@ -137,7 +144,7 @@ func (c clause) aggregate(name string, node *pg.Node) *pg.Node {
 	if !c.aggregates {
 		refuse("aggregates such as %s are not allowed in %s", name, c.name)
 	}
-	inside := clause{binder: c.binder, scope: c.scope, name: "an aggregate"}
+	inside := clause{binder: c.binder, scope: c.scope, name: "an aggregate", objects: c.objects}
 	bound := mapChildren(node, func(arg *pg.Node) *pg.Node {
 		if row := arg.GetRowExpr(); row != nil && name == "count" {
 			return c.rowKey(inside.exprs(row.Args), node.GetFuncCall().AggDistinct)
@@ -169,7 +176,7 @@ func (c clause) wholeRow(node *pg.Node) *relation {
 	} else if !name.Star || len(name.Parts) != 2 {
 		return nil
 	}
-	if item == nil || at != c.scope || name.Bare && c.chooseKnown(c.visible[at].entries, name.Column) != nil {
+	if item == nil || at != c.scope || name.Bare && c.chooseKnown(c.visible[at].entries, name.Column, true) != nil {
 		return nil
 	}
 	return c.relation(item, at)

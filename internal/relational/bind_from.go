@@ -285,7 +285,7 @@ func (b *binder) using(n *pg.JoinExpr, left, right []entry) (columns []entry, on
 		}
 	}
 	for _, name := range names {
-		l, r := b.choose(left, name), b.choose(right, name)
+		l, r := b.choose(left, name, false), b.choose(right, name, false)
 		if l == nil || r == nil {
 			refuse("the column %q of USING must be on both sides of the join", name)
 		}

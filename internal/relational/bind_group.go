@@ -181,8 +181,8 @@ func (s *selection) alias(ref parse.Name) *pg.Node {
 // isOuterColumn reports whether an outer query has a column of this name, and this query has none.
 func (s *selection) isOuterColumn(name string) bool {
 	for at := s.scope.Parent; at != nil; at = at.Parent {
-		if s.chooseKnown(s.visible[at].entries, name) != nil {
-			return s.chooseKnown(s.visible[s.scope].entries, name) == nil
+		if s.chooseKnown(s.visible[at].entries, name, false) != nil {
+			return s.chooseKnown(s.visible[s.scope].entries, name, false) == nil
 		}
 	}
 	return false

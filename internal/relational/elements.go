@@ -167,6 +167,43 @@ func readsObject(node *pg.Node) bool {
 	return false
 }
 
+// objectOperands returns the operands of a parsed expression that may be flattened objects. Any other is a scalar.
+func objectOperands(node *pg.Node) []*pg.Node {
+	switch n := node.GetNode().(type) {
+	case *pg.Node_AExpr:
+		left, right, symbol := n.AExpr.Lexpr, n.AExpr.Rexpr, parse.LastName(n.AExpr.Name)
+		switch {
+		case symbol == "@>" || symbol == "<@" || looksLikeJSON(left) || looksLikeJSON(right):
+			if !takesMember(n.AExpr) {
+				return []*pg.Node{left, right}
+			}
+			fallthrough
+		case readsObject(node) || symbol == "-" && isQuoted(right):
+			return []*pg.Node{left}
+		}
+	case *pg.Node_TypeCast:
+		if readsObject(node) {
+			return []*pg.Node{n.TypeCast.Arg}
+		}
+	case *pg.Node_AIndirection:
+		return []*pg.Node{n.AIndirection.Arg}
+	case *pg.Node_FuncCall:
+		if looksLikeJSON(node) {
+			return n.FuncCall.Args
+		}
+	}
+	return nil
+}
+
+// looksLikeJSON reports whether a parsed expression is written as one that gives a JSON value.
+func looksLikeJSON(node *pg.Node) bool {
+	if e := node.GetAExpr(); e != nil {
+		return slices.Contains([]string{"->", "#>", "#-"}, parse.LastName(e.Name))
+	}
+	return readsObject(node) || strings.Contains(parse.LastName(node.GetFuncCall().GetFuncname()), "json") ||
+		strings.HasPrefix(jsontext.Trim(node.GetAConst().GetSval().GetSval()), "{")
+}
+
 // isObjectPath reports whether a node only reads objects, down to its variables and constants.
 func (b *binder) isObjectPath(node *pg.Node) bool {
 	return readsObject(node) && !b.contains(node, func(n *pg.Node) bool {

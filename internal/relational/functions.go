@@ -43,6 +43,7 @@ func (c clause) setCalls(node *pg.Node) []*setCall {
 	if bind == nil {
 		return []*setCall{c.oneValue(name, c.expr(node))}
 	}
+	c.objects = objectOperands(node)
 	args := c.exprs(call.Args)
 	if strings.HasPrefix(name, "json") {
 		args = []*pg.Node{c.jsonArgument(name, args)}

@@ -114,30 +114,36 @@ func (b *binder) nodeOf(e entry, name string) *pg.Node {
 // choose returns the column of that name among the entries, or nil. A dataset
 // is taken to have any field if nothing else could, and the scan then deals with
 // one that is unknown. That spares most statements a call for the list of fields.
-func (b *binder) choose(entries []entry, name string) *pg.Node {
+func (b *binder) choose(entries []entry, name string, asObject bool) *pg.Node {
 	found := b.candidates(entries, name)
 	if len(found) == 0 {
 		return nil
 	}
 	if len(found) > 1 {
-		if known := b.chooseKnown(found, name); known != nil {
+		if known := b.chooseKnown(found, name, asObject); known != nil {
 			return known
 		}
 	}
 	return b.nodeOf(found[0], name)
 }
 
-// chooseKnown is choose among the columns that certainly exist.
-func (b *binder) chooseKnown(entries []entry, name string) *pg.Node {
-	found := slices.DeleteFunc(b.candidates(entries, name), func(e entry) bool { return e.table != nil && !b.hasObject(e.table, name) && !b.hasField(e.table, name) })
+// chooseKnown is choose among the columns that certainly exist. A flattened object is one only where it is read asObject.
+func (b *binder) chooseKnown(entries []entry, name string, asObject bool) *pg.Node {
+	found := slices.DeleteFunc(b.candidates(entries, name), func(e entry) bool {
+		return e.table != nil && (!asObject || !b.hasObject(e.table, name)) && !b.hasField(e.table, name)
+	})
 	switch len(found) {
 	case 0:
 		return nil
 	case 1:
 		return b.nodeOf(found[0], name)
 	}
-	refuse("the column %q is ambiguous; say which table it is from", name)
+	refuseAmbiguous(name)
 	return nil
+}
+
+func refuseAmbiguous(name string) {
+	refuse("the column %q is ambiguous; say which table it is from", name)
 }
 
 func (b *binder) relation(item *parse.Item, in *parse.Scope) *relation {
@@ -164,12 +170,12 @@ func (b *binder) columnName(ref *pg.ColumnRef) string {
 }
 
 // reference returns the expression for a column reference.
-func (b *binder) reference(sc *parse.Scope, ref *pg.ColumnRef) *pg.Node {
+func (b *binder) reference(sc *parse.Scope, ref *pg.ColumnRef, asObject bool) *pg.Node {
 	name, column := b.names.Name(ref), b.columnName(ref)
 	if name.Item == nil {
-		return b.unqualified(sc, column)
+		return b.unqualified(sc, column, asObject)
 	}
-	node := b.choose(b.relation(name.Item, name.Scope).entries, column)
+	node := b.choose(b.relation(name.Item, name.Scope).entries, column, asObject)
 	if node == nil {
 		refuseColumn(name.Item.Name + "." + column)
 	}
@@ -181,7 +187,7 @@ func refuseColumn(name string) {
 }
 
 // unqualified finds a name in the innermost scope that has it.
-func (b *binder) unqualified(sc *parse.Scope, name string) *pg.Node {
+func (b *binder) unqualified(sc *parse.Scope, name string, asObject bool) *pg.Node {
 	var possible []*parse.Scope
 	sameDataset := true
 	var first entry
@@ -203,12 +209,12 @@ func (b *binder) unqualified(sc *parse.Scope, name string) *pg.Node {
 	}
 	if len(possible) > 1 && !sameDataset {
 		for _, at := range possible {
-			if node := b.chooseKnown(b.visible[at].entries, name); node != nil {
+			if node := b.chooseKnown(b.visible[at].entries, name, asObject); node != nil {
 				return b.carry(node, name, sc, at)
 			}
 		}
 	}
-	return b.carry(b.choose(b.visible[possible[0]].entries, name), name, sc, possible[0])
+	return b.carry(b.choose(b.visible[possible[0]].entries, name, asObject), name, sc, possible[0])
 }
 
 // notAColumn deals with a name that no scope has.

@@ -33,10 +33,43 @@ func (a *Agg) RankWarning(v value.Value) Warnings {
 	return (a.Warn | numberAsText).When(ranks && a.Arg.Type == tAny && isNumberText(v))
 }
 
-// SortWarning returns the warnings for the value that a row of the answer has in one of the plan's SortedFields.
-func (p *Plan) SortWarning(field *Expr, v value.Value) Warnings {
-	choosesRows := len(p.OrderBy) > 0 && field == p.OrderBy[0].Expr && (p.Limit != NoLimit || p.Offset > 0)
-	return ArrayWarning(v) | numberAsText.When(choosesRows && isNumberText(v))
+// ChosenNumbers is the range of the numbers in the first sort key, over the rows that LIMIT and OFFSET have chosen.
+type ChosenNumbers struct {
+	least, greatest value.Value
+	hasText         bool
+}
+
+// SortWarning returns the warnings for the value that a row of the answer has in one of the plan's SortedFields, and adds it to chosen.
+func (p *Plan) SortWarning(field *Expr, v value.Value, chosen *ChosenNumbers) Warnings {
+	if len(p.OrderBy) > 0 && field == p.OrderBy[0].Expr && (p.Limit != NoLimit || p.Offset > 0) {
+		chosen.add(v)
+	}
+	return ArrayWarning(v)
+}
+
+func (c *ChosenNumbers) add(v value.Value) {
+	number := numberIn(v)
+	if !number.IsNumber() {
+		return
+	}
+	c.hasText = c.hasText || !v.IsNumber()
+	if c.least.IsNull() || value.Order(number, numberIn(c.least)) < 0 {
+		c.least = v
+	}
+	if c.greatest.IsNull() || value.Order(number, numberIn(c.greatest)) > 0 {
+		c.greatest = v
+	}
+}
+
+// Against returns the warning for a row that has v in the first sort key, if as numbers it would pass a chosen row.
+func (c *ChosenNumbers) Against(v value.Value) Warnings {
+	return OrderWarning(v, c.least) | OrderWarning(v, c.greatest)
+}
+
+// CutWarning returns the warning for an answer of so many rows, if rows may have been left out for their order as text.
+// Where those are still at hand, Against tells whether any was.
+func (p *Plan) CutWarning(chosen *ChosenNumbers, rows int) Warnings {
+	return numberAsText.When(chosen.hasText && (p.Offset > 0 || int64(rows) == p.Limit))
 }
 
 // OrderWarning returns the warning for two values that have been ranked, if as numbers they would rank otherwise.

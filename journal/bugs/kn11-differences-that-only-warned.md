@@ -17,4 +17,4 @@ Arrays and times in fields are text.
 
 ## Fix
 
-Those two comparisons are refused when they meet such values, since they choose the wrong rows. Subscripts, rebuilt objects, halves, `real` and intervals keep the meanings that the manual defines: refusing them would refuse ordinary use.
+Those two comparisons are refused when they meet such values, since they choose the wrong rows. At first so was `tags NOT IN ('{}', '[]')`, whose rows are right: a list that has `'[]'` now takes `'{}'` as plain text (`/nested_objects`). Subscripts, rebuilt objects, halves, `real` and intervals keep the meanings that the manual defines: refusing them would refuse ordinary use.

@@ -5,7 +5,7 @@
 - Found by: a model's outside test
 - Test: `TestAgainstPostgreSQL/nested_objects` in test/reference
 - Cost: none
-- Upgrade: A name that is an object in one side of a join and a field in the other is now refused as ambiguous: qualify it. Answers of d33a325 with unqualified objects in joins or subqueries may be wrong.
+- Upgrade: A name that is an object in one side of a join and a field in the other is now refused as ambiguous where it is read as JSON or tested for NULL: qualify it. Answers of d33a325 with unqualified objects in joins or subqueries may be wrong.
 
 ## How it showed
 

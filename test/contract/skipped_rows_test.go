@@ -178,6 +178,8 @@ func testRulesThatRankText(_ *testing.T, me caller) {
 	me.send("d", `{"a": "1200", "b": "500", "n": 90}`+"\n"+`{"a": "90"}`).ok()
 	for _, sql := range []string{
 		"SELECT count(*) AS c FROM d WHERE greatest(a, b) = '1200'",
+		"SELECT count(*) AS c FROM (SELECT a FROM d GROUP BY 1 ORDER BY a DESC LIMIT 1) t WHERE a = '1200'",
+		"SELECT count(*) AS c FROM (SELECT a FROM d GROUP BY 1 ORDER BY a OFFSET 1) t WHERE a = '1200'",
 		"SELECT count(*) AS c FROM (SELECT a FROM d ORDER BY a DESC LIMIT 1) t WHERE a = '1200'",
 		"SELECT count(*) AS c FROM (SELECT a FROM d UNION SELECT b FROM d ORDER BY a LIMIT 1) t WHERE a = '90'",
 		"SELECT count(*) AS c FROM (SELECT a, rank() OVER (ORDER BY a) r FROM d) t WHERE r = 1 AND a = '90'",
@@ -187,5 +189,16 @@ func testRulesThatRankText(_ *testing.T, me caller) {
 		"SELECT count(*) AS c FROM d WHERE n IN (SELECT a FROM d)",
 	} {
 		me.callWith("PUT", "/v1/alerts/ranks", map[string]any{"sql": sql + " HAVING count(*) > 0", "every": "1s"}).refusedNaming("written as text")
+	}
+
+	// FXA10.
+	me.send("codes", `{"status": "500"}`+"\n"+`{"status": "503"}`).ok()
+	for _, sql := range []string{
+		"SELECT status, count(*) AS n FROM codes GROUP BY 1 ORDER BY 1 LIMIT 100",
+		"SELECT status, count(*) AS n FROM codes GROUP BY 1 ORDER BY 1 DESC LIMIT 1",
+		"SELECT a, count(*) AS n FROM d GROUP BY 1 ORDER BY 1 LIMIT 100",
+		"SELECT count(*) AS n FROM (SELECT a FROM d ORDER BY a LIMIT 100) t WHERE a = '90' HAVING count(*) > 0",
+	} {
+		me.callWith("PUT", "/v1/alerts/ranks", map[string]any{"sql": sql, "every": "1s"}).ok()
 	}
 }

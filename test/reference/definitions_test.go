@@ -117,6 +117,7 @@ func TestWeightsAgainstPostgreSQL(t *testing.T) {
 	pair.Exec(t, "CREATE TABLE repeated AS SELECT e.* FROM e, generate_series(1, coalesce(w, 1))")
 	pair.Load(t, "teams", "g text, team text", []Event{{"g": "a", "team": "x"}, {"g": "b", "team": "x"}, {"g": "b", "team": "y"}, {"g": "z", "team": "z"}})
 
+	const numbered = "(SELECT id, g, row_number() OVER (PARTITION BY g ORDER BY id) rn FROM @ ) f"
 	// @ is the dataset where its events are aggregated, and e where they are listed.
 	compare := func(sql string) Outcome {
 		return pair.Compare(t, Query{SQL: strings.ReplaceAll(sql, " @ ", " e "), Postgres: strings.ReplaceAll(sql, " @ ", " repeated ")})
@@ -174,12 +175,40 @@ func TestWeightsAgainstPostgreSQL(t *testing.T) {
 		"SELECT id, (SELECT w FROM e b WHERE b.id = a.id) FROM e a",
 		"SELECT id, c FROM e JOIN (SELECT g, count(*) c FROM @ GROUP BY g) x USING (g)",
 		"SELECT g FROM e UNION ALL SELECT count(*)::text FROM @ ",
+		// FXA2.
+		"SELECT count(*), ARRAY(SELECT id FROM e WHERE e.g = x.g ORDER BY id DESC LIMIT 9) FROM @ x GROUP BY g",
+		"SELECT count(*), unnest(ARRAY(SELECT id FROM e ORDER BY id LIMIT 9)) FROM @ ",
+		"SELECT id, count(*) FROM @ GROUP BY 1 HAVING id IN (SELECT id FROM e ORDER BY id LIMIT 9)",
+		"SELECT id FROM e WHERE id IN (SELECT id FROM e ORDER BY id DESC LIMIT 9) GROUP BY 1",
+		"SELECT array_agg(id ORDER BY id) FROM (SELECT id FROM e ORDER BY id LIMIT 9) x",
+		"SELECT count(*) FROM (SELECT id FROM (SELECT id FROM @ ORDER BY id LIMIT 50) x GROUP BY 1) y",
+		"SELECT id IN (SELECT id FROM @ ORDER BY id LIMIT 50), count(*) FROM @ GROUP BY 1",
+		"SELECT count(*) FILTER (WHERE id IN (SELECT id FROM @ ORDER BY id LIMIT 50)) FROM @ ",
+		// FXA5.
+		"SELECT max(a.id) FROM (SELECT id FROM @ ORDER BY id LIMIT 50) a JOIN (SELECT id FROM @ ORDER BY id LIMIT 30) b USING (id)",
+		"WITH latest AS (SELECT id FROM @ ORDER BY id DESC LIMIT 1) SELECT count(*) FROM @ a, latest WHERE a.id < latest.id",
+		"SELECT count(*) FROM @ a, (SELECT id FROM @ ORDER BY id OFFSET 70 LIMIT 1) b WHERE a.id < b.id",
+		"SELECT count(*) FROM (SELECT g FROM @ ORDER BY g FETCH FIRST 1 ROW WITH TIES) x",
+		"SELECT count(*), sum(f.id) FROM @ a JOIN " + numbered + " ON f.g = a.g AND rn = 1",
+		"SELECT count(*), sum(f.id) FROM @ a LEFT JOIN " + numbered + " ON f.g = a.g AND rn < 2",
+		"SELECT count(*), sum(b.id) FROM @ a JOIN (SELECT * FROM " + numbered + ") b USING (g) WHERE 30 = rn",
+		"SELECT count(*), count(team) FROM " + numbered + " LEFT JOIN teams ON f.g = teams.g AND rn = 1",
+		"SELECT count(*) FROM (SELECT * FROM " + numbered + " ORDER BY g, rn LIMIT 150) x WHERE rn = 1",
+		"SELECT count(*) FROM " + numbered + " WHERE rn = 1 OR id < 20",
+		"SELECT string_agg(id::text, ',' ORDER BY id) FROM " + numbered + " WHERE rn = 1",
+		"SELECT count(*), array_agg(id ORDER BY id) FROM " + numbered + " WHERE rn = 1",
+		"SELECT sum(c) FROM (SELECT row_number() OVER (ORDER BY id) rn, count(*) OVER () c FROM @ ) x WHERE rn = 1",
+		"SELECT count(*) FROM (SELECT rank() OVER (ORDER BY g) r FROM @ ) x WHERE r = 1",
+		"SELECT count(*) FROM @ WHERE id < (SELECT id FROM (SELECT id, rank() OVER (ORDER BY id DESC) r FROM e WHERE w > 1) x WHERE r = 1)",
+		"SELECT count(*) FROM @ WHERE id < (SELECT id FROM (SELECT id, dense_rank() OVER (ORDER BY id DESC) r FROM e WHERE w > 1) x WHERE r = 3)",
+		"SELECT count(*) FROM @ WHERE id < (SELECT id FROM (SELECT id, max(id) OVER () m FROM e WHERE w > 1) x WHERE id = m)",
 	} {
 		if outcome := compare(sql); outcome.Verdict != Agrees {
 			t.Errorf("%s\n\t%s", sql, outcome)
 		}
 	}
 	for sql, theirs := range map[string]string{
+		"SELECT approx_count_distinct(a.g) FROM e a JOIN e b USING (id)":                          "SELECT count(DISTINCT g) FROM e",
 		"WITH w AS (SELECT id, n FROM e) SELECT id, (SELECT count(*) FROM w) FROM w":              "SELECT id, (SELECT count(*) FROM repeated) FROM e",
 		"WITH w AS MATERIALIZED (SELECT id, n FROM e) SELECT id, (SELECT count(*) FROM w) FROM w": "SELECT id, (SELECT count(*) FROM repeated) FROM e",
 	} {

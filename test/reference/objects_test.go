@@ -1,6 +1,9 @@
 package reference
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 // SQL3 and SQL8.
 func testNestedObjects(t *testing.T, pair *Pair) {
@@ -9,7 +12,25 @@ func testNestedObjects(t *testing.T, pair *Pair) {
 		{"id": 2, "attrs": Event{"region": "eu"}, "http": Event{"method": "POST"}},
 	})
 	pair.Load(t, "flat", "id bigint, attrs text", []Event{{"id": 1, "attrs": `{"region": "eu"}`}, {"id": 2, "attrs": `{"region": "us"}`}, {"id": 3}})
+	pair.Load(t, "tagged", "id bigint, tags jsonb", []Event{{"id": 1, "tags": []string{}}, {"id": 2, "tags": []string{"a"}}, {"id": 3}})
+	pair.MustAgree(t, "SELECT id FROM tagged WHERE tags NOT IN ('{}', '[]')")
+	pair.MustAgree(t, "SELECT id, tags IN ('[]', '{}') FROM flat LEFT JOIN tagged USING (id)")
+	pair.Load(t, "dotted", `"service.name" text`, []Event{{"service.name": "cart"}})
+	pair.Load(t, "owners", "service text", []Event{{"service": "cart"}, {"service": "pay"}})
 	for _, sql := range []string{
+		"SELECT id FROM flat WHERE id IN (SELECT id FROM nested WHERE attrs IS NOT NULL)",
+		"SELECT attrs->>'region' FROM flat JOIN nested USING (id)",
+	} {
+		if outcome := pair.Compare(t, Query{SQL: sql, Postgres: "SELECT 1"}); outcome.Verdict != Refused || !strings.Contains(outcome.Detail, "ambiguous") {
+			t.Errorf("%s\n\t%s", sql, outcome)
+		}
+	}
+	for _, sql := range []string{
+		`SELECT service FROM owners WHERE NOT EXISTS (SELECT 1 FROM dotted WHERE "service.name" = service)`,
+		`SELECT service || '!', count(*) FROM dotted JOIN owners ON "service.name" = lower(service) GROUP BY service`,
+		"SELECT id, (SELECT max(region) FROM nested n, jsonb_to_record(attrs) AS r(region text) WHERE n.id = flat.id) FROM flat",
+		"SELECT id, (SELECT count(*) FROM nested, jsonb_each(attrs)), (SELECT jsonb_agg(attrs ORDER BY id) FROM nested) FROM flat",
+		"SELECT id, (SELECT attrs - 'password' FROM nested n WHERE n.id = flat.id) FROM flat",
 		"SELECT id FROM flat WHERE id IN (SELECT id FROM nested WHERE attrs->>'region' = 'eu')",
 		"SELECT count(*) FROM flat JOIN nested USING (id) WHERE http->>'method' = 'GET'",
 		"SELECT id FROM nested n WHERE EXISTS (SELECT FROM flat f WHERE f.id = n.id AND http->>'method' = 'GET')",

@@ -458,6 +458,7 @@ func (b *builder) in(e *sql.Expr, list []*sql.Expr) *sql.Expr {
 	}
 	// There is a list for e itself, and one for each way in which its text is respelled.
 	lists := [][]*sql.Expr{{e}}
+	hasEmptyArray := slices.ContainsFunc(list, func(item *sql.Expr) bool { return item.Quoted && item.Value.Str() == "[]" })
 	var alternatives []*sql.Expr
 	for _, item := range list {
 		left, right := b.comparable(b.timesForEquality(e, item))
@@ -470,7 +471,8 @@ func (b *builder) in(e *sql.Expr, list []*sql.Expr) *sql.Expr {
 			right = b.widened(right)
 		}
 		b.hasGaps = b.hasGaps || b.inDelete && spellsArray(item)
-		needsOwnTest := isRounded || e.IsStructured() || item.IsStructured() || !b.inDelete && spellsArray(item)
+		isCovered := hasEmptyArray && item.Value.Str() == "{}" // The test for '[]' finds what this would miss.
+		needsOwnTest := isRounded || e.IsStructured() || item.IsStructured() || !b.inDelete && spellsArray(item) && !isCovered
 		if i >= 0 && right.IsConst() && len(list) > 1 && !needsOwnTest {
 			lists[i] = append(lists[i], right)
 		} else {
