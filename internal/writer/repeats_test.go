@@ -166,14 +166,16 @@ func (s *story) restore(to cut) {
 	for i, at := range to {
 		machines = append(machines, s.machine(i, at))
 	}
-	rollback.Restore(machines, shard.Epoch(rand.Uint64()<<10|1), s.KeyWindow) // which picks the next history, as Lose does
+	resumed := rollback.Restore(machines, shard.Epoch(rand.Uint64()|1), s.KeyWindow)
 	s.logs = logtest.New(func(i logtypes.Shard) log.Machine {
 		m := shard.NewMachine(s.Layout, i)
 		must(0, cmp.Or(m.Restore(machines[i].Snapshot(nil)), m.CheckInvariants()))
 		return struct{ log.Machine }{m} // so that it takes the skip to a new history for no loss
 	})
 	for i := range to {
-		must(0, s.logs.Lose(logtypes.Shard(i), 0))
+		for must(s.logs.Committed(s.t.Context(), logtypes.Shard(i))).History() < resumed.History() {
+			must(0, s.logs.Lose(logtypes.Shard(i), 0))
+		}
 	}
 	config := s.Config
 	config.Log = s.logs

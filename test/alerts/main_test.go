@@ -27,6 +27,9 @@ const logSilence = 2500 * time.Millisecond
 
 // receiver is a webhook. It checks what every receiver may count on.
 type receiver struct {
+	// wasNoticed is set even by a notice that it refused.
+	wasNoticed bool
+
 	t   *testing.T
 	url string
 	// status is what it answers.
@@ -58,7 +61,7 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	body, err := io.ReadAll(request.Body)
 	status := int(r.status.Load())
 	defer w.WriteHeader(status)
-	if err != nil || status/100 != 2 {
+	if err != nil {
 		return
 	}
 	var change client.Change
@@ -67,6 +70,10 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.wasNoticed = r.wasNoticed || change.Seq == 0 && change.State == "unknown"
+	if status/100 != 2 {
+		return
+	}
 	if first, repeat := r.bodies[change.ID]; repeat {
 		r.repeats++
 		if first != string(body) {
@@ -83,8 +90,8 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if change.Seq == 0 && change.State == "known" && change.Reason == "notice_ended" {
-		if !r.faulted.Load() && len(r.notices) == 0 {
-			r.t.Errorf("a healthy cluster ended a notice that it never sent: %s", body)
+		if !r.wasNoticed {
+			r.t.Errorf("the cluster ended a notice that it never sent: %s", body)
 		}
 		r.bodies[change.ID] = string(body)
 		return

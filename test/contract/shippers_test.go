@@ -114,7 +114,10 @@ func testLokiPush(t *testing.T, c *harness.Cluster, me caller) {
 	}
 	packed, _ := base64.StdEncoding.DecodeString(fromWinston)
 	push(204, "application/x-protobuf", string(packed), basic(me.token)...)
-	push(400, "application/x-protobuf", string(packed), "Content-Encoding", "snappy") // Its time is a whole millisecond.
+	repeat := me.call("POST", "/loki/api/v1/push", string(packed), "Content-Type", "application/x-protobuf", "Content-Encoding", "snappy")
+	if repeat.status != 400 || !strings.Contains(string(repeat.body), "not saved again") { // Its time is a whole millisecond.
+		t.Errorf("its repeat got %d %s", repeat.status, repeat.body)
+	}
 	me.wantRows("SELECT count(*), min(job), min(level), min(substr(body, 1, 13)), min(time) FROM logs",
 		`[[1,"api","info","hello \"world\"","2027-01-04T19:20:34.978Z"]]`)
 

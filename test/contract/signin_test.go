@@ -118,11 +118,7 @@ func TestSigningIn(t *testing.T) {
 	for range 10 {
 		as("guest")
 	}
-	harness.Eventually(t, "the namesake's oldest session ends", func() error { // Other nodes learn of it a moment later.
-		if r := me.as(namesake).call("GET", "/v1/me", ""); r.status != http.StatusUnauthorized {
-			return fmt.Errorf("it gets %d", r.status)
-		}
-		return nil
-	})
+	must(owner.DeleteGroup(ctx, "acme", "shown")) // It returns once every node has all earlier changes too.
+	me.as(namesake).call("GET", "/v1/me", "").refused(http.StatusUnauthorized, "unauthorized")
 	me.as(ann).call("GET", "/v1/me", "").ok()
 }

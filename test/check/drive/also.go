@@ -60,7 +60,7 @@ func (d *Driver) sendBulk(rng *rand.Rand, l *lane, op *history.Op) {
 	}
 	d.call(op, r, &reply)
 	// The repeat of a batch whose times are all whole seconds is told that it was saved before. The judge checks that it is one.
-	op.SavedBefore = op.OK() && !slices.ContainsFunc(events, func(e model.Event) bool { return e.Time%1000 != 0 }) &&
+	op.SavedBefore = op.OK() && op.Batch.WholeSeconds &&
 		!slices.ContainsFunc(reply.Items, func(item json.RawMessage) bool { return !bytes.Contains(item, []byte(`"status":409`)) })
 	if op.OK() && (reply.Errors != op.SavedBefore || len(reply.Items) != op.Batch.Rows) {
 		// A failure that may pass is never an item's.

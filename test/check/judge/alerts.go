@@ -72,6 +72,7 @@ func (v *Verdict) checkAlerts() {
 			j.checkNotice(op, notice)
 			noticed[notice.Rule] = true
 		} else if endsNotice(notice) {
+			j.checkOneBody(op, notice)
 			if !noticed[notice.Rule] {
 				v.violate(history.Alerts, "a notice is ended that was never sent: "+seen.Delivery, op)
 			}
@@ -107,12 +108,16 @@ func endsNotice(c history.Change) bool {
 	return c.Seq == 0 && c.State == "known" && c.Reason == "notice_ended" && c.ID != "" && len(c.Positions) == 0
 }
 
-// checkNotice checks that the record has a cause for a notice: a fault, or a machine so busy that clients went unserved too.
-func (j *alertJudge) checkNotice(op *history.Op, notice history.Change) {
+func (j *alertJudge) checkOneBody(op *history.Op, notice history.Change) {
 	if first, seen := j.ids[notice.ID]; seen && first.text != op.Alerting.Delivery {
 		j.violate(history.Delivered, fmt.Sprintf("one id is both %s and %s", first.text, op.Alerting.Delivery), op, first.op)
 	}
 	j.ids[notice.ID] = ruleChange{notice, op.Alerting.Delivery, op}
+}
+
+// checkNotice checks that the record has a cause for a notice: a fault, or a machine so busy that clients went unserved too.
+func (j *alertJudge) checkNotice(op *history.Op, notice history.Change) {
+	j.checkOneBody(op, notice)
 	// A retry may come much later, so the cause is looked for around the notice's own time.
 	at := min(history.Time(notice.Now.UnixNano()), op.Sent)
 	isCause := func(other *history.Op) bool {
