@@ -147,6 +147,20 @@ func (b *binder) typeForLiteral(slot int) value.Type {
 	return t
 }
 
+// holdsOnlyObjects reports whether e only passes on fields that have held nothing, unless it be objects.
+func (b *binder) holdsOnlyObjects(e *sql.Expr) bool {
+	b.spend(1)
+	if e.Op != sql.OpSlot {
+		return e.IsNull()
+	}
+	v := b.variables[e.Slot]
+	if v.table != nil && v.def == nil {
+		_, isListed := b.fieldsOf(v.table.dataset)[v.name]
+		return !isListed
+	}
+	return len(v.like) > 0 && !slices.ContainsFunc(v.like, func(from *sql.Expr) bool { return !b.holdsOnlyObjects(from) })
+}
+
 // likelyType narrows a variable's type by those of the fields that it comes
 // from. Unless it may fetch them, it goes by what scans have reported.
 func (b *binder) likelyType(v *variable, fetch bool) value.Type {

@@ -78,7 +78,8 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 		}
 		if name := parse.LastName(n.AExpr.Name); (name == "-" || name == "||") && n.AExpr.Lexpr.GetColumnRef() != nil && isQuoted(n.AExpr.Rexpr) {
 			left := c.expr(n.AExpr.Lexpr)
-			if right := c.expr(n.AExpr.Rexpr); c.typed(left).MayHoldArray() && bind.OnlyEditsJSON(name, c.typed(right)) {
+			if right := c.expr(n.AExpr.Rexpr); c.typed(left).MayHoldArray() && bind.OnlyEditsJSON(name, c.typed(right)) &&
+				(name == "-" || c.holdsOnlyObjects(c.typed(left))) {
 				return operatorNode(name, c.inScanIfObject(castNode(left, "jsonb")), right)
 			}
 		}

@@ -243,6 +243,7 @@ func Describe(ctx context.Context, req Request, given []sql.Param) (outline *Out
 	}
 	b := newBinder(newExecution(ctx, req))
 	b.inferred = append([]sql.Param{}, given...)
+	b.compiler.TakeSamples()
 	q := b.statement()
 	outline = &Outline{Params: b.inferred, OIDParams: b.oidParams}
 	for _, c := range q.columns {

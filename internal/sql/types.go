@@ -13,6 +13,9 @@ import (
 // TypeQuestion begins such a name. No name in SQL can hold a NUL.
 const TypeQuestion = "\x00type of "
 
+// ObjectQuestion is a TypeQuestion that has an answer only if the field has held nothing, unless it be objects.
+const ObjectQuestion = TypeQuestion + "\x00object "
+
 // AsksType reports whether one of the QualifiedNames asks for the type of the field that it maps to.
 // Resolve it to "number" or "boolean" if the field has had that type and no other, and otherwise not at all.
 func AsksType(name string) bool { return strings.HasPrefix(name, TypeQuestion) }

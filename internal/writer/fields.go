@@ -49,6 +49,14 @@ func (f Fields) soleType(name string) string {
 	return sole
 }
 
+// onlyObjects answers a sql.ObjectQuestion. An object is listed only by its members.
+func (f Fields) onlyObjects(name string) string {
+	if f.Has(name) || f.mayBeUnlisted(name) {
+		return ""
+	}
+	return "object"
+}
+
 func (f Fields) add(fields []shard.Field) {
 	for _, field := range fields {
 		f[field.Name] |= field.Types
@@ -90,7 +98,9 @@ func (f Fields) Resolve(qualified map[string]string) (resolved map[string]string
 	folded := f.byFoldedName()
 	for _, whole := range slices.Sorted(maps.Keys(qualified)) {
 		short := qualified[whole]
-		if sql.AsksType(whole) {
+		if strings.HasPrefix(whole, sql.ObjectQuestion) {
+			short = f.onlyObjects(short)
+		} else if sql.AsksType(whole) {
 			short = f.soleType(short)
 		} else if !f.Has(whole) && f.mayBeUnlisted(whole) {
 			short = parse.Undecided

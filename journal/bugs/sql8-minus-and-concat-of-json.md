@@ -5,7 +5,6 @@
 - Found by: a model's outside test
 - Test: `TestAgainstPostgreSQL/nested_objects` in test/reference
 - Cost: none
-- Upgrade: A field joined by `||` with a quoted JSON object is now merged as JSON: cast the field to `text` to join strings.
 
 ## How it showed
 
@@ -17,4 +16,4 @@ The operators were JSON's only if one side was JSON already. `jsonb_to_record` r
 
 ## Fix
 
-A quoted key or object now decides it, and `jsonb_to_record` is merged into the query around it. Two plain fields still join as text.
+A quoted key or object now decides it, and `jsonb_to_record` is merged into the query around it. Two plain fields still join as text, and so does [a field that holds text](fxa8-text-joined-with-json.md).

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// SQL3 and SQL8.
+// SQL3, SQL8 and FXA8.
 func testNestedObjects(t *testing.T, pair *Pair) {
 	pair.Load(t, "nested", "id bigint, attrs jsonb, http jsonb", []Event{
 		{"id": 1, "attrs": Event{"region": "us", "password": "x"}, "http": Event{"method": "GET"}},
@@ -17,6 +17,7 @@ func testNestedObjects(t *testing.T, pair *Pair) {
 	pair.MustAgree(t, "SELECT id, tags IN ('[]', '{}') FROM flat LEFT JOIN tagged USING (id)")
 	pair.Load(t, "dotted", `"service.name" text`, []Event{{"service.name": "cart"}})
 	pair.Load(t, "owners", "service text", []Event{{"service": "cart"}, {"service": "pay"}})
+	pair.Load(t, "logs", "id bigint, message text, code text", []Event{{"id": 1, "message": "failed", "code": 7}, {"id": 2, "code": "E1"}})
 	for _, sql := range []string{
 		"SELECT id FROM flat WHERE id IN (SELECT id FROM nested WHERE attrs IS NOT NULL)",
 		"SELECT attrs->>'region' FROM flat JOIN nested USING (id)",
@@ -36,6 +37,14 @@ func testNestedObjects(t *testing.T, pair *Pair) {
 		"SELECT id FROM nested n WHERE EXISTS (SELECT FROM flat f WHERE f.id = n.id AND http->>'method' = 'GET')",
 		`SELECT attrs - 'password', attrs || '{"password": "*"}', '{"a": 1}' || attrs, attrs @> '{}', attrs - 'a' - 'region' FROM nested`,
 		`SELECT id, n.attrs - 'password', n.attrs || '{"password": "*"}' FROM flat LEFT JOIN nested n USING (id)`,
+		`SELECT message || ' {"code": 7}', '{"a":1}' || message, code || '{"a":1}' FROM logs`,
+		`SELECT message || ' {"code": 7}', count(*) FROM logs GROUP BY message`,
+		`SELECT message || ' {"code": 7}', '{"a":1}' || message, code || '{"a":1}' FROM flat LEFT JOIN logs USING (id)`,
+		`SELECT message || ' {"code": 7}', code || '{"a":1}' FROM (SELECT * FROM logs ORDER BY id LIMIT 5) l`,
+		`SELECT m || ' {"code": 7}' FROM (SELECT max(message) AS m FROM logs UNION ALL SELECT message FROM logs) l`,
+		`SELECT attrs || '{"a": 1}' FROM flat`,
+		`SELECT attrs || '{"a": 1}' || '{"b": 2}', ('{"a": 1}' || attrs) - 'region' FROM nested`,
+		`SELECT a || '{"a": 1}' || '{"b": 2}' FROM (SELECT attrs AS a FROM nested) n`,
 		"SELECT attrs || '{}', attrs || '!' FROM flat",
 		"SELECT id, region FROM nested, jsonb_to_record(attrs) AS r(region text)",
 	} {

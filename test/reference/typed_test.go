@@ -22,6 +22,7 @@ func testTypedStrings(t *testing.T, pair *Pair) {
 		"uid::uuid = '" + id + "'", "uid::uuid <> '" + id + "'", "uid::uuid IN ('" + bare + "', '" + id + "')", "uid::uuid = ANY('{" + bare + "}')",
 		"uid = '" + bare + "'::uuid", "uid::uuid IS DISTINCT FROM '" + id + "'", "uid::uuid >= '" + bare + "'", "coalesce(uid::uuid, '" + id + "') = '" + bare + "'",
 		"uid = ANY('{" + bare + "}'::uuid[])", "uid::uuid <> ALL('{" + id + "}')", "nullif(uid::uuid, '" + id + "') IS NULL",
+		"uid::uuid::text = '" + id + "'", "uid::uuid::text LIKE '6f%'",
 		"ended < '2026-03-21T12:00:00Z'", "ended BETWEEN '2026-03-21 09:00:00' AND '2026-03-21 17:00:00'", "'2026-03-21T12:00+05:00' <= ended",
 		"ended = '2026-03-21T17:00:00Z'", "ended <> '2026-03-21T12:00:00Z'", "ended IN ('2026-03-21 00:00', '2026-03-21 17:00')", "ended > '2026-03-21'",
 	}
@@ -40,6 +41,10 @@ func testTypedStrings(t *testing.T, pair *Pair) {
 	pair.MustAgree(t, "SELECT id FROM typed WHERE uid::uuid IN (SELECT uid FROM typed WHERE id = 1)")
 	pair.MustAgree(t, "SELECT id FROM typed WHERE uid = (SELECT uid::uuid FROM typed WHERE id = 1)")
 	pair.MustAgree(t, "SELECT uid::uuid FROM typed UNION SELECT '"+id+"'")
+
+	// FXA3.
+	pair.MustAgree(t, "SELECT uid::uuid::text, '/users/' || uid::uuid, concat(uid::uuid, '!'), format('%s', uid::uuid), count(*) FROM typed GROUP BY uid::uuid")
+	pair.MustAgree(t, "SELECT uid::uuid::text, count(*) OVER () FROM typed GROUP BY uid::uuid HAVING uid::uuid::text LIKE '6f%'")
 
 	// KN11.
 	pair.Load(t, "spans_in_text", "began timestamptz, ended timestamptz", []Event{{"began": "2026-03-21T12:00:00Z", "ended": "2026-03-21T12:00:00.5Z"}})

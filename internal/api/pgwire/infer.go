@@ -3,6 +3,7 @@ package pgwire
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -236,6 +237,21 @@ func withTypes(text string, types []string) (string, error) {
 	return parse.CastParams(text, types)
 }
 
+// planWithSamples plans a statement for its columns' sake. One that is refused may hold by its dataset's derived fields.
+func (s *session) planWithSamples(ctx context.Context, o outline) (*sql.Plan, error) {
+	sampled, now := *o.parsed, time.Now().UnixNano()
+	sampled.Sampled = true
+	plan, err := s.bindSQL(ctx, &sampled, now, o.samples)
+	if _, isBad := errors.AsType[*sql.Error](err); !isBad || sampled.Dataset == "" {
+		return plan, err
+	}
+	o.schema.load()
+	if len(o.schema.derived) == 0 {
+		return nil, err
+	}
+	return s.bindSQL(ctx, sampled.Resolve(parse.Definitions{Derived: o.schema.derived}.With(sampled.Resolved)), now, o.samples)
+}
+
 // foresee returns the columns that a statement would have now, without running it.
 func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) {
 	o, err := s.infer(ctx, st)
@@ -246,7 +262,7 @@ func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) 
 	} else if o.columns != nil {
 		return o.columns, nil
 	}
-	plan, err := s.bindSQL(ctx, o.parsed, time.Now().UnixNano(), o.samples)
+	plan, err := s.planWithSamples(ctx, o)
 	if err != nil {
 		return nil, err
 	}

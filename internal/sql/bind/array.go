@@ -165,7 +165,7 @@ func (b *builder) quantifiedOver(symbol string, left, right *sql.Expr, all bool)
 	if array.IsConst() {
 		elements := b.constantElements(array)
 		for i, element := range elements {
-			if isArrayLiteral(right) && isText(element) {
+			if (isArrayLiteral(right) || right.Quoted && isUUID(left)) && isText(element) {
 				elements[i] = b.quoted(element.Value.Str())
 			}
 		}

@@ -23,7 +23,8 @@ type FilledPlaceholder struct {
 
 // NewBinder returns a binder for the expressions of a statement.
 func NewBinder(s *parse.Statement, m *sql.Meter, now int64, params []value.Value) Binder {
-	return Binder{Statement: s, params: params, builder: builder{Now: value.Time(now), meter: m, trustsWholes: s.Resolved[sql.OnlyInDoubt] != ""}}
+	return Binder{Statement: s, params: params, builder: builder{Now: value.Time(now), meter: m, trustsWholes: s.Resolved[sql.OnlyInDoubt] != "",
+		sampling: s.Sampled, answers: s.Resolved}}
 }
 
 // Binder turns PostgreSQL's parse tree into expressions. Whatever it does

@@ -62,6 +62,13 @@ type builder struct {
 	// trustsWholes leaves out the warnings that a whole value was taken for an integer column's. That is what it is defined to be.
 	trustsWholes bool
 
+	// sampling is set while parameters are only samples, with which a statement is described.
+	sampling bool
+	// inDerived is set while a derived field's expression is being built.
+	inDerived bool
+	// answers has what the known fields say to the statement's questions.
+	answers map[string]string
+
 	// hasGaps is set once a delete's condition has left out a caveat that a query would have.
 	hasGaps bool
 

@@ -32,10 +32,11 @@ func (t *Binder) DerivedField(name string) *sql.Expr {
 
 	statement, outermost, aliases, clause := t.Statement, t.outermost, t.Aliases, t.NoAggregates
 	t.Statement, t.outermost, t.Aliases, t.NoAggregates = own, outer, nil, "a derived field"
+	t.inDerived = true
 	e := t.Usable(t.Typed(t.Bind(own.Tree.WhereClause)))
 	t.derivedForms[name] = t.integerForm(own.Tree.WhereClause)
 	t.Statement, t.outermost, t.Aliases, t.NoAggregates = statement, outermost, aliases, clause
-	t.derived[name] = e
+	t.derived[name], t.inDerived = e, outermost != nil
 	return e
 }
 

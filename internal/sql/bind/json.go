@@ -149,8 +149,10 @@ func (b *builder) structuredOperator(symbol string, left, right *sql.Expr) *sql.
 		mayBeJSON := func(e *sql.Expr) bool {
 			return e.IsJSON() || e.Quoted || e.IsField() && e.Declared.Kind == sql.Undeclared
 		}
-		isMerge := !b.textual && (left.IsField() && spellsObject(right) || right.IsField() && spellsObject(left))
-		if (left.IsJSON() || right.IsJSON() || isMerge) && mayBeJSON(left) && mayBeJSON(right) {
+		if !b.inDelete && (left.IsField() && spellsObject(right) || right.IsField() && spellsObject(left)) {
+			return b.mergedOrJoined(left, right)
+		}
+		if (left.IsJSON() || right.IsJSON()) && mayBeJSON(left) && mayBeJSON(right) {
 			if (left.Declared.Kind == sql.JSON || right.Declared.Kind == sql.JSON) && (left.Quoted || right.Quoted) {
 				b.failUnlessStored("PostgreSQL joins json and a quoted literal as text; cast it to jsonb to merge them")
 			}
@@ -168,6 +170,24 @@ func (b *builder) structuredOperator(symbol string, left, right *sql.Expr) *sql.
 		}
 	}
 	return nil
+}
+
+// mergedOrJoined is || between a field and a quoted object. It gives jsonb if the field is known to hold only objects.
+// Otherwise it gives text: an event's object is merged, and any other value is joined.
+func (b *builder) mergedOrJoined(left, right *sql.Expr) *sql.Expr {
+	onlyObjects := false
+	objects := sql.Map([]*sql.Expr{left, right}, func(e *sql.Expr) *sql.Expr {
+		if !e.IsField() {
+			return b.asJSON(e)
+		}
+		onlyObjects = b.answers[sql.ObjectQuestion+e.Name] != ""
+		return b.rebuilt(b.useAsObject(e))
+	})
+	merged := b.call("json_concat", functions.JSONConcat, objects...)
+	if onlyObjects {
+		return merged
+	}
+	return b.coalesce(b.concatenation(left, right), b.asText(merged))
 }
 
 // OnlyEditsJSON reports whether - or || with this operand on its right takes a field on its left for JSON.

@@ -204,7 +204,7 @@ func (in *inference) typeAmong(nodes []*pg.Node) (p sql.Param) {
 func (in *inference) translate(node *pg.Node) (e *sql.Expr, err error) {
 	defer Catch(&err)
 	t := &in.scratch
-	t.Statement, t.Now, t.params = in.statement, value.Time(0), t.params[:0]
+	t.Statement, t.Now, t.params, t.sampling = in.statement, value.Time(0), t.params[:0], true
 	t.spend(len(in.params))
 	for _, p := range in.params {
 		t.params = append(t.params, p.Sample())

@@ -162,6 +162,9 @@ func (c *RowCompiler) Explain(w sql.Warnings) []string {
 	return (&sql.Plan{Sites: c.layout.Sites, TextWarnings: c.t.TextWarnings}).Explain(w)
 }
 
+// TakeSamples says that the parameters are only samples, so that nothing will be evaluated.
+func (c *RowCompiler) TakeSamples() { c.t.sampling = true }
+
 // Infer gives types to the parameters in an expression that have none in params,
 // as InferParams does. The expression itself should have the type want.
 func (c *RowCompiler) Infer(node *pg.Node, want value.Type, params []sql.Param, typeOfSlot func(int) value.Type) {

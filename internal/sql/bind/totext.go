@@ -13,8 +13,8 @@ func (b *builder) asText(e *sql.Expr) *sql.Expr {
 		return b.DeclareAs(b.beforeWritingJSON(e, rewrittenText), sql.Undeclared)
 	case d.Kind == sql.Array:
 		return b.arrayAsText(e)
-	case d.Kind == sql.UUID:
-		return b.DeclareAs(e, sql.Undeclared)
+	case d.Kind == sql.UUID: // A node of its own, so that e is still in it if that is a grouping key.
+		return b.call("to_string", functions.Casts[tString], e)
 	case e.Type == tString:
 		return e
 	case b.original:

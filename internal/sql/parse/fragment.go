@@ -300,7 +300,7 @@ func (f *fragmentCodec) constant(c *codec.Codec, n *pg.A_Const) {
 		f.placeholders[text] = index
 		fallthrough
 	case stringConstant:
-		n.Val, f.hasOpenType = &pg.A_Const_Sval{Sval: &pg.String{Sval: text}}, f.hasOpenType || CastsToOtherType(text)
+		n.Val, f.hasOpenType = &pg.A_Const_Sval{Sval: &pg.String{Sval: text}}, f.hasOpenType || CastsToOtherType(text) || maySpellObject(text)
 	default:
 		n.Isnull = true
 		c.Require(kind == nullConstant)

@@ -71,12 +71,16 @@ func (s *Statement) qualifiedBy(dataset string) (names map[string]string) {
 		}
 		names[strings.Join(parts, ".")] = strings.Join(field, ".")
 	}
-	for _, field := range s.typedFields {
-		if names == nil {
-			names = map[string]string{}
+	ask := func(question string, fields []string) {
+		for _, field := range fields {
+			if names == nil {
+				names = map[string]string{}
+			}
+			names[question+field] = field
 		}
-		names[sql.TypeQuestion+field] = field
 	}
+	ask(sql.TypeQuestion, s.typedFields)
+	ask(sql.ObjectQuestion, s.mergedFields)
 	return names
 }
 
@@ -91,6 +95,10 @@ func (s *Statement) noteChoice(node any) {
 	case *pg.A_ArrayExpr:
 		alternatives = n.Elements
 	case *pg.A_Expr:
+		if LastName(n.Name) == "||" {
+			s.noteMerge(n.Lexpr, n.Rexpr)
+			s.noteMerge(n.Rexpr, n.Lexpr)
+		}
 		if n.Kind == pg.A_Expr_Kind_AEXPR_NULLIF && n.Lexpr.GetAConst() != nil { // Only the first is ever the result.
 			alternatives = []*pg.Node{n.Lexpr, n.Rexpr}
 		}
@@ -109,18 +117,34 @@ func (s *Statement) noteChoice(node any) {
 	}
 }
 
+// noteMerge keeps an operand of || if it is a field, and the other may spell a JSON object.
+func (s *Statement) noteMerge(operand, other *pg.Node) {
+	ref := operand.GetColumnRef()
+	if ref != nil && (other.GetParamRef() != nil || maySpellObject(other.GetAConst().GetSval().GetSval())) {
+		s.mergedFields = append(s.mergedFields, s.possibleFields(ref)...)
+	}
+}
+
+func maySpellObject(text string) bool { return strings.HasPrefix(strings.TrimSpace(text), "{") }
+
+// possibleFields returns each field that a name could stand for, with or without a qualifier.
+func (s *Statement) possibleFields(ref *pg.ColumnRef) (fields []string) {
+	const mostQualifiers = 2 // public.dataset
+	parts := s.NameParts(ref.Fields)
+	for i := range min(len(parts), mostQualifiers+1) {
+		fields = append(fields, strings.Join(parts[i:], "."))
+	}
+	return fields
+}
+
 func CastsToOtherType(text string) bool {
 	return !sql.ParseNumber(text).IsNull() || !sql.ParseBool(text).IsNull()
 }
 
-// noteTypeQuestions keeps each field that a name could stand for, with or without a qualifier, if noteChoice has found a need.
+// noteTypeQuestions keeps the possibleFields of each name, if noteChoice has found a need.
 func (s *Statement) noteTypeQuestions(part any) {
 	if ref, ok := part.(*pg.ColumnRef); ok {
-		parts := s.NameParts(ref.Fields)
-		const mostQualifiers = 2 // public.dataset
-		for i := range min(len(parts), mostQualifiers+1) {
-			s.typedFields = append(s.typedFields, strings.Join(parts[i:], "."))
-		}
+		s.typedFields = append(s.typedFields, s.possibleFields(ref)...)
 	} else if s.needsTypes {
 		EachChild(part, s.noteTypeQuestions)
 	}

@@ -11,6 +11,9 @@ const maxParams = 65535
 // Statement is a parsed query. It is immutable, so it can be cached and planned
 // many times, concurrently.
 type Statement struct {
+	// Sampled is set in a copy that is planned only to be described, with samples for its parameters.
+	Sampled bool
+
 	// Tree has stand-ins for long names, which Identifier undoes, and a Template's placeholders for quoted times.
 	Tree *pg.SelectStmt
 	// Dataset is the one after FROM, or "" if there is none or the statement is not plain.
@@ -30,12 +33,13 @@ type Statement struct {
 	// Tables has each mention of one that is not of an earlier WITH query.
 	Tables []*pg.RangeVar
 
-	scopes      map[*pg.SelectStmt]*Scope
-	dotted      map[*pg.ColumnRef]*Name
-	longNames   map[string]string // by the stand-in that was parsed
-	hexNames    bool              // some are written as by QuoteField
-	needsTypes  bool              // of its fields, to give a quoted literal one
-	typedFields []string          // those to ask about
+	scopes       map[*pg.SelectStmt]*Scope
+	dotted       map[*pg.ColumnRef]*Name
+	longNames    map[string]string // by the stand-in that was parsed
+	hexNames     bool              // some are written as by QuoteField
+	mergedFields []string          // those that || may join with a JSON object
+	needsTypes   bool              // of its fields, to give a quoted literal one
+	typedFields  []string          // those to ask about
 }
 
 // Query parses one SELECT, or an EXPLAIN of one. Its expressions are checked when it is planned.
