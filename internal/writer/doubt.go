@@ -39,7 +39,7 @@ func (c *Client) mayLeaveDoubt(ctx context.Context, id shard.DatasetID, shards [
 	var doubts sql.Doubts
 	judge := func() (err error) {
 		doubts, err = planner.Doubts(ctx, where, meaning.Resolved, func(name string) value.Type {
-			return map[shard.Types]value.Type{shard.Number: value.TypeNumber, shard.Boolean: value.TypeBool}[known[name]]
+			return map[shard.Types]value.Type{shard.Number: value.TypeNumber, shard.Boolean: value.TypeBool, shard.String: value.TypeString}[known[name]]
 		})
 		return err
 	}

@@ -64,6 +64,18 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FLO4](flo4-one-identity.md) | Two different repeating queries shared one view | wrong answer | fixed |
 | [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | partly fixed |
 | [FS3](fs3-a-file-without-an-outline.md) | an edit of a file that d33a325 had sent counted twice | wrong answer | fixed |
+| [FXA1](fxa1-uuid-parameters.md) | A parameter beside a uuid could not be prepared | broken promise | fixed |
+| [FXA2](fxa2-weights-in-listing-subqueries.md) | Weights repeated the rows of subqueries that only list | wrong answer | fixed |
+| [FXA3](fxa3-grouped-uuids-as-text.md) | A grouped uuid could not be made text | broken promise | fixed |
+| [FXA4](fxa4-scalars-beside-dotted-names.md) | A dotted name hid another table's field | wrong answer | fixed |
+| [FXA5](fxa5-weights-where-nothing-repeats.md) | Weighted statements were refused though nothing repeated | broken promise | fixed |
+| [FXA6](fxa6-numeric-arrays-lose-zeros.md) | Arrays of `numeric` lost their final zeros | broken promise | fixed |
+| [FXA7](fxa7-added-scope-ends-a-group.md) | An expiring token that added a scope to a lasting group ended all of its rights | broken promise | fixed |
+| [FXA8](fxa8-text-joined-with-json.md) | Text joined with a JSON object was NULL | wrong answer | fixed |
+| [FXA9](fxa9-uuids-in-stored-derived-fields.md) | A stored derived field was refused after the upgrade | broken promise | fixed |
+| [FXA10](fxa10-sorted-status-codes.md) | A rule that sorted status codes was refused | broken promise | fixed |
+| [FXA11](fxa11-preparing-by-derived-fields.md) | A derived field of grouping keys could not be prepared | broken promise | fixed |
+| [FXA12](fxa12-long-string-in-a-list.md) | An oversized string within an OTLP array lost the whole request | lost data | fixed |
 | [GRP1](grp1-frozen-state-shares-groups.md) | A frozen control state shared its groups with the live one | crash | fixed |
 | [INP1](inp1-rsyslog-loses-lines.md) | rsyslog lost lines while the ingest node restarted, and all lines in its default mode | lost data | fixed |
 | [INP2](inp2-a-joined-or-cut-file-counts-twice.md) | a joined or cut file counted twice, if it was joined in place or its lines repeat | wrong answer | fixed |

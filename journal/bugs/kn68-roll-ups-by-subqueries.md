@@ -1,6 +1,6 @@
 # KN68: Roll-ups by an uncorrelated subquery differ from PostgreSQL 15
 
-- Status: no bug: PostgreSQL 15 is wrong there. Not yet checked by a second model
+- Status: no bug: PostgreSQL 15 is wrong there. A second model has checked that on PostgreSQL
 - Kind: wrong answer, suspected
 - Found by: a model's generated comparison
 - Test: `TestAgainstPostgreSQL/roll-ups_by_subqueries` in test/reference

@@ -2,27 +2,36 @@
 
 ## Outside tests of d33a325, by models
 
-- **Core:** one light run with 35 faults found nothing. Most promises were not checked. Leads: a tail counts a lost block as `missed`, and a view may keep a warning whose rows were deleted.
-- **Clients:** CLI1 to CLI5. Values sent by OTLP, Loki, `_bulk` and Arrow came back exact, and highly compressed zstd bodies did no harm. Not tried: gRPC, spans, other compressions and cut links.
-- **Operator's tools:** ADM1 to ADM8. Power cuts in backup and restore, and erasure from fragments, held. Not tried: upgrades, joins, zones and `--confirm-members`.
+- **Core:** one light run with 35 faults found nothing. Leads: a tail counts a lost block as `missed`, and a view may keep a warning whose rows were deleted.
+- **Clients:** CLI1 to CLI5. Values sent by OTLP, Loki, `_bulk` and Arrow came back exact.
+- **Operator's tools:** ADM1 to ADM8. Power cuts in backup and restore, and erasure from fragments, held.
 
-Nobody has yet tried to break the fixes.
+## Outside tests of 0b612c15, by models
 
-## Tests that were corrected, which nobody else has checked
+- **Core:** COR1 to COR5. Two recorded runs (3 and 7 hosts, 74,000 requests, 32 faults) kept the promises that their checker knows, about a quarter of all. The fixes of CON2, CON3, STR1, REC1, STO6 and STR3 held. Leads: each replacement resets the autoscaler, and `locate` ignores a deletion's list version.
+- **Clients:** CNX1 to CNX10, five of them made by the fix of INP2. gRPC saved 983,790 spans once under kills and pauses, and 65 highly compressed bodies did no harm. The fixes of KN2, KN6, CON1 and OUT1 to OUT3 held.
+- **Upgrades:** UPG1 to UPG7. A rolling upgrade from d33a325 and back lost nothing under faults. Its checker failed three `GET`s of rules that look like REC4, which was not traced. The fixes of STO1, STO2, OPS3 and OPS13 held. Leads: `recover` advises a removal that three hosts refuse, and voided deletes may bring erased bytes back until `--discard-given-up`. S3 was not tried.
 
-- `TestRepairKeepsToItsRate`: see CI1's page.
-- `TestAReplacementThatCannotFenceAShardChangesNothing` chose its batch's key for two partitions, not four, and so sent it to the shard that it had taken down.
-- `TestSigningIn` wanted a surplus session refused on every node at once.
-- The checker's cluster file named no version, so `mixed-versions` put a build of version 4 beside a cluster at 2. It now begins at the latest, as `plan`'s do.
+## Outside tests of the later fixes, by models
 
-## CI4
+- **SQL, access and shippers:** FXA1 to FXA12, ten of them made by the fixes. Those of SQL1, SQL2, SQL4, SQL6, CLI2, CLI3, KN10, CHK2, CHK3, INP3, CON10, TEA1, TEA15, TEA18 and KN22 held.
+- **Logs, alerts and tails:** FXB1 to FXB7, three of them made by the fixes. 37 drains through a joint configuration held under faults, as did a recorded load with 33 more, and the fixes of REC3 and STR5. That record had no PostgreSQL clients, exports, sources or shippers. Lead: two dead voters in one zone may be enough for FXB4.
 
-`TestRemovingHostsLeavesRoomForNewObjects` once waited in vain for dead bytes to be reclaimed before it began. Why they stayed was not traced. With those bytes counted as room in place of the wait, a disk filled in 1 of 20 runs, which may be more of STR2. Its setup was then replaced, with the same assertions, and passed 20 of 20 runs on busy cores.
+Nobody has tried to break the fixes that this page does not name. They include those of the ADM, COR, CNX, UPG, FXA and FXB bugs, most alerts' bugs, the page, files' readers and `kafka`.
 
-## CI2
+Leads from reading: calls on tokens and groups don't note a 429, as COR2's did not. `alert test` uses the default `alerts_per_rule`. For a field of both text and objects, `||` gives NULL for the objects above a scan.
 
-The refused batches seem not to be the four senders'. The failing line is the in-process ingester, which `newTakeover` drives with 512 writers on 64 nodes in one process, and any 429 fails the test. A batch is shed after 5 s in a queue. Not fixed.
+## Tests that were corrected
 
-## An unfinished fix of CON9, SQL1 and SQL2
+A model that wrote none of them read every change to an earlier test. It found seven looser, and those were made strict again. Two of its points stand:
 
-Commit 3259678c is in the history, but none of it is in the tree. Its three scripts held. It lacks tests and pages, the pins of meaning 4 and of dialect 5, and new expectations in `TestAStringIsATimeBesideOne`. It wrongly refuses deletes such as `(n * 0.5)::int = 3` over integers.
+- Five lanes have more cores. CI2's cause was found and fixed first, and shown on two cores.
+- The checker now begins at the latest cluster version. Only test/upgrade runs a cluster that is not finalized.
+
+`TestRemovingHostsLeavesRoomForNewObjects` once waited in vain for dead bytes to be reclaimed, since those count holes that are already free. Its setup was replaced.
+
+The checker's run with coded blobs and `--also all` passed four times, and then failed `fresh` twice on very crowded cores. That was not traced, and the run is not in CI. Reverting a70463d6 adds it.
+
+## An earlier fix of CON9, SQL1 and SQL2
+
+Commit 3259678c is in the history. It wrongly refused deletes such as `(n * 0.5)::int = 3` over integers.

@@ -53,7 +53,7 @@ func TestStepsOfTheClockExpireNothingUntilTheyAreConfirmed(t *testing.T) {
 // NT1.
 func TestRetriesCountOnceAfterAStopThatOutlastsTheKeyWindow(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "1", "--key-window", "1s", "--hurry")
+	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "1", "--key-window", "25s", "--hurry")
 	me := newTenant(t, c, "acme")
 	sendAll := func() {
 		me.sendKeyed("logs", "kept", `{"body": "kept"}`).ok()
@@ -64,7 +64,7 @@ func TestRetriesCountOnceAfterAStopThatOutlastsTheKeyWindow(t *testing.T) {
 	me.call("POST", "/v1/datasets/logs/deletes", `{"where": "body = 'deleted'"}`).ok()
 	time.Sleep(2 * time.Second) // for the log node to note when its machine booted, or the stamps would not show the stop
 	c.Kill()
-	time.Sleep(36 * time.Second) // the window, and the two lives and 4 s after which it starts
+	time.Sleep(60 * time.Second) // the window, and the two lives and 4 s after which it starts
 	c.Up()
 	me.url = c.URL
 	sendAll()

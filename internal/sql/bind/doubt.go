@@ -82,6 +82,8 @@ func mayWarn(e *sql.Expr, ofNull bool, types sql.FieldTypes) bool {
 		return t != tAny && t != tString
 	}
 	switch {
+	case (e.IsCall("like") || e.IsCall("ilike") || e.IsCall("regexp_like")) && e.Args[0].IsField() && e.Args[1].IsConst() && types(e.Args[0].Name) == tString:
+		return false
 	case ofNull && (e.Op == sql.OpIn || e.Op > sql.OpNot):
 		return true
 	case e.Op >= sql.OpLt && e.Op <= sql.OpGe:
