@@ -25,6 +25,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CI3](ci3-a-kept-plan-written-after-its-run.md) | A run could clear the warnings of the next run of its kept plan | wrong answer | fixed |
 | [CI4](ci4-an-old-disks-stale-fragment.md) | A blob node on an old disk was ready while a blob still lacked its fragment | risk of loss | fixed |
 | [CI5](ci5-the-checkers-bulk-client.md) | The checker's bulk client retried a repeat for ever | test | fixed |
+| [CI6](ci6-needless-search-before-a-delete.md) | A delete by a costly pattern timed out in a search that it did not need | broken promise | fixed |
+| [CI7](ci7-a-retry-had-one-second.md) | `TestRetriesCountOnceAfterAStopThatOutlastsTheKeyWindow` failed by chance | flaky test | fixed |
 | [CLI1](cli1-cast-numbers-in-deletes.md) | A cast got a number past a delete's guard | wrong answer | fixed |
 | [CLI2](cli2-salvage-strips-good-labels.md) | A salvaged Loki entry lost good labels and metadata | wrong answer | fixed |
 | [CLI3](cli3-ascii-classes-in-deletes.md) | A delete by `[[:alpha:]]` took names with accents | lost data | fixed |
