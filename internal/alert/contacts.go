@@ -13,7 +13,7 @@ import (
 )
 
 // A node that starts while a shard's log is down can't read whom to tell of that. So it keeps what notices
-// take in a file, which is not synced. That has no query and no alert, and so nothing that came from events.
+// take in a file. That has no query and no alert, and so nothing that came from events.
 
 const (
 	contactsFile      = "alert-contacts.json"
@@ -83,13 +83,11 @@ func (e *Evaluator) keepContacts(ctx context.Context) {
 }
 
 func (e *Evaluator) saveContacts(all map[logtypes.Shard]contacts) error {
-	f, err := e.cfg.Dir.Create(contactsFile)
+	f, err := replaceFile(e.cfg.Dir, contactsFile, encode(all))
 	if err != nil {
 		return err
 	}
-	defer f.Close()
-	_, err = f.WriteAt(encode(all), 0)
-	return err
+	return f.Close()
 }
 
 // newContacts returns the shard's, if it has been read with news since the last call.

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -20,7 +21,7 @@ import (
 // That time says nothing of a rule whose evaluations were failing. Such rules are listed with it, here and in heartbeats.
 // Otherwise each change of evaluator would start their two periods again, and frequent ones would keep them from ever becoming unknown.
 //
-// The file decides no alert's state, and is not synced. If it is old, a rule is called unknown
+// The file decides no alert's state, and is synced only once after a start. If it is old, a rule is called unknown
 // once too often. If it is missing, a gap goes unreported, though "for" still starts again.
 
 const (
@@ -112,6 +113,23 @@ func loadJSON[T any](dir disk.Dir, name string) (nothing T) {
 	return saved
 }
 
+// replaceFile returns the new file, open. A power cut leaves either it or the old one whole.
+func replaceFile(dir disk.Dir, name string, text []byte) (disk.File, error) {
+	f, err := dir.Create(name + ".new")
+	if err != nil {
+		return nil, err
+	}
+	_, err = f.WriteAt(text, 0)
+	err = cmp.Or(err, f.Sync())
+	if err == nil {
+		err = cmp.Or(dir.Rename(name+".new", name), dir.Sync())
+	}
+	if err != nil {
+		return nil, cmp.Or(err, f.Close())
+	}
+	return f, nil
+}
+
 // save overwrites the file in place. Replacing it would have the file system flush it each time.
 func (c coverage) save(f disk.File, lastSize int) (size int, err error) {
 	text, _ := json.Marshal(c) // names and numbers always encode
@@ -142,9 +160,10 @@ func (e *Evaluator) keepCoverage(ctx context.Context) {
 		}
 		var err error
 		if f == nil {
-			f, err = e.cfg.Dir.Create(coverageFile)
-		}
-		if err == nil {
+			text := encode(current)
+			f, err = replaceFile(e.cfg.Dir, coverageFile, text)
+			size = len(text)
+		} else {
 			size, err = current.save(f, size)
 		}
 		if err != nil && failure == nil {

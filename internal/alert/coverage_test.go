@@ -1,11 +1,15 @@
 package alert
 
 import (
+	"context"
 	"encoding/json"
+	"math/rand/v2"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/rules"
 )
 
@@ -37,6 +41,31 @@ func TestAHandoverDoesNotPutOffUnknown(t *testing.T) {
 			}
 		})
 	}
+}
+
+// FXB6. The power is cut before each operation of a second start.
+func TestAPowerCutSoonAfterAStartLeavesWhatNoticesTake(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		dir := disk.NewFake(rand.New(rand.NewPCG(1, 2)))
+		e := &Evaluator{cfg: Config{Dir: dir}, directories: map[logtypes.Shard]*directory{0: {coveredAt: 5}}}
+		start := func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			defer cancel()
+			e.keepCoverage(ctx)
+			if err := e.saveContacts(map[logtypes.Shard]contacts{0: {}}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		start()
+		dir.SetHook(func(op disk.Op, name string) error {
+			left := dir.Crash()
+			if loadJSON[coverage](left, coverageFile)[0].At != 5 || len(loadJSON[map[logtypes.Shard]contacts](left, contactsFile)) != 1 {
+				t.Errorf("a cut before %s of %s loses a file", op, name)
+			}
+			return nil
+		})
+		start()
+	})
 }
 
 func TestCoverageOfEarlierBuildsIsRead(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -58,6 +59,8 @@ type erasure struct {
 	// checked is the last change that has been examined since then.
 	checked    uint64
 	unfinished bool
+	// checkedAhead is the same for the changes that wait behind an undelivered one, and are for no target.
+	checkedAhead uint64
 	// alertsChecked says that a paused rule's alerts have been.
 	alertsChecked bool
 	// onlyEnds says that all that is unfinished is a rewrite of the log's files, for ends that were still owed at the last.
@@ -247,7 +250,13 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		}
 		r.erasure.checked = taken
 	}
-	finished = (answered > observedBy || r.erasure.alertsChecked) && taken == rule.Seq
+	alertsAreClear := answered > observedBy || r.erasure.alertsChecked
+	if max(taken, r.erasure.checkedAhead) < rule.Seq && e.isAtV3() {
+		if err := r.eraseAhead(ctx, rule, s, alertsAreClear, search); err != nil {
+			return false, err
+		}
+	}
+	finished = alertsAreClear && taken == rule.Seq
 	var owedUntil logtypes.Time
 	for _, target := range rule.Targets {
 		owedUntil = max(owedUntil, target.RepeatUntil)
@@ -256,6 +265,22 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		r.endsGoAt = slices.Compact(append(r.endsGoAt, owedUntil.Add(time.Minute)))
 	}
 	return finished, failure
+}
+
+// eraseAhead erases all that no target is owed, so that an undelivered change holds up only its own erasure.
+func (r *runner) eraseAhead(ctx context.Context, rule *rules.Rule, s *schedule, alertsAreClear bool, search *labelSearch) error {
+	if err := r.eraseChanges(ctx, rule, s, rule.Seq, search); err != nil {
+		return err
+	}
+	if !alertsAreClear {
+		r.erasure.checkedAhead = rule.Seq
+		return nil
+	}
+	_, err := r.directory.evaluator.append(ctx, r.directory.shard, &rules.EraseLabels{Rule: rules.ID{Tenant: r.id.Tenant}, Within: r.erasure.within})
+	if err == nil {
+		r.erasure.checkedAhead = math.MaxUint64 // no later change rests on the deleted events
+	}
+	return err
 }
 
 func (r *runner) evaluateNow() {
@@ -297,7 +322,7 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 		return err
 	}
 	defer result.Release()
-	present, err := s.observe(result, rule.Alerts, len(result.Rows))
+	present, err := s.alertsIn(result, rule.Alerts, len(result.Rows))
 	if err != nil {
 		return err
 	}
@@ -335,7 +360,7 @@ func (r *runner) eraseChanges(ctx context.Context, rule *rules.Rule, s *schedule
 					firedLater[notify.PlainLabels(change.Labels)] = true
 				}
 				ofAnAlert := change.State == rules.Firing || change.State == rules.Resolved
-				if ofAnAlert && !firedLater[notify.PlainLabels(change.Labels)] && after > r.erasure.checked && after <= through {
+				if ofAnAlert && !firedLater[notify.PlainLabels(change.Labels)] && after > r.erasure.checked && after <= through && !rule.Owes(after, change) {
 					suspects[after] = sighting{decodeLabels(change.Labels), cmp.Or(change.Start, set.Now)}
 				}
 			}
@@ -361,7 +386,7 @@ func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes 
 	missing, names := map[string]bool{}, map[string]bool{}
 	for _, seen := range changes {
 		for name, text := range seen.labels {
-			fromTheRule := s.labels[name] == text || strings.Contains(s.sql, "'"+text+"'")
+			fromTheRule := s.isOwnLabel(name, text) || strings.Contains(s.sql, "'"+text+"'")
 			if !fromTheRule && text != erasedLabel && text != "true" && text != "false" {
 				missing[text], names[name] = true, true
 			}

@@ -390,7 +390,7 @@ func checkCapacityForAlerts(ctx context.Context, log shard.Inspector, directory 
 }
 
 func noCapacity(rule *rules.Rule, limit uint64) error {
-	undelivered := rule.Seq - rule.TakenByAll()
+	undelivered := rule.Seq - rule.BeforeBacklog()
 	if undelivered > rules.HistoryLength {
 		return fmt.Errorf("a target has yet to take %d changes, and the tenant's limit %s of %d has no room for more", undelivered, quota.AlertStateBytes, limit)
 	}

@@ -89,7 +89,7 @@ func (l *labelSearch) removeComputed(ctx context.Context, s *schedule, sightings
 		if err != nil {
 			return err
 		}
-		alerts, _ := s.observe(answer, nil, len(answer.Rows)) // an answer that a rule can't use shows no label
+		alerts, _ := s.alertsIn(answer, nil, len(answer.Rows)) // an answer that a rule can't use shows no label
 		for _, a := range alerts {
 			for _, text := range decodeLabels(a.Labels) {
 				delete(missing, text)

@@ -180,7 +180,7 @@ func (s *sender) sendBacklog() (rule *rules.Rule, advanced bool, err error) {
 	owed := q.Rule.Owed(target)
 	if len(q.Changes) > 0 && q.Changes[0].First > s.taken+1 {
 		dropped := min(q.Changes[0].First-1, owed)
-		s.lose(dropped-min(dropped, s.taken), "an earlier build gave them up to stay within alert_state_bytes")
+		s.lose(dropped-min(dropped, s.taken), "their target was off the rule's list, or an earlier build gave them up to stay within alert_state_bytes")
 		s.taken = max(s.taken, dropped)
 	}
 	var messages []notify.Message

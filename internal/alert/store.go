@@ -260,6 +260,9 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 	}
 	old := definitionOf(q.Rule)
 	d.FormerlyRead = old.formerlyRead(d)
+	if s.ClusterVersion() >= version.V3 {
+		d.FormerLabels = old.formerLabels(d)
+	}
 	stored := string(encode(d))
 	if q.Rule != nil && q.Rule.Definition == stored {
 		return nil, nil

@@ -33,8 +33,16 @@ type Column struct {
 
 // observe returns the alerts in a rule's answer, given those before it. An error means that the answer makes the rule unknown.
 func (s *schedule) observe(answer *query.Answer, before []rules.Alert, maxAlerts int) ([]rules.Alert, error) {
-	if err := sql.RuleRefusal(answer.Warnings); err != nil || len(answer.Rows) == 0 {
+	if err := sql.RuleRefusal(answer.Warnings); err != nil {
 		return nil, err
+	}
+	return s.alertsIn(answer, before, maxAlerts)
+}
+
+// alertsIn is observe whatever the answer warns of. Erasure asks only which labels its rows still have.
+func (s *schedule) alertsIn(answer *query.Answer, before []rules.Alert, maxAlerts int) ([]rules.Alert, error) {
+	if len(answer.Rows) == 0 {
+		return nil, nil
 	}
 	s.findKeys.Do(func() { s.keys = inspect.FindGroupingKeys(s.sql) })
 	if err := s.keys.Err(); err != nil {

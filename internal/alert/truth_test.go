@@ -202,6 +202,42 @@ func TestARemovedTargetGetsJustTheEndsOfWhatItWasTold(t *testing.T) {
 	})
 }
 
+// FXB1.
+func TestADeadRemovedTargetKeepsOnlyItsEnds(t *testing.T) {
+	for _, listedAgain := range [][]rules.Address{nil, {pager}} {
+		withAudience(t, func(r heardRule) {
+			flap := func(hosts ...string) {
+				for range rules.HistoryLength {
+					r.answer(append(hosts, "z")...)
+					r.answer(hosts...)
+				}
+			}
+			r.answer("a", "b", "c")
+			r.add(&rules.PutRule{Rule: r.id, Seen: 1 << 40, Definition: plainRule + " ", KeepsEnds: true})
+			r.audience.beforePagerDuty(func(string) int { return http.StatusNotFound })
+			flap("b")
+			flap()
+			q, kept := rules.AskRule{ID: r.id, Limit: 1000}, 0
+			err := r.read(r.ctx, &q)
+			for _, set := range q.Changes {
+				kept += len(set.Changes)
+			}
+			if err != nil || kept != rules.HistoryLength+3 {
+				r.t.Errorf("%d changes are kept, want the history and three ends: %v", kept, err)
+			}
+			record := r.newRecord(q.Rule, r.schedule, r.directory.evaluator.clock.now(), 0)
+			record.Set, record.MaxBytes = []rules.Alert{{Labels: labelsOf("z"), Firing: true}}, q.StateBytes+1000
+			r.add(record) // a rule with a backlog has no room for it
+			r.answer()
+			r.add(&rules.PutRule{Rule: r.id, Seen: 1 << 40, Definition: plainRule, Addresses: listedAgain, KeepsEnds: true})
+			r.restart()
+			r.wantOpen("a b c", notify.PagerDuty)
+			r.audience.beforePagerDuty(nil)
+			r.wantOpen("")
+		})
+	}
+}
+
 // TEA17.
 func TestDeletingAnUnknownRuleEndsThat(t *testing.T) {
 	withAudience(t, func(r heardRule) {

@@ -40,7 +40,7 @@ func (m *Machine) update(at Entry, t *tenantState, rule *ruleState, change func(
 	if !rule.owesEnds() {
 		rule.ends, rule.endBytes = nil, 0
 	}
-	rule.forget(min(rule.beforeHistory(), rule.TakenByAll()))
+	rule.forget(min(rule.beforeHistory(), rule.BeforeBacklog()), rule.awaitedEnds())
 	lazymap.Put(&t.rules, rule.ID.Name, rule)
 	t.add(rule)
 }
@@ -72,7 +72,7 @@ func (t *tenantState) admits(r *Evaluation, rule *ruleState, grow uint64) bool {
 	return r.CapsBacklogs && forBacklogs+grow <= r.MaxBytes
 }
 
-func (r *Rule) isBacklogged() bool { return r.TakenByAll() < r.beforeHistory() }
+func (r *Rule) isBacklogged() bool { return r.BeforeBacklog() < r.beforeHistory() }
 
 // freeCapacity judges the evaluations of earlier builds. It reports whether a tenant's rules may
 // grow by some bytes. If that takes it, it gives up the oldest undelivered changes of the
@@ -100,7 +100,7 @@ func (t *tenantState) freeCapacity(grow, limit uint64) bool {
 	for _, rule := range backlogged {
 		for t.ruleBytes+grow > goal && len(rule.changes) > 0 && rule.changes[0].Last() <= rule.beforeHistory() {
 			t.ruleBytes -= rule.changes[0].size()
-			rule.forget(rule.changes[0].Last())
+			rule.forget(rule.changes[0].Last(), nil)
 		}
 	}
 	return true

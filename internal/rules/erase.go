@@ -34,10 +34,12 @@ type ErasedChange struct {
 }
 
 // TakenByAll returns the last change that no target is owed any more.
-func (r *Rule) TakenByAll() uint64 {
+func (r *Rule) TakenByAll() uint64 { return r.takenByAllBut(Target.OnlyOwedRepeats) }
+
+func (r *Rule) takenByAllBut(excepted func(Target) bool) uint64 {
 	taken := r.Seq
 	for _, target := range r.Targets {
-		if !target.OnlyOwedRepeats() {
+		if !excepted(target) {
 			taken = min(taken, target.Delivered)
 		}
 	}
@@ -66,15 +68,17 @@ func (r *EraseLabels) judge(m *Machine, at Entry) Outcome {
 }
 
 func (r *ruleState) erase(changes []ErasedChange) {
-	taken := r.TakenByAll()
 	for _, erased := range changes {
 		i, _ := slices.BinarySearchFunc(r.changes, erased.Seq, func(set ChangeSet, seq uint64) int { return cmp.Compare(set.Last(), seq) })
-		if erased.Seq > taken || i == len(r.changes) || erased.Seq < r.changes[i].First {
+		if i == len(r.changes) || erased.Seq < r.changes[i].First {
 			continue
 		}
 		set := &r.changes[i]
-		r.changeBytes -= set.size()
 		change := &set.Changes[erased.Seq-set.First]
+		if r.Owes(erased.Seq, *change) {
+			continue
+		}
+		r.changeBytes -= set.size()
 		change.Labels, change.Values = erased.Labels, erasedValues
 		r.changeBytes += set.size()
 	}

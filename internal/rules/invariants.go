@@ -50,7 +50,7 @@ func (r *ruleState) checkLists() error {
 	var changeBytes, endBytes uint64
 	next := r.Seq + 1
 	for _, set := range slices.Backward(r.changes) {
-		if set.Last()+1 != next {
+		if set.Last() >= next || set.Last()+1 < next && next-1 > r.beforeHistory() {
 			return r.broken("its changes have a gap")
 		}
 		next, changeBytes = set.First, changeBytes+set.size()

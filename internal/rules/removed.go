@@ -49,11 +49,39 @@ func (t Target) awaited(c Change) *AwaitedEnd {
 
 // Gets reports whether a change that it has not taken yet is for the target.
 func (t Target) Gets(seq uint64, c Change) bool {
-	if c.Silenced || !t.Removed || seq <= t.Until {
-		return !c.Silenced
+	if c.Silenced || c.Erased() { // it may have been erased while the target was off the list
+		return false
+	}
+	if !t.Removed || seq <= t.Until {
+		return true
 	}
 	a := t.awaited(c)
 	return a != nil && a.Seq == seq
+}
+
+// Owes reports whether some target has yet to get a change.
+func (r *Rule) Owes(seq uint64, c Change) bool {
+	return slices.ContainsFunc(r.Targets, func(t Target) bool { return seq > t.Delivered && t.Gets(seq, c) })
+}
+
+func (t Target) onlyAwaitsEnds() bool { return len(t.Awaited) > 0 && t.Delivered >= t.Until }
+
+// BeforeBacklog is TakenByAll without the targets that only await ends. Those ends are kept singly.
+func (r *Rule) BeforeBacklog() uint64 {
+	return r.takenByAllBut(func(t Target) bool { return t.OnlyOwedRepeats() || t.onlyAwaitsEnds() })
+}
+
+// awaitedEnds returns, in order, the numbers of the ends that removed targets have yet to take.
+func (r *Rule) awaitedEnds() (numbers []uint64) {
+	for _, t := range r.Targets {
+		for _, a := range t.Awaited {
+			if a.Seq > t.Delivered {
+				numbers = append(numbers, a.Seq)
+			}
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
 }
 
 // Undelivered counts the changes that a target has yet to take.
@@ -86,7 +114,7 @@ func (t Target) noteEnds(set *ChangeSet) {
 
 // passOver moves a target that only awaits ends past the other changes, up to the latest, so that none is kept for it.
 func (t *Target) passOver(latest uint64) {
-	if len(t.Awaited) == 0 || t.Delivered < t.Until || t.hasTakenAll() {
+	if !t.onlyAwaitsEnds() || t.hasTakenAll() {
 		return
 	}
 	for _, a := range t.Awaited {

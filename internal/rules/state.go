@@ -52,7 +52,7 @@ func (t *tenantState) subtract(r *ruleState) {
 // ruleState is a rule with its history and its undelivered changes.
 type ruleState struct {
 	Rule
-	// changes ends at Seq, and has no gaps.
+	// changes ends at Seq. It has gaps only before the history, after ends that were kept for removed targets.
 	changes []ChangeSet
 	// ends is ordered by Seq, and has at most one for each alert. It is empty unless some target has a FirstEnd.
 	ends []End
@@ -117,20 +117,28 @@ func (r *ruleState) record(set ChangeSet) {
 	r.changeBytes += set.size()
 }
 
-// forget drops the changes up to a number.
-func (r *ruleState) forget(through uint64) {
+// forget drops the changes up to a number. Of each set it keeps those from the first to the last of spared, which is sorted.
+func (r *ruleState) forget(through uint64, spared []uint64) {
+	var kept []ChangeSet
 	for len(r.changes) > 0 && r.changes[0].First <= through {
 		oldest := &r.changes[0]
 		r.changeBytes -= oldest.size()
+		from, _ := slices.BinarySearch(spared, oldest.First)
+		if to, _ := slices.BinarySearch(spared, min(oldest.Last(), through)+1); from < to {
+			part := oldest.after(spared[from] - 1)
+			part.Changes = slices.Clone(part.Changes[:spared[to-1]+1-part.First])
+			kept, r.changeBytes = append(kept, part), r.changeBytes+part.size()
+		}
 		if oldest.Last() > through {
 			*oldest = oldest.after(through)
 			oldest.Changes = slices.Clone(oldest.Changes)
 			r.changeBytes += oldest.size()
-			return
+			break
 		}
 		*oldest = ChangeSet{}
 		r.changes = r.changes[1:]
 	}
+	r.changes = slices.Insert(r.changes, 0, kept...)
 }
 
 // beforeHistory returns the last change that the rule's history does not need.

@@ -4,7 +4,7 @@
 - Kind: broken promise
 - Found by: a model's outside test
 - Test: `TestWhatHoldsWhenMutingEndsIsSent` in internal/alert
-- Cost: while muted, a change that the backup had undelivered keeps itself and later ones from erasure
+- Cost: while muted, an undelivered change is not erased, and later ones count as a backlog
 - Upgrade: Ending `--mute-alerts` now sends what is undelivered and what still fires.
 - Format: Tag 222 in `Evaluation` says that alerts are muted.
 

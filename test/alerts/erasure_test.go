@@ -177,7 +177,10 @@ func TestADeletedRuleLeavesTheDisks(t *testing.T) {
 func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "2", "--hurry", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1")
-	for name, test := range map[string]func(*testing.T, tenant){"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas} {
+	for name, test := range map[string]func(*testing.T, tenant){
+		"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas,
+		"behind": labelsBehindAnUndeliveredEnd, "relabelled": formerLabelsOfAPausedRule, "mixed": labelsOfAPausedRuleOnMixedTypes,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, newTenant(t, c, name))
@@ -236,6 +239,52 @@ func labelsOfAPausedRule(t *testing.T, me tenant) {
 	me.put(rule)
 	me.awaitState("r", "firing")
 	me.awaitHistory("r", withoutAda)
+}
+
+// FXB2.
+func labelsBehindAnUndeliveredEnd(t *testing.T, me tenant) {
+	retired := newReceiver(t)
+	rule := client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{retired.target()}}
+	me.add("a", 1)
+	me.put(rule)
+	retired.await("firing service=a")
+	rule.Notify = nil
+	me.put(rule)
+	retired.status.Store(http.StatusNotFound)
+	me.add("b", 1)
+	me.awaitHistory("r", "firing service=a, firing service=b")
+	_, err := me.Delete(t.Context(), "d", "service IN ('a', 'b')", "")
+	me.must(err)
+	const firings = "firing service=[erased], firing service=[erased], "
+	me.awaitHistory("r", firings+"resolved service=a, resolved service=[erased]")
+	retired.status.Store(http.StatusOK)
+	retired.await("firing service=a, resolved service=a")
+	me.awaitHistory("r", firings+"resolved service=[erased], resolved service=[erased]")
+}
+
+// FXB3.
+func formerLabelsOfAPausedRule(_ *testing.T, me tenant) {
+	me.addUsers("users")
+	rule := client.Rule{Name: "r", SQL: "SELECT who FROM users", Every: "1s", Labels: map[string]string{"severity": "page"}}
+	me.put(rule)
+	me.awaitHistory("r", "firing severity=page who=ada, firing severity=page who=bob")
+	rule.Paused, rule.Labels["severity"] = true, "ticket"
+	me.put(rule)
+	me.deleteUser("users", "ada")
+	me.awaitHistory("r", "firing severity=page who=[erased], firing severity=page who=bob, resolved severity=page who=[erased]")
+}
+
+// FXB7.
+func labelsOfAPausedRuleOnMixedTypes(_ *testing.T, me tenant) {
+	me.send(`{"who": "ada", "status": 503}`, `{"who": "bob", "status": 503}`)
+	rule := client.Rule{Name: "r", SQL: "SELECT upper(who) AS name FROM d WHERE status >= 500", Every: "1s"}
+	me.put(rule)
+	me.awaitHistory("r", "firing name=ADA, firing name=BOB")
+	rule.Paused = true
+	me.put(rule)
+	me.send(`{"who": "eve", "status": "200"}`)
+	me.deleteUser("d", "ada")
+	me.awaitHistory("r", "firing name=[erased], firing name=BOB, resolved name=[erased]")
 }
 
 // TEA9. Rules are examined in any order, so each dataset has several.
