@@ -78,6 +78,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FXA10](fxa10-sorted-status-codes.md) | A rule that sorted status codes was refused | broken promise | fixed |
 | [FXA11](fxa11-preparing-by-derived-fields.md) | A derived field of grouping keys could not be prepared | broken promise | fixed |
 | [FXA12](fxa12-long-string-in-a-list.md) | An oversized string within an OTLP array lost the whole request | lost data | fixed |
+| [FXB1](fxb1-a-removed-dead-target-silenced-its-rule.md) | A removed, dead target silenced its rule | broken promise | fixed |
+| [FXB2](fxb2-an-undelivered-end-stopped-erasure.md) | An undelivered end stopped erasure | deleted data returned | fixed |
+| [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | partly fixed |
+| [FXB6](fxb6-no-notice-after-a-second-power-cut.md) | No notice after a power cut soon after a start | broken promise | fixed |
+| [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | partly fixed |
 | [GRP1](grp1-frozen-state-shares-groups.md) | A frozen control state shared its groups with the live one | crash | fixed |
 | [INP1](inp1-rsyslog-loses-lines.md) | rsyslog lost lines while the ingest node restarted, and all lines in its default mode | lost data | fixed |
 | [INP2](inp2-a-joined-or-cut-file-counts-twice.md) | a joined or cut file counted twice, if it was joined in place or its lines repeat | wrong answer | fixed |

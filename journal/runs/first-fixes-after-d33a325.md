@@ -21,6 +21,12 @@ Nobody has tried to break the fixes that this page does not name. They include t
 
 Leads from reading: calls on tokens and groups don't note a 429, as COR2's did not. `alert test` uses the default `alerts_per_rule`. For a field of both text and objects, `||` gives NULL for the objects above a scan.
 
+## The outside tests' scripts
+
+Of 218, run 18 at a time before the FXB fixes, 212 held, and STO7 held when run again alone. CHK1, FLO3 and OPS2 failed, and are open. S13 failed: a new compactor held 27 MiB more after 140 drops, against 24 for d33a325, which passes. That is KN49. REC2's script was unsure twice, since too few exports finished.
+
+One run of the checker after the FXB fixes failed `recovers`, since a paused log node ended on SIGHUP. The shell that had started it had exited, which would explain that. It was not proved.
+
 ## Tests that were corrected
 
 A model that wrote none of them read every change to an earlier test. It found seven looser, and those were made strict again. Two of its points stand:
