@@ -15,6 +15,9 @@ type Deletion struct {
 	Force bool
 	// Key is a new one by default. Give one to finish a delete across calls.
 	Key string
+	// Acknowledged is for the replay of a delete that a restore or an accepted loss undid: when it was first answered.
+	// It then spares the events that were sent later.
+	Acknowledged time.Time
 }
 
 // Delete is DeleteEvents without Force. An empty key means a new one.
@@ -28,9 +31,10 @@ func (c *Client) DeleteEvents(ctx context.Context, dataset string, d Deletion) (
 		"Idempotency-Key": {cmp.Or(d.Key, NewKey())},
 	}}
 	request := struct {
-		Where string `json:"where"`
-		Force bool   `json:"force,omitempty"`
-	}{d.Where, d.Force}
+		Where        string    `json:"where"`
+		Force        bool      `json:"force,omitempty"`
+		Acknowledged time.Time `json:"acknowledged,omitzero"`
+	}{d.Where, d.Force, d.Acknowledged}
 	var reply struct{ Positions map[int]uint64 }
 	err := c.callJSON(ctx, k, request, &reply)
 	return reply.Positions, err

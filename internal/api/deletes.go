@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -20,10 +21,11 @@ type DryRunner interface {
 
 func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 	var body struct {
-		Where   string `json:"where"`
-		Force   bool   `json:"force"`
-		DryRun  bool   `json:"dry_run"`
-		Timeout string `json:"timeout"`
+		Where        string    `json:"where"`
+		Force        bool      `json:"force"`
+		Acknowledged time.Time `json:"acknowledged"`
+		DryRun       bool      `json:"dry_run"`
+		Timeout      string    `json:"timeout"`
 	}
 	if err := readJSON(r, &body); err != nil {
 		return nil, shedUnread(err)
@@ -32,6 +34,12 @@ func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 		return nil, apierr.New(apierr.BadRequest, `a delete needs a "where"; to delete every event, say "true"`)
 	}
 	d := ingest.Deletion{Dataset: r.PathValue("dataset"), Where: body.Where, Force: body.Force}
+	if at := body.Acknowledged; !at.IsZero() {
+		if at.Year() < 2000 || at.Year() > 2200 {
+			return nil, apierr.New(apierr.BadRequest, `"acknowledged" must be the time at which the delete was first answered`)
+		}
+		d.Acknowledged = logtypes.TimeOf(at)
+	}
 	d.Count = func(ctx context.Context, where string, meaning shard.Meaning) (int64, error) {
 		matches, err := s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(grant), Dataset: d.Dataset, Where: where, Resolved: meaning.Resolved, Timeout: rehearsalTimeout})
 		return matches.Matched, err

@@ -18,13 +18,14 @@ import (
 // Delete is `shardlog delete`.
 type Delete struct {
 	Connection
-	Dataset string        `arg:"" help:"The dataset to delete from."`
-	Where   string        `arg:"" help:"An SQL condition, such as \"user_id = 'u7'\"."`
-	Yes     bool          `short:"y" help:"Do not ask before deleting."`
-	DryRun  bool          `help:"Only print how many events match."`
-	Force   bool          `help:"Accept a condition that looks like a mistake, such as one with a field that the dataset has never had."`
-	Key     string        `help:"Finish the delete that was begun under this idempotency key."`
-	Timeout time.Duration `default:"5m" help:"How long counting the events may take."`
+	Dataset      string        `arg:"" help:"The dataset to delete from."`
+	Where        string        `arg:"" help:"An SQL condition, such as \"user_id = 'u7'\"."`
+	Yes          bool          `short:"y" help:"Do not ask before deleting."`
+	DryRun       bool          `help:"Only print how many events match."`
+	Force        bool          `help:"Accept a condition that looks like a mistake, such as one with a field that the dataset has never had."`
+	Key          string        `help:"Finish the delete that was begun under this idempotency key."`
+	Acknowledged time.Time     `placeholder:"TIME" help:"Repeat a delete that a restore or an accepted loss undid, and spare later events. TIME is when it was first answered, as in 2027-01-04T08:11:00Z."`
+	Timeout      time.Duration `default:"5m" help:"How long counting the events may take."`
 }
 
 // Run prints the count to standard output, and everything else to standard error.
@@ -33,7 +34,7 @@ func (c *Delete) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d := client.Deletion{Where: c.Where, Force: c.Force, Key: cmp.Or(c.Key, client.NewKey())}
+	d := client.Deletion{Where: c.Where, Force: c.Force, Acknowledged: c.Acknowledged, Key: cmp.Or(c.Key, client.NewKey())}
 	matches, err := api.CountMatches(ctx, c.Dataset, d, c.Timeout)
 	switch refusal, refused := errors.AsType[*client.Error](err); {
 	case err == nil:
@@ -48,7 +49,11 @@ func (c *Delete) Run(ctx context.Context) error {
 		return nil
 	}
 	if !c.Yes {
-		if err := confirm(ctx, "Delete them for good, with any that match and arrive meanwhile? [y/N] ", "y", "yes", "Y"); err != nil {
+		question := "Delete them for good, with any that match and arrive meanwhile? [y/N] "
+		if !c.Acknowledged.IsZero() {
+			question = "Delete them for good, but for those that were sent after that time? [y/N] "
+		}
+		if err := confirm(ctx, question, "y", "yes", "Y"); err != nil {
 			return err
 		}
 	}

@@ -38,6 +38,8 @@ func (h *Hider) WantsVector(deletes []shard.Predicate) bool {
 // Saved returns the rows that the vector has for a delete, or false if they must be searched for.
 func (h *Hider) Saved(d *shard.Predicate) (rows []uint32, ok bool) {
 	switch ticket := d.Ticket(); {
+	case d.Spares(h.Block):
+		return nil, true
 	case ticket > h.Block.SearchedThrough():
 		return nil, false
 	case ticket > h.Block.Vector.Latest:

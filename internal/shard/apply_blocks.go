@@ -31,11 +31,14 @@ func (r *Data) apply(c *Catalog) Verdict {
 	}
 	d.Exists = c.isHome(r.Dataset)
 	c.ingest(d, r.Block, r.Fields)
+	d.Blocks[len(d.Blocks)-1].Vintage = r.vintage()
 	c.advanceSources(d, r.Batches)
 	c.KeyWindow = r.KeyWindow
 	c.commit(r.Dataset, d)
 	return Verdict{FieldsSince: d.fieldsSince, Emptied: r.Replaces != nil}
 }
+
+func (r *Data) vintage() Vintage { return *cmp.Or(r.Vintage, &Vintage{}) }
 
 func (c *Catalog) ingest(d *Dataset, u Upload, fields []Field) {
 	d.RowsIngested += uint64(u.Rows)
@@ -122,7 +125,10 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 			taken = true
 		}
 	}
+	vintage, sameEpoch := d.vintageOf(r.Inputs)
 	switch {
+	case !sameEpoch:
+		v.Outcome = Stale
 	case taken || live == 0:
 		// With no live input the shard may have left the read set as empty.
 		v.Outcome = InputGone
@@ -132,6 +138,7 @@ func (r *Compaction) apply(c *Catalog) Verdict {
 		c.removeListed(d, r.Inputs)
 		for _, u := range r.Outputs {
 			c.addBlock(d, u, r.Stamp)
+			d.Blocks[len(d.Blocks)-1].Vintage = vintage
 		}
 		if slices.ContainsFunc(d.Blocks[len(d.Blocks)-len(r.Outputs):], d.WhollyHidden) {
 			firstOutput := d.Blocks[len(d.Blocks)-len(r.Outputs)].ID

@@ -56,7 +56,7 @@ func (a *Arrivals) follow(record Record, e logtypes.Entry) (added *Block, _ erro
 	switch r := record.(type) {
 	case *Data:
 		if r.Dataset == a.Dataset {
-			added, a.hasBlocks = &Block{Upload: r.Block, Stamp: e.Position, Added: e.Time}, true
+			added, a.hasBlocks = &Block{Upload: r.Block, Stamp: e.Position, Added: e.Time, Vintage: r.vintage()}, true
 		}
 	case *Delete:
 		a.hide(r.Dataset, r.Predicate(e.Position, e.Time))

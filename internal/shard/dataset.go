@@ -34,7 +34,8 @@ type Block struct {
 	Stamp logtypes.Position
 	Added logtypes.Time
 	// Vector is nil until the block has been searched for a delete's rows.
-	Vector *Vector
+	Vector  *Vector
+	Vintage Vintage
 }
 
 // Interval is the times from From up to but not including To.

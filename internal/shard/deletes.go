@@ -33,6 +33,8 @@ type Predicate struct {
 	Origin logtypes.Position
 	// Announced is the position of the delete's announcement, if it had one.
 	Announced logtypes.Position
+	// Before is as in Delete.
+	Before Epoch
 }
 
 // Predicate returns the delete as a shard keeps it, given its record's position and time, but
@@ -41,6 +43,9 @@ func (r *Delete) Predicate(at logtypes.Position, created logtypes.Time) Predicat
 	p := Predicate{Position: at, Time: created, Where: r.Where, Covers: r.Covers, Meaning: r.Meaning}
 	if r.Meaning.Dialect != 0 {
 		p.Origin = cmp.Or(r.Origin, at)
+	}
+	if r.Before != 0 {
+		p.Before, p.Covers = r.Before, Interval{}
 	}
 	return p
 }
@@ -73,7 +78,10 @@ func (r *Delete) apply(c *Catalog) Verdict {
 	p := r.Predicate(c.Position, c.Time)
 	p.Announced = d.takeAnnouncement(r)
 	d.Deletes = append(d.Deletes, p)
-	c.removeHidden(d, func(b *Block) bool { return r.Covers.covers(&b.Upload) })
+	if r.Before != 0 { // readers correct a slice by a delete's condition alone
+		c.dropSlices(d, func(*Slice) bool { return true })
+	}
+	c.removeHidden(d, func(b *Block) bool { return p.Covers.covers(&b.Upload) })
 	if r.ForgetFields && len(d.Blocks) == 0 {
 		d.forgetFields()
 	}
@@ -121,7 +129,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 		if r.Origin == 0 && r.UnlessAfter != 0 && slices.ContainsFunc(mem.deletes.All(), func(other Receipt) bool { return other.Position > r.UnlessAfter }) {
 			return void(Busy)
 		}
-		if mem.wasSalvaged(r) {
+		if mem.wasSalvaged(r) || r.Before != 0 && !m.hasGoneBack() {
 			return Verdict{First: c.Position, Span: c.lookup(r.Dataset).Span, Meaning: r.Meaning}
 		}
 		return r.apply(c)

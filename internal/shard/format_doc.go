@@ -149,6 +149,9 @@ package shard
 //   - 182, in AskRecentKeys; a checkpoint's trailer: Nothing; for each dataset, its calls' keys and its deletes' receipts.
 //   - 183, among a replacement's sections; settings: Nothing; the block and the key of the latest that had it.
 //   - 184, in Reconcile: A flag, and the fields of that block, which the home adds if it begins the generation.
+//   - 185, in Data; Delete; dataset; key table, from version 3: The block's vintage, laid out in `rollback_replay.go`; the
+//     epoch whose blocks the delete spares; those of each block and each delete; the stamp of the last batch whose
+//     vintage was zero. A Compaction of blocks of several epochs is void (`Stale`).
 //
 // # Deletion vectors
 //

@@ -80,6 +80,7 @@ func (r *Data) code(c *codec.Codec) {
 		codec.Optional(tagSources, slices.ContainsFunc(r.Batches, hasOffsets), r.codeOffsets),
 		codec.Optional(tagReplacement, r.Replaces != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Replaces).code(c) }),
 		triesSection(r.Batches),
+		codec.Optional(tagVintage, r.Vintage != nil, func(c *codec.Codec) { codec.Pointee(c, &r.Vintage).code(c) }),
 	)
 	c.Require(distinctKeys(r.Batches))
 }
@@ -127,6 +128,7 @@ func (r *Delete) code(c *codec.Codec) {
 		codec.FlagSection(tagWholeHash, &r.WholeHash), codec.FlagSection(tagByKey, &r.ByKey),
 		codec.Optional(tagUnlessAfter, r.UnlessAfter != 0, func(c *codec.Codec) { codec.Number(c, &r.UnlessAfter) }), timeSection(tagV1Rollbacks, &r.UnlessResumed),
 		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), r.Epoch.section(),
+		codec.Optional(tagVintage, r.Before != 0, func(c *codec.Codec) { codec.Number(c, &r.Before) }),
 	))...)
 }
 

@@ -64,7 +64,7 @@ func (d *Dataset) sections() []codec.Section {
 			})
 		}),
 		codec.Optional(tagHastened, d.Hastened != 0, func(c *codec.Codec) { codec.Number(c, &d.Hastened) }),
-		d.doubtedFieldsSection(),
+		d.doubtedFieldsSection(), d.vintageSection(),
 		codec.Optional(tagEmptiedBy, d.emptiedBy != 0, func(c *codec.Codec) { codec.Number(c, &d.emptiedBy) }),
 	)
 	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section(), incarnationsSection(&d.sources.byKey), d.sources.ends.section()))
@@ -202,7 +202,7 @@ func (m *memory) sections() []codec.Section {
 			meaning.code(c)
 		})
 	}),
-		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent)}
+		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), timeSection(tagVintage, &m.lastPlain)}
 }
 
 func compareBlobs(a, b BlobID) int {

@@ -46,6 +46,8 @@ type memory struct {
 
 	// extent, in the home, is the most shards that a rollback found the dataset on. Those past the read set may have deletes that the rest lost.
 	extent uint32
+	// lastPlain is as in AskLater.
+	lastPlain logtypes.Time
 	// resumed is only for stored records: see rollback_v1.go.
 	resumed logtypes.Time
 

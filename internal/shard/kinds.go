@@ -95,6 +95,7 @@ var kinds = [256]kindInfo{
 	152: question[AskRequiredList](),
 	171: question[AskGuard](),
 	172: question[AskConditions](),
+	173: question[AskLater](),
 	175: question[AskService](),
 	182: question[AskSource](),
 	183: question[AskSources](),

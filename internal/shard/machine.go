@@ -123,7 +123,11 @@ func (m *Machine) judge(record Record) Verdict {
 	case *RequireList:
 		m.requiredList = max(m.requiredList, r.Version)
 	case *Data:
-		return m.data(r)
+		v := m.data(r)
+		if v.changedState() && r.Vintage != nil && r.Vintage.Epoch == 0 {
+			m.memory(r.Dataset).lastPlain = c.Time
+		}
+		return v
 	case *AbortKey:
 		return m.abortKey(r)
 	case *Advance:

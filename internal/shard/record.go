@@ -53,11 +53,13 @@ type Data struct {
 	Clearance Clearance
 	// Replaces is set if the block takes the place of all the dataset's events: see replace.go.
 	Replaces *Replacement
+	// Vintage is the block's. Only cluster version 2 leaves it nil.
+	Vintage *Vintage
 }
 
 // Compaction swaps blocks for others that hold the same visible rows.
 //
-// Outcomes: Applied, InputGone, DeleteForgotten, EraClosed, OldList.
+// Outcomes: Applied, Stale, InputGone, DeleteForgotten, EraClosed, OldList.
 type Compaction struct {
 	Dataset DatasetID
 	// Stamp is the position at which the inputs were live, and up to which
@@ -112,6 +114,8 @@ type Delete struct {
 	UnlessAfter logtypes.Position
 	// Epoch is the one that the request named, or zero.
 	Epoch Epoch
+	// Before is set in the replay of a delete that was acknowledged before that epoch: see rollback_replay.go. Covers then counts for nothing.
+	Before Epoch
 	// UnlessResumed is the earliest that its first try can have been. It matters only after a rollback of cluster version 1: see rollback_v1.go.
 	UnlessResumed logtypes.Time
 	// RenewsSpan has the home shard remember a span that the delete inherits for the delete's own life: see

@@ -75,6 +75,9 @@ func (g *ReplayGuard) Judge(named Epoch, arrival idempotency.Date) Outcome {
 	return Applied
 }
 
+// MayFollow reports whether the last rollback can have come after a time.
+func (g *ReplayGuard) MayFollow(t logtypes.Time) bool { return g.Active || t < g.endedAt }
+
 func (m *Machine) beginEpoch(e Epoch, round uint64, keyWindow time.Duration) {
 	period := max(keyWindow, minReplayPeriod) + idempotency.LongestTick(keyWindow) // the next tick may count service from before now
 	m.guard = ReplayGuard{Epoch: e, Round: round, Began: m.catalog.Position, Active: true, endsAt: m.service.Total + period}

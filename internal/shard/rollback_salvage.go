@@ -162,6 +162,9 @@ func (m *Machine) adopt(id DatasetID, later *Catalog, hasKeys bool) {
 		salvaged.KeylessUntil = later.Time
 	}
 	m.reconciliation.Salvaged = append(m.reconciliation.Salvaged, salvaged)
+	if mem := m.memories[id]; mem != nil && mem.lastPlain != 0 && d.RowsIngested > old.RowsIngested {
+		mem.lastPlain = later.Time
+	}
 
 	m.forgetRetired(c.Position)
 

@@ -110,6 +110,9 @@ func (r *SaveSlice) apply(c *Catalog) Verdict {
 		return void(Stale)
 	}
 	d := c.lookup(r.Dataset)
+	if slices.ContainsFunc(d.DeletesFor(&Block{Stamp: r.Slice.Position}), func(p Predicate) bool { return p.Before != 0 }) {
+		return void(Stale)
+	}
 	for _, id := range r.Slice.Blocks {
 		// Fresh blocks are about to be merged. Leaving them out also spares their merges a look at the slices.
 		if b := d.Block(id); b == nil || b.Level == 0 {

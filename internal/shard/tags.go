@@ -79,4 +79,5 @@ const (
 	tagRecentCalls codec.Tag = 182
 	tagTable       codec.Tag = 183
 	tagReinstates  codec.Tag = 184
+	tagVintage     codec.Tag = 185
 )

@@ -95,7 +95,7 @@ func (r *Announce) apply(c *Catalog) Verdict {
 // takeAnnouncement returns the position at which r was announced, or zero.
 func (d *Dataset) takeAnnouncement(r *Delete) logtypes.Position {
 	a := d.Announcement
-	if a == nil || a.Where != r.Where || a.Meaning.Dialect != r.Meaning.Dialect || !maps.Equal(a.Meaning.Resolved, r.Meaning.Resolved) {
+	if a == nil || r.Before != 0 || a.Where != r.Where || a.Meaning.Dialect != r.Meaning.Dialect || !maps.Equal(a.Meaning.Resolved, r.Meaning.Resolved) {
 		return 0
 	}
 	d.Announcement = nil

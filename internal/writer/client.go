@@ -57,6 +57,8 @@ type Config struct {
 // Client is safe for concurrent use.
 type Client struct {
 	Config
+	// epoch is the last shard.Epoch that a batch has named and a shard has confirmed.
+	epoch     atomic.Uint64
 	lastStamp atomic.Pointer[seenStamp]
 	keyWatch  keyWatch
 	// serial numbers the blobs that this client names, from a random start.

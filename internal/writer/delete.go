@@ -23,6 +23,8 @@ type Deletion struct {
 	// Key is the idempotency key, or empty. KeyTime is as in shard.Batch.
 	Key     string
 	KeyTime logtypes.Time
+	// Acknowledged, unless zero, makes it the replay of a delete that was answered then, before the last rollback.
+	Acknowledged logtypes.Time
 	// Force accepts fields, and types of fields, that are not known, and matches that are in doubt.
 	Force  bool
 	Limits quota.Limits
@@ -56,6 +58,9 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 	if d.Key == "" {
 		rand.Read(record.Key[:]) // the log may order this one call twice
 	} else if first, known, err := c.recall(ctx, c.Layout.Home(id), &record); known || err != nil {
+		if known && first.Outcome == shard.Applied && first.Span > 1 && record.Epoch != 0 {
+			err = c.checkCopies(ctx, d, &record, first.Meaning)
+		}
 		return c.finishDelete(ctx, record, first, err)
 	}
 	refund, refused := c.admitDelete(ctx, d, &record)
@@ -152,7 +157,8 @@ func (c *Client) voidCopies(ctx context.Context, id shard.DatasetID, call shard.
 
 // admitDelete completes the record of a new delete, or says why it must not be written.
 func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Delete) (refund func(), err error) {
-	if err := c.checkEpoch(ctx, record.Dataset, d.ChargeRefusal); err != nil {
+	guard, err := c.checkEpoch(ctx, record.Dataset, d.ChargeRefusal)
+	if err != nil {
 		return nil, err
 	}
 	checked, err := c.Check(ctx, record.Dataset, d)
@@ -163,6 +169,9 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 		record.UnlessResumed = cmp.Or(d.KeyTime, max(c.LogTime().Add(-max(c.KeyWindow, idempotency.CallKeyWindow)), 1))
 	}
 	record.Meaning, record.Covers, record.LastDrop = checked.Meaning, checked.Covers, checked.finishedDrop
+	if err := c.checkLater(ctx, guard, d, record); err != nil {
+		return nil, err
+	}
 	refund = func() {}
 	if d.Charge != nil {
 		refund, err = d.Charge()
@@ -184,7 +193,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	}
 	if isCrowded(len(loads), silent) {
 		record.UnlessAfter = checked.at // and it announces no search, which would outlive a refusal
-	} else {
+	} else if record.Before == 0 {
 		c.searchAhead(ctx, record, checked.shards, loads)
 	}
 	return refund, nil
@@ -217,12 +226,9 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 	record.Origin, record.Caller, record.Call.Seen = home.Position, "", 0
 	record.ByKey = record.Call.Independent && record.DropVersion == 0
 	if repeat && len(shards) > 1 && !record.ForgetFields {
-		// Every shard must get the first try's meaning, whatever fields have appeared since.
-		condition, err := parseCondition(record.Where, home.Meaning)
-		if err != nil {
-			return nil, apierr.New(apierr.Unavailable, "this node cannot read the delete that it should finish: %v", err)
+		if err := takeMeaning(&record, home.Meaning); err != nil {
+			return nil, err
 		}
-		record.Meaning, record.Covers = home.Meaning, covers(condition)
 	}
 	positions := make([]logtypes.Position, len(shards))
 	positions[0] = home.Position
@@ -250,6 +256,16 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 		}
 	}
 	return byShard, nil
+}
+
+// takeMeaning is for a repeat. Every shard must get the first try's meaning, whatever fields have appeared since.
+func takeMeaning(record *shard.Delete, first shard.Meaning) error {
+	condition, err := parseCondition(record.Where, first)
+	if err != nil {
+		return apierr.New(apierr.Unavailable, "this node cannot read the delete that it should finish: %v", err)
+	}
+	record.Meaning, record.Covers = first, covers(condition)
+	return nil
 }
 
 // dropBefore returns the LastDrop for the copies of a delete that the home shard has. If the dataset
@@ -387,7 +403,11 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	if err != nil {
 		return err
 	}
-	if refused := c.checkEpoch(ctx, id, nil); refused != nil {
+	guard, refused := c.checkEpoch(ctx, id, nil)
+	if refused == nil {
+		refused = c.checkRemoval(ctx, id, guard)
+	}
+	if refused != nil {
 		_, err := c.unlessMade(ctx, id, call, refused)
 		return err
 	}

@@ -62,30 +62,30 @@ func CheckReplay(ctx context.Context, guard shard.ReplayGuard, arrival idempoten
 // checkEpoch refuses a delete or a drop that the home would refuse if it did not recognize it. That comes
 // before other checks: a sender takes "no such dataset" as the end of the matter, and the dataset may yet be replayed.
 // charge, if set, bounds the names of absent datasets that a tenant has shards remember.
-func (c *Client) checkEpoch(ctx context.Context, id shard.DatasetID, charge func() error) error {
-	var home shard.AskGuard
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil || !home.Active {
-		return err
+func (c *Client) checkEpoch(ctx context.Context, id shard.DatasetID, charge func() error) (shard.ReplayGuard, error) {
+	home, err := c.guardOf(ctx, id)
+	if err != nil || !home.Active {
+		return home, err
 	}
 	if NamedEpoch(ctx) != home.Epoch {
-		return epochRequired(home.Epoch, removalHarm)
+		return home, epochRequired(home.Epoch, removalHarm)
 	}
 	s, err := c.Metadata(ctx, id)
 	if err == nil && !s.Exists && charge != nil {
 		err = charge()
 	}
 	if err != nil || s.Exists {
-		return err
+		return home, err
 	}
 	_, err = c.Append(ctx, c.Layout.Home(id), &shard.NoteRemoval{Dataset: id, Epoch: home.Epoch})
-	return err
+	return home, err
 }
 
 // epochForCopy is for the copy of a delete that a shard has refused. Periods end a little apart, so if the
 // home has taken the delete as new since the rollback, the others must finish it. If not, the shard may have lost it.
 func (c *Client) epochForCopy(ctx context.Context, record *shard.Delete) (shard.Epoch, error) {
-	var home shard.AskGuard
-	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &home); err != nil || record.Origin > home.Began {
+	home, err := c.guardOf(ctx, record.Dataset)
+	if err != nil || record.Origin > home.Began {
 		return home.Epoch, err
 	}
 	return 0, epochRequired(home.Epoch, removalHarm)

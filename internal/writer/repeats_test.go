@@ -38,6 +38,8 @@ type story struct {
 	made map[int]logtypes.Time
 	// named has the epoch that each call named when it was last acknowledged.
 	named map[int]shard.Epoch
+	// acknowledged has the times that deletes have been asked for.
+	acknowledged map[int]logtypes.Time
 }
 
 // cut is the position that each shard goes back to.
@@ -46,7 +48,7 @@ type cut [storyShards]logtypes.Position
 func newStory(t *testing.T) *story {
 	c, logs := newClient(storyShards)
 	c.Clock = clocktest.Run(t, 0)
-	return &story{Client: c, t: t, logs: logs, interrupts: true, named: map[int]shard.Epoch{}}
+	return &story{Client: c, t: t, logs: logs, interrupts: true, named: map[int]shard.Epoch{}, acknowledged: map[int]logtypes.Time{}}
 }
 
 func (s *story) widen(width shard.Width) {
@@ -68,12 +70,16 @@ func (s *story) do(call string, times int) int {
 	return len(s.calls) - 1
 }
 
-// insist sends a call, and names the epoch if it is asked to.
+// insist sends a call, and names the epoch and its first time if it is asked to.
 func (s *story) insist(n int) error {
 	err := s.repeat(n)
 	if needsEpoch(err) {
 		s.named[n] = shard.ParseEpoch(apierr.From(err).Epoch)
-		return s.repeat(n)
+		err = s.repeat(n)
+	}
+	if err == errTakesLater {
+		s.acknowledged[n] = s.made[n]
+		err = s.repeat(n)
 	}
 	return err
 }
@@ -101,7 +107,7 @@ func (s *story) repeat(n int) (err error) {
 	case "replacement":
 		_, err = s.replace(ctx, key, n)
 	case "delete":
-		_, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: conditionOf(s.calls[n]), Force: true, Key: key, KeyTime: clock.KeyTime(key)})
+		_, err = s.Delete(clocktest.Arrive(ctx, key), id, Deletion{Where: conditionOf(s.calls[n]), Force: true, Key: key, KeyTime: clock.KeyTime(key), Acknowledged: s.acknowledged[n]})
 	default:
 		batch := shard.Batch{Key: shard.KeyOf(key), Keyed: true, KeyTime: clock.KeyTime(key)}
 		events := must(block.Build([]block.Row{{Time: 1}, {Time: 1, Fields: map[string]any{"who": user}}}, block.Fast))
@@ -190,7 +196,7 @@ func (s *story) batches() (numbers []int) {
 		blocks += len(d.Blocks)
 		for _, b := range d.Blocks {
 			n := int(b.Rows) - 1
-			if !slices.ContainsFunc(d.DeletesFor(b), func(p shard.Predicate) bool { return p.Where == conditionOf(s.calls[n]) }) {
+			if !slices.ContainsFunc(d.DeletesFor(b), func(p shard.Predicate) bool { return p.Where == conditionOf(s.calls[n]) && !p.Spares(b) }) {
 				numbers = append(numbers, n)
 			}
 		}

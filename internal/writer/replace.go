@@ -86,6 +86,12 @@ func (c *Client) ShedReplacement(ctx context.Context, id shard.DatasetID, refusa
 
 // admitReplacement lists a new dataset, and returns the bytes that the old events take in the home.
 func (c *Client) admitReplacement(ctx context.Context, id shard.DatasetID) (frees int64, _ error) {
+	if NamedEpoch(ctx) != 0 {
+		guard, err := c.guardOf(ctx, id)
+		if err = cmp.Or(err, c.checkRemoval(ctx, id, guard)); err != nil {
+			return 0, err
+		}
+	}
 	q := shard.AskHoldings{Tenant: id.Tenant, WithBlocks: true}
 	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q)
 	for _, h := range q.Holdings {

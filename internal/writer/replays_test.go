@@ -178,19 +178,17 @@ func TestADropDoesNotPutOffTheErasureOfACondition(t *testing.T) {
 }
 
 func TestALostDeletesRepeatSparesWhatCameAfterTheRollback(t *testing.T) {
-	isolate.ExpectFailure(t, "KN18", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			s := newStory(t)
-			s.made = map[int]logtypes.Time{}
-			s.do("batch", 1)
-			before := s.now()
-			lost := s.do("delete", 1)
-			s.restore(before)
-			later := s.do("batch", 1)
-			if err := s.insist(lost); err != nil || !slices.Equal(s.batches(), []int{later}) {
-				t.Errorf("the repeat got %v, and left %v", err, s.batches())
-			}
-		})
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made = map[int]logtypes.Time{}
+		s.do("batch", 1)
+		before := s.now()
+		lost := s.do("delete", 1)
+		s.restore(before)
+		later := s.do("batch", 1)
+		if err := s.insist(lost); err != nil || !slices.Equal(s.batches(), []int{later}) {
+			t.Errorf("the repeat got %v, and left %v", err, s.batches())
+		}
 	})
 }
 
@@ -211,5 +209,70 @@ func TestALossLeavesNoGapInASource(t *testing.T) {
 				t.Errorf("no sender can save the offsets below %d again", source.First)
 			}
 		})
+	})
+}
+
+// CK2. The shards that joined after the delete never had it, and keep later events.
+func TestALostDeletesRepeatSparesShardsThatJoinedLater(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made = map[int]logtypes.Time{}
+		s.do("batch", 1)
+		before := s.now()
+		lost := s.do("delete", 1)
+		s.widen(4)
+		s.do("batch", 24)
+		s.lose(s.but(s.now(), 0, before))
+		want := after(lost, s.batches())
+		if err := s.insist(lost); err != nil || len(want) == 0 || !slices.Equal(s.batches(), want) {
+			t.Errorf("the repeat got %v, and left %v of %v", err, s.batches(), want)
+		}
+	})
+}
+
+// KN18.
+func TestAKnownReplayThatNamesTheEpochTakesNoLaterBatch(t *testing.T) {
+	for _, call := range []string{"delete", "drop", "replacement"} {
+		for _, ended := range []bool{false, true} {
+			eachRollback(t, func(s *story, goBack func(cut)) {
+				s.made = map[int]logtypes.Time{}
+				s.do("batch", 1)
+				before := s.now()
+				lost := s.do(call, 1)
+				goBack(before)
+				s.named[lost] = NamedEpoch(s.inEpoch())
+				time.Sleep(time.Minute)
+				if ended {
+					must(0, s.cluster().EndReplays(s.t.Context(), s.named[lost]))
+				}
+				s.do("batch", 1)
+				if err := s.repeat(lost); err != errTakesLater || len(s.batches()) != 2 {
+					s.t.Errorf("the repeat of a %s got %v, and left %v (replays ended: %v)", call, err, s.batches(), ended)
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyTheClustersEpochKeepsBlocksFromBeingMerged(t *testing.T) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		ctx, home := s.t.Context(), s.Layout.Home(id)
+		merge := func() shard.Outcome {
+			blocks := s.catalog(ctx, home).Dataset(id).Blocks
+			output := shard.Upload{Blob: must(s.NewBlob(ctx, home, 0)), Rows: 1}
+			return must(s.Append(ctx, home, &shard.Compaction{Dataset: id, Stamp: s.now()[home], Inputs: []shard.BlockID{blocks[0].ID, blocks[1].ID}, Outputs: []shard.Upload{output}})).Outcome
+		}
+		s.named[0], s.named[1] = 7, 8
+		s.do("batch", 2)
+		if got := merge(); got != shard.Applied {
+			s.t.Errorf("the merge of batches that named other epochs was %v", got)
+		}
+		before := s.now()
+		s.do("batch", 1)
+		goBack(before)
+		s.do("batch", 1)
+		if got := merge(); got != shard.Stale {
+			s.t.Errorf("the merge across the rollback was %v", got)
+		}
 	})
 }

@@ -63,6 +63,10 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		if err != nil {
 			return Saved{}, err
 		}
+		record.Vintage, err = c.vintage(ctx, to, &record)
+		if err != nil {
+			return Saved{}, err
+		}
 		record.Fields, record.FieldsSince = k.unlisted(to, b.Fields)
 		if !admitted && (len(record.Fields) > 0 || record.FieldsSince == 0) {
 			cl, err := c.admitFields(ctx, id, to, b.Fields)
@@ -113,7 +117,8 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			return Saved{}, c.awaitFence(ctx, id, to, b.Batches[0].Key)
 		case shard.EpochRequired:
 			if b.replaces != nil {
-				return Saved{}, c.checkEpoch(ctx, id, nil)
+				_, err := c.checkEpoch(ctx, id, nil)
+				return Saved{}, err
 			}
 			k.screen.Store(&screen{})
 		case shard.StaleFields:

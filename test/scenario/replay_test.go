@@ -244,3 +244,49 @@ func TestSendersReplayBlindlyAfterAnAcceptedLoss(t *testing.T) {
 	l.operate(true, "recover --discard-given-up")
 	harness.Eventually(t, "the 23 given-up blocks are collected", func() error { return above(l.Metric("shardlog_orphans_collected_total")-before, 22) })
 }
+
+// KN18. Senders have resumed, their blocks are merged, and a query keeps repeating.
+func TestALostDeleteIsRepeatedAfterSendersHaveResumed(t *testing.T) {
+	t.Parallel()
+	l := start(t, client.Settings{Partitions: 2, Autoscale: fixed}, "--shards=2", "--query=1", "--ingest=1")
+	const byWho = "SELECT who, count(*) FROM events GROUP BY 1 ORDER BY 1"
+	send := func(who string, key func() string) {
+		for range 6 {
+			r := eventOf(name, who, 0)
+			r.key = key()
+			l.call(http.StatusOK, r)
+		}
+	}
+	send("ann", client.NewKey)
+	send("bob", client.NewKey)
+	backups, dir := t.TempDir(), filepath.Join(t.TempDir(), "restored")
+	l.operate(true, "backup --to "+backups)
+	lost := request{"POST", "/v1/datasets/events/deletes", client.NewKey(), "", `{"where": "who='ann'"}`}
+	l.call(http.StatusOK, lost)
+	answered := time.Now()
+	l.Kill()
+	l.Run(t, l.AdminToken, "restore", "--from", backups, "--dir", dir).Exits(0)
+	l.Cluster = harness.StartIn(t, dir, "--hurry", "--no-restart")
+	l.token = l.Tenant("tenant")
+
+	send("ann", client.NewKey)
+	send("bob", func() string { return fmt.Sprint(rand.Uint64()) })
+	harness.Eventually(t, "blocks are merged", func() error {
+		l.ok(l.answersWith(byWho, "[[ann 12] [bob 12]]"))
+		return above(l.Metric("shardlog_compactions_total"), 3)
+	})
+	repeat := fmt.Sprintf(" --yes --token %s --epoch %s --acknowledged %s", l.token, l.call(http.StatusConflict, lost).Error.Epoch, answered.Format(time.RFC3339Nano))
+	l.operate(false, "delete events who='bob'"+repeat, "may be replays", "--force")
+	l.operate(true, "delete events who='cy'"+repeat)
+	l.operate(true, "delete events who='ann' --key "+lost.key+repeat)
+	l.ok(l.answersWith(byWho, "[[ann 6] [bob 12]]"))
+	l.operate(true, "delete events true --force"+repeat)
+	harness.Eventually(t, "the deletes are erased", func() error {
+		pending, err := l.Client(l.token).Unerased(t.Context(), name)
+		l.ok(l.answersWith(byWho, "[[ann 6] [bob 6]]"))
+		if len(pending) > 0 {
+			return fmt.Errorf("%v are pending", pending)
+		}
+		return err
+	})
+}

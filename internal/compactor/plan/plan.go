@@ -113,14 +113,33 @@ func Alone(b *shard.Block) Job {
 
 // Jobs returns jobs with no input in common, some of them not due yet. It leaves
 // out the blocks that are busy.
-func (p Policy) Jobs(d *shard.Dataset, now logtypes.Time, busy func(shard.BlockID) bool) []Job {
+func (p Policy) Jobs(d *shard.Dataset, now logtypes.Time, busy func(shard.BlockID) bool) (jobs []Job) {
+	var seen []cohort
+	for _, b := range d.Blocks {
+		if c := cohortOf(b); !slices.Contains(seen, c) {
+			seen, jobs = append(seen, c), append(jobs, p.jobsIn(c, d, now, busy)...)
+		}
+	}
+	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Due, b.Due)) })
+	return jobs
+}
+
+// A cohort's blocks are merged with no others: see shard.Vintage. Batches of unknown age would cast doubt on all that they joined.
+type cohort struct {
+	epoch   shard.Epoch
+	isDated bool
+}
+
+func cohortOf(b *shard.Block) cohort { return cohort{b.Vintage.Epoch, b.Vintage.Earliest != 0} }
+
+func (p Policy) jobsIn(c cohort, d *shard.Dataset, now logtypes.Time, busy func(shard.BlockID) bool) []Job {
 	var fresh []*shard.Block
 	var overdue []dueBlock
 	later := Job{Kind: Erase, Due: math.MaxInt64}
 	groups := map[group][]*shard.Block{}
 	erasure, searches, regrouping := p.erasureOf(d), p.searchesOf(d), p.regroupingOf(d, now)
 	for _, b := range d.Blocks {
-		if busy(b.ID) {
+		if cohortOf(b) != c || busy(b.ID) {
 			continue
 		}
 		if b.Level == 0 {
@@ -156,7 +175,6 @@ func (p Policy) Jobs(d *shard.Dataset, now logtypes.Time, busy func(shard.BlockI
 	if later.Due != math.MaxInt64 {
 		jobs = append(jobs, later)
 	}
-	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Due, b.Due)) })
 	return jobs
 }
 

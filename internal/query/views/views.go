@@ -237,6 +237,10 @@ func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, record shard.Recor
 		})
 	case *shard.Delete:
 		m.withMaintainer(r.Dataset, s, func(mt *maintainer) {
+			if r.Before != 0 { // views don't know which block a row came from
+				mt.set.dropAll()
+				return
+			}
 			mt.record(s, change{position: c.Position, delete: new(c.LastDelete(r))})
 		})
 	case *shard.Searched:

@@ -1,0 +1,123 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/codec"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// A delete that a rollback undid belongs before the batches that have come since, but its replay lands after them.
+// So the blocks of a replay period carry its epoch, no compaction mixes them with others, and a replay hides no row of theirs.
+// Their dates let the writer refuse a replay for which that is not sure to be right.
+
+// Vintage is zero for a block whose batches came outside a replay period.
+type Vintage struct {
+	Epoch Epoch
+	// Each batch was first sent from Earliest through Latest. A key that tells no age leaves Earliest zero.
+	Earliest, Latest logtypes.Time
+	// Arrived is when the first of them came in this epoch.
+	Arrived logtypes.Time
+}
+
+// VintageOf describes batches that are saved in an epoch. now stands for the arrival of those that have no date.
+func VintageOf(e Epoch, batches []Batch, now logtypes.Time) (all Vintage) {
+	for _, b := range batches {
+		v := Vintage{Epoch: e, Latest: cmp.Or(b.Date.Latest, now), Arrived: cmp.Or(b.Date.Earliest, now)}
+		if b.Keyed && b.KeyTime != 0 {
+			v.Earliest, v.Latest = b.KeyTime, b.KeyTime
+		} else if !b.Keyed && b.Source == nil {
+			v.Earliest = v.Arrived
+		}
+		all = all.with(v)
+	}
+	return all
+}
+
+func (v Vintage) with(other Vintage) Vintage {
+	if v.Epoch == 0 {
+		return other
+	}
+	return Vintage{v.Epoch, min(v.Earliest, other.Earliest), max(v.Latest, other.Latest), min(v.Arrived, other.Arrived)}
+}
+
+// vintageOf returns that of the live blocks among some, or false if they are of several epochs.
+func (d *Dataset) vintageOf(ids []BlockID) (all Vintage, same bool) {
+	seen := false
+	for _, id := range ids {
+		if b := d.Block(id); b != nil {
+			if seen && b.Vintage.Epoch != all.Epoch {
+				return all, false
+			}
+			all, seen = all.with(b.Vintage), true
+		}
+	}
+	return all, true
+}
+
+// Spares reports whether the delete hides no row of b, whatever its condition.
+func (p *Predicate) Spares(b *Block) bool { return p.Before != 0 && p.Before == b.Vintage.Epoch }
+
+// hasGoneBack is false in a shard that has every delete which was ever acknowledged and concerned it.
+func (m *Machine) hasGoneBack() bool { return m.catalog.Position.History() > 0 }
+
+// AskLater asks for the blocks that may have batches which were first sent after a time. It needs cluster version 3.
+type AskLater struct {
+	Dataset DatasetID
+	Than    logtypes.Time
+	// Key and Where are a delete's. A shard that has it lists nothing.
+	Key   Key
+	Where string
+
+	// Later is an Excerpt.
+	Later Dataset
+	// LastPlain is the stamp of the last batch without a vintage, or zero if that is not known.
+	LastPlain   logtypes.Time
+	HasGoneBack bool
+}
+
+func (q *AskLater) answer(m *Machine) {
+	d, mem := m.catalog.lookup(q.Dataset), cmp.Or(m.memories[q.Dataset], &memory{})
+	_, inHome := mem.deletes.Find(q.Key)
+	_, asCopy := mem.deletes.Find((&Delete{Key: q.Key, Where: q.Where}).callersKey())
+	q.LastPlain, q.HasGoneBack = mem.lastPlain, m.hasGoneBack()
+	q.Later = d.Excerpt(without(d.Blocks, func(b *Block) bool {
+		return inHome || asCopy || cmp.Or(b.Vintage.Latest, min(b.Added, cmp.Or(mem.lastPlain, b.Added))) <= q.Than && b.Vintage.Epoch != m.guard.Epoch
+	}))
+}
+
+func (q *AskLater) ask(c *codec.Codec) {
+	q.Dataset.code(c)
+	codec.Signed(c, &q.Than)
+	c.Raw(q.Key[:])
+	c.Text(&q.Where)
+}
+
+func (q *AskLater) reply(c *codec.Codec) {
+	codec.Signed(c, &q.LastPlain)
+	c.Flag(&q.HasGoneBack)
+	q.Later.codeExcerpt(c)
+}
+
+func (v *Vintage) code(c *codec.Codec) {
+	codec.Number(c, &v.Epoch)
+	if v.Epoch != 0 {
+		codec.Signed(c, &v.Earliest)
+		codec.Signed(c, &v.Latest)
+		codec.Signed(c, &v.Arrived)
+	}
+}
+
+func (d *Dataset) vintageSection() codec.Section {
+	present := slices.ContainsFunc(d.Blocks, func(b *Block) bool { return b.Vintage.Epoch != 0 }) ||
+		slices.ContainsFunc(d.Deletes, func(p Predicate) bool { return p.Before != 0 })
+	return codec.Optional(tagVintage, present, func(c *codec.Codec) {
+		for _, b := range d.Blocks {
+			b.Vintage.code(c)
+		}
+		for i := range d.Deletes {
+			codec.Number(c, &d.Deletes[i].Before)
+		}
+	})
+}

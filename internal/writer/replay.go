@@ -1,0 +1,185 @@
+package writer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/sql"
+)
+
+// This keeps the replay of a lost delete, drop or replacement from later events: see shard/rollback_replay.go.
+
+// searchesAtOnce is low because each holds a whole block.
+const searchesAtOnce = 4
+
+var (
+	errTakesLater = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
+		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. To take them too, use a new key`)
+	errMixed = apierr.New(apierr.Conflict, "events from before and after that time have survived together, and some of them match. "+
+		`Leave out "acknowledged", and under a new key give a condition that spares the later ones`)
+	errMayBeReplayed = apierr.New(apierr.Conflict, "events that match have been saved since the restore or the accepted loss, and by their keys they may be replays of ones that this delete took. "+
+		`To spare them, give "force": true. To take them too, leave out "acknowledged", and use a new key`)
+)
+
+// vintage takes no sender's word for the epoch, since blocks of different ones are never merged.
+func (c *Client) vintage(ctx context.Context, to logtypes.Shard, r *shard.Data) (*shard.Vintage, error) {
+	e := r.Clearance.Epoch
+	switch {
+	case c.ClusterVersion() < version.V3:
+		return nil, nil
+	case e == 0:
+		return &shard.Vintage{}, nil
+	case uint64(e) != c.epoch.Load():
+		var q shard.AskGuard
+		if _, err := shard.Ask(ctx, c.Log, to, &q); err != nil || q.Epoch != e {
+			return &shard.Vintage{}, err
+		}
+		c.epoch.Store(uint64(e))
+	}
+	batches := r.Batches
+	if r.Replaces != nil {
+		key := clock.ArrivalOf(ctx).Key
+		batches = []shard.Batch{{Keyed: key != "", KeyTime: clock.KeyTime(key), Date: r.Replaces.Call.Date}}
+	}
+	return new(shard.VintageOf(e, batches, c.LogTime())), nil
+}
+
+func (c *Client) guardOf(ctx context.Context, id shard.DatasetID) (shard.ReplayGuard, error) {
+	var home shard.AskGuard
+	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home)
+	return home.ReplayGuard, err
+}
+
+// checkRemoval is checkLater for a drop or a replacement that the home does not know.
+func (c *Client) checkRemoval(ctx context.Context, id shard.DatasetID, guard shard.ReplayGuard) error {
+	return c.checkLater(ctx, guard, Deletion{KeyTime: clock.KeyTime(clock.ArrivalOf(ctx).Key)}, &shard.Delete{Dataset: id})
+}
+
+// checkLater refuses a call that is known to be from before the last rollback, unless it would take just the events that it took then.
+// It sets the record's Before. A record without a condition takes all.
+func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Deletion, record *shard.Delete) error {
+	spares, first := d.Acknowledged != 0, cmp.Or(d.Acknowledged, d.KeyTime)
+	switch {
+	case spares && c.ClusterVersion() < version.V3:
+		return apierr.New(apierr.Conflict, `"acknowledged" needs the cluster's upgrade to be finalized`)
+	case spares && !guard.Active:
+		return apierr.New(apierr.Conflict, `"acknowledged" is only for the replay period after a restore or an accepted loss. Leave it out, and give a condition that spares later events`)
+	case spares:
+		record.Before = guard.Epoch
+	case first == 0 || c.ClusterVersion() < version.V3 || !guard.MayFollow(first):
+		return nil
+	}
+	s, err := c.Metadata(ctx, record.Dataset)
+	if err != nil {
+		return err
+	}
+	shards := c.Layout.ReadSet(record.Dataset, max(s.Span, 1))
+	answers := make([]shard.AskLater, len(shards))
+	err = forEach(shards, func(i int, at logtypes.Shard) error {
+		answers[i] = shard.AskLater{Dataset: record.Dataset, Than: first, Key: record.Key, Where: record.Where}
+		_, err := shard.Ask(ctx, c.Log, at, &answers[i])
+		return err
+	})
+	if err != nil || !spares && guard.Active && !predatesEpoch(first, guard.Epoch, answers) {
+		return err
+	}
+	searches, ctx := errgroup.WithContext(ctx)
+	searches.SetLimit(searchesAtOnce)
+	for i, q := range answers {
+		mayHaveKeptLater := !guard.Active || i > 0 && guard.Round != 0 // a loss spares shards that joined after the call
+		for _, b := range q.Later.Blocks {
+			var ifMatched error
+			switch ofEpoch := b.Vintage.Epoch == guard.Epoch; {
+			case !spares && (!ofEpoch && mayHaveKeptLater || ofEpoch && b.Vintage.Latest > first):
+				ifMatched = errTakesLater
+			case spares && !ofEpoch && q.HasGoneBack:
+				ifMatched = errMixed
+			case spares && ofEpoch && b.Vintage.Earliest <= first && !d.Force:
+				ifMatched = errMayBeReplayed
+			default:
+				continue
+			}
+			searches.Go(func() error {
+				if matches, err := c.takesRowOf(ctx, record, shards[i], b, q.Later.DeletesFor(b)); !matches {
+					return err
+				}
+				return ifMatched
+			})
+		}
+	}
+	return searches.Wait()
+}
+
+// predatesEpoch reports whether a time is before the last batch that came ahead of a replay period, or the first within it.
+func predatesEpoch(t logtypes.Time, e shard.Epoch, answers []shard.AskLater) bool {
+	var arrivals []logtypes.Time
+	for _, q := range answers {
+		if t < q.LastPlain {
+			return true
+		}
+		for _, b := range q.Later.Blocks {
+			if b.Vintage.Epoch == e {
+				arrivals = append(arrivals, b.Vintage.Arrived)
+			}
+		}
+	}
+	return len(arrivals) > 0 && t < slices.Min(arrivals)
+}
+
+// takesRowOf reports whether a record's condition matches a row of b that its pending deletes leave.
+func (c *Client) takesRowOf(ctx context.Context, record *shard.Delete, at logtypes.Shard, b *shard.Block, pending []shard.Predicate) (takes bool, _ error) {
+	if record.Where == "" || record.Covers == shard.Always && len(pending) == 0 {
+		return true, nil
+	}
+	data, err := c.Blobs.Get(ctx, b.Blob.Name(at), 0, blob.ToEnd)
+	if err != nil {
+		return false, apierr.New(apierr.Unavailable, "cannot tell whether the delete would take later events, so send it again: %v", err)
+	}
+	header, err := block.ReadHeader(data)
+	if err != nil {
+		return false, err
+	}
+	events := engine.Block{Header: header, Columns: wholeBlock{header, data, map[int]*block.Column{}}}
+	err = c.planning(ctx, record.Dataset.Tenant, func() error {
+		for _, p := range append(slices.Clip(pending), shard.Predicate{Where: record.Where, Meaning: record.Meaning}) {
+			if p.Spares(b) {
+				continue
+			}
+			var condition *sql.Condition
+			if condition, err = parseCondition(p.Where, p.Meaning); err != nil {
+				return fmt.Errorf("this node cannot read the delete at %d: %v", p.Position, err) // not %w: it is not the sender's fault
+			}
+			before := events.Hidden.Count()
+			if events.Hidden, err = engine.Hide(ctx, events, condition); err != nil {
+				return err
+			}
+			takes = events.Hidden.Count() > before
+		}
+		return nil
+	})
+	return takes && err == nil, err
+}
+
+// checkCopies is checkLater for a delete that the home has, with that meaning.
+func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Delete, meaning shard.Meaning) error {
+	guard, err := c.guardOf(ctx, record.Dataset)
+	if err == nil {
+		err = takeMeaning(record, meaning)
+	}
+	if err != nil {
+		return err
+	}
+	return c.checkLater(ctx, guard, d, record)
+}
