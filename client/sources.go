@@ -19,6 +19,14 @@ type Source struct {
 	Next  uint64 `json:"next"`
 	// Metadata is that of the last batch.
 	Metadata string `json:"metadata"`
+	// Gap, unless it is zero, is the lowest that an accepted loss has left below First. SendSource fills it, from its start.
+	Gap Gap `json:"gap,omitzero"`
+}
+
+// A Gap is the offsets from From up to but not including To.
+type Gap struct {
+	From uint64 `json:"from"`
+	To   uint64 `json:"to"`
 }
 
 // Exists reports whether the source has had a batch.

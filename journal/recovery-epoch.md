@@ -49,7 +49,7 @@ Both proofs assume what the design does: nothing outside the logs and the backup
 1. **A lost delete that nobody repeats.** Take one history in which D is acknowledged after the point that the logs go back to, and one in which D is never sent. The states after the rollback are equal, and so are all later requests. So the answers are equal, and the second history needs D's events.
 2. **A replay after the period.** Take one history in which R was acknowledged and lost, and one in which the same bytes are first sent after the period. Again states and requests are equal, and the second must succeed. Any finite period has this end, and a longer one costs shippers more.
 
-A sender that names the epoch in a harmful replay has made a new request, and gets what it asks for.
+A sender that names the epoch in a harmful replay has made a new request, and gets what it asks for, unless its key shows its age. [KN18](bugs/kn18-the-runbook-can-do-harm.md) has that case, and how a replayed delete spares later events.
 
 ## Given-up blocks, and retention
 

@@ -118,10 +118,15 @@ func (s *server) readSource(r *http.Request, grant control.Grant) (any, error) {
 	} else if err != nil {
 		return nil, apierr.New(apierr.Unavailable, "the source's shard does not answer: %v", err)
 	}
+	type gap struct {
+		From uint64 `json:"from"`
+		To   uint64 `json:"to"`
+	}
 	return struct {
 		apierr.Offsets
 		Metadata string `json:"metadata,omitempty"`
-	}{apierr.Offsets{First: source.First, Next: source.Last().Next}, source.Last().Metadata}, nil
+		Gap      gap    `json:"gap,omitzero"`
+	}{apierr.Offsets{First: source.First, Next: source.Last().Next}, source.Last().Metadata, gap(source.Gap())}, nil
 }
 
 func (s *server) forgetSource(r *http.Request, t control.Grant) (any, error) {

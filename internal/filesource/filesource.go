@@ -135,6 +135,9 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 	// A run with Again may have ended between its note and its first batch.
 	j.again = j.again || j.last.vouched > 0 && j.last.source == unused && slices.ContainsFunc(candidates, func(c *candidate) bool { return c.isPrefix })
 	if !j.again {
+		if err := j.fillGap(ctx, file); err != nil {
+			return err
+		}
 		id, err = file.identify(j.last)
 		if err != nil {
 			return err

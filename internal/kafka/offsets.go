@@ -22,9 +22,11 @@ func (f *feed) partitionSource(partition int32) string {
 	return fmt.Sprintf("%s/%d", f.topicSource(), partition)
 }
 
-// A position is where a partition's source stands. All but next is its metadata, which is stored.
+// A position is where a partition's source stands. All but next and until is its metadata, which is stored.
 type position struct {
-	next    int64
+	next int64
+	// until, unless it is zero, ends the gap that next is in.
+	until   int64
 	topicID string
 	// epoch is the leader epoch of the last message, or -1. By it Kafka can tell whether it still has that message.
 	epoch int32
@@ -130,6 +132,9 @@ func (p *partition) locate(ctx context.Context) (at position, end int64, err err
 		at.epoch = -1
 	}
 	start, end, err := b.of(p.number)
+	if s.Gap.To > at.accepted && at.next <= end {
+		at.next, at.until, at.epoch, at.last = int64(s.Gap.From), int64(s.Gap.To), -1, 0
+	}
 	if at.next <= start {
 		at.last = 0
 	}
@@ -139,7 +144,7 @@ func (p *partition) locate(ctx context.Context) (at position, end int64, err err
 	case at.next > end:
 		return at, 0, faultf("it ends at offset %d in Kafka, but is saved up to %d: Kafka has lost messages, or the topic has been made anew. "+
 			"To feed all of the topic in beside the events that are saved, give --source with a new name", end, at.next)
-	case s.First > at.accepted:
+	case s.First > at.accepted && at.until == 0:
 		beyond := at
 		beyond.accepted = s.First
 		err = p.passGap(ctx, at, beyond, fmt.Sprintf("a recovery of the cluster has given up some of its messages below offset %d, and kept later ones", s.First))
@@ -150,8 +155,11 @@ func (p *partition) locate(ctx context.Context) (at position, end int64, err err
 			return at, 0, cmp.Or(err, errOvertaken)
 		}
 		beyond := at
-		beyond.next, beyond.epoch = start, -1
-		err = p.passGap(ctx, at, beyond, fmt.Sprintf("Kafka has dropped offsets %d to %d, which are not saved", at.next, start-1))
+		beyond.next, beyond.epoch = min(start, cmp.Or(at.until, start)), -1
+		err = p.passGap(ctx, at, beyond, fmt.Sprintf("Kafka has dropped offsets %d to %d, which are not saved", at.next, beyond.next-1))
+		if beyond.next == at.until {
+			err = cmp.Or(err, errOvertaken)
+		}
 		return beyond, end, err
 	}
 	return at, end, nil
@@ -168,7 +176,7 @@ func (p *partition) passGap(ctx context.Context, at, beyond position, gap string
 // send saves the events of the offsets between two positions.
 func (p *partition) send(ctx context.Context, from, to position, body []byte) error {
 	batch := client.SourceBatch{Body: body, From: uint64(from.next), To: uint64(to.next), Metadata: to.metadata()}
-	if from.next > 0 {
+	if from.next > 0 || from.until > 0 {
 		batch.Follows = "*"
 	}
 	_, err := p.api.SendSource(ctx, p.dataset, p.source, batch)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
@@ -107,6 +109,9 @@ func (p *partition) follow(ctx context.Context) error {
 	}
 	p.moveTo(at)
 	p.noteLag(end)
+	if at.until != 0 {
+		p.log.Info("filling a gap that a recovery has left", "from", at.next, "to", at.until)
+	}
 	in := p.fetcher.open(p.number, p.readFrom())
 	defer in.close()
 	joined := false
@@ -143,10 +148,24 @@ func (p *partition) follow(ctx context.Context) error {
 				return err
 			}
 		}
+		if n := len(d.records); p.at.until != 0 && n > 0 && d.records[n-1].Offset+1 >= p.at.until {
+			return cmp.Or(p.closeGap(ctx, d), errOvertaken)
+		}
 		if err := p.saveAll(ctx, d); err != nil {
 			return err
 		}
 	}
+}
+
+// closeGap takes a delivery that reaches the end of a gap.
+func (p *partition) closeGap(ctx context.Context, d delivery) error {
+	d.records = slices.DeleteFunc(d.records, func(r *kgo.Record) bool { return r.Offset >= p.at.until })
+	if err := p.saveAll(ctx, d); err != nil || p.at.next == p.at.until {
+		return err
+	}
+	end := p.at
+	end.next = end.until
+	return p.send(ctx, p.at, end, nil)
 }
 
 // noteHunger is told whether Kafka has messages for the partition and has given none.

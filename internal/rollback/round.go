@@ -141,6 +141,7 @@ func (r *round) reconcile(ctx context.Context, d *plan.Dataset) error {
 	if err != nil {
 		return fmt.Errorf("dataset %v: %w", d.ID, err)
 	}
+	d.KeepsGaps = r.hasV3()
 	steps := d.Steps(metadata, keys, func(s logtypes.Shard) []shard.Loss { return r.shards[s].LossesOf(d.ID) })
 	if table != nil {
 		steps[shards[0]].Reinstates, steps[shards[0]].Fields = true, shard.FieldsOf(table)

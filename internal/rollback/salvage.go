@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/rollback/plan"
@@ -132,7 +131,7 @@ func (r *round) take(ctx context.Context, p prospect) error {
 	rest = append(rest, trailer...)
 	for offset := 0; len(rest) > 0; {
 		size := min(len(rest), salvagePartBytes)
-		record := shard.Salvage{Round: r.number, Offset: uint64(offset), Part: rest[:size], KeepRetired: r.ClusterVersion == nil || r.ClusterVersion() >= version.V3}
+		record := shard.Salvage{Round: r.number, Offset: uint64(offset), Part: rest[:size], KeepRetired: r.hasV3()}
 		offset, rest = offset+size, rest[size:]
 		if len(rest) == 0 {
 			record.Digest = digest

@@ -110,7 +110,7 @@ func (r *TakeSources) code(c *codec.Codec) {
 	codec.Number(c, &r.Giver)
 	codeSources(c, &r.Sources)
 	c.Require(r.Route.Changing())
-	c.Sections(codec.ByTag(append(r.Settings.sections(), incarnationsSection(&r.Sources), r.Ends.section()))...)
+	c.Sections(codec.ByTag(append(r.Settings.sections(), incarnationsSection(&r.Sources), r.Ends.section(), patchworksSection(&r.Sources)))...)
 }
 
 func (r *ForgetSource) code(c *codec.Codec) {
@@ -130,7 +130,7 @@ func (r *ReconcileSources) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	codeSources(c, &r.Put)
 	codec.List(c, &r.Remove, func(c *codec.Codec, key *Key) { c.Raw(key[:]) })
-	c.Sections(incarnationsSection(&r.Put))
+	c.Sections(incarnationsSection(&r.Put), patchworksSection(&r.Put))
 }
 
 func (q *AskSource) ask(c *codec.Codec) {
@@ -143,7 +143,11 @@ func (q *AskSource) reply(c *codec.Codec) {
 	nullable(c, &q.Source, (*Source).code)
 	codec.Signed(c, &q.Ended)
 	q.Metadata.code(c)
-	c.Sections(q.Metadata.Settings.sections()...)
+	var found []*Source
+	if q.Source != nil {
+		found = append(found, q.Source)
+	}
+	c.Sections(codec.ByTag(append(q.Metadata.Settings.sections(), patchworksSection(&found)))...)
 }
 
 func (q *AskSources) ask(c *codec.Codec) {
@@ -155,5 +159,5 @@ func (q *AskSources) reply(c *codec.Codec) {
 	q.Route.code(c)
 	codeSources(c, &q.Sources)
 	c.Raw(q.Next[:])
-	c.Sections(incarnationsSection(&q.Sources), q.Ends.section())
+	c.Sections(incarnationsSection(&q.Sources), q.Ends.section(), patchworksSection(&q.Sources))
 }

@@ -3,23 +3,36 @@ package shard
 import (
 	"cmp"
 	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // After a restore or an accepted loss, a dataset's shards are from different moments, and a copy of a source may
 // count batches that another shard has lost. So each copy is cut back to the batches that are left, and the shard
 // that accepts the key gets the copy that then goes furthest.
 
-// Surviving returns s without the segments whose last batch is lost: s itself if there are none, and nil if all are.
+// Survival is what a rollback has left of a dataset's sources.
+type Survival struct {
+	IsLost func(logtypes.Shard, logtypes.Position) bool
+	// Copies has those of all shards.
+	Copies map[Key][]*Source
+	// KeepsGaps needs cluster version 3.
+	KeepsGaps bool
+}
+
+// Of returns s without the segments whose last batch is lost: s itself if it needs no change, and nil if all are lost.
 // The shard that saved such a segment has its own copy, for as much of it as is left.
 //
 // If a later segment is left, going back would save that twice. Then First rises past
-// the gap instead, so that no sender takes the lost offsets for saved.
-func (s *Source) Surviving(isLost func(Segment) bool) *Source {
-	if !slices.ContainsFunc(s.Segments, isLost) {
+// the gap instead, so that no sender takes the lost offsets for saved, and Below tells which they are.
+func (v *Survival) Of(s *Source) *Source {
+	isLost := func(segment Segment) bool { return v.IsLost(segment.Shard, segment.Position) }
+	if s.Below == nil && !slices.ContainsFunc(s.Segments, isLost) {
 		return s
 	}
-	left, gapEnd := *s, s.First
-	left.Segments = nil
+	start, gapEnd := s.bounds()
+	left := *s
+	left.Segments, left.Below = nil, nil
 	for _, segment := range s.Segments {
 		if isLost(segment) {
 			gapEnd = max(gapEnd, segment.Next)
@@ -29,6 +42,22 @@ func (s *Source) Surviving(isLost func(Segment) bool) *Source {
 	}
 	if left.Segments == nil {
 		return nil
+	}
+	if left.First == start || s.Below == nil && !v.KeepsGaps {
+		return &left
+	}
+	var patches []Patch
+	for _, other := range v.Copies[s.Key] {
+		if other.Started == s.Started {
+			patches = append(patches, without(other.patches(), func(p Patch) bool { return v.IsLost(p.Shard, p.Position) })...)
+		}
+	}
+	blurred := s.blurred()
+	mayHaveLostBlurred := func(segment Segment) bool {
+		return isLost(segment) && !slices.ContainsFunc(patches, func(p Patch) bool { return p.Shard == segment.Shard && p.To >= blurred })
+	}
+	if blurred == 0 || !slices.ContainsFunc(s.Segments, mayHaveLostBlurred) {
+		left.setBelow(start, left.First, patches)
 	}
 	return &left
 }

@@ -42,6 +42,8 @@ type Source struct {
 	Key Key
 	// First is the lowest offset that is known to be saved. All from there up to Next are.
 	First uint64
+	// Below is nil unless a loss has left a gap.
+	Below *Patchwork
 	// Segments has the latest last, and is never empty.
 	Segments []Segment
 	// Started is when its first batch arrived, and Active the stamp of its last.
@@ -96,10 +98,10 @@ func (b *Batch) try() idempotency.Date {
 // MetadataHash is never zero. It is stored, so it must not change.
 func MetadataHash(metadata string) uint64 { return max(xxh3.HashString(metadata), 1) }
 
-// Extend reports whether the offsets are the next ones of a source that exists.
+// Extend reports whether the offsets are the next ones of a source that exists, or of its gap.
 func (o *Offsets) Extend(s *Source) bool {
 	last := s.Last()
-	return o.From == last.Next && (o.Follows == 0 || o.Follows == MetadataHash(last.Metadata))
+	return (o.From == last.Next || o.fills(s)) && (o.Follows == 0 || o.Follows == MetadataHash(last.Metadata))
 }
 
 // sourceTable is a dataset's sources in one shard. Unlike the rest of a Dataset it changes in place, so snapshots leave it out.
@@ -181,6 +183,9 @@ func (c *Catalog) advanceSources(d *Dataset, batches []Batch) {
 
 // extended returns what a batch makes of a source, which is nil if it is new.
 func (c *Catalog) extended(d *Dataset, old *Source, b *Batch) *Source {
+	if old != nil && b.Source.fills(old) {
+		return c.filled(old, b.Source)
+	}
 	s := Source{Key: b.Key, First: b.Source.From, Started: b.Date.Latest, Expires: b.Source.Expires}
 	if old != nil {
 		s = *old

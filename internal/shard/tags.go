@@ -80,4 +80,5 @@ const (
 	tagTable       codec.Tag = 183
 	tagReinstates  codec.Tag = 184
 	tagVintage     codec.Tag = 185
+	tagPatchworks  codec.Tag = 186
 )

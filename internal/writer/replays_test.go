@@ -193,22 +193,21 @@ func TestALostDeletesRepeatSparesWhatCameAfterTheRollback(t *testing.T) {
 }
 
 func TestALossLeavesNoGapInASource(t *testing.T) {
-	isolate.ExpectFailure(t, "KN19", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			s, ctx, moving := newStory(t), t.Context(), 0
-			for s.Layout.Owner(id, sourceKey(moving), 4) == s.Layout.Home(id) {
-				moving++
-			}
-			sendNext(ctx, s.Client, moving)
-			before := s.now()
-			sendNext(ctx, s.Client, moving)
-			s.widen(4)
-			sendNext(ctx, s.Client, moving)
-			s.lose(s.but(s.now(), 0, before))
-			if source := must(ReadSource(ctx, s.logs, s.Layout, id, sourceKey(moving))); source.First != 0 {
-				t.Errorf("no sender can save the offsets below %d again", source.First)
-			}
-		})
+	simtime.Test(t, func(t *testing.T) {
+		s, ctx, moving := newStory(t), t.Context(), 0
+		for s.Layout.Owner(id, sourceKey(moving), 4) == s.Layout.Home(id) {
+			moving++
+		}
+		sendNext(ctx, s.Client, moving)
+		before := s.now()
+		sendNext(ctx, s.Client, moving)
+		s.widen(4)
+		sendNext(ctx, s.Client, moving)
+		s.lose(s.but(s.now(), 0, before))
+		sendNext(s.inEpoch(), s.Client, moving)
+		if source := must(ReadSource(ctx, s.logs, s.Layout, id, sourceKey(moving))); source.First != 0 || source.Last().Next != 3 {
+			t.Errorf("no sender can save the offsets below %d again", source.First)
+		}
 	})
 }
 
@@ -274,5 +273,22 @@ func TestOnlyTheClustersEpochKeepsBlocksFromBeingMerged(t *testing.T) {
 		if got := merge(); got != shard.Stale {
 			s.t.Errorf("the merge across the rollback was %v", got)
 		}
+	})
+}
+
+func TestAReplayAfterThePeriodDoesNoHarm(t *testing.T) {
+	isolate.ExpectFailure(t, "CK2", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			s.do("batch", 1)
+			before := s.now()
+			lost := s.do("delete", 1)
+			s.restore(before)
+			must(0, s.cluster().EndReplays(t.Context(), NamedEpoch(s.inEpoch())))
+			later := s.do("batch", 1)
+			if err := s.repeat(lost); !slices.Contains(s.batches(), later) {
+				t.Errorf("the replay under an opaque key got %v, and took a later batch", err)
+			}
+		})
 	})
 }

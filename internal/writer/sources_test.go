@@ -21,12 +21,14 @@ const modelSources, modelShards = 8, 6
 
 func sourceKey(n int) shard.Key { return shard.SourceKey(fmt.Sprint(n)) }
 
-// sendNext saves a source's next offset. The block's Level and MinTime say which that is.
+// sendNext saves the next offset of a source, or of its gap. The block's Level and MinTime say which that is.
 func sendNext(ctx context.Context, c *Client, source int) {
 	for key := sourceKey(source); ; {
 		to := must(c.Route(ctx, id, key))
 		q, o := must(c.AskSource(ctx, id, to, key)), &shard.Offsets{To: 1}
-		if q.Source != nil {
+		if q.Source != nil && q.Source.Gap().To != 0 {
+			o.From, o.To = q.Source.Gap().From, q.Source.Gap().From+1
+		} else if q.Source != nil {
 			o.From, o.To = q.Source.Last().Next, q.Source.Last().Next+1
 		} else {
 			must(c.AllowStart(ctx, q, o, idempotency.Date{}))
@@ -68,6 +70,13 @@ func checkSources(t *testing.T, logs shard.Inspector, gapsAllowed bool) (gaps in
 		var first, next uint64
 		if s, err := ReadSource(t.Context(), logs, layout, id, sourceKey(n)); err != ErrNoSource {
 			first, next = must(s, err).First, s.Last().Next
+			lowest := uint64(0)
+			for slices.Contains(offsets, lowest) {
+				lowest++
+			}
+			if gap := s.Gap(); gap.To != 0 && (gap.From != lowest || int(lowest) >= len(offsets) || gap.To != offsets[lowest]) {
+				t.Fatalf("source %d has the gap %v, and the blocks have %v", n, gap, offsets)
+			}
 		}
 		from, _ := slices.BinarySearch(offsets, first)
 		isOnce := len(slices.Compact(slices.Clone(offsets))) == len(offsets)
@@ -141,6 +150,46 @@ func TestAfterALossSourcesHaveTheOffsetsThatAreLeft(t *testing.T) {
 	}
 	if gaps == 0 {
 		t.Error("no loss left a gap")
+	}
+}
+
+// KN19. Later losses take batches that filled gaps, and those that followed them.
+func TestGapsAreFilledThroughSeveralLosses(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			ctx, rng := t.Context(), rand.New(rand.NewPCG(seed, 0))
+			c, logs := newClient(modelShards)
+			for range 3 {
+				lossy := logtypes.Shard(rng.IntN(modelShards))
+				since := must(logs.Committed(ctx, lossy))
+				for range 2 {
+					must(c.Configure(ctx, id, Change{Partitions: new(shard.Width(1) << rng.IntN(4))}))
+					for range 3 * modelSources {
+						sendNext(ctx, c, rng.IntN(modelSources))
+					}
+				}
+				entries := must(logs.Read(ctx, lossy, since, 1<<30)).Entries
+				if len(entries) == 0 {
+					continue
+				}
+				must(0, logs.Lose(lossy, entries[rng.IntN(len(entries))].Position))
+				c = New(c.Config)
+				for calls, err := int64(0), log.ErrUnavailable; err != nil; calls += 1 + rng.Int64N(40) {
+					failAfter(logs, calls)
+					err = c.cluster().Reconcile(ctx)
+				}
+				logs.SetHook(nil)
+				checkSources(t, logs, true)
+				ctx = WithEpoch(ctx, must(c.cluster().Aftermath(ctx)).Epoch)
+			}
+			for n := range modelSources {
+				for sendNext(ctx, c, n); must(ReadSource(ctx, logs, c.Layout, id, sourceKey(n))).Gap().To != 0; {
+					sendNext(ctx, c, n)
+				}
+			}
+			checkSources(t, logs, false)
+		})
 	}
 }
 

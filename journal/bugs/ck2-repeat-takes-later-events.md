@@ -5,7 +5,7 @@
 - Test: `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestSendersReplayBlindlyAfterARestore` in test/scenario
 - Cost: For a key window after a rollback, new deletes and drops must name the epoch
 
-A delete or a drop that a shard does not recognize must now [name the epoch](../recovery-epoch.md). The rest of this page is the partial fix of ab18a17, which that replaced.
+A delete or a drop that a shard does not recognize must now [name the epoch](../recovery-epoch.md). [KN18](kn18-the-runbook-can-do-harm.md) has what a replay that names it then takes. The rest of this page is the partial fix of ab18a17, which that replaced.
 
 **How it showed.** In the check from outside. The home shard lost a drop, and later batches survived in other shards or came back by a salvage. The repeat under the old key dropped them, and their own repeats were called duplicates.
 

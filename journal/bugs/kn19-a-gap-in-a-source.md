@@ -1,19 +1,26 @@
-# KN19: A gap in a source can't be filled
+# KN19: A gap in a source could not be filled
 
-- Status: open
+- Status: fixed
 - Kind: lost data
 - Found by: the manual admitted it
-- Test: `TestALossLeavesNoGapInASource` in internal/writer, which is expected to fail
-- Cost: none
+- Test: `TestALossLeavesNoGapInASource` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka
+- Cost: a source that has had a gap keeps a few more numbers
+- Format: section 186 wherever sources are, from cluster version 3
 
 ## How it showed
 
-A loss takes a source's batches in one shard, and leaves later ones in another. `first` rises past the gap.
+A loss took a source's batches in one shard, and left later ones in another. `first` rose past the gap, `send` refused the file, and `kafka` needed `--accept-gap`, though both still had the events.
 
 ## Cause
 
-A source has one next offset.
+A source had one next offset, and the round of reconciliation threw away what was left below the gap.
 
 ## Fix
 
-None was tried. The source would have to keep the gap's bounds, and `send` and `kafka` to stop at its end.
+The round gathers from all copies which offsets are left, each range with its shard and position. A batch counts if it goes on from the start of the lowest gap and ends within it. It is noted in the same way, so a second loss opens just what it takes. `GET` gives the gap, and `send` and `kafka` fill it before they go on.
+
+Setting `next` back to the gap was weighed too. A sender that knows nothing of gaps would then be refused for ever at its end.
+
+## Limits
+
+The bounds are unknown, and `first` only rises as before, after a loss under cluster version 2. That is also so for a source that has moved over 8 times, if the loss reaches back to the oldest moves that it lists: earlier ones may have been dropped from the list.

@@ -265,7 +265,7 @@ func TestALostDeleteIsRepeatedAfterSendersHaveResumed(t *testing.T) {
 	l.call(http.StatusOK, lost)
 	answered := time.Now()
 	l.Kill()
-	l.Run(t, l.AdminToken, "restore", "--from", backups, "--dir", dir).Exits(0)
+	l.Cluster.Run(t, l.AdminToken, "restore", "--from", backups, "--dir", dir).Exits(0)
 	l.Cluster = harness.StartIn(t, dir, "--hurry", "--no-restart")
 	l.token = l.Tenant("tenant")
 

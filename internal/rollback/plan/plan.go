@@ -26,6 +26,8 @@ type Dataset struct {
 	Home shard.Metadata
 	// Extent counts the shards from the home on that may have been part of the dataset. It is at least 1.
 	Extent uint32
+	// KeepsGaps is as in shard.Survival. A backup's cut leaves none.
+	KeepsGaps bool
 
 	layout shard.Layout
 	// parts leaves out those that are only a name.
@@ -162,9 +164,16 @@ func (d *Dataset) Steps(metadata shard.Metadata, keys []Keys, losses func(logtyp
 		}
 		return shard.Loss{}, false
 	}
-	isLost := func(s shard.Segment) bool {
-		_, lost := lossOf(s.Shard, s.Position)
+	survival := shard.Survival{KeepsGaps: d.KeepsGaps, Copies: map[shard.Key][]*shard.Source{}, IsLost: func(s logtypes.Shard, at logtypes.Position) bool {
+		_, lost := lossOf(s, at)
 		return lost
+	}}
+	for _, held := range keys {
+		for _, s := range held.Sources {
+			if !steps[held.Shard].Clear {
+				survival.Copies[s.Key] = append(survival.Copies[s.Key], s)
+			}
+		}
 	}
 	furthest := shard.LatestSources{}
 	for _, held := range keys {
@@ -181,7 +190,7 @@ func (d *Dataset) Steps(metadata shard.Metadata, keys []Keys, losses func(logtyp
 			continue // a drop takes sources, but leaves receipts
 		}
 		for _, s := range held.Sources {
-			left := s.Surviving(isLost)
+			left := survival.Of(s)
 			if left == nil {
 				holder.Sources.Remove = append(holder.Sources.Remove, s.Key)
 				continue
