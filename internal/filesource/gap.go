@@ -43,7 +43,8 @@ func (j *job) sendGap(ctx context.Context, s *candidate) error {
 		if batch.To == s.Gap.To { // a saved event always follows a gap
 			return errOvertaken
 		}
-		if batch.To++; batch.To > batch.From {
+		batch.To++
+		if batch.To > batch.From {
 			batch.Body = append(append(batch.Body, e.JSON...), '\n')
 		}
 		return ctx.Err()

@@ -88,7 +88,10 @@ func (c *Client) ShedReplacement(ctx context.Context, id shard.DatasetID, refusa
 func (c *Client) admitReplacement(ctx context.Context, id shard.DatasetID) (frees int64, _ error) {
 	if NamedEpoch(ctx) != 0 {
 		guard, err := c.guardOf(ctx, id)
-		if err = cmp.Or(err, c.checkRemoval(ctx, id, guard)); err != nil {
+		if err == nil {
+			err = c.checkRemoval(ctx, id, guard)
+		}
+		if err != nil {
 			return 0, err
 		}
 	}

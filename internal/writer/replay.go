@@ -16,7 +16,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 // This keeps the replay of a lost delete, drop or replacement from later events: see shard/rollback_replay.go.
@@ -157,12 +156,13 @@ func (c *Client) takesRowOf(ctx context.Context, record *shard.Delete, at logtyp
 			if p.Spares(b) {
 				continue
 			}
-			var condition *sql.Condition
-			if condition, err = parseCondition(p.Where, p.Meaning); err != nil {
+			condition, err := parseCondition(p.Where, p.Meaning)
+			if err != nil {
 				return fmt.Errorf("this node cannot read the delete at %d: %v", p.Position, err) // not %w: it is not the sender's fault
 			}
 			before := events.Hidden.Count()
-			if events.Hidden, err = engine.Hide(ctx, events, condition); err != nil {
+			events.Hidden, err = engine.Hide(ctx, events, condition)
+			if err != nil {
 				return err
 			}
 			takes = events.Hidden.Count() > before

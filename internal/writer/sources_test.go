@@ -160,8 +160,8 @@ func TestGapsAreFilledThroughSeveralLosses(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			ctx, rng := t.Context(), rand.New(rand.NewPCG(seed, 0))
 			c, logs := newClient(modelShards)
-			for range 3 {
-				lossy := logtypes.Shard(rng.IntN(modelShards))
+			for _, s := range rng.Perm(modelShards)[:4] {
+				lossy := logtypes.Shard(s)
 				since := must(logs.Committed(ctx, lossy))
 				for range 2 {
 					must(c.Configure(ctx, id, Change{Partitions: new(shard.Width(1) << rng.IntN(4))}))
