@@ -63,6 +63,7 @@ These are one story, oldest first.
 | [Cache by need](cache-by-need.md) | Drop what has gone unused for as long as its memory costs as much as making it again. | Stands. |
 | [Word search](word-search.md) | A Bloom filter of words in each kept block. | [Clustering](clustering.md) replaced the filter by an index. |
 | [Equal requests](equal-requests.md) | Tell a shipper when a repeat that may be meant as new was not saved, or keep it if the dataset says so. | Stands. |
+| [Counting an id once](event-ids.md) | Claim the ids of documents and spans in the home shard, and let only a receipt make one a repeat. | Stands. |
 | [OTLP and PostgreSQL](other-protocols.md) | Thin adapters that borrow only codecs. An OTLP request's hash is its key. | Its parameter types were **replaced** by quoted literals, its catalog by real tables, and its conversion to JSON by direct decoders. |
 | [Alerts](alerts.md) | Rules live in the tenant's directory shard, with no lease or coordinator. | Stands. |
 | [Owed ends](owed-ends.md) | An alert's end stays in the log until every late call has lapsed. | Stands. |

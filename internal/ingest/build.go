@@ -66,14 +66,21 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 
 	events := builders.Get()
 	defer putBuilder(events)
-	if err := n.parseAll(events, batches, work); err != nil {
+	var repeated repeats
+	if err := n.parseAll(events, batches, work, &repeated); err != nil {
 		return nil, err
 	}
 	limits := n.cfg.Limits(first.tenant.ID)
 	if err := limits.Check(quota.ValueBytes, int64(events.LongestText(int(limits.Get(quota.ValueBytes))))); err != nil && !first.isRepeat {
 		return nil, err
 	}
-	if len(batches) == 1 && !first.mayHashAgain() {
+	if repeated.rows != nil {
+		if len(batches) > 1 {
+			return nil, errSharedEvents
+		}
+		events.DropRows(repeated.rows)
+	}
+	if len(batches) == 1 && !first.mayHashAgain() && first.identity.isZero() {
 		first.sent.free()
 	}
 	// Correct what was reserved to the truth.
@@ -94,7 +101,15 @@ func (n *Node) build(ctx context.Context, batches []*batch) (*writer.Block, erro
 	return out, nil
 }
 
-func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace) error {
+// dropBlock has the batch built again.
+func (b *batch) dropBlock() {
+	if b.own != nil {
+		b.held.Adjust(-len(b.own.Bytes))
+	}
+	b.own = nil
+}
+
+func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace, repeated *repeats) error {
 	parser := event.NewParser(events)
 	defer parser.Close()
 	for i, b := range batches {
@@ -106,6 +121,7 @@ func (n *Node) parseAll(events *block.Builder, batches []*batch, work *workspace
 			return err
 		}
 		b.rows = events.Rows() - before
+		repeated.note(b, events)
 		if !b.charged {
 			if err := n.chargeRates(b); err != nil {
 				return err
@@ -176,6 +192,7 @@ func encode(events *block.Builder, batches []*batch) (*writer.Block, error) {
 	out.Epoch = batches[0].epoch
 	for _, b := range batches {
 		out.Batches, out.Arrivals = append(out.Batches, b.Batch), append(out.Arrivals, b.arrival)
+		out.Claims = append(out.Claims, &b.claims)
 		if b.epoch != out.Epoch {
 			out.Epoch = 0
 		}

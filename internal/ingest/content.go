@@ -50,17 +50,20 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		return b.Content == first.Content && b.Tail == first.Tail || b.earlier != nil && b.earlier.Matches(first.Content, first.Tail)
 	}
 	if b.rows == 0 || !isSame() && b.mayHashAgain() { // It may have been refused before it was parsed.
-		if b.own != nil {
-			b.held.Adjust(-len(b.own.Bytes))
-		}
-		b.rows, b.own, b.earlier = 0, nil, new(shard.Content)
+		b.dropBlock()
+		b.rows, b.earlier = 0, new(shard.Content)
 		_, err = n.build(ctx, []*batch{b})
 		if b.rows == 0 {
 			return Receipt{}, err
 		}
 	}
+	return b.answerBy(first, isSame())
+}
+
+// answerBy answers a batch by the receipt that its key has.
+func (b *batch) answerBy(first shard.Receipt, isSame bool) (Receipt, error) {
 	conflict := shard.Conflict{Clash: shard.Duplicate, Shard: first.Shard, Position: first.Position}
-	if !isSame() {
+	if !isSame {
 		conflict.Clash = shard.Reused
 	}
 	return answerConflict(conflict, b)

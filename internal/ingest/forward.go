@@ -25,6 +25,8 @@ import (
 
 const (
 	methodForward = "ingest.forward.1"
+	// methodForwardIdentified, of cluster version 3, has the batch's EventIdentity before the rest.
+	methodForwardIdentified = "ingest.forward-identified.1"
 	// maxForwardBytes is about where sending a body again costs what its own block would.
 	maxForwardBytes = affinity.MaxBodyBytes
 	// A gatherer that takes slowForward over slowForwardsToEject batches in a row, beyond their lingering, is passed over.
@@ -120,7 +122,11 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	}
 	end := n.slowGatherers.Watch(addr, n.cfg.Linger+slowForward, n.metrics.ejections.Inc)
 	began, stuck := time.Now(), time.AfterFunc(n.cfg.Linger+stuckForward, func() { n.shun(addr) })
-	reply, err := peers.Call(ctx, addr, methodForward, b.appendHead(nil), b.sent.data)
+	method, head := methodForward, []byte(nil)
+	if !b.identity.isZero() {
+		method, head = methodForwardIdentified, wire.AppendBytes(wire.AppendString(nil, b.identity.Field), b.identity.IDs)
+	}
+	reply, err := peers.Call(ctx, addr, method, b.appendHead(head), b.sent.data)
 	stuck.Stop()
 	end(err == nil)
 	if err == nil {
@@ -191,13 +197,22 @@ func readHead(r *wire.Reader) *batch {
 func (n *Node) Leave(ctx context.Context) { n.gathering.AwaitQuiet(ctx) }
 
 func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error) {
+	return n.serveForward(ctx, wire.NewReader(req), EventIdentity{})
+}
+
+func (n *Node) handleForwardIdentified(ctx context.Context, req []byte) (rpc.Reply, error) {
+	r := wire.NewReader(req)
+	return n.serveForward(ctx, r, EventIdentity{Field: r.Text(), IDs: r.Bytes()})
+}
+
+func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity EventIdentity) (rpc.Reply, error) {
 	n.gathering.Begin()
 	defer n.gathering.End()
 	if n.cfg.Cordoned != nil && n.cfg.Cordoned() {
 		return rpc.Reply{}, rpc.Errorf(codeCordoned, "the gatherer is cordoned")
 	}
-	r := wire.NewReader(req)
 	b := readHead(r)
+	b.identity = identity
 	sent := r.Rest()
 	if err := r.Err(); err != nil {
 		return rpc.Reply{}, err

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -77,6 +78,10 @@ type batch struct {
 	isRepeat bool
 	// own is a block of this batch alone. It replaces sent.
 	own *writer.Block
+	// identity is as in Request. leftOut counts the rows that its latest block does without, as repeats.
+	identity EventIdentity
+	claims   writer.Claims
+	leftOut  int
 	// order is for a batch of a source.
 	order order
 }
@@ -154,6 +159,9 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		}
 	case r.Key != "":
 		b.Keyed, b.Key, b.KeyTime = true, shard.KeyOf(r.Key), clock.KeyTime(r.Key)
+		if !r.Identity.isZero() && n.datasets.ClusterVersion() >= version.V3 {
+			b.identity = r.Identity
+		}
 	default:
 		rand.Read(b.Key[:])
 	}
@@ -216,6 +224,12 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 		// Going alone the second time, a batch cannot be held up by others' repeats
 		// and mistakes again and again.
 		g, place := n.join(ctx, to, b, try > 0 || b.own != nil)
+		if slices.Contains(g.saved.Conflicts, shard.Conflict{Batch: uint32(place), Clash: shard.Claimed}) {
+			if receipt, err := n.resolveClaims(ctx, b); err != nil || receipt.Position != 0 {
+				return receipt, err
+			}
+			continue
+		}
 		for _, c := range g.saved.Conflicts {
 			if int(c.Batch) == place && c.Clash != shard.Misplaced { // the next try finds out where its source is
 				return answerConflict(c, b)
@@ -225,10 +239,11 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 			return Receipt{}, g.err
 		}
 		if g.saved.Position != 0 {
-			return Receipt{Events: b.rows, Shard: to, Position: g.saved.Position}, nil
+			n.metrics.repeatedEvents.Add(float64(b.leftOut))
+			return Receipt{Events: b.rows - b.leftOut, Shard: to, Position: g.saved.Position}, nil
 		}
 	}
-	return Receipt{}, apierr.New(apierr.Unavailable, "the dataset's partitions keep changing: send the batch again")
+	return Receipt{}, apierr.New(apierr.Unavailable, "the dataset's partitions keep changing, or other requests with the same events keep coming: send the batch again")
 }
 
 func (n *Node) join(ctx context.Context, to logtypes.Shard, b *batch, alone bool) (*group, int) {

@@ -14,6 +14,7 @@ import (
 type metrics struct {
 	batches                                                     *prometheus.CounterVec
 	events, bodyBytes, blocks, blockBytes, forwarded, ejections prometheus.Counter
+	repeatedEvents                                              prometheus.Counter
 	seconds                                                     prometheus.Histogram
 	share, slowed                                               prometheus.Gauge
 	// warnings keeps an outage from flooding the node's log.
@@ -37,6 +38,8 @@ func newMetrics(reg prometheus.Registerer, m *memory.Budget) *metrics {
 		blockBytes: counter("block_bytes_total", "Bytes of the blocks saved."),
 		forwarded:  counter("forwarded_batches_total", "Batches that another node saved for this one."),
 		ejections:  counter("ejections_total", "Times that this node stopped passing batches to another, which was slow."),
+
+		repeatedEvents: counter("repeated_events_total", "Documents and spans that were left out, since one with the same id and contents was saved."),
 		seconds: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "shardlog_ingest_seconds", Help: "Time from the start of a batch to its receipt.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 15),

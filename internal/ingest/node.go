@@ -143,6 +143,8 @@ type Request struct {
 	// Selection, unless it is zero, is what the key's receipt keeps in place of a hash of Body.
 	// It is for a key that is itself a hash of what Body was selected from.
 	Selection uint64
+	// Identity needs a Key that is a hash of the request. It has no effect before cluster version 3.
+	Identity EventIdentity
 	// HomeOnly makes the batch fail, for a reason that may pass, if its key belongs to any shard but the dataset's home.
 	HomeOnly bool
 	// Replaces has the batch take the place of all the dataset's events.
@@ -234,6 +236,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	n.SetMembers(cfg.Members)
 	if cfg.Server != nil {
 		cfg.Server.HandleBorrowing(methodForward, n.handleForward)
+		cfg.Server.HandleBorrowing(methodForwardIdentified, n.handleForwardIdentified)
 		cfg.Server.Handle(methodRates, n.handleRates)
 		cfg.Server.Handle(methodReportUse, n.handleReportUse)
 	}

@@ -78,7 +78,7 @@ func (a *Arrivals) follow(record Record, e logtypes.Entry) (added *Block, _ erro
 	case *Purge:
 		a.hideAll(r.Dataset, e)
 	case *Compaction, *Restamp, *Searched, *SaveSlice, *Announce, *Hasten, *ForgetFields, *Postpone,
-		*Configure, *Converge, *Narrow, *Drop, *Enlist, *Advance, *ForgetSource, *ExpireSources,
+		*Configure, *Converge, *Narrow, *Drop, *Enlist, *Advance, *ForgetSource, *ExpireSources, *Claim, *Abandon,
 		*Mark, *Checkpoint, *Pin, *Evict, *Release, *Collected, *RequireList, *Heartbeat, *NoteCall, *AbortKey, *RuleRecord,
 		*Suspend, *Salvage, *ReconcileSources, *Resume, *Spare, *Cleared, *BeginEpoch, *EndReplays, *HoldOrphans, *DiscardGivenUp, *NoteRemoval:
 	// These hide no row.

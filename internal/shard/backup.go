@@ -26,16 +26,20 @@ const maxBackupBytes = 224 << 20
 // takes to fit. A cluster that is restored from it within the key window refuses the keys that those
 // may have had, as after a salvage. They are taken from the datasets with the most, to spare the rest.
 func (m *Machine) abridged(maxBytes int) *Machine {
-	excess := (m.listBytes() - maxBytes + perReceipt - 1) / perReceipt
-	if excess <= 0 {
+	if m.listBytes() <= maxBytes {
 		return m
 	}
 	short := *m
-	short.memories = maps.Clone(m.memories)
+	short.memories = map[DatasetID]*memory{}
+	for id, mem := range m.memories { // Claims go first, since doing without them refuses nothing.
+		short.memories[id] = new(*mem)
+		short.memories[id].claims = claimTable{}
+	}
+	excess := max(short.listBytes()-maxBytes+perReceipt-1, 0) / perReceipt
 	for _, id := range slices.SortedFunc(maps.Keys(m.memories), func(a, b DatasetID) int {
 		return cmp.Or(cmp.Compare(len(m.memories[b].batches.All()), len(m.memories[a].batches.All())), a.compare(b))
 	}) {
-		mem := *m.memories[id]
+		mem := *short.memories[id]
 		count := min(excess, len(mem.batches.All()))
 		for _, r := range mem.batches.All()[:count] {
 			mem.keyless = max(mem.keyless, r.Kept)
@@ -50,7 +54,7 @@ func (m *Machine) abridged(maxBytes int) *Machine {
 func (m *Machine) Abridged(maxBytes int) []byte { return m.abridged(maxBytes).Snapshot(nil) }
 
 // Follow applies a log's next entry to a state from [AskSnapshot]. That may be abridged, so it takes the log's
-// word for the two things that rest on receipts: whether a batch's key was new, and a mark's digest of the keys.
+// word for what rests on receipts and claims: whether a batch's key or its events were new, and a mark's digest of the keys.
 // In all else it must reach the log's verdict. After an error the machine must be discarded.
 func (m *Machine) Follow(e logtypes.Entry) error {
 	logged, err := DecodeVerdict(e.Verdict)
@@ -66,6 +70,9 @@ func (m *Machine) Follow(e logtypes.Entry) error {
 			}
 			m.addReceipts(record)
 			return record.apply(m.catalog)
+		}
+		if _, ok := record.(*Claim); ok && logged.Outcome != Applied {
+			return logged
 		}
 		v := m.judge(record)
 		v.Keys = logged.Keys

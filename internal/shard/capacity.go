@@ -119,6 +119,8 @@ type ledgerEntry struct {
 	held      map[TenantID]stocks
 	text      int64
 	keysLapse time.Time
+	// claims is guarded by it too.
+	claims claimLoad
 
 	countedAt logtypes.Time
 	// appliedAt is when the machine's state last moved, by this node's clock.
@@ -149,13 +151,13 @@ func (l *Ledger) remove(e *ledgerEntry) {
 	}
 }
 
-func (l *Ledger) set(e *ledgerEntry, held map[TenantID]stocks, keysLapse time.Time) {
+func (l *Ledger) set(e *ledgerEntry, held map[TenantID]stocks, keysLapse time.Time, claims claimLoad) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if old := l.shards[e.shard]; old != nil {
 		l.add(old.held, -1)
 	}
-	l.shards[e.shard], e.held, e.text, e.keysLapse = e, held, 0, keysLapse
+	l.shards[e.shard], e.held, e.text, e.keysLapse, e.claims = e, held, 0, keysLapse, claims
 	for _, s := range held {
 		e.text += s.total() - s[StockKeys]
 	}
@@ -224,6 +226,9 @@ func (m *Machine) noteApplied(record Record, bytes int) {
 	if e == nil {
 		return
 	}
+	if _, ok := record.(*Claim); ok { // which adds to no stock
+		bytes = 0
+	}
 	e.uncounted, e.appliedAt = e.uncounted+bytes, time.Now()
 	switch unwrapped(record).(type) {
 	case *Release, *Collected, *Drop, *Purge, *rules.PurgeTenant, *rules.PutRule, *rules.PutDashboard:
@@ -259,7 +264,9 @@ func (m *Machine) recount() {
 		held[tenant] = sum
 	}
 	newest, horizon := m.catalog.Time, m.service.Horizon(now, window)
+	var claims claimLoad
 	for id, mem := range m.memories {
+		claims.add(&mem.claims)
 		keys := mem.batches.All()
 		if window > 0 && len(keys) > 0 {
 			newest = max(newest, keys[len(keys)-1].Kept)
@@ -285,7 +292,7 @@ func (m *Machine) recount() {
 	if window > 0 {
 		keysLapse = time.Now().Add(time.Duration(newest-now) + window + sweepOverdue)
 	}
-	e.ledger.set(e, held, keysLapse)
+	e.ledger.set(e, held, keysLapse, claims)
 	e.countedAt, e.uncounted = now, 0
 }
 

@@ -149,6 +149,8 @@ package shard
 //   - 182, in AskRecentKeys; a checkpoint's trailer: Nothing; for each dataset, its calls' keys and its deletes' receipts.
 //   - 183, among a replacement's sections; settings: Nothing; the block and the key of the latest that had it.
 //   - 184, in Reconcile: A flag, and the fields of that block, which the home adds if it begins the generation.
+//   - 237, in key table, from version 3: The home's claims, laid out in `claims_table.go`. An event is named by the first
+//     16 bytes of a SHA-256 of its id, its time and a hash of its values: see `internal/ingest/identity.go`.
 //
 // # Deletion vectors
 //

@@ -202,7 +202,7 @@ func (m *memory) sections() []codec.Section {
 			meaning.code(c)
 		})
 	}),
-		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent)}
+		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), m.claims.section()}
 }
 
 func compareBlobs(a, b BlobID) int {

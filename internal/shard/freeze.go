@@ -6,8 +6,8 @@ import "github.com/lanternwatch/shardlog/internal/base/codec"
 // such a list, add to its end or replace it, but never changes an item. So a copy of the
 // slice is a snapshot, and can be encoded by another goroutine while the machine goes on.
 
-// perReceipt, perBlock and perField are about the bytes that each takes in a snapshot.
-const perReceipt, perBlock, perField = 72, 56, 16
+// perReceipt, perBlock, perField and perClaimed are about the bytes that each takes in a snapshot.
+const perReceipt, perBlock, perField, perClaimed = 72, 56, 16, 16
 
 // SnapshotBytes estimates the size of a snapshot, without reading the long lists.
 // A log node keeps room on its disk by it, so it must count whatever tenants can pile up.
@@ -25,7 +25,7 @@ func (m *Machine) SnapshotBytes() int {
 // listBytes estimates the size of the lists that Freeze does not copy.
 func (m *Machine) listBytes() (bytes int) {
 	for _, mem := range m.memories {
-		bytes += perReceipt * (len(mem.batches.All()) + len(mem.deletes.All()))
+		bytes += perReceipt*(len(mem.batches.All())+len(mem.deletes.All())) + perClaimed*int(mem.claims.weight)
 	}
 	for _, d := range m.catalog.datasets {
 		bytes += perBlock * len(d.Blocks)

@@ -155,6 +155,7 @@ func (l lives) heldRecords(adopt Adopt) map[string][]any {
 		&Searched{Dataset: id, Through: l.last, Blocks: []SearchedBlock{{ID: blocks[0]}}},
 		&SaveSlice{Dataset: id, Slice: Slice{Blob: l.upload(201, 0, 0).Blob, Position: l.last, Times: Interval{0, 1}, Blocks: blocks, Width: 1, Results: []SavedResult{{}}}},
 		&AbortKey{Dataset: id, Key: Key{2}, Date: l.date(), KeyWindow: window},
+		&Claim{Dataset: id, Batches: []BatchClaim{{Events: []EventID{{1}}}}, KeyWindow: window}, &Abandon{d.Blocks[0].Blob},
 		&ForgetFields{Dataset: id, Names: []string{"user"}}, &ForgetFields{id, []string{"user"}, d.fieldsSince},
 		&NoteCall{Call: l.call("dataset")},
 	}, toSource...), "definitions": {

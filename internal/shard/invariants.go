@@ -26,7 +26,7 @@ func (m *Machine) CheckInvariants() error {
 		}
 	}
 	for id, mem := range m.memories {
-		if !mem.batches.IsIndexed() || !mem.deletes.IsIndexed() {
+		if !mem.batches.IsIndexed() || !mem.deletes.IsIndexed() || !mem.claims.isIndexed() {
 			return fmt.Errorf("the keys of dataset %v in shard %d differ from their index or their digest", id, c.shard)
 		}
 	}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
@@ -43,6 +44,9 @@ type memory struct {
 	// keyless is the exception to what batches promises: the latest Kept that a receipt can have had
 	// which a salvage or a backup did without. It goes wherever the dataset's keys go.
 	keyless logtypes.Time
+
+	// claims are in the home alone: see claims.go.
+	claims claimTable
 
 	// extent, in the home, is the most shards that a rollback found the dataset on. Those past the read set may have deletes that the rest lost.
 	extent uint32
@@ -97,6 +101,7 @@ func (m *Machine) forgetKeys(id DatasetID, mem *memory, window time.Duration) {
 	if window > 0 {
 		mem.horizon = max(mem.horizon, m.horizon(window))
 		mem.batches.Forget(m.aged(mem, window))
+		mem.claims.forget(m.horizon(window), math.MaxUint64)
 	}
 	if mem.deleteWindow == 0 {
 		return

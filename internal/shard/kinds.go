@@ -64,6 +64,8 @@ var kinds = [256]kindInfo{
 	60: record[ForgetSource](logtypes.Removes),
 	61: record[ExpireSources](logtypes.Removes),
 	62: record[ReconcileSources](logtypes.Reclaims),
+	87: record[Claim](logtypes.Adds),
+	88: record[Abandon](logtypes.Adds),
 
 	52: record[rules.ForgetEnds](logtypes.Removes),
 	53: record[ForgetFields](logtypes.Reclaims),
@@ -98,6 +100,8 @@ var kinds = [256]kindInfo{
 	175: question[AskService](),
 	182: question[AskSource](),
 	183: question[AskSources](),
+	227: question[AskClaims](),
+	228: question[AskClaimRoom](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),
 	192: question[AskHoldings](),

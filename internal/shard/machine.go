@@ -95,6 +95,8 @@ func uploadOf(record Record) (name BlobID, ok bool) {
 	switch r := record.(type) {
 	case *Data:
 		return r.Block.Blob, true
+	case *Abandon:
+		return r.Blob, true
 	case *Checkpoint:
 		return r.Blob, true
 	case *SaveSlice:
@@ -126,6 +128,8 @@ func (m *Machine) judge(record Record) Verdict {
 		return m.data(r)
 	case *AbortKey:
 		return m.abortKey(r)
+	case *Claim:
+		return m.claim(r)
 	case *Advance:
 		return m.advance(r)
 	case *ForgetSource:

@@ -79,4 +79,6 @@ const (
 	tagRecentCalls codec.Tag = 182
 	tagTable       codec.Tag = 183
 	tagReinstates  codec.Tag = 184
+
+	tagClaims codec.Tag = 237
 )

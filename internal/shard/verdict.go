@@ -77,6 +77,8 @@ const (
 	Outdated
 	// Misplaced: the batch is not the next of its source.
 	Misplaced
+	// Claimed: another block has claimed one of the batch's events.
+	Claimed
 )
 
 // Conflict is the verdict on one batch's key.

@@ -37,7 +37,8 @@ type knowledge struct {
 	// born is a time by which the name had been a dataset's. Only Age sets it.
 	born atomic.Pointer[time.Time]
 	// earlier is what HasEarlierReceipts last found.
-	earlier atomic.Pointer[earlierReceipts]
+	earlier   atomic.Pointer[earlierReceipts]
+	claimRoom atomic.Pointer[seenRoom]
 
 	mu      sync.Mutex
 	numbers map[string]int // of field names

@@ -24,6 +24,8 @@ type Block struct {
 	Fields []shard.Field
 	// Batches have keys that Route sent to the same shard. Only a source's may share one.
 	Batches []shard.Batch
+	// Claims, unless it is nil, has those of each batch.
+	Claims []*Claims
 	// Epoch is the one that all of their requests named, or zero.
 	Epoch shard.Epoch
 	// Arrivals are the times that its events got if they gave none. In an earlier try they got others.
@@ -87,13 +89,17 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 				return Saved{}, err
 			}
 		}
+		if conflicts, err := c.claim(ctx, id, to, record.Block.Blob, &b); err != nil || conflicts != nil {
+			c.abandon(ctx, to, record.Block.Blob, &b)
+			return Saved{Conflicts: conflicts}, err
+		}
 		record.Witnessed = c.Clock.Witnessed()
 		result, err := c.Append(ctx, to, &record)
 		if err != nil {
 			return Saved{}, err
 		}
 		if result.Outcome.Abandoned() {
-			c.Discard(ctx, to, record.Block.Blob)
+			c.abandon(ctx, to, record.Block.Blob, &b)
 		}
 		outcome = result.Outcome
 		switch outcome {
@@ -104,6 +110,8 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			return Saved{Conflicts: result.Conflicts}, nil
 		case shard.WrongShard:
 			k.route.Store(nil)
+			return Saved{}, nil
+		case shard.Stale: // a rival for its events has stopped it
 			return Saved{}, nil
 		case shard.Busy:
 			if b.replaces != nil { // a drop is under way, or its fence is not whole

@@ -80,6 +80,8 @@ type request struct {
 	tenant ingest.Tenant
 	limits quota.Limits
 	key    string
+	// hasKey is set if its sender has given it one, which then alone says whether it is new.
+	hasKey bool
 	// earlierKey returns the key that earlier builds gave it.
 	earlierKey func() string
 	// whole is set if the body can be saved as it was sent: it is just the actions and documents of one index, which seem good.
@@ -99,7 +101,7 @@ type request struct {
 // request of other bytes, which has another key. So a failure that may pass, or whose outcome
 // is unknown, is never an item's: it fails the whole request, and the same bytes come again.
 func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
-	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits}
+	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, hasKey: intake.HasKey(r)}
 	outcome, err := b.serve(r)
 	if err != nil {
 		b.memory.Release()
@@ -165,7 +167,7 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 		err = b.abortRefused(r.Context(), batches)
 	}
 	if err == nil {
-		err = partlySaved(b.answerRepeats(r.Context(), outcome, intake.HasKey(r)))
+		err = partlySaved(b.answerRepeats(r.Context(), outcome, b.hasKey))
 	}
 	return outcome, err
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/ingest"
 )
 
 // answerRepeats deals with the items that an earlier request with the same bytes has saved: see intake/equal.go.
@@ -53,4 +54,23 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 	return nil
 }
 
-func (it *item) hasID() bool { return !slices.Contains([]string{"", "null", `""`}, string(it.id)) }
+func (it *item) hasID() bool {
+	return len(it.id) > 0 && string(it.id) != "null" && string(it.id) != `""`
+}
+
+// identityOf has the ids of the items that are not refused, unless none has one.
+func identityOf(items []*item) (identity ingest.EventIdentity) {
+	if !slices.ContainsFunc(items, (*item).hasID) {
+		return identity
+	}
+	for _, it := range items {
+		switch {
+		case it.refused():
+		case it.hasID():
+			identity.AppendID(it.id)
+		default:
+			identity.AppendID(nil)
+		}
+	}
+	return identity
+}

@@ -215,6 +215,9 @@ func (x *index) send(ctx context.Context, key string, items []*item, selection i
 	} else {
 		batch.Lines = linesOf(items)
 	}
+	if !x.hasKey {
+		batch.Identity = identityOf(items)
+	}
 	batch.HomeOnly = batch.HomeOnly && key == x.key
 	if batch.Whole == nil && len(batch.Lines) == 0 {
 		return ingest.Receipt{}, nil

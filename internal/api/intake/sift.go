@@ -93,8 +93,9 @@ type Batch struct {
 	Memory    *Reservation
 	Prepaid   bool
 	Selection Selection
-	// HomeOnly is as in ingest.Request.
+	// HomeOnly and Identity are as in ingest.Request.
 	HomeOnly bool
+	Identity ingest.EventIdentity
 	// EarlierKeys are those that earlier builds gave the request: see keys.go.
 	EarlierKeys []string
 	// Identified is set if the request has a key or an id: see equal.go. SaveSifted looks into its events itself.

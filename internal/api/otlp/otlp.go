@@ -22,6 +22,8 @@ type Signal struct {
 	dataset            string
 	rejectedName       string
 	inProtobuf, inJSON event.Format
+	// idField names one record. A log record's span id does not.
+	idField string
 }
 
 // Signals are those that Shardlog takes.
@@ -30,7 +32,7 @@ var Signals = []Signal{{
 	dataset: "logs", rejectedName: "rejectedLogRecords", inProtobuf: event.OTLPLogs, inJSON: event.OTLPLogsJSON,
 }, {
 	Routes:  []string{"POST /v1/traces", "POST /opentelemetry.proto.collector.trace.v1.TraceService/Export"},
-	dataset: "traces", rejectedName: "rejectedSpans", inProtobuf: event.OTLPSpans, inJSON: event.OTLPSpansJSON,
+	dataset: "traces", rejectedName: "rejectedSpans", inProtobuf: event.OTLPSpans, inJSON: event.OTLPSpansJSON, idField: "span_id",
 }}
 
 // Outcome is what came of a request that did not fail. It is an http.Handler that says so.
@@ -55,6 +57,9 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 	batch := intake.Batch{
 		Protocol: intake.OTLP, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), signal.dataset),
 		Whole: &body, Memory: held, Identified: intake.HasKey(r),
+	}
+	if !intake.HasKey(r) {
+		batch.Identity.Field = signal.idField
 	}
 	needsEarlier := len(sent) > 0 && in.NeedsEarlierKeys(r.Context(), batch)
 	err = in.Convert(r.Context(), tenant, func() (err error) {

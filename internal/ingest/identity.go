@@ -1,0 +1,126 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/wire"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// EventIdentity says which of a keyed batch's events have an id. One with the id, the time and the
+// values of an event that is saved is left out, whichever batch that came in. The zero EventIdentity gives none an id.
+type EventIdentity struct {
+	// Field, if set, gives one to each event that has a string there.
+	Field string
+	// IDs otherwise has one for each event, in order: see AppendID.
+	IDs []byte
+}
+
+// AppendID adds the next event's, which is empty if it has none.
+func (i *EventIdentity) AppendID(id []byte) { i.IDs = wire.AppendBytes(i.IDs, id) }
+
+func (i *EventIdentity) isZero() bool { return i.Field == "" && len(i.IDs) == 0 }
+
+// errSharedEvents breaks up a group in which an event comes twice.
+var errSharedEvents = errors.New("an event is twice in a shared block")
+
+// eachEventID calls visit for those of a batch's events that have an id. They are the builder's last rows.
+// To change what is hashed would count an event twice if it came before and after the upgrade.
+func (b *batch) eachEventID(events *block.Builder, visit func(row int, id shard.EventID)) {
+	first, ids := events.Rows()-b.rows, wire.NewReader(b.identity.IDs)
+	withField := events.TextRows(b.identity.Field)
+	var text []byte
+	for i, values := range events.HashRows(first) {
+		text = text[:0]
+		hasID := false
+		if b.identity.Field == "" {
+			text = append(text, ids.Bytes()...)
+			hasID = len(text) > 0
+		} else {
+			_, hasID = slices.BinarySearch(withField, uint32(first+i))
+		}
+		if !hasID {
+			continue
+		}
+		time := events.Time(first + i)
+		if time == b.arrival { // it gave none
+			time = -1
+		}
+		for _, n := range [...]uint64{uint64(time), values.Hi, values.Lo} {
+			text = binary.LittleEndian.AppendUint64(text, n)
+		}
+		sum := sha256.Sum256(text)
+		visit(first+i, shard.EventID(sum[:]))
+	}
+}
+
+// repeats are the rows of a block that are saved already, or are in it twice.
+type repeats struct {
+	seen map[shard.EventID]bool
+	rows []bool // nil if there are none
+}
+
+// note follows the parsing of each batch, and sets the events that it must claim.
+func (r *repeats) note(b *batch, events *block.Builder) {
+	if b.identity.isZero() {
+		return
+	}
+	if r.seen == nil {
+		r.seen = make(map[shard.EventID]bool, b.rows)
+	}
+	if b.claims.Events == nil {
+		b.held.Adjust(b.rows * len(shard.EventID{}))
+	}
+	b.claims.Events, b.leftOut = make([]shard.EventID, 0, b.rows), 0
+	b.eachEventID(events, func(row int, id shard.EventID) {
+		if !r.seen[id] && !b.claims.Saved[id] {
+			r.seen[id], b.claims.Events = true, append(b.claims.Events, id)
+			return
+		}
+		r.rows = append(r.rows, make([]bool, events.Rows()-len(r.rows))...)
+		r.rows[row] = true
+		b.leftOut++
+	})
+}
+
+// resolveClaims is for a batch of which others have claimed some events. Unless that ends in a receipt, it must be built and saved again.
+func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
+	first, known, err := n.datasets.Receipt(ctx, b.dataset, b.Key)
+	if err != nil {
+		return Receipt{}, err
+	}
+	if known {
+		return b.answerBy(first, first.Content == b.Content && first.Tail == b.Tail)
+	}
+	if err := n.datasets.ResolveClaims(ctx, b.dataset, &b.claims); err != nil {
+		return Receipt{}, err
+	}
+	if b.leftOut+len(b.claims.Events) < b.rows || slices.ContainsFunc(b.claims.Events, func(e shard.EventID) bool { return !b.claims.Saved[e] }) {
+		b.dropBlock()
+		return Receipt{}, nil
+	}
+	// Nothing is left to save. The key still needs a receipt, which tells later tries what this one was told.
+	b.claims.Saved = nil
+	selection := cmp.Or(b.selection, idempotency.WholeSelectionTag<<32)
+	isFirst, err := n.datasets.AbortKey(ctx, b.dataset, b.Key, selection)
+	if err == nil {
+		first, known, err = n.datasets.Receipt(ctx, b.dataset, b.Key)
+	}
+	if err != nil {
+		return Receipt{}, err
+	}
+	if isFirst {
+		n.metrics.repeatedEvents.Add(float64(b.rows))
+	}
+	if !known { // the dataset is gone
+		return b.answerBy(b.claims.Receipt, true)
+	}
+	return b.answerBy(first, first.Content == selection)
+}

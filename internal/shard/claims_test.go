@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/fixture"
+)
+
+func TestStoredHistoryOfClaims(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	claim := func(block Upload, event byte, abandoned ...BlobID) *Claim {
+		claimant := Claimant{Key: Key{block.Blob.Unique[0]}, Content: 5, Shard: home, Blob: block.Blob}
+		return &Claim{Dataset: id, Batches: []BatchClaim{{Claimant: claimant, Events: []EventID{{event}}, Abandoned: abandoned}}, KeyWindow: window, Room: 100}
+	}
+	data := func(block Upload) *Data {
+		return &Data{Dataset: id, Batches: []Batch{{Key: Key{block.Blob.Unique[0]}, Keyed: true, Content: 5}}, Block: block, KeyWindow: window}
+	}
+	first, second := h.upload(1, -time.Minute, 0), h.upload(2, -time.Minute, 0)
+	h.add(home, Applied, claim(first, 1))
+	h.add(home, Applied, claim(first, 1))
+	h.add(home, KeyConflict, claim(second, 1))
+	h.add(home, Stale, &Abandon{Blob: first.Blob})
+	h.add(home, Applied, claim(second, 1, first.Blob))
+	h.add(home, KeyConflict, claim(first, 1))
+	h.add(home, Stale, data(first))
+	h.add(home, Applied, data(second))
+	h.add(home, Applied, &Abandon{Blob: second.Blob})
+	fixture.Lines(t, "claims.history", h.lines)
+	h.pinState("claims", home)
+
+	h.now = h.now.Add(2 * window)
+	h.add(home, Applied, data(h.upload(3, -time.Minute, 0)))
+	if left := h.machines[home].memory(id).claims; left.weight != 0 || left.index != nil {
+		t.Errorf("after the window there is still %+v", left)
+	}
+}
+
+func TestAClaimTableKeepsItsIndexAndItsBound(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 2))
+	table := claimTable{first: 1<<32 - 5}
+	for n := range uint64(2000) {
+		room := 100 + rng.Uint64N(2)*rng.Uint64N(2000)
+		table.forget(0, room)
+		if table.weight > room {
+			t.Fatalf("it weighs %d, with room for %d", table.weight, room)
+		}
+		event := EventID{byte(rng.IntN(50))}
+		table.add(claim{Claimant: Claimant{Content: n}, events: []EventID{event, {byte(rng.IntN(50)), 1}}})
+		if !table.isIndexed() || table.find(event).Content != n {
+			t.Fatalf("the index is wrong after %d claims", n)
+		}
+	}
+}

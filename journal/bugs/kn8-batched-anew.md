@@ -1,0 +1,28 @@
+# KN8: Documents and spans that a shipper batched anew counted twice, despite their ids
+
+- Status: partly fixed: events without ids still count twice, and so do those whose ids have outgrown their room
+- Kind: wrong answer
+- Found by: a model's reading of the manual
+- Test: `TestDocumentsThatAreBatchedAnewCountOnce`, `TestOnlyTheSameIDWithTheSameContentsIsARepeat`, `TestAClaimThatIsHeldUpNeitherLosesNorDoublesADocument`, `TestRacingShippersCountEachDocumentOnceThroughFaults` and `TestIDsThatOutgrowTheirRoomRefuseNothing` in internal/api/elastic, `TestEventsWithIDsCountOnceHoweverTheyAreBatched` in test/contract. Expected to fail: `TestADocumentCountsOnceAfterMoreIDsThanThereIsRoomFor` and `TestADocumentWithoutAnIDCountsOnceIfBatchedAnew` in internal/api/elastic
+- Cost: a block with ids takes one more append, and gets 503 while the dataset's home shard is down. Ids take up to an eighth of a log node's memory, and 16 bytes each in the home's log and state, which so reaches [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md)'s size sooner
+- Upgrade: After `upgrade finalize`, a `_bulk` document or a span with the id and the contents of one that was saved within the key window is not saved again, even if that was deleted or dropped. Send an `Idempotency-Key` to have it saved.
+- Format: the records `Claim` (87) and `Abandon` (88), the questions 227 and 228, the clash `Claimed`, section 237 of a key table, and the call `ingest.forward-identified.1`
+
+## How it showed
+
+The manual admitted it. A reply is lost, the shipper sends the same documents along with some new ones, and they count twice.
+
+## Cause
+
+Only the hash of a whole request was remembered.
+
+## Fix
+
+[Events with ids are claimed in the dataset's home](../event-ids.md) before their block is added.
+
+## What remains
+
+**Events without an id** count twice, and no fix is possible. In one history a shipper logs `a`, loses the reply, logs `b` and sends both. In the other it gets the reply, and logs `a` and `b`. The cluster sees the same requests.
+
+**An id is forgotten early** once the dataset has had more than its room: up to 1.5 million ids for each GiB of a log node, and at most 4 million. That could be mended by keeping older ids in the blob store.
+So it is if the home loses records or a backup is abridged, and if the shard that has the event is down for a whole window while the home serves.

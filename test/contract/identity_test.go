@@ -1,0 +1,100 @@
+package contract
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+// shipRange sends the documents or the spans with the numbers in [from, to) to the dataset of that name, and reports whether all are saved.
+func (c caller) shipRange(dataset string, from, to int) bool {
+	var events []string
+	path, event, envelope, separator := "/documents/_bulk", `{"create": {"_id": "%d"}}`+"\n"+`{"n": %[1]d}`, "%s\n", "\n"
+	if dataset == "spans" {
+		path, envelope, separator = "/v1/traces", `{"resourceSpans": [{"scopeSpans": [{"spans": [%s]}]}]}`, ","
+		event = `{"spanId": "1%015x", "startTimeUnixNano": "1800000000000000000", "attributes": [{"key": "n", "value": {"intValue": "%[1]d"}}]}`
+	}
+	for n := from; n < to; n++ {
+		events = append(events, fmt.Sprintf(event, n))
+	}
+	reply := c.call("POST", path, fmt.Sprintf(envelope, strings.Join(events, separator)), "Content-Type", "application/json", "Shardlog-Dataset", dataset)
+	if text := string(reply.body); reply.status == 200 && (strings.Contains(text, `"errors":true`) || strings.Contains(text, "rejected")) ||
+		reply.status != 200 && reply.status != 0 && reply.status != 429 && reply.status != 503 {
+		c.t.Errorf("%s got %d %.300s", dataset, reply.status, text)
+	}
+	return reply.status == 200
+}
+
+// KN8. Shippers race each other with the same events, and never send the same batch twice.
+func TestEventsWithIDsCountOnceHoweverTheyAreBatched(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--query", "1", "--shards", "4", "--ingest", "2", "--no-restart", "--hurry")
+	me, datasets, nodes := newTenant(t, c, "acme"), []string{"documents", "spans"}, c.Role("ingest")
+	repartition := func(partitions int) {
+		for _, dataset := range datasets {
+			harness.Eventually(t, "the partitions change", func() error {
+				if reply := me.call("PUT", "/v1/datasets/"+dataset, fmt.Sprintf(`{"partitions": %d}`, partitions), "Idempotency-Key", fmt.Sprint(dataset, partitions)); reply.status != 200 {
+					return fmt.Errorf("%s", reply.body)
+				}
+				return nil
+			})
+		}
+	}
+	repartition(2)
+	var shippers sync.WaitGroup
+	var sent, last atomic.Int64
+	last.Store(1 << 40)
+	var deciding sync.Mutex
+	for shipper := range uint64(6) {
+		urls := []caller{me.at(nodes[0]), me.at(nodes[1])}
+		shippers.Go(func() {
+			rng := rand.New(rand.NewPCG(1, shipper))
+			for next := int64(0); next < last.Load() && t.Context().Err() == nil; {
+				deciding.Lock()
+				end := min(next+1+rng.Int64N(100), last.Load())
+				sent.Store(max(sent.Load(), end))
+				deciding.Unlock()
+				if urls[rng.IntN(2)].shipRange(datasets[shipper%2], int(next), int(end)) {
+					next = end
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+	t.Cleanup(shippers.Wait)
+	logNode := c.Role("log")[0]
+	for _, fault := range []func(){
+		nodes[0].Kill, func() { nodes[0].Start(); nodes[0].AwaitReady() }, func() { repartition(4) }, nodes[1].Pause, nodes[1].Resume,
+		logNode.Kill, func() { repartition(1) }, func() { logNode.Start(); logNode.AwaitReady() },
+	} {
+		time.Sleep(500 * time.Millisecond)
+		fault()
+	}
+	deciding.Lock()
+	last.Store(sent.Load() + 100)
+	deciding.Unlock()
+	shippers.Wait()
+	total := int(last.Load())
+	for _, dataset := range datasets {
+		me.wantRows("SELECT count(*), count(DISTINCT n) FROM "+dataset, fmt.Sprintf("[[%d,%[1]d]]", total))
+		me.call("POST", "/v1/datasets/"+dataset+"/deletes", `{"where": "n < 50"}`).ok()
+	}
+	c.Kill()
+	c.Up()
+	me.url = c.URL
+	for _, dataset := range datasets {
+		harness.Eventually(t, "all are sent again", func() error {
+			if !me.shipRange(dataset, 0, total+1) {
+				return fmt.Errorf("%s were refused", dataset)
+			}
+			return nil
+		})
+		me.wantRows("SELECT count(*), min(n) FROM "+dataset, fmt.Sprintf("[[%d,50]]", total+1-50))
+	}
+}
