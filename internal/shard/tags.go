@@ -81,4 +81,6 @@ const (
 	tagReinstates  codec.Tag = 184
 	tagVintage     codec.Tag = 185
 	tagPatchworks  codec.Tag = 186
+
+	tagClaims codec.Tag = 237
 )
