@@ -85,6 +85,20 @@ func checkFresh(ctx context.Context, allowed time.Duration) error {
 	return nil
 }
 
+// surveyLogs gathers what a plan is made from.
+func (s *server) surveyLogs(ctx context.Context, nodes []cluster.Member) ([]recovery.Survey, recovery.Seen) {
+	// The witnesses come first, or a log that moved on between the two would seem to be on old disks.
+	seen := recovery.Seen{Positions: s.tellWitnesses(ctx, nil, witnessesPerRole)}
+	seen.Positions[logtypes.Control] = max(seen.Positions[logtypes.Control], s.View.Position())
+	return s.Nodes.Survey(ctx, nodes, s.Cluster.AdminToken), seen
+}
+
+// logsInDoubt counts the logs of which the nodes that answer may lack acknowledged records.
+func (s *server) logsInDoubt(ctx context.Context) int {
+	surveys, seen := s.surveyLogs(ctx, s.activeNodes(cluster.Log))
+	return recovery.NewPlan(surveys, s.Cluster.Shards, s.Cluster.Replicas, seen, time.Now()).InDoubt()
+}
+
 // recoverLogs replies with the plan as it stood before it was carried out. An empty request only plans.
 func (s *server) recoverLogs(r *http.Request) (any, error) {
 	var request struct {
@@ -99,11 +113,8 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 	if err := checkFresh(r.Context(), 0); err != nil && (request.Vouch || request.AcceptLoss != "") {
 		return nil, err
 	}
-	// The witnesses come first, or a log that moved on between the two would seem to be on old disks.
-	seen := recovery.Seen{Positions: s.tellWitnesses(r.Context(), nil, witnessesPerRole)}
-	seen.Positions[logtypes.Control] = max(seen.Positions[logtypes.Control], s.View.Position())
 	nodes := s.activeNodes(cluster.Log)
-	surveys := s.Nodes.Survey(r.Context(), nodes, s.Cluster.AdminToken)
+	surveys, seen := s.surveyLogs(r.Context(), nodes)
 	plan := recovery.NewPlan(surveys, s.Cluster.Shards, s.Cluster.Replicas, seen, time.Now())
 
 	acceptLoss := request.AcceptLoss != ""

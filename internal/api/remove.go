@@ -24,6 +24,8 @@ const (
 	drainGrace, drainPollEvery = 20 * time.Second, 200 * time.Millisecond
 	// silentAfter is how many probes in a row a node must miss. One can be lost to load alone.
 	silentAfter = 3
+	// recoverWithin is how long log nodes that have just started are given to find that their disks are current.
+	recoverWithin = 3 * time.Second
 	// hearWithin is how long the other nodes are given to hear of a removal before it is reported.
 	hearWithin = 5 * time.Second
 	// fenceWithin is how long the shards are given to learn of a forced removal. It is below a client's default wait for one try.
@@ -65,7 +67,7 @@ func (s *server) removeNode(r *http.Request) (any, error) {
 	if i < 0 || !list.Members[i].Role.Stores() || list.Members[i].Status == control.Removed {
 		return done{}, s.admin.Retire(ctx, name, control.Removed)
 	}
-	removal := removal{leaver: list.Members[i], list: list, replicas: s.Cluster.Replicas, ask: s.askStorage, unreadable: s.Reconciler.UnreadableBlocks}
+	removal := removal{leaver: list.Members[i], list: list, replicas: s.Cluster.Replicas, ask: s.askStorage, unreadable: s.Reconciler.UnreadableBlocks, logsInDoubt: s.logsInDoubt}
 	if err := removal.check(ctx); err != nil {
 		return nil, err
 	}
@@ -122,6 +124,8 @@ type removal struct {
 	ask      func(context.Context, control.Member) (_ storageReport, answered bool)
 	// unreadable counts the live blocks that can't be read now.
 	unreadable func(context.Context) (int64, error)
+	// logsInDoubt counts the logs that are not known to be whole on the nodes that answer.
+	logsInDoubt func(context.Context) int
 }
 
 func (r removal) check(ctx context.Context) error {
@@ -146,8 +150,8 @@ func (r removal) check(ctx context.Context) error {
 }
 
 // checkSilent is for a node that does not answer. Nothing tells a dead node from one that is paused or
-// cut off, so its removal must be safe either way. It is, if the nodes on all other hosts answer: they
-// have a copy of everything that was acknowledged, and will hear of the removal. Should the node
+// cut off, so its removal must be safe either way. It is, if the nodes on all other hosts answer, and
+// have a copy of everything that was acknowledged. They will hear of the removal. Should the node
 // wake with its old list, it is alone with that, and one node's word acknowledges nothing.
 func (r removal) checkSilent(ctx context.Context) error {
 	if r.replicas == 1 {
@@ -161,10 +165,28 @@ func (r removal) checkSilent(ctx context.Context) error {
 		return apierr.New(apierr.Conflict, "%s does not answer, and neither does %s on another host, so between them they may have the only copies of some data: "+
 			"bring one of them back, or, if they are gone for good, see that they are switched off and force the removal", r.leaver.Name, strings.Join(silent, ", "))
 	}
-	if r.leaver.Role != cluster.Blob {
-		return ctx.Err()
-	}
 	// One that answers may have lost its disk since this one fell silent, and does not know what it had.
+	if r.leaver.Role == cluster.Log {
+		return r.checkLogs(ctx)
+	}
+	return r.checkBlocks(ctx)
+}
+
+// checkLogs counts every log that is in doubt, since old disks may not know that it has moved to the leaver.
+func (r removal) checkLogs(ctx context.Context) error {
+	for deadline := time.Now().Add(recoverWithin); ; {
+		count := r.logsInDoubt(ctx)
+		if count == 0 || !beat.Sleep(ctx, drainPollEvery) {
+			return ctx.Err()
+		}
+		if time.Now().After(deadline) {
+			return apierr.New(apierr.Conflict, "%s does not answer, and may have the only current copy of %d logs that wait: "+
+				"bring it back, resume them with 'shardlog recover', or force its removal and lose what only it has", r.leaver.Name, count)
+		}
+	}
+}
+
+func (r removal) checkBlocks(ctx context.Context) error {
 	switch count, err := r.unreadable(ctx); {
 	case count > 0:
 		return apierr.New(apierr.Conflict, "%s does not answer, and %d blocks can't be read without it: bring it back, or force its removal and lose those", r.leaver.Name, count)

@@ -44,11 +44,16 @@ func (l *ledger) powerCut(meanwhile func(), gone ...string) {
 		n.Start()
 	}
 	for _, n := range back {
-		harness.Eventually(l.T, n.Name+" answers", func() error {
-			_, err := n.Metric("shardlog_memory_budget_bytes")
-			return err
-		})
+		l.awaitAnswer(n)
 	}
+}
+
+// awaitAnswer waits until a node answers, ready or not.
+func (l *ledger) awaitAnswer(n *harness.Node) {
+	harness.Eventually(l.T, n.Name+" answers", func() error {
+		_, err := n.Metric("shardlog_memory_budget_bytes")
+		return err
+	})
 }
 
 // refuses checks that queries get no answer for a few seconds.
@@ -86,6 +91,25 @@ func TestVouchingGivesUpNoAcknowledgedWrite(t *testing.T) {
 	l.refuses()
 
 	l.Node("log-1").Start()
+	l.check()
+}
+
+// FXB5. The control log is on the first three log nodes, and serves throughout.
+func TestALogNodeWithTheOnlyCurrentCopyIsNotRemoved(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--no-restart", "--log=6", "--shards=128", "--query=1")
+	l := newLedger(t, c, client.Settings{Autoscale: fixed})
+	l.Node("log-4").Kill()
+	l.send(10, time.Now)
+	l.Node("log-5").Kill()
+	l.Node("log-6").Kill()
+	l.Node("log-6").Wipe()
+	for _, n := range []*harness.Node{l.Node("log-4"), l.Node("log-6")} {
+		n.Start()
+		l.awaitAnswer(n)
+	}
+	l.operate(false, "node remove log-5", "only current copy")
+	l.Node("log-5").Start()
 	l.check()
 }
 

@@ -196,7 +196,7 @@ func (s *sequencer) mayJoin(p *peer) bool {
 	}
 	// If a third voter is lost for good while two crowd each other, neither of those may leave
 	// until it has been replaced, and it may not leave before them. So that takes one voter more.
-	stuck := len(v) > replicas && len(v) < maxVoters && s.spread(nil) <= replicas && v.count(s.working) < len(v)
+	stuck := len(v) > replicas && len(v) < maxVoters && s.spread(nil) <= replicas && v.count(s.working) < len(v) && !s.mayFinishJoint()
 	switch leaving := s.beside(p); {
 	case leaving == nil:
 		return len(v) <= replicas || stuck
@@ -245,13 +245,25 @@ func (s *sequencer) dropVoter(p *peer) {
 	s.proposeVoters(membership{voters: s.latest.voters.without(p)})
 }
 
+// witnessesAmong is how many of the voters that remain must know of the changes so far, before another leaves: see removeVoter.
+func witnessesAmong(remaining int) int { return min(remaining, remaining/2+1+spareWitnesses) }
+
 func (s *sequencer) removeVoter(target voters) bool {
 	n, v, working := s.node, s.latest.voters, s.working
+	// One of the rivals is to leave. One that works does so only while all of them do.
+	rivals := v
+	if s.mayFinishJoint() {
+		rivals = s.latest.pair()
+	}
+	leavers := slices.DeleteFunc(slices.Clone(rivals), target.has)
+	if len(leavers) == 0 { // both of the pair belong after all, so one must come back in place of a third
+		leavers = rivals
+	}
 	// If voters crowd each other, the last to leave must be among those.
 	needed := min(s.spread(nil), n.cfg.Cluster.Replicas)
 	var victim *peer
-	for _, p := range v {
-		if !target.has(p) && s.spread(p) >= needed && (victim == nil || working(victim) && (victim == n.self || !working(p))) {
+	for _, p := range leavers {
+		if s.spread(p) >= needed && (victim == nil || working(victim) && (victim == n.self || !working(p))) {
 			victim = p
 		}
 	}
@@ -262,7 +274,7 @@ func (s *sequencer) removeVoter(target voters) bool {
 		return s.transferLeadership(target.has)
 	}
 	rest := v.without(victim)
-	if up := rest.count(working); up < rest.majority() || up < len(rest) && working(victim) {
+	if rest.count(working) < rest.majority() || rivals.count(working) < len(rivals) && working(victim) {
 		return false
 	}
 	// Once the log has left its former voters, all of them may lose or roll back their disks, and
@@ -280,7 +292,7 @@ func (s *sequencer) removeVoter(target voters) bool {
 		}
 		return working(p) && s.follower(p).match >= through
 	})
-	if knowing < min(len(rest), rest.majority()+spareWitnesses) {
+	if knowing < witnessesAmong(len(rest)) {
 		return false
 	}
 	if s.latest.staying.has(victim) {

@@ -16,6 +16,9 @@ func (m membership) isQuorum(matches func(*peer) bool) bool {
 
 func (m membership) isJoint() bool { return len(m.staying) > 0 }
 
+// pair returns the two of which one replaces the other.
+func (m membership) pair() voters { return slices.DeleteFunc(slices.Clone(m.voters), m.staying.has) }
+
 func (m membership) quorumAlive() bool { return m.isQuorum(func(p *peer) bool { return p.alive }) }
 
 // agreedByQuorum returns the highest value that a quorum has reached.
@@ -36,7 +39,7 @@ func (s *sequencer) withVoter(p *peer) membership {
 	return m
 }
 
-// replacedBy is beside, but of several it prefers one that does not belong, as removeVoter will.
+// replacedBy is beside, but of several it prefers one that does not belong.
 func (s *sequencer) replacedBy(p *peer) *peer {
 	rival, target := s.beside(p), s.node.target(s.shard)
 	for _, q := range s.latest.voters {
@@ -45,6 +48,13 @@ func (s *sequencer) replacedBy(p *peer) *peer {
 		}
 	}
 	return rival
+}
+
+// mayFinishJoint reports whether the pair crowd each other, and enough of the rest work for one of the two to leave.
+// No other change is then made, since by plain majority the log would not outlive their zone.
+func (s *sequencer) mayFinishJoint() bool {
+	m := s.latest
+	return m.isJoint() && s.beside(m.voters[len(m.voters)-1]) != nil && m.staying.count(s.working)+1 >= witnessesAmong(len(m.voters)-1)
 }
 
 // endJoint goes on with the same voters by plain majority, unless that would stop the log. It reports whether it did.

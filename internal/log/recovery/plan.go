@@ -138,11 +138,28 @@ func (p *Plan) findRunning() {
 	for _, g := range p.Waiting {
 		for _, name := range g.Silent {
 			heard := slices.ContainsFunc(p.surveys, func(s Survey) bool { return slices.Contains(s.Hears, name) })
-			if heard && g.Need != NeedsTime && g.Need != NeedsReconciling && !slices.Contains(p.Running, name) {
+			if heard && g.inDoubt() && !slices.Contains(p.Running, name) {
 				p.Running = append(p.Running, name)
 			}
 		}
 	}
+}
+
+// inDoubt reports whether a silent node may have acknowledged records that those which answer lack.
+func (g Group) inDoubt() bool { return g.Need != NeedsTime && g.Need != NeedsReconciling }
+
+// InDoubt counts the logs of which a silent node may have the only current copy.
+func (p *Plan) InDoubt() (logs int) {
+	for _, g := range p.Waiting {
+		if !g.inDoubt() {
+			continue
+		}
+		logs += len(g.Shards)
+		if g.Control {
+			logs++
+		}
+	}
+	return logs
 }
 
 // MayReconcile reports whether reconciling is needed, and all that is.

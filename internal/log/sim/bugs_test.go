@@ -36,7 +36,7 @@ var plantedBugs = []plantedBug{
 	{"ask nobody whether the log has moved", "core/restart.go", " <= spareWitnesses", " <= 99"},
 	{"ask only the founders whether it has", "core/node.go", "if cfg.MemberList != nil {", "if false {"},
 	{"ask only those in a member list that may be old", "core/restart.go", "(p.alive || r.round.names(p))", "(p.alive || p.mayHoldLogs)"},
-	{"remove a voter while few know of the move", "core/balance.go", "rest.majority()+spareWitnesses", "0"},
+	{"remove a voter while few know of the move", "core/balance.go", "knowing < witnessesAmong(len(rest))", "knowing < 0"},
 	{"confirm before committing in the new epoch", "core/clients.go", "if !s.sealed() {", "if false {"},
 	{"confirm in a round that began before the question", "core/clients.go", "readRequest{*q, s.asked + 1,", "readRequest{*q, max(1, s.asked),"},
 	{"commit an earlier epoch's entry by counting copies", "core/sequencer.go", " || pos < s.seal {", " {"},

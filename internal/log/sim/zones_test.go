@@ -140,3 +140,39 @@ func TestALogOutlivesItsZoneAtAnyMomentOfAMoveWithinIt(t *testing.T) {
 		}
 	}
 }
+
+// FXB4. The zone is lost just as some log's voters change for the nth time.
+func TestFiveReplicasOutliveAZoneInWhichTwoAreReplaced(t *testing.T) {
+	for name, members := range map[string]string{"drained": "abCDEFG", "dead": "CDEFG", "one of each": "bCDEFG"} {
+		t.Run(name, func(t *testing.T) {
+			for nth := range 8 {
+				playScriptOnSites(t, uint64(nth), 5, 7, "abcdefg", func(s script) {
+					s.zones = "xxyyzxx"
+					s.listInZones("ABCDE", s.zones)
+					s.expectService(true, 4*time.Second)
+					s.stopAll(s.hosts[:7-len(members)]...)
+					s.listInZones(members, s.zones)
+					s.awaitChanges(1 + nth)
+					s.runFor(5 * ms)
+					s.stopAll(s.a, s.b, s.hosts[5], s.hosts[6])
+					s.expectService(true, 6*time.Second)
+				})
+			}
+		})
+	}
+}
+
+// awaitChanges runs until the logs have begun that many changes of voters between them.
+func (s script) awaitChanges(changes int) {
+	begun := map[[2]uint64]bool{}
+	for deadline := s.now + time.Minute; len(begun) < changes; s.runFor(ms / 2) {
+		for _, o := range s.logs {
+			if p := o.sequencer.process; p != nil && !p.LogStatus(o.shard).Converged {
+				begun[[2]uint64{uint64(o.shard), uint64(p.LogStatus(o.shard).Last)}] = true
+			}
+		}
+		if s.now > deadline {
+			s.failf("the voters changed only %d times", len(begun))
+		}
+	}
+}
