@@ -332,7 +332,7 @@ func (s *sequencer) transferLeadership(acceptable func(*peer) bool) bool {
 }
 
 func (s *sequencer) completeTransfer() {
-	if s.transferee == nil || s.commit.pos < s.end() || s.transferee.match < s.end() {
+	if s.transferee == nil || s.upheld < s.end() || s.transferee.match < s.end() {
 		return
 	}
 	s.sendEntries(s.transferee, nil)

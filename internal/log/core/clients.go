@@ -10,12 +10,13 @@ import (
 
 // clients is the requests that wait on a sequencer.
 type clients struct {
-	proposals    []proposal    // in order of position
-	readRequests []readRequest // in order of round
-	waiters      []request     // for entries above their position
+	proposals    []proposal      // in order of position
+	withheld     []withheldReply // see replyOnceUpheld
+	readRequests []readRequest   // in order of round
+	waiters      []request       // for entries above their position
 	// asked is the last round of confirmation that has been sent.
 	asked uint64
-	// told is the commit point that the waiters have been checked against.
+	// told is the position that the waiters have been checked against.
 	told logtypes.Position
 }
 
@@ -50,7 +51,7 @@ func (s *sequencer) serve(q *request) {
 			s.node.reply(q, protocol.Reply{Status: protocol.StatusOK, Time: now})
 		}
 	case protocol.OpFollow:
-		if q.Position < s.commit.pos {
+		if q.Position < s.upheld {
 			s.read(q)
 		} else {
 			q.Payload = nil
@@ -119,7 +120,7 @@ func (s *sequencer) onApplied(e *entry) {
 		return
 	}
 	p := &s.proposals[0]
-	s.node.reply(&p.request, protocol.Reply{Status: protocol.StatusOK, Position: p.pos, Time: e.time, Payload: e.verdict})
+	s.replyOnceUpheld(&p.request, protocol.Reply{Status: protocol.StatusOK, Position: p.pos, Time: e.time, Payload: e.verdict})
 	s.proposals = dropFront(s.proposals, 1)
 }
 
@@ -140,10 +141,10 @@ func (s *sequencer) serveClients() {
 		}
 		s.answerConfirmed()
 	}
-	if s.told < s.commit.pos {
-		s.told = s.commit.pos
+	if s.told < s.upheld {
+		s.told = s.upheld
 		s.waiters = slices.DeleteFunc(s.waiters, func(w request) bool {
-			if w.Position >= s.commit.pos {
+			if w.Position >= s.upheld {
 				return false
 			}
 			s.read(&w)
@@ -161,7 +162,7 @@ func (s *sequencer) askToConfirm() {
 }
 
 func (s *sequencer) answerConfirmed() {
-	if !s.sealed() {
+	if s.upheld < s.seal { // an earlier sequencer may have shown more
 		return
 	}
 	confirmed := agreedByQuorum(s.latest, func(p *peer) uint64 {
@@ -178,7 +179,7 @@ func (s *sequencer) answerConfirmed() {
 }
 
 func (s *sequencer) answer(q *request) {
-	n, ok := s.node, protocol.Reply{Status: protocol.StatusOK, Position: s.commit.pos}
+	n, ok := s.node, protocol.Reply{Status: protocol.StatusOK, Position: s.upheld}
 	n.counters.Confirmed++
 	switch q.Op {
 	case protocol.OpCommitted:
@@ -188,7 +189,7 @@ func (s *sequencer) answer(q *request) {
 	case protocol.OpInspect:
 		s.inspect(q)
 	case protocol.OpTrim:
-		if through := min(q.Position, s.commit.pos); through > s.trimmed {
+		if through := min(q.Position, s.upheld); through > s.trimmed {
 			s.proposeFor(q, trimEntry(through))
 		} else {
 			n.reply(q, ok)
@@ -208,7 +209,7 @@ func (s *sequencer) inspect(q *request) {
 	answer, err := s.needMachine().Inspect(q.Payload)
 	switch {
 	case err == nil:
-		n.reply(q, protocol.Reply{Status: protocol.StatusOK, Position: s.commit.pos, Payload: answer})
+		s.replyOnceUpheld(q, protocol.Reply{Status: protocol.StatusOK, Position: s.commit.pos, Payload: answer})
 	case s.awaitsReconciliation():
 		n.decline(q, protocol.StatusBusy, err.Error())
 	default:
@@ -239,7 +240,11 @@ func (s *sequencer) inspectInBackground(q request) bool {
 		answer := build()
 		return func() {
 			n.slowInspections--
-			n.reply(&q, protocol.Reply{Status: protocol.StatusOK, Position: pos, Payload: answer})
+			if s.seq == s {
+				s.replyOnceUpheld(&q, protocol.Reply{Status: protocol.StatusOK, Position: pos, Payload: answer})
+			} else { // it may have been outvoted
+				n.redirect(&q, s.replica)
+			}
 		}
 	})
 	return true
@@ -271,6 +276,15 @@ func (s *sequencer) dismissClients() {
 	n := s.node
 	for i := range s.proposals {
 		n.reply(&s.proposals[i].request, protocol.Reply{Status: protocol.StatusUnknown})
+	}
+	for i := range s.withheld {
+		w := &s.withheld[i]
+		w.session.withheldBytes -= len(w.reply.Payload)
+		if w.Op == protocol.OpInspect {
+			n.redirect(&w.request, s.replica)
+		} else {
+			n.reply(&w.request, protocol.Reply{Status: protocol.StatusUnknown})
+		}
 	}
 	for i := range s.readRequests {
 		n.redirect(&s.readRequests[i].request, s.replica)

@@ -54,6 +54,8 @@ func (r *replica) brokenState() string {
 		return "every entry above the commit point is in memory"
 	case r.trimmed > r.commit.pos:
 		return "only committed entries are trimmed"
+	case r.upheld > r.commit.pos:
+		return "clients are shown only committed entries"
 	case r.last().epoch > r.epoch:
 		return "no entry is from a later epoch than the replica's"
 	case !r.uninitialized && r.members.pos > r.commit.pos || r.latest.pos < r.members.pos:
@@ -118,7 +120,7 @@ func (s *sequencer) brokenRole() string {
 	case s.transferee != nil && (s.transferee == s.learner || !slices.Contains(s.followers, s.transferee)):
 		return "leadership is transferred only to a voter"
 	case len(s.proposals) > 0 && s.proposals[0].pos <= s.commit.pos:
-		return "an append is answered as soon as it commits"
+		return "an append has its reply as soon as it commits"
 	}
 	for _, p := range s.latest.voters {
 		if p != self && (s.follower(p) == nil || s.follower(p) == s.learner) {

@@ -164,7 +164,7 @@ func (r *replica) loadCheckpoint(ref wal.Ref, in *wire.Reader, stateInParts []by
 func (r *replica) reset(st state, chunks []chunk, base logtypes.Position, tail []entry) {
 	r.account(-r.cachedBytes, -r.uncommittedBytes)
 	r.state, r.latest, r.halted, r.frozen = st, st.members, nil, nil
-	r.agreement, r.outvoted = 0, false
+	r.agreement, r.outvoted, r.upheld = 0, false, min(r.upheld, st.commit.pos)
 	r.entryLog = entryLog{chunks: chunks, base: base}
 	for _, e := range tail {
 		if r.end() >= r.commit.pos {

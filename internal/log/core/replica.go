@@ -135,6 +135,8 @@ type replica struct {
 	agreement flags // flagAgrees or flagDiffers, about the leader's verdicts
 	// outvoted means that a majority has other verdicts, so it must not lead.
 	outvoted bool
+	// upheld is how far a quorum had its verdicts when it was last the sequencer. Clients are shown no more.
+	upheld logtypes.Position
 
 	due               Ticks
 	tries             int // since the last success, for backing off

@@ -35,6 +35,7 @@ type follower struct {
 	confirmed uint64 // the last round
 	// Its verdicts are the sequencer's through agreedAt, and if differsAt is set, not through that.
 	agreedAt, differsAt logtypes.Position
+	toldCommit          logtypes.Position // the last commit point that it was sent
 	snapshot            *outgoingSnapshot
 	// snapshotAt is the position of the last snapshot, above which it will need entries.
 	snapshotAt logtypes.Position
@@ -143,6 +144,7 @@ func (s *sequencer) flush() {
 			s.node.await(f.peer, s.replica)
 		}
 	}
+	s.askToUphold()
 	s.tidy()
 	s.completeTransfer()
 }
@@ -205,7 +207,7 @@ func (s *sequencer) sendEntries(f *follower, entries []entry) {
 	n := s.node
 	n.buf = appendEntries(n.buf[:0], entries)
 	s.send(f.peer, message{kind: msgAppend, serial: f.attempt, pos: f.sent, commit: s.commit.pos, verdicts: s.verdicts, body: n.buf})
-	f.sent += logtypes.Position(len(entries))
+	f.sent, f.toldCommit = f.sent+logtypes.Position(len(entries)), s.commit.pos
 }
 
 func (s *sequencer) rewind(f *follower, to logtypes.Position) {
@@ -258,6 +260,7 @@ func (s *sequencer) onAck(f *follower, m *message) {
 	case m.has(flagHasGaps) && s.sealed():
 		s.startSnapshot(f)
 	}
+	s.advanceUpheld()
 	s.resolveDisagreements()
 	if s.seq != s {
 		return
@@ -297,6 +300,7 @@ func (s *sequencer) advanceCommit() {
 	}
 	members, trimmed := s.members, s.trimmed
 	s.applyThrough(pos, s.onApplied)
+	s.advanceUpheld()
 	s.node.counters.Trimmed += uint64(s.trimmed - trimmed)
 	s.markDirty()
 	s.wake(retryAfter)
@@ -343,7 +347,7 @@ func (s *sequencer) onTimer() {
 		s.tries = 0
 	}
 	for _, f := range s.followers {
-		current := f.match == s.end() && f.commit == s.commit.pos && f.sound()
+		current := f.match == s.end() && f.commit == s.commit.pos && max(f.agreedAt, s.upheld) == s.commit.pos && f.sound()
 		if current || !f.peer.alive {
 			continue
 		}

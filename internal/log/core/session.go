@@ -27,6 +27,8 @@ type Session struct {
 	reads []request
 	// unfinishedBytes adds up the pages that are partly built, and wait for the disk.
 	unfinishedBytes int
+	// withheldBytes adds up the replies that wait for a quorum of equal verdicts.
+	withheldBytes int
 }
 
 // NewSession returns a session to pass to one node's Serve.
@@ -121,7 +123,7 @@ func (n *Node) serve(q *request) {
 }
 
 func (n *Node) isSlow(s *Session) bool {
-	return s.client != nil && len(s.out)+s.client.Backlog() >= n.cfg.Tuning.WindowBytes
+	return s.client != nil && len(s.out)+s.withheldBytes+s.client.Backlog() >= n.cfg.Tuning.WindowBytes
 }
 
 // hasCapacityForPage reports whether another page may be begun for the client.
@@ -150,7 +152,7 @@ func (r *replica) sendPage(q *request) {
 		page, through, q.unfinished = u.entries, u.through, nil
 		q.session.unfinishedBytes -= len(page)
 	}
-	if r.uninitialized {
+	if r.upheld == 0 { // the copy that took the read has been dropped since
 		n.redirect(q, r)
 		return
 	}
@@ -158,7 +160,7 @@ func (r *replica) sendPage(q *request) {
 		n.reply(q, protocol.Reply{Status: protocol.StatusGap, Position: r.trimmed})
 		return
 	}
-	for budget := max(1, int(min(q.MaxBytes, maxPageBytes))) - len(page); budget > 0 && through < r.commit.pos; {
+	for budget := max(1, int(min(q.MaxBytes, maxPageBytes))) - len(page); budget > 0 && through < r.upheld; {
 		entries, err := r.entriesAbove(through)
 		if errors.Is(err, errReading) {
 			if through > q.Position {
@@ -173,7 +175,7 @@ func (r *replica) sendPage(q *request) {
 			n.decline(q, protocol.StatusBusy, err.Error())
 			return
 		}
-		for i := 0; i < len(entries) && budget > 0 && through < r.commit.pos; i++ {
+		for i := 0; i < len(entries) && budget > 0 && through < r.upheld; i++ {
 			through++
 			if e := &entries[i]; e.kind == entryRecord {
 				before := len(page)

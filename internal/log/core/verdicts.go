@@ -1,6 +1,11 @@
 package core
 
-import "github.com/lanternwatch/shardlog/internal/base/logtypes"
+import (
+	"slices"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
+)
 
 // Every replica applies every record, so each can check the sequencer's verdicts.
 // They differ only through a bug or bad memory, but a replica that has lost one
@@ -10,6 +15,9 @@ import "github.com/lanternwatch/shardlog/internal/base/logtypes"
 // One replica can't tell which of the two is right, but a majority can. A follower
 // that differs stops counting, so a sequencer that is alone commits nothing more,
 // and resigns. Whoever differs from a majority gets a snapshot in place of its state.
+//
+// Clients see the log only as far as a quorum has upheld the sequencer's verdicts. Followers
+// apply a record once it is committed, so that takes one more round trip, though no more fsyncs.
 
 // A verdictHash covers the verdicts of all records through some position.
 type verdictHash uint64
@@ -61,12 +69,52 @@ func (s *sequencer) resolveDisagreements() {
 	}
 }
 
-// upheldThrough is the position through which a majority has the sequencer's verdicts.
+// upheldThrough is the position through which a quorum has the sequencer's verdicts.
 func (s *sequencer) upheldThrough() logtypes.Position {
-	return agreed(s.latest.voters, func(p *peer) logtypes.Position {
+	return agreedByQuorum(s.latest, func(p *peer) logtypes.Position {
 		if p == s.node.self {
 			return s.commit.pos
 		}
 		return s.follower(p).agreedAt
 	})
+}
+
+// askToUphold sends the commit point to the followers that have the entries, and have not been told of it with later ones.
+func (s *sequencer) askToUphold() {
+	for _, f := range s.followers {
+		if s.upheld < s.commit.pos && f.toldCommit < s.commit.pos && f.sent >= s.commit.pos && f != s.learner && f.snapshot == nil && f.peer.alive {
+			s.sendEntries(f, nil)
+		}
+	}
+}
+
+// advanceUpheld sends the replies that a quorum now stands behind.
+func (s *sequencer) advanceUpheld() {
+	if pos := s.upheldThrough(); pos > s.upheld {
+		s.upheld = pos
+		s.markDirty()
+	}
+	done := 0
+	for ; done < len(s.withheld) && s.withheld[done].reply.Position <= s.upheld; done++ {
+		w := &s.withheld[done]
+		w.session.withheldBytes -= len(w.reply.Payload)
+		s.node.reply(&w.request, w.reply)
+	}
+	s.withheld = dropFront(s.withheld, done)
+}
+
+type withheldReply struct {
+	request
+	reply protocol.Reply
+}
+
+// replyOnceUpheld is for a reply that rests on the state at its position.
+func (s *sequencer) replyOnceUpheld(q *request, reply protocol.Reply) {
+	if reply.Position <= s.upheld {
+		s.node.reply(q, reply)
+		return
+	}
+	reply.Payload = slices.Clone(reply.Payload)
+	q.session.withheldBytes += len(reply.Payload)
+	s.withheld = append(s.withheld, withheldReply{*q, reply})
 }

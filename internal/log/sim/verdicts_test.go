@@ -4,24 +4,20 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/log/core"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 )
 
-// deaf is a client whose replies nobody checks.
-type deaf struct{}
-
-func (deaf) Send([]byte)  {}
-func (deaf) Backlog() int { return 0 }
-
-// spoil has h give wrong verdicts from the next record on. If h is the sequencer,
-// nothing can stop the first of them, so the client of that one does not look.
+// spoil has h give wrong verdicts from the next record on. No writer or reader may get one (KN17).
 func (s script) spoil(o *oracle, h *host) {
 	s.runFor(time.Second)
 	o.spoiling = h
-	p, q := o.sequencer.process, protocol.Request{Op: protocol.OpAppend, Shard: o.shard, Payload: []byte("x")}
-	s.input(p, 0, func() { s.must(p.Serve(core.NewSession(deaf{}), q.Append(nil))) })
-	s.runFor(50 * ms)
+	h, end := o.sequencer, o.committed
+	s.call(h, o, protocol.Request{Op: protocol.OpFollow, Position: end, MaxBytes: 1 << 10}, nil)
+	s.call(h, o, protocol.Request{Op: protocol.OpAppend}, nil)
+	for range 50 {
+		s.call(h, o, protocol.Request{Op: protocol.OpRead, Position: end, MaxBytes: 1 << 10}, nil)
+		s.runFor(ms)
+	}
 }
 
 // giveEachTheLog has the whole log read from every replica in turn.
