@@ -29,7 +29,7 @@ type sweep struct {
 func (n *Node) tickSweep() {
 	w, ticks := &n.sweep, int(n.cfg.Tuning.SweepEvery)
 	for _, r := range n.replicas[w.tick*len(n.replicas)/ticks : (w.tick+1)*len(n.replicas)/ticks] {
-		if r == nil {
+		if r == nil || r.stop != nil || n.stopIfBroken(r) {
 			continue
 		}
 		r.tidy()

@@ -79,11 +79,16 @@ func (n *Node) outOfCapacity(p *rewrite, margin int64) bool {
 	return left-s.reserve-s.unsure > s.free
 }
 
-func (n *Node) abandonRewrite(p *rewrite) {
+func (n *Node) abandonRewrite() {
 	n.cfg.Logger.Warn("the log's disk has no room to finish a rewrite; it will start again once the logs have shrunk or there is more room")
+	n.dropRewrite()
+	n.countLive()
+}
+
+func (n *Node) dropRewrite() {
+	p := n.space.rewrite
 	if p.slot < len(n.replicas) && n.replicas[p.slot] != nil {
 		n.replicas[p.slot].frozen = nil
 	}
 	n.space.rewrite, n.space.rewriteWanted = nil, true // it may have been for damage, or for erasure
-	n.countLive()
 }

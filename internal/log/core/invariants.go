@@ -34,17 +34,19 @@ func (n *Node) CheckInvariants() error {
 	return nil
 }
 
-// assertInvariants checks one replica's state at each tick, in production too. A node that
-// stops costs a log one of its replicas. One that goes on from a broken state could cost it records.
-func (n *Node) assertInvariants() {
-	if len(n.replicas) == 0 {
-		return
+// assertInvariants checks one replica's state at each tick, in production too. So do the sweep and a rewrite.
+func (n *Node) assertInvariants() { n.stopIfBroken(n.replicas[int(n.now)%len(n.replicas)]) }
+
+// stopIfBroken reports whether it has stopped the replica, which may be nil. See reload.go.
+func (n *Node) stopIfBroken(r *replica) bool {
+	if r == nil || r.stop != nil {
+		return false
 	}
-	if r := n.replicas[int(n.now)%len(n.replicas)]; r != nil {
-		if broken := r.brokenState(); broken != "" {
-			panic(fmt.Sprintf("%s breaks the invariant that %s", logName(r.shard), broken))
-		}
+	broken := r.brokenState()
+	if broken != "" {
+		n.stopReplica(r, broken)
 	}
+	return broken != ""
 }
 
 // brokenState checks what takes no pass over the entries.

@@ -140,6 +140,9 @@ func (r *replica) sendSynced(to *peer, m message) {
 }
 
 func (r *replica) receive(from *peer, m *message) {
+	if r.stop != nil {
+		return
+	}
 	r.checkFormattedAgain(m.epoch)
 	if !r.admit(from, m) || r.breaksPledge(from, m) {
 		return

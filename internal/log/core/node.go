@@ -45,6 +45,7 @@ type Node struct {
 	// replicas is indexed by slot, and is nil where this node has never heard of the log.
 	replicas      []*replica
 	timers        []*replica   // those with a timer set
+	stopped       []int        // the slots of those with a stop
 	dirty         []*replica   // sequencers with work for Flush
 	proposing     []*sequencer // with entries for Write
 	proposedBytes int
@@ -135,26 +136,14 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.self.incarnation = incarnation(max(cfg.Clock(), 1)) + n.incarnationSalt()
 	n.self.lineage.process = uint32(n.self.incarnation)
-	replay := &replayer{node: n, broken: make([]bool, len(n.replicas)), chunks: map[wal.Ref]struct{}{}, stateParts: map[int][]byte{}}
+	replay := n.newReplayer()
 	n.wal, err = wal.Open(cfg.walOptions(), replay)
 	if err != nil {
 		return nil, err
 	}
-	if replay.sawDamage {
-		cfg.Logger.Error("the write-ahead log is damaged; what it lost will be fetched from peers")
-		n.space.rewriteWanted = true
-		n.counters.Damage++
-	}
+	replay.reportDamage()
 	n.readClocks()
-	n.each(func(r *replica) {
-		replay.checkChunks(r)
-		r.lastAtStart = r.last()
-		n.clocks.believe(r.commitTime)
-		if len(r.tail) > 0 {
-			n.clocks.believe(r.tail[len(r.tail)-1].time)
-		}
-		r.wake(0)
-	})
+	n.each(replay.finish)
 	n.measureSpace()
 	return n, nil
 }
@@ -257,6 +246,7 @@ func (n *Node) Tick() {
 	n.tickClocks()
 	n.tickPeers()
 	n.thrift.tick()
+	n.tickStopped()
 	n.tickTimers()
 	n.tickSweep()
 	n.tickSpace()

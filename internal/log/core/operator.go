@@ -53,11 +53,11 @@ func (n *Node) Survey() recovery.Survey {
 
 func (r *replica) surveyState() recovery.State {
 	switch {
-	case r.uninitialized:
+	case r.uninitialized && r.stop == nil:
 		return recovery.Empty
 	case r.givenUp:
 		return recovery.GivenUp
-	case r.damaged || r.hasGaps() || r.lacksPledged():
+	case r.stop != nil || r.damaged || r.hasGaps() || r.lacksPledged():
 		return recovery.Damaged
 	case r.recoveryState == recovered:
 		return recovery.Current
@@ -145,6 +145,9 @@ func (r *replica) startGeneration(restart recovery.Restart) error {
 	surveyed := entryID{epoch(restart.From.Epoch), restart.From.Position}
 	if r.uninitialized || from.before(surveyed) || to.epoch.generation() <= r.epoch.generation() || to.pos <= from.pos {
 		return ErrStaleOrders
+	}
+	if r.stop != nil {
+		return fmt.Errorf("%s %s", logName(r.shard), r.stop.explain())
 	}
 	var later log.Machine
 	if image := restart.Image; image != nil && image.Position > from.pos {

@@ -232,7 +232,7 @@ func (n *Node) hearOfRun(about *peer, inc incarnation, heard lineage) {
 // name by one that has voted and acknowledged since. This disk and this memory are then an old
 // copy like any other, so the node trusts them no more than at a start.
 func (n *Node) startOver() {
-	if slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && r.recoveryState == recovered }) {
+	if !n.awaitsReload() && slices.ContainsFunc(n.replicas, func(r *replica) bool { return r != nil && r.recoveryState == recovered }) {
 		n.cfg.Logger.Warn("peers know of another run of this node, so it recovers as at a start; " +
 			"if this repeats, two processes have one name, and the older must be stopped")
 	}

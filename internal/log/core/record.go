@@ -190,6 +190,29 @@ type replayer struct {
 	stateParts map[int][]byte
 }
 
+func (n *Node) newReplayer() *replayer {
+	return &replayer{node: n, broken: make([]bool, len(n.replicas)), chunks: map[wal.Ref]struct{}{}, stateParts: map[int][]byte{}}
+}
+
+func (p *replayer) reportDamage() {
+	if n := p.node; p.sawDamage {
+		n.cfg.Logger.Error("the write-ahead log is damaged; what it lost will be fetched from peers")
+		n.space.rewriteWanted = true
+		n.counters.Damage++
+	}
+}
+
+// finish readies a replica whose records have all been replayed.
+func (p *replayer) finish(r *replica) {
+	p.checkChunks(r)
+	r.lastAtStart = r.last()
+	r.node.clocks.believe(r.commitTime)
+	if len(r.tail) > 0 {
+		r.node.clocks.believe(r.tail[len(r.tail)-1].time)
+	}
+	r.wake(0)
+}
+
 // checkChunks finds the chunks that checkpoints name and the disk lacks. The
 // write-ahead log cannot tell that its oldest files are missing, but this can.
 func (p *replayer) checkChunks(r *replica) {

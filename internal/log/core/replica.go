@@ -114,6 +114,10 @@ type replica struct {
 	firstObsolete logtypes.Position
 	halted        error // from Apply, about the entry after the commit point
 
+	// stop is set from when it breaks an invariant until it resumes, which is not before restUntil: see reload.go.
+	stop      *stop
+	restUntil Ticks
+
 	recoveryState recoveryState
 	catchUpTarget entryID // see recoveryState
 	round         *round  // of probes, if one is running
@@ -244,7 +248,7 @@ func (r *replica) onTimer() {
 		return
 	}
 	led := r.hasLeader()
-	if r.givenUp || r.uninitialized && (led || !r.members.voters.has(r.node.self)) || led && r.recoveryState != recovering {
+	if r.stop != nil || r.givenUp || r.uninitialized && (led || !r.members.voters.has(r.node.self)) || led && r.recoveryState != recovering {
 		r.round, r.tries = nil, 0
 		return
 	}

@@ -117,7 +117,7 @@ func (n *Node) tickSpace() {
 	if n.now%t.QuietAfter == 0 {
 		quiet, s.recent = s.recent < max(t.QuietSlackBytes, s.live/16), 0
 	}
-	if s.rewrite != nil || n.now%second != 0 && !quiet {
+	if s.rewrite != nil || n.awaitsReload() || n.now%second != 0 && !quiet {
 		return
 	}
 	n.countLive()
@@ -179,7 +179,7 @@ func (n *Node) advanceRewrite() {
 		return
 	}
 	if p.ticket != n.wal.Ticket() && n.outOfCapacity(p, 0) {
-		n.abandonRewrite(p)
+		n.abandonRewrite()
 		return
 	}
 	// The share starts small and doubles every second, up to a size that goes by
@@ -189,6 +189,9 @@ func (n *Node) advanceRewrite() {
 	for start := n.wal.Backlog(); p.slot < len(n.replicas); {
 		if p.ticket == n.wal.Ticket() || n.wal.Backlog()-start >= share {
 			p.ticket = n.wal.Ticket()
+			return
+		}
+		if n.stopIfBroken(n.replicas[p.slot]) {
 			return
 		}
 		before := n.wal.Backlog()
@@ -201,7 +204,7 @@ func (n *Node) advanceRewrite() {
 		case errors.Is(err, errEncoding):
 			return
 		case errors.Is(err, errNoCapacity):
-			n.abandonRewrite(p)
+			n.abandonRewrite()
 			return
 		case err != nil:
 			n.cfg.Logger.Warn("cannot reclaim space for now", "error", err)

@@ -74,7 +74,7 @@ func (n *Node) Status() Status {
 		}
 		// A late message can give a retired replica a sequencer. That does not make a drained node hold it.
 		learning := r.leader != nil && !n.self.draining
-		if r.uninitialized && !learning && !r.members.voters.has(n.self) {
+		if r.uninitialized && r.stop == nil && !learning && !r.members.voters.has(n.self) {
 			return
 		}
 		s.Replicas++
@@ -101,7 +101,7 @@ func (n *Node) Status() Status {
 		}
 		if r.recoveryState != recovered || r.halted != nil || r.hasGaps() || r.disagrees() || r.heldUpByPledge() {
 			s.Waiting++
-			if s.Why == "" {
+			if s.Why == "" || r.stop != nil {
 				s.Why = logName(r.shard) + " " + r.whyWaiting()
 			}
 		}
@@ -205,6 +205,9 @@ func (n *Node) lacksLogs() bool {
 }
 
 func (r *replica) whyWaiting() string {
+	if r.stop != nil {
+		return r.stop.explain()
+	}
 	if r.halted != nil {
 		return fmt.Sprintf("has a record at %d that this build cannot apply: %v", r.commit.pos+1, r.halted)
 	}

@@ -76,6 +76,24 @@ func Open(o Options, to Replayer) (*Log, error) {
 	return l, fatal(dir.Sync())
 }
 
+// Scan replays the extents of an open log, from any goroutine. None may be dropped meanwhile.
+func Scan(o Options, extents []Extent, to Replayer) error {
+	p := replay{to: to, owner: o.Owner}
+	for _, e := range extents {
+		file, err := readAt(o.Dir, Ref{Segment: e.Segment, Bytes: int(e.Bytes)})
+		if err == nil || isLoss(err) {
+			err = p.segment(file, e.Segment)
+		}
+		if err != nil {
+			return fmt.Errorf("replay %s: %w", e.Segment.fileName(), err)
+		}
+		if p.end.segment != e.Segment || p.end.offset != e.Bytes { // all of it was durable, so nothing is merely torn
+			to.LostAny()
+		}
+	}
+	return nil
+}
+
 // Create starts a log in a folder that has none.
 func Create(o Options) (*Log, error) {
 	if segments, err := listSegments(o.Dir); err != nil {
