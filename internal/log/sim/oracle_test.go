@@ -274,6 +274,10 @@ func (c *coverage) fields() []*uint64 {
 	return []*uint64{&c.appends, &c.reads, &c.gaps, &c.lostDisks, &c.fullDisks, &c.elections, &c.memberChanges, &c.snapshots, &c.rewrites, &c.damage}
 }
 
+func (c *coverage) isComplete() bool {
+	return !slices.ContainsFunc(c.fields(), func(n *uint64) bool { return *n == 0 })
+}
+
 func (c *coverage) merge(o coverage) {
 	for i, field := range c.fields() {
 		*field += *o.fields()[i]

@@ -52,9 +52,15 @@ func runWorlds(t *testing.T, build func(*world), count uint64, variations ...fun
 		mu                sync.Mutex
 		reached           coverage
 	)
+	// A write finds its disk full in only one world of some hundreds, so further seeds are run until every kind of event has come.
+	wanted := func(i uint64) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		return i < count || i < 10*count && !reached.isComplete()
+	}
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for i := started.Add(1) - 1; i < count && failures.Load() < maxFailures; i = started.Add(1) - 1 {
+			for i := started.Add(1) - 1; wanted(i) && failures.Load() < maxFailures; i = started.Add(1) - 1 {
 				w, err := simulateWorld(build, first+i, nil, variations...)
 				if err != nil {
 					failures.Add(1)
@@ -68,10 +74,8 @@ func runWorlds(t *testing.T, build func(*world), count uint64, variations ...fun
 	}
 	workers.Wait()
 	t.Logf("reached %+v", reached)
-	for _, n := range reached.fields() {
-		if *n == 0 && !t.Failed() {
-			t.Error("the runs have missed a whole kind of event")
-		}
+	if !reached.isComplete() && !t.Failed() {
+		t.Error("the runs have missed a whole kind of event")
 	}
 }
 
