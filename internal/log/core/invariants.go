@@ -34,17 +34,19 @@ func (n *Node) CheckInvariants() error {
 	return nil
 }
 
-// assertInvariants checks one replica's state at each tick, in production too. A node that
-// stops costs a log one of its replicas. One that goes on from a broken state could cost it records.
-func (n *Node) assertInvariants() {
-	if len(n.replicas) == 0 {
-		return
+// assertInvariants checks one replica's state at each tick, in production too. So do the sweep and a rewrite.
+func (n *Node) assertInvariants() { n.stopIfBroken(n.replicas[int(n.now)%len(n.replicas)]) }
+
+// stopIfBroken reports whether it has stopped the replica, which may be nil. See reload.go.
+func (n *Node) stopIfBroken(r *replica) bool {
+	if r == nil || r.stop != nil {
+		return false
 	}
-	if r := n.replicas[int(n.now)%len(n.replicas)]; r != nil {
-		if broken := r.brokenState(); broken != "" {
-			panic(fmt.Sprintf("%s breaks the invariant that %s", logName(r.shard), broken))
-		}
+	broken := r.brokenState()
+	if broken != "" {
+		n.stopReplica(r, broken)
 	}
+	return broken != ""
 }
 
 // brokenState checks what takes no pass over the entries.
@@ -54,6 +56,8 @@ func (r *replica) brokenState() string {
 		return "every entry above the commit point is in memory"
 	case r.trimmed > r.commit.pos:
 		return "only committed entries are trimmed"
+	case r.upheld > r.commit.pos:
+		return "clients are shown only committed entries"
 	case r.last().epoch > r.epoch:
 		return "no entry is from a later epoch than the replica's"
 	case !r.uninitialized && r.members.pos > r.commit.pos || r.latest.pos < r.members.pos:
@@ -118,7 +122,7 @@ func (s *sequencer) brokenRole() string {
 	case s.transferee != nil && (s.transferee == s.learner || !slices.Contains(s.followers, s.transferee)):
 		return "leadership is transferred only to a voter"
 	case len(s.proposals) > 0 && s.proposals[0].pos <= s.commit.pos:
-		return "an append is answered as soon as it commits"
+		return "an append has its reply as soon as it commits"
 	}
 	for _, p := range s.latest.voters {
 		if p != self && (s.follower(p) == nil || s.follower(p) == s.learner) {

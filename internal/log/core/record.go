@@ -164,7 +164,7 @@ func (r *replica) loadCheckpoint(ref wal.Ref, in *wire.Reader, stateInParts []by
 func (r *replica) reset(st state, chunks []chunk, base logtypes.Position, tail []entry) {
 	r.account(-r.cachedBytes, -r.uncommittedBytes)
 	r.state, r.latest, r.halted, r.frozen = st, st.members, nil, nil
-	r.agreement, r.outvoted = 0, false
+	r.agreement, r.outvoted, r.upheld = 0, false, min(r.upheld, st.commit.pos)
 	r.entryLog = entryLog{chunks: chunks, base: base}
 	for _, e := range tail {
 		if r.end() >= r.commit.pos {
@@ -188,6 +188,29 @@ type replayer struct {
 	chunks map[wal.Ref]struct{}
 	// stateParts has, by slot, those that no checkpoint has taken yet.
 	stateParts map[int][]byte
+}
+
+func (n *Node) newReplayer() *replayer {
+	return &replayer{node: n, broken: make([]bool, len(n.replicas)), chunks: map[wal.Ref]struct{}{}, stateParts: map[int][]byte{}}
+}
+
+func (p *replayer) reportDamage() {
+	if n := p.node; p.sawDamage {
+		n.cfg.Logger.Error("the write-ahead log is damaged; what it lost will be fetched from peers")
+		n.space.rewriteWanted = true
+		n.counters.Damage++
+	}
+}
+
+// finish readies a replica whose records have all been replayed.
+func (p *replayer) finish(r *replica) {
+	p.checkChunks(r)
+	r.lastAtStart = r.last()
+	r.node.clocks.believe(r.commitTime)
+	if len(r.tail) > 0 {
+		r.node.clocks.believe(r.tail[len(r.tail)-1].time)
+	}
+	r.wake(0)
 }
 
 // checkChunks finds the chunks that checkpoints name and the disk lacks. The
