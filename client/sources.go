@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -153,7 +154,6 @@ type SourceWriterConfig struct {
 //
 // It stops at the first batch that fails, and every call returns that error from then on. After an
 // OffsetMismatch another sender has written to the source, or it may have ended: read its offsets again, and go on with a new writer.
-// Give batches Metadata. Only by that can the writer tell its source from a later one of the same name, if a node that stalled could not.
 type SourceWriter struct {
 	client          *Client
 	dataset, source string
@@ -162,6 +162,8 @@ type SourceWriter struct {
 	at Source
 	// marks has the metadata for each offset at which this writer's batches may have left the source.
 	marks sync.Map
+	// started tells the source from a later one of its name, if batches have no metadata. It is nil until that has been read.
+	started atomic.Pointer[string]
 	// inFlight is oldest first. exists is set once the source is known to.
 	inFlight []*pendingBatch
 	exists   bool
@@ -191,6 +193,9 @@ func (w *SourceWriter) Send(ctx context.Context, b SourceBatch) error {
 	}
 	if err := w.await(ctx, others); err != nil {
 		return err
+	}
+	if w.exists && w.at.Metadata == "" && w.started.Load() == nil {
+		w.started.Store(new(w.readStart(ctx)))
 	}
 	b.Follows = ""
 	if w.at.Exists() {
@@ -228,6 +233,9 @@ func (w *SourceWriter) save(ctx context.Context, b SourceBatch, before *pendingB
 		if !now.Exists() {
 			return b.Follows == "" && b.From < b.To
 		}
+		if started := w.started.Load(); now.Metadata == "" && started != nil {
+			return *started != "" && *started == w.readStart(ctx)
+		}
 		mark, _ := w.marks.Load(now.Next)
 		return now.Metadata != "" && mark == now.Metadata
 	})
@@ -241,6 +249,13 @@ func (w *SourceWriter) save(ctx context.Context, b SourceBatch, before *pendingB
 		w.cfg.OnSaved(b, s.receipt)
 	}
 	return s.err
+}
+
+// readStart returns when the source began, or nothing if that can't be read.
+func (w *SourceWriter) readStart(ctx context.Context) string {
+	var reply struct{ Started string }
+	_ = w.client.callJSON(ctx, call{method: http.MethodGet, path: sourcePath(w.dataset, w.source) + "?started=true"}, nil, &reply)
+	return reply.Started
 }
 
 // await returns once no more than so many batches are in flight, or one has failed.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -18,9 +19,9 @@ type scriptedSource struct {
 	heldUp  map[uint64]bool
 	unheard map[uint64]bool
 	// stalls has the number of the try at an offset that a stalled node refuses, and tries counts them.
-	stalls, tries map[uint64]int
-	metadata      string
-	saves         int
+	stalls, tries     map[uint64]int
+	metadata, started string
+	saves             int
 }
 
 func (s *scriptedSource) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -28,7 +29,7 @@ func (s *scriptedSource) RoundTrip(r *http.Request) (*http.Response, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		reply := httptest.NewRecorder()
-		fmt.Fprintf(reply, `{"next": %d, "metadata": %q}`, s.next, s.metadata)
+		fmt.Fprintf(reply, `{"next": %d, "metadata": %q, "started": %q}`, s.next, s.metadata, s.started)
 		return reply.Result(), nil
 	}
 	var from, to uint64
@@ -129,6 +130,27 @@ func TestABatchThatWasRefusedWithoutOffsetsGoesAgainOnlyToItsOwnSource(t *testin
 			_, err := c.SendSource(t.Context(), "d", "s", SourceBatch{From: 1, To: 2, Follows: follows})
 			if at, refused := OffsetMismatch(err); refused == isCurrent || at.Exists() || (cluster.next == 2) != isCurrent {
 				t.Errorf("a batch that follows %q got %v, and left the source at %d", follows, err, cluster.next)
+			}
+		})
+	}
+}
+
+// COR6.
+func TestASourceWriterWithoutMetadataTellsItsSourceByItsStart(t *testing.T) {
+	for _, startedBy := range []string{"this writer", "another"} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster, c := stallingSource(t, map[uint64]int{2: 1})
+			cluster.started = "this writer"
+			w := c.NewSourceWriter("d", "s", Source{}, SourceWriterConfig{})
+			var err error
+			for from := range uint64(3) {
+				if from == 2 {
+					cluster.started = startedBy
+				}
+				err = cmp.Or(w.Send(t.Context(), SourceBatch{From: from, To: from + 1}), w.Flush(t.Context()))
+			}
+			if isOwn := startedBy == "this writer"; (err == nil) != isOwn || (cluster.next == 3) != isOwn {
+				t.Errorf("a source that %s started is at %d: %v", startedBy, cluster.next, err)
 			}
 		})
 	}

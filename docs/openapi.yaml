@@ -62,7 +62,7 @@ paths:
               schema:
                 type: object
                 required: [first, next]
-                properties: {first: {$ref: "#/components/schemas/Count"}, next: {$ref: "#/components/schemas/Count"}, metadata: {type: string}, gap: {type: object, description: The lowest that an accepted loss has left below first, required: [from, to], properties: {from: {$ref: "#/components/schemas/Count"}, to: {$ref: "#/components/schemas/Count"}}}}
+                properties: {first: {$ref: "#/components/schemas/Count"}, next: {$ref: "#/components/schemas/Count"}, metadata: {type: string}, started: {type: string, format: date-time, description: "When its first batch arrived. Only with ?started=true"}, gap: {type: object, description: The lowest that an accepted loss has left below first, required: [from, to], properties: {from: {$ref: "#/components/schemas/Count"}, to: {$ref: "#/components/schemas/Count"}}}}
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: forgetSource

@@ -152,7 +152,7 @@ func (s *Store) write(ctx context.Context, by control.Grant, call shard.Call, mi
 	for absent := missing != nil && !existed && record == nil; ; {
 		switch {
 		case record != nil:
-			shard.CallOf(record).Date, shard.CallOf(record).Waited = call.Date, call.Waited
+			shard.CallOf(record).Date, shard.CallOf(record).Waited, shard.CallOf(record).Baseline = call.Date, call.Waited, call.Baseline
 			record.(*shard.RuleRecord).Caller = by.Caller()
 		case call != shard.Call{}:
 			record = &shard.NoteCall{Call: call, Missing: absent, Confirms: confirms}

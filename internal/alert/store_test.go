@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
@@ -194,6 +195,38 @@ func TestNoDeleteOfADefinitionStrikesAfterItsRepeatWasRefused(t *testing.T) {
 			limit = nil
 			if err := s.DeleteDashboard(first, tenant, "d"); !apierr.Is(refusal, apierr.OverLimit) || !apierr.Is(err, apierr.Unavailable) {
 				t.Errorf("with key %q the repeat got %v, and then the first try %v", key, refusal, err)
+			}
+		})
+	}
+}
+
+// KN12. The first try wakes before another caller's change lands, and pauses until after that.
+func TestADefinitionThatOverlappedARepeatIsNotUndone(t *testing.T) {
+	type firstTry struct{}
+	for step := range 8 {
+		simtime.Test(t, func(t *testing.T) {
+			ctx, tenant, layout := t.Context(), control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
+			logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+			s := Store{Log: logs, Layout: layout, Clock: clocktest.Run(t, 0), Charge: func(control.Tenant) error { return nil }}
+			result, steps := make(chan error, 1), 0
+			logs.SetHook(func(ctx context.Context, c logtest.Call) error {
+				if ctx.Value(firstTry{}) != nil && !c.Done {
+					if steps == step {
+						time.Sleep(500 * time.Millisecond)
+					}
+					steps++
+				}
+				return nil
+			})
+			err := s.setDashboard(ctx, tenant, "d", "{}", nil)
+			go func() { result <- s.setDashboard(clocktest.Arrive(ctx, "other"), tenant, "d", `{"a":1}`, nil) }()
+			time.Sleep(1900 * time.Millisecond)
+			first := context.WithValue(clocktest.Arrive(ctx, ""), firstTry{}, true)
+			err = errors.Join(err, s.setDashboard(ctx, tenant, "d", "{}", nil))
+			_ = s.setDashboard(first, tenant, "d", "{}", nil)
+			err = errors.Join(err, <-result)
+			if document, _ := s.Dashboard(ctx, tenant, "d"); string(document) != `{"a":1}` || err != nil {
+				t.Errorf("a first try that paused at step %d has left %s: %v", step, document, err)
 			}
 		})
 	}

@@ -118,15 +118,20 @@ func (s *server) readSource(r *http.Request, grant control.Grant) (any, error) {
 	} else if err != nil {
 		return nil, apierr.New(apierr.Unavailable, "the source's shard does not answer: %v", err)
 	}
+	var started time.Time
+	if r.URL.Query().Get("started") == "true" {
+		started = source.Started.Std()
+	}
 	type gap struct {
 		From uint64 `json:"from"`
 		To   uint64 `json:"to"`
 	}
 	return struct {
 		apierr.Offsets
-		Metadata string `json:"metadata,omitempty"`
-		Gap      gap    `json:"gap,omitzero"`
-	}{apierr.Offsets{First: source.First, Next: source.Last().Next}, source.Last().Metadata, gap(source.Gap())}, nil
+		Metadata string    `json:"metadata,omitempty"`
+		Gap      gap       `json:"gap,omitzero"`
+		Started  time.Time `json:"started,omitzero"`
+	}{apierr.Offsets{First: source.First, Next: source.Last().Next}, source.Last().Metadata, gap(source.Gap()), started}, nil
 }
 
 func (s *server) forgetSource(r *http.Request, t control.Grant) (any, error) {

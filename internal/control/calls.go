@@ -163,10 +163,14 @@ func (v *View) keylessWait(ctx context.Context, r *record) (time.Duration, error
 	defer v.mu.RUnlock()
 	c, history, changes := r.Call.try(), v.machine.Calls[r.target()].history(), r.sets()
 	if !v.machine.wouldChange(r) {
-		return c.WaitToConfirm(history), nil
-	}
-	if _, exists := v.machine.Tenants[r.Tenant]; !exists {
+		changes = 0
+	} else if _, exists := v.machine.Tenants[r.Tenant]; !exists {
 		changes = idempotency.AllAspects
+	}
+	c.Heed(history, changes)
+	r.Call.Baseline = c.Baseline
+	if changes == 0 {
+		return c.WaitToConfirm(history), nil
 	}
 	return c.WaitToChange(history, changes), nil
 }

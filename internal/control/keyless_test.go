@@ -108,3 +108,22 @@ func TestACallThatFindsItsJobDoneIsNotUndone(t *testing.T) {
 		})
 	}
 }
+
+// KN12.
+func TestAChangeThatOverlappedARepeatIsNotUndone(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		ctx, a, call := t.Context(), datingAdmin(t, newLog(), 0), putLimits(quota.Change{quota.Datasets: 1})
+		var other sync.WaitGroup
+		wantCode(t, call(ctx, a), "")
+		other.Go(func() { wantCode(t, putLimits(quota.Change{quota.Datasets: 2})(clocktest.Arrive(ctx, "other"), a), "") })
+		time.Sleep(1900 * time.Millisecond)
+		first := clocktest.Arrive(ctx, "")
+		wantCode(t, call(ctx, a), "")
+		other.Wait()
+		_ = call(first, a)
+		wantCode(t, a.view.Sync(ctx), "")
+		if got := a.view.Tenants()[0].Limits[quota.Datasets]; got != 2 {
+			t.Errorf("the first try has left the limit at %d", got)
+		}
+	})
+}

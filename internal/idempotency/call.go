@@ -175,6 +175,15 @@ func (c *Call) WaitToChange(h History, changes Aspects) time.Duration {
 	return min(max(time.Duration(h.Keyless.Arrived.Add(RepeatAfter)-c.Latest), 0), RepeatAfter)
 }
 
+// Heed extends rule 3 to the changes that did not wait for a try's repeat, because they were under way already.
+// A try can undo one only if that has been made by now, or if the try finds nothing to change yet. It then counts as held up.
+func (c *Call) Heed(h History, changes Aspects) {
+	passed, named := h.Change.Concurrent, c.Sets.Named()
+	if c.Baseline.Earliest != 0 && named != 0 && (changes == 0 || passed.Sets&named != 0 && passed.Arrived > c.Baseline.Earliest) {
+		c.Baseline.HeldUp = true
+	}
+}
+
 // WaitToConfirm is rule 4 for a call that finds nothing to change. It must not be undone with the change that did its job.
 func (c *Call) WaitToConfirm(h History) time.Duration {
 	return c.WaitToChange(History{Last: h.Last, Keyless: h.Change.Concurrent}, c.Sets.Named())

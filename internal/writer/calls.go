@@ -72,6 +72,7 @@ func (c *Client) AwaitKeyless(ctx context.Context, at logtypes.Shard, call *shar
 		return 0, nil
 	}
 	q, position, err := c.askCall(ctx, at, *call)
+	call.Heed(q.History, changes)
 	wait := call.WaitToChange(q.History, changes)
 	if changes == 0 {
 		wait = call.WaitToConfirm(q.History)
@@ -86,12 +87,10 @@ func (c *Client) AwaitKeyless(ctx context.Context, at logtypes.Shard, call *shar
 }
 
 // awaitKeyless is AwaitKeyless for a call that will change a dataset.
-func (c *Client) awaitKeyless(ctx context.Context, id shard.DatasetID, call *shard.Call, changes idempotency.Aspects) (waited bool, err error) {
-	if call.Waited > 0 {
-		return false, nil
-	}
-	_, err = c.AwaitKeyless(ctx, c.Layout.Home(id), call, changes, true)
-	return call.Waited > 0, err
+func (c *Client) awaitKeyless(ctx context.Context, id shard.DatasetID, call *shard.Call, changes idempotency.Aspects, mayWait bool) (waited bool, err error) {
+	before := call.Waited
+	_, err = c.AwaitKeyless(ctx, c.Layout.Home(id), call, changes, mayWait)
+	return call.Waited > before, err
 }
 
 // noteJobDone is noteCall for a call that has found the dataset as it wants it, with those settings.

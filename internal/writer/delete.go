@@ -166,7 +166,7 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 		return nil, err
 	}
 	if d.Key != "" && record.Epoch == 0 { // A rollback under cluster version 1 began no epoch.
-		record.UnlessResumed = cmp.Or(d.KeyTime, max(c.LogTime().Add(-max(c.KeyWindow, idempotency.CallKeyWindow)), 1))
+		record.UnlessResumed = c.earliestTry(d.KeyTime)
 	}
 	record.Meaning, record.Covers, record.LastDrop = checked.Meaning, checked.Covers, checked.finishedDrop
 	if err := c.checkLater(ctx, guard, d, record); err != nil {
@@ -383,8 +383,7 @@ func refusal(id shard.DatasetID, r Result) error {
 	case r.Outcome == shard.KeyConflict:
 		return apierr.New(apierr.KeyExpired, "this key's time is outside the key window")
 	case r.Outcome == shard.Stale:
-		return apierr.New(apierr.KeyExpired, "this may be the repeat of a delete that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
-			"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
+		return errReplayWithoutEpoch
 	case r.Outcome == shard.NoDataset:
 		return notFound(id)
 	default:
@@ -404,7 +403,9 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 		return err
 	}
 	guard, refused := c.checkEpoch(ctx, id, nil)
-	if refused == nil {
+	if refused == nil && guard.Epoch == 0 {
+		refused = c.checkDropWithoutEpoch(ctx, id)
+	} else if refused == nil {
 		refused = c.checkRemoval(ctx, id, guard)
 	}
 	if refused != nil {
@@ -417,7 +418,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	if err == nil && outwaits {
 		err = c.outwait(ctx, &call)
 	} else if err == nil && s.Exists {
-		_, err = c.awaitKeyless(ctx, id, &call, idempotency.AllAspects)
+		_, err = c.awaitKeyless(ctx, id, &call, idempotency.AllAspects, true)
 	}
 	for existed := s.Exists; err == nil || errors.Is(err, errOvertaken); {
 		// A drop that is under way may have passed events that this one must take.

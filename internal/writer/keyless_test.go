@@ -143,3 +143,34 @@ func TestACallThatFindsItsJobDoneIsNotUndone(t *testing.T) {
 		}
 	}
 }
+
+// KN12. Another caller's change is under way while the repeat is answered. The first try wakes just before that lands, or after.
+func TestAChangeThatOverlappedARepeatIsNotUndone(t *testing.T) {
+	for _, wakesAfter := range []time.Duration{50 * time.Millisecond, 500 * time.Millisecond} {
+		for step, stopped := 0, true; stopped; step++ {
+			simtime.Test(t, func(t *testing.T) {
+				w, ctx := newWide(t), t.Context()
+				var other sync.WaitGroup
+				must(0, resize(ctx, w.Client, 2))
+				other.Go(func() { must(0, resize(clocktest.Arrive(ctx, "other"), w.Client, 8)) })
+				time.Sleep(1900 * time.Millisecond)
+				first := context.WithValue(clocktest.Arrive(ctx, ""), firstNodeKey{}, true)
+				must(0, resize(ctx, w.Client, 2))
+				var steps atomic.Int32
+				w.logs.SetHook(func(ctx context.Context, c logtest.Call) error {
+					if ctx.Value(firstNodeKey{}) != nil && !c.Done && int(steps.Add(1)) == step+1 {
+						time.Sleep(200 * time.Millisecond)
+					}
+					return nil
+				})
+				time.Sleep(wakesAfter)
+				_ = resize(first, w.first, 2)
+				other.Wait()
+				stopped = int(steps.Load()) > step
+				if got := must(w.Converge(ctx, id)).Route.To; got != 8 {
+					t.Errorf("a first try that woke after %v and paused at step %d has left %d partitions", wakesAfter, step, got)
+				}
+			})
+		}
+	}
+}

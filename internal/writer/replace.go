@@ -23,6 +23,7 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 		return Saved{}, err
 	}
 	earlier, seen, err := c.askCall(ctx, home, call)
+	call.Heed(earlier.History, idempotency.AllAspects)
 	if c.Clock.IsAlive(call.Date) {
 		call.Seen = seen
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/engine"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -26,6 +27,8 @@ const searchesAtOnce = 4
 var (
 	errTakesLater = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
 		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. To take them too, use a new key`)
+	errReplayWithoutEpoch = apierr.New(apierr.KeyExpired, "this may be the repeat of a call that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
+		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
 	errMixed = apierr.New(apierr.Conflict, "events from before and after that time have survived together, and some of them match. "+
 		`Leave out "acknowledged", and under a new key give a condition that spares the later ones`)
 	errMayBeReplayed = apierr.New(apierr.Conflict, "events that match have been saved since the restore or the accepted loss, and by their keys they may be replays of ones that this delete took. "+
@@ -182,4 +185,31 @@ func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Dele
 		return err
 	}
 	return c.checkLater(ctx, guard, d, record)
+}
+
+// earliestTry returns how long ago a call under a key can first have been made.
+func (c *Client) earliestTry(keyTime logtypes.Time) logtypes.Time {
+	return cmp.Or(keyTime, max(c.LogTime().Add(-max(c.KeyWindow, idempotency.CallKeyWindow)), 1))
+}
+
+// checkDropWithoutEpoch is for a rollback of cluster version 1, which began none. Only a delete's
+// verdict tells whether batches have followed that. So each shard gets one that is too late to count.
+func (c *Client) checkDropWithoutEpoch(ctx context.Context, id shard.DatasetID) error {
+	key := clock.ArrivalOf(ctx).Key
+	if key == "" {
+		return nil
+	}
+	home := shard.AskMetadata{Dataset: id}
+	if at, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil || at.History() == 0 {
+		return err
+	}
+	probe := shard.Delete{Dataset: id, Where: "false", KeyWindow: c.KeyWindow, UnlessResumed: c.earliestTry(clock.KeyTime(key))}
+	probe.Call.Date = idempotency.Date{Earliest: 1, Latest: 1, Life: 1}
+	return forEach(c.Layout.ReadSet(id, max(home.Metadata.Span, 1)), func(_ int, at logtypes.Shard) error {
+		result, err := c.Append(ctx, at, &probe)
+		if err == nil && result.Outcome == shard.Stale {
+			return errReplayWithoutEpoch
+		}
+		return err
+	})
 }

@@ -133,16 +133,14 @@ func (c *Client) Configure(ctx context.Context, id shard.DatasetID, ch Change) (
 		if err := c.checkDerivedNames(ctx, id, s, ch); err != nil {
 			return c.unlessMade(ctx, id, call, err)
 		}
-		if !waited {
-			changes := ch.sets()
-			if !s.Exists {
-				changes = idempotency.AllAspects
-			}
-			if held, err := c.awaitKeyless(ctx, id, &call, changes); err != nil {
-				return s, err
-			} else if held {
-				continue
-			}
+		changes := ch.sets()
+		if !s.Exists {
+			changes = idempotency.AllAspects
+		}
+		if held, err := c.awaitKeyless(ctx, id, &call, changes, !waited); err != nil {
+			return s, err
+		} else if held {
+			continue
 		}
 		if metered {
 			cl, err := c.admitChange(ctx, id, s, r.Width)

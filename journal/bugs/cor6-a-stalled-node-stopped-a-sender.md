@@ -1,9 +1,9 @@
 # COR6: A stalled node's refusal stopped the sender of a source that had begun again
 
-- Status: partly fixed. A `SourceWriter` whose batches have no metadata still stops with `OffsetMismatch`, since nothing tells its source from a later one
+- Status: fixed
 - Kind: availability
 - Found by: a model's outside test
-- Test: `TestASourceWriterGoesOnPastAStalledNodesRefusals` and `TestABatchThatWasRefusedWithoutOffsetsGoesAgainOnlyToItsOwnSource` in client
+- Test: `TestASourceWriterGoesOnPastAStalledNodesRefusals`, `TestASourceWriterWithoutMetadataTellsItsSourceByItsStart` and `TestABatchThatWasRefusedWithoutOffsetsGoesAgainOnlyToItsOwnSource` in client
 - Cost: a 409 without offsets costs the Go client a quarter of a second and a read
 
 ## How it showed
@@ -18,5 +18,7 @@ A node that stalls must date a request from before its stall. If the last source
 ## Fix
 
 The Go client reads the source, and sends the batch again if it is a first one, or if the source's offset and metadata are its own. Offsets keep it from being saved twice. `send` and `kafka` no longer take this refusal for a source that exists.
+
+A `SourceWriter` without metadata reads once when its source started, and goes by that.
 
 A 503 in its place would have every client repeat the try, also one that was meant for the earlier source.

@@ -1,11 +1,10 @@
 # OPS20: An upgrade ended the guard against replayed deletes
 
-- Status: partly fixed: the replay of a dataset's drop is not guarded
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestARollbackOfVersionOneStillGuardsAgainstReplayedDeletes` in internal/writer
+- Test: `TestARollbackOfVersionOneStillGuardsAgainstReplayedDeletes` and `TestARollbackOfVersionOneStillGuardsAgainstReplayedDrops` in internal/writer
 - Cost: about ten bytes in a delete's record
-- Upgrade: after a restore or an accepted loss under ab18a17 or earlier, wait a key window before you upgrade.
 
 ## How it showed
 
@@ -19,6 +18,4 @@ That release begins no epoch, and later ones no longer set `Delete.UnlessResumed
 
 A delete under a key sets it again, unless it names an epoch. Beginning an epoch would have needed a new question, which can't be asked before `finalize`.
 
-## What is left
-
-A dataset's drop has no such field.
+A drop has no such field. So in a cluster that has gone back and has no epoch, each shard first gets a delete that is too late to count, and whose verdict says whether that guard would have stopped it. A first batch that races the drop is not seen.
