@@ -161,7 +161,8 @@ func (c *planCommand) planRestore(ctx context.Context, file *cluster.File) (comm
 		return "", err
 	}
 	launch.PlanRestore(file, manifest)
-	return fmt.Sprintf("restore --from '%s'", c.From), nil
+	file.Restores.Revoked, err = from.RevokedSince(ctx, manifest)
+	return fmt.Sprintf("restore --from '%s'", c.From), err
 }
 
 func (c *planCommand) Run(ctx context.Context, command *kong.Context) error {

@@ -87,6 +87,8 @@ func (f *File) FixedSettings() string {
 type Backup struct {
 	Number int    `json:"number"`
 	Run    string `json:"run"`
+	// Revoked has the ids of its tokens that later backups show to have ended.
+	Revoked []string `json:"revoked,omitempty"`
 	// Planned is only in the files of earlier builds.
 	Planned time.Time `json:"planned,omitzero"`
 }

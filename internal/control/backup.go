@@ -97,3 +97,20 @@ func (m *Machine) AllTokens() []Token {
 		return cmp.Or(cmp.Compare(a.Tenant, b.Tenant), cmp.Compare(a.Created, b.Created), cmp.Compare(a.ID, b.ID))
 	})
 }
+
+// EndedBy returns the ids of the tokens that a later state lacks. It leaves out those of a tenant that was dropped, which a restore may be meant to undo.
+func (m *Machine) EndedBy(later *Machine) (ids []string) {
+	for hash, t := range m.Tokens {
+		if _, lasts := later.Tokens[hash]; !lasts && t.Person == "" && later.Tenants[t.Tenant].ID == m.Tenants[t.Tenant].ID {
+			ids = append(ids, t.ID)
+		}
+	}
+	return ids
+}
+
+// EndRestored ends some tokens of a state from ForNewCluster, and all of its sessions: a person who may still sign in can do so again.
+func (m *Machine) EndRestored(ids []string) {
+	for tenant := range m.Tenants {
+		m.endTokens(tenant, func(t Token) bool { return t.Person != "" || slices.Contains(ids, t.ID) })
+	}
+}

@@ -76,6 +76,9 @@ func (e *Export) findArrivals(ctx context.Context, from cursor) (tails []*shardT
 					return err
 				}
 			}
+			if home.Exists || from != nil {
+				e.exporter.pinForTails(ctx, t)
+			}
 			if !t.isNew {
 				t.at = from[i]
 			}

@@ -74,6 +74,8 @@ type Exporter struct {
 	mu      sync.Mutex
 	running map[shard.TenantID]int
 	total   int
+	// pinnedForTails says when each shard last was.
+	pinnedForTails map[logtypes.Shard]time.Time
 }
 
 // Export is one that is ready to be written. Close it.

@@ -51,7 +51,7 @@ type TailPage struct {
 	count int
 }
 
-// Tail keeps nothing between calls, and pins nothing. So any node can go on from a cursor, and a slow reader holds up no collection.
+// Tail keeps nothing of a reader between calls, so any node can go on from a cursor.
 func (x *Exporter) Tail(ctx context.Context, tenant query.Tenant, req TailRequest) (_ *TailPage, err error) {
 	if err := writer.CheckName(req.Dataset); err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // A tailer sends numbered events, and follows them.
@@ -318,4 +319,45 @@ func TestAFieldInAnotherCaseOrTypeDoesNotEndATail(t *testing.T) {
 	if len(r.unread) > 0 {
 		t.Errorf("it left out %v", r.unread)
 	}
+}
+
+// KN14. Upkeep goes as far as it may without evicting anyone.
+func TestUpkeepWaitsForATailThatHasPaused(t *testing.T) {
+	r := newTailer(t, "")
+	ctx, home := t.Context(), r.exporter.Layout.Home(r.id)
+	step := func(record shard.Record) writer.Result {
+		result, err := r.writer.Append(ctx, home, record)
+		r.must(err)
+		return result
+	}
+	for range 3 {
+		r.sendRows(2)
+		name, err := r.writer.NewBlob(ctx, home, 0)
+		r.must(err)
+		mark := step(&shard.Mark{})
+		step(&shard.Checkpoint{At: mark.Position, Digest: mark.Digest, Blob: name})
+	}
+	step(&shard.Release{Grace: time.Hour})
+	var q shard.AskCatalog
+	_, err := shard.Ask(ctx, r.exporter.Log, home, &q)
+	r.must(err)
+	catalog, err := shard.LoadCatalog(r.exporter.Layout, home, q.Encoded, q.Digest)
+	r.must(err)
+	r.must(r.exporter.Log.Trim(ctx, home, catalog.Floor))
+	r.readAll()
+	if catalog.Floor == 0 || len(r.unread) > 0 {
+		t.Errorf("with the floor at %d, it left out %d", catalog.Floor, len(r.unread))
+	}
+}
+
+func TestATailGoesOnFromAnyDistance(t *testing.T) {
+	isolate.ExpectFailure(t, "KN14", isolate.Limits{}, func(t *testing.T) {
+		r := newTailer(t, "")
+		r.sendRows(2)
+		r.trim(r.exporter.Layout.Home(r.id))
+		r.readAll()
+		if len(r.unread) > 0 {
+			t.Errorf("it left out %d", len(r.unread))
+		}
+	})
 }

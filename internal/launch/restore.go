@@ -101,7 +101,11 @@ func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (restored
 	if err := markUnfinished(dir); err != nil {
 		return restored, err
 	}
-	restored, err = node.FormatFrom(ctx, file, file.Nodes, cfg.From, cfg.Manifest, cfg.Copied, log)
+	revoked, err := cfg.From.RevokedSince(ctx, cfg.Manifest)
+	if err != nil {
+		return restored, err
+	}
+	restored, err = node.FormatFrom(ctx, file, file.Nodes, cfg.From, cfg.Manifest, revoked, cfg.Copied, log)
 	if err != nil {
 		return restored, err
 	}
@@ -185,7 +189,7 @@ func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Des
 	}
 	err = eachDir(nodes, markUnfinished)
 	if err == nil {
-		restored, err = node.FormatFrom(ctx, file, nodes, from, manifest, progress(manifest.Bytes), log)
+		restored, err = node.FormatFrom(ctx, file, nodes, from, manifest, file.Restores.Revoked, progress(manifest.Bytes), log)
 	}
 	if err == nil {
 		err = eachDir(nodes, markFinished)

@@ -44,10 +44,10 @@ type Restored struct {
 }
 
 // FormatFrom is Format for those of a new cluster's founders that are on this machine, and fills their
-// folders from a backup. They may not run meanwhile. copied is told of each block's bytes.
+// folders from a backup, less the revoked tokens. They may not run meanwhile. copied is told of each block's bytes.
 //
 // If the file was planned for the restore, what this writes depends only on that and the backup, so each host can do its own part.
-func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, from *backup.Destination, m *backup.Manifest, copied func(int64), logger *slog.Logger) (Restored, error) {
+func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, from *backup.Destination, m *backup.Manifest, revoked []string, copied func(int64), logger *slog.Logger) (Restored, error) {
 	machines := make([]*shard.Machine, m.Shards)
 	for s := range machines {
 		var err error
@@ -64,6 +64,7 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 	if err != nil {
 		return Restored{}, err
 	}
+	tenants.EndRestored(revoked)
 	if err := restoreBlocks(ctx, file, nodes, from, machines, copied, logger); err != nil {
 		return Restored{}, err
 	}

@@ -166,7 +166,9 @@ func (r *repeating) encode(now time.Time) (data []byte, changed bool) {
 		return nil, false
 	}
 	r.unsaved = false
-	data = appendRepeating(nil, slices.Collect(maps.Values(r.queries)), time.Unix(0, 0))
+	// A single query may name a person who is then deleted, and the file of a node that stops is kept for good.
+	repeated := slices.DeleteFunc(slices.Collect(maps.Values(r.queries)), func(q repeatingQuery) bool { return q.once })
+	data = appendRepeating(nil, repeated, time.Unix(0, 0))
 	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)), true
 }
 

@@ -1,8 +1,10 @@
 package query
 
 import (
+	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
@@ -87,4 +89,15 @@ func TestANewStandbyIsToldOfTheQueries(t *testing.T) {
 	c.eventually("the standby is told", func() bool { return len(standingBy()) == 1 })
 	standingBy()[0].ChangeDuty(func(d *Duty) { d.Draining = true })
 	c.eventually("the next is told", func() bool { return len(standingBy()) == 2 })
+}
+
+// KN29.
+func TestAQueryThatCameOnceStaysOffTheDisk(t *testing.T) {
+	c := newCluster(t, 1, 1)
+	c.send(events(1000, 0))
+	c.expect("SELECT count(*) FROM d WHERE k::text = 'ada@example.org'", "[[0]]")
+	r := c.nodes[0].repeating
+	if data, _ := r.encode(time.Time{}); bytes.Contains(data, []byte("ada@")) {
+		t.Errorf("the file has %q", data)
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // V1. The upload may be an earlier try at the deleted batch.
@@ -41,4 +42,13 @@ func TestWhichNamesMayBeData(t *testing.T) {
 	if got := newFieldSearch(&d).missing; !slices.Equal(got, data) {
 		t.Errorf("got %q, want %q", got, data)
 	}
+}
+
+func TestAPlainWordThatOnlyDeletedEventsHadIsForgotten(t *testing.T) {
+	isolate.ExpectFailure(t, "KN29", isolate.Limits{}, func(t *testing.T) {
+		d := shard.Dataset{Retired: []shard.Retired{{Predicate: shard.Predicate{Where: "id = 7"}}}, Fields: []shard.Field{{Name: "error.code"}, {Name: "seen.ada"}}}
+		if got := newFieldSearch(&d).missing; !slices.Equal(got, []string{"seen.ada"}) {
+			t.Errorf("it would forget %q", got)
+		}
+	})
 }

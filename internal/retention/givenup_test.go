@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
 	"github.com/lanternwatch/shardlog/internal/writer"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // afterALoss is two shards at the pace of production, an hour after the recovery. The dataset's home has lost
@@ -257,5 +258,16 @@ func TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother(t *testing.T) {
 		a.must(a.writer.Drop(a.inEpoch(), a.id, "token"))
 		time.Sleep(time.Hour)
 		a.expect(true, block)
+	})
+}
+
+func TestAGivenUpBlockIsErasedInTime(t *testing.T) {
+	isolate.ExpectFailure(t, "NZ2", isolate.Limits{}, func(t *testing.T) {
+		testAfterALoss(t, func(a *afterALoss) {
+			a.configure(0, shard.MinEraseWithin)
+			a.retire(a.deleteWhere("a = 'b'", shard.Interval{}))
+			time.Sleep(30 * time.Minute)
+			a.expect(false, a.young)
+		})
 	})
 }

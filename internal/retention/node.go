@@ -51,6 +51,7 @@ type timing struct {
 	round      time.Duration // between a busy shard's checkpoints
 	quietRound time.Duration // and between those of a shard with few records
 	evict      time.Duration // how long a pin in the way may go unrenewed
+	evictTails time.Duration // and one that is for tails
 	grace      time.Duration // how long an upload has to be committed
 	expire     time.Duration // least time between a dataset's retention deletes
 	// expireShare, if set, makes that at least this fraction of the retention.
@@ -64,12 +65,12 @@ type timing struct {
 
 var (
 	defaultTiming = timing{
-		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, grace: 2 * time.Minute,
+		round: 10 * time.Second, quietRound: time.Minute, evict: 30 * time.Second, evictTails: 6 * time.Minute, grace: 2 * time.Minute,
 		expire: 20 * time.Second, expireShare: 300, orphans: 10 * time.Minute, recent: time.Minute, shrink: 30 * time.Minute,
 		audit: 20 * time.Second, auditRest: 250 * time.Millisecond,
 	}
 	hurryTiming = timing{
-		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, grace: 8 * time.Second,
+		round: time.Second, quietRound: 2 * time.Second, evict: 3 * time.Second, evictTails: 12 * time.Second, grace: 8 * time.Second,
 		expire: time.Second, orphans: 3 * time.Second, shrink: 20 * time.Second,
 		audit: 3 * time.Second, auditRest: 20 * time.Millisecond,
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -42,12 +43,16 @@ func (n *Node) round(ctx context.Context, v worker.View) error {
 	}
 	// v is from before that checkpoint, so readers have had a round to move.
 	for _, pin := range v.Pins {
-		if pin.Position < v.Covered() && n.client.StampTime() > pin.Time.Add(n.timing.evict) {
+		life, isForTails := n.timing.evict, strings.HasPrefix(pin.Reader, shard.TailPinPrefix)
+		if isForTails {
+			life = n.lifeOfTailPins(v)
+		}
+		if pin.Position < v.Covered() && n.client.StampTime() > pin.Time.Add(life) {
 			evicted, err := n.append(ctx, v.Shard, &shard.Evict{Reader: pin.Reader, Renewed: pin.Renewed})
 			if err != nil {
 				return err
 			}
-			if evicted {
+			if evicted && !isForTails {
 				n.evictions.Inc()
 			}
 		}
@@ -57,6 +62,22 @@ func (n *Node) round(ctx context.Context, v worker.View) error {
 		err = n.cfg.Log.Trim(ctx, v.Shard, now.Floor)
 	}
 	return errors.Join(failure, err)
+}
+
+// lifeOfTailPins lets tails hold up neither an erasure nor the freeing of a full store.
+func (n *Node) lifeOfTailPins(v worker.View) time.Duration {
+	const shareOfErasure = 20
+	life := n.timing.evictTails
+	for _, d := range v.Datasets {
+		life = min(life, d.Settings.ErasureBound()/shareOfErasure)
+		if len(d.Retired) > 0 {
+			life = min(life, n.timing.evict)
+		}
+	}
+	if n.storeFull.Load() {
+		return 0
+	}
+	return life
 }
 
 func (n *Node) release() *shard.Release {

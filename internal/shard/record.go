@@ -266,6 +266,9 @@ type Pin struct {
 	Position logtypes.Position
 }
 
+// TailPinPrefix begins the Reader of a pin that is for all tails. It is never renewed.
+const TailPinPrefix = "tails "
+
 // Evict removes a reader's pin, unless it was renewed after Renewed.
 type Evict struct {
 	Reader  string

@@ -1,11 +1,15 @@
 # NZ2: Blocks that only given-up records name are collected, although the node that has those records may return
 
-- Status: fixed
+- Status: fixed. That they then outlast `erase_within` is open, and `TestAGivenUpBlockIsErasedInTime` is expected to fail
 - Kind: lost data
 - Test: `TestOnlyAnOperatorDiscardsGivenUpBlocks`, `TestASecondLossAWeekLaterAddsItsOwnHold` and `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention
 - Cost: Given-up blocks are outside `erase_within` until `recover --discard-given-up`
 
-Now [only an operator discards them](../recovery-epoch.md#given-up-blocks-and-retention). The rest of this page is the partial fix of ab18a17, which that replaced.
+Now [only an operator discards them](../recovery-epoch.md#given-up-blocks-and-retention). A block may be the last copy of one event and hold another that is deleted, and it can't both stay and go. That argument does not cover the blocks of a dataset that is dropped after the loss, which could go and do not.
+
+The deletions that an accepted loss voids add no case, going by the code. A blob that so comes back is an orphan, and is collected unless its era is held. Then the lost records may have named it, and it is a given-up block.
+
+The rest of this page is the partial fix of ab18a17, which that replaced.
 
 ## How it showed
 

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // A request is one that a sender keeps, and may replay byte for byte.
@@ -289,4 +291,37 @@ func TestALostDeleteIsRepeatedAfterSendersHaveResumed(t *testing.T) {
 		}
 		return err
 	})
+}
+
+// KN25.
+func TestARestoreKeepsTheRevocationsThatALaterBackupHas(t *testing.T) {
+	t.Parallel()
+	restoreAfterARevocation(t, true)
+}
+
+func TestARestoreKeepsARevocationThatNoBackupHas(t *testing.T) {
+	t.Parallel()
+	isolate.ExpectFailure(t, "KN25", isolate.Limits{}, func(t *testing.T) { restoreAfterARevocation(t, false) })
+}
+
+func restoreAfterARevocation(t *testing.T, isBackedUp bool) {
+	c := harness.Start(t, "--shards=1", "--replicas=1", "--log=1", "--blob=1", "--query=1", "--ingest=1")
+	kept, backups, dir := c.Tenant("tenant"), t.TempDir(), filepath.Join(t.TempDir(), "restored")
+	backUp := func() { c.Run(t, c.AdminToken, "backup", "--cluster", c.Dir, "--to", backups, "--keep", "2").Exits(0) }
+	revoked, err := c.Admin().CreateToken(t.Context(), "tenant", client.ScopeQuery)
+	backUp()
+	if err := errors.Join(err, c.Admin().RevokeToken(t.Context(), "tenant", revoked.ID)); err != nil {
+		t.Fatal(err)
+	}
+	if isBackedUp {
+		backUp()
+	}
+	c.Kill()
+	c.Run(t, c.AdminToken, "restore", "--from", backups, "--backup", "1", "--dir", dir).Exits(0)
+	c = harness.StartIn(t, dir)
+	for token, works := range map[string]bool{kept: true, revoked.Token: false} {
+		if _, err := c.Client(token).Query(t.Context(), client.Query{SQL: "SELECT 1"}); (err == nil) != works {
+			t.Errorf("a token that should work: %v, got %v", works, err)
+		}
+	}
 }

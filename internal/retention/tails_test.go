@@ -1,0 +1,44 @@
+package retention
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// KN14.
+func TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits(t *testing.T) {
+	for what, happen := range map[string]func(*oneShard) error{
+		"nothing":      func(*oneShard) error { return nil },
+		"a full store": func(s *oneShard) error { s.store.limit.Store(0); return nil },
+		"a delete": func(s *oneShard) error {
+			_, err := s.writer.Delete(s.Context(), s.id, writer.Deletion{Where: "true"})
+			s.mustSave(100, 0)
+			return err
+		},
+		"a short erase_within": func(s *oneShard) error {
+			_, err := s.writer.Configure(s.Context(), s.id, writer.Change{EraseWithin: new(shard.MinEraseWithin)})
+			return err
+		},
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			s := newOneShard(t, blob.ErrFull)
+			pin, err := s.writer.Append(t.Context(), 0, &shard.Pin{Reader: shard.TailPinPrefix + "a"})
+			s.mustSave(100, 0)
+			if failure := happen(s); err != nil || failure != nil {
+				t.Fatal(err, failure)
+			}
+			defer s.startWorker()()
+			for _, wantKept := range []bool{what == "nothing", false} {
+				time.Sleep(270 * time.Second)
+				if _, err := s.config.Log.Read(t.Context(), 0, pin.Position, 1); (err == nil) != wantKept {
+					t.Errorf("after %s, the log should be kept: %v, but reading it got %v", what, wantKept, err)
+				}
+			}
+		})
+	}
+}
