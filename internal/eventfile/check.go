@@ -7,6 +7,30 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event"
 )
 
+// NoTime stands for the time of arrival.
+const NoTime = -1
+
+// AsSaved returns what an ingest node would make of a line of JSON.
+func AsSaved(json []byte) (block.Row, error) {
+	var b block.Builder
+	if err := event.Parse(&b, event.Body{Data: json, Arrival: NoTime}); err != nil {
+		return block.Row{}, err
+	}
+	data, err := b.Encode(block.Fast)
+	if err != nil {
+		return block.Row{}, err
+	}
+	saved, err := block.Open(data)
+	if err != nil {
+		return block.Row{}, err
+	}
+	rows, err := saved.ReadRows()
+	if err != nil {
+		return block.Row{}, err
+	}
+	return rows[0], nil
+}
+
 // Checker reads events with the ingest nodes' own parser, which is quicker once it knows their keys.
 type Checker struct {
 	scratch block.Builder
@@ -42,13 +66,13 @@ func (c *Checker) restart() {
 
 // Event fails with the reason for which an ingest node would refuse a line of JSON.
 func (c *Checker) Event(json []byte) (Verdict, error) {
-	const mostHeld, noTime = 256 << 10, -1
+	const mostHeld = 256 << 10
 	if c.held > mostHeld {
 		c.restart()
 	}
 	alone, first, known := c.held == 0, len(c.names) == 0, c.parser.Keys()
 	c.held += len(json)
-	if err := c.parser.Add(event.Body{Data: json, Arrival: noTime}); err != nil {
+	if err := c.parser.Add(event.Body{Data: json, Arrival: NoTime}); err != nil {
 		c.restart()
 		if !alone { // the events before it may have used up a batch's names
 			return c.Event(json)
@@ -68,5 +92,5 @@ func (c *Checker) Event(json []byte) (Verdict, error) {
 		v.BeginsBatch = true
 		return v, err
 	}
-	return Verdict{Undated: c.scratch.Time(c.scratch.Rows()-1) == noTime}, nil
+	return Verdict{Undated: c.scratch.Time(c.scratch.Rows()-1) == NoTime}, nil
 }

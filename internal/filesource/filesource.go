@@ -59,6 +59,8 @@ type Sender struct {
 	files map[string]description
 	// isNoted says that the path of the present file names the source that it is sent as.
 	isNoted bool
+	// cannotQuery is set once a query has failed, so that no other file waits for one.
+	cannotQuery bool
 }
 
 // NeedsAgain reports whether the last Send ended before the cluster knew of Again, so that a run without it would skip the file.

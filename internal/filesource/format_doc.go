@@ -13,6 +13,7 @@ package filesource
 //     sent from there. Once that is complete, a space and the whole file's sum. Until then, after --again or
 //     --allow-overlap, a space, a plus and the number of its events.
 //   - `shardlog-send:SUM.N.outline.I`, from 0 on. They have no events: The pages of the file's outline.
+//   - `shardlog-send:SUM.N.opening`, only for a file whose events recur. It has no events: The file's opening.
 //   - `shardlog-send:SUM.N.typing`, only for a CSV that was sent with --text or --decimal. It has no events: Those
 //     flags, percent-encoded and with spaces between them, as many as fit.
 //
@@ -24,6 +25,9 @@ package filesource
 // each distinct event whose XXH3-64 is at least the floor, lowest first: that hash plus 0x9e3779b2 for each time that
 // the event occurs, with the lowest bit set. Both are little-endian, without their trailing zero bytes, in unpadded
 // base64url. Sums and hashes elsewhere are hexadecimal.
+//
+// An opening is `sample2:opening:` and then, packed as a sample is, `SUM (16) | N (4) | kinds (160)`. Those are the
+// first events' XXH3-64s modulo 255, plus one.
 //
 // A page is `sample2:` and then, in unpadded base64url, `SUM (16) | N (uvarint)` and landmarks. A landmark describes a run of
 // 2^scale events: `its end less that of the page's last landmark (uvarint) | scale + 16 × strength (1) | hash (6)`. The

@@ -35,6 +35,7 @@ type comparison struct {
 	*digester
 	sampler  sampler
 	outliner *outliner
+	chain    chain
 	// last is the candidate that was last sent from the file's path, or nil.
 	last       *candidate
 	candidates []*candidate
@@ -66,6 +67,7 @@ func (c *comparison) add(e eventfile.Event) {
 	}
 	own := c.digester.add(event)
 	c.sampler.add(own, c.events-1, isDated)
+	c.chain.add(own)
 	if c.last == nil {
 		return
 	}

@@ -24,6 +24,8 @@ const withdrawn = "withdrawn"
 type description struct {
 	sample  *sample
 	outline []landmark
+	// opening is zero unless the file is repetitive.
+	opening opening
 }
 
 // events returns how many the file had when it was described, or zero if that is not known.
@@ -35,7 +37,7 @@ func (d description) events() uint64 {
 }
 
 func (d description) equals(other description) bool {
-	return slices.Equal(d.outline, other.outline) && (d.sample == other.sample || d.sample != nil && other.sample != nil && *d.sample == *other.sample)
+	return slices.Equal(d.outline, other.outline) && d.opening == other.opening && (d.sample == other.sample || d.sample != nil && other.sample != nil && *d.sample == *other.sample)
 }
 
 // list returns the descriptions of the dataset's files, by their sources.
@@ -45,15 +47,22 @@ func (s *Sender) list(ctx context.Context) (map[string]description, error) {
 		return nil, err
 	}
 	files := map[string]description{}
+	edit := func(source string, change func(*description)) {
+		d := files[source]
+		change(&d)
+		files[source] = d
+	}
 	for _, metadata := range listed {
 		if source, marks, ok := parsePage(metadata); ok {
-			files[source] = description{files[source].sample, append(files[source].outline, marks...)}
+			edit(source, func(d *description) { d.outline = append(d.outline, marks...) })
 		} else if sample, ok := parseSample(metadata); ok {
-			files[sample.source()] = description{&sample, files[sample.source()].outline}
+			edit(sample.source(), func(d *description) { d.sample = &sample })
+		} else if opening, ok := parseOpening(metadata); ok {
+			edit(opening.source(), func(d *description) { d.opening = opening })
 		}
 	}
-	for source, d := range files {
-		files[source] = description{d.sample, inOrder(d.outline)}
+	for source := range files {
+		edit(source, func(d *description) { d.outline = inOrder(d.outline) })
 	}
 	return files, nil
 }
@@ -87,7 +96,7 @@ func (j *job) reserve(ctx context.Context, source string, file *comparison) erro
 	return cmp.Or(err, errOvertaken)
 }
 
-// describe keeps a file's sample and the pages of its outline as the metadata of further sources.
+// describe keeps a file's sample, its opening and the pages of its outline as the metadata of further sources.
 func (j *job) describe(ctx context.Context, source string, file *comparison) error {
 	s, err := file.sampleAs(source)
 	if err != nil {
@@ -95,6 +104,9 @@ func (j *job) describe(ctx context.Context, source string, file *comparison) err
 	}
 	var writes errgroup.Group
 	writes.Go(func() error { return j.overwrite(ctx, source+".sample", s.String()) })
+	if file.sampler.isRepetitive() {
+		writes.Go(func() error { return j.overwrite(ctx, source+".opening", file.chain.opening(s).String()) })
+	}
 	for i, page := range pagesOf(s.Head, s.N, file.outliner.outline()) {
 		writes.Go(func() error { return j.overwrite(ctx, fmt.Sprintf("%s.outline.%d", source, i), page) })
 	}
@@ -112,8 +124,11 @@ func (id *identity) unlessResumedAtQuota(err error) error {
 // claim makes sure that no other file has the events that are about to be sent, and that no other sender will save them.
 func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
 	err := j.checkUnsent(ctx, id, file, j.files)
+	if err == nil {
+		err = j.checkExcerpt(ctx, id, file)
+	}
 	if err == nil && id.saved > 0 {
-		err = j.file.Resuming(int64(max(id.saved, j.files[id.source.name].events())))
+		err = j.file.Resuming(int64(j.lastLength(id, file)))
 	} else if err == nil {
 		err = j.reserve(ctx, id.source.name, file)
 	}
@@ -138,6 +153,19 @@ func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
 	}
 	j.files, id.suspects, id.source.outline = now, nil, nil
 	return j.checkUnsent(ctx, id, file, changed)
+}
+
+// lastLength returns how many events a file that is resumed had when it was last sent. An earlier release
+// left only its sample. If that is still the file's and the run was cut short, the file is taken to be unchanged.
+func (j *job) lastLength(id *identity, file *comparison) uint64 {
+	d := j.files[id.source.name]
+	if now, err := file.sampleAs(id.source.name); err == nil && d.equals(description{sample: now}) {
+		hasUnsaved, _ := file.sampler.after(id.saved).overlap(d, true)
+		if hasUnsaved || j.last.source == id.source.name && j.last.whole == "" {
+			return file.events
+		}
+	}
+	return max(id.saved, d.events())
 }
 
 // checkUnsent compares the events that are about to be sent with some of the dataset's files, and with the identity's suspects.
@@ -165,6 +193,9 @@ func (j *job) checkUnsent(ctx context.Context, id *identity, file *comparison, o
 	}
 	sampled := file.sampler.after(from)
 	sampled.isTable, sampled.replaced = file.outliner.names != 0, j.last.source
+	if from == 0 {
+		sampled.chain = &file.chain
+	}
 	isOtherLog := func(d description) bool { return sampled.isOtherLog(d.sample, found.otherTimes(d.outline)) }
 	for _, s := range id.suspects {
 		if doubt := file.doubtAbout(s, found, others[s.name].outline, isOtherLog(others[s.name])); doubt != "" {
@@ -177,7 +208,7 @@ func (j *job) checkUnsent(ctx context.Context, id *identity, file *comparison, o
 		}
 		var some, most, mayBeStart bool
 		if d.sample != nil && !isOtherLog(d) {
-			some, most = sampled.overlap(d.sample, d.outline == nil && j.last.source != id.source.name)
+			some, most = sampled.overlap(d, d.outline == nil && j.last.source != id.source.name)
 			mayBeStart = from == 0 && file.events < headEvents && d.sample.First == file.partial.Prefixes[0] && !found.departsFrom(d.outline)
 		}
 		most = most || found.repeats(d.outline)

@@ -123,6 +123,8 @@ type unsent struct {
 	isTable bool
 	// replaced is the source that was last sent from the file's path.
 	replaced string
+	// chain is nil unless all of the file is unsent.
+	chain *chain
 }
 
 // A kind is a distinct event.
@@ -176,8 +178,10 @@ func (u *unsent) recount(mark uint32, floor uint64) (ours occurrences, theirs ui
 }
 
 // isThinned reports whether one file seems to be the other less some rows: no event is more frequent in it.
-// That holds for any shorter log with few kinds of line too. So without times the files must have one path, and chance must not explain it.
-func (u *unsent) isThinned(saved *sample) bool {
+// That holds for any shorter log with few kinds of line too. So without times chance must not explain it,
+// and under another path it takes far more: a file is compared with all others.
+func (u *unsent) isThinned(d description) bool {
+	saved := d.sample
 	var shared, dated int
 	var fewer, more bool
 	counts := map[[2]uint32]bool{} // lines that are always written together count once
@@ -189,7 +193,20 @@ func (u *unsent) isThinned(saved *sample) bool {
 			}
 		}
 	}
-	return shared > fewEvents && fewer != more && (2*dated > shared || saved.source() == u.replaced && chanceOfOneSide(counts) < 1e-3)
+	if fewer == more || 2*dated > shared {
+		return fewer != more && shared > fewEvents
+	}
+	chance := 1.0
+	if fewer && u.chain != nil {
+		chance = u.chain.chanceOfOrder(&d.opening)
+	}
+	if saved.source() != u.replaced {
+		return chance < 1e-7
+	}
+	if shared > fewEvents {
+		chance *= chanceOfOneSide(counts)
+	}
+	return chance < 1e-3
 }
 
 // chanceOfOneSide is about how likely it is that of two unrelated files, the shorter has no event more often than the longer.
@@ -208,10 +225,10 @@ func chanceOfOneSide(counts map[[2]uint32]bool) float64 {
 
 // overlap says whether the events share any with a saved file, and whether so many that one must be taken for an edit of the other.
 // If isStrict, no more than a few pass for a banner: there is no outline to find what that would miss.
-func (u *unsent) overlap(saved *sample, isStrict bool) (some, most bool) {
-	var theirs, shared int
+func (u *unsent) overlap(d description, isStrict bool) (some, most bool) {
+	var theirs, shared, repeats int
 	var reach uint64
-	isThinned := u.isThinned(saved)
+	saved, isThinned := d.sample, u.isThinned(d)
 	for _, mark := range saved.Marks {
 		if mark != 0 {
 			theirs++
@@ -221,7 +238,7 @@ func (u *unsent) overlap(saved *sample, isStrict bool) (some, most bool) {
 			o, _, ok = u.recount(mark, saved.Floor)
 		}
 		if ok {
-			shared, reach = shared+1, max(reach, o.first-u.from+1)
+			shared, repeats, reach = shared+1, repeats+int(o.times-1), max(reach, o.first-u.from+1)
 		}
 	}
 	below, _ := slices.BinarySearch(u.hashes, saved.Floor)
@@ -229,6 +246,8 @@ func (u *unsent) overlap(saved *sample, isStrict bool) (some, most bool) {
 	switch {
 	case shared == 0 || shared == theirs:
 		return shared > 0, shared > 0
+	case u.from == 0 && shared == ours && repeats >= shared+headEvents && (shared > fewEvents || isThinned || saved.source() == u.replaced):
+		return true, true // kinds that recur are no banner, however early they are first seen
 	case !isStrict && !u.isTable && isBanner(reach, u.events) && u.sampledAmong(reach, saved.Floor) == shared:
 		return true, false
 	case !isStrict && u.from > 0: // the few lines that a log has gained may all be like another's

@@ -45,7 +45,7 @@ func TestASampleTellsEditedCopiesFromNewFiles(t *testing.T) {
 		"a fifth in common":   {[][2]int{{800, 1800}}, false},
 	} {
 		for seed := range 30 {
-			if _, most := samplerOf(seed, tc.file...).after(0).overlap(sampleOf(t, samplerOf(seed, [2]int{0, 1000})), false); most != tc.isCopy {
+			if _, most := samplerOf(seed, tc.file...).after(0).overlap(description{sample: sampleOf(t, samplerOf(seed, [2]int{0, 1000}))}, false); most != tc.isCopy {
 				t.Errorf("%s, seed %d: taken for a copy: %v", name, seed, most)
 			}
 		}
@@ -55,7 +55,7 @@ func TestASampleTellsEditedCopiesFromNewFiles(t *testing.T) {
 func TestASampleFindsMostEighthsOfAFile(t *testing.T) {
 	found := 0
 	for seed := range 100 {
-		if _, most := samplerOf(seed, [2]int{1000, 1500}).after(0).overlap(sampleOf(t, samplerOf(seed, [2]int{0, 4000})), false); most {
+		if _, most := samplerOf(seed, [2]int{1000, 1500}).after(0).overlap(description{sample: sampleOf(t, samplerOf(seed, [2]int{0, 4000}))}, false); most {
 			found++
 		}
 	}

@@ -1,9 +1,9 @@
 # CNX5: stray quotes still swallowed a few rows
 
-- Status: partly fixed: in a file with real quotes too, a few rows can still be swallowed
+- Status: fixed as far as is possible: in a file with real quotes too, a few rows can still be swallowed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestStrayQuotesSwallowNoRows` in internal/eventfile
+- Test: `TestStrayQuotesSwallowNoRows` in internal/eventfile. `TestFilesThatSendCannotTellApart/CNX5` in test/contract is expected to fail
 - Cost: a CSV needs `--quotes csv` if a later line of a cell has as many cells as a row, with numbers and words in the same places. So do most with one column and cells of several lines
 
 ## How it showed
@@ -19,3 +19,4 @@
 Lines that have their numbers and words where the row's first line has are refused, whatever other cells show. A cell that is valid JSON is one cell.
 
 In a file that has true quotes as well as stray ones, a few rows can still be swallowed if each differs from the first in which of its cells are numbers. That is just how a valid CSV's comment of two lines looks.
+Such a file is byte for byte what a correct writer of CSV makes of that comment, and its other cells show that its writer does quote. So no reader can tell the two apart, and to refuse it would refuse valid files.

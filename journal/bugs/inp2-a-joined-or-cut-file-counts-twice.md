@@ -19,3 +19,4 @@ The sample stays for sorted files without times and for files of earlier release
 **What is left of [FS1](fs1-a-moved-and-edited-file-counted-twice.md).** A piece that lies between two landmarks is missed, as is one of under 100 events without times among others, a log with only one pattern of lines, and a copy whose events were rewritten in more than their spaces.
 The sample now finds most scattered eighths of a file, by three shared events where the new file has no other sampled ones.
 To know every event takes a hash of each, and sources live in the log nodes' memory. That would need a store of its own, which was not tried.
+[The dataset is now asked instead.](fs1-a-moved-and-edited-file-counted-twice.md#small-excerpts)

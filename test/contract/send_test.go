@@ -23,6 +23,22 @@ type sendStep struct {
 	rows int
 }
 
+// sendInTurn takes the steps with the sender's token.
+func (c caller) sendInTurn(sender, dataset string, steps []sendStep) {
+	t, dir := c.t, c.t.TempDir()
+	for i, step := range steps {
+		path := filepath.Join(dir, step.file)
+		if err := os.WriteFile(path, []byte(step.content), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, said := c.as(sender).shardlog(step.status, "", append([]string{"send", dataset, path}, strings.Fields(step.flag)...)...)
+		if !strings.Contains(said, step.says) || step.says == "" && strings.Count(said, "\n") != 1 {
+			t.Errorf("step %d said %q, want %q", i+1, said, step.says)
+		}
+		c.wantRows("SELECT count(*) FROM "+dataset, fmt.Sprintf("[[%d]]", step.rows))
+	}
+}
+
 // requests returns a log with sixty kinds of event, and no times.
 func requests(seed uint64, events int) (lines []string) {
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -86,7 +102,12 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 		return written(3000, func(n int) string { return fmt.Sprintf(`{"time": %d, "degrees": %d}`, 1767600000+n, random.IntN(6)) })
 	}
 	orders := written(80, func(n int) string { return fmt.Sprintf("A%d,%d", n, n%13) })
+	pages := written(2000, func(n int) string { return fmt.Sprint("GET /", monday[n][len(monday[n])-3]%4) })
 	for name, steps := range map[string][]sendStep{
+		"few_kinds_filtered": {
+			{"a", pages, lines, 0, "", 2000}, {"a", thinned(pages), lines, 1, "--again", 2000}, {"b", thinned(pages), lines, 1, "--again", 2000},
+			{"a", without(pages, func(line string) bool { return line != "GET /1\n" }), lines, 1, "--again", 2000},
+		},
 		"filtered": {
 			{"a.csv", hosts, "", 0, "", 5760}, {"a.csv", strings.ReplaceAll(hosts, "web3", "db"), "", 1, "--again", 5760},
 			{"b.csv", without(hosts, func(line string) bool { return strings.Contains(line, "web3") }), "", 1, "--again", 5760},
@@ -188,18 +209,7 @@ func TestSendNeitherSkipsNorDoublesAFileInSilence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			me, dir := caller{t, c.URL, owner}, t.TempDir()
-			for i, step := range steps {
-				path := filepath.Join(dir, step.file)
-				if err := os.WriteFile(path, []byte(step.content), 0o600); err != nil {
-					t.Fatal(err)
-				}
-				_, said := me.as(ingestOnly).shardlog(step.status, "", append([]string{"send", name, path}, strings.Fields(step.flag)...)...)
-				if !strings.Contains(said, step.says) || step.says == "" && strings.Count(said, "\n") != 1 {
-					t.Errorf("step %d said %q, want %q", i+1, said, step.says)
-				}
-				me.wantRows("SELECT count(*) FROM "+name, fmt.Sprintf("[[%d]]", step.rows))
-			}
+			caller{t, c.URL, owner}.sendInTurn(ingestOnly, name, steps)
 		})
 	}
 }

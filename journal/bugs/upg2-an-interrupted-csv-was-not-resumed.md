@@ -1,0 +1,19 @@
+# UPG2: a CSV that d33a325 had begun was not resumed
+
+- Status: fixed
+- Kind: broken promise
+- Found by: a model's outside test
+- Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` in internal/filesource
+- Cost: if such a file also gained a few rows that change a type, and none of them is sampled, it gets only d33a325's warning
+
+## How it showed
+
+After the upgrade, `send` refused the unchanged file for a change of type that it never had.
+
+## Cause
+
+The [check of types](kn6-a-grown-csv-changes-a-columns-type.md) takes the file's earlier length from its outline. d33a325 left none, so only the saved rows were typed, where d33a325 had typed all.
+
+## Fix
+
+d33a325 wrote the whole file's sample before the first batch. If that is still the file's, and either it or the path's note shows that the run was cut short, the file was typed as a whole.
