@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -61,6 +62,20 @@ func (n *Node) AbortKey(ctx context.Context, t Tenant, dataset, key string, sele
 	first, err := n.datasets.AbortKey(ctx, id, shard.KeyOf(key), selection)
 	return first, classify(err)
 }
+
+// ReserveKey is as in writer.Client.
+func (n *Node) ReserveKey(ctx context.Context, t Tenant, dataset, key string, selection uint64) error {
+	id, err := identify(t, dataset, key)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	return classify(n.datasets.ReserveKey(ctx, id, shard.KeyOf(key), selection))
+}
+
+// CanReserveKeys reports whether the cluster's version allows the selections that ReserveKey is for.
+func (n *Node) CanReserveKeys() bool { return n.datasets.ClusterVersion() >= version.V3 }
 
 // Age says for how long a name is known to have been a dataset's.
 func (n *Node) Age(ctx context.Context, t Tenant, dataset string) (writer.Age, error) {

@@ -189,7 +189,8 @@ package shard
 // bits `0x2d17`, 18 bits of a part's number and 32 that say which of the part's items it has. An AbortKey has none of
 // them. Under the request's own key, that stands for all parts. The refusal of an index that has never been a dataset
 // is such a receipt in another of the request's datasets: its key is the request's, a dash and 32 hex digits of the
-// SHA-256 of the index. One under the request's key and `-lodged` says that there are some. Keys have a digest of
+// SHA-256 of the index. One under the request's key and `-lodged` says that there are some. From version 3, `0x5e1ec7f0`
+// and 32 zero bits say that the request is saved in slices, each under its key, `-slice` and a number. Keys have a digest of
 // their own, which ends a Mark's verdict, and replicas compare their verdicts.
 //
 // Alert rules and dashboards are not in a checkpoint either. They are the snapshot's section `tagTenants`, laid out in

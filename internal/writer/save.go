@@ -170,6 +170,19 @@ func (c *Client) admitBlock(ctx context.Context, tenant shard.TenantID, to logty
 // AbortKey appends a shard.AbortKey, and reports whether that has left a receipt. A name that has never been a
 // dataset's gets none, as if it had no selection: nothing bounds such names, and nothing would purge their receipts.
 func (c *Client) AbortKey(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64) (bool, error) {
+	return c.abortKey(ctx, id, key, selection, false)
+}
+
+// ReserveKey is AbortKey, but leaves a receipt under any name that the quotas admit. It lists the name, as a first batch does.
+func (c *Client) ReserveKey(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64) error {
+	_, err := c.Route(ctx, id, key)
+	if err == nil {
+		_, err = c.abortKey(ctx, id, key, selection, true)
+	}
+	return err
+}
+
+func (c *Client) abortKey(ctx context.Context, id shard.DatasetID, key shard.Key, selection uint64, isListed bool) (bool, error) {
 	date, err := c.Date(ctx)
 	if err != nil {
 		return false, err
@@ -177,7 +190,7 @@ func (c *Client) AbortKey(ctx context.Context, id shard.DatasetID, key shard.Key
 	s, err := c.Metadata(ctx, id)
 	for ; err == nil; s, err = c.Converge(ctx, id) {
 		record := shard.AbortKey{Dataset: id, Key: key, Selection: selection, Date: date, KeyWindow: c.KeyWindow, Witnessed: c.Clock.Witnessed()}
-		if isUnborn(s) {
+		if isUnborn(s) && !isListed {
 			record.Selection = 0
 		}
 		if record.Selection == 0 && date.Earliest != 0 {

@@ -68,6 +68,9 @@ type item struct {
 // http.Handler that says so.
 type Outcome struct {
 	items []item
+	// packed takes their place if the request was saved in slices, and has the reply to each.
+	packed       [][]byte
+	packedErrors bool
 	// receipt is set if the request was one batch.
 	receipt ingest.Receipt
 	release func()
@@ -83,13 +86,21 @@ type request struct {
 	// hasKey is set if its sender has given it one, which then alone says whether it is new.
 	hasKey bool
 	// earlierKey returns the key that earlier builds gave it.
-	earlierKey func() string
+	earlierKey   func() string
+	defaultIndex string
+	// maySlice is set if it is held whole, and can be saved in slices should a batch prove too large.
+	maySlice bool
+	// isSlice is set if it is a slice of its sender's request, after so many lines.
+	isSlice     bool
+	linesBefore int
 	// whole is set if the body can be saved as it was sent: it is just the actions and documents of one index, which seem good.
 	whole *intake.Body
 	// goodIndex is the last name that has passed check.
 	goodIndex string
 	// prepaid is set once all of its batches have been charged to the tenant's rates.
 	prepaid bool
+	// charged is set once its only batch has been.
+	charged atomic.Bool
 	// ages and lodged are by index, and only for a request with several: see unborn.go.
 	ages   map[string]writer.Age
 	lodged map[string]bool
@@ -101,7 +112,7 @@ type request struct {
 // request of other bytes, which has another key. So a failure that may pass, or whose outcome
 // is unknown, is never an item's: it fails the whole request, and the same bytes come again.
 func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
-	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, hasKey: intake.HasKey(r)}
+	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, hasKey: intake.HasKey(r), defaultIndex: r.PathValue("dataset")}
 	outcome, err := b.serve(r)
 	if err != nil {
 		b.memory.Release()
@@ -113,25 +124,46 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 	encoding := r.Header.Get("Content-Encoding")
 	sent, err := b.memory.Read(r)
 	if isUnheld(err) { // the rest is awaited without a processor, or a slow sender could keep that
-		indexes, failure := b.skim(r, io.MultiReader(bytes.NewReader(sent), r.Body), encoding)
-		return nil, cmp.Or(failure, b.refuseUnheld(r.Context(), indexes, err))
+		return b.serveUnheld(r.Context(), b.skim(r, io.MultiReader(bytes.NewReader(sent), r.Body), encoding), err)
 	}
 	if err != nil {
 		return nil, err
 	}
+	outcome, body, refusal := b.serveHeld(r, sent, encoding)
+	switch {
+	case refusal == errNeedsSlices:
+		refusal = errNoRoomForSlices
+	case !isUnheld(refusal) || outcome != nil:
+		return outcome, refusal
+	}
+	b.whole = nil
+	if len(body.Text) > 0 && (&body.Text[0] == &sent[0] || !body.IsCheapToStream()) {
+		sent, encoding = body.Text, ""
+		b.memory.ShrinkTo(cap(sent))
+	} else {
+		b.key = ""
+		b.memory.KeepOnlySent()
+	}
+	var found skimmed
+	if err := b.in.Convert(r.Context(), b.tenant, func() error { found = b.skim(r, bytes.NewReader(sent), encoding); return nil }); err != nil {
+		return nil, err
+	}
+	return b.serveUnheld(r.Context(), found, refusal)
+}
+
+// serveHeld returns no outcome if it failed before it tried to save anything, and no body if it could not decompress that.
+func (b *request) serveHeld(r *http.Request, sent []byte, encoding string) (_ *Outcome, body intake.Body, err error) {
 	outcome := &Outcome{release: b.memory.Release}
 	var batches map[string][]*item
-	err = b.in.Convert(r.Context(), b.tenant, func() error {
-		whole, err := b.memory.Decompress(sent, encoding)
+	err = b.in.Convert(r.Context(), b.tenant, func() (err error) {
+		body, err = b.memory.Decompress(sent, encoding)
 		if err != nil {
 			return err
 		}
-		body := whole.Text
-		whole.Format, b.whole = event.Bulk, &whole
-		sent, encoding = body, "" // in case it must be skimmed
-		b.key = intake.QuickKey(intake.Elasticsearch, r.PathValue("dataset"), r, body)
-		b.earlierKey = sync.OnceValue(func() string { return intake.Key(intake.Elasticsearch, r.PathValue("dataset"), r, body) })
-		outcome.items, err = b.parse(body, r.PathValue("dataset"))
+		body.Format, b.whole = event.Bulk, &body
+		b.key = intake.QuickKey(intake.Elasticsearch, b.defaultIndex, r, body.Text)
+		b.earlierKey = sync.OnceValue(func() string { return intake.Key(intake.Elasticsearch, b.defaultIndex, r, body.Text) })
+		outcome.items, err = b.parse(body.Text, b.defaultIndex)
 		if err != nil {
 			return err
 		}
@@ -139,37 +171,33 @@ func (b *request) serve(r *http.Request) (*Outcome, error) {
 		if len(batches) > maxIndexes {
 			return errTooManyIndexes
 		}
-		return b.memory.Grow(len(body)) // for the batches
+		return b.memory.Grow(len(body.Text)) // for the batches
 	})
-	if isUnheld(err) {
-		outcome.items, batches = nil, nil
-		b.memory.ShrinkTo(cap(sent))
-		failure := b.in.Convert(r.Context(), b.tenant, func() (err error) {
-			batches, err = b.skim(r, bytes.NewReader(sent), encoding)
-			return err
-		})
-		return nil, cmp.Or(failure, b.refuseUnheld(r.Context(), batches, err))
-	}
 	if err != nil {
-		return nil, err
+		return nil, body, err
 	}
+	b.maySlice = len(outcome.items) > 1 && (len(body.Text) > sliceBytes || len(outcome.items) > sliceItems) && b.canSlice()
+	return outcome, body, b.save(r.Context(), outcome, batches)
+}
+
+func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string][]*item) (err error) {
 	if err := b.prepay(batches); err != nil {
-		return nil, err
+		return err
 	}
-	if err := b.takeEarlierKey(r.Context(), batches); err != nil {
-		return nil, err
+	if err := b.takeEarlierKey(ctx, batches); err != nil {
+		return err
 	}
-	if err := b.recallLodged(r.Context(), batches); err != nil {
-		return nil, err
+	if err := b.recallLodged(ctx, batches); err != nil {
+		return err
 	}
-	outcome.receipt, err = b.saveAll(r.Context(), batches)
+	outcome.receipt, err = b.saveAll(ctx, batches)
 	if err == nil {
-		err = b.abortRefused(r.Context(), batches)
+		err = b.abortRefused(ctx, batches)
 	}
 	if err == nil {
-		err = partlySaved(b.answerRepeats(r.Context(), outcome, b.hasKey))
+		err = partlySaved(b.answerRepeats(ctx, outcome, b.hasKey))
 	}
-	return outcome, err
+	return err
 }
 
 // byIndex leaves out the items that no try can save.
@@ -203,7 +231,10 @@ func (b *request) prepay(batches map[string][]*item) error {
 
 func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (ingest.Receipt, error) {
 	results := make(chan error, len(batches))
-	first := costliest(batches)
+	var first string
+	if !b.isSlice { // or else it is too late to refuse the whole request
+		first = costliest(batches)
+	}
 	if first != "" {
 		receipt, err := b.saveFirst(ctx, first, batches)
 		if err != nil || len(batches) == 1 {
@@ -266,6 +297,9 @@ func (b *request) saveFirst(ctx context.Context, first string, batches map[strin
 	receipt, refusal := x.saveAsAWhole(ctx)
 	if !apierr.Is(refusal, apierr.TooLarge) {
 		return receipt, refuseIfFinal(batches[first], refusal)
+	}
+	if b.maySlice {
+		return receipt, errNeedsSlices
 	}
 	// The other indexes are not voided at first, since this try must still save them if the refusal remains the items'.
 	anySaved, err := b.voidAndRecall(ctx, first, batches, false)

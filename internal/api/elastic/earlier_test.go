@@ -79,9 +79,9 @@ func TestAResendAcrossTheUpgradeCountsOnce(t *testing.T) {
 
 func TestASkimmedRequestHasTheKeysOfAHeldOne(t *testing.T) {
 	body := strings.Repeat(`{"index":{"_index":"a"}}`+"\n"+`{"id":0}`+"\n", 5000)
-	in, r := intake.New(nil, 64<<20, nil, nil), httptest.NewRequest("POST", "/_bulk", nil)
+	in, r := intake.New(newLedger(), 64<<20, nil, nil), httptest.NewRequest("POST", "/_bulk", nil)
 	b := &request{in: in, memory: in.Reserve(ingest.Tenant{})}
-	if _, err := b.skim(r, strings.NewReader(body), ""); err != nil {
+	if err := b.skim(r, strings.NewReader(body), "").err; err != nil {
 		t.Fatal(err)
 	}
 	if b.key != intake.QuickKey(intake.Elasticsearch, "", r, []byte(body)) || b.earlierKey() != intake.Key(intake.Elasticsearch, "", r, []byte(body)) {

@@ -22,10 +22,7 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 		return nil
 	}
 	err := b.in.Convert(ctx, b.tenant, func() error {
-		scratch := new(block.Builder)
-		identified = identified || slices.ContainsFunc(o.items, func(it item) bool {
-			return it.saved() && (it.hasID() || intake.HasFineTime(it.document, scratch))
-		})
+		identified = identified || identifies(o.items)
 		return nil
 	})
 	if err != nil {
@@ -37,7 +34,7 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 		case err != nil:
 			return err
 		case key != "":
-			again := request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, key: key, prepaid: true}
+			again := request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, key: key, prepaid: true, isSlice: b.isSlice}
 			receipt, err := again.saveAll(ctx, map[string][]*item{index: repeats[index]})
 			if err != nil {
 				return err
@@ -52,6 +49,12 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 		}
 	}
 	return nil
+}
+
+// identifies reports whether a repeat of a request with these items is sure to be its retry.
+func identifies(items []item) bool {
+	scratch := new(block.Builder)
+	return slices.ContainsFunc(items, func(it item) bool { return it.saved() && (it.hasID() || intake.HasFineTime(it.document, scratch)) })
 }
 
 func (it *item) hasID() bool {

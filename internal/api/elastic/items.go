@@ -25,7 +25,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 		b.earlierKey() // while the bytes are as they were sent
 	}
 	mostItems := bytes.Count(body, []byte("\n"))/2 + 1 // unless some are deletes
-	for number := 1; len(body) > 0; number++ {
+	for number := b.linesBefore + 1; len(body) > 0; number++ {
 		line, body = cutLine(body)
 		if len(bytes.TrimSpace(line)) == 0 {
 			asSent = asSent && len(line)+len(body) == 0
@@ -41,7 +41,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 				var ok bool
 				last, ok = parseAction(line)
 				if !ok {
-					return nil, apierr.New(apierr.BadRequest, `line %d must be an action, such as {"index": {"_index": "logs"}}`, number)
+					return nil, noAction(number)
 				}
 			}
 			if last.index != before || len(last.id) > usualIDBytes {
@@ -89,6 +89,10 @@ const (
 	// unless those are under one part in negligibleShare of it.
 	mostAsSentBytes, negligibleShare = 4 << 20, 32
 )
+
+func noAction(line int) error {
+	return apierr.New(apierr.BadRequest, `line %d must be an action, such as {"index": {"_index": "logs"}}`, line)
+}
 
 func cutLine(text []byte) (line, rest []byte) {
 	if end := bytes.IndexByte(text, '\n'); end >= 0 {

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
@@ -76,7 +77,7 @@ func TestARequestAndItsBatchesShareANodesMemory(t *testing.T) {
 	})
 }
 
-// SK2. A shipper drops items that are refused, but may split a request that is.
+// SK2. A shipper drops items that are refused, but may split a request that is. Cluster version 2 has no slices.
 func TestARequestForSeveralIndexesIsTooLargeAsAWhole(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 4}, s) })
@@ -86,6 +87,7 @@ func TestARequestForSeveralIndexesIsTooLargeAsAWhole(t *testing.T) {
 		node := func(requestBytes int64) *intake.Intake {
 			ceiling := memory.NewCeiling(requestBytes)
 			cfg := ingest.Config{Log: logs, Blobs: blobs, Shards: 4, MemoryBytes: 2 * requestBytes, MaxBatchBytes: requestBytes, Ceiling: ceiling}
+			cfg.ClusterVersion = func() version.Cluster { return version.Baseline }
 			return intake.New(ingest.New(cfg, slog.New(slog.DiscardHandler), nil), requestBytes/2, ceiling, nil)
 		}
 		// The batch that does not fit is not the longest: a colon counts as a value.

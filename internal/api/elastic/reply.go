@@ -62,26 +62,50 @@ func (o *Outcome) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	defer o.release()
 	setHeader(w.Header())
 	intake.SetReceipt(w.Header(), o.receipt)
-	const usualItemBytes, mostBuffered = 96, 64 << 10
+	const usualItemBytes = 96
 	out := make([]byte, 0, min(usualItemBytes*len(o.items), mostBuffered)+1024)
 	// Some shippers look for "errors":false as text, and only near the start.
-	out = fmt.Appendf(out, `{"took":0,"errors":%t,"items":[`, slices.ContainsFunc(o.items, func(it item) bool { return it.refusal != nil || it.ambiguous }))
+	out = fmt.Appendf(out, `{"took":0,"errors":%t,"items":[`, o.hasErrors())
 	buffered := true
-	for i := range o.items {
-		if len(out) > mostBuffered {
-			_, _ = w.Write(out) // the client has left
-			out, buffered = out[:0], false
-		}
+	flush := func(text []byte) {
+		_, _ = w.Write(text) // the client has left
+		buffered = false
+	}
+	out = o.appendItems(out, flush)
+	for i, packed := range o.packed {
 		if i > 0 {
 			out = append(out, ',')
 		}
-		out = o.items[i].appendReply(out)
+		flush(out)
+		flush(unpack(packed))
+		out = out[:0]
 	}
 	out = append(out, "]}\n"...)
 	if buffered { // or it would go in chunks, with a system call for each
 		w.Header().Set("Content-Length", strconv.Itoa(len(out)))
 	}
 	_, _ = w.Write(out)
+}
+
+func (o *Outcome) hasErrors() bool {
+	return o.packedErrors || slices.ContainsFunc(o.items, func(it item) bool { return it.refusal != nil || it.ambiguous })
+}
+
+const mostBuffered = 64 << 10
+
+// appendItems gives flush, if there is one, what has grown past mostBuffered, and returns the rest.
+func (o *Outcome) appendItems(out []byte, flush func([]byte)) []byte {
+	for i := range o.items {
+		if len(out) > mostBuffered && flush != nil {
+			flush(out)
+			out = out[:0]
+		}
+		if i > 0 {
+			out = append(out, ',')
+		}
+		out = o.items[i].appendReply(out)
+	}
+	return out
 }
 
 func (it *item) appendReply(out []byte) []byte {

@@ -70,7 +70,9 @@ func (b *request) abortRefused(ctx context.Context, batches map[string][]*item) 
 		}
 	}
 	var selection intake.Selection
-	if len(saved) > 0 {
+	if b.isSlice { // another may have saved some
+		selection = intake.OfPart(0, 0)
+	} else if len(saved) > 0 {
 		selection = intake.OfPart(0, 0)
 		if err := b.lodge(ctx, slices.Min(saved), refused); err != nil {
 			return partlySaved(err)
@@ -95,10 +97,16 @@ func (x *index) abortKey(ctx context.Context, key string, selection intake.Selec
 	return x.in.AbortKey(ctx, batch)
 }
 
+func (x *index) reserveKey(ctx context.Context, key string, selection intake.Selection) error {
+	batch := x.batch
+	batch.Key, batch.Selection = key, selection
+	return x.in.ReserveKey(ctx, batch)
+}
+
 // partlySaved is for a failure after some items may have been saved, when neither a 429 nor an error for every item would be true.
 func partlySaved(err error) error {
-	if err == nil {
-		return nil
+	if err == nil || err == errNeedsSlices {
+		return err
 	}
 	return apierr.New(apierr.Unavailable, "some of the items may be saved, so send the same request again: %v", err)
 }
@@ -162,6 +170,7 @@ func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err e
 		}
 	}
 	x.batch.Prepaid = true
+	x.charged.Store(true)
 	if err := x.judge(ctx, x.limits); err != nil {
 		return receipt, err
 	}
@@ -263,6 +272,9 @@ func (x *index) followFirst(ctx context.Context) (ingest.Receipt, error) {
 		it.refusal = nil
 	}
 	selection := intake.Selection(first.Selection())
+	if selection == intake.InSlices {
+		return ingest.Receipt{}, errNeedsSlices
+	}
 	if selection == intake.All || first.IsOf(linesOf(x.items)) {
 		return first.Receipt, nil
 	}

@@ -145,11 +145,12 @@ func TestANodeThatCannotHoldARequestLooksForOtherTries(t *testing.T) {
 
 func TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries(t *testing.T) {
 	wantHalvesToCountOnce(t, 400<<10, "reference snappy")
+	wantHalvesToCountOnce(t, 400<<10, "snappy")
 }
 
-// TD1. The block of snappy refers back beyond the window, or there is no room for the decompressor.
+// TD1. There is no room for what a block of snappy refers back to, or for the decompressor.
 func TestANodeThatCannotSkimARequestDoesNotCallItTooLarge(t *testing.T) {
-	tryOnBothNodes(t, 400<<10, "snappy", false)
+	tryOnBothNodes(t, 226<<10, "snappy", false)
 	tryOnBothNodes(t, 400<<10, "zstd", false)
 	tryOnBothNodes(t, 100<<10, "gzip", false)
 	tryOnBothNodes(t, 100<<10, "reference snappy", false)

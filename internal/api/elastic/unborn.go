@@ -41,8 +41,7 @@ func (b *request) lodge(ctx context.Context, host string, refused []*index) erro
 		return nil
 	}
 	return forEach(append(keys, lodgedKey(b.key)), func(key string) error {
-		_, err := b.index(host, nil).abortKey(ctx, key, intake.OfPart(0, 0))
-		return err
+		return b.index(host, nil).reserveKey(ctx, key, intake.OfPart(0, 0))
 	})
 }
 

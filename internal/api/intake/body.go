@@ -107,8 +107,11 @@ func (h *Reservation) Stream(sent io.Reader, encoding string) (body io.Reader, d
 		if err := h.Grow(stateBytes); err != nil {
 			return nil, nil, err
 		}
-		done = func() {}
-		body, err = newSnappyBlockReader(buffered)
+		var block *snappyBlockReader
+		if block, err = newSnappyBlockReader(buffered); err == nil {
+			block.history.memory = h
+		}
+		body, done = block, func() {}
 	} else {
 		body, done, err = h.decompressor(buffered, encoding)
 	}
@@ -129,7 +132,7 @@ func (d decompressing) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (h *Reservation) decompressor(sent io.Reader, encoding string) (r io.Reader, done func(), err error) {
+func (h *Reservation) decompressor(sent *bufio.Reader, encoding string) (r io.Reader, done func(), err error) {
 	if err := h.Grow(stateBytes); err != nil {
 		return nil, nil, err
 	}
@@ -137,14 +140,16 @@ func (h *Reservation) decompressor(sent io.Reader, encoding string) (r io.Reader
 	case encoding == "gzip":
 		r, err = gzip.NewReader(sent)
 	case encoding == "deflate" || encoding == "zlib":
-		r, err = inflater(bufio.NewReader(sent))
+		r, err = inflater(sent)
 	case isSnappy(encoding):
 		r = snappy.NewReader(sent)
 	case encoding == "zstd":
-		if err := h.Grow(zstdWindowBytes); err != nil {
+		start, _ := sent.Peek(zstd.HeaderMaxSize)
+		window := zstdWindow(start)
+		if err := h.Grow(window); err != nil {
 			return nil, nil, err
 		}
-		decoder, err := zstd.NewReader(sent, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(zstdWindowBytes))
+		decoder, err := zstd.NewReader(sent, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(uint64(window)))
 		if err != nil {
 			return nil, nil, err
 		}
@@ -153,6 +158,21 @@ func (h *Reservation) decompressor(sent io.Reader, encoding string) (r io.Reader
 		err = apierr.New(apierr.UnsupportedMediaType, "the compression may be gzip, zstd, snappy or deflate")
 	}
 	return r, func() {}, err
+}
+
+// zstdWindow returns the memory for a stream that starts so.
+func zstdWindow(start []byte) int {
+	var h zstd.Header
+	_ = h.Decode(start) // the decoder finds what is wrong
+	if h.SingleSegment {
+		h.WindowSize = h.FrameContentSize
+	}
+	return int(min(max(h.WindowSize, zstdWindowBytes), 2*event.MaxBodyBytes))
+}
+
+// IsCheapToStream reports whether Stream is sure to take less memory than the text does.
+func (b *Body) IsCheapToStream() bool {
+	return b.Encoding != ingest.Snappy && (b.Encoding != ingest.Zstd || zstdWindow(b.Sent) < len(b.Text)/2)
 }
 
 // inflater reads deflate with zlib's header, as HTTP means it, or without, as Loki does.

@@ -42,6 +42,8 @@ type Ingester interface {
 	Recall(ctx context.Context, tenant ingest.Tenant, dataset, key string) (ingest.Recalled, error)
 	HasEarlierReceipts(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)
 	AbortKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) (first bool, err error)
+	ReserveKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) error
+	CanReserveKeys() bool
 	Age(ctx context.Context, tenant ingest.Tenant, dataset string) (writer.Age, error)
 	FieldNames(ctx context.Context, tenant ingest.Tenant, dataset string) (map[shard.FieldHash]bool, error)
 	KeepsEqualRequests(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)
@@ -55,12 +57,15 @@ type Intake struct {
 	processors ingest.Processors
 	duplicates *prometheus.CounterVec
 	odd        oddDatasets
+
+	requestBytes int
 }
 
 // New returns an intake whose requests share about memoryBytes. ceiling may be nil.
 func New(to Ingester, memoryBytes int64, ceiling *memory.Ceiling, registry prometheus.Registerer) *Intake {
+	limits := limitsFor(int(memoryBytes), ceiling)
 	in := &Intake{
-		to: to, memory: newBudget(int(memoryBytes), ceiling), processors: ingest.NewProcessors(max(2, runtime.GOMAXPROCS(0))),
+		to: to, memory: memory.NewBudget(limits), requestBytes: limits.Request, processors: ingest.NewProcessors(max(2, runtime.GOMAXPROCS(0))),
 		duplicates: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 			Name: "shardlog_shipper_duplicates_total", Help: "Batches that were not saved again, because a request with the same bytes had been.",
 		}, []string{"protocol"}),

@@ -11,10 +11,11 @@ import (
 	"github.com/klauspost/compress/zlib"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
 
 func TestOneRequestCannotTakeAllMemory(t *testing.T) {
-	held := newBudget(128<<20, nil).Reserve(1)
+	held := memory.NewBudget(limitsFor(128<<20, nil)).Reserve(1)
 	if err := held.Grow(mostShares * (128 << 20)); err != nil || !apierr.Is(held.Grow(1), apierr.TooLarge) {
 		t.Errorf("%d bytes are held: %v", held.Bytes(), err)
 	}
@@ -42,7 +43,7 @@ func TestDecompress(t *testing.T) {
 		w.Write(text)
 		w.Close()
 	}
-	memory := &Reservation{Reservation: newBudget(64<<20, nil).Reserve(1)}
+	memory := &Reservation{Reservation: memory.NewBudget(limitsFor(64<<20, nil)).Reserve(1)}
 	for encoding, sent := range map[string][]byte{
 		"snappy": snappy.Encode(nil, text), "Snappy": framed.Bytes(), "x-snappy-framed": framed.Bytes(), "deflate": deflated.Bytes(),
 	} {

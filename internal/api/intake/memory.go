@@ -1,6 +1,8 @@
 package intake
 
 import (
+	"slices"
+
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
@@ -8,14 +10,17 @@ import (
 // On an idle node one request may take mostShares times the budget, and leastRequestBytes on any, as far as the ceiling allows.
 const mostShares, leastRequestBytes = 3, 96 << 20
 
-// newBudget is for the requests that ingest does not count yet.
-func newBudget(bytes int, ceiling *memory.Ceiling) *memory.Budget {
+// limitsFor is for the requests that ingest does not count yet.
+func limitsFor(bytes int, ceiling *memory.Ceiling) memory.Limits {
 	request := max(mostShares*bytes, leastRequestBytes)
 	if ceiling != nil {
 		request = min(request, ceiling.RequestBytes())
 	}
-	return memory.NewBudget(memory.Limits{Total: bytes, Request: request, Ceiling: ceiling})
+	return memory.Limits{Total: bytes, Request: request, Ceiling: ceiling}
 }
+
+// RequestBytes is the most that one request may hold.
+func (in *Intake) RequestBytes() int { return in.requestBytes }
 
 // Reservation is one request's memory, with ways to read into it.
 type Reservation struct {
@@ -33,12 +38,25 @@ func (h *Reservation) Borrow(n int) ([]byte, error) {
 }
 
 // Release also ends the life of what was borrowed or decompressed.
-func (h *Reservation) Release() {
-	for _, text := range h.texts {
+func (h *Reservation) Release() { h.ReleaseTo(0) }
+
+// ReleaseTo is Release, but goes on counting so many bytes of other things.
+func (h *Reservation) ReleaseTo(bytes int) {
+	h.recycle(0)
+	h.ShrinkTo(bytes)
+}
+
+// KeepOnlySent is Release for all but what Read returned, which must have come first.
+func (h *Reservation) KeepOnlySent() {
+	h.recycle(1)
+	h.ShrinkTo(cap(h.texts[0]))
+}
+
+func (h *Reservation) recycle(from int) {
+	for _, text := range h.texts[from:] {
 		ingest.Recycle(text)
 	}
-	h.texts = nil
-	h.Reservation.Release()
+	h.texts = slices.Delete(h.texts, from, len(h.texts))
 }
 
 // mostGrowth is how much room a buffer may get at once beyond its needs.

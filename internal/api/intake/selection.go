@@ -35,6 +35,9 @@ const (
 // All selects every event of a request that was saved as it was sent, which so needs no second hash.
 const All Selection = idempotency.WholeSelectionTag << limitBits
 
+// InSlices selects no event, and says that the request's are saved under other keys, slice by slice. It is of cluster version 3.
+const InSlices Selection = 0x5e1ec7f0 << limitBits
+
 // Within is how earlier builds selected the events that pass a sifting under these limits.
 func Within(limits quota.Limits) Selection {
 	return limitTag<<limitBits | Selection(min(limits.Get(quota.ValueBytes), 1<<limitBits-1))
@@ -84,6 +87,14 @@ func (in *Intake) Recall(ctx context.Context, b Batch) (ingest.Recalled, error) 
 func (in *Intake) AbortKey(ctx context.Context, b Batch) (bool, error) {
 	return in.to.AbortKey(ctx, b.Tenant, b.Dataset, b.Key, uint64(b.Selection))
 }
+
+// ReserveKey is AbortKey, but also for a dataset that has yet to be made, unless a quota refuses that.
+func (in *Intake) ReserveKey(ctx context.Context, b Batch) error {
+	return in.to.ReserveKey(ctx, b.Tenant, b.Dataset, b.Key, uint64(b.Selection))
+}
+
+// CanReserveKeys reports whether every node knows what InSlices means.
+func (in *Intake) CanReserveKeys() bool { return in.to.CanReserveKeys() }
 
 // Age says for how long a batch's dataset is known to have been one.
 func (in *Intake) Age(ctx context.Context, b Batch) (writer.Age, error) {

@@ -17,10 +17,11 @@ const snappyWindowBytes = 64 << 10
 // errBeyondWindow is for a block that may be sound, and that a node with room for all of it may have read.
 var errBeyondWindow = apierr.New(apierr.TooLarge, "the block of snappy refers back more than %d KiB", snappyWindowBytes>>10)
 
-// snappyBlockReader decodes one block of snappy, and keeps only the end of what it has decoded.
+// snappyBlockReader decodes one block of snappy, and keeps only the end of what it has decoded as it is.
 type snappyBlockReader struct {
 	from       *bufio.Reader
 	window     [snappyWindowBytes]byte
+	history    history
 	done, size int64
 	// left is what the current element has yet to give. That is a literal if offset is zero, and otherwise a copy.
 	left, offset int64
@@ -46,6 +47,8 @@ func (s *snappyBlockReader) Read(p []byte) (n int, err error) {
 		case err != nil:
 		case s.offset == 0:
 			p[n], err = s.from.ReadByte()
+		case s.offset > snappyWindowBytes:
+			p[n], err = s.history.at(s.done - s.offset)
 		default:
 			p[n] = s.window[(s.done-s.offset)%snappyWindowBytes]
 		}
@@ -58,6 +61,9 @@ func (s *snappyBlockReader) Read(p []byte) (n int, err error) {
 		s.window[s.done%snappyWindowBytes] = p[n]
 		s.done++
 		s.left--
+		if s.done%pageBytes == 0 {
+			s.history.add(s.window[(s.done-pageBytes)%snappyWindowBytes:][:pageBytes])
+		}
 	}
 	return n, nil
 }
@@ -88,7 +94,7 @@ func (s *snappyBlockReader) nextElement() error {
 		length, offset = upper&7+4, upper>>3<<8|offset
 	}
 	switch {
-	case offset > snappyWindowBytes || kind != literal && offset == 0: // snappy.Decode takes zero, as S2's repeat
+	case kind != literal && offset == 0: // snappy.Decode takes zero, as S2's repeat
 		return errBeyondWindow
 	case offset > s.done || length > s.size-s.done:
 		return snappy.ErrCorrupt
