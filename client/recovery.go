@@ -127,6 +127,8 @@ type Review struct {
 	ConfirmMembers bool `json:"confirm_members,omitempty"`
 	// ConfirmTime says that the log nodes' clocks are right. Events that are past their retention by them are deleted for good.
 	ConfirmTime bool `json:"confirm_time,omitempty"`
+	// OriginalIsGone says that no other cluster that has used the blob store will run again, so that this one may take it over.
+	OriginalIsGone bool `json:"original_is_gone,omitempty"`
 	// EndReplays says that no sender will replay anything more from before the restore or the loss.
 	EndReplays bool `json:"end_replays,omitempty"`
 	// DiscardGivenUp has the blocks that accepted losses gave up deleted for good.

@@ -583,6 +583,7 @@ paths:
                     confirm_retention: {type: boolean}
                     confirm_members: {type: boolean}
                     confirm_time: {type: boolean, description: "The log nodes' clocks are right, so retention may go by them"}
+                    original_is_gone: {type: boolean, description: "No other cluster that has used the blob store will run again, so this one may take it over"}
                     end_replays: {type: boolean}
                     discard_given_up: {type: boolean}
       responses:

@@ -49,6 +49,7 @@ type confirmations struct {
 	Retention      bool `json:"confirm_retention"`
 	Members        bool `json:"confirm_members"`
 	Time           bool `json:"confirm_time"`
+	OriginalIsGone bool `json:"original_is_gone"`
 	EndReplays     bool `json:"end_replays"`
 	DiscardGivenUp bool `json:"discard_given_up"`
 }
@@ -76,6 +77,12 @@ func (s *server) reviewRecovery(ctx context.Context, confirmed confirmations) (l
 			return left, err
 		}
 		left.MembersBehind = false
+	}
+	// A control log on old disks has forgotten its claims on the blob store too.
+	if _, active := s.admin.Owner().Ownership(); confirmed.OriginalIsGone || confirmed.Members && active {
+		if err := s.admin.Owner().OriginalIsGone(ctx); err != nil {
+			return left, err
+		}
 	}
 	left.Unwitnessed, err = s.reviewTime(ctx, confirmed.Time)
 	if err != nil {

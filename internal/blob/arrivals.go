@@ -20,8 +20,10 @@ type Arrivals struct {
 }
 
 // Note must be called once a put has taken effect.
-func (a *Arrivals) Note(name string) {
-	era := shard.EraOfName(name)
+func (a *Arrivals) Note(name string) { a.NoteEra(shard.EraOfName(name)) }
+
+// NoteEra is Note for a name of that era.
+func (a *Arrivals) NoteEra(era shard.Era) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.turn()

@@ -31,6 +31,7 @@ type Recover struct {
 	ConfirmRetention bool `help:"After a restore or an accepted loss, put every held retention in force as it is listed. Events that are past it are deleted for good."`
 	ConfirmMembers   bool `help:"After the control log came back on old disks, give your word that no blob node that 'status' lists was ever forced out."`
 	ConfirmTime      bool `help:"After all log nodes' machines were off, or their clocks were set ahead, give your word that those clocks are right. Events that are past their retention by them are deleted for good."`
+	OriginalIsGone   bool `help:"If the log nodes run on clones or snapshots of a cluster's disks, give your word that it will never run from others again. What only those name in the blob store is deleted for good."`
 	EndReplays       bool `help:"After a restore or an accepted loss, give your word that senders have nothing more to replay, and that shippers hold no events which were deleted. Requests then need no epoch."`
 	DiscardGivenUp   bool `help:"Delete for good the blocks that accepted losses gave up. Until then no delete or drop erases them."`
 }
@@ -75,7 +76,7 @@ func (c *Recover) Run(ctx context.Context) error {
 	if len(plan.Waiting) == 0 {
 		plan, err = review(ctx, api, client.Review{
 			ConfirmRetention: c.ConfirmRetention, ConfirmMembers: c.ConfirmMembers, ConfirmTime: c.ConfirmTime,
-			EndReplays: c.EndReplays, DiscardGivenUp: c.DiscardGivenUp,
+			EndReplays: c.EndReplays, DiscardGivenUp: c.DiscardGivenUp, OriginalIsGone: c.OriginalIsGone,
 		})
 		if err != nil {
 			return err

@@ -80,7 +80,7 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	}
 	m.Members, m.Zones, m.MembersVersion, m.DeletesFrom = map[string]Member{}, nil, 0, 0
 	m.Loads, m.Overrides, m.Busy, m.MovesVersion = nil, nil, nil, 0
-	m.Backups, m.BackupRuns = nil, nil
+	m.Backups, m.BackupRuns, m.Ownership = nil, nil, ownership{}
 	m.CallsForgotten = 0 // the new log's stamps start afresh
 	m.Service.Rewind(1)  // so its keys get a whole window, even if the old stamps had run ahead
 	m.Witnessed = 0

@@ -29,6 +29,13 @@ package control
 //     `deletes_from` to it. It comes before each round of reconciliation.
 //   - `give_up_tenants`, from cluster version 3: `purged`, a time for each id. Marks an unknown id as dropped. Drops a
 //     known one if the audit log shows that it is older than that time.
+//   - `claim_store`, from cluster version 3: `claim`, with `time` and `run`. Unless the state's `ownership` has lapsed, it
+//     becomes that run's entry in `claims` there, at a time above all others and `since`. Past 256 runs the earliest
+//     goes, and `since` rises to its time.
+//   - `lapse_claims`, from cluster version 3. Sets `lapsed`, and `settled` to its position. Ownership has also lapsed
+//     if `settled` is from before an accepted loss.
+//   - `take_over_store`, from cluster version 3: `time`. If its `after` is within the lapse, it ends that, sets
+//     `settled`, and raises `since` to `time`.
 //   - `set_loads`: `loads`. Sets the named shards' loads, in events a second. 0 removes one.
 //   - `set_busy`: `host`, `percent`. Notes the share of its processors that the host has used, and forgets all such
 //     notes older than 3 minutes.

@@ -53,7 +53,8 @@ func (m *Machine) Check(data []byte) error {
 func (m *Machine) Purpose(data []byte) logtypes.Purpose {
 	r, _ := decodeRecord(data) // it has passed Check
 	switch r.Op {
-	case opDropTenant, opRevokeToken, opDropGroup, opSetMember, opRenumber, opVoidDeletes, opGiveUpTenants, opFirstTime, opWitness, opConfirmTime:
+	case opDropTenant, opRevokeToken, opDropGroup, opSetMember, opRenumber, opVoidDeletes, opGiveUpTenants, opFirstTime, opWitness, opConfirmTime,
+		opClaimStore, opLapseClaims, opTakeOverStore:
 		return logtypes.Removes
 	}
 	return logtypes.Adds
@@ -68,6 +69,10 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, data []byte) ([
 	}
 	m.packed, m.packLater = nil, nil
 	if m.keepTime(at, r) {
+		return encode(verdict{}), nil
+	}
+	if r.Op == opClaimStore {
+		m.Ownership.claim(pos, r.Claim)
 		return encode(verdict{}), nil
 	}
 	if i := slices.IndexFunc(m.Recent, func(q request) bool { return q.ID == r.Request }); i >= 0 {
@@ -97,6 +102,12 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		return verdict{}
 	case opConfirmTime:
 		m.Witnessed = max(m.Witnessed, r.Time)
+		return verdict{}
+	case opLapseClaims:
+		m.Ownership.Lapsed, m.Ownership.Settled = true, pos
+		return verdict{}
+	case opTakeOverStore:
+		m.Ownership.takeOver(pos, r)
 		return verdict{}
 	case opNoteBackup:
 		m.noteBackup(r)

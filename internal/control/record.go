@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -42,6 +43,9 @@ const (
 	opWitness       op = "witness"
 	opConfirmTime   op = "confirm_time"
 	opHeartbeat     op = "heartbeat"
+	opClaimStore    op = "claim_store"
+	opLapseClaims   op = "lapse_claims"
+	opTakeOverStore op = "take_over_store"
 	opRaiseVersion  op = "raise_version"
 )
 
@@ -86,6 +90,8 @@ type record struct {
 	Backup  int    `json:"backup,omitempty"`
 	Run     string `json:"run,omitempty"`
 	Follows string `json:"follows,omitempty"`
+
+	Claim blob.Claim `json:"claim,omitzero"`
 
 	// Time has been reached: see time.go.
 	Time logtypes.Time `json:"time,omitempty"`
@@ -132,7 +138,7 @@ func decodeRecord(data []byte) (record, error) {
 	}
 	switch r.Op {
 	case opPutTenant, opDropTenant, opAddToken, opRevokeToken, opPutGroup, opDropGroup, opSetMember, opSetZones, opSetLoads, opSetBusy, opMoveShards, opNoteBackup, opRenumber, opVoidDeletes, opGiveUpTenants,
-		opFirstTime, opWitness, opConfirmTime, opHeartbeat, opRaiseVersion:
+		opFirstTime, opWitness, opConfirmTime, opHeartbeat, opClaimStore, opLapseClaims, opTakeOverStore, opRaiseVersion:
 		return r, nil
 	}
 	return r, fmt.Errorf("control record has unknown op %q: upgrade this node", r.Op)

@@ -82,6 +82,8 @@ type state struct {
 	Backups map[string]int `json:"backups,omitempty"`
 	// BackupRuns has the names of each place's latest runs, oldest first. It too is replaced, and so are its lists.
 	BackupRuns map[string][]string `json:"backup_runs,omitempty"`
+	// Ownership has the claims on the blob store.
+	Ownership ownership `json:"ownership,omitzero"`
 	// Recent holds the latest requests, oldest first, so that a repeat gets the
 	// first verdict. Forgotten is the position of the last one to leave it.
 	Recent    []request         `json:"recent"`

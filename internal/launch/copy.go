@@ -1,8 +1,10 @@
 package launch
 
 import (
+	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -10,14 +12,19 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/blob/blobserver"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/disk"
 )
 
 // A copy of a cluster's folder has the original's id and secret, and logs that name none of the
 // blobs written since. If it reached a blob store or a node of the original's, it would delete those
-// blobs as orphans. No protocol can tell a copy from a cluster that has moved, so Up notes which
-// folder it ran in, and takes any other for a copy unless the operator says that the original is gone.
+// blobs as orphans. The store's fence stops whichever of the two comes second, but that may be the original,
+// if it was stopped. So Up notes which folder it ran in, and
+// takes any other for a copy unless the operator says that the original is gone.
 
 // folderName is the file in which Up notes that.
 const folderName = "folder.json"
@@ -149,5 +156,29 @@ func separateCopy(dir string, file *cluster.File, log *slog.Logger) error {
 	// Nodes that only the control log lists may still be the original's. They refuse another secret.
 	log.Warn("this folder is a copy, so its cluster gets a secret of its own, and needs its own place for backups", "original", original.Path)
 	file.Secret, file.Copy = cluster.NewSecret(), rand.Text()
+	for _, store := range storesIn(dir, file) { // the original may have made a claim while it was being copied
+		folder, err := disk.OpenDir(store.Path)
+		if err == nil {
+			err = blobserver.ForgetClaims(folder)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return nil
+}
+
+// takeOverStore gives the running cluster the operator's word that the original is gone.
+func takeOverStore(ctx context.Context, file *cluster.File, path string) error {
+	ctx, cancel := context.WithTimeout(ctx, 15*time.Second)
+	defer cancel()
+	admin, err := adminOf(file, path)
+	if err != nil {
+		return err
+	}
+	plan, err := admin.Recover(ctx, client.Recovery{Review: &client.Review{OriginalIsGone: true}})
+	if err == nil && len(plan.Waiting) > 0 {
+		return errors.New("not every log serves")
+	}
+	return err
 }

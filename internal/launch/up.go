@@ -142,11 +142,17 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	if err := sup.awaitServing(ctx, api.NewNodes(identity.Peer())); err != nil || ctx.Err() != nil {
 		return err
 	}
+	// That takes logs which serve, and an upgrade that is finalized.
+	owesWord := cfg.OriginalIsGone && takeOverStore(ctx, file, filepath.Join(dir, TopologyName)) != nil
 	manifest := func() Manifest { return sup.manifest(file, listener.Addr(), certsDir) }
 	if err := cluster.WriteJSON(manifestPath, manifest()); err != nil {
 		return err
 	}
-	go finalize(ctx, file, filepath.Join(dir, TopologyName), log)
+	go func() {
+		finalize(ctx, file, filepath.Join(dir, TopologyName), log)
+		for owesWord && takeOverStore(ctx, file, filepath.Join(dir, TopologyName)) != nil && beat.Sleep(ctx, time.Second) {
+		}
+	}()
 	if cfg.Serving != nil {
 		go cfg.Serving(ctx, manifest())
 	}

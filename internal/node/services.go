@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/blobhealth"
 	"github.com/lanternwatch/shardlog/internal/blob/blobs3"
 	"github.com/lanternwatch/shardlog/internal/blob/blobserver"
+	"github.com/lanternwatch/shardlog/internal/blob/fence"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
@@ -170,7 +171,7 @@ const backgroundHedgeAfter = 500 * time.Millisecond
 // externalProbeEvery is how often a store that has no nodes of ours is checked.
 const externalProbeEvery, hurriedExternalProbeEvery = 15 * time.Second, 2 * time.Second
 
-// connectBlobs makes the store's health a part of the node's.
+// connectBlobs makes the store's health a part of the node's, and puts the store behind its fence.
 func (n *node) connectBlobs() (blob.Store, error) {
 	store, err := n.openBlobs()
 	if err != nil {
@@ -186,10 +187,20 @@ func (n *node) connectBlobs() (blob.Store, error) {
 	monitor := blobhealth.New(store, cfg)
 	n.add(monitor)
 	n.problems = append(n.problems, monitor.Problem)
-	return monitor, nil
+	if !cfg.Writes {
+		return monitor, nil
+	}
+	claims := fence.Config{Store: store, Log: control.NewAdmin(n.view, n.file.Replicas).Owner(), Period: fence.ClaimEvery, Now: n.clock.Estimate}
+	if n.file.Hurry {
+		claims.Period = time.Second
+	}
+	guard := fence.New(claims)
+	n.add(guard)
+	n.problems = append(n.problems, guard.Problem)
+	return fence.Store{Monitor: monitor, Fence: guard, Collects: n.self.Role == cluster.Retention}, nil
 }
 
-func (n *node) openBlobs() (blob.Store, error) {
+func (n *node) openBlobs() (blob.Claimable, error) {
 	if n.file.BlobStore != "" {
 		store, err := url.Parse(n.file.BlobStore)
 		if err != nil {

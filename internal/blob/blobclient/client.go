@@ -65,6 +65,7 @@ type Client struct {
 
 	hedgeAfter hedgeDelay
 	layouts    layouts
+	heard      heardClaims
 	// coding is set once a node has said that the cluster has fragments.
 	coding atomic.Bool
 
@@ -74,7 +75,7 @@ type Client struct {
 	hedges, abandoned, ejections, degraded prometheus.Counter
 }
 
-var _ blob.Store = (*Client)(nil)
+var _ blob.Claimable = (*Client)(nil)
 
 // view is a member list and what the client has seen of each node.
 type view struct {

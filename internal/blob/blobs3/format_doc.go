@@ -14,3 +14,6 @@ package blobs3
 // An object is written by a single PUT, with `Content-MD5` and `If-None-Match: *`. If the name is taken, or no reply
 // comes, the object is read back and compared. On a bucket with versioning, deleted bytes stay until a lifecycle rule
 // removes them.
+//
+// From cluster version 3, an empty object `claims/TIME-RUN` stands for each of the latest claims on the store (package
+// fence). Both are 16 hex digits.

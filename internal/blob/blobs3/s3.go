@@ -41,7 +41,7 @@ type Store struct {
 	prefix string // empty, or ends in a slash
 }
 
-var _ blob.Store = (*Store)(nil)
+var _ blob.Claimable = (*Store)(nil)
 
 // Put implements blob.Store.
 func (s *Store) Put(ctx context.Context, name string, data []byte) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 func (s *Server) newRPCServer() *rpc.Server {
@@ -21,6 +22,7 @@ func (s *Server) newRPCServer() *rpc.Server {
 		protocol.MethodGetAll:    s.handleGetAll,
 		protocol.MethodList:      s.handleList,
 		protocol.MethodDelete:    s.handleDelete,
+		protocol.MethodClaims:    s.handleClaims,
 		protocol.MethodErase:     s.handleErase,
 		protocol.MethodRetract:   s.handleRetract,
 		protocol.MethodMembers:   s.handleMembers,
@@ -70,6 +72,7 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 	}
 	version := s.standing.version()
 	objects := make([]volume.Object, len(puts))
+	var oldest shard.Era
 	for i, p := range puts {
 		objects[i] = (volume.Object{Name: p.Name, Span: p.Object, Spare: s.isSpare(p.Name)})
 		switch {
@@ -80,8 +83,11 @@ func (s *Server) handlePut(ctx context.Context, req []byte) (rpc.Reply, error) {
 			objects[i].Err = refusal
 		case !p.Object.Intact(p.Name):
 			objects[i].Err = fmt.Errorf("%w: on its way to the node", blob.ErrDamaged)
+		default:
+			oldest = blob.EarlierEra(oldest, shard.EraOfName(p.Name))
 		}
 	}
+	_ = s.arrivals.expect(ctx, oldest) // the next put tries again, and a disk that is full or failing refuses these too
 	s.volume.PutAll(objects)
 	results := make(protocol.Results, len(puts))
 	for i, o := range objects {

@@ -124,6 +124,7 @@ type Server struct {
 
 	standing *standing
 	deletes  deleteFence
+	claims   *claims
 	// handOffNow cuts the pause before the next hand-off short. handedOffFrom is when the last whole one began.
 	handOffNow    chan struct{}
 	handedOffFrom atomic.Pointer[time.Time]
@@ -131,7 +132,7 @@ type Server struct {
 	smallPuts, largePuts, mediumReads, largeReads gate
 
 	recent   recent
-	arrivals blob.Arrivals
+	arrivals *arrivals
 	// erasing is held during a call to erase.
 	erasing chan struct{}
 }
@@ -163,6 +164,7 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	}
 	s.peers = newPeers(cfg.Name, placement.New(cfg.Members, cfg.Replicas), !formatted, s.pace, logger)
 	s.standing = &standing{self: cfg.Name, volume: s.volume}
+	s.claims, s.arrivals = loadClaims(cfg.Dir), loadArrivals(cfg.Dir)
 	memory := cfg.MemoryBytes
 	s.fetcher = newFetcher(newYieldingRate(s.pace.RepairBytesPerSecond, cfg.Load), min(memory/8, 128<<20))
 	s.smallPuts, s.largePuts = newGate(64<<20), newGate(512<<20) // their memory is bounded as they arrive

@@ -7,6 +7,9 @@ package volume
 //
 //   - `IDENTITY`: A line with the format number (1), the cluster and the node; a line with its CRC. If it is damaged
 //     or lost: The node counts as empty until its peers have refilled it. An intact one that differs stops the node.
+//   - `CLAIMS`, from cluster version 3: A line with the last claim on the store of each of the latest 12 runs (package
+//     fence), as `TIME-RUN` in hex; a line with its CRC; zeros up to 512 bytes. If it is damaged or lost: The node knows
+//     of no claim until the next.
 //   - `ID.obj`: One record, for an object of 1 MiB or more. If it is damaged or lost: That copy is repaired.
 //   - `MANIFEST`: From 1,000 `.obj` files on, an entry for each: `ID 8 | size | sum | name length | name | CRC of
 //     these`; never fsynced. If it is damaged or lost: The headers of the files that it lacks are read at start.

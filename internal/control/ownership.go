@@ -1,0 +1,86 @@
+package control
+
+import (
+	"context"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/blob"
+)
+
+// rememberedRuns bounds the claims in the state. Earlier ones count as the cluster's own by their time.
+const rememberedRuns = 256
+
+// ownership is the control log's part of the fence around the blob store: see package fence.
+type ownership struct {
+	blob.Ownership
+	// Settled is the position of the last record that began or ended a lapse.
+	Settled logtypes.Position `json:"settled,omitempty"`
+}
+
+// at also counts an accepted loss before a position as a lapse.
+func (o ownership) at(pos logtypes.Position) blob.Ownership {
+	o.Lapsed = o.Lapsed || pos.History() > o.Settled.History()
+	return o.Ownership
+}
+
+// claim does no harm if it is late or repeated, so it takes no place among the recent requests.
+func (o *ownership) claim(pos logtypes.Position, c blob.Claim) {
+	if o.at(pos).Lapsed {
+		return
+	}
+	c.Time = max(c.Time, o.Claims.Latest().Time+1, o.Since+1)
+	o.Claims = o.Claims.Merge(blob.Claims{c}, rememberedRuns+1)
+	if len(o.Claims) > rememberedRuns {
+		o.Since, o.Claims = max(o.Since, o.Claims[rememberedRuns].Time), o.Claims[:rememberedRuns]
+	}
+}
+
+func (o *ownership) takeOver(pos logtypes.Position, r record) {
+	if sentSinceLapse := r.After >= o.Settled && r.After.History() == pos.History(); sentSinceLapse && o.at(pos).Lapsed {
+		o.Since, o.Lapsed, o.Settled = max(o.Since, r.Time), false, pos
+	}
+}
+
+// Owner implements fence.Log.
+type Owner struct {
+	*View
+	admin *Admin
+}
+
+// Owner returns the calls by which the cluster owns its blob store.
+func (a *Admin) Owner() Owner { return Owner{a.view, a} }
+
+// Ownership implements fence.Log.
+func (o Owner) Ownership() (_ blob.Ownership, active bool) {
+	active = o.ClusterVersion() >= version.V3
+	o.mu.RLock()
+	defer o.mu.RUnlock()
+	return o.machine.Ownership.at(o.position), active
+}
+
+// Claim implements fence.Log.
+func (o Owner) Claim(ctx context.Context, c blob.Claim) error {
+	return o.record(ctx, record{Op: opClaimStore, Claim: c})
+}
+
+// TakeOver implements fence.Log.
+func (o Owner) TakeOver(ctx context.Context, through logtypes.Time) error {
+	return o.record(ctx, record{Op: opTakeOverStore, Time: through})
+}
+
+// OriginalIsGone records the operator's word that no other cluster will use the store again.
+func (o Owner) OriginalIsGone(ctx context.Context) error {
+	if o.ClusterVersion() < version.V3 {
+		return apierr.New(apierr.Conflict, "a blob store can be taken over only after 'shardlog upgrade finalize'")
+	}
+	return o.record(ctx, record{Op: opLapseClaims})
+}
+
+func (o Owner) record(ctx context.Context, r record) error {
+	if err := o.admin.submit(ctx, r); err != nil {
+		return err
+	}
+	return o.Sync(ctx)
+}
