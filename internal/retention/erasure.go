@@ -29,10 +29,7 @@ type erasure struct {
 
 // erasable returns the deletes whose blocks have all been collected. Its through is zero if there are none.
 func erasable(v worker.View) (e erasure) {
-	collected := v.Floor
-	if first := firstCollectable(v); first != 0 {
-		collected = first - 1
-	}
+	collected := v.CollectedThrough()
 	for _, d := range v.Datasets {
 		for _, r := range d.Retired {
 			if r.At <= collected {

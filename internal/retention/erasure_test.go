@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // V1. The upload may be an earlier try at the deleted batch.
@@ -41,4 +43,34 @@ func TestWhichNamesMayBeData(t *testing.T) {
 	if got := newFieldSearch(&d).missing; !slices.Equal(got, data) {
 		t.Errorf("got %q, want %q", got, data)
 	}
+}
+
+// KN36.
+func TestDeletesThatWaitOnlyForABlobNodeRefuseNoOthers(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newOneShard(t, nil)
+		store := &withANodeAway{Store: s.store}
+		store.away.Store(true)
+		s.config.Blobs, s.writer.Blobs = store, store
+		stop := s.startWorker()
+		s.mustSave(10, 0)
+		remove := func() error {
+			_, err := s.writer.Delete(t.Context(), s.id, writer.Deletion{Where: "true", Force: true, Limits: quota.Limits{quota.PendingDeletes: 2}})
+			return err
+		}
+		for i := range 5 {
+			if err := remove(); err != nil {
+				t.Errorf("delete %d: %v", i, err)
+			}
+			time.Sleep(10 * time.Minute)
+		}
+		stop()
+		if listed, err := s.writer.Unerased(t.Context(), s.id); len(listed) != 5 {
+			t.Errorf("%d deletes are listed, %v", len(listed), err)
+		}
+		store.away.Store(false)
+		if remove() == nil {
+			t.Error("a delete passed the limit with every blob node there")
+		}
+	})
 }

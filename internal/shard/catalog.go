@@ -63,6 +63,15 @@ func (u *Upkeep) Reachable() logtypes.Position {
 	return max(floor, u.Floor)
 }
 
+// CollectedThrough is the position up to which all garbage has been deleted.
+func (u *Upkeep) CollectedThrough() logtypes.Position {
+	through := u.Floor
+	for _, g := range u.Garbage {
+		through = min(through, g.Removed-1)
+	}
+	return through
+}
+
 // Covered is the second newest checkpoint's position: a reader can do without
 // the records up to it, even if the newest turns out to be damaged.
 func (u *Upkeep) Covered() logtypes.Position {

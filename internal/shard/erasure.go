@@ -131,6 +131,8 @@ type AskDeleteLoad struct {
 	Dataset DatasetID
 	// Covers is that of a delete which is about to be written.
 	Covers Interval
+	// WithoutCollected leaves out of Unerased.Count the deletes whose blocks have been collected. It needs cluster version 3.
+	WithoutCollected bool
 
 	// Unerased is of all that await erasure, and Waiting of those which Hasten would bring forward.
 	Unerased, Waiting Load
@@ -144,6 +146,7 @@ type AskDeleteLoad struct {
 func (q *AskDeleteLoad) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	q.Covers.code(c)
+	c.Sections(codec.FlagSection(tagWithoutCollected, &q.WithoutCollected))
 }
 
 func (q *AskDeleteLoad) answer(m *Machine) {
@@ -170,6 +173,14 @@ func (q *AskDeleteLoad) answer(m *Machine) {
 		if id == q.Dataset {
 			pending.Count = uint64(len(d.Deletes))
 			q.Unerased.Count = uint64(len(d.Deletes) + len(d.Retired))
+			if q.WithoutCollected {
+				collected := m.catalog.CollectedThrough()
+				for _, r := range d.Retired {
+					if r.At <= collected {
+						q.Unerased.Count--
+					}
+				}
+			}
 		}
 		q.Unerased.Bytes += pending.Bytes
 		if d.canHasten() {

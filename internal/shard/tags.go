@@ -65,6 +65,8 @@ const (
 	tagReplacement        codec.Tag = 125
 	tagEmptiedBy          codec.Tag = 126
 
+	tagWithoutCollected codec.Tag = 136
+
 	tagKeepRetired   codec.Tag = 102
 	tagDoubtedFields codec.Tag = 103
 

@@ -3,11 +3,13 @@ package writer
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -42,12 +44,20 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 	maxBytes /= uint64(min(len(shards), mostSharing))
 	loads := make([]shard.AskDeleteLoad, len(shards))
 	var unanswered atomic.Int64
+	blobNodeAway := sync.OnceValue(func() bool { return c.isABlobNodeAway(ctx) })
 	err := forEach(shards, func(i int, at logtypes.Shard) error {
 		q := &loads[i]
 		q.Dataset, q.Covers = id, adding.Covers
 		if _, err := shard.Ask(ctx, c.Log, at, q); err != nil {
 			unanswered.Add(1)
 			return nil
+		}
+		if q.Unerased.Count >= maxCount && c.ClusterVersion() >= version.V3 && blobNodeAway() {
+			// No delete can leave the list meanwhile. Those that wait for nothing else cost only their bytes.
+			again := shard.AskDeleteLoad{Dataset: id, Covers: adding.Covers, WithoutCollected: true}
+			if _, err := shard.Ask(ctx, c.Log, at, &again); err == nil {
+				*q = again
+			}
 		}
 		tooMany := q.Unerased.Count >= maxCount
 		// One delete is always let in, or a long one could never be.
@@ -79,6 +89,11 @@ func (c *Client) checkBacklog(ctx context.Context, id shard.DatasetID, shards []
 		err = nil
 	}
 	return loads, int(unanswered.Load()), err
+}
+
+func (c *Client) isABlobNodeAway(ctx context.Context) bool {
+	page, _ := c.Blobs.List(ctx, shard.BlobPrefix, "", 1)
+	return page.Partial
 }
 
 // isCrowded reports whether a delete is wide, and most of its shards were too slow to say what they hold. Once in

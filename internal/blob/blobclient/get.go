@@ -36,6 +36,10 @@ func (c *Client) Get(ctx context.Context, name string, offset, length int64) ([]
 	if _, err := blob.RangeEnd(blob.MaxObjectBytes, offset, length); err != nil {
 		return nil, err
 	}
+	return c.getInPieces(ctx, name, offset, length)
+}
+
+func (c *Client) getWhole(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	for range moveTries {
 		if data, err := c.get(ctx, name, offset, length); err != errMoved {
 			return data, err
@@ -261,6 +265,8 @@ func (s *search) failure() error {
 		return fmt.Errorf("%w: %s", blob.ErrNotFound, s.request.Name)
 	case s.damaged > 0 && s.damaged == s.inconclusive && len(s.waiting) == 0:
 		return fmt.Errorf("%w: every copy of %s", blob.ErrDamaged, s.request.Name)
+	case s.damaged > 1:
+		return severalDamaged{unavailable("get "+s.request.Name, s.errs)}
 	}
 	return unavailable("get "+s.request.Name, s.errs)
 }

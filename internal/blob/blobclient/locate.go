@@ -86,11 +86,10 @@ type located struct {
 func (c *Client) locate(ctx context.Context, v *view, name string) *located {
 	l := &located{client: c, name: name, copies: map[string]uint32{}, stripes: map[stripe.Layout]*codedRead{}}
 	trusted := 0
-	_, l.errs = c.survey(ctx, v, []string{name}, make([]stripe.Stock, 1), func(n placement.Node, reply protocol.SurveyReply) {
+	conditions, errs := c.survey(ctx, v, []string{name}, make([]stripe.Stock, 1), func(n placement.Node, reply protocol.SurveyReply) {
 		if v.trustsAbsence(reply.SyncState) {
 			trusted++
 		}
-		l.deleted = l.deleted || reply.Holdings[0].Deleted
 		for _, p := range reply.Holdings[0].Parts {
 			f, ok := stripe.Parse(p.Name)
 			if !ok {
@@ -106,7 +105,7 @@ func (c *Client) locate(ctx context.Context, v *view, name string) *located {
 			}
 		}
 	})
-	l.certain = trusted == len(v.nodes)
+	l.deleted, l.certain, l.errs = conditions[0] == blob.Deleted, trusted == len(v.nodes), errs
 	return l
 }
 

@@ -24,7 +24,7 @@ type census struct {
 	coded, short bool
 	// holds is set if this node's host has a part that the present form counts on.
 	holds bool
-	// cramped is set if it would be given another form, but for want of room.
+	// cramped is set if it would be given another form, or more spare fragments, but for want of room.
 	cramped bool
 
 	// layout is the goal's form. Its scheme is zero for copies.
@@ -128,7 +128,12 @@ func (r *round) aim(c *census, room room) {
 
 	seats := r.seatsOf(c, present)
 	c.layout, c.goal, c.final = present, seats, present == wanted
-	if r.attainable(c, seats) < len(seats) {
+	if c.short && r.lacksAZone() {
+		c.goal, c.final = r.patch(c, present, seats), false
+		if r.ration(c, room, spare); c.cramped {
+			return
+		}
+	} else if r.attainable(c, seats) < len(seats) {
 		c.goal, c.final = r.patch(c, present, seats), false
 	}
 	if present == wanted || c.short && r.canAdvance(c, c.goal) {
@@ -253,6 +258,9 @@ func (r *round) awaits(c *census) bool {
 		return false
 	}
 	_, spare := c.stock.Best()
+	if c.cramped && spare > 0 && r.lacksAZone() {
+		return false // it has all that there is room for
+	}
 	for n := range r.silent {
 		if r.silent[n].Load() {
 			spare++

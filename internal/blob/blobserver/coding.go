@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
@@ -72,11 +73,6 @@ func (c *coder) hurry() {
 // code runs the rounds. It sleeps for as long as there is nothing to code, and nothing is coded.
 func (s *Server) code(ctx context.Context, checked <-chan struct{}) {
 	c := &s.coder
-	defer func() {
-		if c.reader != nil {
-			c.reader.Close()
-		}
-	}()
 	<-checked
 	for {
 		var due <-chan time.Time
@@ -112,15 +108,15 @@ func (s *Server) hasMemoryToCode() bool {
 }
 
 // readWhole reads an object as a client would, from whatever parts there are.
-func (s *Server) readWhole(ctx context.Context, m *placement.Map, object string, size uint32) (_ []byte, err error) {
+func (s *Server) readWhole(ctx context.Context, m *placement.Map, version logtypes.Position, object string, size uint32) (_ []byte, err error) {
 	c := &s.coder
 	c.mu.Lock()
 	if c.reader == nil {
 		cfg := blobclient.Config{RPC: s.cfg.RPC, Members: s.cfg.Members, Replicas: s.cfg.Replicas, HedgeAfter: time.Second}
 		c.reader, err = blobclient.New(cfg, s.logger, nil)
 	}
-	if err == nil && c.readsBy != m {
-		c.reader.SetMembers(m.Members, c.reader.ListVersion())
+	if err == nil && (c.readsBy != m || version > c.reader.ListVersion()) {
+		c.reader.SetMembers(m.Members, max(version, c.reader.ListVersion()))
 		c.readsBy = m
 	}
 	c.mu.Unlock()
@@ -267,11 +263,6 @@ func (c *coder) short() int {
 		short = max(r.short.Load()+r.unvisited.Load(), 1)
 	}
 	return int(short)
-}
-
-func (c *coder) isCramped() bool {
-	r := c.last.Load()
-	return r != nil && r.cramped.Load() > 0
 }
 
 // unconverged is peers.unconverged for fragments.

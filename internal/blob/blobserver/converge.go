@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -48,16 +49,23 @@ func (r *round) converge(ctx context.Context, objects []string) {
 // supplyAll returns the objects for which this node had duties, and concludes the others.
 func (r *round) supplyAll(ctx context.Context, all []*census) (supplied []string) {
 	var others []*census
+	var short []string
 	var workers errgroup.Group
 	workers.SetLimit(supplyWorkers)
 	for _, c := range all {
-		if c.short {
-			r.sawShort.Store(true)
-		}
 		duties := r.duties(c)
+		if len(duties) == 0 && c.short {
+			short = append(short, c.object)
+			continue
+		}
 		if len(duties) == 0 {
 			others = append(others, c)
 			continue
+		}
+		if c.short {
+			r.sawShort.Store(true)
+		} else if r.movingSince.IsZero() {
+			r.movingSince = time.Now()
 		}
 		supplied = append(supplied, c.object)
 		workers.Go(func() error { return r.supply(ctx, c, duties) })
@@ -66,12 +74,15 @@ func (r *round) supplyAll(ctx context.Context, all []*census) (supplied []string
 		r.server.logger.Warn("cannot code a blob, or rebuild its fragments", "error", err)
 	}
 	r.conclude(others)
+	if len(short) > 0 { // a part that moved while the nodes were asked may have been seen on neither
+		r.conclude(r.survey(ctx, short))
+	}
 	return supplied
 }
 
 // duties returns the indexes in the goal of the parts that this node is to supply now.
 func (r *round) duties(c *census) (duties []int) {
-	if r.repairsOnly && !c.short {
+	if !c.short && (r.repairsOnly || r.hasMovedEnough()) {
 		return nil
 	}
 	readable := c.stock.Readable() || r.has(c, c.object)
@@ -145,7 +156,7 @@ func (r *round) recode(ctx context.Context, c *census, duties []int) (err error)
 		}
 		object, err = r.server.volume.ReadOnce(c.object, 0, blob.ToEnd)
 	} else {
-		object.Data, err = r.server.readWhole(ctx, r.Map, c.object, c.layout.Size)
+		object.Data, err = r.server.readWhole(ctx, r.Map, r.version, c.object, c.layout.Size)
 		object.Span = checksum.Seal(c.object, object.Data)
 	}
 	if err != nil {
@@ -210,6 +221,7 @@ func (r *round) conclude(all []*census) {
 		seated := slices.ContainsFunc(c.goal, func(want placed) bool { return r.isSelf(want.node) })
 		if c.short {
 			r.short.Add(1)
+			r.sawShort.Store(true)
 		}
 		if c.cramped {
 			r.cramped.Add(1)

@@ -75,3 +75,23 @@ func TestVoidedDeletesTakeNoCopy(t *testing.T) {
 		}
 	}
 }
+
+func TestAVoidedDeleteHidesNoCodedObject(t *testing.T) {
+	c := newCluster(t, 7, 3, codingPace)
+	all := c.fillCold(1, 1)
+	c.awaitCoded(all, fourTwo)
+	name := slices.Collect(maps.Keys(all))[0]
+	stale := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return len(n.volume.Parts(name)) == 0 })]
+	// Hosts join, so that the fragments have to be looked for. One node misses that list, and remembers a delete from before it.
+	for _, n := range c.nodes {
+		defer c.hangRounds(n)()
+	}
+	for range 14 {
+		n := c.newNode()
+		c.startFrom(n, c.members)
+		defer c.hangRounds(n)()
+	}
+	c.announceTo(slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n == stale })...)
+	stale.volume.Delete([]string{name})
+	c.readAll(c.client, all)
+}

@@ -65,9 +65,10 @@ func (s *Server) obtainAll(ctx context.Context, from string, entries []protocol.
 	verdicts := make([]protocol.Verdict, len(entries))
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(fetchWorkers)
+	hasRoomFor := s.rationCopies()
 	for i, e := range entries {
 		verdicts[i] = s.judge(e)
-		if verdicts[i] == protocol.Lacking && !e.Damaged {
+		if verdicts[i] == protocol.Lacking && !e.Damaged && hasRoomFor(e) {
 			workers.Go(func() (err error) {
 				verdicts[i], err = s.obtain(ctx, from, e)
 				return err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/volume"
@@ -78,6 +79,8 @@ func (s *Server) place(ctx context.Context, r *assignment, entries []protocol.En
 			outvoted = append(outvoted, volume.Entry(e))
 		case tally.kept >= r.Replicas && !r.mine.Has(placement.GroupOf(e.Name)):
 			moved = append(moved, volume.Entry(e))
+		case e.Damaged && tally.kept == 0:
+			s.mend(ctx, r, e)
 		}
 	}
 	if len(outvoted) > 0 {
@@ -85,6 +88,24 @@ func (s *Server) place(ctx context.Context, r *assignment, entries []protocol.En
 	}
 	s.dropMoved(r, moved)
 	s.spread(ctx, r, entries, votes)
+}
+
+// mend replaces a damaged copy of which no peer has an intact one, if they have every chunk between them. The next hand-off tries again.
+func (s *Server) mend(ctx context.Context, r *assignment, e protocol.Entry) {
+	if own, _ := s.volume.Stat(e.Name); !own.Damaged || r.Replicas == 1 || s.fetcher.rate.wait(ctx, e.Size) != nil {
+		return
+	}
+	leave, err := s.fetcher.memory.enter(ctx, 2*int64(e.Size))
+	if err != nil {
+		return
+	}
+	defer leave()
+	ctx, cancel := context.WithTimeout(ctx, s.fetcher.timeoutFor(e.Size))
+	defer cancel()
+	data, err := s.readWhole(ctx, r.Map, s.standing.version(), e.Name, e.Size)
+	if object := checksum.Seal(e.Name, data); err == nil && object.Sum() == e.Sum && s.volume.Restore(e.Name, object) == nil {
+		s.metrics.repairedCopies.Inc()
+	}
 }
 
 // dropMoved drops parts that others keep, unless the assignment by which they were asked has changed.

@@ -1,9 +1,11 @@
 package blobserver
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -307,4 +309,141 @@ func TestAFragmentThatAPeerHasTooDoesNotMakeANodeReady(t *testing.T) {
 	if err := canLose(c.nodes, all, 2); err != nil {
 		t.Fatalf("%s is ready, but %v", old.name, err)
 	}
+}
+
+// STR2.
+func TestRemovingAZoneLeavesRoomOnDisksThatWereNearlyFull(t *testing.T) {
+	t.Parallel()
+	for what, pace := range map[string]Pace{"fragments": codingPace, "copies": testPace} {
+		t.Run(what, func(t *testing.T) {
+			c := newCluster(t, 9, 3, pace)
+			for i := range c.members {
+				c.members[i].Zone = fmt.Sprint("zone-", i/3)
+			}
+			for _, n := range c.nodes {
+				n.stop()
+				c.startFrom(n, c.members) // which repairs nothing meanwhile
+			}
+			all, m := objects{}, placement.New(c.members, 3)
+			for i := range 400 {
+				name, size := fmt.Sprintf("a/%04d", i), 60_000
+				content, nodes := blobtest.Content(name, size), m.Homes(placement.GroupOf(name))
+				if what == "fragments" {
+					nodes = m.Stripe(placement.GroupOf(name), threeThree)
+				}
+				layout := stripe.Layout{Scheme: threeThree, Size: uint32(size), Sum: checksum.Seal(name, content).Sum()}
+				for index, n := range nodes {
+					part, data := name, content
+					if what == "fragments" {
+						part, data = stripe.Fragment{Object: name, Layout: layout, Index: index}.Name(), must(threeThree.Encode(content))[index]
+					}
+					if err := c.nodes[n].volume.Restore(part, checksum.Seal(part, data)); err != nil {
+						t.Fatal(err)
+					}
+				}
+				all[name] = size
+			}
+			for _, n := range c.nodes {
+				n.stop()
+				c.startFrom(n, c.members)
+			}
+			c.announce()
+			c.awaitReady(c.nodes...)
+			left := c.nodes[:6]
+			for _, n := range left {
+				if err := n.volume.Upkeep(t.Context()); err != nil {
+					t.Fatal(err)
+				}
+				n.dir.SetCapacity((n.dir.Used() + n.Status().Bytes/3) * 8 / 7) // three quarters full, beside the reserve
+			}
+			c.cutPower(c.nodes[6:]...)
+			for hosts := 8; hosts >= 6; hosts-- {
+				c.members = slices.Clone(c.members[:hosts])
+				c.announceTo(left...)
+				if what == "fragments" {
+					c.awaitRounds(left...)
+				}
+			}
+			compared := c.calls(protocol.MethodCompare)
+			c.eventually("repair comes to rest", func() error {
+				if c.calls(protocol.MethodCompare) < compared+600 {
+					return errors.New("too few comparisons")
+				}
+				return nil
+			})
+			for _, n := range left {
+				if err := n.Problem(); err != nil {
+					t.Fatal(n.name, err)
+				}
+			}
+			c.eventually("the status says why", func() error {
+				if why := left[0].Status().Unsafe; !strings.Contains(why, "room") {
+					return fmt.Errorf("it says %q", why)
+				}
+				return nil
+			})
+			maps.Copy(all, c.fill("new", 10))
+			left[0].stop()
+			c.start(left[0])
+			c.awaitReady(left[0])
+			if err := canLose(left, all, 1); err != nil {
+				t.Error(err)
+			}
+			for _, n := range left {
+				n.dir.SetCapacity(1 << 40)
+			}
+			c.eventually("repair goes on once there is room", func() error { return canLose(left, all, 2) })
+		})
+	}
+}
+
+// KN48.
+func TestRepairDoesNotWaitForALongMove(t *testing.T) {
+	c := newCluster(t, 7, 3, codingPace)
+	all := c.fillCold(1, 250)
+	maps.Copy(all, c.fillCold(2, 250))
+	c.awaitCoded(all, fourTwo)
+	leaver, others := c.nodes[6], c.nodes[:6]
+	for _, n := range others { // so that all falls to the node which has its fragments to move
+		defer c.hangRounds(n)()
+	}
+	leaver.stop()
+	c.pace.RepairBytesPerSecond = 10 * leastCostBytes
+	c.start(leaver)
+	c.awaitReady(leaver)
+	c.members[6].Draining = true
+	c.announce()
+	c.awaitRound(leaver)
+	if moved := counterValue(leaver.metrics.suppliedParts.WithLabelValues("moved")); moved == 0 || int(moved) > len(all)*3/4 {
+		t.Errorf("it moved %.0f fragments before it looked for repairs again", moved)
+	}
+}
+
+// KN48.
+func TestAFragmentThatMovedDuringASurveyIsNotCountedAsMissing(t *testing.T) {
+	c := newCluster(t, 7, 3, codingPace)
+	all := c.fillCold(1, 1)
+	c.awaitCoded(all, fourTwo)
+	names := slices.Collect(maps.Keys(all))
+	r := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return len(n.volume.Parts(names[0])) == 0 })].newRound()
+	torn := &census{object: names[0], parts: r.survey(t.Context(), names)[0].parts[1:]}
+	r.takeStock(torn)
+	r.aim(torn, r.newRoom(t.Context()))
+	r.supplyAll(t.Context(), []*census{torn})
+	if !torn.short || r.short.Load() != 0 {
+		t.Errorf("the survey found it short: %v; the round counts %d", torn.short, r.short.Load())
+	}
+}
+
+// KN48.
+func TestAnotherHostStandsInForAFullOnesFragments(t *testing.T) {
+	c := newCluster(t, 7, 3, codingPace)
+	all := c.fillCold(1, 24)
+	c.awaitCoded(all, fourTwo)
+	full := c.nodes[6]
+	full.stop()
+	full.dir = emptyDisk()
+	fillDisk(full)
+	c.start(full)
+	c.eventually("six fragments on the others", func() error { return canLose(c.nodes[:6], all, 2) })
 }

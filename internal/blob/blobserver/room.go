@@ -2,7 +2,9 @@ package blobserver
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
@@ -52,6 +54,71 @@ func (room room) claim(c *census, form stripe.Layout, goal []placed) bool {
 		room()[n] -= size * int64(len(room())) // every node may be doing the same, for other objects
 	}
 	return true
+}
+
+// To rebuild a third zone's parts in the other two takes half as much room again, which may be more than they have.
+// So in two zones, repair goes past the headroom only until an object can lose another host.
+
+// lacksAZone reports whether there are zones, and the nodes that answer are in two at most.
+func (r *round) lacksAZone() bool {
+	zones := map[string]bool{}
+	for n, member := range r.Members {
+		if !member.Draining && !r.silent[n].Load() {
+			zones[member.Zone] = true
+		}
+	}
+	return r.Rule.HeedsZones() && len(zones) < 3
+}
+
+// ration takes the parts for which there is no room out of a goal, but for those that the object needs to have a spare one.
+func (r *round) ration(c *census, room room, spare int) {
+	for i, want := range c.goal {
+		switch {
+		case !c.lacks(want) || !r.takes(want.node):
+		case room.claim(c, c.layout, c.goal[i:i+1]) || spare < 1:
+			spare++
+		case slices.ContainsFunc(c.parts, func(p heldPart) bool { return want == placed{p.Name, p.node} }): // it replaces a damaged one
+		default:
+			c.goal[i].node, c.cramped = nowhere, true
+		}
+	}
+}
+
+// repeatsZone reports whether this node's copy of a group is the last, and comes after another in its zone.
+func (r *assignment) repeatsZone(g placement.Group) bool {
+	holders := r.holders[g]
+	for i := len(holders) - 1; r.Replicas >= 3 && len(holders) == r.Replicas && i > 0; i-- {
+		if slices.ContainsFunc(holders[:i], func(n placement.Node) bool { return r.SharesZone(n, holders[i]) }) {
+			return r.member && holders[i] == r.self
+		}
+	}
+	return false
+}
+
+// rationCopies returns a function that reports whether a missing copy is to be fetched, and sets its room aside.
+func (s *Server) rationCopies() func(protocol.Entry) bool {
+	r := s.peers.assignment.Load()
+	if !r.Rule.HeedsZones() || r.Rule.SurvivesAZone() {
+		return func(protocol.Entry) bool { return true }
+	}
+	room := s.volume.Headroom()
+	return func(e protocol.Entry) bool {
+		if _, damaged := s.volume.Stat(e.Name); damaged || !r.repeatsZone(placement.GroupOf(e.Name)) {
+			return true
+		}
+		if room < int64(e.Size) {
+			s.rationedAt.Store(new(time.Now()))
+			return false
+		}
+		room -= int64(e.Size) * int64(len(r.Members)) // every peer may be offering others
+		return true
+	}
+}
+
+// isCramped reports whether some part has lately been left where it is, or missing, for want of room.
+func (s *Server) isCramped() bool {
+	at, r := s.rationedAt.Load(), s.coder.last.Load()
+	return at != nil && time.Since(*at) < stallRounds*s.pace.CompareEvery || r != nil && r.cramped.Load() > 0
 }
 
 func (s *Server) handleRoom(context.Context, []byte) (rpc.Reply, error) {

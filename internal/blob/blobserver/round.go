@@ -38,6 +38,10 @@ type round struct {
 	began   time.Time
 	// repairsOnly is set while the node is not ready, so that moves and coding don't hold that up.
 	repairsOnly bool
+	// movingSince is when the step under way first supplied a part that was no repair.
+	movingSince time.Time
+	// movesFor is how long it may go on with those, and overtime how long the steps went on after that.
+	movesFor, overtime time.Duration
 	// silent marks the nodes that are not called again in this round, and refusing those that are sent no more parts.
 	// Those that are unfit refuse them because of their disks, so others stand in.
 	silent, refusing, unfit []atomic.Bool
@@ -65,7 +69,9 @@ func (s *Server) newRound() *round {
 	r.repairsOnly = r.member && !s.coder.filled.Load()
 	r.silent, r.refusing = make([]atomic.Bool, len(r.Members)), make([]atomic.Bool, len(r.Members))
 	r.unfit = make([]atomic.Bool, len(r.Members))
+	r.movesFor = stallRounds * s.pace.CompareEvery
 	if last := s.coder.last.Load(); last != nil && last.assignment == r.assignment {
+		r.movesFor = max(r.movesFor, last.overtime) // or a large move would spend its time in looking for repairs
 		r.debts = last.carryDebts()
 	}
 	for n, away := range s.peers.away(r.assignment) {
@@ -79,7 +85,17 @@ func (r *round) run(ctx context.Context) {
 	for _, step := range []func(context.Context){r.findGaps, r.findStrays, r.findCold} {
 		step(ctx)
 		r.flush(ctx)
+		if r.hasMovedEnough() {
+			r.overtime += time.Since(r.movingSince) - r.movesFor
+			r.server.coder.hurry()
+		}
+		r.movingSince = time.Time{}
 	}
+}
+
+// hasMovedEnough reports whether the rest of this step's moves are left to the next round, so that no repair waits for them all.
+func (r *round) hasMovedEnough() bool {
+	return !r.movingSince.IsZero() && time.Since(r.movingSince) > r.movesFor
 }
 
 // goesOn reports whether the round is still worth going on with.

@@ -128,6 +128,8 @@ type Server struct {
 	// handOffNow cuts the pause before the next hand-off short. handedOffFrom is when the last whole one began.
 	handOffNow    chan struct{}
 	handedOffFrom atomic.Pointer[time.Time]
+	// rationedAt is when a copy was last left out for want of room.
+	rationedAt atomic.Pointer[time.Time]
 
 	smallPuts, largePuts, mediumReads, largeReads gate
 
@@ -195,6 +197,9 @@ func (s *Server) Run(ctx context.Context) error {
 		tasks.Go(func() error { s.tuneGC(ctx); return nil })
 	}
 	err := tasks.Wait()
+	if s.coder.reader != nil {
+		s.coder.reader.Close()
+	}
 	if closeErr := s.volume.Close(); closeErr != nil {
 		s.logger.Warn("recent deletes may have to be repeated", "error", closeErr)
 	}

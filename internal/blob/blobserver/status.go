@@ -100,12 +100,15 @@ func (s *Server) unsafe(status Status, regainedAt time.Time) string {
 		return fmt.Sprintf("%d copies are damaged", status.Damaged)
 	case len(status.Unreachable) > 0:
 		return "cannot reach " + strings.Join(status.Unreachable, ", ")
-	case status.Misplaced > 0 && s.coder.isCramped():
+	case status.Misplaced > 0 && s.isCramped():
 		return fmt.Sprintf("%d copies are yet to move, and the other nodes lack the room (add a blob node, drop data or shorten retention)", status.Misplaced)
 	case status.Misplaced > 0:
 		return fmt.Sprintf("%d copies are yet to move to other nodes", status.Misplaced)
 	}
 	if err := cmp.Or(s.peers.unconverged(regainedAt), s.coder.unconverged(s.peers.assignment.Load())); err != nil {
+		if s.isCramped() {
+			return err.Error() + ", for want of room (add a blob node, drop data or shorten retention)"
+		}
 		return err.Error()
 	}
 	return ""

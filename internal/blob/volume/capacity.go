@@ -146,8 +146,11 @@ func (v *Volume) moveWithoutCapacity(ctx context.Context, seg *segment, records 
 		seg.hollowedAt = live
 	}
 	for next := 0; next < len(records); {
-		count, bytes := prefixOf(records[next:], v.segmentBytes.Load()/stepsPerSegment)
-		if err := cmp.Or(ctx.Err(), v.checkCapacityToCopy(bytes)); err != nil {
+		count, err := v.nextStep(records[next:])
+		if errors.Is(err, disk.ErrFull) && v.dropBallast() {
+			count, err = v.nextStep(records[next:])
+		}
+		if err := cmp.Or(ctx.Err(), err); err != nil {
 			return err
 		}
 		if err := v.moveBatch(records[next : next+count]); err != nil {
@@ -166,6 +169,19 @@ func (v *Volume) moveWithoutCapacity(ctx context.Context, seg *segment, records 
 		}
 	}
 	return nil
+}
+
+// nextStep returns how many of the records there is room to move at once.
+func (v *Volume) nextStep(records []record) (int, error) {
+	space, err := v.cfg.Dir.Space()
+	if err != nil {
+		return 0, err
+	}
+	count, bytes := prefixOf(records, min(v.segmentBytes.Load()/stepsPerSegment, space.Free/maxSharers))
+	if space.Free < bytes+disk.PageBytes {
+		return 0, fmt.Errorf("%w: %d bytes free, and %d to copy out of the emptiest segment", disk.ErrFull, space.Free, bytes)
+	}
+	return count, nil
 }
 
 // isAt reports whether the index still points at a record.
@@ -208,10 +224,6 @@ func (v *Volume) checkCapacityToMove(seg *segment) error {
 	v.mu.RLock()
 	live := seg.liveBytes
 	v.mu.RUnlock()
-	return v.checkCapacityToCopy(live)
-}
-
-func (v *Volume) checkCapacityToCopy(live int64) error {
 	if live == 0 {
 		return nil
 	}

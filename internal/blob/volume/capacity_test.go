@@ -259,3 +259,24 @@ func TestAHoleIsNotPreferredWhileNeitherRecordCanBeRead(t *testing.T) {
 		t.Errorf("%v are still unread", f.Unreadable())
 	}
 }
+
+// B9. Something else has taken the last byte while the node was down.
+func TestRoomIsFreedWithoutADeadPage(t *testing.T) {
+	f := openWithSegments(t, newDisk(1), 256<<10)
+	names := f.fill(900, 1000)
+	f.upkeepAfter(0)
+	f = openWithSegments(t, f.dir.Crash(), 256<<10)
+	kept := f.deleteTwoOfThree(names)
+	before := f.dir.Used()
+	f.dir.SetCapacity(before)
+	for range 3 {
+		_ = f.Upkeep(t.Context())
+	}
+	if used := f.dir.Used(); used > before*4/10 {
+		t.Errorf("%d of %d bytes are still taken, and a third are live", used, before)
+	}
+	if f.ballastBytes == 0 {
+		t.Error("nothing is set aside for the next time")
+	}
+	open(t, f.dir.Crash()).mustHave(kept...)
+}

@@ -10,6 +10,9 @@ package volume
 //   - `CLAIMS`, from cluster version 3: A line with the last claim on the store of each of the latest 12 runs (package
 //     fence), as `TIME-RUN` in hex; a line with its CRC; zeros up to 512 bytes. If it is damaged or lost: The node knows
 //     of no claim until the next.
+//   - `ARRIVALS`: Laid out likewise, the oldest era among the names that were put lately, in decimal; fsynced before
+//     the put. If it is damaged or lost: A late upload may wait for the search of the whole store.
+//   - `BALLAST`: Up to 2 MiB of zeros, given up when the disk has no byte free. If it is lost: It is made again.
 //   - `ID.obj`: One record, for an object of 1 MiB or more. If it is damaged or lost: That copy is repaired.
 //   - `MANIFEST`: From 1,000 `.obj` files on, an entry for each: `ID 8 | size | sum | name length | name | CRC of
 //     these`; never fsynced. If it is damaged or lost: The headers of the files that it lacks are read at start.

@@ -35,6 +35,9 @@ func (v *Volume) load() error {
 	}
 	v.loadTombstones(names)
 	v.loadManifest(unread)
+	if slices.Contains(names, ballastName) {
+		v.ballastBytes = 1 // keepBallast sees to its size
+	}
 	var workers errgroup.Group
 	workers.SetLimit(loadWorkers)
 	for _, name := range names {

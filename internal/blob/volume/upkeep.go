@@ -74,9 +74,10 @@ func (v *Volume) Upkeep(ctx context.Context) error {
 		}
 	}
 	err = errors.Join(err, v.spillTombstones(!pressed), v.saveTombstones(!pressed))
-	manifestErr := v.updateManifest()
-	if !errors.Is(manifestErr, disk.ErrFull) {
-		err = errors.Join(err, manifestErr)
+	for _, failed := range []error{v.updateManifest(), v.keepBallast()} {
+		if !errors.Is(failed, disk.ErrFull) {
+			err = errors.Join(err, failed)
+		}
 	}
 	if err != nil && ctx.Err() == nil {
 		v.counters.diskErrors.Add(1)

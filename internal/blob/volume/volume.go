@@ -113,6 +113,8 @@ type Volume struct {
 	serving     bool                // Open has returned
 	// heldBytes is the live and dead bytes at the last Upkeep.
 	heldBytes int64
+	// ballastBytes is guarded by upkeepMu.
+	ballastBytes int64
 
 	fragmentTallies map[placement.GroupSlot]Tally
 }

@@ -1,0 +1,108 @@
+package blobserver
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+// spoil changes the first byte of some content wherever a node's files have it.
+func (c *cluster) spoil(n *testNode, content []byte) {
+	for _, name := range must(n.dir.List()) {
+		f := must(n.dir.Open(name))
+		stored := make([]byte, must(f.Size()))
+		_, _ = f.ReadAt(stored, 0)
+		if at := bytes.Index(stored, content); at >= 0 {
+			must(f.WriteAt([]byte{^content[0]}, int64(at)))
+			return
+		}
+	}
+	c.t.Fatalf("%s does not have those bytes", n.name)
+}
+
+// KN16.
+func TestCopiesThatAreAllDamagedInDifferentPlacesMendEachOther(t *testing.T) {
+	c := newCluster(t, 3, 3, testPace)
+	all := objects{"small": 100_000, "large": 1<<20 + 1}
+	for name, size := range all {
+		if err := c.client.Put(t.Context(), name, blobtest.Content(name, size)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	c.awaitCopies(all)
+	for i, n := range c.nodes {
+		n.stop()
+		for name, size := range all {
+			c.spoil(n, blobtest.Content(name, size)[i*30_000:][:64])
+		}
+	}
+	for i, n := range c.nodes {
+		c.startFrom(n, c.members) // which repairs nothing meanwhile
+		if i > 0 {
+			c.readAll(c.newClient(), all)
+		}
+	}
+	c.announce()
+	c.awaitCopies(all)
+}
+
+func TestOneCopyIsEnoughToReadAndToRebuildFrom(t *testing.T) {
+	c := newCluster(t, 3, 3, testPace)
+	all := c.fill("a", 20)
+	c.awaitCopies(all)
+	c.cutPower(c.nodes...)
+	c.start(c.nodes[0])
+	c.readAll(c.newClient(), all)
+	for _, n := range c.nodes[1:] {
+		c.replaceDisk(n)
+	}
+	c.awaitCopies(all)
+}
+
+func TestABlobOutlivesEveryDiskThatItReached(t *testing.T) {
+	isolate.ExpectFailure(t, "KN16", isolate.Limits{}, func(t *testing.T) {
+		c := newCluster(t, 3, 3, testPace)
+		c.nodes[0].stop()
+		all := c.fill("a", 1)
+		c.cutPower(c.nodes[1:]...)
+		c.start(c.nodes[0])
+		for _, n := range c.nodes[1:] {
+			c.replaceDisk(n)
+		}
+		c.readAll(c.newClient(), all)
+	})
+}
+
+// KN61.
+func TestCodedBlobsOutliveAnyThreeHostsOfAnyZones(t *testing.T) {
+	c := newCluster(t, 7, 3, codingPace)
+	for i := range c.members {
+		c.members[i].Zone = fmt.Sprint("zone-", i%3)
+	}
+	c.announce()
+	all := c.fillCold(1, 12)
+	c.awaitCoded(all, threeThree)
+	for i := range c.nodes {
+		for j := range i {
+			for k := range j {
+				for _, lost := range []int{i, j, k} {
+					c.cut.Store([2]string{"", c.nodes[lost].name}, true)
+				}
+				c.readAll(c.newClient(), all)
+				c.cut.Clear()
+			}
+		}
+	}
+	for oneOfEachZone := range slices.Chunk(c.nodes[:6], 3) {
+		c.cutPower(oneOfEachZone...)
+		for _, n := range oneOfEachZone {
+			c.replaceDisk(n)
+		}
+		c.awaitCoded(all, threeThree)
+	}
+	c.readAll(c.newClient(), all)
+}
