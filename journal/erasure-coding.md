@@ -68,6 +68,5 @@ In one, service stalled for 36 and 27 s, both times while a benchmark was fillin
 
 - There is no way back to copies, short of draining to five hosts.
 - A node indexes three times as many entries, and starts that much more slowly, by arithmetic. Coding stops once the index has a third of its memory.
-- A round ends when the members change or a peer is given up, but not when a disk returns empty. So that repair can wait behind a long move.
-- Nobody stands in for a full node's fragments.
-- A survey is not of one moment, so `short_of_copies` can count a few objects for one round when none is short.
+
+[KN48](bugs/kn48-repair-behind-a-move.md) closed three more.

@@ -19,7 +19,7 @@ None of these was timed.
 
 The listing finds a copy on a node that missed its deletion, and uploads that never committed, of any age. It costs little beside the pass, which has just read every block of the dataset. A node keeps 4 more bytes for each dead object.
 
-The price: while a blob node is away no delete leaves the list, so they count against `pending_deletes`, and their text stays. Garbage is still collected. Blocks that an accepted loss gave up are [held](../docs/operations.md) regardless, like a backup.
+The price: while a blob node is away no delete leaves the list, so their text stays, and counts against `pending_delete_bytes` ([KN36](bugs/kn36-deletes-pile-up.md)). Garbage is still collected. Blocks that an accepted loss gave up are [held](../docs/operations.md) regardless, like a backup.
 
 ## Uploads that turn up late
 
@@ -28,7 +28,7 @@ The first plan was for blob nodes to refuse a name that is over 15 minutes old. 
 So they take it, and their listings tell the oldest era that they were given lately. A listing also tells whether any node was silent. The search goes back to that era, or to the one in which that node left.
 
 S3 tells neither. It has no node that can be away, and by its documentation it refuses a request that was signed over 15 minutes ago. That was not tried.
-A blob node that restarts within the minute after a late upload forgets it. That upload waits for the next delete in its shard, or for the search of the whole store.
+A blob node [keeps that era on its disk](bugs/cm8-a-restart-forgot-a-late-upload.md).
 
 ## Field names
 

@@ -125,7 +125,8 @@ func TestOnlyOneClusterOwnsAStore(t *testing.T) {
 			time.Sleep(time.Minute)
 			wantCode(t, clone.start().admin.Owner().OriginalIsGone(t.Context()), "")
 			for range 120 {
-				if time.Sleep(time.Second); clone.MayDelete(t.Context()) == nil {
+				time.Sleep(time.Second)
+				if clone.MayDelete(t.Context()) == nil {
 					t.Fatal("it may delete while the original runs")
 				}
 			}

@@ -13,4 +13,4 @@ By reading (NR1), `backup` of a copy, or of a cluster whose folders were all rol
 
 **Fix.** `up` notes its folder's path, device and inode, since a copy in a container has the same path. In another folder it refuses a cluster that shares a store or nodes, until the operator says that the original is gone.
 Any other copy gets a new secret, for the sake of nodes that only the control log lists, and a `copy` id that backups record. `backup` also refuses to follow a backup whose positions are ahead of the cluster's.
-A restore already had its own id and secret. A clone of a whole disk at the same path can't be told from the original by anything on it, and operations.md says so.
+A restore already had its own id and secret. A clone of a whole disk at the same path can't be told from the original by anything on it: [the store's fence](a7-clone-of-a-whole-disk.md) is for that.

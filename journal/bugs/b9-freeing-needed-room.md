@@ -2,8 +2,9 @@
 
 - Status: fixed
 - Kind: hang
-- Test: `TestRoomIsFreedWithoutAnyRoom` and `TestACrashWhileFreeingWithoutRoomLosesNothing` in internal/blob/volume
-- Cost: segments may have holes; the format is otherwise the same
+- Test: `TestRoomIsFreedWithoutAnyRoom`, `TestRoomIsFreedWithoutADeadPage` and `TestACrashWhileFreeingWithoutRoomLosesNothing` in internal/blob/volume
+- Cost: segments may have holes; up to 2 MiB of each blob disk
+- Format: the file `BALLAST`, which d33a325 ignores
 
 ## How it showed
 
@@ -18,4 +19,7 @@ A segment was freed only by copying its live records and removing it. The earlie
 Without room to copy, a node punches holes between the live records, which needs none. It then moves the rest a thirty-second of a segment at a time, and punches each step once its copies are durable.
 Erasing punches holes too, since zeros would fill them again. A record that can't be read is stepped around. After a power cut a name may have both its new record and a hole, and a read that merely fails at start no longer decides for the hole.
 
-Two limits remain. A file system without holes depends on the reserve, as before. And if the last byte is gone and no whole page of any segment is dead, there is nothing to start from.
+If the last byte was gone and no whole page of any segment was dead, there was still nothing to start from. So a node keeps a file `BALLAST`, which outlasts its process, and empties it when the first step does not fit.
+Steps shrink to the room that there is, and each frees at least what it took. The file is made again once twice the reserve is free.
+
+Two limits remain. A file system without holes depends on the reserve, as before. And a program that takes every byte as it is freed takes the ballast's too.

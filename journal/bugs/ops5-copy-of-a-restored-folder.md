@@ -12,4 +12,4 @@
 **Cause.** `Restore` wrote no `folder.json`, so `up` took whatever lay at the recorded path for the original.
 
 **Fix.** Whatever founds a cluster notes its folder before the topology gets its name.
-This still goes by the folder. The store has no fence of its own, so a clone of a whole disk (the rest of A7) is as dangerous as before.
+This goes by the folder. [The store's fence](a7-clone-of-a-whole-disk.md) came later, and stops such a copy too.

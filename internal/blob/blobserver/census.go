@@ -130,7 +130,8 @@ func (r *round) aim(c *census, room room) {
 	c.layout, c.goal, c.final = present, seats, present == wanted
 	if c.short && r.lacksAZone() {
 		c.goal, c.final = r.patch(c, present, seats), false
-		if r.ration(c, room, spare); c.cramped {
+		r.ration(c, room, spare)
+		if c.cramped {
 			return
 		}
 	} else if r.attainable(c, seats) < len(seats) {

@@ -147,7 +147,8 @@ func (f *Fence) look(ctx context.Context) (stored, foreign blob.Claims, err erro
 		err = f.cfg.Log.Sync(ctx)
 		own, active = f.cfg.Log.Ownership()
 	}
-	switch foreign = own.Foreign(stored); {
+	foreign = own.Foreign(stored)
+	switch {
 	case len(foreign) == 0, own.Lapsed && !active: // the loss has taken the end of an upgrade too
 		err = nil
 	case err != nil:
@@ -188,7 +189,8 @@ func (f *Fence) renew(ctx context.Context, last blob.Claim) (blob.Claim, error) 
 	stored, foreign, err := f.look(ctx)
 	own, active := f.cfg.Log.Ownership()
 	if active && own.Lapsed && (err == nil || err == errTakingOver) {
-		if err = f.takeOver(ctx, foreign); err == nil {
+		err = f.takeOver(ctx, foreign)
+		if err == nil {
 			stored, _, err = f.look(ctx)
 		}
 	}
@@ -219,7 +221,8 @@ func (f *Fence) takeOver(ctx context.Context, foreign blob.Claims) error {
 		if len(foreign) > 0 {
 			beat.Sleep(ctx, quietPeriods*f.cfg.Period)
 			var err error
-			if _, foreign, err = f.look(ctx); err != errTakingOver {
+			_, foreign, err = f.look(ctx)
+			if err != errTakingOver {
 				return err
 			}
 		}
