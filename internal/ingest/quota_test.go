@@ -617,3 +617,15 @@ func TestALimitHoldsAgainSoonAfterASilentShardAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestADroppedDatasetsNameIsFreedInTheEnd(t *testing.T) {
+	isolate.ExpectFailure(t, "KN49", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			l := newLimited(t, quota.Limits{quota.DatasetNames: 1})
+			l.must(l.resize("old", 1))
+			l.must(l.next().Drop(t.Context(), acme, "old"))
+			time.Sleep(2 * time.Hour)
+			l.must(l.resize("new", 1))
+		})
+	})
+}

@@ -69,6 +69,7 @@ func (m *Machine) Follow(e logtypes.Entry) error {
 				return logged
 			}
 			m.addReceipts(record)
+			m.notePlain(record)
 			return record.apply(m.catalog)
 		}
 		if _, ok := record.(*Claim); ok && logged.Outcome != Applied {

@@ -126,8 +126,8 @@ func (m *Machine) judge(record Record) Verdict {
 		m.requiredList = max(m.requiredList, r.Version)
 	case *Data:
 		v := m.data(r)
-		if v.changedState() && r.Vintage != nil && r.Vintage.Epoch == 0 {
-			m.memory(r.Dataset).lastPlain = c.Time
+		if v.changedState() {
+			m.notePlain(r)
 		}
 		return v
 	case *AbortKey:
@@ -139,6 +139,9 @@ func (m *Machine) judge(record Record) Verdict {
 	case *ForgetSource:
 		return m.forgetSource(r)
 	case *Delete:
+		if r.ExpiresAsOf != 0 {
+			break // it has no key, and no copies
+		}
 		if m.originWasLost(r.Dataset, r.Origin) {
 			return void(Stale)
 		}

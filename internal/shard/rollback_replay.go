@@ -62,6 +62,13 @@ func (p *Predicate) Spares(b *Block) bool { return p.Before != 0 && p.Before == 
 // hasGoneBack is false in a shard that has every delete which was ever acknowledged and concerned it.
 func (m *Machine) hasGoneBack() bool { return m.catalog.Position.History() > 0 }
 
+// notePlain follows a record that counts.
+func (m *Machine) notePlain(record Record) {
+	if r, ok := record.(*Data); ok && r.Vintage != nil && r.Vintage.Epoch == 0 {
+		m.memory(r.Dataset).lastPlain = m.catalog.Time
+	}
+}
+
 // AskLater asks for the blocks that may have batches which were first sent after a time. It needs cluster version 3.
 type AskLater struct {
 	Dataset DatasetID
