@@ -56,7 +56,8 @@ func (b *request) serveUnheld(ctx context.Context, found skimmed, refusal error)
 	if err == nil {
 		var events map[string]int
 		var identified bool
-		if events, identified, err = b.survey(ctx, found.slices.packed); err == nil {
+		events, identified, err = b.survey(ctx, found.slices.packed)
+		if err == nil {
 			return b.saveInSlices(ctx, found.slices.packed, events, identified)
 		}
 	}

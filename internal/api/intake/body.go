@@ -108,7 +108,8 @@ func (h *Reservation) Stream(sent io.Reader, encoding string) (body io.Reader, d
 			return nil, nil, err
 		}
 		var block *snappyBlockReader
-		if block, err = newSnappyBlockReader(buffered); err == nil {
+		block, err = newSnappyBlockReader(buffered)
+		if err == nil {
 			block.history.memory = h
 		}
 		body, done = block, func() {}
