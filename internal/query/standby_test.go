@@ -6,7 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/internal/query/fanout"
+	"github.com/lanternwatch/shardlog/internal/query/leaf"
+	"github.com/lanternwatch/shardlog/internal/sql"
 )
 
 func TestAStandbyBuildsAllViewsOnceAQueryComesToIt(t *testing.T) {
@@ -93,11 +97,11 @@ func TestANewStandbyIsToldOfTheQueries(t *testing.T) {
 
 // KN29.
 func TestAQueryThatCameOnceStaysOffTheDisk(t *testing.T) {
-	c := newCluster(t, 1, 1)
-	c.send(events(1000, 0))
-	c.expect("SELECT count(*) FROM d WHERE k::text = 'ada@example.org'", "[[0]]")
-	r := c.nodes[0].repeating
-	if data, _ := r.encode(time.Time{}); bytes.Contains(data, []byte("ada@")) {
-		t.Errorf("the file has %q", data)
+	r, req := newRepeating(nil, false), &leaf.Request{Shards: []logtypes.Shard{0}, SQL: "SELECT count(*) FROM d WHERE who = 'ada'"}
+	for _, repeated := range []bool{false, true} {
+		r.served(req, &sql.Plan{}, repeated, func() []fanout.Try { return nil })
+		if data, _ := r.encode(time.Now()); bytes.Contains(data, []byte("ada")) != repeated {
+			t.Errorf("the query has repeated: %v, and the file has %q", repeated, data)
+		}
 	}
 }
