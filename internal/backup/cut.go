@@ -180,7 +180,7 @@ func datasetOf(record shard.Record) (id shard.DatasetID, isStep, changes bool) {
 	case *shard.Open:
 		return r.Dataset, true, false
 	case *shard.Delete:
-		return r.Dataset, r.ExpiresAsOf == 0, true
+		return r.Dataset, true, true
 	case *shard.Configure:
 		return r.Dataset, true, true
 	case *shard.Drop:

@@ -16,7 +16,7 @@ import (
 // After retention is lengthened, its limit lies below the last expiry's Before,
 // which may not fall. An event that arrives below the limit can then go only with
 // a repeat of that expiry, and a repeat would also take any that have arrived
-// between the two. So while there are such, a shard.LateExpiry takes its place.
+// between the two. So it is written only when there are none of those.
 
 const (
 	// repeatTries allows for blocks that come or are compacted during the search.
@@ -63,14 +63,12 @@ func (n *Node) repeatExpiry(ctx context.Context, s logtypes.Shard, id shard.Data
 		kept := shard.Interval{From: now.Add(-d.Settings.Retention).Add(-clockSlack), To: d.Expiry.Before}
 		suspects := d.Stragglers(kept)
 		if slices.ContainsFunc(suspects, func(b *shard.Block) bool { return kept.Has(b.MinTime) || kept.Has(b.MaxTime) }) {
-			return n.expireLate(ctx, s, shard.LateExpiry(id, kept.From, now), &d)
+			return nil
 		}
 		record := shard.Reexpire{Dataset: id, Kept: kept, Witnessed: witnessed, KeepFields: true, UnlessUnreconciled: true}
 		for _, b := range suspects {
-			if holds, err := n.holdsAny(ctx, s, b, kept); err != nil {
+			if holds, err := n.holdsAny(ctx, s, b, kept); holds || err != nil {
 				return err
-			} else if holds {
-				return n.expireLate(ctx, s, shard.LateExpiry(id, kept.From, now), &d)
 			}
 			record.Clear = append(record.Clear, b.ID)
 		}
@@ -81,32 +79,6 @@ func (n *Node) repeatExpiry(ctx context.Context, s logtypes.Shard, id shard.Data
 		if applied || err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// expireLate appends the record only if it would hide an event, since it counts as a pending delete until blocks are rewritten.
-func (n *Node) expireLate(ctx context.Context, s logtypes.Shard, record *shard.Delete, d *shard.Dataset) error {
-	if !n.isAtV3() {
-		return nil
-	}
-	for _, b := range d.Stragglers(record.Covers) {
-		visible := record.Covers
-		for _, p := range d.DeletesFor(b) {
-			if p.Covers.From == shard.Always.From {
-				visible.From = max(visible.From, p.Covers.To)
-			}
-		}
-		if holds, err := n.holdsAny(ctx, s, b, visible); err != nil {
-			return err
-		} else if !holds {
-			continue
-		}
-		applied, err := n.append(ctx, s, record)
-		if applied {
-			n.expiries.Inc()
-		}
-		return err
 	}
 	return nil
 }

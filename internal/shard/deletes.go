@@ -60,9 +60,6 @@ func (c *Catalog) LastDelete(r *Delete) Predicate {
 }
 
 func (r *Delete) apply(c *Catalog) Verdict {
-	if r.ExpiresAsOf != 0 {
-		return r.applyAsExpiry(c)
-	}
 	d := c.lookup(r.Dataset)
 	switch first := r.Origin == 0; {
 	case first != c.isHome(r.Dataset):

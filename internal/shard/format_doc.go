@@ -152,8 +152,6 @@ package shard
 //   - 185, in Data; Delete; dataset; key table, from version 3: The block's vintage, laid out in `rollback_replay.go`; the
 //     epoch whose blocks the delete spares; those of each block and each delete; the stamp of the last batch whose
 //     vintage was zero. A Compaction of blocks of several epochs is void (`Stale`).
-//   - 91, in Delete, from version 3: The witnessed time. The delete is retention's, for this shard alone, and is void
-//     (`Stale`) if it covers a time that retention keeps.
 //   - 186, wherever sources are, from version 3: For each, whether a loss has left it a gap, and what it has below that,
 //     laid out in `source_gaps.go`. A batch also counts if it begins the lowest gap and ends within it.
 //   - 237, in key table, from version 3: The home's claims, laid out in `claims_table.go`. An event is named by the first

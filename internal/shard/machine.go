@@ -139,9 +139,6 @@ func (m *Machine) judge(record Record) Verdict {
 	case *ForgetSource:
 		return m.forgetSource(r)
 	case *Delete:
-		if r.ExpiresAsOf != 0 {
-			break // it has no key, and no copies
-		}
 		if m.originWasLost(r.Dataset, r.Origin) {
 			return void(Stale)
 		}

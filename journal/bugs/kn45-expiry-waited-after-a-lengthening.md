@@ -1,20 +1,21 @@
-# KN45: Expiry waited after retention was lengthened
+# KN45: Expiry waits after retention is lengthened
 
-- Status: fixed
-- Kind: wrong answer
+- Status: open. One attempt failed
+- Kind: late expiry
 - Found by: the manual admitted it
-- Test: `TestABackfillExpiresAfterRetentionIsLengthened` in test/scenario
-- Cost: until the limit has caught up, such a shard may get a pending delete in each period of expiry, about 300 in all. After a later rollback, that counts as an erased condition
-- Format: section 91 in Delete, from cluster version 3
+- Test: `TestABackfillExpiresAfterRetentionIsLengthened` in internal/retention, which is expected to fail
+- Cost: none
 
-## How it showed
+## How it shows
 
-Retention went from an hour to a day, and history was sent. Its events of over a day stayed in answers for up to 23 hours more.
+Retention goes from an hour to a day, and history is sent. Its events of over a day stay in answers until the new limit has caught up with the old, which is up to 23 hours.
 
 ## Cause
 
-A shard has one limit of expiry, which may not fall. Applying it again would have taken the events that the new retention keeps, so nothing was written.
+A shard has one limit of expiry, which may not fall. Applying it again would take the events that the new retention keeps, so nothing is written.
 
-## Fix
+## The attempt
 
-Retention then appends a delete by time to that shard alone, which every reader already knows how to apply. The shard checks it against its own settings and the witnessed time, as it does an `Expire`. An ordinary delete would have raced a second lengthening.
+In e23a555a retention appended a delete by time to that shard alone, which the shard checked against its settings. Its test passed on real processes. But `test/check --seed 5618` then found 165 answers that were not what their positions say, and it was undone.
+
+An answer reports one retention delete for each shard under `expired`, and that must tell which events it lacks. A fix needs a second limit there, in the catalog, in views and in tails.
