@@ -19,7 +19,7 @@ A shard gives every record that names a blob the first one's verdict, so that fe
 
 Only a receipt makes an event a repeat, and receipts already follow handovers, restores and accepted losses. So a claim that is lost, forgotten or left by a dead node can cost a double count, and never an event.
 
-**What is the same event.** The id, the time and the values are hashed, from the parsed columns, so that another order of fields or another encoding of OTLP makes no difference. The id alone would drop the second state of a document, which Elasticsearch would keep in place of the first.
+**What is the same event.** The id, the request's `Idempotency-Key` if it has one, the time and the values are hashed, from the parsed columns, so that another order of fields or another encoding of OTLP makes no difference. The id alone would drop the second state of a document, which Elasticsearch would keep in place of the first.
 
 **Memory.** An exact set needs room for each id, so no bounded memory holds an hour at any rate. Refusing would stop ordinary shippers, and a filter with false positives would lose events. So the oldest claims go early.
 Replicas must forget alike, so each record carries the dataset's room, which the writer asks of the home's leader once a second. Spilling older ids to the blob store would keep the whole window, and was not tried.

@@ -29,7 +29,7 @@ func (s *server) routePeopleWrites() {
 	})
 	s.handleTenantAdmin("PUT "+groupPath, s.putGroup)
 	s.handleTenantAdmin("DELETE "+groupPath, func(r *http.Request, g control.Grant) (any, error) {
-		if err := s.charge(g); err != nil {
+		if err := s.chargeGroupCall(r, g); err != nil {
 			return nil, err
 		}
 		return s.confirmRevocation(r.Context(), s.admin.DropGroup(r.Context(), g, r.PathValue("group")))
@@ -81,14 +81,21 @@ func (s *server) charge(g control.Grant) error {
 	return s.Alerts.Charge(g.Tenant)
 }
 
-// checkGiving is for a call that gives rights.
-func (s *server) checkGiving(g control.Grant, rights access.Rights) error {
+// chargeGroupCall has a refusal stop the call's earlier tries. Those of a call on a token can undo nothing.
+func (s *server) chargeGroupCall(r *http.Request, g control.Grant) error {
+	if refusal := s.charge(g); refusal != nil {
+		return s.admin.ShedGroupCall(r.Context(), g, r.PathValue("group"), refusal)
+	}
+	return nil
+}
+
+func checkDatasetNames(rights access.Rights) error {
 	for _, name := range rights.Datasets {
 		if err := writer.CheckName(name); err != nil {
 			return err
 		}
 	}
-	return s.charge(g)
+	return nil
 }
 
 func (s *server) createToken(r *http.Request, g control.Grant) (any, error) {
@@ -108,7 +115,10 @@ func (s *server) createToken(r *http.Request, g control.Grant) (any, error) {
 		}
 		spec.Lifetime = lifetime
 	}
-	if err := s.checkGiving(g, body.Rights); err != nil {
+	if err := checkDatasetNames(body.Rights); err != nil {
+		return nil, err
+	}
+	if err := s.charge(g); err != nil {
 		return nil, err
 	}
 	id, token, err := s.admin.CreateToken(r.Context(), g, spec)
@@ -179,7 +189,10 @@ func (s *server) putGroup(r *http.Request, g control.Grant) (any, error) {
 	if err := readJSON(r, &rights); err != nil {
 		return nil, err
 	}
-	if err := s.checkGiving(g, rights); err != nil {
+	if err := checkDatasetNames(rights); err != nil {
+		return nil, err
+	}
+	if err := s.chargeGroupCall(r, g); err != nil {
 		return nil, err
 	}
 	return s.confirmRevocation(r.Context(), s.admin.PutGroup(r.Context(), g, r.PathValue("group"), rights))

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func issue(t *testing.T, dir string, machines map[string][]string, now time.Time, want ...string) {
@@ -121,4 +123,19 @@ func TestAJoinedHostsCertificateIsRenewedToo(t *testing.T) {
 	dir, now := t.TempDir(), time.Now()
 	issue(t, dir, map[string][]string{"a": nil, "joined": nil}, now, "a", "joined")
 	issue(t, dir, map[string][]string{"a": nil}, now.Add(machineLife-10*day), "a", "joined")
+}
+
+func TestAReplacedCertificateIsNoPeer(t *testing.T) {
+	isolate.ExpectFailure(t, "KN26", isolate.Limits{}, func(t *testing.T) {
+		dir, machines := t.TempDir(), map[string][]string{"a": nil, "b": nil}
+		issue(t, dir, machines, time.Now(), "a", "b")
+		stolen := load(t, dir, "b")
+		if err := errors.Join(os.Remove(filepath.Join(dir, "b.crt")), os.Remove(filepath.Join(dir, "b.key"))); err != nil {
+			t.Fatal(err)
+		}
+		issue(t, dir, machines, time.Now(), "b")
+		if shake(stolen.Peer(), "a", load(t, dir, "a").Peer()) == nil {
+			t.Error("the stolen certificate is still accepted")
+		}
+	})
 }

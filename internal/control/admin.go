@@ -30,6 +30,7 @@ type Admin struct {
 	replicas int
 	// trimmed is how far this process has trimmed the log.
 	trimmed atomic.Uint64
+	notes   noteCounts
 }
 
 // NewAdmin returns an Admin for a cluster that keeps so many copies.

@@ -32,11 +32,24 @@ const (
 	awaitTrustFor = 15 * time.Second
 )
 
+// sinceEvenAsleep is time.Since, but counts the time for which the machine was suspended, which only
+// the wall clock shows. A leap of that clock passes for such a sleep, and costs one question to the log.
+func sinceEvenAsleep(t time.Time) time.Duration {
+	now := time.Now()
+	return max(now.Sub(t), now.Round(0).Sub(t))
+}
+
+func (v *View) ageEvenAsleep() time.Duration {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.since(v.confirmed)
+}
+
 // mayVouch reports whether a token that the view holds may be accepted without asking the log.
 // On a node that runs unhindered and gets no late answers that is always so, and an outage of the log delays no request.
 // After a stall, one Sync that runs out of time is enough to make it so again.
 func (v *View) mayVouch() bool {
-	age := v.Age()
+	age := v.ageEvenAsleep()
 	if age < trustFor {
 		return true
 	}
@@ -90,7 +103,7 @@ func (v *View) askPatiently(ctx context.Context) bool {
 // It waits for that while worthWaiting. It asks nothing itself, which would only time out and add to the log's load.
 func (v *View) awaitTrust(ctx context.Context, arrived time.Time, worthWaiting func() bool) bool {
 	// The age is read last, so that a stall between the two readings can only make the view look older.
-	for !v.mayVouch() && trustFor+time.Since(arrived) <= v.Age() {
+	for !v.mayVouch() && trustFor+time.Since(arrived) <= v.ageEvenAsleep() {
 		if !worthWaiting() || time.Since(arrived) >= awaitTrustFor || !beat.Sleep(ctx, awakeEvery/5) {
 			return false
 		}
@@ -103,7 +116,7 @@ func (v *View) noteAwake() time.Duration {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	now := time.Now()
-	if now.Sub(v.lastAwake) > stalledAfter {
+	if v.since(v.lastAwake) > stalledAfter {
 		v.awakeSince = now
 	}
 	v.lastAwake = now

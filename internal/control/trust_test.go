@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // never is the lag of a control log that is down.
@@ -291,4 +292,41 @@ func TestAStarvedNodeDelaysKnownTokensUntilItCanTellAnOutage(t *testing.T) {
 			starved.want("unknown", apierr.Unavailable, syncTimeout)
 		})
 	}
+}
+
+// RQ1. No monotonic time passes while a machine is suspended.
+func TestANodeThatHasSleptAsksTheLogBeforeItAcceptsAToken(t *testing.T) {
+	for _, lagBefore := range []time.Duration{0, never} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newLaggard(t, 0)
+			n.setLag(lagBefore)
+			time.Sleep(time.Minute)
+			n.pause()
+			n.revoke()
+			time.Sleep(time.Millisecond)
+			woke := time.Now()
+			n.since = func(t time.Time) time.Duration {
+				if t.Before(woke) {
+					return time.Since(t) + time.Hour
+				}
+				return time.Since(t)
+			}
+			n.setLag(100 * time.Millisecond)
+			n.resume()
+			n.want(n.doomed, apierr.Unauthorized, 100*time.Millisecond)
+			n.want(n.good, "", 0)
+		})
+	}
+}
+
+func TestANodeThatIsCutOffRefusesARevokedToken(t *testing.T) {
+	isolate.ExpectFailure(t, "RQ1", isolate.Limits{}, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			n := newLaggard(t, 0)
+			n.setLag(never)
+			n.revoke()
+			time.Sleep(time.Minute)
+			n.wantRevokedRefused()
+		})
+	})
 }

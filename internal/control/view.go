@@ -42,6 +42,8 @@ type View struct {
 	// Stretch, if set before any use, lengthens the timeout for the log while this process is starved, as rpc.Config.Stretch does.
 	Stretch func(time.Duration) time.Duration
 
+	// since is sinceEvenAsleep, except in tests.
+	since    func(time.Time) time.Duration
 	log      log.Log
 	founders []cluster.Member
 	logger   *slog.Logger
@@ -69,7 +71,7 @@ type View struct {
 
 // NewView returns a view that knows only the founders until Run has loaded more.
 func NewView(l log.Log, founders []cluster.Member, logger *slog.Logger) *View {
-	return &View{Witness: new(clock.Witness), log: l, founders: founders, logger: logger, machine: NewMachine(), advanced: make(chan struct{}), confirmed: time.Now()}
+	return &View{Witness: new(clock.Witness), since: sinceEvenAsleep, log: l, founders: founders, logger: logger, machine: NewMachine(), advanced: make(chan struct{}), confirmed: time.Now()}
 }
 
 // Watchers hear of changes, one call at a time.
@@ -301,7 +303,7 @@ const ListLease = 10 * time.Second
 func (v *View) IsCurrent(version logtypes.Position) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.everConfirmed && time.Since(v.confirmed) < ListLease && version >= v.machine.MembersVersion
+	return v.everConfirmed && v.since(v.confirmed) < ListLease && version >= v.machine.MembersVersion
 }
 
 func (v *View) apply(page log.Page) error {

@@ -125,6 +125,7 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 	method, head := methodForward, []byte(nil)
 	if !b.identity.isZero() {
 		method, head = methodForwardIdentified, wire.AppendBytes(wire.AppendString(nil, b.identity.Field), b.identity.IDs)
+		head = append(head, b.identity.Scope[:]...)
 	}
 	reply, err := peers.Call(ctx, addr, method, b.appendHead(head), b.sent.data)
 	stuck.Stop()
@@ -202,7 +203,9 @@ func (n *Node) handleForward(ctx context.Context, req []byte) (rpc.Reply, error)
 
 func (n *Node) handleForwardIdentified(ctx context.Context, req []byte) (rpc.Reply, error) {
 	r := wire.NewReader(req)
-	return n.serveForward(ctx, r, EventIdentity{Field: r.Text(), IDs: r.Bytes()})
+	identity := EventIdentity{Field: r.Text(), IDs: r.Bytes()}
+	copy(identity.Scope[:], r.Raw(len(identity.Scope)))
+	return n.serveForward(ctx, r, identity)
 }
 
 func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity EventIdentity) (rpc.Reply, error) {

@@ -21,6 +21,8 @@ type EventIdentity struct {
 	Field string
 	// IDs otherwise has one for each event, in order: see AppendID.
 	IDs []byte
+	// Scope is part of each id. It stands for the sender's Idempotency-Key, which may be the same in all of its requests.
+	Scope shard.Key
 }
 
 // AppendID adds the next event's, which is empty if it has none.
@@ -56,6 +58,7 @@ func (b *batch) eachEventID(events *block.Builder, visit func(row int, id shard.
 		for _, n := range [...]uint64{uint64(time), values.Hi, values.Lo} {
 			text = binary.LittleEndian.AppendUint64(text, n)
 		}
+		text = append(text, b.identity.Scope[:]...)
 		sum := sha256.Sum256(text)
 		visit(first+i, shard.EventID(sum[:]))
 	}

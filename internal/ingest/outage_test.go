@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // longOutage is past the window of every kind of key.
@@ -179,5 +180,18 @@ func TestATryHeldUpOutsideTheClusterCountsOnceForTheWindow(t *testing.T) {
 		if _, blocks := c.saved(); len(c.blobs.Names()) != blocks {
 			t.Errorf("there are %d blocks, and the blobs %v", blocks, c.blobs.Names())
 		}
+	})
+}
+
+func TestARetryAfterTheKeyWindowCountsOnce(t *testing.T) {
+	isolate.ExpectFailure(t, "NT1", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			n, _ := c.servingNode()
+			c.send(n, one("k"))
+			time.Sleep(2 * time.Hour)
+			c.send(n, one("k"))
+			c.wantOnce("k")
+		})
 	})
 }

@@ -135,6 +135,9 @@ func (n *Node) Usage(ctx context.Context, tenant Tenant) (usage Usage, err error
 	if err != nil {
 		return usage, apierr.New(apierr.Unavailable, "not every shard can be read: %v", err)
 	}
+	if tenant.Datasets != nil { // The time is not kept by dataset, and would tell of queries on the others.
+		return usage, nil
+	}
 	var cpu time.Duration
 	usage.SilentNodes = n.askEveryNode(ctx, activityRequest{Tenant: tenant.ID}, func(reply activityReply) { cpu += reply.CPU })
 	usage.QueryCPUSeconds = cpu.Seconds()

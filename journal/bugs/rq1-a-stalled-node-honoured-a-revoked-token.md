@@ -1,8 +1,9 @@
 # RQ1: A paused or starved node honoured a revoked token
 
-- Status: fixed
+- Status: partly fixed: for a node that is cut off from the control log, no fix is possible
 - Kind: security
-- Test: `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; `TestARevocationReachesANodeOrNamesIt` there
+- Found by: a model's fault test
+- Test: `TestAPausedNodeAsksTheLogBeforeItAcceptsAToken`, `TestANodeThatKeepsStallingDoesNotTakeTheLogForDown`, `TestAStarvedNodeWaitsLongerForTheLog`, `TestARevocationReachesANodeWhoseEveryAnswerComesTooLate`, `TestLateAnswersDelayGoodTokensAndLetNoRevokedOneIn`, `TestARevocationReachesANodeWhoseAnswersHaveJustTurnedLate` and `TestKnownTokensStayGoodWhileTheControlLogIsDown` in internal/control; `TestARevocationReachesANodeOrNamesIt` and `TestANodeThatHasSleptAsksTheLogBeforeItAcceptsAToken` there. Expected to fail: `TestANodeThatIsCutOffRefusesARevokedToken`
 - Cost: Only a node that has stalled, is starved or gets late answers pays, and only if its view has gone unconfirmed for 4 s. Its requests then ask the control log first. If that is down as well, they wait up to 3 s each until the node has run for 3 s without a stall. A starved node needs up to 16 s, and says 503 meanwhile, as does one that never stops stalling. It also takes up to 6 s, in place of 1.5 s, to turn to its peers for the control state. While answers take over 2 s, requests wait for the next, and get 503 after 18 s. If such a log then goes down, that lasts for twice its last delay and 4 s more. A node whose view is overdue keeps one more read open.
 
 ## How it showed
@@ -30,6 +31,8 @@ A node that runs unhindered passes from the first case straight to the second, s
 A timeout once counted as silence, so a node whose every answer came late never saw one. Now a view that is overdue leaves one question open for up to a minute. A late answer is applied, and shows that the log is up.
 For twice its delay and 4 s more, or until a prompt answer, the second case does not hold. A request then waits for the answer to a question that was sent at most 4 s before it arrived.
 
+A suspended machine's monotonic clock stands still, so its node noticed no stall. Ages now go by the wall clock too, whichever has moved further. The test stands in for the clocks: no machine was suspended.
+
 The run of 300 processes was not repeated with the fix.
 
 ## The call asks each node
@@ -45,4 +48,6 @@ The reply is 200 either way. A 503 would have clients repeat a call that has suc
 For those 7 s the node sees the same in both, so it does the same. Row 136 has it serve a request at the sixth second, and row 64 has it refuse. No rule keeps both.
 Holding requests back until the doubt is settled would stop all ingest and queries at the start of each outage, for as long as the latest answer that is allowed for.
 
-Stalls are measured by the monotonic clock. If a suspended machine's stands still, the node notices none, and is out of date until its next confirmation, which is due within a second. No test covers that.
+The same holds for as long as a node hears neither from the log nor from a peer that has.
+
+**A machine whose clocks both stand still,** as a paused virtual machine's may, sees what one that was never paused does. It is out of date until its next confirmation, which is due within a second. The revoking call names it.

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -83,7 +84,8 @@ type request struct {
 	tenant ingest.Tenant
 	limits quota.Limits
 	key    string
-	// hasKey is set if its sender has given it one, which then alone says whether it is new.
+	// hasKey is set if its sender has given it one, and scope stands for that.
+	scope  shard.Key
 	hasKey bool
 	// earlierKey returns the key that earlier builds gave it.
 	earlierKey   func() string
@@ -112,7 +114,7 @@ type request struct {
 // request of other bytes, which has another key. So a failure that may pass, or whose outcome
 // is unknown, is never an item's: it fails the whole request, and the same bytes come again.
 func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
-	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, hasKey: intake.HasKey(r), defaultIndex: r.PathValue("dataset")}
+	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, hasKey: intake.HasKey(r), scope: intake.ScopeOf(r), defaultIndex: r.PathValue("dataset")}
 	outcome, err := b.serve(r)
 	if err != nil {
 		b.memory.Release()

@@ -162,10 +162,12 @@ func TestOnlyTheSameIDWithTheSameContentsIsARepeat(t *testing.T) {
 				t.Fatalf("after %+v, %d are stored, want %d", c, got, want)
 			}
 		}
-		r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(documents(1)))
-		r.Header.Set("Idempotency-Key", "meant as new")
-		if _, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, quota.Limits{}); err != nil || f.stored()[1] != 2 {
-			t.Errorf("under a key of its own, it is stored %d times: %v", f.stored()[1], err)
+		for other := range 2 {
+			r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(documents(1, 100+other)))
+			r.Header.Set("Idempotency-Key", "meant as new")
+			if _, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, quota.Limits{}); err != nil || f.stored()[1] != 2 {
+				t.Errorf("under a key of its own, it is stored %d times: %v", f.stored()[1], err)
+			}
 		}
 	})
 }

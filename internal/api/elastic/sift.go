@@ -224,9 +224,8 @@ func (x *index) send(ctx context.Context, key string, items []*item, selection i
 	} else {
 		batch.Lines = linesOf(items)
 	}
-	if !x.hasKey {
-		batch.Identity = identityOf(items)
-	}
+	batch.Identity = identityOf(items)
+	batch.Identity.Scope = x.scope
 	batch.HomeOnly = batch.HomeOnly && key == x.key
 	if batch.Whole == nil && len(batch.Lines) == 0 {
 		return ingest.Receipt{}, nil

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // A request with the bytes of an earlier one is its retry, or else says the same thing again, as a heartbeat does.
@@ -23,6 +24,9 @@ var ErrRepeat = apierr.New(apierr.BadRequest, "not saved again: a request with t
 
 // HasKey reports whether a request is identified by its header.
 func HasKey(r *http.Request) bool { return r.Header.Get("Idempotency-Key") != "" }
+
+// ScopeOf returns the ingest.EventIdentity.Scope of a request's events.
+func ScopeOf(r *http.Request) shard.Key { return shard.KeyOf(r.Header.Get("Idempotency-Key")) }
 
 // HasFineTime reports whether any line of JSON is an event whose own time is not a whole millisecond. Two replicas can log one line in the same one.
 func HasFineTime(lines []byte, scratch *block.Builder) bool {

@@ -57,9 +57,7 @@ func Export(in *intake.Intake, signal Signal, r *http.Request, tenant ingest.Ten
 	batch := intake.Batch{
 		Protocol: intake.OTLP, Tenant: tenant, Limits: limits, Dataset: cmp.Or(r.Header.Get("Shardlog-Dataset"), signal.dataset),
 		Whole: &body, Memory: held, Identified: intake.HasKey(r),
-	}
-	if !intake.HasKey(r) {
-		batch.Identity.Field = signal.idField
+		Identity: ingest.EventIdentity{Field: signal.idField, Scope: intake.ScopeOf(r)},
 	}
 	needsEarlier := len(sent) > 0 && in.NeedsEarlierKeys(r.Context(), batch)
 	err = in.Convert(r.Context(), tenant, func() (err error) {

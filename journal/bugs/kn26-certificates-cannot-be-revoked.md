@@ -1,0 +1,19 @@
+# KN26: Certificates can't be revoked
+
+- Status: open
+- Kind: security
+- Found by: a model's reading of the manual
+- Test: expected to fail: `TestAReplacedCertificateIsNoPeer` in internal/certs
+- Cost: none
+
+## How it showed
+
+A stolen host's certificate is accepted until the whole cluster is stopped and given a new authority.
+
+## Cause
+
+Peers trust whatever the authority has signed.
+
+## Why it waits
+
+No promise is broken. A list of revoked certificates would not be enough, since the host's cluster file has the secret and the admin token too. Changing all three host by host is a new feature.
