@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // CN1. A folder stands for the bucket, so that time is virtual. Both accept a put of a name that was removed.
@@ -151,6 +152,31 @@ func TestAMarkOfPruningHidesNoNewBackup(t *testing.T) {
 		err = appendAndBackUp(t, file, logs, 1, refilled)
 		if left, _ := refilled.list(ctx, manifestPrefix); err == nil || !slices.Equal(left, []string{manifestName(1)}) {
 			t.Errorf("a run beside backups that were put back left %v: %v", left, err)
+		}
+	})
+}
+
+// BAK1. The block stands for one that only the first run's states name.
+func TestARunSparesTheBlocksOfAManifestThatMayStillArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, dir, file, logs := t.Context(), folder(t.TempDir()), cluster.File{ID: "id"}, newLogs()
+		to := &Destination{dir}
+		blocksAfterRun := func(through *Destination, succeeds bool) int {
+			if err := appendAndBackUp(t, file, logs, 1, through); (err == nil) != succeeds {
+				t.Fatalf("the run gave %v", err)
+			}
+			left, _ := dir.list(ctx, blockPrefix)
+			return len(left)
+		}
+		blocksAfterRun(&Destination{withoutManifests{dir}}, false)
+		if err := to.write(ctx, blockName(0, shard.BlobID{Era: 1}), nil); err != nil {
+			t.Fatal(err)
+		}
+		if blocksAfterRun(&Destination{withoutManifests{dir}}, false) != 1 {
+			t.Error("it was removed while that manifest's number was free")
+		}
+		if blocksAfterRun(to, true) != 0 {
+			t.Error("it is left although that number is taken")
 		}
 	})
 }

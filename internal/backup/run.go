@@ -85,6 +85,8 @@ type run struct {
 	// blocks and tails are by shard.
 	tails  []*tail
 	blocks [][]shard.Upload
+	// control is written just before the manifest, so that later runs can tell which runs got that far.
+	control []byte
 	// mayBeFinished is set once the manifest may have been written.
 	mayBeFinished bool
 
@@ -133,6 +135,9 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	}
 	result, err := r.copyBlocks(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := to.write(ctx, r.manifest.stateName(logtypes.Control), r.control); err != nil {
 		return nil, err
 	}
 	r.note(ctx)
@@ -294,7 +299,7 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("reading the tenants and tokens: %w", err)
 	}
-	r.manifest.Control = position
+	r.manifest.Control, r.control = position, snapshot
 	r.noted, r.notedRuns, err = control.NotedBackups(snapshot, r.manifest.Place)
 	if err != nil {
 		return err
@@ -304,7 +309,7 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 			r.manifest.Nodes[member.Role]++
 		}
 	}
-	return r.to.write(ctx, r.manifest.stateName(logtypes.Control), snapshot)
+	return nil
 }
 
 // readShards fails if it finds no cut. Snapshots from different moments would hold all that was acknowledged before the
