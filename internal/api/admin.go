@@ -84,6 +84,9 @@ func (s *server) addNode(r *http.Request) (any, error) {
 	if m.Role == cluster.Blob && s.Cluster.BlobStore != "" {
 		return nil, apierr.New(apierr.Conflict, "a cluster with a blob_store has no blob nodes")
 	}
+	if err := s.checkListed(r.Context(), m); err != nil {
+		return nil, err
+	}
 	return m, s.admin.AddMember(r.Context(), m)
 }
 

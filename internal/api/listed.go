@@ -6,9 +6,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/control"
 )
 
 // listedNodes is the request and the reply of PUT /v1/node/listed.
@@ -23,11 +26,40 @@ func (s *server) listNodes(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(request.Nodes) == 0 { // a question, which a read-only file can answer too
+		file, err := cluster.Load(s.ClusterPath)
+		if err != nil {
+			return nil, apierr.New(apierr.Conflict, "cannot read %s: %v", s.ClusterPath, err)
+		}
+		return listedNodes{Nodes: file.Changes()}, nil
+	}
 	file, err := cluster.ListIn(s.ClusterPath, request.Nodes)
 	if err != nil {
 		return nil, apierr.New(apierr.Conflict, "cannot change %s: %v", s.ClusterPath, err)
 	}
 	return listedNodes{Nodes: file.Changes()}, nil
+}
+
+// checkListed refuses a new log node that another's cluster file lacks. On an old disk, that one
+// would not know to ask it where the logs have gone (docs/log.md). One that is silent holds up nothing.
+func (s *server) checkListed(ctx context.Context, m cluster.Member) error {
+	known := slices.ContainsFunc(s.View.Members(), func(o control.Member) bool { return o.Name == m.Name })
+	if m.Role != cluster.Log || known {
+		return nil
+	}
+	nodes := s.activeNodes(cluster.Log)
+	hosts := make([]string, len(nodes))
+	forEachNode(ctx, len(nodes), func(ctx context.Context, i int) {
+		var file listedNodes
+		body, err := s.Nodes.send(ctx, http.MethodPut, nodes[i], "/v1/node/listed", s.Cluster.AdminToken, strings.NewReader("{}"))
+		if err == nil && json.Unmarshal(body, &file) == nil && !slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool { return n.Name == m.Name }) {
+			hosts[i] = nodes[i].Host
+		}
+	})
+	if hosts = slices.DeleteFunc(hosts, func(host string) bool { return host == "" }); len(hosts) > 0 {
+		return apierr.New(apierr.Conflict, `a log node must be in every host's cluster file first: list %s, with "joins": true, on %s`, m.Name, strings.Join(hosts, ", "))
+	}
+	return nil
 }
 
 // ListOnAll has each member put nodes in its cluster file. It returns the joiners and retired

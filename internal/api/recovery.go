@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -286,23 +287,34 @@ func (s *server) tellWitnesses(ctx context.Context, begun map[logtypes.Shard]uin
 		nodes := s.activeNodes(role)
 		witnesses = append(witnesses, nodes[:min(len(nodes), perRole)]...)
 	}
-	highest := s.Nodes.callWitnesses(ctx, witnesses, s.Cluster.AdminToken, begun)
+	highest := s.Nodes.callWitnesses(ctx, witnesses, s.Cluster.AdminToken, begun, false)
 	raiseTo(highest, s.Witness.Positions())
 	return highest
 }
 
 // Seen returns the highest position of each log that any of its clients knows, of those that answer.
 func (n *Nodes) Seen(ctx context.Context, witnesses []cluster.Member, adminToken string) map[logtypes.Shard]logtypes.Position {
-	return n.callWitnesses(ctx, witnesses, adminToken, nil)
+	return n.callWitnesses(ctx, witnesses, adminToken, nil, false)
 }
 
-func (n *Nodes) callWitnesses(ctx context.Context, witnesses []cluster.Member, adminToken string, begun map[logtypes.Shard]uint64) map[logtypes.Shard]logtypes.Position {
+// AwaitSeen is Seen, but asks a silent one again until ctx ends.
+func (n *Nodes) AwaitSeen(ctx context.Context, witnesses []cluster.Member, adminToken string) map[logtypes.Shard]logtypes.Position {
+	return n.callWitnesses(ctx, witnesses, adminToken, nil, true)
+}
+
+func (n *Nodes) callWitnesses(ctx context.Context, witnesses []cluster.Member, adminToken string, begun map[logtypes.Shard]uint64, insist bool) map[logtypes.Shard]logtypes.Position {
 	news, _ := json.Marshal(begun) // a map of numbers can't fail
 	var mu sync.Mutex
 	highest := map[logtypes.Shard]logtypes.Position{}
 	callEach(ctx, witnesses, func(ctx context.Context, i int) {
 		var seen map[logtypes.Shard]logtypes.Position
-		body, err := n.exchange(ctx, http.MethodPost, witnesses[i], "/v1/node/histories", adminToken, bytes.NewReader(news), maxRecoveryBytes)
+		call := func() ([]byte, error) {
+			return n.exchange(ctx, http.MethodPost, witnesses[i], "/v1/node/histories", adminToken, bytes.NewReader(news), maxRecoveryBytes)
+		}
+		body, err := call()
+		for insist && err != nil && beat.Sleep(ctx, askAgainAfter) {
+			body, err = call()
+		}
 		if err != nil || json.Unmarshal(body, &seen) != nil {
 			return
 		}
@@ -331,7 +343,7 @@ func (n *Nodes) Histories(ctx context.Context, file *cluster.File, self string) 
 	ctx, cancel := context.WithTimeout(ctx, witnessesAtStartTimeout)
 	defer cancel()
 	histories := map[logtypes.Shard]uint64{}
-	for shard, position := range n.callWitnesses(ctx, witnesses, file.AdminToken, nil) {
+	for shard, position := range n.callWitnesses(ctx, witnesses, file.AdminToken, nil, false) {
 		if position.History() > 0 {
 			histories[shard] = position.History()
 		}

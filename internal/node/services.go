@@ -240,7 +240,7 @@ func (n *node) beLog() error {
 	ledger := shard.NewLedger(n.memory)
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
-		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry,
+		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry, AskClients: n.seenByIngestNodes,
 		MayBeJoint: func() bool { return n.view.ClusterVersion() >= version.V3 },
 		Machine: func(id logtypes.Shard) log.Machine {
 			if id == logtypes.Control {
@@ -263,6 +263,17 @@ func (n *node) beLog() error {
 	logMembers.watchVersions(n, server.SetMembers)
 	n.api.LogNode, n.api.Detail = server, func() any { return server.Status() }
 	return nil
+}
+
+// ingestStartsWithin is how long a log node waits for a silent ingest node, which after a power cut is starting too.
+const ingestStartsWithin = 3 * time.Second
+
+// seenByIngestNodes returns how far each log has gone, according to the nodes that acknowledge writes.
+func (n *node) seenByIngestNodes() map[logtypes.Shard]logtypes.Position {
+	ctx, cancel := context.WithTimeout(context.Background(), ingestStartsWithin)
+	defer cancel()
+	witnesses := slices.DeleteFunc(n.lenders(), func(m cluster.Member) bool { return m.Role != cluster.Ingest })
+	return n.api.Nodes.AwaitSeen(ctx, witnesses, n.file.AdminToken)
 }
 
 // These attributes of a log node's folder say when its machine booted, by the stamps and by the witnessed time.

@@ -127,6 +127,8 @@ type Config struct {
 	Machine    func(logtypes.Shard) log.Machine
 	// MayBeJoint reports whether every node reads joint configurations. Nil means no.
 	MayBeJoint func() bool
+	// AskClients, if set, returns the highest position of each log that its clients have seen. It is called in the background: see seen.go.
+	AskClients func() map[logtypes.Shard]logtypes.Position
 	// Send passes a frame to a peer, or loses it. It must not block, and owns the frame.
 	Send func(to Destination, frame []byte)
 	// Background runs work without holding up the node, and then runs what that returns as an input to the node.

@@ -68,6 +68,7 @@ type Node struct {
 	sweep    sweep
 	slowness slowness
 	thrift   thrift
+	seen     seen
 	// vouched is an operator's word that the disk which this run opened is not an old copy.
 	vouched bool
 	// answering is the nodes that answered when it was given. The operator's word is that the rest were stopped.

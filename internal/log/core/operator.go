@@ -41,7 +41,7 @@ func (n *Node) Survey() recovery.Survey {
 			pledgedTo = r.pledge.holder.describe()
 		}
 		s.Replicas = append(s.Replicas, recovery.Replica{
-			Shard: r.shard, State: r.surveyState(), Epoch: uint64(r.epoch), Last: r.last().surveyed(), LastTime: lastTime,
+			Shard: r.shard, State: r.surveyState(), Epoch: uint64(r.epoch), Last: r.last().surveyed(), LastTime: lastTime, Seen: n.seen.positions[r.shard],
 			Committed: r.members.surveyed(), Latest: r.latest.surveyed(),
 			Sequencer: r.seq != nil, Serving: r.seq != nil && r.seq.serving(), PledgedTo: pledgedTo,
 			Covered:              r.recoveryState != recovered && r.pledge != nil && r.pledge.covered,

@@ -232,6 +232,10 @@ func (r *replica) whyWaiting() string {
 		return "is catching up"
 	}
 	if r.round != nil && r.mayHaveMoved() {
+		if r.lacksSeen() {
+			return fmt.Sprintf("had reached position %d, and no disk that answers has that, so they are old copies or were formatted again: "+
+				"bring back the current disks; %s them", r.node.seen.positions[r.shard], recoverAdvice)
+		}
 		var names []string
 		for _, p := range r.unheardWitnesses(len(r.node.peers)) {
 			if !p.alive {

@@ -7,8 +7,8 @@
 // acknowledges a write in a new history before it has recorded that history here. So a
 // client refuses replies from an earlier history, and tells the planner of a recovery.
 //
-// It also remembers how far it has seen each log go. That shows the planner
-// when disks that an operator would vouch for are old copies.
+// It also remembers how far it has seen each log go. That shows the planner, and log nodes
+// that start together, when their disks are old copies.
 package highwater
 
 import (
@@ -40,7 +40,7 @@ const (
 type stored struct {
 	Cluster   string                    `json:"cluster"`
 	Histories map[logtypes.Shard]uint64 `json:"histories"`
-	// Positions may be behind. They are only evidence for a planner.
+	// Positions may be behind. They are only evidence against old disks.
 	Positions map[logtypes.Shard]logtypes.Position `json:"positions,omitempty"`
 	// Sum guards the numbers: one that damage had raised would have good replicas taken for old ones.
 	// Earlier builds wrote neither it nor Positions.

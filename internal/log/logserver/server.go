@@ -60,6 +60,8 @@ type Config struct {
 	Hurry bool
 	// MayBeJoint reports whether every node reads joint configurations. Nil means no.
 	MayBeJoint func() bool
+	// AskClients, if set, returns within seconds the highest position of each log that its clients have seen.
+	AskClients func() map[logtypes.Shard]logtypes.Position
 }
 
 // Status is a node's view of itself, for operators.
@@ -127,7 +129,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	started := time.Now()
 	s.node, err = core.Open(core.Config{
 		Name: cfg.Name, Cluster: cfg.Cluster, MemberList: cfg.MemberList, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
-		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger, MayBeJoint: cfg.MayBeJoint,
+		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger, MayBeJoint: cfg.MayBeJoint, AskClients: cfg.AskClients,
 		Clock:  func() logtypes.Time { return logtypes.TimeOf(cfg.Clock()) },
 		Steady: func() time.Duration { return time.Since(started) },
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

@@ -226,7 +226,7 @@ type logView struct {
 func newLogView(replicas []nodeReplica, seen logtypes.Position) logView {
 	v := logView{replicas: replicas, seen: seen}
 	for _, r := range replicas {
-		v.generation = max(v.generation, Generation(r.Epoch))
+		v.generation, v.seen = max(v.generation, Generation(r.Epoch)), max(v.seen, r.Seen)
 		if r.State != Empty && (v.source.Replica == nil || v.source.reach().before(r.reach())) {
 			v.source = r
 		}

@@ -67,6 +67,8 @@ type Replica struct {
 	// Last is its last entry, and LastTime that entry's stamp.
 	Last     EntryID       `json:"last"`
 	LastTime logtypes.Time `json:"last_time"`
+	// Seen is the highest position that clients have told its node of, if it has asked them.
+	Seen logtypes.Position `json:"seen,omitzero"`
 	// Committed are its committed voters, and Latest those as of its last entry.
 	Committed Voters `json:"committed"`
 	Latest    Voters `json:"latest"`

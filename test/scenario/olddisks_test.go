@@ -1,0 +1,82 @@
+package scenario
+
+import (
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+// KN16. No log node has anything that shows the rollback. Only the ingest nodes do.
+func TestLogsThatAreRolledBackTogetherWait(t *testing.T) {
+	t.Parallel()
+	for name, shape := range map[string][]string{"three replicas": nil, "one": {"--replicas=1", "--log=1", "--blob=1"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := start(t, client.Settings{Autoscale: fixed}, append(shape, "--shards=2", "--query=1")...)
+			l.send(100, time.Now)
+			early := l.swapLogDisks(nil)
+			l.send(100, time.Now)
+			current := l.swapLogDisks(early)
+			l.refuses()
+			l.operate(false, "recover --vouch", "COULD BE LOST", "--accept-loss")
+			l.refuses()
+
+			l.swapLogDisks(current)
+			l.check()
+
+			l.swapLogDisks(early)
+			l.operate(true, "recover --accept-loss", "Every log serves")
+		})
+	}
+}
+
+// swapLogDisks stops the log nodes, copies their disks, takes those steps, and starts them. It returns the steps that put the copies back.
+func (l *ledger) swapLogDisks(steps []func()) (putBack []func()) {
+	for _, n := range l.Role("log") {
+		n.Kill()
+	}
+	for _, n := range l.Role("log") {
+		putBack = append(putBack, n.CopyDisk())
+	}
+	for _, step := range steps {
+		step()
+	}
+	for _, n := range l.Role("log") {
+		n.Start()
+		l.awaitAnswer(n)
+	}
+	return putBack
+}
+
+// NR7. No node answers init, and no replica is left to show that the logs had begun.
+func TestInitOfEveryReplicaDoesNotBeginTheLogsAgain(t *testing.T) {
+	t.Parallel()
+	l := start(t, client.Settings{Autoscale: fixed}, "--shards=2", "--query=1")
+	l.send(100, time.Now)
+	others := slices.Concat(l.Role("ingest"), l.Role("query"), l.Role("compactor"), l.Role("retention"))
+	disks := l.swapLogDisks([]func(){func() {
+		for _, n := range others {
+			n.Pause()
+			defer n.Resume()
+		}
+		var inits []*exec.Cmd
+		for _, n := range l.Role("log") {
+			n.Wipe()
+			file := n.Command[slices.Index(n.Command, "--cluster")+1]
+			cmd := exec.CommandContext(t.Context(), harness.Binary(t), "init", "--cluster", file, "--host", n.Name)
+			l.ok(cmd.Start())
+			inits = append(inits, cmd)
+		}
+		for _, cmd := range inits {
+			l.ok(cmd.Wait())
+		}
+	}})
+	l.refuses()
+	l.operate(false, "recover --vouch", "COULD BE LOST")
+	l.swapLogDisks(disks)
+	l.check()
+}
