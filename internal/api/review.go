@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -119,12 +122,27 @@ func (s *server) reviewRecovery(ctx context.Context, confirmed confirmations) (l
 
 func (s *server) reviewTime(ctx context.Context, confirmed bool) (*unwitnessedTime, error) {
 	if confirmed {
-		return nil, s.admin.ConfirmTime(ctx)
+		return nil, s.confirmTime(ctx)
 	}
 	if gap := s.View.Clock.Unwitnessed(); gap > 0 {
 		return &unwitnessedTime{int64(gap / time.Second), s.View.Clock.Estimate().Truncate(time.Second)}, nil
 	}
 	return nil, nil
+}
+
+// confirmTime tells the log nodes first, since they give no time after a leap that they have seen. A silent one hears of it from the rest.
+func (s *server) confirmTime(ctx context.Context) error {
+	nodes := s.activeNodes(cluster.Log)
+	failures := make([]error, len(nodes))
+	callEach(ctx, nodes, func(ctx context.Context, i int) {
+		if survey := s.Nodes.survey(ctx, nodes[i], s.Cluster.AdminToken); survey.Silence == "" {
+			failures[i] = s.sendOrders(ctx, nodes[i], recovery.Orders{Incarnation: survey.Incarnation, Time: s.View.Clock.Wall(), ConfirmTime: true})
+		}
+	})
+	if err := errors.Join(failures...); err != nil {
+		return err
+	}
+	return s.admin.ConfirmTime(ctx)
 }
 
 // endAftermath ends what the operator has confirmed, and takes it out of after.

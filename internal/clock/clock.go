@@ -105,8 +105,11 @@ func (c *Clock) refresh(ctx context.Context) error {
 	return nil
 }
 
-// Ask asks the log for the agreed time. It is for a node that does not Run its clock.
+// Ask asks the log for the agreed time. It needs no Run, and carries on no earlier answer.
 func (c *Clock) Ask(ctx context.Context) (logtypes.Time, error) { return c.ask(ctx) }
+
+// Wall returns the node's own clock, which may be wrong.
+func (c *Clock) Wall() logtypes.Time { return logtypes.TimeOf(c.local()) }
 
 // Witnessed returns the witnessed time for a record: 1 while that is unknown. A nil Clock gives zero, as earlier builds did.
 func (c *Clock) Witnessed() logtypes.Time {

@@ -65,7 +65,9 @@ func (a *Admin) recordTime(ctx context.Context, lead time.Duration, agreed func(
 
 // ConfirmTime records the operator's word that the agreed time is right.
 func (a *Admin) ConfirmTime(ctx context.Context) error {
-	now, err := a.view.Clock.Now(ctx)
+	asking, cancel := context.WithTimeout(ctx, appendTimeout)
+	defer cancel()
+	now, err := a.view.Clock.Ask(asking)
 	if err != nil {
 		return err
 	}

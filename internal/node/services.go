@@ -241,7 +241,8 @@ func (n *node) beLog() error {
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
 		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry, AskClients: n.seenByIngestNodes,
-		MayBeJoint: func() bool { return n.view.ClusterVersion() >= version.V3 },
+		OneMachine: shareAnAddress(n.file, cluster.Log),
+		SpeaksV3:   func() bool { return n.view.ClusterVersion() >= version.V3 },
 		Machine: func(id logtypes.Shard) log.Machine {
 			if id == logtypes.Control {
 				return control.NewMachine()
@@ -258,11 +259,23 @@ func (n *node) beLog() error {
 	n.problems = append(n.problems, server.Problem)
 	n.watchDisk()
 	n.carryTime(stampsAttribute, server.Reached, server.NoteReached)
+	n.carryTime(keptAttribute, server.Kept, server.NoteKept)
 	n.witnessTime()
 	n.api.Warning = func() string { return cmp.Or(server.Warning(), n.diskWarning()) }
 	logMembers.watchVersions(n, server.SetMembers)
 	n.api.LogNode, n.api.Detail = server, func() any { return server.Status() }
 	return nil
+}
+
+// shareAnAddress reports whether all nodes of a role are reached at one, as those of `up` are.
+func shareAnAddress(file *cluster.File, role cluster.Role) bool {
+	addresses := map[string]bool{}
+	for _, m := range membersOf(file) {
+		if address, _, _ := net.SplitHostPort(m.RPC); m.Role == role {
+			addresses[address] = true
+		}
+	}
+	return len(addresses) == 1
 }
 
 // ingestStartsWithin is how long a log node waits for a silent ingest node, which after a power cut is starting too.
@@ -276,9 +289,10 @@ func (n *node) seenByIngestNodes() map[logtypes.Shard]logtypes.Position {
 	return n.api.Nodes.AwaitSeen(ctx, witnesses, n.file.AdminToken)
 }
 
-// These attributes of a log node's folder say when its machine booted, by the stamps and by the witnessed time.
+// These attributes of a log node's folder say when its machine booted, by the stamps, by those that are known not to trail, and by the witnessed time.
 const (
 	stampsAttribute    = "user.shardlog.booted"
+	keptAttribute      = "user.shardlog.kept"
 	witnessedAttribute = "user.shardlog.witnessed"
 )
 

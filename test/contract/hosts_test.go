@@ -311,3 +311,18 @@ func TestHostJoinsWithOneCommandAndTakesAnyCall(t *testing.T) {
 	join()
 	awaitMembers(len(f.file.Nodes) + 4)
 }
+
+// KN16. The operator has listed the node only in a copy of the file.
+func TestALogNodeIsNotAddedUntilEveryHostsFileListsIt(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("needs all of 127.0.0.0/8")
+	}
+	t.Parallel()
+	f := foundFleet(t)
+	operator := *f
+	operator.dir = t.TempDir()
+	operator.enlist(cluster.Log)
+	operator.run(1, "node", "add", "log-4")
+	f.must(f.file.Save(f.path()))
+	operator.run(0, "node", "add", "log-4")
+}

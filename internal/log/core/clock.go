@@ -1,6 +1,8 @@
 package core
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -11,6 +13,9 @@ import (
 // A stamp is never ahead of most clocks, and never falls. It may trail by any amount without harm. Most clocks that stay
 // wrong do take it ahead, so events and keys also go by clock.Witness. The agreed time is right to within a couple of seconds,
 // or else unknown.
+//
+// Clocks that are ahead of the last stamp are wrong, or the cluster was off. A node that has kept the time since they
+// were last right can rule out the second. Neither time then follows them, unless an operator says that they were put right.
 //
 // Both rest only on fresh readings of the voters' clocks. An old reading may be of a clock
 // that has been put right since, and would make a majority with the next one that goes wrong.
@@ -25,6 +30,10 @@ const (
 	// must first have stood for as long as it is large, or for longestDoubt.
 	maxStep      = 5 * time.Second
 	longestDoubt = 10 * time.Minute
+	// maxKeptLeap is the largest that is followed at all by a node that has kept the time.
+	maxKeptLeap = time.Minute
+	// clocksSettleIn is how long machines that have just booted are given to set their clocks.
+	clocksSettleIn = 2 * time.Minute
 	// maxJump is how far this node's wall and steady clocks may move apart between two looks.
 	maxJump = time.Second
 )
@@ -45,6 +54,10 @@ type clocks struct {
 	// believed is a time that has been reached: the highest stamp, or majority's reading that
 	// was no leap, carried on by the steady clock. It is zero if there has been none.
 	believed logtypes.Time
+	// kept means that believed does not trail: the clocks have agreed with it, and some steady clock has run ever since.
+	kept bool
+	// settled is how long they have agreed with it.
+	settled time.Duration
 	// leap is how far a majority's clocks are past believed, if that is doubted, and stood is for how long.
 	leap, stood time.Duration
 	// witness is the slot of a log whose voters are watched for leaps.
@@ -96,6 +109,9 @@ func (c *clocks) believe(t logtypes.Time) { c.believed = max(c.believed, t) }
 
 func (c *clocks) isLeap(t logtypes.Time) bool { return c.believed != 0 && t > c.believed.Add(maxStep) }
 
+// refutes reports whether that much time is known not to have passed.
+func (c *clocks) refutes(t logtypes.Time) bool { return c.kept && t > c.believed.Add(maxKeptLeap) }
+
 // reachedBy returns a time that a majority's clocks have reached, or zero.
 func (n *Node) reachedBy(m membership) logtypes.Time {
 	return agreedByQuorum(m, func(p *peer) logtypes.Time { return n.clocks.shown(p.reading) })
@@ -121,6 +137,12 @@ func (n *Node) tickClocks() {
 		return
 	}
 	if !c.isLeap(reached) {
+		if reached.Add(maxStep) >= c.believed {
+			c.settled += TickInterval
+		}
+		if c.settled >= clocksSettleIn || c.believed == 0 {
+			n.NoteKept(reached)
+		}
 		c.leap, c.stood = 0, 0
 		c.believe(reached)
 		return
@@ -128,11 +150,10 @@ func (n *Node) tickClocks() {
 	leap := time.Duration(reached - c.believed)
 	if (leap - c.leap).Abs() > maxStep {
 		c.leap, c.stood = leap, 0
-		n.cfg.Logger.Warn("the log nodes' clocks are ahead of the last stamp; if they are wrong, set them before stamps follow them",
-			"ahead", leap.Round(time.Second), "believed_in", min(leap, longestDoubt).Round(time.Second))
+		n.cfg.Logger.Warn(c.describeLeap())
 	}
 	c.stood += TickInterval
-	if c.stood >= min(leap, longestDoubt) {
+	if c.stood >= min(leap, longestDoubt) && !c.refutes(reached) {
 		c.leap, c.stood = 0, 0
 		c.believe(reached)
 	}
@@ -172,17 +193,62 @@ func (s *sequencer) agreedTime() (now logtypes.Time, whyNot string) {
 	switch {
 	case !m.isQuorum(agrees):
 		return 0, "no majority of the log nodes is in reach with clocks that agree"
+	case c.refutes(now):
+		return 0, describeRefuted(time.Duration(now - c.believed))
 	case now.Add(clocksAgreeWithin) < s.commitTime:
 		return 0, "the log nodes' clocks are behind the log's last stamp, " + s.commitTime.Std().Format(time.RFC3339)
 	}
 	return now, ""
 }
 
-// DoubtedLeap returns how far most clocks are ahead of the stamps, and how soon
-// the stamps will follow them. Both are zero if there is no such leap.
-func (n *Node) DoubtedLeap() (leap, believedIn time.Duration) {
-	c := &n.clocks
-	return c.leap, min(c.leap, longestDoubt) - c.stood
+// ClockWarning says if most clocks are far ahead of the stamps.
+func (n *Node) ClockWarning() string {
+	if n.clocks.leap < maxKeptLeap {
+		return ""
+	}
+	return n.clocks.describeLeap()
+}
+
+func (c *clocks) describeLeap() string {
+	if c.refutes(c.believed.Add(c.leap)) {
+		return describeRefuted(c.leap)
+	}
+	return fmt.Sprintf("most log nodes' clocks are %v ahead of the last stamp. That is normal after the cluster was switched off. "+
+		"If they are wrong, set them or stop the nodes within %v, or writes will be refused once they are set right",
+		c.leap.Round(time.Second), (min(c.leap, longestDoubt) - c.stood).Round(time.Second))
+}
+
+func describeRefuted(leap time.Duration) string {
+	return fmt.Sprintf("most log nodes' clocks have leapt ahead by %v, so the time is unknown: "+
+		"set them, or if they are right now, run 'shardlog recover --confirm-time'", leap.Round(time.Second))
+}
+
+// confirmClocks takes an operator's word that most clocks are right, if they show about the planner's time.
+func (n *Node) confirmClocks(planned logtypes.Time) error {
+	n.readClocks()
+	reached := n.witnessedTime()
+	if !n.clocks.isLeap(reached) {
+		return nil
+	}
+	if reached > planned.Add(maxClockLead) {
+		return errors.New("most log nodes' clocks are ahead of the ingest node's: set the clocks first")
+	}
+	n.NoteKept(reached)
+	return nil
+}
+
+// Kept is Reached, but zero if that may trail.
+func (n *Node) Kept() logtypes.Time {
+	if !n.clocks.kept {
+		return 0
+	}
+	return n.Reached()
+}
+
+// NoteKept takes what Kept returned, in this run or an earlier one, plus the time that has passed since.
+func (n *Node) NoteKept(t logtypes.Time) {
+	n.NoteReached(t)
+	n.clocks.kept = n.clocks.kept || t != 0 && !n.cfg.OneMachine
 }
 
 // Reached returns a time that has been reached, or zero.

@@ -125,8 +125,10 @@ type Config struct {
 	Tuning     Tuning
 	Dir        disk.Dir
 	Machine    func(logtypes.Shard) log.Machine
-	// MayBeJoint reports whether every node reads joint configurations. Nil means no.
-	MayBeJoint func() bool
+	// SpeaksV3 reports whether every node reads joint configurations and keepsTime. Nil means no.
+	SpeaksV3 func() bool
+	// OneMachine means that all log nodes share one. Its steady clock may stop while it is suspended, and no other would tell.
+	OneMachine bool
 	// AskClients, if set, returns the highest position of each log that its clients have seen. It is called in the background: see seen.go.
 	AskClients func() map[logtypes.Shard]logtypes.Position
 	// Send passes a frame to a peer, or loses it. It must not block, and owns the frame.
@@ -141,9 +143,11 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-func (c Config) walOptions() wal.Options {
+func (c *Config) walOptions() wal.Options {
 	return wal.Options{Dir: c.Dir, Owner: xxh3.HashString(c.Cluster.ID), SegmentBytes: c.Tuning.SegmentBytes}
 }
+
+func (c *Config) speaksV3() bool { return c.SpeaksV3 != nil && c.SpeaksV3() }
 
 func checkCluster(c log.Cluster) error {
 	if c.Shards < 1 || c.Replicas < 1 || c.Replicas%2 == 0 || c.Replicas > maxVoters-1 {

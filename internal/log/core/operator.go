@@ -105,6 +105,11 @@ func (n *Node) Recover(orders recovery.Orders) error {
 	if len(orders.Restarts) > 0 && n.cfg.Clock() > orders.Time.Add(maxClockLead) {
 		return errors.New("this node's clock is ahead of the planner's, and would expire events early: set the clocks first")
 	}
+	if orders.ConfirmTime {
+		if err := n.confirmClocks(orders.Time); err != nil {
+			return err
+		}
+	}
 	if orders.Vouch {
 		n.vouch(orders)
 	}

@@ -50,6 +50,8 @@ const (
 	slow
 	// refusesEntries means that the node has no room for them: see room.go.
 	refusesEntries
+	// keepsTime is only in frames, and is the sender's clocks.kept.
+	keepsTime
 )
 
 // spaceLimits says, for each purpose, which state of a disk stops its records, and
@@ -292,7 +294,11 @@ func (p *peer) appendKnown(dst []byte, to *peer) []byte {
 func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 	dst = wire.AppendUvarint(wire.AppendUvarint(dst, to.sent), to.received)
 	n.readClocks()
-	dst = append(wire.AppendUint64(dst, uint64(n.clocks.wall)), byte(n.self.health))
+	health := n.self.health
+	if n.clocks.kept && n.cfg.speaksV3() {
+		health |= keepsTime
+	}
+	dst = append(wire.AppendUint64(dst, uint64(n.clocks.wall)), byte(health))
 	dst = wire.AppendVarint(wire.AppendVarint(wire.AppendVarint(dst, n.clocks.believed), n.clocks.steady), to.steady)
 	dst = wire.AppendVarint(wire.AppendVarint(dst, n.delayOf(n.self)/time.Millisecond), to.inbound/time.Millisecond)
 	dst = wire.AppendBool(wire.AppendUvarint(wire.AppendString(dst, n.self.host), n.self.membersVersion), n.takesReplicas())
@@ -361,11 +367,12 @@ func (n *Node) acceptHeader(p *peer, h frameHeader) bool {
 		return false
 	}
 	if h.sent > p.received {
-		p.received, p.steady, p.health, p.delay = h.sent, h.steady, h.health, h.delay
+		p.received, p.steady, p.health, p.delay = h.sent, h.steady, h.health&^keepsTime, h.delay
 		n.readClocks()
 		if receiver == n.self.incarnation && h.asked <= n.clocks.steady {
 			p.reading = reading{h.clock, h.asked, n.clocks.steady}
 			n.clocks.believe(h.believed)
+			n.clocks.kept = n.clocks.kept || h.health&keepsTime != 0 && n.clocks.isFresh(p.reading)
 		}
 		p.inbound, p.outbound = time.Duration(n.clocks.wall-h.clock), h.inbound
 		p.membersVersion, p.takesReplicas = h.membersVersion, h.takesReplicas

@@ -58,8 +58,9 @@ type Config struct {
 	Clock func() time.Time
 	// Hurry replaces dead replicas and reclaims space within seconds.
 	Hurry bool
-	// MayBeJoint reports whether every node reads joint configurations. Nil means no.
-	MayBeJoint func() bool
+	// SpeaksV3 and OneMachine are as in core.Config.
+	SpeaksV3   func() bool
+	OneMachine bool
 	// AskClients, if set, returns within seconds the highest position of each log that its clients have seen.
 	AskClients func() map[logtypes.Shard]logtypes.Position
 }
@@ -129,7 +130,8 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	started := time.Now()
 	s.node, err = core.Open(core.Config{
 		Name: cfg.Name, Cluster: cfg.Cluster, MemberList: cfg.MemberList, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
-		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger, MayBeJoint: cfg.MayBeJoint, AskClients: cfg.AskClients,
+		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger,
+		SpeaksV3: cfg.SpeaksV3, OneMachine: cfg.OneMachine, AskClients: cfg.AskClients,
 		Clock:  func() logtypes.Time { return logtypes.TimeOf(cfg.Clock()) },
 		Steady: func() time.Duration { return time.Since(started) },
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -337,16 +339,20 @@ func (s *Server) Problem() error {
 	return nil
 }
 
-// Warning says if stamps are about to follow a leap of the clocks.
-func (s *Server) Warning() string {
-	var leap, believedIn time.Duration
-	s.with(func(n *core.Node) { leap, believedIn = n.DoubtedLeap() })
-	if leap < time.Minute {
-		return ""
-	}
-	return fmt.Sprintf("most log nodes' clocks are %v ahead of the last stamp. That is normal after the cluster was switched off. "+
-		"If they are wrong, set them or stop the nodes within %v, or writes will be refused once they are set right", leap.Round(time.Second), believedIn.Round(time.Second))
+// Warning says if most clocks are far ahead of the stamps.
+func (s *Server) Warning() (warning string) {
+	s.with(func(n *core.Node) { warning = n.ClockWarning() })
+	return warning
 }
+
+// Kept is Reached, but zero if that may trail.
+func (s *Server) Kept() (t logtypes.Time) {
+	s.with(func(n *core.Node) { t = n.Kept() })
+	return t
+}
+
+// NoteKept lets a new process refute a leap of the clocks. See core.Node.NoteKept.
+func (s *Server) NoteKept(t logtypes.Time) { s.with(func(n *core.Node) { n.NoteKept(t) }) }
 
 // Reached returns a time that has been reached, or zero.
 func (s *Server) Reached() (t logtypes.Time) {

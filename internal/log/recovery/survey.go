@@ -134,6 +134,8 @@ type Orders struct {
 	Vouch     bool     `json:"vouch,omitempty"`
 	Answering []string `json:"answering,omitempty"`
 	Pledges   uint64   `json:"pledges"`
+	// ConfirmTime is the operator's word that most log nodes' clocks are right.
+	ConfirmTime bool `json:"confirm_time,omitempty"`
 
 	Restarts []Restart `json:"restarts,omitempty"`
 }

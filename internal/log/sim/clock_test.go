@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // In all of these the oracle fails at a stamp that is ahead of the true time.
@@ -123,23 +125,107 @@ func TestStampsCatchUpAfterTheClusterWasSwitchedOff(t *testing.T) {
 // K3. To the nodes this is the history above, so the stamps must follow in the end: but only then, and no further than the clocks.
 // That no event or key goes early for it is tested in retention and shard.
 func TestStampsFollowAMajorityThatStaysWrongOnlyAfterTenMinutes(t *testing.T) {
-	for _, restarts := range []bool{true, false} {
+	playScript(t, 1, 3, 3, script.bootAnHourAhead)
+}
+
+func (s script) bootAnHourAhead() {
+	s.expectService(true, 3*time.Second)
+	s.stopAll(s.hosts...)
+	for _, h := range s.hosts {
+		h.skew = time.Hour
+		s.start(h)
+	}
+	s.runFor(10*time.Minute - 4*time.Second)
+	s.expectService(true, 3*time.Second)
+	s.allowedLead = time.Hour
+	s.runFor(time.Minute)
+	s.expectStampsToTrailBy(-time.Hour, 2*time.Second-time.Hour)
+}
+
+func TestNoWrongTimeIsAgreedAfterEveryMachineBootsWithIt(t *testing.T) {
+	isolate.ExpectFailure(t, "K3", isolate.Limits{}, func(t *testing.T) {
 		playScript(t, 1, 3, 3, func(s script) {
+			s.bootAnHourAhead()
+			s.askTime()
+		})
+	})
+}
+
+func TestTheTimeIsKnownOnceClocksThatTheStampsFollowedAreSetRight(t *testing.T) {
+	isolate.ExpectFailure(t, "KN34", isolate.Limits{}, func(t *testing.T) {
+		playScript(t, 1, 3, 3, func(s script) {
+			s.bootAnHourAhead()
+			s.a.skew, s.b.skew, s.c.skew = 0, 0, 0
+			s.expectTime()
+		})
+	})
+}
+
+func (s script) expectTime() {
+	s.runFor(3 * time.Second)
+	if !s.askTime() {
+		s.failf("the time is unknown")
+	}
+}
+
+// K3, KN34. One node that has run through the leap is enough, and the rest know it from that one when it restarts in its turn.
+func TestALeapThatAnyNodeRanThroughIsNotFollowed(t *testing.T) {
+	for rebooted := range 3 {
+		playScript(t, uint64(rebooted), 3, 3, func(s script) {
 			s.expectService(true, 3*time.Second)
-			if restarts {
-				s.stopAll(s.hosts...)
-			}
+			s.stopAll(s.hosts[:rebooted]...)
 			for _, h := range s.hosts {
 				h.skew = time.Hour
 				s.start(h)
 			}
-			s.runFor(10*time.Minute - 4*time.Second)
-			s.expectService(true, 3*time.Second)
-			s.allowedLead = time.Hour
-			s.runFor(time.Minute)
-			s.expectStampsToTrailBy(-time.Hour, 2*time.Second-time.Hour)
+			s.expectService(true, 5*time.Second)
+			s.askTime()
+			s.stopAll(s.c)
+			s.start(s.c)
+			s.runFor(11 * time.Minute)
+			s.askTime()
+			s.expectStampsToTrailBy(0, 2*time.Second)
+
+			s.a.skew, s.b.skew, s.c.skew = 0, 0, 0
+			s.expectTime()
 		})
 	}
+}
+
+func TestClocksThatWerePutRightAreFollowedOnAnOperatorsWord(t *testing.T) {
+	playScript(t, 1, 3, 3, func(s script) {
+		s.stopAll(s.hosts...)
+		s.runFor(time.Hour)
+		for _, h := range s.hosts {
+			h.skew = -time.Hour
+			s.start(h)
+		}
+		s.runFor(3 * time.Minute)
+		s.a.skew, s.b.skew, s.c.skew = 0, 0, 0
+		s.runFor(3 * time.Second)
+		if s.askTime() {
+			s.failf("the leap was followed")
+		}
+		s.must(s.a.process.Recover(recovery.Orders{Incarnation: s.a.process.Survey().Incarnation, Time: startTime.Add(s.now), ConfirmTime: true}))
+		s.expectTime()
+		s.expectStampsToTrailBy(0, 2*time.Second)
+	})
+}
+
+// A machine without a battery boots at the time when it stopped.
+func TestClocksThatAreSetSoonAfterABootNeedNoOperator(t *testing.T) {
+	playScript(t, 1, 3, 3, func(s script) {
+		s.expectService(true, 3*time.Second)
+		s.stopAll(s.hosts...)
+		s.runFor(time.Hour)
+		for _, h := range s.hosts {
+			h.skew = -time.Hour
+			s.start(h)
+		}
+		s.runFor(time.Minute)
+		s.a.skew, s.b.skew, s.c.skew = 0, 0, 0
+		s.expectTime()
+	})
 }
 
 // Clocks that are behind a stamp are wrong, or that stamp is.

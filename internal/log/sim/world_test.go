@@ -301,7 +301,7 @@ func (w *world) config(h *host) core.Config {
 		Clock:      func() logtypes.Time { return startTime.Add(w.now + h.skew) },
 		Steady:     func() time.Duration { return w.now },
 		Background: func(work func() func()) { w.inBackground(h, work) },
-		MayBeJoint: func() bool { return !w.unfinalized },
+		SpeaksV3:   func() bool { return !w.unfinalized },
 		Send:       func(to core.Destination, frame []byte) { w.send(h, to, frame) },
 	}
 }
