@@ -58,8 +58,10 @@ const (
 	Adds Purpose = iota
 	// Removes is a record by which data is given up.
 	Removes
-	// Reclaims is a record on the way to trimming the log and collecting blobs.
+	// Reclaims is a record of upkeep, such as a reader's pin or the collection of blobs.
 	Reclaims
+	// Trims is a record without which the log can't be trimmed.
+	Trims
 )
 
 // TenantID is given out by the control log and never reused.

@@ -18,6 +18,15 @@ func (n *Node) ReserveWanted() int64 {
 	return n.cfg.Tuning.HeadroomBytes/8*5 + n.rewriteBytes(n.space.stateBytes)
 }
 
+// InFlight is the most that the node would still write if it learnt now that its disk is full, but for a rewrite that fits the reserve.
+func (n *Node) InFlight() int64 {
+	bytes := int64(n.wal.Backlog() + n.proposedBytes + n.uncommittedBytes) // entries are written again as chunks
+	if n.space.rewrite != nil {
+		bytes += min(n.space.live-n.space.stateBytes, maxRewriteShareBytes)
+	}
+	return bytes
+}
+
 // SetReserve tells the node how much it does hold. That is not part of the free space.
 func (n *Node) SetReserve(bytes int64) { n.space.reserve = bytes }
 

@@ -89,6 +89,9 @@ func (s *sequencer) refusesForSpace(record []byte) bool {
 }
 
 func (s *sequencer) outOfSpaceFor(purpose logtypes.Purpose) bool {
+	if purpose == logtypes.Trims { // for as long as a follower would take them, so that no upkeep can use up their room
+		return s.outOfSpaceFor(logtypes.Reclaims) && !s.node.fits(0)
+	}
 	hasSpace := func(p *peer) bool { return p.health&spaceLimits[purpose].stoppedBy == 0 }
 	// A dead voter's room is of no use. But if the dead alone are what a majority lacks, room is not the trouble.
 	useful := func(p *peer) bool { return hasSpace(p) && (p.alive || p == s.node.self) }

@@ -48,7 +48,7 @@ const (
 	noCapacityToReclaim
 	// slow means that the node should order no logs, though it still holds them: see slow.go.
 	slow
-	// refusesEntries means that the node has no room for them: see room.go.
+	// refusesEntries means that the node has no room for them: see capacity.go.
 	refusesEntries
 	// keepsTime is only in frames, and is the sender's clocks.kept.
 	keepsTime

@@ -23,7 +23,9 @@ type space struct {
 	// stateBytes is the part of live that no trim can shrink, and growth the part of that which no checkpoint has yet.
 	stateBytes, growth int64
 	// recent is the bytes written in this period of Tuning.QuietAfter.
-	recent        int64
+	recent int64
+	// rewritten is the size of the files when the last rewrite ended. They had no garbage then, whatever live says.
+	rewritten     int64
 	writing       bool
 	writingSince  Ticks
 	idleSince     Ticks
@@ -83,8 +85,11 @@ func (n *Node) checkHealth() {
 		switch limit.stoppedBy {
 		case lowOnSpace:
 			capacity = s.spare()
-		case noCapacityToReclaim: // only these records can shrink a state that has outgrown the disk
-			capacity += s.growth + s.growth/32
+		case noCapacityToReclaim:
+			// Only these records can shrink a state that has outgrown the disk. One that has not must keep its room.
+			if capacity <= n.rewriteBytes(s.stateBytes) {
+				capacity += s.growth + s.growth/32
+			}
 		}
 		if capacity < n.cfg.Tuning.HeadroomBytes/limit.divisor+n.rewriteBytes(s.stateBytes) { // what a rewrite needs once all is trimmed
 			h |= limit.stoppedBy
@@ -124,6 +129,8 @@ func (n *Node) tickSpace() {
 	n.each((*replica).scheduleErasure)
 	garbage := n.wal.Bytes() - s.live
 	worthIt := garbage > 2*s.live+t.BusySlackBytes || (quiet || n.pressed()) && garbage > s.live/2+t.QuietSlackBytes
+	// However large the states, a little garbage is worth it once it keeps removals out.
+	worthIt = worthIt || n.self.health&noCapacityToRemove != 0 && min(garbage, n.wal.Bytes()-s.rewritten) > t.HeadroomBytes/16
 	// A rewrite that only just fits had better wait for the entries to be trimmed.
 	margin := min(s.live-s.stateBytes, t.HeadroomBytes) / 2
 	erasureDue := s.eraseBy != 0 && n.now >= s.eraseBy
@@ -218,7 +225,7 @@ func (n *Node) advanceRewrite() {
 	for r, through := range p.erased {
 		r.erased = through
 	}
-	n.space.rewrite = nil
+	n.space.rewrite, n.space.rewritten = nil, n.wal.Bytes()+int64(n.wal.Backlog())
 	n.counters.Rewrites++
 }
 

@@ -6,18 +6,19 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
-	"github.com/lanternwatch/shardlog/internal/log/protocol"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // ballast is a hoard with records of upkeep that leave its state alone, as pins leave a shard's blocks.
 type ballast struct{ hoard }
 
-const pinBytes = 1 << 10
+const pinBytes, checkpoint = 1 << 10, "checkpoint"
 
 func (b *ballast) Purpose(record []byte) logtypes.Purpose {
 	if len(record) == pinBytes {
 		return logtypes.Reclaims
+	}
+	if string(record) == checkpoint {
+		return logtypes.Trims
 	}
 	return b.hoard.Purpose(record)
 }
@@ -60,25 +61,21 @@ func (s squeezed) fillAndKeepUp(bytes int) {
 		s.pass(1)
 		s.append(0, make([]byte, pinBytes)) // it may be refused
 	}
-	s.trim(s.call(protocol.Request{Op: protocol.OpCommitted}).Position)
+	s.trim(s.mustAppend([]byte(checkpoint)))
 	s.pass(3 * s.cfg.Tuning.QuietAfter)
 }
 
 func TestAFullLogWithALargeStateTakesRemovalsAfterSomeUpkeep(t *testing.T) {
-	isolate.ExpectFailure(t, "TJ1", isolate.Limits{}, func(t *testing.T) {
-		s := newSqueezed(t)
-		s.trim(s.grow())
-		s.space.rewriteWanted = true
-		s.fillAndKeepUp(crampedHeadroom / 4)
-		s.mustAppend([]byte("a removal"))
-	})
+	s := newSqueezed(t)
+	s.trim(s.grow())
+	s.space.rewriteWanted = true
+	s.fillAndKeepUp(crampedHeadroom / 4)
+	s.mustAppend([]byte("a removal"))
 }
 
 func TestUpkeepLeavesTheRoomToRewriteAStateThatHasGrown(t *testing.T) {
-	isolate.ExpectFailure(t, "TJ2", isolate.Limits{}, func(t *testing.T) {
-		s := newSqueezed(t)
-		s.grow()
-		s.fillAndKeepUp(crampedHeadroom)
-		s.mustAppend([]byte("a removal"))
-	})
+	s := newSqueezed(t)
+	s.grow()
+	s.fillAndKeepUp(crampedHeadroom)
+	s.mustAppend([]byte("a removal"))
 }

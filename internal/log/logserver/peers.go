@@ -184,7 +184,7 @@ func (s *Server) serveFrames(in *receiver, handle func(*core.Node, []byte) error
 			return
 		}
 		var err error
-		s.with(func(n *core.Node) { err = handle(n, frame) })
+		s.withFrame(frame, func(n *core.Node) { err = handle(n, frame) })
 		if err != nil {
 			s.logger.Warn("closing a connection that sent a bad frame", "from", in.conn.RemoteAddr(), "error", err)
 			return

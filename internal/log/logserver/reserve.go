@@ -12,25 +12,30 @@ const (
 	reserveName = "reserve"
 	// reserveStep is how much the reserve gives up at a time, and the least by which it is adjusted.
 	reserveStep = 256 << 10
+	blockBytes  = 4 << 10
 	// reserveLeaves is the free space that a reserve leaves when it grows. With less, others on the disk may be freeing room too.
 	reserveLeaves = 8 << 20
 
 	// A node learns that its disk is full from a write that fails. What it has accepted by then must still be
-	// written, and would use up the room that is meant for removals. So the reserve has a cushion, of
-	// cushionBatches times the largest batch so far, up to maxCushion, if that leaves cushionLeaves free.
+	// written, and would use up the room that is meant for removals. So before the node is given a frame, the reserve
+	// grows by a cushion for all that is in flight, beyond the uncushioned bytes that it can spare.
+	uncushioned = 512 << 10
+	// To spare most frames that wait, it keeps cushionBatches times the largest batch so far, up to maxCushion, if that leaves cushionLeaves free.
 	cushionBatches, maxCushion, cushionLeaves = 4, 64 << 20, 256 << 20
 )
 
-// reserve holds room on the disk, which nothing else can then take: see core/room.go. It is an open
+// reserve holds room on the disk, which nothing else can then take: see core/capacity.go. It is an open
 // file without a name, so that no copy of the folder includes it and it ends with the process.
 // A node that can't get one does without.
 type reserve struct {
 	mu    sync.Mutex
 	dir   disk.Dir
-	file  disk.File // nil until it could be created
-	bytes int64
+	file  disk.File    // nil until it could be created
+	bytes atomic.Int64 // changed under mu
 
-	largestBatch atomic.Int64 // set only by the goroutine that writes
+	// wanted and inFlight are the node's last word. arriving is the room for frames that it is yet to be given.
+	wanted, inFlight, arriving atomic.Int64
+	largestBatch               atomic.Int64 // set only by the goroutine that writes
 }
 
 func (r *reserve) noteBatch(bytes int) {
@@ -38,11 +43,10 @@ func (r *reserve) noteBatch(bytes int) {
 }
 
 // open takes back the room that the last run held, however little is free beside it.
-func (r *reserve) open(dir disk.Dir, wanted int64) {
+func (r *reserve) open(wanted int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.dir = dir
-	if space, err := dir.Space(); err == nil && space.Free >= wanted {
+	if space, err := r.dir.Space(); err == nil && space.Free >= wanted && wanted > r.bytes.Load() {
 		r.grow(wanted)
 	}
 }
@@ -57,46 +61,77 @@ func (r *reserve) grow(to int64) {
 		_ = r.dir.Remove(reserveName) // if the name stays, the next start replaces it
 	}
 	if r.file.Reserve(to) == nil {
-		r.bytes = to
+		r.bytes.Store(to)
 	} else {
-		_ = r.file.Truncate(r.bytes) // it may have taken a part
+		_ = r.file.Truncate(r.bytes.Load()) // it may have taken a part
 	}
 }
 
 func (r *reserve) shrink(to int64) bool {
-	if to >= r.bytes || r.file.Truncate(to) != nil {
+	if to >= r.bytes.Load() || r.file.Truncate(to) != nil {
 		return false
 	}
-	r.bytes = to
+	r.bytes.Store(to)
 	return true
+}
+
+// needed is what the node wants, and the room for what is in flight.
+func (r *reserve) needed() int64 {
+	return r.wanted.Load() + max(0, r.inFlight.Load()+r.arriving.Load()-uncushioned)
+}
+
+// cover grows the reserve to what is needed, unless the disk is so full that the node takes no records that add.
+func (r *reserve) cover() {
+	if r.needed() > max(r.bytes.Load(), r.wanted.Load()) {
+		r.growToward(r.needed()+reserveStep, reserveLeaves)
+	}
+}
+
+// takeBack is for when the node has removed a file. What the reserve gave for the rewrite comes before other programs.
+func (r *reserve) takeBack() { r.growToward(r.wanted.Load(), 0) }
+
+// growToward takes what it can, if at least that much is free.
+func (r *reserve) growToward(to, ifFree int64) {
+	space, err := r.dir.Space()
+	if err != nil || space.Free < ifFree {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if to = min(to, r.bytes.Load()+space.Free&^(blockBytes-1)); to > r.bytes.Load() {
+		r.grow(to)
+	}
 }
 
 // adjust brings the reserve to about the size wanted if there is room, and returns what is then free and held.
 func (r *reserve) adjust(wanted int64) (free, held int64, err error) {
+	r.wanted.Store(wanted)
 	space, err := r.dir.Space() // not under the lock, which a write on a full disk waits for
 	if err != nil {
 		return 0, 0, err
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	before := r.bytes
-	cushion := min(cushionBatches*r.largestBatch.Load(), maxCushion)
-	switch missing := wanted - r.bytes; {
-	case missing+cushion >= reserveStep && space.Free-missing-cushion >= cushionLeaves:
-		r.grow(wanted + cushion)
-	case missing >= reserveStep && space.Free-missing >= reserveLeaves:
-		r.grow(wanted)
-	case missing+cushion <= -4*reserveStep:
-		r.shrink(wanted + cushion)
+	before, to := r.bytes.Load(), r.needed()
+	if cushioned := wanted + min(cushionBatches*r.largestBatch.Load(), maxCushion); space.Free+before-cushioned >= cushionLeaves {
+		to = max(to, cushioned)
 	}
-	return space.Free + before - r.bytes, r.bytes, nil
+	switch {
+	case to-before >= reserveStep && space.Free+before-to >= reserveLeaves:
+		r.grow(to)
+	case wanted-before >= reserveStep && space.Free+before-wanted >= reserveLeaves:
+		r.grow(wanted)
+	case before-to >= 4*reserveStep:
+		r.shrink(to)
+	}
+	return space.Free + before - r.bytes.Load(), r.bytes.Load(), nil
 }
 
 // release gives up some of the reserve, and reports whether there was any.
 func (r *reserve) release() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.shrink(max(0, r.bytes-reserveStep)) {
+	if !r.shrink(max(0, r.bytes.Load()-reserveStep)) {
 		return false
 	}
 	_ = r.file.Sync() // some file systems hand the room out again only after this

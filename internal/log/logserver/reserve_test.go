@@ -19,7 +19,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/rpc"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // keepsReserve makes the reserve take room on a fake disk, which counts only the files that have names.
@@ -110,7 +109,7 @@ func (l *lone) appendOnce(bytes int, accepted func()) {
 	l.await("a record is taken", func() bool {
 		reply := make(replies, 1)
 		var err error
-		l.with(func(n *core.Node) {
+		l.withFrame(frame, func(n *core.Node) {
 			before := n.Unwritten()
 			err = n.Serve(core.NewSession(reply), frame)
 			if accepted != nil && n.Unwritten() >= before+bytes {
@@ -174,12 +173,26 @@ func TestAWriteThatFindsTheDiskFullStopsFurtherRecords(t *testing.T) {
 
 func TestASuddenBurstLeavesTheRoomForRemovals(t *testing.T) {
 	t.Parallel()
-	isolate.ExpectFailure(t, "TA1", isolate.Limits{Time: 10 * time.Second}, func(t *testing.T) {
-		l := newLone(t, true, newTriagedChain)
-		l.appendOnce(2, nil)
-		l.appendOnce(bulk, l.takeTheLastByte)
-		ctx, cancel := context.WithTimeout(l.ctx, 3*time.Second)
-		defer cancel()
-		l.removeAndBeFreed(ctx)
-	})
+	l := newLone(t, true, newTriagedChain)
+	l.appendOnce(2, nil)
+	l.appendOnce(bulk, l.takeTheLastByte)
+	l.removeAndBeFreed(l.ctx)
+}
+
+func TestABurstOnASmallDiskLeavesTheRoomForRemovals(t *testing.T) {
+	t.Parallel()
+	l := newLone(t, true, newTriagedChain)
+	l.dir.SetCapacity(40 << 20)
+	l.appendOnce(log.MaxRecordBytes, l.takeTheLastByte)
+	l.removeAndBeFreed(l.ctx)
+}
+
+// TJ1. The other program takes whatever a rewrite leaves free.
+func TestTheReserveTakesBackWhatARewriteFrees(t *testing.T) {
+	t.Parallel()
+	l := newLone(t, true, newTriagedChain)
+	l.appendOnce(2, nil)
+	l.appendOnce(200<<10, l.takeTheLastByte)
+	l.removeAndBeFreed(l.ctx)
+	l.await("the reserve is whole again", func() bool { return l.reserve.bytes.Load() > l.reserveWanted()-reserveStep/4 })
 }

@@ -125,6 +125,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 		cfg.Clock = time.Now
 	}
 	s := &Server{cfg: cfg, logger: logger, process: rand.Uint64() | 1, batches: make(chan *wal.Batch, 1), links: map[placement.NodeID]*link{}}
+	s.reserve.dir = cfg.Dir
 	s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.with(func(*core.Node) { s.writeTimerSet = false }) })
 	var err error
 	started := time.Now()
@@ -150,6 +151,7 @@ func (s *Server) with(input func(*core.Node)) {
 	defer s.mu.Unlock()
 	s.queued.Add(-1)
 	input(s.node)
+	s.reserve.inFlight.Store(s.node.InFlight())
 	s.inputs++
 	if s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
 		return
@@ -172,10 +174,19 @@ func (s *Server) with(input func(*core.Node)) {
 	}
 }
 
+// withFrame is with, for an input that the node may have to write, and twice over. It holds the room for that first.
+func (s *Server) withFrame(frame []byte, input func(*core.Node)) {
+	room := 2 * int64(len(frame))
+	s.reserve.arriving.Add(room)
+	defer s.reserve.arriving.Add(-room)
+	s.reserve.cover()
+	s.with(input)
+}
+
 // Run serves until ctx ends or the disk fails.
 func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	s.reserve.open(s.cfg.Dir, s.reserveWanted())
+	s.reserve.open(s.reserveWanted())
 	defer s.reserve.close()
 	s.measureFreeSpace()
 	s.with(func(*core.Node) { s.running = ctx })
@@ -259,6 +270,9 @@ func (s *Server) writeBatches(ctx context.Context) error {
 		}
 		if err != nil {
 			return err
+		}
+		if batch.RemovesAFile() {
+			s.reserve.takeBack()
 		}
 		s.fsyncs.Observe(time.Since(start).Seconds())
 		if wasFull { // between batches the reading is exact, and a rewrite decides by it whether to go on

@@ -23,6 +23,9 @@ func (b *Batch) empty() bool { return len(b.buf) == batchHeaderBytes }
 // Bytes is the room that the batch takes on the disk.
 func (b *Batch) Bytes() int { return len(b.buf) }
 
+// RemovesAFile reports whether Write frees room.
+func (b *Batch) RemovesAFile() bool { return b.drop != 0 }
+
 // Write makes the batch durable. After disk.ErrFull, call it again when there
 // may be room. After any other error the node must stop.
 func (b *Batch) Write() error {
