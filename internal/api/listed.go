@@ -56,7 +56,8 @@ func (s *server) checkListed(ctx context.Context, m cluster.Member) error {
 			hosts[i] = nodes[i].Host
 		}
 	})
-	if hosts = slices.DeleteFunc(hosts, func(host string) bool { return host == "" }); len(hosts) > 0 {
+	hosts = slices.DeleteFunc(hosts, func(host string) bool { return host == "" })
+	if len(hosts) > 0 {
 		return apierr.New(apierr.Conflict, `a log node must be in every host's cluster file first: list %s, with "joins": true, on %s`, m.Name, strings.Join(hosts, ", "))
 	}
 	return nil

@@ -98,7 +98,8 @@ func (r *reserve) growToward(to, ifFree int64) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if to = min(to, r.bytes.Load()+space.Free&^(blockBytes-1)); to > r.bytes.Load() {
+	to = min(to, r.bytes.Load()+space.Free&^(blockBytes-1))
+	if to > r.bytes.Load() {
 		r.grow(to)
 	}
 }
