@@ -45,7 +45,7 @@ func (r *replica) freezeIfLarge() *frozenState {
 func (r *replica) writeFrozenPart() (done bool) {
 	f := r.frozen
 	if rest := f.encoded[f.written:]; len(rest) > 0 {
-		part := rest[:min(len(rest), max(minStatePartBytes, r.node.cfg.Tuning.ChunkBytes/4))]
+		part := rest[:min(len(rest), r.node.statePartBytes())]
 		r.node.writeInert(r.shard, recordStatePart, func(dst []byte) []byte { return append(wire.AppendUvarint(dst, f.written), part...) })
 		f.written += len(part)
 		return false
@@ -58,7 +58,7 @@ func (r *replica) writeFrozenPart() (done bool) {
 	return true
 }
 
-const minStatePartBytes = 16
+func (n *Node) statePartBytes() int { return max(16, n.cfg.Tuning.ChunkBytes/4) }
 
 // addPart collects the parts of a state for the checkpoint that follows them.
 func (p *replayer) addPart(slot int, in *wire.Reader) {

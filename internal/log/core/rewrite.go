@@ -24,8 +24,8 @@ type space struct {
 	stateBytes, growth int64
 	// recent is the bytes written in this period of Tuning.QuietAfter.
 	recent int64
-	// rewritten is the size of the files when the last rewrite ended. They had no garbage then, whatever live says.
-	rewritten     int64
+	// headers is what the last rewrite left beyond live, and so is no garbage that another would free.
+	headers       int64
 	writing       bool
 	writingSince  Ticks
 	idleSince     Ticks
@@ -130,7 +130,7 @@ func (n *Node) tickSpace() {
 	garbage := n.wal.Bytes() - s.live
 	worthIt := garbage > 2*s.live+t.BusySlackBytes || (quiet || n.pressed()) && garbage > s.live/2+t.QuietSlackBytes
 	// However large the states, a little garbage is worth it once it keeps removals out.
-	worthIt = worthIt || n.self.health&noCapacityToRemove != 0 && min(garbage, n.wal.Bytes()-s.rewritten) > t.HeadroomBytes/16
+	worthIt = worthIt || n.self.health&noCapacityToRemove != 0 && garbage-s.headers > t.HeadroomBytes/16
 	// A rewrite that only just fits had better wait for the entries to be trimmed.
 	margin := min(s.live-s.stateBytes, t.HeadroomBytes) / 2
 	erasureDue := s.eraseBy != 0 && n.now >= s.eraseBy
@@ -225,7 +225,10 @@ func (n *Node) advanceRewrite() {
 	for r, through := range p.erased {
 		r.erased = through
 	}
-	n.space.rewrite, n.space.rewritten = nil, n.wal.Bytes()+int64(n.wal.Backlog())
+	n.countLive()
+	const mostPerPart = 96 // any more is entries that were trimmed meanwhile
+	left := n.wal.Bytes() + int64(n.wal.Backlog()) - n.space.live
+	n.space.rewrite, n.space.headers = nil, max(0, min(left, mostPerPart*n.space.stateBytes/int64(n.statePartBytes())))
 	n.counters.Rewrites++
 }
 

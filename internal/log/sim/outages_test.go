@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+// These are the open bugs in which a log waits, or goes back, though it should not. Each has its page in journal/bugs.
+
+func expectFailure(t *testing.T, bug, sites string, play func(s script)) {
+	isolate.ExpectFailure(t, bug, isolate.Limits{}, func(t *testing.T) { playScriptOnSites(t, 1, 3, len(sites), sites, play) })
+}
+
+func TestTwoOfThreeResumeAloneAfterAPowerCut(t *testing.T) {
+	expectFailure(t, "O3", "abc", func(s script) {
+		s.expectService(true, 3*time.Second)
+		s.stopAll(s.b, s.c)
+		s.start(s.b)
+		s.expectService(true, 20*time.Second)
+	})
+}
+
+func TestALogOutlivesTheHolderOfAPledge(t *testing.T) {
+	expectFailure(t, "KN32", "abc", func(s script) {
+		s.expectService(true, 3*time.Second)
+		s.stopAll(s.c)
+		s.expectService(true, 15*time.Second)
+		s.stopAll(s.a)
+		s.start(s.c)
+		s.expectService(true, 20*time.Second)
+	})
+}
+
+func TestALogOutlivesOneMoreHostBesideALostZone(t *testing.T) {
+	expectFailure(t, "KN33", "abcdef", func(s script) {
+		s.listInZones("ABCDEF", "xyzxyz")
+		s.expectService(true, 15*time.Second)
+		s.stopAll(s.a, s.hosts[3])
+		s.expectService(true, time.Minute)
+		s.stopAll(s.oracle(0).sequencer)
+		s.expectService(true, 20*time.Second)
+	})
+}
+
+// copyDisksAndGoOn returns copies of every disk, which lack what the logs have acknowledged since, and leaves the hosts off.
+func (s script) copyDisksAndGoOn() (copies []*disk.Fake) {
+	s.expectService(true, 3*time.Second)
+	for _, h := range s.hosts {
+		copies = append(copies, h.dir.Clone())
+	}
+	s.expectService(true, 3*time.Second)
+	s.stopAll(s.hosts...)
+	return copies
+}
+
+func TestDisksThatAreAllRolledBackServeNothingThoughNoClientTellsThem(t *testing.T) {
+	expectFailure(t, "KN16", "abc", func(s script) {
+		for i, dir := range s.copyDisksAndGoOn() {
+			s.restartOn(s.hosts[i], dir)
+		}
+		s.expectService(false, 5*time.Second)
+	})
+}
+
+func TestDisksThatAreAllFormattedAgainServeNothingThoughNoClientTellsThem(t *testing.T) {
+	expectFailure(t, "NR7", "abc", func(s script) {
+		s.copyDisksAndGoOn()
+		for _, h := range s.hosts {
+			h.dir = s.emptyDisk()
+			s.boot(h)
+		}
+		s.expectService(false, 5*time.Second)
+	})
+}
+
+func TestAFalseVouchServesNothingThoughNoClientRefutesIt(t *testing.T) {
+	expectFailure(t, "W6", "abc", func(s script) {
+		for i, dir := range s.copyDisksAndGoOn()[:2] {
+			s.restartOn(s.hosts[i], dir)
+		}
+		s.runFor(3 * time.Second)
+		s.vouch()
+		s.expectService(false, 5*time.Second)
+	})
+}
