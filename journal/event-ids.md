@@ -25,3 +25,12 @@ Only a receipt makes an event a repeat, and receipts already follow handovers, r
 Replicas must forget alike, so each record carries the dataset's room, which the writer asks of the home's leader once a second. Spilling older ids to the blob store would keep the whole window, and was not tried.
 
 **Cost.** A block with ids takes one more append, of 16 bytes an event, and needs the home's log. Other batches take none.
+
+Six senders of two-field documents and a whole cluster shared four busy cores, for one run of 30 s each:
+
+| | Events a second | CPU of each log node, for an event | Its peak, of 1 GiB |
+| --- | --- | --- | --- |
+| Without ids | 903,000 | 0.15 µs | 76 MB |
+| With ids | 390,000 | 1.15 µs | 356 MB |
+
+Nothing was refused, nor at budgets of 128 MiB. In a minute of kills, pauses and changes of width, with over a tenth of the requests batched anew, each of 15 million documents counted once.
