@@ -19,9 +19,18 @@ A shard gives every record that names a blob the first one's verdict, so that fe
 
 Only a receipt makes an event a repeat, and receipts already follow handovers, restores and accepted losses. So a claim that is lost, forgotten or left by a dead node can cost a double count, and never an event.
 
-**What is the same event.** The id, the time and the values are hashed, from the parsed columns, so that another order of fields or another encoding of OTLP makes no difference. The id alone would drop the second state of a document, which Elasticsearch would keep in place of the first.
+**What is the same event.** The id, the request's `Idempotency-Key` if it has one, the time and the values are hashed, from the parsed columns, so that another order of fields or another encoding of OTLP makes no difference. The id alone would drop the second state of a document, which Elasticsearch would keep in place of the first.
 
 **Memory.** An exact set needs room for each id, so no bounded memory holds an hour at any rate. Refusing would stop ordinary shippers, and a filter with false positives would lose events. So the oldest claims go early.
 Replicas must forget alike, so each record carries the dataset's room, which the writer asks of the home's leader once a second. Spilling older ids to the blob store would keep the whole window, and was not tried.
 
 **Cost.** A block with ids takes one more append, of 16 bytes an event, and needs the home's log. Other batches take none.
+
+Six senders of two-field documents and a whole cluster shared four busy cores, for one run of 30 s each:
+
+| | Events a second | CPU of each log node, for an event | Its peak, of 1 GiB |
+| --- | --- | --- | --- |
+| Without ids | 903,000 | 0.15 µs | 76 MB |
+| With ids | 390,000 | 1.15 µs | 356 MB |
+
+Nothing was refused, nor at budgets of 128 MiB. In a minute of kills, pauses and changes of width, with over a tenth of the requests batched anew, each of 15 million documents counted once.

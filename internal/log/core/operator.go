@@ -41,7 +41,7 @@ func (n *Node) Survey() recovery.Survey {
 			pledgedTo = r.pledge.holder.describe()
 		}
 		s.Replicas = append(s.Replicas, recovery.Replica{
-			Shard: r.shard, State: r.surveyState(), Epoch: uint64(r.epoch), Last: r.last().surveyed(), LastTime: lastTime,
+			Shard: r.shard, State: r.surveyState(), Epoch: uint64(r.epoch), Last: r.last().surveyed(), LastTime: lastTime, Seen: n.seen.positions[r.shard],
 			Committed: r.members.surveyed(), Latest: r.latest.surveyed(),
 			Sequencer: r.seq != nil, Serving: r.seq != nil && r.seq.serving(), PledgedTo: pledgedTo,
 			Covered:              r.recoveryState != recovered && r.pledge != nil && r.pledge.covered,
@@ -104,6 +104,11 @@ func (n *Node) Recover(orders recovery.Orders) error {
 	// A sole voter stamps records by its own clock, and stamps expire events and keys.
 	if len(orders.Restarts) > 0 && n.cfg.Clock() > orders.Time.Add(maxClockLead) {
 		return errors.New("this node's clock is ahead of the planner's, and would expire events early: set the clocks first")
+	}
+	if orders.ConfirmTime {
+		if err := n.confirmClocks(orders.Time); err != nil {
+			return err
+		}
 	}
 	if orders.Vouch {
 		n.vouch(orders)

@@ -58,8 +58,11 @@ type Config struct {
 	Clock func() time.Time
 	// Hurry replaces dead replicas and reclaims space within seconds.
 	Hurry bool
-	// MayBeJoint reports whether every node reads joint configurations. Nil means no.
-	MayBeJoint func() bool
+	// SpeaksV3 and OneMachine are as in core.Config.
+	SpeaksV3   func() bool
+	OneMachine bool
+	// AskClients, if set, returns within seconds the highest position of each log that its clients have seen.
+	AskClients func() map[logtypes.Shard]logtypes.Position
 }
 
 // Status is a node's view of itself, for operators.
@@ -122,12 +125,14 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 		cfg.Clock = time.Now
 	}
 	s := &Server{cfg: cfg, logger: logger, process: rand.Uint64() | 1, batches: make(chan *wal.Batch, 1), links: map[placement.NodeID]*link{}}
+	s.reserve.dir = cfg.Dir
 	s.writeTimer = time.AfterFunc(math.MaxInt64, func() { s.with(func(*core.Node) { s.writeTimerSet = false }) })
 	var err error
 	started := time.Now()
 	s.node, err = core.Open(core.Config{
 		Name: cfg.Name, Cluster: cfg.Cluster, MemberList: cfg.MemberList, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
-		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger, MayBeJoint: cfg.MayBeJoint,
+		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger,
+		SpeaksV3: cfg.SpeaksV3, OneMachine: cfg.OneMachine, AskClients: cfg.AskClients,
 		Clock:  func() logtypes.Time { return logtypes.TimeOf(cfg.Clock()) },
 		Steady: func() time.Duration { return time.Since(started) },
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -146,6 +151,7 @@ func (s *Server) with(input func(*core.Node)) {
 	defer s.mu.Unlock()
 	s.queued.Add(-1)
 	input(s.node)
+	s.reserve.inFlight.Store(s.node.InFlight())
 	s.inputs++
 	if s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
 		return
@@ -168,10 +174,19 @@ func (s *Server) with(input func(*core.Node)) {
 	}
 }
 
+// withFrame is with, for an input that the node may have to write, and twice over. It holds the room for that first.
+func (s *Server) withFrame(frame []byte, input func(*core.Node)) {
+	room := 2 * int64(len(frame))
+	s.reserve.arriving.Add(room)
+	defer s.reserve.arriving.Add(-room)
+	s.reserve.cover()
+	s.with(input)
+}
+
 // Run serves until ctx ends or the disk fails.
 func (s *Server) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	s.reserve.open(s.cfg.Dir, s.reserveWanted())
+	s.reserve.open(s.reserveWanted())
 	defer s.reserve.close()
 	s.measureFreeSpace()
 	s.with(func(*core.Node) { s.running = ctx })
@@ -256,6 +271,9 @@ func (s *Server) writeBatches(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if batch.RemovesAFile() {
+			s.reserve.takeBack()
+		}
 		s.fsyncs.Observe(time.Since(start).Seconds())
 		if wasFull { // between batches the reading is exact, and a rewrite decides by it whether to go on
 			s.withFreeSpace(s.synced)
@@ -335,16 +353,20 @@ func (s *Server) Problem() error {
 	return nil
 }
 
-// Warning says if stamps are about to follow a leap of the clocks.
-func (s *Server) Warning() string {
-	var leap, believedIn time.Duration
-	s.with(func(n *core.Node) { leap, believedIn = n.DoubtedLeap() })
-	if leap < time.Minute {
-		return ""
-	}
-	return fmt.Sprintf("most log nodes' clocks are %v ahead of the last stamp. That is normal after the cluster was switched off. "+
-		"If they are wrong, set them or stop the nodes within %v, or writes will be refused once they are set right", leap.Round(time.Second), believedIn.Round(time.Second))
+// Warning says if most clocks are far ahead of the stamps.
+func (s *Server) Warning() (warning string) {
+	s.with(func(n *core.Node) { warning = n.ClockWarning() })
+	return warning
 }
+
+// Kept is Reached, but zero if that may trail.
+func (s *Server) Kept() (t logtypes.Time) {
+	s.with(func(n *core.Node) { t = n.Kept() })
+	return t
+}
+
+// NoteKept lets a new process refute a leap of the clocks. See core.Node.NoteKept.
+func (s *Server) NoteKept(t logtypes.Time) { s.with(func(n *core.Node) { n.NoteKept(t) }) }
 
 // Reached returns a time that has been reached, or zero.
 func (s *Server) Reached() (t logtypes.Time) {
