@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -154,9 +153,6 @@ func (s *flowStage) step() {
 
 // run compares answers with plain scans between changes.
 func (s *flowStage) run(rounds int) {
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		rounds /= 5 // Each takes ten times as long.
-	}
 	for range 24 {
 		s.texts = append(s.texts, s.newQuery())
 	}
