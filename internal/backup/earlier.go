@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -55,6 +56,14 @@ func (r *run) removeLeftovers(ctx context.Context) (removed int, _ error) {
 		return 0, nil
 	}
 	return r.removeAllBut(ctx, needed, blockPrefix)
+}
+
+// freeIfFull gives up a failed run's own blocks too if they fill a folder's disk. The next run needs room before it knows which to keep.
+func (r *run) freeIfFull(ctx context.Context, failure error) {
+	if !r.mayBeFinished && (errors.Is(failure, syscall.ENOSPC) || errors.Is(failure, syscall.EDQUOT)) {
+		clear(r.blocks)
+		_, _ = r.removeLeftovers(ctx)
+	}
 }
 
 // verifyEarlier reads the blocks that only earlier backups need. The cluster has given those up, so they can't be copied again.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
@@ -177,6 +178,32 @@ func TestARunSparesTheBlocksOfAManifestThatMayStillArrive(t *testing.T) {
 		}
 		if blocksAfterRun(to, true) != 0 {
 			t.Error("it is left although that number is taken")
+		}
+	})
+}
+
+// full has no room for a state while it has any block.
+type full struct{ folder }
+
+func (f full) put(ctx context.Context, name string, data []byte) error {
+	if blocks, _ := f.list(ctx, blockPrefix); len(blocks) > 0 && strings.HasPrefix(name, statePrefix) {
+		return syscall.ENOSPC
+	}
+	return f.folder.put(ctx, name, data)
+}
+
+// BAK5
+func TestARunThatFindsItsDiskFullFreesIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		to, file, logs := &Destination{full{folder(t.TempDir())}}, cluster.File{ID: "id"}, newLogs()
+		if err := to.write(t.Context(), blockName(0, shard.BlobID{Era: 1}), nil); err != nil {
+			t.Fatal(err)
+		}
+		if err := appendAndBackUp(t, file, logs, 1, to); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("on a full disk: %v", err)
+		}
+		if err := appendAndBackUp(t, file, logs, 1, to); err != nil {
+			t.Errorf("the next run: %v", err)
 		}
 	})
 }

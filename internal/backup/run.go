@@ -101,7 +101,7 @@ type run struct {
 // It is a reader like any other. It pins each shard, takes a snapshot of its state from the
 // log, brings that forward to a cut (see cut.go), and copies the blocks which it names.
 // The pin only keeps them from being collected: if it is evicted and a block has gone, the run fails.
-func Run(ctx context.Context, from Source, to *Destination, options Options) (*Result, error) {
+func Run(ctx context.Context, from Source, to *Destination, options Options) (_ *Result, failure error) {
 	lease, err := acquireLease(ctx, to)
 	if err != nil {
 		return nil, err
@@ -122,6 +122,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (*R
 	defer stop()
 	background.Go(func() { lease.keep(ctx) })
 	background.Go(func() { r.keepPins(ctx) })
+	defer func() { r.freeIfFull(ctx, failure) }()
 
 	if err := r.takeSnapshots(ctx); err != nil {
 		return nil, err
