@@ -23,8 +23,9 @@ func (r *Result) judgeLevels() []Verdict {
 			continue // a sum that lacks some datasets would look like a fall
 		}
 		blocks = append(blocks, float64(level.Blocks))
-		if blobs, ok := r.usageAt(i * r.Plan.LevelGap()).Sums[MetricBlobs]; ok {
-			uncollected = append(uncollected, max(0, blobs/float64(max(1, r.Plan.Copies))-float64(level.Blocks)))
+		sums := r.usageAt(i * r.Plan.LevelGap()).Sums
+		if blobs, ok := sums[MetricBlobs]; ok {
+			uncollected = append(uncollected, max(0, blobs/float64(max(1, r.Plan.Copies))-float64(level.Blocks)-sums[MetricSlices]))
 		}
 	}
 	for _, u := range r.Usage {

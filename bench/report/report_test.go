@@ -98,6 +98,21 @@ func TestSteadyGrowthIsNotLevel(t *testing.T) {
 	}
 }
 
+// KN63.
+func TestSavedSlicesAreNotUncollected(t *testing.T) {
+	for slicesEachSecond, want := range map[float64]Status{0: Missed, 1: Held} {
+		r := NewResult(Plan{Warmup: 60, Duration: 300, Copies: 3})
+		for second := range r.Plan.Duration {
+			u := Usage{Second: second}
+			u.Sums = map[string]float64{MetricBlobs: 3 * float64(100+second), MetricSlices: slicesEachSecond * float64(second)}
+			r.Usage = append(r.Usage, u)
+		}
+		if v := r.judgeLevels()[3]; v.Status != want {
+			t.Errorf("with %v new slices a second: got %+v, want %s", slicesEachSecond, v, want)
+		}
+	}
+}
+
 func TestSavedResultsMerge(t *testing.T) {
 	a, b := run(t, "", during(0, 0, 0)), run(t, "", during(0, 3, time.Second))
 	a.Slices, b.Slices, b.Checks.Wrong = []int{0}, []int{1}, 1

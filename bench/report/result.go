@@ -47,6 +47,7 @@ const (
 const (
 	MetricLogRecords  = "shardlog_log_retained_records"
 	MetricBlobs       = "shardlog_blob_objects"
+	MetricSlices      = "shardlog_live_slices"
 	MetricBlobBytes   = "shardlog_blob_bytes"
 	MetricCompactions = "shardlog_compactions_total"
 	MetricCheckpoints = "shardlog_checkpoints_total"

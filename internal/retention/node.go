@@ -201,6 +201,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		_, shards := n.countHeld()
 		return float64(shards)
 	})
+	promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "shardlog_live_slices", Help: "Saved slices, each a blob, in this worker's own shards."}, n.countSlices)
 	return n
 }
 
