@@ -22,4 +22,4 @@ So it was neither lag nor a leak. The benchmark took every blob but the live blo
 
 ## Fix
 
-Retention nodes count the slices, and the benchmark leaves them out. The `hour` run and the one with killed query nodes were not repeated.
+Retention nodes count the slices, and the benchmark leaves them out. Ten minutes of the same load then held that level, at 94 blobs and +16%. Both runs missed the levels of memory and of the log's length, which was not traced. The `hour` run and the one with killed query nodes were not repeated.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -42,9 +43,14 @@ func TestCopiesThatAreAllDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 	}
 	for i, n := range c.nodes {
 		c.startFrom(n, c.members) // which repairs nothing meanwhile
-		if i > 0 {
-			c.readAll(c.newClient(), all)
+		if i == 0 {
+			continue
 		}
+		c.eventually("a read, once the client has reached "+n.name, func() error {
+			_, err := c.client.Get(t.Context(), "small", 0, blob.ToEnd)
+			return err
+		})
+		c.readAll(c.client, all)
 	}
 	c.announce()
 	c.awaitCopies(all)
