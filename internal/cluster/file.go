@@ -184,7 +184,7 @@ func WriteJSON(path string, v any) error {
 		return err
 	}
 	_, err = tmp.Write(append(data, '\n'))
-	err = errors.Join(err, ownLike(tmp, path), tmp.Sync(), tmp.Close())
+	err = errors.Join(err, ownLike(tmp, path, 0), tmp.Sync(), tmp.Close())
 	if err == nil {
 		err = Rename(tmp.Name(), path)
 	}

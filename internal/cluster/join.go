@@ -74,7 +74,7 @@ func ListIn(path string, nodes []Node) (*File, error) {
 		return nil, err
 	}
 	defer lock.Close()
-	err = errors.Join(ownLike(lock, path), syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
+	err = errors.Join(ownLike(lock, path, 0o600), syscall.Flock(int(lock.Fd()), syscall.LOCK_EX))
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -28,15 +29,15 @@ func TestRootLeavesTheFileToItsOwner(t *testing.T) {
 	if err := f.Save(path); err != nil {
 		t.Fatal(err)
 	}
-	if err := os.Chown(path, service, service); err != nil {
+	if err := errors.Join(os.Chown(path, service, service), os.Chmod(path, 0o400)); err != nil {
 		t.Fatal(err)
 	}
 	if _, err := ListIn(path, f.Joiners("d", "", []Role{Blob}, "/data", 7401)); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{path, path + ".lock"} {
-		if info, err := os.Stat(name); err != nil || info.Sys().(*syscall.Stat_t).Uid != service {
-			t.Errorf("%s has another owner (%v)", name, err)
+	for name, mode := range map[string]os.FileMode{path: 0o400, path + ".lock": 0o600} {
+		if info, err := os.Stat(name); err != nil || info.Sys().(*syscall.Stat_t).Uid != service || info.Mode() != mode {
+			t.Errorf("%s has another owner or mode (%v)", name, err)
 		}
 	}
 }

@@ -7,9 +7,9 @@ import (
 	"syscall"
 )
 
-// ownLike gives a new file the owner and mode of the one at path, if there is one.
+// ownLike gives a new file the owner and mode of the one at path, if there is one, and any further permissions that it needs.
 // Otherwise a command that root runs would lock the service out.
-func ownLike(f *os.File, path string) error {
+func ownLike(f *os.File, path string, needs fs.FileMode) error {
 	old, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) || os.Geteuid() != 0 {
 		return nil
@@ -18,5 +18,5 @@ func ownLike(f *os.File, path string) error {
 		return err
 	}
 	owner := old.Sys().(*syscall.Stat_t)
-	return errors.Join(f.Chown(int(owner.Uid), int(owner.Gid)), f.Chmod(old.Mode().Perm()))
+	return errors.Join(f.Chown(int(owner.Uid), int(owner.Gid)), f.Chmod(old.Mode().Perm()|needs))
 }

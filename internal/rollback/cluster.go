@@ -96,6 +96,7 @@ func readKeys(id shard.DatasetID, w shard.Width, shards []logtypes.Shard, ask fu
 				return err
 			}
 			k.Receipts, k.Horizon, k.Keyless, cursor = append(k.Receipts, q.Receipts...), q.Horizon, q.Keyless, q.Next
+			k.Tables = append(k.Tables, q.Tables...)
 		}
 		for cursor, more := (shard.Key{}), true; more; more = cursor != (shard.Key{}) {
 			q := shard.AskSources{Dataset: id, Cursor: cursor}

@@ -133,8 +133,7 @@ func (r *round) reconcile(ctx context.Context, d *plan.Dataset) error {
 	if table != nil {
 		d.Reinstate()
 	}
-	metadata := d.AfterLoss(home.Unreconciled)
-	keys, err := readKeys(d.ID, metadata.Route.To, shards, func(s logtypes.Shard, q shard.Question) error {
+	keys, err := readKeys(d.ID, d.Width(), shards, func(s logtypes.Shard, q shard.Question) error {
 		_, err := shard.Ask(ctx, r.Log, s, q)
 		return err
 	})
@@ -142,7 +141,9 @@ func (r *round) reconcile(ctx context.Context, d *plan.Dataset) error {
 		return fmt.Errorf("dataset %v: %w", d.ID, err)
 	}
 	d.KeepsGaps = r.hasV3()
-	steps := d.Steps(metadata, keys, func(s logtypes.Shard) []shard.Loss { return r.shards[s].LossesOf(d.ID) })
+	tables := d.SettleTables(keys)
+	steps := d.Steps(d.AfterLoss(home.Unreconciled), keys, func(s logtypes.Shard) []shard.Loss { return r.shards[s].LossesOf(d.ID) })
+	steps[shards[0]].Tables = tables
 	if table != nil {
 		steps[shards[0]].Reinstates, steps[shards[0]].Fields = true, shard.FieldsOf(table)
 	}

@@ -150,7 +150,7 @@ func (r *round) findTable(ctx context.Context, d *plan.Dataset) (*block.Header, 
 	if !lost || !r.shards[home].Unreconciled {
 		return nil, nil
 	}
-	data, err := r.Blobs.Get(ctx, table.Blob.Name(home), 0, blob.ToEnd)
+	data, err := r.read(ctx, home, table.Blob, blob.ToEnd)
 	switch {
 	case errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged):
 		return nil, nil

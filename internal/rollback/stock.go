@@ -61,6 +61,19 @@ func (c *Cluster) unreadable(ctx context.Context, s logtypes.Shard, among map[sh
 	return unreadable, nil
 }
 
+// read returns the start of a blob. Unlike Get, it also calls one not found that is gone from nodes which are not in sync.
+// Nodes that have all started empty never are.
+func (c *Cluster) read(ctx context.Context, s logtypes.Shard, b shard.BlobID, length int64) ([]byte, error) {
+	data, err := c.Blobs.Get(ctx, b.Name(s), 0, length)
+	if errors.Is(err, blob.ErrUnavailable) {
+		conditions, err := blob.Survey(ctx, c.Blobs, shard.BlobPrefixOf(s), []string{b.Name(s)})
+		if err == nil && (conditions[0] == blob.Lost || conditions[0] == blob.Deleted) {
+			return nil, blob.ErrNotFound
+		}
+	}
+	return data, err
+}
+
 // LacksBlocks reports whether some block that a shard needs can't be read.
 // It may also say so of a block that is collected during the call.
 func (c *Cluster) LacksBlocks(ctx context.Context, s logtypes.Shard) (bool, error) {
@@ -147,9 +160,9 @@ func (c *Cluster) lastCheckpoint(ctx context.Context, loss shard.Loss, survivor 
 
 // readCheckpoint returns nil if the blob is gone, or is no checkpoint of the lost records.
 func (c *Cluster) readCheckpoint(ctx context.Context, loss shard.Loss, b shard.BlobID) (found *shard.Catalog, trailer []byte, _ error) {
-	data, err := c.Blobs.Get(ctx, b.Name(loss.Shard), 0, 1)
+	data, err := c.read(ctx, loss.Shard, b, 1)
 	if err == nil && shard.MayBeCheckpoint(data[0]) {
-		data, err = c.Blobs.Get(ctx, b.Name(loss.Shard), 0, blob.ToEnd)
+		data, err = c.read(ctx, loss.Shard, b, blob.ToEnd)
 	}
 	if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, blob.ErrInvalid) {
 		return nil, nil, nil

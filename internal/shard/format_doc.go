@@ -154,6 +154,8 @@ package shard
 //     vintage was zero. A Compaction of blocks of several epochs is void (`Stale`).
 //   - 186, wherever sources are, from version 3: For each, whether a loss has left it a gap, and what it has below that,
 //     laid out in `source_gaps.go`. A batch also counts if it begins the lowest gap and ends within it.
+//   - 195, in a snapshot; AskStrayReceipts; Reconcile, from version 3: By dataset, the latest replacements that have emptied
+//     the shard, laid out in `rollback_tables.go`; one dataset's; those whose keys the home recalls.
 //   - 237, in key table, from version 3: The home's claims, laid out in `claims_table.go`. An event is named by the first
 //     16 bytes of a SHA-256 of its id, its time and a hash of its values: see `internal/ingest/identity.go`.
 //

@@ -191,7 +191,7 @@ func (m *Machine) code(c *codec.Codec) {
 	all = append(all, codec.Optional(tagTenants, !m.rules.IsEmpty(), m.rules.Code), codec.Optional(tagAudits, len(m.audits) > 0, m.codeAudits))
 	all = append(all, listSection(&m.requiredList), m.rules.SilencesAndTrails())
 	all = append(all, m.calls.Sections(tagCall, tagWholeHash)...)
-	all = append(append(all, m.serviceSection()), m.rollbackSections()...)
+	all = append(append(all, m.serviceSection(), m.pastTablesSection()), m.rollbackSections()...)
 	c.Sections(codec.ByTag(all)...)
 }
 

@@ -16,6 +16,9 @@ func (m *Machine) SnapshotBytes() int {
 	for _, d := range m.catalog.datasets {
 		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields) + sourceBytes*len(d.sources.byKey)
 	}
+	for _, tables := range m.pastTables {
+		bytes += perPastTable * len(tables)
+	}
 	for _, size := range m.rules.Sizes {
 		bytes += int(size.Rules + size.Dashboards)
 	}

@@ -27,6 +27,8 @@ type Machine struct {
 	// audits has the trails of the datasets whose home this is.
 	audits map[DatasetID]*auditTrail
 	calls  idempotency.Calls
+	// pastTables has the latest replacements of the datasets whose home this is not, oldest first.
+	pastTables map[DatasetID][]PastTable
 	// service is what all keys age by.
 	service idempotency.Service
 	// requiredList is the highest Version of any RequireList.
@@ -149,6 +151,8 @@ func (m *Machine) judge(record Record) Verdict {
 		return m.noteCall(r)
 	case *RuleRecord:
 		return m.judgeRuleRecord(r)
+	case *Adopt:
+		return m.adoptSettings(r)
 	case *Open:
 		if r.awaited(c.lookup(r.Dataset)) {
 			m.memory(r.Dataset).takeOver(r, c.Time)
@@ -174,6 +178,7 @@ func (m *Machine) judge(record Record) Verdict {
 		m.noteErasure()
 		delete(m.memories, r.Dataset)
 		delete(m.audits, r.Dataset)
+		delete(m.pastTables, r.Dataset)
 		m.reconciliation.Salvaged = without(m.reconciliation.Salvaged, func(s Salvaged) bool { return s.Dataset == r.Dataset })
 	case *Mark:
 		v := r.apply(c)

@@ -83,7 +83,7 @@ func (m *Machine) StartHistory(start logtypes.Position, epoch Epoch, keyWindow t
 			d.Blocks[i] = &bare
 		}
 	}
-	m.uploads, m.marks = nil, nil
+	m.uploads, m.marks, m.pastTables = nil, nil, nil
 	m.requiredList = 0                                                                                // the new cluster numbers its lists afresh
 	homeLosses := slices.SortedFunc(slices.Values(m.reconciliation.homeLosses), func(a, b Loss) int { // they were added in no fixed order
 		return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Kept, b.Kept), cmp.Compare(a.Resumed, b.Resumed))

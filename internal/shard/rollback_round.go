@@ -116,6 +116,8 @@ type Reconcile struct {
 	// Reinstates has a home that has lost the settings' replacement add its Table, whose fields are Fields.
 	Reinstates bool
 	Fields     []Field
+	// Tables are the lost replacements that the home is to count as made: see rollback_tables.go.
+	Tables []PastTable
 	// UnknownThrough is only in stored records. The shard takes no more copies of the deletes up to that origin.
 	UnknownThrough logtypes.Position
 }
@@ -166,9 +168,7 @@ func (r *Reconcile) judgeRound(m *Machine) Outcome {
 	if r.Clear && m.catalog.isHome(r.Dataset) {
 		m.noteCarriedDrop(r.Dataset, r.Metadata.Settings, m.catalog.Position)
 	}
-	if call := r.Metadata.Settings.Table.Call; r.Reinstates && call.Key != (Key{}) {
-		m.recallKey(call)
-	}
+	m.recallTables(r)
 	if r.RecallDrop {
 		m.recallDrop(r.Metadata.Settings, m.catalog.Time)
 	}
@@ -232,6 +232,8 @@ type AskStrayReceipts struct {
 	Receipts         []Receipt
 	Horizon, Keyless logtypes.Time
 	Next             uint64
+	// Tables come with the first page.
+	Tables []PastTable
 }
 
 func isPartOfARound(q Question) bool {
@@ -254,6 +256,9 @@ func (q *AskRoutes) answer(m *Machine) {
 func (q *AskStrayReceipts) answer(m *Machine) {
 	c, mem := m.catalog, m.memories[q.Dataset]
 	q.Keyless = m.keyless(q.Dataset)
+	if q.Cursor == 0 {
+		q.Tables = m.pastTables[q.Dataset]
+	}
 	if mem == nil {
 		return
 	}
@@ -285,7 +290,7 @@ func (r *Reconcile) code(c *codec.Codec) {
 		codec.Number(c, &r.UnknownThrough)
 	})
 
-	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), drops, reinstates, extentSection(&r.Extent)))...)
+	c.Sections(codec.ByTag(append(r.Metadata.Settings.sections(), lossesSection(&r.HomeLosses), keylessSection(&r.Keyless), drops, reinstates, pastTablesSection(&r.Tables), extentSection(&r.Extent)))...)
 }
 
 func extentSection(extent *uint32) codec.Section {
@@ -339,7 +344,7 @@ func (q *AskStrayReceipts) reply(c *codec.Codec) {
 	codec.List(c, &q.Receipts, idempotency.CodeReceipt)
 	codec.Signed(c, &q.Horizon)
 	codec.Number(c, &q.Next)
-	c.Sections(keylessSection(&q.Keyless))
+	c.Sections(keylessSection(&q.Keyless), pastTablesSection(&q.Tables))
 }
 
 // HeldRetentions counts the datasets whose home this is, and whose retention is held.

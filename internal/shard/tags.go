@@ -84,5 +84,7 @@ const (
 	tagVintage     codec.Tag = 185
 	tagPatchworks  codec.Tag = 186
 
+	tagPastTables codec.Tag = 195
+
 	tagClaims codec.Tag = 237
 )

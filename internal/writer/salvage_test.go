@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
@@ -164,4 +166,109 @@ func TestAReplacementThatOnlyTheHomeHasLostIsFinished(t *testing.T) {
 			}
 		})
 	}
+}
+
+// refresh replaces the events with a real block, as call n, and names the epoch if there is one.
+func (s *story) refresh(n int) {
+	if n == len(s.calls) {
+		s.calls = append(s.calls, "replacement")
+	}
+	time.Sleep(10 * time.Second)
+	table := sevenRows()
+	table.Bytes, table.Upload.Rows, table.Epoch = must(block.Build([]block.Row{{Time: 1}}, block.Fast)), uint32(n+1), NamedEpoch(s.inEpoch())
+	must(s.Replace(clocktest.Arrive(s.inEpoch(), strconv.Itoa(n)), id, table, ""))
+}
+
+// BAK2. The home loses three replacements, of which some were made before any other shard could see them.
+func TestLostReplacementsThatAreReplayedInOrderLeaveTheLast(t *testing.T) {
+	for unseen := range 3 {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			s.do("batch", 1)
+			before := s.now()
+			for n := range 3 {
+				if n == unseen {
+					s.widen(4)
+				}
+				s.refresh(n + 1)
+			}
+			want := []int{3}
+			if unseen == 0 {
+				s.nextKeyOf(1)
+				want = append(want, s.do("batch", 1))
+			}
+			s.lose(s.but(s.now(), 0, before))
+			for n := range 3 {
+				s.refresh(n + 1)
+			}
+			if got := s.batches(); !slices.Equal(got, want) {
+				t.Errorf("with %d unseen, there are the batches %v, and not %v", unseen, got, want)
+			}
+		})
+	}
+}
+
+func TestALostReplacementsReplayDoesNotUndoTheDropThatFollowedIt(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.widen(4)
+		before := s.now()
+		s.refresh(0)
+		drop := s.do("drop", 1)
+		s.lose(s.but(s.now(), 0, before))
+		s.refresh(0)
+		if err := s.insist(drop); err != nil || len(s.batches()) > 0 {
+			t.Errorf("got %v, and the batches %v", err, s.batches())
+		}
+	})
+}
+
+func TestALostDeletesReplaySparesTheReplacementThatFollowedIt(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.do("batch", 1)
+		s.widen(4)
+		before := s.now()
+		time.Sleep(time.Minute)
+		deletion := s.do("delete", 1)
+		s.acknowledged[deletion] = logtypes.TimeOf(time.Now())
+		s.refresh(2)
+		s.lose(s.but(s.now(), 0, before))
+		if err := s.insist(deletion); !slices.Equal(s.batches(), []int{2}) {
+			t.Errorf("got %v, and the batches %v", err, s.batches())
+		}
+	})
+}
+
+// neverInSync is a store whose nodes all answer, but can't vouch that a blob is not there.
+type neverInSync struct{ blob.Store }
+
+func (s neverInSync) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	data, err := s.Store.Get(ctx, name, offset, length)
+	if errors.Is(err, blob.ErrNotFound) {
+		err = blob.ErrUnavailable
+	}
+	return data, err
+}
+
+// BAK4.
+func TestARecoveryEndsThoughALostReplacementsBlockWasOnEmptiedDisks(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s, ctx := newStory(t), t.Context()
+		s.widen(4)
+		s.do("batch", 12)
+		home, before := s.Layout.Home(id), s.now()
+		s.refresh(12)
+		must(0, s.Blobs.Delete(ctx, []string{must(s.Metadata(ctx, id)).Settings.Table.Block.Blob.Name(home)}))
+		must(0, s.logs.Lose(home, before[home]))
+		c := s.cluster()
+		c.Blobs = mostlySilent{neverInSync{s.Blobs}}
+		if err := c.Reconcile(ctx); !errors.Is(err, rollback.ErrBlobNodesSilent) {
+			t.Errorf("while nodes are silent, got %v", err)
+		}
+		c.Blobs = neverInSync{s.Blobs}
+		if err := c.Reconcile(ctx); err != nil || !must(c.LostReplacements(ctx))[id] {
+			t.Errorf("once all answer, the dataset is not named: %v", err)
+		}
+	})
 }

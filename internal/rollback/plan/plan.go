@@ -86,6 +86,9 @@ func (d *Dataset) homeOutlivesDrops() bool {
 // Exists reports whether the dataset does once it is reconciled.
 func (d *Dataset) Exists() bool { return d.filled > 0 || d.homeOutlivesDrops() }
 
+// Width returns that of AfterLoss.
+func (d *Dataset) Width() shard.Width { return d.AfterLoss(false).Route.To }
+
 // AfterLoss returns the metadata for all of the dataset's shards after an accepted loss: the latest that any has.
 // Every change begins in the home, so only if that has lost records can the retention be stale.
 func (d *Dataset) AfterLoss(homeLost bool) shard.Metadata {
@@ -130,6 +133,7 @@ type Keys struct {
 	Receipts         []shard.Receipt
 	Horizon, Keyless logtypes.Time
 	Sources          []*shard.Source
+	Tables           []shard.PastTable
 }
 
 // Step is what one shard must do. Its records have no round, and may be too large for a log.

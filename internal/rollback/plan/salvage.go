@@ -1,9 +1,6 @@
 package plan
 
-import (
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/shard"
-)
+import "github.com/lanternwatch/shardlog/internal/base/logtypes"
 
 // An Offer compares one shard's part of a dataset with that in the last checkpoint of the shard's lost records.
 type Offer struct {
@@ -54,15 +51,4 @@ func (d *Dataset) AwaitsReplacement(offers map[logtypes.Shard]Offer, takes map[l
 		}
 	}
 	return false
-}
-
-// LostTable returns the block of the latest replacement, if the home lacks that and no drop has followed.
-func (d *Dataset) LostTable() (_ shard.Upload, lost bool) {
-	s := d.latest.Settings
-	return s.Table.Block, s.Table != shard.Table{} && s.Generation > max(d.Home.Settings.Generation, s.LastDrop)
-}
-
-// Reinstate plans for a home that gets that block back.
-func (d *Dataset) Reinstate() {
-	d.Home.Settings.Generation, d.Home.Settings.Table, d.filled = d.latest.Settings.Generation, d.latest.Settings.Table, max(d.filled, 1)
 }
