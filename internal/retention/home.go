@@ -41,8 +41,8 @@ func (n *Node) lookAtHome(ctx context.Context, v worker.View, d worker.Dataset, 
 		n.homes[d.ID] = h
 	}
 	if d.Converging() || d.Settings.Dropping || d.Settings.BarsBatches {
-		if due(h.seen.Add(writer.HelpAfter(d.Span))) {
-			n.start(ctx, chore{"settle", s, d.ID}, func(ctx context.Context) error { return n.client.LiftFence(ctx, d.ID) })
+		if due(h.seen.Add(max(writer.HelpAfter(d.Span), d.Settings.FenceLease))) {
+			n.start(ctx, chore{"settle", s, d.ID}, func(ctx context.Context) error { return n.client.LiftFence(ctx, d.ID, d.Settings.Version) })
 		}
 		return
 	}

@@ -127,6 +127,8 @@ type Settings struct {
 	doubts doubts
 	// BarsBatches makes new batches Busy, until a replacement or a drop's delete. Any node lifts a bar that was left up.
 	BarsBatches bool
+	// FenceLease, unless zero, is how long a replacement whose appends are slow asks others to leave that bar up.
+	FenceLease time.Duration
 }
 
 // RetentionInForce is the retention by which events expire now, or zero if none do.

@@ -130,13 +130,14 @@ package shard
 //   - 126, in dataset: The latest generation that took blocks from this shard.
 //   - 140, among a replacement's sections: Nothing. It is void (`Busy`) unless the dataset is fenced, and if it was held
 //     up past a drop. It lifts the fence, which is tag 72, and voids the drops and deletes that are held up past it.
-//     This and the next two are of cluster version 3.
+//     This and the next three are of cluster version 3.
 //   - 141, in Data, Advance; TakeSources, ReconcileSources, dataset: For each batch with offsets, when its request
 //     began to arrive, and the last end of its source that the writer knew of. For each source, when its last
 //     incarnation ended. A batch or a ForgetSource that may have arrived by then is void.
 //   - 142, in ForgetSource; TakeSources, dataset: In a ForgetSource nothing: the shard notes the source's end. Otherwise
 //     the latest such ends, each a key and a time, and the time that stands for all earlier ones.
 //     Such a ForgetSource is void if it was held up past the note of a refused one.
+//   - 143, wherever settings are: How long other nodes leave the fence up. It goes with the fence.
 //   - 170, in ExpireSources, from version 3: Nothing. It takes only those whose metadata begins with `sample2:`.
 //   - 220, in PutRule: Empty. The targets that it removes await the ends of what holds. This and the next three are of
 //     cluster version 3.

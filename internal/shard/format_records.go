@@ -283,6 +283,10 @@ func (s *Settings) sections() []codec.Section {
 			c.Text(&s.Definitions.Weight)
 		}),
 		codec.Optional(tagReplacement, s.Generation != 0, func(c *codec.Codec) { codec.Number(c, &s.Generation) }),
+		codec.Optional(tagFenceLease, s.FenceLease != 0, func(c *codec.Codec) {
+			codec.Signed(c, &s.FenceLease)
+			c.Require(s.FenceLease > 0)
+		}),
 		codec.Optional(tagTable, s.Table != Table{}, s.Table.code)}
 }
 

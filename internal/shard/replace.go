@@ -90,7 +90,10 @@ func (c *Catalog) beginGeneration(d *Dataset, r *Replacement, b Upload) {
 		next.Table = Table{b, idempotency.Succeeded{Key: r.Call.Key, Content: r.Call.Content, Hash: r.Call.Hash, First: c.Position}}
 	}
 	next.Version++
-	next.Generation, next.BarsBatches = next.Version, next.BarsBatches && !r.Fenced
+	next.Generation = next.Version
+	if r.Fenced {
+		next.BarsBatches, next.FenceLease = false, 0
+	}
 	if d.Span == 1 && !d.Converging() { // there is no other shard to tell
 		d.Converged = next.Version
 	}

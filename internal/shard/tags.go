@@ -73,6 +73,7 @@ const (
 	tagFenced      codec.Tag = 140
 	tagIncarnation codec.Tag = 141
 	tagSourceEnds  codec.Tag = 142
+	tagFenceLease  codec.Tag = 143
 
 	tagOnlyOutlines codec.Tag = 170
 

@@ -126,6 +126,9 @@ type clocked struct {
 func (l clocked) Append(ctx context.Context, to logtypes.Shard, record []byte) (log.Appended, error) {
 	sent := time.Now()
 	a, err := l.Log.Append(ctx, to, record)
+	if p, ok := ctx.Value(paceKey{}).(*pace); ok && err == nil {
+		p.noteAppend(time.Since(sent))
+	}
 	// After a slow reply, the stamp says little about what time it is now.
 	if now := time.Now(); err == nil && (now.Sub(sent) < time.Second || l.client.lastStamp.Load() == nil) {
 		l.client.lastStamp.Store(&seenStamp{a.Time, now})

@@ -34,20 +34,17 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 	}
 	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller, Fenced: c.ClusterVersion() >= version.V3}
 	b.replaces.NotesTable = b.replaces.Fenced
-	fenced := false
+	f := fence{Client: c, id: id, call: call}
 	if b.replaces.Fenced && !b.isRepeat {
-		b.BeforeAppend = func(ctx context.Context) error { // so no batch waits for the upload
-			fenced = true
-			return c.fence(ctx, id)
-		}
+		ctx, f.pace = withPace(ctx)
+		defer f.pace.stop()
+		b.BeforeAppend = f.raise // so no batch waits for the upload
 	}
 	for err == nil && saved.Position == 0 && saved.Conflicts == nil {
 		saved, err = c.Save(ctx, id, home, b)
 	}
-	if fenced && saved.Position == 0 {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), liftTimeout)
-		defer cancel()
-		_ = c.LiftFence(ctx, id) // or else a batch that meets it does, or a retention node
+	if saved.Position == 0 {
+		f.abandon(ctx)
 	}
 	if err != nil || saved.Position == 0 && saved.Conflicts[0].Clash != shard.Duplicate {
 		return saved, err

@@ -12,7 +12,7 @@
 
 **Cause.** The home's record commits and shows the replacement, and the other shards give up their events when they hear of it. They took batches in between. Being empty, they fitted the new generation, so no query waited for them.
 
-**Fix.** A replacement fences every shard before it commits. The fence is the setting `BarsBatches`, which every build already obeys. The home refuses the commit unless all shards have that setting, or it alone takes batches. The settings that empty a shard also lift its fence. So each batch comes before the commit and goes, or after it and stays. Any node may lift a fence that stands still for 3 s, and a replacement that was only slow then puts it up again.
+**Fix.** A replacement fences every shard before it commits. The fence is the setting `BarsBatches`, which every build already obeys. The home refuses the commit unless all shards have that setting, or it alone takes batches. The settings that empty a shard also lift its fence. So each batch comes before the commit and goes, or after it and stays. Any node may lift a fence that stands still for 3 s ([or longer](prm1-replacement-never-ends-on-slow-disks.md)), and a replacement that was only slow then puts it up again.
 
 **Other ways,** argued and not built:
 
