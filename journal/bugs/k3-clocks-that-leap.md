@@ -1,9 +1,11 @@
 # K3: Seconds of a wrong time on most log nodes erased the events, for good
 
-- Status: fixed
+- Status: fixed for a leap of over a minute that a log node's machine ran through, on several hosts. For clocks that are wrong from the boot, no fix is possible
 - Kind: lost data
-- Test: `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard, `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention, `TestStepsOfTheClockExpireNothingUntilTheyAreConfirmed` in test/contract
+- Test: `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard, `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention, `TestStepsOfTheClockExpireNothingUntilTheyAreConfirmed` in test/contract. For leaps that a node ran through: `TestALeapThatAnyNodeRanThroughIsNotFollowed`, `TestClocksThatWerePutRightAreFollowedOnAnOperatorsWord` and `TestClocksThatAreSetSoonAfterABootNeedNoOperator` in internal/log/sim, `TestALeapOfEveryHostsClockIsFollowedOnlyOnceConfirmed` in test/contract. `TestNoWrongTimeIsAgreedAfterEveryMachineBootsWithIt` in internal/log/sim is expected to fail
 - Cost: After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time`
+- Upgrade: on several hosts, after most log nodes' clocks are stepped ahead by over a minute, or their machines are suspended together, requests get 503 until the clocks are set back or `shardlog recover --confirm-time` is run
+- Format: in V3 the top bit of a frame's health says that its sender has kept the time. Orders have `confirm_time`. A log node's folder has the attribute `user.shardlog.kept`
 
 ## How it showed
 
@@ -19,4 +21,17 @@ Stamps follow a leap of over 5 s only once it has stood for as long as it is lar
 A log node carries its time over a restart of its process by the machine's uptime, so that only a restart of the machines makes stamps trail. `shardlog backup --rewind` is the way back for a cluster whose stamps did run ahead.
 
 That left clocks that stay wrong, and steps under 5 s, by which stamps gained two minutes in one. Now [events expire by witnessed time](../service-and-witnessed-time.md), which no wall clock moves.
-Stamps still follow such clocks, [as they must](../../docs/time.md#what-no-node-can-tell).
+
+## Leaps that a node ran through
+
+`now()` and times of arrival still followed a leap at once, and stamps after ten minutes. But a node whose steady clock has run since the clocks last agreed with it knows that so much time has not passed. It tells its peers, and carries that over a restart of its process.
+It can't know whether the clocks were right before or are right now, so it gives no agreed time, and names both ways out. Ingest and query nodes whose own clocks did not leap carry the old time on for an hour.
+
+## What is still followed
+
+- **Clocks that are wrong from the boot, or drift together.** All machines are off for a day and boot with the right time, or are off for a minute and boot a day ahead. Disks and clocks are the same in both, and the first must come back by itself.
+- **A step within two minutes of that,** since a machine without a battery boots at the time when it stopped, and is then set.
+- **A leap of the one machine that all log nodes share.** A virtual machine that is suspended, or a Mac that sleeps, shows the same, and that is ordinary use of `up`.
+- **Steps of under a minute,** as time daemons make them.
+
+The last three could be refused as well, but only together with the ordinary events that look the same.

@@ -1,6 +1,6 @@
 # RD2: A log node on an old or empty disk needs an operator while another is dead
 
-- Status: open
+- Status: no fix is possible
 - Kind: hang
 - Test: `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail
 - Cost: none
@@ -11,3 +11,5 @@
 **Cause.** It is what the fix of [NJ2](nj2-ended-pledge-and-an-empty-disk.md) costs. That page has two histories which look the same to both running nodes: resuming is right in one, and loses acknowledged records in the other.
 
 **Why it stays.** No rule can keep both row 133 and row 1, and lost data is worse than waiting. So the fix is kept, and the row stays as it was written.
+
+**The argument covers each kind of disk.** Those histories are for an empty one. A copy from before the death is the same in both, since they part only later. A damaged disk may have lost just the record by which it stopped naming the holder, and is then the same in both too. Damage that is known to be another log's holds up only that one.

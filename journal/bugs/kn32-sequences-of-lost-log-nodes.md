@@ -1,0 +1,18 @@
+# KN32: Some sequences of lost log nodes stop a log though a majority is up
+
+- Status: no fix is possible for the first two cases below. The last two are open
+- Kind: hang
+- Found by: the manual's own list of limits
+- Test: `TestTwoOfThreeResumeAloneAfterAPowerCut` and `TestALogOutlivesTheHolderOfAPledge` in internal/log/sim are expected to fail
+- Cost: none
+
+`shardlog recover --vouch` ends each, and loses nothing. The voters are A, B and C.
+
+**C is silent, and B restarts before it has pledged.** B may have been elected with C while A was cut off, have committed, and have come back on a copy from before. A and B hold the same bytes either way. The 10 s can be shortened, but not to nothing, and each pledge brings on the next case.
+
+**B has pledged to A, A is lost, and C returns.** Either A is dead, or B was frozen and replaced, and its replacement has recovered by the pledge and commits with A beyond a cut. B and C see the same in both. Without pledges this case goes, and every restart beside a dead node waits instead.
+
+**B restarts while C is being replaced.** A pledge is for three settled voters, and ends with the change. The newcomer counts only once it has recovered, so for the few round trips of the change B may find too few witnesses. No argument shows that a pledge could not be carried through the change. That was not tried.
+
+**Two other log nodes are dead, and all voters restart.** The log may have moved to those two and one more, which has forgotten it, while its former voters came back on old disks. That can't be told from a log that never moved.
+But it takes former voters that go back together, which [goes unnoticed](kn16-stale-files-and-joint-rollbacks.md) among present ones. So the wait is a choice of safety, and not forced.

@@ -1,0 +1,14 @@
+# KN33: Beside a lost zone, one more lost host stops its logs
+
+- Status: open
+- Kind: hang
+- Found by: the manual's own list of limits
+- Test: `TestALogOutlivesOneMoreHostBesideALostZone` in internal/log/sim is expected to fail
+- Cost: none
+
+**Cause.** While one of three zones is away, a log with three replicas has two, and needs both. It resumes when that host is back.
+
+**Why the third is not rebuilt.** Two of three voters would then be in one zone, and could acknowledge a record alone. If the first zone returned and that one were lost before the log had moved back, the loss of a single zone would lose data. So that stays an operator's choice, by a forced removal.
+
+**What would work.** Five voters, two in each zone that is left: every majority is in two zones, and one more host may go. `--replicas 5` gives that only to the logs that had one voter in the lost zone.
+Growing to five and shrinking back passes through four voters with two in a zone, which needs another kind of joint configuration than the one for a swap. That was not built.
