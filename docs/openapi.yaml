@@ -601,7 +601,7 @@ paths:
   /v1/node/condition:
     get:
       operationId: getCondition
-      summary: Whether a node is ready, and the share of the time in which it has lately not run, for a node that may be slow (admin)
+      summary: Whether a node is ready, the share of the time in which it has lately not run, and a log node's spare memory, for its peers (admin)
       responses:
         "200": {description: Its condition, content: {application/json: {schema: {type: object, required: [ready, stalled]}}}}
         default: {$ref: "#/components/responses/Error"}

@@ -32,9 +32,10 @@ import (
 
 // Config is one node, as its HTTP port shows it.
 type Config struct {
-	// Cordon and Stalled, if set, are for the node's Condition.
+	// Cordon, Stalled and Spare, if set, are for the node's Condition.
 	Cordon  func() string
 	Stalled func() float64
+	Spare   func() int64
 
 	Versions Versions
 	Cluster  *cluster.File

@@ -14,19 +14,24 @@ const conditionPath = "/v1/node/condition"
 // ErrSlow goes with ErrDegraded if the node's machine keeps stalling.
 var ErrSlow = errors.New("its machine is slow")
 
-// Condition is what a node that may be slow compares itself with.
+// Condition is what a node compares itself with.
 type Condition struct {
 	Ready bool `json:"ready"`
 	// Cordon is as in CordonHeader.
 	Cordon string `json:"cordon,omitempty"`
 	// Stalled is the share of the time in which the process has lately not run.
 	Stalled float64 `json:"stalled"`
+	// Spare is how much more a log node's tenants may keep on it, in bytes. It may be negative.
+	Spare *int64 `json:"spare,omitempty"`
 }
 
 func (s *server) condition(*http.Request) (any, error) {
 	c := Condition{Ready: s.health() == nil}
 	if s.Cordon != nil && s.Stalled != nil {
 		c.Cordon, c.Stalled = s.Cordon(), s.Stalled()
+	}
+	if s.Spare != nil {
+		c.Spare = new(s.Spare())
 	}
 	return c, nil
 }

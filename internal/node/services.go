@@ -261,10 +261,37 @@ func (n *node) beLog() error {
 	n.carryTime(stampsAttribute, server.Reached, server.NoteReached)
 	n.carryTime(keptAttribute, server.Kept, server.NoteKept)
 	n.witnessTime()
+	n.shareLedger(ledger)
 	n.api.Warning = func() string { return cmp.Or(server.Warning(), n.diskWarning()) }
 	logMembers.watchVersions(n, server.SetMembers)
 	n.api.LogNode, n.api.Detail = server, func() any { return server.Status() }
 	return nil
+}
+
+// shareLedgerEvery is how often a log node asks the others for their room.
+const shareLedgerEvery = 3 * time.Second
+
+// shareLedger holds the shards that this log node orders to the room that the others have.
+func (n *node) shareLedger(ledger *shard.Ledger) {
+	n.api.Spare = ledger.Spare
+	n.tasks = append(n.tasks, func(ctx context.Context) error {
+		for beat.Next(ctx, shareLedgerEvery) {
+			var peers []cluster.Member
+			for _, m := range n.view.Members() {
+				if m.Role == cluster.Log && m.Status == control.Active && m.Name != n.self.Name {
+					peers = append(peers, m.Member)
+				}
+			}
+			var spare []int64
+			for _, c := range n.api.Nodes.Conditions(ctx, peers, n.file.AdminToken) {
+				if c.Spare != nil {
+					spare = append(spare, *c.Spare)
+				}
+			}
+			ledger.NotePeers(spare)
+		}
+		return nil
+	})
 }
 
 // shareAnAddress reports whether all nodes of a role are reached at one, as those of `up` are.

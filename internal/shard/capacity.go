@@ -1,11 +1,14 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -109,6 +112,8 @@ type Ledger struct {
 	all     int64
 	tenants map[TenantID]stocks
 	shards  map[logtypes.Shard]*ledgerEntry
+	// peersBound, unless it is zero, is what this node will hold when the fullest other one reaches its own bound.
+	peersBound atomic.Int64
 }
 
 // ledgerEntry is one machine's part in a ledger. It must not refer to the machine.
@@ -132,6 +137,18 @@ type ledgerEntry struct {
 // NewLedger returns the ledger of a log node with that memory budget. Tenants may fill half of it.
 func NewLedger(memoryBytes int64) *Ledger {
 	return &Ledger{bound: memoryBytes / 2, tenants: map[TenantID]stocks{}, shards: map[logtypes.Shard]*ledgerEntry{}}
+}
+
+// Spare returns how far the node is below its bound.
+func (l *Ledger) Spare() int64 { return l.bound - l.share(0, StockKeys).All }
+
+// NotePeers takes the Spare of the other log nodes. Only a shard's sequencer is asked for room, and its followers need as much.
+func (l *Ledger) NotePeers(spare []int64) {
+	var bound int64
+	if len(spare) > 0 {
+		bound = max(1, l.share(0, StockKeys).All+slices.Min(spare))
+	}
+	l.peersBound.Store(bound)
 }
 
 // NewMachine returns a machine that counts in the ledger until it is replaced, or collected as garbage.
@@ -338,7 +355,7 @@ func (q *AskCapacity) answer(m *Machine) {
 		if e.uncounted > 0 || !e.appliedAt.IsZero() && m.presentTime() >= e.countedAt.Add(recountEvery) {
 			m.recount()
 		}
-		q.Node, q.NodeBound = e.ledger.share(q.Tenant, q.Stock), e.ledger.bound
+		q.Node, q.NodeBound = e.ledger.share(q.Tenant, q.Stock), min(e.ledger.bound, cmp.Or(e.ledger.peersBound.Load(), e.ledger.bound))
 	}
 	if q.Stock != StockDeletes {
 		return

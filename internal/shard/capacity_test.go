@@ -98,3 +98,21 @@ func TestALoneTenantsKeysAreHeldToTheNodesBudget(t *testing.T) {
 		t.Fatal("a tenant whose keys take the whole budget may add more")
 	}
 }
+
+// RE1.
+func TestASequencerHasNoMoreRoomThanItsFullestPeer(t *testing.T) {
+	const adding = 1 << 20
+	ledger := NewLedger(4 << 30)
+	m := ledger.NewMachine(Layout{Shards: 1}, 0)
+	for _, c := range []struct {
+		peers []int64
+		fits  bool
+	}{{[]int64{2 * adding}, true}, {[]int64{ledger.Spare(), NewLedger(adding).Spare()}, false}, {[]int64{-1}, false}, {nil, true}} {
+		ledger.NotePeers(c.peers)
+		q := AskCapacity{Tenant: 1, Stock: StockKeys}
+		q.answer(m)
+		if err := q.CheckNode(adding); (err == nil) != c.fits {
+			t.Errorf("beside peers with %v to spare, got %v", c.peers, err)
+		}
+	}
+}

@@ -1,6 +1,6 @@
 # RE1: Many tenants, each within its quotas, together fill a shard's state
 
-- Status: fixed
+- Status: partly fixed: remembered calls are bounded only by tenants' rates
 - Kind: crash
 - Test: `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there, and `TestALoneTenantCannotFillALogNode` in internal/ingest
 - Cost: The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant gets 429 once its keys are half of a log node's budget, or its text about a tenth
@@ -49,4 +49,4 @@ Since 28182d68 its keys, field names and deletes must fit too. That refuses its 
 
 - Each tenant may have 64 KiB of each kind on a full node, as the bound counts them, so that none is shut out.
 - A shard [remembers each call](../../docs/time.md#calls-that-are-repeated) on a definition for an hour. Drops and removals are such calls and free room, so they can't be refused for it, and only the tenants' rates bound that memory.
-- Only a shard's leader is asked, and it is taken to have room if it does not answer. A log node with a smaller budget than its peers is protected only through the shards that it leads.
+- Only a shard's leader is asked, and it is taken to have room if it does not answer. It answers for the fullest log node, whether or not that has the shard, as of up to 3 s ago (`TestASequencerHasNoMoreRoomThanItsFullestPeer` in internal/shard). Before, a node was protected only through the shards that it led.
