@@ -232,10 +232,6 @@ func (r *replica) whyWaiting() string {
 		return "is catching up"
 	}
 	if r.round != nil && r.mayHaveMoved() {
-		if r.lacksSeen() {
-			return fmt.Sprintf("had reached position %d, and no disk that answers has that, so they are old copies or were formatted again: "+
-				"bring back the current disks; %s them", r.node.seen.positions[r.shard], recoverAdvice)
-		}
 		var names []string
 		for _, p := range r.unheardWitnesses(len(r.node.peers)) {
 			if !p.alive {
@@ -245,6 +241,10 @@ func (r *replica) whyWaiting() string {
 		if len(names) > spareWitnesses {
 			return fmt.Sprintf("cannot tell whether it has moved to other nodes until it hears from all but one of %s: "+
 				"bring them back; %s them", strings.Join(names, ", "), recoverAdvice)
+		}
+		if r.lacksSeen() {
+			return fmt.Sprintf("had reached position %d, and no disk that answers has that, so they are old copies or were formatted again: "+
+				"bring back the current disks; %s them", r.node.seen.positions[r.shard], recoverAdvice)
 		}
 	}
 	var silent, lost []string
