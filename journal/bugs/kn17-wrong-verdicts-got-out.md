@@ -4,7 +4,7 @@
 - Kind: wrong answer
 - Found by: the manual's own list of limits
 - Test: `TestAReplicaWithOtherVerdictsIsRebuilt` and `TestALogWaitsForAMajorityOfEqualVerdicts` in internal/log/sim, which now check the writer and the readers of the first spoiled record
-- Cost: COST
+- Cost: each append waits for one more round trip between log nodes, with two more messages for each follower and no more fsyncs. An inspection of a busy log may wait as long
 
 ## How it showed
 
