@@ -32,10 +32,12 @@ type RecoveryPlan struct {
 	Running []string `json:"running,omitempty"`
 	// Loss identifies what the plan would give up, if anything.
 	Loss string `json:"loss,omitempty"`
-	// Keyless is set by Reconcile, once every log serves.
+	// Keyless is set by Reconcile and by Review, once every log serves.
 	Keyless []KeylessDataset `json:"keyless,omitempty"`
 	// LostReplacements is set with Keyless.
 	LostReplacements []LostReplacement `json:"lost_replacements,omitempty"`
+	// UnfinishedDrops names the tenants whose drop only some shards have kept. Review sets it, and Reconcile finishes those.
+	UnfinishedDrops []string `json:"unfinished_drops,omitempty"`
 	// Held and the rest are set by Review, once every log serves.
 	Held []HeldRetention `json:"held,omitempty"`
 	// Epoch is set while requests that could be harmful replays must name it.

@@ -736,6 +736,7 @@ components:
         epoch: {type: string, description: Set during a replay period}
         given_up: {$ref: "#/components/schemas/Shards"}
         forgotten_tenants: {type: integer}
+        unfinished_drops: {type: array, description: "Tenants whose drop only some shards have kept, until reconcile finishes it", items: {type: string}}
         disks:
           type: array
           items:

@@ -94,9 +94,10 @@ func (s *server) surveyLogs(ctx context.Context, nodes []cluster.Member) ([]reco
 	return s.Nodes.Survey(ctx, nodes, s.Cluster.AdminToken), seen
 }
 
-// logsInDoubt counts the logs of which the nodes that answer may lack acknowledged records.
-func (s *server) logsInDoubt(ctx context.Context) int {
-	surveys, seen := s.surveyLogs(ctx, s.activeNodes(cluster.Log))
+// logsInDoubt counts the logs of which the nodes that answer may lack acknowledged records. The leaver counts as silent even if it has woken.
+func (s *server) logsInDoubt(ctx context.Context, leaver string) int {
+	surveys, seen := s.surveyLogs(ctx, slices.DeleteFunc(s.activeNodes(cluster.Log), func(m cluster.Member) bool { return m.Name == leaver }))
+	surveys = append(surveys, recovery.Survey{Node: leaver, Silence: "it is being removed"})
 	return recovery.NewPlan(surveys, s.Cluster.Shards, s.Cluster.Replicas, seen, time.Now()).InDoubt()
 }
 
@@ -165,19 +166,21 @@ func (s *server) recoverLogs(r *http.Request) (any, error) {
 		salvageReport
 		review
 	}{Plan: plan}
-	if request.Review != nil && len(plan.Waiting) == 0 {
-		var err error
+	if len(plan.Waiting) > 0 {
+		return reply, nil
+	}
+	wentBack := slices.ContainsFunc(surveys, func(s recovery.Survey) bool {
+		return slices.ContainsFunc(s.Replicas, func(r recovery.Replica) bool { return recovery.Generation(r.Epoch) > 0 })
+	})
+	var err error
+	if request.Review != nil {
 		reply.review, err = s.reviewRecovery(r.Context(), *request.Review)
 		if err != nil {
 			return nil, apierr.New(apierr.Unavailable, "cannot ask the shards what awaits the operator, so try again: %v", err)
 		}
 	}
-	wentBack := func(s recovery.Survey) bool {
-		return slices.ContainsFunc(s.Replicas, func(r recovery.Replica) bool { return recovery.Generation(r.Epoch) > 0 })
-	}
-	if request.Reconcile && len(plan.Waiting) == 0 && slices.ContainsFunc(surveys, wentBack) {
-		var err error
-		reply.salvageReport, err = s.reportSalvage(r.Context())
+	if wentBack && (request.Reconcile || request.Review != nil) {
+		reply.salvageReport, err = s.reportSalvage(r.Context(), request.Reconcile)
 		if err != nil {
 			return nil, apierr.New(apierr.Unavailable, "cannot ask the shards what was salvaged, so try again: %v", err)
 		}
@@ -200,6 +203,8 @@ type Reconciler interface {
 type salvageReport struct {
 	Keyless          []keylessDataset `json:"keyless,omitempty"`
 	LostReplacements []tenantsDataset `json:"lost_replacements,omitempty"`
+	// UnfinishedDrops names the tenants whose drop only some shards have kept.
+	UnfinishedDrops []string `json:"unfinished_drops,omitempty"`
 }
 
 type tenantsDataset struct {
@@ -213,10 +218,16 @@ type keylessDataset struct {
 	Until time.Time `json:"until"`
 }
 
-func (s *server) reportSalvage(ctx context.Context) (report salvageReport, _ error) {
+// reportSalvage goes by the logs alone, since the command that accepted the loss may not have seen it through.
+func (s *server) reportSalvage(ctx context.Context, finishDrops bool) (report salvageReport, err error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	if err := s.finishTenantDrops(ctx); err != nil {
+	if finishDrops {
+		err = s.finishTenantDrops(ctx)
+	} else {
+		report.UnfinishedDrops, err = s.unfinishedTenantDrops(ctx)
+	}
+	if err != nil {
 		return report, err
 	}
 	after, err := s.Reconciler.Aftermath(ctx)
@@ -226,7 +237,7 @@ func (s *server) reportSalvage(ctx context.Context) (report salvageReport, _ err
 	unreplaced, err := s.Reconciler.LostReplacements(ctx)
 	for _, tenant := range s.View.Tenants() {
 		for id, at := range after.Keyless {
-			if id.Tenant == tenant.ID {
+			if id.Tenant == tenant.ID && after.Epoch != 0 {
 				report.Keyless = append(report.Keyless, keylessDataset{tenantsDataset{tenant.Name, id.Name}, at.Std()})
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -67,7 +68,8 @@ func (s *server) removeNode(r *http.Request) (any, error) {
 	if i < 0 || !list.Members[i].Role.Stores() || list.Members[i].Status == control.Removed {
 		return done{}, s.admin.Retire(ctx, name, control.Removed)
 	}
-	removal := removal{leaver: list.Members[i], list: list, replicas: s.Cluster.Replicas, ask: s.askStorage, unreadable: s.Reconciler.UnreadableBlocks, logsInDoubt: s.logsInDoubt}
+	removal := removal{leaver: list.Members[i], list: list, replicas: s.Cluster.Replicas, ask: s.askStorage, unreadable: s.Reconciler.UnreadableBlocks}
+	removal.logsInDoubt = func(ctx context.Context) int { return s.logsInDoubt(ctx, name) }
 	if err := removal.check(ctx); err != nil {
 		return nil, err
 	}
@@ -187,7 +189,7 @@ func (r removal) checkLogs(ctx context.Context) error {
 }
 
 func (r removal) checkBlocks(ctx context.Context) error {
-	switch count, err := r.unreadable(ctx); {
+	switch count, err := r.unreadable(blob.Discounting(ctx, r.leaver.Name)); { // it may wake at any moment
 	case count > 0:
 		return apierr.New(apierr.Conflict, "%s does not answer, and %d blocks can't be read without it: bring it back, or force its removal and lose those", r.leaver.Name, count)
 	case err != nil:

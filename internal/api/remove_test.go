@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 )
@@ -52,8 +53,13 @@ func TestWhenAStorageNodeMayBeRemoved(t *testing.T) {
 				if err := r.check(t.Context()); c.allowed && err != nil || !c.allowed && !apierr.Is(err, apierr.Conflict) {
 					t.Errorf("got %v", err)
 				}
-				// ADM3. Another node has lost its disk since this one fell silent.
-				r.unreadable = func(context.Context) (int64, error) { return 1, nil }
+				// ADM3. Another node has lost its disk since this one fell silent, and this one wakes for the survey.
+				r.unreadable = func(ctx context.Context) (int64, error) {
+					if blob.IsDiscounted(ctx, "a1") {
+						return 1, nil
+					}
+					return 0, nil
+				}
 				if _, answers := c.reports["a1"]; !answers && !apierr.Is(r.check(t.Context()), apierr.Conflict) {
 					t.Error("it may go with the only copy of a block")
 				}

@@ -56,6 +56,15 @@ func (s *server) finishTenantDrops(ctx context.Context) error {
 	return s.admin.GiveUpTenants(ctx, purged)
 }
 
+// unfinishedTenantDrops names the tenants that finishTenantDrops would drop.
+func (s *server) unfinishedTenantDrops(ctx context.Context) ([]string, error) {
+	purged, err := s.Reconciler.PurgedTenants(ctx)
+	if err == nil {
+		err = s.View.Sync(ctx)
+	}
+	return s.View.LostDrops(purged), err
+}
+
 // reviewTenants counts, or gives up, those that shards have and the control log has forgotten. The shards must have been read first.
 func (s *server) reviewTenants(ctx context.Context, inShards map[shard.TenantID]bool, discard bool) (int, error) {
 	if err := s.View.Sync(ctx); err != nil {

@@ -64,6 +64,9 @@ func TestARecoveryGivesUpJustThePurgedAndTheForgottenTenants(t *testing.T) {
 		const forgotten = 99
 		dropped, namesake, now := makeTenant(t, s, "dropped"), makeTenant(t, s, "with_an_old_id"), logtypes.TimeOf(time.Now())
 		s.Reconciler = shardsAfterALoss{purged: map[shard.TenantID]logtypes.Time{dropped: now.Add(time.Hour), namesake: now.Add(-time.Hour)}}
+		if names, err := s.unfinishedTenantDrops(t.Context()); err != nil || len(names) != 1 || names[0] != "dropped" {
+			t.Errorf("the unfinished drops are %v: %v", names, err)
+		}
 		if err := s.finishTenantDrops(t.Context()); err != nil || !s.View.Dropped(dropped) {
 			t.Errorf("the drop is not finished: %v", err)
 		}

@@ -26,6 +26,16 @@ type Surveyor interface {
 	Survey(ctx context.Context, prefix string, names []string) ([]Condition, error)
 }
 
+type discountedKey struct{}
+
+// Discounting returns the context of a survey that counts nothing on one node, whether or not that answers.
+func Discounting(ctx context.Context, node string) context.Context {
+	return context.WithValue(ctx, discountedKey{}, node)
+}
+
+// IsDiscounted is for a Surveyor.
+func IsDiscounted(ctx context.Context, node string) bool { return ctx.Value(discountedKey{}) == node }
+
 const surveyPage = 1000
 
 // Survey goes by the listing of a store that is no Surveyor. A store that wraps another must pass it on.

@@ -61,26 +61,19 @@ func (c *Recover) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	for _, d := range plan.Keyless {
-		fmt.Printf("Dataset %s of tenant %s was taken from a checkpoint of %s, which has batches without their keys. "+
-			"DO NOT send again what was acknowledged before then.\n"+
-			"  Until a key window and 5 minutes after that time, it refuses unknown keys, and shippers must wait. "+
-			"Send other batches without a key, or under a UUIDv7 made over 5 minutes after it.\n", d.Dataset, d.Tenant, d.Until.Format(time.RFC3339Nano))
-	}
-	for _, d := range plan.LostReplacements {
-		fmt.Printf("Dataset %s of tenant %s has lost a replacement that had already removed earlier events. IT HAS NEITHER VERSION WHOLE until you replace its events again.\n", d.Dataset, d.Tenant)
-	}
 	if plan.ShortOfReplicas > 0 {
 		fmt.Printf("%d logs have fewer replicas than they should. They regain them by themselves on log nodes that start on empty folders.\n", plan.ShortOfReplicas)
 	}
 	if len(plan.Waiting) == 0 {
-		plan, err = review(ctx, api, client.Review{
+		// An earlier run may have been cut off after the logs had resumed.
+		plan, err = review(ctx, api, client.Recovery{Reconcile: allowed.Vouch, Review: &client.Review{
 			ConfirmRetention: c.ConfirmRetention, ConfirmMembers: c.ConfirmMembers, ConfirmTime: c.ConfirmTime,
 			EndReplays: c.EndReplays, DiscardGivenUp: c.DiscardGivenUp, OriginalIsGone: c.OriginalIsGone,
-		})
+		}})
 		if err != nil {
 			return err
 		}
+		writeSalvage(os.Stdout, plan)
 		writeHeld(os.Stdout, plan.Held)
 		writeAftermath(os.Stdout, plan)
 		if u := plan.Unwitnessed; u != nil {
@@ -95,13 +88,25 @@ func (c *Recover) Run(ctx context.Context) error {
 }
 
 // review outlasts a restart of the ingest node, and an election, either of which may follow a recovery.
-func review(ctx context.Context, api *client.Client, word client.Review) (client.RecoveryPlan, error) {
+func review(ctx context.Context, api *client.Client, word client.Recovery) (client.RecoveryPlan, error) {
 	for deadline := time.Now().Add(resumeWithin); ; {
-		plan, err := api.Recover(ctx, client.Recovery{Review: &word})
+		plan, err := api.Recover(ctx, word)
 		passing := errors.Is(err, client.ErrOutcomeUnknown) || countLogs(plan, client.NeedsTime) > 0
 		if !passing || time.Now().After(deadline) || !beat.Sleep(ctx, resumePollEvery) {
 			return plan, err
 		}
+	}
+}
+
+func writeSalvage(w io.Writer, plan client.RecoveryPlan) {
+	for _, d := range plan.Keyless {
+		fmt.Fprintf(w, "Dataset %s of tenant %s was taken from a checkpoint of %s, which has batches without their keys. "+
+			"DO NOT send again what was acknowledged before then.\n"+
+			"  Until a key window and 5 minutes after that time, it refuses unknown keys, and shippers must wait. "+
+			"Send other batches without a key, or under a UUIDv7 made over 5 minutes after it.\n", d.Dataset, d.Tenant, d.Until.Format(time.RFC3339Nano))
+	}
+	for _, d := range plan.LostReplacements {
+		fmt.Fprintf(w, "Dataset %s of tenant %s has lost a replacement that had already removed earlier events. IT HAS NEITHER VERSION WHOLE until you replace its events again.\n", d.Dataset, d.Tenant)
 	}
 }
 
@@ -176,6 +181,10 @@ func verdictOn(plan client.RecoveryPlan) error {
 			"let the ingest nodes reach them, or stop them, and run this again", strings.Join(plan.Running, ", "))
 	}
 	var left []error
+	if len(plan.UnfinishedDrops) > 0 {
+		left = append(left, fmt.Errorf("an accepted loss has brought back a part of the dropped tenants %s, and their tokens: "+
+			"run this again with --accept-loss, which finishes those drops", strings.Join(plan.UnfinishedDrops, ", ")))
+	}
 	if plan.MembersBehind {
 		left = append(left, errors.New("batches are refused, because the control log came back on old disks and may have forgotten a change of blob nodes: "+
 			"if 'shardlog status' lists one that was forced out, force its removal again. If it lists none, run this again with --confirm-members"))

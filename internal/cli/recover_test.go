@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,5 +60,33 @@ func TestRecoverOutlastsTheRestartOfItsPlanner(t *testing.T) {
 	}
 	if plan, err := resume(t.Context(), api, client.Recovery{Vouch: true, AcceptLoss: "loss"}); err != nil || len(plan.Waiting) > 0 {
 		t.Errorf("got %+v, %v", plan, err)
+	}
+}
+
+// BAK3. An earlier run accepted the loss, and was cut off. Every log serves by now.
+func TestRecoverFinishesTheDropsThatAnEarlierRunLeft(t *testing.T) {
+	var finished atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var allowed client.Recovery
+		var plan client.RecoveryPlan
+		if err := json.NewDecoder(r.Body).Decode(&allowed); err != nil {
+			t.Error(err)
+		}
+		if allowed.Reconcile {
+			finished.Store(true)
+		}
+		if allowed.Review != nil && !finished.Load() {
+			plan.UnfinishedDrops = []string{"acme"}
+		}
+		_ = json.NewEncoder(w).Encode(plan)
+	}))
+	defer server.Close()
+	command := Recover{Connection: Connection{URL: []string{server.URL}, Token: "admin"}}
+	if err := command.Run(t.Context()); err == nil || !strings.Contains(err.Error(), "acme") || finished.Load() {
+		t.Errorf("without flags, got %v, and finished is %v", err, finished.Load())
+	}
+	command.AcceptLoss = true
+	if err := command.Run(t.Context()); err != nil || !finished.Load() {
+		t.Errorf("with --accept-loss, got %v, and finished is %v", err, finished.Load())
 	}
 }

@@ -87,6 +87,8 @@ func (f *File) FixedSettings() string {
 type Backup struct {
 	Number int    `json:"number"`
 	Run    string `json:"run"`
+	// Build is the version of the program that planned the restore. Another may make other states of the same backup.
+	Build string `json:"build,omitempty"`
 	// Revoked has the ids of its tokens that later backups show to have ended.
 	Revoked []string `json:"revoked,omitempty"`
 	// Planned is only in the files of earlier builds.

@@ -59,6 +59,19 @@ func (m *Machine) giveUpTenants(pos logtypes.Position, at logtypes.Time, purged 
 	}
 }
 
+// LostDrops names the tenants that GiveUpTenants would drop, in order.
+func (v *View) LostDrops(purged map[shard.TenantID]logtypes.Time) (names []string) {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	for id, at := range purged {
+		if name, exists := v.machine.tenantNames[id]; exists && at > v.machine.knownSince(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // knownSince returns the earliest time at which the audit log shows that a tenant had been created.
 func (m *Machine) knownSince(tenant string) (since logtypes.Time) {
 	for _, e := range slices.Backward(m.Audit) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/backup"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/node"
@@ -146,7 +147,7 @@ func eachDir(nodes []cluster.Node, do func(dir string) error) (err error) {
 func PlanRestore(file *cluster.File, m *backup.Manifest) {
 	file.Shards, file.KeyWindow = m.Shards, m.KeyWindow
 	m.AdmitAdmin(file)
-	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run}
+	file.Restores = &cluster.Backup{Number: m.Number, Run: m.Run, Build: version.Current().Version}
 }
 
 // RestoreHost fills the empty folders of a host's founders from the backup that the cluster file
@@ -159,6 +160,10 @@ func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Des
 	}
 	if file.Restores == nil {
 		return nil, restored, fmt.Errorf("%s was not planned for a restore: make a new one with 'shardlog plan --from'", clusterPath)
+	}
+	if planner, own := file.Restores.Build, version.Current().Version; planner != own {
+		return nil, restored, fmt.Errorf("%s was planned by %s, and this is %s: hosts that different builds restore have logs that disagree, "+
+			"so run 'shardlog plan --from' and every host's restore with one build", clusterPath, cmp.Or(planner, "an earlier build"), own)
 	}
 	manifest, err := from.Manifest(ctx, file.Restores.Number)
 	if err != nil {

@@ -112,3 +112,21 @@ func TestAHostCanBeRestoredUntilALogHasBegun(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyTheBuildThatPlannedARestoreCarriesItOut(t *testing.T) {
+	const host = "127.0.0.1"
+	from, m := emptyBackup(t)
+	for _, planner := range []string{"", "v0.0.1"} {
+		path, file := filepath.Join(t.TempDir(), "cluster.json"), cluster.New(RestoreConfig{Manifest: m}.shape(), t.TempDir())
+		file.Spread([]string{host}, nil, 1)
+		PlanRestore(file, m)
+		file.Restores.Build = planner
+		if err := file.Save(path); err != nil {
+			t.Fatal(err)
+		}
+		_, _, err := RestoreHost(t.Context(), path, host, from, func(int64) func(int64) { return nil }, slog.New(slog.DiscardHandler))
+		if err == nil || !strings.Contains(err.Error(), "with one build") {
+			t.Errorf("with a plan of %q, got %v", planner, err)
+		}
+	}
+}

@@ -89,6 +89,9 @@ func (c *Client) admitReplacement(ctx context.Context, id shard.DatasetID) (free
 		if err == nil {
 			err = c.checkRemoval(ctx, id, guard)
 		}
+		if err == nil {
+			err = c.checkSalvaged(ctx, id, guard)
+		}
 		if err != nil {
 			return 0, err
 		}

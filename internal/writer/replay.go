@@ -29,6 +29,8 @@ var (
 		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. To take them too, use a new key`)
 	errReplayWithoutEpoch = apierr.New(apierr.KeyExpired, "this may be the repeat of a call that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
 		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
+	errSalvagedWithoutKey = apierr.New(apierr.KeyExpired, "this may be the repeat of a replacement that a recovery has brought back without its key, and the dataset has taken events since. "+
+		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
 	errMixed = apierr.New(apierr.Conflict, "events from before and after that time have survived together, and some of them match. "+
 		`Leave out "acknowledged", and under a new key give a condition that spares the later ones`)
 	errMayBeReplayed = apierr.New(apierr.Conflict, "events that match have been saved since the restore or the accepted loss, and by their keys they may be replays of ones that this delete took. "+

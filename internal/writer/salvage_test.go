@@ -8,8 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
@@ -23,7 +25,7 @@ func storeCheckpoints(ctx context.Context, c *Client, s logtypes.Shard) (garbage
 	for range 2 {
 		at := must(c.Append(ctx, s, &shard.Mark{})).Position
 		image, digest := c.catalog(ctx, s).Encode()
-		keys, name := shard.AskRecentKeys{Through: at, WithCalls: true}, must(c.NewBlob(ctx, s, 0))
+		keys, name := shard.AskRecentKeys{Through: at, WithCalls: c.ClusterVersion() >= version.V3}, must(c.NewBlob(ctx, s, 0))
 		must(shard.Ask(ctx, c.Log, s, &keys))
 		must(0, c.Blobs.Put(ctx, name.Name(s), append(image, keys.Trailer...)))
 		must(c.Append(ctx, s, &shard.Checkpoint{At: at, Digest: digest, Blob: name}))
@@ -271,4 +273,37 @@ func TestARecoveryEndsThoughALostReplacementsBlockWasOnEmptiedDisks(t *testing.T
 			t.Errorf("once all answer, the dataset is not named: %v", err)
 		}
 	})
+}
+
+// OPS21, with a checkpoint from before `finalize`.
+func TestAReplacementThatIsSalvagedWithoutItsKeyTakesNoLaterBatch(t *testing.T) {
+	for _, tc := range []struct {
+		batches  int
+		replayIn version.Cluster
+	}{{24, version.Baseline}, {24, version.V3}, {0, version.Baseline}} {
+		simtime.Test(t, func(t *testing.T) {
+			s, ctx, active := newStory(t), t.Context(), version.Baseline
+			s.ClusterVersion = func() version.Cluster { return active }
+			s.widen(4)
+			s.do("batch", 24)
+			before := s.now()
+			n := s.do("replacement", 1)
+			s.do("batch", tc.batches)
+			for at := range logtypes.Shard(storyShards) {
+				must(0, s.Blobs.Delete(ctx, storeCheckpoints(ctx, s.Client, at)))
+			}
+			s.lose(before)
+			active = tc.replayIn
+			if err := s.insist(n); apierr.Is(err, apierr.KeyExpired) != (tc.batches > 0) || len(after(n+1, s.batches())) != tc.batches {
+				t.Errorf("%+v: the repeat got %v, and left %v", tc, err, s.batches())
+			}
+			s.made = map[int]logtypes.Time{}
+			s.do("replacement", 1) // under a new UUIDv7
+			s.made = nil
+			s.do("batch", 4)
+			if last := s.do("replacement", 1); !slices.Equal(s.batches(), []int{last}) {
+				t.Errorf("%+v: new replacements left %v", tc, s.batches())
+			}
+		})
+	}
 }

@@ -49,6 +49,9 @@ func (c *Client) survey(ctx context.Context, v *view, names []string, stocks []s
 	answered := make([]bool, len(v.nodes))
 	c.gather(ctx, v, protocol.MethodSurvey, v.toAll(protocol.Survey(names).Encode()), func(n placement.Node, b []byte, err error) {
 		answered[n] = true
+		if blob.IsDiscounted(ctx, v.Members[n].Name) {
+			return
+		}
 		var reply protocol.SurveyReply
 		if err == nil {
 			reply, err = protocol.DecodeSurveyReply(b, len(names))

@@ -75,3 +75,16 @@ func TestSurveyFindsAllLostOnceEveryDiskIsEmptied(t *testing.T) {
 		})
 	}
 }
+
+func TestASurveyCountsNothingOnADiscountedNode(t *testing.T) {
+	t.Parallel()
+	for nodes, want := range map[int]blob.Condition{1: blob.Unreachable, 3: blob.Readable} {
+		t.Run(fmt.Sprint(nodes), func(t *testing.T) {
+			c := newCluster(t, nodes, nodes, testPace)
+			names := slices.Sorted(maps.Keys(c.fill("a", 1)))
+			if got := must(c.client.Survey(blob.Discounting(t.Context(), c.nodes[0].name), "a", names)); got[0] != want {
+				t.Errorf("without one of %d nodes, it is %v", nodes, got[0])
+			}
+		})
+	}
+}
