@@ -22,3 +22,14 @@ If the sequencer is outvoted, the outcome of what it held back is unknown, and c
 ## Limits
 
 A replica that is being rebuilt from the faulty sequencer's snapshot at that moment takes on its state, and agrees with it. With three replicas that is two faulty ones. A state that is wrong, but has changed no verdict yet, is not compared.
+
+## What it cost
+
+`logbench -nodes 3 -shards 64 -parts latency -rate 2000 -duration 2s`, against 17b7f47c in turn, on four cores of a busy machine. There were only two runs of each, so this is rough.
+
+| | Before | After |
+| --- | --- | --- |
+| Appends for each CPU-second | 2,475 and 3,430 | 2,279 and 3,062 |
+| Median, ms | 20.1 and 9.2 | 21.8 and 8.9 |
+
+That is about a tenth more CPU. On loopback the round trip is lost in the noise. Between zones it adds in full.
