@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/fence"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // claimedStore keeps claims as a blob node does.
@@ -163,4 +164,16 @@ func TestOnlyOneClusterOwnsAStore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, newOwner(t)) }) })
 	}
+}
+
+// Until the original starts, this is "a move".
+func TestAStoppedOriginalKeepsItsStoreFromACloneThatStartsFirst(t *testing.T) {
+	isolate.ExpectFailure(t, "A7", isolate.Limits{}, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			o := newOwner(t)
+			o.stop()
+			o.clone().start()
+			o.start().gets(nil)
+		})
+	})
 }

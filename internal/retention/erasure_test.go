@@ -48,6 +48,16 @@ func TestWhichNamesMayBeData(t *testing.T) {
 
 // KN36.
 func TestDeletesThatWaitOnlyForABlobNodeRefuseNoOthers(t *testing.T) {
+	deleteWithABlobNodeAway(t, quota.Limits{quota.PendingDeletes: 2})
+}
+
+func TestTheTextOfDeletesThatWaitForABlobNodeRefusesNoOthers(t *testing.T) {
+	isolate.ExpectFailure(t, "KN36", isolate.Limits{}, func(t *testing.T) {
+		deleteWithABlobNodeAway(t, quota.Limits{quota.PendingDeleteBytes: 150})
+	})
+}
+
+func deleteWithABlobNodeAway(t *testing.T, limits quota.Limits) {
 	simtime.Test(t, func(t *testing.T) {
 		s := newOneShard(t, nil)
 		store := &withANodeAway{Store: s.store}
@@ -56,7 +66,7 @@ func TestDeletesThatWaitOnlyForABlobNodeRefuseNoOthers(t *testing.T) {
 		stop := s.startWorker()
 		s.mustSave(10, 0)
 		remove := func() error {
-			_, err := s.writer.Delete(t.Context(), s.id, writer.Deletion{Where: "true", Force: true, Limits: quota.Limits{quota.PendingDeletes: 2}})
+			_, err := s.writer.Delete(t.Context(), s.id, writer.Deletion{Where: "true", Force: true, Limits: limits})
 			return err
 		}
 		for i := range 5 {

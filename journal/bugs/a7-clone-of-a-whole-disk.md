@@ -33,4 +33,5 @@ An accepted loss or the operator's word lets the claims lapse. The cluster adopt
 ## What no fence can tell
 
 Stop a cluster, clone its disks, and start the clone. In one history the original is scrapped: that is a move, and must collect. In the other it is started a week later. Until then every disk and message is the same in both.
-So the clone owns the store, and the original is refused when it returns. The same goes for a running original that stops, or can't write to the store, before its next claim, at most 10 s after the snapshot.
+So the clone owns the store, and the original is refused when it returns. The same goes for a running original that stops, or can't write to the store, before its next claim, about 10 s after the snapshot.
+`TestAStoppedOriginalKeepsItsStoreFromACloneThatStartsFirst` shows it, and is expected to fail.

@@ -112,3 +112,18 @@ func TestCodedBlobsOutliveAnyThreeHostsOfAnyZones(t *testing.T) {
 	}
 	c.readAll(c.newClient(), all)
 }
+
+func TestCodedBlobsBecomeCopiesOnceCodingIsOff(t *testing.T) {
+	isolate.ExpectFailure(t, "KN48", isolate.Limits{}, func(t *testing.T) {
+		c := newCluster(t, 7, 3, codingPace)
+		all := c.fillCold(1, 12)
+		c.awaitCoded(all, fourTwo)
+		c.pace.CodeAfter = 0
+		c.cutPowerAndRestart()
+		c.awaitReady(c.nodes...)
+		c.awaitRounds(c.nodes...)
+		if left := c.nodes[0].Status().Fragments; len(left) > 0 {
+			t.Errorf("it still has the fragments %v", left)
+		}
+	})
+}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // openWithSegments is open for segments of several pages, in which holes free something.
@@ -279,4 +280,21 @@ func TestRoomIsFreedWithoutADeadPage(t *testing.T) {
 		t.Error("nothing is set aside for the next time")
 	}
 	open(t, f.dir.Crash()).mustHave(kept...)
+}
+
+func TestRoomIsFreedWithoutAnyRoomOrHoles(t *testing.T) {
+	isolate.ExpectFailure(t, "B9", isolate.Limits{}, func(t *testing.T) {
+		f := openWithSegments(t, newDisk(1), 256<<10)
+		f.dir.SetHook(func(op disk.Op, _ string) error {
+			if op == disk.OpPunch {
+				return errors.ErrUnsupported
+			}
+			return nil
+		})
+		names := f.fill(900, 1000)
+		f.upkeepAfter(0)
+		f.deleteTwoOfThree(names)
+		f.dir.SetCapacity(f.dir.Used())
+		f.upkeepAfter(0)
+	})
 }
