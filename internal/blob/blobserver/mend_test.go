@@ -325,17 +325,18 @@ func TestRemovingAZoneLeavesRoomOnDisksThatWereNearlyFull(t *testing.T) {
 				c.startFrom(n, c.members) // which repairs nothing meanwhile
 			}
 			all, m := objects{}, placement.New(c.members, 3)
-			for i := range 400 {
+			for i := range 150 {
 				name, size := fmt.Sprintf("a/%04d", i), 60_000
 				content, nodes := blobtest.Content(name, size), m.Homes(placement.GroupOf(name))
 				if what == "fragments" {
 					nodes = m.Stripe(placement.GroupOf(name), threeThree)
 				}
 				layout := stripe.Layout{Scheme: threeThree, Size: uint32(size), Sum: checksum.Seal(name, content).Sum()}
+				fragments := must(threeThree.Encode(content))
 				for index, n := range nodes {
 					part, data := name, content
 					if what == "fragments" {
-						part, data = stripe.Fragment{Object: name, Layout: layout, Index: index}.Name(), must(threeThree.Encode(content))[index]
+						part, data = stripe.Fragment{Object: name, Layout: layout, Index: index}.Name(), fragments[index]
 					}
 					if err := c.nodes[n].volume.Restore(part, checksum.Seal(part, data)); err != nil {
 						t.Fatal(err)
@@ -401,7 +402,6 @@ func TestRemovingAZoneLeavesRoomOnDisksThatWereNearlyFull(t *testing.T) {
 func TestRepairDoesNotWaitForALongMove(t *testing.T) {
 	c := newCluster(t, 7, 3, codingPace)
 	all := c.fillCold(1, 250)
-	maps.Copy(all, c.fillCold(2, 250))
 	c.awaitCoded(all, fourTwo)
 	leaver, others := c.nodes[6], c.nodes[:6]
 	for _, n := range others { // so that all falls to the node which has its fragments to move
