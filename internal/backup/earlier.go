@@ -32,11 +32,14 @@ func (d *Destination) blocksOf(ctx context.Context, number int) (*Manifest, [][]
 	return m, blocks, nil
 }
 
+// closingSuffix ends the name of the mark that a run leaves among its states while it puts its manifest.
+const closingSuffix = "-closing"
+
 // removeLeftovers removes the blocks that only failed runs needed. They may take the room that this one needs.
 // A run that got as far as its manifest has not surely failed until another takes its number: its put may take effect late.
 func (r *run) removeLeftovers(ctx context.Context) (removed int, _ error) {
 	states, err := r.to.list(ctx, statePrefix)
-	if err != nil {
+	if err != nil || slices.ContainsFunc(states, func(name string) bool { return strings.HasSuffix(name, closingSuffix) }) {
 		return 0, err
 	}
 	numbers, _, err := r.to.finished(ctx)
@@ -51,9 +54,6 @@ func (r *run) removeLeftovers(ctx context.Context) (removed int, _ error) {
 			return 0, nil // Nothing tells what that backup needs, and this run may be about to replace it.
 		}
 		markNeeded(needed, m, blocks)
-	}
-	if slices.ContainsFunc(states, func(name string) bool { return strings.HasSuffix(name, controlSuffix) && !needed[name] }) {
-		return 0, nil
 	}
 	return r.removeAllBut(ctx, needed, blockPrefix)
 }

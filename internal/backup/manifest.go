@@ -24,7 +24,6 @@ const formatVersion = 1
 const (
 	manifestPrefix = "manifests/"
 	statePrefix    = "states/"
-	controlSuffix  = "-control"
 	blockPrefix    = "blocks/"
 	prunedPrefix   = "pruned/"
 )
@@ -92,7 +91,7 @@ var ownName = regexp.MustCompile(`^((manifests|pruned)/\d{10}|states/[A-Z2-7]{26
 
 func (m *Manifest) stateName(s logtypes.Shard) string {
 	if s == logtypes.Control {
-		return statePrefix + m.Run + controlSuffix
+		return statePrefix + m.Run + "-control"
 	}
 	name := fmt.Sprintf("%s%s-%05x", statePrefix, m.Run, uint32(s))
 	if int(s) < len(m.Revisions) && m.Revisions[s] > 0 {

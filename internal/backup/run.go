@@ -85,8 +85,6 @@ type run struct {
 	// blocks and tails are by shard.
 	tails  []*tail
 	blocks [][]shard.Upload
-	// control is written just before the manifest, so that later runs can tell which runs got that far.
-	control []byte
 	// mayBeFinished is set once the manifest may have been written.
 	mayBeFinished bool
 
@@ -138,7 +136,8 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (_ 
 	if err != nil {
 		return nil, err
 	}
-	if err := to.write(ctx, r.manifest.stateName(logtypes.Control), r.control); err != nil {
+	closing := statePrefix + lease.run + closingSuffix
+	if err := to.write(ctx, closing, nil); err != nil {
 		return nil, err
 	}
 	r.note(ctx)
@@ -163,6 +162,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (_ 
 	if err := lease.check(ctx); err != nil {
 		return nil, err
 	}
+	_ = to.remove(ctx, []string{closing}) // or else pruning does
 	pruned, err := r.prune(ctx)
 	result.Removed = leftovers + pruned
 	if err != nil {
@@ -300,7 +300,7 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("reading the tenants and tokens: %w", err)
 	}
-	r.manifest.Control, r.control = position, snapshot
+	r.manifest.Control = position
 	r.noted, r.notedRuns, err = control.NotedBackups(snapshot, r.manifest.Place)
 	if err != nil {
 		return err
@@ -310,7 +310,7 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 			r.manifest.Nodes[member.Role]++
 		}
 	}
-	return nil
+	return r.to.write(ctx, r.manifest.stateName(logtypes.Control), snapshot)
 }
 
 // readShards fails if it finds no cut. Snapshots from different moments would hold all that was acknowledged before the

@@ -5,6 +5,7 @@
 - Found by: a model's outside test
 - Test: `TestARunSparesTheBlocksOfAManifestThatMayStillArrive` in internal/backup
 - Cost: after a run that failed just at its manifest, leftovers stay until a run succeeds
+- Format: `states/RUN-closing` in a backup's place, which earlier builds pass over
 
 ## How it showed
 
@@ -16,4 +17,5 @@ The next run removed the failed run's blocks while that manifest's number was st
 
 ## Fix
 
-The control log's state is now written after the blocks, just before the manifest. A run that finds one which no finished backup names removes nothing early. A mark that uses the number up was rejected: d33a325 would ignore it, and its next backup would then be hidden.
+A run leaves a mark while it puts its manifest. One that finds such a mark removes nothing early.
+At first the control log's state was written last, to serve as that mark. That failed two tests which hold a run at its last snapshot, and was undone. A mark that uses the number up was rejected: d33a325 would ignore it, and its next backup would then be hidden.
