@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strconv"
+	"strings"
 	"unicode/utf8"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -53,7 +55,7 @@ func readMessages(format string, records []*kgo.Record, enough int) batch {
 		if len(b.body) >= enough {
 			break
 		}
-		b.add(formats[format], r, check)
+		b.add(formats[format], r, math.MaxInt, check.Event)
 	}
 	return b
 }
@@ -68,15 +70,15 @@ var formats = map[string]format{
 	"otlp-traces": otlp(event.Body{Format: event.OTLPSpans, Decoder: otel.Spans}, event.Body{Format: event.OTLPSpansJSON, Decoder: otel.SpansJSON}),
 }
 
-func (b *batch) add(read format, r *kgo.Record, check *eventfile.Checker) {
+func (b *batch) add(read format, r *kgo.Record, valueBytes int, check func(line []byte) (eventfile.Verdict, error)) {
 	m, start := message{record: r}, len(b.body)
 	addUnparsed := func(at int, reason string, text []byte) {
-		b.body = appendUnparsed(b.body[:at], r, reason, text, len(text))
+		b.body = appendUnparsed(b.body[:at], r, reason, text, len(text), valueBytes)
 		m.unparsed++
 	}
 	if !r.Attrs.IsControl() {
 		leftOut, err := read(r.Value, func(line []byte) error {
-			switch verdict, err := check.Event(line); {
+			switch verdict, err := check(line); {
 			case err != nil:
 				addUnparsed(len(b.body), err.Error(), line)
 			case verdict.Undated:
@@ -180,23 +182,23 @@ func appendTime(dst []byte, r *kgo.Record) []byte {
 
 func appendText(dst []byte, text string) []byte { return value.AppendJSON(dst, value.String(text)) }
 
-// appendUnparsed writes the event that stands for a message, or a part of one, with its first bytes.
-func appendUnparsed(dst []byte, r *kgo.Record, reason string, text []byte, keep int) []byte {
-	dst = appendText(append(appendTime(dst, r), `"shardlog.error":`...), reason)
-	dst = appendText(append(dst, `,"kafka.topic":`...), r.Topic)
+// appendUnparsed writes the event that stands for a message, or a part of one, with up to keep of its bytes.
+// None of its strings has more than valueBytes.
+func appendUnparsed(dst []byte, r *kgo.Record, reason string, text []byte, keep, valueBytes int) []byte {
+	cut := func(s string) string { return strings.ToValidUTF8(s[:min(len(s), valueBytes)], "") }
+	dst = appendText(append(appendTime(dst, r), `"shardlog.error":`...), cut(reason))
+	dst = appendText(append(dst, `,"kafka.topic":`...), cut(r.Topic))
 	dst = fmt.Appendf(dst, `,"kafka.partition":%d,"kafka.offset":%d`, r.Partition, r.Offset)
+	var field, content string
+	if utf8.Valid(text) {
+		field, content = `,"body":`, cut(string(text[:min(keep, len(text))]))
+		keep = len(content)
+	} else {
+		keep = min(keep, len(text), base64.StdEncoding.DecodedLen(valueBytes))
+		field, content = `,"shardlog.base64":`, base64.StdEncoding.EncodeToString(text[:keep])
+	}
 	if keep < len(text) {
 		dst = fmt.Appendf(dst, `,"shardlog.cut_bytes":%d`, len(text)-keep)
 	}
-	if utf8.Valid(text) {
-		dst = appendText(append(dst, `,"body":`...), string(text[:keep]))
-	} else {
-		dst = appendText(append(dst, `,"shardlog.base64":`...), base64.StdEncoding.EncodeToString(text[:keep]))
-	}
-	return append(dst, "}\n"...)
-}
-
-func unparsedBatch(r *kgo.Record, reason string, keep int) batch {
-	body := appendUnparsed(nil, r, reason, r.Value, keep)
-	return batch{body, []message{{r, len(body), 1}}}
+	return append(appendText(append(dst, field...), content), "}\n"...)
 }

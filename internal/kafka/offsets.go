@@ -74,11 +74,11 @@ func (f *feed) enrol(ctx context.Context) error {
 		starts.SetLimit(32)
 		for partition := range int32(b.partitions) {
 			starts.Go(func() error {
-				start, _, err := b.of(partition)
-				if err != nil || start == 0 {
+				has, err := b.of(ctx, partition)
+				if err != nil || has.start == 0 {
 					return err
 				}
-				return f.startSource(ctx, f.partitionSource(partition), start, b.start().metadata())
+				return f.startSource(ctx, f.partitionSource(partition), has.start, b.start().metadata())
 			})
 		}
 		if err := starts.Wait(); err != nil {
@@ -128,10 +128,11 @@ func (p *partition) locate(ctx context.Context) (at position, end int64, err err
 		return at, 0, err
 	}
 	at.next = int64(s.Next)
-	if b.noEpochs {
+	has, err := b.of(ctx, p.number)
+	start, end := has.start, has.end
+	if has.noEpochs {
 		at.epoch = -1
 	}
-	start, end, err := b.of(p.number)
 	if s.Gap.To > at.accepted && at.next <= end {
 		at.next, at.until, at.epoch, at.last = int64(s.Gap.From), int64(s.Gap.To), -1, 0
 	}

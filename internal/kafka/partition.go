@@ -65,8 +65,8 @@ func (f *feed) startPartition(ctx context.Context, number int32) *partition {
 func (p *partition) watchLag(ctx context.Context) {
 	for beat.Sleep(ctx, untilNext(checkEvery)) {
 		if b, err := p.topic.look(ctx); err == nil {
-			if _, end, err := b.of(p.number); err == nil {
-				p.noteLag(end)
+			if has, err := b.of(ctx, p.number); err == nil {
+				p.noteLag(has.end)
 			}
 		}
 	}
@@ -209,14 +209,14 @@ func (p *partition) save(ctx context.Context, b batch) error {
 		}
 		return p.save(ctx, second)
 	}
-	// The message's text may be over a limit itself.
-	record := b.each[0].record
-	for keep := len(record.Value); ; keep /= 2 {
-		err = p.saveAsIs(ctx, unparsedBatch(record, refusal, keep))
-		if keep == 0 || refusalOfEvents(err) == "" {
-			return err
+	for s := newSalvage(formats[p.Format], b.each[0].record); refusal != ""; refusal = refusalOfEvents(err) {
+		next, ok := s.after(refusal)
+		if !ok {
+			break
 		}
+		err = p.saveAsIs(ctx, next)
 	}
+	return err
 }
 
 func (p *partition) saveAsIs(ctx context.Context, b batch) error {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/twmb/franz-go/pkg/kadm"
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -25,10 +24,9 @@ type topic struct {
 	// turnedAway is set if a broker hung up on a sign-in since Kafka was last asked.
 	turnedAway atomic.Bool
 
-	mu    sync.Mutex
-	asked time.Time
-	last  bounds
-	err   error
+	metadata question[bounds]
+	// listings has a *question[listing] for each listingKey, so that a silent broker holds up only its own partitions.
+	listings sync.Map
 }
 
 // OnBrokerE2E sees what the client's retries would hide.
@@ -38,49 +36,103 @@ func (t *topic) OnBrokerE2E(_ kgo.BrokerMetadata, key int16, call kgo.BrokerE2E)
 	}
 }
 
-// bounds is what Kafka had of a topic at some moment.
+// bounds is what Kafka said of a topic at some moment: which partitions it has, and who knows their offsets.
 type bounds struct {
+	topic *topic
 	// id changes when the topic is made anew. It is zero before Kafka 2.8.
-	id           [16]byte
-	partitions   int
-	starts, ends map[int32]kadm.ListedOffset
-	// unlisted says why those lack any partitions.
-	unlisted error
-	// noEpochs is set if the brokers can't be asked whether they still have a message.
+	id         [16]byte
+	partitions int
+	leaders    map[int32]int32
+}
+
+// An extent is a partition's first offset, and the one after its last.
+type extent struct {
+	start, end int64
+	// noEpochs is set if its broker can't be asked whether it still has a message.
 	noEpochs bool
 }
 
-// of returns a partition's first offset, and the one after its last.
-func (b bounds) of(partition int32) (start, end int64, err error) {
-	s, e := b.starts[partition], b.ends[partition]
-	if s.Topic == "" || e.Topic == "" || s.Err != nil || e.Err != nil {
-		return 0, 0, fmt.Errorf("no broker lists the offsets of partition %d: %w", partition, cmp.Or(s.Err, e.Err, b.unlisted, error(kerr.LeaderNotAvailable)))
+// An edge is an offset of a partition, in the terms of a ListOffsets request.
+type edge struct {
+	timestamp int64
+	isolation int8
+}
+
+var logStart, logEnd, lastStable = edge{timestamp: -2}, edge{timestamp: -1}, edge{timestamp: -1, isolation: 1}
+
+type listingKey struct {
+	leader int32
+	edge
+}
+
+// A listing has one edge of the partitions that a broker leads.
+type listing struct {
+	offsets map[int32]kmsg.ListOffsetsResponseTopicPartition
+	// noEpochs comes with logStart.
+	noEpochs bool
+}
+
+// of returns an extent that is from after its call.
+func (b bounds) of(ctx context.Context, partition int32) (has extent, err error) {
+	var asking sync.WaitGroup
+	var startErr error
+	asking.Go(func() { has.start, has.noEpochs, startErr = b.offset(ctx, partition, logStart) })
+	has.end, _, err = b.offset(ctx, partition, logEnd)
+	asking.Wait()
+	if err := cmp.Or(startErr, err); err != nil {
+		return extent{}, fmt.Errorf("no broker lists the offsets of partition %d: %w", partition, err)
 	}
-	return s.Offset, e.Offset, nil
+	return has, nil
+}
+
+func (b bounds) offset(ctx context.Context, partition int32, e edge) (offset int64, noEpochs bool, err error) {
+	leader, known := b.leaders[partition]
+	if !known || leader < 0 {
+		return 0, false, kerr.LeaderNotAvailable
+	}
+	q, _ := b.topic.listings.LoadOrStore(listingKey{leader, e}, new(question[listing]))
+	all, err := q.(*question[listing]).ask(ctx, func(ctx context.Context) (listing, error) { return b.list(ctx, leader, e) })
+	found, listed := all.offsets[partition]
+	if !listed || found.ErrorCode == kerr.UnknownTopicOrPartition.Code { // it has only just got this leader
+		return 0, false, cmp.Or(err, error(kerr.NotLeaderForPartition))
+	}
+	return found.Offset, all.noEpochs, kerr.ErrorForCode(found.ErrorCode)
+}
+
+func (b bounds) list(ctx context.Context, leader int32, e edge) (listing, error) {
+	wanted := kmsg.ListOffsetsRequestTopic{Topic: b.topic.name}
+	for partition, itsLeader := range b.leaders {
+		if itsLeader == leader {
+			p := kmsg.NewListOffsetsRequestTopicPartition()
+			p.Partition, p.Timestamp = partition, e.timestamp
+			wanted.Partitions = append(wanted.Partitions, p)
+		}
+	}
+	request, broker := kmsg.NewPtrListOffsetsRequest(), b.topic.kafka.Broker(int(leader))
+	request.IsolationLevel, request.Topics = e.isolation, []kmsg.ListOffsetsRequestTopic{wanted}
+	reply, err := broker.RetriableRequest(ctx, request)
+	if err != nil {
+		return listing{}, err
+	}
+	all := listing{map[int32]kmsg.ListOffsetsResponseTopicPartition{}, e == logStart && lacks(ctx, broker, kmsg.OffsetForLeaderEpoch)}
+	for _, t := range reply.(*kmsg.ListOffsetsResponse).Topics {
+		for _, p := range t.Partitions {
+			all.offsets[p.Partition] = p
+		}
+	}
+	return all, nil
 }
 
 // look returns bounds that are from after its call.
-func (t *topic) look(ctx context.Context) (bounds, error) {
-	called := time.Now()
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !t.asked.After(called) {
-		t.asked = time.Now()
-		limited, cancel := context.WithTimeout(ctx, kafkaTimeout)
-		defer cancel()
-		t.last, t.err = t.ask(limited)
-		if ctx.Err() != nil { // that is no answer for the others
-			t.asked = time.Time{}
-		}
-	}
-	return t.last, t.err
-}
+func (t *topic) look(ctx context.Context) (bounds, error) { return t.metadata.ask(ctx, t.ask) }
 
 func (t *topic) ask(ctx context.Context) (b bounds, err error) {
 	t.turnedAway.Store(false)
-	request := kmsg.NewPtrMetadataRequest()
-	request.Topics = []kmsg.MetadataRequestTopic{{Topic: &t.name}}
-	metadata, err := request.RequestWith(ctx, t.kafka)
+	metadata, err := ofAnyBroker(ctx, func(ctx context.Context) (*kmsg.MetadataResponse, error) {
+		request := kmsg.NewPtrMetadataRequest()
+		request.Topics = []kmsg.MetadataRequestTopic{{Topic: &t.name}}
+		return request.RequestWith(ctx, t.kafka)
+	})
 	if _, untrusted := errors.AsType[x509.UnknownAuthorityError](err); untrusted {
 		return b, fmt.Errorf("asking Kafka: %v: give its authority's certificate as --kafka-ca", err)
 	} else if err != nil && t.turnedAway.Load() {
@@ -89,24 +141,16 @@ func (t *topic) ask(ctx context.Context) (b bounds, err error) {
 		// A broker may just hang up on a client that it refuses.
 		return b, fmt.Errorf("no broker answers, so check --brokers, and the flags for TLS and SASL: %w", err)
 	}
+	b.topic, b.leaders = t, map[int32]int32{}
 	for _, described := range metadata.Topics {
 		b.id, b.partitions, err = described.TopicID, len(described.Partitions), kerr.ErrorForCode(described.ErrorCode)
+		for _, p := range described.Partitions {
+			b.leaders[p.Partition] = p.Leader
+		}
 	}
 	if err != nil {
 		return b, fmt.Errorf("topic %q: %w", t.name, err)
 	}
-	// A broker that is down fails only its own partitions, which of reports.
-	admin := kadm.NewClient(t.kafka)
-	var (
-		asking    sync.WaitGroup
-		starts    kadm.ListedOffsets
-		startsErr error
-	)
-	asking.Go(func() { starts, startsErr = admin.ListStartOffsets(ctx, t.name) })
-	asking.Go(func() { b.noEpochs = t.lacks(ctx, kmsg.OffsetForLeaderEpoch) })
-	ends, endsErr := admin.ListEndOffsets(ctx, t.name)
-	asking.Wait()
-	b.starts, b.ends, b.unlisted = starts[t.name], ends[t.name], cmp.Or(startsErr, endsErr)
 	return b, nil
 }
 
@@ -114,7 +158,9 @@ func (t *topic) ask(ctx context.Context) (b bounds, err error) {
 func (t *topic) isUncompacted(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, kafkaTimeout)
 	defer cancel()
-	described, _ := kadm.NewClient(t.kafka).DescribeTopicConfigs(ctx, t.name) // the ACLs need not allow it
+	described, _ := ofAnyBroker(ctx, func(ctx context.Context) (kadm.ResourceConfigs, error) { // the ACLs need not allow it
+		return kadm.NewClient(t.kafka).DescribeTopicConfigs(ctx, t.name)
+	})
 	return len(described) == 1 && slices.ContainsFunc(described[0].Configs, func(c kadm.Config) bool {
 		return c.Key == "cleanup.policy" && c.MaybeValue() == "delete"
 	})
@@ -124,14 +170,17 @@ func (t *topic) isUncompacted(ctx context.Context) bool {
 func (t *topic) hasCommitted(ctx context.Context, partition int32, offset int64) bool {
 	ctx, cancel := context.WithTimeout(ctx, checkEvery)
 	defer cancel()
-	ends, _ := kadm.NewClient(t.kafka).ListCommittedOffsets(ctx, t.name) // other partitions' faults don't matter
-	end, ok := ends.Lookup(t.name, partition)
-	return ok && end.Err == nil && end.Offset > offset
+	b, err := t.look(ctx)
+	if err != nil {
+		return false
+	}
+	end, _, err := b.offset(ctx, partition, lastStable)
+	return err == nil && end > offset
 }
 
 // lacks reports whether a broker says that it does not take a kind of request.
-func (t *topic) lacks(ctx context.Context, request kmsg.Key) bool {
-	versions, err := kmsg.NewPtrApiVersionsRequest().RequestWith(ctx, t.kafka)
+func lacks(ctx context.Context, broker *kgo.Broker, request kmsg.Key) bool {
+	versions, err := kmsg.NewPtrApiVersionsRequest().RequestWith(ctx, broker)
 	return err == nil && versions.ErrorCode == 0 &&
 		!slices.ContainsFunc(versions.ApiKeys, func(k kmsg.ApiVersionsResponseApiKey) bool { return k.ApiKey == request.Int16() })
 }

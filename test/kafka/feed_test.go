@@ -38,6 +38,7 @@ func TestFeed(t *testing.T) {
 		"epochless": testBrokerThatChecksNoEpochs, "unlisted": testOffsetsThatCannotBeListed, "names": testNamesThatFillTheirQuota,
 		"restored": restoredKafka(false, false), "beneath": restoredKafka(true, false), "aborted": restoredKafka(false, true),
 		"slow": testSlowReads, "outage": testOutageAtTheStart, "compacted": testLastSavedMessageCompactedAway,
+		"siblings": testSiblingsOfARefusedEvent, "small": testSmallValueBytes,
 	} {
 		all.Go(func() { t.Run(name, func(t *testing.T) { test(t, c) }) })
 	}
