@@ -71,8 +71,12 @@ func Feed(ctx context.Context, api *client.Client, dataset string, o Options, lo
 		failures: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_kafka_failures_total", Help: "Times that a partition was started again after an error."}),
 	}
-	f.topic, f.fetcher = &topic{name: o.Topic}, newFetcher(connection, o.Topic)
-	f.topic.kafka, err = kgo.NewClient(append(slices.Clip(connection), kgo.WithHooks(f.topic))...)
+	learning, spared, err := newSilences(connection)
+	if err != nil {
+		return err
+	}
+	f.topic, f.fetcher = &topic{name: o.Topic}, newFetcher(spared, o.Topic)
+	f.topic.kafka, err = kgo.NewClient(append(learning, kgo.WithHooks(f.topic))...)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"regexp"
@@ -26,6 +27,8 @@ type salvage struct {
 	// lengths are those of its events, longest first. The first setAside of those are given up as events.
 	lengths  []int
 	setAside int
+	// reason is the first refusal, or the last for which events were set aside.
+	reason string
 	// valueBytes bounds every string, and keep the text of the one event that is the last resort.
 	valueBytes, keep int
 }
@@ -47,26 +50,27 @@ func (s *salvage) after(refusal string) (b batch, ok bool) {
 	if stated := statedValueBytes.FindStringSubmatch(refusal); stated != nil {
 		limit, _ = strconv.Atoi(stated[1]) // they are digits
 	}
+	s.reason = cmp.Or(s.reason, refusal)
 	several := len(s.lengths) > 1
 	switch {
 	case limit < s.valueBytes:
 		s.valueBytes = limit
 	case several && s.setAside < len(s.lengths):
 		// No other refusal says which events are to blame. The longest are the likeliest.
-		s.setAside = min(max(2*s.setAside, 1), len(s.lengths))
+		s.setAside, s.reason = min(max(2*s.setAside, 1), len(s.lengths)), refusal
 	case s.keep > 0:
 		s.keep = min(s.keep/2, len(s.record.Value))
 	default:
 		return b, false
 	}
 	if several && s.keep == math.MaxInt {
-		return s.eventByEvent(refusal), true
+		return s.eventByEvent(), true
 	}
-	body := appendUnparsed(nil, s.record, refusal, s.record.Value, s.keep, s.valueBytes)
+	body := appendUnparsed(nil, s.record, s.reason, s.record.Value, s.keep, s.valueBytes)
 	return batch{body, []message{{s.record, len(body), 1}}}, true
 }
 
-func (s *salvage) eventByEvent(refusal string) (b batch) {
+func (s *salvage) eventByEvent() (b batch) {
 	check, scratch := eventfile.NewChecker(), new(block.Builder)
 	defer check.Close()
 	b.add(s.read, s.record, s.valueBytes, func(line []byte) (eventfile.Verdict, error) {
@@ -77,7 +81,7 @@ func (s *salvage) eventByEvent(refusal string) (b batch) {
 			err = quota.Limits{quota.ValueBytes: int64(s.valueBytes)}.Check(quota.ValueBytes, int64(scratch.LongestText(s.valueBytes)))
 		}
 		if err == nil && s.setAside > 0 && len(line) >= s.lengths[s.setAside-1] {
-			err = errors.New(refusal)
+			err = errors.New(s.reason)
 		}
 		return verdict, err
 	})

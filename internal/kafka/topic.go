@@ -180,7 +180,9 @@ func (t *topic) hasCommitted(ctx context.Context, partition int32, offset int64)
 
 // lacks reports whether a broker says that it does not take a kind of request.
 func lacks(ctx context.Context, broker *kgo.Broker, request kmsg.Key) bool {
-	versions, err := kmsg.NewPtrApiVersionsRequest().RequestWith(ctx, broker)
+	query := kmsg.NewPtrApiVersionsRequest()
+	query.ClientSoftwareName, query.ClientSoftwareVersion = "shardlog", "0" // a broker refuses empty ones
+	versions, err := query.RequestWith(ctx, broker)
 	return err == nil && versions.ErrorCode == 0 &&
 		!slices.ContainsFunc(versions.ApiKeys, func(k kmsg.ApiVersionsResponseApiKey) bool { return k.ApiKey == request.Int16() })
 }

@@ -2,12 +2,15 @@ package kafka
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/twmb/franz-go/pkg/kfake"
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/kmsg"
 )
 
 // A mutedListener's connections lose their replies while muted is set.
@@ -54,7 +57,9 @@ func TestASilentBrokerHoldsUpOnlyItsOwnPartitions(t *testing.T) {
 		must(cluster.MoveTopicPartition("t", n, n))
 	}
 	asked := &topic{name: "t"}
-	asked.kafka, err = kgo.NewClient(kgo.SeedBrokers(cluster.ListenAddrs()...))
+	learning, spared, err := newSilences([]kgo.Opt{kgo.SeedBrokers(cluster.ListenAddrs()...)})
+	must(err)
+	asked.kafka, err = kgo.NewClient(learning...)
 	must(err)
 	defer asked.kafka.Close()
 	for range 2 * brokers { // each gets its turn to be asked for metadata
@@ -67,5 +72,13 @@ func TestASilentBrokerHoldsUpOnlyItsOwnPartitions(t *testing.T) {
 		must(err)
 		must(ctx.Err())
 		last.Store(true)
+	}
+
+	fetching, err := kgo.NewClient(spared...)
+	must(err)
+	defer fetching.Close()
+	time.Sleep(silentAfter)
+	if _, err := fetching.Broker(brokers-1).RetriableRequest(t.Context(), kmsg.NewPtrMetadataRequest()); !errors.Is(err, errSilent) {
+		t.Errorf("the client that fetches got %v of the silent broker", err)
 	}
 }

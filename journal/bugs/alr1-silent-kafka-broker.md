@@ -16,4 +16,6 @@ Every 5 s each partition checks its offsets, by one shared call that waited 15 s
 
 ## Fix
 
-Offsets are asked of each leader apart. A call that any broker can answer goes to another after half a second. The client that fetches still picks its own broker for metadata, so a partition that starts again may wait out one of its timeouts.
+Offsets are asked of each leader apart. A call that any broker can answer goes to another after half a second.
+
+That alone left a wait of 109 s: the client that fetches picks its own broker for metadata, and a dump showed it waiting there. So it is now refused new connections to a broker that the asking client finds silent. It may still wait out a timeout on a connection that it has, and so may the group's client when it joins.

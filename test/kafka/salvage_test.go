@@ -28,10 +28,14 @@ func (s *setup) limitValues(bytes int64) (long string) {
 func testSiblingsOfARefusedEvent(t *testing.T, c *harness.Cluster) {
 	s := newSetup(t, c, 1)
 	long := s.limitValues(2000)
-	s.produce(0, `[{"n": 1}, `+long+`, {"n": 2}]`, `[{"time": "soon", `+long[1:]+`, {"n": 4}]`,
-		withNames(0, 6000), `[{"n": 8}, `+withNames(6000, 6000)+`, {"n": 16}]`)
+	s.produce(0, `[{"n": 1}, `+long+`, {"n": 2}]`, `[{"time": "soon", `+long[1:]+`, {"n": 4}]`)
+	for first := 0; first < 9000; first += 1000 {
+		s.produce(0, withNames(first, 1000))
+	}
+	s.produce(0, `[{"n": 8}, `+withNames(9000, 1000)+`, {"n": 16}]`)
 	s.feed()
-	s.awaitRows(`SELECT count(*), sum(n), count("shardlog.cut_bytes") FROM d`, "[[9 31 3]]")
+	s.awaitRows(`SELECT count(*), sum(n), count("shardlog.cut_bytes") FROM d`, "[[17 31 3]]")
+	s.awaitRows(`SELECT count(*) FROM d WHERE "shardlog.error" LIKE '%field_names%'`, "[[1]]")
 }
 
 // ALR4
