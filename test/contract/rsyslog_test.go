@@ -2,7 +2,9 @@ package contract
 
 import (
 	"fmt"
+	"io"
 	"net"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
@@ -10,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
@@ -73,6 +76,46 @@ func TestRsyslog(t *testing.T) {
 	log("meanwhile")
 	awaitSuspension()
 	c.Node("ingest-1").Start()
+	harness.Eventually(t, "the line is saved", func() error {
+		if r := me.query("SELECT count(*) FROM lines"); !strings.Contains(string(r.body), "[[1]]") {
+			return fmt.Errorf("got %s", r.body)
+		}
+		return nil
+	})
+}
+
+// ALR2.
+func TestShippersThatIgnoreItemsWaitOutAFullQuota(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--ingest", "1", "--shards", "2")
+	me := newTenant(t, c, "acme")
+	limit := func(limits client.Limits) {
+		if _, err := c.Admin().PutTenant(t.Context(), "acme", limits); err != nil {
+			t.Fatal(err)
+		}
+	}
+	limit(client.Limits{"stored_bytes": 20})
+	sent := 0
+	for agent, want := range map[string]int{"Filebeat": http.StatusOK, "syslog-ng 3.38.1/libcurl 7.88.1": http.StatusServiceUnavailable} {
+		harness.Eventually(t, agent+" is refused", func() error {
+			sent++
+			request, _ := http.NewRequestWithContext(t.Context(), "POST", c.URL+"/probes/_bulk", strings.NewReader(fmt.Sprintf("{\"index\":{}}\n{\"n\":%d}\n", sent)))
+			request.Header = http.Header{"User-Agent": {agent}, "Authorization": {"Bearer " + me.token}, "Content-Type": {"application/x-ndjson"}}
+			reply, err := http.DefaultClient.Do(request)
+			if err != nil {
+				return err
+			}
+			defer reply.Body.Close()
+			if body, _ := io.ReadAll(reply.Body); reply.StatusCode != want || !strings.Contains(string(body), "stored_bytes") {
+				return fmt.Errorf("got %d %s", reply.StatusCode, body)
+			}
+			return nil
+		})
+	}
+	log, awaitSuspension := startRsyslog(t, c, me.token, "on")
+	log("meanwhile")
+	awaitSuspension()
+	limit(client.Limits{"stored_bytes": 1 << 30})
 	harness.Eventually(t, "the line is saved", func() error {
 		if r := me.query("SELECT count(*) FROM lines"); !strings.Contains(string(r.body), "[[1]]") {
 			return fmt.Errorf("got %s", r.body)

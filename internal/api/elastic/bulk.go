@@ -90,6 +90,8 @@ type request struct {
 	// earlierKey returns the key that earlier builds gave it.
 	earlierKey   func() string
 	defaultIndex string
+	// ignoresItems is set if its sender takes any 200 to mean that all is saved.
+	ignoresItems bool
 	// maySlice is set if it is held whole, and can be saved in slices should a batch prove too large.
 	maySlice bool
 	// isSlice is set if it is a slice of its sender's request, after so many lines.
@@ -115,6 +117,7 @@ type request struct {
 // is unknown, is never an item's: it fails the whole request, and the same bytes come again.
 func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
 	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, hasKey: intake.HasKey(r), scope: intake.ScopeOf(r), defaultIndex: r.PathValue("dataset")}
+	b.ignoresItems = ignoresItems(r)
 	outcome, err := b.serve(r)
 	if err != nil {
 		b.memory.Release()
@@ -256,7 +259,7 @@ func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (inge
 		saves.Go(func() error {
 			defer capacity.Release(size)
 			_, err := b.index(index, items).saveAsAWhole(ctx)
-			err = refuseIfFinal(items, err)
+			err = b.refuseIfFinal(items, err)
 			results <- err
 			return err
 		})
@@ -298,7 +301,7 @@ func (b *request) saveFirst(ctx context.Context, first string, batches map[strin
 	x.alone = true
 	receipt, refusal := x.saveAsAWhole(ctx)
 	if !apierr.Is(refusal, apierr.TooLarge) {
-		return receipt, refuseIfFinal(batches[first], refusal)
+		return receipt, b.refuseIfFinal(batches[first], refusal)
 	}
 	if b.maySlice {
 		return receipt, errNeedsSlices
@@ -309,7 +312,7 @@ func (b *request) saveFirst(ctx context.Context, first string, batches map[strin
 		return receipt, err
 	}
 	if anySaved {
-		return receipt, refuseIfFinal(batches[first], refusal)
+		return receipt, b.refuseIfFinal(batches[first], refusal)
 	}
 	if len(batches) > 1 {
 		anySaved, err = b.voidAndRecall(ctx, first, batches, true)

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 )
@@ -14,6 +15,17 @@ import (
 // IsRsyslog reports whether a request has the headers of rsyslog's, which names no agent.
 func IsRsyslog(r *http.Request) bool {
 	return r.UserAgent() == "" && r.Header.Get("Accept") == "*/*" && r.Header.Get("Content-Type") == "application/json; charset=utf-8"
+}
+
+// ignoresItems reports whether a request's sender is known not to read the items of a reply. syslog-ng reads only the status.
+func ignoresItems(r *http.Request) bool {
+	return IsRsyslog(r) || strings.HasPrefix(r.UserAgent(), "syslog-ng")
+}
+
+// waitsOut reports whether a whole batch's refusal is to fail the request as an outage does, so that its sender
+// keeps the lines until there is room. The status must not be 422, at which syslog-ng drops them.
+func (b *request) waitsOut(refusal error) bool {
+	return b.ignoresItems && apierr.Is(refusal, apierr.QuotaExceeded)
 }
 
 // failRsyslog cuts the reply short, unless no change of the cluster or of rsyslog's settings would get the batch saved.

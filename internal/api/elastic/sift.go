@@ -112,7 +112,7 @@ func partlySaved(err error) error {
 }
 
 // refuseIfFinal gives the items a failure that will not pass, and returns any other.
-func refuseIfFinal(items []*item, err error) error {
+func (b *request) refuseIfFinal(items []*item, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -122,6 +122,9 @@ func refuseIfFinal(items []*item, err error) error {
 	failure := apierr.From(err)
 	if _, passing := intake.Status(failure); passing {
 		return err
+	}
+	if b.waitsOut(failure) {
+		return apierr.New(apierr.Unavailable, "%s", failure.Message)
 	}
 	for _, it := range items {
 		it.refusal = cmp.Or(it.refusal, failure)
@@ -348,7 +351,7 @@ func partKey(requestKey string, number int) string { return fmt.Sprintf("%s-%d",
 func (x *index) finishPart(ctx context.Context, number int, part []*item) error {
 	key := partKey(x.key, number)
 	receipt, err := x.sendPart(ctx, key, number, part)
-	if err := refuseIfFinal(part, err); err != nil || receipt.Position != 0 {
+	if err := x.refuseIfFinal(part, err); err != nil || receipt.Position != 0 {
 		return err
 	}
 	if selected(part) == 0 {

@@ -37,7 +37,7 @@ func (b *request) canSlice() bool {
 
 func (b *request) slice(number int) *request {
 	return &request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, scope: b.scope,
-		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true}
+		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, ignoresItems: b.ignoresItems}
 }
 
 // survey reads all slices, so that a bad action, or a lack of memory, refuses the request before any is saved.
@@ -158,7 +158,7 @@ func (x *slicedIndex) reserve(ctx context.Context) error {
 		return nil
 	}
 	err := x.reserveKey(ctx, x.key, intake.InSlices)
-	if apierr.Is(err, apierr.QuotaExceeded) {
+	if apierr.Is(err, apierr.QuotaExceeded) && !x.waitsOut(err) {
 		x.refusal = apierr.From(err)
 		return nil
 	}
