@@ -18,8 +18,9 @@ import (
 const (
 	contactsFile      = "alert-contacts.json"
 	saveContactsEvery = 5 * time.Second
-	// contactsLast is how long after a node last knew a shard's rules to be evaluated it still trusts the file.
-	contactsLast = 24 * time.Hour
+	// contactsLast is how long after a node last knew a shard's rules to be current it still trusts the file.
+	contactsLast       = 24 * time.Hour
+	renewContactsAfter = 10 * time.Minute
 	// startGrace is how long a node that starts waits for the logs, which may be starting too.
 	startGrace, hurriedStartGrace = time.Minute, 10 * time.Second
 )
@@ -28,6 +29,8 @@ const (
 type contacts struct {
 	Rules    []contact
 	Silences map[shard.TenantID]rules.Silences
+	// ReadAt is a time at which these were current. It is renewed after renewContactsAfter.
+	ReadAt logtypes.Time `json:",omitempty"`
 }
 
 // contact has those fields of a rules.Rule.
@@ -60,15 +63,15 @@ func (e *Evaluator) keepContacts(ctx context.Context) {
 	for beat.Sleep(ctx, saveContactsEvery) {
 		changed := failure != nil
 		for _, d := range e.followed() {
-			if c, isNew := d.newContacts(); isNew && len(c.Rules)+len(saved[d.shard].Rules) > 0 {
+			if c, isNew := d.newContacts(saved[d.shard]); isNew && len(c.Rules)+len(saved[d.shard].Rules) > 0 {
 				saved[d.shard], changed = c, true
 			}
 		}
 		for s, c := range saved {
-			if _, _, ranked := e.rankOf(s); len(c.Rules) == 0 || !ranked && e.cfg.View.Ready() == nil {
+			if len(c.Rules) == 0 {
 				delete(saved, s)
 				changed = true
-			} else if ranked && time.Since(began) > grace && e.clock.now() < e.coverageAtStart[s].At.Add(contactsLast) {
+			} else if time.Since(began) > grace && e.clock.now() < max(e.coverageAtStart[s].At, c.ReadAt).Add(contactsLast) {
 				e.directoryOf(s).fallBackOn(c)
 			}
 		}
@@ -90,11 +93,13 @@ func (e *Evaluator) saveContacts(all map[logtypes.Shard]contacts) error {
 	return f.Close()
 }
 
-// newContacts returns the shard's, if it has been read with news since the last call.
-func (d *directory) newContacts() (c contacts, isNew bool) {
+// newContacts returns the shard's, if it has been read with news since the last call, or the saved ones are to be renewed.
+func (d *directory) newContacts(saved contacts) (c contacts, isNew bool) {
+	c.ReadAt = d.evaluator.clock.now()
+	areOld := len(saved.Rules) > 0 && c.ReadAt > saved.ReadAt.Add(renewContactsAfter)
 	d.mu.Lock()
 	var all []*rules.Rule
-	isNew, d.hasNews = d.hasNews, false
+	isNew, d.hasNews = d.hasNews || areOld && d.last.through != 0 && !d.unreadable, false
 	if isNew {
 		all, c.Silences = slices.Collect(maps.Values(d.last.rules)), maps.Clone(d.last.silences)
 	}

@@ -16,7 +16,8 @@ import (
 
 const (
 	// A change of rules is announced, so polls only catch lost announcements, the work of
-	// another evaluator, and a log that has become unreadable. A shard without rules can wait longer.
+	// another evaluator, and a log that has become unreadable. A shard without rules can wait longer,
+	// as can a node that is not ranked for it.
 	pollEvery     = time.Second
 	pollIdleEvery = 10 * time.Second
 	pollTimeout   = 3 * time.Second
@@ -27,8 +28,8 @@ const (
 	maxStartSpread = 5 * time.Second
 )
 
-// directory is one directory shard, as a node that is ranked for it follows it. While a
-// node above it evaluates the rules, it only reads them.
+// directory is one directory shard, as a query node follows it. While another
+// node evaluates the rules, it only reads them.
 type directory struct {
 	evaluator *Evaluator
 	shard     logtypes.Shard
@@ -93,7 +94,7 @@ func (d *directory) run() {
 	for {
 		wait := pollEvery
 		err := d.poll(d.ctx)
-		if err == nil && !d.hasRules() {
+		if err == nil && (!d.hasRules() || !d.isRanked()) {
 			wait = pollIdleEvery
 		}
 		select {

@@ -234,6 +234,12 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 	if answered <= observedBy && rule.Error == "" {
 		r.evaluateNow() // its alerts may rest on deleted events, and its period may be long
 	}
+	if s.paused {
+		// Its last record may be that of an earlier erasure, which vouches for none of the alerts that it left.
+		for _, a := range rule.Alerts {
+			answered = min(answered, a.Since)
+		}
+	}
 	var failure error
 	if s.paused && answered <= observedBy && !r.erasure.alertsChecked && (rule.Error == "" || len(rule.Alerts) == 0) {
 		failure = r.endErasedAlerts(ctx, rule, s, search)
@@ -306,7 +312,9 @@ func (r *runner) mayHaveDeleted(rule *rules.Rule, answered logtypes.Time) bool {
 func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *schedule, search *labelSearch) error {
 	suspects := map[uint64]sighting{}
 	for i, a := range rule.Alerts {
-		suspects[uint64(i)] = sighting{decodeLabels(a.Labels), a.Since}
+		if a.Since <= r.erasure.deletes.Add(r.directory.evaluator.erasureTiming.spread) {
+			suspects[uint64(i)] = sighting{decodeLabels(a.Labels), a.Since}
+		}
 	}
 	erased, err := r.withoutDeletedValues(ctx, s, suspects, search)
 	if err != nil || len(erased) == 0 {

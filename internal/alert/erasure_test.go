@@ -1,10 +1,13 @@
 package alert
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -35,4 +38,39 @@ func TestLabelsAreErasedHalfwayThroughEraseWithin(t *testing.T) {
 	if _, due := first.next(flood, minutes(50), defaultErasure); !due {
 		t.Error("a flood of deletes puts erasure off")
 	}
+}
+
+// onlyHosts answers every query with some hosts.
+type onlyHosts []string
+
+func (onlyHosts) Describe(context.Context, query.Tenant, string) (*query.Description, error) {
+	return new(query.Description), nil
+}
+
+func (hosts onlyHosts) Query(context.Context, query.Tenant, query.Request) (*query.Answer, error) {
+	answer := &query.Answer{Columns: []query.Column{{Name: "host"}}}
+	for _, host := range hosts {
+		answer.Rows = append(answer.Rows, []value.Value{value.String(host)})
+	}
+	return answer, nil
+}
+
+// ALR7. The first search has found b just before its delete, and ends long after that.
+func TestADeleteDuringASearchReachesAPausedRulesAlerts(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		e := r.directory.evaluator
+		e.erasureTiming = defaultErasure
+		r.answer("a", "b")
+		r.put(`{"sql": "SELECT host FROM d", "every": "1s", "for": "0s", "paused": true}`, everyKind...)
+		times := []logtypes.Time{e.clock.now(), e.clock.now().Add(31 * time.Minute)}
+		for i, remaining := range []onlyHosts{{"b"}, {}} {
+			time.Sleep(35 * time.Minute)
+			e.cfg.Queries = remaining
+			deletes := []shard.AskDeleteTimes{{Dataset: shard.DatasetID{Name: "d"}, Times: times[:i+1], EraseWithin: time.Hour}}
+			_, err := r.eraseHistory(r.ctx, deletes, &labelSearch{evaluator: e})
+			if alerts := r.converged().Alerts; err != nil || len(alerts) != len(remaining) {
+				r.t.Fatalf("got %+v, %v, want %v", alerts, err, remaining)
+			}
+		}
+	})
 }

@@ -124,7 +124,6 @@ func (e *Evaluator) Run(ctx context.Context) error {
 	e.following.Go(func() { e.keepContacts(ctx) })
 	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
-	var table *place.Table
 	var tenants int
 	for {
 		select {
@@ -133,15 +132,11 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		case <-ticker.C:
 		case <-e.decideNow:
 		}
-		if newTable := e.cfg.Peers.table.Load(); newTable != table {
-			table, tenants = newTable, 0
-			e.dropUnranked()
-		}
 		// Dropped tenants count too, since their rules are still to be purged.
 		if ids := e.cfg.View.TenantIDs(tenants); ids != nil && e.cfg.View.Ready() == nil {
 			tenants = len(ids)
 			for _, id := range ids {
-				e.follow(e.cfg.Layout.Directory(id))
+				e.directoryOf(e.cfg.Layout.Directory(id))
 			}
 		}
 		e.decide(ctx)
@@ -209,17 +204,6 @@ func (e *Evaluator) directoryOf(s logtypes.Shard) *directory {
 	return e.directories[s]
 }
 
-func (e *Evaluator) dropUnranked() {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for s, d := range e.directories {
-		if _, _, ranked := e.rankOf(s); !ranked {
-			d.stop()
-			delete(e.directories, s)
-		}
-	}
-}
-
 func (e *Evaluator) followed() []*directory {
 	e.mu.Lock()
 	defer e.mu.Unlock()
@@ -254,7 +238,15 @@ type peerReply struct {
 // Shards without rules cost no messages.
 func (e *Evaluator) decide(ctx context.Context) {
 	began := time.Now()
-	directories := slices.DeleteFunc(e.followed(), func(d *directory) bool { return !d.hasRules() })
+	var directories []*directory
+	for _, d := range e.followed() {
+		switch {
+		case !d.isRanked():
+			d.stepDown()
+		case d.hasRules():
+			directories = append(directories, d)
+		}
+	}
 	questions := map[place.Node][]logtypes.Shard{}
 	for _, d := range directories {
 		above, below, _ := e.rankOf(d.shard)
@@ -299,7 +291,10 @@ func (e *Evaluator) handleHeartbeat(_ context.Context, shards []logtypes.Shard) 
 }
 
 func (e *Evaluator) handleAnnounce(_ context.Context, s logtypes.Shard) (struct{}, error) {
-	if d := e.follow(s); d != nil {
+	if uint32(s) >= e.cfg.Layout.Shards || e.cfg.View.Ready() != nil {
+		return struct{}{}, nil
+	}
+	if d := e.directoryOf(s); d != nil {
 		signal(d.wake)
 	}
 	return struct{}{}, nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -141,9 +142,9 @@ func (p *Peers) try(ctx context.Context, s logtypes.Shard, request tryRequest) e
 	return nil
 }
 
-// announce tells a shard's nodes that its rules have changed, without waiting for them.
+// announce tells the query nodes that a shard's rules have changed, without waiting for them.
 func (p *Peers) announce(ctx context.Context, s logtypes.Shard) {
-	for _, node := range p.rank(s) {
+	for _, node := range slices.Concat(p.rank(s), p.reserves(s)) {
 		select {
 		case p.announcing <- struct{}{}:
 		default:

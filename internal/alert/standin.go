@@ -14,10 +14,12 @@ import (
 // If all the nodes that are ranked for a shard are dead, the first of the others that lives stands in. They count from
 // the best ranked one, round the list of all nodes. So a node can be needed only if the one before it in that
 // list is dead, and it watches no other until then.
+//
+// The log may go with the ranked nodes, so every node reads every shard's rules beforehand, at leisure.
 
 const (
 	watchEvery = 2 * time.Second
-	// standInStays is how long a stand-in follows a shard after it was last needed, to tell the others what it covered.
+	// standInStays is how long a stand-in counts as ranked after it was last needed, to tell the others what it covered.
 	standInStays = time.Minute
 )
 
@@ -65,6 +67,25 @@ func (all *standIns) has(s logtypes.Shard) bool {
 	return has
 }
 
+// isRanked is also true of a stand-in.
+func (d *directory) isRanked() bool {
+	_, _, ranked := d.evaluator.rankOf(d.shard)
+	return ranked
+}
+
+// stepDown is for a node that takes no part in a shard's heartbeats. It keeps the rules, and forgets what those said.
+func (d *directory) stepDown() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.decided.IsZero() && later(d.covered, d.evaluated).IsZero() {
+		return
+	}
+	d.endTerm()
+	var never time.Time
+	d.decided, d.isolated, d.evaluated, d.covered = never, never, never, never
+	d.standby, d.coveredAt, d.unanswered = false, 0, nil
+}
+
 // watchForOrphans works until ctx ends.
 func (e *Evaluator) watchForOrphans(ctx context.Context) {
 	shards := func() (shards []logtypes.Shard) {
@@ -91,7 +112,6 @@ func (e *Evaluator) watchForOrphans(ctx context.Context) {
 		for s, needed := range e.standIns.needed.Range {
 			if time.Since(needed.(time.Time)) > standInStays {
 				e.standIns.needed.Delete(s)
-				e.dropUnranked()
 			}
 		}
 	}

@@ -2,6 +2,7 @@ package alert
 
 import (
 	"cmp"
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -29,6 +30,8 @@ type Column struct {
 	Key bool
 	// Interval is set for a column of intervals, which a client gets as strings.
 	Interval bool
+	// Percentile is set if any array in it is one of percentiles, which are values.
+	Percentile bool
 }
 
 // observe returns the alerts in a rule's answer, given those before it. An error means that the answer makes the rule unknown.
@@ -50,7 +53,7 @@ func (s *schedule) alertsIn(answer *query.Answer, before []rules.Alert, maxAlert
 	}
 	columns := make([]Column, len(answer.Columns))
 	for i, c := range answer.Columns {
-		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name), c.Interval}
+		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name), c.Interval, s.keys.IsPercentile(c.Name)}
 	}
 	alerts, err := Observe(columns, answer.Rows, s.labels, maxAlerts)
 	markAmbiguous(alerts, before, columns, s.labels)
@@ -71,8 +74,11 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 	for _, row := range rows {
 		labels, values := map[string]string{}, []string{} // values keep their order, for {{ $value }}
 		for i, v := range row {
+			var elements []json.RawMessage
 			switch {
 			case v.IsNull(), columns[i].Interval && !columns[i].Key:
+			case columns[i].Percentile && !columns[i].Key && json.Unmarshal([]byte(v.String()), &elements) == nil && elements != nil:
+				values = appendElements(values, names[i], elements, names)
 			case columns[i].Key || v.Type() == value.TypeString || v.Type() == value.TypeBool:
 				labels[names[i]] = v.String()
 			case v.IsNumber():
@@ -96,6 +102,20 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 		}
 	}
 	return alerts, nil
+}
+
+// appendElements adds an array's numbers as the values NAME_1, NAME_2 and so on, but under no column's name.
+func appendElements(values []string, name string, elements []json.RawMessage, columns []string) []string {
+	for i, element := range elements {
+		own := name + "_" + strconv.Itoa(i+1)
+		for slices.Contains(columns, own) {
+			own += "_"
+		}
+		if _, err := strconv.ParseFloat(string(element), 64); err == nil {
+			values = append(values, string(encode(own))+":"+string(element))
+		}
+	}
+	return values
 }
 
 // markAmbiguous applies notify.MarkAmbiguous to the observed alerts that an Alertmanager could take for

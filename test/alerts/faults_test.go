@@ -331,6 +331,40 @@ func TestRulesRunWhileAnyQueryNodeDoes(t *testing.T) {
 	me.awaitState("r", "firing")
 }
 
+// ALR3.
+func TestAStandInGivesNoticeIfAllRankedNodesAreLostWithTheLog(t *testing.T) {
+	t.Parallel()
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			t.Parallel()
+			c := harness.Start(t, "--shards", "2", "--query", fmt.Sprint(place.Depth+1), "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart", "--hurry")
+			me, hook, ranked := newTenant(t, c, "acme"), newReceiver(t), allRankedEvaluators(t, c)
+			hook.faulted.Store(true)
+			me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
+			reserve := ranked[0]
+			for i := 1; slices.Contains(ranked, reserve); i++ {
+				reserve = c.Node(fmt.Sprint("query-", i))
+			}
+			harness.Eventually(t, "the node in reserve has noted the target", func() error {
+				if filepath.Base(fileOf(reserve, hook.url)) != "alert-contacts.json" {
+					return errors.New("it has not")
+				}
+				return nil
+			})
+			c.Node("log-1").Kill()
+			killed := time.Now()
+			for _, n := range ranked {
+				n.Kill()
+			}
+			if restarts {
+				reserve.Kill()
+				reserve.Start()
+			}
+			hook.awaitNotice(killed)
+		})
+	}
+}
+
 // KN39.
 func TestANodeThatStartsWhileTheLogIsDownGivesNotice(t *testing.T) {
 	t.Parallel()

@@ -20,7 +20,8 @@ import (
 // They are found from the text, which does not say what fields a dataset has. Where that
 // leaves a column in doubt, Err says so, and the statement is not fit to be a rule.
 type GroupingKeys struct {
-	items []outputItem
+	percentiles map[string]bool
+	items       []outputItem
 }
 
 // keyness is ordered, so that of two reasons for a column to be a key the greater holds.
@@ -82,7 +83,8 @@ func FindGroupingKeys(text string) *GroupingKeys {
 		return &GroupingKeys{}
 	}
 	clearLocations(parsed.Stmts[0].Stmt)
-	items := keyFinder{s, map[*pg.CommonTableExpr][]outputItem{}, map[*parse.Item][]relation{}}.outputs(parsed.Stmts[0].Stmt.GetSelectStmt())
+	finder := keyFinder{s, map[*pg.CommonTableExpr][]outputItem{}, map[*parse.Item][]relation{}}
+	items := finder.outputs(parsed.Stmts[0].Stmt.GetSelectStmt())
 	// Columns are counted from either end of the answer, which does not reach those between two runs.
 	first, last := placed(items), len(items)-1
 	for last > first && !items[last].star {
@@ -95,7 +97,7 @@ func FindGroupingKeys(text string) *GroupingKeys {
 		}
 		items = slices.Replace(items, first, last+1, run)
 	}
-	return &GroupingKeys{items}
+	return &GroupingKeys{finder.percentileNames(parsed.Stmts[0].Stmt), items}
 }
 
 // Err is set if it is not certain which columns are keys. Has is then not to be trusted.
