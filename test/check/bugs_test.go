@@ -146,6 +146,8 @@ var plantedBugs = []plantedBug{
 		"r.next = a.hashes.To", "r.next = min(sql.AllHashes.To, a.hashes.To+a.hashes.Width()/2)", "--faults=kill --hold=1s --duration=40s --rate=4000 --also=passes"},
 	{history.Restorable, "a restore reads only a dataset's home shard", "shard/rollback_round.go",
 		"r.Metadata.Exists, r.Metadata.Span,", "r.Metadata.Exists, 1,", kills + " --also=backups"},
+	{history.Search, "an index of words knows none", "block/wordindex.go",
+		"(zones []int, known bool, err error) {", "(zones []int, known bool, err error) {\nif token != \"\" {\nreturn nil, true, nil\n}", kills + " --also=search"},
 	{history.NoGuess, "a log carries on from one stale replica", "log/core/restart.go",
 		"undamaged >= v.majority()", "undamaged > 0", kills + " --doom=log-majority-lost"},
 	{history.NoGuess, "a missing block is taken to be empty", "query/scan/run.go",

@@ -33,6 +33,7 @@ func main() {
 	ctx := kong.Parse(&cli, kong.Vars{
 		"faults": strings.Join(nemesis.Kinds(), ", "), "attacks": strings.Join(hostile.Names(), ", "),
 		"dooms": strings.Join(nemesis.Dooms, ", "), "also": strings.Join(history.FurtherClients, ", "),
+		"features": strings.Join(history.Features, ", "),
 	})
 	ctx.FatalIfErrorf(ctx.Run())
 }
@@ -43,7 +44,7 @@ type loadFlags struct {
 	Rate      int           `default:"4000" help:"Events a second."`
 	WatchRate int           `default:"400" help:"Further events a second, for the datasets that repeating queries watch."`
 	Ease      int           `default:"1" help:"Make requests this many times less often, for many nodes on few processors."`
-	Also      []string      `help:"Further clients, or 'all': ${also}. Backups need a cluster that is started here, without TLS."`
+	Also      []string      `help:"Further clients, or 'all': ${also}. Backups need a cluster that is started here, without TLS. These are not among 'all': ${features}."`
 
 	elsewhere bool
 }
@@ -52,8 +53,10 @@ type loadFlags struct {
 func (f *loadFlags) chooseClients(canBackUp bool) error {
 	possible := slices.DeleteFunc(slices.Clone(history.FurtherClients), func(name string) bool { return name == history.Backups && !canBackUp })
 	if slices.Contains(f.Also, "all") {
-		f.Also = possible
+		named := slices.DeleteFunc(f.Also, func(name string) bool { return name == "all" || slices.Contains(history.FurtherClients, name) })
+		f.Also = slices.Concat(possible, named)
 	}
+	possible = append(possible, history.Features...)
 	for _, name := range f.Also {
 		if !slices.Contains(possible, name) {
 			return fmt.Errorf("--also takes %v here, and not %q", possible, name)

@@ -188,6 +188,20 @@ func (d *Driver) writers(l *lane) []client {
 	return all
 }
 
+func (d *Driver) clients(l *lane, withWriters bool) []client {
+	if l.Features != nil {
+		return d.featureClients(l, withWriters)
+	}
+	clients := d.readers(l)
+	if withWriters {
+		clients = append(clients, d.writers(l)...)
+	}
+	if l.Standard == nil {
+		clients = append(clients, sometimes(200*time.Millisecond, 16, d.readInScans))
+	}
+	return append(clients, d.furtherClients(l, withWriters)...)
+}
+
 // Start runs the clients, or only those that read, until stop is called.
 // Stop reports whether every keyed request was acknowledged within its limit. If not, it goes on waiting for as long as
 // each such span sees another acknowledged, since answers can be judged only once it is known where the requests went.
@@ -195,15 +209,7 @@ func (d *Driver) Start(withWriters bool) (stop func(limit time.Duration) (inTime
 	ctx, cancel := context.WithCancel(context.Background())
 	d.retrying, d.giveUp = context.WithCancel(context.Background())
 	for _, l := range d.lanes {
-		clients := d.readers(l)
-		if withWriters {
-			clients = append(clients, d.writers(l)...)
-		}
-		if l.Standard == nil {
-			clients = append(clients, sometimes(200*time.Millisecond, 16, d.readInScans))
-		}
-		clients = append(clients, d.furtherClients(l, withWriters)...)
-		for i, c := range clients {
+		for i, c := range d.clients(l, withWriters) {
 			rng := d.rand(uint64(d.lastID.Load())<<16 + uint64(l.index<<8+i+1))
 			d.pending.Go(func() { d.pace(ctx, rng, l, c) })
 		}

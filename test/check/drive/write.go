@@ -199,7 +199,7 @@ func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {
 		encoders.Put(encoder)
 		header["Content-Encoding"] = "zstd"
 	} else {
-		body = model.NDJSON(model.Events(op.ID, op.Batch))
+		body = l.Body(model.Events(op.ID, op.Batch))
 		if op.Expect == "bad_event" {
 			body = append(body, `{"time":"never"}`...)
 		} else if op.Batch.RareField != "" {

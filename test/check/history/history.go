@@ -117,7 +117,7 @@ type Batch struct {
 	WholeSeconds bool `json:",omitzero"`
 }
 
-// Where is the condition of a delete. The model gives Form and Value their meaning.
+// Where is the condition of a delete or a search. The model gives Form and Value their meaning.
 type Where struct {
 	Form  int
 	Value int64
@@ -133,6 +133,7 @@ type Query struct {
 	Flood        bool          `json:",omitzero"` // it is one of too many
 	Scans        int           `json:",omitzero"` // how it is asked in several scans, as the model says
 	KnownField   string        `json:",omitzero"` // one that it names, and that must not be called unknown
+	Search       *Where        `json:",omitzero"` // words that its events must have
 }
 
 // A Stay is one life of a tenant, from its creation to its drop. The next has the same name where that is safe.

@@ -41,6 +41,8 @@ type Verdict struct {
 	compared, undecided atomic.Int64
 	// alertChanges and alertReports count those that were judged.
 	alertChanges, alertReports int
+	// paths counts how often each thing happened that a feature's check needs.
+	paths map[string]int
 }
 
 // A change is a batch, a delete or a drop, over all of its tries.
@@ -71,7 +73,7 @@ type dataset struct {
 
 // Judge checks a record, as history.Load returns it.
 func Judge(ops []*history.Op) *Verdict {
-	v := &Verdict{ops: slices.Clone(ops), doom: never, keyWindow: ops[0].KeyWindow, also: ops[0].Also}
+	v := &Verdict{ops: slices.Clone(ops), doom: never, keyWindow: ops[0].KeyWindow, also: ops[0].Also, paths: map[string]int{}}
 	for _, d := range model.Datasets(ops[0].ID, v.also) {
 		v.datasets = append(v.datasets, &dataset{Dataset: d})
 	}
@@ -94,6 +96,7 @@ func Judge(ops []*history.Op) *Verdict {
 		} else {
 			v.checkTally(d)
 		}
+		v.checkFeatures(d)
 	}
 	if n := v.counters()["log_disagreements_total"]; n > 0 {
 		v.violate(history.Keys, fmt.Sprintf("log replicas found %v times that their keys or verdicts differ from their peers'", n))

@@ -103,6 +103,8 @@ func kindOf(op *history.Op) string {
 		return "read in several scans"
 	case op.Query != nil && op.Query.KnownField != "":
 		return "read by " + history.KnownFields
+	case op.Query != nil && op.Query.Search != nil:
+		return "read by " + history.Search
 	case op.Protocol != "":
 		return string(op.Kind) + " by " + op.Protocol
 	}
@@ -152,7 +154,9 @@ func (v *Verdict) checkValid() {
 				invalid("no query took passes")
 			}
 		default:
-			kinds = append(kinds, "read by "+name)
+			if !slices.Contains(history.Features, name) || tried["read by "+name] > 0 { // a feature names what else it needs
+				kinds = append(kinds, "read by "+name)
+			}
 		}
 	}
 	for _, kind := range kinds {
@@ -230,6 +234,9 @@ func (v *Verdict) Print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%d events saved; %d answers compared, %d partial, %d undecided\n", events, v.compared.Load(), partial, v.undecided.Load())
 	fmt.Fprintf(w, "%d changes and %d states of alert rules judged\n", v.alertChanges, v.alertReports)
+	for _, path := range slices.Sorted(maps.Keys(v.paths)) {
+		fmt.Fprintf(w, "%s: %d times\n", path, v.paths[path])
+	}
 	fmt.Fprintf(w, "the cluster counted at least: %v\n\n", v.counters())
 	v.printFaults(w)
 	v.printAttacks(w)

@@ -104,7 +104,7 @@ func (v *Verdict) readCounts(op *history.Op, traces map[int]*trace) (map[int]cou
 		if id := int64(b.first.ID); b.first.Sent > op.Returned || q.Rule == model.Census && (id < q.From || id >= q.To) {
 			return 0
 		}
-		return model.Select(b.events, asked)
+		return model.Select(b.events, func(e model.Event) bool { return asked(e) && model.Finds(q.Search, e) })
 	}, true
 }
 
@@ -112,6 +112,9 @@ func (v *Verdict) checkBatch(d *dataset, op *history.Op, t *trace, got count, as
 	fail := func(p history.Promise, what string, events model.Set, more ...*history.Op) {
 		if op.Query.Scans != 0 && (p == history.Whole || p == history.Exact) {
 			p = history.OnePosition
+		}
+		if op.Query.Search != nil {
+			p, what = history.Search, string(p)+": "+what
 		}
 		text := fmt.Sprintf("batch %d: %s (events %#x; the answer has %d, with masks adding up to %#x)", t.first.ID, what, events, got.n, got.events)
 		v.violate(p, text, append([]*history.Op{op, t.witness()}, more...)...)

@@ -31,6 +31,10 @@ type Dataset struct {
 	Drops        bool
 	// Sibling, if set, is another tally dataset of the tenant, which is never dropped.
 	Sibling string
+	// Features, if any, are those that this tally dataset is there for.
+	Features []string
+	// Annotated says that its events have more fields.
+	Annotated bool
 
 	// QueryMemory, if set, is its tenant's limit in bytes.
 	QueryMemory int
@@ -73,7 +77,7 @@ func Datasets(seed int, also []string) []*Dataset {
 		t := tenants[6]
 		all = append(all, &Dataset{Tenant: t.Name, Name: workload.Dataset, Partitions: 4, Resizes: true, Standard: t, Rules: largeRules, QueryMemory: 1 << 20})
 	}
-	return all
+	return append(all, featureDatasets(seed, also)...)
 }
 
 // largeRules have small answers and large states, of each kind that passes can split.
@@ -168,6 +172,9 @@ func (d *Dataset) SQL(q *history.Query) string {
 	where := Condition(q)
 	if q.KnownField != "" {
 		where += fmt.Sprintf(" AND coalesce(%s, 1) = 1", q.KnownField)
+	}
+	if q.Search != nil {
+		where += " AND " + searchSQL(q.Search)
 	}
 	if q.Scans != 0 {
 		return d.inSeveralScans(q, where)

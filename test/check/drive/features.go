@@ -1,0 +1,41 @@
+package drive
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/check/model"
+)
+
+// featureClients returns all the clients of a dataset that is there for some features.
+func (d *Driver) featureClients(l *lane, withWriters bool) (clients []client) {
+	add := func(suits bool, period time.Duration, limit int, act func(*rand.Rand, *lane)) {
+		if suits {
+			clients = append(clients, sometimes(period, limit, act))
+		}
+	}
+	add(true, 250*time.Millisecond, 32, d.read)
+	add(withWriters, writePeriod, 64, d.write)
+	add(withWriters, 500*time.Millisecond, 8, d.resend)
+	add(withWriters, 3*time.Second, 1, d.resize)
+	add(withWriters && l.Annotated, 3*time.Second, 4, d.delete)
+	add(l.Has(history.Search), 150*time.Millisecond, 16, d.search)
+	return clients
+}
+
+// search looks among the latest events, or among all, which compaction has indexed.
+func (d *Driver) search(rng *rand.Rand, l *lane) {
+	q := oneOf(rng, d.anyQuery(rng, l), everything())
+	if q.Rule == model.Newest {
+		q = everything()
+	}
+	q.Search = &history.Where{Form: rng.IntN(len(model.SearchForms)), Value: 1 + rng.Int64N(4)} // few, so that they repeat
+	if saved, ok := d.anySaved(rng, l); ok && q.Search.Form == model.RareWord {
+		q.Search.Value = int64(saved.ID)
+	}
+	d.ask(d.queryNode(rng), l, q, 4*time.Second)
+}
+
+func everything() *history.Query { return &history.Query{Rule: model.Census, To: math.MaxInt32} }

@@ -1,0 +1,10 @@
+package history
+
+// The features that a run can check, on datasets of their own. Each must be named, since "all" keeps the
+// workloads of earlier seeds. Its name is also that of the Promise that it breaks.
+const (
+	Search = "search" // queries for words, prefixes and phrases
+)
+
+// Features lists them all.
+var Features = []string{Search}

@@ -1,0 +1,36 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternwatch/shardlog/test/check/history"
+)
+
+// featureDatasets returns those of the features that a run names.
+func featureDatasets(seed int, also []string) (named []*Dataset) {
+	for _, d := range []*Dataset{
+		{Name: "annotated", Annotated: true, Features: []string{history.Search}},
+	} {
+		d.Tenant, d.Partitions, d.Resizes = fmt.Sprintf("c%d", seed), 4, true
+		d.Features = slices.DeleteFunc(d.Features, func(name string) bool { return !slices.Contains(also, name) })
+		if len(d.Features) > 0 {
+			named = append(named, d)
+		}
+	}
+	return named
+}
+
+// Has reports whether the dataset is there for a feature.
+func (d *Dataset) Has(feature string) bool { return slices.Contains(d.Features, feature) }
+
+// Body writes a tally dataset's events as a request's body.
+func (d *Dataset) Body(events []Event) (body []byte) {
+	if !d.Annotated {
+		return NDJSON(events)
+	}
+	for i, e := range events {
+		body = fmt.Appendf(body, `{"note":%q,%s`, e.Note(), NDJSON(events[i : i+1])[1:])
+	}
+	return body
+}
