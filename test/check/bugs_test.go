@@ -148,6 +148,8 @@ var plantedBugs = []plantedBug{
 		"r.Metadata.Exists, r.Metadata.Span,", "r.Metadata.Exists, 1,", kills + " --also=backups"},
 	{history.Search, "an index of words knows none", "block/wordindex.go",
 		"(zones []int, known bool, err error) {", "(zones []int, known bool, err error) {\nif token != \"\" {\nreturn nil, true, nil\n}", kills + " --also=search"},
+	{history.Derived, "a query node keeps the first derived fields that it saw", "query/definitions.go",
+		"d != nil && d.stored == stored", "d != nil && d.stored.Weight == stored.Weight", kills + " --also=derived"},
 	{history.NoGuess, "a log carries on from one stale replica", "log/core/restart.go",
 		"undamaged >= v.majority()", "undamaged > 0", kills + " --doom=log-majority-lost"},
 	{history.NoGuess, "a missing block is taken to be empty", "query/scan/run.go",

@@ -70,6 +70,8 @@ type lane struct {
 	*model.Dataset
 	index int
 	token string
+	// edition is the latest of its definitions that was acknowledged.
+	edition atomic.Int64
 
 	mu    sync.Mutex
 	saved []history.Op // keyed batches and deletes that were acknowledged, to send again

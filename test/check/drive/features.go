@@ -22,20 +22,28 @@ func (d *Driver) featureClients(l *lane, withWriters bool) (clients []client) {
 	add(withWriters, 3*time.Second, 1, d.resize)
 	add(withWriters && l.Annotated, 3*time.Second, 4, d.delete)
 	add(l.Has(history.Search), 150*time.Millisecond, 16, d.search)
+	add(withWriters && l.Has(history.Derived), 2*time.Second, 1, d.define)
+	add(l.Has(history.Derived), 200*time.Millisecond, 16, d.measure(history.Derived))
 	return clients
 }
 
 // search looks among the latest events, or among all, which compaction has indexed.
 func (d *Driver) search(rng *rand.Rand, l *lane) {
-	q := oneOf(rng, d.anyQuery(rng, l), everything())
-	if q.Rule == model.Newest {
-		q = everything()
-	}
+	q := d.anyGrouped(rng, l)
 	q.Search = &history.Where{Form: rng.IntN(len(model.SearchForms)), Value: 1 + rng.Int64N(4)} // few, so that they repeat
 	if saved, ok := d.anySaved(rng, l); ok && q.Search.Form == model.RareWord {
 		q.Search.Value = int64(saved.ID)
 	}
 	d.ask(d.queryNode(rng), l, q, 4*time.Second)
+}
+
+// anyGrouped picks a query that has a row for each batch.
+func (d *Driver) anyGrouped(rng *rand.Rand, l *lane) *history.Query {
+	q := oneOf(rng, d.anyQuery(rng, l), everything())
+	if q.Rule == model.Newest {
+		q = everything()
+	}
+	return q
 }
 
 func everything() *history.Query { return &history.Query{Rule: model.Census, To: math.MaxInt32} }

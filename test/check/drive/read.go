@@ -85,7 +85,7 @@ func (d *Driver) ask(node Node, l *lane, q *history.Query, timeout time.Duration
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.read = max(l.read, op.Sent)
-	if q.Scans == 0 && q.KnownField == "" && q.Search == nil {
+	if q.Scans == 0 && q.KnownField == "" && q.Search == nil && q.Measure == "" {
 		l.answers++
 	}
 	return true

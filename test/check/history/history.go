@@ -42,6 +42,7 @@ const (
 	Read      Kind = "read"
 	Configure Kind = "configure"
 	Describe  Kind = "describe"
+	Define    Kind = "define" // puts the definitions whose edition is in ID
 	Admin     Kind = "admin"
 	Visit     Kind = "visit"  // a call by or about a tenant that comes and goes
 	Alert     Kind = "alert"  // anything about the tenant that has alert rules
@@ -134,6 +135,7 @@ type Query struct {
 	Scans        int           `json:",omitzero"` // how it is asked in several scans, as the model says
 	KnownField   string        `json:",omitzero"` // one that it names, and that must not be called unknown
 	Search       *Where        `json:",omitzero"` // words that its events must have
+	Measure      string        `json:",omitzero"` // the feature whose two aggregates it has too
 }
 
 // A Stay is one life of a tenant, from its creation to its drop. The next has the same name where that is safe.

@@ -12,6 +12,8 @@ func (v *Verdict) checkFeatures(d *dataset) {
 		switch name {
 		case history.Search:
 			v.requireSearches(d)
+		case history.Derived:
+			v.checkMeasures(d, name)
 		}
 	}
 }

@@ -32,6 +32,7 @@ type Verdict struct {
 
 	ops       []*history.Op
 	datasets  []*dataset
+	changes   map[int]*change // by ID
 	keyWindow time.Duration
 	also      []string // the further clients
 	// doom is when the failure model was first exceeded.
@@ -107,14 +108,14 @@ func Judge(ops []*history.Op) *Verdict {
 }
 
 func (v *Verdict) index() {
-	changes := map[int]*change{}
+	v.changes = map[int]*change{}
 	for _, op := range v.ops {
 		switch d := v.datasets[op.Dataset]; op.Kind {
 		case history.Write, history.Delete, history.Drop:
-			c := changes[op.ID]
+			c := v.changes[op.ID]
 			if c == nil {
 				c = &change{first: op}
-				changes[op.ID] = c
+				v.changes[op.ID] = c
 				if op.Kind == history.Write {
 					d.batches = append(d.batches, c)
 				} else {
@@ -129,7 +130,7 @@ func (v *Verdict) index() {
 			if op.OK() {
 				d.reads = append(d.reads, op)
 			}
-		case history.Configure, history.Describe:
+		case history.Configure, history.Describe, history.Define:
 			d.settings = append(d.settings, op)
 		case history.Lapse:
 			v.violate(op.Promise, "as the run went on", op)
@@ -183,6 +184,8 @@ func (v *Verdict) show(op *history.Op) string {
 		fmt.Fprintf(&b, " %d where %s", op.ID, model.WhereSQL(op.Where))
 	case op.Query != nil:
 		fmt.Fprintf(&b, " %q", d.SQL(op.Query))
+	case op.Kind == history.Define:
+		fmt.Fprintf(&b, " edition %d, %v", op.ID, d.Definitions(op.ID))
 	case op.Settings != nil:
 		fmt.Fprintf(&b, " %+v", *op.Settings)
 	}

@@ -105,6 +105,8 @@ func kindOf(op *history.Op) string {
 		return "read by " + history.KnownFields
 	case op.Query != nil && op.Query.Search != nil:
 		return "read by " + history.Search
+	case op.Query != nil && op.Query.Measure != "":
+		return "read by " + op.Query.Measure
 	case op.Protocol != "":
 		return string(op.Kind) + " by " + op.Protocol
 	}

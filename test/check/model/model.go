@@ -176,6 +176,9 @@ func (d *Dataset) SQL(q *history.Query) string {
 	if q.Search != nil {
 		where += " AND " + searchSQL(q.Search)
 	}
+	if q.Measure != "" {
+		return d.measuredSQL(q, where)
+	}
 	if q.Scans != 0 {
 		return d.inSeveralScans(q, where)
 	}
