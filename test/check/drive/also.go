@@ -197,10 +197,12 @@ func (d *Driver) AuditRestored(restored Node, b Backup) {
 			if l.Standard != nil && l.StandardQuery(q).UpToNow {
 				continue
 			}
+			body := map[string]any{"sql": l.SQL(q)}
+			l.unweigh(q, body)
 			var op history.Op
 			answered := d.within(Timeout, func() bool {
 				op = history.Op{Kind: history.Read, Protocol: history.Backups, Dataset: l.index, Query: q}
-				d.call(&op, request{node: restored, method: "POST", path: "/v1/query", token: l.token, body: map[string]string{"sql": l.SQL(q)}, timeout: time.Minute}, &op.Answer)
+				d.call(&op, request{node: restored, method: "POST", path: "/v1/query", token: l.token, body: body, timeout: time.Minute}, &op.Answer)
 				return op.OK() || op.Status == http.StatusNotFound || op.Status == http.StatusUnauthorized
 			})
 			if !answered {

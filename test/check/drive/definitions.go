@@ -30,3 +30,10 @@ func (d *Driver) measure(feature string) func(*rand.Rand, *lane) {
 		}
 	}
 }
+
+// unweigh has a query that is not about weights count each event once.
+func (l *lane) unweigh(q *history.Query, body map[string]any) {
+	if l.Has(history.Weights) && q.Measure != history.Weights {
+		body["weighted"] = false
+	}
+}

@@ -74,6 +74,7 @@ func (d *Driver) ask(node Node, l *lane, q *history.Query, timeout time.Duration
 	if q.KnownField != "" {
 		body["unknown_fields"] = "error"
 	}
+	l.unweigh(q, body)
 	if l.QueryMemory != 0 {
 		body["result_cache"] = false // or a view would spare it the passes
 	}

@@ -5,7 +5,8 @@ package history
 const (
 	Search  = "search"  // queries for words, prefixes and phrases
 	Derived = "derived" // derived fields that keep changing
+	Weights = "weights" // a weight that keeps changing
 )
 
 // Features lists them all.
-var Features = []string{Search, Derived}
+var Features = []string{Search, Derived, Weights}

@@ -12,7 +12,7 @@ func (v *Verdict) checkFeatures(d *dataset) {
 		switch name {
 		case history.Search:
 			v.requireSearches(d)
-		case history.Derived:
+		case history.Derived, history.Weights:
 			v.checkMeasures(d, name)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // featureDatasets returns those of the features that a run names.
 func featureDatasets(seed int, also []string) (named []*Dataset) {
 	for _, d := range []*Dataset{
-		{Name: "annotated", Annotated: true, Features: []string{history.Search, history.Derived}},
+		{Name: "annotated", Annotated: true, Features: []string{history.Search, history.Derived, history.Weights}},
 	} {
 		d.Tenant, d.Partitions, d.Resizes = fmt.Sprintf("c%d", seed), 4, true
 		d.Features = slices.DeleteFunc(d.Features, func(name string) bool { return !slices.Contains(also, name) })
@@ -30,7 +30,7 @@ func (d *Dataset) Body(events []Event) (body []byte) {
 		return NDJSON(events)
 	}
 	for i, e := range events {
-		body = fmt.Appendf(body, `{"note":%q,%s`, e.Note(), NDJSON(events[i : i+1])[1:])
+		body = fmt.Appendf(body, `{"note":%q,%s%s`, e.Note(), e.weightFields(), NDJSON(events[i : i+1])[1:])
 	}
 	return body
 }
