@@ -92,6 +92,7 @@ func nodesOf(t *nemesis.Topology) (nodes drive.Nodes) {
 func finish(d *drive.Driver, stop func(time.Duration) bool, record *history.Recorder) {
 	d.CheckHealthy()
 	if converge(d, stop, record) {
+		d.EndTails()
 		d.Audit()
 		d.CheckExpiry()
 		time.Sleep(3 * time.Second) // for the last blocks to be compacted

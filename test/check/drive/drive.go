@@ -72,6 +72,7 @@ type lane struct {
 	token string
 	// edition is the latest of its definitions that was acknowledged.
 	edition atomic.Int64
+	tails   [2]tail
 
 	mu    sync.Mutex
 	saved []history.Op // keyed batches and deletes that were acknowledged, to send again

@@ -25,6 +25,9 @@ func (d *Driver) featureClients(l *lane, withWriters bool) (clients []client) {
 	add(withWriters && (l.Has(history.Derived) || l.Has(history.Weights)), 2*time.Second, 1, d.define)
 	add(l.Has(history.Derived), 200*time.Millisecond, 16, d.measure(history.Derived))
 	add(l.Has(history.Weights), 200*time.Millisecond, 16, d.measure(history.Weights))
+	for number := range l.tails {
+		add(l.Has(history.Tails), 300*time.Millisecond, 1, d.follow(number))
+	}
 	return clients
 }
 

@@ -43,6 +43,7 @@ const (
 	Configure Kind = "configure"
 	Describe  Kind = "describe"
 	Define    Kind = "define" // puts the definitions whose edition is in ID
+	Tail      Kind = "tail"   // one call of the tail in ID
 	Admin     Kind = "admin"
 	Visit     Kind = "visit"  // a call by or about a tenant that comes and goes
 	Alert     Kind = "alert"  // anything about the tenant that has alert rules
@@ -89,6 +90,7 @@ type Op struct {
 	Settings  *Settings                        `json:",omitzero"`
 	Fault     *FaultInfo                       `json:",omitzero"`
 	Stay      *Stay                            `json:",omitzero"`
+	Page      *Page                            `json:",omitzero"`
 	Alerting  *Alerting                        `json:",omitzero"`
 	KeyWindow time.Duration                    `json:",omitzero"`
 	Also      []string                         `json:",omitzero"` // the further clients

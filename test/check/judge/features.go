@@ -14,6 +14,8 @@ func (v *Verdict) checkFeatures(d *dataset) {
 			v.requireSearches(d)
 		case history.Derived, history.Weights:
 			v.checkMeasures(d, name)
+		case history.Tails:
+			v.checkTails(d)
 		}
 	}
 }

@@ -70,6 +70,7 @@ type dataset struct {
 	*model.Dataset
 	batches, deletes []*change
 	reads, settings  []*history.Op
+	traces           map[int]*trace // by batch, once checkTally has run
 }
 
 // Judge checks a record, as history.Load returns it.
@@ -186,6 +187,8 @@ func (v *Verdict) show(op *history.Op) string {
 		fmt.Fprintf(&b, " %q", d.SQL(op.Query))
 	case op.Kind == history.Define:
 		fmt.Fprintf(&b, " edition %d, %v", op.ID, d.Definitions(op.ID))
+	case op.Page != nil:
+		fmt.Fprintf(&b, " %d: %d events, %d missed", op.ID, len(op.Page.Events), op.Page.Missed)
 	case op.Settings != nil:
 		fmt.Fprintf(&b, " %+v", *op.Settings)
 	}

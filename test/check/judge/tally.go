@@ -37,6 +37,7 @@ type count struct {
 // in time, which needs neither receipts nor positions, and by the positions.
 func (v *Verdict) checkTally(d *dataset) {
 	traces := map[int]*trace{}
+	d.traces = traces
 	for _, b := range d.batches {
 		b.events = model.Events(b.first.ID, b.first.Batch)
 		traces[b.first.ID] = &trace{change: b}
