@@ -89,11 +89,15 @@ func (d *Driver) call(op *history.Op, r request, reply any) {
 	var failure struct {
 		Error struct {
 			Code, Message string
+			First, Next   int
 			Missing       []oracle.Shard `json:"missing_shards"`
 		}
 	}
 	_ = json.Unmarshal(text, &failure) // the judge notices a missing code
 	op.Code, op.Message, op.Missing = failure.Error.Code, failure.Error.Message, failure.Error.Missing
+	if op.Code == "offset_mismatch" && op.Batch != nil && op.Batch.Offsets != nil {
+		op.Source = &history.Offsets{Source: op.Batch.Offsets.Source, First: failure.Error.First, Next: failure.Error.Next}
+	}
 }
 
 func (d *Driver) exchange(ctx context.Context, r request) (resp *http.Response, text []byte, err error) {

@@ -28,6 +28,7 @@ func (d *Driver) featureClients(l *lane, withWriters bool) (clients []client) {
 	for number := range l.tails {
 		add(l.Has(history.Tails), 300*time.Millisecond, 1, d.follow(number))
 	}
+	add(withWriters && l.Has(history.Sources), 300*time.Millisecond, 16, d.extendSource)
 	return clients
 }
 

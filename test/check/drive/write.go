@@ -192,6 +192,9 @@ func (d *Driver) sendDelete(rng *rand.Rand, l *lane, op *history.Op) {
 
 func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {
 	header := map[string]string{"Content-Type": "application/x-ndjson", "Idempotency-Key": op.Batch.Key}
+	if o := op.Batch.Offsets; o != nil {
+		header["Shardlog-Source"], header["Shardlog-Offsets"] = o.Source, fmt.Sprintf("%d-%d", o.First, o.Next)
+	}
 	var body []byte
 	if l.Standard != nil {
 		batch, encoder := l.StandardBatch(op.ID, op.Batch), encoders.Get().(*workload.Encoder)

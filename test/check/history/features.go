@@ -9,10 +9,11 @@ const (
 	Derived = "derived" // derived fields that keep changing
 	Weights = "weights" // a weight that keeps changing
 	Tails   = "tails"   // two tails, whose cursors go from node to node
+	Sources = "sources" // senders that race for the same offsets
 )
 
 // Features lists them all.
-var Features = []string{Search, Derived, Weights, Tails}
+var Features = []string{Search, Derived, Weights, Tails, Sources}
 
 // A Page is one call of a tail, and its reply. The first that succeeds has no cursor, and so begins the tail.
 type Page struct {
@@ -32,4 +33,10 @@ type TailedEvent struct {
 	Batch, Tag int
 	Mask       uint64
 	Note       string
+}
+
+// Offsets are those of a source from First up to Next.
+type Offsets struct {
+	Source      string
+	First, Next int
 }

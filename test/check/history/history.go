@@ -44,6 +44,7 @@ const (
 	Describe  Kind = "describe"
 	Define    Kind = "define" // puts the definitions whose edition is in ID
 	Tail      Kind = "tail"   // one call of the tail in ID
+	Locate    Kind = "locate" // asks where a source goes on
 	Admin     Kind = "admin"
 	Visit     Kind = "visit"  // a call by or about a tenant that comes and goes
 	Alert     Kind = "alert"  // anything about the tenant that has alert rules
@@ -91,6 +92,7 @@ type Op struct {
 	Fault     *FaultInfo                       `json:",omitzero"`
 	Stay      *Stay                            `json:",omitzero"`
 	Page      *Page                            `json:",omitzero"`
+	Source    *Offsets                         `json:",omitzero"` // all that a source has, as a reply told it
 	Alerting  *Alerting                        `json:",omitzero"`
 	KeyWindow time.Duration                    `json:",omitzero"`
 	Also      []string                         `json:",omitzero"` // the further clients
@@ -118,6 +120,8 @@ type Batch struct {
 	RareField string `json:",omitzero"`
 	// WholeSeconds says that no event has a finer time, so that a shipper's repeat can't be told from a twin.
 	WholeSeconds bool `json:",omitzero"`
+	// Offsets, if set, is its place in a source.
+	Offsets *Offsets `json:",omitzero"`
 }
 
 // Where is the condition of a delete or a search. The model gives Form and Value their meaning.

@@ -16,6 +16,8 @@ func (v *Verdict) checkFeatures(d *dataset) {
 			v.checkMeasures(d, name)
 		case history.Tails:
 			v.checkTails(d)
+		case history.Sources:
+			v.checkSources(d)
 		}
 	}
 }

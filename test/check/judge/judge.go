@@ -181,6 +181,9 @@ func (v *Verdict) show(op *history.Op) string {
 		fmt.Fprintf(&b, "%v-%v %s %s %d in stay %d %v", op.Sent, op.Returned, op.Node, op.Stay.Step, op.ID, op.Stay.Number, op.Stay.Rows)
 	case op.Batch != nil:
 		fmt.Fprintf(&b, " batch %d of %d events, key %q", op.ID, op.Batch.Rows, op.Batch.Key)
+		if o := op.Batch.Offsets; o != nil {
+			fmt.Fprintf(&b, " at %v", *o)
+		}
 	case op.Where != nil:
 		fmt.Fprintf(&b, " %d where %s", op.ID, model.WhereSQL(op.Where))
 	case op.Query != nil:
@@ -196,6 +199,8 @@ func (v *Verdict) show(op *history.Op) string {
 	switch a := op.Answer; {
 	case op.Receipt != nil:
 		fmt.Fprintf(&b, "%+v", *op.Receipt)
+	case op.Source != nil:
+		fmt.Fprintf(&b, "%+v", *op.Source)
 	case op.Positions != nil:
 		fmt.Fprint(&b, op.Positions)
 	case a != nil:

@@ -35,6 +35,7 @@ func (v *Verdict) checkReply(op *history.Op) {
 	case op.Receipt != nil && op.Receipt.Events != op.Batch.Rows:
 		v.violate(history.Whole, "the receipt counts other events than were sent", op)
 	case op.OK(), op.Code == op.Expect && op.Code != "":
+	case op.Source != nil: // checkSources knows where it stood
 	case op.Stay != nil && (op.Status == 401 || op.Status == 404): // checkStays knows whether the tenant was there
 	case op.Code == "query_too_large" && op.Query != nil && op.Query.Flood:
 	case d.QueryMemory != 0 && op.Query != nil && op.Code == "query_too_large": // if the passes can't finish in time

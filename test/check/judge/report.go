@@ -107,6 +107,8 @@ func kindOf(op *history.Op) string {
 		return "read by " + history.Search
 	case op.Query != nil && op.Query.Measure != "":
 		return "read by " + op.Query.Measure
+	case op.Batch != nil && op.Batch.Offsets != nil:
+		return "write to a source"
 	case op.Protocol != "":
 		return string(op.Kind) + " by " + op.Protocol
 	}
