@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"time"
@@ -29,7 +30,19 @@ func (d *Driver) featureClients(l *lane, withWriters bool) (clients []client) {
 		add(l.Has(history.Tails), 300*time.Millisecond, 1, d.follow(number))
 	}
 	add(withWriters && l.Has(history.Sources), 300*time.Millisecond, 16, d.extendSource)
+	add(withWriters && l.Has(history.Replacements), 1500*time.Millisecond, 3, d.replace)
+	add(l.Has(history.Replacements), 100*time.Millisecond, 16, d.read)
 	return clients
+}
+
+// replace swaps all events for a new batch. It repeats the call a little later, when that must change nothing.
+func (d *Driver) replace(rng *rand.Rand, l *lane) {
+	op := d.newBatch(rng, l)
+	op.Batch.Key, op.Batch.Aged, op.Batch.Replaces = fmt.Sprint("table-", op.ID), false, true
+	if d.persist(rng, l, op) {
+		time.Sleep(between(rng, 2*time.Second))
+		d.try(rng, l, op)
+	}
 }
 
 // search looks among the latest events, or among all, which compaction has indexed.

@@ -43,6 +43,9 @@ func (d *Driver) watch(rule int) func(*rand.Rand, *lane) {
 // anyQuery picks ranges that slide or stand still, with edges that cross recent blocks.
 func (d *Driver) anyQuery(rng *rand.Rand, l *lane) *history.Query {
 	now := d.record.Now().Milli()
+	if l.Has(history.Replacements) {
+		return everything() // only that shows which version an answer has
+	}
 	if l.Standard == nil {
 		newest := d.lastID.Load() / (censusSpan / 2)
 		from := censusSpan / 2 * oneOf(rng, newest-1, newest-1, rng.Int64N(newest+1))

@@ -210,6 +210,9 @@ func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {
 		}
 	}
 	r := d.toIngest(rng, l, "POST", "/events", body, anyTimeout(rng))
+	if op.Batch.Replaces {
+		r.method = "PUT"
+	}
 	r.header = header
 	d.call(op, r, &op.Receipt)
 }

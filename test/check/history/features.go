@@ -5,15 +5,16 @@ import "time"
 // The features that a run can check, on datasets of their own. Each must be named, since "all" keeps the
 // workloads of earlier seeds. Its name is also that of the Promise that it breaks.
 const (
-	Search  = "search"  // queries for words, prefixes and phrases
-	Derived = "derived" // derived fields that keep changing
-	Weights = "weights" // a weight that keeps changing
-	Tails   = "tails"   // two tails, whose cursors go from node to node
-	Sources = "sources" // senders that race for the same offsets
+	Search       = "search"       // queries for words, prefixes and phrases
+	Derived      = "derived"      // derived fields that keep changing
+	Weights      = "weights"      // a weight that keeps changing
+	Tails        = "tails"        // two tails, whose cursors go from node to node
+	Sources      = "sources"      // senders that race for the same offsets
+	Replacements = "replacements" // of all events, beside batches and each other
 )
 
 // Features lists them all.
-var Features = []string{Search, Derived, Weights, Tails, Sources}
+var Features = []string{Search, Derived, Weights, Tails, Sources, Replacements}
 
 // A Page is one call of a tail, and its reply. The first that succeeds has no cursor, and so begins the tail.
 type Page struct {

@@ -122,6 +122,8 @@ type Batch struct {
 	WholeSeconds bool `json:",omitzero"`
 	// Offsets, if set, is its place in a source.
 	Offsets *Offsets `json:",omitzero"`
+	// Replaces says that it takes the place of all other events.
+	Replaces bool `json:",omitzero"`
 }
 
 // Where is the condition of a delete or a search. The model gives Form and Value their meaning.

@@ -18,6 +18,8 @@ func (v *Verdict) checkFeatures(d *dataset) {
 			v.checkTails(d)
 		case history.Sources:
 			v.checkSources(d)
+		case history.Replacements:
+			v.checkReplacements(d)
 		}
 	}
 }

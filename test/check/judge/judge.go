@@ -70,7 +70,7 @@ type dataset struct {
 	*model.Dataset
 	batches, deletes []*change
 	reads, settings  []*history.Op
-	traces           map[int]*trace // by batch, once checkTally has run
+	traces           map[int]*trace // by batch, in a tally dataset
 }
 
 // Judge checks a record, as history.Load returns it.
@@ -95,7 +95,7 @@ func Judge(ops []*history.Op) *Verdict {
 		if d.Standard != nil {
 			v.checkStandard(d)
 			v.checkAudits(d)
-		} else {
+		} else if !d.Has(history.Replacements) {
 			v.checkTally(d)
 		}
 		v.checkFeatures(d)
@@ -181,6 +181,9 @@ func (v *Verdict) show(op *history.Op) string {
 		fmt.Fprintf(&b, "%v-%v %s %s %d in stay %d %v", op.Sent, op.Returned, op.Node, op.Stay.Step, op.ID, op.Stay.Number, op.Stay.Rows)
 	case op.Batch != nil:
 		fmt.Fprintf(&b, " batch %d of %d events, key %q", op.ID, op.Batch.Rows, op.Batch.Key)
+		if op.Batch.Replaces {
+			b.WriteString(" in place of all others")
+		}
 		if o := op.Batch.Offsets; o != nil {
 			fmt.Fprintf(&b, " at %v", *o)
 		}

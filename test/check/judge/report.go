@@ -109,6 +109,8 @@ func kindOf(op *history.Op) string {
 		return "read by " + op.Query.Measure
 	case op.Batch != nil && op.Batch.Offsets != nil:
 		return "write to a source"
+	case op.Batch != nil && op.Batch.Replaces:
+		return "replace"
 	case op.Protocol != "":
 		return string(op.Kind) + " by " + op.Protocol
 	}

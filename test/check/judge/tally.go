@@ -33,15 +33,21 @@ type count struct {
 	events model.Set
 }
 
+func (d *dataset) beginTraces() map[int]*trace {
+	d.traces = map[int]*trace{}
+	for _, b := range d.batches {
+		b.events = model.Events(b.first.ID, b.first.Batch)
+		d.traces[b.first.ID] = &trace{change: b}
+	}
+	return d.traces
+}
+
+func byReturn(a, b *history.Op) int { return cmp.Compare(a.Returned, b.Returned) }
+
 // checkTally judges each answer twice over, batch by batch: by the order of requests
 // in time, which needs neither receipts nor positions, and by the positions.
 func (v *Verdict) checkTally(d *dataset) {
-	traces := map[int]*trace{}
-	d.traces = traces
-	for _, b := range d.batches {
-		b.events = model.Events(b.first.ID, b.first.Batch)
-		traces[b.first.ID] = &trace{change: b}
-	}
+	traces := d.beginTraces()
 	for _, del := range d.deletes {
 		placed := del.placement()
 		for _, t := range traces {
@@ -50,7 +56,6 @@ func (v *Verdict) checkTally(d *dataset) {
 			}
 		}
 	}
-	byReturn := func(a, b *history.Op) int { return cmp.Compare(a.Returned, b.Returned) }
 	for _, op := range slices.SortedFunc(slices.Values(d.reads), byReturn) {
 		counts, inRange, ok := v.readCounts(op, traces)
 		if !ok {
