@@ -56,6 +56,21 @@ would have had partitions miss every node of a cluster that has outlived its fou
 - A flood of 64 MiB nodes at 8,000 watched events a second failed `fresh` and `recovers`, and I suspected that they could not come back from overload. Without the flood they
   fell behind too, after 30 s, and a top N of all history's users does not fit in such a node. With 256 MiB, service was back within 0.9 s of each flood.
 
+## Sources, tails, replacements, definitions and searches
+
+**Problem.** The checker used none of these, and most of the worst bugs in d33a325 were there.
+
+They get three tally datasets of their own, so that no earlier seed's workload changes.
+
+- **Searches, derived fields and weights** keep the tally's three columns, so the old judge decides which events an answer must have. Two more columns must then fit one edition of the definitions. Tails share that dataset.
+- **Rivals for a source's offsets send different events,** so that an answer shows which one won. Nothing is deleted there, so the last audit settles each try that had no reply.
+- **A replacement is not judged as a delete.** That would excuse any loss until its reply, which is when CON2 struck. The version that an answer has decides which batches it owes.
+
+**What went wrong.**
+- Three runs at once on four shared cores starved, and had not ended after ten minutes. Run planted bugs one at a time on so few.
+- A planted bug in the index of words could not show, since only blocks of 4,096 rows have one. That index is still not reached.
+- A planted bug that missed changes of the weight was caught, but also refused every query while there was none, so the run waited out its limits. It is not kept.
+
 ## The last check
 
 **Erasure without `--hurry`.** Seed 660103 failed `erased` after two minutes, which no document promises at that pace. The bound is now the sum of the documented timers, and two minutes
