@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -32,14 +31,14 @@ func (d *Destination) blocksOf(ctx context.Context, number int) (*Manifest, [][]
 	return m, blocks, nil
 }
 
-// closingSuffix ends the name of the mark that a run leaves among its states while it puts its manifest.
-const closingSuffix = "-closing"
+// closingPrefix begins the mark that a run leaves while it puts its manifest.
+const closingPrefix = "closing/"
 
 // removeLeftovers removes the blocks that only failed runs needed. They may take the room that this one needs.
 // A run that got as far as its manifest has not surely failed until another takes its number: its put may take effect late.
 func (r *run) removeLeftovers(ctx context.Context) (removed int, _ error) {
-	states, err := r.to.list(ctx, statePrefix)
-	if err != nil || slices.ContainsFunc(states, func(name string) bool { return strings.HasSuffix(name, closingSuffix) }) {
+	closing, err := r.to.list(ctx, closingPrefix)
+	if err != nil || len(closing) > 0 {
 		return 0, err
 	}
 	numbers, _, err := r.to.finished(ctx)
@@ -60,7 +59,8 @@ func (r *run) removeLeftovers(ctx context.Context) (removed int, _ error) {
 
 // freeIfFull gives up a failed run's own blocks too if they fill a folder's disk. The next run needs room before it knows which to keep.
 func (r *run) freeIfFull(ctx context.Context, failure error) {
-	if !r.mayBeFinished && (errors.Is(failure, syscall.ENOSPC) || errors.Is(failure, syscall.EDQUOT)) {
+	if errors.Is(failure, syscall.ENOSPC) || errors.Is(failure, syscall.EDQUOT) {
+		_ = r.to.remove(ctx, []string{closingPrefix + r.lease.run}) // a folder takes no put late
 		clear(r.blocks)
 		_, _ = r.removeLeftovers(ctx)
 	}

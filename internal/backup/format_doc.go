@@ -17,7 +17,7 @@ package backup
 //     it again, or brings it forward to its cut, writes `states/RUN-SHARD_N`. The manifest then has `revisions`, with
 //     each shard's last N or else 0.
 //   - `states/RUN-control`: The control log's snapshot (package control), taken after all the shards'.
-//   - `states/RUN-closing`: Empty. It is written just before the manifest, and removed once that has its number.
+//   - `closing/RUN`: Empty. It is written just before the manifest, and removed once that has its number.
 //   - `blocks/SHARD/ERA-ID`: A block (package block). Backups share these. The states say which are needed.
 //   - `pruned/NUMBER`: Empty. The backups up to that number have been pruned, even if a manifest of theirs is there,
 //     as after a `PUT` that S3 carried out late. It is written before they are removed. The highest counts, and the

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -182,28 +183,34 @@ func TestARunSparesTheBlocksOfAManifestThatMayStillArrive(t *testing.T) {
 	})
 }
 
-// full has no room for a state while it has any block.
-type full struct{ folder }
+// full is filled by a block just before the first put of some names.
+type full struct {
+	folder
+	prefix string
+	fill   *sync.Once
+}
 
 func (f full) put(ctx context.Context, name string, data []byte) error {
-	if blocks, _ := f.list(ctx, blockPrefix); len(blocks) > 0 && strings.HasPrefix(name, statePrefix) {
-		return syscall.ENOSPC
+	if strings.HasPrefix(name, f.prefix) {
+		f.fill.Do(func() { _ = f.folder.put(ctx, blockName(0, shard.BlobID{Era: 1}), nil) })
+		if blocks, _ := f.list(ctx, blockPrefix); len(blocks) > 0 {
+			return syscall.ENOSPC
+		}
 	}
 	return f.folder.put(ctx, name, data)
 }
 
-// BAK5
+// BAK5, RCV2
 func TestARunThatFindsItsDiskFullFreesIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		to, file, logs := &Destination{full{folder(t.TempDir())}}, cluster.File{ID: "id"}, newLogs()
-		if err := to.write(t.Context(), blockName(0, shard.BlobID{Era: 1}), nil); err != nil {
-			t.Fatal(err)
-		}
-		if err := appendAndBackUp(t, file, logs, 1, to); !errors.Is(err, syscall.ENOSPC) {
-			t.Fatalf("on a full disk: %v", err)
-		}
-		if err := appendAndBackUp(t, file, logs, 1, to); err != nil {
-			t.Errorf("the next run: %v", err)
-		}
-	})
+	for _, prefix := range []string{statePrefix, manifestPrefix} {
+		synctest.Test(t, func(t *testing.T) {
+			to, file, logs := &Destination{full{folder(t.TempDir()), prefix, new(sync.Once)}}, cluster.File{ID: "id"}, newLogs()
+			if err := appendAndBackUp(t, file, logs, 1, to); !errors.Is(err, syscall.ENOSPC) {
+				t.Fatalf("on a full disk: %v", err)
+			}
+			if err := appendAndBackUp(t, file, logs, 1, to); err != nil {
+				t.Errorf("the next run: %v", err)
+			}
+		})
+	}
 }

@@ -87,7 +87,7 @@ func prunedName(through int) string { return fmt.Sprintf("%s%010d", prunedPrefix
 var numberPattern = regexp.MustCompile(`^\d{10}$`)
 
 // ownName matches what a run writes, so that pruning leaves alone whatever else a folder holds.
-var ownName = regexp.MustCompile(`^((manifests|pruned)/\d{10}|states/[A-Z2-7]{26}-\w+|blocks/[0-9a-f]{5}/[0-9a-f]{8}-[0-9a-f]{24}|.*/\.partial-\d+)$`)
+var ownName = regexp.MustCompile(`^((manifests|pruned)/\d{10}|closing/[A-Z2-7]{26}|states/[A-Z2-7]{26}-\w+|blocks/[0-9a-f]{5}/[0-9a-f]{8}-[0-9a-f]{24}|.*/\.partial-\d+)$`)
 
 func (m *Manifest) stateName(s logtypes.Shard) string {
 	if s == logtypes.Control {

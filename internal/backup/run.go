@@ -136,7 +136,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (_ 
 	if err != nil {
 		return nil, err
 	}
-	closing := statePrefix + lease.run + closingSuffix
+	closing := closingPrefix + lease.run
 	if err := to.write(ctx, closing, nil); err != nil {
 		return nil, err
 	}
@@ -498,7 +498,7 @@ func (r *run) prune(ctx context.Context) (removed int, err error) {
 		}
 	}
 	needed[prunedName(pruned)] = true
-	return r.removeAllBut(ctx, needed, manifestPrefix, statePrefix, blockPrefix, prunedPrefix)
+	return r.removeAllBut(ctx, needed, manifestPrefix, statePrefix, blockPrefix, prunedPrefix, closingPrefix)
 }
 
 func (r *run) removeAllBut(ctx context.Context, needed map[string]bool, prefixes ...string) (removed int, _ error) {

@@ -41,15 +41,15 @@ func (j *job) checkExcerpt(ctx context.Context, id *identity, file *comparison) 
 			return nil
 		}
 		asked++
-		copies := j.savedCopies(ctx, e.JSON)
+		copies := j.savedCopies(ctx, e.JSON, file.outliner.names != 0)
 		if copies == 0 {
 			return errUnsaved
 		}
-		if copies == 1 && !unique[string(e.JSON)] {
+		if copies == 1 {
 			unique[string(e.JSON)] = true
-			if hasTime(e.Raw[e.NameBytes:]) {
-				dated++
-			}
+		}
+		if p := (places{count: copies}); !p.isCommonplace() && hasTime(e.Raw[e.NameBytes:]) {
+			dated++
 		}
 		return nil
 	})
@@ -62,15 +62,25 @@ func (j *job) checkExcerpt(ctx context.Context, id *identity, file *comparison) 
 	return badFile(err)
 }
 
+// hasFirstEvent reports whether the dataset is known to have the file's first event, with the types that it has now.
+func (j *job) hasFirstEvent(ctx context.Context) (has bool) {
+	_ = j.file.Each(func(e eventfile.Event) error {
+		has = j.savedCopies(ctx, e.JSON, false) > 0
+		return errors.New("enough")
+	})
+	return has
+}
+
 // savedCopies counts the dataset's events that equal one, up to a bound. It is zero if the dataset can't be asked: sending needs no query node.
-func (s *Sender) savedCopies(ctx context.Context, event []byte) (copies int) {
+// mayBeText is for a row of a table, whose other rows may have made its columns text.
+func (s *Sender) savedCopies(ctx context.Context, event []byte, mayBeText bool) (copies int) {
 	row, err := eventfile.AsSaved(event)
 	if err != nil || s.cannotQuery {
 		return 0
 	}
 	bounded, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	answer, err := s.Client.Query(bounded, client.Query{SQL: selectLike(s.Dataset, row), AllowMisspeltFields: true, Unweighted: true, Timeout: probeTimeout})
+	answer, err := s.Client.Query(bounded, client.Query{SQL: selectLike(s.Dataset, row, mayBeText), AllowMisspeltFields: true, Unweighted: true, Timeout: probeTimeout})
 	if err != nil {
 		refusal, refused := errors.AsType[*client.Error](err)
 		s.cannotQuery = !refused || refusal.Status != http.StatusBadRequest
@@ -80,7 +90,7 @@ func (s *Sender) savedCopies(ctx context.Context, event []byte) (copies int) {
 		return 0
 	}
 	for _, values := range answer.Rows {
-		if hasJust(row.Fields, answer.Columns, values) {
+		if hasJust(row.Fields, answer.Columns, values, mayBeText) {
 			copies++
 		}
 	}
@@ -88,7 +98,7 @@ func (s *Sender) savedCopies(ctx context.Context, event []byte) (copies int) {
 }
 
 // selectLike returns a query for events that have a row's time and some of its values.
-func selectLike(dataset string, row block.Row) string {
+func selectLike(dataset string, row block.Row, mayBeText bool) string {
 	const mostConditions, mostBytes = 32, 8 << 10
 	conditions := []string{"true"}
 	if row.Time != eventfile.NoTime {
@@ -96,8 +106,15 @@ func selectLike(dataset string, row block.Row) string {
 	}
 	for _, name := range slices.Sorted(maps.Keys(row.Fields)) {
 		literal := fmt.Sprint(row.Fields[name])
-		if _, isText := row.Fields[name].(string); isText {
+		switch row.Fields[name].(type) {
+		case string:
 			literal = "'" + strings.ReplaceAll(literal, "'", "''") + "'::text"
+		case int64:
+			literal = "'" + literal + "'"
+		default:
+			if mayBeText { // in any spelling
+				continue
+			}
 		}
 		if len(conditions) < mostConditions && len(literal) < mostBytes && !strings.Contains(name+literal, "\x00") {
 			conditions = append(conditions, parse.QuoteName(name)+" = "+literal)
@@ -107,28 +124,34 @@ func selectLike(dataset string, row block.Row) string {
 }
 
 // hasJust reports whether a row of an answer has some fields, and no others but its time.
-func hasJust(fields map[string]any, columns []client.Column, values []any) bool {
+func hasJust(fields map[string]any, columns []client.Column, values []any, mayBeText bool) bool {
 	found := 0
 	for i, c := range columns {
 		if values[i] == nil || c.Name == block.TimeField {
 			continue
 		}
 		found++
-		if !isValue(values[i], fields[c.Name]) {
+		if !isValue(values[i], fields[c.Name]) && (!mayBeText || !spells(values[i], fields[c.Name])) {
 			return false
 		}
 	}
 	return found == len(fields)
 }
 
+func spells(answered, stored any) bool {
+	text, isText := answered.(string)
+	truth, err := strconv.ParseBool(text)
+	return isText && (isValue(json.Number(text), stored) || err == nil && truth == stored)
+}
+
 func isValue(answered, stored any) bool {
-	number, isNumber := answered.(json.Number)
+	number, _ := answered.(json.Number)
 	switch stored := stored.(type) {
 	case int64:
 		return number.String() == strconv.FormatInt(stored, 10)
 	case float64:
-		f, _ := number.Float64()
-		return isNumber && f == stored
+		f, err := number.Float64()
+		return err == nil && f == stored
 	}
 	return answered == stored
 }

@@ -128,7 +128,7 @@ func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
 		err = j.checkExcerpt(ctx, id, file)
 	}
 	if err == nil && id.saved > 0 {
-		err = j.file.Resuming(int64(j.lastLength(id, file)))
+		err = j.file.Resuming(int64(j.lastLength(id, file, func() bool { return j.hasFirstEvent(ctx) })))
 	} else if err == nil {
 		err = j.reserve(ctx, id.source.name, file)
 	}
@@ -157,11 +157,12 @@ func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
 
 // lastLength returns how many events a file that is resumed had when it was last sent. An earlier release
 // left only its sample. If that is still the file's and the run was cut short, the file is taken to be unchanged.
-func (j *job) lastLength(id *identity, file *comparison) uint64 {
+// A few more rows would not show in that, so a saved event must have its present types too.
+func (j *job) lastLength(id *identity, file *comparison, isTypedAlike func() bool) uint64 {
 	d := j.files[id.source.name]
 	if now, err := file.sampleAs(id.source.name); err == nil && d.equals(description{sample: now}) {
 		hasUnsaved, _ := file.sampler.after(id.saved).overlap(d, true)
-		if hasUnsaved || j.last.source == id.source.name && j.last.whole == "" {
+		if (hasUnsaved || j.last.source == id.source.name && j.last.whole == "") && isTypedAlike() {
 			return file.events
 		}
 	}

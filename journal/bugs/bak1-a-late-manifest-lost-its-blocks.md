@@ -5,7 +5,7 @@
 - Found by: a model's outside test
 - Test: `TestARunSparesTheBlocksOfAManifestThatMayStillArrive` in internal/backup
 - Cost: after a run that failed just at its manifest, leftovers stay until a run succeeds
-- Format: `states/RUN-closing` in a backup's place, which earlier builds pass over
+- Format: `closing/RUN` in a backup's place, which earlier builds pass over
 
 ## How it showed
 

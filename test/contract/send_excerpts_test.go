@@ -39,6 +39,14 @@ func TestSendRefusesASmallExcerptOfASavedFile(t *testing.T) {
 			})
 		})
 	}
+	t.Run("RCV6", func(t *testing.T) {
+		t.Parallel()
+		const header = "time,code,ms,ok\n"
+		rows := written(10_000, func(n int) string { return fmt.Sprintf("17676%05d,100,1.50,TRUE", n/2) })
+		caller{t, c.URL, token}.sendInTurn(token, "retyped", []sendStep{
+			{"a.csv", header + rows + "1767700000,x,x,x\n", "", 0, "as text", 10_001}, {"b.csv", header + everyNth(1000, rows), "", 1, "cut", 10_001},
+		})
+	})
 	t.Run("fewer_fields", func(t *testing.T) {
 		t.Parallel()
 		caller{t, c.URL, token}.sendInTurn(token, "d", []sendStep{
