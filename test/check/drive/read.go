@@ -43,6 +43,9 @@ func (d *Driver) watch(rule int) func(*rand.Rand, *lane) {
 // anyQuery picks ranges that slide or stand still, with edges that cross recent blocks.
 func (d *Driver) anyQuery(rng *rand.Rand, l *lane) *history.Query {
 	now := d.record.Now().Milli()
+	if l.Has(history.Replacements) {
+		return everything() // only that shows which version an answer has
+	}
 	if l.Standard == nil {
 		newest := d.lastID.Load() / (censusSpan / 2)
 		from := censusSpan / 2 * oneOf(rng, newest-1, newest-1, rng.Int64N(newest+1))
@@ -74,6 +77,7 @@ func (d *Driver) ask(node Node, l *lane, q *history.Query, timeout time.Duration
 	if q.KnownField != "" {
 		body["unknown_fields"] = "error"
 	}
+	l.unweigh(q, body)
 	if l.QueryMemory != 0 {
 		body["result_cache"] = false // or a view would spare it the passes
 	}
@@ -85,7 +89,7 @@ func (d *Driver) ask(node Node, l *lane, q *history.Query, timeout time.Duration
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.read = max(l.read, op.Sent)
-	if q.Scans == 0 && q.KnownField == "" {
+	if q.Scans == 0 && q.KnownField == "" && q.Search == nil && q.Measure == "" {
 		l.answers++
 	}
 	return true

@@ -192,6 +192,9 @@ func (d *Driver) sendDelete(rng *rand.Rand, l *lane, op *history.Op) {
 
 func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {
 	header := map[string]string{"Content-Type": "application/x-ndjson", "Idempotency-Key": op.Batch.Key}
+	if o := op.Batch.Offsets; o != nil {
+		header["Shardlog-Source"], header["Shardlog-Offsets"] = o.Source, fmt.Sprintf("%d-%d", o.First, o.Next)
+	}
 	var body []byte
 	if l.Standard != nil {
 		batch, encoder := l.StandardBatch(op.ID, op.Batch), encoders.Get().(*workload.Encoder)
@@ -199,7 +202,7 @@ func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {
 		encoders.Put(encoder)
 		header["Content-Encoding"] = "zstd"
 	} else {
-		body = model.NDJSON(model.Events(op.ID, op.Batch))
+		body = l.Body(model.Events(op.ID, op.Batch))
 		if op.Expect == "bad_event" {
 			body = append(body, `{"time":"never"}`...)
 		} else if op.Batch.RareField != "" {
@@ -207,6 +210,9 @@ func (d *Driver) sendBatch(rng *rand.Rand, l *lane, op *history.Op) {
 		}
 	}
 	r := d.toIngest(rng, l, "POST", "/events", body, anyTimeout(rng))
+	if op.Batch.Replaces {
+		r.method = "PUT"
+	}
 	r.header = header
 	d.call(op, r, &op.Receipt)
 }

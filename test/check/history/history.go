@@ -42,6 +42,9 @@ const (
 	Read      Kind = "read"
 	Configure Kind = "configure"
 	Describe  Kind = "describe"
+	Define    Kind = "define" // puts the definitions whose edition is in ID
+	Tail      Kind = "tail"   // one call of the tail in ID
+	Locate    Kind = "locate" // asks where a source goes on
 	Admin     Kind = "admin"
 	Visit     Kind = "visit"  // a call by or about a tenant that comes and goes
 	Alert     Kind = "alert"  // anything about the tenant that has alert rules
@@ -88,6 +91,8 @@ type Op struct {
 	Settings  *Settings                        `json:",omitzero"`
 	Fault     *FaultInfo                       `json:",omitzero"`
 	Stay      *Stay                            `json:",omitzero"`
+	Page      *Page                            `json:",omitzero"`
+	Source    *Offsets                         `json:",omitzero"` // all that a source has, as a reply told it
 	Alerting  *Alerting                        `json:",omitzero"`
 	KeyWindow time.Duration                    `json:",omitzero"`
 	Also      []string                         `json:",omitzero"` // the further clients
@@ -115,9 +120,13 @@ type Batch struct {
 	RareField string `json:",omitzero"`
 	// WholeSeconds says that no event has a finer time, so that a shipper's repeat can't be told from a twin.
 	WholeSeconds bool `json:",omitzero"`
+	// Offsets, if set, is its place in a source.
+	Offsets *Offsets `json:",omitzero"`
+	// Replaces says that it takes the place of all other events.
+	Replaces bool `json:",omitzero"`
 }
 
-// Where is the condition of a delete. The model gives Form and Value their meaning.
+// Where is the condition of a delete or a search. The model gives Form and Value their meaning.
 type Where struct {
 	Form  int
 	Value int64
@@ -133,6 +142,8 @@ type Query struct {
 	Flood        bool          `json:",omitzero"` // it is one of too many
 	Scans        int           `json:",omitzero"` // how it is asked in several scans, as the model says
 	KnownField   string        `json:",omitzero"` // one that it names, and that must not be called unknown
+	Search       *Where        `json:",omitzero"` // words that its events must have
+	Measure      string        `json:",omitzero"` // the feature whose two aggregates it has too
 }
 
 // A Stay is one life of a tenant, from its creation to its drop. The next has the same name where that is safe.

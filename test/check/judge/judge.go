@@ -32,6 +32,7 @@ type Verdict struct {
 
 	ops       []*history.Op
 	datasets  []*dataset
+	changes   map[int]*change // by ID
 	keyWindow time.Duration
 	also      []string // the further clients
 	// doom is when the failure model was first exceeded.
@@ -41,6 +42,8 @@ type Verdict struct {
 	compared, undecided atomic.Int64
 	// alertChanges and alertReports count those that were judged.
 	alertChanges, alertReports int
+	// paths counts how often each thing happened that a feature's check needs.
+	paths map[string]int
 }
 
 // A change is a batch, a delete or a drop, over all of its tries.
@@ -67,11 +70,12 @@ type dataset struct {
 	*model.Dataset
 	batches, deletes []*change
 	reads, settings  []*history.Op
+	traces           map[int]*trace // by batch, in a tally dataset
 }
 
 // Judge checks a record, as history.Load returns it.
 func Judge(ops []*history.Op) *Verdict {
-	v := &Verdict{ops: slices.Clone(ops), doom: never, keyWindow: ops[0].KeyWindow, also: ops[0].Also}
+	v := &Verdict{ops: slices.Clone(ops), doom: never, keyWindow: ops[0].KeyWindow, also: ops[0].Also, paths: map[string]int{}}
 	for _, d := range model.Datasets(ops[0].ID, v.also) {
 		v.datasets = append(v.datasets, &dataset{Dataset: d})
 	}
@@ -91,9 +95,10 @@ func Judge(ops []*history.Op) *Verdict {
 		if d.Standard != nil {
 			v.checkStandard(d)
 			v.checkAudits(d)
-		} else {
+		} else if !d.Has(history.Replacements) {
 			v.checkTally(d)
 		}
+		v.checkFeatures(d)
 	}
 	if n := v.counters()["log_disagreements_total"]; n > 0 {
 		v.violate(history.Keys, fmt.Sprintf("log replicas found %v times that their keys or verdicts differ from their peers'", n))
@@ -104,14 +109,14 @@ func Judge(ops []*history.Op) *Verdict {
 }
 
 func (v *Verdict) index() {
-	changes := map[int]*change{}
+	v.changes = map[int]*change{}
 	for _, op := range v.ops {
 		switch d := v.datasets[op.Dataset]; op.Kind {
 		case history.Write, history.Delete, history.Drop:
-			c := changes[op.ID]
+			c := v.changes[op.ID]
 			if c == nil {
 				c = &change{first: op}
-				changes[op.ID] = c
+				v.changes[op.ID] = c
 				if op.Kind == history.Write {
 					d.batches = append(d.batches, c)
 				} else {
@@ -126,7 +131,7 @@ func (v *Verdict) index() {
 			if op.OK() {
 				d.reads = append(d.reads, op)
 			}
-		case history.Configure, history.Describe:
+		case history.Configure, history.Describe, history.Define:
 			d.settings = append(d.settings, op)
 		case history.Lapse:
 			v.violate(op.Promise, "as the run went on", op)
@@ -176,10 +181,20 @@ func (v *Verdict) show(op *history.Op) string {
 		fmt.Fprintf(&b, "%v-%v %s %s %d in stay %d %v", op.Sent, op.Returned, op.Node, op.Stay.Step, op.ID, op.Stay.Number, op.Stay.Rows)
 	case op.Batch != nil:
 		fmt.Fprintf(&b, " batch %d of %d events, key %q", op.ID, op.Batch.Rows, op.Batch.Key)
+		if op.Batch.Replaces {
+			b.WriteString(" in place of all others")
+		}
+		if o := op.Batch.Offsets; o != nil {
+			fmt.Fprintf(&b, " at %v", *o)
+		}
 	case op.Where != nil:
 		fmt.Fprintf(&b, " %d where %s", op.ID, model.WhereSQL(op.Where))
 	case op.Query != nil:
 		fmt.Fprintf(&b, " %q", d.SQL(op.Query))
+	case op.Kind == history.Define:
+		fmt.Fprintf(&b, " edition %d, %v", op.ID, d.Definitions(op.ID))
+	case op.Page != nil:
+		fmt.Fprintf(&b, " %d: %d events, %d missed", op.ID, len(op.Page.Events), op.Page.Missed)
 	case op.Settings != nil:
 		fmt.Fprintf(&b, " %+v", *op.Settings)
 	}
@@ -187,6 +202,8 @@ func (v *Verdict) show(op *history.Op) string {
 	switch a := op.Answer; {
 	case op.Receipt != nil:
 		fmt.Fprintf(&b, "%+v", *op.Receipt)
+	case op.Source != nil:
+		fmt.Fprintf(&b, "%+v", *op.Source)
 	case op.Positions != nil:
 		fmt.Fprint(&b, op.Positions)
 	case a != nil:

@@ -33,14 +33,21 @@ type count struct {
 	events model.Set
 }
 
+func (d *dataset) beginTraces() map[int]*trace {
+	d.traces = map[int]*trace{}
+	for _, b := range d.batches {
+		b.events = model.Events(b.first.ID, b.first.Batch)
+		d.traces[b.first.ID] = &trace{change: b}
+	}
+	return d.traces
+}
+
+func byReturn(a, b *history.Op) int { return cmp.Compare(a.Returned, b.Returned) }
+
 // checkTally judges each answer twice over, batch by batch: by the order of requests
 // in time, which needs neither receipts nor positions, and by the positions.
 func (v *Verdict) checkTally(d *dataset) {
-	traces := map[int]*trace{}
-	for _, b := range d.batches {
-		b.events = model.Events(b.first.ID, b.first.Batch)
-		traces[b.first.ID] = &trace{change: b}
-	}
+	traces := d.beginTraces()
 	for _, del := range d.deletes {
 		placed := del.placement()
 		for _, t := range traces {
@@ -49,7 +56,6 @@ func (v *Verdict) checkTally(d *dataset) {
 			}
 		}
 	}
-	byReturn := func(a, b *history.Op) int { return cmp.Compare(a.Returned, b.Returned) }
 	for _, op := range slices.SortedFunc(slices.Values(d.reads), byReturn) {
 		counts, inRange, ok := v.readCounts(op, traces)
 		if !ok {
@@ -104,7 +110,7 @@ func (v *Verdict) readCounts(op *history.Op, traces map[int]*trace) (map[int]cou
 		if id := int64(b.first.ID); b.first.Sent > op.Returned || q.Rule == model.Census && (id < q.From || id >= q.To) {
 			return 0
 		}
-		return model.Select(b.events, asked)
+		return model.Select(b.events, func(e model.Event) bool { return asked(e) && model.Finds(q.Search, e) })
 	}, true
 }
 
@@ -112,6 +118,9 @@ func (v *Verdict) checkBatch(d *dataset, op *history.Op, t *trace, got count, as
 	fail := func(p history.Promise, what string, events model.Set, more ...*history.Op) {
 		if op.Query.Scans != 0 && (p == history.Whole || p == history.Exact) {
 			p = history.OnePosition
+		}
+		if op.Query.Search != nil {
+			p, what = history.Search, string(p)+": "+what
 		}
 		text := fmt.Sprintf("batch %d: %s (events %#x; the answer has %d, with masks adding up to %#x)", t.first.ID, what, events, got.n, got.events)
 		v.violate(p, text, append([]*history.Op{op, t.witness()}, more...)...)
