@@ -68,6 +68,7 @@ They get three tally datasets of their own, so that no earlier seed's workload c
 
 **What went wrong.**
 - Three runs at once on four shared cores starved, and had not ended after ten minutes. Run planted bugs one at a time on so few.
+- A short run got only one edition of the definitions in, and failed as `valid-run`. Each is now sent until it is acknowledged, and a run goes on for four.
 - A planted bug in the index of words could not show, since only blocks of 4,096 rows have one. That index is still not reached.
 - A planted bug that missed changes of the weight was caught, but also refused every query while there was none, so the run waited out its limits. It is not kept.
 

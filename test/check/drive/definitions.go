@@ -8,8 +8,19 @@ import (
 	"github.com/lanternwatch/shardlog/test/check/history"
 )
 
-// define tries to put the next edition of the definitions in force. None is begun until the last is acknowledged.
+// leastEditions is how many a run goes on for, so that answers can show a change.
+const leastEditions = 4
+
+func (l *lane) hasDefinitions() bool { return l.Has(history.Derived) || l.Has(history.Weights) }
+
+// define sends the next edition of the definitions until it is acknowledged.
 func (d *Driver) define(rng *rand.Rand, l *lane) {
+	for !d.tryToDefine(rng, l) && d.retrying.Err() == nil {
+		time.Sleep(between(rng, 400*time.Millisecond))
+	}
+}
+
+func (d *Driver) tryToDefine(rng *rand.Rand, l *lane) bool {
 	op := history.Op{Kind: history.Define, Dataset: l.index, ID: int(l.edition.Load()) + 1}
 	r := d.toIngest(rng, l, "PUT", "", l.Definitions(op.ID), anyTimeout(rng))
 	r.header = map[string]string{"Idempotency-Key": fmt.Sprint("edition-", op.ID)}
@@ -18,6 +29,7 @@ func (d *Driver) define(rng *rand.Rand, l *lane) {
 	if op.OK() {
 		l.edition.Add(1)
 	}
+	return op.OK()
 }
 
 // measure asks for aggregates that go by the definitions.

@@ -293,12 +293,12 @@ func (d *Driver) AwaitService() error {
 	return nil
 }
 
-// HasEnough reports whether every dataset has had that many saved batches, and that many answers.
+// HasEnough reports whether every dataset has had that many saved batches and answers, and enough editions of any definitions.
 func (d *Driver) HasEnough(least int) bool {
 	return !slices.ContainsFunc(d.lanes, func(l *lane) bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		return min(l.batches, l.answers) < least
+		return min(l.batches, l.answers) < least || l.hasDefinitions() && l.edition.Load() < leastEditions
 	})
 }
 

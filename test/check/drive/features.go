@@ -23,7 +23,7 @@ func (d *Driver) featureClients(l *lane, withWriters bool) (clients []client) {
 	add(withWriters, 3*time.Second, 1, d.resize)
 	add(withWriters && l.Annotated, 3*time.Second, 4, d.delete)
 	add(l.Has(history.Search), 150*time.Millisecond, 16, d.search)
-	add(withWriters && (l.Has(history.Derived) || l.Has(history.Weights)), 2*time.Second, 1, d.define)
+	add(withWriters && l.hasDefinitions(), 2*time.Second, 1, d.define)
 	add(l.Has(history.Derived), 200*time.Millisecond, 16, d.measure(history.Derived))
 	add(l.Has(history.Weights), 200*time.Millisecond, 16, d.measure(history.Weights))
 	for number := range l.tails {
