@@ -54,7 +54,7 @@ type Claim struct {
 	Dataset   DatasetID
 	Batches   []BatchClaim
 	KeyWindow time.Duration
-	// Room is how many of the dataset's earlier events stay claimed: see AskClaimRoom.
+	// Room is how many of the dataset's earlier events stay claimed: see AskClaimRoom. With none, nor do its own.
 	Room uint64
 }
 
@@ -99,6 +99,9 @@ func (m *Machine) claim(r *Claim) Verdict {
 func (m *Machine) addClaims(r *Claim) {
 	table := &m.memory(r.Dataset).claims
 	table.forget(m.horizon(r.KeyWindow), r.Room)
+	if r.Room == 0 {
+		return
+	}
 	for _, b := range r.Batches {
 		table.add(claim{b.Claimant, b.Date.WindowStart(m.catalog.Time), b.Events})
 	}

@@ -22,13 +22,17 @@ func (l *claimLoad) add(t *claimTable) {
 }
 
 // claimRoom leaves a quarter of what is free to datasets that have yet to come. Busy ones so tend to equal
-// shares. An idle one keeps what it has for the window, so each may have a part of its share whatever is free.
+// shares. An idle one keeps what it has for the window, so each may have a part of its share whatever is free,
+// until all are half over their bound.
 func (l *Ledger) claimRoom(own int64) int64 {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	bound, others, datasets := l.bound/4/claimedBytes, -own, int64(1)
 	for _, e := range l.shards {
 		others, datasets = others+e.claims.weight, datasets+e.claims.datasets
+	}
+	if others > bound*3/2 {
+		return 0
 	}
 	return max((bound-others)*3/4, bound/datasets/4)
 }

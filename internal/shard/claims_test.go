@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -52,5 +53,21 @@ func TestAClaimTableKeepsItsIndexAndItsBound(t *testing.T) {
 		if !table.isIndexed() || table.find(event).Content != n {
 			t.Fatalf("the index is wrong after %d claims", n)
 		}
+	}
+}
+
+// IDS1
+func TestTheClaimsOfManyDatasetsStayWithinTheirShare(t *testing.T) {
+	const memory, events = 16 << 20, 2000
+	m := NewLedger(memory).NewMachine(Layout{Shards: 1}, 0)
+	var weight uint64
+	for n := range 200 {
+		q := AskClaimRoom{Dataset: DatasetID{Tenant: 1, Name: fmt.Sprint(n)}}
+		q.answer(m)
+		m.claim(&Claim{Dataset: q.Dataset, Batches: []BatchClaim{{Events: make([]EventID, events)}}, KeyWindow: window, Room: q.Room})
+		weight += m.memory(q.Dataset).claims.weight
+	}
+	if bytes := weight * claimedBytes; bytes < memory/8 || bytes > memory/5 {
+		t.Errorf("they take %d bytes of %d", bytes, memory)
 	}
 }
