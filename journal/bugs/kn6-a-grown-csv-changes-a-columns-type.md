@@ -1,6 +1,6 @@
 # KN6: a CSV that grew changed a column's type between runs
 
-- Status: partly fixed
+- Status: fixed: pipes and flags have a page of their own
 - Kind: wrong answer
 - Found by: a model's reading of the manual
 - Test: `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract, case `retyped`
