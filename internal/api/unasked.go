@@ -22,6 +22,7 @@ var parametersOf = map[string][]string{
 	"GET /v1/node/control":                    {"after"},
 	"PUT /v1/alerts/{rule}":                   {"dry_run"},
 	"DELETE /v1/tenants/{tenant}/tokens/{id}": {"with_made"},
+	"GET " + sourcePath:                       {"started"},
 	"GET /v1/audit":                           {"subject"},
 }
 

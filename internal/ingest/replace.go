@@ -34,7 +34,7 @@ func (n *Node) replace(ctx context.Context, b *batch) (Receipt, error) {
 	home := n.datasets.Layout.Home(b.dataset)
 	saved, err := n.datasets.Replace(ctx, b.dataset, *block, b.tenant.TokenID)
 	switch {
-	case writer.IsRefusal(err) || apierr.Is(err, apierr.KeyExpired) || apierr.Is(err, apierr.OverLimit):
+	case writer.IsRefusal(err) || apierr.Is(err, apierr.KeyExpired) || apierr.Is(err, apierr.Conflict) || apierr.Is(err, apierr.OverLimit):
 		return Receipt{}, err
 	case err != nil:
 		return Receipt{}, n.explainUnsaved(b.dataset, home, err)

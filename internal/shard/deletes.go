@@ -145,6 +145,9 @@ func (m *Machine) delete(r *Delete) Verdict {
 		if r.ByKey {
 			mem.deletes.Add(Receipt{Key: r.callersKey(), Content: uint64(r.Origin), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		}
+		if r.Before != 0 {
+			mem.deletes.Add(Receipt{Key: sparingKey(key), Content: uint64(r.Before), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
+		}
 		if r.Origin == 0 {
 			mem.noteMeaning(key, r.Meaning)
 			m.audit(r.Dataset, r.auditEntry())

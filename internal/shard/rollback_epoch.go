@@ -207,8 +207,15 @@ func (q *AskConditions) answer(m *Machine) {
 	}
 	// Only receipts tell of the erased ones. The oldest may have been forgotten, and a salvage brings none.
 	accountedFor := false
+	var replay Receipt // the last that had a Before. Its further receipts follow it.
 	for _, r := range mem.deletes.All() {
 		accountedFor = accountedFor || r.Position == d.forgotten
+		if mem.sparedBy(r) != 0 {
+			replay = r
+		}
+		if r.Position == replay.Position && (!m.hasGoneBack() || r.Key == sparingKey(replay.Key)) {
+			continue // it left no condition to erase, or this receipt has no origin
+		}
 		origin := logtypes.Position(r.Content)
 		if m.catalog.isHome(q.Dataset) {
 			origin = r.Position

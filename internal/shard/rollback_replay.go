@@ -59,6 +59,17 @@ func (d *Dataset) vintageOf(ids []BlockID) (all Vintage, same bool) {
 // Spares reports whether the delete hides no row of b, whatever its condition.
 func (p *Predicate) Spares(b *Block) bool { return p.Before != 0 && p.Before == b.Vintage.Epoch }
 
+// sparingKey is that of a further receipt, which a delete with a Before gets. That is its Content.
+func sparingKey(of Key) Key { return KeyOf("\x00spares" + string(of[:])) }
+
+// sparedBy returns the Before of the delete that has a receipt.
+func (m *memory) sparedBy(r Receipt) Epoch {
+	if note, ok := m.deletes.Find(sparingKey(r.Key)); ok && note.Position == r.Position {
+		return Epoch(note.Content)
+	}
+	return 0
+}
+
 // hasGoneBack is false in a shard that has every delete which was ever acknowledged and concerned it.
 func (m *Machine) hasGoneBack() bool { return m.catalog.Position.History() > 0 }
 
@@ -82,11 +93,14 @@ type AskLater struct {
 	// LastPlain is the stamp of the last batch without a vintage, or zero if that is not known.
 	LastPlain   logtypes.Time
 	HasGoneBack bool
+	// Before is that of the delete, in a home that has it.
+	Before Epoch
 }
 
 func (q *AskLater) answer(m *Machine) {
 	d, mem := m.catalog.lookup(q.Dataset), cmp.Or(m.memories[q.Dataset], &memory{})
-	_, inHome := mem.deletes.Find(q.Key)
+	first, inHome := mem.deletes.Find(q.Key)
+	q.Before = mem.sparedBy(first)
 	_, asCopy := mem.deletes.Find((&Delete{Key: q.Key, Where: q.Where}).callersKey())
 	q.LastPlain, q.HasGoneBack = mem.lastPlain, m.hasGoneBack()
 	q.Later = d.Excerpt(without(d.Blocks, func(b *Block) bool {
@@ -104,6 +118,7 @@ func (q *AskLater) ask(c *codec.Codec) {
 func (q *AskLater) reply(c *codec.Codec) {
 	codec.Signed(c, &q.LastPlain)
 	c.Flag(&q.HasGoneBack)
+	codec.Number(c, &q.Before)
 	q.Later.codeExcerpt(c)
 }
 

@@ -58,10 +58,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 	if d.Key == "" {
 		rand.Read(record.Key[:]) // the log may order this one call twice
 	} else if first, known, err := c.recall(ctx, c.Layout.Home(id), &record); known || err != nil {
-		if known && first.Outcome == shard.Applied && first.Span > 1 && record.Epoch != 0 {
-			err = c.checkCopies(ctx, d, &record, first.Meaning)
-		}
-		return c.finishDelete(ctx, record, first, err)
+		return c.finishRepeat(ctx, d, record, first, err)
 	}
 	refund, refused := c.admitDelete(ctx, d, &record)
 	if refused == nil {
@@ -71,6 +68,9 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 		}
 		gaveWay := home.Outcome == shard.Busy && record.UnlessAfter != 0
 		record.UnlessAfter = 0
+		if home.First != 0 && record.Before == 0 {
+			return c.finishRepeat(ctx, Deletion{}, record, home, err) // d has passed its checks
+		}
 		if err != nil || home.Resent || !gaveWay && home.Outcome != shard.NoDataset {
 			return c.finishDelete(ctx, record, home, err)
 		}
@@ -84,7 +84,7 @@ func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Po
 	if d.Key != "" {
 		// Another try under this key may have been accepted meanwhile, and may still be on its way to other shards.
 		if first, known, err := c.recall(ctx, c.Layout.Home(id), &record); known || err != nil {
-			return c.finishDelete(ctx, record, first, err)
+			return c.finishRepeat(ctx, d, record, first, err)
 		}
 	}
 	return nil, refused
@@ -205,6 +205,28 @@ func (c *Client) recall(ctx context.Context, at logtypes.Shard, record *shard.De
 	q := record.Question()
 	_, err = shard.Ask(ctx, c.Log, at, q)
 	return Result{Verdict: q.Verdict, Position: q.Verdict.First}, q.Known && err == nil, err
+}
+
+// finishRepeat is finishDelete for a delete that the home has from another try.
+func (c *Client) finishRepeat(ctx context.Context, d Deletion, record shard.Delete, home Result, err error) (Positions, error) {
+	if err == nil && home.Outcome == shard.Applied && home.Span > 1 {
+		err = c.checkCopies(ctx, d, &record, home.Meaning)
+		if apierr.Is(err, apierr.Conflict) {
+			err = c.unlessCopied(ctx, record, home, err)
+		}
+	}
+	return c.finishDelete(ctx, record, home, err)
+}
+
+// unlessCopied returns the refusal, unless every shard has the delete already.
+func (c *Client) unlessCopied(ctx context.Context, record shard.Delete, home Result, refusal error) error {
+	record.Origin = home.Position
+	return forEach(c.Layout.ReadSet(record.Dataset, home.Span)[1:], func(_ int, at logtypes.Shard) error {
+		if _, known, err := c.recall(ctx, at, &record); !known {
+			return cmp.Or(err, refusal)
+		}
+		return nil
+	})
 }
 
 // finishDelete copies a delete to the other shards, given the home shard's reply.

@@ -31,7 +31,8 @@ var (
 		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
 	errSalvagedWithoutKey = apierr.New(apierr.KeyExpired, "this may be the repeat of a replacement that a recovery has brought back without its key, and the dataset has taken events since. "+
 		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
-	errMixed = apierr.New(apierr.Conflict, "events from before and after that time have survived together, and some of them match. "+
+	errPeriodOver = apierr.New(apierr.Conflict, `"acknowledged" is only for the replay period after a restore or an accepted loss. Leave it out, and under a new key give a condition that spares later events`)
+	errMixed      = apierr.New(apierr.Conflict, "events from before and after that time have survived together, and some of them match. "+
 		`Leave out "acknowledged", and under a new key give a condition that spares the later ones`)
 	errMayBeReplayed = apierr.New(apierr.Conflict, "events that match have been saved since the restore or the accepted loss, and by their keys they may be replays of ones that this delete took. "+
 		`To spare them, give "force": true. To take them too, leave out "acknowledged", and use a new key`)
@@ -79,7 +80,7 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 	case spares && c.ClusterVersion() < version.V3:
 		return apierr.New(apierr.Conflict, `"acknowledged" needs the cluster's upgrade to be finalized`)
 	case spares && !guard.Active:
-		return apierr.New(apierr.Conflict, `"acknowledged" is only for the replay period after a restore or an accepted loss. Leave it out, and give a condition that spares later events`)
+		return errPeriodOver
 	case spares:
 		record.Before = guard.Epoch
 	case first == 0 || c.ClusterVersion() < version.V3 || !guard.MayFollow(first):
@@ -178,6 +179,7 @@ func (c *Client) takesRowOf(ctx context.Context, record *shard.Delete, at logtyp
 }
 
 // checkCopies is checkLater for a delete that the home has, with that meaning.
+// If it spared an epoch's events there, so do its copies, whatever this try asks for.
 func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Delete, meaning shard.Meaning) error {
 	guard, err := c.guardOf(ctx, record.Dataset)
 	if err == nil {
@@ -185,6 +187,19 @@ func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Dele
 	}
 	if err != nil {
 		return err
+	}
+	home := shard.AskLater{Dataset: record.Dataset, Key: record.Key, Where: record.Where}
+	if guard.Epoch != 0 && c.ClusterVersion() >= version.V3 {
+		if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &home); err != nil {
+			return err
+		}
+	}
+	record.Before = home.Before
+	switch {
+	case home.Before != 0 && (!guard.Active || guard.Epoch != home.Before):
+		return errPeriodOver // blocks that have come since are not of that epoch
+	case d.Acknowledged == 0 && (home.Before != 0 || record.Epoch == 0):
+		return nil
 	}
 	return c.checkLater(ctx, guard, d, record)
 }

@@ -46,6 +46,7 @@ func TestSources(t *testing.T) {
 		wantOffsets(asker.call("GET", path, ""), `{"first":0,"next":45}`)
 		wantOffsets(asker.call("GET", "/v1/datasets/d/sources/"+name, ""), `{"first":0,"next":45}`)
 	}
+	wantOffsets(sender.call("GET", path+"?started=true", "").ok(), `"started":`)
 	newTenant(t, c, "other").call("GET", path, "").refused(http.StatusNotFound, "not_found")
 	manager.call("GET", path, "").refused(http.StatusForbidden, "forbidden")
 	sender.call("DELETE", path, "").refused(http.StatusForbidden, "forbidden")

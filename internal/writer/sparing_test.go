@@ -1,0 +1,80 @@
+package writer
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// RCV1.
+func TestFinishingALostDeletesRepeatSparesLaterEvents(t *testing.T) {
+	for _, how := range []string{"as it began", "without acknowledged", "after the period"} {
+		simtime.Test(t, func(t *testing.T) {
+			s := newStory(t)
+			s.widen(4)
+			s.do("batch", 24)
+			before := s.now()
+			lost := s.do("delete", 1)
+			s.acknowledged[lost] = logtypes.TimeOf(time.Now())
+			s.restore(before)
+			s.do("batch", 24)
+			later := after(lost, s.batches())
+			s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+				r, _ := shard.Decode(call.Record)
+				if d, ok := r.(*shard.Delete); ok && d.Origin != 0 {
+					return log.ErrUnavailable
+				}
+				return nil
+			})
+			if s.insist(lost) == nil {
+				t.Fatal("the copies were not held up")
+			}
+			s.logs.SetHook(nil)
+			endReplays := func() { must(0, s.cluster().EndReplays(t.Context(), NamedEpoch(s.inEpoch()))) }
+			s.named[lost] = 0
+			switch how {
+			case "without acknowledged":
+				s.acknowledged[lost] = 0
+			case "after the period":
+				endReplays()
+				if err := s.repeat(lost); err != errPeriodOver || !slices.Equal(after(lost, s.batches()), later) {
+					t.Errorf("%s it got %v, and left %v", how, err, s.batches())
+				}
+				return
+			}
+			for range 2 { // once it is finished, the period no longer matters
+				if err := s.repeat(lost); err != nil || !slices.Equal(s.batches(), later) {
+					t.Errorf("%s it got %v, and left %v", how, err, s.batches())
+				}
+				endReplays()
+			}
+		})
+	}
+}
+
+// RCV4.
+func TestARepeatInAShardThatLostNothingRefusesNoOtherBatch(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.do("batch of ann", 1)
+		s.do("delete of ann", 1)
+		before := s.now()
+		must(s.Append(t.Context(), s.Layout.Partition(id, 1), &shard.Pin{Reader: "lost"}))
+		s.lose(before)
+		s.acknowledged[len(s.calls)] = logtypes.TimeOf(time.Now())
+		s.do("delete of ann", 1)
+		if n := s.do("batch of bob", 1); s.named[n] != 0 {
+			t.Error("a batch that no delete matches needed the epoch")
+		}
+		if n := s.do("batch of ann", 1); s.named[n] == 0 {
+			t.Error("a batch that the delete matches needed no epoch")
+		}
+	})
+}
