@@ -34,7 +34,7 @@ func (c *Delete) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	d := client.Deletion{Where: c.Where, Force: c.Force, Acknowledged: c.Acknowledged, Key: cmp.Or(c.Key, client.NewKey())}
+	d := client.Deletion{Where: c.Where, Force: c.Force, Acknowledged: c.Acknowledged, Key: c.Key}
 	matches, err := api.CountMatches(ctx, c.Dataset, d, c.Timeout)
 	switch refusal, refused := errors.AsType[*client.Error](err); {
 	case err == nil:
@@ -57,6 +57,7 @@ func (c *Delete) Run(ctx context.Context) error {
 			return err
 		}
 	}
+	d.Key = cmp.Or(c.Key, client.NewKey()) // only now, since a key tells when its call was first sent
 	positions, err := api.DeleteEvents(ctx, c.Dataset, d)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Epoch != "" && c.Key == "" {
 		// The key was made just now, so this is no replay.

@@ -20,6 +20,11 @@ func TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits(t *testing.T) {
 			s.mustSave(100, 0)
 			return err
 		},
+		"a replacement": func(s *oneShard) error {
+			table := writer.Block{Bytes: make([]byte, 100), Upload: shard.Upload{Rows: 1, HeaderBytes: 1}, Batches: make([]shard.Batch, 1)}
+			_, err := s.writer.Replace(s.Context(), s.id, table, "")
+			return err
+		},
 		"a short erase_within": func(s *oneShard) error {
 			_, err := s.writer.Configure(s.Context(), s.id, writer.Change{EraseWithin: new(shard.MinEraseWithin)})
 			return err
@@ -33,7 +38,7 @@ func TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits(t *testing.T) {
 				t.Fatal(err, failure)
 			}
 			defer s.startWorker()()
-			for _, wantKept := range []bool{what == "nothing", false} {
+			for _, wantKept := range []bool{what == "nothing" || what == "a replacement", false} {
 				time.Sleep(270 * time.Second)
 				if _, err := s.config.Log.Read(t.Context(), 0, pin.Position, 1); (err == nil) != wantKept {
 					t.Errorf("after %s, the log should be kept: %v, but reading it got %v", what, wantKept, err)

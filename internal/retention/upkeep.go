@@ -70,7 +70,8 @@ func (n *Node) lifeOfTailPins(v worker.View) time.Duration {
 	life := n.timing.evictTails
 	for _, d := range v.Datasets {
 		life = min(life, d.Settings.ErasureBound()/shareOfErasure)
-		if len(d.Retired) > 0 {
+		// A replacement's has no origin. Tables are refreshed all the time, and the bound above is enough for them.
+		if slices.ContainsFunc(d.Retired, func(r shard.Retired) bool { return r.Origin != 0 }) {
 			life = min(life, n.timing.evict)
 		}
 	}

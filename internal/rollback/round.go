@@ -202,6 +202,6 @@ func (r *round) resume(ctx context.Context) error {
 		then(unreconciled, &shard.RequireList{Version: version}) // one may have been among the lost records
 	}
 	then(intact, &shard.Resume{Round: r.number})
-	then(unreconciled, &shard.Resume{Round: r.number})
+	then(unreconciled, &shard.Resume{Round: r.number, BoundsPlain: r.hasV3()})
 	return err
 }

@@ -152,7 +152,8 @@ package shard
 //   - 184, in Reconcile: A flag, and the fields of that block, which the home adds if it begins the generation.
 //   - 185, in Data; Delete; dataset; key table, from version 3: The block's vintage, laid out in `rollback_replay.go`; the
 //     epoch whose blocks the delete spares; those of each block and each delete; the stamp of the last batch whose
-//     vintage was zero. A Compaction of blocks of several epochs is void (`Stale`).
+//     vintage was zero. A Compaction of blocks of several epochs is void (`Stale`). Such a delete has a further receipt, with that epoch.
+//     In Resume: a flag, by which a dataset that has no such stamp takes that of its newest block.
 //   - 186, wherever sources are, from version 3: For each, whether a loss has left it a gap, and what it has below that,
 //     laid out in `source_gaps.go`. A batch also counts if it begins the lowest gap and ends within it.
 //   - 195, in a snapshot; AskStrayReceipts; Reconcile, from version 3: By dataset, the latest replacements that have emptied

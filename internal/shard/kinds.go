@@ -98,6 +98,7 @@ var kinds = [256]kindInfo{
 	171: question[AskGuard](),
 	172: question[AskConditions](),
 	173: question[AskLater](),
+	174: question[AskTailed](),
 	175: question[AskService](),
 	182: question[AskSource](),
 	183: question[AskSources](),

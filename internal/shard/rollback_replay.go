@@ -17,7 +17,7 @@ type Vintage struct {
 	Epoch Epoch
 	// Each batch was first sent from Earliest through Latest. A key that tells no age leaves Earliest zero.
 	Earliest, Latest logtypes.Time
-	// Arrived is when the first of them came in this epoch.
+	// Arrived is a time by which the epoch had begun: at the latest, when the first of them came.
 	Arrived logtypes.Time
 }
 
@@ -80,6 +80,25 @@ func (m *Machine) notePlain(record Record) {
 	}
 }
 
+// boundPlain follows a rollback. Batches from before cluster version 3 have left
+// no time but their blocks' Added, which the next compaction will move past the rollback.
+func (m *Machine) boundPlain() {
+	for id, d := range m.catalog.datasets {
+		if d.Settings.Generation != 0 && m.reconciliation.SalvagedAt(id) != 0 {
+			continue // a zero tells the writer that the checkpoint may have lacked the replacement's key
+		}
+		var last logtypes.Time
+		for _, b := range d.Blocks {
+			if b.Vintage.Epoch == 0 {
+				last = max(last, b.Added)
+			}
+		}
+		if last != 0 && m.memory(id).lastPlain == 0 {
+			m.memory(id).lastPlain = last
+		}
+	}
+}
+
 // AskLater asks for the blocks that may have batches which were first sent after a time. It needs cluster version 3.
 type AskLater struct {
 	Dataset DatasetID
@@ -90,7 +109,7 @@ type AskLater struct {
 
 	// Later is an Excerpt.
 	Later Dataset
-	// LastPlain is the stamp of the last batch without a vintage, or zero if that is not known.
+	// LastPlain is no earlier than the stamp of the last batch without a vintage, or zero if that is not known.
 	LastPlain   logtypes.Time
 	HasGoneBack bool
 	// Before is that of the delete, in a home that has it.

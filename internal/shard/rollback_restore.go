@@ -83,6 +83,7 @@ func (m *Machine) StartHistory(start logtypes.Position, epoch Epoch, keyWindow t
 			d.Blocks[i] = &bare
 		}
 	}
+	m.boundPlain()
 	m.uploads, m.marks, m.pastTables = nil, nil, nil
 	m.requiredList = 0                                                                                // the new cluster numbers its lists afresh
 	homeLosses := slices.SortedFunc(slices.Values(m.reconciliation.homeLosses), func(a, b Loss) int { // they were added in no fixed order

@@ -90,7 +90,11 @@ type Suspend struct{ Round uint64 }
 // Resume ends a round in one shard.
 //
 // Outcomes: Applied, Stale.
-type Resume struct{ Round uint64 }
+type Resume struct {
+	Round uint64
+	// BoundsPlain is set from cluster version 3: see boundPlain.
+	BoundsPlain bool
+}
 
 // Reconcile sets a dataset's settings and route in one suspended shard, and corrects its receipts.
 //
@@ -138,6 +142,9 @@ func (r *Suspend) judgeRound(m *Machine) Outcome {
 func (r *Resume) judgeRound(m *Machine) Outcome {
 	if !m.reconciliation.inRound(r.Round) {
 		return Stale
+	}
+	if r.BoundsPlain {
+		m.boundPlain()
 	}
 	m.reconciliation.Unreconciled, m.reconciliation.Suspended, m.salvage = false, false, nil
 	return Applied
@@ -269,7 +276,11 @@ func (q *AskStrayReceipts) answer(m *Machine) {
 }
 
 func (r *Suspend) code(c *codec.Codec) { codec.Number(c, &r.Round) }
-func (r *Resume) code(c *codec.Codec)  { codec.Number(c, &r.Round) }
+
+func (r *Resume) code(c *codec.Codec) {
+	codec.Number(c, &r.Round)
+	c.Sections(codec.Optional(tagVintage, r.BoundsPlain, func(c *codec.Codec) { c.Flag(&r.BoundsPlain) }))
+}
 
 func (r *Reconcile) code(c *codec.Codec) {
 	codec.Number(c, &r.Round)

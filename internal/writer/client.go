@@ -59,6 +59,8 @@ type Client struct {
 	Config
 	// epoch is the last shard.Epoch that a batch has named and a shard has confirmed.
 	epoch     atomic.Uint64
+	started   time.Time
+	epochSeen atomic.Pointer[seenEpoch]
 	lastStamp atomic.Pointer[seenStamp]
 	keyWatch  keyWatch
 	// serial numbers the blobs that this client names, from a random start.
@@ -86,7 +88,7 @@ func New(cfg Config) *Client {
 	if cfg.ClusterVersion == nil {
 		cfg.ClusterVersion = version.Latest
 	}
-	c := &Client{Config: cfg, known: map[shard.DatasetID]*knowledge{}, accounts: map[shard.TenantID]*account{}}
+	c := &Client{Config: cfg, started: time.Now(), known: map[shard.DatasetID]*knowledge{}, accounts: map[shard.TenantID]*account{}}
 	var start [4]byte
 	rand.Read(start[:])
 	c.serial.Store(binary.BigEndian.Uint32(start[:]))

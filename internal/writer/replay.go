@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -51,6 +52,7 @@ func (c *Client) vintage(ctx context.Context, to logtypes.Shard, r *shard.Data) 
 		if _, err := shard.Ask(ctx, c.Log, to, &q); err != nil || q.Epoch != e {
 			return &shard.Vintage{}, err
 		}
+		c.noteEpoch(q.ReplayGuard)
 		c.epoch.Store(uint64(e))
 	}
 	batches := r.Batches
@@ -58,12 +60,46 @@ func (c *Client) vintage(ctx context.Context, to logtypes.Shard, r *shard.Data) 
 		key := clock.ArrivalOf(ctx).Key
 		batches = []shard.Batch{{Keyed: key != "", KeyTime: clock.KeyTime(key), Date: r.Replaces.Call.Date}}
 	}
-	return new(shard.VintageOf(e, batches, c.LogTime())), nil
+	v := shard.VintageOf(e, batches, c.LogTime())
+	v.Arrived = c.begunBy(e, v.Arrived)
+	return &v, nil
+}
+
+// seenEpoch is an epoch, and a time on the steady clock by which it had begun.
+type seenEpoch struct {
+	epoch shard.Epoch
+	by    time.Time
+}
+
+func (c *Client) noteEpoch(guard shard.ReplayGuard) {
+	if seen := c.epochSeen.Load(); seen != nil && seen.epoch == guard.Epoch {
+		return
+	}
+	by := time.Now()
+	if guard.Round == 0 { // a restore makes a new cluster, so it came before any of its nodes started
+		by = c.started
+	}
+	c.epochSeen.Store(&seenEpoch{guard.Epoch, by})
+}
+
+// begunBy lowers a time by which an epoch had begun, if this node knows an earlier one. Stamps can't tell, since they may trail.
+func (c *Client) begunBy(e shard.Epoch, t logtypes.Time) logtypes.Time {
+	const slack = time.Second // for the clocks that make keys
+	if seen := c.epochSeen.Load(); seen != nil && seen.epoch == e && c.Clock != nil {
+		age := time.Since(seen.by)
+		if now, known := c.Clock.Known(); known {
+			return min(t, now.Add(slack-age))
+		}
+	}
+	return t
 }
 
 func (c *Client) guardOf(ctx context.Context, id shard.DatasetID) (shard.ReplayGuard, error) {
 	var home shard.AskGuard
 	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home)
+	if err == nil {
+		c.noteEpoch(home.ReplayGuard)
+	}
 	return home.ReplayGuard, err
 }
 
@@ -97,7 +133,7 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 		_, err := shard.Ask(ctx, c.Log, at, &answers[i])
 		return err
 	})
-	if err != nil || !spares && guard.Active && !predatesEpoch(first, guard.Epoch, answers) {
+	if err != nil || !spares && guard.Active && !c.predatesEpoch(first, guard.Epoch, answers) {
 		return err
 	}
 	searches, ctx := errgroup.WithContext(ctx)
@@ -127,8 +163,8 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 	return searches.Wait()
 }
 
-// predatesEpoch reports whether a time is before the last batch that came ahead of a replay period, or the first within it.
-func predatesEpoch(t logtypes.Time, e shard.Epoch, answers []shard.AskLater) bool {
+// predatesEpoch reports whether a time is before the last batch that came ahead of a replay period, or before the first sign of that period.
+func (c *Client) predatesEpoch(t logtypes.Time, e shard.Epoch, answers []shard.AskLater) bool {
 	var arrivals []logtypes.Time
 	for _, q := range answers {
 		if t < q.LastPlain {
@@ -140,7 +176,7 @@ func predatesEpoch(t logtypes.Time, e shard.Epoch, answers []shard.AskLater) boo
 			}
 		}
 	}
-	return len(arrivals) > 0 && t < slices.Min(arrivals)
+	return len(arrivals) > 0 && t < c.begunBy(e, slices.Min(arrivals))
 }
 
 // takesRowOf reports whether a record's condition matches a row of b that its pending deletes leave.

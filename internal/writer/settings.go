@@ -198,9 +198,17 @@ func (c *Client) prepareShards(ctx context.Context, id shard.DatasetID, s shard.
 	if c.Layout.Span(w) <= s.Span {
 		return nil
 	}
+	tailed, err := c.mayBeTailed(ctx, id)
+	if err != nil {
+		return err
+	}
 	return forEach(c.Layout.ReadSet(id, c.Layout.Span(w))[max(s.Span, 1):], func(_ int, to logtypes.Shard) error {
 		there := shard.AskMetadata{Dataset: id}
-		if _, err := shard.Ask(ctx, c.Log, to, &there); err != nil {
+		end, err := shard.Ask(ctx, c.Log, to, &there)
+		if err == nil && tailed {
+			err = c.pinForTails(ctx, to, end)
+		}
+		if err != nil {
 			return err
 		}
 		adopt := shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}
@@ -216,7 +224,7 @@ func (c *Client) prepareShards(ctx context.Context, id shard.DatasetID, s shard.
 				return err // the home will refuse the change of width too
 			}
 		}
-		_, err := c.Append(ctx, to, &adopt) // void only if it has later ones
+		_, err = c.Append(ctx, to, &adopt) // void only if it has later ones
 		return err
 	})
 }

@@ -8,9 +8,11 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // RCV1.
@@ -75,6 +77,58 @@ func TestARepeatInAShardThatLostNothingRefusesNoOtherBatch(t *testing.T) {
 		}
 		if n := s.do("batch of ann", 1); s.named[n] == 0 {
 			t.Error("a batch that the delete matches needed no epoch")
+		}
+	})
+}
+
+// RCV5.
+func TestACallFromAfterARestoreIsNoReplay(t *testing.T) {
+	for _, call := range []string{"delete", "drop", "replacement"} {
+		simtime.Test(t, func(t *testing.T) { wantOvertakenCallTaken(newStory(t), (*story).restore, call) })
+	}
+}
+
+func TestACallFromAfterALossIsNoReplay(t *testing.T) {
+	isolate.ExpectFailure(t, "RCV5", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) { wantOvertakenCallTaken(newStory(t), (*story).lose, "delete") })
+	})
+}
+
+// wantOvertakenCallTaken makes a call's key after a rollback, but before the first batch that follows that.
+func wantOvertakenCallTaken(s *story, goBack func(*story, cut), call string) {
+	s.made = map[int]logtypes.Time{}
+	s.do("batch", 1)
+	before := s.now()
+	s.do("batch", 1)
+	goBack(s, before)
+	time.Sleep(time.Minute)
+	n := len(s.calls)
+	s.calls, s.made[n] = append(s.calls, call), logtypes.TimeOf(time.Now())
+	s.do("batch", 1)
+	s.named[n] = NamedEpoch(s.inEpoch())
+	if err := s.repeat(n); err != nil {
+		s.t.Errorf("the %s got %v", call, err)
+	}
+}
+
+// RCV3.
+func TestALostDeleteIsRepeatedOverMergedBlocksOfVersionTwo(t *testing.T) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		ctx, home := s.t.Context(), s.Layout.Home(id)
+		s.made = map[int]logtypes.Time{}
+		s.ClusterVersion = func() version.Cluster { return version.V3 - 1 }
+		s.do("batch", 2)
+		s.ClusterVersion = version.Latest
+		before := s.now()
+		lost := s.do("delete", 1)
+		s.acknowledged[lost] = logtypes.TimeOf(time.Now())
+		goBack(before)
+		time.Sleep(time.Minute)
+		blocks := s.catalog(ctx, home).Dataset(id).Blocks
+		output := shard.Upload{Blob: must(s.NewBlob(ctx, home, 0)), Rows: 1}
+		must(0, s.step(ctx, home, &shard.Compaction{Dataset: id, Stamp: s.now()[home], Inputs: []shard.BlockID{blocks[0].ID, blocks[1].ID}, Outputs: []shard.Upload{output}}))
+		if err := s.insist(lost); err != nil || len(s.batches()) != 0 {
+			s.t.Errorf("the repeat got %v, and left %v", err, s.batches())
 		}
 	})
 }
