@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: the test of offsets in test/contract/sources_test.go
+- Test: `TestSources` in test/contract
 - Cost: none
 
 ## How it showed
