@@ -20,7 +20,8 @@ package control
 //     changes them, it removes the sessions that name the group.
 //   - `set_member`: `member`, `members_seen`. Void unless `members_seen` is the members' version, which then becomes
 //     this record's position, or one more than it was if that is higher.
-//   - `raise_version`: `cluster_version`. Makes that cluster version active, unless a later one is.
+//   - `raise_version`: `cluster_version`. Makes that cluster version active, unless a later one is. Reaching 3
+//     after an accepted loss sets `settled` in the state's `ownership` to its position.
 //   - `set_zones`: `zones`, `members_seen`. Merges `zones` (by host) into the state's, which win over the members'
 //     own. If that changes any, it is a change of members like `set_member`.
 //   - `renumber_members`: `above`. Makes the members' version at least `above` + 1. It follows a removal that finds a

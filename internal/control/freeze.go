@@ -31,8 +31,8 @@ func (m *Machine) Freeze() func(dst []byte) []byte {
 }
 
 // InspectLater implements log.SlowInspector. Nodes that start together share one encoding.
-func (m *Machine) InspectLater([]byte) func() []byte {
-	if m.SnapshotBytes() < largeStateBytes {
+func (m *Machine) InspectLater(question []byte) func() []byte {
+	if string(question) == askOwnership || m.SnapshotBytes() < largeStateBytes {
 		return nil
 	}
 	if m.packLater == nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -92,6 +93,9 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, data []byte) ([
 func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verdict {
 	switch r.Op {
 	case opRaiseVersion:
+		if m.ClusterVersion < version.V3 && r.ClusterVersion >= version.V3 {
+			m.Ownership.begin(pos)
+		}
 		m.ClusterVersion = max(m.ClusterVersion, r.ClusterVersion)
 		return verdict{}
 	case opSetLoads:
@@ -171,8 +175,11 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 	return verdict{}
 }
 
-// Inspect implements log.Machine. The answer to any question is the snapshot, compressed.
-func (m *Machine) Inspect([]byte) ([]byte, error) {
+// Inspect implements log.Machine. The answer to any question but askOwnership is the snapshot, compressed.
+func (m *Machine) Inspect(question []byte) ([]byte, error) {
+	if string(question) == askOwnership {
+		return pack(encode(state{Version: m.Version, ClusterVersion: m.ClusterVersion, Ownership: m.Ownership})), nil
+	}
 	if m.packed == nil {
 		m.packed = pack(encode(m.state))
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"encoding/json"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -23,6 +24,13 @@ type ownership struct {
 func (o ownership) at(pos logtypes.Position) blob.Ownership {
 	o.Lapsed = o.Lapsed || pos.History() > o.Settled.History()
 	return o.Ownership
+}
+
+// begin is for the record that lets the log take claims. A loss from before it is no reason to adopt any.
+func (o *ownership) begin(pos logtypes.Position) {
+	if pos.History() > o.Settled.History() {
+		o.Settled = pos
+	}
 }
 
 // claim does no harm if it is late or repeated, so it takes no place among the recent requests.
@@ -58,6 +66,24 @@ func (o Owner) Ownership() (_ blob.Ownership, active bool) {
 	o.mu.RLock()
 	defer o.mu.RUnlock()
 	return o.machine.Ownership.at(o.position), active
+}
+
+// askOwnership is the question for a state with only the cluster version and the ownership. Earlier releases answer with all of it.
+const askOwnership = "ownership"
+
+// ReadOwnership implements fence.Log.
+func (o Owner) ReadOwnership(ctx context.Context) (_ blob.Ownership, active bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, o.stretch(syncTimeout))
+	defer cancel()
+	answer, pos, err := o.log.Inspect(ctx, logtypes.Control, []byte(askOwnership))
+	if err == nil {
+		answer, err = unpack(answer)
+	}
+	var s state
+	if err == nil {
+		err = json.Unmarshal(answer, &s)
+	}
+	return s.Ownership.at(pos), o.activeVersion(s.ClusterVersion) >= version.V3, err
 }
 
 // Claim implements fence.Log.

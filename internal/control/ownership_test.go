@@ -100,6 +100,46 @@ func TestOnlyOneClusterOwnsAStore(t *testing.T) {
 			clone.gets(fence.ErrForeign)
 			o.start().gets(nil)
 		},
+		"a current view of a log that was rolled back": func(t *testing.T, o *owner) {
+			clone := o.clone()
+			time.Sleep(time.Minute)
+			o.stop()
+			current, pos, err := o.log.Inspect(t.Context(), logtypes.Control, nil)
+			wantCode(t, err, "")
+			wantCode(t, clone.admin.view.install(Copy{pos, current}), "")
+			clone.start().gets(fence.ErrForeign)
+			clone.log.SetHook(func(context.Context, logtest.Call) error { return log.ErrUnavailable })
+			if clone.MayDelete(t.Context()) == nil {
+				t.Fatal("it may delete while its log is down")
+			}
+			o.start().gets(nil)
+		},
+		"a snapshot from after a loss and before the upgrade": func(t *testing.T, o *owner) {
+			l := newLog()
+			old := &owner{T: t, log: l, admin: NewAdmin(runView(t, l, ignore), 3), store: o.store}
+			wantCode(t, l.Lose(logtypes.Control, 0), "")
+			wantCode(t, old.admin.RaiseClusterVersion(t.Context(), version.V3-1), "")
+			old.start().gets(fence.ErrForeign)
+			o.stop()
+			wantCode(t, old.admin.RaiseClusterVersion(t.Context(), version.V3), "")
+			time.Sleep(2 * time.Minute)
+			old.gets(fence.ErrForeign)
+			wantCode(t, old.admin.Owner().OriginalIsGone(t.Context()), "")
+			time.Sleep(time.Minute)
+			old.gets(nil)
+		},
+		"a store that takes no claims": func(t *testing.T, o *owner) {
+			for _, full := range []bool{true, false} {
+				o.store.mu.Lock()
+				o.store.full = full
+				o.store.mu.Unlock()
+				time.Sleep(time.Minute)
+				o.gets(nil)
+				if warning := o.Warning(); (warning != "") != full {
+					t.Fatalf("full: %v, and the warning is %q", full, warning)
+				}
+			}
+		},
 		"more restarts than are remembered": func(_ *testing.T, o *owner) {
 			clone := o.clone()
 			for range rememberedRuns + blob.KeptClaims {
@@ -156,10 +196,12 @@ func TestOnlyOneClusterOwnsAStore(t *testing.T) {
 				c.log.SetHook(func(context.Context, logtest.Call) error { return log.ErrUnavailable })
 			}
 			o.stop()
-			o.start().gets(nil)
-			if clone.start().MayDelete(t.Context()) == nil {
-				t.Fatal("the clone may delete")
+			wantCode(t, o.start().MayPut(t.Context()), "")
+			if o.MayDelete(t.Context()) == nil || clone.start().MayDelete(t.Context()) == nil {
+				t.Fatal("one may delete, though it cannot tell whether its log was rolled back")
 			}
+			o.log.SetHook(nil)
+			o.gets(nil)
 		},
 	} {
 		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, newOwner(t)) }) })

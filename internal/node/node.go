@@ -98,8 +98,10 @@ type node struct {
 	checks []func() error
 	// problems report what keeps a running node from doing all of its job.
 	problems []func() error
-	watchers control.Watchers
-	closers  []func()
+	// fenceWarning is set once a role that writes has connected to the blob store.
+	fenceWarning func() string
+	watchers     control.Watchers
+	closers      []func()
 	// handovers pass work on before a planned stop: see leave.go.
 	handovers []func(context.Context)
 	lameDuck  api.LameDuck

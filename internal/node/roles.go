@@ -255,7 +255,7 @@ func (n *node) beRetention() error {
 	}, n.logger, n.metrics)
 	n.add(role)
 	n.problems = append(n.problems, role.Problem)
-	n.api.Warning = func() string { return cmp.Or(role.Warning(), n.timeWarning()) }
+	n.api.Warning = func() string { return cmp.Or(role.Warning(), n.timeWarning(), n.fenceWarning()) }
 	n.cordonWorker(role.SetCordoned)
 	retentionMembers.watch(n, role.SetMembers)
 	n.watchers.Drops = append(n.watchers.Drops, role.TenantsChanged)

@@ -196,6 +196,7 @@ func (n *node) connectBlobs() (blob.Store, error) {
 	}
 	guard := fence.New(claims)
 	n.add(guard)
+	n.fenceWarning = guard.Warning
 	n.problems = append(n.problems, guard.Problem)
 	return fence.Store{Monitor: monitor, Fence: guard, Collects: n.self.Role == cluster.Retention}, nil
 }

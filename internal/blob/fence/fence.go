@@ -34,6 +34,8 @@ const (
 	stepTimeout  = 10 * time.Second
 	// firstWait is how long puts wait for a process's first claim. They must go on while the control log is down.
 	firstWait = 2 * time.Second
+	// failuresToReport is more than a restart of the store causes.
+	failuresToReport = 15
 )
 
 // ErrForeign means that the store has a claim which this cluster has not made.
@@ -47,10 +49,11 @@ var errTakingOver = fmt.Errorf("%w: waiting to see that no other cluster uses th
 type Log interface {
 	// Ready returns nil once Ownership has been loaded.
 	Ready() error
-	// Ownership may be out of date, but not since before the last Sync. Until active, the log takes no claims.
+	// Ownership is this process's copy, which may be behind the log, or ahead of one that was rolled back. Until active, the log takes no claims.
 	Ownership() (_ blob.Ownership, active bool)
-	Sync(context.Context) error
-	// Claim records one that is later than all before it, and returns once Ownership has it. It is void if that has lapsed.
+	// ReadOwnership is what the log itself says now. Nothing else shows whose a claim is.
+	ReadOwnership(context.Context) (_ blob.Ownership, active bool, _ error)
+	// Claim records one that is later than all before it. It is void if ownership has lapsed.
 	Claim(context.Context, blob.Claim) error
 	// TakeOver ends a lapse, and makes all claims up to a time the cluster's own.
 	TakeOver(ctx context.Context, through logtypes.Time) error
@@ -73,9 +76,13 @@ type Fence struct {
 	begun chan struct{}
 	// barred is whether the last look that could tell found ErrForeign.
 	barred atomic.Bool
-	looks  singleflight.Group
+	// unclaimed is why the store takes no claims, if that has lasted.
+	unclaimed atomic.Pointer[error]
+	looks     singleflight.Group
 	// looksBegun numbers those that deletes share.
 	looksBegun atomic.Uint64
+	// failures counts the claims in a row that the store has not taken. Only Run uses it.
+	failures int
 }
 
 // New returns the fence of a process that has just started.
@@ -89,7 +96,7 @@ func (f *Fence) MayDelete(ctx context.Context) error {
 			return ctx.Err()
 		case result := <-f.looks.DoChan("", func() (any, error) {
 			number := f.looksBegun.Add(1)
-			_, _, err := f.look(context.WithoutCancel(ctx))
+			_, err := f.look(context.WithoutCancel(ctx))
 			return number, err
 		}):
 			if result.Val.(uint64) > before {
@@ -123,43 +130,56 @@ func (f *Fence) Ready() error {
 	return nil
 }
 
+// Warning is empty unless claims keep failing. That stops no work.
+func (f *Fence) Warning() string {
+	if cause := f.unclaimed.Load(); cause != nil {
+		return fmt.Sprintf("the blob store takes no claims, so nothing keeps a clone of this cluster from deleting its blobs: %v", *cause)
+	}
+	return ""
+}
+
 // Problem returns ErrForeign or nil.
 func (f *Fence) Problem() error {
 	if !f.barred.Load() {
 		return nil
 	}
-	if own, _ := f.cfg.Log.Ownership(); own.Lapsed { // since that look
+	if own, active := f.cfg.Log.Ownership(); active && own.Lapsed { // since that look
 		return nil
 	}
 	return ErrForeign
 }
 
+// A sight is the store's claims, and what the log said after they were read.
+type sight struct {
+	stored, foreign blob.Claims
+	own             blob.Ownership
+	active          bool
+}
+
 // look fails unless all claims in the store are this cluster's own.
-func (f *Fence) look(ctx context.Context) (stored, foreign blob.Claims, err error) {
+func (f *Fence) look(ctx context.Context) (s sight, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	stored, err = f.cfg.Store.Claims(ctx)
+	s.stored, err = f.cfg.Store.Claims(ctx)
 	if err != nil {
-		return nil, nil, fmt.Errorf("reading whose the blob store is: %w", err)
+		return sight{}, fmt.Errorf("reading whose the blob store is: %w", err)
 	}
-	own, active := f.cfg.Log.Ownership()
-	if len(own.Foreign(stored)) > 0 { // or else this process has yet to hear of them
-		err = f.cfg.Log.Sync(ctx)
-		own, active = f.cfg.Log.Ownership()
+	if _, active := f.cfg.Log.Ownership(); active || len(s.stored) > 0 {
+		s.own, s.active, err = f.cfg.Log.ReadOwnership(ctx)
+		if err != nil {
+			return sight{}, fmt.Errorf("%w: cannot tell whose the blob store is: %v", blob.ErrUnavailable, err)
+		}
 	}
-	foreign = own.Foreign(stored)
+	s.foreign = s.own.Foreign(s.stored)
 	switch {
-	case len(foreign) == 0, own.Lapsed && !active: // the loss has taken the end of an upgrade too
-		err = nil
-	case err != nil:
-		return nil, nil, fmt.Errorf("%w: cannot tell whose the blob store is: %v", blob.ErrUnavailable, err)
-	case own.Lapsed:
+	case len(s.foreign) == 0:
+	case s.active && s.own.Lapsed:
 		err = errTakingOver
 	default:
 		err = ErrForeign
 	}
 	f.barred.Store(err == ErrForeign)
-	return stored, foreign, err
+	return s, err
 }
 
 // Run keeps the store claimed until ctx ends.
@@ -186,31 +206,47 @@ func (f *Fence) Run(ctx context.Context) error {
 
 // renew makes a claim, unless some process has since this one's last round. It returns the latest, once the store has it.
 func (f *Fence) renew(ctx context.Context, last blob.Claim) (blob.Claim, error) {
-	stored, foreign, err := f.look(ctx)
-	own, active := f.cfg.Log.Ownership()
-	if active && own.Lapsed && (err == nil || err == errTakingOver) {
-		err = f.takeOver(ctx, foreign)
+	s, err := f.look(ctx)
+	if s.active && s.own.Lapsed {
+		err = f.takeOver(ctx, s.foreign)
 		if err == nil {
-			stored, _, err = f.look(ctx)
+			s, err = f.look(ctx)
 		}
 	}
-	if err != nil || !active {
+	if err != nil || !s.active {
 		return last, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	if last == (blob.Claim{}) || last == own.Claims.Latest() {
+	if last == (blob.Claim{}) || last == s.own.Claims.Latest() {
 		if err := f.cfg.Log.Claim(ctx, blob.Claim{Time: logtypes.TimeOf(f.cfg.Now()), Run: f.run}); err != nil {
 			return last, err
 		}
-		own, _ = f.cfg.Log.Ownership()
+		s.own, _, err = f.cfg.Log.ReadOwnership(ctx)
+		if err != nil {
+			return last, err
+		}
 	}
-	latest := own.Claims.Latest()
-	if len(own.Claims) == 0 || slices.Contains(stored, latest) {
-		return latest, nil
+	latest := s.own.Claims.Latest()
+	if len(s.own.Claims) > 0 && !slices.Contains(s.stored, latest) {
+		// The one before stays, so that a listing which is under way finds one of the two.
+		err = f.cfg.Store.AddClaim(ctx, latest, s.stored[min(1, len(s.stored)):])
 	}
-	// The one before stays, so that a listing which is under way finds one of the two.
-	return latest, f.cfg.Store.AddClaim(ctx, latest, stored[min(1, len(stored)):])
+	f.noteStored(err)
+	return latest, err
+}
+
+// noteStored takes the outcome of storing a claim.
+func (f *Fence) noteStored(err error) {
+	if err == nil {
+		f.failures = 0
+		f.unclaimed.Store(nil)
+		return
+	}
+	f.failures++
+	if f.failures >= failuresToReport {
+		f.unclaimed.Store(&err)
+	}
 }
 
 // takeOver adopts the foreign claims if no more of them come. Those that the log has lost are from no cluster that still runs.
@@ -220,11 +256,11 @@ func (f *Fence) takeOver(ctx context.Context, foreign blob.Claims) error {
 		through := max(logtypes.TimeOf(f.cfg.Now()), latest.Time) // a blob node that is away may have a later one
 		if len(foreign) > 0 {
 			beat.Sleep(ctx, quietPeriods*f.cfg.Period)
-			var err error
-			_, foreign, err = f.look(ctx)
+			s, err := f.look(ctx)
 			if err != errTakingOver {
 				return err
 			}
+			foreign = s.foreign
 		}
 		if foreign.Latest() == latest {
 			return f.cfg.Log.TakeOver(ctx, through)

@@ -331,14 +331,12 @@ func (r *replica) roundIsComplete(required membership) bool {
 		return false
 	case finding == enough || r.recoveryState == recovered:
 		return true
-	case r.node.awaitsClients() || r.lacksSeen():
-		return false
 	case finding == enoughIfVouched:
 		stopped := func(p *peer) bool { return r.node.vouched && !r.node.answering.has(p) }
 		awaited := func(p *peer) bool { return o.from(p) == nil && (p.alive || requiredVoters.has(p) && !stopped(p)) }
-		return !slices.ContainsFunc(r.node.peers, awaited)
+		return !slices.ContainsFunc(r.node.peers, awaited) && r.clientsAgree()
 	}
-	return len(r.unheardWitnesses(spareWitnesses+1)) <= spareWitnesses
+	return len(r.unheardWitnesses(spareWitnesses+1)) <= spareWitnesses && r.clientsAgree()
 }
 
 func (r *replica) concludeRound() {

@@ -1,0 +1,13 @@
+# FNC3: Logs that were rolled back resumed, though an ingest node that saw more answered
+
+- Status: fixed
+- Kind: wrong answer
+- Found by: a model's outside test
+- Test: `TestClientsAreAskedAgainAndNoAnswerIsForgotten` in internal/log/core
+- Cost: the 3 s for a silent ingest node now follow the wait for other log nodes, and recur for a log that resumes later
+
+**How it showed.** Three voters on old disks waited for two other log nodes. The ingest node started meanwhile, and the logs resumed all the same: a count of 950 became 100.
+
+**Cause.** A node asked once in a run, as soon as any log had heard its voters, and kept the empty answer.
+
+**Fix.** Asking is the last step before a log resumes, and an answer counts for a second. Answers add up, so a client that has gone since is not forgotten.
