@@ -11,3 +11,5 @@
 **Cause.** A node asked once in a run, as soon as any log had heard its voters, and kept the empty answer.
 
 **Fix.** Asking is the last step before a log resumes, and an answer counts for a second. Answers add up, so a client that has gone since is not forgotten.
+
+**Seen beside it, and open.** `TestLogsThatAreRolledBackTogetherWait/one` failed once on busy cores, with "replay diverged from the log". An idle shard had only a retention node's mark since the snapshot. No ingest node had seen that, so the shard resumed on the old disk. By reading, the cause is that only ingest nodes are asked, as before this fix.
