@@ -17,7 +17,7 @@ Only the last option was built. The others were judged on paper.
 With one, the events are saved, and it builds its block without them. Without one, it appends `Abandon` for that blob to the rival's shard, looks again, and claims the events in the rival's place.
 A shard gives every record that names a blob the first one's verdict, so that fence needs no clock and no new state. A rival that is alive starts again, and finds the new claim.
 
-Only a receipt makes an event a repeat, and receipts already follow handovers, restores and accepted losses. So a claim that is lost, forgotten or left by a dead node can cost a double count, and never an event.
+Only a receipt makes an event a repeat, and receipts already follow handovers, restores and accepted losses. So a claim that is lost, forgotten or left by a dead node can cost a double count. The guess that it never costs an event was wrong: the receipt of a batch that left events out can outlive the block that has them ([IDS3](bugs/ids3-a-receipt-lacks-its-left-out-documents.md)).
 
 **What is the same event.** The id, the request's `Idempotency-Key` if it has one, the time and the values are hashed, from the parsed columns, so that another order of fields or another encoding of OTLP makes no difference. The id alone would drop the second state of a document, which Elasticsearch would keep in place of the first.
 

@@ -22,6 +22,7 @@ import (
 //
 // Every other record of the dataset is taken in. That brings the records below it, and so perhaps more calls.
 // A shard that has taken a source over also brings the source's last batch in the shard that saved it, or its offsets would have a gap.
+// A batch with ids brings its claim in the home, and so the claims of the batches that it left events to.
 // The cut only ever moves forward from the snapshots, and no clock has a say in it.
 
 const (
@@ -51,6 +52,33 @@ type step struct {
 	isCall bool
 	// needs has, by shard, the last position that the sources which this step takes over count on.
 	needs map[logtypes.Shard]logtypes.Position
+	// makes are a Claim's claims, and uses is the one that this step had to wait for, if it has ids.
+	makes []claim
+	uses  claim
+}
+
+// claim names one by its block, or by its batch's key if that has no block.
+type claim struct {
+	blob shard.BlobID
+	key  shard.Key
+}
+
+func claimsOf(record shard.Record) (makes []claim, uses claim) {
+	switch r := record.(type) {
+	case *shard.Data:
+		uses.blob = r.Block.Blob
+	case *shard.AbortKey:
+		uses.key = r.Key
+	case *shard.Claim:
+		for _, b := range r.Batches {
+			if b.Blob == (shard.BlobID{}) {
+				makes = append(makes, claim{key: b.Key})
+			} else {
+				makes = append(makes, claim{blob: b.Blob})
+			}
+		}
+	}
+	return slices.Compact(makes), uses
 }
 
 // tail follows one shard from its snapshot.
@@ -88,11 +116,12 @@ func (r *run) cut(ctx context.Context) error {
 // extend takes in the steps that may have preceded those in the cut, and reports whether there were any.
 func extend(tails []*tail) (moved bool) {
 	known, lastCall := map[shard.DatasetID]heard{}, map[shard.DatasetID]step{}
-	needed := map[logtypes.Shard]logtypes.Position{}
+	needed, used := map[logtypes.Shard]logtypes.Position{}, map[claim]bool{}
 	for _, t := range tails {
 		for _, s := range t.steps[:t.held] {
 			k := known[s.dataset]
 			known[s.dataset] = heard{max(k.version, s.after.version), max(k.delete, s.after.delete)}
+			used[s.uses] = true
 			if s.isCall {
 				lastCall[s.dataset] = s
 			}
@@ -108,7 +137,8 @@ func extend(tails []*tail) (moved bool) {
 			mayPrecede := called && s.round <= call.round+1 && s.after.within(call.before)
 			heardOfElsewhere := s.isCall && !known[s.dataset].within(s.before)
 			through, isNeeded := needed[logtypes.Shard(at)]
-			if mayPrecede || heardOfElsewhere || isNeeded && s.position <= through {
+			isNeeded = isNeeded && s.position <= through || slices.ContainsFunc(s.makes, func(c claim) bool { return used[c] })
+			if mayPrecede || heardOfElsewhere || isNeeded {
 				t.held, moved = i+1, true
 			}
 		}
@@ -144,7 +174,8 @@ func (r *run) readTail(ctx context.Context, s logtypes.Shard, round int) error {
 			after.delete = max(after.delete, cmp.Or(d.Origin, e.Position))
 			t.deletes[id] = after.delete
 		}
-		t.steps = append(t.steps, step{id, e.Position, round, before, after, isHome && changes, needsOf(record)})
+		makes, uses := claimsOf(record)
+		t.steps = append(t.steps, step{id, e.Position, round, before, after, isHome && changes, needsOf(record), makes, uses})
 		return nil
 	})
 	t.through = max(t.through, committed)
@@ -169,6 +200,10 @@ func datasetOf(record shard.Record) (id shard.DatasetID, isStep, changes bool) {
 	switch r := record.(type) {
 	case *shard.Data:
 		return r.Dataset, true, r.Replaces != nil
+	case *shard.Claim:
+		return r.Dataset, true, false
+	case *shard.AbortKey:
+		return r.Dataset, true, false
 	case *shard.Advance:
 		return r.Dataset, true, false
 	case *shard.TakeSources:

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -44,7 +45,7 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		return Receipt{}, err
 	}
 	if !known {
-		return Receipt{}, refusal
+		return n.answerIfAllRepeats(ctx, b, refusal)
 	}
 	isSame := func() bool {
 		return b.Content == first.Content && b.Tail == first.Tail || b.earlier != nil && b.earlier.Matches(first.Content, first.Tail)
@@ -55,6 +56,11 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		_, err = n.build(ctx, []*batch{b})
 		if b.rows == 0 {
 			return Receipt{}, err
+		}
+	}
+	if isSame() {
+		if lost, err := n.datasets.LostEvents(ctx, b.dataset, &b.claims); err != nil || lost != nil {
+			return Receipt{}, cmp.Or(err, error(errLostEvents))
 		}
 	}
 	return b.answerBy(first, isSame())

@@ -3,11 +3,13 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"slices"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -29,6 +31,11 @@ type EventIdentity struct {
 func (i *EventIdentity) AppendID(id []byte) { i.IDs = wire.AppendBytes(i.IDs, id) }
 
 func (i *EventIdentity) isZero() bool { return i.Field == "" && len(i.IDs) == 0 }
+
+const wholeSelection = idempotency.WholeSelectionTag << 32
+
+// errLostEvents takes the place of a final refusal, after which the batch would be answered by its receipt.
+var errLostEvents = apierr.New(apierr.Unavailable, "some of this request's events went in a restore or a loss, and a quota or the dataset's epoch keeps them from being saved again: send it again later")
 
 // errSharedEvents breaks up a group in which an event comes twice.
 var errSharedEvents = errors.New("an event is twice in a shared block")
@@ -82,15 +89,20 @@ func (r *repeats) note(b *batch, events *block.Builder) {
 		b.held.Adjust(b.rows * len(shard.EventID{}))
 	}
 	b.claims.Events, b.leftOut = make([]shard.EventID, 0, b.rows), 0
+	first, isRepeat := events.Rows()-b.rows, slices.Repeat([]bool{b.lost != nil}, b.rows)
 	b.eachEventID(events, func(row int, id shard.EventID) {
-		if !r.seen[id] && !b.claims.Saved[id] {
+		isRepeat[row-first] = r.seen[id] || b.claims.Saved[id] || b.lost != nil && !b.lost[id]
+		if !isRepeat[row-first] {
 			r.seen[id], b.claims.Events = true, append(b.claims.Events, id)
-			return
 		}
-		r.rows = append(r.rows, make([]bool, events.Rows()-len(r.rows))...)
-		r.rows[row] = true
-		b.leftOut++
 	})
+	for i, repeated := range isRepeat {
+		if repeated {
+			r.rows = append(r.rows, make([]bool, events.Rows()-len(r.rows))...)
+			r.rows[first+i] = true
+			b.leftOut++
+		}
+	}
 }
 
 // resolveClaims is for a batch of which others have claimed some events. Unless that ends in a receipt, it must be built and saved again.
@@ -100,22 +112,61 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	if known {
-		return b.answerBy(first, first.Content == b.Content && first.Tail == b.Tail)
+		if first.Content == wholeSelection && b.selection == 0 || first.Content == b.Content && (b.selection != 0 || first.Tail == b.Tail) {
+			if b.lost, err = n.datasets.LostEvents(ctx, b.dataset, &b.claims); err != nil {
+				return Receipt{}, err
+			}
+		}
+		if b.lost == nil {
+			return b.answerBy(first, first.Content == b.Content && first.Tail == b.Tail)
+		}
+		// Their claims make them count once, so any unused key will do. Its first bytes choose the shard.
+		rand.Read(b.Key[4:])
+		b.dropBlock()
+		return Receipt{}, nil
 	}
 	if err := n.datasets.ResolveClaims(ctx, b.dataset, &b.claims); err != nil {
 		return Receipt{}, err
 	}
-	if b.leftOut+len(b.claims.Events) < b.rows || slices.ContainsFunc(b.claims.Events, func(e shard.EventID) bool { return !b.claims.Saved[e] }) {
+	if !b.isAllRepeats() {
 		b.dropBlock()
 		return Receipt{}, nil
 	}
-	// Nothing is left to save. The key still needs a receipt, which tells later tries what this one was told.
-	b.claims.Saved = nil
-	selection := cmp.Or(b.selection, idempotency.WholeSelectionTag<<32)
-	isFirst, err := n.datasets.AbortKey(ctx, b.dataset, b.Key, selection)
-	if err == nil {
-		first, known, err = n.datasets.Receipt(ctx, b.dataset, b.Key)
+	return n.saveReceiptOnly(ctx, b)
+}
+
+func (b *batch) allHaveIDs() bool { return b.rows > 0 && b.leftOut+len(b.claims.Events) == b.rows }
+
+func (b *batch) isAllRepeats() bool {
+	return b.allHaveIDs() && !slices.ContainsFunc(b.claims.Events, func(e shard.EventID) bool { return !b.claims.Saved[e] })
+}
+
+// answerIfAllRepeats returns the refusal of a batch without a receipt, unless others have saved all of its events.
+func (n *Node) answerIfAllRepeats(ctx context.Context, b *batch, refusal error) (Receipt, error) {
+	if !b.allHaveIDs() || !apierr.Is(refusal, apierr.QuotaExceeded) {
+		return Receipt{}, refusal
 	}
+	if err := n.datasets.ResolveClaims(ctx, b.dataset, &b.claims); err != nil || !b.isAllRepeats() {
+		return Receipt{}, cmp.Or(err, refusal)
+	}
+	if cmp.Or(b.selection, wholeSelection) == wholeSelection { // There is no choice to remember, and the quota may be that of keys.
+		return b.answerBy(b.claims.Receipt, true)
+	}
+	return n.saveReceiptOnly(ctx, b)
+}
+
+// saveReceiptOnly is for a batch with nothing left to save. Its receipt tells later tries what this one was told.
+func (n *Node) saveReceiptOnly(ctx context.Context, b *batch) (Receipt, error) {
+	if err := n.datasets.ClaimNothing(ctx, b.dataset, &b.Batch); err != nil {
+		return Receipt{}, err
+	}
+	b.claims.Saved = nil
+	selection := cmp.Or(b.selection, wholeSelection)
+	isFirst, err := n.datasets.AbortKey(ctx, b.dataset, b.Key, selection)
+	if err != nil {
+		return Receipt{}, err
+	}
+	first, known, err := n.datasets.Receipt(ctx, b.dataset, b.Key)
 	if err != nil {
 		return Receipt{}, err
 	}

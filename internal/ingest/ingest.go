@@ -82,6 +82,8 @@ type batch struct {
 	identity EventIdentity
 	claims   writer.Claims
 	leftOut  int
+	// lost, unless it is nil, has the only events to save: the batch has a receipt, but left these to a block that is gone.
+	lost map[shard.EventID]bool
 	// order is for a batch of a source.
 	order order
 }
@@ -189,6 +191,9 @@ func (n *Node) admit(ctx context.Context, b *batch) (receipt Receipt, err error)
 	}
 	defer func() { n.sequencer.end(b, receipt.Position != 0) }()
 	receipt, err = n.save(ctx, b)
+	if b.lost != nil && writer.IsRefusal(err) {
+		return Receipt{}, errLostEvents
+	}
 	if b.Keyed && writer.IsRefusal(err) || b.rows > 0 && apierr.Is(err, apierr.KeyReused) {
 		return n.answerIfRepeat(ctx, b, err)
 	}

@@ -63,20 +63,16 @@ func (c *Client) claim(ctx context.Context, id shard.DatasetID, to logtypes.Shar
 		}
 	}
 	for len(parts) > 0 {
-		room, err := c.claimRoom(ctx, id)
-		if err != nil {
-			return nil, err
-		}
 		n := 0
 		for events := 0; n < len(parts) && events+len(parts[n].Events) <= shard.MaxClaimed; n++ {
 			events += len(parts[n].Events)
 		}
-		result, err := c.Append(ctx, c.Layout.Home(id), &shard.Claim{Dataset: id, Batches: parts[:n], KeyWindow: c.KeyWindow, Room: room})
-		for i, conflict := range result.Conflicts {
-			result.Conflicts[i].Batch = places[conflict.Batch]
+		conflicts, err := c.appendClaim(ctx, id, parts[:n])
+		for i, conflict := range conflicts {
+			conflicts[i].Batch = places[conflict.Batch]
 		}
-		if err != nil || result.Outcome != shard.Applied {
-			return result.Conflicts, err
+		if err != nil || len(conflicts) > 0 {
+			return conflicts, err
 		}
 		parts, places = parts[n:], places[n:]
 	}
@@ -91,15 +87,59 @@ func (c *Client) abandon(ctx context.Context, to logtypes.Shard, blob shard.Blob
 	}
 }
 
-// ResolveClaims is for a batch whose conflict was shard.Claimed. It finds out which of its rivals are saved, and stops the others.
-func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, claims *Claims) error {
-	var rivals []shard.HeldEvents
-	for events := range slices.Chunk(claims.Events, shard.MaxClaimed) {
+func (c *Client) holders(ctx context.Context, id shard.DatasetID, all []shard.EventID) (rivals []shard.HeldEvents, err error) {
+	for events := range slices.Chunk(all, shard.MaxClaimed) {
 		q := shard.AskClaims{Dataset: id, Events: events}
 		if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q); err != nil {
-			return err
+			return nil, err
 		}
 		rivals = append(rivals, q.Held...)
+	}
+	return rivals, nil
+}
+
+// ClaimNothing precedes the receipt of a batch whose events others have saved. It shows a backup how much of the home that rests on.
+func (c *Client) ClaimNothing(ctx context.Context, id shard.DatasetID, b *shard.Batch) error {
+	_, err := c.appendClaim(ctx, id, []shard.BatchClaim{{Claimant: shard.Claimant{Key: b.Key}, Date: b.Date}})
+	return err
+}
+
+func (c *Client) appendClaim(ctx context.Context, id shard.DatasetID, batches []shard.BatchClaim) ([]shard.Conflict, error) {
+	room, err := c.claimRoom(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	result, err := c.Append(ctx, c.Layout.Home(id), &shard.Claim{Dataset: id, Batches: batches, KeyWindow: c.KeyWindow, Room: room})
+	return result.Conflicts, err
+}
+
+// LostEvents is for a batch that has a receipt. It returns the events that are left to a batch that has none,
+// as after a restore or an accepted loss. An event that nobody claims is taken to be saved.
+func (c *Client) LostEvents(ctx context.Context, id shard.DatasetID, claims *Claims) (lost map[shard.EventID]bool, err error) {
+	before := len(claims.abandoned)
+	if err := c.ResolveClaims(ctx, id, claims); err != nil || len(claims.abandoned) == before {
+		return nil, err
+	}
+	// A receipt also goes when its window ends. Its claim is older, and any Claim record clears that away.
+	if _, err := c.appendClaim(ctx, id, nil); err != nil {
+		return nil, err
+	}
+	rivals, err := c.holders(ctx, id, claims.Events)
+	for _, rival := range rivals {
+		for _, e := range rival.Events {
+			if !claims.Saved[e] {
+				lazymap.Put(&lost, e, true)
+			}
+		}
+	}
+	return lost, err
+}
+
+// ResolveClaims finds out which of a batch's rivals are saved, and stops the others.
+func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, claims *Claims) error {
+	rivals, err := c.holders(ctx, id, claims.Events)
+	if err != nil {
+		return err
 	}
 	claims.patience = min(max(2*claims.patience, firstPatience), lastPatience)
 	stopAt := time.Now().Add(claims.patience/2 + rand.N(claims.patience))
