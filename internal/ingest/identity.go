@@ -113,7 +113,8 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 	}
 	if known {
 		if first.Content == wholeSelection && b.selection == 0 || first.Content == b.Content && (b.selection != 0 || first.Tail == b.Tail) {
-			if b.lost, err = n.datasets.LostEvents(ctx, b.dataset, &b.claims); err != nil {
+			b.lost, err = n.datasets.LostEvents(ctx, b.dataset, &b.claims)
+			if err != nil {
 				return Receipt{}, err
 			}
 		}
