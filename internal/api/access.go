@@ -90,9 +90,6 @@ var errOtherTenant = apierr.New(apierr.Forbidden, "the token belongs to another 
 func (s *server) asTenant(route string, scopes []access.Scope, call grantCall) func(*http.Request) (any, error) {
 	return func(r *http.Request) (any, error) {
 		grant, err := s.authorize(r, scopes...)
-		if route == queryRoute && unverified(r.Context(), err) {
-			s.Reads.CountUnverified()
-		}
 		if slices.Contains([]string{deleteRoute, configureRoute, dropRoute, replaceRoute, forgetRoute}, route) {
 			err = shedUnread(err)
 		}

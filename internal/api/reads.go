@@ -40,7 +40,7 @@ func unverified(ctx context.Context, err error) bool {
 }
 
 func (s *server) routeReads() {
-	s.handleGrant(queryRoute, access.Query, s.query)
+	s.handle(queryRoute, s.authorizeAndQuery)
 	s.handleGrant("POST "+exportPath, access.Query, s.export)
 	s.handleGrant(tailRoute, access.Query, s.tail)
 	s.handleGrant("GET /v1/datasets/{dataset}", access.Query, s.describe)
@@ -98,7 +98,10 @@ func parseUnknownFields(word *string) (query.UnknownFields, error) {
 	return mode, nil
 }
 
-func (s *server) query(r *http.Request, t control.Grant) (any, error) {
+func readQuery(r *http.Request) (query.Request, error) {
+	if err := refuseUnasked(r); err != nil {
+		return query.Request{}, err
+	}
 	var body struct {
 		SQL           string    `json:"sql"`
 		AllowPartial  bool      `json:"allow_partial"`
@@ -111,33 +114,34 @@ func (s *server) query(r *http.Request, t control.Grant) (any, error) {
 		Weighted      *bool     `json:"weighted"`
 	}
 	if err := readJSON(r, &body); err != nil {
-		return nil, err
+		return query.Request{}, err
 	}
 	req := query.Request{SQL: body.SQL, AllowPartial: body.AllowPartial, NoResultCache: body.ResultCache != nil && !*body.ResultCache}
 	var err error
 	req.Timeout, err = parseTimeout(body.Timeout)
 	if err != nil {
-		return nil, err
+		return query.Request{}, err
 	}
 	req.Now, req.UntilNow, req.Unweighted = body.Now, body.UntilNow, body.Weighted != nil && !*body.Weighted
 	if year := req.Now.Year(); !req.Now.IsZero() && (year < 1970 || year > 2261) {
-		return nil, apierr.New(apierr.BadRequest, "now must be a time from 1970 to 2261")
+		return query.Request{}, apierr.New(apierr.BadRequest, "now must be a time from 1970 to 2261")
 	}
 	if body.Priority != nil {
 		req.AlertPriority = *body.Priority == "alert"
 		if !req.AlertPriority && *body.Priority != "normal" {
-			return nil, apierr.New(apierr.BadRequest, `priority must be "normal" or "alert"`)
+			return query.Request{}, apierr.New(apierr.BadRequest, `priority must be "normal" or "alert"`)
 		}
 	}
 	req.UnknownFields, err = parseUnknownFields(body.UnknownFields)
+	return req, err
+}
+
+func (s *server) query(ctx context.Context, t control.Grant, req query.Request) (any, error) {
+	answer, err := s.Reads.Query(ctx, reader(t), req)
 	if err != nil {
 		return nil, err
 	}
-	answer, err := s.Reads.Query(r.Context(), reader(t), req)
-	if err != nil {
-		return nil, err
-	}
-	if x, ok := r.Context().Value(exchangeKey{}).(*exchange); ok {
+	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok {
 		x.hint.Store(answer.Affinity)
 	}
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

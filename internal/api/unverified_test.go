@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -49,4 +52,23 @@ func TestAQueryWhoseTokenCannotBeVerifiedIsCounted(t *testing.T) {
 			t.Errorf("%+v: got %d, and %d were counted", c, w.Code, reads.unverified)
 		}
 	}
+}
+
+func TestAQuerysTimeoutBoundsTheCheckOfItsToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logs, quiet := logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() }), slog.New(slog.DiscardHandler)
+		logs.SetHook(func(ctx context.Context, _ logtest.Call) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		reads := new(countingReads)
+		handler := NewHandler(Config{Cluster: &cluster.File{AdminToken: "admin"}, View: control.NewView(logs, nil, quiet), Reads: reads}, quiet, prometheus.NewRegistry())
+		r, w := httptest.NewRequest("POST", "/v1/query", strings.NewReader(`{"sql": "SELECT 1", "timeout": "500ms"}`)), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer some")
+		began := time.Now()
+		handler.ServeHTTP(w, r)
+		if took := time.Since(began); w.Code != http.StatusServiceUnavailable || took != 500*time.Millisecond || reads.unverified != 1 {
+			t.Errorf("got %d after %v, and %d were counted", w.Code, took, reads.unverified)
+		}
+	})
 }

@@ -385,6 +385,14 @@ func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 	return Grant{}, apierr.New(apierr.Unauthorized, "the token is unknown, has expired or was revoked")
 }
 
+// LastKnownOwner returns the tenant that the view has for a token, or zero. It is for accounting, and verifies nothing.
+func (v *View) LastKnownOwner(token string) shard.TenantID {
+	hash := cluster.HashToken(token)
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return v.machine.Tenants[v.machine.Tokens[hash].Tenant].ID
+}
+
 func (v *View) holds(hash string) bool {
 	v.mu.RLock()
 	defer v.mu.RUnlock()

@@ -29,13 +29,22 @@ func (n *Node) priorityOf(tenant *Tenant, req *Request, text textKey) (p admit.P
 	return n.answered.priority(text), warnings
 }
 
+func effectiveTimeout(asked time.Duration) time.Duration {
+	return min(cmp.Or(asked, DefaultTimeout), MaxTimeout)
+}
+
+// WithTimeout returns a context that ends with a Request's Timeout, of which some is already spent.
+func WithTimeout(ctx context.Context, timeout, spent time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, effectiveTimeout(timeout)-spent, errTimeout)
+}
+
 // admit runs a client's call within its tenant's limit and its time, with ctx's priority. One that views may answer can be run twice.
 func (n *Node) admit(ctx context.Context, tenant Tenant, timeout time.Duration, mayBeWarm bool, call func(context.Context, time.Duration) error) error {
 	if timeout < 0 {
 		return apierr.New(apierr.BadRequest, "the timeout is negative")
 	}
-	timeout = min(cmp.Or(timeout, DefaultTimeout), MaxTimeout)
-	ctx, cancel := context.WithTimeoutCause(countingPlans(ctx), timeout, errTimeout)
+	timeout = effectiveTimeout(timeout)
+	ctx, cancel := WithTimeout(countingPlans(ctx), timeout, 0)
 	defer cancel()
 	run := func(ctx context.Context) error {
 		return guard.Run(func() error { return call(ctx, min(max(timeout*2/3, minReadTimeout), maxReadTimeout)) })

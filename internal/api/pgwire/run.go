@@ -91,7 +91,10 @@ func (s *session) request(text string, params []value.Value) query.Request {
 }
 
 func (s *session) query(ctx context.Context, parsed *parse.Statement, p *portal) (r result, err error) {
-	answer, err := s.server.cfg.Reads.Query(ctx, s.tenant, s.request(cmp.Or(p.text, p.statement.text), p.params))
+	limited, cancel := query.WithTimeout(ctx, s.timeout(), s.tokenWait)
+	defer cancel()
+	s.tokenWait = 0
+	answer, err := s.server.cfg.Reads.Query(limited, s.tenant, s.request(cmp.Or(p.text, p.statement.text), p.params))
 	if err != nil {
 		return result{}, err
 	}

@@ -90,8 +90,8 @@ func TestTLSIsRequiredOnceConfigured(t *testing.T) {
 	}
 }
 
-// TC4
-func TestAStatementCanBeCanceledWhileItsTokenIsChecked(t *testing.T) {
+// connectBeforeAnOutage returns a session whose token can no longer be checked.
+func connectBeforeAnOutage(t *testing.T, setUp string) *pgconn.PgConn {
 	var outage atomic.Bool
 	srv := newServer(nil)
 	srv.cfg.Authorize = func(ctx context.Context, _, _ string) (query.Tenant, error) {
@@ -106,7 +106,24 @@ func TestAStatementCanBeCanceledWhileItsTokenIsChecked(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if err := conn.Exec(t.Context(), setUp).Close(); err != nil {
+		t.Fatal(err)
+	}
 	outage.Store(true)
+	return conn
+}
+
+// CHK1
+func TestAStatementsTimeoutBoundsTheCheckOfItsToken(t *testing.T) {
+	conn := connectBeforeAnOutage(t, "SET statement_timeout = 50")
+	ctx, cancel := context.WithTimeout(t.Context(), query.DefaultTimeout-time.Second)
+	defer cancel()
+	wantState(t, conn.Exec(ctx, "SELECT 1").Close(), "58000")
+}
+
+// TC4
+func TestAStatementCanBeCanceledWhileItsTokenIsChecked(t *testing.T) {
+	conn := connectBeforeAnOutage(t, "")
 	ended := make(chan error, 1)
 	go func() { ended <- conn.Exec(t.Context(), "SELECT 1").Close() }()
 	for { // a cancel that comes before its statement does nothing

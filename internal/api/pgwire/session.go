@@ -48,6 +48,8 @@ type session struct {
 	statements map[string]*statement
 	portals    map[string]*portal
 	heldBytes  int
+	// tokenWait is how much of the next statement's timeout has gone to checks of the token.
+	tokenWait time.Duration
 }
 
 func newSession(srv *Server, conn net.Conn) *session {
@@ -233,7 +235,11 @@ func (s *session) handle(ctx context.Context, message pgproto3.FrontendMessage) 
 	ctx, interrupt := context.WithCancelCause(ctx)
 	defer interrupt(nil)
 	s.interrupt.Store(&interrupt)
-	tenant, err := s.authorize(ctx)
+	began := time.Now()
+	limited, cancel := query.WithTimeout(ctx, s.timeout(), s.tokenWait)
+	tenant, err := s.authorize(limited)
+	cancel()
+	s.tokenWait += time.Since(began)
 	if apierr.Is(err, apierr.Unavailable) && errors.Is(context.Cause(ctx), errCanceled) {
 		return errCanceled // and not an error that asks to be tried again
 	}
@@ -293,6 +299,7 @@ func (s *session) script(ctx context.Context, text string) error {
 }
 
 func (s *session) ready() error {
+	s.tokenWait = 0
 	if s.transaction == idle {
 		s.settings.end(true)
 		s.dropPortals(func(p *portal) bool { return p.cursor == nil || !p.cursor.hold })
