@@ -33,6 +33,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/relational/catalog"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -86,6 +87,8 @@ type Column struct {
 	Declared sql.Declared
 	// OIDs is set for an array of the system catalog's integers.
 	OIDs bool
+	// Elements is set in an Outline. It is the type that an array's elements have by those of the fields.
+	Elements value.Type
 }
 
 // Budget is charged for the rows that operators hold.
@@ -247,7 +250,10 @@ func Describe(ctx context.Context, req Request, given []sql.Param) (outline *Out
 	q := b.statement()
 	outline = &Outline{Params: b.inferred, OIDParams: b.oidParams}
 	for _, c := range q.columns {
-		outline.Columns = append(outline.Columns, b.column(c, b.likelyType(c.out, true)))
+		column := b.column(c, b.likelyType(c.out, true))
+		items := bind.ItemsOf(c.out.slot, func(slot int) []*sql.Expr { return b.variables[slot].like })
+		column.Elements = bind.TypeOverSlots(items, func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
+		outline.Columns = append(outline.Columns, column)
 	}
 	if req.Statement.Explain != parse.NoExplain {
 		outline.Columns = []Column{planColumn}

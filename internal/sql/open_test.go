@@ -1,25 +1,30 @@
 package sql_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // In PostgreSQL each condition is true of its values, which are those of its fields in turn.
 func TestOpenDifferences(t *testing.T) {
-	for bug, c := range map[string]struct {
+	for name, c := range map[string]struct {
 		where  string
 		values []string
 	}{
 		// Only an event that is saved after the delete's rehearsal meets the condition with such a value.
-		"RG6":  {"written::date = '2027-01-04'", []string{"2027/01/04"}},
-		"KN11": {"greatest(began, ended) = ended", []string{"2027-01-04T12:00:00Z", "2027-01-04T12:00:00.5Z"}},
+		"RG6":         {"written::date = '2027-01-04'", []string{"2027/01/04"}},
+		"KN11":        {"greatest(began, ended) = ended", []string{"2027-01-04T12:00:00Z", "2027-01-04T12:00:00.5Z"}},
+		"KN11 arrays": {"greatest(few, many) = many", []string{"[9]", "[10]"}},
 	} {
-		t.Run(bug, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
+			bug, _, _ := strings.Cut(name, " ")
 			condition, err := planner.Condition(sql.CurrentDialect, c.where, nil)
 			if err != nil {
 				t.Fatal(err)
@@ -31,4 +36,21 @@ func TestOpenDifferences(t *testing.T) {
 			})
 		})
 	}
+}
+
+// CON12: a dataset's fields do not say what an event's own array holds, so a driver that asks ahead is told text[].
+func TestTheElementsOfAnEventsArrayAreKnownAhead(t *testing.T) {
+	parsed, err := parse.Query("SELECT sizes[1:2] FROM events")
+	if err != nil {
+		t.Fatal(err)
+	}
+	plan, err := planner.Plan(parsed, nil, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	isolate.ExpectFailure(t, "CON12", isolate.Limits{}, func(t *testing.T) {
+		if bind.ItemsOf(plan.Columns[0].Expr, nil) == nil {
+			t.Error("nothing tells the type of its elements")
+		}
+	})
 }

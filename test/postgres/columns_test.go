@@ -43,6 +43,51 @@ func (f fixture) typedArraysAndIntervals(t *testing.T) {
 	c.want("[true maybe]", flags)
 }
 
+// pgx and asyncpg ask for a statement's columns before they run it.
+func (f fixture) arraysToldAhead(t *testing.T) {
+	f.send(t, "parts", `{"k":"a","n":1,"m":2.5,"ok":true}`)
+	c := f.connect(t, "")
+	wantType := func(t *testing.T, query string, oid uint32) {
+		t.Helper()
+		if d, err := c.PgConn().Prepare(t.Context(), "", query, nil); err != nil || d.Fields[0].DataTypeOID != oid {
+			t.Errorf("%s: got %v (%v), want the type %d", query, d, err, oid)
+		}
+	}
+	check := func(query string, oid uint32, want string) {
+		t.Helper()
+		wantType(t, query, oid)
+		c.want(want, query)
+	}
+	numbers := func(query, want string) {
+		t.Helper()
+		wantType(t, query, pgtype.NumericArrayOID)
+		var got []float64
+		err := c.QueryRow(t.Context(), query).Scan(&got)
+		if err != nil || fmt.Sprint(got) != want {
+			t.Errorf("%s: got %v (%v), want %s", query, got, err, want)
+		}
+	}
+	for _, from := range []string{" FROM parts", " FROM (SELECT * FROM parts LIMIT 9) p", " FROM parts JOIN (SELECT k FROM parts) o USING (k)"} {
+		for array, want := range map[string]string{
+			"array_agg(n)": "[1]", "array_agg(DISTINCT m)": "[2.5]", "ARRAY[n, m]": "[1 2.5]", "ARRAY[n, 7, m::float8, m::numeric]": "[1 7 2.5 2.5]",
+			"ARRAY[min(n), max(m)]": "[1 2.5]", "(array_agg(n ORDER BY time))[1:3]": "[1]", "array_remove(array_agg(n), NULL)": "[1]",
+			"coalesce(array_agg(n), '{}')": "[1]", "array_agg(n) || array_agg(m)": "[1 2.5]", "array_append(array_agg(n), 4)": "[1 4]",
+			"array_replace(ARRAY[n], 1, 3)": "[3]", "CASE WHEN ok THEN ARRAY[n] END": "[1]", "array_agg(n) OVER ()": "[1]",
+			"percentile_disc(ARRAY[0.5, 0.9]) WITHIN GROUP (ORDER BY m)": "[2.5 2.5]", "max_by(ARRAY[n], time)": "[1]", "max(ARRAY[n])": "[1]",
+			"nullif(ARRAY[n], ARRAY[m])": "[1]", "first_value(ARRAY[n]) OVER ()": "[1]",
+		} {
+			numbers("SELECT "+array+from, want)
+		}
+		numbers("SELECT ARRAY[n]"+from+" GROUP BY 1", "[1]")
+		numbers("SELECT ARRAY(SELECT n"+from+")", "[1]")
+		numbers("SELECT (SELECT array_agg(n)"+from+")", "[1]")
+		numbers("WITH w AS (SELECT array_agg(n) a"+from+") SELECT a FROM w UNION SELECT a FROM w", "[1]")
+		check("SELECT ARRAY[ok]"+from, pgtype.BoolArrayOID, "[true]")
+		check("SELECT ARRAY[n, k]"+from, pgtype.TextArrayOID, "[1 a]")
+		check("SELECT ARRAY[n, m::text]"+from, pgtype.TextArrayOID, "[1 2.5]")
+	}
+}
+
 // libpq asks for the columns of each run of a statement, and never for the statement's.
 func (f fixture) portalsOwnColumns(t *testing.T) {
 	f.send(t, "statuses", `{"service":"cart","status":200}`+"\n"+`{"service":"mail","status":"sent"}`)

@@ -39,6 +39,13 @@ func (c column) hasOpenElements() bool {
 	return c.declared.Kind == sql.Array && c.declared.ElementType == value.TypeAny
 }
 
+// narrowElements gives a type to such an array, unless it has one.
+func (c *column) narrowElements(t value.Type) {
+	if c.hasOpenElements() && c.oid == pgtype.TextArrayOID {
+		c.oid = arrayOf(oidOf(t, false))
+	}
+}
+
 // elementTypesIn returns the types of the elements of a column's arrays.
 func elementTypesIn(rows [][]value.Value, column int) (types []value.Type) {
 	for _, row := range rows {
@@ -61,7 +68,7 @@ func narrowArrays(columns []column, rows [][]value.Value) {
 			continue
 		}
 		if types := elementTypesIn(rows, i); len(types) == 1 {
-			columns[i].oid = arrayOf(oidOf(types[0], false))
+			columns[i].narrowElements(types[0])
 		}
 	}
 }

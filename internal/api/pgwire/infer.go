@@ -145,6 +145,7 @@ func compositeColumns(described []relational.Column) []column {
 	columns := make([]column, len(described))
 	for i, c := range described {
 		columns[i] = newColumn(c.Name, c.Type, c.Count, c.Declared)
+		columns[i].narrowElements(c.Elements)
 		if c.OIDs {
 			columns[i].oid = pgtype.OIDArrayOID
 		}
@@ -270,9 +271,7 @@ func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) 
 	for _, c := range plan.Columns {
 		if c.Expr != nil {
 			next := newColumn(c.Name, c.Expr.TypeOver(o.schema.typeOf), c.Expr.IsCount(), c.Expr.Declared)
-			if next.hasOpenElements() && next.oid == pgtype.TextArrayOID {
-				next.oid = arrayOf(oidOf(bind.CollectedType(c.Expr, o.schema.typeOf), false))
-			}
+			next.narrowElements(bind.TypeOverFields(bind.ItemsOf(c.Expr, nil), o.schema.typeOf))
 			columns = append(columns, next)
 			continue
 		}

@@ -98,18 +98,6 @@ func (b *builder) listOf(c aggregateCall, item, element *sql.Expr) *sql.Expr {
 	return b.call("collected_array", functions.CollectedArray, entries, b.constant(value.Bool(c.distinct)))
 }
 
-// CollectedType returns the type of the elements of a result's column that listOf made, given those of the fields. Otherwise it is TypeAny.
-func CollectedType(array *sql.Expr, fields sql.FieldTypes) value.Type {
-	if !array.IsCall("collected_array") {
-		return tAny
-	}
-	entries, isAggregate := array.Args[0].Source.(*sql.Agg)
-	if !isAggregate || !entries.Arg.IsCall("entry") || !entries.Arg.Args[0].IsCall("sort_key") {
-		return tAny
-	}
-	return entries.Arg.Args[0].Args[1].TypeOver(fields) // The item is an entry's last key.
-}
-
 // firstCollected spares (array_agg(x ORDER BY t))[1] its array, of which it returns
 // one with just the first element. It returns nil for any other array or index.
 func (b *builder) firstCollected(array, index *sql.Expr) *sql.Expr {

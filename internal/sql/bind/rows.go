@@ -188,5 +188,10 @@ func bySlot(typeOfSlot func(int) value.Type) sql.FieldTypes {
 
 // TypeOverSlots returns the one type that all of exprs but NULLs have, given those of the slots, or TypeAny.
 func TypeOverSlots(exprs []*sql.Expr, typeOfSlot func(int) value.Type) value.Type {
-	return (&sql.Expr{Op: sql.OpCoalesce, Args: exprs}).TypeOver(bySlot(typeOfSlot))
+	return TypeOverFields(exprs, bySlot(typeOfSlot))
+}
+
+// TypeOverFields is TypeOverSlots for a plan's expressions.
+func TypeOverFields(exprs []*sql.Expr, fields sql.FieldTypes) value.Type {
+	return (&sql.Expr{Op: sql.OpCoalesce, Args: exprs}).TypeOver(fields)
 }
