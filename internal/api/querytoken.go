@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/access"
+	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/query"
 )
 
@@ -23,7 +24,7 @@ func (s *server) authorizeAndQuery(r *http.Request) (any, error) {
 	}
 	began := time.Now()
 	brief, cancel := context.WithTimeout(r.Context(), firstCheckTimeout)
-	grant, err := s.authorize(r.WithContext(brief), access.Query)
+	_, err := s.authorize(r.WithContext(brief), access.Query)
 	undecided, spent := brief.Err() != nil && unverified(r.Context(), err), time.Since(began)
 	cancel()
 	if err != nil && !undecided {
@@ -41,6 +42,7 @@ func (s *server) authorizeAndQuery(r *http.Request) (any, error) {
 	}
 	ctx, cancel := query.WithTimeout(r.Context(), req.Timeout, spent)
 	defer cancel()
+	var grant control.Grant
 	if undecided {
 		grant, err = s.authorize(r.WithContext(ctx), access.Query)
 	} else {
