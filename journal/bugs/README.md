@@ -10,6 +10,55 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status |
 | --- | --- | --- | --- |
+| [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed as far as is possible |
+| [CON12](con12-arrays-and-intervals-in-text.md) | psycopg misread arrays and intervals | wrong answer | partly fixed |
+| [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
+| [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | partly fixed |
+| [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed as far as is possible |
+| [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | partly fixed |
+| [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | partly fixed |
+| [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | partly fixed |
+| [IDS4](ids4-repeats-are-refused-at-a-quota.md) | At a quota, saved documents and spans that came in another request were told 422 | false refusal | partly fixed |
+| [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed for a leap of over a minute that a log node's machine ran through, on several hosts |
+| [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | fixed as far as is possible |
+| [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | fixed as far as is possible |
+| [KN8](kn8-batched-anew.md) | Documents and spans that a shipper batched anew counted twice, despite their ids | wrong answer | partly fixed |
+| [KN11](kn11-differences-that-only-warned.md) | Some results differed from PostgreSQL's with only a warning | wrong answer | partly fixed |
+| [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | partly fixed |
+| [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | partly fixed |
+| [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | no fix is possible for bytes that no disk has |
+| [KN16](kn16-stale-files-and-joint-rollbacks.md) | Log replicas that go back together, and cluster files that lack a log node | lost data | fixed wherever an ingest node that knows better answers |
+| [KN21](kn21-a-tail-across-a-rollback.md) | A tail left out events after a rollback | wrong answer | partly fixed |
+| [KN23](kn23-a-leaver-keeps-their-session.md) | Someone who leaves a group at the provider keeps their session for up to 12 hours | security | open |
+| [KN25](kn25-a-restore-brings-revoked-tokens-back.md) | A restore brought revoked tokens back | security | partly fixed |
+| [KN26](kn26-certificates-cannot-be-revoked.md) | Certificates can't be revoked | security | open |
+| [KN27](kn27-metrics-need-no-token.md) | `/metrics` needs no token | security | open |
+| [KN28](kn28-a-limited-token-saw-the-tenants-query-time.md) | A limited token saw the whole tenant's `query_cpu_seconds`, and titles that name other datasets | security | partly fixed |
+| [KN29](kn29-deleted-values-in-names-and-files.md) | Deleted values outlasted `erase_within` in field names, and in a stopped query node's file | security | partly fixed |
+| [KN32](kn32-sequences-of-lost-log-nodes.md) | Some sequences of lost log nodes stop a log though a majority is up | hang | no fix is possible for the first two cases below |
+| [KN33](kn33-one-more-host-beside-a-lost-zone.md) | Beside a lost zone, one more lost host stops its logs | hang | open |
+| [KN34](kn34-writes-are-refused-after-clocks-ran-ahead.md) | Writes are refused after clocks ran ahead and were set right | hang | partly fixed |
+| [KN35](kn35-unknown-keys-are-refused-after-a-rollback.md) | Unknown keys, and so shippers, are refused for a while after some rollbacks | availability | open |
+| [KN36](kn36-deletes-pile-up.md) | Deletes were refused while a blob node was away | broken promise | fixed, up to `pending_delete_bytes` |
+| [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | partly fixed |
+| [KN45](kn45-expiry-waited-after-a-lengthening.md) | Expiry waits after retention is lengthened | late expiry | open |
+| [KN48](kn48-repair-behind-a-move.md) | Repair of coded blobs waited behind a move | broken promise | fixed, but for a way back to copies, which would be a feature |
+| [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | open |
+| [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
+| [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
+| [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |
+| [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed wherever a node that remembers the logs answers `init`, or answers when they start |
+| [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | partly fixed |
+| [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
+| [RCV5](rcv5-new-calls-were-taken-for-replays.md) | Calls from after a rollback were refused as replays | needless refusal | partly fixed |
+| [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | no fix is possible |
+| [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed |
+| [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | partly fixed |
+| [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed |
+| [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | partly fixed |
+| [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | partly fixed |
+| [A7](a7-clone-of-a-whole-disk.md) | A clone of a whole disk deleted the original's blobs | lost data | fixed |
+| [A7, NR1](a7-copy-destroys-the-original.md) | `up` on a copy of a cluster's folder destroyed the original's blobs, and a copy's backup replaced the original's | lost data | fixed |
 | [ADM1](adm1-a-dropped-tenant-came-back-in-part.md) | An accepted loss brought back parts of a dropped tenant | wrong answer, deleted data returns | fixed |
 | [ADM2](adm2-a-replayed-tenant-drop.md) | The replay of a tenant's drop needed no epoch | lost data | fixed |
 | [ADM3](adm3-a-removal-took-the-only-copies.md) | `node remove` without `--force` took the only copies | lost data | fixed |
@@ -18,6 +67,22 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [ADM6](adm6-a-replayed-source-delete.md) | The replay of a source's `DELETE` counted events twice | wrong answer | fixed |
 | [ADM7](adm7-a-drop-kept-a-condition.md) | A drop kept a delete's condition past `erase_within` | broken promise | fixed |
 | [ADM8](adm8-a-forgotten-tenant-was-never-erased.md) | A tenant that a loss forgot could never be erased | broken promise | fixed |
+| [ALR1](alr1-silent-kafka-broker.md) | one silent Kafka broker stalled the other brokers' partitions | stall | fixed |
+| [ALR2](alr2-syslog-shippers-at-a-full-quota.md) | at a full quota, rsyslog and syslog-ng dropped every line in silence | lost data | fixed |
+| [ALR3](alr3-no-notice-from-a-stand-in.md) | no notice if a rule's four ranked query nodes died with its log | missed alert | fixed |
+| [ALR4](alr4-kafka-stalls-under-a-small-value-bytes.md) | under a small `value_bytes`, one long Kafka message stopped its partition | stall | fixed |
+| [ALR5](alr5-kafka-siblings-of-an-oversized-event.md) | one oversized event in a Kafka message cost its good siblings | lost data | fixed |
+| [ALR6](alr6-array-of-percentiles-as-a-label.md) | an array of percentiles was a label, so a rule with `for` might never fire | missed alert | fixed |
+| [ALR7](alr7-second-delete-misses-a-paused-rule.md) | a delete during a long search for labels never reached a paused rule's alerts | leak | fixed |
+| [B9](b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | fixed |
+| [BAK1](bak1-a-late-manifest-lost-its-blocks.md) | a manifest that arrived late named blocks that the next run had removed | broken promise | fixed |
+| [BAK2](bak2-replays-left-the-older-table.md) | Replacements that were replayed in order left the older table | lost data, deleted data returns | fixed |
+| [BAK3](bak3-a-cut-off-recovery.md) | A recovery that was cut off left a dropped tenant half back | wrong answer, deleted data returns | fixed |
+| [BAK4](bak4-a-lost-block-stopped-recovery.md) | A lost replacement's block on emptied disks stopped a recovery for good | hang | fixed |
+| [BAK5](bak5-no-room-for-the-states.md) | a failed backup still filled its place, if the states had grown | broken promise | fixed |
+| [BAK6](bak6-a-read-only-lock.md) | Root gave the cluster file's lock the mode 0400 | crash | fixed |
+| [BAK7](bak7-hosts-restored-by-different-builds.md) | Hosts could be restored by different builds | broken promise | fixed |
+| [CHK1](chk1-a-query-outlasted-its-timeout.md) | A query outlasted its timeout while the control log was down | broken promise | fixed |
 | [CHK2](chk2-sums-past-int64.md) | `sum` and `avg` rounded a field's integers past int64 | wrong answer | fixed |
 | [CHK3](chk3-arithmetic-past-uint64.md) | Arithmetic rounded a stored integer past uint64 | wrong answer | fixed |
 | [CI1](ci1-late-copies-pass-for-repair.md) | `TestRepairKeepsToItsRate` failed by chance | flaky test | fixed |
@@ -27,16 +92,17 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CI5](ci5-the-checkers-bulk-client.md) | The checker's bulk client retried a repeat for ever | test | fixed |
 | [CI6](ci6-needless-search-before-a-delete.md) | A delete by a costly pattern timed out in a search that it did not need | broken promise | fixed |
 | [CI7](ci7-a-retry-had-one-second.md) | `TestRetriesCountOnceAfterAStopThatOutlastsTheKeyWindow` failed by chance | flaky test | fixed |
+| [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | fixed |
 | [CLI1](cli1-cast-numbers-in-deletes.md) | A cast got a number past a delete's guard | wrong answer | fixed |
 | [CLI2](cli2-salvage-strips-good-labels.md) | A salvaged Loki entry lost good labels and metadata | wrong answer | fixed |
 | [CLI3](cli3-ascii-classes-in-deletes.md) | A delete by `[[:alpha:]]` took names with accents | lost data | fixed |
 | [CLI4](cli4-one-line-refuses-a-request.md) | One oversized line of NULs lost a whole Loki or OTLP request | lost data | fixed |
 | [CLI5](cli5-delete-refused-its-own-repeat.md) | `shardlog delete --key` refused its own repeat | broken promise | fixed |
+| [CM8](cm8-a-restart-forgot-a-late-upload.md) | A blob node that restarted forgot a late upload | security | fixed |
 | [CNX1](cnx1-a-filtered-file-counted-twice.md) | a file with times counted twice once it was filtered | wrong answer | fixed |
 | [CNX2](cnx2-one-dated-line-hid-a-copy.md) | one dated line hid a file's copy | wrong answer | fixed |
 | [CNX3](cnx3-a-file-gained-its-own-events.md) | a file that was added to itself counted twice | wrong answer | fixed |
 | [CNX4](cnx4-an-interrupted-again-was-never-sent.md) | an interrupted `send --again` was never sent | lost data | fixed |
-| [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | partly fixed |
 | [CNX6](cnx6-a-dated-banner-refused-later-logs.md) | a banner with dates refused every later log | broken promise | fixed |
 | [CNX7](cnx7-an-export-waited-for-a-paused-node.md) | an export waited a day for a paused query node | hang | fixed |
 | [CNX8](cnx8-a-known-file-at-the-quota.md) | at the quota of sources a known file was not resumed | broken promise | fixed |
@@ -51,7 +117,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CON9](con9-uuids-compared-as-text.md) | A literal beside a uuid was compared as text | lost data | fixed |
 | [CON10](con10-set-local-in-a-script.md) | `SET LOCAL` among statements that were sent together did nothing | wrong answer | fixed |
 | [CON11](con11-parameter-of-no-type.md) | asyncpg could not compare a field of two types with a parameter | broken promise | fixed |
-| [CON12](con12-arrays-and-intervals-in-text.md) | psycopg misread arrays and intervals | wrong answer | partly fixed |
 | [CON13](con13-columns-fixed-by-one-run.md) | A statement that psycopg had prepared kept failing with `0A000` | broken promise | fixed |
 | [CON15](con15-a-quota-refused-a-replacements-repeat.md) | A quota refused a saved replacement's repeat | broken promise | fixed |
 | [CON16](con16-kafka-otlp-not-mended.md) | `kafka` left out OTLP records that HTTP mends | broken promise | fixed |
@@ -60,11 +125,14 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [COR3](cor3-held-drop-takes-a-later-replacement.md) | A held drop or delete took a replacement that was acknowledged after it was sent | lost data | fixed |
 | [COR4](cor4-ready-beside-a-hung-disk.md) | One hung disk kept restarted peers from being ready | hang | fixed |
 | [COR5](cor5-deletes-are-not-progress.md) | Deletes passed for a stalled supplier's progress | hang | fixed |
-| [COR6](cor6-a-stalled-node-stopped-a-sender.md) | A stalled node's refusal stopped the sender of a source that had begun again | availability | partly fixed |
+| [COR6](cor6-a-stalled-node-stopped-a-sender.md) | A stalled node's refusal stopped the sender of a source that had begun again | availability | fixed |
 | [FLO1](flo1-scaled-percentile-expands.md) | One negative value took a percentile past twice the memory | crash | fixed |
 | [FLO2](flo2-last-sort-ignores-the-deadline.md) | A percentile worked on for seconds after its timeout | broken promise | fixed |
 | [FLO4](flo4-one-identity.md) | Two different repeating queries shared one view | wrong answer | fixed |
-| [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | partly fixed |
+| [FNC1](fnc1-current-view-of-old-logs.md) | A current control view opened the fence to logs that were rolled back | lost data | fixed |
+| [FNC2](fnc2-old-loss-opened-the-fence.md) | A loss that was accepted before the upgrade left a snapshot without a fence | lost data | fixed |
+| [FNC3](fnc3-ingest-nodes-asked-too-early.md) | Logs that were rolled back resumed, though an ingest node that saw more answered | wrong answer | fixed |
+| [FNC4](fnc4-refused-claims-unreported.md) | Claims that the store refused went unreported | silent loss of a safeguard | fixed |
 | [FS3](fs3-a-file-without-an-outline.md) | an edit of a file that d33a325 had sent counted twice | wrong answer | fixed |
 | [FXA1](fxa1-uuid-parameters.md) | A parameter beside a uuid could not be prepared | broken promise | fixed |
 | [FXA2](fxa2-weights-in-listing-subqueries.md) | Weights repeated the rows of subqueries that only list | wrong answer | fixed |
@@ -80,10 +148,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FXA12](fxa12-long-string-in-a-list.md) | An oversized string within an OTLP array lost the whole request | lost data | fixed |
 | [FXB1](fxb1-a-removed-dead-target-silenced-its-rule.md) | A removed, dead target silenced its rule | broken promise | fixed |
 | [FXB2](fxb2-an-undelivered-end-stopped-erasure.md) | An undelivered end stopped erasure | deleted data returned | fixed |
-| [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | partly fixed |
+| [FXB4](fxb4-two-moves-in-one-zone.md) | With five replicas, two moves in one zone weakened a log | hang | fixed |
+| [FXB5](fxb5-a-removal-took-a-logs-only-copy.md) | `node remove` took out the only current copy of a log | lost data | fixed |
 | [FXB6](fxb6-no-notice-after-a-second-power-cut.md) | No notice after a power cut soon after a start | broken promise | fixed |
-| [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | partly fixed |
 | [GRP1](grp1-frozen-state-shares-groups.md) | A frozen control state shared its groups with the live one | crash | fixed |
+| [IDS1](ids1-ids-of-many-datasets.md) | the ids of many datasets took log nodes past their budgets | crash | fixed |
+| [IDS2](ids2-ids-count-twice-after-a-restore.md) | Documents with an `_id` counted twice after the restore of a backup that was taken under load | wrong answer | fixed |
 | [INP1](inp1-rsyslog-loses-lines.md) | rsyslog lost lines while the ingest node restarted, and all lines in its default mode | lost data | fixed |
 | [INP2](inp2-a-joined-or-cut-file-counts-twice.md) | a joined or cut file counted twice, if it was joined in place or its lines repeat | wrong answer | fixed |
 | [INP3](inp3-search-misses-escaped-words.md) | `search` missed words in arrays and in spans' events | wrong answer | fixed |
@@ -97,28 +167,25 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [INP12](inp12-a-log-of-crs-was-one-event.md) | A log with only CRs became one event, and amounts became text, in silence | wrong answer | fixed |
 | [KN1](kn1-a-tiny-file-counts-twice-once-joined.md) | a file of up to four events counted twice once it was joined to another | wrong answer | fixed |
 | [KN2](kn2-edited-copies-that-race.md) | two edited copies that were sent at once were both saved | wrong answer | fixed |
-| [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | partly fixed |
-| [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | partly fixed |
 | [KN5](kn5-idle-files-are-forgotten.md) | at the quota of sources idle files were forgotten, and then counted twice | wrong answer | fixed |
 | [KN6](kn6-a-column-changed-its-type.md) | A column's type changed between sends | wrong answer | fixed |
-| [KN6](kn6-a-grown-csv-changes-a-columns-type.md) | a CSV that grew changed a column's type between runs | wrong answer | partly fixed |
+| [KN6](kn6-a-grown-csv-changes-a-columns-type.md) | a CSV that grew changed a column's type between runs | wrong answer | fixed |
 | [KN7](kn7-a-millisecond-is-no-identity.md) | A second request with the same bytes was acknowledged and not saved, for a time in milliseconds | lost data | fixed |
 | [KN9](kn9-joins-of-weights.md) | A join of two weighted datasets multiplied the weights | wrong answer | fixed |
 | [KN10](kn10-bad-weights.md) | A weight that is not a whole number counted as 1 | wrong answer | fixed |
-| [KN11](kn11-differences-that-only-warned.md) | Some results differed from PostgreSQL's with only a warning | wrong answer | partly fixed |
-| [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | partly fixed |
-| [KN18](kn18-the-runbook-can-do-harm.md) | The runbook's own steps can do harm | lost data, deleted data returns | open |
-| [KN19](kn19-a-gap-in-a-source.md) | A gap in a source can't be filled | lost data | open |
+| [KN12](kn12-a-late-put-undid-an-overlapping-change.md) | A late `PUT` without a key undid another caller's change | wrong answer | fixed |
+| [KN17](kn17-wrong-verdicts-got-out.md) | A sequencer's wrong verdicts got out | wrong answer | fixed |
+| [KN18](kn18-the-runbook-can-do-harm.md) | The runbook's own steps could do harm | lost data, deleted data returns | fixed |
+| [KN19](kn19-a-gap-in-a-source.md) | A gap in a source could not be filled | lost data | fixed |
 | [KN20](kn20-kafka-loss-without-epochs.md) | Kafka's loss of messages went unnoticed without epochs or topic ids | lost data | fixed |
-| [KN21](kn21-a-tail-across-a-rollback.md) | A tail left out events after a rollback | wrong answer | partly fixed |
 | [KN22](kn22-made-tokens-outlive-their-maker.md) | Revoking someone left the tokens that they had made | security | fixed |
 | [KN24](kn24-admin-token-in-backups.md) | A backup held the admin token | security | fixed |
-| [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | partly fixed |
+| [KN37](kn37-a-broken-invariant-stopped-the-node.md) | A broken invariant stopped the whole log node | crash | fixed |
 | [KN40](kn40-kafka-exits-in-an-outage-at-its-start.md) | `kafka` exited if either side was out at its start | broken promise | fixed |
 | [KN60](kn60-upgrade-from-a-real-release.md) | No test upgraded between two different builds | test | fixed |
-| [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
-| [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | partly fixed |
-| [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
+| [KN61](kn61-coding-at-its-usual-pace.md) | Erasure coding had not been run at its usual age and size, with TLS, or across zones | gap in the tests | fixed |
+| [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | fixed |
+| [O2, O3, O4, O5, A18](o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed |
 | [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | fixed |
 | [OPS4](ops4-joined-host-never-starts.md) | A joined host never started again once one of its nodes was removed by the API | crash | fixed |
 | [OPS5](ops5-copy-of-a-restored-folder.md) | A copy of a restored folder deleted the original's blobs in S3 | lost data | fixed |
@@ -136,7 +203,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [OPS17](ops17-verify-passed-over-older-backups.md) | `--verify` passed over older backups | broken promise | fixed |
 | [OPS18](ops18-a-restore-cut-an-erasure-short.md) | A restore cut a delete's erasure short | deleted data returns | fixed |
 | [OPS19](ops19-a-replay-got-past-a-delete-by-time.md) | A replay got past a delete by time | deleted data returns | fixed |
-| [OPS20](ops20-an-upgrade-ended-a-guard.md) | An upgrade ended the guard against replayed deletes | lost data | partly fixed |
+| [OPS20](ops20-an-upgrade-ended-a-guard.md) | An upgrade ended the guard against replayed deletes | lost data | fixed |
 | [OPS21](ops21-a-salvaged-call-struck-again.md) | A salvaged replacement struck again | lost data | fixed |
 | [OUT1](out1-another-applications-token.md) | Another application's token signed a person in | security | fixed |
 | [OUT2](out2-withdrawn-key.md) | A withdrawn signing key went on working | security | fixed |
@@ -163,6 +230,15 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [PAG13](pag13-silence-of-a-null-group.md) | Silencing an alert whose group is NULL silenced the whole rule | missed alert | fixed |
 | [PAG15](pag15-cut-empties-tail.md) | A short network cut emptied Live tail, and skipped events | wrong answer | fixed |
 | [PAG16](pag16-derived-column-in-tail.md) | A derived field's column was blank in Live tail | wrong answer | fixed |
+| [PRM1](prm1-replacement-never-ends-on-slow-disks.md) | On slow log disks, a replacement of a dataset with several partitions never ended | hang | fixed |
+| [RCV1](rcv1-finishing-a-delete-took-later-events.md) | Finishing a delete ignored `acknowledged`, and took later events | lost data | fixed |
+| [RCV2](rcv2-a-place-that-filled-at-the-manifest.md) | a place that filled at the manifest stayed full | broken promise | fixed |
+| [RCV3](rcv3-acknowledged-was-refused-for-older-events.md) | `acknowledged` was refused for events that d33a325 saved | needless refusal | fixed |
+| [RCV4](rcv4-a-repeated-delete-refused-every-batch.md) | After a repeat with `acknowledged`, a dataset refused every batch | needless refusal | fixed |
+| [RCV6](rcv6-retyped-or-repeated-excerpts.md) | two kinds of small excerpt were still saved twice | wrong answer | fixed |
+| [RCV7](rcv7-a-paused-tail-still-missed-events.md) | A tail that was 100 s behind still missed events | lost from a tail, and counted | fixed |
+| [RCV8](rcv8-a-grown-csv-changed-type.md) | a CSV that d33a325 had begun, and that had grown, was saved with two types | wrong answer | fixed |
+| [RCV9](rcv9-started-was-refused.md) | `?started=true` got 400 | broken promise | fixed |
 | [REC1](rec1-stale-definitions.md) | A repeating query went by replaced definitions | wrong answer | fixed |
 | [REC2](rec2-an-export-by-old-definitions.md) | An export selected by definitions older than its positions | wrong answer | fixed |
 | [REC3](rec3-a-tail-gave-expired-events.md) | A tail gave events that retention had deleted | deleted data returns | fixed |
@@ -184,10 +260,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [STO6](sto6-repair-before-conversion.md) | Replacing full disks in turn destroyed coded blobs | lost data | fixed |
 | [STO7](sto7-added-host-frees-no-room.md) | A tenth node freed no room on nine full ones | broken promise | fixed |
 | [STR1](str1-late-try-extends-a-restarted-source.md) | A late try extended a source that had begun again | deleted data returns, and lost data | fixed |
-| [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed |
+| [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | fixed |
 | [STR3](str3-zone-and-a-host.md) | Coded history did not outlast a zone and a restart | broken promise | fixed |
 | [STR4](str4-cut-link-stops-repair.md) | One cut link held up repair | hang | fixed |
 | [STR5](str5-a-tail-gave-a-dropped-datasets-events.md) | A tail gave a dropped dataset's events | deleted data returns | fixed |
+| [TA1](ta1-writes-in-flight-use-up-the-reserve.md) | Writes in flight used up a log node's reserve | hang | fixed |
 | [TEA1](tea1-hidden-definitions-in-errors.md) | Error messages showed a limited token a hidden dataset's derived fields | security | fixed |
 | [TEA2](tea2-weights-as-text.md) | A rule passed over weights that were written as text | wrong answer | fixed |
 | [TEA3](tea3-alert-test-took-an-interval-for-a-label.md) | alert test took an interval for a label | wrong answer | fixed |
@@ -212,10 +289,15 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TEA22](tea22-a-false-unknown-after-a-cut.md) | A returning evaluator recorded a false unknown | wrong answer | fixed |
 | [TEA23](tea23-a-try-outlived-its-connection.md) | A short cut left a PagerDuty alert open | wrong answer | fixed |
 | [TEA24](tea24-alert-test-fired-across-gaps.md) | alert test showed a firing that the rule would not have had | wrong answer | fixed |
+| [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md) | A full log with a large state does not rewrite away the little that stops its removals | hang | fixed |
+| [TJ2](tj2-upkeep-takes-the-room-of-a-grown-state.md) | Upkeep takes the room that the rewrite of a grown state needs | hang | fixed |
 | [UB1](ub1-a-stopping-node-reset-queued-connections.md) | A stopping node reset the connections in its listener's queue | test | fixed |
+| [UPG2](upg2-an-interrupted-csv-was-not-resumed.md) | a CSV that d33a325 had begun was not resumed | broken promise | fixed |
 | [UPG4](upg4-copy-on-an-earlier-releases-mounts.md) | A copy of a folder that d33a325 last ran started on the original's disks | lost data | fixed |
 | [UPG5](upg5-no-spare-fragment-fills-disks.md) | Removing a zone filled the disks with copies of blobs that had no spare fragment | broken promise | fixed |
 | [UPG7](upg7-restore-again-beside-a-running-host.md) | A cut-off restore could not be made again once another host ran | broken promise | fixed |
+| [W6, M8, L2](w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed |
+| [locate](locate-heeded-voided-deletes.md) | A read of a coded blob heeded a delete that had been voided | broken promise | fixed |
 
 ## Open
 
@@ -227,10 +309,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [UA1](ua1-slow-after-a-cold-start.md) | Alerts are slow for over a minute after a cold start | hang | partly fixed | 3a3bd1b0 | `TestOneUnreadableShardDoesNotMoveABusyNodesWork` and `TestAStandInBuildsViewsOnlyIfASilenceLasts` in internal/query/fanout, `TestPanelsAreBuiltWithWhatAlertsBuildsLeave` in internal/admit/sched | A paused node's standby begins its builds 1.5 s later. A busy cluster takes three tries to pass over a node that can't read |
 | [DP1](dp1-a-delete-stalls-panels.md) | A delete can stall a large tenant's panels | hang | partly fixed | a5e923a | `TestDeletesSpoilNoPaneThatWasBuiltWithHelp` and `TestADeleteSpoilsNoSlice` in internal/query | Views' sketches take twice the bytes, and folding up to a tenth longer |
 | [UA2](ua2-late-refusals.md) | A refusal for want of memory can come after 15 s | hang | partly fixed | e875cea5 | `TestAQueryThatHasBegunIsNotRefusedWhenItSplits` in internal/query, `TestOnlyAFewOfACrowdQueueForMemory` and `TestACrowdThatLacksMemoryIsRefusedBeforeItBegins` in internal/admit/sched | While a crowd lacks memory, a new query that finds four running gets 429 at once, though it might have been served |
-| [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | open | 6d1abe8 | `TestAnEmptyDiskResumesAloneWhileAnotherIsDead` in internal/log/sim, expected to fail | none |
-| [TA1](ta1-writes-in-flight-use-up-the-reserve.md) | Writes in flight used up a log node's reserve | hang | partly fixed | b7c047f | `TestWritesInFlightLeaveTheRoomForRemovals` and `TestAWriteThatFindsTheDiskFullStopsFurtherRecords` in internal/log/logserver, `TestARewriteStopsWhenOthersTakeItsRoom` in internal/log/core; `TestASuddenBurstLeavesTheRoomForRemovals` in internal/log/logserver is expected to fail | A log node holds up to 64 MiB more of its disk, if that leaves 256 MiB free. |
-| [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md) | A full log with a large state does not rewrite away the little that stops its removals | hang | open | c52d0a9 | `TestAFullLogWithALargeStateTakesRemovalsAfterSomeUpkeep` in internal/log/core is expected to fail | None |
-| [TJ2](tj2-upkeep-takes-the-room-of-a-grown-state.md) | Upkeep takes the room that the rewrite of a grown state needs | hang | open | c52d0a9 | `TestUpkeepLeavesTheRoomToRewriteAStateThatHasGrown` in internal/log/core is expected to fail | None |
 | [NV4](nv4-silent-shard-counts-as-empty.md) | A shard that was silent for a second counted as empty for quotas | false comfort | partly fixed | e00c70e | `TestASilentShardCountsAsItLastDid`, `TestASilentShardCountsOnANodeThatHasNotReadIt`, `TestASilentHomeCountsAsTheMostThatItCanHold`, `TestALimitHoldsAgainSoonAfterASilentShardAnswers`, `TestASilentShardStopsNoWriteThatMayBeUnderTheLimit`, and `TestTheBytesOfASilentShardCountOnANodeThatHasNotReadIt` (expected to fail), in internal/ingest | While a shard is silent, its tenants that write are surveyed every 10 s. Ingest nodes keep each shard's last answer. What was dropped from a shard goes on counting until that shard answers again. Creating or widening a dataset waits up to 10 s, and then gets 503, while the tenant's directory is silent, or other shards that might put it over a limit |
 | [K8](k8-checker-under-race-on-four-cores.md) | `TestPromises` fails under `-race` on four cores | test | partly fixed | 26148cd | `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on twelve | none |
 
@@ -239,19 +317,13 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | Id | Bug | Kind | Status | Commit | Test | Cost |
 | --- | --- | --- | --- | --- | --- | --- |
 | [WH1](wh1-a-pane-between-two-stripes.md) | A pane between two stripes of a block had its view dropped | hang | fixed | | `TestAPaneBetweenTwoStripesNeedsNoRows` in internal/engine | none |
-| [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | fixed | 024816e | `TestOnlyAnOperatorDiscardsGivenUpBlocks`, `TestASecondLossAWeekLaterAddsItsOwnHold` and `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention | Given-up blocks are outside `erase_within` until `recover --discard-given-up` |
 | [CK5](ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | fixed | 024816e | `TestALostBatchThatIsSentAgainStaysDeleted` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestABackupHoldsAllThatPrecededACallInIt` in internal/backup, `TestSendersReplayBlindlyAfterAnAcceptedLoss` in test/scenario | For a key window after a rollback, batches that match a delete or a drop must name the epoch, and shippers get 503 |
-| [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | fixed | 024816e | `TestARepeatUnderAnyKeySparesBatchesFromAfterARestore` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestSendersReplayBlindlyAfterARestore` in test/scenario | For a key window after a rollback, new deletes and drops must name the epoch |
-| [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed | | `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention | After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time` |
-| [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | fixed | | `TestSendNeitherSkipsNorDoublesAFileInSilence` in test/contract | A third source for each file, and one more call |
 | [IN1](in1-ordinary-inputs-misread.md) | Ordinary files, shippers' requests and S3's replies were misread in silence | lost data | fixed | 1919033 | `TestSendersMistakesAreMendedOrNamed` in test/contract | `send` takes 1.3 µs more for each event of NDJSON |
 | [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed | 376594f | `TestThePageShowsTheRightFigures` in test/browser | a read of the fields for a search that names any |
 | [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | fixed | 8ed9953 | `TestRecurringDecimalsAreCutAsInPostgreSQL` in internal/relational, with `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
 | [FL1](fl1-percentile-cont-dropped-whole-results.md) | `percentile_cont` of arithmetic left out the whole results of fractions | wrong answer | fixed | | `TestAnInterpolatedPercentileKeepsWholeResultsOfFractions` in internal/engine | none |
 | [DV1](dv1-div-rounded-the-largest-quotients.md) | `div` rounded quotients past 2^1023 | wrong answer | fixed | 160c7127 | `TestTheLargestWholeQuotientsAreExact` in internal/sql | none |
-| [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | fixed | | `TestAnOutageAgesNoKeyOfABatchOrADelete` in internal/ingest | An idle shard that holds keys gets a heartbeat twice a minute |
 | [A5](a5-one-node-counts-as-two.md) | One blob node counted as two copies when a dead host's address led to it | lost data | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestPeersAreDialledByName` in internal/node, `TestANodeDoesNotAnswerForAnother` in internal/api | the protocol is `shardlog-rpc/4` |
-| [A7, NR1](a7-copy-destroys-the-original.md) | `up` on a copy of a cluster's folder destroyed the original's blobs, and a copy's backup replaced the original's | lost data | fixed | 251f4a5 | `TestACopyOfAFolderCannotReachTheOriginalsBlobs` in internal/launch, `TestACopyOfAClusterDoesNotReplaceItsBackups` in internal/backup | one flag after a move; `DIR/folder.json`; the field `copy` in a copy's cluster file, which earlier builds refuse |
 | [A10](a10-wrong-cluster.md) | A command went to another cluster than its flags named | lost data | fixed | 8f4d8b4 | `TestAPI/which_cluster` and `TestUpRefusesWhatItWouldIgnore` in test/contract | none |
 | [A11](a11-up-deletes-a-cluster-file.md) | `up` deleted a cluster file that `plan` had written in its folder | lost data | fixed | 8f4d8b4 | `TestUpRefusesWhatItWouldIgnore` in test/contract | none |
 | [B1, M3, B4](b1-m3-b4-old-lists-of-blob-nodes.md) | Writers and blob nodes acted on old lists of members, and data ended on removed nodes alone | lost data | fixed | 5ea5f5b | `TestAWriterWithAnOldListSavesOnMembers`, `TestNodesThatHaveNotReadTheListTakeNothing`, `TestNothingIsHandedOffByTheFoundingList`, `TestNoCopyIsDroppedByAnOldList`, `TestTwoRemovedNodesAcknowledgeNothingToAWriterAsOldAsThey`, `TestADrainedNodeStaysDrained` and `TestRemovedNodesHandOnWhatTheyTookBeforeTheyHeard` in internal/blob/blobserver | a blob node that starts while the control log is out takes no puts and repairs nothing until it is back; once that log has been out for 10 s, a put needs three nodes to answer instead of two; one more round trip for a writer that has not heard of a change of members; a version in every put, delete and offer |
@@ -310,7 +382,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SG3](sg3-repeat-refused-by-a-drop.md) | A delete struck the next dataset after a drop had made its repeat 404 | lost data | fixed | 81261f1 | `TestAFirstTryNeverStrikesAfterADropRefusedItsRepeat` in internal/writer | A delete whose dataset is dropped while it is being checked takes 2 s more to get its 404, and counts against `definition_changes_per_minute`, as other such refusals do |
 | [SG4](sg4-delete-during-a-drop.md) | A delete without a key that came during a drop struck the next dataset | lost data | fixed | 395bd2f | `TestADeleteDuringADropSparesTheNextDataset` in internal/writer | A delete without a key gets 503, and must be sent again, if a drop of a dataset with several partitions ends just while it is being written |
 | [SJ3](sj3-writers-stopped-after-a-recovery.md) | Go writers that had only waited out a recovery stopped for good | lost data | fixed | ce656d8 | `TestABatchThatWaitedOutARecoveryGetsANewKey` in client, `TestOnlyAnOutdatedBatchIsCalledUnsaved` in internal/ingest, `TestAnErrorSaysIfItsBatchIsUnsaved` in internal/api | One more member in an error, `unsaved` |
-| [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | fixed | 695685d | `TestARequestForSeveralIndexesIsTooLargeAsAWhole` and `TestSmallDocumentsAreNotRefusedForErrorsThatTheyLack` in internal/api/elastic | Where one of several indexes has 1 MiB or more, the costliest is saved before the others begin. A shipper that does not split a request on 413 still loses one that can't fit, and now with its other indexes |
 | [SL1](sl1-drop-answered-before-it-was-finished.md) | A drop could be answered before it was finished, and then take later batches | lost data | fixed | 759cae8 | `TestADropIsAnsweredOnlyOnceItIsFinished` and `TestAChangeIsAnsweredOnlyOnceAllShardsHaveIt` in internal/writer | The repeat of a drop or a `PUT` under a key reads the dataset's home once more |
 | [SL2](sl2-delete-refused-while-another-try-had-begun.md) | A delete got 404 although another try had begun, and that took later events | lost data | fixed | f0b3da1 | `TestADeleteIsNotRefusedWhileAnotherTryMayHaveBegunIt` in internal/writer | A delete with a key gets 503 in place of its refusal if its home can't be read just then. One without a key does if what it lacked appears during its wait, and the same delete has lately been made |
 | [SS1](ss1-keyless-drop-answered-while-its-twin-had-begun.md) | A drop without a key was answered while its first try had begun, and that took later batches | lost data | fixed | d6b231d | `TestADropWithoutAKeyIsAnsweredOnlyOnceItsTwinIsFinished` in internal/writer | A drop without a key that finds no dataset reads its home once more |
@@ -324,7 +395,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TK1](tk1-a-step-of-the-fronts-clock-hid-its-pause.md) | After `host`'s clock was set forward, a try that it held through a pause looked new again | lost data | fixed | 05bc8f5 | `TestAStepOfTheProxysClockMakesNoRequestYounger` and `TestASleepOfTheNodesMachineMakesNoRequestYounger` in internal/api | When `host`'s wall clock steps forward, or its machine sleeps, its connections to ingest nodes on other machines are replaced after one more write. After a sleep that write counts as older by as much, and may get 503. When an ingest node's wall clock steps forward, the next write on each open connection from a `host` counts as older by the step, and may get 503 |
 | [TM1](tm1-fewer-random-bits-in-a-name.md) | With a dataset's hash in their names, two blocks were likelier to get the same one | lost data | fixed | 841bb62 | `TestOneWritersBlocksNeverShareAName` in internal/writer | None |
 | [W2, W3](w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
-| [W6, M8, L2](w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed | 8b1ad55 | `TestVouchingGivesUpNoAcknowledgedWrite` in test/scenario; `TestVouchingForAStaleSurvivorLosesNothing`, `TestOrdersDoNotOutliveTheirProcess`, `TestSeedsWithAnOperator`, `TestSeedsWithAWitness`, `TestAPlanDoesNotVouchForDisksThatLackWhatAClientHasSeen` and `TestVouchingDoesNotReviveALogThatHasMoved` in internal/log/sim; `TestPositionsThatWereSeenOutliveAPowerCut` in internal/log/highwater | W6 is an outage until the missing node returns or is given up. `recover` asks the other roles before the log nodes, so silent nodes hold it up for 8 s and not 4. A busy ingest node writes a small file every 2 s |
 | [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | fixed |  | `TestAHeldCallHasLapsedOrIsAnswered` in internal/alert | An end stays in the log for 2 h 10 min |
 | [A15](a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
 | [CK1, CK6](ck1-ck6-drop-in-some-shards-only.md) | After an accepted loss or a restore, dropped events stayed in some shards for good | wrong answer | fixed | f12d92f | `TestADropReachesTheShardsThatLackIt` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer, `TestAShardThatIsBehindADropIsReadAgain` in internal/backup | New sections in shard records (34 and 36) |
@@ -362,7 +432,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RG3](rg3-range-frames.md) | Frames of RANGE had the wrong rows at midnight, over strings and with long offsets | wrong answer | fixed | c60c11f | `TestOnceWrong/RG3_frames` in test/reference | three kinds of frame are refused; docs/sql.md lists them. |
 | [RG4](rg4-equal-values-that-differ.md) | A lateral join reused its rows for an equal interval or JSON value | wrong answer | fixed | c60c11f | `TestOnceWrong/RG4_equal_values` in test/reference | none |
 | [RG5](rg5-names-and-ties.md) | Six rare clauses were bound otherwise than in PostgreSQL | wrong answer | fixed | c60c11f | `TestOnceWrong/RG5_clauses_and_names` in test/reference | two of them are refused. |
-| [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | fixed | c60c11f | `TestOnceWrong/RG6_NULL_for_want_of_a_result` in test/reference, `TestOnceWrong/RG6_deletes`, and `TestStoredDeletesKeepTheirGaps` in internal/sql | one such value refuses a query that used to count it as NULL. A new delete that casts a field to a time, reads one by a template, shifts or calls `to_hex` is first run as a query, so it needs a query node and must be counted within 20 s. Those functions check each value once more. |
 | [RG7](rg7-groups-sets-and-json-nulls.md) | Patterns' groups, sets in SIMILAR TO and arrays differed from PostgreSQL's | wrong answer | fixed | c60c11f | `TestOnceWrong/RG7_patterns_and_arrays` in test/reference | a pattern whose groups are used is matched twice more if it has alternatives, and twice more if it repeats a group. A new delete that uses a pattern's groups is first run as a query. The statements below are refused. |
 | [RG8](rg8-rare-forms.md) | Some rare forms differed from PostgreSQL | wrong answer | fixed | 8ed9953 | `TestOnceWrong/RG8_rare_forms` and `/RG1_parameters` in test/reference; `TestRareFormsAgreeWithPostgreSQL` and `TestStoredDeletesKeepTheirGaps` in internal/sql | one such value refuses a query that used to count it as NULL or to give another result. A new delete that casts a field to a boolean, an interval or an array, or scales an interval that may have months, is first run as a query. A pattern whose groups are used, and in which three alternatives may match at one place, is matched twice more for each of those between the first and the last. |
 | [RK1](rk1-grouping-keys-taken-for-values.md) | A rule's numeric grouping key became a value when an outer query passed it on | wrong answer | fixed | 4560abf | `TestGroupingKeysArePassedOnWhateverTheirNames` in internal/sql | none |
@@ -399,7 +468,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SW1](sw1-an-exports-condition-resolved-at-other-positions.md) | An export's condition was resolved at other positions than the file's | wrong answer | fixed | 6db24d8 | `TestAConditionMeansWhatItDoesAtTheExportsPositions` in internal/export | An export that races the first batch of a field that its condition depends on, or a drop that takes such a field away, is 503 before its first byte |
 | [SW2](sw2-a-miscased-dotted-name-in-a-race.md) | A miscased dotted name was NULL, and not refused, just after its field's first batch | wrong answer | fixed | 6db24d8 | `TestAMiscasedDottedNameIsRefusedAtTheAnswersPositions` and `TestAMiscasedDottedNameIsRefusedThoughItsFieldIsDropped` in internal/query | A node looks through its shards' field names for each name that a decision rests on and that they lack, such as `requests.status` |
 | [SX1](sx1-names-resolved-by-a-full-list-of-fields.md) | A field that a shard had no room to list was taken to be absent | wrong answer | fixed | 8b4c61a | `TestNothingIsDecidedByAFieldsAbsenceFromAFullList` and `TestOneFullShardLeavesNamesInDoubtForAll` in internal/query, and `TestAConditionIsNotResolvedByAFullList` in internal/export | Once a shard has more than 16,384 fields of a dataset, statements, deletes and exports whose meaning depends on the list are 400 until they are rewritten: `dataset.name` without an alias, a quoted literal that takes a field's type, and in joins and subqueries `*` and names that could be from several tables. Replies between query nodes say more, within `shardlog-rpc/6` |
-| [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | fixed | 8e4833c | `TestANodeThatCannotHoldARequestLooksForOtherTries`, `TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries` and `TestANodeThatCannotSkimARequestDoesNotCallItTooLarge` in internal/api/elastic. `TestABlockOfSnappyIsReadThroughAWindow` and `TestTheEdgeOfSnappysWindow` in internal/api/intake | A node reads a `_bulk` to its end before it says that it has no memory for it, and writes a record for each index. It says 503 instead if it can't, or if a node with more memory has saved any of the request. A request that it can't even skim gets 503 at every try, also where all nodes are alike, until its sender makes it smaller: a block of snappy that does not fit and refers back more than 64 KiB, or a body that leaves no room for the decompressor |
 | [TF1](tf1-unchecked-threshold-in-the-cache.md) | A threshold from a subquery went unchecked, and its cached result was given to a statement that checks | wrong answer | fixed | 18e2f3e | `TestAgainstPostgreSQL/heartbeats` in test/reference | Cached results and saved views of scans that compare a rounded number, such as a subquery's mean, are computed again once |
 | [TF2](tf2-near-ties-in-hashes-and-filters.md) | Times that were nanoseconds apart matched in a hash join, in `IN` and in an aggregate's `FILTER` | wrong answer | fixed | 18e2f3e | `TestAgainstPostgreSQL/heartbeats` in test/reference | Such statements are refused, as they already were where a scan computes the quotient |
 | [TG2](tg2-literals-of-sets-beside-a-full-list.md) | A literal in a UNION or a lag was typed by a list of fields that was not whole | wrong answer | fixed | 3dc4731 | `TestNoLiteralOfASetOrAWindowIsTypedByAFullList` in internal/query | Once a shard has more than 16,384 fields of a dataset, such a statement is 400 until its literal has a type of its own |
@@ -408,7 +476,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [W4, W5, E5, E6, Q8](w4-w5-e5-e6-sql-differs.md) | SQL gave other rows than PostgreSQL, also in deletes | wrong answer | fixed | 18aeb36 | `TestAgainstPostgreSQL` (conditions, known cases, generated deletes) in test/reference, `TestPostgres/dates_as_parameters` in test/postgres, `TestStoredDeletesKeepTheirMeaning` in internal/sql | A new SQL dialect. Some statements that ran with a warning are 400. Saved slices are made again, since fingerprints now hold the dialect. `coalesce(field, '0')` asks every shard for the field's type, and `round(avg(x))` has a second aggregate. |
 | [W8](w8-timestamp-fields.md) | Events with `@timestamp` got their time of arrival | wrong answer | fixed | 9418ea5 | `TestTimestampFieldsStandInForTime` and `TestArrowTimestampFieldsStandInForTime` in internal/event | none |
 | [TE1](te1-dashboards-of-other-datasets.md) | A token that was limited to datasets could read and change every dashboard | security | fixed | 0a69067c | `TestEveryCallAgainstEveryScopeAndDatasetLimit` in test/contract | Such a token's list reads each document |
-| [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | fixed |  | `TestARevocationReachesANodeOrNamesIt` in internal/control | A revocation asks every ingest and query node, and waits up to 5 s |
 | [CM8](cm8-orphans-outlast-erase-within.md) | Deleted events outlasted erase_within in an upload that had never committed | security | fixed |  | `TestALateUploadInALargeStoreGoesInTimeForTheShortestErasure` in internal/retention | A search after a late upload, or a blob node's return |
 | [A2, A3, NR5](a2-control-log-goes-back.md) | After an accepted loss, tenant ids were used again, running nodes ignored the control log, and revocations were undone | security | fixed | 8b1ad55 | `TestAcceptedLoss` and `TestAcceptedLossKeepsWhatRunningNodesKnow` in test/scenario, `TestTheListOfMembersIsNewerThanAnyThatWasLost` in internal/control | none |
 | [A9](a9-strangers-fill-the-log.md) | A stranger filled the data disk with log lines | security | fixed | 6db47e4 | `TestStrangersCannotFillTheLog` in internal/api, `TestALogIsRotatedWhileItsNodeWrites` in internal/launch | the HTTP server logs one complaint a second at most |
@@ -416,7 +483,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [A19](a19-token-checked-too-early.md) | A revoked token could act minutes later, through a request that it held open | security | fixed | 696b331 | `TestTimeAndLateTries` in test/contract | One more lookup for each request with a body |
 | [CM7](cm7-rule-calls-a-hosts-front.md) | An alert rule could call the port of `host --listen` | security | fixed | acd57bc | `TestARuleCannotNotifyAHostsFront` in test/contract, `TestAFrontRefusesItsOwnClustersNotifications` in internal/proxy | notifications have one more header, `Shardlog-Sender`; the port of `--listen` can't be notified on any of the cluster's hosts |
 | [E7](e7-not-found-taken-for-success.md) | A revocation or a drop that did nothing exited 0 | security | fixed | 696b331 | `TestNotFoundIsNeverSuccessAndEveryTryHasOneKey` in client, `TestARepeatIsToldWhatItsFirstTryDid` in internal/control | none |
-| [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | fixed | 728235c | `TestOnlyTheNodeThatWasMeantIsSentAToken` in internal/api | without TLS, one more round trip for each new HTTP connection between the parts of a cluster |
 | [NK1](nk1-given-up-blocks-outlast-their-erasure.md) | Given-up blocks outlasted an erasure that should have ended their sparing | security | fixed | d9dd9fd | `TestGivenUpBlocksOfADatasetThatWasDroppedBeforeTheRecoveryAreErased`, `TestAStandbyErasesGivenUpBlocksWithoutWaitingForItsTurn` and `TestDeadShardsHideNoErasureInALiveOne` in internal/retention | a dataset that was dropped since the earliest time that a shard may have lost, even before the recovery, ends the sparing of that shard's given-up blocks; a standby retention worker also asks every shard each 30 s while it spares any |
 | [RA2](ra2-field-names-with-one-hash.md) | Field names with the same hash counted as one against the quotas | security | fixed | 073381a | `TestChosenFieldNamesDoNotCountAsOne` in internal/shard | a SHA-256 for each name when a block's fields are admitted, and 16 bytes for each in the shard's answer in place of about 9 |
 | [S5](s5-conditions-on-log-disks.md) | A delete's condition stayed in the log nodes' files | security | fixed | c77b942 | `TestErasure` in test/contract, `TestARetiredReplicasRecordsLeaveTheFiles` in internal/log/core | a log node rewrites its files within the hour after a replica has moved away |
@@ -424,7 +490,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SJ2](sj2-a-listing-filled-a-query-node.md) | A tenant's Alertmanager could fill a query node's memory with its list of alerts | security | fixed | eba7774 | none: nodes no longer read such lists | A node reads a tenant's listings of over 1 MiB one at a time |
 | [SO1](so1-stand-bys-collect-orphans-late.md) | While the first retention worker was down, deleted events outlasted erase_within in an orphan | security | fixed | ae67e3c | `TestAStandByCollectsAnOrphanInTimeForTheShortestErasure` in internal/retention | up to three workers search for recent orphans every minute, where one did, and the others every 3 and 5 minutes |
 | [TG5](tg5-many-tenants-listings-fill-a-query-node.md) | Several tenants' Alertmanagers can together fill a query node's memory | security | fixed | 4574ae3 | `TestManyTenantsLongListingsFitANode`, `TestManyTenantsShorterListingsFitANode` and `TestStraysAreEndedWhileOthersHaveEveryPlace` in internal/alert/notify | While hostile receivers have all of a node's places, stray alerts are ended 64 KiB at a time, and a reading stops at any one alert that is larger |
-| [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | fixed | 28182d68 | `TestTenantsTogetherCannotFillAShardWithFieldNames`, `TestTenantsTogetherCannotFillAShardWithDeletes`, `TestTenantsTogetherCannotFillALogNode` and `TestTenantsTogetherCannotFillALogNodeWithKeys` in internal/ingest, `TestTenantsTogetherCannotFillALogNodeWithDefinitions` in internal/alert, `TestTenantsTogetherCannotFillTheLogNodes` in test/alerts, `TestALoneTenantCannotFillALogNode` there (with `SHARDLOG_FULL=1`), `TestGreedyTenantsLeaveRoomForSmallOnes` and `TestALoneTenantsDefinitionsAreHeldToTheNodesBudget` in internal/shard. `TestALoneTenantsKeysAreHeldToTheNodesBudget` there, and `TestALoneTenantCannotFillALogNode` in internal/ingest | The standard load needs about 1.3 GiB of memory budget on each log node for each 1M events/s, or writes get 429. That is for its 1,500 batches with keys a second, on three log nodes with the default key window of an hour. Once all tenants together fill half of a log node's budget, or 48 MiB of one shard with deletes, the larger ones get 429 under their own limits for keys, fields, deletes, rules and dashboards, and their rules with new alerts become `unknown`. Once their field names in a shard come to 128 MiB, or an eighth of the ingest node's budget, a tenant with over 64 KiB of them there gets 422 for new ones. Each such request asks the log one more question, as does one key in 256. Another tenant's deletes can bring a tenant's erasure forward. A lone tenant gets 429 once its keys are half of a log node's budget, or its text about a tenth |
 | [A1](a1-sql-multiplies-in-the-parser.md) | About 500 bytes of SQL killed a query or ingest node | crash | fixed | 8fd5e1e | `TestTheParserIsKeptFromTextsThatMultiply` in internal/sql | none, except that unquoted fields named `update` and `set`, followed by a bracketed item in one list, must be quoted; a statement such as `SELECT n AS update, k AS set, (n+1)` is refused until those names are quoted |
 | [A4](a4-http2-replies-that-nobody-takes.md) | A stranger killed any node with 2.5 MB of HTTP/2 | crash | fixed | 6db47e4 | `TestRepliesThatNobodyTakesAreBounded`, `TestABodyIsNotReadAheadWhileItsTokenIsChecked`, `TestNoMoreStreamsAreReadWhileTooManyWaitToBeRefused` and `TestHeaderLinesAreBoundedOverHTTP2` in internal/api | one more frame for each reply over HTTP/2 |
 | [A12](a12-patterns-with-many-groups.md) | One match of a pattern with many groups took 500 MB and could not be stopped | crash | fixed | 8fd5e1e | `TestPatternsAreBoundedInGroupsAndClasses` in internal/sql | a pattern whose steps times used groups pass 262,144, or with over 512 large classes, is refused |
@@ -459,7 +524,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [B6](b6-paused-writer-blocks-puts.md) | One writer that was paused in mid-upload made every blob node refuse all others | hang | fixed | 2b3df14 | `TestAPausedWriterHoldsUpNoOther` and `TestAPausedReaderGivesItsRepliesUp` in internal/rpc | a caller that stalls for 10 s in mid-request or mid-reply loses its connection, and its calls fail; requests may hold an eighth more memory |
 | [B7](b7-full-log-was-never-trimmed.md) | Log disks that had filled with records were never trimmed again | hang | fixed | 09fb5dd | `TestALogIsFreedAfterAnotherProgramTookTheLastByte` in internal/log/logserver, `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | none |
 | [B8](b8-reserve-was-given-away.md) | A full blob node gave its reserve to new writes once its objects had died | hang | fixed | 09fb5dd | `TestTheReserveOutlastsTheObjects` in internal/blob/volume | none |
-| [B9](b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | fixed | 09fb5dd | `TestRoomIsFreedWithoutAnyRoom` and `TestACrashWhileFreeingWithoutRoomLosesNothing` in internal/blob/volume | segments may have holes; the format is otherwise the same |
 | [B10](b10-others-took-the-logs-room.md) | Whatever shared a log node's disk could take the room that freeing needs | hang | fixed | 09fb5dd | `TestALogIsFreedAfterAnotherProgramTookTheLastByte` in internal/log/logserver | each log node holds 5 MiB of its disk, plus the size of its state |
 | [B15](b15-large-drop-never-collected.md) | On a slow blob store a large drop was never collected, and blocked all later collection in its shard | hang | fixed | 12c858b | `TestALargeDropIsCollectedFromASlowStore` in internal/retention | blobs are deleted 1,000 at a time instead of 4,096 |
 | [B18](b18-large-puts-took-the-reserve.md) | Large puts that arrived together took the whole reserve | hang | fixed | 09fb5dd | `TestLargePutsAtOnceLeaveTheReserve` and `TestALargePutYieldsToANeighbourThatTookTheRoom` in internal/blob/volume | one `fallocate` for each large object, under a lock (a file system without it has the object's size written twice); not measured |
@@ -489,7 +553,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NX1](nx1-sifted-request-never-passes-the-rate.md) | An OTLP or Loki request with one long value was 429 for ever | hang | fixed | cdc6b87 | `TestASiftedRequestPassesTheRatesAndIsSiftedAlikeWhenItComesAgain` in internal/api/elastic | none |
 | [NZ1](nz1-large-shards-had-no-backup.md) | A cluster could not be backed up while one shard remembered over 6 million keys | hang | fixed | 3385d3d | `TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem` and `TestTheSnapshotForABackupFitsInOneBlob` in internal/shard | a backup has at most about 5 million keys for each shard. A dataset that lost some to that refuses unknown keys for the rest of their window, if it is restored so soon |
 | [O1](o1-full-disks-were-not-freed.md) | Dropping data did not free full disks | hang | fixed | 09fb5dd | `TestAStoreThatTakesNothingIsFreed` in internal/retention, `TestAFullDiskIsFreedWithNoOtherHelp` in test/scenario | none beyond [the earlier work](../full-disks.md) |
-| [O2, O3, O4, O5, A18](o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed | 8b1ad55 | `TestALogNodeRestartsWhileAnotherIsDead`, `TestOneCommandResumesEveryLogAfterAPowerCut`, `TestNodesStartWhileTheControlLogIsDown` and `TestAcceptedLoss` in test/scenario; `TestStatusGoesByTheFileUntilTheControlLogIsRead` in internal/api | O3 still needs one command |
 | [O7](o7-growth-under-load.md) | Growing to 8,192 partitions under fifty times the load never finished, and answers missed the 5 s of freshness | hang | fixed | 868acd1 | `TestGrowthKeepsAnswersFresh` in test/scenario, with `SHARDLOG_FULL=1`, and `TestALongHandoverFinishes` in internal/writer | see S11 |
 | [P1](p1-sick-gatherer.md) | An ingest node that could not reach the storage nodes made its shards unwritable through every ingest node | hang | fixed | 05ab031 | `TestARetryPassesOverGatherersThatCannotSave` in internal/ingest | for 30 s after a failed forward, small batches share fewer blocks |
 | [P5](p5-sick-retention-worker.md) | A retention worker that could not reach the blob store kept its stand-bys from ever stepping in | hang | fixed | ce1c2e1 | `TestAStandbyStepsInForAWorkerThatCannotReachTheStore` in internal/retention | none. While the first worker is sick, rounds come every 30 s and not every 10 |

@@ -1,6 +1,6 @@
 # RG6: Functions gave NULL where PostgreSQL has a result
 
-- Status: fixed
+- Status: partly fixed
 - Kind: wrong answer
 - Test: `TestOnceWrong/RG6_NULL_for_want_of_a_result` in test/reference, `TestOnceWrong/RG6_deletes`, and `TestStoredDeletesKeepTheirGaps` in internal/sql
 - Cost: one such value refuses a query that used to count it as NULL. A new delete that casts a field to a time, reads one by a template, shifts or calls `to_hex` is first run as a query, so it needs a query node and must be counted within 20 s. Those functions check each value once more.

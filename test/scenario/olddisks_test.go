@@ -10,13 +10,16 @@ import (
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
+// oneShard leaves no log idle. An idle one has lost nothing, so it resumes on the old disks, and the swap back would fork it.
+const oneShard = "--shards=1"
+
 // KN16. No log node has anything that shows the rollback. Only the ingest nodes do.
 func TestLogsThatAreRolledBackTogetherWait(t *testing.T) {
 	t.Parallel()
 	for name, shape := range map[string][]string{"three replicas": nil, "one": {"--replicas=1", "--log=1", "--blob=1"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l := start(t, client.Settings{Autoscale: fixed}, append(shape, "--shards=2", "--query=1")...)
+			l := start(t, client.Settings{Autoscale: fixed}, append(shape, oneShard, "--query=1")...)
 			l.send(100, time.Now)
 			early := l.swapLogDisks(nil)
 			l.send(100, time.Now)
@@ -55,7 +58,7 @@ func (l *ledger) swapLogDisks(steps []func()) (putBack []func()) {
 // NR7. No node answers init, and no replica is left to show that the logs had begun.
 func TestInitOfEveryReplicaDoesNotBeginTheLogsAgain(t *testing.T) {
 	t.Parallel()
-	l := start(t, client.Settings{Autoscale: fixed}, "--shards=2", "--query=1")
+	l := start(t, client.Settings{Autoscale: fixed}, oneShard, "--query=1")
 	l.send(100, time.Now)
 	others := slices.Concat(l.Role("ingest"), l.Role("query"), l.Role("compactor"), l.Role("retention"))
 	disks := l.swapLogDisks([]func(){func() {
