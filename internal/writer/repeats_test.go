@@ -70,13 +70,19 @@ func (s *story) do(call string, times int) int {
 	return len(s.calls) - 1
 }
 
-// insist sends a call, and names the epoch and its first time if it is asked to.
+// insist sends a call, and names the epoch if it is asked to.
 func (s *story) insist(n int) error {
 	err := s.repeat(n)
 	if needsEpoch(err) {
 		s.named[n] = shard.ParseEpoch(apierr.From(err).Epoch)
-		err = s.repeat(n)
+		return s.repeat(n)
 	}
+	return err
+}
+
+// insistWithTime also gives a delete the time of its first answer, if it is asked to.
+func (s *story) insistWithTime(n int) error {
+	err := s.insist(n)
 	if err == errTakesLater {
 		s.acknowledged[n] = s.made[n]
 		err = s.repeat(n)
@@ -196,7 +202,13 @@ func (s *story) batches() (numbers []int) {
 		blocks += len(d.Blocks)
 		for _, b := range d.Blocks {
 			n := int(b.Rows) - 1
-			if !slices.ContainsFunc(d.DeletesFor(b), func(p shard.Predicate) bool { return p.Where == conditionOf(s.calls[n]) && !p.Spares(b) }) {
+			hides := func(p shard.Predicate) bool {
+				if p.Spares(b) && len(s.acknowledged) == 0 {
+					s.t.Errorf("a delete spares batch %d unasked", n)
+				}
+				return p.Where == conditionOf(s.calls[n]) && !p.Spares(b)
+			}
+			if !slices.ContainsFunc(d.DeletesFor(b), hides) {
 				numbers = append(numbers, n)
 			}
 		}
@@ -638,7 +650,7 @@ func TestARepeatFinishesADeleteThatWasUnderWayInTheBackup(t *testing.T) {
 			}
 			s.restore(to)
 			s.do("batch", 12)
-			if err := s.insist(n); err != nil || len(after(n, s.batches())) != len(s.batches()) {
+			if err := s.insistWithTime(n); err != nil || len(after(n, s.batches())) != len(s.batches()) || s.acknowledged[n] != 0 && len(s.batches()) != 12 {
 				t.Errorf("variant %d: the repeat got %v, and left %v", variant, err, s.batches())
 			}
 		})

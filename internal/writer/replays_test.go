@@ -186,7 +186,7 @@ func TestALostDeletesRepeatSparesWhatCameAfterTheRollback(t *testing.T) {
 		lost := s.do("delete", 1)
 		s.restore(before)
 		later := s.do("batch", 1)
-		if err := s.insist(lost); err != nil || !slices.Equal(s.batches(), []int{later}) {
+		if err := s.insistWithTime(lost); err != nil || !slices.Equal(s.batches(), []int{later}) {
 			t.Errorf("the repeat got %v, and left %v", err, s.batches())
 		}
 	})
@@ -204,7 +204,10 @@ func TestALossLeavesNoGapInASource(t *testing.T) {
 		s.widen(4)
 		sendNext(ctx, s.Client, moving)
 		s.lose(s.but(s.now(), 0, before))
-		sendNext(s.inEpoch(), s.Client, moving)
+		if gap := must(ReadSource(ctx, s.logs, s.Layout, id, sourceKey(moving))).Gap(); gap.From != 1 || gap.To != 2 {
+			t.Errorf("offset 1 is lost, and senders are told of %v", gap)
+		}
+		sendLowest(s.inEpoch(), s.Client, moving)
 		if source := must(ReadSource(ctx, s.logs, s.Layout, id, sourceKey(moving))); source.First != 0 || source.Last().Next != 3 {
 			t.Errorf("no sender can save the offsets below %d again", source.First)
 		}
@@ -223,7 +226,7 @@ func TestALostDeletesRepeatSparesShardsThatJoinedLater(t *testing.T) {
 		s.do("batch", 24)
 		s.lose(s.but(s.now(), 0, before))
 		want := after(lost, s.batches())
-		if err := s.insist(lost); err != nil || len(want) == 0 || !slices.Equal(s.batches(), want) {
+		if err := s.insistWithTime(lost); err != nil || len(want) == 0 || !slices.Equal(s.batches(), want) {
 			t.Errorf("the repeat got %v, and left %v of %v", err, s.batches(), want)
 		}
 	})

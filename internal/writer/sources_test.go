@@ -21,12 +21,18 @@ const modelSources, modelShards = 8, 6
 
 func sourceKey(n int) shard.Key { return shard.SourceKey(fmt.Sprint(n)) }
 
-// sendNext saves the next offset of a source, or of its gap. The block's Level and MinTime say which that is.
-func sendNext(ctx context.Context, c *Client, source int) {
+// sendNext saves a source's next offset, as a sender does that knows nothing of gaps.
+func sendNext(ctx context.Context, c *Client, source int) { sendOffset(ctx, c, source, false) }
+
+// sendLowest saves the next offset of a source's gap, if it has one.
+func sendLowest(ctx context.Context, c *Client, source int) { sendOffset(ctx, c, source, true) }
+
+// sendOffset saves a block whose Level and MinTime say which source and offset it is.
+func sendOffset(ctx context.Context, c *Client, source int, fillsGap bool) {
 	for key := sourceKey(source); ; {
 		to := must(c.Route(ctx, id, key))
 		q, o := must(c.AskSource(ctx, id, to, key)), &shard.Offsets{To: 1}
-		if q.Source != nil && q.Source.Gap().To != 0 {
+		if fillsGap && q.Source != nil && q.Source.Gap().To != 0 {
 			o.From, o.To = q.Source.Gap().From, q.Source.Gap().From+1
 		} else if q.Source != nil {
 			o.From, o.To = q.Source.Last().Next, q.Source.Last().Next+1
@@ -166,7 +172,7 @@ func TestGapsAreFilledThroughSeveralLosses(t *testing.T) {
 				for range 2 {
 					must(c.Configure(ctx, id, Change{Partitions: new(shard.Width(1) << rng.IntN(4))}))
 					for range 3 * modelSources {
-						sendNext(ctx, c, rng.IntN(modelSources))
+						sendLowest(ctx, c, rng.IntN(modelSources))
 					}
 				}
 				entries := must(logs.Read(ctx, lossy, since, 1<<30)).Entries
@@ -184,8 +190,8 @@ func TestGapsAreFilledThroughSeveralLosses(t *testing.T) {
 				ctx = WithEpoch(ctx, must(c.cluster().Aftermath(ctx)).Epoch)
 			}
 			for n := range modelSources {
-				for sendNext(ctx, c, n); must(ReadSource(ctx, logs, c.Layout, id, sourceKey(n))).Gap().To != 0; {
-					sendNext(ctx, c, n)
+				for sendLowest(ctx, c, n); must(ReadSource(ctx, logs, c.Layout, id, sourceKey(n))).Gap().To != 0; {
+					sendLowest(ctx, c, n)
 				}
 			}
 			checkSources(t, logs, false)

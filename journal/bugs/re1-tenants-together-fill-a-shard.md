@@ -49,4 +49,4 @@ Since 28182d68 its keys, field names and deletes must fit too. That refuses its 
 
 - Each tenant may have 64 KiB of each kind on a full node, as the bound counts them, so that none is shut out.
 - A shard [remembers each call](../../docs/time.md#calls-that-are-repeated) on a definition for an hour. Drops and removals are such calls and free room, so they can't be refused for it, and only the tenants' rates bound that memory. `TestRememberedCallsAreHeldToTheNodesBudget` in internal/shard is expected to fail.
-- Only a shard's leader is asked, and it is taken to have room if it does not answer. It answers for the fullest log node, whether or not that has the shard, as of up to 3 s ago (`TestASequencerHasNoMoreRoomThanItsFullestPeer` in internal/shard). Before, a node was protected only through the shards that it led.
+- Only a shard's leader is asked, and it is taken to have room if it does not answer. It answers for the fullest log node, whether or not that has the shard, as of up to 3 s ago (`TestASequencerHasNoMoreRoomThanItsFullestPeer` in internal/shard, `TestTenantsCannotFillASmallFollower` in test/alerts). Before, a node was protected only through the shards that it led.

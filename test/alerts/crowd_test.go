@@ -1,6 +1,7 @@
 package alerts
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -91,6 +92,32 @@ func TestTenantsTogetherCannotFillTheLogNodes(t *testing.T) {
 		me.must(me.DeleteRule(t.Context(), fmt.Sprint("r", i)))
 	}
 	me.awaitState("early", "firing")
+}
+
+// RE1. The sequencer has room for over 3,000 of these dashboards, and one follower for about 100.
+func TestTenantsCannotFillASmallFollower(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--no-restart", "--shards", "1", "--query", "1", "--memory", "4GiB")
+	tenants := []tenant{newTenant(t, c, "one"), newTenant(t, c, "two"), newTenant(t, c, "three")}
+	var follower *harness.Node
+	harness.Eventually(t, "a log node orders no log", func() error {
+		for _, follower = range c.Role("log") {
+			if ordered, err := follower.Metric("shardlog_log_sequencers"); err == nil && ordered == 0 {
+				return nil
+			}
+		}
+		return errors.New("each does")
+	})
+	follower.Kill()
+	follower.Start("--memory", "128MiB")
+	follower.AwaitReady()
+	dashboard := `{"a":"` + strings.Repeat("x", 120<<10) + `"}`
+	putUntilFull(t, c, 500, func(i int) (tenant, string, string) {
+		if i > 120 {
+			time.Sleep(100 * time.Millisecond) // the sequencer asks for its peers' room only every few seconds
+		}
+		return tenants[i%len(tenants)], fmt.Sprint("/v1/dashboards/d", i), dashboard
+	})
 }
 
 // peakBytes returns the most that a node has had resident, or 0 where there is no /proc.

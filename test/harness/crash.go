@@ -5,12 +5,13 @@ import (
 	"regexp"
 )
 
-var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|panic in a call`)
+// crash matches those that a node outlives too.
+var crash = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE)|panic in a call|a replica breaks an invariant`)
 
 // panicBytes is how much of a panic is shown. The goroutine at fault comes first, and thousands may follow.
 const panicBytes = 6000
 
-// FirstCrash returns a log's first data race whole, or the start of its first panic. It is nil if there is neither.
+// FirstCrash returns a log's first data race whole, or the start of its first panic or broken invariant. It is nil if there is none.
 func FirstCrash(log []byte) []byte {
 	at := crash.FindIndex(log)
 	if at == nil {

@@ -84,10 +84,10 @@ func TestARequestForSeveralIndexesIsTooLargeAsAWhole(t *testing.T) {
 		blobs := blobtest.NewStore()
 		var puts atomic.Int64
 		blobs.SetHook(func(context.Context, blobtest.Op, string) error { puts.Add(1); return nil })
-		node := func(requestBytes int64) *intake.Intake {
+		node := func(requestBytes int64, clusterVersion version.Cluster) *intake.Intake {
 			ceiling := memory.NewCeiling(requestBytes)
 			cfg := ingest.Config{Log: logs, Blobs: blobs, Shards: 4, MemoryBytes: 2 * requestBytes, MaxBatchBytes: requestBytes, Ceiling: ceiling}
-			cfg.ClusterVersion = func() version.Cluster { return version.Baseline }
+			cfg.ClusterVersion = func() version.Cluster { return clusterVersion }
 			return intake.New(ingest.New(cfg, slog.New(slog.DiscardHandler), nil), requestBytes/2, ceiling, nil)
 		}
 		// The batch that does not fit is not the longest: a colon counts as a value.
@@ -103,7 +103,7 @@ func TestARequestForSeveralIndexesIsTooLargeAsAWhole(t *testing.T) {
 			defer outcome.release()
 			return len(slices.DeleteFunc(outcome.items, func(it item) bool { return !it.refused() })), nil
 		}
-		small, large := node(42<<20), node(64<<20)
+		small, large := node(42<<20, version.Baseline), node(64<<20, version.Baseline)
 		if refused, err := send(small); !apierr.Is(err, apierr.TooLarge) || puts.Load() > 0 {
 			t.Fatalf("%d items were refused and %d blocks stored, and the request got %v", refused, puts.Load(), err)
 		}
@@ -121,6 +121,11 @@ func TestARequestForSeveralIndexesIsTooLargeAsAWhole(t *testing.T) {
 			if refused, err := send(in); err != nil || refused > 0 {
 				t.Errorf("once a larger node has had it, %d items were refused, and the request got %v", refused, err)
 			}
+		}
+
+		body += lines("small", "another request")
+		if refused, err := send(node(42<<20, version.V3)); err != nil || refused > 0 {
+			t.Errorf("with slices, %d items were refused, and the request got %v", refused, err)
 		}
 	})
 }

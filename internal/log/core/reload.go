@@ -15,6 +15,9 @@ import (
 // restBetweenStops keeps a replica that breaks again and again from disturbing the node's other logs.
 const restBetweenStops = 600 * second
 
+// BrokenInvariant is what a node logs then. It always means a bug or bad memory, so tests look for it.
+const BrokenInvariant = "a replica breaks an invariant, so it stops and is read from the disk again"
+
 // A stop is why a replica takes no part in its log, and how far it is on its way back.
 type stop struct {
 	broken string
@@ -27,7 +30,7 @@ type stop struct {
 
 // stopReplica relies on nothing in the replica's entries or state.
 func (n *Node) stopReplica(r *replica, broken string) {
-	n.cfg.Logger.Error("a replica breaks an invariant, so it stops and is read from the disk again", "shard", r.shard, "invariant", broken)
+	n.cfg.Logger.Error(BrokenInvariant, "shard", r.shard, "invariant", broken)
 	n.counters.Damage++
 	if s := r.seq; s != nil {
 		s.setLearner(nil)

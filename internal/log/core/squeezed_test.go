@@ -6,6 +6,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/protocol"
 )
 
 // ballast is a hoard with records of upkeep that leave its state alone, as pins leave a shard's blocks.
@@ -54,28 +55,35 @@ func (s squeezed) pass(ticks Ticks) {
 }
 
 // fillAndKeepUp has another program take all but the reserve, offers that many bytes of upkeep, and trims the log.
-func (s squeezed) fillAndKeepUp(bytes int) {
+func (s squeezed) fillAndKeepUp(bytes int, checkpoints bool) {
 	s.pass(3 * second)
 	s.dir.SetCapacity(s.dir.Used() + s.ReserveWanted())
 	for range bytes / pinBytes {
 		s.pass(1)
 		s.append(0, make([]byte, pinBytes)) // it may be refused
 	}
-	s.trim(s.mustAppend([]byte(checkpoint)))
+	if checkpoints {
+		s.mustAppend([]byte(checkpoint))
+	}
+	s.trim(s.call(protocol.Request{Op: protocol.OpCommitted}).Position)
 	s.pass(3 * s.cfg.Tuning.QuietAfter)
 }
 
 func TestAFullLogWithALargeStateTakesRemovalsAfterSomeUpkeep(t *testing.T) {
-	s := newSqueezed(t)
-	s.trim(s.grow())
-	s.space.rewriteWanted = true
-	s.fillAndKeepUp(crampedHeadroom / 4)
-	s.mustAppend([]byte("a removal"))
+	for _, checkpoints := range []bool{false, true} {
+		s := newSqueezed(t)
+		s.trim(s.grow())
+		s.space.rewriteWanted = true
+		s.fillAndKeepUp(crampedHeadroom/4, checkpoints)
+		s.mustAppend([]byte("a removal"))
+	}
 }
 
 func TestUpkeepLeavesTheRoomToRewriteAStateThatHasGrown(t *testing.T) {
-	s := newSqueezed(t)
-	s.grow()
-	s.fillAndKeepUp(crampedHeadroom)
-	s.mustAppend([]byte("a removal"))
+	for _, checkpoints := range []bool{false, true} {
+		s := newSqueezed(t)
+		s.grow()
+		s.fillAndKeepUp(crampedHeadroom, checkpoints)
+		s.mustAppend([]byte("a removal"))
+	}
 }

@@ -126,11 +126,26 @@ func TestStampsCatchUpAfterTheClusterWasSwitchedOff(t *testing.T) {
 // That no event or key goes early for it is tested in retention and shard.
 func TestStampsFollowAMajorityThatStaysWrongOnlyAfterTenMinutes(t *testing.T) {
 	playScript(t, 1, 3, 3, script.bootAnHourAhead)
+	// Nodes that share a machine follow without a restart too, since it may have been suspended.
+	playScript(t, 1, 3, 3, func(s script) {
+		s.stopAll(s.hosts...)
+		s.oneMachine = true
+		for _, h := range s.hosts {
+			s.start(h)
+		}
+		s.runFor(3 * time.Minute) // the clocks settle
+		s.expectService(true, 3*time.Second)
+		s.leapAnHour()
+	})
 }
 
 func (s script) bootAnHourAhead() {
 	s.expectService(true, 3*time.Second)
 	s.stopAll(s.hosts...)
+	s.leapAnHour()
+}
+
+func (s script) leapAnHour() {
 	for _, h := range s.hosts {
 		h.skew = time.Hour
 		s.start(h)

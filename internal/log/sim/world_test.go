@@ -44,6 +44,9 @@ func (a agenda) Less(i, j int) bool {
 // world is one run.
 type world struct {
 	unfinalized bool // so no configuration is joint
+	oneMachine  bool
+	// badMemory means that invariants are broken on purpose.
+	badMemory bool
 
 	// allowedLead is how far stamps may be ahead of the true time.
 	allowedLead time.Duration
@@ -295,12 +298,14 @@ func (w *world) config(h *host) core.Config {
 	if w.story != nil {
 		logger = slog.New(slog.NewTextHandler(w.story, nil)).With("node", h.name)
 	}
+	logger = slog.New(slog.NewMultiHandler(logger.Handler(), slog.NewTextHandler(invariantWatch{w}, &slog.HandlerOptions{Level: slog.LevelError})))
 	return core.Config{
 		Name: h.name, Cluster: w.cluster, MemberList: w.memberList, Tuning: w.tuning, Dir: h.dir, Rand: w.rng, Logger: logger,
 		Machine:    func(shard logtypes.Shard) log.Machine { return &machine{oracle: w.oracle(shard), host: h} },
 		Clock:      func() logtypes.Time { return startTime.Add(w.now + h.skew) },
 		Steady:     func() time.Duration { return w.now },
 		Background: func(work func() func()) { w.inBackground(h, work) },
+		OneMachine: w.oneMachine,
 		SpeaksV3:   func() bool { return !w.unfinalized },
 		Send:       func(to core.Destination, frame []byte) { w.send(h, to, frame) },
 	}
