@@ -33,3 +33,11 @@ For a quarter of an hour the machine had a load average of 600 to 1,100, up to 4
 - An outside fault run, whose appends stalled for minutes after a disk was wiped. Its seed held on tmpfs.
 
 A fix of KN45 (e23a555a) hid events, which three runs of the checker showed. a2bb1bf3 undid it.
+
+## The outside tests' scripts
+
+Of 218, run 16 at a time on a busy machine before the last fixes, 208 held, and S2 when run again. FLO3, OPS2 and S13 failed, and are open. CHK1 failed, and held after its fix.
+
+- Q0's seed 434224524 failed on `-2.5E+288`, against the exact digits of the same float. d33a325 fails that seed likewise.
+- L4 was unsure three times, and holds on 17b7f47c. It waits for under 100 retained records, and found 258. That fits the fence's claims in the control log, which keeps up to 4,096. No adapted copy was run.
+- REC1, REC2 and X0 were unsure: too few answers, too few exports, and an error in the script that was not traced.

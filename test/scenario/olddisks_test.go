@@ -8,18 +8,28 @@ import (
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
-// oneShard leaves no log idle. An idle one has lost nothing, so it resumes on the old disks, and the swap back would fork it.
+// oneShard leaves no log idle. An idle one resumes on the old disks, which is the open bug REV2.
 const oneShard = "--shards=1"
 
 // KN16. No log node has anything that shows the rollback. Only the ingest nodes do.
 func TestLogsThatAreRolledBackTogetherWait(t *testing.T) {
 	t.Parallel()
+	rollLogsBackTogether(t, oneShard)
+}
+
+func TestAnIdleLogWaitsBesideThoseThatAreRolledBack(t *testing.T) {
+	t.Parallel()
+	isolate.ExpectFailure(t, "REV2", isolate.Limits{}, func(t *testing.T) { rollLogsBackTogether(t, "--shards=2") })
+}
+
+func rollLogsBackTogether(t *testing.T, shards string) {
 	for name, shape := range map[string][]string{"three replicas": nil, "one": {"--replicas=1", "--log=1", "--blob=1"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l := start(t, client.Settings{Autoscale: fixed}, append(shape, oneShard, "--query=1")...)
+			l := start(t, client.Settings{Autoscale: fixed}, append(shape, shards, "--query=1")...)
 			l.send(100, time.Now)
 			early := l.swapLogDisks(nil)
 			l.send(100, time.Now)
