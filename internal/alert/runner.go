@@ -67,7 +67,7 @@ type runner struct {
 	unrecorded bool
 	// notice is set, until unrecorded is cleared, once the log has failed to take that.
 	notice *notice
-	// latest is the last whole answer under this schedule, if the recorded alerts agree with it.
+	// latest is the last whole answer to this schedule's query, if the recorded alerts agree with it.
 	latest  *wholeAnswer
 	senders map[rules.Address]*sender
 	// silences are the tenant's, as the directory last read them.
@@ -169,6 +169,7 @@ func (r *runner) redefine() {
 	if !r.schedule.runs() || time.Since(r.answered) <= r.schedule.unknownAfter() {
 		r.answered = time.Now()
 	}
+	old, latest := r.schedule, r.latest
 	r.schedule, r.latest, r.failures, r.problem, r.slow = nil, nil, 0, "", false
 	if r.rule.Deleted() {
 		return
@@ -179,6 +180,9 @@ func (r *runner) redefine() {
 		return
 	}
 	r.schedule = s
+	if s.paused && s.asksTheSameAs(old) {
+		r.latest = latest // no other answer will replace it
+	}
 	r.due.Reset(0)
 	r.overdue.Reset(time.Until(r.answered.Add(s.unknownAfter())))
 }

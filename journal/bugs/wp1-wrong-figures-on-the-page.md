@@ -4,6 +4,7 @@
 - Kind: wrong answer
 - Test: `TestThePageShowsTheRightFigures` and `TestTheClusterScreenSaysWhenItsFiguresAreOld` in test/browser, `TestEditsOfARuleOrADashboardAreNotLost` in test/contract
 - Cost: a search that names fields first reads the dataset's fields
+- Upgrade: the annotation `explore` no longer replaces a rule's chart and Investigate. Its search is under the link *Annotated search*
 
 ## How it showed
 
@@ -14,5 +15,5 @@ Two editors of a rule overwrote each other.
 
 [Right figures on the page](../right-figures-on-the-page.md) has each cause, and the options. All 12 parts of the two browser tests fail on ab18a17.
 
-A rule that an earlier page made has the annotation `explore`, which can't be told from one that its owner wrote. If its SQL was changed before the upgrade, or is changed through the API,
-its chart and Investigate follow the annotation until that is removed. The chart says so.
+A rule that an earlier page made has the annotation `explore`, which can't be told from one that its owner wrote. The chart and Investigate followed it even after the SQL had changed.
+Now both always follow the SQL, and the annotation has a link of its own. The part `annotation` of the first test shows it.

@@ -23,6 +23,8 @@ func TestThePageShowsTheRightFigures(t *testing.T) {
 		"conflicts":   testConflicts,
 		"investigate": testInvestigate,
 		"edited":      testEditedRule,
+		"annotation":  testAnOutdatedAnnotation,
+		"pausing":     testPausingKeepsTheFigures,
 		"reading":     testRefreshWhileReading,
 		"values":      testValuesAndTimes,
 		"stumbles":    testStumbles,

@@ -157,16 +157,52 @@ func testEditedRule(s shop) {
 	targets := []client.Target{{Type: "webhook", URL: "http://me:hunter2@" + hook.Listener.Addr().String()}}
 	s.putRule(client.Rule{Name: "annotated", SQL: byLevel("status = 503"), Notify: targets, Annotations: map[string]string{"explore": "dataset=requests&words=pool"}})
 	s.follow("view=alerts&rule=annotated")
-	s.seeOnly(charted, "33 events")
+	s.seeOnly(charted, "5 events")
+	s.see("#alerts", "Annotated search")
 	edit(byLevel("status = 503") + " HAVING count(*) > 1")
 	s.see("pre", "HAVING")
-	s.seeOnly(charted, "33 events")
+	s.seeOnly(charted, "5 events")
+	s.see("#alerts", "Annotated search")
 	edit(byLevel("status = 429"))
 	s.seeOnly(charted, "8 events")
+	s.await(`all('a').some(e => e.textContent === 'Annotated search')`, "false")
 	harness.Eventually(s.t, "the edited rule's target has kept the password that the page never saw", func() error {
 		if got := password.Load(); got != "hunter2" {
 			return fmt.Errorf("it was sent %v", got)
 		}
 		return nil
 	})
+}
+
+// Earlier pages gave each rule an annotation, which an edit through the API leaves behind.
+func testAnOutdatedAnnotation(s shop) {
+	s.putRule(client.Rule{
+		Name: "r", SQL: "SELECT count(*) AS n FROM requests WHERE status = 429",
+		Annotations: map[string]string{"explore": "dataset=requests&words=pool"},
+	})
+	s.follow("view=alerts&rule=r")
+	s.seeOnly("#recent .summary b", "8 events")
+	s.click("#alerts a", "Investigate")
+	s.seeCount(8)
+	s.visit("view=alerts&rule=r")
+	s.click("#alerts a", "Annotated search")
+	s.seeCount(33)
+}
+
+func testPausingKeepsTheFigures(s shop) {
+	s.putRule(client.Rule{Name: "r", SQL: "SELECT count(*) AS n FROM requests"})
+	s.follow("view=alerts&rule=r")
+	s.seeOnly("#alerts .pair", "n 63")
+	s.send("requests", `{"status": 200}`)
+	s.seeOnly("#alerts .pair", "n 64")
+	before, err := s.api.Rule(s.t.Context(), "r")
+	s.must(err)
+	s.click("#rule button", "Pause")
+	s.seeOnly("#rule .badge", "paused")
+	s.seeOnly("#alerts .pair", "n 64")
+	after, err := s.api.Rule(s.t.Context(), "r")
+	s.must(err)
+	if after.EvaluatedAt.Before(before.EvaluatedAt) {
+		s.t.Fatalf("the last whole answer went back from %v to %v", before.EvaluatedAt, after.EvaluatedAt)
+	}
 }

@@ -136,11 +136,11 @@ interface DetailProps {
 }
 
 function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, children}: DetailProps) {
-  const source = useLoad(
-    [rule.sql, rule.annotations, rule.unknown_fields],
-    (signal) => loadOrigin(rule, signal),
-    useTick(30_000),
-  );
+  // The annotation may be older than the statement, so it only ever adds a link.
+  const {explore, ...annotations} = rule.annotations;
+  const tick = useTick(30_000);
+  const source = useLoad([rule.sql, rule.unknown_fields], (signal) => loadOrigin({...rule, annotations}, signal), tick);
+  const annotated = useLoad([rule.sql, explore], async (signal) => (explore ? loadOrigin(rule, signal) : undefined), tick);
   const origin = source.outdated ? undefined : source.value;
   const {error, run} = useAction();
   const remove = async () => {
@@ -148,12 +148,23 @@ function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, 
     await call(pathOf('alerts', rule.name), {method: 'DELETE'});
     go({view: 'alerts'});
   };
-  const investigate = (labels: Labels, time: number) =>
-    origin && (
-      <a class="investigate" href={href(investigation(rule, origin, labels, time))}>
-        Investigate
-      </a>
-    );
+  const investigate = (labels: Labels, time: number) => (
+    <>
+      {origin && (
+        <a class="investigate" href={href(investigation(rule, origin, labels, time))}>
+          Investigate
+        </a>
+      )}
+      {annotated.value && !annotated.outdated && (
+        <>
+          {' '}
+          <a class="muted" href={href(investigation(rule, annotated.value, labels, time))}>
+            Annotated search
+          </a>
+        </>
+      )}
+    </>
+  );
   // An alert lacks the label of a key that is NULL. A silence must say so, or it would match the other alerts too.
   const keys = [...(origin?.labels ?? [])].flatMap(([label, {isKey}]) => (isKey ? [label] : []));
   const seen = rule.alerts.flatMap((alert) => Object.keys(alert.labels));
@@ -168,7 +179,6 @@ function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, 
   // A notification's link has its change's number and time. Numbers are used again after a restore.
   const at = parseTime(link.get('at') ?? '');
   const linked = changes.find(({seq, now}) => String(seq) === link.get('seq') && Math.abs(Date.parse(now) - at) < 1000);
-  const {explore, ...annotations} = rule.annotations;
   return (
     <div class="stack">
       <div class="row" id="rule">
@@ -185,7 +195,7 @@ function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, 
           Delete
         </button>
       </div>
-      <Failure error={error || source.error} />
+      <Failure error={error || source.error || annotated.error} />
       {linked && (
         <section class="card row" id="linked">
           <State state={linked.state} />
@@ -236,7 +246,7 @@ function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, 
         </section>
       )}
       {children}
-      {origin?.leftOut.length === 0 && <RecentChart search={origin.ratio ?? origin.search} isAnnotated={!!explore} at={at} />}
+      {origin?.leftOut.length === 0 && <RecentChart search={origin.ratio ?? origin.search} at={at} />}
       <section class="card stack">
         <pre>{rule.sql}</pre>
         <p>
@@ -276,7 +286,7 @@ function RuleDetail({rule, changes, silences, link, onEdit, onSilence, onPause, 
 }
 
 /** RecentChart shows the quarter of an hour around a time, unless that is NaN or is in the last few minutes. */
-function RecentChart({search, isAnnotated, at}: {search: Search; isAnnotated: boolean; at: number}) {
+function RecentChart({search, at}: {search: Search; at: number}) {
   const isPast = at + 3 * minute < now();
   const clock = useClock(isPast ? {from: at - 12 * minute, to: at + 3 * minute} : {last: '15m'}, true);
   return (
@@ -286,10 +296,7 @@ function RecentChart({search, isAnnotated, at}: {search: Search; isAnnotated: bo
           {describeMeasure(search)} {isPast ? `around ${formatSecond(at)}` : 'in the last 15 minutes'}
         </a>
       </h2>
-      <p class="muted">
-        {clip(describeEvents(search), 300)}
-        {isAnnotated && ' (from the annotation “explore”)'}
-      </p>
+      <p class="muted">{clip(describeEvents(search), 300)}</p>
       <WithChecked search={search}>
         {(checked) => (
           <Chart

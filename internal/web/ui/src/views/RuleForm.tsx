@@ -84,7 +84,7 @@ export function EditRule({saved, onSaved, onClose}: {saved: Revised<Rule>; onSav
         onInput={(e) => setDraft({...draft, sql: e.currentTarget.value})}
       />
       {outgrowsLink && (
-        <p class="notice">Saving removes the annotation “explore”, so that the chart and Investigate follow the new statement.</p>
+        <p class="notice">Saving removes the annotation “explore”, since the new statement asks about other events.</p>
       )}
       <RuleSettings rule={draft} onChange={setDraft} />
     </Dialog>
