@@ -10,6 +10,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status |
 | --- | --- | --- | --- |
+| [CHK1](chk1-a-query-outlasted-its-timeout.md) | A query outlasted its timeout while the control log was down | broken promise | partly fixed |
 | [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed as far as is possible |
 | [CON12](con12-arrays-and-intervals-in-text.md) | psycopg misread arrays and intervals | wrong answer | partly fixed |
 | [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
@@ -26,8 +27,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN11](kn11-differences-that-only-warned.md) | Some results differed from PostgreSQL's with only a warning | wrong answer | partly fixed |
 | [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | partly fixed |
 | [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | partly fixed |
-| [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | no fix is possible for bytes that no disk has |
-| [KN16](kn16-stale-files-and-joint-rollbacks.md) | Log replicas that go back together, and cluster files that lack a log node | lost data | fixed wherever an ingest node that knows better answers |
+| [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | partly fixed |
+| [KN16](kn16-stale-files-and-joint-rollbacks.md) | Log replicas that go back together, and cluster files that lack a log node | lost data | partly fixed |
 | [KN21](kn21-a-tail-across-a-rollback.md) | A tail left out events after a rollback | wrong answer | partly fixed |
 | [KN23](kn23-a-leaver-keeps-their-session.md) | Someone who leaves a group at the provider keeps their session for up to 12 hours | security | open |
 | [KN25](kn25-a-restore-brings-revoked-tokens-back.md) | A restore brought revoked tokens back | security | partly fixed |
@@ -47,13 +48,17 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
 | [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
 | [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |
-| [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed wherever a node that remembers the logs answers `init`, or answers when they start |
+| [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | partly fixed |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | partly fixed |
 | [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
+| [PAG14](pag14-pausing-shows-older-figures.md) | Pausing a rule put older figures on its page | wrong answer | partly fixed |
 | [RCV5](rcv5-new-calls-were-taken-for-replays.md) | Calls from after a rollback were refused as replays | needless refusal | partly fixed |
 | [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | no fix is possible |
 | [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed |
+| [REV1](rev1-a-delete-under-way-is-refused.md) | after a restore, the repeat of a delete that was under way can get 409 | broken promise | open |
+| [REV2](rev2-an-idle-log-resumes-on-old-disks.md) | an idle log resumes on disks that other logs show to be old | lost data | open |
 | [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | partly fixed |
+| [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed |
 | [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | partly fixed |
 | [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | partly fixed |
@@ -82,7 +87,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [BAK5](bak5-no-room-for-the-states.md) | a failed backup still filled its place, if the states had grown | broken promise | fixed |
 | [BAK6](bak6-a-read-only-lock.md) | Root gave the cluster file's lock the mode 0400 | crash | fixed |
 | [BAK7](bak7-hosts-restored-by-different-builds.md) | Hosts could be restored by different builds | broken promise | fixed |
-| [CHK1](chk1-a-query-outlasted-its-timeout.md) | A query outlasted its timeout while the control log was down | broken promise | fixed |
 | [CHK2](chk2-sums-past-int64.md) | `sum` and `avg` rounded a field's integers past int64 | wrong answer | fixed |
 | [CHK3](chk3-arithmetic-past-uint64.md) | Arithmetic rounded a stored integer past uint64 | wrong answer | fixed |
 | [CI1](ci1-late-copies-pass-for-repair.md) | `TestRepairKeepsToItsRate` failed by chance | flaky test | fixed |
@@ -297,6 +301,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [UPG5](upg5-no-spare-fragment-fills-disks.md) | Removing a zone filled the disks with copies of blobs that had no spare fragment | broken promise | fixed |
 | [UPG7](upg7-restore-again-beside-a-running-host.md) | A cut-off restore could not be made again once another host ran | broken promise | fixed |
 | [W6, M8, L2](w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed |
+| [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed |
 | [locate](locate-heeded-voided-deletes.md) | A read of a coded blob heeded a delete that had been voided | broken promise | fixed |
 
 ## Open
@@ -319,7 +324,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [WH1](wh1-a-pane-between-two-stripes.md) | A pane between two stripes of a block had its view dropped | hang | fixed | | `TestAPaneBetweenTwoStripesNeedsNoRows` in internal/engine | none |
 | [CK5](ck5-resent-batch-lands-above-its-delete.md) | A lost batch that is sent again lands above the delete or the drop that took it | wrong answer | fixed | 024816e | `TestALostBatchThatIsSentAgainStaysDeleted` and `TestNoBlindReplayDoesHarm` in internal/writer, `TestABackupHoldsAllThatPrecededACallInIt` in internal/backup, `TestSendersReplayBlindlyAfterAnAcceptedLoss` in test/scenario | For a key window after a rollback, batches that match a delete or a drop must name the epoch, and shippers get 503 |
 | [IN1](in1-ordinary-inputs-misread.md) | Ordinary files, shippers' requests and S3's replies were misread in silence | lost data | fixed | 1919033 | `TestSendersMistakesAreMendedOrNamed` in test/contract | `send` takes 1.3 µs more for each event of NDJSON |
-| [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed | 376594f | `TestThePageShowsTheRightFigures` in test/browser | a read of the fields for a search that names any |
 | [RB1](rb1-what-rounding-still-decides.md) | The last digits of a recurring decimal can still decide a tie otherwise than in PostgreSQL | wrong answer | fixed | 8ed9953 | `TestRecurringDecimalsAreCutAsInPostgreSQL` in internal/relational, with `TestRoundingDecidesNoTotalOrKey`, `TestLastDigitsDecideNoKeyOrEdge` and `TestAFloatStaysOneAboveDistinct` there, and `TestAgainstPostgreSQL/totals_that_cancel_and_keys_that_tie`, `/last_digits` and `/ties_of_floats_and_of_integers` in test/reference | a `sum` or an `avg` of quotients or decimals has a second total and a `fraction_mark` beside it, and another aggregate if it is compared and its terms may recur. That, and sorting or grouping by a quotient, took up to about twice as long over 200,000 events, and three or four times over a join or with `ROLLUP`. `ORDER BY` such a sum with `LIMIT` no longer drops groups early. Caches and saved views of these scans are computed again once. `SELECT DISTINCT … OFFSET` in a subquery may make a second scan. A returned span such as `max(ns / 1e9) - min(ns / 1e9)` has the `max` and `min` of the field beside it. |
 | [FL1](fl1-percentile-cont-dropped-whole-results.md) | `percentile_cont` of arithmetic left out the whole results of fractions | wrong answer | fixed | | `TestAnInterpolatedPercentileKeepsWholeResultsOfFractions` in internal/engine | none |
 | [DV1](dv1-div-rounded-the-largest-quotients.md) | `div` rounded quotients past 2^1023 | wrong answer | fixed | 160c7127 | `TestTheLargestWholeQuotientsAreExact` in internal/sql | none |
@@ -395,7 +399,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TK1](tk1-a-step-of-the-fronts-clock-hid-its-pause.md) | After `host`'s clock was set forward, a try that it held through a pause looked new again | lost data | fixed | 05bc8f5 | `TestAStepOfTheProxysClockMakesNoRequestYounger` and `TestASleepOfTheNodesMachineMakesNoRequestYounger` in internal/api | When `host`'s wall clock steps forward, or its machine sleeps, its connections to ingest nodes on other machines are replaced after one more write. After a sleep that write counts as older by as much, and may get 503. When an ingest node's wall clock steps forward, the next write on each open connection from a `host` counts as older by the step, and may get 503 |
 | [TM1](tm1-fewer-random-bits-in-a-name.md) | With a dataset's hash in their names, two blocks were likelier to get the same one | lost data | fixed | 841bb62 | `TestOneWritersBlocksNeverShareAName` in internal/writer | None |
 | [W2, W3](w2-w3-mistyped-deletes.md) | A mistyped delete removed every event, or none | lost data | fixed | 9418ea5 | `TestKnownFields` in test/contract | none |
-| [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | fixed |  | `TestAHeldCallHasLapsedOrIsAnswered` in internal/alert | An end stays in the log for 2 h 10 min |
 | [A15](a15-fixed-settings.md) | Nothing checked the settings that are fixed for good | wrong answer | fixed | c77b942 | `TestAConnectionIsMadeOnlyToTheNodeWantedAndWithItsSettings` in internal/rpc, `TestAStorageNodeKeepsToTheSettingsOfItsData` in internal/node | a file `SETTINGS` in each storage node's folder |
 | [CK1, CK6](ck1-ck6-drop-in-some-shards-only.md) | After an accepted loss or a restore, dropped events stayed in some shards for good | wrong answer | fixed | f12d92f | `TestADropReachesTheShardsThatLackIt` and `TestRepeatsAfterAnySetbackTakeNoLaterBatch` in internal/writer, `TestAShardThatIsBehindADropIsReadAgain` in internal/backup | New sections in shard records (34 and 36) |
 | [CK8](ck8-repeats-refused-without-cause.md) | After an accepted loss, the repeat of a delete was refused although no event could have come after it | wrong answer | fixed | 1ccf9d1 | `TestARepeatIsNotRefusedWithoutCause` in internal/writer | none |

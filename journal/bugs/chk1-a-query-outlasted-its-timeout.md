@@ -1,6 +1,6 @@
 # CHK1: A query outlasted its timeout while the control log was down
 
-- Status: fixed
+- Status: partly fixed
 - Kind: broken promise
 - Found by: a model's outside test
 - Test: `TestAQuerysTimeoutBoundsTheCheckOfItsToken` in internal/api, `TestAStatementsTimeoutBoundsTheCheckOfItsToken` in internal/api/pgwire

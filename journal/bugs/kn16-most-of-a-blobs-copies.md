@@ -1,6 +1,6 @@
 # KN16: Events were lost with most of a blob's copies
 
-- Status: no fix is possible for bytes that no disk has; the rest is fixed
+- Status: partly fixed: the argument below leaves out [some cases](../runs/review-of-the-second-fixes.md)
 - Kind: lost data
 - Found by: a model's reading of the promises
 - Test: `TestCopiesThatAreAllDamagedInDifferentPlacesMendEachOther`, `TestOneCopyIsEnoughToReadAndToRebuildFrom` and, expected to fail, `TestABlobOutlivesEveryDiskThatItReached`, in internal/blob/blobserver

@@ -1,6 +1,6 @@
 # KN16: Log replicas that go back together, and cluster files that lack a log node
 
-- Status: fixed wherever an ingest node that knows better answers. For the rest no fix is possible
+- Status: partly fixed: the argument below leaves out [some cases](../runs/review-of-the-second-fixes.md)
 - Kind: lost data
 - Found by: the manual's own list of limits
 - Test: `TestLogsThatAreRolledBackTogetherWait` in test/scenario, `TestALogNodeIsNotAddedUntilEveryHostsFileListsIt` in test/contract. `TestDisksThatAreAllRolledBackServeNothingThoughNoClientTellsThem` in internal/log/sim is expected to fail

@@ -1,6 +1,6 @@
 # NR7: `init` on a replaced disk passed it off as one that forgot nothing
 
-- Status: fixed wherever a node that remembers the logs answers `init`, or answers when they start. For the rest no fix is possible
+- Status: partly fixed: the argument below leaves out [some cases](../runs/review-of-the-second-fixes.md)
 - Kind: lost data
 - Test: `TestInitRefusesAReplacedDiskThoughNoNodeAnswers` in internal/launch, `TestInitRefusesToReplaceLostDisks`, `TestInitRefusesLogsThatOnlyTheirClientsRemember` and `TestInitWhileEveryLogNodeIsDownLosesNothing` in test/scenario, as is `TestInitOfEveryReplicaDoesNotBeginTheLogsAgain`. `TestDisksThatAreAllFormattedAgainServeNothingThoughNoClientTellsThem` in internal/log/sim is expected to fail
 - Cost: a small file beside the cluster file

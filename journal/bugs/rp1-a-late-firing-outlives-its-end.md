@@ -1,6 +1,6 @@
 # RP1: A `firing` that reached an Alertmanager after its `resolved` stayed for two hours
 
-- Status: fixed
+- Status: partly fixed
 - Kind: wrong answer
 - Test: those in internal/alert/repeat_test.go, test/alerts/late_test.go and test/alerts/strays_test.go
 - Cost: Each alert's latest end stays in the log, and is sent every 15 s, for 2 h 10 min.

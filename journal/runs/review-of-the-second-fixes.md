@@ -28,7 +28,7 @@ The new tests without real processes ran 20 times. Two of the blob service raced
 
 With over 20 clusters at once on four cores, most tests on real processes timed out, and that run was stopped. Its one wrong count followed a batch with an unknown outcome, which the test leaves out of its sum. They then ran 18 to 20 times, about six at once, and under the race detector, where the large `_bulk` timed out in that crowd and passed alone. The clone's test on S3 was skipped.
 
-**`TestLogsThatAreRolledBackTogetherWait` failed 11 of 18 times** with "replay diverged from the log", though its answers were exact. The cause was not found.
+**`TestLogsThatAreRolledBackTogetherWait` failed 11 of 18 times** with "replay diverged from the log", though its answers were exact. It is [REV2](../bugs/rev2-an-idle-log-resumes-on-old-disks.md), whose cause was not found then.
 
 ## Arguments that don't cover their case
 
@@ -41,3 +41,13 @@ With over 20 clusters at once on four cores, most tests on real processes timed 
 - **K3:** three of the four cases that are still followed are choices, and the head line names none of them.
 - **KN29:** a stopped node keeps repeating queries, which may be a person's lookups.
 - **KN4** assumes that a retried job writes its file anew, and leaves out that a rotated log keeps its inode.
+
+## A second reading
+
+Another model read the later changes to tests, and those of this review. NR7's test got its two shards back. These points stand:
+
+- REV2's expected failure would excuse any other failure with two shards.
+- Two tests of coded blobs may now read ten times, and nothing checks that the machine was starved.
+- CHK1's test has a mock log, where its script paused a process.
+
+Nobody but the model that merged it has read the change to `testEditedRule`, which had expected WP1's wrong chart.

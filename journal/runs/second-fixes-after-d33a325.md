@@ -12,7 +12,7 @@
 - **The fence and the log:** FNC1 to FNC5. 30 faults under load held, as did an upgrade from d33a325 and back, and the fixes of FXB4, FXB5, KN36 and mended copies. Not reached: CM8, KN48, NR7, KN17's disagreements, KN37.
 - **Ids and large requests:** IDS1 to IDS4. 300,000 events that were batched anew counted once under faults, and slices held.
 
-Nobody has tried to break the fixes of the PRM, ALR, RCV, FNC and IDS bugs, of BAK2 to BAK4, BAK6 and BAK7, or of TA1, TJ1, TJ2 and RE1.
+Nobody has tried to break the fixes of the PRM, ALR, RCV, FNC and IDS bugs, of BAK2 to BAK4, BAK6 and BAK7, or of TA1, TJ1, TJ2, RE1, CHK1, CON12, WP1 and PAG14.
 
 Leads:
 
@@ -22,6 +22,7 @@ Leads:
 - A copy of a running `up` folder once needed `--accept-loss`.
 - A finished delete that is repeated with `acknowledged` after the replay period gets 409. `hasGoneBack` stays true after any earlier rollback.
 - Deleting one user resolved another's paused alert, when `HAVING` depended on both.
+- From reading: an event that is saved while a delete is checked could also be wrongly deleted, as in RG6. `alert test` goes by default limits. RP1's argument leaves out dropped tenants, and removed targets past the 64th.
 - Two long `whale` runs missed the levels for memory and for the logs' length.
 
 ## Failures on a stalled machine

@@ -68,7 +68,7 @@ func (l *ledger) swapLogDisks(steps []func()) (putBack []func()) {
 // NR7. No node answers init, and no replica is left to show that the logs had begun.
 func TestInitOfEveryReplicaDoesNotBeginTheLogsAgain(t *testing.T) {
 	t.Parallel()
-	l := start(t, client.Settings{Autoscale: fixed}, oneShard, "--query=1")
+	l := start(t, client.Settings{Autoscale: fixed}, "--shards=2", "--query=1")
 	l.send(100, time.Now)
 	others := slices.Concat(l.Role("ingest"), l.Role("query"), l.Role("compactor"), l.Role("retention"))
 	disks := l.swapLogDisks([]func(){func() {
