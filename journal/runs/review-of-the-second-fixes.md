@@ -51,3 +51,5 @@ Another model read the later changes to tests, and those of this review. NR7's t
 - CHK1's test has a mock log, where its script paused a process.
 
 Nobody but the model that merged it has read the change to `testEditedRule`, which had expected WP1's wrong chart.
+
+After the log's fixes, the planted bug "go on naming a holder that has been replaced" was no longer caught. Its script had four seeds, and only some seeds reach the state. It now has those and 96 more, which catch it and pass on the real code. No other model has read that change.

@@ -106,8 +106,18 @@ func TestAPledgeThatAThawedProcessStillHoldsRecoversNoDiskFromBeforeIt(t *testin
 // The giver goes down as soon as the replacement has its report, so its disk has no entry from after that.
 // No disk but the replaced node's is lost.
 func TestAPledgeThatAThawedProcessStillHoldsDoesNotOutliveTheGiversReport(t *testing.T) {
+	// Only some seeds reach the state in which the report matters.
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			stopTheGiverAfterItsReport(t, seed)
+		})
+	}
+}
+
+func stopTheGiverAfterItsReport(t *testing.T, seed uint64) {
 	for delay := time.Duration(0); delay < 400*ms; delay += 25 * ms {
-		someSeeds(t, "abc", func(s script) {
+		playScriptOnSites(t, seed, 3, 3, "abc", func(s script) {
 			s.askAll(s.logs, 5*time.Second)
 			s.runFor(time.Second)
 			holder := s.oracle(0).sequencer
