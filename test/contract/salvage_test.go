@@ -21,13 +21,13 @@ func nested(content string, numbers ...protowire.Number) string {
 	return string(protowire.AppendString(protowire.AppendTag(nil, numbers[0], protowire.BytesType), nested(content, numbers[1:]...)))
 }
 
+// It is not parallel, since the zeros are long work for one thread, which other tests' floods would starve.
 func TestABadEntryLosesOnlyWhatIsBad(t *testing.T) {
-	t.Parallel()
 	me := newTenant(t, harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "2"), "acme")
 	const push, at = "/loki/api/v1/push", "1800000000000000000"
 	post := func(path, dataset, contentType, body string) {
 		t.Helper()
-		if r := me.call("POST", path, body, "Content-Type", contentType, "Shardlog-Dataset", dataset); r.status > http.StatusNoContent {
+		if r := me.call("POST", path, body, "Content-Type", contentType, "Shardlog-Dataset", dataset); r.status != http.StatusOK && r.status != http.StatusNoContent {
 			t.Fatalf("%s got %d %.200s", dataset, r.status, r.body)
 		}
 	}

@@ -11,9 +11,8 @@ import (
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
-// SK2 and TD1.
+// SK2 and TD1. It is not parallel, since each request is long work for one thread, which other tests' floods would starve.
 func TestASmallNodeSavesALargeBulkRequestOnce(t *testing.T) {
-	t.Parallel()
 	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "2", "--memory", "128MiB")
 	me, rng := newTenant(t, c, "acme"), rand.New(rand.NewPCG(1, 2))
 	var body []byte

@@ -33,16 +33,17 @@ func (h *history) add(page []byte) {
 	h.pages, h.held = append(h.pages, bytes.Clone(h.scratch)), h.held+len(h.scratch)+overhead
 }
 
-func (h *history) at(place int64) (_ byte, err error) {
+// from returns the text from that place to the end of its page.
+func (h *history) from(place int64) (_ []byte, err error) {
 	if h.memory == nil {
-		return 0, errBeyondWindow
+		return nil, errBeyondWindow
 	}
 	if page := place / pageBytes; page+1 != h.opened {
 		h.text, err = s2.Decode(h.text, h.pages[page])
 		if err != nil {
-			return 0, err
+			return nil, err
 		}
 		h.opened = page + 1
 	}
-	return h.text[place%pageBytes], nil
+	return h.text[place%pageBytes:], nil
 }

@@ -39,33 +39,40 @@ func newSnappyBlockReader(from *bufio.Reader) (*snappyBlockReader, error) {
 }
 
 func (s *snappyBlockReader) Read(p []byte) (n int, err error) {
-	for ; n < len(p); n++ {
-		if s.left == 0 {
-			err = s.nextElement()
-		}
-		switch {
-		case err != nil:
-		case s.offset == 0:
-			p[n], err = s.from.ReadByte()
-		case s.offset > snappyWindowBytes:
-			p[n], err = s.history.at(s.done - s.offset)
-		default:
-			p[n] = s.window[(s.done-s.offset)%snappyWindowBytes]
-		}
+	for n < len(p) {
+		run, err := s.nextRun(p[n:])
 		if err == io.EOF && s.done < s.size {
 			return n, io.ErrUnexpectedEOF
 		}
 		if err != nil {
 			return n, err
 		}
-		s.window[s.done%snappyWindowBytes] = p[n]
-		s.done++
-		s.left--
+		copy(s.window[s.done%snappyWindowBytes:], p[n:n+run])
+		n, s.done, s.left = n+run, s.done+int64(run), s.left-int64(run)
 		if s.done%pageBytes == 0 {
 			s.history.add(s.window[(s.done-pageBytes)%snappyWindowBytes:][:pageBytes])
 		}
 	}
 	return n, nil
+}
+
+// nextRun decodes some bytes of one element, and of one page.
+func (s *snappyBlockReader) nextRun(p []byte) (int, error) {
+	if s.left == 0 {
+		if err := s.nextElement(); err != nil {
+			return 0, err
+		}
+	}
+	p = p[:min(int64(len(p)), s.left, pageBytes-s.done%pageBytes)]
+	switch {
+	case s.offset == 0:
+		return io.ReadFull(s.from, p)
+	case s.offset > snappyWindowBytes:
+		text, err := s.history.from(s.done - s.offset)
+		return copy(p, text), err
+	default: // a copy may repeat its own output
+		return copy(p[:min(int64(len(p)), s.offset)], s.window[(s.done-s.offset)%snappyWindowBytes:]), nil
+	}
 }
 
 func (s *snappyBlockReader) nextElement() error {

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/snappy"
+
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 )
 
 // wantAsDecode compares with the decoder of a node that has room. If the two differed, so would a request's keys.
@@ -64,5 +66,23 @@ func TestTheEdgeOfSnappysWindow(t *testing.T) {
 		if err := wantAsDecode(t, binary.LittleEndian.AppendUint32(append(block, 63<<2|3), offset)); err != want {
 			t.Errorf("offset %d: %v", offset, err)
 		}
+	}
+}
+
+// TD1. Copies cross pages and the window's end, and some repeat their own output.
+func TestABlockOfSnappyThatRefersFarBackIsReadWhole(t *testing.T) {
+	rng, text := rand.New(rand.NewPCG(2, 0)), []byte{0}
+	for len(text) < 16*snappyWindowBytes {
+		from := rng.IntN(len(text))
+		text = append(text, text[from:min(len(text), from+rng.IntN(1<<rng.IntN(14)))]...)
+		text = append(text, bytes.Repeat(binary.AppendUvarint(nil, rng.Uint64()), rng.IntN(20))...)
+	}
+	r, err := newSnappyBlockReader(bufio.NewReader(bytes.NewReader(snappy.Encode(nil, text))))
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.history.memory = &Reservation{Reservation: memory.NewBudget(limitsFor(64<<20, nil)).Reserve(1)}
+	if got, err := io.ReadAll(r); err != nil || !bytes.Equal(got, text) || r.history.opened == 0 {
+		t.Errorf("got %d of %d bytes, and last opened page %d: %v", len(got), len(text), r.history.opened, err)
 	}
 }
