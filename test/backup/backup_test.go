@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -228,9 +227,7 @@ func TestBackupsUnderLoadAndKillsRestoreExactly(t *testing.T) {
 	api := c.Client(token)
 	_, err := c.Admin().PutTenant(t.Context(), "acme", client.Limits{"dataset_changes_per_minute": 1 << 20, "deletes_per_second": 1000})
 	must(t, err)
-	var pages atomic.Int64
-	pager := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { pages.Add(1) }))
-	t.Cleanup(pager.Close)
+	pager := newPager(t)
 	_, err = api.Configure(t.Context(), "later", client.Settings{Retention: "30d"})
 	must(t, err)
 	_, err = api.PutRule(t.Context(), client.Rule{Name: "r", SQL: "SELECT count(*) FROM later HAVING count(*) > 0", Every: "1s",
@@ -256,6 +253,8 @@ func TestBackupsUnderLoadAndKillsRestoreExactly(t *testing.T) {
 	}
 	batches := stop()
 	c.Kill()
+	killed := time.Now()
+	pager.beginDrill(t)
 
 	for i, shape := range [][]string{nil, {"--replicas", "1", "--log", "1", "--blob", "2", "--query", "1"}, {"--log", "4", "--blob", "4"}} {
 		dir := filepath.Join(t.TempDir(), "restored")
@@ -275,13 +274,14 @@ func TestBackupsUnderLoadAndKillsRestoreExactly(t *testing.T) {
 		restored.Node("blob-1").Resume()
 		if i == 0 {
 			checkDefinitions(t, restored, api)
+			checkMuted(t, api, killed)
 		}
 		restored.Stop()
 	}
 	if runtime.GOOS == "linux" { // which has all of 127.0.0.0/8
 		checkRestored(t, restoreOntoHosts(t, to, token), batches, began[2], positionsOf(t, to, 3))
 	}
-	if pages.Load() > 0 {
+	if pager.pages.Load() > 0 {
 		t.Error("a drill paged someone")
 	}
 }
@@ -330,7 +330,7 @@ func checkDefinitions(t *testing.T, c *harness.Cluster, api *client.Client) {
 	must(t, err)
 	harness.Eventually(t, "the rule fires, and the cluster trims its logs and collects", func() error {
 		rule, err := api.Rule(t.Context(), "r")
-		if rule.State != "firing" || len(rule.Undelivered) > 0 || c.Metric("shardlog_blobs_collected_total")*c.Metric("shardlog_log_trimmed_records_total") == 0 {
+		if rule.State != "firing" || c.Metric("shardlog_blobs_collected_total")*c.Metric("shardlog_log_trimmed_records_total") == 0 {
 			return fmt.Errorf("%+v, %v", rule, err)
 		}
 		return nil
