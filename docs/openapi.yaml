@@ -837,7 +837,7 @@ components:
         now: {$ref: "#/components/schemas/Time"}
         positions: {$ref: "#/components/schemas/Positions"}
         error: {type: string}
-        reason: {type: string, enum: [deleted, silence_ended, notice_ended]}
+        reason: {type: string, enum: [deleted, events_deleted, silence_ended, notice_ended]}
         silenced: {type: boolean, description: It was not sent}
         url: {type: string, description: The rule's page at that time}
         erased: {type: boolean, description: Labels that came from deleted events have been replaced}

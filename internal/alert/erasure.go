@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"regexp"
@@ -13,7 +15,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
-	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/rules"
@@ -29,6 +30,8 @@ import (
 
 // erasedLabel stands for a label's value that was erased.
 const erasedLabel = "[erased]"
+
+var errUnsearched = errors.New("the remaining events cannot be searched")
 
 // erasureTiming is when labels are erased.
 type erasureTiming struct {
@@ -241,12 +244,10 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		}
 	}
 	var failure error
-	if s.paused && answered <= observedBy && !r.erasure.alertsChecked && (rule.Error == "" || len(rule.Alerts) == 0) {
+	hasNoAnswers, mayEnd := s.paused || rule.Error != "", rule.Error == "" || len(rule.Alerts) == 0 || e.isAtV3()
+	if hasNoAnswers && mayEnd && answered <= observedBy && !r.erasure.alertsChecked {
 		failure = r.endErasedAlerts(ctx, rule, s, search)
 		rule, r.erasure.alertsChecked = r.recorded(), failure == nil
-		if apierr.Is(failure, apierr.NotFound) {
-			failure = nil // Its dataset was dropped, so it keeps its alerts as an unknown rule does.
-		}
 	}
 	taken := rule.TakenByAll()
 	if r.erasure.checked < taken {
@@ -307,38 +308,42 @@ func (r *runner) mayHaveDeleted(rule *rules.Rule, answered logtypes.Time) bool {
 	return answered <= latest.Add(spread)
 }
 
-// endErasedAlerts ends those alerts of a paused rule that have a label which no event has. No evaluation
+// endErasedAlerts ends those alerts of a paused or unknown rule that have a label which no event has. No evaluation
 // would, and their targets must have the end before the label can go.
 func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *schedule, search *labelSearch) error {
+	e := r.directory.evaluator
 	suspects := map[uint64]sighting{}
 	for i, a := range rule.Alerts {
-		if a.Since <= r.erasure.deletes.Add(r.directory.evaluator.erasureTiming.spread) {
-			suspects[uint64(i)] = sighting{decodeLabels(a.Labels), a.Since}
+		if seen := min(a.Since, rule.Now); seen <= r.erasure.deletes.Add(e.erasureTiming.spread) { // resuming moves Since
+			suspects[uint64(i)] = sighting{decodeLabels(a.Labels), seen}
 		}
 	}
-	erased, err := r.withoutDeletedValues(ctx, s, suspects, search)
-	if err != nil || len(erased) == 0 {
-		return err
+	erased, searchErr := search.withoutDeletedValues(ctx, s, suspects)
+	if r.waitsOut(ctx, searchErr) {
+		return searchErr
 	}
-	e := r.directory.evaluator
+	if len(erased) == 0 {
+		return nil
+	}
 	now, err := e.clock.Now(ctx)
 	if err != nil {
 		return err
 	}
 	result, err := e.query(ctx, search.tenant, s, round{now: now}, maxQueryTime)
-	if err != nil {
-		return err
+	record, present := r.newRecord(rule, s, now, maxQueryTime), map[string]bool{}
+	record.Erasure = err != nil || rule.Error != ""
+	switch {
+	case err == nil:
+		defer result.Release()
+		present = s.labelsIn(result)
+	case errors.Is(searchErr, errUnsearched), !e.isAtV3(), !isLasting(err) && r.waitsOut(ctx, err):
+		return err // an outage ends no alert
 	}
-	defer result.Release()
-	present, err := s.alertsIn(result, rule.Alerts, len(result.Rows))
-	if err != nil {
-		return err
+	if !record.Erasure {
+		record.Positions = sortedPositions(result.Positions)
 	}
-	record := r.newRecord(rule, s, now, maxQueryTime)
-	record.Positions = sortedPositions(result.Positions)
 	for _, change := range erased {
-		labels := rule.Alerts[change.Seq].Labels
-		if _, stays := rules.FindAlert(present, labels); !stays {
+		if labels := rule.Alerts[change.Seq].Labels; !present[notify.PlainLabels(labels)] {
 			record.Gone = append(record.Gone, labels)
 		}
 	}
@@ -347,6 +352,11 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 		return errSuperseded
 	}
 	return err
+}
+
+// waitsOut reports whether there is an error, and still time to try again.
+func (r *runner) waitsOut(ctx context.Context, err error) bool {
+	return err != nil && (ctx.Err() != nil || r.directory.evaluator.clock.now() < r.erasure.giveUp)
 }
 
 // eraseChanges examines the changes up to a number, for labels that were observed before the deletes.
@@ -373,8 +383,11 @@ func (r *runner) eraseChanges(ctx context.Context, rule *rules.Rule, s *schedule
 				}
 			}
 		}
-		erased, err := r.withoutDeletedValues(ctx, s, suspects, search)
-		if err == nil && len(erased) > 0 {
+		erased, searchErr := search.withoutDeletedValues(ctx, s, suspects)
+		if r.waitsOut(ctx, searchErr) {
+			return searchErr
+		}
+		if len(erased) > 0 {
 			_, err = e.append(ctx, r.directory.shard, &rules.EraseLabels{Rule: r.id, Changes: erased, Within: r.erasure.within})
 		}
 		if err != nil {
@@ -390,7 +403,8 @@ func decodeLabels(text string) (labels map[string]string) {
 }
 
 // withoutDeletedValues returns those of the changes, given by number, that have a label which no event has.
-func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes map[uint64]sighting, search *labelSearch) ([]rules.ErasedChange, error) {
+// With an error, it returns those whose labels it has not found so far.
+func (l *labelSearch) withoutDeletedValues(ctx context.Context, s *schedule, changes map[uint64]sighting) ([]rules.ErasedChange, error) {
 	missing, names := map[string]bool{}, map[string]bool{}
 	for _, seen := range changes {
 		for name, text := range seen.labels {
@@ -400,12 +414,11 @@ func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes 
 			}
 		}
 	}
-	err := search.removeFound(ctx, s, names, missing)
-	if err == nil {
-		err = search.removeComputed(ctx, s, changes, missing)
-	}
-	if err != nil && (ctx.Err() != nil || r.directory.evaluator.clock.now() < r.erasure.giveUp) {
-		return nil, err
+	err := l.removeFound(ctx, s, names, missing)
+	if err != nil {
+		err = fmt.Errorf("%w: %w", errUnsearched, err)
+	} else {
+		err = l.removeComputed(ctx, s, changes, missing)
 	}
 	var erased []rules.ErasedChange
 	for _, seq := range slices.Sorted(maps.Keys(changes)) {
@@ -419,7 +432,7 @@ func (r *runner) withoutDeletedValues(ctx context.Context, s *schedule, changes 
 			erased = append(erased, rules.ErasedChange{Seq: seq, Labels: encodeObject(labels)})
 		}
 	}
-	return erased, nil
+	return erased, err
 }
 
 // datasets returns names that include those of all the datasets which the rule reads.

@@ -2,9 +2,12 @@ package alert
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -72,5 +75,73 @@ func TestADeleteDuringASearchReachesAPausedRulesAlerts(t *testing.T) {
 				r.t.Fatalf("got %+v, %v, want %v", alerts, err, remaining)
 			}
 		}
+	})
+}
+
+// failing gives each query an error. Its datasets have no fields, or can't be described.
+type failing struct{ query, describe error }
+
+func (f failing) Describe(context.Context, query.Tenant, string) (*query.Description, error) {
+	return new(query.Description), f.describe
+}
+
+func (f failing) Query(context.Context, query.Tenant, query.Request) (*query.Answer, error) {
+	return nil, f.query
+}
+
+// eraseAfterADelete tries an erasure when it is due, and again when its time to search is over.
+func (r heardRule) eraseAfterADelete(queries Queries) (finished bool) {
+	e := r.directory.evaluator
+	e.erasureTiming, e.cfg.Queries = defaultErasure, queries
+	deletes := []shard.AskDeleteTimes{{Dataset: shard.DatasetID{Name: "d"}, Times: []logtypes.Time{e.clock.now()}, EraseWithin: 10 * time.Minute}}
+	for _, minutes := range []time.Duration{5, 3, 1} {
+		time.Sleep(minutes * time.Minute)
+		done, _ := r.eraseHistory(r.ctx, deletes, &labelSearch{evaluator: e})
+		finished = finished || done
+	}
+	return finished
+}
+
+// FXB7.
+func TestErasureNeedsNoAnswer(t *testing.T) {
+	down := apierr.New(apierr.Unavailable, "down")
+	for name, test := range map[string]struct {
+		queries Queries
+		open    string
+	}{
+		"overflow":  {failing{query: apierr.New(apierr.NumericOverflow, "overflow")}, ""},
+		"timeout":   {failing{query: context.DeadlineExceeded}, ""},
+		"same rows": {onlyHosts{"b", "b"}, "b"},
+		"outage":    {failing{down, down}, "a b"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withAudience(t, func(r heardRule) {
+				r.answer("a", "b")
+				r.put(`{"sql": "SELECT host FROM d", "every": "1s", "for": "0s", "paused": true}`, everyKind...)
+				if finished := r.eraseAfterADelete(test.queries); finished != (name != "outage") {
+					r.t.Errorf("the erasure has finished: %v", finished)
+				}
+				r.wantOpen(test.open)
+			})
+		})
+	}
+}
+
+// FXB7. The ends push the change to unknown out of the history, and one sender tells PagerDuty of it and of them.
+func TestARuleStaysUnknownThroughAnErasure(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.put(`{"sql": "SELECT host FROM d", "every": "1s", "for": "0s"}`, everyKind...)
+		var hosts []string
+		for i := range 110 {
+			hosts = append(hosts, fmt.Sprintf("h%03d", i))
+		}
+		r.answer(hosts...)
+		r.audience.beforePagerDuty(func(string) int { return http.StatusBadGateway })
+		r.fail()
+		r.eraseAfterADelete(failing{query: apierr.New(apierr.NotFound, "dropped")})
+		r.audience.beforePagerDuty(nil)
+		r.wantOpen("unknown")
+		r.answer()
+		r.wantOpen("")
 	})
 }

@@ -105,7 +105,7 @@ func (r *runner) endNotice(to rules.Address, notice notify.Message, toldAt logty
 		}
 		if target, listed := findTarget(q.Rule, to); listed {
 			bringsEnd := func(m notify.Message) bool {
-				isToEnd := !m.IsEnd() && m.Seq == q.Rule.Seq
+				isToEnd := !m.IsEnd() && (m.Seq == q.Rule.Seq || m.IsOfPresentOutage())
 				return m.Subject(to.Type) == notice.Subject(to.Type) && m.IsFor(target) && (isToEnd || m.IsEnd() && m.Happened() > toldAt)
 			}
 			if slices.ContainsFunc(notify.Messages(q.Rule, q.Changes), bringsEnd) {

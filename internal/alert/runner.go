@@ -278,10 +278,14 @@ func describe(err error) string {
 	return fmt.Sprintf("%.*s", maxErrorBytes, message)
 }
 
+// isLasting reports whether a query has failed by its own fault or its data's, and not the cluster's.
+func isLasting(err error) bool {
+	return apierr.Is(err, apierr.BadQuery) || apierr.Is(err, apierr.QueryTooLarge) || apierr.Is(err, apierr.NumericOverflow) || apierr.Is(err, apierr.NotFound)
+}
+
 // retryAfter is long for errors that trying again at once would only repeat, at a cost.
 func retryAfter(err error, failures int) time.Duration {
-	switch apierr.From(err).Code {
-	case apierr.BadQuery, apierr.QueryTooLarge, apierr.NumericOverflow:
+	if isLasting(err) && !apierr.Is(err, apierr.NotFound) {
 		return max(maxRetry, minRetry<<min(failures, 16))
 	}
 	return min(minRetry<<min(failures, 16), maxRetry)

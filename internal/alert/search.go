@@ -83,15 +83,14 @@ func (l *labelSearch) removeComputed(ctx context.Context, s *schedule, sightings
 		}
 		asked[seen.at] = true
 		answer, err := l.evaluator.query(ctx, l.tenant, past, round{now: seen.at}, maxQueryTime)
-		if apierr.Is(err, apierr.NotFound) || apierr.Is(err, apierr.BadQuery) {
-			return nil // its dataset or its fields have gone
+		if isLasting(err) {
+			continue
 		}
 		if err != nil {
 			return err
 		}
-		alerts, _ := s.alertsIn(answer, nil, len(answer.Rows)) // an answer that a rule can't use shows no label
-		for _, a := range alerts {
-			for _, text := range decodeLabels(a.Labels) {
+		for labels := range s.labelsIn(answer) {
+			for _, text := range decodeLabels(labels) {
 				delete(missing, text)
 			}
 		}

@@ -39,25 +39,36 @@ func (s *schedule) observe(answer *query.Answer, before []rules.Alert, maxAlerts
 	if err := sql.RuleRefusal(answer.Warnings); err != nil {
 		return nil, err
 	}
-	return s.alertsIn(answer, before, maxAlerts)
-}
-
-// alertsIn is observe whatever the answer warns of. Erasure asks only which labels its rows still have.
-func (s *schedule) alertsIn(answer *query.Answer, before []rules.Alert, maxAlerts int) ([]rules.Alert, error) {
 	if len(answer.Rows) == 0 {
 		return nil, nil
 	}
-	s.findKeys.Do(func() { s.keys = inspect.FindGroupingKeys(s.sql) })
+	columns := s.columnsOf(answer)
 	if err := s.keys.Err(); err != nil {
 		return nil, err // only an earlier build can have taken such a rule
-	}
-	columns := make([]Column, len(answer.Columns))
-	for i, c := range answer.Columns {
-		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name), c.Interval, s.keys.IsPercentile(c.Name)}
 	}
 	alerts, err := Observe(columns, answer.Rows, s.labels, maxAlerts)
 	markAmbiguous(alerts, before, columns, s.labels)
 	return alerts, err
+}
+
+// labelsIn returns the plain labels of an answer's rows, also if the rule can't use that answer.
+func (s *schedule) labelsIn(answer *query.Answer) map[string]bool {
+	columns, labels := s.columnsOf(answer), map[string]bool{}
+	for row := range slices.Chunk(answer.Rows, 1) {
+		if alerts, err := Observe(columns, row, s.labels, 1); err == nil { // or else it is too large to have been an alert
+			labels[alerts[0].Labels] = true
+		}
+	}
+	return labels
+}
+
+func (s *schedule) columnsOf(answer *query.Answer) []Column {
+	s.findKeys.Do(func() { s.keys = inspect.FindGroupingKeys(s.sql) })
+	columns := make([]Column, len(answer.Columns))
+	for i, c := range answer.Columns {
+		columns[i] = Column{c.Name, s.keys.Has(i, len(columns), c.Name), c.Interval, s.keys.IsPercentile(c.Name)}
+	}
+	return columns
 }
 
 // Observe turns the rows of an answer into alerts, ordered by their labels. Only their

@@ -213,6 +213,16 @@ func (r *Evaluation) judge(m *Machine, at Entry) Outcome {
 		return Stale
 	}
 	set := ChangeSet{Recorded: at.Time, Now: r.Now, Positions: r.Positions, Annotations: r.Annotations, Error: r.Error}
+	if r.Erasure {
+		alerts, ends, _ := r.ApplyTo(rule.Alerts) // only Set can be refused
+		rule.addStarts(ends)
+		set.Changes, set.Erasure, set.during = ends, true, rule.outage()
+		m.update(at, t, rule, func() {
+			rule.Version, rule.Alerts = at.Position, alerts
+			rule.record(set)
+		})
+		return Applied
+	}
 	now, silences := max(r.Now, at.Time), t.silences
 	if r.Muted {
 		silences = Muting

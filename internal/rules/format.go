@@ -22,6 +22,7 @@ const (
 	tagOutage            codec.Tag = 221
 	tagMuted             codec.Tag = 222
 	tagCapsBacklogs      codec.Tag = 223
+	tagErasure           codec.Tag = 224
 )
 
 func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
@@ -51,7 +52,9 @@ func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
 	c.Sections(codec.FlagSection(tagKeepUndelivered, &r.KeepUndelivered), codec.FlagSection(tagWithStarts, &r.WithStarts),
 		codec.FlagSection(tagWithValues, &r.WithValues), codec.FlagSection(tagNoticed, &r.Noticed),
 		codec.Optional(tagOutage, r.Outage != 0, func(c *codec.Codec) { codec.Number(c, &r.Outage) }),
-		codec.FlagSection(tagMuted, &r.Muted), codec.FlagSection(tagCapsBacklogs, &r.CapsBacklogs))
+		codec.FlagSection(tagMuted, &r.Muted), codec.FlagSection(tagCapsBacklogs, &r.CapsBacklogs),
+		codec.FlagSection(tagErasure, &r.Erasure))
+	c.Require(!r.Erasure || len(r.Error)+len(r.Positions)+len(r.Set) == 0)
 	c.Require(slices.IsSorted(r.Gone))
 	c.Require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
 }
@@ -148,7 +151,11 @@ func codeRule(c *codec.Codec, r *Rule) {
 // codeAnsweredRule refuses to decode a rule that is broken.
 func codeAnsweredRule(c *codec.Codec, r *Rule) {
 	codeRule(c, r)
-	c.Flag(&r.UnknownSilenced)
+	hasOutage := r.Outage != 0
+	codeFlags(c, &r.UnknownSilenced, &hasOutage)
+	if hasOutage {
+		codec.Number(c, &r.Outage)
+	}
 	c.Require(!c.Decoding() || r.check() == nil)
 }
 
@@ -217,7 +224,11 @@ func codeChangeSet(c *codec.Codec, s *ChangeSet) {
 	codePositions(c, &s.Positions)
 	c.Text(&s.Annotations)
 	c.Text(&s.Error)
-	c.Flag(&s.Deleted)
+	codeFlags(c, &s.Deleted, &s.Erasure)
+	if s.Erasure {
+		codec.Signed(c, &s.during.start)
+		codec.Number(c, &s.during.name)
+	}
 	codec.List(c, &s.Changes, codeChange)
 	c.Require(len(s.Changes) > 0)
 }
@@ -264,7 +275,7 @@ func (t *tenantState) code(c *codec.Codec) {
 			codec.List(c, &rule.ends, codeEnd)
 		}
 		if c.Decoding() {
-			*name = rule.ID.Name
+			*name, rule.Outage = rule.ID.Name, rule.outage().name
 			for i := range rule.changes {
 				rule.changeBytes += rule.changes[i].size()
 			}

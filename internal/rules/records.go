@@ -76,6 +76,8 @@ type Evaluation struct {
 	Muted bool
 	// CapsBacklogs has other rules' undelivered changes count as at most three quarters of MaxBytes.
 	CapsBacklogs bool
+	// Erasure says that there is no answer: the alerts in Gone end because their labels are to be erased, and nothing else changes.
+	Erasure bool
 }
 
 // Delivered says that an address has taken a rule's changes up to Seq. Numbers are

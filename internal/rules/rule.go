@@ -38,6 +38,8 @@ type Rule struct {
 	UnknownLabels string
 	// UnknownSilenced says that no target has been told of that.
 	UnknownSilenced bool
+	// Outage is that of the change which announced it. A snapshot has it only among the changes.
+	Outage uint64
 	// Now and Positions are those of the last whole answer that was recorded.
 	Now       logtypes.Time
 	Positions []ShardPosition
@@ -165,7 +167,24 @@ type ChangeSet struct {
 	Error       string
 	// Deleted says that the changes come from deleting the rule, not from an answer.
 	Deleted bool
+	// Erasure is as in Evaluation. Only such a set can come between Unknown and its end, so it passes on what that end needs.
+	Erasure bool
+	during  outage
 	Changes []Change
+}
+
+// outage is the Now and the Outage of a change to Unknown.
+type outage struct {
+	start logtypes.Time
+	name  uint64
+}
+
+// outageAfter returns the outage that holds after the set, or nothing.
+func (s *ChangeSet) outageAfter() outage {
+	if n := len(s.Changes); n > 0 && s.Changes[n-1].State == Unknown {
+		return outage{s.Now, s.Changes[n-1].Outage}
+	}
+	return s.during
 }
 
 // Last returns the number of the set's last change.

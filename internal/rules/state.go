@@ -96,11 +96,17 @@ func (r *ruleState) addStarts(changes []Change) {
 		case change.State == Resolved:
 			j, _ := FindAlert(r.Alerts, change.Labels)
 			changes[i].Start = r.Alerts[j].Since
-		case change.State.IsEnd() && len(r.changes) > 0:
-			last := &r.changes[len(r.changes)-1] // no change follows Unknown but its end
-			changes[i].Start, changes[i].Outage = last.Now, last.Changes[len(last.Changes)-1].Outage
+		case change.State.IsEnd():
+			changes[i].Start, changes[i].Outage = r.outage().start, r.outage().name
 		}
 	}
+}
+
+func (r *ruleState) outage() outage {
+	if len(r.changes) == 0 {
+		return outage{}
+	}
+	return r.changes[len(r.changes)-1].outageAfter()
 }
 
 // record numbers a set of changes and keeps it.
@@ -109,7 +115,7 @@ func (r *ruleState) record(set ChangeSet) {
 		return
 	}
 	set.First = r.Seq + 1
-	r.Seq = set.Last()
+	r.Seq, r.Outage = set.Last(), set.outageAfter().name
 	for _, t := range r.Targets {
 		t.noteEnds(&set)
 	}

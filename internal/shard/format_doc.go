@@ -144,6 +144,7 @@ package shard
 //   - 221, in Evaluation: A number that names this stretch of the rule's being unknown.
 //   - 222, in Evaluation: Empty. Alerts are muted, so whatever begins is silenced.
 //   - 223, in Evaluation: Empty. Other rules' backlogs count as at most three quarters of the limit.
+//   - 224, in Evaluation, from version 3: Empty. It has no answer, and only ends alerts whose labels are to be erased.
 //   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
 //   - 180, in Collected; catalog: Nothing. The text that it drops goes by the shortest erase_within; when that last was.
 //   - 181, in Purge; catalog: Nothing. It is as 180, and the shard notes the tenant; each such tenant, and the time.
@@ -204,7 +205,9 @@ package shard
 // start. 32 is added if it is silenced, and 16 if it repeats one that was. An alert has the flags 1, firing, and 2,
 // silenced. An address of the type `pagerduty` ends with its routing key. PutSilence has the sections of a
 // PutDashboard. From cluster version 3, a target with the flag 8 ends with the ends that it awaits, each the XXH3 of
-// an alert's labels and a number, and a change whose state has 128 added ends with the number of tag 221.
+// an alert's labels and a number, and a change whose state has 128 added ends with the number of tag 221. A set of
+// changes has the flags 1, its rule was deleted, and 2, tag 224 made it. After 2 come the time and the number of the
+// rule's being unknown, or zeros. A rule in an answer ends with the flags 1, that is silenced, and 2, its number follows.
 //
 // Blobs are named `s/<shard>/<era>/<96 bits>`, in hexadecimal. The era is a Unix second. The bits are random, except
 // that the 13th to 20th digits are counted up by each writer from a random start, and that the 6th to 12th digits name

@@ -180,6 +180,7 @@ func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, tenant){
 		"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas,
 		"behind": labelsBehindAnUndeliveredEnd, "relabelled": formerLabelsOfAPausedRule, "mixed": labelsOfAPausedRuleOnMixedTypes,
+		"unknown": labelsOfAnUnknownRule, "dropped": labelsOfADroppedDataset,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -285,6 +286,32 @@ func labelsOfAPausedRuleOnMixedTypes(_ *testing.T, me tenant) {
 	me.send(`{"who": "eve", "status": "200"}`)
 	me.deleteUser("d", "ada")
 	me.awaitHistory("r", "firing name=[erased], firing name=BOB, resolved name=[erased]")
+}
+
+// FXB7. A second row for each user makes the rule unknown.
+func labelsOfAnUnknownRule(t *testing.T, me tenant) {
+	me.addUsers("users", "r")
+	me.addUsers("users")
+	harness.Eventually(t, "the rule can't use its answer", func() error {
+		if status := me.awaitState("r", "unknown"); !strings.Contains(status.Error, "same labels") {
+			return fmt.Errorf("it is %+v", status)
+		}
+		return nil
+	})
+	me.deleteUser("users", "ada")
+	if end := me.awaitHistory("r", withoutAda)[2]; end.Reason != "events_deleted" || len(end.Positions) > 0 {
+		t.Errorf("the end is %+v", end)
+	}
+	if alerts := me.awaitState("r", "unknown").Alerts; len(alerts) != 1 || alerts[0].Labels["who"] != "bob" {
+		t.Errorf("its alerts are %+v", alerts)
+	}
+}
+
+// FXB7.
+func labelsOfADroppedDataset(t *testing.T, me tenant) {
+	me.addUsers("users", "r")
+	me.must(me.DropDataset(t.Context(), "users"))
+	me.awaitHistory("r", "firing who=[erased], firing who=[erased], resolved who=[erased], resolved who=[erased]")
 }
 
 // TEA9. Rules are examined in any order, so each dataset has several.

@@ -67,7 +67,7 @@ func Active(rule *rules.Rule, alerts []rules.Alert, annotations string) []Messag
 	}
 	if rule.Error != "" && !rule.UnknownSilenced {
 		set := &rules.ChangeSet{Annotations: annotations, Error: rule.Error}
-		messages = append(messages, Message{rule: rule, set: set, change: rules.Change{State: rules.Unknown, Labels: rule.UnknownLabels}})
+		messages = append(messages, Message{rule: rule, set: set, change: rules.Change{State: rules.Unknown, Labels: rule.UnknownLabels, Outage: rule.Outage}})
 	}
 	return messages
 }
@@ -87,6 +87,11 @@ func (m Message) IsFor(t rules.Target) bool { return t.Gets(m.Seq, m.change) }
 
 // IsEnd reports whether it ends an alert, or a rule's being unknown.
 func (m Message) IsEnd() bool { return m.change.State.IsEnd() }
+
+// IsOfPresentOutage reports whether it is about the stretch for which its rule is unknown, as of the reading that it came from.
+func (m Message) IsOfPresentOutage() bool {
+	return m.change.Outage != 0 && m.change.Outage == m.rule.Outage
+}
 
 // link returns the address of the rule's page at the change's time, or nothing without the cluster's public URL.
 func (m Message) link(publicURL string) string {
@@ -143,6 +148,8 @@ func (m Message) JSON(publicURL string) []byte {
 	switch {
 	case m.set.Deleted:
 		body.Reason = "deleted"
+	case m.set.Erasure:
+		body.Reason = "events_deleted"
 	case m.Seq == 0 && m.IsEnd():
 		body.Reason = "notice_ended"
 	case m.set.Error == "":
