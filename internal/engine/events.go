@@ -417,8 +417,8 @@ func (e *events) finish(ctx context.Context, out *output) error {
 				row = append(row, e.partial.evalOutput(c.Expr, e.keys, &out.warnings))
 			}
 		}
-		for _, sorted := range e.plan.SortedFields {
-			out.warnings |= e.plan.SortWarning(sorted, e.keys[sorted.Slot], &out.chosen)
+		if sorted := e.plan.CutKey; sorted != nil {
+			out.chosen.Add(e.keys[sorted.Slot])
 		}
 		out.add(row)
 	}

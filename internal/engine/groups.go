@@ -304,8 +304,8 @@ func (g *groups) finishAmong(ctx context.Context, out *output, ids iter.Seq[uint
 		for c, column := range plan.Columns {
 			values[c] = row.eval(column.Expr, &out.warnings)
 		}
-		for _, sorted := range plan.SortedFields {
-			out.warnings |= plan.SortWarning(sorted, row.eval(sorted, &out.warnings), &out.chosen)
+		if sorted := plan.CutKey; sorted != nil {
+			out.chosen.Add(row.eval(sorted, &out.warnings))
 		}
 		if row.err != nil {
 			return row.err

@@ -163,8 +163,8 @@ func (c *Combiner) Finish(ctx context.Context) (*Result, error) {
 			for i, column := range c.plan.Columns {
 				values[i] = p.evalOutput(column.Expr, ranked[len(c.plan.OrderBy):], &out.warnings)
 			}
-			for _, sorted := range c.plan.SortedFields {
-				out.warnings |= c.plan.SortWarning(sorted, ranked[len(c.plan.OrderBy)+sorted.Slot], &out.chosen)
+			if sorted := c.plan.CutKey; sorted != nil {
+				out.chosen.Add(ranked[len(c.plan.OrderBy)+sorted.Slot])
 			}
 			out.add(values)
 		}

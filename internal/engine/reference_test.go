@@ -124,7 +124,9 @@ func (r *reference) scan(events []block.Row) []*referenceRow {
 
 func (r *reference) aggregate(agg *sql.Agg, values []value.Value) value.Value {
 	values = slices.DeleteFunc(values, value.Value.IsNull)
-	slices.SortFunc(values, value.OrderForms)
+	if agg.Arg != nil {
+		slices.SortFunc(values, agg.Arg.Collation().OrderForms)
+	}
 	switch agg.Func {
 	case sql.AggCountRows, sql.AggCount:
 		return value.Int(int64(len(values)))
@@ -210,7 +212,7 @@ func (r *reference) sum(agg *sql.Agg, values []value.Value) value.Value {
 func (r *reference) compare(a, b *referenceRow) int {
 	for i, key := range r.plan.OrderBy {
 		x, y := a.order[i], b.order[i]
-		switch c := value.Order(x, y); {
+		switch c := key.Expr.Collation().Order(x, y); {
 		case c == 0:
 		case x.IsNull() || y.IsNull():
 			return 1 - 2*vector.OneIf(x.IsNull() == key.NullsFirst)
@@ -255,8 +257,8 @@ func (r *reference) answer(events []block.Row, fields []string) [][]value.Value 
 		}
 		if !r.plan.Distinct || !seen[string(key)] {
 			if place := int64(len(answer)) - r.plan.Offset; (place >= 0 || r.plan.Distinct && r.plan.Grouped) && (r.plan.Limit == sql.NoLimit || place < r.plan.Limit) {
-				for _, sorted := range r.plan.SortedFields {
-					r.warnings |= r.plan.SortWarning(sorted, row.slots[sorted.Slot], &chosen)
+				if sorted := r.plan.CutKey; sorted != nil {
+					chosen.Add(row.slots[sorted.Slot])
 				}
 			}
 			answer, seen[string(key)] = append(answer, values), true

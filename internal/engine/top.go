@@ -15,7 +15,11 @@ import (
 // values, ascending.
 func compareRows(keys []sql.SortKey, a, b []value.Value) int {
 	for i := range a {
-		c := value.Order(a[i], b[i])
+		collation := sql.ByText
+		if i < len(keys) && a[i].Kind() == value.KindString {
+			collation = keys[i].Expr.Collation()
+		}
+		c := collation.Order(a[i], b[i])
 		if c == 0 {
 			continue
 		}
@@ -131,7 +135,7 @@ func (t *topGroups) hopeless(g *groups, group uint32, w *sql.Warnings) bool {
 		return false
 	}
 	v, err := g.aggregates[i].Result(group, w)
-	c, comparable := value.Compare(v, t.threshold[0])
+	c, comparable := first.Collation().Compare(v, t.threshold[0])
 	return err == nil && comparable && c != 0 && c < 0 == t.orderBy[0].Desc
 }
 

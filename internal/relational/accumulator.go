@@ -202,7 +202,7 @@ func (e *extreme) add(count int64) {
 		if len(e.queue) > 0 && e.queue[0].Type() != v.Type() {
 			e.x.warnings |= e.agg.Warn
 		}
-		for len(e.queue) > 0 && value.OrderForms(v, e.queue[len(e.queue)-1]) == better {
+		for len(e.queue) > 0 && e.agg.Arg.Collation().OrderForms(v, e.queue[len(e.queue)-1]) == better {
 			e.drop(len(e.queue) - 1)
 			e.queue = e.queue[:len(e.queue)-1]
 		}
@@ -218,9 +218,6 @@ func (e *extreme) drop(i int) { e.memory.grow(-e.queue[i].Size()) }
 func (e *extreme) result() value.Value {
 	if len(e.queue) == 0 {
 		return value.Null
-	}
-	if e.agg.Arg.MayHoldArray() {
-		e.memory.x.warnings |= sql.ArrayWarning(e.queue[0])
 	}
 	return e.queue[0]
 }
@@ -277,7 +274,7 @@ func (b *bag) result() value.Value {
 func (b *bag) percentile() value.Value {
 	values := slices.SortedFunc(maps.Keys(b.counts), func(v, w value.Value) int {
 		b.x.countRow()
-		return value.OrderForms(v, w)
+		return b.agg.Arg.Collation().OrderForms(v, w)
 	})
 	if len(values) == 0 {
 		return value.Null

@@ -353,7 +353,7 @@ func (s *selection) finish() *query {
 		q.columns = append(q.columns, output{target.name, s.define(target.name, target.node)})
 	}
 	for _, node := range tree.SortClause {
-		q.order = append(q.order, sortKey{s.sortVariable("ORDER BY", node.GetSortBy().Node), orderOf(node.GetSortBy())})
+		q.order = append(q.order, sortKey{of: s.sortVariable("ORDER BY", node.GetSortBy().Node), direction: orderOf(node.GetSortBy())})
 	}
 	q.writtenOrder = q.order
 	s.distinct()

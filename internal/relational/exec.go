@@ -338,11 +338,16 @@ func (d direction) compare(a, b value.Value) int {
 type sortKey struct {
 	of *variable
 	direction
+	// groups is set for a key that only brings equal values together, and so keeps their spellings apart as GROUP BY does.
+	groups bool
 }
 
-// compareValues is compare, except that JSON and arrays do not sort as their text does.
+// compareValues is compare, except that JSON, arrays and a field's times do not sort as their text does.
 func (k *sortKey) compareValues(a, b value.Value) int {
 	declared := &k.of.slot.Declared
+	if !k.groups && a.Kind() == value.KindString && b.Kind() == value.KindString && k.of.slot.Collation() == sql.ByContent {
+		return k.compare(value.Int(int64(sql.ByContent.Order(a, b))), value.Int(0))
+	}
 	if declared.Kind < sql.JSON || a.IsNull() || b.IsNull() {
 		return k.compare(a, b)
 	}
@@ -371,16 +376,6 @@ func (b *buffer) comparer(keys []sortKey) func(i, j int) int {
 
 // order returns the numbers of the buffer's rows, sorted by the keys.
 func (b *buffer) order(keys []sortKey) []int {
-	for _, key := range keys {
-		if !key.of.slot.MayHoldArray() {
-			continue
-		}
-		valueIn := b.column(key.of)
-		for row := range b.len() {
-			b.x.work(len(valueIn(row).Str()))
-			b.x.warnings |= sql.ArrayWarning(valueIn(row))
-		}
-	}
 	return b.x.sorted(b.len(), b.comparer(keys))
 }
 

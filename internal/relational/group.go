@@ -190,7 +190,7 @@ func (g *grouping) operator(p *planner, set varSet) *operator {
 	var order []sortKey
 	for i, key := range g.keys {
 		if set.has(key) {
-			keys, exprs, order = append(keys, key), append(exprs, g.keyExprs[i]), append(order, sortKey{of: key})
+			keys, exprs, order = append(keys, key), append(exprs, g.keyExprs[i]), append(order, sortKey{of: key, groups: true})
 		}
 	}
 	label := named("Aggregate")

@@ -109,6 +109,7 @@ type index struct {
 	inner, outer []*expression // the sides of the equalities
 	sortedBy     *expression
 	above, below []*expression // bounds on sortedBy, taken as inclusive
+	collation    sql.Collation // of sortedBy beside its first bound
 	keyForms     []sql.NumberForms
 	mismatch     func() // warns that keys of different types were compared
 
@@ -138,19 +139,25 @@ func (p *planner) newIndex(input *operator, keep, free varSet, bounds []bound) *
 			equalities = append(equalities, operatorNode("=", b.outer, b.inner))
 			continue
 		}
+		limit := p.compile(b.outer)
 		if sortedBy == "" {
 			sortedBy, ix.sortedBy = p.canonical(b.inner), p.compile(b.inner)
+			ix.collation = ix.collationBeside(limit)
 		}
 		switch {
 		case p.canonical(b.inner) != sortedBy:
 		case b.op[0] == '>':
-			ix.above = append(ix.above, p.compile(b.outer))
+			ix.above = append(ix.above, limit)
 		default:
-			ix.below = append(ix.below, p.compile(b.outer))
+			ix.below = append(ix.below, limit)
 		}
 	}
 	ix.mismatch = p.warnOfTypes(func() string { return p.describeAll(equalities, " AND ") })
 	return ix
+}
+
+func (ix *index) collationBeside(bound *expression) sql.Collation {
+	return min(ix.sortedBy.compiled.Collation(), bound.compiled.Collation())
 }
 
 // warnOfTypes returns a function that warns, once, of values that could not be compared.
@@ -185,7 +192,7 @@ func (ix *index) prepare() {
 	for _, bucket := range ix.buckets {
 		slices.SortFunc(bucket, func(i, j int) int {
 			ix.work(rowWork + len(ix.sortKeys[i].Str())/8)
-			if order := value.Order(ix.sortKeys[i], ix.sortKeys[j]); order != 0 {
+			if order := ix.collation.Order(ix.sortKeys[i], ix.sortKeys[j]); order != 0 {
 				return order
 			}
 			return i - j
@@ -243,12 +250,12 @@ func (ix *index) lookup() []int {
 	}
 	rows := ix.buckets[n]
 	for _, e := range ix.above {
-		if first, ok := ix.search(rows, e.eval(), 0); ok {
+		if first, ok := ix.search(rows, e, 0); ok {
 			rows = rows[first:]
 		}
 	}
 	for _, e := range ix.below {
-		if end, ok := ix.search(rows, e.eval(), 1); ok {
+		if end, ok := ix.search(rows, e, 1); ok {
 			rows = rows[:end]
 		}
 	}
@@ -257,12 +264,13 @@ func (ix *index) lookup() []int {
 
 // search returns the first of rows whose order against limit is at least the
 // given one. With mixed types it declines, so that the condition itself can warn.
-func (ix *index) search(rows []int, limit value.Value, least int) (int, bool) {
-	if ix.sortTypes&^nullType != typeOf(limit) {
+func (ix *index) search(rows []int, bound *expression, least int) (int, bool) {
+	limit := bound.eval()
+	if ix.sortTypes&^nullType != typeOf(limit) || limit.Kind() == value.KindString && ix.collationBeside(bound) != ix.collation {
 		return 0, false
 	}
 	return sort.Search(len(rows), func(i int) bool {
-		order, _ := value.Compare(ix.sortKeys[rows[i]], limit)
+		order, _ := ix.collation.Compare(ix.sortKeys[rows[i]], limit)
 		return order >= least
 	}), true
 }

@@ -103,7 +103,7 @@ func (p *planner) pushFirstRows(q *query, columns []*variable) *operator {
 }
 
 func ascending(vars []*variable) []sortKey {
-	return sql.Map(vars, func(v *variable) sortKey { return sortKey{of: v} })
+	return sql.Map(vars, func(v *variable) sortKey { return sortKey{of: v, groups: true} })
 }
 
 // node returns an item of ORDER BY.

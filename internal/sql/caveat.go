@@ -43,9 +43,6 @@ func HoldsArray(v value.Value) bool {
 	return v.Kind() == value.KindString && strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") && jsontext.Valid(text)
 }
 
-// ArrayWarning returns the warning, if any, for a field's value that has been sorted as a string.
-func ArrayWarning(v value.Value) Warnings { return ArrayAsString.When(HoldsArray(v)) }
-
 // MayHoldArray reports whether e passes on a field's values, of which nothing is known.
 func (e *Expr) MayHoldArray() bool {
 	return e.Type == tAny && e.Declared.Kind == Undeclared && !e.IsConst()

@@ -23,6 +23,8 @@ type Condition struct {
 	// MayLoseDigits is set if some values would make a number overflow, or make it depend on
 	// a result that is not computed here (withQueryCaveat). A query with the same condition is refused when it meets one.
 	MayLoseDigits bool
+	// PicksByContent is set if a greatest or a least goes by that Collation.
+	PicksByContent bool
 }
 
 // Covered returns the times at which every event matches, if there are any.
@@ -35,7 +37,7 @@ func (c *Condition) Covered() (Range, bool) {
 
 // SameAs reports whether two readings of one text are the same expression.
 func (c *Condition) SameAs(other *Condition) bool {
-	return c.Range == other.Range && fmt.Sprint(c.Filter) == fmt.Sprint(other.Filter)
+	return c.Range == other.Range && c.PicksByContent == other.PicksByContent && fmt.Sprint(c.Filter) == fmt.Sprint(other.Filter)
 }
 
 // Doubts says what could make a condition match an event that PostgreSQL would keep.

@@ -120,8 +120,8 @@ func (e *Expr) apply(a, b, c value.Value, w *Warnings, m *Meter) value.Value {
 	case e.Op <= OpGe:
 		if order, ok := value.Compare(a, b); ok {
 			holds := e.Op.Holds(order)
-			if e.Op > OpNe && a.Kind() == value.KindString && timesCompareOtherwise(e.Op, a.Str(), b.Str(), holds) {
-				*w |= TimesAsStrings | misorderedTimes.When(e.Args[0].Type == tAny && e.Args[1].Type == tAny)
+			if e.Op > OpNe && a.Kind() == value.KindString && e.Op.Holds(compareContents(a, b)) != holds {
+				*w |= e.misordering(a, b)
 			}
 			if e.Op > OpNe && a.Kind() == value.KindString && e.numbersCompareOtherwise(a, b, holds) {
 				*w |= numberAsText

@@ -290,17 +290,3 @@ func TimeInString(s string) (time.Time, bool) {
 	}
 	return ParseTime(s)
 }
-
-// timesCompareOtherwise reports whether two strings both hold times, of
-// which the comparison op would not give the result that it gave of the strings.
-func timesCompareOtherwise(op Op, a, b string, ofStrings bool) bool {
-	if MayBeRFC3339(a) && len(a) == len(b) && a[10] == b[10] && a[len(a)-1] == 'Z' && b[len(b)-1] == 'Z' {
-		return false // Times that are written alike sort alike.
-	}
-	second, ok := TimeInString(b)
-	if !ok {
-		return false
-	}
-	first, ok := TimeInString(a)
-	return ok && op.Holds(first.Compare(second)) != ofStrings
-}

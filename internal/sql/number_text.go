@@ -39,15 +39,8 @@ type ChosenNumbers struct {
 	hasText         bool
 }
 
-// SortWarning returns the warnings for the value that a row of the answer has in one of the plan's SortedFields, and adds it to chosen.
-func (p *Plan) SortWarning(field *Expr, v value.Value, chosen *ChosenNumbers) Warnings {
-	if len(p.OrderBy) > 0 && field == p.OrderBy[0].Expr && (p.Limit != NoLimit || p.Offset > 0) {
-		chosen.add(v)
-	}
-	return ArrayWarning(v)
-}
-
-func (c *ChosenNumbers) add(v value.Value) {
+// Add takes the value that a row of the answer has in the plan's CutKey.
+func (c *ChosenNumbers) Add(v value.Value) {
 	number := numberIn(v)
 	if !number.IsNumber() {
 		return

@@ -19,9 +19,7 @@ func TestOpenDifferences(t *testing.T) {
 		values []string
 	}{
 		// Only an event that is saved after the delete's rehearsal meets the condition with such a value.
-		"RG6":         {"written::date = '2027-01-04'", []string{"2027/01/04"}},
-		"KN11":        {"greatest(began, ended) = ended", []string{"2027-01-04T12:00:00Z", "2027-01-04T12:00:00.5Z"}},
-		"KN11 arrays": {"greatest(few, many) = many", []string{"[9]", "[10]"}},
+		"RG6": {"written::date = '2027-01-04'", []string{"2027/01/04"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bug, _, _ := strings.Cut(name, " ")

@@ -28,7 +28,8 @@ type SortOrder int64
 const (
 	SortDescending SortOrder = 1 << iota
 	SortNullsFirst
-	SortNoNulls // A row whose key is NULL is left out.
+	SortNoNulls   // A row whose key is NULL is left out.
+	SortByContent // Strings go by that Collation.
 )
 
 func keysOf(entry string) string {

@@ -66,7 +66,7 @@ func (p *Plan) For(pass *Pass) (*Plan, bool) {
 			part.Aggs = append(part.Aggs, p.Aggs[i])
 		}
 	}
-	part.SortedFields = nil
+	part.CutKey = nil
 	part.Columns = make([]Column, len(part.Keys)+len(part.Aggs))
 	for i := range part.Columns {
 		part.Columns[i].Expr = &Expr{Op: OpSlot, Slot: i, Slots: []int{i}}

@@ -60,8 +60,8 @@ type Plan struct {
 	Offset   int64
 	Limit    int64 // or NoLimit
 
-	// SortedFields are slots of the result part whose values should be passed to SortWarning, for each row of the answer.
-	SortedFields []*Expr
+	// CutKey is the first sort key, if that is a slot with a field's values and rows may be left out by it. See ChosenNumbers.
+	CutKey *Expr
 
 	// Fingerprint is equal for two plans only if their scans compute the same
 	// from the same events. It leaves out Dataset and Range, so that a sliding

@@ -15,7 +15,7 @@ import (
 // planText is all of a plan that decides an answer or its warnings.
 func planText(p *sql.Plan) string {
 	return fmt.Sprint(p.Dataset, p.Now, p.Range, p.Fingerprint, p.Filter, p.Fields, p.Named, p.GroupedAliases, p.Deciding, p.Grouped, p.Keys, p.Aggs, p.BadKey,
-		p.Star, p.Having, p.Columns, p.Distinct, p.OrderBy, p.Offset, p.Limit, p.SortedFields, p.Sites, p.TextWarnings)
+		p.Star, p.Having, p.Columns, p.Distinct, p.OrderBy, p.Offset, p.Limit, p.CutKey, p.Sites, p.TextWarnings)
 }
 
 func slidingOf(text string) *planner.Sliding {

@@ -28,14 +28,14 @@ const overflow Warnings = 1 << 61
 // RoundedDecimal is raised only within a stored delete, when a float64 has lost digits of a numeric.
 const RoundedDecimal Warnings = 1 << 60
 
-// ArrayAsString is raised when an event's array was written out or sorted as a string.
+// ArrayAsString is raised when an event's array was written out as a string.
 const ArrayAsString Warnings = 1 << 59
 
 // numberAsText is raised when a string that holds a number was skipped for its type, or compared as text.
 const numberAsText Warnings = 1 << 58
 
-// misorderedTimes is TimesAsStrings for two fields, of which nobody said that they are text. It refuses the answer.
-const misorderedTimes Warnings = 1 << 57
+// misordered is raised when two fields, which nobody cast to text, hold times or arrays that compare otherwise as text. It refuses the answer.
+const misordered Warnings = 1 << 57
 
 // MaxSites is the number of bits left for places. Any further places share the last.
 const MaxSites = 57
@@ -47,7 +47,7 @@ var generalWarnings = []struct {
 }{
 	{numberAsText, numberAsTextWarning},
 	{TimesAsStrings, "strings that hold times were compared as strings, which put some in another order: cast one side with ::timestamptz"},
-	{ArrayAsString, "in a sort, a min or max, or a conversion to text, " + ArrayAsStringAdvice},
+	{ArrayAsString, "in a conversion to text, " + ArrayAsStringAdvice},
 }
 
 var errOverflow = apierr.New(apierr.NumericOverflow, "a number is past 1.8e308, or has more than %d digits after its point", numeric.MaxScale)
@@ -100,8 +100,8 @@ func (p *Plan) Refusal(w Warnings) error {
 	if w&overflow != 0 {
 		return errOverflow
 	}
-	if w&misorderedTimes != 0 {
-		return Errorf("two fields hold times that compare otherwise as text: cast one side to timestamptz, or to text")
+	if w&misordered != 0 {
+		return Errorf("two fields hold times or arrays that compare otherwise as text: cast one side to timestamptz, to an array such as bigint[], or to text")
 	}
 	for i, s := range p.Sites {
 		if w&(1<<i) != 0 && Refuses(s) {

@@ -41,6 +41,11 @@ var mended = []string{
 
 // onceWarnedOf each gave other rows than PostgreSQL once, with a warning.
 var onceWarnedOf = []string{
+	"SELECT max(codes)::bigint[] FROM e",
+	"SELECT id FROM e ORDER BY codes, id LIMIT 5",
+	"SELECT codes::bigint[] AS least FROM e GROUP BY codes ORDER BY codes LIMIT 1",
+	"SELECT id, rank() OVER (ORDER BY codes) FROM e",
+	"SELECT max(codes) OVER ()::bigint[] FROM e",
 	"SELECT sum(x) = 0.3 FROM (SELECT (id * 0.1)::numeric(5, 1) AS x FROM e WHERE id IN (1, 2)) v",
 	"SELECT (half * 1.0)::int FROM e",
 	"SELECT round(avg(half)) FROM e GROUP BY id",
@@ -88,11 +93,6 @@ var warnedOf = []string{
 	"SELECT id, words || '{z}' FROM e",
 	"SELECT id, concat(codes) FROM e",
 	"SELECT array_agg(list) FROM unusual",
-	"SELECT max(codes) FROM e",
-	"SELECT id FROM e ORDER BY codes, id LIMIT 5",
-	"SELECT codes FROM e GROUP BY 1 ORDER BY 1 LIMIT 1",
-	"SELECT id, rank() OVER (ORDER BY codes) FROM e",
-	"SELECT max(codes) OVER () FROM e",
 	"SELECT id, tags[1] FROM e",
 }
 

@@ -21,6 +21,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("numerics through views", func(t *testing.T) { testNumericsThroughViews(t, pair, random{rand.New(rand.NewPCG(*seed, 12))}) })
 	t.Run("conditions", func(t *testing.T) { testConditions(t, pair) })
 	t.Run("uuids and times in strings", func(t *testing.T) { testTypedStrings(t, pair) })
+	t.Run("sorted by content", func(t *testing.T) { testSortedByContent(t, pair) })
 	t.Run("deletes in doubt", func(t *testing.T) { testDeletesInDoubt(t, pair) })
 	t.Run("nested objects", func(t *testing.T) { testNestedObjects(t, pair) })
 	t.Run("long totals", func(t *testing.T) { testLongTotals(t, pair) })

@@ -297,6 +297,7 @@ func (a *summer) Result(g uint32, _ *sql.Warnings) (value.Value, error) {
 // extreme is min and max.
 type extreme struct {
 	side      int // 1 for max, -1 for min
+	collation sql.Collation
 	best      []value.Value
 	textBytes int
 	// threshold is a float such that no number or time can be better than best unless
@@ -317,7 +318,7 @@ type extreme struct {
 const enoughTies = 1 << 10
 
 func newExtreme(env *Env, agg *sql.Agg, side int) *extreme {
-	return &extreme{side: side, warn: agg.Warn, counted: env.Plan.Counted}
+	return &extreme{side: side, collation: agg.Arg.Collation(), warn: agg.Warn, counted: env.Plan.Counted}
 }
 
 func (a *extreme) Grow(n int) {
@@ -361,7 +362,7 @@ func (a *extreme) addRows(g uint32, v value.Value, rows uint64) {
 		a.mixed[g] = true
 	}
 	if !best.IsNull() {
-		order = value.OrderForms(v, *best)
+		order = a.collation.OrderForms(v, *best)
 	}
 	switch {
 	case order == a.side:

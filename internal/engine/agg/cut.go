@@ -116,7 +116,7 @@ func (a *summer) SubtractFrom(c *Cut) bool {
 func (a *extreme) SubtractFrom(c *Cut) bool {
 	return c.States(func(*wire.Reader) { readExtreme(&c.Input) }, func(g uint32) bool {
 		best, mixed, ties := readExtreme(&c.Input)
-		stays := a.best[g].IsNull() || !mixed && value.OrderForms(best, a.best[g]) == a.side
+		stays := a.best[g].IsNull() || !mixed && a.collation.OrderForms(best, a.best[g]) == a.side
 		if !stays && !mixed && a.wantsTies(g) && !a.merged && a.ties[g] < ties {
 			stays, ties = true, ties-a.ties[g]
 		}

@@ -346,7 +346,7 @@ func (a *percentile) rankOthers(counts map[value.Value]uint64) value.Value {
 	}
 	index := discreteIndex(a.agg, total)
 	values := slices.Collect(maps.Keys(counts))
-	Sort(a.env, values, value.Order)
+	Sort(a.env, values, a.agg.Arg.Collation().OrderForms)
 	for _, v := range values {
 		if index < counts[v] {
 			return v

@@ -226,7 +226,7 @@ func (a *weighted) percentile(g uint32, w *sql.Warnings) (value.Value, error) {
 	for _, v := range ranked {
 		n += v.times
 	}
-	return ranksOf(a.agg, n).pick(func(index uint64) value.Value { return selectWeighted(ranked, index) }), nil
+	return ranksOf(a.agg, n).pick(func(index uint64) value.Value { return selectWeighted(ranked, index, a.agg.Arg.Collation()) }), nil
 }
 
 // pick returns the percentile, given the value at any index.
@@ -238,13 +238,13 @@ func (r percentileRanks) pick(at func(index uint64) value.Value) value.Value {
 }
 
 // selectWeighted returns the value that would be at an index if all were repeated and sorted. It reorders them.
-func selectWeighted(values []weightedValue, index uint64) value.Value {
+func selectWeighted(values []weightedValue, index uint64, collation sql.Collation) value.Value {
 	for {
 		pivot := values[rand.IntN(len(values))].Value
 		var below, equal uint64
 		lower, higher := 0, len(values)
 		for i := 0; i < higher; {
-			switch v := values[i]; value.OrderForms(v.Value, pivot) {
+			switch v := values[i]; collation.OrderForms(v.Value, pivot) {
 			case -1:
 				values[i], values[lower] = values[lower], v
 				below, lower, i = below+v.times, lower+1, i+1

@@ -70,10 +70,13 @@ type orderKey struct {
 // entry packs a row for sorting. itemOrder says whether a NULL item leaves the row out.
 func (b *builder) entry(keys []orderKey, item *sql.Expr, itemOrder sql.SortOrder, payload *sql.Expr) *sql.Expr {
 	entry := b.constant(value.String(""))
-	for _, key := range append(keys[:len(keys):len(keys)], orderKey{item, itemOrder}) {
+	for i, key := range append(keys[:len(keys):len(keys)], orderKey{item, itemOrder}) {
 		// A flattened object is read only as JSON, which the payload then is.
 		if key.expr == item && item.IsField() && payload.IsJSON() && b.objects[item.Name] {
 			key.expr = b.toJSON(item)
+		}
+		if i < len(keys) && key.expr.Collation() == sql.ByContent { // The item's own key tells its spellings apart.
+			key.order |= sql.SortByContent
 		}
 		entry = b.call("sort_key", functions.WithSortKey, entry, b.Sortable(key.expr), b.constant(value.Int(int64(key.order))))
 	}

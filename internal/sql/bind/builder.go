@@ -71,6 +71,8 @@ type builder struct {
 
 	// hasGaps is set once a delete's condition has left out a caveat that a query would have.
 	hasGaps bool
+	// picksByContent is as in sql.Condition.
+	picksByContent bool
 
 	inDelete bool // a delete's condition is being built
 	uses     []sql.FieldUse

@@ -190,13 +190,11 @@ func (t *Binder) makeInterval(args []*pg.Node) *sql.Expr {
 	return total
 }
 
-var greatest, least = functions.Picking(1), functions.Picking(-1)
-
 // extreme is greatest or least. If an argument's type is known, the others must have it too.
 func (b *builder) extreme(isGreatest bool, args []*sql.Expr) *sql.Expr {
-	name, f := "least", least
+	name, sign := "least", -1
 	if isGreatest {
-		name, f = "greatest", greatest
+		name, sign = "greatest", 1
 	}
 	if i := slices.IndexFunc(args, isWallClock); i >= 0 && !b.earlier {
 		args = slices.Clone(args)
@@ -214,10 +212,14 @@ func (b *builder) extreme(isGreatest bool, args []*sql.Expr) *sql.Expr {
 			want = arg.Type
 		}
 	}
+	collation := sql.ByText
+	hasType := func(e *sql.Expr) bool { return e.Type != tAny && !e.Quoted }
+	if !b.textual && slices.ContainsFunc(args, (*sql.Expr).MayHoldArray) && !slices.ContainsFunc(args, hasType) {
+		collation, b.picksByContent = sql.ByContent, true
+	}
+	f := functions.Picking(sign, collation)
 	if want == tAny && !b.inDelete {
-		checked := *f
-		checked.Check = func(a, b, _ value.Value) sql.Warnings { return sql.OrderWarning(a, b) }
-		f = &checked
+		f.Check = func(a, b, _ value.Value) sql.Warnings { return sql.OrderWarning(a, b) }
 	}
 	result := b.null(want)
 	for i, arg := range args {

@@ -27,7 +27,8 @@ func Condition(d sql.Dialect, s *parse.Statement, m *sql.Meter) (condition *sql.
 	scan := Layout{forDelete: true}
 	scan.Place(filter)
 	return &sql.Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.Fields), ComparedQuotient: t.comparedQuotient,
-		Bytes: t.Spent, Dialect: d, Named: t.NamedFields(), Uses: t.uses, MayLoseDigits: filter != nil && (t.hasGaps || mayOverflow(filter))}, nil
+		Bytes: t.Spent, Dialect: d, Named: t.NamedFields(), Uses: t.uses, PicksByContent: t.picksByContent,
+		MayLoseDigits: filter != nil && (t.hasGaps || mayOverflow(filter))}, nil
 }
 
 // NamedFields returns the fields that the text has named so far, TimeField aside.

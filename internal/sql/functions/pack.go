@@ -72,7 +72,21 @@ var JSONSortKey = Limited(OneString, tString, nil, func(v, _, _ value.Value) (va
 })
 
 func ArraySortKey(d sql.Declared, array string, _, _ value.Value) (value.Value, sql.Problem) {
-	var key []byte
+	return sql.WithinLimit(value.String(string(appendElementKeys(nil, d, array))))
+}
+
+// appendContentKey is appendSortKey under sql.ByContent.
+func appendContentKey(dst []byte, v value.Value) []byte {
+	switch {
+	case sql.HoldsArray(v):
+		return append(appendElementKeys(append(dst, byte(tString), '[', 0, 1), sql.Declared{}, v.Str()), 0)
+	case v.Kind() == value.KindString:
+		v = value.String(sql.TimeSortText(v.Str()))
+	}
+	return appendSortKey(dst, v)
+}
+
+func appendElementKeys(key []byte, d sql.Declared, array string) []byte {
 	for element := range jsontext.Elements(array) {
 		if len(key) > jsontext.MaxBytes {
 			break
@@ -84,7 +98,7 @@ func ArraySortKey(d sql.Declared, array string, _, _ value.Value) (value.Value, 
 			key = appendSortKey(key, v)
 		}
 	}
-	return sql.WithinLimit(value.String(string(key)))
+	return key
 }
 
 // WithSortKey appends a value's key to those before it.
@@ -100,7 +114,12 @@ var WithSortKey = &sql.Function{Params: takes(tString, tAny, tNumber), Result: t
 			return value.String(before.Str() + "\xff")
 		}
 		var scratch [64]byte
-		key := appendSortKey(append(scratch[:0], before.Str()...), v)
+		key := append(scratch[:0], before.Str()...)
+		if order&sql.SortByContent != 0 {
+			key = appendContentKey(key, v)
+		} else {
+			key = appendSortKey(key, v)
+		}
 		for i := len(before.Str()); i < len(key) && order&sql.SortDescending != 0; i++ {
 			key[i] ^= 0xff
 		}

@@ -12,21 +12,15 @@ import (
 	"github.com/lanternwatch/shardlog/internal/sql/zone"
 )
 
-// sortedFields returns the slots of a plan's result part that hold what a sort, a min or a max of a field has picked.
-func sortedFields(p *sql.Plan) (slots []*sql.Expr) {
-	for _, key := range p.OrderBy {
-		_, isKey := key.Expr.Source.(*sql.Expr)
-		if isKey && key.Expr.MayHoldArray() {
-			slots = append(slots, key.Expr)
-		}
+func cutKey(p *sql.Plan) *sql.Expr {
+	if len(p.OrderBy) == 0 || p.Limit == sql.NoLimit && p.Offset == 0 {
+		return nil
 	}
-	for i, agg := range p.Aggs {
-		if (agg.Func == sql.AggMin || agg.Func == sql.AggMax) && agg.Arg.MayHoldArray() {
-			slot := len(p.Keys) + i
-			slots = append(slots, &sql.Expr{Op: sql.OpSlot, Slot: slot, Slots: []int{slot}, Source: agg})
-		}
+	first := p.OrderBy[0].Expr
+	if _, isKey := first.Source.(*sql.Expr); !isKey || !first.MayHoldArray() {
+		return nil
 	}
-	return slots
+	return first
 }
 
 // finish splits the plan's expressions into the scan part and the result part.
@@ -85,7 +79,7 @@ func (p *planner) finish() *sql.Plan {
 	if slices.ContainsFunc(out.Columns, func(c sql.Column) bool { return c.Expr != nil && c.Expr.Declared.HasReals() }) {
 		p.WarnOfText(sql.RealWarning)
 	}
-	out.SortedFields = sortedFields(&out)
+	out.CutKey = cutKey(&out)
 	out.TextWarnings, out.ZoneUses, out.Bytes = p.TextWarnings, p.ZoneUses, p.Spent
 
 	var l bind.Layout

@@ -1,0 +1,64 @@
+package reference
+
+import (
+	"strings"
+	"testing"
+)
+
+// KN11: a field's times and arrays are sorted as columns of those types are.
+func testSortedByContent(t *testing.T, pair *Pair) {
+	times := []string{"2026-03-21T12:00:00.5Z", "2026-03-21T12:00:00Z", "2026-03-21T13:30:00+02:00", "2026-03-21 12:10:00", "2026-03-20T23:00:00-14:00",
+		"2026-03-21T12:00:00.25Z", "2026-03-21", "2026-03-21T01:00:00+09:00"}
+	arrays := [][]int{{9}, {10}, {9, 1}, {}, {-1, 5}, {-2}, {100, 0}, {9, 0, 0}}
+	var events []Event
+	for i := range times {
+		events = append(events, Event{"id": i, "g": i % 2, "at": times[i], "at2": times[(i+1)%8], "written": times[i], "sizes": arrays[i], "sizes2": arrays[(i+1)%8]})
+	}
+	const columns = "id bigint, g bigint, at timestamptz, at2 timestamptz, written text, sizes bigint[], sizes2 bigint[]"
+	pair.Load(t, "kept", columns, append(events, Event{"id": 8, "g": 0}))
+	for field, cast := range map[string]string{"at": "::timestamptz", "sizes": "::bigint[]"} {
+		for _, sql := range []string{
+			"SELECT id FROM kept ORDER BY X LIMIT 3",
+			"SELECT id FROM kept ORDER BY X DESC NULLS LAST LIMIT 2 OFFSET 1",
+			"SELECT min(id) FROM kept GROUP BY X ORDER BY X LIMIT 3",
+			"SELECT id FROM kept GROUP BY id ORDER BY max(X) LIMIT 3",
+			"SELECT g, min(X)::T, max(X)::T, (percentile_disc(0.75) WITHIN GROUP (ORDER BY X))::T FROM kept GROUP BY g",
+			"SELECT min(X)::T, max(X)::T, (percentile_disc(0.75) WITHIN GROUP (ORDER BY X))::T FROM (SELECT * FROM kept LIMIT 100) t",
+			"SELECT max(a.X)::T FROM kept a JOIN kept b ON a.g = b.id",
+			"SELECT string_agg(id::text, ',' ORDER BY X), string_agg(id::text, ',' ORDER BY X DESC), (array_agg(id ORDER BY X))[1] FROM kept",
+			"SELECT id, rank() OVER (PARTITION BY g ORDER BY X), (max(X) OVER (ORDER BY id ROWS 1 PRECEDING))::T FROM kept",
+			"SELECT DISTINCT ON (g) id FROM kept ORDER BY g, X DESC NULLS LAST",
+			"SELECT id FROM (SELECT id, X FROM kept WHERE g = 0 UNION ALL SELECT id, X FROM kept WHERE g = 1 ORDER BY 2 LIMIT 3) t",
+			"SELECT id, greatest(X, X2)::T, least(X, X2)::T FROM kept",
+		} {
+			pair.MustAgree(t, strings.NewReplacer("X", field, "::T", cast).Replace(sql))
+		}
+	}
+	for _, sql := range []string{
+		"SELECT id, greatest(at, '2026-03-21 12:00:00.3')::timestamptz FROM kept",
+		"SELECT id FROM kept ORDER BY written::text LIMIT 3",
+		"SELECT min(written::text), max(written::text), string_agg(id::text, ',' ORDER BY written::text) FROM kept",
+		"SELECT max(a.written::text) FROM kept a JOIN kept b ON a.g = b.id",
+		"SELECT id, rank() OVER (ORDER BY written::text) FROM kept",
+	} {
+		pair.MustAgree(t, sql)
+	}
+	for _, sql := range []string{
+		"SELECT count(*) FROM kept WHERE sizes < sizes2",
+		"SELECT count(*) FROM kept a JOIN kept b ON a.at > b.at WHERE a.id = 0 AND b.id = 1",
+	} {
+		if outcome := pair.Compare(t, Query{SQL: sql}); outcome.Verdict != Refused {
+			t.Errorf("%s\n\t%s", sql, outcome)
+		}
+	}
+	conditions := []string{"greatest(at, at2) = at", "least(sizes, sizes2) = sizes"}
+	for i, outcome := range compareDeletes(t, pair, "kept_copies", columns, events, conditions) {
+		if outcome.Verdict != Agrees {
+			t.Errorf("a delete of %s\n\t%s", conditions[i], outcome)
+		}
+	}
+
+	pair.Load(t, "spelled", "id bigint, at timestamptz", []Event{{"id": 1, "at": "2026-03-21T13:00:00+01:00"}, {"id": 2, "at": "2026-03-21T12:00:00Z"}})
+	pair.MustAgree(t, "SELECT id FROM spelled ORDER BY at, id LIMIT 1")
+	pair.MustAgree(t, "SELECT id, rank() OVER (ORDER BY at) FROM spelled")
+}
