@@ -31,6 +31,38 @@ func TestStoredDeletesKeepTheirGaps(t *testing.T) {
 	}
 }
 
+// RG6: only an event that is saved after a delete's rehearsal meets it with such values.
+func TestADeleteTakesNoEventForWantOfAResult(t *testing.T) {
+	e := event{"n": value.Int(1), "s": value.String("ab"), "day": value.String("2027/01/04"), "plain": value.String("2027-01-04"),
+		"flag": value.String("tru"), "tags": value.String("[]"), "big": value.String("1e300")}
+	for where, want := range map[string]bool{
+		"day::date IS NULL":                           false,
+		"day::date IS DISTINCT FROM '2027-01-04'":     false,
+		"NOT (day::date IS NOT NULL AND n = 1)":       false,
+		"n = 1 AND flag::bool IS NOT TRUE":            false,
+		"coalesce(n::bigint << 31, 0) = 0":            false,
+		"tags <> '{}'":                                false,
+		"tags NOT IN ('{}', '{a}')":                   false,
+		`substring(s FROM '(\w|\w+).*') = 'a'`:        false,
+		"big::numeric * big::numeric IS NULL":         false,
+		"day::date IS NULL OR n = 1":                  true,
+		"NOT (day::date = '2027-01-04' AND n = 2)":    true,
+		"plain::date = '2027-01-04' AND n << 1 = 2":   true,
+		"s::date IS NULL AND absent::date IS NULL":    true,
+		"tags IN ('{}', '[]')":                        true,
+		`substring(s FROM '(a|x)b') = 'a'`:            true,
+		"big::numeric * 2 > 1 AND n::numeric / 3 < 1": true,
+	} {
+		c, err := planner.Condition(sql.DialectTyped, where, nil)
+		if err != nil {
+			t.Fatal(where, err)
+		}
+		if got := c.Filter.Eval(rowOf(c.Fields, e), new(sql.Warnings)).Bool(); got != want {
+			t.Errorf("%s is %t", where, got)
+		}
+	}
+}
+
 func TestRareFormsAgreeWithPostgreSQL(t *testing.T) {
 	e := event{"span": value.String("1 2:03"), "flag": value.String("tru"), "grid": value.String("{{1,2},{3,4}}")}
 	for expr, want := range map[string]string{

@@ -8,6 +8,8 @@ type Condition struct {
 	Range  Range
 	Filter *Expr
 	Fields []string // what Filter's slots hold
+	// Written is Filter without its guard, if it has one: see bind.Guard.
+	Written *Expr
 
 	// Bytes is about the memory that it takes.
 	Bytes int
@@ -37,7 +39,7 @@ func (c *Condition) Covered() (Range, bool) {
 
 // SameAs reports whether two readings of one text are the same expression.
 func (c *Condition) SameAs(other *Condition) bool {
-	return c.Range == other.Range && c.PicksByContent == other.PicksByContent && fmt.Sprint(c.Filter) == fmt.Sprint(other.Filter)
+	return c.Range == other.Range && c.PicksByContent == other.PicksByContent && fmt.Sprint(c.Written) == fmt.Sprint(other.Written)
 }
 
 // Doubts says what could make a condition match an event that PostgreSQL would keep.
@@ -53,3 +55,9 @@ const OnlyInDoubt = "\x00only in doubt"
 
 // UnlessWarned is true if its argument is, and raised no warning. Expr.eval computes it.
 var UnlessWarned = &Function{Params: takes(tBool), Result: tBool, AcceptsNull: true}
+
+// NoResult is raised in a delete's guard by a value that would refuse a query.
+const NoResult = overflow
+
+// IfComputed is NULL if its argument raised NoResult, and otherwise that argument. Expr.eval computes it.
+var IfComputed = &Function{Params: takes(tBool), Result: tBool, AcceptsNull: true}

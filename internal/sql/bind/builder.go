@@ -71,6 +71,8 @@ type builder struct {
 
 	// hasGaps is set once a delete's condition has left out a caveat that a query would have.
 	hasGaps bool
+	// inGuard is set while the condition is bound again with those caveats. See Guard.
+	inGuard bool
 	// picksByContent is as in sql.Condition.
 	picksByContent bool
 
@@ -481,7 +483,7 @@ func (b *builder) in(e *sql.Expr, list []*sql.Expr) *sql.Expr {
 		}
 		b.hasGaps = b.hasGaps || b.inDelete && spellsArray(item)
 		isCovered := hasEmptyArray && item.Value.Str() == "{}" // The test for '[]' finds what this would miss.
-		needsOwnTest := isRounded || e.IsStructured() || item.IsStructured() || !b.inDelete && spellsArray(item) && !isCovered
+		needsOwnTest := isRounded || e.IsStructured() || item.IsStructured() || !b.omitsCaveats() && spellsArray(item) && !isCovered
 		if i >= 0 && right.IsConst() && len(list) > 1 && !needsOwnTest {
 			lists[i] = append(lists[i], right)
 		} else {

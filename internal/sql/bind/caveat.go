@@ -15,6 +15,10 @@ func (b *builder) withCaveat(e *sql.Expr, c *sql.Caveat, other ...*sql.Expr) *sq
 		b.refuseCaveatInDelete(e, c, other)
 		return e
 	}
+	return b.checking(e, c, other)
+}
+
+func (b *builder) checking(e *sql.Expr, c *sql.Caveat, other []*sql.Expr) *sql.Expr {
 	check := func(v, other, _ value.Value) (value.Value, sql.Problem) {
 		if c.Applies(v, other) {
 			return v, sql.UnsuitableValue
@@ -22,7 +26,12 @@ func (b *builder) withCaveat(e *sql.Expr, c *sql.Caveat, other ...*sql.Expr) *sq
 		return v, sql.NoProblem
 	}
 	args := append([]*sql.Expr{e}, other...)
-	return b.call(c.Name, &sql.Function{Params: make([]value.Type, len(args)), Result: e.Type, EvalChecked: check, Declares: functions.LikeArgument, Caveat: c}, args...)
+	f := &sql.Function{Params: make([]value.Type, len(args)), Result: e.Type, EvalChecked: check, Declares: functions.LikeArgument, Caveat: c}
+	if b.inGuard {
+		f.EvalChecked, f.Eval = nil, func(v, _, _ value.Value) value.Value { return v }
+		f.Check = func(v, other, _ value.Value) sql.Warnings { return sql.NoResult.When(c.Applies(v, other)) }
+	}
+	return b.call(c.Name, f, args...)
 }
 
 // refuseCaveatInDelete fails unless c is sure not to apply, since a delete can't be refused once it meets its events.

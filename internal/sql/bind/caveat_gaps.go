@@ -16,12 +16,14 @@ import (
 
 // withQueryCaveat is withCaveat outside deletes. A new delete is first run as a query, and refused with it.
 func (b *builder) withQueryCaveat(e *sql.Expr, c *sql.Caveat, other ...*sql.Expr) *sql.Expr {
-	if b.inDelete {
+	if b.omitsCaveats() {
 		b.hasGaps = true
 		return e
 	}
-	return b.withCaveat(e, c, other...)
+	return b.checking(e, c, other)
 }
+
+func (b *builder) omitsCaveats() bool { return b.inDelete && !b.inGuard }
 
 // failUnlessStored refuses a query or a new delete. A delete that is in a log was accepted before.
 func (b *builder) failUnlessStored(format string, args ...any) {
@@ -35,11 +37,11 @@ func (b *builder) callPlain(name string, f *sql.Function, args ...*sql.Expr) *sq
 	c := functions.WidthCaveats[name]
 	switch {
 	case c == nil || len(args) != len(f.Params):
-	case b.inDelete:
+	case b.omitsCaveats():
 		b.hasGaps = true
 	default:
 		numbers := sql.Map(args, func(arg *sql.Expr) *sql.Expr { return b.Coerce(arg, tNumber, name) })
-		args = append([]*sql.Expr{b.withCaveat(numbers[0], c, numbers[1:]...)}, numbers[1:]...)
+		args = append([]*sql.Expr{b.withQueryCaveat(numbers[0], c, numbers[1:]...)}, numbers[1:]...)
 	}
 	return b.call(name, f, args...)
 }
@@ -63,12 +65,12 @@ func (b *builder) beforeMatching(subject *sql.Expr, m *functions.Matcher, usesGr
 	if m.Tree == nil || !usesGroups || m.NumSubexp() == 0 {
 		return subject
 	}
-	if b.inDelete {
+	if b.omitsCaveats() {
 		b.hasGaps = true
 		return subject
 	}
 	if functions.Contains(m.Tree, functions.RepeatsOptionalGroup) {
-		return b.withCaveat(subject, functions.OtherRepeatedGroup)
+		return b.withQueryCaveat(subject, functions.OtherRepeatedGroup)
 	}
 	if functions.Contains(m.Tree, func(re *syntax.Regexp) bool { return re.Op == syntax.OpAlternate }) {
 		// Of the alternatives that give the longest match, RE2 takes the first, and PostgreSQL
@@ -93,14 +95,14 @@ func (b *builder) checkedAgainst(subject *sql.Expr, m *functions.Matcher, all bo
 	other := *m
 	other.Steps = max(m.Steps, functions.CountSteps(variant))
 	if other.Steps > functions.MaxPatternSteps {
-		return b.withCaveat(subject, &c)
+		return b.withQueryCaveat(subject, &c)
 	}
 	b.spend(other.Steps * functions.BytesPerStep)
 	b.Work(other.Steps * functions.CompileWorkPerStep)
 	var err error
 	other.Regexp, err = regexp.Compile(variant.String())
 	if err != nil {
-		return b.withCaveat(subject, &c)
+		return b.withQueryCaveat(subject, &c)
 	}
 	if !functions.Contains(m.Tree, functions.IsLazy) {
 		other.Longest()
@@ -114,7 +116,7 @@ func (b *builder) checkedAgainst(subject *sql.Expr, m *functions.Matcher, all bo
 		theirs, _ := other.Find(v.Str(), all)
 		return !slices.EqualFunc(ours, theirs, agree)
 	}
-	return b.withCaveat(subject, &c, b.constant(value.String(m.String())))
+	return b.withQueryCaveat(subject, &c, b.constant(value.String(m.String())))
 }
 
 // checkSimilar refuses the patterns of SIMILAR TO that similarTo would not translate rightly.

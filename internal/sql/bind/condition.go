@@ -11,7 +11,7 @@ import (
 // for each byte that it reads. A new delete must pass. A stored one is not asked again.
 func CheckCost(c *sql.Condition) (err error) {
 	defer Catch(&err)
-	new(builder).checkCost(c.Filter)
+	new(builder).checkCost(c.Written)
 	return nil
 }
 
@@ -26,7 +26,7 @@ func Condition(d sql.Dialect, s *parse.Statement, m *sql.Meter) (condition *sql.
 	}
 	scan := Layout{forDelete: true}
 	scan.Place(filter)
-	return &sql.Condition{Range: times, Filter: filter, Fields: slices.Clip(scan.Fields), ComparedQuotient: t.comparedQuotient,
+	return &sql.Condition{Range: times, Filter: filter, Written: filter, Fields: slices.Clip(scan.Fields), ComparedQuotient: t.comparedQuotient,
 		Bytes: t.Spent, Dialect: d, Named: t.NamedFields(), Uses: t.uses, PicksByContent: t.picksByContent,
 		MayLoseDigits: filter != nil && (t.hasGaps || mayOverflow(filter))}, nil
 }

@@ -15,7 +15,7 @@ import (
 // Once a condition has been accepted, every later version must accept it under
 // the same dialect and names, and match the same events.
 func Condition(d sql.Dialect, text string, resolved map[string]string) (*sql.Condition, error) {
-	return parseCondition(d, text, resolved, nil)
+	return parseCondition(d, text, resolved, func() *sql.Meter { return nil })
 }
 
 // Every node that reads below a delete parses it again, and keeps the result. So a new
@@ -27,6 +27,10 @@ const (
 
 // NewCondition is Condition for a delete that can still be refused.
 func NewCondition(ctx context.Context, text string, resolved map[string]string) (*sql.Condition, error) {
+	return parseCondition(sql.CurrentDialect, text, resolved, func() *sql.Meter { return conditionMeter(ctx, text) })
+}
+
+func conditionMeter(ctx context.Context, text string) *sql.Meter {
 	capacity := int64(conditionBytes + conditionBytesPerChar*len(text))
 	m := sql.NewPlanningMeter(ctx, func(bytes int64) error {
 		capacity -= bytes
@@ -36,7 +40,7 @@ func NewCondition(ctx context.Context, text string, resolved map[string]string) 
 		return nil
 	})
 	m.ForDelete(int64(conditionWork + conditionWorkPerChar*len(text)))
-	return parseCondition(sql.CurrentDialect, text, resolved, m)
+	return m
 }
 
 // Doubts says what could make a new delete's condition match an event that PostgreSQL would keep.
@@ -49,7 +53,7 @@ func Doubts(ctx context.Context, text string, resolved map[string]string, types 
 	return bind.Doubts(s, sql.NewPlanningMeter(ctx, func(int64) error { return nil }), types)
 }
 
-func parseCondition(d sql.Dialect, text string, resolved map[string]string, m *sql.Meter) (*sql.Condition, error) {
+func parseCondition(d sql.Dialect, text string, resolved map[string]string, newMeter func() *sql.Meter) (*sql.Condition, error) {
 	if d > sql.CurrentDialect {
 		return nil, ErrUnknownDialect
 	}
@@ -57,7 +61,14 @@ func parseCondition(d sql.Dialect, text string, resolved map[string]string, m *s
 	if err != nil {
 		return nil, err
 	}
-	return bind.Condition(d, s, m)
+	condition, err := bind.Condition(d, s, newMeter())
+	if err != nil || d < sql.DialectTyped || !condition.MayLoseDigits {
+		return condition, err
+	}
+	if err := bind.Guard(condition, s, newMeter()); err != nil {
+		return nil, err
+	}
+	return condition, nil
 }
 
 // ErrUnknownDialect is returned for a delete that a later version accepted. The
