@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -56,11 +55,6 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		_, err = n.build(ctx, []*batch{b})
 		if b.rows == 0 {
 			return Receipt{}, err
-		}
-	}
-	if isSame() {
-		if lost, err := n.datasets.LostEvents(ctx, b.dataset, &b.claims); err != nil || lost != nil {
-			return Receipt{}, cmp.Or(err, error(errLostEvents))
 		}
 	}
 	return b.answerBy(first, isSame())

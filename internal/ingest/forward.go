@@ -25,7 +25,7 @@ import (
 
 const (
 	methodForward = "ingest.forward.1"
-	// methodForwardIdentified, of cluster version 3, has the batch's EventIdentity before the rest.
+	// methodForwardIdentified, of cluster version 3, has the batch's EventIdentity before the rest. Its reply ends with the rows left out.
 	methodForwardIdentified = "ingest.forward-identified.1"
 	// maxForwardBytes is about where sending a body again costs what its own block would.
 	maxForwardBytes = affinity.MaxBodyBytes
@@ -135,6 +135,9 @@ func (n *Node) forward(ctx context.Context, addr string, b *batch) (Receipt, err
 		r := wire.NewReader(reply)
 		receipt := Receipt{Events: int(r.Uvarint()), Shard: logtypes.Shard(r.Uvarint32()), Position: logtypes.Position(r.Uvarint()), Duplicate: r.Bool()}
 		b.mayLinger = r.Bool()
+		if method == methodForwardIdentified {
+			receipt.leftOutRows = string(r.Bytes())
+		}
 		n.metrics.forwarded.Inc()
 		return receipt, r.Done()
 	}
@@ -229,7 +232,11 @@ func (n *Node) serveForward(ctx context.Context, r *wire.Reader, identity EventI
 		return rpc.Reply{}, err
 	}
 	reply := wire.AppendUvarint(wire.AppendUvarint(wire.AppendUvarint(nil, receipt.Events), receipt.Shard), receipt.Position)
-	return rpc.Reply{Parts: [][]byte{wire.AppendBool(wire.AppendBool(reply, receipt.Duplicate), b.mayLinger)}}, nil
+	reply = wire.AppendBool(wire.AppendBool(reply, receipt.Duplicate), b.mayLinger)
+	if !identity.isZero() {
+		reply = wire.AppendString(reply, receipt.leftOutRows)
+	}
+	return rpc.Reply{Parts: [][]byte{reply}}, nil
 }
 
 // gather declines at once when it has a queue, so that a flood spreads over all nodes.

@@ -57,8 +57,8 @@ func TestForwardedBatchesGetTheSameAnswers(t *testing.T) {
 	again, err := other.Ingest(t.Context(), acme, r())
 	c.must(err)
 	spots, _ := c.saved()
-	if len(spots["k"]) != 1 || first != (Receipt{2, spots["k"][0].shard, spots["k"][0].position, false}) ||
-		again != (Receipt{2, first.Shard, first.Position, true}) {
+	if len(spots["k"]) != 1 || first != (Receipt{Events: 2, Shard: spots["k"][0].shard, Position: spots["k"][0].position, Duplicate: false}) ||
+		again != (Receipt{Events: 2, Shard: first.Shard, Position: first.Position, Duplicate: true}) {
 		t.Fatalf("saved at %v, with receipts %v and %v", spots["k"], first, again)
 	}
 	wantCode(t, other, acme, one("k"), apierr.KeyReused)

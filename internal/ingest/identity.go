@@ -3,7 +3,6 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -79,7 +78,15 @@ type repeats struct {
 
 // note follows the parsing of each batch, and sets the events that it must claim.
 func (r *repeats) note(b *batch, events *block.Builder) {
+	if b.rowIDs != nil {
+		b.held.Adjust(b.rows * len(shard.EventID{}))
+		b.rowIDs = make([]shard.EventID, b.rows)
+	}
 	if b.identity.isZero() {
+		return
+	}
+	if b.rowIDs != nil {
+		b.eachEventID(events, func(row int, id shard.EventID) { b.rowIDs[row] = id })
 		return
 	}
 	if r.seen == nil {
@@ -88,7 +95,7 @@ func (r *repeats) note(b *batch, events *block.Builder) {
 	if b.claims.Events == nil {
 		b.held.Adjust(b.rows * len(shard.EventID{}))
 	}
-	b.claims.Events, b.leftOut = make([]shard.EventID, 0, b.rows), 0
+	b.claims.Events, b.leftOut, b.leftOutRows = make([]shard.EventID, 0, b.rows), 0, nil
 	first, isRepeat := events.Rows()-b.rows, slices.Repeat([]bool{b.lost != nil}, b.rows)
 	b.eachEventID(events, func(row int, id shard.EventID) {
 		isRepeat[row-first] = r.seen[id] || b.claims.Saved[id] || b.lost != nil && !b.lost[id]
@@ -101,6 +108,7 @@ func (r *repeats) note(b *batch, events *block.Builder) {
 			r.rows = append(r.rows, make([]bool, events.Rows()-len(r.rows))...)
 			r.rows[first+i] = true
 			b.leftOut++
+			b.leftOutRows = append(append(b.leftOutRows, make([]byte, i-len(b.leftOutRows))...), 1)
 		}
 	}
 }
@@ -112,28 +120,19 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 		return Receipt{}, err
 	}
 	if known {
-		if first.Content == wholeSelection && b.selection == 0 || first.Content == b.Content && (b.selection != 0 || first.Tail == b.Tail) {
-			b.lost, err = n.datasets.LostEvents(ctx, b.dataset, &b.claims)
-			if err != nil {
-				return Receipt{}, err
-			}
-		}
-		if b.lost == nil {
-			return b.answerBy(first, first.Content == b.Content && first.Tail == b.Tail)
-		}
-		// Their claims make them count once, so any unused key will do. Its first bytes choose the shard.
-		rand.Read(b.Key[4:])
-		b.dropBlock()
-		return Receipt{}, nil
+		return b.answerBy(first, first.Content == b.Content && first.Tail == b.Tail)
 	}
-	if err := n.datasets.ResolveClaims(ctx, b.dataset, &b.claims); err != nil {
+	if err := n.datasets.ResolveClaims(ctx, b.dataset, b.Date, &b.claims); err != nil {
 		return Receipt{}, err
 	}
-	if !b.isAllRepeats() {
-		b.dropBlock()
-		return Receipt{}, nil
+	if b.isAllRepeats() {
+		return n.saveReceiptOnly(ctx, b)
 	}
-	return n.saveReceiptOnly(ctx, b)
+	if len(b.claims.Saved) > 0 {
+		err = n.datasets.NoteLeftOut(ctx, b.dataset, b.Key)
+	}
+	b.dropBlock()
+	return Receipt{}, err
 }
 
 func (b *batch) allHaveIDs() bool { return b.rows > 0 && b.leftOut+len(b.claims.Events) == b.rows }
@@ -147,7 +146,7 @@ func (n *Node) answerIfAllRepeats(ctx context.Context, b *batch, refusal error) 
 	if !b.allHaveIDs() || !apierr.Is(refusal, apierr.QuotaExceeded) {
 		return Receipt{}, refusal
 	}
-	if err := n.datasets.ResolveClaims(ctx, b.dataset, &b.claims); err != nil || !b.isAllRepeats() {
+	if err := n.datasets.ResolveClaims(ctx, b.dataset, b.Date, &b.claims); err != nil || !b.isAllRepeats() {
 		return Receipt{}, cmp.Or(err, refusal)
 	}
 	if cmp.Or(b.selection, wholeSelection) == wholeSelection { // There is no choice to remember, and the quota may be that of keys.
@@ -159,6 +158,9 @@ func (n *Node) answerIfAllRepeats(ctx context.Context, b *batch, refusal error) 
 // saveReceiptOnly is for a batch with nothing left to save. Its receipt tells later tries what this one was told.
 func (n *Node) saveReceiptOnly(ctx context.Context, b *batch) (Receipt, error) {
 	if err := n.datasets.ClaimNothing(ctx, b.dataset, &b.Batch); err != nil {
+		return Receipt{}, err
+	}
+	if err := n.datasets.NoteLeftOut(ctx, b.dataset, b.Key); err != nil {
 		return Receipt{}, err
 	}
 	b.claims.Saved = nil

@@ -82,7 +82,11 @@ type batch struct {
 	identity EventIdentity
 	claims   writer.Claims
 	leftOut  int
-	// lost, unless it is nil, has the only events to save: the batch has a receipt, but left these to a block that is gone.
+	// leftOutRows is as in Receipt.
+	leftOutRows []byte
+	// rowIDs, unless it is nil, gets each row's id or zero. No row is then left out, since the block is only looked at.
+	rowIDs []shard.EventID
+	// lost, unless it is nil, has the only events to save: their request has a receipt, but left them to a block that is gone.
 	lost map[shard.EventID]bool
 	// order is for a batch of a source.
 	order order
@@ -136,7 +140,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	held.Beside(r.ConversionBytes)
 	b := &batch{
 		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly, replaces: r.Replaces,
-		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx),
+		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx), lost: r.lost, forwarded: r.lost != nil,
 	}
 	defer b.sent.free()
 	// The whole body comes before a processor, so that a slow sender holds
@@ -245,7 +249,7 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 		}
 		if g.saved.Position != 0 {
 			n.metrics.repeatedEvents.Add(float64(b.leftOut))
-			return Receipt{Events: b.rows - b.leftOut, Shard: to, Position: g.saved.Position}, nil
+			return Receipt{Events: b.rows - b.leftOut, Shard: to, Position: g.saved.Position, leftOutRows: string(b.leftOutRows)}, nil
 		}
 	}
 	return Receipt{}, apierr.New(apierr.Unavailable, "the dataset's partitions keep changing, or other requests with the same events keep coming: send the batch again")

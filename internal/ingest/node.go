@@ -145,6 +145,8 @@ type Request struct {
 	Selection uint64
 	// Identity needs a Key that is a hash of the request. It has no effect before cluster version 3.
 	Identity EventIdentity
+	// lost is as in batch.
+	lost map[shard.EventID]bool
 	// HomeOnly makes the batch fail, for a reason that may pass, if its key belongs to any shard but the dataset's home.
 	HomeOnly bool
 	// Replaces has the batch take the place of all the dataset's events.
@@ -157,6 +159,16 @@ type Receipt struct {
 	Shard     logtypes.Shard    `json:"shard"`
 	Position  logtypes.Position `json:"position"`
 	Duplicate bool              `json:"duplicate"`
+	// leftOutRows has a 1 for each event that was left out as a repeat, and ends with the last.
+	leftOutRows string
+}
+
+// HasSavedAll reports whether the try that got this receipt has itself saved all of its events.
+func (r Receipt) HasSavedAll() bool { return r.Position != 0 && !r.Duplicate && r.leftOutRows == "" }
+
+// HasSaved is HasSavedAll for one event.
+func (r Receipt) HasSaved(row int) bool {
+	return r.Position != 0 && !r.Duplicate && (row >= len(r.leftOutRows) || r.leftOutRows[row] == 0)
 }
 
 // Node is safe for concurrent use.

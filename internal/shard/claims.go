@@ -29,12 +29,28 @@ type Claimant struct {
 	// Shard is where its Data record goes, and Blob is the block that it names.
 	Shard logtypes.Shard
 	Blob  BlobID
+	// KeyWasNew is set if its try had looked for a receipt, and found none. Any other try may be the
+	// repeat of one that left some of these events out, so the key's receipt may not stand for them.
+	KeyWasNew bool
 }
 
 func (h *Claimant) code(c *codec.Codec) {
 	c.Raw(h.Key[:])
 	codec.Number(c, &h.Content)
-	codec.Number(c, &h.Shard)
+	shard, flags := uint64(h.Shard), [...]*bool{&h.KeyWasNew} // which are the bits above it
+	for i, flag := range flags {
+		if *flag {
+			shard |= 1 << (32 + i)
+		}
+	}
+	codec.Number(c, &shard)
+	if c.Decoding() {
+		c.Require(shard < 1<<(32+len(flags)))
+		h.Shard = logtypes.Shard(uint32(shard))
+		for i, flag := range flags {
+			*flag = shard&(1<<(32+i)) != 0
+		}
+	}
 	codeBlob(c, &h.Blob)
 }
 
@@ -43,7 +59,7 @@ type BatchClaim struct {
 	Claimant
 	Date   idempotency.Date
 	Events []EventID
-	// Abandoned are blocks that the sender knows can never be added.
+	// Abandoned are blocks that the sender knows can never be added, or have been dropped.
 	Abandoned []BlobID
 }
 

@@ -104,6 +104,7 @@ var kinds = [256]kindInfo{
 	183: question[AskSources](),
 	227: question[AskClaims](),
 	228: question[AskClaimRoom](),
+	229: question[AskRemovals](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),
 	192: question[AskHoldings](),

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -57,7 +58,7 @@ func (c *Client) claim(ctx context.Context, id shard.DatasetID, to logtypes.Shar
 	for i, claims := range b.Claims {
 		batch := &b.Batches[i]
 		for events := range slices.Chunk(claims.Events, shard.MaxClaimed) {
-			claimant := shard.Claimant{Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob}
+			claimant := shard.Claimant{Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob, KeyWasNew: claims.patience > 0}
 			parts = append(parts, shard.BatchClaim{Claimant: claimant, Date: batch.Date, Events: events, Abandoned: claims.abandoned})
 			places = append(places, uint32(i))
 		}
@@ -113,67 +114,94 @@ func (c *Client) appendClaim(ctx context.Context, id shard.DatasetID, batches []
 	return result.Conflicts, err
 }
 
-// LostEvents is for a batch that has a receipt. It returns the events that are left to a batch that has none,
-// as after a restore or an accepted loss. An event that nobody claims is taken to be saved.
-func (c *Client) LostEvents(ctx context.Context, id shard.DatasetID, claims *Claims) (lost map[shard.EventID]bool, err error) {
-	before := len(claims.abandoned)
-	if err := c.ResolveClaims(ctx, id, claims); err != nil || len(claims.abandoned) == before {
-		return nil, err
+// eachHolder calls visit, one call at a time, for each batch that has claimed some of the events. If that has not
+// been saved by stopAt, it never will be, and its Holder is nil.
+func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []shard.EventID, try idempotency.Date, stopAt time.Time, visit func(shard.HeldEvents, *Holder)) error {
+	rivals, err := c.holders(ctx, id, events)
+	if err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	return forEach(rivals, func(_ int, rival shard.HeldEvents) error {
+		holder, err := c.finalHolder(ctx, id, rival.Claimant, try, stopAt)
+		if err != nil {
+			return err
+		}
+		if holder != nil && holder.Content != rival.Content { // its key was taken by another selection of its request's events
+			holder = nil
+		}
+		if holder != nil && !rival.KeyWasNew {
+			holder.mayLack, err = c.hasLeftOut(ctx, id, rival.Key)
+			if err != nil {
+				return err
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		visit(rival, holder)
+		return nil
+	})
+}
+
+// traceEvents returns the holder of each event that is claimed, or nil if that has no receipt. It passes over zero ids.
+func (c *Client) traceEvents(ctx context.Context, id shard.DatasetID, own *Holder, events []shard.EventID) (map[shard.EventID]*Holder, error) {
+	events = slices.DeleteFunc(slices.Clone(events), func(e shard.EventID) bool { return e == shard.EventID{} })
+	holders, unsaved := map[shard.EventID]*Holder{}, []shard.EventID(nil)
+	err := c.eachHolder(ctx, id, events, idempotency.Date{}, time.Now().Add(firstPatience), func(rival shard.HeldEvents, holder *Holder) {
+		if holder == nil {
+			if own == nil || rival.Key != own.Key { // or else it is a repeat's, with another selection
+				unsaved = append(unsaved, rival.Events...)
+			}
+			return
+		}
+		for _, e := range rival.Events {
+			holders[e] = holder
+		}
+	})
+	if err != nil || unsaved == nil {
+		return holders, err
 	}
 	// A receipt also goes when its window ends. Its claim is older, and any Claim record clears that away.
 	if _, err := c.appendClaim(ctx, id, nil); err != nil {
 		return nil, err
 	}
-	rivals, err := c.holders(ctx, id, claims.Events)
+	rivals, err := c.holders(ctx, id, unsaved)
 	for _, rival := range rivals {
 		for _, e := range rival.Events {
-			if !claims.Saved[e] {
-				lazymap.Put(&lost, e, true)
-			}
+			holders[e] = nil
 		}
 	}
-	return lost, err
+	return holders, err
 }
 
-// ResolveClaims finds out which of a batch's rivals are saved, and stops the others.
-func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, claims *Claims) error {
-	rivals, err := c.holders(ctx, id, claims.Events)
-	if err != nil {
-		return err
-	}
+// ResolveClaims is for a batch without a receipt. It finds out which of its rivals are saved, and stops the others.
+//
+// Ids belong to a dataset's incarnation: what a drop has taken is saved anew, unless this try arrived before the drop.
+func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idempotency.Date, claims *Claims) error {
 	claims.patience = min(max(2*claims.patience, firstPatience), lastPatience)
 	stopAt := time.Now().Add(claims.patience/2 + rand.N(claims.patience))
-	var mu sync.Mutex
-	return forEach(rivals, func(_ int, rival shard.HeldEvents) error {
-		receipt, known, err := c.finalReceipt(ctx, id, rival.Claimant, stopAt)
-		if err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		if !known || receipt.Content != rival.Content { // or else its key was taken by another selection of its request's events
+	return c.eachHolder(ctx, id, claims.Events, try, stopAt, func(rival shard.HeldEvents, holder *Holder) {
+		if holder == nil || holder.since.Dropped {
 			claims.abandoned = append(claims.abandoned, rival.Blob)
-			return nil
+			return
 		}
-		claims.Receipt = receipt
+		claims.Receipt = holder.Receipt
 		for _, e := range rival.Events {
 			lazymap.Put(&claims.Saved, e, true)
 		}
-		return nil
 	})
 }
 
-// finalReceipt is Receipt, except that the rival's block is never added if it finds none.
-func (c *Client) finalReceipt(ctx context.Context, id shard.DatasetID, rival shard.Claimant, stopAt time.Time) (shard.Receipt, bool, error) {
-	receipt, known, err := c.Receipt(ctx, id, rival.Key)
-	if known || err != nil {
-		return receipt, known, err
+// finalHolder is HolderOf, except that the rival's block is never added if it finds none.
+func (c *Client) finalHolder(ctx context.Context, id shard.DatasetID, rival shard.Claimant, try idempotency.Date, stopAt time.Time) (*Holder, error) {
+	if holder, err := c.holderFor(ctx, id, rival.Key, try); holder != nil || err != nil {
+		return holder, err
 	}
 	if !beat.Sleep(ctx, time.Until(stopAt)) {
-		return receipt, false, ctx.Err()
+		return nil, ctx.Err()
 	}
 	if _, err := c.Append(ctx, rival.Shard, &shard.Abandon{Blob: rival.Blob}); err != nil {
-		return receipt, false, err
+		return nil, err
 	}
-	return c.Receipt(ctx, id, rival.Key)
+	return c.holderFor(ctx, id, rival.Key, try)
 }

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -98,8 +99,8 @@ type screen struct {
 	// version is that of the home's settings, and guarded has the position of each shard that was in its replay period.
 	version uint64
 	guarded map[logtypes.Shard]logtypes.Position
-	// criteria are by origin. They are all that there are, unless matchesAll is set.
-	criteria   map[logtypes.Position]*engine.Criterion
+	// criteria are all that there are, unless matchesAll is set.
+	criteria   []*engine.Criterion
 	matchesAll bool
 	// timed has the conditions among them that depend on time.
 	timed []*sql.Condition
@@ -122,8 +123,9 @@ func (c *Client) clearance(ctx context.Context, id shard.DatasetID, k *knowledge
 	}
 	matches := s.matchesAll
 	if !matches && len(s.criteria) > 0 {
-		err = c.planning(ctx, id.Tenant, func() (err error) {
-			matches, err = s.matches(ctx, b)
+		err = c.planning(ctx, id.Tenant, func() error {
+			rows, err := s.matches(ctx, b)
+			matches = len(rows) > 0
 			return err
 		})
 	}
@@ -176,7 +178,7 @@ func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, e
 	if err != nil {
 		return nil, err
 	}
-	s := &screen{epoch: home.Guard.Epoch, version: home.Version, guarded: Positions{}, criteria: map[logtypes.Position]*engine.Criterion{}}
+	s := &screen{epoch: home.Guard.Epoch, version: home.Version, guarded: Positions{}}
 	var erased []logtypes.Position
 	for i, q := range answers {
 		if q.Guard.Active {
@@ -190,14 +192,9 @@ func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, e
 	s.matchesAll = s.matchesAll || slices.ContainsFunc(erased, func(origin logtypes.Position) bool { return deletes[origin].Origin == 0 })
 	if !s.matchesAll && len(s.guarded) > 0 && len(deletes) > 0 {
 		err = c.planning(ctx, id.Tenant, func() error {
-			for origin, d := range deletes {
-				condition, err := parseCondition(d.Where, d.Meaning)
-				if err != nil {
-					return fmt.Errorf("this node cannot read the delete at %d: %v", origin, err) // not %w: it is not the sender's fault
-				}
-				s.criteria[origin] = engine.NewCriterion(condition)
-				if !condition.Range.Empty() && (condition.Range != sql.AllTime || slices.Contains(condition.Fields, sql.TimeField)) {
-					s.timed = append(s.timed, condition)
+			for _, d := range deletes {
+				if err := s.add(d); err != nil {
+					return err
 				}
 			}
 			return nil
@@ -208,20 +205,35 @@ func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, e
 	return s, err
 }
 
-// matches reports whether a delete may have taken a row of the block, had that been saved earlier.
-func (s *screen) matches(ctx context.Context, b *Block) (bool, error) {
+func (s *screen) add(d shard.Predicate) error {
+	condition, err := parseCondition(d.Where, d.Meaning)
+	if err != nil {
+		return fmt.Errorf("this node cannot read the delete at %d: %v", cmp.Or(d.Origin, d.Position), err) // not %w: it is not the sender's fault
+	}
+	s.criteria = append(s.criteria, engine.NewCriterion(condition))
+	if !condition.Range.Empty() && (condition.Range != sql.AllTime || slices.Contains(condition.Fields, sql.TimeField)) {
+		s.timed = append(s.timed, condition)
+	}
+	return nil
+}
+
+// matches returns the block's rows that a delete may have taken, had that been saved earlier. A row may be there twice.
+func (s *screen) matches(ctx context.Context, b *Block) ([]uint32, error) {
 	header, err := block.ReadHeader(b.Bytes)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	events := engine.Block{Header: header, Columns: wholeBlock{header, b.Bytes, map[int]*block.Column{}}}
-	rows, err := engine.Search(ctx, events, slices.Collect(maps.Values(s.criteria)))
-	if found := slices.ContainsFunc(rows, func(matching []uint32) bool { return len(matching) > 0 }); found || err != nil || len(s.timed) == 0 {
-		return found, err
+	found, err := engine.Search(ctx, events, s.criteria)
+	if err != nil {
+		return nil, err
+	}
+	if len(s.timed) == 0 {
+		return slices.Concat(found...), nil
 	}
 	times, err := events.Columns.Column(block.TimeColumn)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	var undated []uint32
 	for row := range header.Rows {
@@ -230,11 +242,13 @@ func (s *screen) matches(ctx context.Context, b *Block) (bool, error) {
 		}
 	}
 	for _, condition := range s.timed {
-		if rows, err := matchAtSomeTime(ctx, events, *condition, undated); len(rows) > 0 || err != nil {
-			return err == nil, err
+		rows, err := matchAtSomeTime(ctx, events, *condition, undated)
+		if err != nil {
+			return nil, err
 		}
+		found = append(found, rows)
 	}
-	return false, nil
+	return slices.Concat(found...), nil
 }
 
 // matchAtSomeTime returns those of some rows that match if every part of the condition that reads the time is true.

@@ -1,10 +1,10 @@
 # IDS3: After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents
 
-- Status: partly fixed: open if the dataset's home loses the claims too, and for some requests with bad events
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestAResendSavesWhatItHadLeftToALostBlock` and `TestAnExpiredReceiptIsNotTakenForALostBlock` in internal/api/elastic. Expected to fail: `TestAResendSavesWhatWasLostWithItsClaim`
-- Cost: a resend with ids asks the home for its claims, and looks up each holder's receipt
+- Test: `TestAResendSavesWhatItHadLeftToALostBlock`, `TestAResendIsToldOfWhatWasLostWithItsClaim` and `TestAnExpiredReceiptIsNotTakenForALostBlock` in internal/api/elastic
+- Cost: a resend with ids is parsed twice, asks the home for its claims, and looks up each holder's receipt. A batch that leaves events out takes one more append and key
 
 ## Cause
 
@@ -14,8 +14,10 @@ A request left a document out because another had saved it. That one's block, in
 
 A resend checks that each of its events' holders has a receipt. It saves those whose holder has none as a batch of their own, and gets 503 while a quota forbids that. A backup [holds the claims](ids2-ids-count-twice-after-a-restore.md) that this needs.
 
-## What remains
+At first that check was in two of the paths that answer a repeat, and those through `Recall` had none. Now [one check](ids5-a-dropped-dataset-stayed-empty.md) follows them all.
 
-A receipt does not say which events its batch left out, so an event that nobody claims is taken to be saved. That is wrong if its block is lost and its claim is lost or forgotten too. Listing them in the receipt would mend it, and was not tried.
+The home may lose the claims too. So a batch that leaves events out first notes that, under a second key in its own shard. Its resend gets 409 for each event that nobody claims, since that may be missing, and to save it might double it. Listing the holders in the receipt would settle which, at a size without bound.
 
-By reading, and not tested: a resend with bad events that is answered through `Recall` makes no such check. And a holder that was recovered with its block but not its receipt looks lost, so its events count twice.
+The test showed a second cause. A resend claims its events before it learns that it is one, and its first try's receipt then vouched for them. A claim now says whether its try had found the key new.
+
+A holder that was salvaged without its receipt looks lost. By reading, its events are not doubled, since the dataset then [refuses unknown keys](kn35-unknown-keys-are-refused-after-a-rollback.md) for the window.

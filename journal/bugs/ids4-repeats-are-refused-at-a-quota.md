@@ -1,10 +1,10 @@
 # IDS4: At a quota, saved documents and spans that came in another request were told 422
 
-- Status: partly fixed: open for repeats that share a batch with a new event
+- Status: fixed
 - Kind: false refusal
 - Found by: a model's outside test
-- Test: `TestRepeatsSucceedAtAQuota` in internal/api/elastic. Expected to fail: `TestRepeatsBesideANewDocumentSucceedAtAQuota`
-- Cost: a refused batch whose events all have ids asks the home for their claims
+- Test: `TestRepeatsSucceedAtAQuota` and `TestRepeatsBesideANewDocumentSucceedAtAQuota` in internal/api/elastic
+- Cost: refused documents with ids are parsed again, and the home is asked for their claims
 
 ## Cause
 
@@ -12,8 +12,6 @@ Quotas are checked before claims, and a refusal looked only for the request's ow
 
 ## Fix
 
-A refused batch succeeds if others have saved all of its events.
+A refused batch succeeds if others have saved all of its events. Otherwise each refused item of a `_bulk` is looked up by itself.
 
-## What remains
-
-A batch has one verdict, so with a new event in it the repeats are told 422 too. They stay saved, once. A fix needs a verdict for each item, and was not tried.
+An OTLP request with a new span is still refused whole, which is true: it saved nothing, and has no verdict for each span.

@@ -5,7 +5,7 @@
 - Found by: a model's reading of the manual
 - Test: `TestDocumentsThatAreBatchedAnewCountOnce`, `TestOnlyTheSameIDWithTheSameContentsIsARepeat`, `TestAClaimThatIsHeldUpNeitherLosesNorDoublesADocument`, `TestRacingShippersCountEachDocumentOnceThroughFaults` and `TestIDsThatOutgrowTheirRoomRefuseNothing` in internal/api/elastic, `TestEventsWithIDsCountOnceHoweverTheyAreBatched` in test/contract. Expected to fail: `TestADocumentCountsOnceAfterMoreIDsThanThereIsRoomFor` and `TestADocumentWithoutAnIDCountsOnceIfBatchedAnew` in internal/api/elastic
 - Cost: a block with ids takes one more append, and gets 503 while the dataset's home shard is down. Ids take up to an eighth of a log node's memory, and 16 bytes each in the home's log and state, which so reaches [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md)'s size sooner
-- Upgrade: After `upgrade finalize`, a `_bulk` document or a span with the id and the contents of one that was saved within the key window is not saved again, even if that was deleted or dropped. Send a new `Idempotency-Key` to have it saved.
+- Upgrade: After `upgrade finalize`, a `_bulk` document or a span with the id and the contents of one that was saved within the key window is not saved again, unless the dataset was dropped since. Send a new `Idempotency-Key` to have it saved.
 - Format: the records `Claim` (87) and `Abandon` (88), the questions 227 and 228, the clash `Claimed`, section 237 of a key table, and the call `ingest.forward-identified.1`
 
 ## How it showed

@@ -124,7 +124,7 @@ var plantedBugs = []plantedBug{
 		"answer.checked = time.Now()\nr.mu.Lock()\nr.setUnrecorded(true)\nr.mu.Unlock()\n" +
 			"r.giveNotice(rule, r.newRecord(rule, s, now, 0), nil)\ntime.Sleep(100 * time.Millisecond)\nr.mu.Lock()\nr.setUnrecorded(false)\nr.mu.Unlock()\n", kills},
 	{history.Refusals, "a shipper's first try is told that it is a repeat", "api/elastic/sift.go",
-		"it.savedNow = it.saved()", "it.savedNow = false", kills + " --also=bulk"},
+		"it.savedNow = it.savedNow || receipt.HasSaved(row)", "it.savedNow = false", kills + " --also=bulk"},
 	{history.Alerts, "a change is at times recorded twice", "rules/apply.go",
 		"alerts, changes, ok := r.ApplyTo(rule.Alerts)",
 		"alerts, changes, ok := r.ApplyTo(rule.Alerts)\nif at.Position%8 == 0 {\nchanges = append(changes, changes...)\n}", kills},

@@ -12,8 +12,9 @@ import (
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
-// shipRange sends the documents or the spans with the numbers in [from, to) to the dataset of that name, and reports whether all are saved.
-func (c caller) shipRange(dataset string, from, to int) bool {
+// shipRange sends the documents or the spans with the numbers in [from, to) to the dataset of that name, and
+// reports whether that is done. All must be told that they are saved, but for so many that have been removed.
+func (c caller) shipRange(dataset string, from, to, removed int) bool {
 	var events []string
 	path, event, envelope, separator := "/documents/_bulk", `{"create": {"_id": "%d"}}`+"\n"+`{"n": %[1]d}`, "%s\n", "\n"
 	if dataset == "spans" {
@@ -24,7 +25,10 @@ func (c caller) shipRange(dataset string, from, to int) bool {
 		events = append(events, fmt.Sprintf(event, n))
 	}
 	reply := c.call("POST", path, fmt.Sprintf(envelope, strings.Join(events, separator)), "Content-Type", "application/json", "Shardlog-Dataset", dataset)
-	if text := string(reply.body); reply.status == 200 && (strings.Contains(text, `"errors":true`) || strings.Contains(text, "rejected")) ||
+	text := string(reply.body)
+	isPlain := !strings.Contains(text, `"errors":true`) && !strings.Contains(text, "rejected")
+	tellsRemoved := strings.Count(text, `"error":`) == removed && strings.Count(text, `"status":409`) == removed || strings.Contains(text, fmt.Sprintf(`"rejectedSpans":"%d"`, removed))
+	if reply.status == 200 && (isPlain != (removed == 0) || !tellsRemoved) ||
 		reply.status != 200 && reply.status != 0 && reply.status != 429 && reply.status != 503 {
 		c.t.Errorf("%s got %d %.300s", dataset, reply.status, text)
 	}
@@ -60,7 +64,7 @@ func TestEventsWithIDsCountOnceHoweverTheyAreBatched(t *testing.T) {
 				end := min(next+1+rng.Int64N(100), last.Load())
 				sent.Store(max(sent.Load(), end))
 				deciding.Unlock()
-				if urls[rng.IntN(2)].shipRange(datasets[shipper%2], int(next), int(end)) {
+				if urls[rng.IntN(2)].shipRange(datasets[shipper%2], int(next), int(end), 0) {
 					next = end
 				}
 				time.Sleep(10 * time.Millisecond)
@@ -90,11 +94,42 @@ func TestEventsWithIDsCountOnceHoweverTheyAreBatched(t *testing.T) {
 	me.url = c.URL
 	for _, dataset := range datasets {
 		harness.Eventually(t, "all are sent again", func() error {
-			if !me.shipRange(dataset, 0, total+1) {
+			if !me.shipRange(dataset, 0, total+1, 50) {
 				return fmt.Errorf("%s were refused", dataset)
 			}
 			return nil
 		})
 		me.wantRows("SELECT count(*), min(n) FROM "+dataset, fmt.Sprintf("[[%d,50]]", total+1-50))
+	}
+}
+
+// IDS5.
+func TestADroppedDatasetIsLoadedAgainOrItsShipperIsTold(t *testing.T) {
+	t.Parallel()
+	me := newTenant(t, harness.Start(t, "--query", "1"), "acme")
+	for _, dataset := range []string{"documents", "spans"} {
+		ship := func(from, to, removed int) {
+			harness.Eventually(t, "the events are sent", func() error {
+				if !me.shipRange(dataset, from, to, removed) {
+					return fmt.Errorf("%s were refused", dataset)
+				}
+				return nil
+			})
+		}
+		ship(0, 10, 0)
+		me.call("DELETE", "/v1/datasets/"+dataset, "").ok()
+		ship(0, 10, 10)
+		ship(4, 12, 0)
+		ship(0, 10, 4)
+		me.wantRows("SELECT count(*), min(n) FROM "+dataset, "[[8,4]]")
+	}
+	push := func() int {
+		const entry = `{"streams": [{"stream": {"job": "a"}, "values": [["1800000000000000001", "line"]]}]}`
+		return me.call("POST", "/loki/api/v1/push", entry, "Content-Type", "application/json").status
+	}
+	first, retry := push(), push()
+	me.call("DELETE", "/v1/datasets/logs", "").ok()
+	if again := push(); first != 204 || retry != 204 || again != 400 {
+		t.Errorf("a push got %d, its retry %d, and after a drop %d", first, retry, again)
 	}
 }

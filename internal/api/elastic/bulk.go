@@ -61,6 +61,9 @@ type item struct {
 	repaired bool
 	// savedNow is set if this try has saved it, and not an earlier one. ambiguous is as in intake.Saved.
 	savedNow, ambiguous bool
+	// fate is for one that this try has not saved. part counts from 1, if it is in one that has a key of its own.
+	fate writer.Fate
+	part int32
 	// refusal says why it was not saved.
 	refusal *apierr.Error
 }
@@ -84,6 +87,8 @@ type request struct {
 	tenant ingest.Tenant
 	limits quota.Limits
 	key    string
+	// outerKeys has, for a slice, the key of the whole request.
+	outerKeys []string
 	// hasKey is set if its sender has given it one, and scope stands for that.
 	scope  shard.Key
 	hasKey bool

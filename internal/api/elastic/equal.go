@@ -6,12 +6,22 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// answerRepeats deals with the items that an earlier request with the same bytes has saved: see intake/equal.go.
+// answerRepeats deals with the items that this try has not saved, and another may have.
 func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool) error {
+	if err := b.judgeRepeats(ctx, o, identified); err != nil {
+		return err
+	}
+	return b.excuseRepeats(ctx, o.items)
+}
+
+// judgeRepeats is for those of them that are not refused: see intake/equal.go.
+func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool) error {
 	repeats := map[string][]*item{}
 	for i := range o.items {
 		if it := &o.items[i]; it.saved() && !it.savedNow {
@@ -46,6 +56,10 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 			for _, it := range repeats[index] {
 				it.ambiguous = true
 			}
+		default:
+			if err := b.index(index, repeats[index]).confirm(ctx); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -67,13 +81,28 @@ func identityOf(items []*item) (identity ingest.EventIdentity) {
 		return identity
 	}
 	for _, it := range items {
-		switch {
-		case it.refused():
-		case it.hasID():
-			identity.AppendID(it.id)
-		default:
-			identity.AppendID(nil)
+		if !it.refused() {
+			it.appendID(&identity)
 		}
 	}
 	return identity
+}
+
+func (it *item) appendID(to *ingest.EventIdentity) {
+	if it.hasID() {
+		to.AppendID(it.id)
+	} else {
+		to.AppendID(nil)
+	}
+}
+
+// conflict returns what the sender is told of a repeat that is no plain success, or nil.
+func (it *item) conflict() *apierr.Error {
+	switch {
+	case it.ambiguous:
+		return intake.ErrRepeat
+	case it.fate == writer.Kept:
+		return nil
+	}
+	return intake.Doubts[it.fate]
 }

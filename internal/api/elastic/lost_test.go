@@ -1,6 +1,8 @@
 package elastic
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,7 +12,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // records returns every shard's log.
@@ -49,6 +50,10 @@ func resendAfterALoss(t *testing.T, inHome bool) {
 			}
 			tried++
 			body := []string{documents(1), documents(1, 2), documents(1, 2) + wideItems("d", 3, 4)}[i%3]
+			if i%2 == 1 { // which has the resend answered by its receipt's selection
+				body += document("long", `{"id":-1,"text":"`+strings.Repeat("x", 200)+`"}`)
+				node = f.add(quota.Limits{quota.ValueBytes: 100})
+			}
 			f.send(node, body)
 			kept := f.records()
 			kept[loser] = before[loser]
@@ -61,8 +66,11 @@ func resendAfterALoss(t *testing.T, inHome bool) {
 				}
 			}
 			for range 2 {
-				f.send(f.add(quota.Limits{}), body)
-				f.wantOnce(between(0, 2+i%3))
+				doubted := f.doubted(f.add(quota.Limits{}), body)
+				if len(doubted) > 0 && (!inHome || doubted[0] != 1) {
+					t.Errorf("case %d: these get 409: %v", i, doubted)
+				}
+				f.wantOnce(slices.DeleteFunc(between(0, 2+i%3), func(n int) bool { return n == 1 && len(doubted) > 0 }))
 			}
 		})
 	}
@@ -74,9 +82,7 @@ func resendAfterALoss(t *testing.T, inHome bool) {
 // IDS3.
 func TestAResendSavesWhatItHadLeftToALostBlock(t *testing.T) { resendAfterALoss(t, false) }
 
-func TestAResendSavesWhatWasLostWithItsClaim(t *testing.T) {
-	isolate.ExpectFailure(t, "IDS3", isolate.Limits{}, func(t *testing.T) { resendAfterALoss(t, true) })
-}
+func TestAResendIsToldOfWhatWasLostWithItsClaim(t *testing.T) { resendAfterALoss(t, true) }
 
 func TestAnExpiredReceiptIsNotTakenForALostBlock(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
@@ -110,6 +116,4 @@ func sendAtAQuota(t *testing.T, numbers ...int) {
 // IDS4.
 func TestRepeatsSucceedAtAQuota(t *testing.T) { sendAtAQuota(t, 2, 3) }
 
-func TestRepeatsBesideANewDocumentSucceedAtAQuota(t *testing.T) {
-	isolate.ExpectFailure(t, "IDS4", isolate.Limits{}, func(t *testing.T) { sendAtAQuota(t, 2, 3, 4) })
-}
+func TestRepeatsBesideANewDocumentSucceedAtAQuota(t *testing.T) { sendAtAQuota(t, 2, 3, 4) }

@@ -88,7 +88,7 @@ func (o *Outcome) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (o *Outcome) hasErrors() bool {
-	return o.packedErrors || slices.ContainsFunc(o.items, func(it item) bool { return it.refusal != nil || it.ambiguous })
+	return o.packedErrors || slices.ContainsFunc(o.items, func(it item) bool { return it.refusal != nil || it.conflict() != nil })
 }
 
 const mostBuffered = 64 << 10
@@ -110,7 +110,7 @@ func (o *Outcome) appendItems(out []byte, flush func([]byte)) []byte {
 
 func (it *item) appendReply(out []byte) []byte {
 	out = append(append(append(out, `{"`...), it.action...), `":`...)
-	if it.saved() && !it.ambiguous && !bytes.ContainsAny(it.id, "<>&") { // a dataset's name needs no escapes
+	if it.saved() && it.conflict() == nil && !bytes.ContainsAny(it.id, "<>&") { // a dataset's name needs no escapes
 		out = append(append(append(out, `{"_index":"`...), it.index...), '"')
 		if len(it.id) > 0 {
 			out = append(append(out, `,"_id":`...), it.id...)
@@ -128,8 +128,8 @@ func (it *item) appendReply(out []byte) []byte {
 		reply.Status, _ = intake.Status(it.refusal)
 		reply.Result, reply.Error = "", &failure{Type: typeOf(it.refusal.Code), Reason: it.refusal.Message}
 	}
-	if it.ambiguous {
-		reply.Status, reply.Result, reply.Error = http.StatusConflict, "", &failure{Type: "version_conflict_engine_exception", Reason: intake.ErrRepeat.Message}
+	if conflict := it.conflict(); conflict != nil {
+		reply.Status, reply.Result, reply.Error = http.StatusConflict, "", &failure{Type: "version_conflict_engine_exception", Reason: conflict.Message}
 	}
 	text, _ := json.Marshal(reply) // the id was read as JSON
 	return append(append(out, text...), '}')

@@ -234,9 +234,11 @@ func (x *index) send(ctx context.Context, key string, items []*item, selection i
 		return ingest.Receipt{}, nil
 	}
 	receipt, err := x.in.Save(ctx, batch)
-	if receipt.Position != 0 && !receipt.Duplicate {
-		for _, it := range items {
-			it.savedNow = it.saved()
+	row := 0
+	for _, it := range items {
+		if it.saved() {
+			it.savedNow = it.savedNow || receipt.HasSaved(row)
+			row++
 		}
 	}
 	return receipt, err
@@ -350,6 +352,9 @@ func partKey(requestKey string, number int) string { return fmt.Sprintf("%s-%d",
 
 func (x *index) finishPart(ctx context.Context, number int, part []*item) error {
 	key := partKey(x.key, number)
+	for _, it := range part {
+		it.part = int32(number + 1)
+	}
 	receipt, err := x.sendPart(ctx, key, number, part)
 	if err := x.refuseIfFinal(part, err); err != nil || receipt.Position != 0 {
 		return err

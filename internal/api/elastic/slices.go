@@ -36,7 +36,7 @@ func (b *request) canSlice() bool {
 }
 
 func (b *request) slice(number int) *request {
-	return &request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, scope: b.scope,
+	return &request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, scope: b.scope, outerKeys: []string{b.key},
 		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, ignoresItems: b.ignoresItems}
 }
 

@@ -38,6 +38,7 @@ const (
 // Ingester saves a batch.
 type Ingester interface {
 	Ingest(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
+	Confirm(context.Context, ingest.Tenant, ingest.Repeat) ([]writer.Fate, error)
 	Prepay(tenant ingest.Tenant, batches, events int) error
 	Recall(ctx context.Context, tenant ingest.Tenant, dataset, key string) (ingest.Recalled, error)
 	HasEarlierReceipts(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)

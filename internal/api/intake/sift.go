@@ -110,6 +110,9 @@ type Saved struct {
 	// Notes tells of the records that never became events, and Events counts the others that were not sifted out, if it is Ambiguous.
 	Notes  event.Notes
 	Events int
+	// Doubted counts the repeats that may not be in the dataset, and Doubt is what the sender must be told of them.
+	Doubted int
+	Doubt   *apierr.Error
 }
 
 // Refused is an event that SaveSifted can't save as it is.
@@ -131,7 +134,11 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(Refused)
 	if err == nil {
 		saved.Receipt, err = in.saveOnce(ctx, &b, &saved.Notes, replace)
 	}
-	if err != nil || saved.Receipt.Position != 0 && !saved.Receipt.Duplicate || b.Whole == nil && len(b.Lines) == 0 {
+	if err != nil || saved.Receipt.HasSavedAll() || b.Whole == nil && len(b.Lines) == 0 {
+		return saved, err
+	}
+	if saved.Receipt.Position != 0 && !saved.Receipt.Duplicate {
+		err = in.confirmSaved(ctx, b, &saved)
 		return saved, err
 	}
 	if !b.Identified {
@@ -140,14 +147,18 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(Refused)
 			return err
 		})
 	}
+	var newKey string
 	if err == nil {
-		b.Key, err = in.JudgeRepeat(ctx, b, b.Identified)
+		newKey, err = in.JudgeRepeat(ctx, b, b.Identified)
 	}
-	if err != nil || b.Key == "" {
+	if err == nil && b.Identified {
+		err = in.confirmSaved(ctx, b, &saved)
+	}
+	if err != nil || newKey == "" {
 		saved.Ambiguous = !b.Identified
 		return saved, err
 	}
-	b.Prepaid = true
+	b.Key, b.Prepaid = newKey, true
 	saved.Receipt, err = in.saveOnce(ctx, &b, &saved.Notes, replace)
 	return saved, err
 }

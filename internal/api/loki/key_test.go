@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/writer"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -42,6 +43,10 @@ func (l *keyLog) Recall(_ context.Context, _ ingest.Tenant, _, key string) (r in
 
 func (l *keyLog) HasEarlierReceipts(context.Context, ingest.Tenant, string) (bool, error) {
 	return !l.onlyPresentReceipts, nil
+}
+
+func (*keyLog) Confirm(context.Context, ingest.Tenant, ingest.Repeat) ([]writer.Fate, error) {
+	return nil, nil
 }
 
 func (*keyLog) KeepsEqualRequests(context.Context, ingest.Tenant, string) (bool, error) {

@@ -38,6 +38,10 @@ func Push(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 			WriteError(w, r, intake.ErrRepeat)
 			return
 		}
+		if saved.Doubt != nil {
+			WriteError(w, r, saved.Doubt)
+			return
+		}
 		w.WriteHeader(http.StatusNoContent)
 	}), err
 }

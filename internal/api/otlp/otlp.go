@@ -101,6 +101,8 @@ func (s Signal) outcome(saved intake.Saved) (*Outcome, error) {
 	switch {
 	case saved.Ambiguous:
 		o.rejected, o.reason = notes.Rejected+saved.Events, intake.ErrRepeat.Message
+	case saved.Doubt != nil:
+		o.rejected, o.reason = notes.Rejected+saved.Doubted, saved.Doubt.Message
 	case notes.Rejected > 0:
 		o.reason = "a record was rejected because " + notes.Reason
 	case notes.Ignored != "" && saved.Receipt.Position == 0:

@@ -25,6 +25,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/event/eventtest"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const asJSON, asProtobuf = "application/json", "application/x-protobuf"
@@ -68,6 +69,10 @@ func asIngestWould(body event.Body) ([]byte, error) {
 	}
 	lines, _, err := eventtest.Lines(body)
 	return lines, err
+}
+
+func (*sink) Confirm(context.Context, ingest.Tenant, ingest.Repeat) ([]writer.Fate, error) {
+	return nil, nil
 }
 
 func (*sink) HasEarlierReceipts(context.Context, ingest.Tenant, string) (bool, error) {

@@ -62,10 +62,26 @@ func (d *Driver) sendBulk(rng *rand.Rand, l *lane, op *history.Op) {
 	// The repeat of a batch whose times are all whole seconds is told that it was saved before. The judge checks that it is one.
 	op.SavedBefore = op.OK() && op.Batch.WholeSeconds &&
 		!slices.ContainsFunc(reply.Items, func(item json.RawMessage) bool { return !bytes.Contains(item, []byte(`"status":409`)) })
+	if op.OK() && !op.Batch.WholeSeconds {
+		op.Removed = removedItems(reply.Items)
+		op.SavedBefore = op.Removed > 0
+	}
 	if op.OK() && (reply.Errors != op.SavedBefore || len(reply.Items) != op.Batch.Rows) {
 		// A failure that may pass is never an item's.
 		op.Status, op.Message = http.StatusInternalServerError, fmt.Sprintf("the items are %.300s", fmt.Sprintf("%s", reply.Items))
 	}
+}
+
+// removedItems counts the items that are told that they may have been deleted. It is zero if any has another error.
+func removedItems(items []json.RawMessage) (removed int) {
+	for _, item := range items {
+		if bytes.Contains(item, []byte(`"status":409`)) && bytes.Contains(item, []byte("may have removed it since")) {
+			removed++
+		} else if !bytes.Contains(item, []byte(`"status":201`)) {
+			return 0
+		}
+	}
+	return removed
 }
 
 // export records a Parquet file of the latest events as an answer with a row for each.

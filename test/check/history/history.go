@@ -78,6 +78,8 @@ type Op struct {
 	Skewed bool `json:",omitzero"`
 	// SavedBefore says that a shipper was told that its batch is a repeat, and was not saved again.
 	SavedBefore bool `json:",omitzero"`
+	// Removed counts the events of such a batch that it was told a delete may have taken.
+	Removed int `json:",omitzero"`
 	// Expect is the error code that the request was built to get.
 	Expect string `json:",omitzero"`
 

@@ -89,6 +89,9 @@ func (v *Verdict) checkRepeats(d *dataset) {
 			if (op.SavedBefore || op.Receipt != nil && op.Receipt.Duplicate) && !slices.ContainsFunc(b.tries, mayHaveSaved) {
 				v.violate(history.Refusals, "a duplicate, though no other try can have saved it", op, b.first)
 			}
+			if op.Removed > 0 && !slices.ContainsFunc(d.deletes, func(c *change) bool { return c.possible && c.first.Sent < op.Returned && c.acked() > b.first.Sent }) {
+				v.violate(history.Refusals, "a repeat was told of a delete, though none can have followed it", op, b.first)
+			}
 			if op.Receipt == nil {
 				continue
 			}

@@ -1,0 +1,131 @@
+package elastic
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+func (f *fleet) arrive() context.Context {
+	time.Sleep(time.Millisecond)
+	now := time.Now()
+	return clock.WithArrival(f.t.Context(), clock.Arrival{Key: fmt.Sprint(now.UnixNano()), Between: func() (time.Time, time.Time) { return now, now }})
+}
+
+// doubted returns the numeric ids that a request gets 409 for.
+func (f *fleet) doubted(l *ledger, body string) []int { return f.doubtedOn(f.arrive(), l, body) }
+
+func (f *fleet) doubtedOn(arrival context.Context, l *ledger, body string) (numbers []int) {
+	f.t.Helper()
+	r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(body)).WithContext(arrival)
+	outcome, err := Bulk(intake.New(l, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, l.limits)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	w := httptest.NewRecorder()
+	outcome.ServeHTTP(w, r)
+	var reply struct {
+		Items []map[string]struct {
+			ID     string `json:"_id"`
+			Status int
+		}
+	}
+	if err := json.Unmarshal(w.Body.Bytes(), &reply); err != nil {
+		f.t.Fatal(err)
+	}
+	for _, it := range reply.Items {
+		if n, err := strconv.Atoi(it["index"].ID); err == nil && it["index"].Status == http.StatusConflict {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers
+}
+
+func (f *fleet) wantDoubted(l *ledger, body string, want ...int) {
+	f.t.Helper()
+	if got := f.doubted(l, body); !slices.Equal(got, want) {
+		f.t.Errorf("%v get 409, want %v", got, want)
+	}
+}
+
+// withPairs has saved the documents below 20, two to a request.
+func withPairs(t *testing.T, test func(*fleet, *ledger)) {
+	for _, width := range []shard.Width{1, 4} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			if err := f.resize(node, "d", width); err != nil {
+				t.Fatal(err)
+			}
+			for n := 0; n < 20; n += 2 {
+				f.wantDoubted(node, documents(n, n+1))
+			}
+			test(f, node)
+		})
+	}
+}
+
+// IDS5.
+func TestIDsBelongToADatasetsIncarnation(t *testing.T) {
+	withPairs(t, func(f *fleet, node *ledger) {
+		for round := range 2 {
+			heldUp := f.arrive()
+			time.Sleep(100 * time.Millisecond)
+			if err := node.Drop(f.arrive(), ingest.Tenant{ID: 1}, "d"); err != nil {
+				f.t.Fatal(err)
+			}
+			f.wantDoubted(node, documents(2, 3), 2, 3)
+			if old := between(round, 20); !slices.Equal(f.doubtedOn(heldUp, node, documents(old...)), old) || len(f.stored()) > 0 {
+				f.t.Fatalf("a try from before the drop succeeds, or leaves %v", f.stored())
+			}
+			for range 2 {
+				f.wantDoubted(node, documents(between(0, 21+round)...))
+				f.wantDoubted(node, documents(2, 3))
+				f.wantDoubted(node, documents(round, 5, 9))
+				f.wantOnce(between(0, 21+round))
+			}
+		}
+	})
+}
+
+func TestARepeatIsToldWhichOfItsDocumentsWereDeleted(t *testing.T) {
+	withPairs(t, func(f *fleet, node *ledger) {
+		if _, err := node.Delete(f.arrive(), ingest.Tenant{ID: 1}, ingest.Deletion{Dataset: "d", Where: "id IN (3, 8, 30)", Key: "k"}); err != nil {
+			f.t.Fatal(err)
+		}
+		for range 2 {
+			f.wantDoubted(node, documents(0, 1))
+			f.wantDoubted(node, documents(2, 3), 3)
+			f.wantDoubted(node, documents(between(0, 31)...), 3, 8)
+			f.wantDoubted(node, documents(8, 30), 8)
+		}
+		f.wantOnce(between(0, 31)) // in blocks, which still hold what the delete hides
+	})
+}
+
+func TestARepeatIsToldOfAReplacement(t *testing.T) {
+	withPairs(t, func(f *fleet, node *ledger) {
+		if _, err := node.Ingest(f.arrive(), ingest.Tenant{ID: 1}, ingest.Request{Dataset: "d", Key: "k", Body: strings.NewReader(`{"id":50}`), Replaces: true}); err != nil {
+			f.t.Fatal(err)
+		}
+		f.wantDoubted(node, documents(2, 3), 2, 3)
+		f.wantDoubted(node, documents(between(0, 21)...), between(0, 20)...)
+		if got := f.stored(); len(got) != 2 || got[20] != 1 {
+			f.t.Errorf("these are stored: %v", got)
+		}
+	})
+}
