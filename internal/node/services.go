@@ -27,6 +27,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/highwater"
 	"github.com/lanternwatch/shardlog/internal/log/logclient"
 	"github.com/lanternwatch/shardlog/internal/log/logserver"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -34,7 +35,7 @@ import (
 // followRest is how far behind a log a node may stay while nothing there waits for it.
 const followRest, hurriedFollowRest = time.Second, 250 * time.Millisecond
 
-// keepPositionsEvery is how far an ingest node's record of the logs' positions may be behind after a power cut.
+// keepPositionsEvery is how far a node's record of the logs' positions may be behind after a power cut.
 const keepPositionsEvery = 2 * time.Second
 
 // Format prepares a founding storage node's empty folder, once in a cluster's
@@ -103,10 +104,7 @@ func (n *node) connectLog() {
 	// A command such as backup has no folder.
 	if n.dir != nil && !n.self.Role.Stores() {
 		guarded := highwater.Open(client, n.dir, cfg.Cluster, n.logger)
-		n.tasks = append(n.tasks, guarded.Run)
-		if n.self.Role == cluster.Ingest { // they have seen every write that was acknowledged
-			n.tasks = append(n.tasks, func(ctx context.Context) error { return guarded.KeepPositions(ctx, keepPositionsEvery) })
-		}
+		n.tasks = append(n.tasks, guarded.Run, func(ctx context.Context) error { return guarded.KeepPositions(ctx, keepPositionsEvery) })
 		logs, n.api.Witness = guarded, guarded
 	}
 	n.anyHistory = logs
@@ -241,7 +239,7 @@ func (n *node) beLog() error {
 	ledger := shard.NewLedger(n.memory)
 	server, err := logserver.New(logserver.Config{
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
-		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry, AskClients: n.seenByIngestNodes,
+		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry, AskClients: n.askWitnesses,
 		OneMachine: shareAnAddress(n.file, cluster.Log),
 		SpeaksV3:   func() bool { return n.view.ClusterVersion() >= version.V3 },
 		Machine: func(id logtypes.Shard) log.Machine {
@@ -306,15 +304,24 @@ func shareAnAddress(file *cluster.File, role cluster.Role) bool {
 	return len(addresses) == 1
 }
 
-// ingestStartsWithin is how long a log node waits for a silent ingest node, which after a power cut is starting too.
-const ingestStartsWithin = 3 * time.Second
+// witnessStartsWithin is how long a log node waits for a silent witness, which after a power cut is starting too.
+const witnessStartsWithin = 3 * time.Second
 
-// seenByIngestNodes returns how far each log has gone, according to the nodes that acknowledge writes.
-func (n *node) seenByIngestNodes() map[logtypes.Shard]logtypes.Position {
-	ctx, cancel := context.WithTimeout(context.Background(), ingestStartsWithin)
+// askWitnesses returns how far each log has gone, according to the nodes that store nothing, and what those log nodes have of it.
+func (n *node) askWitnesses(logNodes []string) (map[logtypes.Shard]logtypes.Position, []recovery.Survey) {
+	ctx, cancel := context.WithTimeout(context.Background(), witnessStartsWithin)
 	defer cancel()
-	witnesses := slices.DeleteFunc(n.lenders(), func(m cluster.Member) bool { return m.Role != cluster.Ingest })
-	return n.api.Nodes.AwaitSeen(ctx, witnesses, n.file.AdminToken)
+	var witnesses, surveyed []cluster.Member
+	for _, m := range n.lenders() {
+		if !m.Role.Stores() {
+			witnesses = append(witnesses, m)
+		} else if slices.Contains(logNodes, m.Name) {
+			surveyed = append(surveyed, m)
+		}
+	}
+	seen := n.api.Nodes.AwaitSeen(ctx, witnesses, n.file.AdminToken)
+	// The surveys come second, or a log that moved on between the two would seem to be on old disks.
+	return seen, n.api.Nodes.Survey(context.Background(), surveyed, n.file.AdminToken)
 }
 
 // These attributes of a log node's folder say when its machine booted, by the stamps, by those that are known not to trail, and by the witnessed time.

@@ -12,4 +12,4 @@
 
 **Fix.** Asking is the last step before a log resumes, and an answer counts for a second. Answers add up, so a client that has gone since is not forgotten.
 
-**Seen beside it, and open.** `TestLogsThatAreRolledBackTogetherWait/one` failed once on busy cores, with "replay diverged from the log". An idle shard had only a retention node's mark since the snapshot. No ingest node had seen that, so the shard resumed on the old disk. By reading, the cause is that only ingest nodes are asked. Without this fix it failed the same way in 1 run of 11.
+**Seen beside it, and [since fixed](rev2-an-idle-log-resumes-on-old-disks.md).** `TestLogsThatAreRolledBackTogetherWait/one` failed once on busy cores, with "replay diverged from the log". An idle shard had only a retention node's mark since the snapshot. No ingest node had seen that, so the shard resumed on the old disk. By reading, the cause is that only ingest nodes are asked. Without this fix it failed the same way in 1 run of 11.

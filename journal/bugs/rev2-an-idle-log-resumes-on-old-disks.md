@@ -1,20 +1,22 @@
-# REV2: an idle log resumes on disks that other logs show to be old
+# REV2: an idle log resumed on disks that other logs showed to be old
 
-- Status: open
+- Status: fixed
 - Kind: lost data
 - Found by: KN16's own test, which failed 11 of 18 runs on busy cores
-- Test: `TestAnIdleLogWaitsBesideThoseThatAreRolledBack` in test/scenario is expected to fail. It is a race, and can pass
-- Cost: none
+- Test: `TestAnIdleLogWaitsBesideThoseThatAreRolledBack` in test/scenario, `TestNoLogResumesWhileOneIsOnOldDisks` in internal/log/core
+- Cost: when a log's voters all restart, each surveys the log nodes that it hears. While one log is on old disks, any other whose voters restart waits too, and an accepted loss covers it
 
-## How it shows
+## How it showed
 
-All log disks are swapped for old copies, and then back, as `recover` advises. A compactor then says "replay diverged from the log". Answers stayed exact, but whatever the idle shard took in between is gone. In d33a325 every log resumed so.
+All log disks were swapped for old copies, and then back, as `recover` advises. A compactor then said "replay diverged from the log". Answers stayed exact, but whatever the idle shard took in between was gone. In d33a325 every log resumed so.
 
 ## Cause
 
-Each log is judged alone, and only by what ingest nodes have seen. They had seen nothing of this one.
+Each log was judged alone, and only by what ingest nodes had seen. They had seen nothing of this one.
 
-## What to try
+## Fix
 
-Have no log resume while another with the same voters is known to have gone back, and ask the other roles too. A replica that is only stale, since its log has moved, must not count. Neither was tried.
-The tests of KN16 and NR7 now have one shard, and KN16's workload with two is the test of this bug.
+After it has asked the clients, a log node surveys its peers, and judges as `recover` does. If any log is on old disks, none resumes. A replica that is only stale, since its log has moved, does not count, because the survey has the present voters.
+The finding stands until some disk has what was seen, or an operator vouches, so stopping the node that shows it releases nothing.
+
+To hold back only the logs that share a voter would not do. All disks are often rolled back at once, and with six log nodes an idle log may share none with a busy one.

@@ -8,28 +8,15 @@ import (
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
-// oneShard leaves no log idle. An idle one resumes on the old disks, which is the open bug REV2.
-const oneShard = "--shards=1"
-
-// KN16. No log node has anything that shows the rollback. Only the ingest nodes do.
+// KN16. No log node has anything that shows the rollback. Only the logs' clients do.
 func TestLogsThatAreRolledBackTogetherWait(t *testing.T) {
 	t.Parallel()
-	rollLogsBackTogether(t, oneShard)
-}
-
-func TestAnIdleLogWaitsBesideThoseThatAreRolledBack(t *testing.T) {
-	t.Parallel()
-	isolate.ExpectFailure(t, "REV2", isolate.Limits{}, func(t *testing.T) { rollLogsBackTogether(t, "--shards=2") })
-}
-
-func rollLogsBackTogether(t *testing.T, shards string) {
 	for name, shape := range map[string][]string{"three replicas": nil, "one": {"--replicas=1", "--log=1", "--blob=1"}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			l := start(t, client.Settings{Autoscale: fixed}, append(shape, shards, "--query=1")...)
+			l := start(t, client.Settings{Autoscale: fixed}, append(shape, "--shards=2", "--query=1")...)
 			l.send(100, time.Now)
 			early := l.swapLogDisks(nil)
 			l.send(100, time.Now)
@@ -45,6 +32,34 @@ func rollLogsBackTogether(t *testing.T, shards string) {
 			l.operate(true, "recover --accept-loss", "Every log serves")
 		})
 	}
+}
+
+// REV2. Only a query node is left to tell, and it has seen nothing of the idle shards.
+func TestAnIdleLogWaitsBesideThoseThatAreRolledBack(t *testing.T) {
+	t.Parallel()
+	l := start(t, client.Settings{Autoscale: fixed}, "--shards=8", "--query=1")
+	l.send(100, time.Now)
+	early := l.swapLogDisks(nil)
+	l.send(100, time.Now)
+	l.check()
+	others := slices.Concat(l.Role("ingest"), l.Role("compactor"), l.Role("retention"))
+	for _, n := range others {
+		n.Kill()
+	}
+	current := l.swapLogDisks(early)
+	for range 2 { // which outlasts the wait for the silent nodes
+		l.refuses()
+	}
+	for _, n := range l.Role("log") {
+		if resumed, err := n.Metric("shardlog_log_sequencers"); err != nil || resumed != 0 {
+			t.Errorf("%s orders %v logs on its old disk (%v)", n.Name, resumed, err)
+		}
+	}
+	for _, n := range others {
+		n.Start()
+	}
+	l.swapLogDisks(current)
+	l.check()
 }
 
 // swapLogDisks stops the log nodes, copies their disks, takes those steps, and starts them. It returns the steps that put the copies back.

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -514,8 +515,12 @@ func TestAcceptedLossKeepsWhatRunningNodesKnow(t *testing.T) {
 			_, err := query.Metric("shardlog_memory_budget_bytes")
 			return err
 		})
-		_, err := os.Stat(filepath.Join(query.Dir, "histories.json"))
-		return err
+		var record struct{ Histories map[string]uint64 }
+		text, err := os.ReadFile(filepath.Join(query.Dir, "histories.json"))
+		if err := errors.Join(err, json.Unmarshal(text, &record)); err != nil || len(record.Histories) == 0 {
+			return fmt.Errorf("its record is %q (%v)", text, err)
+		}
+		return nil
 	})
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/placement"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/log/wal"
 )
 
@@ -129,8 +130,9 @@ type Config struct {
 	SpeaksV3 func() bool
 	// OneMachine means that all log nodes share one. Its steady clock may stop while it is suspended, and no other would tell.
 	OneMachine bool
-	// AskClients, if set, returns the highest position of each log that its clients have seen. It is called in the background: see seen.go.
-	AskClients func() map[logtypes.Shard]logtypes.Position
+	// AskClients, if set, returns the highest position of each log that its clients have seen,
+	// and surveys of those log nodes, taken afterwards. It is called in the background: see seen.go.
+	AskClients func(logNodes []string) (map[logtypes.Shard]logtypes.Position, []recovery.Survey)
 	// Send passes a frame to a peer, or loses it. It must not block, and owns the frame.
 	Send func(to Destination, frame []byte)
 	// Background runs work without holding up the node, and then runs what that returns as an input to the node.

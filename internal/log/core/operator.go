@@ -25,12 +25,7 @@ func (e epoch) generation() uint64 { return recovery.Generation(uint64(e)) }
 
 // Survey describes every replica, for a recovery plan.
 func (n *Node) Survey() recovery.Survey {
-	s := recovery.Survey{Node: n.cfg.Name, Incarnation: uint64(n.self.incarnation), Pledges: n.pledges, Vouched: n.vouched}
-	for _, p := range n.peers {
-		if p.alive {
-			s.Hears = append(s.Hears, p.describe())
-		}
-	}
+	s := recovery.Survey{Node: n.cfg.Name, Incarnation: uint64(n.self.incarnation), Pledges: n.pledges, Vouched: n.vouched, Hears: n.heard()}
 	n.each(func(r *replica) {
 		lastTime := r.commitTime
 		if len(r.tail) > 0 {
@@ -49,6 +44,16 @@ func (n *Node) Survey() recovery.Survey {
 		})
 	})
 	return s
+}
+
+// heard names the peers that are alive.
+func (n *Node) heard() (names []string) {
+	for _, p := range n.peers {
+		if p.alive {
+			names = append(names, p.describe())
+		}
+	}
+	return names
 }
 
 func (r *replica) surveyState() recovery.State {
@@ -128,7 +133,7 @@ func (n *Node) Recover(orders recovery.Orders) error {
 // again, and that the nodes which did not answer the survey were stopped, and so hold no pledges.
 func (n *Node) vouch(orders recovery.Orders) {
 	n.cfg.Logger.Warn("an operator has vouched that this disk is not an old copy")
-	n.vouched, n.answering = true, nil
+	n.vouched, n.answering, n.seen.onOldDisks = true, nil, nil
 	for _, name := range orders.Answering {
 		if p := n.peersByID[placement.IDOf(name)]; p != nil {
 			n.answering = append(n.answering, p)

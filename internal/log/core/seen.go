@@ -4,12 +4,15 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
 )
 
 // Replicas recover from each other, so if a majority of them is rolled back or formatted together, none can tell.
 // The log's clients can: they remember how far they have seen it go. So before a log resumes without
 // a quorum that has been running all along, the node asks them, as its last step. If no disk reaches
 // what they have seen, the log waits for a better disk, or for an operator to accept the loss.
+// So does every other log that has yet to resume. An idle one can't show that its disks are old too,
+// and what it took on them would be lost when the current ones came back.
 
 // answerLasts lets the logs that resume together share one answer.
 const answerLasts = second
@@ -20,10 +23,14 @@ type seen struct {
 	// freshUntil is when those that were silent have to be asked again.
 	freshUntil Ticks
 	positions  map[logtypes.Shard]logtypes.Position
+	// onOldDisks has the logs, here or elsewhere, that were found to have gone back from those positions.
+	onOldDisks []logtypes.Shard
 }
 
 // clientsAgree is for a round that lacks nothing else. It may have waited long, and more clients may have started meanwhile.
-func (r *replica) clientsAgree() bool { return !r.lacksSeen() && !r.node.awaitsClients() }
+func (r *replica) clientsAgree() bool {
+	return !r.lacksSeen() && !r.node.awaitsClients() && len(r.node.seen.onOldDisks) == 0
+}
 
 // awaitsClients asks them unless they have just answered, and reports whether their answer is yet to come.
 func (n *Node) awaitsClients() bool {
@@ -32,16 +39,17 @@ func (n *Node) awaitsClients() bool {
 	}
 	if !n.seen.asking {
 		n.seen.asking = true
+		running := append(n.heard(), n.cfg.Name)
 		n.cfg.Background(func() func() {
-			positions := n.cfg.AskClients()
-			return func() { n.onSeen(positions) }
+			positions, surveys := n.cfg.AskClients(running)
+			return func() { n.onSeen(positions, surveys) }
 		})
 	}
 	return true
 }
 
 // onSeen adds an answer to the earlier ones, whose clients may have gone since.
-func (n *Node) onSeen(positions map[logtypes.Shard]logtypes.Position) {
+func (n *Node) onSeen(positions map[logtypes.Shard]logtypes.Position, surveys []recovery.Survey) {
 	if n.seen.positions == nil {
 		n.seen.positions = map[logtypes.Shard]logtypes.Position{}
 	}
@@ -49,8 +57,13 @@ func (n *Node) onSeen(positions map[logtypes.Shard]logtypes.Position) {
 		n.seen.positions[shard] = max(n.seen.positions[shard], pos)
 	}
 	n.seen.asking, n.seen.freshUntil = false, n.now+answerLasts
+	onOldDisks := recovery.OnOldDisks(surveys, n.seen.positions, n.seen.onOldDisks)
+	released := len(n.seen.onOldDisks) > 0 && len(onOldDisks) == 0
+	n.seen.onOldDisks = onOldDisks
 	n.each(func(r *replica) {
-		if r.round != nil {
+		if released {
+			r.restartRound() // if a loss was accepted, a reporter may have left this generation
+		} else if r.round != nil {
 			r.probe()
 		}
 	})

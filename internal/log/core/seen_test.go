@@ -6,13 +6,14 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/log/recovery"
 )
 
 // FNC3. A log may be ready to resume long after the node first asked.
 func TestClientsAreAskedAgainAndNoAnswerIsForgotten(t *testing.T) {
 	a := newAlone(t, func(logtypes.Shard) log.Machine { return new(logtest.Chain) })
 	var answer map[logtypes.Shard]logtypes.Position
-	a.cfg.AskClients = func() map[logtypes.Shard]logtypes.Position { return answer }
+	a.cfg.AskClients = func([]string) (map[logtypes.Shard]logtypes.Position, []recovery.Survey) { return answer, nil }
 	a.restart()
 	for _, answer = range []map[logtypes.Shard]logtypes.Position{{0: 100}, {0: 50}, nil} {
 		a.run(2 * second)
@@ -23,5 +24,40 @@ func TestClientsAreAskedAgainAndNoAnswerIsForgotten(t *testing.T) {
 		if a.awaitsClients() || a.seen.positions[0] != 100 {
 			t.Fatalf("after %v, the node has %+v", answer, a.seen)
 		}
+	}
+}
+
+// REV2.
+func TestNoLogResumesWhileOneIsOnOldDisks(t *testing.T) {
+	const elsewhere logtypes.Shard = 7
+	holding := func(node string, last logtypes.Position) recovery.Survey {
+		voters := recovery.Voters{Position: last, Names: []string{node}}
+		r := recovery.Replica{Shard: elsewhere, State: recovery.Recovering, Last: recovery.EntryID{Epoch: 1, Position: last}, Committed: voters}
+		return recovery.Survey{Node: node, Replicas: []recovery.Replica{r}}
+	}
+	for _, vouched := range []bool{false, true} {
+		a := newAlone(t, func(logtypes.Shard) log.Machine { return new(logtest.Chain) })
+		surveys := []recovery.Survey{holding("b", 50)}
+		a.cfg.AskClients = func([]string) (map[logtypes.Shard]logtypes.Position, []recovery.Survey) {
+			return map[logtypes.Shard]logtypes.Position{elsewhere: 100}, surveys
+		}
+		wantResumed := func(when string, logs int) {
+			for range 10 {
+				a.run(second)
+			}
+			if s := a.Status(); s.Sequencers != logs {
+				t.Fatalf("%s, the status is %+v", when, s)
+			}
+		}
+		a.restart()
+		wantResumed("beside an old disk", 0)
+		surveys = nil
+		wantResumed("once that is silent", 0)
+		if vouched {
+			a.vouch(recovery.Orders{})
+		} else { // the log had only moved
+			surveys = []recovery.Survey{holding("b", 50), holding("c", 100)}
+		}
+		wantResumed("in the end", 3)
 	}
 }

@@ -246,6 +246,9 @@ func (r *replica) whyWaiting() string {
 			return fmt.Sprintf("had reached position %d, and no disk that answers has that, so they are old copies or were formatted again: "+
 				"bring back the current disks; %s them", r.node.seen.positions[r.shard], recoverAdvice)
 		}
+		if old := r.node.seen.onOldDisks; len(old) > 0 {
+			return fmt.Sprintf("may be on old copies of its disks, as %s is: bring back the current disks; %s them", logName(old[0]), recoverAdvice)
+		}
 	}
 	var silent, lost []string
 	for _, p := range r.latest.voters {

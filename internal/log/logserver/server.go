@@ -61,8 +61,8 @@ type Config struct {
 	// SpeaksV3 and OneMachine are as in core.Config.
 	SpeaksV3   func() bool
 	OneMachine bool
-	// AskClients, if set, returns within seconds the highest position of each log that its clients have seen.
-	AskClients func() map[logtypes.Shard]logtypes.Position
+	// AskClients, if set, is as in core.Config, and returns within seconds.
+	AskClients func(logNodes []string) (map[logtypes.Shard]logtypes.Position, []recovery.Survey)
 }
 
 // Status is a node's view of itself, for operators.

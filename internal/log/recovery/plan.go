@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -85,16 +86,41 @@ type nodeReplica struct {
 	*Replica
 }
 
+// index returns each log's replicas, and which nodes have answered.
+func index(surveys []Survey) (byLog map[logtypes.Shard][]nodeReplica, answered map[string]bool) {
+	byLog, answered = map[logtypes.Shard][]nodeReplica{}, map[string]bool{}
+	for _, s := range surveys {
+		answered[s.Node] = s.Silence == ""
+		for i, r := range s.Replicas {
+			byLog[r.Shard] = append(byLog[r.Shard], nodeReplica{s.Node, s.Vouched, &s.Replicas[i]})
+		}
+	}
+	return byLog, answered
+}
+
+// OnOldDisks returns the logs whose disks have gone back from what clients have seen. Those that
+// were found earlier stay until some disk has that, since silence does not say that they are current.
+func OnOldDisks(surveys []Survey, seen map[logtypes.Shard]logtypes.Position, earlier []logtypes.Shard) (logs []logtypes.Shard) {
+	byLog, answered := index(surveys)
+	known := slices.AppendSeq(slices.Clone(earlier), maps.Keys(byLog))
+	slices.Sort(known)
+	for _, shard := range slices.Compact(known) {
+		v := newLogView(byLog[shard], seen[shard])
+		if !v.superseded() && !v.reachesSeen() && (v.onOldDisks(answered) || slices.Contains(earlier, shard)) {
+			logs = append(logs, shard)
+		}
+	}
+	return logs
+}
+
 // NewPlan takes a survey of every log node, those that are silent included.
 // The time only orders generations that were started unknown to each other.
 func NewPlan(surveys []Survey, shards, replicas int, seen Seen, now time.Time) *Plan {
 	p := &Plan{Waiting: []Group{}, made: now, surveys: surveys, restarts: map[string][]Restart{}}
-	byLog, answered := map[logtypes.Shard][]nodeReplica{}, map[string]bool{}
+	byLog, answered := index(surveys)
 	for _, s := range surveys {
 		disk := Disk{Node: s.Node, Silence: s.Silence, Replicas: map[State]int{}}
-		answered[s.Node] = s.Silence == ""
-		for i, r := range s.Replicas {
-			byLog[r.Shard] = append(byLog[r.Shard], nodeReplica{s.Node, s.Vouched, &s.Replicas[i]})
+		for _, r := range s.Replicas {
 			if r.State != Empty {
 				disk.Replicas[r.State]++
 			}
@@ -269,8 +295,11 @@ func (v *logView) superseded() bool {
 // onOldDisks reports whether vouching would resume the log without a record that a client has seen.
 // An intact majority has every committed record, so one of those disks must be an old copy.
 func (v *logView) onOldDisks(answered map[string]bool) bool {
-	reaches := func(r nodeReplica) bool { return v.intact(r) && r.Last.Position >= v.seen }
-	return v.judge(answered, true).Need == NeedsVouching && !slices.ContainsFunc(v.replicas, reaches)
+	return v.judge(answered, true).Need == NeedsVouching && !v.reachesSeen()
+}
+
+func (v *logView) reachesSeen() bool {
+	return slices.ContainsFunc(v.replicas, func(r nodeReplica) bool { return v.intact(r) && r.Last.Position >= v.seen })
 }
 
 // mayBeFormattedAgain reports whether a replica has never had an entry, though the log has, or may have on a silent voter.
