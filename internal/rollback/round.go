@@ -195,7 +195,11 @@ func (r *round) resume(ctx context.Context) error {
 		}
 	}
 	if len(unreconciled) > 0 {
-		then(r.allShards(), &shard.BeginEpoch{Round: r.number, Epoch: shard.EpochFrom(rand.Text()), KeyWindow: r.KeyWindow})
+		begin := &shard.BeginEpoch{Round: r.number, Epoch: shard.EpochFrom(rand.Text()), KeyWindow: r.KeyWindow}
+		if r.hasV3() {
+			begin.Now = now
+		}
+		then(r.allShards(), begin)
 	}
 	then(unreconciled, &shard.HoldOrphans{Round: r.number, Now: now})
 	if version := blob.ListVersionOf(r.Blobs); version > 0 {

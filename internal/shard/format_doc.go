@@ -154,6 +154,7 @@ package shard
 //   - 185, in Data; Delete; dataset; key table, from version 3: The block's vintage, laid out in `rollback_replay.go`; the
 //     epoch whose blocks the delete spares; those of each block and each delete; the stamp of the last batch whose
 //     vintage was zero. A Compaction of blocks of several epochs is void (`Stale`). Such a delete has a further receipt, with that epoch.
+//     In BeginEpoch and the state: the agreed time at which a loss's epoch began.
 //     In Resume: a flag, by which a dataset that has no such stamp takes that of its newest block.
 //   - 186, wherever sources are, from version 3: For each, whether a loss has left it a gap, and what it has below that,
 //     laid out in `source_gaps.go`. A batch also counts if it begins the lowest gap and ends within it.

@@ -14,6 +14,8 @@ type rollbacks struct {
 	guard   ReplayGuard
 	// removedInAbsence has the position of each dataset's last NoteRemoval. It is empty outside a replay period.
 	removedInAbsence map[DatasetID]logtypes.Position
+	// epochBegunBy is the Now of the BeginEpoch that began the guard's epoch, if one did.
+	epochBegunBy logtypes.Time
 	// Only stored records add to v1Hold and v1Rollbacks: see rollback_v1.go.
 	v1Hold      v1Hold
 	v1Rollbacks []v1Rollback
@@ -38,5 +40,5 @@ func (m *Machine) brokenRollbackInvariant() string {
 func (m *Machine) rollbackSections() []codec.Section {
 	return append(m.rollbackV1Sections(), m.reconciliation.section(), lossesSection(&m.reconciliation.homeLosses),
 		m.salvageSection(), codec.Optional(tagEpoch, m.guard.Epoch != 0, m.guard.code),
-		codec.Optional(tagRemovedInAbsence, len(m.removedInAbsence) > 0, m.codeRemovedInAbsence))
+		codec.Optional(tagRemovedInAbsence, len(m.removedInAbsence) > 0, m.codeRemovedInAbsence), timeSection(tagVintage, &m.epochBegunBy))
 }

@@ -81,7 +81,7 @@ func (g *ReplayGuard) MayFollow(t logtypes.Time) bool { return g.Active || t < g
 func (m *Machine) beginEpoch(e Epoch, round uint64, keyWindow time.Duration) {
 	period := max(keyWindow, minReplayPeriod) + idempotency.LongestTick(keyWindow) // the next tick may count service from before now
 	m.guard = ReplayGuard{Epoch: e, Round: round, Began: m.catalog.Position, Active: true, endsAt: m.service.Total + period}
-	m.v1Rollbacks = nil
+	m.v1Rollbacks, m.epochBegunBy = nil, 0
 }
 
 // expireGuard follows every record, since any may add to the service time.
@@ -98,6 +98,8 @@ type BeginEpoch struct {
 	Round     uint64
 	Epoch     Epoch
 	KeyWindow time.Duration
+	// Now is the agreed time, by which the loss had been accepted. It needs cluster version 3.
+	Now logtypes.Time
 }
 
 func (r *BeginEpoch) judgeRound(m *Machine) Outcome {
@@ -107,6 +109,7 @@ func (r *BeginEpoch) judgeRound(m *Machine) Outcome {
 		return Stale
 	default:
 		m.beginEpoch(r.Epoch, r.Round, r.KeyWindow)
+		m.epochBegunBy = r.Now
 	}
 	return Applied
 }
@@ -258,6 +261,7 @@ func (r *BeginEpoch) code(c *codec.Codec) {
 	codec.Number(c, &r.Epoch)
 	codec.Signed(c, &r.KeyWindow)
 	c.Require(r.Epoch != 0)
+	c.Sections(timeSection(tagVintage, &r.Now))
 }
 
 func (g *ReplayGuard) code(c *codec.Codec) {

@@ -114,14 +114,19 @@ type AskLater struct {
 	HasGoneBack bool
 	// Before is that of the delete, in a home that has it.
 	Before Epoch
+	// Survived is set if the shard has had the delete since before the last rollback.
+	Survived bool
+	// BegunBy is a time by which the epoch had begun, or zero if none is known.
+	BegunBy logtypes.Time
 }
 
 func (q *AskLater) answer(m *Machine) {
 	d, mem := m.catalog.lookup(q.Dataset), cmp.Or(m.memories[q.Dataset], &memory{})
 	first, inHome := mem.deletes.Find(q.Key)
 	q.Before = mem.sparedBy(first)
-	_, asCopy := mem.deletes.Find((&Delete{Key: q.Key, Where: q.Where}).callersKey())
-	q.LastPlain, q.HasGoneBack = mem.lastPlain, m.hasGoneBack()
+	copied, asCopy := mem.deletes.Find((&Delete{Key: q.Key, Where: q.Where}).callersKey())
+	q.Survived = inHome && first.Position < m.guard.Began || asCopy && copied.Position < m.guard.Began
+	q.LastPlain, q.HasGoneBack, q.BegunBy = mem.lastPlain, m.hasGoneBack(), m.epochBegunBy
 	q.Later = d.Excerpt(without(d.Blocks, func(b *Block) bool {
 		return inHome || asCopy || cmp.Or(b.Vintage.Latest, min(b.Added, cmp.Or(mem.lastPlain, b.Added))) <= q.Than && b.Vintage.Epoch != m.guard.Epoch
 	}))
@@ -138,6 +143,8 @@ func (q *AskLater) reply(c *codec.Codec) {
 	codec.Signed(c, &q.LastPlain)
 	c.Flag(&q.HasGoneBack)
 	codec.Number(c, &q.Before)
+	c.Flag(&q.Survived)
+	codec.Signed(c, &q.BegunBy)
 	q.Later.codeExcerpt(c)
 }
 

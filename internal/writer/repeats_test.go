@@ -40,6 +40,8 @@ type story struct {
 	named map[int]shard.Epoch
 	// acknowledged has the times that deletes have been asked for.
 	acknowledged map[int]logtypes.Time
+	// sparesUnasked is set if a backup has a part of a delete under a UUIDv7.
+	sparesUnasked bool
 }
 
 // cut is the position that each shard goes back to.
@@ -203,7 +205,7 @@ func (s *story) batches() (numbers []int) {
 		for _, b := range d.Blocks {
 			n := int(b.Rows) - 1
 			hides := func(p shard.Predicate) bool {
-				if p.Spares(b) && len(s.acknowledged) == 0 {
+				if p.Spares(b) && len(s.acknowledged) == 0 && !s.sparesUnasked {
 					s.t.Errorf("a delete spares batch %d unasked", n)
 				}
 				return p.Where == conditionOf(s.calls[n]) && !p.Spares(b)
@@ -650,8 +652,17 @@ func TestARepeatFinishesADeleteThatWasUnderWayInTheBackup(t *testing.T) {
 			}
 			s.restore(to)
 			s.do("batch", 12)
-			if err := s.insistWithTime(n); err != nil || len(after(n, s.batches())) != len(s.batches()) || s.acknowledged[n] != 0 && len(s.batches()) != 12 {
-				t.Errorf("variant %d: the repeat got %v, and left %v", variant, err, s.batches())
+			s.sparesUnasked = variant == 1
+			if variant == 3 { // REV1: with no trace in the backup, it looks like a new delete under a key that was made earlier
+				if err := s.insist(n); err != errTakesLater || len(s.batches()) != 24 {
+					t.Errorf("without its time, the repeat got %v, and left %v", err, s.batches())
+				}
+				s.acknowledged[n] = s.made[n]
+			}
+			for range 2 {
+				if err := s.insist(n); err != nil || len(after(n, s.batches())) != len(s.batches()) || s.made != nil && len(s.batches()) != 12 {
+					t.Errorf("variant %d: the repeat got %v, and left %v", variant, err, s.batches())
+				}
 			}
 		})
 	}

@@ -25,9 +25,12 @@ import (
 // searchesAtOnce is low because each holds a whole block.
 const searchesAtOnce = 4
 
+// keySlack is how far ahead the clocks that make keys may be.
+const keySlack = time.Second
+
 var (
 	errTakesLater = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
-		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. To take them too, use a new key`)
+		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. To take them too, or if it never had an answer, use a new key`)
 	errReplayWithoutEpoch = apierr.New(apierr.KeyExpired, "this may be the repeat of a call that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
 		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
 	errSalvagedWithoutKey = apierr.New(apierr.KeyExpired, "this may be the repeat of a replacement that a recovery has brought back without its key, and the dataset has taken events since. "+
@@ -84,11 +87,10 @@ func (c *Client) noteEpoch(guard shard.ReplayGuard) {
 
 // begunBy lowers a time by which an epoch had begun, if this node knows an earlier one. Stamps can't tell, since they may trail.
 func (c *Client) begunBy(e shard.Epoch, t logtypes.Time) logtypes.Time {
-	const slack = time.Second // for the clocks that make keys
 	if seen := c.epochSeen.Load(); seen != nil && seen.epoch == e && c.Clock != nil {
 		age := time.Since(seen.by)
 		if now, known := c.Clock.Known(); known {
-			return min(t, now.Add(slack-age))
+			return min(t, now.Add(keySlack-age))
 		}
 	}
 	return t
@@ -160,23 +162,34 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 			})
 		}
 	}
-	return searches.Wait()
+	err = searches.Wait()
+	// A delete that the backup has in part is from before the restore, whatever its sender's clock says. The backup has
+	// all that was acknowledged before it, and each later batch that matches has had to name the epoch. So it spares those.
+	underWay := guard.Active && guard.Round == 0 && slices.ContainsFunc(answers, func(q shard.AskLater) bool { return q.Survived })
+	if err == errTakesLater && underWay {
+		record.Before, err = guard.Epoch, nil
+	}
+	return err
 }
 
 // predatesEpoch reports whether a time is before the last batch that came ahead of a replay period, or before the first sign of that period.
 func (c *Client) predatesEpoch(t logtypes.Time, e shard.Epoch, answers []shard.AskLater) bool {
 	var arrivals []logtypes.Time
+	hasBatches := false
 	for _, q := range answers {
 		if t < q.LastPlain {
 			return true
 		}
+		if q.BegunBy != 0 {
+			arrivals = append(arrivals, q.BegunBy.Add(keySlack))
+		}
 		for _, b := range q.Later.Blocks {
 			if b.Vintage.Epoch == e {
-				arrivals = append(arrivals, b.Vintage.Arrived)
+				arrivals, hasBatches = append(arrivals, b.Vintage.Arrived), true
 			}
 		}
 	}
-	return len(arrivals) > 0 && t < c.begunBy(e, slices.Min(arrivals))
+	return hasBatches && t < c.begunBy(e, slices.Min(arrivals))
 }
 
 // takesRowOf reports whether a record's condition matches a row of b that its pending deletes leave.

@@ -334,3 +334,25 @@ func TestABackupThatIsTooLargeForOneBlobHasAllKeys(t *testing.T) {
 		})
 	})
 }
+
+func TestARepeatFinishesADeleteThatLeftNoTraceInTheBackup(t *testing.T) {
+	var refusal error
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made = map[int]logtypes.Time{}
+		s.do("batch", 1)
+		before := s.now()
+		lost := s.do("delete", 1)
+		s.restore(before)
+		s.do("batch", 1)
+		refusal = s.insist(lost)
+		if refusal != nil && refusal != errTakesLater {
+			t.Fatal(refusal)
+		}
+	})
+	isolate.ExpectFailure(t, "REV1", isolate.Limits{}, func(t *testing.T) {
+		if refusal != nil {
+			t.Error(refusal)
+		}
+	})
+}

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // RCV1.
@@ -89,9 +88,9 @@ func TestACallFromAfterARestoreIsNoReplay(t *testing.T) {
 }
 
 func TestACallFromAfterALossIsNoReplay(t *testing.T) {
-	isolate.ExpectFailure(t, "RCV5", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) { wantOvertakenCallTaken(newStory(t), (*story).lose, "delete") })
-	})
+	for _, call := range []string{"delete", "drop", "replacement"} {
+		simtime.Test(t, func(t *testing.T) { wantOvertakenCallTaken(newStory(t), (*story).lose, call) })
+	}
 }
 
 // wantOvertakenCallTaken makes a call's key after a rollback, but before the first batch that follows that.

@@ -1,10 +1,21 @@
-# REV1: after a restore, the repeat of a delete that was under way can get 409
+# REV1: after a restore, the repeat of a delete that was under way got 409
 
-- Status: open
+- Status: fixed if the backup has the delete in any shard. For the rest no fix is possible
 - Kind: broken promise
 - Found by: a model's review of changed tests
-- Test: none yet
-- Cost: none
+- Test: `TestARepeatFinishesADeleteThatWasUnderWayInTheBackup` in internal/writer. `TestARepeatFinishesADeleteThatLeftNoTraceInTheBackup` there is expected to fail
+- Cost: such a repeat has the dataset's views built again in the shards that lacked it
+- Format: a flag in the answer to `AskLater`, from cluster version 3
 
-Row 118 promises that a repeat under its key finishes such a delete. Since the fix of KN18, one under a UUIDv7 gets 409 once later batches match, and asks for the time of a first answer that it may never have had.
-Before, it took those later events, so the fix stays. The time at which it was first sent serves as `acknowledged`.
+**How it showed.** Row 118 promises that a repeat under its key finishes such a delete. Since the fix of KN18, one under a UUIDv7 got 409 once later batches matched, and was asked for the time of a first answer that it may never have had.
+
+**Cause.** A UUIDv7 alone does not prove that a delete came before the restore, so it was refused. But a receipt in the backup does.
+
+**Fix.** Where it would be refused, a delete that some shard has had since before the restore spares the epoch's blocks, as with `acknowledged`. That too works only in the replay period, since later blocks carry no epoch.
+
+**Why the rest can't be fixed.** A key is made, the cluster is restored, a batch that matches is acknowledged, and a delete under that key arrives, which no shard knows.
+
+1. It had been acknowledged, after the backup. It must spare the batch.
+2. It has never been sent, and its key waited in a queue or came from a slow clock. It must take the batch.
+
+State and request are equal, so it is refused. One that was under way, and reached no shard's backup, looks the same. The refusal now tells its sender to use a new key.
