@@ -33,7 +33,7 @@ func (m *Machine) abridged(maxBytes int) *Machine {
 	short.memories = map[DatasetID]*memory{}
 	for id, mem := range m.memories { // Claims go first, since doing without them refuses nothing.
 		short.memories[id] = new(*mem)
-		short.memories[id].claims = claimTable{}
+		short.memories[id].claims = heldClaims{}
 	}
 	excess := max(short.listBytes()-maxBytes+perReceipt-1, 0) / perReceipt
 	for _, id := range slices.SortedFunc(maps.Keys(m.memories), func(a, b DatasetID) int {

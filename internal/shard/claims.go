@@ -32,12 +32,14 @@ type Claimant struct {
 	// KeyWasNew is set if its try had looked for a receipt, and found none. Any other try may be the
 	// repeat of one that left some of these events out, so the key's receipt may not stand for them.
 	KeyWasNew bool
+	// Thinned is set once only some of its events are remembered: see heldClaims.
+	Thinned bool
 }
 
 func (h *Claimant) code(c *codec.Codec) {
 	c.Raw(h.Key[:])
 	codec.Number(c, &h.Content)
-	shard, flags := uint64(h.Shard), [...]*bool{&h.KeyWasNew} // which are the bits above it
+	shard, flags := uint64(h.Shard), [...]*bool{&h.KeyWasNew, &h.Thinned} // which are the bits above it
 	for i, flag := range flags {
 		if *flag {
 			shard |= 1 << (32 + i)
@@ -119,7 +121,9 @@ func (m *Machine) addClaims(r *Claim) {
 		return
 	}
 	for _, b := range r.Batches {
-		table.add(claim{b.Claimant, b.Date.WindowStart(m.catalog.Time), b.Events})
+		if len(b.Events) > 0 {
+			table.whole.add(claim{b.Claimant, b.Date.WindowStart(m.catalog.Time), b.Events})
+		}
 	}
 }
 

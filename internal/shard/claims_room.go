@@ -3,7 +3,7 @@ package shard
 import "github.com/lanternwatch/shardlog/internal/base/codec"
 
 // Claims have an eighth of a log node's memory to themselves, so they take no room from keys. Nothing
-// is refused when that is full: a dataset forgets its oldest claims, as far as its records say.
+// is refused when that is full: a dataset thins its oldest claims, as far as its records say.
 
 const (
 	// claimedBytes is about what a claimed event takes on each replica.
@@ -15,9 +15,9 @@ const (
 // claimLoad is the weight of some datasets' claims, and how many of them have any.
 type claimLoad struct{ weight, datasets int64 }
 
-func (l *claimLoad) add(t *claimTable) {
-	if t.weight > 0 {
-		l.weight, l.datasets = l.weight+int64(t.weight), l.datasets+1
+func (l *claimLoad) add(t *heldClaims) {
+	if t.weight() > 0 {
+		l.weight, l.datasets = l.weight+int64(t.weight()), l.datasets+1
 	}
 }
 

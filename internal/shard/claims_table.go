@@ -88,8 +88,8 @@ func (t *claimTable) isIndexed() bool {
 	return rebuilt.weight == t.weight && maps.EqualFunc(rebuilt.index, t.index, func(theirs, ours uint32) bool { return theirs == ours-t.first })
 }
 
-func (t *claimTable) section() codec.Section {
-	return codec.Optional(tagClaims, len(t.claims) > 0, func(c *codec.Codec) {
+func (t *claimTable) section(tag codec.Tag) codec.Section {
+	return codec.Optional(tag, len(t.claims) > 0, func(c *codec.Codec) {
 		codec.ImmutableList(c, &t.claims, func(c *codec.Codec, held *claim) {
 			held.Claimant.code(c)
 			codec.Signed(c, &held.kept)

@@ -34,7 +34,7 @@ func TestStoredHistoryOfClaims(t *testing.T) {
 
 	h.now = h.now.Add(2 * window)
 	h.add(home, Applied, data(h.upload(3, -time.Minute, 0)))
-	if left := h.machines[home].memory(id).claims; left.weight != 0 || left.index != nil {
+	if left := h.machines[home].memory(id).claims; left.weight() != 0 || left.whole.index != nil {
 		t.Errorf("after the window there is still %+v", left)
 	}
 }
@@ -65,9 +65,32 @@ func TestTheClaimsOfManyDatasetsStayWithinTheirShare(t *testing.T) {
 		q := AskClaimRoom{Dataset: DatasetID{Tenant: 1, Name: fmt.Sprint(n)}}
 		q.answer(m)
 		m.claim(&Claim{Dataset: q.Dataset, Batches: []BatchClaim{{Events: make([]EventID, events)}}, KeyWindow: window, Room: q.Room})
-		weight += m.memory(q.Dataset).claims.weight
+		weight += m.memory(q.Dataset).claims.weight()
 	}
 	if bytes := weight * claimedBytes; bytes < memory/8 || bytes > memory/5 {
 		t.Errorf("they take %d bytes of %d", bytes, memory)
+	}
+}
+
+func TestThinnedClaimsStayWithinTheRoomAndOutlastASnapshot(t *testing.T) {
+	const room, events = 1000, 100
+	m, id := NewMachine(Layout{Shards: 1}, 0), DatasetID{Tenant: 1, Name: "d"}
+	for n := range byte(200) {
+		batch := BatchClaim{Claimant: Claimant{Content: uint64(n), KeyWasNew: true}}
+		for i := range byte(events) {
+			batch.Events = append(batch.Events, EventID{n, i})
+		}
+		m.claim(&Claim{Dataset: id, Batches: []BatchClaim{batch}, KeyWindow: window, Room: room})
+		if held := &m.memory(id).claims; held.weight() > room+events+claimWeight || !held.isIndexed() {
+			t.Fatalf("after %d claims they weigh %d, or their index is wrong", n, held.weight())
+		}
+	}
+	restored := NewMachine(Layout{Shards: 1}, 0)
+	if err := restored.Restore(m.Snapshot(nil)); err != nil {
+		t.Fatal(err)
+	}
+	held := &restored.memory(id).claims
+	if old := held.find(EventID{170, ThinnedSpacing}); old == nil || old.Claimant != (Claimant{Content: 170, KeyWasNew: true, Thinned: true}) || held.find(EventID{170, 1}) != nil {
+		t.Errorf("an old claim is %+v", old)
 	}
 }

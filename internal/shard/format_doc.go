@@ -162,6 +162,7 @@ package shard
 //     the shard, laid out in `rollback_tables.go`; one dataset's; those whose keys the home recalls.
 //   - 237, in key table, from version 3: The home's claims, laid out in `claims_table.go`. An event is named by the first
 //     16 bytes of a SHA-256 of its id, its time and a hash of its values: see `internal/ingest/identity.go`.
+//   - 238, in key table, from version 3: Its thinned claims, laid out likewise.
 //
 // # Deletion vectors
 //

@@ -202,7 +202,7 @@ func (m *memory) sections() []codec.Section {
 			meaning.code(c)
 		})
 	}),
-		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), timeSection(tagVintage, &m.lastPlain), m.claims.section()}
+		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), timeSection(tagVintage, &m.lastPlain), m.claims.whole.section(tagClaims), m.claims.thinned.section(tagThinnedClaims)}
 }
 
 func compareBlobs(a, b BlobID) int {

@@ -46,7 +46,7 @@ type memory struct {
 	keyless logtypes.Time
 
 	// claims are in the home alone: see claims.go.
-	claims claimTable
+	claims heldClaims
 
 	// extent, in the home, is the most shards that a rollback found the dataset on. Those past the read set may have deletes that the rest lost.
 	extent uint32

@@ -62,7 +62,7 @@ func (m *Machine) horizon(window time.Duration) logtypes.Time {
 // awaitsService reports whether anything in the state ends only after more service.
 func (m *Machine) awaitsService() bool {
 	for _, mem := range m.memories {
-		if len(mem.batches.All()) > 0 || mem.claims.weight > 0 || len(mem.deletes.All()) > 0 && mem.deleteWindow > 0 || m.mayLackReceipt(mem, 0, m.catalog.KeyWindow) {
+		if len(mem.batches.All()) > 0 || mem.claims.weight() > 0 || len(mem.deletes.All()) > 0 && mem.deleteWindow > 0 || m.mayLackReceipt(mem, 0, m.catalog.KeyWindow) {
 			return true
 		}
 	}

@@ -87,5 +87,6 @@ const (
 
 	tagPastTables codec.Tag = 195
 
-	tagClaims codec.Tag = 237
+	tagClaims        codec.Tag = 237
+	tagThinnedClaims codec.Tag = 238
 )

@@ -25,7 +25,7 @@ const (
 type Claims struct {
 	// Events are those in the batch's present block. None is there twice.
 	Events []shard.EventID
-	// Saved are those that other batches have saved, and Receipt is that of one such batch.
+	// Saved are those that other batches have saved, or probably have, and Receipt is that of one such batch.
 	Saved   map[shard.EventID]bool
 	Receipt shard.Receipt
 
@@ -180,8 +180,13 @@ func (c *Client) traceEvents(ctx context.Context, id shard.DatasetID, own *Holde
 func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idempotency.Date, claims *Claims) error {
 	claims.patience = min(max(2*claims.patience, firstPatience), lastPatience)
 	stopAt := time.Now().Add(claims.patience/2 + rand.N(claims.patience))
-	return c.eachHolder(ctx, id, claims.Events, try, stopAt, func(rival shard.HeldEvents, holder *Holder) {
-		if holder == nil || holder.since.Dropped {
+	isLandmark := map[shard.EventID]bool{} // for each event that is claimed
+	err := c.eachHolder(ctx, id, claims.Events, try, stopAt, func(rival shard.HeldEvents, holder *Holder) {
+		yields := holder == nil || holder.since.Dropped
+		for _, e := range rival.Events {
+			isLandmark[e] = rival.Thinned && !yields
+		}
+		if yields {
 			claims.abandoned = append(claims.abandoned, rival.Blob)
 			return
 		}
@@ -190,6 +195,24 @@ func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idem
 			lazymap.Put(&claims.Saved, e, true)
 		}
 	})
+	if err == nil {
+		claims.leaveOutForgotten(isLandmark)
+	}
+	return err
+}
+
+// leaveOutForgotten takes the unclaimed events near those of a thinned claim for the ones that it has forgotten. They are then Untraced.
+func (c *Claims) leaveOutForgotten(isLandmark map[shard.EventID]bool) {
+	for i, landmark := range c.Events {
+		if !isLandmark[landmark] {
+			continue
+		}
+		for _, e := range c.Events[max(i+1-shard.ThinnedSpacing, 0):min(i+shard.ThinnedSpacing, len(c.Events))] {
+			if _, claimed := isLandmark[e]; !claimed {
+				c.Saved[e] = true
+			}
+		}
+	}
 }
 
 // finalHolder is HolderOf, except that the rival's block is never added if it finds none.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -271,12 +272,27 @@ func TestIDsThatOutgrowTheirRoomRefuseNothing(t *testing.T) {
 	})
 }
 
+func TestAResendOfMoreIDsThanThereIsRoomForCountsOnce(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f, node := crowdedFleet(t)
+		for from := 5000; from < 10_100; from += 70 {
+			if doubted := f.doubted(node, documents(between(from, from+70)...)); len(doubted) > 0 && from >= 9000 {
+				t.Fatalf("%v get 409, though they are new or remembered", doubted)
+			}
+		}
+		f.wantOnce(between(0, 10_100))
+		if doubted := f.doubted(node, documents(7000, 20_000)); !slices.Equal(doubted, []int{20_000}) {
+			t.Errorf("a new document is left out beside a thinned claim's, and %v get 409", doubted)
+		}
+	})
+}
+
 func TestADocumentCountsOnceAfterMoreIDsThanThereIsRoomFor(t *testing.T) {
 	isolate.ExpectFailure(t, "KN8", isolate.Limits{}, func(t *testing.T) {
 		simtime.Test(t, func(t *testing.T) {
 			f, node := crowdedFleet(t)
-			f.send(node, documents(0))
-			f.wantOnce([]int{0})
+			f.send(node, documents(1))
+			f.wantOnce([]int{1})
 		})
 	})
 }
