@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 )
@@ -115,6 +116,9 @@ func (c *headerConn) Read(p []byte) (int, error) {
 		_, _ = io.WriteString(notTLS.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nClient sent an HTTP request to an HTTPS server.\n")
 		_ = notTLS.Conn.Close() // The sender is no client, or will be told again.
 	}
+	if errors.Is(err, os.ErrDeadlineExceeded) && c.awaitsHeader() {
+		_ = c.Close() // or net/http would take half a line for a malformed one, and no sender retries its 400
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.unstarted > 0 {
@@ -124,6 +128,12 @@ func (c *headerConn) Read(p []byte) (int, error) {
 		return 0, errTooManyHeaderLines
 	}
 	return n, err
+}
+
+func (c *headerConn) awaitsHeader() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return !c.header.ended
 }
 
 // CloseWrite lets net/http end a reply in good order before it closes a connection with input unread.
