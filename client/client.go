@@ -185,6 +185,8 @@ type Error struct {
 	MissingShards []int  `json:"missing_shards"`
 	// Epoch goes with "epoch_required": see Config.Epoch.
 	Epoch string `json:"epoch"`
+	// NewFields goes with a "quota_exceeded" for a batch's fields, and has some of its new names.
+	NewFields []string `json:"new_fields"`
 	// First and Next go with "offset_mismatch": see OffsetMismatch.
 	First uint64 `json:"first"`
 	Next  uint64 `json:"next"`

@@ -721,6 +721,7 @@ components:
             message: {type: string}
             missing_shards: {$ref: "#/components/schemas/Shards"}
             epoch: {type: string}
+            new_fields: {type: array, items: {type: string}}
             first: {$ref: "#/components/schemas/Count"}
             next: {$ref: "#/components/schemas/Count"}
     RecoveryPlan:

@@ -51,6 +51,7 @@ type errorReply struct {
 		Message       string           `json:"message"`
 		MissingShards []logtypes.Shard `json:"missing_shards,omitempty"`
 		Epoch         string           `json:"epoch,omitempty"`
+		NewFields     []string         `json:"new_fields,omitempty"`
 		*apierr.Offsets
 	} `json:"error"`
 }
@@ -92,7 +93,7 @@ func writeFault(w http.ResponseWriter, f *apierr.Error) {
 	}
 	var reply errorReply
 	reply.Error.Code, reply.Error.Message, reply.Error.MissingShards = f.Code, f.Message, f.MissingShards
-	reply.Error.Epoch = f.Epoch
+	reply.Error.Epoch, reply.Error.NewFields = f.Epoch, f.NewFields
 	reply.Error.Offsets = f.Offsets
 	writeJSON(w, status, reply)
 }

@@ -200,7 +200,7 @@ func (p *partition) save(ctx context.Context, b batch) error {
 	err := p.saveAsIs(ctx, b)
 	refusal := refusalOfEvents(err)
 	switch {
-	case refusal == "":
+	case refusal == nil:
 		return err
 	case len(b.each) > 1:
 		first, second := b.halves()
@@ -209,7 +209,7 @@ func (p *partition) save(ctx context.Context, b batch) error {
 		}
 		return p.save(ctx, second)
 	}
-	for s := newSalvage(formats[p.Format], b.each[0].record); refusal != ""; refusal = refusalOfEvents(err) {
+	for s := newSalvage(formats[p.Format], b.each[0].record); refusal != nil; refusal = refusalOfEvents(err) {
 		next, ok := s.after(refusal)
 		if !ok {
 			break
@@ -233,12 +233,12 @@ func (p *partition) saveAsIs(ctx context.Context, b batch) error {
 	return nil
 }
 
-// refusalOfEvents returns the cluster's reason if a batch was refused for what its events are, and not for how many the tenant has.
-func refusalOfEvents(err error) string {
+// refusalOfEvents returns the cluster's error if a batch was refused for what its events are, and not for how many the tenant has.
+func refusalOfEvents(err error) *client.Error {
 	refusal, ok := errors.AsType[*client.Error](err)
 	if ok && (refusal.Code == "bad_event" || refusal.Code == "too_large" ||
 		refusal.Code == "quota_exceeded" && (strings.Contains(refusal.Message, "value_bytes") || strings.Contains(refusal.Message, "field_"))) {
-		return refusal.Message
+		return refusal
 	}
-	return ""
+	return nil
 }

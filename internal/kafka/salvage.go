@@ -10,6 +10,7 @@ import (
 
 	"github.com/twmb/franz-go/pkg/kgo"
 
+	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/eventfile"
@@ -24,9 +25,9 @@ var statedValueBytes = regexp.MustCompile(`limit ` + quota.ValueBytes.String() +
 type salvage struct {
 	read   format
 	record *kgo.Record
-	// lengths are those of its events, longest first. The first setAside of those are given up as events.
-	lengths  []int
-	setAside int
+	// setAside has, for each of its events, whether that is given up as one. rounds counts the times that some were.
+	setAside []bool
+	rounds   int
 	// reason is the first refusal, or the last for which events were set aside.
 	reason string
 	// valueBytes bounds every string, and keep the text of the one event that is the last resort.
@@ -35,29 +36,26 @@ type salvage struct {
 
 func newSalvage(read format, r *kgo.Record) *salvage {
 	s := &salvage{read: read, record: r, valueBytes: math.MaxInt, keep: math.MaxInt}
-	_, _ = read(r.Value, func(line []byte) error { // batch.add deals with its faults
-		s.lengths = append(s.lengths, len(line))
+	_, _ = read(r.Value, func([]byte) error { // batch.add deals with its faults
+		s.setAside = append(s.setAside, false)
 		return nil
 	})
-	slices.Sort(s.lengths)
-	slices.Reverse(s.lengths)
 	return s
 }
 
 // after returns what to try after a refusal, if anything is left.
-func (s *salvage) after(refusal string) (b batch, ok bool) {
+func (s *salvage) after(refusal *client.Error) (b batch, ok bool) {
 	limit := s.valueBytes
-	if stated := statedValueBytes.FindStringSubmatch(refusal); stated != nil {
+	if stated := statedValueBytes.FindStringSubmatch(refusal.Message); stated != nil {
 		limit, _ = strconv.Atoi(stated[1]) // they are digits
 	}
-	s.reason = cmp.Or(s.reason, refusal)
-	several := len(s.lengths) > 1
+	s.reason = cmp.Or(s.reason, refusal.Message)
+	several := len(s.setAside) > 1
 	switch {
 	case limit < s.valueBytes:
 		s.valueBytes = limit
-	case several && s.setAside < len(s.lengths):
-		// No other refusal says which events are to blame. The longest are the likeliest.
-		s.setAside, s.reason = min(max(2*s.setAside, 1), len(s.lengths)), refusal
+	case several && s.blame(refusal):
+		s.reason = refusal.Message
 	case s.keep > 0:
 		s.keep = min(s.keep/2, len(s.record.Value))
 	default:
@@ -70,17 +68,53 @@ func (s *salvage) after(refusal string) (b batch, ok bool) {
 	return batch{body, []message{{s.record, len(body), 1}}}, true
 }
 
+// blame sets aside the events that have most to do with a refusal, and reports whether any were left.
+func (s *salvage) blame(refusal *client.Error) bool {
+	// After so many rounds each takes twice as many, so that a long message is no long stall.
+	const singly = 16
+	type suspect struct{ place, newNames, size int }
+	var suspects []suspect
+	place, scratch := -1, new(block.Builder)
+	_, _ = s.read(s.record.Value, func(line []byte) error { // as in newSalvage
+		place++
+		scratch.Reset()
+		if s.setAside[place] || event.Parse(scratch, event.Body{Data: line}) != nil {
+			return nil
+		}
+		e := suspect{place: place}
+		for name := range scratch.Names() {
+			e.size++
+			if slices.Contains(refusal.NewFields, string(name)) {
+				e.newNames++
+			}
+		}
+		if refusal.Code == "too_large" {
+			e.size = len(line)
+		}
+		suspects = append(suspects, e)
+		return nil
+	})
+	slices.SortStableFunc(suspects, func(a, b suspect) int { return cmp.Or(b.newNames-a.newNames, b.size-a.size) })
+	for _, e := range suspects[:min(len(suspects), 1<<min(max(s.rounds-singly, 0), 30))] {
+		s.setAside[e.place] = e.newNames > 0 || suspects[0].newNames == 0
+	}
+	s.rounds++
+	return len(suspects) > 0
+}
+
 func (s *salvage) eventByEvent() (b batch) {
 	check, scratch := eventfile.NewChecker(), new(block.Builder)
 	defer check.Close()
+	place := -1
 	b.add(s.read, s.record, s.valueBytes, func(line []byte) (eventfile.Verdict, error) {
+		place++
 		verdict, err := check.Event(line)
 		if err == nil {
 			scratch.Reset()
 			_ = event.Parse(scratch, event.Body{Data: line}) // it has been checked
 			err = quota.Limits{quota.ValueBytes: int64(s.valueBytes)}.Check(quota.ValueBytes, int64(scratch.LongestText(s.valueBytes)))
 		}
-		if err == nil && s.setAside > 0 && len(line) >= s.lengths[s.setAside-1] {
+		if err == nil && s.setAside[place] {
 			err = errors.New(s.reason)
 		}
 		return verdict, err

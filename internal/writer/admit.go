@@ -52,6 +52,7 @@ type claim struct {
 	// fields are new to the shard at, and take fieldBytes there.
 	at         logtypes.Shard
 	fields     []shard.FieldHash
+	names      []string // of those
 	fieldBytes int64
 	// shardBytes is what that shard listed for the tenant just before, and shardFields for the dataset.
 	shardBytes  int64
@@ -146,7 +147,7 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 	for _, f := range withinQuota(fields) {
 		_, listed := slices.BinarySearchFunc(q.Fields, f.Hash(), shard.FieldHash.Compare)
 		if !listed {
-			cl.fields = append(cl.fields, f.Hash())
+			cl.fields, cl.names = append(cl.fields, f.Hash()), append(cl.names, f.Name)
 			cl.fieldBytes += f.Bytes()
 		}
 	}
@@ -161,7 +162,28 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 			return nil, err
 		}
 	}
-	return cl, c.admit(ctx, id.Tenant, cl)
+	err = cl.naming(c.admit(ctx, id.Tenant, cl), nil)
+	cl.names = nil // which may be parts of a block's header
+	return cl, err
+}
+
+// naming gives a refusal that has none a sample of the claim's names that are not known.
+func (cl *claim) naming(err error, known map[shard.FieldHash]bool) error {
+	const sampled = 32
+	if !apierr.Is(err, apierr.QuotaExceeded) || apierr.From(err).NewFields != nil {
+		return err
+	}
+	var names []string
+	for i, name := range cl.names {
+		if !known[cl.fields[i]] {
+			names = append(names, name)
+		}
+	}
+	refusal := *apierr.From(err)
+	for i := 0; i < len(names); i += (len(names) + sampled - 1) / sampled {
+		refusal.NewFields = append(refusal.NewFields, names[i])
+	}
+	return &refusal
 }
 
 // admitBesideOthers keeps tenants that are each within their quota from together making a shard's state
@@ -429,7 +451,7 @@ func (c *Client) admitNames(ctx context.Context, tenant shard.TenantID, a *accou
 	if added := set.lacks(cl); added > 0 {
 		err := limits.Check(quota.FieldNames, int64(len(set.names)+added))
 		if err != nil {
-			return err
+			return cl.naming(err, set.names)
 		}
 	}
 	set.add(cl)

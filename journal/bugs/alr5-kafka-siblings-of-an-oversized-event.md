@@ -4,7 +4,8 @@
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestFeed/siblings` in test/kafka
-- Cost: a message of n events that is refused for its names takes up to log n more tries
+- Cost: a message that is refused for its names takes a try for each of the first 16 events to blame, and one for up to 32 after that
+- Format: `new_fields` in an error, which older clients ignore
 
 ## How it showed
 
@@ -16,4 +17,4 @@ A refusal was traced to a message, and no further.
 
 ## Fix
 
-Each event is checked against the limit that the refusal states. A message has one offset, so its events can't be tried apart, and a refusal for names does not say who is to blame. There the longest 1, 2, 4… events are kept as text, each in an event of its own, until the rest fit. That may take in good ones.
+Each event is checked against the limit that the refusal states. A message has one offset, so its events can't be tried apart. A refusal for names therefore lists up to 32 of the new ones. The events with most of those are kept as text, each in an event of its own, until the rest fit. Taking the longest was tried first, and took good ones.

@@ -62,6 +62,8 @@ type Error struct {
 	MissingShards []logtypes.Shard
 	// Epoch goes with EpochRequired.
 	Epoch string
+	// NewFields has some of a batch's new names, with a QuotaExceeded for its fields.
+	NewFields []string
 	// Offsets goes with OffsetMismatch.
 	Offsets *Offsets
 	// RetryAfter is a hint for codes worth retrying. Zero means soon.
