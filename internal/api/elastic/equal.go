@@ -12,12 +12,15 @@ import (
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
-// answerRepeats deals with the items that this try has not saved, and another may have.
+// answerRepeats deals with the items that this try has not saved.
 func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool) error {
 	if err := b.judgeRepeats(ctx, o, identified); err != nil {
 		return err
 	}
-	return b.excuseRepeats(ctx, o.items)
+	if err := b.excuseRepeats(ctx, o.items); err != nil {
+		return err
+	}
+	return b.saveStandIns(ctx, o.items)
 }
 
 // judgeRepeats is for those of them that are not refused: see intake/equal.go.

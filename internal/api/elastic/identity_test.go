@@ -51,12 +51,24 @@ func between(from, to int) (numbers []int) {
 // stored counts the rows in all blocks by their field id.
 func (f *fleet) stored() map[int]int {
 	f.t.Helper()
+	counts := map[int]int{}
+	for _, row := range f.rows() {
+		id := int(row.Fields["id"].(int64))
+		if odd, has := row.Fields["odd"]; has && (odd != (id%2 == 1) || row.Fields["text"] != fmt.Sprint("of ", id)) {
+			f.t.Errorf("a row has another's values: %v", row)
+		}
+		counts[id]++
+	}
+	return counts
+}
+
+func (f *fleet) rows() (all []block.Row) {
+	f.t.Helper()
 	must := func(err error) {
 		if err != nil {
 			f.t.Fatal(err)
 		}
 	}
-	counts := map[int]int{}
 	for s := range logtypes.Shard(fleetLayout.Shards) {
 		var q shard.AskSnapshot
 		_, err := shard.Ask(f.t.Context(), f.logs, s, &q)
@@ -70,16 +82,10 @@ func (f *fleet) stored() map[int]int {
 			must(err)
 			rows, err := b.ReadRows()
 			must(err)
-			for _, row := range rows {
-				id := int(row.Fields["id"].(int64))
-				if odd, has := row.Fields["odd"]; has && (odd != (id%2 == 1) || row.Fields["text"] != fmt.Sprint("of ", id)) {
-					f.t.Errorf("a row has another's values: %v", row)
-				}
-				counts[id]++
-			}
+			all = append(all, rows...)
 		}
 	}
-	return counts
+	return all
 }
 
 func (f *fleet) send(l *ledger, body string) {
