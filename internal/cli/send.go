@@ -149,6 +149,10 @@ func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.Fi
 	if err != nil {
 		return err
 	}
+	var modified time.Time
+	if info, err := os.Stat(path); err == nil { // or else it has been moved since it was opened
+		modified = info.ModTime()
+	}
 	bar := newByteBar(events.Size(), "checking")
 	defer func() { _ = bar.Finish() }()
 	events.Progress = progress{bar}
@@ -176,7 +180,7 @@ func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.Fi
 		s.saved.Add(events)
 		_ = bar.Add64(events)
 	}
-	err = source.Send(ctx, filesource.File{Path: path, Each: events.Each, Resuming: events.CheckTypesSince, Typing: s.Typing()})
+	err = source.Send(ctx, filesource.File{Path: path, Modified: modified, Each: events.Each, Resuming: events.CheckTypesSince, Typing: s.Typing()})
 	switch {
 	case err != nil && ctx.Err() != nil && source.NeedsAgain():
 		return errors.New("interrupted before any of it was sent: to go on, send it once more with --again")

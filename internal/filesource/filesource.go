@@ -31,6 +31,8 @@ const (
 type File struct {
 	// Path is absolute.
 	Path string
+	// Modified is when it was last written, or zero if that is not known.
+	Modified time.Time
 	// Each visits the same events at every call, and fails at one that a cluster would refuse. Its error must wrap visit's.
 	Each func(visit func(eventfile.Event) error) error
 	// Resuming fails if the rest of the file can't be read as it was when it had so many events.
@@ -171,10 +173,17 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 	return err
 }
 
-// checkCopy is for a file whose events are all saved. If they came from another path, it may be no copy, but a second report that says the same.
+// checkCopy is for a file whose events are all saved. If they came from another path, or it has been
+// written anew since, it may be no copy, but a second report that says the same.
 func (j *job) checkCopy(ctx context.Context, id identity, file *comparison) error {
-	if j.AllowOverlap || j.Rotated || j.last.source == id.source.name || id.source.lastGrew || !file.mayRecur() {
+	if j.AllowOverlap || j.Rotated || id.source.lastGrew || !file.mayRecur() {
 		return nil
+	}
+	if j.last.source == id.source.name {
+		if now := j.finalNote(id.source.name, file); j.last.whole != now.whole || j.last.modified == "" || j.last.modified == now.modified {
+			return nil
+		}
+		return fmt.Errorf("it has been written anew since its %s events were saved, and they have no times to show that they are the same ones%s. If they are, --allow-overlap skips it", count(file.events), adviseAgain)
 	}
 	// Another sender of this path may have begun since the job did.
 	if note, err := j.readNote(ctx); err != nil || note.source == id.source.name {
@@ -241,7 +250,7 @@ func (j *job) complete(ctx context.Context, id identity, file *comparison) error
 		err = id.unlessResumedAtQuota(j.describe(ctx, s.name, file))
 	}
 	if err == nil {
-		err = id.unlessResumedAtQuota(j.writeNote(ctx, pathNote{source: s.name, whole: fmt.Sprintf("%x", file.sum())}))
+		err = id.unlessResumedAtQuota(j.writeNote(ctx, j.finalNote(s.name, file)))
 	}
 	if s.isPrefix && s.lastGrew && err == nil {
 		return fmt.Errorf("event %s was saved while its line was only half written, and stays so: delete it and send that line by itself. "+

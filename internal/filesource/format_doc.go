@@ -10,7 +10,8 @@ package filesource
 //     N is the first unused number: The digest of the events up to `next`.
 //   - `shardlog-send:SUM.N.sample`. It has no events: The sample of the whole file, written before its batches.
 //   - `shardlog-send:path.HASH`, with the SHA-256 of the absolute path. It has no events: The source that was last
-//     sent from there. Once that is complete, a space and the whole file's sum. Until then, after --again or
+//     sent from there. Once that is complete, a space and the whole file's sum, and for a table or a short file
+//     without times a space and its modification time in ns. Until then, after --again or
 //     --allow-overlap, a space, a plus and the number of its events.
 //   - `shardlog-send:SUM.N.outline.I`, from 0 on. They have no events: The pages of the file's outline.
 //   - `shardlog-send:SUM.N.opening`, only for a file whose events recur. It has no events: The file's opening.

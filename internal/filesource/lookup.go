@@ -88,8 +88,18 @@ type pathNote struct {
 	source string
 	// whole is the sum of all of the file, in hexadecimal, once that is saved.
 	whole string
+	// modified stands for File.Modified then, if another file may well have the same events.
+	modified string
 	// vouched counts, until then, the first events that the user wants saved whatever they resemble.
 	vouched uint64
+}
+
+func (j *job) finalNote(source string, file *comparison) pathNote {
+	n := pathNote{source: source, whole: fmt.Sprintf("%x", file.sum())}
+	if file.mayRecur() && !j.file.Modified.IsZero() {
+		n.modified = fmt.Sprint(j.file.Modified.UnixNano())
+	}
+	return n
 }
 
 func (f File) noteName() string {
@@ -99,6 +109,7 @@ func (f File) noteName() string {
 func (j *job) readNote(ctx context.Context) (n pathNote, err error) {
 	s, err := j.Client.Source(ctx, j.Dataset, j.file.noteName())
 	n.source, n.whole, _ = strings.Cut(s.Metadata, " ")
+	n.whole, n.modified, _ = strings.Cut(n.whole, " ")
 	if digits, ok := strings.CutPrefix(n.whole, "+"); ok {
 		n.vouched, _ = strconv.ParseUint(digits, 10, 64) // or else none are
 		n.whole = ""
@@ -110,7 +121,7 @@ func (j *job) writeNote(ctx context.Context, n pathNote) error {
 	if n.vouched > 0 {
 		n.whole = fmt.Sprint("+", n.vouched)
 	}
-	return j.overwrite(ctx, j.file.noteName(), strings.TrimSpace(n.source+" "+n.whole))
+	return j.overwrite(ctx, j.file.noteName(), strings.TrimSpace(n.source+" "+n.whole+" "+n.modified))
 }
 
 // overwrite sets the metadata of a source that has no events.

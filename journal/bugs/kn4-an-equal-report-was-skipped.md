@@ -1,11 +1,11 @@
 # KN4: A second report with the same events was skipped with exit 0
 
-- Status: fixed as far as is possible: an equal report under the same path is the same in every way as a second run, and a long one that is no CSV still passes for a copy
+- Status: fixed as far as is possible: a long twin that is no CSV still passes for a copy
 - Kind: lost data
 - Found by: the project's own records
-- Test: `TestSendNeitherSkipsNorDoublesAFileInSilence/equal_reports` in test/contract. `TestFilesThatSendCannotTellApart/KN4` in test/contract is expected to fail
+- Test: `TestSendNeitherSkipsNorDoublesAFileInSilence/equal_reports` and `TestSendAsksAboutAReportThatIsWrittenAnewWithTheSameRows` in test/contract. `TestFilesThatSendCannotTellApart/KN4` in test/contract is expected to fail
 - Cost: none
-- Upgrade: `send` fails for a moved or copied file without times, if it is a CSV or short and all of it is saved. Give `--allow-overlap` to skip it, or `--again` to send it.
+- Upgrade: `send` fails for a moved, copied or rewritten file without times, if it is a CSV or short and all of it is saved. Give `--allow-overlap` to skip it, or `--again` to send it.
 
 ## How it showed
 
@@ -17,9 +17,10 @@ A file is known by its events, so nothing tells such a file from a copy.
 
 ## Fix
 
-Where equal files are likely, as with a CSV or under 100 events and no times, one under another path now fails and names the two flags. Failing for all files without times would stop every rotation of such a log.
+Where equal files are likely, as with a CSV or under 100 events and no times, one under another path, or with another modification time, now fails and names the two flags. Failing for all files without times would stop every rotation of such a log.
 
 ## What no fix can reach
 
-A job writes a report and sends it. In one history the job is retried, and in the other it is the next day's and finds the same rows. Both write the same bytes anew under the same path, so the file's time and inode change in both. The first must count once.
-Likewise a long log under a second name is either a rotated one or a twin. In both cases `send` says that it skipped the file, and names `--again`.
+A file that has not been written since it was sent is surely the same, and is skipped. So is a log that keeps its inode under a new name. Only a file that was written anew is in doubt.
+
+A retried job and the next day's job write the same bytes anew under the same path. So do `copytruncate` or `gzip` and a second log with the same events, under another. In each pair the time and the inode are new in both, and the first must count once. `send` fails where the second is likely. For 100 equal events in the same order that are no table, it says that it skipped the file, and names `--again`.

@@ -60,7 +60,7 @@ func TestFilesThatSendCannotTellApart(t *testing.T) {
 	for bug, steps := range map[string][]sendStep{
 		"FS1":  {{"a", dated(0, 10_000), "", 0, "", 10_000}, {"b", everyNth(1000, dated(0, 10_000)), "", 1, "cut", 10_000}},
 		"KN3":  {{"a.csv", "n\n100\n12", "", 0, "last line", 1}},
-		"KN4":  {{"a.csv", "n\n1\n", "", 0, "", 1}, {"a.csv", "n\n1\n", "", 0, "saved", 2}},
+		"KN4":  {{"a", strings.Join(requests(1, 200), ""), "", 0, "", 200}, {"b", strings.Join(requests(1, 200), ""), "", 0, "saved", 400}},
 		"FS2":  {{"a.csv", "alice,paris\n", "", 1, "--columns", 0}},
 		"CNX5": {{"a.csv", "n,note\n1,\"a, b\"\n2,\"wide\nunknown,a pipe of 5\"\n", "", 0, "saved", 3}},
 	} {

@@ -28,8 +28,10 @@ func (c caller) sendInTurn(sender, dataset string, steps []sendStep) {
 	t, dir := c.t, c.t.TempDir()
 	for i, step := range steps {
 		path := filepath.Join(dir, step.file)
-		if err := os.WriteFile(path, []byte(step.content), 0o600); err != nil {
-			t.Fatal(err)
+		if old, err := os.ReadFile(path); err != nil || string(old) != step.content {
+			if err := os.WriteFile(path, []byte(step.content), 0o600); err != nil {
+				t.Fatal(err)
+			}
 		}
 		_, said := c.as(sender).shardlog(step.status, "", append([]string{"send", dataset, path}, strings.Fields(step.flag)...)...)
 		if !strings.Contains(said, step.says) || step.says == "" && strings.Count(said, "\n") != 1 {
