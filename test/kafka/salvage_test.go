@@ -36,7 +36,7 @@ func testSiblingsOfARefusedEvent(t *testing.T, c *harness.Cluster) {
 	s.feed()
 	s.awaitRows(`SELECT count(*), sum(n), count("shardlog.cut_bytes") FROM d`, "[[17 31 3]]")
 	s.awaitRows(`SELECT count(*) FROM d WHERE "shardlog.error" LIKE '%field_names%'`, "[[1]]")
-	s.produce(0, `[{"n": 32, "text": "`+strings.Repeat("x", 1500)+`", `+withNames(1000, 2000)[1:]+`, `+withNames(9000, 1000)+`]`)
+	s.produce(0, `[{"n": 32, "text": "`+strings.Repeat("x", 1500)+`", `+withNames(1000, 1000)[1:]+`, `+withNames(9000, 1000)+`]`)
 	s.awaitRows(`SELECT count(*), sum(n) FROM d`, "[[19 63]]")
 }
 
