@@ -45,7 +45,7 @@ type contact struct {
 func contactsOf(all []*rules.Rule) (listed []contact) {
 	for _, rule := range all {
 		if d := definitionOf(rule); len(d.Notify) > 0 && !d.Paused && (rule.Error == "" || rule.UnknownSilenced) {
-			d.SQL = ""
+			d.SQL, d.FormerSources = "", nil
 			listed = append(listed, contact{rule.ID, rule.TenantName, string(encode(d)), rule.Now, rule.DefinedAt, rule.Seq})
 		}
 	}

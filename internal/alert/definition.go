@@ -57,8 +57,10 @@ type Definition struct {
 	Paused bool `json:"paused,omitempty"`
 	// FormerlyRead has the datasets that only the rule's earlier definitions read. In a request it is ignored.
 	FormerlyRead []string `json:"formerly_read,omitempty"`
-	// FormerLabels has hashes of the Labels that earlier definitions had, for erasure to spare. It is only stored, from cluster version 3 on.
+	// FormerLabels has hashes of the Labels and the selected literals that earlier definitions had, for erasure to spare. It is only stored, from cluster version 3 on.
 	FormerLabels []uint64 `json:"former_labels,omitempty"`
+	// FormerSources is like that for the expressions that their queries selected, in which erasure looks for labels.
+	FormerSources []string `json:"former_sources,omitempty"`
 }
 
 // Target is where a rule's changes go.
@@ -179,7 +181,7 @@ type schedule struct {
 	unweighted                  bool
 	labels                      map[string]string
 	labelsJSON, annotationsJSON string
-	formerlyRead                []string
+	formerlyRead, formerSources []string
 	formerLabels                []uint64
 	// within is set while a rule is tried for a token that is limited to datasets.
 	within access.Datasets
@@ -200,7 +202,7 @@ func parseSchedule(stored string) (*schedule, error) {
 	every, everyErr := duration.Parse(d.Every)
 	hold, holdErr := duration.Parse(d.For)
 	s := &schedule{sql: d.SQL, every: every, hold: hold, eraseLabels: d.EraseLabels == nil || *d.EraseLabels, paused: d.Paused}
-	s.formerlyRead, s.formerLabels = d.FormerlyRead, d.FormerLabels
+	s.formerlyRead, s.formerLabels, s.formerSources = d.FormerlyRead, d.FormerLabels, d.FormerSources
 	s.unweighted = d.Weighted != nil && !*d.Weighted
 	s.unknownFields, _ = query.ParseUnknownFields(d.UnknownFields)
 	if len(d.Labels) > 0 {

@@ -26,7 +26,8 @@ import (
 // events made a label is not recorded, and a delete's condition may be on another field. So the
 // question is turned round. Halfway through the dataset's erase_within, each label that was
 // observed before the delete is looked for in the events that remain, and erased if none has it.
-// A computed label is in no field, so the rule's query is also run again as of the time when it gave the label.
+// A computed label is in no field, so it is looked for in what the rule selects. One that was computed from several
+// events is not there either, so the rule's query is also run again as of the time when it gave the label.
 
 // erasedLabel stands for a label's value that was erased.
 const erasedLabel = "[erased]"
@@ -408,8 +409,7 @@ func (l *labelSearch) withoutDeletedValues(ctx context.Context, s *schedule, cha
 	missing, names := map[string]bool{}, map[string]bool{}
 	for _, seen := range changes {
 		for name, text := range seen.labels {
-			fromTheRule := s.isOwnLabel(name, text) || strings.Contains(s.sql, "'"+text+"'")
-			if !fromTheRule && text != erasedLabel && text != "true" && text != "false" {
+			if !s.isOwnLabel(name, text) && text != erasedLabel && text != "true" && text != "false" {
 				missing[text], names[name] = true, true
 			}
 		}

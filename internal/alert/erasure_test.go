@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func TestLabelsAreErasedHalfwayThroughEraseWithin(t *testing.T) {
@@ -143,5 +144,17 @@ func TestARuleStaysUnknownThroughAnErasure(t *testing.T) {
 		r.wantOpen("unknown")
 		r.answer()
 		r.wantOpen("")
+	})
+}
+
+func TestALabelThatAnEarlierReleaseChangedIsSpared(t *testing.T) {
+	isolate.ExpectFailure(t, "FXB3", isolate.Limits{}, func(t *testing.T) {
+		withAudience(t, func(r heardRule) {
+			r.put(`{"sql": "SELECT 1 FROM d", "every": "1s", "for": "0s", "labels": {"host": "a"}}`, everyKind...)
+			r.answer("a")
+			r.put(`{"sql": "SELECT 1 FROM d", "every": "1s", "for": "0s", "paused": true}`, everyKind...)
+			r.eraseAfterADelete(oneRow{onlyHosts{}})
+			r.wantOpen("a")
+		})
 	})
 }

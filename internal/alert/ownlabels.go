@@ -3,14 +3,20 @@ package alert
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
 // An alert's labels do not say which of them are the rule's own, and they outlive the definition that gave them.
 
-// maxFormerLabels bounds Definition.FormerLabels. The oldest go first.
-const maxFormerLabels = 256
+// These bound Definition.FormerLabels and FormerSources. The oldest go first.
+const maxFormerLabels, maxFormerSources, maxSourceBytes = 256, 32, 512
+
+// anyLabel is the name under which a literal is hashed. No label of a definition has it.
+const anyLabel = ""
 
 func labelHash(name, text string) uint64 { return xxh3.HashStringSeed(text, xxh3.HashString(name)) }
 
@@ -24,10 +30,39 @@ func (d *Definition) formerLabels(next Definition) []uint64 {
 			former = append(former, hash)
 		}
 	}
+	for _, literal := range d.sourcesLostTo(next).Literals {
+		if hash := labelHash(anyLabel, literal); !slices.Contains(former, hash) {
+			former = append(former, hash)
+		}
+	}
 	return former[max(0, len(former)-maxFormerLabels):]
+}
+
+// formerSources returns the FormerSources of a definition that follows d.
+func (d *Definition) formerSources(next Definition) []string {
+	former := slices.Clone(d.FormerSources)
+	for _, e := range d.sourcesLostTo(next).Expressions {
+		if len(e.Text) <= maxSourceBytes {
+			former = append(slices.DeleteFunc(former, func(text string) bool { return text == e.Text }), e.Text)
+		}
+	}
+	return former[max(0, len(former)-maxFormerSources):]
+}
+
+func (d *Definition) sourcesLostTo(next Definition) (lost inspect.LabelSources) {
+	if d.SQL != "" && d.SQL != next.SQL {
+		lost = inspect.FindLabelSources(d.SQL)
+	}
+	return lost
+}
+
+// sources returns what the rule's query selects from single events, or once did.
+func (s *schedule) sources() []inspect.EventExpression {
+	return append(inspect.FindLabelSources(s.sql).Expressions, inspect.FindLabelSources("SELECT "+strings.Join(s.formerSources, ", ")).Expressions...)
 }
 
 // isOwnLabel reports whether a label is, or once was, in the rule's definition.
 func (s *schedule) isOwnLabel(name, text string) bool {
-	return s.labels[name] == text || slices.Contains(s.formerLabels, labelHash(name, text))
+	return s.labels[name] == text || slices.Contains(s.formerLabels, labelHash(name, text)) ||
+		strings.Contains(s.sql, "'"+strings.ReplaceAll(text, "'", "''")+"'") || slices.Contains(s.formerLabels, labelHash(anyLabel, text))
 }

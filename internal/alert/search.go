@@ -34,8 +34,11 @@ type sighting struct {
 	at     logtypes.Time
 }
 
-// column is a field of a dataset.
-type column struct{ dataset, field string }
+// column is a field of a dataset or an expression over some, as SQL.
+type column struct {
+	dataset, sql string
+	isComputed   bool
+}
 
 type soughtValue struct {
 	column
@@ -43,7 +46,7 @@ type soughtValue struct {
 }
 
 // removeFound takes out of missing the values that some event still has, in a field that a
-// rule's query mentions or that has the name of one of its labels.
+// rule's query mentions or that has the name of one of its labels, or in what it selects or once did.
 func (l *labelSearch) removeFound(ctx context.Context, s *schedule, labelNames, missing map[string]bool) error {
 	if l.has == nil {
 		l.has = map[soughtValue]bool{}
@@ -59,7 +62,7 @@ func (l *labelSearch) removeFound(ctx context.Context, s *schedule, labelNames, 
 	for _, recent := range []bool{true, false} {
 		for _, c := range columns {
 			err := l.search(ctx, c, recent, missing)
-			if err != nil {
+			if err != nil && !(c.isComputed && isLasting(err)) { // it may be fit only for the rows that the rule keeps
 				return err
 			}
 		}
@@ -101,7 +104,8 @@ func (l *labelSearch) removeComputed(ctx context.Context, s *schedule, sightings
 
 // columns lists the fields that a rule's labels may have come from, those named like a label first.
 func (l *labelSearch) columns(ctx context.Context, s *schedule, labelNames map[string]bool) ([]column, error) {
-	var named, mentioned []column
+	var named, mentioned, computed []column
+	sources := s.sources()
 	for _, dataset := range s.everRead() {
 		if dataset == unknownTables {
 			continue
@@ -117,13 +121,22 @@ func (l *labelSearch) columns(ctx context.Context, s *schedule, labelNames map[s
 			switch {
 			case f.Name == sql.TimeField:
 			case labelNames[f.Name]:
-				named = append(named, column{dataset, f.Name})
+				named = append(named, column{dataset, quoteName(f.Name), false})
 			case s.mentions(f.Name):
-				mentioned = append(mentioned, column{dataset, f.Name})
+				mentioned = append(mentioned, column{dataset, quoteName(f.Name), false})
+			}
+		}
+		lacks := func(name string) bool {
+			return !slices.ContainsFunc(description.Fields, func(f query.Field) bool { return strings.EqualFold(f.Name, name) })
+		}
+		for _, e := range sources {
+			isListed := strings.Trim(e.Text, `"`) == e.Fields[0] && s.mentions(e.Fields[0])
+			if !isListed && !slices.ContainsFunc(e.Fields, lacks) {
+				computed = append(computed, column{dataset, "(" + e.Text + ")", true})
 			}
 		}
 	}
-	return append(named, mentioned...), nil
+	return slices.Concat(named, mentioned, computed), nil
 }
 
 func (l *labelSearch) search(ctx context.Context, c column, recent bool, missing map[string]bool) error {
@@ -140,7 +153,7 @@ func (l *labelSearch) search(ctx context.Context, c column, recent bool, missing
 	if len(params) == 0 {
 		return nil
 	}
-	text := fmt.Sprintf("SELECT %[1]s::text FROM %[2]s WHERE %[1]s::text IN (%[3]s)", quoteName(c.field), quoteName(c.dataset), strings.Join(placeholders, ", "))
+	text := fmt.Sprintf("SELECT %[1]s::text FROM %[2]s WHERE %[1]s::text IN (%[3]s)", c.sql, quoteName(c.dataset), strings.Join(placeholders, ", "))
 	if recent {
 		text += " AND time > now() - interval '1 hour'"
 	}

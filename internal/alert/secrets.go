@@ -16,7 +16,7 @@ func (s *Store) redactedTarget(id rules.ID, target Target) Target {
 
 // redacted returns a definition as replies have it.
 func (s *Store) redacted(id rules.ID, d Definition) Definition {
-	d.Name, d.Notify, d.FormerLabels = id.Name, slices.Clone(d.Notify), nil
+	d.Name, d.Notify, d.FormerLabels, d.FormerSources = id.Name, slices.Clone(d.Notify), nil, nil
 	for i, target := range d.Notify {
 		d.Notify[i] = s.redactedTarget(id, target)
 	}

@@ -261,7 +261,7 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 	old := definitionOf(q.Rule)
 	d.FormerlyRead = old.formerlyRead(d)
 	if s.ClusterVersion() >= version.V3 {
-		d.FormerLabels = old.formerLabels(d)
+		d.FormerLabels, d.FormerSources = old.formerLabels(d), old.formerSources(d)
 	}
 	stored := string(encode(d))
 	if q.Rule != nil && q.Rule.Definition == stored {

@@ -180,7 +180,7 @@ func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, tenant){
 		"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas,
 		"behind": labelsBehindAnUndeliveredEnd, "relabelled": formerLabelsOfAPausedRule, "mixed": labelsOfAPausedRuleOnMixedTypes,
-		"unknown": labelsOfAnUnknownRule, "dropped": labelsOfADroppedDataset,
+		"unknown": labelsOfAnUnknownRule, "dropped": labelsOfADroppedDataset, "rewritten": labelsOfAnEarlierQuery, "compared": labelsThatAnotherUserLetIn,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -312,6 +312,28 @@ func labelsOfADroppedDataset(t *testing.T, me tenant) {
 	me.addUsers("users", "r")
 	me.must(me.DropDataset(t.Context(), "users"))
 	me.awaitHistory("r", "firing who=[erased], firing who=[erased], resolved who=[erased], resolved who=[erased]")
+}
+
+// FXB3.
+func labelsOfAnEarlierQuery(_ *testing.T, me tenant) {
+	me.addUsers("users")
+	me.put(client.Rule{Name: "r", SQL: "SELECT who AS a, upper(who) AS b, 'eu' AS c FROM users", Every: "1s"})
+	me.awaitHistory("r", "firing a=ada b=ADA c=eu, firing a=bob b=BOB c=eu")
+	me.put(client.Rule{Name: "r", SQL: "SELECT count(misspelt) FROM users", Every: "1s", Paused: true})
+	me.deleteUser("users", "ada")
+	me.awaitHistory("r", "firing a=[erased] b=[erased] c=eu, firing a=bob b=BOB c=eu, resolved a=[erased] b=[erased] c=eu")
+}
+
+// ALR9.
+func labelsThatAnotherUserLetIn(_ *testing.T, me tenant) {
+	me.addUsers("users")
+	rule := client.Rule{Name: "r", SQL: "SELECT upper(u.who) AS name FROM users u GROUP BY 1 HAVING count(*) < (SELECT count(*) FROM users)", Every: "1s"}
+	me.put(rule)
+	me.awaitHistory("r", "firing name=ADA, firing name=BOB")
+	rule.Paused = true
+	me.put(rule)
+	me.deleteUser("users", "ada")
+	me.awaitHistory("r", "firing name=[erased], firing name=BOB, resolved name=[erased]")
 }
 
 // TEA9. Rules are examined in any order, so each dataset has several.

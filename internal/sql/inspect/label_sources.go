@@ -1,0 +1,94 @@
+package inspect
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
+)
+
+// LabelSources are what the strings in a statement's result can be, whichever rows it keeps.
+type LabelSources struct {
+	// Literals leaves out those that are only compared.
+	Literals    []string
+	Expressions []EventExpression
+}
+
+// EventExpression needs only the Fields of one event. Its Text has no qualifiers.
+type EventExpression struct {
+	Text   string
+	Fields []string
+}
+
+// FindLabelSources reads the items of each SELECT in a statement. In one that does not parse it finds none.
+func FindLabelSources(text string) (found LabelSources) {
+	s, parsed, err := parse.Any(text)
+	if err != nil {
+		return found
+	}
+	parse.Walk(parsed, func(part any) {
+		target, _ := part.(*pg.ResTarget)
+		for _, node := range outcomes(target.GetVal()) {
+			if literal := node.GetAConst().GetSval(); literal != nil {
+				found.Literals = append(found.Literals, literal.Sval)
+			} else if e, ok := eventExpression(s, parsed.Version, node); ok {
+				found.Expressions = append(found.Expressions, e)
+			}
+		}
+	})
+	return found
+}
+
+// outcomes returns the expressions of which a node picks one, or else the node. It may be nil.
+func outcomes(node *pg.Node) (all []*pg.Node) {
+	var choices []*pg.Node
+	switch {
+	case node == nil:
+	case node.GetCaseExpr() != nil:
+		choices = append(slices.Clone(node.GetCaseExpr().Args), node.GetCaseExpr().Defresult)
+	case node.GetCaseWhen() != nil:
+		choices = append(choices, node.GetCaseWhen().Result)
+	case node.GetCoalesceExpr() != nil:
+		choices = node.GetCoalesceExpr().Args
+	case node.GetTypeCast().GetArg().GetAConst() != nil:
+		choices = append(choices, node.GetTypeCast().Arg)
+	case node.GetFuncCall() != nil && slices.Contains([]string{"min", "max", "any_value"}, parse.LastName(node.GetFuncCall().Funcname)):
+		choices = node.GetFuncCall().Args
+	default:
+		return []*pg.Node{node}
+	}
+	for _, choice := range choices {
+		all = append(all, outcomes(choice)...)
+	}
+	return all
+}
+
+// eventExpression takes the qualifiers out of a node that is one. A test is not: its literals may name a person.
+func eventExpression(s *parse.Statement, version int32, node *pg.Node) (e EventExpression, ok bool) {
+	operator := node.GetAExpr()
+	isTest := node.GetBoolExpr() != nil || operator != nil && operator.Kind != pg.A_Expr_Kind_AEXPR_NULLIF &&
+		!slices.Contains([]string{"||", "->", "->>", "#>", "#>>", "+", "-", "*", "/", "%"}, parse.LastName(operator.Name))
+	ok = !isTest && !callsAggregate(node)
+	var refs []*pg.ColumnRef
+	parse.Walk(node, func(part any) {
+		switch part := part.(type) {
+		case *pg.ColumnRef:
+			refs = append(refs, part)
+		case *pg.SubLink, *pg.A_Star:
+			ok = false
+		}
+	})
+	if !ok || len(refs) == 0 {
+		return e, false
+	}
+	for _, ref := range refs {
+		name := s.Name(ref)
+		e.Fields, ref.Fields = append(e.Fields, name.Column), ref.Fields[name.Qualifier:]
+	}
+	alone := &pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithVal(node, -1)}, Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}
+	text, err := s.Deparse(&pg.ParseResult{Version: version, Stmts: []*pg.RawStmt{{Stmt: &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: alone}}}}})
+	e.Text = strings.TrimPrefix(text, "SELECT ")
+	return e, err == nil
+}
