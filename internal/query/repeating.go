@@ -12,6 +12,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
@@ -24,7 +25,7 @@ import (
 )
 
 // A node that has restarted would learn of each alert rule when it next came, and read the
-// rule's window for it alone. So it keeps the repeating queries in a file, and after a
+// rule's window for it alone. So it keeps the rules' queries in a file, and after a
 // restart builds all of a dataset's views in one pass. The file has no result in it and
 // decides no answer: it is not synced, and what this build cannot read is skipped.
 
@@ -63,6 +64,7 @@ type repeatingQuery struct {
 	seen    time.Time
 	// The rest is neither saved nor sent. A query that has come only once is kept for a quarter of the time.
 	once      bool
+	isRule    bool
 	mentioned time.Time
 	// told is the standby of its first shard, at the time of the mention.
 	told string
@@ -93,7 +95,7 @@ func (r *repeating) note(req *leaf.Request, plan *sql.Plan, seen time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if seen.After(r.queries[key].seen) {
-		r.put(key, repeatingQuery{request: req.Append(nil), seen: seen})
+		r.put(key, repeatingQuery{request: req.Append(nil), seen: seen, isRule: r.queries[key].isRule || req.Priority == admit.Alert})
 	}
 }
 
@@ -116,6 +118,7 @@ func (r *repeating) served(req *leaf.Request, plan *sql.Plan, repeated bool, sta
 		}
 	}
 	q.request, q.seen, q.once = req.Append(nil), now, !repeated
+	q.isRule = q.isRule || req.Priority == admit.Alert
 	r.put(key, q)
 	return tell
 }
@@ -166,8 +169,14 @@ func (r *repeating) encode(now time.Time) (data []byte, changed bool) {
 		return nil, false
 	}
 	r.unsaved = false
-	// A single query may name a person who is then deleted, and the file of a node that stops is kept for good.
 	repeated := slices.DeleteFunc(slices.Collect(maps.Values(r.queries)), func(q repeatingQuery) bool { return q.once })
+	// Any but a rule's may look up a person who is then deleted, and the file of a node that stops is kept for good.
+	// So those only show that the node has had work.
+	for i := range repeated {
+		if !repeated[i].isRule {
+			repeated[i].request = nil
+		}
+	}
 	data = appendRepeating(nil, repeated, time.Unix(0, 0))
 	return binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)), true
 }
@@ -250,6 +259,9 @@ func (n *Node) keepRepeating(ctx context.Context) {
 }
 
 func (n *Node) recall(ctx context.Context, q repeatingQuery) error {
+	if len(q.request) == 0 {
+		return nil
+	}
 	p, err := n.adopt(ctx, q)
 	if err == nil {
 		n.views.StandBy(p.Dataset, p.Shards, p.plan, p.seen)

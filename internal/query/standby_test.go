@@ -2,10 +2,12 @@ package query
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
@@ -56,8 +58,11 @@ func TestARestartedNodeBuildsAllViewsOnceAQueryComesToIt(t *testing.T) {
 	c.send(events(1000, 0))
 	var file []repeatingQuery
 	c.eventually("both queries are in the file", func() bool {
-		c.expect(early, "[[1000]]")
-		c.expect(late, "[[4500]]")
+		for text, rows := range map[string]string{early: "[[1000]]", late: "[[4500]]"} {
+			if a, err := c.try(Request{SQL: text, ForAlert: true}); err != nil || fmt.Sprint(a.Rows) != rows {
+				t.Fatalf("%s gave %+v, %v", text, a, err)
+			}
+		}
 		file, _ = saved.load()
 		return len(file) == 2
 	})
@@ -96,12 +101,20 @@ func TestANewStandbyIsToldOfTheQueries(t *testing.T) {
 }
 
 // KN29.
-func TestAQueryThatCameOnceStaysOffTheDisk(t *testing.T) {
-	r, req := newRepeating(nil, false), &leaf.Request{Shards: []logtypes.Shard{0}, SQL: "SELECT count(*) FROM d WHERE who = 'ada'"}
-	for _, repeated := range []bool{false, true} {
-		r.served(req, &sql.Plan{}, repeated, func() []fanout.Try { return nil })
-		if data, _ := r.encode(time.Now()); bytes.Contains(data, []byte("ada")) != repeated {
-			t.Errorf("the query has repeated: %v, and the file has %q", repeated, data)
+func TestOnlyARulesQueryGoesToTheDisk(t *testing.T) {
+	r, req := newRepeating(nil, false), &leaf.Request{Shards: []logtypes.Shard{0}, SQL: "SELECT count(*) FROM d WHERE who = 'ada'", Priority: admit.Repeating}
+	check := func(after string, want bool) {
+		if data, _ := r.encode(time.Now()); bytes.Contains(data, []byte("ada")) != want {
+			t.Errorf("after %s the file has %q", after, data)
 		}
 	}
+	for _, repeated := range []bool{false, true} {
+		r.served(req, &sql.Plan{}, repeated, func() []fanout.Try { return nil })
+		check("a lookup", false)
+	}
+	r.note(req, &sql.Plan{}, time.Now().Add(time.Second))
+	check("a mention", false)
+	req.Priority = admit.Alert
+	r.served(req, &sql.Plan{}, true, func() []fanout.Try { return nil })
+	check("an evaluation", true)
 }

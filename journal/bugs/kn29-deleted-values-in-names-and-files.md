@@ -1,10 +1,10 @@
 # KN29: Deleted values outlasted `erase_within` in field names, and in a stopped query node's file
 
-- Status: partly fixed. No fix is possible for a plain word in a field's name
+- Status: partly fixed: the file is. No fix is possible for a plain word in a field's name
 - Kind: security
 - Found by: the manual admitted it
-- Test: `TestAQueryThatCameOnceStaysOffTheDisk` in internal/query. `TestAPlainWordThatOnlyDeletedEventsHadIsForgotten` in internal/retention is expected to fail
-- Cost: a restarted node does not know of a query that had come only once
+- Test: `TestOnlyARulesQueryGoesToTheDisk` in internal/query. `TestAPlainWordThatOnlyDeletedEventsHadIsForgotten` in internal/retention is expected to fail
+- Cost: after all query nodes restart, each panel's view is built when its query next comes, and not in one pass with the others. Not measured
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The file had the queries that had come once, too.
 
 ## Fix
 
-It has only those that repeat. They are rules' and dashboards', whose text no delete reaches anyway. A stopped node still keeps those until it starts again.
+A first fix kept only those that repeat, but a lookup may. Now it has the text of only those with the priority of alerts. They are rules', here or in an outside system, and no delete reaches a rule's text anyway. A node that restarts alone still gets all from its stand-ins.
 
 ## What is left, and why
 

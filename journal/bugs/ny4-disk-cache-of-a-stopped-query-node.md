@@ -17,4 +17,4 @@ The files held columns as they are in the blocks, and only a running process rem
 
 No later process reads these files, so each is encrypted (AES-CTR) with a random key that is kept only in memory, beside its checksum. They are unreadable from the moment that the process ends. A running node removes them as before.
 
-The file `repeating-queries` must outlive the process, so it still has the text of recent queries, though no events, until the node starts again or its folder is wiped.
+The file `repeating-queries` must outlive the process, so it still has the text of [rules' queries](kn29-deleted-values-in-names-and-files.md), though no events, until the node starts again or its folder is wiped.
