@@ -51,6 +51,8 @@ type Token struct {
 	MadeBy string `json:"made_by,omitempty"`
 	// Tenant is set by Me and SignIn.
 	Tenant string `json:"tenant,omitempty"`
+	// Limits is set by Me, to the tenant's alerts_per_rule and alert_state_bytes.
+	Limits Limits `json:"limits,omitempty"`
 }
 
 // Member is a node as the cluster knows it. Addresses are host:port.

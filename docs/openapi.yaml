@@ -969,6 +969,7 @@ components:
         person: {type: string, description: Who signed in}
         maker: {type: string, description: The id of the token that made it}
         made_by: {type: string, description: The person whom it comes from}
+        limits: {type: object, description: "In /v1/me, the tenant's alerts_per_rule and alert_state_bytes", additionalProperties: {type: integer}}
         created: {$ref: "#/components/schemas/Time"}
         expires: {$ref: "#/components/schemas/Time"}
     Session:

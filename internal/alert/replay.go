@@ -21,6 +21,8 @@ const replayQueries = 8
 type Replay struct {
 	// Ask returns the answer that the rule's query would have had at a time. It is called concurrently.
 	Ask func(context.Context, time.Time) (*query.Answer, error)
+	// Limits are the tenant's.
+	Limits quota.Limits
 
 	// Run sets the rest. Step is the time between evaluations while no alert is pending, and Every the rule's own.
 	Step, Every time.Duration
@@ -104,7 +106,7 @@ func (r *Replay) askAll(ctx context.Context, times []logtypes.Time) ([]pastAnswe
 			if err == nil {
 				past := &answers[i]
 				past.now, past.warnings = now, answer.Warnings
-				past.alerts, past.unknown = r.schedule.observe(answer, nil, int(quota.Limits{}.Get(quota.AlertsPerRule)))
+				past.alerts, past.unknown = r.schedule.observe(answer, nil, int(r.Limits.Get(quota.AlertsPerRule)))
 			}
 			return err
 		})
@@ -115,24 +117,27 @@ func (r *Replay) askAll(ctx context.Context, times []logtypes.Time) ([]pastAnswe
 func (r *Replay) takeIn(past pastAnswer) {
 	r.now = past.now
 	r.Evaluations++
-	record := &rules.Evaluation{Version: r.rule.Version, Now: past.now, MaxBytes: uint64(quota.Limits{}.Get(quota.AlertStateBytes))}
+	record := &rules.Evaluation{Version: r.rule.Version, Now: past.now, KeepUndelivered: true, MaxBytes: uint64(r.Limits.Get(quota.AlertStateBytes))}
 	if past.unknown != nil {
 		record.Error = describe(past.unknown)
 	} else {
 		record.Set, record.Gone = Transition(r.rule.Alerts, past.alerts, past.now, r.schedule.hold, r.rule.Error != "")
 		r.Warnings = append(r.Warnings, past.warnings...)
 	}
-	r.record(record)
+	if r.record(record) == rules.OverQuota {
+		r.record(&rules.Evaluation{Version: r.rule.Version, Now: past.now, Error: describe(noCapacity(r.rule, record.MaxBytes))})
+	}
 }
 
 // record applies a record, and collects its changes as the rule's only target, for which the machine keeps them all.
-func (r *Replay) record(record rules.Record) {
+func (r *Replay) record(record rules.Record) rules.Outcome {
 	at := rules.Entry{Position: logtypes.Position(r.Evaluations)}
-	r.machine.Apply(record, at) // only an unknown that is no news is void
+	outcome := r.machine.Apply(record, at)
 	for more := true; more; {
 		q := rules.AskRule{After: uint64(len(r.Changes)), Limit: changesPerRead}
 		r.machine.Answer(&q)
 		r.rule, r.Changes, more = q.Rule, append(r.Changes, notify.Messages(q.Rule, q.Changes)...), len(q.Changes) > 0
 	}
 	r.machine.Apply(&rules.Delivered{Seq: r.rule.Seq}, at)
+	return outcome
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -48,7 +49,9 @@ func (s *server) routePeopleReads() {
 	s.handleTenantAdmin("GET /v1/tenants/{tenant}/groups", s.listGroups)
 	s.handle("GET "+signInPath, s.describeSignIn)
 	s.handleGrantOfAny("GET /v1/me", access.Scopes, func(_ *http.Request, g control.Grant) (any, error) {
-		return tokenReply{ID: g.TokenID, Tenant: g.Name, Rights: g.Rights, Person: g.Person, Expires: optionalTime(g.Expires)}, nil
+		reply := tokenReply{ID: g.TokenID, Tenant: g.Name, Rights: g.Rights, Person: g.Person, Expires: optionalTime(g.Expires)}
+		reply.Limits = map[quota.Limit]int64{quota.AlertsPerRule: g.Limits.Get(quota.AlertsPerRule), quota.AlertStateBytes: g.Limits.Get(quota.AlertStateBytes)}
+		return reply, nil
 	})
 }
 
@@ -64,6 +67,8 @@ type tokenReply struct {
 	MadeBy  string    `json:"made_by,omitempty"`
 	Created time.Time `json:"created,omitzero"`
 	Expires time.Time `json:"expires,omitzero"`
+	// Limits has those of the tenant's that a test of a rule needs.
+	Limits map[quota.Limit]int64 `json:"limits,omitempty"`
 }
 
 func optionalTime(t logtypes.Time) time.Time {

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
@@ -45,20 +46,28 @@ func (c *alertTest) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	me, err := api.Me(ctx)
+	if err != nil {
+		return err
+	}
+	var limits quota.Limits // an earlier release tells none
+	for limit := range quota.All() {
+		limits[limit] = me.Limits[limit.String()]
+	}
 	for _, rule := range rules {
-		if err := c.backtest(ctx, api, rule, over); err != nil {
+		if err := c.backtest(ctx, api, rule, over, limits); err != nil {
 			return fmt.Errorf("%s: %w", rule.Name, err)
 		}
 	}
 	return nil
 }
 
-func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule client.Rule, over time.Duration) error {
+func (c *alertTest) backtest(ctx context.Context, api *client.Client, rule client.Rule, over time.Duration, limits quota.Limits) error {
 	text, err := inspect.UntilNow(rule.SQL)
 	if err := cmp.Or(err, inspect.FindGroupingKeys(rule.SQL).Err()); err != nil {
 		return err
 	}
-	replay := alert.Replay{Ask: func(ctx context.Context, now time.Time) (*query.Answer, error) {
+	replay := alert.Replay{Limits: limits, Ask: func(ctx context.Context, now time.Time) (*query.Answer, error) {
 		answer, err := api.Query(ctx, client.Query{SQL: text, Now: now, RefuseUnknownFields: rule.UnknownFields != "null", AllowMisspeltFields: true,
 			Unweighted: rule.Weighted != nil && !*rule.Weighted})
 		if err != nil {

@@ -342,4 +342,24 @@ func commands(t *testing.T, c *harness.Cluster, me tenant) {
 	run(false, []string{"apply", file("rules: [{name: a, sql: SELECT 1, evry: 1s}]")}, "evry")
 	run(false, []string{"apply", "--prune", file("rules: [{name: a, sql: SELEC}]")}, "a: bad_query")
 	run(true, []string{"delete", "errors"})
+
+	// ALR8.
+	both := file("rules: [{name: both, sql: SELECT DISTINCT service FROM d}]")
+	for _, limit := range []string{"alert_state_bytes", "alerts_per_rule"} {
+		limits := client.Limits{"alert_state_bytes": 0}
+		limits[limit] = 1
+		_, err := c.Admin().PutTenant(t.Context(), me.name, limits)
+		me.must(err)
+		for _, n := range c.Role("query") {
+			api, err := client.New(client.Config{URLs: []string{n.HTTP}, Token: me.token})
+			me.must(err)
+			harness.Eventually(t, n.Name+" knows the limit", func() error {
+				if token, err := api.Me(t.Context()); token.Limits[limit] != 1 {
+					return fmt.Errorf("%+v, %v", token, err)
+				}
+				return nil
+			})
+		}
+		run(true, []string{"test", "--over", "1m", both}, "unknown", limit)
+	}
 }
