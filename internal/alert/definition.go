@@ -214,11 +214,6 @@ func parseSchedule(stored string) (*schedule, error) {
 	return s, cmp.Or(everyErr, holdErr)
 }
 
-// asksTheSameAs reports whether an answer under old is one under s too.
-func (s *schedule) asksTheSameAs(old *schedule) bool {
-	return old != nil && s.sql == old.sql && s.unknownFields == old.unknownFields && s.unweighted == old.unweighted
-}
-
 // runs reports whether there is a rule to evaluate.
 func (s *schedule) runs() bool { return s != nil && !s.paused }
 

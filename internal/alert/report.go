@@ -237,7 +237,9 @@ func newReport(rule *rules.Rule, latest *wholeAnswer, unknown string) Report {
 	report := Report{Definition: definitionOf(rule), State: stateOK, Alerts: []AlertReport{}}
 	report.Name = rule.ID.Name
 	for _, a := range withLatestValues(rule.Alerts, latest) {
-		if latest == nil && a.Since != rule.Now && a.Values != "{}" {
+		if latest == nil && a.Latest != "" {
+			a.Values = a.Latest
+		} else if latest == nil && a.Since != rule.Now && a.Values != "{}" {
 			// The log has the values of the alert's own last change, which are not those at the rule's positions.
 			a.Values, unknown = "{}", cmp.Or(unknown, "the rule's evaluator has yet to have an answer")
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -169,7 +170,7 @@ func (r *runner) redefine() {
 	if !r.schedule.runs() || time.Since(r.answered) <= r.schedule.unknownAfter() {
 		r.answered = time.Now()
 	}
-	old, latest := r.schedule, r.latest
+	latest := r.latest
 	r.schedule, r.latest, r.failures, r.problem, r.slow = nil, nil, 0, "", false
 	if r.rule.Deleted() {
 		return
@@ -180,11 +181,28 @@ func (r *runner) redefine() {
 		return
 	}
 	r.schedule = s
-	if s.paused && s.asksTheSameAs(old) {
+	if s.paused && latest != nil {
 		r.latest = latest // no other answer will replace it
+		go r.recordLatest(r.rule, s, latest)
 	}
 	r.due.Reset(0)
 	r.overdue.Reset(time.Until(r.answered.Add(s.unknownAfter())))
+}
+
+// recordLatest keeps a paused rule's last answer for its later evaluators, if the tenant has room.
+func (r *runner) recordLatest(rule *rules.Rule, s *schedule, latest *wholeAnswer) {
+	e := r.directory.evaluator
+	tenant, _ := r.tenant(rule)
+	record := r.newRecord(rule, s, latest.now, 0)
+	record.OnlyValues, record.Positions, record.MaxBytes = true, latest.positions, uint64(tenant.Limits.Get(quota.AlertStateBytes))
+	for _, a := range latest.alerts {
+		record.Set = append(record.Set, rules.Alert{Labels: a.Labels, Latest: a.Values})
+	}
+	for again := latest.now > rule.Now && rule.Error == "" && e.isAtV3(); again; {
+		record.Deadline = e.clock.now().Add(appendTimeout)
+		_, err := r.record(record)
+		again = err != nil && beat.Sleep(r.ctx, maxRetry)
+	}
 }
 
 // setUnrecorded needs r.mu.

@@ -296,7 +296,13 @@ func (r *Evaluation) ApplyTo(before []Alert) (after []Alert, changes []Change, o
 	for _, a := range before {
 		_, gone := slices.BinarySearch(r.Gone, a.Labels)
 		i, replaced := FindAlert(r.Set, a.Labels)
+		if !r.Erasure {
+			a.Latest = ""
+		}
 		switch {
+		case replaced && r.OnlyValues:
+			a.Latest = r.Set[i].Latest
+			after = append(after, a)
 		case a.Firing && replaced && (!a.Silenced || !r.Set[i].Firing):
 			return nil, nil, false
 		case a.Firing && gone && !replaced:
@@ -308,6 +314,9 @@ func (r *Evaluation) ApplyTo(before []Alert) (after []Alert, changes []Change, o
 		case !gone && !replaced:
 			after = append(after, a)
 		}
+	}
+	if r.OnlyValues {
+		return after, changes, true
 	}
 	for _, a := range r.Set {
 		change := Change{State: Firing, Labels: a.Labels, Values: a.Values}

@@ -23,6 +23,7 @@ const (
 	tagMuted             codec.Tag = 222
 	tagCapsBacklogs      codec.Tag = 223
 	tagErasure           codec.Tag = 224
+	tagOnlyValues        codec.Tag = 225
 )
 
 func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
@@ -53,7 +54,7 @@ func (r *Evaluation) Code(c *codec.Codec, _ []codec.Section) {
 		codec.FlagSection(tagWithValues, &r.WithValues), codec.FlagSection(tagNoticed, &r.Noticed),
 		codec.Optional(tagOutage, r.Outage != 0, func(c *codec.Codec) { codec.Number(c, &r.Outage) }),
 		codec.FlagSection(tagMuted, &r.Muted), codec.FlagSection(tagCapsBacklogs, &r.CapsBacklogs),
-		codec.FlagSection(tagErasure, &r.Erasure))
+		codec.FlagSection(tagErasure, &r.Erasure), codec.FlagSection(tagOnlyValues, &r.OnlyValues))
 	c.Require(!r.Erasure || len(r.Error)+len(r.Positions)+len(r.Set) == 0)
 	c.Require(slices.IsSorted(r.Gone))
 	c.Require(r.Error == "" || len(r.Positions)+len(r.Set)+len(r.Gone) == 0)
@@ -122,7 +123,11 @@ func codeAlerts(c *codec.Codec, alerts *[]Alert) {
 		c.Text(&a.Labels)
 		c.Text(&a.Values)
 		codec.Signed(c, &a.Since)
-		codeFlags(c, &a.Firing, &a.Silenced)
+		hasLatest := a.Latest != ""
+		codeFlags(c, &a.Firing, &a.Silenced, &hasLatest)
+		if hasLatest {
+			c.Text(&a.Latest)
+		}
 	})
 	for i := 1; c.Decoding() && i < len(*alerts); i++ {
 		c.Require((*alerts)[i-1].Labels < (*alerts)[i].Labels)

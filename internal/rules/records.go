@@ -78,6 +78,8 @@ type Evaluation struct {
 	CapsBacklogs bool
 	// Erasure says that there is no answer: the alerts in Gone end because their labels are to be erased, and nothing else changes.
 	Erasure bool
+	// OnlyValues says that the answer changes no alert. Those in Set only bring their Latest.
+	OnlyValues bool
 }
 
 // Delivered says that an address has taken a rule's changes up to Seq. Numbers are

@@ -67,6 +67,8 @@ type Alert struct {
 	// Labels identify the alert within its rule. They and Values are JSON objects.
 	// Values are those of the answer that last changed the alert.
 	Labels, Values string
+	// Latest, if set, has its values at the rule's Now.
+	Latest string
 	// Since is the now() of the answer at which the alert entered its state.
 	Since  logtypes.Time
 	Firing bool

@@ -68,7 +68,9 @@ const (
 	awaitedBytes  = 16
 )
 
-func (a Alert) size() uint64 { return uint64(itemBytes + len(a.Labels) + len(a.Values)) }
+func (a Alert) size() uint64 {
+	return uint64(itemBytes + len(a.Labels) + len(a.Values) + len(a.Latest))
+}
 
 func (s *ChangeSet) size() uint64 {
 	size := 2*itemBytes + len(s.Positions)*positionBytes + len(s.Annotations) + len(s.Error)

@@ -145,6 +145,7 @@ package shard
 //   - 222, in Evaluation: Empty. Alerts are muted, so whatever begins is silenced.
 //   - 223, in Evaluation: Empty. Other rules' backlogs count as at most three quarters of the limit.
 //   - 224, in Evaluation, from version 3: Empty. It has no answer, and only ends alerts whose labels are to be erased.
+//   - 225, in Evaluation, from version 3: Empty. It only gives alerts their latest values, which follow their flag 4.
 //   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
 //   - 180, in Collected; catalog: Nothing. The text that it drops goes by the shortest erase_within; when that last was.
 //   - 181, in Purge; catalog: Nothing. It is as 180, and the shard notes the tenant; each such tenant, and the time.
