@@ -38,6 +38,8 @@ type directory struct {
 	wake      chan struct{}
 	// polling is held while the shard is read, so that readings are taken in in order.
 	polling chan struct{}
+	// purging has the dropped tenants for which purge is at work.
+	purging sync.Map
 
 	mu         sync.Mutex
 	count      uint64
@@ -288,7 +290,7 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	}
 	for _, tenant := range q.Tenants {
 		if e.cfg.View.Dropped(tenant) {
-			_, _ = e.append(ctx, d.shard, &rules.PurgeTenant{Tenant: tenant}) // or else at the next poll
+			go d.purge(tenant)
 		}
 	}
 

@@ -288,6 +288,10 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 
 // checkUsage refuses a definition that would raise the tenant's usage past a limit.
 func checkUsage(limits quota.Limits, before *rules.AskRule, record *rules.PutRule) error {
+	if !before.Rule.HasRoomFor(record.Addresses) {
+		return apierr.New(apierr.QuotaExceeded, "the rule has %d targets, with the removed ones that are still owed changes or repeats, and no room for the new ones: "+
+			"wait for those, or give it another name", len(before.Rule.Targets))
+	}
 	if before.Rule == nil || before.Rule.Deleted() {
 		// A deleted rule stays until its changes are delivered, so the number of rules alone does not bound them.
 		err := limits.Check(quota.AlertStateBytes, int64(before.StateBytes)+int64(len(record.Definition)))

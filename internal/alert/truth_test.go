@@ -18,7 +18,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/rules"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 var pager = rules.Address{Type: notify.PagerDuty, URL: "http://pagerduty", RoutingKey: "k"}
@@ -423,5 +425,46 @@ func TestADeadReceiversEndsLeaveRoomForOtherRules(t *testing.T) {
 		record := other.newRecord(other.recorded(), other.schedule, r.directory.evaluator.clock.now(), 0)
 		record.Set, record.MaxBytes = oneAlert, 128<<10
 		other.add(record)
+	})
+}
+
+// RP1.
+func TestADroppedTenantsTargetsGetTheirEnds(t *testing.T) {
+	for status, left := range map[int]string{http.StatusOK: "", http.StatusBadGateway: "a unknown"} {
+		withAudience(t, func(r heardRule) {
+			r.answer("a")
+			r.fail()
+			r.audience.beforePagerDuty(func(string) int { return status })
+			r.directory.ctx, r.directory.evaluator.cfg.Layout = r.ctx, shard.Layout{Shards: 1}
+			go r.directory.purge(r.id.Tenant)
+			for began := time.Now(); r.converged() != nil; time.Sleep(pollEvery) {
+				if time.Since(began) > dropGrace {
+					r.t.Fatal("a dead target holds up the purge")
+				}
+			}
+			r.wantOpen("", notify.Webhook, notify.Alertmanager, notify.Slack)
+			r.wantOpen(left, notify.PagerDuty)
+		})
+	}
+}
+
+// RP1.
+func TestNoPutPushesOutATargetThatAwaitsAnEnd(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.answer("a")
+		var taken int
+		for i := range 70 {
+			put := &rules.PutRule{Rule: r.id, Seen: 1 << 40, Definition: plainRule + strings.Repeat(" ", i+1), KeepsEnds: true,
+				Addresses: []rules.Address{{Type: notify.Webhook, URL: fmt.Sprint("http://other/", i)}}}
+			if checkUsage(quota.Limits{}, &rules.AskRule{Rule: r.recorded()}, put) == nil {
+				r.add(put)
+				taken++
+			}
+		}
+		if taken != 64-len(everyKind) {
+			r.t.Errorf("%d more targets were taken", taken)
+		}
+		r.answer()
+		r.wantOpen("")
 	})
 }

@@ -191,6 +191,12 @@ func (r *Rule) retarget(addresses []Address, keepsEnds bool) {
 	r.dropExcess(func(t Target) bool { return t.Removed })
 }
 
+// HasRoomFor reports whether the rule can take some addresses and give up no target. It may be nil.
+func (r *Rule) HasRoomFor(addresses []Address) bool {
+	isOld := func(a Address) bool { return r.target(a) != nil }
+	return r == nil || len(r.Targets)+len(slices.DeleteFunc(slices.Clone(addresses), isOld)) <= maxTargets
+}
+
 // dropExcess drops the oldest targets of some kind, while there are more than maxTargets.
 func (r *Rule) dropExcess(mayGo func(Target) bool) {
 	excess := len(r.Targets) - maxTargets

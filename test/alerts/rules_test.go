@@ -270,9 +270,13 @@ func badReceivers(t *testing.T, _ *harness.Cluster, me tenant) {
 }
 
 func droppedTenant(t *testing.T, c *harness.Cluster, me tenant) {
-	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s"})
+	hook := newReceiver(t)
+	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
+	me.add("a", 1)
+	hook.await("firing service=a")
 	me.must(me.PutDashboard(t.Context(), "main", json.RawMessage(`{}`)))
 	me.must(c.Admin().DropTenant(t.Context(), me.name))
+	hook.await("firing service=a, resolved service=a")
 	namesake := newTenant(t, c, me.name)
 	rules, rulesErr := namesake.Rules(t.Context())
 	boards, boardsErr := namesake.Dashboards(t.Context())
