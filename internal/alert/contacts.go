@@ -76,7 +76,7 @@ func (e *Evaluator) keepContacts(ctx context.Context) {
 			}
 		}
 		if changed {
-			err := e.saveContacts(saved)
+			err := e.saveJSON(contactsFile, saved)
 			if err != nil && failure == nil {
 				e.logger.Warn("cannot note whom alert rules notify", "error", err)
 			}
@@ -85,8 +85,8 @@ func (e *Evaluator) keepContacts(ctx context.Context) {
 	}
 }
 
-func (e *Evaluator) saveContacts(all map[logtypes.Shard]contacts) error {
-	f, err := replaceFile(e.cfg.Dir, contactsFile, encode(all))
+func (e *Evaluator) saveJSON(name string, content any) error {
+	f, err := replaceFile(e.cfg.Dir, name, encode(content))
 	if err != nil {
 		return err
 	}

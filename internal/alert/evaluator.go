@@ -119,6 +119,7 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		defer e.mu.Unlock()
 		e.stop()
 	}()
+	e.resumeNotices()
 	e.following.Go(func() { e.keepCoverage(ctx) })
 	e.following.Go(func() { e.watchForOrphans(ctx) })
 	e.following.Go(func() { e.keepContacts(ctx) })

@@ -55,14 +55,14 @@ func (r *runner) giveNotice(rule *rules.Rule, record *rules.Evaluation, reason e
 	r.notice = &notice{reason: reason, stop: stop}
 	for _, target := range rule.Targets {
 		if !target.Removed {
-			go r.sendNotice(ctx, r.notice, target.Address, notify.Notice(rule, record), rule.Seq)
+			go r.sendNotice(ctx, r.notice, target.Address, rule, record)
 		}
 	}
 }
 
 // sendNotice tries a target until it takes the message, and renews an Alertmanager's lease until ctx ends.
-// Then it sees to the end of that, which may be among the changes after some number.
-func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, message notify.Message, after uint64) {
+// Then it sees to the end of that.
+func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, rule *rules.Rule, record *rules.Evaluation) {
 	peers, held := r.directory.peerStatus(), false
 	for began := time.Now(); peers.cutOff && time.Since(began) < cutOffGrace; peers, held = r.directory.peerStatus(), true {
 		if !beat.Sleep(ctx, heartbeatEvery) {
@@ -75,13 +75,17 @@ func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, me
 	}
 	n.sent = true
 	r.mu.Unlock()
-	e := r.directory.evaluator
+	e, message := r.directory.evaluator, notify.Notice(rule, record)
+	var ended func()
 	var toldAt logtypes.Time
 	var err error
 	for wait := minBackoff; ctx.Err() == nil; wait = min(2*wait, repeatEvery) {
 		err = e.send(ctx, maxTryTimeout, to, []notify.Message{message}, e.clock.now(), err != nil)
 		if notify.MayHaveTaken(err) {
 			toldAt = e.clock.now()
+			if ended == nil {
+				ended = e.keepOpen(openNotice{to, r.id, rule.TenantName, record.Labels, record.Now, toldAt, record.Outage, rule.Seq})
+			}
 		}
 		if err == nil && to.Type != notify.Alertmanager {
 			<-ctx.Done()
@@ -89,7 +93,8 @@ func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, me
 		beat.Sleep(ctx, max(wait, notify.RetryAfter(to, err)))
 	}
 	if toldAt != 0 {
-		r.endNotice(to, message, toldAt, after)
+		r.endNotice(to, message, toldAt, rule.Seq)
+		ended()
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/rules"
@@ -40,6 +41,12 @@ func newSendingRule(t *testing.T, taken bool) sendingRule {
 	l := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) })
 	e := &Evaluator{cfg: Config{Log: l, Notifier: notify.NewClient(new(notify.Policy))}, clock: clock{trueClock{}}, logger: slog.New(slog.DiscardHandler)}
 	e.ctx, e.metrics, e.cfg.ClusterVersion = t.Context(), newMetrics(e, prometheus.NewRegistry()), atV3
+	dir, err := disk.OpenDir(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	e.cfg.Dir, e.cfg.Layout = dir, shard.Layout{Shards: 1}
+	t.Cleanup(synctest.Wait) // for the last write
 	if taken {
 		e.cfg.Notifier = notify.NewClientOver(new(postOnly))
 	}

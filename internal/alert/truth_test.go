@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 var pager = rules.Address{Type: notify.PagerDuty, URL: "http://pagerduty", RoutingKey: "k"}
@@ -328,13 +329,17 @@ func TestANoticeAndItsRecordAreOnePage(t *testing.T) {
 
 // KN15. A proxy passes a trigger on once more, minutes after the resolve.
 func TestATriggerThatWasHeldUpIsResolved(t *testing.T) {
+	holdUpATrigger(t, resolvesLast-10*time.Second)
+}
+
+func holdUpATrigger(t *testing.T, delay time.Duration) {
 	withAudience(t, func(r heardRule) {
 		held := make(chan string, 1)
 		r.audience.beforePagerDuty(func(body string) int { held <- body; return http.StatusOK })
 		r.answer("a")
 		r.audience.beforePagerDuty(nil)
 		r.put("")
-		time.Sleep(resolvesLast - 10*time.Second)
+		time.Sleep(delay)
 		r.audience.take(notify.PagerDuty, []byte(<-held))
 		r.wantOpen("")
 	})
@@ -435,7 +440,7 @@ func TestADroppedTenantsTargetsGetTheirEnds(t *testing.T) {
 			r.answer("a")
 			r.fail()
 			r.audience.beforePagerDuty(func(string) int { return status })
-			r.directory.ctx, r.directory.evaluator.cfg.Layout = r.ctx, shard.Layout{Shards: 1}
+			r.directory.ctx = r.ctx
 			go r.directory.purge(r.id.Tenant)
 			for began := time.Now(); r.converged() != nil; time.Sleep(pollEvery) {
 				if time.Since(began) > dropGrace {
@@ -467,4 +472,28 @@ func TestNoPutPushesOutATargetThatAwaitsAnEnd(t *testing.T) {
 		r.answer()
 		r.wantOpen("")
 	})
+}
+
+// KN15.
+func TestAFalseAlarmIsEndedAfterItsNodeRestarts(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		e := r.directory.evaluator
+		var kill func()
+		e.ctx, kill = context.WithCancel(e.ctx)
+		r.setLogDown(true)
+		r.fail()
+		r.wantOpen("unknown")
+		kill()
+		r.stop()
+		r.setLogDown(false)
+		(&Evaluator{ctx: r.ctx, cfg: e.cfg, clock: e.clock, logger: e.logger, metrics: e.metrics}).resumeNotices()
+		r.wantOpen("")
+		if left := loadJSON[[]openNotice](e.cfg.Dir, noticesFile); len(left) > 0 {
+			r.t.Errorf("the file still has %+v", left)
+		}
+	})
+}
+
+func TestATriggerThatOutlastsAllRepeatsIsResolved(t *testing.T) {
+	isolate.ExpectFailure(t, "KN15", isolate.Limits{}, func(t *testing.T) { holdUpATrigger(t, resolvesLast+time.Minute) })
 }

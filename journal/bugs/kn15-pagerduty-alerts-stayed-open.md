@@ -1,10 +1,11 @@
 # KN15: PagerDuty alerts stayed open for good
 
-- Status: partly fixed: an alert stays open if a proxy holds its trigger for over 10 minutes past its end, or the node that sent a false notice dies before it can read the log
+- Status: partly fixed. No fix is possible for a trigger that is held past all repeats, or a false notice whose sender leaves no trace of it
 - Kind: wrong answer
 - Found by: the project's manual, and a model's outside test
-- Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert
+- Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert, with `TestAFalseAlarmIsEndedAfterItsNodeRestarts`. `TestATriggerThatOutlastsAllRepeatsIsResolved` is expected to fail
 - Cost: three more calls for each `resolve`, at most one in 2 s for each key
+- Format: A query node's `alert-notices.json`, at any cluster version. Earlier releases ignore it. It has targets' secrets.
 
 ## How it showed
 
@@ -17,3 +18,11 @@ For the fourth, two nodes sent one backlog, and one's term ended after its trigg
 ## Fix
 
 A node answers for its last word to Slack or PagerDuty on each subject until a later reading of the log bears that out, also after its term, and otherwise sends a correction. Each `resolve` is repeated after 20 s, 2 and 10 minutes, and a new evaluator takes that up from the history. The Alertmanager's owed ends could not be used, since they keep only an alert's latest stretch. See also [TEA21](tea21-a-removed-target-got-no-end.md) and [TEA22](tea22-a-false-unknown-after-a-cut.md).
+
+A node also keeps the notices that it has yet to end in a file, and takes them up after a restart.
+
+## What is left, and why
+
+Take a run in which every call was answered and the last repeat has gone. In a second, a proxy then delivers the trigger once more. No node sees a difference, so only repeats without end would do.
+
+Likewise, a query node is lost for good in one run, and in another it is first cut off and gives a notice. The others see the same silence. That also covers a node that dies between the call and its file, which no notice waits for.
