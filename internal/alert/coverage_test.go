@@ -52,7 +52,7 @@ func TestAPowerCutSoonAfterAStartLeavesWhatNoticesTake(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
 			e.keepCoverage(ctx)
-			if err := e.saveContacts(map[logtypes.Shard]contacts{0: {}}); err != nil {
+			if err := e.saveJSON(contactsFile, map[logtypes.Shard]contacts{0: {}}); err != nil {
 				t.Fatal(err)
 			}
 		}

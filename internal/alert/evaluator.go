@@ -79,6 +79,8 @@ type Evaluator struct {
 	resolves resolves
 	standIns standIns
 
+	openNotices openNotices
+
 	erasureTiming   erasureTiming
 	coverageAtStart coverage
 
