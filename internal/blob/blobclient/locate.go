@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -78,14 +79,14 @@ type located struct {
 	deleted bool
 	copies  map[string]uint32 // sizes by address
 	stripes map[stripe.Layout]*codedRead
-	// certain is set if every node has answered, and is in sync.
+	// certain is set if every node has answered promptly, and is in sync.
 	certain bool
 	errs    []error
 }
 
 func (c *Client) locate(ctx context.Context, v *view, name string) *located {
 	l := &located{client: c, name: name, copies: map[string]uint32{}, stripes: map[stripe.Layout]*codedRead{}}
-	trusted := 0
+	trusted, began := 0, time.Now()
 	conditions, errs := c.survey(ctx, v, []string{name}, make([]stripe.Stock, 1), func(n placement.Node, reply protocol.SurveyReply) {
 		if v.trustsAbsence(reply.SyncState) {
 			trusted++
@@ -105,7 +106,8 @@ func (c *Client) locate(ctx context.Context, v *view, name string) *located {
 			}
 		}
 	})
-	l.deleted, l.certain, l.errs = conditions[0] == blob.Deleted, trusted == len(v.nodes), errs
+	l.deleted, l.errs = conditions[0] == blob.Deleted, errs
+	l.certain = trusted == len(v.nodes) && time.Since(began) < protocol.SearchTimeout
 	return l
 }
 

@@ -43,7 +43,11 @@ func (c *Client) Survey(ctx context.Context, _ string, names []string) ([]blob.C
 // survey asks every node what it has of some objects, and adds that to their stocks. It also returns the errors of those that did not say.
 // It waits for all of them, since any may know of a delete, unless it is for a reader, which is given each reply.
 func (c *Client) survey(ctx context.Context, v *view, names []string, stocks []stripe.Stock, reader func(placement.Node, protocol.SurveyReply)) (_ []blob.Condition, errs []error) {
-	ctx, cancel := context.WithTimeout(ctx, protocol.SearchTimeout)
+	timeout := protocol.SearchTimeout
+	if reader != nil { // which waits for fragments as it would for copies
+		timeout = readTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	conditions, agreed := make([]blob.Condition, len(names)), 0
 	answered := make([]bool, len(v.nodes))

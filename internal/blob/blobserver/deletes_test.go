@@ -93,5 +93,5 @@ func TestAVoidedDeleteHidesNoCodedObject(t *testing.T) {
 	}
 	c.announceTo(slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n == stale })...)
 	stale.volume.Delete([]string{name})
-	c.readAll(patient{c.client}, all)
+	c.readAll(c.client, all)
 }

@@ -2,16 +2,12 @@ package blobserver
 
 import (
 	"bytes"
-	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
-	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -87,20 +83,6 @@ func TestABlobOutlivesEveryDiskThatItReached(t *testing.T) {
 	})
 }
 
-// patient repeats a read only if a search has run out of time, as it may on starved cores.
-type patient struct{ blob.Store }
-
-func (p patient) Get(ctx context.Context, name string, offset, length int64) (data []byte, err error) {
-	for range 10 {
-		began := time.Now()
-		data, err = p.Store.Get(ctx, name, offset, length)
-		if !errors.Is(err, blob.ErrUnavailable) || time.Since(began) < protocol.SearchTimeout {
-			break
-		}
-	}
-	return data, err
-}
-
 // KN61.
 func TestCodedBlobsOutliveAnyThreeHostsOfAnyZones(t *testing.T) {
 	c := newCluster(t, 7, 3, codingPace)
@@ -116,7 +98,7 @@ func TestCodedBlobsOutliveAnyThreeHostsOfAnyZones(t *testing.T) {
 				for _, lost := range []int{i, j, k} {
 					c.cut.Store([2]string{"", c.nodes[lost].name}, true)
 				}
-				c.readAll(patient{c.newClient()}, all)
+				c.readAll(c.newClient(), all)
 				c.cut.Clear()
 			}
 		}
@@ -128,7 +110,7 @@ func TestCodedBlobsOutliveAnyThreeHostsOfAnyZones(t *testing.T) {
 		}
 		c.awaitCoded(all, threeThree)
 	}
-	c.readAll(patient{c.newClient()}, all)
+	c.readAll(c.newClient(), all)
 }
 
 func TestCodedBlobsBecomeCopiesOnceCodingIsOff(t *testing.T) {
