@@ -86,6 +86,12 @@ func ListVersionOf(s Store) logtypes.Position {
 	return 0
 }
 
+// Fenced is a Store that may turn out to be another cluster's.
+type Fenced interface {
+	// CheckOwner fails if it has.
+	CheckOwner(context.Context) error
+}
+
 type leaveByKey struct{}
 
 // LeaveBy lets a Put under the returned context wait until t, so that it can share

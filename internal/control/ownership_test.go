@@ -128,6 +128,19 @@ func TestOnlyOneClusterOwnsAStore(t *testing.T) {
 			time.Sleep(time.Minute)
 			old.gets(nil)
 		},
+		"a loss that is accepted on a snapshot from before the upgrade": func(t *testing.T, o *owner) {
+			l := newLog()
+			old := &owner{T: t, log: l, admin: NewAdmin(runView(t, l, ignore), 3), store: o.store}
+			wantCode(t, old.admin.RaiseClusterVersion(t.Context(), version.V3-1), "")
+			o.stop()
+			old.start().gets(fence.ErrForeign)
+			wantCode(t, l.Lose(logtypes.Control, old.admin.view.Position()), "")
+			time.Sleep(2 * time.Minute)
+			old.gets(fence.ErrForeign)
+			wantCode(t, old.admin.RaiseClusterVersion(t.Context(), version.V3), "")
+			time.Sleep(2 * time.Minute)
+			old.gets(fence.ErrForeign)
+		},
 		"a store that takes no claims": func(t *testing.T, o *owner) {
 			for _, full := range []bool{true, false} {
 				o.store.mu.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -46,8 +47,19 @@ type Deletion struct {
 // Positions are where a delete is in each shard.
 type Positions = map[logtypes.Shard]logtypes.Position
 
+// checkOwner keeps a cluster on cloned or old disks from acknowledging a removal, which the current disks would not have.
+func (c *Client) checkOwner(ctx context.Context) error {
+	if store, ok := c.Blobs.(blob.Fenced); ok {
+		return store.CheckOwner(ctx)
+	}
+	return nil
+}
+
 // Delete returns the delete's position in each shard, once all of them have it.
 func (c *Client) Delete(ctx context.Context, id shard.DatasetID, d Deletion) (Positions, error) {
+	if err := c.checkOwner(ctx); err != nil {
+		return nil, err
+	}
 	record := shard.Delete{Dataset: id, Where: d.Where, Key: shard.KeyOf(d.Key), KeyTime: d.KeyTime, KeyWindow: c.KeyWindow, Caller: d.Caller, WholeHash: true, Epoch: NamedEpoch(ctx)}
 	date, err := c.Date(ctx)
 	if err != nil {
@@ -420,6 +432,9 @@ func notFound(id shard.DatasetID) error { return apierr.New(apierr.NotFound, "no
 //
 // One record begins the drop, and from then on Converge finishes it, on whichever node.
 func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) error {
+	if err := c.checkOwner(ctx); err != nil {
+		return err
+	}
 	call, err := c.callOn(ctx, id, shard.DropContent, idempotency.AllAspects)
 	if err != nil {
 		return err

@@ -2,8 +2,10 @@ package scenario
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -53,6 +55,7 @@ func testClone(t *testing.T, together bool, flags ...string) {
 	}
 
 	clone := &ledger{T: t, Cluster: harness.StartIn(t, dir, "--hurry")}
+	clone.refusesRemovals(l.token)
 	l.ok(clone.Admin().DropTenant(t.Context(), "tenant"))
 	harness.Eventually(t, "the clone tries to collect", func() error {
 		said, _ := os.ReadFile(clone.LogPath("retention-1"))
@@ -86,4 +89,33 @@ func testClone(t *testing.T, together bool, flags ...string) {
 		clone.Cluster = harness.StartIn(t, dir, "--hurry", "--original-is-gone")
 	}
 	clone.await("shardlog_orphans_collected_total", 0)
+}
+
+// refusesRemovals is for FNC6.
+func (l *ledger) refusesRemovals(token string) {
+	harness.Eventually(l.T, "the clone's ingest nodes have looked at the store", func() error {
+		status, err := l.Admin().Status(l.Context())
+		if err != nil {
+			return err
+		}
+		for _, n := range status.Nodes {
+			if n.Role == "ingest" && !strings.Contains(n.Problem, fenced) {
+				return fmt.Errorf("%s says %q", n.Name, n.Problem)
+			}
+		}
+		return nil
+	})
+	impatient, err := client.New(client.Config{URLs: []string{l.URL}, Token: token, RetryFor: 3 * time.Second})
+	l.ok(err)
+	harness.Eventually(l.T, "the clone says why it refuses", func() error {
+		_, deleted := impatient.Delete(l.Context(), name, "tag = 1", "")
+		for _, err := range []error{deleted, impatient.DropDataset(l.Context(), name)} {
+			if err == nil {
+				l.Fatal("the clone has acknowledged a removal, which the original lacks")
+			} else if !strings.Contains(err.Error(), fenced) {
+				return err
+			}
+		}
+		return nil
+	})
 }

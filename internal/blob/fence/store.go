@@ -14,6 +14,9 @@ type Store struct {
 	Collects bool
 }
 
+// CheckOwner implements blob.Fenced.
+func (s Store) CheckOwner(ctx context.Context) error { return s.Fence.MayPut(ctx) }
+
 // Put implements blob.Store.
 func (s Store) Put(ctx context.Context, name string, data []byte) error {
 	if err := s.Fence.MayPut(ctx); err != nil {
