@@ -72,6 +72,13 @@ func (v *View) LostDrops(purged map[shard.TenantID]logtypes.Time) (names []strin
 	return names
 }
 
+// HasLostDrop reports whether the log's last rollback has brought back a tenant that a shard purged at some time.
+// One that was created since is left to an operator, since only two logs' stamps tell it from an earlier owner of its id.
+func (v *View) HasLostDrop(id shard.TenantID, purged logtypes.Time) bool {
+	return v.ClusterVersion() >= version.V3 && logtypes.Position(id).History() < v.Position().History() &&
+		len(v.LostDrops(map[shard.TenantID]logtypes.Time{id: purged})) > 0
+}
+
 // knownSince returns the earliest time at which the audit log shows that a tenant had been created.
 func (m *Machine) knownSince(tenant string) (since logtypes.Time) {
 	for _, e := range slices.Backward(m.Audit) {

@@ -91,7 +91,10 @@ type Config struct {
 	// Dropped reports whether a tenant is known for certain to have been dropped.
 	// Its data is then destroyed. Call TenantsChanged when the answers change.
 	Dropped func(shard.TenantID) bool
-	Now     func() time.Time
+	// HasLostDrop, if set with Dropped, reports whether a rollback has undone the drop for which a shard purged a tenant. FinishDrops makes it again.
+	HasLostDrop func(_ shard.TenantID, purged logtypes.Time) bool
+	FinishDrops func(_ context.Context, purged map[shard.TenantID]logtypes.Time) error
+	Now         func() time.Time
 	// Clock, if set, paces the work. Without it the last stamp does.
 	Clock *clock.Clock
 	// ClusterVersion is as in writer.Config.
@@ -314,6 +317,7 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 		n.worker.LookAgain(v.Shard, n.timing.round)
 		return due(at.Add(unwitnessed))
 	}
+	n.lookForLostDrops(ctx, v.Shard)
 	for _, d := range v.Datasets {
 		if n.cfg.Dropped != nil && n.cfg.Dropped(d.ID.Tenant) {
 			delete(n.homes, d.ID)

@@ -1,0 +1,73 @@
+package retention
+
+import (
+	"log/slog"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+// BAK3.
+func TestAWorkerFinishesADropThatTheControlLogLost(t *testing.T) {
+	for _, lost := range []bool{true, false} {
+		if got := isDroppedAfterAPurge(t, lost, true); got != lost {
+			t.Errorf("lost: %v, dropped: %v", lost, got)
+		}
+	}
+}
+
+func TestAPurgedTenantIsNeverBack(t *testing.T) {
+	dropped := isDroppedAfterAPurge(t, true, false)
+	isolate.ExpectFailure(t, "BAK3", isolate.Limits{}, func(t *testing.T) {
+		if !dropped {
+			t.Error("it is back until a worker runs")
+		}
+	})
+}
+
+// isDroppedAfterAPurge has a shard purge a tenant that the control log has as live.
+func isDroppedAfterAPurge(t *testing.T, lost, worker bool) (dropped bool) {
+	synctest.Test(t, func(t *testing.T) {
+		ok := func(_ any, err error) {
+			t.Helper()
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		s, ctx := newOneShard(t, nil), t.Context()
+		controlLog := logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() })
+		view := control.NewView(controlLog, nil, slog.New(slog.DiscardHandler))
+		var running sync.WaitGroup
+		running.Go(func() { view.Run(ctx, control.Watchers{}) })
+		t.Cleanup(running.Wait)
+		admin := control.NewAdmin(view, 1)
+		ok(nil, admin.RaiseClusterVersion(ctx, version.V3))
+		ok(admin.PutTenant(ctx, "purged", nil))
+		ok(admin.PutTenant(ctx, "other", nil))
+		s.mustSave(1, 0)
+		time.Sleep(time.Minute)
+		ok(s.writer.Append(ctx, 0, &shard.Purge{Dataset: s.id, Noted: true}))
+		if lost {
+			ok(nil, controlLog.Lose(logtypes.Control, view.Position()))
+		}
+		if worker {
+			s.config.Dropped, s.config.HasLostDrop, s.config.FinishDrops = view.Dropped, view.HasLostDrop, admin.GiveUpTenants
+			defer s.startWorker()()
+		}
+		time.Sleep(time.Minute)
+		dropped = view.Dropped(s.id.Tenant)
+		if view.Dropped(s.id.Tenant + 1) {
+			t.Error("another tenant was dropped")
+		}
+	})
+	return dropped
+}
