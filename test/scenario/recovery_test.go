@@ -527,11 +527,13 @@ func TestAcceptedLossKeepsWhatRunningNodesKnow(t *testing.T) {
 // awaitOnDisk waits until a log node has synced all that its peers have committed. A receipt says that only of a majority.
 func (l *ledger) awaitOnDisk(n *harness.Node) {
 	harness.Eventually(l.T, n.Name+" has every record on its disk", func() error {
-		own, err := n.Metric("shardlog_log_retained_records")
-		for _, peer := range l.Role("log") {
-			theirs, peerErr := peer.Metric("shardlog_log_retained_records")
-			if err := errors.Join(err, peerErr); err != nil || theirs != own {
-				return fmt.Errorf("it has %v records, and %s %v (%v)", own, peer.Name, theirs, err)
+		for _, metric := range []string{"shardlog_log_retained_records", "shardlog_log_retained_control_records"} {
+			own, err := n.Metric(metric)
+			for _, peer := range l.Role("log") {
+				theirs, peerErr := peer.Metric(metric)
+				if err := errors.Join(err, peerErr); err != nil || theirs != own {
+					return fmt.Errorf("it has %v records, and %s %v (%v)", own, peer.Name, theirs, err)
+				}
 			}
 		}
 		if unsynced, err := n.Metric("shardlog_log_unsynced_bytes"); err != nil || unsynced > 0 {

@@ -295,3 +295,16 @@ func FuzzFramesNeverPanic(f *testing.F) {
 		a.run(second)
 	})
 }
+
+// FNC7.
+func TestTheControlLogIsNoBacklogOfRetentionWorkers(t *testing.T) {
+	a := newAlone(t, func(logtypes.Shard) log.Machine { return new(logtest.Chain) })
+	a.append(0, []byte("batch"))
+	before := a.Status().Retained
+	for range 10 {
+		a.append(logtypes.Control, []byte("claim"))
+	}
+	if s := a.Status(); before == 0 || s.Retained != before || s.RetainedControl < 10 {
+		t.Errorf("the shards had %d records, and now the status is %+v", before, s)
+	}
+}

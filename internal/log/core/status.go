@@ -39,10 +39,12 @@ type Status struct {
 	GivenUp int `json:"given_up"`
 	// Unreconciled counts the logs that this node orders, and that refuse batches until 'shardlog recover' has finished.
 	Unreconciled int `json:"unreconciled"`
-	// Retained counts untrimmed positions, over all replicas here. It leaves out the seals of logs that have never had a record, which nobody trims.
-	Retained  uint64 `json:"retained_records"`
-	DiskBytes int64  `json:"disk_bytes"`
-	DiskFull  bool   `json:"disk_full"`
+	// Retained counts untrimmed positions, over the shards' replicas here. It leaves out the seals of logs that have never had a record, which nobody trims.
+	Retained uint64 `json:"retained_records"`
+	// RetainedControl is that for the control log, which grows in an idle cluster too, and is not trimmed by retention workers.
+	RetainedControl uint64 `json:"-"`
+	DiskBytes       int64  `json:"disk_bytes"`
+	DiskFull        bool   `json:"disk_full"`
 	// UnsyncedBytes have been accepted, and are not yet safely on the disk.
 	UnsyncedBytes int `json:"-"`
 	// Slow means that the node is much slower than its peers, or lately was, and has them order its logs.
@@ -78,7 +80,9 @@ func (n *Node) Status() Status {
 			return
 		}
 		s.Replicas++
-		if r.verdicts != 0 {
+		if r.shard == logtypes.Control {
+			s.RetainedControl = uint64(r.commit.pos - r.trimmed)
+		} else if r.verdicts != 0 {
 			s.Retained += uint64(r.commit.pos - r.trimmed)
 		}
 		if r.held != nil && r.held.given {
