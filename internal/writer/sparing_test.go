@@ -60,6 +60,32 @@ func TestFinishingALostDeletesRepeatSparesLaterEvents(t *testing.T) {
 	}
 }
 
+func TestAFinishedRepeatIsAnsweredAfterThePeriod(t *testing.T) {
+	for _, width := range []shard.Width{1, 2} {
+		for _, next := range []string{"batch", "drop"} {
+			eachRollback(t, func(s *story, goBack func(cut)) {
+				s.made = map[int]logtypes.Time{}
+				s.widen(width)
+				s.do("batch", 6)
+				before := s.now()
+				lost := s.do("delete", 1)
+				s.acknowledged[lost] = logtypes.TimeOf(time.Now())
+				goBack(before)
+				s.do("batch", 6)
+				must(0, s.insist(lost))
+				must(0, s.cluster().EndReplays(s.t.Context(), s.named[lost]))
+				s.widen(4)
+				s.do(next, 1)
+				s.do("batch", 6)
+				want := s.batches()
+				if err := s.repeat(lost); err != nil || !slices.Equal(s.batches(), want) {
+					s.t.Errorf("at width %d, after a %s, it got %v, and left %v of %v", width, next, err, s.batches(), want)
+				}
+			})
+		}
+	}
+}
+
 // RCV4.
 func TestARepeatInAShardThatLostNothingRefusesNoOtherBatch(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {

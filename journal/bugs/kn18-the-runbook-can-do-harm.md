@@ -28,6 +28,8 @@ A hidden column of arrivals was weighed too. It needs no rule for compaction, bu
 
 A batch that arrives between that search and the record is concurrent with the repeat, and is not searched.
 
+Two later leads were no bugs. A finished delete that is repeated with `acknowledged` after the period succeeds while its key is known: `TestAFinishedRepeatIsAnsweredAfterThePeriod` tries eight ways. And `hasGoneBack` has to stay true after an earlier rollback, since that one may have undone the delete.
+
 ## What is left, and why
 
 Each case has two histories with equal states and equal requests, which need different answers.

@@ -3,7 +3,7 @@
 - Status: no fix is possible for the first two cases below. The last two are open
 - Kind: hang
 - Found by: the manual's own list of limits
-- Test: `TestTwoOfThreeResumeAloneAfterAPowerCut` and `TestALogOutlivesTheHolderOfAPledge` in internal/log/sim are expected to fail
+- Test: `TestTwoOfThreeResumeAloneAfterAPowerCut`, `TestALogOutlivesTheHolderOfAPledge`, `TestAVoterRestartsWhileADeadOneIsReplaced` and `TestVotersRestartBesideTwoOtherDeadNodes` in internal/log/sim are expected to fail, one for each case
 - Cost: none
 
 `shardlog recover --vouch` ends each, and loses nothing. The voters are A, B and C.
@@ -15,4 +15,4 @@
 **B restarts while C is being replaced.** A pledge is for three settled voters, and ends with the change. The newcomer counts only once it has recovered, so for the few round trips of the change B may find too few witnesses. No argument shows that a pledge could not be carried through the change. That was not tried.
 
 **Two other log nodes are dead, and all voters restart.** The log may have moved to those two and one more, which has forgotten it, while its former voters came back on old disks. That can't be told from a log that never moved.
-But it takes former voters that go back together, which [goes unnoticed](kn16-stale-files-and-joint-rollbacks.md) among present ones. So the wait is a choice of safety, and not forced.
+But it takes former voters that go back together, which [can go unnoticed](kn16-stale-files-and-joint-rollbacks.md) among present ones. So the wait is a choice of safety, and not forced.

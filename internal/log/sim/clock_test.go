@@ -166,6 +166,36 @@ func TestNoWrongTimeIsAgreedAfterEveryMachineBootsWithIt(t *testing.T) {
 	})
 }
 
+func TestNoWrongTimeIsAgreedAfterAnEarlyOrASmallStep(t *testing.T) {
+	for name, c := range map[string]struct{ uptime, step time.Duration }{"early": {time.Minute, time.Hour}, "small": {3 * time.Minute, 50 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			var agreed bool
+			playScript(t, 1, 3, 3, func(s script) {
+				s.expectService(true, 3*time.Second)
+				s.stopAll(s.hosts...)
+				s.runFor(time.Hour)
+				for _, h := range s.hosts {
+					s.start(h)
+				}
+				s.runFor(c.uptime)
+				s.a.skew, s.b.skew, s.c.skew = c.step, c.step, c.step
+				s.runFor(3 * time.Second)
+				for _, h := range s.hosts {
+					s.call(h, s.oracle(0), protocol.Request{Op: protocol.OpTime}, func(p *protocol.Reply) {
+						agreed = agreed || p.Status == protocol.StatusOK && p.Time > startTime.Add(s.now+c.step/2)
+					})
+				}
+				s.runFor(time.Second)
+			})
+			isolate.ExpectFailure(t, "K3", isolate.Limits{}, func(t *testing.T) {
+				if agreed {
+					t.Error("the wrong time is agreed")
+				}
+			})
+		})
+	}
+}
+
 func TestTheTimeIsKnownOnceClocksThatTheStampsFollowedAreSetRight(t *testing.T) {
 	isolate.ExpectFailure(t, "KN34", isolate.Limits{}, func(t *testing.T) {
 		playScript(t, 1, 3, 3, func(s script) {

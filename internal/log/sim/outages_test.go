@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -31,6 +32,70 @@ func TestALogOutlivesTheHolderOfAPledge(t *testing.T) {
 		s.stopAll(s.a)
 		s.start(s.c)
 		s.expectService(true, 20*time.Second)
+	})
+}
+
+// resumesAfter reports whether the first log takes a record after some faults. Whatever else goes wrong fails the test.
+func resumesAfter(t *testing.T, sites string, faults func(s script)) (resumes bool) {
+	playScriptOnSites(t, 1, 3, len(sites), sites, func(s script) {
+		faults(s)
+		s.runFor(time.Second)
+		before := s.oracle(0).returned
+		s.askAll(s.logs, 20*time.Second)
+		resumes = s.oracle(0).returned > before
+	})
+	return resumes
+}
+
+func TestVotersRestartBesideTwoOtherDeadNodes(t *testing.T) {
+	resumesBeside := func(dead int) bool {
+		return resumesAfter(t, "abcde", func(s script) {
+			s.list("ABCDE")
+			s.expectService(true, 15*time.Second)
+			voters := s.voters(s.oracle(0))
+			s.stopAll(s.hosts...)
+			for i, h := range s.hosts {
+				if strings.ContainsRune(voters, rune('A'+i)) || dead == 0 {
+					s.start(h)
+				} else {
+					dead--
+				}
+			}
+		})
+	}
+	if !resumesBeside(1) {
+		t.Fatal("the log waits beside one dead node")
+	}
+	resumes := resumesBeside(2)
+	isolate.ExpectFailure(t, "KN32", isolate.Limits{}, func(t *testing.T) {
+		if !resumes {
+			t.Error("the log waits")
+		}
+	})
+}
+
+func TestAVoterRestartsWhileADeadOneIsReplaced(t *testing.T) {
+	var stuck []time.Duration
+	for delay := time.Duration(0); delay < 60*ms; delay += 4 * ms {
+		resumes := resumesAfter(t, "abcd", func(s script) {
+			s.list("ABC")
+			s.expectService(true, 3*time.Second)
+			s.stopAll(s.c)
+			s.expectService(true, 15*time.Second)
+			s.list("ABD")
+			s.awaitChanges(1)
+			s.runFor(delay)
+			s.stopAll(s.b)
+			s.start(s.b)
+		})
+		if !resumes {
+			stuck = append(stuck, delay)
+		}
+	}
+	isolate.ExpectFailure(t, "KN32", isolate.Limits{}, func(t *testing.T) {
+		if len(stuck) > 0 {
+			t.Errorf("the log waits if the restart comes after %v", stuck)
+		}
 	})
 }
 
