@@ -104,14 +104,21 @@ func (s *step) eachBlock(parts []scan.Part, fields []string, use func(scan.Part,
 	return cmp.Or(err, s.slot.Acquire(s.ctx))
 }
 
+func byArrival(p, q scan.Part) int { return cmp.Compare(p.Block.Added, q.Block.Added) }
+
 // eachFresh is eachBlock for a use that adds rows to the new flow.
 func (a *advance) eachFresh(parts []scan.Part, use func(scan.Part, engine.Block) error) error {
-	slices.SortStableFunc(parts, func(p, q scan.Part) int { return cmp.Compare(p.Block.Added, q.Block.Added) })
-	for len(parts) > 0 {
-		batch := a.batchOf(parts)
-		parts = parts[len(batch):]
-		if err := a.eachBlock(batch, a.new.fields, use); err != nil {
+	slices.SortStableFunc(parts, byArrival)
+	for most := len(parts); len(parts) > 0; {
+		batch := a.batchOf(parts[:min(most, len(parts))])
+		left, err := a.eachUntilFull(batch, use)
+		if err != nil {
 			return err
+		}
+		parts, most = parts[len(batch):], max(most, 2*len(batch))
+		if len(left) > 0 {
+			a.counts.add(IntakeCut, 1)
+			parts, most = append(left, parts...), len(batch)-len(left)
 		}
 		for _, t := range a.new.tables() {
 			(*t).flush()
@@ -128,6 +135,26 @@ func (a *advance) eachFresh(parts []scan.Part, use func(scan.Part, engine.Block)
 		}
 	}
 	return nil
+}
+
+// eachUntilFull is eachBlock, but returns the parts that are left once enough text has been used. Its size is not known until it is read.
+func (a *advance) eachUntilFull(batch []scan.Part, use func(scan.Part, engine.Block) error) (left []scan.Part, _ error) {
+	const leastBytes = 1 << 20
+	room := max(a.maxSegmentBytes()/2, leastBytes)
+	err := a.eachBlock(batch, a.new.fields, func(p scan.Part, b engine.Block) error {
+		if room < 0 {
+			left = append(left, p)
+			return nil
+		}
+		for _, field := range a.new.fields {
+			for i, end := b.Header.Match(field); i < end; i++ {
+				room -= int64(b.Header.Info(i).TextBytes)
+			}
+		}
+		return use(p, b)
+	})
+	slices.SortStableFunc(left, byArrival)
+	return left, err
 }
 
 // capacityForFlow returns a step's flowBytes. However short of memory the node is, that holds some seconds of rows. With less, segments

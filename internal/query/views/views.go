@@ -316,6 +316,7 @@ const (
 	SliceUnusable                  // a result could not be saved or used, and blocks took its place
 	FetchedAhead                   // a block's rows, for an announced delete
 	EdgeRead                       // the rows where some panels' next windows start
+	IntakeCut                      // an advance had too much text to take in at once
 	numEvents
 )
 
@@ -324,7 +325,7 @@ var EventNames = [numEvents]string{
 	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
 	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_swept_in_parts", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
-	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable", "fetched_ahead", "edge_read",
+	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable", "fetched_ahead", "edge_read", "intake_cut",
 }
 
 type counts struct {
