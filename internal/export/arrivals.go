@@ -172,7 +172,7 @@ func (r *logReader) readThrough(ctx context.Context, through logtypes.Position) 
 				r.restart(entry.Position)
 			case b != nil && entry.Position <= t.end.position:
 				if len(t.arrivals) < mostArrivals {
-					t.arrivals = append(t.arrivals, arrival{source{b, t.shard, &t.snapshot}, r.rows})
+					t.arrivals = append(t.arrivals, arrival{source{Block: b, shard: t.shard, snapshot: &t.snapshot}, r.rows})
 				}
 				r.rows += uint64(b.Rows)
 			}

@@ -33,6 +33,8 @@ type source struct {
 	*shard.Block
 	shard    logtypes.Shard
 	snapshot *replay.Snapshot
+	// piece, unless it is empty, is the rows that are read, as a block of their own.
+	piece block.Span
 }
 
 // openBlock is a block in memory, and which of its rows are exported.
@@ -63,7 +65,7 @@ func (e *Export) groupLength(blocks []source) int {
 	var rows, bytes int64
 	for i, b := range blocks {
 		rows, bytes = rows+int64(b.Rows), bytes+int64(b.Bytes)
-		if i > 0 && (rows > groupRows || bytes > mostBytes) {
+		if i > 0 && (blocks[0].isPiece() || b.isPiece() || rows > groupRows || bytes > mostBytes) {
 			return i
 		}
 	}
@@ -82,7 +84,11 @@ func (e *Export) openAll(ctx context.Context, g group, memory *budget.Account) (
 	const rowSets, rowsPerByte = 2, 8
 	sources := g.blocks
 	for _, s := range sources {
-		if err := memory.Grow(int64(s.Bytes) + rowSets*int64(s.Rows)/rowsPerByte); err != nil {
+		bytes := rowSets * int64(s.Rows) / rowsPerByte
+		if !s.isPiece() {
+			bytes += int64(s.Bytes)
+		}
+		if err := memory.Grow(bytes); err != nil {
 			return nil, err
 		}
 	}
@@ -91,6 +97,14 @@ func (e *Export) openAll(ctx context.Context, g group, memory *budget.Account) (
 	fetches.SetLimit(concurrentFetches)
 	for i, s := range sources {
 		fetches.Go(func() error {
+			if s.isPiece() { // The vector numbers the whole block's rows, so it is of no use.
+				b, err := e.fetchPiece(fetching, s, memory)
+				if err != nil {
+					return unreadable(s.shard, err)
+				}
+				blocks[i] = &openBlock{Block: b, first: g.first, end: min(g.end, b.Rows)}
+				return nil
+			}
 			b, err := e.fetch(fetching, s)
 			if err != nil {
 				return unreadable(s.shard, err)
@@ -142,7 +156,9 @@ func (e *Export) selectRows(ctx context.Context, s source, b *openBlock, memory 
 			return err
 		}
 	}
-	hider := replay.Hider{Block: s.Block, Vector: b.vector, Criterion: func(d shard.Predicate) (*engine.Criterion, error) {
+	listed := *s.Block
+	listed.Rows = uint32(b.Rows) // It may be a piece.
+	hider := replay.Hider{Block: &listed, Vector: b.vector, Criterion: func(d shard.Predicate) (*engine.Criterion, error) {
 		return e.criterion(s.shard, d)
 	}}
 	in.Hidden, err = hider.Hide(ctx, in, s.snapshot.DeletesFor(s.Block), nil)
@@ -209,14 +225,14 @@ func (e *Export) survey(ctx context.Context) error {
 	for i, snapshot := range e.snapshots {
 		for _, b := range snapshot.Blocks {
 			if e.where == nil || e.where.Range.Overlaps(int64(b.MinTime), int64(b.MaxTime)) {
-				candidates = append(candidates, source{b, e.shards[i], snapshot})
+				candidates = append(candidates, source{Block: b, shard: e.shards[i], snapshot: snapshot})
 			}
 		}
 	}
 	for len(candidates) > 0 {
 		blocks := candidates[:e.groupLength(candidates)]
 		candidates = candidates[len(blocks):]
-		err := e.withinMemory(ctx, wholeBlocks(blocks), false, func(g group, memory *budget.Account) error {
+		err := e.withinMemory(ctx, wholeBlocks(blocks), group.pieces, func(g group, memory *budget.Account) error {
 			return e.surveyGroup(ctx, g, memory)
 		})
 		if err != nil {
@@ -228,6 +244,12 @@ func (e *Export) survey(ctx context.Context) error {
 
 // surveyGroup counts no block until it can't fail any more, so that it may be repeated.
 func (e *Export) surveyGroup(ctx context.Context, g group, memory *budget.Account) error {
+	if g.blocks[0].isPiece() { // It will be read again beside the file's buffers.
+		const spareShare = 16
+		if err := memory.Grow(memory.Limit()/spareShare + int64((len(e.fields)+1)*e.pageBytes())); err != nil {
+			return err
+		}
+	}
 	blocks, err := e.openAll(ctx, g, memory)
 	if err != nil {
 		return err
@@ -268,13 +290,14 @@ type fieldTypes struct {
 }
 
 func (e *Export) noteTypes(ctx context.Context, b *openBlock, memory *budget.Account) error {
+	room := memory.Limit() - memory.Limit()/bufferShare
 	for i := range b.NumColumns() {
 		info := b.Info(i)
 		if i == block.TimeColumn {
 			continue
 		}
-		// Refuse now a column that can't be decoded later, while the client can still be told why.
-		if int64(b.Bytes)+int64(info.TextBytes) > memory.Limit() {
+		// Find now a column that can't be decoded later, while the block can still be cut, or the client told why.
+		if int64(b.Bytes)+int64(info.TextBytes) > room {
 			return budget.ErrTooLarge
 		}
 		seen := e.fields[info.Name]

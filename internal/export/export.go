@@ -361,7 +361,7 @@ func (e *Export) Write(ctx context.Context, w io.Writer) error {
 	for rest := e.blocks; len(rest) > 0; {
 		blocks := rest[:e.groupLength(rest)]
 		rest = rest[len(blocks):]
-		err := e.withinMemory(ctx, wholeBlocks(blocks), true, func(g group, memory *budget.Account) error {
+		err := e.withinMemory(ctx, wholeBlocks(blocks), group.ranges, func(g group, memory *budget.Account) error {
 			return e.writeGroup(ctx, file, g, memory)
 		})
 		if err != nil {

@@ -33,17 +33,25 @@ type group struct {
 func wholeBlocks(blocks []source) group {
 	g := group{blocks: blocks}
 	for _, b := range blocks {
-		g.end = max(g.end, int(b.Rows))
+		g.end = max(g.end, b.span().Len())
 	}
 	return g
 }
 
-// halves returns nothing for a group that is as small as it may be.
-func (g group) halves(splitBlocks bool) []group {
+// halves returns nothing for a group that is as small as it may be. A single block is left to split.
+func (g group) halves(split func(group) []group) []group {
 	if middle := len(g.blocks) / 2; middle > 0 {
 		return []group{wholeBlocks(g.blocks[:middle]), wholeBlocks(g.blocks[middle:])}
 	}
-	if middle := (g.first + g.end) / 2; splitBlocks && middle > g.first {
+	return split(g)
+}
+
+// ranges halves the rows that are wanted of a block. All of it is still read, unless it is a piece.
+func (g group) ranges() []group {
+	if g.blocks[0].isPiece() {
+		return g.pieces()
+	}
+	if middle := (g.first + g.end) / 2; middle > g.first {
 		return []group{{g.blocks, g.first, middle}, {g.blocks, middle, g.end}}
 	}
 	return nil
@@ -51,17 +59,17 @@ func (g group) halves(splitBlocks bool) []group {
 
 // withinMemory calls work for the group, or for smaller ones that add up to it. Work that
 // fails with one of the budget's errors must have had no effect that matters if it is repeated.
-func (e *Export) withinMemory(ctx context.Context, g group, splitBlocks bool, work func(group, *budget.Account) error) error {
+func (e *Export) withinMemory(ctx context.Context, g group, split func(group) []group, work func(group, *budget.Account) error) error {
 	err := e.whenFree(ctx, func(memory *budget.Account) error {
 		defer memory.Close()
 		return work(g, memory)
 	})
-	halves := g.halves(splitBlocks)
+	halves := g.halves(split)
 	if !errors.Is(err, budget.ErrTooLarge) || halves == nil {
 		return err
 	}
 	for _, half := range halves {
-		if err := e.withinMemory(ctx, half, splitBlocks, work); err != nil {
+		if err := e.withinMemory(ctx, half, split, work); err != nil {
 			return err
 		}
 	}
