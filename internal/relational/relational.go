@@ -89,6 +89,8 @@ type Column struct {
 	OIDs bool
 	// Elements is set in an Outline. It is the type that an array's elements have by those of the fields.
 	Elements value.Type
+	// OwnElements is set in an Outline unless those decide, as they don't for an event's own array.
+	OwnElements bool
 }
 
 // Budget is charged for the rows that operators hold.
@@ -253,6 +255,7 @@ func Describe(ctx context.Context, req Request, given []sql.Param) (outline *Out
 		column := b.column(c, b.likelyType(c.out, true))
 		items := bind.ItemsOf(c.out.slot, func(slot int) []*sql.Expr { return b.variables[slot].like })
 		column.Elements = bind.TypeOverSlots(items, func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
+		column.OwnElements = items == nil
 		outline.Columns = append(outline.Columns, column)
 	}
 	if req.Statement.Explain != parse.NoExplain {

@@ -6,8 +6,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
-	"github.com/lanternwatch/shardlog/internal/sql/bind"
-	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -34,21 +32,4 @@ func TestOpenDifferences(t *testing.T) {
 			})
 		})
 	}
-}
-
-// CON12: a dataset's fields do not say what an event's own array holds, so a driver that asks ahead is told text[].
-func TestTheElementsOfAnEventsArrayAreKnownAhead(t *testing.T) {
-	parsed, err := parse.Query("SELECT sizes[1:2] FROM events")
-	if err != nil {
-		t.Fatal(err)
-	}
-	plan, err := planner.Plan(parsed, nil, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	isolate.ExpectFailure(t, "CON12", isolate.Limits{}, func(t *testing.T) {
-		if bind.ItemsOf(plan.Columns[0].Expr, nil) == nil {
-			t.Error("nothing tells the type of its elements")
-		}
-	})
 }

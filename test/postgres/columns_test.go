@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -45,7 +46,7 @@ func (f fixture) typedArraysAndIntervals(t *testing.T) {
 
 // pgx and asyncpg ask for a statement's columns before they run it.
 func (f fixture) arraysToldAhead(t *testing.T) {
-	f.send(t, "parts", `{"k":"a","n":1,"m":2.5,"ok":true}`)
+	f.send(t, "parts", `{"k":"a","n":1,"m":2.5,"ok":true,"sizes":[1,2.5,3],"flags":[true],"tags":["7"]}`)
 	c := f.connect(t, "")
 	wantType := func(t *testing.T, query string, oid uint32) {
 		t.Helper()
@@ -85,6 +86,16 @@ func (f fixture) arraysToldAhead(t *testing.T) {
 		check("SELECT ARRAY[ok]"+from, pgtype.BoolArrayOID, "[true]")
 		check("SELECT ARRAY[n, k]"+from, pgtype.TextArrayOID, "[1 a]")
 		check("SELECT ARRAY[n, m::text]"+from, pgtype.TextArrayOID, "[1 2.5]")
+
+		numbers("SELECT sizes[1:2]"+from, "[1 2.5]")
+		check("SELECT flags[1:2]"+from, pgtype.BoolArrayOID, "[true]")
+		check("SELECT tags[1:2]"+from, pgtype.TextArrayOID, "[7]")
+		for array, refused := range map[string]bool{"sizes[1:2]": true, "sizes[1:2]::numeric[]": false, "sizes[1:2]::text[]": false, "tags[1:2]": false} {
+			err := c.QueryRow(t.Context(), "SELECT "+array+from+" WHERE k = $1", "a").Scan(new(any))
+			if (err != nil) != refused || refused && !strings.Contains(err.Error(), "cast it") {
+				t.Errorf("%s%s with a parameter: %v", array, from, err)
+			}
+		}
 	}
 }
 

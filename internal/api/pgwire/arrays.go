@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -71,6 +72,47 @@ func narrowArrays(columns []column, rows [][]value.Value) {
 			columns[i].narrowElements(types[0])
 		}
 	}
+}
+
+// narrowByRunning gives their types to the columns that are typedByRows, unless the statement needs parameters.
+func (s *session) narrowByRunning(ctx context.Context, st *statement, columns []column) error {
+	if len(st.params) > 0 || !slices.ContainsFunc(columns, func(c column) bool { return c.typedByRows }) {
+		return nil
+	}
+	answer, err := s.server.cfg.Reads.Query(ctx, s.tenant, s.request(st.text, nil))
+	if err != nil {
+		return err
+	}
+	defer answer.Release()
+	if !conforms(answer, columns) {
+		return errResultChanged
+	}
+	narrowed := slices.Clone(columns)
+	narrowArrays(narrowed, answer.Rows)
+	for i, c := range narrowed {
+		if c.typedByRows {
+			columns[i] = c
+		}
+	}
+	return nil
+}
+
+// checkTextArrays fails if an array was promised as text[] for want of rows, and now has only numbers or only booleans.
+func (st *statement) checkTextArrays(rows [][]value.Value) error {
+	for i, c := range st.columns {
+		if !c.typedByRows || c.oid != pgtype.TextArrayOID {
+			continue
+		}
+		switch types := elementTypesIn(rows, i); {
+		case len(types) != 1 || types[0] == value.TypeString:
+		case len(st.params) == 0:
+			return errResultChanged
+		default:
+			return errorf(notSupported, "the elements of the column %.63q are of type %s, which could not be told before the statement had its parameters: "+
+				"cast it to numeric[], boolean[] or text[]", c.name, types[0])
+		}
+	}
+	return nil
 }
 
 // elementValue keeps the final zeros of a numeric.

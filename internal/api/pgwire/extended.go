@@ -156,6 +156,9 @@ func (s *session) describe(ctx context.Context, m *pgproto3.Describe) error {
 		}
 		if st.columns == nil {
 			columns, err := s.foresee(ctx, st)
+			if err == nil {
+				err = s.narrowByRunning(ctx, st, columns)
+			}
 			if err != nil {
 				return err
 			}

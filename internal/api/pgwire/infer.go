@@ -146,6 +146,7 @@ func compositeColumns(described []relational.Column) []column {
 	for i, c := range described {
 		columns[i] = newColumn(c.Name, c.Type, c.Count, c.Declared)
 		columns[i].narrowElements(c.Elements)
+		columns[i].typedByRows = c.OwnElements && columns[i].hasOpenElements()
 		if c.OIDs {
 			columns[i].oid = pgtype.OIDArrayOID
 		}
@@ -271,7 +272,9 @@ func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) 
 	for _, c := range plan.Columns {
 		if c.Expr != nil {
 			next := newColumn(c.Name, c.Expr.TypeOver(o.schema.typeOf), c.Expr.IsCount(), c.Expr.Declared)
-			next.narrowElements(bind.TypeOverFields(bind.ItemsOf(c.Expr, nil), o.schema.typeOf))
+			items := bind.ItemsOf(c.Expr, nil)
+			next.narrowElements(bind.TypeOverFields(items, o.schema.typeOf))
+			next.typedByRows = items == nil && next.hasOpenElements()
 			columns = append(columns, next)
 			continue
 		}

@@ -23,6 +23,8 @@ type column struct {
 	oid  oid
 	// declared tells how to read an array's elements.
 	declared sql.Declared
+	// typedByRows is set for an array whose type is told ahead, although only its rows show it.
+	typedByRows bool
 }
 
 type result struct {
@@ -126,6 +128,8 @@ func (s *session) query(ctx context.Context, parsed *parse.Statement, p *portal)
 	} else if !conforms(answer, r.columns) {
 		return result{}, errResultChanged
 	} else if err := s.checkStillText(ctx, p.statement, answer); err != nil {
+		return result{}, err
+	} else if err := p.statement.checkTextArrays(answer.Rows); err != nil {
 		return result{}, err
 	}
 	if len(answer.Positions) > 0 && s.setting("shardlog.report_positions") == "on" {

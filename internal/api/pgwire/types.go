@@ -71,7 +71,7 @@ var declaredOIDs = map[sql.DeclaredKind]oid{
 
 func newColumn(name string, t value.Type, isCount bool, declared sql.Declared) column {
 	if declared.Kind == sql.Array {
-		return column{name, arrayOf(newColumn("", declared.ElementType, false, declared.Element()).oid), declared}
+		return column{name: name, oid: arrayOf(newColumn("", declared.ElementType, false, declared.Element()).oid), declared: declared}
 	}
 	return column{name: name, oid: cmp.Or(declaredOIDs[declared.Kind], oidOf(t, isCount))}
 }
