@@ -90,7 +90,7 @@ var errOtherTenant = apierr.New(apierr.Forbidden, "the token belongs to another 
 func (s *server) asTenant(route string, scopes []access.Scope, call grantCall) func(*http.Request) (any, error) {
 	return func(r *http.Request) (any, error) {
 		grant, err := s.authorize(r, scopes...)
-		if slices.Contains([]string{deleteRoute, configureRoute, dropRoute, replaceRoute, forgetRoute}, route) {
+		if slices.Contains([]string{configureRoute, dropRoute, replaceRoute, forgetRoute}, route) {
 			err = shedUnread(err)
 		}
 		if err != nil {

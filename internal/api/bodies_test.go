@@ -65,7 +65,8 @@ func TestACallThatIsShedUnreadHasAnUnknownOutcome(t *testing.T) {
 	if !bodies.addArriving(1, maxArrivingBodies) {
 		t.Fatal("a tenant did not get its share")
 	}
-	for route, call := range map[string]func(*http.Request, control.Grant) (any, error){deleteRoute: s.delete, configureRoute: s.configure} {
+	readDelete := func(r *http.Request, _ control.Grant) (any, error) { return new(deleteBody).read(r) }
+	for route, call := range map[string]func(*http.Request, control.Grant) (any, error){deleteRoute: readDelete, configureRoute: s.configure} {
 		if _, err := call(requestOf(bodies, "{}"), control.Grant{}); !apierr.Is(err, apierr.Unavailable) {
 			t.Errorf("%s got %v", route, err)
 		}

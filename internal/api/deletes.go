@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -19,20 +20,28 @@ type DryRunner interface {
 	DryRun(context.Context, query.DryRun) (query.Matches, error)
 }
 
-func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
-	var body struct {
-		Where        string    `json:"where"`
-		Force        bool      `json:"force"`
-		Acknowledged time.Time `json:"acknowledged"`
-		DryRun       bool      `json:"dry_run"`
-		Timeout      string    `json:"timeout"`
+type deleteBody struct {
+	Where        string    `json:"where"`
+	Force        bool      `json:"force"`
+	Acknowledged time.Time `json:"acknowledged"`
+	DryRun       bool      `json:"dry_run"`
+	Timeout      string    `json:"timeout"`
+}
+
+// read returns the timeout, which only a dry run may have, or zero.
+func (b *deleteBody) read(r *http.Request) (time.Duration, error) {
+	switch err := readJSON(r, b); {
+	case err != nil:
+		return 0, shedUnread(err)
+	case b.Where == "":
+		return 0, apierr.New(apierr.BadRequest, `a delete needs a "where"; to delete every event, say "true"`)
+	case b.Timeout != "" && !b.DryRun:
+		return 0, apierr.New(apierr.BadRequest, `only a dry run takes a "timeout"`)
 	}
-	if err := readJSON(r, &body); err != nil {
-		return nil, shedUnread(err)
-	}
-	if body.Where == "" {
-		return nil, apierr.New(apierr.BadRequest, `a delete needs a "where"; to delete every event, say "true"`)
-	}
+	return parseTimeout(b.Timeout)
+}
+
+func (s *server) delete(limited context.Context, r *http.Request, grant control.Grant, body deleteBody) (any, error) {
 	d := ingest.Deletion{Dataset: r.PathValue("dataset"), Where: body.Where, Force: body.Force}
 	if at := body.Acknowledged; !at.IsZero() {
 		if at.Year() < 2000 || at.Year() > 2200 {
@@ -49,10 +58,7 @@ func (s *server) delete(r *http.Request, grant control.Grant) (any, error) {
 		return matches.Matched, matches.Warnings, err
 	}
 	if body.DryRun {
-		return s.dryRun(r.Context(), grant, d, body.Timeout)
-	}
-	if body.Timeout != "" {
-		return nil, apierr.New(apierr.BadRequest, `only a dry run takes a "timeout"`)
+		return s.dryRun(r.Context(), limited, grant, d)
 	}
 	var err error
 	d.Key, err = idempotencyKey(r)
@@ -80,14 +86,15 @@ func rehearse(ctx context.Context, d ingest.Deletion, meaning shard.Meaning) err
 		"(div(x, y), a cast to float8 or a narrower range of time may avoid that): %s", failure.Message).After(failure.RetryAfter)
 }
 
-func (s *server) dryRun(ctx context.Context, t control.Grant, d ingest.Deletion, timeoutText string) (any, error) {
-	timeout, err := parseTimeout(timeoutText)
+// dryRun checks within limited, and gives the query node what is left of that.
+func (s *server) dryRun(ctx, limited context.Context, t control.Grant, d ingest.Deletion) (any, error) {
+	meaning, err := s.Writes.CheckDelete(limited, ingestTenant(t), d)
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(context.Cause(limited), err)
 	}
-	meaning, err := s.Writes.CheckDelete(ctx, ingestTenant(t), d)
-	if err != nil {
-		return nil, err
+	var timeout time.Duration
+	if deadline, _ := limited.Deadline(); limited != ctx {
+		timeout = max(time.Until(deadline), 1)
 	}
 	return s.DryRuns.DryRun(ctx, query.DryRun{Tenant: reader(t), Dataset: d.Dataset, Where: d.Where, Resolved: meaning.Resolved, Timeout: timeout})
 }

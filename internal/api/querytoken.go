@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"time"
@@ -13,10 +14,28 @@ import (
 // firstCheckTimeout is how long a query's token may wait for the control log before the query's own timeout is known.
 const firstCheckTimeout = 100 * time.Millisecond
 
-// authorizeAndQuery does the work of asTenant for a query, whose timeout also bounds the check of its token.
-// The timeout is in the body, so the check that decides comes after that. The first turns strangers away early.
 func (s *server) authorizeAndQuery(r *http.Request) (any, error) {
+	var req query.Request
+	read := func() (timeout time.Duration, err error) {
+		req, err = readQuery(r)
+		return cmp.Or(req.Timeout, query.DefaultTimeout), err
+	}
+	return s.asTenantInTime(r, access.Query, read, func(ctx context.Context, grant control.Grant) (any, error) { return s.query(ctx, grant, req) })
+}
+
+func (s *server) authorizeAndDelete(r *http.Request) (any, error) {
+	var body deleteBody
+	read := func() (time.Duration, error) { return body.read(r) }
+	return s.asTenantInTime(r, access.Manage, read, func(ctx context.Context, grant control.Grant) (any, error) { return s.delete(ctx, r, grant, body) })
+}
+
+// asTenantInTime does the work of asTenant for a call whose timeout also bounds the check of its token.
+// read takes that from the body, or gives zero for none, so the check that decides comes after that. The first turns strangers away early.
+func (s *server) asTenantInTime(r *http.Request, scope access.Scope, read func() (time.Duration, error), call func(context.Context, control.Grant) (any, error)) (any, error) {
 	refuse := func(err error) (any, error) {
+		if scope != access.Query {
+			return nil, shedUnread(err)
+		}
 		if unverified(r.Context(), err) {
 			s.Reads.CountUnverified()
 		}
@@ -24,7 +43,7 @@ func (s *server) authorizeAndQuery(r *http.Request) (any, error) {
 	}
 	began := time.Now()
 	brief, cancel := context.WithTimeout(r.Context(), firstCheckTimeout)
-	_, err := s.authorize(r.WithContext(brief), access.Query)
+	_, err := s.authorize(r.WithContext(brief), scope)
 	undecided, spent := brief.Err() != nil && unverified(r.Context(), err), time.Since(began)
 	cancel()
 	if err != nil && !undecided {
@@ -36,20 +55,27 @@ func (s *server) authorizeAndQuery(r *http.Request) (any, error) {
 		body.account = &bodyAccount{of: s.bodies, tenant: s.View.LastKnownOwner(token), ceiling: ceilingOf(r)}
 		defer body.account.close()
 	}
-	req, err := readQuery(r)
+	if err := refuseUnasked(r); err != nil {
+		return nil, err
+	}
+	timeout, err := read()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := query.WithTimeout(r.Context(), req.Timeout, spent)
-	defer cancel()
+	ctx := r.Context()
+	if timeout != 0 {
+		ctx, cancel = query.WithTimeout(ctx, timeout, spent)
+		defer cancel()
+	}
 	var grant control.Grant
 	if undecided {
-		grant, err = s.authorize(r.WithContext(ctx), access.Query)
+		grant, err = s.authorize(r.WithContext(ctx), scope)
 	} else {
-		grant, err = permit(ctx, s.View, token, access.Query)
+		grant, err = permit(ctx, s.View, token, scope)
+		err = cmp.Or(err, checkDataset(r, grant.Datasets))
 	}
 	if err != nil {
 		return refuse(err)
 	}
-	return s.query(ctx, grant, req)
+	return call(ctx, grant)
 }

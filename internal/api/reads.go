@@ -99,9 +99,6 @@ func parseUnknownFields(word *string) (query.UnknownFields, error) {
 }
 
 func readQuery(r *http.Request) (query.Request, error) {
-	if err := refuseUnasked(r); err != nil {
-		return query.Request{}, err
-	}
 	var body struct {
 		SQL           string    `json:"sql"`
 		AllowPartial  bool      `json:"allow_partial"`

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 )
@@ -69,6 +70,24 @@ func TestAQuerysTimeoutBoundsTheCheckOfItsToken(t *testing.T) {
 		handler.ServeHTTP(w, r)
 		if took := time.Since(began); w.Code != http.StatusServiceUnavailable || took != 500*time.Millisecond || reads.unverified != 1 {
 			t.Errorf("got %d after %v, and %d were counted", w.Code, took, reads.unverified)
+		}
+	})
+}
+
+func TestADryRunsTimeoutBoundsTheCheckOfItsToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		logs, quiet := logtest.New(func(logtypes.Shard) log.Machine { return control.NewMachine() }), slog.New(slog.DiscardHandler)
+		logs.SetHook(func(ctx context.Context, _ logtest.Call) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		handler := NewHandler(Config{Cluster: &cluster.File{AdminToken: "admin"}, View: control.NewView(logs, nil, quiet), Writes: new(ingest.Node)}, quiet, prometheus.NewRegistry())
+		r, w := httptest.NewRequest("POST", "/v1/datasets/d/deletes", strings.NewReader(`{"where": "true", "dry_run": true, "timeout": "500ms"}`)), httptest.NewRecorder()
+		r.Header.Set("Authorization", "Bearer some")
+		began := time.Now()
+		handler.ServeHTTP(w, r)
+		if took := time.Since(began); w.Code != http.StatusServiceUnavailable || took != 500*time.Millisecond {
+			t.Errorf("got %d after %v", w.Code, took)
 		}
 	})
 }

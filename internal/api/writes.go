@@ -54,7 +54,7 @@ func (s *server) routeWrites() {
 	s.handleGrant(ingestRoute, access.Ingest, s.ingest)
 	s.handleGrant(replaceRoute, access.Manage, s.ingest)
 	s.handleGrant(forgetRoute, access.Manage, s.forgetSource)
-	s.handleGrant(deleteRoute, access.Manage, s.delete)
+	s.handle(deleteRoute, s.authorizeAndDelete)
 	s.handleGrant(configureRoute, access.Manage, s.configure)
 	s.handleGrant(dropRoute, access.Manage, func(r *http.Request, grant control.Grant) (any, error) {
 		return done{}, s.Writes.Drop(r.Context(), auditedTenant(grant), r.PathValue("dataset"))
