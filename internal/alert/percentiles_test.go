@@ -15,6 +15,10 @@ func TestAnArrayOfPercentilesGivesValues(t *testing.T) {
 		"SELECT " + both + " AS p FROM d":                                    asValues,
 		"WITH t AS (SELECT " + both + " AS q FROM d) SELECT t.q AS p FROM t": asValues,
 		"SELECT * FROM (SELECT " + both + " AS p FROM d) t WHERE p[2] > 5":   asValues,
+		"WITH t (p) AS (SELECT " + both + " FROM d) SELECT p FROM t":         asValues,
+		"SELECT q AS p FROM (SELECT count(*), " + both + " FROM d) t (n, q)": asValues,
+		"SELECT NULL AS p UNION ALL SELECT " + both + " FROM d":              asValues,
+		"SELECT p FROM (SELECT array_agg(ms), " + both + " FROM d) t (p, q)": asLabel,
 		"SELECT p FROM (SELECT " + both + " AS p FROM d) t GROUP BY p":       asLabel,
 		"SELECT array_agg(ms) AS p FROM d HAVING (" + both + ")[2] > 5":      asLabel,
 	} {

@@ -17,4 +17,4 @@ An answer's arrays are strings, and strings are labels.
 
 ## Fix
 
-An array in a column that is made of a percentile gives a value for each number. Such columns are followed through subqueries by name, though not through a list of new names, as in `WITH t (a, b)`. Other arrays stay labels: `array_agg(DISTINCT status)` may be meant as one.
+An array in a column that is made of a percentile gives a value for each number. Such columns are followed through subqueries by name, and by place through a `UNION` or a list of new names, as in `WITH t (a, b)`. Other arrays stay labels: `array_agg(DISTINCT status)` may be meant as one.

@@ -83,7 +83,7 @@ func FindGroupingKeys(text string) *GroupingKeys {
 		return &GroupingKeys{}
 	}
 	clearLocations(parsed.Stmts[0].Stmt)
-	finder := keyFinder{s, map[*pg.CommonTableExpr][]outputItem{}, map[*parse.Item][]relation{}}
+	finder := keyFinder{s, map[*pg.CommonTableExpr][]outputItem{}, map[*parse.Item][]relation{}, map[string][]string{}}
 	items := finder.outputs(parsed.Stmts[0].Stmt.GetSelectStmt())
 	// Columns are counted from either end of the answer, which does not reach those between two runs.
 	first, last := placed(items), len(items)-1
@@ -125,6 +125,8 @@ type keyFinder struct {
 	statement *parse.Statement
 	with      map[*pg.CommonTableExpr][]outputItem
 	from      map[*parse.Item][]relation
+	// renamed has the names that a column gets by its place, from a list of names or a set operation.
+	renamed map[string][]string
 }
 
 // relation is a WITH query or an item of FROM.
@@ -197,7 +199,7 @@ func (f keyFinder) outputs(tree *pg.SelectStmt) []outputItem {
 		}
 	}
 	if tree.GetLarg() != nil {
-		return combineSides(f.outputs(tree.Larg), f.outputs(tree.Rarg))
+		return f.combineSides(f.outputs(tree.Larg), f.outputs(tree.Rarg))
 	}
 	var items []outputItem
 	if rows := tree.GetValuesLists(); len(rows) > 0 {
@@ -251,11 +253,12 @@ func (f keyFinder) outputs(tree *pg.SelectStmt) []outputItem {
 }
 
 // combineSides is for a set operation. A column is a key if it is one on either side.
-func combineSides(left, right []outputItem) []outputItem {
+func (f keyFinder) combineSides(left, right []outputItem) []outputItem {
 	n := min(placed(left), placed(right))
 	rest := doubt(right[n:])
 	for i := range left {
 		if i < n {
+			f.noteRenaming(right[i].name, left[i].name)
 			left[i].key, left[i].field = max(left[i].key, right[i].key), left[i].field && right[i].field
 		} else {
 			left[i].key = max(left[i].key, rest)
@@ -531,7 +534,9 @@ func (f keyFinder) relationOf(name string, items []outputItem, names []*pg.Node)
 	for i := range items {
 		items[i].table = name
 		if i < min(n, len(names)) {
-			items[i].name = f.statement.Identifier(names[i].GetString_().GetSval())
+			renamed := f.statement.Identifier(names[i].GetString_().GetSval())
+			f.noteRenaming(items[i].name, renamed)
+			items[i].name = renamed
 		}
 	}
 	return relation{name: name, items: items}

@@ -11,10 +11,16 @@ import (
 // IsPercentile reports whether the column of a name is made of a percentile. If it is an array, it has one for each fraction.
 func (k *GroupingKeys) IsPercentile(name string) bool { return k.percentiles[name] }
 
-// percentileNames goes by names alone, at any depth of the statement.
+func (f keyFinder) noteRenaming(from, to string) {
+	if from != to {
+		f.renamed[from] = append(f.renamed[from], to)
+	}
+}
+
+// percentileNames goes by names alone, at any depth of the statement, once outputs has noted their changes.
 func (f keyFinder) percentileNames(statement *pg.Node) map[string]bool {
 	var found []string
-	users := map[string][]string{}
+	users := f.renamed
 	parse.Walk(statement, func(part any) {
 		target, ok := part.(*pg.ResTarget)
 		if !ok {
