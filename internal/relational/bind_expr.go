@@ -76,12 +76,8 @@ func (c clause) expr(node *pg.Node) *pg.Node {
 		if n.AExpr.Lexpr.GetRowExpr() != nil {
 			return c.rowComparison(n.AExpr)
 		}
-		if name := parse.LastName(n.AExpr.Name); (name == "-" || name == "||") && n.AExpr.Lexpr.GetColumnRef() != nil && isQuoted(n.AExpr.Rexpr) {
-			left := c.expr(n.AExpr.Lexpr)
-			if right := c.expr(n.AExpr.Rexpr); c.typed(left).MayHoldArray() && bind.OnlyEditsJSON(name, c.typed(right)) &&
-				(name == "-" || c.holdsOnlyObjects(c.typed(left))) {
-				return operatorNode(name, c.inScanIfObject(castNode(left, "jsonb")), right)
-			}
+		if edited := c.editedObject(n.AExpr); edited != nil {
+			return edited
 		}
 		if takesMember(n.AExpr) {
 			return c.inScanIfObject(c.withObjectOperand(mapChildren(node, c.expr)))

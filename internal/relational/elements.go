@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/functions"
 	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
@@ -219,6 +220,50 @@ func (b *binder) isField(node *pg.Node) bool {
 
 func takesMember(e *pg.A_Expr) bool {
 	return e.Kind == pg.A_Expr_Kind_AEXPR_OP && slices.Contains([]string{"->", "->>", "#>", "#>>", "?"}, parse.LastName(e.Name))
+}
+
+// editedObject spells out - or || between a column and a quoted key or object, so that a scan sends the column's
+// objects. It returns nil for any other expression.
+func (c clause) editedObject(e *pg.A_Expr) *pg.Node {
+	name, column, quoted := parse.LastName(e.Name), e.Lexpr, e.Rexpr
+	if name == "||" && isQuoted(column) {
+		column, quoted = quoted, column
+	}
+	if name != "-" && name != "||" || column.GetColumnRef() == nil || !isQuoted(quoted) {
+		return nil
+	}
+	field, literal := c.expr(column), c.expr(quoted)
+	edit := func(operand *pg.Node) *pg.Node {
+		if column == e.Lexpr {
+			return operatorNode(name, operand, literal)
+		}
+		return operatorNode(name, literal, operand)
+	}
+	switch {
+	case !c.typed(field).MayHoldArray() || !bind.OnlyEditsJSON(name, c.typed(literal)):
+	case name == "-" || c.holdsOnlyObjects(c.typed(field)):
+		return edit(c.inScanIfObject(castNode(field, "jsonb")))
+	case c.holdsSomeObjects(c.typed(field)): // Any other value is joined as text.
+		return coalesceNode(edit(field), castNode(edit(c.inScanIfObject(functionNode("to_jsonb", field))), "text"))
+	}
+	return nil
+}
+
+func (b *binder) holdsSomeObjects(e *sql.Expr) bool {
+	b.spend(1)
+	if e.Op != sql.OpSlot {
+		return false
+	}
+	v := b.variables[e.Slot]
+	if v.table == nil || v.def != nil {
+		return slices.ContainsFunc(v.like, b.holdsSomeObjects)
+	}
+	for name := range b.fieldsOf(v.table.dataset) {
+		if strings.HasPrefix(name, v.name+".") {
+			return true
+		}
+	}
+	return false
 }
 
 // withObjectOperand has the scan send the whole object for doc->key, if the key comes from elsewhere.

@@ -58,6 +58,8 @@ var onceWarnedOf = []string{
 
 // refused would give other rows than PostgreSQL.
 var refused = []string{
+	"SELECT id, words || '{z}' FROM e",
+	"SELECT id, words || words FROM e",
 	"SELECT count(*) FROM e WHERE words = '{}'",
 	"SELECT count(*) FROM e WHERE codes IN ('{200}', '{404,200,3}')",
 	"SELECT count(*) FROM e WHERE codes > '{300}'",
@@ -90,7 +92,6 @@ var warnedOf = []string{
 	"SELECT x FROM (VALUES (0.1::real)) v (x)",
 	"SELECT id, coalesce(words, '{}') FROM e",
 	"SELECT id, words::text FROM e",
-	"SELECT id, words || '{z}' FROM e",
 	"SELECT id, concat(codes) FROM e",
 	"SELECT array_agg(list) FROM unusual",
 	"SELECT id, tags[1] FROM e",

@@ -24,6 +24,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("sorted by content", func(t *testing.T) { testSortedByContent(t, pair) })
 	t.Run("deletes in doubt", func(t *testing.T) { testDeletesInDoubt(t, pair) })
 	t.Run("nested objects", func(t *testing.T) { testNestedObjects(t, pair) })
+	t.Run("objects among text", func(t *testing.T) { testObjectsAmongText(t, pair) })
 	t.Run("long totals", func(t *testing.T) { testLongTotals(t, pair) })
 	t.Run("long integers", func(t *testing.T) { testLongIntegers(t, pair) })
 	t.Run("roll-ups by subqueries", func(t *testing.T) { testRollUpsBySubqueries(t, pair) })

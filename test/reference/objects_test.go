@@ -51,3 +51,17 @@ func testNestedObjects(t *testing.T, pair *Pair) {
 		pair.MustAgree(t, sql)
 	}
 }
+
+// SQL8: || merges a field's objects and joins its text, above a scan as within one.
+func testObjectsAmongText(t *testing.T, pair *Pair) {
+	pair.Load(t, "either", "id bigint, attrs jsonb, plain jsonb", []Event{{"id": 1, "attrs": Event{"b": 2}, "plain": Event{"b": 2}}, {"id": 2, "attrs": "text"}, {"id": 3}})
+	for _, from := range []string{"either", "(SELECT id FROM either) i LEFT JOIN either USING (id)", "either JOIN generate_series(1, 3) n ON n = id", "either ORDER BY rank() OVER (ORDER BY id)"} {
+		query := Query{
+			SQL:      `SELECT id, attrs || '{"a": 1}', '{"a": 1}' || attrs, ('{"a": 1}' || plain)::text FROM ` + from,
+			Postgres: `VALUES (1, '{"a": 1, "b": 2}', '{"a": 1, "b": 2}', '{"a": 1, "b": 2}'), (2, 'text{"a": 1}', '{"a": 1}text', NULL), (3, NULL, NULL, NULL)`,
+		}
+		if outcome := pair.Compare(t, query); outcome.Verdict != Agrees {
+			t.Errorf("%s\n\t%s", query.SQL, outcome)
+		}
+	}
+}

@@ -26,6 +26,18 @@ var ArrayBesideLiteral = &sql.Caveat{
 	Sentence:  "in %s " + sql.ArrayAsStringAdvice,
 }
 
+var JoinedArrays = &sql.Caveat{
+	Name: "maybe_joined_array",
+	Applies: func(v, other value.Value) bool {
+		if !sql.HoldsArray(v) {
+			return false
+		}
+		_, isLiteral := sql.ArrayElements(other.Str())
+		return isLiteral || sql.HoldsArray(other)
+	},
+	Sentence: "%s is an array, and || would join its JSON text to another's. Cast the field to text[] or to jsonb, or to text",
+}
+
 var ComparedArray = &sql.Caveat{Name: "maybe_compared_array", Applies: ArrayBesideLiteral.Applies, Sentence: ArrayWrittenOtherwise.Sentence}
 
 var ArrayWrittenOtherwise = &sql.Caveat{
