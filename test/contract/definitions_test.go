@@ -202,9 +202,12 @@ func testWeightsInLittleMemory(t *testing.T, c *harness.Cluster, me caller) {
 	me.as(c.AdminToken).call("PUT", "/v1/tenants/memory", `{"query_memory_bytes": 4000000}`).ok()
 	const median = "percentile_disc(0.5) WITHIN GROUP (ORDER BY n)"
 	awaitStatus(t, 422, func() reply { return me.query("SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY n::text) FROM d") }).refused(422, "query_too_large")
+	me.wantRows("SELECT "+median+" FROM d WHERE n < 120000 AND (n % 3 = 0 OR n >= 60000)", "[[85000]]") // Without weights it is 79999.
 	me.wantRows("SELECT n, sum(n), count(*) FROM d GROUP BY n ORDER BY 2 DESC LIMIT 2", "[[299999,899997,3],[299996,899988,3]]")
 	me.wantRows("SELECT div(n, 3), "+median+" FROM d GROUP BY 1 ORDER BY 2 DESC LIMIT 1", "[[99999,299998]]")
 	me.wantRows("SELECT count(DISTINCT n::text || 'a long tail to each'), avg(w * 3) FROM d", "[[300000,7]]")
+	me.as(c.AdminToken).call("PUT", "/v1/tenants/memory", `{"query_memory_bytes": 1100000}`).ok()
+	awaitStatus(t, 422, func() reply { return me.query("SELECT " + median + " FROM d") }).refused(422, "query_too_large")
 }
 
 // testRedefinition asks each statement often enough for its plan and results to be kept.
