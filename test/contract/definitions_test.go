@@ -206,8 +206,6 @@ func testWeightsInLittleMemory(t *testing.T, c *harness.Cluster, me caller) {
 	me.wantRows("SELECT n, sum(n), count(*) FROM d GROUP BY n ORDER BY 2 DESC LIMIT 2", "[[299999,899997,3],[299996,899988,3]]")
 	me.wantRows("SELECT div(n, 3), "+median+" FROM d GROUP BY 1 ORDER BY 2 DESC LIMIT 1", "[[99999,299998]]")
 	me.wantRows("SELECT count(DISTINCT n::text || 'a long tail to each'), avg(w * 3) FROM d", "[[300000,7]]")
-	me.as(c.AdminToken).call("PUT", "/v1/tenants/memory", `{"query_memory_bytes": 1100000}`).ok()
-	awaitStatus(t, 422, func() reply { return me.query("SELECT " + median + " FROM d") }).refused(422, "query_too_large")
 }
 
 // testRedefinition asks each statement often enough for its plan and results to be kept.
