@@ -15,7 +15,8 @@ package backup
 //     restore takes later stamps back to that time. It is written last, and removed first.
 //   - `states/RUN-SHARD`: The shard's snapshot (package shard), with its keys, rules and dashboards. A run that takes
 //     it again, or brings it forward to its cut, writes `states/RUN-SHARD_N`. The manifest then has `revisions`, with
-//     each shard's last N or else 0.
+//     each shard's last N or else 0. From cluster version 3, a state of over 224 MiB goes on in objects whose names
+//     have `_part1`, `_part2`, … added, and the manifest's `more_parts` counts those by shard.
 //   - `states/RUN-control`: The control log's snapshot (package control), taken after all the shards'.
 //   - `closing/RUN`: Empty. It is written just before the manifest, and removed once that has its number.
 //   - `blocks/SHARD/ERA-ID`: A block (package block). Backups share these. The states say which are needed.

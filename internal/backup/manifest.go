@@ -67,6 +67,8 @@ type Manifest struct {
 	Bytes     int64               `json:"bytes"`
 	// Revisions, if set, says by shard how often the run superseded its state. Each revision has a name of its own.
 	Revisions []int `json:"revisions,omitempty"`
+	// MoreParts, if set, says by shard how many objects its state has after the first. It needs cluster version 3.
+	MoreParts []int `json:"more_parts,omitempty"`
 }
 
 // AdmitAdmin has a new cluster take the admin token of the backup's.
@@ -98,6 +100,14 @@ func (m *Manifest) stateName(s logtypes.Shard) string {
 		name += fmt.Sprintf("_%d", m.Revisions[s])
 	}
 	return name
+}
+
+func (m *Manifest) partNames(s logtypes.Shard) []string {
+	names := []string{m.stateName(s)}
+	for i := 1; int(s) < len(m.MoreParts) && i <= m.MoreParts[s]; i++ {
+		names = append(names, fmt.Sprintf("%s_part%d", names[0], i))
+	}
+	return names
 }
 
 // blockName has one folder for each shard.
@@ -164,9 +174,13 @@ func (d *Destination) Manifest(ctx context.Context, number int) (*Manifest, erro
 
 // Machine reads a shard's state as a backup has it.
 func (d *Destination) Machine(ctx context.Context, m *Manifest, s logtypes.Shard) (*shard.Machine, error) {
-	snapshot, err := d.read(ctx, m.stateName(s))
-	if err != nil {
-		return nil, err
+	var snapshot []byte
+	for _, name := range m.partNames(s) {
+		part, err := d.read(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		snapshot = append(snapshot, part...)
 	}
 	machine := shard.NewMachine(shard.Layout{Shards: uint32(m.Shards)}, s)
 	return machine, machine.Restore(snapshot)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -85,6 +86,8 @@ type run struct {
 	// blocks and tails are by shard.
 	tails  []*tail
 	blocks [][]shard.Upload
+	// partBytes bounds the objects of a state. Before cluster version 3 it is zero, and a state is abridged to fit one.
+	partBytes int
 	// mayBeFinished is set once the manifest may have been written.
 	mayBeFinished bool
 
@@ -285,8 +288,14 @@ func (r *run) unpinAll(ctx context.Context) {
 // takeSnapshots reads the control log last, so that it knows every tenant that has data.
 func (r *run) takeSnapshots(ctx context.Context) error {
 	r.manifest.Revisions = make([]int, r.from.File.Shards)
+	if r.from.View.ClusterVersion() >= version.V3 {
+		r.partBytes, r.manifest.MoreParts = statePartBytes, make([]int, r.from.File.Shards)
+	}
 	if err := r.readShards(ctx); err != nil {
 		return err
+	}
+	if slices.Max(append(r.manifest.MoreParts, 0)) == 0 {
+		r.manifest.MoreParts = nil
 	}
 	if slices.Max(r.manifest.Revisions) == 0 {
 		r.manifest.Revisions = nil
@@ -346,6 +355,13 @@ func eachShard(ctx context.Context, shards []logtypes.Shard, atOnce int, do func
 	return calls.Wait()
 }
 
+const (
+	// statePartBytes leaves room within one blob.
+	statePartBytes = 224 << 20
+	// A page of keys takes a log node a few milliseconds. pagingTimeout is for all of a shard's.
+	keysPerPage, pagingTimeout = 1 << 16, 10 * time.Minute
+)
+
 func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
@@ -371,6 +387,14 @@ func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 		return fmt.Errorf("backup %d there has records of shard %d that 'recover --accept-loss' gave up, and may be their only copy: "+
 			"restore that backup, or choose another place", p.Number, s)
 	}
+	if r.partBytes != 0 {
+		paging, cancel := context.WithTimeout(ctx, pagingTimeout)
+		defer cancel()
+		if err := machine.Unabridge(paging, r.from.Log, keysPerPage); err != nil {
+			return fmt.Errorf("the cluster must be serving for a backup: %w", err)
+		}
+		q.Snapshot = machine.Snapshot(nil)
+	}
 	again := r.tails[s] != nil
 	r.tails[s] = &tail{catalog: machine.Catalog(), from: position, through: position, deletes: map[shard.DatasetID]logtypes.Position{}}
 	return r.keepState(ctx, s, position, machine, q.Snapshot, again)
@@ -383,7 +407,16 @@ func (r *run) keepState(ctx context.Context, s logtypes.Shard, position logtypes
 	if again {
 		r.manifest.Revisions[s]++ // pruning takes the state that this supersedes
 	}
-	return r.to.write(ctx, r.manifest.stateName(s), snapshot)
+	parts := slices.Collect(slices.Chunk(snapshot, cmp.Or(r.partBytes, math.MaxInt)))
+	if r.partBytes != 0 {
+		r.manifest.MoreParts[s] = len(parts) - 1
+	}
+	for i, name := range r.manifest.partNames(s) {
+		if err := r.to.write(ctx, name, parts[i]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // discardStates follows a run that made no backup. No later run can use them, and in a place that
@@ -535,7 +568,9 @@ func (r *run) markPruned(ctx context.Context, through int) error {
 func markNeeded(needed map[string]bool, m *Manifest, blocks [][]shard.Upload) {
 	needed[manifestName(m.Number)], needed[m.stateName(logtypes.Control)] = true, true
 	for s, uploads := range blocks {
-		needed[m.stateName(logtypes.Shard(s))] = true
+		for _, name := range m.partNames(logtypes.Shard(s)) {
+			needed[name] = true
+		}
 		for _, u := range uploads {
 			needed[blockName(logtypes.Shard(s), u.Blob)] = true
 		}

@@ -175,6 +175,25 @@ func (t *Table) WithoutOldest(count int) Table {
 	return Table{first: t.first + uint64(count), receipts: t.receipts[count:]}
 }
 
+// Numbers returns that of its first receipt, and that of the next to come.
+func (t *Table) Numbers() (first, end uint64) { return t.first, t.end() }
+
+// Before returns up to so many of the receipts just before a number. It is read-only.
+func (t *Table) Before(number, most uint64) []Receipt {
+	if number <= t.first || number > t.end() {
+		return nil
+	}
+	end := number - t.first
+	return t.receipts[end-min(end, most) : end]
+}
+
+// WithOlder undoes WithoutOldest.
+func (t *Table) WithOlder(older []Receipt) Table {
+	whole := Table{first: t.first - uint64(len(older)), receipts: append(older, t.receipts...)}
+	whole.buildIndex()
+	return whole
+}
+
 // IsIndexed checks the invariants of index and sum. It reads every receipt.
 func (t *Table) IsIndexed() bool {
 	rebuilt := Table{first: t.first, receipts: t.receipts}

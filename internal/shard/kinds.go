@@ -105,6 +105,7 @@ var kinds = [256]kindInfo{
 	227: question[AskClaims](),
 	228: question[AskClaimRoom](),
 	229: question[AskRemovals](),
+	230: question[AskOlderKeys](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),
 	192: question[AskHoldings](),

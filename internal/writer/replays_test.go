@@ -319,22 +319,6 @@ func TestARollbackOfVersionOneStillGuardsAgainstReplayedDrops(t *testing.T) {
 	})
 }
 
-func TestABackupThatIsTooLargeForOneBlobHasAllKeys(t *testing.T) {
-	isolate.ExpectFailure(t, "KN35", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			s := newStory(t)
-			s.do("batch", 1)
-			home := s.Layout.Home(id)
-			m, q := s.machine(int(home), s.now()[home]), shard.AskStrayReceipts{Dataset: id, Width: 1}
-			must(0, m.Restore(m.Abridged(0)))
-			m.Answer(&q)
-			if q.Keyless != 0 {
-				t.Error("a restored cluster would refuse unknown keys")
-			}
-		})
-	})
-}
-
 func TestARepeatFinishesADeleteThatLeftNoTraceInTheBackup(t *testing.T) {
 	var refusal error
 	simtime.Test(t, func(t *testing.T) {

@@ -1,9 +1,9 @@
 # KN19: A gap in a source could not be filled
 
-- Status: fixed
+- Status: partly fixed: open after a loss under cluster version 2, or across many changes of width
 - Kind: lost data
 - Found by: the manual admitted it
-- Test: `TestALossLeavesNoGapInASource` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka
+- Test: `TestALossLeavesNoGapInASource` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka. Expected to fail: `TestAGapIsKnownAfterALossOverManyChangesOfWidth` in internal/writer
 - Cost: a source that has had a gap keeps a few more numbers
 - Format: section 186 wherever sources are, from cluster version 3
 
@@ -24,3 +24,5 @@ Setting `next` back to the gap was weighed too. A sender that knows nothing of g
 ## Limits
 
 The bounds are unknown, and `first` only rises as before, after a loss under cluster version 2. That is also so for a source that has moved over 8 times, if the loss reaches back to the oldest moves that it lists: earlier ones may have been dropped from the list.
+
+In both cases senders are told, and nothing counts twice. Version 2 has no format for the bounds. The second needs a longer list and a mark of what it has dropped, which was not tried.

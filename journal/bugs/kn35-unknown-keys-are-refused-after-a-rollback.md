@@ -1,10 +1,11 @@
 # KN35: Unknown keys, and so shippers, are refused for a while after some rollbacks
 
-- Status: open
+- Status: fixed as far as is possible: unknown keys are still refused after a salvage that lacks keys
 - Kind: availability
 - Found by: the manual admitted it
-- Test: `TestABackupThatIsTooLargeForOneBlobHasAllKeys` in internal/writer, which is expected to fail
-- Cost: none
+- Test: `TestAStateThatIsTooLargeForOneBlobHasAllKeys` in internal/backup. Expected to fail: `TestANewKeyIsTakenAfterASalvageThatLacksKeys` in internal/writer
+- Cost: `backup` and `restore` hold all of such a shard's keys in memory
+- Format: the question 230, and a backup's `more_parts` and states in parts, from cluster version 3
 
 ## How it shows
 
@@ -14,8 +15,10 @@ After a salvage that lacks keys, or the restore of a shard with over 3 million, 
 
 It has batches without their keys. A backup's state of a shard is one reply and one blob, so the oldest keys are left out.
 
+## Fix
+
+A backup asks for the keys that a snapshot left out in pages, by their numbers, and stores the state in several objects. A dataset whose receipts were numbered anew meanwhile stays abridged.
+
 ## What is left
 
 For a salvage no fix is possible once the keys are lost. The same bytes are a repeat of a salvaged batch in one history, and new in another. [The replay period](../recovery-epoch.md) is needed likewise.
-
-For a backup none was tried. It needs a question for pages of keys, states of several blobs, and a cut that can move on without abridging again.
