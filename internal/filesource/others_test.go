@@ -1,6 +1,11 @@
 package filesource
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/eventfile"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
 
 // UPG2, RCV8
 func TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole(t *testing.T) {
@@ -29,4 +34,20 @@ func TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole(t *testing.T) {
 			t.Errorf("%s: typed by %d rows, want %d", what, got, tc.want)
 		}
 	}
+}
+
+func TestSuchAFileIsResumedWithoutTheQueryScope(t *testing.T) {
+	file, name := comparisonOf([]int{1, 2, 3, 4}), sourceName(sum{1}, 0)
+	stored, err := file.sampleAs(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	j := job{Sender: &Sender{files: map[string]description{name: {sample: stored}}, cannotQuery: true}, last: pathNote{source: name}}
+	j.file.Each = func(visit func(eventfile.Event) error) error { return visit(eventfile.Event{JSON: []byte(`{"n":1}`)}) }
+	got := j.lastLength(&identity{source: &candidate{name: name}, saved: 2}, file, func() bool { return j.hasFirstEvent(t.Context()) })
+	isolate.ExpectFailure(t, "UPG2", isolate.Limits{}, func(t *testing.T) {
+		if got != 4 {
+			t.Errorf("it is typed by %d rows", got)
+		}
+	})
 }

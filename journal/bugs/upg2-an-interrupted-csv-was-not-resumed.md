@@ -1,9 +1,9 @@
 # UPG2: a CSV that d33a325 had begun was not resumed
 
-- Status: fixed
+- Status: fixed as far as is possible: without the query scope it can still need `--text`
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` in internal/filesource
+- Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` in internal/filesource. Expected to fail: `TestSuchAFileIsResumedWithoutTheQueryScope`
 - Cost: if such a file also gained a few rows that change a type, and none of them is sampled, it gets only d33a325's warning
 
 ## How it showed
@@ -17,3 +17,7 @@ The [check of types](kn6-a-grown-csv-changes-a-columns-type.md) takes the file's
 ## Fix
 
 d33a325 wrote the whole file's sample before the first batch. If that is still the file's, and either it or the path's note shows that the run was cut short, the file was typed as a whole.
+
+## What no fix can reach
+
+In one history d33a325 typed a column as text, for a late row, and was interrupted. In the other it typed it as numbers and was interrupted, and that row, which the sample misses, was added afterwards. The file and all its sources are the same. Only the saved events differ, and a token without the query scope may not read those. So `send` refuses, and names the flag.

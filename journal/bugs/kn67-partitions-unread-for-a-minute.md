@@ -1,0 +1,15 @@
+# KN67: In one run against a mock broker, half of the partitions were unread after 60 s
+
+- Status: no bug found: a broker's refusals give a stall of that shape, which ends with them
+- Kind: hang
+- Found by: the project's own records
+- Test: `TestEachMessageCountsOnceThroughFaults` in test/kafka
+- Cost: none
+
+## The try
+
+librdkafka's mock refuses the `SyncGroup` of a member that comes after the leader. `kfake` was made to do so 0, 1, 3, 6 and 14 times running, to the second of two feeders of 12 partitions, with a session timeout of 3 s.
+
+Up to 3 refusals cost under 3 s. With 6 and 14, some partitions were unread for 8 s, and the second feeder joined after 13 and 18 s. It warned of the refusals, and every run ended exact.
+
+`TestEachMessageCountsOnceThroughFaults` also passed 20 runs of 20 beside 30 busy loops on three cores. No stall outlasted its cause. The mock itself was not run again, and the first run's log is lost, so its cause stays unproved.
