@@ -2,6 +2,8 @@ package alert
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
@@ -47,4 +49,28 @@ func (r *runner) correctOnce(ctx context.Context, to rules.Address, told notify.
 		told.Add(to.Type, m)
 	}
 	return nil
+}
+
+// retell is for a rule whose log has gone back. People may have heard, in the history that was lost, the end of what
+// fires in this one. So they are told again, once an answer has borne it out.
+func (r *runner) retell(restored *rules.Rule) {
+	e := r.directory.evaluator
+	var telling sync.WaitGroup
+	for _, target := range restored.Targets {
+		if isPeople(target.Address) && !target.Removed {
+			told := notify.Beliefs{}
+			for _, m := range notify.Active(restored, restored.Alerts, r.annotations()) {
+				told.Add(target.Type, m.End(e.clock.now()))
+			}
+			telling.Go(func() { r.correct(target.Address, told) })
+		}
+	}
+	telling.Wait()
+	// Any record shows later evaluators that this is done. Without it they tell them once more.
+	_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now()})
+}
+
+// needsRetelling reports whether a rule has alerts and people to tell, and no record in a history of its log.
+func needsRetelling(rule *rules.Rule, history uint64) bool {
+	return rule.Touched.History() < history && len(rule.Alerts) > 0 && slices.ContainsFunc(rule.Targets, func(t rules.Target) bool { return isPeople(t.Address) })
 }

@@ -355,6 +355,9 @@ func (d *directory) install(rule *rules.Rule, spread time.Duration) {
 	}
 	r := newRunner(d.term.ctx, d, rule.ID)
 	d.term.runners[rule.ID], r.silences = r, d.last.silences[rule.ID.Tenant]
+	if needsRetelling(rule, d.last.history) {
+		r.restored = rule
+	}
 	r.start(rule, d.peerStatusLocked(), rand.N(spread))
 }
 

@@ -71,6 +71,8 @@ type runner struct {
 	// latest is the last whole answer to this schedule's query, if the recorded alerts agree with it.
 	latest  *wholeAnswer
 	senders map[rules.Address]*sender
+	// restored is the first reading, if that needsRetelling, until the first whole answer.
+	restored *rules.Rule
 	// silences are the tenant's, as the directory last read them.
 	silences rules.Silences
 
@@ -285,6 +287,10 @@ func (r *runner) run() {
 		r.setUnrecorded(false)
 		r.overdue.Reset(time.Until(r.answered.Add(s.unknownAfter())))
 		r.due.Reset(r.untilNext())
+		if r.restored != nil && !e.cfg.Muted {
+			go r.retell(r.restored)
+		}
+		r.restored = nil
 	}
 }
 

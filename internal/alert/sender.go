@@ -256,7 +256,7 @@ func (s *sender) deliver(batch []notify.Message) bool {
 			timeout = maxTryTimeout
 		}
 		err := s.try(timeout, batch)
-		if s.isPeople() && notify.MayHaveTaken(err) {
+		if isPeople(s.address) && notify.MayHaveTaken(err) {
 			s.told.Add(s.address.Type, slices.DeleteFunc(slices.Clone(batch), func(m notify.Message) bool { return err != nil && m.IsEnd() })...)
 		}
 		if err == nil {
@@ -276,15 +276,15 @@ func (s *sender) deliver(batch []notify.Message) bool {
 	return false
 }
 
-// isPeople reports whether the address believes whatever it hears last, and gets no repeats of what holds.
-func (s *sender) isPeople() bool {
-	return s.address.Type == notify.Slack || s.address.Type == notify.PagerDuty
+// isPeople reports whether an address believes whatever it hears last, and gets no repeats of what holds.
+func isPeople(to rules.Address) bool {
+	return to.Type == notify.Slack || to.Type == notify.PagerDuty
 }
 
 // isOvertaken reports whether another node has got through. People can't drop what they have seen, and a
 // stale firing would page them after its end. So before a call to them, a node that was held up asks the log.
 func (s *sender) isOvertaken() bool {
-	if s.isPeople() && time.Since(s.checkedAt) > noteEvery {
+	if isPeople(s.address) && time.Since(s.checkedAt) > noteEvery {
 		_ = s.runner.read(s.ctx, &rules.AskRule{ID: s.runner.id}) // without the log, a repeat is better than no page
 		s.checkedAt = time.Now()
 	}

@@ -1,10 +1,10 @@
 # KN21: A tail left out events after a rollback
 
-- Status: partly fixed: tails go on rightly, and alerts are as they were
+- Status: partly fixed: tails go on rightly, and Slack and PagerDuty are told again of what fires. No fix is possible for what only the lost history knew
 - Kind: wrong answer
 - Found by: the manual admitted it
-- Test: `TestATailSaysThatTheClusterWentBackAndGivesAllThatFollows` in internal/export
-- Cost: none
+- Test: `TestATailSaysThatTheClusterWentBackAndGivesAllThatFollows` in internal/export, and `TestWhatFiresAfterARestoreIsPagedAgain` in test/alerts, where `TestAnAlertOfALostHistoryIsEnded` is expected to fail
+- Cost: after a restore or an accepted loss, Slack shows each alert that still fires once more
 
 ## How it showed
 
@@ -18,6 +18,12 @@ Its cursor counts rows, and that count goes back with the log.
 
 The cursor's positions already tell the history. Across two histories the tail goes by those alone, and warns.
 
+An alert that had ended only in the lost history fired with nobody paged. Now a rule that has no record in the new history tells Slack and PagerDuty again of what its first answer bears out. An Alertmanager gets repeats anyway.
+
 ## What is left
 
-A tail that is also behind a trim may count too few `missed`, as its warning says. An alert's target may still get a change again, or miss an end.
+A tail that is also behind a trim may count too few `missed`, as its warning says.
+
+Two clusters have the same backup. One then delivers a waiting change and begins an alert, and the other does neither. Their restores are the same, so the first's target gets that change again, and no end for that alert.
+
+Still open: a webhook is not told again of what fires, since its states must alternate. Nor is anyone, if the rule records a change while muted, or its evaluator dies between that record and the calls.
