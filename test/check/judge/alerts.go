@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/bench/oracle"
@@ -120,18 +121,37 @@ func (j *alertJudge) checkNotice(op *history.Op, notice history.Change) {
 	j.checkOneBody(op, notice)
 	// A retry may come much later, so the cause is looked for around the notice's own time.
 	at := min(history.Time(notice.Now.UnixNano()), op.Sent)
+	// If the rule was being answered, the notice is a false alarm. A node that is cut off or held up may give one, but a kill explains none.
+	isFalse := notice.Rule == history.InstantRule && j.answeredBetween(at.Add(-staleAfter/2), at)
 	isCause := func(other *history.Op) bool {
 		switch {
 		case other.Sent > min(at.Add(noticeWithin+clockSlack), op.Sent):
 			return false
+		case other.Kind == history.Fault && other.Fault.Fatal:
+			return true
 		case other.Kind == history.Fault:
-			return other.Fault.Fatal || at < max(other.Returned, other.Fault.Repaired).Add(recoversWithin+staleAfter)
+			// The time to recover is over at the first answer.
+			over := max(other.Returned, other.Fault.Repaired)
+			return at < over.Add(recoversWithin+staleAfter) && !j.answeredBetween(over.Add(clockSlack), at.Add(-staleAfter-noticeWithin)) &&
+				!(isFalse && strings.HasPrefix(other.Fault.Kind, "kill"))
+		case isFalse && other.Returned <= other.Sent.Add(slowStep):
+			return false
 		}
 		return at < other.Returned.Add(staleAfter) && (troubled(other) || other.Alerting != nil && other.Alerting.Step != nil && other.Returned > other.Sent.Add(slowStep))
 	}
 	if !slices.ContainsFunc(j.ops, isCause) {
 		j.violate(history.Alerts, "a notice says that a rule's log is down, in a healthy cluster: "+op.Alerting.Delivery, op)
 	}
+}
+
+// answeredBetween reports whether a client has seen that InstantRule had a whole answer between two times.
+func (j *alertJudge) answeredBetween(from, to history.Time) bool {
+	return slices.ContainsFunc(j.ops, func(op *history.Op) bool {
+		if op.Alerting == nil || op.Alerting.Report == nil {
+			return false
+		}
+		return op.Alerting.Report.State != "unknown" && op.Alerting.Report.EvaluatedAt.After(from.Time()) && op.Returned < to
+	})
 }
 
 // note checks that a change is the same wherever and however often it is seen.
