@@ -45,6 +45,7 @@ type loadFlags struct {
 	WatchRate int           `default:"400" help:"Further events a second, for the datasets that repeating queries watch."`
 	Ease      int           `default:"1" help:"Make requests this many times less often, for many nodes on few processors."`
 	Also      []string      `help:"Further clients, or 'all': ${also}. Backups need a cluster that is started here, without TLS. These are not among 'all': ${features}."`
+	Pagers    bool          `help:"Have the rules notify stand-ins for PagerDuty and an Alertmanager too, which must end up believing what the rules say."`
 
 	elsewhere bool
 }
@@ -72,7 +73,7 @@ func (f loadFlags) connect(t *nemesis.Topology, record *history.Recorder) (*driv
 	}
 	return drive.New(drive.Config{
 		Seed: f.Seed, KeyWindow: time.Duration(t.KeyWindow), AdminToken: t.AdminToken, Nodes: nodesOf(t), Authority: t.Authority, Trust: t.Trust,
-		Rate: f.Rate, WatchRate: f.WatchRate, Ease: max(1, f.Ease), Length: f.Duration, Also: f.Also, Elsewhere: f.elsewhere,
+		Rate: f.Rate, WatchRate: f.WatchRate, Ease: max(1, f.Ease), Length: f.Duration, Also: f.Also, Pagers: f.Pagers, Elsewhere: f.elsewhere,
 	}, record)
 }
 
@@ -93,6 +94,7 @@ func finish(d *drive.Driver, stop func(time.Duration) bool, record *history.Reco
 	d.CheckHealthy()
 	if converge(d, stop, record) {
 		d.EndTails()
+		d.CheckBeliefs()
 		d.Audit()
 		d.CheckExpiry()
 		time.Sleep(3 * time.Second) // for the last blocks to be compacted

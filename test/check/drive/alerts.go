@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -31,7 +32,8 @@ type pager struct {
 	token     string
 	receivers *httptest.Server
 	// called is false if the cluster may not call this machine. Histories are still judged.
-	called bool
+	called  bool
+	beliefs beliefs
 
 	mu     sync.Mutex
 	steps  int
@@ -44,6 +46,7 @@ var receivers = []string{"steady", "flaky"}
 
 func (d *Driver) newPager() (*pager, error) {
 	p, rng := &pager{Driver: d, called: true, told: map[[3]string]history.Change{}}, d.rand(7)
+	p.beliefs.open = map[[2]string]openAlert{}
 	p.receivers = httptest.NewServer(http.HandlerFunc(p.receive))
 	ready := d.within(Timeout, func() bool {
 		if !d.admin(rng, "PUT", "/v1/tenants/pager", struct{}{}, nil) {
@@ -76,6 +79,15 @@ func (p *pager) putRule(rng *rand.Rand, name string, hold time.Duration) bool {
 			notify = append(notify, map[string]string{"type": "webhook", "url": p.receivers.URL + "/" + receiver})
 		}
 	}
+	for _, receiver := range statefulReceivers {
+		if p.called && p.cfg.Pagers {
+			target := map[string]string{"type": receiver, "url": p.receivers.URL + "/" + receiver}
+			if receiver == "pagerduty" {
+				target["routing_key"] = "k"
+			}
+			notify = append(notify, target)
+		}
+	}
 	op := p.send(p.ingestNode(rng), "PUT", "/v1/alerts/"+name, map[string]any{"sql": history.LevelsSQL, "every": "1s", "for": hold.String(), "notify": notify}, nil)
 	if p.cfg.Elsewhere && name == history.InstantRule && strings.Contains(op.Message, "--notify-allow") {
 		p.called = false
@@ -87,6 +99,10 @@ func (p *pager) receive(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(r.Body)
 	if err != nil {
 		w.WriteHeader(http.StatusBadRequest)
+		return
+	}
+	if receiver, _, _ := strings.Cut(r.URL.Path[1:], "/"); slices.Contains(statefulReceivers, receiver) {
+		w.WriteHeader(p.receiveStatefully(receiver, body))
 		return
 	}
 	seen := history.Alerting{Delivery: string(body), Receiver: r.URL.Path[1:]}

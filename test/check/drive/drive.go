@@ -40,6 +40,7 @@ type Config struct {
 	Ease      int           // clients act this many times less often, with larger batches
 	Length    time.Duration // roughly how long the run is, which paces the deletes
 	Also      []string      // the further clients
+	Pagers    bool          // see beliefs.go
 	// Elsewhere says that others started the cluster, so it may not be allowed to call this machine.
 	Elsewhere bool
 }

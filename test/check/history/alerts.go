@@ -25,6 +25,8 @@ type Alerting struct {
 	Delivery string `json:",omitzero"`
 	Receiver string `json:",omitzero"`
 	Taken    bool   `json:",omitzero"`
+	// Call takes the place of Delivery for PagerDuty and an Alertmanager, whose state the driver keeps and checks.
+	Call string `json:",omitzero"`
 	// History has the changes of a GET of a rule's history.
 	History []string `json:",omitzero"`
 	// Report is the reply to a GET of InstantRule.
