@@ -14,7 +14,7 @@ import (
 
 const (
 	// dropGrace is how long a dropped tenant's targets have to take their last changes, before all is purged.
-	dropGrace = 30 * time.Second
+	dropGrace, hurriedDropGrace = 2 * time.Minute, 30 * time.Second
 	// dropWorkers is how many of its rules are deleted at once.
 	dropWorkers = 32
 )
@@ -25,7 +25,11 @@ func (d *directory) purge(tenant shard.TenantID) {
 		return
 	}
 	defer d.purging.Delete(tenant)
-	grace, cancel := context.WithTimeout(d.ctx, dropGrace)
+	limit := dropGrace
+	if d.evaluator.cfg.Hurry {
+		limit = hurriedDropGrace
+	}
+	grace, cancel := context.WithTimeout(d.ctx, limit)
 	defer cancel()
 	for !d.windDown(grace, tenant) && beat.Sleep(grace, pollEvery) {
 	}

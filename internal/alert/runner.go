@@ -172,7 +172,7 @@ func (r *runner) redefine() {
 	if !r.schedule.runs() || time.Since(r.answered) <= r.schedule.unknownAfter() {
 		r.answered = time.Now()
 	}
-	latest := r.latest
+	old, latest := r.schedule, r.latest
 	r.schedule, r.latest, r.failures, r.problem, r.slow = nil, nil, 0, "", false
 	if r.rule.Deleted() {
 		return
@@ -183,7 +183,8 @@ func (r *runner) redefine() {
 		return
 	}
 	r.schedule = s
-	if s.paused && latest != nil {
+	// A rule that has recorded nothing may have been deleted and made again, and then the answer is a namesake's.
+	if s.paused && latest != nil && (r.rule.Now != 0 || old.sql == s.sql) {
 		r.latest = latest // no other answer will replace it
 		go r.recordLatest(r.rule, s, latest)
 	}
