@@ -23,6 +23,7 @@ const (
 	keptRows, doomedUsers = 9, 100
 	burstQuery            = `{"sql": "SELECT count(*) FROM burst WHERE user_id < 0"}`
 	burstPath             = "/v1/datasets/burst"
+	burstRetention        = time.Hour
 	// The limits.
 	growWithin, freshWithin, leastServed = 40 * time.Second, 5 * time.Second, 0.99
 )
@@ -36,6 +37,7 @@ type burstCommand struct {
 	Batches     float64       `default:"2500" help:"Batches a second in the burst."`
 	QueryEvery  time.Duration `default:"500ms" help:"Time between queries."`
 	DeleteEvery time.Duration `default:"5s" help:"Time between deletes."`
+	Expiring    bool          `help:"Give the dataset a retention, and each batch an event that expires within a minute."`
 	Duration    time.Duration `default:"60s" help:"How long the burst lasts."`
 	Hurry       bool          `default:"true" negatable:"" help:"Run the cluster with --hurry."`
 }
@@ -100,7 +102,11 @@ func (b *burstCommand) Run(ctx context.Context) error {
 }
 
 func (r *burstRun) resize(ctx context.Context, partitions int) error {
-	return r.client.JSON(ctx, http.MethodPut, burstPath, r.token, map[string]any{"partitions": partitions, "autoscale": false}, nil)
+	settings := map[string]any{"partitions": partitions, "autoscale": false}
+	if r.Expiring {
+		settings["retention"] = burstRetention.String()
+	}
+	return r.client.JSON(ctx, http.MethodPut, burstPath, r.token, settings, nil)
 }
 
 // grow returns how long it took to reach the full width, or zero if the burst ended first.
@@ -156,6 +162,9 @@ func (r *burstRun) insist(ctx context.Context, request cluster.Request) (cluster
 func (r *burstRun) send(ctx context.Context, i int) error {
 	const event = `{"user_id": %d, "service": "cart", "duration_ms": %d}` + "\n"
 	body := fmt.Sprintf(event, i%doomedUsers, i) + strings.Repeat(fmt.Sprintf(event, -1-i, i), keptRows)
+	if r.Expiring {
+		body = fmt.Sprintf(`{"time": %d, %s`, time.Now().Add(-burstRetention).Unix()+int64(i%60), body[1:])
+	}
 	r.sent.Add(1)
 	reply, err := r.insist(ctx, cluster.Request{Path: burstPath + "/events", Type: "application/x-ndjson", Body: []byte(body)})
 	if err == nil {

@@ -88,7 +88,7 @@ func (f *follower) skipAhead() {
 		return catalog != nil && f.catalog == catalog && records > catalog.Records+skipRecords
 	}
 	var later *shard.Catalog
-	start, _ := f.askStart(f.reader.ctx) // without it, replay goes on
+	start, _, _ := f.askStart(f.reader.ctx) // without it, replay goes on
 	if n := len(start.Checkpoints); n > 0 && !start.Checkpoints[n-1].Blob.IsUnstored() {
 		f.mu.Lock()
 		load := worthwhile(start.Checkpoints[n-1].Records)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -18,6 +19,8 @@ const (
 	pullAfter   = 25 * time.Millisecond
 	pullTimeout = time.Second
 	pullBytes   = 1 << 20
+	// maxPulls bounds those reads. Where all is slow, every subscription seems silent, and its records would be sent twice.
+	maxPulls = 16
 	// restartAfter spaces out tries at a shard that cannot be replayed.
 	restartAfter = 500 * time.Millisecond
 )
@@ -28,6 +31,8 @@ var errEnded = errors.New("no longer following the shard")
 type follower struct {
 	reader *Reader
 	shard  logtypes.Shard
+	// pinning is set while the pin is being moved.
+	pinning atomic.Bool
 
 	mu         sync.Mutex
 	catalog    *shard.Catalog    // nil while starting
@@ -86,6 +91,10 @@ func (f *follower) await(ctx context.Context, pos logtypes.Position, then func(*
 			f.moved = make(chan struct{})
 		}
 		moved, through, failure := f.moved, f.through, f.failure
+		var silent <-chan time.Time
+		if f.catalog != nil && !f.pulling {
+			silent = time.After(pullAfter)
+		}
 		skip := f.catalog != nil && pos-through > skipRecords && time.Now().After(f.nextSkip)
 		if skip {
 			f.nextSkip = time.Now().Add(askTimeout + loadTimeout*maxTimeout)
@@ -100,33 +109,48 @@ func (f *follower) await(ctx context.Context, pos logtypes.Position, then func(*
 
 		select {
 		case <-moved:
-		case <-time.After(pullAfter):
-			f.reader.spawn(f.pull)
+		case <-silent:
+			f.startPull()
 		case <-ctx.Done():
 			return fmt.Errorf("shard %d is replayed to %d of %d: %w", f.shard, through, pos, errors.Join(ctx.Err(), failure))
 		}
 	}
 }
 
-func (f *follower) pull() {
+func (f *follower) startPull() {
 	f.mu.Lock()
+	defer f.mu.Unlock()
 	catalog, after := f.catalog, f.through
 	if catalog == nil || f.pulling {
-		f.mu.Unlock()
 		return
 	}
 	f.pulling = true
-	f.mu.Unlock()
+	f.reader.spawn(func() {
+		f.pull(catalog, after)
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.pulling = false
+		f.wake()
+	})
+}
+
+func (f *follower) isAt(pos logtypes.Position) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.through == pos
+}
+
+func (f *follower) pull(catalog *shard.Catalog, after logtypes.Position) {
+	defer f.reader.pulling.take()()
+	if !f.isAt(after) {
+		return
+	}
 
 	ctx, cancel := context.WithTimeout(f.reader.ctx, pullTimeout)
 	defer cancel()
 	page, err := f.reader.cfg.Log.Read(ctx, f.shard, after, pullBytes)
 	// A gap may mean only that the subscription has moved on meanwhile.
-	f.mu.Lock()
-	f.pulling = false
-	current := f.through == after
-	f.mu.Unlock()
-	if _, gap := errors.AsType[*log.GapError](err); err == nil || gap && current {
+	if _, gap := errors.AsType[*log.GapError](err); err == nil || gap && f.isAt(after) {
 		f.deliver(catalog, page, err)
 	}
 }

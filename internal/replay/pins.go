@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -14,7 +12,10 @@ import (
 const (
 	pinPeriod      = 2 * time.Second
 	hurryPinPeriod = 300 * time.Millisecond
-	pinTimeout     = time.Second
+	// A record that is given up is mostly appended all the same, so its repeat would only add to what made the log slow.
+	pinTimeout = 10 * time.Second
+	// startPinTimeout is for the pin that a start waits for.
+	startPinTimeout = time.Second
 )
 
 // pinState is a follower's own view of its pin. The catalog's may be far behind.
@@ -62,12 +63,18 @@ func (r *Reader) movePins() {
 		r.pinsDue = map[*follower]struct{}{}
 		r.mu.Unlock()
 
-		var g errgroup.Group
-		g.SetLimit(maxCalls)
 		for f := range due {
-			g.Go(func() error { f.movePin(r.ctx); return nil })
+			if !f.pinning.CompareAndSwap(false, true) {
+				r.notePin(f)
+				continue
+			}
+			leave := r.pinning.take()
+			r.work.Go(func() {
+				defer leave()
+				defer f.pinning.Store(false)
+				f.movePin(r.ctx)
+			})
 		}
-		_ = g.Wait()
 	}
 }
 
@@ -91,7 +98,11 @@ func (f *follower) movePin(ctx context.Context) {
 }
 
 func (f *follower) setPin(ctx context.Context, pos logtypes.Position, starting bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, pinTimeout)
+	timeout := pinTimeout
+	if starting {
+		timeout = startPinTimeout
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	a, err := f.reader.cfg.Log.Append(ctx, f.shard, shard.Encode(&shard.Pin{Reader: f.reader.cfg.Name, Position: pos}))
 	if err != nil {

@@ -27,6 +27,21 @@ import (
 // maxCalls bounds the shards that are starting, and those that are pinning.
 const maxCalls = 256
 
+// places bounds calls to the logs. A call keeps its place for placeLasts at most, so logs that are down do not hold up the rest.
+type places chan struct{}
+
+const placeLasts = time.Second
+
+func (p places) take() (leave func()) {
+	p <- struct{}{}
+	free := sync.OnceFunc(func() { <-p })
+	timer := time.AfterFunc(placeLasts, free)
+	return func() {
+		timer.Stop()
+		free()
+	}
+}
+
 // Config is what a Reader needs.
 type Config struct {
 	Log    log.Log
@@ -49,12 +64,13 @@ type Config struct {
 
 // Reader follows any number of shards. An idle one costs no goroutine.
 type Reader struct {
-	cfg        Config
-	ctx        context.Context
-	close      context.CancelFunc
-	work       sync.WaitGroup
-	starting   chan struct{}
-	catchingUp *semaphore.Weighted
+	cfg              Config
+	ctx              context.Context
+	close            context.CancelFunc
+	work             sync.WaitGroup
+	starting         chan struct{}
+	catchingUp       *semaphore.Weighted
+	pulling, pinning places
 
 	replayed    prometheus.Counter
 	restarts    *prometheus.CounterVec
@@ -76,6 +92,7 @@ func New(cfg Config) *Reader {
 	metrics := promauto.With(cfg.Metrics)
 	r := &Reader{
 		cfg: cfg, starting: make(chan struct{}, maxCalls), catchingUp: semaphore.NewWeighted(maxCatchingUp),
+		pulling: make(places, maxPulls), pinning: make(places, maxCalls),
 		followers: map[logtypes.Shard]*follower{}, pinsDue: map[*follower]struct{}{},
 		replayed: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "shardlog_replayed_records_total", Help: "Log records replayed."}),

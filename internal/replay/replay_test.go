@@ -62,9 +62,7 @@ func (f *fixture) append(r shard.Record) {
 // round adds a block and a checkpoint, lets pins move, trims, and returns the floor.
 func (f *fixture) round() (floor logtypes.Position, checkpoint string) {
 	ctx := f.Context()
-	_, err := f.Save(ctx, id, 0, writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: make([]shard.Batch, 1)})
-	f.must(err)
-	f.saved++
+	f.save()
 	image, err := f.writer.Mark(ctx, 0)
 	f.must(err)
 	name, err := f.NewBlob(ctx, 0, 0)

@@ -72,11 +72,11 @@ func (f *follower) start(delay time.Duration) {
 	}
 }
 
-func (f *follower) askStart(ctx context.Context) (q shard.AskStart, err error) {
+func (f *follower) askStart(ctx context.Context) (q shard.AskStart, end logtypes.Position, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	_, err = shard.Ask(ctx, f.reader.cfg.Log, f.shard, &q)
-	return q, err
+	end, err = shard.Ask(ctx, f.reader.cfg.Log, f.shard, &q)
+	return q, end, err
 }
 
 // load returns the newest starting state that can be read, and the position to follow the log from.
@@ -90,11 +90,13 @@ func (f *follower) load(ctx context.Context, timeout time.Duration) (*shard.Cata
 		f.reader.loads.WithLabelValues("loaded").Inc()
 		return skippedTo, skippedTo.Position, nil
 	}
-	start, err := f.askStart(ctx)
+	start, end, err := f.askStart(ctx)
 	// Pinning keeps collection from taking the checkpoint while it is read. It is
 	// only for progress, so a log that cannot take appends does not stop reads.
-	if err == nil && !start.Untouched && f.setPin(ctx, 0, true) {
-		start, err = f.askStart(ctx)
+	// A short log with no checkpoint is replayed before two can be written, so its pin can follow.
+	young := len(start.Checkpoints) == 0 && start.Floor == 0 && end < farBehind
+	if err == nil && !start.Untouched && !young && f.setPin(ctx, 0, true) {
+		start, _, err = f.askStart(ctx)
 	}
 	if err != nil {
 		return nil, 0, err

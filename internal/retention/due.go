@@ -110,11 +110,15 @@ func isQuiet(v worker.View, wantedFloor logtypes.Position) bool {
 	return recordsSince(&v.Upkeep, 1) < busyRecords && v.Floor >= wantedFloor
 }
 
+// lastRound gives a shard that has had none a time near its first record, so that its first round is not overdue.
 func lastRound(v worker.View) logtypes.Time {
-	if v.Released == 0 && len(v.Pins) > 0 {
+	switch {
+	case v.Released != 0:
+		return v.Released
+	case len(v.Pins) > 0:
 		return v.Pins[0].Time
 	}
-	return v.Released
+	return v.ChangedAt
 }
 
 // roundDeadline returns the latest time for a round by which every dataset's erase_within is kept.

@@ -128,8 +128,10 @@ type Node struct {
 	// resting has chores whose pace the log does not record, and when each may run again.
 	resting map[chore]logtypes.Time
 	// overdue has the chores that this worker stands by for, and that have yet to show a result.
-	overdue map[chore]overdue
-	thin    thinQueue
+	overdue        map[chore]overdue
+	thin, expiring thinQueue
+	// offering is the one of those for which a shard is being looked at, if any.
+	offering *thinQueue
 
 	mu     sync.Mutex
 	chores map[chore]bool // in progress
@@ -160,7 +162,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		return promauto.With(reg).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
 	n := &Node{
-		cfg: cfg, timing: defaultTiming, logger: logger, thin: newThinQueue(),
+		cfg: cfg, timing: defaultTiming, logger: logger, thin: newThinQueue(), expiring: newThinQueue(),
 		client:      writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock, ClusterVersion: cfg.ClusterVersion}),
 		checkpoints: counter("shardlog_checkpoints_total", "Checkpoints committed."),
 		collected:   counter("shardlog_blobs_collected_total", "Blobs deleted, orphans included."),
@@ -270,11 +272,9 @@ func (n *Node) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case n.thin.wanted() <- struct{}{}:
-			n.thin.offer(func(s logtypes.Shard) {
-				if view, ok := n.worker.View(s); ok {
-					n.look(ctx, view)
-				}
-			})
+			n.offer(ctx, &n.thin)
+		case n.expiring.wanted() <- struct{}{}:
+			n.offer(ctx, &n.expiring)
 		case <-ticker.C:
 			now := n.client.LogTime()
 			if now < last.Add(-trailing) { // so what was noted by it would hold work up until that time
@@ -327,8 +327,13 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 			})
 			continue
 		}
-		if expiryDue(n.timing.nextExpiry(&d.Dataset)) {
-			n.start(ctx, chore{"expire", v.Shard, d.ID}, func(ctx context.Context) error { return n.expire(ctx, v.Shard, d.ID) })
+		if at := n.timing.nextExpiry(&d.Dataset); expiryDue(at) {
+			c, expire := chore{"expire", v.Shard, d.ID}, func(ctx context.Context) error { return n.expire(ctx, v.Shard, d.ID) }
+			if turn > 0 || expiryDue(at.Add(expiryQueuesFor)) {
+				n.start(ctx, c, expire)
+			} else {
+				n.startThin(ctx, &n.expiring, c, expire)
+			}
 		}
 		n.lookForStragglers(ctx, v.Shard, d, now, unwitnessed, expiryDue)
 		n.lookAtLeftover(ctx, v.Shard, d, now)
@@ -359,7 +364,7 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 	if dueByResult(upkeep, needsCheckpoint(&v.Upkeep), checkpointed, n.timing.nextRound(v, wanted)) {
 		round := func(ctx context.Context) error { return n.round(log.Unhurried(ctx), v) }
 		if isQuiet(v, wanted) && !due(roundDeadline(v)) {
-			n.startThin(ctx, upkeep, round)
+			n.startThin(ctx, &n.thin, upkeep, round)
 		} else {
 			n.start(ctx, upkeep, round)
 		}

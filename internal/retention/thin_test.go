@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,4 +86,80 @@ func TestAStandByDoesTheThinRoundsThatAnotherFailsAt(t *testing.T) {
 			t.Errorf("only %d shards got a checkpoint", got)
 		}
 	})
+}
+
+// CHK9
+func TestTheFirstRoundsOfNewShardsAreNotOverdue(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		config, c := wideCluster()
+		marks := &countedAppends[*shard.Mark]{Log: config.Log}
+		config.Log = marks
+		defer (&oneShard{T: t, config: config}).startWorker()()
+		time.Sleep(5 * time.Second)
+		if _, err := c.Configure(t.Context(), wideID, writer.Change{Partitions: new(shard.Width(wideShards))}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(15 * time.Second)
+		if n := marks.Load(); n > 0 {
+			t.Errorf("%d rounds began as soon as their shards were in use", n)
+		}
+		time.Sleep(time.Minute)
+		if n := marks.Load(); n < wideShards {
+			t.Errorf("only %d rounds began", n)
+		}
+	})
+}
+
+// CHK9
+func TestRetentionDeletesQueueOnSlowLogsButNotPastTheirMinute(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		config, c := wideCluster()
+		_, err := c.Configure(t.Context(), wideID, writer.Change{Partitions: new(shard.Width(wideShards)), Retention: new(time.Hour)})
+		for i := 0; i < wideShards && err == nil; i++ {
+			key := shard.Key{0: byte(i), 15: 1}
+			block := writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{{Key: key}}}
+			_, err = c.Save(t.Context(), wideID, config.Layout.Owner(wideID, key, wideShards), block)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		expiries := &countedAppends[*shard.Expire]{Log: config.Log, delay: 900 * time.Millisecond}
+		config.Log = expiries
+		defer (&oneShard{T: t, config: config}).startWorker()()
+		time.Sleep(5 * time.Second)
+		if n := expiries.Load(); n == 0 || n > wideShards/4 {
+			t.Errorf("%d began within 5 s", n)
+		}
+		time.Sleep(20 * time.Second)
+		if n := expiries.Load(); n < wideShards {
+			t.Errorf("only %d began within 25 s", n)
+		}
+	})
+}
+
+const wideShards = 256
+
+var wideID = shard.DatasetID{Tenant: 1, Name: "wide"}
+
+func wideCluster() (Config, *writer.Client) {
+	layout, store := shard.Layout{Shards: wideShards}, blobtest.NewStore()
+	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
+	return Config{Name: "a", Members: []worker.Member{{Name: "a", Host: "a"}}, Log: logs, Blobs: store, Layout: layout},
+		writer.New(writer.Config{Log: logs, Blobs: store, Layout: layout, KeyWindow: time.Minute})
+}
+
+// countedAppends counts the records of one type, and delays them.
+type countedAppends[R shard.Record] struct {
+	log.Log
+	atomic.Int32
+	delay time.Duration
+}
+
+func (l *countedAppends[R]) Append(ctx context.Context, s logtypes.Shard, record []byte) (log.Appended, error) {
+	decoded, _ := shard.Decode(record)
+	if _, counted := decoded.(R); counted {
+		l.Add(1)
+		time.Sleep(l.delay)
+	}
+	return l.Log.Append(ctx, s, record)
 }

@@ -58,6 +58,7 @@ type Leaf struct {
 	rescans, unreadable atomic.Int64
 	holds               holds
 	confirmed           *memo.Map[roundShard, logtypes.Position]
+	confirmations       sync.Map // of *confirmations, by shard
 
 	mu sync.Mutex
 	// asked has the shards being followed, and when each was last asked for.

@@ -127,7 +127,7 @@ func (l *Leaf) committed(ctx context.Context, of roundShard) (logtypes.Position,
 	if position, known := l.confirmed.Get(of); known {
 		return position, nil
 	}
-	position, err := l.cfg.Log.Committed(ctx, of.shard)
+	position, err := l.confirm(ctx, of.shard)
 	if err == nil && of.round != 0 {
 		l.confirmed.Put(of, position, 1)
 	}
