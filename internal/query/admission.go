@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
@@ -84,22 +83,4 @@ func textKeyOf(tenant TenantID, text string) textKey {
 		}
 	}
 	return textKey(hash)
-}
-
-// answeredTexts remembers which queries this node has lately served. Two that share a place forget each other.
-// An entry is a key, with the minute of its last answer in place of its lowest 16 bits.
-type answeredTexts [1 << 16]atomic.Uint64
-
-// repeatsWithin is the most minutes between two runs of a query that repeats.
-const repeatsWithin = 15
-
-func thisMinute() uint16 { return uint16(time.Now().Unix() / 60) }
-
-func (a *answeredTexts) note(k textKey) { a[k>>48].Store(uint64(k)>>16<<16 | uint64(thisMinute())) }
-
-func (a *answeredTexts) priority(k textKey) admit.Priority {
-	if entry := a[k>>48].Load(); entry>>16 == uint64(k)>>16 && thisMinute()-uint16(entry) <= repeatsWithin {
-		return admit.Repeating
-	}
-	return admit.New
 }

@@ -146,12 +146,16 @@ func (n *Node) moveTo(ctx context.Context, d Duty, wanted fanout.Cordon) {
 	case wanted == was:
 		return
 	case wanted == fanout.Serving:
+		awaitShared := n.shareAnswered(ctx)
 		queries, cold := n.takeBack(ctx, was)
+		awaitShared()
 		n.duty.change(func() { n.duty.resumed, n.duty.cold = time.Now(), cold })
 		n.logger.Info("warmed", "queries", queries, "took", time.Since(began))
 		defer n.releaseStandIns(ctx, was, cold)
 	case was == fanout.Serving && !d.Slow && !d.CutOff: // Even a cold node answers sooner than a slow one.
+		awaitShared := n.shareAnswered(ctx)
 		queries := n.warmStandIns(ctx, wanted)
+		awaitShared()
 		n.logger.Info("handed its shards over", "queries", queries, "took", time.Since(began))
 	}
 	if ctx.Err() == nil {

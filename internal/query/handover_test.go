@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 )
@@ -194,3 +195,26 @@ func TestTheFirstNodeToStartColdServesNoOthersShards(t *testing.T) {
 }
 
 func served(n *Node) int64 { return n.views.Count(views.Served) }
+
+// KN41
+func TestAPanelKeepsItsPriorityOnEveryNodeThroughARestart(t *testing.T) {
+	const panel = "SELECT k FROM d ORDER BY time LIMIT 1" // It has no view to be handed over with.
+	c := newCluster(t, 3, 1, withoutHedging)
+	c.send(events(10, 0))
+	c.expect(panel, "[[0]]")
+	restarting, text := c.nodes[0], textKeyOf(tenant.ID, panel)
+	wantRepeating := func(when string) {
+		for _, n := range c.nodes {
+			if p, _ := n.priorityOf(&tenant, &Request{}, text); p != admit.Repeating {
+				t.Errorf("%s, it has priority %d on %s", when, p, n.name)
+			}
+		}
+	}
+	restarting.Leave(t.Context())
+	wantRepeating("once its coordinator has left")
+
+	restarting.answered[text>>48].Store(0)
+	restarting.ChangeDuty(func(d *Duty) { *d = Duty{} })
+	c.eventually("it is ready", func() bool { return restarting.Ready() == nil })
+	wantRepeating("once that is back")
+}

@@ -338,6 +338,7 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	cfg.Server.Handle(methodRelieve, n.handleRelieve)
 	cfg.Server.Handle(methodWarm, n.handleWarm)
 	cfg.Server.Handle(methodRepeating, n.handleRepeating)
+	cfg.Server.Handle(methodAnswered, n.handleAnswered)
 	return n, nil
 }
 

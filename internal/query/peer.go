@@ -29,6 +29,7 @@ const (
 	methodRelieve   = "query.relieve.1"
 	methodWarm      = "query.warm.1"
 	methodRepeating = "query.repeating.1"
+	methodAnswered  = "query.answered.1"
 )
 
 // finalCodes are the failures that end a query wherever they happen. They cross
