@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -27,8 +28,30 @@ type tenantReply struct {
 	InForce quota.Limits `json:"limits_in_force"`
 }
 
-func tenantReplyOf(t control.Tenant) tenantReply {
-	return tenantReply{t.Name, t.Limits, t.Limits.InForce()}
+func (s *server) tenantReplyOf(t control.Tenant, ingestBudget int64) tenantReply {
+	limits := t.Limits
+	if s.LimitsWithin != nil {
+		limits = s.LimitsWithin(ingestBudget)(limits)
+	}
+	return tenantReply{t.Name, t.Limits, limits.InForce()}
+}
+
+// ingestBudget returns the least budget of the ingest nodes that answer soon, or else this node's own.
+func (s *server) ingestBudget(ctx context.Context) (least int64) {
+	var members []cluster.Member
+	for _, m := range s.View.Members() {
+		if m.Role == cluster.Ingest && m.Status == control.Active {
+			members = append(members, m.Member)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout/4)
+	defer cancel()
+	for _, c := range s.Nodes.Conditions(ctx, members, s.Cluster.AdminToken) {
+		if c.MemoryBytes > 0 && (least == 0 || c.MemoryBytes < least) {
+			least = c.MemoryBytes
+		}
+	}
+	return cmp.Or(least, s.MemoryBytes)
 }
 
 const drainRoute = "POST /v1/cluster/nodes/{node}/drain"
@@ -58,16 +81,16 @@ func (s *server) putTenant(r *http.Request) (any, error) {
 		return nil, err
 	}
 	t, err := s.admin.PutTenant(r.Context(), r.PathValue("tenant"), change)
-	return tenantReplyOf(t), err
+	return s.tenantReplyOf(t, s.MemoryBytes), err
 }
 
 func (s *server) listTenants(r *http.Request) (any, error) {
 	if err := s.View.Sync(r.Context()); err != nil {
 		return nil, err
 	}
-	list := []tenantReply{}
+	list, budget := []tenantReply{}, s.ingestBudget(r.Context())
 	for _, t := range s.View.Tenants() {
-		list = append(list, tenantReplyOf(t))
+		list = append(list, s.tenantReplyOf(t, budget))
 	}
 	return map[string]any{"tenants": list}, nil
 }

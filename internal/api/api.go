@@ -25,6 +25,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/export"
 	"github.com/lanternwatch/shardlog/internal/flight"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/signin"
 	"github.com/lanternwatch/shardlog/internal/web"
@@ -48,6 +49,8 @@ type Config struct {
 	Nodes       *Nodes
 	// MemoryBytes is the process's budget.
 	MemoryBytes int64
+	// LimitsWithin, if set, returns how an ingest node with some budget lowers a tenant's default limits.
+	LimitsWithin func(budget int64) func(quota.Limits) quota.Limits
 	// Ready returns nil once the node has started and caught up, or else why not.
 	Ready func() error
 	// Problem, if set, returns what keeps a node that has started from doing all of its job.

@@ -152,10 +152,10 @@ func (n *node) newCeiling() *memory.Ceiling {
 	return memory.NewCeiling(n.largestBatchBytes()).Within(n.memory - restingBytes - api.KeptConnectionBytes)
 }
 
-// limitsWithinBudget returns a function that gives a tenant's limits. Every process that follows a shard
-// holds its field names and its deletes, and its log's replicas hold its keys. So small budgets
-// lower those defaults. This node's budget stands for the others'.
-func (n *node) limitsWithinBudget() func(shard.TenantID) quota.Limits {
+// limitsWithinBudget returns a function that gives the limits which an ingest node with that budget holds a tenant to.
+// Every process that follows a shard holds its field names and its deletes, and its log's replicas hold its keys.
+// So small budgets lower those defaults. The ingest node's budget stands for the others'.
+func (n *node) limitsWithinBudget(budget int64) func(set quota.Limits) quota.Limits {
 	logNodes := 0
 	for _, other := range n.file.Nodes {
 		if other.Role == cluster.Log && !other.Retired {
@@ -163,13 +163,12 @@ func (n *node) limitsWithinBudget() func(shard.TenantID) quota.Limits {
 		}
 	}
 	// One tenant's keys may take half of the log nodes' memory.
-	keysBytes := n.memory / 2 * int64(logNodes) / int64(n.file.Replicas)
+	keysBytes := budget / 2 * int64(logNodes) / int64(n.file.Replicas)
 	most := map[quota.Limit]int64{quota.RememberedKeys: keysBytes / shard.KeyBytes}
-	if n.memory < smallBudgetBytes {
-		most[quota.FieldBytes], most[quota.PendingDeleteBytes] = n.memory/16, n.memory/16
+	if budget < smallBudgetBytes {
+		most[quota.FieldBytes], most[quota.PendingDeleteBytes] = budget/16, budget/16
 	}
-	return func(tenant shard.TenantID) quota.Limits {
-		limits := n.view.Limits(tenant)
+	return func(limits quota.Limits) quota.Limits {
 		for l, amount := range most {
 			if limits[l] == 0 {
 				limits[l] = min(limits.Get(l), amount)

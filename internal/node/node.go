@@ -305,7 +305,7 @@ func (n *node) serve(ctx, handover context.Context, listener net.Listener, port 
 	n.api.Log = n.log
 	n.api.Problem, n.api.ClusterPath = n.problem, n.filePath
 	n.reportOtherBuilds()
-	n.api.MemoryBytes = n.memory
+	n.api.MemoryBytes, n.api.LimitsWithin = n.memory, n.limitsWithinBudget
 	n.api.Name = n.self.Name
 	n.lameDuck.Cordon, n.api.Cordon = n.cordon, n.lameDuck.Cordoned
 	n.view.BorrowFrom(!n.self.Role.Stores(), func(ctx context.Context, after logtypes.Position) []control.Copy {

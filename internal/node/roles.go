@@ -25,6 +25,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/retention"
 	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
@@ -67,9 +68,11 @@ func (n *node) beIngest() error {
 	n.spareCollections()
 	batchBytes := n.largestBatchBytes()
 	n.ceiling = n.newCeiling()
+	withinBudget := n.limitsWithinBudget(n.memory)
+	limits := func(tenant shard.TenantID) quota.Limits { return withinBudget(n.view.Limits(tenant)) }
 	cfg := ingest.Config{
 		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.cordoned, ClusterVersion: n.view.ClusterVersion,
-		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: n.limitsWithinBudget(), KeyWindow: time.Duration(n.file.KeyWindow),
+		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: limits, KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
 		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
 	}

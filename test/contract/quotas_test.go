@@ -2,6 +2,7 @@ package contract
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -94,5 +95,39 @@ func testSharedRate(t *testing.T, c *harness.Cluster, me caller) {
 			return errors.New("it still lets batches in")
 		}
 		return nil
+	})
+}
+
+// KN44
+func TestLimitsInForceHaveTheDefaultsThatSmallNodesLower(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "1", "--memory", "1GiB")
+	ingest := c.Role("ingest")[0]
+	ingest.Kill()
+	ingest.Command = append(ingest.Command, "--memory", "240MiB")
+	ingest.Start()
+	ingest.AwaitReady()
+
+	admin := caller{t, c.URL, c.AdminToken}
+	wantLowered := func(tenant client.Tenant) error {
+		if l := tenant.InForce; l["field_bytes"] != 15<<20 || l["remembered_keys"] > 1e6 || l["pending_delete_bytes"] != 1<<30 {
+			return fmt.Errorf("in force: %v", l)
+		}
+		return nil
+	}
+	harness.Eventually(t, "the reply to a change has them", func() error {
+		r := admin.at(ingest).call("PUT", "/v1/tenants/small", `{"pending_delete_bytes": 1073741824}`)
+		if err := r.err(); err != nil {
+			return err
+		}
+		return wantLowered(decode[client.Tenant](r))
+	})
+	harness.Eventually(t, "a larger query node lists them", func() error {
+		r := admin.call("GET", "/v1/tenants", "")
+		if err := r.err(); err != nil {
+			return err
+		}
+		tenants := decode[struct{ Tenants []client.Tenant }](r).Tenants
+		return wantLowered(tenants[slices.IndexFunc(tenants, func(t client.Tenant) bool { return t.Name == "small" })])
 	})
 }
