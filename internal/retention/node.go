@@ -140,6 +140,8 @@ type Node struct {
 	// unstored has images that the blob store would not take. Trying those again
 	// spares every reader a mark each round, on a state that meanwhile only grows.
 	unstored map[logtypes.Shard]markedImage
+	// trimmed is how far this worker has trimmed each log.
+	trimmed map[logtypes.Shard]logtypes.Position
 	// lastCollected has the last blob deleted in each shard whose log has yet to be told.
 	lastCollected map[logtypes.Shard]shard.Garbage
 	// uncollected has the shards whose last try at deleting garbage failed.
@@ -174,6 +176,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 		homes: map[shard.DatasetID]*home{}, removals: map[logtypes.Shard]removals{}, resting: map[chore]logtypes.Time{},
 		overdue: map[chore]overdue{}, chores: map[chore]bool{}, unstored: map[logtypes.Shard]markedImage{},
 		notBefore:     map[chore]time.Time{},
+		trimmed:       map[logtypes.Shard]logtypes.Position{},
 		lastCollected: map[logtypes.Shard]shard.Garbage{},
 		uncollected:   map[logtypes.Shard]failedCollection{},
 		erasures:      map[logtypes.Shard]*erasure{},
@@ -371,6 +374,9 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 	}
 	if first := firstCollectable(v); first == 0 {
 		delete(n.overdue, collect)
+		if turn == 0 && !n.isTrimmed(v) && due(v.Released.Add(n.timing.round)) { // Its round failed, and may have been the last.
+			n.start(ctx, collect, func(ctx context.Context) error { return n.trim(log.Unhurried(ctx), v.Shard, v.Floor) })
+		}
 	} else if dueByResult(collect, true, first, v.Released) {
 		n.start(ctx, collect, func(ctx context.Context) error { return n.collect(log.Unhurried(ctx), v) })
 	}

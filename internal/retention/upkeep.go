@@ -59,9 +59,25 @@ func (n *Node) round(ctx context.Context, v worker.View) error {
 	}
 	_, err := n.append(ctx, v.Shard, n.release())
 	if now, ok := n.worker.View(v.Shard); ok && now.Floor > 0 && err == nil {
-		err = n.cfg.Log.Trim(ctx, v.Shard, now.Floor)
+		err = n.trim(ctx, v.Shard, now.Floor)
 	}
 	return errors.Join(failure, err)
+}
+
+func (n *Node) trim(ctx context.Context, s logtypes.Shard, floor logtypes.Position) error {
+	err := n.cfg.Log.Trim(ctx, s, floor)
+	if err == nil {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.trimmed[s] = max(n.trimmed[s], floor)
+	}
+	return err
+}
+
+func (n *Node) isTrimmed(v worker.View) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return v.Floor <= n.trimmed[v.Shard]
 }
 
 // lifeOfTailPins lets tails hold up neither an erasure nor the freeing of a full store.
@@ -191,7 +207,7 @@ func (n *Node) store(ctx context.Context, name string, image []byte) error {
 // work is kept if the rest fails.
 func (n *Node) collect(ctx context.Context, v worker.View) error {
 	// The round that raised the floor may have died before it trimmed.
-	if err := n.cfg.Log.Trim(ctx, v.Shard, v.Floor); err != nil {
+	if err := n.trim(ctx, v.Shard, v.Floor); err != nil {
 		return err
 	}
 	through := v.Floor
