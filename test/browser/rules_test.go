@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 
 	"github.com/lanternwatch/shardlog/client"
@@ -91,6 +92,9 @@ func testInvestigate(s shop) {
 		{`SELECT upper(level) AS l, status > 500 AS bad, count(*) AS n FROM requests WHERE status = 500 OR status = 503 GROUP BY l, 2`, `bad "true"`, 5, ""},
 		{`SELECT service, count(*) FILTER (WHERE status >= 500) / count(*) AS rate FROM requests WHERE ` + lastHour + ` GROUP BY 1`, "checkout", 1, ""},
 		{`SELECT service::text, max(time), sum(CASE WHEN status >= 500 THEN 1 ELSE 0 END) FROM requests GROUP BY service`, "checkout", 1, ""},
+		{`SELECT service, avg(status), count(*) FILTER (WHERE status >= 500) AS errors FROM requests GROUP BY 1`, "checkout", 3, ""},
+		{`SELECT service, count(*) FILTER (WHERE status >= 500) AS errors FROM requests GROUP BY 1 HAVING count(*) > 1`, "checkout", 3, ""},
+		{`SELECT service, avg(status) FILTER (WHERE status < 500), count(*) FILTER (WHERE status >= 500) FROM requests GROUP BY 1`, "checkout", 2, ""},
 		{`WITH e AS (SELECT service AS s, count(*) AS n FROM requests WHERE level <> 'error' AND ` + lastHour + ` GROUP BY 1)
 			SELECT s AS name, n FROM e WHERE n > 0`, "checkout", 2, ""},
 		{`SELECT team, level, count(*) AS n FROM requests r JOIN owners o USING (service) WHERE status = 503 AND team <> 'x' GROUP BY 1, 2`,
@@ -101,7 +105,10 @@ func testInvestigate(s shop) {
 		s.putRule(client.Rule{Name: name, SQL: c.sql, Labels: map[string]string{"host": "pager"}})
 		s.visit("view=alerts&rule=" + name)
 		s.with("#alerts tr:has(.investigate)", c.alert, "e.querySelector('.investigate').click()")
-		s.seeCount(c.events)
+		if !strings.Contains(c.sql, "avg(") { // which the chart shows in place of a count
+			s.seeCount(c.events)
+		}
+		s.await(`'«' + all('tr.event').length + '»'`, fmt.Sprint("«", c.events, "»"))
 		if c.leftOut == "" {
 			s.seeOnly(".explore > .notice", "")
 		} else {

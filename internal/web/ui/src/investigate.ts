@@ -110,8 +110,8 @@ function narrowed(search: Search, conditions: Token[][]): Search {
   );
 }
 
-/** measureOf finds the first aggregate that a chart can draw. */
-function measureOf(tokens: Token[], isOwn: (field: Token[]) => boolean): Partial<Search> {
+/** measureOf finds the first aggregate that a chart can draw, and its FILTER. For a count it finds nothing. */
+function measureOf(tokens: Token[], isOwn: (field: Token[]) => boolean): Partial<Search> & {filter?: Token[]} {
   for (const [i, token] of tokens.entries()) {
     if (!tokens[i + 1]?.inner) continue;
     const hasOrder = is(tokens[i + 2], 'within');
@@ -125,7 +125,10 @@ function measureOf(tokens: Token[], isOwn: (field: Token[]) => boolean): Partial
     const measure = [...percentile, ...measures].find(
       (measure) => measure !== 'ratio' && isNameable(of) && isShape(measureSQL({measure, of})),
     );
-    if (measure && of !== 'time' && isOwn(tokenize(name(of)))) return {measure, of};
+    if (measure && of !== 'time' && isOwn(tokenize(name(of)))) {
+      const [keyword, brackets] = tokens.slice(i + call.length);
+      return {measure, of, filter: is(keyword, 'filter') ? [brackets] : []};
+    }
   }
   return {};
 }
@@ -196,8 +199,11 @@ export function originOf(rule: Rule, fields: string[]): Origin | undefined {
   const conditionsOf = (tokens?: Token[]) => conjunctsOf(unqualified(tokens ?? [])).filter((c) => !isOnlyWindow(c));
 
   // A rate of errors picks them out in an aggregate, and it is they that rise in an incident.
-  const computed = unqualified([...(reader.clauses.get('having') ?? []), ...(reader.clauses.get('select') ?? [])]);
-  const picks = flattened(computed)
+  // But only a pick of the aggregate that is drawn, or that decides, narrows the events.
+  const having = unqualified(reader.clauses.get('having') ?? []);
+  const computed = [...having, ...unqualified(reader.clauses.get('select') ?? [])];
+  const {filter, ...measure} = measureOf(computed, isOwn);
+  const picks = flattened(filter ?? (having.some((token) => token.inner) ? having : computed))
     .map((token) => conditionsOf(pickOf(token.inner)))
     .filter((pick) => pick.length > 0);
   const isOnePick = new Set(picks.map((pick) => shapeOf(pick.flat()))).size === 1;
@@ -219,7 +225,7 @@ export function originOf(rule: Rule, fields: string[]): Origin | undefined {
     by,
     then_by,
     unknown_fields: rule.unknown_fields,
-    ...measureOf(computed, isOwn),
+    ...measure,
   });
   const isRatio = isOnePick && /count \(\*\) filter \(where .*\) \/ nullif \(count \(\*\) , 0\)/.test(shapeOf(computed));
   const ratio = isRatio
