@@ -159,12 +159,9 @@ func (t *timeReader) parse(value []byte) (int64, error) {
 	case "unix":
 		return event.ParseTime([]byte(textOf(value)))
 	default:
-		at, err := strftime.Parse(t.format, textOf(value))
+		at, err := parseAs(t.format, textOf(value))
 		if err != nil {
 			return 0, err
-		}
-		if zone, _ := at.Zone(); strings.Contains(t.format, "%Z") && zone != "UTC" && zone != "GMT" {
-			return 0, fmt.Errorf("the zone %s may stand for several offsets", zone)
 		}
 		return event.ParseTime(appendTime(nil, at))
 	}
@@ -179,6 +176,23 @@ func (t *timeReader) parse(value []byte) (int64, error) {
 		}
 	}
 	return nanos, err
+}
+
+// parseAs goes by an offset where there is one. Go's parser lets the word UTC win over that, and takes unknown zones for UTC.
+func parseAs(format, text string) (time.Time, error) {
+	if strings.Contains(format, "%z") || strings.Contains(format, "%:z") {
+		for _, word := range []string{"UTC", "GMT"} {
+			if strings.Contains(text, word) && !strings.Contains(format, word) {
+				format = strings.ReplaceAll(format, "%Z", word)
+			}
+		}
+		return strftime.Parse(format, text)
+	}
+	at, err := strftime.Parse(format, text)
+	if zone, _ := at.Zone(); err == nil && zone != "UTC" && zone != "GMT" {
+		err = fmt.Errorf("the zone %s may stand for several offsets", zone)
+	}
+	return at, err
 }
 
 // textOf undoes the quoting of a JSON string, and returns any other value as it is.

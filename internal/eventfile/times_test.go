@@ -28,6 +28,10 @@ func TestTimesInFiles(t *testing.T) {
 		"day first":           {content: "time\n06/01/2026 10:00 +0100", options: Options{TimeFormat: "%d/%m/%Y %H:%M %z"}, events: `{` + at + `}`},
 		"Excel's":             {content: "time\n1/6/2026 9:00 AM", options: Options{TimeFormat: "%m/%d/%Y %I:%M %p"}, events: `{` + at + `}`},
 		"a zone's name":       {content: "time\n2026-01-06 CST", options: Options{TimeFormat: "%F %Z"}, refusal: "several offsets"},
+		"date's zone":         {content: "time\nTue Jan  6 01:00:00 PST 2026", options: Options{TimeFormat: "%+"}, refusal: "several offsets"},
+		"UTC and an offset":   {content: "time\n2026-01-06 11:00 UTC+0200", options: Options{TimeFormat: "%F %R %Z%z"}, events: `{` + at + `}`},
+		"GMT and no offset":   {content: "time\n2026-01-06 09:00 GMT+00:00", options: Options{TimeFormat: "%F %R %Z%:z"}, events: `{` + at + `}`},
+		"an offset's name":    {content: "time\n2026-01-06 01:00 -0800 PST", options: Options{TimeFormat: "%F %R %z %Z"}, events: `{` + at + `}`},
 		"no such day":         {content: "time\n31/02/2026", options: Options{TimeFormat: "%d/%m/%Y"}, refusal: "line 2"},
 	})
 	try(t, "in.json", map[string]sample{
