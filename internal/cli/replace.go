@@ -48,6 +48,14 @@ func (c *Send) appendEvents(body []byte, name string) (_ []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if name != "-" && events.IsRegular() && !c.Finished {
+		if events.IsGrowing() {
+			return nil, errors.New("it is still being written. Nothing was replaced")
+		}
+		if err := events.CheckFinished(); err != nil {
+			return nil, fmt.Errorf("%w. Nothing was replaced. Give --finished if it is whole", err)
+		}
+	}
 	err = events.Each(func(e eventfile.Event) error {
 		body = append(append(body, e.JSON...), '\n')
 		if len(body) > event.MaxBodyBytes {

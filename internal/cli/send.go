@@ -165,9 +165,9 @@ func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.Fi
 		if err := events.OmitLastLine(); err != nil {
 			return err
 		}
-	} else if events.EndsInMidLine() && !s.Finished {
+	} else if !s.Finished {
 		if err := events.CheckFinished(); err != nil {
-			return err
+			return fmt.Errorf("%w. Nothing was sent. Give --growing to leave that line for the next run, or --finished if it is whole", err)
 		}
 	}
 	source := &s.files

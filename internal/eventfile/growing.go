@@ -71,18 +71,20 @@ func (f *File) IsGrowing() bool {
 	return err == nil && info.Size() > f.size
 }
 
-// CheckFinished is for a file that EndsInMidLine. It fails if that may be half a line which would pass for a whole one.
+// CheckFinished fails if a regular file may end in half a line which would pass for a whole one.
 func (f *File) CheckFinished() error {
-	const advice = ". Nothing was sent. Give --growing to leave that line for the next run, or --finished if it is whole"
+	if !f.EndsInMidLine() {
+		return nil
+	}
 	info, err := f.file.Stat()
 	if err != nil || f.options.formatOf(f.file.Name()) == "json" {
 		return err
 	}
 	switch isOpen, known := isOpenForWriting(f.file); {
 	case isOpen:
-		return errors.New("its last line has no line end, and a program has it open for writing" + advice)
+		return errors.New("its last line has no line end, and a program has it open for writing")
 	case !known && time.Since(info.ModTime()) < settleTime:
-		return errors.New("its last line has no line end, and it was written to just now" + advice)
+		return errors.New("its last line has no line end, and it was written to just now")
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,6 +55,15 @@ func testReplacementKeys(t *testing.T, c *harness.Cluster, me caller) {
 
 	me.shardlog(1, "", "send", "--replace", "d")
 	me.shardlog(0, "n\n0\n1\n", "send", "--replace", "--format", "csv", "d")
+	half, err := os.Create(filepath.Join(t.TempDir(), "half.csv")) // SHP7
+	if err == nil {
+		defer half.Close()
+		_, err = half.WriteString("n\n12")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	me.shardlog(1, "", "send", "--replace", "d", half.Name())
 	me.wantRows(all, totals(2))
 	me.call("GET", "/v1/datasets/d/sources/s", "").ok()
 	if audit := me.as(c.AdminToken).call("GET", "/v1/audit?subject=keys", "").ok().body; strings.Count(string(audit), "replace_events") != 3 {
