@@ -68,7 +68,7 @@ func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (restored
 		return restored, err
 	}
 	defer lock.Close()
-	if entries, err := os.ReadDir(dir); err != nil || len(entries) > 0 {
+	if entries, err := contentsOf(dir); err != nil || len(entries) > 0 {
 		return restored, cmp.Or(err, fmt.Errorf("%s is not empty, and a restore never replaces anything", dir))
 	}
 
@@ -117,6 +117,12 @@ func Restore(ctx context.Context, cfg RestoreConfig, log *slog.Logger) (restored
 		return restored, err
 	}
 	return restored, markFinished(dir)
+}
+
+// contentsOf leaves out what a new file system has.
+func contentsOf(dir string) ([]os.DirEntry, error) {
+	entries, err := os.ReadDir(dir)
+	return slices.DeleteFunc(entries, func(e os.DirEntry) bool { return e.Name() == "lost+found" }), err
 }
 
 func markUnfinished(dir string) error {
@@ -181,7 +187,7 @@ func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Des
 		return nil, restored, err
 	}
 	for _, n := range nodes {
-		entries, _ := os.ReadDir(n.Dir) // it need not exist yet
+		entries, _ := contentsOf(n.Dir) // it need not exist yet
 		if len(entries) > 0 {
 			return nil, restored, fmt.Errorf("%s is not empty, and a restore never replaces anything", n.Dir)
 		}
@@ -204,7 +210,7 @@ func RestoreHost(ctx context.Context, clusterPath, host string, from *backup.Des
 		return manifest, restored, nil
 	}
 	for _, n := range nodes {
-		entries, _ := os.ReadDir(n.Dir)
+		entries, _ := contentsOf(n.Dir)
 		for _, entry := range entries { // The folder itself may be a mount point.
 			err = errors.Join(err, os.RemoveAll(filepath.Join(n.Dir, entry.Name())))
 		}

@@ -130,3 +130,23 @@ func TestOnlyTheBuildThatPlannedARestoreCarriesItOut(t *testing.T) {
 		}
 	}
 }
+
+// KEE5.
+func TestARestoreTakesANewFileSystem(t *testing.T) {
+	const host = "127.0.0.1"
+	from, m := emptyBackup(t)
+	dir, path, log := t.TempDir(), filepath.Join(t.TempDir(), "cluster.json"), slog.New(slog.DiscardHandler)
+	file := cluster.New(RestoreConfig{Manifest: m}.shape(), t.TempDir())
+	file.Spread([]string{host}, nil, 1)
+	PlanRestore(file, m)
+	mkfs := func(dir string) error { return os.MkdirAll(filepath.Join(dir, "lost+found"), 0o700) }
+	if err := errors.Join(file.Save(path), mkfs(dir), eachDir(file.Nodes, mkfs)); err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := RestoreHost(t.Context(), path, host, from, func(int64) func(int64) { return nil }, log); err != nil {
+		t.Error("a host:", err)
+	}
+	if _, err := Restore(t.Context(), RestoreConfig{From: from, Manifest: m, Dir: dir}, log); err != nil {
+		t.Error("a folder:", err)
+	}
+}
