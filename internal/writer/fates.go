@@ -74,6 +74,9 @@ func leftOutKey(key shard.Key) shard.Key {
 
 // NoteLeftOut must precede the receipt of a batch that leaves events to others. No loss then keeps that without the note.
 func (c *Client) NoteLeftOut(ctx context.Context, id shard.DatasetID, key shard.Key) error {
+	if _, known, err := c.Receipt(ctx, id, key); known || err != nil { // the other may be an earlier try, which has them all
+		return err
+	}
 	_, err := c.AbortKey(ctx, id, leftOutKey(key), idempotency.WholeSelectionTag<<32)
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -128,4 +129,22 @@ func TestARepeatIsToldOfAReplacement(t *testing.T) {
 			f.t.Errorf("these are stored: %v", got)
 		}
 	})
+}
+
+func TestARetryThatMeetsItsFirstTrySucceeds(t *testing.T) {
+	for delay := time.Duration(0); delay < 100*time.Millisecond; delay += 4 * time.Millisecond {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			slow, other := f.add(quota.Limits{}), f.add(quota.Limits{})
+			release := f.holdFirstData()
+			var first sync.WaitGroup
+			first.Go(func() { f.wantDoubted(slow, documents(1, 2)) })
+			time.Sleep(time.Second)
+			first.Go(func() { time.Sleep(delay); release() })
+			f.wantDoubted(other, documents(1, 2))
+			first.Wait()
+			f.wantDoubted(other, documents(2, 3))
+			f.wantOnce(between(1, 4))
+		})
+	}
 }
