@@ -2,9 +2,12 @@ package ingest
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // A shard tells a repeat from other content by the hash in the key's receipt. If an earlier build wrote
@@ -13,6 +16,9 @@ import (
 
 // maxKeptBytes is the largest body that is. A larger one gets all the hashes at once, and its memory is freed.
 const maxKeptBytes = 8 << 20
+
+// receiptTimeout is how long a failure waits for the news that its batch is a repeat.
+const receiptTimeout = 2 * time.Second
 
 // hash notes what a batch's key stands for, given its decompressed body.
 func (b *batch) hash(text []byte) {
@@ -32,6 +38,18 @@ func (b *batch) hash(text []byte) {
 
 // mayHashAgain reports whether a batch that has been parsed still needs its body.
 func (b *batch) mayHashAgain() bool { return b.Keyed && b.earlier == nil && !b.replaces }
+
+// neededNoBlock reports whether the blob store has failed a batch whose key has a receipt. A store
+// may take small blobs and not this one, and the key would then age while no retry could get through.
+func (n *Node) neededNoBlock(ctx context.Context, b *batch, failure error) bool {
+	if b.lost != nil || failure != errBlobsBusy && failure != errBlobsFull && !errors.Is(failure, writer.ErrNotStored) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+	defer cancel()
+	_, known, err := n.datasets.Receipt(ctx, b.dataset, b.Key)
+	return known && err == nil
+}
 
 // answerIfRepeat returns the refusal, unless the batch was saved when the quotas
 // still allowed it, or by a version that hashed its content otherwise. Its sender would

@@ -31,7 +31,10 @@ const (
 	slowestSave = 2 << 20
 )
 
-var errBlobsBusy = apierr.New(apierr.OverLimit, "the blob service is overloaded: send the batch again shortly")
+var (
+	errBlobsBusy = apierr.New(apierr.OverLimit, "the blob service is overloaded: send the batch again shortly")
+	errBlobsFull = apierr.New(apierr.Unavailable, "the cluster's disks are full: send the batch again later under its key, or drop data or shorten retention to make room")
+)
 
 // batch is a request that has arrived whole. It stays as it was sent until its
 // block is built, since that is both its smallest form and the one from which
@@ -198,7 +201,7 @@ func (n *Node) admit(ctx context.Context, b *batch) (receipt Receipt, err error)
 	if b.lost != nil && writer.IsRefusal(err) {
 		return Receipt{}, errLostEvents
 	}
-	if b.Keyed && writer.IsRefusal(err) || b.rows > 0 && apierr.Is(err, apierr.KeyReused) {
+	if b.Keyed && (writer.IsRefusal(err) || n.neededNoBlock(ctx, b, err)) || b.rows > 0 && apierr.Is(err, apierr.KeyReused) {
 		return n.answerIfRepeat(ctx, b, err)
 	}
 	if err == nil && b.abandoned() {
@@ -347,7 +350,7 @@ func (n *Node) explainUnsaved(id shard.DatasetID, to logtypes.Shard, err error) 
 	}
 	n.metrics.warnings.Do(func() { n.logger.Warn("cannot save a block", "dataset", id, "shard", to, "error", err) })
 	if errors.Is(err, blob.ErrFull) {
-		return apierr.New(apierr.Unavailable, "the cluster's disks are full: send the batch again later under its key, or drop data or shorten retention to make room")
+		return errBlobsFull
 	}
 	return apierr.New(apierr.Unavailable, "the batch may or may not be saved, so send it again under its key: %w", err)
 }

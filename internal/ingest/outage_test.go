@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -155,6 +156,37 @@ func TestAnotherShardsServiceAgesNoKey(t *testing.T) {
 			}
 		}
 	})
+}
+
+// LED5. Such a store may take the heartbeats' probes, so keys age.
+func TestARepeatGetsItsReceiptFromAStoreThatTakesNoBlock(t *testing.T) {
+	for _, failure := range []error{blob.ErrFull, blob.ErrBusy, context.DeadlineExceeded} {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			n, _ := c.servingNode()
+			send := func(key string) (Receipt, error) {
+				r := one(key)
+				r.Replaces = key == "table"
+				return n.Ingest(clocktest.Arrive(t.Context(), key), acme, r)
+			}
+			first := map[string]Receipt{}
+			for _, key := range []string{"table", "batch"} {
+				receipt, err := send(key)
+				c.must(err)
+				first[key] = receipt
+			}
+			c.blobs.SetHook(func(context.Context, blobtest.Op, string) error { return failure })
+			for key, want := range first {
+				want.Duplicate = true
+				if got, err := send(key); got != want {
+					t.Errorf("the repeat of a %s got %+v, %v; want %+v", key, got, err, want)
+				}
+			}
+			if _, err := send("new"); err == nil {
+				t.Errorf("a new batch succeeded despite %v", failure)
+			}
+		})
+	}
 }
 
 // The second try has waited in a balancer while the cluster served. Under an opaque key, nothing tells

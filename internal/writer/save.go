@@ -15,6 +15,9 @@ import (
 // maxUploads bounds how often one Save uploads its block, each time under a new name.
 const maxUploads = 4
 
+// ErrNotStored wraps the blob store's failure to take a block.
+var ErrNotStored = errors.New("storing a block")
+
 // Block is an encoded block and the batches whose events it holds.
 type Block struct {
 	Bytes []byte
@@ -83,9 +86,11 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			return Saved{}, err
 		}
 		record.ListVersion = c.ListVersion()
-		if err := c.Blobs.Put(ctx, record.Block.Blob.Name(to), b.Bytes); err != nil {
-			c.DiscardRefused(ctx, to, err, record.Block.Blob)
-			return Saved{}, fmt.Errorf("storing a block: %w", err)
+		if !b.isRepeat { // whose record can only fetch its first verdict
+			if err := c.Blobs.Put(ctx, record.Block.Blob.Name(to), b.Bytes); err != nil {
+				c.DiscardRefused(ctx, to, err, record.Block.Blob)
+				return Saved{}, fmt.Errorf("%w: %w", ErrNotStored, err)
+			}
 		}
 		if b.BeforeAppend != nil {
 			if err := b.BeforeAppend(ctx); err != nil {
