@@ -33,6 +33,7 @@ Receipts keep their stamps, and a shard keeps up to 32 periods of service that t
 
 ## Wrong guesses
 
+- **A retry needs only its key's shard, and room for one byte.** It needs the dataset's other shards too ([LED1](bugs/led1-keys-aged-while-the-home-was-down.md)), and needed room for its block ([LED5](bugs/led5-a-retry-through-full-disks.md)).
 - **Dropping the oldest period** when there are too many can leave less than a window in all, and then no key is ever forgotten. Merging the pair with the least delay came next. It pushed each new tick back before the last outage: in random histories, keys of a 2-minute window lasted up to 11 minutes. The delay is now weighed against the keys' age.
 - **A shard took the horizon of the shard that gave it keys,** and forgot its own by that. With service counted apart, that would age them by another's service. So would a taker's old copy of a receipt, which a handover used to skip.
 - **The upgrade is itself an outage.** The first Release of the new build would have forgotten every key under the old rule. So it starts the count too.

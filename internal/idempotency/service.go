@@ -24,6 +24,9 @@ func TickFor(window time.Duration) time.Duration {
 // LongestTick is the most service that one record can add.
 func LongestTick(window time.Duration) time.Duration { return ticksPerBreak * TickFor(window) }
 
+// LongestWindow is the longest that any key is remembered under that window.
+func LongestWindow(window time.Duration) time.Duration { return 2 * max(window, CallKeyWindow) }
+
 // Service counts the time in which a log took writes, or could have. Keys age by it, and not by stamps, since
 // a sender can't retry during an outage, and no time has passed in a leap of the clocks.
 //
@@ -70,7 +73,7 @@ func (s *Service) Note(stamp, witnessed logtypes.Time, window time.Duration) {
 	served := min(elapsed, time.Duration(witnessed-s.Witnessed))
 	s.Stamp, s.Witnessed = stamp, max(s.Witnessed, witnessed)
 	if served > 0 {
-		s.add(Period{stamp.Add(-served), stamp}, 2*max(window, CallKeyWindow))
+		s.add(Period{stamp.Add(-served), stamp}, LongestWindow(window))
 	}
 }
 
@@ -98,7 +101,7 @@ func (s *Service) add(p Period, longest time.Duration) {
 }
 
 // Horizon returns the latest stamp since which the log has served for a whole window, or zero. now is its last stamp.
-// The window may be up to twice the longer of the one given to Note and CallKeyWindow.
+// The window may be up to the LongestWindow of the one given to Note.
 func (s *Service) Horizon(now logtypes.Time, window time.Duration) logtypes.Time {
 	if !s.Started() {
 		return now.Add(-window)
@@ -121,6 +124,14 @@ func (s *Service) UnbrokenSince(now logtypes.Time, window time.Duration) logtype
 		now = p.From
 	}
 	return now
+}
+
+// BrokenOff returns a started service as it would be had a break begun at that stamp. Total stays.
+func (s *Service) BrokenOff(at logtypes.Time) Service {
+	broken := *s
+	broken.Rewind(max(at, 1))
+	broken.Periods = slices.DeleteFunc(broken.Periods, func(p Period) bool { return p.length() == 0 })
+	return broken
 }
 
 // Rewind drops what lies beyond now, for a log whose stamps are taken back to that.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -21,6 +23,9 @@ func (n *Node) sendHeartbeats(ctx context.Context) {
 	tick := idempotency.TickFor(n.cfg.KeyWindow)
 	period := tick + tick/10 // a heartbeat that came a moment early would not count
 	restUntil := make([]time.Time, n.cfg.Shards)
+	var reporting errgroup.Group // which may take longer than a tick
+	reporting.SetLimit(1)
+	defer reporting.Wait()
 	for began := time.Now(); beat.Sleep(ctx, period-time.Since(began)); {
 		began = time.Now()
 		var shards []logtypes.Shard
@@ -29,6 +34,10 @@ func (n *Node) sendHeartbeats(ctx context.Context) {
 				shards = append(shards, s)
 			}
 		}
+		reporting.TryGo(func() error {
+			n.datasets.ReportStalls(ctx, shards)
+			return nil
+		})
 		limited, cancel := context.WithTimeout(ctx, tick)
 		for _, s := range n.datasets.SendHeartbeats(limited, shards) {
 			restUntil[s] = began.Add(time.Duration(n.cfg.Shards) * restPerShard)

@@ -31,7 +31,7 @@ func CallOf(record Record) *Call {
 }
 
 func (m *Machine) now() idempotency.Now {
-	return idempotency.Now{Position: m.catalog.Position, Stamp: m.catalog.Time, Service: &m.service}
+	return idempotency.Now{Position: m.catalog.Position, Stamp: m.catalog.Time, Service: m.stalledCalls.or(&m.service)}
 }
 
 // judgeCall gives judge's verdict, unless the call is a repeat or comes too late.

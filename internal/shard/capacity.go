@@ -280,13 +280,14 @@ func (m *Machine) recount() {
 		sum[s] += s.weigh(bytes)
 		held[tenant] = sum
 	}
-	newest, horizon := m.catalog.Time, m.service.Horizon(now, window)
+	newest := m.catalog.Time
 	var claims claimLoad
 	for id, mem := range m.memories {
 		claims.add(&mem.claims)
 		keys := mem.batches.All()
 		if window > 0 && len(keys) > 0 {
 			newest = max(newest, keys[len(keys)-1].Kept)
+			horizon := mem.stalled.or(&m.service).Horizon(now, window)
 			keys = keys[sort.Search(len(keys), func(i int) bool { return keys[i].Kept >= horizon }):]
 		}
 		count(id.Tenant, StockKeys, KeyBytes*int64(len(keys)))

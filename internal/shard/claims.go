@@ -116,7 +116,7 @@ func (m *Machine) claim(r *Claim) Verdict {
 
 func (m *Machine) addClaims(r *Claim) {
 	table := &m.memory(r.Dataset).claims
-	table.forget(m.horizon(r.KeyWindow), r.Room)
+	table.forget(m.horizon(m.memory(r.Dataset), r.KeyWindow), r.Room)
 	if r.Room == 0 {
 		return
 	}

@@ -191,7 +191,7 @@ func (m *Machine) code(c *codec.Codec) {
 	all = append(all, codec.Optional(tagTenants, !m.rules.IsEmpty(), m.rules.Code), codec.Optional(tagAudits, len(m.audits) > 0, m.codeAudits))
 	all = append(all, listSection(&m.requiredList), m.rules.SilencesAndTrails())
 	all = append(all, m.calls.Sections(tagCall, tagWholeHash)...)
-	all = append(append(all, m.serviceSection(), m.pastTablesSection()), m.rollbackSections()...)
+	all = append(append(all, m.serviceSection(), m.stalledCalls.section(), m.pastTablesSection()), m.rollbackSections()...)
 	c.Sections(codec.ByTag(all)...)
 }
 
@@ -202,7 +202,7 @@ func (m *memory) sections() []codec.Section {
 			meaning.code(c)
 		})
 	}),
-		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), timeSection(tagVintage, &m.lastPlain), m.claims.whole.section(tagClaims), m.claims.thinned.section(tagThinnedClaims)}
+		reachedSection(&m.reached), keylessSection(&m.keyless), timeSection(tagV1Rollbacks, &m.resumed), extentSection(&m.extent), timeSection(tagVintage, &m.lastPlain), m.stalled.section(), m.claims.whole.section(tagClaims), m.claims.thinned.section(tagThinnedClaims)}
 }
 
 func compareBlobs(a, b BlobID) int {

@@ -204,7 +204,7 @@ func (q *AskHandover) answer(m *Machine) {
 		return
 	}
 	q.Horizon, q.Reached, q.Keyless = mem.horizon, max(c.Time, mem.reached), mem.keyless
-	q.ServingSince = m.service.UnbrokenSince(c.Time, c.KeyWindow)
+	q.ServingSince = mem.stalled.or(&m.service).UnbrokenSince(c.Time, c.KeyWindow)
 	q.Receipts, q.Next = mem.batches.Page(q.Cursor, handoverPage, func(r Receipt) bool {
 		return c.layout.Owner(q.Dataset, r.Key, route.From) == c.shard && c.layout.Owner(q.Dataset, r.Key, route.To) != c.shard
 	})

@@ -45,6 +45,9 @@ type memory struct {
 	// which a salvage or a backup did without. It goes wherever the dataset's keys go.
 	keyless logtypes.Time
 
+	// stalled is what these keys age by after a Stall.
+	stalled stalledService
+
 	// claims are in the home alone: see claims.go.
 	claims heldClaims
 
@@ -95,26 +98,26 @@ func (m *Machine) aged(mem *memory, window time.Duration) logtypes.Time {
 	if !m.service.Started() {
 		return mem.horizon
 	}
-	return min(mem.horizon, m.horizon(window))
+	return min(mem.horizon, m.horizon(mem, window))
 }
 
 func (m *Machine) forgetKeys(id DatasetID, mem *memory, window time.Duration) {
 	// A shard that has only been handed keys does not know the window yet.
 	if window > 0 {
-		mem.horizon = max(mem.horizon, m.horizon(window))
+		mem.horizon = max(mem.horizon, m.horizon(mem, window))
 		mem.batches.Forget(m.aged(mem, window))
-		mem.claims.forget(m.horizon(window), math.MaxUint64)
+		mem.claims.forget(m.horizon(mem, window), math.MaxUint64)
 	}
 	if mem.deleteWindow == 0 {
 		return
 	}
 	if m.catalog.isHome(id) {
-		mem.deleteHorizon = max(mem.deleteHorizon, m.horizon(mem.deleteWindow))
+		mem.deleteHorizon = max(mem.deleteHorizon, m.horizon(mem, mem.deleteWindow))
 		mem.deletes.Forget(mem.deleteHorizon)
 		return
 	}
 	// Twice as long, so that a repeat which the home shard knows is known here.
-	mem.lostOrigin = max(mem.lostOrigin, logtypes.Position(mem.deletes.Forget(m.horizon(2*mem.deleteWindow))))
+	mem.lostOrigin = max(mem.lostOrigin, logtypes.Position(mem.deletes.Forget(m.horizon(mem, 2*mem.deleteWindow))))
 }
 
 // outOfWindow judges a key from the future by its request's date too, since the stamp may trail.

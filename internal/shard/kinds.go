@@ -66,6 +66,7 @@ var kinds = [256]kindInfo{
 	62: record[ReconcileSources](logtypes.Reclaims),
 	87: record[Claim](logtypes.Adds),
 	88: record[Abandon](logtypes.Adds),
+	95: record[Stall](logtypes.Adds),
 
 	52: record[rules.ForgetEnds](logtypes.Removes),
 	53: record[ForgetFields](logtypes.Reclaims),
@@ -106,6 +107,7 @@ var kinds = [256]kindInfo{
 	228: question[AskClaimRoom](),
 	229: question[AskRemovals](),
 	230: question[AskOlderKeys](),
+	240: question[AskSpread](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),
 	192: question[AskHoldings](),

@@ -29,8 +29,9 @@ type Machine struct {
 	calls  idempotency.Calls
 	// pastTables has the latest replacements of the datasets whose home this is not, oldest first.
 	pastTables map[DatasetID][]PastTable
-	// service is what all keys age by.
-	service idempotency.Service
+	// service is what all keys age by, less their stalls.
+	service      idempotency.Service
+	stalledCalls stalledService
 	// requiredList is the highest Version of any RequireList.
 	requiredList logtypes.Position
 
@@ -197,6 +198,8 @@ func (m *Machine) judge(record Record) Verdict {
 		if outcome := r.judgeRound(m); outcome != Applied {
 			return void(outcome)
 		}
+	case *Stall:
+		m.stall(r)
 	case *Heartbeat:
 		m.sweepKeys(r.KeyWindow)
 	case *Release:

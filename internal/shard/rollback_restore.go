@@ -114,6 +114,7 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time) {
 	}
 	back(&c.Time, &c.ChangedAt, &c.Released)
 	m.service.Rewind(now)
+	m.stalledCalls.rewind(now)
 	c.OpenEra = min(c.OpenEra, EraOf(now))
 	for _, d := range c.datasets {
 		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), d.Expiry.Before-tooEarly, 0), now)
@@ -135,6 +136,7 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time) {
 	for _, mem := range m.memories {
 		// Keys from before now may have been forgotten, so those that tell their age stay refused.
 		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless)
+		mem.stalled.rewind(now)
 	}
 	for i := range m.reconciliation.Salvaged {
 		back(&m.reconciliation.Salvaged[i].KeylessUntil)

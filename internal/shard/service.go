@@ -50,23 +50,44 @@ func (m *Machine) countService(record Record) {
 	// Whichever of them comes first after an upgrade must not forget keys by the stop that it took.
 	m.service.Start(m.catalog.Released)
 	if window > 0 && !m.AwaitsReconciliation() && !m.wasPutByAnOldList(record) {
-		m.service.Note(m.catalog.Time, witnessed, window)
+		m.noteService(witnessed, window)
 	}
 }
 
-// horizon returns the stamp since which the shard has served for a window.
-func (m *Machine) horizon(window time.Duration) logtypes.Time {
-	return m.service.Horizon(m.catalog.Time, window)
+func (m *Machine) noteService(witnessed logtypes.Time, window time.Duration) {
+	now, lastTick := m.catalog.Time, m.service.Stamp
+	m.service.Note(now, witnessed, window)
+	if m.service.Stamp == lastTick {
+		return
+	}
+	m.stalledCalls.note(now, witnessed, window)
+	for _, mem := range m.memories {
+		mem.stalled.note(now, witnessed, window)
+	}
+}
+
+// horizon returns the stamp since which the shard has served a dataset for a window.
+func (m *Machine) horizon(mem *memory, window time.Duration) logtypes.Time {
+	return mem.stalled.or(&m.service).Horizon(m.catalog.Time, window)
 }
 
 // awaitsService reports whether anything in the state ends only after more service.
 func (m *Machine) awaitsService() bool {
 	for _, mem := range m.memories {
-		if len(mem.batches.All()) > 0 || mem.claims.weight() > 0 || len(mem.deletes.All()) > 0 && mem.deleteWindow > 0 || m.mayLackReceipt(mem, 0, m.catalog.KeyWindow) {
+		if m.hasKeys(mem) {
+			return true
+		}
+	}
+	for _, d := range m.catalog.datasets {
+		if d.awaitsOthers() {
 			return true
 		}
 	}
 	return m.guard.Active || m.calls.Len() > 0
+}
+
+func (m *Machine) hasKeys(mem *memory) bool {
+	return len(mem.batches.All()) > 0 || mem.claims.weight() > 0 || len(mem.deletes.All()) > 0 && mem.deleteWindow > 0 || m.mayLackReceipt(mem, 0, m.catalog.KeyWindow)
 }
 
 // AskService asks whether a shard needs heartbeats.
@@ -89,14 +110,15 @@ func witnessedSection(t *logtypes.Time) codec.Section {
 }
 
 func (m *Machine) serviceSection() codec.Section {
-	s := &m.service
-	return codec.Optional(tagService, s.Started(), func(c *codec.Codec) {
-		codec.Signed(c, &s.Total)
-		codec.Signed(c, &s.Stamp)
-		codec.Signed(c, &s.Witnessed)
-		codec.List(c, &s.Periods, func(c *codec.Codec, p *idempotency.Period) {
-			codec.Signed(c, &p.From)
-			codec.Signed(c, &p.To)
-		})
+	return codec.Optional(tagService, m.service.Started(), func(c *codec.Codec) { codeService(c, &m.service) })
+}
+
+func codeService(c *codec.Codec, s *idempotency.Service) {
+	codec.Signed(c, &s.Total)
+	codec.Signed(c, &s.Stamp)
+	codec.Signed(c, &s.Witnessed)
+	codec.List(c, &s.Periods, func(c *codec.Codec, p *idempotency.Period) {
+		codec.Signed(c, &p.From)
+		codec.Signed(c, &p.To)
 	})
 }

@@ -59,3 +59,33 @@ func TestStoredHistoryOfServiceAndWitnessedTime(t *testing.T) {
 		t.Error("the key is left after a window of service")
 	}
 }
+
+// LED1.
+func TestStoredHistoryOfAStall(t *testing.T) {
+	const window = 10 * time.Second
+	h, id := newStoredHistory(t), DatasetID{Tenant: 7, Name: "requests"}
+	home := h.layout.Home(id)
+	send := func(want Outcome) {
+		t.Helper()
+		h.add(home, want, &Data{Dataset: id, Batches: []Batch{{Keyed: true}}, Block: h.upload(byte(h.last), 0, 0), KeyWindow: window, Witnessed: h.now})
+	}
+	send(Applied)
+	for end := h.now.Add(2 * window); h.now < end; {
+		h.add(home, Applied, &Stall{Datasets: []DatasetID{id, {Tenant: 8, Name: "purged"}}, Lasted: 12 * time.Second})
+		send(KeyConflict)
+		send(KeyConflict)
+	}
+	h.pinState("stall", home)
+	fixture.Lines(t, "stall.history", h.lines)
+
+	m := h.machines[home]
+	for end := h.now.Add(2*time.Hour + time.Minute); h.now < end; {
+		h.last, h.now = h.last+1, h.now.Add(2*time.Second)
+		if _, err := m.Apply(h.last, h.now, Encode(&Heartbeat{Witnessed: h.now, KeyWindow: window})); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if mem := m.memories[id]; len(m.memories) != 1 || m.hasKeys(mem) || mem.stalled.until != 0 || m.stalledCalls.until != 0 {
+		t.Error("a stall has left something for good")
+	}
+}

@@ -87,6 +87,8 @@ const (
 
 	tagPastTables codec.Tag = 195
 
+	tagStalled codec.Tag = 205
+
 	tagClaims        codec.Tag = 237
 	tagThinnedClaims codec.Tag = 238
 )

@@ -26,4 +26,4 @@ Only the hash of a whole request was remembered.
 
 **An id is forgotten early** once the dataset has had more than its room: up to 1.5 million ids for each GiB of a log node, and at most 4 million. A resend of more than that once doubled whole, since each batch pushed out the claims that a later one needed. Now a claim that loses its room is thinned to every 32nd event and its last, which reaches up to 8 times as far. The unknown neighbours of such an event are left out, and get 409. A new event among them gets that too.
 An event still counts twice if it comes without such a neighbour. That could be mended by keeping older ids in the blob store, which was not tried.
-An id is also forgotten if the home loses records or a backup is abridged, and if the shard that has the event is down for a whole window while the home serves.
+An id is also forgotten if the home loses records or a backup is abridged.
