@@ -75,7 +75,13 @@ func (m *Machine) hasGoneBack() bool { return m.catalog.Position.History() > 0 }
 
 // notePlain follows a record that counts.
 func (m *Machine) notePlain(record Record) {
-	if r, ok := record.(*Data); ok && r.Vintage != nil && r.Vintage.Epoch == 0 {
+	switch r, ok := record.(*Data); {
+	case !ok:
+	case r.Vintage == nil: // cluster version 2 notes no time, so what a restore has noted is no bound any more
+		if mem := m.memories[r.Dataset]; mem != nil {
+			mem.lastPlain = 0
+		}
+	case r.Vintage.Epoch == 0:
 		m.memory(r.Dataset).lastPlain = m.catalog.Time
 	}
 }
@@ -99,6 +105,15 @@ func (m *Machine) boundPlain() {
 	}
 }
 
+// isInOrder reports whether all blocks without a vintage are from a backup, or from what the home's log has kept.
+func (m *Machine) isInOrder(id DatasetID, mem *memory) bool {
+	if !m.guard.Active || mem.lastPlain == 0 {
+		return false // batches get no vintage after the period, nor under cluster version 2
+	}
+	mayBeBroughtBack := m.reconciliation.SalvagedAt(id) != 0 || m.hasGoneBack() && m.catalog.lookup(id).Settings.Table != Table{}
+	return m.guard.Round == 0 || m.catalog.isHome(id) && !mayBeBroughtBack
+}
+
 // AskLater asks for the blocks that may have batches which were first sent after a time. It needs cluster version 3.
 type AskLater struct {
 	Dataset DatasetID
@@ -112,6 +127,8 @@ type AskLater struct {
 	// LastPlain is no earlier than the stamp of the last batch without a vintage, or zero if that is not known.
 	LastPlain   logtypes.Time
 	HasGoneBack bool
+	// InOrder is set if the blocks without a vintage precede every call that the rollback undid, whatever their times.
+	InOrder bool
 	// Before is that of the delete, in a home that has it.
 	Before Epoch
 	// Survived is set if the shard has had the delete since before the last rollback.
@@ -127,8 +144,10 @@ func (q *AskLater) answer(m *Machine) {
 	copied, asCopy := mem.deletes.Find((&Delete{Key: q.Key, Where: q.Where}).callersKey())
 	q.Survived = inHome && first.Position < m.guard.Began || asCopy && copied.Position < m.guard.Began
 	q.LastPlain, q.HasGoneBack, q.BegunBy = mem.lastPlain, m.hasGoneBack(), m.epochBegunBy
+	q.InOrder = m.isInOrder(q.Dataset, mem)
+	has := inHome || asCopy || mem.wasSalvaged(&Delete{Key: q.Key, Where: q.Where})
 	q.Later = d.Excerpt(without(d.Blocks, func(b *Block) bool {
-		return inHome || asCopy || cmp.Or(b.Vintage.Latest, min(b.Added, cmp.Or(mem.lastPlain, b.Added))) <= q.Than && b.Vintage.Epoch != m.guard.Epoch
+		return has || cmp.Or(b.Vintage.Latest, min(b.Added, cmp.Or(mem.lastPlain, b.Added))) <= q.Than && b.Vintage.Epoch != m.guard.Epoch
 	}))
 }
 
@@ -142,6 +161,7 @@ func (q *AskLater) ask(c *codec.Codec) {
 func (q *AskLater) reply(c *codec.Codec) {
 	codec.Signed(c, &q.LastPlain)
 	c.Flag(&q.HasGoneBack)
+	c.Flag(&q.InOrder)
 	codec.Number(c, &q.Before)
 	c.Flag(&q.Survived)
 	codec.Signed(c, &q.BegunBy)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -138,14 +139,18 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 	if err != nil || !spares && guard.Active && !c.predatesEpoch(first, guard.Epoch, answers) {
 		return err
 	}
+	// A delete that the backup has in part is from before the restore, whatever its sender's clock says. The backup has
+	// all that was acknowledged before it, and each later batch that matches has had to name the epoch. So it spares those.
+	underWay := guard.Active && guard.Round == 0 && slices.ContainsFunc(answers, func(q shard.AskLater) bool { return q.Survived })
+	var matched atomic.Bool
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.SetLimit(searchesAtOnce)
 	for i, q := range answers {
-		mayHaveKeptLater := !guard.Active || i > 0 && guard.Round != 0 // a loss spares shards that joined after the call
 		for _, b := range q.Later.Blocks {
 			var ifMatched error
 			switch ofEpoch := b.Vintage.Epoch == guard.Epoch; {
-			case !spares && (!ofEpoch && mayHaveKeptLater || ofEpoch && b.Vintage.Latest > first):
+			case !spares && ofEpoch && b.Vintage.Latest > first && underWay: // a match is spared
+			case !spares && (b.Vintage.Latest > first || b.Vintage.Epoch == 0 && !q.InOrder):
 				ifMatched = errTakesLater
 			case spares && !ofEpoch && q.HasGoneBack:
 				ifMatched = errMixed
@@ -158,16 +163,14 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 				if matches, err := c.takesRowOf(ctx, record, shards[i], b, q.Later.DeletesFor(b)); !matches {
 					return err
 				}
+				matched.Store(true)
 				return ifMatched
 			})
 		}
 	}
 	err = searches.Wait()
-	// A delete that the backup has in part is from before the restore, whatever its sender's clock says. The backup has
-	// all that was acknowledged before it, and each later batch that matches has had to name the epoch. So it spares those.
-	underWay := guard.Active && guard.Round == 0 && slices.ContainsFunc(answers, func(q shard.AskLater) bool { return q.Survived })
-	if err == errTakesLater && underWay {
-		record.Before, err = guard.Epoch, nil
+	if err == nil && matched.Load() {
+		record.Before = guard.Epoch
 	}
 	return err
 }
@@ -186,6 +189,8 @@ func (c *Client) predatesEpoch(t logtypes.Time, e shard.Epoch, answers []shard.A
 		for _, b := range q.Later.Blocks {
 			if b.Vintage.Epoch == e {
 				arrivals, hasBatches = append(arrivals, b.Vintage.Arrived), true
+			} else if !q.InOrder || b.Vintage.Epoch != 0 {
+				arrivals, hasBatches = append(arrivals, max(b.Added, b.Vintage.Latest)), true
 			}
 		}
 	}
