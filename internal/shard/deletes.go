@@ -124,12 +124,13 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if m.isSuperseded(r) || m.mayBeRepeated(r) {
 		return void(Late)
 	}
+	needless := r.Before != 0 && m.isPast(r.LaterQuestion(r.Acknowledged))
 	v := m.judgeCall(&r.Call, func() Verdict {
 		// Only the home shard may say no: the others must finish what it began.
 		if r.Origin == 0 && r.UnlessAfter != 0 && slices.ContainsFunc(mem.deletes.All(), func(other Receipt) bool { return other.Position > r.UnlessAfter }) {
 			return void(Busy)
 		}
-		if mem.wasSalvaged(r) || r.Before != 0 && !m.hasGoneBack() {
+		if mem.wasSalvaged(r) || needless {
 			return Verdict{First: c.Position, Span: c.lookup(r.Dataset).Span, Meaning: r.Meaning}
 		}
 		return r.apply(c)
@@ -146,7 +147,7 @@ func (m *Machine) delete(r *Delete) Verdict {
 			mem.deletes.Add(Receipt{Key: r.callersKey(), Content: uint64(r.Origin), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		}
 		if r.Before != 0 {
-			mem.deletes.Add(Receipt{Key: sparingKey(key), Content: uint64(r.Before), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
+			mem.deletes.Add(Receipt{Key: sparingKey(key), Content: uint64(r.Before), Tail: sparingTail(r.Acknowledged, needless), Position: c.Position, Kept: max(r.Call.WindowStart(c.Time), r.KeyTime)})
 		}
 		if r.Origin == 0 {
 			mem.noteMeaning(key, r.Meaning)

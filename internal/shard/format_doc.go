@@ -153,8 +153,9 @@ package shard
 //   - 183, among a replacement's sections; settings: Nothing; the block and the key of the latest that had it.
 //   - 184, in Reconcile: A flag, and the fields of that block, which the home adds if it begins the generation.
 //   - 185, in Data; Delete; dataset; key table, from version 3: The block's vintage, laid out in `rollback_replay.go`; the
-//     epoch whose blocks the delete spares; those of each block and each delete; the stamp of the last batch whose
-//     vintage was zero. A Compaction of blocks of several epochs is void (`Stale`). Such a delete has a further receipt, with that epoch.
+//     epoch whose blocks the delete spares, and the time of its first answer; the epochs of each block and each delete; the stamp of
+//     the last batch whose vintage was zero, and of the last such that found no block. A Compaction of blocks of several epochs
+//     is void (`Stale`). Such a delete has a further receipt, with that epoch and time, and whether it was passed over.
 //     In BeginEpoch and the state: the agreed time at which a loss's epoch began.
 //     In Resume: a flag, by which a dataset that has no such stamp takes that of its newest block.
 //   - 186, wherever sources are, from version 3: For each, whether a loss has left it a gap, and what it has below that,

@@ -128,7 +128,10 @@ func (r *Delete) code(c *codec.Codec) {
 		codec.FlagSection(tagWholeHash, &r.WholeHash), codec.FlagSection(tagByKey, &r.ByKey),
 		codec.Optional(tagUnlessAfter, r.UnlessAfter != 0, func(c *codec.Codec) { codec.Number(c, &r.UnlessAfter) }), timeSection(tagV1Rollbacks, &r.UnlessResumed),
 		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), r.Epoch.section(),
-		codec.Optional(tagVintage, r.Before != 0, func(c *codec.Codec) { codec.Number(c, &r.Before) }),
+		codec.Optional(tagVintage, r.Before != 0, func(c *codec.Codec) {
+			codec.Number(c, &r.Before)
+			codec.Signed(c, &r.Acknowledged)
+		}),
 	))...)
 }
 

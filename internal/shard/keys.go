@@ -55,6 +55,8 @@ type memory struct {
 	extent uint32
 	// lastPlain is as in AskLater.
 	lastPlain logtypes.Time
+	// filledAt is the stamp of the last such batch that found no block here, or zero.
+	filledAt logtypes.Time
 	// resumed is only for stored records: see rollback_v1.go.
 	resumed logtypes.Time
 

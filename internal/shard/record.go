@@ -116,6 +116,8 @@ type Delete struct {
 	Epoch Epoch
 	// Before is set in the replay of a delete that was acknowledged before that epoch: see rollback_replay.go. Covers then counts for nothing.
 	Before Epoch
+	// Acknowledged goes with Before, if the caller gave the time of the first answer.
+	Acknowledged logtypes.Time
 	// UnlessResumed is the earliest that its first try can have been. It matters only after a rollback of cluster version 1: see rollback_v1.go.
 	UnlessResumed logtypes.Time
 	// RenewsSpan has the home shard remember a span that the delete inherits for the delete's own life: see

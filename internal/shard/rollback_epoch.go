@@ -213,10 +213,10 @@ func (q *AskConditions) answer(m *Machine) {
 	var replay Receipt // the last that had a Before. Its further receipts follow it.
 	for _, r := range mem.deletes.All() {
 		accountedFor = accountedFor || r.Position == d.forgotten
-		if mem.sparedBy(r) != 0 {
+		if mem.sparingOf(r).before != 0 {
 			replay = r
 		}
-		if r.Position == replay.Position && (!m.hasGoneBack() || r.Key == sparingKey(replay.Key)) {
+		if r.Position == replay.Position && (mem.sparingOf(replay).needless || r.Key == sparingKey(replay.Key)) {
 			continue // it left no condition to erase, or this receipt has no origin
 		}
 		origin := logtypes.Position(r.Content)

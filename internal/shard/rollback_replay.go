@@ -2,10 +2,13 @@ package shard
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
 // A delete that a rollback undid belongs before the batches that have come since, but its replay lands after them.
@@ -62,16 +65,68 @@ func (p *Predicate) Spares(b *Block) bool { return p.Before != 0 && p.Before == 
 // sparingKey is that of a further receipt, which a delete with a Before gets. That is its Content.
 func sparingKey(of Key) Key { return KeyOf("\x00spares" + string(of[:])) }
 
-// sparedBy returns the Before of the delete that has a receipt.
-func (m *memory) sparedBy(r Receipt) Epoch {
-	if note, ok := m.deletes.Find(sparingKey(r.Key)); ok && note.Position == r.Position {
-		return Epoch(note.Content)
+// sparing is what that receipt says.
+type sparing struct {
+	before       Epoch
+	acknowledged logtypes.Time
+	needless     bool // the shard was past the delete, and did nothing
+}
+
+func sparingTail(acknowledged logtypes.Time, needless bool) (tail idempotency.Tail) {
+	binary.LittleEndian.PutUint64(tail[:], uint64(acknowledged))
+	if needless {
+		tail[8] = 1
 	}
-	return 0
+	return tail
+}
+
+// sparingOf is zero unless the delete that has a receipt had a Before.
+func (m *memory) sparingOf(r Receipt) sparing {
+	if note, ok := m.deletes.Find(sparingKey(r.Key)); ok && note.Position == r.Position {
+		return sparing{Epoch(note.Content), logtypes.Time(binary.LittleEndian.Uint64(note.Tail[:])), note.Tail[8] != 0}
+	}
+	return sparing{}
 }
 
 // hasGoneBack is false in a shard that has every delete which was ever acknowledged and concerned it.
 func (m *Machine) hasGoneBack() bool { return m.catalog.Position.History() > 0 }
+
+// KeySlack is how far ahead the clocks that make keys may be.
+const KeySlack = time.Second
+
+// answerLag is how long before its answer a delete is looked for, if its key is not given.
+const answerLag = 2 * time.Minute
+
+// isPast reports whether the shard has no event that a delete, which was answered at q.Than, should have taken.
+// That it has lost nothing is not enough: the answer may have been a failure.
+func (m *Machine) isPast(q AskLater) bool {
+	mem := m.memories[q.Dataset]
+	if mem == nil || m.hasGoneBack() {
+		return false
+	}
+	_, asCopy := mem.deletes.Find(q.delete().callersKey())
+	since := q.Than.Add(-answerLag)
+	switch {
+	case asCopy || mem.filledAt > q.Than:
+		return true
+	case q.KeyTime != 0 && q.KeyTime <= q.Than.Add(KeySlack):
+		return false // it is the first try's key, which the home refuses before any shard forgets it
+	case mem.deletes.HasForgotten() && since <= m.catalog.Time.Add(-mem.deleteWindow):
+		return true // only the caller's word is left
+	case q.Keyed && q.KeyTime == 0:
+		return false
+	}
+	d, others := m.catalog.lookup(q.Dataset), map[logtypes.Position]bool{}
+	for _, p := range d.Deletes {
+		others[p.Position] = p.Where != q.Where
+	}
+	for _, p := range d.Retired {
+		others[p.Position] = p.Where != q.Where
+	}
+	return slices.ContainsFunc(mem.deletes.All(), func(r Receipt) bool {
+		return r.Position < m.guard.Began && r.Kept >= since && !others[r.Position]
+	})
+}
 
 // notePlain follows a record that counts.
 func (m *Machine) notePlain(record Record) {
@@ -82,7 +137,11 @@ func (m *Machine) notePlain(record Record) {
 			mem.lastPlain = 0
 		}
 	case r.Vintage.Epoch == 0:
-		m.memory(r.Dataset).lastPlain = m.catalog.Time
+		mem := m.memory(r.Dataset)
+		mem.lastPlain = m.catalog.Time
+		if len(m.catalog.lookup(r.Dataset).Blocks) == 1 {
+			mem.filledAt = m.catalog.Time
+		}
 	}
 }
 
@@ -118,34 +177,46 @@ func (m *Machine) isInOrder(id DatasetID, mem *memory) bool {
 type AskLater struct {
 	Dataset DatasetID
 	Than    logtypes.Time
-	// Key and Where are a delete's. A shard that has it lists nothing.
-	Key   Key
-	Where string
+	// These four are a delete's. A shard that has it lists nothing.
+	Key     Key
+	Keyed   bool
+	KeyTime logtypes.Time
+	Where   string
 
 	// Later is an Excerpt.
 	Later Dataset
 	// LastPlain is no earlier than the stamp of the last batch without a vintage, or zero if that is not known.
-	LastPlain   logtypes.Time
-	HasGoneBack bool
+	LastPlain logtypes.Time
+	// IsPast is set if the delete would do nothing here, with Than as the time of its first answer.
+	IsPast bool
 	// InOrder is set if the blocks without a vintage precede every call that the rollback undid, whatever their times.
 	InOrder bool
-	// Before is that of the delete, in a home that has it.
-	Before Epoch
+	// Before and Acknowledged are those of the delete, in a home that has it.
+	Before       Epoch
+	Acknowledged logtypes.Time
 	// Survived is set if the shard has had the delete since before the last rollback.
 	Survived bool
 	// BegunBy is a time by which the epoch had begun, or zero if none is known.
 	BegunBy logtypes.Time
 }
 
+// LaterQuestion returns the AskLater for r.
+func (r *Delete) LaterQuestion(than logtypes.Time) AskLater {
+	return AskLater{Dataset: r.Dataset, Than: than, Key: r.Key, Keyed: r.Call.Independent, KeyTime: r.KeyTime, Where: r.Where}
+}
+
+func (q *AskLater) delete() *Delete { return &Delete{Key: q.Key, Where: q.Where} }
+
 func (q *AskLater) answer(m *Machine) {
 	d, mem := m.catalog.lookup(q.Dataset), cmp.Or(m.memories[q.Dataset], &memory{})
 	first, inHome := mem.deletes.Find(q.Key)
-	q.Before = mem.sparedBy(first)
-	copied, asCopy := mem.deletes.Find((&Delete{Key: q.Key, Where: q.Where}).callersKey())
+	spared := mem.sparingOf(first)
+	q.Before, q.Acknowledged = spared.before, spared.acknowledged
+	copied, asCopy := mem.deletes.Find(q.delete().callersKey())
 	q.Survived = inHome && first.Position < m.guard.Began || asCopy && copied.Position < m.guard.Began
-	q.LastPlain, q.HasGoneBack, q.BegunBy = mem.lastPlain, m.hasGoneBack(), m.epochBegunBy
+	q.LastPlain, q.IsPast, q.BegunBy = mem.lastPlain, m.isPast(*q), m.epochBegunBy
 	q.InOrder = m.isInOrder(q.Dataset, mem)
-	has := inHome || asCopy || mem.wasSalvaged(&Delete{Key: q.Key, Where: q.Where})
+	has := inHome || asCopy || mem.wasSalvaged(q.delete())
 	q.Later = d.Excerpt(without(d.Blocks, func(b *Block) bool {
 		return has || cmp.Or(b.Vintage.Latest, min(b.Added, cmp.Or(mem.lastPlain, b.Added))) <= q.Than && b.Vintage.Epoch != m.guard.Epoch
 	}))
@@ -155,17 +226,27 @@ func (q *AskLater) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	codec.Signed(c, &q.Than)
 	c.Raw(q.Key[:])
+	c.Flag(&q.Keyed)
+	codec.Signed(c, &q.KeyTime)
 	c.Text(&q.Where)
 }
 
 func (q *AskLater) reply(c *codec.Codec) {
 	codec.Signed(c, &q.LastPlain)
-	c.Flag(&q.HasGoneBack)
+	c.Flag(&q.IsPast)
 	c.Flag(&q.InOrder)
 	codec.Number(c, &q.Before)
+	codec.Signed(c, &q.Acknowledged)
 	c.Flag(&q.Survived)
 	codec.Signed(c, &q.BegunBy)
 	q.Later.codeExcerpt(c)
+}
+
+func (m *memory) plainSection() codec.Section {
+	return codec.Optional(tagVintage, m.lastPlain != 0 || m.filledAt != 0, func(c *codec.Codec) {
+		codec.Signed(c, &m.lastPlain)
+		codec.Signed(c, &m.filledAt)
+	})
 }
 
 func (v *Vintage) code(c *codec.Codec) {

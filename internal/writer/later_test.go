@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 func (s *story) wantRefused(n int, want error) {
@@ -78,6 +82,96 @@ func TestASalvagedDeleteIsRepeatedWithItsTime(t *testing.T) {
 		s.lose(before)
 		if err := s.insist(n); err != nil || !slices.Equal(s.batches(), []int{later}) {
 			t.Errorf("the repeat got %v, and left %v", err, s.batches())
+		}
+	})
+}
+
+// failDelete makes a delete that reaches no shard, and notes the time of that answer.
+func (s *story) failDelete() int {
+	time.Sleep(time.Minute)
+	n := len(s.calls)
+	s.calls, s.acknowledged[n] = append(s.calls, "delete"), logtypes.TimeOf(time.Now())
+	if s.made != nil {
+		s.made[n] = s.acknowledged[n]
+	}
+	time.Sleep(time.Minute)
+	return n
+}
+
+// loseAPin has one of the dataset's partitions go back, at no cost to the dataset.
+func (s *story) loseAPin(partition uint32) {
+	before := s.now()
+	must(s.Append(s.t.Context(), s.Layout.Partition(id, partition), &shard.Pin{Reader: "lost"}))
+	s.lose(before)
+}
+
+// KEE2.
+func TestADeleteThatHadFailedStrikesInShardsThatLostNothing(t *testing.T) {
+	for _, how := range []string{"its UUIDv7", "its opaque key", "a new UUIDv7", "a further try"} {
+		for partition := range uint32(2) {
+			simtime.Test(t, func(t *testing.T) {
+				s := newStory(t)
+				s.made = map[int]logtypes.Time{}
+				s.widen(4)
+				s.do("batch", 24)
+				s.do("delete of bob", 1)
+				failed := s.failDelete()
+				s.loseAPin(partition)
+				s.do("batch", 12)
+				want := after(failed, s.batches())
+				switch how {
+				case "its opaque key":
+					s.made[failed] = 0
+				case "a new UUIDv7":
+					s.made[failed] = logtypes.TimeOf(time.Now())
+				case "a further try":
+					s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+						r, _ := shard.Decode(call.Record)
+						if d, ok := r.(*shard.Delete); ok && d.Origin != 0 {
+							return log.ErrUnavailable
+						}
+						return nil
+					})
+					if s.insist(failed) == nil {
+						t.Fatal("the copies were not held up")
+					}
+					s.logs.SetHook(nil)
+					s.acknowledged[failed] = 0
+				}
+				if err := s.insist(failed); err != nil || !slices.Equal(s.batches(), want) {
+					t.Errorf("with %s it got %v, and left %v", how, err, s.batches())
+				}
+			})
+		}
+	}
+}
+
+// KEE2. The shards that lost nothing went on taking batches.
+func TestADeleteThatHadFailedIsRefusedIfItWouldTakeBatchesOfTheOutage(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made = map[int]logtypes.Time{}
+		s.do("batch", 1)
+		failed := s.failDelete()
+		s.do("batch", 1)
+		s.loseAPin(1)
+		s.wantRefused(failed, errMixed)
+	})
+}
+
+func TestARepeatUnderANewKeySparesShardsThatHadTheDelete(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made = map[int]logtypes.Time{}
+		s.do("batch of ann", 1)
+		s.do("delete of ann", 1)
+		answered := logtypes.TimeOf(time.Now())
+		later := s.do("batch of ann", 1)
+		s.loseAPin(1)
+		s.acknowledged[later+1] = answered
+		s.do("delete of ann", 1)
+		if !slices.Equal(s.batches(), []int{later}) {
+			t.Errorf("the batches are %v", s.batches())
 		}
 	})
 }

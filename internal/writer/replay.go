@@ -26,9 +26,6 @@ import (
 // searchesAtOnce is low because each holds a whole block.
 const searchesAtOnce = 4
 
-// keySlack is how far ahead the clocks that make keys may be.
-const keySlack = time.Second
-
 var (
 	errTakesLater = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
 		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. To take them too, or if it never had an answer, use a new key`)
@@ -91,7 +88,7 @@ func (c *Client) begunBy(e shard.Epoch, t logtypes.Time) logtypes.Time {
 	if seen := c.epochSeen.Load(); seen != nil && seen.epoch == e && c.Clock != nil {
 		age := time.Since(seen.by)
 		if now, known := c.Clock.Known(); known {
-			return min(t, now.Add(keySlack-age))
+			return min(t, now.Add(shard.KeySlack-age))
 		}
 	}
 	return t
@@ -121,7 +118,7 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 	case spares && !guard.Active:
 		return errPeriodOver
 	case spares:
-		record.Before = guard.Epoch
+		record.Before, record.Acknowledged = guard.Epoch, d.Acknowledged
 	case first == 0 || c.ClusterVersion() < version.V3 || !guard.MayFollow(first):
 		return nil
 	}
@@ -132,7 +129,7 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 	shards := c.Layout.ReadSet(record.Dataset, max(s.Span, 1))
 	answers := make([]shard.AskLater, len(shards))
 	err = forEach(shards, func(i int, at logtypes.Shard) error {
-		answers[i] = shard.AskLater{Dataset: record.Dataset, Than: first, Key: record.Key, Where: record.Where}
+		answers[i] = record.LaterQuestion(first)
 		_, err := shard.Ask(ctx, c.Log, at, &answers[i])
 		return err
 	})
@@ -152,7 +149,7 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 			case !spares && ofEpoch && b.Vintage.Latest > first && underWay: // a match is spared
 			case !spares && (b.Vintage.Latest > first || b.Vintage.Epoch == 0 && !q.InOrder):
 				ifMatched = errTakesLater
-			case spares && !ofEpoch && q.HasGoneBack:
+			case spares && !ofEpoch && !q.IsPast:
 				ifMatched = errMixed
 			case spares && ofEpoch && b.Vintage.Earliest <= first && !d.Force:
 				ifMatched = errMayBeReplayed
@@ -184,7 +181,7 @@ func (c *Client) predatesEpoch(t logtypes.Time, e shard.Epoch, answers []shard.A
 			return true
 		}
 		if q.BegunBy != 0 {
-			arrivals = append(arrivals, q.BegunBy.Add(keySlack))
+			arrivals = append(arrivals, q.BegunBy.Add(shard.KeySlack))
 		}
 		for _, b := range q.Later.Blocks {
 			if b.Vintage.Epoch == e {
@@ -242,13 +239,13 @@ func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Dele
 	if err != nil {
 		return err
 	}
-	home := shard.AskLater{Dataset: record.Dataset, Key: record.Key, Where: record.Where}
+	home := record.LaterQuestion(0)
 	if guard.Epoch != 0 && c.ClusterVersion() >= version.V3 {
 		if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &home); err != nil {
 			return err
 		}
 	}
-	record.Before = home.Before
+	record.Before, record.Acknowledged = home.Before, home.Acknowledged
 	switch {
 	case home.Before != 0 && (!guard.Active || guard.Epoch != home.Before):
 		return errPeriodOver // blocks that have come since are not of that epoch
