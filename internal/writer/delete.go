@@ -179,6 +179,11 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	}
 	if d.Key != "" && record.Epoch == 0 { // A rollback under cluster version 1 began no epoch.
 		record.UnlessResumed = c.earliestTry(d.KeyTime)
+		if guard.Epoch == 0 && checked.at.History() > 0 && len(checked.shards) > 1 { // no shard may refuse what another has taken
+			if err := c.checkWithoutEpoch(ctx, record.Dataset, d.Key); err != nil {
+				return nil, err
+			}
+		}
 	}
 	record.Meaning, record.Covers, record.LastDrop = checked.Meaning, checked.Covers, checked.finishedDrop
 	if err := c.checkLater(ctx, guard, d, record); err != nil {
@@ -441,7 +446,7 @@ func (c *Client) Drop(ctx context.Context, id shard.DatasetID, caller string) er
 	}
 	guard, refused := c.checkEpoch(ctx, id, nil)
 	if refused == nil && guard.Epoch == 0 {
-		refused = c.checkDropWithoutEpoch(ctx, id)
+		refused = c.checkWithoutEpoch(ctx, id, clock.ArrivalOf(ctx).Key)
 	} else if refused == nil {
 		refused = c.checkRemoval(ctx, id, guard)
 	}

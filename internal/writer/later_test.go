@@ -175,3 +175,24 @@ func TestARepeatUnderANewKeySparesShardsThatHadTheDelete(t *testing.T) {
 		}
 	})
 }
+
+// KEE7.
+func TestAGuardOfVersionOneRefusesADeleteWhole(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"delete"}
+		time.Sleep(time.Minute)
+		home := s.Layout.Home(id)
+		must(0, s.logs.Lose(home, 0))
+		for _, r := range []shard.Record{&shard.Suspend{Round: 1}, &shard.Resume{Round: 1}} {
+			must(0, s.step(t.Context(), home, r))
+		}
+		s.widen(2)
+		must(0, s.step(t.Context(), s.Layout.Partition(id, 1), &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}))
+		s.do("batch", 8)
+		s.wantRefused(0, errReplayWithoutEpoch)
+		if s.do("delete", 1); len(s.batches()) != 0 {
+			t.Errorf("a new delete has left %v", s.batches())
+		}
+	})
+}

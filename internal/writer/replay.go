@@ -260,10 +260,9 @@ func (c *Client) earliestTry(keyTime logtypes.Time) logtypes.Time {
 	return cmp.Or(keyTime, max(c.LogTime().Add(-max(c.KeyWindow, idempotency.CallKeyWindow)), 1))
 }
 
-// checkDropWithoutEpoch is for a rollback of cluster version 1, which began none. Only a delete's
+// checkWithoutEpoch is for a rollback of cluster version 1, which began none. Only a delete's
 // verdict tells whether batches have followed that. So each shard gets one that is too late to count.
-func (c *Client) checkDropWithoutEpoch(ctx context.Context, id shard.DatasetID) error {
-	key := clock.ArrivalOf(ctx).Key
+func (c *Client) checkWithoutEpoch(ctx context.Context, id shard.DatasetID, key string) error {
 	if key == "" {
 		return nil
 	}
