@@ -19,7 +19,7 @@ func (s *server) dropTenant(r *http.Request) (any, error) {
 	ctx, name := r.Context(), r.PathValue("tenant")
 	isNew, arrival, err := s.admin.WouldDropTenant(ctx, name)
 	if isNew {
-		err = s.checkReplay(ctx, arrival)
+		err = s.checkReplay(ctx, name, arrival)
 	}
 	if err != nil {
 		return nil, err
@@ -27,22 +27,26 @@ func (s *server) dropTenant(r *http.Request) (any, error) {
 	return s.confirmRevocation(ctx, s.admin.DropTenant(ctx, name))
 }
 
-func (s *server) checkReplay(ctx context.Context, arrival idempotency.Date) error {
-	ctx, cancel := context.WithTimeout(ctx, guardTimeout)
+func (s *server) checkReplay(ctx context.Context, name string, arrival idempotency.Date) error {
+	asking, cancel := context.WithTimeout(ctx, guardTimeout)
 	defer cancel()
 	answers := make(chan shard.ReplayGuard, guardsAsked)
 	for at := range logtypes.Shard(min(s.Cluster.Shards, guardsAsked)) {
 		go func() {
 			var q shard.AskGuard
-			if _, err := shard.Ask(ctx, s.Log, at, &q); err == nil {
+			if _, err := shard.Ask(asking, s.Log, at, &q); err == nil {
 				answers <- q.ReplayGuard
 			}
 		}()
 	}
 	select {
 	case guard := <-answers:
-		return writer.CheckReplay(ctx, guard, arrival)
-	case <-ctx.Done():
+		tenant, exists := s.View.Tenant(name)
+		if err := writer.CheckReplay(ctx, guard, arrival); err != nil || !exists || guard.Epoch == 0 {
+			return err
+		}
+		return s.Writes.CheckTenantDrop(ctx, tenant.ID, guard)
+	case <-asking.Done():
 		return apierr.New(apierr.Unavailable, "no shard says whether this may be a replay: send the request again")
 	}
 }

@@ -32,6 +32,12 @@ func (shardsAfterALoss) Inspect(_ context.Context, _ logtypes.Shard, question []
 	return answer, 1, err
 }
 
+type noLaterEvents struct{ Writes }
+
+func (noLaterEvents) CheckTenantDrop(context.Context, shard.TenantID, shard.ReplayGuard) error {
+	return nil
+}
+
 func makeTenant(t *testing.T, s *server, name string) shard.TenantID {
 	tenant, err := s.admin.PutTenant(t.Context(), name, nil)
 	if err != nil {
@@ -43,13 +49,13 @@ func makeTenant(t *testing.T, s *server, name string) shard.TenantID {
 // ADM2.
 func TestATenantsDropNeedsTheEpoch(t *testing.T) {
 	afterARemoval(t, func(t *testing.T, s *server, _ *notingShards, _ logtypes.Position) {
-		s.Log, s.Cluster.Shards = shardsAfterALoss{}, 1
+		s.Log, s.Writes, s.Cluster.Shards = shardsAfterALoss{}, noLaterEvents{}, 1
 		id, r := makeTenant(t, s, "acme"), httptest.NewRequestWithContext(t.Context(), http.MethodDelete, "/", nil)
 		r.SetPathValue("tenant", "acme")
 		if _, err := s.dropTenant(r); !apierr.Is(err, apierr.EpochRequired) || s.View.Dropped(id) {
 			t.Errorf("without the epoch, got %v", err)
 		}
-		if err := s.checkReplay(writer.WithEpoch(t.Context(), 7), idempotency.Date{}); err != nil {
+		if err := s.checkReplay(writer.WithEpoch(t.Context(), 7), "acme", idempotency.Date{}); err != nil {
 			t.Errorf("with it, got %v", err)
 		}
 	})

@@ -125,3 +125,10 @@ func (n *Node) Drop(ctx context.Context, t Tenant, name string) error {
 	}
 	return classify(n.datasets.AwaitSourcesRestart(ctx, id))
 }
+
+// CheckTenantDrop refuses the replay of a tenant's drop that would take later events.
+func (n *Node) CheckTenantDrop(ctx context.Context, tenant shard.TenantID, guard shard.ReplayGuard) error {
+	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
+	defer cancel()
+	return classify(n.datasets.CheckTenantDrop(ctx, tenant, guard))
+}

@@ -1,14 +1,18 @@
 package writer
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -194,5 +198,30 @@ func TestAGuardOfVersionOneRefusesADeleteWhole(t *testing.T) {
 		if s.do("delete", 1); len(s.batches()) != 0 {
 			t.Errorf("a new delete has left %v", s.batches())
 		}
+	})
+}
+
+// KEE4.
+func TestAKnownReplayForgetsNoSourceThatHasResumed(t *testing.T) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		newKey := func() string {
+			time.Sleep(time.Minute)
+			ms := time.Now().UnixMilli()
+			return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
+		}
+		forget := func(source int, key string) error {
+			return s.ForgetSource(clocktest.Arrive(s.inEpoch(), key), id, sourceKey(source))
+		}
+		sendNext(s.t.Context(), s.Client, 0)
+		sendNext(s.t.Context(), s.Client, 1)
+		before, keys := s.now(), []string{newKey(), newKey()}
+		must(0, cmp.Or(forget(0, keys[0]), forget(1, keys[1])))
+		time.Sleep(time.Minute)
+		goBack(before)
+		sendNext(s.inEpoch(), s.Client, 0)
+		if resumed, idle := forget(0, keys[0]), forget(1, keys[1]); !apierr.Is(resumed, apierr.Conflict) || idle != nil {
+			s.t.Fatalf("the replays got %v for the source that has resumed, and %v for the other", resumed, idle)
+		}
+		must(0, forget(0, newKey()))
 	})
 }

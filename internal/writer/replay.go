@@ -29,6 +29,7 @@ const searchesAtOnce = 4
 var (
 	errTakesLater = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
 		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. To take them too, or if it never had an answer, use a new key`)
+	errForgetsLater       = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and the source has taken batches since. To forget their offsets too, use a new key")
 	errReplayWithoutEpoch = apierr.New(apierr.KeyExpired, "this may be the repeat of a call that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
 		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
 	errSalvagedWithoutKey = apierr.New(apierr.KeyExpired, "this may be the repeat of a replacement that a recovery has brought back without its key, and the dataset has taken events since. "+
@@ -106,6 +107,39 @@ func (c *Client) guardOf(ctx context.Context, id shard.DatasetID) (shard.ReplayG
 // checkRemoval is checkLater for a drop or a replacement that the home does not know.
 func (c *Client) checkRemoval(ctx context.Context, id shard.DatasetID, guard shard.ReplayGuard) error {
 	return c.checkLater(ctx, guard, Deletion{KeyTime: clock.KeyTime(clock.ArrivalOf(ctx).Key)}, &shard.Delete{Dataset: id})
+}
+
+// CheckTenantDrop is checkRemoval for all of a tenant's datasets. The guard may be any shard's.
+func (c *Client) CheckTenantDrop(ctx context.Context, tenant shard.TenantID, guard shard.ReplayGuard) error {
+	if !c.keyMayPredate(ctx, guard) {
+		return nil // so it needs no shard
+	}
+	names, err := c.List(ctx, tenant)
+	return cmp.Or(err, forEach(names, func(_ int, name string) error {
+		return c.checkRemoval(ctx, shard.DatasetID{Tenant: tenant, Name: name}, guard)
+	}))
+}
+
+// checkForget is checkRemoval for the offsets of a source. Its later batches would be saved twice.
+func (c *Client) checkForget(ctx context.Context, id shard.DatasetID, owner logtypes.Shard, key shard.Key, guard shard.ReplayGuard) error {
+	if !c.keyMayPredate(ctx, guard) {
+		return nil
+	}
+	q, err := askSource(ctx, c.Log, owner, id, key)
+	if err != nil || q.Source == nil || q.Source.Active <= clock.KeyTime(clock.ArrivalOf(ctx).Key) {
+		return err
+	}
+	if err := c.checkRemoval(ctx, id, guard); err != errTakesLater {
+		return err
+	}
+	return errForgetsLater
+}
+
+// keyMayPredate is false unless ctx's request has a UUIDv7 that may be from before the last rollback.
+func (c *Client) keyMayPredate(ctx context.Context, guard shard.ReplayGuard) bool {
+	c.noteEpoch(guard)
+	t := clock.KeyTime(clock.ArrivalOf(ctx).Key)
+	return t != 0 && guard.MayFollow(t) && t < c.begunBy(guard.Epoch, t+1)
 }
 
 // checkLater refuses a call that is known to be from before the last rollback, unless it would take just the events that it took then.

@@ -174,6 +174,9 @@ func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard
 	if err := CheckReplay(ctx, guard.ReplayGuard, call.Date); err != nil {
 		return err
 	}
+	if err := c.checkForget(ctx, id, owner, key, guard.ReplayGuard); err != nil {
+		return err
+	}
 	err = forEach(others, func(_ int, at logtypes.Shard) error {
 		q, err := askSource(ctx, c.Log, at, id, key)
 		if err != nil || q.Source == nil {
