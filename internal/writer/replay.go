@@ -28,7 +28,8 @@ const searchesAtOnce = 4
 
 var (
 	errTakesLater = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
-		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. To take them too, or if it never had an answer, use a new key`)
+		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. `+
+		`In place of a drop, also reset the dataset's settings, delete its sources, and send its files with --again: see docs/recovery.md. To take those events too, or if it never had an answer, use a new key`)
 	errForgetsLater       = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and the source has taken batches since. To forget their offsets too, use a new key")
 	errReplayWithoutEpoch = apierr.New(apierr.KeyExpired, "this may be the repeat of a call that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
 		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")

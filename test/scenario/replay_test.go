@@ -25,7 +25,7 @@ type request struct{ method, path, key, epoch, body string }
 
 type reply struct {
 	status int
-	Error  struct{ Code, Epoch string }
+	Error  struct{ Code, Epoch, Message string }
 }
 
 func (l *ledger) try(r request) (got reply) {
