@@ -195,7 +195,8 @@ func TestAGuardOfVersionOneRefusesADeleteWhole(t *testing.T) {
 		must(0, s.step(t.Context(), s.Layout.Partition(id, 1), &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}))
 		s.do("batch", 8)
 		s.wantRefused(0, errReplayWithoutEpoch)
-		if s.do("delete", 1); len(s.batches()) != 0 {
+		s.do("delete", 1)
+		if len(s.batches()) != 0 {
 			t.Errorf("a new delete has left %v", s.batches())
 		}
 	})
