@@ -20,10 +20,8 @@ func (s *Store) PutDashboard(ctx context.Context, by control.Grant, name string,
 	if !json.Valid(document) || !utf8.Valid(document) || document[0] != '{' {
 		return apierr.New(apierr.BadRequest, "a dashboard must be one JSON object")
 	}
-	if err := by.Tenant.Limits.Check(quota.DashboardBytes, int64(len(document))); err != nil {
-		return err
-	}
-	if !dashboardExistsFor(string(document), by.Datasets) {
+	fits := by.Tenant.Limits.Check(quota.DashboardBytes, int64(len(document))) == nil // or else setDashboard refuses it unread
+	if fits && !dashboardExistsFor(string(document), by.Datasets) {
 		return apierr.New(apierr.Forbidden, "the token is limited to %q, and the dashboard reads other datasets or has a statement that can't be read", by.Datasets)
 	}
 	return s.setDashboard(ctx, by, name, string(document), nil)
@@ -44,6 +42,9 @@ func (s *Store) setDashboard(ctx context.Context, by control.Grant, name, docume
 		return err
 	}
 	return s.write(ctx, by, call, missing, func(ctx context.Context) (shard.Record, error) {
+		if err := tenant.Limits.Check(quota.DashboardBytes, int64(len(document))); err != nil {
+			return nil, err
+		}
 		q := rules.AskDashboards{Tenant: tenant.ID, Name: name}
 		seen, err := s.ask(ctx, tenant.ID, &q)
 		hidden := q.Document != "" && !dashboardExistsFor(q.Document, by.Datasets)

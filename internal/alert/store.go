@@ -188,8 +188,9 @@ func (s *Store) PutRule(ctx context.Context, by control.Grant, name string, d De
 		return Definition{}, err
 	}
 	stored, reply := string(encode(d)), s.redacted(id, d)
-	if err := tenant.Limits.Check(quota.AlertRuleBytes, int64(len(stored))); err != nil {
-		return Definition{}, err
+	tooLarge := tenant.Limits.Check(quota.AlertRuleBytes, int64(len(stored)))
+	if dryRun && tooLarge != nil {
+		return Definition{}, tooLarge
 	}
 	if dryRun {
 		err = s.try(ctx, by, id, d)
@@ -201,6 +202,9 @@ func (s *Store) PutRule(ctx context.Context, by control.Grant, name string, d De
 	call, err := s.callOn(ctx, tenant, "rule", name, stored)
 	if err != nil {
 		return Definition{}, err
+	}
+	if tooLarge != nil { // which must not refuse a repeat, and must void an earlier try
+		return reply, s.write(ctx, by, call, nil, func(context.Context) (shard.Record, error) { return nil, tooLarge })
 	}
 	if err := s.try(ctx, by, id, d); err != nil {
 		return reply, s.unlessMade(ctx, tenant.ID, call, err) // an earlier try may have been saved while the query still ran

@@ -164,6 +164,30 @@ func TestARepeatedDefinitionIsNotRefusedByAQuota(t *testing.T) {
 	})
 }
 
+// LED4.
+func TestALoweredSizeLimitRefusesNoRepeat(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		by, layout := control.Grant{Tenant: control.Tenant{ID: 1}}, shard.Layout{Shards: 1}
+		s := Store{
+			Log:    logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) }),
+			Layout: layout, Clock: clocktest.Run(t, 0), Peers: NewPeers(nil, nil), ClusterVersion: atV3, Charge: func(control.Tenant) error { return nil },
+		}
+		put := func(key string) (rule, dashboard error) {
+			_, rule = s.PutRule(clocktest.Arrive(t.Context(), key), by, "r", Definition{SQL: "SELECT 1 FROM logs", Paused: true}, false)
+			return rule, s.PutDashboard(clocktest.Arrive(t.Context(), key), by, "d", []byte("{}"))
+		}
+		for _, most := range []int64{0, 1} {
+			by.Tenant.Limits = quota.Limits{quota.AlertRuleBytes: most, quota.DashboardBytes: most}
+			if err := errors.Join(put("key")); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if rule, dashboard := put("other"); !apierr.Is(rule, apierr.QuotaExceeded) || !apierr.Is(dashboard, apierr.QuotaExceeded) {
+			t.Errorf("new calls got %v and %v", rule, dashboard)
+		}
+	})
+}
+
 func TestACallThatChangesNothingIsCharged(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		layout := shard.Layout{Shards: 1}
