@@ -86,6 +86,18 @@ func ListVersionOf(s Store) logtypes.Position {
 	return 0
 }
 
+// Gauged is a Store that knows of other clients' puts.
+type Gauged interface {
+	// IsFull reports whether it has lately had no room for some object. Smaller ones may still fit.
+	IsFull(context.Context) bool
+}
+
+// IsFull returns false for a store that is not Gauged. A store that wraps another should pass it on.
+func IsFull(ctx context.Context, s Store) bool {
+	gauged, ok := s.(Gauged)
+	return ok && gauged.IsFull(ctx)
+}
+
 // Fenced is a Store that may turn out to be another cluster's.
 type Fenced interface {
 	// CheckOwner fails if it has.

@@ -111,6 +111,7 @@ type Node struct {
 	running atomic.Bool
 	// storeFull is set if the blob store had no room for the last checkpoint.
 	storeFull atomic.Bool
+	fullness  fullness
 	work      sync.WaitGroup
 	// images bounds the memory of checkpoints in progress to imageBytes.
 	images     *semaphore.Weighted

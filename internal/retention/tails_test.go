@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -10,21 +11,30 @@ import (
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
+type refusingStore struct{ *limitedStore }
+
+func (refusingStore) IsFull(context.Context) bool { return true }
+
 // KN14.
 func TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits(t *testing.T) {
+	replace := func(s *oneShard) error {
+		table := writer.Block{Bytes: make([]byte, 100), Upload: shard.Upload{Rows: 1, HeaderBytes: 1}, Batches: make([]shard.Batch, 1)}
+		_, err := s.writer.Replace(s.Context(), s.id, table, "")
+		return err
+	}
 	for what, happen := range map[string]func(*oneShard) error{
 		"nothing":      func(*oneShard) error { return nil },
 		"a full store": func(s *oneShard) error { s.store.limit.Store(0); return nil },
+		"a store that is too full for blocks alone": func(s *oneShard) error { // LED2
+			s.config.Blobs = refusingStore{s.store}
+			return replace(s)
+		},
 		"a delete": func(s *oneShard) error {
 			_, err := s.writer.Delete(s.Context(), s.id, writer.Deletion{Where: "true"})
 			s.mustSave(100, 0)
 			return err
 		},
-		"a replacement": func(s *oneShard) error {
-			table := writer.Block{Bytes: make([]byte, 100), Upload: shard.Upload{Rows: 1, HeaderBytes: 1}, Batches: make([]shard.Batch, 1)}
-			_, err := s.writer.Replace(s.Context(), s.id, table, "")
-			return err
-		},
+		"a replacement": replace,
 		"a short erase_within": func(s *oneShard) error {
 			_, err := s.writer.Configure(s.Context(), s.id, writer.Change{EraseWithin: new(shard.MinEraseWithin)})
 			return err

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,7 +49,7 @@ func (n *Node) round(ctx context.Context, v worker.View) error {
 		if isForTails {
 			life = n.lifeOfTailPins(v)
 		}
-		if pin.Position < v.Covered() && n.client.StampTime() > pin.Time.Add(life) {
+		if pin.Position < v.Covered() && (n.client.StampTime() > pin.Time.Add(life) || isForTails && len(v.Garbage) > 0 && n.refusesOthers(ctx)) {
 			evicted, err := n.append(ctx, v.Shard, &shard.Evict{Reader: pin.Reader, Renewed: pin.Renewed})
 			if err != nil {
 				return err
@@ -95,6 +97,28 @@ func (n *Node) lifeOfTailPins(v worker.View) time.Duration {
 		return 0
 	}
 	return life
+}
+
+// fullness is the store's last word on whether it is full.
+type fullness struct {
+	sync.Mutex
+	isFull atomic.Bool
+	asked  time.Time
+}
+
+// refusesOthers reports whether the store is too full for some blobs, though a checkpoint may fit. All shards share its answers.
+func (n *Node) refusesOthers(ctx context.Context) bool {
+	f := &n.fullness
+	f.Lock()
+	isDue := n.isAtV3() && time.Since(f.asked) >= n.timing.round/2
+	if isDue {
+		f.asked = time.Now()
+	}
+	f.Unlock()
+	if isDue {
+		f.isFull.Store(blob.IsFull(ctx, n.cfg.Blobs))
+	}
+	return f.isFull.Load()
 }
 
 func (n *Node) release() *shard.Release {

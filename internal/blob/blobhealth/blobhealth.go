@@ -82,6 +82,9 @@ func (m *Monitor) Advise(s logtypes.Shard) uint16 {
 // ListVersion implements blob.Listed.
 func (m *Monitor) ListVersion() logtypes.Position { return blob.ListVersionOf(m.Store) }
 
+// IsFull implements blob.Gauged.
+func (m *Monitor) IsFull(ctx context.Context) bool { return blob.IsFull(ctx, m.Store) }
+
 // GetAll implements blob.BulkGetter.
 func (m *Monitor) GetAll(ctx context.Context, objects []blob.Sized) [][]byte {
 	return blob.GetAll(ctx, m.Store, objects)

@@ -32,6 +32,7 @@ func (s *Server) newRPCServer() *rpc.Server {
 		protocol.MethodSlots:     s.handleSlots,
 		protocol.MethodSurvey:    s.handleSurvey,
 		protocol.MethodRoom:      s.handleRoom,
+		protocol.MethodRefused:   s.handleRefused,
 		protocol.MethodStore:     s.handleStore,
 		protocol.MethodOffer:     s.handleOffer,
 	} {

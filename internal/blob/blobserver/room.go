@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/stripe"
@@ -123,4 +124,8 @@ func (s *Server) isCramped() bool {
 
 func (s *Server) handleRoom(context.Context, []byte) (rpc.Reply, error) {
 	return replyOf(protocol.Room(s.volume.Headroom()).Encode()), nil
+}
+
+func (s *Server) handleRefused(context.Context, []byte) (rpc.Reply, error) {
+	return replyOf(wire.AppendBool(nil, s.volume.HasRefusedLately())), nil
 }

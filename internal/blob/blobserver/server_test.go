@@ -89,6 +89,28 @@ func TestWipedClusterNeverLooksEmpty(t *testing.T) {
 	}
 }
 
+// LED2.
+func TestAnotherClientLearnsThatALargeBlobFoundNoRoom(t *testing.T) {
+	c := newCluster(t, 3, 3, testPace)
+	c.awaitCopies(c.fill("a", 1))
+	other := c.newClient()
+	for _, n := range c.nodes {
+		n.dir.SetCapacity(n.dir.Used() + 1<<20)
+	}
+	if other.IsFull(t.Context()) {
+		t.Error("the store is full before it has refused anything")
+	}
+	if err := c.client.Put(t.Context(), "large", make([]byte, 1<<20)); !errors.Is(err, blob.ErrFull) {
+		t.Fatal(err)
+	}
+	c.eventually("the refusal shows", func() error {
+		if !other.IsFull(t.Context()) {
+			return errors.New("the store is not full")
+		}
+		return nil
+	})
+}
+
 func TestClearErrors(t *testing.T) {
 	c := newCluster(t, 3, 3, testPace)
 	all := c.fill("a", 10)

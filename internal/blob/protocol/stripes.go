@@ -16,6 +16,7 @@ const (
 	MethodSurvey    = "blob.survey"    // Survey, answered by SurveyReply
 	MethodStore     = "blob.store"     // Puts with one part of an object that is not new
 	MethodRoom      = "blob.room"      // nothing, answered by Room. From cluster version 3.
+	MethodRefused   = "blob.refused"   // nothing, answered by a flag: an object has lately found no room. From cluster version 3.
 )
 
 func appendLayout(b []byte, l stripe.Layout) []byte {

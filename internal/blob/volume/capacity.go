@@ -31,6 +31,8 @@ const (
 	stepsPerSegment = 32
 	// steadyAfter is how long there must have been room before a disk no longer counts as full.
 	steadyAfter = 10 * time.Second
+	// refusalLasts outlasts the pause between a sender's tries.
+	refusalLasts = time.Minute
 )
 
 // CheckCapacity fails unless there is room for a small object now.
@@ -45,6 +47,12 @@ func (v *Volume) CheckCapacity() error {
 
 // IsRefusing reports whether there is no room. It asks the disk only if the last check found none.
 func (v *Volume) IsRefusing() bool { return v.refusing.Load() && v.CheckCapacity() != nil }
+
+// HasRefusedLately reports whether some object has found no room. A small one may still fit.
+func (v *Volume) HasRefusedLately() bool {
+	last := v.lastRefused.Load()
+	return last != nil && v.cfg.Now().Sub(*last) < refusalLasts
+}
 
 // CheckSteadyCapacity also fails for a while after CheckCapacity has. At the brink, each collection of
 // compaction's garbage makes room for a moment, and a status that followed that would flap.

@@ -113,6 +113,7 @@ func (v *Volume) classify(err error) error {
 	full := errors.Is(err, disk.ErrFull)
 	v.full.Store(full)
 	if full {
+		v.lastRefused.Store(new(v.cfg.Now()))
 		return fmt.Errorf("%w: %w", blob.ErrFull, err)
 	}
 	if err != nil {

@@ -84,6 +84,7 @@ type Volume struct {
 	refusing     atomic.Bool   // so was the last check of it
 	writeFailed  atomic.Bool
 	lastFull     atomic.Pointer[time.Time] // when CheckCapacity last failed
+	lastRefused  atomic.Pointer[time.Time] // when a write last found no room
 	segmentBytes atomic.Int64              // Config.SegmentBytes, or less on a small disk
 	counters     struct{ syncs, diskErrors, damageFound, damagedFragments, movedBytes, erasedBytes atomic.Int64 }
 
