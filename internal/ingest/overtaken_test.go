@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -10,6 +11,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -126,6 +129,50 @@ func TestAHeldDropOrDeleteSparesALaterReplacement(t *testing.T) {
 				})
 			}
 		}
+	}
+}
+
+// LED6. The copy is held up, or fails and is left to a repeat.
+func TestAHalfDoneDeleteSparesWhatFollowsALaterReplacement(t *testing.T) {
+	t.Parallel()
+	for _, failure := range []error{nil, log.ErrUnavailable} {
+		simtime.Test(t, func(t *testing.T) {
+			d := newSpreadDataset(t)
+			d.send(d.n, one(d.keyIn(1)))
+			deleteAll := func(key string) error {
+				_, err := d.n.Delete(keyed(t, key), acme, Deletion{Dataset: "logs", Where: "true", Key: key})
+				return err
+			}
+			wantBlocks := func(want uint32) {
+				t.Helper()
+				second := shard.AskMetadata{Dataset: d.id}
+				if _, err := shard.Ask(t.Context(), d.log, d.n.datasets.Layout.Partition(d.id, 1), &second); err != nil || second.Blocks != want {
+					t.Errorf("after %v, the second shard has %d blocks: %v", failure, second.Blocks, err)
+				}
+			}
+			wake, first := make(chan struct{}), make(chan error)
+			d.log.SetHook(func(_ context.Context, call logtest.Call) error {
+				record, _ := shard.Decode(call.Record)
+				if r, ok := record.(*shard.Delete); !ok || r.Origin == 0 {
+					return nil
+				}
+				<-wake
+				return failure
+			})
+			go func() { first <- deleteAll("k") }()
+			time.Sleep(4 * time.Second)
+			d.log.SetHook(nil)
+			d.send(d.n, wideTable("table"))
+			d.send(d.n, one(d.keyIn(3)))
+			close(wake)
+			if err := <-first; !errors.Is(err, failure) {
+				t.Errorf("the first try got %v", err)
+			}
+			d.must(deleteAll("k"))
+			wantBlocks(1)
+			d.must(deleteAll("next"))
+			wantBlocks(0)
+		})
 	}
 }
 

@@ -59,6 +59,11 @@ func (c *Catalog) LastDelete(r *Delete) Predicate {
 	return deletes[len(deletes)-1]
 }
 
+// IsOutdatedBy reports whether r is a copy, and the settings have a drop or a replacement that followed it in the home.
+func (r *Delete) IsOutdatedBy(s Settings) bool {
+	return r.Origin != 0 && (r.LastDrop < s.LastDrop || r.VoidFrom != 0 && r.VoidFrom <= s.Generation)
+}
+
 func (r *Delete) apply(c *Catalog) Verdict {
 	d := c.lookup(r.Dataset)
 	switch first := r.Origin == 0; {
@@ -68,7 +73,7 @@ func (r *Delete) apply(c *Catalog) Verdict {
 		return void(Stale) // that drop is over
 	case first && !d.Exists:
 		return void(NoDataset)
-	case !first && r.DropVersion == 0 && r.LastDrop < d.Settings.LastDrop:
+	case r.DropVersion == 0 && r.IsOutdatedBy(d.Settings):
 		return void(NoDataset)
 	case first && r.Meaning.Dialect == 0 && len(d.Deletes) >= maxOriginalDeletes && r.Covers != Always:
 		// Only the home shard may say no: the others must finish what it began.
@@ -113,12 +118,12 @@ func (m *Machine) delete(r *Delete) Verdict {
 		mem.deletes.Add(first)
 		return Verdict{First: first.Position}
 	}
-	leftToADrop := r.Origin != 0 && r.LastDrop < c.lookup(r.Dataset).Settings.LastDrop
-	if r.UnlessResumed != 0 && m.resumed(r.Dataset) >= r.UnlessResumed && !leftToADrop {
+	outdated := r.IsOutdatedBy(c.lookup(r.Dataset).Settings)
+	if r.UnlessResumed != 0 && m.resumed(r.Dataset) >= r.UnlessResumed && !outdated {
 		return void(Stale)
 	}
 	// A drop was judged when it began.
-	if outcome := m.guard.Judge(r.Epoch, r.Call.Date); outcome != Applied && r.DropVersion == 0 && !leftToADrop {
+	if outcome := m.guard.Judge(r.Epoch, r.Call.Date); outcome != Applied && r.DropVersion == 0 && !outdated {
 		return void(outcome)
 	}
 	if m.isSuperseded(r) || m.mayBeRepeated(r) {

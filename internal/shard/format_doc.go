@@ -126,7 +126,8 @@ package shard
 //   - 124, wherever settings are: The derived fields as a JSON object, and the name of the weight. Either may be
 //     empty.
 //   - 125, in Data; verdict; wherever settings are: The caller of a replacement, and then its call's sections. In a
-//     verdict nothing: the record began a generation. In settings, their generation.
+//     verdict nothing: the record began a generation. In settings, their generation. In a Delete, from version 3, the
+//     generation from which it is void (`NoDataset`).
 //   - 126, in dataset: The latest generation that took blocks from this shard.
 //   - 140, among a replacement's sections: Nothing. It is void (`Busy`) unless the dataset is fenced, and if it was held
 //     up past a drop. It lifts the fence, which is tag 72, and voids the drops and deletes that are held up past it.

@@ -127,6 +127,7 @@ func (r *Delete) code(c *codec.Codec) {
 		codec.Optional(tagLastDrop, r.LastDrop != 0, func(c *codec.Codec) { codec.Number(c, &r.LastDrop) }),
 		codec.FlagSection(tagWholeHash, &r.WholeHash), codec.FlagSection(tagByKey, &r.ByKey),
 		codec.Optional(tagUnlessAfter, r.UnlessAfter != 0, func(c *codec.Codec) { codec.Number(c, &r.UnlessAfter) }), timeSection(tagV1Rollbacks, &r.UnlessResumed),
+		codec.Optional(tagReplacement, r.VoidFrom != 0, func(c *codec.Codec) { codec.Number(c, &r.VoidFrom) }),
 		codec.FlagSection(tagRenewsSpan, &r.RenewsSpan), r.Epoch.section(),
 		codec.Optional(tagVintage, r.Before != 0, func(c *codec.Codec) {
 			codec.Number(c, &r.Before)

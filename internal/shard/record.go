@@ -104,6 +104,9 @@ type Delete struct {
 	// accepted for. A shard that knows of a later drop leaves the job to that, and says NoDataset.
 	// The home shard ignores it. There it is the last drop that had ended when the delete was checked.
 	LastDrop uint64
+	// VoidFrom may be set in those copies too, from cluster version 3. A shard that has reached
+	// that generation says NoDataset, since a replacement has taken all that the delete was for.
+	VoidFrom uint64
 	// WholeHash has the receipt keep the whole hash of Where. Only earlier builds left it out of a caller's delete.
 	WholeHash bool
 	// ByKey is set in the copies of a delete whose caller chose Key. The shard then remembers that too. If the home

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -257,10 +258,14 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 	repeat := home.First != 0
 	shards := c.Layout.ReadSet(record.Dataset, home.Span)
 	if len(shards) > 1 && record.DropVersion == 0 {
-		record.LastDrop, err = c.dropBefore(ctx, &record, home)
+		s, err := c.Metadata(ctx, record.Dataset)
+		if err == nil {
+			record.LastDrop, err = c.dropBefore(ctx, &record, home, s)
+		}
 		if err != nil {
 			return nil, err
 		}
+		record.VoidFrom = c.generationAfter(home.Position, s.Settings)
 	}
 	record.Origin, record.Caller, record.Call.Seen = home.Position, "", 0
 	record.ByKey = record.Call.Independent && record.DropVersion == 0
@@ -279,13 +284,8 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 		return nil, err
 	}
 	if slices.Contains(positions, 0) {
-		// The drop takes all that this delete would have, but only once it is finished.
-		s, err := c.Converge(ctx, record.Dataset)
-		if err != nil {
+		if err := c.finishSuccessor(ctx, &record); err != nil {
 			return nil, err
-		}
-		if s.Settings.LastDrop <= record.LastDrop {
-			return nil, apierr.New(apierr.Unavailable, "the dataset's shards differ on whether it was dropped: send the delete again")
 		}
 	}
 	byShard := make(Positions, len(shards))
@@ -295,6 +295,32 @@ func (c *Client) finishDelete(ctx context.Context, record shard.Delete, home Res
 		}
 	}
 	return byShard, nil
+}
+
+// finishSuccessor is for a copy that is outdated. The drop or the replacement takes all that it would have, but only once that is finished.
+func (c *Client) finishSuccessor(ctx context.Context, record *shard.Delete) error {
+	s, err := c.Metadata(ctx, record.Dataset)
+	switch {
+	case err != nil:
+	case !record.IsOutdatedBy(s.Settings):
+		err = apierr.New(apierr.Unavailable, "the dataset's shards differ on whether it was dropped or replaced: send the delete again")
+	case record.LastDrop < s.Settings.LastDrop:
+		_, err = c.Converge(ctx, record.Dataset)
+	default:
+		_, err = c.convergeThrough(ctx, record.Dataset, s.Settings.Generation) // later replacements may never let up
+	}
+	return err
+}
+
+// generationAfter returns the VoidFrom for the copies of a delete that the home has at a position, given its settings since.
+func (c *Client) generationAfter(at logtypes.Position, s shard.Settings) uint64 {
+	switch {
+	case c.ClusterVersion() < version.V3:
+		return 0
+	case s.Table.Call.First > at:
+		return s.Generation
+	}
+	return s.Generation + 1
 }
 
 // takeMeaning is for a repeat. Every shard must get the first try's meaning, whatever fields have appeared since.
@@ -309,10 +335,9 @@ func takeMeaning(record *shard.Delete, first shard.Meaning) error {
 
 // dropBefore returns the LastDrop for the copies of a delete that the home shard has. If the dataset
 // has been dropped since, that is zero, so that no copy reaches the next dataset of that name.
-func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Result) (uint64, error) {
-	s, err := c.Metadata(ctx, record.Dataset)
-	if err != nil || s.Settings.LastDrop == 0 {
-		return 0, err
+func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Result, s shard.Metadata) (uint64, error) {
+	if s.Settings.LastDrop == 0 {
+		return 0, nil
 	}
 	at := c.Layout.Home(record.Dataset)
 	drop, known, err := c.recall(ctx, at, shard.DeleteOfDrop(record.Dataset, s.Settings.LastDrop))
@@ -336,7 +361,7 @@ func (c *Client) dropBefore(ctx context.Context, record *shard.Delete, home Resu
 	return s.Settings.LastDrop, nil
 }
 
-// copyDelete returns no position if the shard knows of a later drop.
+// copyDelete returns no position if the shard knows of a later drop or replacement.
 func (c *Client) copyDelete(ctx context.Context, to logtypes.Shard, record shard.Delete, repeat bool) (logtypes.Position, error) {
 	if repeat {
 		first, known, err := c.recall(ctx, to, &record)

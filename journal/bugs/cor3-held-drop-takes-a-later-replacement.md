@@ -24,4 +24,4 @@ Whatever ends all of a dataset's events voids the calls that were sent to those.
 One target for all three would change how earlier releases' records replay, and would have a `PUT` of settings void a replacement.
 
 A drop that waits 2 s, for want of a key or because it ends a retention, counts as arriving after that wait. So only a replacement from over about 3 s later voids it.
-A delete that the home had taken before the replacement is still finished in the other shards.
+A delete that the home had taken before the replacement is [LED6](led6-a-half-done-delete-outlived-a-replacement.md).
