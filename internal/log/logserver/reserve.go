@@ -43,10 +43,11 @@ func (r *reserve) noteBatch(bytes int) {
 }
 
 // open takes back the room that the last run held, however little is free beside it.
+// Only trying tells whether it can: the room may have gone to the blocks that are kept for root, which never show as free.
 func (r *reserve) open(wanted int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if space, err := r.dir.Space(); err == nil && space.Free >= wanted && wanted > r.bytes.Load() {
+	if wanted > r.bytes.Load() {
 		r.grow(wanted)
 	}
 }

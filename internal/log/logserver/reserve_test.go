@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/protocol"
 	"github.com/lanternwatch/shardlog/internal/rpc"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // keepsReserve makes the reserve take room on a fake disk, which counts only the files that have names.
@@ -195,4 +196,38 @@ func TestTheReserveTakesBackWhatARewriteFrees(t *testing.T) {
 	l.appendOnce(200<<10, l.takeTheLastByte)
 	l.removeAndBeFreed(l.ctx)
 	l.await("the reserve is whole again", func() bool { return l.reserve.bytes.Load() > l.reserveWanted()-reserveStep/4 })
+}
+
+// keptForRoot is a disk whose room does not show as free.
+type keptForRoot struct{ disk.Dir }
+
+func (keptForRoot) Space() (disk.Space, error) { return disk.Space{Capacity: 1 << 30}, nil }
+
+// LED7.
+func TestAStartTakesTheReserveBackFromRootsBlocks(t *testing.T) {
+	const wanted = 5 << 20
+	for room, want := range map[int64]int64{2 * wanted: wanted, wanted / 2: 0} {
+		fake := disk.NewFake(rand.New(rand.NewPCG(1, 1)))
+		fake.SetCapacity(room)
+		r := reserve{dir: keptForRoot{keepsReserve{fake}}}
+		r.open(wanted)
+		if r.bytes.Load() != want || fake.Used() != want {
+			t.Errorf("with room for %d bytes, the reserve counts %d and takes %d", room, r.bytes.Load(), fake.Used())
+		}
+	}
+}
+
+// A node that is not root gets nothing that it frees until root's blocks are whole again.
+func TestALogIsFreedAfterRootTookItsOwnBlocksToo(t *testing.T) {
+	isolate.ExpectFailure(t, "LED7", isolate.Limits{}, func(t *testing.T) {
+		l := newLone(t, true, newTriagedChain)
+		for _, bytes := range []int{bulk, 2, 2} {
+			l.appendOnce(bytes, nil)
+		}
+		l.dir.SetCapacity(bulk / 2)
+		ctx, cancel := context.WithTimeout(l.ctx, 5*time.Second)
+		defer cancel()
+		l.ctx = ctx
+		l.removeAndBeFreed(ctx)
+	})
 }
