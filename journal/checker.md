@@ -123,4 +123,4 @@ These flags of `go run ./test/check` reach what its usual run does not.
 | Saved slices | Those of views, with `--duration 100s --faults kill-all,kill,rolling-restart` |
 
 `--require COUNTER:LABEL,…` fails a run that never took a path. For views, require `query_view_events_total` with `served`, `pane_from_cube`, `caught_up`, `pane_repaired`, `pane_rolled_up`, `converted` and `audited`; `query_shortcuts_total` with `pages`, `candidates` and `windows`; and `query_pruning_retries_total`.
-For slices, require the first with `slice_saved`, `slice_read` and `slice_repaired`.
+For slices, require the first with `slice_served` and `slice_repaired`.

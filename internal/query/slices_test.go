@@ -112,7 +112,11 @@ func TestViewsAreBuiltFromSlicesWithoutReadingABlock(t *testing.T) {
 		}
 		return nil
 	})
+	before := h.count(views.SliceServed)
 	h.askAll()
+	if served := h.count(views.SliceServed) - before; served < int64(len(h.texts)) {
+		t.Errorf("%d of %d answers were counted as coming from slices", served, len(h.texts))
+	}
 }
 
 func TestSlicesTakeInLateEventsAndDeletes(t *testing.T) {

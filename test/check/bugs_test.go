@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/test/check/history"
+	"github.com/lanternwatch/shardlog/test/harness"
 	"github.com/lanternwatch/shardlog/test/plant"
 )
 
@@ -22,11 +23,14 @@ type plantedBug struct {
 }
 
 const (
+	small = "--seed=1 --rate=1000 --shards=6 --nodes=3,3,2,2,2,1 "
 	kills = "--faults=kill --hold=1s --duration=15s"
 	cuts  = "--faults=cut-minority,cut-majority --hold=5s --duration=30s"
 	calm  = "--faults=kill-sequencer --hold=1s --rest=8s --duration=25s --watch-rate=4000"
 	// restarts leaves time for views to be saved, and then has them built again.
-	restarts = "--faults=kill-all,rolling-restart --hold=1s --rest=12s --duration=100s --watch-rate=10000"
+	// Slices are also read to be merged, and by builds that the next restart cuts short. Only one that reached an answer was checked.
+	restarts = "--faults=kill-all,rolling-restart --hold=1s --rest=12s --duration=100s --watch-rate=10000" +
+		" --require=query_view_events_total:slice_served,query_view_events_total:slice_repaired"
 )
 
 var plantedBugs = []plantedBug{
@@ -187,6 +191,17 @@ func TestPromisesWhenShortScansAreSpread(t *testing.T) {
 	}
 }
 
+func TestPromisesOfSavedSlices(t *testing.T) {
+	if os.Getenv("SHARDLOG_CHECK_BUGS") == "" {
+		t.Skip("needs several cores to itself for minutes; set SHARDLOG_CHECK_BUGS=1")
+	}
+	out, err := check(t, harness.Binary(t), strings.Fields(small+restarts)...)
+	t.Log(out)
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
 // steppingClock is no bug. It has a node's wall clock follow a file, so that it can be set while the node runs.
 var steppingClock = plantedBug{name: "a clock that steps", file: "node/node.go",
 	correct: "func() time.Time { return time.Now().Add(cfg.ClockOffset) },",
@@ -246,7 +261,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(string(bug.breaks)+":"+bug.name, func(t *testing.T) {
 			t.Parallel()
-			out, err := check(t, bug.build(t), strings.Fields("--seed=1 --rate=1000 --shards=6 --nodes=3,3,2,2,2,1 "+bug.flags)...)
+			out, err := check(t, bug.build(t), strings.Fields(small+bug.flags)...)
 			found := regexp.MustCompile(`VIOLATED ` + string(bug.breaks) + `: .*(\n    .*)*`).FindString(out)
 			if err == nil || found == "" {
 				t.Fatalf("not caught:\n%s", out)

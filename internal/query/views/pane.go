@@ -35,6 +35,8 @@ type history uint64
 
 func (h history) with(e Event) history { return h | 1<<e }
 
+func (h history) has(e Event) bool { return h&(1<<e) != 0 }
+
 // setFragments is for a pane that is still being made.
 func (p *pane) setFragments(fragments ...*fragment) {
 	p.fragments, p.bytes = fragments, sizeOf(fragments)

@@ -320,6 +320,9 @@ func (q *query) serve(ctx context.Context, r *reading, mt *maintainer) (result s
 	} else {
 		m.counts.add(Served, 1)
 	}
+	if slices.ContainsFunc(r.panes, func(p *pane) bool { return p.history.has(SliceRead) }) {
+		m.counts.add(SliceServed, 1)
+	}
 	m.maybeAudit(q)
 	return result, true, nil
 }

@@ -312,6 +312,7 @@ const (
 	SaveFailed                     // a slice was not saved
 	RemnantSaved                   // a sweep's result spared a slice its scan
 	SliceRead                      // a slice was fetched
+	SliceServed                    // an answer had a pane that was built from one
 	SliceRepaired                  // deleted rows were subtracted from a saved result
 	SliceUnusable                  // a result could not be saved or used, and blocks took its place
 	FetchedAhead                   // a block's rows, for an announced delete
@@ -325,7 +326,7 @@ var EventNames = [numEvents]string{
 	"served", "served_from_flow", "advanced", "backfilled", "caught_up", "pane_folded", "pane_from_cube", "pane_borrowed",
 	"pane_built", "pane_swept", "pane_swept_from_flow", "pane_swept_in_parts", "pane_built_in_bulk", "pane_repaired", "pane_spoiled", "pane_rolled_up", "pane_consolidated",
 	"converted", "evicted", "shed", "failed", "reset", "audited", "audit_mismatch",
-	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_repaired", "slice_unusable", "fetched_ahead", "edge_read", "intake_cut",
+	"slice_saved", "save_failed", "remnant_saved", "slice_read", "slice_served", "slice_repaired", "slice_unusable", "fetched_ahead", "edge_read", "intake_cut",
 }
 
 type counts struct {
