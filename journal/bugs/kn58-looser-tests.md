@@ -1,6 +1,6 @@
 # KN58: The checker passed a false notice within 40 s of any fault
 
-- Status: partly fixed: the receiver in test/alerts still passes a notice that comes 2.5 s after its `now`, or after a test's fault. The row's other tests are as they were
+- Status: partly fixed: the receiver in test/alerts still passes a notice that comes 2.5 s after its `now`, or after a test's fault. The other tests are in the table below
 - Kind: loose test
 - Found by: a model's review of changed tests
 - Test: `TestAFaultExcusesOnlyTheNoticesThatItCanCause` in test/check/judge
@@ -17,3 +17,12 @@ The judge now reads the rule's reports. A fault's excuse ends 17 s after the fir
 ## What is left
 
 A cut or a pause still excuses a false alarm, as the manual allows. The tests in test/alerts keep no record by which to tell one from a starved machine.
+
+## The other loosened tests
+
+| Commit | What it did | Now |
+| --- | --- | --- |
+| fd1b69f7 | Cut the flow's fuzzers to a fifth under `-race` | Undone by e23c6eb9 |
+| 765755a0 | Passed SQLSTATE 54000 | As strict as over HTTP: it passes only for the tenant that is limited to 1 MiB. Since bad7d3a5 the port's own three limits fail a run |
+| 47dc1a58 | Took all digits out of the checker's rare fields | They have two, the most that the manual promises to remember. A name with three may be data, which erasure must forget |
+| fea96460 | Has the checker's ordinary reads send `"unknown_fields": "null"` | Still looser: no read under faults uses the default. `--also known-fields` asks with `"error"`, which refuses whatever the default does |

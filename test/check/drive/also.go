@@ -155,10 +155,10 @@ func (d *Driver) dryRun(rng *rand.Rand, l *lane) {
 }
 
 // writeRareField sends a batch with a field that no other has, so that only one shard learns of it.
-// Its name has no digits, or an erasure could take it for data and forget it.
+// Its name has two digits, the most that an erasure must not take for data and forget.
 func (d *Driver) writeRareField(rng *rand.Rand, l *lane) {
 	op := d.newBatch(rng, l)
-	op.Batch.RareField = "rare_" + strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, fmt.Sprint(op.ID))
+	op.Batch.RareField = "rare_" + strings.Map(func(digit rune) rune { return digit - '0' + 'a' }, fmt.Sprint(op.ID/100)) + fmt.Sprintf("%02d", op.ID%100)
 	if d.persist(rng, l, op) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
