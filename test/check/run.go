@@ -40,6 +40,7 @@ type runCommand struct {
 	KeyWindow  time.Duration `default:"1h" help:"It must be well above a client's longest wait, which is 45s, and any outage."`
 	Memory     string        `default:"1GiB" help:"The budget of each process. A small one keeps the caches turning over."`
 	Hurry      bool          `default:"true" negatable:"" help:"Make background work come round within seconds."`
+	Erasure    bool          `default:"true" negatable:"" help:"At the end, wait for deleted events to leave the disks. Without --hurry that takes up to 25 minutes."`
 	TLS        bool          `help:"Have every port speak TLS."`
 	BlobStore  string        `help:"An s3:// URL to use in place of blob nodes. Give --nodes none of those, and --faults only kinds that need none."`
 	BlobFiles  string        `help:"With --blob-store: the folder in which the S3 server keeps objects, to be searched for what must be erased."`
@@ -167,12 +168,9 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 			d.CheckMerged()
 		}
 		finish(d, stop, record)
-		began := time.Now()
-		var hidden sync.WaitGroup
-		hidden.Go(func() { d.CheckHiddenErased(c.Hurry, cluster.Search) })
-		d.CheckErased(drive.ErasureBounds(c.Hurry), cluster.Search)
-		hidden.Wait()
-		fmt.Println("waited", time.Since(began).Round(time.Second), "for erasure")
+		if c.Erasure {
+			c.checkErasure(cluster, d)
+		}
 		operator.audit(d)
 	}
 	counters := cluster.Counters()
@@ -195,6 +193,15 @@ func (c *runCommand) exercise(record *history.Recorder) error {
 		return nil
 	}
 	return err
+}
+
+func (c *runCommand) checkErasure(cluster *nemesis.Cluster, d *drive.Driver) {
+	began := time.Now()
+	var hidden sync.WaitGroup
+	hidden.Go(func() { d.CheckHiddenErased(c.Hurry, cluster.Search) })
+	d.CheckErased(drive.ErasureBounds(c.Hurry), cluster.Search)
+	hidden.Wait()
+	fmt.Println("waited", time.Since(began).Round(time.Second), "for erasure")
 }
 
 func targetOf(c *nemesis.Cluster) hostile.Target {
