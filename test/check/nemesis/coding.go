@@ -95,7 +95,7 @@ func (s *strike) damageFragments() func() bool {
 // cutPowerInCoding kills every node while one blob node's fragments are late, until that has left a stripe half written.
 // A kill keeps what was not synced. The tests of internal/blob/blobserver drop that too.
 func (s *strike) cutPowerInCoding() func() bool {
-	const tries, resumed = 4, "blob_supplied_fragments_total:resumed"
+	const tries, resumed = 12, "blob_supplied_fragments_total:resumed"
 	bit := false
 	for range tries {
 		s.awaitCoded()
