@@ -10,25 +10,22 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status |
 | --- | --- | --- | --- |
-| [CHK1](chk1-a-query-outlasted-its-timeout.md) | A query outlasted its timeout while the control log was down | broken promise | partly fixed |
+| [BAK3](bak3-a-cut-off-recovery.md) | A recovery that was cut off left a dropped tenant half back | wrong answer, deleted data returns | partly fixed |
+| [CHK9](chk9-the-burst-broke-freshness.md) | The brief's burst broke freshness, with no fault | broken promise | partly fixed |
 | [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed as far as is possible |
-| [CON12](con12-arrays-and-intervals-in-text.md) | psycopg misread arrays and intervals | wrong answer | partly fixed |
 | [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
 | [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | partly fixed |
 | [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed as far as is possible |
 | [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | partly fixed |
-| [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | partly fixed |
-| [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | partly fixed |
-| [IDS4](ids4-repeats-are-refused-at-a-quota.md) | At a quota, saved documents and spans that came in another request were told 422 | false refusal | partly fixed |
-| [K3](k3-clocks-that-leap.md) | Seconds of a wrong time on most log nodes erased the events, for good | lost data | fixed for a leap of over a minute that a log node's machine ran through, on several hosts |
+| [KEE6](kee6-the-runbook-left-a-drop-half-done.md) | The runbook's repeat of a lost drop kept the old sources and settings | lost data, wrong answer | fixed, in the runbook and the refusal's advice |
 | [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | fixed as far as is possible |
 | [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | fixed as far as is possible |
 | [KN8](kn8-batched-anew.md) | Documents and spans that a shipper batched anew counted twice, despite their ids | wrong answer | partly fixed |
-| [KN11](kn11-differences-that-only-warned.md) | Some results differed from PostgreSQL's with only a warning | wrong answer | partly fixed |
 | [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | partly fixed |
 | [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | partly fixed |
 | [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | partly fixed |
-| [KN16](kn16-stale-files-and-joint-rollbacks.md) | Log replicas that go back together, and cluster files that lack a log node | lost data | partly fixed |
+| [KN16](kn16-stale-files-and-joint-rollbacks.md) | Log replicas that go back together, and cluster files that lack a log node | lost data | fixed if any node that saw more answers |
+| [KN19](kn19-a-gap-in-a-source.md) | A gap in a source could not be filled | lost data | partly fixed |
 | [KN21](kn21-a-tail-across-a-rollback.md) | A tail left out events after a rollback | wrong answer | partly fixed |
 | [KN23](kn23-a-leaver-keeps-their-session.md) | Someone who leaves a group at the provider keeps their session for up to 12 hours | security | open |
 | [KN25](kn25-a-restore-brings-revoked-tokens-back.md) | A restore brought revoked tokens back | security | partly fixed |
@@ -39,29 +36,36 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN32](kn32-sequences-of-lost-log-nodes.md) | Some sequences of lost log nodes stop a log though a majority is up | hang | no fix is possible for the first two cases below |
 | [KN33](kn33-one-more-host-beside-a-lost-zone.md) | Beside a lost zone, one more lost host stops its logs | hang | open |
 | [KN34](kn34-writes-are-refused-after-clocks-ran-ahead.md) | Writes are refused after clocks ran ahead and were set right | hang | partly fixed |
-| [KN35](kn35-unknown-keys-are-refused-after-a-rollback.md) | Unknown keys, and so shippers, are refused for a while after some rollbacks | availability | open |
+| [KN35](kn35-unknown-keys-are-refused-after-a-rollback.md) | Unknown keys, and so shippers, are refused for a while after some rollbacks | availability | fixed as far as is possible |
 | [KN36](kn36-deletes-pile-up.md) | Deletes were refused while a blob node was away | broken promise | fixed, up to `pending_delete_bytes` |
 | [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | partly fixed |
 | [KN45](kn45-expiry-waited-after-a-lengthening.md) | Expiry waits after retention is lengthened | late expiry | open |
 | [KN48](kn48-repair-behind-a-move.md) | Repair of coded blobs waited behind a move | broken promise | fixed, but for a way back to copies, which would be a feature |
 | [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | open |
+| [KN53, KN74](kn53-kn74-failures-on-crowded-cores.md) | Tests that failed on crowded cores | flaky test | partly fixed |
+| [KN58](kn58-looser-tests.md) | The checker passed a false notice within 40 s of any fault | loose test | partly fixed |
 | [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
+| [KN67](kn67-partitions-unread-for-a-minute.md) | In one run against a mock broker, half of the partitions were unread after 60 s | hang | no bug found |
 | [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
+| [LED7](led7-a-restart-lost-the-reserve-to-root.md) | On ext4 disks that root had filled, a restart of the log nodes stopped the cluster | hang | partly fixed |
 | [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |
-| [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | partly fixed |
+| [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed if any node that saw a record answers |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | partly fixed |
 | [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
-| [PAG14](pag14-pausing-shows-older-figures.md) | Pausing a rule put older figures on its page | wrong answer | partly fixed |
-| [RCV5](rcv5-new-calls-were-taken-for-replays.md) | Calls from after a rollback were refused as replays | needless refusal | partly fixed |
+| [PAG6](pag6-no-silence-for-an-hour.md) | An alert can't be silenced for an hour on the page | missing feature | open |
 | [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | no fix is possible |
 | [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed |
-| [REV1](rev1-a-delete-under-way-is-refused.md) | after a restore, the repeat of a delete that was under way can get 409 | broken promise | open |
-| [REV2](rev2-an-idle-log-resumes-on-old-disks.md) | an idle log resumes on disks that other logs show to be old | lost data | open |
+| [REV1](rev1-a-delete-under-way-is-refused.md) | after a restore, the repeat of a delete that was under way got 409 | broken promise | fixed if the backup has the delete in any shard |
 | [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | partly fixed |
 | [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed |
 | [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | partly fixed |
 | [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | partly fixed |
+| [TEA3](tea3-alert-test-took-an-interval-for-a-label.md) | alert test took an interval for a label | wrong answer | fixed, but the command still goes by the default `alerts_per_rule`, since a tenant's token can't read its limits |
+| [UPG2](upg2-an-interrupted-csv-was-not-resumed.md) | a CSV that d33a325 had begun was not resumed | broken promise | fixed as far as is possible |
+| [A read of a coded blob heeded a delete that had been voided
+
+- Status](locate-heeded-voided-deletes.md) | fixed | broken promise | fixed |
 | [A7](a7-clone-of-a-whole-disk.md) | A clone of a whole disk deleted the original's blobs | lost data | fixed |
 | [A7, NR1](a7-copy-destroys-the-original.md) | `up` on a copy of a cluster's folder destroyed the original's blobs, and a copy's backup replaced the original's | lost data | fixed |
 | [ADM1](adm1-a-dropped-tenant-came-back-in-part.md) | An accepted loss brought back parts of a dropped tenant | wrong answer, deleted data returns | fixed |
@@ -79,14 +83,16 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [ALR5](alr5-kafka-siblings-of-an-oversized-event.md) | one oversized event in a Kafka message cost its good siblings | lost data | fixed |
 | [ALR6](alr6-array-of-percentiles-as-a-label.md) | an array of percentiles was a label, so a rule with `for` might never fire | missed alert | fixed |
 | [ALR7](alr7-second-delete-misses-a-paused-rule.md) | a delete during a long search for labels never reached a paused rule's alerts | leak | fixed |
+| [ALR8](alr8-alert-test-went-by-default-limits.md) | `alert test` went by the default limits | wrong answer | fixed |
+| [ALR9](alr9-one-users-delete-ended-anothers-alert.md) | Deleting one user resolved another's paused alert | wrong answer | fixed |
 | [B9](b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | fixed |
 | [BAK1](bak1-a-late-manifest-lost-its-blocks.md) | a manifest that arrived late named blocks that the next run had removed | broken promise | fixed |
 | [BAK2](bak2-replays-left-the-older-table.md) | Replacements that were replayed in order left the older table | lost data, deleted data returns | fixed |
-| [BAK3](bak3-a-cut-off-recovery.md) | A recovery that was cut off left a dropped tenant half back | wrong answer, deleted data returns | fixed |
 | [BAK4](bak4-a-lost-block-stopped-recovery.md) | A lost replacement's block on emptied disks stopped a recovery for good | hang | fixed |
 | [BAK5](bak5-no-room-for-the-states.md) | a failed backup still filled its place, if the states had grown | broken promise | fixed |
 | [BAK6](bak6-a-read-only-lock.md) | Root gave the cluster file's lock the mode 0400 | crash | fixed |
 | [BAK7](bak7-hosts-restored-by-different-builds.md) | Hosts could be restored by different builds | broken promise | fixed |
+| [CHK1](chk1-a-query-outlasted-its-timeout.md) | A query outlasted its timeout while the control log was down | broken promise | fixed |
 | [CHK2](chk2-sums-past-int64.md) | `sum` and `avg` rounded a field's integers past int64 | wrong answer | fixed |
 | [CHK3](chk3-arithmetic-past-uint64.md) | Arithmetic rounded a stored integer past uint64 | wrong answer | fixed |
 | [CI1](ci1-late-copies-pass-for-repair.md) | `TestRepairKeepsToItsRate` failed by chance | flaky test | fixed |
@@ -96,6 +102,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CI5](ci5-the-checkers-bulk-client.md) | The checker's bulk client retried a repeat for ever | test | fixed |
 | [CI6](ci6-needless-search-before-a-delete.md) | A delete by a costly pattern timed out in a search that it did not need | broken promise | fixed |
 | [CI7](ci7-a-retry-had-one-second.md) | `TestRetriesCountOnceAfterAStopThatOutlastsTheKeyWindow` failed by chance | flaky test | fixed |
+| [CI8](ci8-the-original-paged-before-the-drill.md) | `TestBackupsUnderLoadAndKillsRestoreExactly` failed on a stalled machine | flaky test | fixed |
+| [CI9](ci9-long-requests-beside-floods.md) | Two long requests timed out under the race detector | test | fixed |
 | [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | fixed |
 | [CLI1](cli1-cast-numbers-in-deletes.md) | A cast got a number past a delete's guard | wrong answer | fixed |
 | [CLI2](cli2-salvage-strips-good-labels.md) | A salvaged Loki entry lost good labels and metadata | wrong answer | fixed |
@@ -110,6 +118,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CNX6](cnx6-a-dated-banner-refused-later-logs.md) | a banner with dates refused every later log | broken promise | fixed |
 | [CNX7](cnx7-an-export-waited-for-a-paused-node.md) | an export waited a day for a paused query node | hang | fixed |
 | [CNX8](cnx8-a-known-file-at-the-quota.md) | at the quota of sources a known file was not resumed | broken promise | fixed |
+| [CNX9](cnx9-a-large-batch-could-not-be-exported.md) | No event of a large batch could be exported from a small node | broken promise | fixed |
 | [CNX10](cnx10-a-thinned-log-counted-twice.md) | a file with equal rows counted twice once it was thinned | wrong answer | fixed |
 | [CON1](con1-binary-numerics.md) | Binary numerics lost their decimal point | wrong answer | fixed |
 | [CON2](con2-replacement-takes-later-batches.md) | A replacement that answers showed as done later took batches that were acknowledged after it | lost data | fixed |
@@ -121,6 +130,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CON9](con9-uuids-compared-as-text.md) | A literal beside a uuid was compared as text | lost data | fixed |
 | [CON10](con10-set-local-in-a-script.md) | `SET LOCAL` among statements that were sent together did nothing | wrong answer | fixed |
 | [CON11](con11-parameter-of-no-type.md) | asyncpg could not compare a field of two types with a parameter | broken promise | fixed |
+| [CON12](con12-arrays-and-intervals-in-text.md) | psycopg misread arrays and intervals | wrong answer | fixed |
 | [CON13](con13-columns-fixed-by-one-run.md) | A statement that psycopg had prepared kept failing with `0A000` | broken promise | fixed |
 | [CON15](con15-a-quota-refused-a-replacements-repeat.md) | A quota refused a saved replacement's repeat | broken promise | fixed |
 | [CON16](con16-kafka-otlp-not-mended.md) | `kafka` left out OTLP records that HTTP mends | broken promise | fixed |
@@ -132,11 +142,14 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [COR6](cor6-a-stalled-node-stopped-a-sender.md) | A stalled node's refusal stopped the sender of a source that had begun again | availability | fixed |
 | [FLO1](flo1-scaled-percentile-expands.md) | One negative value took a percentile past twice the memory | crash | fixed |
 | [FLO2](flo2-last-sort-ignores-the-deadline.md) | A percentile worked on for seconds after its timeout | broken promise | fixed |
+| [FLO3](flo3-a-view-over-long-text.md) | Repeating LIKE queries over long text took a query node far past its memory | broken promise | fixed |
 | [FLO4](flo4-one-identity.md) | Two different repeating queries shared one view | wrong answer | fixed |
 | [FNC1](fnc1-current-view-of-old-logs.md) | A current control view opened the fence to logs that were rolled back | lost data | fixed |
 | [FNC2](fnc2-old-loss-opened-the-fence.md) | A loss that was accepted before the upgrade left a snapshot without a fence | lost data | fixed |
 | [FNC3](fnc3-ingest-nodes-asked-too-early.md) | Logs that were rolled back resumed, though an ingest node that saw more answered | wrong answer | fixed |
 | [FNC4](fnc4-refused-claims-unreported.md) | Claims that the store refused went unreported | silent loss of a safeguard | fixed |
+| [FNC6](fnc6-a-fenced-cluster-took-deletes.md) | A fenced cluster acknowledged deletes | deleted data returns | fixed |
+| [FNC7](fnc7-claims-counted-as-a-backlog.md) | The fence's claims looked like a backlog of the retention workers | broken promise | fixed |
 | [FS3](fs3-a-file-without-an-outline.md) | an edit of a file that d33a325 had sent counted twice | wrong answer | fixed |
 | [FXA1](fxa1-uuid-parameters.md) | A parameter beside a uuid could not be prepared | broken promise | fixed |
 | [FXA2](fxa2-weights-in-listing-subqueries.md) | Weights repeated the rows of subqueries that only list | wrong answer | fixed |
@@ -155,9 +168,13 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FXB4](fxb4-two-moves-in-one-zone.md) | With five replicas, two moves in one zone weakened a log | hang | fixed |
 | [FXB5](fxb5-a-removal-took-a-logs-only-copy.md) | `node remove` took out the only current copy of a log | lost data | fixed |
 | [FXB6](fxb6-no-notice-after-a-second-power-cut.md) | No notice after a power cut soon after a start | broken promise | fixed |
+| [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | fixed |
 | [GRP1](grp1-frozen-state-shares-groups.md) | A frozen control state shared its groups with the live one | crash | fixed |
 | [IDS1](ids1-ids-of-many-datasets.md) | the ids of many datasets took log nodes past their budgets | crash | fixed |
 | [IDS2](ids2-ids-count-twice-after-a-restore.md) | Documents with an `_id` counted twice after the restore of a backup that was taken under load | wrong answer | fixed |
+| [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | fixed |
+| [IDS4](ids4-repeats-are-refused-at-a-quota.md) | At a quota, saved documents and spans that came in another request were told 422 | false refusal | fixed |
+| [IDS5](ids5-a-dropped-dataset-stayed-empty.md) | A dropped dataset that was loaded again with the same ids got 201, and stayed empty | lost data | fixed |
 | [INP1](inp1-rsyslog-loses-lines.md) | rsyslog lost lines while the ingest node restarted, and all lines in its default mode | lost data | fixed |
 | [INP2](inp2-a-joined-or-cut-file-counts-twice.md) | a joined or cut file counted twice, if it was joined in place or its lines repeat | wrong answer | fixed |
 | [INP3](inp3-search-misses-escaped-words.md) | `search` missed words in arrays and in spans' events | wrong answer | fixed |
@@ -169,6 +186,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [INP10](inp10-polars-arrow-file-refused.md) | An Arrow file from Polars was refused as cut short | broken promise | fixed |
 | [INP11](inp11-archives-read-as-text.md) | A tar.gz was saved as text, and xz and bzip2 were refused for a wrong cause | wrong answer | fixed |
 | [INP12](inp12-a-log-of-crs-was-one-event.md) | A log with only CRs became one event, and amounts became text, in silence | wrong answer | fixed |
+| [KEE1](kee1-a-replay-took-a-finished-replacement.md) | A lost delete's repeat took the rows of a replacement that the recovery had finished | lost data | fixed |
+| [KEE2](kee2-acknowledged-left-events.md) | A delete with `acknowledged` did nothing in the shards that had lost nothing | wrong answer | fixed |
+| [KEE3](kee3-a-replay-took-batches-from-before-finalize.md) | After an upgrade in a replay period, a repeat took the batches from before `finalize` | lost data | fixed |
+| [KEE4](kee4-a-tenants-replayed-drop-took-later-events.md) | A tenant's drop under a UUIDv7 from before a restore took later events | lost data | fixed |
+| [KEE5](kee5-restore-refused-a-new-disk.md) | `restore` refused a new ext4 disk | needless refusal | fixed |
+| [KEE7](kee7-a-refused-delete-was-half-done.md) | OPS20's guard refused a delete that had struck in other shards | broken promise | fixed |
 | [KN1](kn1-a-tiny-file-counts-twice-once-joined.md) | a file of up to four events counted twice once it was joined to another | wrong answer | fixed |
 | [KN2](kn2-edited-copies-that-race.md) | two edited copies that were sent at once were both saved | wrong answer | fixed |
 | [KN5](kn5-idle-files-are-forgotten.md) | at the quota of sources idle files were forgotten, and then counted twice | wrong answer | fixed |
@@ -177,17 +200,26 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN7](kn7-a-millisecond-is-no-identity.md) | A second request with the same bytes was acknowledged and not saved, for a time in milliseconds | lost data | fixed |
 | [KN9](kn9-joins-of-weights.md) | A join of two weighted datasets multiplied the weights | wrong answer | fixed |
 | [KN10](kn10-bad-weights.md) | A weight that is not a whole number counted as 1 | wrong answer | fixed |
+| [KN11](kn11-differences-that-only-warned.md) | Some results differed from PostgreSQL's with only a warning | wrong answer | fixed |
 | [KN12](kn12-a-late-put-undid-an-overlapping-change.md) | A late `PUT` without a key undid another caller's change | wrong answer | fixed |
 | [KN17](kn17-wrong-verdicts-got-out.md) | A sequencer's wrong verdicts got out | wrong answer | fixed |
 | [KN18](kn18-the-runbook-can-do-harm.md) | The runbook's own steps could do harm | lost data, deleted data returns | fixed |
-| [KN19](kn19-a-gap-in-a-source.md) | A gap in a source could not be filled | lost data | fixed |
 | [KN20](kn20-kafka-loss-without-epochs.md) | Kafka's loss of messages went unnoticed without epochs or topic ids | lost data | fixed |
 | [KN22](kn22-made-tokens-outlive-their-maker.md) | Revoking someone left the tokens that they had made | security | fixed |
 | [KN24](kn24-admin-token-in-backups.md) | A backup held the admin token | security | fixed |
 | [KN37](kn37-a-broken-invariant-stopped-the-node.md) | A broken invariant stopped the whole log node | crash | fixed |
 | [KN40](kn40-kafka-exits-in-an-outage-at-its-start.md) | `kafka` exited if either side was out at its start | broken promise | fixed |
+| [KN41](kn41-a-restart-forgot-which-queries-repeat.md) | A planned restart made repeating panels new again | broken promise | fixed |
+| [KN44](kn44-limits-in-force-were-not.md) | `limits_in_force` left out what small nodes lower | broken promise | fixed |
 | [KN60](kn60-upgrade-from-a-real-release.md) | No test upgraded between two different builds | test | fixed |
 | [KN61](kn61-coding-at-its-usual-pace.md) | Erasure coding had not been run at its usual age and size, with TLS, or across zones | gap in the tests | fixed |
+| [KN72](kn72-a-late-header-got-400.md) | First tries that a paused `up` had held got 400, which senders don't retry | false refusal | fixed |
+| [KN75](kn75-slices-that-reached-no-answer.md) | A planted double count in slices was missed on a busy machine | gap in the tests | fixed |
+| [LED1](led1-keys-aged-while-the-home-was-down.md) | Keys aged while their dataset's home shard was down, so retries counted twice | wrong answer | fixed |
+| [LED2](led2-a-tail-kept-full-disks-full.md) | A tail kept full disks full for five minutes after room was freed | hang | fixed |
+| [LED4](led4-a-size-limit-refused-a-repeat.md) | A lowered size limit refused the repeat of a saved rule or dashboard | wrong answer | fixed |
+| [LED5](led5-a-retry-through-full-disks.md) | A batch that was retried through a spell of full disks counted twice | wrong answer | fixed |
+| [LED6](led6-a-half-done-delete-outlived-a-replacement.md) | A half-done delete took events that were sent after a later replacement | lost data | fixed |
 | [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | fixed |
 | [O2, O3, O4, O5, A18](o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed |
 | [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | fixed |
@@ -232,6 +264,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [PAG11](pag11-bounds-of-the-wrong-type.md) | Some comparisons in the search box matched nothing | wrong answer | fixed |
 | [PAG12](pag12-trace-without-logs.md) | A trace opened from a span had no logs in the demo | broken promise | fixed |
 | [PAG13](pag13-silence-of-a-null-group.md) | Silencing an alert whose group is NULL silenced the whole rule | missed alert | fixed |
+| [PAG14](pag14-pausing-shows-older-figures.md) | Pausing a rule put older figures on its page | wrong answer | fixed |
 | [PAG15](pag15-cut-empties-tail.md) | A short network cut emptied Live tail, and skipped events | wrong answer | fixed |
 | [PAG16](pag16-derived-column-in-tail.md) | A derived field's column was blank in Live tail | wrong answer | fixed |
 | [PRM1](prm1-replacement-never-ends-on-slow-disks.md) | On slow log disks, a replacement of a dataset with several partitions never ended | hang | fixed |
@@ -239,6 +272,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RCV2](rcv2-a-place-that-filled-at-the-manifest.md) | a place that filled at the manifest stayed full | broken promise | fixed |
 | [RCV3](rcv3-acknowledged-was-refused-for-older-events.md) | `acknowledged` was refused for events that d33a325 saved | needless refusal | fixed |
 | [RCV4](rcv4-a-repeated-delete-refused-every-batch.md) | After a repeat with `acknowledged`, a dataset refused every batch | needless refusal | fixed |
+| [RCV5](rcv5-new-calls-were-taken-for-replays.md) | Calls from after a rollback were refused as replays | needless refusal | fixed |
 | [RCV6](rcv6-retyped-or-repeated-excerpts.md) | two kinds of small excerpt were still saved twice | wrong answer | fixed |
 | [RCV7](rcv7-a-paused-tail-still-missed-events.md) | A tail that was 100 s behind still missed events | lost from a tail, and counted | fixed |
 | [RCV8](rcv8-a-grown-csv-changed-type.md) | a CSV that d33a325 had begun, and that had grown, was saved with two types | wrong answer | fixed |
@@ -248,6 +282,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [REC3](rec3-a-tail-gave-expired-events.md) | A tail gave events that retention had deleted | deleted data returns | fixed |
 | [REC4](rec4-old-values-at-new-positions.md) | A rule reported old values at new positions | wrong answer | fixed |
 | [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed |
+| [REV2](rev2-an-idle-log-resumes-on-old-disks.md) | an idle log resumed on disks that other logs showed to be old | lost data | fixed |
+| [REV3](rev3-slow-nodes-failed-coded-reads.md) | A coded blob could not be read from nodes that were only slow | broken promise | fixed |
+| [SHP5](shp5-another-columns-filter.md) | A rule's chart applied another column's `FILTER` | wrong answer | fixed |
+| [SHP7](shp7-a-replacement-with-half-a-line.md) | `send --replace` saved half a line | wrong answer | fixed |
+| [SHP8](shp8-time-formats-dropped-zones.md) | `--time-format` dropped some zones | wrong answer | fixed |
 | [SQL1](sql1-deletes-in-doubt.md) | A delete took events for which a query only warned | lost data | fixed |
 | [SQL2](sql2-times-in-strings.md) | Times in strings were misordered without a warning | wrong answer | fixed |
 | [SQL3](sql3-names-of-objects.md) | A nested object's name was bound to another dataset | wrong answer | fixed |
@@ -271,7 +310,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TA1](ta1-writes-in-flight-use-up-the-reserve.md) | Writes in flight used up a log node's reserve | hang | fixed |
 | [TEA1](tea1-hidden-definitions-in-errors.md) | Error messages showed a limited token a hidden dataset's derived fields | security | fixed |
 | [TEA2](tea2-weights-as-text.md) | A rule passed over weights that were written as text | wrong answer | fixed |
-| [TEA3](tea3-alert-test-took-an-interval-for-a-label.md) | alert test took an interval for a label | wrong answer | fixed |
 | [TEA4](tea4-a-paused-rule-kept-erased-labels.md) | A paused rule kept a deleted user's label | deleted data returned | fixed |
 | [TEA5](tea5-a-restart-held-back-an-unknown.md) | A restart held back an unknown after its silence | wrong answer | fixed |
 | [TEA6](tea6-lasting-rights-through-a-group.md) | An expiring token gave lasting rights through a group | security | fixed |
@@ -295,14 +333,13 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TEA24](tea24-alert-test-fired-across-gaps.md) | alert test showed a firing that the rule would not have had | wrong answer | fixed |
 | [TJ1](tj1-a-large-state-stops-a-full-log-from-freeing.md) | A full log with a large state does not rewrite away the little that stops its removals | hang | fixed |
 | [TJ2](tj2-upkeep-takes-the-room-of-a-grown-state.md) | Upkeep takes the room that the rewrite of a grown state needs | hang | fixed |
+| [TRM1](trm1-a-failed-trim-was-not-made-up-for.md) | A shard at rest kept the records that a failed trim had left | leak | fixed |
 | [UB1](ub1-a-stopping-node-reset-queued-connections.md) | A stopping node reset the connections in its listener's queue | test | fixed |
-| [UPG2](upg2-an-interrupted-csv-was-not-resumed.md) | a CSV that d33a325 had begun was not resumed | broken promise | fixed |
 | [UPG4](upg4-copy-on-an-earlier-releases-mounts.md) | A copy of a folder that d33a325 last ran started on the original's disks | lost data | fixed |
 | [UPG5](upg5-no-spare-fragment-fills-disks.md) | Removing a zone filled the disks with copies of blobs that had no spare fragment | broken promise | fixed |
 | [UPG7](upg7-restore-again-beside-a-running-host.md) | A cut-off restore could not be made again once another host ran | broken promise | fixed |
 | [W6, M8, L2](w6-true-vouch-lost-data.md) | A true vouch lost acknowledged events | lost data | fixed |
 | [WP1](wp1-wrong-figures-on-the-page.md) | The web page showed wrong figures, stale states and false all-clears | wrong answer | fixed |
-| [locate](locate-heeded-voided-deletes.md) | A read of a coded blob heeded a delete that had been voided | broken promise | fixed |
 
 ## Open
 
