@@ -88,7 +88,7 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 			var elements []json.RawMessage
 			switch {
 			case v.IsNull(), columns[i].Interval && !columns[i].Key:
-			case columns[i].Percentile && !columns[i].Key && json.Unmarshal([]byte(v.String()), &elements) == nil && elements != nil:
+			case columns[i].Percentile && !columns[i].Key && json.Unmarshal([]byte(v.String()), &elements) == nil && elements != nil && !slices.ContainsFunc(elements, isLabel):
 				values = appendElements(values, names[i], elements, names)
 			case columns[i].Key || v.Type() == value.TypeString || v.Type() == value.TypeBool:
 				labels[names[i]] = v.String()
@@ -113,6 +113,20 @@ func Observe(columns []Column, rows [][]value.Value, ruleLabels map[string]strin
 		}
 	}
 	return alerts, nil
+}
+
+// isLabel reports whether an array's element is anything but a number, a time, an interval or NULL.
+func isLabel(element json.RawMessage) bool {
+	var number *float64
+	if json.Unmarshal(element, &number) == nil {
+		return false
+	}
+	var text string
+	if json.Unmarshal(element, &text) != nil {
+		return true
+	}
+	_, isTime := sql.ParseTime(text)
+	return !isTime && sql.ParseInterval(text).IsNull()
 }
 
 // appendElements adds an array's numbers as the values NAME_1, NAME_2 and so on, but under no column's name.

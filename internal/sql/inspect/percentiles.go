@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -27,10 +28,10 @@ func (f keyFinder) percentileNames(statement *pg.Node) map[string]bool {
 			return
 		}
 		name := f.outputName(target)
-		parse.Walk(target.Val, func(part any) {
+		walkValue(target.Val, func(part any) {
 			switch part := part.(type) {
 			case *pg.FuncCall:
-				if strings.HasPrefix(parse.LastName(part.Funcname), "percentile_") {
+				if called := parse.LastName(part.Funcname); strings.Contains(called, "percentile") || called == "median" {
 					found = append(found, name)
 				}
 			case *pg.ColumnRef:
@@ -46,4 +47,32 @@ func (f keyFinder) percentileNames(statement *pg.Node) map[string]bool {
 		}
 	}
 	return names
+}
+
+// walkValue visits the parts of an expression that its value is made of, and not those that only choose or order.
+func walkValue(part any, visit func(any)) {
+	visit(part)
+	var sources []*pg.Node
+	switch part := part.(type) {
+	case *pg.FuncCall:
+		sources = part.Args
+		if part.AggWithinGroup {
+			sources = part.AggOrder
+		} else if len(sources) > 1 && slices.Contains([]string{"min_by", "max_by", "arg_min", "arg_max", "first", "last"}, parse.LastName(part.Funcname)) {
+			sources = sources[:1]
+		}
+	case *pg.CaseWhen:
+		sources = []*pg.Node{part.Result}
+	case *pg.SelectStmt:
+		sources = slices.Concat(part.TargetList, part.ValuesLists)
+		if part.Larg != nil {
+			walkValue(part.Larg, visit)
+			walkValue(part.Rarg, visit)
+		}
+	default:
+		parse.EachChild(part, func(child any) { walkValue(child, visit) })
+	}
+	for _, source := range sources {
+		walkValue(source, visit)
+	}
 }
