@@ -172,9 +172,26 @@ func (b *binder) likelyType(v *variable, fetch bool) value.Type {
 	case v.table != nil && v.def == nil && (fetch || b.described[v.table.dataset] != nil):
 		return b.fieldsOf(v.table.dataset)[v.name]
 	}
-	v.likely = bind.TypeOverSlots(v.like, func(slot int) value.Type { return b.likelyType(b.variables[slot], fetch) })
+	var sources []*sql.Expr
+	for _, e := range v.like {
+		if !b.isBareNull(e) {
+			sources = append(sources, bind.ItemsBehind(e, b.filledFrom)...)
+		}
+	}
+	v.likely = bind.TypeOverSlots(sources, func(slot int) value.Type { return b.likelyType(b.variables[slot], fetch) })
 	v.likelyKnown = true
 	return v.likely
+}
+
+func (b *binder) filledFrom(slot int) []*sql.Expr { return b.variables[slot].like }
+
+// isBareNull reports whether e only passes on NULLs that have no type, and so take that of the rest of their column.
+func (b *binder) isBareNull(e *sql.Expr) bool {
+	if e.Type != value.TypeAny || e.Op != sql.OpSlot {
+		return e.Type == value.TypeAny && e.IsNull()
+	}
+	like := b.filledFrom(e.Slot)
+	return len(like) > 0 && !slices.ContainsFunc(like, func(from *sql.Expr) bool { return !b.isBareNull(from) })
 }
 
 // resultType gives a result column the type of its values, if they have just one.

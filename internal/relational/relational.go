@@ -89,7 +89,7 @@ type Column struct {
 	OIDs bool
 	// Elements is set in an Outline. It is the type that an array's elements have by those of the fields.
 	Elements value.Type
-	// OwnElements is set in an Outline unless those decide, as they don't for an event's own array.
+	// OwnElements is set in an Outline unless those decide, as they don't for an event's own array, or an element of one.
 	OwnElements bool
 }
 
@@ -253,9 +253,9 @@ func Describe(ctx context.Context, req Request, given []sql.Param) (outline *Out
 	outline = &Outline{Params: b.inferred, OIDParams: b.oidParams}
 	for _, c := range q.columns {
 		column := b.column(c, b.likelyType(c.out, true))
-		items := bind.ItemsOf(c.out.slot, func(slot int) []*sql.Expr { return b.variables[slot].like })
+		items := bind.ItemsOf(c.out.slot, b.filledFrom)
 		column.Elements = bind.TypeOverSlots(items, func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
-		column.OwnElements = items == nil
+		column.OwnElements = column.Declared.Kind == sql.Array && items == nil || bind.MayBeOwnElement(c.out.slot, b.filledFrom)
 		outline.Columns = append(outline.Columns, column)
 	}
 	if req.Statement.Explain != parse.NoExplain {

@@ -37,6 +37,8 @@ type Param struct {
 	Array bool
 	// WallClock is Date or Timestamp for a time that has no zone, and is otherwise Undeclared.
 	WallClock DeclaredKind
+	// JSON is JSON or JSONB for a value of that type, and is otherwise Undeclared.
+	JSON DeclaredKind
 	// Double is set for a number whose result depends on its being a double precision.
 	Double bool
 	// Example is a string that the parameter's cast accepts, if it does not accept all.

@@ -99,6 +99,67 @@ func (f fixture) arraysToldAhead(t *testing.T) {
 	}
 }
 
+// SHP9.
+func (f fixture) typesToldAhead(t *testing.T) {
+	f.send(t, "calls_told", `{"n":200,"ok":false,"code":"200","tags":["a","b"],"sizes":[1,2],"doc":{"k":1}}`)
+	c := f.connect(t, "")
+	for query, oid := range map[string]uint32{
+		"SELECT ok FROM calls_told UNION ALL SELECT NULL":                                               pgtype.BoolOID,
+		"SELECT NULL UNION ALL SELECT NULL UNION ALL SELECT n FROM calls_told":                          pgtype.NumericOID,
+		"SELECT n, count(*) FROM calls_told GROUP BY 1 UNION ALL SELECT NULL, count(*) FROM calls_told": pgtype.NumericOID,
+		"SELECT n FROM calls_told UNION ALL SELECT NULL UNION ALL SELECT code FROM calls_told":          pgtype.TextOID,
+		"SELECT unnest(a) FROM (SELECT array_agg(n) AS a FROM calls_told) x":                            pgtype.NumericOID,
+		"SELECT a[1] FROM (SELECT array_agg(ok) AS a FROM calls_told) x":                                pgtype.BoolOID,
+		"SELECT max(u) FROM calls_told, unnest(ARRAY[n, 7]) u":                                          pgtype.NumericOID,
+		"SELECT unnest(sizes) FROM calls_told":                                                          pgtype.NumericOID,
+		"SELECT max(sizes[1]) FROM calls_told":                                                          pgtype.NumericOID,
+		"SELECT unnest(tags) FROM calls_told":                                                           pgtype.TextOID,
+		"SELECT (ARRAY[n, 7])[1] FROM calls_told":                                                       pgtype.NumericOID,
+	} {
+		if d, err := c.PgConn().Prepare(t.Context(), "", query, nil); err != nil || d.Fields[0].DataTypeOID != oid {
+			t.Errorf("%s: got %v (%v), want the type %d", query, d, err, oid)
+		} else if err := c.QueryRow(t.Context(), query).Scan(make([]any, len(d.Fields))...); err != nil {
+			t.Errorf("%s: %v", query, err)
+		}
+	}
+	for element, refused := range map[string]bool{"sizes[1]": true, "unnest(sizes)": true, "sizes[9]": false, "unnest(sizes)::int": false, "unnest(tags)": false} {
+		err := c.QueryRow(t.Context(), "SELECT "+element+" FROM calls_told WHERE n = $1", 200).Scan(new(any))
+		if (err != nil) != refused || refused && !strings.Contains(err.Error(), "cast it") {
+			t.Errorf("%s with a parameter: %v", element, err)
+		}
+	}
+	for _, p := range []struct {
+		where     string
+		oid       uint32
+		hit, miss any
+	}{
+		{"tags && $1", pgtype.TextArrayOID, []string{"a", `"z`}, []string{}},
+		{"tags @> $1", pgtype.TextArrayOID, []string{"a"}, []string{"a", "z"}},
+		{"tags @> $1", pgtype.TextArrayOID, `["a"]`, `{"a":1}`},
+		{"$1 <@ sizes", pgtype.TextArrayOID, []string{"2"}, []string{"3"}},
+		{"sizes::int[] @> $1", pgtype.NumericArrayOID, []int{2}, []int{3}},
+		{"ARRAY[n] && $1", pgtype.NumericArrayOID, []int{200}, []int{3}},
+		{"doc ?| $1", pgtype.TextArrayOID, []string{"k"}, []string{"z"}},
+		{"doc #>> $1 = '1'", pgtype.TextArrayOID, []string{"k"}, []string{"z"}},
+		{"doc @> $1", 2275, `{"k":1}`, `{"k":2}`}, // cstring
+		{"doc::jsonb @> $1", pgtype.JSONBOID, map[string]int{"k": 1}, map[string]int{"k": 2}},
+		{"to_jsonb(code) = $1::jsonb", pgtype.JSONBOID, `"200"`, `200`},
+		{"to_jsonb(code) = $1", pgtype.JSONBOID, `"200"`, `200`},
+	} {
+		for _, query := range []string{"SELECT count(*) FROM calls_told WHERE " + p.where, "SELECT (SELECT count(*) FROM calls_told WHERE " + p.where + ")"} {
+			if d, err := c.PgConn().Prepare(t.Context(), "", query, nil); err != nil || d.ParamOIDs[0] != p.oid {
+				t.Errorf("%s: got %v (%v), want the type %d", query, d, err, p.oid)
+			}
+			for want, param := range []any{p.miss, p.hit} {
+				var got int
+				if err := c.QueryRow(t.Context(), query, param).Scan(&got); err != nil || got != want {
+					t.Errorf("%s with %v: got %d (%v), want %d", query, param, got, err, want)
+				}
+			}
+		}
+	}
+}
+
 // libpq asks for the columns of each run of a statement, and never for the statement's.
 func (f fixture) portalsOwnColumns(t *testing.T) {
 	f.send(t, "statuses", `{"service":"cart","status":200}`+"\n"+`{"service":"mail","status":"sent"}`)

@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/jsontext"
 )
@@ -90,26 +91,32 @@ func (s *session) narrowByRunning(ctx context.Context, st *statement, columns []
 	narrowed := slices.Clone(columns)
 	narrowArrays(narrowed, answer.Rows)
 	for i, c := range narrowed {
-		if c.typedByRows {
+		if c.typedByRows && c.oid == pgtype.TextOID {
+			columns[i].oid = oidOf(typeNames[answer.Columns[i].Type], false)
+		} else if c.typedByRows {
 			columns[i] = c
 		}
 	}
 	return nil
 }
 
-// checkTextArrays fails if an array was promised as text[] for want of rows, and now has only numbers or only booleans.
-func (st *statement) checkTextArrays(rows [][]value.Value) error {
+// checkTypedByRows fails if a column was promised as text or text[] for want of rows, and now has only numbers or only booleans.
+func (st *statement) checkTypedByRows(answer *query.Answer) error {
 	for i, c := range st.columns {
-		if !c.typedByRows || c.oid != pgtype.TextArrayOID {
+		if !c.typedByRows || c.oid != pgtype.TextArrayOID && c.oid != pgtype.TextOID {
 			continue
 		}
-		switch types := elementTypesIn(rows, i); {
-		case len(types) != 1 || types[0] == value.TypeString:
+		types, casts := []value.Type{typeNames[answer.Columns[i].Type]}, "numeric, boolean or text"
+		if c.oid == pgtype.TextArrayOID {
+			types, casts = elementTypesIn(answer.Rows, i), "numeric[], boolean[] or text[]"
+		}
+		switch {
+		case len(types) != 1 || types[0] == value.TypeString || types[0] == value.TypeAny:
 		case len(st.params) == 0:
 			return errResultChanged
 		default:
 			return errorf(notSupported, "the elements of the column %.63q are of type %s, which could not be told before the statement had its parameters: "+
-				"cast it to numeric[], boolean[] or text[]", c.name, types[0])
+				"cast it to %s", c.name, types[0], casts)
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package pgwire
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"slices"
 	"time"
@@ -146,7 +147,7 @@ func compositeColumns(described []relational.Column) []column {
 	for i, c := range described {
 		columns[i] = newColumn(c.Name, c.Type, c.Count, c.Declared)
 		columns[i].narrowElements(c.Elements)
-		columns[i].typedByRows = c.OwnElements && columns[i].hasOpenElements()
+		columns[i].typedByRows = c.OwnElements && (columns[i].hasOpenElements() || c.Type == value.TypeAny)
 		if c.OIDs {
 			columns[i].oid = pgtype.OIDArrayOID
 		}
@@ -155,7 +156,7 @@ func compositeColumns(described []relational.Column) []column {
 }
 
 func oidOfParam(p sql.Param) oid {
-	t := cmp.Or(declaredOIDs[p.WallClock], oidOf(p.Type, false))
+	t := cmp.Or(declaredOIDs[p.WallClock], declaredOIDs[p.JSON], oidOf(p.Type, false))
 	if p.Double {
 		t = pgtype.Float8OID
 	}
@@ -168,7 +169,11 @@ func oidOfParam(p sql.Param) oid {
 // decodeParam reads the value of a statement's parameter i.
 func (s *session) decodeParam(st *statement, i int, format int16, data []byte) (value.Value, error) {
 	if elementTypes[st.params[i]] != 0 && data != nil {
-		return s.decodeArray(st.params[i], format, data, st.quoted[i])
+		array, err := s.decodeArray(st.params[i], format, data, st.quoted[i])
+		if errors.Is(err, errBadArray) && st.quoted[i] && json.Valid(data) { // as a quoted literal may be
+			return s.decode(0, format, data)
+		}
+		return array, err
 	}
 	if st.declared[i] && st.params[i] == pgtype.NumericOID && data != nil {
 		return s.numericText(format, data)
@@ -271,10 +276,11 @@ func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) 
 	var columns []column
 	for _, c := range plan.Columns {
 		if c.Expr != nil {
-			next := newColumn(c.Name, c.Expr.TypeOver(o.schema.typeOf), c.Expr.IsCount(), c.Expr.Declared)
+			t := cmp.Or(c.Expr.Type, bind.TypeOverFields(bind.ItemsBehind(c.Expr, nil), o.schema.typeOf))
+			next := newColumn(c.Name, t, c.Expr.IsCount(), c.Expr.Declared)
 			items := bind.ItemsOf(c.Expr, nil)
 			next.narrowElements(bind.TypeOverFields(items, o.schema.typeOf))
-			next.typedByRows = items == nil && next.hasOpenElements()
+			next.typedByRows = items == nil && next.hasOpenElements() || t == value.TypeAny && bind.MayBeOwnElement(c.Expr, nil)
 			columns = append(columns, next)
 			continue
 		}

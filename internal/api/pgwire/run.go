@@ -23,7 +23,7 @@ type column struct {
 	oid  oid
 	// declared tells how to read an array's elements.
 	declared sql.Declared
-	// typedByRows is set for an array whose type is told ahead, although only its rows show it.
+	// typedByRows is set for an array or an element whose type is told ahead, although only its rows show it.
 	typedByRows bool
 }
 
@@ -129,7 +129,7 @@ func (s *session) query(ctx context.Context, parsed *parse.Statement, p *portal)
 		return result{}, errResultChanged
 	} else if err := s.checkStillText(ctx, p.statement, answer); err != nil {
 		return result{}, err
-	} else if err := p.statement.checkTextArrays(answer.Rows); err != nil {
+	} else if err := p.statement.checkTypedByRows(answer); err != nil {
 		return result{}, err
 	}
 	if len(answer.Positions) > 0 && s.setting("shardlog.report_positions") == "on" {

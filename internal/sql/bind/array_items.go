@@ -19,6 +19,57 @@ func ItemsOf(array *sql.Expr, filledFrom func(slot int) []*sql.Expr) []*sql.Expr
 	return f.items
 }
 
+// ItemsBehind is ItemsOf the array that e is an element of. Failing that, it returns e.
+func ItemsBehind(e *sql.Expr, filledFrom func(slot int) []*sql.Expr) []*sql.Expr {
+	if from := computedBy(e); from != nil {
+		return ItemsBehind(from, filledFrom)
+	}
+	if isOpenElement(e) {
+		if items := ItemsOf(e.Args[0], filledFrom); items != nil {
+			return items
+		}
+	}
+	return []*sql.Expr{e}
+}
+
+// MayBeOwnElement reports whether e may pass on an element of an array for which ItemsOf finds none.
+func MayBeOwnElement(e *sql.Expr, filledFrom func(slot int) []*sql.Expr) bool {
+	seen := map[*sql.Expr]bool{}
+	var may func(*sql.Expr) bool
+	may = func(e *sql.Expr) bool {
+		if e == nil || e.Type != tAny || seen[e] {
+			return false
+		}
+		seen[e] = true
+		if _, isSlot := e.Source.(slotName); isSlot {
+			return slices.ContainsFunc(filledFrom(e.Slot), may)
+		}
+		return isOpenElement(e) && ItemsOf(e.Args[0], filledFrom) == nil || may(computedBy(e)) || slices.ContainsFunc(e.Args, may)
+	}
+	return may(e)
+}
+
+// computedBy returns what gives its values to a plan's slot or an aggregate that has no type, or else nil.
+func computedBy(e *sql.Expr) *sql.Expr {
+	if e.Type != tAny {
+		return nil
+	}
+	switch source := e.Source.(type) {
+	case *sql.Expr:
+		return source
+	case *sql.Agg:
+		return source.Arg
+	}
+	if e.Op == sql.OpAggregate {
+		return e.Agg.Arg
+	}
+	return nil
+}
+
+func isOpenElement(e *sql.Expr) bool {
+	return e.Type == tAny && len(e.Args) > 0 && e.IsCall("array_element"+e.Args[0].Declared.Suffix())
+}
+
 // The methods of itemFinder report whether they have found all items.
 type itemFinder struct {
 	filledFrom func(slot int) []*sql.Expr

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -68,7 +69,8 @@ func (in *inference) visit(m any) {
 		if names := n.TypeName.GetNames(); len(names) > 0 {
 			name := parse.LastName(names)
 			wallClock := map[string]sql.DeclaredKind{"date": sql.Date, "timestamp": sql.Timestamp}[name]
-			in.want(n.Arg, sql.Param{Type: castTypes[name], Array: n.TypeName.ArrayBounds != nil, WallClock: wallClock, Example: examples[name]})
+			json := map[string]sql.DeclaredKind{"json": sql.JSON, "jsonb": sql.JSONB}[name]
+			in.want(n.Arg, sql.Param{Type: castTypes[name], Array: n.TypeName.ArrayBounds != nil, WallClock: wallClock, JSON: json, Example: examples[name]})
 		}
 	case *pg.A_Expr:
 		in.infix(n)
@@ -135,7 +137,13 @@ func (in *inference) infix(n *pg.A_Expr) {
 		}
 	case "*", "/", "%", "^", "&", "|", "#":
 		want = tNumber
-	case "->", "->>", "#>", "#>>", "?", "?|", "?&", "@>", "<@", "&&":
+	case "->", "->>", "?":
+	case "#>", "#>>", "#-", "?|", "?&":
+		in.want(n.Rexpr, sql.Param{Type: tString, Array: true, Quoted: true})
+	case "@>", "<@", "&&":
+		onlyArrays := parse.LastName(n.Name) == "&&"
+		in.collection(n.Lexpr, n.Rexpr, onlyArrays)
+		in.collection(n.Rexpr, n.Lexpr, onlyArrays)
 	case "~", "~*", "!~", "!~*", "~~", "~~*", "!~~", "!~~*", "||", "^@":
 		want = tString
 	default:
@@ -144,6 +152,28 @@ func (in *inference) infix(n *pg.A_Expr) {
 	for _, operand := range operands {
 		in.want(operand, sql.Param{Type: want})
 	}
+}
+
+// collection types a parameter that must be an array or JSON, as the other operand is.
+// A field's arrays are listed as strings, and its objects are not listed.
+func (in *inference) collection(node, other *pg.Node, onlyArrays bool) {
+	if open := in.open(node); open == nil || open.Array || other == nil || IsNetworkCast(other) {
+		return
+	}
+	e, err := in.translate(other)
+	if err != nil {
+		return
+	}
+	p := in.typeAmong([]*pg.Node{node, other})
+	switch {
+	case e.IsJSON():
+	case e.Declared.Kind == sql.Array || p.Type == tString || onlyArrays:
+		items := ItemsOf(e, func(int) []*sql.Expr { return nil })
+		p = sql.Param{Type: cmp.Or(TypeOverFields(items, in.fields), tString), Array: true, Quoted: true}
+	default:
+		p = sql.Param{Field: cmp.Or(p.Field, e.Name), Example: "{}"}
+	}
+	in.want(node, p)
 }
 
 func (in *inference) alike(nodes []*pg.Node) {
@@ -192,6 +222,9 @@ func (in *inference) typeAmong(nodes []*pg.Node) (p sql.Param) {
 				found.Quoted = e.Type == tAny
 				if isWallClock(e) {
 					found.WallClock = e.Declared.Kind
+				}
+				if e.IsJSON() {
+					found.JSON, found.Example = e.Declared.Kind, "{}"
 				}
 				return found
 			}
