@@ -27,6 +27,12 @@ func (c *Client) Delete(ctx context.Context, dataset, where, key string) (map[in
 
 // DeleteEvents removes the events that match, and returns the delete's position in each shard.
 func (c *Client) DeleteEvents(ctx context.Context, dataset string, d Deletion) (map[int]uint64, error) {
+	positions, _, err := c.DeleteWithWarnings(ctx, dataset, d)
+	return positions, err
+}
+
+// DeleteWithWarnings is DeleteEvents, and also tells of events that were saved meanwhile and may have been missed.
+func (c *Client) DeleteWithWarnings(ctx context.Context, dataset string, d Deletion) (positions map[int]uint64, warnings []string, err error) {
 	k := call{method: http.MethodPost, path: datasetPath(dataset) + "/deletes", unacknowledged: d.Key == "", header: http.Header{
 		"Idempotency-Key": {cmp.Or(d.Key, NewKey())},
 	}}
@@ -35,9 +41,9 @@ func (c *Client) DeleteEvents(ctx context.Context, dataset string, d Deletion) (
 		Force        bool      `json:"force,omitempty"`
 		Acknowledged time.Time `json:"acknowledged,omitzero"`
 	}{d.Where, d.Force, d.Acknowledged}
-	var reply struct{ Positions map[int]uint64 }
-	err := c.callJSON(ctx, k, request, &reply)
-	return reply.Positions, err
+	var reply Matches
+	err = c.callJSON(ctx, k, request, &reply)
+	return reply.Positions, reply.Warnings, err
 }
 
 // Matches is how many events a delete would have removed at Positions.

@@ -65,11 +65,37 @@ func (s *server) delete(limited context.Context, r *http.Request, grant control.
 	if err != nil {
 		return nil, err
 	}
+	var rehearsed *shard.Meaning
 	d.Rehearse = func(ctx context.Context, meaning shard.Meaning) error {
+		rehearsed = &meaning
 		return rehearse(ctx, d, meaning)
 	}
+	rechecking, cancel := context.WithTimeout(r.Context(), recheckDeadline)
+	defer cancel()
 	positions, err := s.Writes.Delete(r.Context(), auditedTenant(grant), d)
-	return map[string]any{"positions": positions}, err
+	reply := map[string]any{"positions": positions}
+	if err == nil && rehearsed != nil {
+		if warning := recheck(rechecking, d, *rehearsed); warning != "" {
+			reply["warnings"] = []string{warning}
+		}
+	}
+	return reply, err
+}
+
+// recheckDeadline counts from a delete's start, so that its reply comes no later than its failure could.
+const recheckDeadline = 25 * time.Second
+
+// recheck repeats the rehearsal of a delete that has been made. An event that came between the two, and
+// would have refused it, has not been deleted for that value, and so refuses this one. It returns a warning, or "".
+func recheck(ctx context.Context, d ingest.Deletion, meaning shard.Meaning) string {
+	_, err := d.Count(ctx, d.Where, meaning)
+	switch {
+	case err == nil || apierr.Is(err, apierr.NotFound):
+		return ""
+	case apierr.Is(err, apierr.BadQuery) || apierr.Is(err, apierr.NumericOverflow):
+		return "the delete is made, but it has left an event that was saved meanwhile, for which the condition has no result: " + apierr.From(err).Message
+	}
+	return "the delete is made, but the events that were saved meanwhile could not be checked. If a dry run is accepted, none was missed: " + apierr.From(err).Message
 }
 
 // rehearsalTimeout leaves a delete time to be written afterwards.

@@ -58,10 +58,10 @@ func (c *Delete) Run(ctx context.Context) error {
 		}
 	}
 	d.Key = cmp.Or(c.Key, client.NewKey()) // only now, since a key tells when its call was first sent
-	positions, err := api.DeleteEvents(ctx, c.Dataset, d)
+	positions, warnings, err := api.DeleteWithWarnings(ctx, c.Dataset, d)
 	if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Epoch != "" && c.Key == "" {
 		// The key was made just now, so this is no replay.
-		positions, err = api.WithEpoch(refusal.Epoch).DeleteEvents(ctx, c.Dataset, d)
+		positions, warnings, err = api.WithEpoch(refusal.Epoch).DeleteWithWarnings(ctx, c.Dataset, d)
 	}
 	if refusal, ok := errors.AsType[*client.Error](err); err != nil && (!ok || refusal.Status >= 500) {
 		return fmt.Errorf("%w\nSome shards may have the delete already. To finish it, run this again with --key %s", err, d.Key)
@@ -70,6 +70,9 @@ func (c *Delete) Run(ctx context.Context) error {
 		return inFlags(err)
 	}
 	fmt.Fprintf(os.Stderr, "deleted, in %d shards\n", len(positions))
+	for _, warning := range warnings {
+		fmt.Fprintln(os.Stderr, "warning:", printable(warning))
+	}
 	return nil
 }
 
