@@ -10,14 +10,16 @@ import (
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
-// In PostgreSQL each condition is true of its values, which are those of its fields in turn.
+// In PostgreSQL each condition is true of its values, which are those of its fields in turn, unless the event is kept.
 func TestOpenDifferences(t *testing.T) {
 	for name, c := range map[string]struct {
 		where  string
 		values []string
+		kept   bool
 	}{
 		// Only an event that is saved after the delete's rehearsal meets the condition with such a value.
-		"RG6": {"written::date = '2027-01-04'", []string{"2027/01/04"}},
+		"RG6":          {"written::date = '2027-01-04'", []string{"2027/01/04"}, false},
+		"RG6 in doubt": {`word !~ '^\w+$'`, []string{"é"}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			bug, _, _ := strings.Cut(name, " ")
@@ -26,8 +28,8 @@ func TestOpenDifferences(t *testing.T) {
 				t.Fatal(err)
 			}
 			isolate.ExpectFailure(t, bug, isolate.Limits{}, func(t *testing.T) {
-				if !condition.Filter.Eval(sql.Map(c.values, value.String), new(sql.Warnings)).Bool() {
-					t.Errorf("%s does not match %q", c.where, c.values)
+				if condition.Filter.Eval(sql.Map(c.values, value.String), new(sql.Warnings)).Bool() == c.kept {
+					t.Errorf("%s is %t of %q", c.where, c.kept, c.values)
 				}
 			})
 		})
