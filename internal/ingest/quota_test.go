@@ -629,3 +629,30 @@ func TestADroppedDatasetsNameIsFreedInTheEnd(t *testing.T) {
 		})
 	})
 }
+
+// LED3.
+func TestALimitHoldsOnANodeWhoseSurveyFoundItFar(t *testing.T) {
+	for limit, most := range map[quota.Limit]int64{quota.StoredBytes: 50_000, quota.RememberedKeys: 100, quota.FieldNames: 100, quota.FieldBytes: 4000} {
+		simtime.Test(t, func(t *testing.T) {
+			l, sent := newLimited(t, quota.Limits{}), 0
+			l.limits[limit] = most
+			l.must(l.resize("logs", 4))
+			send := func(n *Node) error {
+				sent++
+				_, err := n.Ingest(t.Context(), acme, request(fmt.Sprint(sent), eventWith(sent, sent+1)))
+				return err
+			}
+			idle, busy := l.nodes[0], l.nodes[1]
+			l.must(send(idle))
+			idle.datasets.RenewSurveys(t.Context())
+			for send(busy) == nil {
+			}
+			_, err := idle.handleReportUse(t.Context(), encodeUse("busy", busy.datasets.DrainUse()))
+			l.must(err)
+			sent--
+			if err := send(idle); !apierr.Is(err, apierr.QuotaExceeded) {
+				t.Errorf("past %v, batch %d got %v", limit, sent, err)
+			}
+		})
+	}
+}

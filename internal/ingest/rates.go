@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
 // Ingest nodes tell each other what they have granted, which makes a tenant's
-// rates hold for the whole cluster: see quota.Rates.
+// rates hold for the whole cluster: see quota.Rates. Limits on what is kept use that too: see writer.Client.DrainUse.
 
 const (
 	methodReportUse = "ingest.use.1"
@@ -109,6 +111,9 @@ func (n *Node) reportUse(ctx context.Context) {
 		silent := silence.among(peers)
 		n.rates.SetPeers(len(peers), silent)
 		report := n.rates.Drain(time.Now())
+		if kept := n.datasets.DrainUse(); n.datasets.ClusterVersion() >= version.V3 {
+			report = append(report, kept...)
+		}
 		message := encodeUse(n.cfg.Name, report)
 		for _, peer := range peers {
 			if len(report) == 0 && !silent[peer.Name] {
@@ -146,7 +151,7 @@ func (n *Node) handleReportUse(_ context.Context, message []byte) ([]byte, error
 	}
 	err := r.Done()
 	if err == nil {
-		n.rates.Hear(from, report, time.Now())
+		n.rates.Hear(from, slices.DeleteFunc(report, n.datasets.HearUse), time.Now())
 	}
 	return nil, err
 }

@@ -94,6 +94,8 @@ func (m moment) after(other moment) bool { return m.order > other.order }
 // account is what this node knows of one tenant's holdings.
 type account struct {
 	volume volumeAccount
+	// untold and heard are as in peers_use.go. heard only grows.
+	untold, heard amounts
 	// spreading admits claims without the lock, and spreadBytes adds up those since the survey began.
 	spreading   atomic.Pointer[spreading]
 	spreadBytes atomic.Int64
@@ -109,6 +111,7 @@ type account struct {
 // fieldSet is a dataset's field names: those that a survey found, and those admitted here since.
 type fieldSet struct {
 	began    moment
+	heard    quota.Limits
 	surveyed int
 	names    map[shard.FieldHash]bool
 }
@@ -273,6 +276,8 @@ func (c *Client) admitOnce(ctx context.Context, tenant shard.TenantID, cl *claim
 		cl.shardFields = nil
 		a.claims = append(a.claims, cl)
 		a.noteSpreading(cl, limits)
+		c.noteUse(tenant, a, quota.FieldBytes, cl.fieldBytes, limits.Get(quota.FieldBytes)-a.survey.fieldBytes/c.fieldLimitFactor())
+		c.noteUse(tenant, a, quota.Partitions, int64(cl.span)-int64(a.survey.spans[cl.dataset]), 0)
 	} else if apierr.Is(err, apierr.QuotaExceeded) {
 		a.refusedAt = now()
 	}
@@ -337,6 +342,11 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 		}
 	}
 	datasets, partitions := int64(len(s.spans))+weight*newDatasets, surveyedShards+weight*newShards
+	surveyedBytes := s.fieldBytes
+	if weight > 1 { // the survey is old
+		partitions += a.addedByOthers(quota.Partitions, &s.heard)
+		surveyedBytes += a.addedByOthers(quota.FieldBytes, &s.heard)
+	}
 	takesShards := cl.creates || cl.span > 1
 	for _, total := range []struct {
 		adds   bool
@@ -347,7 +357,7 @@ func (c *Client) checkTotals(a *account, cl *claim, limits quota.Limits, weight 
 		{cl.creates && !s.listed[cl.dataset], quota.DatasetNames, int64(len(s.listed)) + weight*newNames},
 		{takesShards, quota.Partitions, partitions},
 		{cl.fieldBytes > 0, quota.FieldBytes, cl.shardBytes + shardBytes},
-		{cl.fieldBytes > 0, quota.FieldBytes, (s.fieldBytes + weight*fieldBytes) / c.fieldLimitFactor()},
+		{cl.fieldBytes > 0, quota.FieldBytes, (surveyedBytes + weight*fieldBytes) / c.fieldLimitFactor()},
 	} {
 		err := limits.Check(total.limit, total.amount)
 		if total.adds && err != nil {
@@ -424,13 +434,13 @@ func (c *Client) admitNames(ctx context.Context, tenant shard.TenantID, a *accou
 	if set != nil {
 		set.addSurveyed(cl.shardFields)
 	}
-	if set == nil || asked.after(set.began) && (cl.creates || !set.farFrom(limits, cl)) {
+	if set == nil || asked.after(set.began) && (cl.creates || !set.farFrom(limits, cl, a.addedByOthers(quota.FieldNames, &set.heard))) {
 		if set != nil {
 			a.restSince(ctx, set.began)
 		}
 		// A new dataset lies in its home alone, which has just been read. Reading
 		// that again, with the account locked, would make creates take turns at the log.
-		set = &fieldSet{began: cl.shardAsked, names: map[shard.FieldHash]bool{}}
+		set = &fieldSet{began: cl.shardAsked, heard: a.heardSoFar(), names: map[shard.FieldHash]bool{}}
 		if !cl.creates || a.survey.spans[cl.dataset] > 0 {
 			set.began = now()
 			var err error
@@ -453,15 +463,16 @@ func (c *Client) admitNames(ctx context.Context, tenant shard.TenantID, a *accou
 		if err != nil {
 			return cl.naming(err, set.names)
 		}
+		c.noteUse(tenant, a, quota.FieldNames, int64(added), limits.Get(quota.FieldNames)-int64(len(set.names)+added))
 	}
 	set.add(cl)
 	return nil
 }
 
-func (set *fieldSet) farFrom(limits quota.Limits, cl *claim) bool {
+func (set *fieldSet) farFrom(limits quota.Limits, cl *claim, byOthers int64) bool {
 	lacking := set.lacks(cl)
 	claimed := len(set.names) - set.surveyed + lacking
-	return lacking == 0 || int64(set.surveyed+unseenNodes*claimed) <= limits.Get(quota.FieldNames)
+	return lacking == 0 || int64(set.surveyed+unseenNodes*claimed)+byOthers <= limits.Get(quota.FieldNames)
 }
 
 func (set *fieldSet) lacks(cl *claim) (lacking int) {

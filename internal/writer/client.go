@@ -69,6 +69,7 @@ type Client struct {
 	mu       sync.Mutex
 	known    map[shard.DatasetID]*knowledge
 	accounts map[shard.TenantID]*account
+	untold   []quota.Use
 }
 
 // seenStamp is a stamp, and when it came by the steady clock.

@@ -47,7 +47,7 @@ func (c *Client) admitIfSpreading(a *account, cl *claim, limits quota.Limits) bo
 	if time.Since(s.survey.began.time) > lasts || cl.shardBytes+cl.fieldBytes > half || slices.ContainsFunc(cl.fields, isNew) {
 		return false
 	}
-	if (s.survey.fieldBytes+unseenNodes*a.spreadBytes.Add(cl.fieldBytes))/c.fieldLimitFactor() > half {
+	if (s.survey.fieldBytes+a.addedByOthers(quota.FieldBytes, &s.survey.heard)+unseenNodes*a.spreadBytes.Add(cl.fieldBytes))/c.fieldLimitFactor() > half {
 		a.spreadBytes.Add(-cl.fieldBytes)
 		return false
 	}

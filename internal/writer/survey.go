@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -32,6 +33,8 @@ const (
 // survey is what a tenant's shards held at about one time.
 type survey struct {
 	began moment
+	// heard is account.heardSoFar, in a survey for quotas.
+	heard quota.Limits
 	// listed has every name in the directory, and spans the datasets that exist.
 	listed map[string]bool
 	spans  map[string]uint32
@@ -135,7 +138,7 @@ func (c *Client) askBriefly(ctx context.Context, shards []logtypes.Shard, questi
 // sample of the other shards that those datasets lie on. last is the previous survey's held, or nil.
 func (c *Client) surveyTenant(ctx context.Context, question shard.AskHoldings, last holdings, step time.Duration) (*survey, error) {
 	s, tenant := newSurvey(), question.Tenant
-	s.step = step
+	s.step, s.heard = step, c.account(tenant).heardSoFar()
 	seen, silent := map[logtypes.Shard]bool{}, map[logtypes.Shard]bool{}
 	var next []logtypes.Shard
 	want := func(at logtypes.Shard) {

@@ -81,6 +81,7 @@ type volumeAccount struct {
 	// surveyed was found by a survey that began at began, under those limits. began is zero until there is one.
 	surveyed, limits volume
 	began            moment
+	heard            quota.Limits
 	// partial is set if a shard was silent in that survey, so that the tenant may only seem far from its limits.
 	partial bool
 	// saving is on its way to the shards. saved has come there, or failed to, since the survey began.
@@ -128,8 +129,9 @@ func (c *Client) admitVolume(ctx context.Context, tenant shard.TenantID, adding 
 	if c.Limits == nil {
 		return func() {}, nil
 	}
-	asked, a, limits := now(), &c.account(tenant).volume, c.Limits(tenant)
-	if !a.admitIfFar(limits, adding) {
+	asked, account, limits := now(), c.account(tenant), c.Limits(tenant)
+	a := &account.volume
+	if !a.admitIfFar(limits, adding, account) {
 		if err := c.surveyVolume(ctx, tenant, a, asked); err != nil {
 			return nil, err
 		}
@@ -137,6 +139,10 @@ func (c *Client) admitVolume(ctx context.Context, tenant shard.TenantID, adding 
 			return nil, err
 		}
 	}
+	room := a.room(limits)
+	c.noteUse(tenant, account, quota.StoredBytes, adding.bytes, room.bytes)
+	c.noteUse(tenant, account, quota.RememberedKeys, adding.keys, room.keys)
+	c.noteUse(tenant, account, quota.Sources, adding.sources, room.sources)
 	return func() {
 		a.mu.Lock()
 		defer a.mu.Unlock()
@@ -144,19 +150,27 @@ func (c *Client) admitVolume(ctx context.Context, tenant shard.TenantID, adding 
 	}, nil
 }
 
+func (a *volumeAccount) room(limits quota.Limits) volume {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return volumeLimits(limits).plus(a.surveyed, -1).plus(a.saving, -1).plus(a.saved, -1)
+}
+
 // admitIfFar admits a block if no new survey is needed to be sure of it.
-func (a *volumeAccount) admitIfFar(limits quota.Limits, adding volume) bool {
+func (a *volumeAccount) admitIfFar(limits quota.Limits, adding volume, of *account) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	most, unseen := volumeLimits(limits), a.saving.plus(a.saved, 1).plus(adding, 1)
-	known, age := a.surveyed.plus(unseen, 1), time.Since(a.began.time)
+	byOthers := func(limit quota.Limit) int64 { return of.addedByOthers(limit, &a.heard) }
+	seen := a.surveyed.plus(volume{byOthers(quota.StoredBytes), byOthers(quota.RememberedKeys), byOthers(quota.Sources)}, 1)
+	known, age := seen.plus(unseen, 1), time.Since(a.began.time)
 	near := known.bytes > most.bytes/nearShare || known.keys > most.keys/nearShare || adding.sources > 0 && known.sources > most.sources/nearShare
 	usable := a.limits == most && (!near || age < oldestNearSurvey)
 	if a.began == (moment{}) {
 		// A tenant's first block need not wait, unless the admin has had reason to limit it, or it starts a source.
 		usable = limits[quota.StoredBytes] == 0 && !near && adding.sources == 0
 	}
-	if !usable || checkVolume(limits, a.surveyed.plus(unseen, unseenNodes), adding) != nil {
+	if !usable || checkVolume(limits, seen.plus(unseen, unseenNodes), adding) != nil {
 		return false
 	}
 	a.due = a.due || age > farSurveyLasts || (near || a.partial) && age > surveyLasts
@@ -206,7 +220,7 @@ func (c *Client) surveyVolume(ctx context.Context, tenant shard.TenantID, a *vol
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.surveyed, a.limits, a.began = volume{s.blockBytes, s.keys, s.sources}, limits, s.began
-	a.saved, a.due, a.partial = a.saved.plus(shown, -1), false, s.partial
+	a.saved, a.due, a.partial, a.heard = a.saved.plus(shown, -1), false, s.partial, s.heard
 	return nil
 }
 
