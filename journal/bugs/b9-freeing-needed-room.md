@@ -1,8 +1,8 @@
 # B9: A blob node without room could not free its half-dead segments
 
-- Status: fixed
+- Status: partly fixed: open on a file system without holes
 - Kind: hang
-- Test: `TestRoomIsFreedWithoutAnyRoom`, `TestRoomIsFreedWithoutADeadPage` and `TestACrashWhileFreeingWithoutRoomLosesNothing` in internal/blob/volume
+- Test: `TestRoomIsFreedWithoutAnyRoom`, `TestRoomIsFreedWithoutADeadPage` and `TestACrashWhileFreeingWithoutRoomLosesNothing` in internal/blob/volume. Expected to fail: `TestRoomIsFreedWithoutAnyRoomOrHoles` in internal/blob/volume
 - Cost: segments may have holes; up to 2 MiB of each blob disk
 - Format: the file `BALLAST`, which d33a325 ignores
 

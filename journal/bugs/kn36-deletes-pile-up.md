@@ -1,9 +1,9 @@
 # KN36: Deletes were refused while a blob node was away
 
-- Status: fixed, up to `pending_delete_bytes`
+- Status: partly fixed: the deletes still count towards `pending_delete_bytes`
 - Kind: broken promise
 - Found by: a model's reading of the code
-- Test: `TestDeletesThatWaitOnlyForABlobNodeRefuseNoOthers` in internal/retention
+- Test: `TestDeletesThatWaitOnlyForABlobNodeRefuseNoOthers` in internal/retention. Expected to fail: `TestTheTextOfDeletesThatWaitForABlobNodeRefusesNoOthers` in internal/retention
 - Cost: a delete that meets `pending_deletes` asks the blob nodes whether one is away, and its shard again
 - Format: from cluster version 3, the section `WithoutCollected` (tag 136) in `AskDeleteLoad`
 

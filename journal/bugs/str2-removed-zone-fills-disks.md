@@ -1,9 +1,9 @@
 # STR2: Removing a lost zone filled the other disks
 
-- Status: fixed
+- Status: partly fixed: open for disks that were over four fifths full, and if three zones are left
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestRemovingHostsLeavesRoomForNewObjects` and `TestRemovingAZoneLeavesRoomOnDisksThatWereNearlyFull` in internal/blob/blobserver
+- Test: `TestRemovingHostsLeavesRoomForNewObjects` and `TestRemovingAZoneLeavesRoomOnDisksThatWereNearlyFull` in internal/blob/blobserver. Expected to fail: `TestRemovingOneOfFourZonesLeavesRoom` in internal/blob/blobserver
 - Cost: a drain that changes the scheme waits while other nodes are over four fifths full. In two zones, so do a blob's third copy and its spare fragments beyond the first
 - Format: the call `blob.room`, from cluster version 3. Before that a node goes by its own disk.
 

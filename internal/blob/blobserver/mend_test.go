@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
@@ -15,6 +16,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
 	"github.com/lanternwatch/shardlog/internal/blob/stripe"
 	"github.com/lanternwatch/shardlog/internal/disk"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // hostsWith returns the most nodes that have different parts of one form of an object, and how many a read of that needs.
@@ -446,4 +448,34 @@ func TestAnotherHostStandsInForAFullOnesFragments(t *testing.T) {
 	fillDisk(full)
 	c.start(full)
 	c.eventually("six fragments on the others", func() error { return canLose(c.nodes[:6], all, 2) })
+}
+
+func TestRemovingOneOfFourZonesLeavesRoom(t *testing.T) {
+	isolate.ExpectFailure(t, "STR2", isolate.Limits{}, func(t *testing.T) {
+		c := newCluster(t, 4, 3, testPace)
+		for i := range c.members {
+			c.members[i].Zone = fmt.Sprint("zone-", i)
+		}
+		c.announce()
+		c.awaitCopies(c.fill("a", 200))
+		left := c.nodes[:3]
+		for _, n := range left {
+			if err := n.volume.Upkeep(t.Context()); err != nil {
+				t.Skip(err)
+			}
+			for room := int64(0); room == 0 || n.volume.CheckCapacity() != nil; room += 4 << 10 {
+				n.dir.SetCapacity(n.dir.Used() + room)
+			}
+		}
+		c.cutPower(c.nodes[3])
+		c.members = slices.Clone(c.members[:3])
+		c.announceTo(left...)
+		for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(repairTick) {
+			for _, n := range left {
+				if err := n.volume.CheckCapacity(); err != nil {
+					t.Fatalf("repair has filled %s: %v", n.name, err)
+				}
+			}
+		}
+	})
 }
