@@ -896,7 +896,7 @@ components:
         retention: {type: string, description: A duration such as 336h or "forever"}
         autoscale: {type: boolean}
         erase_within: {type: string, description: "How long deleted events may stay on the disks: 168h at first, and 10m at least"}
-        equal_requests: {type: string, enum: [refuse, keep], description: "What becomes of a shipper's request that has the bytes of an earlier one, and no key, id or time finer than a millisecond: refuse at first"}
+        equal_requests: {type: string, enum: [refuse, keep], description: "What becomes of a shipper's request that has the bytes of an earlier one, and nothing to show that it is a retry: refuse at first"}
         derived: {type: object, additionalProperties: {type: string}, description: Names and their SQL expressions. It replaces all of them}
         weight: {type: string, description: "The field that says how many times each event counts, or empty for none"}
         create: {type: boolean, default: true, description: "If false, a dataset that does not exist is 404"}

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lanternwatch/shardlog/client/affinity"
+	"github.com/lanternwatch/shardlog/internal/api/elastic"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/grow"
 	"github.com/lanternwatch/shardlog/internal/clock"
@@ -119,7 +120,7 @@ func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Se
 			coalesce.endRequest(x.lingered.Load() && r.Header[waitedHeader] == nil)
 		}),
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(context.WithValue(ctx, acceptedKey{}, time.Now()), connKey{}, conn)
+			return context.WithValue(context.WithValue(elastic.WithConnection(ctx), acceptedKey{}, time.Now()), connKey{}, conn)
 		},
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if counted, ok := conn.(*headerConn); ok {

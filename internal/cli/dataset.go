@@ -41,7 +41,7 @@ type datasetSettings struct {
 	Retention     string `placeholder:"DURATION" help:"How long events are kept, such as 336h, or forever. Older ones are deleted for good."`
 	EraseWithin   string `placeholder:"DURATION" help:"How long deleted events may stay on the disks: 10m at least."`
 	Autoscale     *bool  `negatable:"" help:"Whether partitions follow the load."`
-	EqualRequests string `placeholder:"refuse|keep" help:"What becomes of a shipper's request that has the same bytes as an earlier one, and no key, id or time finer than a millisecond. With keep, its retries count twice."`
+	EqualRequests string `placeholder:"refuse|keep" help:"What becomes of a shipper's request that has the same bytes as an earlier one, and nothing to show that it is a retry. With keep, its retries count twice."`
 
 	Derive   map[string]string `placeholder:"NAME=SQL" mapsep:"none" help:"Add or change a derived field, which queries can use like any other. Repeat for several."`
 	Underive []string          `placeholder:"NAME" sep:"none" help:"Remove a derived field."`

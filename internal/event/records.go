@@ -48,13 +48,22 @@ type Notes struct {
 	Reason   string
 	// Ignored is the first thing that was not understood.
 	Ignored string
-	// Identified is set by an id or a fine time that the events' own times may not show.
+	// FineTime is a time finer than a millisecond that the events' own times may not show. Identified is set by two such that differ, or by an id.
 	Identified bool
+	FineTime   uint64
 }
 
 // Add takes in notes on a later part of the request.
 func (n *Notes) Add(later Notes) {
-	*n = Notes{n.Rejected + later.Rejected, cmp.Or(n.Reason, later.Reason), cmp.Or(n.Ignored, later.Ignored), n.Identified || later.Identified}
+	*n = Notes{n.Rejected + later.Rejected, cmp.Or(n.Reason, later.Reason), cmp.Or(n.Ignored, later.Ignored), n.Identified || later.Identified, n.FineTime}
+	n.NoteTime(later.FineTime)
+}
+
+// NoteTime takes a time in nanoseconds that an event has beside its own.
+func (n *Notes) NoteTime(nanos uint64) {
+	if !n.Identified && nanos >= 1e17 && nanos%1e6 != 0 {
+		n.Identified, n.FineTime = n.FineTime != 0 && n.FineTime != nanos, nanos
+	}
 }
 
 // Lines gives emit each event of a body as a line of JSON, which is good only during the call.

@@ -1,7 +1,11 @@
 package contract
 
 import (
+	"bufio"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"testing"
@@ -9,6 +13,62 @@ import (
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
+
+func stamped(n int) string {
+	return fmt.Sprintf(`{"index": {}}`+"\n"+`{"@timestamp": "2027-01-08T08:00:00.001001Z", "n": %d}`+"\n", n)
+}
+
+// SHP1.
+func TestASyslogDaemonsEqualRequestsOnOneConnectionAreNew(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "2", "--ingest", "2")
+	me := newTenant(t, c, "acme")
+	later := strings.Replace(stamped(1), "001001Z", "001002Z", 1)
+	for i, r := range []struct {
+		agent, via, body string
+		reconnects       bool
+		want             string
+	}{
+		{"syslog-ng", "", stamped(1) + stamped(1), false, "[[6]]"},
+		{"syslog-ng", "", stamped(1), false, "[[3]]"},
+		{"syslog-ng", "", stamped(1) + "{\"index\": {}}\n{\"a\"}\n", false, "[[6]]"},
+		{"syslog-ng", "", stamped(1) + later, false, "[[2]]"},
+		{"syslog-ng", "", stamped(1), true, "[[1]]"},
+		{"syslog-ng", "1.1 balancer", stamped(1), false, "[[1]]"},
+		{"Filebeat", "", stamped(1) + stamped(1), false, "[[2]]"},
+	} {
+		for j, url := range []string{c.URL, c.Node("ingest-1").HTTP} {
+			name, address := fmt.Sprintf("d%d_%d", i, j), strings.TrimPrefix(url, "http://")
+			var conn net.Conn
+			for range 3 {
+				if conn == nil || r.reconnects {
+					var err error
+					conn, err = net.Dial("tcp", address)
+					if err != nil {
+						t.Fatal(err)
+					}
+					defer conn.Close()
+				}
+				request, _ := http.NewRequest("POST", url+"/"+name+"/_bulk", strings.NewReader(r.body))
+				request.Header = http.Header{"User-Agent": {r.agent}, "Authorization": {"Bearer " + me.token}}
+				if r.via != "" {
+					request.Header.Set("Via", r.via)
+				}
+				if err := request.Write(conn); err != nil {
+					t.Fatal(err)
+				}
+				reply, err := http.ReadResponse(bufio.NewReader(conn), request)
+				if err != nil {
+					t.Fatal(err)
+				}
+				if text, _ := io.ReadAll(reply.Body); reply.StatusCode != http.StatusOK {
+					t.Fatalf("%s: got %d %s", name, reply.StatusCode, text)
+				}
+			}
+			me.wantRows("SELECT count(*) FROM "+name, r.want)
+		}
+	}
+}
 
 func TestEqualRequestsAreNeverDroppedInSilence(t *testing.T) {
 	t.Parallel()
@@ -25,6 +85,9 @@ func TestEqualRequestsAreNeverDroppedInSilence(t *testing.T) {
 	}
 	loki := func(nanos string) string {
 		return `{"streams": [{"stream": {"job": "j"}, "values": [["1800000000000000000", "a"], ["` + nanos + `", "b"]]}]}`
+	}
+	equalLogs := func(times string) string {
+		return `{"resourceLogs": [{"scopeLogs": [{"logRecords": [{` + times + `}, {` + times + `}]}]}]}`
 	}
 	const push, span, badItem = "/loki/api/v1/push", `, "spanId": "0102030405060708"`, "{\"index\": {}}\n{\"a\"}\n"
 	// Each request has two good events. told is in the reply to its repeat, or empty if that is sure to be a retry.
@@ -47,6 +110,12 @@ func TestEqualRequestsAreNeverDroppedInSilence(t *testing.T) {
 		{push, loki("1800000001000000000"), "", "400 bad_request"},
 		{push, loki("1800000001000000001"), "", ""},
 		{push, loki("1800000001000000000"), "k", ""},
+		// SHP1
+		{"/v1/logs", equalLogs(`"timeUnixNano": "1800000000000000001"`), "", `"rejectedLogRecords":"2"`},
+		{"/v1/logs", equalLogs(`"timeUnixNano": "1800000000000000000", "observedTimeUnixNano": "1800000000000000001"`), "", `"rejectedLogRecords":"2"`},
+		{"/NAME/_bulk", stamped(1) + stamped(1), "", `"status":409`},
+		{"/NAME/_bulk", stamped(1) + stamped(2), "", ""},
+		{push, `{"streams": [{"stream": {"job": "j"}, "values": [["1800000000000000001", "a"], ["1800000000000000001", "a"]]}]}`, "", "400 bad_request"},
 	} {
 		for _, setting := range []string{"refuse", "keep"} {
 			name := fmt.Sprint(setting, i)

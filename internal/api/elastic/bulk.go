@@ -77,6 +77,8 @@ type Outcome struct {
 	packedErrors bool
 	// receipt is set if the request was one batch.
 	receipt ingest.Receipt
+	// digest is for digestHeader.
+	digest  string
 	release func()
 }
 
@@ -97,6 +99,8 @@ type request struct {
 	defaultIndex string
 	// ignoresItems is set if its sender takes any 200 to mean that all is saved.
 	ignoresItems bool
+	// answered is such a sender's answeredHeader.
+	answered string
 	// maySlice is set if it is held whole, and can be saved in slices should a batch prove too large.
 	maySlice bool
 	// isSlice is set if it is a slice of its sender's request, after so many lines.
@@ -123,9 +127,15 @@ type request struct {
 func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
 	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, hasKey: intake.HasKey(r), scope: intake.ScopeOf(r), defaultIndex: r.PathValue("dataset")}
 	b.ignoresItems = ignoresItems(r)
+	if b.ignoresItems {
+		TellAnswered(r)
+		b.answered = r.Header.Get(answeredHeader)
+	}
 	outcome, err := b.serve(r)
 	if err != nil {
 		b.memory.Release()
+	} else if b.ignoresItems {
+		outcome.digest = digestOf(b.key)
 	}
 	return outcome, err
 }

@@ -1,48 +1,59 @@
 package elastic
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // answerRepeats deals with the items that this try has not saved.
 func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool) error {
-	if err := b.judgeRepeats(ctx, o, identified); err != nil {
+	if !slices.ContainsFunc(o.items, func(it item) bool { return it.refused() || !it.savedNow }) {
+		return nil
+	}
+	if !identified && !b.isSlice { // whose whole request has been surveyed
+		err := b.in.Convert(ctx, b.tenant, func() error {
+			var found evidence
+			found.add(o.items)
+			identified = b.isIdentifiedBy(&found)
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	var keyAsNew string
+	if !identified {
+		keyAsNew = b.keyAsNew()
+	}
+	if err := b.judgeRepeats(ctx, o, identified, keyAsNew); err != nil {
 		return err
 	}
 	if err := b.excuseRepeats(ctx, o.items); err != nil {
 		return err
 	}
-	return b.saveStandIns(ctx, o.items)
+	return b.saveStandIns(ctx, o.items, cmp.Or(keyAsNew, b.key))
 }
 
 // judgeRepeats is for those of them that are not refused: see intake/equal.go.
-func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool) error {
+func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool, keyAsNew string) (err error) {
 	repeats := map[string][]*item{}
 	for i := range o.items {
 		if it := &o.items[i]; it.saved() && !it.savedNow {
 			repeats[it.index] = append(repeats[it.index], it)
 		}
 	}
-	if len(repeats) == 0 {
-		return nil
-	}
-	err := b.in.Convert(ctx, b.tenant, func() error {
-		identified = identified || identifies(o.items)
-		return nil
-	})
-	if err != nil {
-		return err
-	}
 	for _, index := range slices.Sorted(maps.Keys(repeats)) {
-		key, err := b.in.JudgeRepeat(ctx, b.index(index, nil).batch, identified)
+		key := keyAsNew
+		if key == "" {
+			key, err = b.in.JudgeRepeat(ctx, b.index(index, nil).batch, identified)
+		}
 		switch {
 		case err != nil:
 			return err
@@ -68,10 +79,24 @@ func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool)
 	return nil
 }
 
-// identifies reports whether a repeat of a request with these items is sure to be its retry.
-func identifies(items []item) bool {
-	scratch := new(block.Builder)
-	return slices.ContainsFunc(items, func(it item) bool { return it.saved() && (it.hasID() || intake.HasFineTime(it.document, scratch)) })
+// evidence is what a request's items have that no other request's would.
+type evidence struct {
+	hasID bool
+	times intake.Times
+}
+
+func (e *evidence) add(items []item) {
+	for i := 0; i < len(items) && !e.hasID; i++ {
+		if it := &items[i]; it.saved() {
+			e.hasID = it.hasID()
+			e.times.Add(it.document)
+		}
+	}
+}
+
+// isIdentifiedBy reports whether a repeat is sure to be a retry. A syslog daemon gives one time to all that it reads at once.
+func (b *request) isIdentifiedBy(e *evidence) bool {
+	return b.hasKey || e.hasID || e.times.Advance() || !b.ignoresItems && e.times.Identify()
 }
 
 func (it *item) hasID() bool {

@@ -58,10 +58,14 @@ func WriteError(w http.ResponseWriter, r *http.Request, err error) {
 	_ = json.NewEncoder(w).Encode(map[string]any{"status": status, "error": failure{typeOf(f.Code), f.Message, f.Code, f.Message}}) // the client has left
 }
 
-func (o *Outcome) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+func (o *Outcome) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer o.release()
 	setHeader(w.Header())
 	intake.SetReceipt(w.Header(), o.receipt)
+	if o.digest != "" {
+		w.Header().Set(digestHeader, o.digest)
+		NoteAnswer(r, w.Header())
+	}
 	const usualItemBytes = 96
 	out := make([]byte, 0, min(usualItemBytes*len(o.items), mostBuffered)+1024)
 	// Some shippers look for "errors":false as text, and only near the start.

@@ -37,12 +37,13 @@ func (b *request) canSlice() bool {
 
 func (b *request) slice(number int) *request {
 	return &request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, scope: b.scope, outerKeys: []string{b.key},
-		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, ignoresItems: b.ignoresItems}
+		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, ignoresItems: b.ignoresItems, answered: b.answered}
 }
 
 // survey reads all slices, so that a bad action, or a lack of memory, refuses the request before any is saved.
 func (b *request) survey(ctx context.Context, packed [][]byte) (events map[string]int, identified bool, err error) {
-	events, identified = map[string]int{}, b.hasKey
+	events = map[string]int{}
+	var found evidence
 	held, slice := b.memory.Bytes(), b.slice(0)
 	for i := 0; i < len(packed) && err == nil; i++ {
 		err = b.in.Convert(ctx, b.tenant, func() error {
@@ -59,12 +60,12 @@ func (b *request) survey(ctx context.Context, packed [][]byte) (events map[strin
 			for name, batch := range byIndex(items) {
 				events[name] += len(batch)
 			}
-			identified = identified || identifies(items)
+			found.add(items)
 			b.memory.ShrinkTo(held)
 			return b.memory.Grow(max(sliceRoomBytes, 2*len(text)))
 		})
 	}
-	return events, identified, err
+	return events, b.isIdentifiedBy(&found), err
 }
 
 // saveInSlices replaces each slice with its part of the reply.

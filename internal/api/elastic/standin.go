@@ -17,7 +17,7 @@ import (
 const mostStandInBytes = 64 << 10
 
 // saveStandIns saves an event for each document that is refused for itself, if its sender would drop that unnoticed.
-func (b *request) saveStandIns(ctx context.Context, items []item) error {
+func (b *request) saveStandIns(ctx context.Context, items []item, requestKey string) error {
 	if !b.ignoresItems {
 		return nil
 	}
@@ -30,7 +30,7 @@ func (b *request) saveStandIns(ctx context.Context, items []item) error {
 	}
 	for name, items := range refused {
 		batch := b.index(name, nil).batch
-		batch.Key, batch.Selection, batch.Prepaid = b.key+"-refused", intake.WithinLenient(b.limits), true
+		batch.Key, batch.Selection, batch.Prepaid = requestKey+"-refused", intake.WithinLenient(b.limits), true
 		err := b.in.Convert(ctx, b.tenant, func() (err error) {
 			scratch := new(block.Builder)
 			for i := 0; i < len(items) && err == nil; i++ {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"hash/maphash"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -20,7 +22,7 @@ import (
 
 // ErrRepeat is what the sender of a repeat that is not identified is told, in a way that it does not retry.
 var ErrRepeat = apierr.New(apierr.BadRequest, "not saved again: a request with the same bytes was saved within the key window, and nothing tells this one from a retry of that. "+
-	`If it is meant as new, give events ids or times finer than a millisecond, send an Idempotency-Key, or set the dataset's "equal_requests" to "keep"`)
+	`If it is meant as new, give events ids or times of their own that are finer than a millisecond, send an Idempotency-Key, or set the dataset's "equal_requests" to "keep"`)
 
 // HasKey reports whether a request is identified by its header.
 func HasKey(r *http.Request) bool { return r.Header.Get("Idempotency-Key") != "" }
@@ -28,33 +30,63 @@ func HasKey(r *http.Request) bool { return r.Header.Get("Idempotency-Key") != ""
 // ScopeOf returns the ingest.EventIdentity.Scope of a request's events.
 func ScopeOf(r *http.Request) shard.Key { return shard.KeyOf(r.Header.Get("Idempotency-Key")) }
 
-// HasFineTime reports whether any line of JSON is an event whose own time is not a whole millisecond. Two replicas can log one line in the same one.
-func HasFineTime(lines []byte, scratch *block.Builder) bool {
-	for line := range bytes.Lines(lines) {
-		scratch.Reset()
-		if event.Parse(scratch, event.Body{Format: event.NDJSON, Data: line}) == nil && scratch.Rows() > 0 && scratch.Time(0)%int64(time.Millisecond) != 0 {
-			return true
-		}
-	}
-	return false
+// Times finds out whether a request's times identify it. That takes one which is finer than a millisecond, since
+// two replicas can log a line in the same one. And a shipper may stamp all lines of a burst alike, and cut them into equal requests.
+type Times struct {
+	scratch      block.Builder
+	first        int64
+	fine, differ bool
+	// hashes of the events show whether any are equal.
+	hashes []uint64
 }
 
-var errFineTime = errors.New("an event has a time finer than a millisecond")
+var lineSeed = maphash.MakeSeed()
+
+// Add takes an event as JSON.
+func (t *Times) Add(line []byte) {
+	t.scratch.Reset()
+	if t.Advance() || event.Parse(&t.scratch, event.Body{Format: event.NDJSON, Data: line}) != nil || t.scratch.Rows() == 0 {
+		return
+	}
+	at := t.scratch.Time(0)
+	if len(t.hashes) == 0 {
+		t.first = at
+	}
+	t.fine, t.differ = t.fine || at%int64(time.Millisecond) != 0, t.differ || at != t.first
+	if len(t.hashes) < mostCompared {
+		t.hashes = append(t.hashes, maphash.Bytes(lineSeed, bytes.TrimSpace(line)))
+	}
+}
+
+// mostCompared bounds the events among which equal ones are looked for.
+const mostCompared = 1 << 14
+
+// Advance reports whether the events have several times, of which one is fine. That identifies any sender's request.
+func (t *Times) Advance() bool { return t.fine && t.differ }
+
+// Identify is Advance, but also accepts a single fine time if no two events are equal.
+func (t *Times) Identify() bool {
+	return t.fine && (t.differ || len(slices.Compact(slices.Sorted(slices.Values(t.hashes)))) == len(t.hashes))
+}
+
+var errIdentified = errors.New("the events' times identify the request")
 
 // identify reports whether a batch's events identify it, and if not how many they are.
 func identify(b Batch) (identified bool, events int, err error) {
-	scratch := new(block.Builder)
+	var times Times
 	notes, err := b.eachLine(func(line []byte) error {
 		events++
-		if HasFineTime(line, scratch) {
-			return errFineTime
+		times.Add(line)
+		if times.Advance() {
+			return errIdentified
 		}
 		return nil
 	})
-	if err != nil && err != errFineTime { // no refusal would be true of a request that is saved
+	if err != nil && err != errIdentified { // no refusal would be true of a request that is saved
 		return false, 0, apierr.New(apierr.Unavailable, "the request was saved before, and this node can't tell whether as a retry: %v", err)
 	}
-	return notes.Identified || err != nil, events, nil
+	times.fine = times.fine || b.hasFineTime || notes.FineTime != 0
+	return notes.Identified || times.Identify(), events, nil
 }
 
 // JudgeRepeat is for a batch whose key had been used. It returns a new key if the batch

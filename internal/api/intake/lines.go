@@ -44,7 +44,7 @@ func (in *Intake) toLines(ctx context.Context, b *Batch, notes *event.Notes) (od
 		*notes, err = b.eachLine(b.addLine)
 		return err
 	})
-	b.Whole, b.Identified = nil, b.Identified || notes.Identified
+	b.Whole, b.Identified, b.hasFineTime = nil, b.Identified || notes.Identified, notes.FineTime != 0
 	noted := notes.Rejected > 0 || notes.Ignored != ""
 	if noted {
 		in.odd.note(b)

@@ -100,6 +100,8 @@ type Batch struct {
 	EarlierKeys []string
 	// Identified is set if the request has a key or an id: see equal.go. SaveSifted looks into its events itself.
 	Identified bool
+	// hasFineTime keeps event.Notes.FineTime once the batch is lines.
+	hasFineTime bool
 }
 
 // Saved is what came of SaveSifted.

@@ -47,8 +47,9 @@ type flattener struct {
 	firstReason string
 	// ignored is the first thing in the request that was not understood.
 	ignored error
-	// identified is set by a span id, or by a time finer than a millisecond that the lines may not show.
+	// identified is set by a span id, or by two different times finer than a millisecond that the lines may not show.
 	identified bool
+	fineTime   uint64
 
 	// Of the record being written.
 	start    int
@@ -148,7 +149,11 @@ func (f *flattener) addSpan(s *traces.Span) {
 func repairNanos(n uint64) uint64 { return uint64(event.RepairNanos(int64(n))) }
 
 func (f *flattener) noteIdentity(spanID []byte, nanos uint64) {
-	f.identified = f.identified || idText(spanID) != "" || nanos >= 1e17 && nanos%1e6 != 0
+	f.identified = f.identified || idText(spanID) != ""
+	if nanos >= 1e17 && nanos%1e6 != 0 {
+		f.fineTime = cmp.Or(f.fineTime, nanos)
+		f.identified = f.identified || f.fineTime != nanos
+	}
 }
 
 // part writes a span's event or link.

@@ -198,7 +198,8 @@ func hexDigits(n uint32) uint64 {
 func repairNanos(n uint64) uint64 { return uint64(event.RepairNanos(int64(n))) }
 
 func (d *decoder) begin(nanos, otherNanos uint64, spanID []byte) {
-	d.Identified = d.Identified || isID(spanID) || otherNanos >= 1e17 && otherNanos%1e6 != 0
+	d.Identified = d.Identified || isID(spanID)
+	d.NoteTime(otherNanos)
 	switch {
 	case nanos >= endOfTime:
 		d.reject("its time is past the year 2261")
