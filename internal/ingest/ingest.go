@@ -72,8 +72,9 @@ type batch struct {
 	charged bool
 	// earlier, unless it is nil, gets the hashes that earlier builds gave its body: see content.go.
 	earlier *shard.Content
-	// prepaid, selection, homeOnly and replaces are as in Request.
+	// prepaid, hasRoom, selection, homeOnly and replaces are as in Request.
 	prepaid   bool
+	hasRoom   bool
 	selection uint64
 	homeOnly  bool
 	replaces  bool
@@ -143,7 +144,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	held.Beside(r.ConversionBytes)
 	b := &batch{
 		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly, replaces: r.Replaces,
-		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx), lost: r.lost, forwarded: r.lost != nil,
+		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx), lost: r.lost, hasRoom: r.HasRoom, forwarded: r.lost != nil || r.HasRoom,
 	}
 	defer b.sent.free()
 	// The whole body comes before a processor, so that a slow sender holds
@@ -316,6 +317,7 @@ func (n *Node) saveBlock(to logtypes.Shard, g *group) (writer.Saved, error) {
 		ctx = blob.LeaveBy(ctx, g.commit.leaveBy(time.Now()))
 	}
 	block := *b
+	block.HasRoom = !slices.ContainsFunc(g.batches, func(b *batch) bool { return !b.hasRoom })
 	block.BeforeAppend = func(ctx context.Context) error { return n.awaitPredecessors(ctx, to, g) }
 	saved, err := n.datasets.Save(ctx, id, to, block)
 	if writer.IsRefusal(err) || apierr.Is(err, apierr.OffsetMismatch) {

@@ -147,6 +147,8 @@ type Request struct {
 	Identity EventIdentity
 	// lost is as in batch.
 	lost map[shard.EventID]bool
+	// HasRoom is set while this node's ReserveRoom holds room for the batch.
+	HasRoom bool
 	// HomeOnly makes the batch fail, for a reason that may pass, if its key belongs to any shard but the dataset's home.
 	HomeOnly bool
 	// Replaces has the batch take the place of all the dataset's events.

@@ -74,6 +74,21 @@ func (n *Node) ReserveKey(ctx context.Context, t Tenant, dataset, key string, se
 	return classify(n.datasets.ReserveKey(ctx, id, shard.KeyOf(key), selection))
 }
 
+// ReserveRoom is as in writer.Client. The batches must then have Request.HasRoom.
+func (n *Node) ReserveRoom(ctx context.Context, t Tenant, datasets []string, key string, bytes int) (end func(), err error) {
+	ids := make([]shard.DatasetID, len(datasets))
+	for i, name := range datasets {
+		ids[i], err = identify(t, name, key)
+		if err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
+	defer cancel()
+	end, err = n.datasets.ReserveRoom(ctx, ids, shard.KeyOf(key), int64(bytes))
+	return end, classify(err)
+}
+
 // CanReserveKeys reports whether the cluster's version allows the selections that ReserveKey is for.
 func (n *Node) CanReserveKeys() bool { return n.datasets.ClusterVersion() >= version.V3 }
 

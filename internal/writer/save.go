@@ -33,6 +33,8 @@ type Block struct {
 	Epoch shard.Epoch
 	// Arrivals are the times that its events got if they gave none. In an earlier try they got others.
 	Arrivals []int64
+	// HasRoom is set if ReserveRoom has admitted all of its batches.
+	HasRoom bool
 	// BeforeAppend, if set, is called once the block is stored. Save returns its error, and appends no record then.
 	BeforeAppend func(context.Context) error
 
@@ -155,7 +157,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 // admitBlock checks a block against the quotas and the log node's memory. Call end once its record has a verdict or is given up.
 func (c *Client) admitBlock(ctx context.Context, tenant shard.TenantID, to logtypes.Shard, b *Block) (end func(), err error) {
 	adding := volumeOf(b)
-	if b.isRepeat || b.replaces != nil && adding.bytes <= 0 {
+	if b.isRepeat || b.HasRoom || b.replaces != nil && adding.bytes <= 0 {
 		return func() {}, nil
 	}
 	end, err = c.admitVolume(ctx, tenant, adding)

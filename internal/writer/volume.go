@@ -156,6 +156,42 @@ func (a *volumeAccount) room(limits quota.Limits) volume {
 	return volumeLimits(limits).plus(a.surveyed, -1).plus(a.saving, -1).plus(a.saved, -1)
 }
 
+// ReserveRoom admits a batch with this key to each of a tenant's datasets, all or none, so that no quota on
+// datasets, bytes or keys refuses one after another is saved. Call end once they are saved or given up.
+func (c *Client) ReserveRoom(ctx context.Context, ids []shard.DatasetID, key shard.Key, bytes int64) (end func(), err error) {
+	endVolume, err := c.admitVolume(ctx, ids[0].Tenant, volume{bytes: bytes, keys: int64(len(ids))})
+	if err != nil {
+		return nil, err
+	}
+	creations := make([]claim, len(ids))
+	end = func() {
+		endVolume()
+		for i := range creations {
+			creations[i].end()
+		}
+	}
+	err = forEach(ids, func(i int, id shard.DatasetID) error {
+		s, err := c.Metadata(ctx, id)
+		if err == nil && !s.Exists {
+			creations[i] = claim{dataset: id.Name, creates: true, span: 1}
+			err = c.admit(ctx, id.Tenant, &creations[i])
+		}
+		if err != nil {
+			return err
+		}
+		to, err := c.Route(ctx, id, key)
+		if err != nil {
+			return err
+		}
+		return c.admitKeys(ctx, id.Tenant, to, 1)
+	})
+	if err != nil {
+		end()
+		return nil, err
+	}
+	return end, nil
+}
+
 // admitIfFar admits a block if no new survey is needed to be sure of it.
 func (a *volumeAccount) admitIfFar(limits quota.Limits, adding volume, of *account) bool {
 	a.mu.Lock()

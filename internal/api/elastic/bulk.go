@@ -112,6 +112,8 @@ type request struct {
 	goodIndex string
 	// prepaid is set once all of its batches have been charged to the tenant's rates.
 	prepaid bool
+	// hasRoom is set once the quotas have admitted them all: see reserveRoom.
+	hasRoom bool
 	// charged is set once its only batch has been.
 	charged atomic.Bool
 	// ages and lodged are by index, and only for a request with several: see unborn.go.
@@ -207,6 +209,11 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 	if err := b.takeEarlierKey(ctx, batches); err != nil {
 		return err
 	}
+	end, err := b.reserveRoom(ctx, outcome.items)
+	if err != nil {
+		return err
+	}
+	defer end()
 	if err := b.recallLodged(ctx, batches); err != nil {
 		return err
 	}

@@ -58,7 +58,7 @@ func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool,
 		case err != nil:
 			return err
 		case key != "":
-			again := request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, key: key, prepaid: true, isSlice: b.isSlice, ignoresItems: b.ignoresItems}
+			again := request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, key: key, prepaid: true, hasRoom: b.hasRoom, isSlice: b.isSlice, ignoresItems: b.ignoresItems}
 			receipt, err := again.saveAll(ctx, map[string][]*item{index: repeats[index]})
 			if err != nil {
 				return err

@@ -24,7 +24,7 @@ func (b *request) saveStandIns(ctx context.Context, items []item, requestKey str
 	refused := map[string][]*item{}
 	for i := range items {
 		it := &items[i]
-		if it.refused() && (it.refusal.Code == apierr.BadEvent || it.refusal.Code == apierr.QuotaExceeded) && b.checkIndex(it.index) == nil {
+		if it.needsStandIn() && b.checkIndex(it.index) == nil {
 			refused[it.index] = append(refused[it.index], it)
 		}
 	}
@@ -48,6 +48,10 @@ func (b *request) saveStandIns(ctx context.Context, items []item, requestKey str
 		}
 	}
 	return nil
+}
+
+func (it *item) needsStandIn() bool {
+	return it.refused() && (it.refusal.Code == apierr.BadEvent || it.refusal.Code == apierr.QuotaExceeded)
 }
 
 func (it *item) standIn(limits quota.Limits, scratch *block.Builder) []byte {

@@ -45,6 +45,7 @@ type Ingester interface {
 	AbortKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) (first bool, err error)
 	ReserveKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) error
 	CanReserveKeys() bool
+	ReserveRoom(ctx context.Context, tenant ingest.Tenant, datasets []string, key string, bytes int) (end func(), err error)
 	Age(ctx context.Context, tenant ingest.Tenant, dataset string) (writer.Age, error)
 	FieldNames(ctx context.Context, tenant ingest.Tenant, dataset string) (map[shard.FieldHash]bool, error)
 	KeepsEqualRequests(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)
@@ -100,6 +101,11 @@ func (in *Intake) Prepay(tenant ingest.Tenant, batches, events int) error {
 	return in.to.Prepay(tenant, batches, events)
 }
 
+// ReserveRoom is as in ingest.Node.
+func (in *Intake) ReserveRoom(ctx context.Context, tenant ingest.Tenant, datasets []string, key string, bytes int) (end func(), err error) {
+	return in.to.ReserveRoom(ctx, tenant, datasets, key, bytes)
+}
+
 // Save saves one batch. The receipt is empty if the request was saved before with
 // another Selection, or by a version that wrote its events differently.
 func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
@@ -109,7 +115,7 @@ func (in *Intake) Save(ctx context.Context, b Batch) (ingest.Receipt, error) {
 	}
 	receipt, err := in.to.Ingest(ctx, b.Tenant, ingest.Request{
 		Dataset: b.Dataset, Key: b.Key, Format: body.Format, Encoding: body.Encoding, Body: bytes.NewBuffer(body.Sent), Text: body.Text, Length: int64(len(body.Sent)),
-		Prepaid: b.Prepaid, Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(), HomeOnly: b.HomeOnly, Identity: b.Identity,
+		Prepaid: b.Prepaid, Selection: uint64(b.Selection), ConversionBytes: b.Memory.Bytes(), HasRoom: b.HasRoom, HomeOnly: b.HomeOnly, Identity: b.Identity,
 	})
 	if apierr.Is(err, apierr.EpochRequired) { // a shipper drops a batch on 409, and keeps it on 503
 		return receipt, apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message).After(5 * time.Second)

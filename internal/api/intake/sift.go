@@ -93,7 +93,8 @@ type Batch struct {
 	Memory    *Reservation
 	Prepaid   bool
 	Selection Selection
-	// HomeOnly and Identity are as in ingest.Request.
+	// HasRoom, HomeOnly and Identity are as in ingest.Request.
+	HasRoom  bool
 	HomeOnly bool
 	Identity ingest.EventIdentity
 	// EarlierKeys are those that earlier builds gave the request: see keys.go.
