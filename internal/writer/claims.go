@@ -115,8 +115,8 @@ func (c *Client) appendClaim(ctx context.Context, id shard.DatasetID, batches []
 }
 
 // eachHolder calls visit, one call at a time, for each batch that has claimed some of the events. If that has not
-// been saved by stopAt, it never will be, and its Holder is nil.
-func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []shard.EventID, try idempotency.Date, stopAt time.Time, visit func(shard.HeldEvents, *Holder)) error {
+// been saved by stopAt, it never will be, and its Holder is nil. So it is if the batch is superseded: its key has a receipt for another selection of its request's events.
+func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []shard.EventID, try idempotency.Date, stopAt time.Time, visit func(rival shard.HeldEvents, holder *Holder, superseded bool)) error {
 	rivals, err := c.holders(ctx, id, events)
 	if err != nil {
 		return err
@@ -127,7 +127,8 @@ func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []sh
 		if err != nil {
 			return err
 		}
-		if holder != nil && holder.Content != rival.Content { // its key was taken by another selection of its request's events
+		superseded := holder != nil && holder.Content != rival.Content
+		if superseded {
 			holder = nil
 		}
 		if holder != nil && !rival.KeyWasNew {
@@ -138,18 +139,18 @@ func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []sh
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		visit(rival, holder)
+		visit(rival, holder, superseded)
 		return nil
 	})
 }
 
 // traceEvents returns the holder of each event that is claimed, or nil if that has no receipt. It passes over zero ids.
-func (c *Client) traceEvents(ctx context.Context, id shard.DatasetID, own *Holder, events []shard.EventID) (map[shard.EventID]*Holder, error) {
+func (c *Client) traceEvents(ctx context.Context, id shard.DatasetID, events []shard.EventID) (map[shard.EventID]*Holder, error) {
 	events = slices.DeleteFunc(slices.Clone(events), func(e shard.EventID) bool { return e == shard.EventID{} })
 	holders, unsaved := map[shard.EventID]*Holder{}, []shard.EventID(nil)
-	err := c.eachHolder(ctx, id, events, idempotency.Date{}, time.Now().Add(firstPatience), func(rival shard.HeldEvents, holder *Holder) {
+	err := c.eachHolder(ctx, id, events, idempotency.Date{}, time.Now().Add(firstPatience), func(rival shard.HeldEvents, holder *Holder, superseded bool) {
 		if holder == nil {
-			if own == nil || rival.Key != own.Key { // or else it is a repeat's, with another selection
+			if !superseded { // or else a repeat has claimed them, and no block was lost
 				unsaved = append(unsaved, rival.Events...)
 			}
 			return
@@ -181,7 +182,7 @@ func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idem
 	claims.patience = min(max(2*claims.patience, firstPatience), lastPatience)
 	stopAt := time.Now().Add(claims.patience/2 + rand.N(claims.patience))
 	isLandmark := map[shard.EventID]bool{} // for each event that is claimed
-	err := c.eachHolder(ctx, id, claims.Events, try, stopAt, func(rival shard.HeldEvents, holder *Holder) {
+	err := c.eachHolder(ctx, id, claims.Events, try, stopAt, func(rival shard.HeldEvents, holder *Holder, _ bool) {
 		yields := holder == nil || holder.since.Dropped
 		for _, e := range rival.Events {
 			isLandmark[e] = rival.Thinned && !yields

@@ -89,7 +89,7 @@ func (c *Client) hasLeftOut(ctx context.Context, id shard.DatasetID, key shard.K
 // Fates returns that of each of a block's rows. events has their ids, or zero for those without one. own is
 // the batch that they first came in, or nil if that has no receipt.
 func (c *Client) Fates(ctx context.Context, id shard.DatasetID, own *Holder, b *Block, events []shard.EventID) ([]Fate, error) {
-	holders, err := c.traceEvents(ctx, id, own, events)
+	holders, err := c.traceEvents(ctx, id, events)
 	if err != nil {
 		return nil, err
 	}
