@@ -28,6 +28,8 @@ type salvage struct {
 	// setAside has, for each of its events, whether that is given up as one. rounds counts the times that some were.
 	setAside []bool
 	rounds   int
+	// several is set if it has more than one, counting that which stands for records that were left out.
+	several bool
 	// reason is the first refusal, or the last for which events were set aside.
 	reason string
 	// valueBytes bounds every string, and keep the text of the one event that is the last resort.
@@ -36,10 +38,11 @@ type salvage struct {
 
 func newSalvage(read format, r *kgo.Record) *salvage {
 	s := &salvage{read: read, record: r, valueBytes: math.MaxInt, keep: math.MaxInt}
-	_, _ = read(r.Value, func([]byte) error { // batch.add deals with its faults
+	leftOut, _ := read(r.Value, func([]byte) error { // batch.add deals with its faults
 		s.setAside = append(s.setAside, false)
 		return nil
 	})
+	s.several = len(s.setAside) > 1 || len(s.setAside) == 1 && leftOut != ""
 	return s
 }
 
@@ -50,18 +53,17 @@ func (s *salvage) after(refusal *client.Error) (b batch, ok bool) {
 		limit, _ = strconv.Atoi(stated[1]) // they are digits
 	}
 	s.reason = cmp.Or(s.reason, refusal.Message)
-	several := len(s.setAside) > 1
 	switch {
 	case limit < s.valueBytes:
 		s.valueBytes = limit
-	case several && s.blame(refusal):
+	case s.several && s.blame(refusal):
 		s.reason = refusal.Message
 	case s.keep > 0:
 		s.keep = min(s.keep/2, len(s.record.Value))
 	default:
 		return b, false
 	}
-	if several && s.keep == math.MaxInt {
+	if s.several && s.keep == math.MaxInt {
 		return s.eventByEvent(), true
 	}
 	body := appendUnparsed(nil, s.record, s.reason, s.record.Value, s.keep, s.valueBytes)
