@@ -2,11 +2,11 @@ package kafka
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"strconv"
 	"strings"
@@ -78,7 +78,9 @@ func (b *batch) add(read format, r *kgo.Record, valueBytes int, check func(line 
 	}
 	if !r.Attrs.IsControl() {
 		leftOut, err := read(r.Value, func(line []byte) error {
-			switch verdict, err := check(line); {
+			verdict, err := check(line)
+			err = cmp.Or(checkObject(line), err)
+			switch {
 			case err != nil:
 				addUnparsed(len(b.body), err.Error(), line)
 			case verdict.Undated:
@@ -102,35 +104,34 @@ func (b *batch) add(read format, r *kgo.Record, valueBytes int, check func(line 
 	b.each = append(b.each, m)
 }
 
-// readJSON reads objects, and arrays of them, laid out in any way.
+// readJSON reads objects, and arrays of them, laid out in any way. A bad one is emitted as it is, to be refused alone.
 func readJSON(text []byte, emit func([]byte) error) (string, error) {
 	text = bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\uFEFF")))
-	if bytes.HasPrefix(text, []byte("{")) && bytes.IndexByte(text, '\n') < 0 && event.Members(text, func(_, _ []byte) {}) != event.ErrTrailing {
+	if bytes.HasPrefix(text, []byte("{")) && bytes.IndexByte(text, '\n') < 0 && event.Members(text, func(_, _ []byte) {}) == nil {
 		return "", emit(text)
 	}
 	var line bytes.Buffer
-	for values := json.NewDecoder(bytes.NewReader(text)); ; {
-		objects := make([]json.RawMessage, 1)
-		if err := values.Decode(&objects[0]); err == io.EOF {
-			return "", nil
-		} else if err != nil {
-			return "", fmt.Errorf("invalid JSON: %w", err)
+	for part := range jsonParts(text) {
+		line.Reset()
+		if json.Compact(&line, part) == nil {
+			part = line.Bytes()
 		}
-		if array := objects[0]; array[0] == '[' {
-			objects = nil
-			_ = json.Unmarshal(array, &objects) // it has been decoded
-		}
-		for _, object := range objects {
-			if object[0] != '{' {
-				return "", errors.New("an event must be a JSON object")
-			}
-			line.Reset()
-			_ = json.Compact(&line, object) // likewise
-			if err := emit(line.Bytes()); err != nil {
-				return "", err
-			}
+		if err := emit(part); err != nil {
+			return "", err
 		}
 	}
+	return "", nil
+}
+
+// checkObject refuses what is not one object on one line, though it might pass for NDJSON.
+func checkObject(text []byte) error {
+	switch {
+	case bytes.HasPrefix(text, []byte("{")) && bytes.IndexByte(text, '\n') < 0:
+		return nil
+	case json.Valid(text):
+		return errors.New("an event must be a JSON object")
+	}
+	return fmt.Errorf("invalid JSON: %w", json.Unmarshal(text, new(json.RawMessage)))
 }
 
 func readLine(text []byte, emit func([]byte) error) (string, error) {

@@ -1,0 +1,77 @@
+package kafka
+
+import (
+	"bytes"
+	"encoding/json"
+	"iter"
+	"slices"
+	"strings"
+)
+
+// jsonParts cuts a message into what are meant as its events. It goes by brackets and quotes alone,
+// since a decoder can't go on after a fault. What has no clear end is one part with all that follows.
+func jsonParts(text []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for len(text) > 0 {
+			end := len(text)
+			if text[0] == '{' || text[0] == '[' {
+				end = min(indexOutside(text, "}]")+1, end)
+			} else if scalar := json.NewDecoder(bytes.NewReader(text)); scalar.Decode(new(json.RawMessage)) == nil && opens(text[scalar.InputOffset():]) {
+				end = int(scalar.InputOffset())
+			}
+			parts := elements(text[:end])
+			if !slices.ContainsFunc(parts, opens) && !json.Valid(text[:end]) { // a line of text, such as `[INFO] {"a":1}`
+				parts, end = [][]byte{text}, len(text)
+			}
+			for _, part := range parts {
+				if !yield(part) {
+					return
+				}
+			}
+			text = bytes.TrimSpace(text[end:])
+		}
+	}
+}
+
+func opens(text []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) }
+
+// elements returns those of an array that is empty or has an object, and any other value whole.
+func elements(value []byte) (parts [][]byte) {
+	rest, isArray := bytes.CutPrefix(value, []byte("["))
+	if !isArray {
+		return [][]byte{value}
+	}
+	for rest = bytes.TrimSuffix(rest, []byte("]")); len(rest) > 0; {
+		comma := indexOutside(rest, ",")
+		if part := bytes.TrimSpace(rest[:comma]); len(part) > 0 {
+			parts = append(parts, part)
+		}
+		rest = rest[min(comma+1, len(rest)):]
+	}
+	if slices.ContainsFunc(parts, opens) || len(parts) == 0 && json.Valid(value) {
+		return parts
+	}
+	return [][]byte{value}
+}
+
+// indexOutside finds the first of some marks that is in no string and leaves no bracket open, or else the end.
+func indexOutside(text []byte, marks string) int {
+	depth, quoted := 0, false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '"':
+			quoted = !quoted
+		case quoted && c == '\\':
+			i++
+		case quoted:
+		case c == '{' || c == '[':
+			depth++
+		case c == '}' || c == ']':
+			depth--
+		}
+		if !quoted && depth == 0 && strings.IndexByte(marks, text[i]) >= 0 {
+			return i
+		}
+	}
+	return len(text)
+}
