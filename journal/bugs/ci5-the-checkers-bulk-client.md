@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: test
 - Found by: a run of the checker
-- Test: `go run ./test/check --also bulk`, with a fault that loses a reply
+- Test: `.ci/run coded-faults`
 - Cost: none
 
 ## How it showed

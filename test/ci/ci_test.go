@@ -64,6 +64,8 @@ func TestANewPackageOrModuleNeedsNoList(t *testing.T) {
 	if want := []string{
 		"[go run] . ./test/check false",
 		"[go run] . ./test/check false",
+		"[go run] . ./test/check false",
+		"[go run] . ./test/check false",
 		"[go test] . ./... false",
 		"[go test] . ./internal/blob/blobserver false",
 		"[go test] . ./internal/log/sim false",

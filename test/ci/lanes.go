@@ -19,34 +19,40 @@ type lane struct {
 }
 
 // lanes start in this order, as cores come free. On 32 cores the first four start at once.
+// The order packs them by their usual times, which are in journal/bugs/kn54-kn57-kn62-what-ci-leaves-out.md.
 //
 // The checker's promise of fresh answers is for nodes that have the cores they need, so it has lanes to itself.
-// Under the race detector its load needs five or six cores, and has twice that for a slow machine. So has "faults", which needs four.
+// Under the race detector its load needs five or six cores, and has twice that for a slow machine. So have "faults" and
+// "features", which need four, and "coded-faults", which needs six.
 var lanes = []lane{
-	{name: "race-checker", cores: 12, steps: raceChecker, needs: []program{shardlogRace, versitygw},
-		about: "the checker's short runs, with the race detector"},
 	{name: "race-cluster", cores: 9, steps: raceClusters, needs: []program{shardlogRace, versitygw},
 		about: "the packages under test/, with the race detector"},
-	{name: "race-query", cores: 5, steps: raceQuery,
-		about: "internal/query, with the race detector"},
 	{name: "test", cores: 6, steps: testAll, needs: []program{shardlog, versitygw},
 		about: "go test ./..."},
 	{name: "race", cores: 8, steps: raceOthers,
 		about: "the other packages, with the race detector"},
-	{name: "modules", cores: 4, steps: testModules, needs: []program{shardlog, versitygw},
-		about: "the tests in nested modules"},
 	{name: "faults", cores: 8, steps: checkFaults, needs: []program{shardlog},
 		about: "the checker, under every kind of fault"},
-	{name: "checker", cores: 6, steps: testChecker, needs: []program{shardlog, versitygw},
-		about: "the checker's short runs"},
-	{name: "coding", cores: 4, steps: checkCoding,
-		about: "coded blobs under a random operator"},
-	{name: "planted", cores: 4, steps: plantBugs,
-		about: "the checker, on builds with bugs that it must catch"},
+	{name: "race-query", cores: 5, steps: raceQuery,
+		about: "internal/query, with the race detector"},
 	{name: "sim", cores: 4, steps: simulate,
 		about: "the log's simulator on more seeds, and its planted bugs"},
+	{name: "features", cores: 8, steps: checkFeatures, needs: []program{shardlog},
+		about: "the checker, on search, tails, sources and the like, with the default timers"},
+	{name: "coding", cores: 4, steps: checkCoding,
+		about: "coded blobs under a random operator"},
 	{name: "lint", cores: 2, steps: lint, needs: []program{staticcheck},
 		about: "gofmt, vet, staticcheck, shellcheck, and the page's types, format and built files"},
+	{name: "checker", cores: 6, steps: testChecker, needs: []program{shardlog, versitygw},
+		about: "the checker's short runs"},
+	{name: "race-checker", cores: 12, steps: raceChecker, needs: []program{shardlogRace, versitygw},
+		about: "the checker's short runs, with the race detector"},
+	{name: "modules", cores: 4, steps: testModules, needs: []program{shardlog, versitygw},
+		about: "the tests in nested modules"},
+	{name: "coded-faults", cores: 12, steps: checkCodedFaults, needs: []program{shardlog},
+		about: "the checker, on coded blobs, with shippers, exports and backups"},
+	{name: "planted", cores: 4, steps: plantBugs,
+		about: "the checker, on builds with bugs that it must catch"},
 }
 
 // A program is built once, into the scratch folder, before the lanes start.
@@ -96,6 +102,19 @@ func testChecker(s setting) []step {
 	return []step{s.goTest(len(s.cores), checker).with(shardlog.forHarness(s)),
 		command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "5,5,2,3,2,2",
 			"--faults", "cut-zone,kill-zone", "--binary", shardlog.path(s))}
+}
+
+// With the default timers it takes minutes for logs to be trimmed and blobs collected, and erasure takes too long to wait for.
+func checkFeatures(s setting) []step {
+	return []step{command("go", "run", checker, "--seed", "1", "--duration", "150s", "--hold", "2s", "--rest", "3s", "--rate", "1000", "--shards", "6", "--nodes", "3,3,2,2,2,1",
+		"--faults", "kill,kill-all,kill-sequencer,pause,cut-minority,cut-one-way,empty-disk",
+		"--also", "search,derived,weights,tails,sources,replacements", "--no-hurry", "--no-erasure", "--binary", shardlog.path(s))}
+}
+
+func checkCodedFaults(s setting) []step {
+	return []step{command("go", "run", checker, "--seed", "1", "--duration", "0s", "--hold", "1s", "--rate", "1000", "--shards", "6", "--nodes", "3,10,3,3,3,3",
+		"--faults", "lose-coded-hosts,damaged-fragments,power-cut-in-coding", "--also", "all", "--rest", "10s", // A dataset must grow before a query of it takes passes.
+		"--require", "blob_coded_copies_total,blob_client_degraded_reads_total", "--binary", shardlog.path(s))}
 }
 
 func checkCoding(s setting) []step {
