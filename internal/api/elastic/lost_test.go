@@ -29,7 +29,8 @@ func (f *fleet) records() (logs [4][]logtypes.Entry) {
 // resendAfterALoss loses the block of document 1, and sends a request again that had left it out.
 func resendAfterALoss(t *testing.T, inHome bool) {
 	home, tried := int(fleetLayout.Home(shard.DatasetID{Tenant: 1, Name: "d"})), 0
-	for i := range 36 {
+	for variant := range 72 {
+		i, hasRefused := variant/2, variant%2 == 1
 		simtime.Test(t, func(t *testing.T) {
 			f := newFleet(t)
 			node := f.add(quota.Limits{})
@@ -50,7 +51,7 @@ func resendAfterALoss(t *testing.T, inHome bool) {
 			}
 			tried++
 			body := []string{documents(1), documents(1, 2), documents(1, 2) + wideItems("d", 3, 4)}[i%3]
-			if i%2 == 1 { // which has the resend answered by its receipt's selection
+			if hasRefused { // which has the resend answered by its receipt's selection
 				body += document("long", `{"id":-1,"text":"`+strings.Repeat("x", 200)+`"}`)
 				node = f.add(quota.Limits{quota.ValueBytes: 100})
 			}
@@ -67,8 +68,8 @@ func resendAfterALoss(t *testing.T, inHome bool) {
 			}
 			for range 2 {
 				doubted := f.doubted(f.add(quota.Limits{}), body)
-				if len(doubted) > 0 && (!inHome || doubted[0] != 1) {
-					t.Errorf("case %d: these get 409: %v", i, doubted)
+				if len(doubted) > 0 && (!inHome || doubted[0] != 1 || f.stored()[1] != 0) {
+					t.Errorf("variant %d: %v get 409, and these are stored: %v", variant, doubted, f.stored())
 				}
 				f.wantOnce(slices.DeleteFunc(between(0, 2+i%3), func(n int) bool { return n == 1 && len(doubted) > 0 }))
 			}
