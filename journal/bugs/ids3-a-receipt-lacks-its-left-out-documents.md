@@ -16,7 +16,7 @@ A resend checks that each of its events' holders has a receipt. It saves those w
 
 At first that check was in two of the paths that answer a repeat, and those through `Recall` had none. Now [one check](ids5-a-dropped-dataset-stayed-empty.md) follows them all.
 
-The home may lose the claims too. So a batch that leaves events out first notes that, under a second key in its own shard. Its resend gets 409 for each event that nobody claims, since that may be missing, and to save it might double it. Listing the holders in the receipt would settle which, at a size without bound.
+The home may lose the claims too. So a batch that leaves events out first notes that, under a second key in its own shard. Its resend gets 409 for each event that nobody claims, since that may be missing, and to save it might double it. So the lost event is still not saved, and one that is there can get that 409 too. Listing the holders in the receipt would settle which, at a size without bound.
 
 The test showed a second cause. A resend claims its events before it learns that it is one, and its first try's receipt then vouched for them. A claim now says whether its try had found the key new.
 

@@ -1,6 +1,6 @@
 # KN15: PagerDuty alerts stayed open for good
 
-- Status: partly fixed. No fix is possible for a trigger that is held past all repeats, or a false notice whose sender leaves no trace of it
+- Status: partly fixed. No fix is possible for a trigger that is held past all repeats, or a false notice whose sender is lost for good. One whose sender dies before it notes the notice is open
 - Kind: wrong answer
 - Found by: the project's manual, and a model's outside test
 - Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert, with `TestAFalseAlarmIsEndedAfterItsNodeRestarts`. `TestATriggerThatOutlastsAllRepeatsIsResolved` is expected to fail
@@ -25,4 +25,6 @@ A node also keeps the notices that it has yet to end in a file, and takes them u
 
 Take a run in which every call was answered and the last repeat has gone. In a second, a proxy then delivers the trigger once more. No node sees a difference, so only repeats without end would do.
 
-Likewise, a query node is lost for good in one run, and in another it is first cut off and gives a notice. The others see the same silence. That also covers a node that dies between the call and its file, which no notice waits for.
+Likewise, a query node is lost for good in one run, and in another it is first cut off and gives a notice. The others see the same silence.
+
+That does not cover a node that dies between the call and its file, and comes back. Writing the file first would close that gap, but a stuck disk would then hold up the notice.

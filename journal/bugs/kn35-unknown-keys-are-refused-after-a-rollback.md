@@ -1,6 +1,6 @@
 # KN35: Unknown keys, and so shippers, are refused for a while after some rollbacks
 
-- Status: fixed as far as is possible: unknown keys are still refused after a salvage that lacks keys
+- Status: partly fixed: unknown keys are still refused after a salvage that lacks keys
 - Kind: availability
 - Found by: the manual admitted it
 - Test: `TestAStateThatIsTooLargeForOneBlobHasAllKeys` in internal/backup. Expected to fail: `TestANewKeyIsTakenAfterASalvageThatLacksKeys` in internal/writer
@@ -21,4 +21,6 @@ A backup asks for the keys that a snapshot left out in pages, by their numbers, 
 
 ## What is left
 
-For a salvage no fix is possible once the keys are lost. The same bytes are a repeat of a salvaged batch in one history, and new in another. [The replay period](../recovery-epoch.md) is needed likewise.
+Once a salvage has lost the keys, no fix is possible for a batch whose events equal salvaged ones. It is a repeat in one history, and new in another. [The replay period](../recovery-epoch.md) is needed likewise.
+
+That does not cover other batches, which are refused too. Comparing them with the salvaged events might let them in, and was not tried.

@@ -21,6 +21,6 @@ Where equal files are likely, as with a CSV or under 100 events and no times, on
 
 ## What no fix can reach
 
-A file that has not been written since it was sent is surely the same, and is skipped. So is a log that keeps its inode under a new name. Only a file that was written anew is in doubt.
+A file with the same events, path and modification time is taken for the same, and is skipped. So is a log that keeps its inode under a new name. Only a file that was written anew is in doubt.
 
-A retried job and the next day's job write the same bytes anew under the same path. So do `copytruncate` or `gzip` and a second log with the same events, under another. In each pair the time and the inode are new in both, and the first must count once. `send` fails where the second is likely. For 100 equal events in the same order that are no table, it says that it skipped the file, and names `--again`.
+A retried job and the next day's job write the same bytes anew under the same path. So do `copytruncate` or `gzip` and a second log with the same events, under another. In each pair the time and the inode are new in both, and the first must count once. `send` fails where the second is likely. For 100 equal events in the same order that are no table, it says that it skipped the file, and names `--again`. No answer is right for both, but to exit 0 there is a choice, made for the sake of rotated logs.

@@ -1,6 +1,6 @@
 # UPG2: a CSV that d33a325 had begun was not resumed
 
-- Status: fixed as far as is possible: without the query scope it can still need `--text`
+- Status: partly fixed: without the query scope it can still need `--text`
 - Kind: broken promise
 - Found by: a model's outside test
 - Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` in internal/filesource. Expected to fail: `TestSuchAFileIsResumedWithoutTheQueryScope`
@@ -18,6 +18,8 @@ The [check of types](kn6-a-grown-csv-changes-a-columns-type.md) takes the file's
 
 d33a325 wrote the whole file's sample before the first batch. If that is still the file's, and either it or the path's note shows that the run was cut short, the file was typed as a whole.
 
-## What no fix can reach
+## What is left
 
 In one history d33a325 typed a column as text, for a late row, and was interrupted. In the other it typed it as numbers and was interrupted, and that row, which the sample misses, was added afterwards. The file and all its sources are the same. Only the saved events differ, and a token without the query scope may not read those. So `send` refuses, and names the flag.
+
+A node could tell the two apart. That needs a new call, and was not tried.
