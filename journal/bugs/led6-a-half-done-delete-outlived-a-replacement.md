@@ -1,6 +1,6 @@
 # LED6: A half-done delete took events that were sent after a later replacement
 
-- Status: fixed
+- Status: partly fixed
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestAHalfDoneDeleteSparesWhatFollowsALaterReplacement` in internal/ingest
@@ -13,3 +13,7 @@
 **Cause.** [Only the home knew](cor3-held-drop-takes-a-later-replacement.md) that a replacement had followed a delete. Copies named their drop, but no generation.
 
 **Fix.** A copy names the first generation that follows its delete in the home, and a shard that has reached that voids it. A repeat tells which came first by the replacement's position, which is in the settings. The delete succeeds once the replacement is finished, as after a drop.
+
+## What remains
+
+By reading, the fix misses a dataset that narrows to one shard, is replaced, and widens again before the delete goes on. That has no test.
