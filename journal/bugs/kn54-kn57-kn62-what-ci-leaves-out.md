@@ -9,7 +9,12 @@
 ## What CI now runs
 
 Two planted bugs; `search`, derived fields, weights, tails, sources and replacements under seven kinds of fault, with the default timers; and the three faults of coding with `--also all`.
-Each of the two new runs passed at least three times in a row on six cores of a busy machine, in 3.5 to 4.7 minutes. The first does not wait for erasure, which takes up to 25 minutes with those timers.
+Each of the two new runs passed at least three times in a row on six cores of a busy machine, in 3.4 to 4.7 minutes. The first does not wait for erasure, which takes up to 25 minutes with those timers.
+
+## Why the coding run had been taken out
+
+Two such runs on six shared cores had taken minutes over damaged fragments. One alone keeps 5.4 cores busy. Beside a run of the features it collapsed as in [K9](k9-collapse-of-a-starved-fleet.md): it failed `fresh`, under a tenth of reads were answered at worst, and it was stopped after 160 s in its first fault. Each fault of coding waits until every dataset is served.
+That is the likely cause. With the six cores mostly to itself it passed five times in five. The fault took 9 to about 85 s with its recovery, and why that varies was not traced. In one slow run the damage was repaired within 13 s. In two quicker ones no pass of the scrub stalled.
 
 ## What is still left out
 

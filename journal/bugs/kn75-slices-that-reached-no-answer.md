@@ -15,3 +15,7 @@ On a busy machine builds are slow, queries scan for themselves or time out meanw
 ## Fix
 
 `query_view_events_total{event="slice_served"}` counts the results that had such a pane. Every run that is meant for slices requires it and `slice_repaired`, and otherwise fails as `valid-run`.
+
+## Runs
+
+With the bug planted, on six busy cores, 2,780 slices were read, only 90 results rested on one, and the checker found 63 wrong answers. Without it a run passed, with 773 and 341. A run for coding had 111 and 6. The miss itself was not reproduced.
