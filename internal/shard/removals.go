@@ -44,7 +44,7 @@ func (q *AskRemovals) answer(m *Machine) {
 		drop = copied.Position
 	}
 	call := DropCall(q.Try, q.Dataset)
-	q.Dropped = drop > q.After && m.calls.LastArrival(&call, call.Target) <= q.Try.Latest
+	q.Dropped = drop > q.After && m.calls.LastArrival(&call, call.Target) <= q.Try.Latest && !m.predatesDrop(q.Dataset, &call)
 
 	for _, r := range d.Retired {
 		q.Deletes = append(q.Deletes, r.Predicate)

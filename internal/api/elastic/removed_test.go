@@ -148,3 +148,25 @@ func TestARetryThatMeetsItsFirstTrySucceeds(t *testing.T) {
 		})
 	}
 }
+
+func (f *fleet) drop(node *ledger) {
+	f.t.Helper()
+	if err := node.Drop(f.arrive(), ingest.Tenant{ID: 1}, "d"); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// PRB3. A pause, or a wait in a proxy, moves only the earliest time at which a request can have arrived.
+func TestRepeatsThatWereHeldThroughADropStayDropped(t *testing.T) {
+	withPairs(t, func(f *fleet, node *ledger) {
+		earliest := time.Now()
+		time.Sleep(3 * time.Second)
+		f.drop(node)
+		time.Sleep(100 * time.Millisecond)
+		latest, all := time.Now(), between(0, 20)
+		held := clock.WithArrival(f.t.Context(), clock.Arrival{Between: func() (time.Time, time.Time) { return earliest, latest }})
+		if !slices.Equal(f.doubtedOn(held, node, documents(all...)), all) || len(f.stored()) > 0 {
+			f.t.Errorf("a try from before the drop succeeds, or leaves %v", f.stored())
+		}
+	})
+}
