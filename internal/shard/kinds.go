@@ -107,6 +107,7 @@ var kinds = [256]kindInfo{
 	228: question[AskClaimRoom](),
 	229: question[AskRemovals](),
 	230: question[AskOlderKeys](),
+	231: question[AskDrops](),
 	240: question[AskSpread](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),

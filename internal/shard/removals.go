@@ -8,17 +8,47 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
+// AskDrops asks a home for the drops that a request follows. It is of cluster version 3.
+type AskDrops struct {
+	Dataset DatasetID
+	Try     idempotency.Date
+
+	// Drops has the positions of their deletes, within the key window. It is empty if the try arrived before the last.
+	Drops []logtypes.Position
+}
+
+func (q *AskDrops) ask(c *codec.Codec) {
+	q.Dataset.code(c)
+	q.Try.Code(c)
+}
+
+func (q *AskDrops) answer(m *Machine) {
+	call, mem := DropCall(q.Try, q.Dataset), m.memories[q.Dataset]
+	if mem == nil || m.calls.LastArrival(&call, call.Target) > q.Try.Latest || m.predatesDrop(q.Dataset, &call) {
+		return
+	}
+	_, content := DeleteOfDrop(q.Dataset, 0).identity()
+	hash, tail := deleteContent(content, Meaning{}, false) // a caller's delete with that text has another
+	for _, r := range mem.deletes.All() {
+		if r.Content == hash && r.Tail == tail {
+			q.Drops = append(q.Drops, r.Position)
+		}
+	}
+}
+
+func (q *AskDrops) reply(c *codec.Codec) {
+	codec.List(c, &q.Drops, codec.Number[logtypes.Position])
+}
+
 // AskRemovals asks what may have taken the events that a shard added at a position, within the
 // key window. Retention is left out, since it would take them again. It is of cluster version 3.
 type AskRemovals struct {
 	Dataset DatasetID
 	After   logtypes.Position
-	// Drop is the home's position of the last drop's delete, or zero.
-	Drop logtypes.Position
-	// Try is the date of the request that has the events again.
-	Try idempotency.Date
+	// Drops are from AskDrops. The last will not do, since it missed a shard that had left the read set.
+	Drops []logtypes.Position
 
-	// Dropped is set if that drop took them, and the try did not arrive before it.
+	// Dropped is set if one of those took them.
 	Dropped bool
 	// Deletes have only their Position, Where and Meaning. They are all that may have, unless MatchesAll is set.
 	Deletes    []Predicate
@@ -28,8 +58,7 @@ type AskRemovals struct {
 func (q *AskRemovals) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	codec.Number(c, &q.After)
-	codec.Number(c, &q.Drop)
-	q.Try.Code(c)
+	codec.List(c, &q.Drops, codec.Number[logtypes.Position])
 }
 
 func (q *AskRemovals) answer(m *Machine) {
@@ -37,14 +66,14 @@ func (q *AskRemovals) answer(m *Machine) {
 	if mem == nil {
 		mem = &memory{}
 	}
-	drop := q.Drop
-	if drop != 0 && !m.catalog.isHome(q.Dataset) {
-		key, _ := (&Delete{Origin: drop}).identity()
-		copied, _ := mem.deletes.Find(key)
-		drop = copied.Position
-	}
-	call := DropCall(q.Try, q.Dataset)
-	q.Dropped = drop > q.After && m.calls.LastArrival(&call, call.Target) <= q.Try.Latest && !m.predatesDrop(q.Dataset, &call)
+	q.Dropped = slices.ContainsFunc(q.Drops, func(drop logtypes.Position) bool {
+		if !m.catalog.isHome(q.Dataset) {
+			key, _ := (&Delete{Origin: drop}).identity()
+			copied, _ := mem.deletes.Find(key)
+			drop = copied.Position
+		}
+		return drop > q.After
+	})
 
 	for _, r := range d.Retired {
 		q.Deletes = append(q.Deletes, r.Predicate)

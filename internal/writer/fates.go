@@ -46,23 +46,13 @@ func (c *Client) holderFor(ctx context.Context, id shard.DatasetID, key shard.Ke
 	if err != nil || !known {
 		return nil, err
 	}
-	h := &Holder{Receipt: receipt, since: shard.AskRemovals{Dataset: id, After: receipt.Position, Try: try}}
-	h.since.Drop, err = c.lastDrop(ctx, id)
-	if err == nil {
-		_, err = shard.Ask(ctx, c.Log, receipt.Shard, &h.since)
+	home := shard.AskDrops{Dataset: id, Try: try}
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil {
+		return nil, err
 	}
+	h := &Holder{Receipt: receipt, since: shard.AskRemovals{Dataset: id, After: receipt.Position, Drops: home.Drops}}
+	_, err = shard.Ask(ctx, c.Log, receipt.Shard, &h.since)
 	return h, err
-}
-
-// lastDrop returns shard.AskRemovals.Drop.
-func (c *Client) lastDrop(ctx context.Context, id shard.DatasetID) (logtypes.Position, error) {
-	s, err := c.Metadata(ctx, id)
-	if err != nil || s.Settings.LastDrop == 0 {
-		return 0, err
-	}
-	q := shard.DeleteOfDrop(id, s.Settings.LastDrop).Question()
-	_, err = shard.Ask(ctx, c.Log, c.Layout.Home(id), q)
-	return q.Verdict.First, err
 }
 
 // leftOutKey begins as its batch's key does, and so always has the same shard.

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 func (f *fleet) arrive() context.Context {
@@ -169,4 +170,36 @@ func TestRepeatsThatWereHeldThroughADropStayDropped(t *testing.T) {
 			f.t.Errorf("a try from before the drop succeeds, or leaves %v", f.stored())
 		}
 	})
+}
+
+// PRB4. The second drop goes only to the home.
+func TestADatasetIsLoadedAgainAfterTwoDrops(t *testing.T) {
+	for _, width := range []shard.Width{1, 4} {
+		withPairs(t, func(f *fleet, node *ledger) {
+			f.drop(node)
+			f.narrow()
+			f.wantDoubted(node, documents(50))
+			f.drop(node)
+			time.Sleep(time.Second)
+			if err := f.resize(node, "d", width); err != nil {
+				f.t.Fatal(err)
+			}
+			f.wantDoubted(node, documents(between(0, 20)...))
+			f.wantOnce(between(0, 20))
+		})
+	}
+}
+
+// narrow takes the empty shards out of the read set.
+func (f *fleet) narrow() {
+	f.t.Helper()
+	id := shard.DatasetID{Tenant: 1, Name: "d"}
+	client := writer.New(writer.Config{Log: f.logs, Layout: fleetLayout})
+	s, err := client.Metadata(f.t.Context(), id)
+	if err == nil {
+		_, err = client.Append(f.t.Context(), fleetLayout.Home(id), &shard.Narrow{Dataset: id, Change: s.Route.Change, Span: 1})
+	}
+	if err != nil {
+		f.t.Fatal(err)
+	}
 }
