@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -15,6 +16,8 @@ type AskDrops struct {
 
 	// Drops has the positions of their deletes, within the key window. It is empty if the try arrived before the last.
 	Drops []logtypes.Position
+	// Retention is the one in force, which a shard outside the read set may not know.
+	Retention time.Duration
 }
 
 func (q *AskDrops) ask(c *codec.Codec) {
@@ -23,6 +26,7 @@ func (q *AskDrops) ask(c *codec.Codec) {
 }
 
 func (q *AskDrops) answer(m *Machine) {
+	q.Retention = m.catalog.lookup(q.Dataset).Settings.RetentionInForce()
 	call, mem := DropCall(q.Try, q.Dataset), m.memories[q.Dataset]
 	if mem == nil || m.calls.LastArrival(&call, call.Target) > q.Try.Latest || m.predatesDrop(q.Dataset, &call) {
 		return
@@ -38,27 +42,33 @@ func (q *AskDrops) answer(m *Machine) {
 
 func (q *AskDrops) reply(c *codec.Codec) {
 	codec.List(c, &q.Drops, codec.Number[logtypes.Position])
+	codec.Signed(c, &q.Retention)
 }
 
 // AskRemovals asks what may have taken the events that a shard added at a position, within the
-// key window. Retention is left out, since it would take them again. It is of cluster version 3.
+// key window. It is of cluster version 3.
 type AskRemovals struct {
 	Dataset DatasetID
 	After   logtypes.Position
 	// Drops are from AskDrops. The last will not do, since it missed a shard that had left the read set.
 	Drops []logtypes.Position
+	// Retention is from there too.
+	Retention time.Duration
 
 	// Dropped is set if one of those took them.
 	Dropped bool
 	// Deletes have only their Position, Where and Meaning. They are all that may have, unless MatchesAll is set.
 	Deletes    []Predicate
 	MatchesAll bool
+	// Expired has the times that an expiry took and Retention would keep, or is zero. Older events would only expire again.
+	Expired Interval
 }
 
 func (q *AskRemovals) ask(c *codec.Codec) {
 	q.Dataset.code(c)
 	codec.Number(c, &q.After)
 	codec.List(c, &q.Drops, codec.Number[logtypes.Position])
+	codec.Signed(c, &q.Retention)
 }
 
 func (q *AskRemovals) answer(m *Machine) {
@@ -74,6 +84,14 @@ func (q *AskRemovals) answer(m *Machine) {
 		}
 		return drop > q.After
 	})
+
+	keptFrom := Always.From
+	if q.Retention != 0 {
+		keptFrom = m.catalog.Time.Add(-q.Retention)
+	}
+	if d.Expiry.Position > q.After && keptFrom < d.Expiry.Before {
+		q.Expired = Interval{keptFrom, d.Expiry.Before}
+	}
 
 	for _, r := range d.Retired {
 		q.Deletes = append(q.Deletes, r.Predicate)
@@ -98,6 +116,8 @@ func (q *AskRemovals) answer(m *Machine) {
 func (q *AskRemovals) reply(c *codec.Codec) {
 	c.Flag(&q.Dropped)
 	c.Flag(&q.MatchesAll)
+	codec.Signed(c, &q.Expired.From)
+	codec.Signed(c, &q.Expired.To)
 	codec.List(c, &q.Deletes, func(c *codec.Codec, p *Predicate) {
 		codec.Number(c, &p.Position)
 		c.Text(&p.Where)

@@ -2,8 +2,12 @@ package writer
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -17,7 +21,7 @@ type Fate uint8
 const (
 	// Kept events are in the dataset, as far as its retention allows.
 	Kept Fate = iota
-	// Removed ones were saved, and a delete, a replacement or a drop may have taken them since.
+	// Removed ones were saved, and a delete, a replacement, a drop or a shorter retention may have taken them since.
 	Removed
 	// Untraced ones may have been left to another batch, and nothing remembers to which.
 	Untraced
@@ -34,7 +38,25 @@ type Holder struct {
 }
 
 // IsUntouched reports whether nothing can have removed any of its events.
-func (h *Holder) IsUntouched() bool { return !h.since.MatchesAll && len(h.since.Deletes) == 0 }
+func (h *Holder) IsUntouched() bool {
+	return !h.since.MatchesAll && len(h.since.Deletes) == 0 && h.since.Expired == shard.Interval{}
+}
+
+// mayHaveExpired is for an event that has that time in a repeat's block.
+func (h *Holder) mayHaveExpired(b *Block, at int64) bool {
+	if slices.Contains(b.Arrivals, at) { // it was saved with its first try's arrival: see idempotency.Date.WindowStart
+		return h.Kept.Add(-3*clock.MaxLife) < h.since.Expired.To
+	}
+	return h.since.Expired.Has(logtypes.Time(at))
+}
+
+func (b *Block) times() (*block.Column, error) {
+	header, err := block.ReadHeader(b.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	return wholeBlock{header, b.Bytes, map[int]*block.Column{}}.Column(block.TimeColumn)
+}
 
 // HolderOf returns nil if the key has no receipt.
 func (c *Client) HolderOf(ctx context.Context, id shard.DatasetID, key shard.Key) (*Holder, error) {
@@ -50,7 +72,7 @@ func (c *Client) holderFor(ctx context.Context, id shard.DatasetID, key shard.Ke
 	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil {
 		return nil, err
 	}
-	h := &Holder{Receipt: receipt, since: shard.AskRemovals{Dataset: id, After: receipt.Position, Drops: home.Drops}}
+	h := &Holder{Receipt: receipt, since: shard.AskRemovals{Dataset: id, After: receipt.Position, Drops: home.Drops, Retention: home.Retention}}
 	_, err = shard.Ask(ctx, c.Log, receipt.Shard, &h.since)
 	return h, err
 }
@@ -108,7 +130,29 @@ func (c *Client) Fates(ctx context.Context, id shard.DatasetID, own *Holder, b *
 			rowsOf[own] = append(rowsOf[own], row)
 		}
 	}
+	if err := markExpired(b, rowsOf, fates); err != nil {
+		return nil, err
+	}
 	return fates, c.markRemoved(ctx, id.Tenant, b, rowsOf, fates)
+}
+
+func markExpired(b *Block, rowsOf map[*Holder][]int, fates []Fate) error {
+	readTimes := sync.OnceValues(b.times)
+	for holder, rows := range rowsOf {
+		if holder.since.Expired == (shard.Interval{}) {
+			continue
+		}
+		times, err := readTimes()
+		if err != nil {
+			return err
+		}
+		for _, row := range rows {
+			if holder.mayHaveExpired(b, times.Int(row)) {
+				fates[row] = Removed
+			}
+		}
+	}
+	return nil
 }
 
 // markRemoved searches the block once for each delete.

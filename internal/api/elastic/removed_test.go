@@ -203,3 +203,34 @@ func (f *fleet) narrow() {
 		f.t.Fatal(err)
 	}
 }
+
+// PRB2.
+func TestARepeatIsToldWhatAShorterRetentionTook(t *testing.T) {
+	for longer, want := range map[time.Duration][]int{0: {1, 2, 3}, 100 * time.Hour: {2, 3}} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			retain := func(d time.Duration) {
+				if _, err := node.Configure(f.arrive(), ingest.Tenant{ID: 1}, "d", writer.Change{Retention: &d}); err != nil {
+					t.Fatal(err)
+				}
+			}
+			aged := func(n int, age time.Duration) string {
+				return document(fmt.Sprint(n), fmt.Sprintf(`{"id":%d,"time":%q}`, n, time.Now().Add(-age).Format(time.RFC3339)))
+			}
+			retain(10 * time.Minute)
+			body := aged(1, 200*time.Hour) + aged(2, time.Hour) + documents(3) + aged(4, -10*time.Minute)
+			f.wantDoubted(node, body)
+			time.Sleep(11 * time.Minute)
+			f.wantDoubted(node, documents(5))
+			id := shard.DatasetID{Tenant: 1, Name: "d"}
+			if _, err := writer.New(writer.Config{Log: f.logs, Layout: fleetLayout}).Append(t.Context(), fleetLayout.Home(id), &shard.Expire{Dataset: id}); err != nil {
+				t.Fatal(err)
+			}
+			f.wantDoubted(node, body)
+			retain(longer)
+			f.wantDoubted(node, body, want...)
+			f.wantDoubted(node, body+documents(5)+aged(6, time.Hour), want...)
+		})
+	}
+}
