@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/rules"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // postOnly is an Alertmanager behind a proxy that refuses GET. It believes the last call about each host's alert.
@@ -145,6 +146,21 @@ func TestAnEndOutlastsLaterEndsErasureItsRuleAndARestart(t *testing.T) {
 				t.Errorf("%s still fires", host)
 			}
 		}
+	})
+}
+
+func TestALateFiringIsEndedAfterItsTenantsDrop(t *testing.T) {
+	isolate.ExpectFailure(t, "RP1", isolate.Limits{}, func(t *testing.T) {
+		withPostOnly(t, plainRule, func(t *testing.T, r sendingRule, m *postOnly) {
+			r.directory.ctx = r.ctx
+			go r.directory.purge(r.id.Tenant)
+			for r.converged() != nil {
+				time.Sleep(pollEvery)
+			}
+			if !m.endsALateFiring("a") {
+				t.Error("the alert still fires")
+			}
+		})
 	})
 }
 

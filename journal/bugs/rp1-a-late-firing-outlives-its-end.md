@@ -2,7 +2,7 @@
 
 - Status: partly fixed. No fix is possible for the time until the next repeat. After a tenant's drop, which leaves nothing to repeat, a late `firing` lasts until its lease ends
 - Kind: wrong answer
-- Test: those in internal/alert/repeat_test.go, test/alerts/late_test.go and test/alerts/strays_test.go; `TestADroppedTenantsTargetsGetTheirEnds` and `TestNoPutPushesOutATargetThatAwaitsAnEnd` in internal/alert
+- Test: those in internal/alert/repeat_test.go, test/alerts/late_test.go and test/alerts/strays_test.go; `TestADroppedTenantsTargetsGetTheirEnds` and `TestNoPutPushesOutATargetThatAwaitsAnEnd` in internal/alert. `TestALateFiringIsEndedAfterItsTenantsDrop` is expected to fail
 - Cost: Each alert's latest end stays in the log, and is sent every 15 s, for 2 h 10 min. A dropped tenant's rules and dashboards are purged up to 2 minutes later.
 - Upgrade: A `PUT` that would take a rule past 64 targets, with the removed ones that are still owed something, is 422. It used to give up the oldest. Dropping a tenant now resolves its alerts.
 
