@@ -69,6 +69,8 @@ type erasure struct {
 	alertsChecked bool
 	// onlyEnds says that all that is unfinished is a rewrite of the log's files, for ends that were still owed at the last.
 	onlyEnds bool
+	// inDoubt says that some alerts were left because only an answer can tell whether their events remain. Their changes wait for it too.
+	inDoubt bool
 }
 
 // eraseLabels works until a term ends. Each tenant's work runs apart, since a search may be long.
@@ -250,6 +252,9 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		failure = r.endErasedAlerts(ctx, rule, s, search)
 		rule, r.erasure.alertsChecked = r.recorded(), failure == nil
 	}
+	if r.erasure.inDoubt && answered > observedBy {
+		r.erasure.inDoubt, r.erasure.checked, r.erasure.checkedAhead = false, 0, 0
+	}
 	taken := rule.TakenByAll()
 	if r.erasure.checked < taken {
 		err := r.eraseChanges(ctx, rule, s, taken, search)
@@ -258,7 +263,7 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		}
 		r.erasure.checked = taken
 	}
-	alertsAreClear := answered > observedBy || r.erasure.alertsChecked
+	alertsAreClear := answered > observedBy || r.erasure.alertsChecked && !r.erasure.inDoubt
 	if max(taken, r.erasure.checkedAhead) < rule.Seq && e.isAtV3() {
 		if err := r.eraseAhead(ctx, rule, s, alertsAreClear, search); err != nil {
 			return false, err
@@ -339,6 +344,21 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 		present = s.labelsIn(result)
 	case errors.Is(searchErr, errUnsearched), !e.isAtV3(), !isLasting(err) && r.waitsOut(ctx, err):
 		return err // an outage ends no alert
+	default:
+		wasSought, unfound := search.soughtEverywhere(ctx, s), len(erased)
+		erased = slices.DeleteFunc(erased, func(change rules.ErasedChange) bool {
+			left := decodeLabels(change.Labels)
+			for name, text := range decodeLabels(rule.Alerts[change.Seq].Labels) {
+				if left[name] != text && wasSought(name, text) {
+					return false
+				}
+			}
+			return true
+		})
+		r.erasure.inDoubt = r.erasure.inDoubt || len(erased) < unfound
+		if len(erased) == 0 {
+			return nil
+		}
 	}
 	if !record.Erasure {
 		record.Positions = sortedPositions(result.Positions)
@@ -377,6 +397,9 @@ func (r *runner) eraseChanges(ctx context.Context, rule *rules.Rule, s *schedule
 				after = set.First + uint64(i)
 				if change.State == rules.Firing && !r.mayHaveDeleted(rule, set.Now) {
 					firedLater[notify.PlainLabels(change.Labels)] = true
+				}
+				if _, isOpen := rules.FindAlert(rule.Alerts, change.Labels); isOpen && r.erasure.inDoubt {
+					continue
 				}
 				ofAnAlert := change.State == rules.Firing || change.State == rules.Resolved
 				if ofAnAlert && !firedLater[notify.PlainLabels(change.Labels)] && after > r.erasure.checked && after <= through && !rule.Owes(after, change) {

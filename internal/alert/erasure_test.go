@@ -158,3 +158,55 @@ func TestALabelThatAnEarlierReleaseChangedIsSpared(t *testing.T) {
 		})
 	})
 }
+
+const unnestedHosts = `{"sql": "SELECT host FROM d, unnest(hosts) AS host", "every": "1s", "for": "0s"}`
+
+// eraseWhileUnknown has a fire under the first definition. Under the last the query fails, and no field has a.
+func (r heardRule) eraseWhileUnknown(first string, later ...string) (finished bool) {
+	r.put(first, everyKind...)
+	r.answer("a")
+	for _, definition := range later {
+		r.put(definition, everyKind...)
+	}
+	r.fail()
+	return r.eraseAfterADelete(failing{query: apierr.New(apierr.NotFound, "no lookup table")})
+}
+
+// PRB5.
+func TestALabelThatWasNotSoughtEndsNoAlertUntilItsDatasetIsDropped(t *testing.T) {
+	for _, definition := range []string{
+		unnestedHosts,
+		`{"sql": "SELECT string_agg(name, ',') AS host FROM d", "every": "1s", "for": "0s"}`,
+		`{"sql": "SELECT concat(name, absent) AS host FROM d", "every": "1s", "for": "0s"}`,
+	} {
+		withAudience(t, func(r heardRule) {
+			if r.eraseWhileUnknown(definition) {
+				r.t.Error("the erasure has finished")
+			}
+			r.wantOpen("a unknown")
+			dropped := apierr.New(apierr.NotFound, "dropped")
+			r.eraseAfterADelete(failing{dropped, dropped})
+			r.wantOpen("unknown")
+		})
+	}
+}
+
+// The delete took the events of a.
+func TestAnUnnestedLabelIsErasedWithoutAnAnswer(t *testing.T) {
+	isolate.ExpectFailure(t, "PRB5", isolate.Limits{}, func(t *testing.T) {
+		withAudience(t, func(r heardRule) {
+			r.eraseWhileUnknown(unnestedHosts)
+			r.wantOpen("unknown")
+		})
+	})
+}
+
+// The delete left the events of a.
+func TestAnUnnestedLabelOfAnEarlierQueryIsSpared(t *testing.T) {
+	isolate.ExpectFailure(t, "PRB5", isolate.Limits{}, func(t *testing.T) {
+		withAudience(t, func(r heardRule) {
+			r.eraseWhileUnknown(unnestedHosts, `{"sql": "SELECT count(*) FROM d", "every": "1s", "for": "0s"}`)
+			r.wantOpen("a unknown")
+		})
+	})
+}

@@ -130,13 +130,43 @@ func (l *labelSearch) columns(ctx context.Context, s *schedule, labelNames map[s
 			return !slices.ContainsFunc(description.Fields, func(f query.Field) bool { return strings.EqualFold(f.Name, name) })
 		}
 		for _, e := range sources {
-			isListed := strings.Trim(e.Text, `"`) == e.Fields[0] && s.mentions(e.Fields[0])
-			if !isListed && !slices.ContainsFunc(e.Fields, lacks) {
-				computed = append(computed, column{dataset, "(" + e.Text + ")", true})
+			if !s.isField(e) && !slices.ContainsFunc(e.Fields, lacks) {
+				computed = append(computed, computedColumn(dataset, e))
 			}
 		}
 	}
 	return slices.Concat(named, mentioned, computed), nil
+}
+
+func (s *schedule) isField(e inspect.EventExpression) bool {
+	return strings.Trim(e.Text, `"`) == e.Fields[0] && s.mentions(e.Fields[0])
+}
+
+func computedColumn(dataset string, e inspect.EventExpression) column {
+	return column{dataset, "(" + e.Text + ")", true}
+}
+
+// soughtEverywhere returns a test for a label that removeFound has not found: whether it looked wherever that may be.
+func (l *labelSearch) soughtEverywhere(ctx context.Context, s *schedule) func(name, text string) bool {
+	datasets := s.everRead()
+	allDropped := !slices.ContainsFunc(datasets, func(dataset string) bool {
+		_, err := l.evaluator.cfg.Queries.Describe(ctx, queryTenant(l.tenant), dataset)
+		return dataset == unknownTables || !apierr.Is(err, apierr.NotFound)
+	})
+	sources, traced := map[string][]inspect.EventExpression{}, map[string]bool{}
+	return func(name, text string) bool {
+		if _, known := traced[name]; !known {
+			unnumbered := strings.TrimSuffix(strings.TrimRight(name, "0123456789"), "_") // see distinctNames
+			sources[name], traced[name] = inspect.ColumnSources(s.sql, name, unnumbered)
+		}
+		passedOver := func(e inspect.EventExpression) bool {
+			return slices.Contains(e.Fields, sql.TimeField) || !s.isField(e) && !slices.ContainsFunc(datasets, func(dataset string) bool {
+				_, known := l.has[soughtValue{computedColumn(dataset, e), text}]
+				return known
+			})
+		}
+		return allDropped || traced[name] && name != sql.TimeField && len(text) <= maxSoughtBytes && !slices.ContainsFunc(sources[name], passedOver)
+	}
 }
 
 func (l *labelSearch) search(ctx context.Context, c column, recent bool, missing map[string]bool) error {

@@ -1,6 +1,6 @@
 # FXB7: A paused rule on mixed types kept a deleted label
 
-- Status: fixed
+- Status: fixed, but for the labels that [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) leaves
 - Kind: deleted data returned
 - Found by: a model's outside test
 - Test: `TestErasureTakesJustWhatADeleteCovered` (`mixed`, `unknown` and `dropped`) in test/alerts; `TestErasureNeedsNoAnswer` and `TestARuleStaysUnknownThroughAnErasure` in internal/alert

@@ -181,6 +181,7 @@ func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
 		"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas,
 		"behind": labelsBehindAnUndeliveredEnd, "relabelled": formerLabelsOfAPausedRule, "mixed": labelsOfAPausedRuleOnMixedTypes,
 		"unknown": labelsOfAnUnknownRule, "dropped": labelsOfADroppedDataset, "rewritten": labelsOfAnEarlierQuery, "compared": labelsThatAnotherUserLetIn,
+		"untraced": labelsThatOnlyAnAnswerHas,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -322,6 +323,25 @@ func labelsOfAnEarlierQuery(_ *testing.T, me tenant) {
 	me.put(client.Rule{Name: "r", SQL: "SELECT count(misspelt) FROM users", Every: "1s", Paused: true})
 	me.deleteUser("users", "ada")
 	me.awaitHistory("r", "firing a=[erased] b=[erased] c=eu, firing a=bob b=BOB c=eu, resolved a=[erased] b=[erased] c=eu")
+}
+
+// PRB5. The queries fail while their lookup table is gone.
+func labelsThatOnlyAnAnswerHas(t *testing.T, me tenant) {
+	const from = " FROM (SELECT who, who AS alias FROM users) u WHERE who IN (SELECT who FROM watched)"
+	me.addUsers("users")
+	me.addUsers("watched")
+	me.put(client.Rule{Name: "r", SQL: "SELECT upper(alias) AS name" + from, Every: "1s"})
+	me.put(client.Rule{Name: "witness", SQL: "SELECT upper(alias) AS name, who" + from, Every: "1s"})
+	me.awaitHistory("r", "firing name=ADA, firing name=BOB")
+	me.awaitHistory("witness", "firing name=ADA who=ada, firing name=BOB who=bob")
+	me.must(me.DropDataset(t.Context(), "watched"))
+	me.awaitState("r", "unknown")
+	me.awaitState("witness", "unknown")
+	me.deleteUser("users", "ada")
+	me.awaitHistory("witness", "firing name=[erased] who=[erased], firing name=BOB who=bob, resolved name=[erased] who=[erased]")
+	me.awaitHistory("r", "firing name=ADA, firing name=BOB")
+	me.put(client.Rule{Name: "r", SQL: "SELECT upper(alias) AS name FROM (SELECT who AS alias FROM users) u", Every: "1s"})
+	me.awaitHistory("r", "firing name=[erased], firing name=BOB, resolved name=[erased]")
 }
 
 // ALR9.

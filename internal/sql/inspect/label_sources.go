@@ -41,6 +41,59 @@ func FindLabelSources(text string) (found LabelSources) {
 	return found
 }
 
+// ColumnSources returns expressions that give all the values of a result's columns of some names, but for literals. If the text
+// leaves that in doubt, traced is false. A traced column that the statement does not select has none.
+func ColumnSources(text string, columns ...string) (sources []EventExpression, traced bool) {
+	s, parsed, err := parse.Any(text)
+	if err != nil {
+		return nil, false
+	}
+	var items []*pg.Node
+	made := map[string][]*pg.Node{} // the items that give a name a new meaning
+	hidesNames, joins := false, false
+	parse.Walk(parsed, func(part any) {
+		switch part := part.(type) {
+		case *pg.RangeFunction:
+			hidesNames = true
+		case *pg.Alias:
+			hidesNames = hidesNames || len(part.GetColnames()) > 0
+		case *pg.CommonTableExpr:
+			hidesNames = hidesNames || len(part.Aliascolnames) > 0
+		case *pg.SelectStmt:
+			hidesNames, joins = hidesNames || part.Larg != nil || len(part.ValuesLists) > 0, joins || len(part.FromClause) > 1
+		case *pg.JoinExpr:
+			joins = true
+		case *pg.ResTarget:
+			name, ref := keyFinder{statement: s}.outputName(part), part.Val.GetColumnRef()
+			if ref == nil || s.Name(ref).Column != name {
+				made[strings.ToLower(name)] = append(made[strings.ToLower(name)], part.Val)
+			}
+			if slices.ContainsFunc(columns, func(column string) bool { return strings.EqualFold(name, column) }) {
+				items = append(items, part.Val)
+			}
+		}
+	})
+	if hidesNames {
+		return nil, false
+	}
+	for _, item := range items {
+		isMade := func(name string) bool {
+			return slices.ContainsFunc(made[strings.ToLower(name)], func(other *pg.Node) bool { return other != item })
+		}
+		for _, node := range outcomes(item) {
+			if node.GetAConst().GetSval() != nil || node.GetAConst().GetIsnull() {
+				continue
+			}
+			e, ok := eventExpression(s, parsed.Version, node)
+			if !ok || slices.ContainsFunc(e.Fields, isMade) || joins && len(e.Fields) > 1 {
+				return nil, false
+			}
+			sources = append(sources, e)
+		}
+	}
+	return sources, true
+}
+
 // outcomes returns the expressions of which a node picks one, or else the node. It may be nil.
 func outcomes(node *pg.Node) (all []*pg.Node) {
 	var choices []*pg.Node

@@ -18,3 +18,27 @@ func TestLabelSources(t *testing.T) {
 		}
 	}
 }
+
+// PRB5.
+func TestColumnSources(t *testing.T) {
+	const untraced = "[] false"
+	for _, test := range [][2]string{
+		{"SELECT * FROM d", "[] true"},
+		{"SELECT upper(u) AS u, string_agg(a, ',') FROM d GROUP BY 1", "[{upper(u) [u]}] true"},
+		{"WITH e AS (SELECT a, b FROM d) SELECT a || e.b AS u FROM e", "[{a || b [a b]}] true"},
+		{"SELECT d.a AS u FROM d JOIN e USING (k)", "[{a [a]}] true"},
+		{"SELECT a || b AS u FROM d JOIN e USING (k)", untraced},
+		{"WITH e AS (SELECT a AS b FROM d) SELECT upper(b) AS u FROM e", untraced},
+		{"SELECT upper(u) AS u FROM (SELECT trim(u) AS u FROM d) e", untraced},
+		{"SELECT * FROM (SELECT string_agg(a, ',') AS u FROM d) e", untraced},
+		{"SELECT u FROM d, unnest(tags) AS u", untraced},
+		{"SELECT u FROM (SELECT count(*) FROM d) e (u)", untraced},
+		{"WITH e (u) AS (SELECT count(*) FROM d) SELECT u FROM e", untraced},
+		{"SELECT u FROM d UNION SELECT string_agg(a, ',') FROM d", untraced},
+		{"SELECT (", untraced},
+	} {
+		if got := fmt.Sprint(ColumnSources(test[0], "u")); got != test[1] {
+			t.Errorf("%s has %s, want %s", test[0], got, test[1])
+		}
+	}
+}
