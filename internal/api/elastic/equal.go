@@ -38,7 +38,7 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 	if err := b.excuseRepeats(ctx, o.items); err != nil {
 		return err
 	}
-	return b.saveStandIns(ctx, o.items, cmp.Or(keyAsNew, b.key))
+	return b.saveStandIns(ctx, o.items, cmp.Or(keyAsNew, b.key), identified || keyAsNew != "")
 }
 
 // judgeRepeats is for those of them that are not refused: see intake/equal.go.

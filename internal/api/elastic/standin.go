@@ -3,6 +3,7 @@ package elastic
 import (
 	"context"
 	"encoding/json"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,7 +18,8 @@ import (
 const mostStandInBytes = 64 << 10
 
 // saveStandIns saves an event for each document that is refused for itself, if its sender would drop that unnoticed.
-func (b *request) saveStandIns(ctx context.Context, items []item, requestKey string) error {
+// identified is set if a repeat of requestKey is sure to be a retry.
+func (b *request) saveStandIns(ctx context.Context, items []item, requestKey string, identified bool) error {
 	if !b.ignoresItems {
 		return nil
 	}
@@ -41,13 +43,26 @@ func (b *request) saveStandIns(ctx context.Context, items []item, requestKey str
 			return err
 		})
 		if err == nil {
-			_, err = b.in.Save(ctx, batch)
+			err = b.saveOrRepeat(ctx, batch, identified || slices.ContainsFunc(items, (*item).hasID))
 		}
 		if err != nil && !apierr.Is(err, apierr.TooLarge) { // which would hold up its sender for ever
 			return partlySaved(err)
 		}
 	}
 	return nil
+}
+
+// saveOrRepeat saves a batch anew if its key is used and its dataset keeps equal requests.
+func (b *request) saveOrRepeat(ctx context.Context, batch intake.Batch, identified bool) error {
+	receipt, err := b.in.Save(ctx, batch)
+	if err != nil || identified || receipt.HasSaved(0) {
+		return err
+	}
+	batch.Key, err = b.in.JudgeRepeat(ctx, batch, false)
+	if batch.Key != "" {
+		_, err = b.in.Save(ctx, batch)
+	}
+	return err
 }
 
 func (it *item) needsStandIn() bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // ALR2.
@@ -43,6 +44,27 @@ func TestALineThatItsSenderWouldDropUnnoticedIsKeptAsText(t *testing.T) {
 			slices.Sort(kept)
 			if !slices.Equal(kept, want) || len(f.rows()) != 1+len(want) {
 				t.Errorf("for %s these are stored: %v", agent, f.rows())
+			}
+		})
+	}
+}
+
+// PRB7.
+func TestARefusedLineThatRecursIsKeptAsOftenAsAGoodOne(t *testing.T) {
+	for id, want := range map[string]int{"": 3, "own": 1} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			if _, err := node.Configure(f.arrive(), ingest.Tenant{ID: 1}, "d", writer.Change{KeepsEqual: new(true)}); err != nil {
+				t.Fatal(err)
+			}
+			for range 3 {
+				if err := f.syslog(node, document(id, `{"id":1,"time":"never"}`)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if len(f.rows()) != want {
+				t.Errorf("with the id %q these are stored: %v", id, f.rows())
 			}
 		})
 	}
