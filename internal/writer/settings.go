@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
@@ -25,6 +26,17 @@ func CheckName(name string) error {
 		return apierr.New(apierr.BadRequest, "the dataset name %.80q does not match %s", name, validName)
 	}
 	return nil
+}
+
+var notInNames = regexp.MustCompile(`[^a-z0-9_.-]`)
+
+// NearestName returns a name that passes CheckName, and is the same if that does already.
+func NearestName(name string) string {
+	name = notInNames.ReplaceAllString(strings.ToLower(name), "_")
+	if name == "" || !validName.MatchString(name[:1]) {
+		name = "_" + name
+	}
+	return name[:min(len(name), 63)]
 }
 
 // Change names the settings to change. A nil one keeps its value.

@@ -47,8 +47,12 @@ func (b *request) reserveRoom(ctx context.Context, items []item) (end func(), er
 	}
 	allowed, bytes := map[string]bool{}, 0
 	for i := range items {
-		if it := &items[i]; allowed[it.index] || (it.saved() || it.needsStandIn()) && b.checkIndex(it.index) == nil {
-			allowed[it.index] = true
+		it, name := &items[i], items[i].index
+		if it.refused() {
+			name = it.standInIndex()
+		}
+		if allowed[name] || name != "" && b.checkIndex(name) == nil {
+			allowed[name] = true
 			bytes += len(it.document)
 		}
 	}

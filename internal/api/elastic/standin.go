@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // mostStandInBytes bounds the text in a stand-in. That is all of a line that rsyslog or syslog-ng takes by default.
@@ -26,8 +27,8 @@ func (b *request) saveStandIns(ctx context.Context, items []item, requestKey str
 	refused := map[string][]*item{}
 	for i := range items {
 		it := &items[i]
-		if it.needsStandIn() && b.checkIndex(it.index) == nil {
-			refused[it.index] = append(refused[it.index], it)
+		if name := it.standInIndex(); name != "" && b.checkIndex(name) == nil {
+			refused[name] = append(refused[name], it)
 		}
 	}
 	for name, items := range refused {
@@ -65,8 +66,16 @@ func (b *request) saveOrRepeat(ctx context.Context, batch intake.Batch, identifi
 	return err
 }
 
-func (it *item) needsStandIn() bool {
-	return it.refused() && (it.refusal.Code == apierr.BadEvent || it.refusal.Code == apierr.QuotaExceeded)
+// standInIndex returns where the item's stand-in belongs, or nothing if it needs none.
+func (it *item) standInIndex() string {
+	if it.saved() || it.action == "update" || it.action == "delete" {
+		return ""
+	}
+	name := writer.NearestName(it.index)
+	if name == it.index && it.refusal.Code != apierr.BadEvent && it.refusal.Code != apierr.QuotaExceeded {
+		return ""
+	}
+	return name
 }
 
 func (it *item) standIn(limits quota.Limits, scratch *block.Builder) []byte {

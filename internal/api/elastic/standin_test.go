@@ -10,7 +10,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // ALR2.
@@ -68,4 +70,38 @@ func TestARefusedLineThatRecursIsKeptAsOftenAsAGoodOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+// PRB6.
+func TestALineForAnIndexOfNoAllowedNameIsKeptAsText(t *testing.T) {
+	for name, want := range map[string]string{"CRON": "cron", "postfix/smtpd": "postfix_smtpd", "50-motd": "_50-motd", "": "_", "D": "d", strings.Repeat("x", 70): strings.Repeat("x", 63)} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			for range 2 {
+				if err := f.syslog(node, documents(0)+strings.Replace(documents(1), `"d"`, `"`+name+`"`, 1)); err != nil {
+					t.Fatal(err)
+				}
+			}
+			home := shard.AskMetadata{Dataset: shard.DatasetID{Tenant: 1, Name: want}}
+			if _, err := shard.Ask(t.Context(), f.logs, fleetLayout.Home(home.Dataset), &home); home.Blocks == 0 || len(f.rows()) != 2 {
+				t.Errorf("%q has %d blocks (%v), and these are stored: %v", want, home.Blocks, err, f.rows())
+			}
+		})
+	}
+}
+
+func TestASyslogDaemonLearnsOfALineThatItsTokenMayNotWrite(t *testing.T) {
+	isolate.ExpectFailure(t, "PRB6", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(documents(0))).WithContext(f.arrive())
+			r.Header.Set("User-Agent", "syslog-ng")
+			_, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1, Datasets: []string{"e"}}, node.limits)
+			if err == nil && len(f.rows()) == 0 {
+				t.Error("the request succeeds, and nothing is saved")
+			}
+		})
+	})
 }

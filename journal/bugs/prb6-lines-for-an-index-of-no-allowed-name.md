@@ -1,0 +1,20 @@
+# PRB6: A syslog daemon's lines for an index of no allowed name were dropped unnoticed
+
+- Status: partly fixed
+- Kind: lost data
+- Found by: a model's outside test
+- Test: `TestALineForAnIndexOfNoAllowedNameIsKeptAsText`, and for the rest `TestASyslogDaemonLearnsOfALineThatItsTokenMayNotWrite` (expected to fail), in internal/api/elastic
+- Cost: such lines now make datasets, which count towards the quota `datasets`. At that quota their requests get 503, as for any new index
+- Upgrade: where rsyslog or syslog-ng names indexes after programs, leave room in `datasets` for those like `CRON`.
+
+## How it showed
+
+With the index named after the program, rsyslog's lines from `CRON` and `NetworkManager` got an item's 400 inside a 200, which it overlooks.
+
+## Cause and fix
+
+A stand-in went to its line's own index, so these had none. It now goes to the nearest name that is allowed, if the token may write that.
+
+## What remains
+
+A line for an index that the token may not write still gets only an item's 403. Open, no time. Its stand-in has no dataset to go to, and failing the whole request would hold up the daemon's other lines until the token is changed.
