@@ -1,0 +1,60 @@
+package elastic
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+func TestAHealthyIndexCountsOnceAfterAnothersLongOutage(t *testing.T) {
+	var stored map[int]int
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		node := f.add(quota.Limits{})
+		ctx, cancel := context.WithCancel(t.Context())
+		var running sync.WaitGroup
+		running.Go(func() { _ = node.Run(ctx) })
+		defer running.Wait()
+		defer cancel()
+
+		other := shard.DatasetID{Tenant: 1, Name: "e"}
+		for fleetLayout.Home(other) == fleetLayout.Home(shard.DatasetID{Tenant: 1, Name: "d"}) {
+			other.Name += "e"
+		}
+		body := documents(0) + strings.Replace(documents(1), `"d"`, `"`+other.Name+`"`, 1)
+		f.send(node, body)
+		f.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			if call.Shard == fleetLayout.Home(other) {
+				return log.ErrUnavailable
+			}
+			return nil
+		})
+		for n := range 8 {
+			if _, err := f.try(node, node, body); err == nil {
+				t.Fatal("a retry succeeds in the outage")
+			}
+			time.Sleep(10 * time.Minute)
+			f.send(node, documents(2+n))
+		}
+		f.logs.SetHook(nil)
+		f.send(node, body)
+		stored = f.stored()
+	})
+	if stored[0] == 0 || stored[1] != 1 {
+		t.Fatalf("these are stored: %v", stored)
+	}
+	isolate.ExpectFailure(t, "PRB1", isolate.Limits{}, func(t *testing.T) {
+		if stored[0] != 1 {
+			t.Errorf("the healthy index has its document %d times", stored[0])
+		}
+	})
+}
