@@ -257,7 +257,7 @@ func (b *bag) result() value.Value {
 			b.x.countRow()
 		}
 		if b.agg.Func == sql.AggMode {
-			return sql.MostFrequent(b.counts, b.agg.Desc)
+			return sql.MostFrequent(b.counts, b.agg.Arg.Collation(), b.agg.Desc)
 		}
 		return sql.PackCollection(b.counts)
 	case sql.AggApproxCountDistinct:

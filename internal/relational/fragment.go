@@ -243,6 +243,8 @@ func (w *scanWriter) constant(slot *sql.Expr, v value.Value) *pg.Node {
 		return coalesceNode(node) // which, unlike a literal, makes no quotient truncate
 	case t == value.TypeAny:
 		return node
+	case slot.Collation() == sql.ByContent && sql.ContentOf(v) != sql.PlainText:
+		return &pg.Node{Node: &pg.Node_CollateClause{CollateClause: &pg.CollateClause{Arg: castNode(node, "text"), Collname: nameNodes("default")}}}
 	}
 	return castNode(node, typeNames[t])
 }

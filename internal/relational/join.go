@@ -1,6 +1,7 @@
 package relational
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -113,13 +114,15 @@ type index struct {
 	keyForms     []sql.NumberForms
 	mismatch     func() // warns that keys of different types were compared
 
-	rows      *buffer
-	keys      *keyTable
-	buckets   [][]int
-	keyTypes  []typeSet
-	sortKeys  []value.Value // by row
-	sortTypes typeSet
-	key       []byte
+	rows        *buffer
+	keys        *keyTable
+	buckets     [][]int
+	keyTypes    []typeSet
+	sortKeys    []value.Value // by row
+	sortTypes   typeSet
+	contents    sql.Content // of sortKeys
+	inTextOrder bool        // The buckets are also sorted by text.
+	key         []byte
 }
 
 func (p *planner) newIndex(input *operator, keep, free varSet, bounds []bound) *index {
@@ -189,14 +192,22 @@ func (ix *index) prepare() {
 	if ix.sortedBy == nil {
 		return
 	}
+	ix.contents, ix.inTextOrder = 0, true
 	for _, bucket := range ix.buckets {
 		slices.SortFunc(bucket, func(i, j int) int {
 			ix.work(rowWork + len(ix.sortKeys[i].Str())/8)
 			if order := ix.collation.Order(ix.sortKeys[i], ix.sortKeys[j]); order != 0 {
 				return order
 			}
-			return i - j
+			return cmp.Or(value.Order(ix.sortKeys[i], ix.sortKeys[j]), i-j)
 		})
+		for i, row := range bucket {
+			if v := ix.sortKeys[row]; v.Kind() == value.KindString {
+				ix.work(rowWork + len(v.Str()))
+				ix.contents |= sql.ContentOf(v)
+				ix.inTextOrder = ix.inTextOrder && (i == 0 || ix.sortKeys[bucket[i-1]].Str() <= v.Str())
+			}
+		}
 	}
 }
 
@@ -269,10 +280,24 @@ func (ix *index) search(rows []int, bound *expression, least int) (int, bool) {
 	if ix.sortTypes&^nullType != typeOf(limit) || limit.Kind() == value.KindString && ix.collationBeside(bound) != ix.collation {
 		return 0, false
 	}
-	return sort.Search(len(rows), func(i int) bool {
-		order, _ := ix.collation.Compare(ix.sortKeys[rows[i]], limit)
-		return order >= least
-	}), true
+	by := func(collation sql.Collation) int {
+		return sort.Search(len(rows), func(i int) bool {
+			order, _ := collation.Compare(ix.sortKeys[rows[i]], limit)
+			return order >= least
+		})
+	}
+	// Keys that hold what limit does compare by content, and the others by text.
+	switch content := sql.ContentOf(limit); {
+	case limit.Kind() != value.KindString || ix.collation == sql.ByText || ix.contents == content:
+		return by(ix.collation), true
+	case !ix.inTextOrder:
+		return 0, false
+	case content == sql.PlainText || ix.contents&content == 0:
+		return by(sql.ByText), true
+	case least == 0:
+		return min(by(sql.ByText), by(sql.ByContent)), true
+	}
+	return max(by(sql.ByText), by(sql.ByContent)), true
 }
 
 // keyFilter passes what a join's left side has of a key to the scan on its

@@ -214,16 +214,12 @@ func (p *planner) rowCount(clause string, node *pg.Node, absent int64) func() in
 
 func (p *planner) limit(input *operator, q *query) *operator {
 	offset, limit := p.rowCount("OFFSET", q.offset, 0), p.rowCount("LIMIT", q.limit, math.MaxInt64)
-	var tiedOn []*variable
-	for _, key := range q.writtenOrder {
-		tiedOn = append(tiedOn, key.of)
-	}
 	return p.operator(named("Limit"), func(yield func(int64) bool) {
 		skip, left := offset(), limit()
 		if left == 0 {
 			return
 		}
-		var last, key []byte
+		last := make([]value.Value, len(q.writtenOrder))
 		for count := range input.rows {
 			skipped := min(skip, count)
 			skip, count = skip-skipped, count-skipped
@@ -231,11 +227,14 @@ func (p *planner) limit(input *operator, q *query) *operator {
 				continue
 			}
 			if q.withTies {
-				key = p.keyOf(key, tiedOn)
-				if left <= 0 && !slices.Equal(key, last) {
-					return
+				for i, key := range q.writtenOrder {
+					v := p.registers[key.of.id]
+					p.work(v.Size())
+					if left <= 0 && key.compareValues(v, last[i]) != 0 {
+						return
+					}
+					last[i] = v
 				}
-				last = append(last[:0], key...)
 			} else {
 				count = min(count, left)
 			}

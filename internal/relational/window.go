@@ -162,9 +162,9 @@ func (p *planner) windows(input *operator, calls []*variable, keep varSet) *oper
 // windowKeys returns new variables for a window's PARTITION BY and ORDER BY.
 func (p *planner) windowKeys(over *pg.WindowDef) (keys []sortKey) {
 	for _, node := range slices.Concat(over.PartitionClause, over.OrderClause) {
-		var key sortKey
+		key := sortKey{groups: true}
 		if by := node.GetSortBy(); by != nil {
-			node, key.direction = by.Node, orderOf(by)
+			node, key = by.Node, sortKey{direction: orderOf(by)}
 		}
 		key.of = p.define(p.describe(node), node)
 		keys = append(keys, key)

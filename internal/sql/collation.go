@@ -21,10 +21,29 @@ const (
 
 // Collation is ByText for what a cast or a function has made text.
 func (e *Expr) Collation() Collation {
-	if e.MayHoldArray() {
+	if e.MayHoldArray() || e.OfField {
 		return ByContent
 	}
 	return ByText
+}
+
+// Content is a set of what strings hold. A comparison of two that hold different things goes by their text.
+type Content uint8
+
+const (
+	PlainText Content = 1 << iota
+	timeText
+	arrayText
+)
+
+func ContentOf(v value.Value) Content {
+	if HoldsArray(v) {
+		return arrayText
+	}
+	if _, isTime := timeToSort(v.Str()); isTime {
+		return timeText
+	}
+	return PlainText
 }
 
 // Compare is value.Compare, by which two spellings of one time or array tie.
@@ -94,7 +113,8 @@ func TimeSortText(s string) string {
 }
 
 func sortTextOf(t time.Time) string {
-	text := t.UTC().Format("2006-01-02T15:04:05.000000000")
+	// A bare date stands before all text that begins with it.
+	text := strings.TrimSuffix(t.UTC().Format("2006-01-02T15:04:05.000000000"), "T00:00:00.000000000")
 	if t.UTC().Year() > 9999 { // by its offset
 		return "9999-13" + text
 	}
@@ -132,8 +152,14 @@ func writtenAlike(a, b string) bool {
 
 // misordering returns the warnings for two strings that e has compared as text, and that ByContent would give the opposite result.
 func (e *Expr) misordering(a, b value.Value) Warnings {
-	_, first := timeToSort(a.Str())
-	_, second := timeToSort(b.Str())
-	areTimes, ofFields := first && second, e.Args[0].Type == tAny && e.Args[1].Type == tAny
-	return TimesAsStrings.When(areTimes) | misordered.When(ofFields && (areTimes || HoldsArray(a) && HoldsArray(b)))
+	shared, ofFields := ContentOf(a)&ContentOf(b), e.Args[0].Type == tAny && e.Args[1].Type == tAny
+	return TimesAsStrings.When(shared == timeText) | misordered.When(ofFields && shared != 0)
 }
+
+// ContentOrder compares two times or two arrays by ByContent, and any other two strings as text.
+var ContentOrder = &Function{Params: takes(value.TypeString, value.TypeString), Result: value.TypeNumber, Eval: func(a, b, _ value.Value) value.Value {
+	if ContentOf(a) != ContentOf(b) {
+		return value.Int(int64(ByText.Order(a, b)))
+	}
+	return value.Int(int64(ByContent.Order(a, b)))
+}}

@@ -92,6 +92,7 @@ type Expr struct {
 	Weight   int  // cost of the tree, counting shared nodes each time
 	Temporal bool // may give a time or an interval
 	Quoted   bool // a string constant that is a quoted literal, and so may yet take another type
+	OfField  bool // a string constant that is a field's time or array, and so keeps its Collation
 	Clamped  bool // a constant time beyond int64, held at its limit: good only for comparing
 }
 
@@ -127,6 +128,9 @@ func (e *Expr) AppendIdentity(key []byte) []byte {
 	key = append(key, byte(e.Op), byte(e.Type), byte(e.Declared.Kind), byte(e.Declared.Scale), byte(e.Declared.ElementType), byte(e.Declared.ElementKind))
 	for _, part := range [...]value.Value{e.Value, value.String(e.Name), value.Bool(e.Clamped), value.Bool(e.Quoted)} {
 		key = value.AppendBinary(key, part)
+	}
+	if e.OfField {
+		key = value.AppendBinary(key, value.Bool(true))
 	}
 	if e.Fn != nil && e.Fn.Captures != "" {
 		key = value.AppendBinary(key, value.String(e.Fn.Captures))

@@ -35,3 +35,13 @@ func TestOpenDifferences(t *testing.T) {
 		})
 	}
 }
+
+func TestMaxOfMixedTextIsNotBelowAnyOfIt(t *testing.T) {
+	clock, other := value.String("2026-03-21 06:00:00"), value.String("2026-03-21 07 h")
+	sorted, compared := sql.ByContent.Order(clock, other), sql.ContentOrder.Eval(clock, other, value.Null).Int()
+	isolate.ExpectFailure(t, "BRK2", isolate.Limits{}, func(t *testing.T) {
+		if int64(sorted) != compared {
+			t.Errorf("they sort as %d, and compare as %d", sorted, compared)
+		}
+	})
+}

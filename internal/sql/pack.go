@@ -47,7 +47,7 @@ func PayloadOf(entry string) value.Value {
 
 // MostFrequent returns the result of an AggMode, given the count of each value. Of
 // equally frequent values it takes the least, or the greatest if descending.
-func MostFrequent[N int64 | uint64](counts map[value.Value]N, descending bool) (best value.Value) {
+func MostFrequent[N int64 | uint64](counts map[value.Value]N, collation Collation, descending bool) (best value.Value) {
 	type tally struct {
 		least value.Value
 		times N
@@ -71,7 +71,7 @@ func MostFrequent[N int64 | uint64](counts map[value.Value]N, descending bool) (
 		if t, hasForms := forms[v.Canonical()]; hasForms {
 			v, times = t.least, t.times
 		}
-		if times > most || times == most && (value.Order(v, best) > 0) == descending {
+		if times > most || times == most && (collation.OrderForms(v, best) > 0) == descending {
 			best, most = v, times
 		}
 	}

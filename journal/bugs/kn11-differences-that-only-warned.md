@@ -19,6 +19,6 @@ Arrays and times in fields are text.
 
 Those two comparisons are refused when they meet such values, since they choose the wrong rows. At first so was `tags NOT IN ('{}', '[]')`, whose rows are right: a list that has `'[]'` now takes `'{}'` as plain text (`/nested_objects`).
 
-Whatever sorts or picks goes by `Expr.Collation`. For a field that puts times by their instants and arrays by their elements, in one order with all other text. Refusing was not tried: a top N has dropped the rows that would show the mistake. Two strings of one shape are compared unparsed, so an invalid time among valid ones of the same day and of several shapes has no fixed place.
+Whatever sorts or picks goes by `Expr.Collation`. For a field that puts times by their instants and arrays by their elements, in one order with all other text. Refusing was not tried: a top N has dropped the rows that would show the mistake. Two strings of one shape are compared unparsed, so an invalid time among valid ones of the same day and of several shapes has no fixed place. BRK1 to BRK4 and BRK6 were places where that order disagreed with an equality or a comparison, and BRK2 says what is left.
 
 An array that is cast to text is its JSON, which is what its sender wrote. Subscripts, rebuilt objects, halves, `real` and intervals keep the meanings that the manual defines: refusing them would refuse ordinary use.

@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 )
@@ -61,4 +62,66 @@ func testSortedByContent(t *testing.T, pair *Pair) {
 	pair.Load(t, "spelled", "id bigint, at timestamptz", []Event{{"id": 1, "at": "2026-03-21T13:00:00+01:00"}, {"id": 2, "at": "2026-03-21T12:00:00Z"}})
 	pair.MustAgree(t, "SELECT id FROM spelled ORDER BY at, id LIMIT 1")
 	pair.MustAgree(t, "SELECT id, rank() OVER (ORDER BY at) FROM spelled")
+}
+
+// Whatever goes by a field's order agrees with the equality or the comparison that it stands for.
+func testOrdersAgree(t *testing.T, pair *Pair) {
+	load := func(name, columnType string, values ...any) {
+		var events []Event
+		for i, v := range values {
+			events = append(events, Event{"id": i, "s": v})
+		}
+		pair.Load(t, name, "id bigint, s "+columnType, events)
+	}
+
+	// BRK1. No two times here are misordered as text, so the columns can be text.
+	kinds := [][]any{
+		{"2026-03-20", "2026-03-21", "2026-03-21 05:00:00", "2026-03-22"},
+		{"2026-03-21 04:00:00,123", "2026-03-21 06:00:00 +0000 UTC", "2026-03-21 05", "2026-03-21/part-05.log", "[1] up"},
+		{"", "2026-03-20 07", "2026-03-21 03:00:00", "2026-03-21 07:00:00", "none"},
+		{"2026-03-21", "2026-03-21 02:00:00", "2026-03-21 03 h", "2026-03-21 08:00:00"},
+	}
+	for i, values := range kinds {
+		load(fmt.Sprint("dated", i), "text", values...)
+	}
+	for i := range len(kinds) * len(kinds) {
+		for _, op := range []string{"<", ">="} {
+			pair.MustAgree(t, fmt.Sprintf("SELECT a.id, b.id FROM dated%d a JOIN dated%d b ON a.s %s b.s", i/len(kinds), i%len(kinds), op))
+		}
+	}
+	pair.MustAgree(t, "SELECT id FROM dated1 WHERE s >= (SELECT s FROM dated0 WHERE id = 2)")
+	pair.MustAgree(t, "SELECT id FROM dated3 ORDER BY s LIMIT 1")
+
+	// BRK2 and BRK4.
+	times := []any{"2026-03-21T12:00:00Z", "2026-03-21T12:00:00.5Z", "2026-03-21T13:00:00+02:00"}
+	load("ranked_times", "timestamptz", times...)
+	load("ranked_arrays", "bigint[]", []int{1, 9}, []int{1, 10}, []int{1, 8})
+	for _, table := range []string{"ranked_times", "ranked_arrays"} {
+		for _, condition := range []string{
+			"s > (SELECT max(s) FROM @)", "(SELECT max(s) FROM @) <= s", "s = (SELECT max(s) FROM @)", "s > (SELECT s FROM @ WHERE id = 0)",
+			"s BETWEEN (SELECT min(s) FROM @) AND (SELECT max(s) FROM @)", "(SELECT min(s) FROM @) < (SELECT max(s) FROM @)",
+			"s < coalesce((SELECT s FROM @ WHERE id = 9), (SELECT max(s) FROM @))", "s = greatest(s, (SELECT s FROM @ WHERE id = 0))",
+			"s > least((SELECT min(s) FROM @), (SELECT max(s) FROM @))", "s = (SELECT mode() WITHIN GROUP (ORDER BY s) FROM @)",
+			"s = (SELECT mode() WITHIN GROUP (ORDER BY s DESC) FROM (SELECT s FROM @ LIMIT 9) t)",
+		} {
+			pair.MustAgree(t, strings.ReplaceAll("SELECT id FROM @ WHERE "+condition, "@", table))
+		}
+		pair.MustAgree(t, strings.ReplaceAll("SELECT id FROM @, (SELECT max(s) AS m FROM @) t WHERE s < m", "@", table))
+	}
+	pair.MustAgree(t, "SELECT id FROM ranked_times WHERE s < coalesce((SELECT max(s) FROM ranked_times), '2000-01-01')")
+	pair.MustAgree(t, "SELECT id FROM ranked_times WHERE (SELECT max(s) FROM ranked_times) > '2026-03-21T12:00:00Z'")
+	pair.MustAgree(t, "SELECT max(greatest(s, '2000-01-01'))::timestamptz FROM ranked_times")
+	pair.MustAgree(t, "SELECT id, rank() OVER (ORDER BY least('2100-01-01', s)) FROM ranked_times")
+	load("ranked_text", "text", times...)
+	pair.MustAgree(t, `SELECT min(s COLLATE "C"), max(s COLLATE "C") FROM ranked_text`)
+	load("bracketed", "text", "[9]", "[10]")
+	pair.MustAgree(t, "SELECT id FROM bracketed WHERE s < (SELECT s FROM bracketed WHERE id = 0)::text")
+
+	// BRK3 and BRK6.
+	spellings := []any{"2026-03-21", "2026-03-21T00:00:00Z", "2026-03-21", "2026-03-21T01:00:00+01:00", "2026-03-22"}
+	load("spelled_text", "text", spellings...)
+	pair.MustAgree(t, "SELECT id, count(*) OVER (PARTITION BY s), row_number() OVER (PARTITION BY s ORDER BY id) FROM spelled_text")
+	load("spelled_times", "timestamptz", spellings...)
+	pair.MustAgree(t, "SELECT id FROM (SELECT id FROM spelled_times ORDER BY s FETCH FIRST 1 ROWS WITH TIES) t ORDER BY id")
+	pair.MustAgree(t, "SELECT dense_rank('2026-03-22') WITHIN GROUP (ORDER BY s) FROM spelled_times")
 }

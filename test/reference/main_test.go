@@ -22,6 +22,7 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("conditions", func(t *testing.T) { testConditions(t, pair) })
 	t.Run("uuids and times in strings", func(t *testing.T) { testTypedStrings(t, pair) })
 	t.Run("sorted by content", func(t *testing.T) { testSortedByContent(t, pair) })
+	t.Run("orders agree", func(t *testing.T) { testOrdersAgree(t, pair) })
 	t.Run("deletes in doubt", func(t *testing.T) { testDeletesInDoubt(t, pair) })
 	t.Run("nested objects", func(t *testing.T) { testNestedObjects(t, pair) })
 	t.Run("objects among text", func(t *testing.T) { testObjectsAmongText(t, pair) })

@@ -80,7 +80,7 @@ func (m *multiset) Merge(in *Input, ids []uint32) {
 func (m *multiset) Result(g uint32, _ *sql.Warnings) (value.Value, error) {
 	counts := m.counts[g]
 	if m.agg.Func == sql.AggMode {
-		return sql.MostFrequent(counts, m.agg.Desc), nil
+		return sql.MostFrequent(counts, m.agg.Arg.Collation(), m.agg.Desc), nil
 	}
 	return sql.PackCollection(counts), nil
 }

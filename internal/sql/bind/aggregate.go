@@ -286,6 +286,9 @@ func (b *builder) hypotheticalRank(c aggregateCall) *sql.Expr {
 	case "cume_dist":
 		return b.arithmetic(sql.OpDiv, b.widened(b.arithmetic(sql.OpAdd, preceding, one)), b.arithmetic(sql.OpAdd, all, one))
 	case "dense_rank":
+		if goesByContent(by.expr) {
+			by.expr = b.call("instant_text", functions.InstantText, by.expr)
+		}
 		anyNull := b.Aggregated(sql.AggCount, one, b.logic(sql.OpAnd, precedes, b.isNull(by.expr)))
 		preceding = b.arithmetic(sql.OpAdd, b.Aggregated(sql.AggCountDistinct, b.Canonical(by.expr), precedes), b.extreme(false, []*sql.Expr{anyNull, one}))
 	}

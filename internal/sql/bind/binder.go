@@ -115,10 +115,7 @@ func (t *Binder) Bind(node *pg.Node) *sql.Expr {
 	case *pg.Node_SqlvalueFunction:
 		return t.keywordValue(n.SqlvalueFunction)
 	case *pg.Node_CollateClause:
-		if name := t.BuiltinName(n.CollateClause.Collname); name != "C" && name != "POSIX" && name != "default" {
-			t.Fail("the collation %q is not supported: strings are ordered by their bytes", name)
-		}
-		return t.Bind(n.CollateClause.Arg)
+		return t.collate(t.Bind(n.CollateClause.Arg), t.BuiltinName(n.CollateClause.Collname))
 	}
 	t.Fail("%s not supported", describe(node))
 	return nil

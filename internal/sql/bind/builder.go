@@ -216,6 +216,9 @@ func (b *builder) operator(e sql.Expr) *sql.Expr {
 			b.Fail("a constant string is too large for what is done to it")
 		}
 		if w&^sql.RoundedDecimal == 0 {
+			if choosesByContent(&e) {
+				return b.ofField(b.folded(&e, v))
+			}
 			return b.folded(&e, v)
 		}
 	}
@@ -424,10 +427,13 @@ func (b *builder) compareAsWritten(op sql.Op, left, right *sql.Expr) *sql.Expr {
 			left, right = order, b.constant(value.Int(0))
 		} else if order := b.timeOrder(right, left); order != nil {
 			left, right = b.constant(value.Int(0)), order
+		} else if order := b.contentOrder(left, right); order != nil {
+			left, right = order, b.constant(value.Int(0))
 		}
 	} else {
 		left, right = b.timesForEquality(left, right)
 	}
+	left, right = b.notOfField(left), b.notOfField(right)
 	order := b.structuredOrder(left, right)
 	if order != nil {
 		left, right = order, b.constant(value.Int(0))

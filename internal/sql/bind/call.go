@@ -213,11 +213,15 @@ func (b *builder) extreme(isGreatest bool, args []*sql.Expr) *sql.Expr {
 		}
 	}
 	collation := sql.ByText
-	hasType := func(e *sql.Expr) bool { return e.Type != tAny && !e.Quoted }
-	if !b.textual && slices.ContainsFunc(args, (*sql.Expr).MayHoldArray) && !slices.ContainsFunc(args, hasType) {
+	hasType := func(e *sql.Expr) bool { return e.Type != tAny && !e.Quoted && !e.OfField }
+	if !b.textual && slices.ContainsFunc(args, goesByContent) && !slices.ContainsFunc(args, hasType) {
 		collation, b.picksByContent = sql.ByContent, true
 	}
 	f := functions.Picking(sign, collation)
+	if collation == sql.ByContent && want == tString {
+		// The result is a string, but of no fixed type, so that it sorts as it was picked.
+		f.ResultVaries, f.PassesOn = true, b.constant(value.String(""))
+	}
 	if want == tAny && !b.inDelete {
 		f.Check = func(a, b, _ value.Value) sql.Warnings { return sql.OrderWarning(a, b) }
 	}

@@ -13,7 +13,7 @@ import (
 // Beside any other string it is text. So is it beside what a cast or a function has made text.
 
 func (b *builder) mayMeetTime(literal, other *sql.Expr) bool {
-	return !b.textual && literal.Quoted && other.Type == tAny && !other.IsConst() && !other.Temporal
+	return !b.textual && literal.Quoted && (other.OfField || other.Type == tAny && !other.IsConst() && !other.Temporal)
 }
 
 // timesForEquality returns the sides of an equality, with one spelling for each instant if one side is a quoted time.

@@ -16,7 +16,7 @@ func (b *builder) asText(e *sql.Expr) *sql.Expr {
 	case d.Kind == sql.UUID: // A node of its own, so that e is still in it if that is a grouping key.
 		return b.call("to_string", functions.Casts[tString], e)
 	case e.Type == tString:
-		return e
+		return b.notOfField(e)
 	case b.original:
 	case d.Kind == sql.Date:
 		return b.call("date_to_text", functions.DateToText, e)

@@ -1,0 +1,21 @@
+# BRK2: `a > (SELECT max(a) ...)` returned rows
+
+- Status: partly fixed: in a field that mixes times with other text of the same dates, or arrays with other text that begins with `[`, a sort, `min` or `max` may order the two kinds otherwise than `<` does
+- Kind: wrong answer
+- Found by: a model's outside test of KN11's fix
+- Test: `TestAgainstPostgreSQL/orders_agree` in test/reference, `TestMaxOfMixedTextIsNotBelowAnyOfIt` in internal/sql (expected to fail)
+- Cost: such a comparison parses each value, and skips no blocks
+
+## How it showed
+
+With `[1,9]` and `[1,10]` it gave the first, and `BETWEEN` the `min` and the `max` gave neither. Times did the same, with a warning.
+
+## Cause
+
+A subquery's value was written into the scan as `text`, and so compared by bytes.
+
+## Fix
+
+A field's time or array is written with `COLLATE "default"`, which marks the constant `OfField`. Beside a field, two times or two arrays then compare by content. Above a scan they are two fields, and are refused if misordered.
+
+A time beside other text must compare by bytes, or BRK1 returns. No order agrees with both: `2026-03-21T05:00` is before `2026-03-21 06:00` by instants, that is before `2026-03-21 07 h` by bytes, and that is before the first. Sorting all by text again was not chosen: it misorders every field of times whose fractions differ in length.
