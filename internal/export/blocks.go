@@ -244,9 +244,9 @@ func (e *Export) survey(ctx context.Context) error {
 
 // surveyGroup counts no block until it can't fail any more, so that it may be repeated.
 func (e *Export) surveyGroup(ctx context.Context, g group, memory *budget.Account) error {
-	if g.blocks[0].isPiece() { // It will be read again beside the file's buffers.
+	if g.blocks[0].isPiece() { // It will be read again beside the file's buffers, and the bounds of the row groups before it.
 		const spareShare = 16
-		if err := memory.Grow(memory.Limit()/spareShare + int64((len(e.fields)+1)*e.pageBytes())); err != nil {
+		if err := memory.Grow(memory.Limit()/spareShare + e.boundsBytes + int64((len(e.fields)+1)*e.pageBytes())); err != nil {
 			return err
 		}
 	}
@@ -254,28 +254,49 @@ func (e *Export) surveyGroup(ctx context.Context, g group, memory *budget.Accoun
 	if err != nil {
 		return err
 	}
+	lengths := map[string]int{}
 	for i, b := range blocks {
 		if b.count == 0 {
 			continue
+		}
+		if err := noteLengths(lengths, b, g.blocks[i].isPiece(), memory); err != nil {
+			return unreadable(g.blocks[i].shard, err)
 		}
 		if err := e.noteTypes(ctx, b, memory); err != nil {
 			return unreadable(g.blocks[i].shard, err)
 		}
 	}
-	usualLength := map[string]int{}
 	for i, b := range blocks {
-		if b.count == 0 {
-			continue
-		}
-		e.blocks, e.Rows = append(e.blocks, g.blocks[i]), e.Rows+int64(b.count)
-		for column := range b.NumColumns() {
-			if info := b.Info(column); info.Entries > 0 {
-				usualLength[info.Name] = max(usualLength[info.Name], info.TextBytes/info.Entries)
-			}
+		if b.count > 0 {
+			e.blocks, e.Rows = append(e.blocks, g.blocks[i]), e.Rows+int64(b.count)
 		}
 	}
-	for _, length := range usualLength {
+	for _, length := range lengths {
 		e.boundsBytes += 2 * int64(length)
+	}
+	return nil
+}
+
+// noteLengths raises each field's length to that of its longest string. Unless it must be exact, the average stands in for that.
+func noteLengths(lengths map[string]int, b *openBlock, exact bool, memory *budget.Account) error {
+	for i := range b.NumColumns() {
+		info := b.Info(i)
+		if !exact || info.Kind != block.String {
+			if info.Entries > 0 {
+				lengths[info.Name] = max(lengths[info.Name], info.TextBytes/info.Entries)
+			}
+			continue
+		}
+		column, bytes, err := decode(b.Block, i, memory)
+		if err != nil {
+			return err
+		}
+		for row := range b.rows() {
+			if at, present := column.Index(row); present {
+				lengths[info.Name] = max(lengths[info.Name], len(valueAt(column, at).Str()))
+			}
+		}
+		_ = memory.Grow(-bytes) // Shrinking cannot fail.
 	}
 	return nil
 }
