@@ -1,4 +1,4 @@
-# PRB5: Deleting one user resolved another's alert while the rule was unknown
+# PRB5: An unknown rule's alerts were resolved though their events remained
 
 - Status: partly fixed. Two cases are open, for lack of time
 - Kind: wrong answer
@@ -8,7 +8,7 @@
 
 ## How it showed
 
-Rules fired for ada and bob, and then their lookup table was dropped. Deleting ada resolved bob's alert with `events_deleted`, if his label came from `unnest`, `string_agg` or an expression over an alias.
+Rules fired for ada and bob, and then their lookup table was dropped. That counts as a delete, and resolved both alerts with `events_deleted`, if their labels came from `unnest`, `string_agg` or an expression over an alias.
 
 ## Cause
 
