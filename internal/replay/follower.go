@@ -185,6 +185,7 @@ func (f *follower) replay(page log.Page) error {
 	if page.After > f.through {
 		return fmt.Errorf("the log skipped from %d to %d", f.through, page.After)
 	}
+	defer f.keepPin(f.pin)()
 	count := 0
 	for _, e := range page.Entries {
 		if e.Position <= f.through {
@@ -203,6 +204,10 @@ func (f *follower) replay(page log.Page) error {
 			if f.image != nil {
 				f.image.At, f.image.Records = e.Position, f.catalog.Records
 				f.image.Bytes, f.image.Digest = f.catalog.Encode()
+			}
+		case *shard.Pin:
+			if r.Reader == f.reader.cfg.Name && f.pin.record != 0 && e.Position > f.pin.record {
+				f.pin.position, f.pin.record = r.Position, e.Position
 			}
 		case *shard.Evict:
 			if r.Reader == f.reader.cfg.Name && e.Position > f.pin.record {

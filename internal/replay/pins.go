@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
@@ -14,6 +15,8 @@ const (
 	hurryPinPeriod = 300 * time.Millisecond
 	// A record that is given up is mostly appended all the same, so its repeat would only add to what made the log slow.
 	pinTimeout = 10 * time.Second
+	// pinKeptFor bounds keepPin, so that a reader which hangs is evicted in the end.
+	pinKeptFor = 5 * time.Minute
 	// startPinTimeout is for the pin that a start waits for.
 	startPinTimeout = time.Second
 )
@@ -47,14 +50,42 @@ func (r *Reader) notePin(f *follower) {
 	r.pinsDue[f] = struct{}{}
 }
 
-func (r *Reader) movePins() {
-	period := pinPeriod
+func (r *Reader) pinPeriod() time.Duration {
 	if r.cfg.Hurry {
-		period = hurryPinPeriod
+		return hurryPinPeriod
 	}
+	return pinPeriod
+}
+
+// keepPin renews a pin where it is until stop is called. It is for loading a catalog and for replaying a page,
+// during which movePin can do nothing, and which in a large shard can take longer than a reader has before it is evicted.
+func (f *follower) keepPin(pin pinState) (stop func()) {
+	if pin.record == 0 {
+		return func() {}
+	}
+	r, stopped := f.reader, new(atomic.Bool)
+	timer := time.AfterFunc(2*r.pinPeriod(), func() {
+		r.spawn(func() {
+			ctx, cancel := context.WithTimeout(r.ctx, pinKeptFor)
+			defer cancel()
+			for !stopped.Load() && ctx.Err() == nil {
+				limited, cancel := context.WithTimeout(ctx, pinTimeout)
+				_, _ = r.cfg.Log.Append(limited, f.shard, shard.Encode(&shard.Pin{Reader: r.cfg.Name, Position: pin.position}))
+				cancel()
+				beat.Sleep(ctx, 2*r.pinPeriod())
+			}
+		})
+	})
+	return func() {
+		stopped.Store(true)
+		timer.Stop()
+	}
+}
+
+func (r *Reader) movePins() {
 	for {
 		select {
-		case <-beat.After(period):
+		case <-beat.After(r.pinPeriod()):
 		case <-r.ctx.Done():
 			return
 		}
@@ -110,7 +141,9 @@ func (f *follower) setPin(ctx context.Context, pos logtypes.Position, starting b
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.pin.position, f.pin.record = pos, a.Position
+	if starting || a.Position > f.pin.record { // Replay may have shown a later one from keepPin.
+		f.pin.position, f.pin.record = pos, a.Position
+	}
 	if starting {
 		f.pin.caughtUp = a.Position
 	}

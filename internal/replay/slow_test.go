@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/replay"
@@ -102,6 +103,62 @@ func TestFewOfManySlowSubscriptionsHaveTheirRecordsReadAgain(t *testing.T) {
 		time.Sleep(time.Minute)
 		if n := slow.reads.Load(); n > 64 {
 			t.Errorf("%d reads beside the subscriptions", n)
+		}
+	})
+}
+
+func (f *fixture) pinAge(reader string) (age time.Duration) {
+	f.fresh(f.writer).Release()
+	age = time.Hour
+	f.writer.Peek(0, func(c *shard.Catalog) {
+		for _, pin := range c.Pins {
+			if pin.Reader == reader {
+				age = time.Since(pin.Time.Std())
+			}
+		}
+	})
+	return age
+}
+
+// KN65
+func TestAReaderRenewsItsPinThroughASlowLoadAndASlowPage(t *testing.T) {
+	run(t, func(f *fixture) {
+		f.round()
+		f.save()
+		loaded, replayed := make(chan struct{}), make(chan struct{})
+		f.blobs.SetHook(func(context.Context, blobtest.Op, string) error {
+			<-loaded
+			return nil
+		})
+		var slow atomic.Bool
+		r := replay.New(replay.Config{
+			Log: f.Client.Log, Blobs: f.blobs, Layout: layout, Name: "reader", Hurry: true,
+			Applied: func(logtypes.Shard, *shard.Catalog, shard.Record) {
+				if slow.Load() {
+					<-replayed
+				}
+			},
+		})
+		defer r.Close()
+		wantRenewed := func(during string, done chan struct{}) {
+			defer close(done)
+			time.Sleep(4 * time.Second)
+			if age := f.pinAge("reader"); age > time.Second {
+				f.Errorf("during %s, its pin is %v old", during, age)
+			}
+		}
+		r.Follow(0)
+		wantRenewed("the load", loaded)
+		time.Sleep(time.Minute)
+		slow.Store(true)
+		f.save()
+		wantRenewed("the page", replayed)
+
+		time.Sleep(time.Minute)
+		r.Drop(0)
+		time.Sleep(time.Minute)
+		if age := f.pinAge("reader"); age != time.Hour {
+			f.Error("it left its pin behind")
 		}
 	})
 }

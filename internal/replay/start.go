@@ -101,6 +101,9 @@ func (f *follower) load(ctx context.Context, timeout time.Duration) (*shard.Cata
 	if err != nil {
 		return nil, 0, err
 	}
+	f.mu.Lock()
+	defer f.keepPin(f.pin)()
+	f.mu.Unlock()
 	for _, checkpoint := range slices.Backward(start.Checkpoints[max(0, len(start.Checkpoints)-2):]) {
 		if checkpoint.At < trimmed { // an operator's recovery trims the log beyond its checkpoints
 			break

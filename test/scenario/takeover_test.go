@@ -21,15 +21,18 @@ import (
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
-// refusing is a store that takes no checkpoints while refuse is set.
+// refusing is a store that takes no checkpoints while refuse or full is set.
 type refusing struct {
 	blob.Store
-	refuse atomic.Bool
+	refuse, full atomic.Bool
 }
 
 func (s *refusing) Put(ctx context.Context, name string, data []byte) error {
 	if s.refuse.Load() {
 		return errors.New("the store is away") // A full one would not keep the log from being trimmed.
+	}
+	if s.full.Load() {
+		return blob.ErrFull
 	}
 	return s.Store.Put(ctx, name, data)
 }
@@ -123,8 +126,23 @@ func (k *takeover) begin(d *load) {
 
 func TestTakeoverAgainstTrimming(t *testing.T) {
 	t.Parallel()
+	newTakeover(t).raceTrimming()
+}
+
+// A reader that is far behind skips to a new checkpoint. Here none can be stored, and the log is trimmed all the same.
+func TestTakeoverReplaysEveryRecordAgainstTrimming(t *testing.T) {
+	if !full {
+		t.Skip("at this size no reader skips; set SHARDLOG_FULL=1")
+	}
 	k := newTakeover(t)
-	d := k.newLoad()
+	k.store.full.Store(true)
+	if replayed := k.raceTrimming(); replayed < float64(k.records) {
+		t.Errorf("the node replayed %.0f of %d records", replayed, k.records)
+	}
+}
+
+func (k *takeover) raceTrimming() (replayed float64) {
+	t, d := k.T, k.newLoad()
 	trimmed := k.Metric("shardlog_log_trimmed_records_total")
 	k.begin(d)
 	k.store.refuse.Store(false)
@@ -136,13 +154,18 @@ func TestTakeoverAgainstTrimming(t *testing.T) {
 	k.await("shardlog_log_trimmed_records_total", trimmed+float64(k.records))
 	harness.Eventually(t, "collection", func() error { return above(k.count("shardlog_blobs_collected_total"), float64(k.records)) })
 	d.stop()
-	replayed, _ := k.node.Metric("shardlog_replayed_records_total")
-	gaps, _ := k.node.Metric("shardlog_replay_restarts_total")
-	t.Logf("replayed %.0f records with %.0f restarts", replayed, gaps)
-	if replayed < float64(k.records) && gaps == 0 {
+	replayed, _ = k.node.Metric("shardlog_replayed_records_total")
+	restarts, _ := k.node.Metric("shardlog_replay_restarts_total")
+	skips, _ := k.node.Metric("shardlog_replay_restarts_total", `reason="behind"`)
+	t.Logf("replayed %.0f records with %.0f restarts, of which %.0f skipped to a later checkpoint", replayed, restarts, skips)
+	if replayed < float64(k.records) && restarts == 0 {
 		t.Error("the node was spared the replay")
 	}
+	if full && restarts > skips { // On crowded cores a node can stall until it is rightly evicted.
+		t.Error("the log was trimmed under a node that was replaying it")
+	}
 	k.check()
+	return replayed
 }
 
 func above(got, want float64) error {
