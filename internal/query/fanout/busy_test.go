@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // pair is two nodes, and a shard that the first asks the second for.
@@ -172,4 +173,44 @@ func TestAStandInBuildsViewsOnlyIfASilenceLasts(t *testing.T) {
 			}
 		})
 	}
+}
+
+// KN31
+func TestAFleetThatIsSlowAllOverReadsEachShardOnce(t *testing.T) {
+	readOnceThoughSlow(t, 20)
+	readOnceThoughSlow(t, 64)
+}
+
+func TestARelayOfFewSlowNodesReadsEachShardOnce(t *testing.T) {
+	isolate.ExpectFailure(t, "KN31", isolate.Limits{}, func(t *testing.T) { readOnceThoughSlow(t, 66) })
+}
+
+func readOnceThoughSlow(t *testing.T, size int) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t, size)
+		f.query(t, 8192)
+		usual := f.asked.Swap(0)
+		f.lag = 600 * time.Millisecond
+		for _, p := range f.peers {
+			p.Busy = func() bool { return true } // which stops only the hedges that are rationed
+		}
+		for range 3 {
+			missing, _ := f.query(t, 8192)
+			if asked := f.asked.Swap(0); asked > usual || len(missing) > 0 {
+				t.Errorf("%d nodes got %d requests in place of %d, and %d shards are missing", size, asked, usual, len(missing))
+			}
+		}
+	})
+}
+
+func TestAFleetThatIsMostlyPausedStillAnswers(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t, 20)
+		for _, m := range f.members[5:] {
+			f.moods[m.Name] = paused
+		}
+		if missing, took := f.query(t, 8192); len(missing) > 0 || took > fleetStall+time.Second {
+			t.Errorf("%d shards are missing after %v", len(missing), took)
+		}
+	})
 }

@@ -40,6 +40,8 @@ type fleet struct {
 	moods   map[string]mood
 	lost    map[logtypes.Shard]bool // unreadable everywhere
 	usual   time.Duration
+	// lag is added to every ping, and three times to every read.
+	lag time.Duration
 
 	asked, askedByRoot, pings atomic.Int64
 }
@@ -76,6 +78,9 @@ func (f *fleet) ping(ctx context.Context, addr string) error {
 	case paused:
 		return sleep(ctx, time.Hour)
 	}
+	if f.lag > 0 {
+		return sleep(ctx, f.lag)
+	}
 	return nil
 }
 
@@ -94,7 +99,7 @@ func (f *fleet) gather(ctx context.Context, from string, direct bool, shards []l
 }
 
 func (f *fleet) serve(ctx context.Context, try Try) (read, failed []logtypes.Shard, err error) {
-	m, wait := f.moods[try.Node.Name], work
+	m, wait := f.moods[try.Node.Name], work+3*f.lag
 	switch m {
 	case dead:
 		return nil, nil, ErrNodeFailed

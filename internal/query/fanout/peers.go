@@ -34,6 +34,10 @@ const (
 	// don't begin to build all of their views, which would make a busy cluster busier for a minute.
 	briefSilence = 1500 * time.Millisecond
 
+	// When most of the nodes in use are unheard, and at least leastStalled, all are probably busy. Asking others
+	// would have each shard read by every node that it has. So they count as merely quiet for fleetStall more.
+	leastStalled, fleetStall = 4, 3 * time.Second
+
 	// A hedge costs as much as this many replies earn. One that wins by far
 	// is free, so a slow node is always worked around, while a cluster that is
 	// slow all over does not double its own load.
@@ -77,6 +81,9 @@ type Peers struct {
 	members   []place.Node
 	out       []*place.Node
 	allowance int
+	// stalled says whether most of the nodes in use were unheard at the time stallChecked.
+	stalled      bool
+	stallChecked time.Time
 }
 
 type health struct {
@@ -84,7 +91,9 @@ type health struct {
 	// pinged is when the ping under way began, or else when the last one ended.
 	pinged time.Time
 	// late is the longest that this node was seen to wait for a processor since then.
-	late         time.Duration
+	late time.Duration
+	// slowPing is set if the last ping took long enough for silence.
+	slowPing     bool
 	down         bool
 	replied      time.Time
 	outrun       int
@@ -171,6 +180,31 @@ func (h *health) pulse(timeout time.Duration) pulse {
 	return beating
 }
 
+// pulseOf needs p.mu.
+func (p *Peers) pulseOf(h *health) pulse {
+	own := h.pulse(p.timeout())
+	if own != silent || h.pulse(p.timeout()+fleetStall) == silent {
+		return own
+	}
+	if time.Since(p.stallChecked) > checkEvery {
+		unheard, prompt := 0, 0
+		for _, other := range p.health {
+			switch heard := time.Since(other.alive) < fleetStall; {
+			case other.down:
+			case other.pulse(p.timeout()) != beating || heard && other.slowPing && time.Since(other.pinged) < fleetStall:
+				unheard++
+			case heard:
+				prompt++
+			}
+		}
+		p.stalled, p.stallChecked = unheard >= leastStalled && unheard > prompt, time.Now()
+	}
+	if p.stalled {
+		return quiet
+	}
+	return silent
+}
+
 // suspect reports whether a new try should go elsewhere.
 func (p *Peers) suspect(n *place.Node) bool {
 	p.mu.Lock()
@@ -190,7 +224,7 @@ func (p *Peers) ailing(n *place.Node) bool {
 	if h.down {
 		p.probe(n, h, retryEvery)
 	}
-	return h.pulse(p.timeout()) == silent || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
+	return p.pulseOf(h) == silent || !h.shunnedUntil.IsZero() && time.Now().Before(h.shunnedUntil)
 }
 
 // pulse also keeps the node pinged. The caller says how late it has been run.
@@ -203,7 +237,7 @@ func (p *Peers) pulse(n *place.Node, late time.Duration) pulse {
 	h := p.of(n)
 	h.late = max(h.late, late)
 	p.probe(n, h, p.checkPeriod())
-	return h.pulse(p.timeout())
+	return p.pulseOf(h)
 }
 
 // probe starts a ping, unless one is under way or ended lately. p.mu is held.
@@ -218,7 +252,7 @@ func (p *Peers) probe(n *place.Node, h *health, every time.Duration) {
 		err := p.ping(ctx, n.Addr)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		h.pinging, h.pinged = false, time.Now()
+		h.pinging, h.pinged, h.slowPing = false, time.Now(), time.Since(h.pinged) >= silentAfter
 		p.heard(h, err)
 	}()
 }
