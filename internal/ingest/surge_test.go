@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // surgeModel is a node whose cluster's rules run late whenever it saves more than capacity events in a second.
@@ -109,4 +110,32 @@ func TestComingBackFromAPauseIsNoSurge(t *testing.T) {
 	if saved := m.run(60, 1_000_000, 10_000); saved[0] > 300_000 {
 		t.Errorf("at ten times that rate, %v were", saved)
 	}
+}
+
+func TestASurgeIsNotCutFarBelowWhatFitsWhenRulesRecoverSlowly(t *testing.T) {
+	const fits = 400_000
+	m := newSurgeModel(1e9, 10_000)
+	m.run(5, 500_000)
+	m.capacity = 0 // Rules stay late for some seconds, whatever is saved.
+	m.run(20, 500_000)
+	m.capacity = fits
+	saved := m.run(5, 500_000)[0]
+	isolate.ExpectFailure(t, "KN13", isolate.Limits{}, func(t *testing.T) {
+		if saved < fits/2 {
+			t.Errorf("%d events a second were saved, where %d fit", saved, fits)
+		}
+	})
+}
+
+func TestNoBatchIsRefusedOnceRulesAreOnTime(t *testing.T) {
+	m := newSurgeModel(0, 10_000)
+	m.run(1, 500_000)
+	m.capacity = 1e9
+	m.run(2, 500_000)
+	saved := m.run(1, 500_000)[0]
+	isolate.ExpectFailure(t, "KN70", isolate.Limits{}, func(t *testing.T) {
+		if saved < 500_000 {
+			t.Errorf("3 s after one late moment, %d events a second were saved", saved)
+		}
+	})
 }

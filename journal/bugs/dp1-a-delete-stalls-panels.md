@@ -2,7 +2,7 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestDeletesSpoilNoPaneThatWasBuiltWithHelp` and `TestADeleteSpoilsNoSlice` in internal/query
+- Test: `TestDeletesSpoilNoPaneThatWasBuiltWithHelp` and `TestADeleteSpoilsNoSlice` in internal/query. `TestADeleteSpoilsNoPaneOfAMode` in internal/query is expected to fail
 - Cost: views' sketches take twice the bytes, and folding up to a tenth longer
 
 In [both `hour` runs](../runs/reference-after-ab18a17.md#hour), the worst waits after the cold start came a few seconds after the slowest delete, and in the second they were the largest tenant's. It had about 190M rows.
@@ -16,3 +16,5 @@ On 5ef34b75 panels waited 8.6 s. On 332935be, on a busier machine, they were slo
 - for an exact count of over 16,384 values, unless the delete is by that field;
 - once, for a sketch that was borrowed from such a count;
 - for weighted aggregates, `mode`, `stddev`, `corr`, `string_agg` and `array_agg`.
+
+No fix of those was tried.

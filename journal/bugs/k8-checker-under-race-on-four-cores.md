@@ -2,7 +2,7 @@
 
 - Status: partly fixed
 - Kind: test
-- Test: `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on twelve
+- Test: `taskset -c 0-3 go test -race -count=1 -run 'TestPromises$' ./test/check`, which CI runs on twelve. `TestOpenOverloads/K8` in test/known, which needs `SHARDLOG_STARVED_CORES`, is expected to fail
 - Cost: none
 - Known issue: Under `-race`, `TestPromises` needs more than six cores, or it can fail its check of freshness. Answers stay exact. Run it alone, on a larger machine.
 
@@ -10,7 +10,7 @@
 
 **Cause.** The collapse of [K1](k1-erasure-stops-merging.md) has gone, and nothing grows any more. The load does not fit: all four cores are busy, and 65% of the query nodes' time is in the race detector.
 
-**What was tried.** K1's and K6's fixes. The test is as it was. It has no twin that is expected to fail, since that would hold four cores for minutes beside CI's other tests.
+**What was tried.** K1's and K6's fixes. The test is as it was. CI leaves out its twin that is expected to fail, since that would hold four cores for minutes beside CI's other tests.
 
 **On twelve cores too.** At 9cf4d48 it failed `fresh` once in its lane of CI, while other work ran on the machine. Its tightest time is the 15 s after all nodes are killed, when queries time out and are then refused.
 In that time the median read took 1.4 to 3.0 s at its worst in five runs on 10 or 12 cores, and 1.0 to 1.8 s in three of f42164c. One pair of profiles showed no more CPU in the newer build. So it may have got worse, which was not settled.
@@ -21,3 +21,5 @@ A starved node closes all but one of its slots for short queries. With all left 
 **On twelve cores too.** At e4a1591, in CI's own lane on an otherwise quiet machine, `fresh` failed twice in one run, late in it. The run before, without f2c2583, had passed. At a8d38bd it collapsed in CI itself.
 
 **Fix.** 24f57e6 and 26148cd [halve what it needs](../queueing-delay.md). It still does not fit four busy cores, and on six it can fail.
+
+It was not run again after [CHK9](chk9-the-burst-broke-freshness.md)'s fix, which removes work that readers added when logs were slow.

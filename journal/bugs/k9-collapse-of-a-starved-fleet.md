@@ -91,3 +91,5 @@ That is [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md), which has since b
 
 **Repeated work that remains.** Every node that helps to finish a change of width writes to all of its shards again. Each repeat of a wide delete asks all of its shards again, and mostly times out before it has the answers.
 Such calls to many shards, with the surveys for quotas, are most of an ingest node's goroutines and about a third of its processor time. No one of them is over a tenth.
+
+The run was not repeated after the fixes of [CHK9](chk9-the-burst-broke-freshness.md) and [KN31](kn31-a-slow-fleet-multiplied-a-wide-query.md), which bound repeated pins, reads of logs and hedges.

@@ -2,7 +2,7 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/admit/budget, with `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there
+- Test: `TestViewsAreBuiltWhileTheirTenantsScansHoldItsShare` in internal/query, `TestUpkeepHasRoomBesideItsTenantsQueries`, `TestUpkeepHasRoomBesideSeveralTenantsQueries`, `TestTheLargestStepHasRoomBesideSeveralTenantsQueries` and `TestAStepAndASmallQueryFitBesideAnyLargeQueries` in internal/admit/budget, with `TestTheLargestStepHasRoomBesideAQueryWithARaisedLimit` there. `TestTheFirstQueryOfAColdTenantIsAnsweredOrRefusedInTime` in internal/query is expected to fail
 - Cost: A quarter of the working memory is kept for views' steps and an eighth for small queries, so large queries together get five eighths, not three quarters, and queue sooner. One query may be as large as before
 - Known issue: A large tenant that starts cold on a small query node may still get slow or refused queries for minutes. Views have the quarter of the working memory that their largest step needs, and slots of their own. Queries wait for them, and the first may time out. Add query nodes or memory.
 
@@ -23,3 +23,5 @@ Several tenants' large scans and many small ones could still fill the pool. So t
 A tenant whose limit was raised can still take three quarters, since its query could otherwise never run. Steps keep their quarter even then, and the cache gives way to the difference.
 
 Long steps have slots of their own, and large queries give up memory before views do ([one admission controller](../admission.md)). On busy processors queries [now wait for the build](../settling.md), which ended a like collapse at a quarter of the size. [Few now scan at once](../waiting-for-views.md#runs). One run on 124M rows, where the first had 160M, answered everything and was slow for a minute, so the bug stays open.
+
+A lone cold query is never refused by a forecast, and so runs into its timeout, as that test shows. No further fix was tried.

@@ -2,7 +2,7 @@
 
 - Status: partly fixed
 - Kind: hang
-- Test: `TestAQueryThatHasBegunIsNotRefusedWhenItSplits` in internal/query, `TestOnlyAFewOfACrowdQueueForMemory` and `TestACrowdThatLacksMemoryIsRefusedBeforeItBegins` in internal/admit/sched
+- Test: `TestAQueryThatHasBegunIsNotRefusedWhenItSplits` in internal/query, `TestOnlyAFewOfACrowdQueueForMemory` and `TestACrowdThatLacksMemoryIsRefusedBeforeItBegins` in internal/admit/sched. `TestAQueryThatCannotGetItsMemoryIsRefusedBeforeItsTimeout` in internal/query is expected to fail
 - Cost: While a crowd lacks memory, a new query that finds four running gets 429 at once, though it might have been served
 
 **How it showed.** On nodes of 512 MiB, 120 clients each grouped 2 million rows by a million new values, with a timeout of 20 s.
@@ -31,3 +31,5 @@ The short wait alone made it worse (287 late), since more of the crowd then bega
 **What is left.** A build's time is [now forecast](../waiting-for-views.md), but only from its pace so far. Nothing foresees what a costly expression will take, or that a view will be dropped. Of 260 panels with costly patterns, an independent check saw 127 time out and 17 get 429 after 5 s.
 With the forecast, and exact distinct counts of 200,000 users on nodes of 2 GiB, it saw 238 views fail. Of 2,019 tries, 127 timed out and 112 got 429 after 5 s.
 Among fewer than 32 queries, one can still wait 15 s for memory.
+
+The test that is expected to fail has that last case. No further fix was tried: a node does not know when the holder will end, and a shorter wait would refuse queries that are now answered.

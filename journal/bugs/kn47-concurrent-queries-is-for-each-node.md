@@ -1,0 +1,11 @@
+# KN47: `concurrent_queries` is for each node, and for each lane
+
+- Status: no bug
+- Kind: broken promise
+- Found by: a model's reading of the documents
+- Test: `TestAWarmQueryPassesThoseThatWaitForBuilds` in internal/query
+- Cost: none
+
+[Row 67](../../docs/promise-list.md) promises the limit "on each node". [The manual](../../docs/quotas.md#queries) says so too, and that rules and the queries which a built view answers are counted apart, as it did in d33a325.
+
+With one count, panels that wait for builds would keep rules out, against row 161. A count for the cluster would refuse programs that keep to the documented one.
