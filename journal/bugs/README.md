@@ -10,17 +10,21 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 
 | Id | Bug | Kind | Status |
 | --- | --- | --- | --- |
+| [B9](b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | partly fixed |
 | [BAK3](bak3-a-cut-off-recovery.md) | A recovery that was cut off left a dropped tenant half back | wrong answer, deleted data returns | partly fixed |
+| [BRK2](brk2-rows-above-their-max.md) | `a > (SELECT max(a) ...)` returned rows | wrong answer | partly fixed |
 | [CHK9](chk9-the-burst-broke-freshness.md) | The brief's burst broke freshness, with no fault | broken promise | partly fixed |
 | [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed as far as is possible |
 | [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
 | [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | partly fixed |
 | [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed as far as is possible |
 | [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | partly fixed |
+| [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | fixed, but for the labels that [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) leaves |
 | [KEE6](kee6-the-runbook-left-a-drop-half-done.md) | The runbook's repeat of a lost drop kept the old sources and settings | lost data, wrong answer | fixed, in the runbook and the refusal's advice |
 | [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | fixed as far as is possible |
 | [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | fixed as far as is possible |
 | [KN8](kn8-batched-anew.md) | Documents and spans that a shipper batched anew counted twice, despite their ids | wrong answer | partly fixed |
+| [KN13](kn13-a-surge-is-cut-too-far.md) | In an incident, a surge is cut to twice its usual rate | broken promise | open, no time |
 | [KN14](kn14-a-tail-that-is-behind-leaves-events-out.md) | A tail that was 20 s behind left events out | lost data | partly fixed |
 | [KN15](kn15-pagerduty-alerts-stayed-open.md) | PagerDuty alerts stayed open for good | wrong answer | partly fixed |
 | [KN16](kn16-most-of-a-blobs-copies.md) | Events were lost with most of a blob's copies | lost data | partly fixed |
@@ -33,36 +37,48 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN27](kn27-metrics-need-no-token.md) | `/metrics` needs no token | security | open |
 | [KN28](kn28-a-limited-token-saw-the-tenants-query-time.md) | A limited token saw the whole tenant's `query_cpu_seconds`, and titles that name other datasets | security | partly fixed |
 | [KN29](kn29-deleted-values-in-names-and-files.md) | Deleted values outlasted `erase_within` in field names, and in a stopped query node's file | security | partly fixed |
+| [KN30](kn30-the-fleet-run-collapses.md) | The `fleet` run collapses in its warm-up | hang | open, no time |
+| [KN31](kn31-a-slow-fleet-multiplied-a-wide-query.md) | A wide query on starved nodes multiplied its own work | hang | partly fixed |
 | [KN32](kn32-sequences-of-lost-log-nodes.md) | Some sequences of lost log nodes stop a log though a majority is up | hang | no fix is possible for the first two cases below |
 | [KN33](kn33-one-more-host-beside-a-lost-zone.md) | Beside a lost zone, one more lost host stops its logs | hang | open |
 | [KN34](kn34-writes-are-refused-after-clocks-ran-ahead.md) | Writes are refused after clocks ran ahead and were set right | hang | partly fixed |
-| [KN35](kn35-unknown-keys-are-refused-after-a-rollback.md) | Unknown keys, and so shippers, are refused for a while after some rollbacks | availability | fixed as far as is possible |
-| [KN36](kn36-deletes-pile-up.md) | Deletes were refused while a blob node was away | broken promise | fixed, up to `pending_delete_bytes` |
+| [KN35](kn35-unknown-keys-are-refused-after-a-rollback.md) | Unknown keys, and so shippers, are refused for a while after some rollbacks | availability | partly fixed |
+| [KN36](kn36-deletes-pile-up.md) | Deletes were refused while a blob node was away | broken promise | partly fixed |
 | [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | partly fixed |
+| [KN43](kn43-a-crowd-slows-other-tenants.md) | One tenant's crowd slows the others | broken promise | open, no time |
 | [KN45](kn45-expiry-waited-after-a-lengthening.md) | Expiry waits after retention is lengthened | late expiry | open |
+| [KN47](kn47-concurrent-queries-is-for-each-node.md) | `concurrent_queries` is for each node, and for each lane | broken promise | no bug |
 | [KN48](kn48-repair-behind-a-move.md) | Repair of coded blobs waited behind a move | broken promise | fixed, but for a way back to copies, which would be a feature |
 | [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | open |
 | [KN53, KN74](kn53-kn74-failures-on-crowded-cores.md) | Tests that failed on crowded cores | flaky test | partly fixed |
+| [KN54, KN57, KN62](kn54-kn57-kn62-what-ci-leaves-out.md) | What CI and the checker leave out | gap in the tests | partly fixed |
 | [KN58](kn58-looser-tests.md) | The checker passed a false notice within 40 s of any fault | loose test | partly fixed |
 | [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
 | [KN67](kn67-partitions-unread-for-a-minute.md) | In one run against a mock broker, half of the partitions were unread after 60 s | hang | no bug found |
 | [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
+| [KN70](kn70-refused-while-rules-are-on-time.md) | Batches are refused as a surge while no rule is late | broken promise | open, no time |
+| [LED6](led6-a-half-done-delete-outlived-a-replacement.md) | A half-done delete took events that were sent after a later replacement | lost data | partly fixed |
 | [LED7](led7-a-restart-lost-the-reserve-to-root.md) | On ext4 disks that root had filled, a restart of the log nodes stopped the cluster | hang | partly fixed |
 | [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |
 | [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed if any node that saw a record answers |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | partly fixed |
 | [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
 | [PAG6](pag6-no-silence-for-an-hour.md) | An alert can't be silenced for an hour on the page | missing feature | open |
+| [PRB1](prb1-healthy-indexes-aged-in-anothers-outage.md) | A `_bulk`'s healthy indexes count twice after another's long outage | wrong answer | open |
+| [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) | An unknown rule's alerts were resolved though their events remained | wrong answer | partly fixed |
+| [PRB6](prb6-lines-for-an-index-of-no-allowed-name.md) | A syslog daemon's lines for an index of no allowed name were dropped unnoticed | lost data | partly fixed |
 | [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | no fix is possible |
 | [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed |
 | [REV1](rev1-a-delete-under-way-is-refused.md) | after a restore, the repeat of a delete that was under way got 409 | broken promise | fixed if the backup has the delete in any shard |
 | [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | partly fixed |
 | [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed |
+| [SHP12](shp12-send-after-a-replacement.md) | `send` after `send --replace` saves the same file again | wrong answer | open, no time |
 | [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | partly fixed |
+| [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed |
 | [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | partly fixed |
 | [TEA3](tea3-alert-test-took-an-interval-for-a-label.md) | alert test took an interval for a label | wrong answer | fixed, but the command still goes by the default `alerts_per_rule`, since a tenant's token can't read its limits |
-| [UPG2](upg2-an-interrupted-csv-was-not-resumed.md) | a CSV that d33a325 had begun was not resumed | broken promise | fixed as far as is possible |
+| [UPG2](upg2-an-interrupted-csv-was-not-resumed.md) | a CSV that d33a325 had begun was not resumed | broken promise | partly fixed |
 | [A read of a coded blob heeded a delete that had been voided
 
 - Status](locate-heeded-voided-deletes.md) | fixed | broken promise | fixed |
@@ -85,13 +101,17 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [ALR7](alr7-second-delete-misses-a-paused-rule.md) | a delete during a long search for labels never reached a paused rule's alerts | leak | fixed |
 | [ALR8](alr8-alert-test-went-by-default-limits.md) | `alert test` went by the default limits | wrong answer | fixed |
 | [ALR9](alr9-one-users-delete-ended-anothers-alert.md) | Deleting one user resolved another's paused alert | wrong answer | fixed |
-| [B9](b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | fixed |
 | [BAK1](bak1-a-late-manifest-lost-its-blocks.md) | a manifest that arrived late named blocks that the next run had removed | broken promise | fixed |
 | [BAK2](bak2-replays-left-the-older-table.md) | Replacements that were replayed in order left the older table | lost data, deleted data returns | fixed |
 | [BAK4](bak4-a-lost-block-stopped-recovery.md) | A lost replacement's block on emptied disks stopped a recovery for good | hang | fixed |
 | [BAK5](bak5-no-room-for-the-states.md) | a failed backup still filled its place, if the states had grown | broken promise | fixed |
 | [BAK6](bak6-a-read-only-lock.md) | Root gave the cluster file's lock the mode 0400 | crash | fixed |
 | [BAK7](bak7-hosts-restored-by-different-builds.md) | Hosts could be restored by different builds | broken promise | fixed |
+| [BRK1](brk1-range-join-dropped-pairs.md) | A join by a range dropped pairs for which its condition is true | wrong answer | fixed |
+| [BRK3](brk3-partitions-merged-spellings.md) | A window's PARTITION BY merged strings that GROUP BY keeps apart | wrong answer | fixed |
+| [BRK4](brk4-greatest-sorted-as-text.md) | The result of greatest or least of a field and a literal sorted as text | wrong answer | fixed |
+| [BRK5](brk5-export-of-long-events-broke-off.md) | An export of a large batch of very long events broke off with "unexpected EOF" | broken promise | fixed |
+| [BRK6](brk6-with-ties-dropped-ties.md) | FETCH FIRST ... WITH TIES dropped tied rows | wrong answer | fixed |
 | [CHK1](chk1-a-query-outlasted-its-timeout.md) | A query outlasted its timeout while the control log was down | broken promise | fixed |
 | [CHK2](chk2-sums-past-int64.md) | `sum` and `avg` rounded a field's integers past int64 | wrong answer | fixed |
 | [CHK3](chk3-arithmetic-past-uint64.md) | Arithmetic rounded a stored integer past uint64 | wrong answer | fixed |
@@ -168,7 +188,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FXB4](fxb4-two-moves-in-one-zone.md) | With five replicas, two moves in one zone weakened a log | hang | fixed |
 | [FXB5](fxb5-a-removal-took-a-logs-only-copy.md) | `node remove` took out the only current copy of a log | lost data | fixed |
 | [FXB6](fxb6-no-notice-after-a-second-power-cut.md) | No notice after a power cut soon after a start | broken promise | fixed |
-| [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | fixed |
 | [GRP1](grp1-frozen-state-shares-groups.md) | A frozen control state shared its groups with the live one | crash | fixed |
 | [IDS1](ids1-ids-of-many-datasets.md) | the ids of many datasets took log nodes past their budgets | crash | fixed |
 | [IDS2](ids2-ids-count-twice-after-a-restore.md) | Documents with an `_id` counted twice after the restore of a backup that was taken under load | wrong answer | fixed |
@@ -211,15 +230,16 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN40](kn40-kafka-exits-in-an-outage-at-its-start.md) | `kafka` exited if either side was out at its start | broken promise | fixed |
 | [KN41](kn41-a-restart-forgot-which-queries-repeat.md) | A planned restart made repeating panels new again | broken promise | fixed |
 | [KN44](kn44-limits-in-force-were-not.md) | `limits_in_force` left out what small nodes lower | broken promise | fixed |
+| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | fixed |
 | [KN60](kn60-upgrade-from-a-real-release.md) | No test upgraded between two different builds | test | fixed |
 | [KN61](kn61-coding-at-its-usual-pace.md) | Erasure coding had not been run at its usual age and size, with TLS, or across zones | gap in the tests | fixed |
 | [KN72](kn72-a-late-header-got-400.md) | First tries that a paused `up` had held got 400, which senders don't retry | false refusal | fixed |
 | [KN75](kn75-slices-that-reached-no-answer.md) | A planted double count in slices was missed on a busy machine | gap in the tests | fixed |
 | [LED1](led1-keys-aged-while-the-home-was-down.md) | Keys aged while their dataset's home shard was down, so retries counted twice | wrong answer | fixed |
 | [LED2](led2-a-tail-kept-full-disks-full.md) | A tail kept full disks full for five minutes after room was freed | hang | fixed |
+| [LED3](led3-quotas-passed-through-other-nodes.md) | Quotas were passed with no race and no fault | broken promise | fixed |
 | [LED4](led4-a-size-limit-refused-a-repeat.md) | A lowered size limit refused the repeat of a saved rule or dashboard | wrong answer | fixed |
 | [LED5](led5-a-retry-through-full-disks.md) | A batch that was retried through a spell of full disks counted twice | wrong answer | fixed |
-| [LED6](led6-a-half-done-delete-outlived-a-replacement.md) | A half-done delete took events that were sent after a later replacement | lost data | fixed |
 | [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | fixed |
 | [O2, O3, O4, O5, A18](o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed |
 | [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | fixed |
@@ -267,6 +287,10 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [PAG14](pag14-pausing-shows-older-figures.md) | Pausing a rule put older figures on its page | wrong answer | fixed |
 | [PAG15](pag15-cut-empties-tail.md) | A short network cut emptied Live tail, and skipped events | wrong answer | fixed |
 | [PAG16](pag16-derived-column-in-tail.md) | A derived field's column was blank in Live tail | wrong answer | fixed |
+| [PRB2](prb2-a-reload-of-expired-events-got-201.md) | A reload after retention was lengthened got 201, and the dataset stayed empty | lost data | fixed |
+| [PRB3](prb3-held-repeats-came-back-after-a-drop.md) | Repeats that a paused ingest node held brought dropped documents back | deleted data returns | fixed |
+| [PRB4](prb4-a-load-after-two-drops-was-refused.md) | After two drops, a new load of a once partitioned dataset was mostly refused | lost data | fixed |
+| [PRB7](prb7-a-recurring-refused-line-had-one-stand-in.md) | With `"equal_requests": "keep"`, a refused syslog line that recurred had one stand-in | lost data | fixed |
 | [PRM1](prm1-replacement-never-ends-on-slow-disks.md) | On slow log disks, a replacement of a dataset with several partitions never ended | hang | fixed |
 | [RCV1](rcv1-finishing-a-delete-took-later-events.md) | Finishing a delete ignored `acknowledged`, and took later events | lost data | fixed |
 | [RCV2](rcv2-a-place-that-filled-at-the-manifest.md) | a place that filled at the manifest stayed full | broken promise | fixed |
@@ -284,9 +308,17 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed |
 | [REV2](rev2-an-idle-log-resumes-on-old-disks.md) | an idle log resumed on disks that other logs showed to be old | lost data | fixed |
 | [REV3](rev3-slow-nodes-failed-coded-reads.md) | A coded blob could not be read from nodes that were only slow | broken promise | fixed |
+| [SHP1](shp1-a-burst-of-equal-lines.md) | a burst of equal lines through rsyslog was mostly lost, with 201 for each | lost data | fixed |
+| [SHP2](shp2-a-quota-on-one-index.md) | a quota on one index made rsyslog's lines for the others count twice | wrong answer | fixed |
+| [SHP3](shp3-array-of-approximate-percentiles.md) | an array of `approx_percentile` was a label, so a rule with `for` might never fire | missed alert | fixed |
+| [SHP4](shp4-array-chosen-by-a-percentile.md) | an array of names that a percentile ordered or filtered vanished from its alert | missed alert | fixed |
 | [SHP5](shp5-another-columns-filter.md) | A rule's chart applied another column's `FILTER` | wrong answer | fixed |
+| [SHP6](shp6-bad-json-beside-good.md) | some bad events in a Kafka message cost their good siblings | lost data | fixed |
 | [SHP7](shp7-a-replacement-with-half-a-line.md) | `send --replace` saved half a line | wrong answer | fixed |
 | [SHP8](shp8-time-formats-dropped-zones.md) | `--time-format` dropped some zones | wrong answer | fixed |
+| [SHP9](shp9-types-told-ahead.md) | asyncpg got numbers and booleans as strings, and couldn't prepare `tags && $1` | wrong answer | fixed |
+| [SHP10](shp10-a-repeats-claim-is-no-lost-block.md) | a repeat's claim on forgotten ids passed for a lost block | wrong answer | fixed |
+| [SHP11](shp11-one-good-record.md) | the only good record of a long OTLP message in Kafka became text | lost data | fixed |
 | [SQL1](sql1-deletes-in-doubt.md) | A delete took events for which a query only warned | lost data | fixed |
 | [SQL2](sql2-times-in-strings.md) | Times in strings were misordered without a warning | wrong answer | fixed |
 | [SQL3](sql3-names-of-objects.md) | A nested object's name was bound to another dataset | wrong answer | fixed |
@@ -303,7 +335,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [STO6](sto6-repair-before-conversion.md) | Replacing full disks in turn destroyed coded blobs | lost data | fixed |
 | [STO7](sto7-added-host-frees-no-room.md) | A tenth node freed no room on nine full ones | broken promise | fixed |
 | [STR1](str1-late-try-extends-a-restarted-source.md) | A late try extended a source that had begun again | deleted data returns, and lost data | fixed |
-| [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | fixed |
 | [STR3](str3-zone-and-a-host.md) | Coded history did not outlast a zone and a restart | broken promise | fixed |
 | [STR4](str4-cut-link-stops-repair.md) | One cut link held up repair | hang | fixed |
 | [STR5](str5-a-tail-gave-a-dropped-datasets-events.md) | A tail gave a dropped dataset's events | deleted data returns | fixed |
