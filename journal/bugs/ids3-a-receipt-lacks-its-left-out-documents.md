@@ -1,6 +1,6 @@
 # IDS3: After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents
 
-- Status: fixed
+- Status: partly fixed: after a loss that takes its claim too, a resent document gets 409
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestAResendSavesWhatItHadLeftToALostBlock`, `TestAResendIsToldOfWhatWasLostWithItsClaim` and `TestAnExpiredReceiptIsNotTakenForALostBlock` in internal/api/elastic

@@ -1,6 +1,6 @@
 # IDS5: A dropped dataset that was loaded again with the same ids got 201, and stayed empty
 
-- Status: fixed
+- Status: partly fixed: after a delete, a repeat can get 409 though its document is there. A model's outside test saw that for 1 to 2% of them under deletes and repartitioning, and 87% with `--hurry`, and did not trace it
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestIDsBelongToADatasetsIncarnation`, `TestARepeatIsToldWhichOfItsDocumentsWereDeleted` and `TestARepeatIsToldOfAReplacement` in internal/api/elastic, `TestADroppedDatasetIsLoadedAgainOrItsShipperIsTold` in test/contract
