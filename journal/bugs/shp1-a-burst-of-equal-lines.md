@@ -1,6 +1,6 @@
 # SHP1: a burst of equal lines through rsyslog was mostly lost, with 201 for each
 
-- Status: fixed; no fix is possible for an equal request on another connection
+- Status: partly fixed: an equal request on another connection can't be told, unless [the cluster broke the last one](lst1-a-refusal-ends-the-connection.md)
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestASyslogDaemonsEqualRequestsOnOneConnectionAreNew` and `TestEqualRequestsAreNeverDroppedInSilence` in test/contract; `TestASyslogDaemonsEqualRequestOnAnotherConnectionIsSaved` in internal/api/elastic is expected to fail
