@@ -28,7 +28,7 @@ import (
 const (
 	fetchers = 16
 	// uploadLead gives large outputs longer to commit before their era closes.
-	uploadLead = 5 * time.Second
+	uploadLead = shard.CompactionLead
 	// ordinaryTextBytes is so little decoded text that it is not worth a wait.
 	ordinaryTextBytes = 1 << 20
 )

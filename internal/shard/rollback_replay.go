@@ -128,6 +128,28 @@ func (m *Machine) isPast(q AskLater) bool {
 	})
 }
 
+// CompactionLead is how far ahead compactors name their blobs.
+const CompactionLead = 5 * time.Second
+
+// namedWithin is how far a blob's name may be ahead of a stamp that does not trail.
+const namedWithin = 2 * time.Second
+
+// savedBy returns a time by which a block's batches had been sent, to compare with a caller's. A stamp may trail by
+// any amount, so by itself it proves only that something came after such a time. Blobs are named by the agreed time.
+func savedBy(stamp logtypes.Time, u *Upload) logtypes.Time {
+	named := logtypes.Time(u.Blob.Era) * logtypes.Time(time.Second)
+	if u.Level > 0 {
+		named = named.Add(-CompactionLead)
+	}
+	if named > stamp.Add(namedWithin) {
+		return named.Add(time.Second) // the end of that era
+	}
+	return stamp
+}
+
+// SavedBy is Added, unless that stamp trailed.
+func (b *Block) SavedBy() logtypes.Time { return savedBy(b.Added, &b.Upload) }
+
 // notePlain follows a record that counts.
 func (m *Machine) notePlain(record Record) {
 	switch r, ok := record.(*Data); {
@@ -138,7 +160,11 @@ func (m *Machine) notePlain(record Record) {
 		}
 	case r.Vintage.Epoch == 0:
 		mem := m.memory(r.Dataset)
-		mem.lastPlain = m.catalog.Time
+		by := savedBy(m.catalog.Time, &r.Block)
+		if by != m.catalog.Time {
+			by = max(by, mem.lastPlain) // unlike stamps, names can come out of order
+		}
+		mem.lastPlain = by
 		if len(m.catalog.lookup(r.Dataset).Blocks) == 1 {
 			mem.filledAt = m.catalog.Time
 		}
@@ -155,7 +181,7 @@ func (m *Machine) boundPlain() {
 		var last logtypes.Time
 		for _, b := range d.Blocks {
 			if b.Vintage.Epoch == 0 {
-				last = max(last, b.Added)
+				last = max(last, b.SavedBy())
 			}
 		}
 		if last != 0 && m.memory(id).lastPlain == 0 {
@@ -185,7 +211,7 @@ type AskLater struct {
 
 	// Later is an Excerpt.
 	Later Dataset
-	// LastPlain is no earlier than the stamp of the last batch without a vintage, or zero if that is not known.
+	// LastPlain is a time by which the last batch without a vintage had been sent, or zero if that is not known.
 	LastPlain logtypes.Time
 	// IsPast is set if the delete would do nothing here, with Than as the time of its first answer.
 	IsPast bool
@@ -218,7 +244,7 @@ func (q *AskLater) answer(m *Machine) {
 	q.InOrder = m.isInOrder(q.Dataset, mem)
 	has := inHome || asCopy || mem.wasSalvaged(q.delete())
 	q.Later = d.Excerpt(without(d.Blocks, func(b *Block) bool {
-		return has || cmp.Or(b.Vintage.Latest, min(b.Added, cmp.Or(mem.lastPlain, b.Added))) <= q.Than && b.Vintage.Epoch != m.guard.Epoch
+		return has || cmp.Or(b.Vintage.Latest, min(b.SavedBy(), cmp.Or(mem.lastPlain, b.SavedBy()))) <= q.Than && b.Vintage.Epoch != m.guard.Epoch
 	}))
 }
 

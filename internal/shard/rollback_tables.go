@@ -51,7 +51,7 @@ func (m *Machine) recallTables(r *Reconcile) {
 	for _, table := range r.Tables {
 		recall(table.Call)
 		if mem := m.memory(r.Dataset); r.Reinstates { // the replay of an earlier delete must not take the block's rows
-			mem.lastPlain = max(mem.lastPlain, table.At)
+			mem.lastPlain = max(mem.lastPlain, savedBy(table.At, &r.Metadata.Settings.Table.Block))
 		}
 	}
 }

@@ -127,7 +127,7 @@ func (c *Client) checkForget(ctx context.Context, id shard.DatasetID, owner logt
 		return nil
 	}
 	q, err := askSource(ctx, c.Log, owner, id, key)
-	if err != nil || q.Source == nil || q.Source.Active <= clock.KeyTime(clock.ArrivalOf(ctx).Key) {
+	if err != nil || q.Source == nil || q.Source.Active <= clock.KeyTime(clock.ArrivalOf(ctx).Key) && guard.IsInOrder(q.Source, owner) {
 		return err
 	}
 	if err := c.checkRemoval(ctx, id, guard); err != errTakesLater {
@@ -222,7 +222,7 @@ func (c *Client) predatesEpoch(t logtypes.Time, e shard.Epoch, answers []shard.A
 			if b.Vintage.Epoch == e {
 				arrivals, hasBatches = append(arrivals, b.Vintage.Arrived), true
 			} else if !q.InOrder || b.Vintage.Epoch != 0 {
-				arrivals, hasBatches = append(arrivals, max(b.Added, b.Vintage.Latest)), true
+				arrivals, hasBatches = append(arrivals, max(b.SavedBy(), b.Vintage.Latest)), true
 			}
 		}
 	}

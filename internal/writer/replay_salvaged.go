@@ -39,7 +39,7 @@ func (c *Client) checkSalvaged(ctx context.Context, id shard.DatasetID, guard sh
 		blocks = append(blocks, catalog.Dataset(id).Blocks...)
 	}
 	hasBatches := len(blocks) > 1 || len(blocks) == 1 && blocks[0].Level > 0
-	isLater := slices.ContainsFunc(blocks, func(b *shard.Block) bool { return b.Added < clock.KeyTime(key) })
+	isLater := slices.ContainsFunc(blocks, func(b *shard.Block) bool { return b.SavedBy() < clock.KeyTime(key) })
 	if hasBatches && !isLater {
 		return errSalvagedWithoutKey
 	}
