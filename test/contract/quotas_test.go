@@ -101,7 +101,7 @@ func testSharedRate(t *testing.T, c *harness.Cluster, me caller) {
 // KN44
 func TestLimitsInForceHaveTheDefaultsThatSmallNodesLower(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "1", "--memory", "1GiB")
+	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "1", "--memory", "1GiB", "--no-restart")
 	ingest := c.Role("ingest")[0]
 	ingest.Kill()
 	ingest.Command = append(ingest.Command, "--memory", "240MiB")

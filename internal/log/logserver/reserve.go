@@ -78,12 +78,19 @@ func (r *reserve) shrink(to int64) bool {
 
 // needed is what the node wants, and the room for what is in flight.
 func (r *reserve) needed() int64 {
-	return r.wanted.Load() + max(0, r.inFlight.Load()+r.arriving.Load()-uncushioned)
+	arriving := r.arriving.Load() // first, since a frame passes from there to inFlight
+	return r.wanted.Load() + max(0, arriving+r.inFlight.Load()-uncushioned)
 }
 
 // cover grows the reserve to what is needed, unless the disk is so full that the node takes no records that add.
 func (r *reserve) cover() {
-	if r.needed() > max(r.bytes.Load(), r.wanted.Load()) {
+	if r.needed() <= r.wanted.Load() {
+		return
+	}
+	r.mu.Lock() // adjust may be giving up the room
+	isShort := r.needed() > r.bytes.Load()
+	r.mu.Unlock()
+	if isShort {
 		r.growToward(r.needed()+reserveStep, reserveLeaves)
 	}
 }

@@ -69,6 +69,7 @@ func newLone(t *testing.T, hurry bool, machine func() log.Machine) *lone {
 	}, logger, prometheus.NewRegistry())
 	l.must(err)
 	running.Go(func() { _ = l.Run(ctx) })
+	l.await("the node has its reserve, as it does before it serves", func() bool { return l.reserve.wanted.Load() > 0 })
 	l.client = logclient.New(logclient.Config{Cluster: cluster, RPC: credentials}, logger, nil)
 	t.Cleanup(func() { l.client.Close() })
 	return l
@@ -230,4 +231,36 @@ func TestALogIsFreedAfterRootTookItsOwnBlocksToo(t *testing.T) {
 		l.ctx = ctx
 		l.removeAndBeFreed(ctx)
 	})
+}
+
+// slowToShrink is a file that lets something else happen before it is truncated.
+type slowToShrink struct {
+	disk.File
+	meanwhile func()
+}
+
+func (f slowToShrink) Truncate(size int64) error {
+	f.meanwhile()
+	return f.File.Truncate(size)
+}
+
+// CI10.
+func TestAFrameThatArrivesWhileTheReserveShrinksGetsItsRoom(t *testing.T) {
+	fake := disk.NewFake(rand.New(rand.NewPCG(1, 1)))
+	fake.SetCapacity(40 << 20)
+	r, covered := reserve{dir: keepsReserve{fake}}, make(chan struct{})
+	r.open(20 << 20)
+	r.file = slowToShrink{r.file, func() {
+		r.arriving.Add(10 << 20)
+		go func() { r.cover(); close(covered) }()
+		select {
+		case <-covered:
+		case <-time.After(100 * time.Millisecond):
+		}
+	}}
+	_, _, err := r.adjust(5 << 20)
+	<-covered
+	if err != nil || r.bytes.Load() < r.needed() {
+		t.Errorf("the reserve has %d of %d bytes: %v", r.bytes.Load(), r.needed(), err)
+	}
 }
