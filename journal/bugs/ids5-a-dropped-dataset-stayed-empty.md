@@ -1,6 +1,6 @@
 # IDS5: A dropped dataset that was loaded again with the same ids got 201, and stayed empty
 
-- Status: partly fixed: after a delete, a repeat can get 409 though its document is there. A model's outside test saw that for 1 to 2% of them under deletes and repartitioning, and 87% with `--hurry`, and did not trace it
+- Status: partly fixed: after a delete, a repeat can get 409 though its document is there. A model's outside test saw that for 1 to 2% of them under deletes and repartitioning, and 87% with `--hurry`
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestIDsBelongToADatasetsIncarnation`, `TestARepeatIsToldWhichOfItsDocumentsWereDeleted` and `TestARepeatIsToldOfAReplacement` in internal/api/elastic, `TestADroppedDatasetIsLoadedAgainOrItsShipperIsTold` in test/contract
@@ -23,3 +23,12 @@ Whatever a try has not saved itself passes `ingest.Node.Confirm` before its send
 In one history a request is saved, its reply is lost, the dataset is dropped, and the shipper retries. In the other the reply comes, and the same script is run after the drop. The cluster sees the same. The first must not bring the events back, so neither saves them, and both are told.
 
 A delete or a replacement leaves the dataset the same one, so its events are refused in other bytes too.
+
+## What remains
+
+Once a delete's condition is erased, no node can tell which events it took, so every repeat from before it gets 409. `TestARepeatThatAnErasedDeleteSparedIsToldThatItIsSaved` in test/contract is expected to fail. A fix would look for the events themselves, and was not tried.
+
+Two checks failed in a run of CI, and were replaced:
+
+- `TestEventsWithIDsCountOnceHoweverTheyAreBatched` demands just 50 errors, and raced that erasure. With a pause of 25 s it failed at the first try. It now keeps the retention nodes down from the delete on, and passes with that pause.
+- The checker's judge knew only deletes as a cause of that 409, and not PRB2's expiry. It now allows as many errors as the batch has events past the shorter retention.

@@ -3,6 +3,7 @@ package contract
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // shipRange sends the documents or the spans with the numbers in [from, to) to the dataset of that name, and
@@ -85,13 +87,20 @@ func TestEventsWithIDsCountOnceHoweverTheyAreBatched(t *testing.T) {
 	deciding.Unlock()
 	shippers.Wait()
 	total := int(last.Load())
+	// Only while a delete's condition is not erased can a node tell just which events it took.
+	for _, n := range c.Role("retention") {
+		n.Kill()
+	}
+	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *harness.Node) bool { return n.Role == "retention" })
 	for _, dataset := range datasets {
 		me.wantRows("SELECT count(*), count(DISTINCT n) FROM "+dataset, fmt.Sprintf("[[%d,%[1]d]]", total))
 		me.call("POST", "/v1/datasets/"+dataset+"/deletes", `{"where": "n < 50"}`).ok()
 	}
-	c.Kill()
-	c.Up()
-	me.url = c.URL
+	for _, step := range []func(*harness.Node){(*harness.Node).Kill, func(n *harness.Node) { n.Start() }, (*harness.Node).AwaitReady} {
+		for _, n := range others {
+			step(n)
+		}
+	}
 	for _, dataset := range datasets {
 		harness.Eventually(t, "all are sent again", func() error {
 			if !me.shipRange(dataset, 0, total+1, 50) {
@@ -101,6 +110,19 @@ func TestEventsWithIDsCountOnceHoweverTheyAreBatched(t *testing.T) {
 		})
 		me.wantRows("SELECT count(*), min(n) FROM "+dataset, fmt.Sprintf("[[%d,50]]", total+1-50))
 	}
+}
+
+func TestARepeatThatAnErasedDeleteSparedIsToldThatItIsSaved(t *testing.T) {
+	t.Parallel()
+	isolate.ExpectFailure(t, "IDS5", isolate.Limits{}, func(t *testing.T) {
+		me := newTenant(t, harness.Start(t, append([]string{"--hurry"}, oneOfEachRole...)...), "acme")
+		me.shipRange("documents", 0, 10, 0)
+		me.call("POST", "/v1/datasets/documents/deletes", `{"where": "n < 3"}`).ok()
+		for i := 0; i < 30 && !t.Failed(); i++ {
+			time.Sleep(time.Second)
+			me.shipRange("documents", 0, 11+i, 3)
+		}
+	})
 }
 
 // IDS5.

@@ -3,6 +3,7 @@ package judge
 import (
 	"fmt"
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -89,8 +90,9 @@ func (v *Verdict) checkRepeats(d *dataset) {
 			if (op.SavedBefore || op.Receipt != nil && op.Receipt.Duplicate) && !slices.ContainsFunc(b.tries, mayHaveSaved) {
 				v.violate(history.Refusals, "a duplicate, though no other try can have saved it", op, b.first)
 			}
-			if op.Removed > 0 && !slices.ContainsFunc(d.deletes, func(c *change) bool { return c.possible && c.first.Sent < op.Returned && c.acked() > b.first.Sent }) {
-				v.violate(history.Refusals, "a repeat was told of a delete, though none can have followed it", op, b.first)
+			if op.Removed > 0 && op.Removed > bits.OnesCount64(uint64(d.mayHaveExpired(model.Events(op.ID, op.Batch), op))) &&
+				!slices.ContainsFunc(d.deletes, func(c *change) bool { return c.possible && c.first.Sent < op.Returned && c.acked() > b.first.Sent }) {
+				v.violate(history.Refusals, "a repeat was told that events were removed, though no delete or expiry can have taken so many", op, b.first)
 			}
 			if op.Receipt == nil {
 				continue

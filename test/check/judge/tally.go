@@ -162,11 +162,16 @@ func (t *trace) endangered(d *dataset, op *history.Op) (events model.Set) {
 			events |= c.events
 		}
 	}
-	if d.Expires {
-		limit := op.Returned.Add(clockSlack - model.ShortRetention).Milli()
-		events |= model.Select(t.events, func(e model.Event) bool { return e.Time < limit })
+	return events | d.mayHaveExpired(t.events, op)
+}
+
+// mayHaveExpired returns the events that retention may have taken before op returned.
+func (d *dataset) mayHaveExpired(events []model.Event, op *history.Op) model.Set {
+	if !d.Expires {
+		return 0
 	}
-	return events
+	limit := op.Returned.Add(clockSlack - model.ShortRetention).Milli()
+	return model.Select(events, func(e model.Event) bool { return e.Time < limit })
 }
 
 // surelyDeleted returns those of the events that a delete must have removed, and the delete.
