@@ -20,6 +20,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed as far as is possible |
 | [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | partly fixed |
 | [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | fixed, but for the labels that [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) leaves |
+| [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | partly fixed |
+| [IDS5](ids5-a-dropped-dataset-stayed-empty.md) | A dropped dataset that was loaded again with the same ids got 201, and stayed empty | lost data | partly fixed |
 | [KEE6](kee6-the-runbook-left-a-drop-half-done.md) | The runbook's repeat of a lost drop kept the old sources and settings | lost data, wrong answer | fixed, in the runbook and the refusal's advice |
 | [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | fixed as far as is possible |
 | [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | fixed as far as is possible |
@@ -52,6 +54,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | open |
 | [KN53, KN74](kn53-kn74-failures-on-crowded-cores.md) | Tests that failed on crowded cores | flaky test | partly fixed |
 | [KN54, KN57, KN62](kn54-kn57-kn62-what-ci-leaves-out.md) | What CI and the checker leave out | gap in the tests | partly fixed |
+| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | partly fixed |
 | [KN58](kn58-looser-tests.md) | The checker passed a false notice within 40 s of any fault | loose test | partly fixed |
 | [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
 | [KN67](kn67-partitions-unread-for-a-minute.md) | In one run against a mock broker, half of the partitions were unread after 60 s | hang | no bug found |
@@ -59,6 +62,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN70](kn70-refused-while-rules-are-on-time.md) | Batches are refused as a surge while no rule is late | broken promise | open, no time |
 | [LED6](led6-a-half-done-delete-outlived-a-replacement.md) | A half-done delete took events that were sent after a later replacement | lost data | partly fixed |
 | [LED7](led7-a-restart-lost-the-reserve-to-root.md) | On ext4 disks that root had filled, a restart of the log nodes stopped the cluster | hang | partly fixed |
+| [LST1](lst1-a-refusal-ends-the-connection.md) | At a rate limit, rsyslog's equal lines are still mostly lost | lost data | open |
+| [LST3](lst3-a-period-that-ends-while-stamps-trail.md) | After `--end-replays`, repeats under old UUIDv7s take later events if stamps trailed | lost data | open |
 | [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |
 | [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed if any node that saw a record answers |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | partly fixed |
@@ -73,6 +78,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | partly fixed |
 | [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed |
+| [SHP1](shp1-a-burst-of-equal-lines.md) | a burst of equal lines through rsyslog was mostly lost, with 201 for each | lost data | partly fixed |
 | [SHP12](shp12-send-after-a-replacement.md) | `send` after `send --replace` saves the same file again | wrong answer | open, no time |
 | [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | partly fixed |
 | [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed |
@@ -124,6 +130,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CI7](ci7-a-retry-had-one-second.md) | `TestRetriesCountOnceAfterAStopThatOutlastsTheKeyWindow` failed by chance | flaky test | fixed |
 | [CI8](ci8-the-original-paged-before-the-drill.md) | `TestBackupsUnderLoadAndKillsRestoreExactly` failed on a stalled machine | flaky test | fixed |
 | [CI9](ci9-long-requests-beside-floods.md) | Two long requests timed out under the race detector | test | fixed |
+| [CI10](ci10-the-reserve-shrank-under-a-frame.md) | A log's reserve could shrink under a frame that counted on it | hang | fixed |
 | [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | fixed |
 | [CLI1](cli1-cast-numbers-in-deletes.md) | A cast got a number past a delete's guard | wrong answer | fixed |
 | [CLI2](cli2-salvage-strips-good-labels.md) | A salvaged Loki entry lost good labels and metadata | wrong answer | fixed |
@@ -191,9 +198,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [GRP1](grp1-frozen-state-shares-groups.md) | A frozen control state shared its groups with the live one | crash | fixed |
 | [IDS1](ids1-ids-of-many-datasets.md) | the ids of many datasets took log nodes past their budgets | crash | fixed |
 | [IDS2](ids2-ids-count-twice-after-a-restore.md) | Documents with an `_id` counted twice after the restore of a backup that was taken under load | wrong answer | fixed |
-| [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | fixed |
 | [IDS4](ids4-repeats-are-refused-at-a-quota.md) | At a quota, saved documents and spans that came in another request were told 422 | false refusal | fixed |
-| [IDS5](ids5-a-dropped-dataset-stayed-empty.md) | A dropped dataset that was loaded again with the same ids got 201, and stayed empty | lost data | fixed |
 | [INP1](inp1-rsyslog-loses-lines.md) | rsyslog lost lines while the ingest node restarted, and all lines in its default mode | lost data | fixed |
 | [INP2](inp2-a-joined-or-cut-file-counts-twice.md) | a joined or cut file counted twice, if it was joined in place or its lines repeat | wrong answer | fixed |
 | [INP3](inp3-search-misses-escaped-words.md) | `search` missed words in arrays and in spans' events | wrong answer | fixed |
@@ -230,7 +235,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN40](kn40-kafka-exits-in-an-outage-at-its-start.md) | `kafka` exited if either side was out at its start | broken promise | fixed |
 | [KN41](kn41-a-restart-forgot-which-queries-repeat.md) | A planned restart made repeating panels new again | broken promise | fixed |
 | [KN44](kn44-limits-in-force-were-not.md) | `limits_in_force` left out what small nodes lower | broken promise | fixed |
-| [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | fixed |
 | [KN60](kn60-upgrade-from-a-real-release.md) | No test upgraded between two different builds | test | fixed |
 | [KN61](kn61-coding-at-its-usual-pace.md) | Erasure coding had not been run at its usual age and size, with TLS, or across zones | gap in the tests | fixed |
 | [KN72](kn72-a-late-header-got-400.md) | First tries that a paused `up` had held got 400, which senders don't retry | false refusal | fixed |
@@ -240,6 +244,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [LED3](led3-quotas-passed-through-other-nodes.md) | Quotas were passed with no race and no fault | broken promise | fixed |
 | [LED4](led4-a-size-limit-refused-a-repeat.md) | A lowered size limit refused the repeat of a saved rule or dashboard | wrong answer | fixed |
 | [LED5](led5-a-retry-through-full-disks.md) | A batch that was retried through a spell of full disks counted twice | wrong answer | fixed |
+| [LST2](lst2-a-replay-forgot-a-source-while-stamps-trailed.md) | A replayed DELETE forgot a source that had resumed while stamps trailed | wrong answer | fixed |
+| [LST4](lst4-a-replay-took-batches-after-an-old-backup.md) | A replay took batches from before `finalize` if the backup was over a few seconds old | lost data | fixed |
+| [LST5](lst5-a-replay-took-batches-whose-stamps-trailed.md) | After a stop and an accepted loss, a lost delete's repeat took later events | lost data | fixed |
 | [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | fixed |
 | [O2, O3, O4, O5, A18](o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed |
 | [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | fixed |
@@ -308,7 +315,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed |
 | [REV2](rev2-an-idle-log-resumes-on-old-disks.md) | an idle log resumed on disks that other logs showed to be old | lost data | fixed |
 | [REV3](rev3-slow-nodes-failed-coded-reads.md) | A coded blob could not be read from nodes that were only slow | broken promise | fixed |
-| [SHP1](shp1-a-burst-of-equal-lines.md) | a burst of equal lines through rsyslog was mostly lost, with 201 for each | lost data | fixed |
 | [SHP2](shp2-a-quota-on-one-index.md) | a quota on one index made rsyslog's lines for the others count twice | wrong answer | fixed |
 | [SHP3](shp3-array-of-approximate-percentiles.md) | an array of `approx_percentile` was a label, so a rule with `for` might never fire | missed alert | fixed |
 | [SHP4](shp4-array-chosen-by-a-percentile.md) | an array of names that a percentile ordered or filtered vanished from its alert | missed alert | fixed |

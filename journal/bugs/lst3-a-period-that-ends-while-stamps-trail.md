@@ -10,4 +10,4 @@
 
 **Cause.** `ReplayGuard.MayFollow` compares the key's time with `endedAt`, a stamp.
 
-**Fix.** None was tried, for lack of time. `EndReplays` could carry the agreed time, as `BeginEpoch` does, which changes a format.
+**Fix.** None was tried, since it changes a format. `EndReplays` could carry the agreed time, as `BeginEpoch` does, which changes a format.

@@ -12,13 +12,16 @@ CI refused 06393fd9 for [CI9](../bugs/ci9-long-requests-beside-floods.md), so th
 
 - **Logs and SQL:** BRK1 to BRK6, of which four came with KN11's fix. REV2, FNC6, BAK3, CHK9, CON12 and FLO3 held.
 - **Ids and alerts:** PRB1 to PRB7. KN8 and KN4 held, and 14,510 documents that were batched anew counted once under 53 faults.
+- **The record again,** on 4110c1e6, before the fixes of the BRK, PRB and LST bugs, KN31 and KN65: four runs with 62,454 requests and 43 faults held. The same model found LST1 to LST5 in the fixes of SHP1, KEE3 and KEE4.
 
-Only read, or not reached: the fixes of REV1, REV3, RG6, KN15, KN21, KN29, KN31, KN35, KN41, KN44, KN65, TRM1, IDS3, IDS4, LED5, FXB3, RP1, PAG14, SHP3 to SHP8, and the BRK and PRB bugs.
+Only read, or not reached: the fixes of REV1, REV3, RG6, KN15, KN21, KN29, KN31, KN35, KN41, KN44, KN65, TRM1, IDS3, IDS4, LED5, FXB3, RP1, PAG14, SHP3 to SHP8, LED2, LED3, KEE5, KEE7, CI10, and the BRK, PRB and LST bugs.
 
 ## Leads
 
 - `OnOldDisks` passes over logs that are superseded or lack an intact majority, so an idle log beside those may resume.
 - A shard that hands keys over may age them while their taker is down. Keys did not age while partitions changed every second.
+- KEE2's `isPast` compares stamps with the caller's time, as LST5's cause did.
+- Through asyncpg, `coalesce(a[3], a[1])` over a subquery's `array_agg` gave the string `'1'`, in one run.
 - A known key with `Shardlog-Waited` past its life once got 503.
 - By reading: a delete by user misses a stand-in's `body`, and rsyslog overlooks KN8's 409 for a new event.
 - Of three racing replacements, with fsyncs of 1.5 s, one got 503 after 120 s.
