@@ -162,16 +162,20 @@ func (t *trace) endangered(d *dataset, op *history.Op) (events model.Set) {
 			events |= c.events
 		}
 	}
-	return events | d.mayHaveExpired(t.events, op)
+	if d.Expires {
+		events |= model.Select(t.events, func(e model.Event) bool { return !d.retains(e, op) })
+	}
+	return events
 }
 
-// mayHaveExpired returns the events that retention may have taken before op returned.
-func (d *dataset) mayHaveExpired(events []model.Event, op *history.Op) model.Set {
-	if !d.Expires {
-		return 0
-	}
-	limit := op.Returned.Add(clockSlack - model.ShortRetention).Milli()
-	return model.Select(events, func(e model.Event) bool { return e.Time < limit })
+// retains reports whether retention can't have taken an event before op returned.
+func (d *dataset) retains(e model.Event, op *history.Op) bool {
+	return !d.Expires || e.Time >= op.Returned.Add(clockSlack-model.ShortRetention).Milli()
+}
+
+// mayHaveExpired counts the other events of a write.
+func (d *dataset) mayHaveExpired(op *history.Op) int {
+	return len(slices.DeleteFunc(model.Events(op.ID, op.Batch), func(e model.Event) bool { return d.retains(e, op) }))
 }
 
 // surelyDeleted returns those of the events that a delete must have removed, and the delete.
