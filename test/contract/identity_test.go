@@ -14,6 +14,9 @@ import (
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
+// anyNumber of repeats may be called removed once a delete is erased, which is bug IDS5.
+const anyNumber = -1
+
 // shipRange sends the documents or the spans with the numbers in [from, to) to the dataset of that name, and
 // reports whether that is done. All must be told that they are saved, but for so many that have been removed.
 func (c caller) shipRange(dataset string, from, to, removed int) bool {
@@ -30,7 +33,7 @@ func (c caller) shipRange(dataset string, from, to, removed int) bool {
 	text := string(reply.body)
 	isPlain := !strings.Contains(text, `"errors":true`) && !strings.Contains(text, "rejected")
 	tellsRemoved := strings.Count(text, `"error":`) == removed && strings.Count(text, `"status":409`) == removed || strings.Contains(text, fmt.Sprintf(`"rejectedSpans":"%d"`, removed))
-	if reply.status == 200 && (isPlain != (removed == 0) || !tellsRemoved) ||
+	if reply.status == 200 && removed != anyNumber && (isPlain != (removed == 0) || !tellsRemoved) ||
 		reply.status != 200 && reply.status != 0 && reply.status != 429 && reply.status != 503 {
 		c.t.Errorf("%s got %d %.300s", dataset, reply.status, text)
 	}
@@ -109,6 +112,22 @@ func TestEventsWithIDsCountOnceHoweverTheyAreBatched(t *testing.T) {
 			return nil
 		})
 		me.wantRows("SELECT count(*), min(n) FROM "+dataset, fmt.Sprintf("[[%d,50]]", total+1-50))
+	}
+
+	c.Kill()
+	c.Up()
+	me.url = c.URL
+	for _, dataset := range datasets {
+		harness.Eventually(t, "all are sent again after the erasure", func() error {
+			if listed := me.call("GET", "/v1/datasets/"+dataset+"/deletes", ""); listed.status != 200 || strings.Contains(string(listed.body), `"where"`) {
+				return fmt.Errorf("the deletes are %s", listed.body)
+			}
+			if !me.shipRange(dataset, 0, total+2, anyNumber) {
+				return fmt.Errorf("%s were refused", dataset)
+			}
+			return nil
+		})
+		me.wantRows("SELECT count(*), min(n) FROM "+dataset, fmt.Sprintf("[[%d,50]]", total+2-50))
 	}
 }
 

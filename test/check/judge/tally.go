@@ -173,8 +173,14 @@ func (d *dataset) retains(e model.Event, op *history.Op) bool {
 	return !d.Expires || e.Time >= op.Returned.Add(clockSlack-model.ShortRetention).Milli()
 }
 
-// mayHaveExpired counts the other events of a write.
-func (d *dataset) mayHaveExpired(op *history.Op) int {
+// mayHaveExpired counts the other events of a repeat, if the retention may have been lengthened since its first try.
+func (d *dataset) mayHaveExpired(first, op *history.Op) int {
+	if !slices.ContainsFunc(d.settings, func(s *history.Op) bool {
+		return s.Kind == history.Configure && !s.Refused() && s.Settings != nil && s.Settings.Retention == model.LongRetention.String() &&
+			s.Sent < op.Returned && (!s.OK() || s.Returned > first.Sent)
+	}) {
+		return 0
+	}
 	return len(slices.DeleteFunc(model.Events(op.ID, op.Batch), func(e model.Event) bool { return d.retains(e, op) }))
 }
 
