@@ -22,7 +22,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | fixed, but for the labels that [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) leaves |
 | [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | partly fixed |
 | [IDS5](ids5-a-dropped-dataset-stayed-empty.md) | A dropped dataset that was loaded again with the same ids got 201, and stayed empty | lost data | partly fixed |
+| [KEE2](kee2-acknowledged-left-events.md) | A delete with `acknowledged` did nothing in the shards that had lost nothing | wrong answer | partly fixed |
 | [KEE6](kee6-the-runbook-left-a-drop-half-done.md) | The runbook's repeat of a lost drop kept the old sources and settings | lost data, wrong answer | fixed, in the runbook and the refusal's advice |
+| [KEE7](kee7-a-refused-delete-was-half-done.md) | OPS20's guard refused a delete that had struck in other shards | broken promise | partly fixed |
 | [KN3](kn3-half-a-line-without-growing.md) | Without `--growing`, half a line of CSV or text was saved | wrong answer | fixed as far as is possible |
 | [KN4](kn4-an-equal-report-was-skipped.md) | A second report with the same events was skipped with exit 0 | lost data | fixed as far as is possible |
 | [KN8](kn8-batched-anew.md) | Documents and spans that a shipper batched anew counted twice, despite their ids | wrong answer | partly fixed |
@@ -49,7 +51,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN39](kn39-a-starting-node-knew-no-targets.md) | A node that started while a log was down told nobody | wrong answer | partly fixed |
 | [KN43](kn43-a-crowd-slows-other-tenants.md) | One tenant's crowd slows the others | broken promise | open, no time |
 | [KN45](kn45-expiry-waited-after-a-lengthening.md) | Expiry waits after retention is lengthened | late expiry | open |
-| [KN47](kn47-concurrent-queries-is-for-each-node.md) | `concurrent_queries` is for each node, and for each lane | broken promise | no bug |
+| [KN47](kn47-concurrent-queries-is-for-each-node.md) | `concurrent_queries` is for each node, and for each lane | broken promise | open |
 | [KN48](kn48-repair-behind-a-move.md) | Repair of coded blobs waited behind a move | broken promise | fixed, but for a way back to copies, which would be a feature |
 | [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | open |
 | [KN53, KN74](kn53-kn74-failures-on-crowded-cores.md) | Tests that failed on crowded cores | flaky test | partly fixed |
@@ -79,11 +81,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed |
 | [SHP1](shp1-a-burst-of-equal-lines.md) | a burst of equal lines through rsyslog was mostly lost, with 201 for each | lost data | partly fixed |
+| [SHP2](shp2-a-quota-on-one-index.md) | a quota on one index made rsyslog's lines for the others count twice | wrong answer | partly fixed |
 | [SHP12](shp12-send-after-a-replacement.md) | `send` after `send --replace` saves the same file again | wrong answer | open, no time |
 | [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | partly fixed |
 | [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed |
 | [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | partly fixed |
-| [TEA3](tea3-alert-test-took-an-interval-for-a-label.md) | alert test took an interval for a label | wrong answer | fixed, but the command still goes by the default `alerts_per_rule`, since a tenant's token can't read its limits |
 | [UPG2](upg2-an-interrupted-csv-was-not-resumed.md) | a CSV that d33a325 had begun was not resumed | broken promise | partly fixed |
 | [A read of a coded blob heeded a delete that had been voided
 
@@ -211,11 +213,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [INP11](inp11-archives-read-as-text.md) | A tar.gz was saved as text, and xz and bzip2 were refused for a wrong cause | wrong answer | fixed |
 | [INP12](inp12-a-log-of-crs-was-one-event.md) | A log with only CRs became one event, and amounts became text, in silence | wrong answer | fixed |
 | [KEE1](kee1-a-replay-took-a-finished-replacement.md) | A lost delete's repeat took the rows of a replacement that the recovery had finished | lost data | fixed |
-| [KEE2](kee2-acknowledged-left-events.md) | A delete with `acknowledged` did nothing in the shards that had lost nothing | wrong answer | fixed |
 | [KEE3](kee3-a-replay-took-batches-from-before-finalize.md) | After an upgrade in a replay period, a repeat took the batches from before `finalize` | lost data | fixed |
 | [KEE4](kee4-a-tenants-replayed-drop-took-later-events.md) | A tenant's drop under a UUIDv7 from before a restore took later events | lost data | fixed |
 | [KEE5](kee5-restore-refused-a-new-disk.md) | `restore` refused a new ext4 disk | needless refusal | fixed |
-| [KEE7](kee7-a-refused-delete-was-half-done.md) | OPS20's guard refused a delete that had struck in other shards | broken promise | fixed |
 | [KN1](kn1-a-tiny-file-counts-twice-once-joined.md) | a file of up to four events counted twice once it was joined to another | wrong answer | fixed |
 | [KN2](kn2-edited-copies-that-race.md) | two edited copies that were sent at once were both saved | wrong answer | fixed |
 | [KN5](kn5-idle-files-are-forgotten.md) | at the quota of sources idle files were forgotten, and then counted twice | wrong answer | fixed |
@@ -315,7 +315,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed |
 | [REV2](rev2-an-idle-log-resumes-on-old-disks.md) | an idle log resumed on disks that other logs showed to be old | lost data | fixed |
 | [REV3](rev3-slow-nodes-failed-coded-reads.md) | A coded blob could not be read from nodes that were only slow | broken promise | fixed |
-| [SHP2](shp2-a-quota-on-one-index.md) | a quota on one index made rsyslog's lines for the others count twice | wrong answer | fixed |
 | [SHP3](shp3-array-of-approximate-percentiles.md) | an array of `approx_percentile` was a label, so a rule with `for` might never fire | missed alert | fixed |
 | [SHP4](shp4-array-chosen-by-a-percentile.md) | an array of names that a percentile ordered or filtered vanished from its alert | missed alert | fixed |
 | [SHP5](shp5-another-columns-filter.md) | A rule's chart applied another column's `FILTER` | wrong answer | fixed |
@@ -347,6 +346,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [TA1](ta1-writes-in-flight-use-up-the-reserve.md) | Writes in flight used up a log node's reserve | hang | fixed |
 | [TEA1](tea1-hidden-definitions-in-errors.md) | Error messages showed a limited token a hidden dataset's derived fields | security | fixed |
 | [TEA2](tea2-weights-as-text.md) | A rule passed over weights that were written as text | wrong answer | fixed |
+| [TEA3](tea3-alert-test-took-an-interval-for-a-label.md) | alert test took an interval for a label | wrong answer | fixed |
 | [TEA4](tea4-a-paused-rule-kept-erased-labels.md) | A paused rule kept a deleted user's label | deleted data returned | fixed |
 | [TEA5](tea5-a-restart-held-back-an-unknown.md) | A restart held back an unknown after its silence | wrong answer | fixed |
 | [TEA6](tea6-lasting-rights-through-a-group.md) | An expiring token gave lasting rights through a group | security | fixed |
@@ -578,7 +578,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NA6](na6-largest-bodies-pass-the-budget.md) | The largest bodies passed a small budget, and OTLP and batches were counted apart | crash | fixed | 4ed0e53 | `TestLargestBodyOnSmallNode` in internal/ingest, `TestTwoBudgetsDoNotEachAdmitAHugeRequest` in internal/ingest/memory | a node with a small budget refuses a body that it has no room for |
 | [NA7](na7-scrapes-at-once.md) | A stranger's scrapes of /metrics took a quarter of a node's memory and all its processors | crash | fixed | 495a841 | `TestScrapesAtOnceShareAGatheringThatIsNoOlderThanThey` in internal/api | a node's /metrics is always in the text format |
 | [NA8](na8-broken-http2-connections-stay-in-memory.md) | A stranger's broken HTTP/2 connections stayed in memory for three minutes | crash | fixed | a2f6ef8 | `TestABrokenConnectionLeavesNoMemoryBehind` in internal/api | an idle HTTP/2 connection is closed without a GOAWAY |
-| [NA9](na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | fixed | 3af927c | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time |
+| [NA9](na9-attacks-at-once-pass-the-budget.md) | Several attacks at once take a node somewhat past its memory budget | crash | partly fixed | 3af927c | `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic | When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time |
 | [NA10](na10-alertmanager-bodies-multiply.md) | One rule's call to an Alertmanager could take gigabytes | crash | fixed | 120e7ff | `TestAnAlertmanagersBodyIsNeverHeldWholeAndItsNamesStayShort` in internal/alert/notify | such a body is encoded twice, the first time for its length |
 | [NP9](np9-calls-that-change-nothing.md) | A tenant can grow a shard's state without limit, by calls that change nothing | crash | fixed | 5c41dee | `TestCallsThatChangeNothingHaveALimit` in test/contract and internal/ingest, `TestACallThatChangesNothingIsCharged` in internal/alert, `TestNoFloodKeepsACallFromBeingRemembered` in internal/shard | Calls on datasets, rules and dashboards get 429 past `definition_changes_per_minute`, whether or not they change anything |
 | [NV1](nv1-unfinished-dashboards.md) | Unfinished dashboards filled an ingest node's memory | crash | fixed | e00c70e | `TestADashboardsBodyCountsAgainstItsTenant` in internal/api | none |

@@ -1,6 +1,6 @@
 # KEE2: A delete with `acknowledged` did nothing in the shards that had lost nothing
 
-- Status: fixed
+- Status: partly fixed
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestADeleteThatHadFailedStrikesInShardsThatLostNothing`, `TestADeleteThatHadFailedIsRefusedIfItWouldTakeBatchesOfTheOutage` and `TestARepeatUnderANewKeySparesShardsThatHadTheDelete` in internal/writer

@@ -1,6 +1,6 @@
 # KEE7: OPS20's guard refused a delete that had struck in other shards
 
-- Status: fixed
+- Status: partly fixed
 - Kind: broken promise
 - Found by: a model's outside test
 - Test: `TestAGuardOfVersionOneRefusesADeleteWhole` in internal/writer

@@ -1,6 +1,6 @@
 # KN47: `concurrent_queries` is for each node, and for each lane
 
-- Status: no bug
+- Status: open. One model called it no bug, as below. Another found that the list of promises holds row 67 against the separate lanes
 - Kind: broken promise
 - Found by: a model's reading of the documents
 - Test: `TestAWarmQueryPassesThoseThatWaitForBuilds` in internal/query

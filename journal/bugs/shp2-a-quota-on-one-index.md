@@ -1,6 +1,6 @@
 # SHP2: a quota on one index made rsyslog's lines for the others count twice
 
-- Status: fixed
+- Status: partly fixed
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestAQuotaFailsASyslogDaemonsRequestOnlyWithNothingSaved` in internal/api/elastic

@@ -1,6 +1,6 @@
 # TEA3: alert test took an interval for a label
 
-- Status: fixed, but the command still goes by the default `alerts_per_rule`, since a tenant's token can't read its limits
+- Status: fixed
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestHealthyCluster/commands` in test/alerts

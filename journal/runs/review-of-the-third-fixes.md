@@ -42,3 +42,9 @@ A body that passes is only logged, so none can fail CI. Eight new tests also ass
 | KN4 | No answer is right for both histories, but exit 0 is a choice. The page says so now |
 | KN35, UPG2, KN15 | Too strong: the two histories cover only part of each case, or only what the client sees. The pages say what is open |
 | An outside checker lets a retried replacement without a key count twice in usage | Right, since each try is a new call. The three high counts that led to it stay unexplained, since their record lacks the keys |
+
+## A later reading
+
+Another model read the last changes. Those of CI10, the takeover, the cuts in coding and the order of times are as strict or stricter. [Two for IDS5](../bugs/ids5-a-dropped-dataset-stayed-empty.md) were looser, and were then tightened in part, which nobody has read.
+
+These open bugs, or their rests, have no test that is expected to fail: IDS3, KEE2, KEE7, LED6, LST1, LST5, SHP2, PRB3, OPS1, NA9, KN38, KN46, KN47, KN55, KN65, KN15's notice, the untraced ones, and those of tests and CI.
