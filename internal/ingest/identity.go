@@ -96,9 +96,13 @@ func (r *repeats) note(b *batch, events *block.Builder) {
 		b.held.Adjust(b.rows * len(shard.EventID{}))
 	}
 	b.claims.Events, b.leftOut, b.leftOutRows = make([]shard.EventID, 0, b.rows), 0, nil
+	b.claims.AreLost = b.lost != nil
 	first, isRepeat := events.Rows()-b.rows, slices.Repeat([]bool{b.lost != nil}, b.rows)
 	b.eachEventID(events, func(row int, id shard.EventID) {
 		isRepeat[row-first] = r.seen[id] || b.claims.Saved[id] || b.lost != nil && !b.lost[id]
+		if events.Time(row) == b.arrival {
+			b.claims.Arrival = b.arrival
+		}
 		if !isRepeat[row-first] {
 			r.seen[id], b.claims.Events = true, append(b.claims.Events, id)
 		}

@@ -34,12 +34,15 @@ type Claimant struct {
 	KeyWasNew bool
 	// Thinned is set once only some of its events are remembered: see heldClaims.
 	Thinned bool
+	// Arrival is the time that the block gives those of them that had none, or zero.
+	Arrival int64
 }
 
 func (h *Claimant) code(c *codec.Codec) {
 	c.Raw(h.Key[:])
 	codec.Number(c, &h.Content)
-	shard, flags := uint64(h.Shard), [...]*bool{&h.KeyWasNew, &h.Thinned} // which are the bits above it
+	hasArrival := h.Arrival != 0
+	shard, flags := uint64(h.Shard), [...]*bool{&h.KeyWasNew, &h.Thinned, &hasArrival} // which are the bits above it
 	for i, flag := range flags {
 		if *flag {
 			shard |= 1 << (32 + i)
@@ -54,6 +57,9 @@ func (h *Claimant) code(c *codec.Codec) {
 		}
 	}
 	codeBlob(c, &h.Blob)
+	if hasArrival {
+		codec.Signed(c, &h.Arrival)
+	}
 }
 
 // BatchClaim is one batch's part of a Claim.

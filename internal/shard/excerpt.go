@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/codec"
 )
@@ -29,3 +30,25 @@ func (d *Dataset) codeExcerpt(c *codec.Codec) {
 	d.code(c)
 	c.Sections(d.sections()...)
 }
+
+// AskBlocks asks for the blocks that may have rows from First to Last, inclusive. It is of cluster version 3.
+type AskBlocks struct {
+	Dataset     DatasetID
+	First, Last int64
+
+	// Found is an Excerpt.
+	Found Dataset
+}
+
+func (q *AskBlocks) ask(c *codec.Codec) {
+	q.Dataset.code(c)
+	codec.Signed(c, &q.First)
+	codec.Signed(c, &q.Last)
+}
+
+func (q *AskBlocks) answer(m *Machine) {
+	d := m.catalog.lookup(q.Dataset)
+	q.Found = d.Excerpt(slices.Collect(d.BlocksBetween(q.First, q.Last)))
+}
+
+func (q *AskBlocks) reply(c *codec.Codec) { q.Found.codeExcerpt(c) }

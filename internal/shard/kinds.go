@@ -108,6 +108,7 @@ var kinds = [256]kindInfo{
 	229: question[AskRemovals](),
 	230: question[AskOlderKeys](),
 	231: question[AskDrops](),
+	232: question[AskBlocks](),
 	240: question[AskSpread](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),

@@ -57,9 +57,11 @@ type AskRemovals struct {
 
 	// Dropped is set if one of those took them.
 	Dropped bool
-	// Deletes have only their Position, Where and Meaning. They are all that may have, unless MatchesAll is set.
+	// Deletes have only their Position, Where and Meaning. They are all that may have, unless MatchesAll or Erased is set.
 	Deletes    []Predicate
 	MatchesAll bool
+	// Erased is set if something may have whose condition is gone. Only the blocks can then tell.
+	Erased bool
 	// Expired has the times that an expiry took and Retention would keep, or is zero. Older events would only expire again.
 	Expired Interval
 }
@@ -103,7 +105,8 @@ func (q *AskRemovals) answer(m *Machine) {
 		q.MatchesAll = q.MatchesAll || p.Covers == Always
 	}
 	isErased := func(at logtypes.Position) bool { return at > q.After && !hasText[at] }
-	q.MatchesAll = q.MatchesAll || q.Dropped || isErased(d.forgotten) ||
+	q.MatchesAll = q.MatchesAll || q.Dropped
+	q.Erased = isErased(d.forgotten) ||
 		slices.ContainsFunc(mem.deletes.All(), func(r Receipt) bool { return isErased(r.Position) }) ||
 		// These leave no receipt: a replacement, and a drop that a recovery has finished.
 		d.Settings.Generation != 0 && d.forgotten > q.After && m.catalog.textDropped > q.After ||
@@ -116,6 +119,7 @@ func (q *AskRemovals) answer(m *Machine) {
 func (q *AskRemovals) reply(c *codec.Codec) {
 	c.Flag(&q.Dropped)
 	c.Flag(&q.MatchesAll)
+	c.Flag(&q.Erased)
 	codec.Signed(c, &q.Expired.From)
 	codec.Signed(c, &q.Expired.To)
 	codec.List(c, &q.Deletes, func(c *codec.Codec, p *Predicate) {

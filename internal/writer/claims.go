@@ -25,6 +25,10 @@ const (
 type Claims struct {
 	// Events are those in the batch's present block. None is there twice.
 	Events []shard.EventID
+	// Arrival is as in shard.Claimant.
+	Arrival int64
+	// AreLost is set if Fates has found them Lost. A claim that a repeat has made in its first try's name then yields.
+	AreLost bool
 	// Saved are those that other batches have saved, or probably have, and Receipt is that of one such batch.
 	Saved   map[shard.EventID]bool
 	Receipt shard.Receipt
@@ -58,7 +62,7 @@ func (c *Client) claim(ctx context.Context, id shard.DatasetID, to logtypes.Shar
 	for i, claims := range b.Claims {
 		batch := &b.Batches[i]
 		for events := range slices.Chunk(claims.Events, shard.MaxClaimed) {
-			claimant := shard.Claimant{Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob, KeyWasNew: claims.patience > 0}
+			claimant := shard.Claimant{Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob, KeyWasNew: claims.patience > 0, Arrival: claims.Arrival}
 			parts = append(parts, shard.BatchClaim{Claimant: claimant, Date: batch.Date, Events: events, Abandoned: claims.abandoned})
 			places = append(places, uint32(i))
 		}
@@ -131,6 +135,9 @@ func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []sh
 		if superseded {
 			holder = nil
 		}
+		if holder != nil {
+			holder.arrival = rival.Arrival
+		}
 		if holder != nil && !rival.KeyWasNew {
 			holder.mayLack, err = c.hasLeftOut(ctx, id, rival.Key)
 			if err != nil {
@@ -183,7 +190,7 @@ func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idem
 	stopAt := time.Now().Add(claims.patience/2 + rand.N(claims.patience))
 	isLandmark := map[shard.EventID]bool{} // for each event that is claimed
 	err := c.eachHolder(ctx, id, claims.Events, try, stopAt, func(rival shard.HeldEvents, holder *Holder, _ bool) {
-		yields := holder == nil || holder.since.Dropped
+		yields := holder == nil || holder.since.Dropped || claims.AreLost && holder.mayLack
 		for _, e := range rival.Events {
 			isLandmark[e] = rival.Thinned && !yields
 		}

@@ -1,6 +1,7 @@
 package writer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -25,7 +26,7 @@ const (
 	Removed
 	// Untraced ones may have been left to another batch, and nothing remembers to which.
 	Untraced
-	// Lost ones were left to a batch that has no receipt, as after a restore or an accepted loss.
+	// Lost ones were left to a batch that has no receipt, or are in no block, after a restore or an accepted loss.
 	Lost
 )
 
@@ -35,11 +36,13 @@ type Holder struct {
 	since shard.AskRemovals
 	// mayLack is set if its block may lack the events that a repeat has claimed in its name.
 	mayLack bool
+	// arrival is that of its claim, or zero.
+	arrival int64
 }
 
 // IsUntouched reports whether nothing can have removed any of its events.
 func (h *Holder) IsUntouched() bool {
-	return !h.since.MatchesAll && len(h.since.Deletes) == 0 && h.since.Expired == shard.Interval{}
+	return !h.since.MatchesAll && !h.since.Erased && len(h.since.Deletes) == 0 && h.since.Expired == shard.Interval{}
 }
 
 // mayHaveExpired is for an event that has that time in a repeat's block.
@@ -130,10 +133,34 @@ func (c *Client) Fates(ctx context.Context, id shard.DatasetID, own *Holder, b *
 			rowsOf[own] = append(rowsOf[own], row)
 		}
 	}
+	r := repeat{Client: c, id: id, block: b, events: events, rowsOf: rowsOf, fates: fates}
+	r.prints = sync.OnceValues(func() ([]fingerprint, error) { return fingerprints(b.Bytes) })
 	if err := markExpired(b, rowsOf, fates); err != nil {
 		return nil, err
 	}
-	return fates, c.markRemoved(ctx, id.Tenant, b, rowsOf, fates)
+	if err := r.markRemoved(ctx); err != nil || own == nil {
+		return fates, err
+	}
+	return fates, r.markLost(ctx)
+}
+
+// A repeat is a block whose fates are being worked out.
+type repeat struct {
+	*Client
+	id     shard.DatasetID
+	block  *Block
+	events []shard.EventID
+	prints func() ([]fingerprint, error)
+	rowsOf map[*Holder][]int
+	fates  []Fate
+}
+
+// asSaved returns the fingerprint that a row would have got in a batch with that arrival.
+func (r *repeat) asSaved(p fingerprint, arrival int64) fingerprint {
+	if slices.Contains(r.block.Arrivals, p.time) {
+		p.time = cmp.Or(arrival, anyTime)
+	}
+	return p
 }
 
 func markExpired(b *Block, rowsOf map[*Holder][]int, fates []Fate) error {
@@ -155,52 +182,157 @@ func markExpired(b *Block, rowsOf map[*Holder][]int, fates []Fate) error {
 	return nil
 }
 
-// markRemoved searches the block once for each delete.
-func (c *Client) markRemoved(ctx context.Context, tenant shard.TenantID, b *Block, rowsOf map[*Holder][]int, fates []Fate) error {
-	type search struct {
-		done map[logtypes.Position]bool
-		last []logtypes.Position // of the deletes that match each row
-	}
+func (r *repeat) markRemoved(ctx context.Context) error {
 	byShard := map[logtypes.Shard][]*Holder{}
-	for holder := range rowsOf {
-		if !holder.IsUntouched() {
-			byShard[holder.Shard] = append(byShard[holder.Shard], holder)
-		}
+	for holder := range r.rowsOf {
+		byShard[holder.Shard] = append(byShard[holder.Shard], holder)
 	}
-	for _, holders := range byShard {
-		found := search{map[logtypes.Position]bool{}, make([]logtypes.Position, len(fates))}
-		for _, holder := range holders {
-			for _, d := range holder.since.Deletes {
-				if found.done[d.Position] {
-					continue
-				}
-				rows, err := c.rowsTakenBy(ctx, tenant, d, b)
-				if err != nil {
-					return err
-				}
-				found.done[d.Position] = true
-				for _, row := range rows {
-					found.last[row] = max(found.last[row], d.Position)
-				}
-			}
-			for _, row := range rowsOf[holder] {
-				if holder.since.MatchesAll || found.last[row] > holder.Position {
-					fates[row] = Removed
-				}
-			}
+	for at, holders := range byShard {
+		doubted, err := r.applyDeletes(ctx, holders)
+		if err == nil && len(doubted) > 0 {
+			err = r.markAbsent(ctx, at, holders, doubted)
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (c *Client) rowsTakenBy(ctx context.Context, tenant shard.TenantID, d shard.Predicate, b *Block) (rows []uint32, _ error) {
-	err := c.planning(ctx, tenant, func() (err error) {
-		var s screen
+// applyDeletes searches the block once for each delete of one shard's holders. It returns the rows that this leaves in doubt.
+func (r *repeat) applyDeletes(ctx context.Context, holders []*Holder) (doubted map[int]bool, _ error) {
+	done, doubted := map[logtypes.Position]bool{}, map[int]bool{}
+	// These have the last delete that matches each row, and the last that may, by the row's arrival.
+	surely, possibly := map[uint32]logtypes.Position{}, map[uint32]logtypes.Position{}
+	readTimes := sync.OnceValues(r.block.times)
+	for _, holder := range holders {
+		for _, d := range holder.since.Deletes {
+			if done[d.Position] {
+				continue
+			}
+			done[d.Position] = true
+			rows, isTimed, err := r.rowsTakenBy(ctx, d)
+			if err != nil {
+				return nil, err
+			}
+			times, err := readTimes()
+			if err != nil {
+				return nil, err
+			}
+			for _, row := range rows {
+				last := surely
+				if isTimed && slices.Contains(r.block.Arrivals, times.Int(int(row))) {
+					last = possibly
+				}
+				last[row] = max(last[row], d.Position)
+			}
+		}
+		for _, row := range r.rowsOf[holder] {
+			if holder.since.MatchesAll || surely[uint32(row)] > holder.Position {
+				r.fates[row] = Removed
+			} else if holder.since.Erased || possibly[uint32(row)] > holder.Position {
+				doubted[row] = true
+			}
+		}
+	}
+	return doubted, nil
+}
+
+func (r *repeat) rowsTakenBy(ctx context.Context, d shard.Predicate) (rows []uint32, isTimed bool, _ error) {
+	var s screen
+	err := r.planning(ctx, r.id.Tenant, func() (err error) {
 		if err := s.add(d); err != nil {
 			return err
 		}
-		rows, err = s.matches(ctx, b)
+		rows, err = s.matches(ctx, r.block)
 		return err
 	})
-	return rows, err
+	return rows, len(s.timed) > 0, err
+}
+
+// markAbsent calls doubted rows Removed, unless their holders' shard has as many such rows as the repeat has events there.
+func (r *repeat) markAbsent(ctx context.Context, at logtypes.Shard, holders []*Holder, doubted map[int]bool) error {
+	prints, err := r.prints()
+	if err != nil {
+		return err
+	}
+	wanted, owed, seen := map[int]fingerprint{}, map[fingerprint]int{}, map[shard.EventID]bool{}
+	for _, holder := range holders {
+		for _, row := range r.rowsOf[holder] {
+			p, e := r.asSaved(prints[row], holder.arrival), r.events[row]
+			if !seen[e] && r.fates[row] != Removed {
+				owed[p]++
+			}
+			seen[e] = e != shard.EventID{}
+			if doubted[row] && (p.time == anyTime || r.fates[row] != Kept) { // an equal row would prove nothing
+				r.fates[row] = Removed
+			} else if doubted[row] {
+				wanted[row] = p
+			}
+		}
+	}
+	if len(wanted) == 0 {
+		return nil
+	}
+	found, err := r.lookUp(ctx, r.id, wanted, at)
+	if err != nil {
+		return err
+	}
+	for row, p := range wanted {
+		if found.counts[p] < owed[p] {
+			r.fates[row] = Removed
+		}
+	}
+	return nil
+}
+
+// markLost is for a replay period. An Untraced event is Lost if no row equals it, and no delete can have taken it.
+func (r *repeat) markLost(ctx context.Context) error {
+	if !slices.Contains(r.fates, Untraced) {
+		return nil
+	}
+	if guard, err := r.guardOf(ctx, r.id); err != nil || !guard.Active {
+		return err
+	}
+	deletes, err := r.readScreen(ctx, r.id)
+	if err != nil || deletes.matchesAll || len(deletes.guarded) == 0 {
+		return err
+	}
+	prints, err := r.prints()
+	if err != nil {
+		return err
+	}
+	wanted := map[int]fingerprint{}
+	for row, fate := range r.fates {
+		if fate == Untraced {
+			wanted[row] = r.asSaved(prints[row], 0)
+		}
+	}
+	err = r.planning(ctx, r.id.Tenant, func() error {
+		rows, err := deletes.matches(ctx, r.block)
+		for _, row := range rows {
+			delete(wanted, int(row))
+		}
+		return err
+	})
+	if err != nil || len(wanted) == 0 {
+		return err
+	}
+	s, err := r.Metadata(ctx, r.id)
+	if err != nil {
+		return err
+	}
+	found, err := r.lookUp(ctx, r.id, wanted, r.Layout.ReadSet(r.id, max(s.Span, 1))...)
+	if err != nil || found.isPartial {
+		return err
+	}
+	holders, err := r.traceEvents(ctx, r.id, r.events) // another resend may have saved them meanwhile
+	for row, p := range wanted {
+		if holder := holders[r.events[row]]; holder != nil && !holder.mayLack {
+			r.fates[row] = Kept
+		} else if found.counts[p] == 0 {
+			r.fates[row] = Lost
+		}
+	}
+	return err
 }

@@ -1,9 +1,9 @@
 # IDS3: After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents
 
-- Status: partly fixed: after a loss that takes its claim too, a resent document gets 409
+- Status: partly fixed: after a loss that takes its claim too, a resent document gets 409 if an equal one may be there
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestAResendSavesWhatItHadLeftToALostBlock`, `TestAResendIsToldOfWhatWasLostWithItsClaim` and `TestAnExpiredReceiptIsNotTakenForALostBlock` in internal/api/elastic
+- Test: `TestResendsSaveWhatWasLostWithItsClaimUnlessItWasDeleted`, `TestAResendSavesWhatItHadLeftToALostBlock`, `TestAResendIsToldOfWhatWasLostWithItsClaim` and `TestAnExpiredReceiptIsNotTakenForALostBlock` in internal/api/elastic
 - Cost: a resend with ids is parsed twice, asks the home for its claims, and looks up each holder's receipt. A batch that leaves events out takes one more append and key
 
 ## Cause
@@ -16,7 +16,9 @@ A resend checks that each of its events' holders has a receipt. It saves those w
 
 At first that check was in two of the paths that answer a repeat, and those through `Recall` had none. Now [one check](ids5-a-dropped-dataset-stayed-empty.md) follows them all.
 
-The home may lose the claims too. So a batch that leaves events out first notes that, under a second key in its own shard. Its resend gets 409 for each event that nobody claims, since that may be missing, and to save it might double it. So the lost event is still not saved, and one that is there can get that 409 too. Listing the holders in the receipt would settle which, at a size without bound.
+The home may lose the claims too. So a batch that leaves events out first notes that, under a second key in its own shard. During a replay period, its resend looks in every shard for each event that nobody claims. One that no row equals, and that no delete matches, is saved.
+
+The others get 409, as all do if the lookup passes its bounds, or the dataset has had a drop, a replacement or an erasure. Blocks have no ids, so an equal row may be this event or another: to save it might double it, and success might hide its loss. `TestAResendSucceedsForWhatOutlivedItsClaim` is expected to fail. Listing the holders in the receipt would settle which, at a size without bound.
 
 The test showed a second cause. A resend claims its events before it learns that it is one, and its first try's receipt then vouched for them. A claim now says whether its try had found the key new.
 

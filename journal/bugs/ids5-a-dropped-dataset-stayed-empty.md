@@ -1,12 +1,12 @@
 # IDS5: A dropped dataset that was loaded again with the same ids got 201, and stayed empty
 
-- Status: partly fixed: after a delete, a repeat can get 409 though its document is there. A model's outside test saw that for 1 to 2% of them under deletes and repartitioning, and 87% with `--hurry`
+- Status: partly fixed: after an erasure, equal events can't be told apart
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestIDsBelongToADatasetsIncarnation`, `TestARepeatIsToldWhichOfItsDocumentsWereDeleted` and `TestARepeatIsToldOfAReplacement` in internal/api/elastic, `TestADroppedDatasetIsLoadedAgainOrItsShipperIsTold` in test/contract
-- Cost: a shipper's repeat takes a few more reads of the log. It is parsed again if it has ids, or a delete has followed it
+- Test: `TestIDsBelongToADatasetsIncarnation`, `TestARepeatIsToldWhichOfItsDocumentsWereDeleted` and `TestARepeatIsToldOfAReplacement` in internal/api/elastic, `TestADroppedDatasetIsLoadedAgainOrItsShipperIsTold` and `TestARepeatThatAnErasedDeleteSparedIsToldThatItIsSaved` in test/contract, and those of internal/api/elastic/lookup_test.go
+- Cost: a shipper's repeat takes a few more reads of the log. It is parsed again if it has ids, or a delete has followed it. After an erasure it reads the blocks that have its times
 - Upgrade: After `upgrade finalize`, a shipper's repeat of events that were deleted, replaced or dropped within the key window gets 409 for those items, 400 from Loki or a partial success from OTLP, where it got a success and saved nothing. Send a new `Idempotency-Key` to have them saved.
-- Format: the question 229, a flag in a claim, and the rows left out in the reply to `ingest.forward-identified.1`, all of cluster version 3
+- Format: the questions 229 and 232, a flag and an arrival in a claim, and the rows left out in the reply to `ingest.forward-identified.1`, all of cluster version 3
 
 ## Cause
 
@@ -24,11 +24,20 @@ In one history a request is saved, its reply is lost, the dataset is dropped, an
 
 A delete or a replacement leaves the dataset the same one, so its events are refused in other bytes too.
 
+## After an erasure
+
+An erased condition can't be applied, so at first every earlier repeat got 409: 1 to 2% of them in a model's outside test, and 87% with `--hurry`. `TestEventsWithIDsCountOnceHoweverTheyAreBatched` caught that, and was wrongly loosened. It is as in add03980 again.
+
+Now the events are looked for in their holder's shard (internal/writer/lookup.go), by time and values. An event without a time has its first try's arrival, so the claim keeps that. The same lookup settles such an event under a pending delete by time. A lookup is bounded, and what it has not found gets 409.
+
+Having the compactor note what it took was rejected: blocks have no ids, a delete can take any number of rows, and hashes of erased values would outlive them.
+
 ## What remains
 
-Once a delete's condition is erased, no node can tell which events it took, so every repeat from before it gets 409. `TestARepeatThatAnErasedDeleteSparedIsToldThatItIsSaved` in test/contract is expected to fail. A fix would look for the events themselves, and was not tried.
+Blocks don't have a document's `_id`. Take two documents with one time and the same values, and an erased delete that came between their requests. In one history the delete took the first. In the other it took neither, and the second was never sent. The blocks and the first one's claim are the same, so its repeat succeeds in both, unless the second comes with it. `TestAnEqualDocumentOfTheSameTimeDoesNotStandForAnErasedOne` is expected to fail. Before the lookup, both got 409.
 
-Two checks failed in a run of CI, and were replaced:
+An event with neither an id nor a time has no claim to keep its arrival, and still gets 409.
 
-- `TestEventsWithIDsCountOnceHoweverTheyAreBatched` demands just 50 errors, and raced that erasure. With a pause of 25 s it failed at the first try. It now demands that with the retention nodes down, and only exact counts after the erasure. **That is looser:** a model's review found that the old test was right, and had caught this bug.
-- The checker's judge knew only deletes as a cause of that 409, and not PRB2's expiry. It now allows as many errors as the batch has events past the shorter retention, if that may have been lengthened. It does not leave out those past the longer one, and has no test of its own.
+## The checker
+
+Its judge allows a repeat as many such errors as it has events that only the shorter retention takes, if that may have been in force after the first try and then have been lengthened (PRB2).

@@ -3,7 +3,6 @@ package contract
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -11,11 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
-
-// anyNumber of repeats may be called removed once a delete is erased, which is bug IDS5.
-const anyNumber = -1
 
 // shipRange sends the documents or the spans with the numbers in [from, to) to the dataset of that name, and
 // reports whether that is done. All must be told that they are saved, but for so many that have been removed.
@@ -33,11 +28,20 @@ func (c caller) shipRange(dataset string, from, to, removed int) bool {
 	text := string(reply.body)
 	isPlain := !strings.Contains(text, `"errors":true`) && !strings.Contains(text, "rejected")
 	tellsRemoved := strings.Count(text, `"error":`) == removed && strings.Count(text, `"status":409`) == removed || strings.Contains(text, fmt.Sprintf(`"rejectedSpans":"%d"`, removed))
-	if reply.status == 200 && removed != anyNumber && (isPlain != (removed == 0) || !tellsRemoved) ||
+	if reply.status == 200 && (isPlain != (removed == 0) || !tellsRemoved) ||
 		reply.status != 200 && reply.status != 0 && reply.status != 429 && reply.status != 503 {
 		c.t.Errorf("%s got %d %.300s", dataset, reply.status, text)
 	}
 	return reply.status == 200
+}
+
+func (c caller) mustShipRange(dataset string, from, to, removed int) {
+	harness.Eventually(c.t, "the events are sent", func() error {
+		if !c.shipRange(dataset, from, to, removed) {
+			return fmt.Errorf("%s were refused", dataset)
+		}
+		return nil
+	})
 }
 
 // KN8. Shippers race each other with the same events, and never send the same batch twice.
@@ -90,20 +94,13 @@ func TestEventsWithIDsCountOnceHoweverTheyAreBatched(t *testing.T) {
 	deciding.Unlock()
 	shippers.Wait()
 	total := int(last.Load())
-	// Only while a delete's condition is not erased can a node tell just which events it took.
-	for _, n := range c.Role("retention") {
-		n.Kill()
-	}
-	others := slices.DeleteFunc(slices.Clone(c.Nodes), func(n *harness.Node) bool { return n.Role == "retention" })
 	for _, dataset := range datasets {
 		me.wantRows("SELECT count(*), count(DISTINCT n) FROM "+dataset, fmt.Sprintf("[[%d,%[1]d]]", total))
 		me.call("POST", "/v1/datasets/"+dataset+"/deletes", `{"where": "n < 50"}`).ok()
 	}
-	for _, step := range []func(*harness.Node){(*harness.Node).Kill, func(n *harness.Node) { n.Start() }, (*harness.Node).AwaitReady} {
-		for _, n := range others {
-			step(n)
-		}
-	}
+	c.Kill()
+	c.Up()
+	me.url = c.URL
 	for _, dataset := range datasets {
 		harness.Eventually(t, "all are sent again", func() error {
 			if !me.shipRange(dataset, 0, total+1, 50) {
@@ -113,35 +110,30 @@ func TestEventsWithIDsCountOnceHoweverTheyAreBatched(t *testing.T) {
 		})
 		me.wantRows("SELECT count(*), min(n) FROM "+dataset, fmt.Sprintf("[[%d,50]]", total+1-50))
 	}
+}
 
-	c.Kill()
-	c.Up()
-	me.url = c.URL
+// IDS5.
+func TestARepeatThatAnErasedDeleteSparedIsToldThatItIsSaved(t *testing.T) {
+	t.Parallel()
+	me := newTenant(t, harness.Start(t, append([]string{"--hurry"}, oneOfEachRole...)...), "acme")
+	datasets := []string{"documents", "spans"}
 	for _, dataset := range datasets {
-		harness.Eventually(t, "all are sent again after the erasure", func() error {
+		for n := 0; n < 1000; n += 100 {
+			me.mustShipRange(dataset, n, n+100, 0)
+		}
+		me.call("POST", "/v1/datasets/"+dataset+"/deletes", `{"where": "n % 100 < 3"}`).ok()
+	}
+	for _, dataset := range datasets {
+		harness.Eventually(t, "the delete is erased", func() error {
 			if listed := me.call("GET", "/v1/datasets/"+dataset+"/deletes", ""); listed.status != 200 || strings.Contains(string(listed.body), `"where"`) {
 				return fmt.Errorf("the deletes are %s", listed.body)
 			}
-			if !me.shipRange(dataset, 0, total+2, anyNumber) {
-				return fmt.Errorf("%s were refused", dataset)
-			}
 			return nil
 		})
-		me.wantRows("SELECT count(*), min(n) FROM "+dataset, fmt.Sprintf("[[%d,50]]", total+2-50))
+		me.mustShipRange(dataset, 0, 100, 3)
+		me.mustShipRange(dataset, 0, 1001, 30)
+		me.wantRows("SELECT count(*), min(n) FROM "+dataset, "[[971,3]]")
 	}
-}
-
-func TestARepeatThatAnErasedDeleteSparedIsToldThatItIsSaved(t *testing.T) {
-	t.Parallel()
-	isolate.ExpectFailure(t, "IDS5", isolate.Limits{}, func(t *testing.T) {
-		me := newTenant(t, harness.Start(t, append([]string{"--hurry"}, oneOfEachRole...)...), "acme")
-		me.shipRange("documents", 0, 10, 0)
-		me.call("POST", "/v1/datasets/documents/deletes", `{"where": "n < 3"}`).ok()
-		for i := 0; i < 30 && !t.Failed(); i++ {
-			time.Sleep(time.Second)
-			me.shipRange("documents", 0, 11+i, 3)
-		}
-	})
 }
 
 // IDS5.
@@ -149,14 +141,7 @@ func TestADroppedDatasetIsLoadedAgainOrItsShipperIsTold(t *testing.T) {
 	t.Parallel()
 	me := newTenant(t, harness.Start(t, "--query", "1"), "acme")
 	for _, dataset := range []string{"documents", "spans"} {
-		ship := func(from, to, removed int) {
-			harness.Eventually(t, "the events are sent", func() error {
-				if !me.shipRange(dataset, from, to, removed) {
-					return fmt.Errorf("%s were refused", dataset)
-				}
-				return nil
-			})
-		}
+		ship := func(from, to, removed int) { me.mustShipRange(dataset, from, to, removed) }
 		ship(0, 10, 0)
 		me.call("DELETE", "/v1/datasets/"+dataset, "").ok()
 		ship(0, 10, 10)

@@ -26,6 +26,18 @@ func (f *fleet) records() (logs [4][]logtypes.Entry) {
 	return logs
 }
 
+// keepOnly gives later nodes logs with just those records.
+func (f *fleet) keepOnly(kept [4][]logtypes.Entry) {
+	f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(fleetLayout, s) })
+	for s, entries := range kept {
+		for _, e := range entries {
+			if _, err := f.logs.Append(f.t.Context(), logtypes.Shard(s), e.Record); err != nil {
+				f.t.Fatal(err)
+			}
+		}
+	}
+}
+
 // resendAfterALoss loses the block of document 1, and sends a request again that had left it out.
 func resendAfterALoss(t *testing.T, inHome bool) {
 	home, tried := int(fleetLayout.Home(shard.DatasetID{Tenant: 1, Name: "d"})), 0
@@ -58,14 +70,7 @@ func resendAfterALoss(t *testing.T, inHome bool) {
 			f.send(node, body)
 			kept := f.records()
 			kept[loser] = before[loser]
-			f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(fleetLayout, s) })
-			for s, entries := range kept {
-				for _, e := range entries {
-					if _, err := f.logs.Append(t.Context(), logtypes.Shard(s), e.Record); err != nil {
-						t.Fatal(err)
-					}
-				}
-			}
+			f.keepOnly(kept)
 			for range 2 {
 				doubted := f.doubted(f.add(quota.Limits{}), body)
 				if len(doubted) > 0 && (!inHome || doubted[0] != 1 || f.stored()[1] != 0) {
