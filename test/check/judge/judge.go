@@ -36,7 +36,8 @@ type Verdict struct {
 	keyWindow time.Duration
 	also      []string // the further clients
 	// doom is when the failure model was first exceeded.
-	doom history.Time
+	doom       history.Time
+	firstFault history.Time
 
 	mu                  sync.Mutex
 	compared, undecided atomic.Int64
@@ -75,7 +76,7 @@ type dataset struct {
 
 // Judge checks a record, as history.Load returns it.
 func Judge(ops []*history.Op) *Verdict {
-	v := &Verdict{ops: slices.Clone(ops), doom: never, keyWindow: ops[0].KeyWindow, also: ops[0].Also, paths: map[string]int{}}
+	v := &Verdict{ops: slices.Clone(ops), doom: never, firstFault: never, keyWindow: ops[0].KeyWindow, also: ops[0].Also, paths: map[string]int{}}
 	for _, d := range model.Datasets(ops[0].ID, v.also) {
 		v.datasets = append(v.datasets, &dataset{Dataset: d})
 	}
@@ -136,6 +137,7 @@ func (v *Verdict) index() {
 		case history.Lapse:
 			v.violate(op.Promise, "as the run went on", op)
 		case history.Fault:
+			v.firstFault = min(v.firstFault, op.Sent)
 			if op.Fault.Fatal {
 				v.doom = min(v.doom, op.Sent)
 			}

@@ -89,7 +89,7 @@ func (v *Verdict) checkRepeats(d *dataset) {
 			if (op.SavedBefore || op.Receipt != nil && op.Receipt.Duplicate) && !slices.ContainsFunc(b.tries, mayHaveSaved) {
 				v.violate(history.Refusals, "a duplicate, though no other try can have saved it", op, b.first)
 			}
-			if op.Removed > 0 && op.Removed > d.mayHaveExpired(b.first, op) &&
+			if op.Removed > 0 && op.Removed > d.mayHaveExpired(b.first, op, v.firstFault) &&
 				!slices.ContainsFunc(d.deletes, func(c *change) bool { return c.possible && c.first.Sent < op.Returned && c.acked() > b.first.Sent }) {
 				v.violate(history.Refusals, "a repeat was told that events were removed, though no delete or expiry can have taken so many", op, b.first)
 			}

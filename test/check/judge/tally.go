@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/lanternwatch/shardlog/bench/oracle"
 	"github.com/lanternwatch/shardlog/test/check/history"
@@ -173,15 +174,46 @@ func (d *dataset) retains(e model.Event, op *history.Op) bool {
 	return !d.Expires || e.Time >= op.Returned.Add(clockSlack-model.ShortRetention).Milli()
 }
 
-// mayHaveExpired counts the other events of a repeat, if the retention may have been lengthened since its first try.
-func (d *dataset) mayHaveExpired(first, op *history.Op) int {
-	if !slices.ContainsFunc(d.settings, func(s *history.Op) bool {
-		return s.Kind == history.Configure && !s.Refused() && s.Settings != nil && s.Settings.Retention == model.LongRetention.String() &&
-			s.Sent < op.Returned && (!s.OK() || s.Returned > first.Sent)
-	}) {
+// mayHaveExpired counts the events of a repeat that the short retention may have taken since its first try, and that the long one keeps.
+func (d *dataset) mayHaveExpired(first, op *history.Op, firstFault history.Time) int {
+	if !d.Expires || d.lastInForce(model.LongRetention, op.Returned) < op.Sent {
 		return 0
 	}
-	return len(slices.DeleteFunc(model.Events(op.ID, op.Batch), func(e model.Event) bool { return d.retains(e, op) }))
+	shortUntil := d.lastInForce(model.ShortRetention, op.Returned)
+	if shortUntil < first.Sent {
+		return 0
+	}
+	from, to := op.Sent.Add(-clockSlack-model.LongRetention).Milli(), shortUntil.Add(clockSlack-model.ShortRetention).Milli()
+	if firstFault < op.Returned {
+		from = 0 // retention goes by stamps, which may then trail by any amount
+	}
+	return len(slices.DeleteFunc(model.Events(op.ID, op.Batch), func(e model.Event) bool { return e.Time < from || e.Time >= to }))
+}
+
+// lastInForce returns the latest time, up to by, at which some shard may have had a retention, or zero.
+func (d *dataset) lastInForce(retention time.Duration, by history.Time) (last history.Time) {
+	sets := func(s *history.Op) string {
+		if s.Kind != history.Configure || s.Refused() || s.Settings == nil {
+			return ""
+		}
+		return s.Settings.Retention
+	}
+	for _, s := range d.settings {
+		if sets(s) != retention.String() || s.Sent >= by {
+			continue
+		}
+		settled, until := s.Returned, by
+		if !s.OK() {
+			settled = settled.Add(lingers)
+		}
+		for _, next := range d.settings {
+			if next.OK() && next.Sent > settled && sets(next) != "" && sets(next) != sets(s) {
+				until = min(until, next.Returned)
+			}
+		}
+		last = max(last, until)
+	}
+	return last
 }
 
 // surelyDeleted returns those of the events that a delete must have removed, and the delete.
