@@ -132,13 +132,16 @@ func TestAHeldDropOrDeleteSparesALaterReplacement(t *testing.T) {
 	}
 }
 
-// LED6. The copy is held up, or fails and is left to a repeat.
+// LED6. The copy is held up, or fails and is left to a repeat. The dataset may have only its home when it is replaced.
 func TestAHalfDoneDeleteSparesWhatFollowsALaterReplacement(t *testing.T) {
 	t.Parallel()
-	for _, failure := range []error{nil, log.ErrUnavailable} {
+	for i, failure := range []error{nil, log.ErrUnavailable, nil, log.ErrUnavailable} {
+		narrows := i >= 2
 		simtime.Test(t, func(t *testing.T) {
 			d := newSpreadDataset(t)
-			d.send(d.n, one(d.keyIn(1)))
+			if !narrows {
+				d.send(d.n, one(d.keyIn(1)))
+			}
 			deleteAll := func(key string) error {
 				_, err := d.n.Delete(keyed(t, key), acme, Deletion{Dataset: "logs", Where: "true", Key: key})
 				return err
@@ -162,7 +165,15 @@ func TestAHalfDoneDeleteSparesWhatFollowsALaterReplacement(t *testing.T) {
 			go func() { first <- deleteAll("k") }()
 			time.Sleep(4 * time.Second)
 			d.log.SetHook(nil)
+			if narrows {
+				d.must(d.resize(t.Context(), 1))
+				s, err := d.n.datasets.Metadata(t.Context(), d.id)
+				d.must(errors.Join(err, d.n.datasets.Narrow(t.Context(), d.id, s)))
+			}
 			d.send(d.n, wideTable("table"))
+			if narrows {
+				d.must(d.resize(t.Context(), 2))
+			}
 			d.send(d.n, one(d.keyIn(3)))
 			close(wake)
 			if err := <-first; !errors.Is(err, failure) {

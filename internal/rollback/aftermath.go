@@ -89,8 +89,14 @@ func (c *Cluster) eachCatalog(ctx context.Context, visit func(*shard.Catalog)) e
 }
 
 // EndReplays ends an epoch's replay period in every shard.
-func (c *Cluster) EndReplays(ctx context.Context, e shard.Epoch) error {
-	err := c.appendToAll(ctx, c.allShards(), &shard.EndReplays{Epoch: e})
+func (c *Cluster) EndReplays(ctx context.Context, e shard.Epoch) (err error) {
+	end := &shard.EndReplays{Epoch: e}
+	if c.hasV3() {
+		end.Now, err = c.now(ctx)
+	}
+	if err == nil {
+		err = c.appendToAll(ctx, c.allShards(), end)
+	}
 	// The operator's next request must be known to have arrived after the end.
 	if err == nil && !beat.Sleep(ctx, idempotency.RepeatAfter) {
 		return ctx.Err()

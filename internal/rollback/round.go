@@ -72,11 +72,11 @@ func (c *Cluster) Reconcile(ctx context.Context) error {
 	return r.resume(ctx)
 }
 
-func (r *round) now(ctx context.Context) (logtypes.Time, error) {
-	if r.Clock == nil {
+func (c *Cluster) now(ctx context.Context) (logtypes.Time, error) {
+	if c.Clock == nil {
 		return 0, nil
 	}
-	return r.Clock.Now(ctx)
+	return c.Clock.Now(ctx)
 }
 
 // suspend stops the shards that have lost records, and all that share a dataset with one. It returns

@@ -129,7 +129,10 @@ func (m *Machine) delete(r *Delete) Verdict {
 	if m.isSuperseded(r) || m.mayBeRepeated(r) {
 		return void(Late)
 	}
-	needless := r.Before != 0 && m.isPast(r.LaterQuestion(r.Acknowledged))
+	needless := false
+	if r.Before != 0 {
+		needless, _ = m.isPast(r.LaterQuestion(r.Acknowledged))
+	}
 	v := m.judgeCall(&r.Call, func() Verdict {
 		// Only the home shard may say no: the others must finish what it began.
 		if r.Origin == 0 && r.UnlessAfter != 0 && slices.ContainsFunc(mem.deletes.All(), func(other Receipt) bool { return other.Position > r.UnlessAfter }) {

@@ -157,7 +157,7 @@ package shard
 //     epoch whose blocks the delete spares, and the time of its first answer; the epochs of each block and each delete; the stamp of
 //     the last batch whose vintage was zero, and of the last such that found no block. A Compaction of blocks of several epochs
 //     is void (`Stale`). Such a delete has a further receipt, with that epoch and time, and whether it was passed over.
-//     In BeginEpoch and the state: the agreed time at which a loss's epoch began.
+//     In BeginEpoch and the state: the agreed time at which a loss's epoch began. In EndReplays: that at which the period ends.
 //     In Resume: a flag, by which a dataset that has no such stamp takes that of its newest block.
 //   - 186, wherever sources are, from version 3: For each, whether a loss has left it a gap, and what it has below that,
 //     laid out in `source_gaps.go`. A batch also counts if it begins the lowest gap and ends within it.

@@ -109,6 +109,7 @@ var kinds = [256]kindInfo{
 	230: question[AskOlderKeys](),
 	231: question[AskDrops](),
 	232: question[AskBlocks](),
+	233: question[AskV1Rollback](),
 	240: question[AskSpread](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),

@@ -86,7 +86,7 @@ func (m *Machine) replace(r *Data) Verdict {
 func (c *Catalog) beginGeneration(d *Dataset, r *Replacement, b Upload) {
 	next := d.Settings
 	next.Table = Table{}
-	if r.NotesTable && d.Span > 1 {
+	if r.NotesTable && (d.Span > 1 || d.Route.Change > 0) { // a delete may be on its way to shards that have left
 		next.Table = Table{b, idempotency.Succeeded{Key: r.Call.Key, Content: r.Call.Content, Hash: r.Call.Hash, First: c.Position}}
 	}
 	next.Version++

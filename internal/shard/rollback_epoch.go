@@ -59,7 +59,7 @@ type ReplayGuard struct {
 	Active bool
 	// endsAt is the shard's service time at which the period ends. While Active, it has not been reached.
 	endsAt time.Duration
-	// endedAt is the stamp at which it did end.
+	// endedAt is when it did end: the stamp, or the agreed time if EndReplays has a later one.
 	endedAt logtypes.Time
 }
 
@@ -87,7 +87,7 @@ func (m *Machine) beginEpoch(e Epoch, round uint64, keyWindow time.Duration) {
 // expireGuard follows every record, since any may add to the service time.
 func (m *Machine) expireGuard() {
 	if g := &m.guard; g.Active && m.service.Total >= g.endsAt {
-		g.Active, g.endedAt, m.removedInAbsence = false, m.catalog.Time, nil
+		g.Active, g.endedAt, m.removedInAbsence = false, max(g.endedAt, m.catalog.Time), nil
 	}
 }
 
@@ -117,11 +117,18 @@ func (r *BeginEpoch) judgeRound(m *Machine) Outcome {
 // EndReplays is the operator's word that senders have nothing more to replay from before an epoch.
 //
 // Outcomes: Applied, Stale.
-type EndReplays struct{ Epoch Epoch }
+type EndReplays struct {
+	Epoch Epoch
+	// Now is the agreed time, since the stamp may still be from before the rollback. It needs cluster version 3.
+	Now logtypes.Time
+}
 
 func (r *EndReplays) judgeRound(m *Machine) Outcome {
 	if r.Epoch != m.guard.Epoch {
 		return Stale
+	}
+	if m.guard.Active {
+		m.guard.endedAt = r.Now
 	}
 	m.guard.endsAt = 0
 	return Applied
@@ -237,7 +244,6 @@ func (q *AskConditions) answer(m *Machine) {
 
 func (*BeginEpoch) apply(*Catalog) Verdict { return Verdict{} }
 func (*EndReplays) apply(*Catalog) Verdict { return Verdict{} }
-func (r *EndReplays) code(c *codec.Codec)  { codec.Number(c, &r.Epoch) }
 func (*AskGuard) ask(*codec.Codec)         {}
 func (q *AskGuard) answer(m *Machine)      { q.ReplayGuard = m.guard }
 func (q *AskGuard) reply(c *codec.Codec)   { q.code(c) }
@@ -261,6 +267,11 @@ func (r *BeginEpoch) code(c *codec.Codec) {
 	codec.Number(c, &r.Epoch)
 	codec.Signed(c, &r.KeyWindow)
 	c.Require(r.Epoch != 0)
+	c.Sections(timeSection(tagVintage, &r.Now))
+}
+
+func (r *EndReplays) code(c *codec.Codec) {
+	codec.Number(c, &r.Epoch)
 	c.Sections(timeSection(tagVintage, &r.Now))
 }
 

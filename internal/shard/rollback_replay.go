@@ -98,34 +98,47 @@ const KeySlack = time.Second
 const answerLag = 2 * time.Minute
 
 // isPast reports whether the shard has no event that a delete, which was answered at q.Than, should have taken.
-// That it has lost nothing is not enough: the answer may have been a failure.
-func (m *Machine) isPast(q AskLater) bool {
+// That it has lost nothing is not enough: the answer may have been a failure. A shard that can no longer tell is past it,
+// but not surely. So to forget or erase something never makes a delete strike where the writer has not searched.
+func (m *Machine) isPast(q AskLater) (past, surely bool) {
 	mem := m.memories[q.Dataset]
 	if mem == nil || m.hasGoneBack() {
-		return false
+		return false, true
 	}
 	_, asCopy := mem.deletes.Find(q.delete().callersKey())
 	since := q.Than.Add(-answerLag)
 	switch {
 	case asCopy || mem.filledAt > q.Than:
-		return true
+		return true, true
 	case q.KeyTime != 0 && q.KeyTime <= q.Than.Add(KeySlack):
-		return false // it is the first try's key, which the home refuses before any shard forgets it
+		return false, true // it is the first try's key, which the home refuses before any shard forgets it
 	case mem.deletes.HasForgotten() && since <= m.catalog.Time.Add(-mem.deleteWindow):
-		return true // only the caller's word is left
+		return true, false
 	case q.Keyed && q.KeyTime == 0:
-		return false
+		return false, true
 	}
-	d, others := m.catalog.lookup(q.Dataset), map[logtypes.Position]bool{}
+	d, isEqual := m.catalog.lookup(q.Dataset), map[logtypes.Position]bool{}
 	for _, p := range d.Deletes {
-		others[p.Position] = p.Where != q.Where
+		isEqual[p.Position] = p.Where == q.Where
 	}
 	for _, p := range d.Retired {
-		others[p.Position] = p.Where != q.Where
+		isEqual[p.Position] = p.Where == q.Where
 	}
-	return slices.ContainsFunc(mem.deletes.All(), func(r Receipt) bool {
-		return r.Position < m.guard.Began && r.Kept >= since && !others[r.Position]
-	})
+	_, content := q.delete().identity()
+	for _, r := range mem.deletes.All() {
+		if r.Position >= m.guard.Began || r.Kept < since {
+			continue
+		}
+		equal, known := isEqual[r.Position]
+		if !known && m.catalog.isHome(q.Dataset) {
+			equal, known = r.Content == content.Hash || r.Content == content.Earlier, true
+		}
+		if equal {
+			return true, true
+		}
+		past = past || !known
+	}
+	return past, !past
 }
 
 // CompactionLead is how far ahead compactors name their blobs.
@@ -134,17 +147,43 @@ const CompactionLead = 5 * time.Second
 // namedWithin is how far a blob's name may be ahead of a stamp that does not trail.
 const namedWithin = 2 * time.Second
 
+// namedAt is the start of the second in which the blob got its name.
+func (u *Upload) namedAt() logtypes.Time {
+	named := logtypes.Time(u.Blob.Era) * logtypes.Time(time.Second)
+	if u.Level > 0 {
+		return named.Add(-CompactionLead)
+	}
+	return named
+}
+
 // savedBy returns a time by which a block's batches had been sent, to compare with a caller's. A stamp may trail by
 // any amount, so by itself it proves only that something came after such a time. Blobs are named by the agreed time.
 func savedBy(stamp logtypes.Time, u *Upload) logtypes.Time {
-	named := logtypes.Time(u.Blob.Era) * logtypes.Time(time.Second)
-	if u.Level > 0 {
-		named = named.Add(-CompactionLead)
-	}
-	if named > stamp.Add(namedWithin) {
+	if named := u.namedAt(); named > stamp.Add(namedWithin) {
 		return named.Add(time.Second) // the end of that era
 	}
 	return stamp
+}
+
+// unseenTrail is how far a stamp can trail without savedBy seeing that.
+const unseenTrail = namedWithin + time.Second
+
+// sentBy returns a time by which a block's batches had been sent.
+func (m *memory) sentBy(b *Block) logtypes.Time {
+	if m.lastPlain == 0 {
+		return cmp.Or(b.Vintage.Latest, b.SavedBy())
+	}
+	return cmp.Or(b.Vintage.Latest, min(b.SavedBy().Add(unseenTrail), m.lastPlain))
+}
+
+func (r *Data) lastArrival() (last logtypes.Time) {
+	if r.Replaces != nil {
+		return r.Replaces.Call.Latest
+	}
+	for _, b := range r.Batches {
+		last = max(last, b.Date.Latest)
+	}
+	return last
 }
 
 // SavedBy is Added, unless that stamp trailed.
@@ -160,9 +199,10 @@ func (m *Machine) notePlain(record Record) {
 		}
 	case r.Vintage.Epoch == 0:
 		mem := m.memory(r.Dataset)
-		by := savedBy(m.catalog.Time, &r.Block)
-		if by != m.catalog.Time {
-			by = max(by, mem.lastPlain) // unlike stamps, names can come out of order
+		stamp := m.catalog.Time
+		by := max(savedBy(stamp, &r.Block), min(r.lastArrival(), stamp.Add(unseenTrail)))
+		if by != stamp || mem.lastPlain <= stamp.Add(unseenTrail) {
+			by = max(by, mem.lastPlain) // unlike stamps, names and arrivals can come out of order
 		}
 		mem.lastPlain = by
 		if len(m.catalog.lookup(r.Dataset).Blocks) == 1 {
@@ -215,6 +255,8 @@ type AskLater struct {
 	LastPlain logtypes.Time
 	// IsPast is set if the delete would do nothing here, with Than as the time of its first answer.
 	IsPast bool
+	// Doubted is an Excerpt of the blocks that may be from before Than, if the shard is past the delete but not surely.
+	Doubted Dataset
 	// InOrder is set if the blocks without a vintage precede every call that the rollback undid, whatever their times.
 	InOrder bool
 	// Before and Acknowledged are those of the delete, in a home that has it.
@@ -240,11 +282,15 @@ func (q *AskLater) answer(m *Machine) {
 	q.Before, q.Acknowledged = spared.before, spared.acknowledged
 	copied, asCopy := mem.deletes.Find(q.delete().callersKey())
 	q.Survived = inHome && first.Position < m.guard.Began || asCopy && copied.Position < m.guard.Began
-	q.LastPlain, q.IsPast, q.BegunBy = mem.lastPlain, m.isPast(*q), m.epochBegunBy
+	past, surely := m.isPast(*q)
+	q.LastPlain, q.IsPast, q.BegunBy = mem.lastPlain, past, m.epochBegunBy
 	q.InOrder = m.isInOrder(q.Dataset, mem)
 	has := inHome || asCopy || mem.wasSalvaged(q.delete())
 	q.Later = d.Excerpt(without(d.Blocks, func(b *Block) bool {
-		return has || cmp.Or(b.Vintage.Latest, min(b.SavedBy(), cmp.Or(mem.lastPlain, b.SavedBy()))) <= q.Than && b.Vintage.Epoch != m.guard.Epoch
+		return has || mem.sentBy(b) <= q.Than && b.Vintage.Epoch != m.guard.Epoch
+	}))
+	q.Doubted = d.Excerpt(without(d.Blocks, func(b *Block) bool {
+		return has || surely || b.Vintage.Epoch == m.guard.Epoch || b.Level == 0 && b.Added > q.Than
 	}))
 }
 
@@ -265,6 +311,8 @@ func (q *AskLater) reply(c *codec.Codec) {
 	codec.Signed(c, &q.Acknowledged)
 	c.Flag(&q.Survived)
 	codec.Signed(c, &q.BegunBy)
+	q.Doubted.code(c)
+	c.InnerSections(q.Doubted.sections()...)
 	q.Later.codeExcerpt(c)
 }
 

@@ -51,7 +51,8 @@ func (m *Machine) recallTables(r *Reconcile) {
 	for _, table := range r.Tables {
 		recall(table.Call)
 		if mem := m.memory(r.Dataset); r.Reinstates { // the replay of an earlier delete must not take the block's rows
-			mem.lastPlain = max(mem.lastPlain, savedBy(table.At, &r.Metadata.Settings.Table.Block))
+			b := &r.Metadata.Settings.Table.Block
+			mem.lastPlain = max(mem.lastPlain, savedBy(table.At, b), b.namedAt())
 		}
 	}
 }

@@ -20,6 +20,18 @@ type v1Rollback struct {
 	lost         bool
 }
 
+// AskV1Rollback asks when the last one was. At is zero if an epoch has begun since. It is of cluster version 3.
+type AskV1Rollback struct{ At logtypes.Time }
+
+func (*AskV1Rollback) ask(*codec.Codec)       {}
+func (q *AskV1Rollback) reply(c *codec.Codec) { codec.Signed(c, &q.At) }
+
+func (q *AskV1Rollback) answer(m *Machine) {
+	for _, r := range m.v1Rollbacks {
+		q.At = max(q.At, r.at)
+	}
+}
+
 func (m *Machine) dateRestore() {
 	if last := len(m.v1Rollbacks) - 1; last >= 0 && m.v1Rollbacks[last].at == 0 {
 		m.v1Rollbacks[last].at = m.catalog.Time

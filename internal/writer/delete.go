@@ -180,8 +180,8 @@ func (c *Client) admitDelete(ctx context.Context, d Deletion, record *shard.Dele
 	}
 	if d.Key != "" && record.Epoch == 0 { // A rollback under cluster version 1 began no epoch.
 		record.UnlessResumed = c.earliestTry(d.KeyTime)
-		if guard.Epoch == 0 && checked.at.History() > 0 && len(checked.shards) > 1 { // no shard may refuse what another has taken
-			if err := c.checkWithoutEpoch(ctx, record.Dataset, d.Key); err != nil {
+		if guard.Epoch == 0 && len(checked.shards) > 1 {
+			if err := c.checkCopiesWithoutEpoch(ctx, record, checked.shards, checked.at); err != nil {
 				return nil, err
 			}
 		}

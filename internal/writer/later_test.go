@@ -16,7 +16,46 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
+
+func plainStory(t *testing.T, tell func(*story)) {
+	simtime.Test(t, func(t *testing.T) { tell(newStory(t)) })
+}
+
+// datedStory has UUIDv7s for keys, as has eachDatedRollback.
+func datedStory(t *testing.T, tell func(*story)) {
+	plainStory(t, func(s *story) {
+		s.made = map[int]logtypes.Time{}
+		tell(s)
+	})
+}
+
+func eachDatedRollback(t *testing.T, tell func(s *story, goBack func(cut))) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		s.made = map[int]logtypes.Time{}
+		tell(s, goBack)
+	})
+}
+
+// undo makes a call, and has a rollback take it.
+func (s *story) undo(call string, goBack func(cut)) int {
+	before := s.now()
+	n := s.do(call, 1)
+	goBack(before)
+	return n
+}
+
+func (s *story) endReplays() {
+	must(0, s.cluster().EndReplays(s.t.Context(), NamedEpoch(s.inEpoch())))
+}
+
+func (s *story) wantLeft(answer error, batches ...int) {
+	s.t.Helper()
+	if answer != nil || !slices.Equal(s.batches(), batches) {
+		s.t.Errorf("the call got %v, and left %v, want %v", answer, s.batches(), batches)
+	}
+}
 
 func (s *story) wantRefused(n int, want error) {
 	s.t.Helper()
@@ -28,9 +67,7 @@ func (s *story) wantRefused(n int, want error) {
 
 // KEE1.
 func TestAReplayTakesNoRowOfAReplacementThatTheRecoveryFinished(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
 		s.widen(4)
 		before := s.now()
@@ -43,14 +80,10 @@ func TestAReplayTakesNoRowOfAReplacementThatTheRecoveryFinished(t *testing.T) {
 
 // KEE3.
 func TestAReplayTakesNoBatchFromBeforeFinalize(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.ClusterVersion = func() version.Cluster { return version.V3 - 1 }
 		s.do("batch", 1)
-		before := s.now()
-		lost := s.do("delete", 1)
-		s.lose(before)
+		lost := s.undo("delete", s.lose)
 		s.do("batch", 1)
 		s.ClusterVersion = version.Latest
 		s.wantRefused(lost, errTakesLater)
@@ -58,35 +91,25 @@ func TestAReplayTakesNoBatchFromBeforeFinalize(t *testing.T) {
 }
 
 func TestAReplayTakesNoBatchFromBetweenTwoRollbacks(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
-		before := s.now()
-		lost := s.do("delete", 1)
-		s.lose(before)
+		lost := s.undo("delete", s.lose)
 		s.do("batch", 1)
-		between := s.now()
-		s.do("batch", 1)
-		s.lose(between)
+		s.undo("batch", s.lose)
 		s.wantRefused(lost, errTakesLater)
 	})
 }
 
 func TestASalvagedDeleteIsRepeatedWithItsTime(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
 		before := s.now()
 		n := s.do("delete", 1)
 		s.acknowledged[n] = logtypes.TimeOf(time.Now())
 		later := s.do("batch", 1)
-		must(0, s.Blobs.Delete(t.Context(), storeCheckpoints(t.Context(), s.Client, s.Layout.Home(id))))
+		must(0, s.Blobs.Delete(s.t.Context(), storeCheckpoints(s.t.Context(), s.Client, s.Layout.Home(id))))
 		s.lose(before)
-		if err := s.insist(n); err != nil || !slices.Equal(s.batches(), []int{later}) {
-			t.Errorf("the repeat got %v, and left %v", err, s.batches())
-		}
+		s.wantLeft(s.insist(n), later)
 	})
 }
 
@@ -113,9 +136,7 @@ func (s *story) loseAPin(partition uint32) {
 func TestADeleteThatHadFailedStrikesInShardsThatLostNothing(t *testing.T) {
 	for _, how := range []string{"its UUIDv7", "its opaque key", "a new UUIDv7", "a further try"} {
 		for partition := range uint32(2) {
-			simtime.Test(t, func(t *testing.T) {
-				s := newStory(t)
-				s.made = map[int]logtypes.Time{}
+			datedStory(t, func(s *story) {
 				s.widen(4)
 				s.do("batch", 24)
 				s.do("delete of bob", 1)
@@ -130,20 +151,19 @@ func TestADeleteThatHadFailedStrikesInShardsThatLostNothing(t *testing.T) {
 					s.made[failed] = logtypes.TimeOf(time.Now())
 				case "a further try":
 					s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
-						r, _ := shard.Decode(call.Record)
-						if d, ok := r.(*shard.Delete); ok && d.Origin != 0 {
+						if isCopyOfDelete(call) {
 							return log.ErrUnavailable
 						}
 						return nil
 					})
 					if s.insist(failed) == nil {
-						t.Fatal("the copies were not held up")
+						s.t.Fatal("the copies were not held up")
 					}
 					s.logs.SetHook(nil)
 					s.acknowledged[failed] = 0
 				}
 				if err := s.insist(failed); err != nil || !slices.Equal(s.batches(), want) {
-					t.Errorf("with %s it got %v, and left %v", how, err, s.batches())
+					s.t.Errorf("with %s it got %v, and left %v", how, err, s.batches())
 				}
 			})
 		}
@@ -152,9 +172,7 @@ func TestADeleteThatHadFailedStrikesInShardsThatLostNothing(t *testing.T) {
 
 // KEE2. The shards that lost nothing went on taking batches.
 func TestADeleteThatHadFailedIsRefusedIfItWouldTakeBatchesOfTheOutage(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
 		failed := s.failDelete()
 		s.do("batch", 1)
@@ -164,9 +182,7 @@ func TestADeleteThatHadFailedIsRefusedIfItWouldTakeBatchesOfTheOutage(t *testing
 }
 
 func TestARepeatUnderANewKeySparesShardsThatHadTheDelete(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch of ann", 1)
 		s.do("delete of ann", 1)
 		answered := logtypes.TimeOf(time.Now())
@@ -175,54 +191,172 @@ func TestARepeatUnderANewKeySparesShardsThatHadTheDelete(t *testing.T) {
 		s.acknowledged[later+1] = answered
 		s.do("delete of ann", 1)
 		if !slices.Equal(s.batches(), []int{later}) {
-			t.Errorf("the batches are %v", s.batches())
+			s.t.Errorf("the batches are %v", s.batches())
 		}
 	})
 }
 
+// failAfterAnother has a delete fail a minute after another call, and gives it a new key after a loss.
+func (s *story) failAfterAnother(call string, meanwhile func()) int {
+	s.widen(1)
+	s.do(call, 1)
+	s.do("batch", 1)
+	failed := s.failDelete()
+	meanwhile()
+	s.loseAPin(1)
+	s.made[failed] = logtypes.TimeOf(time.Now())
+	return failed
+}
+
+// KEE2.
+func TestAnErasedDeleteIsNotTakenForOneThatHadFailed(t *testing.T) {
+	datedStory(t, func(s *story) {
+		s.wantLeft(s.insist(s.failAfterAnother("delete of bob", func() { s.erase(0) })))
+	})
+	datedStory(t, func(s *story) {
+		s.widen(2)
+		s.do("delete of bob", 1)
+		s.erase(1)
+		for range 12 {
+			must(0, s.try("batch"))
+		}
+		failed := s.failDelete()
+		s.loseAPin(0)
+		s.made[failed] = logtypes.TimeOf(time.Now())
+		s.wantRefused(failed, errMayHaveHad)
+		s.made[failed] = s.acknowledged[failed]
+		s.wantLeft(s.insist(failed))
+	})
+}
+
+func TestAShardThatHasForgottenItsDeletesIsNotTakenToHaveHadOne(t *testing.T) {
+	datedStory(t, func(s *story) {
+		s.wantRefused(s.failAfterAnother("delete of bob", func() { s.do("batch of cy", 600) }), errMayHaveHad)
+	})
+}
+
+// expectNoBatches is for a story that ends with none, once a bug is fixed.
+func expectNoBatches(t *testing.T, bug string, tell func(*story) error) {
+	var answer error
+	var left []int
+	datedStory(t, func(s *story) {
+		answer = tell(s)
+		left = s.batches()
+	})
+	isolate.ExpectFailure(t, bug, isolate.Limits{}, func(t *testing.T) {
+		if len(left) > 0 {
+			t.Errorf("the delete got %v, and left %v", answer, left)
+		}
+	})
+}
+
+func TestAnEqualDeleteIsNotTakenForOneThatHadFailed(t *testing.T) {
+	expectNoBatches(t, "KEE2", func(s *story) error { return s.insist(s.failAfterAnother("delete", func() {})) })
+}
+
+// loseUnderVersionOne has call 0 get its key, and then some partitions lose all, as that version recorded it.
+func (s *story) loseUnderVersionOne(call string, partitions ...uint32) {
+	s.made[0], s.calls = logtypes.TimeOf(time.Now()), []string{call}
+	time.Sleep(time.Minute)
+	for p := range uint32(storyShards) {
+		at, records := s.Layout.Partition(id, p), []shard.Record{&shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}}
+		if slices.Contains(partitions, p) {
+			must(0, s.logs.Lose(at, 0))
+			records = []shard.Record{&shard.Suspend{Round: 1}, records[0], &shard.Resume{Round: 1}}
+		}
+		for _, r := range records {
+			must(0, s.step(s.t.Context(), at, r))
+		}
+	}
+}
+
+// saveInSecond saves a batch in the second of two partitions.
+func (s *story) saveInSecond() {
+	s.nextKeyOf(1)
+	must(0, s.try("batch"))
+}
+
 // KEE7.
 func TestAGuardOfVersionOneRefusesADeleteWhole(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
+	plainStory(t, func(s *story) {
 		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"delete"}
 		time.Sleep(time.Minute)
 		home := s.Layout.Home(id)
 		must(0, s.logs.Lose(home, 0))
 		for _, r := range []shard.Record{&shard.Suspend{Round: 1}, &shard.Resume{Round: 1}} {
-			must(0, s.step(t.Context(), home, r))
+			must(0, s.step(s.t.Context(), home, r))
 		}
 		s.widen(2)
-		must(0, s.step(t.Context(), s.Layout.Partition(id, 1), &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}))
+		must(0, s.step(s.t.Context(), s.Layout.Partition(id, 1), &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}))
 		s.do("batch", 8)
 		s.wantRefused(0, errReplayWithoutEpoch)
 		s.do("delete", 1)
 		if len(s.batches()) != 0 {
-			t.Errorf("a new delete has left %v", s.batches())
+			s.t.Errorf("a new delete has left %v", s.batches())
 		}
 	})
+}
+
+func TestAGuardOfVersionOneRefusesADeleteWholeWhicheverShardLost(t *testing.T) {
+	for loser := range uint32(3) {
+		datedStory(t, func(s *story) {
+			s.loseUnderVersionOne("delete", loser)
+			s.widen(2)
+			s.saveInSecond()
+			s.wantRefused(0, errReplayWithoutEpoch)
+			if begun := must(s.Unerased(s.t.Context(), id)); len(begun) > 0 {
+				s.t.Errorf("some shard has %v", begun)
+			}
+			s.do("delete", 1)
+			s.wantLeft(nil)
+		})
+	}
+}
+
+func TestAGuardOfVersionOneStopsNoDeleteHalfway(t *testing.T) {
+	expectNoBatches(t, "KEE7", func(s *story) error {
+		s.loseUnderVersionOne("delete", 0)
+		s.widen(2)
+		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			if isCopyOfDelete(call) {
+				s.logs.SetHook(nil)
+				s.saveInSecond()
+			}
+			return nil
+		})
+		return s.repeat(0)
+	})
+}
+
+func isCopyOfDelete(call logtest.Call) bool {
+	r, _ := shard.Decode(call.Record)
+	d, ok := r.(*shard.Delete)
+	return ok && d.Origin != 0
+}
+
+func laterKey() string {
+	time.Sleep(time.Minute)
+	ms := time.Now().UnixMilli()
+	return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
+}
+
+func (s *story) forget(source int, key string) error {
+	return s.ForgetSource(clocktest.Arrive(s.inEpoch(), key), id, sourceKey(source))
 }
 
 // KEE4.
 func TestAKnownReplayForgetsNoSourceThatHasResumed(t *testing.T) {
 	eachRollback(t, func(s *story, goBack func(cut)) {
-		newKey := func() string {
-			time.Sleep(time.Minute)
-			ms := time.Now().UnixMilli()
-			return fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
-		}
-		forget := func(source int, key string) error {
-			return s.ForgetSource(clocktest.Arrive(s.inEpoch(), key), id, sourceKey(source))
-		}
 		sendNext(s.t.Context(), s.Client, 0)
 		sendNext(s.t.Context(), s.Client, 1)
-		before, keys := s.now(), []string{newKey(), newKey()}
-		must(0, cmp.Or(forget(0, keys[0]), forget(1, keys[1])))
+		before, keys := s.now(), []string{laterKey(), laterKey()}
+		must(0, cmp.Or(s.forget(0, keys[0]), s.forget(1, keys[1])))
 		time.Sleep(time.Minute)
 		goBack(before)
 		sendNext(s.inEpoch(), s.Client, 0)
-		if resumed, idle := forget(0, keys[0]), forget(1, keys[1]); !apierr.Is(resumed, apierr.Conflict) || idle != nil {
+		if resumed, idle := s.forget(0, keys[0]), s.forget(1, keys[1]); !apierr.Is(resumed, apierr.Conflict) || idle != nil {
 			s.t.Fatalf("the replays got %v for the source that has resumed, and %v for the other", resumed, idle)
 		}
-		must(0, forget(0, newKey()))
+		must(0, s.forget(0, laterKey()))
 	})
 }

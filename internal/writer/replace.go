@@ -84,17 +84,8 @@ func (c *Client) ShedReplacement(ctx context.Context, id shard.DatasetID, refusa
 
 // admitReplacement lists a new dataset, and returns the bytes that the old events take in the home.
 func (c *Client) admitReplacement(ctx context.Context, id shard.DatasetID) (frees int64, _ error) {
-	if NamedEpoch(ctx) != 0 {
-		guard, err := c.guardOf(ctx, id)
-		if err == nil {
-			err = c.checkRemoval(ctx, id, guard)
-		}
-		if err == nil {
-			err = c.checkSalvaged(ctx, id, guard)
-		}
-		if err != nil {
-			return 0, err
-		}
+	if err := c.checkReplacement(ctx, id); err != nil {
+		return 0, err
 	}
 	q := shard.AskHoldings{Tenant: id.Tenant, WithBlocks: true}
 	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &q)

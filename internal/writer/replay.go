@@ -38,6 +38,8 @@ var (
 	errPeriodOver = apierr.New(apierr.Conflict, `"acknowledged" is only for the replay period after a restore or an accepted loss. Leave it out, and under a new key give a condition that spares later events`)
 	errMixed      = apierr.New(apierr.Conflict, "events from before and after that time have survived together, and some of them match. "+
 		`Leave out "acknowledged", and under a new key give a condition that spares the later ones`)
+	errMayHaveHad = apierr.New(apierr.Conflict, "a shard no longer knows whether it has had this delete, and has events that match and may be from before that time. "+
+		`Use the key of its first try. If that has expired, leave out "acknowledged", and give a condition that spares later events`)
 	errMayBeReplayed = apierr.New(apierr.Conflict, "events that match have been saved since the restore or the accepted loss, and by their keys they may be replays of ones that this delete took. "+
 		`To spare them, give "force": true. To take them too, leave out "acknowledged", and use a new key`)
 )
@@ -110,6 +112,21 @@ func (c *Client) checkRemoval(ctx context.Context, id shard.DatasetID, guard sha
 	return c.checkLater(ctx, guard, Deletion{KeyTime: clock.KeyTime(clock.ArrivalOf(ctx).Key)}, &shard.Delete{Dataset: id})
 }
 
+// checkReplacement leaves it to the home to ask for the epoch.
+func (c *Client) checkReplacement(ctx context.Context, id shard.DatasetID) error {
+	if NamedEpoch(ctx) == 0 && clock.KeyTime(clock.ArrivalOf(ctx).Key) == 0 {
+		return nil
+	}
+	guard, err := c.guardOf(ctx, id)
+	if err != nil || guard.Active && NamedEpoch(ctx) == 0 {
+		return err
+	}
+	if err := c.checkRemoval(ctx, id, guard); err != nil {
+		return err
+	}
+	return c.checkSalvaged(ctx, id, guard)
+}
+
 // CheckTenantDrop is checkRemoval for all of a tenant's datasets. The guard may be any shard's.
 func (c *Client) CheckTenantDrop(ctx context.Context, tenant shard.TenantID, guard shard.ReplayGuard) error {
 	if !c.keyMayPredate(ctx, guard) {
@@ -177,7 +194,21 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 	var matched atomic.Bool
 	searches, ctx := errgroup.WithContext(ctx)
 	searches.SetLimit(searchesAtOnce)
+	search := func(at logtypes.Shard, in *shard.Dataset, b *shard.Block, ifMatched error) {
+		searches.Go(func() error {
+			if matches, err := c.takesRowOf(ctx, record, at, b, in.DeletesFor(b)); !matches {
+				return err
+			}
+			matched.Store(true)
+			return ifMatched
+		})
+	}
 	for i, q := range answers {
+		for _, b := range q.Doubted.Blocks {
+			if spares {
+				search(shards[i], &q.Doubted, b, errMayHaveHad)
+			}
+		}
 		for _, b := range q.Later.Blocks {
 			var ifMatched error
 			switch ofEpoch := b.Vintage.Epoch == guard.Epoch; {
@@ -191,13 +222,7 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 			default:
 				continue
 			}
-			searches.Go(func() error {
-				if matches, err := c.takesRowOf(ctx, record, shards[i], b, q.Later.DeletesFor(b)); !matches {
-					return err
-				}
-				matched.Store(true)
-				return ifMatched
-			})
+			search(shards[i], &q.Later, b, ifMatched)
 		}
 	}
 	err = searches.Wait()
@@ -305,9 +330,28 @@ func (c *Client) checkWithoutEpoch(ctx context.Context, id shard.DatasetID, key 
 	if at, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil || at.History() == 0 {
 		return err
 	}
-	probe := shard.Delete{Dataset: id, Where: "false", KeyWindow: c.KeyWindow, UnlessResumed: c.earliestTry(clock.KeyTime(key))}
+	return c.probeResumed(ctx, id, c.Layout.ReadSet(id, max(home.Metadata.Span, 1)), c.earliestTry(clock.KeyTime(key)))
+}
+
+// checkCopiesWithoutEpoch is that for a delete, so that no shard refuses what the home, which is at a position, has taken.
+// A loss anywhere has left every shard on its guard.
+func (c *Client) checkCopiesWithoutEpoch(ctx context.Context, record *shard.Delete, shards []logtypes.Shard, home logtypes.Position) error {
+	if home.History() == 0 {
+		if c.ClusterVersion() < version.V3 {
+			return nil
+		}
+		var last shard.AskV1Rollback
+		if _, err := shard.Ask(ctx, c.Log, shards[0], &last); err != nil || last.At < record.UnlessResumed {
+			return err
+		}
+	}
+	return c.probeResumed(ctx, record.Dataset, shards, record.UnlessResumed)
+}
+
+func (c *Client) probeResumed(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, since logtypes.Time) error {
+	probe := shard.Delete{Dataset: id, Where: "false", KeyWindow: c.KeyWindow, UnlessResumed: since}
 	probe.Call.Date = idempotency.Date{Earliest: 1, Latest: 1, Life: 1}
-	return forEach(c.Layout.ReadSet(id, max(home.Metadata.Span, 1)), func(_ int, at logtypes.Shard) error {
+	return forEach(shards, func(_ int, at logtypes.Shard) error {
 		result, err := c.Append(ctx, at, &probe)
 		if err == nil && result.Outcome == shard.Stale {
 			return errReplayWithoutEpoch

@@ -28,9 +28,7 @@ func TestAReplayThatIsDatedOnArrivalMeetsDeletesByTime(t *testing.T) {
 	} {
 		eachRollback(t, func(s *story, goBack func(cut)) {
 			s.do("batch", 1)
-			before := s.now()
-			s.do("batch", 1)
-			goBack(before)
+			s.undo("batch", goBack)
 			must(s.Delete(clocktest.Arrive(s.inEpoch(), "k"), id, Deletion{Where: where, Key: "k", Force: true}))
 			for _, arrival := range []int64{now, now + 1} {
 				b := sevenRows()
@@ -71,13 +69,12 @@ func TestASalvagedCallDoesNotStrikeAgain(t *testing.T) {
 
 // OPS18.
 func TestAnErasureGoesOnAfterARestore(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
+	plainStory(t, func(s *story) {
 		s.do("batch", 1)
 		s.do("delete", 1)
 		s.restore(s.now())
-		if left := s.catalog(t.Context(), s.Layout.Home(id)).Dataset(id).Retired; len(left) != 1 {
-			t.Errorf("the retired deletes are %v", left)
+		if left := s.catalog(s.t.Context(), s.Layout.Home(id)).Dataset(id).Retired; len(left) != 1 {
+			s.t.Errorf("the retired deletes are %v", left)
 		}
 	})
 }
@@ -100,14 +97,11 @@ func TestAReplayDoesNotForgetASource(t *testing.T) {
 
 // OPS20.
 func TestARollbackOfVersionOneStillGuardsAgainstReplayedDeletes(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"delete"}
-		time.Sleep(time.Minute)
-		must(0, s.step(t.Context(), s.Layout.Home(id), &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}))
+	datedStory(t, func(s *story) {
+		s.loseUnderVersionOne("delete")
 		s.do("batch", 1)
 		if err := s.repeat(0); !apierr.Is(err, apierr.KeyExpired) || len(s.batches()) != 1 {
-			t.Errorf("the replay got %v, and left %v", err, s.batches())
+			s.t.Errorf("the replay got %v, and left %v", err, s.batches())
 		}
 		s.do("delete", 1)
 	})
@@ -125,18 +119,17 @@ func TestTwoRestoresOfOneBackupHaveOtherPositions(t *testing.T) {
 
 // ADM5. The retention is lengthened after an expiry.
 func TestARewindKeepsWhatHadRightlyExpired(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
+	plainStory(t, func(s *story) {
 		home := s.Layout.Home(id)
-		must(s.Configure(t.Context(), id, Change{Retention: new(24 * time.Hour)}))
-		must(0, s.step(t.Context(), home, &shard.Expire{Dataset: id}))
-		must(s.Configure(t.Context(), id, Change{Retention: new(720 * time.Hour)}))
+		must(s.Configure(s.t.Context(), id, Change{Retention: new(24 * time.Hour)}))
+		must(0, s.step(s.t.Context(), home, &shard.Expire{Dataset: id}))
+		must(s.Configure(s.t.Context(), id, Change{Retention: new(720 * time.Hour)}))
 		for _, witnessedAhead := range []time.Duration{0, time.Minute} {
 			m := s.machine(int(home), s.now()[home])
 			before, now := m.Catalog().Dataset(id).Expiry.Before, m.Catalog().Time.Add(-time.Minute)
 			m.Rewind(now, now.Add(witnessedAhead))
 			if fall := time.Duration(before - m.Catalog().Dataset(id).Expiry.Before); fall != witnessedAhead {
-				t.Errorf("with the witnessed time %v ahead, the expiry went back by %v", witnessedAhead, fall)
+				s.t.Errorf("with the witnessed time %v ahead, the expiry went back by %v", witnessedAhead, fall)
 			}
 		}
 	})
@@ -164,31 +157,24 @@ func TestAPurgeIsRememberedThroughASalvageAndHastensErasure(t *testing.T) {
 
 // ADM7.
 func TestADropDoesNotPutOffTheErasureOfACondition(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
+	plainStory(t, func(s *story) {
 		for _, call := range []string{"batch", "delete of ann", "drop"} {
 			s.do(call, 1)
 		}
 		s.erase(0)
 		home := s.Layout.Home(id)
 		if through, within := s.machine(int(home), s.now()[home]).Obsolete(); through == 0 || within >= shard.MinEraseWithin {
-			t.Errorf("the log has %v to erase through %d", within, through)
+			s.t.Errorf("the log has %v to erase through %d", within, through)
 		}
 	})
 }
 
 func TestALostDeletesRepeatSparesWhatCameAfterTheRollback(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
-		before := s.now()
-		lost := s.do("delete", 1)
-		s.restore(before)
+		lost := s.undo("delete", s.restore)
 		later := s.do("batch", 1)
-		if err := s.insistWithTime(lost); err != nil || !slices.Equal(s.batches(), []int{later}) {
-			t.Errorf("the repeat got %v, and left %v", err, s.batches())
-		}
+		s.wantLeft(s.insistWithTime(lost), later)
 	})
 }
 
@@ -216,9 +202,7 @@ func TestALossLeavesNoGapInASource(t *testing.T) {
 
 // CK2. The shards that joined after the delete never had it, and keep later events.
 func TestALostDeletesRepeatSparesShardsThatJoinedLater(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
 		before := s.now()
 		lost := s.do("delete", 1)
@@ -227,7 +211,7 @@ func TestALostDeletesRepeatSparesShardsThatJoinedLater(t *testing.T) {
 		s.lose(s.but(s.now(), 0, before))
 		want := after(lost, s.batches())
 		if err := s.insistWithTime(lost); err != nil || len(want) == 0 || !slices.Equal(s.batches(), want) {
-			t.Errorf("the repeat got %v, and left %v of %v", err, s.batches(), want)
+			s.t.Errorf("the repeat got %v, and left %v of %v", err, s.batches(), want)
 		}
 	})
 }
@@ -236,16 +220,13 @@ func TestALostDeletesRepeatSparesShardsThatJoinedLater(t *testing.T) {
 func TestAKnownReplayThatNamesTheEpochTakesNoLaterBatch(t *testing.T) {
 	for _, call := range []string{"delete", "drop", "replacement"} {
 		for _, ended := range []bool{false, true} {
-			eachRollback(t, func(s *story, goBack func(cut)) {
-				s.made = map[int]logtypes.Time{}
+			eachDatedRollback(t, func(s *story, goBack func(cut)) {
 				s.do("batch", 1)
-				before := s.now()
-				lost := s.do(call, 1)
-				goBack(before)
+				lost := s.undo(call, goBack)
 				s.named[lost] = NamedEpoch(s.inEpoch())
 				time.Sleep(time.Minute)
 				if ended {
-					must(0, s.cluster().EndReplays(s.t.Context(), s.named[lost]))
+					s.endReplays()
 				}
 				s.do("batch", 1)
 				if err := s.repeat(lost); err != errTakesLater || len(s.batches()) != 2 {
@@ -269,9 +250,7 @@ func TestOnlyTheClustersEpochKeepsBlocksFromBeingMerged(t *testing.T) {
 		if got := merge(); got != shard.Applied {
 			s.t.Errorf("the merge of batches that named other epochs was %v", got)
 		}
-		before := s.now()
-		s.do("batch", 1)
-		goBack(before)
+		s.undo("batch", goBack)
 		s.do("batch", 1)
 		if got := merge(); got != shard.Stale {
 			s.t.Errorf("the merge across the rollback was %v", got)
@@ -281,16 +260,13 @@ func TestOnlyTheClustersEpochKeepsBlocksFromBeingMerged(t *testing.T) {
 
 func TestAReplayAfterThePeriodDoesNoHarm(t *testing.T) {
 	isolate.ExpectFailure(t, "CK2", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			s := newStory(t)
+		plainStory(t, func(s *story) {
 			s.do("batch", 1)
-			before := s.now()
-			lost := s.do("delete", 1)
-			s.restore(before)
-			must(0, s.cluster().EndReplays(t.Context(), NamedEpoch(s.inEpoch())))
+			lost := s.undo("delete", s.restore)
+			s.endReplays()
 			later := s.do("batch", 1)
 			if err := s.repeat(lost); !slices.Contains(s.batches(), later) {
-				t.Errorf("the replay under an opaque key got %v, and took a later batch", err)
+				s.t.Errorf("the replay under an opaque key got %v, and took a later batch", err)
 			}
 		})
 	})
@@ -298,40 +274,29 @@ func TestAReplayAfterThePeriodDoesNoHarm(t *testing.T) {
 
 // OPS20.
 func TestARollbackOfVersionOneStillGuardsAgainstReplayedDrops(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"drop"}
-		time.Sleep(time.Minute)
-		home := s.Layout.Home(id)
-		must(0, s.logs.Lose(home, 0))
-		for _, r := range []shard.Record{&shard.Suspend{Round: 1}, &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}, &shard.Resume{Round: 1}} {
-			must(0, s.step(t.Context(), home, r))
-		}
+	datedStory(t, func(s *story) {
+		s.loseUnderVersionOne("drop", 0)
 		s.do("batch", 1)
 		if err := s.repeat(0); !apierr.Is(err, apierr.KeyExpired) || len(s.batches()) != 1 {
-			t.Errorf("the replay got %v, and left %v", err, s.batches())
+			s.t.Errorf("the replay got %v, and left %v", err, s.batches())
 		}
 		s.do("drop", 1)
 		s.do("batch", 1)
-		if left := must(s.Unerased(t.Context(), id)); len(s.batches()) != 1 || len(left) > 0 {
-			t.Errorf("a new drop has left the batches %v and the deletes %v", s.batches(), left)
+		if left := must(s.Unerased(s.t.Context(), id)); len(s.batches()) != 1 || len(left) > 0 {
+			s.t.Errorf("a new drop has left the batches %v and the deletes %v", s.batches(), left)
 		}
 	})
 }
 
 func TestARepeatFinishesADeleteThatLeftNoTraceInTheBackup(t *testing.T) {
 	var refusal error
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
-		before := s.now()
-		lost := s.do("delete", 1)
-		s.restore(before)
+		lost := s.undo("delete", s.restore)
 		s.do("batch", 1)
 		refusal = s.insist(lost)
 		if refusal != nil && refusal != errTakesLater {
-			t.Fatal(refusal)
+			s.t.Fatal(refusal)
 		}
 	})
 	isolate.ExpectFailure(t, "REV1", isolate.Limits{}, func(t *testing.T) {

@@ -1,15 +1,14 @@
 package writer
 
 import (
-	"fmt"
-	"slices"
+	"strconv"
 	"testing"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -18,9 +17,7 @@ func (s *story) holdStamps(at time.Time) { s.logs.SetClock(func() time.Time { re
 
 // LST5.
 func TestAReplayTakesNoSurvivingBatchWhoseStampTrailed(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
 		s.holdStamps(time.Now())
 		before := s.now()
@@ -35,24 +32,17 @@ func TestAReplayTakesNoSurvivingBatchWhoseStampTrailed(t *testing.T) {
 }
 
 func TestAReplayTakesEarlierBatchesWhoseStampsTrailed(t *testing.T) {
-	eachRollback(t, func(s *story, goBack func(cut)) {
-		s.made = map[int]logtypes.Time{}
+	eachDatedRollback(t, func(s *story, goBack func(cut)) {
 		s.widen(4)
 		s.holdStamps(time.Now())
 		s.do("batch", 12)
-		before := s.now()
-		lost := s.do("delete", 1)
-		goBack(before)
-		if err := s.insist(lost); err != nil || len(s.batches()) != 0 {
-			s.t.Errorf("the repeat got %v, and left %v", err, s.batches())
-		}
+		lost := s.undo("delete", goBack)
+		s.wantLeft(s.insist(lost))
 	})
 }
 
 func TestAReplayTakesNoFinishedReplacementWhoseStampTrailed(t *testing.T) {
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
 		s.widen(4)
 		s.holdStamps(time.Now())
@@ -66,8 +56,7 @@ func TestAReplayTakesNoFinishedReplacementWhoseStampTrailed(t *testing.T) {
 
 // LST4.
 func TestAReplayTakesNoBatchFromBeforeFinalizeWhoseStampTrailed(t *testing.T) {
-	eachRollback(t, func(s *story, goBack func(cut)) {
-		s.made = map[int]logtypes.Time{}
+	eachDatedRollback(t, func(s *story, goBack func(cut)) {
 		s.ClusterVersion = func() version.Cluster { return version.V3 - 1 }
 		s.do("batch", 1)
 		before, then := s.now(), time.Now()
@@ -86,43 +75,84 @@ func TestAReplayForgetsNoSourceThatResumedWhileStampsTrailed(t *testing.T) {
 		sendNext(s.t.Context(), s.Client, 0)
 		before, then := s.now(), time.Now()
 		s.holdStamps(then)
-		time.Sleep(time.Minute)
-		ms := time.Now().UnixMilli()
-		forget := func() error {
-			key := fmt.Sprintf("%08x-%04x-7000-8000-000000000000", ms>>16, ms&0xffff)
-			return s.ForgetSource(clocktest.Arrive(s.inEpoch(), key), id, sourceKey(0))
-		}
-		must(0, forget())
+		key := laterKey()
+		must(0, s.forget(0, key))
 		time.Sleep(time.Minute)
 		goBack(before)
 		s.holdStamps(then)
 		sendNext(s.inEpoch(), s.Client, 0)
-		if err := forget(); err != errForgetsLater {
+		if err := s.forget(0, key); err != errForgetsLater {
 			s.t.Errorf("the replay got %v", err)
 		}
 	})
 }
 
+// LST3. The replay names no epoch.
 func TestAReplayIsRefusedAfterAPeriodThatEndedWhileStampsTrailed(t *testing.T) {
-	var spared bool
-	simtime.Test(t, func(t *testing.T) {
-		s := newStory(t)
-		s.made = map[int]logtypes.Time{}
+	for _, call := range []string{"delete", "drop", "replacement"} {
+		eachDatedRollback(t, func(s *story, goBack func(cut)) {
+			s.do("batch", 1)
+			then := time.Now()
+			lost := s.undo(call, goBack)
+			s.holdStamps(then)
+			s.do("batch", 1)
+			s.endReplays()
+			s.wantRefused(lost, errTakesLater)
+			s.do(call, 1)
+		})
+	}
+}
+
+// loseDeleteJustBefore has the home lose a delete and what came a second later, while stamps trail by two.
+func (s *story) loseDeleteJustBefore(follow func()) int {
+	s.logs.SetClock(func() time.Time { return time.Now().Add(-2 * time.Second) })
+	s.do("batch", 1)
+	before := s.now()
+	lost := s.do("delete", 1)
+	s.widen(4)
+	time.Sleep(time.Second)
+	follow()
+	s.lose(s.but(s.now(), 0, before))
+	return lost
+}
+
+func TestAReplayTakesNoBatchWhoseStampTrailedALittle(t *testing.T) {
+	datedStory(t, func(s *story) {
+		s.wantRefused(s.loseDeleteJustBefore(func() {
+			for range 24 {
+				s.calls = append(s.calls, "batch")
+				ctx, b := clocktest.Arrive(s.t.Context(), ""), sevenRows()
+				b.Upload.Rows, b.Batches = uint32(len(s.calls)), []shard.Batch{{Key: shard.KeyOf(strconv.Itoa(len(s.calls))), Date: must(s.Date(ctx))}}
+				must(s.Save(ctx, id, must(s.Route(ctx, id, b.Batches[0].Key)), b))
+			}
+		}), errTakesLater)
+	})
+}
+
+func TestAReplayTakesNoFinishedReplacementWhoseStampTrailedALittle(t *testing.T) {
+	datedStory(t, func(s *story) {
+		s.wantRefused(s.loseDeleteJustBefore(func() {
+			s.made[1] = logtypes.TimeOf(time.Now().Add(9 * time.Second)) // refresh waits for ten
+			s.refresh(2)
+		}), errTakesLater)
+	})
+}
+
+func TestAReplayIsRefusedAfterAPeriodThatEndedBeforeFinalize(t *testing.T) {
+	var answer error
+	datedStory(t, func(s *story) {
 		s.do("batch", 1)
-		before, then := s.now(), time.Now()
-		lost := s.do("delete", 1)
-		s.restore(before)
-		s.holdStamps(then)
-		later := s.do("batch", 1)
-		must(0, s.cluster().EndReplays(t.Context(), NamedEpoch(s.inEpoch())))
-		if err := s.repeat(lost); err != nil && err != errTakesLater {
-			t.Fatal(err)
-		}
-		spared = slices.Contains(s.batches(), later)
+		s.holdStamps(time.Now())
+		lost := s.undo("delete", s.lose)
+		s.do("batch", 1)
+		cluster := s.cluster()
+		cluster.ClusterVersion = func() version.Cluster { return version.V3 - 1 }
+		must(0, cluster.EndReplays(s.t.Context(), NamedEpoch(s.inEpoch())))
+		answer = s.repeat(lost)
 	})
 	isolate.ExpectFailure(t, "LST3", isolate.Limits{}, func(t *testing.T) {
-		if !spared {
-			t.Error("the replay under its UUIDv7 took a later batch")
+		if answer != errTakesLater {
+			t.Errorf("the replay got %v", answer)
 		}
 	})
 }

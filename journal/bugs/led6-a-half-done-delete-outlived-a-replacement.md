@@ -1,6 +1,6 @@
 # LED6: A half-done delete took events that were sent after a later replacement
 
-- Status: partly fixed
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
 - Test: `TestAHalfDoneDeleteSparesWhatFollowsALaterReplacement` in internal/ingest
@@ -14,6 +14,4 @@
 
 **Fix.** A copy names the first generation that follows its delete in the home, and a shard that has reached that voids it. A repeat tells which came first by the replacement's position, which is in the settings. The delete succeeds once the replacement is finished, as after a drop.
 
-## What remains
-
-By reading, the fix misses a dataset that narrows to one shard, is replaced, and widens again before the delete goes on. That has no test.
+At first the settings had that position only if the dataset had several shards, which missed one that narrowed, was replaced and widened again. Now they have it if the width has ever changed.
