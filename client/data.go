@@ -28,6 +28,8 @@ type Batch struct {
 	ContentType string
 	// Key is a new one by default. Give one to resend a batch across calls.
 	Key string
+	// Origin is only for Replace, and FileSamples lists it until the next one: up to 6,000 characters of printable ASCII.
+	Origin string
 }
 
 // Receipt says where a batch was saved.
@@ -67,7 +69,11 @@ func (c *Client) Send(ctx context.Context, dataset string, b Batch) (Receipt, er
 // Replace swaps all of a dataset's events for one batch, as for a lookup table. No answer sees
 // both, or neither. It needs the manage scope, and creates the dataset if need be.
 func (c *Client) Replace(ctx context.Context, dataset string, b Batch) (Receipt, error) {
-	return c.upload(ctx, call{method: http.MethodPut, header: http.Header{"Idempotency-Key": {cmp.Or(b.Key, NewKey())}}, unacknowledged: b.Key == ""}, dataset, b)
+	header := http.Header{"Idempotency-Key": {cmp.Or(b.Key, NewKey())}}
+	if b.Origin != "" {
+		header.Set("Shardlog-Origin", b.Origin)
+	}
+	return c.upload(ctx, call{method: http.MethodPut, header: header, unacknowledged: b.Key == ""}, dataset, b)
 }
 
 func (c *Client) send(ctx context.Context, dataset string, b Batch, unacknowledged bool) (Receipt, error) {

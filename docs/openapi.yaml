@@ -40,6 +40,7 @@ paths:
         - {$ref: "#/components/parameters/key"}
         - {$ref: "#/components/parameters/epoch"}
         - {$ref: "#/components/parameters/encoding"}
+        - {name: Shardlog-Origin, in: header, description: What `shardlog send` says of its files. It is listed with the file samples until the next replacement, schema: {type: string, maxLength: 6000}}
       requestBody:
         required: true
         content:

@@ -42,6 +42,10 @@ func checkSourceName(name string) error {
 	return nil
 }
 
+func isPrintable(text string, mostBytes int) bool {
+	return len(text) <= mostBytes && !strings.ContainsFunc(text, func(r rune) bool { return r < ' ' || r > '~' })
+}
+
 // sourceOf returns the source that a batch names and its place there, or nil if it names none.
 func sourceOf(h http.Header) (name string, o *shard.Offsets, err error) {
 	given := 0
@@ -67,7 +71,7 @@ func sourceOf(h http.Header) (name string, o *shard.Offsets, err error) {
 	if err != nil || o.To < o.From {
 		return "", nil, apierr.New(apierr.BadRequest, "%s must be two whole numbers, FROM-TO, where TO is the first offset after the batch", offsetsHeader)
 	}
-	if len(o.Metadata) > shard.MaxSourceMetadata || strings.ContainsFunc(o.Metadata, func(r rune) bool { return r < ' ' || r > '~' }) {
+	if !isPrintable(o.Metadata, shard.MaxSourceMetadata) {
 		return "", nil, apierr.New(apierr.BadRequest, "%s may have %d characters of printable ASCII", metadataHeader, shard.MaxSourceMetadata)
 	}
 	if follows := h.Get(followsHeader); o.Continues && follows != "*" {
@@ -89,11 +93,14 @@ func (s *server) listFileSamples(r *http.Request, grant control.Grant) (any, err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), readSourceTimeout)
 	defer cancel()
-	sources, err := writer.ListSources(ctx, s.Log, shard.Layout{Shards: uint32(s.Cluster.Shards)}, id)
+	sources, origin, err := writer.ListSources(ctx, s.Log, shard.Layout{Shards: uint32(s.Cluster.Shards)}, id)
 	if err != nil {
 		return nil, apierr.New(apierr.Unavailable, "a shard of the dataset does not answer: %v", err)
 	}
 	samples := []string{}
+	if origin != "" {
+		samples = append(samples, origin)
+	}
 	for _, source := range sources {
 		if metadata := source.Last().Metadata; source.Expires && strings.HasPrefix(metadata, fileSamplePrefix) {
 			samples = append(samples, metadata)

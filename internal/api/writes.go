@@ -109,7 +109,10 @@ func (s *server) ingest(r *http.Request, t control.Grant) (any, error) {
 		if req.Offsets != nil {
 			return nil, apierr.New(apierr.BadRequest, "a replacement is no part of a source: give it an Idempotency-Key")
 		}
-		req.Replaces = true
+		req.Replaces, req.Origin = true, r.Header.Get("Shardlog-Origin")
+		if !isPrintable(req.Origin, shard.MaxOrigin) {
+			return nil, apierr.New(apierr.BadRequest, "Shardlog-Origin has up to %d characters of printable ASCII", shard.MaxOrigin)
+		}
 		return s.Writes.Ingest(r.Context(), auditedTenant(t), req)
 	}
 	return s.Writes.Ingest(r.Context(), ingestTenant(t), req)

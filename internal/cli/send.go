@@ -143,15 +143,23 @@ func (s *sender) sendStream(ctx context.Context, events *eventfile.File) error {
 	return err
 }
 
+func (c *Send) asFile(name string, events *eventfile.File) (f filesource.File, err error) {
+	f = filesource.File{Each: events.Each, Resuming: events.CheckTypesSince, Typing: c.Typing()}
+	if name == "-" || !events.IsRegular() {
+		return f, nil
+	}
+	if info, err := os.Stat(name); err == nil { // or else it has been moved since it was opened
+		f.Modified = info.ModTime()
+	}
+	f.Path, err = filepath.Abs(name)
+	return f, err
+}
+
 // sendFile sends a regular file as a source. The bar is only decoration, so its errors are ignored.
 func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.File) error {
-	path, err := filepath.Abs(name)
+	file, err := s.asFile(name, events)
 	if err != nil {
 		return err
-	}
-	var modified time.Time
-	if info, err := os.Stat(path); err == nil { // or else it has been moved since it was opened
-		modified = info.ModTime()
 	}
 	bar := newByteBar(events.Size(), "checking")
 	defer func() { _ = bar.Finish() }()
@@ -180,7 +188,7 @@ func (s *sender) sendFile(ctx context.Context, name string, events *eventfile.Fi
 		s.saved.Add(events)
 		_ = bar.Add64(events)
 	}
-	err = source.Send(ctx, filesource.File{Path: path, Modified: modified, Each: events.Each, Resuming: events.CheckTypesSince, Typing: s.Typing()})
+	err = source.Send(ctx, file)
 	switch {
 	case err != nil && ctx.Err() != nil && source.NeedsAgain():
 		return errors.New("interrupted before any of it was sent: to go on, send it once more with --again")

@@ -59,6 +59,8 @@ type Sender struct {
 
 	// files is the last listing of the dataset's files, which the next file begins with.
 	files map[string]description
+	// origin, as of that listing, has the files of the replacement that is in force.
+	origin []originFile
 	// isNoted says that the path of the present file names the source that it is sent as.
 	isNoted bool
 	// cannotQuery is set once a query has failed, so that no other file waits for one.
@@ -103,6 +105,9 @@ func (s *Sender) Send(ctx context.Context, f File) error {
 		return badFile(err)
 	}
 	j := &job{Sender: s, file: f, again: s.Again}
+	if err := j.adoptKin(ctx, heads); err != nil {
+		return err
+	}
 	j.last, err = j.readNote(ctx)
 	for ; err == nil; j.rounds++ {
 		if err := j.round(ctx, heads); err != errOvertaken || j.rounds == maxRounds {
@@ -121,7 +126,7 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 		j.candidates, j.rounds = len(candidates), 0
 	}
 	// What is known of a candidate must not be older than its offsets.
-	if j.files == nil || slices.ContainsFunc(candidates, func(c *candidate) bool { return j.files[c.name].events() < c.Next }) {
+	if slices.ContainsFunc(candidates, func(c *candidate) bool { return j.files[c.name].events() < c.Next }) {
 		j.files, err = j.list(ctx)
 		if err != nil {
 			return err

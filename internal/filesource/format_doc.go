@@ -27,6 +27,10 @@ package filesource
 // the event occurs, with the lowest bit set. Both are little-endian, without their trailing zero bytes, in unpadded
 // base64url. Sums and hashes elsewhere are hexadecimal.
 //
+// A replacement's origin is `origin1:` and its files, with commas between them. Each is, with spaces between them and
+// none at the end: `SUM (16) | N (4) | events (4) | modification time (8) | HASH (32)`, packed as a sample is; its digest;
+// its sample or nothing; its typing. N is random, and at least 2^30. The first `send` of the file starts that source.
+//
 // An opening is `sample2:opening:` and then, packed as a sample is, `SUM (16) | N (4) | kinds (160)`. Those are the
 // first events' XXH3-64s modulo 255, plus one.
 //

@@ -32,6 +32,11 @@ func (j *job) fillGap(ctx context.Context, file *comparison) error {
 
 func (j *job) sendGap(ctx context.Context, s *candidate) error {
 	batch := client.SourceBatch{From: s.Gap.From, Follows: s.Metadata}
+	if replaced := uint64(j.replacedBy(s.name).Events); batch.From < replaced { // the replacement still has these events
+		batch.To = min(replaced, s.Gap.To)
+		_, err := j.Client.SendSource(ctx, j.Dataset, s.name, batch)
+		return err
+	}
 	return j.file.Each(func(e eventfile.Event) error {
 		isFull := batch.To == s.Gap.To || batch.To >= batch.From+batchEvents || e.BeginsBatch || len(batch.Body)+len(e.JSON) >= batchBytes
 		if len(batch.Body) > 0 && isFull {

@@ -62,9 +62,18 @@ func (j *job) lookUp(ctx context.Context, heads []sum) (found []*candidate, unus
 		return nil, "", err
 	}
 	found, unused = slices.Concat(chains...), sourceName(heads[len(heads)-1], len(chains[len(heads)-1]))
-	if j.last.source != "" && !slices.ContainsFunc(found, func(c *candidate) bool { return c.name == j.last.source }) {
+	others := []string{j.last.source}
+	for _, f := range j.origin {
+		if slices.Contains(heads, f.Head) {
+			others = append(others, f.source())
+		}
+	}
+	for _, name := range others {
+		if err != nil || name == "" || slices.ContainsFunc(found, func(c *candidate) bool { return c.name == name }) {
+			continue
+		}
 		var c *candidate
-		c, err = j.candidate(ctx, j.last.source)
+		c, err = j.candidate(ctx, name)
 		if c != nil {
 			found = append(found, c)
 		}
@@ -75,6 +84,9 @@ func (j *job) lookUp(ctx context.Context, heads []sum) (found []*candidate, unus
 // candidate returns nil if there is no source of that name.
 func (j *job) candidate(ctx context.Context, name string) (*candidate, error) {
 	s, err := j.Client.Source(ctx, j.Dataset, name)
+	if f := j.replacedBy(name); err == nil && !s.Exists() {
+		s = client.Source{Next: uint64(f.Events), Metadata: f.digest}
+	}
 	if !s.Exists() {
 		return nil, err
 	}
@@ -94,17 +106,38 @@ type pathNote struct {
 	vouched uint64
 }
 
-func (j *job) finalNote(source string, file *comparison) pathNote {
-	n := pathNote{source: source, whole: fmt.Sprintf("%x", file.sum())}
-	if file.mayRecur() && !j.file.Modified.IsZero() {
-		n.modified = fmt.Sprint(j.file.Modified.UnixNano())
+func (n pathNote) String() string {
+	if n.vouched > 0 {
+		n.whole = fmt.Sprint("+", n.vouched)
+	}
+	return strings.TrimSpace(n.source + " " + n.whole + " " + n.modified)
+}
+
+func finalNote(source string, whole sum, modified int64) pathNote {
+	n := pathNote{source: source, whole: fmt.Sprintf("%x", whole)}
+	if modified != 0 {
+		n.modified = fmt.Sprint(modified)
 	}
 	return n
 }
 
-func (f File) noteName() string {
-	return fmt.Sprintf("%spath.%x", namePrefix, sha256.Sum256([]byte(f.Path)))
+func (j *job) finalNote(source string, file *comparison) pathNote {
+	return finalNote(source, file.sum(), j.file.notedTime(file))
 }
+
+// notedTime returns pathNote.modified, or zero.
+func (f File) notedTime(file *comparison) int64 {
+	if !file.mayRecur() || f.Modified.IsZero() {
+		return 0
+	}
+	return f.Modified.UnixNano()
+}
+
+func (f File) pathHash() [sha256.Size]byte { return sha256.Sum256([]byte(f.Path)) }
+
+func (f File) noteName() string { return noteName(f.pathHash()) }
+
+func noteName(path [sha256.Size]byte) string { return fmt.Sprintf("%spath.%x", namePrefix, path) }
 
 func (j *job) readNote(ctx context.Context) (n pathNote, err error) {
 	s, err := j.Client.Source(ctx, j.Dataset, j.file.noteName())
@@ -118,10 +151,7 @@ func (j *job) readNote(ctx context.Context) (n pathNote, err error) {
 }
 
 func (j *job) writeNote(ctx context.Context, n pathNote) error {
-	if n.vouched > 0 {
-		n.whole = fmt.Sprint("+", n.vouched)
-	}
-	return j.overwrite(ctx, j.file.noteName(), strings.TrimSpace(n.source+" "+n.whole+" "+n.modified))
+	return j.overwrite(ctx, j.file.noteName(), n.String())
 }
 
 // overwrite sets the metadata of a source that has no events.

@@ -40,7 +40,7 @@ func (d description) equals(other description) bool {
 	return slices.Equal(d.outline, other.outline) && d.opening == other.opening && (d.sample == other.sample || d.sample != nil && other.sample != nil && *d.sample == *other.sample)
 }
 
-// list returns the descriptions of the dataset's files, by their sources.
+// list returns the descriptions of the dataset's files, by their sources. It also renews the origin.
 func (s *Sender) list(ctx context.Context) (map[string]description, error) {
 	listed, err := s.Client.FileSamples(ctx, s.Dataset)
 	if err != nil {
@@ -52,7 +52,9 @@ func (s *Sender) list(ctx context.Context) (map[string]description, error) {
 		change(&d)
 		files[source] = d
 	}
+	s.origin = nil
 	for _, metadata := range listed {
+		s.origin = append(s.origin, parseOrigin(metadata)...)
 		if source, marks, ok := parsePage(metadata); ok {
 			edit(source, func(d *description) { d.outline = append(d.outline, marks...) })
 		} else if sample, ok := parseSample(metadata); ok {
@@ -60,6 +62,13 @@ func (s *Sender) list(ctx context.Context) (map[string]description, error) {
 		} else if opening, ok := parseOpening(metadata); ok {
 			edit(opening.source(), func(d *description) { d.opening = opening })
 		}
+	}
+	for _, f := range s.origin {
+		edit(f.source(), func(d *description) {
+			if sample, ok := parseSample(f.sample); ok && d.sample == nil {
+				d.sample = &sample
+			}
+		})
 	}
 	for source := range files {
 		edit(source, func(d *description) { d.outline = inOrder(d.outline) })

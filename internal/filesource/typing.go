@@ -10,7 +10,6 @@ import (
 
 // keepTyping fails if a file is resumed without an option that gave its saved values their types. It stores those of this run.
 func (j *job) keepTyping(ctx context.Context, id *identity) error {
-	const mostBytes = 256 // of a source's metadata
 	name := id.source.name + ".typing"
 	if id.saved > 0 {
 		s, err := j.Client.Source(ctx, j.Dataset, name)
@@ -23,14 +22,20 @@ func (j *job) keepTyping(ctx context.Context, id *identity) error {
 			}
 		}
 	}
-	words := ""
-	for _, option := range j.file.Typing {
-		if more := strings.TrimSpace(words + " " + url.PathEscape(option)); len(more) <= mostBytes {
-			words = more
-		}
-	}
+	words := j.file.typingWords()
 	if words == "" {
 		return nil
 	}
 	return j.overwrite(ctx, name, words)
+}
+
+func (f File) typingWords() string {
+	const mostBytes = 256 // of a source's metadata
+	words := ""
+	for _, option := range f.Typing {
+		if more := strings.TrimSpace(words + " " + url.PathEscape(option)); len(more) <= mostBytes {
+			words = more
+		}
+	}
+	return words
 }

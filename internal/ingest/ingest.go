@@ -78,6 +78,7 @@ type batch struct {
 	selection uint64
 	homeOnly  bool
 	replaces  bool
+	origin    string
 	// isRepeat is set for a replacement whose key its shard knows, which no quota may refuse.
 	isRepeat bool
 	// own is a block of this batch alone. It replaces sent.
@@ -143,7 +144,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 	defer held.Release()
 	held.Beside(r.ConversionBytes)
 	b := &batch{
-		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly, replaces: r.Replaces,
+		tenant: t, dataset: id, format: r.Format, encoding: r.Encoding, prepaid: r.Prepaid, selection: r.Selection, homeOnly: r.HomeOnly, replaces: r.Replaces, origin: r.Origin,
 		held: held, sent: buffer{held: held}, epoch: writer.NamedEpoch(ctx), lost: r.lost, hasRoom: r.HasRoom, forwarded: r.lost != nil || r.HasRoom,
 	}
 	defer b.sent.free()

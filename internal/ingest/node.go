@@ -151,8 +151,9 @@ type Request struct {
 	HasRoom bool
 	// HomeOnly makes the batch fail, for a reason that may pass, if its key belongs to any shard but the dataset's home.
 	HomeOnly bool
-	// Replaces has the batch take the place of all the dataset's events.
+	// Replaces has the batch take the place of all the dataset's events. Origin is then as in shard.Replacement.
 	Replaces bool
+	Origin   string
 }
 
 // Receipt says where a batch was saved.

@@ -32,6 +32,7 @@ func (n *Node) replace(ctx context.Context, b *batch) (Receipt, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), n.saveTimeout(block))
 	defer cancel()
 	home := n.datasets.Layout.Home(b.dataset)
+	block.Origin = b.origin
 	saved, err := n.datasets.Replace(ctx, b.dataset, *block, b.tenant.TokenID)
 	switch {
 	case writer.IsRefusal(err) || apierr.Is(err, apierr.KeyExpired) || apierr.Is(err, apierr.Conflict) || apierr.Is(err, apierr.OverLimit):

@@ -203,6 +203,7 @@ type Dataset struct {
 	opened      []logtypes.Shard  // givers whose keys have arrived in this Route.Change
 	forgotten   logtypes.Position // the latest delete dropped from Deletes
 	emptiedBy   uint64            // the latest generation that took blocks from here
+	origin      origin
 	// doubtedFields, ascending, are among Fields, and no batch since fieldsSince has had them: see ForgetFields.
 	doubtedFields []string
 	// hidden lists blocks that left because all their rows were deleted, so

@@ -161,6 +161,8 @@ package shard
 //     In Resume: a flag, by which a dataset that has no such stamp takes that of its newest block.
 //   - 186, wherever sources are, from version 3: For each, whether a loss has left it a gap, and what it has below that,
 //     laid out in `source_gaps.go`. A batch also counts if it begins the lowest gap and ends within it.
+//   - 191, among a replacement's sections; dataset; AskSource of the zero key, from version 3: Its origin; that and its
+//     generation; that of the replacement in force.
 //   - 195, in a snapshot; AskStrayReceipts; Reconcile, from version 3: By dataset, the latest replacements that have emptied
 //     the shard, laid out in `rollback_tables.go`; one dataset's; those whose keys the home recalls.
 //   - 205, in snapshot; key table, from version 3: The service of calls' keys; of a dataset's. It is laid out as 90,

@@ -147,7 +147,7 @@ func (q *AskSource) reply(c *codec.Codec) {
 	if q.Source != nil {
 		found = append(found, q.Source)
 	}
-	c.Sections(codec.ByTag(append(q.Metadata.Settings.sections(), patchworksSection(&found)))...)
+	c.Sections(codec.ByTag(append(q.Metadata.Settings.sections(), patchworksSection(&found), originSection(&q.Origin)))...)
 }
 
 func (q *AskSources) ask(c *codec.Codec) {

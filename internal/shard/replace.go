@@ -29,6 +29,8 @@ type Replacement struct {
 	Fenced bool
 	// NotesTable has the settings note the block. It needs cluster version 3 too.
 	NotesTable bool
+	// Origin is as in origin.go. It needs cluster version 3 too.
+	Origin string
 }
 
 // Table is a replacement's block and key. They go with the settings that empty the other shards, so that
@@ -50,7 +52,7 @@ func (s Metadata) IsFenced(l Layout) bool {
 
 func (r *Replacement) code(c *codec.Codec) {
 	c.Text(&r.Caller)
-	c.InnerSections(append(callSections(&r.Call), codec.FlagSection(tagFenced, &r.Fenced), codec.FlagSection(tagTable, &r.NotesTable))...)
+	c.InnerSections(append(callSections(&r.Call), codec.FlagSection(tagFenced, &r.Fenced), codec.FlagSection(tagTable, &r.NotesTable), originSection(&r.Origin))...)
 }
 
 // replace words its verdicts as those on a batch, so that the writer discards a block which was not added.
@@ -91,6 +93,7 @@ func (c *Catalog) beginGeneration(d *Dataset, r *Replacement, b Upload) {
 	}
 	next.Version++
 	next.Generation = next.Version
+	d.origin = newOrigin(r.Origin, next.Generation)
 	if r.Fenced {
 		next.BarsBatches, next.FenceLease = false, 0
 	}

@@ -373,6 +373,8 @@ type AskSource struct {
 	// Ended is the last time at which the shard knows the source to have been forgotten or dropped, or zero.
 	Ended    logtypes.Time
 	Metadata Metadata
+	// Origin is that of the replacement in force. Only the home gives it, for the zero Key.
+	Origin string
 }
 
 func (q *AskSource) answer(m *Machine) {
@@ -383,6 +385,9 @@ func (q *AskSource) answer(m *Machine) {
 	q.Ended = max(m.sourceForgotten(q.Dataset, q.Key), d.sources.lastEnd(q.Key, q.Source))
 	if m.catalog.isHome(q.Dataset) {
 		q.Ended = max(q.Ended, d.sources.dropped)
+	}
+	if q.Key == (Key{}) {
+		q.Origin = d.origin.under(d.Settings)
 	}
 }
 

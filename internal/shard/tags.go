@@ -84,6 +84,7 @@ const (
 	tagReinstates  codec.Tag = 184
 	tagVintage     codec.Tag = 185
 	tagPatchworks  codec.Tag = 186
+	tagOrigin      codec.Tag = 191
 
 	tagPastTables codec.Tag = 195
 

@@ -33,7 +33,9 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 		b.frees, err = c.admitReplacement(ctx, id)
 	}
 	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller, Fenced: c.ClusterVersion() >= version.V3}
-	b.replaces.NotesTable = b.replaces.Fenced
+	if b.replaces.Fenced {
+		b.replaces.NotesTable, b.replaces.Origin = true, b.Origin
+	}
 	f := fence{Client: c, id: id, call: call}
 	if b.replaces.Fenced && !b.isRepeat {
 		ctx, f.pace = withPace(ctx)

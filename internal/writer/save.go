@@ -38,6 +38,9 @@ type Block struct {
 	// BeforeAppend, if set, is called once the block is stored. Save returns its error, and appends no record then.
 	BeforeAppend func(context.Context) error
 
+	// Origin is only for Replace, and is as in shard.Replacement.
+	Origin string
+
 	// These are Replace's. The old events take frees bytes, and a repeat has had its verdict.
 	replaces *shard.Replacement
 	frees    int64

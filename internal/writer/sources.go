@@ -44,11 +44,11 @@ func ReadSource(ctx context.Context, log shard.Inspector, layout shard.Layout, i
 }
 
 // ListSources returns every source that a dataset had when it was called. One that is moving may also be there as it was before.
-// It need not wait for a change of width, since givers keep their copies.
-func ListSources(ctx context.Context, log shard.Inspector, layout shard.Layout, id shard.DatasetID) ([]*shard.Source, error) {
+// It need not wait for a change of width, since givers keep their copies. origin is as in shard.AskSource.
+func ListSources(ctx context.Context, log shard.Inspector, layout shard.Layout, id shard.DatasetID) (_ []*shard.Source, origin string, _ error) {
 	home, err := askSource(ctx, log, layout.Home(id), id, shard.Key{})
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	route := home.Metadata.Route
 	shards := layout.ReadSet(id, layout.Span(max(route.From, route.To)))
@@ -63,7 +63,7 @@ func ListSources(ctx context.Context, log shard.Inspector, layout shard.Layout, 
 			return nil
 		})
 	})
-	return slices.Concat(found...), err
+	return slices.Concat(found...), home.Origin, err
 }
 
 func askSource(ctx context.Context, log shard.Inspector, at logtypes.Shard, id shard.DatasetID, key shard.Key) (*shard.AskSource, error) {

@@ -13,21 +13,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
-
-func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
-	t.Parallel()
-	isolate.ExpectFailure(t, "SHP12", isolate.Limits{}, func(t *testing.T) {
-		me, file := newTenant(t, harness.Start(t, oneOfEachRole...), "acme"), filepath.Join(t.TempDir(), "table.csv")
-		if err := os.WriteFile(file, []byte("n\n1\n2\n"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		me.shardlog(0, "", "send", "--replace", "d", file)
-		me.shardlog(0, "", "send", "d", file)
-		me.wantRows("SELECT count(*) FROM d", "[[2]]")
-	})
-}
 
 func TestLookupTables(t *testing.T) {
 	t.Parallel()

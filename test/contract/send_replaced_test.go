@@ -1,0 +1,72 @@
+package contract
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/test/harness"
+)
+
+// SHP12
+func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--shards", "2")
+	token := c.Tenant("acme")
+	const table, other = "n\n1\n2\n", "n\n7\n8\n9\n"
+	replace := func(file, content string, rows int) sendStep {
+		return sendStep{file, content, "--replace", 0, "replaced", rows}
+	}
+	edited := dated(5000, 1) + dated(1, 999)
+	for name, steps := range map[string][]sendStep{
+		"same":       {replace("a.csv", table, 2), {"a.csv", table, "", 0, "skipped", 2}, {"b.csv", other, "", 0, "", 5}},
+		"grown":      {replace("a.csv", table, 2), {"a.csv", table + "3\n", "", 0, "resuming", 3}, {"a.csv", table + "3\n4\n", "", 0, "resuming", 4}},
+		"copied":     {replace("a", dated(0, 100), 100), {"b", dated(0, 110), "", 0, "resuming", 110}, {"a", dated(0, 100), "", 0, "skipped", 110}},
+		"edited":     {replace("a", dated(0, 1000), 1000), {"b", edited, "", 1, "edited", 1000}, {"a", edited, "", 1, "changed", 1000}},
+		"sent_first": {{"a", dated(0, 100), "", 0, "", 100}, replace("a", dated(0, 150), 150), {"a", dated(0, 160), "", 0, "resuming", 160}},
+		"again":      {replace("a", dated(0, 100), 100), {"a", dated(0, 110), "--again", 0, "", 210}, {"a", dated(0, 120), "", 0, "resuming", 220}},
+		"superseded": {replace("a.csv", table, 2), {"c", dated(0, 1), "", 0, "", 3}, replace("b.csv", other, 3), {"a.csv", table, "", 0, "", 5}},
+		"typed":      {{"a.csv", table, "--replace --text=n", 0, "replaced", 2}, {"a.csv", table + "3\n", "", 1, "--text=n", 2}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			caller{t, c.URL, token}.sendInTurn(token, name, steps)
+		})
+	}
+	t.Run("several", func(t *testing.T) {
+		t.Parallel()
+		me, dir, send := caller{t, c.URL, token}, t.TempDir(), []string{"send", "d"}
+		for i := range 15 {
+			send = append(send, filepath.Join(dir, fmt.Sprint(i)))
+			if err := os.WriteFile(send[len(send)-1], []byte(dated(100*i, 100)), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		me.shardlog(0, "", append(send, "--replace")...)
+		me.call("PUT", "/v1/datasets/d", `{"partitions": 2}`).ok()
+		ingestOnly := me.as(decode[struct{ Token string }](me.as(c.AdminToken).call("POST", "/v1/tenants/acme/tokens", `{"scopes": ["ingest"]}`)).Token)
+		var senders sync.WaitGroup
+		for range 3 {
+			senders.Go(func() { ingestOnly.shardlog(0, "", send...) })
+		}
+		senders.Wait()
+		me.wantRows("SELECT count(*) FROM d", "[[1500]]")
+
+		me.call("DELETE", "/v1/datasets/d", "").ok()
+		me.shardlog(0, "", send[:3]...)
+		me.wantRows("SELECT count(*) FROM d", "[[100]]")
+
+		me.shardlog(0, dated(100, 100), "send", "d", "--replace")
+		me.shardlog(0, "", "send", "d", send[3])
+		me.wantRows("SELECT count(*) FROM d", "[[100]]")
+
+		me.shardlog(0, "", append(send, "--replace")...)
+		me.replace("d", "", "{}", "Shardlog-Origin", strings.Repeat("x", 6001)).refused(400, "bad_request")
+		me.replace("d", "plain", "{}").ok()
+		me.shardlog(0, "", "send", "d", send[4])
+		me.wantRows("SELECT count(*) FROM d", "[[101]]")
+	})
+}
