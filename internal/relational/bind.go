@@ -61,7 +61,7 @@ func newBinder(x *execution) *binder {
 	b := &binder{execution: x, datasets: map[string]bool{}, ownColumns: map[*pg.Node]int{}, names: x.Statement, recursions: map[*pg.CommonTableExpr]*recursion{},
 		visible: map[*parse.Scope]namespace{}, subqueries: map[*pg.SubLink]*subquery{}}
 	b.planning = sql.NewPlanningMeter(x.ctx, x.reserve)
-	b.compiler = bind.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot }, b.typeForLiteral)
+	b.compiler = bind.NewRowCompiler(b.planning, x.Now, x.Params, func(n *pg.Node) *sql.Expr { return b.variableOf(n).slot }, b.typeForLiteral, b.filledFrom)
 	return b
 }
 

@@ -255,7 +255,7 @@ func Describe(ctx context.Context, req Request, given []sql.Param) (outline *Out
 		column := b.column(c, b.likelyType(c.out, true))
 		items := bind.ItemsOf(c.out.slot, b.filledFrom)
 		column.Elements = bind.TypeOverSlots(items, func(slot int) value.Type { return b.likelyType(b.variables[slot], true) })
-		column.OwnElements = column.Declared.Kind == sql.Array && items == nil || bind.MayBeOwnElement(c.out.slot, b.filledFrom)
+		column.OwnElements = bind.MayHaveOwnElement(c.out.slot, b.filledFrom)
 		outline.Columns = append(outline.Columns, column)
 	}
 	if req.Statement.Explain != parse.NoExplain {

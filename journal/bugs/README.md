@@ -322,6 +322,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SHP7](shp7-a-replacement-with-half-a-line.md) | `send --replace` saved half a line | wrong answer | fixed |
 | [SHP8](shp8-time-formats-dropped-zones.md) | `--time-format` dropped some zones | wrong answer | fixed |
 | [SHP9](shp9-types-told-ahead.md) | asyncpg got numbers and booleans as strings, and couldn't prepare `tags && $1` | wrong answer | fixed |
+| [ARR1](arr1-elements-that-were-passed-on.md) | asyncpg got an array's numbers as strings once they were passed on | wrong answer | fixed |
 | [SHP10](shp10-a-repeats-claim-is-no-lost-block.md) | a repeat's claim on forgotten ids passed for a lost block | wrong answer | fixed |
 | [SHP11](shp11-one-good-record.md) | the only good record of a long OTLP message in Kafka became text | lost data | fixed |
 | [SQL1](sql1-deletes-in-doubt.md) | A delete took events for which a query only warned | lost data | fixed |

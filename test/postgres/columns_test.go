@@ -160,6 +160,30 @@ func (f fixture) typesToldAhead(t *testing.T) {
 	}
 }
 
+// ARR1.
+func (f fixture) elementsPassedOn(t *testing.T) {
+	f.send(t, "passed_on", `{"n":1,"a":[1]}`)
+	c := f.connect(t, "")
+	for item, oid := range map[string]uint32{
+		"coalesce(a[3], a[1])": pgtype.NumericOID, "coalesce(a[3], 0)": pgtype.NumericOID, "nullif(a[1], 5)": pgtype.NumericOID,
+		"greatest(a[1], a[2])": pgtype.NumericOID, "CASE WHEN a[1] > 0 THEN a[1] END": pgtype.NumericOID, "max_by(a[1], a[1])": pgtype.NumericOID,
+		"(ARRAY[a[1]])[1]": pgtype.NumericOID, "(array_agg(a[1]))[1]": pgtype.NumericOID, "coalesce(a[3], 'x')": pgtype.TextOID,
+		"array_agg(a[1])": pgtype.NumericArrayOID, "ARRAY[coalesce(a[3], a[1])]": pgtype.NumericArrayOID, "ARRAY(SELECT unnest(a))": pgtype.NumericArrayOID,
+	} {
+		for _, from := range []string{"passed_on", "(SELECT a FROM passed_on LIMIT 9) x", "(SELECT array_agg(n) a FROM passed_on WHERE n = $1) x"} {
+			query := "SELECT " + item + " FROM " + from
+			if strings.Contains(from, "array_agg") { // A quoted literal takes the type of a field.
+				query = strings.Replace(query, ", 0)", ", '0')", 1)
+			}
+			if d, err := c.PgConn().Prepare(t.Context(), "", query, nil); err != nil || d.Fields[0].DataTypeOID != oid {
+				t.Errorf("%s: got %v (%v), want the type %d", query, d, err, oid)
+			} else if err := c.QueryRow(t.Context(), query, []any{1}[:len(d.ParamOIDs)]...).Scan(new(any)); err != nil {
+				t.Errorf("%s: %v", query, err)
+			}
+		}
+	}
+}
+
 // libpq asks for the columns of each run of a statement, and never for the statement's.
 func (f fixture) portalsOwnColumns(t *testing.T) {
 	f.send(t, "statuses", `{"service":"cart","status":200}`+"\n"+`{"service":"mail","status":"sent"}`)

@@ -148,6 +148,7 @@ func TestPostgres(t *testing.T) {
 	t.Run("text for want of a type", f.textForWantOfAType)
 	t.Run("arrays told ahead", f.arraysToldAhead)
 	t.Run("types told ahead", f.typesToldAhead)
+	t.Run("elements passed on", f.elementsPassedOn)
 	t.Run("typed arrays and intervals", f.typedArraysAndIntervals)
 	t.Run("a portal's own columns", f.portalsOwnColumns)
 	t.Run("large floats", f.largeFloats)

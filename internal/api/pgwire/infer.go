@@ -280,7 +280,7 @@ func (s *session) foresee(ctx context.Context, st *statement) ([]column, error) 
 			next := newColumn(c.Name, t, c.Expr.IsCount(), c.Expr.Declared)
 			items := bind.ItemsOf(c.Expr, nil)
 			next.narrowElements(bind.TypeOverFields(items, o.schema.typeOf))
-			next.typedByRows = items == nil && next.hasOpenElements() || t == value.TypeAny && bind.MayBeOwnElement(c.Expr, nil)
+			next.typedByRows = (next.hasOpenElements() || t == value.TypeAny) && bind.MayHaveOwnElement(c.Expr, nil)
 			columns = append(columns, next)
 			continue
 		}

@@ -19,34 +19,22 @@ func ItemsOf(array *sql.Expr, filledFrom func(slot int) []*sql.Expr) []*sql.Expr
 	return f.items
 }
 
-// ItemsBehind is ItemsOf the array that e is an element of. Failing that, it returns e.
+// ItemsBehind returns the expressions whose values e passes on. It looks into an array as ItemsOf does.
 func ItemsBehind(e *sql.Expr, filledFrom func(slot int) []*sql.Expr) []*sql.Expr {
-	if from := computedBy(e); from != nil {
-		return ItemsBehind(from, filledFrom)
-	}
-	if isOpenElement(e) {
-		if items := ItemsOf(e.Args[0], filledFrom); items != nil {
-			return items
-		}
-	}
-	return []*sql.Expr{e}
+	f := itemFinder{filledFrom: filledFrom, seen: map[*sql.Expr]bool{}}
+	f.add(e)
+	return f.items
 }
 
-// MayBeOwnElement reports whether e may pass on an element of an array for which ItemsOf finds none.
-func MayBeOwnElement(e *sql.Expr, filledFrom func(slot int) []*sql.Expr) bool {
-	seen := map[*sql.Expr]bool{}
-	var may func(*sql.Expr) bool
-	may = func(e *sql.Expr) bool {
-		if e == nil || e.Type != tAny || seen[e] {
-			return false
-		}
-		seen[e] = true
-		if _, isSlot := e.Source.(slotName); isSlot {
-			return slices.ContainsFunc(filledFrom(e.Slot), may)
-		}
-		return isOpenElement(e) && ItemsOf(e.Args[0], filledFrom) == nil || may(computedBy(e)) || slices.ContainsFunc(e.Args, may)
+// MayHaveOwnElement reports whether e, or an array e, may pass on an element of an array for which ItemsOf finds none.
+func MayHaveOwnElement(e *sql.Expr, filledFrom func(slot int) []*sql.Expr) bool {
+	f := itemFinder{filledFrom: filledFrom, seen: map[*sql.Expr]bool{}, throughSlots: true}
+	if e.Declared.Kind != sql.Array {
+		f.add(e)
+	} else if !f.inArray(e) {
+		return true
 	}
-	return may(e)
+	return slices.ContainsFunc(f.items, isOpenElement)
 }
 
 // computedBy returns what gives its values to a plan's slot or an aggregate that has no type, or else nil.
@@ -75,10 +63,40 @@ type itemFinder struct {
 	filledFrom func(slot int) []*sql.Expr
 	seen       map[*sql.Expr]bool
 	items      []*sql.Expr
+	// throughSlots has a slot stand for what fills it.
+	throughSlots bool
 }
 
-func (f *itemFinder) add(item *sql.Expr) bool {
-	f.items = append(f.items, item)
+// add follows a value that has no type as sql.Expr.TypeOver does, and through arrays too.
+func (f *itemFinder) add(e *sql.Expr) bool {
+	if e.Type != tAny {
+		f.items = append(f.items, e)
+		return true
+	} else if f.seen[e] {
+		return true
+	}
+	f.seen[e] = true
+	var from []*sql.Expr
+	switch _, isSlot := e.Source.(slotName); {
+	case e.Op == sql.OpCall && e.Fn.PassesOn != nil:
+		return f.add(e.Fn.PassesOn)
+	case computedBy(e) != nil:
+		return f.add(computedBy(e))
+	case isSlot && f.throughSlots:
+		from = f.filledFrom(e.Slot)
+	case isOpenElement(e) && f.inArray(e.Args[0]):
+		return true
+	case e.Op != sql.OpCall || !e.Fn.ResultVaries:
+		from = e.Args
+	}
+	if len(from) == 0 {
+		f.items = append(f.items, e)
+	}
+	for i, arg := range from {
+		if isCondition := e.Op == sql.OpCase && i%2 == 0 && i < len(from)-1; !isCondition {
+			f.add(arg)
+		}
+	}
 	return true
 }
 

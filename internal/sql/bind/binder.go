@@ -33,9 +33,10 @@ type Binder struct {
 	builder
 	Statement *parse.Statement
 	params    []value.Value
-	// slotOf and slotType are set for a RowCompiler.
-	slotOf   func(*pg.Node) *sql.Expr
-	slotType func(slot int) value.Type
+	// slotOf, slotType and filledFrom are set for a RowCompiler.
+	slotOf     func(*pg.Node) *sql.Expr
+	slotType   func(slot int) value.Type
+	filledFrom func(slot int) []*sql.Expr
 
 	// NoAggregates names the clause being translated if it may hold no aggregate.
 	NoAggregates string

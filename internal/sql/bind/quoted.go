@@ -121,11 +121,15 @@ const TypeAdvice = "Give that a type of its own, as in 0, '0'::text or $1::numer
 
 // knownType is the type of every value that e has been known to give, or TypeAny.
 func (t *Binder) knownType(e *sql.Expr) value.Type {
+	items := []*sql.Expr{e}
+	if !t.textual {
+		items = ItemsBehind(e, t.filledFrom)
+	}
 	if t.slotType != nil {
-		return TypeOverSlots([]*sql.Expr{e}, t.slotType)
+		return TypeOverSlots(items, t.slotType)
 	}
 	types := map[string]value.Type{tNumber.String(): tNumber, tBool.String(): tBool}
-	return e.TypeOver(func(field string) value.Type {
+	return TypeOverFields(items, func(field string) value.Type {
 		answer := t.Statement.Resolved[sql.TypeQuestion+field]
 		if answer == parse.Undecided {
 			t.Fail("the dataset has too many fields to tell the type of %q, which a quoted literal or parameter would take. %s", sql.Abbreviate(field), TypeAdvice)

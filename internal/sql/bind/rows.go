@@ -23,8 +23,9 @@ type RowCompiler struct {
 
 // NewRowCompiler returns a compiler. slotOf gives what Slot returned for a Var or a SubPlan, and slotType
 // the type that a slot's fields are known to have. That is asked only for a quoted literal's sake.
-func NewRowCompiler(planning *sql.Meter, now int64, params []value.Value, slotOf func(*pg.Node) *sql.Expr, slotType func(slot int) value.Type) *RowCompiler {
-	return &RowCompiler{t: Binder{builder: builder{meter: planning, Now: value.Time(now)}, Statement: &parse.Statement{}, params: params, slotOf: slotOf, slotType: slotType}}
+// filledFrom is as in ItemsOf.
+func NewRowCompiler(planning *sql.Meter, now int64, params []value.Value, slotOf func(*pg.Node) *sql.Expr, slotType func(slot int) value.Type, filledFrom func(slot int) []*sql.Expr) *RowCompiler {
+	return &RowCompiler{t: Binder{builder: builder{meter: planning, Now: value.Time(now)}, Statement: &parse.Statement{}, params: params, slotOf: slotOf, slotType: slotType, filledFrom: filledFrom}}
 }
 
 // slotName is how a slot appears in a warning.
