@@ -1,6 +1,7 @@
 package filesource
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/eventfile"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
@@ -24,42 +26,107 @@ const (
 	probeTimeout = 10 * time.Second
 )
 
-var errUnsaved = errors.New("an event is not known to be saved")
+// A probe asks for events that are spread evenly over a part of a file, until one is not saved.
+type probe struct {
+	from, events uint64
+	// isEnd says that other unsent events lie beside the part.
+	isEnd bool
 
-// checkExcerpt refuses a new file that is much shorter than a saved one, if the dataset has its events.
+	asked, dated uint64
+	missed       bool
+	// unique has those that are saved once. One that is saved several times is of a kind that recurs.
+	unique map[string]bool
+}
+
+func (p *probe) size() uint64 { return min(mostProbes, p.events) }
+
+func (p *probe) isOpen() bool { return !p.missed && p.asked < p.size() }
+
+func (p *probe) wants(index uint64) bool {
+	return p.isOpen() && index >= p.from && (index-p.from)*(p.size()-1) >= p.asked*(p.events-1)
+}
+
+func (j *job) ask(ctx context.Context, p *probe, e eventfile.Event, isTable bool) {
+	kind := string(e.JSON)
+	p.asked++
+	if p.isEnd { // Programs that start or stop together say the same, but not for seconds on end.
+		row, err := eventfile.AsSaved(e.JSON)
+		kind = fmt.Sprint(row.Time / int64(time.Second))
+		if p.missed = err != nil || row.Time == eventfile.NoTime || p.unique[kind]; p.missed {
+			return
+		}
+	}
+	copies := j.savedCopies(ctx, e.JSON, isTable)
+	p.missed = copies == 0
+	if copies == 1 {
+		lazymap.Put(&p.unique, kind, true)
+	}
+	if found := (places{count: copies}); !found.isCommonplace() && hasTime(e.Raw[e.NameBytes:]) {
+		p.dated++
+	}
+}
+
+func (p *probe) showsExcerpt(isTable bool) bool {
+	if p.isEnd || p.missed {
+		return len(p.unique) == mostProbes
+	}
+	return 2*p.dated >= p.size() || len(p.unique) == mostProbes && (isTable || p.events >= bannerEvents)
+}
+
+// probesOf returns one for all of a new file that is much shorter than a saved one, and one for each end of the unsent events.
+func (j *job) probesOf(id *identity, file *comparison) (probes []*probe) {
+	hasOtherOf := func(events uint64) bool {
+		for source, d := range j.files {
+			if source != id.source.name && (d.outline == nil || d.events() >= 2*events) {
+				return true
+			}
+		}
+		return false
+	}
+	if id.saved == 0 && hasOtherOf(file.events) {
+		probes = append(probes, &probe{events: file.events})
+	}
+	// An interrupted file was checked as far as it was described.
+	from := id.saved
+	if from > 0 {
+		from = max(from, j.files[id.source.name].events())
+	}
+	if file.events >= from+mostProbes && hasOtherOf(mostProbes) {
+		probes = append(probes, &probe{from: from, events: mostProbes, isEnd: true}, &probe{from: file.events - mostProbes, events: mostProbes, isEnd: true})
+	}
+	return probes
+}
+
+// checkExcerpt refuses a file if the dataset has the events of one of its probes.
 func (j *job) checkExcerpt(ctx context.Context, id *identity, file *comparison) error {
-	mayHoldIt := func(d description) bool { return d.outline == nil || d.events() >= 2*file.events }
-	if id.saved > 0 || id.vouched > 0 || j.Rotated || !slices.ContainsFunc(slices.Collect(maps.Values(j.files)), mayHoldIt) {
+	probes, isTable := j.probesOf(id, file), file.outliner.names != 0
+	if id.vouched > 0 || j.Rotated || j.cannotQuery || probes == nil {
 		return nil
 	}
-	probes := min(mostProbes, file.events)
-	var read, asked, dated uint64
-	unique := map[string]bool{} // an event that is saved several times is of a kind that recurs
+	index, enough := uint64(0), errors.New("enough")
 	err := j.file.Each(func(e eventfile.Event) error {
-		read++
-		if (read-1)*(probes-1) < asked*(file.events-1) {
-			return nil
+		for _, p := range probes {
+			if p.wants(index) {
+				j.ask(ctx, p, e, isTable)
+			}
 		}
-		asked++
-		copies := j.savedCopies(ctx, e.JSON, file.outliner.names != 0)
-		if copies == 0 {
-			return errUnsaved
+		index++
+		if j.cannotQuery || !slices.ContainsFunc(probes, (*probe).isOpen) {
+			return enough
 		}
-		if copies == 1 {
-			unique[string(e.JSON)] = true
-		}
-		if p := (places{count: copies}); !p.isCommonplace() && hasTime(e.Raw[e.NameBytes:]) {
-			dated++
-		}
-		return nil
-	})
-	switch {
-	case errors.Is(err, errUnsaved):
 		return ctx.Err()
-	case err == nil && (2*dated >= probes || len(unique) == mostProbes && (file.outliner.names != 0 || file.events >= bannerEvents)):
-		return id.refusal(editedCopy)
+	})
+	if !errors.Is(err, enough) {
+		return badFile(err)
 	}
-	return badFile(err)
+	if !slices.ContainsFunc(probes, func(p *probe) bool { return !p.isOpen() && p.showsExcerpt(isTable) }) {
+		return ctx.Err()
+	}
+	// Another sender of this very file may have saved them meanwhile.
+	if now, err := j.Client.Source(ctx, j.Dataset, id.source.name); err != nil || now.Next > id.saved {
+		return cmp.Or(err, errOvertaken)
+	}
+	return id.refusal(editedCopy)
 }
 
 // hasFirstEvent reports whether the dataset is known to have the file's first event, with the types that it has now.

@@ -47,6 +47,17 @@ func TestSendRefusesASmallExcerptOfASavedFile(t *testing.T) {
 			{"a.csv", header + rows + "1767700000,x,x,x\n", "", 0, "as text", 10_001}, {"b.csv", header + everyNth(1000, rows), "", 1, "cut", 10_001},
 		})
 	})
+	t.Run("beside_new_events", func(t *testing.T) {
+		t.Parallel()
+		excerpt, fresh := everyNth(1000, dated(0, 10_000)), dated(20_000, 6000)
+		caller{t, c.URL, token}.sendInTurn(token, "beside", []sendStep{
+			{"a", dated(0, 10_000), "", 0, "", 10_000},
+			{"b", excerpt + fresh, "", 1, "cut", 10_000}, {"b", fresh + excerpt, "", 1, "cut", 10_000},
+			{"b", fresh, "", 0, "", 16_000}, {"b", fresh + excerpt + dated(30_000, 100), "", 1, "cut", 16_000},
+			{"b", fresh + dated(30_000, 100), "", 0, "resuming", 16_100},
+			{"b", fresh + dated(30_000, 100) + excerpt, "--allow-overlap", 0, "resuming", 16_110},
+		})
+	})
 	t.Run("fewer_fields", func(t *testing.T) {
 		t.Parallel()
 		caller{t, c.URL, token}.sendInTurn(token, "d", []sendStep{
