@@ -52,7 +52,8 @@ func (j *job) ask(ctx context.Context, p *probe, e eventfile.Event, isTable bool
 	if p.isEnd { // Programs that start or stop together say the same, but not for seconds on end.
 		row, err := eventfile.AsSaved(e.JSON)
 		kind = fmt.Sprint(row.Time / int64(time.Second))
-		if p.missed = err != nil || row.Time == eventfile.NoTime || p.unique[kind]; p.missed {
+		p.missed = err != nil || row.Time == eventfile.NoTime || p.unique[kind]
+		if p.missed {
 			return
 		}
 	}
