@@ -67,6 +67,7 @@ func connectionsBeside(ceiling *memory.Ceiling, memoryBytes int64) *connections 
 }
 
 func newHTTPServer(h http.Handler, open *connections, log *slog.Logger) *http.Server {
+	h = elastic.TellAnswered(h, peekBody)
 	var protocols http.Protocols // HTTP/2 is for gRPC
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
@@ -296,6 +297,8 @@ type pacedBody struct {
 	// request open past a revocation, and only then choose what it asks for.
 	reauthorize func() error
 	opened      time.Time
+	// peeked has been read, and is to be read again.
+	peeked []byte
 
 	// A proxy's transport reads from a goroutine of its own.
 	mu  sync.Mutex
@@ -308,7 +311,22 @@ type pacedBody struct {
 
 var errReplied = errors.New("the request was answered already")
 
+// peekBody returns up to so many of a body's first bytes, and leaves them in it.
+func peekBody(r *http.Request, most int64) []byte {
+	b, ok := r.Body.(*pacedBody)
+	if !ok {
+		return nil
+	}
+	b.peeked, _ = io.ReadAll(io.LimitReader(b, most)) // end keeps the error
+	return b.peeked
+}
+
 func (b *pacedBody) Read(p []byte) (int, error) {
+	if len(b.peeked) > 0 {
+		n := copy(p, b.peeked)
+		b.peeked = b.peeked[n:]
+		return n, nil
+	}
 	b.start()
 	began := time.Now()
 	b.mu.Lock()

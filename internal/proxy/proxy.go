@@ -24,7 +24,6 @@ import (
 	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/api"
-	"github.com/lanternwatch/shardlog/internal/api/elastic"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -193,9 +192,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	elastic.TellAnswered(r)
 	p.reverse.ServeHTTP(w, r)
-	elastic.NoteAnswer(r, w.Header())
 }
 
 // checkWrites asks the healthiest ingest node whether it is ready, and then another, since that one may just have begun to stop.

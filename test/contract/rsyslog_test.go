@@ -123,3 +123,38 @@ func TestShippersThatIgnoreItemsWaitOutAFullQuota(t *testing.T) {
 		return nil
 	})
 }
+
+// LST1. The node cuts the connection on a refusal, and so does the proxy.
+func TestRsyslogsEqualLinesOutlastARefusal(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--ingest", "1", "--shards", "2")
+	me := newTenant(t, c, "acme")
+	if _, err := c.Admin().PutTenant(t.Context(), "acme", client.Limits{"events_per_second": 1}); err != nil {
+		t.Fatal(err)
+	}
+	for i, url := range []string{c.URL, c.Node("ingest-1").HTTP} {
+		daemon, name := &http.Client{Transport: &http.Transport{MaxConnsPerHost: 1}}, fmt.Sprint("d", i)
+		defer daemon.CloseIdleConnections()
+		successes, refused := 0, false
+		harness.Eventually(t, "a request succeeds after a refusal", func() error {
+			for {
+				request, _ := http.NewRequestWithContext(t.Context(), "POST", url+"/"+name+"/_bulk", strings.NewReader(stamped(1)+stamped(1)))
+				request.Header = http.Header{"User-Agent": {""}, "Accept": {"*/*"}, "Content-Type": {"application/json; charset=utf-8"}, "Authorization": {"Bearer " + me.token}}
+				reply, err := daemon.Do(request)
+				if err != nil {
+					t.Fatal(err)
+				}
+				_, err = io.ReadAll(reply.Body)
+				reply.Body.Close()
+				if err != nil {
+					refused = successes > 0
+					return err
+				}
+				if successes++; refused {
+					return nil
+				}
+			}
+		})
+		me.wantRows("SELECT count(*) FROM "+name, fmt.Sprintf("[[%d]]", 2*successes))
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -98,7 +99,7 @@ type request struct {
 	earlierKey   func() string
 	defaultIndex string
 	// ignoresItems is set if its sender takes any 200 to mean that all is saved.
-	ignoresItems bool
+	ignoresItems, isRsyslog bool
 	// answered is such a sender's answeredHeader.
 	answered string
 	// maySlice is set if it is held whole, and can be saved in slices should a batch prove too large.
@@ -128,16 +129,15 @@ type request struct {
 // is unknown, is never an item's: it fails the whole request, and the same bytes come again.
 func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
 	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, hasKey: intake.HasKey(r), scope: intake.ScopeOf(r), defaultIndex: r.PathValue("dataset")}
-	b.ignoresItems = ignoresItems(r)
+	b.ignoresItems, b.isRsyslog = ignoresItems(r), IsRsyslog(r)
 	if b.ignoresItems {
-		TellAnswered(r)
 		b.answered = r.Header.Get(answeredHeader)
 	}
 	outcome, err := b.serve(r)
 	if err != nil {
 		b.memory.Release()
 	} else if b.ignoresItems {
-		outcome.digest = digestOf(b.key)
+		outcome.digest = digestOf(strings.TrimSuffix(b.key, b.turnSuffix()))
 	}
 	return outcome, err
 }
@@ -209,6 +209,10 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 	if err := b.takeEarlierKey(ctx, batches); err != nil {
 		return err
 	}
+	identified, err := b.takeKeyAsNew(ctx, outcome.items)
+	if err != nil {
+		return err
+	}
 	end, err := b.reserveRoom(ctx, outcome.items)
 	if err != nil {
 		return err
@@ -222,7 +226,7 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 		err = b.abortRefused(ctx, batches)
 	}
 	if err == nil {
-		err = partlySaved(b.answerRepeats(ctx, outcome, b.hasKey))
+		err = partlySaved(b.answerRepeats(ctx, outcome, identified))
 	}
 	return err
 }

@@ -10,18 +10,22 @@ import (
 	"strings"
 )
 
-// rsyslog and syslog-ng send equal requests in any burst of equal lines, and can't be told that one was not saved.
+// rsyslog and syslog-ng send equal requests in any burst of equal lines, and do not send one again that was taken for a retry.
 // But they use a connection again only once they have read its last reply, and never retry a success.
 // So a request is new if an equal one has had its success on the same connection.
 //
-// Whoever holds the sender's connection remembers those, which is the cluster's proxy or else the node.
+// Each of their workers has a connection of its own, and retries before it sends anything else.
+// So a request that follows a success is new too if it looks like another of its sender's.
+//
+// Whoever holds the sender's connections remembers all this, which is the cluster's proxy or else the node.
 
 const (
 	// digestHeader is in a success, and stands for its request's bytes.
 	digestHeader = "Shardlog-Digest"
-	// answeredHeader has a word that is another after each success and on each connection, and then the latest digests.
-	answeredHeader = "Shardlog-Answered"
-	mostAnswered   = 64
+	// answeredHeader has a word that is another after each success and on each connection, then the latest digests,
+	// and then newMark if the request is known to be new.
+	answeredHeader, newMark = "Shardlog-Answered", " new"
+	mostAnswered            = 64
 )
 
 // proxyHeaders show that a connection is not the sender's own, so a reply that was written to it may have been lost further on.
@@ -31,6 +35,9 @@ var proxyHeaders = []string{"Shardlog-Waited", "Shardlog-Arrived", "Via", "Forwa
 type connection struct {
 	turn    string
 	digests []string
+	// succeeded is set if its last request did. marked is the look of the request that has had newMark in this turn.
+	succeeded bool
+	marked    uint64
 }
 
 type connectionKey struct{}
@@ -41,30 +48,51 @@ func WithConnection(ctx context.Context) context.Context {
 }
 
 func sendersConnection(r *http.Request) *connection {
-	if !ignoresItems(r) || r.ProtoMajor != 1 || slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header[name] != nil }) {
+	if !IsBulk(r.URL.Path) || !ignoresItems(r) || r.ProtoMajor != 1 || slices.ContainsFunc(proxyHeaders, func(name string) bool { return r.Header[name] != nil }) {
 		return nil
 	}
 	c, _ := r.Context().Value(connectionKey{}).(*connection)
 	return c
 }
 
-// TellAnswered adds to a request's header what has succeeded on its connection.
-func TellAnswered(r *http.Request) {
-	if c := sendersConnection(r); c != nil {
-		r.Header.Set(answeredHeader, c.turn+" "+strings.Join(c.digests, " "))
-	}
-}
+// TellAnswered gives each request of a syslog daemon its answeredHeader. Its server needs WithConnection.
+func TellAnswered(next http.Handler, peekBody func(*http.Request, int64) []byte) http.Handler {
+	all := new(senders)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c := sendersConnection(r)
+		if c == nil {
+			next.ServeHTTP(w, r)
+			return
+		}
+		sender := senderOf(r)
+		if c.turn == "" {
+			*c = all.resume(sender)
+		}
+		look := lookOf(sender, r.ContentLength, peekBody(r, lookBytes))
+		if all.begin(look) && c.succeeded {
+			c.marked = look
+		}
+		answered := c.turn + " " + strings.Join(c.digests, " ")
+		if c.marked == look {
+			answered += newMark
+		}
+		r.Header.Set(answeredHeader, answered)
 
-// NoteAnswer must see the header of each reply before its handler returns.
-func NoteAnswer(r *http.Request, reply http.Header) {
-	digest := reply.Get(digestHeader)
-	if digest == "" {
-		return
-	}
-	if c := sendersConnection(r); c != nil {
-		others := slices.DeleteFunc(c.digests, func(d string) bool { return d == digest })
-		c.turn, c.digests = rand.Text(), append(others[max(len(others)+1-mostAnswered, 0):], digest)
-	}
+		next.ServeHTTP(w, r)
+
+		digest, hungUp := w.Header().Get(digestHeader), r.Context().Err() != nil
+		c.succeeded = digest != ""
+		if !c.succeeded || hungUp {
+			all.forget(look)
+		}
+		if c.succeeded {
+			others := slices.DeleteFunc(c.digests, func(d string) bool { return d == digest })
+			c.turn, c.digests, c.marked = rand.Text(), append(others[max(len(others)+1-mostAnswered, 0):], digest), 0
+		} else if c.turn != "" && (hungUp || w.Header().Get("Connection") == "close") {
+			all.suspend(sender, *c)
+			*c = connection{}
+		}
+	})
 }
 
 func digestOf(key string) string {
@@ -74,7 +102,7 @@ func digestOf(key string) string {
 
 // keyAsNew returns a key for a request whose equal has succeeded on its connection, or else nothing. A retry there gets the same one.
 func (b *request) keyAsNew() string {
-	turn, digests, _ := strings.Cut(b.answered, " ")
+	_, digests, _ := strings.Cut(b.answered, " ")
 	whole := b.key
 	if len(b.outerKeys) > 0 {
 		whole = b.outerKeys[0]
@@ -82,5 +110,24 @@ func (b *request) keyAsNew() string {
 	if digests == "" || !strings.Contains(digests, digestOf(whole)) {
 		return ""
 	}
-	return b.key + "-" + digestOf(turn)
+	return b.key + b.turnSuffix()
+}
+
+func (b *request) turnSuffix() string {
+	turn, _, _ := strings.Cut(b.answered, " ")
+	return "-" + digestOf(turn)
+}
+
+// takeKeyAsNew gives a request with newMark that key from the start, or it could take the key of an equal one that is under way.
+// It reports whether a repeat of the request's key is sure to be a retry, as far as that is known yet.
+func (b *request) takeKeyAsNew(ctx context.Context, items []item) (identified bool, err error) {
+	// rsyslog retries the lines of a batch one by one, and comes back to a single one after the others' successes.
+	if b.hasKey || b.maySlice || !strings.HasSuffix(b.answered, newMark) || b.isRsyslog && len(items) == 1 {
+		return b.hasKey, nil
+	}
+	identified, err = b.identify(ctx, items)
+	if !identified {
+		b.key += b.turnSuffix()
+	}
+	return true, err
 }

@@ -18,12 +18,8 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 		return nil
 	}
 	if !identified && !b.isSlice { // whose whole request has been surveyed
-		err := b.in.Convert(ctx, b.tenant, func() error {
-			var found evidence
-			found.add(o.items)
-			identified = b.isIdentifiedBy(&found)
-			return nil
-		})
+		var err error
+		identified, err = b.identify(ctx, o.items)
 		if err != nil {
 			return err
 		}
@@ -92,6 +88,16 @@ func (e *evidence) add(items []item) {
 			e.times.Add(it.document)
 		}
 	}
+}
+
+func (b *request) identify(ctx context.Context, items []item) (identified bool, err error) {
+	err = b.in.Convert(ctx, b.tenant, func() error {
+		var found evidence
+		found.add(items)
+		identified = b.isIdentifiedBy(&found)
+		return nil
+	})
+	return identified, err
 }
 
 // isIdentifiedBy reports whether a repeat is sure to be a retry. A syslog daemon gives one time to all that it reads at once.

@@ -64,7 +64,6 @@ func (o *Outcome) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	intake.SetReceipt(w.Header(), o.receipt)
 	if o.digest != "" {
 		w.Header().Set(digestHeader, o.digest)
-		NoteAnswer(r, w.Header())
 	}
 	const usualItemBytes = 96
 	out := make([]byte, 0, min(usualItemBytes*len(o.items), mostBuffered)+1024)

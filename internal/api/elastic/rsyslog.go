@@ -75,6 +75,8 @@ func failRsyslog(w http.ResponseWriter, status int, f *apierr.Error) {
 	text, missing := string(f.Code)+": "+f.Message+"\n", 1
 	if f.Code == apierr.BadRequest || f.Code == apierr.BadEvent || f.Code == apierr.TooLarge {
 		missing = 0
+	} else {
+		w.Header().Set("Connection", "close")
 	}
 	w.Header().Set("Content-Type", "text/plain; charset=utf-8")
 	w.Header().Set("Content-Length", strconv.Itoa(len(text)+missing))

@@ -1,0 +1,80 @@
+package elastic
+
+import (
+	"context"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+)
+
+var (
+	rsyslogs  = http.Header{"Accept": {"*/*"}, "Content-Type": {"application/json; charset=utf-8"}}
+	syslogNGs = http.Header{"User-Agent": {"syslog-ng"}}
+)
+
+// LST1 and SHP1. A step is a connection, of which z is another host's, the ids of a request's lines, and
+// maybe a fault: the request is refused (!), or it fails once it is saved (?).
+func TestASyslogDaemonsEqualRequestsAreToldFromItsRetries(t *testing.T) {
+	for name, c := range map[string]struct {
+		header http.Header
+		steps  string
+		want   int
+	}{
+		"a refusal":                     {rsyslogs, "a11 a11! b1 b1", 4},
+		"refusals in a row":             {rsyslogs, "a1 a1! b1! c1", 2},
+		"a failure after a refusal":     {rsyslogs, "a1 a1! b1? c1", 2},
+		"another host":                  {rsyslogs, "a1 a1! z1", 1},
+		"one successor":                 {rsyslogs, "a1 a1! b1 c1", 2},
+		"a single line's late retry":    {rsyslogs, "a1 b2 b1", 1},
+		"rsyslog's workers":             {rsyslogs, "b2 a11 b11", 4},
+		"workers":                       {syslogNGs, "b2 c3 a1 b1 c1", 3},
+		"a worker's refusal":            {syslogNGs, "b2 a1 b1! b1", 2},
+		"a worker's failure":            {syslogNGs, "b2 a1 b1? b1", 2},
+		"the first one's failure":       {syslogNGs, "a2 a1? a1", 1},
+		"a retry on another connection": {syslogNGs, "b2 a1? b1", 1},
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node, connections := f.add(quota.Limits{}), map[byte]any{}
+			var step, body string
+			server := TellAnswered(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !strings.HasSuffix(step, "!") {
+					outcome, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, node.limits)
+					if err != nil {
+						t.Fatal(err)
+					}
+					if !strings.HasSuffix(step, "?") {
+						outcome.ServeHTTP(w, r)
+						return
+					}
+				}
+				WriteError(w, r, apierr.New(apierr.Unavailable, "a fault"))
+			}), func(*http.Request, int64) []byte { return []byte(body) })
+			for step = range strings.FieldsSeq(c.steps) {
+				body = ""
+				for _, id := range strings.TrimRight(step[1:], "!?") {
+					body += document("", `{"id":`+string(id)+`}`)
+				}
+				if connections[step[0]] == nil {
+					connections[step[0]] = new(connection)
+				}
+				r := httptest.NewRequestWithContext(context.WithValue(f.arrive(), connectionKey{}, connections[step[0]]), "POST", "/_bulk", strings.NewReader(body))
+				r.Header = c.header.Clone()
+				if step[0] == 'z' {
+					r.RemoteAddr = "192.0.2.2:1"
+				}
+				server.ServeHTTP(httptest.NewRecorder(), r)
+			}
+			if got := f.stored()[1]; got != c.want {
+				t.Errorf("%s: the line is stored %d times, want %d", name, got, c.want)
+			}
+		})
+	}
+}
