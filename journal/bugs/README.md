@@ -63,7 +63,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
 | [KN70](kn70-refused-while-rules-are-on-time.md) | Batches are refused as a surge while no rule is late | broken promise | open, no time |
 | [LED7](led7-a-restart-lost-the-reserve-to-root.md) | On ext4 disks that root had filled, a restart of the log nodes stopped the cluster | hang | partly fixed |
-| [LST1](lst1-a-refusal-ends-the-connection.md) | At a rate limit, rsyslog's equal lines are still mostly lost | lost data | open |
+| [LST1](lst1-a-refusal-ends-the-connection.md) | At a rate limit, rsyslog's equal lines are still mostly lost | lost data | fixed |
 | [LST3](lst3-a-period-that-ends-while-stamps-trail.md) | After `--end-replays`, repeats under old UUIDv7s take later events if stamps trailed | lost data | partly fixed |
 | [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |
 | [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed if any node that saw a record answers |

@@ -1,10 +1,10 @@
 # SHP1: a burst of equal lines through rsyslog was mostly lost, with 201 for each
 
-- Status: partly fixed: an equal request on another connection can't be told, unless [the cluster broke the last one](lst1-a-refusal-ends-the-connection.md)
+- Status: partly fixed: the first request of a connection can't be told from a retry, unless [the cluster broke the last one](lst1-a-refusal-ends-the-connection.md)
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestASyslogDaemonsEqualRequestsOnOneConnectionAreNew` and `TestEqualRequestsAreNeverDroppedInSilence` in test/contract; `TestASyslogDaemonsEqualRequestOnAnotherConnectionIsSaved` in internal/api/elastic is expected to fail
-- Cost: such a request is uploaded twice, and the proxy adds up to 1 KiB of header. A true retry with equal events of one time is told that it was not saved again
+- Test: `TestASyslogDaemonsEqualRequestsOnOneConnectionAreNew` and `TestEqualRequestsAreNeverDroppedInSilence` in test/contract; `TestASyslogDaemonsEqualRequestsAreToldFromItsRetries` in internal/api/elastic, where `TestASyslogDaemonsEqualRequestOnAnotherConnectionIsSaved` is expected to fail
+- Cost: such a request may be uploaded twice, and the proxy adds up to 1 KiB of header. A true retry with equal events of one time is told that it was not saved again
 - Upgrade: A balancer between rsyslog or syslog-ng and the cluster that reuses its connections must send `Via`, `Forwarded` or `X-Forwarded-For`.
 - Format: the headers `Shardlog-Digest` and `Shardlog-Answered` between proxy and node, which older builds ignore
 
@@ -22,4 +22,15 @@ Times prove a retry if one is fine and they are not all the same. A single fine 
 
 Those two would overlook the 409. But they reuse a connection only after reading its last reply, so a request whose equal has succeeded there is new. It is saved under a key that changes with each success, so its own retry on that connection counts once. The cluster's proxy holds the sender's connection, so it keeps the list and tells the node. Other senders are left out, since a program may rely on resending the same bytes.
 
-**What remains.** A request is saved, the connection breaks, and the same bytes come on another. In one history the reply was lost, and in the other it was read and the burst goes on. The cluster sees the same, as it does behind any balancer that shares connections. That request gets 409, or is saved under `keep`. So does one whose equal lies more than 64 different requests back, which bounds the header.
+**Several workers.** syslog-ng has four by default, each with its connection, so each lost its first equal request with no fault. A worker retries before it sends anything else, so a request that follows a success is no retry, unless it has failed over from another address.
+To rule that out, the holder of the connections also wants to have seen its like from that sender: the same length and first 4 KiB, since a proxy must decide before it has the rest. Such a request goes under its turn's key at once, or it could take the plain key from an equal one that is under way. If it only looked alike, and its reply is lost, its retry counts twice.
+
+| A burst of equal lines, one run each | Before | After |
+| --- | --- | --- |
+| syslog-ng 3.38, connections open | 4,067 of 5,008 | 5,008 |
+| The same at a rate limit | 1,906 of 2,008 | 2,008 |
+| syslog-ng, just started | 4,241 of 5,000 | 4,995 |
+| rsyslog with up to four workers, just started | 47,696 of 50,000 | 49,872 |
+
+**What remains.** A request is saved, and the same bytes come first on a new connection. In one history the reply was lost, and the end of the old connection too. In the other it was read, and the burst goes on, or another worker joins in. The cluster sees the same, as it does behind any balancer that shares connections. That request gets 409, or is saved under `keep`.
+So does a single line from rsyslog whose equal is not among its connection's last 64: it retries a batch line by line, and comes back to one that failed after the others' successes.

@@ -150,7 +150,8 @@ func TestRsyslogsEqualLinesOutlastARefusal(t *testing.T) {
 					refused = successes > 0
 					return err
 				}
-				if successes++; refused {
+				successes++
+				if refused {
 					return nil
 				}
 			}
