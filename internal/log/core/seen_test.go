@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/log/recovery"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // FNC3. A log may be ready to resume long after the node first asked.
@@ -60,4 +61,15 @@ func TestNoLogResumesWhileOneIsOnOldDisks(t *testing.T) {
 		}
 		wantResumed("in the end", 3)
 	}
+}
+
+// All disks were rolled back. But c is silent and b's is empty, so a may only have been behind.
+func TestALogWithoutAnIntactMajorityShowsOldDisks(t *testing.T) {
+	old := recovery.Replica{State: recovery.Recovering, Last: recovery.EntryID{Epoch: 1, Position: 50}, Committed: recovery.Voters{Position: 1, Names: []string{"a", "b", "c"}}}
+	surveys := []recovery.Survey{{Node: "a", Replicas: []recovery.Replica{old}}, {Node: "b"}, {Node: "c", Silence: "down"}}
+	isolate.ExpectFailure(t, "OLD1", isolate.Limits{}, func(t *testing.T) {
+		if len(recovery.OnOldDisks(surveys, map[logtypes.Shard]logtypes.Position{0: 100}, nil)) == 0 {
+			t.Error("the idle logs may resume")
+		}
+	})
 }

@@ -106,7 +106,7 @@ func OnOldDisks(surveys []Survey, seen map[logtypes.Shard]logtypes.Position, ear
 	slices.Sort(known)
 	for _, shard := range slices.Compact(known) {
 		v := newLogView(byLog[shard], seen[shard])
-		if !v.superseded() && !v.reachesSeen() && (v.onOldDisks(answered) || slices.Contains(earlier, shard)) {
+		if v.onOldDisks(answered) || !v.reachesSeen() && slices.Contains(earlier, shard) {
 			logs = append(logs, shard)
 		}
 	}
@@ -132,7 +132,7 @@ func NewPlan(surveys []Survey, shards, replicas int, seen Seen, now time.Time) *
 	for slot := range views {
 		shard := logtypes.Shard(slot) - 1 // the control log wraps round to come first
 		views[slot] = newLogView(byLog[shard], seen.Positions[shard])
-		p.Outdated = p.Outdated || views[slot].superseded() || views[slot].onOldDisks(answered)
+		p.Outdated = p.Outdated || views[slot].onOldDisks(answered)
 	}
 
 	groups, loss := map[string]int{}, xxh3.New()
@@ -293,9 +293,9 @@ func (v *logView) superseded() bool {
 }
 
 // onOldDisks reports whether vouching would resume the log without a record that a client has seen.
-// An intact majority has every committed record, so one of those disks must be an old copy.
+// An intact majority has every committed record, so one of those disks must be an old copy, or have been left behind.
 func (v *logView) onOldDisks(answered map[string]bool) bool {
-	return v.judge(answered, true).Need == NeedsVouching && !v.reachesSeen()
+	return v.superseded() || v.judge(answered, true).Need == NeedsVouching && !v.reachesSeen()
 }
 
 func (v *logView) reachesSeen() bool {
