@@ -33,7 +33,7 @@ type Recover struct {
 	ConfirmTime      bool `help:"After all log nodes' machines were off, or their clocks were set ahead, give your word that those clocks are right. Events that are past their retention by them are deleted for good."`
 	OriginalIsGone   bool `help:"If the log nodes run on clones or snapshots of a cluster's disks, give your word that it will never run from others again. What only those name in the blob store is deleted for good."`
 	EndReplays       bool `help:"After a restore or an accepted loss, give your word that senders have nothing more to replay, and that shippers hold no events which were deleted. Requests then need no epoch."`
-	DiscardGivenUp   bool `help:"Delete for good the blocks that accepted losses gave up. Until then no delete or drop erases them."`
+	DiscardGivenUp   bool `help:"Delete for good the blocks that accepted losses gave up. Until then nothing expires in them."`
 }
 
 // Run says what the cluster knows, and then does what the flags allow. It fails unless every log serves in the end.
@@ -133,7 +133,7 @@ func writeAftermath(w io.Writer, plan client.RecoveryPlan) {
 			"  'shardlog recover --discard-given-up' erases them, once any upgrade is finalized.\n", plan.ForgottenTenants)
 	}
 	if len(plan.GivenUp) > 0 {
-		fmt.Fprintf(w, "%s keep the blocks that an accepted loss gave up. NO DELETE OR DROP ERASES THOSE.\n"+
+		fmt.Fprintf(w, "%s keep the blocks that an accepted loss gave up. NOTHING EXPIRES IN THOSE.\n"+
 			"  Once nobody hopes to salvage them, run 'shardlog recover --discard-given-up'.\n", nameLogs(client.WaitingLogs{Shards: plan.GivenUp}))
 	}
 }

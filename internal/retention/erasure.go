@@ -23,8 +23,9 @@ type erasure struct {
 	through logtypes.Position
 	latest  logtypes.Time
 	// listed is the last name that has been accounted for. A shard may have more than one chore has time to list.
-	listed string
-	fields map[shard.DatasetID]*fieldSearch
+	listed  string
+	fields  map[shard.DatasetID]*fieldSearch
+	givenUp []*givenUpErasure
 }
 
 // erasable returns the deletes whose blocks have all been collected. Its through is zero if there are none.
@@ -45,11 +46,18 @@ var errUnerased = errors.New("deleted events may still be on a disk")
 
 // finishErasure has the log forget the deletes that are erasable, once they are erased.
 func (n *Node) finishErasure(ctx context.Context, c chore, v worker.View) error {
+	var holds bool
+	n.worker.Reader.Peek(v.Shard, func(c *shard.Catalog) { holds = c.HoldsOrphans() })
 	n.mu.Lock()
 	e := n.erasures[v.Shard]
 	if e == nil || !slices.ContainsFunc(v.Datasets, e.concerns) {
 		e = new(erasable(v))
 		e.fields, n.erasures[v.Shard] = map[shard.DatasetID]*fieldSearch{}, e
+		for _, d := range v.Datasets {
+			if isHome := n.cfg.Layout.Home(d.ID) == v.Shard; e.concerns(d) && (isHome || holds) {
+				e.givenUp = append(e.givenUp, &givenUpErasure{dataset: d.ID, deletes: d.Retired, everywhere: isHome})
+			}
+		}
 	}
 	n.mu.Unlock()
 
@@ -69,16 +77,26 @@ func (n *Node) finishErasure(ctx context.Context, c chore, v worker.View) error 
 		err = n.cfg.Blobs.Erase(ctx, shard.BlobPrefixOf(v.Shard))
 	}
 	if err == nil {
+		err = n.eraseGivenUp(ctx, v.Shard, e.givenUp...)
+	}
+	if err == nil {
 		afterDrop := slices.ContainsFunc(v.Datasets, func(d worker.Dataset) bool { return e.concerns(d) && d.Settings.LastDrop != 0 })
 		_, err = n.append(ctx, v.Shard, &shard.Collected{Through: e.through, AfterDrop: afterDrop && n.isAtV3()})
 	}
-
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	if err == nil {
+		n.mu.Lock()
 		delete(n.erasures, v.Shard)
-	} else if errors.Is(err, errUnerased) || errors.Is(err, blob.ErrUnavailable) {
+		n.mu.Unlock()
+	}
+	return n.restIfUnerased(c, err)
+}
+
+// restIfUnerased puts off a chore that has to wait for a blob node, and returns the error if it is worth a warning.
+func (n *Node) restIfUnerased(c chore, err error) error {
+	if errors.Is(err, errUnerased) || errors.Is(err, blob.ErrUnavailable) {
+		n.mu.Lock()
 		n.notBefore[c] = time.Now().Add(n.timing.round)
+		n.mu.Unlock()
 	}
 	if errors.Is(err, errUnerased) {
 		return nil // status reports a node that is away

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -261,13 +263,116 @@ func TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother(t *testing.T) {
 	})
 }
 
+// uploadOf puts a block in the shard that is to lose records, with an event for each name.
+func (a *afterALoss) uploadOf(id shard.DatasetID, names ...string) shard.Upload {
+	now := logtypes.TimeOf(time.Now())
+	var rows []block.Row
+	for _, name := range names {
+		rows = append(rows, block.Row{Time: int64(now), Fields: map[string]any{"who": name, "is_" + name: true}})
+	}
+	data, err := block.Build(rows, block.Fast)
+	a.must(err)
+	b, err := a.writer.NewBlock(a.Context(), id, a.lost, 0)
+	a.must(cmp.Or(err, a.store.Put(a.Context(), b.Name(a.lost), data)))
+	return shard.Upload{Blob: b, Rows: uint32(len(rows)), MinTime: now, MaxTime: now}
+}
+
+// expectStored takes the names of all such events, once for each copy.
+func (a *afterALoss) expectStored(want string) {
+	a.Helper()
+	var got []string
+	for _, name := range a.store.Names() {
+		data, _ := a.store.Get(a.Context(), name, 0, blob.ToEnd)
+		if b, err := block.Open(data); err == nil {
+			for _, f := range shard.FieldsOf(b.Header) {
+				if who, ok := strings.CutPrefix(f.Name, "is_"); ok {
+					got = append(got, who)
+				}
+			}
+		}
+	}
+	slices.Sort(got)
+	if strings.Join(got, " ") != want {
+		a.Errorf("the store has %v, want %s", got, want)
+	}
+}
+
+// NZ2.
 func TestAGivenUpBlockIsErasedInTime(t *testing.T) {
+	for what, left := range map[string]string{
+		"a delete": "bob cy live other", "two deletes": "cy live other", "a delete before the events": "ada ada bob cy live other",
+		"a delete that only the other shard had lost": "bob cy live other", "a drop": "other", "a purge": "other",
+	} {
+		t.Run(what, func(t *testing.T) {
+			simtime.Test(t, func(t *testing.T) {
+				a, logs := beforeALoss(t, 2)
+				a.configure(0, shard.MinEraseWithin)
+				if what == "a delete before the events" {
+					a.retire(a.deleteWhere("who = 'ada'", shard.Interval{}))
+				}
+				last := a.append(a.lost, &shard.Release{})
+				a.uploadOf(a.id, "ada", "bob")
+				a.uploadOf(a.id, "ada")
+				a.uploadOf(a.id, "cy")
+				a.uploadOf(shard.DatasetID{Tenant: 2, Name: "d"}, "other")
+				a.must(cmp.Or(logs.Lose(a.lost, last), clusterOf(a.writer).Reconcile(t.Context())))
+				live := &shard.Data{Dataset: a.id, Batches: []shard.Batch{{Key: shard.Key{1}}}, Block: a.uploadOf(a.id, "live"), KeyWindow: time.Hour}
+				a.must(clusterOf(a.writer).EndReplays(t.Context(), writer.NamedEpoch(a.inEpoch())))
+				a.append(a.lost, live)
+				n, dropped := a.newWorker(logs, 0), new(atomic.Bool)
+				n.cfg.Dropped = func(shard.TenantID) bool { return dropped.Load() }
+				defer a.run(n)()
+				switch what {
+				case "two deletes":
+					a.retire(a.deleteWhere("who = 'bob'", shard.Interval{}))
+					time.Sleep(shard.MinEraseWithin)
+					fallthrough
+				case "a delete": // only the home gets it, so nothing else has a reason to touch the live block
+					a.retire(a.deleteWhere("who IN ('ada', 'live', 'other')", shard.Interval{}))
+				case "a delete that only the other shard had lost":
+					at := a.append(a.lost, &shard.Delete{Dataset: a.id, Where: "who = 'ada'", Key: shard.KeyOf("lost"), KeyWindow: time.Hour, Meaning: shard.Meaning{Dialect: 1}, Origin: 1})
+					a.append(a.lost, &shard.Restamp{Dataset: a.id, Stamp: at, Blocks: []shard.BlockID{1}})
+				case "a drop":
+					a.must(a.writer.Drop(a.inEpoch(), a.id, "token"))
+				case "a purge":
+					dropped.Store(true)
+					n.TenantsChanged()
+				}
+				time.Sleep(shard.MinEraseWithin)
+				a.expectStored(left)
+				if left, _ := a.writer.Unerased(a.Context(), a.id); len(left) > 0 {
+					a.Errorf("%v are still listed", left)
+				}
+				time.Sleep(time.Hour)
+				a.expectStored(left)
+			})
+		})
+	}
+}
+
+// The home has forgotten the delete by the time that the other shard loses the block's record.
+func TestADeleteThatWasErasedBeforeTheLossReachesAGivenUpBlock(t *testing.T) {
 	isolate.ExpectFailure(t, "NZ2", isolate.Limits{}, func(t *testing.T) {
-		testAfterALoss(t, func(a *afterALoss) {
-			a.configure(0, shard.MinEraseWithin)
-			a.retire(a.deleteWhere("a = 'b'", shard.Interval{}))
-			time.Sleep(30 * time.Minute)
-			a.expect(false, a.young)
+		simtime.Test(t, func(t *testing.T) {
+			a, logs := beforeALoss(t, 2)
+			last := a.append(a.lost, &shard.Release{})
+			a.uploadOf(a.id, "ada", "bob")
+			time.Sleep(time.Minute)
+			a.retire(a.deleteWhere("who = 'ada'", shard.Interval{}))
+			logs.SetHook(func(_ context.Context, call logtest.Call) error {
+				if call.Shard == a.lost {
+					return log.ErrUnavailable
+				}
+				return nil
+			})
+			stop := a.run(a.newWorker(logs, 0))
+			time.Sleep(time.Hour)
+			stop()
+			logs.SetHook(nil)
+			a.must(cmp.Or(logs.Lose(a.lost, last), clusterOf(a.writer).Reconcile(t.Context())))
+			defer a.run(a.newWorker(logs, 0))()
+			time.Sleep(time.Hour)
+			a.expectStored("bob")
 		})
 	})
 }

@@ -18,7 +18,7 @@ func (n *Node) Warning() string {
 		held = append(held, fmt.Sprintf("nothing expires in %d datasets, whose retention is held after a restore or an accepted loss", datasets))
 	}
 	if shards > 0 {
-		held = append(held, fmt.Sprintf("%d shards keep the blocks that an accepted loss gave up, which no delete or drop erases", shards))
+		held = append(held, fmt.Sprintf("%d shards keep the blocks that an accepted loss gave up, which no retention reaches", shards))
 	}
 	if len(held) == 0 {
 		return ""

@@ -112,7 +112,10 @@ type Node struct {
 	// storeFull is set if the blob store had no room for the last checkpoint.
 	storeFull atomic.Bool
 	fullness  fullness
-	work      sync.WaitGroup
+	holds     holdSurvey
+	// erasedDrops has, by dataset, the last drop that is known to have left no given-up block.
+	erasedDrops sync.Map
+	work        sync.WaitGroup
 	// images bounds the memory of checkpoints in progress to imageBytes.
 	images     *semaphore.Weighted
 	imageBytes int64
@@ -325,10 +328,8 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 	for _, d := range v.Datasets {
 		if n.cfg.Dropped != nil && n.cfg.Dropped(d.ID.Tenant) {
 			delete(n.homes, d.ID)
-			n.start(ctx, chore{"purge", v.Shard, d.ID}, func(ctx context.Context) error {
-				_, err := n.append(ctx, v.Shard, &shard.Purge{Dataset: d.ID, Noted: n.isAtV3()})
-				return err
-			})
+			n.erasedDrops.Delete(d.ID)
+			n.start(ctx, chore{"purge", v.Shard, d.ID}, func(ctx context.Context) error { return n.purge(ctx, v.Shard, d.ID) })
 			continue
 		}
 		if at := n.timing.nextExpiry(&d.Dataset); expiryDue(at) {
@@ -340,6 +341,9 @@ func (n *Node) look(ctx context.Context, v worker.View) {
 			}
 		}
 		n.lookForStragglers(ctx, v.Shard, d, now, unwitnessed, expiryDue)
+		if turn == 0 {
+			n.lookAtDrop(ctx, v.Shard, d)
+		}
 		n.lookAtLeftover(ctx, v.Shard, d, now)
 		if d.Exists {
 			n.lookAtHome(ctx, v, d, now, turn, due)
@@ -428,7 +432,7 @@ func (n *Node) start(ctx context.Context, c chore, do func(context.Context) erro
 	most := maxChores
 	if c.what == "resize" || c.what == "settle" {
 		most *= 2
-	} else if c.what == lookForADrop || c.what == "erase" { // these may all be waiting for one node that is down
+	} else if c.what == lookForADrop || c.what == "erase" || c.what == "purge" { // these may all be waiting for one node that is down
 		most /= 2
 	}
 	if len(n.chores) >= most {
@@ -465,6 +469,16 @@ func (n *Node) append(ctx context.Context, s logtypes.Shard, r shard.Record) (ap
 		err = n.worker.Reader.Await(ctx, s, result.Position)
 	}
 	return err == nil && result.Outcome == shard.Applied, err
+}
+
+func (n *Node) purge(ctx context.Context, s logtypes.Shard, id shard.DatasetID) error {
+	if s == n.cfg.Layout.Home(id) || s == n.cfg.Layout.Directory(id.Tenant) { // either may have lost its name
+		if err := n.eraseGivenUp(ctx, s, &givenUpErasure{dataset: id, ofPurge: true, everywhere: true}); err != nil {
+			return n.restIfUnerased(chore{"purge", s, id}, err)
+		}
+	}
+	_, err := n.append(ctx, s, &shard.Purge{Dataset: id, Noted: n.isAtV3()})
+	return err
 }
 
 func (n *Node) expire(ctx context.Context, s logtypes.Shard, id shard.DatasetID) error {

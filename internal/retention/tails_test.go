@@ -2,6 +2,7 @@ package retention
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -22,6 +23,17 @@ func TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits(t *testing.T) {
 		_, err := s.writer.Replace(s.Context(), s.id, table, "")
 		return err
 	}
+	remove := func(times int) func(*oneShard) error {
+		return func(s *oneShard) error {
+			for range times {
+				if _, err := s.writer.Delete(s.Context(), s.id, writer.Deletion{Where: "true", Force: true}); err != nil {
+					return err
+				}
+			}
+			s.mustSave(100, 0)
+			return nil
+		}
+	}
 	for what, happen := range map[string]func(*oneShard) error{
 		"nothing":      func(*oneShard) error { return nil },
 		"a full store": func(s *oneShard) error { s.store.limit.Store(0); return nil },
@@ -29,10 +41,13 @@ func TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits(t *testing.T) {
 			s.config.Blobs = refusingStore{s.store}
 			return replace(s)
 		},
-		"a delete": func(s *oneShard) error {
-			_, err := s.writer.Delete(s.Context(), s.id, writer.Deletion{Where: "true"})
-			s.mustSave(100, 0)
-			return err
+		"a delete":     remove(1),
+		"many deletes": remove(33),
+		"deletes that near their quota": func(s *oneShard) error {
+			deleted, err := s.writer.Append(s.Context(), 0, &shard.Delete{Dataset: s.id, Where: "a = 1", Key: shard.KeyOf("a"), KeyWindow: time.Hour, Meaning: shard.Meaning{Dialect: 1}})
+			_, hastenErr := s.writer.Append(s.Context(), 0, &shard.Hasten{Dataset: s.id})
+			_, retireErr := s.writer.Append(s.Context(), 0, &shard.Restamp{Dataset: s.id, Stamp: deleted.Position, Blocks: []shard.BlockID{1}})
+			return errors.Join(err, hastenErr, retireErr)
 		},
 		"a replacement": replace,
 		"a short erase_within": func(s *oneShard) error {
@@ -48,7 +63,7 @@ func TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits(t *testing.T) {
 				t.Fatal(err, failure)
 			}
 			defer s.startWorker()()
-			for _, wantKept := range []bool{what == "nothing" || what == "a replacement", false} {
+			for _, wantKept := range []bool{what == "nothing" || what == "a replacement" || what == "a delete", false} {
 				time.Sleep(270 * time.Second)
 				if _, err := s.config.Log.Read(t.Context(), 0, pin.Position, 1); (err == nil) != wantKept {
 					t.Errorf("after %s, the log should be kept: %v, but reading it got %v", what, wantKept, err)

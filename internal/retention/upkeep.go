@@ -82,14 +82,14 @@ func (n *Node) isTrimmed(v worker.View) bool {
 	return v.Floor <= n.trimmed[v.Shard]
 }
 
-// lifeOfTailPins lets tails hold up neither an erasure nor the freeing of a full store.
+// lifeOfTailPins lets tails hold up no erasure past its bound, no new delete, and not the freeing of a full store.
 func (n *Node) lifeOfTailPins(v worker.View) time.Duration {
-	const shareOfErasure = 20
+	const shareOfErasure, fewDeletes = 20, 32
 	life := n.timing.evictTails
 	for _, d := range v.Datasets {
 		life = min(life, d.Settings.ErasureBound()/shareOfErasure)
-		// A replacement's has no origin. Tables are refreshed all the time, and the bound above is enough for them.
-		if slices.ContainsFunc(d.Retired, func(r shard.Retired) bool { return r.Origin != 0 }) {
+		// Deletes count towards quotas until they are erased.
+		if len(d.Retired) > fewDeletes || len(d.Retired) > 0 && d.Retired[0].Position <= d.Hastened {
 			life = min(life, n.timing.evict)
 		}
 	}
@@ -211,17 +211,17 @@ func (n *Node) checkpoint(ctx context.Context, s logtypes.Shard) error {
 	return err
 }
 
-// store puts a checkpoint, and reads it back.
+// store puts a blob, and reads it back.
 func (n *Node) store(ctx context.Context, name string, image []byte) error {
 	if err := n.cfg.Blobs.Put(ctx, name, image); err != nil {
-		return fmt.Errorf("storing a checkpoint: %w", err)
+		return fmt.Errorf("storing %s: %w", name, err)
 	}
 	stored, err := n.cfg.Blobs.Get(ctx, name, 0, blob.ToEnd)
 	if err != nil {
-		return fmt.Errorf("reading a checkpoint back: %w", err)
+		return fmt.Errorf("reading %s back: %w", name, err)
 	}
 	if !bytes.Equal(stored, image) {
-		return fmt.Errorf("checkpoint %s reads back as other bytes", name)
+		return fmt.Errorf("%s reads back as other bytes", name)
 	}
 	return nil
 }

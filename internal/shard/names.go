@@ -114,7 +114,7 @@ type BlobID struct {
 }
 
 // Owner is a 28-bit hash of a dataset's name, which the names of its blocks carry. It is all that tells whose
-// a block is once the record that added it has been lost (see rollback_hold.go). Blobs that are not blocks have zero.
+// a block is once the record that added it has been lost (see rollback_hold.go). Its saved slices do too. Other blobs have zero.
 //
 // Earlier builds left those bits random. So they count only where they equal the Owner of a dataset that is known.
 // The 56 or more other bits keep apart the names of one dataset in one shard and one second.

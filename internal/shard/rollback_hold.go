@@ -9,8 +9,8 @@ import (
 )
 
 // After an accepted loss, the blobs that only the given-up records name are orphans, and yet may be the only copy of
-// acknowledged events. So they are held until an operator discards them. No delete, drop, expiry or lapse of time
-// takes them: each of those would destroy other events too. Like a backup, they are thus outside erase_within.
+// acknowledged events. So they are held until an operator discards them. No expiry or lapse of time
+// takes them. A delete or a drop takes just its own events: see retention/givenup.go.
 
 // namedAhead covers blobs whose names were chosen for a moment a little later than their upload.
 const namedAhead = time.Minute

@@ -223,6 +223,9 @@ func TestSendersReplayBlindlyAfterAnAcceptedLoss(t *testing.T) {
 		l.Node("log-1").AwaitReady()
 		l.Node("log-3").Kill()
 		return func() {
+			for n := range 23 { // no delete takes these
+				l.call(http.StatusOK, eventOf(name, "cy", n))
+			}
 			l.Node("log-1").Kill()
 			l.Node("log-2").Kill()
 			l.Node("log-3").Start()

@@ -372,7 +372,7 @@ func (d *draft) commit(ctx context.Context, views []savedView) (err error) {
 		return errors.New("the dataset has as many slices as it may")
 	}
 	client, in := d.cfg.Writer, d.snapshots[0].Shard
-	record.Slice.Blob, err = client.NewBlob(ctx, in, 0)
+	record.Slice.Blob, err = client.NewBlock(ctx, d.job.Dataset, in, 0)
 	if err != nil {
 		return err
 	}
