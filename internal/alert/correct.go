@@ -66,11 +66,21 @@ func (r *runner) retell(restored *rules.Rule) {
 		}
 	}
 	telling.Wait()
-	// Any record shows later evaluators that this is done. Without it they tell them once more.
-	_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now()})
+	// Without this record later evaluators tell them once more.
+	_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now(), Retold: e.isAtV3()})
 }
 
-// needsRetelling reports whether a rule has alerts and people to tell, and no record in a history of its log.
+// noteUntold comes before a rule's first evaluation in a history, whose record would hide that it needsRetelling.
+func (r *runner) noteUntold() {
+	r.mu.Lock()
+	isDue := r.restored != nil && !r.rule.Untold
+	r.mu.Unlock()
+	if e := r.directory.evaluator; isDue && e.isAtV3() {
+		_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now(), Untold: true}) // the rule must be evaluated anyway
+	}
+}
+
+// needsRetelling reports whether a rule has alerts and people to tell, and no record in a history of its log but after noteUntold.
 func needsRetelling(rule *rules.Rule, history uint64) bool {
-	return rule.Touched.History() < history && len(rule.Alerts) > 0 && slices.ContainsFunc(rule.Targets, func(t rules.Target) bool { return isPeople(t.Address) })
+	return rule.Untold || rule.Touched.History() < history && len(rule.Alerts) > 0 && slices.ContainsFunc(rule.Targets, func(t rules.Target) bool { return isPeople(t.Address) })
 }

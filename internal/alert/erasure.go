@@ -347,9 +347,10 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 	default:
 		wasSought, unfound := search.soughtEverywhere(ctx, s), len(erased)
 		erased = slices.DeleteFunc(erased, func(change rules.ErasedChange) bool {
-			left := decodeLabels(change.Labels)
-			for name, text := range decodeLabels(rule.Alerts[change.Seq].Labels) {
-				if left[name] != text && wasSought(name, text) {
+			left, a := decodeLabels(change.Labels), rule.Alerts[change.Seq]
+			predatesEdit := min(a.Since, rule.Now) <= rule.DefinedAt.Add(e.erasureTiming.spread) // that stamp may trail
+			for name, text := range decodeLabels(a.Labels) {
+				if left[name] != text && wasSought(name, text, predatesEdit) {
 					return false
 				}
 			}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/query"
+	"github.com/lanternwatch/shardlog/internal/rules"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -192,21 +193,26 @@ func TestALabelThatWasNotSoughtEndsNoAlertUntilItsDatasetIsDropped(t *testing.T)
 }
 
 // The delete took the events of a.
-func TestAnUnnestedLabelIsErasedWithoutAnAnswer(t *testing.T) {
+func TestAnAggregatedLabelIsErasedWithoutAnAnswer(t *testing.T) {
 	isolate.ExpectFailure(t, "PRB5", isolate.Limits{}, func(t *testing.T) {
 		withAudience(t, func(r heardRule) {
-			r.eraseWhileUnknown(unnestedHosts)
+			r.eraseWhileUnknown(`{"sql": "SELECT string_agg(name, ',') AS host FROM d", "every": "1s", "for": "0s"}`)
 			r.wantOpen("unknown")
 		})
 	})
 }
 
-// The delete left the events of a.
-func TestAnUnnestedLabelOfAnEarlierQueryIsSpared(t *testing.T) {
-	isolate.ExpectFailure(t, "PRB5", isolate.Limits{}, func(t *testing.T) {
-		withAudience(t, func(r heardRule) {
-			r.eraseWhileUnknown(unnestedHosts, `{"sql": "SELECT count(*) FROM d", "every": "1s", "for": "0s"}`)
-			r.wantOpen("a unknown")
-		})
-	})
+// PRB5. The delete left the events of a.
+func TestAnUntracedLabelOfAnEarlierQueryIsSpared(t *testing.T) {
+	for earlier, open := range map[string]string{"string_agg(name, ',')": "a unknown", "name": "unknown"} {
+		for _, later := range []string{"SELECT count(*) FROM d", "SELECT host FROM d"} {
+			withAudience(t, func(r heardRule) {
+				first := Definition{SQL: "SELECT " + earlier + " AS host FROM d", Every: "1s", For: "0s"}
+				next := Definition{SQL: later, Every: "1s", For: "0s"}
+				next.FormerLabels = first.formerLabels(next, []rules.Alert{{Labels: labelsOf("a")}})
+				r.eraseWhileUnknown(string(encode(first)), string(encode(next)))
+				r.wantOpen(open)
+			})
+		}
+	}
 }

@@ -80,12 +80,19 @@ func (r *runner) sendNotice(ctx context.Context, n *notice, to rules.Address, ru
 	var toldAt logtypes.Time
 	var err error
 	for wait := minBackoff; ctx.Err() == nil; wait = min(2*wait, repeatEvery) {
+		if toldAt == 0 {
+			ended = e.keepOpen(openNotice{to, r.id, rule.TenantName, record.Labels, record.Now, e.clock.now().Add(diskWait), record.Outage, rule.Seq})
+			e.awaitNoticesSaved(ctx)
+			if ctx.Err() != nil {
+				ended()
+				return
+			}
+		}
 		err = e.send(ctx, maxTryTimeout, to, []notify.Message{message}, e.clock.now(), err != nil)
 		if notify.MayHaveTaken(err) {
 			toldAt = e.clock.now()
-			if ended == nil {
-				ended = e.keepOpen(openNotice{to, r.id, rule.TenantName, record.Labels, record.Now, toldAt, record.Outage, rule.Seq})
-			}
+		} else if toldAt == 0 {
+			ended()
 		}
 		if err == nil && to.Type != notify.Alertmanager {
 			<-ctx.Done()

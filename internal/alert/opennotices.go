@@ -1,10 +1,12 @@
 package alert
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -14,6 +16,9 @@ import (
 // Only its sender knows of a notice. So it keeps those that it has yet to end in a file, for after a restart.
 
 const noticesFile = "alert-notices.json"
+
+// diskWait is the longest that a stuck disk holds up a notice.
+const diskWait = 500 * time.Millisecond
 
 // openNotice has what endNotice needs, and nothing that came from events.
 type openNotice struct {
@@ -26,24 +31,41 @@ type openNotice struct {
 
 // openNotices is safe for concurrent use.
 type openNotices struct {
-	all     sync.Map // with an openNotice for each key
-	unsaved atomic.Bool
-	saving  sync.Mutex
+	all sync.Map // with an openNotice for each key
+	// nextSave is closed by the save that has yet to begin, if one is due.
+	nextSave atomic.Pointer[chan struct{}]
+	saving   sync.Mutex
 }
 
-// keepOpen has a notice in the file until ended is called while the node runs. No notice waits for the disk.
+// keepOpen has a notice in the file, soon, until ended is called while the node runs.
 func (e *Evaluator) keepOpen(n openNotice) (ended func()) {
-	saveSoon := func() {
-		if !e.openNotices.unsaved.Swap(true) {
-			go e.saveNotices()
-		}
-	}
 	e.openNotices.all.Store(n, nil)
-	saveSoon()
+	e.saveNoticesSoon()
 	return func() {
 		if e.ctx.Err() == nil {
 			e.openNotices.all.Delete(n)
-			saveSoon()
+			e.saveNoticesSoon()
+		}
+	}
+}
+
+// awaitNoticesSaved comes before a call, since the node may die in that.
+func (e *Evaluator) awaitNoticesSaved(ctx context.Context) {
+	select {
+	case <-e.saveNoticesSoon():
+	case <-time.After(diskWait):
+	case <-ctx.Done():
+	}
+}
+
+func (e *Evaluator) saveNoticesSoon() <-chan struct{} {
+	for saved := make(chan struct{}); ; {
+		if due := e.openNotices.nextSave.Load(); due != nil {
+			return *due
+		}
+		if e.openNotices.nextSave.CompareAndSwap(nil, &saved) {
+			go e.saveNotices()
+			return saved
 		}
 	}
 }
@@ -52,7 +74,7 @@ func (e *Evaluator) saveNotices() {
 	open := &e.openNotices
 	open.saving.Lock()
 	defer open.saving.Unlock()
-	open.unsaved.Store(false)
+	defer close(*open.nextSave.Swap(nil))
 	if err := e.saveJSON(noticesFile, slices.Collect(maps.Keys(maps.Collect(open.all.Range)))); err != nil {
 		e.logger.Warn("cannot note which notices are still to be ended", "error", err)
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/lanternwatch/shardlog/internal/rules"
+	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/inspect"
 )
 
@@ -18,10 +20,13 @@ const maxFormerLabels, maxFormerSources, maxSourceBytes = 256, 32, 512
 // anyLabel is the name under which a literal is hashed. No label of a definition has it.
 const anyLabel = ""
 
+// untracedLabel is the name under which that of a label is hashed, if an earlier query gave it from where no search looks.
+const untracedLabel = "\x00"
+
 func labelHash(name, text string) uint64 { return xxh3.HashStringSeed(text, xxh3.HashString(name)) }
 
-// formerLabels returns the FormerLabels of a definition that follows d.
-func (d *Definition) formerLabels(next Definition) []uint64 {
+// formerLabels returns the FormerLabels of a definition that follows d, whose rule has some alerts.
+func (d *Definition) formerLabels(next Definition, alerts []rules.Alert) []uint64 {
 	former := slices.Clone(d.FormerLabels)
 	for _, name := range slices.Sorted(maps.Keys(d.Labels)) {
 		text, stays := next.Labels[name]
@@ -35,7 +40,35 @@ func (d *Definition) formerLabels(next Definition) []uint64 {
 			former = append(former, hash)
 		}
 	}
+	for _, name := range d.untracedLabels(next, alerts) {
+		if hash := labelHash(untracedLabel, name); !slices.Contains(former, hash) {
+			former = append(former, hash)
+		}
+	}
 	return former[max(0, len(former)-maxFormerLabels):]
+}
+
+// untracedLabels names those of the alerts' labels that the FormerSources of the next definition will not lead to.
+func (d *Definition) untracedLabels(next Definition, alerts []rules.Alert) []string {
+	if d.SQL == next.SQL {
+		return nil
+	}
+	labels := map[string]string{}
+	for _, a := range alerts {
+		maps.Copy(labels, decodeLabels(a.Labels))
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(labels)), func(name string) bool {
+		sources, traced := labelSources(d.SQL, name)
+		return traced && !slices.ContainsFunc(sources, func(e inspect.EventExpression) bool { return len(e.Text) > maxSourceBytes })
+	})
+}
+
+// labelSources is inspect.ColumnSources for a label. No search looks in the time.
+func labelSources(query, name string) (sources []inspect.EventExpression, traced bool) {
+	unnumbered := strings.TrimSuffix(strings.TrimRight(name, "0123456789"), "_") // see distinctNames
+	sources, traced = inspect.ColumnSources(query, name, unnumbered)
+	readsTime := func(e inspect.EventExpression) bool { return slices.Contains(e.Fields, sql.TimeField) }
+	return sources, traced && name != sql.TimeField && !slices.ContainsFunc(sources, readsTime)
 }
 
 // formerSources returns the FormerSources of a definition that follows d.

@@ -259,6 +259,7 @@ func (r *runner) run() {
 	var answer *wholeAnswer
 	err := errSuperseded
 	if s.runs() && !stopped && r.directory.peerStatus().current {
+		r.noteUntold()
 		answer, err = r.evaluate(rule, s, begun)
 	}
 

@@ -36,8 +36,8 @@ type sighting struct {
 
 // column is a field of a dataset or an expression over some, as SQL.
 type column struct {
-	dataset, sql string
-	isComputed   bool
+	dataset, sql      string
+	isComputed, isSet bool
 }
 
 type soughtValue struct {
@@ -62,7 +62,8 @@ func (l *labelSearch) removeFound(ctx context.Context, s *schedule, labelNames, 
 	for _, recent := range []bool{true, false} {
 		for _, c := range columns {
 			err := l.search(ctx, c, recent, missing)
-			if err != nil && !(c.isComputed && isLasting(err)) { // it may be fit only for the rows that the rule keeps
+			// An expression may be fit only for the rows that the rule keeps, and all events' elements may be too many.
+			if err != nil && !c.isSet && !(c.isComputed && isLasting(err)) {
 				return err
 			}
 		}
@@ -121,9 +122,9 @@ func (l *labelSearch) columns(ctx context.Context, s *schedule, labelNames map[s
 			switch {
 			case f.Name == sql.TimeField:
 			case labelNames[f.Name]:
-				named = append(named, column{dataset, quoteName(f.Name), false})
+				named = append(named, column{dataset: dataset, sql: quoteName(f.Name)})
 			case s.mentions(f.Name):
-				mentioned = append(mentioned, column{dataset, quoteName(f.Name), false})
+				mentioned = append(mentioned, column{dataset: dataset, sql: quoteName(f.Name)})
 			}
 		}
 		lacks := func(name string) bool {
@@ -143,29 +144,29 @@ func (s *schedule) isField(e inspect.EventExpression) bool {
 }
 
 func computedColumn(dataset string, e inspect.EventExpression) column {
-	return column{dataset, "(" + e.Text + ")", true}
+	return column{dataset, "(" + e.Text + ")", true, e.IsSet()}
 }
 
 // soughtEverywhere returns a test for a label that removeFound has not found: whether it looked wherever that may be.
-func (l *labelSearch) soughtEverywhere(ctx context.Context, s *schedule) func(name, text string) bool {
+func (l *labelSearch) soughtEverywhere(ctx context.Context, s *schedule) func(name, text string, predatesEdit bool) bool {
 	datasets := s.everRead()
 	allDropped := !slices.ContainsFunc(datasets, func(dataset string) bool {
 		_, err := l.evaluator.cfg.Queries.Describe(ctx, queryTenant(l.tenant), dataset)
 		return dataset == unknownTables || !apierr.Is(err, apierr.NotFound)
 	})
 	sources, traced := map[string][]inspect.EventExpression{}, map[string]bool{}
-	return func(name, text string) bool {
+	return func(name, text string, predatesEdit bool) bool {
 		if _, known := traced[name]; !known {
-			unnumbered := strings.TrimSuffix(strings.TrimRight(name, "0123456789"), "_") // see distinctNames
-			sources[name], traced[name] = inspect.ColumnSources(s.sql, name, unnumbered)
+			sources[name], traced[name] = labelSources(s.sql, name)
 		}
 		passedOver := func(e inspect.EventExpression) bool {
-			return slices.Contains(e.Fields, sql.TimeField) || !s.isField(e) && !slices.ContainsFunc(datasets, func(dataset string) bool {
+			return !s.isField(e) && !slices.ContainsFunc(datasets, func(dataset string) bool {
 				_, known := l.has[soughtValue{computedColumn(dataset, e), text}]
 				return known
 			})
 		}
-		return allDropped || traced[name] && name != sql.TimeField && len(text) <= maxSoughtBytes && !slices.ContainsFunc(sources[name], passedOver)
+		wasUntraced := predatesEdit && slices.Contains(s.formerLabels, labelHash(untracedLabel, name))
+		return allDropped || traced[name] && !wasUntraced && len(text) <= maxSoughtBytes && !slices.ContainsFunc(sources[name], passedOver)
 	}
 }
 
@@ -183,7 +184,11 @@ func (l *labelSearch) search(ctx context.Context, c column, recent bool, missing
 	if len(params) == 0 {
 		return nil
 	}
-	text := fmt.Sprintf("SELECT %[1]s::text FROM %[2]s WHERE %[1]s::text IN (%[3]s)", c.sql, quoteName(c.dataset), strings.Join(placeholders, ", "))
+	selected, from := c.sql, quoteName(c.dataset)
+	if c.isSet {
+		selected, from = "element", fmt.Sprintf("(SELECT time, %s AS element FROM %s) e", selected, from)
+	}
+	text := fmt.Sprintf("SELECT %[1]s::text FROM %[2]s WHERE %[1]s::text IN (%[3]s)", selected, from, strings.Join(placeholders, ", "))
 	if recent {
 		text += " AND time > now() - interval '1 hour'"
 	}

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -265,7 +266,7 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 	old := definitionOf(q.Rule)
 	d.FormerlyRead = old.formerlyRead(d)
 	if s.ClusterVersion() >= version.V3 {
-		d.FormerLabels, d.FormerSources = old.formerLabels(d), old.formerSources(d)
+		d.FormerLabels, d.FormerSources = old.formerLabels(d, cmp.Or(q.Rule, new(rules.Rule)).Alerts), old.formerSources(d)
 	}
 	stored := string(encode(d))
 	if q.Rule != nil && q.Rule.Definition == stored {

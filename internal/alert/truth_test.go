@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
+	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -490,6 +491,44 @@ func TestAFalseAlarmIsEndedAfterItsNodeRestarts(t *testing.T) {
 		if left := loadJSON[[]openNotice](e.cfg.Dir, noticesFile); len(left) > 0 {
 			r.t.Errorf("the file still has %+v", left)
 		}
+	})
+}
+
+// KN15. A node that dies during a call restarts with the file as it was then.
+func TestANoticeIsNotedBeforeItIsSent(t *testing.T) { wantNoticeNotedFirst(t, 0) }
+
+func TestANoticeIsNotedBeforeItIsSentThoughTheDiskIsStuck(t *testing.T) {
+	isolate.ExpectFailure(t, "KN15", isolate.Limits{}, func(t *testing.T) { wantNoticeNotedFirst(t, time.Second) })
+}
+
+type slowDir struct {
+	disk.Dir
+	delay time.Duration
+}
+
+func (d slowDir) Create(name string) (disk.File, error) {
+	time.Sleep(d.delay + time.Millisecond)
+	return d.Dir.Create(name)
+}
+
+func wantNoticeNotedFirst(t *testing.T, diskDelay time.Duration) {
+	withAudience(t, func(r heardRule) {
+		e := r.directory.evaluator
+		r.put(`{"sql": "SELECT 'paged'", "every": "1s", "for": "0s"}`, pager)
+		time.Sleep(time.Second)
+		r.setLogDown(true)
+		e.cfg.Dir = slowDir{e.cfg.Dir, diskDelay}
+		var first sync.Once
+		r.audience.beforePagerDuty(func(string) int {
+			first.Do(func() {
+				if len(loadJSON[[]openNotice](e.cfg.Dir, noticesFile)) == 0 {
+					r.t.Error("the file lacks the notice")
+				}
+			})
+			return http.StatusOK
+		})
+		r.fail()
+		r.wantOpen("unknown", notify.PagerDuty)
 	})
 }
 

@@ -118,11 +118,14 @@ func (r *ruleState) dropEnds(goes func(End) bool) {
 type ForgetEnds struct {
 	Rule ID
 	Now  logtypes.Time
+	// Untold sets the rule's, and Retold clears it. Both are of cluster version 3.
+	Untold, Retold bool
 }
 
 func (r *ForgetEnds) Code(c *codec.Codec, _ []codec.Section) {
 	r.Rule.code(c)
 	codec.Signed(c, &r.Now)
+	c.Sections(codec.FlagSection(tagUntold, &r.Untold), codec.FlagSection(tagRetold, &r.Retold))
 }
 
 func (r *ForgetEnds) judge(m *Machine, at Entry) Outcome {
@@ -132,6 +135,7 @@ func (r *ForgetEnds) judge(m *Machine, at Entry) Outcome {
 		return Stale
 	}
 	m.update(at, t, rule, func() {
+		rule.Untold = r.Untold || rule.Untold && !r.Retold
 		rule.dropEnds(func(e End) bool { return e.Until <= r.Now })
 		for i := range rule.Targets {
 			if target := &rule.Targets[i]; target.RepeatUntil <= r.Now {

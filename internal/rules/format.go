@@ -24,6 +24,8 @@ const (
 	tagCapsBacklogs      codec.Tag = 223
 	tagErasure           codec.Tag = 224
 	tagOnlyValues        codec.Tag = 225
+	tagUntold            codec.Tag = 226
+	tagRetold            codec.Tag = 227
 )
 
 func (r *PutRule) Code(c *codec.Codec, call []codec.Section) {
@@ -157,7 +159,7 @@ func codeRule(c *codec.Codec, r *Rule) {
 func codeAnsweredRule(c *codec.Codec, r *Rule) {
 	codeRule(c, r)
 	hasOutage := r.Outage != 0
-	codeFlags(c, &r.UnknownSilenced, &hasOutage)
+	codeFlags(c, &r.UnknownSilenced, &hasOutage, &r.Untold)
 	if hasOutage {
 		codec.Number(c, &r.Outage)
 	}
@@ -250,7 +252,7 @@ func (m *Machine) Code(c *codec.Codec) {
 func (m *Machine) SilencesAndTrails() codec.Section {
 	var tenants []logtypes.TenantID
 	for id, t := range m.tenants {
-		if t.silencesTouched != 0 || len(t.trail) > 0 {
+		if t.silencesTouched != 0 || len(t.trail) > 0 || slices.ContainsFunc(slices.Collect(maps.Values(t.rules)), func(r *ruleState) bool { return r.Untold }) {
 			tenants = append(tenants, id)
 		}
 	}
@@ -263,7 +265,7 @@ func (m *Machine) SilencesAndTrails() codec.Section {
 			codeSilences(c, &t.silences)
 			codec.Number(c, &t.silencesTouched)
 			for _, name := range slices.Sorted(maps.Keys(t.rules)) {
-				c.Flag(&t.rules[name].UnknownSilenced)
+				codeFlags(c, &t.rules[name].UnknownSilenced, &t.rules[name].Untold)
 			}
 			codec.List(c, &t.trail, func(c *codec.Codec, e *AuditEntry) { e.Code(c) })
 			codec.Number(c, &t.trailDropped)

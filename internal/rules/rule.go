@@ -38,6 +38,8 @@ type Rule struct {
 	UnknownLabels string
 	// UnknownSilenced says that no target has been told of that.
 	UnknownSilenced bool
+	// Untold says that the log has gone back, and that people have yet to be told again of what fires.
+	Untold bool
 	// Outage is that of the change which announced it. A snapshot has it only among the changes.
 	Outage uint64
 	// Now and Positions are those of the last whole answer that was recorded.

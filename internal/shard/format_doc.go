@@ -147,6 +147,8 @@ package shard
 //   - 223, in Evaluation: Empty. Other rules' backlogs count as at most three quarters of the limit.
 //   - 224, in Evaluation, from version 3: Empty. It has no answer, and only ends alerts whose labels are to be erased.
 //   - 225, in Evaluation, from version 3: Empty. It only gives alerts their latest values, which follow their flag 4.
+//   - 226 and 227, in ForgetEnds, from version 3: Empty. They set and clear the rule's flag that people are to be told again
+//     after a rollback. That is 2 among its flags in section 120, and 4 in a reply.
 //   - 102, in Salvage, from version 3 as are the next five: Nothing. The datasets keep their retired deletes.
 //   - 180, in Collected; catalog: Nothing. The text that it drops goes by the shortest erase_within; when that last was.
 //   - 181, in Purge; catalog: Nothing. It is as 180, and the shard notes the tenant; each such tenant, and the time.

@@ -181,7 +181,7 @@ func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
 		"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas,
 		"behind": labelsBehindAnUndeliveredEnd, "relabelled": formerLabelsOfAPausedRule, "mixed": labelsOfAPausedRuleOnMixedTypes,
 		"unknown": labelsOfAnUnknownRule, "dropped": labelsOfADroppedDataset, "rewritten": labelsOfAnEarlierQuery, "compared": labelsThatAnotherUserLetIn,
-		"untraced": labelsThatOnlyAnAnswerHas,
+		"untraced": labelsThatOnlyAnAnswerHas, "unnested": unnestedLabels,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -342,6 +342,23 @@ func labelsThatOnlyAnAnswerHas(t *testing.T, me tenant) {
 	me.awaitHistory("r", "firing name=ADA, firing name=BOB")
 	me.put(client.Rule{Name: "r", SQL: "SELECT upper(alias) AS name FROM (SELECT who AS alias FROM users) u", Every: "1s"})
 	me.awaitHistory("r", "firing name=[erased], firing name=BOB, resolved name=[erased]")
+}
+
+// PRB5.
+func unnestedLabels(t *testing.T, me tenant) {
+	me.send(`{"who": "x", "to": ["ada", "bob"]}`, `{"who": "y", "to": ["cy", "bob"]}`)
+	me.addUsers("watched")
+	rules := map[string]string{"from": `d, unnest(d."to") AS name`, "edited": `d, unnest("to") AS name`}
+	for name, from := range rules {
+		me.put(client.Rule{Name: name, SQL: "SELECT DISTINCT name FROM " + from + " WHERE name IN (SELECT who FROM watched)", Every: "1s"})
+		me.awaitHistory(name, "firing name=ada, firing name=bob")
+	}
+	me.put(client.Rule{Name: "edited", SQL: "SELECT count(*) FROM watched", Every: "1s", Paused: true})
+	me.must(me.DropDataset(t.Context(), "watched"))
+	me.deleteUser("d", "x")
+	for name := range rules {
+		me.awaitHistory(name, "firing name=[erased], firing name=bob, resolved name=[erased]")
+	}
 }
 
 // ALR9.

@@ -13,7 +13,7 @@ import (
 )
 
 // restoreToWhenAFired loses a history in which a's alert ended and b's began. It returns once PagerDuty has a's open again.
-func restoreToWhenAFired(t *testing.T) (isOpen func(summary string) bool) {
+func restoreToWhenAFired(t *testing.T, mutedFirst bool) (isOpen func(summary string) bool) {
 	shardlog := func(args ...string) {
 		if out, err := exec.Command(harness.Binary(t), args...).CombinedOutput(); err != nil {
 			t.Fatalf("%v: %v\n%s", args, err, out)
@@ -36,8 +36,18 @@ func restoreToWhenAFired(t *testing.T) (isOpen func(summary string) bool) {
 	me.add("b", 1)
 	me.awaitPages("b at 1")
 	c.Kill()
-	shardlog("restore", "--from", backups, "--dir", dir)
-	harness.StartIn(t, dir)
+	if mutedFirst {
+		shardlog("restore", "--from", backups, "--dir", dir, "--mute-alerts")
+		c = harness.StartIn(t, dir)
+		me.Client = c.Client(me.token)
+		me.add("c", 1)
+		me.awaitHistory("firing service=a, (firing) service=c")
+		c.Kill()
+		harness.StartIn(t, dir, "--no-mute-alerts")
+	} else {
+		shardlog("restore", "--from", backups, "--dir", dir)
+		harness.StartIn(t, dir)
+	}
 	isOpen = func(summary string) bool {
 		open, _ := me.pager.Alerts()
 		return slices.ContainsFunc(open, func(e standin.Event) bool { return e.Payload.Summary == summary })
@@ -54,13 +64,19 @@ func restoreToWhenAFired(t *testing.T) (isOpen func(summary string) bool) {
 // KN21.
 func TestWhatFiresAfterARestoreIsPagedAgain(t *testing.T) {
 	t.Parallel()
-	restoreToWhenAFired(t)
+	restoreToWhenAFired(t, false)
+}
+
+// KN21. The rule has recorded a change since the restore.
+func TestWhatFiresAfterAMutedRestoreIsPagedAgain(t *testing.T) {
+	t.Parallel()
+	restoreToWhenAFired(t, true)
 }
 
 func TestAnAlertOfALostHistoryIsEnded(t *testing.T) {
 	t.Parallel()
 	isolate.ExpectFailure(t, "KN21", isolate.Limits{}, func(t *testing.T) {
-		isOpen := restoreToWhenAFired(t)
+		isOpen := restoreToWhenAFired(t, false)
 		time.Sleep(6 * time.Second) // within which a change is sent
 		if isOpen("b at 1") {
 			t.Error("PagerDuty still has b's alert open")

@@ -1,6 +1,7 @@
 package inspect
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -22,6 +23,24 @@ type EventExpression struct {
 	Fields []string
 }
 
+// IsSet reports whether it has a value for each element of an array.
+func (e EventExpression) IsSet() bool { return strings.HasPrefix(e.Text, "unnest(") }
+
+// unnested returns the call and the name of its one column, for an unnest in FROM that has an alias. f may be nil.
+func unnested(f *pg.RangeFunction) (call *pg.Node, name string) {
+	if len(f.GetFunctions()) != 1 || f.Ordinality || f.Alias == nil || len(f.Alias.Colnames) > 1 {
+		return nil, ""
+	}
+	call, name = f.Functions[0].GetList().Items[0], f.Alias.Aliasname
+	if c := call.GetFuncCall(); len(c.GetArgs()) != 1 || parse.LastName(c.Funcname) != "unnest" {
+		return nil, ""
+	}
+	if len(f.Alias.Colnames) == 1 {
+		name = parse.LastName(f.Alias.Colnames)
+	}
+	return call, strings.ToLower(name)
+}
+
 // FindLabelSources reads the items of each SELECT in a statement. In one that does not parse it finds none.
 func FindLabelSources(text string) (found LabelSources) {
 	s, parsed, err := parse.Any(text)
@@ -30,7 +49,9 @@ func FindLabelSources(text string) (found LabelSources) {
 	}
 	parse.Walk(parsed, func(part any) {
 		target, _ := part.(*pg.ResTarget)
-		for _, node := range outcomes(target.GetVal()) {
+		function, _ := part.(*pg.RangeFunction)
+		call, _ := unnested(function)
+		for _, node := range outcomes(cmp.Or(target.GetVal(), call)) {
 			if literal := node.GetAConst().GetSval(); literal != nil {
 				found.Literals = append(found.Literals, literal.Sval)
 			} else if e, ok := eventExpression(s, parsed.Version, node); ok {
@@ -49,14 +70,22 @@ func ColumnSources(text string, columns ...string) (sources []EventExpression, t
 		return nil, false
 	}
 	var items []*pg.Node
-	made := map[string][]*pg.Node{} // the items that give a name a new meaning
-	hidesNames, joins := false, false
+	made := map[string][]*pg.Node{}     // the items that give a name a new meaning
+	elements := map[string][]*pg.Node{} // and the calls in FROM that do
+	hidesNames, joins, renamed := false, false, 0
 	parse.Walk(parsed, func(part any) {
 		switch part := part.(type) {
 		case *pg.RangeFunction:
-			hidesNames = true
+			call, name := unnested(part)
+			if call != nil {
+				for _, name := range slices.Compact([]string{name, strings.ToLower(part.Alias.Aliasname)}) {
+					elements[name] = append(elements[name], call)
+				}
+				renamed -= len(part.Alias.Colnames)
+			}
+			hidesNames = hidesNames || call == nil
 		case *pg.Alias:
-			hidesNames = hidesNames || len(part.GetColnames()) > 0
+			renamed += len(part.GetColnames())
 		case *pg.CommonTableExpr:
 			hidesNames = hidesNames || len(part.Aliascolnames) > 0
 		case *pg.SelectStmt:
@@ -73,12 +102,19 @@ func ColumnSources(text string, columns ...string) (sources []EventExpression, t
 			}
 		}
 	})
-	if hidesNames {
+	if hidesNames || renamed > 0 {
 		return nil, false
+	}
+	for _, column := range slices.Compact(slices.Clone(columns)) { // it may be selected by a star
+		items = append(items, elements[strings.ToLower(column)]...)
 	}
 	for _, item := range items {
 		isMade := func(name string) bool {
-			return slices.ContainsFunc(made[strings.ToLower(name)], func(other *pg.Node) bool { return other != item })
+			others := made[strings.ToLower(name)]
+			if item.GetColumnRef() == nil || !slices.Contains(columns, name) { // else those calls are items
+				others = slices.Concat(others, elements[strings.ToLower(name)])
+			}
+			return slices.ContainsFunc(others, func(other *pg.Node) bool { return other != item })
 		}
 		for _, node := range outcomes(item) {
 			if node.GetAConst().GetSval() != nil || node.GetAConst().GetIsnull() {
