@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
@@ -23,12 +24,15 @@ type Condition struct {
 	Stalled float64 `json:"stalled"`
 	// Spare is how much more a log node's tenants may keep on it, in bytes. It may be negative.
 	Spare *int64 `json:"spare,omitempty"`
-	// MemoryBytes is its budget. Earlier releases leave it out.
+	// MemoryBytes is its budget, from cluster version 3 on.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 }
 
 func (s *server) condition(*http.Request) (any, error) {
-	c := Condition{Ready: s.health() == nil, MemoryBytes: s.MemoryBytes}
+	c := Condition{Ready: s.health() == nil}
+	if s.View.ClusterVersion() >= version.V3 {
+		c.MemoryBytes = s.MemoryBytes
+	}
 	if s.Cordon != nil && s.Stalled != nil {
 		c.Cordon, c.Stalled = s.Cordon(), s.Stalled()
 	}

@@ -87,3 +87,16 @@ func TestARecoveryGivesUpJustThePurgedAndTheForgottenTenants(t *testing.T) {
 		}
 	})
 }
+
+func TestAConditionHasItsMemoryFromVersion3On(t *testing.T) {
+	afterARemoval(t, func(t *testing.T, s *server, _ *notingShards, _ logtypes.Position) {
+		s.MemoryBytes, s.Ready = 1, func() error { return nil }
+		before, _ := s.condition(nil)
+		if err := s.admin.RaiseClusterVersion(t.Context(), version.V3); err != nil || s.View.Sync(t.Context()) != nil {
+			t.Fatal(err)
+		}
+		if after, _ := s.condition(nil); before.(Condition).MemoryBytes != 0 || after.(Condition).MemoryBytes != 1 {
+			t.Errorf("it was %+v, and is %+v", before, after)
+		}
+	})
+}

@@ -330,3 +330,16 @@ func TestANodeThatIsCutOffRefusesARevokedToken(t *testing.T) {
 		})
 	})
 }
+
+func TestAStarvedNodeDelaysNoRequestWhileTheControlLogIsDown(t *testing.T) {
+	isolate.ExpectFailure(t, "KN46", isolate.Limits{}, func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			starved := newLaggard(t, 100)
+			starved.setLag(never)
+			for range 20 {
+				time.Sleep(time.Second)
+				starved.want(starved.good, "", time.Second)
+			}
+		})
+	})
+}

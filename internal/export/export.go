@@ -70,6 +70,8 @@ type Exporter struct {
 	Logger      *slog.Logger
 	// ClusterVersion returns the one in force.
 	ClusterVersion func() version.Cluster
+	// HasLostDrop is as in replay.Config.
+	HasLostDrop func(shard.TenantID, logtypes.Time) bool
 
 	mu      sync.Mutex
 	running map[shard.TenantID]int
@@ -124,7 +126,7 @@ func (x *Exporter) Start(ctx context.Context, tenant query.Tenant, name, where s
 	pin := "export-" + rand.Text()
 	e := &Export{
 		pin: pin, exporter: x, dataset: shard.DatasetID{Tenant: tenant.ID, Name: name}, fields: map[string]*fieldTypes{},
-		reader: replay.New(replay.Config{Log: x.Log, Blobs: x.Blobs, Layout: x.Layout, Name: pin, Hurry: x.Hurry, Logger: x.Logger}),
+		reader: replay.New(replay.Config{Log: x.Log, Blobs: x.Blobs, Layout: x.Layout, Name: pin, Hurry: x.Hurry, Logger: x.Logger, HasLostDrop: x.HasLostDrop}),
 	}
 	var cpu *sched.Job
 	e.memory, cpu, e.endWork = x.Queries.BeginLongWork(tenant)

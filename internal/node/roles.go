@@ -143,6 +143,7 @@ func (n *node) beQuery() error {
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers, SharesMachine: !n.spansMachines(),
 		Processors: coresForQueries(), MemoryBytes: n.memory - restingBytes/2, Dir: n.dir, CacheDir: cacheDir,
 		Load: new(loadMeter).Load, CoreWait: n.gauge.CoreWait, HeapExcess: n.gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
+		HasLostDrop: n.view.HasLostDrop, ClusterVersion: n.view.ClusterVersion,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err
@@ -157,7 +158,7 @@ func (n *node) beQuery() error {
 	n.api.Reads = role
 	n.api.Exports = &export.Exporter{
 		Log: n.log, Blobs: blobs, Layout: n.layout(), Queries: role, MemoryBytes: n.memory, Hurry: n.file.Hurry, Logger: n.logger,
-		ClusterVersion: n.view.ClusterVersion,
+		ClusterVersion: n.view.ClusterVersion, HasLostDrop: n.view.HasLostDrop,
 	}
 	n.evaluateAlerts(role, server, peers)
 	return n.servePostgres(role)

@@ -58,8 +58,11 @@ type Config struct {
 	// Applied, if set, is shown each record that has changed a catalog. It sees none
 	// that a checkpoint stood in for, and must not block or call the Reader.
 	Applied func(logtypes.Shard, *shard.Catalog, shard.Record)
-	Logger  *slog.Logger
-	Metrics prometheus.Registerer
+	// HasLostDrop, if set, reports whether a rollback has undone the drop for which a shard purged a tenant.
+	// That shard gives no snapshot for the tenant: what it lacks is missing, and not empty.
+	HasLostDrop func(_ shard.TenantID, purged logtypes.Time) bool
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
 }
 
 // Reader follows any number of shards. An idle one costs no goroutine.
@@ -233,7 +236,9 @@ func (r *Reader) Fresh(ctx context.Context, s logtypes.Shard, id shard.DatasetID
 // AtLeast returns a snapshot at or above a committed position. siblings name
 // datasets of the same tenant that Snapshot.Sibling should have.
 func (r *Reader) AtLeast(ctx context.Context, s logtypes.Shard, id shard.DatasetID, pos logtypes.Position, siblings ...string) (snap *Snapshot, err error) {
+	var purged logtypes.Time
 	err = r.await(ctx, s, pos, func(f *follower) {
+		purged = f.catalog.PurgedAt(id.Tenant)
 		snap = &Snapshot{Dataset: f.catalog.Dataset(id), Position: f.through, Time: f.catalog.Time, Generation: f.generation, from: f}
 		snap.hold = &hold{position: f.through, taken: time.Now()}
 		snap.hold.add(id, &snap.Dataset)
@@ -248,6 +253,10 @@ func (r *Reader) AtLeast(ctx context.Context, s logtypes.Shard, id shard.Dataset
 		}
 		f.holds = append(f.holds, snap.hold)
 	})
+	if err == nil && purged != 0 && r.cfg.HasLostDrop != nil && r.cfg.HasLostDrop(id.Tenant, purged) {
+		snap.Release()
+		return nil, fmt.Errorf("shard %d has purged the tenant, for a drop that an accepted loss has undone: 'shardlog recover' says what to do", s)
+	}
 	return snap, err
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
+	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -59,6 +60,14 @@ func isDroppedAfterAPurge(t *testing.T, lost, worker bool) (dropped bool) {
 		if lost {
 			ok(nil, controlLog.Lose(logtypes.Control, view.Position()))
 		}
+		synctest.Wait()
+		reader := replay.New(replay.Config{Log: s.config.Log, Blobs: s.config.Blobs, Layout: s.config.Layout, Name: "query", HasLostDrop: view.HasLostDrop})
+		ok(nil, view.Sync(ctx))
+		if _, err := reader.Fresh(ctx, 0, s.id); (err != nil) != lost {
+			t.Errorf("lost: %v, and a read of the purged shard gets %v", lost, err)
+		}
+		ok(reader.Fresh(ctx, 0, shard.DatasetID{Tenant: s.id.Tenant + 1}))
+		reader.Close()
 		if worker {
 			s.config.Dropped, s.config.HasLostDrop, s.config.FinishDrops = view.Dropped, view.HasLostDrop, admin.GiveUpTenants
 			defer s.startWorker()()

@@ -127,6 +127,9 @@ func (c *Catalog) Datasets() []DatasetID {
 // PurgedTenants returns the tenants of which the shard has given up a dataset, and when.
 func (c *Catalog) PurgedTenants() map[TenantID]logtypes.Time { return maps.Clone(c.purged) }
 
+// PurgedAt returns a tenant's entry in PurgedTenants, or zero.
+func (c *Catalog) PurgedAt(t TenantID) logtypes.Time { return c.purged[t] }
+
 // Orphans returns those of the given blobs that nothing refers to or ever can.
 func (c *Catalog) Orphans(blobs []BlobID) []BlobID { return c.unnamed(blobs, c.OpenEra) }
 

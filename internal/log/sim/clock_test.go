@@ -167,12 +167,13 @@ func TestNoWrongTimeIsAgreedAfterEveryMachineBootsWithIt(t *testing.T) {
 }
 
 func TestNoWrongTimeIsAgreedAfterAnEarlyOrASmallStep(t *testing.T) {
-	for name, c := range map[string]struct{ uptime, step time.Duration }{"early": {time.Minute, time.Hour}, "small": {3 * time.Minute, 50 * time.Second}} {
+	for name, c := range map[string]struct{ uptime, step time.Duration }{"early": {time.Minute, time.Hour}, "small": {3 * time.Minute, 50 * time.Second}, "one machine": {3 * time.Minute, time.Hour}} {
 		t.Run(name, func(t *testing.T) {
 			var agreed bool
 			playScript(t, 1, 3, 3, func(s script) {
 				s.expectService(true, 3*time.Second)
 				s.stopAll(s.hosts...)
+				s.oneMachine = name == "one machine"
 				s.runFor(time.Hour)
 				for _, h := range s.hosts {
 					s.start(h)
