@@ -68,6 +68,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |
 | [NR7](nr7-init-on-a-replaced-disk.md) | `init` on a replaced disk passed it off as one that forgot nothing | lost data | fixed if any node that saw a record answers |
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | partly fixed |
+| [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed |
+| [OLD1](old1-logs-resume-on-disks-from-before-a-loss.md) | Logs resumed on disks from before an accepted loss | lost data | partly fixed |
 | [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
 | [PAG6](pag6-no-silence-for-an-hour.md) | An alert can't be silenced for an hour on the page | missing feature | open |
 | [PRB1](prb1-healthy-indexes-aged-in-anothers-outage.md) | A `_bulk`'s healthy indexes count twice after another's long outage | wrong answer | open |
@@ -247,7 +249,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [LST2](lst2-a-replay-forgot-a-source-while-stamps-trailed.md) | A replayed DELETE forgot a source that had resumed while stamps trailed | wrong answer | fixed |
 | [LST4](lst4-a-replay-took-batches-after-an-old-backup.md) | A replay took batches from before `finalize` if the backup was over a few seconds old | lost data | fixed |
 | [LST5](lst5-a-replay-took-batches-whose-stamps-trailed.md) | After a stop and an accepted loss, a lost delete's repeat took later events | lost data | fixed |
-| [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | fixed |
 | [O2, O3, O4, O5, A18](o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed |
 | [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | fixed |
 | [OPS4](ops4-joined-host-never-starts.md) | A joined host never started again once one of its nodes was removed by the API | crash | fixed |

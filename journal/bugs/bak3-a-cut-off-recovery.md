@@ -1,6 +1,6 @@
 # BAK3: A recovery that was cut off left a dropped tenant half back
 
-- Status: partly fixed: the tenant is still back for some seconds
+- Status: partly fixed: the tenant's token still works for some seconds, but no query counts a part of a dataset
 - Kind: wrong answer, deleted data returns
 - Found by: a model's outside test
 - Test: `TestRecoverFinishesTheDropsThatAnEarlierRunLeft` in internal/cli, `TestARecoveryGivesUpJustThePurgedAndTheForgottenTenants` in internal/api, `TestAWorkerFinishesADropThatTheControlLogLost` in internal/retention. `TestAPurgedTenantIsNeverBack` there is expected to fail
@@ -20,6 +20,8 @@ Every run with `--accept-loss` or `--vouch` takes it. One without flags changes 
 
 A retention worker now finishes such a drop by itself, as soon as it sees a shard's purge of a tenant that a rollback has brought back.
 
+Meanwhile a shard that has purged the tenant gives queries and exports no snapshot for it, so they are refused. `TestAWorkerFinishesADropThatTheControlLogLost` checks that of the reader. It was not run on real processes.
+
 ## What is left
 
-Until one of the two has done so, the tenant's token works, and counts a part of its events. To close that, every read of a shard would have to compare its purges with the control state. That was not tried.
+Until the drop is finished, the token can write, and read the shards that have purged nothing. A tail or a dataset's description does not make the check. To refuse the token itself, a node would have to ask every shard whenever it starts after a rollback. That was not tried.

@@ -2,7 +2,7 @@
 
 - Status: fixed for a leap of over a minute that a log node's machine ran through, on several hosts. For clocks that are wrong from the boot, no fix is possible. Early steps, small ones and a leap of the only machine are followed by choice
 - Kind: lost data
-- Test: `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard, `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention, `TestStepsOfTheClockExpireNothingUntilTheyAreConfirmed` in test/contract. For leaps that a node ran through: `TestALeapThatAnyNodeRanThroughIsNotFollowed`, `TestClocksThatWerePutRightAreFollowedOnAnOperatorsWord` and `TestClocksThatAreSetSoonAfterABootNeedNoOperator` in internal/log/sim, `TestALeapOfEveryHostsClockIsFollowedOnlyOnceConfirmed` in test/contract. `TestNoWrongTimeIsAgreedAfterEveryMachineBootsWithIt` and `TestNoWrongTimeIsAgreedAfterAnEarlyOrASmallStep` in internal/log/sim are expected to fail
+- Test: `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard, `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention, `TestStepsOfTheClockExpireNothingUntilTheyAreConfirmed` in test/contract. For leaps that a node ran through: `TestALeapThatAnyNodeRanThroughIsNotFollowed`, `TestClocksThatWerePutRightAreFollowedOnAnOperatorsWord` and `TestClocksThatAreSetSoonAfterABootNeedNoOperator` in internal/log/sim, `TestALeapOfEveryHostsClockIsFollowedOnlyOnceConfirmed` in test/contract. `TestNoWrongTimeIsAgreedAfterEveryMachineBootsWithIt` and `TestNoWrongTimeIsAgreedAfterAnEarlyOrASmallStep` in internal/log/sim are expected to fail, the latter also for a leap of the only machine
 - Cost: After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time`
 - Upgrade: on several hosts, after most log nodes' clocks are stepped ahead by over a minute, or their machines are suspended together, requests get 503 until the clocks are set back or `shardlog recover --confirm-time` is run
 - Format: in V3 the top bit of a frame's health says that its sender has kept the time. Orders have `confirm_time`. A log node's folder has the attribute `user.shardlog.kept`

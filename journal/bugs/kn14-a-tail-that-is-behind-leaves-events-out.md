@@ -16,7 +16,7 @@ A tail reads each batch's first block by the log. Nothing kept either once the b
 
 ## Fix
 
-A node that serves a tail pins the shard's end once a minute, and retention evicts such pins after 6 minutes. They belong to no reader, so a tail still goes on at any node, and none can hold a shard for longer. They go sooner for an erasure or a full store, since those promises come first.
+A node that serves a tail pins the shard's end once a minute, and retention evicts such pins after 6 minutes. They belong to no reader, so a tail still goes on at any node, and none can hold a shard for longer. They go sooner for a full store, a short `erase_within`, or deletes that are many or near their quota, since those promises come first. Any other delete in the shard waits those minutes, where it used to cost every tenant's tail its events.
 
 ## What is left
 

@@ -1,10 +1,10 @@
 # KN15: PagerDuty alerts stayed open for good
 
-- Status: partly fixed. No fix is possible for a trigger that is held past all repeats, or a false notice whose sender is lost for good. One whose sender dies before it notes the notice is open
+- Status: partly fixed. No fix is possible for a trigger that is held past all repeats, or a false notice whose sender is lost for good. One whose sender dies while its disk is stuck or full is open
 - Kind: wrong answer
 - Found by: the project's manual, and a model's outside test
-- Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert, with `TestAFalseAlarmIsEndedAfterItsNodeRestarts`. `TestATriggerThatOutlastsAllRepeatsIsResolved` is expected to fail
-- Cost: three more calls for each `resolve`, at most one in 2 s for each key
+- Test: `TestATriggerThatWasHeldUpIsResolved`, `TestASenderThatStopsHalfwayCorrectsItsLastWord` and `TestAFalseAlarmIsEndedAndNotRecorded` in internal/alert, with `TestAFalseAlarmIsEndedAfterItsNodeRestarts` and `TestANoticeIsNotedBeforeItIsSent`. `TestATriggerThatOutlastsAllRepeatsIsResolved` and `TestANoticeIsNotedBeforeItIsSentThoughTheDiskIsStuck` are expected to fail
+- Cost: three more calls for each `resolve`, at most one in 2 s for each key. A notice waits up to 0.5 s for the disk
 - Format: A query node's `alert-notices.json`, at any cluster version. Earlier releases ignore it. It has targets' secrets.
 
 ## How it showed
@@ -27,4 +27,4 @@ Take a run in which every call was answered and the last repeat has gone. In a s
 
 Likewise, a query node is lost for good in one run, and in another it is first cut off and gives a notice. The others see the same silence.
 
-That does not cover a node that dies between the call and its file, and comes back. Writing the file first would close that gap, but a stuck disk would then hold up the notice.
+A node writes its file before the call, so after a crash between the two a target gets an end that had no beginning. It waits only half a second for that, since a stuck disk must not keep a true notice back.

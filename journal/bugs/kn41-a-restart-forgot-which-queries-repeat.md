@@ -5,7 +5,7 @@
 - Found by: [a model's outside test](../runs/check-of-sorted-blocks-and-teams.md)
 - Test: `TestAPanelKeepsItsPriorityOnEveryNodeThroughARestart` in internal/query
 - Cost: a handover sends up to 48 nodes 8 bytes for each query that repeats, and waits up to 0.5 s for a silent one
-- Format: the new call `query.answered.1`. It needs no cluster version: an earlier release says that it has no such method, and the caller goes on
+- Format: from cluster version 3, the call `query.answered.1`
 
 **How it showed.** When a crowd began 1 s after a host's planned restart, a repeating panel got 429 in 20 of 100 tries.
 

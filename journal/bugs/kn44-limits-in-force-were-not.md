@@ -5,7 +5,7 @@
 - Found by: a model's reading of the documents
 - Test: `TestLimitsInForceHaveTheDefaultsThatSmallNodesLower` in test/contract
 - Cost: `GET /v1/tenants` asks the ingest nodes for their budgets, and waits up to 0.5 s for a silent one
-- Format: `memory_bytes` in a node's condition, which earlier releases ignore
+- Format: from cluster version 3, `memory_bytes` in a node's condition
 
 **Cause.** Ingest nodes lower three defaults to fit their budgets, and the replies were made from the table of defaults.
 

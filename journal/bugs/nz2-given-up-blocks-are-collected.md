@@ -1,13 +1,27 @@
 # NZ2: Blocks that only given-up records name are collected, although the node that has those records may return
 
-- Status: fixed. That they then outlast `erase_within` is open, and `TestAGivenUpBlockIsErasedInTime` is expected to fail
+- Status: partly fixed: they stay, and later removals reach them. Earlier ones may not
 - Kind: lost data
-- Test: `TestOnlyAnOperatorDiscardsGivenUpBlocks`, `TestASecondLossAWeekLaterAddsItsOwnHold` and `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention
-- Cost: Given-up blocks are outside `erase_within` until `recover --discard-given-up`
+- Test: `TestOnlyAnOperatorDiscardsGivenUpBlocks`, `TestASecondLossAWeekLaterAddsItsOwnHold` and `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention. For erasure, `TestAGivenUpBlockIsErasedInTime` there and `TestRemovalsReachGivenUpBlocks` in test/scenario. `TestADeleteThatWasErasedBeforeTheLossReachesAGivenUpBlock` is expected to fail
+- Cost: after an accepted loss a worker asks every shard once for its holds, and the held ones at each erasure. While one of those is down, deletes stay listed, and a dropped tenant's home shards are not purged
 
-Now [only an operator discards them](../recovery-epoch.md#given-up-blocks-and-retention). A block may be the last copy of one event and hold another that is deleted, and it can't both stay and go. That argument does not cover the blocks of a dataset that is dropped after the loss, which could go and do not.
+Now [only an operator discards them](../recovery-epoch.md#given-up-blocks-and-retention).
 
 The deletions that an accepted loss voids add no case, going by the code. A blob that so comes back is an orphan, and is collected unless its era is held. Then the lost records may have named it, and it is a given-up block.
+
+## Erasing from them
+
+A block may be the last copy of one event, and hold another that is deleted. So before a shard forgets a delete, a worker writes the dataset's given-up blocks again without its rows, under new names of the same eras, and deletes the old ones. The home does so for all shards, and any other shard for itself. A drop, a replacement or a purge takes the blocks whole. A block is a dataset's by the 28-bit hash in its name, which saved slices now carry too.
+
+A lost removal that is sent again also takes the given-up events that followed its first try, since nothing records their order. The lost records do not name the new blocks.
+
+Still kept until `--discard-given-up`:
+
+- the events of a drop from before the recovery, or of a delete that the home had forgotten by then, unless it is sent again;
+- those of a dataset that no shard knows any more, whose drop gets 404;
+- expired events, earlier builds' slices, and checkpoints, which have conditions and fields' names.
+
+None of these was tried.
 
 The rest of this page is the partial fix of ab18a17, which that replaced.
 

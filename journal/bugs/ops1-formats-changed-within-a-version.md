@@ -3,7 +3,7 @@
 - Status: partly fixed: 5ef34b7 is still not refused before `finalize`
 - Kind: hang, broken promise
 - Found by: a model's outside test
-- Test: `TestFormatsChangeOnlyOnPurpose` in test/layers
+- Test: `TestFormatsChangeOnlyOnPurpose` in test/layers. `TestOpenBugs/OPS1` in test/known is expected to fail
 - Cost: none
 - Upgrade: From any build before d33a325, such as the unreleased 5ef34b7, stop every host before you start the new build, and do not go back.
 
