@@ -142,8 +142,8 @@ func (n *node) beQuery() error {
 		Name: n.self.Name, Host: n.self.Host, Members: queryServers.founders(n.file), Duty: query.Duty{Starting: true}, Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers, SharesMachine: !n.spansMachines(),
 		Processors: coresForQueries(), MemoryBytes: n.memory - restingBytes/2, Dir: n.dir, CacheDir: cacheDir,
-		Load: new(loadMeter).Load, CoreWait: n.gauge.CoreWait, HeapExcess: n.gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 		HasLostDrop: n.view.HasLostDrop, ClusterVersion: n.view.ClusterVersion,
+		Load: new(loadMeter).Load, CoreWait: n.gauge.CoreWait, HeapExcess: n.gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err
