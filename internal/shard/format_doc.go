@@ -165,6 +165,8 @@ package shard
 //     laid out in `source_gaps.go`. A batch also counts if it begins the lowest gap and ends within it.
 //   - 191, among a replacement's sections; dataset; AskSource of the zero key, from version 3: Its origin; that and its
 //     generation; that of the replacement in force.
+//   - 192, wherever sources are but in AskSource, from version 3: For each, zero, or one more than the offset up to which
+//     it may have dropped segments. Such a source keeps 32 of them.
 //   - 195, in a snapshot; AskStrayReceipts; Reconcile, from version 3: By dataset, the latest replacements that have emptied
 //     the shard, laid out in `rollback_tables.go`; one dataset's; those whose keys the home recalls.
 //   - 205, in snapshot; key table, from version 3: The service of calls' keys; of a dataset's. It is laid out as 90,

@@ -110,7 +110,7 @@ func (r *TakeSources) code(c *codec.Codec) {
 	codec.Number(c, &r.Giver)
 	codeSources(c, &r.Sources)
 	c.Require(r.Route.Changing())
-	c.Sections(codec.ByTag(append(r.Settings.sections(), incarnationsSection(&r.Sources), r.Ends.section(), patchworksSection(&r.Sources)))...)
+	c.Sections(codec.ByTag(append(r.Settings.sections(), incarnationsSection(&r.Sources), r.Ends.section(), patchworksSection(&r.Sources), sharpSection(&r.Sources)))...)
 }
 
 func (r *ForgetSource) code(c *codec.Codec) {
@@ -130,7 +130,7 @@ func (r *ReconcileSources) code(c *codec.Codec) {
 	r.Dataset.code(c)
 	codeSources(c, &r.Put)
 	codec.List(c, &r.Remove, func(c *codec.Codec, key *Key) { c.Raw(key[:]) })
-	c.Sections(incarnationsSection(&r.Put), patchworksSection(&r.Put))
+	c.Sections(incarnationsSection(&r.Put), patchworksSection(&r.Put), sharpSection(&r.Put))
 }
 
 func (q *AskSource) ask(c *codec.Codec) {
@@ -159,5 +159,5 @@ func (q *AskSources) reply(c *codec.Codec) {
 	q.Route.code(c)
 	codeSources(c, &q.Sources)
 	c.Raw(q.Next[:])
-	c.Sections(incarnationsSection(&q.Sources), q.Ends.section(), patchworksSection(&q.Sources))
+	c.Sections(incarnationsSection(&q.Sources), q.Ends.section(), patchworksSection(&q.Sources), sharpSection(&q.Sources))
 }

@@ -67,7 +67,7 @@ func (d *Dataset) sections() []codec.Section {
 		d.doubtedFieldsSection(), d.vintageSection(), d.origin.section(),
 		codec.Optional(tagEmptiedBy, d.emptiedBy != 0, func(c *codec.Codec) { codec.Number(c, &d.emptiedBy) }),
 	)
-	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section(), incarnationsSection(&d.sources.byKey), d.sources.ends.section(), patchworksSection(&d.sources.byKey)))
+	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section(), incarnationsSection(&d.sources.byKey), d.sources.ends.section(), patchworksSection(&d.sources.byKey), sharpSection(&d.sources.byKey)))
 }
 
 func codePredicate(c *codec.Codec, p *Predicate) {

@@ -37,20 +37,28 @@ func (v *Survival) Of(s *Source) *Source {
 		if isLost(segment) {
 			gapEnd = max(gapEnd, segment.Next)
 		} else {
-			left.First, left.Segments = gapEnd, append(left.Segments, segment)
+			// An earlier loss's gap may end beyond all that this one has left.
+			left.First, left.Segments = min(gapEnd, segment.Next), append(left.Segments, segment)
 		}
+	}
+	if last, ok := v.lastPatch(s); ok && (left.Segments == nil || last.Next > left.Last().Next) {
+		left.First, left.Segments = last.Next, append(left.Segments, last)
 	}
 	if left.Segments == nil {
 		return nil
 	}
-	if left.First == start || s.Below == nil && !v.KeepsGaps {
+	if left.First <= start || s.Below == nil && !v.KeepsGaps {
 		return &left
 	}
 	var patches []Patch
 	for _, other := range v.Copies[s.Key] {
-		if other.Started == s.Started {
-			patches = append(patches, without(other.patches(), func(p Patch) bool { return v.IsLost(p.Shard, p.Position) })...)
+		if other.Started != s.Started {
+			continue
 		}
+		if from, _ := other.bounds(); from > start { // It has given up on a gap, and replaced copies that told of it.
+			return &left
+		}
+		patches = append(patches, without(other.patches(), func(p Patch) bool { return v.IsLost(p.Shard, p.Position) })...)
 	}
 	blurred := s.blurred()
 	mayHaveLostBlurred := func(segment Segment) bool {
@@ -60,6 +68,20 @@ func (v *Survival) Of(s *Source) *Source {
 		left.setBelow(start, left.First, patches)
 	}
 	return &left
+}
+
+// lastPatch returns the highest that is left of s.Below, as a segment. The source must not go back below that.
+func (v *Survival) lastPatch(s *Source) (_ Segment, ok bool) {
+	if s.Below == nil {
+		return Segment{}, false
+	}
+	for _, p := range slices.Backward(s.Below.Patches) {
+		within := slices.IndexFunc(s.Segments, func(segment Segment) bool { return segment.Next >= p.To })
+		if within >= 0 && !v.IsLost(p.Shard, p.Position) {
+			return Segment{Change: s.Segments[within].Change, Shard: p.Shard, Position: p.Position, Next: p.To}, true
+		}
+	}
+	return Segment{}, false
 }
 
 // IsInOrder reports whether all of a source's batches are from a backup, or from what its owner's log

@@ -105,9 +105,28 @@ func (s *Source) patches() (all []Patch) {
 	return all
 }
 
+// dropSegments bounds the list. The oldest segment of a shard that has a later one can go: a loss that takes it takes that one too.
+func (s *Source) dropSegments() {
+	most := maxSegments
+	if s.Sharp != 0 {
+		most = maxNotedSegments
+	}
+	for i := 0; len(s.Segments) > most && i < len(s.Segments); i++ {
+		if slices.ContainsFunc(s.Segments[i+1:], func(later Segment) bool { return later.Shard == s.Segments[i].Shard }) {
+			s.Segments = slices.Delete(s.Segments, i, i+1)
+			if s.Sharp != 0 {
+				s.Sharp = max(s.Sharp, s.Segments[i].Next+1)
+			}
+		}
+	}
+}
+
 // blurred returns the offset up to which a segment may also stand for earlier ones of other shards: see maxSegments.
 func (s *Source) blurred() uint64 {
-	if len(s.Segments) <= maxSegments/2 { // a loss may have shortened the list
+	if start, _ := s.bounds(); s.Sharp > start+1 {
+		return s.Sharp - 1
+	}
+	if s.Sharp != 0 || len(s.Segments) <= maxSegments/2 { // a loss may have shortened the list
 		return 0
 	}
 	shards := map[logtypes.Shard]bool{}
@@ -122,6 +141,15 @@ func patchworksSection(sources *[]*Source) codec.Section {
 	return codec.Optional(tagPatchworks, slices.ContainsFunc(*sources, func(s *Source) bool { return s.Below != nil }), func(c *codec.Codec) {
 		for _, s := range *sources {
 			nullable(c, &s.Below, (*Patchwork).code)
+		}
+	})
+}
+
+// sharpSection must follow the sources.
+func sharpSection(sources *[]*Source) codec.Section {
+	return codec.Optional(tagSharp, slices.ContainsFunc(*sources, func(s *Source) bool { return s.Sharp != 0 }), func(c *codec.Codec) {
+		for _, s := range *sources {
+			codec.Number(c, &s.Sharp)
 		}
 	})
 }

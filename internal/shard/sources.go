@@ -29,7 +29,8 @@ const (
 	// OutlineIdleLimit is that for one whose metadata begins with OutlinePrefix. It only describes a file, which is known without it.
 	OutlineIdleLimit, OutlinePrefix = 7 * 24 * time.Hour, "sample2:"
 	// maxSegments is above the number of shards that one key can lie on, which is one for each width.
-	maxSegments = 16
+	// A source that notes what it drops keeps maxNotedSegments.
+	maxSegments, maxNotedSegments = 16, 32
 	// sourceBytes is about what a source takes in memory, and more than it takes in a snapshot.
 	sourceBytes = 384
 )
@@ -46,6 +47,8 @@ type Source struct {
 	Below *Patchwork
 	// Segments has the latest last, and is never empty.
 	Segments []Segment
+	// Sharp, unless it is zero, is one more than what blurred returns. Cluster version 2 leaves it zero.
+	Sharp uint64
 	// Started is when its first batch arrived, and Active the stamp of its last.
 	Started, Active logtypes.Time
 	// After is when the last source of its name ended, or zero: see incarnation.go.
@@ -203,12 +206,10 @@ func (c *Catalog) extended(d *Dataset, old *Source, b *Batch) *Source {
 	if n := len(s.Segments); n > 2 {
 		s.Segments[n-3].Metadata = ""
 	}
-	// The oldest segment of a shard that has a later one can go. A loss that takes it takes that one too.
-	for i := 0; len(s.Segments) > maxSegments && i < len(s.Segments); i++ {
-		if slices.ContainsFunc(s.Segments[i+1:], func(later Segment) bool { return later.Shard == s.Segments[i].Shard }) {
-			s.Segments = slices.Delete(s.Segments, i, i+1)
-		}
+	if b.Source.Opened != 0 && len(s.Segments) > maxSegments/2 {
+		s.Sharp = old.blurred() + 1
 	}
+	s.dropSegments()
 	return &s
 }
 

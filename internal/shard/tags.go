@@ -85,6 +85,7 @@ const (
 	tagVintage     codec.Tag = 185
 	tagPatchworks  codec.Tag = 186
 	tagOrigin      codec.Tag = 191
+	tagSharp       codec.Tag = 192
 
 	tagPastTables codec.Tag = 195
 

@@ -1,37 +1,84 @@
 package writer
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
-func TestAGapIsKnownAfterALossOverManyChangesOfWidth(t *testing.T) {
-	var source *shard.Source
+// afterMoves returns a source whose home has lost all but the first of its batches.
+func afterMoves(t *testing.T, moves int) (source *shard.Source) {
 	simtime.Test(t, func(t *testing.T) {
-		s, ctx, moving := newStory(t), t.Context(), 0
+		s, ctx, moving := newStory(t), t.Context(), modelSources/2
 		for s.Layout.Owner(id, sourceKey(moving), 4) == s.Layout.Home(id) {
 			moving++
 		}
 		sendNext(ctx, s.Client, moving)
 		before := s.now()
-		for move := range 19 {
+		for move := range moves {
 			s.widen([]shard.Width{4, 1}[move%2])
 			sendNext(ctx, s.Client, moving)
 		}
 		s.lose(s.but(s.now(), 0, before))
 		source = must(ReadSource(ctx, s.logs, s.Layout, id, sourceKey(moving)))
 	})
-	if source.First != 19 {
-		t.Fatalf("offset 18 is lost, and all from %d on are said to be saved", source.First)
+	if source.First != uint64(moves) {
+		t.Fatalf("offset %d is lost, and all from %d on are said to be saved", moves-1, source.First)
+	}
+	return source
+}
+
+func TestAGapIsKnownAfterALossOverManyChangesOfWidth(t *testing.T) {
+	for _, moves := range []int{9, 19, 31} {
+		if gap := afterMoves(t, moves).Gap(); gap != (shard.Gap{From: 2, To: 3}) {
+			t.Errorf("after %d moves offset 2 is lost, and senders are told of %v", moves, gap)
+		}
+	}
+}
+
+func TestAGapIsKnownAfterALossOverMoreMovesThanAreListed(t *testing.T) {
+	gap, want := afterMoves(t, 35).Gap(), shard.Gap{From: 2, To: 3}
+	if gap != want && gap != (shard.Gap{}) {
+		t.Fatalf("senders are told of the wrong gap, %v", gap)
 	}
 	isolate.ExpectFailure(t, "KN19", isolate.Limits{}, func(t *testing.T) {
-		if source.Gap() != (shard.Gap{From: 2, To: 3}) {
-			t.Errorf("offset 2 is lost, and senders are told of %v", source.Gap())
+		if gap != want {
+			t.Errorf("offset 2 is lost, and senders are told of %v", gap)
 		}
 	})
+}
+
+// KN19. Later losses reach further back, into a list that earlier ones have shortened.
+func TestNoWrongGapFollowsLossesOverManyMoves(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(150) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			ctx, rng := t.Context(), rand.New(rand.NewPCG(seed, 0))
+			c, logs := newClient(modelShards)
+			for range 4 + rng.IntN(28) {
+				must(c.Configure(ctx, id, Change{Partitions: new(shard.Width(1) << rng.IntN(4))}))
+				for n := modelSources / 2; n < modelSources; n++ {
+					sendNext(ctx, c, n)
+				}
+			}
+			for _, s := range rng.Perm(modelShards)[:4] {
+				must(0, logs.Lose(logtypes.Shard(s), logtypes.Position(rng.Uint64N(uint64(must(logs.Committed(ctx, logtypes.Shard(s))))+1))))
+				c = New(c.Config)
+				must(0, c.cluster().Reconcile(ctx))
+				checkSources(t, logs, true)
+				ctx = WithEpoch(ctx, must(c.cluster().Aftermath(ctx)).Epoch)
+				for range rng.IntN(12) {
+					sendLowest(ctx, c, modelSources/2+rng.IntN(modelSources/2))
+				}
+			}
+			checkSources(t, logs, true)
+		})
+	}
 }
 
 func TestANewKeyIsTakenAfterASalvageThatLacksKeys(t *testing.T) {
@@ -43,4 +90,15 @@ func TestANewKeyIsTakenAfterASalvageThatLacksKeys(t *testing.T) {
 			t.Error("it is refused")
 		}
 	})
+}
+
+// KN19. Shard 1 has offset 2, but a first loss has replaced the copy that said so.
+func TestNoGapIsToldBelowOneWhoseBoundsWereUnknown(t *testing.T) {
+	old := &shard.Source{Segments: []shard.Segment{{Position: 1, Next: 2}, {Shard: 1, Position: 9, Next: 5}, {Position: 2, Next: 6}}}
+	replacing := &shard.Source{First: 76, Segments: []shard.Segment{{Position: 50, Next: 77}}}
+	v := shard.Survival{KeepsGaps: true, Copies: map[shard.Key][]*shard.Source{{}: {old, replacing}},
+		IsLost: func(_ logtypes.Shard, at logtypes.Position) bool { return at > 8 }}
+	if left := v.Of(old); left.First != 5 || left.Gap() != (shard.Gap{}) {
+		t.Errorf("first is %d, and the gap %v", left.First, left.Gap())
+	}
 }

@@ -39,6 +39,9 @@ func sendOffset(ctx context.Context, c *Client, source int, fillsGap bool) {
 		} else {
 			must(c.AllowStart(ctx, q, o, idempotency.Date{}))
 		}
+		if source >= modelSources/2 { // The others are as under cluster version 2.
+			o.Opened = logtypes.TimeOf(time.Now().Add(time.Hour))
+		}
 		upload := shard.Upload{Rows: 1, Level: uint8(source), MinTime: logtypes.Time(o.From), MaxTime: logtypes.Time(o.From)}
 		if must(c.Save(ctx, id, to, Block{Bytes: []byte("x"), Epoch: NamedEpoch(ctx), Upload: upload, Batches: []shard.Batch{{Key: key, Source: o}}})).Position != 0 {
 			return

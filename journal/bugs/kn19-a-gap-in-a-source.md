@@ -1,11 +1,11 @@
 # KN19: A gap in a source could not be filled
 
-- Status: partly fixed: open after a loss under cluster version 2, or across many changes of width
+- Status: partly fixed: open after a loss under cluster version 2, or across more than 32 moves
 - Kind: lost data
 - Found by: the manual admitted it
-- Test: `TestALossLeavesNoGapInASource` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka. Expected to fail: `TestAGapIsKnownAfterALossOverManyChangesOfWidth` in internal/writer
+- Test: `TestALossLeavesNoGapInASource`, `TestAGapIsKnownAfterALossOverManyChangesOfWidth`, `TestNoWrongGapFollowsLossesOverManyMoves`, `TestNoGapIsToldBelowOneWhoseBoundsWereUnknown` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka. Expected to fail: `TestAGapIsKnownAfterALossOverMoreMovesThanAreListed` in internal/writer
 - Cost: a source that has had a gap keeps a few more numbers
-- Format: section 186 wherever sources are, from cluster version 3
+- Format: sections 186 and 192 wherever sources are, from cluster version 3
 
 ## How it showed
 
@@ -21,8 +21,12 @@ The round gathers from all copies which offsets are left, each range with its sh
 
 Setting `next` back to the gap was weighed too. A sender that knows nothing of gaps would then be refused for ever at its end.
 
+A source now lists 32 moves, and notes how far it has dropped earlier ones. Without that note, any list of over 8 had to pass for shortened.
+
+A random test of that found three mistakes after a second loss that goes further back than the first. `first` and the gap could lie beyond `next`. `next` could fall below offsets that were left or had been filled, which a sender then saved twice. And a gap was worked out from copies that the first round had replaced.
+
 ## Limits
 
-The bounds are unknown, and `first` only rises as before, after a loss under cluster version 2. That is also so for a source that has moved over 8 times, if the loss reaches back to the oldest moves that it lists: earlier ones may have been dropped from the list.
+The bounds are unknown, and `first` only rises as before, after a loss under cluster version 2, or one that reaches back to dropped moves. Senders are told. Version 2 has no format for the bounds, and a source's state is bounded, so some number of moves always passes it.
 
-In both cases senders are told, and nothing counts twice. Version 2 has no format for the bounds. The second needs a longer list and a mark of what it has dropped, which was not tried.
+Such a round also replaces the copies that knew how much of a segment was left. If a second loss takes all that followed that segment, `next` can fall below its offsets.
