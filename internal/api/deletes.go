@@ -70,6 +70,7 @@ func (s *server) delete(limited context.Context, r *http.Request, grant control.
 		rehearsed = &meaning
 		return rehearse(ctx, d, meaning)
 	}
+	d.WasRehearsed = func(meaning shard.Meaning) { rehearsed = &meaning }
 	rechecking, cancel := context.WithTimeout(r.Context(), recheckDeadline)
 	defer cancel()
 	positions, err := s.Writes.Delete(r.Context(), auditedTenant(grant), d)

@@ -64,6 +64,7 @@ type Deletion struct {
 	// The rest are as in writer.Deletion.
 	Acknowledged logtypes.Time
 	Rehearse     func(context.Context, shard.Meaning) error
+	WasRehearsed func(shard.Meaning)
 	Count        func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
 	CountInDoubt func(context.Context, shard.Meaning) (count int64, reasons []string, err error)
 }
@@ -78,7 +79,7 @@ func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.S
 	defer cancel()
 	positions, err := n.datasets.Delete(ctx, id, writer.Deletion{
 		Where: d.Where, Key: d.Key, KeyTime: clock.KeyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
-		Acknowledged: d.Acknowledged, Rehearse: d.Rehearse, Count: d.Count, CountInDoubt: d.CountInDoubt,
+		Acknowledged: d.Acknowledged, Rehearse: d.Rehearse, WasRehearsed: d.WasRehearsed, Count: d.Count, CountInDoubt: d.CountInDoubt,
 		Charge: func() (func(), error) {
 			return func() { n.Refund(t, quota.DeletesPerSecond, 1) }, n.Take(t, quota.DeletesPerSecond, 1)
 		},

@@ -39,6 +39,8 @@ type Deletion struct {
 	// Rehearse, if set, runs the condition of a new delete as a query, and may refuse it. It is called
 	// only for one whose result is inexact for some values, since a delete can't be refused once it meets them.
 	Rehearse func(context.Context, shard.Meaning) error
+	// WasRehearsed, if set, is called for the repeat of such a delete.
+	WasRehearsed func(shard.Meaning)
 	// Count, if set, counts the events that match some other condition.
 	Count func(ctx context.Context, where string, meaning shard.Meaning) (int64, error)
 	// CountInDoubt, if set, counts the matching events that PostgreSQL may keep.
@@ -233,7 +235,17 @@ func (c *Client) finishRepeat(ctx context.Context, d Deletion, record shard.Dele
 			err = c.unlessCopied(ctx, record, home, err)
 		}
 	}
-	return c.finishDelete(ctx, record, home, err)
+	positions, err := c.finishDelete(ctx, record, home, err)
+	if err == nil && d.WasRehearsed != nil {
+		_ = c.planning(ctx, record.Dataset.Tenant, func() error { // The delete is made, so nothing may fail it now.
+			condition, err := parseCondition(d.Where, home.Meaning)
+			if err == nil && condition.MayLoseDigits {
+				d.WasRehearsed(home.Meaning)
+			}
+			return err
+		})
+	}
+	return positions, err
 }
 
 // unlessCopied returns the refusal, unless every shard has the delete already.

@@ -2,7 +2,7 @@
 
 - Status: partly fixed: an event that is saved while a delete is checked can be missed, with a warning, or taken though it is in doubt; an attempt at the latter failed
 - Kind: wrong answer
-- Test: `TestOnceWrong/RG6_NULL_for_want_of_a_result` in test/reference, `TestOnceWrong/RG6_deletes`, and `TestStoredDeletesKeepTheirGaps` and `TestADeleteTakesNoEventForWantOfAResult` in internal/sql, `TestADeleteTellsOfAnEventThatItsRehearsalMissed` in internal/api; for what is left, `TestOpenDifferences` there
+- Test: `TestOnceWrong/RG6_NULL_for_want_of_a_result` in test/reference, `TestOnceWrong/RG6_deletes`, and `TestStoredDeletesKeepTheirGaps` and `TestADeleteTakesNoEventForWantOfAResult` in internal/sql, `TestADeleteTellsOfAnEventThatItsRehearsalMissed` in internal/api, `TestARepeatedDeleteTellsOfAnEventThatItCannotDecide` in test/contract; for what is left, `TestOpenDifferences` in internal/sql
 - Cost: one such value refuses a query that used to count it as NULL. A new delete that casts a field to a time, reads one by a template, shifts or calls `to_hex` is run as a query before and after, so it needs a query node and must be counted within 20 s. Those functions check each value once more. Such a delete is bound twice, and evaluated twice for the events that match.
 - Format: dialect 5, which no release has, changed for those values
 
@@ -20,11 +20,11 @@ Each has a caveat in `caveat_gaps.go`, which refuses the query. Text that does n
 
 An event that was saved during the rehearsal was still NULL to the delete, so `day::date IS NULL` took it. From dialect 5, and so after `finalize`, the stored condition has the caveats too (`bind.Guard`), and a term that meets one is unknown. With such an event sent during each delete on a real cluster, 15 of 17 accepted deletes took it before, and none of 23 after.
 
-The caller was not told of an event that stayed so. Now the rehearsal is repeated once the delete is made, and if it fails the reply has a warning, which `shardlog delete` prints. On a real cluster under load, such an event lay below 13 of 78 deletes, and each of those warned. The rest were refused.
+The caller was not told of an event that stayed so. Now the rehearsal is repeated once the delete is made, and if it fails the reply has a warning, which `shardlog delete` prints. On a real cluster under load, such an event lay below 13 of 78 deletes, and each of those warned. The rest were refused. A repeat under the delete's key is checked in the same way, so that the warning is not lost with a reply. It can't tell an event that came after the delete, and warns of that too.
 
 ## What is left
 
-Such an event stays even if PostgreSQL would take it. It is concurrent with the delete, and the same delete or query is refused from then on. A repeat under the delete's key is not rehearsed, so a warning is lost with its reply.
+Such an event stays even if PostgreSQL would take it. It is concurrent with the delete, and the same delete or query is refused from then on.
 
 Nor is an event that is saved meanwhile searched for doubts, so it is taken if the condition as a query would show it. A search afterwards can't see it: the delete hides it, and no query reads at an earlier position.
 
