@@ -239,7 +239,7 @@ type Usage struct {
 	Bytes           int64   `json:"bytes"`
 	FieldBytes      int64   `json:"field_bytes"`
 	QueryCPUSeconds float64 `json:"query_cpu_seconds"`
-	// SilentNodes are query nodes whose time is left out.
+	// SilentNodes are query nodes whose time may be left out.
 	SilentNodes []string `json:"silent_nodes"`
 }
 

@@ -56,7 +56,7 @@ func printUsage(ctx context.Context, api *client.Client, name string) error {
 	writeTable(os.Stdout, rows, func(col int) bool { return col > 0 })
 	if len(silent) > 0 {
 		slices.Sort(silent)
-		fmt.Fprintf(os.Stderr, "WARNING: query CPU seconds leave out %s, which did not answer\n", strings.Join(slices.Compact(silent), ", "))
+		fmt.Fprintf(os.Stderr, "WARNING: query CPU seconds may lack some of those of %s, which did not answer\n", strings.Join(slices.Compact(silent), ", "))
 	}
 	return nil
 }

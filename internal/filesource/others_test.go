@@ -48,7 +48,7 @@ func TestWithoutTheQueryScopeAFileThatIsOlderThanItsSourceIsTypedAlike(t *testin
 		fmt.Fprintf(w, `{"started": %q}`, started.Format(time.RFC3339))
 	}))
 	defer node.Close()
-	api, err := client.New(client.Config{URL: node.URL, Token: "t"})
+	api, err := client.New(client.Config{URLs: []string{node.URL}, Token: "t"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -36,12 +37,16 @@ type activityRequest struct {
 	Tenant TenantID
 	List   bool
 	Cancel string
+	// Keep has copies for the node to keep.
+	Keep activity.Parts `json:",omitempty"`
 }
 
 type activityReply struct {
 	Queries   []activity.Query
 	Cancelled bool
-	CPU       time.Duration
+	// CPU is all that d33a325 gives, and reads, of Parts.
+	CPU   time.Duration
+	Parts activity.Parts
 }
 
 // QueryList is a tenant's running and recent slow queries, on all nodes but the silent ones.
@@ -50,7 +55,7 @@ type QueryList struct {
 	SilentNodes []string         `json:"silent_nodes,omitempty"`
 }
 
-// Usage is what a tenant keeps and has computed. The time leaves out that of the silent nodes.
+// Usage is what a tenant keeps and has computed. The time may lack some of that of the silent nodes.
 type Usage struct {
 	writer.Usage
 	QueryCPUSeconds float64  `json:"query_cpu_seconds"`
@@ -139,7 +144,11 @@ func (n *Node) Usage(ctx context.Context, tenant Tenant) (usage Usage, err error
 		return usage, nil
 	}
 	var cpu time.Duration
-	usage.SilentNodes = n.askEveryNode(ctx, activityRequest{Tenant: tenant.ID}, func(reply activityReply) { cpu += reply.CPU })
+	parts := activity.Parts{}
+	usage.SilentNodes = n.askEveryNode(ctx, activityRequest{Tenant: tenant.ID}, func(reply activityReply) { parts.Merge(reply.Parts) })
+	for _, part := range parts[tenant.ID] {
+		cpu += part.Total()
+	}
 	usage.QueryCPUSeconds = cpu.Seconds()
 	return usage, nil
 }
@@ -187,6 +196,9 @@ func (n *Node) askNode(ctx context.Context, m Member, req activityRequest) (repl
 	if err == nil {
 		err = json.Unmarshal(body, &reply)
 	}
+	if reply.Parts == nil { // Its file has no life, and keeps that through the upgrade.
+		reply.Parts = activity.Parts{req.Tenant: {m.Name: {Used: reply.CPU}}}
+	}
 	return reply, err
 }
 
@@ -200,7 +212,8 @@ func (n *Node) handleActivity(_ context.Context, body []byte) ([]byte, error) {
 }
 
 func (n *Node) activityOf(req activityRequest) activityReply {
-	reply := activityReply{CPU: n.tenantCPU.Of(req.Tenant)}
+	n.tenantCPU.Keep(req.Keep)
+	reply := activityReply{CPU: n.tenantCPU.Of(req.Tenant), Parts: n.tenantCPU.PartsOf(n.name, req.Tenant)}
 	if req.List {
 		reply.Queries = firstListed(n.queries.List(req.Tenant))
 	}
@@ -225,5 +238,30 @@ func (n *Node) keepActivity(ctx context.Context) {
 		if err != nil {
 			n.logger.Warn("cannot save the tenants' processor time", "error", err)
 		}
+		n.copyCPU(context.WithoutCancel(ctx))
 	}
+}
+
+// copyCPU gives the next nodes by name this one's processor time, and that of nodes which have left.
+func (n *Node) copyCPU(ctx context.Context) {
+	const copies, timeout = 2, 500 * time.Millisecond // a node that stops waits for it
+	nodes, others := n.everyNode(), map[string]bool{}
+	slices.SortFunc(nodes, func(a, b Member) int { return strings.Compare(a.Name, b.Name) })
+	self := slices.IndexFunc(nodes, func(m Member) bool { return m.Name == n.name })
+	nodes = slices.Concat(nodes[self+1:], nodes[:self])
+	for _, m := range nodes {
+		others[m.Name] = true
+	}
+	parts := n.tenantCPU.AllParts(n.name)
+	if len(parts) == 0 {
+		return
+	}
+	parts.Omit(others)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for _, m := range nodes[:min(len(nodes), copies)] {
+		calls.Go(func() { _, _ = n.askNode(ctx, m, activityRequest{Keep: parts}) }) // the next round repeats it
+	}
+	calls.Wait()
 }

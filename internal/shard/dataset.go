@@ -104,31 +104,32 @@ type Settings struct {
 	// clears it, by putting the retention again or by confirming it, and no lapse of time does.
 	RetentionHeld bool
 	Autoscale     bool
-	Requested     Width // what the user last asked for; autoscaling stays at or above it
-	// EraseWithin is how long deleted events may stay on the disks. Zero stands for the default.
-	EraseWithin time.Duration
 	// KeepsEqual has a shipper's request saved each time that it comes, unless it is sure to be a retry. It is off because
 	// retries then count twice. Turn it on for messages that repeat within a second: see journal/equal-requests.md.
-	KeepsEqual  bool
+	KeepsEqual bool
+	Requested  Width // what the user last asked for; autoscaling stays at or above it
+	// EraseWithin is how long deleted events may stay on the disks. Zero stands for the default.
+	EraseWithin time.Duration
 	Definitions Definitions
 	// Generation is the Version that the latest replacement made, or zero. A shard has no events from before it.
 	Generation uint64
 	// Table is what that replacement put in the home, or zero under cluster version 2.
-	Table Table
+	Table TableNote
 
 	// LastDrop is the Version at which the latest drop began, or zero. Dropping is set until
-	// that is finished, which any node may do. DroppedBy is its caller meanwhile.
-	LastDrop  uint64
-	Dropping  bool
-	DroppedBy string
-	// DropKey is that drop's Call.Key. It is for a home that has lost records: see drops.go.
-	DropKey Key
-	// doubts were set only by cluster version 1: see rollback_v1.go.
-	doubts doubts
+	// that is finished, which any node may do.
+	LastDrop uint64
+	Dropping bool
 	// BarsBatches makes new batches Busy, until a replacement or a drop's delete. Any node lifts a bar that was left up.
 	BarsBatches bool
 	// FenceLease, unless zero, is how long a replacement whose appends are slow asks others to leave that bar up.
 	FenceLease time.Duration
+	// DroppedBy is the caller of the drop that is under way.
+	DroppedBy string
+	// DropKey is the latest drop's Call.Key. It is for a home that has lost records: see drops.go.
+	DropKey Key
+	// doubts were set only by cluster version 1: see rollback_v1.go.
+	doubts doubts
 }
 
 // RetentionInForce is the retention by which events expire now, or zero if none do.
@@ -191,10 +192,10 @@ type Dataset struct {
 	// Fields, by Name, are those that any batch here has had, also if its events are
 	// gone. The home shard also has those of the shards that left the read set.
 	Fields []Field
-	// FieldsTruncated is set if there are more than MaxFields.
-	FieldsTruncated bool
 	// RowsIngested only grows, so two readings give a rate.
 	RowsIngested uint64
+	// FieldsTruncated is set if there are more than MaxFields.
+	FieldsTruncated bool
 
 	// keepsFields is set by every record of this build that can remove the last block.
 	// Earlier builds forgot Fields with that block, and their records replay as they did.
@@ -203,7 +204,7 @@ type Dataset struct {
 	opened      []logtypes.Shard  // givers whose keys have arrived in this Route.Change
 	forgotten   logtypes.Position // the latest delete dropped from Deletes
 	emptiedBy   uint64            // the latest generation that took blocks from here
-	origin      origin
+	origin      *origin           // or nil
 	// doubtedFields, ascending, are among Fields, and no batch since fieldsSince has had them: see ForgetFields.
 	doubtedFields []string
 	// hidden lists blocks that left because all their rows were deleted, so

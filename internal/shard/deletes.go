@@ -95,7 +95,7 @@ func (r *Delete) apply(c *Catalog) Verdict {
 	}
 	if r.DropVersion != 0 {
 		d.sources.drop(max(c.Time, r.Call.Latest))
-		d.origin = origin{}
+		d.origin = nil
 	}
 	c.commit(r.Dataset, d)
 	return Verdict{Span: d.Span}

@@ -73,7 +73,7 @@ func (c *Catalog) clear(d *Dataset) {
 	d.forgetFields()
 	d.Expiry = Expiry{}
 	d.sources.drop(c.Time)
-	d.origin = origin{}
+	d.origin = nil
 }
 
 // noteCarriedDrop gives the home what the delete of the settings' last drop would have left there, had that been

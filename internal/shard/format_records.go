@@ -291,7 +291,7 @@ func (s *Settings) sections() []codec.Section {
 			codec.Signed(c, &s.FenceLease)
 			c.Require(s.FenceLease > 0)
 		}),
-		codec.Optional(tagTable, s.Table != Table{}, s.Table.code)}
+		codec.Optional(tagTable, s.Table != TableNote{}, s.Table.code)}
 }
 
 func reachedSection(t *logtypes.Time) codec.Section {

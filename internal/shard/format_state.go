@@ -64,7 +64,7 @@ func (d *Dataset) sections() []codec.Section {
 			})
 		}),
 		codec.Optional(tagHastened, d.Hastened != 0, func(c *codec.Codec) { codec.Number(c, &d.Hastened) }),
-		d.doubtedFieldsSection(), d.vintageSection(), d.origin.section(),
+		d.doubtedFieldsSection(), d.vintageSection(), d.originSection(),
 		codec.Optional(tagEmptiedBy, d.emptiedBy != 0, func(c *codec.Codec) { codec.Number(c, &d.emptiedBy) }),
 	)
 	return codec.ByTag(append(append(all, d.vectorSections()...), d.sliceSection(), d.sources.section(), incarnationsSection(&d.sources.byKey), d.sources.ends.section(), patchworksSection(&d.sources.byKey), sharpSection(&d.sources.byKey)))

@@ -12,23 +12,24 @@ type origin struct {
 	generation uint64
 }
 
-func newOrigin(text string, generation uint64) origin {
+func newOrigin(text string, generation uint64) *origin {
 	if text == "" {
-		return origin{}
+		return nil
 	}
-	return origin{text, generation}
+	return &origin{text, generation}
 }
 
 // under returns the text if its replacement is in force. A recovery can put another in its place.
-func (o origin) under(s Settings) string {
-	if o.generation != s.Generation || o.generation < s.LastDrop || s.Dropping {
+func (o *origin) under(s Settings) string {
+	if o == nil || o.generation != s.Generation || o.generation < s.LastDrop || s.Dropping {
 		return ""
 	}
 	return o.text
 }
 
-func (o *origin) section() codec.Section {
-	return codec.Optional(tagOrigin, o.text != "", func(c *codec.Codec) {
+func (d *Dataset) originSection() codec.Section {
+	return codec.Optional(tagOrigin, d.origin != nil, func(c *codec.Codec) {
+		o := codec.Pointee(c, &d.origin)
 		c.Text(&o.text)
 		codec.Number(c, &o.generation)
 	})

@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"slices"
+	"unique"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/codec"
@@ -43,6 +44,33 @@ type Table struct {
 func (t *Table) code(c *codec.Codec) {
 	codeUpload(c, &t.Block)
 	codeSucceeded(c, &t.Call)
+}
+
+// A TableNote holds a Table in one word, since every shard keeps settings for ever and few have one. Notes of equal tables are equal.
+type TableNote struct{ table unique.Handle[Table] }
+
+// Note is zero for the zero Table.
+func (t Table) Note() TableNote {
+	if t == (Table{}) {
+		return TableNote{}
+	}
+	return TableNote{unique.Make(t)}
+}
+
+// Value undoes Table.Note.
+func (n TableNote) Value() Table {
+	if n == (TableNote{}) {
+		return Table{}
+	}
+	return n.table.Value()
+}
+
+func (n *TableNote) code(c *codec.Codec) {
+	t := n.Value()
+	t.code(c)
+	if c.Decoding() {
+		*n = t.Note()
+	}
 }
 
 // IsFenced reports, of the home's metadata, whether no other shard can take a batch until it gets later settings.
@@ -87,9 +115,9 @@ func (m *Machine) replace(r *Data) Verdict {
 // beginGeneration comes before a replacement's block is added.
 func (c *Catalog) beginGeneration(d *Dataset, r *Replacement, b Upload) {
 	next := d.Settings
-	next.Table = Table{}
+	next.Table = TableNote{}
 	if r.NotesTable && (d.Span > 1 || d.Route.Change > 0) { // a delete may be on its way to shards that have left
-		next.Table = Table{b, idempotency.Succeeded{Key: r.Call.Key, Content: r.Call.Content, Hash: r.Call.Hash, First: c.Position}}
+		next.Table = Table{b, idempotency.Succeeded{Key: r.Call.Key, Content: r.Call.Content, Hash: r.Call.Hash, First: c.Position}}.Note()
 	}
 	next.Version++
 	next.Generation = next.Version

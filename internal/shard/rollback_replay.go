@@ -235,7 +235,7 @@ func (m *Machine) isInOrder(id DatasetID, mem *memory) bool {
 	if !m.guard.Active || mem.lastPlain == 0 {
 		return false // batches get no vintage after the period, nor under cluster version 2
 	}
-	mayBeBroughtBack := m.reconciliation.SalvagedAt(id) != 0 || m.hasGoneBack() && m.catalog.lookup(id).Settings.Table != Table{}
+	mayBeBroughtBack := m.reconciliation.SalvagedAt(id) != 0 || m.hasGoneBack() && m.catalog.lookup(id).Settings.Table != TableNote{}
 	return m.guard.Round == 0 || m.catalog.isHome(id) && !mayBeBroughtBack
 }
 

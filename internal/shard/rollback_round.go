@@ -198,7 +198,7 @@ func (r *Reconcile) apply(c *Catalog) Verdict {
 		c.clear(d)
 	}
 	if emptied := c.takeSettings(d, r.Metadata.Settings); emptied && r.Reinstates {
-		c.ingest(d, d.Settings.Table.Block, r.Fields)
+		c.ingest(d, d.Settings.Table.Value().Block, r.Fields)
 	}
 	d.Route, d.opened = r.Metadata.Route, nil
 	if c.isHome(r.Dataset) {
@@ -293,7 +293,7 @@ func (r *Reconcile) code(c *codec.Codec) {
 	reinstates := codec.Optional(tagReinstates, r.Reinstates, func(c *codec.Codec) {
 		c.Flag(&r.Reinstates)
 		codeFields(c, &r.Fields)
-		c.Require(r.Metadata.Settings.Table != Table{})
+		c.Require(r.Metadata.Settings.Table != TableNote{})
 	})
 	drops := codec.Optional(tagCarriedDrop, r.Clear || r.RecallDrop || r.UnknownThrough != 0, func(c *codec.Codec) {
 		c.Flag(&r.Clear)

@@ -27,8 +27,8 @@ type PastTable struct {
 func (m *Machine) adoptSettings(r *Adopt) Verdict {
 	old := m.catalog.lookup(r.Dataset).Settings
 	v := r.apply(m.catalog)
-	if s := r.Settings; v.Emptied && s.Table != (Table{}) {
-		table := PastTable{s.Table.Call, s.Generation - 1, s.Generation, m.catalog.Time}
+	if s := r.Settings; v.Emptied && s.Table != (TableNote{}) {
+		table := PastTable{s.Table.Value().Call, s.Generation - 1, s.Generation, m.catalog.Time}
 		if old.Version == table.Follows { // so this shard has missed nothing
 			table.Follows = old.Generation
 		}
@@ -46,12 +46,12 @@ func (m *Machine) recallTables(r *Reconcile) {
 		}
 	}
 	if r.Reinstates {
-		recall(r.Metadata.Settings.Table.Call)
+		recall(r.Metadata.Settings.Table.Value().Call)
 	}
 	for _, table := range r.Tables {
 		recall(table.Call)
 		if mem := m.memory(r.Dataset); r.Reinstates { // the replay of an earlier delete must not take the block's rows
-			b := &r.Metadata.Settings.Table.Block
+			b := new(r.Metadata.Settings.Table.Value().Block)
 			mem.lastPlain = max(mem.lastPlain, savedBy(table.At, b), b.namedAt())
 		}
 	}

@@ -329,7 +329,7 @@ func (c *Client) generationAfter(at logtypes.Position, s shard.Settings) uint64 
 	switch {
 	case c.ClusterVersion() < version.V3:
 		return 0
-	case s.Table.Call.First > at:
+	case s.Table.Value().Call.First > at:
 		return s.Generation
 	}
 	return s.Generation + 1

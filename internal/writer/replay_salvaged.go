@@ -56,7 +56,7 @@ func (c *Client) mayLackReplacementsKey(ctx context.Context, id shard.DatasetID,
 	if c.ClusterVersion() >= version.V3 && state.KeylessUntil(id) == 0 {
 		// Only that version notes either of these, so the checkpoint was of it too.
 		q := shard.AskLater{Dataset: id, Than: c.LogTime()}
-		if _, err := shard.Ask(ctx, c.Log, home, &q); err != nil || q.LastPlain != 0 || s.Table != (shard.Table{}) {
+		if _, err := shard.Ask(ctx, c.Log, home, &q); err != nil || q.LastPlain != 0 || s.Table != (shard.TableNote{}) {
 			return false, err
 		}
 	}

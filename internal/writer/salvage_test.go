@@ -261,7 +261,7 @@ func TestARecoveryEndsThoughALostReplacementsBlockWasOnEmptiedDisks(t *testing.T
 		s.do("batch", 12)
 		home, before := s.Layout.Home(id), s.now()
 		s.refresh(12)
-		must(0, s.Blobs.Delete(ctx, []string{must(s.Metadata(ctx, id)).Settings.Table.Block.Blob.Name(home)}))
+		must(0, s.Blobs.Delete(ctx, []string{must(s.Metadata(ctx, id)).Settings.Table.Value().Block.Blob.Name(home)}))
 		must(0, s.logs.Lose(home, before[home]))
 		c := s.cluster()
 		c.Blobs = mostlySilent{neverInSync{s.Blobs}}

@@ -53,7 +53,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN45](kn45-expiry-waited-after-a-lengthening.md) | Expiry waits after retention is lengthened | late expiry | open |
 | [KN47](kn47-concurrent-queries-is-for-each-node.md) | `concurrent_queries` is for each node, and for each lane | broken promise | open |
 | [KN48](kn48-repair-behind-a-move.md) | Repair of coded blobs waited behind a move | broken promise | fixed, but for a way back to copies, which would be a feature |
-| [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | open |
+| [KN49](kn49-usage-of-removed-nodes-and-dropped-datasets.md) | Usage loses a removed node's part, and counts dropped datasets | availability, wrong usage | partly fixed |
 | [KN53, KN74](kn53-kn74-failures-on-crowded-cores.md) | Tests that failed on crowded cores | flaky test | partly fixed |
 | [KN54, KN57, KN62](kn54-kn57-kn62-what-ci-leaves-out.md) | What CI and the checker leave out | gap in the tests | partly fixed |
 | [KN55, KN65](kn65-a-replay-started-again.md) | A takeover's replay started again | broken promise | partly fixed |

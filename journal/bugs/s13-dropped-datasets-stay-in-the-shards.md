@@ -12,8 +12,8 @@ Creating and dropping wide datasets filled every node that holds or replays a sh
 
 ## Cause
 
-A shard keeps about 400 bytes of each dataset that has lain on it, to tell late records from a namesake's. `dataset_names` bounded the names, and `partitions` only the shards of datasets that exist.
+A shard keeps about 700 bytes of each dataset that has lain on it, to tell late records from a namesake's. `dataset_names` bounded the names, and `partitions` only the shards of datasets that exist.
 
 ## Fix
 
-The quota `partitions_used` bounds those entries, at about 100 MB over all shards. They are still not forgotten: that needs a floor for versions in each shard, and a mistake there would let a late record bring dropped events back.
+The quota `partitions_used` bounds those entries, at about 180 MB over all shards. They are still not forgotten: that needs a floor for versions in each shard, and a mistake there would let a late record bring dropped events back.

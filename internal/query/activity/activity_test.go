@@ -109,3 +109,24 @@ func TestCPUTotalsOutlastAFailedSaveAndARestart(t *testing.T) {
 		t.Errorf("after a restart the total is %v: %v", after.Of(7), err)
 	}
 }
+
+// KN49
+func TestCPUTotalsOutlastEveryDiskInTurn(t *testing.T) {
+	names, nodes := []string{"a", "b"}, make([]*CPU, 2)
+	for round := range 8 {
+		nodes[round%2], _ = LoadCPU(nil)
+		nodes[round%2].used[lifeKey] = time.Duration(round)
+		if round < 3 {
+			nodes[round%2].Add(7, time.Second)
+		}
+		for i := 0; round > 0 && i < 4; i++ {
+			from, to := i%2, 1-i%2
+			parts := nodes[from].AllParts(names[from])
+			parts.Omit(map[string]bool{names[to]: true})
+			nodes[to].Keep(parts)
+		}
+	}
+	if parts := nodes[1].PartsOf("b", 7)[7]; parts["a"].Total() != 2*time.Second || parts["b"].Total() != time.Second {
+		t.Errorf("the parts are %v", parts)
+	}
+}

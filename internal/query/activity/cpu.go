@@ -11,8 +11,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// cpuFile is a JSON object of nanoseconds by tenant number.
-const cpuFile = "query-cpu.json"
+const (
+	// cpuFile is a JSON object of nanoseconds by tenant number. Under lifeKey it has Part.Life.
+	cpuFile, lifeKey = "query-cpu.json", ^shard.TenantID(0)
+	// copiesFile has Parts, as JSON.
+	copiesFile = "query-cpu-copies.json"
+)
 
 // CPU is the processor time that each tenant's queries have held on one node. It
 // outlasts a restart, less what came after the last Save. It is safe for concurrent use.
@@ -21,35 +25,41 @@ type CPU struct {
 
 	mu      sync.Mutex
 	used    map[shard.TenantID]time.Duration
+	copies  Parts
 	unsaved bool
 }
 
 // LoadCPU reads the totals that were saved in dir, which may be nil. After an error they start from zero.
 func LoadCPU(dir disk.Dir) (*CPU, error) {
-	c := &CPU{dir: dir, used: map[shard.TenantID]time.Duration{}}
+	c := &CPU{dir: dir, used: map[shard.TenantID]time.Duration{lifeKey: time.Duration(time.Now().UnixNano())}, copies: Parts{}}
 	if dir == nil {
 		return c, nil
 	}
-	f, err := dir.Open(cpuFile)
+	return c, errors.Join(load(dir, cpuFile, &c.used), load(dir, copiesFile, &c.copies))
+}
+
+// load leaves into as it is, unless the file is whole.
+func load[M ~map[shard.TenantID]V, V any](dir disk.Dir, name string, into *M) error {
+	f, err := dir.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return c, nil
+		return nil
 	}
 	if err != nil {
-		return c, err
+		return err
 	}
 	defer f.Close()
 	size, err := f.Size()
 	if err != nil {
-		return c, err
+		return err
 	}
 	text := make([]byte, size)
 	_, _ = f.ReadAt(text, 0) // what is missing fails to parse
-	var saved map[shard.TenantID]time.Duration
+	var saved M
 	err = json.Unmarshal(text, &saved)
 	if err == nil && saved != nil {
-		c.used = saved
+		*into = saved
 	}
-	return c, err
+	return err
 }
 
 // Add charges a tenant.
@@ -67,7 +77,7 @@ func (c *CPU) Of(tenant shard.TenantID) time.Duration {
 	return c.used[tenant]
 }
 
-// Save replaces the file, if anything has changed. Calls must not overlap.
+// Save replaces the files, if anything has changed. Calls must not overlap.
 func (c *CPU) Save() error {
 	c.mu.Lock()
 	if !c.unsaved || c.dir == nil {
@@ -75,10 +85,11 @@ func (c *CPU) Save() error {
 		return nil
 	}
 	text, _ := json.Marshal(c.used) // numbers always encode
+	copies, _ := json.Marshal(c.copies)
 	c.unsaved = false
 	c.mu.Unlock()
 
-	err := c.write(text)
+	err := errors.Join(c.write(cpuFile, text), c.write(copiesFile, copies))
 	if err != nil {
 		c.mu.Lock()
 		c.unsaved = true // so that the next call tries again
@@ -87,8 +98,8 @@ func (c *CPU) Save() error {
 	return err
 }
 
-func (c *CPU) write(text []byte) error {
-	const draft = cpuFile + ".new"
+func (c *CPU) write(name string, text []byte) error {
+	draft := name + ".new"
 	f, err := c.dir.Create(draft)
 	if err != nil {
 		return err
@@ -98,5 +109,5 @@ func (c *CPU) write(text []byte) error {
 	if err != nil {
 		return err
 	}
-	return c.dir.Rename(draft, cpuFile)
+	return c.dir.Rename(draft, name)
 }

@@ -11,7 +11,7 @@ import (
 // LostTable returns the block of the latest replacement, if the home lacks that and no drop has followed.
 func (d *Dataset) LostTable() (_ shard.Upload, lost bool) {
 	s := d.latest.Settings
-	return s.Table.Block, s.Table != shard.Table{} && s.Generation > max(d.Home.Settings.Generation, s.LastDrop)
+	return s.Table.Value().Block, s.Table != shard.TableNote{} && s.Generation > max(d.Home.Settings.Generation, s.LastDrop)
 }
 
 // Reinstate plans for a home that gets that block back.
@@ -43,7 +43,7 @@ func (d *Dataset) SettleTables(keys []Keys) (settled []shard.PastTable) {
 		settled = append(settled, t)
 	}
 	if !whole || through < home.Generation {
-		home.Table.Call = idempotency.Succeeded{}
+		home.Table = shard.Table{Block: home.Table.Value().Block}.Note()
 	}
 	return settled
 }
