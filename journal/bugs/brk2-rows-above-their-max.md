@@ -19,3 +19,8 @@ A subquery's value was written into the scan as `text`, and so compared by bytes
 A field's time or array is written with `COLLATE "default"`, which marks the constant `OfField`. Beside a field, two times or two arrays then compare by content. Above a scan they are two fields, and are refused if misordered.
 
 A time beside other text must compare by bytes, or BRK1 returns. No order agrees with both: `2026-03-21T05:00` is before `2026-03-21 06:00` by instants, that is before `2026-03-21 07 h` by bytes, and that is before the first. Sorting all by text again was not chosen: it misorders every field of times whose fractions differ in length.
+
+Two attempts at the rest failed:
+
+- Comparing a mixed pair as it sorts gave 1 row where PostgreSQL has 3, in `orders_agree`. Refusing where the two orders differ would refuse that query, which is answered rightly now.
+- Sorting a mixed pair by bytes failed `TestTimesAndArraysHaveOneOrderAmongText`. It makes the cycle above, for which there are no sort keys.
