@@ -147,3 +147,15 @@ func TestStoredHistoryOfAwaitedEnds(t *testing.T) {
 	}
 	fixture.Lines(t, "awaited-ends.history", h.lines)
 }
+
+// KN21.
+func TestASnapshotKeepsThatARuleIsUntold(t *testing.T) {
+	h := newRuleHistory(t, hook)
+	for _, record := range []*rules.ForgetEnds{{Rule: h.id, Untold: true}, {Rule: h.id}, {Rule: h.id, Retold: true}} {
+		h.add(h.shard, Applied, record)
+		m := h.machines[h.shard]
+		if err := m.Restore(m.Snapshot(nil)); err != nil || h.read().Rule.Untold == record.Retold {
+			t.Errorf("after %+v the rule is %+v: %v", record, h.read().Rule, err)
+		}
+	}
+}

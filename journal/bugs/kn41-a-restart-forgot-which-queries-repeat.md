@@ -5,7 +5,7 @@
 - Found by: [a model's outside test](../runs/check-of-sorted-blocks-and-teams.md)
 - Test: `TestAPanelKeepsItsPriorityOnEveryNodeThroughARestart` in internal/query
 - Cost: a handover sends up to 48 nodes 8 bytes for each query that repeats, and waits up to 0.5 s for a silent one
-- Format: from cluster version 3, the call `query.answered.1`
+- Format: from cluster version 3, the call `query.answered.1`. Before it was gated, four restarts of hosts beside d33a325, under a light load, showed no harm from it or from `memory_bytes`
 
 **How it showed.** When a crowd began 1 s after a host's planned restart, a repeating panel got 429 in 20 of 100 tries.
 

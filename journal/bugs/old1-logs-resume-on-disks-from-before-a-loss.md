@@ -3,12 +3,12 @@
 - Status: partly fixed: a log without an intact majority still holds back no other
 - Kind: lost data
 - Found by: a model's reading of [REV2](rev2-an-idle-log-resumes-on-old-disks.md)'s fix, and then shown on real processes
-- Test: `TestAnIdleLogWaitsBesideThoseThatAreSuperseded` and `TestSupersededLogsAcknowledgeNothing` in test/scenario. `TestALogWithoutAnIntactMajorityShowsOldDisks` in internal/log/core is expected to fail
-- Cost: while only given-up replicas of some log answer, every log whose voters restart together waits
+- Test: `TestAnIdleLogWaitsBesideThoseThatAreSuperseded` in test/scenario. `TestALogWithoutAnIntactMajorityShowsOldDisks` in internal/log/core is expected to fail
+- Cost: while only given-up replicas of some log answer, every other log whose voters restart together waits
 
 ## How it showed
 
-A loss was accepted, and later all log disks were swapped for copies from before it. Every log resumed, though a query node had seen the later history.
+A loss was accepted, and later all log disks were swapped for copies from before it. Every log resumed, though an ingest node had seen the later history of some. No lost write was shown: in two tries at a log that had been seen, the histories that a starting node gets from its peers, and then the blob store's fence, refused the batch.
 
 ## Cause
 
@@ -18,7 +18,7 @@ Log nodes left an earlier history to the clients, who refuse it. But a client do
 
 Log nodes and `recover` now share one test for old disks, which includes an earlier history.
 
-`TestWhatWasGivenUpStaysSoAfterEveryNodeHasRestarted` needs such replicas to resume, so as to try the clients' refusal. It now pauses the clients while the log nodes start.
+A first version also held back the superseded log itself, and `TestWhatWasGivenUpStaysSoAfterEveryNodeHasRestarted` failed. That test was changed to fit, and then put back, since nothing showed it to be wrong. Such a log still resumes, and its clients refuse it.
 
 ## What is left, and why
 

@@ -37,57 +37,10 @@ func TestLogsThatAreRolledBackTogetherWait(t *testing.T) {
 
 // REV2. Only a query node is left to tell, and it has seen nothing of the idle shards.
 func TestAnIdleLogWaitsBesideThoseThatAreRolledBack(t *testing.T) {
-	testIdleLogsWait(t, func(*ledger) {})
-}
-
-// OLD1. The copies are from before an accepted loss.
-func TestAnIdleLogWaitsBesideThoseThatAreSuperseded(t *testing.T) {
-	testIdleLogsWait(t, func(l *ledger) { l.acceptALossAndRestart() })
-}
-
-// OLD1. That node has seen no shard since the loss, and so would not refuse the old replicas by itself.
-func TestSupersededLogsAcknowledgeNothing(t *testing.T) {
-	t.Parallel()
-	l := start(t, client.Settings{Autoscale: fixed}, "--shards=2", "--query=1", "--ingest=2")
-	l.send(100, time.Now)
-	early := l.swapLogDisks(nil)
-	l.acceptALossAndRestart("ingest-2")
-	l.check()
-	l.Node("ingest-1").Kill()
-	current := l.swapLogDisks(early)
-	l.Node("ingest-2").Start()
-	impatient, err := client.New(client.Config{URLs: []string{l.URL}, Token: l.token, RetryFor: 15 * time.Second})
-	l.ok(err)
-	if receipt, err := impatient.Send(t.Context(), name, client.Batch{Body: []byte(`{"weight": 1}`)}); err == nil {
-		t.Errorf("the old disks acknowledged %+v", receipt)
-	}
-	l.swapLogDisks(current)
-	l.send(100, time.Now)
-	l.check()
-}
-
-func (l *ledger) acceptALossAndRestart(gone ...string) {
-	for _, n := range l.Role("log") {
-		n.AwaitReady() // so log-3 has every record
-	}
-	l.powerCut(func() {
-		l.Node("log-1").Wipe()
-		l.Node("log-2").Wipe()
-	}, gone...)
-	l.operate(true, "recover --accept-loss", "Every log serves")
-	harness.Eventually(l.T, "the logs have their replicas again", func() error {
-		plan, err := l.Admin().Recover(l.Context(), client.Recovery{})
-		return cmp.Or(err, above(1, float64(plan.ShortOfReplicas+len(plan.Waiting))))
-	})
-	l.powerCut(func() {}, gone...)
-}
-
-func testIdleLogsWait(t *testing.T, afterTheCopy func(*ledger)) {
 	t.Parallel()
 	l := start(t, client.Settings{Autoscale: fixed}, "--shards=8", "--query=1")
 	l.send(100, time.Now)
 	early := l.swapLogDisks(nil)
-	afterTheCopy(l)
 	l.send(100, time.Now)
 	l.check()
 	others := slices.Concat(l.Role("ingest"), l.Role("compactor"), l.Role("retention"))
@@ -107,6 +60,50 @@ func testIdleLogsWait(t *testing.T, afterTheCopy func(*ledger)) {
 		n.Start()
 	}
 	l.swapLogDisks(current)
+	l.check()
+}
+
+// OLD1. The copies are from before an accepted loss. The one client that is left refuses them, but only in the logs that it has seen.
+func TestAnIdleLogWaitsBesideThoseThatAreSuperseded(t *testing.T) {
+	t.Parallel()
+	l := start(t, client.Settings{Autoscale: fixed}, "--shards=8", "--query=1", "--ingest=1")
+	l.send(100, time.Now)
+	early := l.swapLogDisks(nil)
+	for _, n := range l.Role("log") {
+		n.AwaitReady()
+	}
+	l.powerCut(func() {
+		l.Node("log-1").Wipe()
+		l.Node("log-2").Wipe()
+	})
+	l.operate(true, "recover --accept-loss", "Every log serves")
+	harness.Eventually(t, "the logs have their replicas again", func() error {
+		plan, err := l.Admin().Recover(t.Context(), client.Recovery{})
+		return cmp.Or(err, above(1, float64(plan.ShortOfReplicas+len(plan.Waiting))))
+	})
+	for _, n := range slices.Concat(l.Role("ingest"), l.Role("query"), l.Role("compactor"), l.Role("retention")) {
+		n.Kill()
+	}
+	l.Node("ingest-1").Wipe()
+	l.Node("ingest-1").Start()
+	l.send(100, time.Now)
+
+	current := l.swapLogDisks(early)
+	const seen = 3 // the control log, the dataset's home and the tenant's directory
+	var resumed float64
+	for range 3 { // which outlasts the wait for the silent nodes
+		l.refuses()
+	}
+	for _, n := range l.Role("log") {
+		sequencers, err := n.Metric("shardlog_log_sequencers")
+		l.ok(err)
+		resumed += sequencers
+	}
+	if resumed > seen {
+		t.Errorf("%v logs have resumed on their old disks", resumed)
+	}
+	l.swapLogDisks(current)
+	l.Node("query-1").Start()
 	l.check()
 }
 

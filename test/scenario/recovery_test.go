@@ -358,17 +358,11 @@ func TestWhatWasGivenUpStaysSoAfterEveryNodeHasRestarted(t *testing.T) {
 	l.operate(false, "recover --vouch", "COULD BE LOST", "went on without them")
 	l.refuses()
 
-	// The old replicas now hear from every voter and from no client, and resume by themselves.
-	clients := slices.Concat(l.Role("ingest"), l.Role("query"), l.Role("compactor"), l.Role("retention"))
-	for _, n := range clients {
-		n.Pause()
-	}
-	l.swapLogDisks([]func(){l.Node("log-3").Wipe})
+	// The old replicas now hear from every voter, and resume by themselves.
+	l.Node("log-3").Wipe()
+	l.Node("log-3").Start()
 	for _, n := range l.Role("log") {
 		n.AwaitReady()
-	}
-	for _, n := range clients {
-		n.Resume()
 	}
 	l.refuses()
 	l.operate(false, "recover --vouch", "COULD BE LOST")

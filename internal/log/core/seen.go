@@ -29,7 +29,13 @@ type seen struct {
 
 // clientsAgree is for a round that lacks nothing else. It may have waited long, and more clients may have started meanwhile.
 func (r *replica) clientsAgree() bool {
-	return !r.lacksSeen() && !r.node.awaitsClients() && len(r.node.seen.onOldDisks) == 0
+	return !r.lacksSeen() && !r.node.awaitsClients() && (len(r.node.seen.onOldDisks) == 0 || r.isSuperseded())
+}
+
+// isSuperseded reports whether a client has seen a later history than any log in the round has, and so refuses them all.
+func (r *replica) isSuperseded() bool {
+	seen := r.node.seen.positions[r.shard]
+	return !slices.ContainsFunc(r.round.reports, func(rep report) bool { return rep.last.pos.History() >= seen.History() })
 }
 
 // awaitsClients asks them unless they have just answered, and reports whether their answer is yet to come.
