@@ -76,17 +76,29 @@ func (n *Node) ReserveKey(ctx context.Context, t Tenant, dataset, key string, se
 
 // ReserveRoom is as in writer.Client. The batches must then have Request.HasRoom.
 func (n *Node) ReserveRoom(ctx context.Context, t Tenant, datasets []string, key string, bytes int) (end func(), err error) {
-	ids := make([]shard.DatasetID, len(datasets))
-	for i, name := range datasets {
-		ids[i], err = identify(t, name, key)
-		if err != nil {
-			return nil, err
-		}
+	ids, err := identifyAll(t, datasets, key)
+	if err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
 	defer cancel()
 	end, err = n.datasets.ReserveRoom(ctx, ids, shard.KeyOf(key), int64(bytes))
 	return end, classify(err)
+}
+
+// ProlongKey is as in writer.Client.
+func (n *Node) ProlongKey(ctx context.Context, t Tenant, datasets []string, key string) {
+	if ids, err := identifyAll(t, datasets, key); err == nil {
+		n.datasets.ProlongKey(ctx, ids, shard.KeyOf(key))
+	}
+}
+
+func identifyAll(t Tenant, datasets []string, key string) (ids []shard.DatasetID, err error) {
+	ids = make([]shard.DatasetID, len(datasets))
+	for i := 0; i < len(ids) && err == nil; i++ {
+		ids[i], err = identify(t, datasets[i], key)
+	}
+	return ids, err
 }
 
 // CanReserveKeys reports whether the cluster's version allows the selections that ReserveKey is for.

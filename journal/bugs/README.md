@@ -72,7 +72,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [OLD1](old1-logs-resume-on-disks-from-before-a-loss.md) | Logs resumed on disks from before an accepted loss | lost data | partly fixed |
 | [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
 | [PAG6](pag6-no-silence-for-an-hour.md) | An alert can't be silenced for an hour on the page | missing feature | open |
-| [PRB1](prb1-healthy-indexes-aged-in-anothers-outage.md) | A `_bulk`'s healthy indexes count twice after another's long outage | wrong answer | open |
+| [PRB1](prb1-healthy-indexes-aged-in-anothers-outage.md) | A `_bulk`'s healthy indexes count twice after another's long outage | wrong answer | partly fixed |
 | [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) | An unknown rule's alerts were resolved though their events remained | wrong answer | partly fixed |
 | [PRB6](prb6-lines-for-an-index-of-no-allowed-name.md) | A syslog daemon's lines for an index of no allowed name were dropped unnoticed | lost data | partly fixed |
 | [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | no fix is possible |
@@ -116,6 +116,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [BAK5](bak5-no-room-for-the-states.md) | a failed backup still filled its place, if the states had grown | broken promise | fixed |
 | [BAK6](bak6-a-read-only-lock.md) | Root gave the cluster file's lock the mode 0400 | crash | fixed |
 | [BAK7](bak7-hosts-restored-by-different-builds.md) | Hosts could be restored by different builds | broken promise | fixed |
+| [BLK1](blk1-a-delete-missed-a-stand-in.md) | A delete by user missed the stand-in of that user's syslog line | deleted data stays | fixed |
+| [BLK2](blk2-rsyslog-overlooked-a-conflict.md) | rsyslog overlooked a 409 for a line that may be new | lost data | fixed |
+| [BLK3](blk3-a-quote-in-a-programs-name.md) | A quote in one program's name lost rsyslog's whole batch | lost data | fixed |
 | [BRK1](brk1-range-join-dropped-pairs.md) | A join by a range dropped pairs for which its condition is true | wrong answer | fixed |
 | [BRK3](brk3-partitions-merged-spellings.md) | A window's PARTITION BY merged strings that GROUP BY keeps apart | wrong answer | fixed |
 | [BRK4](brk4-greatest-sorted-as-text.md) | The result of greatest or least of a field and a literal sorted as text | wrong answer | fixed |

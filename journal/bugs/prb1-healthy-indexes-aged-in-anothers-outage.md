@@ -1,10 +1,11 @@
 # PRB1: A `_bulk`'s healthy indexes count twice after another's long outage
 
-- Status: open
+- Status: partly fixed: within bounds on time and keys
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestAHealthyIndexCountsOnceAfterAnothersLongOutage` in internal/api/elastic (expected to fail)
-- Cost: none
+- Test: `TestAHealthyIndexCountsOnceAfterAnothersLongOutage` in internal/api/elastic, and for the rest `TestAHealthyIndexCountsOnceAfterAnothersOutageOfOverADay` (expected to fail)
+- Cost: a 503 for several indexes comes up to 2 s later. While it is retried, all keys of its healthy indexes pile up
+- Upgrade: the fix takes effect with `upgrade finalize`.
 
 ## How it showed
 
@@ -14,9 +15,12 @@ A `_bulk` for 10 indexes was saved, and its reply was lost. Some of the indexes'
 
 A `Stall` (LED1) keeps only the silent shard's own datasets' keys from ageing. A request for several indexes fails whole while any is down, so the others' keys and claims age with no retry able to succeed. By reading, any lasting 503 for one index does the same, such as a syslog daemon's at a quota.
 
-## Why it is open
+## Fix
 
-No time, and no fix was tried. Both leads are more than a small change:
+A node that fails such a request looks its key up in each index. Where the receipt is a quarter of a window old, it sends that dataset's shards a `Stall` of up to half a window (`internal/writer/prolong.go`). That keeps the claims of ids too. Renewing the one receipt would have taken a new record, and receipts are forgotten in order.
 
-- A failing request renews the receipts and claims that it meets. That takes a new record, and receipts are forgotten in the order that they came.
-- Its node sends a `Stall` for the request's healthy indexes. One sender that fails for good would then pile up their keys without bound, so it needs a limit.
+With a window of 20 s and two of five log nodes down for 70 s, 5 of 12 indexes counted twice before, and none after.
+
+## What remains
+
+One sender that fails for good must not get the others refused. So the keys age again after 24 windows, or once half of their log node's room for keys is used. They also age while no retry reaches a node.

@@ -3,7 +3,7 @@
 - Status: partly fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestALineForAnIndexOfNoAllowedNameIsKeptAsText`, and for the rest `TestASyslogDaemonLearnsOfALineThatItsTokenMayNotWrite` (expected to fail), in internal/api/elastic
+- Test: `TestALineForAnIndexOfNoAllowedNameIsKeptAsText` and `TestRsyslogIsToldOfEachLineThatLeavesNothing`, and for the rest `TestASyslogDaemonLearnsOfALineThatItsTokenMayNotWrite` (expected to fail), in internal/api/elastic
 - Cost: such lines now make datasets, which count towards the quota `datasets`. At that quota their requests get 503, as for any new index
 - Upgrade: where rsyslog or syslog-ng names indexes after programs, leave room in `datasets` for those like `CRON`.
 
@@ -15,6 +15,8 @@ With the index named after the program, rsyslog's lines from `CRON` and `Network
 
 A stand-in went to its line's own index, so these had none. It now goes to the nearest name that is allowed, if the token may write that.
 
+A line for an index that the token may not write has no dataset to go to. rsyslog is now [made to report it](blk2-rsyslog-overlooked-a-conflict.md).
+
 ## What remains
 
-A line for an index that the token may not write still gets only an item's 403. Open, no time. Its stand-in has no dataset to go to, and failing the whole request would hold up the daemon's other lines until the token is changed.
+syslog-ng reads only the status. It retries most failures for ever, which would hold up its other lines. A reply of 422 was tried on 3.38, from a mock. It logged the batch as dropped, but its worker then slept for `time-reopen`, a minute by default. That would cut a daemon with one forbidden program to 100 lines a minute for each worker, so it still gets 200.

@@ -3,8 +3,8 @@
 - Status: partly fixed
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestAQuotaFailsASyslogDaemonsRequestOnlyWithNothingSaved` in internal/api/elastic
-- Cost: such a shipper's request for several indexes reads each one's home shard first, is not passed to a gathering node, and needs room in `stored_bytes` for its uncompressed text
+- Test: `TestAQuotaFailsASyslogDaemonsRequestOnlyWithNothingSaved`, `TestAQuotaDoesNotFailASyslogDaemonsRequestMidway` and `TestAQuotaDoesNotFailASyslogDaemonsRequestBetweenSlices` in internal/api/elastic, and for the rest `TestRsyslogsLinesCountOnceAfterALostReply` (expected to fail)
+- Cost: such a shipper's request for several indexes reads each one's home shard first, is not passed to a gathering node, and needs room in `stored_bytes` for its uncompressed text, as does one in slices. Stand-ins and later parts can pass `stored_bytes` and `remembered_keys` by the rest of their request
 
 ## How it showed
 
@@ -18,4 +18,10 @@ The fix of ALR2 failed the request for one index while the others were saved. rs
 
 Room for all indexes is reserved before any is saved: their datasets, bytes and keys. Their blocks are then not judged again. `field_bytes` is known only once a batch is parsed, so in such a request its lines get stand-ins, as at `field_names`.
 
-A request can still fail after a part is saved: in a fault, if it is so large that it goes in slices, or if a quota fills just before its stand-ins. Lines that are then batched anew are KN8.
+A request in slices reserves its room in the same way. One for a single index may prove to need stand-ins or parts only once a batch is saved, and those are then let in.
+
+## What remains
+
+A fault can fail a request after some or all is saved, and rsyslog then sends its lines one by one.
+
+**The attempt** gave each line an id: its number among the request's equal lines. The lines of a failed request then counted once, but a burst of equal lines lost those of its later requests, with 201 (2 of 4 in `TestASyslogDaemonsEqualRequestsAreToldFromItsRetries`). rsyslog stamps all lines of one read alike, so nothing in a line tells it from the next. It was taken out.

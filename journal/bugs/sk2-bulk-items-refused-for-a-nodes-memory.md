@@ -26,4 +26,4 @@ If another try has saved an index whole, it answers by that receipt.
 
 Cutting every large request on every node would have needed no such receipt, but would have changed what ordinary requests of 5 to 10 MiB are promised.
 
-**What remains.** A request gets 413 if its compressed slices and 24 MiB don't fit, which takes a budget well under 512 MiB, or if it is past the protocol's 64 MiB. Ingest nodes have no disk to keep it on. The blob store could serve, and was not tried.
+**What remains.** A request gets 413 if its compressed slices and 24 MiB don't fit, which takes a budget well under 512 MiB, or if it is past the protocol's 64 MiB. Packing the slices with zstd in place of S2 was tried, and the test still got 413: no compression holds noise. The request would have to be kept outside memory until its hash is known. Ingest nodes have no disk, and the blob store was not tried.

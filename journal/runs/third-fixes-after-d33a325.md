@@ -23,7 +23,7 @@ Only read, or not reached: the fixes of REV1, REV3, RG6, KN15, KN21, KN29, KN31,
 - KEE2's `isPast` compares stamps with the caller's time, as LST5's cause did.
 - Through asyncpg, `coalesce(a[3], a[1])` over a subquery's `array_agg` gave the string `'1'`, in one run.
 - A known key with `Shardlog-Waited` past its life once got 503.
-- By reading: a delete by user misses a stand-in's `body`, and rsyslog overlooks KN8's 409 for a new event.
+- By reading: a delete by user misses a stand-in's `body` (BLK1), and rsyslog overlooks KN8's 409 for a new event (BLK2).
 - Of three racing replacements, with fsyncs of 1.5 s, one got 503 after 120 s.
 - Three counts of usage were higher than the record's checker expected, and are unexplained.
 - The checker's damaged fragments take from 9 to 85 s to mend.

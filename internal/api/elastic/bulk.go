@@ -8,6 +8,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"iter"
 	"maps"
 	"net/http"
 	"slices"
@@ -78,6 +79,8 @@ type Outcome struct {
 	packedErrors bool
 	// receipt is set if the request was one batch.
 	receipt ingest.Receipt
+	// loss is what rsyslog must be made to report.
+	loss *apierr.Error
 	// digest is for digestHeader.
 	digest  string
 	release func()
@@ -115,6 +118,8 @@ type request struct {
 	prepaid bool
 	// hasRoom is set once the quotas have admitted them all: see reserveRoom.
 	hasRoom bool
+	// needs has the bytes for each index.
+	needs map[string]int
 	// charged is set once its only batch has been.
 	charged atomic.Bool
 	// ages and lodged are by index, and only for a request with several: see unborn.go.
@@ -137,6 +142,7 @@ func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota
 	if err != nil {
 		b.memory.Release()
 	} else if b.ignoresItems {
+		outcome.loss = cmp.Or(outcome.loss, b.lossIn(outcome.items))
 		outcome.digest = digestOf(strings.TrimSuffix(b.key, b.turnSuffix()))
 	}
 	return outcome, err
@@ -199,7 +205,20 @@ func (b *request) serveHeld(r *http.Request, sent []byte, encoding string) (_ *O
 		return nil, body, err
 	}
 	b.maySlice = len(outcome.items) > 1 && (len(body.Text) > sliceBytes || len(outcome.items) > sliceItems) && b.canSlice()
-	return outcome, body, b.save(r.Context(), outcome, batches)
+	err = b.save(r.Context(), outcome, batches)
+	b.expectRetry(r.Context(), maps.Keys(batches), err)
+	return outcome, body, err
+}
+
+// expectRetry keeps the key of a request that one index fails from ageing in the others.
+func (b *request) expectRetry(ctx context.Context, indexes iter.Seq[string], failure error) {
+	if failure == nil || failure == errNeedsSlices {
+		return
+	}
+	names := slices.Collect(indexes)
+	if status, _ := intake.Status(apierr.From(failure)); status == http.StatusServiceUnavailable && len(names) > 1 {
+		b.in.ProlongKey(ctx, b.tenant, names, b.key)
+	}
 }
 
 func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string][]*item) (err error) {
@@ -213,7 +232,8 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 	if err != nil {
 		return err
 	}
-	end, err := b.reserveRoom(ctx, outcome.items)
+	b.countNeeds(outcome.items)
+	end, err := b.reserveRoom(ctx, false)
 	if err != nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func TestASyslogDaemonsEqualRequestsAreToldFromItsRetries(t *testing.T) {
 		steps  string
 		want   int
 	}{
-		"a refusal":                     {rsyslogs, "a11 a11! b1 b1", 4},
+		"a refusal":                     {rsyslogs, "a1 a11 a11! b1 b1", 5},
 		"refusals in a row":             {rsyslogs, "a1 a1! b1! c1", 2},
 		"a failure after a refusal":     {rsyslogs, "a1 a1! b1? c1", 2},
 		"another host":                  {rsyslogs, "a1 a1! z1", 1},
@@ -40,7 +40,7 @@ func TestASyslogDaemonsEqualRequestsAreToldFromItsRetries(t *testing.T) {
 		"the first one's failure":       {syslogNGs, "a2 a1? a1", 1},
 		"a retry on another connection": {syslogNGs, "b2 a1? b1", 1},
 	} {
-		simtime.Test(t, func(t *testing.T) {
+		check := func(t *testing.T) {
 			f := newFleet(t)
 			node, connections := f.add(quota.Limits{}), map[byte]any{}
 			var step, body string
@@ -73,8 +73,9 @@ func TestASyslogDaemonsEqualRequestsAreToldFromItsRetries(t *testing.T) {
 				server.ServeHTTP(httptest.NewRecorder(), r)
 			}
 			if got := f.stored()[1]; got != c.want {
-				t.Errorf("%s: the line is stored %d times, want %d", name, got, c.want)
+				t.Errorf("the line is stored %d times, want %d", got, c.want)
 			}
-		})
+		}
+		t.Run(name, func(t *testing.T) { simtime.Test(t, check) })
 	}
 }

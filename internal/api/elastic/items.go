@@ -39,7 +39,7 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 			before := last.index
 			if !usualAction(line, &last) {
 				var ok bool
-				last, ok = parseAction(line)
+				last, ok = b.readAction(line)
 				if !ok {
 					return nil, noAction(number)
 				}

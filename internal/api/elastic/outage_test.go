@@ -15,7 +15,8 @@ import (
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
-func TestAHealthyIndexCountsOnceAfterAnothersLongOutage(t *testing.T) {
+// timesAfterOutage returns how often a healthy index has its document once a request has failed so many times, ten minutes apart.
+func timesAfterOutage(t *testing.T, healthy string, failures int) int {
 	var stored map[int]int
 	simtime.Test(t, func(t *testing.T) {
 		f := newFleet(t)
@@ -30,7 +31,7 @@ func TestAHealthyIndexCountsOnceAfterAnothersLongOutage(t *testing.T) {
 		for fleetLayout.Home(other) == fleetLayout.Home(shard.DatasetID{Tenant: 1, Name: "d"}) {
 			other.Name += "e"
 		}
-		body := documents(0) + strings.Replace(documents(1), `"d"`, `"`+other.Name+`"`, 1)
+		body := healthy + strings.Replace(documents(1), `"d"`, `"`+other.Name+`"`, 1)
 		f.send(node, body)
 		f.logs.SetHook(func(_ context.Context, call logtest.Call) error {
 			if call.Shard == fleetLayout.Home(other) {
@@ -38,7 +39,7 @@ func TestAHealthyIndexCountsOnceAfterAnothersLongOutage(t *testing.T) {
 			}
 			return nil
 		})
-		for n := range 8 {
+		for n := range failures {
 			if _, err := f.try(node, node, body); err == nil {
 				t.Fatal("a retry succeeds in the outage")
 			}
@@ -52,9 +53,24 @@ func TestAHealthyIndexCountsOnceAfterAnothersLongOutage(t *testing.T) {
 	if stored[0] == 0 || stored[1] != 1 {
 		t.Fatalf("these are stored: %v", stored)
 	}
+	return stored[0]
+}
+
+// PRB1.
+func TestAHealthyIndexCountsOnceAfterAnothersLongOutage(t *testing.T) {
+	for _, healthy := range []string{documents(0), wideItems("d", 0, 1)} {
+		for _, failures := range []int{8, 20} {
+			if times := timesAfterOutage(t, healthy, failures); times != 1 {
+				t.Errorf("after %d failures the healthy index has its document %d times", failures, times)
+			}
+		}
+	}
+}
+
+func TestAHealthyIndexCountsOnceAfterAnothersOutageOfOverADay(t *testing.T) {
 	isolate.ExpectFailure(t, "PRB1", isolate.Limits{}, func(t *testing.T) {
-		if stored[0] != 1 {
-			t.Errorf("the healthy index has its document %d times", stored[0])
+		if times := timesAfterOutage(t, documents(0), 160); times != 1 {
+			t.Errorf("the healthy index has its document %d times", times)
 		}
 	})
 }

@@ -68,7 +68,13 @@ func (o *Outcome) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	const usualItemBytes = 96
 	out := make([]byte, 0, min(usualItemBytes*len(o.items), mostBuffered)+1024)
 	// Some shippers look for "errors":false as text, and only near the start.
-	out = fmt.Appendf(out, `{"took":0,"errors":%t,"items":[`, o.hasErrors())
+	out = fmt.Appendf(out, `{"took":0,"errors":%t,`, o.hasErrors())
+	if o.loss == nil {
+		out = append(out, `"items":[`...)
+	} else {
+		reason, _ := json.Marshal(o.loss.Message) // a string
+		out = fmt.Appendf(out, `"not_all_saved":%s,"lines":[`, reason)
+	}
 	buffered := true
 	flush := func(text []byte) {
 		_, _ = w.Write(text) // the client has left

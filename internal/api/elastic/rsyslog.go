@@ -1,21 +1,24 @@
 package elastic
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"maps"
 	"net/http"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/quota"
 )
 
-// rsyslog never looks at a status. It drops a batch in silence if the reply is JSON, reports a reply
-// that is not, and keeps the batch to send it again only if the transfer fails.
+// rsyslog never looks at a status. It passes over items' errors in silence, reports a reply
+// that has no items, and keeps the batch to send it again only if the transfer fails.
 
 // IsRsyslog reports whether a request has the headers of rsyslog's, which names no agent.
 func IsRsyslog(r *http.Request) bool {
@@ -39,35 +42,69 @@ func (b *request) waitsOut(refusal error) bool {
 // blockOverhead is about what a block takes beside its events.
 const blockOverhead = 1 << 10
 
-// reserveRoom has the quotas judge such a sender's request for several indexes before any is saved.
-// rsyslog sends a failed request's lines again in other batches, so what was saved of it would count twice.
-func (b *request) reserveRoom(ctx context.Context, items []item) (end func(), err error) {
-	if !b.ignoresItems {
-		return func() {}, nil
-	}
-	allowed, bytes := map[string]bool{}, 0
-	for i := range items {
+// countNeeds adds items to those that reserveRoom is for.
+func (b *request) countNeeds(items []item) {
+	for i := 0; i < len(items) && b.ignoresItems && len(b.needs) <= maxIndexes; i++ {
 		it, name := &items[i], items[i].index
 		if it.refused() {
 			name = it.standInIndex()
 		}
-		if allowed[name] || name != "" && b.checkIndex(name) == nil {
-			allowed[name] = true
-			bytes += len(it.document)
+		if size, allowed := b.needs[name]; allowed || name != "" && b.checkIndex(name) == nil {
+			lazymap.Put(&b.needs, name, size+len(it.document))
 		}
 	}
-	if len(allowed) < 2 {
+}
+
+// reserveRoom has the quotas judge such a sender's request for several indexes, or in slices, before any is saved.
+// rsyslog sends a failed request's lines again in other batches, so what was saved of it would count twice.
+func (b *request) reserveRoom(ctx context.Context, inSlices bool) (end func(), err error) {
+	if len(b.needs) == 0 || len(b.needs) == 1 && !inSlices {
 		return func() {}, nil
 	}
-	if len(allowed) > maxIndexes {
+	if len(b.needs) > maxIndexes {
 		return nil, errTooManyIndexes
 	}
-	release, err := b.in.ReserveRoom(ctx, b.tenant, slices.Sorted(maps.Keys(allowed)), b.key, bytes+len(allowed)*blockOverhead)
+	bytes := 0
+	for _, size := range b.needs {
+		bytes += size + blockOverhead
+	}
+	release, err := b.in.ReserveRoom(ctx, b.tenant, slices.Sorted(maps.Keys(b.needs)), b.key, bytes)
 	if b.waitsOut(err) {
 		return nil, apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message)
 	}
 	b.hasRoom = err == nil
 	return func() { b.hasRoom = false; release() }, err
+}
+
+// admitRest is for such a sender's request that proves to need more batches once one is saved. They may pass the quotas on bytes and keys.
+func (b *request) admitRest() {
+	if b.ignoresItems && !b.hasRoom { // so it has one index, and no other goroutine
+		b.hasRoom = true
+	}
+}
+
+// lossIn returns why the first of the items that have left nothing, not even a stand-in, is not saved.
+func (b *request) lossIn(items []item) *apierr.Error {
+	for i := 0; i < len(items) && b.isRsyslog; i++ {
+		it := &items[i]
+		if loss := cmp.Or(it.refusal, it.conflict()); loss != nil && b.checkIndex(it.standInIndex()) != nil {
+			return loss
+		}
+	}
+	return nil
+}
+
+var unescapedAction = regexp.MustCompile(`^\{"(index|create)":\{"_index": "(.*?)"(,"|\}\}$)`)
+
+// readAction is parseAction, but allows for rsyslog's not escaping an index's name, which may be that of any program.
+func (b *request) readAction(line []byte) (item, bool) {
+	it, ok := parseAction(line)
+	if !ok && b.isRsyslog {
+		if m := unescapedAction.FindSubmatch(line); m != nil {
+			return item{action: string(m[1]), index: string(m[2])}, true
+		}
+	}
+	return it, ok
 }
 
 // failRsyslog cuts the reply short, unless no change of the cluster or of rsyslog's settings would get the batch saved.

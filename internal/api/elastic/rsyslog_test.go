@@ -1,6 +1,8 @@
 package elastic
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http/httptest"
 	"strings"
 	"testing"
@@ -64,5 +66,84 @@ func TestASyslogDaemonsEqualRequestOnAnotherConnectionIsSaved(t *testing.T) {
 				t.Error("the second request is taken for a retry")
 			}
 		})
+	})
+}
+
+// SHP2. The quota is used up by the request's first batch.
+func TestAQuotaDoesNotFailASyslogDaemonsRequestMidway(t *testing.T) {
+	parts := ""
+	for id := range 40 {
+		parts += document("", fmt.Sprintf(`{"id":%d,"f%d":1}`, id, id/39))
+	}
+	for name, body := range map[string]string{"stand-ins": document("", `{"id":0}`) + document("", `{"time":"never"}`), "parts": parts} {
+		check := func(t *testing.T) {
+			f := newFleet(t)
+			err := f.syslog(f.add(quota.Limits{quota.RememberedKeys: 1, quota.FieldNames: 2}), body)
+			if err != nil || len(f.rows()) != strings.Count(body, "\n")/2 {
+				t.Errorf("%d lines are saved: %v", len(f.rows()), err)
+			}
+		}
+		t.Run(name, func(t *testing.T) { simtime.Test(t, check) })
+	}
+}
+
+// SHP2.
+func TestAQuotaDoesNotFailASyslogDaemonsRequestBetweenSlices(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		body := strings.ReplaceAll(manyItems(800, 10<<10), `"e"`, `"d"`)
+		_, err := f.post(sizedNode{requestBytes: smallNodeBytes, limits: quota.Limits{quota.RememberedKeys: 3, quota.Datasets: 1}, agent: "syslog-ng"}, []byte(body), "")
+		if err != nil || len(f.rows()) != 799 {
+			t.Errorf("%d lines are saved: %v", len(f.rows()), err)
+		}
+	})
+}
+
+func TestRsyslogsLinesCountOnceAfterALostReply(t *testing.T) {
+	isolate.ExpectFailure(t, "SHP2", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			first, second := document("", `{"id":1,"time":"2000-01-01T00:00:00.000001Z"}`), document("", `{"id":2,"time":"2000-01-01T00:00:00.000001Z"}`)
+			for _, body := range []string{first + second, first, second} {
+				t.Log(f.syslog(node, body))
+			}
+			f.wantOnce([]int{1, 2})
+		})
+	})
+}
+
+// PRB6, BLK2 and BLK3. rsyslog reports a reply that has no items, and does not retry it.
+func TestRsyslogIsToldOfEachLineThatLeavesNothing(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		node := f.add(quota.Limits{})
+		for i, c := range []struct {
+			indexes []string
+			rows    int
+			told    bool
+		}{
+			{[]string{"d"}, 1, false},
+			{[]string{"d"}, 1, true},
+			{[]string{"d", "forbidden"}, 2, true},
+			{[]string{"d", "FORBIDDEN"}, 3, true},
+			{[]string{"d", `a"b`, `a\z`}, 6, false},
+		} {
+			body := ""
+			for _, index := range c.indexes {
+				body += `{"index":{"_index": "` + index + `","_type":"events"}}` + "\n{}\n"
+			}
+			r, w := httptest.NewRequestWithContext(f.arrive(), "POST", "/_bulk", strings.NewReader(body)), httptest.NewRecorder()
+			r.Header = rsyslogs
+			outcome, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1, Datasets: []string{"a_b", "a_z", "d"}}, node.limits)
+			if err != nil {
+				t.Fatal(err)
+			}
+			outcome.ServeHTTP(w, r)
+			var reply struct{ Items []any }
+			if err := json.Unmarshal(w.Body.Bytes(), &reply); err != nil || (reply.Items == nil) != c.told || len(f.rows()) != c.rows {
+				t.Errorf("request %d leaves %d rows, and gets %s", i, len(f.rows()), w.Body)
+			}
+		}
 	})
 }

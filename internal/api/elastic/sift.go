@@ -333,6 +333,8 @@ func (x *index) beginParts(ctx context.Context) (ingest.Receipt, error) {
 
 // finishParts saves the other parts, given the one that is under the request's key.
 func (x *index) finishParts(ctx context.Context, parts [][]*item, first int, events uint32) error {
+	x.admitRest()
+	x.batch.HasRoom = x.hasRoom
 	err := x.rationNames(ctx)
 	if err == nil {
 		markSaved(parts[first], events)

@@ -37,12 +37,12 @@ func (b *request) canSlice() bool {
 
 func (b *request) slice(number int) *request {
 	return &request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, scope: b.scope, outerKeys: []string{b.key},
-		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, ignoresItems: b.ignoresItems, answered: b.answered}
+		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, hasRoom: b.hasRoom, ignoresItems: b.ignoresItems, isRsyslog: b.isRsyslog, answered: b.answered}
 }
 
 // survey reads all slices, so that a bad action, or a lack of memory, refuses the request before any is saved.
 func (b *request) survey(ctx context.Context, packed [][]byte) (events map[string]int, identified bool, err error) {
-	events = map[string]int{}
+	events, b.needs = map[string]int{}, nil
 	var found evidence
 	held, slice := b.memory.Bytes(), b.slice(0)
 	for i := 0; i < len(packed) && err == nil; i++ {
@@ -61,6 +61,7 @@ func (b *request) survey(ctx context.Context, packed [][]byte) (events map[strin
 				events[name] += len(batch)
 			}
 			found.add(items)
+			b.countNeeds(items)
 			b.memory.ShrinkTo(held)
 			return b.memory.Grow(max(sliceRoomBytes, 2*len(text)))
 		})
@@ -79,6 +80,11 @@ func (b *request) saveInSlices(ctx context.Context, packed [][]byte, events map[
 			return nil, err
 		}
 	}
+	end, err := b.reserveRoom(ctx, true)
+	if err != nil {
+		return nil, err
+	}
+	defer end()
 	indexes, err := b.settleIndexes(ctx, slices.Sorted(maps.Keys(events)))
 	if err != nil {
 		return nil, partlySaved(err)
@@ -90,6 +96,7 @@ func (b *request) saveInSlices(ctx context.Context, packed [][]byte, events map[
 		if err != nil {
 			return nil, partlySaved(err)
 		}
+		outcome.loss = cmp.Or(outcome.loss, b.lossIn(part.items))
 		packed[number], outcome.packedErrors = pack(part.appendItems(nil, nil)), outcome.packedErrors || part.hasErrors()
 		b.memory.ShrinkTo(held)
 		b.memory.Adjust(len(packed[number]))

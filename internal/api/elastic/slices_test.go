@@ -29,9 +29,9 @@ const smallNodeBytes, ampleNodeBytes = 28 << 20, 512 << 20
 
 // sizedNode has so many bytes for a request. Unless failAt is empty, it fails the batch whose key ends so.
 type sizedNode struct {
-	requestBytes int64
-	limits       quota.Limits
-	failAt       string
+	requestBytes  int64
+	limits        quota.Limits
+	failAt, agent string
 }
 
 // post returns the items' statuses.
@@ -54,6 +54,7 @@ func (f *fleet) post(n sizedNode, sent []byte, encoding string) (statuses []int,
 	}()
 	r, w := httptest.NewRequest("POST", "/_bulk", bytes.NewReader(sent)), httptest.NewRecorder()
 	r.Header.Set("Content-Encoding", encoding)
+	r.Header.Set("User-Agent", n.agent)
 	outcome, err := Bulk(in, r, ingest.Tenant{ID: 1}, n.limits)
 	if err != nil {
 		return nil, err
@@ -202,10 +203,25 @@ func TestARequestThatDoesNotFitEvenCompressedIsSaved(t *testing.T) {
 	})
 }
 
+// TD1.
+func TestARequestThatDoesNotUseItsLongWindowIsSaved(t *testing.T) {
+	body := manyItems(1000, 30<<10)
+	whole, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithSingleSegment(true)) // the options are valid
+	for _, sent := range [][]byte{longWindow(t, body, 32<<20), whole.EncodeAll([]byte(body), nil)} {
+		simtime.Test(t, func(t *testing.T) {
+			newFleet(t).wantTold(sizedNode{requestBytes: smallNodeBytes}, sent, "zstd", 1000, 201)
+		})
+	}
+}
+
 func TestARequestWhoseWindowDoesNotFitGetsAFinalAnswer(t *testing.T) {
+	far := document("", fmt.Sprintf(`{"text":"%d"}`, rand.New(rand.NewPCG(1, 1)).Perm(4000)))
+	_, err := newFleet(t).post(sizedNode{requestBytes: smallNodeBytes}, longWindow(t, far+manyItems(1000, 30<<10)+far, 32<<20), "zstd")
+	if apierr.Is(err, apierr.BadRequest) {
+		t.Fatal(err)
+	}
 	isolate.ExpectFailure(t, "TD1", isolate.Limits{}, func(t *testing.T) {
-		sent := longWindow(t, manyItems(1000, 30<<10), 32<<20)
-		if _, err := newFleet(t).post(sizedNode{requestBytes: smallNodeBytes}, sent, "zstd"); apierr.Is(err, apierr.Unavailable) {
+		if apierr.Is(err, apierr.Unavailable) {
 			t.Error(err)
 		}
 	})

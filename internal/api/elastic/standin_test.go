@@ -105,3 +105,21 @@ func TestASyslogDaemonLearnsOfALineThatItsTokenMayNotWrite(t *testing.T) {
 		})
 	})
 }
+
+// BLK1.
+func TestAStandInHasTheFieldsByWhichADeleteWouldFindItsLine(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f, body := newFleet(t), ""
+		for _, rest := range []string{`},"f":1`, `},"time":"never"`, `},"f":"` + strings.Repeat("x", 300) + `"`, `,"new":1}`, `},"f":"a "quote""`} {
+			body += document("", `{"user":{"name":"ann"`+rest+`}`)
+		}
+		if err := f.syslog(f.add(quota.Limits{quota.ValueBytes: 200, quota.FieldNames: 2}), body); err != nil || len(f.rows()) != 5 {
+			t.Fatalf("these are stored: %v, and it got %v", f.rows(), err)
+		}
+		for _, row := range f.rows() {
+			if row.Fields["user.name"] != "ann" {
+				t.Errorf("a row is %v", row)
+			}
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"maps"
 	"net/http"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
@@ -58,7 +59,9 @@ func (b *request) serveUnheld(ctx context.Context, found skimmed, refusal error)
 		var identified bool
 		events, identified, err = b.survey(ctx, found.slices.packed)
 		if err == nil {
-			return b.saveInSlices(ctx, found.slices.packed, events, identified)
+			outcome, err := b.saveInSlices(ctx, found.slices.packed, events, identified)
+			b.expectRetry(ctx, maps.Keys(events), err)
+			return outcome, err
 		}
 	}
 	if !apierr.Is(err, apierr.TooLarge) {
@@ -126,7 +129,7 @@ func (b *request) indexesIn(body io.Reader, slices *slicer) (map[string][]*item,
 		case len(line) > 0:
 			if !bytes.Equal(line, lastAction) {
 				var ok bool
-				it, ok = parseAction(line)
+				it, ok = b.readAction(line)
 				if !ok {
 					slices.giveUp(noAction(number))
 					return nil, nil // no node has saved any of it

@@ -22,7 +22,8 @@ import (
 const (
 	readBytes       = 16 << 10
 	stateBytes      = 192 << 10 // of a gzip or snappy reader
-	zstdWindowBytes = 8 << 20
+	zstdWindowLog   = 23
+	zstdWindowBytes = 1 << zstdWindowLog
 	// snappyStream starts snappy's framing format, and no valid block.
 	snappyStream = "\xff\x06\x00\x00sNaPpY"
 )
@@ -145,20 +146,55 @@ func (h *Reservation) decompressor(sent *bufio.Reader, encoding string) (r io.Re
 	case isSnappy(encoding):
 		r = snappy.NewReader(sent)
 	case encoding == "zstd":
-		start, _ := sent.Peek(zstd.HeaderMaxSize)
-		window := zstdWindow(start)
-		if err := h.Grow(window); err != nil {
-			return nil, nil, err
-		}
-		decoder, err := zstd.NewReader(sent, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(uint64(window)))
-		if err != nil {
-			return nil, nil, err
-		}
-		return decoder, decoder.Close, nil
+		return h.zstdReader(sent)
 	default:
 		err = apierr.New(apierr.UnsupportedMediaType, "the compression may be gzip, zstd, snappy or deflate")
 	}
 	return r, func() {}, err
+}
+
+func (h *Reservation) zstdReader(sent *bufio.Reader) (io.Reader, func(), error) {
+	start, _ := sent.Peek(zstd.HeaderMaxSize)
+	window := zstdWindow(start)
+	err := h.Grow(window)
+	if apierr.Is(err, apierr.TooLarge) && window > zstdWindowBytes { // It may not refer back as far as it says.
+		r, done, failure := h.zstdReader(withUsualWindow(sent))
+		return failingAs{r, err}, done, failure
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	decoder, err := zstd.NewReader(sent, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(uint64(window)))
+	if err != nil {
+		return nil, nil, err
+	}
+	return decoder, decoder.Close, nil
+}
+
+// withUsualWindow has a frame of zstd, whose header has been peeked at, ask for zstdWindowBytes.
+func withUsualWindow(frame *bufio.Reader) *bufio.Reader {
+	const flags, singleSegment, leastWindowLog = 4, 1 << 5, 10
+	start := make([]byte, flags+1)
+	_, _ = frame.Read(start) // from its buffer
+	if start[flags]&singleSegment == 0 {
+		_, _ = frame.Discard(1) // its own window
+	}
+	start[flags] &^= singleSegment
+	return bufio.NewReader(io.MultiReader(bytes.NewReader(append(start, (zstdWindowLog-leastWindowLog)<<3)), frame))
+}
+
+// failingAs gives its own error for those of a decompressor.
+type failingAs struct {
+	from io.Reader
+	err  error
+}
+
+func (f failingAs) Read(p []byte) (int, error) {
+	n, err := f.from.Read(p)
+	if _, isBodys := errors.AsType[*apierr.Error](err); err != nil && err != io.EOF && !isBodys {
+		err = f.err
+	}
+	return n, err
 }
 
 // zstdWindow returns the memory for a stream that starts so.

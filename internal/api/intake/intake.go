@@ -46,6 +46,7 @@ type Ingester interface {
 	ReserveKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) error
 	CanReserveKeys() bool
 	ReserveRoom(ctx context.Context, tenant ingest.Tenant, datasets []string, key string, bytes int) (end func(), err error)
+	ProlongKey(ctx context.Context, tenant ingest.Tenant, datasets []string, key string)
 	Age(ctx context.Context, tenant ingest.Tenant, dataset string) (writer.Age, error)
 	FieldNames(ctx context.Context, tenant ingest.Tenant, dataset string) (map[shard.FieldHash]bool, error)
 	KeepsEqualRequests(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)
@@ -104,6 +105,11 @@ func (in *Intake) Prepay(tenant ingest.Tenant, batches, events int) error {
 // ReserveRoom is as in ingest.Node.
 func (in *Intake) ReserveRoom(ctx context.Context, tenant ingest.Tenant, datasets []string, key string, bytes int) (end func(), err error) {
 	return in.to.ReserveRoom(ctx, tenant, datasets, key, bytes)
+}
+
+// ProlongKey is as in ingest.Node.
+func (in *Intake) ProlongKey(ctx context.Context, tenant ingest.Tenant, datasets []string, key string) {
+	in.to.ProlongKey(ctx, tenant, datasets, key)
 }
 
 // Save saves one batch. The receipt is empty if the request was saved before with
