@@ -14,16 +14,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
-
-// logSilence is the least that an evaluator waits for a log that is up before it sends a notice.
-const logSilence = 2500 * time.Millisecond
 
 // receiver is a webhook. It checks what every receiver may count on.
 type receiver struct {
@@ -35,13 +31,14 @@ type receiver struct {
 	// status is what it answers.
 	status atomic.Int32
 	tries  atomic.Int32
-	// faulted is set before the test's first fault. Until then no notice is due.
-	faulted atomic.Bool
+	// logLost is set just before the test takes the rule's log down. Until then no notice is due.
+	logLost atomic.Bool
 
 	mu      sync.Mutex
 	bodies  map[string]string // by id
 	changes []client.Change   // without repeats
 	notices []client.Change
+	undue   []client.Change // the notices that came before logLost
 	repeats int
 }
 
@@ -50,8 +47,26 @@ func newReceiver(t *testing.T) *receiver {
 	r.status.Store(http.StatusNoContent)
 	server := httptest.NewServer(r)
 	t.Cleanup(server.Close)
+	t.Cleanup(r.checkUndueNotices)
 	r.url = server.URL
 	return r
+}
+
+// checkUndueNotices passes one only if the log bears it out, as it does where a starved machine kept a rule from its answers.
+func (r *receiver) checkUndueNotices() {
+	harness.Eventually(r.t, "the log has the outage of each notice", func() error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		for _, n := range r.undue {
+			bearsOut := func(c client.Change) bool {
+				return c.Rule == n.Rule && (c.State == "unknown" || c.State == "known") && !c.Now.Before(n.Now)
+			}
+			if !slices.ContainsFunc(r.changes, bearsOut) {
+				return fmt.Errorf("a false notice came: %s", r.bodies[n.ID])
+			}
+		}
+		return nil
+	})
 }
 
 func (r *receiver) target() client.Target { return client.Target{Type: "webhook", URL: r.url} }
@@ -82,9 +97,8 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if change.Seq == 0 && change.State == "unknown" {
-		// Where no node is down, only a starved machine keeps a log silent for that long.
-		if !r.faulted.Load() && time.Since(change.Now) < logSilence {
-			r.t.Errorf("a healthy cluster sent a notice: %s", body)
+		if !r.logLost.Load() {
+			r.undue = append(r.undue, change)
 		}
 		r.bodies[change.ID], r.notices = string(body), append(r.notices, change)
 		return

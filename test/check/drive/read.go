@@ -73,7 +73,6 @@ func (d *Driver) anyQuery(rng *rand.Rand, l *lane) *history.Query {
 func (d *Driver) ask(node Node, l *lane, q *history.Query, timeout time.Duration) bool {
 	op := history.Op{Kind: history.Read, Dataset: l.index, Query: q}
 	body := map[string]any{"sql": l.SQL(q), "allow_partial": q.AllowPartial, "timeout": (timeout * 3 / 4).String()}
-	body["unknown_fields"] = "null" // Datasets are also read before they have all of their fields.
 	if q.KnownField != "" {
 		body["unknown_fields"] = "error"
 	}

@@ -26,7 +26,7 @@ func (d *Driver) catchUp(rng *rand.Rand, l *lane, number int, toEnd bool) {
 			history.Page
 			Cursor string
 		}{Page: history.Page{OddTags: number == 1}}
-		body := map[string]any{"cursor": t.cursor, "limit": oneOf(rng, 7, 50, 10_000), "unknown_fields": "null"}
+		body := map[string]any{"cursor": t.cursor, "limit": oneOf(rng, 7, 50, 10_000)}
 		if reply.OddTags {
 			body["where"] = "tag % 2 = 1"
 		}
