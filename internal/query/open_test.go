@@ -10,7 +10,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/query/views"
+	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -99,6 +102,63 @@ func TestADeleteSpoilsNoPaneOfAMode(t *testing.T) {
 	isolate.ExpectFailure(t, "DP1", isolate.Limits{}, func(t *testing.T) {
 		if n := c.nodes[0].views.Count(views.PaneSpoiled); n > 0 {
 			t.Errorf("%d panes were spoiled", n)
+		}
+	})
+}
+
+func TestATenantRunsNoMoreQueriesThanItsLimit(t *testing.T) {
+	t.Parallel()
+	node, limited := newCluster(t, 1, 1).nodes[0], tenant
+	limited.Limits[quota.ConcurrentQueries] = 1
+	// Each query that is let in begins the next, and so keeps its place meanwhile.
+	var nest func(...admit.Priority) int
+	nest = func(priorities ...admit.Priority) (running int) {
+		if len(priorities) > 0 {
+			_ = node.admit(admit.WithPriority(t.Context(), priorities[0]), limited, 0, true, func(context.Context, time.Duration) error {
+				running = 1 + nest(priorities[1:]...)
+				return nil
+			})
+		}
+		return running
+	}
+	running := nest(admit.New, admit.Alert, admit.New, admit.Alert)
+	isolate.ExpectFailure(t, "KN47", isolate.Limits{}, func(t *testing.T) {
+		if running != 1 {
+			t.Errorf("%d queries ran at once, with a limit of 1", running)
+		}
+	})
+}
+
+// trickling is a log whose records come one at a time, as if there were millions.
+type trickling struct {
+	log.Log
+	test context.Context
+}
+
+func (trickling) Read(context.Context, logtypes.Shard, logtypes.Position, int) (log.Page, error) {
+	return log.Page{}, log.ErrUnavailable
+}
+
+func (l trickling) Follow(s logtypes.Shard, after logtypes.Position, deliver func(log.Page, error)) func() {
+	return l.Log.Follow(s, after, func(page log.Page, err error) {
+		for i, e := range page.Entries {
+			beat.Sleep(l.test, 100*time.Millisecond)
+			deliver(log.Page{After: page.After, Through: e.Position, Entries: page.Entries[:i+1]}, nil)
+		}
+		deliver(page, err)
+	})
+}
+
+func TestAQueryDoesNotTimeOutBehindALongReplay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 1, func(cfg *Config) { cfg.Log = trickling{cfg.Log, t.Context()} })
+	for i := range int64(200) {
+		c.send(events(1, i))
+	}
+	_, err := c.try(Request{SQL: "SELECT count(*) FROM d", Timeout: 2 * time.Second})
+	isolate.ExpectFailure(t, "KN55, KN65", isolate.Limits{}, func(t *testing.T) {
+		if apierr.Is(err, apierr.Timeout) {
+			t.Error(err)
 		}
 	})
 }
