@@ -3,8 +3,8 @@
 - Status: partly fixed
 - Kind: broken promise
 - Found by: `TestTakeoverAgainstTrimming` at full size
-- Test: `TestAReaderRenewsItsPinThroughASlowLoadAndASlowPage` in internal/replay, and with `SHARDLOG_FULL=1`, `TestTakeoverReplaysEveryRecordAgainstTrimming` in test/scenario
-- Cost: a reader that hangs in a page or a load holds trimming up for 5 minutes more
+- Test: `TestAReaderRenewsItsPinThroughASlowLoadAndASlowPage` and `TestAReaderThatIsBehindHashesItsCatalogOnceAPage` in internal/replay, and with `SHARDLOG_FULL=1`, `TestTakeoverReplaysEveryRecordAgainstTrimming` in test/scenario, which fails on busy cores. `TestAQueryDoesNotTimeOutBehindALongReplay` in internal/query is expected to fail
+- Cost: a reader that hangs in a page or a load holds trimming up for 5 minutes more. A divergence that is gone again by a page's last mark is not noticed
 
 The test added up all reasons for a restart, and called them gaps. There were two.
 
@@ -14,4 +14,15 @@ The test added up all reasons for a restart, and called them gaps. There were tw
 
 **Fix.** A load or a page that outlasts two periods has its pin renewed where it is, without the lock. The reader learns of those renewals from the log.
 
-**What is left.** In its one run with the fix, the test replayed 2,003,681 records with no restart, but **failed:** two queries timed out. It had six cores, at first beside compilers. That was not traced.
+**The two timeouts** are those of the test's first two queries, which wait for the whole replay and have 30 s. In profiles on four cores, the paused node got about a sixth of one, and spent most of that on the records themselves:
+
+| Cores | 1.95 million records | Processor time | The rest, with the marks | Test |
+| --- | --: | --: | --: | --- |
+| Its own | 19 s | 3.8 s | 5 s | Passed |
+| Shared with other clusters | 33 s | 5.3 s | 8 s | Failed |
+
+A run without a profile failed on its own cores too.
+
+**What was tried.** The catalog is now hashed only at a page's last mark, since no snapshot is taken within a page. That removes repeated work, but the test **still failed** on shared cores, in its one run.
+
+**What is left.** Faster replay is speed work. A query could get 503 just before its deadline, which clients retry, but a standby that starts cold would then take it to 504 all the same. That was not tried.
