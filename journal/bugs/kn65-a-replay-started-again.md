@@ -3,8 +3,8 @@
 - Status: partly fixed
 - Kind: broken promise
 - Found by: `TestTakeoverAgainstTrimming` at full size
-- Test: `TestAReaderRenewsItsPinThroughASlowLoadAndASlowPage` and `TestAReaderThatIsBehindHashesItsCatalogOnceAPage` in internal/replay, and with `SHARDLOG_FULL=1`, `TestTakeoverReplaysEveryRecordAgainstTrimming` in test/scenario, which fails on busy cores. `TestAQueryDoesNotTimeOutBehindALongReplay` in internal/query is expected to fail
-- Cost: a reader that hangs in a page or a load holds trimming up for 5 minutes more. A divergence that is gone again by a page's last mark is not noticed
+- Test: `TestAReaderRenewsItsPinThroughASlowLoadAndASlowPage` in internal/replay, and with `SHARDLOG_FULL=1`, `TestTakeoverReplaysEveryRecordAgainstTrimming` in test/scenario, which fails on busy cores. `TestAQueryDoesNotTimeOutBehindALongReplay` in internal/query is expected to fail
+- Cost: a reader that hangs in a page or a load holds trimming up for 5 minutes more
 
 The test added up all reasons for a restart, and called them gaps. There were two.
 
@@ -23,6 +23,6 @@ The test added up all reasons for a restart, and called them gaps. There were tw
 
 A run without a profile failed on its own cores too.
 
-**What was tried.** The catalog is now hashed only at a page's last mark, since no snapshot is taken within a page. That removes repeated work, but the test **still failed** on shared cores, in its one run.
+**What was tried.** The catalog was hashed only at a page's last mark, since no snapshot is taken within a page. That removed repeated work, but the test **still failed** on shared cores, in its one run. It was left out, since it would also miss a divergence that is gone again by the page's end.
 
 **What is left.** Faster replay is speed work. A query could get 503 just before its deadline, which clients retry, but a standby that starts cold would then take it to 504 all the same. That was not tried.
