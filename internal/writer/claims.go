@@ -35,6 +35,8 @@ type Claims struct {
 
 	abandoned []shard.BlobID
 	patience  time.Duration
+	// These are the epochs in which it was last told to look for survivors, and did: see survivors.go.
+	doubtedIn, searchedIn shard.Epoch
 }
 
 type seenRoom struct {
