@@ -216,3 +216,13 @@ func TestAnUntracedLabelOfAnEarlierQueryIsSpared(t *testing.T) {
 		}
 	}
 }
+
+// The edit notes nothing, as before cluster version 3.
+func TestAnUnnestedLabelOfAnEarlierQueryIsSpared(t *testing.T) {
+	isolate.ExpectFailure(t, "FXB3", isolate.Limits{}, func(t *testing.T) {
+		withAudience(t, func(r heardRule) {
+			r.eraseWhileUnknown(unnestedHosts, `{"sql": "SELECT count(*) FROM d", "every": "1s", "for": "0s"}`)
+			r.wantOpen("a unknown")
+		})
+	})
+}

@@ -376,3 +376,15 @@ func TestADeleteThatWasErasedBeforeTheLossReachesAGivenUpBlock(t *testing.T) {
 		})
 	})
 }
+
+// Builds before ab18a17 put no dataset in a block's name.
+func TestAGivenUpBlockOfNoKnownOwnerIsErasedInTime(t *testing.T) {
+	isolate.ExpectFailure(t, "NZ2", isolate.Limits{}, func(t *testing.T) {
+		testAfterALoss(t, func(a *afterALoss) {
+			a.configure(0, shard.MinEraseWithin)
+			a.retire(a.deleteWhere("a = 'b'", shard.Interval{}))
+			time.Sleep(30 * time.Minute)
+			a.expect(false, a.young)
+		})
+	})
+}

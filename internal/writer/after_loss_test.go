@@ -12,9 +12,12 @@ import (
 )
 
 // afterMoves returns a source whose home has lost all but the first of its batches.
-func afterMoves(t *testing.T, moves int) (source *shard.Source) {
+func afterMoves(t *testing.T, moves int, version3 bool) (source *shard.Source) {
 	simtime.Test(t, func(t *testing.T) {
-		s, ctx, moving := newStory(t), t.Context(), modelSources/2
+		s, ctx, moving := newStory(t), t.Context(), 0
+		if version3 {
+			ctx = asVersion3(ctx)
+		}
 		for s.Layout.Owner(id, sourceKey(moving), 4) == s.Layout.Home(id) {
 			moving++
 		}
@@ -35,14 +38,22 @@ func afterMoves(t *testing.T, moves int) (source *shard.Source) {
 
 func TestAGapIsKnownAfterALossOverManyChangesOfWidth(t *testing.T) {
 	for _, moves := range []int{9, 19, 31} {
-		if gap := afterMoves(t, moves).Gap(); gap != (shard.Gap{From: 2, To: 3}) {
+		if gap := afterMoves(t, moves, true).Gap(); gap != (shard.Gap{From: 2, To: 3}) {
 			t.Errorf("after %d moves offset 2 is lost, and senders are told of %v", moves, gap)
 		}
 	}
 }
 
 func TestAGapIsKnownAfterALossOverMoreMovesThanAreListed(t *testing.T) {
-	gap, want := afterMoves(t, 35).Gap(), shard.Gap{From: 2, To: 3}
+	expectUnknownGap(t, afterMoves(t, 35, true).Gap())
+}
+
+func TestAGapIsKnownAfterALossOverMovesFromBeforeVersion3(t *testing.T) {
+	expectUnknownGap(t, afterMoves(t, 19, false).Gap())
+}
+
+func expectUnknownGap(t *testing.T, gap shard.Gap) {
+	want := shard.Gap{From: 2, To: 3}
 	if gap != want && gap != (shard.Gap{}) {
 		t.Fatalf("senders are told of the wrong gap, %v", gap)
 	}
@@ -58,7 +69,7 @@ func TestNoWrongGapFollowsLossesOverManyMoves(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(150) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			ctx, rng := t.Context(), rand.New(rand.NewPCG(seed, 0))
+			ctx, rng := asVersion3(t.Context()), rand.New(rand.NewPCG(seed, 0))
 			c, logs := newClient(modelShards)
 			for range 4 + rng.IntN(28) {
 				must(c.Configure(ctx, id, Change{Partitions: new(shard.Width(1) << rng.IntN(4))}))

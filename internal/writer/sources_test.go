@@ -21,6 +21,13 @@ const modelSources, modelShards = 8, 6
 
 func sourceKey(n int) shard.Key { return shard.SourceKey(fmt.Sprint(n)) }
 
+type datesOffsets struct{}
+
+// asVersion3 has sendOffset date its batches, as that cluster version does.
+func asVersion3(ctx context.Context) context.Context {
+	return context.WithValue(ctx, datesOffsets{}, true)
+}
+
 // sendNext saves a source's next offset, as a sender does that knows nothing of gaps.
 func sendNext(ctx context.Context, c *Client, source int) { sendOffset(ctx, c, source, false) }
 
@@ -39,7 +46,7 @@ func sendOffset(ctx context.Context, c *Client, source int, fillsGap bool) {
 		} else {
 			must(c.AllowStart(ctx, q, o, idempotency.Date{}))
 		}
-		if source >= modelSources/2 { // The others are as under cluster version 2.
+		if ctx.Value(datesOffsets{}) != nil {
 			o.Opened = logtypes.TimeOf(time.Now().Add(time.Hour))
 		}
 		upload := shard.Upload{Rows: 1, Level: uint8(source), MinTime: logtypes.Time(o.From), MaxTime: logtypes.Time(o.From)}

@@ -116,16 +116,19 @@ func (s *story) loseDeleteJustBefore(follow func()) int {
 	return lost
 }
 
+// saveAtOnce gives every shard some batches, and lets no time pass.
+func (s *story) saveAtOnce() {
+	for range 24 {
+		s.calls = append(s.calls, "batch")
+		ctx, b := clocktest.Arrive(s.t.Context(), ""), sevenRows()
+		b.Upload.Rows, b.Batches = uint32(len(s.calls)), []shard.Batch{{Key: shard.KeyOf(strconv.Itoa(len(s.calls))), Date: must(s.Date(ctx))}}
+		must(s.Save(ctx, id, must(s.Route(ctx, id, b.Batches[0].Key)), b))
+	}
+}
+
 func TestAReplayTakesNoBatchWhoseStampTrailedALittle(t *testing.T) {
 	datedStory(t, func(s *story) {
-		s.wantRefused(s.loseDeleteJustBefore(func() {
-			for range 24 {
-				s.calls = append(s.calls, "batch")
-				ctx, b := clocktest.Arrive(s.t.Context(), ""), sevenRows()
-				b.Upload.Rows, b.Batches = uint32(len(s.calls)), []shard.Batch{{Key: shard.KeyOf(strconv.Itoa(len(s.calls))), Date: must(s.Date(ctx))}}
-				must(s.Save(ctx, id, must(s.Route(ctx, id, b.Batches[0].Key)), b))
-			}
-		}), errTakesLater)
+		s.wantRefused(s.loseDeleteJustBefore(s.saveAtOnce), errTakesLater)
 	})
 }
 
@@ -154,5 +157,16 @@ func TestAReplayIsRefusedAfterAPeriodThatEndedBeforeFinalize(t *testing.T) {
 		if answer != errTakesLater {
 			t.Errorf("the replay got %v", answer)
 		}
+	})
+}
+
+func TestAReplayTakesNoBatchFromBeforeFinalizeWhoseStampTrailedALittle(t *testing.T) {
+	isolate.ExpectFailure(t, "LST5", isolate.Limits{}, func(t *testing.T) {
+		datedStory(t, func(s *story) {
+			s.ClusterVersion = func() version.Cluster { return version.V3 - 1 }
+			lost := s.loseDeleteJustBefore(s.saveAtOnce)
+			s.ClusterVersion = version.Latest
+			s.wantRefused(lost, errTakesLater)
+		})
 	})
 }

@@ -126,6 +126,8 @@ func TestEvaluatorsThatDiePauseAndHaveWrongClocks(t *testing.T) {
 	})
 
 	// The paused node wakes with the alert firing in its memory, and must not resolve it again.
+	hook.faulted.Store(true)
+	down.faulted.Store(true)
 	first.Pause()
 	me.add("a", -1-raised)
 	want += ", resolved service=a"
@@ -173,6 +175,7 @@ func TestARuleIsUnknownWhileItsLogIsDown(t *testing.T) {
 	hook.await("firing service=a")
 	pendingSince := me.awaitState("waits", "pending").Alerts[0].Since
 
+	hook.faulted.Store(true)
 	hook.logLost.Store(true)
 	c.Node("log-1").Pause()
 	c.Node("log-2").Pause()
@@ -289,6 +292,7 @@ func TestAStandbyGivesNoticeIfTheEvaluatorIsLostWithTheLog(t *testing.T) {
 	c := harness.Start(t, "--shards", "2", "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart")
 	me, hook := newTenant(t, c, "acme"), newReceiver(t)
 	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
+	hook.faulted.Store(true)
 	// Only evaluating shows from outside that a node has read the rule.
 	first, second := rankedEvaluators(t, c)
 	first.Kill()
@@ -320,6 +324,7 @@ func TestRulesRunWhileAnyQueryNodeDoes(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "2", "--query", fmt.Sprint(place.Depth+1), "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart")
 	me, hook := newTenant(t, c, "acme"), newReceiver(t)
+	hook.faulted.Store(true)
 	for _, n := range allRankedEvaluators(t, c) {
 		n.Kill()
 	}
@@ -337,6 +342,7 @@ func TestAStandInGivesNoticeIfAllRankedNodesAreLostWithTheLog(t *testing.T) {
 			t.Parallel()
 			c := harness.Start(t, "--shards", "2", "--query", fmt.Sprint(place.Depth+1), "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart", "--hurry")
 			me, hook, ranked := newTenant(t, c, "acme"), newReceiver(t), allRankedEvaluators(t, c)
+			hook.faulted.Store(true)
 			me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
 			reserve := ranked[0]
 			for i := 1; slices.Contains(ranked, reserve); i++ {
@@ -368,6 +374,7 @@ func TestANodeThatStartsWhileTheLogIsDownGivesNotice(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "2", "--query", "1", "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart", "--hurry")
 	me, hook, node := newTenant(t, c, "acme"), newReceiver(t), c.Node("query-1")
+	hook.faulted.Store(true)
 	me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "10s", Notify: []client.Target{hook.target()}})
 	harness.Eventually(t, "the node has noted the target, and that it evaluates", func() error {
 		noted, err := os.ReadFile(filepath.Join(node.Dir, "alerts-evaluated.json"))
@@ -394,6 +401,7 @@ func TestTargetsAreToldThatNoQueryNodeRuns(t *testing.T) {
 	isolate.ExpectFailure(t, "KN39", isolate.Limits{}, func(t *testing.T) {
 		c := harness.Start(t, "--shards", "2", "--query", "1", "--replicas", "1", "--log", "1", "--blob", "1", "--no-restart")
 		me, hook := newTenant(t, c, "acme"), newReceiver(t)
+		hook.faulted.Store(true)
 		me.put(client.Rule{Name: "r", SQL: positiveSums, Every: "1s", Notify: []client.Target{hook.target()}})
 		c.Node("query-1").Kill()
 		time.Sleep(17 * time.Second) // within which a notice is due

@@ -14,12 +14,16 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/test/harness"
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
+
+// logSilence is the least that an evaluator waits for a log that is up before it sends a notice.
+const logSilence = 2500 * time.Millisecond
 
 // receiver is a webhook. It checks what every receiver may count on.
 type receiver struct {
@@ -31,6 +35,8 @@ type receiver struct {
 	// status is what it answers.
 	status atomic.Int32
 	tries  atomic.Int32
+	// faulted is set before the test's first fault.
+	faulted atomic.Bool
 	// logLost is set just before the test takes the rule's log down. Until then no notice is due.
 	logLost atomic.Bool
 
@@ -97,6 +103,10 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 		return
 	}
 	if change.Seq == 0 && change.State == "unknown" {
+		// Where no node is down, only a starved machine keeps a log silent for that long.
+		if !r.faulted.Load() && time.Since(change.Now) < logSilence {
+			r.t.Errorf("a healthy cluster sent a notice: %s", body)
+		}
 		if !r.logLost.Load() {
 			r.undue = append(r.undue, change)
 		}

@@ -19,6 +19,7 @@ func TestATeamIsPagedAndKeptToItsDatasetUnderLoadWhileNodesFail(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--shards", "4", "--ingest", "2", "--no-restart")
 	me := newOnCall(t, c, "acme")
+	me.hook.faulted.Store(true)
 	everyone := me.Client
 	_, err := everyone.Configure(t.Context(), "d", client.Settings{Partitions: 4, Weight: new("w"), Derived: &map[string]string{"load": "n * 2"}})
 	me.must(err)

@@ -9,7 +9,12 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
+
+func (c caller) onlyIngesting(in *harness.Cluster) caller {
+	return c.as(decode[struct{ Token string }](c.as(in.AdminToken).call("POST", "/v1/tenants/acme/tokens", `{"scopes": ["ingest"]}`)).Token)
+}
 
 // SHP12
 func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
@@ -47,7 +52,7 @@ func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
 		}
 		me.shardlog(0, "", append(send, "--replace")...)
 		me.call("PUT", "/v1/datasets/d", `{"partitions": 2}`).ok()
-		ingestOnly := me.as(decode[struct{ Token string }](me.as(c.AdminToken).call("POST", "/v1/tenants/acme/tokens", `{"scopes": ["ingest"]}`)).Token)
+		ingestOnly := me.onlyIngesting(c)
 		var senders sync.WaitGroup
 		for range 3 {
 			senders.Go(func() { ingestOnly.shardlog(0, "", send...) })
@@ -68,5 +73,22 @@ func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
 		me.replace("d", "plain", "{}").ok()
 		me.shardlog(0, "", "send", "d", send[4])
 		me.wantRows("SELECT count(*) FROM d", "[[101]]")
+	})
+}
+
+func TestNoneOfManyFilesThatReplacedADatasetIsSentAgain(t *testing.T) {
+	t.Parallel()
+	isolate.ExpectFailure(t, "SHP12", isolate.Limits{}, func(t *testing.T) {
+		c := harness.Start(t, oneOfEachRole...)
+		me, dir, send := newTenant(t, c, "acme"), t.TempDir(), []string{"send", "d"}
+		for i := range 60 {
+			send = append(send, filepath.Join(dir, fmt.Sprint(i)))
+			if err := os.WriteFile(send[len(send)-1], []byte(dated(100*i, 100)), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		me.shardlog(0, "", append(send, "--replace")...)
+		me.onlyIngesting(c).shardlog(0, "", "send", "d", send[len(send)-1])
+		me.wantRows("SELECT count(*) FROM d", "[[6000]]")
 	})
 }

@@ -88,7 +88,7 @@ func (s *session) connect(ctx context.Context, tenant, token, authority string) 
 	if authority != "" {
 		options = url.Values{"sslmode": {"verify-full"}, "sslrootcert": {authority}}
 	}
-	options.Set("shardlog.unknown_fields", "null") // as over HTTP: datasets are also read before their first batch
+	options.Set("shardlog.unknown_fields", "null") // the port refuses them by default, and datasets are also read before their first batch
 	cfg, err := pgconn.ParseConfig(fmt.Sprintf("postgres://%s@%s/shardlog?%s", tenant, s.node.Postgres, options.Encode()))
 	if err != nil {
 		return err
