@@ -63,6 +63,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
 | [KN70](kn70-refused-while-rules-are-on-time.md) | Batches are refused as a surge while no rule is late | broken promise | open, no time |
 | [LED7](led7-a-restart-lost-the-reserve-to-root.md) | On ext4 disks that root had filled, a restart of the log nodes stopped the cluster | hang | partly fixed |
+| [LST5](lst5-a-replay-took-batches-whose-stamps-trailed.md) | After a stop and an accepted loss, a lost delete's repeat took later events | lost data | partly fixed |
+| [PRB3](prb3-held-repeats-came-back-after-a-drop.md) | Repeats that a paused ingest node held brought dropped documents back | deleted data returns | fixed as far as is possible |
+| [SHP12](shp12-send-after-a-replacement.md) | `send` after `send --replace` saves the same file again | wrong answer | partly fixed |
 | [LST1](lst1-a-refusal-ends-the-connection.md) | At a rate limit, rsyslog's equal lines are still mostly lost | lost data | fixed |
 | [LST3](lst3-a-period-that-ends-while-stamps-trail.md) | After `--end-replays`, repeats under old UUIDv7s take later events if stamps trailed | lost data | partly fixed |
 | [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |
@@ -84,7 +87,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RUN3](run3-survivors-of-a-loss-counted-twice.md) | After an accepted loss, surviving documents with an `_id` counted twice when they were sent again | wrong answer | partly fixed |
 | [SHP1](shp1-a-burst-of-equal-lines.md) | a burst of equal lines through rsyslog was mostly lost, with 201 for each | lost data | partly fixed |
 | [SHP2](shp2-a-quota-on-one-index.md) | a quota on one index made rsyslog's lines for the others count twice | wrong answer | partly fixed |
-| [SHP12](shp12-send-after-a-replacement.md) | `send` after `send --replace` saves the same file again | wrong answer | fixed |
 | [SK2](sk2-bulk-items-refused-for-a-nodes-memory.md) | A large `_bulk` for several indexes was answered 200, with sound items refused for the node's memory | lost data | partly fixed |
 | [STR2](str2-removed-zone-fills-disks.md) | Removing a lost zone filled the other disks | broken promise | partly fixed |
 | [TD1](td1-small-node-refused-a-saved-bulk.md) | A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice | wrong answer | partly fixed |
@@ -252,7 +254,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [LED6](led6-a-half-done-delete-outlived-a-replacement.md) | A half-done delete took events that were sent after a later replacement | lost data | fixed |
 | [LST2](lst2-a-replay-forgot-a-source-while-stamps-trailed.md) | A replayed DELETE forgot a source that had resumed while stamps trailed | wrong answer | fixed |
 | [LST4](lst4-a-replay-took-batches-after-an-old-backup.md) | A replay took batches from before `finalize` if the backup was over a few seconds old | lost data | fixed |
-| [LST5](lst5-a-replay-took-batches-whose-stamps-trailed.md) | After a stop and an accepted loss, a lost delete's repeat took later events | lost data | fixed |
 | [O2, O3, O4, O5, A18](o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed |
 | [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | fixed |
 | [OPS4](ops4-joined-host-never-starts.md) | A joined host never started again once one of its nodes was removed by the API | crash | fixed |
@@ -300,7 +301,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [PAG15](pag15-cut-empties-tail.md) | A short network cut emptied Live tail, and skipped events | wrong answer | fixed |
 | [PAG16](pag16-derived-column-in-tail.md) | A derived field's column was blank in Live tail | wrong answer | fixed |
 | [PRB2](prb2-a-reload-of-expired-events-got-201.md) | A reload after retention was lengthened got 201, and the dataset stayed empty | lost data | fixed |
-| [PRB3](prb3-held-repeats-came-back-after-a-drop.md) | Repeats that a paused ingest node held brought dropped documents back | deleted data returns | fixed |
 | [PRB4](prb4-a-load-after-two-drops-was-refused.md) | After two drops, a new load of a once partitioned dataset was mostly refused | lost data | fixed |
 | [PRB7](prb7-a-recurring-refused-line-had-one-stand-in.md) | With `"equal_requests": "keep"`, a refused syslog line that recurred had one stand-in | lost data | fixed |
 | [PRM1](prm1-replacement-never-ends-on-slow-disks.md) | On slow log disks, a replacement of a dataset with several partitions never ended | hang | fixed |

@@ -3,7 +3,7 @@
 - Status: partly fixed: open after a loss under cluster version 2, or across more than 32 moves
 - Kind: lost data
 - Found by: the manual admitted it
-- Test: `TestALossLeavesNoGapInASource`, `TestAGapIsKnownAfterALossOverManyChangesOfWidth`, `TestNoWrongGapFollowsLossesOverManyMoves`, `TestNoGapIsToldBelowOneWhoseBoundsWereUnknown` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka. Expected to fail: `TestAGapIsKnownAfterALossOverMoreMovesThanAreListed` in internal/writer
+- Test: `TestALossLeavesNoGapInASource`, `TestAGapIsKnownAfterALossOverManyChangesOfWidth`, `TestNoWrongGapFollowsLossesOverManyMoves`, `TestNoGapIsToldBelowOneWhoseBoundsWereUnknown` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka. Expected to fail: `TestAGapIsKnownAfterALossOverMoreMovesThanAreListed` and `TestAGapIsKnownAfterALossOverMovesFromBeforeVersion3` in internal/writer
 - Cost: a source that has had a gap keeps a few more numbers
 - Format: sections 186 and 192 wherever sources are, from cluster version 3
 

@@ -14,7 +14,7 @@ Any fault or failed request near a notice excused it, whatever the record said o
 
 The judge now reads the rule's reports. A fault's excuse ends 17 s after the first whole answer that follows its repair. If the rule had a whole answer in the 5 s before a notice, neither a kill nor a request that failed at once excuses it.
 
-The receiver in test/alerts passes a notice only once the test has taken the rule's log down, or if the log records that outage afterwards, as on a starved machine.
+The receiver in test/alerts passes a notice only once the test has taken the rule's log down, or if the log records that outage afterwards, as on a starved machine. Before any fault, it must also have waited 2.5 s.
 
 ## What is left
 

@@ -2,7 +2,7 @@
 
 - Status: partly fixed: they stay, and later removals reach them. Earlier ones may not
 - Kind: lost data
-- Test: `TestOnlyAnOperatorDiscardsGivenUpBlocks`, `TestASecondLossAWeekLaterAddsItsOwnHold` and `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention. For erasure, `TestAGivenUpBlockIsErasedInTime` there and `TestRemovalsReachGivenUpBlocks` in test/scenario. `TestADeleteThatWasErasedBeforeTheLossReachesAGivenUpBlock` is expected to fail
+- Test: `TestOnlyAnOperatorDiscardsGivenUpBlocks`, `TestASecondLossAWeekLaterAddsItsOwnHold` and `TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother` in internal/retention. For erasure, `TestAGivenUpBlockIsErasedInTime` there and `TestRemovalsReachGivenUpBlocks` in test/scenario. `TestADeleteThatWasErasedBeforeTheLossReachesAGivenUpBlock` and `TestAGivenUpBlockOfNoKnownOwnerIsErasedInTime` are expected to fail
 - Cost: after an accepted loss a worker asks every shard once for its holds, and the held ones at each erasure. While one of those is down, deletes stay listed, and a dropped tenant's home shards are not purged
 
 Now [only an operator discards them](../recovery-epoch.md#given-up-blocks-and-retention).
@@ -19,6 +19,7 @@ Still kept until `--discard-given-up`:
 
 - the events of a drop from before the recovery, or of a delete that the home had forgotten by then, unless it is sent again;
 - those of a dataset that no shard knows any more, whose drop gets 404;
+- blocks from before ab18a17, whose names have no dataset;
 - expired events, earlier builds' slices, and checkpoints, which have conditions and fields' names.
 
 None of these was tried.

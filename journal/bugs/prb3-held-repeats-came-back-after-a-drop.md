@@ -1,9 +1,9 @@
 # PRB3: Repeats that a paused ingest node held brought dropped documents back
 
-- Status: fixed
+- Status: fixed as far as is possible: a repeat that arrived within 2 s of the drop can be saved after it
 - Kind: deleted data returns
 - Found by: a model's outside test
-- Test: `TestRepeatsThatWereHeldThroughADropStayDropped` in internal/api/elastic
+- Test: `TestRepeatsThatWereHeldThroughADropStayDropped` in internal/api/elastic, where `TestARepeatThatWasHeldFromJustBeforeADropStaysDropped` is expected to fail
 - Cost: a new load that a node dates over 2 s before a drop, since it stalled then, gets 409
 
 ## How it showed
@@ -16,4 +16,8 @@ The drop was compared only with the latest time at which the request can have ar
 
 ## Fix
 
-`predatesDrop` judges the request too, as it does deletes and replacements. A held request that arrived within 2 s of the drop is concurrent with it, and may count as following it. Without that slack, the errors of dating would refuse a load that comes just after its drop.
+`predatesDrop` judges the request too, as it does deletes and replacements. A held request that arrived within 2 s of the drop is concurrent with it, and may count as following it.
+
+## What is left
+
+In one history a repeat comes just before the drop, and is held. In the other a new load with the same documents comes just after it. A node knows only an interval for each arrival, and both can have the same one. Without the slack that load would be refused. Its width of 2 s is a choice.

@@ -1,9 +1,9 @@
 # SHP12: `send` after `send --replace` saves the same file again
 
-- Status: fixed
+- Status: partly fixed: not before `finalize`, or past about 20 files
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestAFileThatReplacedADatasetIsNotSentAgain` in test/contract
+- Test: `TestAFileThatReplacedADatasetIsNotSentAgain` in test/contract, where `TestNoneOfManyFilesThatReplacedADatasetIsSentAgain` is expected to fail
 - Cost: up to 6,000 bytes for a dataset in its home shard. `send` lists the files before it looks one up
 - Format: section 191, from cluster version 3. Until `finalize` the header is ignored
 - Upgrade: The files of the `send --replace` that is in force count as sent. To add one a second time, or after a delete, give `--again`.
