@@ -21,6 +21,9 @@ type EventID [16]byte
 // MaxClaimed bounds the events of one Claim or AskClaims, and so the time that a log replica spends on it.
 const MaxClaimed = 32768
 
+// ThisPosition stands for a Claim's own, which its sender can't know.
+const ThisPosition logtypes.Position = 1
+
 // Claimant is one batch of a block that is about to be added.
 type Claimant struct {
 	// Key and Content are those that its receipt will have.
@@ -36,13 +39,15 @@ type Claimant struct {
 	Thinned bool
 	// Arrival is the time that the block gives those of them that had none, or zero.
 	Arrival int64
+	// At is the position of its Claim, or zero. The record itself has ThisPosition.
+	At logtypes.Position
 }
 
 func (h *Claimant) code(c *codec.Codec) {
 	c.Raw(h.Key[:])
 	codec.Number(c, &h.Content)
-	hasArrival := h.Arrival != 0
-	shard, flags := uint64(h.Shard), [...]*bool{&h.KeyWasNew, &h.Thinned, &hasArrival} // which are the bits above it
+	hasArrival, hasPosition := h.Arrival != 0, h.At != 0
+	shard, flags := uint64(h.Shard), [...]*bool{&h.KeyWasNew, &h.Thinned, &hasArrival, &hasPosition} // which are the bits above it
 	for i, flag := range flags {
 		if *flag {
 			shard |= 1 << (32 + i)
@@ -59,6 +64,9 @@ func (h *Claimant) code(c *codec.Codec) {
 	codeBlob(c, &h.Blob)
 	if hasArrival {
 		codec.Signed(c, &h.Arrival)
+	}
+	if hasPosition {
+		codec.Number(c, &h.At)
 	}
 }
 
@@ -128,6 +136,9 @@ func (m *Machine) addClaims(r *Claim) {
 	}
 	for _, b := range r.Batches {
 		if len(b.Events) > 0 {
+			if b.At == ThisPosition {
+				b.At = m.catalog.Position
+			}
 			table.whole.add(claim{b.Claimant, b.Date.WindowStart(m.catalog.Time), b.Events})
 		}
 	}

@@ -173,7 +173,7 @@ package shard
 //     lacks the time that Stall records took, and ends with the stamp until which the last of those is recent.
 //   - 237, in key table, from version 3: The home's claims, laid out in `claims_table.go`. An event is named by the first
 //     16 bytes of a SHA-256 of its id, its time and a hash of its values: see `internal/ingest/identity.go`. A claim
-//     has the time that its events without one were given.
+//     has its position, and the time that its events without one were given.
 //   - 238, in key table, from version 3: Its thinned claims, laid out likewise.
 //
 // # Deletion vectors

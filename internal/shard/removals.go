@@ -54,6 +54,8 @@ type AskRemovals struct {
 	Drops []logtypes.Position
 	// Retention is from there too.
 	Retention time.Duration
+	// Claimed is where the home had their claim, or zero.
+	Claimed logtypes.Position
 
 	// Dropped is set if one of those took them.
 	Dropped bool
@@ -71,6 +73,7 @@ func (q *AskRemovals) ask(c *codec.Codec) {
 	codec.Number(c, &q.After)
 	codec.List(c, &q.Drops, codec.Number[logtypes.Position])
 	codec.Signed(c, &q.Retention)
+	codec.Number(c, &q.Claimed)
 }
 
 func (q *AskRemovals) answer(m *Machine) {
@@ -81,7 +84,12 @@ func (q *AskRemovals) answer(m *Machine) {
 	q.Dropped = slices.ContainsFunc(q.Drops, func(drop logtypes.Position) bool {
 		if !m.catalog.isHome(q.Dataset) {
 			key, _ := (&Delete{Origin: drop}).identity()
-			copied, _ := mem.deletes.Find(key)
+			copied, hadCopy := mem.deletes.Find(key)
+			if !hadCopy {
+				// It may have left the read set. It then has no block, or forgot its fields when it came back.
+				// The claim's position alone will not do, since its block may have been added after the drop.
+				return q.Claimed != 0 && q.Claimed < drop && (len(d.Blocks) == 0 || d.fieldsSince > q.After)
+			}
 			drop = copied.Position
 		}
 		return drop > q.After

@@ -64,7 +64,7 @@ func (c *Client) claim(ctx context.Context, id shard.DatasetID, to logtypes.Shar
 	for i, claims := range b.Claims {
 		batch := &b.Batches[i]
 		for events := range slices.Chunk(claims.Events, shard.MaxClaimed) {
-			claimant := shard.Claimant{Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob, KeyWasNew: claims.patience > 0, Arrival: claims.Arrival}
+			claimant := shard.Claimant{Key: batch.Key, Content: batch.Content, Shard: to, Blob: blob, KeyWasNew: claims.patience > 0, Arrival: claims.Arrival, At: shard.ThisPosition}
 			parts = append(parts, shard.BatchClaim{Claimant: claimant, Date: batch.Date, Events: events, Abandoned: claims.abandoned})
 			places = append(places, uint32(i))
 		}
@@ -227,7 +227,7 @@ func (c *Claims) leaveOutForgotten(isLandmark map[shard.EventID]bool) {
 
 // finalHolder is HolderOf, except that the rival's block is never added if it finds none.
 func (c *Client) finalHolder(ctx context.Context, id shard.DatasetID, rival shard.Claimant, try idempotency.Date, stopAt time.Time) (*Holder, error) {
-	if holder, err := c.holderFor(ctx, id, rival.Key, try); holder != nil || err != nil {
+	if holder, err := c.holderFor(ctx, id, rival, try); holder != nil || err != nil {
 		return holder, err
 	}
 	if !beat.Sleep(ctx, time.Until(stopAt)) {
@@ -236,5 +236,5 @@ func (c *Client) finalHolder(ctx context.Context, id shard.DatasetID, rival shar
 	if _, err := c.Append(ctx, rival.Shard, &shard.Abandon{Blob: rival.Blob}); err != nil {
 		return nil, err
 	}
-	return c.holderFor(ctx, id, rival.Key, try)
+	return c.holderFor(ctx, id, rival, try)
 }

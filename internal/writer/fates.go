@@ -63,11 +63,11 @@ func (b *Block) times() (*block.Column, error) {
 
 // HolderOf returns nil if the key has no receipt.
 func (c *Client) HolderOf(ctx context.Context, id shard.DatasetID, key shard.Key) (*Holder, error) {
-	return c.holderFor(ctx, id, key, idempotency.Date{})
+	return c.holderFor(ctx, id, shard.Claimant{Key: key}, idempotency.Date{})
 }
 
-func (c *Client) holderFor(ctx context.Context, id shard.DatasetID, key shard.Key, try idempotency.Date) (*Holder, error) {
-	receipt, known, err := c.Receipt(ctx, id, key)
+func (c *Client) holderFor(ctx context.Context, id shard.DatasetID, batch shard.Claimant, try idempotency.Date) (*Holder, error) {
+	receipt, known, err := c.Receipt(ctx, id, batch.Key)
 	if err != nil || !known {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (c *Client) holderFor(ctx context.Context, id shard.DatasetID, key shard.Ke
 	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil {
 		return nil, err
 	}
-	h := &Holder{Receipt: receipt, since: shard.AskRemovals{Dataset: id, After: receipt.Position, Drops: home.Drops, Retention: home.Retention}}
+	h := &Holder{Receipt: receipt, since: shard.AskRemovals{Dataset: id, After: receipt.Position, Drops: home.Drops, Retention: home.Retention, Claimed: batch.At}}
 	_, err = shard.Ask(ctx, c.Log, receipt.Shard, &h.since)
 	return h, err
 }

@@ -190,6 +190,27 @@ func TestADatasetIsLoadedAgainAfterTwoDrops(t *testing.T) {
 	}
 }
 
+// DRV4. A replacement empties the other shards, so no drop goes to them.
+func TestADropCountsInShardsThatHadLeftTheReadSet(t *testing.T) {
+	for _, width := range []shard.Width{1, 4} {
+		withPairs(t, func(f *fleet, node *ledger) {
+			for round := range 2 {
+				orPanic(0, f.resize(node, "d", 1))
+				orPanic(node.Ingest(f.arrive(), ingest.Tenant{ID: 1}, ingest.Request{Dataset: "d", Key: fmt.Sprint(round), Body: strings.NewReader(`{"id":50}`), Replaces: true}))
+				f.narrow()
+				f.wantDoubted(node, documents(between(0, 20)...)+documents(60+round), between(0, 20)...)
+				f.drop(node)
+				time.Sleep(time.Second)
+				orPanic(0, f.resize(node, "d", width))
+				for n := range 19 {
+					f.wantDoubted(node, documents(n, n+1, 70+round))
+				}
+				f.wantOnce(between(0, 20))
+			}
+		})
+	}
+}
+
 // narrow takes the empty shards out of the read set.
 func (f *fleet) narrow() {
 	f.t.Helper()
