@@ -18,6 +18,8 @@ type candidate struct {
 	client.Source
 	digest    digest
 	hasDigest bool
+	// inOrigin is set for a file of the replacement that is in force.
+	inOrigin bool
 
 	// isPrefix says that the file begins with the source's events. lastGrew says
 	// that the last of those has become longer, as a line does that was only half written.
@@ -106,6 +108,12 @@ func (c *comparison) identify(note pathNote) (identity, error) {
 	switch {
 	case last == nil:
 	case last.isPrefix:
+		// A replacement's copy of the file has taken the place of its events. If each went on by itself, both would save the rest.
+		for _, s := range c.candidates {
+			if s.inOrigin && s.isPrefix && !s.lastGrew && s.Next >= last.Next && !c.last.inOrigin && last.Next < c.events && note.vouched == 0 {
+				last = s
+			}
+		}
 		return identity{source: last, saved: last.Next, vouched: note.vouched}, nil
 	case last.First == 0 && last.Next > c.events && note.whole == fmt.Sprintf("%x", whole.Sum): // a longer copy has gone on from it
 		return identity{source: last, saved: c.events}, nil

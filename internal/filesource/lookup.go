@@ -90,7 +90,7 @@ func (j *job) candidate(ctx context.Context, name string) (*candidate, error) {
 	if !s.Exists() {
 		return nil, err
 	}
-	c := &candidate{name: name, Source: s}
+	c := &candidate{name: name, Source: s, inOrigin: j.replacedBy(name).Events > 0}
 	c.digest, c.hasDigest = parseDigest(s.Metadata)
 	return c, nil
 }

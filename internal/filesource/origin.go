@@ -139,8 +139,17 @@ func (j *job) adopt(ctx context.Context, f originFile) error {
 	if err == nil {
 		_, err = j.Client.SendSource(ctx, j.Dataset, f.source(), client.SourceBatch{To: uint64(f.Events), Metadata: f.digest})
 	}
-	if at, _ := client.OffsetMismatch(err); err == nil || at.Exists() {
+	if at, _ := client.OffsetMismatch(err); err != nil && !at.Exists() {
+		return fmt.Errorf("noting that a replacement has saved it: %w", err)
+	}
+	j.files, err = j.list(ctx)
+	if err != nil || j.replacedBy(f.source()).Events > 0 {
+		return err
+	}
+	// A drop or a replacement has taken the events, and may have come before the source began.
+	_, err = j.Client.SendSource(ctx, j.Dataset, f.source(), client.SourceBatch{From: uint64(f.Events), To: uint64(f.Events) + 1, Follows: f.digest, Metadata: withdrawn})
+	if _, raced := client.OffsetMismatch(err); raced {
 		return nil
 	}
-	return fmt.Errorf("noting that a replacement has saved it: %w", err)
+	return err
 }

@@ -23,7 +23,7 @@ Times prove a retry if one is fine and they are not all the same. A single fine 
 Those two would overlook the 409. But they reuse a connection only after reading its last reply, so a request whose equal has succeeded there is new. It is saved under a key that changes with each success, so its own retry on that connection counts once. The cluster's proxy holds the sender's connection, so it keeps the list and tells the node. Other senders are left out, since a program may rely on resending the same bytes.
 
 **Several workers.** syslog-ng has four by default, each with its connection, so each lost its first equal request with no fault. A worker retries before it sends anything else, so a request that follows a success is no retry, unless it has failed over from another address.
-To rule that out, the holder of the connections also wants to have seen its like from that sender: the same length and first 4 KiB, since a proxy must decide before it has the rest. Such a request goes under its turn's key at once, or it could take the plain key from an equal one that is under way. If it only looked alike, and its reply is lost, its retry counts twice.
+To rule that out, the holder of the connections also wants to have seen its like from that sender: the same length and first 4 KiB, since a proxy must decide before it has the rest. Such a request goes under its turn's key at once, or it could take the plain key from an equal one that is under way. It takes [the plain key afterwards](zap6-a-marked-requests-retry-counted-twice.md).
 
 | A burst of equal lines, one run each | Before | After |
 | --- | --- | --- |

@@ -33,6 +33,8 @@ func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
 		"edited":     {replace("a", dated(0, 1000), 1000), {"b", edited, "", 1, "edited", 1000}, {"a", edited, "", 1, "changed", 1000}},
 		"sent_first": {{"a", dated(0, 100), "", 0, "", 100}, replace("a", dated(0, 150), 150), {"a", dated(0, 160), "", 0, "resuming", 160}},
 		"again":      {replace("a", dated(0, 100), 100), {"a", dated(0, 110), "--again", 0, "", 210}, {"a", dated(0, 120), "", 0, "resuming", 220}},
+		"forked":     {{"a", dated(0, 100), "", 0, "", 100}, replace("b", dated(0, 100), 100), {"a", dated(0, 150), "", 0, "resuming", 150}, {"b", dated(0, 150), "", 0, "skipped", 150}}, // ZAP2
+		"overtaken":  {{"a", dated(0, 100), "", 0, "", 100}, replace("b", dated(0, 150), 150), {"a", dated(0, 160), "", 0, "resuming", 160}},
 		"superseded": {replace("a.csv", table, 2), {"c", dated(0, 1), "", 0, "", 3}, replace("b.csv", other, 3), {"a.csv", table, "", 0, "", 5}},
 		"typed":      {{"a.csv", table, "--replace --text=n", 0, "replaced", 2}, {"a.csv", table + "3\n", "", 1, "--text=n", 2}},
 	} {

@@ -12,9 +12,11 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/test/harness"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func putFile(t *testing.T, dir, name, content string) string {
@@ -125,4 +127,35 @@ func TestAFileWithoutAnOutlineIsNotDoubled(t *testing.T) {
 		me.shardlog(1, "", "send", dataset, putFile(t, dir, dataset, contents[1]))
 		me.wantRows("SELECT count(*) FROM "+dataset, fmt.Sprintf("[[%d]]", strings.Count(contents[0], "\n")))
 	}
+}
+
+// ZAP5.
+func TestADropDuringTheSendOfAReplacementsFileLeavesItUnsent(t *testing.T) {
+	t.Parallel()
+	t.Run("whole", func(t *testing.T) { dropDuringSend(t, false) })
+	t.Run("cut_off", func(t *testing.T) {
+		isolate.ExpectFailure(t, "ZAP5", isolate.Limits{}, func(t *testing.T) { dropDuringSend(t, true) })
+	})
+}
+
+func dropDuringSend(t *testing.T, isCutOff bool) {
+	c := startSmallest(t)
+	me, path := newTenant(t, c, "acme"), putFile(t, t.TempDir(), "a", dated(0, 100))
+	me.shardlog(0, "", "send", "d", path, "--replace")
+	var dropped atomic.Bool
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Shardlog-Source") != "" && !dropped.Swap(true) {
+			me.call("DELETE", "/v1/datasets/d", "").ok()
+		}
+		if isCutOff && dropped.Load() && strings.HasSuffix(r.URL.Path, "/file-samples") {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(c.URL, "http://")}).ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	said, err := exec.CommandContext(t.Context(), harness.Binary(t), "send", "--url", proxy.URL, "--token", me.token, "d", path).CombinedOutput()
+	t.Logf("the send that met the drop may fail: %v: %s", err, said)
+	me.shardlog(0, "", "send", "d", path)
+	me.wantRows("SELECT count(*) FROM d", "[[100]]")
 }

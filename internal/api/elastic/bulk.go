@@ -248,6 +248,9 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 	if err == nil {
 		err = partlySaved(b.answerRepeats(ctx, outcome, identified))
 	}
+	if err == nil {
+		b.takePlainKey(ctx, batches)
+	}
 	return err
 }
 

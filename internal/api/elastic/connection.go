@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/api/intake"
 )
 
 // rsyslog and syslog-ng send equal requests in any burst of equal lines, and do not send one again that was taken for a retry.
@@ -26,6 +28,8 @@ const (
 	// and then newMark if the request is known to be new.
 	answeredHeader, newMark = "Shardlog-Answered", " new"
 	mostAnswered            = 64
+	// aloneMark precedes newMark if no request under way may need this one's plain key.
+	aloneMark = " alone"
 )
 
 // proxyHeaders show that a connection is not the sender's own, so a reply that was written to it may have been lost further on.
@@ -73,7 +77,13 @@ func TellAnswered(next http.Handler, peekBody func(*http.Request, int64) []byte)
 			c.marked = look
 		}
 		answered := c.turn + " " + strings.Join(c.digests, " ")
-		if c.marked == look {
+		switch {
+		case c.marked != look:
+			all.addUnmarked(look, 1)
+			defer all.addUnmarked(look, -1)
+		case all.addUnmarked(look, 0) == 0:
+			answered += aloneMark + newMark
+		default:
 			answered += newMark
 		}
 		r.Header.Set(answeredHeader, answered)
@@ -130,4 +140,20 @@ func (b *request) takeKeyAsNew(ctx context.Context, items []item) (identified bo
 		b.key += b.turnSuffix()
 	}
 	return true, err
+}
+
+// takePlainKey follows the saving of such a request. If its reply is lost, its retry comes on another connection, and has that key.
+// A failure is passed over, since that would cause just such a retry.
+func (b *request) takePlainKey(ctx context.Context, batches map[string][]*item) {
+	if !strings.HasSuffix(b.answered, aloneMark+newMark) || !b.in.CanReserveKeys() {
+		return
+	}
+	plain, wasNew := strings.CutSuffix(b.key, b.turnSuffix())
+	for name, items := range batches {
+		if wasNew && slices.ContainsFunc(items, (*item).saved) {
+			batch := b.index(name, nil).batch
+			batch.Key, batch.Selection = plain, intake.WithinLenient(b.limits)
+			_ = b.in.ReserveKey(ctx, batch)
+		}
+	}
 }

@@ -20,7 +20,7 @@ var (
 )
 
 // LST1 and SHP1. A step is a connection, of which z is another host's, the ids of a request's lines, and
-// maybe a fault: the request is refused (!), or it fails once it is saved (?).
+// maybe a fault: the request is refused (!), or it fails once it is saved (?). Only two lines are peeked at.
 func TestASyslogDaemonsEqualRequestsAreToldFromItsRetries(t *testing.T) {
 	for name, c := range map[string]struct {
 		header http.Header
@@ -39,6 +39,7 @@ func TestASyslogDaemonsEqualRequestsAreToldFromItsRetries(t *testing.T) {
 		"a worker's failure":            {syslogNGs, "b2 a1 b1? b1", 2},
 		"the first one's failure":       {syslogNGs, "a2 a1? a1", 1},
 		"a retry on another connection": {syslogNGs, "b2 a1? b1", 1},
+		"a lost reply":                  {rsyslogs, "a222 a221 b221", 1}, // ZAP6
 	} {
 		check := func(t *testing.T) {
 			f := newFleet(t)
@@ -56,7 +57,9 @@ func TestASyslogDaemonsEqualRequestsAreToldFromItsRetries(t *testing.T) {
 					}
 				}
 				WriteError(w, r, apierr.New(apierr.Unavailable, "a fault"))
-			}), func(*http.Request, int64) []byte { return []byte(body) })
+			}), func(*http.Request, int64) []byte {
+				return []byte(body[:min(len(body), 2*len(document("", `{"id":1}`)))])
+			})
 			for step = range strings.FieldsSeq(c.steps) {
 				body = ""
 				for _, id := range strings.TrimRight(step[1:], "!?") {
@@ -78,4 +81,18 @@ func TestASyslogDaemonsEqualRequestsAreToldFromItsRetries(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) { simtime.Test(t, check) })
 	}
+}
+
+func TestTheStandInsOfAMarkedRequestCountOnce(t *testing.T) {
+	var twice []int
+	withNode(t, func(f *fleet, node *ledger) {
+		for _, answered := range []string{"turn " + aloneMark + newMark, " "} {
+			r := httptest.NewRequestWithContext(f.arrive(), "POST", "/_bulk", strings.NewReader(document("", `{"time":"never"}`)))
+			r.Header = syslogNGs.Clone()
+			r.Header.Set(answeredHeader, answered)
+			orPanic(Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, node.limits)).release()
+		}
+		twice = between(1, len(f.rows()))
+	})
+	expectNone(t, "ZAP6", "the rows %v are too many", twice)
 }

@@ -73,7 +73,7 @@ func (o *Outcome) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		out = append(out, `"items":[`...)
 	} else {
 		reason, _ := json.Marshal(o.loss.Message) // a string
-		out = fmt.Appendf(out, `"not_all_saved":%s,"lines":[`, reason)
+		out = fmt.Appendf(out, `%q:%s,"lines":[`, lossMember, reason)
 	}
 	buffered := true
 	flush := func(text []byte) {

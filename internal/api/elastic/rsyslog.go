@@ -1,6 +1,7 @@
 package elastic
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -83,11 +84,15 @@ func (b *request) admitRest() {
 	}
 }
 
+// lossMember has the reason for a loss in a reply.
+const lossMember = "not_all_saved"
+
 // lossIn returns why the first of the items that have left nothing, not even a stand-in, is not saved.
+// rsyslog's own report of a loss does not count, or each would cause the next.
 func (b *request) lossIn(items []item) *apierr.Error {
 	for i := 0; i < len(items) && b.isRsyslog; i++ {
 		it := &items[i]
-		if loss := cmp.Or(it.refusal, it.conflict()); loss != nil && b.checkIndex(it.standInIndex()) != nil {
+		if loss := cmp.Or(it.refusal, it.conflict()); loss != nil && b.checkIndex(it.standInIndex()) != nil && !bytes.Contains(it.document, []byte(lossMember)) {
 			return loss
 		}
 	}

@@ -147,3 +147,29 @@ func TestRsyslogIsToldOfEachLineThatLeavesNothing(t *testing.T) {
 		}
 	})
 }
+
+// replyToForbidden returns what rsyslog is told of a line that its token may not write.
+func replyToForbidden(t *testing.T, message string) string {
+	w := httptest.NewRecorder()
+	withNode(t, func(f *fleet, node *ledger) {
+		r := httptest.NewRequestWithContext(f.arrive(), "POST", "/_bulk", strings.NewReader(document("", `{"message":`+string(orPanic(json.Marshal(message)))+`}`)))
+		r.Header = rsyslogs
+		orPanic(Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1, Datasets: []string{"e"}}, node.limits)).ServeHTTP(w, r)
+	})
+	return w.Body.String()
+}
+
+// ZAP4.
+func TestRsyslogsReportOfALossCausesNoOther(t *testing.T) {
+	if reply := replyToForbidden(t, replyToForbidden(t, "a line")); !strings.Contains(reply, `"items":`) {
+		t.Errorf("its report gets %s", reply)
+	}
+}
+
+func TestALostLineHasTheItemThatAnInterleavedErrorfileNeeds(t *testing.T) {
+	isolate.ExpectFailure(t, "ZAP4", isolate.Limits{}, func(t *testing.T) {
+		if reply := replyToForbidden(t, "a line"); !strings.Contains(reply, `"items":`) {
+			t.Errorf("it gets %s", reply)
+		}
+	})
+}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 type senders struct {
 	mu           sync.Mutex
 	looks, older map[uint64]bool
+	// unmarked counts the requests of each look that are under way without newMark.
+	unmarked map[uint64]int
 	// suspended has the connections that have ended with a failure, oldest first. Each success on them has been read.
 	suspended []suspended
 }
@@ -51,6 +55,18 @@ func (s *senders) begin(look uint64) bool {
 	}
 	s.looks[look] = true
 	return known
+}
+
+// addUnmarked returns the new count.
+func (s *senders) addUnmarked(look uint64, n int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n += s.unmarked[look]
+	lazymap.Put(&s.unmarked, look, n)
+	if n == 0 {
+		delete(s.unmarked, look)
+	}
+	return n
 }
 
 // forget is for a request whose retry is to be expected.

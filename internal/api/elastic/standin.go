@@ -123,7 +123,18 @@ func (it *item) standIn(limits quota.Limits, omit func(shard.FieldHash) bool, sc
 		fields[block.TimeField] = time.Unix(0, scratch.Time(0)).UTC()
 	}
 	scratch.Reset()
-	line, _ := json.Marshal(fields) // of strings, a number and a time in range
+	line, _ := json.Marshal(fields)     // of strings, a number and a time in range
+	added := map[shard.FieldHash]bool{} // a name that came twice would have the whole batch refused
+	add := func(names []shard.FieldHash, ok bool) bool {
+		if !ok || slices.ContainsFunc(names, func(name shard.FieldHash) bool { return added[name] }) {
+			return false
+		}
+		for _, name := range names {
+			added[name] = true
+		}
+		return true
+	}
+	add(intake.FieldsOf(line, limits, scratch))
 	var addMembers func(prefix string, object []byte)
 	addMembers = func(prefix string, object []byte) {
 		_ = event.Members(object, func(own, value []byte) { // as far as it can be read
@@ -133,7 +144,7 @@ func (it *item) standIn(limits quota.Limits, omit func(shard.FieldHash) bool, sc
 			}
 			quoted, _ := json.Marshal(name)
 			member := fmt.Appendf(nil, "{%s:%s}", quoted, value)
-			if names, ok := intake.FieldsOf(member, limits, scratch); ok && len(names) > 0 && !slices.ContainsFunc(names, omit) {
+			if names, ok := intake.FieldsOf(member, limits, scratch); len(names) > 0 && !slices.ContainsFunc(names, omit) && add(names, ok) {
 				line = append(append(line[:len(line)-1], ','), member[1:]...)
 			} else if strings.Count(name, ".") < mostSearchedDepth {
 				addMembers(name+".", value)

@@ -106,6 +106,18 @@ func TestASyslogDaemonLearnsOfALineThatItsTokenMayNotWrite(t *testing.T) {
 	})
 }
 
+// ZAP3.
+func TestANameThatComesTwiceCostsNoStandInItsFields(t *testing.T) {
+	for _, odd := range []string{`"a":1,"a":2`, `"a.b":1,"a":{"b":2}`, `"shardlog":{"error":1}`} {
+		withNode(t, func(f *fleet, node *ledger) {
+			err := f.syslog(node, document("", `{"user":"bob","time":"never"}`)+document("", `{`+odd+`,"user":"bob","time":"never"}`))
+			if rows := f.rows(); err != nil || len(rows) != 2 || rows[0].Fields["user"] != "bob" || rows[1].Fields["user"] != "bob" {
+				f.t.Errorf("these are stored: %v, and it got %v", rows, err)
+			}
+		})
+	}
+}
+
 // BLK1.
 func TestAStandInHasTheFieldsByWhichADeleteWouldFindItsLine(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
