@@ -97,11 +97,14 @@ func TestAReplayDoesNotForgetASource(t *testing.T) {
 
 // OPS20.
 func TestARollbackOfVersionOneStillGuardsAgainstReplayedDeletes(t *testing.T) {
-	datedStory(t, func(s *story) {
-		s.loseUnderVersionOne("delete")
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"delete"}
+		time.Sleep(time.Minute)
+		must(0, s.step(t.Context(), s.Layout.Home(id), &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}))
 		s.do("batch", 1)
 		if err := s.repeat(0); !apierr.Is(err, apierr.KeyExpired) || len(s.batches()) != 1 {
-			s.t.Errorf("the replay got %v, and left %v", err, s.batches())
+			t.Errorf("the replay got %v, and left %v", err, s.batches())
 		}
 		s.do("delete", 1)
 	})
@@ -274,16 +277,23 @@ func TestAReplayAfterThePeriodDoesNoHarm(t *testing.T) {
 
 // OPS20.
 func TestARollbackOfVersionOneStillGuardsAgainstReplayedDrops(t *testing.T) {
-	datedStory(t, func(s *story) {
-		s.loseUnderVersionOne("drop", 0)
+	simtime.Test(t, func(t *testing.T) {
+		s := newStory(t)
+		s.made, s.calls = map[int]logtypes.Time{0: logtypes.TimeOf(time.Now())}, []string{"drop"}
+		time.Sleep(time.Minute)
+		home := s.Layout.Home(id)
+		must(0, s.logs.Lose(home, 0))
+		for _, r := range []shard.Record{&shard.Suspend{Round: 1}, &shard.Spare{Now: logtypes.TimeOf(time.Now()), IsRollback: true}, &shard.Resume{Round: 1}} {
+			must(0, s.step(t.Context(), home, r))
+		}
 		s.do("batch", 1)
 		if err := s.repeat(0); !apierr.Is(err, apierr.KeyExpired) || len(s.batches()) != 1 {
-			s.t.Errorf("the replay got %v, and left %v", err, s.batches())
+			t.Errorf("the replay got %v, and left %v", err, s.batches())
 		}
 		s.do("drop", 1)
 		s.do("batch", 1)
-		if left := must(s.Unerased(s.t.Context(), id)); len(s.batches()) != 1 || len(left) > 0 {
-			s.t.Errorf("a new drop has left the batches %v and the deletes %v", s.batches(), left)
+		if left := must(s.Unerased(t.Context(), id)); len(s.batches()) != 1 || len(left) > 0 {
+			t.Errorf("a new drop has left the batches %v and the deletes %v", s.batches(), left)
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -244,6 +245,11 @@ func TestSendersReplayBlindlyAfterAnAcceptedLoss(t *testing.T) {
 			return fmt.Errorf("%v: %s", err, out)
 		}
 		return nil
+	})
+	// That takes the other 23 given-up blocks, which must not make up the count.
+	harness.Eventually(t, "the deletes are erased", func() error {
+		listed, err := l.Client(l.token).Unerased(t.Context(), name)
+		return cmp.Or(err, above(1, float64(len(listed))))
 	})
 	before := l.Metric("shardlog_orphans_collected_total")
 	l.operate(true, "recover --discard-given-up")
