@@ -49,7 +49,7 @@ func (m *Machine) Check(data []byte) error {
 	return err
 }
 
-// Purpose implements log.Triager. With full disks an operator can still drop a tenant, end a token or add a node,
+// Purpose implements log.Triager. With full disks an operator can still limit or drop a tenant, end a token or add a node,
 // and retention goes on.
 func (m *Machine) Purpose(data []byte) logtypes.Purpose {
 	r, _ := decodeRecord(data) // it has passed Check
@@ -57,6 +57,10 @@ func (m *Machine) Purpose(data []byte) logtypes.Purpose {
 	case opDropTenant, opRevokeToken, opDropGroup, opSetMember, opRenumber, opVoidDeletes, opGiveUpTenants, opFirstTime, opWitness, opConfirmTime,
 		opClaimStore, opLapseClaims, opTakeOverStore:
 		return logtypes.Removes
+	case opPutTenant:
+		if _, exists := m.Tenants[r.Tenant]; exists { // whose limits may be what holds its deletes up
+			return logtypes.Removes
+		}
 	}
 	return logtypes.Adds
 }

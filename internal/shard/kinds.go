@@ -159,5 +159,25 @@ func (*Machine) Purpose(record []byte) logtypes.Purpose {
 	if len(record) < 2 {
 		return logtypes.Adds
 	}
+	if removesDefinition(record) {
+		return logtypes.Removes
+	}
 	return kinds[record[1]].purpose
+}
+
+// removesDefinition reports whether a record deletes a rule, a dashboard or a silence. The same kinds define those.
+func removesDefinition(record []byte) bool {
+	if k := kind(record[1]); k != kindFor[rules.PutRule]() && k != kindFor[rules.PutDashboard]() && k != kindFor[rules.PutSilence]() {
+		return false
+	}
+	decoded, _ := Decode(record) // it has passed Check
+	switch r := unwrapped(decoded).(type) {
+	case *rules.PutRule:
+		return r.Definition == ""
+	case *rules.PutDashboard:
+		return r.Document == ""
+	case *rules.PutSilence:
+		return r.Silence.Until == 0
+	}
+	return false
 }

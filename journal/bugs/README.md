@@ -256,6 +256,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [LED3](led3-quotas-passed-through-other-nodes.md) | Quotas were passed with no race and no fault | broken promise | fixed |
 | [LED4](led4-a-size-limit-refused-a-repeat.md) | A lowered size limit refused the repeat of a saved rule or dashboard | wrong answer | fixed |
 | [LED5](led5-a-retry-through-full-disks.md) | A batch that was retried through a spell of full disks counted twice | wrong answer | fixed |
+| [AUD1](aud1-saved-slices-aged-on-full-disks.md) | A sliced `_bulk` that was retried through full disks counted twice | wrong answer | fixed |
+| [AUD6](aud6-no-removal-of-a-dashboard-on-full-disks.md) | On full log disks a dashboard or a rule could not be deleted | broken promise | fixed |
 | [LED6](led6-a-half-done-delete-outlived-a-replacement.md) | A half-done delete took events that were sent after a later replacement | lost data | fixed |
 | [LST2](lst2-a-replay-forgot-a-source-while-stamps-trailed.md) | A replayed DELETE forgot a source that had resumed while stamps trailed | wrong answer | fixed |
 | [LST4](lst4-a-replay-took-batches-after-an-old-backup.md) | A replay took batches from before `finalize` if the backup was over a few seconds old | lost data | fixed |

@@ -210,14 +210,13 @@ func (b *request) serveHeld(r *http.Request, sent []byte, encoding string) (_ *O
 	return outcome, body, err
 }
 
-// expectRetry keeps the key of a request that one index fails from ageing in the others.
+// expectRetry keeps the keys of a failed request's saved batches from ageing, be they indexes, slices or parts.
 func (b *request) expectRetry(ctx context.Context, indexes iter.Seq[string], failure error) {
 	if failure == nil || failure == errNeedsSlices {
 		return
 	}
-	names := slices.Collect(indexes)
-	if status, _ := intake.Status(apierr.From(failure)); status == http.StatusServiceUnavailable && len(names) > 1 {
-		b.in.ProlongKey(ctx, b.tenant, names, b.key)
+	if status, _ := intake.Status(apierr.From(failure)); status == http.StatusServiceUnavailable {
+		b.in.ProlongKey(ctx, b.tenant, slices.Collect(indexes), b.key)
 	}
 }
 

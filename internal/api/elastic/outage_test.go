@@ -67,6 +67,30 @@ func TestAHealthyIndexCountsOnceAfterAnothersLongOutage(t *testing.T) {
 	}
 }
 
+// AUD1.
+func TestSavedSlicesCountOnceAfterALaterOneHasFailedForLong(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		serving := f.add(quota.Limits{})
+		body := []byte(strings.ReplaceAll(manyItems(100, 200<<10), `"e"`, `"d"`))
+		for n := range 10 {
+			if _, err := f.post(sizedNode{requestBytes: smallNodeBytes, failAt: "slice1"}, body, ""); err == nil {
+				t.Fatal("no slice has failed")
+			}
+			for tick := range 20 { // for the shard's service
+				time.Sleep(30 * time.Second)
+				f.send(serving, documents(1000+20*n+tick))
+			}
+		}
+		if _, err := f.post(sizedNode{requestBytes: smallNodeBytes}, body, ""); err != nil {
+			t.Fatal(err)
+		}
+		if stored := f.stored(); stored[0] != 1 || stored[99] != 1 {
+			t.Errorf("the first document counts %d times, and the last %d", stored[0], stored[99])
+		}
+	})
+}
+
 func TestAHealthyIndexCountsOnceAfterAnothersOutageOfOverADay(t *testing.T) {
 	isolate.ExpectFailure(t, "PRB1", isolate.Limits{}, func(t *testing.T) {
 		if times := timesAfterOutage(t, documents(0), 160); times != 1 {

@@ -67,7 +67,9 @@ func (b *request) serveUnheld(ctx context.Context, found skimmed, refusal error)
 	if !apierr.Is(err, apierr.TooLarge) {
 		return nil, err
 	}
-	return nil, b.refuseUnheld(ctx, found.indexes, refusal)
+	err = b.refuseUnheld(ctx, found.indexes, refusal)
+	b.expectRetry(ctx, maps.Keys(found.indexes), err)
+	return nil, err
 }
 
 // skim sets the request's key too.
