@@ -45,9 +45,14 @@ func (n *Node) neededNoBlock(ctx context.Context, b *batch, failure error) bool 
 	if b.lost != nil || failure != errBlobsBusy && failure != errBlobsFull && !errors.Is(failure, writer.ErrNotStored) {
 		return false
 	}
+	return n.hasReceipt(ctx, b.dataset, b.Key)
+}
+
+// hasReceipt is false if the log does not say so soon.
+func (n *Node) hasReceipt(ctx context.Context, id shard.DatasetID, key shard.Key) bool {
 	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
 	defer cancel()
-	_, known, err := n.datasets.Receipt(ctx, b.dataset, b.Key)
+	_, known, err := n.datasets.Receipt(ctx, id, key)
 	return known && err == nil
 }
 

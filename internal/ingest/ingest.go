@@ -131,7 +131,10 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		return Receipt{}, err
 	}
 	if err := n.checkRates(t); err != nil && !r.Prepaid {
-		return Receipt{}, err
+		if !n.repeatsInDebt(ctx, id, r, err) {
+			return Receipt{}, err
+		}
+		r.Prepaid = true
 	}
 	if !n.surges.admits(t.ID, time.Now()) {
 		return Receipt{}, errSurge

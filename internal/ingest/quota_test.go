@@ -656,3 +656,35 @@ func TestALimitHoldsOnANodeWhoseSurveyFoundItFar(t *testing.T) {
 		})
 	}
 }
+
+// AUD2.
+func TestARepeatIsNotHeldOffByItsOwnDebt(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.EventsPerSecond: 10})
+		send := func(key string) (Receipt, error) {
+			return l.nodes[0].Ingest(t.Context(), acme, request(key, strings.Repeat(`{"a":1}`+"\n", 1000)))
+		}
+		_, err := send("k")
+		l.must(err)
+		if got, err := send("k"); !got.Duplicate {
+			t.Errorf("the repeat got %+v, %v", got, err)
+		}
+		if _, err := send("new"); !apierr.Is(err, apierr.OverLimit) {
+			t.Errorf("a new batch got %v", err)
+		}
+	})
+}
+
+// AUD4.
+func TestTheLimitOnKeysHoldsOnANodeWithoutASurvey(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.RememberedKeys: 100})
+		for i := range 100 {
+			_, err := l.nodes[0].Ingest(t.Context(), acme, one(fmt.Sprint(i)))
+			l.must(err)
+		}
+		if _, err := l.nodes[1].Ingest(t.Context(), acme, one("more")); !apierr.Is(err, apierr.QuotaExceeded) {
+			t.Errorf("a batch past the limit got %v", err)
+		}
+	})
+}

@@ -9,10 +9,13 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
 // Ingest nodes tell each other what they have granted, which makes a tenant's
@@ -25,6 +28,8 @@ const (
 	reportGap   = 4 * time.Millisecond
 	// reportTimeout is how long a peer may take before it counts as cut off.
 	reportTimeout = 2 * time.Second
+	// longDebt is the wait past which a key is looked up before a rate refuses its batch. A flood of small batches owes less.
+	longDebt = 2 * time.Second
 )
 
 // Take charges one of a tenant's rates, or returns a apierr.OverLimit.
@@ -44,6 +49,18 @@ func (n *Node) checkRates(t Tenant) error {
 		return err
 	}
 	return n.Take(t, quota.BatchesPerSecond, 0)
+}
+
+// repeatsInDebt reports whether a batch that a rate would hold off for long has a receipt. Its key could be forgotten meanwhile.
+func (n *Node) repeatsInDebt(ctx context.Context, id shard.DatasetID, r Request, refusal error) bool {
+	if r.Key == "" || r.Replaces || r.Offsets != nil || apierr.From(refusal).RetryAfter <= longDebt {
+		return false
+	}
+	if !n.overload.enter(id.Tenant) {
+		return false
+	}
+	defer n.overload.leave(id.Tenant)
+	return n.hasReceipt(ctx, id, shard.KeyOf(r.Key))
 }
 
 // chargeRates is for a batch that has been parsed.
@@ -95,12 +112,41 @@ func (s *silence) among(peers []place.Node) map[string]bool {
 	return silent
 }
 
-// reportUse runs until ctx ends. A report that is lost is not sent again, since
+// unheard sums, for each peer, the use of limits on what is kept that may not have reached it. To hear it twice costs only a survey.
+type unheard struct {
+	mu    sync.Mutex
+	peers map[string]map[quota.Use]float64 // the keys have no Amount
+}
+
+func (u *unheard) add(peer string, uses []quota.Use) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.peers[peer] == nil {
+		lazymap.Put(&u.peers, peer, map[quota.Use]float64{})
+	}
+	for _, use := range uses {
+		u.peers[peer][quota.Use{Tenant: use.Tenant, Limit: use.Limit}] += use.Amount
+	}
+}
+
+func (u *unheard) take(peer string) (uses []quota.Use) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for use, amount := range u.peers[peer] {
+		use.Amount = amount
+		uses = append(uses, use)
+	}
+	delete(u.peers, peer)
+	return uses
+}
+
+// reportUse runs until ctx ends. The rates in a report that is lost are not sent again, since
 // its peer then counts as silent and keeps its share.
 func (n *Node) reportUse(ctx context.Context) {
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	var silence silence
+	var unheard unheard
 	for {
 		peers := *n.peers.Load()
 		select {
@@ -110,21 +156,25 @@ func (n *Node) reportUse(ctx context.Context) {
 		}
 		silent := silence.among(peers)
 		n.rates.SetPeers(len(peers), silent)
-		report := n.rates.Drain(time.Now())
-		if kept := n.datasets.DrainUse(); n.datasets.ClusterVersion() >= version.V3 {
-			report = append(report, kept...)
+		rates, kept := n.rates.Drain(time.Now()), n.datasets.DrainUse()
+		if n.datasets.ClusterVersion() < version.V3 {
+			kept = nil
 		}
-		message := encodeUse(n.cfg.Name, report)
 		for _, peer := range peers {
-			if len(report) == 0 && !silent[peer.Name] {
+			owed := append(unheard.take(peer.Name), kept...)
+			if len(rates)+len(owed) == 0 && !silent[peer.Name] {
 				continue
 			}
 			calls.Go(func() {
 				limited, cancel := context.WithTimeout(ctx, reportTimeout)
 				defer cancel()
-				_, err := n.cfg.Peers.Call(limited, peer.Addr, methodReportUse, message)
+				_, err := n.cfg.Peers.Call(limited, peer.Addr, methodReportUse, encodeUse(n.cfg.Name, slices.Concat(rates, owed)))
 				// A port that refuses connections has no process behind it to serve anyone.
-				silence.set(peer.Name, err != nil && !errors.Is(err, syscall.ECONNREFUSED))
+				isSilent := err != nil && !errors.Is(err, syscall.ECONNREFUSED)
+				silence.set(peer.Name, isSilent)
+				if isSilent {
+					unheard.add(peer.Name, owed)
+				}
 			})
 		}
 	}

@@ -204,7 +204,7 @@ func (a *volumeAccount) admitIfFar(limits quota.Limits, adding volume, of *accou
 	usable := a.limits == most && (!near || age < oldestNearSurvey)
 	if a.began == (moment{}) {
 		// A tenant's first block need not wait, unless the admin has had reason to limit it, or it starts a source.
-		usable = limits[quota.StoredBytes] == 0 && !near && adding.sources == 0
+		usable = limits[quota.StoredBytes] == 0 && (adding.keys == 0 || limits[quota.RememberedKeys] == 0) && !near && adding.sources == 0
 	}
 	if !usable || checkVolume(limits, seen.plus(unseen, unseenNodes), adding) != nil {
 		return false
