@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -81,6 +82,15 @@ func (n *Node) answerIfRepeat(ctx context.Context, b *batch, refusal error) (Rec
 		}
 	}
 	return b.answerBy(first, isSame())
+}
+
+// answerLate saves nothing. Other content is no proof of a mistake, since the key may have been forgotten and used again meanwhile.
+func (n *Node) answerLate(ctx context.Context, b *batch, key string) (Receipt, error) {
+	b.Keyed, b.Key, b.prepaid, b.queueTimeout = true, shard.KeyOf(key), true, n.overload.queueTimeout(b.tenant.ID)
+	if first, err := n.answerIfRepeat(ctx, b, clock.ErrLate); err == nil && first.Duplicate {
+		return first, nil
+	}
+	return Receipt{}, clock.ErrLate
 }
 
 // answerBy answers a batch by the receipt that its key has.

@@ -158,12 +158,14 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		return Receipt{}, err
 	}
 	receiving := clock.Age(opened)
+	b.text, b.textBytes = r.Text, cmp.Or(len(r.Text), estimateText(b.sent.data, b.encoding))
 	b.Date, err = n.datasets.Date(ctx)
-	if err != nil {
+	if err == clock.ErrLate && r.Key != "" && r.Offsets == nil && !r.Replaces && r.lost == nil {
+		return n.answerLate(ctx, b, r.Key)
+	} else if err != nil {
 		return Receipt{}, err
 	}
 	b.arrival = int64(cmp.Or(b.Date.Latest, logtypes.TimeOf(n.cfg.Now())))
-	b.text, b.textBytes = r.Text, cmp.Or(len(r.Text), estimateText(b.sent.data, b.encoding))
 	switch {
 	case r.Offsets != nil:
 		b.Key, b.Source = shard.SourceKey(r.Source), new(*r.Offsets)

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
+	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 const shortWindow = time.Minute
@@ -92,6 +93,64 @@ func TestALateTryNeverCountsAgain(t *testing.T) {
 			c.wantOnce("k")
 		})
 	}
+}
+
+// AUD2.
+func TestARepeatedReplacementIsNotHeldOffByADebt(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n := c.datingNode(0)
+		send := func(key string) (Receipt, error) {
+			r := one(key)
+			r.Replaces = true
+			return n.Ingest(clocktest.Arrive(t.Context(), key), acme, r)
+		}
+		_, err := send("k")
+		c.must(err)
+		c.must(n.Take(acme, quota.EventsPerSecond, 1<<40))
+		if got, err := send("k"); !got.Duplicate {
+			t.Errorf("the repeat got %+v, %v", got, err)
+		}
+		if _, err := send("new"); !apierr.Is(err, apierr.OverLimit) {
+			t.Errorf("a new one got %v", err)
+		}
+	})
+}
+
+// AUD5.
+func TestABatchPastItsLifeGetsOnlyItsOwnReceipt(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		n, late := c.datingNode(0), clocktest.Arrive(t.Context(), "")
+		time.Sleep(shortWindow)
+		want := c.send(n, one("k"))
+		want.Duplicate = true
+		if got, err := n.Ingest(late, acme, one("k")); got != want {
+			t.Errorf("the repeat got %+v, %v; want %+v", got, err, want)
+		}
+		for _, r := range []Request{one("new"), request("k", `{"other":1}`), request("k", "")} {
+			if _, err := n.Ingest(late, acme, r); !apierr.Is(err, apierr.Unavailable) {
+				t.Errorf("another batch under %q got %v", r.Key, err)
+			}
+		}
+		c.wantOnce("k")
+	})
+}
+
+func TestACallPastItsLifeGetsItsFirstAnswer(t *testing.T) {
+	isolate.ExpectFailure(t, "AUD5", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			n := c.datingNode(0)
+			c.send(n, one("k"))
+			c.must(n.Drop(clocktest.Arrive(t.Context(), "drop"), acme, "logs"))
+			late := clocktest.Arrive(t.Context(), "drop")
+			time.Sleep(shortWindow)
+			if err := n.Drop(late, acme, "logs"); err != nil {
+				t.Errorf("the repeat got %v", err)
+			}
+		})
+	})
 }
 
 // S3.

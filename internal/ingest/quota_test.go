@@ -274,13 +274,12 @@ func TestANodeLearnsWhatOthersHaveStored(t *testing.T) {
 			_, err := n.Ingest(l.Context(), acme, request(key, `{"n":1}`))
 			return err
 		}
-		saved := 0
-		for ; saved < 200 && send(l.nodes[0], fmt.Sprint("busy", saved)) == nil; saved++ {
+		l.must(send(l.nodes[1], "early"))
+		for i := range 98 {
+			l.must(send(l.nodes[0], fmt.Sprint("busy", i)))
 		}
-		if saved != 100 {
-			t.Fatalf("one node saved %d batches", saved)
-		}
-		// The other has no survey yet, and does not wait for one.
+		// The other's survey is old and far from the limit, so it does not wait for a new one.
+		time.Sleep(11 * time.Minute)
 		l.must(send(l.nodes[1], "quiet"))
 		l.nodes[1].datasets.RenewSurveys(l.Context())
 		if err := send(l.nodes[1], "later"); !apierr.Is(err, apierr.QuotaExceeded) {
@@ -683,7 +682,29 @@ func TestTheLimitOnKeysHoldsOnANodeWithoutASurvey(t *testing.T) {
 			_, err := l.nodes[0].Ingest(t.Context(), acme, one(fmt.Sprint(i)))
 			l.must(err)
 		}
-		if _, err := l.nodes[1].Ingest(t.Context(), acme, one("more")); !apierr.Is(err, apierr.QuotaExceeded) {
+		for i, n := range l.nodes {
+			if _, err := n.Ingest(t.Context(), acme, one("more")); !apierr.Is(err, apierr.QuotaExceeded) {
+				t.Errorf("at node %d a batch past the limit got %v", i, err)
+			}
+		}
+	})
+}
+
+// AUD4. The node that took the room never tells of it, as if it had been restarted.
+func TestALimitHoldsOnANodeThatStoodStill(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		l := newLimited(t, quota.Limits{quota.RememberedKeys: 100})
+		paused := l.nodes[1]
+		_, err := paused.Ingest(t.Context(), acme, one("first"))
+		l.must(err)
+		paused.datasets.RenewSurveys(t.Context())
+		for i := range 99 {
+			_, err := l.nodes[0].Ingest(t.Context(), acme, one(fmt.Sprint(i)))
+			l.must(err)
+		}
+		time.Sleep(5 * time.Second)
+		paused.datasets.RenewSurveys(t.Context())
+		if _, err := paused.Ingest(t.Context(), acme, one("more")); !apierr.Is(err, apierr.QuotaExceeded) {
 			t.Errorf("a batch past the limit got %v", err)
 		}
 	})

@@ -28,8 +28,8 @@ const (
 	reportGap   = 4 * time.Millisecond
 	// reportTimeout is how long a peer may take before it counts as cut off.
 	reportTimeout = 2 * time.Second
-	// longDebt is the wait past which a key is looked up before a rate refuses its batch. A flood of small batches owes less.
-	longDebt = 2 * time.Second
+	// LongDebt is the wait past which a key is looked up before a rate refuses its batch. A flood of small batches owes less.
+	LongDebt = 2 * time.Second
 )
 
 // Take charges one of a tenant's rates, or returns a apierr.OverLimit.
@@ -53,13 +53,19 @@ func (n *Node) checkRates(t Tenant) error {
 
 // repeatsInDebt reports whether a batch that a rate would hold off for long has a receipt. Its key could be forgotten meanwhile.
 func (n *Node) repeatsInDebt(ctx context.Context, id shard.DatasetID, r Request, refusal error) bool {
-	if r.Key == "" || r.Replaces || r.Offsets != nil || apierr.From(refusal).RetryAfter <= longDebt {
+	if r.Key == "" || r.Offsets != nil || apierr.From(refusal).RetryAfter <= LongDebt {
 		return false
 	}
 	if !n.overload.enter(id.Tenant) {
 		return false
 	}
 	defer n.overload.leave(id.Tenant)
+	if r.Replaces {
+		ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
+		defer cancel()
+		known, _ := n.datasets.KnowsReplacement(ctx, id)
+		return known
+	}
 	return n.hasReceipt(ctx, id, shard.KeyOf(r.Key))
 }
 

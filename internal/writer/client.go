@@ -70,6 +70,8 @@ type Client struct {
 	known    map[shard.DatasetID]*knowledge
 	accounts map[shard.TenantID]*account
 	untold   []quota.Use
+	// renewed is when RenewSurveys last ended.
+	renewed time.Time
 }
 
 // seenStamp is a stamp, and when it came by the steady clock.

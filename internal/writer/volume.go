@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -28,6 +29,8 @@ const (
 	farSurveyLasts = 10 * time.Minute
 	// oldestNearSurvey is the age past which a survey near a limit is not used even until then.
 	oldestNearSurvey = time.Minute
+	// A node that goes longestRenewalGap without RenewSurveys has stood still, and may have missed what the others told.
+	longestRenewalGap = 3 * time.Second
 	// maxRenewals bounds the surveys that run in the background at once.
 	maxRenewals = 8
 	// voidsPerMinute bounds the records from this node that only void one tenant's earlier tries: AbortKey records without
@@ -203,7 +206,7 @@ func (a *volumeAccount) admitIfFar(limits quota.Limits, adding volume, of *accou
 	near := known.bytes > most.bytes/nearShare || known.keys > most.keys/nearShare || adding.sources > 0 && known.sources > most.sources/nearShare
 	usable := a.limits == most && (!near || age < oldestNearSurvey)
 	if a.began == (moment{}) {
-		// A tenant's first block need not wait, unless the admin has had reason to limit it, or it starts a source.
+		// A tenant's first block need not wait, unless the admin or a small budget has limited it, or it starts a source.
 		usable = limits[quota.StoredBytes] == 0 && (adding.keys == 0 || limits[quota.RememberedKeys] == 0) && !near && adding.sources == 0
 	}
 	if !usable || checkVolume(limits, seen.plus(unseen, unseenNodes), adding) != nil {
@@ -264,12 +267,16 @@ func (c *Client) surveyVolume(ctx context.Context, tenant shard.TenantID, a *vol
 func (c *Client) RenewSurveys(ctx context.Context) {
 	c.mu.Lock()
 	accounts := maps.Clone(c.accounts)
+	stoodStill := !c.renewed.IsZero() && clock.Age(c.renewed) > longestRenewalGap
 	c.mu.Unlock()
 	var renewals errgroup.Group
 	renewals.SetLimit(maxRenewals)
 	for tenant, account := range accounts {
 		a := &account.volume
 		a.mu.Lock()
+		if stoodStill {
+			a.limits = volume{} // so its next block waits for a survey
+		}
 		due := a.due
 		a.mu.Unlock()
 		if due {
@@ -277,4 +284,7 @@ func (c *Client) RenewSurveys(ctx context.Context) {
 		}
 	}
 	_ = renewals.Wait() // Those that failed are still due.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.renewed = time.Now()
 }

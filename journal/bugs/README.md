@@ -256,6 +256,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [LED3](led3-quotas-passed-through-other-nodes.md) | Quotas were passed with no race and no fault | broken promise | fixed |
 | [LED4](led4-a-size-limit-refused-a-repeat.md) | A lowered size limit refused the repeat of a saved rule or dashboard | wrong answer | fixed |
 | [LED5](led5-a-retry-through-full-disks.md) | A batch that was retried through a spell of full disks counted twice | wrong answer | fixed |
+| [AUD2](aud2-a-repeat-held-off-by-its-own-debt.md) | A repeat was held off by its own debt until it counted twice | wrong answer | fixed |
+| [AUD4](aud4-quotas-after-a-pause-or-restart.md) | Quotas were passed through a node that had been paused or restarted | broken promise | fixed |
+| [AUD5](aud5-a-late-repeat-got-no-receipt.md) | A request past its life gets 503 although its key is known | broken promise | partly fixed |
 | [AUD1](aud1-saved-slices-aged-on-full-disks.md) | A sliced `_bulk` that was retried through full disks counted twice | wrong answer | fixed |
 | [AUD6](aud6-no-removal-of-a-dashboard-on-full-disks.md) | On full log disks a dashboard or a rule could not be deleted | broken promise | fixed |
 | [LED6](led6-a-half-done-delete-outlived-a-replacement.md) | A half-done delete took events that were sent after a later replacement | lost data | fixed |

@@ -221,7 +221,7 @@ func (b *request) expectRetry(ctx context.Context, indexes iter.Seq[string], fai
 }
 
 func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string][]*item) (err error) {
-	if err := b.prepay(batches); err != nil {
+	if err := b.prepay(ctx, batches); err != nil {
 		return err
 	}
 	if err := b.takeEarlierKey(ctx, batches); err != nil {
@@ -270,7 +270,7 @@ func byIndex(items []item) map[string][]*item {
 
 // prepay takes a request of several batches past the tenant's rates as a whole, or not at all. Otherwise
 // the first batches of each resend, repeats though they are, could use up the rate and leave one out for ever.
-func (b *request) prepay(batches map[string][]*item) error {
+func (b *request) prepay(ctx context.Context, batches map[string][]*item) error {
 	if len(batches) < 2 {
 		return nil
 	}
@@ -279,7 +279,29 @@ func (b *request) prepay(batches map[string][]*item) error {
 		events += len(items)
 	}
 	b.prepaid = true
-	return b.in.Prepay(b.tenant, len(batches), events)
+	return b.charge(ctx, slices.Collect(maps.Keys(batches)), events)
+}
+
+// charge takes a batch for each index from the tenant's rates. A request that an index knows has paid
+// before, and is not held off by a long debt, during which its key could be forgotten.
+func (b *request) charge(ctx context.Context, indexes []string, events int) error {
+	refusal := b.in.Prepay(b.tenant, len(indexes), events)
+	if refusal == nil || apierr.From(refusal).RetryAfter <= ingest.LongDebt {
+		return refusal
+	}
+	ctx, cancel := context.WithTimeout(ctx, ingest.LongDebt)
+	defer cancel()
+	var known atomic.Bool
+	_ = forEach(indexes, func(name string) error {
+		if first, _ := b.index(name, nil).recall(ctx, b.key, nil); first.Known() {
+			known.Store(true)
+		}
+		return nil
+	})
+	if known.Load() {
+		return nil
+	}
+	return refusal
 }
 
 func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (ingest.Receipt, error) {

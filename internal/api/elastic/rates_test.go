@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -48,6 +49,33 @@ func TestARequestForManyIndexesPassesTheRatesAsAWhole(t *testing.T) {
 			t.Errorf("once they are repaid: %v", err)
 		}
 	})
+}
+
+// AUD2.
+func TestARepeatedRequestIsNotHeldOffByItsOwnDebt(t *testing.T) {
+	for name, c := range map[string]struct {
+		body   string
+		memory int64
+	}{
+		"two indexes": {wideItems("d", 0, 50) + wideItems("e", 50, 100), ampleNodeBytes},
+		"a bad item":  {wideItems("d", 0, 100) + document("bad", `{"time":"never"}`), ampleNodeBytes},
+		"slices":      {manyItems(100, 200<<10), smallNodeBytes},
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := ingest.New(ingest.Config{Log: f.logs, Blobs: f.blobs, Shards: 4,
+				Limits: func(shard.TenantID) quota.Limits { return quota.Limits{quota.EventsPerSecond: 1} }}, slog.New(slog.DiscardHandler), nil)
+			in := intake.New(node, c.memory/2, memory.NewCeiling(c.memory), nil)
+			for try := range 2 {
+				if err := post(in, c.body); err != nil || f.stored()[0] != 1 {
+					t.Errorf("%s, try %d: a document counts %d times: %v", name, try, f.stored()[0], err)
+				}
+			}
+			if err := post(in, c.body+documents(200)); !apierr.Is(err, apierr.OverLimit) {
+				t.Errorf("%s: a new request got %v", name, err)
+			}
+		})
+	}
 }
 
 func TestALongActionIsNotDecoded(t *testing.T) {

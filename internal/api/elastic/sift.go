@@ -168,7 +168,7 @@ func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err e
 	}
 	// The rates are charged once, or else what one way had used up could refuse the next for ever.
 	if !x.batch.Prepaid && (refusal == nil || apierr.Is(refusal, apierr.BadEvent)) {
-		if err := x.in.Prepay(x.tenant, 1, len(x.items)); err != nil {
+		if err := x.charge(ctx, []string{x.batch.Dataset}, len(x.items)); err != nil {
 			return receipt, err
 		}
 	}

@@ -76,7 +76,7 @@ func (b *request) saveInSlices(ctx context.Context, packed [][]byte, events map[
 		total += n
 	}
 	if !b.prepaid && !b.charged.Load() {
-		if err := b.in.Prepay(b.tenant, len(events), total); err != nil {
+		if err := b.charge(ctx, slices.Collect(maps.Keys(events)), total); err != nil {
 			return nil, err
 		}
 	}
