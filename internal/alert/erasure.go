@@ -348,9 +348,10 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 		wasSought, unfound := search.soughtEverywhere(ctx, s), len(erased)
 		erased = slices.DeleteFunc(erased, func(change rules.ErasedChange) bool {
 			left, a := decodeLabels(change.Labels), rule.Alerts[change.Seq]
-			predatesEdit := min(a.Since, rule.Now) <= rule.DefinedAt.Add(e.erasureTiming.spread) // that stamp may trail
+			seen := min(a.Since, rule.Now)
+			predatesEdit := seen <= rule.DefinedAt.Add(e.erasureTiming.spread) // that stamp may trail
 			for name, text := range decodeLabels(a.Labels) {
-				if left[name] != text && wasSought(name, text, predatesEdit) {
+				if left[name] != text && wasSought(name, text, seen, predatesEdit) {
 					return false
 				}
 			}
@@ -474,10 +475,12 @@ func (s *schedule) datasets() []string {
 func (s *schedule) everRead() []string { return slices.Concat(s.datasets(), s.formerlyRead) }
 
 // mentions reports whether a field's name stands in the rule's query as a word.
-func (s *schedule) mentions(field string) bool {
-	if !strings.Contains(strings.ToLower(s.sql), strings.ToLower(field)) {
+func (s *schedule) mentions(field string) bool { return hasWord(s.sql, field) }
+
+func hasWord(text, word string) bool {
+	if !strings.Contains(strings.ToLower(text), strings.ToLower(word)) {
 		return false
 	}
-	found, _ := regexp.MatchString(`(?i)(^|\W)`+regexp.QuoteMeta(field)+`($|\W)`, s.sql)
+	found, _ := regexp.MatchString(`(?i)(^|\W)`+regexp.QuoteMeta(word)+`($|\W)`, text)
 	return found
 }

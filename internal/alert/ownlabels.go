@@ -97,5 +97,14 @@ func (s *schedule) sources() []inspect.EventExpression {
 // isOwnLabel reports whether a label is, or once was, in the rule's definition.
 func (s *schedule) isOwnLabel(name, text string) bool {
 	return s.labels[name] == text || slices.Contains(s.formerLabels, labelHash(name, text)) ||
-		strings.Contains(s.sql, "'"+strings.ReplaceAll(text, "'", "''")+"'") || slices.Contains(s.formerLabels, labelHash(anyLabel, text))
+		strings.Contains(s.sql, "'"+strings.ReplaceAll(text, "'", "''")+"'") || slices.Contains(s.formerLabels, labelHash(anyLabel, text)) || s.selectsTime(text)
+}
+
+// selectsTime reports whether a label is a time that the query has as a literal, in whatever form.
+func (s *schedule) selectsTime(label string) bool {
+	want, isTime := sql.ParseRFC3339(label)
+	return isTime && slices.ContainsFunc(inspect.FindLabelSources(s.sql).Literals, func(literal string) bool {
+		t, ok := sql.ParseTime(literal)
+		return ok && t.Equal(want)
+	})
 }

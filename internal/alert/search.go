@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
@@ -26,6 +28,9 @@ type labelSearch struct {
 	tenant    control.Tenant
 	// has says whether a field has a value, if that is known.
 	has map[soughtValue]bool
+	// derived is by dataset, for those whose homes are among homesRead.
+	derived   map[string]derivations
+	homesRead []logtypes.Shard
 }
 
 // sighting is an alert's labels, and the now() of an answer that had them.
@@ -36,8 +41,8 @@ type sighting struct {
 
 // column is a field of a dataset or an expression over some, as SQL.
 type column struct {
-	dataset, sql      string
-	isComputed, isSet bool
+	dataset, sql                 string
+	isComputed, isSet, isDerived bool
 }
 
 type soughtValue struct {
@@ -118,17 +123,29 @@ func (l *labelSearch) columns(ctx context.Context, s *schedule, labelNames map[s
 		if err != nil {
 			return nil, err
 		}
+		if err := l.readDerivations(ctx, dataset); err != nil {
+			return nil, err
+		}
+		for _, f := range l.derived[dataset].former {
+			if labelNames[f.name] || s.mentions(f.name) {
+				computed = append(computed, f.column(dataset))
+			}
+		}
+		derived := derivedFields(description.Definitions)
 		for _, f := range description.Fields {
+			c := column{dataset: dataset, sql: quoteName(f.Name), isDerived: derived[f.Name] != ""}
 			switch {
 			case f.Name == sql.TimeField:
 			case labelNames[f.Name]:
-				named = append(named, column{dataset: dataset, sql: quoteName(f.Name)})
+				named = append(named, c)
 			case s.mentions(f.Name):
-				mentioned = append(mentioned, column{dataset: dataset, sql: quoteName(f.Name)})
+				mentioned = append(mentioned, c)
 			}
 		}
 		lacks := func(name string) bool {
-			return !slices.ContainsFunc(description.Fields, func(f query.Field) bool { return strings.EqualFold(f.Name, name) })
+			return !slices.ContainsFunc(description.Fields, func(f query.Field) bool {
+				return strings.HasPrefix(strings.ToLower(f.Name)+".", strings.ToLower(name)+".") // it may be a flattened object
+			})
 		}
 		for _, e := range sources {
 			if !s.isField(e) && !slices.ContainsFunc(e.Fields, lacks) {
@@ -144,26 +161,24 @@ func (s *schedule) isField(e inspect.EventExpression) bool {
 }
 
 func computedColumn(dataset string, e inspect.EventExpression) column {
-	return column{dataset, "(" + e.Text + ")", true, e.IsSet()}
+	return column{dataset: dataset, sql: "(" + e.Text + ")", isComputed: true, isSet: e.IsSet()}
 }
 
 // soughtEverywhere returns a test for a label that removeFound has not found: whether it looked wherever that may be.
-func (l *labelSearch) soughtEverywhere(ctx context.Context, s *schedule) func(name, text string, predatesEdit bool) bool {
+func (l *labelSearch) soughtEverywhere(ctx context.Context, s *schedule) func(name, text string, seen logtypes.Time, predatesEdit bool) bool {
 	datasets := s.everRead()
 	allDropped := !slices.ContainsFunc(datasets, func(dataset string) bool {
 		_, err := l.evaluator.cfg.Queries.Describe(ctx, queryTenant(l.tenant), dataset)
 		return dataset == unknownTables || !apierr.Is(err, apierr.NotFound)
 	})
 	sources, traced := map[string][]inspect.EventExpression{}, map[string]bool{}
-	return func(name, text string, predatesEdit bool) bool {
+	return func(name, text string, seen logtypes.Time, predatesEdit bool) bool {
 		if _, known := traced[name]; !known {
 			sources[name], traced[name] = labelSources(s.sql, name)
 		}
 		passedOver := func(e inspect.EventExpression) bool {
-			return !s.isField(e) && !slices.ContainsFunc(datasets, func(dataset string) bool {
-				_, known := l.has[soughtValue{computedColumn(dataset, e), text}]
-				return known
-			})
+			return !s.isField(e) && !slices.ContainsFunc(datasets, func(dataset string) bool { return l.wasSought(computedColumn(dataset, e), text) }) ||
+				slices.ContainsFunc(datasets, func(dataset string) bool { return l.missedAMeaning(s, dataset, e, text, seen) })
 		}
 		wasUntraced := predatesEdit && slices.Contains(s.formerLabels, labelHash(untracedLabel, name))
 		return allDropped || traced[name] && !wasUntraced && len(text) <= maxSoughtBytes && !slices.ContainsFunc(sources[name], passedOver)
@@ -171,24 +186,69 @@ func (l *labelSearch) soughtEverywhere(ctx context.Context, s *schedule) func(na
 }
 
 func (l *labelSearch) search(ctx context.Context, c column, recent bool, missing map[string]bool) error {
-	maps.DeleteFunc(missing, func(text string, _ bool) bool { return l.has[soughtValue{c, text}] })
+	unknown := func() []string {
+		maps.DeleteFunc(missing, func(text string, _ bool) bool { return l.has[soughtValue{c, text}] })
+		return slices.DeleteFunc(slices.Sorted(maps.Keys(missing)), func(text string) bool { return l.wasSought(c, text) || len(text) > maxSoughtBytes })
+	}
+	if err := l.find(ctx, c, recent, asText, unknown()); err != nil {
+		return err
+	}
+	var forms []string
+	for _, text := range unknown() {
+		forms = append(forms, c.jsonForms(text)...)
+	}
+	err := l.find(ctx, c, recent, asJSON, forms)
+	for _, text := range unknown() {
+		if !recent && (err == nil || c.jsonForms(text) == nil) {
+			l.has[soughtValue{c, text}] = false
+		}
+	}
+	return err
+}
+
+// jsonForms returns what asJSON may make of the value behind a label, if a cast to text may write that otherwise than an answer does.
+func (c column) jsonForms(label string) []string {
+	if !c.isComputed && !c.isDerived {
+		return nil
+	}
+	if t, err := time.Parse(time.RFC3339Nano, label); err == nil {
+		return []string{t.Format(`"2006-01-02"`), t.Format(`"2006-01-02T15:04:05.999999999"`), t.Format(`"2006-01-02T15:04:05.999999999-07:00"`)}
+	}
+	if number, err := strconv.ParseFloat(label, 64); err == nil {
+		asReal := strconv.FormatFloat(number, 'f', -1, 32)
+		return slices.Compact([]string{strings.TrimRight(label, "0."), strings.TrimRight(asReal, "0.")})
+	}
+	if strings.HasPrefix(label, "[") {
+		return []string{label}
+	}
+	return nil
+}
+
+// comparison has the formats of what a search selects, and of what it compares.
+type comparison struct{ selected, compared string }
+
+var (
+	asText = comparison{"%s::text", "%s::text"}
+	// asJSON passes over a numeric's final zeros. So it lets 10 in for 1, but only the selected value counts.
+	asJSON = comparison{"%s", "rtrim(to_jsonb(%s)::text, '0.')"}
+)
+
+// find notes in l.has those of a column's values that are equal to one of the texts.
+func (l *labelSearch) find(ctx context.Context, c column, recent bool, by comparison, texts []string) error {
+	if len(texts) == 0 {
+		return nil
+	}
 	// The values are parameters, so that the list of slow queries does not show them.
 	var params []value.Value
 	var placeholders []string
-	for _, text := range slices.Sorted(maps.Keys(missing)) {
-		if _, known := l.has[soughtValue{c, text}]; !known && len(text) <= maxSoughtBytes {
-			params = append(params, value.String(text))
-			placeholders = append(placeholders, fmt.Sprint("$", len(params)))
-		}
+	for i, text := range texts {
+		params, placeholders = append(params, value.String(text)), append(placeholders, fmt.Sprint("$", i+1))
 	}
-	if len(params) == 0 {
-		return nil
-	}
-	selected, from := c.sql, quoteName(c.dataset)
+	item, from := c.sql, quoteName(c.dataset)
 	if c.isSet {
-		selected, from = "element", fmt.Sprintf("(SELECT time, %s AS element FROM %s) e", selected, from)
+		item, from = "element", fmt.Sprintf("(SELECT time, %s AS element FROM %s) e", item, from)
 	}
-	text := fmt.Sprintf("SELECT %[1]s::text FROM %[2]s WHERE %[1]s::text IN (%[3]s)", selected, from, strings.Join(placeholders, ", "))
+	text := fmt.Sprintf("SELECT "+by.selected+" FROM %s WHERE "+by.compared+" IN (%s)", item, from, item, strings.Join(placeholders, ", "))
 	if recent {
 		text += " AND time > now() - interval '1 hour'"
 	}
@@ -201,14 +261,27 @@ func (l *labelSearch) search(ctx context.Context, c column, recent bool, missing
 	defer answer.Release()
 	for _, row := range answer.Rows {
 		l.has[soughtValue{c, strings.Clone(row[0].String())}] = true
-		delete(missing, row[0].String())
-	}
-	if !recent {
-		for text := range missing {
-			l.has[soughtValue{c, text}] = false
-		}
 	}
 	return nil
+}
+
+func (l *labelSearch) wasSought(c column, text string) bool {
+	_, known := l.has[soughtValue{c, text}]
+	return known
+}
+
+// missedAMeaning reports whether a source has meant something since a label was seen, in which that was not sought.
+func (l *labelSearch) missedAMeaning(s *schedule, dataset string, e inspect.EventExpression, text string, seen logtypes.Time) bool {
+	d, isWhole := l.derived[dataset].since(seen.Add(-l.evaluator.erasureTiming.spread))
+	if !isWhole {
+		return true
+	}
+	if !s.isField(e) {
+		return d.haveChanged(e.Text)
+	}
+	return d.haveChanged(d.present[e.Fields[0]]) || slices.ContainsFunc(d.former, func(f formerField) bool {
+		return strings.EqualFold(f.name, e.Fields[0]) && (!l.wasSought(f.column(dataset), text) || d.haveChanged(f.expression))
+	})
 }
 
 func quoteName(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }

@@ -23,7 +23,7 @@ import (
 // numbers, so they are part of the stored format.
 const (
 	maxAuditedDeletes = 500
-	maxAuditedOthers  = 100
+	MaxAuditedOthers  = 100
 )
 
 // AuditAction is what a caller did to a dataset.
@@ -67,7 +67,7 @@ func (m *Machine) audit(id DatasetID, entry AuditEntry) {
 		lazymap.Put(&m.audits, id, &auditTrail{})
 	}
 	trail := m.audits[id]
-	entries, limit := &trail.others, maxAuditedOthers
+	entries, limit := &trail.others, MaxAuditedOthers
 	if entry.Action == AuditDelete || entry.Action == AuditReplace {
 		entries, limit = &trail.deletes, maxAuditedDeletes
 	}

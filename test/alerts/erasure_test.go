@@ -181,7 +181,7 @@ func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
 		"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas,
 		"behind": labelsBehindAnUndeliveredEnd, "relabelled": formerLabelsOfAPausedRule, "mixed": labelsOfAPausedRuleOnMixedTypes,
 		"unknown": labelsOfAnUnknownRule, "dropped": labelsOfADroppedDataset, "rewritten": labelsOfAnEarlierQuery, "compared": labelsThatAnotherUserLetIn,
-		"untraced": labelsThatOnlyAnAnswerHas, "unnested": unnestedLabels,
+		"untraced": labelsThatOnlyAnAnswerHas, "unnested": unnestedLabels, "typed": typedLabels, "derived": labelsOfFormerDerivedFields,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -359,6 +359,56 @@ func unnestedLabels(t *testing.T, me tenant) {
 	for name := range rules {
 		me.awaitHistory(name, "firing name=[erased], firing name=bob, resolved name=[erased]")
 	}
+}
+
+// DRV5. A cast to text writes these labels otherwise than an answer does. The queries fail once their lookup table is gone.
+func typedLabels(t *testing.T, me tenant) {
+	me.send(`{"who": "ada", "day": "2026-03-20T01:00:00.5Z", "n": 1, "attrs": {"user": "a"}}`, `{"who": "bob", "day": "2026-03-21T01:00:00.5Z", "n": 2, "attrs": {"user": "b"}}`)
+	me.addUsers("watched")
+	me.derive(map[string]string{"price": "n * 1.50"})
+	days, instants := [2]string{"2026-03-20T00:00:00Z", "2026-03-21T00:00:00Z"}, [2]string{"2026-03-20T01:00:00.5Z", "2026-03-21T01:00:00.5Z"}
+	var remaining []string
+	for expression, labels := range map[string][2]string{
+		"day::date": days, "price": {"1.5", "3"}, "day::timestamp": instants, "day::timestamptz": instants, "attrs->>'user'": {"a", "b"},
+		"round(n::numeric, 2)": {"1", "2"}, "(n * 0.1)::real": {"0.10000000149011612", "0.20000000298023224"},
+		"string_to_array(who, 'x')": {`["ada"]`, `["bob"]`}, "CASE WHEN n = 1 THEN day::date ELSE '2030-01-01'::date END": {days[0], "2030-01-01T00:00:00Z"},
+	} {
+		name := fmt.Sprint("r", len(remaining))
+		me.put(client.Rule{Name: name, SQL: "SELECT " + expression + " AS l FROM d WHERE who IN (SELECT who FROM watched) GROUP BY 1", Every: "1s"})
+		me.awaitHistory(name, "firing l="+labels[0]+", firing l="+labels[1])
+		remaining = append(remaining, labels[1])
+	}
+	me.must(me.DropDataset(t.Context(), "watched"))
+	me.deleteUser("d", "ada")
+	for i, label := range remaining {
+		me.awaitHistory(fmt.Sprint("r", i), "firing l=[erased], firing l="+label+", resolved l=[erased]")
+	}
+}
+
+func (me tenant) derive(fields map[string]string) {
+	_, err := me.Configure(me.t.Context(), "d", client.Settings{Derived: &fields})
+	me.must(err)
+}
+
+// DRV5. No search can tell which of the labels of nested is gone, so that waits for an answer.
+func labelsOfFormerDerivedFields(t *testing.T, me tenant) {
+	me.addUsers("d")
+	me.addUsers("watched")
+	me.derive(map[string]string{"removed": "upper(who)", "changed": "upper(who)", "nested": "trim(changed)"})
+	for _, field := range []string{"removed", "changed", "nested"} {
+		me.put(client.Rule{Name: field, SQL: "SELECT " + field + " AS l FROM d WHERE who IN (SELECT who FROM watched)", Every: "1s"})
+		me.awaitHistory(field, "firing l=ADA, firing l=BOB")
+	}
+	me.put(client.Rule{Name: "witness", SQL: "SELECT nested AS l, who FROM d WHERE who IN (SELECT who FROM watched)", Every: "1s"})
+	me.awaitHistory("witness", "firing l=ADA who=ada, firing l=BOB who=bob")
+	me.must(me.DropDataset(t.Context(), "watched"))
+	me.derive(map[string]string{"changed": "md5(who)", "nested": "trim(changed)"})
+	me.deleteUser("d", "ada")
+	for _, field := range []string{"removed", "changed"} {
+		me.awaitHistory(field, "firing l=[erased], firing l=BOB, resolved l=[erased]")
+	}
+	me.awaitHistory("witness", "firing l=[erased] who=[erased], firing l=BOB who=bob, resolved l=[erased] who=[erased]")
+	me.awaitHistory("nested", "firing l=ADA, firing l=BOB")
 }
 
 // ALR9.
