@@ -61,9 +61,8 @@ type lostBlocks struct {
 }
 
 func (l *lostBlocks) Error() string {
-	b := l.blocks[0]
-	return fmt.Sprintf("%d blocks can't be read, the first with events from %s to %s. Bring back their disks, or give them up with a delete of that time alone: %v",
-		len(l.blocks), b.MinTime.Std().UTC().Format(time.RFC3339Nano), b.MaxTime.Std().UTC().Format(time.RFC3339Nano), l.first)
+	return fmt.Sprintf("%d blocks can't be read, the first with events %s. Bring back their disks, or give them up with a delete of that time alone: %v",
+		len(l.blocks), l.blocks[0].DescribeTimes(), l.first)
 }
 
 func isLoss(err error) bool {

@@ -28,11 +28,12 @@ type missingBlocks struct {
 	byShard map[logtypes.Shard]loss
 }
 
-// loss counts a shard's missing blocks, and names a dataset that has one.
+// loss counts a shard's missing blocks, and names one of them by its dataset and times.
 // Unreachable blocks are counted apart: a blob node that is silent may have them.
 type loss struct {
 	blocks, unreachable int
 	dataset             shard.DatasetID
+	times               string
 }
 
 func (m *missingBlocks) set(s logtypes.Shard, l loss) {
@@ -66,8 +67,8 @@ func (n *Node) missingProblem() error {
 	}
 	maps.DeleteFunc(byShard, func(_ logtypes.Shard, l loss) bool { return l.blocks == 0 })
 	first := slices.Min(slices.Collect(maps.Keys(byShard)))
-	return fmt.Errorf("the blob store lacks at least %d live blocks, in %d shards (first: shard %d, dataset %s). Queries that need them are refused: bring back a disk that held them",
-		total.blocks, len(byShard), first, byShard[first].dataset)
+	return fmt.Errorf("the blob store lacks at least %d live blocks, in %d shards (first: shard %d, dataset %s, with events %s). Queries that need them are refused: bring back a disk that held them, or give the first up with a delete of that time alone",
+		total.blocks, len(byShard), first, byShard[first].dataset, byShard[first].times)
 }
 
 // auditBlocks audits each of this worker's shards in turn, and one that has a loss more often.
@@ -147,7 +148,7 @@ func (n *Node) auditShard(ctx context.Context, view worker.View) (found loss, er
 			case condition == blob.Unreachable:
 				found.unreachable++
 			default:
-				found.blocks, found.dataset = found.blocks+1, d.ID
+				found.blocks, found.dataset, found.times = found.blocks+1, d.ID, b.DescribeTimes()
 			}
 		}
 		fresh.Release()

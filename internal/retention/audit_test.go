@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -46,6 +47,9 @@ func TestTheAuditCountsLostAndUnreachableBlocksApart(t *testing.T) {
 			_, total := n.missing.snapshot()
 			if got := [2]int{total.blocks, total.unreachable}; got != want || (n.missingProblem() != nil) != (want[0] > 0) {
 				t.Errorf("%v: %v missing and unreachable, want %v: %v", blob.Condition(condition), got, want, n.missingProblem())
+			}
+			if err := n.missingProblem(); err != nil && !strings.Contains(err.Error(), "from 1970-01-01T00:00:00Z to 1970-01-01T00:00:00Z") { // AUD3
+				t.Errorf("the block's times are not in: %v", err)
 			}
 		}
 	})

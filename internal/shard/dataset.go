@@ -38,6 +38,11 @@ type Block struct {
 	Vintage Vintage
 }
 
+// DescribeTimes gives the times of the block's events exactly, for an operator who must delete just those.
+func (b *Block) DescribeTimes() string {
+	return "from " + b.MinTime.Std().UTC().Format(time.RFC3339Nano) + " to " + b.MaxTime.Std().UTC().Format(time.RFC3339Nano)
+}
+
 // Interval is the times from From up to but not including To.
 type Interval struct{ From, To logtypes.Time }
 
