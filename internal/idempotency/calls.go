@@ -63,6 +63,16 @@ func (t *Calls) Forget(now Now) {
 	maps.DeleteFunc(t.entries, func(_ Key, e entry) bool { return now.Ends(e.until, e.arrived == 0) })
 }
 
+// Rewind is for a log whose stamps are taken back to now. A call that wrong clocks dated would overtake all until then.
+func (t *Calls) Rewind(now logtypes.Time) {
+	for name, e := range t.entries {
+		if e.arrived > now {
+			e.until, e.arrived = e.until-(e.arrived-now), now
+			t.entries[name] = e
+		}
+	}
+}
+
 // Ends reports whether something that is needed until a time may go. A key's window counts only service.
 func (now Now) Ends(until logtypes.Time, isKey bool) bool {
 	return until < now.Stamp && (!isKey || until.Add(-CallKeyWindow) < now.Service.Horizon(now.Stamp, CallKeyWindow))

@@ -75,7 +75,7 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 			return Restored{}, err
 		}
 		for _, machine := range machines {
-			machine.Rewind(logtypes.TimeOf(m.RewindTo), old.Witnessed)
+			machine.Rewind(logtypes.TimeOf(m.RewindTo), old.Witnessed, machines)
 		}
 	}
 	// The new cluster's id is random, and every host has it.

@@ -90,12 +90,23 @@ func (m *Machine) LastRemoval() (last logtypes.Position) {
 // Rewind is for a state that a wrong clock has dated. back moves some times to now, if they are later.
 func (m *Machine) Rewind(now logtypes.Time, back func(...*logtypes.Time)) {
 	for _, t := range m.tenants {
+		for i := range t.trail {
+			back(&t.trail[i].Time)
+		}
+		for name, d := range t.dashboards {
+			back(&d.DefinedAt)
+			t.dashboards[name] = d
+		}
 		for _, rule := range t.rules {
 			back(&rule.DefinedAt, &rule.Now)
 			for i := range rule.Targets {
 				rule.Targets[i].RepeatUntil = min(rule.Targets[i].RepeatUntil, now.Add(longestRepeat))
 			}
+			for i := range rule.changes {
+				rule.changes[i].rewind(now)
+			}
 			for i := range rule.ends {
+				back(&rule.ends[i].Now)
 				rule.ends[i].Until = min(rule.ends[i].Until, now.Add(longestRepeat))
 			}
 			for i := range rule.Alerts {

@@ -151,7 +151,7 @@ type Change struct {
 	State          ChangeState
 	Labels, Values string
 	// Start is, in an end, the now() at which what it ends began. It is zero without WithStarts.
-	// A firing that is Released has it too.
+	// A firing that is Released, or was rewound, has it too.
 	Start logtypes.Time
 	// Outage, if set, names one stretch of a rule's being unknown, in its beginning and its end.
 	Outage uint64
@@ -189,6 +189,16 @@ func (s *ChangeSet) outageAfter() outage {
 		return outage{s.Now, s.Changes[n-1].Outage}
 	}
 	return s.during
+}
+
+// rewind keeps the names that targets know: a change's id is made of Recorded, and a firing's key at PagerDuty of its start.
+func (s *ChangeSet) rewind(now logtypes.Time) {
+	for i, change := range s.Changes {
+		if s.Now > now && change.State == Firing && change.Start == 0 {
+			s.Changes[i].Start = s.Now
+		}
+	}
+	s.Now = min(s.Now, now)
 }
 
 // Last returns the number of the set's last change.

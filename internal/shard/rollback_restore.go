@@ -98,7 +98,8 @@ func (m *Machine) StartHistory(start logtypes.Position, epoch Epoch, keyWindow t
 //
 // Events keep their times. Those that were expired too early return if their blocks still hold them.
 // There are none unless the cluster's witnessed time, which is zero if it kept none, was ahead too.
-func (m *Machine) Rewind(now, witnessed logtypes.Time) {
+// all has the backup's machines, by shard.
+func (m *Machine) Rewind(now, witnessed logtypes.Time, all []*Machine) {
 	c := m.catalog
 	if c.Time <= now {
 		return
@@ -108,22 +109,25 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time) {
 			*t = min(*t, now)
 		}
 	}
-	tooEarly := c.Time - now // at most
+	stamp := c.Time
+	tooEarly := stamp - now // at most
 	if witnessed != 0 && witnessed <= now {
 		tooEarly = 0
 	}
-	back(&c.Time, &c.ChangedAt, &c.Released)
+	back(&c.Time, &c.ChangedAt, &c.Released, &c.textHastened)
+	m.calls.Rewind(now)
 	m.service.Rewind(now)
 	m.stalledCalls.rewind(now)
 	c.OpenEra = min(c.OpenEra, EraOf(now))
-	for _, d := range c.datasets {
-		d.Expiry.Before = min(d.Expiry.Before, max(now.Add(-d.Settings.Retention), d.Expiry.Before-tooEarly, 0), now)
+	for id, d := range c.datasets {
+		rightly := all[c.layout.Home(id)].rightlyExpired(id, d, stamp, now)
+		d.Expiry.Before = min(d.Expiry.Before, max(rightly, d.Expiry.Before-tooEarly, 0), now)
 		d.Announcement = nil
 		d.sources.rewind()
 		back(&d.sources.dropped, &d.Settings.doubts.batches)
 		for i, b := range d.Blocks {
 			rewound := *b
-			back(&rewound.Added)
+			back(&rewound.Added, &rewound.Vintage.Earliest, &rewound.Vintage.Latest, &rewound.Vintage.Arrived)
 			d.Blocks[i] = &rewound
 		}
 		for i := range d.Retired {
@@ -135,7 +139,7 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time) {
 	}
 	for _, mem := range m.memories {
 		// Keys from before now may have been forgotten, so those that tell their age stay refused.
-		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless)
+		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless, &mem.lastPlain, &mem.filledAt)
 		mem.stalled.rewind(now)
 	}
 	for i := range m.reconciliation.Salvaged {
@@ -149,4 +153,33 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time) {
 		}
 	}
 	m.rules.Rewind(now, back)
+}
+
+// settingsLag is how long the other shards are taken to go by settings that the home has changed, unless their expiry shows more.
+const settingsLag = time.Minute
+
+// rightlyExpired returns the time below which d's retentions, present and past, may have expired events by the true time.
+// stamp is the last of d's shard. m is the home, whose audit trail may or may not have been rewound.
+func (m *Machine) rightlyExpired(id DatasetID, d *Dataset, stamp, now logtypes.Time) logtypes.Time {
+	shortest, reach := d.Settings.Retention, now.Add(-d.Settings.Retention)
+	add := func(retention time.Duration, until logtypes.Time) {
+		if d.Expiry.Before > stamp.Add(-shortest) { // no later retention can have made the expiry
+			until = now
+		}
+		shortest, reach = min(shortest, retention), max(reach, until.Add(-retention))
+	}
+	entries, until := cmp.Or(m.audits[id], &auditTrail{}).others, now
+	for _, e := range slices.Backward(entries) {
+		if e.Action == AuditDrop {
+			return reach
+		}
+		if e.Settings.Retention != 0 {
+			add(e.Settings.Retention, until)
+		}
+		until = min(e.Time.Add(settingsLag), now)
+	}
+	if len(entries) == MaxAuditedOthers {
+		add(0, until) // what has left the trail may have been of any length
+	}
+	return reach
 }

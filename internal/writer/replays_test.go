@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/rollback"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
@@ -128,12 +129,71 @@ func TestARewindKeepsWhatHadRightlyExpired(t *testing.T) {
 		must(0, s.step(s.t.Context(), home, &shard.Expire{Dataset: id}))
 		must(s.Configure(s.t.Context(), id, Change{Retention: new(720 * time.Hour)}))
 		for _, witnessedAhead := range []time.Duration{0, time.Minute} {
-			m := s.machine(int(home), s.now()[home])
+			all := s.machines()
+			m := all[home]
 			before, now := m.Catalog().Dataset(id).Expiry.Before, m.Catalog().Time.Add(-time.Minute)
-			m.Rewind(now, now.Add(witnessedAhead))
+			m.Rewind(now, now.Add(witnessedAhead), all)
 			if fall := time.Duration(before - m.Catalog().Dataset(id).Expiry.Before); fall != witnessedAhead {
 				s.t.Errorf("with the witnessed time %v ahead, the expiry went back by %v", witnessedAhead, fall)
 			}
+		}
+	})
+}
+
+func (s *story) machines() (all []*shard.Machine) {
+	for i, at := range s.now() {
+		all = append(all, s.machine(i, at))
+	}
+	return all
+}
+
+// rewound returns the shards' machines, as if all the time since now had been a leap of the clocks.
+func (s *story) rewound(now logtypes.Time) []*shard.Machine {
+	all := s.machines()
+	for _, m := range all {
+		m.Rewind(now, 0, all)
+	}
+	return all
+}
+
+// RUN1.
+func TestARewindUndoesOnlyTheExpiryOfTheLeap(t *testing.T) {
+	for _, leap := range []struct{ early, later time.Duration }{{0, 10 * time.Minute}, {10 * time.Minute, time.Minute}, {0, 3 * time.Hour}} {
+		plainStory(t, func(s *story) {
+			ctx := s.t.Context()
+			s.widen(2)
+			must(s.Configure(ctx, id, Change{Retention: new(time.Hour), Caller: "ann"}))
+			now := logtypes.TimeOf(time.Now()).Add(time.Second)
+			expireAfter := func(d time.Duration) {
+				time.Sleep(d)
+				for i := range uint32(2) {
+					must(s.Append(ctx, s.Layout.Partition(id, i), &shard.Expire{Dataset: id}))
+				}
+			}
+			expireAfter(leap.early + time.Second)
+			must(s.Configure(ctx, id, Change{Retention: new(2 * time.Hour), Caller: "ann"}))
+			expireAfter(leap.later)
+			all := s.rewound(now)
+			for i := range uint32(2) {
+				if age := time.Duration(now - all[s.Layout.Partition(id, i)].Catalog().Dataset(id).Expiry.Before); age != time.Hour {
+					s.t.Errorf("with %v of the leap before and after the lengthening, partition %d keeps %v", leap, i, age)
+				}
+			}
+		})
+	}
+}
+
+// RUN2.
+func TestARequestAfterARewindFollowsTheDropsBeforeIt(t *testing.T) {
+	plainStory(t, func(s *story) {
+		now := logtypes.TimeOf(time.Now())
+		time.Sleep(time.Hour)
+		s.do("batch", 1)
+		s.do("drop", 1)
+		q := shard.AskDrops{Dataset: id, Try: idempotency.Date{Earliest: now.Add(time.Minute), Latest: now.Add(time.Minute), Life: time.Minute}}
+		s.rewound(now)[s.Layout.Home(id)].Answer(&q)
+		if len(q.Drops) != 1 {
+			s.t.Errorf("it follows the drops %v", q.Drops)
 		}
 	})
 }

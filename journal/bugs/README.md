@@ -118,6 +118,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [ALR7](alr7-second-delete-misses-a-paused-rule.md) | a delete during a long search for labels never reached a paused rule's alerts | leak | fixed |
 | [ALR8](alr8-alert-test-went-by-default-limits.md) | `alert test` went by the default limits | wrong answer | fixed |
 | [ALR9](alr9-one-users-delete-ended-anothers-alert.md) | Deleting one user resolved another's paused alert | wrong answer | fixed |
+| [AUD3](aud3-status-left-out-a-lost-blocks-times.md) | `status` did not name the times of a lost block | broken promise | fixed |
 | [BAK1](bak1-a-late-manifest-lost-its-blocks.md) | a manifest that arrived late named blocks that the next run had removed | broken promise | fixed |
 | [BAK2](bak2-replays-left-the-older-table.md) | Replacements that were replayed in order left the older table | lost data, deleted data returns | fixed |
 | [BAK4](bak4-a-lost-block-stopped-recovery.md) | A lost replacement's block on emptied disks stopped a recovery for good | hang | fixed |
@@ -181,6 +182,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [COR4](cor4-ready-beside-a-hung-disk.md) | One hung disk kept restarted peers from being ready | hang | fixed |
 | [COR5](cor5-deletes-are-not-progress.md) | Deletes passed for a stalled supplier's progress | hang | fixed |
 | [COR6](cor6-a-stalled-node-stopped-a-sender.md) | A stalled node's refusal stopped the sender of a source that had begun again | availability | fixed |
+| [DRV5](drv5-a-label-was-sought-in-another-spelling.md) | An unrelated delete resolved alerts whose labels were times, arrays or numerics | wrong answer | fixed |
 | [FLO1](flo1-scaled-percentile-expands.md) | One negative value took a percentile past twice the memory | crash | fixed |
 | [FLO2](flo2-last-sort-ignores-the-deadline.md) | A percentile worked on for seconds after its timeout | broken promise | fixed |
 | [FLO3](flo3-a-view-over-long-text.md) | Repeating LIKE queries over long text took a query node far past its memory | broken promise | fixed |
@@ -331,6 +333,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed |
 | [REV2](rev2-an-idle-log-resumes-on-old-disks.md) | an idle log resumed on disks that other logs showed to be old | lost data | fixed |
 | [REV3](rev3-slow-nodes-failed-coded-reads.md) | A coded blob could not be read from nodes that were only slow | broken promise | fixed |
+| [RUN1](run1-a-rewind-undid-a-right-expiry.md) | A rewind undid an expiry from before the leap | deleted data returns | fixed |
+| [RUN2](run2-a-rewind-left-labels-in-the-future.md) | After a rewind, deletes missed the labels that wrong clocks had dated | broken promise | fixed |
 | [SHP3](shp3-array-of-approximate-percentiles.md) | an array of `approx_percentile` was a label, so a rule with `for` might never fire | missed alert | fixed |
 | [SHP4](shp4-array-chosen-by-a-percentile.md) | an array of names that a percentile ordered or filtered vanished from its alert | missed alert | fixed |
 | [SHP5](shp5-another-columns-filter.md) | A rule's chart applied another column's `FILTER` | wrong answer | fixed |

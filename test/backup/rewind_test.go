@@ -23,10 +23,9 @@ func (agelessKeys) RoundTrip(r *http.Request) (*http.Response, error) {
 	return http.DefaultTransport.RoundTrip(r)
 }
 
-// K3. The cluster's stamps are a year ahead, as if its clocks had been for longer than a leap is doubted.
-func TestARewoundBackupIsTheWayBackFromTheFuture(t *testing.T) {
-	t.Parallel()
-	c, to := harness.Start(t, "--shards", "2", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--no-restart", "--hurry"), t.TempDir()
+// startAYearAhead returns a cluster whose stamps are, as if its clocks had been for longer than a leap is doubted, and a tenant's client and token.
+func startAYearAhead(t *testing.T) (*harness.Cluster, *client.Client, string) {
+	c := harness.Start(t, "--shards", "2", "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--no-restart", "--hurry")
 	file, err := cluster.Load(filepath.Join(c.Dir, launch.TopologyName))
 	must(t, err)
 	for _, n := range c.Nodes {
@@ -46,8 +45,24 @@ func TestARewoundBackupIsTheWayBackFromTheFuture(t *testing.T) {
 	must(t, err)
 	issued, err := admin.CreateToken(t.Context(), "acme", client.ScopeIngest, client.ScopeQuery, client.ScopeManage)
 	must(t, err)
-	api, ahead := admin.WithToken(issued.Token), time.Now().Add(8760*time.Hour)
-	_, err = api.Configure(t.Context(), "d", client.Settings{Retention: "24h"})
+	return c, admin.WithToken(issued.Token), issued.Token
+}
+
+func restoreRewound(t *testing.T, c *harness.Cluster) *harness.Cluster {
+	to := t.TempDir()
+	succeed(t, "backup", "--cluster", c.Dir, "--to", to, "--rewind")
+	c.Kill()
+	dir := filepath.Join(t.TempDir(), "restored")
+	succeed(t, "restore", "--from", to, "--dir", dir)
+	return harness.StartIn(t, dir, "--hurry")
+}
+
+// K3.
+func TestARewoundBackupIsTheWayBackFromTheFuture(t *testing.T) {
+	t.Parallel()
+	c, api, token := startAYearAhead(t)
+	ahead := time.Now().Add(8760 * time.Hour)
+	_, err := api.Configure(t.Context(), "d", client.Settings{Retention: "24h"})
 	must(t, err)
 	_, err = api.Send(t.Context(), "d", client.Batch{Body: fmt.Appendf(nil, `{"time": %d}`, ahead.Unix())})
 	must(t, err)
@@ -58,11 +73,7 @@ func TestARewoundBackupIsTheWayBackFromTheFuture(t *testing.T) {
 		return nil
 	})
 
-	succeed(t, "backup", "--cluster", c.Dir, "--to", to, "--rewind")
-	c.Kill()
-	dir := filepath.Join(t.TempDir(), "restored")
-	succeed(t, "restore", "--from", to, "--dir", dir)
-	api = harness.StartIn(t, dir, "--hurry").Client(issued.Token)
+	api = restoreRewound(t, c).Client(token)
 	_, err = api.Send(t.Context(), "d", client.Batch{Body: []byte("{}")})
 	must(t, err)
 	answer, err := api.Query(t.Context(), client.Query{SQL: "SELECT count(*) FROM d"})
@@ -75,4 +86,34 @@ func TestARewoundBackupIsTheWayBackFromTheFuture(t *testing.T) {
 	if fmt.Sprint(answer.Rows) != "[[2]]" {
 		t.Errorf("the count is %v", answer.Rows)
 	}
+}
+
+// RUN2.
+func TestADeleteReachesLabelsFromBeforeARewind(t *testing.T) {
+	t.Parallel()
+	c, api, token := startAYearAhead(t)
+	_, err := api.Send(t.Context(), "d", client.Batch{Body: []byte(`{"who": "ada", "n": 1}` + "\n" + `{"who": "bob", "n": 0}`)})
+	must(t, err)
+	_, err = api.PutRule(t.Context(), client.Rule{Name: "r", SQL: "SELECT who FROM d WHERE n > 0", Every: "1s"})
+	must(t, err)
+	awaitLabels := func(want string) {
+		harness.Eventually(t, "the history has the labels "+want, func() error {
+			history, err := api.RuleHistory(t.Context(), "r")
+			got := ""
+			for _, change := range history {
+				got += change.Labels["who"]
+			}
+			if got != want {
+				return fmt.Errorf("it has %q: %v", got, err)
+			}
+			return nil
+		})
+	}
+	awaitLabels("ada")
+	c = restoreRewound(t, c)
+	succeed(t, "recover", "--cluster", c.Dir, "--end-replays")
+	api = c.Client(token)
+	_, err = api.Delete(t.Context(), "d", "who = 'ada'", "")
+	must(t, err)
+	awaitLabels("[erased][erased]")
 }

@@ -1,0 +1,21 @@
+# RUN2: After a rewind, deletes missed the labels that wrong clocks had dated
+
+- Status: fixed
+- Kind: broken promise
+- Found by: a model's outside test
+- Test: `TestADeleteReachesLabelsFromBeforeARewind` in test/backup, and `TestARequestAfterARewindFollowsTheDropsBeforeIt` in internal/writer
+- Cost: none
+
+## How it showed
+
+A rule fired while the clocks were a year ahead. After `backup --rewind` and a restore, a delete left its label in the history. Once, a `_bulk` after a drop got 409 for documents that it should have saved.
+
+## Cause
+
+The rewind left the times of a rule's changes ahead, so erasure took them for later than every delete. It also left the arrivals of calls, so a request seemed to precede the drop.
+
+## Fix
+
+Both go back. So do the times of dashboards, of the rules' audit trail, of vintages, `lastPlain`, `filledAt` and `textHastened`, which no test of their own covers.
+
+Some times stay on purpose. A change's id is made of its `Recorded`, and PagerDuty's key of its `Start`, so a rewound firing keeps its old time as `Start`. A silence's end may be one that a person chose. Receipts and claims are only remembered for longer.
