@@ -499,7 +499,7 @@ var typeNames = map[value.Type]string{
 	value.TypeBool: "bool", value.TypeNumber: "numeric", value.TypeString: "text", value.TypeTime: "timestamptz", value.TypeInterval: "interval",
 }
 
-// alike reads the quoted literals of one column as the type that the rest of it has.
+// alike reads the quoted literals and the fields of one column as the type that the rest of it has.
 func (b *binder) alike(column []*pg.Node) []*pg.Node {
 	common, declared := value.TypeAny, sql.Declared{}
 	for _, node := range column {
@@ -525,14 +525,34 @@ func (b *binder) alike(column []*pg.Node) []*pg.Node {
 		}
 	}
 	typed := sql.Map(column, b.typed)
-	if kind := bind.CommonFloat(typed); kind != sql.Undeclared {
-		for i, node := range column {
-			if typed[i].Declared.Kind != kind {
-				column[i] = widenedNode(node, kind)
-			}
+	kind := bind.CommonFloat(typed)
+	time := slices.IndexFunc(typed, func(e *sql.Expr) bool { return e.Type == value.TypeTime })
+	array := slices.IndexFunc(typed, bind.IsArrayLiteral)
+	for i, node := range column {
+		switch {
+		case kind != sql.Undeclared && typed[i].Declared.Kind != kind:
+			column[i] = widenedNode(node, kind)
+		case time >= 0 && (typed[i].Type == value.TypeAny || typed[i].Type == value.TypeString) && !b.isBareNull(typed[i]):
+			column[i] = besideTime(node, typed[time])
+		case array >= 0 && typed[i].MayHoldArray():
+			column[i] = choiceNode(node, column[array]) // which warns of a field's array
 		}
 	}
 	return column
+}
+
+// besideTime reads a node's strings as times. Beside a date or a timestamp they need no offset.
+func besideTime(node *pg.Node, other *sql.Expr) *pg.Node {
+	if other.Declared.Kind != sql.Undeclared {
+		return castNode(node, "timestamptz")
+	}
+	return coalesceNode(node, castNode(nullNode(), "timestamptz"))
+}
+
+// choiceNode is CASE WHEN true THEN chosen ELSE other END.
+func choiceNode(chosen, other *pg.Node) *pg.Node {
+	when := pg.MakeCaseWhenNode(operatorNode("=", intNode(1), intNode(1)), chosen, 0)
+	return &pg.Node{Node: &pg.Node_CaseExpr{CaseExpr: &pg.CaseExpr{Args: []*pg.Node{when}, Defresult: other}}}
 }
 
 // besideUUID writes out the cast that a quoted literal, a parameter or a field gets beside a uuid, so that equal values have one key.

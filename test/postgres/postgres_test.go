@@ -153,6 +153,7 @@ func TestPostgres(t *testing.T) {
 	t.Run("a portal's own columns", f.portalsOwnColumns)
 	t.Run("large floats", f.largeFloats)
 	t.Run("uuids as parameters", f.uuidsAsParameters)
+	t.Run("declared lists", f.declaredLists)
 	t.Run("objects as parameters", f.objectsAsParameters)
 	t.Run("derived fields", f.derivedFields)
 	t.Run("logins", f.logins)

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"github.com/lanternwatch/shardlog/client"
 )
 
@@ -25,6 +27,32 @@ func (f fixture) uuidsAsParameters(t *testing.T) {
 	if got := c.ask("SELECT count(*) FROM visits WHERE id::uuid = $1", "second"); !strings.Contains(got, "not a valid uuid") {
 		t.Errorf("a value that is no uuid gave %s", got)
 	}
+}
+
+// DRV1. The driver declares each list's type, as psycopg does.
+func (f fixture) declaredLists(t *testing.T) {
+	f.send(t, "runs", `{"id": "`+upperUUID+`", "started": "2026-03-21T00:00:00.000Z", "took": "90 minutes"}`)
+	c := f.connect(t, "")
+	check := func(condition string, oid uint32, list, want string) {
+		t.Helper()
+		for _, from := range []string{"runs", "(SELECT * FROM runs LIMIT 5) r"} {
+			got := c.PgConn().ExecParams(t.Context(), "SELECT count(*) FROM "+from+" WHERE "+condition, [][]byte{[]byte("{" + list + "}")}, []uint32{oid}, nil, nil).Read()
+			if got.Err != nil || string(got.Rows[0][0]) != want {
+				t.Errorf("%s from %s with %.40s gave %s, %v; want %s", condition, from, list, got.Rows, got.Err, want)
+			}
+		}
+	}
+	for test, want := range map[string]string{" = ANY($1)": "1", " <> ALL($1)": "0", " < ANY($1)": "0"} {
+		check("id"+test, pgtype.UUIDArrayOID, lowerUUID, want)
+		check("started"+test, pgtype.TimestamptzArrayOID, "2026-03-21T02:00:00+02", want)
+		check("started"+test, pgtype.TimestampArrayOID, "2026-03-21T00:00:00", want)
+		check("started"+test, pgtype.DateArrayOID, "2026-03-21", want)
+		check("took::interval"+test, pgtype.IntervalArrayOID, "01:30:00", want)
+	}
+	check("id = ANY($1)", pgtype.UUIDArrayOID, strings.Repeat(lowerUUID+",", 20_000)+"NULL", "1")
+	c.ask("SET TIME ZONE 'Europe/Paris'")
+	check("started = ANY($1)", pgtype.TimestamptzArrayOID, strings.Repeat("2026-03-21T00:00:00Z,", 20_000)+"NULL", "1")
+	check("started = ANY($1)", pgtype.TimestamptzArrayOID, "", "0")
 }
 
 // FXA8.

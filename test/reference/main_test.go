@@ -21,6 +21,8 @@ func TestAgainstPostgreSQL(t *testing.T) {
 	t.Run("numerics through views", func(t *testing.T) { testNumericsThroughViews(t, pair, random{rand.New(rand.NewPCG(*seed, 12))}) })
 	t.Run("conditions", func(t *testing.T) { testConditions(t, pair) })
 	t.Run("uuids and times in strings", func(t *testing.T) { testTypedStrings(t, pair) })
+	t.Run("times in set operations", func(t *testing.T) { testTimesInSetOperations(t, pair) })
+	t.Run("quoted arrays", func(t *testing.T) { testQuotedArrays(t, pair) })
 	t.Run("sorted by content", func(t *testing.T) { testSortedByContent(t, pair) })
 	t.Run("orders agree", func(t *testing.T) { testOrdersAgree(t, pair) })
 	t.Run("deletes in doubt", func(t *testing.T) { testDeletesInDoubt(t, pair) })

@@ -87,3 +87,49 @@ func testDeletesInDoubt(t *testing.T, pair *Pair) {
 		t.Errorf("a forced dry run gave %+v, %v", matches, err)
 	}
 }
+
+// DRV2.
+func testTimesInSetOperations(t *testing.T, pair *Pair) {
+	pair.Load(t, "shifts", "time timestamptz, due timestamptz, ended timestamptz, day date", []Event{
+		{"time": "2026-03-21T10:00:00Z", "due": "2026-03-21T12:00:00+02:00", "ended": "2026-03-21T10:30:00Z", "day": "2026-03-21"},
+		{"time": "2026-03-21T11:00:00Z", "due": "2026-03-21T11:00:00.000Z", "ended": "2026-03-21T11:30:00Z", "day": "2026-03-22"},
+	})
+	for _, sql := range []string{
+		"SELECT t, sum(d) OVER (ORDER BY t) FROM (SELECT time t, 1 d FROM shifts UNION ALL SELECT ended, -1 FROM shifts) x",
+		"SELECT ended FROM shifts UNION ALL SELECT due FROM shifts UNION ALL SELECT time FROM shifts ORDER BY 1 DESC LIMIT 1",
+		"SELECT due FROM shifts EXCEPT SELECT time FROM shifts",
+		"SELECT time FROM shifts INTERSECT SELECT due FROM shifts GROUP BY due",
+		"SELECT max(time) FROM shifts UNION SELECT max(due) FROM shifts",
+		"SELECT count(*) FROM (SELECT day FROM shifts EXCEPT SELECT time::date FROM shifts) x",
+		"SELECT d::text FROM (SELECT time::date d FROM shifts UNION SELECT NULL) x",
+		"SELECT count(DISTINCT t) FROM shifts, LATERAL (VALUES (due), (time), (ended)) v(t)",
+	} {
+		pair.MustAgree(t, sql)
+	}
+}
+
+// DRV3.
+func testQuotedArrays(t *testing.T, pair *Pair) {
+	const columns, id = "id bigint, ok boolean, due timestamptz, uid uuid, ns bigint[], tags text[]", "6F9619FF-8B86-D011-B42D-00C04FC964FF"
+	events := []Event{
+		{"id": 1, "ok": true, "due": "2026-03-21T12:00:00+02:00", "uid": id, "ns": []int{1}, "tags": []string{"a"}},
+		{"id": 2, "ok": false, "due": "2026-03-21T11:00:00Z", "ns": []int{2, 3}, "tags": []string{"7"}},
+	}
+	pair.Load(t, "sought", columns, events)
+	for _, e := range []string{
+		"array_position('{2,NULL,1}', id)", "array_positions('{2,3,2}', id + 1)", "array_position('{f,t}', ok)",
+		"array_position('{2026-03-21T10:00:00Z}', due)", "array_position('{2026-03-21T10:00:00Z}', due::timestamptz)",
+		"array_position('{" + id + "}', uid::uuid)", "array_remove('{1,2,3}', id)::text", "array_replace('{1,2}', id::bigint, '7')",
+		"to_jsonb(array_cat(ns, '{7,NULL}'))", "to_jsonb(array_append(ns, '7'))", "to_jsonb(array_prepend('7', ns))", "to_jsonb(array_append(tags, '7'))",
+	} {
+		pair.MustAgree(t, "SELECT id, "+e+" FROM sought")
+		pair.MustAgree(t, "SELECT id, "+e+" FROM (SELECT * FROM sought LIMIT 5) s")
+	}
+	for _, sql := range []string{
+		"SELECT tags FROM sought EXCEPT SELECT '{a}'", "SELECT greatest(tags, '{a}') FROM sought", "SELECT array_position('{1}'::text[], id) FROM sought",
+	} {
+		if answer, err := pair.Client.Query(t.Context(), client.Query{SQL: sql}); err != nil || len(answer.Warnings) == 0 {
+			t.Errorf("%s gave no warning: %v", sql, err)
+		}
+	}
+}

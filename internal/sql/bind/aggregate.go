@@ -173,7 +173,7 @@ func (b *builder) withinGroup(form aggregateForm, c aggregateCall, saysWithinGro
 	if fractions == 0 {
 		return at(0)
 	}
-	if c.args[0].Declared.Kind != sql.Array && !isArrayLiteral(c.args[0]) {
+	if c.args[0].Declared.Kind != sql.Array && !IsArrayLiteral(c.args[0]) {
 		return at(b.fraction(c.name, c.args[0]))
 	}
 	array := b.asArray(c.args[0])

@@ -19,8 +19,8 @@ func arrayDeclared(element *sql.Expr) sql.Declared {
 	return sql.Declared{Kind: sql.Array, Scale: d.Scale, ElementType: element.Type, ElementKind: d.Kind}
 }
 
-// isArrayLiteral reports whether e is a quoted literal such as '{a,b}', and not JSON.
-func isArrayLiteral(e *sql.Expr) bool {
+// IsArrayLiteral reports whether e is a quoted literal such as '{a,b}', and not JSON.
+func IsArrayLiteral(e *sql.Expr) bool {
 	_, ok := sql.ArrayElements(e.Value.Str())
 	return e.Quoted && ok
 }
@@ -89,11 +89,12 @@ func (b *builder) constantElements(array *sql.Expr) (elements []*sql.Expr) {
 		return []*sql.Expr{b.null(tAny)}
 	}
 	for text := range jsontext.Elements(array.Value.Str()) {
-		element := b.constant(array.Declared.ElementValue(text))
-		if array.Declared.ElementKind != sql.Undeclared {
-			element = b.declare(element, array.Declared.Element())
+		v := array.Declared.ElementValue(text)
+		element := sql.Expr{Op: sql.OpConst, Type: v.Type(), Value: v}
+		if d := array.Declared.Element(); d.Kind != sql.Undeclared && d != element.DeclaredType() {
+			element.Declared = d
 		}
-		elements = append(elements, element)
+		elements = append(elements, b.intern(element))
 	}
 	return elements
 }
@@ -165,7 +166,7 @@ func (b *builder) quantifiedOver(symbol string, left, right *sql.Expr, all bool)
 	if array.IsConst() {
 		elements := b.constantElements(array)
 		for i, element := range elements {
-			if (isArrayLiteral(right) || right.Quoted && isUUID(left)) && isText(element) {
+			if (IsArrayLiteral(right) || right.Quoted && isUUID(left)) && isText(element) {
 				elements[i] = b.quoted(element.Value.Str())
 			}
 		}
@@ -241,10 +242,10 @@ var (
 
 // arrayContains is @> for arrays.
 func (b *builder) arrayContains(whole, part *sql.Expr) *sql.Expr {
-	if isArrayLiteral(part) && whole.Declared.ElementType == tAny {
+	if IsArrayLiteral(part) && whole.Declared.ElementType == tAny {
 		return b.holdsLiterals(sql.OpAnd, whole, part)
 	}
-	if isArrayLiteral(whole) && part.Declared.ElementType == tAny {
+	if IsArrayLiteral(whole) && part.Declared.ElementType == tAny {
 		b.Fail("give the type of the elements of %s, as in %[1]s::text[]", sql.Abbreviate(whole.String()))
 	}
 	whole, part = b.arraysAlike(whole, part)
@@ -253,10 +254,10 @@ func (b *builder) arrayContains(whole, part *sql.Expr) *sql.Expr {
 
 // arraysOverlap is &&.
 func (b *builder) arraysOverlap(left, right *sql.Expr) *sql.Expr {
-	if isArrayLiteral(left) {
+	if IsArrayLiteral(left) {
 		left, right = right, left
 	}
-	if isArrayLiteral(right) && left.Declared.ElementType == tAny {
+	if IsArrayLiteral(right) && left.Declared.ElementType == tAny {
 		return b.holdsLiterals(sql.OpOr, left, right)
 	}
 	left, right = b.arraysAlike(left, right)
@@ -282,8 +283,17 @@ func (b *builder) holdsLiterals(op sql.Op, array, literal *sql.Expr) *sql.Expr {
 }
 
 func (b *builder) arrayCat(left, right *sql.Expr) *sql.Expr {
+	name, f := "array_cat", functions.ArrayCat
+	if !b.textual && (IsArrayLiteral(left) && hasOpenElements(right) || IsArrayLiteral(right) && hasOpenElements(left)) {
+		name, f = "array_cat_untyped", functions.ArrayCatWithLiteral(left.Quoted)
+	}
 	left, right = b.arraysAlike(left, right)
-	return b.declare(b.call("array_cat", functions.ArrayCat, left, right), commonArray(left, right))
+	return b.declare(b.call(name, f, left, right), commonArray(left, right))
+}
+
+// hasOpenElements reports whether only the event tells the type of an array's elements.
+func hasOpenElements(array *sql.Expr) bool {
+	return !array.IsConst() && array.Declared.ElementType == tAny
 }
 
 // commonArray is the type of an array whose elements may come from any of these.

@@ -477,10 +477,15 @@ func (b *builder) in(e *sql.Expr, list []*sql.Expr) *sql.Expr {
 	lists := [][]*sql.Expr{{e}}
 	hasEmptyArray := slices.ContainsFunc(list, func(item *sql.Expr) bool { return item.Quoted && item.Value.Str() == "[]" })
 	var alternatives []*sql.Expr
-	for _, item := range list {
-		left, right := b.comparable(b.timesForEquality(e, item))
+	var left *sql.Expr
+	for at, item := range list {
+		right := item
+		// A long list of uuids or times casts e once.
+		if at == 0 || !isUUID(item) && item.Type != tTime || item.Type != list[at-1].Type || item.Declared != list[at-1].Declared || e.Type != tAny {
+			left, right = b.comparable(b.timesForEquality(e, item))
+		}
 		i := slices.IndexFunc(lists, func(args []*sql.Expr) bool { return args[0] == left })
-		if i < 0 && (isUUID(left) || left.Fn == functions.InstantText) {
+		if i < 0 && (isUUID(left) || left.Fn == functions.InstantText || left.IsCall("as_time") && !b.inDelete) {
 			i, lists = len(lists), append(lists, []*sql.Expr{left})
 		}
 		isRounded := (isFloat || e.Declared.IsFloat()) && right.IsConst() && sql.MayBeLong(right) && !b.beforeDecimal

@@ -43,6 +43,9 @@ func (t *Binder) cast(n *pg.TypeCast) *sql.Expr {
 		return t.modified(t.castTo(t.Typed(e), name, to), name, modifiers)
 	}
 	if len(n.TypeName.ArrayBounds) > 0 {
+		if list := t.typedList(n.Arg, name); list != nil && modifiers == nil {
+			return list
+		}
 		return t.castToArray(n.Arg, convert)
 	}
 	return convert(t.Bind(n.Arg))

@@ -69,7 +69,7 @@ func (b *builder) callOnText(name string, f *sql.Function, args ...*sql.Expr) *s
 
 // spellsArray reports whether e is a quoted literal that PostgreSQL could read as an array or as a JSON array.
 func spellsArray(e *sql.Expr) bool {
-	return e.Quoted && (isArrayLiteral(e) || sql.HoldsArray(value.String(jsontext.Trim(e.Value.Str()))))
+	return e.Quoted && (IsArrayLiteral(e) || sql.HoldsArray(value.String(jsontext.Trim(e.Value.Str()))))
 }
 
 // besideArrayLiteral returns e for a comparison with other.
@@ -77,7 +77,7 @@ func (b *builder) besideArrayLiteral(op sql.Op, e, other *sql.Expr) *sql.Expr {
 	switch {
 	case !e.MayHoldArray() || !spellsArray(other):
 		return e
-	case (op == sql.OpEq || op == sql.OpNe) && !isArrayLiteral(other):
+	case (op == sql.OpEq || op == sql.OpNe) && !IsArrayLiteral(other):
 		return b.withQueryCaveat(e, functions.ArrayWrittenOtherwise, other)
 	}
 	return b.withQueryCaveat(e, functions.ComparedArray)
@@ -85,7 +85,7 @@ func (b *builder) besideArrayLiteral(op sql.Op, e, other *sql.Expr) *sql.Expr {
 
 // besideArrayLiterals returns the alternatives of a choice, such as coalesce(tags, '{}').
 func (b *builder) besideArrayLiterals(results []*sql.Expr) []*sql.Expr {
-	if !slices.ContainsFunc(results, isArrayLiteral) {
+	if !slices.ContainsFunc(results, IsArrayLiteral) {
 		return results
 	}
 	results = slices.Clone(results)

@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -63,6 +64,37 @@ func (t *Binder) castToArray(arg *pg.Node, element func(*sql.Expr) *sql.Expr) *s
 	return t.arrayOf(sql.Map(t.bindAll(written), element))
 }
 
+// typedList casts a parameter to an array of uuids or instants without a node for each element, since a driver's list may be long.
+// It returns nil for any other cast, and if an element is not in the usual form.
+func (t *Binder) typedList(arg *pg.Node, typeName string) *sql.Expr {
+	read, d := functions.ToUUID, sql.Declared{Kind: sql.Array, ElementType: tString, ElementKind: sql.UUID}
+	switch {
+	case t.textual || cmp.Or(arg.GetTypeCast().GetArg(), arg).GetParamRef() == nil:
+		return nil
+	case typeName == "timestamptz":
+		read, d = functions.StringAsTime, sql.Declared{Kind: sql.Array, ElementType: tTime}
+	case typeName != "uuid":
+		return nil
+	}
+	array := t.asArray(t.Bind(arg))
+	if array.IsNull() || array.Declared == d {
+		return t.declare(array, d)
+	} else if !array.IsConst() || array.Declared.ElementType != tAny {
+		return nil
+	}
+	var elements []string
+	for text := range jsontext.Elements(array.Value.Str()) {
+		if v := array.Declared.ElementValue(text); !v.IsNull() {
+			if v = read.Eval(v, value.Null, value.Null); v.IsNull() {
+				return nil
+			}
+			text = sql.ScalarToJSON(v)
+		}
+		elements = append(elements, text)
+	}
+	return t.declare(t.constant(value.String(jsontext.ArrayOf(elements))), d)
+}
+
 // inFirstDimension gives result if the dimension is 1 and the array is not empty, and otherwise NULL.
 func (b *builder) inFirstDimension(args []*sql.Expr, result func(length *sql.Expr) *sql.Expr) *sql.Expr {
 	length := b.unlessZero(b.call("cardinality", functions.Cardinality, b.asArray(args[0])))
@@ -80,26 +112,73 @@ func (b *builder) elementLike(e, array *sql.Expr) *sql.Expr {
 	return e
 }
 
+// singleton makes the array of one element that is to join another. A quoted literal stays one while its type is open.
+func (b *builder) singleton(e, other *sql.Expr) *sql.Expr {
+	if e.IsAmbiguous() && hasOpenElements(other) {
+		return b.quoted("{" + e.Value.Str() + "}")
+	}
+	return b.arrayOf([]*sql.Expr{b.elementLike(e, other)})
+}
+
 // searching calls a function of an array and a value to look for in it, which may be NULL.
 func (b *builder) searching(name string, f sql.Function, args []*sql.Expr,
 	eval func(array string, isWanted func(element string) bool, third value.Value) value.Value) *sql.Expr {
-	array := b.asArray(args[0])
+	array := b.arrayLike(args[0], args[1])
 	wanted := b.elementLike(args[1], array)
-	isQuoted := wanted.IsAmbiguous()
-	if isQuoted {
+	isQuoted, inQuoted := wanted.IsAmbiguous(), IsArrayLiteral(args[0]) && wanted.Type == tAny
+	if isQuoted || inQuoted {
 		name += "_untyped"
+	}
+	respell := func(v, _, _ value.Value) value.Value { return v }
+	switch {
+	case inQuoted && b.hasQuotedTime(array):
+		respell = functions.InstantText.Eval
+	case wanted.Type == tTime:
+		respell = functions.StringAsTime.Eval
 	}
 	f.Params, f.AcceptsNull = takes(tString, tAny, tAny)[:len(args)], true
 	return b.overArray(name, f, func(d sql.Declared, array string, wanted, third value.Value) (value.Value, sql.Problem) {
-		return sql.WithinLimit(eval(array, func(element string) bool {
+		var metOwnType, metOtherType bool
+		result, problem := sql.WithinLimit(eval(array, func(element string) bool {
 			v, like := d.ElementValue(element), wanted
-			if isQuoted && v.Kind() != value.KindString && !v.IsNull() {
+			switch {
+			case v.IsNull() || wanted.IsNull():
+				return v.IsNull() && wanted.IsNull()
+			case isQuoted && v.Kind() != value.KindString:
 				like = sql.ReadAs(wanted.Str(), v.Type())
+			case inQuoted && wanted.Kind() != value.KindString:
+				v = sql.ReadAs(v.Str(), wanted.Type())
 			}
-			order, ok := value.Compare(v, like)
-			return ok && order == 0 || v.IsNull() && wanted.IsNull()
+			order, ok := value.Compare(respell(v, value.Null, value.Null), respell(like, value.Null, value.Null))
+			metOwnType, metOtherType = metOwnType || ok, metOtherType || !ok
+			return ok && order == 0
 		}, third))
+		if problem == sql.NoProblem && metOtherType && !metOwnType {
+			problem = sql.UnsuitableValue
+		}
+		return result, problem
 	}, append([]*sql.Expr{array, wanted}, args[2:]...)...)
+}
+
+// arrayLike reads a quoted array's elements as the type of a value, if that is known.
+func (b *builder) arrayLike(array, element *sql.Expr) *sql.Expr {
+	if !IsArrayLiteral(array) || element.IsStructured() || element.Type == tString && !isUUID(element) {
+		return b.asArray(array)
+	}
+	array, _ = b.arraysAlike(array, b.declare(b.null(tString), arrayDeclared(element)))
+	return array
+}
+
+// hasQuotedTime reports whether any element of an array literal reads as a time.
+func (b *builder) hasQuotedTime(array *sql.Expr) (found bool) {
+	for element := range jsontext.Elements(array.Value.Str()) {
+		text := array.Declared.ElementValue(element).Str()
+		if _, isTime := sql.TimeInString(text); isTime {
+			b.noteZoneOfClock(text)
+			found = true
+		}
+	}
+	return found
 }
 
 // optionalString returns the argument at index i, or NULL.
@@ -125,10 +204,10 @@ func init() {
 	})
 	define("array_cat", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr { return t.arrayCat(args[0], args[1]) })
 	define("array_append", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
-		return t.arrayCat(args[0], t.arrayOf([]*sql.Expr{t.elementLike(args[1], args[0])}))
+		return t.arrayCat(args[0], t.singleton(args[1], args[0]))
 	})
 	define("array_prepend", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
-		return t.arrayCat(t.arrayOf([]*sql.Expr{t.elementLike(args[0], args[1])}), args[1])
+		return t.arrayCat(t.singleton(args[0], args[1]), args[1])
 	})
 	define("array_position", 2, 2, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
 		return t.searching("array_position", integer, args, func(array string, isWanted func(string) bool, _ value.Value) value.Value {
@@ -155,7 +234,7 @@ func init() {
 		})
 	})
 	define("array_replace", 3, 3, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {
-		args[2] = t.orJSONNull(t.elementJSON(t.Typed(t.elementLike(args[2], t.asArray(args[0])))))
+		args[2] = t.orJSONNull(t.elementJSON(t.Typed(t.elementLike(args[2], t.arrayLike(args[0], args[1])))))
 		return t.searching("array_replace", sql.Function{Result: tString, Declares: functions.LikeArgument}, args, functions.ReplaceElements)
 	})
 	define("array_ndims", 1, 1, nil, func(t *Binder, args []*sql.Expr) *sql.Expr {

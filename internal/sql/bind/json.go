@@ -136,7 +136,7 @@ func (b *builder) structuredOperator(symbol string, left, right *sql.Expr) *sql.
 		if left.IsField() && right.Quoted && right.Value.Str() == "{}" && !b.inDelete { // an empty object, or an empty array
 			return b.unlessFlattened(fieldPath{field: b.useAsObject(left)}, b.constant(value.Bool(true)), b.arrayContains(left, right))
 		}
-		if isArray || !left.IsJSON() && !right.IsJSON() && (isArrayLiteral(left) || isArrayLiteral(right)) {
+		if isArray || !left.IsJSON() && !right.IsJSON() && (IsArrayLiteral(left) || IsArrayLiteral(right)) {
 			return b.arrayContains(left, right)
 		}
 		return b.contains(b.asJSON(left), b.asJSON(right))

@@ -53,9 +53,9 @@ func (b *builder) forConcatenating(e *sql.Expr) *sql.Expr {
 func (b *builder) concatenation(left, right *sql.Expr) *sql.Expr {
 	switch {
 	case b.inDelete: // Its search for doubts is a query.
-	case left.MayHoldArray() && (right.MayHoldArray() || isArrayLiteral(right)):
+	case left.MayHoldArray() && (right.MayHoldArray() || IsArrayLiteral(right)):
 		left = b.withCaveat(left, functions.JoinedArrays, right)
-	case right.MayHoldArray() && isArrayLiteral(left):
+	case right.MayHoldArray() && IsArrayLiteral(left):
 		right = b.withCaveat(right, functions.JoinedArrays, left)
 	}
 	return b.callOnText("concat", functions.Concatenate, b.forConcatenating(left), b.forConcatenating(right))

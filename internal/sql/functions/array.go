@@ -1,6 +1,7 @@
 package functions
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -68,6 +69,48 @@ var ArrayCat = &sql.Function{Params: TwoStrings, Result: tString, AcceptsNull: t
 		}
 		return foundText(concatJSON(a.Str(), b.Str()))
 	}}
+
+// ArrayCatWithLiteral is ArrayCat where one side is a quoted literal.
+func ArrayCatWithLiteral(isFirst bool) *sql.Function {
+	f := *ArrayCat
+	f.EvalChecked = func(a, b, _ value.Value) (value.Value, sql.Problem) {
+		if isFirst {
+			return ArrayCat.EvalChecked(literalLike(a, b), b, value.Null)
+		}
+		return ArrayCat.EvalChecked(a, literalLike(b, a), value.Null)
+	}
+	return &f
+}
+
+// literalLike reads an array of strings as numbers or booleans, if it can and the other array has only those.
+func literalLike(literal, other value.Value) value.Value {
+	common := tAny
+	for text := range jsontext.Elements(cmp.Or(other.Str(), "[]")) {
+		if t := (sql.Declared{}).ElementValue(text).Type(); common == tAny {
+			common = t
+		} else if t != tAny && t != common {
+			return literal
+		}
+	}
+	var elements []string
+	for text := range jsontext.Elements(literal.Str()) {
+		v := sql.Declared{}.ElementValue(text)
+		read := sql.ReadAs(v.Str(), common)
+		switch {
+		case v.IsNull():
+		case read.IsNull():
+			return literal
+		case common == tNumber:
+			if text, _ = jsontext.Canonical(v.Str()); text == "" {
+				return literal
+			}
+		default:
+			text = read.String()
+		}
+		elements = append(elements, text)
+	}
+	return value.String(jsontext.ArrayOf(elements))
+}
 
 var Cardinality = Limited(OneString, tNumber, AlwaysInteger, func(array, _, _ value.Value) (value.Value, sql.Problem) {
 	return value.Int(int64(jsontext.Length(array.Str()))), sql.NoProblem

@@ -336,7 +336,7 @@ func CastParams(text string, types []string) (string, error) {
 		}
 		param := text[token.Start:token.End]
 		if n, err := strconv.Atoi(param[1:]); err == nil && n >= 1 && n <= len(types) && types[n-1] != "" {
-			if strings.HasSuffix(types[n-1], "[]") && isQuantified(scanned.Tokens, i) {
+			if slices.Contains(arraysOfJSONTypes, types[n-1]) && isQuantified(scanned.Tokens, i) {
 				continue // Its elements keep their types there, and a cast of each would bound a list at some 10,000.
 			}
 			out.WriteString(text[done:token.Start] + "(" + param + "::" + types[n-1] + ")")
@@ -345,6 +345,9 @@ func CastParams(text string, types []string) (string, error) {
 	}
 	return out.String() + text[done:], nil
 }
+
+// arraysOfJSONTypes are those whose elements show their type in JSON, as which an array is passed. A time or a uuid is a mere string there.
+var arraysOfJSONTypes = []string{"bool[]", "int8[]", "float4[]", "float8[]", "numeric[]", "text[]", "bpchar[]"}
 
 // isQuantified reports whether token i, with any cast of its own, is the array of ANY (...) or ALL (...).
 func isQuantified(tokens []*pg.ScanToken, i int) bool {
