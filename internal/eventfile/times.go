@@ -178,21 +178,27 @@ func (t *timeReader) parse(value []byte) (int64, error) {
 	return nanos, err
 }
 
-// parseAs goes by an offset where there is one. Go's parser lets the word UTC win over that, and takes unknown zones for UTC.
+// parseAs goes by an offset where there is one. It hides UTC and GMT from Go's parser, which lets
+// the word UTC win over an offset, looks other names up in the local zone, and takes unknown ones for UTC.
 func parseAs(format, text string) (time.Time, error) {
-	if strings.Contains(format, "%z") || strings.Contains(format, "%:z") {
-		for _, word := range []string{"UTC", "GMT"} {
-			if strings.Contains(text, word) && !strings.Contains(format, word) {
-				format = strings.ReplaceAll(format, "%Z", word)
+	for word, asWord := range zoneAsWord {
+		if strings.Contains(text, word) {
+			if at, err := strftime.Parse(asWord.Replace(format), text); err == nil {
+				return at, nil
 			}
 		}
-		return strftime.Parse(format, text)
 	}
 	at, err := strftime.Parse(format, text)
-	if zone, _ := at.Zone(); err == nil && zone != "UTC" && zone != "GMT" {
-		err = fmt.Errorf("the zone %s may stand for several offsets", zone)
+	if err == nil && at.Location() != time.UTC && !strings.Contains(format, "%z") && !strings.Contains(format, "%:z") {
+		err = fmt.Errorf("the zone of %q may stand for several offsets", text)
 	}
 	return at, err
+}
+
+// zoneAsWord rewrites a format so that it expects a plain word for the zone's name.
+var zoneAsWord = map[string]*strings.Replacer{
+	"UTC": strings.NewReplacer("%%", "%%", "%Z", "UTC", "%+", "%a %b %e %T UTC %Y"),
+	"GMT": strings.NewReplacer("%%", "%%", "%Z", "GMT", "%+", "%a %b %e %T GMT %Y"),
 }
 
 // textOf undoes the quoting of a JSON string, and returns any other value as it is.
