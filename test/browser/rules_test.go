@@ -95,6 +95,13 @@ func testInvestigate(s shop) {
 		{`SELECT service, avg(status), count(*) FILTER (WHERE status >= 500) AS errors FROM requests GROUP BY 1`, "checkout", 3, ""},
 		{`SELECT service, count(*) FILTER (WHERE status >= 500) AS errors FROM requests GROUP BY 1 HAVING count(*) > 1`, "checkout", 3, ""},
 		{`SELECT service, avg(status) FILTER (WHERE status < 500), count(*) FILTER (WHERE status >= 500) FROM requests GROUP BY 1`, "checkout", 2, ""},
+		// DRV6
+		{`SELECT service, count(*) AS n, count(*) FILTER (WHERE status >= 500) AS errors FROM requests GROUP BY 1 HAVING n > 1`, "checkout", 3, ""},
+		{`SELECT service, count(*) AS n, count(*) FILTER (WHERE status >= 500) AS errors FROM requests GROUP BY 1 HAVING errors > 0`, "checkout", 1, ""},
+		{`SELECT * FROM (SELECT service, count(*) AS n, count(*) FILTER (WHERE status >= 500) AS errors FROM requests GROUP BY 1) x WHERE x.n > 1`, "checkout", 3, ""},
+		{`SELECT service, avg(status) FILTER (WHERE status >= 500) AS bad, avg(status) AS mean FROM requests GROUP BY 1 HAVING mean > 1`, "checkout", 3, ""},
+		{`SELECT service, avg(status) FILTER (WHERE status >= 500) FROM requests GROUP BY 1 HAVING percentile_cont(0.9) WITHIN GROUP (ORDER BY status) > 1`, "checkout", 3, ""},
+		{`SELECT service, count(*) FROM requests GROUP BY 1 HAVING count(*) > 1 OR count(*) FILTER (WHERE status >= 500) > 100`, "checkout", 3, ""},
 		{`WITH e AS (SELECT service AS s, count(*) AS n FROM requests WHERE level <> 'error' AND ` + lastHour + ` GROUP BY 1)
 			SELECT s AS name, n FROM e WHERE n > 0`, "checkout", 2, ""},
 		{`SELECT team, level, count(*) AS n FROM requests r JOIN owners o USING (service) WHERE status = 503 AND team <> 'x' GROUP BY 1, 2`,

@@ -1,7 +1,19 @@
 // The events behind a rule. They are read from its SQL each time, so they can't fall behind it.
 import {now} from './api';
 import {rangeChanges, searchChanges, searchOf, type Changes} from './link';
-import {conjunctsOf, flattened, is, itemsOf, nameOf, selectsOf, tokenize, written, type Select, type Token} from './outline';
+import {
+  conjunctsOf,
+  flattened,
+  is,
+  itemsOf,
+  nameOf,
+  selectsOf,
+  split,
+  tokenize,
+  written,
+  type Select,
+  type Token,
+} from './outline';
 import type {Labels, Rule} from './rules';
 import {maxGroupings, measures, readSearch, withFilters, type Filter, type Search} from './search';
 import {isNameable, measureSQL, name, quoted} from './sql';
@@ -142,6 +154,38 @@ function pickOf(inner: Token[] = []): Token[] {
     : [];
 }
 
+/** expanded writes columns' expressions for their names. In brackets, a field's name stays, as an aggregate's argument. */
+function expanded(tokens: Token[], columns: Column[], fields: string[]): Token[] {
+  const inBrackets = columns.filter((column) => !fields.includes(column.name!));
+  return tokens.flatMap((token, i) => {
+    if (token.inner) return {...token, inner: expanded(token.inner, inBrackets, [])};
+    return (!tokens[i + 1]?.inner && columns.find((column) => column.name === nameOf(token))?.expression) || token;
+  });
+}
+
+/** testsOf gives the conditions that choose among the innermost SELECT's groups, in terms of its aggregates. */
+function testsOf(path: Select[], fields: string[]): Token[][] {
+  const computedBy = (select: Select) => columnsOf(select).filter((column) => !column.isKey);
+  const tests = path.reduce<Token[][]>((outer, select) => {
+    const [columns, isReader] = [computedBy(select), select === path.at(-1)];
+    const own = isReader ? columns.filter((column) => column.expression.some((token) => token.inner)) : columns;
+    return [
+      ...conjunctsOf(select.clauses.get('having') ?? []).map((test) => (isReader ? expanded(test, own, fields) : test)),
+      ...outer.map((test) => expanded(test, own, [])).filter((test, i) => !isReader || shapeOf(test) !== shapeOf(outer[i])),
+      ...conjunctsOf((!isReader && select.clauses.get('where')) || []),
+    ];
+  }, []);
+  return tests.filter((test) => test.some((token) => token.inner));
+}
+
+/** needs reports whether each way in which a condition can hold has a term that passes a check. */
+function needs(condition: Token[], check: (term: Token[]) => boolean): boolean {
+  const [ways, terms] = [split(condition, (token) => is(token, 'or')), conjunctsOf(condition)];
+  if (ways.length > 1) return ways.every((way) => needs(way, check));
+  if (terms.length > 1) return terms.some((term) => needs(term, check));
+  return condition.length === 1 && condition[0].inner ? needs(condition[0].inner, check) : check(condition);
+}
+
 /** originOf needs the fields of datasetOf(rule). */
 export function originOf(rule: Rule, fields: string[]): Origin | undefined {
   const {path, readers} = pathOf(rule.sql);
@@ -199,15 +243,24 @@ export function originOf(rule: Rule, fields: string[]): Origin | undefined {
   const conditionsOf = (tokens?: Token[]) => conjunctsOf(unqualified(tokens ?? [])).filter((c) => !isOnlyWindow(c));
 
   // A rate of errors picks them out in an aggregate, and it is they that rise in an incident.
-  // But only a pick of the aggregate that is drawn, or that decides, narrows the events.
-  const having = unqualified(reader.clauses.get('having') ?? []);
-  const computed = [...having, ...unqualified(reader.clauses.get('select') ?? [])];
-  const {filter, ...measure} = measureOf(computed, isOwn);
-  const picks = flattened(filter ?? (having.some((token) => token.inner) ? having : computed))
-    .map((token) => conditionsOf(pickOf(token.inner)))
-    .filter((pick) => pick.length > 0);
-  const isOnePick = new Set(picks.map((pick) => shapeOf(pick.flat()))).size === 1;
-  const conditions = [...conditionsOf(reader.clauses.get('where')), ...(isOnePick ? picks[0] : [])];
+  // But only a pick that decides narrows the events, and only an aggregate of just those events is drawn.
+  const selected = unqualified(reader.clauses.get('select') ?? []);
+  const tests = testsOf(path, fields).map(unqualified);
+  const deciding = tests.length > 0 ? tests.flat() : selected;
+  const computed = [...unqualified(reader.clauses.get('having') ?? []), ...selected];
+  const picksIn = (tokens: Token[]) =>
+    flattened(tokens)
+      .map((token) => conditionsOf(pickOf(token.inner)))
+      .filter((pick) => pick.length > 0);
+  const [first = [], ...others] = picksIn(measureOf(deciding, isOwn).filter ?? deciding);
+  const isFirst = (pick: Token[][]) => shapeOf(pick.flat()) === shapeOf(first.flat());
+  const hasFirst = (tokens: Token[]) => picksIn(tokens).some(isFirst);
+  const isOnePick =
+    others.every(isFirst) && hasFirst(computed) && (tests.length === 0 || tests.some((test) => needs(test, hasFirst)));
+  const pick = isOnePick ? first : [];
+  const {filter = [], ...drawn} = measureOf([...deciding, ...selected], isOwn);
+  const measure = shapeOf(picksIn(filter).flat(2)) === shapeOf(pick.flat()) ? drawn : {};
+  const conditions = [...conditionsOf(reader.clauses.get('where')), ...pick];
   const usable = conditions.filter((condition) => isOwn(condition) && !isWindow(condition));
 
   // Above a GROUP BY, a condition chooses among alerts, as HAVING does. Below one it chooses events.
@@ -232,10 +285,10 @@ export function originOf(rule: Rule, fields: string[]): Origin | undefined {
     ? {
         ...narrowed(
           search,
-          usable.filter((c) => !picks[0].includes(c)),
+          usable.filter((c) => !pick.includes(c)),
         ),
         measure: 'ratio',
-        of: allOf(picks[0].map(written)),
+        of: allOf(pick.map(written)),
       }
     : undefined;
   return {search: narrowed(search, usable), ratio, labels, leftOut};
