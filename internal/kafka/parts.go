@@ -8,11 +8,17 @@ import (
 	"strings"
 )
 
-// jsonParts cuts a message into what are meant as its events. It goes by brackets and quotes alone,
-// since a decoder can't go on after a fault. What has no clear end is one part with all that follows.
-func jsonParts(text []byte) iter.Seq[[]byte] {
+// jsonParts cuts a message into what are meant as its events. It goes by brackets, quotes and lines alone,
+// since a decoder can't go on after a fault. What has no clear end is one part up to the next fresh line.
+func jsonParts(message []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for len(text) > 0 {
+		var text []byte
+		for len(text)+len(message) > 0 {
+			if len(text) == 0 {
+				next := freshLine(message)
+				text, message = bytes.TrimSpace(message[:next]), message[next:]
+				continue
+			}
 			end := len(text)
 			if text[0] == '{' || text[0] == '[' {
 				end = min(indexOutside(text, "}]")+1, end)
@@ -31,6 +37,45 @@ func jsonParts(text []byte) iter.Seq[[]byte] {
 			text = bytes.TrimSpace(text[end:])
 		}
 	}
+}
+
+// freshLine finds the next line that begins with an event, and can't be a value within what precedes it, or else the end.
+func freshLine(text []byte) int {
+	var open []byte
+	quoted, wantsValue := false, false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '\n':
+			if !wantsValue && beginsEvent(text[i+1:]) {
+				return i + 1
+			}
+			quoted = false
+		case c == '"':
+			quoted, wantsValue = !quoted, false
+		case quoted && c == '\\' && !bytes.HasPrefix(text[i+1:], []byte("\n")):
+			i++
+		case quoted || c <= ' ':
+		case c == '{' || c == '[':
+			open, wantsValue = append(open, c), c == '['
+		case c == '}' || c == ']':
+			open, wantsValue = open[:max(len(open)-1, 0)], false
+		default:
+			wantsValue = len(open) > 0 && (c == ':' || c == ',' && open[len(open)-1] == '[')
+		}
+	}
+	return len(text)
+}
+
+// beginsEvent passes over a line that is indented, or is followed as an element is: a list may only lack a comma.
+func beginsEvent(text []byte) bool {
+	if !bytes.HasPrefix(text, []byte("{")) && !(bytes.HasPrefix(text, []byte("[")) && opens(text[1:])) {
+		return false
+	}
+	line, rest, _ := bytes.Cut(text, []byte("\n"))
+	line, rest = bytes.TrimSpace(line), bytes.TrimSpace(rest)
+	element, hasComma := bytes.CutSuffix(line, []byte(","))
+	isFollowed := hasComma || len(rest) > 0 && (rest[0] == ',' || rest[0] == ']')
+	return !isFollowed || !json.Valid(element)
 }
 
 func opens(text []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) }

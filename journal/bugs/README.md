@@ -15,6 +15,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [BRK2](brk2-rows-above-their-max.md) | `a > (SELECT max(a) ...)` returned rows | wrong answer | partly fixed |
 | [CHK9](chk9-the-burst-broke-freshness.md) | The brief's burst broke freshness, with no fault | broken promise | partly fixed |
 | [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed as far as is possible |
+| [DRV8](drv8-a-bad-line-took-the-rest.md) | A bad line in a Kafka message took the good events after it | lost data | partly fixed |
 | [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
 | [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | partly fixed |
 | [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed as far as is possible |
@@ -66,6 +67,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [LST5](lst5-a-replay-took-batches-whose-stamps-trailed.md) | After a stop and an accepted loss, a lost delete's repeat took later events | lost data | partly fixed |
 | [PRB3](prb3-held-repeats-came-back-after-a-drop.md) | Repeats that a paused ingest node held brought dropped documents back | deleted data returns | fixed as far as is possible |
 | [SHP12](shp12-send-after-a-replacement.md) | `send` after `send --replace` saves the same file again | wrong answer | partly fixed |
+| [DRV1](drv1-lists-of-times-and-uuids.md) | A driver's list of times or uuids was compared as text | wrong answer | fixed |
+| [DRV2](drv2-times-in-set-operations.md) | A set operation did not read a field's strings as times | wrong answer | fixed |
+| [DRV3](drv3-quoted-arrays-took-no-type.md) | A quoted array did not take the type of the value sought in it | wrong answer | fixed |
+| [DRV6](drv6-investigate-and-the-deciding-aggregate.md) | Investigate applied a `FILTER` that did not decide | wrong answer | fixed |
+| [DRV7](drv7-time-formats-and-the-local-zone.md) | `--time-format` dropped an offset after `%+`, and went by the sender's zone | wrong answer | fixed |
 | [LST1](lst1-a-refusal-ends-the-connection.md) | At a rate limit, rsyslog's equal lines are still mostly lost | lost data | fixed |
 | [LST3](lst3-a-period-that-ends-while-stamps-trail.md) | After `--end-replays`, repeats under old UUIDv7s take later events if stamps trailed | lost data | partly fixed |
 | [NA1](na1-tokens-go-to-whoever-takes-a-port.md) | Without TLS, whoever took a dead node's port was sent the admin token | security | partly fixed |

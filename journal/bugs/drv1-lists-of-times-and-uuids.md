@@ -4,7 +4,7 @@
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestPostgres/declared_lists` in test/postgres
-- Cost: a field beside a declared `uuid[]` is cast, as beside one `uuid`, so its other values are NULL, with a warning. Lists of dates, timestamps without a zone, intervals and JSON are cast element by element, so a very long one is refused sooner
+- Cost: a field beside a declared `uuid[]` is cast, as beside one `uuid`, so its other values are NULL, with a warning. As with `IN`, a field of bare dates, times of day or intervals needs a cast beside a list of those. Lists of dates, timestamps without a zone, intervals and JSON are cast element by element, so a very long one is refused sooner
 
 ## How it showed
 

@@ -4,7 +4,7 @@
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestAgainstPostgreSQL/quoted_arrays` in test/reference
-- Cost: a search warns if no element is of the sought value's type
+- Cost: a search warns if no element is of the sought value's type. So the version of saved results rises, and they are made again
 
 ## How it showed
 

@@ -50,7 +50,7 @@ func (f fixture) declaredLists(t *testing.T) {
 		check("took::interval"+test, pgtype.IntervalArrayOID, "01:30:00", want)
 	}
 	check("id = ANY($1)", pgtype.UUIDArrayOID, strings.Repeat(lowerUUID+",", 20_000)+"NULL", "1")
-	c.ask("SET TIME ZONE 'Europe/Paris'")
+	c = f.connect(t, "?TimeZone=Europe/Oslo&DateStyle=ISO")
 	check("started = ANY($1)", pgtype.TimestamptzArrayOID, strings.Repeat("2026-03-21T00:00:00Z,", 20_000)+"NULL", "1")
 	check("started = ANY($1)", pgtype.TimestamptzArrayOID, "", "0")
 }

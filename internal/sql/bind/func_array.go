@@ -85,7 +85,8 @@ func (t *Binder) typedList(arg *pg.Node, typeName string) *sql.Expr {
 	var elements []string
 	for text := range jsontext.Elements(array.Value.Str()) {
 		if v := array.Declared.ElementValue(text); !v.IsNull() {
-			if v = read.Eval(v, value.Null, value.Null); v.IsNull() {
+			v = read.Eval(v, value.Null, value.Null)
+			if v.IsNull() {
 				return nil
 			}
 			text = sql.ScalarToJSON(v)

@@ -101,7 +101,8 @@ func literalLike(literal, other value.Value) value.Value {
 		case read.IsNull():
 			return literal
 		case common == tNumber:
-			if text, _ = jsontext.Canonical(v.Str()); text == "" {
+			text, _ = jsontext.Canonical(v.Str())
+			if text == "" {
 				return literal
 			}
 		default:

@@ -615,3 +615,4 @@ SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY wide DESC), max(time) FROM d 
 SELECT approx_count_distinct(hex), count(DISTINCT coalesce(lower(hex), small)) FILTER (WHERE tiny < 404) FROM d WHERE usual AND mixed <> 1e300 GROUP BY flag
 SELECT approx_percentile(note, 0.9), approx_percentile(who, 0.9) FROM d WHERE usual AND note IS NOT NULL GROUP BY small
 SELECT min(coalesce(missing, '[' || length(s) || ']')), max(coalesce(missing, '2026-03-21T12:00:00+0' || length(s) % 10 || ':00')) FROM d
+SELECT array_position('{1,t,a}', x), array_append(j, '7'), count(*) FROM d WHERE odd GROUP BY 1, 2
