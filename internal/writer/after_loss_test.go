@@ -3,10 +3,13 @@ package writer
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -111,5 +114,85 @@ func TestNoGapIsToldBelowOneWhoseBoundsWereUnknown(t *testing.T) {
 		IsLost: func(_ logtypes.Shard, at logtypes.Position) bool { return at > 8 }}
 	if left := v.Of(old); left.First != 5 || left.Gap() != (shard.Gap{}) {
 		t.Errorf("first is %d, and the gap %v", left.First, left.Gap())
+	}
+}
+
+// KN19. A loss under cluster version 2, or over more moves than are listed, leaves a gap without bounds.
+func TestLossesAfterAnUnknownGapTakeNoSourceBelowItsEvents(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(300) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			ctx, rng := t.Context(), rand.New(rand.NewPCG(seed, 0))
+			c, logs := newClient(modelShards)
+			for range 3 + rng.IntN([]int{8, 8, 8, 60}[seed%4]) {
+				must(c.Configure(ctx, id, Change{Partitions: new(shard.Width(1) << rng.IntN(4))}))
+				for range 2 * modelSources {
+					sendNext(ctx, c, rng.IntN(modelSources))
+				}
+			}
+			beforeFinalize := rng.IntN(5)
+			for i, s := range rng.Perm(modelShards)[:4] {
+				must(0, logs.Lose(logtypes.Shard(s), logtypes.Position(rng.Uint64N(uint64(must(logs.Committed(ctx, logtypes.Shard(s))))+1))))
+				c = New(c.Config)
+				cluster := c.cluster()
+				if i < beforeFinalize {
+					cluster.ClusterVersion = func() version.Cluster { return version.V3 - 1 }
+				}
+				for calls, err := int64(0), log.ErrUnavailable; err != nil; calls += 1 + rng.Int64N(40) {
+					failAfter(logs, calls)
+					err = cluster.Reconcile(ctx)
+				}
+				logs.SetHook(nil)
+				for n, offsets := range heldOffsets(ctx, logs) {
+					if len(offsets) == 0 {
+						continue
+					}
+					slices.Sort(offsets)
+					source := must(ReadSource(ctx, logs, c.Layout, id, sourceKey(n)))
+					from, _ := slices.BinarySearch(offsets, source.First)
+					next, gap := source.Last().Next, source.Gap()
+					if next != slices.Max(offsets)+1 || slices.ContainsFunc(offsets, func(o uint64) bool { return gap.From <= o && o < gap.To }) {
+						t.Fatalf("after loss %d source %d takes %d and %v, and the blocks have %v", i, n, next, gap, offsets)
+					}
+					if uint64(len(offsets)-from) != next-source.First {
+						t.Fatalf("after loss %d source %d is whole from %d, and the blocks have %v", i, n, source.First, offsets)
+					}
+				}
+				ctx = WithEpoch(ctx, must(cluster.Aftermath(ctx)).Epoch)
+				for range rng.IntN(6) {
+					sendLowest(ctx, c, rng.IntN(modelSources))
+				}
+			}
+		})
+	}
+}
+
+// leftOf returns the furthest of some copies, once the batches at some positions are lost.
+func leftOf(keepsGaps bool, lost []logtypes.Position, copies ...*shard.Source) *shard.Source {
+	furthest, v := shard.LatestSources{}, shard.Survival{KeepsGaps: keepsGaps, Copies: map[shard.Key][]*shard.Source{{}: copies},
+		IsLost: func(_ logtypes.Shard, at logtypes.Position) bool { return slices.Contains(lost, at) }}
+	for _, s := range copies {
+		furthest.Add(v.Of(s))
+	}
+	return furthest[shard.Key{}]
+}
+
+// KN19. Shard 1 keeps offset 2, and the first round replaces its copy.
+func TestASecondLossKeepsWhatWasLeftBelowAnUnknownGap(t *testing.T) {
+	whole := &shard.Source{Segments: []shard.Segment{{Position: 1, Next: 2}, {Shard: 1, Position: 3, Next: 5}, {Position: 4, Next: 6}}}
+	own := &shard.Source{Segments: []shard.Segment{{Position: 1, Next: 2}, {Shard: 1, Position: 2, Next: 3}}}
+	if left := leftOf(false, []logtypes.Position{3, 4}, leftOf(false, []logtypes.Position{3}, whole, own)); left.Last().Next != 3 {
+		t.Errorf("these are left: %v", left.Segments)
+	}
+}
+
+// KN19. Shard 0 has filled a gap, and then shard 1 loses only its last batch.
+func TestAFilledGapDoesNotOutrankLaterOffsets(t *testing.T) {
+	filled := &shard.Source{Below: &shard.Patchwork{End: 2, Patches: []shard.Patch{{To: 2, Position: 4}}},
+		Segments: []shard.Segment{{Change: 2, Shard: 1, Position: 3, Next: 9}}}
+	own := &shard.Source{Segments: []shard.Segment{{Position: 1, Next: 2}, {Change: 1, Shard: 1, Position: 2, Next: 8}}}
+	if left := leftOf(true, []logtypes.Position{1, 3}, filled, own); left.First != 0 || left.Last().Next != 8 {
+		t.Errorf("these are left from %d on: %v", left.First, left.Segments)
 	}
 }

@@ -70,17 +70,23 @@ func churnSources(ctx context.Context, c *Client, rng *rand.Rand, changes int) {
 	}
 }
 
-// checkSources compares each source with the live blocks. Without a gap among those, it must have just their offsets.
-func checkSources(t *testing.T, logs shard.Inspector, gapsAllowed bool) (gaps int) {
-	t.Helper()
-	layout, held := shard.Layout{Shards: modelShards}, make([][]uint64, modelSources)
+// heldOffsets returns those of each source's live blocks.
+func heldOffsets(ctx context.Context, logs shard.Inspector) [][]uint64 {
+	held := make([][]uint64, modelSources)
 	for s := range logtypes.Shard(modelShards) {
 		var q shard.AskCatalog
-		must(shard.Ask(t.Context(), logs, s, &q))
-		for _, b := range must(shard.LoadCatalog(layout, s, q.Encoded, q.Digest)).Dataset(id).Blocks {
+		must(shard.Ask(ctx, logs, s, &q))
+		for _, b := range must(shard.LoadCatalog(shard.Layout{Shards: modelShards}, s, q.Encoded, q.Digest)).Dataset(id).Blocks {
 			held[b.Level] = append(held[b.Level], uint64(b.MinTime))
 		}
 	}
+	return held
+}
+
+// checkSources compares each source with the live blocks. Without a gap among those, it must have just their offsets.
+func checkSources(t *testing.T, logs shard.Inspector, gapsAllowed bool) (gaps int) {
+	t.Helper()
+	layout, held := shard.Layout{Shards: modelShards}, heldOffsets(t.Context(), logs)
 	for n, offsets := range held {
 		slices.Sort(offsets)
 		var first, next uint64

@@ -3,7 +3,7 @@
 - Status: partly fixed: open after a loss under cluster version 2, or across more than 32 moves
 - Kind: lost data
 - Found by: the manual admitted it
-- Test: `TestALossLeavesNoGapInASource`, `TestAGapIsKnownAfterALossOverManyChangesOfWidth`, `TestNoWrongGapFollowsLossesOverManyMoves`, `TestNoGapIsToldBelowOneWhoseBoundsWereUnknown` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka. Expected to fail: `TestAGapIsKnownAfterALossOverMoreMovesThanAreListed` and `TestAGapIsKnownAfterALossOverMovesFromBeforeVersion3` in internal/writer
+- Test: `TestALossLeavesNoGapInASource`, `TestAGapIsKnownAfterALossOverManyChangesOfWidth`, `TestNoWrongGapFollowsLossesOverManyMoves`, `TestNoGapIsToldBelowOneWhoseBoundsWereUnknown`, `TestASecondLossKeepsWhatWasLeftBelowAnUnknownGap`, `TestAFilledGapDoesNotOutrankLaterOffsets`, `TestLossesAfterAnUnknownGapTakeNoSourceBelowItsEvents` and `TestGapsAreFilledThroughSeveralLosses` in internal/writer, `TestKafkaAndSendFillTheGapsOfALoss` in test/kafka. Expected to fail: `TestAGapIsKnownAfterALossOverMoreMovesThanAreListed` and `TestAGapIsKnownAfterALossOverMovesFromBeforeVersion3` in internal/writer
 - Cost: a source that has had a gap keeps a few more numbers
 - Format: sections 186 and 192 wherever sources are, from cluster version 3
 
@@ -25,8 +25,13 @@ A source now lists 32 moves, and notes how far it has dropped earlier ones. With
 
 A random test of that found three mistakes after a second loss that goes further back than the first. `first` and the gap could lie beyond `next`. `next` could fall below offsets that were left or had been filled, which a sender then saved twice. And a gap was worked out from copies that the first round had replaced.
 
+A random test of four losses, some under cluster version 2, found two more ways for `next` to fall below saved offsets, in about 25 of 3,000 histories:
+
+- A round that left a gap without bounds replaced the copy that knew how much of a segment was left. Now each shard's last surviving batch below such a gap is listed as a segment, which version 2 can store. Doing that only in the round that raised `first` left 6 failures, so every round does.
+- A copy that ended in a filled gap took its route's number from a lost segment, and so beat a copy that went further. This needed no unknown gap. Copies of one source are now compared by their offsets.
+
 ## Limits
 
 The bounds are unknown, and `first` only rises as before, after a loss under cluster version 2, or one that reaches back to dropped moves. Senders are told. Version 2 has no format for the bounds, and a source's state is bounded, so some number of moves always passes it.
 
-Such a round also replaces the copies that knew how much of a segment was left. If a second loss takes all that followed that segment, `next` can fall below its offsets.
+What a round of an earlier release has replaced stays unknown.
