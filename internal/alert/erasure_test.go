@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -224,5 +225,31 @@ func TestAnUnnestedLabelOfAnEarlierQueryIsSpared(t *testing.T) {
 			r.eraseWhileUnknown(unnestedHosts, `{"sql": "SELECT count(*) FROM d", "every": "1s", "for": "0s"}`)
 			r.wantOpen("a unknown")
 		})
+	})
+}
+
+// tooManyTags has the field tags in each dataset, and can unnest only those of small.
+type tooManyTags struct{}
+
+func (tooManyTags) Describe(context.Context, query.Tenant, string) (*query.Description, error) {
+	description := new(query.Description)
+	description.Fields = []query.Field{{Name: "tags"}}
+	return description, nil
+}
+
+func (tooManyTags) Query(_ context.Context, _ query.Tenant, r query.Request) (*query.Answer, error) {
+	if strings.Contains(r.SQL, "unnest") && !strings.Contains(r.SQL, `FROM "small"`) {
+		return nil, apierr.New(apierr.QueryTooLarge, "too many")
+	}
+	return new(query.Answer), nil
+}
+
+// RIP2.
+func TestAnotherDatasetsSearchDoesNotStandForOneThatFailed(t *testing.T) {
+	withAudience(t, func(r heardRule) {
+		r.answer("a")
+		r.put(`{"sql": "SELECT host FROM d JOIN small ON true, unnest(d.tags) t(host)", "every": "1s", "for": "0s", "paused": true}`, everyKind...)
+		r.eraseAfterADelete(tooManyTags{})
+		r.wantOpen("a")
 	})
 }

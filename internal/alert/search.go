@@ -31,6 +31,8 @@ type labelSearch struct {
 	// derived is by dataset, for those whose homes are among homesRead.
 	derived   map[string]derivations
 	homesRead []logtypes.Shard
+	// failed has the columns whose search was passed over for an error.
+	failed map[column]bool
 }
 
 // sighting is an alert's labels, and the now() of an answer that had them.
@@ -54,7 +56,7 @@ type soughtValue struct {
 // rule's query mentions or that has the name of one of its labels, or in what it selects or once did.
 func (l *labelSearch) removeFound(ctx context.Context, s *schedule, labelNames, missing map[string]bool) error {
 	if l.has == nil {
-		l.has = map[soughtValue]bool{}
+		l.has, l.failed = map[soughtValue]bool{}, map[column]bool{}
 	}
 	if len(missing) == 0 {
 		return nil
@@ -71,6 +73,7 @@ func (l *labelSearch) removeFound(ctx context.Context, s *schedule, labelNames, 
 			if err != nil && !c.isSet && !(c.isComputed && isLasting(err)) {
 				return err
 			}
+			l.failed[c] = l.failed[c] || err != nil
 		}
 	}
 	return nil
@@ -178,7 +181,10 @@ func (l *labelSearch) soughtEverywhere(ctx context.Context, s *schedule) func(na
 		}
 		passedOver := func(e inspect.EventExpression) bool {
 			return !s.isField(e) && !slices.ContainsFunc(datasets, func(dataset string) bool { return l.wasSought(computedColumn(dataset, e), text) }) ||
-				slices.ContainsFunc(datasets, func(dataset string) bool { return l.missedAMeaning(s, dataset, e, text, seen) })
+				slices.ContainsFunc(datasets, func(dataset string) bool {
+					c := computedColumn(dataset, e)
+					return l.failed[c] && !l.wasSought(c, text) || l.missedAMeaning(s, dataset, e, text, seen)
+				})
 		}
 		wasUntraced := predatesEdit && slices.Contains(s.formerLabels, labelHash(untracedLabel, name))
 		return allDropped || traced[name] && !wasUntraced && len(text) <= maxSoughtBytes && !slices.ContainsFunc(sources[name], passedOver)

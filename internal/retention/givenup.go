@@ -36,11 +36,13 @@ type holdSurvey struct {
 type givenUpErasure struct {
 	dataset shard.DatasetID
 	deletes []shard.Retired
-	// ofDrops has the deletes looked up, and ofPurge takes all.
-	ofDrops, ofPurge bool
+	// lastDrop, unless it is zero, has the drops looked up as the deletes. ofPurge takes all.
+	lastDrop uint64
+	ofPurge  bool
 	// everywhere is for the dataset's home, since the shard that has a block may never have heard of the dataset.
 	everywhere bool
-	// These need no more work. There may be more than one chore has time for.
+	// These need no more work in that epoch. There may be more than one chore has time for.
+	epoch    shard.Epoch
 	finished map[logtypes.Shard]bool
 	cleared  map[shard.BlobID]bool
 }
@@ -56,7 +58,7 @@ func (n *Node) lookAtDrop(ctx context.Context, s logtypes.Shard, d worker.Datase
 	}
 	c := chore{"erase", s, d.ID}
 	n.start(ctx, c, func(ctx context.Context) error {
-		err := n.eraseGivenUp(ctx, s, &givenUpErasure{dataset: d.ID, ofDrops: true, everywhere: true})
+		err := n.resumeErasure(ctx, c, &givenUpErasure{dataset: d.ID, lastDrop: drop, everywhere: true})
 		if err == nil {
 			n.erasedDrops.Store(d.ID, drop)
 		}
@@ -64,12 +66,24 @@ func (n *Node) lookAtDrop(ctx context.Context, s logtypes.Shard, d worker.Datase
 	})
 }
 
-// dropsOf returns them as deletes. They have no Origin, since a recovery dates those that it finishes too late.
-func (n *Node) dropsOf(ctx context.Context, id shard.DatasetID) (drops []shard.Retired, _ error) {
+// resumeErasure is eraseGivenUp from where the chore's last try stopped.
+func (n *Node) resumeErasure(ctx context.Context, c chore, e *givenUpErasure) error {
+	if begun, ok := n.begunErasures.LoadAndDelete(c); ok && begun.(*givenUpErasure).lastDrop == e.lastDrop {
+		e = begun.(*givenUpErasure)
+	}
+	err := n.eraseGivenUp(ctx, c.shard, e)
+	if err != nil && e.finished != nil {
+		n.begunErasures.Store(c, e)
+	}
+	return err
+}
+
+// dropsOf returns those since a recovery as deletes. One from before it may be older than a block's events.
+func (n *Node) dropsOf(ctx context.Context, id shard.DatasetID, recovered logtypes.Position) (drops []shard.Retired, _ error) {
 	q := shard.AskAudit{Tenant: id.Tenant, Limit: maxAuditEntries}
 	_, err := shard.Ask(ctx, n.cfg.Log, n.cfg.Layout.Home(id), &q)
 	for _, entry := range q.Entries {
-		if entry.Dataset == id && entry.Action == shard.AuditDrop {
+		if entry.Dataset == id && entry.Action == shard.AuditDrop && entry.Position > recovered {
 			drops = append(drops, shard.Retired{Predicate: shard.Predicate{Position: entry.Position, Covers: shard.Always}})
 		}
 	}
@@ -85,14 +99,17 @@ func (n *Node) eraseGivenUp(ctx context.Context, in logtypes.Shard, erasures ...
 	if _, err := shard.Ask(ctx, n.cfg.Log, in, &guard); err != nil || guard.Round == 0 {
 		return err // no loss has been accepted
 	}
+	if e := erasures[0]; e.lastDrop != 0 { // such a one comes alone
+		var err error
+		e.deletes, err = n.dropsOf(ctx, e.dataset, guard.Began)
+		if err != nil || len(e.deletes) == 0 {
+			return err
+		}
+	}
 	holds, failure := n.surveyHolds(ctx, guard.Epoch)
 	for _, e := range erasures {
-		if e.ofDrops {
-			var err error
-			e.deletes, err = n.dropsOf(ctx, e.dataset)
-			if err != nil {
-				return err
-			}
+		if e.epoch != guard.Epoch { // another loss brings other holds
+			e.epoch, e.finished = guard.Epoch, nil
 		}
 		for s, ofShard := range holds {
 			if e.finished[s] || s != in && !e.everywhere {

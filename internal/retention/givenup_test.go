@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -387,4 +388,40 @@ func TestAGivenUpBlockOfNoKnownOwnerIsErasedInTime(t *testing.T) {
 			a.expect(false, a.young)
 		})
 	})
+}
+
+// RIP1. No chore has the time to list all held shards.
+func TestARemovalOutlastsSlowListingsOfHeldShards(t *testing.T) {
+	for _, purges := range []bool{true, false} {
+		simtime.Test(t, func(t *testing.T) {
+			const shards = 16
+			a, logs := beforeALoss(t, shards)
+			for s := range logtypes.Shard(shards) {
+				last := a.append(s, &shard.Release{})
+				if s == a.lost {
+					a.uploadOf(a.id, "ada")
+				}
+				a.must(logs.Lose(s, last))
+			}
+			a.must(clusterOf(a.writer).Reconcile(t.Context()))
+			a.store.SetHook(func(ctx context.Context, op blobtest.Op, _ string) error {
+				if op == blobtest.List {
+					beat.Sleep(ctx, choreLimit/7)
+				}
+				return ctx.Err()
+			})
+			n := a.newWorker(logs, 0)
+			n.cfg.Dropped = func(shard.TenantID) bool { return purges }
+			if !purges {
+				a.must(a.writer.Drop(a.inEpoch(), a.id, "token"))
+			}
+			defer a.run(n)()
+			time.Sleep(time.Hour)
+			a.expectStored("")
+			left, err := a.writer.Metadata(t.Context(), a.id)
+			if _, erased := n.erasedDrops.Load(a.id); err != nil || left.Exists || !purges && !erased {
+				t.Errorf("with a purge: %v, the removal has not finished: %v", purges, err)
+			}
+		})
+	}
 }

@@ -115,7 +115,9 @@ type Node struct {
 	holds     holdSurvey
 	// erasedDrops has, by dataset, the last drop that is known to have left no given-up block.
 	erasedDrops sync.Map
-	work        sync.WaitGroup
+	// begunErasures has the *givenUpErasure of each drop's or purge's chore that has failed partway.
+	begunErasures sync.Map
+	work          sync.WaitGroup
 	// images bounds the memory of checkpoints in progress to imageBytes.
 	images     *semaphore.Weighted
 	imageBytes int64
@@ -473,8 +475,9 @@ func (n *Node) append(ctx context.Context, s logtypes.Shard, r shard.Record) (ap
 
 func (n *Node) purge(ctx context.Context, s logtypes.Shard, id shard.DatasetID) error {
 	if s == n.cfg.Layout.Home(id) || s == n.cfg.Layout.Directory(id.Tenant) { // either may have lost its name
-		if err := n.eraseGivenUp(ctx, s, &givenUpErasure{dataset: id, ofPurge: true, everywhere: true}); err != nil {
-			return n.restIfUnerased(chore{"purge", s, id}, err)
+		c := chore{"purge", s, id}
+		if err := n.resumeErasure(ctx, c, &givenUpErasure{dataset: id, ofPurge: true, everywhere: true}); err != nil {
+			return n.restIfUnerased(c, err)
 		}
 	}
 	_, err := n.append(ctx, s, &shard.Purge{Dataset: id, Noted: n.isAtV3()})

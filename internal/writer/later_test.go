@@ -328,6 +328,19 @@ func TestAGuardOfVersionOneStopsNoDeleteHalfway(t *testing.T) {
 	})
 }
 
+func TestBeforeFinalizeAGuardOfVersionOneRefusesADeleteWhole(t *testing.T) {
+	isolate.ExpectFailure(t, "KEE7", isolate.Limits{}, func(t *testing.T) {
+		datedStory(t, func(s *story) {
+			s.ClusterVersion = func() version.Cluster { return version.V3 - 1 }
+			s.do("batch", 1)
+			s.loseUnderVersionOne("delete", 1)
+			s.widen(2)
+			s.saveInSecond()
+			s.wantRefused(0, errReplayWithoutEpoch)
+		})
+	})
+}
+
 func isCopyOfDelete(call logtest.Call) bool {
 	r, _ := shard.Decode(call.Record)
 	d, ok := r.(*shard.Delete)
@@ -358,5 +371,20 @@ func TestAKnownReplayForgetsNoSourceThatHasResumed(t *testing.T) {
 			s.t.Fatalf("the replays got %v for the source that has resumed, and %v for the other", resumed, idle)
 		}
 		must(0, s.forget(0, laterKey()))
+	})
+}
+
+// RIP3. The home has kept the delete, and the replay names no epoch.
+func TestAfterThePeriodADeletesCopiesTakeNoLaterEvents(t *testing.T) {
+	datedStory(t, func(s *story) {
+		s.widen(2)
+		s.do("batch", 8)
+		before := s.now()
+		kept := s.do("delete", 1)
+		s.lose(s.but(s.now(), 1, before))
+		time.Sleep(time.Minute)
+		s.endReplays()
+		s.do("batch", 8)
+		s.wantRefused(kept, errTakesLater)
 	})
 }

@@ -309,7 +309,7 @@ func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Dele
 	switch {
 	case home.Before != 0 && (!guard.Active || guard.Epoch != home.Before):
 		return errPeriodOver // blocks that have come since are not of that epoch
-	case d.Acknowledged == 0 && (home.Before != 0 || record.Epoch == 0):
+	case d.Acknowledged == 0 && (home.Before != 0 || record.Epoch == 0 && guard.Active): // the shards then ask for the epoch
 		return nil
 	}
 	return c.checkLater(ctx, guard, d, record)

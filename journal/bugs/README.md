@@ -339,6 +339,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed |
 | [REV2](rev2-an-idle-log-resumes-on-old-disks.md) | an idle log resumed on disks that other logs showed to be old | lost data | fixed |
 | [REV3](rev3-slow-nodes-failed-coded-reads.md) | A coded blob could not be read from nodes that were only slow | broken promise | fixed |
+| [RIP1](rip1-a-purge-began-its-listings-anew.md) | After an accepted loss, a dropped tenant was never erased from a slow store | broken promise | fixed |
+| [RIP2](rip2-one-datasets-search-stood-for-anothers.md) | A failing rule's alerts were resolved after a search that had failed in their dataset | wrong answer | fixed |
+| [RIP3](rip3-a-deletes-copies-were-unchecked-after-the-period.md) | After `--end-replays`, the repeat of a delete that its home had kept took later events | lost data | fixed |
 | [RUN1](run1-a-rewind-undid-a-right-expiry.md) | A rewind undid an expiry from before the leap | deleted data returns | fixed |
 | [RUN2](run2-a-rewind-left-labels-in-the-future.md) | After a rewind, deletes missed the labels that wrong clocks had dated | broken promise | fixed |
 | [SHP3](shp3-array-of-approximate-percentiles.md) | an array of `approx_percentile` was a label, so a rule with `for` might never fire | missed alert | fixed |

@@ -13,4 +13,4 @@
 
 **Fix.** Every shard is first given the probe that a drop sends. A loss of version 1 put all shards on guard, so a home that lost nothing is asked when the last one was, and the probes are sent if the key may be older.
 
-**What remains.** Before `upgrade finalize` the home can't be asked that. And a shard's first batch may come between the probe and the copy. A replay must spare that batch and a new delete may take it, but their records are the same, and the home has the delete by then. Both give the 422 which says that other shards may have the delete. `TestAGuardOfVersionOneStopsNoDeleteHalfway` is expected to fail. A fence around the delete was not tried.
+**What remains.** Before `upgrade finalize` the home can't be asked that. And a shard's first batch may come between the probe and the copy. A replay must spare that batch and a new delete may take it, but their records are the same, and the home has the delete by then. Both give the 422 which says that other shards may have the delete. `TestAGuardOfVersionOneStopsNoDeleteHalfway` and `TestBeforeFinalizeAGuardOfVersionOneRefusesADeleteWhole` are expected to fail. A fence around the delete was not tried.

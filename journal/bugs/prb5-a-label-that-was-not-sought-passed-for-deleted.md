@@ -23,5 +23,5 @@ An edit of the query notes, among `former_labels`, which of the alerts' labels t
 
 ## What remains
 
-- While the query fails, the deleted user's alert stays too, unless it also has a label that can be sought. None can in a query with a set operation, `VALUES`, another function in `FROM` or a list of column names. Nor can an aggregate, an expression over an alias or `time`, or one over several fields in a query with a join. A paused rule keeps the alert until it is resumed, or a later delete finds its query working. A search that follows a label through the query's `FROM` would close most of this.
+- While the query fails, the deleted user's alert stays too, unless it also has a label that can be sought. None can in a query with a set operation, `VALUES`, another function in `FROM` or a list of column names. Nor can an aggregate, an expression over an alias or `time`, or one over several fields in a query with a join. Nor can an array's element, in a dataset that has too many for one query's memory. A paused rule keeps the alert until it is resumed, or a later delete finds its query working. A search that follows a label through the query's `FROM` would close most of this.
 - An edit from before `finalize` notes nothing: see [FXB3](fxb3-a-former-label-was-taken-for-deleted.md). `TestAnUnnestedLabelOfAnEarlierQueryIsSpared` is expected to fail.
