@@ -275,3 +275,34 @@ func TestStoredHistoryOfFencesAndIncarnations(t *testing.T) {
 	h.add(home, Applied, l.data(Batch{}))
 	fixture.Lines(t, "incarnations.history", h.lines)
 }
+
+func TestStoredHistoryOfAnOrigin(t *testing.T) {
+	l := newLives(t)
+	l.do(l.data(Batch{}))
+	l.do(l.configure(func(s *Settings) { s.BarsBatches = true }))
+	l.do(&Converge{l.dataset, 1})
+	r := l.replacement()
+	r.Replaces.Origin = "a file"
+	l.do(r)
+	if d := l.state(); d.origin.under(d.Settings) != "a file" {
+		t.Fatalf("the origin is %v", d.origin)
+	}
+	l.pinState("origin", 0)
+	fixture.Lines(t, "origin.history", l.lines)
+}
+
+func TestStoredHistoryOfASourceWithAGapAndDroppedMoves(t *testing.T) {
+	h := newStoredHistory(t)
+	l := lives{ruleHistory{storedHistory: h}, DatasetID{7, "requests"}, keyIn(1)}
+	home, second := h.layout.Partition(l.dataset, 0), h.layout.Partition(l.dataset, 1)
+	wide := Adopt{l.dataset, Settings{Version: 1, Requested: 2}, Route{Change: 1, From: 1, To: 2}}
+	moved := &Source{Key: l.source, First: 5, Below: &Patchwork{End: 5, Patches: []Patch{{0, 3, home, 1}}}, Sharp: 3,
+		Segments: []Segment{{Shard: home, Position: 2, Next: 9}}}
+	h.add(second, Applied, &TakeSources{Adopt: wide, Giver: home, Sources: []*Source{moved}})
+	h.add(second, Applied, &Open{Adopt: wide, Giver: home, Last: true})
+	h.add(second, KeyConflict, l.data(l.offset(4)))
+	h.add(second, Applied, l.data(l.offset(3)))
+	h.add(second, Applied, l.data(l.offset(9)))
+	h.pinState("source-gaps", second)
+	fixture.Lines(t, "source-gaps.history", h.lines)
+}

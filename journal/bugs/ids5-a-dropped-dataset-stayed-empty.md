@@ -36,7 +36,7 @@ Having the compactor note what it took was rejected: blocks have no ids, a delet
 
 Blocks don't have a document's `_id`. Take two documents with one time and the same values, and an erased delete that came between their requests. In one history the delete took the first. In the other it took neither, and the second was never sent. The blocks and the first one's claim are the same, so its repeat succeeds in both, unless the second comes with it. `TestAnEqualDocumentOfTheSameTimeDoesNotStandForAnErasedOne` is expected to fail. Before the lookup, both got 409.
 
-An event with neither an id nor a time has no claim to keep its arrival, and still gets 409.
+An event with neither an id nor a time has no claim to keep its arrival, and still gets 409. `TestAfterAnErasureADocumentWithNeitherIDNorTimeIsFound` is expected to fail.
 
 ## The checker
 

@@ -3,7 +3,7 @@
 - Status: partly fixed: within bounds on time and keys
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestAHealthyIndexCountsOnceAfterAnothersLongOutage` in internal/api/elastic, and for the rest `TestAHealthyIndexCountsOnceAfterAnothersOutageOfOverADay` (expected to fail)
+- Test: `TestAHealthyIndexCountsOnceAfterAnothersLongOutage` in internal/api/elastic, and for the rest `TestAHealthyIndexCountsOnceAfterAnothersOutageOfOverADay` and `TestAHealthyIndexCountsOnceWhileKeysAreShortOfRoom` (expected to fail)
 - Cost: a 503 for several indexes comes up to 2 s later. While it is retried, all keys of its healthy indexes pile up
 - Upgrade: the fix takes effect with `upgrade finalize`.
 

@@ -3,12 +3,14 @@ package elastic
 import (
 	"crypto/rand"
 	"fmt"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -193,6 +195,31 @@ func TestAnEqualDocumentOfTheSameTimeDoesNotStandForAnErasedOne(t *testing.T) {
 		}
 	})
 	expectNone(t, "IDS5", "%v succeed, though only an equal document is there", untold)
+}
+
+func TestAfterAnErasureADocumentWithNeitherIDNorTimeIsFound(t *testing.T) {
+	var doubted []int
+	withNode(t, func(f *fleet, node *ledger) {
+		conflicts := func() bool {
+			r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(wideItems("d", 1, 2))).WithContext(f.arrive())
+			r.Header.Set("Idempotency-Key", "k")
+			outcome := orPanic(Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, node.limits))
+			defer outcome.release()
+			return outcome.items[0].conflict() != nil
+		}
+		f.send(node, documents(7))
+		conflicts()
+		f.deleteWhere(node, "id = 7")
+		if conflicts() {
+			f.t.Fatal("it gets 409 before the erasure")
+		}
+		f.erase(hasID(7))
+		if conflicts() {
+			doubted = []int{1}
+		}
+		f.wantOnce([]int{1})
+	})
+	expectNone(t, "IDS5", "%v get 409, though they are there", doubted)
 }
 
 func TestARepeatThatWasHeldFromJustBeforeADropStaysDropped(t *testing.T) {

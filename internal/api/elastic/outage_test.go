@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -16,10 +17,10 @@ import (
 )
 
 // timesAfterOutage returns how often a healthy index has its document once a request has failed so many times, ten minutes apart.
-func timesAfterOutage(t *testing.T, healthy string, failures int) int {
+func timesAfterOutage(t *testing.T, healthy string, failures int, start func(*testing.T) *fleet) int {
 	var stored map[int]int
 	simtime.Test(t, func(t *testing.T) {
-		f := newFleet(t)
+		f := start(t)
 		node := f.add(quota.Limits{})
 		ctx, cancel := context.WithCancel(t.Context())
 		var running sync.WaitGroup
@@ -60,7 +61,7 @@ func timesAfterOutage(t *testing.T, healthy string, failures int) int {
 func TestAHealthyIndexCountsOnceAfterAnothersLongOutage(t *testing.T) {
 	for _, healthy := range []string{documents(0), wideItems("d", 0, 1)} {
 		for _, failures := range []int{8, 20} {
-			if times := timesAfterOutage(t, healthy, failures); times != 1 {
+			if times := timesAfterOutage(t, healthy, failures, newFleet); times != 1 {
 				t.Errorf("after %d failures the healthy index has its document %d times", failures, times)
 			}
 		}
@@ -93,7 +94,20 @@ func TestSavedSlicesCountOnceAfterALaterOneHasFailedForLong(t *testing.T) {
 
 func TestAHealthyIndexCountsOnceAfterAnothersOutageOfOverADay(t *testing.T) {
 	isolate.ExpectFailure(t, "PRB1", isolate.Limits{}, func(t *testing.T) {
-		if times := timesAfterOutage(t, documents(0), 160); times != 1 {
+		if times := timesAfterOutage(t, documents(0), 160, newFleet); times != 1 {
+			t.Errorf("the healthy index has its document %d times", times)
+		}
+	})
+}
+
+func TestAHealthyIndexCountsOnceWhileKeysAreShortOfRoom(t *testing.T) {
+	cramped := func(t *testing.T) *fleet {
+		f, memory := newFleet(t), shard.NewLedger(8*shard.KeyBytes)
+		f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return memory.NewMachine(fleetLayout, s) })
+		return f
+	}
+	isolate.ExpectFailure(t, "PRB1", isolate.Limits{}, func(t *testing.T) {
+		if times := timesAfterOutage(t, wideItems("d", 0, 1), 20, cramped); times != 1 {
 			t.Errorf("the healthy index has its document %d times", times)
 		}
 	})
