@@ -23,3 +23,5 @@ Where the cast finds nothing, the search compares `to_jsonb` with the label's fe
 The dataset's audit trail has the earlier expressions of its derived fields, and these are searched too. A label counts as not sought if it was computed over a derived field that has changed since, or is older than all of a full trail. It then waits for an answer, as in [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md).
 
 A first version compared with `jsonb` parameters. It ended no alert of a rule with 1,000 dates, and few of one with labels such as `[1e999]`. Comparing the JSON's text ended just the right ones.
+
+The tests first dropped the lookup table under running rules, and failed twice in 20 runs. A drop empties a table before it ends it, so a query in between has no rows, and such an answer ends the alerts. They now pause the rules first.

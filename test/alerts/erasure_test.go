@@ -362,12 +362,12 @@ func unnestedLabels(t *testing.T, me tenant) {
 }
 
 // DRV5. A cast to text writes these labels otherwise than an answer does. The queries fail once their lookup table is gone.
-func typedLabels(t *testing.T, me tenant) {
+func typedLabels(_ *testing.T, me tenant) {
 	me.send(`{"who": "ada", "day": "2026-03-20T01:00:00.5Z", "n": 1, "attrs": {"user": "a"}}`, `{"who": "bob", "day": "2026-03-21T01:00:00.5Z", "n": 2, "attrs": {"user": "b"}}`)
 	me.addUsers("watched")
 	me.derive(map[string]string{"price": "n * 1.50"})
 	days, instants := [2]string{"2026-03-20T00:00:00Z", "2026-03-21T00:00:00Z"}, [2]string{"2026-03-20T01:00:00.5Z", "2026-03-21T01:00:00.5Z"}
-	var remaining []string
+	var names, remaining []string
 	for expression, labels := range map[string][2]string{
 		"day::date": days, "price": {"1.5", "3"}, "day::timestamp": instants, "day::timestamptz": instants, "attrs->>'user'": {"a", "b"},
 		"round(n::numeric, 2)": {"1", "2"}, "(n * 0.1)::real": {"0.10000000149011612", "0.20000000298023224"},
@@ -376,13 +376,23 @@ func typedLabels(t *testing.T, me tenant) {
 		name := fmt.Sprint("r", len(remaining))
 		me.put(client.Rule{Name: name, SQL: "SELECT " + expression + " AS l FROM d WHERE who IN (SELECT who FROM watched) GROUP BY 1", Every: "1s"})
 		me.awaitHistory(name, "firing l="+labels[0]+", firing l="+labels[1])
-		remaining = append(remaining, labels[1])
+		names, remaining = append(names, name), append(remaining, labels[1])
 	}
-	me.must(me.DropDataset(t.Context(), "watched"))
+	me.breakQueries(names...)
 	me.deleteUser("d", "ada")
 	for i, label := range remaining {
-		me.awaitHistory(fmt.Sprint("r", i), "firing l=[erased], firing l="+label+", resolved l=[erased]")
+		me.awaitHistory(names[i], "firing l=[erased], firing l="+label+", resolved l=[erased]")
 	}
+}
+
+// breakQueries drops the rules' lookup table. It pauses them, since a drop empties the table first, and an answer then would end their alerts.
+func (me tenant) breakQueries(rules ...string) {
+	for _, name := range rules {
+		rule := me.awaitState(name, "firing").Rule
+		rule.Paused = true
+		me.put(rule)
+	}
+	me.must(me.DropDataset(me.t.Context(), "watched"))
 }
 
 func (me tenant) derive(fields map[string]string) {
@@ -391,7 +401,7 @@ func (me tenant) derive(fields map[string]string) {
 }
 
 // DRV5. No search can tell which of the labels of nested is gone, so that waits for an answer.
-func labelsOfFormerDerivedFields(t *testing.T, me tenant) {
+func labelsOfFormerDerivedFields(_ *testing.T, me tenant) {
 	me.addUsers("d")
 	me.addUsers("watched")
 	me.derive(map[string]string{"removed": "upper(who)", "changed": "upper(who)", "nested": "trim(changed)"})
@@ -401,7 +411,7 @@ func labelsOfFormerDerivedFields(t *testing.T, me tenant) {
 	}
 	me.put(client.Rule{Name: "witness", SQL: "SELECT nested AS l, who FROM d WHERE who IN (SELECT who FROM watched)", Every: "1s"})
 	me.awaitHistory("witness", "firing l=ADA who=ada, firing l=BOB who=bob")
-	me.must(me.DropDataset(t.Context(), "watched"))
+	me.breakQueries("removed", "changed", "nested", "witness")
 	me.derive(map[string]string{"changed": "md5(who)", "nested": "trim(changed)"})
 	me.deleteUser("d", "ada")
 	for _, field := range []string{"removed", "changed"} {
