@@ -4,7 +4,7 @@
 - Kind: lost data
 - Found by: a model's review
 - Test: `TestRsyslogIsToldOfEachLineThatLeavesNothing` in internal/api/elastic
-- Cost: such a reply writes nothing to an `errorfile` with `erroronly`, and `retryfailures` does not see its lines. If rsyslog's own messages go to a forbidden index, each causes the next
+- Cost: such a reply writes nothing to an `errorfile` with `erroronly` or `interleaved` ([ZAP4](zap4-rsyslog-reported-its-own-reports.md)), and `retryfailures` does not see its lines
 
 ## Cause
 
