@@ -23,14 +23,15 @@ A model that wrote none of the fixes read the changes to existing tests since 97
 | The checker's `unknown_fields` | The default refuses more, and any 400 is a violation |
 | `TestARequestWhoseWindowDoesNotFit…`, and those of PRB1, LST3 and IDS5 | Their earlier forms now pass. The expected failures have harder cases |
 | `TestAnUnnestedLabelIsErasedWithoutAnAnswer` is gone | Its mock has no fields, so it could never pass. `unnestedLabels` has the case on real processes |
-| `restoreToWhenAFired`, LED6's test, and the writer's stories | The same steps and checks, and more cases |
+| `TestANodeLearnsWhatOthersHaveStored` | It had required that a quota be passed. `TestTheLimitOnKeysHoldsOnANodeWithoutASurvey` has its exact count |
+| `restoreToWhenAFired`, the tests of LED6, rewinds and syslog connections, and the writer's stories | The same steps and checks, and more cases |
 
 ## An outside tester's probes
 
 | Probe | Verdict |
 | --- | --- |
 | P179 | Stricter. Its marker was on no disk even before the fault, so one check had to fail and the other to pass |
-| CI10 | Looser: it drops the tenant, where it had deleted the dashboards, and so passes beside the bug that it found (AUD6) |
+| CI10 | Looser: it drops the tenant, where it had deleted the dashboards, and so passes beside the bug that it found (AUD6). Written anew with its first steps, it fails at 3877280e. The first run's refused connections did not come again in 13 minutes, and are unexplained |
 
 ## Pages that claimed too much
 
