@@ -12,6 +12,7 @@ A model that wrote none of the fixes read the changes to existing tests since 97
 | The expected failures of KN19, NZ2 and an edited rule's unnested label gave way to cases that pass | The originals still fail, on what earlier versions wrote. They are expected failures again |
 | The two of OPS20 put every shard on guard | Put back, and they pass |
 | `TestATailsPinLasts…` wants the opposite after one delete | Left: that is KN14's fix, and the original fails. The pin must still be gone after 9 minutes |
+| DRV5's two tests pause their rules, after 2 failures in 20 | Left. The checks are the same, and a drop is not said to be atomic. They no longer have an `unknown` rule. By reading, `untraced` and `unnested` have the same race |
 
 ## As strict, or stricter
 
