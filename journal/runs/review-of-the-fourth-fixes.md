@@ -32,7 +32,7 @@ A model that wrote none of the fixes read the changes to existing tests since 97
 | Probe | Verdict |
 | --- | --- |
 | P179 | Stricter. Its marker was on no disk even before the fault, so one check had to fail and the other to pass |
-| CI10 | Looser: it drops the tenant, where it had deleted the dashboards, and so passes beside the bug that it found (AUD6). Written anew with its first steps, it fails at 3877280e. The first run's refused connections did not come again in 13 minutes, and are unexplained |
+| CI10 | Looser: it drops the tenant, where it had deleted the dashboards, and so passes beside the bug that it found (AUD6). Written anew with its first steps, it fails at 3877280e. The first run's refused connections did not come again in 13 minutes, and are unexplained. With AUD6's fix its first round passes, but in the second a delete of events got 503 on the full disks. That was one run, and is untraced |
 
 ## Pages that claimed too much
 
