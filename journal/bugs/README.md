@@ -88,6 +88,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed |
 | [REV1](rev1-a-delete-under-way-is-refused.md) | after a restore, the repeat of a delete that was under way got 409 | broken promise | fixed if the backup has the delete in any shard |
 | [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | partly fixed |
+| [RIP4](rip4-returning-nodes-stopped-every-log.md) | Nodes that returned after an accepted loss stopped every log | availability | partly fixed |
 | [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed |
 | [RUN3](run3-survivors-of-a-loss-counted-twice.md) | After an accepted loss, surviving documents with an `_id` counted twice when they were sent again | wrong answer | partly fixed |

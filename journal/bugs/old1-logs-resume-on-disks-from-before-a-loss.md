@@ -24,3 +24,5 @@ A first version also held back the superseded log itself, and `TestWhatWasGivenU
 
 A busy log is on a, b and c, and an idle one on d, e and f. After a power cut b's disk is empty, c is silent, and a lacks records that a client has seen.
 In one history a was only behind, and the idle log must resume by itself. In the other all disks were rolled back to such a moment. The disks and the clients that answer are the same in both.
+
+While a log node is silent, an earlier history holds back no other log either, since its replicas may only have been left behind ([RIP4](rip4-returning-nodes-stopped-every-log.md)).

@@ -107,6 +107,22 @@ func TestAnIdleLogWaitsBesideThoseThatAreSuperseded(t *testing.T) {
 	l.check()
 }
 
+// RIP4. Some logs have gone on with log-3 alone, and their other replicas were only left behind.
+func TestNodesThatReturnAfterALossHoldBackNoIntactLog(t *testing.T) {
+	t.Parallel()
+	l := start(t, client.Settings{Autoscale: fixed}, "--shards=16", "--log=5", "--query=1")
+	l.configure(client.Settings{Partitions: 16})
+	l.powerCut(func() {}, "log-1", "log-2")
+	l.operate(true, "recover --accept-loss", "Every log serves")
+	l.check()
+	l.powerCut(func() {}, "log-3")
+	harness.Eventually(t, "a log of the two nodes that saw the loss resumes", func() error {
+		fourth, err4 := l.Node("log-4").Metric("shardlog_log_sequencers")
+		fifth, err5 := l.Node("log-5").Metric("shardlog_log_sequencers")
+		return cmp.Or(err4, err5, above(fourth+fifth, 0))
+	})
+}
+
 // swapLogDisks stops the log nodes, copies their disks, takes those steps, and starts them. It returns the steps that put the copies back.
 func (l *ledger) swapLogDisks(steps []func()) (putBack []func()) {
 	for _, n := range l.Role("log") {

@@ -63,7 +63,8 @@ func (n *Node) onSeen(positions map[logtypes.Shard]logtypes.Position, surveys []
 		n.seen.positions[shard] = max(n.seen.positions[shard], pos)
 	}
 	n.seen.asking, n.seen.freshUntil = false, n.now+answerLasts
-	onOldDisks := recovery.OnOldDisks(surveys, n.seen.positions, n.seen.onOldDisks)
+	someAway := slices.ContainsFunc(n.peers, func(p *peer) bool { return p.mayHoldLogs && !p.alive })
+	onOldDisks := recovery.OnOldDisks(surveys, n.seen.positions, n.seen.onOldDisks, someAway)
 	released := len(n.seen.onOldDisks) > 0 && len(onOldDisks) == 0
 	n.seen.onOldDisks = onOldDisks
 	n.each(func(r *replica) {

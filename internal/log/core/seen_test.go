@@ -2,6 +2,7 @@ package core
 
 import (
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -68,8 +69,25 @@ func TestALogWithoutAnIntactMajorityShowsOldDisks(t *testing.T) {
 	old := recovery.Replica{State: recovery.Recovering, Last: recovery.EntryID{Epoch: 1, Position: 50}, Committed: recovery.Voters{Position: 1, Names: []string{"a", "b", "c"}}}
 	surveys := []recovery.Survey{{Node: "a", Replicas: []recovery.Replica{old}}, {Node: "b"}, {Node: "c", Silence: "down"}}
 	isolate.ExpectFailure(t, "OLD1", isolate.Limits{}, func(t *testing.T) {
-		if len(recovery.OnOldDisks(surveys, map[logtypes.Shard]logtypes.Position{0: 100}, nil)) == 0 {
+		if len(recovery.OnOldDisks(surveys, map[logtypes.Shard]logtypes.Position{0: 100}, nil, true)) == 0 {
 			t.Error("the idle logs may resume")
+		}
+	})
+}
+
+// Log 0 has gone on with c alone after an accepted loss. The control log has lost nothing, and all of its voters answer.
+func TestALogThatWasLeftBehindMakesNoOtherSeemLossy(t *testing.T) {
+	surveys := []recovery.Survey{{Node: "c", Silence: "down"}}
+	for _, node := range []string{"a", "b"} {
+		behind := recovery.Replica{State: recovery.Recovering, Last: recovery.EntryID{Epoch: 1, Position: 50}, Committed: recovery.Voters{Position: 1, Names: []string{"a", "b", "c"}}}
+		whole := behind
+		whole.Shard, whole.Committed.Names = logtypes.Control, []string{"a", "b"}
+		surveys = append(surveys, recovery.Survey{Node: node, Replicas: []recovery.Replica{behind, whole}})
+	}
+	isolate.ExpectFailure(t, "RIP4", isolate.Limits{}, func(t *testing.T) {
+		seen := recovery.Seen{Positions: map[logtypes.Shard]logtypes.Position{0: 1 << 40}}
+		if first := recovery.NewPlan(surveys, 1, 3, seen, time.Now()).Waiting[0]; first.Need == recovery.NeedsLoss {
+			t.Errorf("the plan has %+v", first)
 		}
 	})
 }

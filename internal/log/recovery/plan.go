@@ -100,13 +100,14 @@ func index(surveys []Survey) (byLog map[logtypes.Shard][]nodeReplica, answered m
 
 // OnOldDisks returns the logs whose disks have gone back from what clients have seen. Those that
 // were found earlier stay until some disk has that, since silence does not say that they are current.
-func OnOldDisks(surveys []Survey, seen map[logtypes.Shard]logtypes.Position, earlier []logtypes.Shard) (logs []logtypes.Shard) {
+// While some log node is away, a superseded log shows nothing, since it may have gone on there.
+func OnOldDisks(surveys []Survey, seen map[logtypes.Shard]logtypes.Position, earlier []logtypes.Shard, someAway bool) (logs []logtypes.Shard) {
 	byLog, answered := index(surveys)
 	known := slices.AppendSeq(slices.Clone(earlier), maps.Keys(byLog))
 	slices.Sort(known)
 	for _, shard := range slices.Compact(known) {
 		v := newLogView(byLog[shard], seen[shard])
-		if v.onOldDisks(answered) || !v.reachesSeen() && slices.Contains(earlier, shard) {
+		if v.onOldDisks(answered) && !(someAway && v.superseded()) || !v.reachesSeen() && slices.Contains(earlier, shard) {
 			logs = append(logs, shard)
 		}
 	}
