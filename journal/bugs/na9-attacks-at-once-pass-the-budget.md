@@ -1,8 +1,8 @@
 # NA9: Several attacks at once take a node somewhat past its memory budget
 
-- Status: partly fixed: open for query nodes, whose one peak past the budget did not come again, so no test shows it
+- Status: partly fixed: open for query nodes, whose one peak past the budget did not come again
 - Kind: crash
-- Test: `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic
+- Test: `TestAnIngestNodesBoundsAddUpToItsBudget` in internal/node, `TestStrangersGiveWayToALargeRequest` and `TestTheLargestBatchFitsBesideATenantsConnections` in internal/api, `TestAConvertedRequestStaysUnderTheCeiling` in internal/ingest/memory, `TestARequestAndItsBatchesShareANodesMemory` in internal/api/elastic. `TestAQueryNodeKeepsItsBudgetUnderSeveralAttacks` in test/known is expected to fail, but has not shown the bug: its one run peaked at 484 MiB. It has no waves of connections
 - Cost: When an ingest node is nearly full, idle connections and those without a token are closed after 250 ms, down to the newest 256, and a large request may wait that long for each buffer. Requests get 429 when all together have filled the node, so the costliest 64 MiB body is refused at 512 MiB for as long as about 800 others are in progress. A shipper's request that could never fit a node together with its batch gets 413, where it used to pass the budget. The batches of one `_bulk` are saved 4 MiB at a time
 
 ## How it showed

@@ -96,6 +96,22 @@ func Run(target Target, names []string, each time.Duration, record *history.Reco
 	return err
 }
 
+// AtOnce makes the named attacks side by side, each as a tenant of its own, and judges nothing.
+func AtOnce(ctx context.Context, target Target, names ...string) error {
+	var parts []func()
+	for _, a := range attacks {
+		if slices.Contains(names, a.name) {
+			t, err := target.newTenant(fmt.Sprint("hostile_", len(parts)))
+			if err != nil {
+				return err
+			}
+			parts = append(parts, func() { a.run(ctx, t) })
+		}
+	}
+	together(parts...)
+	return nil
+}
+
 func (target Target) checkMemory(during string, record *history.Recorder) string {
 	peaks := target.PeakMemory()
 	byRole := map[string]float64{}
