@@ -325,16 +325,22 @@ func labelsOfAnEarlierQuery(_ *testing.T, me tenant) {
 	me.awaitHistory("r", "firing a=[erased] b=[erased] c=eu, firing a=bob b=BOB c=eu, resolved a=[erased] b=[erased] c=eu")
 }
 
+// addIgnored makes a lookup table that lets everyone through. A query during its drop may find it empty, which changes no answer.
+func (me tenant) addIgnored() {
+	_, err := me.Send(me.t.Context(), "ignored", client.Batch{Body: []byte(`{"who": "nobody"}`)})
+	me.must(err)
+}
+
 // PRB5. The queries fail while their lookup table is gone.
 func labelsThatOnlyAnAnswerHas(t *testing.T, me tenant) {
-	const from = " FROM (SELECT who, who AS alias FROM users) u WHERE who IN (SELECT who FROM watched)"
+	const from = " FROM (SELECT who, who AS alias FROM users) u WHERE who NOT IN (SELECT who FROM ignored)"
 	me.addUsers("users")
-	me.addUsers("watched")
+	me.addIgnored()
 	me.put(client.Rule{Name: "r", SQL: "SELECT upper(alias) AS name" + from, Every: "1s"})
 	me.put(client.Rule{Name: "witness", SQL: "SELECT upper(alias) AS name, who" + from, Every: "1s"})
 	me.awaitHistory("r", "firing name=ADA, firing name=BOB")
 	me.awaitHistory("witness", "firing name=ADA who=ada, firing name=BOB who=bob")
-	me.must(me.DropDataset(t.Context(), "watched"))
+	me.must(me.DropDataset(t.Context(), "ignored"))
 	me.awaitState("r", "unknown")
 	me.awaitState("witness", "unknown")
 	me.deleteUser("users", "ada")
@@ -347,14 +353,14 @@ func labelsThatOnlyAnAnswerHas(t *testing.T, me tenant) {
 // PRB5.
 func unnestedLabels(t *testing.T, me tenant) {
 	me.send(`{"who": "x", "to": ["ada", "bob"]}`, `{"who": "y", "to": ["cy", "bob"]}`)
-	me.addUsers("watched")
+	me.addIgnored()
 	rules := map[string]string{"from": `d, unnest(d."to") AS name`, "edited": `d, unnest("to") AS name`}
 	for name, from := range rules {
-		me.put(client.Rule{Name: name, SQL: "SELECT DISTINCT name FROM " + from + " WHERE name IN (SELECT who FROM watched)", Every: "1s"})
+		me.put(client.Rule{Name: name, SQL: "SELECT DISTINCT name FROM " + from + " WHERE name <> 'cy' AND name NOT IN (SELECT who FROM ignored)", Every: "1s"})
 		me.awaitHistory(name, "firing name=ada, firing name=bob")
 	}
-	me.put(client.Rule{Name: "edited", SQL: "SELECT count(*) FROM watched", Every: "1s", Paused: true})
-	me.must(me.DropDataset(t.Context(), "watched"))
+	me.put(client.Rule{Name: "edited", SQL: "SELECT count(*) FROM ignored", Every: "1s", Paused: true})
+	me.must(me.DropDataset(t.Context(), "ignored"))
 	me.deleteUser("d", "x")
 	for name := range rules {
 		me.awaitHistory(name, "firing name=[erased], firing name=bob, resolved name=[erased]")
