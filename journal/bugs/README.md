@@ -344,7 +344,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RIP2](rip2-one-datasets-search-stood-for-anothers.md) | A failing rule's alerts were resolved after a search that had failed in their dataset | wrong answer | fixed |
 | [RIP3](rip3-a-deletes-copies-were-unchecked-after-the-period.md) | After `--end-replays`, the repeat of a delete that its home had kept took later events | lost data | fixed |
 | [RUN1](run1-a-rewind-undid-a-right-expiry.md) | A rewind undid an expiry from before the leap | deleted data returns | fixed |
-| [RUN2](run2-a-rewind-left-labels-in-the-future.md) | After a rewind, deletes missed the labels that wrong clocks had dated | broken promise | fixed |
+| [RUN2](run2-a-rewind-left-labels-in-the-future.md) | After a rewind, deletes missed the labels that wrong clocks had dated | broken promise | partly fixed |
 | [SHP3](shp3-array-of-approximate-percentiles.md) | an array of `approx_percentile` was a label, so a rule with `for` might never fire | missed alert | fixed |
 | [SHP4](shp4-array-chosen-by-a-percentile.md) | an array of names that a percentile ordered or filtered vanished from its alert | missed alert | fixed |
 | [SHP5](shp5-another-columns-filter.md) | A rule's chart applied another column's `FILTER` | wrong answer | fixed |
