@@ -137,7 +137,8 @@ func TestAnEndAfterARewindResolvesItsIncident(t *testing.T) {
 		defer pagerDuty.Close()
 		firstKey := func(action string) (key any) {
 			harness.Eventually(t, "PagerDuty gets a "+action, func() error {
-				if key, _ = keys.Load(action); key == nil {
+				key, _ = keys.Load(action)
+				if key == nil {
 					return fmt.Errorf("it has no %s", action)
 				}
 				return nil
