@@ -253,15 +253,9 @@ func (w *SourceWriter) save(ctx context.Context, b SourceBatch, before *pendingB
 
 // readStart returns when the source began, or nothing if that can't be read.
 func (w *SourceWriter) readStart(ctx context.Context) string {
-	started, _ := w.client.SourceStarted(ctx, w.dataset, w.source)
-	return started
-}
-
-// SourceStarted returns when a source's first batch arrived, in RFC 3339. It is empty if the node does not say.
-func (c *Client) SourceStarted(ctx context.Context, dataset, source string) (string, error) {
 	var reply struct{ Started string }
-	err := c.callJSON(ctx, call{method: http.MethodGet, path: sourcePath(dataset, source) + "?started=true"}, nil, &reply)
-	return reply.Started, err
+	_ = w.client.callJSON(ctx, call{method: http.MethodGet, path: sourcePath(w.dataset, w.source) + "?started=true"}, nil, &reply)
+	return reply.Started
 }
 
 // await returns once no more than so many batches are in flight, or one has failed.

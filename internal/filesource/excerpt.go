@@ -130,16 +130,6 @@ func (j *job) checkExcerpt(ctx context.Context, id *identity, file *comparison) 
 	return id.refusal(editedCopy)
 }
 
-// isTypedAlike reports whether a source's events are known to have the types that the file has now. If the dataset can't be asked, the file's age tells.
-func (j *job) isTypedAlike(ctx context.Context, source string) bool {
-	if has := j.hasFirstEvent(ctx); !j.cannotQuery || j.file.Modified.IsZero() {
-		return has
-	}
-	text, _ := j.Client.SourceStarted(ctx, j.Dataset, source) // without it, nothing is known
-	started, err := time.Parse(time.RFC3339Nano, text)
-	return err == nil && j.file.Modified.Before(started)
-}
-
 // hasFirstEvent reports whether the dataset is known to have the file's first event, with the types that it has now.
 func (j *job) hasFirstEvent(ctx context.Context) (has bool) {
 	_ = j.file.Each(func(e eventfile.Event) error {

@@ -137,7 +137,7 @@ func (j *job) claim(ctx context.Context, id *identity, file *comparison) error {
 		err = j.checkExcerpt(ctx, id, file)
 	}
 	if err == nil && id.saved > 0 {
-		err = j.file.Resuming(int64(j.lastLength(id, file, func() bool { return j.isTypedAlike(ctx, id.source.name) })))
+		err = j.file.Resuming(int64(j.lastLength(id, file, func() bool { return j.hasFirstEvent(ctx) })))
 	} else if err == nil {
 		err = j.reserve(ctx, id.source.name, file)
 	}

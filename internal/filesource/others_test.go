@@ -1,13 +1,8 @@
 package filesource
 
 import (
-	"fmt"
-	"net/http"
-	"net/http/httptest"
 	"testing"
-	"time"
 
-	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/eventfile"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -41,27 +36,6 @@ func TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole(t *testing.T) {
 	}
 }
 
-// UPG2
-func TestWithoutTheQueryScopeAFileThatIsOlderThanItsSourceIsTypedAlike(t *testing.T) {
-	started := time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintf(w, `{"started": %q}`, started.Format(time.RFC3339))
-	}))
-	defer node.Close()
-	api, err := client.New(client.Config{URLs: []string{node.URL}, Token: "t"})
-	if err != nil {
-		t.Fatal(err)
-	}
-	for age, want := range map[time.Duration]bool{time.Second: true, -time.Second: false} {
-		j := job{Sender: &Sender{Client: api, Dataset: "d", cannotQuery: true}}
-		j.file = File{Modified: started.Add(-age), Each: func(func(eventfile.Event) error) error { return nil }}
-		if j.isTypedAlike(t.Context(), "s") != want {
-			t.Errorf("a file that is %v older: want %t", age, want)
-		}
-	}
-}
-
-// Its age is not known, as that of a copy is not.
 func TestSuchAFileIsResumedWithoutTheQueryScope(t *testing.T) {
 	file, name := comparisonOf([]int{1, 2, 3, 4}), sourceName(sum{1}, 0)
 	stored, err := file.sampleAs(name)
@@ -70,7 +44,7 @@ func TestSuchAFileIsResumedWithoutTheQueryScope(t *testing.T) {
 	}
 	j := job{Sender: &Sender{files: map[string]description{name: {sample: stored}}, cannotQuery: true}, last: pathNote{source: name}}
 	j.file.Each = func(visit func(eventfile.Event) error) error { return visit(eventfile.Event{JSON: []byte(`{"n":1}`)}) }
-	got := j.lastLength(&identity{source: &candidate{name: name}, saved: 2}, file, func() bool { return j.isTypedAlike(t.Context(), name) })
+	got := j.lastLength(&identity{source: &candidate{name: name}, saved: 2}, file, func() bool { return j.hasFirstEvent(t.Context()) })
 	isolate.ExpectFailure(t, "UPG2", isolate.Limits{}, func(t *testing.T) {
 		if got != 4 {
 			t.Errorf("it is typed by %d rows", got)

@@ -94,6 +94,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RUN3](run3-survivors-of-a-loss-counted-twice.md) | After an accepted loss, surviving documents with an `_id` counted twice when they were sent again | wrong answer | partly fixed |
 | [SHP1](shp1-a-burst-of-equal-lines.md) | a burst of equal lines through rsyslog was mostly lost, with 201 for each | lost data | partly fixed |
 | [SHP2](shp2-a-quota-on-one-index.md) | a quota on one index made rsyslog's lines for the others count twice | wrong answer | partly fixed |
+| [ZAP7](zap7-an-old-mtime-hid-a-change-of-type.md) | A CSV that d33a325 began was resumed with other types if its mtime was old | wrong answer | fixed |
 | [ZAP2](zap2-a-replacement-forked-a-file.md) | After a replacement by its copy, what a file gained was saved twice | wrong answer | fixed |
 | [ZAP3](zap3-one-line-stripped-all-stand-ins.md) | One line with a name twice cost all stand-ins of its request their fields | deleted data stays | fixed |
 | [ZAP4](zap4-rsyslog-reported-its-own-reports.md) | One refused line made rsyslog report its own reports without end | broken promise | partly fixed |

@@ -1,9 +1,9 @@
 # UPG2: a CSV that d33a325 had begun was not resumed
 
-- Status: partly fixed: without the query scope a file that was copied or touched since can still need `--text`
+- Status: partly fixed: without the query scope it can still need `--text`
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` and `TestWithoutTheQueryScopeAFileThatIsOlderThanItsSourceIsTypedAlike` in internal/filesource. Expected to fail: `TestSuchAFileIsResumedWithoutTheQueryScope`
+- Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` in internal/filesource. Expected to fail: `TestSuchAFileIsResumedWithoutTheQueryScope`
 - Cost: if such a file also gained a few rows that change a type, and none of them is sampled, it gets only d33a325's warning
 
 ## How it showed
@@ -16,10 +16,14 @@ The [check of types](kn6-a-grown-csv-changes-a-columns-type.md) takes the file's
 
 ## Fix
 
-d33a325 wrote the whole file's sample before the first batch. If that is still the file's, and either it or the path's note shows that the run was cut short, the file was typed as a whole. A saved event must have its present types too. If the dataset can't be asked, the file must be older than its source's first batch. A sender's clock that is behind can hide a change from that, and the file then gets only d33a325's warning.
+d33a325 wrote the whole file's sample before the first batch. If that is still the file's, and either it or the path's note shows that the run was cut short, the file was typed as a whole.
 
 ## What is left
 
-In one history d33a325 typed a column as text, for a late row, and was interrupted. In the other it typed it as numbers and was interrupted, and that row, which the sample misses, was added afterwards. If the first file was then copied, the files, their ages and all their sources are the same. Only the saved events differ, and a token without the query scope may not read those. So `send` refuses, and names the flag.
+In one history d33a325 typed a column as text, for a late row, and was interrupted. In the other it typed it as numbers and was interrupted, and that row, which the sample misses, was added afterwards. The file and all its sources are the same. Only the saved events differ, and a token without the query scope may not read those. So `send` refuses, and names the flag.
 
-A node could tell the two apart. That needs a call which shows a token with only the ingest scope what is saved, and was not tried.
+A node could tell the two apart. That needs a new call, and was not tried.
+
+## An attempt that failed
+
+9ff428f4 took a file for unchanged if its mtime was before its source's first batch. A longer version that keeps an old mtime passed too, and was saved with other types ([ZAP7](zap7-an-old-mtime-hid-a-change-of-type.md)). That is worse than a refusal, so it was undone.
