@@ -39,32 +39,16 @@ func (n *Node) Confirm(ctx context.Context, t Tenant, r Repeat) ([]writer.Fate, 
 	for row, fate := range fates {
 		if fate == writer.Lost {
 			lazymap.Put(&lost, events[row], true)
-		}
-	}
-	if lost == nil {
-		return fates, nil
-	}
-	receipt, err := n.Ingest(ctx, t, Request{ // Their claims make them count once, so any unused key will do.
-		Dataset: r.Dataset, Key: rand.Text(), Format: r.Format, Body: bytes.NewBuffer(r.Text), Text: r.Text, Length: int64(len(r.Text)),
-		Prepaid: true, ConversionBytes: r.ConversionBytes, Identity: r.Identity, lost: lost,
-	})
-	var now []writer.Fate
-	if err == nil {
-		_, now, err = n.fates(ctx, t, id, r)
-	}
-	if err != nil {
-		return nil, classify(err)
-	}
-	for row, fate := range fates {
-		switch {
-		case fate != writer.Lost:
-		case receipt.HasSaved(row) || now[row] == writer.Kept:
 			fates[row] = writer.Kept
-		default: // it was left to an equal row
-			fates[row] = writer.Untraced
 		}
 	}
-	return fates, nil
+	if lost != nil { // Their claims make them count once, so any unused key will do.
+		_, err = n.Ingest(ctx, t, Request{
+			Dataset: r.Dataset, Key: rand.Text(), Format: r.Format, Body: bytes.NewBuffer(r.Text), Text: r.Text, Length: int64(len(r.Text)),
+			Prepaid: true, ConversionBytes: r.ConversionBytes, Identity: r.Identity, lost: lost,
+		})
+	}
+	return fates, err
 }
 
 func (n *Node) fates(ctx context.Context, t Tenant, id shard.DatasetID, r Repeat) (_ []shard.EventID, fates []writer.Fate, err error) {

@@ -129,11 +129,6 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 	if err := n.datasets.ResolveClaims(ctx, b.dataset, b.Date, &b.claims); err != nil {
 		return Receipt{}, err
 	}
-	if b.claims.NeedsSearch() && !b.isAllRepeats() {
-		if err := n.leaveOutSurvivors(ctx, b); err != nil {
-			return Receipt{}, err
-		}
-	}
 	if b.isAllRepeats() {
 		return n.saveReceiptOnly(ctx, b)
 	}
@@ -142,20 +137,6 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 	}
 	b.dropBlock()
 	return Receipt{}, err
-}
-
-func (n *Node) leaveOutSurvivors(ctx context.Context, b *batch) error {
-	b.dropBlock()
-	b.rowIDs = []shard.EventID{}
-	defer func() {
-		b.dropBlock()
-		b.rowIDs = nil
-	}()
-	whole, err := n.build(ctx, []*batch{b})
-	if err != nil {
-		return err
-	}
-	return n.datasets.LeaveOutSurvivors(ctx, b.dataset, whole, b.rowIDs, &b.claims)
 }
 
 func (b *batch) allHaveIDs() bool { return b.rows > 0 && b.leftOut+len(b.claims.Events) == b.rows }

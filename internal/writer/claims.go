@@ -35,8 +35,6 @@ type Claims struct {
 
 	abandoned []shard.BlobID
 	patience  time.Duration
-	// These are the epochs in which it was last told to look for survivors, and did: see survivors.go.
-	doubtedIn, searchedIn shard.Epoch
 }
 
 type seenRoom struct {

@@ -156,8 +156,8 @@ type repeat struct {
 }
 
 // asSaved returns the fingerprint that a row would have got in a batch with that arrival.
-func (b *Block) asSaved(p fingerprint, arrival int64) fingerprint {
-	if slices.Contains(b.Arrivals, p.time) {
+func (r *repeat) asSaved(p fingerprint, arrival int64) fingerprint {
+	if slices.Contains(r.block.Arrivals, p.time) {
 		p.time = cmp.Or(arrival, anyTime)
 	}
 	return p
@@ -259,7 +259,7 @@ func (r *repeat) markAbsent(ctx context.Context, at logtypes.Shard, holders []*H
 	wanted, owed, seen := map[int]fingerprint{}, map[fingerprint]int{}, map[shard.EventID]bool{}
 	for _, holder := range holders {
 		for _, row := range r.rowsOf[holder] {
-			p, e := r.block.asSaved(prints[row], holder.arrival), r.events[row]
+			p, e := r.asSaved(prints[row], holder.arrival), r.events[row]
 			if !seen[e] && r.fates[row] != Removed {
 				owed[p]++
 			}
@@ -305,7 +305,7 @@ func (r *repeat) markLost(ctx context.Context) error {
 	wanted := map[int]fingerprint{}
 	for row, fate := range r.fates {
 		if fate == Untraced {
-			wanted[row] = r.block.asSaved(prints[row], 0)
+			wanted[row] = r.asSaved(prints[row], 0)
 		}
 	}
 	err = r.planning(ctx, r.id.Tenant, func() error {

@@ -68,40 +68,24 @@ type lookup struct {
 	id     shard.DatasetID
 	counts map[fingerprint]int
 	times  []int64 // ascending
-	// except, unless it is zero, is an epoch whose blocks are passed over.
-	except shard.Epoch
 	// isPartial is set if it gave up, or met a block that is lost. The counts may then be too low.
 	isPartial           bool
 	timesLeft, rowsLeft int
 }
 
+// lookUp looks in some shards for at least one fingerprint.
 func (c *Client) lookUp(ctx context.Context, id shard.DatasetID, wanted map[int]fingerprint, shards ...logtypes.Shard) (*lookup, error) {
-	l := c.newLookup(id, wanted, lookupRows)
-	return l, l.run(ctx, shards)
-}
-
-func (c *Client) newLookup(id shard.DatasetID, wanted map[int]fingerprint, moreRows int) *lookup {
-	l := &lookup{Client: c, id: id, counts: map[fingerprint]int{}, timesLeft: lookupTimes, rowsLeft: moreRows + len(wanted)}
+	l := &lookup{Client: c, id: id, counts: map[fingerprint]int{}, timesLeft: lookupTimes, rowsLeft: lookupRows + len(wanted)}
 	for _, p := range wanted {
 		l.counts[p], l.times = 0, append(l.times, p.time)
 	}
 	slices.Sort(l.times)
-	return l
-}
-
-func (l *lookup) run(ctx context.Context, shards []logtypes.Shard) error {
-	if len(l.times) == 0 {
-		return nil
-	}
 	for _, at := range shards {
 		d, err := l.blocksIn(ctx, at)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, b := range slices.Backward(d.Blocks) {
-			if l.except != 0 && b.Vintage.Epoch == l.except {
-				continue
-			}
 			err := l.search(ctx, at, b, d.DeletesFor(b))
 			if errors.Is(err, blob.ErrNotFound) || errors.Is(err, blob.ErrDamaged) || errors.Is(err, block.ErrDamaged) {
 				if now, failure := l.blocksIn(ctx, at); failure == nil && now.Block(b.ID) != nil { // no retry would read it
@@ -109,11 +93,11 @@ func (l *lookup) run(ctx context.Context, shards []logtypes.Shard) error {
 				}
 			}
 			if err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return nil
+	return l, nil
 }
 
 func (l *lookup) blocksIn(ctx context.Context, at logtypes.Shard) (*shard.Dataset, error) {

@@ -39,7 +39,6 @@ type knowledge struct {
 	// earlier is what HasEarlierReceipts last found.
 	earlier   atomic.Pointer[earlierReceipts]
 	claimRoom atomic.Pointer[seenRoom]
-	survivors atomic.Pointer[seenSurvivors]
 
 	mu      sync.Mutex
 	numbers map[string]int // of field names

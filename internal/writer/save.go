@@ -73,9 +73,6 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 		if err != nil {
 			return Saved{}, err
 		}
-		if conflicts, err := c.doubtClaims(ctx, id, record.Clearance.Epoch, &b); err != nil || conflicts != nil {
-			return Saved{Conflicts: conflicts}, err
-		}
 		record.Vintage, err = c.vintage(ctx, to, &record)
 		if err != nil {
 			return Saved{}, err

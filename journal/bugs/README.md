@@ -91,10 +91,12 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RIP4](rip4-returning-nodes-stopped-every-log.md) | Nodes that returned after an accepted loss stopped every log | availability | partly fixed |
 | [RP1](rp1-a-late-firing-outlives-its-end.md) | A `firing` that reached an Alertmanager after its `resolved` stayed for two hours | wrong answer | partly fixed |
 | [RQ1](rq1-a-stalled-node-honoured-a-revoked-token.md) | A paused or starved node honoured a revoked token | security | partly fixed |
-| [RUN3](run3-survivors-of-a-loss-counted-twice.md) | After an accepted loss, surviving documents with an `_id` counted twice when they were sent again | wrong answer | partly fixed |
+| [RUN3](run3-survivors-of-a-loss-counted-twice.md) | After an accepted loss, surviving documents with an `_id` counted twice when they were sent again | wrong answer | open |
 | [SHP1](shp1-a-burst-of-equal-lines.md) | a burst of equal lines through rsyslog was mostly lost, with 201 for each | lost data | partly fixed |
 | [SHP2](shp2-a-quota-on-one-index.md) | a quota on one index made rsyslog's lines for the others count twice | wrong answer | partly fixed |
 | [ZAP7](zap7-an-old-mtime-hid-a-change-of-type.md) | A CSV that d33a325 began was resumed with other types if its mtime was old | wrong answer | fixed |
+| [END1](end1-survivors-had-new-documents-refused.md) | After an accepted loss, new documents that equalled a survivor got 409 | lost data | fixed |
+| [END4](end4-a-new-key-was-refused-too.md) | After an accepted loss, a document that got 409 was refused under a new key too | broken promise | fixed |
 | [ZAP2](zap2-a-replacement-forked-a-file.md) | After a replacement by its copy, what a file gained was saved twice | wrong answer | fixed |
 | [ZAP3](zap3-one-line-stripped-all-stand-ins.md) | One line with a name twice cost all stand-ins of its request their fields | deleted data stays | fixed |
 | [ZAP4](zap4-rsyslog-reported-its-own-reports.md) | One refused line made rsyslog report its own reports without end | broken promise | partly fixed |

@@ -24,6 +24,7 @@ func (f *fleet) loseHome(requests func(*ledger)) {
 
 // RUN3.
 func TestDocumentsThatOutliveTheirClaimsCountOnce(t *testing.T) {
+	var twice []int
 	for _, source := range []string{`{"id":%d}`, `{"id":%d,"time":"1999-12-31T00:00:%02[1]dZ"}`} {
 		body := func(from, to int) (text string) {
 			for _, n := range between(from, to) {
@@ -53,9 +54,17 @@ func TestDocumentsThatOutliveTheirClaimsCountOnce(t *testing.T) {
 				}
 			}
 			resends.Wait()
-			f.wantOnce(between(0, 60))
+			stored := f.stored()
+			for n := range 60 {
+				if stored[n] == 2 && survived[n] == 1 {
+					twice = append(twice, n)
+				} else if stored[n] != 1 {
+					f.t.Errorf("%d counts %d times", n, stored[n])
+				}
+			}
 		})
 	}
+	expectNone(t, "RUN3", "the survivors %v count twice", twice)
 }
 
 // afterEqualDocuments has lost some of 20 requests, each with one document of that source.
@@ -72,15 +81,15 @@ func afterEqualDocuments(t *testing.T, source string, test func(f *fleet, node *
 	})
 }
 
-func TestASurvivingRowStandsForOneDocumentOfARequest(t *testing.T) {
-	afterEqualDocuments(t, `{"id":7,"time":"1999-12-31T00:00:00Z"}`, func(f *fleet, node *ledger, all string) {
-		survived := f.stored()[7]
-		for range 2 {
-			if doubted := f.doubted(node, all); len(doubted) != survived || f.stored()[7] != 20 {
-				f.t.Errorf("%d survived, %v get 409, and %d are stored", survived, doubted, f.stored()[7])
-			}
-		}
-	})
+func TestEqualSurvivorsCountOnce(t *testing.T) {
+	var twice []int
+	for _, source := range []string{`{"id":7}`, `{"id":7,"time":"1999-12-31T00:00:00Z"}`} {
+		afterEqualDocuments(t, source, func(f *fleet, node *ledger, all string) {
+			f.doubted(node, all)
+			twice = append(twice, between(20, f.stored()[7])...)
+		})
+	}
+	expectNone(t, "RUN3", "the rows %v are too many", twice)
 }
 
 func TestCommonValuesWithoutATimeAreSavedAfterALoss(t *testing.T) {
@@ -93,11 +102,22 @@ func TestCommonValuesWithoutATimeAreSavedAfterALoss(t *testing.T) {
 	})
 }
 
-func TestEqualSurvivorsWithoutATimeCountOnce(t *testing.T) {
-	var twice []int
-	afterEqualDocuments(t, `{"id":7}`, func(f *fleet, node *ledger, all string) {
-		f.doubted(node, all)
-		twice = between(20, f.stored()[7])
-	})
-	expectNone(t, "RUN3", "the rows %v are too many", twice)
+// END1, END4.
+func TestNewDocumentsThatEqualSurvivorsAreSaved(t *testing.T) {
+	for _, source := range []string{`{"id":%d}`, `{"id":%d,"time":"1999-12-31T00:00:00Z"}`} {
+		withNode(t, func(f *fleet, node *ledger) {
+			f.loseHome(func(node *ledger) {
+				for n := range 20 {
+					f.send(node, document(fmt.Sprint(n), fmt.Sprintf(source, n)))
+				}
+			})
+			for n := range 20 {
+				want := f.stored()[n] + 1
+				f.wantDoubted(node, document(fmt.Sprint(100+n), fmt.Sprintf(source, n)))
+				if got := f.stored()[n]; got != want {
+					f.t.Errorf("%d is stored %d times, want %d", n, got, want)
+				}
+			}
+		})
+	}
 }
