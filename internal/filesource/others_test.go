@@ -1,8 +1,14 @@
 package filesource
 
 import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"testing"
+	"time"
 
+	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/eventfile"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -50,4 +56,24 @@ func TestSuchAFileIsResumedWithoutTheQueryScope(t *testing.T) {
 			t.Errorf("it is typed by %d rows", got)
 		}
 	})
+}
+
+// ZAP7
+func TestAnOldFileIsNotTakenForUnchanged(t *testing.T) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(w, `{"started": "2027-01-04T09:00:00Z"}`)
+	}))
+	defer node.Close()
+	api, err := client.New(client.Config{URLs: []string{node.URL}, Token: "t"})
+	file, name := comparisonOf([]int{1, 2, 3, 4}), sourceName(sum{1}, 0)
+	stored, failure := file.sampleAs(name)
+	if err := errors.Join(err, failure); err != nil {
+		t.Fatal(err)
+	}
+	j := job{Sender: &Sender{Client: api, Dataset: "d", files: map[string]description{name: {sample: stored}}, cannotQuery: true}, last: pathNote{source: name}}
+	j.file = File{Modified: time.Unix(1, 0), Each: func(func(eventfile.Event) error) error { return nil },
+		Resuming: func(events int64) error { return fmt.Errorf("typed by %d rows", events) }}
+	if err := j.claim(t.Context(), &identity{source: &candidate{name: name}, saved: 2}, file); fmt.Sprint(err) != "typed by 2 rows" {
+		t.Error(err)
+	}
 }

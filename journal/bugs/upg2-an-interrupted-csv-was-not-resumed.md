@@ -24,6 +24,8 @@ In one history d33a325 typed a column as text, for a late row, and was interrupt
 
 A node could tell the two apart. That needs a new call, and was not tried.
 
+A `send --again` that d33a325 began can be refused as an edited copy when it is resumed with the query scope. The error names `--allow-overlap`. No fix was tried for that, and no test shows it.
+
 ## An attempt that failed
 
 9ff428f4 took a file for unchanged if its mtime was before its source's first batch. A longer version that keeps an old mtime passed too, and was saved with other types ([ZAP7](zap7-an-old-mtime-hid-a-change-of-type.md)). That is worse than a refusal, so it was undone.
