@@ -99,6 +99,8 @@ type account struct {
 	// spreading admits claims without the lock, and spreadBytes adds up those since the survey began.
 	spreading   atomic.Pointer[spreading]
 	spreadBytes atomic.Int64
+	// lookingUp is held by a costly search: see lookup.go.
+	lookingUp chan struct{}
 	// lock is a mutex that a caller can give up on. It guards the fields below.
 	lock   chan struct{}
 	survey *survey
@@ -124,7 +126,7 @@ func (c *Client) account(tenant shard.TenantID) *account {
 		if len(c.accounts) >= maxKnown {
 			clear(c.accounts)
 		}
-		a = &account{lock: make(chan struct{}, 1), fields: map[string]*fieldSet{}}
+		a = &account{lock: make(chan struct{}, 1), lookingUp: make(chan struct{}, 1), fields: map[string]*fieldSet{}}
 		a.volume.surveying = make(chan struct{}, 1)
 		c.accounts[tenant] = a
 	}

@@ -6,7 +6,9 @@ import (
 	"hash/maphash"
 	"math"
 	"slices"
+	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -19,6 +21,8 @@ const (
 	// A lookup gives up after lookupBlocks, the times of lookupTimes rows, or the values of lookupRows more than it wants.
 	lookupBlocks, lookupTimes, lookupRows = 1 << 10, 1 << 26, 1 << 20
 	smallBlockBytes                       = 1 << 20
+	// A tenant's searches of blocks take turns if they decode over fewRows more than they want.
+	fewRows = 1 << 12
 	// pickedBytes is about how much of a block is decoded at once.
 	pickedBytes = 8 << 20
 	// anyTime stands for an arrival that is not known.
@@ -73,17 +77,32 @@ type lookup struct {
 	timesLeft, rowsLeft int
 }
 
-// lookUp looks in some shards for at least one fingerprint.
+// lookUp looks in some shards for at least one fingerprint. It gives up if it is crowded out, or after
+// half of the caller's time: a retry would only do the same work again.
 func (c *Client) lookUp(ctx context.Context, id shard.DatasetID, wanted map[int]fingerprint, shards ...logtypes.Shard) (*lookup, error) {
 	l := &lookup{Client: c, id: id, counts: map[fingerprint]int{}, timesLeft: lookupTimes, rowsLeft: lookupRows + len(wanted)}
 	for _, p := range wanted {
 		l.counts[p], l.times = 0, append(l.times, p.time)
 	}
 	slices.Sort(l.times)
+	limited := ctx
+	if deadline, ok := ctx.Deadline(); ok {
+		var cancel context.CancelFunc
+		limited, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	err := l.run(limited, shards)
+	if err != nil && ctx.Err() == nil && (limited.Err() != nil || errors.Is(err, context.DeadlineExceeded) || apierr.Is(err, apierr.OverLimit)) {
+		l.isPartial, err = true, nil
+	}
+	return l, err
+}
+
+func (l *lookup) run(ctx context.Context, shards []logtypes.Shard) error {
 	for _, at := range shards {
 		d, err := l.blocksIn(ctx, at)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, b := range slices.Backward(d.Blocks) {
 			err := l.search(ctx, at, b, d.DeletesFor(b))
@@ -93,11 +112,11 @@ func (c *Client) lookUp(ctx context.Context, id shard.DatasetID, wanted map[int]
 				}
 			}
 			if err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return l, nil
+	return nil
 }
 
 func (l *lookup) blocksIn(ctx context.Context, at logtypes.Shard) (*shard.Dataset, error) {
@@ -136,6 +155,15 @@ func (l *lookup) search(ctx context.Context, at logtypes.Shard, b *shard.Block, 
 	header, rows, err := l.candidates(b, get)
 	if err != nil || !l.spend(&l.rowsLeft, len(rows)) {
 		return err
+	}
+	if len(rows) > len(l.times)+fewRows { // Side by side, each would hold its memory, and none might end in time.
+		turn := l.account(l.id.Tenant).lookingUp
+		select {
+		case turn <- struct{}{}:
+			defer func() { <-turn }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	columns, rowBytes := make([]int, header.NumColumns()), header.TextBytes
 	for i := range columns {

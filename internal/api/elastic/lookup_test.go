@@ -1,6 +1,7 @@
 package elastic
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/ingest"
@@ -236,4 +238,22 @@ func TestARepeatThatWasHeldFromJustBeforeADropStaysDropped(t *testing.T) {
 		}
 	})
 	expectNone(t, "PRB3", "%v are back after the drop", back)
+}
+
+// ZAP1.
+func TestALookupThatCannotEndInTimeLeavesItsItemsInDoubt(t *testing.T) {
+	withNode(t, func(f *fleet, node *ledger) {
+		f.wantDoubted(node, documents(1, 2))
+		f.deleteWhere(node, "id = 1")
+		f.erase(hasID(1))
+		f.blobs.SetHook(func(ctx context.Context, op blobtest.Op, _ string) error {
+			if op == blobtest.Get {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		f.wantDoubted(node, documents(1, 2, 3), 1, 2)
+		f.blobs.SetHook(nil)
+		f.wantDoubted(node, documents(1, 2, 3), 1)
+	})
 }
