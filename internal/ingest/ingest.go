@@ -135,6 +135,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 			return Receipt{}, err
 		}
 		r.Prepaid = true
+		r.Waiver.Grant(err)
 	}
 	if !n.surges.admits(t.ID, time.Now()) {
 		return Receipt{}, errSurge

@@ -140,6 +140,8 @@ type Request struct {
 	ConversionBytes int
 	// Prepaid is set if Prepay has charged the tenant's rates for it.
 	Prepaid bool
+	// Waiver is granted if it passes the rates only as a repeat.
+	Waiver *Waiver
 	// Selection, unless it is zero, is what the key's receipt keeps in place of a hash of Body.
 	// It is for a key that is itself a hash of what Body was selected from.
 	Selection uint64

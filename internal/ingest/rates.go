@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -49,6 +50,24 @@ func (n *Node) checkRates(t Tenant) error {
 		return err
 	}
 	return n.Take(t, quota.BatchesPerSecond, 0)
+}
+
+// A Waiver keeps the refusal by a rate that a request was spared as a repeat. A nil one keeps nothing.
+type Waiver struct{ refusal atomic.Pointer[apierr.Error] }
+
+// Grant notes such a refusal.
+func (w *Waiver) Grant(refusal error) {
+	if w != nil {
+		w.refusal.Store(apierr.From(refusal))
+	}
+}
+
+// Refusal returns it, or nil. The request has not paid, so it gets this rather than a new key.
+func (w *Waiver) Refusal() error {
+	if w == nil || w.refusal.Load() == nil {
+		return nil
+	}
+	return w.refusal.Load()
 }
 
 // repeatsInDebt reports whether a batch that a rate would hold off for long has a receipt. Its key could be forgotten meanwhile.

@@ -116,6 +116,7 @@ type request struct {
 	goodIndex string
 	// prepaid is set once all of its batches have been charged to the tenant's rates.
 	prepaid bool
+	waiver  *ingest.Waiver
 	// hasRoom is set once the quotas have admitted them all: see reserveRoom.
 	hasRoom bool
 	// needs has the bytes for each index.
@@ -133,7 +134,7 @@ type request struct {
 // request of other bytes, which has another key. So a failure that may pass, or whose outcome
 // is unknown, is never an item's: it fails the whole request, and the same bytes come again.
 func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
-	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, hasKey: intake.HasKey(r), scope: intake.ScopeOf(r), defaultIndex: r.PathValue("dataset")}
+	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, waiver: new(ingest.Waiver), hasKey: intake.HasKey(r), scope: intake.ScopeOf(r), defaultIndex: r.PathValue("dataset")}
 	b.ignoresItems, b.isRsyslog = ignoresItems(r), IsRsyslog(r)
 	if b.ignoresItems {
 		b.answered = r.Header.Get(answeredHeader)
@@ -245,7 +246,10 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 		err = b.abortRefused(ctx, batches)
 	}
 	if err == nil {
-		err = partlySaved(b.answerRepeats(ctx, outcome, identified))
+		err = b.answerRepeats(ctx, outcome, identified)
+		if err != b.waiver.Refusal() || slices.ContainsFunc(outcome.items, func(it item) bool { return it.savedNow }) {
+			err = partlySaved(err)
+		}
 	}
 	if err == nil {
 		b.takePlainKey(ctx, batches)
@@ -299,6 +303,7 @@ func (b *request) charge(ctx context.Context, indexes []string, events int) erro
 		return nil
 	})
 	if known.Load() {
+		b.waiver.Grant(refusal)
 		return nil
 	}
 	return refusal

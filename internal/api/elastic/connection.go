@@ -136,8 +136,9 @@ func (b *request) takeKeyAsNew(ctx context.Context, items []item) (identified bo
 		return b.hasKey, nil
 	}
 	identified, err = b.identify(ctx, items)
-	if !identified {
+	if err == nil && !identified {
 		b.key += b.turnSuffix()
+		err = b.waiver.Refusal()
 	}
 	return true, err
 }

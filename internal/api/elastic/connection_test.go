@@ -6,12 +6,14 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 var (
@@ -95,4 +97,36 @@ func TestTheStandInsOfAMarkedRequestCountOnce(t *testing.T) {
 		twice = between(1, len(f.rows()))
 	})
 	expectNone(t, "ZAP6", "the rows %v are too many", twice)
+}
+
+// END2.
+func TestAnEqualRequestThatIsNewWaitsOutADebt(t *testing.T) {
+	lines := func(index string) string {
+		return strings.Repeat(`{"index":{"_index":"`+index+`"}}`+"\n"+`{"id":7}`+"\n", 50)
+	}
+	for _, way := range []string{"keep", "answered", "marked"} {
+		for _, other := range []string{"d", "e"} {
+			withNode(t, func(f *fleet, node *ledger) {
+				for _, name := range []string{"d", "e"} {
+					orPanic(node.Configure(f.arrive(), ingest.Tenant{ID: 1}, name, writer.Change{KeepsEqual: new(way == "keep")}))
+				}
+				in, answered := intake.New(f.add(quota.Limits{quota.EventsPerSecond: 1}).Node, 64<<20, nil, nil), ""
+				send := func() (*Outcome, error) {
+					r := httptest.NewRequestWithContext(f.arrive(), "POST", "/_bulk", strings.NewReader(lines("d")+lines(other)))
+					r.Header = syslogNGs.Clone()
+					r.Header.Set(answeredHeader, answered)
+					return Bulk(in, r, ingest.Tenant{ID: 1}, quota.Limits{})
+				}
+				answered = map[string]string{"answered": "turn " + orPanic(send()).digest, "marked": "turn " + newMark}[way]
+				once := f.stored()[7]
+				if _, err := send(); !apierr.Is(err, apierr.OverLimit) || f.stored()[7] != once {
+					f.t.Errorf("%s, %s: in debt, %d became %d: %v", way, other, once, f.stored()[7], err)
+				}
+				time.Sleep(2 * time.Minute)
+				if _, err := send(); err != nil || f.stored()[7] != 2*once {
+					f.t.Errorf("%s, %s: after it, %d became %d: %v", way, other, once, f.stored()[7], err)
+				}
+			})
+		}
+	}
 }

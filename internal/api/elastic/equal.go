@@ -49,6 +49,8 @@ func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool,
 		key := keyAsNew
 		if key == "" {
 			key, err = b.in.JudgeRepeat(ctx, b.index(index, nil).batch, identified)
+		} else {
+			err = b.waiver.Refusal()
 		}
 		switch {
 		case err != nil:

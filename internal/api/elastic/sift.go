@@ -55,7 +55,7 @@ type index struct {
 
 func (b *request) index(name string, items []*item) *index {
 	return &index{request: b, items: items,
-		batch: intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: name, Key: b.key, Memory: b.memory, Prepaid: b.prepaid, HasRoom: b.hasRoom}}
+		batch: intake.Batch{Protocol: intake.Elasticsearch, Tenant: b.tenant, Dataset: name, Key: b.key, Memory: b.memory, Prepaid: b.prepaid, Waiver: b.waiver, HasRoom: b.hasRoom}}
 }
 
 // abortRefused settles the indexes that a quota has refused whole.

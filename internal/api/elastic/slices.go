@@ -37,7 +37,7 @@ func (b *request) canSlice() bool {
 
 func (b *request) slice(number int) *request {
 	return &request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, scope: b.scope, outerKeys: []string{b.key},
-		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, hasRoom: b.hasRoom, ignoresItems: b.ignoresItems, isRsyslog: b.isRsyslog, answered: b.answered}
+		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, waiver: b.waiver, hasRoom: b.hasRoom, ignoresItems: b.ignoresItems, isRsyslog: b.isRsyslog, answered: b.answered}
 }
 
 // survey reads all slices, so that a bad action, or a lack of memory, refuses the request before any is saved.

@@ -98,7 +98,7 @@ func (in *Intake) JudgeRepeat(ctx context.Context, b Batch, identified bool) (ne
 			return "", err
 		}
 		if keep {
-			return string(b.Protocol) + "-" + rand.Text(), nil
+			return string(b.Protocol) + "-" + rand.Text(), b.Waiver.Refusal()
 		}
 	}
 	in.duplicates.WithLabelValues(string(b.Protocol)).Inc()

@@ -97,6 +97,8 @@ type Batch struct {
 	HasRoom  bool
 	HomeOnly bool
 	Identity ingest.EventIdentity
+	// Waiver is that of its whole request.
+	Waiver *ingest.Waiver
 	// EarlierKeys are those that earlier builds gave the request: see keys.go.
 	EarlierKeys []string
 	// Identified is set if the request has a key or an id: see equal.go. SaveSifted looks into its events itself.
@@ -133,6 +135,7 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(Refused)
 	if err := b.Tenant.Datasets.CheckWrite(b.Dataset); err != nil {
 		return saved, err
 	}
+	b.Waiver = new(ingest.Waiver)
 	err = in.takeEarlierKey(ctx, &b)
 	if err == nil {
 		saved.Receipt, err = in.saveOnce(ctx, &b, &saved.Notes, replace)
