@@ -97,6 +97,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [ZAP7](zap7-an-old-mtime-hid-a-change-of-type.md) | A CSV that d33a325 began was resumed with other types if its mtime was old | wrong answer | fixed |
 | [END1](end1-survivors-had-new-documents-refused.md) | After an accepted loss, new documents that equalled a survivor got 409 | lost data | fixed |
 | [END4](end4-a-new-key-was-refused-too.md) | After an accepted loss, a document that got 409 was refused under a new key too | broken promise | fixed |
+| [ZAP1](zap1-lookups-timed-out-together.md) | After an erasure, concurrent repeats got 503 again and again | hang | fixed |
+| [END2](end2-equal-requests-passed-the-rates.md) | Equal requests that were saved as new passed the rates uncharged | broken promise | fixed |
+| [END3](end3-a-long-list-of-dates-was-refused.md) | A driver's long list of dates was refused | broken promise | fixed |
 | [ZAP2](zap2-a-replacement-forked-a-file.md) | After a replacement by its copy, what a file gained was saved twice | wrong answer | fixed |
 | [ZAP3](zap3-one-line-stripped-all-stand-ins.md) | One line with a name twice cost all stand-ins of its request their fields | deleted data stays | fixed |
 | [ZAP4](zap4-rsyslog-reported-its-own-reports.md) | One refused line made rsyslog report its own reports without end | broken promise | partly fixed |

@@ -3,6 +3,7 @@ package postgres
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -53,6 +54,13 @@ func (f fixture) declaredLists(t *testing.T) {
 	c = f.connect(t, "?TimeZone=Europe/Oslo&DateStyle=ISO")
 	check("started = ANY($1)", pgtype.TimestamptzArrayOID, strings.Repeat("2026-03-21T00:00:00Z,", 20_000)+"NULL", "1")
 	check("started = ANY($1)", pgtype.TimestamptzArrayOID, "", "0")
+	days := make([]string, 20_000) // END3
+	for i := range days {
+		days[i] = time.Date(2026, 3, 21+i, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
+	}
+	c = f.connect(t, "")
+	check("started::date = ANY($1)", pgtype.DateArrayOID, strings.Join(days, ","), "1")
+	check("started::date = ANY($1)", pgtype.DateArrayOID, strings.Join(days[1:], ","), "0")
 }
 
 // FXA8.

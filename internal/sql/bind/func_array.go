@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -64,15 +66,17 @@ func (t *Binder) castToArray(arg *pg.Node, element func(*sql.Expr) *sql.Expr) *s
 	return t.arrayOf(sql.Map(t.bindAll(written), element))
 }
 
-// typedList casts a parameter to an array of uuids or instants without a node for each element, since a driver's list may be long.
+// typedList casts a parameter to an array of uuids, instants or dates without a node for each element, since a driver's list may be long.
 // It returns nil for any other cast, and if an element is not in the usual form.
 func (t *Binder) typedList(arg *pg.Node, typeName string) *sql.Expr {
-	read, d := functions.ToUUID, sql.Declared{Kind: sql.Array, ElementType: tString, ElementKind: sql.UUID}
+	read, d := functions.ToUUID.Eval, sql.Declared{Kind: sql.Array, ElementType: tString, ElementKind: sql.UUID}
 	switch {
 	case t.textual || cmp.Or(arg.GetTypeCast().GetArg(), arg).GetParamRef() == nil:
 		return nil
 	case typeName == "timestamptz":
-		read, d = functions.StringAsTime, sql.Declared{Kind: sql.Array, ElementType: tTime}
+		read, d = functions.StringAsTime.Eval, sql.Declared{Kind: sql.Array, ElementType: tTime}
+	case typeName == "date":
+		read, d = plainDate, sql.Declared{Kind: sql.Array, ElementType: tTime, ElementKind: sql.Date}
 	case typeName != "uuid":
 		return nil
 	}
@@ -85,7 +89,7 @@ func (t *Binder) typedList(arg *pg.Node, typeName string) *sql.Expr {
 	var elements []string
 	for text := range jsontext.Elements(array.Value.Str()) {
 		if v := array.Declared.ElementValue(text); !v.IsNull() {
-			v = read.Eval(v, value.Null, value.Null)
+			v = read(v, value.Null, value.Null)
 			if v.IsNull() {
 				return nil
 			}
@@ -94,6 +98,20 @@ func (t *Binder) typedList(arg *pg.Node, typeName string) *sql.Expr {
 		elements = append(elements, text)
 	}
 	return t.declare(t.constant(value.String(jsontext.ArrayOf(elements))), d)
+}
+
+// plainDate writes a date, or its midnight in UTC, as an array holds it. It returns NULL for any other value.
+func plainDate(v, _, _ value.Value) value.Value {
+	if v.Kind() != value.KindString {
+		return value.Null
+	}
+	date, clock, _ := strings.Cut(v.Str(), "T")
+	day, err := time.Parse(time.DateOnly, date)
+	isInRange := day.Year() > 1700 && day.Year() < 2200 // far from the ends of time's
+	if err != nil || !isInRange || date != v.Str() && clock != "00:00:00Z" && clock != "00:00:00+00:00" {
+		return value.Null
+	}
+	return value.String(date)
 }
 
 // inFirstDimension gives result if the dimension is 1 and the array is not empty, and otherwise NULL.
