@@ -78,7 +78,8 @@ func TestASilentBrokerHoldsUpOnlyItsOwnPartitions(t *testing.T) {
 	must(err)
 	defer fetching.Close()
 	time.Sleep(silentAfter)
-	if _, err := fetching.Broker(brokers-1).RetriableRequest(t.Context(), kmsg.NewPtrMetadataRequest()); !errors.Is(err, errSilent) {
+	// One try, since retries would go on for as long as a silence lasts.
+	if _, err := fetching.Broker(brokers-1).Request(t.Context(), kmsg.NewPtrMetadataRequest()); !errors.Is(err, errSilent) {
 		t.Errorf("the client that fetches got %v of the silent broker", err)
 	}
 }

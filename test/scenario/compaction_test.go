@@ -3,6 +3,7 @@ package scenario
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -99,10 +100,16 @@ func TestCompactionRacingRetention(t *testing.T) {
 	l := start(t, client.Settings{Partitions: partitions, Retention: "20s", Autoscale: fixed},
 		fmt.Sprint("--shards=", partitions), "--compactor=2", "--retention=2")
 	began, d := time.Now(), l.newLoad()
+	hasTag := make(chan struct{}) // a delete by a field that no event has yet is refused
+	sent := sync.OnceFunc(func() { close(hasTag) })
 	d.every(2*partitions, time.Second, func() {
+		defer sent()
 		l.send(sized(20, 100), func() time.Time { return time.Now().Add(-rand.N(22 * time.Second)) })
 	})
-	d.every(1, 2*time.Second, func() { l.delete(rand.IntN(tags)) })
+	d.every(1, 2*time.Second, func() {
+		<-hasTag
+		l.delete(rand.IntN(tags))
+	})
 	d.every(2, time.Second, func() { l.ask(l.client) })
 	if !full { // with few partitions, jobs must be stretched to meet a delete
 		d.every(1, 50*time.Millisecond, func() { pause(l.Node("compactor-1"), 300*time.Millisecond) })
