@@ -19,7 +19,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
 | [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | partly fixed |
 | [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed as far as is possible |
-| [FUL1](ful1-log-disks-that-filled-twice.md) | A delete was refused on log disks that had filled a second time | hang | open, no time |
+| [FUL1](ful1-a-delete-on-full-log-disks.md) | A delete was refused on full log disks | hang | open, no time |
 | [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | partly fixed |
 | [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | fixed, but for the labels that [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) leaves |
 | [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | partly fixed |
