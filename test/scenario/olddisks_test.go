@@ -108,19 +108,36 @@ func TestAnIdleLogWaitsBesideThoseThatAreSuperseded(t *testing.T) {
 }
 
 // RIP4. Some logs have gone on with log-3 alone, and their other replicas were only left behind.
+// No other log node runs meanwhile, or the logs would move, and each might come to need log-3.
 func TestNodesThatReturnAfterALossHoldBackNoIntactLog(t *testing.T) {
 	t.Parallel()
 	l := start(t, client.Settings{Autoscale: fixed}, "--shards=16", "--log=5", "--query=1")
 	l.configure(client.Settings{Partitions: 16})
-	l.powerCut(func() {}, "log-1", "log-2")
+	others := []string{"log-1", "log-2", "log-4", "log-5"}
+	l.powerCut(func() {}, others...)
+	l.operate(false, "recover --accept-loss", "The loss is accepted", "8 logs have no copy")
+	harness.Eventually(t, "a client has seen the control log go on", func() error {
+		_, err := l.Admin().Tenants(t.Context())
+		return err
+	})
+
+	l.powerCut(func() {}, "log-3")
+	harness.Eventually(t, "the eight logs that log-3 has no part in resume", func() error {
+		var resumed float64
+		for _, name := range others {
+			sequencers, err := l.Node(name).Metric("shardlog_log_sequencers")
+			if err != nil {
+				return err
+			}
+			resumed += sequencers
+		}
+		return above(resumed, 7)
+	})
+
+	l.Node("log-3").Start()
+	l.awaitAnswer(l.Node("log-3"))
 	l.operate(true, "recover --accept-loss", "Every log serves")
 	l.check()
-	l.powerCut(func() {}, "log-3")
-	harness.Eventually(t, "a log of the two nodes that saw the loss resumes", func() error {
-		fourth, err4 := l.Node("log-4").Metric("shardlog_log_sequencers")
-		fifth, err5 := l.Node("log-5").Metric("shardlog_log_sequencers")
-		return cmp.Or(err4, err5, above(fourth+fifth, 0))
-	})
 }
 
 // swapLogDisks stops the log nodes, copies their disks, takes those steps, and starts them. It returns the steps that put the copies back.
