@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"io"
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -117,11 +118,41 @@ func TestATimeBefore2000StaysTheTime(t *testing.T) {
 
 // annotated is a file of one value of fixed length, with an annotation that parquet-go would not write.
 func annotated(annotation format.LogicalTypeValue, value ...byte) string {
-	file := []byte(parquetColumn("x", parquet.Leaf(parquet.FixedLenByteArrayType(len(value))), parquet.FixedLenByteArrayValue(value)))
+	file := parquetColumn("x", parquet.Leaf(parquet.FixedLenByteArrayType(len(value))), parquet.FixedLenByteArrayValue(value))
+	return editFooter([]byte(file), func(footer *format.FileMetaData) { footer.Schema[1].LogicalType.Value = annotation })
+}
+
+func editFooter(file []byte, edit func(*format.FileMetaData)) string {
 	metadata := must(parquet.OpenFile(bytes.NewReader(file), int64(len(file)))).Metadata()
-	metadata.Schema[1].LogicalType.Value = annotation
+	edit(metadata)
 	footer := must(thrift.Marshal(new(thrift.CompactProtocol), metadata))
 	return string(binary.LittleEndian.AppendUint32(append(file, footer...), uint32(len(footer)))) + parquetMagic
+}
+
+// PQT1.
+func TestDeltasOfInt32ThatNeed33Bits(t *testing.T) {
+	type row struct {
+		Signed   int64  `parquet:"s,delta,optional"`
+		Unsigned uint64 `parquet:"u,delta"`
+		Wrapped  int32  `parquet:"w,delta"`
+		Long     int64  `parquet:"l,delta"`
+	}
+	rows := []row{{math.MaxInt32, math.MaxUint32, math.MaxInt32, -1 << 50}, {math.MinInt32, 0, math.MinInt32, -1}, {}, {math.MaxInt32, 7, 7, 7}}
+	const events = `{"s":2147483647,"u":4294967295,"w":2147483647,"l":-1125899906842624} {"s":-2147483648,"u":0,"w":-2147483648,"l":-1} {"u":0,"w":0,"l":0} {"s":2147483647,"u":7,"w":7,"l":7}`
+	for version := 1; version <= 2; version++ {
+		var file bytes.Buffer
+		must(0, parquet.Write(&file, slices.Repeat(rows, 2), parquet.DataPageVersion(version), parquet.MaxRowsPerRowGroup(4)))
+		content := editFooter(file.Bytes(), func(footer *format.FileMetaData) {
+			for leaf, signed := range []bool{true, false} {
+				element := &footer.Schema[1+leaf]
+				element.Type.V, element.LogicalType.Value = format.Int32, &format.IntType{BitWidth: 32, IsSigned: signed}
+				for _, group := range footer.RowGroups {
+					group.Columns[leaf].MetaData.Type = format.Int32
+				}
+			}
+		})
+		try(t, "in", map[string]sample{"two row groups": {content: content, events: events + " " + events}})
+	}
 }
 
 func TestParquetsOwnSchemaDecidesTypes(t *testing.T) {

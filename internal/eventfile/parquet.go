@@ -1,6 +1,8 @@
 package eventfile
 
 import (
+	"bufio"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 )
 
@@ -36,9 +39,13 @@ func (f *File) readParquet(emit func([]byte) error) error {
 		return err
 	}
 	number := 1
-	for _, group := range file.RowGroups() {
+	for i := range file.RowGroups() {
+		var group rowGroup
+		if err := unpanic(func() (err error) { group, err = openRowGroup(file, i); return err }); err != nil {
+			return err
+		}
 		err := eachRowOf(group, func(row parquet.Row) error {
-			err := unpanic(func() error { return a.assemble(root, row) })
+			err := unpanic(func() error { return a.assemble(root, group.narrow(row)) })
 			if err == nil {
 				err = emit(a.out)
 			}
@@ -84,6 +91,31 @@ func eachRowOf(group parquet.RowGroup, visit func(parquet.Row) error) error {
 			return nil
 		case readErr != nil:
 			return readErr
+		}
+	}
+}
+
+// eachPage visits a column chunk's pages as they are stored.
+func eachPage(file *parquet.File, chunk format.ColumnMetaData, visit func(*format.PageHeader, []byte) error) error {
+	pages := bufio.NewReader(io.NewSectionReader(file, cmp.Or(chunk.DictionaryPageOffset, chunk.DataPageOffset), chunk.TotalCompressedSize))
+	headers := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(pages))
+	next := func() error {
+		var h format.PageHeader
+		if err := headers.Decode(&h); err != nil {
+			return err
+		}
+		page, err := io.ReadAll(io.LimitReader(pages, int64(h.CompressedPageSize)))
+		if err != nil {
+			return err
+		}
+		return visit(&h, page)
+	}
+	for {
+		if _, err := pages.Peek(1); err == io.EOF {
+			return nil
+		}
+		if err := next(); err != nil {
+			return fmt.Errorf("the Parquet file is damaged in column %s: %w", strings.Join(chunk.PathInSchema, "."), err)
 		}
 	}
 }

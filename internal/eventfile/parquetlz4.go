@@ -1,16 +1,9 @@
 package eventfile
 
 import (
-	"bufio"
-	"cmp"
 	"errors"
-	"fmt"
-	"io"
-	"slices"
-	"strings"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/encoding/thrift"
 	"github.com/parquet-go/parquet-go/format"
 	"github.com/pierrec/lz4/v4"
 )
@@ -23,41 +16,25 @@ func checkLZ4(file *parquet.File) error {
 			if groups[0].Columns[i].MetaData.Codec != format.Lz4Raw { // parquet-go takes the first chunk's for all
 				continue
 			}
-			m := chunk.MetaData
-			pages := io.NewSectionReader(file, cmp.Or(m.DictionaryPageOffset, m.DataPageOffset), m.TotalCompressedSize)
-			if err := checkLZ4Pages(bufio.NewReader(pages)); err != nil {
-				return fmt.Errorf("the Parquet file is damaged in column %s: %w", strings.Join(m.PathInSchema, "."), err)
+			if err := eachPage(file, chunk.MetaData, checkLZ4Page); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-func checkLZ4Pages(pages *bufio.Reader) error {
+func checkLZ4Page(h *format.PageHeader, page []byte) error {
 	const mostRatio = 255
-	headers := thrift.NewDecoder(new(thrift.CompactProtocol).NewReader(pages))
-	for plain := []byte(nil); ; {
-		if _, err := pages.Peek(1); err == io.EOF {
+	if v2 := h.DataPageHeaderV2.V; h.Type == format.DataPageV2 {
+		if v2.IsCompressed.Valid && !v2.IsCompressed.V {
 			return nil
 		}
-		var h format.PageHeader
-		if err := headers.Decode(&h); err != nil {
-			return err
-		}
-		page, err := io.ReadAll(io.LimitReader(pages, int64(h.CompressedPageSize)))
-		if err != nil {
-			return err
-		}
-		if v2 := h.DataPageHeaderV2.V; h.Type == format.DataPageV2 {
-			if v2.IsCompressed.Valid && !v2.IsCompressed.V {
-				continue
-			}
-			page = page[v2.RepetitionLevelsByteLength:][v2.DefinitionLevelsByteLength:]
-		}
-		size := min(int(h.UncompressedPageSize), mostRatio*len(page)) + 1 // the decoder takes no empty buffer
-		plain = slices.Grow(plain[:0], size)[:size]
-		if _, err := lz4.UncompressBlock(page, plain); err != nil {
-			return errors.New("a page cannot be decompressed")
-		}
+		page = page[v2.RepetitionLevelsByteLength:][v2.DefinitionLevelsByteLength:]
 	}
+	size := min(int(h.UncompressedPageSize), mostRatio*len(page)) + 1 // the decoder takes no empty buffer
+	if _, err := lz4.UncompressBlock(page, make([]byte, size)); err != nil {
+		return errors.New("a page cannot be decompressed")
+	}
+	return nil
 }

@@ -328,6 +328,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [PAG14](pag14-pausing-shows-older-figures.md) | Pausing a rule put older figures on its page | wrong answer | fixed |
 | [PAG15](pag15-cut-empties-tail.md) | A short network cut emptied Live tail, and skipped events | wrong answer | fixed |
 | [PAG16](pag16-derived-column-in-tail.md) | A derived field's column was blank in Live tail | wrong answer | fixed |
+| [PQT1](pqt1-wide-deltas-in-parquet.md) | Some 32-bit integers in Parquet were read wrongly | wrong answer | fixed |
 | [PRB2](prb2-a-reload-of-expired-events-got-201.md) | A reload after retention was lengthened got 201, and the dataset stayed empty | lost data | fixed |
 | [DRV4](drv4-a-drop-missed-shards-outside-the-read-set.md) | After a drop, a new load was refused if its earlier shards had left the read set | lost data | fixed |
 | [PRB4](prb4-a-load-after-two-drops-was-refused.md) | After two drops, a new load of a once partitioned dataset was mostly refused | lost data | fixed |
