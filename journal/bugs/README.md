@@ -365,6 +365,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [ARR1](arr1-elements-that-were-passed-on.md) | asyncpg got an array's numbers as strings once they were passed on | wrong answer | fixed |
 | [SHP10](shp10-a-repeats-claim-is-no-lost-block.md) | a repeat's claim on forgotten ids passed for a lost block | wrong answer | fixed |
 | [SHP11](shp11-one-good-record.md) | the only good record of a long OTLP message in Kafka became text | lost data | fixed |
+| [SND3](snd3-seconds-as-a-numeric.md) | `to_timestamp($1)` missed the events at its time | wrong answer | fixed |
 | [SQL1](sql1-deletes-in-doubt.md) | A delete took events for which a query only warned | lost data | fixed |
 | [SQL2](sql2-times-in-strings.md) | Times in strings were misordered without a warning | wrong answer | fixed |
 | [SQL3](sql3-names-of-objects.md) | A nested object's name was bound to another dataset | wrong answer | fixed |

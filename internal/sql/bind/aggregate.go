@@ -177,6 +177,9 @@ func (b *builder) withinGroup(form aggregateForm, c aggregateCall, saysWithinGro
 		return at(b.fraction(c.name, c.args[0]))
 	}
 	array := b.asArray(c.args[0])
+	if b.sampling && isText(array) && array.Value.Str() == "[]" { // which is a parameter's sample
+		return b.arrayOf([]*sql.Expr{at(0)})
+	}
 	if !isText(array) || array.Value.Str() == "[]" || jsontext.Length(array.Value.Str()) > maxFractions {
 		b.Fail("%s needs a constant array of 1 to %d fractions", c.name, maxFractions)
 	}

@@ -103,10 +103,10 @@ func (in *inference) visit(m any) {
 			types = f.Params
 		}
 		// PostgreSQL prefers double precision among numbers, and text, which for substring is a pattern, to all.
-		isDouble := name == "round" && len(n.Args) == 1
+		isDouble := (name == "round" || name == "to_timestamp") && len(n.Args) == 1
 		if isDouble {
 			types = takes(tNumber)
-		} else if name == "substring" && len(n.Args) == 2 {
+		} else if (name == "substring" || name == "to_timestamp") && len(n.Args) == 2 {
 			types = functions.TwoStrings
 		}
 		for i := range min(len(types), len(n.Args)) {
