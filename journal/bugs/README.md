@@ -19,7 +19,6 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
 | [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | partly fixed |
 | [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed as far as is possible |
-| [FUL1](ful1-a-delete-on-full-log-disks.md) | A delete was refused on full log disks | hang | open, no time |
 | [FXB3](fxb3-a-former-label-was-taken-for-deleted.md) | A rule's former label was taken for deleted | wrong answer | partly fixed |
 | [FXB7](fxb7-a-paused-rule-on-mixed-types-kept-a-label.md) | A paused rule on mixed types kept a deleted label | deleted data returned | fixed, but for the labels that [PRB5](prb5-a-label-that-was-not-sought-passed-for-deleted.md) leaves |
 | [IDS3](ids3-a-receipt-lacks-its-left-out-documents.md) | After a restore or a loss, a resent `_bulk` got 201 and lacked some of its documents | lost data | partly fixed |
@@ -210,6 +209,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FNC6](fnc6-a-fenced-cluster-took-deletes.md) | A fenced cluster acknowledged deletes | deleted data returns | fixed |
 | [FNC7](fnc7-claims-counted-as-a-backlog.md) | The fence's claims looked like a backlog of the retention workers | broken promise | fixed |
 | [FS3](fs3-a-file-without-an-outline.md) | an edit of a file that d33a325 had sent counted twice | wrong answer | fixed |
+| [FUL1](ful1-a-delete-on-full-log-disks.md) | A delete was refused on full log disks | hang | fixed |
 | [FXA1](fxa1-uuid-parameters.md) | A parameter beside a uuid could not be prepared | broken promise | fixed |
 | [FXA2](fxa2-weights-in-listing-subqueries.md) | Weights repeated the rows of subqueries that only list | wrong answer | fixed |
 | [FXA3](fxa3-grouped-uuids-as-text.md) | A grouped uuid could not be made text | broken promise | fixed |

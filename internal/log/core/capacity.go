@@ -19,8 +19,9 @@ func (n *Node) ReserveWanted() int64 {
 }
 
 // InFlight is the most that the node would still write if it learnt now that its disk is full, but for a rewrite that fits the reserve.
+// That includes what the next rewrite may have to write beyond the states as they were last counted.
 func (n *Node) InFlight() int64 {
-	bytes := int64(n.wal.Backlog() + n.proposedBytes + n.uncommittedBytes) // entries are written again as chunks
+	bytes := int64(n.wal.Backlog()+n.proposedBytes+n.uncommittedBytes) + n.possibleGrowth() // entries are written again as chunks
 	if n.space.rewrite != nil {
 		bytes += min(n.space.live-n.space.stateBytes, maxRewriteShareBytes)
 	}

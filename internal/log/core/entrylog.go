@@ -42,6 +42,7 @@ func (r *replica) account(cached, uncommitted int) {
 	r.node.cachedBytes += cached
 	r.uncommittedBytes += uncommitted
 	r.node.uncommittedBytes += uncommitted
+	r.node.space.uncounted += int64(max(0, cached))
 }
 
 // last names the replica's last entry.

@@ -39,6 +39,16 @@ func (r *replica) measureGrowth() {
 	r.growth = max(estimate-r.estimated+r.missed, -r.stateBytes) / growthUnit * growthUnit
 }
 
+// possibleGrowth is what the states gain beyond their last count, if they keep every entry whole, as they do a dashboard.
+func (n *Node) possibleGrowth() int64 { return n.space.uncounted + int64(n.uncommittedBytes) }
+
+// countBurst counts the states ahead of the next second, so that little room is held for entries that they did not keep.
+func (n *Node) countBurst() {
+	if n.space.uncounted > max(n.cfg.Tuning.HeadroomBytes/32, growthUnit) && n.mayCount() {
+		n.countLive()
+	}
+}
+
 // admitState takes the exact size of a state that is about to be written, with the machine's estimate
 // of it, and reports whether the rewrite may go on. If it may not, the next one goes by that size.
 func (p *rewrite) admitState(r *replica, bytes, estimate int) bool {

@@ -319,6 +319,7 @@ func (n *Node) Flush() {
 	n.hedgeRounds()
 	n.resumeDeferredReads()
 	n.flushSessions()
+	n.countBurst()
 	n.checkHealth()
 	n.flushPeers()
 }

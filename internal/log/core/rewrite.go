@@ -22,6 +22,8 @@ type space struct {
 	unsure int64
 	// stateBytes is the part of live that no trim can shrink, and growth the part of that which no checkpoint has yet.
 	stateBytes, growth int64
+	// uncounted is the bytes of the entries that have been applied since those were counted.
+	uncounted int64
 	// recent is the bytes written in this period of Tuning.QuietAfter.
 	recent int64
 	// headers is what the last rewrite left beyond live, and so is no garbage that another would free.
@@ -84,7 +86,8 @@ func (n *Node) checkHealth() {
 		capacity := s.usable()
 		switch limit.stoppedBy {
 		case lowOnSpace:
-			capacity = s.spare()
+			// An entry that no count includes may be copied once more, and then needs its room in a state too.
+			capacity = s.spare() - int64(n.proposedBytes) - 2*n.possibleGrowth()
 		case noCapacityToReclaim:
 			// Only these records can shrink a state that has outgrown the disk. One that has not must keep its room.
 			if capacity <= n.rewriteBytes(s.stateBytes) {
@@ -122,7 +125,7 @@ func (n *Node) tickSpace() {
 	if n.now%t.QuietAfter == 0 {
 		quiet, s.recent = s.recent < max(t.QuietSlackBytes, s.live/16), 0
 	}
-	if s.rewrite != nil || n.awaitsReload() || n.now%second != 0 && !quiet {
+	if !n.mayCount() || n.now%second != 0 && !quiet {
 		return
 	}
 	n.countLive()
@@ -145,9 +148,12 @@ func (n *Node) pressed() bool {
 	return n.space.free < 4*(n.space.live+n.cfg.Tuning.HeadroomBytes) || n.space.refused > 0
 }
 
+// mayCount is false while a rewrite keeps its own account of the states, or some are not in memory.
+func (n *Node) mayCount() bool { return n.space.rewrite == nil && !n.awaitsReload() }
+
 func (n *Node) countLive() {
 	s := &n.space
-	s.live, s.stateBytes, s.growth = 0, 0, 0
+	s.live, s.stateBytes, s.growth, s.uncounted = 0, 0, 0, 0
 	n.each(func(r *replica) {
 		r.measureGrowth()
 		growth := int64(r.growth)

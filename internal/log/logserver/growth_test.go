@@ -55,3 +55,23 @@ func TestAFullLogTakesRemovalsAfterItsStateGrew(t *testing.T) {
 	})
 	remove()
 }
+
+// FUL1. The other program comes before the next reading of the free space.
+func TestTheReserveKeepsUpWithABurstThatGrowsTheState(t *testing.T) {
+	t.Parallel()
+	l := newLone(t, false, func() log.Machine { return new(hoard) })
+	l.dir.SetCapacity(64 << 20) // too small for a cushion
+	empty := l.reserveWanted()
+	const record, state = 512 << 10, 4 << 20
+	for kept := int64(record); kept <= state; kept += record {
+		l.appendOnce(record, nil)
+		l.appendOnce(2, nil) // it waits behind all that is written for the first
+		if held := l.reserve.bytes.Load(); held < empty+kept-3*reserveStep {
+			t.Fatalf("the reserve has %d bytes for a state of %d", held-empty, kept)
+		}
+	}
+	l.takeTheLastByte()
+	l.measureFreeSpace()
+	_, err := l.client.Append(l.ctx, 0, []byte{1})
+	l.must(err)
+}

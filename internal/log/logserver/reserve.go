@@ -36,7 +36,12 @@ type reserve struct {
 	// wanted and inFlight are the node's last word. arriving is the room for frames that it is yet to be given.
 	wanted, inFlight, arriving atomic.Int64
 	largestBatch               atomic.Int64 // set only by the goroutine that writes
+	// wantedNow is what wanted becomes at the next reading.
+	wantedNow atomic.Int64
 }
+
+// isOutgrown reports whether the states have grown too much to wait for the next reading.
+func (r *reserve) isOutgrown() bool { return r.wantedNow.Load()-r.wanted.Load() >= reserveStep/2 }
 
 func (r *reserve) noteBatch(bytes int) {
 	r.largestBatch.Store(max(r.largestBatch.Load(), int64(bytes)))

@@ -151,6 +151,7 @@ func (s *Server) with(input func(*core.Node)) {
 	defer s.mu.Unlock()
 	s.queued.Add(-1)
 	input(s.node)
+	s.reserve.wantedNow.Store(s.node.ReserveWanted())
 	s.reserve.inFlight.Store(s.node.InFlight())
 	s.inputs++
 	if s.inputs < maxInputsPerFlush && s.queued.Load() > 0 || s.running == nil {
@@ -176,6 +177,9 @@ func (s *Server) with(input func(*core.Node)) {
 
 // withFrame is with, for an input that the node may have to write, and twice over. It holds the room for that first.
 func (s *Server) withFrame(frame []byte, input func(*core.Node)) {
+	if s.reserve.isOutgrown() {
+		s.measureFreeSpace()
+	}
 	room := 2 * int64(len(frame))
 	s.reserve.arriving.Add(room)
 	defer s.reserve.arriving.Add(-room)
