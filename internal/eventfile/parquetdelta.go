@@ -35,7 +35,8 @@ func openRowGroup(file *parquet.File, index int) (rowGroup, error) {
 		if err != nil {
 			return rowGroup{}, err
 		}
-		if widened = append(widened, widen); widen {
+		widened = append(widened, widen)
+		if widen {
 			*element = format.SchemaElement{Name: element.Name, RepetitionType: element.RepetitionType, Type: element.Type}
 			element.Type.V, chunk.Type = format.Int64, format.Int64
 		}
