@@ -184,6 +184,7 @@ type Node struct {
 	memory        *memory.Budget
 	processors    Processors
 	rates         *quota.Rates
+	lookups       lookups
 	overload      *overload
 	congestion    limit.Limiter[shard.TenantID]
 	surges        *surges

@@ -29,7 +29,7 @@ const (
 	reportGap   = 4 * time.Millisecond
 	// reportTimeout is how long a peer may take before it counts as cut off.
 	reportTimeout = 2 * time.Second
-	// LongDebt is the wait past which a key is looked up before a rate refuses its batch. A flood of small batches owes less.
+	// LongDebt is the wait past which a key is always looked up before a rate refuses its batch. A flood of small batches owes less.
 	LongDebt = 2 * time.Second
 )
 
@@ -52,7 +52,7 @@ func (n *Node) checkRates(t Tenant) error {
 	return n.Take(t, quota.BatchesPerSecond, 0)
 }
 
-// A Waiver keeps the refusal by a rate that a request was spared as a repeat. A nil one keeps nothing.
+// A Waiver keeps the refusal by a rate or a quota that a request was spared as a repeat. A nil one keeps nothing.
 type Waiver struct{ refusal atomic.Pointer[apierr.Error] }
 
 // Grant notes such a refusal.
@@ -70,9 +70,12 @@ func (w *Waiver) Refusal() error {
 	return w.refusal.Load()
 }
 
-// repeatsInDebt reports whether a batch that a rate would hold off for long has a receipt. Its key could be forgotten meanwhile.
+// repeatsInDebt reports whether a batch that a rate would hold off has a receipt. Its key could be forgotten meanwhile.
 func (n *Node) repeatsInDebt(ctx context.Context, id shard.DatasetID, r Request, refusal error) bool {
-	if r.Key == "" || r.Offsets != nil || apierr.From(refusal).RetryAfter <= LongDebt {
+	if r.Waiver.Refusal() != nil { // an earlier batch of its request has found that
+		return true
+	}
+	if r.Key == "" || r.Offsets != nil || !n.MayLookUp(id, r.Key, 1, refusal) {
 		return false
 	}
 	if !n.overload.enter(id.Tenant) {

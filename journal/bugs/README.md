@@ -98,6 +98,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [END1](end1-survivors-had-new-documents-refused.md) | After an accepted loss, new documents that equalled a survivor got 409 | lost data | fixed |
 | [END4](end4-a-new-key-was-refused-too.md) | After an accepted loss, a document that got 409 was refused under a new key too | broken promise | fixed |
 | [ZAP1](zap1-lookups-timed-out-together.md) | After an erasure, concurrent repeats got 503 again and again | hang | fixed |
+| [SND1](snd1-a-repeat-starved-by-other-senders.md) | A repeat that other senders starved at a rate counted twice | wrong answer | partly fixed |
 | [END2](end2-equal-requests-passed-the-rates.md) | Equal requests that were saved as new passed the rates uncharged | broken promise | fixed |
 | [END3](end3-a-long-list-of-dates-was-refused.md) | A driver's long list of dates was refused | broken promise | fixed |
 | [ZAP2](zap2-a-replacement-forked-a-file.md) | After a replacement by its copy, what a file gained was saved twice | wrong answer | fixed |
@@ -274,6 +275,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [LED3](led3-quotas-passed-through-other-nodes.md) | Quotas were passed with no race and no fault | broken promise | fixed |
 | [LED4](led4-a-size-limit-refused-a-repeat.md) | A lowered size limit refused the repeat of a saved rule or dashboard | wrong answer | fixed |
 | [LED5](led5-a-retry-through-full-disks.md) | A batch that was retried through a spell of full disks counted twice | wrong answer | fixed |
+| [SND2](snd2-a-saved-request-needed-room.md) | At a full quota, the repeat of a syslog daemon's saved request was refused | broken promise | fixed |
+| [SND4](snd4-stand-ins-passed-the-rates.md) | A syslog daemon's stand-ins passed the rates uncharged | broken promise | fixed |
+| [SND5](snd5-a-bad-entry-passed-the-rates.md) | An equal push with one bad entry passed the rates uncharged | broken promise | fixed |
 | [AUD2](aud2-a-repeat-held-off-by-its-own-debt.md) | A repeat was held off by its own debt until it counted twice | wrong answer | fixed |
 | [AUD4](aud4-quotas-after-a-pause-or-restart.md) | Quotas were passed through a node that had been paused or restarted | broken promise | fixed |
 | [AUD5](aud5-a-late-repeat-got-no-receipt.md) | A request past its life gets 503 although its key is known | broken promise | partly fixed |

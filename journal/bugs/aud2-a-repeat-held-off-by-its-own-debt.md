@@ -10,4 +10,4 @@
 
 **Cause.** The rates refused a batch before its key was looked up, while heartbeats aged the key. A `_bulk` with several indexes, slices or a bad item is charged elsewhere, with the same mistake.
 
-**Fix.** Where the wait would be over 2 s, the key is looked up, and a request that has a receipt goes on. With a shorter wait a repeat competes with the tenant's other requests, so that a flood of small batches is still refused without asking the log.
+**Fix.** Where the wait would be over 2 s, the key is looked up, and a request that has a receipt goes on. For a shorter wait, see [SND1](snd1-a-repeat-starved-by-other-senders.md).

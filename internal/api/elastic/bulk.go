@@ -121,6 +121,8 @@ type request struct {
 	hasRoom bool
 	// needs has the bytes for each index.
 	needs map[string]int
+	// standIns counts, by the index that they go to, those of the items that byIndex leaves out.
+	standIns map[string]int
 	// charged is set once its only batch has been.
 	charged atomic.Bool
 	// ages and lodged are by index, and only for a request with several: see unborn.go.
@@ -222,6 +224,7 @@ func (b *request) expectRetry(ctx context.Context, indexes iter.Seq[string], fai
 }
 
 func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string][]*item) (err error) {
+	b.countNeeds(outcome.items)
 	if err := b.prepay(ctx, batches); err != nil {
 		return err
 	}
@@ -232,7 +235,6 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 	if err != nil {
 		return err
 	}
-	b.countNeeds(outcome.items)
 	end, err := b.reserveRoom(ctx, false)
 	if err != nil {
 		return err
@@ -274,8 +276,9 @@ func byIndex(items []item) map[string][]*item {
 
 // prepay takes a request of several batches past the tenant's rates as a whole, or not at all. Otherwise
 // the first batches of each resend, repeats though they are, could use up the rate and leave one out for ever.
+// Stand-ins are paid for here too, since it is too late to refuse them once the other lines are saved.
 func (b *request) prepay(ctx context.Context, batches map[string][]*item) error {
-	if len(batches) < 2 {
+	if len(batches) < 2 && len(b.standIns) == 0 {
 		return nil
 	}
 	events := 0
@@ -286,27 +289,42 @@ func (b *request) prepay(ctx context.Context, batches map[string][]*item) error 
 	return b.charge(ctx, slices.Collect(maps.Keys(batches)), events)
 }
 
-// charge takes a batch for each index from the tenant's rates. A request that an index knows has paid
-// before, and is not held off by a long debt, during which its key could be forgotten.
+// charge takes a batch for each index, and the standIns, from the tenant's rates. A request that an index knows
+// has paid before, and is not held off by a debt, during which its key could be forgotten.
 func (b *request) charge(ctx context.Context, indexes []string, events int) error {
-	refusal := b.in.Prepay(b.tenant, len(indexes), events)
-	if refusal == nil || apierr.From(refusal).RetryAfter <= ingest.LongDebt {
+	for _, count := range b.standIns {
+		events += count
+	}
+	refusal := b.in.Prepay(b.tenant, len(indexes)+len(b.standIns), events)
+	if refusal == nil {
+		return nil
+	}
+	if !b.in.MayLookUp(b.tenant, b.key, len(indexes)+len(b.needs), refusal) || !b.isKnown(ctx, indexes) {
 		return refusal
 	}
+	b.waiver.Grant(refusal)
+	return nil
+}
+
+// isKnown reports whether the log says soon that an earlier try has saved one of these indexes, or any stand-ins.
+func (b *request) isKnown(ctx context.Context, indexes []string) bool {
 	ctx, cancel := context.WithTimeout(ctx, ingest.LongDebt)
 	defer cancel()
+	batches := make([]intake.Batch, 0, len(indexes)+len(b.needs))
+	for _, name := range indexes {
+		batches = append(batches, intake.Batch{Tenant: b.tenant, Dataset: name, Key: b.key})
+	}
+	for name := range b.needs {
+		batches = append(batches, intake.Batch{Tenant: b.tenant, Dataset: name, Key: standInKey(b.key)})
+	}
 	var known atomic.Bool
-	_ = forEach(indexes, func(name string) error {
-		if first, _ := b.index(name, nil).recall(ctx, b.key, nil); first.Known() {
+	_ = forEach(batches, func(batch intake.Batch) error {
+		if first, _ := b.in.Recall(ctx, batch); first.Known() {
 			known.Store(true)
 		}
 		return nil
 	})
-	if known.Load() {
-		b.waiver.Grant(refusal)
-		return nil
-	}
-	return refusal
+	return known.Load()
 }
 
 func (b *request) saveAll(ctx context.Context, batches map[string][]*item) (ingest.Receipt, error) {

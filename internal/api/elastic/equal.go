@@ -28,6 +28,9 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 	if !identified {
 		keyAsNew = b.keyAsNew()
 	}
+	if err := b.waiver.Refusal(); err != nil && keyAsNew != "" {
+		return err
+	}
 	if err := b.judgeRepeats(ctx, o, identified, keyAsNew); err != nil {
 		return err
 	}
@@ -49,8 +52,6 @@ func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool,
 		key := keyAsNew
 		if key == "" {
 			key, err = b.in.JudgeRepeat(ctx, b.index(index, nil).batch, identified)
-		} else {
-			err = b.waiver.Refusal()
 		}
 		switch {
 		case err != nil:

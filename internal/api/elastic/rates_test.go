@@ -1,6 +1,7 @@
 package elastic
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"net/http/httptest"
@@ -19,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 func post(in *intake.Intake, body string) error {
@@ -41,8 +43,9 @@ func TestARequestForManyIndexesPassesTheRatesAsAWhole(t *testing.T) {
 		if err := post(in, body); err != nil {
 			t.Errorf("240 events at 100 a second: %v", err)
 		}
+		body += documents(0)
 		if err := post(in, body); !apierr.Is(err, apierr.OverLimit) {
-			t.Errorf("the same again at once: %v", err)
+			t.Errorf("another at once: %v", err)
 		}
 		time.Sleep(2 * time.Second)
 		if err := post(in, body); err != nil {
@@ -73,6 +76,110 @@ func TestARepeatedRequestIsNotHeldOffByItsOwnDebt(t *testing.T) {
 			}
 			if err := post(in, c.body+documents(200)); !apierr.Is(err, apierr.OverLimit) {
 				t.Errorf("%s: a new request got %v", name, err)
+			}
+		})
+	}
+}
+
+// plainItems are for one index, and have no ids.
+func plainItems(index, document string, count int) string {
+	return strings.Repeat(`{"index":{"_index":"`+index+`"}}`+"\n"+document+"\n", count)
+}
+
+// SND1. Another sender has just taken the refill.
+func TestARepeatedRequestIsNotStarvedByOtherSenders(t *testing.T) {
+	for name, body := range map[string]string{
+		"one index":      documents(0),
+		"two indexes":    documents(0) + plainItems("e", `{"id":1}`, 1),
+		"a bad item":     documents(0) + plainItems("d", `{"time":"never"}`, 1),
+		"only stand-ins": plainItems("CRON", `{"id":0}`, 2),
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{quota.EventsPerSecond: 100})
+			first := f.syslog(node, body)
+			saved := len(f.rows())
+			if err := cmp.Or(first, node.Prepay(ingest.Tenant{ID: 1}, 1, 250), f.syslog(node, body)); err != nil || len(f.rows()) != saved {
+				t.Errorf("%s: %d rows became %d: %v", name, saved, len(f.rows()), err)
+			}
+			if err := f.syslog(node, body+body); !apierr.Is(err, apierr.OverLimit) || apierr.From(err).RetryAfter > ingest.LongDebt {
+				t.Errorf("%s: a new request got %v", name, err)
+			}
+		})
+	}
+}
+
+// SND4.
+func TestStandInsAreChargedBeforeAnythingIsSaved(t *testing.T) {
+	for name, c := range map[string]struct {
+		body   string
+		memory int64
+	}{
+		"no allowed name": {plainItems("CRON", `{"a":1}`, 100), ampleNodeBytes},
+		"no object":       {plainItems("d", `text`, 100), ampleNodeBytes},
+		"a good line":     {plainItems("d", `{"a":1}`, 1) + plainItems("CRON", `{"a":1}`, 99), ampleNodeBytes},
+		"two indexes":     {plainItems("d", `{"a":1}`, 1) + plainItems("e", `{"a":1}`, 1) + plainItems("CRON", `{"a":1}`, 98), ampleNodeBytes},
+		"slices":          {plainItems("d", `{"a":"`+strings.Repeat("x", 200<<10)+`"}`, 90) + plainItems("CRON", `{"a":1}`, 10), smallNodeBytes},
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{quota.EventsPerSecond: 1})
+			in, began := intake.New(node, c.memory/2, memory.NewCeiling(c.memory), nil), time.Now()
+			for try := range 2 {
+				if _, err := f.syslogThrough(in, c.body, ""); err != nil || len(f.rows()) != 100 {
+					t.Errorf("%s, try %d: %d lines are saved: %v", name, try, len(f.rows()), err)
+				}
+			}
+			_, err := f.syslogThrough(in, c.body+"\n", "")
+			if !apierr.Is(err, apierr.OverLimit) || len(f.rows()) != 100 {
+				t.Fatalf("%s: a new request leaves %d lines: %v", name, len(f.rows()), err)
+			}
+			if charged := (apierr.From(err).RetryAfter + time.Since(began)).Round(time.Second); charged != 100*time.Second {
+				t.Errorf("%s: 100 lines took %v of the rate", name, charged)
+			}
+		})
+	}
+}
+
+// SND4.
+func TestEqualStandInsThatAreNewWaitOutADebt(t *testing.T) {
+	for _, way := range equalWays {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			send := f.equalSender(way, plainItems("D", `{"id":7}`, 50))
+			node := f.add(quota.Limits{quota.EventsPerSecond: 1})
+			if first, err := send(node), send(node); first != nil || !apierr.Is(err, apierr.OverLimit) || len(f.rows()) != 50 {
+				t.Errorf("%s: %d lines are saved: %v, and in debt %v", way, len(f.rows()), first, err)
+			}
+			time.Sleep(time.Minute)
+			if err := send(node); err != nil || len(f.rows()) != 100 {
+				t.Errorf("%s: after the debt, %d lines are saved: %v", way, len(f.rows()), err)
+			}
+		})
+	}
+}
+
+// SND5.
+func TestAnEqualSiftedRequestThatIsKeptIsChargedOnce(t *testing.T) {
+	for _, last := range []string{`{"id":2}`, `{"time":"never"}`, `{"text":"` + strings.Repeat("x", 200) + `"}`} {
+		simtime.Test(t, func(t *testing.T) {
+			f, tenant := newFleet(t), ingest.Tenant{ID: 1}
+			node := f.add(quota.Limits{quota.EventsPerSecond: 1, quota.ValueBytes: 100})
+			orPanic(node.Configure(f.arrive(), tenant, "d", writer.Change{KeepsEqual: new(true)}))
+			in := intake.New(node, 64<<20, nil, nil)
+			for try := 1; try <= 3; try++ {
+				batch := intake.Batch{Protocol: intake.Loki, Tenant: tenant, Limits: node.limits, Dataset: "d", Key: "k", Memory: in.Reserve(tenant),
+					Lines: []byte(strings.Repeat(`{"id":1}`+"\n", 99) + last + "\n")}
+				began := time.Now()
+				_, err := in.SaveSifted(f.arrive(), batch, func(intake.Refused) []byte { return []byte(`{"id":2}` + "\n") })
+				if err != nil || len(f.rows()) != 100*try {
+					t.Fatalf("%.20s, try %d: %d events are saved: %v", last, try, len(f.rows()), err)
+				}
+				debt := node.Prepay(tenant, 0, 0)
+				if debt == nil || (apierr.From(debt).RetryAfter+time.Since(began)).Round(time.Second) != 100*time.Second {
+					t.Fatalf("%.20s, try %d: 100 events leave the debt %#v", last, try, debt)
+				}
+				time.Sleep(2 * time.Minute)
 			}
 		})
 	}

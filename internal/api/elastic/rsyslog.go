@@ -43,7 +43,7 @@ func (b *request) waitsOut(refusal error) bool {
 // blockOverhead is about what a block takes beside its events.
 const blockOverhead = 1 << 10
 
-// countNeeds adds items to those that reserveRoom is for.
+// countNeeds adds items to those that reserveRoom is for, and to standIns.
 func (b *request) countNeeds(items []item) {
 	for i := 0; i < len(items) && b.ignoresItems && len(b.needs) <= maxIndexes; i++ {
 		it, name := &items[i], items[i].index
@@ -52,12 +52,16 @@ func (b *request) countNeeds(items []item) {
 		}
 		if size, allowed := b.needs[name]; allowed || name != "" && b.checkIndex(name) == nil {
 			lazymap.Put(&b.needs, name, size+len(it.document))
+			if it.refused() && !it.tooLong {
+				lazymap.Put(&b.standIns, name, b.standIns[name]+1)
+			}
 		}
 	}
 }
 
 // reserveRoom has the quotas judge such a sender's request for several indexes, or in slices, before any is saved.
 // rsyslog sends a failed request's lines again in other batches, so what was saved of it would count twice.
+// A repeat has had its room, and meets the refusal only if it is to be saved as new.
 func (b *request) reserveRoom(ctx context.Context, inSlices bool) (end func(), err error) {
 	if len(b.needs) == 0 || len(b.needs) == 1 && !inSlices {
 		return func() {}, nil
@@ -69,9 +73,15 @@ func (b *request) reserveRoom(ctx context.Context, inSlices bool) (end func(), e
 	for _, size := range b.needs {
 		bytes += size + blockOverhead
 	}
-	release, err := b.in.ReserveRoom(ctx, b.tenant, slices.Sorted(maps.Keys(b.needs)), b.key, bytes)
+	names := slices.Sorted(maps.Keys(b.needs))
+	release, err := b.in.ReserveRoom(ctx, b.tenant, names, b.key, bytes)
+	isFull := b.waitsOut(err) || apierr.Is(err, apierr.OverLimit)
 	if b.waitsOut(err) {
-		return nil, apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message)
+		err = apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message)
+	}
+	if isFull && b.isKnown(ctx, names) {
+		b.waiver.Grant(err)
+		release, err = func() {}, nil
 	}
 	b.hasRoom = err == nil
 	return func() { b.hasRoom = false; release() }, err

@@ -42,7 +42,7 @@ func (b *request) slice(number int) *request {
 
 // survey reads all slices, so that a bad action, or a lack of memory, refuses the request before any is saved.
 func (b *request) survey(ctx context.Context, packed [][]byte) (events map[string]int, identified bool, err error) {
-	events, b.needs = map[string]int{}, nil
+	events, b.needs, b.standIns = map[string]int{}, nil, nil
 	var found evidence
 	held, slice := b.memory.Bytes(), b.slice(0)
 	for i := 0; i < len(packed) && err == nil; i++ {

@@ -23,6 +23,8 @@ const mostStandInBytes = 64 << 10
 // mostSearchedDepth bounds the search for good fields in an object that has a bad one, which reads it again at each level.
 const mostSearchedDepth = 3
 
+func standInKey(requestKey string) string { return requestKey + "-refused" }
+
 // saveStandIns saves an event for each document that is refused for itself, if its sender would drop that unnoticed.
 // identified is set if a repeat of requestKey is sure to be a retry.
 func (b *request) saveStandIns(ctx context.Context, items []item, requestKey string, identified bool) error {
@@ -41,8 +43,11 @@ func (b *request) saveStandIns(ctx context.Context, items []item, requestKey str
 	}
 	for name, items := range refused {
 		x := b.index(name, items)
-		x.batch.Key, x.batch.Selection, x.batch.Prepaid = requestKey+"-refused", intake.WithinLenient(b.limits), true
+		x.batch.Key, x.batch.Selection, x.batch.Prepaid = standInKey(requestKey), intake.WithinLenient(b.limits), true
 		err := x.saveStandIns(ctx, identified || slices.ContainsFunc(items, (*item).hasID))
+		if err != nil && err == b.waiver.Refusal() {
+			return err
+		}
 		if err != nil && !apierr.Is(err, apierr.TooLarge) { // which would hold up its sender for ever
 			return partlySaved(err)
 		}
@@ -93,7 +98,7 @@ func (b *request) saveOrRepeat(ctx context.Context, batch intake.Batch, identifi
 		return err
 	}
 	batch.Key, err = b.in.JudgeRepeat(ctx, batch, false)
-	if batch.Key != "" {
+	if err == nil && batch.Key != "" {
 		_, err = b.in.Save(ctx, batch)
 	}
 	return err

@@ -90,7 +90,7 @@ func identify(b Batch) (identified bool, events int, err error) {
 }
 
 // JudgeRepeat is for a batch whose key had been used. It returns a new key if the batch
-// must be saved again, under that. Its first try has been charged to the rates already.
+// must be saved again, under that. It charges no rate.
 func (in *Intake) JudgeRepeat(ctx context.Context, b Batch, identified bool) (newKey string, err error) {
 	if !identified {
 		keep, err := in.to.KeepsEqualRequests(ctx, b.Tenant, b.Dataset)

@@ -40,6 +40,7 @@ type Ingester interface {
 	Ingest(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
 	Confirm(context.Context, ingest.Tenant, ingest.Repeat) ([]writer.Fate, error)
 	Prepay(tenant ingest.Tenant, batches, events int) error
+	MayLookUp(id shard.DatasetID, key string, times int, refusal error) bool
 	Recall(ctx context.Context, tenant ingest.Tenant, dataset, key string) (ingest.Recalled, error)
 	HasEarlierReceipts(ctx context.Context, tenant ingest.Tenant, dataset string) (bool, error)
 	AbortKey(ctx context.Context, tenant ingest.Tenant, dataset, key string, selection uint64) (first bool, err error)
@@ -100,6 +101,11 @@ func (in *Intake) Convert(ctx context.Context, tenant ingest.Tenant, work func()
 // Prepay charges the tenant's rates for batches that will be saved as Prepaid.
 func (in *Intake) Prepay(tenant ingest.Tenant, batches, events int) error {
 	return in.to.Prepay(tenant, batches, events)
+}
+
+// MayLookUp is as in ingest.Node.
+func (in *Intake) MayLookUp(tenant ingest.Tenant, key string, times int, refusal error) bool {
+	return in.to.MayLookUp(shard.DatasetID{Tenant: tenant.ID}, key, times, refusal)
 }
 
 // ReserveRoom is as in ingest.Node.

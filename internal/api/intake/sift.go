@@ -105,6 +105,8 @@ type Batch struct {
 	Identified bool
 	// hasFineTime keeps event.Notes.FineTime once the batch is lines.
 	hasFineTime bool
+	// unpaid is set if it was answered by its key's receipt after a bad event had kept it from being charged.
+	unpaid bool
 }
 
 // Saved is what came of SaveSifted.
@@ -164,7 +166,7 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(Refused)
 		saved.Ambiguous = !b.Identified
 		return saved, err
 	}
-	b.Key, b.Prepaid = newKey, true
+	b.Key, b.Prepaid = newKey, !b.unpaid
 	saved.Receipt, err = in.saveOnce(ctx, &b, &saved.Notes, replace)
 	return saved, err
 }
@@ -196,6 +198,7 @@ func (in *Intake) saveOnce(ctx context.Context, b *Batch, notes *event.Notes, re
 	if err != nil {
 		return ingest.Receipt{}, err
 	}
+	b.unpaid = first.Known() && apierr.Is(refusal, apierr.BadEvent)
 	if Selection(first.Selection()) == All || first.Known() && first.IsOf(b.Lines) {
 		return first.Receipt, nil
 	}

@@ -1,0 +1,27 @@
+# SND1: A repeat that other senders starved at a rate counted twice
+
+- Status: partly fixed: within a bound on refused keys
+- Kind: wrong answer
+- Found by: a model's outside test
+- Test: `TestARepeatIsNotStarvedByOtherSenders` and `TestAFloodThatARateRefusesAsksTheLogSparingly` in internal/ingest, `TestARepeatedRequestIsNotStarvedByOtherSenders` in internal/api/elastic, and for the rest `TestARepeatIsNotStarvedByAFloodOfKeys` (expected to fail)
+- Cost: a node makes about 500 lookups a second at most for a tenant in a short debt. Their 429s wait for the log, for up to 2 s. A saved key passes the rates uncharged once in 2 s on each node
+
+## How it showed
+
+Under 100 events a second and a key window of 30 s, 300 senders kept the tenant at its limit. A saved batch's repeat got 429 some 65 times in 73 s, and was then saved again.
+
+## Cause
+
+The fix of [AUD2](aud2-a-repeat-held-off-by-its-own-debt.md) looked a key up only if the wait was over 2 s. Small batches keep the debt below that for ever, and the first comer takes each refill.
+
+## Fix
+
+In a short debt a key is looked up too: once in 2 s, and for up to 1,024 keys of a tenant on each node (`internal/ingest/lookups.go`). So a sender that ignores `Retry-After` costs no more than one that heeds it, and no tenant uses up another's lookups. A request that has found its key does not look again for its next batch. The repeat above now succeeds at its first try.
+
+`TestARequestForManyIndexesPassesTheRatesAsAWhole` expected 429 for a repeat in a short debt, which is this bug. It now sends another request.
+
+## What remains
+
+If a node refuses over 1,024 different keys of a tenant in every 2 s, a repeat competes for a lookup, and may lose each time. Without the bound, a flood of new keys would cost the log two reads for each refusal. To keep the tenant's keys from ageing instead would let one sender fill the log nodes with them.
+
+By reading, a syslog daemon's request for one index whose lines all prove bad on being parsed is not found either, since only its stand-ins have a key.
