@@ -163,6 +163,19 @@ func TestParquetsOwnSchemaDecidesTypes(t *testing.T) {
 	})
 }
 
+// PRQ3. Only the check runs, since reading the file would take all memory.
+func TestALaterRowGroupIsCheckedByItsOwnCodec(t *testing.T) {
+	type row struct {
+		N int32 `parquet:"n,delta"`
+	}
+	var written bytes.Buffer
+	must(0, parquet.Write(&written, []row{{1}, {2}}, parquet.Compression(&parquet.Zstd), parquet.DataPageVersion(1), parquet.MaxRowsPerRowGroup(1)))
+	file := editFooter(written.Bytes(), func(footer *format.FileMetaData) { footer.RowGroups[1].Columns[0].MetaData.Codec = format.Lz4Raw })
+	if err := checkLZ4(must(parquet.OpenFile(strings.NewReader(file), int64(len(file))))); err == nil {
+		t.Error("pages of zstd passed for LZ4")
+	}
+}
+
 func TestDamagedLZ4IsRefused(t *testing.T) {
 	type row struct {
 		Text string `parquet:"text,plain"`

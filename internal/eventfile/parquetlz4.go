@@ -13,7 +13,8 @@ func checkLZ4(file *parquet.File) error {
 	groups := file.Metadata().RowGroups
 	for _, group := range groups {
 		for i, chunk := range group.Columns {
-			if groups[0].Columns[i].MetaData.Codec != format.Lz4Raw { // parquet-go takes the first chunk's for all
+			// parquet-go takes the first chunk's codec for all, unless openRowGroup gives it a group alone.
+			if groups[0].Columns[i].MetaData.Codec != format.Lz4Raw && chunk.MetaData.Codec != format.Lz4Raw {
 				continue
 			}
 			if err := eachPage(file, chunk.MetaData, checkLZ4Page); err != nil {
