@@ -6,6 +6,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
+	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
@@ -42,6 +44,19 @@ func TestMaxOfMixedTextIsNotBelowAnyOfIt(t *testing.T) {
 	isolate.ExpectFailure(t, "BRK2", isolate.Limits{}, func(t *testing.T) {
 		if int64(sorted) != compared {
 			t.Errorf("they sort as %d, and compare as %d", sorted, compared)
+		}
+	})
+}
+
+// A driver that is told of a numeric sends every binary digit of a float, and to_timestamp makes nanoseconds of them.
+func TestSecondsAreADoubleWhereverTheyAreFirstMet(t *testing.T) {
+	parsed, err := parse.Query("SELECT count(*) FROM d WHERE seconds >= $1 AND time >= to_timestamp($1)")
+	if err != nil {
+		t.Fatal(err)
+	}
+	isolate.ExpectFailure(t, "PRQ2", isolate.Limits{}, func(t *testing.T) {
+		if p := bind.InferParams(parsed, func(string) value.Type { return value.TypeNumber })[0]; !p.Double {
+			t.Errorf("the parameter is %+v", p)
 		}
 	})
 }

@@ -337,6 +337,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [DRV4](drv4-a-drop-missed-shards-outside-the-read-set.md) | After a drop, a new load was refused if its earlier shards had left the read set | lost data | fixed |
 | [PRB4](prb4-a-load-after-two-drops-was-refused.md) | After two drops, a new load of a once partitioned dataset was mostly refused | lost data | fixed |
 | [PRB7](prb7-a-recurring-refused-line-had-one-stand-in.md) | With `"equal_requests": "keep"`, a refused syslog line that recurred had one stand-in | lost data | fixed |
+| [PRQ1](prq1-a-misread-file-looks-new.md) | A Parquet file that an earlier release misread is saved again | wrong answer | no fix is possible |
+| [PRQ2](prq2-seconds-met-elsewhere-first.md) | A parameter that was first met elsewhere still missed events in `to_timestamp` | wrong answer | partly fixed |
+| [PRQ3](prq3-a-later-groups-codec.md) | A later row group's LZ4 went unchecked | crash | fixed |
 | [PRM1](prm1-replacement-never-ends-on-slow-disks.md) | On slow log disks, a replacement of a dataset with several partitions never ended | hang | fixed |
 | [RCV1](rcv1-finishing-a-delete-took-later-events.md) | Finishing a delete ignored `acknowledged`, and took later events | lost data | fixed |
 | [RCV2](rcv2-a-place-that-filled-at-the-manifest.md) | a place that filled at the manifest stayed full | broken promise | fixed |

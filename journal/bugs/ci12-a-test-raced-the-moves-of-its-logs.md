@@ -21,3 +21,5 @@ By then the logs that the loss had left on one node had their replicas again, so
 Only one log node runs while the loss is accepted, so no log can move. The test now wants all eight logs that it has no part in, where it wanted one. It then brings that node back, and wants every log to serve.
 
 It passed 30 runs with the race detector, five at once on six cores. Without RIP4's fix it failed 4 of 4.
+
+Another model checked the change, and found the old test wrong and the new one stricter. It passed 42 of 42 there. A log node that stalls for over 5 s before the first power cut would still move logs, and fail it. Like the old one, it sends no events.

@@ -155,7 +155,10 @@ func testTypedParameters(t *testing.T, pair *Pair) {
 		{pgtype.DateArrayOID, "{2027-01-01}", "time::date - ($1)[1]"},
 		{pgtype.Int8ArrayOID, "{" + strings.Repeat("7,", 50_000) + "90}", "n = ANY ($1)"},
 		{0, "2.5", "round($1)"},
-		{0, "1790000000.00099992752075195312", "to_timestamp($1) = '2026-09-21 14:13:20.001Z'"}, // SND3: as asyncpg writes a float for a numeric
+		{0, "1790000000.00099992752075195312", "to_timestamp($1) = '2026-09-21 14:13:20.001Z'"},                       // SND3: as asyncpg writes a float for a numeric
+		{0, "1790000000.00099992752075195312", "$1::float8 IS NULL OR to_timestamp($1) = '2026-09-21 14:13:20.001Z'"}, // PRQ2
+		{0, "1790000000.00099992752075195312", "to_timestamp(0) + make_interval(secs => $1) = '2026-09-21 14:13:20.001Z'"},
+		{0, "YYYY-MM", "to_date(to_char(time, 'YYYY-MM'), $1)"},
 		{0, "2027-01", "to_timestamp($1, 'YYYY-MM') < time"},
 		{0, "{0.1,0.9}", "SELECT percentile_disc($1::float8[]) WITHIN GROUP (ORDER BY n) FROM few"},
 		{0, "1", "substring(written FROM $1)"},

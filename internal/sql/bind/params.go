@@ -70,7 +70,8 @@ func (in *inference) visit(m any) {
 			name := parse.LastName(names)
 			wallClock := map[string]sql.DeclaredKind{"date": sql.Date, "timestamp": sql.Timestamp}[name]
 			json := map[string]sql.DeclaredKind{"json": sql.JSON, "jsonb": sql.JSONB}[name]
-			in.want(n.Arg, sql.Param{Type: castTypes[name], Array: n.TypeName.ArrayBounds != nil, WallClock: wallClock, JSON: json, Example: examples[name]})
+			isDouble := name == "float8" || name == "double"
+			in.want(n.Arg, sql.Param{Type: castTypes[name], Array: n.TypeName.ArrayBounds != nil, WallClock: wallClock, JSON: json, Double: isDouble, Example: examples[name]})
 		}
 	case *pg.A_Expr:
 		in.infix(n)
@@ -83,7 +84,7 @@ func (in *inference) visit(m any) {
 	case *pg.MinMaxExpr:
 		in.alike(n.Args)
 	case *pg.NamedArgExpr: // only make_interval has them
-		in.want(n.Arg, sql.Param{Type: tNumber})
+		in.want(n.Arg, sql.Param{Type: tNumber, Double: n.Name == "secs"})
 	case *pg.CaseExpr:
 		tests, results := []*pg.Node{n.Arg}, []*pg.Node{n.Defresult}
 		for _, arm := range n.Args {
@@ -106,8 +107,12 @@ func (in *inference) visit(m any) {
 		isDouble := (name == "round" || name == "to_timestamp") && len(n.Args) == 1
 		if isDouble {
 			types = takes(tNumber)
-		} else if (name == "substring" || name == "to_timestamp") && len(n.Args) == 2 {
+		} else if name == "substring" && len(n.Args) == 2 {
 			types = functions.TwoStrings
+		} else if (name == "to_timestamp" || name == "to_date") && len(n.Args) == 2 {
+			types = nil
+			in.want(n.Args[0], sql.Param{Type: tString, Example: "2000"})
+			in.want(n.Args[1], sql.Param{Type: tString, Example: "YYYY"})
 		}
 		for i := range min(len(types), len(n.Args)) {
 			in.want(n.Args[i], sql.Param{Type: types[i], Double: isDouble})
