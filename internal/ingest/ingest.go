@@ -230,6 +230,9 @@ func (n *Node) save(ctx context.Context, b *batch) (Receipt, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.cfg.SaveTimeout)
 	defer cancel()
+	if first, err := n.answerIfDropped(ctx, b); err != nil || first.Position != 0 {
+		return first, err
+	}
 	for try := range maxRoutings {
 		to, err := n.datasets.Route(ctx, b.dataset, b.Key)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -149,6 +150,51 @@ func TestTheKeyOfAHalfDoneRemovalDoesNotAge(t *testing.T) {
 					t.Errorf("its repeat has taken a later event: %v", err)
 				}
 			})
+		})
+	}
+}
+
+// HLD1. A dropped dataset can't be made again while its tenant's directory is silent.
+func TestARepeatAfterADropGetsItsReceiptWhileTheDirectoryIsSilent(t *testing.T) {
+	for _, node := range []string{"the first", "another"} {
+		simtime.Test(t, func(t *testing.T) {
+			c := newCluster(t)
+			n, _ := c.servingNode()
+			layout, id := n.datasets.Layout, shard.DatasetID{Tenant: acme.ID, Name: "logs"}
+			for layout.Home(id) == layout.Directory(acme.ID) {
+				id.Name += "x"
+			}
+			send := func(r Request) (Receipt, error) {
+				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second) // an impatient sender
+				defer cancel()
+				r.Dataset = id.Name
+				return n.Ingest(ctx, acme, r)
+			}
+			first, err := send(one("k"))
+			c.must(err)
+			c.must(n.Drop(clocktest.Arrive(t.Context(), "drop"), acme, id.Name))
+			c.log.SetHook(func(ctx context.Context, call logtest.Call) error {
+				if call.Shard == layout.Directory(acme.ID) {
+					<-ctx.Done()
+					return ctx.Err()
+				}
+				return nil
+			})
+			if node == "another" {
+				n, _ = c.servingNode()
+			}
+			if _, err := send(one("new")); err == nil {
+				t.Error("the dataset was made again")
+			}
+			first.Duplicate = true
+			if again, err := send(one("k")); again != first {
+				t.Errorf("at %s node the repeat got %+v, %v; want %+v", node, again, err, first)
+			}
+			other := one("other")
+			other.Key = "k"
+			if _, err := send(other); !apierr.Is(err, apierr.KeyReused) {
+				t.Errorf("at %s node other content under the key got %v", node, err)
+			}
 		})
 	}
 }

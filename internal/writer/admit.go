@@ -168,6 +168,9 @@ func (c *Client) admitFields(ctx context.Context, id shard.DatasetID, to logtype
 		}
 	}
 	err = cl.naming(c.admit(ctx, id.Tenant, cl), nil)
+	if cl.creates && err != nil && !IsRefusal(err) {
+		c.knowledge(id).route.Store(nil) // so that IsDropped reads the home for the next try
+	}
 	cl.names = nil // which may be parts of a block's header
 	return cl, err
 }

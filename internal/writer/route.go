@@ -119,6 +119,15 @@ func (c *Client) Age(ctx context.Context, id shard.DatasetID) (Age, error) {
 
 func isUnborn(s shard.Metadata) bool { return !s.Exists && s.Settings.Version == 0 }
 
+// IsDropped reports whether a name has been a dataset's, and is none now. It reads the home unless Knows holds.
+func (c *Client) IsDropped(ctx context.Context, id shard.DatasetID) (bool, error) {
+	if c.Knows(id) {
+		return false, nil
+	}
+	s, err := c.Metadata(ctx, id)
+	return err == nil && !s.Exists && !isUnborn(s), err
+}
+
 // Route returns the shard for a batch with this key, which for a batch without
 // an idempotency key is a random one. While the key is moving, it waits.
 func (c *Client) Route(ctx context.Context, id shard.DatasetID, key shard.Key) (logtypes.Shard, error) {
