@@ -49,6 +49,11 @@ func (d Date) WindowStart(stamp logtypes.Time) logtypes.Time {
 	return max(stamp, d.Earliest.Add(2*d.Life+agreedError))
 }
 
+// ArrivalFor undoes WindowStart, for another try with the same Life that was not late.
+func (d Date) ArrivalFor(windowStart logtypes.Time) logtypes.Time {
+	return windowStart.Add(-2*d.Life - agreedError)
+}
+
 // IsOvertaken reports whether a call that arrived at other may be this one's repeat, or have followed that.
 func (d Date) IsOvertaken(other logtypes.Time) bool {
 	return d.Earliest != 0 && other > d.Earliest.Add(RepeatAfter)

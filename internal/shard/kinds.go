@@ -110,6 +110,7 @@ var kinds = [256]kindInfo{
 	231: question[AskDrops](),
 	232: question[AskBlocks](),
 	233: question[AskV1Rollback](),
+	234: question[AskFirstTry](),
 	240: question[AskSpread](),
 	178: question[rules.AskEnds](),
 	210: question[rules.AskSilences](),

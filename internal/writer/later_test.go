@@ -388,3 +388,127 @@ func TestAfterThePeriodADeletesCopiesTakeNoLaterEvents(t *testing.T) {
 		s.wantRefused(kept, errTakesLater)
 	})
 }
+
+// loseOpaqueDelete has a rollback take a delete under an opaque key from one of two partitions, and ends the period.
+func (s *story) loseOpaqueDelete(partition uint32, goBack func(cut)) int {
+	s.widen(2)
+	s.do("batch", 8)
+	time.Sleep(time.Minute)
+	before := s.now()
+	n := s.do("delete", 1)
+	goBack(s.but(s.now(), partition, before))
+	time.Sleep(time.Minute)
+	s.endReplays()
+	time.Sleep(time.Minute)
+	return n
+}
+
+// SND6.
+func TestAfterThePeriodADeleteThatAShardHasKeptTakesNoLaterEvents(t *testing.T) {
+	for partition := range uint32(2) {
+		eachRollback(t, func(s *story, goBack func(cut)) {
+			kept := s.loseOpaqueDelete(partition, goBack)
+			s.do("batch", 8)
+			s.wantRefused(kept, errTakesLater)
+			s.do("delete", 1)
+			s.wantLeft(nil)
+		})
+	}
+}
+
+// SND6. The later batches are from before the rollback.
+func TestAfterThePeriodADeleteThatAShardHasKeptSparesShardsThatJoinedLater(t *testing.T) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		s.widen(2)
+		s.do("batch", 8)
+		before := s.now()
+		kept := s.do("delete", 1)
+		time.Sleep(5 * time.Second)
+		s.widen(4)
+		s.do("batch", 12)
+		goBack(s.but(s.now(), 0, before))
+		time.Sleep(time.Minute)
+		s.endReplays()
+		time.Sleep(time.Minute)
+		s.wantRefused(kept, errTakesLater)
+	})
+}
+
+// SND6. The shard that has kept it has left the read set.
+func TestAfterThePeriodADeleteIsKnownByAShardThatHasLeft(t *testing.T) {
+	plainStory(t, func(s *story) {
+		kept := s.loseOpaqueDelete(0, s.lose)
+		s.widen(1)
+		s.erase(1)
+		must(0, s.Narrow(s.t.Context(), id, must(s.Metadata(s.t.Context(), id))))
+		if span := must(s.Metadata(s.t.Context(), id)).Span; span != 1 {
+			s.t.Fatalf("the span is %d", span)
+		}
+		s.do("batch", 1)
+		s.wantRefused(kept, errTakesLater)
+	})
+}
+
+func TestAfterThePeriodADeleteThatAShardHasKeptIsFinishedIfNoLaterEventMatches(t *testing.T) {
+	for partition := range uint32(2) {
+		eachRollback(t, func(s *story, goBack func(cut)) {
+			kept := s.loseOpaqueDelete(partition, goBack)
+			if len(s.batches()) == 0 {
+				s.t.Fatal("the rollback has brought no batch back")
+			}
+			s.wantLeft(s.insist(kept))
+			later := s.do("batch", 1)
+			s.wantLeft(s.insist(kept), later)
+		})
+	}
+}
+
+// SND6. Only a checkpoint has kept the delete, and the salvage has renewed its receipt.
+func TestAfterThePeriodASalvagedDeleteTakesNoLaterEvents(t *testing.T) {
+	for salvaged := range uint32(2) {
+		plainStory(t, func(s *story) {
+			s.widen(2)
+			s.do("batch", 8)
+			before := s.now()
+			kept := s.do("delete", 1)
+			must(0, s.Blobs.Delete(s.t.Context(), storeCheckpoints(s.t.Context(), s.Client, s.Layout.Partition(id, salvaged))))
+			time.Sleep(10 * time.Minute)
+			s.lose(before)
+			time.Sleep(time.Minute)
+			s.endReplays()
+			time.Sleep(time.Minute)
+			s.do("batch", 8)
+			s.wantRefused(kept, errTakesLater)
+		})
+	}
+}
+
+// serveFor has every shard count that much service, and forget what it may.
+func (s *story) serveFor(d time.Duration) {
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(time.Minute) {
+		for at := range logtypes.Shard(storyShards) {
+			must(s.Append(s.t.Context(), at, &shard.Heartbeat{Witnessed: s.Clock.Witnessed(), KeyWindow: s.KeyWindow}))
+			must(s.Append(s.t.Context(), at, &shard.Release{Grace: time.Minute}))
+		}
+	}
+}
+
+// The other shard remembers the key for twice as long as the home.
+func TestAfterThePeriodAKeyThatHasHadItsWindowIsFreeForANewDelete(t *testing.T) {
+	plainStory(t, func(s *story) {
+		s.widen(2)
+		s.do("batch", 8)
+		hourly := s.do("delete", 1)
+		s.loseAPin(0)
+		s.endReplays()
+		s.serveFor(90 * time.Minute)
+		s.do("batch", 8)
+		s.wantLeft(s.insist(hourly))
+
+		s.serveFor(time.Hour)
+		home := shard.AskFirstTry{Dataset: id, KeyWindow: s.KeyWindow}
+		if must(shard.Ask(s.t.Context(), s.logs, s.Layout.Home(id), &home)); home.Extent != 0 {
+			s.t.Errorf("two windows after the period, each delete still asks %d shards", home.Extent)
+		}
+	})
+}

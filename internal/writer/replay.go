@@ -164,6 +164,13 @@ func (c *Client) keyMayPredate(ctx context.Context, guard shard.ReplayGuard) boo
 // It sets the record's Before. A record without a condition takes all.
 func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Deletion, record *shard.Delete) error {
 	spares, first := d.Acknowledged != 0, cmp.Or(d.Acknowledged, d.KeyTime)
+	if first == 0 && d.Key != "" {
+		var err error
+		first, err = c.firstTry(ctx, guard, record)
+		if err != nil {
+			return err
+		}
+	}
 	switch {
 	case spares && c.ClusterVersion() < version.V3:
 		return apierr.New(apierr.Conflict, `"acknowledged" needs the cluster's upgrade to be finalized`)
@@ -230,6 +237,42 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 		record.Before = guard.Epoch
 	}
 	return err
+}
+
+// firstTry dates a delete whose key tells no age by the shards that have had it since before the last rollback.
+// It is zero if there are none, and during the replay period, when the call must name the epoch instead.
+func (c *Client) firstTry(ctx context.Context, guard shard.ReplayGuard, record *shard.Delete) (first logtypes.Time, _ error) {
+	if guard.Epoch == 0 || guard.Active || c.ClusterVersion() < version.V3 {
+		return 0, nil
+	}
+	question := shard.AskFirstTry{Dataset: record.Dataset, Key: record.Key, Where: record.Where, KeyWindow: c.KeyWindow}
+	home := question
+	if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &home); err != nil || home.Extent == 0 {
+		return 0, err
+	}
+	answers := []shard.AskFirstTry{home}
+	if !home.Survived {
+		others := c.Layout.ReadSet(record.Dataset, home.Extent)[1:]
+		answers = slices.Repeat([]shard.AskFirstTry{question}, len(others))
+		err := forEach(others, func(i int, at logtypes.Shard) error {
+			_, err := shard.Ask(ctx, c.Log, at, &answers[i])
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+	}
+	for _, q := range answers {
+		if !q.Survived {
+			continue
+		}
+		arrived := record.Call.ArrivalFor(q.Kept)
+		if q.Kept == 0 || !guard.MayFollow(arrived) {
+			arrived = 1 // any event may be later
+		}
+		first = min(cmp.Or(first, arrived), arrived)
+	}
+	return first, nil
 }
 
 // predatesEpoch reports whether a time is before the last batch that came ahead of a replay period, or before the first sign of that period.

@@ -278,6 +278,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SND2](snd2-a-saved-request-needed-room.md) | At a full quota, the repeat of a syslog daemon's saved request was refused | broken promise | fixed |
 | [SND4](snd4-stand-ins-passed-the-rates.md) | A syslog daemon's stand-ins passed the rates uncharged | broken promise | fixed |
 | [SND5](snd5-a-bad-entry-passed-the-rates.md) | An equal push with one bad entry passed the rates uncharged | broken promise | fixed |
+| [HLD1](hld1-a-dropped-datasets-keys-aged.md) | A dropped dataset's keys aged while another shard was down, so its events returned | deleted data returns | fixed |
 | [AUD2](aud2-a-repeat-held-off-by-its-own-debt.md) | A repeat was held off by its own debt until it counted twice | wrong answer | fixed |
 | [AUD4](aud4-quotas-after-a-pause-or-restart.md) | Quotas were passed through a node that had been paused or restarted | broken promise | fixed |
 | [AUD5](aud5-a-late-repeat-got-no-receipt.md) | A request past its life gets 503 although its key is known | broken promise | partly fixed |
@@ -360,6 +361,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [RIP1](rip1-a-purge-began-its-listings-anew.md) | After an accepted loss, a dropped tenant was never erased from a slow store | broken promise | fixed |
 | [RIP2](rip2-one-datasets-search-stood-for-anothers.md) | A failing rule's alerts were resolved after a search that had failed in their dataset | wrong answer | fixed |
 | [RIP3](rip3-a-deletes-copies-were-unchecked-after-the-period.md) | After `--end-replays`, the repeat of a delete that its home had kept took later events | lost data | fixed |
+| [SND6](snd6-an-opaque-keys-repeat-after-the-period.md) | After `--end-replays`, a delete's repeat under an opaque key took later events | lost data | fixed |
 | [RUN1](run1-a-rewind-undid-a-right-expiry.md) | A rewind undid an expiry from before the leap | deleted data returns | fixed |
 | [RUN2](run2-a-rewind-left-labels-in-the-future.md) | After a rewind, deletes missed the labels that wrong clocks had dated | broken promise | partly fixed |
 | [SHP3](shp3-array-of-approximate-percentiles.md) | an array of `approx_percentile` was a label, so a rule with `for` might never fire | missed alert | fixed |
