@@ -507,7 +507,8 @@ func TestAfterThePeriodAKeyThatHasHadItsWindowIsFreeForANewDelete(t *testing.T) 
 
 		s.serveFor(time.Hour)
 		home := shard.AskFirstTry{Dataset: id, KeyWindow: s.KeyWindow}
-		if must(shard.Ask(s.t.Context(), s.logs, s.Layout.Home(id), &home)); home.Extent != 0 {
+		must(shard.Ask(s.t.Context(), s.logs, s.Layout.Home(id), &home))
+		if home.Extent != 0 {
 			s.t.Errorf("two windows after the period, each delete still asks %d shards", home.Extent)
 		}
 	})
