@@ -3,7 +3,7 @@
 - Status: open: an attempt failed
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestDocumentsThatOutliveTheirClaimsCountOnce` and `TestEqualSurvivorsCountOnce` in internal/api/elastic, both expected to fail
+- Test: `TestDocumentsThatOutliveTheirClaimsCountOnce` and `TestEqualSurvivorsCountOnce` in internal/api/elastic, both expected to fail. Only the double count is: too few rows fail either
 - Cost: none
 
 ## How it showed

@@ -85,8 +85,18 @@ func TestEqualSurvivorsCountOnce(t *testing.T) {
 	var twice []int
 	for _, source := range []string{`{"id":7}`, `{"id":7,"time":"1999-12-31T00:00:00Z"}`} {
 		afterEqualDocuments(t, source, func(f *fleet, node *ledger, all string) {
-			f.doubted(node, all)
-			twice = append(twice, between(20, f.stored()[7])...)
+			survived := f.stored()[7]
+			if survived == 0 || survived == 20 {
+				f.t.Fatal("all or none have survived")
+			}
+			doubted, stored := f.doubted(node, all), f.stored()[7]
+			if len(doubted) > survived || stored < 20 || stored > 20+survived {
+				f.t.Errorf("%d survived, %v get 409, and %d are stored", survived, doubted, stored)
+			}
+			if doubted := f.doubted(node, all); len(doubted) > survived || f.stored()[7] != stored {
+				f.t.Errorf("in a second resend %v get 409, and %d rows become %d", doubted, stored, f.stored()[7])
+			}
+			twice = append(twice, between(20, stored)...)
 		})
 	}
 	expectNone(t, "RUN3", "the rows %v are too many", twice)
