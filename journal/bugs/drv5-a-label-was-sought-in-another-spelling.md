@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestErasureTakesJustWhatADeleteCovered` (`typed` and `derived`) in test/alerts
+- Test: `TestErasureTakesJustWhatADeleteCovered` (`typed` and `derived` for `unknown` rules, and their `_paused` forms) in test/alerts
 - Cost: an erasure reads the tenant's audit trails, and makes a second query for a computed label that looks like a time, a number or an array
 
 ## How it showed
@@ -24,4 +24,4 @@ The dataset's audit trail has the earlier expressions of its derived fields, and
 
 A first version compared with `jsonb` parameters. It ended no alert of a rule with 1,000 dates, and few of one with labels such as `[1e999]`. Comparing the JSON's text ended just the right ones.
 
-The tests first dropped the lookup table under running rules, and failed twice in 20 runs. A drop empties a table before it ends it, so a query in between has no rows, and such an answer ends the alerts. They now pause the rules first.
+The tests first dropped the lookup table under running rules, and failed twice in 20 runs. A drop empties a table before it ends it, so a query in between has no rows, and such an answer ends the alerts. Pausing the rules first mended that, but left `unknown` ones untested. The table is now read with `NOT IN`, where an empty one changes no answer, and both states are tested. That also needs `IS NOT NULL`: an event without the field passes `NOT IN` an empty table, and fired a third alert.

@@ -181,7 +181,9 @@ func TestErasureTakesJustWhatADeleteCovered(t *testing.T) {
 		"spared": sparedLabels, "paused": labelsOfAPausedRule, "elsewhere": labelsThatAnotherDatasetHas,
 		"behind": labelsBehindAnUndeliveredEnd, "relabelled": formerLabelsOfAPausedRule, "mixed": labelsOfAPausedRuleOnMixedTypes,
 		"unknown": labelsOfAnUnknownRule, "dropped": labelsOfADroppedDataset, "rewritten": labelsOfAnEarlierQuery, "compared": labelsThatAnotherUserLetIn,
-		"untraced": labelsThatOnlyAnAnswerHas, "unnested": unnestedLabels, "typed": typedLabels, "derived": labelsOfFormerDerivedFields,
+		"untraced": labelsThatOnlyAnAnswerHas, "unnested": unnestedLabels,
+		"typed": inState("unknown", typedLabels), "derived": inState("unknown", labelsOfFormerDerivedFields),
+		"typed_paused": inState("paused", typedLabels), "derived_paused": inState("paused", labelsOfFormerDerivedFields),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -367,10 +369,13 @@ func unnestedLabels(t *testing.T, me tenant) {
 	}
 }
 
+// usersNotIgnored leaves out the tenant's first event, whose NULL would pass once the lookup table is empty.
+const usersNotIgnored = "FROM d WHERE who IS NOT NULL AND who NOT IN (SELECT who FROM ignored)"
+
 // DRV5. A cast to text writes these labels otherwise than an answer does. The queries fail once their lookup table is gone.
-func typedLabels(_ *testing.T, me tenant) {
+func typedLabels(me tenant, state string) {
 	me.send(`{"who": "ada", "day": "2026-03-20T01:00:00.5Z", "n": 1, "attrs": {"user": "a"}}`, `{"who": "bob", "day": "2026-03-21T01:00:00.5Z", "n": 2, "attrs": {"user": "b"}}`)
-	me.addUsers("watched")
+	me.addIgnored()
 	me.derive(map[string]string{"price": "n * 1.50"})
 	days, instants := [2]string{"2026-03-20T00:00:00Z", "2026-03-21T00:00:00Z"}, [2]string{"2026-03-20T01:00:00.5Z", "2026-03-21T01:00:00.5Z"}
 	var names, remaining []string
@@ -380,25 +385,34 @@ func typedLabels(_ *testing.T, me tenant) {
 		"string_to_array(who, 'x')": {`["ada"]`, `["bob"]`}, "CASE WHEN n = 1 THEN day::date ELSE '2030-01-01'::date END": {days[0], "2030-01-01T00:00:00Z"},
 	} {
 		name := fmt.Sprint("r", len(remaining))
-		me.put(client.Rule{Name: name, SQL: "SELECT " + expression + " AS l FROM d WHERE who IN (SELECT who FROM watched) GROUP BY 1", Every: "1s"})
+		me.put(client.Rule{Name: name, SQL: "SELECT " + expression + " AS l " + usersNotIgnored + " GROUP BY 1", Every: "1s"})
 		me.awaitHistory(name, "firing l="+labels[0]+", firing l="+labels[1])
 		names, remaining = append(names, name), append(remaining, labels[1])
 	}
-	me.breakQueries(names...)
+	me.breakQueries(state, names...)
 	me.deleteUser("d", "ada")
 	for i, label := range remaining {
 		me.awaitHistory(names[i], "firing l=[erased], firing l="+label+", resolved l=[erased]")
 	}
 }
 
-// breakQueries drops the rules' lookup table. It pauses them, since a drop empties the table first, and an answer then would end their alerts.
-func (me tenant) breakQueries(rules ...string) {
-	for _, name := range rules {
-		rule := me.awaitState(name, "firing").Rule
-		rule.Paused = true
-		me.put(rule)
+func inState(state string, test func(me tenant, state string)) func(*testing.T, tenant) {
+	return func(_ *testing.T, me tenant) { test(me, state) }
+}
+
+// breakQueries drops the rules' lookup table, and leaves them paused or unknown.
+func (me tenant) breakQueries(state string, rules ...string) {
+	if state == "paused" {
+		for _, name := range rules {
+			rule := me.awaitState(name, "firing").Rule
+			rule.Paused = true
+			me.put(rule)
+		}
 	}
-	me.must(me.DropDataset(me.t.Context(), "watched"))
+	me.must(me.DropDataset(me.t.Context(), "ignored"))
+	for _, name := range rules {
+		me.awaitState(name, state)
+	}
 }
 
 func (me tenant) derive(fields map[string]string) {
@@ -407,17 +421,17 @@ func (me tenant) derive(fields map[string]string) {
 }
 
 // DRV5. No search can tell which of the labels of nested is gone, so that waits for an answer.
-func labelsOfFormerDerivedFields(_ *testing.T, me tenant) {
+func labelsOfFormerDerivedFields(me tenant, state string) {
 	me.addUsers("d")
-	me.addUsers("watched")
+	me.addIgnored()
 	me.derive(map[string]string{"removed": "upper(who)", "changed": "upper(who)", "nested": "trim(changed)"})
 	for _, field := range []string{"removed", "changed", "nested"} {
-		me.put(client.Rule{Name: field, SQL: "SELECT " + field + " AS l FROM d WHERE who IN (SELECT who FROM watched)", Every: "1s"})
+		me.put(client.Rule{Name: field, SQL: "SELECT " + field + " AS l " + usersNotIgnored, Every: "1s"})
 		me.awaitHistory(field, "firing l=ADA, firing l=BOB")
 	}
-	me.put(client.Rule{Name: "witness", SQL: "SELECT nested AS l, who FROM d WHERE who IN (SELECT who FROM watched)", Every: "1s"})
+	me.put(client.Rule{Name: "witness", SQL: "SELECT nested AS l, who " + usersNotIgnored, Every: "1s"})
 	me.awaitHistory("witness", "firing l=ADA who=ada, firing l=BOB who=bob")
-	me.breakQueries("removed", "changed", "nested", "witness")
+	me.breakQueries(state, "removed", "changed", "nested", "witness")
 	me.derive(map[string]string{"changed": "md5(who)", "nested": "trim(changed)"})
 	me.deleteUser("d", "ada")
 	for _, field := range []string{"removed", "changed"} {
