@@ -39,7 +39,11 @@ var manager = rules.Address{Type: notify.Alertmanager, URL: "nowhere://"}
 
 func newSendingRule(t *testing.T, taken bool) sendingRule {
 	l := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(shard.Layout{Shards: 1}, s) })
-	e := &Evaluator{cfg: Config{Log: l, Notifier: notify.NewClient(new(notify.Policy))}, clock: clock{trueClock{}}, logger: slog.New(slog.DiscardHandler)}
+	return newSendingRuleOn(t, l, trueClock{}, taken)
+}
+
+func newSendingRuleOn(t *testing.T, l *logtest.Log, c Clock, taken bool) sendingRule {
+	e := &Evaluator{cfg: Config{Log: l, Notifier: notify.NewClient(new(notify.Policy))}, clock: clock{c}, logger: slog.New(slog.DiscardHandler)}
 	e.ctx, e.metrics, e.cfg.ClusterVersion = t.Context(), newMetrics(e, prometheus.NewRegistry()), atV3
 	dir, err := disk.OpenDir(t.TempDir())
 	if err != nil {

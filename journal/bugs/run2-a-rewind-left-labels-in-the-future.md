@@ -3,7 +3,7 @@
 - Status: partly fixed
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestADeleteReachesLabelsFromBeforeARewind` in test/backup, and `TestARequestAfterARewindFollowsTheDropsBeforeIt` in internal/writer
+- Test: `TestADeleteReachesLabelsFromBeforeARewind` in test/backup, and `TestARequestAfterARewindFollowsTheDropsBeforeIt` in internal/writer. Expected to fail: `TestAnEndAfterARewindResolvesItsIncident` in test/backup, and `TestWhatADeadTargetIsOwedIsErasedADayAfterARewind` in internal/alert
 - Cost: none
 
 ## How it showed
@@ -26,4 +26,4 @@ An open alert's `Since` goes back, and its end takes its `Start` from that. So t
 
 An attempt had `addStarts` take the start from the firing in the history. It was not kept: the history holds only 100 changes, and an end whose start is ahead goes to an Alertmanager without `startsAt`. Erasure needs `Since` to go back, so an alert needs a second stored time.
 
-From reading only: a change is given up 24 hours after its `Recorded`, which stays ahead. So what a dead target is owed is erased late, by as much as the clocks were ahead.
+A change is given up 24 hours after its `Recorded`, which stays ahead. So what a dead target is owed is erased late, by as much as the clocks were ahead. `TestWhatADeadTargetIsOwedIsErasedADayAfterARewind` shows that. It passes if `Recorded` goes back too, but that would change the ids.
