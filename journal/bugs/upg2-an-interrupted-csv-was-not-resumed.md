@@ -3,7 +3,7 @@
 - Status: partly fixed: without the query scope it can still need `--text`
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` in internal/filesource. Expected to fail: `TestSuchAFileIsResumedWithoutTheQueryScope`
+- Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` in internal/filesource. Expected to fail: `TestSuchAFileIsResumedWithoutTheQueryScope`, and `TestAnAgainThatAnEarlierReleaseBeganIsResumed` in test/contract
 - Cost: if such a file also gained a few rows that change a type, and none of them is sampled, it gets only d33a325's warning
 
 ## How it showed
@@ -24,7 +24,9 @@ In one history d33a325 typed a column as text, for a late row, and was interrupt
 
 A node could tell the two apart. That needs a new call, and was not tried.
 
-A `send --again` that d33a325 began can be refused as an edited copy when it is resumed with the query scope. The error names `--allow-overlap`. No fix was tried for that, and no test shows it.
+A `send --again` that d33a325 began can be refused as a copy when it is resumed, since d33a325 did not note `--again`. A rest of about half the file or more is found in the first copy's sample, with any token. A shorter one is found by a query, with the query scope. The error names `--allow-overlap`. No fix was tried for that.
+
+Its test has a proxy strip what d33a325 did not write. With d33a325's own `send` in that place, both refusals were the same.
 
 ## An attempt that failed
 
