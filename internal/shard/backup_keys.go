@@ -9,7 +9,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 )
 
-// AskOlderKeys asks for a page of the receipts that an abridged snapshot lacks. It is of cluster version 3.
+// AskOlderKeys asks for a page of the receipts that an abridged snapshot lacks, or with no Most for the
+// horizon alone. It is of cluster version 3.
 type AskOlderKeys struct {
 	Dataset DatasetID
 	// Before is the number of the oldest receipt that the asker has. Most bounds the page.

@@ -2,10 +2,13 @@ package shard
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/test/fixture"
 )
 
@@ -92,5 +95,25 @@ func TestThinnedClaimsStayWithinTheRoomAndOutlastASnapshot(t *testing.T) {
 	held := &restored.memory(id).claims
 	if old := held.find(EventID{170, ThinnedSpacing}); old == nil || old.Claimant != (Claimant{Content: 170, KeyWasNew: true, Thinned: true}) || held.find(EventID{170, 1}) != nil {
 		t.Errorf("an old claim is %+v", old)
+	}
+}
+
+// OPR1
+func TestClaimsFromBeforeARewindEndAWindowLater(t *testing.T) {
+	m, id := NewMachine(Layout{Shards: 1}, 0), DatasetID{Tenant: 1, Name: "d"}
+	now := logtypes.TimeOf(time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC))
+	m.catalog.Time = now.Add(8760 * time.Hour)
+	for n := range byte(20) {
+		m.claim(&Claim{Dataset: id, Batches: []BatchClaim{{Events: slices.Repeat([]EventID{{n}}, 10)}}, KeyWindow: window, Room: 100})
+	}
+	m.Rewind(now, 0, []*Machine{m})
+	held := &m.memory(id).claims
+	held.forget(now, math.MaxUint64)
+	if held.whole.weight == 0 || held.thinned.weight == 0 || !held.isIndexed() {
+		t.Errorf("at the window's end there is only %+v", held)
+	}
+	held.forget(now+1, math.MaxUint64)
+	if held.weight() != 0 {
+		t.Errorf("after the window there is still %+v", held)
 	}
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
@@ -38,6 +39,16 @@ func (h *heldClaims) forget(horizon logtypes.Time, room uint64) {
 		h.thinned.forget(horizon, room/4)
 	}
 	h.whole.forget(horizon, left)
+}
+
+// rewind starts no claim's window after now, since one that is dated ahead would keep all those behind it.
+func (h *heldClaims) rewind(now logtypes.Time) {
+	for _, t := range []*claimTable{&h.whole, &h.thinned} {
+		t.claims = slices.Clone(t.claims)
+		for i := range t.claims {
+			t.claims[i].kept = min(t.claims[i].kept, now)
+		}
+	}
 }
 
 // thin also keeps the events that an earlier thinned claim has, which would otherwise fall back to that.

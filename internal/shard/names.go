@@ -107,6 +107,9 @@ type Era uint32
 // EraOf returns the era that t falls in.
 func EraOf(t logtypes.Time) Era { return Era(max(0, t) / logtypes.Time(time.Second)) }
 
+// Start returns the era's first time.
+func (e Era) Start() logtypes.Time { return logtypes.Time(e) * logtypes.Time(time.Second) }
+
 // BlobID names a block or a checkpoint within a shard.
 type BlobID struct {
 	Era    Era

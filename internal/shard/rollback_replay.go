@@ -149,7 +149,7 @@ const namedWithin = 2 * time.Second
 
 // namedAt is the start of the second in which the blob got its name.
 func (u *Upload) namedAt() logtypes.Time {
-	named := logtypes.Time(u.Blob.Era) * logtypes.Time(time.Second)
+	named := u.Blob.Era.Start()
 	if u.Level > 0 {
 		return named.Add(-CompactionLead)
 	}

@@ -141,6 +141,7 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time, all []*Machine) {
 		// Keys from before now may have been forgotten, so those that tell their age stay refused.
 		back(&mem.horizon, &mem.deleteHorizon, &mem.reached, &mem.keyless, &mem.lastPlain, &mem.filledAt)
 		mem.stalled.rewind(now)
+		mem.claims.rewind(now)
 	}
 	for i := range m.reconciliation.Salvaged {
 		back(&m.reconciliation.Salvaged[i].KeylessUntil)

@@ -151,14 +151,14 @@ func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []sh
 	})
 }
 
-// traceEvents returns the holder of each event that is claimed, or nil if that has no receipt. It passes over zero ids.
-func (c *Client) traceEvents(ctx context.Context, id shard.DatasetID, events []shard.EventID) (map[shard.EventID]*Holder, error) {
+// traceEvents returns the holders of events, and the claims that have no receipt. It passes over zero ids.
+func (c *Client) traceEvents(ctx context.Context, id shard.DatasetID, events []shard.EventID) (holders map[shard.EventID]*Holder, unsaved []shard.HeldEvents, err error) {
 	events = slices.DeleteFunc(slices.Clone(events), func(e shard.EventID) bool { return e == shard.EventID{} })
-	holders, unsaved := map[shard.EventID]*Holder{}, []shard.EventID(nil)
-	err := c.eachHolder(ctx, id, events, idempotency.Date{}, time.Now().Add(firstPatience), func(rival shard.HeldEvents, holder *Holder, superseded bool) {
+	holders = map[shard.EventID]*Holder{}
+	err = c.eachHolder(ctx, id, events, idempotency.Date{}, time.Now().Add(firstPatience), func(rival shard.HeldEvents, holder *Holder, superseded bool) {
 		if holder == nil {
 			if !superseded { // or else a repeat has claimed them, and no block was lost
-				unsaved = append(unsaved, rival.Events...)
+				unsaved = append(unsaved, rival)
 			}
 			return
 		}
@@ -166,20 +166,44 @@ func (c *Client) traceEvents(ctx context.Context, id shard.DatasetID, events []s
 			holders[e] = holder
 		}
 	})
-	if err != nil || unsaved == nil {
-		return holders, err
+	return holders, unsaved, err
+}
+
+// lostEvents returns the events of those unsaved claims which show that a block is lost, to which own has left them.
+// The others tell no more than a forgotten claim does.
+func (c *Client) lostEvents(ctx context.Context, id shard.DatasetID, own *Holder, unsaved []shard.HeldEvents) (map[shard.EventID]bool, error) {
+	if len(unsaved) == 0 {
+		return nil, nil
 	}
-	// A receipt also goes when its window ends. Its claim is older, and any Claim record clears that away.
-	if _, err := c.appendClaim(ctx, id, nil); err != nil {
+	s, err := c.Metadata(ctx, id)
+	if err != nil {
 		return nil, err
 	}
-	rivals, err := c.holders(ctx, id, unsaved)
-	for _, rival := range rivals {
+	lost, horizons := map[shard.EventID]bool{}, map[logtypes.Shard]logtypes.Time{}
+	for _, rival := range unsaved {
+		named := rival.Blob.Era.Start()
+		if !rival.KeyWasNew && named > own.Kept { // It met no claim, so the one that own relied on was gone.
+			continue
+		}
+		// A receipt also goes when its window ends, by its own shard's horizon, and its claim may stay for longer.
+		// That window starts after the block was named. A horizon never falls, and goes wherever the key goes.
+		var horizon logtypes.Time
+		for _, width := range []shard.Width{s.Route.From, s.Route.To} {
+			owner := c.Layout.Owner(id, rival.Key, width)
+			if _, asked := horizons[owner]; !asked {
+				q := shard.AskOlderKeys{Dataset: id}
+				if _, err := shard.Ask(ctx, c.Log, owner, &q); err != nil {
+					return nil, err
+				}
+				horizons[owner] = q.Horizon
+			}
+			horizon = max(horizon, horizons[owner])
+		}
 		for _, e := range rival.Events {
-			holders[e] = nil
+			lost[e] = named >= horizon
 		}
 	}
-	return holders, err
+	return lost, nil
 }
 
 // ResolveClaims is for a batch without a receipt. It finds out which of its rivals are saved, and stops the others.

@@ -26,7 +26,7 @@ const (
 	Removed
 	// Untraced ones may have been left to another batch, and nothing remembers to which.
 	Untraced
-	// Lost ones were left to a batch that has no receipt, or are in no block, after a restore or an accepted loss.
+	// Lost ones were left to a batch that has no receipt within its window, or are in no block, after a restore or an accepted loss.
 	Lost
 )
 
@@ -104,7 +104,7 @@ func (c *Client) hasLeftOut(ctx context.Context, id shard.DatasetID, key shard.K
 // Fates returns that of each of a block's rows. events has their ids, or zero for those without one. own is
 // the batch that they first came in, or nil if that has no receipt.
 func (c *Client) Fates(ctx context.Context, id shard.DatasetID, own *Holder, b *Block, events []shard.EventID) ([]Fate, error) {
-	holders, err := c.traceEvents(ctx, id, events)
+	holders, unsaved, err := c.traceEvents(ctx, id, events)
 	if err != nil {
 		return nil, err
 	}
@@ -115,16 +115,23 @@ func (c *Client) Fates(ctx context.Context, id shard.DatasetID, own *Holder, b *
 			return nil, err
 		}
 	}
+	var lost map[shard.EventID]bool
+	if own != nil && leftOut {
+		lost, err = c.lostEvents(ctx, id, own, unsaved)
+		if err != nil {
+			return nil, err
+		}
+	}
 	fates, rowsOf := make([]Fate, len(events)), map[*Holder][]int{}
 	for row, e := range events {
-		holder, claimed := holders[e]
+		holder := holders[e]
 		switch {
 		case holder != nil && holder.mayLack:
 			fates[row] = Untraced
 		case holder != nil:
 			rowsOf[holder] = append(rowsOf[holder], row)
 			continue
-		case claimed && own != nil && leftOut:
+		case lost[e]:
 			fates[row] = Lost
 		case leftOut && e != shard.EventID{}:
 			fates[row] = Untraced
@@ -326,7 +333,7 @@ func (r *repeat) markLost(ctx context.Context) error {
 	if err != nil || found.isPartial {
 		return err
 	}
-	holders, err := r.traceEvents(ctx, r.id, r.events) // another resend may have saved them meanwhile
+	holders, _, err := r.traceEvents(ctx, r.id, r.events) // another resend may have saved them meanwhile
 	for row, p := range wanted {
 		if holder := holders[r.events[row]]; holder != nil && !holder.mayLack {
 			r.fates[row] = Kept

@@ -79,6 +79,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NT1](nt1-held-up-outside.md) | A retry after a long outage counted again | wrong answer | partly fixed |
 | [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed |
 | [OLD1](old1-logs-resume-on-disks-from-before-a-loss.md) | Logs resumed on disks from before an accepted loss | lost data | partly fixed |
+| [OPR1](opr1-an-expired-receipt-passed-for-a-loss.md) | A resent `_bulk` saved a document again that it had left out | wrong answer | partly fixed |
 | [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
 | [PAG6](pag6-no-silence-for-an-hour.md) | An alert can't be silenced for an hour on the page | missing feature | open |
 | [PRB1](prb1-healthy-indexes-aged-in-anothers-outage.md) | A `_bulk`'s healthy indexes count twice after another's long outage | wrong answer | partly fixed |

@@ -18,7 +18,7 @@ The rewind left the times of a rule's changes ahead, so erasure took them for la
 
 Both go back. So do the times of dashboards, of the rules' audit trail, of vintages, `lastPlain`, `filledAt` and `textHastened`, which no test of their own covers.
 
-Some times stay on purpose. A change's id is made of its `Recorded`, and PagerDuty's key of its `Start`, so a rewound firing keeps its old time as `Start`. A silence's end may be one that a person chose. Receipts and claims are only remembered for longer.
+Some times stay on purpose. A change's id is made of its `Recorded`, and PagerDuty's key of its `Start`, so a rewound firing keeps its old time as `Start`. A silence's end may be one that a person chose. Receipts are only remembered for longer. That was thought of claims too, [wrongly](opr1-an-expired-receipt-passed-for-a-loss.md).
 
 ## What is left
 
