@@ -52,7 +52,7 @@ type RecoveryPlan struct {
 	Unwitnessed *UnwitnessedTime `json:"unwitnessed,omitempty"`
 }
 
-// UnwitnessedTime is time that retention does not count: all log nodes' machines were off, or their clocks have leapt.
+// UnwitnessedTime is time that retention does not count: all log nodes' machines were off, the record of it was lost, or their clocks have leapt.
 type UnwitnessedTime struct {
 	Seconds int64 `json:"seconds"`
 	// Now is what those clocks show.

@@ -18,8 +18,8 @@ const (
 	retryPause      = 250 * time.Millisecond
 )
 
-// retry repeats a call on a blob store while the store says that it is worth it.
-func retry(ctx context.Context, call func(context.Context) error) error {
+// Retry repeats a call on a blob store while the store says that it is worth it.
+func Retry(ctx context.Context, call func(context.Context) error) error {
 	for began := time.Now(); ; {
 		limited, cancel := context.WithTimeout(ctx, transferTimeout)
 		err := call(limited)
@@ -35,7 +35,7 @@ func retry(ctx context.Context, call func(context.Context) error) error {
 }
 
 func fetch(ctx context.Context, store blob.Store, name string) (data []byte, err error) {
-	err = retry(ctx, func(ctx context.Context) error {
+	err = Retry(ctx, func(ctx context.Context) error {
 		data, err = store.Get(ctx, name, 0, blob.ToEnd)
 		return err
 	})

@@ -214,11 +214,11 @@ func (f folder) remove(_ context.Context, names []string) error {
 type bucket struct{ store *blobs3.Store }
 
 func (b bucket) replace(ctx context.Context, name string, data []byte) error {
-	return retry(ctx, func(ctx context.Context) error { return b.store.Replace(ctx, name, data) })
+	return Retry(ctx, func(ctx context.Context) error { return b.store.Replace(ctx, name, data) })
 }
 
 func (b bucket) put(ctx context.Context, name string, data []byte) error {
-	return retry(ctx, func(ctx context.Context) error { return b.store.Put(ctx, name, data) })
+	return Retry(ctx, func(ctx context.Context) error { return b.store.Put(ctx, name, data) })
 }
 
 func (b bucket) get(ctx context.Context, name string) ([]byte, error) {
@@ -239,7 +239,7 @@ func (b bucket) sizes(ctx context.Context, prefix string) (map[string]int64, err
 	all, after := map[string]int64{}, ""
 	for page := (blob.Listing{More: true}); page.More; {
 		var sizes []int64
-		err := retry(ctx, func(ctx context.Context) (err error) {
+		err := Retry(ctx, func(ctx context.Context) (err error) {
 			page, sizes, err = b.store.ListSizes(ctx, prefix, after, pageNames)
 			return err
 		})
@@ -257,5 +257,5 @@ func (b bucket) sizes(ctx context.Context, prefix string) (map[string]int64, err
 }
 
 func (b bucket) remove(ctx context.Context, names []string) error {
-	return retry(ctx, func(ctx context.Context) error { return b.store.Delete(ctx, names) })
+	return Retry(ctx, func(ctx context.Context) error { return b.store.Delete(ctx, names) })
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/client"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/clock"
 )
 
 const (
@@ -76,10 +77,6 @@ func (c *Recover) Run(ctx context.Context) error {
 		writeSalvage(os.Stdout, plan)
 		writeHeld(os.Stdout, plan.Held)
 		writeAftermath(os.Stdout, plan)
-		if u := plan.Unwitnessed; u != nil {
-			fmt.Printf("Events expire %v late: the log nodes' machines were off for that long, or their clocks have leapt.\n"+
-				"  Those clocks show %s. If that is right, run this with --confirm-time.\n", time.Duration(u.Seconds)*time.Second, u.Now.Format(time.RFC3339))
-		}
 	}
 	if len(plan.Waiting) == 0 {
 		fmt.Println("Every log serves.")
@@ -135,6 +132,10 @@ func writeAftermath(w io.Writer, plan client.RecoveryPlan) {
 	if len(plan.GivenUp) > 0 {
 		fmt.Fprintf(w, "%s keep the blocks that an accepted loss gave up. NOTHING EXPIRES IN THOSE.\n"+
 			"  Once nobody hopes to salvage them, run 'shardlog recover --discard-given-up'.\n", nameLogs(client.WaitingLogs{Shards: plan.GivenUp}))
+	}
+	if u := plan.Unwitnessed; u != nil {
+		fmt.Fprintf(w, "Events expire %v late: %s.\n  The log nodes' clocks show %s. If that is right, run this with --confirm-time.\n",
+			time.Duration(u.Seconds)*time.Second, clock.WhyUnwitnessed, u.Now.Format(time.RFC3339))
 	}
 }
 

@@ -90,3 +90,14 @@ func TestRecoverFinishesTheDropsThatAnEarlierRunLeft(t *testing.T) {
 		t.Errorf("with --accept-loss, got %v, and finished is %v", err, finished.Load())
 	}
 }
+
+// OPR5.
+func TestLateExpiryIsNotBlamedOnClocksAlone(t *testing.T) {
+	var out strings.Builder
+	writeAftermath(&out, client.RecoveryPlan{Unwitnessed: &client.UnwitnessedTime{Seconds: 97}})
+	for _, want := range []string{"1m37s late", "lost with a disk", "copy of a folder", "--confirm-time"} {
+		if !strings.Contains(out.String(), want) {
+			t.Errorf("%q lacks %q", out.String(), want)
+		}
+	}
+}

@@ -119,6 +119,10 @@ func (c *Clock) Witnessed() logtypes.Time {
 	return max(c.Witness.Now(), 1)
 }
 
+// WhyUnwitnessed tells an operator what Unwitnessed can come from. No node knows which it was.
+const WhyUnwitnessed = "no log node has a record of that time passing. Their machines may have been off, " +
+	"the record may have been lost with a disk or in a copy of a folder, or their clocks may have leapt"
+
 // Unwitnessed returns how far the agreed time is past the witnessed time, and so how late
 // events expire. It is zero if either is unknown, or if the gap is too small to matter.
 func (c *Clock) Unwitnessed() time.Duration {

@@ -15,7 +15,10 @@ import (
 // Replicas must agree on it, so it is part of the stored format.
 const maxAuditEntries = 2000
 
-const dropTenantAction, setNodeAction = "drop_tenant", "set_node"
+const dropTenantAction, setNodeAction, putGroupAction = "drop_tenant", "set_node", "put_group"
+
+// groupDetail begins the detail of a putGroupAction.
+const groupDetail = "group=%q "
 
 // AuditEntry is one change that an admin made. The record that makes the change
 // also adds the entry, so neither exists without the other.
@@ -76,7 +79,7 @@ func describe(r record) auditNote {
 	case opRevokeToken:
 		return auditNote{"revoke_token", "id=" + r.TokenID}
 	case opPutGroup:
-		return auditNote{"put_group", fmt.Sprintf("group=%q %s", r.Group, describeRights(r.rights()))}
+		return auditNote{putGroupAction, fmt.Sprintf(groupDetail, r.Group) + describeRights(r.rights())}
 	case opDropGroup:
 		return auditNote{"drop_group", fmt.Sprintf("group=%q", r.Group)}
 	case opConfirmTime:

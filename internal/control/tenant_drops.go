@@ -51,7 +51,7 @@ func (m *Machine) giveUpTenants(pos logtypes.Position, at logtypes.Time, purged 
 		switch name, exists := m.tenantNames[id]; {
 		case !exists:
 			m.Dropped[id], m.LastTenant = true, max(m.LastTenant, id)
-		case purged[id] > m.knownSince(name): // a log that came back on old disks may have given the id out again
+		case m.IsLostDrop(id, purged[id]):
 			drop := record{Op: opDropTenant, Tenant: name, Audit: auditNote{dropTenantAction, "finished by a recovery"}}
 			m.change(pos, at, drop)
 			m.audit(pos, at, drop)
@@ -64,8 +64,8 @@ func (v *View) LostDrops(purged map[shard.TenantID]logtypes.Time) (names []strin
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	for id, at := range purged {
-		if name, exists := v.machine.tenantNames[id]; exists && at > v.machine.knownSince(name) {
-			names = append(names, name)
+		if v.machine.IsLostDrop(id, at) {
+			names = append(names, v.machine.tenantNames[id])
 		}
 	}
 	slices.Sort(names)
@@ -77,6 +77,13 @@ func (v *View) LostDrops(purged map[shard.TenantID]logtypes.Time) (names []strin
 func (v *View) HasLostDrop(id shard.TenantID, purged logtypes.Time) bool {
 	return v.ClusterVersion() >= version.V3 && logtypes.Position(id).History() < v.Position().History() &&
 		len(v.LostDrops(map[shard.TenantID]logtypes.Time{id: purged})) > 0
+}
+
+// IsLostDrop reports whether the state has a tenant that a shard purged at some time. The purge
+// must be later than the tenant, since a log that came back on old disks may have given the id out again.
+func (m *Machine) IsLostDrop(id shard.TenantID, purged logtypes.Time) bool {
+	name, exists := m.tenantNames[id]
+	return exists && purged > m.knownSince(name)
 }
 
 // knownSince returns the earliest time at which the audit log shows that a tenant had been created.

@@ -74,9 +74,7 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 		if err := old.Restore(snapshot); err != nil {
 			return Restored{}, err
 		}
-		for _, machine := range machines {
-			machine.Rewind(logtypes.TimeOf(m.RewindTo), old.Witnessed, machines)
-		}
+		rewind(logtypes.TimeOf(m.RewindTo), old.Witnessed, tenants, machines)
 	}
 	// The new cluster's id is random, and every host has it.
 	epoch := shard.EpochFrom(file.ID)
@@ -103,17 +101,30 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 	return Restored{epoch, tenants.AllTokens()}, ctx.Err()
 }
 
+// rewind takes a backup's states back to now. witnessed is the old cluster's.
+func rewind(now, witnessed logtypes.Time, tenants *control.Machine, machines []*shard.Machine) {
+	reached := witnessed
+	for _, machine := range machines {
+		_, stamp := machine.Position()
+		reached = max(reached, stamp)
+		machine.Rewind(now, witnessed, machines)
+		machine.RewindPurges(now, tenants.IsLostDrop)
+	}
+	tenants.Rewind(now, reached)
+}
+
 // restoreBlocks copies the blocks that the nodes are to have. To S3 it copies them all, so that
 // they are there as soon as any log can name them.
 func restoreBlocks(ctx context.Context, file *cluster.File, nodes []cluster.Node, from *backup.Destination, machines []*shard.Machine, copied func(int64), logger *slog.Logger) (err error) {
-	var to interface {
-		Put(ctx context.Context, name string, data []byte) error
-	}
+	var put func(ctx context.Context, name string, data []byte) error
 	wanted := func(string) bool { return true }
 	if file.BlobStore != "" {
-		to, err = (&node{file: file}).openBlobs()
+		bucket, err := (&node{file: file}).openBlobs()
 		if err != nil {
 			return err
+		}
+		put = func(ctx context.Context, name string, data []byte) error {
+			return backup.Retry(ctx, func(ctx context.Context) error { return bucket.Put(ctx, name, data) })
 		}
 	} else {
 		dirs := map[string]disk.Dir{}
@@ -130,7 +141,7 @@ func restoreBlocks(ctx context.Context, file *cluster.File, nodes []cluster.Node
 			return loadErr
 		}
 		defer func() { err = errors.Join(err, loader.Close()) }()
-		to, wanted = loader, loader.Holds
+		put, wanted = loader.Put, loader.Holds
 	}
 	copies, ctx := errgroup.WithContext(ctx)
 	copies.SetLimit(concurrentRestores)
@@ -148,7 +159,7 @@ func restoreBlocks(ctx context.Context, file *cluster.File, nodes []cluster.Node
 				if err != nil {
 					return err
 				}
-				return to.Put(ctx, u.Blob.Name(logtypes.Shard(s)), data)
+				return put(ctx, u.Blob.Name(logtypes.Shard(s)), data)
 			})
 		}
 	}

@@ -349,8 +349,8 @@ func (n *node) timeWarning() string {
 	if gap == 0 {
 		return ""
 	}
-	return fmt.Sprintf("events expire %v late: the log nodes' machines were off for that long, or their clocks have leapt. "+
-		"If it is now %s, run 'shardlog recover --confirm-time'", gap, n.clock.Estimate().Format(time.RFC3339))
+	return fmt.Sprintf("events expire %v late: %s. If it is now %s, run 'shardlog recover --confirm-time'",
+		gap, clock.WhyUnwitnessed, n.clock.Estimate().Format(time.RFC3339))
 }
 
 // carryTime carries a time over a restart of the process, or a sleep of the machine: see uptime_linux.go.

@@ -156,6 +156,15 @@ func (m *Machine) Rewind(now, witnessed logtypes.Time, all []*Machine) {
 	m.rules.Rewind(now, back)
 }
 
+// RewindPurges keeps the purges in their order with the tenants of a control state that is rewound to now. Those that are later than their tenants stay.
+func (m *Machine) RewindPurges(now logtypes.Time, isLater func(TenantID, logtypes.Time) bool) {
+	for tenant, at := range m.catalog.purged {
+		if !isLater(tenant, at) {
+			m.catalog.purged[tenant] = min(at, now)
+		}
+	}
+}
+
 // settingsLag is how long the other shards are taken to go by settings that the home has changed, unless their expiry shows more.
 const settingsLag = time.Minute
 

@@ -80,6 +80,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [NZ2](nz2-given-up-blocks-are-collected.md) | Blocks that only given-up records name are collected, although the node that has those records may return | lost data | partly fixed |
 | [OLD1](old1-logs-resume-on-disks-from-before-a-loss.md) | Logs resumed on disks from before an accepted loss | lost data | partly fixed |
 | [OPR1](opr1-an-expired-receipt-passed-for-a-loss.md) | A resent `_bulk` saved a document again that it had left out | wrong answer | partly fixed |
+| [OPR3](opr3-a-rewind-lengthened-tokens.md) | After a rewind, expiring tokens and groups lasted too long | access | partly fixed |
 | [OPS1](ops1-formats-changed-within-a-version.md) | Formats changed within cluster version 2, between 5ef34b7 and d33a325 (also OPS2) | hang, broken promise | partly fixed |
 | [PAG6](pag6-no-silence-for-an-hour.md) | An alert can't be silenced for an hour on the page | missing feature | open |
 | [PRB1](prb1-healthy-indexes-aged-in-anothers-outage.md) | A `_bulk`'s healthy indexes count twice after another's long outage | wrong answer | partly fixed |
@@ -289,6 +290,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [LST2](lst2-a-replay-forgot-a-source-while-stamps-trailed.md) | A replayed DELETE forgot a source that had resumed while stamps trailed | wrong answer | fixed |
 | [LST4](lst4-a-replay-took-batches-after-an-old-backup.md) | A replay took batches from before `finalize` if the backup was over a few seconds old | lost data | fixed |
 | [O2, O3, O4, O5, A18](o2-outages-that-need-an-operator.md) | Outages that the runbook could not end | hang | fixed |
+| [OPR2](opr2-a-rewind-hid-a-lost-drop.md) | After a rewind, an accepted loss brought a dropped tenant back | deleted data returns, access | fixed |
+| [OPR4](opr4-a-restore-gave-up-on-slowdown.md) | A restore into S3 gave up on SlowDown | needless refusal | fixed |
+| [OPR5](opr5-late-expiry-was-blamed-on-clocks.md) | `recover` blamed the clocks for time whose record was lost | misleading message | fixed |
 | [OPS3](ops3-lookup-table-with-neither-version.md) | After an accepted loss, a lookup table had neither version | lost data, wrong answer | fixed |
 | [OPS4](ops4-joined-host-never-starts.md) | A joined host never started again once one of its nodes was removed by the API | crash | fixed |
 | [OPS5](ops5-copy-of-a-restored-folder.md) | A copy of a restored folder deleted the original's blobs in S3 | lost data | fixed |

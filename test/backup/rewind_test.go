@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -90,6 +91,25 @@ func TestARewoundBackupIsTheWayBackFromTheFuture(t *testing.T) {
 	}
 	if fmt.Sprint(answer.Rows) != "[[2]]" {
 		t.Errorf("the count is %v", answer.Rows)
+	}
+}
+
+// OPR2, OPR3.
+func TestARewindTakesTokensAndTheAuditLogBack(t *testing.T) {
+	t.Parallel()
+	c, api, _ := startAYearAhead(t)
+	issued, err := api.WithToken(c.AdminToken).IssueToken(t.Context(), "acme", client.TokenSpec{Scopes: []string{client.ScopeAdmin}, ExpiresIn: "24h"})
+	must(t, err)
+	api = restoreRewound(t, c).Client(issued.Token)
+	me, err := api.Me(t.Context())
+	must(t, err)
+	if me.Expires.IsZero() || time.Until(me.Expires) > 24*time.Hour {
+		t.Errorf("a token of 24h ends at %v", me.Expires)
+	}
+	audit, err := api.Audit(t.Context(), "")
+	must(t, err)
+	if len(audit.Entries) == 0 || slices.ContainsFunc(audit.Entries, func(e client.AuditEntry) bool { return time.Until(e.Time) > time.Hour }) {
+		t.Errorf("the audit log is %v", audit.Entries)
 	}
 }
 
