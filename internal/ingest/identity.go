@@ -139,6 +139,17 @@ func (n *Node) resolveClaims(ctx context.Context, b *batch) (Receipt, error) {
 	return Receipt{}, err
 }
 
+// expectRetry keeps the ids of a batch that the cluster could not take from ageing, since other batches may have saved some.
+// It does not for one that this node sheds, or that a rate refuses, which must cost next to nothing.
+func (n *Node) expectRetry(ctx context.Context, b *batch, failure error) {
+	if failure == nil || len(b.claims.Events)+len(b.claims.Saved) == 0 {
+		return
+	}
+	if failure == errBlobsBusy || apierr.Is(failure, apierr.EpochRequired) || apierr.Is(classify(failure), apierr.Unavailable) {
+		n.datasets.ProlongClaims(ctx, b.dataset, &b.claims)
+	}
+}
+
 func (b *batch) allHaveIDs() bool { return b.rows > 0 && b.leftOut+len(b.claims.Events) == b.rows }
 
 func (b *batch) isAllRepeats() bool {

@@ -204,7 +204,10 @@ func (n *Node) admit(ctx context.Context, b *batch) (receipt Receipt, err error)
 	if b.replaces {
 		return n.replace(ctx, b)
 	}
-	defer func() { n.sequencer.end(b, receipt.Position != 0) }()
+	defer func() {
+		n.sequencer.end(b, receipt.Position != 0)
+		n.expectRetry(ctx, b, err)
+	}()
 	receipt, err = n.save(ctx, b)
 	if b.lost != nil && writer.IsRefusal(err) {
 		return Receipt{}, errLostEvents

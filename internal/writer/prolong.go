@@ -1,7 +1,10 @@
 package writer
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +16,9 @@ import (
 // mostProlonged is the age, in key windows, past which a request that keeps failing no longer holds up a dataset's keys.
 const mostProlonged = 24
 
+// mostHoldersAsked bounds the claims without a receipt that ProlongClaims looks past.
+const mostHoldersAsked = 16
+
 // ProlongKey is for a request that has failed, and has a batch for each of a tenant's datasets. It keeps those that know
 // its key from forgetting it before the next try. Keys are forgotten in order, so all of theirs stall.
 func (c *Client) ProlongKey(ctx context.Context, ids []shard.DatasetID, key shard.Key) {
@@ -23,24 +29,41 @@ func (c *Client) ProlongKey(ctx context.Context, ids []shard.DatasetID, key shar
 	defer cancel()
 	var all sync.WaitGroup
 	for _, id := range ids { // at once, or the silent would use up the others' time
-		all.Go(func() { c.prolongKeyIn(ctx, id, key) })
+		all.Go(func() {
+			if receipt, known, _ := c.Receipt(ctx, id, key); known {
+				c.prolong(ctx, id, receipt)
+			}
+		})
 	}
 	all.Wait()
 }
 
-// prolongKeyIn leaves what fails to the next try.
-func (c *Client) prolongKeyIn(ctx context.Context, id shard.DatasetID, key shard.Key) {
-	receipt, known, _ := c.Receipt(ctx, id, key)
-	age := time.Since(receipt.Kept.Std())
-	if !known || age < c.KeyWindow/4 || age/mostProlonged > c.KeyWindow {
-		return
+// ProlongClaims is ProlongKey for a batch whose events others may have saved. It goes by the first of those to have a receipt.
+func (c *Client) ProlongClaims(ctx context.Context, id shard.DatasetID, claims *Claims) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leastSilence)
+	defer cancel()
+	rivals, _ := c.holders(ctx, id, slices.AppendSeq(slices.Clip(claims.Events), maps.Keys(claims.Saved)))
+	slices.SortFunc(rivals, func(a, b shard.HeldEvents) int { return cmp.Compare(a.At, b.At) })
+	for _, rival := range rivals[:min(len(rivals), mostHoldersAsked)] {
+		if receipt, known, _ := c.Receipt(ctx, id, rival.Key); known {
+			c.prolong(ctx, id, receipt)
+			return
+		}
 	}
-	if room := shard.Capacity(ctx, c.Log, receipt.Shard, id.Tenant, shard.StockKeys); room.Node.All > room.NodeBound/2 {
-		return // or one failing sender could have the others refused
+}
+
+// prolong leaves what fails to the next try. It must not need the receipt's Shard, which the dataset may have left.
+func (c *Client) prolong(ctx context.Context, id shard.DatasetID, receipt shard.Receipt) {
+	age := time.Since(receipt.Kept.Std())
+	if age < c.KeyWindow/4 || age/mostProlonged > c.KeyWindow {
+		return
 	}
 	s, err := c.Metadata(ctx, id)
 	if err != nil {
 		return
+	}
+	if room := shard.Capacity(ctx, c.Log, c.Layout.Owner(id, receipt.Key, s.Route.To), id.Tenant, shard.StockKeys); room.Node.All > room.NodeBound/2 {
+		return // or one failing sender could have the others refused
 	}
 	_ = forEach(c.Layout.ReadSet(id, max(s.Span, 1)), func(_ int, to logtypes.Shard) error {
 		_, err := c.Append(ctx, to, &shard.Stall{Datasets: []shard.DatasetID{id}, Lasted: min(age, c.KeyWindow/2)})

@@ -281,6 +281,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SND4](snd4-stand-ins-passed-the-rates.md) | A syslog daemon's stand-ins passed the rates uncharged | broken promise | fixed |
 | [SND5](snd5-a-bad-entry-passed-the-rates.md) | An equal push with one bad entry passed the rates uncharged | broken promise | fixed |
 | [HLD1](hld1-a-dropped-datasets-keys-aged.md) | A dropped dataset's keys aged while another shard was down, so its events returned | deleted data returns | fixed |
+| [HLD2](hld2-ids-aged-while-their-new-batch-failed.md) | Ids aged while their new batch failed, so documents counted twice | wrong answer | partly fixed |
+| [HLD3](hld3-a-repeat-waited-for-a-shard-that-was-left.md) | A Loki or OTLP repeat waited for a shard that its dataset had left, so deleted events returned | deleted data returns | fixed |
 | [AUD2](aud2-a-repeat-held-off-by-its-own-debt.md) | A repeat was held off by its own debt until it counted twice | wrong answer | fixed |
 | [AUD4](aud4-quotas-after-a-pause-or-restart.md) | Quotas were passed through a node that had been paused or restarted | broken promise | fixed |
 | [AUD5](aud5-a-late-repeat-got-no-receipt.md) | A request past its life gets 503 although its key is known | broken promise | partly fixed |

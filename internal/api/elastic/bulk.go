@@ -215,11 +215,8 @@ func (b *request) serveHeld(r *http.Request, sent []byte, encoding string) (_ *O
 
 // expectRetry keeps the keys of a failed request's saved batches from ageing, be they indexes, slices or parts.
 func (b *request) expectRetry(ctx context.Context, indexes iter.Seq[string], failure error) {
-	if failure == nil || failure == errNeedsSlices {
-		return
-	}
-	if status, _ := intake.Status(apierr.From(failure)); status == http.StatusServiceUnavailable {
-		b.in.ProlongKey(ctx, b.tenant, slices.Collect(indexes), b.key)
+	if failure != errNeedsSlices {
+		b.in.ExpectRetry(ctx, b.tenant, indexes, b.key, failure)
 	}
 }
 

@@ -6,8 +6,10 @@ package intake
 import (
 	"bytes"
 	"context"
+	"iter"
 	"net/http"
 	"runtime"
+	"slices"
 	"strconv"
 	"time"
 
@@ -113,9 +115,14 @@ func (in *Intake) ReserveRoom(ctx context.Context, tenant ingest.Tenant, dataset
 	return in.to.ReserveRoom(ctx, tenant, datasets, key, bytes)
 }
 
-// ProlongKey is as in ingest.Node.
-func (in *Intake) ProlongKey(ctx context.Context, tenant ingest.Tenant, datasets []string, key string) {
-	in.to.ProlongKey(ctx, tenant, datasets, key)
+// ExpectRetry must follow a request of any protocol. If that gets 503, it keeps the key from ageing where an earlier try was saved.
+func (in *Intake) ExpectRetry(ctx context.Context, tenant ingest.Tenant, datasets iter.Seq[string], key string, failure error) {
+	if failure == nil {
+		return
+	}
+	if status, _ := Status(apierr.From(failure)); status == http.StatusServiceUnavailable {
+		in.to.ProlongKey(ctx, tenant, slices.Collect(datasets), key)
+	}
 }
 
 // Save saves one batch. The receipt is empty if the request was saved before with

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/block"
@@ -137,6 +138,7 @@ func (in *Intake) SaveSifted(ctx context.Context, b Batch, replace func(Refused)
 	if err := b.Tenant.Datasets.CheckWrite(b.Dataset); err != nil {
 		return saved, err
 	}
+	defer func() { in.ExpectRetry(ctx, b.Tenant, slices.Values([]string{b.Dataset}), b.Key, err) }()
 	b.Waiver = new(ingest.Waiver)
 	err = in.takeEarlierKey(ctx, &b)
 	if err == nil {

@@ -79,6 +79,8 @@ func (*sink) HasEarlierReceipts(context.Context, ingest.Tenant, string) (bool, e
 	return false, nil
 }
 
+func (*sink) ProlongKey(context.Context, ingest.Tenant, []string, string) {}
+
 func (*sink) Recall(context.Context, ingest.Tenant, string, string) (ingest.Recalled, error) {
 	return ingest.Recalled{}, nil
 }
