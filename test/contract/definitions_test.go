@@ -306,8 +306,16 @@ func TestAnswersGoByOneRecentDefinitionWhileNodesFail(t *testing.T) {
 			}
 		})
 	}
-	repeat(send)
-	repeat(send)
+	// Each new version has every event read again. Without a bound, slow answers would let the events grow, and so slow the answers.
+	for range 2 {
+		repeat(func() {
+			if sent.Load()/batch < 500+2*answers.Load() {
+				send()
+			} else {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
 	const recent = " FROM d WHERE time > now() - interval '1 hour'"
 	for _, sql := range []string{
 		"SELECT min(version), max(version), count(*)" + recent,
