@@ -12,4 +12,4 @@
 
 **Fix.** `typedList` reads plain dates at once, as it does uuids and instants.
 
-**Its test.** Under `-race` on busy cores, each query with 20,000 dates took about 9 s of the default 30 s, and the slowest run of the whole test took four times as long as that one. None failed, but the test is about the refusal and not the time, so it sets a `statement_timeout` of 2 minutes.
+**Its test.** Under `-race` on busy cores, each query with 20,000 dates took about 9 s of the default 30 s, and the slowest run of the whole test took four times as long as that one. None failed, but the test is about the refusal and not the time, so under `-race` those two queries have a `statement_timeout` of 2 minutes. Another model asked for that narrow form.

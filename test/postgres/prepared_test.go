@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"github.com/lanternwatch/shardlog/client"
+	"github.com/lanternwatch/shardlog/test/harness"
 )
 
 const upperUUID, lowerUUID = "6F9619FF-8B86-D011-B42D-00C04FC964FF", "6f9619ff-8b86-d011-b42d-00c04fc964ff"
@@ -33,8 +34,7 @@ func (f fixture) uuidsAsParameters(t *testing.T) {
 // DRV1. The driver declares each list's type, as psycopg does.
 func (f fixture) declaredLists(t *testing.T) {
 	f.send(t, "runs", `{"id": "`+upperUUID+`", "started": "2026-03-21T00:00:00.000Z", "took": "90 minutes"}`)
-	const patient = "?statement_timeout=2min" // under the race detector, a long list takes much of the default
-	c := f.connect(t, patient)
+	c := f.connect(t, "")
 	check := func(condition string, oid uint32, list, want string) {
 		t.Helper()
 		for _, from := range []string{"runs", "(SELECT * FROM runs LIMIT 5) r"} {
@@ -52,14 +52,18 @@ func (f fixture) declaredLists(t *testing.T) {
 		check("took::interval"+test, pgtype.IntervalArrayOID, "01:30:00", want)
 	}
 	check("id = ANY($1)", pgtype.UUIDArrayOID, strings.Repeat(lowerUUID+",", 20_000)+"NULL", "1")
-	c = f.connect(t, patient+"&TimeZone=Europe/Oslo&DateStyle=ISO")
+	c = f.connect(t, "?TimeZone=Europe/Oslo&DateStyle=ISO")
 	check("started = ANY($1)", pgtype.TimestamptzArrayOID, strings.Repeat("2026-03-21T00:00:00Z,", 20_000)+"NULL", "1")
 	check("started = ANY($1)", pgtype.TimestamptzArrayOID, "", "0")
 	days := make([]string, 20_000) // END3
 	for i := range days {
 		days[i] = time.Date(2026, 3, 21+i, 0, 0, 0, 0, time.UTC).Format(time.DateOnly)
 	}
-	c = f.connect(t, patient)
+	options := ""
+	if harness.Race() { // under which this list takes much of the default
+		options = "?statement_timeout=2min"
+	}
+	c = f.connect(t, options)
 	check("started::date = ANY($1)", pgtype.DateArrayOID, strings.Join(days, ","), "1")
 	check("started::date = ANY($1)", pgtype.DateArrayOID, strings.Join(days[1:], ","), "0")
 }
