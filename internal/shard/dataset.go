@@ -212,6 +212,8 @@ type Dataset struct {
 	origin      *origin           // or nil
 	// doubtedFields, ascending, are among Fields, and no batch since fieldsSince has had them: see ForgetFields.
 	doubtedFields []string
+	// nameBytes is the length of all the names in Fields.
+	nameBytes int
 	// hidden lists blocks that left because all their rows were deleted, so
 	// that a compaction which read them can still commit.
 	hidden []hiddenBlock // by ID
@@ -339,7 +341,14 @@ func (d *Dataset) addFields(fields []Field) {
 		merged = slices.Concat(merged, added)
 		slices.SortFunc(merged, func(a, b Field) int { return compareField(a, b.Name) })
 	}
-	d.Fields = merged
+	d.Fields, d.nameBytes = merged, d.nameBytes+nameBytes(added)
+}
+
+func nameBytes(fields []Field) (bytes int) {
+	for _, f := range fields {
+		bytes += len(f.Name)
+	}
+	return bytes
 }
 
 // tidy drops what the live blocks no longer need, for the record at a position.
@@ -354,5 +363,5 @@ func (d *Dataset) tidy(at logtypes.Position) {
 }
 
 func (d *Dataset) forgetFields() {
-	d.Fields, d.FieldsTruncated, d.fieldsSince, d.doubtedFields = nil, false, 0, nil
+	d.Fields, d.nameBytes, d.FieldsTruncated, d.fieldsSince, d.doubtedFields = nil, 0, false, 0, nil
 }

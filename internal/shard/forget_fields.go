@@ -40,7 +40,7 @@ func (r *ForgetFields) apply(c *Catalog) Verdict {
 		d.fieldsSince = c.Position
 	default:
 		d.Fields = without(d.Fields, func(f Field) bool { return contains(r.Names, f.Name) && contains(d.doubtedFields, f.Name) })
-		d.doubtedFields = nil
+		d.nameBytes, d.doubtedFields = nameBytes(d.Fields), nil
 		c.noteTextDropped()
 	}
 	return c.commit(r.Dataset, d)

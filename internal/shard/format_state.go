@@ -43,6 +43,7 @@ func (d *Dataset) code(c *codec.Codec) {
 	})
 	if c.Decoding() && !c.Failed() {
 		d.indexBlocks()
+		d.nameBytes = nameBytes(d.Fields)
 	}
 }
 

@@ -6,15 +6,18 @@ import "github.com/lanternwatch/shardlog/internal/base/codec"
 // such a list, add to its end or replace it, but never changes an item. So a copy of the
 // slice is a snapshot, and can be encoded by another goroutine while the machine goes on.
 
-// perReceipt, perBlock, perField and perClaimed are about the bytes that each takes in a snapshot.
-const perReceipt, perBlock, perField, perClaimed = 72, 56, 16, 16
+// perReceipt, perBlock, perField and perClaimed are about the bytes that each takes in a snapshot, apart from a field's name.
+const perReceipt, perBlock, perField, perClaimed = 72, 56, 3, 16
 
 // SnapshotBytes estimates the size of a snapshot, without reading the long lists.
 // A log node keeps room on its disk by it, so it must count whatever tenants can pile up.
 func (m *Machine) SnapshotBytes() int {
 	bytes := m.listBytes()
 	for _, d := range m.catalog.datasets {
-		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields) + sourceBytes*len(d.sources.byKey)
+		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields) + d.nameBytes + sourceBytes*len(d.sources.byKey)
+		for _, name := range d.doubtedFields {
+			bytes += perField + len(name)
+		}
 	}
 	for _, tables := range m.pastTables {
 		bytes += perPastTable * len(tables)

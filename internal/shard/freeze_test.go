@@ -73,3 +73,36 @@ func TestTheEstimateOfASnapshotCountsDeletes(t *testing.T) {
 		}
 	}
 }
+
+// DSK1.
+func TestTheEstimateOfASnapshotCountsFieldsNames(t *testing.T) {
+	h, id := newStoredHistory(t), DatasetID{7, "d"}
+	home := h.layout.Home(id)
+	check := func(when string, least int) {
+		t.Helper()
+		m := h.machines[home]
+		snapshot, estimate := m.Snapshot(nil), m.SnapshotBytes()
+		if size := len(snapshot); size < least || estimate < size-size/32 || estimate > size+size/32 {
+			t.Errorf("%s, a snapshot of %d bytes is estimated at %d", when, size, estimate)
+		}
+		if err := m.Restore(snapshot); err != nil || m.SnapshotBytes() != estimate {
+			t.Errorf("%s, the estimate of %d is %d after a restart: %v", when, estimate, m.SnapshotBytes(), err)
+		}
+	}
+	var names []string
+	for _, from := range []int{0, 200} { // half of the second batch's names are known
+		r := &Data{Dataset: id, Batches: make([]Batch, 1), KeyWindow: window}
+		r.Block = Upload{Blob: BlobID{EraOf(h.now), [12]byte{byte(h.last)}}, Rows: 1, Bytes: 1, HeaderBytes: 1}
+		names = nil
+		for i := range 400 {
+			names = append(names, fmt.Sprintf("%0250d", from+i))
+			r.Fields = append(r.Fields, Field{names[i], Number})
+		}
+		h.add(home, Applied, r)
+	}
+	check("once they are listed", 150_000)
+	h.add(home, Applied, &ForgetFields{Dataset: id, Names: names})
+	check("while some are in doubt", 250_000)
+	h.add(home, Applied, &ForgetFields{Dataset: id, Names: names, Doubted: h.last})
+	check("once those are forgotten", 50_000)
+}
