@@ -110,8 +110,23 @@ func (d *osDir) List() ([]string, error) {
 func (d *osDir) Sync() error {
 	removed := d.removed.take()
 	err := syncDir(d.root)
-	d.removed.release(removed, err == nil)
+	d.removed.release(removed, err == nil && !d.needsRoomOf(removed))
 	return err
+}
+
+// needsRoomOf reports whether the files hold more than is free. Whoever removed them may then want their room at once, before others take it.
+func (d *osDir) needsRoomOf(files []*os.File) bool {
+	var held int64
+	for _, f := range files {
+		if info, err := f.Stat(); err == nil {
+			held += info.Size()
+		}
+	}
+	if held == 0 {
+		return false
+	}
+	space, err := d.Space()
+	return err == nil && space.Free < held
 }
 
 func syncDir(path string) error {

@@ -67,10 +67,10 @@ func (r *removals) take() (files []*os.File) {
 	return files
 }
 
-// release follows that sync.
-func (r *removals) release(files []*os.File, durable bool) {
+// release follows that sync. Files may be freed gradually only if it succeeded.
+func (r *removals) release(files []*os.File, gradually bool) {
 	for _, f := range files {
-		if !durable || !r.queue(f) {
+		if !gradually || !r.queue(f) {
 			f.Close()
 		}
 	}

@@ -59,3 +59,24 @@ func TestARemovedFileIsClosedThoughItsFolderIsNeverSynced(t *testing.T) {
 		}
 	})
 }
+
+// DSK2. The file is all holes, so it can be larger than the disk.
+func TestAFileThatHoldsMoreThanIsFreeIsFreedByTheSync(t *testing.T) {
+	d := &osDir{root: t.TempDir()}
+	space, err := d.Space()
+	must(t, err)
+	f, err := d.Create("a")
+	must(t, err)
+	defer f.Close()
+	if err := f.Truncate(space.Capacity + 2*freeStepBytes); err != nil {
+		t.Skipf("no file can be as large as this disk: %v", err)
+	}
+	must(t, f.Close())
+	must(t, d.Remove("a"))
+	held := d.removed.unsynced[0]
+	defer held.Close()
+	must(t, d.Sync())
+	if _, err := held.Stat(); err == nil {
+		t.Error("it is still open")
+	}
+}
