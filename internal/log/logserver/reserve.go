@@ -10,7 +10,7 @@ import (
 const (
 	// reserveName is the reserve's file for the instant that it has a name.
 	reserveName = "reserve"
-	// reserveStep is how much the reserve gives up at a time, and the least by which it is adjusted.
+	// reserveStep is the most that the reserve gives up at a time, and the least by which it is adjusted.
 	reserveStep = 256 << 10
 	blockBytes  = 4 << 10
 	// reserveLeaves is the free space that a reserve leaves when it grows. With less, others on the disk may be freeing room too.
@@ -141,11 +141,11 @@ func (r *reserve) adjust(wanted int64) (free, held int64, err error) {
 	return space.Free + before - r.bytes.Load(), r.bytes.Load(), nil
 }
 
-// release gives up some of the reserve, and reports whether there was any.
-func (r *reserve) release() bool {
+// release gives up that much of the reserve, and reports whether there was any.
+func (r *reserve) release(bytes int64) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.shrink(max(0, r.bytes.Load()-reserveStep)) {
+	if !r.shrink(max(0, r.bytes.Load()-bytes)) {
 		return false
 	}
 	_ = r.file.Sync() // some file systems hand the room out again only after this

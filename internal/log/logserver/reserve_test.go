@@ -264,3 +264,17 @@ func TestAFrameThatArrivesWhileTheReserveShrinksGetsItsRoom(t *testing.T) {
 		t.Errorf("the reserve has %d of %d bytes: %v", r.bytes.Load(), r.needed(), err)
 	}
 }
+
+// DSK4.
+func TestAProgramThatKeepsWritingGetsLittleOfTheReserve(t *testing.T) {
+	t.Parallel()
+	l := newLone(t, false, newTriagedChain)
+	l.appendOnce(2, nil)
+	for range 40 {
+		l.takeTheLastByte()
+		l.appendOnce(1, nil)
+		if held := l.reserve.bytes.Load(); held < l.reserveWanted()-2*reserveStep {
+			t.Fatalf("a few short removals left %d bytes of the reserve", held)
+		}
+	}
+}

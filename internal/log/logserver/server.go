@@ -287,11 +287,12 @@ func (s *Server) writeBatches(ctx context.Context) error {
 	}
 }
 
-// write draws on the reserve if it must.
+// write draws on the reserve if it must. It begins with the batch's own blocks, since other programs may take any more.
 func (s *Server) write(batch *wal.Batch) error {
 	err := batch.Write()
-	for errors.Is(err, disk.ErrFull) && s.reserve.release() {
-		err = batch.Write()
+	step := min(int64(batch.Bytes())&^(blockBytes-1)+blockBytes, reserveStep)
+	for errors.Is(err, disk.ErrFull) && s.reserve.release(step) {
+		err, step = batch.Write(), min(2*step, reserveStep)
 	}
 	return err
 }
