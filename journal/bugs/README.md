@@ -201,6 +201,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [COR5](cor5-deletes-are-not-progress.md) | Deletes passed for a stalled supplier's progress | hang | fixed |
 | [COR6](cor6-a-stalled-node-stopped-a-sender.md) | A stalled node's refusal stopped the sender of a source that had begun again | availability | fixed |
 | [DRV5](drv5-a-label-was-sought-in-another-spelling.md) | An unrelated delete resolved alerts whose labels were times, arrays or numerics | wrong answer | fixed |
+| [DSK1](dsk1-long-field-names-wedged-the-log-disks.md) | Batches with long field names wedged the log disks | hang | fixed |
+| [DSK2](dsk2-the-reserve-was-not-taken-back.md) | The reserve was not taken back after a rewrite | hang | fixed |
+| [DSK3](dsk3-a-full-sequencer-kept-its-logs.md) | A sequencer without room for removals kept its logs | hang | fixed |
+| [DSK4](dsk4-retries-drained-the-reserve.md) | A program that kept trying to write drained the reserve | hang | fixed |
+| [DSK5](dsk5-a-deposed-sequencer-stayed-low-on-space.md) | A deposed sequencer stayed low on space because of its own entries | hang | fixed |
 | [FLO1](flo1-scaled-percentile-expands.md) | One negative value took a percentile past twice the memory | crash | fixed |
 | [FLO2](flo2-last-sort-ignores-the-deadline.md) | A percentile worked on for seconds after its timeout | broken promise | fixed |
 | [FLO3](flo3-a-view-over-long-text.md) | Repeating LIKE queries over long text took a query node far past its memory | broken promise | fixed |

@@ -72,8 +72,10 @@ func (n *Node) wanted(p *peer) bool {
 
 // fit reports whether p has been up for long enough, and is well enough, to be given work.
 // A slow node is fit, or a replica that belongs on it could never move.
-func (n *Node) fit(p *peer) bool {
-	return p.alive && p.health&^slow == 0 && (p == n.self || n.now-p.changedAt >= n.cfg.Tuning.SteadyAfter)
+func (n *Node) fit(p *peer) bool { return n.fitDespite(p, 0) }
+
+func (n *Node) fitDespite(p *peer, tolerated health) bool {
+	return p.alive && p.health&^(slow|tolerated) == 0 && (p == n.self || n.now-p.changedAt >= n.cfg.Tuning.SteadyAfter)
 }
 
 // target returns where the shard's replicas belong now.
@@ -117,7 +119,7 @@ func (s *sequencer) rebalance() {
 	if n.self.health != 0 && s.transferLeadership(func(p *peer) bool { return p.keepsUp() && better(p) }) {
 		return
 	}
-	if n.self.health&^slow != 0 && s.transferLeadership(better) {
+	if n.self.health&^slow != 0 && s.transferLeadership(better) || s.transferForRoom() {
 		return
 	}
 	if !n.hasLatestMembers() || s.moveReplicas() || n.now-s.since < n.cfg.Tuning.SteadyAfter {
@@ -315,8 +317,25 @@ func (s *sequencer) onMembersCommitted(before voters) {
 // transferLeadership picks the favourite among the acceptable voters, and reports whether there
 // is one. The log takes no records until that one has them all, and has been told to campaign.
 func (s *sequencer) transferLeadership(acceptable func(*peer) bool) bool {
+	return s.transferDespite(0, acceptable)
+}
+
+// transferForRoom hands the log to a voter that is less short of room, if a majority could take records that this node must refuse.
+func (s *sequencer) transferForRoom() bool {
+	tolerated := lowOnSpace
+	for _, lack := range []health{noCapacityToRemove, noCapacityToReclaim} {
+		if s.node.self.health&lack != 0 && s.latest.isQuorum(func(p *peer) bool { return p.alive && p.health&lack == 0 }) &&
+			s.transferDespite(tolerated, func(p *peer) bool { return !s.spares(s.follower(p)) }) {
+			return true
+		}
+		tolerated |= lack
+	}
+	return false
+}
+
+func (s *sequencer) transferDespite(tolerated health, acceptable func(*peer) bool) bool {
 	for _, f := range s.followers {
-		able := f != s.learner && s.node.fit(f.peer) && f.sound() && f.match+closeEnough >= s.commit.pos
+		able := f != s.learner && s.node.fitDespite(f.peer, tolerated) && f.sound() && f.match+closeEnough >= s.commit.pos
 		if able && acceptable(f.peer) &&
 			(s.transferee == nil || placement.Score(s.shard, f.peer.id) > placement.Score(s.shard, s.transferee.peer.id)) {
 			s.transferee = f

@@ -42,6 +42,17 @@ func (r *replica) measureGrowth() {
 // possibleGrowth is what the states gain beyond their last count, if they keep every entry whole, as they do a dashboard.
 func (n *Node) possibleGrowth() int64 { return n.space.uncounted + int64(n.uncommittedBytes) }
 
+// strandedBytes is the uncommitted entries that only a later sequencer's can commit or replace.
+// A node that is low on space may be sent none, so these must not keep it so.
+func (n *Node) strandedBytes() (bytes int64) {
+	n.each(func(r *replica) {
+		if r.uncommittedBytes > 0 && r.leader != nil && r.last().epoch < r.epoch {
+			bytes += int64(r.uncommittedBytes)
+		}
+	})
+	return bytes
+}
+
 // countBurst counts the states ahead of the next second, so that little room is held for entries that they did not keep.
 func (n *Node) countBurst() {
 	if n.space.uncounted > max(n.cfg.Tuning.HeadroomBytes/32, growthUnit) && n.mayCount() {

@@ -84,17 +84,21 @@ func (n *Node) checkHealth() {
 	var h health
 	for _, limit := range spaceLimits {
 		capacity := s.usable()
+		needed := n.cfg.Tuning.HeadroomBytes/limit.divisor + n.rewriteBytes(s.stateBytes) // what a rewrite needs once all is trimmed
 		switch limit.stoppedBy {
 		case lowOnSpace:
 			// An entry that no count includes may be copied once more, and then needs its room in a state too.
 			capacity = s.spare() - int64(n.proposedBytes) - 2*n.possibleGrowth()
+			if capacity < needed && capacity+2*int64(n.uncommittedBytes) >= needed {
+				capacity += 2 * n.strandedBytes()
+			}
 		case noCapacityToReclaim:
 			// Only these records can shrink a state that has outgrown the disk. One that has not must keep its room.
 			if capacity <= n.rewriteBytes(s.stateBytes) {
 				capacity += s.growth + s.growth/32
 			}
 		}
-		if capacity < n.cfg.Tuning.HeadroomBytes/limit.divisor+n.rewriteBytes(s.stateBytes) { // what a rewrite needs once all is trimmed
+		if capacity < needed {
 			h |= limit.stoppedBy
 		}
 	}

@@ -81,3 +81,65 @@ func TestAFollowerWithASmallDiskFreesItself(t *testing.T) {
 		}
 	}
 }
+
+// DSK3. The rooms are in sixteenths of the headroom: removals need 8, and the records that reclaim need 2.
+func TestASequencerHandsOverToPeersThatAreLessShortOfRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, peers int64
+		handsOver  bool
+	}{
+		"they can remove": {6, 12, true}, "they can reclaim": {1, 4, true},
+		"all can remove": {10, 14, false}, "none can remove": {4, 6, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range uint64(5) {
+				playScript(t, seed, 3, 3, func(s script) {
+					s.expectService(true, 10*time.Second)
+					o := s.oracle(0)
+					first := o.sequencer
+					leave := func(h *host, room int64) { h.dir.SetCapacity(h.dir.Used() + room*s.tuning.HeadroomBytes/16) }
+					for _, h := range s.hosts {
+						if h != first {
+							leave(h, c.peers)
+						}
+					}
+					s.runFor(time.Second)
+					leave(first, c.own)
+					s.runFor(5 * time.Second)
+					elections := s.elections()
+					s.runFor(20 * time.Second)
+					if o.sequencer != first != c.handsOver || s.elections() != elections {
+						s.failf("the log went from %s to %s, and there were %d more elections", first.name, o.sequencer.name, s.elections()-elections)
+					}
+				})
+			}
+		})
+	}
+}
+
+// DSK5. It is cut off, and takes records until it is low on space. Only its successor's entries can replace those.
+func TestADeposedSequencerIsNotKeptShortOfRoomByItsOwnEntries(t *testing.T) {
+	for seed := range uint64(5) {
+		playScript(t, seed, 3, 3, func(s script) {
+			s.expectService(true, 10*time.Second)
+			o := s.oracle(0)
+			deposed := o.sequencer
+			deposed.dir.SetCapacity(deposed.dir.Used() + s.tuning.HeadroomBytes + 48<<10)
+			s.runFor(time.Second)
+			s.cutOff(deposed)
+			for range 1000 {
+				s.call(deposed, o, protocol.Request{Op: protocol.OpAppend}, nil)
+				s.runFor(ms / 5)
+			}
+			if !deposed.process.Status().DiskFull {
+				s.failf("the burst left room")
+			}
+			s.expectService(true, 4*time.Second)
+			s.mendNetwork()
+			s.runFor(30 * time.Second)
+			if status := deposed.process.Status(); status.DiskFull || status.Unconverged > 0 {
+				s.failf("%s says %+v", deposed.name, status)
+			}
+		})
+	}
+}
