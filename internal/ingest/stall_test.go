@@ -198,3 +198,87 @@ func TestARepeatAfterADropGetsItsReceiptWhileTheDirectoryIsSilent(t *testing.T) 
 		})
 	}
 }
+
+// impatiently gives up a try after five seconds, and waits until the node has too.
+func (d spreadDataset) impatiently(r Request) (Receipt, error) {
+	ctx, cancel := context.WithTimeout(d.Context(), 5*time.Second)
+	defer cancel()
+	receipt, err := d.n.Ingest(ctx, acme, r)
+	time.Sleep(time.Minute)
+	return receipt, err
+}
+
+// RET1. Another node has dropped or shrunk the dataset, so this one has its old route.
+func TestARetryLeavesASilentShardThatItsDatasetHasLeft(t *testing.T) {
+	for _, change := range []string{"drop", "shrink"} {
+		simtime.Test(t, func(t *testing.T) {
+			d := newSpreadDataset(t)
+			d.must(d.resize(t.Context(), 4))
+			key, other := d.keyIn(1), d
+			first := d.send(d.n, one(key))
+			other.n, _ = d.servingNode()
+			if change == "drop" {
+				d.must(other.n.Drop(clocktest.Arrive(t.Context(), "drop"), acme, "logs"))
+			} else {
+				d.must(other.resize(t.Context(), 1))
+			}
+			d.silence(1)
+			if _, err := d.impatiently(one(key)); err == nil {
+				t.Fatal("the node had no old route")
+			}
+			first.Duplicate = true
+			if again, err := d.impatiently(one(key)); again != first {
+				t.Errorf("after a %s the second retry got %+v, %v; want %+v", change, again, err, first)
+			}
+		})
+	}
+}
+
+// RET1. A source's batch first asks its shard whose turn it is.
+func TestASourceLeavesASilentShardThatItsDatasetHasLeft(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		d := newSpreadDataset(t)
+		layout, other := d.n.datasets.Layout, d
+		d.send(d.n, one("k"))
+		other.n, _ = d.servingNode()
+		d.must(other.resize(t.Context(), 1))
+		d.silence(1)
+		source := "s"
+		for layout.Owner(d.id, shard.SourceKey(source), 2) == layout.Home(d.id) {
+			source += "s"
+		}
+		batch := func() Request {
+			r := one("")
+			r.Source, r.Offsets = source, &shard.Offsets{To: 1}
+			return r
+		}
+		if _, err := d.impatiently(batch()); err == nil {
+			t.Fatal("the node had no old route")
+		}
+		if _, err := d.impatiently(batch()); err != nil {
+			t.Errorf("the retry got %v", err)
+		}
+	})
+}
+
+func TestAFailureCostsNoRouteWhileTheHomeIsSilent(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		d := newSpreadDataset(t)
+		d.must(d.resize(t.Context(), 4))
+		d.send(d.n, one(d.keyIn(2)))
+		layout := d.n.datasets.Layout
+		d.log.SetHook(func(ctx context.Context, call logtest.Call) error {
+			if call.Shard == layout.Home(d.id) || call.Shard == layout.Partition(d.id, 1) {
+				<-ctx.Done()
+				return ctx.Err()
+			}
+			return nil
+		})
+		if _, err := d.impatiently(one(d.keyIn(1))); err == nil {
+			t.Fatal("a silent shard has saved a batch")
+		}
+		if again, err := d.impatiently(one(d.keyIn(2))); !again.Duplicate {
+			t.Errorf("a shard that serves gave %+v, %v", again, err)
+		}
+	})
+}

@@ -31,6 +31,8 @@ type knowledge struct {
 	asking  atomic.Pointer[routeQuestion]
 	helping sync.Map    // by giver
 	lifting atomic.Bool // a fence
+	// rechecking is set while recheckRoute waits for the home.
+	rechecking atomic.Bool
 	// screen is nil unless a shard has lately asked for the epoch. screening is a lock that a caller can give up on.
 	screen    atomic.Pointer[screen]
 	screening chan struct{}
@@ -182,6 +184,27 @@ func (c *Client) help(ctx context.Context, id shard.DatasetID, k *knowledge, giv
 	if s, err := c.Metadata(ctx, id); err == nil && s.Converging() && c.Layout.Offset(id, giver) < s.Span {
 		_ = c.spread(ctx, id, s, []logtypes.Shard{giver})
 	}
+}
+
+// recheckRoute follows whatever a batch has asked of the shard that Route gave. If that failed, the dataset may have left the
+// shard, which can't say so while it is down. The route stays until the home gives another, since the home may be down too.
+func (c *Client) recheckRoute(id shard.DatasetID, to logtypes.Shard, failure error) {
+	if failure == nil || IsRefusal(failure) || to == c.Layout.Home(id) {
+		return
+	}
+	k := c.knowledge(id)
+	old := k.route.Load()
+	if old == nil || !k.rechecking.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer k.rechecking.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), helpTimeout)
+		defer cancel()
+		if s, err := c.Metadata(ctx, id); err == nil && (!s.Exists || s.Route != old.Route) {
+			k.route.CompareAndSwap(old, nil)
+		}
+	}()
 }
 
 func (c *Client) route(ctx context.Context, id shard.DatasetID, k *knowledge) (shard.Route, error) {

@@ -186,7 +186,9 @@ func (c *Client) ReserveRoom(ctx context.Context, ids []shard.DatasetID, key sha
 		if err != nil {
 			return err
 		}
-		return c.admitKeys(ctx, id.Tenant, to, 1)
+		err = c.admitKeys(ctx, id.Tenant, to, 1)
+		c.recheckRoute(id, to, err)
+		return err
 	})
 	if err != nil {
 		end()
