@@ -12,6 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/base/version"
+	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
@@ -511,5 +512,85 @@ func TestAfterThePeriodAKeyThatHasHadItsWindowIsFreeForANewDelete(t *testing.T) 
 		if home.Extent != 0 {
 			s.t.Errorf("two windows after the period, each delete still asks %d shards", home.Extent)
 		}
+	})
+}
+
+// losePromptDelete is loseOpaqueDelete for one that follows its events by a moment. It also returns a batch that it does not match.
+func (s *story) losePromptDelete(partition uint32, goBack func(cut)) (kept, other int) {
+	s.widen(2)
+	other = s.do("batch of b", 1)
+	s.do("batch of a", 8)
+	time.Sleep(10 * time.Millisecond)
+	before := s.now()
+	kept = s.do("delete of a", 1)
+	goBack(s.but(s.now(), partition, before))
+	time.Sleep(time.Minute)
+	s.endReplays()
+	time.Sleep(time.Minute)
+	if len(s.batches()) == 1 {
+		s.t.Fatal("the rollback has brought no batch back")
+	}
+	return kept, other
+}
+
+// RET2.
+func TestAfterThePeriodADeleteIsFinishedThoughItsEventsCameJustBeforeIt(t *testing.T) {
+	for partition := range uint32(2) {
+		eachRollback(t, func(s *story, goBack func(cut)) {
+			kept, other := s.losePromptDelete(partition, goBack)
+			s.wantLeft(s.insist(kept), other)
+		})
+	}
+}
+
+// The later batches are in shards that never had the delete.
+func TestAfterThePeriodADeleteSparesEventsThatCameJustAfterIt(t *testing.T) {
+	eachRollback(t, func(s *story, goBack func(cut)) {
+		s.widen(2)
+		s.do("batch", 8)
+		time.Sleep(time.Minute)
+		before, began := s.now(), time.Now()
+		kept := s.do("delete", 1)
+		time.Sleep(10 * time.Millisecond)
+		s.widen(4)
+		s.do("batch", 12)
+		if took := time.Since(began); took >= clock.UnnoticedStall {
+			s.t.Fatalf("the batches came %v later", took)
+		}
+		goBack(s.but(s.now(), 0, before))
+		time.Sleep(time.Minute)
+		s.endReplays()
+		time.Sleep(time.Minute)
+		s.wantRefused(kept, errTakesLater)
+	})
+}
+
+func TestAfterThePeriodADeleteIsFinishedThoughOtherEventsHaveCome(t *testing.T) {
+	isolate.ExpectFailure(t, "RET2", isolate.Limits{}, func(t *testing.T) {
+		plainStory(t, func(s *story) {
+			kept, other := s.losePromptDelete(1, s.lose)
+			left := []int{other}
+			for range 8 {
+				left = append(left, s.do("batch of b", 1))
+			}
+			s.wantLeft(s.insist(kept), left...)
+		})
+	})
+}
+
+func TestAfterThePeriodANewDeleteNeedsNoShardThatItsDatasetHasLeft(t *testing.T) {
+	isolate.ExpectFailure(t, "RET3", isolate.Limits{}, func(t *testing.T) {
+		plainStory(t, func(s *story) {
+			s.loseOpaqueDelete(0, s.lose)
+			s.do("drop", 1)
+			s.do("batch", 1)
+			s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+				if call.Shard == s.Layout.Partition(id, 1) {
+					return log.ErrUnavailable
+				}
+				return nil
+			})
+			s.do("delete", 1)
+		})
 	})
 }

@@ -27,8 +27,9 @@ import (
 const searchesAtOnce = 4
 
 var (
-	errTakesLater = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
-		`To spare those, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. `+
+	errTakesLater = apierr.New(apierr.Conflict, "this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
+		`To spare those during the replay period, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. `+
+		`After the period, send one under a new key, with a condition that spares them. `+
 		`In place of a drop, also reset the dataset's settings, delete its sources, and send its files with --again: see docs/recovery.md. To take those events too, or if it never had an answer, use a new key`)
 	errForgetsLater       = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and the source has taken batches since. To forget their offsets too, use a new key")
 	errReplayWithoutEpoch = apierr.New(apierr.KeyExpired, "this may be the repeat of a call that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
@@ -266,7 +267,8 @@ func (c *Client) firstTry(ctx context.Context, guard shard.ReplayGuard, record *
 		if !q.Survived {
 			continue
 		}
-		arrived := record.Call.ArrivalFor(q.Kept)
+		// A date allows for a stall before the node took the try in. No shard had the delete until after that.
+		arrived := record.Call.ArrivalFor(q.Kept).Add(clock.UnnoticedStall)
 		if q.Kept == 0 || !guard.MayFollow(arrived) {
 			arrived = 1 // any event may be later
 		}

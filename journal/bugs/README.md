@@ -88,6 +88,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [PRB6](prb6-lines-for-an-index-of-no-allowed-name.md) | A syslog daemon's lines for an index of no allowed name were dropped unnoticed | lost data | partly fixed |
 | [RD2](rd2-empty-disk-beside-a-dead-node.md) | A log node on an old or empty disk needs an operator while another is dead | hang | no fix is possible |
 | [RE1](re1-tenants-together-fill-a-shard.md) | Many tenants, each within its quotas, together fill a shard's state | crash | partly fixed |
+| [RET2](ret2-a-repeat-was-refused-for-earlier-events.md) | After `--end-replays`, a delete's repeat was refused for events from before it | needless refusal | partly fixed |
+| [RET3](ret3-a-new-delete-needs-shards-that-were-left.md) | After a replay period, a new delete needs shards that its dataset has left | needless refusal | open |
 | [REV1](rev1-a-delete-under-way-is-refused.md) | after a restore, the repeat of a delete that was under way got 409 | broken promise | fixed if the backup has the delete in any shard |
 | [RG6](rg6-null-for-want-of-a-result.md) | Functions gave NULL where PostgreSQL has a result | wrong answer | partly fixed |
 | [RIP4](rip4-returning-nodes-stopped-every-log.md) | Nodes that returned after an accepted loss stopped every log | availability | partly fixed |
@@ -368,6 +370,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [REC3](rec3-a-tail-gave-expired-events.md) | A tail gave events that retention had deleted | deleted data returns | fixed |
 | [REC4](rec4-old-values-at-new-positions.md) | A rule reported old values at new positions | wrong answer | fixed |
 | [REC5](rec5-unreachable-is-not-lost.md) | A partition raised `missing_blocks` | broken promise | fixed |
+| [RET1](ret1-an-old-route-to-a-dead-shard.md) | Retries followed an old route to a dead shard, so events returned or counted twice | deleted data returns, wrong answer | fixed |
 | [REV2](rev2-an-idle-log-resumes-on-old-disks.md) | an idle log resumed on disks that other logs showed to be old | lost data | fixed |
 | [REV3](rev3-slow-nodes-failed-coded-reads.md) | A coded blob could not be read from nodes that were only slow | broken promise | fixed |
 | [RIP1](rip1-a-purge-began-its-listings-anew.md) | After an accepted loss, a dropped tenant was never erased from a slow store | broken promise | fixed |

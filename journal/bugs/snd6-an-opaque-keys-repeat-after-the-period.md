@@ -12,7 +12,7 @@
 
 **Cause.** `checkLater` dated a call only by its key, so [RIP3](rip3-a-deletes-copies-were-unchecked-after-the-period.md)'s fix passed over a key that tells no age.
 
-**Fix.** After the period, such a delete is dated by the receipts that shards have had since before the rollback. A receipt's window starts a fixed time after the try's arrival. The delete is then checked as one under a UUIDv7 of that time is: it is finished if it takes no later event, and otherwise gets 409.
+**Fix.** After the period, such a delete is dated by the receipts that shards have had since before the rollback. A receipt's window starts a fixed time after the try's arrival. The delete is then checked as one under a UUIDv7 of that time is: it is finished if it surely takes no later event ([RET2](ret2-a-repeat-was-refused-for-earlier-events.md)), and otherwise gets 409.
 
 A salvage renews its receipts, so those give no date, and any match is refused. A copy counts only if the home lost its origin, since a key that the home has forgotten is free again. During the period nothing changes: the call must name the epoch.
 
