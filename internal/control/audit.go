@@ -15,7 +15,7 @@ import (
 // Replicas must agree on it, so it is part of the stored format.
 const maxAuditEntries = 2000
 
-const dropTenantAction, setNodeAction, putGroupAction = "drop_tenant", "set_node", "put_group"
+const dropTenantAction, setNodeAction, putGroupAction, createTokenAction = "drop_tenant", "set_node", "put_group", "create_token"
 
 // groupDetail begins the detail of a putGroupAction.
 const groupDetail = "group=%q "
@@ -75,7 +75,7 @@ func describe(r record) auditNote {
 		if r.TokenLifetime > 0 {
 			detail += fmt.Sprint(" expires_in=", r.TokenLifetime)
 		}
-		return auditNote{"create_token", detail}
+		return auditNote{createTokenAction, detail}
 	case opRevokeToken:
 		return auditNote{"revoke_token", "id=" + r.TokenID}
 	case opPutGroup:

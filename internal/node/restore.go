@@ -74,7 +74,7 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 		if err := old.Restore(snapshot); err != nil {
 			return Restored{}, err
 		}
-		rewind(logtypes.TimeOf(m.RewindTo), old.Witnessed, tenants, machines)
+		rewind(logtypes.TimeOf(m.RewindTo), old, tenants, machines)
 	}
 	// The new cluster's id is random, and every host has it.
 	epoch := shard.EpochFrom(file.ID)
@@ -101,13 +101,13 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 	return Restored{epoch, tenants.AllTokens()}, ctx.Err()
 }
 
-// rewind takes a backup's states back to now. witnessed is the old cluster's.
-func rewind(now, witnessed logtypes.Time, tenants *control.Machine, machines []*shard.Machine) {
-	reached := witnessed
+// rewind takes a backup's states back to now. old is the control state as the backup has it.
+func rewind(now logtypes.Time, old, tenants *control.Machine, machines []*shard.Machine) {
+	reached := old.Reached()
 	for _, machine := range machines {
 		_, stamp := machine.Position()
 		reached = max(reached, stamp)
-		machine.Rewind(now, witnessed, machines)
+		machine.Rewind(now, old.Witnessed, machines)
 		machine.RewindPurges(now, tenants.IsLostDrop)
 	}
 	tenants.Rewind(now, reached)

@@ -12,6 +12,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | --- | --- | --- | --- |
 | [B9](b9-freeing-needed-room.md) | A blob node without room could not free its half-dead segments | hang | partly fixed |
 | [BAK3](bak3-a-cut-off-recovery.md) | A recovery that was cut off left a dropped tenant half back | wrong answer, deleted data returns | partly fixed |
+| [BCK1](bck1-a-token-from-a-short-leap.md) | A token from a short leap lasts too long | access | open |
+| [BCK2](bck2-a-rewind-cut-tokens-short.md) | A rewind cut tokens short | needless refusal | partly fixed |
+| [BCK4](bck4-a-short-leap-hides-a-lost-drop.md) | After a short leap, an accepted loss brings a dropped tenant back | deleted data returns, access | open |
 | [BRK2](brk2-rows-above-their-max.md) | `a > (SELECT max(a) ...)` returned rows | wrong answer | partly fixed |
 | [CHK9](chk9-the-burst-broke-freshness.md) | The brief's burst broke freshness, with no fault | broken promise | partly fixed |
 | [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed as far as is possible |
@@ -143,6 +146,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [BAK5](bak5-no-room-for-the-states.md) | a failed backup still filled its place, if the states had grown | broken promise | fixed |
 | [BAK6](bak6-a-read-only-lock.md) | Root gave the cluster file's lock the mode 0400 | crash | fixed |
 | [BAK7](bak7-hosts-restored-by-different-builds.md) | Hosts could be restored by different builds | broken promise | fixed |
+| [BCK3](bck3-a-rewind-revived-a-token.md) | On a quiet cluster, a rewind revived a token that had ended | access | fixed |
 | [BLK1](blk1-a-delete-missed-a-stand-in.md) | A delete by user missed the stand-in of that user's syslog line | deleted data stays | fixed |
 | [BLK2](blk2-rsyslog-overlooked-a-conflict.md) | rsyslog overlooked a 409 for a line that may be new | lost data | fixed |
 | [BLK3](blk3-a-quote-in-a-programs-name.md) | A quote in one program's name lost rsyslog's whole batch | lost data | fixed |

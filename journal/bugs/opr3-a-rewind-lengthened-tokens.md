@@ -4,7 +4,7 @@
 - Kind: access
 - Found by: a model's outside test
 - Test: `TestARewindLeavesTokensAndGroupsWhatWasLeftOfTheirTime` and `TestNoCallFromBeforeARewindOvertakesALaterOne` in internal/control, `TestARewindTakesTokensAndTheAuditLogBack` in test/backup. `TestARewindShortensATokenWhoseWrongDateHasPassed` in internal/control is expected to fail
-- Cost: a group ends early if the token that set it is revoked, and its audit entry is gone. So does a token from between two leaps
+- Cost: some tokens and groups end early: see [BCK2](bck2-a-rewind-cut-tokens-short.md)
 
 ## How it showed
 
@@ -18,7 +18,7 @@ The restore rewound the shards, but not the control state.
 
 An end goes back by as much as the backup's latest time is ahead. So a token keeps what was left of its life, and one that had ended stays so. Giving it a whole life from the backup on would have revived those.
 
-Ends are inherited, so they are judged by value: one stays if a token or a group is known to have had it by the true time.
+Ends are inherited, so they are judged by value: one stays if a token or a group is known to have had it by the true time. [BCK2](bck2-a-rewind-cut-tokens-short.md) narrows which others go back, and how far.
 
 The state's other times:
 
@@ -33,4 +33,4 @@ The state's other times:
 
 If the clocks were an hour ahead for three hours, a token from the first two has a `created` that has passed by the backup. It lasts an hour too long. The same state comes of a token that was made an hour later by right clocks, which then leapt, and that one must not be shortened. A `confirm_time` entry may hint at the leap, but also follows a plain stop. To tell them apart, the operator would have to say when the clocks went wrong. That was not tried.
 
-Time between the wrong clocks' last record and the backup is not counted, so a token can last that much longer.
+Time between the wrong clocks' last record and the backup is not counted, so a token can last that much longer. [BCK3](bck3-a-rewind-revived-a-token.md) cuts that to seconds.

@@ -19,3 +19,5 @@ The loss took the control log's witnessed time back, and the copy lacked the ext
 `recover` and `status` share one wording, which names this cause too, and asserts none. The manual says to move a folder with `cp -a`.
 
 The test's script still fails, since it takes any warning of late expiry for blame. The warning must stay: no node that is left has seen that time pass.
+
+Another model checked that this first script was wrong. Its stricter one holds: the warning must come just when events do expire late, must name a copy among its causes, and its advice must work.
