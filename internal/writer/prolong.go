@@ -31,7 +31,7 @@ func (c *Client) ProlongKey(ctx context.Context, ids []shard.DatasetID, key shar
 	for _, id := range ids { // at once, or the silent would use up the others' time
 		all.Go(func() {
 			if receipt, known, _ := c.Receipt(ctx, id, key); known {
-				c.prolong(ctx, id, receipt)
+				c.prolong(ctx, id, receipt, receipt.Kept)
 			}
 		})
 	}
@@ -46,16 +46,27 @@ func (c *Client) ProlongClaims(ctx context.Context, id shard.DatasetID, claims *
 	slices.SortFunc(rivals, func(a, b shard.HeldEvents) int { return cmp.Compare(a.At, b.At) })
 	for _, rival := range rivals[:min(len(rivals), mostHoldersAsked)] {
 		if receipt, known, _ := c.Receipt(ctx, id, rival.Key); known {
-			c.prolong(ctx, id, receipt)
+			c.prolong(ctx, id, receipt, min(receipt.Kept, rival.Blob.Era.Start())) // a handover renews the receipt, but not the claim
 			return
 		}
 	}
 }
 
+// sentStall is the last that prolong has appended to a shard.
+type sentStall struct {
+	at     time.Time
+	lasted time.Duration
+}
+
+func (s sentStall) addsLittleTo(last sentStall, little time.Duration) bool {
+	return s.at.Sub(last.at) < little && s.lasted-last.lasted < little
+}
+
 // prolong leaves what fails to the next try. It must not need the receipt's Shard, which the dataset may have left.
-func (c *Client) prolong(ctx context.Context, id shard.DatasetID, receipt shard.Receipt) {
-	age := time.Since(receipt.Kept.Std())
-	if age < c.KeyWindow/4 || age/mostProlonged > c.KeyWindow {
+// A shard gets few Stalls however many tries fail, so each also covers the time for which the one before it stood.
+func (c *Client) prolong(ctx context.Context, id shard.DatasetID, receipt shard.Receipt, agingSince logtypes.Time) {
+	age, standsFor := time.Since(agingSince.Std()), c.KeyWindow/32
+	if age < c.KeyWindow/4 || time.Since(receipt.Kept.Std())/mostProlonged > c.KeyWindow {
 		return
 	}
 	s, err := c.Metadata(ctx, id)
@@ -66,7 +77,14 @@ func (c *Client) prolong(ctx context.Context, id shard.DatasetID, receipt shard.
 		return // or one failing sender could have the others refused
 	}
 	_ = forEach(c.Layout.ReadSet(id, max(s.Span, 1)), func(_ int, to logtypes.Shard) error {
-		_, err := c.Append(ctx, to, &shard.Stall{Datasets: []shard.DatasetID{id}, Lasted: min(age, c.KeyWindow/2)})
+		next, sent := sentStall{time.Now(), min(age, c.KeyWindow/2+standsFor)}, &c.knowledge(id).stalls
+		if last, ok := sent.Load(to); ok && next.addsLittleTo(last.(sentStall), standsFor) {
+			return nil
+		}
+		_, err := c.Append(ctx, to, &shard.Stall{Datasets: []shard.DatasetID{id}, Lasted: next.lasted})
+		if err == nil {
+			sent.Store(to, next)
+		}
 		return err
 	})
 }

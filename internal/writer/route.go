@@ -31,6 +31,7 @@ type knowledge struct {
 	asking  atomic.Pointer[routeQuestion]
 	helping sync.Map    // by giver
 	lifting atomic.Bool // a fence
+	stalls  sync.Map    // a sentStall by shard
 	// rechecking is set while recheckRoute waits for the home.
 	rechecking atomic.Bool
 	// screen is nil unless a shard has lately asked for the epoch. screening is a lock that a caller can give up on.

@@ -359,6 +359,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [PRQ1](prq1-a-misread-file-looks-new.md) | A Parquet file that an earlier release misread is saved again | wrong answer | no fix is possible |
 | [PRQ2](prq2-seconds-met-elsewhere-first.md) | A parameter that was first met elsewhere still missed events in `to_timestamp` | wrong answer | partly fixed |
 | [PRQ3](prq3-a-later-groups-codec.md) | A later row group's LZ4 went unchecked | crash | fixed |
+| [PRL1](prl1-a-handover-made-ids-look-young.md) | After a change of partitions, ids aged while their retry failed | wrong answer | fixed |
+| [PRL2](prl2-a-stall-for-each-failing-retry.md) | Each failing retry appended a record to every shard of its dataset | cost | fixed |
 | [PRM1](prm1-replacement-never-ends-on-slow-disks.md) | On slow log disks, a replacement of a dataset with several partitions never ended | hang | fixed |
 | [RCV1](rcv1-finishing-a-delete-took-later-events.md) | Finishing a delete ignored `acknowledged`, and took later events | lost data | fixed |
 | [RCV2](rcv2-a-place-that-filled-at-the-manifest.md) | a place that filled at the manifest stayed full | broken promise | fixed |

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,6 +55,45 @@ func TestIDsDoNotAgeWhileTheirNewBatchFails(t *testing.T) {
 			f.wantOnce(between(0, 6))
 		})
 	}
+}
+
+// PRL1. Each id has a key of its own, and some of those move.
+func TestIDsDoNotAgeWhenAHandoverHasRenewedTheirReceipt(t *testing.T) {
+	for n := range 6 {
+		withNode(t, func(f *fleet, node *ledger) {
+			f.send(node, documents(n))
+			f.failFor(70*time.Minute, func() error { return blob.ErrFull }) // until the claim is nearly forgotten
+			orPanic(0, f.repartition(4))
+			f.failFor(time.Hour, func() error { return f.tryWithoutBlobs(node, documents(n, 9), blob.ErrFull) })
+			f.send(node, documents(n, 9))
+			f.wantOnce([]int{n, 9})
+		})
+	}
+}
+
+// PRL2.
+func TestFailingRetriesAppendFewStalls(t *testing.T) {
+	withNode(t, func(f *fleet, node *ledger) {
+		f.send(node, documents(0))
+		f.failFor(20*time.Minute, func() error { return blob.ErrFull }) // only to let time pass
+		var stalls atomic.Int32
+		f.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			if record, _ := shard.Decode(call.Record); call.Done {
+				if _, isStall := record.(*shard.Stall); isStall {
+					stalls.Add(1)
+				}
+			}
+			return nil
+		})
+		for range 20 {
+			if f.tryWithoutBlobs(node, documents(0, 1), blob.ErrFull) == nil {
+				t.Fatal("a retry succeeds")
+			}
+		}
+		if stalls.Load() != 1 {
+			t.Errorf("20 tries appended %d stalls", stalls.Load())
+		}
+	})
 }
 
 func TestABatchThatFailsForGoodDoesNotKeepIDsForEver(t *testing.T) {
