@@ -106,6 +106,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [END4](end4-a-new-key-was-refused-too.md) | After an accepted loss, a document that got 409 was refused under a new key too | broken promise | fixed |
 | [ZAP1](zap1-lookups-timed-out-together.md) | After an erasure, concurrent repeats got 503 again and again | hang | fixed |
 | [SND1](snd1-a-repeat-starved-by-other-senders.md) | A repeat that other senders starved at a rate counted twice | wrong answer | partly fixed |
+| [THR1](thr1-stand-ins-aged-in-an-outage.md) | Stand-ins aged while another index failed their request, and counted twice | wrong answer | partly fixed |
+| [THR3](thr3-a-waived-request-was-partly-saved.md) | At a rate, an equal request that was new was partly saved, and its retry doubled that | wrong answer | fixed |
 | [END2](end2-equal-requests-passed-the-rates.md) | Equal requests that were saved as new passed the rates uncharged | broken promise | fixed |
 | [END3](end3-a-long-list-of-dates-was-refused.md) | A driver's long list of dates was refused | broken promise | fixed |
 | [ZAP2](zap2-a-replacement-forked-a-file.md) | After a replacement by its copy, what a file gained was saved twice | wrong answer | fixed |
@@ -291,6 +293,9 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SND2](snd2-a-saved-request-needed-room.md) | At a full quota, the repeat of a syslog daemon's saved request was refused | broken promise | fixed |
 | [SND4](snd4-stand-ins-passed-the-rates.md) | A syslog daemon's stand-ins passed the rates uncharged | broken promise | fixed |
 | [SND5](snd5-a-bad-entry-passed-the-rates.md) | An equal push with one bad entry passed the rates uncharged | broken promise | fixed |
+| [THR2](thr2-an-equal-bulk-was-charged-twice.md) | With `keep`, an equal `_bulk` with an item past `field_names` got 429 at every try | needless refusal | fixed |
+| [THR4](thr4-stand-ins-were-dropped-in-silence.md) | Stand-ins that were taken for a retry were dropped with no report | broken promise | fixed |
+| [THR5](thr5-a-waived-request-passed-a-quota.md) | At a full quota, an equal request that was new was saved as its equal's key expired | broken promise | fixed |
 | [HLD1](hld1-a-dropped-datasets-keys-aged.md) | A dropped dataset's keys aged while another shard was down, so its events returned | deleted data returns | fixed |
 | [HLD2](hld2-ids-aged-while-their-new-batch-failed.md) | Ids aged while their new batch failed, so documents counted twice | wrong answer | partly fixed |
 | [HLD3](hld3-a-repeat-waited-for-a-shard-that-was-left.md) | A Loki or OTLP repeat waited for a shard that its dataset had left, so deleted events returned | deleted data returns | fixed |

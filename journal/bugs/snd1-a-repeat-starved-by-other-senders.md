@@ -1,6 +1,6 @@
 # SND1: A repeat that other senders starved at a rate counted twice
 
-- Status: partly fixed: within a bound on refused keys
+- Status: partly fixed: within a bound on lookups
 - Kind: wrong answer
 - Found by: a model's outside test
 - Test: `TestARepeatIsNotStarvedByOtherSenders` and `TestAFloodThatARateRefusesAsksTheLogSparingly` in internal/ingest, `TestARepeatedRequestIsNotStarvedByOtherSenders` in internal/api/elastic, and for the rest `TestARepeatIsNotStarvedByAFloodOfKeys` (expected to fail)
@@ -16,12 +16,12 @@ The fix of [AUD2](aud2-a-repeat-held-off-by-its-own-debt.md) looked a key up onl
 
 ## Fix
 
-In a short debt a key is looked up too: once in 2 s, and for up to 1,024 keys of a tenant on each node (`internal/ingest/lookups.go`). So a sender that ignores `Retry-After` costs no more than one that heeds it, and no tenant uses up another's lookups. A request that has found its key does not look again for its next batch. The repeat above now succeeds at its first try.
+In a short debt a key is looked up too: once in 2 s, until a node has made 1,024 lookups for the tenant in that time (`internal/ingest/lookups.go`). A request spends one for each of its indexes, and a syslog daemon's two. So a sender that ignores `Retry-After` costs no more than one that heeds it, and no tenant uses up another's lookups. A request that has found its key does not look again for its next batch. The repeat above now succeeds at its first try.
 
 `TestARequestForManyIndexesPassesTheRatesAsAWhole` expected 429 for a repeat in a short debt, which is this bug. It now sends another request.
 
 ## What remains
 
-If a node refuses over 1,024 different keys of a tenant in every 2 s, a repeat competes for a lookup, and may lose each time. Without the bound, a flood of new keys would cost the log two reads for each refusal. To keep the tenant's keys from ageing instead would let one sender fill the log nodes with them.
+If a tenant's refused requests use up a node's lookups in every 2 s, a repeat competes for one, and may lose each time. That takes 1,024 requests with one key each, but only 11 of a syslog daemon's for 50 indexes. A model's outside test reached it with 200 senders of 50 indexes each. Without the bound, a flood of new keys would cost the log two reads for each refusal. To keep the tenant's keys from ageing instead would let one sender fill the log nodes with them.
 
 By reading, a syslog daemon's request for one index whose lines all prove bad on being parsed is not found either, since only its stand-ins have a key.

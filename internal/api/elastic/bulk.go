@@ -213,11 +213,17 @@ func (b *request) serveHeld(r *http.Request, sent []byte, encoding string) (_ *O
 	return outcome, body, err
 }
 
-// expectRetry keeps the keys of a failed request's saved batches from ageing, be they indexes, slices or parts.
+// expectRetry keeps the keys of a failed request's saved batches from ageing, be they indexes, slices, parts or stand-ins.
 func (b *request) expectRetry(ctx context.Context, indexes iter.Seq[string], failure error) {
-	if failure != errNeedsSlices {
-		b.in.ExpectRetry(ctx, b.tenant, indexes, b.key, failure)
+	if failure == nil || failure == errNeedsSlices {
+		return
 	}
+	var standIns sync.WaitGroup // at once, or a silent shard would delay the answer twice
+	if len(b.needs) > 0 {
+		standIns.Go(func() { b.in.ExpectRetry(ctx, b.tenant, maps.Keys(b.needs), standInKey(b.key), failure) })
+	}
+	b.in.ExpectRetry(ctx, b.tenant, indexes, b.key, failure)
+	standIns.Wait()
 }
 
 func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string][]*item) (err error) {
@@ -237,6 +243,9 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 		return err
 	}
 	defer end()
+	if err := b.refuseIfNew(ctx, maps.Keys(batches), outcome.items, identified); err != nil {
+		return err
+	}
 	if err := b.recallLodged(ctx, batches); err != nil {
 		return err
 	}
@@ -246,7 +255,7 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 	}
 	if err == nil {
 		err = b.answerRepeats(ctx, outcome, identified)
-		if err != b.waiver.Refusal() || slices.ContainsFunc(outcome.items, func(it item) bool { return it.savedNow }) {
+		if err != b.waiver.Refusal() {
 			err = partlySaved(err)
 		}
 	}

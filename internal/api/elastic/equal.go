@@ -3,6 +3,7 @@ package elastic
 import (
 	"cmp"
 	"context"
+	"iter"
 	"maps"
 	"slices"
 
@@ -11,6 +12,29 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
+
+// refuseIfNew gives a request the refusal that it was spared as a repeat, if it is to be saved as new. That must come
+// before anything is saved: indexes forget a key at different moments, and one that has would take the lines unpaid.
+func (b *request) refuseIfNew(ctx context.Context, indexes iter.Seq[string], items []item, identified bool) error {
+	refusal := b.waiver.Refusal()
+	if refusal == nil || identified || slices.ContainsFunc(items, func(it item) bool { return it.hasID() }) {
+		return nil
+	}
+	if identified, err := b.identify(ctx, items); err != nil || identified {
+		return err
+	}
+	if b.keyAsNew() != "" {
+		return refusal
+	}
+	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(indexes), maps.Keys(b.needs)))))
+	return forEach(names, func(name string) error {
+		keeps, err := b.in.KeepsEqual(ctx, b.index(name, nil).batch)
+		if keeps {
+			return refusal
+		}
+		return err
+	})
+}
 
 // answerRepeats deals with the items that this try has not saved.
 func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool) error {
@@ -27,6 +51,9 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 	var keyAsNew string
 	if !identified {
 		keyAsNew = b.keyAsNew()
+	}
+	if slices.ContainsFunc(o.items, func(it item) bool { return it.savedNow }) {
+		b.waiver = nil // It is too late to refuse the rest, since the retry would save these again.
 	}
 	if err := b.waiver.Refusal(); err != nil && keyAsNew != "" {
 		return err

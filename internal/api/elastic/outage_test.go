@@ -7,8 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/api/intake"
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -102,13 +106,44 @@ func TestAHealthyIndexCountsOnceAfterAnothersOutageOfOverADay(t *testing.T) {
 
 func TestAHealthyIndexCountsOnceWhileKeysAreShortOfRoom(t *testing.T) {
 	cramped := func(t *testing.T) *fleet {
-		f, memory := newFleet(t), shard.NewLedger(8*shard.KeyBytes)
-		f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return memory.NewMachine(fleetLayout, s) })
+		f, room := newFleet(t), shard.NewLedger(8*shard.KeyBytes)
+		f.logs = logtest.New(func(s logtypes.Shard) log.Machine { return room.NewMachine(fleetLayout, s) })
 		return f
 	}
 	isolate.ExpectFailure(t, "PRB1", isolate.Limits{}, func(t *testing.T) {
 		if times := timesAfterOutage(t, wideItems("d", 0, 1), 20, cramped); times != 1 {
 			t.Errorf("the healthy index has its document %d times", times)
 		}
+	})
+}
+
+// checkStandInAfterOutage has a saved request, whose only line for d is a stand-in, fail for two key windows.
+func checkStandInAfterOutage(t *testing.T, others string, nodeBytes int64) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		node := f.add(quota.Limits{})
+		send := func(to intake.Ingester) error {
+			_, err := f.syslogThrough(intake.New(to, nodeBytes/2, memory.NewCeiling(nodeBytes), nil), plainItems("D", `{"id":0}`, 1)+others, "")
+			return err
+		}
+		orPanic(0, send(node))
+		f.failFor(2*time.Hour, func() error {
+			return send(ingestFunc{node, func(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error) {
+				return ingest.Receipt{}, apierr.New(apierr.Unavailable, "the other index is down")
+			}})
+		})
+		orPanic(0, send(node))
+		f.wantOnce([]int{0})
+	})
+}
+
+// THR1.
+func TestAStandInCountsOnceAfterAnotherIndexsLongOutage(t *testing.T) {
+	checkStandInAfterOutage(t, plainItems("e", `{"id":1}`, 1), ampleNodeBytes)
+}
+
+func TestASlicesStandInCountsOnceAfterAnotherIndexsLongOutage(t *testing.T) {
+	isolate.ExpectFailure(t, "THR1", isolate.Limits{}, func(t *testing.T) {
+		checkStandInAfterOutage(t, plainItems("e", `{"id":1,"a":"`+strings.Repeat("x", 200<<10)+`"}`, 100), smallNodeBytes)
 	})
 }

@@ -102,7 +102,7 @@ const lossMember = "not_all_saved"
 func (b *request) lossIn(items []item) *apierr.Error {
 	for i := 0; i < len(items) && b.isRsyslog; i++ {
 		it := &items[i]
-		if loss := cmp.Or(it.refusal, it.conflict()); loss != nil && b.checkIndex(it.standInIndex()) != nil && !bytes.Contains(it.document, []byte(lossMember)) {
+		if loss := cmp.Or(it.conflict(), it.refusal); loss != nil && (it.ambiguous || b.checkIndex(it.standInIndex()) != nil) && !bytes.Contains(it.document, []byte(lossMember)) {
 			return loss
 		}
 	}

@@ -148,6 +148,33 @@ func TestRsyslogIsToldOfEachLineThatLeavesNothing(t *testing.T) {
 	})
 }
 
+// THR4.
+func TestRsyslogIsToldOfStandInsThatAreNotSavedAgain(t *testing.T) {
+	timed := func(index string, micros int) string {
+		return plainItems(index, fmt.Sprintf(`{"time":"2000-01-01T00:00:00.00000%dZ"}`, micros), 1)
+	}
+	for body, isTold := range map[string]bool{
+		plainItems("CRON", `{"a":1}`, 2):                true,
+		plainItems("d", `{"time":"never"}`, 2):          true,
+		timed("CRON", 1) + timed("CRON", 1):             true,
+		timed("CRON", 1) + timed("SSHD", 2):             false,
+		plainItems("CRON", `{"a":"`+lossMember+`"}`, 2): false,
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			for try, want := range []bool{false, isTold} {
+				r, w := httptest.NewRequestWithContext(f.arrive(), "POST", "/_bulk", strings.NewReader(body)), httptest.NewRecorder()
+				r.Header = rsyslogs
+				orPanic(Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, node.limits)).ServeHTTP(w, r)
+				if told := !strings.Contains(w.Body.String(), `"items":`); told != want || len(f.rows()) != 2 {
+					t.Errorf("try %d of %s leaves %d rows, and gets %s", try, body, len(f.rows()), w.Body)
+				}
+			}
+		})
+	}
+}
+
 // replyToForbidden returns what rsyslog is told of a line that its token may not write.
 func replyToForbidden(t *testing.T, message string) string {
 	w := httptest.NewRecorder()

@@ -51,6 +51,8 @@ type index struct {
 	alone bool
 	// known has the dataset's field names, once they are needed.
 	known map[shard.FieldHash]bool
+	// isRepeat is set if its items' stand-ins were not saved again, though their request is not identified.
+	isRepeat bool
 }
 
 func (b *request) index(name string, items []*item) *index {
@@ -144,7 +146,8 @@ func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err e
 	}
 	x.batch.HomeOnly = x.ages[x.batch.Dataset] == writer.Unborn
 	var refusal error
-	if !slices.ContainsFunc(x.items, func(it *item) bool { return it.tooLong }) {
+	anyTooLong := slices.ContainsFunc(x.items, func(it *item) bool { return it.tooLong })
+	if !anyTooLong {
 		// The items need no errors of their own unless this fails, so the batch may have that room meanwhile.
 		lent := 0
 		if x.alone && sizeOf(x.items) >= largeBytes {
@@ -167,7 +170,7 @@ func (x *index) saveAsAWhole(ctx context.Context) (receipt ingest.Receipt, err e
 		}
 	}
 	// The rates are charged once, or else what one way had used up could refuse the next for ever.
-	if !x.batch.Prepaid && (refusal == nil || apierr.Is(refusal, apierr.BadEvent)) {
+	if !x.batch.Prepaid && (anyTooLong || apierr.Is(refusal, apierr.BadEvent)) {
 		if err := x.charge(ctx, []string{x.batch.Dataset}, len(x.items)); err != nil {
 			return receipt, err
 		}

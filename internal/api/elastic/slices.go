@@ -85,6 +85,9 @@ func (b *request) saveInSlices(ctx context.Context, packed [][]byte, events map[
 		return nil, err
 	}
 	defer end()
+	if err := b.refuseIfNew(ctx, maps.Keys(events), nil, identified); err != nil {
+		return nil, err
+	}
 	indexes, err := b.settleIndexes(ctx, slices.Sorted(maps.Keys(events)))
 	if err != nil {
 		return nil, partlySaved(err)

@@ -41,6 +41,7 @@ func (b *request) saveStandIns(ctx context.Context, items []item, requestKey str
 	if slices.ContainsFunc(items, func(it item) bool { return it.savedNow }) {
 		b.admitRest()
 	}
+	var repeats []*item
 	for name, items := range refused {
 		x := b.index(name, items)
 		x.batch.Key, x.batch.Selection, x.batch.Prepaid = standInKey(requestKey), intake.WithinLenient(b.limits), true
@@ -51,8 +52,28 @@ func (b *request) saveStandIns(ctx context.Context, items []item, requestKey str
 		if err != nil && !apierr.Is(err, apierr.TooLarge) { // which would hold up its sender for ever
 			return partlySaved(err)
 		}
+		if x.isRepeat {
+			repeats = append(repeats, items...)
+		}
 	}
-	return nil
+	return b.doubtStandIns(ctx, items, repeats)
+}
+
+// doubtStandIns has the sender told that repeats were not saved again, unless the times of all its items show a retry.
+func (b *request) doubtStandIns(ctx context.Context, all []item, repeats []*item) error {
+	if len(repeats) == 0 {
+		return nil
+	}
+	return b.in.Convert(ctx, b.tenant, func() error {
+		var times intake.Times
+		for i := range all {
+			times.Add(all[i].document)
+		}
+		for _, it := range repeats {
+			it.ambiguous = !times.Advance()
+		}
+		return nil
+	})
 }
 
 // saveStandIns gives them their documents' good fields, so that a delete by one of these finds them.
@@ -88,18 +109,20 @@ func (x *index) sendStandIns(ctx context.Context, identified bool, omit func(sha
 	if err != nil {
 		return err
 	}
-	return x.saveOrRepeat(ctx, x.batch, identified)
+	return x.saveOrRepeat(ctx, identified)
 }
 
-// saveOrRepeat saves a batch anew if its key is used and its dataset keeps equal requests.
-func (b *request) saveOrRepeat(ctx context.Context, batch intake.Batch, identified bool) error {
-	receipt, err := b.in.Save(ctx, batch)
+// saveOrRepeat saves the batch anew if its key is used and its dataset keeps equal requests.
+func (x *index) saveOrRepeat(ctx context.Context, identified bool) error {
+	batch := x.batch
+	receipt, err := x.in.Save(ctx, batch)
 	if err != nil || identified || receipt.HasSaved(0) {
 		return err
 	}
-	batch.Key, err = b.in.JudgeRepeat(ctx, batch, false)
+	batch.Key, err = x.in.JudgeRepeat(ctx, batch, false)
+	x.isRepeat = err == nil && batch.Key == ""
 	if err == nil && batch.Key != "" {
-		_, err = b.in.Save(ctx, batch)
+		_, err = x.in.Save(ctx, batch)
 	}
 	return err
 }

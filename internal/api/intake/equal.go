@@ -89,11 +89,16 @@ func identify(b Batch) (identified bool, events int, err error) {
 	return notes.Identified || times.Identify(), events, nil
 }
 
+// KeepsEqual reports whether a batch's dataset saves each repeat that is not identified as new.
+func (in *Intake) KeepsEqual(ctx context.Context, b Batch) (bool, error) {
+	return in.to.KeepsEqualRequests(ctx, b.Tenant, b.Dataset)
+}
+
 // JudgeRepeat is for a batch whose key had been used. It returns a new key if the batch
 // must be saved again, under that. It charges no rate.
 func (in *Intake) JudgeRepeat(ctx context.Context, b Batch, identified bool) (newKey string, err error) {
 	if !identified {
-		keep, err := in.to.KeepsEqualRequests(ctx, b.Tenant, b.Dataset)
+		keep, err := in.KeepsEqual(ctx, b)
 		if err != nil {
 			return "", err
 		}
