@@ -6,7 +6,7 @@
 - Test: `TestANewRequestIsRefusedWholeThoughAnIndexHasForgottenItsEqual` and `TestAWaivedRequestThatHasSavedALineIsFinished` in internal/api/elastic
 - Cost: a repeat that a limit would refuse is read for its times, and if they don't identify it, its indexes' settings are read too
 
-**How it showed.** Four workers with syslog-ng's headers sent equal requests for 8 indexes, under 20 events a second and a key window of 15 s. In 100 s, 4 of 8 tenants had more lines than were confirmed. The fix of [SND1](snd1-a-repeat-starved-by-other-senders.md) caused this, so no release has it.
+**How it showed.** Four workers with syslog-ng's headers sent equal requests for 8 indexes, under 20 events a second and a key window of 15 s. In 100 s, 4 of 8 tenants had more lines than were confirmed. The fix of [SND1](snd1-a-repeat-starved-by-other-senders.md) caused this under such load. By reading, a debt of over 2 s could do so before.
 
 **Cause.** A request is spared a refusal if any of its indexes knows its key, and they forget it at different moments. Those that had forgotten it saved the lines. Only then did the request prove to be new, and get its refusal. The retry saved all lines under a new key.
 

@@ -52,7 +52,7 @@ func TestANewRequestIsRefusedWholeThoughAnIndexHasForgottenItsEqual(t *testing.T
 	} {
 		for _, keep := range []bool{false, true} {
 			for _, limit := range []quota.Limit{quota.EventsPerSecond, quota.StoredBytes} {
-				simtime.Test(t, func(t *testing.T) {
+				check := func(t *testing.T) {
 					f, tenant, lines := newFleet(t), ingest.Tenant{ID: 1}, strings.Count(c.body, "\n")/2
 					var limits quota.Limits
 					limits[limit] = 1
@@ -68,12 +68,13 @@ func TestANewRequestIsRefusedWholeThoughAnIndexHasForgottenItsEqual(t *testing.T
 					}
 					orPanic(0, tight.Prepay(tenant, 1, 1000))
 					if _, err := send(forgetfulIndex{tight}); err == nil || len(f.rows()) != lines {
-						t.Errorf("%s, keep %t: past %s, %d lines became %d: %v", name, keep, limit, lines, len(f.rows()), err)
+						t.Errorf("past the limit, %d lines became %d: %v", lines, len(f.rows()), err)
 					}
 					if _, err := send(forgetfulIndex{ample}); err != nil || len(f.rows()) != 2*lines {
-						t.Errorf("%s, keep %t: after %s, twice %d lines count %d: %v", name, keep, limit, lines, len(f.rows()), err)
+						t.Errorf("within it, twice %d lines count %d: %v", lines, len(f.rows()), err)
 					}
-				})
+				}
+				t.Run(fmt.Sprintf("%s, keep %t, %s", name, keep, limit), func(t *testing.T) { simtime.Test(t, check) })
 			}
 		}
 	}
