@@ -26,6 +26,10 @@ type AbortKey struct {
 	Witnessed logtypes.Time
 }
 
+// NoteSelection is that of a key which only notes something about a batch. Each try that
+// notes it starts its window anew, so that it lasts as long as that try's receipt. It is of cluster version 3.
+const NoteSelection = idempotency.WholeSelectionTag<<32 | 1
+
 func (*AbortKey) apply(*Catalog) Verdict { return Verdict{} }
 
 func (r *AbortKey) code(c *codec.Codec) {
@@ -58,6 +62,11 @@ func keysOf(record Record) *Data {
 func (m *Machine) abortKey(r *AbortKey) Verdict {
 	if keys := keysOf(r); keys != nil {
 		v := m.judgeKeys(m.catalog.lookup(r.Dataset), keys)
+		if r.Selection == NoteSelection && v.Outcome == KeyConflict && v.Conflicts[0].Clash == Duplicate {
+			if first, _ := m.memory(r.Dataset).batches.Find(r.Key); first.Kept < r.Date.WindowStart(m.catalog.Time) {
+				v = Verdict{}
+			}
+		}
 		if v.Outcome == Applied {
 			m.addReceipts(r)
 		}

@@ -67,7 +67,7 @@ func (m *Machine) keyConflicts(mem *memory, r *Data) (out []Conflict) {
 	return out
 }
 
-// addReceipts is for a record whose keys are all new.
+// addReceipts is for a record whose keys are all new, or that renews a note.
 func (m *Machine) addReceipts(record Record) {
 	r := keysOf(record)
 	c, mem := m.catalog, m.memory(r.Dataset)

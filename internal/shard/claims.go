@@ -33,7 +33,7 @@ type Claimant struct {
 	Shard logtypes.Shard
 	Blob  BlobID
 	// KeyWasNew is set if its try had looked for a receipt, and found none. Any other try may be the
-	// repeat of one that left some of these events out, so the key's receipt may not stand for them.
+	// repeat of one that left some of these events out, so the key's receipt may not stand for them. Nor may it if this try was stopped.
 	KeyWasNew bool
 	// Thinned is set once only some of its events are remembered: see heldClaims.
 	Thinned bool

@@ -137,9 +137,7 @@ func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []sh
 		}
 		if holder != nil {
 			holder.arrival = rival.Arrival
-		}
-		if holder != nil && !rival.KeyWasNew {
-			holder.mayLack, err = c.hasLeftOut(ctx, id, rival.Key)
+			holder.mayLack, err = c.mayLack(ctx, id, rival.Claimant)
 			if err != nil {
 				return err
 			}
@@ -179,31 +177,53 @@ func (c *Client) lostEvents(ctx context.Context, id shard.DatasetID, own *Holder
 	if err != nil {
 		return nil, err
 	}
-	lost, horizons := map[shard.EventID]bool{}, map[logtypes.Shard]logtypes.Time{}
-	for _, rival := range unsaved {
-		named := rival.Blob.Era.Start()
-		if !rival.KeyWasNew && named > own.Kept { // It met no claim, so the one that own relied on was gone.
-			continue
+	var mu sync.Mutex
+	lost := map[shard.EventID]bool{}
+	err = forEach(unsaved, func(_ int, rival shard.HeldEvents) error {
+		if !rival.KeyWasNew && rival.Blob.Era.Start() > own.Kept { // It met no claim, so the one that own relied on was gone.
+			return nil
 		}
-		// A receipt also goes when its window ends, by its own shard's horizon, and its claim may stay for longer.
-		// That window starts after the block was named. A horizon never falls, and goes wherever the key goes.
-		var horizon logtypes.Time
-		for _, width := range []shard.Width{s.Route.From, s.Route.To} {
-			owner := c.Layout.Owner(id, rival.Key, width)
-			if _, asked := horizons[owner]; !asked {
-				q := shard.AskOlderKeys{Dataset: id}
-				if _, err := shard.Ask(ctx, c.Log, owner, &q); err != nil {
-					return nil, err
-				}
-				horizons[owner] = q.Horizon
-			}
-			horizon = max(horizon, horizons[owner])
-		}
+		isLost, err := c.isLost(ctx, id, s, rival.Claimant)
+		mu.Lock()
+		defer mu.Unlock()
 		for _, e := range rival.Events {
-			lost[e] = named >= horizon
+			lost[e] = isLost
 		}
+		return err
+	})
+	return lost, err
+}
+
+// isLost is for a batch without a receipt. That also goes when its window ends, by its own shard's horizon, and the claim
+// may stay for longer. The window starts after the block was named. A horizon never falls, and goes wherever the key goes.
+func (c *Client) isLost(ctx context.Context, id shard.DatasetID, s shard.Metadata, batch shard.Claimant) (bool, error) {
+	named := batch.Blob.Era.Start()
+	horizon, err := c.keyHorizon(ctx, id, c.Layout.Owner(id, batch.Key, s.Route.From), c.Layout.Owner(id, batch.Key, s.Route.To))
+	if err != nil || named >= horizon {
+		return err == nil, err
 	}
-	return lost, nil
+	// An owner that has joined since had none of the dataset's stalls. But the block's shard keeps the receipt when the key moves.
+	if !slices.Contains(c.Layout.ReadSet(id, max(s.Span, 1)), batch.Shard) {
+		return false, nil
+	}
+	kept := shard.AskReceipt{Dataset: id, Key: batch.Key}
+	if _, err := shard.Ask(ctx, c.Log, batch.Shard, &kept); err != nil || kept.Known {
+		return false, err
+	}
+	horizon, err = c.keyHorizon(ctx, id, batch.Shard)
+	return err == nil && named >= horizon, err
+}
+
+// keyHorizon returns the latest among some shards.
+func (c *Client) keyHorizon(ctx context.Context, id shard.DatasetID, shards ...logtypes.Shard) (latest logtypes.Time, _ error) {
+	for _, s := range slices.Compact(shards) {
+		q := shard.AskOlderKeys{Dataset: id}
+		if _, err := shard.Ask(ctx, c.Log, s, &q); err != nil {
+			return 0, err
+		}
+		latest = max(latest, q.Horizon)
+	}
+	return latest, nil
 }
 
 // ResolveClaims is for a batch without a receipt. It finds out which of its rivals are saved, and stops the others.
@@ -213,10 +233,14 @@ func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idem
 	claims.patience = min(max(2*claims.patience, firstPatience), lastPatience)
 	stopAt := time.Now().Add(claims.patience/2 + rand.N(claims.patience))
 	isLandmark := map[shard.EventID]bool{} // for each event that is claimed
+	var stopped []shard.Claimant
 	err := c.eachHolder(ctx, id, claims.Events, try, stopAt, func(rival shard.HeldEvents, holder *Holder, _ bool) {
 		yields := holder == nil || holder.since.Dropped || claims.AreLost && holder.mayLack
 		for _, e := range rival.Events {
 			isLandmark[e] = rival.Thinned && !yields
+		}
+		if holder == nil && rival.KeyWasNew {
+			stopped = append(stopped, rival.Claimant)
 		}
 		if yields {
 			claims.abandoned = append(claims.abandoned, rival.Blob)
@@ -227,10 +251,11 @@ func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idem
 			lazymap.Put(&claims.Saved, e, true)
 		}
 	})
-	if err == nil {
-		claims.leaveOutForgotten(isLandmark)
+	if err != nil {
+		return err
 	}
-	return err
+	claims.leaveOutForgotten(isLandmark)
+	return forEach(stopped, func(_ int, rival shard.Claimant) error { return c.note(ctx, id, stoppedKey(rival)) })
 }
 
 // leaveOutForgotten takes the unclaimed events near those of a thinned claim for the ones that it has forgotten. They are then Untraced.

@@ -34,7 +34,7 @@ const (
 type Holder struct {
 	shard.Receipt
 	since shard.AskRemovals
-	// mayLack is set if its block may lack the events that a repeat has claimed in its name.
+	// mayLack is set if its block may lack the events that another try has claimed in its name.
 	mayLack bool
 	// arrival is that of its claim, or zero.
 	arrival int64
@@ -80,11 +80,23 @@ func (c *Client) holderFor(ctx context.Context, id shard.DatasetID, batch shard.
 	return h, err
 }
 
-// leftOutKey begins as its batch's key does, and so always has the same shard.
-func leftOutKey(key shard.Key) shard.Key {
-	note := shard.KeyOf("\x00left out " + string(key[:])) // no header can hold that key
+// noteKey begins as its batch's key does, and so always has the same shard.
+func noteKey(key shard.Key, about string) shard.Key {
+	note := shard.KeyOf("\x00" + about + " " + string(key[:])) // no header can hold that key
 	copy(note[:4], key[:])
 	return note
+}
+
+func leftOutKey(key shard.Key) shard.Key { return noteKey(key, "left out") }
+
+// stoppedKey is noted before a try's events pass to another claim, and so before a later try can leave them out.
+func stoppedKey(try shard.Claimant) shard.Key {
+	return noteKey(try.Key, "stopped "+try.Blob.Name(try.Shard))
+}
+
+func (c *Client) note(ctx context.Context, id shard.DatasetID, key shard.Key) error {
+	_, err := c.AbortKey(ctx, id, key, shard.NoteSelection)
+	return err
 }
 
 // NoteLeftOut must precede the receipt of a batch that leaves events to others. No loss then keeps that without the note.
@@ -92,13 +104,22 @@ func (c *Client) NoteLeftOut(ctx context.Context, id shard.DatasetID, key shard.
 	if _, known, err := c.Receipt(ctx, id, key); known || err != nil { // the other may be an earlier try, which has them all
 		return err
 	}
-	_, err := c.AbortKey(ctx, id, leftOutKey(key), idempotency.WholeSelectionTag<<32)
-	return err
+	return c.note(ctx, id, leftOutKey(key))
 }
 
 func (c *Client) hasLeftOut(ctx context.Context, id shard.DatasetID, key shard.Key) (bool, error) {
 	_, noted, err := c.Receipt(ctx, id, leftOutKey(key))
 	return noted, err
+}
+
+// mayLack reports whether a key's receipt may be that of another try than the claimant, which left some of its events out.
+func (c *Client) mayLack(ctx context.Context, id shard.DatasetID, try shard.Claimant) (bool, error) {
+	leftOut, err := c.hasLeftOut(ctx, id, try.Key)
+	if err != nil || !leftOut || !try.KeyWasNew {
+		return leftOut, err
+	}
+	_, stopped, err := c.Receipt(ctx, id, stoppedKey(try)) // a loss can bring such a try's claim back
+	return stopped, err
 }
 
 // Fates returns that of each of a block's rows. events has their ids, or zero for those without one. own is

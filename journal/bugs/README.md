@@ -65,6 +65,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN63](kn63-slices-passed-for-uncollected.md) | Saved slices passed for uncollected blobs | wrong measurement | fixed in the benchmark |
 | [KN67](kn67-partitions-unread-for-a-minute.md) | In one run against a mock broker, half of the partitions were unread after 60 s | hang | no bug found |
 | [KN68](kn68-roll-ups-by-subqueries.md) | Roll-ups by an uncorrelated subquery differ from PostgreSQL 15 | wrong answer, suspected | no bug |
+| [LAT1](lat1-a-failed-trys-claim-stood-for-its-retry.md) | After an accepted loss, a document got 201 in every resend, and was absent | lost data | partly fixed |
+| [LAT2](lat2-a-new-partitions-horizon-hid-a-loss.md) | After a long outage, a loss and more partitions, a resend did not save a lost document | lost data | partly fixed |
 | [KN70](kn70-refused-while-rules-are-on-time.md) | Batches are refused as a surge while no rule is late | broken promise | open, no time |
 | [LED7](led7-a-restart-lost-the-reserve-to-root.md) | On ext4 disks that root had filled, a restart of the log nodes stopped the cluster | hang | partly fixed |
 | [LST5](lst5-a-replay-took-batches-whose-stamps-trailed.md) | After a stop and an accepted loss, a lost delete's repeat took later events | lost data | partly fixed |
@@ -283,6 +285,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [KN44](kn44-limits-in-force-were-not.md) | `limits_in_force` left out what small nodes lower | broken promise | fixed |
 | [KN60](kn60-upgrade-from-a-real-release.md) | No test upgraded between two different builds | test | fixed |
 | [KN61](kn61-coding-at-its-usual-pace.md) | Erasure coding had not been run at its usual age and size, with TLS, or across zones | gap in the tests | fixed |
+| [LAT3](lat3-a-receipt-outlasted-its-note.md) | A receipt outlasted its note of what was left out, and a resend got 201 for a lost document | lost data | fixed |
 | [KN72](kn72-a-late-header-got-400.md) | First tries that a paused `up` had held got 400, which senders don't retry | false refusal | fixed |
 | [KN75](kn75-slices-that-reached-no-answer.md) | A planted double count in slices was missed on a busy machine | gap in the tests | fixed |
 | [LED1](led1-keys-aged-while-the-home-was-down.md) | Keys aged while their dataset's home shard was down, so retries counted twice | wrong answer | fixed |
