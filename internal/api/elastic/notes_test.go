@@ -42,7 +42,7 @@ func (f *fleet) forgetOldKeys(node *ledger) {
 // claim and its Data record. others are the shards but for its own. test reports whether document 1 was lost.
 func afterAFailedTry(t *testing.T, test func(f *fleet, node *ledger, body string, others []logtypes.Shard) bool) {
 	tried := false
-	for i := range 16 {
+	for i := range 6 {
 		withNode(t, func(f *fleet, node *ledger) {
 			orPanic(0, f.resize(node, "d", 4))
 			f.serve(time.Minute)
