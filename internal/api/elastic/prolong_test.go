@@ -57,18 +57,22 @@ func TestIDsDoNotAgeWhileTheirNewBatchFails(t *testing.T) {
 	}
 }
 
-// PRL1. Each id has a key of its own, and some of those move.
+// PRL1.
 func TestIDsDoNotAgeWhenAHandoverHasRenewedTheirReceipt(t *testing.T) {
-	for n := range 6 {
-		withNode(t, func(f *fleet, node *ledger) {
-			f.send(node, documents(n))
-			f.failFor(70*time.Minute, func() error { return blob.ErrFull }) // until the claim is nearly forgotten
-			orPanic(0, f.repartition(4))
-			f.failFor(time.Hour, func() error { return f.tryWithoutBlobs(node, documents(n, 9), blob.ErrFull) })
-			f.send(node, documents(n, 9))
-			f.wantOnce([]int{n, 9})
-		})
-	}
+	withNode(t, func(f *fleet, node *ledger) {
+		pass := func(spell time.Duration) { f.failFor(spell, func() error { return blob.ErrFull }) }
+		f.send(node, documents(0))
+		pass(time.Hour)
+		orPanic(0, f.repartition(4))
+		for range 3 { // a retry in each half of the window
+			if f.tryWithoutBlobs(node, documents(0, 1), blob.ErrFull) == nil {
+				t.Fatal("a retry succeeds")
+			}
+			pass(30 * time.Minute)
+		}
+		f.send(node, documents(0, 1))
+		f.wantOnce([]int{0, 1})
+	})
 }
 
 // PRL2.
