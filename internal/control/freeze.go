@@ -12,9 +12,33 @@ import (
 // largeStateBytes is the size from which an answer to Inspect is built in the background.
 const largeStateBytes = 1 << 20
 
-// SnapshotBytes implements log.Freezer. It goes by the typical size of each kind of item.
+// SnapshotBytes implements log.Freezer. A log node keeps room on its disk by it, so what
+// tenants can make large counts by its own size. The rest goes by the typical size of its kind.
 func (m *Machine) SnapshotBytes() int {
-	return 180*len(m.Tokens) + 120*(len(m.Audit)+len(m.Members)) + 80*(len(m.Tenants)+len(m.Calls)+len(m.Recent)) + 16*len(m.Dropped)
+	bytes := m.accessBytes + 140*len(m.Calls) + 120*len(m.Members) + 80*(len(m.Tenants)+len(m.Audit)+len(m.Recent)) + 16*len(m.Dropped)
+	for i := range m.Audit { // there are at most maxAuditEntries
+		bytes += len(m.Audit[i].Subject) + len(m.Audit[i].Detail)
+	}
+	return bytes
+}
+
+// snapshotBytes is about what a token takes with its hash. It stays the same while the token lives.
+func (t Token) snapshotBytes() int {
+	t.Created, t.Expires, t.Maker.ID = 0, 0, ""
+	return 100 + len(encode(t))
+}
+
+// snapshotBytes is the same for a group.
+func (g Group) snapshotBytes(name string) int {
+	g.Expires = 0
+	return len(encode(map[string]Group{name: g}))
+}
+
+func groupsBytes(groups map[string]Group) (bytes int) {
+	for name, g := range groups {
+		bytes += g.snapshotBytes(name)
+	}
+	return bytes
 }
 
 // Freeze implements log.Freezer. Items are replaced and never changed, as are Loads,

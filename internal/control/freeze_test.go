@@ -3,9 +3,11 @@ package control
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -55,4 +57,51 @@ func TestALargeControlStateCanBeEncodedWhileItChanges(t *testing.T) {
 			t.Errorf("the answer is not the state as of the question: %v", err)
 		}
 	}
+}
+
+// CAP2.
+func TestTheEstimateOfASnapshotCountsTokensGroupsAndTheirAuditEntries(t *testing.T) {
+	m, pos := NewMachine(), logtypes.Position(0)
+	apply := func(r record, datasets int) {
+		rights := access.Rights{Scopes: access.Scopes}
+		for i := range datasets {
+			rights.Datasets = append(rights.Datasets, fmt.Sprintf("d%060d", i))
+		}
+		r.setRights(rights)
+		pos++
+		r.Version, r.Request, r.After, r.Tenant = formatVersion, fmt.Sprintf("%026d", pos), pos-1, "acme"
+		r.Audit = noteOf(r)
+		if v, err := m.Apply(pos, 1<<60+logtypes.Time(pos), encode(r)); err != nil || !bytes.Equal(v, encode(verdict{})) {
+			t.Fatalf("%s, %v", v, err)
+		}
+	}
+	check := func(when string) {
+		t.Helper()
+		snapshot, estimate := m.Snapshot(nil), m.SnapshotBytes()
+		if size := len(snapshot); estimate < size-size/16 || estimate > size+size/16 {
+			t.Errorf("%s, a snapshot of %d bytes is estimated at %d", when, size, estimate)
+		}
+		if restored := NewMachine(); restored.Restore(snapshot) != nil || restored.SnapshotBytes() != estimate {
+			t.Errorf("%s, the estimate of %d is %d after a restart", when, estimate, restored.SnapshotBytes())
+		}
+	}
+	apply(record{Op: opPutTenant}, 0)
+	for _, datasets := range []int{maxDatasetsPerToken / 2, maxDatasetsPerToken} {
+		for i := range maxGroupsPerTenant {
+			apply(record{Op: opPutGroup, Group: fmt.Sprint("g", i)}, datasets)
+		}
+		check("with groups")
+	}
+	for i := range 200 {
+		id := fmt.Sprintf("%016d", i)
+		apply(record{Op: opAddToken, TokenID: id, TokenHash: cluster.HashToken(id), TokenName: strings.Repeat("n", maxNameBytes)}, maxDatasetsPerToken)
+	}
+	check("with tokens")
+	for i := range 50 {
+		apply(record{Op: opRevokeToken, TokenID: fmt.Sprintf("%016d", i)}, 0)
+		apply(record{Op: opDropGroup, Group: fmt.Sprint("g", i)}, 0)
+	}
+	check("once some have ended")
+	apply(record{Op: opDropTenant}, 0)
+	check("once their tenant is dropped")
 }

@@ -114,6 +114,10 @@ func (m *Machine) setGroup(r record) verdict {
 	default:
 		lazymap.Put(&groups, r.Group, next)
 		lazymap.Put(&m.Groups, r.Tenant, groups)
+		m.accessBytes += next.snapshotBytes(r.Group)
+	}
+	if exists {
+		m.accessBytes -= old.snapshotBytes(r.Group)
 	}
 	if !old.sameRights(next) {
 		m.endTokens(r.Tenant, func(t Token) bool { return slices.Contains(t.Groups, r.Group) })

@@ -30,6 +30,8 @@ type Machine struct {
 	tokensBy map[string]map[string]bool
 	// tenantNames indexes Tenants by id.
 	tenantNames map[shard.TenantID]string
+	// accessBytes is the sum of the snapshotBytes of all tokens and groups.
+	accessBytes int
 }
 
 // NewMachine returns the state before the first record.
@@ -164,6 +166,7 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		m.tenantNames[tenant.ID] = r.Tenant
 	case opDropTenant:
 		delete(m.Tenants, r.Tenant)
+		m.accessBytes -= groupsBytes(m.Groups[r.Tenant])
 		delete(m.Groups, r.Tenant)
 		delete(m.tenantNames, tenant.ID)
 		m.Dropped[tenant.ID] = true
@@ -235,6 +238,9 @@ func (m *Machine) Restore(snapshot []byte) error {
 	}
 	for hash, t := range s.Tokens {
 		m.indexToken(t.Tenant, hash)
+	}
+	for _, groups := range s.Groups {
+		m.accessBytes += groupsBytes(groups)
 	}
 	return nil
 }

@@ -179,6 +179,7 @@ func (m *Machine) indexToken(tenant, hash string) {
 	own := m.tokensBy[tenant]
 	lazymap.Put(&own, hash, true)
 	m.tokensBy[tenant] = own
+	m.accessBytes += m.Tokens[hash].snapshotBytes()
 }
 
 // endTokens removes those of a tenant that match.
@@ -186,6 +187,7 @@ func (m *Machine) endTokens(tenant string, match func(Token) bool) {
 	makerOfEnded := map[string]string{}
 	for hash := range m.tokensBy[tenant] {
 		if t := m.Tokens[hash]; match(t) {
+			m.accessBytes -= t.snapshotBytes()
 			delete(m.Tokens, hash)
 			delete(m.tokensBy[tenant], hash)
 			makerOfEnded[t.ID] = t.Maker.ID

@@ -31,7 +31,7 @@ func TestAStateThatIsTooLargeForABackupLeavesOutKeysAndRefusesThem(t *testing.T)
 		send(m, busy, key)
 	}
 	before := m.Snapshot(nil)
-	if err := restored.Restore(m.abridged(m.SnapshotBytes() - 5*perReceipt).Freeze()(nil)); err != nil || !bytes.Equal(before, m.Snapshot(nil)) {
+	if err := restored.Restore(m.abridged(m.listBytes() - 5*perReceipt).Freeze()(nil)); err != nil || !bytes.Equal(before, m.Snapshot(nil)) {
 		t.Fatalf("the running shard has changed, or: %v", err)
 	}
 	RestoreCluster([]*Machine{restored}, 1, time.Hour)

@@ -56,6 +56,8 @@ type auditTrail struct {
 	deletes, others []AuditEntry
 	// dropped counts the entries that have left them.
 	dropped uint64
+	// bytes is the sum of the entries' snapshotBytes.
+	bytes int
 }
 
 // audit adds an entry for the record that is being applied, unless that names no caller.
@@ -73,7 +75,9 @@ func (m *Machine) audit(id DatasetID, entry AuditEntry) {
 	}
 	entry.Position, entry.Time = m.catalog.Position, max(entry.Time, m.catalog.Time)
 	*entries = append(*entries, entry)
+	trail.bytes += entry.snapshotBytes()
 	if len(*entries) > limit {
+		trail.bytes -= (*entries)[0].snapshotBytes()
 		*entries = (*entries)[1:]
 		trail.dropped++
 	}
@@ -129,6 +133,11 @@ func (m *Machine) codeAudits(c *codec.Codec) {
 		codec.List(c, &trail.deletes, codeAuditEntry)
 		codec.List(c, &trail.others, codeAuditEntry)
 		codec.Number(c, &trail.dropped)
+		if c.Decoding() {
+			for _, e := range slices.Concat(trail.deletes, trail.others) {
+				trail.bytes += e.snapshotBytes()
+			}
+		}
 	})
 }
 

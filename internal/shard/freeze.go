@@ -9,11 +9,24 @@ import "github.com/lanternwatch/shardlog/internal/base/codec"
 // perReceipt, perBlock, perField and perClaimed are about the bytes that each takes in a snapshot, apart from a field's name.
 const perReceipt, perBlock, perField, perClaimed = 72, 56, 3, 16
 
+// These are the same, apart from their texts and lists.
+const perDatasetState, perMemory, perAuditEntry, perCall, perSlice, perSliceItem = 32, 24, 24, 56, 64, 8
+
 // SnapshotBytes estimates the size of a snapshot, without reading the long lists.
 // A log node keeps room on its disk by it, so it must count whatever tenants can pile up.
 func (m *Machine) SnapshotBytes() int {
-	bytes := m.listBytes()
-	for _, d := range m.catalog.datasets {
+	bytes := m.listBytes() + perCall*m.calls.Len()
+	for id := range m.memories {
+		bytes += perMemory + len(id.Name)
+	}
+	for id, trail := range m.audits {
+		bytes += len(id.Name) + trail.bytes
+	}
+	for id, d := range m.catalog.datasets {
+		bytes += perDatasetState + len(id.Name) + d.Settings.textBytes()
+		for _, s := range d.Slices {
+			bytes += perSlice + perSliceItem*(len(s.Blocks)+len(s.Results))
+		}
 		bytes += int(d.unerasedBytes(1)) + perField*len(d.Fields) + d.nameBytes + sourceBytes*len(d.sources.byKey)
 		for _, name := range d.doubtedFields {
 			bytes += perField + len(name)
@@ -26,6 +39,14 @@ func (m *Machine) SnapshotBytes() int {
 		bytes += int(size.Rules + size.Dashboards)
 	}
 	return bytes
+}
+
+func (s *Settings) textBytes() int {
+	return len(s.Definitions.Derived) + len(s.Definitions.Weight) + len(s.DroppedBy)
+}
+
+func (e *AuditEntry) snapshotBytes() int {
+	return perAuditEntry + len(e.Caller) + e.Settings.textBytes()
 }
 
 // listBytes estimates the size of the lists that Freeze does not copy.

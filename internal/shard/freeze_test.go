@@ -74,21 +74,52 @@ func TestTheEstimateOfASnapshotCountsDeletes(t *testing.T) {
 	}
 }
 
+// checkEstimate wants a snapshot of at least some size, and an estimate that is right to one part in so many.
+func checkEstimate(t *testing.T, m *Machine, when string, least, parts int) {
+	t.Helper()
+	snapshot, estimate := m.Snapshot(nil), m.SnapshotBytes()
+	if size := len(snapshot); size < least || estimate < size-size/parts || estimate > size+size/parts {
+		t.Errorf("%s, a snapshot of %d bytes is estimated at %d", when, size, estimate)
+	}
+	if err := m.Restore(snapshot); err != nil || m.SnapshotBytes() != estimate {
+		t.Errorf("%s, the estimate of %d is %d after a restart: %v", when, estimate, m.SnapshotBytes(), err)
+	}
+}
+
+// CAP1.
+func TestTheEstimateOfASnapshotCountsDatasetsAndTheirTrails(t *testing.T) {
+	h := newStoredHistory(t)
+	h.layout.Shards = 1
+	configure := func(dataset, version, derivedBytes int, caller string) {
+		r := &Configure{Dataset: DatasetID{7, fmt.Sprintf("d%040d", dataset)}, Settings: DefaultSettings, Width: 1, Caller: caller}
+		r.Settings.Version, r.Settings.Definitions.Derived = uint64(version), strings.Repeat("x", derivedBytes)
+		h.add(0, Applied, r)
+	}
+	for i := range 100 {
+		configure(i, 1, 0, "")
+	}
+	checkEstimate(t, h.machines[0], "with bare datasets", 5000, 3)
+	for i := range 100 {
+		configure(i, 2, 8000, "")
+	}
+	checkEstimate(t, h.machines[0], "with definitions", 800_000, 32)
+	for version := range 2 * MaxAuditedOthers {
+		configure(0, 3+version, 8000, "token")
+	}
+	checkEstimate(t, h.machines[0], "with a full trail of definitions", 1_600_000, 32)
+	for i := range 100 {
+		h.add(0, Applied, &Purge{Dataset: DatasetID{7, fmt.Sprintf("d%040d", i)}})
+	}
+	if estimate := h.machines[0].SnapshotBytes(); estimate > 1000 {
+		t.Errorf("once all is purged, the estimate is %d", estimate)
+	}
+}
+
 // DSK1.
 func TestTheEstimateOfASnapshotCountsFieldsNames(t *testing.T) {
 	h, id := newStoredHistory(t), DatasetID{7, "d"}
 	home := h.layout.Home(id)
-	check := func(when string, least int) {
-		t.Helper()
-		m := h.machines[home]
-		snapshot, estimate := m.Snapshot(nil), m.SnapshotBytes()
-		if size := len(snapshot); size < least || estimate < size-size/32 || estimate > size+size/32 {
-			t.Errorf("%s, a snapshot of %d bytes is estimated at %d", when, size, estimate)
-		}
-		if err := m.Restore(snapshot); err != nil || m.SnapshotBytes() != estimate {
-			t.Errorf("%s, the estimate of %d is %d after a restart: %v", when, estimate, m.SnapshotBytes(), err)
-		}
-	}
+	check := func(when string, least int) { checkEstimate(t, h.machines[home], when, least, 32) }
 	var names []string
 	for _, from := range []int{0, 200} { // half of the second batch's names are known
 		r := &Data{Dataset: id, Batches: make([]Batch, 1), KeyWindow: window}

@@ -16,9 +16,13 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [BCK2](bck2-a-rewind-cut-tokens-short.md) | A rewind cut tokens short | needless refusal | partly fixed |
 | [BCK4](bck4-a-short-leap-hides-a-lost-drop.md) | After a short leap, an accepted loss brings a dropped tenant back | deleted data returns, access | open |
 | [BRK2](brk2-rows-above-their-max.md) | `a > (SELECT max(a) ...)` returned rows | wrong answer | partly fixed |
+| [CAP3](cap3-the-cushion-keeps-a-node-full.md) | The cushion keeps a deposed sequencer low on space | hang | open |
+| [CAP4](cap4-retries-without-a-pause.md) | On ext4, retries without a pause drain the reserve | hang | open |
 | [CHK9](chk9-the-burst-broke-freshness.md) | The brief's burst broke freshness, with no fault | broken promise | partly fixed |
 | [CNX5](cnx5-stray-quotes-still-swallowed-rows.md) | stray quotes still swallowed a few rows | lost data | fixed as far as is possible |
 | [DRV8](drv8-a-bad-line-took-the-rest.md) | A bad line in a Kafka message took the good events after it | lost data | partly fixed |
+| [DSK4](dsk4-retries-drained-the-reserve.md) | A program that kept trying to write drained the reserve | hang | partly fixed |
+| [DSK5](dsk5-a-deposed-sequencer-stayed-low-on-space.md) | A deposed sequencer stayed low on space because of its own entries | hang | partly fixed |
 | [FNC5](fnc5-new-cluster-refuses-an-early-step.md) | A new cluster refuses a step of its clocks just after its first start | needless refusal | no fix is possible |
 | [FS1](fs1-a-moved-and-edited-file-counted-twice.md) | `send` saved a file again that was both moved and edited | wrong answer | partly fixed |
 | [FS2](fs2-a-row-of-text-taken-for-a-header.md) | a CSV of only text with no header lost its first row in silence | lost data | fixed as far as is possible |
@@ -211,11 +215,11 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [COR5](cor5-deletes-are-not-progress.md) | Deletes passed for a stalled supplier's progress | hang | fixed |
 | [COR6](cor6-a-stalled-node-stopped-a-sender.md) | A stalled node's refusal stopped the sender of a source that had begun again | availability | fixed |
 | [DRV5](drv5-a-label-was-sought-in-another-spelling.md) | An unrelated delete resolved alerts whose labels were times, arrays or numerics | wrong answer | fixed |
+| [CAP1](cap1-definitions-wedged-the-log-disks.md) | Datasets with derived fields wedged the log disks | hang | fixed |
+| [CAP2](cap2-tokens-filled-the-log-disks.md) | Tokens filled the log disks, and dropping their tenants freed nothing | hang | fixed |
 | [DSK1](dsk1-long-field-names-wedged-the-log-disks.md) | Batches with long field names wedged the log disks | hang | fixed |
 | [DSK2](dsk2-the-reserve-was-not-taken-back.md) | The reserve was not taken back after a rewrite | hang | fixed |
 | [DSK3](dsk3-a-full-sequencer-kept-its-logs.md) | A sequencer without room for removals kept its logs | hang | fixed |
-| [DSK4](dsk4-retries-drained-the-reserve.md) | A program that kept trying to write drained the reserve | hang | fixed |
-| [DSK5](dsk5-a-deposed-sequencer-stayed-low-on-space.md) | A deposed sequencer stayed low on space because of its own entries | hang | fixed |
 | [FLO1](flo1-scaled-percentile-expands.md) | One negative value took a percentile past twice the memory | crash | fixed |
 | [FLO2](flo2-last-sort-ignores-the-deadline.md) | A percentile worked on for seconds after its timeout | broken promise | fixed |
 | [FLO3](flo3-a-view-over-long-text.md) | Repeating LIKE queries over long text took a query node far past its memory | broken promise | fixed |

@@ -12,4 +12,4 @@
 
 **Fix.** A dataset keeps the length of its names in memory, and the estimate adds it. No format changes.
 
-The control log's estimate also goes by typical sizes. That was not tested. A log that an earlier build has filled in this way needs more room from its operator.
+The same mistake was left for [definitions](cap1-definitions-wedged-the-log-disks.md) and [tokens](cap2-tokens-filled-the-log-disks.md). A log that an earlier build has filled in this way needs more room from its operator.
