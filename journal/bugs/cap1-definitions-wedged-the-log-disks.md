@@ -12,7 +12,7 @@
 
 **Fix.** The estimate counts each dataset's name and settings, and each trail keeps the size of its entries in memory. It also counts slices and remembered calls, by typical sizes that no test compares. No format changes.
 
-**What is left.** The script still fails, in two runs of two. No node gives up a rewrite now, and the reserve follows the state. But `Machine.Purpose` takes every `Configure` for a removal, since a change of retention is one. So definitions go on after records that add have stopped, until removals stop too. Deletes got no reply for as long as they were tried, and the tenants' drops got through in the end, in one run after a minute.
+**What is left.** The script still fails, in three runs of three. No node gives up a rewrite now, and the reserve follows the state. But `Machine.Purpose` takes every `Configure` for a removal, since a change of retention is one. So definitions go on after records that add have stopped, until removals stop too. Deletes got no reply for as long as they were tried, and the tenants' drops got through in two runs, in one after a minute. In the third they still got 503 by then.
 
 In a trial, a `Configure` that lengthens `derived` counted as a record that adds, and the script held in three runs of three. That has no Go test yet, and is not in the code.
 
