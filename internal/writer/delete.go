@@ -230,7 +230,7 @@ func (c *Client) recall(ctx context.Context, at logtypes.Shard, record *shard.De
 // finishRepeat is finishDelete for a delete that the home has from another try.
 func (c *Client) finishRepeat(ctx context.Context, d Deletion, record shard.Delete, home Result, err error) (Positions, error) {
 	if err == nil && home.Outcome == shard.Applied && home.Span > 1 {
-		err = c.checkCopies(ctx, d, &record, home.Meaning)
+		err = c.checkCopies(ctx, d, &record, home)
 		if apierr.Is(err, apierr.Conflict) {
 			err = c.unlessCopied(ctx, record, home, err)
 		}

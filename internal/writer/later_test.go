@@ -594,3 +594,31 @@ func TestAfterThePeriodANewDeleteNeedsNoShardThatItsDatasetHasLeft(t *testing.T)
 		})
 	})
 }
+
+// STL1. Its key would age meanwhile, and it would then take later events.
+func TestAfterThePeriodAFinishedDeletesRepeatNeedsNoShardThatItsDatasetHasLeft(t *testing.T) {
+	plainStory(t, func(s *story) {
+		s.widen(4)
+		s.do("batch", 8)
+		before := s.now()
+		s.do("batch", 8)
+		s.lose(s.but(s.now(), 0, before))
+		time.Sleep(time.Minute)
+		s.endReplays()
+		time.Sleep(time.Minute)
+		s.do("drop", 1)
+		s.do("batch", 1)
+		s.widen(2)
+		finished := s.do("delete", 1)
+		later := s.do("batch", 1)
+		s.logs.SetHook(func(_ context.Context, call logtest.Call) error {
+			if call.Shard == s.Layout.Partition(id, 3) {
+				return log.ErrUnavailable
+			}
+			return nil
+		})
+		err := s.insist(finished)
+		s.logs.SetHook(nil)
+		s.wantLeft(err, later)
+	})
+}

@@ -336,10 +336,10 @@ func (c *Client) takesRowOf(ctx context.Context, record *shard.Delete, at logtyp
 
 // checkCopies is checkLater for a delete that the home has, with that meaning.
 // If it spared an epoch's events there, so do its copies, whatever this try asks for.
-func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Delete, meaning shard.Meaning) error {
+func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Delete, first Result) error {
 	guard, err := c.guardOf(ctx, record.Dataset)
 	if err == nil {
-		err = takeMeaning(record, meaning)
+		err = takeMeaning(record, first.Meaning)
 	}
 	if err != nil {
 		return err
@@ -356,6 +356,8 @@ func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Dele
 		return errPeriodOver // blocks that have come since are not of that epoch
 	case d.Acknowledged == 0 && (home.Before != 0 || record.Epoch == 0 && guard.Active): // the shards then ask for the epoch
 		return nil
+	case guard.Epoch != 0 && !guard.Active && c.unlessCopied(ctx, *record, first, errTakesLater) == nil:
+		return nil // it takes nothing more, so it must not wait for the shards that could date it
 	}
 	return c.checkLater(ctx, guard, d, record)
 }

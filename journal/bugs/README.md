@@ -416,6 +416,8 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [SQL6](sql6-long-sums-of-intervals.md) | A sum of intervals past 292 years was NULL | wrong answer | fixed |
 | [SQL7](sql7-weights-in-subqueries.md) | Weights stopped at a subquery with LIMIT or OFFSET | wrong answer | fixed |
 | [SQL8](sql8-minus-and-concat-of-json.md) | `-` and `\|\|` did not read an event's JSON | wrong answer | fixed |
+| [STL1](stl1-a-finished-delete-waited-for-an-old-shard.md) | A finished delete's repeat waited for a shard that its dataset had left | lost data | fixed |
+| [STL2](stl2-a-slow-senders-batches-look-earlier.md) | A delete's repeat took later batches from a sender whose clock was behind | lost data | no fix is possible |
 | [STO1](sto1-returning-nodes-delete-kept-events.md) | Blob nodes that returned after an accepted loss deleted the events that it had kept | lost data | fixed |
 | [STO2](sto2-stale-copies-prevent-a-salvage.md) | A stale blob node's copies kept a dataset from being salvaged, and were then deleted | lost data | fixed |
 | [STO3](sto3-zone-lost-during-a-move.md) | A zone that was lost while logs moved within it stopped them | hang | fixed |
