@@ -189,7 +189,7 @@ func (c *Client) help(ctx context.Context, id shard.DatasetID, k *knowledge, giv
 
 // recheckRoute follows whatever a batch has asked of the shard that Route gave. If that failed, the dataset may have left the
 // shard, which can't say so while it is down. The route stays until the home gives another, since the home may be down too.
-func (c *Client) recheckRoute(id shard.DatasetID, to logtypes.Shard, failure error) {
+func (c *Client) recheckRoute(ctx context.Context, id shard.DatasetID, to logtypes.Shard, failure error) {
 	if failure == nil || IsRefusal(failure) || to == c.Layout.Home(id) {
 		return
 	}
@@ -198,14 +198,12 @@ func (c *Client) recheckRoute(id shard.DatasetID, to logtypes.Shard, failure err
 	if old == nil || !k.rechecking.CompareAndSwap(false, true) {
 		return
 	}
-	go func() {
-		defer k.rechecking.Store(false)
-		ctx, cancel := context.WithTimeout(context.Background(), helpTimeout)
-		defer cancel()
-		if s, err := c.Metadata(ctx, id); err == nil && (!s.Exists || s.Route != old.Route) {
-			k.route.CompareAndSwap(old, nil)
-		}
-	}()
+	defer k.rechecking.Store(false)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leastSilence) // the failure may have used up its time
+	defer cancel()
+	if s, err := c.Metadata(ctx, id); err == nil && (!s.Exists || s.Route != old.Route) {
+		k.route.CompareAndSwap(old, nil)
+	}
 }
 
 func (c *Client) route(ctx context.Context, id shard.DatasetID, k *knowledge) (shard.Route, error) {

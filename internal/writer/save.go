@@ -58,7 +58,7 @@ type Saved struct {
 // the outcome is unknown, so it must not be tried again without keys. The exception
 // is an error for which IsRefusal holds, after which nothing was saved.
 func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard, b Block) (_ Saved, err error) {
-	defer func() { c.recheckRoute(id, to, err) }()
+	defer func() { c.recheckRoute(ctx, id, to, err) }()
 	end, err := c.admitBlock(ctx, id.Tenant, to, &b)
 	if err != nil {
 		return Saved{}, err

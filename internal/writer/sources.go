@@ -75,7 +75,7 @@ func askSource(ctx context.Context, log shard.Inspector, at logtypes.Shard, id s
 // AskSource reads a source in the shard that Route gave. If that does not accept it, route it again.
 func (c *Client) AskSource(ctx context.Context, id shard.DatasetID, at logtypes.Shard, key shard.Key) (*shard.AskSource, error) {
 	q, err := askSource(ctx, c.Log, at, id, key)
-	c.recheckRoute(id, at, err)
+	c.recheckRoute(ctx, id, at, err)
 	if err == nil && !q.Accepts {
 		c.knowledge(id).route.Store(nil)
 	}
@@ -104,7 +104,7 @@ func (c *Client) AllowStart(ctx context.Context, lacking *shard.AskSource, o *sh
 
 // Advance is Save for a source's batch that has no events.
 func (c *Client) Advance(ctx context.Context, id shard.DatasetID, to logtypes.Shard, b shard.Batch) (_ Saved, err error) {
-	defer func() { c.recheckRoute(id, to, err) }()
+	defer func() { c.recheckRoute(ctx, id, to, err) }()
 	end, err := c.admitBlock(ctx, id.Tenant, to, &Block{Batches: []shard.Batch{b}})
 	if err != nil {
 		return Saved{}, err

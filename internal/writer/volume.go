@@ -187,7 +187,7 @@ func (c *Client) ReserveRoom(ctx context.Context, ids []shard.DatasetID, key sha
 			return err
 		}
 		err = c.admitKeys(ctx, id.Tenant, to, 1)
-		c.recheckRoute(id, to, err)
+		c.recheckRoute(ctx, id, to, err)
 		return err
 	})
 	if err != nil {

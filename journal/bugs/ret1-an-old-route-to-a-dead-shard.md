@@ -4,7 +4,7 @@
 - Kind: deleted data returns, wrong answer
 - Found by: a model's outside test of [HLD1](hld1-a-dropped-datasets-keys-aged.md)'s fix
 - Test: `TestARetryLeavesASilentShardThatItsDatasetHasLeft`, and the two that follow it, in internal/ingest
-- Cost: a batch that fails at another shard than the home starts one read of the home, in the background, and one at a time for a dataset
+- Cost: a batch that fails at another shard than the home waits up to 2 s more for a read of the home, one at a time for a dataset
 
 **How it showed.** A reply was lost, and the dataset was dropped or shrunk through another ingest node. A shard that it had left was then down for three key windows. Every retry through the first node got 503, and was at last saved as new: in 5 of 36 datasets after a drop, and 4 of 36 after a shrink.
 

@@ -65,7 +65,7 @@ func TestIDsDoNotAgeWhenAHandoverHasRenewedTheirReceipt(t *testing.T) {
 		pass(time.Hour)
 		orPanic(0, f.repartition(4))
 		orPanic(0, f.repartition(1)) // so that each batch ages the home
-		for range 3 { // a retry in each half of the window
+		for range 3 {                // a retry in each half of the window
 			if f.tryWithoutBlobs(node, documents(0, 1), blob.ErrFull) == nil {
 				t.Fatal("a retry succeeds")
 			}
