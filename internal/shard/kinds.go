@@ -156,14 +156,27 @@ func kindOf(message any) kind {
 func kindFor[T any]() kind { return kindOf((*T)(nil)) }
 
 // Purpose tells the log which records to go on taking as its disks fill.
-func (*Machine) Purpose(record []byte) logtypes.Purpose {
+func (m *Machine) Purpose(record []byte) logtypes.Purpose {
 	if len(record) < 2 {
 		return logtypes.Adds
 	}
 	if removesDefinition(record) {
 		return logtypes.Removes
 	}
+	if m.lengthensDefinitions(record) {
+		return logtypes.Adds
+	}
 	return kinds[record[1]].purpose
+}
+
+// lengthensDefinitions reports whether a record is a change of settings that does so.
+func (m *Machine) lengthensDefinitions(record []byte) bool {
+	if kind(record[1]) != kindFor[Configure]() {
+		return false
+	}
+	decoded, _ := Decode(record) // it has passed Check
+	r, ok := decoded.(*Configure)
+	return ok && len(r.Settings.Definitions.Derived) > len(m.catalog.lookup(r.Dataset).Settings.Definitions.Derived)
 }
 
 // removesDefinition reports whether a record deletes a rule, a dashboard or a silence. The same kinds define those.

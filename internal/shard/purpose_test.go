@@ -23,3 +23,25 @@ func TestFullDisksTakeTheRemovalOfADefinitionButNoNewOne(t *testing.T) {
 		}
 	}
 }
+
+// CAP1.
+func TestFullDisksTakeAChangeOfSettingsUnlessItLengthensDefinitions(t *testing.T) {
+	h := newStoredHistory(t)
+	h.layout.Shards = 1
+	change := func(dataset string, version uint64, derived string) *Configure {
+		r := &Configure{Dataset: DatasetID{7, dataset}, Settings: DefaultSettings, Width: 1}
+		r.Settings.Version, r.Settings.Definitions.Derived = version, derived
+		return r
+	}
+	h.add(0, Applied, change("d", 1, `{"x":"1"}`))
+	for r, want := range map[*Configure]logtypes.Purpose{
+		change("d", 2, `{"x":"1"}`):   logtypes.Removes,
+		change("d", 2, ""):            logtypes.Removes,
+		change("d", 2, `{"x":"1+1"}`): logtypes.Adds,
+		change("new", 1, `{"x":"1"}`): logtypes.Adds,
+	} {
+		if got := h.machines[0].Purpose(Encode(r)); got != want {
+			t.Errorf("%+v has the purpose %d, not %d", r, got, want)
+		}
+	}
+}

@@ -16,7 +16,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [BCK2](bck2-a-rewind-cut-tokens-short.md) | A rewind cut tokens short | needless refusal | partly fixed |
 | [BCK4](bck4-a-short-leap-hides-a-lost-drop.md) | After a short leap, an accepted loss brings a dropped tenant back | deleted data returns, access | open |
 | [BRK2](brk2-rows-above-their-max.md) | `a > (SELECT max(a) ...)` returned rows | wrong answer | partly fixed |
-| [CAP1](cap1-definitions-wedged-the-log-disks.md) | Datasets with derived fields wedged the log disks | hang | partly fixed |
+| [CAP1](cap1-definitions-wedged-the-log-disks.md) | Datasets with derived fields wedged the log disks | hang | fixed |
 | [CAP3](cap3-the-cushion-keeps-a-node-full.md) | The cushion keeps a deposed sequencer low on space | hang | open |
 | [CAP4](cap4-retries-without-a-pause.md) | On ext4, retries without a pause drain the reserve | hang | open |
 | [CHK9](chk9-the-burst-broke-freshness.md) | The brief's burst broke freshness, with no fault | broken promise | partly fixed |
