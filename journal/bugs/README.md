@@ -231,6 +231,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [FNC6](fnc6-a-fenced-cluster-took-deletes.md) | A fenced cluster acknowledged deletes | deleted data returns | fixed |
 | [FNC7](fnc7-claims-counted-as-a-backlog.md) | The fence's claims looked like a backlog of the retention workers | broken promise | fixed |
 | [FS3](fs3-a-file-without-an-outline.md) | an edit of a file that d33a325 had sent counted twice | wrong answer | fixed |
+| [FNL1](fnl1-a-compactor-stays-degraded.md) | A compactor stayed degraded after a split had healed | broken promise | open |
 | [FUL1](ful1-a-delete-on-full-log-disks.md) | A delete was refused on full log disks | hang | fixed |
 | [FXA1](fxa1-uuid-parameters.md) | A parameter beside a uuid could not be prepared | broken promise | fixed |
 | [FXA2](fxa2-weights-in-listing-subqueries.md) | Weights repeated the rows of subqueries that only list | wrong answer | fixed |

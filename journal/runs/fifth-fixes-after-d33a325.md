@@ -14,11 +14,12 @@ They found PRQ1 to PRQ3, DSK1 to DSK5, RET1 to RET3, BCK1 to BCK4, THR1 to THR5,
 
 Nobody tried to break the fixes of PRQ2, PRQ3, BCK2, BCK3, CAP1 and CAP2.
 
-On a2bf372d, 216 of the 218 earlier scripts held. OPS2 failed, and REC2 was [unsure](unsure-outside-scripts.md), as it is on 112d4596.
+The record was taken again on a2bf372d, with 81,288 requests and 32 faults. All 35,646 answers were right, and one check failed: FNL1. It had no restore, accepted loss or upgrade.
+
+There, 216 of the 218 earlier scripts held. OPS2 failed, and REC2 was [unsure](unsure-outside-scripts.md), as it is on 112d4596.
 
 ## Leads
 
-- A compactor was not ready 120 s after a blob outage had healed, once. It keeps a block's failures for 6 minutes.
 - By reading, two tries of one `_bulk` that race across a drop may claim a document that the saved block lacks.
 - By reading, a retry that is batched anew, and then can't read a block to confirm its repeats, keeps no ids from ageing.
 - By reading, a sender that keeps failing with ever newer saved keys is bounded only by half of the log node's room for keys.
