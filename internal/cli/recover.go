@@ -46,7 +46,7 @@ func (c *Recover) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	plan, err := api.Recover(ctx, client.Recovery{})
+	plan, err := survey(ctx, api)
 	if err != nil {
 		return err
 	}
@@ -82,6 +82,16 @@ func (c *Recover) Run(ctx context.Context) error {
 		fmt.Println("Every log serves.")
 	}
 	return verdictOn(plan)
+}
+
+// survey outlasts elections, unless some log needs more. A healthy cluster has one whenever a log is handed over.
+func survey(ctx context.Context, api *client.Client) (client.RecoveryPlan, error) {
+	for deadline := time.Now().Add(resumeWithin); ; {
+		plan, err := api.Recover(ctx, client.Recovery{})
+		if err != nil || !needsOnly(plan, client.NeedsTime) || time.Now().After(deadline) || !beat.Sleep(ctx, resumePollEvery) {
+			return plan, err
+		}
+	}
 }
 
 // review outlasts a restart of the ingest node, and an election, either of which may follow a recovery.
@@ -158,7 +168,7 @@ func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (c
 			fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
 			fmt.Println("Repeat drops and deletes before batches: see \"Sending lost calls again\" in docs/recovery.md.")
 		}
-		if err == nil && onlyReconciling(plan) {
+		if err == nil && needsOnly(plan, client.NeedsReconciling) {
 			continue // that call has done it, and the next shows the result
 		}
 		// Logs that need vouching for a node that has started since will not resume, and are not waited for.
@@ -170,8 +180,8 @@ func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (c
 	return client.RecoveryPlan{}, ctx.Err()
 }
 
-func onlyReconciling(plan client.RecoveryPlan) bool {
-	other := func(logs client.WaitingLogs) bool { return logs.Need != client.NeedsReconciling }
+func needsOnly(plan client.RecoveryPlan, need string) bool {
+	other := func(logs client.WaitingLogs) bool { return logs.Need != need }
 	return len(plan.Waiting) > 0 && !slices.ContainsFunc(plan.Waiting, other)
 }
 

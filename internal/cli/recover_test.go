@@ -91,6 +91,29 @@ func TestRecoverFinishesTheDropsThatAnEarlierRunLeft(t *testing.T) {
 	}
 }
 
+// CI13. The command meets a log that is being handed over.
+func TestRecoverOutlastsAnElectionAtItsStart(t *testing.T) {
+	var calls atomic.Int64
+	var ended atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var allowed client.Recovery
+		var plan client.RecoveryPlan
+		if err := json.NewDecoder(r.Body).Decode(&allowed); err != nil {
+			t.Error(err)
+		}
+		if calls.Add(1) == 1 {
+			plan.Waiting = []client.WaitingLogs{{Need: client.NeedsTime, Control: true}}
+		}
+		ended.Store(allowed.Review != nil && allowed.Review.EndReplays)
+		_ = json.NewEncoder(w).Encode(plan)
+	}))
+	defer server.Close()
+	command := Recover{Connection: Connection{URL: []string{server.URL}, Token: "admin"}, EndReplays: true}
+	if err := command.Run(t.Context()); err != nil || !ended.Load() {
+		t.Errorf("got %v, and ended is %v", err, ended.Load())
+	}
+}
+
 // OPR5.
 func TestLateExpiryIsNotBlamedOnClocksAlone(t *testing.T) {
 	var out strings.Builder

@@ -179,6 +179,7 @@ O6 and O8 have no page: they are clear refusals under too much load, and break n
 | [CI10](ci10-the-reserve-shrank-under-a-frame.md) | A log's reserve could shrink under a frame that counted on it | hang | fixed |
 | [CI11](ci11-two-tests-raced.md) | Two tests raced a timer and a first batch | flaky test | fixed |
 | [CI12](ci12-a-test-raced-the-moves-of-its-logs.md) | A test raced the moves of its logs | flaky test | fixed |
+| [CI13](ci13-recover-failed-during-a-handover.md) | `recover` failed if it met a log that was being handed over | needless refusal | fixed |
 | [CK2](ck2-repeat-takes-later-events.md) | After an accepted loss or a restore, the repeat of a drop or a delete took later events | lost data | fixed |
 | [CLI1](cli1-cast-numbers-in-deletes.md) | A cast got a number past a delete's guard | wrong answer | fixed |
 | [CLI2](cli2-salvage-strips-good-labels.md) | A salvaged Loki entry lost good labels and metadata | wrong answer | fixed |

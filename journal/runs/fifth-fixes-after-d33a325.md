@@ -12,7 +12,7 @@ CI refused the fourth fixes for one wrong test: [CI12](../bugs/ci12-a-test-raced
 
 They found PRQ1 to PRQ3, DSK1 to DSK5, RET1 to RET3, BCK1 to BCK4, THR1 to THR5, PRL1, PRL2, LAT1 to LAT3, CAP1 to CAP4, STL1 and STL2. Of those, PRQ1, PRQ3, RET2, RET3, BCK2, THR3, THR5, PRL2, LAT2 and STL1 came with a fix. A last test of the fixes of the LAT, THR, PRL and STL bugs found nothing.
 
-Nobody tried to break the fixes of PRQ2, PRQ3, BCK2, BCK3, CAP1 and CAP2.
+Nobody tried to break the fixes of PRQ2, PRQ3, BCK2, BCK3, CAP1, CAP2 and CI13.
 
 The record was taken again on a2bf372d, with 81,288 requests and 32 faults. All 35,646 answers were right, and one check failed: FNL1. It had no restore, accepted loss or upgrade.
 
