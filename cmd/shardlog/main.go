@@ -16,7 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternwatch/shardlog/internal/base/duration"
-	"github.com/lanternwatch/shardlog/internal/cli"
+	"github.com/lanternwatch/shardlog/internal/tools/cli"
 )
 
 type commands struct {

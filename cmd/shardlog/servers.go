@@ -17,10 +17,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
 	"github.com/lanternwatch/shardlog/internal/backup"
 	"github.com/lanternwatch/shardlog/internal/certs"
-	"github.com/lanternwatch/shardlog/internal/cli"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/launch"
 	"github.com/lanternwatch/shardlog/internal/node"
+	"github.com/lanternwatch/shardlog/internal/tools/cli"
 )
 
 // byteSize is a flag such as 512MiB.

@@ -67,7 +67,7 @@ func (r *runner) retell(restored *rules.Rule) {
 	}
 	telling.Wait()
 	// Without this record later evaluators tell them once more.
-	_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now(), Retold: e.isAtV3()})
+	_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now(), Retold: true})
 }
 
 // noteUntold comes before a rule's first evaluation in a history, whose record would hide that it needsRetelling.
@@ -75,7 +75,7 @@ func (r *runner) noteUntold() {
 	r.mu.Lock()
 	isDue := r.restored != nil && !r.rule.Untold
 	r.mu.Unlock()
-	if e := r.directory.evaluator; isDue && e.isAtV3() {
+	if e := r.directory.evaluator; isDue {
 		_, _ = e.append(r.ctx, r.directory.shard, &rules.ForgetEnds{Rule: r.id, Now: e.clock.now(), Untold: true}) // the rule must be evaluated anyway
 	}
 }

@@ -57,7 +57,7 @@ type Definition struct {
 	Paused bool `json:"paused,omitempty"`
 	// FormerlyRead has the datasets that only the rule's earlier definitions read. In a request it is ignored.
 	FormerlyRead []string `json:"formerly_read,omitempty"`
-	// FormerLabels has hashes of the Labels, the selected literals and the untraced labels that earlier definitions had, for erasure to spare. It is only stored, from cluster version 3 on.
+	// FormerLabels has hashes of the Labels, the selected literals and the untraced labels that earlier definitions had, for erasure to spare. It is only stored.
 	FormerLabels []uint64 `json:"former_labels,omitempty"`
 	// FormerSources is like that for the expressions that their queries selected, in which erasure looks for labels.
 	FormerSources []string `json:"former_sources,omitempty"`

@@ -247,8 +247,8 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		}
 	}
 	var failure error
-	hasNoAnswers, mayEnd := s.paused || rule.Error != "", rule.Error == "" || len(rule.Alerts) == 0 || e.isAtV3()
-	if hasNoAnswers && mayEnd && answered <= observedBy && !r.erasure.alertsChecked {
+	hasNoAnswers := s.paused || rule.Error != ""
+	if hasNoAnswers && answered <= observedBy && !r.erasure.alertsChecked {
 		failure = r.endErasedAlerts(ctx, rule, s, search)
 		rule, r.erasure.alertsChecked = r.recorded(), failure == nil
 	}
@@ -264,7 +264,7 @@ func (r *runner) eraseHistory(ctx context.Context, deletes []shard.AskDeleteTime
 		r.erasure.checked = taken
 	}
 	alertsAreClear := answered > observedBy || r.erasure.alertsChecked && !r.erasure.inDoubt
-	if max(taken, r.erasure.checkedAhead) < rule.Seq && e.isAtV3() {
+	if max(taken, r.erasure.checkedAhead) < rule.Seq {
 		if err := r.eraseAhead(ctx, rule, s, alertsAreClear, search); err != nil {
 			return false, err
 		}
@@ -342,7 +342,7 @@ func (r *runner) endErasedAlerts(ctx context.Context, rule *rules.Rule, s *sched
 	case err == nil:
 		defer result.Release()
 		present = s.labelsIn(result)
-	case errors.Is(searchErr, errUnsearched), !e.isAtV3(), !isLasting(err) && r.waitsOut(ctx, err):
+	case errors.Is(searchErr, errUnsearched), !isLasting(err) && r.waitsOut(ctx, err):
 		return err // an outage ends no alert
 	default:
 		wasSought, unfound := search.soughtEverywhere(ctx, s), len(erased)

@@ -146,8 +146,6 @@ func (e *Evaluator) Run(ctx context.Context) error {
 	}
 }
 
-func (e *Evaluator) isAtV3() bool { return e.cfg.ClusterVersion() >= version.V3 }
-
 func (e *Evaluator) cordoned() bool { return e.cfg.Cordoned != nil && e.cfg.Cordoned() }
 
 // Leave returns once other nodes evaluate a cordoned node's rules, or have had the time to begin.

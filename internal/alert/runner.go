@@ -201,7 +201,7 @@ func (r *runner) recordLatest(rule *rules.Rule, s *schedule, latest *wholeAnswer
 	for _, a := range latest.alerts {
 		record.Set = append(record.Set, rules.Alert{Labels: a.Labels, Latest: a.Values})
 	}
-	for again := latest.now > rule.Now && rule.Error == "" && e.isAtV3(); again; {
+	for again := latest.now > rule.Now && rule.Error == ""; again; {
 		record.Deadline = e.clock.now().Add(appendTimeout)
 		_, err := r.record(record)
 		again = err != nil && beat.Sleep(r.ctx, maxRetry)
@@ -437,7 +437,7 @@ func (r *runner) newRecord(rule *rules.Rule, s *schedule, now logtypes.Time, que
 		Rule: r.id, Version: rule.Version, Now: now, Deadline: now.Add(queryTime + appendTimeout),
 		Labels: s.labelsJSON, Annotations: s.annotationsJSON, KeepUndelivered: true, WithStarts: true,
 		WithValues: notify.QuotesValues(s.annotationsJSON),
-		Muted:      e.isAtV3() && e.cfg.Muted, CapsBacklogs: e.isAtV3(),
+		Muted:      e.cfg.Muted, CapsBacklogs: true,
 	}
 }
 
@@ -540,10 +540,7 @@ func (r *runner) recordUnknown(rule *rules.Rule, s *schedule, reason error) erro
 	noticed := r.notice != nil && r.notice.sent
 	r.mu.Unlock()
 	record := r.newRecord(rule, s, r.directory.evaluator.clock.now(), 0)
-	record.Error, record.Noticed = describe(reason), noticed
-	if r.directory.evaluator.isAtV3() {
-		record.Outage = nextOutage(rule)
-	}
+	record.Error, record.Noticed, record.Outage = describe(reason), noticed, nextOutage(rule)
 	err := errSuperseded
 	if !r.directory.peerStatus().isolated { // the log may come back into reach before the peers do
 		_, err = r.record(record)

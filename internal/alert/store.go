@@ -265,9 +265,7 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 	}
 	old := definitionOf(q.Rule)
 	d.FormerlyRead = old.formerlyRead(d)
-	if s.ClusterVersion() >= version.V3 {
-		d.FormerLabels, d.FormerSources = old.formerLabels(d, cmp.Or(q.Rule, new(rules.Rule)).Alerts), old.formerSources(d)
-	}
+	d.FormerLabels, d.FormerSources = old.formerLabels(d, cmp.Or(q.Rule, new(rules.Rule)).Alerts), old.formerSources(d)
 	stored := string(encode(d))
 	if q.Rule != nil && q.Rule.Definition == stored {
 		return nil, nil
@@ -275,8 +273,7 @@ func (s *Store) replacement(ctx context.Context, by control.Grant, id rules.ID, 
 	if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
 		return nil, err
 	}
-	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load()}
-	record.KeepsEnds = s.ClusterVersion() >= version.V3
+	record := &rules.PutRule{Rule: id, TenantName: by.Tenant.Name, Seen: seen, Definition: stored, Addresses: d.addresses(), Load: d.load(), KeepsEnds: true}
 	err = checkUsage(by.Tenant.Limits, &q, record)
 	if err == nil && old.Paused && !d.Paused {
 		record.Resumed, err = s.now(ctx)

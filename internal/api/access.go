@@ -6,11 +6,13 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternwatch/shardlog/internal/api/elastic"
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/gateway/elastic"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
+	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/query"
 )
 
@@ -96,10 +98,7 @@ func (s *server) asTenant(route string, scopes []access.Scope, call grantCall) f
 		if err != nil {
 			return nil, err
 		}
-		if body, ok := r.Body.(*pacedBody); ok {
-			body.account = &bodyAccount{of: s.bodies, tenant: grant.Tenant.ID, ceiling: ceilingOf(r)}
-			defer body.account.close()
-		}
+		defer s.bodies.charge(r, grant.Tenant.ID).close()
 		if err := refuseUnasked(r); err != nil {
 			return nil, err
 		}
@@ -117,19 +116,19 @@ func (s *server) authorize(r *http.Request, anyOf ...access.Scope) (control.Gran
 	}
 	grant, err := permit(r.Context(), s.View, token, anyOf...)
 	if grant.TokenID != "" {
-		noteValidToken(r)
+		httpserver.NoteValidToken(r)
 	}
 	if err == nil {
 		err = checkDataset(r, grant.Datasets)
 	}
 	if err == nil {
-		err = countRequest(r, grant.Tenant.ID)
+		err = httpserver.CountRequest(r, grant.Tenant.ID)
 	}
-	if body, ok := r.Body.(*pacedBody); ok && err == nil {
-		body.reauthorize = func() error {
+	if body := httpserver.BodyOf(r); body != nil && err == nil {
+		body.CheckAtEnd(func() error {
 			_, err := s.View.Authenticate(r.Context(), token)
 			return err
-		}
+		})
 	}
 	return grant, err
 }
@@ -144,7 +143,7 @@ func (s *server) asAdmin(call func(*http.Request) (any, error)) func(*http.Reque
 		if err := s.checkAdmin(r); err != nil {
 			return nil, err
 		}
-		if wanted := r.Header.Get(clusterHeader); wanted != "" && wanted != s.Cluster.Lineage() {
+		if wanted := r.Header.Get(operator.ClusterHeader); wanted != "" && wanted != s.Cluster.Lineage() {
 			return nil, apierr.New(apierr.Conflict, "a node of another cluster answers at this address")
 		}
 		if err := refuseUnasked(r); err != nil {
@@ -160,7 +159,7 @@ func (s *server) checkAdmin(r *http.Request) error {
 		return err
 	}
 	if s.isAdmin(token) {
-		noteValidToken(r)
+		httpserver.NoteValidToken(r)
 		return nil
 	}
 	if _, err := s.View.Authenticate(r.Context(), token); err != nil {

@@ -10,21 +10,20 @@ import (
 	"regexp"
 	"runtime/debug"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/lanternwatch/shardlog/internal/alert"
-	"github.com/lanternwatch/shardlog/internal/api/elastic"
-	"github.com/lanternwatch/shardlog/internal/api/intake"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/export"
 	"github.com/lanternwatch/shardlog/internal/flight"
+	"github.com/lanternwatch/shardlog/internal/gateway/elastic"
+	"github.com/lanternwatch/shardlog/internal/gateway/intake"
+	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/signin"
@@ -46,7 +45,7 @@ type Config struct {
 	Role        cluster.Role
 	View        *control.View
 	Log         shard.Inspector
-	Nodes       *Nodes
+	Nodes       *operator.Nodes
 	// MemoryBytes is the process's budget.
 	MemoryBytes int64
 	// LimitsWithin, if set, returns how an ingest node with some budget lowers a tenant's default limits.
@@ -62,10 +61,10 @@ type Config struct {
 	// Detail, if set, is the node's account of itself for operators.
 	Detail func() any
 	// Witness is set on the nodes that store nothing.
-	Witness Witness
+	Witness operator.Witness
 	// Reconciler and Shards are set on ingest nodes.
-	Reconciler Reconciler
-	Shards     Shards
+	Reconciler operator.Reconciler
+	Shards     operator.Shards
 	// LogNode is set on log nodes, Writes on ingest nodes and Reads on query nodes.
 	LogNode LogNode
 	Writes  Writes
@@ -83,8 +82,7 @@ type Config struct {
 
 type server struct {
 	Config
-	// reconciling keeps a repeated call from voiding the round that the first has begun.
-	reconciling sync.Mutex
+	operator    *operator.Operator
 	mux         *http.ServeMux
 	admin       *control.Admin
 	adminHashes []string
@@ -113,6 +111,9 @@ func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http
 			Buckets: []float64{.001, .005, .025, .1, .25, .5, 1, 2, 10},
 		}, []string{"route"}),
 	}
+	s.operator = operator.New(operator.Config{
+		Cluster: cfg.Cluster, View: cfg.View, Nodes: cfg.Nodes, Witness: cfg.Witness, Reconciler: cfg.Reconciler, Shards: cfg.Shards,
+	}, s.admin)
 	s.mux.Handle("GET /metrics", &metricsPage{from: metrics})
 	s.routeNode()
 	s.routeProfiles()
@@ -210,9 +211,6 @@ func (s *server) routeProfiles() {
 	}
 }
 
-// forever is the retention of a dataset that has none.
-const forever = "forever"
-
 // settingsReply is a dataset's settings as the API writes them.
 type settingsReply struct {
 	Name          string          `json:"name"`
@@ -223,11 +221,4 @@ type settingsReply struct {
 	EqualRequests string          `json:"equal_requests,omitempty"`
 	Derived       json.RawMessage `json:"derived,omitempty"`
 	Weight        string          `json:"weight,omitempty"`
-}
-
-func formatRetention(d time.Duration) string {
-	if d == 0 {
-		return forever
-	}
-	return duration.Format(d)
 }

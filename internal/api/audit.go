@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -156,7 +157,7 @@ func describeAuditEntry(e shard.DatasetAuditEntry) (action, detail string) {
 		return "drop_dataset", detail
 	}
 	detail = fmt.Sprintf("%s partitions=%d autoscale=%t retention=%s erase_within=%s", detail,
-		e.Width, e.Settings.Autoscale, formatRetention(e.Settings.Retention), formatRetention(e.Settings.ErasureBound()))
+		e.Width, e.Settings.Autoscale, duration.FormatLimit(e.Settings.Retention), duration.FormatLimit(e.Settings.ErasureBound()))
 	if e.Settings.KeepsEqual {
 		detail += " equal_requests=keep"
 	}

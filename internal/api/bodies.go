@@ -3,11 +3,13 @@ package api
 import (
 	"io"
 	"math"
+	"net/http"
 	"sync"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/admit/budget"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -62,6 +64,21 @@ type bodyAccount struct {
 	ceiling *memory.Ceiling // may be nil
 	memory  *budget.Account // nil until it is needed
 	charged int
+}
+
+// chargedBody is the body of a tenant's request.
+type chargedBody struct {
+	io.ReadCloser
+	account *bodyAccount
+}
+
+// charge has readCharged count the request's body against the tenant, until the account is closed.
+func (s *smallBodies) charge(r *http.Request, tenant shard.TenantID) *bodyAccount {
+	account := &bodyAccount{of: s, tenant: tenant, ceiling: httpserver.CeilingOf(r)}
+	if r.ContentLength != 0 {
+		r.Body = chargedBody{r.Body, account}
+	}
+	return account
 }
 
 // read is ReadSmall for a tenant. The bytes count until close.

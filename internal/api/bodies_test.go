@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/alert"
@@ -24,7 +23,7 @@ func TestUnfinishedBodiesCountAgainstTheirTenant(t *testing.T) {
 			account := &bodyAccount{of: bodies, tenant: tenant}
 			defer account.close()
 			start := strings.NewReader(strings.Repeat(" ", MaxSmallBytes-1))
-			body := &pacedBody{src: io.NopCloser(io.MultiReader(start, rest)), control: http.NewResponseController(nil), start: func() {}, account: account}
+			body := chargedBody{io.NopCloser(io.MultiReader(start, rest)), account}
 			ended <- readJSON(&http.Request{Body: body}, new(struct{}))
 		}
 		never, end := io.Pipe()
@@ -88,8 +87,5 @@ func TestShortValuesAreCountedBeforeTheyAreDecoded(t *testing.T) {
 
 // requestOf returns a request of tenant 1.
 func requestOf(bodies *smallBodies, text string) *http.Request {
-	return &http.Request{Body: &pacedBody{
-		src: io.NopCloser(strings.NewReader(text)), control: http.NewResponseController(nil), allowance: time.Hour, start: func() {},
-		account: &bodyAccount{of: bodies, tenant: 1},
-	}}
+	return &http.Request{Body: chargedBody{io.NopCloser(strings.NewReader(text)), &bodyAccount{of: bodies, tenant: 1}}}
 }

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 )
 
 const exportPath = "/v1/export"
@@ -33,7 +34,7 @@ func (s *server) export(r *http.Request, t control.Grant) (any, error) {
 		for _, warning := range export.Warnings[:min(len(export.Warnings), maxWarningHeaders)] {
 			w.Header().Add("Shardlog-Warning", url.PathEscape(warning))
 		}
-		out := bufio.NewWriterSize(w, writeChunkBytes)
+		out := bufio.NewWriterSize(w, httpserver.WriteChunkBytes)
 		err := export.Write(r.Context(), out)
 		if err == nil {
 			err = out.Flush()

@@ -1,27 +1,16 @@
 package api
 
 import (
-	"bytes"
-	"context"
-	"encoding/json"
-	"fmt"
 	"net/http"
-	"slices"
-	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/operator"
 )
-
-// listedNodes is the request and the reply of PUT /v1/node/listed.
-type listedNodes struct {
-	Nodes []cluster.Node `json:"nodes"`
-}
 
 // listNodes puts nodes in this node's cluster file, and replies with the file's joiners and retired nodes.
 func (s *server) listNodes(r *http.Request) (any, error) {
-	var request listedNodes
+	var request operator.ListedNodes
 	err := readJSON(r, &request)
 	if err != nil {
 		return nil, err
@@ -31,66 +20,11 @@ func (s *server) listNodes(r *http.Request) (any, error) {
 		if err != nil {
 			return nil, apierr.New(apierr.Conflict, "cannot read %s: %v", s.ClusterPath, err)
 		}
-		return listedNodes{Nodes: file.Changes()}, nil
+		return operator.ListedNodes{Nodes: file.Changes()}, nil
 	}
 	file, err := cluster.ListIn(s.ClusterPath, request.Nodes)
 	if err != nil {
 		return nil, apierr.New(apierr.Conflict, "cannot change %s: %v", s.ClusterPath, err)
 	}
-	return listedNodes{Nodes: file.Changes()}, nil
-}
-
-// checkListed refuses a new log node that another's cluster file lacks. On an old disk, that one
-// would not know to ask it where the logs have gone (docs/log.md). One that is silent holds up nothing.
-func (s *server) checkListed(ctx context.Context, m cluster.Member) error {
-	known := slices.ContainsFunc(s.View.Members(), func(o control.Member) bool { return o.Name == m.Name })
-	if m.Role != cluster.Log || known {
-		return nil
-	}
-	nodes := s.activeNodes(cluster.Log)
-	hosts := make([]string, len(nodes))
-	forEachNode(ctx, len(nodes), func(ctx context.Context, i int) {
-		var file listedNodes
-		body, err := s.Nodes.send(ctx, http.MethodPut, nodes[i], "/v1/node/listed", s.Cluster.AdminToken, strings.NewReader("{}"))
-		if err == nil && json.Unmarshal(body, &file) == nil && !slices.ContainsFunc(file.Nodes, func(n cluster.Node) bool { return n.Name == m.Name }) {
-			hosts[i] = nodes[i].Host
-		}
-	})
-	hosts = slices.DeleteFunc(hosts, func(host string) bool { return host == "" })
-	if len(hosts) > 0 {
-		return apierr.New(apierr.Conflict, `a log node must be in every host's cluster file first: list %s, with "joins": true, on %s`, m.Name, strings.Join(hosts, ", "))
-	}
-	return nil
-}
-
-// ListOnAll has each member put nodes in its cluster file. It returns the joiners and retired
-// nodes of all those files, and an error for each member that did not do it.
-func (n *Nodes) ListOnAll(ctx context.Context, members []cluster.Member, adminToken string, nodes []cluster.Node) ([]cluster.Node, []error) {
-	request, err := json.Marshal(listedNodes{Nodes: nodes})
-	if err != nil {
-		return nil, []error{err}
-	}
-	replies, errs := make([]listedNodes, len(members)), make([]error, len(members))
-	forEachNode(ctx, len(members), func(ctx context.Context, i int) {
-		body, err := n.send(ctx, http.MethodPut, members[i], "/v1/node/listed", adminToken, bytes.NewReader(request))
-		if err == nil {
-			err = json.Unmarshal(body, &replies[i])
-		}
-		errs[i] = err
-	})
-	known := map[cluster.Node]bool{}
-	var listed []cluster.Node
-	var failures []error
-	for i, reply := range replies {
-		if errs[i] != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", members[i].Name, errs[i]))
-		}
-		for _, node := range reply.Nodes {
-			if !known[node] {
-				known[node] = true
-				listed = append(listed, node)
-			}
-		}
-	}
-	return listed, failures
+	return operator.ListedNodes{Nodes: file.Changes()}, nil
 }

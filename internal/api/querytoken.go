@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/query"
 )
 
@@ -50,10 +51,9 @@ func (s *server) asTenantInTime(r *http.Request, scope access.Scope, read func()
 		return refuse(err)
 	}
 	token, _ := bearer(r) // authorize has found it
-	if body, ok := r.Body.(*pacedBody); ok {
-		body.reauthorize = nil
-		body.account = &bodyAccount{of: s.bodies, tenant: s.View.LastKnownOwner(token), ceiling: ceilingOf(r)}
-		defer body.account.close()
+	if body := httpserver.BodyOf(r); body != nil {
+		body.CheckAtEnd(nil)
+		defer s.bodies.charge(r, s.View.LastKnownOwner(token)).close()
 	}
 	if err := refuseUnasked(r); err != nil {
 		return nil, err

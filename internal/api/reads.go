@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -138,9 +139,7 @@ func (s *server) query(ctx context.Context, t control.Grant, req query.Request) 
 	if err != nil {
 		return nil, err
 	}
-	if x, ok := ctx.Value(exchangeKey{}).(*exchange); ok {
-		x.hint.Store(answer.Affinity)
-	}
+	httpserver.SetAffinity(ctx, answer.Affinity)
 	return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		defer answer.Release()
 		writeAnswer(w, answer)
@@ -175,7 +174,7 @@ func (s *server) describe(r *http.Request, t control.Grant) (any, error) {
 		Blocks int64            `json:"blocks"`
 		Bytes  int64            `json:"bytes"`
 	}{
-		settingsReply{name, d.Partitions, formatRetention(d.Retention), d.Autoscale, formatRetention(d.EraseWithin), equalRequests[d.KeepsEqual],
+		settingsReply{name, d.Partitions, duration.FormatLimit(d.Retention), d.Autoscale, duration.FormatLimit(d.EraseWithin), equalRequests[d.KeepsEqual],
 			json.RawMessage(d.Definitions.Derived), d.Definitions.Weight},
 		orEmpty(d.Shards), orEmpty(d.Fields), d.Blocks, d.Bytes,
 	}, nil

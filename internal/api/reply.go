@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/query"
 )
 
@@ -59,8 +60,8 @@ type errorReply struct {
 // WriteError sends err in the API's one shape for errors.
 func WriteError(w http.ResponseWriter, err error) {
 	// Whatever a role made of a body that broke off, the break is the reason.
-	if x, ok := w.(*exchange); ok && x.body != nil && x.body.failure() != nil {
-		err = x.body.failure()
+	if failure := httpserver.BodyFailure(w); failure != nil {
+		err = failure
 	}
 	writeFault(w, apierr.From(err))
 }
@@ -154,7 +155,7 @@ func ReadSmall(body io.Reader) ([]byte, error) {
 
 // readCharged is ReadSmall for a request's body, which counts against its tenant if it has one.
 func readCharged(r *http.Request) ([]byte, error) {
-	if body, ok := r.Body.(*pacedBody); ok && body.account != nil {
+	if body, ok := r.Body.(chargedBody); ok {
 		return body.account.read(body)
 	}
 	return ReadSmall(r.Body)
@@ -190,7 +191,7 @@ func readJSON(r *http.Request, into any) error {
 	if err != nil || len(bytes.TrimSpace(data)) == 0 {
 		return err
 	}
-	if body, ok := r.Body.(*pacedBody); ok && body.account != nil && countCommas(data) >= maxTenantValues {
+	if _, ofTenant := r.Body.(chargedBody); ofTenant && countCommas(data) >= maxTenantValues {
 		return apierr.New(apierr.BadRequest, "the body may have %d values at most", maxTenantValues)
 	}
 	if !utf8.Valid(data) { // encoding/json would quietly change the text

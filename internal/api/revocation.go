@@ -2,14 +2,6 @@ package api
 
 import (
 	"context"
-	"encoding/json"
-	"fmt"
-	"math"
-	"net/http"
-
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/cluster"
-	"github.com/lanternwatch/shardlog/internal/control"
 )
 
 // revocationReply answers a call that has ended tokens.
@@ -26,14 +18,6 @@ func (s *server) confirmRevocation(ctx context.Context, err error) (revocationRe
 	if err != nil {
 		return revocationReply{}, err
 	}
-	positionOnly := fmt.Sprint("/v1/node/control?after=", uint64(math.MaxUint64))
-	names, err := s.View.Unconfirmed(ctx, func(ctx context.Context, m cluster.Member) (logtypes.Position, error) {
-		var theirs control.Copy
-		body, err := s.Nodes.call(ctx, http.MethodGet, m, positionOnly, s.Cluster.AdminToken)
-		if err == nil {
-			err = json.Unmarshal(body, &theirs)
-		}
-		return theirs.Position, err
-	})
+	names, err := s.operator.Unconfirmed(ctx)
 	return revocationReply{Unconfirmed: names}, err
 }

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternwatch/shardlog/internal/api/elastic"
-	"github.com/lanternwatch/shardlog/internal/api/loki"
-	"github.com/lanternwatch/shardlog/internal/api/otlp"
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/gateway/elastic"
+	"github.com/lanternwatch/shardlog/internal/gateway/loki"
+	"github.com/lanternwatch/shardlog/internal/gateway/otlp"
 )
 
 type errorWriter = func(http.ResponseWriter, *http.Request, error)

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/signin"
 )
 
@@ -46,7 +46,7 @@ func (s *server) signIn(r *http.Request) (any, error) {
 	}
 	who, err := s.SignIn.Identify(r.Context(), body.Proof)
 	if err == nil {
-		noteValidToken(r)
+		httpserver.NoteValidToken(r)
 		err = s.View.Sync(r.Context())
 	}
 	if err != nil {
@@ -70,10 +70,7 @@ func (s *server) signIn(r *http.Request) (any, error) {
 	if err := s.Alerts.Charge(tenant); err != nil {
 		return nil, err
 	}
-	var account string
-	if s.View.ClusterVersion() >= version.V3 {
-		account = who.Issuer + "#" + who.Subject // An issuer has no fragment.
-	}
+	account := who.Issuer + "#" + who.Subject // An issuer has no fragment.
 	id, token, err := s.admin.SignIn(r.Context(), who.Person, account, roles[0])
 	return tokenReply{ID: id, Token: token, Tenant: tenant.Name, Rights: roles[0].Rights, Person: who.Person}, err
 }

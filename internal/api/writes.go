@@ -13,10 +13,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/duration"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // Writes is what an ingest node does.
@@ -24,7 +25,7 @@ type Writes interface {
 	Ingest(context.Context, ingest.Tenant, ingest.Request) (ingest.Receipt, error)
 	Delete(context.Context, ingest.Tenant, ingest.Deletion) (map[logtypes.Shard]logtypes.Position, error)
 	CheckDelete(context.Context, ingest.Tenant, ingest.Deletion) (shard.Meaning, error)
-	Configure(ctx context.Context, t ingest.Tenant, dataset string, change writer.Change) (shard.Metadata, error)
+	Configure(ctx context.Context, t ingest.Tenant, dataset string, change dataset.Change) (shard.Metadata, error)
 	Drop(ctx context.Context, t ingest.Tenant, dataset string) error
 	CheckTenantDrop(context.Context, shard.TenantID, shard.ReplayGuard) error
 	ForgetSource(ctx context.Context, t ingest.Tenant, dataset, source string) error
@@ -102,8 +103,8 @@ func (s *server) ingest(r *http.Request, t control.Grant) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if body, ok := r.Body.(*pacedBody); ok {
-		req.Interrupt = body.interrupt
+	if body := httpserver.BodyOf(r); body != nil {
+		req.Interrupt = body.Interrupt
 	}
 	if r.Pattern == replaceRoute {
 		if req.Offsets != nil {
@@ -144,7 +145,7 @@ func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 	if err := readJSON(r, &body); err != nil {
 		return nil, shedUnread(err)
 	}
-	change := writer.Change{Partitions: body.Partitions, Autoscale: body.Autoscale, Derived: body.Derived, Weight: body.Weight, MustExist: body.Create != nil && !*body.Create}
+	change := dataset.Change{Partitions: body.Partitions, Autoscale: body.Autoscale, Derived: body.Derived, Weight: body.Weight, MustExist: body.Create != nil && !*body.Create}
 	if body.EraseWithin != nil {
 		bound, err := parseRetention(*body.EraseWithin)
 		if err != nil || bound == 0 {
@@ -171,8 +172,8 @@ func (s *server) configure(r *http.Request, grant control.Grant) (any, error) {
 		settingsReply
 		Warning string `json:"warning,omitempty"`
 	}
-	reply.settingsReply = settingsReply{name, int(now.Route.To), formatRetention(now.Settings.Retention), now.Settings.Autoscale,
-		formatRetention(now.Settings.ErasureBound()), equalRequests[now.Settings.KeepsEqual],
+	reply.settingsReply = settingsReply{name, int(now.Route.To), duration.FormatLimit(now.Settings.Retention), now.Settings.Autoscale,
+		duration.FormatLimit(now.Settings.ErasureBound()), equalRequests[now.Settings.KeepsEqual],
 		json.RawMessage(now.Settings.Definitions.Derived), now.Settings.Definitions.Weight}
 	if err == nil && reply.Partitions > s.Cluster.Shards {
 		reply.Warning = fmt.Sprintf("the cluster has %d shards for life, so these %d partitions share those, and take no more load than %[1]d would", s.Cluster.Shards, reply.Partitions)
@@ -185,12 +186,12 @@ var equalRequests = map[bool]string{true: "keep"}
 
 // parseRetention refuses zero, which some would mean as "nothing" and others as "everything".
 func parseRetention(text string) (time.Duration, error) {
-	if text == forever {
+	if text == duration.Forever {
 		return 0, nil
 	}
 	d, err := duration.Parse(text)
 	if err != nil || d <= 0 {
-		return 0, apierr.New(apierr.BadRequest, `retention must be a positive duration such as "336h", or %q`, forever)
+		return 0, apierr.New(apierr.BadRequest, `retention must be a positive duration such as "336h", or %q`, duration.Forever)
 	}
 	return d, nil
 }

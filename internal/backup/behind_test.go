@@ -11,6 +11,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -31,7 +32,7 @@ func TestAShardThatIsBehindADropIsReadAgain(t *testing.T) {
 				return shard.NewMachine(layout, s)
 			})
 			c := writer.New(writer.Config{Log: logs, Blobs: blobtest.NewStore(), Layout: layout, KeyWindow: time.Hour})
-			if _, err := c.Configure(ctx, id, writer.Change{Partitions: new(shard.Width(2))}); err != nil {
+			if _, err := dataset.New(c).Configure(ctx, id, dataset.Change{Partitions: new(shard.Width(2))}); err != nil {
 				t.Fatal(err)
 			}
 			first := make(chan struct{}, 1)
@@ -43,7 +44,7 @@ func TestAShardThatIsBehindADropIsReadAgain(t *testing.T) {
 				select {
 				case <-first:
 					time.Sleep(100 * time.Millisecond)
-					return c.Drop(ctx, id, "")
+					return dataset.New(c).Drop(ctx, id, "")
 				default:
 					return nil
 				}

@@ -263,10 +263,5 @@ func (r *run) bringForward(ctx context.Context, s logtypes.Shard) error {
 	if err := r.read(limited, s, t.from, position, machine.Follow); err != nil {
 		return err
 	}
-	if r.partBytes != 0 {
-		return r.keepState(ctx, s, position, machine, machine.Snapshot(nil), true)
-	}
-	var q shard.AskSnapshot
-	machine.Answer(&q)
-	return r.keepState(ctx, s, position, machine, q.Snapshot, true)
+	return r.keepState(ctx, s, position, machine, true)
 }

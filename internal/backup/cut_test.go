@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -114,14 +115,14 @@ func (b *busyCluster) send(ctx context.Context, c *writer.Client, id shard.Datas
 func (b *busyCluster) work(ctx context.Context, c *writer.Client, id shard.DatasetID, rng *rand.Rand) {
 	for ctx.Err() == nil {
 		b.do(ctx, id, "change of width", func(ctx context.Context) error {
-			_, err := c.Configure(ctx, id, writer.Change{Partitions: new(shard.Width(1) << rng.IntN(3))})
+			_, err := dataset.New(c).Configure(ctx, id, dataset.Change{Partitions: new(shard.Width(1) << rng.IntN(3))})
 			return err
 		})
 		for range 4 {
 			b.send(ctx, c, id)
 		}
 		if rng.IntN(2) == 0 {
-			b.do(ctx, id, "drop", func(ctx context.Context) error { return c.Drop(ctx, id, "") })
+			b.do(ctx, id, "drop", func(ctx context.Context) error { return dataset.New(c).Drop(ctx, id, "") })
 			continue
 		}
 		b.delete(ctx, c, id)
@@ -130,7 +131,7 @@ func (b *busyCluster) work(ctx context.Context, c *writer.Client, id shard.Datas
 
 func (b *busyCluster) delete(ctx context.Context, c *writer.Client, id shard.DatasetID) {
 	b.do(ctx, id, "delete", func(ctx context.Context) error {
-		_, err := c.Delete(ctx, id, writer.Deletion{Where: "b < 1", Force: true, Key: fmt.Sprint(b.ticks.Add(1))})
+		_, err := dataset.New(c).Delete(ctx, id, dataset.Deletion{Where: "b < 1", Force: true, Key: fmt.Sprint(b.ticks.Add(1))})
 		return err
 	})
 }

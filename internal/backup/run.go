@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -86,7 +85,7 @@ type run struct {
 	// blocks and tails are by shard.
 	tails  []*tail
 	blocks [][]shard.Upload
-	// partBytes bounds the objects of a state. Before cluster version 3 it is zero, and a state is abridged to fit one.
+	// partBytes bounds the objects of a state.
 	partBytes int
 	// mayBeFinished is set once the manifest may have been written.
 	mayBeFinished bool
@@ -151,11 +150,7 @@ func Run(ctx context.Context, from Source, to *Destination, options Options) (_ 
 		r.manifest.RewindTo = time.Now().UTC()
 	}
 	r.manifest.ClusterVersion = r.clusterVersion(ctx)
-	if r.manifest.ClusterVersion >= version.V3 {
-		r.manifest.AdminTokenHashes = r.from.File.AdminHashes()
-	} else {
-		r.manifest.AdminToken = r.from.File.AdminToken
-	}
+	r.manifest.AdminTokenHashes = r.from.File.AdminHashes()
 	r.mayBeFinished = true
 	text, _ := json.MarshalIndent(r.manifest, "", "  ")
 	if err := to.write(ctx, manifestName(r.manifest.Number), append(text, '\n')); err != nil {
@@ -288,9 +283,7 @@ func (r *run) unpinAll(ctx context.Context) {
 // takeSnapshots reads the control log last, so that it knows every tenant that has data.
 func (r *run) takeSnapshots(ctx context.Context) error {
 	r.manifest.Revisions = make([]int, r.from.File.Shards)
-	if r.from.View.ClusterVersion() >= version.V3 {
-		r.partBytes, r.manifest.MoreParts = statePartBytes, make([]int, r.from.File.Shards)
-	}
+	r.partBytes, r.manifest.MoreParts = statePartBytes, make([]int, r.from.File.Shards)
 	if err := r.readShards(ctx); err != nil {
 		return err
 	}
@@ -405,30 +398,25 @@ func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 		return fmt.Errorf("backup %d there has records of shard %d that 'recover --accept-loss' gave up, and may be their only copy: "+
 			"restore that backup, or choose another place", p.Number, s)
 	}
-	if r.partBytes != 0 {
-		paging, cancel := context.WithTimeout(ctx, pagingTimeout)
-		defer cancel()
-		if err := machine.Unabridge(paging, r.from.Log, keysPerPage); err != nil {
-			return fmt.Errorf("the cluster must be serving for a backup: %w", err)
-		}
-		q.Snapshot = machine.Snapshot(nil)
+	paging, cancelPaging := context.WithTimeout(ctx, pagingTimeout)
+	defer cancelPaging()
+	if err := machine.Unabridge(paging, r.from.Log, keysPerPage); err != nil {
+		return fmt.Errorf("the cluster must be serving for a backup: %w", err)
 	}
 	again := r.tails[s] != nil
 	r.tails[s] = &tail{catalog: machine.Catalog(), from: position, through: position, deletes: map[shard.DatasetID]logtypes.Position{}}
-	return r.keepState(ctx, s, position, machine, q.Snapshot, again)
+	return r.keepState(ctx, s, position, machine, again)
 }
 
 // keepState makes a snapshot of the machine the backup's state of its shard. again says that it may have one already.
-func (r *run) keepState(ctx context.Context, s logtypes.Shard, position logtypes.Position, machine *shard.Machine, snapshot []byte, again bool) error {
+func (r *run) keepState(ctx context.Context, s logtypes.Shard, position logtypes.Position, machine *shard.Machine, again bool) error {
 	r.setPin(s, position)
 	r.manifest.Positions[s], r.blocks[s] = position, machine.LiveBlocks()
 	if again {
 		r.manifest.Revisions[s]++ // pruning takes the state that this supersedes
 	}
-	parts := slices.Collect(slices.Chunk(snapshot, cmp.Or(r.partBytes, math.MaxInt)))
-	if r.partBytes != 0 {
-		r.manifest.MoreParts[s] = len(parts) - 1
-	}
+	parts := slices.Collect(slices.Chunk(machine.Snapshot(nil), r.partBytes))
+	r.manifest.MoreParts[s] = len(parts) - 1
 	for i, name := range r.manifest.partNames(s) {
 		if err := r.to.write(ctx, name, parts[i]); err != nil {
 			return err

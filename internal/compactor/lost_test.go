@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -50,7 +51,7 @@ func testLostBlocks(t *testing.T, lost int) {
 		must(err)
 	}
 	remove := func(where string) error {
-		_, err := client.Delete(ctx, id, writer.Deletion{Where: where, Force: true, Limits: quota.Limits{quota.PendingDeletes: 2}})
+		_, err := dataset.New(client).Delete(ctx, id, dataset.Deletion{Where: where, Force: true, Limits: quota.Limits{quota.PendingDeletes: 2}})
 		return err
 	}
 	longAgo := time.Now().Add(-time.Hour)

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -59,7 +60,7 @@ func TestDeletesFindAllTheirRowsInRegroupedBlocks(t *testing.T) {
 			n, stop := start()
 			for range 12 {
 				time.Sleep(time.Minute)
-				_, err := client.Delete(t.Context(), id, writer.Deletion{Where: fmt.Sprintf("who = '%d'", deleted), Force: true})
+				_, err := dataset.New(client).Delete(t.Context(), id, dataset.Deletion{Where: fmt.Sprintf("who = '%d'", deleted), Force: true})
 				must(err)
 				deleted++
 			}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
@@ -109,11 +108,7 @@ func (a *Admin) RemoveAsOf(ctx context.Context, name string, version logtypes.Po
 }
 
 // VoidDeletes has the blob nodes forget the deletions so far, which records that are now given up may have ordered.
-// It does nothing until the cluster version has the record.
 func (a *Admin) VoidDeletes(ctx context.Context) error {
-	if a.view.ClusterVersion() < version.V3 {
-		return nil
-	}
 	if err := a.submit(ctx, record{Op: opVoidDeletes}); err != nil {
 		return err
 	}
@@ -190,8 +185,8 @@ func (a *Admin) submitFresh(parent context.Context, r record, refresh func(conte
 		return unreachable(err)
 	}
 	r.Version, r.Request, r.After = formatVersion, rand.Text(), after
-	if active := a.view.ClusterVersion(); active >= version.V3 && r.Op != opRaiseVersion {
-		r.ClusterVersion = active
+	if r.Op != opRaiseVersion {
+		r.ClusterVersion = a.view.ClusterVersion()
 	}
 	if err := a.date(ctx, &r); err != nil {
 		return err

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
 // A tenant gives rights to groups of the identity provider. Signing in makes a session, which is an ordinary
@@ -49,9 +48,6 @@ func (a *Admin) PutGroup(ctx context.Context, by Grant, name string, rights acce
 	}
 	if err := cmp.Or(checkName("group", name), checkTenantName(by.Name), by.checkGiving(rights)); err != nil {
 		return err
-	}
-	if by.Expires != 0 && by.Person == "" && a.view.ClusterVersion() < version.V3 {
-		return apierr.New(apierr.Forbidden, "until 'shardlog upgrade finalize', a token that expires can give a group no rights")
 	}
 	r := by.record(opPutGroup)
 	r.Group = name
@@ -141,7 +137,6 @@ type Role struct {
 
 // Roles returns those that a member of some groups has now, by tenant. A tenant has several if no one token could be all of them.
 func (v *View) Roles(groups []string, now logtypes.Time) (roles []Role) {
-	takesSums := v.ClusterVersion() >= version.V3
 	member := map[string]bool{}
 	for _, name := range groups {
 		member[name] = true
@@ -150,7 +145,7 @@ func (v *View) Roles(groups []string, now logtypes.Time) (roles []Role) {
 	defer v.mu.RUnlock()
 	for tenant := range v.machine.Groups {
 		own := v.machine.rolesIn(tenant, now, func(name string) bool { return member[name] })
-		if sum, isExact := sumOf(own); isExact && takesSums {
+		if sum, isExact := sumOf(own); isExact {
 			own = []Role{sum}
 		}
 		roles = append(roles, own...)

@@ -62,10 +62,15 @@ func (a *Admin) Owner() Owner { return Owner{a.view, a} }
 
 // Ownership implements fence.Log.
 func (o Owner) Ownership() (_ blob.Ownership, active bool) {
-	active = o.ClusterVersion() >= version.V3
 	o.mu.RLock()
 	defer o.mu.RUnlock()
-	return o.machine.Ownership.at(o.position), active
+	return o.machine.Ownership.at(o.position), o.takesClaims(o.machine.ClusterVersion)
+}
+
+// takesClaims tests the stored version, and not the active one. A log from before version 3 takes no claims until the upgrade is
+// finalized, because that record (see ownership.begin) keeps an old loss from counting as permission to take over the store.
+func (o Owner) takesClaims(recorded version.Cluster) bool {
+	return max(recorded, o.FoundedAt) >= version.V3
 }
 
 // askOwnership is the question for a state with only the cluster version and the ownership. Earlier releases answer with all of it.
@@ -83,7 +88,7 @@ func (o Owner) ReadOwnership(ctx context.Context) (_ blob.Ownership, active bool
 	if err == nil {
 		err = json.Unmarshal(answer, &s)
 	}
-	return s.Ownership.at(pos), o.activeVersion(s.ClusterVersion) >= version.V3, err
+	return s.Ownership.at(pos), o.takesClaims(s.ClusterVersion), err
 }
 
 // Claim implements fence.Log.
@@ -98,7 +103,7 @@ func (o Owner) TakeOver(ctx context.Context, through logtypes.Time) error {
 
 // OriginalIsGone records the operator's word that no other cluster will use the store again.
 func (o Owner) OriginalIsGone(ctx context.Context) error {
-	if o.ClusterVersion() < version.V3 {
+	if _, active := o.Ownership(); !active {
 		return apierr.New(apierr.Conflict, "a blob store can be taken over only after 'shardlog upgrade finalize'")
 	}
 	return o.record(ctx, record{Op: opLapseClaims})

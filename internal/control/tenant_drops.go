@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -30,14 +29,14 @@ func (a *Admin) WouldDropTenant(ctx context.Context, name string) (bool, idempot
 }
 
 // GiveUpTenants drops tenants by their ids, after an accepted loss. Each has the time at which a shard purged it, or
-// zero if it is to go only if the control log does not know it. It does nothing until the cluster version has the record.
+// zero if it is to go only if the control log does not know it.
 func (a *Admin) GiveUpTenants(ctx context.Context, purged map[shard.TenantID]logtypes.Time) error {
 	if err := a.view.Sync(ctx); err != nil {
 		return err
 	}
 	purged = maps.Clone(purged)
 	maps.DeleteFunc(purged, func(id shard.TenantID, _ logtypes.Time) bool { return a.view.Dropped(id) })
-	if len(purged) == 0 || a.view.ClusterVersion() < version.V3 {
+	if len(purged) == 0 {
 		return nil
 	}
 	if err := a.submit(ctx, record{Op: opGiveUpTenants, Purged: purged}); err != nil {
@@ -75,7 +74,7 @@ func (v *View) LostDrops(purged map[shard.TenantID]logtypes.Time) (names []strin
 // HasLostDrop reports whether the log's last rollback has brought back a tenant that a shard purged at some time.
 // One that was created since is left to an operator, since only two logs' stamps tell it from an earlier owner of its id.
 func (v *View) HasLostDrop(id shard.TenantID, purged logtypes.Time) bool {
-	return v.ClusterVersion() >= version.V3 && logtypes.Position(id).History() < v.Position().History() &&
+	return logtypes.Position(id).History() < v.Position().History() &&
 		len(v.LostDrops(map[shard.TenantID]logtypes.Time{id: purged})) > 0
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 )
 
@@ -141,9 +140,6 @@ func (a *Admin) addToken(ctx context.Context, r record, spec TokenSpec) (id, tok
 func (a *Admin) RevokeToken(ctx context.Context, by Grant, id string, withMade bool) error {
 	if err := checkTenantName(by.Name); err != nil {
 		return err
-	}
-	if withMade && a.view.ClusterVersion() < version.V3 {
-		return apierr.New(apierr.Conflict, "tokens record their makers only after 'shardlog upgrade finalize': revoke each by its id")
 	}
 	r := by.record(opRevokeToken)
 	r.TokenID, r.WithMade = id, withMade

@@ -11,11 +11,7 @@ import (
 func (v *View) ClusterVersion() version.Cluster {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
-	return v.activeVersion(v.machine.ClusterVersion)
-}
-
-func (v *View) activeVersion(recorded version.Cluster) version.Cluster {
-	return version.Spoken(max(recorded, v.FoundedAt)).Floor
+	return version.Spoken(max(v.machine.ClusterVersion, v.FoundedAt)).Floor
 }
 
 // RaiseClusterVersion makes a version active. Every member must have it as its floor, on its disk.

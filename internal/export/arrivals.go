@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -183,10 +182,6 @@ func (r *logReader) readThrough(ctx context.Context, through logtypes.Position) 
 }
 
 func (e *Export) askExpiry(ctx context.Context, s logtypes.Shard) (shard.Expiry, logtypes.Position, error) {
-	if e.exporter.ClusterVersion() < version.V3 {
-		d, at, err := e.askDataset(ctx, s)
-		return d.Expiry, at, err
-	}
 	q := shard.AskExpiry{Dataset: e.dataset}
 	at, err := shard.Ask(ctx, e.exporter.Log, s, &q)
 	return q.Expiry, at, err

@@ -25,8 +25,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/access"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -68,8 +68,6 @@ type Exporter struct {
 	MemoryBytes int64
 	Hurry       bool
 	Logger      *slog.Logger
-	// ClusterVersion returns the one in force.
-	ClusterVersion func() version.Cluster
 	// HasLostDrop is as in replay.Config.
 	HasLostDrop func(shard.TenantID, logtypes.Time) bool
 
@@ -258,15 +256,15 @@ func (e *Export) conditionStands() bool {
 	definitions := e.snapshots[0].Settings.Definitions
 	if e.isDefined {
 		definitions.Weight = ""
-		return maps.Equal(writer.DefinitionsOf(definitions).With(nil), e.resolved)
+		return maps.Equal(dataset.DefinitionsOf(definitions).With(nil), e.resolved)
 	}
-	if writer.RefuseDerived(definitions, e.where.Named) != nil {
+	if dataset.RefuseDerived(definitions, e.where.Named) != nil {
 		return false
 	}
 	if len(e.qualified) == 0 {
 		return true
 	}
-	fields := writer.Fields{}
+	fields := dataset.Fields{}
 	for _, s := range e.snapshots {
 		for _, f := range s.Fields {
 			fields[f.Name] |= f.Types

@@ -14,9 +14,9 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/query"
@@ -52,7 +52,7 @@ func newFixtureOf(t *testing.T, shards int) *fixture {
 	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
 	f := &fixture{
 		T: t, id: shard.DatasetID{Tenant: 7, Name: "d"},
-		exporter: Exporter{Log: logs, Blobs: blobs, Layout: layout, Logger: logger, ClusterVersion: version.Latest},
+		exporter: Exporter{Log: logs, Blobs: blobs, Layout: layout, Logger: logger},
 		writer:   writer.New(writer.Config{Log: logs, Blobs: blobs, Layout: layout, KeyWindow: time.Hour, Now: time.Now}),
 	}
 	transport := rpc.Config{Cluster: "test", Secret: "secret"}
@@ -134,7 +134,7 @@ func TestAConditionMeansWhatItDoesAtTheExportsPositions(t *testing.T) {
 			f.send(test.first)
 			got, unavailable := f.export(test.where, func() {
 				if test.drop {
-					f.must(f.writer.Drop(t.Context(), f.id, ""))
+					f.must(dataset.New(f.writer).Drop(t.Context(), f.id, ""))
 				}
 				f.send(test.then)
 			})
@@ -172,7 +172,7 @@ func TestAnExportSelectsByTheDefinitionsAtItsPositions(t *testing.T) {
 	f := newFixture(t)
 	f.send("n")
 	define := func(text string) {
-		_, err := f.writer.Configure(t.Context(), f.id, writer.Change{Derived: map[string]string{"twice": text}, Weight: new("n")})
+		_, err := dataset.New(f.writer).Configure(t.Context(), f.id, dataset.Change{Derived: map[string]string{"twice": text}, Weight: new("n")})
 		f.must(err)
 	}
 	define("n * 3")

@@ -13,6 +13,7 @@ import (
 	"github.com/parquet-go/parquet-go"
 
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -47,7 +48,7 @@ func TestABlockThatIsLargerThanMemoryIsExported(t *testing.T) {
 		}
 	}
 	saveBatch(t, f, rows)
-	_, err := f.writer.Delete(t.Context(), f.id, writer.Deletion{Where: "n % 1000 = 7"})
+	_, err := dataset.New(f.writer).Delete(t.Context(), f.id, dataset.Deletion{Where: "n % 1000 = 7"})
 	f.must(err)
 
 	tenant := query.Tenant{ID: f.id.Tenant}

@@ -12,9 +12,9 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/rollback"
@@ -97,7 +97,7 @@ func (r *tailer) trim(s logtypes.Shard) {
 }
 
 func (r *tailer) widen(width shard.Width) {
-	_, err := r.writer.Configure(r.Context(), r.id, writer.Change{Partitions: &width})
+	_, err := dataset.New(r.writer).Configure(r.Context(), r.id, dataset.Change{Partitions: &width})
 	r.must(err)
 }
 
@@ -109,12 +109,12 @@ func TestATailGivesEachEventOnceThroughWidthsDeletesAndDrops(t *testing.T) {
 			for range 150 {
 				switch step := rng.IntN(40); {
 				case step == 0:
-					r.must(r.writer.Drop(t.Context(), r.id, ""))
+					r.must(dataset.New(r.writer).Drop(t.Context(), r.id, ""))
 					clear(r.unread)
 					r.read(1)
 					r.sendRows(1)
 				case step < 3:
-					_, err := r.writer.Delete(t.Context(), r.id, writer.Deletion{Where: "n % 3 = 0"})
+					_, err := dataset.New(r.writer).Delete(t.Context(), r.id, dataset.Deletion{Where: "n % 3 = 0"})
 					r.must(err)
 					maps.DeleteFunc(r.unread, func(n int, _ bool) bool { return n%3 == 0 })
 				case step < 6:
@@ -192,7 +192,7 @@ func TestATailMissesNothingOfAShardsEarlierLife(t *testing.T) {
 	for range 20 {
 		r.sendRows(1)
 	}
-	r.must(r.writer.Drop(t.Context(), r.id, ""))
+	r.must(dataset.New(r.writer).Drop(t.Context(), r.id, ""))
 	r.sendRows(1)
 	for s := range logtypes.Shard(4) {
 		r.trim(s)
@@ -273,43 +273,40 @@ func TestATailRefuses(t *testing.T) {
 
 // REC3 and STR5. The events are from 1970, so any retention takes them.
 func TestATailLeavesOutWhatHasExpired(t *testing.T) {
-	for _, active := range []version.Cluster{version.V3 - 1, version.V3} {
-		for _, thenDrop := range []bool{false, true} {
-			t.Run(fmt.Sprint(active, thenDrop), func(t *testing.T) {
-				r := newTailer(t, "")
-				r.exporter.ClusterVersion = func() version.Cluster { return active }
-				sendWidely := func() {
-					r.widen(4)
-					for range 20 {
-						r.sendRows(1)
-					}
+	for _, thenDrop := range []bool{false, true} {
+		t.Run(fmt.Sprint(thenDrop), func(t *testing.T) {
+			r := newTailer(t, "")
+			sendWidely := func() {
+				r.widen(4)
+				for range 20 {
+					r.sendRows(1)
 				}
-				sendWidely()
-				s, err := r.writer.Configure(t.Context(), r.id, writer.Change{Partitions: new(shard.Width(1)), Retention: new(time.Hour)})
+			}
+			sendWidely()
+			s, err := dataset.New(r.writer).Configure(t.Context(), r.id, dataset.Change{Partitions: new(shard.Width(1)), Retention: new(time.Hour)})
+			r.must(err)
+			for at := range logtypes.Shard(4) {
+				_, err := r.writer.Append(t.Context(), at, &shard.Expire{Dataset: r.id, KeepFields: true})
 				r.must(err)
-				for at := range logtypes.Shard(4) {
-					_, err := r.writer.Append(t.Context(), at, &shard.Expire{Dataset: r.id, KeepFields: true})
-					r.must(err)
-				}
-				clear(r.unread)
-				if thenDrop {
-					r.must(r.writer.Narrow(t.Context(), r.id, s))
-					r.must(r.writer.Drop(t.Context(), r.id, ""))
-				}
-				sendWidely()
-				r.readAll()
-				if len(r.unread) > 0 || r.missed > 0 {
-					t.Errorf("it left out %d, and missed %d", len(r.unread), r.missed)
-				}
-			})
-		}
+			}
+			clear(r.unread)
+			if thenDrop {
+				r.must(dataset.New(r.writer).Narrow(t.Context(), r.id, s))
+				r.must(dataset.New(r.writer).Drop(t.Context(), r.id, ""))
+			}
+			sendWidely()
+			r.readAll()
+			if len(r.unread) > 0 || r.missed > 0 {
+				t.Errorf("it left out %d, and missed %d", len(r.unread), r.missed)
+			}
+		})
 	}
 }
 
 // CON8.
 func TestAFieldInAnotherCaseOrTypeDoesNotEndATail(t *testing.T) {
 	r := newTailer(t, "n >= 0 OR level = 'error' OR level LIKE 'e%'")
-	r.must(r.writer.Drop(t.Context(), r.id, ""))
+	r.must(dataset.New(r.writer).Drop(t.Context(), r.id, ""))
 	for _, field := range []string{"N", "level"} {
 		r.send(field)
 		r.readAll()

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -25,10 +24,10 @@ type Repeat struct {
 }
 
 // Confirm must precede any word to a shipper that such events are saved. It saves those that are lost, and
-// returns the fate of each. It returns none if it knows of no doubt, as always before cluster version 3.
+// returns the fate of each. It returns none if it knows of no doubt.
 func (n *Node) Confirm(ctx context.Context, t Tenant, r Repeat) ([]writer.Fate, error) {
 	id, err := identify(t, r.Dataset, "")
-	if err != nil || n.datasets.ClusterVersion() < version.V3 {
+	if err != nil {
 		return nil, err
 	}
 	events, fates, err := n.fates(ctx, t, id, r)

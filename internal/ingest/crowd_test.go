@@ -11,11 +11,11 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // datasetInShardZero returns a name whose home, for that tenant, is the first shard.
@@ -150,7 +150,7 @@ func TestAWideDeleteCountsOnceOnALogNode(t *testing.T) {
 		n := c.node(Config{})
 		for id := range shard.TenantID(3) {
 			tenant := Tenant{ID: 1 + id}
-			_, err := n.Configure(t.Context(), tenant, "logs", writer.Change{Partitions: new(shard.Width(testShards))})
+			_, err := n.Configure(t.Context(), tenant, "logs", dataset.Change{Partitions: new(shard.Width(testShards))})
 			c.must(err)
 			_, err = n.Ingest(t.Context(), tenant, request("", `{"n":-1}`))
 			c.must(err)

@@ -25,7 +25,7 @@ import (
 
 const (
 	methodForward = "ingest.forward.1"
-	// methodForwardIdentified, of cluster version 3, has the batch's EventIdentity before the rest. Its reply ends with the rows left out.
+	// methodForwardIdentified has the batch's EventIdentity before the rest. Its reply ends with the rows left out.
 	methodForwardIdentified = "ingest.forward-identified.1"
 	// maxForwardBytes is about where sending a body again costs what its own block would.
 	maxForwardBytes = affinity.MaxBodyBytes

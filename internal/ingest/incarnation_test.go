@@ -8,11 +8,10 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -29,7 +28,7 @@ var movingSource = func() string {
 
 func (c *cluster) repartition(n *Node, widths ...shard.Width) {
 	for _, w := range widths {
-		_, err := n.Configure(c.Context(), acme, "logs", writer.Change{Partitions: &w})
+		_, err := n.Configure(c.Context(), acme, "logs", dataset.Change{Partitions: &w})
 		c.must(err)
 	}
 }
@@ -127,43 +126,4 @@ func TestTheRepeatOfASourcesDeleteGetsItsFirstAnswerAtAnyWidth(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestNoFenceOrIncarnationIsWrittenBeforeVersion3(t *testing.T) {
-	t.Parallel()
-	simtime.Test(t, func(t *testing.T) {
-		c := newCluster(t)
-		n := c.node(Config{Clock: clocktest.Run(t, 0), ClusterVersion: func() version.Cluster { return version.Baseline }})
-		for _, width := range []shard.Width{2, 1} {
-			c.send(n, part(movingSource, 0, 1, 0))
-			c.send(n, part(movingSource, 1, 1, 0))
-			c.repartition(n, width)
-			table := request("", `{"id":"row"}`)
-			table.Replaces = true
-			c.send(n, table)
-			c.must(n.ForgetSource(t.Context(), acme, "logs", movingSource))
-		}
-		for s := range logtypes.Shard(testShards) {
-			page, err := c.log.Read(t.Context(), s, 0, 1<<30)
-			c.must(err)
-			for _, e := range page.Entries {
-				record, err := shard.Decode(e.Record)
-				c.must(err)
-				isNew := false
-				switch r := record.(type) {
-				case *shard.Data:
-					isNew = r.Replaces != nil && r.Replaces.Fenced || r.Replaces == nil && r.Batches[0].Source.Opened != 0
-				case *shard.Advance:
-					isNew = r.Batch.Source.Opened != 0
-				case *shard.ForgetSource:
-					isNew = r.Ends
-				case *shard.TakeSources:
-					isNew = !r.Ends.IsZero() || r.Sources[0].After != 0
-				}
-				if isNew {
-					t.Errorf("the last release can't read %+v", record)
-				}
-			}
-		}
-	})
 }

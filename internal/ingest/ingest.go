@@ -11,7 +11,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/limit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/event"
@@ -176,9 +175,7 @@ func (n *Node) ingest(ctx context.Context, t Tenant, r Request) (Receipt, error)
 		}
 	case r.Key != "":
 		b.Keyed, b.Key, b.KeyTime = true, shard.KeyOf(r.Key), clock.KeyTime(r.Key)
-		if !r.Identity.isZero() && n.datasets.ClusterVersion() >= version.V3 {
-			b.identity = r.Identity
-		}
+		b.identity = r.Identity
 	default:
 		rand.Read(b.Key[:])
 	}

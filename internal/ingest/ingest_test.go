@@ -23,12 +23,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const testShards = 4
@@ -260,7 +260,7 @@ func TestExactlyOnceUnderFaults(t *testing.T) {
 		}
 		for _, width := range []shard.Width{4, 1, 8, 2} {
 			time.Sleep(500 * time.Millisecond)
-			_, _ = nodes[0].Configure(t.Context(), acme, "logs", writer.Change{Partitions: &width})
+			_, _ = nodes[0].Configure(t.Context(), acme, "logs", dataset.Change{Partitions: &width})
 		}
 		wg.Wait()
 		time.Sleep(time.Minute) // for any change of width that is still being finished

@@ -11,9 +11,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -185,7 +185,7 @@ func TestNoTryStrikesAfterAnotherWasOverTheRateOfDefinitions(t *testing.T) {
 	for name, call := range map[string]func(context.Context, *Node) error{
 		"drop": func(ctx context.Context, n *Node) error { return n.Drop(ctx, acme, "logs") },
 		"put": func(ctx context.Context, n *Node) error {
-			_, err := n.Configure(ctx, acme, "logs", writer.Change{Retention: new(time.Second)})
+			_, err := n.Configure(ctx, acme, "logs", dataset.Change{Retention: new(time.Second)})
 			return err
 		},
 		"delete": func(ctx context.Context, n *Node) error { // whose refusal for the field counts against that rate

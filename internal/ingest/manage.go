@@ -7,6 +7,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -61,7 +62,7 @@ type Deletion struct {
 	Key string
 	// Force accepts a condition that names fields or types which the dataset has not had.
 	Force bool
-	// The rest are as in writer.Deletion.
+	// The rest are as in dataset.Deletion.
 	Acknowledged logtypes.Time
 	Rehearse     func(context.Context, shard.Meaning) error
 	WasRehearsed func(shard.Meaning)
@@ -77,7 +78,7 @@ func (n *Node) Delete(ctx context.Context, t Tenant, d Deletion) (map[logtypes.S
 	}
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
-	positions, err := n.datasets.Delete(ctx, id, writer.Deletion{
+	positions, err := n.datasets.Delete(ctx, id, dataset.Deletion{
 		Where: d.Where, Key: d.Key, KeyTime: clock.KeyTime(d.Key), Force: d.Force, Caller: t.TokenID, Limits: n.cfg.Limits(t.ID),
 		Acknowledged: d.Acknowledged, Rehearse: d.Rehearse, WasRehearsed: d.WasRehearsed, Count: d.Count, CountInDoubt: d.CountInDoubt,
 		Charge: func() (func(), error) {
@@ -96,12 +97,12 @@ func (n *Node) CheckDelete(ctx context.Context, t Tenant, d Deletion) (shard.Mea
 	}
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
-	checked, err := n.datasets.Check(ctx, id, writer.Deletion{Where: d.Where, Force: d.Force, Count: d.Count, CountInDoubt: d.CountInDoubt, Limits: n.cfg.Limits(t.ID)})
+	checked, err := n.datasets.Check(ctx, id, dataset.Deletion{Where: d.Where, Force: d.Force, Count: d.Count, CountInDoubt: d.CountInDoubt, Limits: n.cfg.Limits(t.ID)})
 	return checked.Meaning, classify(err)
 }
 
 // Configure creates a dataset if need be, and returns once the change is in force.
-func (n *Node) Configure(ctx context.Context, t Tenant, name string, change writer.Change) (shard.Metadata, error) {
+func (n *Node) Configure(ctx context.Context, t Tenant, name string, change dataset.Change) (shard.Metadata, error) {
 	ctx, cancel := context.WithTimeout(ctx, manageTimeout)
 	defer cancel()
 	id, err := n.admitCall(ctx, t, name)

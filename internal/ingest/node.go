@@ -25,6 +25,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -87,7 +88,7 @@ type Config struct {
 	RulesLate func(ctx context.Context, slowing bool) time.Duration
 
 	// Search says when a delete waits for its rows to be found.
-	Search writer.SearchPolicy
+	Search dataset.SearchPolicy
 
 	// Now is the wall clock behind times of arrival, time.Now by default.
 	Now func() time.Time
@@ -145,7 +146,7 @@ type Request struct {
 	// Selection, unless it is zero, is what the key's receipt keeps in place of a hash of Body.
 	// It is for a key that is itself a hash of what Body was selected from.
 	Selection uint64
-	// Identity needs a Key that is a hash of the request. It has no effect before cluster version 3.
+	// Identity needs a Key that is a hash of the request.
 	Identity EventIdentity
 	// lost is as in batch.
 	lost map[shard.EventID]bool
@@ -180,7 +181,7 @@ func (r Receipt) HasSaved(row int) bool {
 type Node struct {
 	cfg           Config
 	logger        *slog.Logger
-	datasets      *writer.Client
+	datasets      *dataset.Client
 	memory        *memory.Budget
 	processors    Processors
 	rates         *quota.Rates
@@ -231,10 +232,10 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	n := &Node{
 		cfg: cfg, logger: logger,
 		rates: rates, slowGatherers: outlier.New(slowForwardsToEject),
-		datasets: writer.New(writer.Config{
+		datasets: dataset.New(writer.New(writer.Config{
 			Log: cfg.Log, Blobs: cfg.Blobs, Layout: shard.Layout{Shards: uint32(cfg.Shards)}, ClusterVersion: cfg.ClusterVersion,
-			KeyWindow: cfg.KeyWindow, Search: cfg.Search, Now: cfg.Now, Clock: cfg.Clock, Limits: cfg.Limits, Rates: rates,
-			ShardFieldBytes: min(cfg.MemoryBytes/8, maxShardFieldBytes), ShardDeleteBytes: min(cfg.MemoryBytes/16, maxShardDeleteBytes),
+			KeyWindow: cfg.KeyWindow, Now: cfg.Now, Clock: cfg.Clock, Limits: cfg.Limits, Rates: rates,
+			ShardFieldBytes: min(cfg.MemoryBytes/8, maxShardFieldBytes),
 			AcquirePlanner: func(ctx context.Context, t shard.TenantID) (func(), error) {
 				done, err := planners.Acquire(ctx, t, maxWait)
 				if err != nil {
@@ -242,12 +243,14 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 				}
 				return done, nil
 			},
-		}),
+		})),
 		memory:     newBudget(cfg),
 		overload:   newOverload(cfg.Processors, cfg.MaxBatches),
 		surges:     newSurges(time.Now()),
 		processors: NewProcessors(cfg.Processors),
 	}
+	n.datasets.Search = cmp.Or(cfg.Search, dataset.DefaultSearch)
+	n.datasets.ShardDeleteBytes = min(cfg.MemoryBytes/16, maxShardDeleteBytes)
 	n.batcher = newBatcher(cfg.Linger, n.saveGroup)
 	n.batcher.entered = n.entered
 	n.metrics = newMetrics(reg, n.memory)

@@ -14,10 +14,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -84,7 +84,7 @@ func TestAnOutageAgesNoKeyOfABatchOrADelete(t *testing.T) {
 		deletedAt, err := n.Delete(c.Context(), acme, deletion)
 		c.must(err)
 		return func(n *Node) {
-			_, err := n.Configure(c.Context(), acme, "logs", writer.Change{Partitions: new(shard.Width(4))})
+			_, err := n.Configure(c.Context(), acme, "logs", dataset.Change{Partitions: new(shard.Width(4))})
 			c.must(err)
 			for key, want := range first {
 				want.Duplicate = true
@@ -128,7 +128,7 @@ func TestAnotherShardsServiceAgesNoKey(t *testing.T) {
 		c, id := newCluster(t), shard.DatasetID{Tenant: acme.ID, Name: "logs"}
 		n, _ := c.servingNode()
 		resize := func(to shard.Width) {
-			_, err := n.Configure(t.Context(), acme, "logs", writer.Change{Partitions: &to})
+			_, err := n.Configure(t.Context(), acme, "logs", dataset.Change{Partitions: &to})
 			c.must(err)
 		}
 		second := n.datasets.Layout.Partition(id, 1)

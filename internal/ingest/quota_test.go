@@ -15,10 +15,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -48,7 +48,7 @@ func (l *limited) send(name, key, body string) (Receipt, error) {
 }
 
 func (l *limited) resize(name string, partitions shard.Width) error {
-	_, err := l.next().Configure(l.Context(), acme, name, writer.Change{Partitions: &partitions})
+	_, err := l.next().Configure(l.Context(), acme, name, dataset.Change{Partitions: &partitions})
 	return err
 }
 
@@ -357,7 +357,7 @@ func TestCallsThatChangeNothingHaveALimit(t *testing.T) {
 				return err
 			},
 			"puts": func() error {
-				_, err := n.Configure(t.Context(), acme, "d", writer.Change{})
+				_, err := n.Configure(t.Context(), acme, "d", dataset.Change{})
 				return err
 			},
 		} {
@@ -386,10 +386,10 @@ func fullButSilent(t *testing.T) (l *limited, name string) {
 		}
 	}
 	for _, name := range names[:3] {
-		_, err := l.nodes[0].Configure(t.Context(), acme, name, writer.Change{})
+		_, err := l.nodes[0].Configure(t.Context(), acme, name, dataset.Change{})
 		l.must(err)
 	}
-	_, err := l.nodes[0].Configure(t.Context(), acme, names[3], writer.Change{})
+	_, err := l.nodes[0].Configure(t.Context(), acme, names[3], dataset.Change{})
 	if !apierr.Is(err, apierr.QuotaExceeded) {
 		t.Fatalf("one dataset too many: %v", err)
 	}
@@ -406,7 +406,7 @@ func fullButSilent(t *testing.T) (l *limited, name string) {
 func TestASilentShardCountsAsItLastDid(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		l, name := fullButSilent(t)
-		if _, err := l.nodes[0].Configure(t.Context(), acme, name, writer.Change{}); !apierr.Is(err, apierr.QuotaExceeded) {
+		if _, err := l.nodes[0].Configure(t.Context(), acme, name, dataset.Change{}); !apierr.Is(err, apierr.QuotaExceeded) {
 			t.Errorf("one dataset too many: %v", err)
 		}
 	})
@@ -415,7 +415,7 @@ func TestASilentShardCountsAsItLastDid(t *testing.T) {
 func TestASilentShardCountsOnANodeThatHasNotReadIt(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		l, name := fullButSilent(t)
-		if _, err := l.nodes[1].Configure(t.Context(), acme, name, writer.Change{}); !apierr.Is(err, apierr.QuotaExceeded) {
+		if _, err := l.nodes[1].Configure(t.Context(), acme, name, dataset.Change{}); !apierr.Is(err, apierr.QuotaExceeded) {
 			t.Errorf("one dataset too many: %v", err)
 		}
 	})
@@ -459,7 +459,7 @@ func TestASilentHomeCountsAsTheMostThatItCanHold(t *testing.T) {
 		{quota.Limits{quota.PartitionsUsed: 4}, apierr.Unavailable},
 	} {
 		simtime.Test(t, func(t *testing.T) {
-			two := writer.Change{Partitions: new(shard.Width(2))}
+			two := dataset.Change{Partitions: new(shard.Width(2))}
 			l, name := besideASilentHome(t, tt.limits, func(l *limited, name string) {
 				_, err := l.nodes[0].Configure(t.Context(), acme, name, two)
 				l.must(err)
@@ -486,7 +486,7 @@ func TestDatasetsAreMadeWhileShardsAreSlow(t *testing.T) {
 			if _, err := l.nodes[0].Ingest(t.Context(), acme, request("", `{"n":1}`)); err != nil {
 				t.Errorf("with reads of %v, a first batch gets: %v", delay, err)
 			}
-			if _, err := l.nodes[1].Configure(t.Context(), acme, "other", writer.Change{Partitions: new(shard.Width(2))}); err != nil {
+			if _, err := l.nodes[1].Configure(t.Context(), acme, "other", dataset.Change{Partitions: new(shard.Width(2))}); err != nil {
 				t.Errorf("with reads of %v, a new dataset gets: %v", delay, err)
 			}
 		})

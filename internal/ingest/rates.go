@@ -12,7 +12,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/base/wire"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -185,9 +184,6 @@ func (n *Node) reportUse(ctx context.Context) {
 		silent := silence.among(peers)
 		n.rates.SetPeers(len(peers), silent)
 		rates, kept := n.rates.Drain(time.Now()), n.datasets.DrainUse()
-		if n.datasets.ClusterVersion() < version.V3 {
-			kept = nil
-		}
 		for _, peer := range peers {
 			owed := append(unheard.take(peer.Name), kept...)
 			if len(rates)+len(owed) == 0 && !silent[peer.Name] {

@@ -3,7 +3,6 @@ package ingest
 import (
 	"context"
 
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -100,9 +99,6 @@ func identifyAll(t Tenant, datasets []string, key string) (ids []shard.DatasetID
 	}
 	return ids, err
 }
-
-// CanReserveKeys reports whether the cluster's version allows the selections that ReserveKey is for.
-func (n *Node) CanReserveKeys() bool { return n.datasets.ClusterVersion() >= version.V3 }
 
 // Age says for how long a name is known to have been a dataset's.
 func (n *Node) Age(ctx context.Context, t Tenant, dataset string) (writer.Age, error) {

@@ -12,9 +12,9 @@ import (
 	"github.com/lanternwatch/shardlog/client/affinity"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 type advice struct {
@@ -31,7 +31,7 @@ func TestHintsLeadEachKeyToItsGatherer(t *testing.T) {
 	n, _, other := c.pair(func(cfg *Config, _ rpc.Config) {
 		cfg.Cordoned, cfg.Linger = cordoned.Load, time.Hour // so that no batch counts as slow
 	})
-	_, err := n.Configure(t.Context(), acme, "logs", writer.Change{Partitions: new(shard.Width(4))})
+	_, err := n.Configure(t.Context(), acme, "logs", dataset.Change{Partitions: new(shard.Width(4))})
 	c.must(err)
 	send := func(n *Node, r Request) (a advice, to logtypes.Shard) {
 		receipt, err := n.Ingest(WithSender(t.Context(), &a), acme, r)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -53,9 +52,7 @@ func (b *batch) hasNoEvents() bool {
 
 // joinInTurn is batcher.join for a source's batch.
 func (n *Node) joinInTurn(ctx context.Context, to logtypes.Shard, b *batch, alone bool) (*group, int) {
-	if n.datasets.ClusterVersion() >= version.V3 {
-		b.Source.Opened = b.order.opened
-	}
+	b.Source.Opened = b.order.opened
 	// A small batch waits before it joins, so that it shares a block and keeps no other waiting for its predecessors.
 	// A large one's predecessors are likely at other nodes. It goes alone, so that it is parsed and stored meanwhile.
 	large := b.own != nil || len(b.sent.data) > maxForwardBytes && !b.hasNoEvents()

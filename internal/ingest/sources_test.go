@@ -15,6 +15,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -98,7 +99,7 @@ func TestRacingSendersSaveEachOffsetOnce(t *testing.T) {
 			var senders, resizer sync.WaitGroup
 			resizer.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(time.Second) {
-					_, _ = nodes[0].Configure(ctx, acme, "logs", writer.Change{Partitions: new(shard.Width(1) << rand.N(3))}) // batches finish what fails
+					_, _ = nodes[0].Configure(ctx, acme, "logs", dataset.Change{Partitions: new(shard.Width(1) << rand.N(3))}) // batches finish what fails
 				}
 			})
 			for sender := range 2 * sources {
@@ -229,7 +230,7 @@ func TestOnlyOldOutlinesMakeRoomWithinTheQuotaOfSources(t *testing.T) {
 			}
 			c.send(n, r)
 		}
-		_, err := n.Configure(t.Context(), acme, "logs", writer.Change{Partitions: new(shard.Width(4))})
+		_, err := n.Configure(t.Context(), acme, "logs", dataset.Change{Partitions: new(shard.Width(4))})
 		c.must(err)
 		wantCode(t, n, acme, part("fourth", 0, 1, 0), apierr.QuotaExceeded)
 		time.Sleep(shard.OutlineIdleLimit - time.Hour)

@@ -10,10 +10,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // spreadDataset is "logs" on two partitions, with a node that serves.
@@ -31,7 +31,7 @@ func newSpreadDataset(t *testing.T) spreadDataset {
 }
 
 func (d spreadDataset) resize(ctx context.Context, to shard.Width) error {
-	_, err := d.n.Configure(ctx, acme, "logs", writer.Change{Partitions: &to})
+	_, err := d.n.Configure(ctx, acme, "logs", dataset.Change{Partitions: &to})
 	return err
 }
 

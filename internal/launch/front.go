@@ -14,6 +14,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
+	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/proxy"
 )
 
@@ -30,7 +32,7 @@ const (
 type front struct {
 	port     *net.TCPListener
 	server   *http.Server
-	lameDuck api.LameDuck
+	lameDuck httpserver.LameDuck
 	linger   time.Duration
 	cancel   context.CancelFunc
 }
@@ -52,7 +54,7 @@ func serveFront(addr, path string, file *cluster.File, own []cluster.Node, ident
 	p := proxy.New(activeMembers(file.Nodes), activeMembers(own), identity.Peer(), log).Of(file).On(own[0].Host, f.lameDuck.Stopping)
 	go p.Watch(ctx)
 	go func() {
-		nodes, zones := api.NewNodes(identity.Peer()).Of(file), cluster.Zones{}
+		nodes, zones := operator.NewNodes(identity.Peer()).Of(file), cluster.Zones{}
 		for again := true; again; again = beat.Sleep(ctx, rereadEvery) {
 			zones = zones.With(nodes.Zones(ctx, own[rand.N(len(own))].Member, file.AdminToken))
 			if now, err := cluster.Load(path); err == nil && now.ID == file.ID {
@@ -64,8 +66,8 @@ func serveFront(addr, path string, file *cluster.File, own []cluster.Node, ident
 			}
 		}
 	}()
-	f.server = api.NewHTTPServer(f.lameDuck.Wrap(p), 0, log)
-	go f.server.Serve(api.NewListener(listener, identity.HTTP())) // it ends with close
+	f.server = api.NewHTTPServer(f.lameDuck.Wrap(p), 0, nil, log)
+	go f.server.Serve(httpserver.NewListener(listener, identity.HTTP())) // it ends with close
 	return f, nil
 }
 

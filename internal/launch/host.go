@@ -13,11 +13,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/log/recovery"
 	"github.com/lanternwatch/shardlog/internal/node"
+	"github.com/lanternwatch/shardlog/internal/operator"
 )
 
 // HostConfig names one host's share of a cluster.
@@ -110,7 +110,7 @@ func checkNotFounded(ctx context.Context, clusterPath string, file *cluster.File
 			return nil
 		}
 	}
-	peers := api.NewNodes(trust).Of(file)
+	peers := operator.NewNodes(trust).Of(file)
 	if file.Replicas > 1 {
 		logNodes := slices.DeleteFunc(activeMembers(file.Nodes), func(m cluster.Member) bool { return m.Role != cluster.Log })
 		if err := checkNoLogHasBegun(peers.Survey(ctx, logNodes, file.AdminToken)); err != nil {
@@ -185,7 +185,7 @@ func Host(ctx context.Context, cfg HostConfig, log *slog.Logger) error {
 	defer sup.stop()
 	log.Info("started this host's nodes", "nodes", len(nodes), "logs", logDir)
 	if len(cfg.Joiners) > 0 {
-		j := joiner{path: path, file: file, own: nodes, nodes: api.NewNodes(identity.Peer()).Of(file), log: log}
+		j := joiner{path: path, file: file, own: nodes, nodes: operator.NewNodes(identity.Peer()).Of(file), log: log}
 		err = j.run(ctx)
 	}
 	if err != nil {

@@ -10,10 +10,11 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/client"
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
+	"github.com/lanternwatch/shardlog/internal/operator"
 )
 
 const joinRetry = 2 * time.Second
@@ -24,7 +25,7 @@ type joiner struct {
 	path  string
 	file  *cluster.File
 	own   []cluster.Node
-	nodes *api.Nodes
+	nodes *operator.Nodes
 	log   *slog.Logger
 }
 
@@ -90,7 +91,7 @@ func (j *joiner) try(ctx context.Context) error {
 	for _, n := range outsiders {
 		// A node that is not running must not be given replicas or shards.
 		err = j.nodes.Probe(ctx, n.Member)
-		if err != nil && !errors.Is(err, api.ErrNotReady) {
+		if err != nil && !errors.Is(err, operator.ErrNotReady) {
 			return fmt.Errorf("%s: %w", n.Name, err)
 		}
 		err = admin.AddNode(ctx, client.Member{Name: n.Name, Role: string(n.Role), Host: n.Host, Zone: n.Zone, RPC: n.RPC, HTTP: n.HTTP, Postgres: n.Postgres})
@@ -107,7 +108,7 @@ func (j *joiner) try(ctx context.Context) error {
 }
 
 func adminOf(file *cluster.File, path string) (*client.Client, error) {
-	cfg := client.Config{Token: file.AdminToken, RetryFor: joinRetry, HTTPClient: api.ClientOf(file)}
+	cfg := client.Config{Token: file.AdminToken, RetryFor: joinRetry, HTTPClient: httpserver.ClientOf(file)}
 	dir := file.CertsDir(path)
 	if dir != "" {
 		cfg.CAFile = certs.CAPath(dir)

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/operator"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 
 // awaitServing returns once every node is ready, or the cluster serves
 // without the stragglers. It fails if a node that cannot start keeps it from serving.
-func (s *supervisor) awaitServing(ctx context.Context, nodes *api.Nodes) error {
+func (s *supervisor) awaitServing(ctx context.Context, nodes *operator.Nodes) error {
 	waiting := slices.Clone(s.processes)
 	progress := time.Now()
 	for beat.Sleep(ctx, 20*time.Millisecond+time.Duration(len(waiting))*time.Millisecond) {
@@ -36,7 +36,7 @@ func (s *supervisor) awaitServing(ctx context.Context, nodes *api.Nodes) error {
 		var firstReason error
 		for i, err := range nodes.ProbeAll(ctx, members) {
 			// A cluster with full disks must come up, or nobody could drop data from it.
-			degraded := errors.Is(err, api.ErrDegraded)
+			degraded := errors.Is(err, operator.ErrDegraded)
 			if degraded {
 				s.log.Warn("a node has started, but cannot do all of its job", "node", waiting[i].node.Name, "because", err)
 			}

@@ -22,7 +22,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/node"
+	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/proxy"
 )
 
@@ -124,7 +126,7 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 			return err
 		}
 	}
-	listener = api.NewListener(listener, identity.HTTP())
+	listener = httpserver.NewListener(listener, identity.HTTP())
 	cfg.NodeArgs = append(cfg.NodeArgs, notifyArgs(listener.Addr())...)
 	sup, err := supervise(file.Nodes, filepath.Join(dir, TopologyName), filepath.Join(dir, LogsName), cfg.NodeArgs, cfg.Restart, log)
 	if err != nil {
@@ -136,10 +138,10 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	defer cancel()
 	front := proxy.New(file.Founders(), file.Founders(), identity.Peer(), log).Of(file).WaitingFor(sup.starved)
 	go front.Watch(ctx)
-	server := api.NewHTTPServer(front, 0, log)
+	server := api.NewHTTPServer(front, 0, nil, log)
 	go server.Serve(listener) // it ends with the Close below
 	defer server.Close()
-	if err := sup.awaitServing(ctx, api.NewNodes(identity.Peer())); err != nil || ctx.Err() != nil {
+	if err := sup.awaitServing(ctx, operator.NewNodes(identity.Peer())); err != nil || ctx.Err() != nil {
 		return err
 	}
 	// That takes logs which serve, and an upgrade that is finalized.

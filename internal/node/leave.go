@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 )
 
 // These bound the steps of a planned stop. Each ends as soon as it is done.
@@ -60,9 +60,9 @@ func (n *node) leave(ctx context.Context, port *net.TCPListener) {
 func (n *node) cordon() string {
 	switch {
 	case n.slow.Load():
-		return api.CordonSlow
+		return httpserver.CordonSlow
 	case n.warming != nil && n.warming():
-		return api.CordonWarming
+		return httpserver.CordonWarming
 	}
 	return ""
 }

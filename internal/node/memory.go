@@ -12,9 +12,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -149,7 +149,7 @@ func (n *node) largestBatchBytes() int64 {
 // newCeiling returns the bound on all that an ingest node's tenants hold. The rest of the
 // budget is for the process itself, and for the few connections that never give way.
 func (n *node) newCeiling() *memory.Ceiling {
-	return memory.NewCeiling(n.largestBatchBytes()).Within(n.memory - restingBytes - api.KeptConnectionBytes)
+	return memory.NewCeiling(n.largestBatchBytes()).Within(n.memory - restingBytes - httpserver.KeptConnectionBytes)
 }
 
 // limitsWithinBudget returns a function that gives the limits which an ingest node with that budget holds a tenant to.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -31,7 +31,7 @@ func TestAnIngestNodesBoundsAddUpToItsBudget(t *testing.T) {
 						t.Errorf("an idle node of %d MiB refuses its largest batch", budget>>20)
 					}
 				case 'c':
-					for range api.ConnectionLimit(budget) {
+					for range httpserver.ConnectionLimit(budget) {
 						take(connectionBytes, ceiling.Take(connectionBytes, 0))
 					}
 				case 's':
@@ -41,7 +41,7 @@ func TestAnIngestNodesBoundsAddUpToItsBudget(t *testing.T) {
 					}
 				}
 			}
-			if sum := restingBytes + api.KeptConnectionBytes + admitted; sum > budget {
+			if sum := restingBytes + httpserver.KeptConnectionBytes + admitted; sum > budget {
 				t.Errorf("in the order %s, an ingest node admits %d MiB on a budget of %d", order, sum>>20, budget>>20)
 			}
 		}

@@ -32,8 +32,10 @@ import (
 	"github.com/lanternwatch/shardlog/internal/control"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/flight"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/ingest/memory"
 	"github.com/lanternwatch/shardlog/internal/log"
+	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/pressure"
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/signin"
@@ -104,7 +106,7 @@ type node struct {
 	closers      []func()
 	// handovers pass work on before a planned stop: see leave.go.
 	handovers []func(context.Context)
-	lameDuck  api.LameDuck
+	lameDuck  httpserver.LameDuck
 	// warming is a query node's, and slow is as slow.go has it.
 	warming func() bool
 	slow    atomic.Bool
@@ -158,7 +160,7 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 	if err := n.checkSettings(); err != nil {
 		return err
 	}
-	n.api.Nodes = api.NewNodes(n.tls.Peer()).Of(n.file)
+	n.api.Nodes = operator.NewNodes(n.tls.Peer()).Of(n.file)
 	n.api.Nodes.Cluster = n.file.Lineage()
 	// This comes before listening, so that nodes which start together refuse each other at once, and don't wait.
 	var histories map[logtypes.Shard]uint64
@@ -173,13 +175,13 @@ func runOnce(ctx context.Context, stop context.CancelCauseFunc, cfg Config, logg
 	port := listener.(*net.TCPListener)
 	if n.self.Role == cluster.Ingest {
 		var stopCoalescing func()
-		listener, stopCoalescing, err = api.NewCoalescingListener(port, n.tls.HTTP())
+		listener, stopCoalescing, err = httpserver.NewCoalescingListener(port, n.tls.HTTP())
 		if err != nil {
 			return err
 		}
 		context.AfterFunc(ctx, stopCoalescing)
 	} else {
-		listener = api.NewListener(listener, n.tls.HTTP())
+		listener = httpserver.NewListener(listener, n.tls.HTTP())
 	}
 	n.recordFlight()
 	n.meterZones()
@@ -283,7 +285,7 @@ func (n *node) openDir() (err error) {
 
 func (n *node) ready() error {
 	if n.lameDuck.Stopping() {
-		return api.ErrStopping
+		return httpserver.ErrStopping
 	}
 	return firstError(n.checks)
 }
@@ -311,7 +313,7 @@ func (n *node) serve(ctx, handover context.Context, listener net.Listener, port 
 	n.view.BorrowFrom(!n.self.Role.Stores(), func(ctx context.Context, after logtypes.Position) []control.Copy {
 		return n.api.Nodes.ControlCopies(ctx, n.lenders(), n.file.AdminToken, after)
 	})
-	server := api.NewHTTPServerBeside(n.ceiling, n.lameDuck.Wrap(api.NewHandler(n.api, n.logger, n.metrics)), n.memory, n.logger)
+	server := api.NewHTTPServer(n.lameDuck.Wrap(api.NewHandler(n.api, n.logger, n.metrics)), n.memory, n.ceiling, n.logger)
 
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()

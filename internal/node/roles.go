@@ -10,14 +10,16 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/api"
-	"github.com/lanternwatch/shardlog/internal/api/intake"
-	"github.com/lanternwatch/shardlog/internal/api/pgwire"
 	"github.com/lanternwatch/shardlog/internal/base/elastic"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/compactor"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/disk"
 	"github.com/lanternwatch/shardlog/internal/export"
+	"github.com/lanternwatch/shardlog/internal/gateway/intake"
+	"github.com/lanternwatch/shardlog/internal/gateway/pgwire"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/quota"
@@ -74,10 +76,10 @@ func (n *node) beIngest() error {
 		Name: n.self.Name, Members: ingestMembers.founders(n.file), Cordoned: n.cordoned, ClusterVersion: n.view.ClusterVersion,
 		Log: n.log, Blobs: blobs, Shards: n.file.Shards, Limits: limits, KeyWindow: time.Duration(n.file.KeyWindow),
 		MemoryBytes: n.memory, MaxBatchBytes: batchBytes, Ceiling: n.ceiling,
-		MaxBatches: api.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
+		MaxBatches: httpserver.ConnectionLimit(n.memory) / 2, Processors: coresForWork(), Now: n.clock.Estimate, Clock: n.clock,
 	}
 	if n.file.Hurry {
-		cfg.Search = writer.HurriedSearch
+		cfg.Search = dataset.HurriedSearch
 	}
 	if n.self.RPC != "" {
 		cfg.Server, cfg.Peers, err = n.servePeers()
@@ -112,7 +114,7 @@ func (n *node) beIngest() error {
 	dryRuns := query.NewDryRunner(queryNodes, queryMembers.founders(n.file))
 	queryMembers.watch(n, dryRuns.SetMembers)
 	n.api.DryRuns = dryRuns
-	n.api.Shards = writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), Now: n.clock.Estimate, Clock: n.clock})
+	n.api.Shards = dataset.New(writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), Now: n.clock.Estimate, Clock: n.clock}))
 	n.api.Reconciler = &rollback.Cluster{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Clock: n.clock, ClusterVersion: n.view.ClusterVersion}
 	n.api.Alerts = n.alertStore(queryNodes)
 	n.api.Alerts.Charge = func(t control.Tenant) error {
@@ -142,8 +144,8 @@ func (n *node) beQuery() error {
 		Name: n.self.Name, Host: n.self.Host, Members: queryServers.founders(n.file), Duty: query.Duty{Starting: true}, Shards: n.file.Shards,
 		Log: n.log, Blobs: blobs, Server: server, Peers: peers, SharesMachine: !n.spansMachines(),
 		Processors: coresForQueries(), MemoryBytes: n.memory - restingBytes/2, Dir: n.dir, CacheDir: cacheDir,
-		HasLostDrop: n.view.HasLostDrop, ClusterVersion: n.view.ClusterVersion,
-		Load: new(loadMeter).Load, CoreWait: n.gauge.CoreWait, HeapExcess: n.gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
+		HasLostDrop: n.view.HasLostDrop,
+		Load:        new(loadMeter).Load, CoreWait: n.gauge.CoreWait, HeapExcess: n.gauge.HeapExcess, Hurry: n.file.Hurry, Now: n.clock.Estimate, Clock: n.clock,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err
@@ -158,7 +160,7 @@ func (n *node) beQuery() error {
 	n.api.Reads = role
 	n.api.Exports = &export.Exporter{
 		Log: n.log, Blobs: blobs, Layout: n.layout(), Queries: role, MemoryBytes: n.memory, Hurry: n.file.Hurry, Logger: n.logger,
-		ClusterVersion: n.view.ClusterVersion, HasLostDrop: n.view.HasLostDrop,
+		HasLostDrop: n.view.HasLostDrop,
 	}
 	n.evaluateAlerts(role, server, peers)
 	return n.servePostgres(role)

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/elastic"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/blob/blobhealth"
@@ -241,7 +240,6 @@ func (n *node) beLog() error {
 		Name: n.self.Name, Cluster: logCluster(n.file), RPC: n.rpc(), Listener: listener, Dir: n.dir,
 		MemberList: logMembers.listed(n.file), Clock: n.now, Hurry: n.file.Hurry, AskClients: n.askWitnesses,
 		OneMachine: shareAnAddress(n.file, cluster.Log),
-		SpeaksV3:   func() bool { return n.view.ClusterVersion() >= version.V3 },
 		Machine: func(id logtypes.Shard) log.Machine {
 			if id == logtypes.Control {
 				return control.NewMachine()
@@ -383,7 +381,6 @@ func (n *node) beBlob() error {
 		Name: n.self.Name, Addr: rpc.Address(n.self.Name, n.self.RPC), Dir: n.dir, Listener: listener, RPC: calls,
 		Members: blobMembers.founders(n.file), Replicas: n.file.Replicas, Hurry: n.file.Hurry,
 		Coding: *cmp.Or(n.file.ErasureCoding, new(true)), Now: n.now, MemoryBytes: n.memory, OwnsProcess: true, Load: new(loadMeter).Load,
-		ClusterVersion: n.view.ClusterVersion,
 	}, n.logger, n.metrics)
 	if err != nil {
 		return err

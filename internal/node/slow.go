@@ -10,10 +10,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/control"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
+	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/pressure"
 )
 
@@ -114,7 +115,7 @@ func (n *node) watchSlowness(changed func(ctx context.Context, slow bool)) {
 //
 // A worker gives way to the other nodes on its machine, so it also stalls when those are merely busy. It asks only if one of them is slow.
 func (n *node) comparePeers(ctx context.Context) (well, asked int) {
-	ask := func(pick func(cluster.Member) bool) []api.Condition {
+	ask := func(pick func(cluster.Member) bool) []operator.Condition {
 		var members []cluster.Member
 		for _, m := range n.view.Members() {
 			if m.Status == control.Active && pick(m.Member) {
@@ -127,7 +128,7 @@ func (n *node) comparePeers(ctx context.Context) (well, asked int) {
 	servesClients := func(m cluster.Member) bool { return m.Role == cluster.Ingest || m.Role == cluster.Query }
 	if n.self.Role == cluster.Compactor || n.self.Role == cluster.Retention {
 		beside := ask(func(m cluster.Member) bool { return m.Machine() == n.self.Machine() && servesClients(m) })
-		if !slices.ContainsFunc(beside, func(c api.Condition) bool { return c.Cordon == api.CordonSlow }) {
+		if !slices.ContainsFunc(beside, func(c operator.Condition) bool { return c.Cordon == httpserver.CordonSlow }) {
 			return 0, 0
 		}
 	}

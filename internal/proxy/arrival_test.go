@@ -18,6 +18,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 )
 
 // C3. The wait here is that of an earlier proxy. A stall of its own dates a request in the same way: see package api.
@@ -46,8 +47,8 @@ type pipes struct {
 }
 
 func servePipes(t *testing.T, h http.Handler, config *tls.Config) *pipes {
-	l, server := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}, api.NewHTTPServer(h, 0, quiet)
-	go server.Serve(api.NewListener(l, config))
+	l, server := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}, api.NewHTTPServer(h, 0, nil, quiet)
+	go server.Serve(httpserver.NewListener(l, config))
 	t.Cleanup(func() { server.Close() })
 	return l
 }
@@ -95,7 +96,7 @@ func TestARequestKeepsItsDateThroughAPauseOfTheProxy(t *testing.T) {
 				}), configs[0])
 				var beforeAccept, afterAccept, beforeWrite, dials atomic.Int64
 				p := New([]cluster.Member{{Role: cluster.Ingest, HTTP: "example.com:1"}}, nil, configs[1], quiet)
-				p.transport.DialContext = api.TimeDials(func(ctx context.Context, network, address string) (net.Conn, error) {
+				p.transport.DialContext = httpserver.TimeDials(func(ctx context.Context, network, address string) (net.Conn, error) {
 					dials.Add(1)
 					time.Sleep(time.Duration(beforeAccept.Swap(0)))
 					conn, err := node.dial(ctx, network, address)

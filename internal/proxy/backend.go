@@ -10,8 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
+	"github.com/lanternwatch/shardlog/internal/operator"
 )
 
 const (
@@ -44,7 +45,7 @@ const (
 
 type backend struct {
 	member   cluster.Member
-	nodes    *api.Nodes
+	nodes    *operator.Nodes
 	health   atomic.Int32
 	inFlight atomic.Int32
 	probing  atomic.Bool
@@ -56,7 +57,7 @@ type backend struct {
 	abandon context.CancelFunc
 }
 
-func newBackend(m cluster.Member, nodes *api.Nodes) *backend {
+func newBackend(m cluster.Member, nodes *operator.Nodes) *backend {
 	b := &backend{member: m, nodes: nodes}
 	b.calls, b.abandon = context.WithCancel(context.Background())
 	return b
@@ -79,7 +80,7 @@ func (b *backend) send(t http.RoundTripper, r *http.Request) (*http.Response, er
 	if neverConnected(err) && r.Context().Err() == nil {
 		b.set(silent)
 	}
-	if err == nil && reply.Header.Get(api.CordonHeader) != "" {
+	if err == nil && reply.Header.Get(httpserver.CordonHeader) != "" {
 		b.set(notReady)
 	}
 	return reply, err
@@ -92,11 +93,11 @@ func (b *backend) probe(ctx context.Context, timeout time.Duration, starved func
 	defer cancel()
 	err := b.nodes.Probe(probeCtx, b.member)
 	suspect.Stop()
-	b.slow.Store(errors.Is(err, api.ErrSlow))
+	b.slow.Store(errors.Is(err, operator.ErrSlow))
 	switch {
 	case err == nil:
 		b.set(ready)
-	case errors.Is(err, api.ErrNotReady):
+	case errors.Is(err, operator.ErrNotReady):
 		b.set(notReady)
 	default:
 		b.set(silent)

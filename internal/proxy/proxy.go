@@ -27,6 +27,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
+	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/rpc/traffic"
 )
 
@@ -42,7 +44,7 @@ const (
 // Proxy is an http.Handler. Run Watch beside it.
 type Proxy struct {
 	pools     atomic.Pointer[map[cluster.Role]*pool]
-	nodes     *api.Nodes
+	nodes     *operator.Nodes
 	transport *http.Transport
 	reverse   *httputil.ReverseProxy
 	held      *semaphore.Weighted
@@ -61,19 +63,19 @@ type Proxy struct {
 // New returns a proxy to the ingest and query nodes among members. It calls
 // them over TLS if config is set. Its /metrics are those of the scraped nodes.
 func New(members, scraped []cluster.Member, config *tls.Config, log *slog.Logger) *Proxy {
-	nodes := api.NewNodes(config)
+	nodes := operator.NewNodes(config)
 	p := &Proxy{
 		nodes: nodes,
 		held:  semaphore.NewWeighted(maxHeldBytes),
 		transport: &http.Transport{
-			DialContext:         api.TimeDials((&net.Dialer{Timeout: 2 * time.Second}).DialContext, config != nil),
+			DialContext:         httpserver.TimeDials((&net.Dialer{Timeout: 2 * time.Second}).DialContext, config != nil),
 			DisableCompression:  true,
 			TLSClientConfig:     config,
 			TLSHandshakeTimeout: abandonLastAfter,
 			MaxIdleConns:        4096,
 			MaxIdleConnsPerHost: 1024,
 			// Below the nodes' own, so that a call is never sent just as the node hangs up.
-			IdleConnTimeout: api.IdleTimeout / 2,
+			IdleConnTimeout: httpserver.IdleTimeout / 2,
 		},
 	}
 	p.pools.Store(new(map[cluster.Role]*pool))
@@ -140,7 +142,7 @@ func (p *Proxy) checkHost() error {
 		return nil
 	}
 	if p.stopping() {
-		return api.ErrStopping
+		return httpserver.ErrStopping
 	}
 	for _, pool := range *p.pools.Load() {
 		if slices.ContainsFunc(pool.backends, func(b *backend) bool { return b.member.Host == p.host && b.slow.Load() }) {
@@ -152,7 +154,7 @@ func (p *Proxy) checkHost() error {
 
 // Of has p pass calls, and so tokens, only to listeners that are the cluster's nodes. It returns p.
 func (p *Proxy) Of(file *cluster.File) *Proxy {
-	p.transport.DialContext = api.TimeDials(p.metered(api.DialNodes(file)), p.transport.TLSClientConfig != nil)
+	p.transport.DialContext = httpserver.TimeDials(p.metered(httpserver.DialNodes(file)), p.transport.TLSClientConfig != nil)
 	p.sender = notify.SenderOf(file.ID)
 	return p
 }
@@ -170,7 +172,7 @@ func (p *Proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if p.tokens.wereAccepted(r) {
-		api.Authenticated(r)
+		httpserver.Authenticated(r)
 	}
 	if r.Method == http.MethodGet && r.URL.Path == "/metrics" {
 		if r.Header.Get(deadlineHeader) != "" {
@@ -263,7 +265,7 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 		try.URL, url.Host = &url, b.member.HTTP
 		if role == cluster.Ingest {
 			try.Header = r.Header.Clone() // the last try may still be reading it
-			try = api.TellArrival(try, isLoopback(url.Hostname()))
+			try = httpserver.TellArrival(try, isLoopback(url.Hostname()))
 		}
 		switch {
 		case held != nil:
@@ -276,7 +278,7 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 		if err == nil && (len(reply.Trailer) > 0 || role == cluster.Ingest && reply.StatusCode >= http.StatusBadRequest) {
 			err = readWhole(reply)
 		}
-		if err == nil && r.URL.Path == "/readyz" && reply.Header.Get(api.CordonHeader) != "" && len(tried) == 1 && p.pool(role).pick(tried) != nil {
+		if err == nil && r.URL.Path == "/readyz" && reply.Header.Get(httpserver.CordonHeader) != "" && len(tried) == 1 && p.pool(role).pick(tried) != nil {
 			reply.Body.Close()
 			continue
 		}
@@ -285,7 +287,7 @@ func (p *Proxy) roundTrip(r *http.Request) (*http.Response, error) {
 				p.router.Learn(like, reply.Header)
 			}
 			reply.Header.Del(affinity.Header)
-			reply.Header.Del(api.CordonHeader)
+			reply.Header.Del(httpserver.CordonHeader)
 			p.tokens.learn(r, reply)
 			return reply, nil
 		}

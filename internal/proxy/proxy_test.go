@@ -15,13 +15,14 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 )
 
 var quiet = slog.New(slog.DiscardHandler)
 
 func serve(t testing.TB, h http.Handler) string {
 	s := httptest.NewUnstartedServer(nil)
-	s.Config = api.NewHTTPServer(h, 0, quiet)
+	s.Config = api.NewHTTPServer(h, 0, nil, quiet)
 	s.Start()
 	t.Cleanup(s.Close)
 	return s.Listener.Addr().String()
@@ -207,9 +208,9 @@ func BenchmarkBatch(b *testing.B) {
 }
 
 func TestOnlyTheHostThatStopsIsNotReady(t *testing.T) {
-	var leaving api.LameDuck
+	var leaving httpserver.LameDuck
 	leaving.Begin()
-	notReady := leaving.Wrap(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { api.WriteError(w, api.ErrStopping) }))
+	notReady := leaving.Wrap(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { api.WriteError(w, httpserver.ErrStopping) }))
 	var members []cluster.Member
 	for host, addr := range map[string]string{"leaves": serve(t, notReady), "stays": serve(t, echo)} {
 		members = append(members, cluster.Member{Role: cluster.Ingest, Host: host, HTTP: addr}, cluster.Member{Role: cluster.Query, Host: host, HTTP: addr})

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/lanternwatch/shardlog/internal/api"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 )
 
 // maxTokens bounds the tokens that are remembered.
@@ -30,10 +30,10 @@ func (t *tokens) wereAccepted(r *http.Request) bool {
 
 // learn notes a node's verdict on a request's credentials, and takes it out of the reply.
 func (t *tokens) learn(r *http.Request, reply *http.Response) {
-	accepted := reply.Header.Get(api.AuthenticatedHeader) != ""
-	reply.Header.Del(api.AuthenticatedHeader)
+	accepted := reply.Header.Get(httpserver.AuthenticatedHeader) != ""
+	reply.Header.Del(httpserver.AuthenticatedHeader)
 	if accepted {
-		api.Authenticated(r)
+		httpserver.Authenticated(r)
 	}
 	if !accepted && reply.StatusCode != http.StatusUnauthorized || accepted == t.wereAccepted(r) {
 		return

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/cluster"
+	"github.com/lanternwatch/shardlog/internal/httpserver"
 )
 
 // Such a reply has neither chunks nor a length, so only the way the connection ends can tell.
@@ -33,9 +34,9 @@ func TestAReplyOverHTTP10EndsInOrderOnlyIfItIsWhole(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			server := api.NewHTTPServer(handler, 0, quiet)
+			server := api.NewHTTPServer(handler, 0, nil, quiet)
 			defer server.Close()
-			go server.Serve(api.NewListener(listener, config))
+			go server.Serve(httpserver.NewListener(listener, config))
 			for _, how := range []string{"whole", "cut"} {
 				conn, err := net.Dial("tcp", listener.Addr().String())
 				if err != nil {

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 )
 
 // answeredTexts remembers which queries this node has lately served. Two that share a place forget each other.
@@ -58,9 +57,6 @@ const shareTimeout = 500 * time.Millisecond
 // shareAnswered has this node and others tell each other which queries repeat. It goes with each handover, after which
 // clients and shards move: a node that took their panels for new queries would refuse them with the next crowd.
 func (n *Node) shareAnswered(ctx context.Context) (wait func()) {
-	if n.clusterVersion != nil && n.clusterVersion() < version.V3 {
-		return func() {}
-	}
 	var calls sync.WaitGroup
 	members, own := *n.members.Load(), n.answered.encode()
 	for _, i := range rand.Perm(len(members))[:min(len(members), manyNodes)] {

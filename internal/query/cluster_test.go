@@ -20,6 +20,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/replay"
@@ -152,11 +153,11 @@ func (c *cluster) must(err error) {
 }
 
 func (c *cluster) resize(width shard.Width) error {
-	standing, err := c.writer.Configure(c.Context(), c.id, writer.Change{Partitions: &width})
+	standing, err := dataset.New(c.writer).Configure(c.Context(), c.id, dataset.Change{Partitions: &width})
 	if err != nil {
 		return err
 	}
-	return c.writer.Narrow(c.Context(), c.id, standing)
+	return dataset.New(c.writer).Narrow(c.Context(), c.id, standing)
 }
 
 // event has the fields k and v.
@@ -233,7 +234,7 @@ func (c *cluster) send(list []event) receipt {
 
 // deleteKey deletes the events with that k.
 func (c *cluster) deleteKey(k int64) (map[logtypes.Shard]logtypes.Position, error) {
-	return c.writer.Delete(c.Context(), c.id, writer.Deletion{Where: fmt.Sprint("k = ", k), Force: true})
+	return dataset.New(c.writer).Delete(c.Context(), c.id, dataset.Deletion{Where: fmt.Sprint("k = ", k), Force: true})
 }
 
 func (c *cluster) snapshot(s logtypes.Shard) *replay.Snapshot {

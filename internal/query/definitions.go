@@ -9,12 +9,12 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 	"github.com/lanternwatch/shardlog/internal/sql/planner"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // A query is planned by the definitions that its dataset had when this node last read it. The home shard's
@@ -55,7 +55,7 @@ func (n *Node) noteDefinitions(id shard.DatasetID, stored shard.Definitions) *de
 	}
 	d, bytes := nil, 64
 	if !d.are(stored) {
-		d = &definitions{Definitions: writer.DefinitionsOf(stored), stored: stored, exprs: map[string]*sql.Expr{}}
+		d = &definitions{Definitions: dataset.DefinitionsOf(stored), stored: stored, exprs: map[string]*sql.Expr{}}
 		bytes += len(stored.Derived) * statementBytesPerChar
 		for name := range d.Derived {
 			e, fields, _ := planner.DerivedField(d.Definitions, name, nil) // a query that uses it is told what is wrong

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/admit"
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
@@ -75,7 +76,7 @@ func (n *Node) Unerased(ctx context.Context, tenant Tenant, name string) (delete
 	err = n.admitListing(ctx, tenant, func(ctx context.Context, readTimeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(ctx, readTimeout)
 		defer cancel()
-		deletes, err = n.datasets.Unerased(ctx, shard.DatasetID{Tenant: tenant.ID, Name: name})
+		deletes, err = dataset.New(n.datasets).Unerased(ctx, shard.DatasetID{Tenant: tenant.ID, Name: name})
 		if err != nil && !apierr.Is(err, apierr.NotFound) {
 			return apierr.New(apierr.Unavailable, "the list of deletes cannot be read: %v", err)
 		}

@@ -39,7 +39,7 @@ type DryRun struct {
 type Matches struct {
 	Matched   int64                                `json:"matched"`
 	Positions map[logtypes.Shard]logtypes.Position `json:"positions"`
-	// Warnings is nil only from a build of cluster version 2, which also ignores InDoubt.
+	// Warnings is never nil, because c1638c7 takes a reply without them for that of an earlier build.
 	Warnings []string `json:"warnings"`
 }
 
@@ -85,7 +85,7 @@ func NewDryRunner(pool *rpc.Pool, members []Member) *DryRunner {
 // SetMembers replaces the query nodes.
 func (r *DryRunner) SetMembers(members []Member) { r.members.Store(&members) }
 
-// DryRun tries the query nodes in turn, until one of this build replies. Failing that, a plain count may be an older build's.
+// DryRun tries the query nodes in turn, until one replies.
 func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
 	request, err := json.Marshal(d)
 	if err != nil {
@@ -93,7 +93,6 @@ func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
 	}
 	members := *r.members.Load()
 	err = errors.New("the cluster has none")
-	var older *Matches
 	for _, i := range rand.Perm(len(members)) {
 		var reply dryRunReply
 		reply, err = r.call(ctx, members[i].Addr, request, d.Timeout)
@@ -103,16 +102,7 @@ func (r *DryRunner) DryRun(ctx context.Context, d DryRun) (Matches, error) {
 		if reply.Fault != nil {
 			return Matches{}, reply.Fault
 		}
-		if reply.Matches.Warnings != nil {
-			return reply.Matches, nil
-		}
-		older = &reply.Matches
-	}
-	if older != nil && d.InDoubt {
-		err = errors.New("those that replied are yet to be upgraded")
-	} else if older != nil {
-		older.Warnings = []string{"a query node that is yet to be upgraded counted the events, and it reports no warnings: run the condition as a query to see them"}
-		return *older, nil
+		return reply.Matches, nil
 	}
 	return Matches{}, apierr.New(apierr.Unavailable, "no query node could count the events: %v", err)
 }

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // UnknownFields says what becomes of a query that names a field which no event has had.
@@ -25,7 +25,7 @@ const (
 	// UnknownIsNull reads the field as NULL, with a warning. A name that differs from
 	// a known one only in case is refused all the same.
 	UnknownIsNull
-	// UnknownIsError refuses the query, with a fault that wraps writer.ErrUnknownField.
+	// UnknownIsError refuses the query, with a fault that wraps dataset.ErrUnknownField.
 	UnknownIsError
 	// AnyUnknownIsNull is UnknownIsNull without its exception, for a condition whose names were checked earlier.
 	AnyUnknownIsNull
@@ -107,12 +107,12 @@ func (n *Node) resolveAndRun(ctx context.Context, tenant Tenant, req Request, s 
 }
 
 // knownFields returns the fields that the shards list, and shard.Unlisted if any shard has more.
-func (n *Node) knownFields(ctx context.Context, tenant Tenant, dataset string, readTimeout time.Duration) (fields writer.Fields, unlisted shard.Types, err error) {
-	reply, err := n.describe(ctx, tenant, dataset, readTimeout)
+func (n *Node) knownFields(ctx context.Context, tenant Tenant, name string, readTimeout time.Duration) (fields dataset.Fields, unlisted shard.Types, err error) {
+	reply, err := n.describe(ctx, tenant, name, readTimeout)
 	if err != nil {
 		return nil, 0, err
 	}
-	fields = writer.Fields{}
+	fields = dataset.Fields{}
 	maps.Copy(fields, reply.Contents.Fields)
 	if reply.FieldsTruncated() {
 		unlisted = shard.Unlisted
@@ -169,15 +169,15 @@ func (a *Answer) noteUnknown(plan *sql.Plan, known []shard.Types) error {
 
 // refuseUnknown returns the fault, if any, for fields that an answer found unknown.
 // Only now are the other fields' names fetched, since few queries get this far.
-func (n *Node) refuseUnknown(ctx context.Context, tenant Tenant, req Request, dataset string, a *Answer, readTimeout time.Duration) error {
+func (n *Node) refuseUnknown(ctx context.Context, tenant Tenant, req Request, from string, a *Answer, readTimeout time.Duration) error {
 	if len(a.unknown)+len(a.unlisted) == 0 || req.UnknownFields == AnyUnknownIsNull {
 		return nil
 	}
-	reply, err := n.describe(ctx, tenant, dataset, readTimeout)
+	reply, err := n.describe(ctx, tenant, from, readTimeout)
 	if err != nil {
 		return err
 	}
-	fields := writer.Fields(reply.Contents.Fields)
+	fields := dataset.Fields(reply.Contents.Fields)
 	if name := cmp.Or(fields.Miscased(a.unknown), a.miscased); name != "" { // A drop may have come since the scan.
 		return fields.Unknown(name, "")
 	}
@@ -192,7 +192,7 @@ func (n *Node) refuseUnknown(ctx context.Context, tenant Tenant, req Request, da
 		if req.UnknownFields != UnknownIsError && !isMisspelt(u.name) && fields.Miscased([]string{u.name}) == "" {
 			continue
 		}
-		found, err := n.anyEventHas(ctx, tenant, req, dataset, u, readTimeout)
+		found, err := n.anyEventHas(ctx, tenant, req, from, u, readTimeout)
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -83,7 +84,7 @@ func TestNamesAndTypesAreResolvedAtTheAnswersPositions(t *testing.T) {
 						}
 						var dropping error
 						if test.drop {
-							dropping = c.writer.Drop(t.Context(), c.id, "")
+							dropping = dataset.New(c.writer).Drop(t.Context(), c.id, "")
 						}
 						at, err := c.sendFields(test.then)
 						if err := errors.Join(dropping, err); err != nil {
@@ -122,7 +123,7 @@ func TestAMiscasedNameIsRefusedAtTheAnswersPositions(t *testing.T) {
 	c = newCluster(t, 1, 1, func(cfg *Config) {
 		cfg.Log = interruptedLog{cfg.Log, func() {
 			if snapshots.Add(1) == 2 {
-				dropping := c.writer.Drop(t.Context(), c.id, "")
+				dropping := dataset.New(c.writer).Drop(t.Context(), c.id, "")
 				_, err := c.trySend(events(1, 0))
 				if err := errors.Join(dropping, err); err != nil {
 					t.Error(err)
@@ -133,7 +134,7 @@ func TestAMiscasedNameIsRefusedAtTheAnswersPositions(t *testing.T) {
 	_, err := c.sendFields(map[string]any{"userId": "a"})
 	c.must(err)
 	a, err := c.try(Request{SQL: "SELECT count(*) FROM d WHERE userId IS NULL"})
-	if !errors.Is(err, writer.ErrUnknownField) {
+	if !errors.Is(err, dataset.ErrUnknownField) {
 		t.Errorf("got %+v, %v", a, err)
 	}
 }
@@ -175,7 +176,7 @@ func TestAMiscasedDottedNameIsRefusedAtTheAnswersPositions(t *testing.T) {
 		left.Store(nth)
 		a, err := c.try(Request{SQL: "SELECT count(d.userId) FROM d"})
 		interrupted = left.Swap(0) <= 0
-		if interrupted && errors.Is(err, writer.ErrUnknownField) {
+		if interrupted && errors.Is(err, dataset.ErrUnknownField) {
 			continue
 		}
 		c.must(err)

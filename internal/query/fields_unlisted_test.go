@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -62,13 +63,13 @@ func TestNothingIsDecidedByAFieldsAbsenceFromAFullList(t *testing.T) {
 		}
 	}
 	for _, where := range []string{"d.w = 1", "coalesce(n, '0') < 3"} {
-		_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: where, Force: true})
+		_, err := dataset.New(c.writer).Delete(t.Context(), c.id, dataset.Deletion{Where: where, Force: true})
 		if !isForTooManyFields(err) {
 			t.Errorf("a delete of %s: %v", where, err)
 		}
 	}
 	// This needs the type of w, which is listed, and not that of n.
-	_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "coalesce(w, '2') = 2 AND n = 5", Force: true})
+	_, err := dataset.New(c.writer).Delete(t.Context(), c.id, dataset.Deletion{Where: "coalesce(w, '2') = 2 AND n = 5", Force: true})
 	c.must(err)
 	c.expect("SELECT count(*), sum(w) FROM d", "[[1 1]]")
 }
@@ -142,7 +143,7 @@ func TestAnUnknownFieldIsRefusedBesideAFullList(t *testing.T) {
 		{SQL: "SELECT (SELECT count(x.userId) FROM d x)"},
 	} {
 		_, err := c.try(req)
-		if !errors.Is(err, writer.ErrUnknownField) {
+		if !errors.Is(err, dataset.ErrUnknownField) {
 			t.Errorf("%s: %v", req.SQL, err)
 		}
 	}
@@ -182,7 +183,7 @@ func TestAMiscasedDottedNameIsRefusedThoughItsFieldIsDropped(t *testing.T) {
 				saved.Store(int64(at))
 				err = sending
 			case 3:
-				dropping := c.writer.Drop(t.Context(), c.id, "")
+				dropping := dataset.New(c.writer).Drop(t.Context(), c.id, "")
 				_, err = c.trySend(events(1, 0))
 				err = errors.Join(dropping, err)
 			}
@@ -193,7 +194,7 @@ func TestAMiscasedDottedNameIsRefusedThoughItsFieldIsDropped(t *testing.T) {
 	})
 	c.send(events(1, 0))
 	a, err := c.try(Request{SQL: "SELECT count(d.userId) FROM d"})
-	if errors.Is(err, writer.ErrUnknownField) {
+	if errors.Is(err, dataset.ErrUnknownField) {
 		return
 	}
 	c.must(err)

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query/views"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // widen gives an event fields that are sparse, or of mixed types and scales.
@@ -106,7 +106,7 @@ func (s *flowStage) stream(rows int) {
 
 func (s *flowStage) erase(where string, matches func(event) bool) {
 	s.erasers[where] = matches
-	_, err := s.writer.Delete(s.Context(), s.id, writer.Deletion{Where: where, Force: true})
+	_, err := dataset.New(s.writer).Delete(s.Context(), s.id, dataset.Deletion{Where: where, Force: true})
 	s.must(err)
 }
 
@@ -191,7 +191,7 @@ func TestTheFlowGivesThePlainAnswerWhateverHappens(t *testing.T) {
 			t.Parallel()
 			s := newFlowStage(t, 1, seed)
 			if seed%3 == 1 {
-				_, err := s.writer.Configure(t.Context(), s.id, writer.Change{Retention: new(70 * time.Second)})
+				_, err := dataset.New(s.writer).Configure(t.Context(), s.id, dataset.Change{Retention: new(70 * time.Second)})
 				s.must(err)
 			}
 			s.run(400)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/admit"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/query/fanout"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 )
@@ -218,14 +217,4 @@ func TestAPanelKeepsItsPriorityOnEveryNodeThroughARestart(t *testing.T) {
 	restarting.ChangeDuty(func(d *Duty) { *d = Duty{} })
 	c.eventually("it is ready", func() bool { return restarting.Ready() == nil })
 	wantRepeating("once that is back")
-}
-
-func TestRepeatingQueriesAreNotSharedBeforeVersion3(t *testing.T) {
-	c := newCluster(t, 2, 1, func(cfg *Config) { cfg.ClusterVersion = func() version.Cluster { return version.Baseline } })
-	text := textKeyOf(tenant.ID, "SELECT 1")
-	c.nodes[0].answered.note(text)
-	c.nodes[0].shareAnswered(t.Context())()
-	if c.nodes[1].answered.priority(text) == admit.Repeating {
-		t.Error("the other node was told")
-	}
 }

@@ -44,9 +44,7 @@ type activityRequest struct {
 type activityReply struct {
 	Queries   []activity.Query
 	Cancelled bool
-	// CPU is all that d33a325 gives, and reads, of Parts.
-	CPU   time.Duration
-	Parts activity.Parts
+	Parts     activity.Parts
 }
 
 // QueryList is a tenant's running and recent slow queries, on all nodes but the silent ones.
@@ -196,9 +194,6 @@ func (n *Node) askNode(ctx context.Context, m Member, req activityRequest) (repl
 	if err == nil {
 		err = json.Unmarshal(body, &reply)
 	}
-	if reply.Parts == nil { // Its file has no life, and keeps that through the upgrade.
-		reply.Parts = activity.Parts{req.Tenant: {m.Name: {Used: reply.CPU}}}
-	}
 	return reply, err
 }
 
@@ -213,7 +208,7 @@ func (n *Node) handleActivity(_ context.Context, body []byte) ([]byte, error) {
 
 func (n *Node) activityOf(req activityRequest) activityReply {
 	n.tenantCPU.Keep(req.Keep)
-	reply := activityReply{CPU: n.tenantCPU.Of(req.Tenant), Parts: n.tenantCPU.PartsOf(n.name, req.Tenant)}
+	reply := activityReply{Parts: n.tenantCPU.PartsOf(n.name, req.Tenant)}
 	if req.List {
 		reply.Queries = firstListed(n.queries.List(req.Tenant))
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -136,7 +137,7 @@ func (e *estate) delete() {
 			return equal(r) || ms > 999.5
 		}
 	}
-	_, err := e.writer.Delete(e.Context(), e.id, writer.Deletion{Where: where})
+	_, err := dataset.New(e.writer).Delete(e.Context(), e.id, dataset.Deletion{Where: where})
 	e.must(err)
 	e.deletes[where] = matches
 	for _, b := range e.batches {
@@ -148,7 +149,7 @@ func quoted(t int64) string { return "'" + time.Unix(0, t).UTC().Format(time.RFC
 
 func (e *estate) expire(s logtypes.Shard) {
 	retention := time.Since(time.Unix(0, e.began+e.rng.Int64N((e.clock-e.began)/4))).Truncate(time.Second)
-	_, err := e.writer.Configure(e.Context(), e.id, writer.Change{Retention: &retention})
+	_, err := dataset.New(e.writer).Configure(e.Context(), e.id, dataset.Change{Retention: &retention})
 	e.must(err)
 	result, err := e.writer.Append(e.Context(), s, &shard.Expire{Dataset: e.id})
 	e.must(err)

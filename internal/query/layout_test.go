@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -84,7 +85,7 @@ func TestLayoutsChangeNoAnswerAndNoWarning(t *testing.T) {
 	for _, gone := range []string{"", "who = 'u7'", "who = 8", "who = '9'", "who IN (10.0, 10.5, 11)", "who IN ('u8', 'u12', '13')", "service = 's9' AND v < 2000000000"} {
 		for _, c := range []*cluster{plain, clustered, regrouped} {
 			if gone != "" {
-				_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: gone, Force: true})
+				_, err := dataset.New(c.writer).Delete(t.Context(), c.id, dataset.Deletion{Where: gone, Force: true})
 				c.must(err)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/engine"
 	"github.com/lanternwatch/shardlog/internal/place"
 	"github.com/lanternwatch/shardlog/internal/query/leaf"
@@ -19,7 +20,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // longHistory is four nodes, and a shard whose old rows are enough for all of them to share.
@@ -68,7 +68,7 @@ func withHistory(t *testing.T, test func(t *testing.T, h *longHistory, healthy b
 
 func (h *longHistory) delete(where string) {
 	h.Helper()
-	_, err := h.writer.Delete(h.Context(), h.id, writer.Deletion{Where: where, Force: true})
+	_, err := dataset.New(h.writer).Delete(h.Context(), h.id, dataset.Deletion{Where: where, Force: true})
 	h.must(err)
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -64,7 +65,7 @@ func TestEdgesAndDeletesReadOnlyPartsOfALargeBlock(t *testing.T) {
 		return store.bytes.Load() - before
 	}
 	remove := func(who string) {
-		_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "who = '" + who + "'"})
+		_, err := dataset.New(c.writer).Delete(t.Context(), c.id, dataset.Deletion{Where: "who = '" + who + "'"})
 		c.must(err)
 		deleted[who] = true
 	}

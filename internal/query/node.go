@@ -33,7 +33,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/admit/sched"
 	"github.com/lanternwatch/shardlog/internal/base/drain"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/disk"
@@ -143,8 +142,6 @@ type Config struct {
 	Now func() time.Time
 	// Clock, if set, takes its place. No query is answered while that does not know the time.
 	Clock *clock.Clock
-	// ClusterVersion returns the active one. Without it, that is this build's latest.
-	ClusterVersion func() version.Cluster
 	// HasLostDrop is as in replay.Config.
 	HasLostDrop func(shard.TenantID, logtypes.Time) bool
 }
@@ -152,8 +149,6 @@ type Config struct {
 // Node answers queries. It is safe for concurrent use, and every error from its
 // methods is a *apierr.Error.
 type Node struct {
-	clusterVersion func() version.Cluster
-
 	name    string
 	layout  shard.Layout
 	now     func() time.Time
@@ -303,7 +298,6 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 		Reclaimed: reclaimed,
 	}, logger)
 	n.scanner = scan.New(n.cache, cfg.Blobs, n.cpu.Slots(), memoryBytes/100*(dictionaryShare+borrowedShare), cfg.Hurry)
-	n.clusterVersion = cfg.ClusterVersion
 	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
 		HasLostDrop: cfg.HasLostDrop,

@@ -16,9 +16,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/value"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const countAll = "SELECT count(*) FROM d"
@@ -134,7 +134,7 @@ func TestAStaleIdeaOfTheWidthHidesNothingAndAddsNothing(t *testing.T) {
 	if a := c.expect(countAll, "[[5]]"); len(a.Positions) != 2 {
 		t.Errorf("%d positions", len(a.Positions))
 	}
-	c.must(c.writer.Drop(t.Context(), c.id, ""))
+	c.must(dataset.New(c.writer).Drop(t.Context(), c.id, ""))
 	_, err := c.try(Request{SQL: countAll})
 	wantCode(t, err, apierr.NotFound)
 }
@@ -145,7 +145,7 @@ func TestAnEmptiedShardIsReadUntilItsDeleteIsErased(t *testing.T) {
 	c.must(c.resize(32))
 	for c.send(events(1, 0)).shard != c.writer.Layout.Partition(c.id, 31) {
 	}
-	_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "true"})
+	_, err := dataset.New(c.writer).Delete(t.Context(), c.id, dataset.Deletion{Where: "true"})
 	c.must(err)
 	c.expect(countAll, "[[0]]")
 	c.must(c.resize(2))
@@ -256,7 +256,7 @@ func TestExpiryHidesOnlyRowsBelowItsPosition(t *testing.T) {
 	c.must(err)
 	c.expect(countAll, "[[35]]")
 	retention := time.Hour
-	_, err = c.writer.Configure(t.Context(), c.id, writer.Change{Retention: &retention})
+	_, err = dataset.New(c.writer).Configure(t.Context(), c.id, dataset.Change{Retention: &retention})
 	c.must(err)
 	expired, err := c.writer.Append(t.Context(), s, &shard.Expire{Dataset: c.id})
 	c.must(err)

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 func TestSearchForAWordFetchesOnlyTheBlockThatHasIt(t *testing.T) {
@@ -45,7 +45,7 @@ func TestSearchForAWordFetchesOnlyTheBlockThatHasIt(t *testing.T) {
 	c.expect("SELECT count(*) FROM d WHERE NOT search('nothing') AND NOT search('refused')", fmt.Sprintf("[[%d]]", blocks*(rows-rows/1000)))
 	c.expect("SELECT count(*) FROM d WHERE search('o5') OR search('o80007')", "[[2]]")
 	c.expect("SELECT search('connection'), count(*) FROM d WHERE n < 2000 GROUP BY 1 ORDER BY 1", "[[false 1998] [true 2]]")
-	_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "n = 80007"})
+	_, err := dataset.New(c.writer).Delete(t.Context(), c.id, dataset.Deletion{Where: "n = 80007"})
 	c.must(err)
 	c.expect("SELECT count(*) FROM d WHERE search('o80007')", "[[0]]")
 }

@@ -14,9 +14,9 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // savedHistory is one shard with five minutes of events from long ago, whose views have been saved.
@@ -215,7 +215,7 @@ func TestRestoredViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
 			t.Parallel()
 			s := newStage(t, 100+seed)
 			if seed%2 == 1 {
-				_, err := s.writer.Configure(t.Context(), s.id, writer.Change{Retention: new(200 * time.Second)})
+				_, err := dataset.New(s.writer).Configure(t.Context(), s.id, dataset.Change{Retention: new(200 * time.Second)})
 				s.must(err)
 			}
 			askAll := func() {

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -17,7 +18,7 @@ import (
 
 func (c *cluster) expire(retention time.Duration, shards ...logtypes.Shard) {
 	c.Helper()
-	_, err := c.writer.Configure(c.Context(), c.id, writer.Change{Retention: &retention})
+	_, err := dataset.New(c.writer).Configure(c.Context(), c.id, dataset.Change{Retention: &retention})
 	c.must(err)
 	for _, s := range shards {
 		_, err := c.writer.Append(c.Context(), s, &shard.Expire{Dataset: c.id})
@@ -42,7 +43,7 @@ func TestAViewKeepsNoExpiredRowsOfADroppedDataset(t *testing.T) {
 	c.must(c.resize(2))
 	shards := c.layout.ReadSet(c.id, 2)
 	for c.send(events(1000, 0)).shard != shards[1] {
-		_, err := c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "true"})
+		_, err := dataset.New(c.writer).Delete(t.Context(), c.id, dataset.Deletion{Where: "true"})
 		c.must(err)
 	}
 	c.untilServed(text, "[[1000 4500]]", 0)
@@ -51,7 +52,7 @@ func TestAViewKeepsNoExpiredRowsOfADroppedDataset(t *testing.T) {
 	c.send(events(10, 0))
 	c.expire(time.Hour, shards...)
 	c.must(c.resize(1))
-	c.must(c.writer.Drop(t.Context(), c.id, ""))
+	c.must(dataset.New(c.writer).Drop(t.Context(), c.id, ""))
 	c.must(c.resize(2))
 	c.send(events(10, 0))
 	stalled.Store(false)
@@ -102,7 +103,7 @@ func TestAnAuditAcceptsAPaneThatDeletesHaveEmptied(t *testing.T) {
 	})
 	c.must(err)
 	c.untilServed(text, "[[u0 10]]", 0)
-	_, err = c.writer.Delete(t.Context(), c.id, writer.Deletion{Where: "time < " + stamp(second)})
+	_, err = dataset.New(c.writer).Delete(t.Context(), c.id, dataset.Deletion{Where: "time < " + stamp(second)})
 	c.must(err)
 	audits := count(views.Audited)
 	c.within(2*time.Minute, "audits are made", func() bool {

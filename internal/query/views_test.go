@@ -17,6 +17,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/query/views"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
@@ -207,7 +208,7 @@ func TestViewsGiveThePlainAnswerWhateverHappens(t *testing.T) {
 			t.Parallel()
 			s := newStage(t, seed)
 			if seed%2 == 1 {
-				_, err := s.writer.Configure(t.Context(), s.id, writer.Change{Retention: new(70 * time.Second)})
+				_, err := dataset.New(s.writer).Configure(t.Context(), s.id, dataset.Change{Retention: new(70 * time.Second)})
 				s.must(err)
 			}
 			s.arrive()

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/clock/clocktest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -22,7 +23,7 @@ import (
 
 // timedShard is one shard with a dataset that keeps its events for a minute.
 type timedShard struct {
-	*writer.Client
+	*dataset.Client
 	t    *testing.T
 	id   shard.DatasetID
 	logs *logtest.Log
@@ -31,9 +32,9 @@ type timedShard struct {
 func newTimedShard(t *testing.T) *timedShard {
 	layout := shard.Layout{Shards: 1}
 	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
-	client := writer.New(writer.Config{Log: logs, Blobs: blobtest.NewStore(), Layout: layout, KeyWindow: time.Hour})
+	client := dataset.New(writer.New(writer.Config{Log: logs, Blobs: blobtest.NewStore(), Layout: layout, KeyWindow: time.Hour}))
 	s := &timedShard{client, t, shard.DatasetID{Tenant: 1, Name: "d"}, logs}
-	if _, err := s.Configure(t.Context(), s.id, writer.Change{Retention: new(time.Minute)}); err != nil {
+	if _, err := s.Configure(t.Context(), s.id, dataset.Change{Retention: new(time.Minute)}); err != nil {
 		t.Fatal(err)
 	}
 	return s
@@ -83,7 +84,7 @@ func TestWorkGoesOnAfterTheClockIsSetBack(t *testing.T) {
 func TestAWorkerRestsWhileStampsTrailAndThenCatchesUp(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		s, stuck := newTimedShard(t), time.Now()
-		if _, err := s.Configure(t.Context(), s.id, writer.Change{Retention: new(30 * time.Minute)}); err != nil {
+		if _, err := s.Configure(t.Context(), s.id, dataset.Change{Retention: new(30 * time.Minute)}); err != nil {
 			t.Fatal(err)
 		}
 		s.write()
@@ -150,7 +151,7 @@ func TestADropIsFinishedAfterTheAgreedTimeGoesBack(t *testing.T) {
 func TestNothingExpiresEarlyUnderAMajorityThatStaysWrong(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		s := newTimedShard(t)
-		if _, err := s.Configure(t.Context(), s.id, writer.Change{Retention: new(time.Hour)}); err != nil {
+		if _, err := s.Configure(t.Context(), s.id, dataset.Change{Retention: new(time.Hour)}); err != nil {
 			t.Fatal(err)
 		}
 		s.write()

@@ -81,7 +81,7 @@ func (n *Node) finishErasure(ctx context.Context, c chore, v worker.View) error 
 	}
 	if err == nil {
 		afterDrop := slices.ContainsFunc(v.Datasets, func(d worker.Dataset) bool { return e.concerns(d) && d.Settings.LastDrop != 0 })
-		_, err = n.append(ctx, v.Shard, &shard.Collected{Through: e.through, AfterDrop: afterDrop && n.isAtV3()})
+		_, err = n.append(ctx, v.Shard, &shard.Collected{Through: e.through, AfterDrop: afterDrop})
 	}
 	if err == nil {
 		n.mu.Lock()

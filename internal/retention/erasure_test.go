@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -23,7 +23,7 @@ func TestADeleteIsListedWhileAnUploadThatNeverCommittedIsStored(t *testing.T) {
 			t.Fatal(err)
 		}
 		for began := time.Now(); time.Since(began) < orphanBound; time.Sleep(time.Second) {
-			if listed, err := s.writer.Unerased(t.Context(), s.id); err == nil && len(listed) == 0 {
+			if listed, err := dataset.New(s.writer).Unerased(t.Context(), s.id); err == nil && len(listed) == 0 {
 				for _, name := range copies {
 					s.mustCollect(name, 0)
 				}
@@ -66,7 +66,7 @@ func deleteWithABlobNodeAway(t *testing.T, limits quota.Limits) {
 		stop := s.startWorker()
 		s.mustSave(10, 0)
 		remove := func() error {
-			_, err := s.writer.Delete(t.Context(), s.id, writer.Deletion{Where: "true", Force: true, Limits: limits})
+			_, err := dataset.New(s.writer).Delete(t.Context(), s.id, dataset.Deletion{Where: "true", Force: true, Limits: limits})
 			return err
 		}
 		for i := range 5 {
@@ -76,7 +76,7 @@ func deleteWithABlobNodeAway(t *testing.T, limits quota.Limits) {
 			time.Sleep(10 * time.Minute)
 		}
 		stop()
-		if listed, err := s.writer.Unerased(t.Context(), s.id); len(listed) != 5 {
+		if listed, err := dataset.New(s.writer).Unerased(t.Context(), s.id); len(listed) != 5 {
 			t.Errorf("%d deletes are listed, %v", len(listed), err)
 		}
 		store.away.Store(false)

@@ -130,7 +130,7 @@ func (n *Node) surveyHolds(ctx context.Context, epoch shard.Epoch) (map[logtypes
 	holds, err, _ := n.holds.Do(fmt.Sprint(epoch), func() (any, error) {
 		ctx, cancel := context.WithTimeout(ctx, choreLimit/6)
 		defer cancel()
-		holds, err := clusterOf(n.client).Holds(ctx, func(s logtypes.Shard) bool {
+		holds, err := clusterOf(n.client.Client).Holds(ctx, func(s logtypes.Shard) bool {
 			in, _ := n.holds.withoutHolds.Load(s)
 			return in == epoch
 		})
@@ -201,7 +201,7 @@ func (n *Node) sortOut(ctx context.Context, s logtypes.Shard, h shard.Collection
 		_, err = n.client.Append(ctx, s, n.release()) // the shard may be idle
 	}
 	if err == nil {
-		givenUp, err = clusterOf(n.client).GivenUp(ctx, s, held)
+		givenUp, err = clusterOf(n.client.Client).GivenUp(ctx, s, held)
 	}
 	return givenUp, q.Uncommitted, err
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -185,7 +186,7 @@ func (a *afterALoss) saveToLost(id shard.DatasetID, width shard.Width) string {
 func TestOnlyAnOperatorDiscardsGivenUpBlocks(t *testing.T) {
 	for what, happen := range map[string]func(*afterALoss){
 		"a delete that matches": func(a *afterALoss) { a.retire(a.deleteWhere("a = 'b'", shard.Interval{})) },
-		"a drop":                func(a *afterALoss) { a.must(a.writer.Drop(a.inEpoch(), a.id, "token")) },
+		"a drop":                func(a *afterALoss) { a.must(dataset.New(a.writer).Drop(a.inEpoch(), a.id, "token")) },
 		"a purged tenant": func(a *afterALoss) {
 			a.append(a.home, &shard.Purge{Dataset: a.id})
 			a.append(a.lost, &shard.Purge{Dataset: a.id})
@@ -198,7 +199,7 @@ func TestOnlyAnOperatorDiscardsGivenUpBlocks(t *testing.T) {
 				happen(a)
 				time.Sleep(30 * time.Minute)
 				a.expect(true, a.young, a.old)
-				if left, _ := a.writer.Unerased(a.Context(), a.id); len(left) > 0 {
+				if left, _ := dataset.New(a.writer).Unerased(a.Context(), a.id); len(left) > 0 {
 					a.Errorf("the hold keeps %v from being erased", left)
 				}
 				a.must(clusterOf(a.writer).DiscardGivenUp(a.Context(), a.lost, a.holds()))
@@ -258,7 +259,7 @@ func TestGivenUpBlocksOfAForgottenDatasetOutlastADropOfAnother(t *testing.T) {
 		block := a.saveToLost(forgotten, 1)
 		a.must(cmp.Or(logs.Lose(a.lost, last), clusterOf(a.writer).Reconcile(t.Context())))
 		defer a.run(a.newWorker(logs, 0))()
-		a.must(a.writer.Drop(a.inEpoch(), a.id, "token"))
+		a.must(dataset.New(a.writer).Drop(a.inEpoch(), a.id, "token"))
 		time.Sleep(time.Hour)
 		a.expect(true, block)
 	})
@@ -334,14 +335,14 @@ func TestAGivenUpBlockIsErasedInTime(t *testing.T) {
 					at := a.append(a.lost, &shard.Delete{Dataset: a.id, Where: "who = 'ada'", Key: shard.KeyOf("lost"), KeyWindow: time.Hour, Meaning: shard.Meaning{Dialect: 1}, Origin: 1})
 					a.append(a.lost, &shard.Restamp{Dataset: a.id, Stamp: at, Blocks: []shard.BlockID{1}})
 				case "a drop":
-					a.must(a.writer.Drop(a.inEpoch(), a.id, "token"))
+					a.must(dataset.New(a.writer).Drop(a.inEpoch(), a.id, "token"))
 				case "a purge":
 					dropped.Store(true)
 					n.TenantsChanged()
 				}
 				time.Sleep(shard.MinEraseWithin)
 				a.expectStored(left)
-				if left, _ := a.writer.Unerased(a.Context(), a.id); len(left) > 0 {
+				if left, _ := dataset.New(a.writer).Unerased(a.Context(), a.id); len(left) > 0 {
 					a.Errorf("%v are still listed", left)
 				}
 				time.Sleep(time.Hour)
@@ -413,7 +414,7 @@ func TestARemovalOutlastsSlowListingsOfHeldShards(t *testing.T) {
 			n := a.newWorker(logs, 0)
 			n.cfg.Dropped = func(shard.TenantID) bool { return purges }
 			if !purges {
-				a.must(a.writer.Drop(a.inEpoch(), a.id, "token"))
+				a.must(dataset.New(a.writer).Drop(a.inEpoch(), a.id, "token"))
 			}
 			defer a.run(n)()
 			time.Sleep(time.Hour)

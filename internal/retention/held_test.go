@@ -14,6 +14,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -35,7 +36,7 @@ func testLostRetention(t *testing.T, width shard.Width, losers []int, test func(
 		logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
 		a := &lostRetention{afterALoss: &afterALoss{T: t, id: shard.DatasetID{Tenant: 1, Name: "d"}, store: blobtest.NewStore()}}
 		a.writer = writer.New(writer.Config{Log: logs, Blobs: a.store, Layout: layout, KeyWindow: time.Hour})
-		a.put(writer.Change{Partitions: &width, Autoscale: new(false), Retention: new(time.Hour)})
+		a.put(dataset.Change{Partitions: &width, Autoscale: new(false), Retention: new(time.Hour)})
 		a.shards = layout.ReadSet(a.id, uint32(width))
 		var kept []logtypes.Position
 		for _, s := range a.shards {
@@ -46,7 +47,7 @@ func testLostRetention(t *testing.T, width shard.Width, losers []int, test func(
 			_, block := a.upload(s, 0)
 			kept = append(kept, a.append(s, &shard.Data{Dataset: a.id, Batches: []shard.Batch{{Key: key, Keyed: true}}, Block: block, KeyWindow: time.Hour}))
 		}
-		a.put(writer.Change{Retention: new(100 * time.Hour)})
+		a.put(dataset.Change{Retention: new(100 * time.Hour)})
 		for _, i := range losers {
 			a.must(logs.Lose(a.shards[i], kept[i]))
 		}
@@ -68,9 +69,9 @@ func testLostRetention(t *testing.T, width shard.Width, losers []int, test func(
 	})
 }
 
-func (a *lostRetention) put(change writer.Change) {
+func (a *lostRetention) put(change dataset.Change) {
 	a.Helper()
-	_, err := a.writer.Configure(a.Context(), a.id, change)
+	_, err := dataset.New(a.writer).Configure(a.Context(), a.id, change)
 	a.must(err)
 }
 
@@ -96,22 +97,22 @@ func (a *lostRetention) expectAfter(wait time.Duration, eventsKept, held bool) {
 func TestARetentionThatMayBeStaleIsHeldUntilSomeoneEndsTheHold(t *testing.T) {
 	for what, end := range map[string]func(*lostRetention){
 		"the lost change is repeated": func(a *lostRetention) {
-			a.put(writer.Change{Retention: new(100 * time.Hour)})
+			a.put(dataset.Change{Retention: new(100 * time.Hour)})
 			a.expectAfter(10*time.Minute, true, false)
-			a.put(writer.Change{Retention: new(2 * time.Hour)})
+			a.put(dataset.Change{Retention: new(2 * time.Hour)})
 			a.expectAfter(time.Minute, false, false)
 		},
 		"the same retention is put": func(a *lostRetention) {
-			a.put(writer.Change{Retention: new(time.Hour)})
+			a.put(dataset.Change{Retention: new(time.Hour)})
 			a.expectAfter(time.Minute, false, false)
 		},
 		"it is confirmed": func(a *lostRetention) {
-			a.must(a.writer.ResumeRetention(a.Context(), a.id))
+			a.must(dataset.New(a.writer).ResumeRetention(a.Context(), a.id))
 			a.expectAfter(time.Minute, false, false)
 		},
 		"the dataset is dropped": func(a *lostRetention) {
-			a.must(a.writer.Drop(a.inEpoch(), a.id, ""))
-			a.put(writer.Change{})
+			a.must(dataset.New(a.writer).Drop(a.inEpoch(), a.id, ""))
+			a.put(dataset.Change{})
 			a.expectAfter(time.Minute, false, false)
 		},
 	} {
@@ -119,7 +120,7 @@ func TestARetentionThatMayBeStaleIsHeldUntilSomeoneEndsTheHold(t *testing.T) {
 			t.Run(fmt.Sprint(what, losers), func(t *testing.T) {
 				testLostRetention(t, shard.Width(len(losers)), losers, func(a *lostRetention) {
 					a.expectAfter(time.Hour, true, true)
-					a.put(writer.Change{Partitions: new(shard.Width(4))}) // says nothing of retention
+					a.put(dataset.Change{Partitions: new(shard.Width(4))}) // says nothing of retention
 					a.expectAfter(10*time.Minute, true, true)
 					end(a)
 				})

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -29,7 +30,7 @@ func TestADropFreesTheFieldNamesOfShardsThatHadLeft(t *testing.T) {
 				}
 			}
 			fill := func(width shard.Width, field string) {
-				must(c.Configure(ctx, id, writer.Change{Partitions: &width}))
+				must(dataset.New(c).Configure(ctx, id, dataset.Change{Partitions: &width}))
 				c := writer.New(c.Config)
 				for i := range 32 {
 					key := shard.KeyOf(fmt.Sprint(i))
@@ -56,15 +57,15 @@ func TestADropFreesTheFieldNamesOfShardsThatHadLeft(t *testing.T) {
 			workers := oneShard{T: t, config: Config{Name: "r", Members: []worker.Member{{Name: "r"}}, Log: logs, Blobs: store, Layout: layout}}
 			defer workers.startWorker()()
 			fill(4, "old")
-			must(c.Configure(ctx, id, writer.Change{Partitions: new(shard.Width(1))}))
-			must(c.Delete(ctx, id, writer.Deletion{Where: "time < '2100-01-01T00:00:00Z'"}))
+			must(dataset.New(c).Configure(ctx, id, dataset.Change{Partitions: new(shard.Width(1))}))
+			must(dataset.New(c).Delete(ctx, id, dataset.Deletion{Where: "time < '2100-01-01T00:00:00Z'"}))
 			time.Sleep(20 * time.Minute)
 			if s, err := c.Metadata(ctx, id); err != nil || s.Span != 1 {
 				t.Fatalf("the dataset is still on %d shards: %v", s.Span, err)
 			}
 			wantShardsWith("old", 4)
 
-			must(nil, c.Drop(ctx, id, ""))
+			must(nil, dataset.New(c).Drop(ctx, id, ""))
 			if namesake {
 				fill(2, "new")
 			}

@@ -28,6 +28,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/clock"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -106,7 +107,7 @@ type Node struct {
 	cfg     Config
 	timing  timing
 	worker  *worker.Worker
-	client  *writer.Client
+	client  *dataset.Client
 	logger  *slog.Logger
 	running atomic.Bool
 	// storeFull is set if the blob store had no room for the last checkpoint.
@@ -171,7 +172,7 @@ func New(cfg Config, logger *slog.Logger, reg prometheus.Registerer) *Node {
 	}
 	n := &Node{
 		cfg: cfg, timing: defaultTiming, logger: logger, thin: newThinQueue(), expiring: newThinQueue(),
-		client:      writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock, ClusterVersion: cfg.ClusterVersion}),
+		client:      dataset.New(writer.New(writer.Config{Log: cfg.Log, Blobs: cfg.Blobs, Layout: cfg.Layout, Now: cfg.Now, Clock: cfg.Clock, ClusterVersion: cfg.ClusterVersion})),
 		checkpoints: counter("shardlog_checkpoints_total", "Checkpoints committed."),
 		collected:   counter("shardlog_blobs_collected_total", "Blobs deleted, orphans included."),
 		orphans:     counter("shardlog_orphans_collected_total", "Blobs deleted that no record had committed."),
@@ -480,7 +481,7 @@ func (n *Node) purge(ctx context.Context, s logtypes.Shard, id shard.DatasetID) 
 			return n.restIfUnerased(c, err)
 		}
 	}
-	_, err := n.append(ctx, s, &shard.Purge{Dataset: id, Noted: n.isAtV3()})
+	_, err := n.append(ctx, s, &shard.Purge{Dataset: id, Noted: true})
 	return err
 }
 
@@ -494,5 +495,3 @@ func (n *Node) expire(ctx context.Context, s logtypes.Shard, id shard.DatasetID)
 
 // SetCordoned has other workers do this one's shards, or ends that.
 func (n *Node) SetCordoned(ctx context.Context, cordoned bool) { n.worker.SetCordoned(ctx, cordoned) }
-
-func (n *Node) isAtV3() bool { return n.client.ClusterVersion() >= version.V3 }

@@ -28,13 +28,13 @@ func TestOrphansAreKeptWhileAShardThatWentBackLacksABlock(t *testing.T) {
 	id, gone, orphan := shard.DatasetID{Tenant: 1, Name: "d"}, shard.BlobID{Era: 1}, shard.BlobID{Era: 2}
 	err := cmp.Or(
 		write(&shard.Data{Dataset: id, Batches: []shard.Batch{{}}, Block: shard.Upload{Blob: gone, Rows: 1}, KeyWindow: time.Hour}),
-		store.Put(ctx, orphan.Name(0), []byte("SLB")), logs.Lose(0, 1<<20), clusterOf(n.client).Reconcile(ctx), write(&shard.Release{}),
+		store.Put(ctx, orphan.Name(0), []byte("SLB")), logs.Lose(0, 1<<20), clusterOf(n.client.Client).Reconcile(ctx), write(&shard.Release{}),
 		write(&shard.DiscardGivenUp{Through: logtypes.StartOfHistory(2)}), n.collectOrphans(ctx, 0, []shard.BlobID{orphan}))
 	if err != nil || len(store.Names()) != 1 {
 		t.Fatalf("the store has %v: %v", store.Names(), err)
 	}
 
-	after, err := clusterOf(n.client).Aftermath(ctx)
+	after, err := clusterOf(n.client.Client).Aftermath(ctx)
 	err = cmp.Or(err,
 		write(&shard.Delete{Dataset: id, Epoch: after.Epoch, Where: "true", Covers: shard.Always, KeyWindow: time.Hour}),
 		n.collectOrphans(ctx, 0, []shard.BlobID{orphan}))
@@ -57,7 +57,7 @@ func TestBlocksThatOnlyGivenUpRecordsNameAreKept(t *testing.T) {
 	err := cmp.Or(
 		write(&shard.Mark{}), store.Put(ctx, block.Name(0), []byte("SLB")),
 		write(&shard.Data{Dataset: id, Batches: []shard.Batch{{}}, Block: shard.Upload{Blob: block, Rows: 1}, KeyWindow: time.Hour}),
-		logs.Lose(0, 1), clusterOf(n.client).Reconcile(ctx), write(&shard.Release{}), n.collectOrphans(ctx, 0, []shard.BlobID{block}))
+		logs.Lose(0, 1), clusterOf(n.client.Client).Reconcile(ctx), write(&shard.Release{}), n.collectOrphans(ctx, 0, []shard.BlobID{block}))
 	if err != nil || len(store.Names()) != 1 {
 		t.Errorf("the store has %v: %v", store.Names(), err)
 	}

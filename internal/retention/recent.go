@@ -146,7 +146,7 @@ func (n *Node) collectRecentOrphans(ctx context.Context, s logtypes.Shard, blobs
 	}
 	orphans := q.Orphans
 	if at.History() > 0 {
-		if lacks, err := clusterOf(n.client).LacksBlocks(ctx, s); lacks || err != nil {
+		if lacks, err := clusterOf(n.client.Client).LacksBlocks(ctx, s); lacks || err != nil {
 			return err
 		}
 	}

@@ -120,7 +120,7 @@ func TestTheSearchForRecentOrphansLeavesGivenUpBlocks(t *testing.T) {
 			t.Fatalf("before the recovery has ended, the store has %v: %v", store.Names(), err)
 		}
 
-		if err := clusterOf(n.client).Reconcile(ctx); err != nil {
+		if err := clusterOf(n.client.Client).Reconcile(ctx); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(orphanBound)

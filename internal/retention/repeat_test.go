@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 	"github.com/lanternwatch/shardlog/test/isolate"
@@ -17,7 +18,7 @@ func TestABackfillExpiresAfterRetentionIsLengthened(t *testing.T) {
 			s := newOneShard(t, nil)
 			defer s.startWorker()()
 			keep := func(retention time.Duration, ages ...time.Duration) {
-				_, err := s.writer.Configure(t.Context(), s.id, writer.Change{Retention: &retention})
+				_, err := dataset.New(s.writer).Configure(t.Context(), s.id, dataset.Change{Retention: &retention})
 				for i := 0; i < len(ages) && err == nil; i++ {
 					at := logtypes.TimeOf(time.Now().Add(-ages[i]))
 					_, err = s.writer.Save(t.Context(), s.id, 0, writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1, MinTime: at, MaxTime: at}, Batches: make([]shard.Batch, 1)})

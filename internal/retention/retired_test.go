@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -15,7 +16,7 @@ func TestADeleteThatLeavesNoGarbageIsErased(t *testing.T) {
 		a.retire(a.deleteWhere("a = 'c'", shard.Interval{}))
 		defer a.run(a.newWorker(logs, 0))()
 		time.Sleep(5 * time.Minute)
-		if left, err := a.writer.Unerased(t.Context(), a.id); len(left) > 0 || err != nil {
+		if left, err := dataset.New(a.writer).Unerased(t.Context(), a.id); len(left) > 0 || err != nil {
 			t.Errorf("the shard still has %v: %v", left, err)
 		}
 	})

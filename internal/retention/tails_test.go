@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/writer"
 )
@@ -26,7 +27,7 @@ func TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits(t *testing.T) {
 	remove := func(times int) func(*oneShard) error {
 		return func(s *oneShard) error {
 			for range times {
-				if _, err := s.writer.Delete(s.Context(), s.id, writer.Deletion{Where: "true", Force: true}); err != nil {
+				if _, err := dataset.New(s.writer).Delete(s.Context(), s.id, dataset.Deletion{Where: "true", Force: true}); err != nil {
 					return err
 				}
 			}
@@ -51,7 +52,7 @@ func TestATailsPinLastsMinutesUnlessErasureOrAFullStoreWaits(t *testing.T) {
 		},
 		"a replacement": replace,
 		"a short erase_within": func(s *oneShard) error {
-			_, err := s.writer.Configure(s.Context(), s.id, writer.Change{EraseWithin: new(shard.MinEraseWithin)})
+			_, err := dataset.New(s.writer).Configure(s.Context(), s.id, dataset.Change{EraseWithin: new(shard.MinEraseWithin)})
 			return err
 		},
 	} {

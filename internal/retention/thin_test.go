@@ -10,6 +10,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/log"
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -36,7 +37,7 @@ func quietShards(t *testing.T, shards shard.Width, eraseWithin time.Duration) (C
 	layout, store := shard.Layout{Shards: uint32(shards)}, blobtest.NewStore()
 	logs := logtest.New(func(s logtypes.Shard) log.Machine { return shard.NewMachine(layout, s) })
 	c := writer.New(writer.Config{Log: logs, Blobs: store, Layout: layout, KeyWindow: time.Minute})
-	if _, err := c.Configure(t.Context(), shard.DatasetID{Tenant: 1, Name: "d"}, writer.Change{Partitions: &shards, EraseWithin: &eraseWithin}); err != nil {
+	if _, err := dataset.New(c).Configure(t.Context(), shard.DatasetID{Tenant: 1, Name: "d"}, dataset.Change{Partitions: &shards, EraseWithin: &eraseWithin}); err != nil {
 		t.Fatal(err)
 	}
 	return Config{Name: "a", Members: []worker.Member{{Name: "a", Host: "a"}}, Log: logs, Blobs: laggingStore{Store: store}, Layout: layout}, func() (count int) {
@@ -96,7 +97,7 @@ func TestTheFirstRoundsOfNewShardsAreNotOverdue(t *testing.T) {
 		config.Log = marks
 		defer (&oneShard{T: t, config: config}).startWorker()()
 		time.Sleep(5 * time.Second)
-		if _, err := c.Configure(t.Context(), wideID, writer.Change{Partitions: new(shard.Width(wideShards))}); err != nil {
+		if _, err := dataset.New(c).Configure(t.Context(), wideID, dataset.Change{Partitions: new(shard.Width(wideShards))}); err != nil {
 			t.Fatal(err)
 		}
 		time.Sleep(15 * time.Second)
@@ -114,7 +115,7 @@ func TestTheFirstRoundsOfNewShardsAreNotOverdue(t *testing.T) {
 func TestRetentionDeletesQueueOnSlowLogsButNotPastTheirMinute(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		config, c := wideCluster()
-		_, err := c.Configure(t.Context(), wideID, writer.Change{Partitions: new(shard.Width(wideShards)), Retention: new(time.Hour)})
+		_, err := dataset.New(c).Configure(t.Context(), wideID, dataset.Change{Partitions: new(shard.Width(wideShards)), Retention: new(time.Hour)})
 		for i := 0; i < wideShards && err == nil; i++ {
 			key := shard.Key{0: byte(i), 15: 1}
 			block := writer.Block{Bytes: []byte("x"), Upload: shard.Upload{Rows: 1}, Batches: []shard.Batch{{Key: key}}}

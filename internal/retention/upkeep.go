@@ -110,7 +110,7 @@ type fullness struct {
 func (n *Node) refusesOthers(ctx context.Context) bool {
 	f := &n.fullness
 	f.Lock()
-	isDue := n.isAtV3() && time.Since(f.asked) >= n.timing.round/2
+	isDue := time.Since(f.asked) >= n.timing.round/2
 	if isDue {
 		f.asked = time.Now()
 	}
@@ -171,7 +171,7 @@ func (n *Node) checkpoint(ctx context.Context, s logtypes.Shard) error {
 		if err != nil {
 			return err
 		}
-		keys := shard.AskRecentKeys{Through: image.At, WithCalls: n.isAtV3()}
+		keys := shard.AskRecentKeys{Through: image.At, WithCalls: true}
 		if _, err := shard.Ask(ctx, n.cfg.Log, s, &keys); err != nil {
 			return err
 		}
@@ -346,7 +346,7 @@ func (n *Node) collectOrphans(ctx context.Context, s logtypes.Shard, blobs []sha
 	// A log that has gone back names none of the blocks into which its lost records merged its own.
 	// If those are gone, and no checkpoint could be found to say so, an orphan has their events' last copy.
 	if len(q.Orphans) > 0 && at.History() > 0 {
-		if lacks, err := clusterOf(n.client).LacksBlocks(ctx, s); lacks || err != nil {
+		if lacks, err := clusterOf(n.client.Client).LacksBlocks(ctx, s); lacks || err != nil {
 			return err
 		}
 	}

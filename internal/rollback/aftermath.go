@@ -89,13 +89,10 @@ func (c *Cluster) eachCatalog(ctx context.Context, visit func(*shard.Catalog)) e
 }
 
 // EndReplays ends an epoch's replay period in every shard.
-func (c *Cluster) EndReplays(ctx context.Context, e shard.Epoch) (err error) {
-	end := &shard.EndReplays{Epoch: e}
-	if c.hasV3() {
-		end.Now, err = c.now(ctx)
-	}
+func (c *Cluster) EndReplays(ctx context.Context, e shard.Epoch) error {
+	now, err := c.now(ctx)
 	if err == nil {
-		err = c.appendToAll(ctx, c.allShards(), end)
+		err = c.appendToAll(ctx, c.allShards(), &shard.EndReplays{Epoch: e, Now: now})
 	}
 	// The operator's next request must be known to have arrived after the end.
 	if err == nil && !beat.Sleep(ctx, idempotency.RepeatAfter) {

@@ -35,8 +35,6 @@ type Cluster struct {
 	ClusterVersion func() version.Cluster
 }
 
-func (c *Cluster) hasV3() bool { return c.ClusterVersion == nil || c.ClusterVersion() >= version.V3 }
-
 var errOvertaken = errors.New("overtaken by another recovery")
 
 // append is for a record that can fail only by being overtaken.

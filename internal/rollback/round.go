@@ -140,7 +140,7 @@ func (r *round) reconcile(ctx context.Context, d *plan.Dataset) error {
 	if err != nil {
 		return fmt.Errorf("dataset %v: %w", d.ID, err)
 	}
-	d.KeepsGaps = r.hasV3()
+	d.KeepsGaps = true
 	tables := d.SettleTables(keys)
 	steps := d.Steps(d.AfterLoss(home.Unreconciled), keys, func(s logtypes.Shard) []shard.Loss { return r.shards[s].LossesOf(d.ID) })
 	steps[shards[0]].Tables = tables
@@ -195,17 +195,13 @@ func (r *round) resume(ctx context.Context) error {
 		}
 	}
 	if len(unreconciled) > 0 {
-		begin := &shard.BeginEpoch{Round: r.number, Epoch: shard.EpochFrom(rand.Text()), KeyWindow: r.KeyWindow}
-		if r.hasV3() {
-			begin.Now = now
-		}
-		then(r.allShards(), begin)
+		then(r.allShards(), &shard.BeginEpoch{Round: r.number, Epoch: shard.EpochFrom(rand.Text()), KeyWindow: r.KeyWindow, Now: now})
 	}
 	then(unreconciled, &shard.HoldOrphans{Round: r.number, Now: now})
 	if version := blob.ListVersionOf(r.Blobs); version > 0 {
 		then(unreconciled, &shard.RequireList{Version: version}) // one may have been among the lost records
 	}
 	then(intact, &shard.Resume{Round: r.number})
-	then(unreconciled, &shard.Resume{Round: r.number, BoundsPlain: r.hasV3()})
+	then(unreconciled, &shard.Resume{Round: r.number, BoundsPlain: true})
 	return err
 }

@@ -131,7 +131,7 @@ func (r *round) take(ctx context.Context, p prospect) error {
 	rest = append(rest, trailer...)
 	for offset := 0; len(rest) > 0; {
 		size := min(len(rest), salvagePartBytes)
-		record := shard.Salvage{Round: r.number, Offset: uint64(offset), Part: rest[:size], KeepRetired: r.hasV3()}
+		record := shard.Salvage{Round: r.number, Offset: uint64(offset), Part: rest[:size], KeepRetired: true}
 		offset, rest = offset+size, rest[size:]
 		if len(rest) == 0 {
 			record.Digest = digest

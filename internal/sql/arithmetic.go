@@ -194,13 +194,13 @@ func ScaleBy(span value.Value, factor *big.Rat) value.Value {
 	scaled := func(n int64) *big.Rat { return new(big.Rat).Mul(big.NewRat(n, 1), factor) }
 	months, days := scaled(int64(span.Months())), scaled(span.Days())
 	// The fractions of the months and of the days make a further day if they add up to one.
-	spill := new(big.Rat).Add(fractionOf(days), daysOf(fractionOf(months)))
+	spill := new(big.Rat).Add(FractionOf(days), daysOf(FractionOf(months)))
 	wholeDays := new(big.Int).Add(TruncRat(days), TruncRat(spill))
 	return WithDays(intervalOf(months, scaled(span.Nanos())), wholeDays.Int64())
 }
 
-// fractionOf returns what is left of r without its whole part.
-func fractionOf(r *big.Rat) *big.Rat { return new(big.Rat).Sub(r, new(big.Rat).SetInt(TruncRat(r))) }
+// FractionOf returns what is left of r without its whole part.
+func FractionOf(r *big.Rat) *big.Rat { return new(big.Rat).Sub(r, new(big.Rat).SetInt(TruncRat(r))) }
 
 // daysOf counts 30 days to the month.
 func daysOf(months *big.Rat) *big.Rat { return new(big.Rat).Mul(months, big.NewRat(30, 1)) }
@@ -211,7 +211,7 @@ func intervalOf(months, nanos *big.Rat) value.Value {
 	if !whole.IsInt64() {
 		return value.Null
 	}
-	spill := daysOf(fractionOf(months))
+	spill := daysOf(FractionOf(months))
 	spill.Mul(spill, big.NewRat(value.Day, 1))
 	return MakeInterval(whole.Int64(), FromBig(RoundRat(spill.Add(spill, nanos))))
 }
@@ -239,3 +239,7 @@ func FromGoTime(t time.Time) value.Value {
 func DaysInMonth(year int, month time.Month) int {
 	return time.Date(year, month+1, 0, 0, 0, 0, 0, time.UTC).Day()
 }
+
+// DecimalNames name the calls that stand for operators on numerics.
+var DecimalNames = [...]string{OpAdd: "decimal_add", OpSub: "decimal_subtract", OpMul: "decimal_multiply",
+	OpDiv: "decimal_divide", OpMod: "decimal_modulo"}

@@ -5,6 +5,7 @@
 //
 //	parse      text to a tree with its names resolved, within bounds on time and memory
 //	functions  what each function, operator and cast computes from values
+//	legacy     the same for the frozen dialects of stored deletes
 //	bind       a tree's expressions to typed ones, with their constants folded
 //	planner    a SELECT over one dataset to a Plan, and a delete to a Condition
 //	inspect    what rules, backtests and deletes ask of a text, with no fields known

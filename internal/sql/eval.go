@@ -55,8 +55,8 @@ func (e *Expr) eval(row []value.Value, w *Warnings, m *Meter) value.Value {
 		a, b := e.Args[0].eval(row, w, m), e.Args[1].eval(row, w, m)
 		return e.calculate(a, b, w, m)
 	}
-	if e.Fn == WithAllDigits {
-		return e.Args[0].evalWithAllDigits(row, w, m)
+	if e.Fn != nil && e.Fn.EvalLazily != nil {
+		return e.Fn.EvalLazily(e.Args[0], row, w, m)
 	}
 	if e.Fn == UnlessWarned {
 		var raised Warnings
@@ -103,7 +103,7 @@ func (e *Expr) evalArgs(args, row []value.Value, w *Warnings, m *Meter) bool {
 		}
 	}
 	m.release(held)
-	if allowed && m.Spend(nodeWork+byteWork*bytes) {
+	if allowed && m.Spend(NodeWork+byteWork*bytes) {
 		return true
 	}
 	*w |= TooLarge

@@ -25,6 +25,8 @@ type Function struct {
 	Eval     EvalFunc
 	// EvalChecked is in place of Eval where the result does not tell what went wrong.
 	EvalChecked func(a, b, c value.Value) (value.Value, Problem)
+	// EvalLazily is in place of Eval for a function that evaluates its one argument itself.
+	EvalLazily func(arg *Expr, row []value.Value, w *Warnings, m *Meter) value.Value
 	// Check, if set, returns the general warnings that a result calls for.
 	Check ResultCheck
 	// Declares, if set, gives the result's declared type.

@@ -155,7 +155,7 @@ func ReadInterval(s string, d Dialect) value.Value {
 			termMonths.SetInt(RoundRat(termMonths))
 		}
 		months.Add(months, termMonths)
-		days.Add(days, TruncRat(daysOf(fractionOf(termMonths))))
+		days.Add(days, TruncRat(daysOf(FractionOf(termMonths))))
 		days.Add(days, TruncRat(new(big.Rat).Mul(n, big.NewRat(u.Nanos/value.Day, 1))))
 		nanos.Add(nanos, n.Mul(n, big.NewRat(u.Nanos, 1)))
 	}

@@ -15,8 +15,8 @@ import (
 const (
 	// pauseEvery is the work between two looks at the context.
 	pauseEvery = 1 << 19
-	// nodeWork is that of one operator or call, and byteWork that of each byte that a call reads or writes.
-	nodeWork, byteWork = 16, 4
+	// NodeWork is that of one operator or call, and byteWork that of each byte that a call reads or writes.
+	NodeWork, byteWork = 16, 4
 	// maxHeldBytes bounds the strings that one evaluation has built and not yet used.
 	// A process with little memory allows less, down to leastHeldBytes.
 	maxHeldBytes, leastHeldBytes = 16 << 20, 2 << 20

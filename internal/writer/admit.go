@@ -217,8 +217,9 @@ func (c *Client) admitBesideOthers(ctx context.Context, tenant shard.TenantID, c
 	return nil
 }
 
-// admitChange checks a change of settings, and charges it to the tenant's rate if it is costly.
-func (c *Client) admitChange(ctx context.Context, id shard.DatasetID, s shard.Metadata, to shard.Width) (*claim, error) {
+// AdmitChange checks a change of settings, and charges it to the tenant's rate if it is costly.
+// end must be called once the change has a verdict, or will not be sent.
+func (c *Client) AdmitChange(ctx context.Context, id shard.DatasetID, s shard.Metadata, to shard.Width) (end func(), _ error) {
 	cl := &claim{dataset: id.Name, creates: !s.Exists, span: c.Layout.Span(to)}
 	if cl.creates || cl.span > s.Span {
 		err := c.admit(ctx, id.Tenant, cl)
@@ -235,7 +236,7 @@ func (c *Client) admitChange(ctx context.Context, id shard.DatasetID, s shard.Me
 			return nil, err
 		}
 	}
-	return cl, nil
+	return cl.end, nil
 }
 
 // admit returns a apierr.QuotaExceeded unless the claim fits. It refuses only on

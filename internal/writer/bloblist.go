@@ -26,15 +26,15 @@ func (c *Client) ListVersion() logtypes.Position { return blob.ListVersionOf(c.B
 // RequireList has every shard refuse blobs that were put by a list of members from before a version.
 // After an error some shards may still take them, so call it again.
 func (c *Client) RequireList(ctx context.Context, version logtypes.Position) error {
-	return forEach(make([]struct{}, c.Layout.Shards), func(s int, _ struct{}) error {
-		return c.step(ctx, logtypes.Shard(s), &shard.RequireList{Version: version})
+	return ForEach(make([]struct{}, c.Layout.Shards), func(s int, _ struct{}) error {
+		return c.Step(ctx, logtypes.Shard(s), &shard.RequireList{Version: version})
 	})
 }
 
 // RequiredList returns the highest version that any shard requires.
 func (c *Client) RequiredList(ctx context.Context) (logtypes.Position, error) {
 	versions := make([]logtypes.Position, c.Layout.Shards)
-	err := forEach(make([]struct{}, c.Layout.Shards), func(s int, _ struct{}) error {
+	err := ForEach(make([]struct{}, c.Layout.Shards), func(s int, _ struct{}) error {
 		var q shard.AskRequiredList
 		_, err := shard.Ask(ctx, c.Log, logtypes.Shard(s), &q)
 		versions[s] = q.Version

@@ -18,7 +18,7 @@ func (c *Client) Date(ctx context.Context) (idempotency.Date, error) {
 	return c.Clock.Date(ctx, clock.LifeFor(c.KeyWindow))
 }
 
-func (c *Client) askCall(ctx context.Context, at logtypes.Shard, call shard.Call) (shard.AskCall, logtypes.Position, error) {
+func (c *Client) AskCall(ctx context.Context, at logtypes.Shard, call shard.Call) (shard.AskCall, logtypes.Position, error) {
 	q := shard.AskCall{Call: call}
 	position, err := shard.Ask(ctx, c.Log, at, &q)
 	return q, position, err
@@ -29,7 +29,7 @@ func (c *Client) dateCall(ctx context.Context, at logtypes.Shard, describe func(
 	date, refusal := c.Clock.DateOfCall(ctx, clock.LifeFor(c.KeyWindow))
 	call := describe(date, clock.ArrivalOf(ctx).Key)
 	if apierr.Is(refusal, apierr.KeyExpired) {
-		if q, _, err := c.askCall(ctx, at, call); err != nil || q.Known {
+		if q, _, err := c.AskCall(ctx, at, call); err != nil || q.Known {
 			return call, err
 		}
 	}
@@ -49,17 +49,12 @@ func (c *Client) BeginCall(ctx context.Context, at logtypes.Shard, tenant shard.
 	return call.WithContent(content, baseline).Setting(sets), err
 }
 
-// callOn is BeginCall for a change of a dataset's settings, or its drop.
-func (c *Client) callOn(ctx context.Context, id shard.DatasetID, content string, sets idempotency.Aspects) (shard.Call, error) {
-	return c.BeginCall(ctx, c.Layout.Home(id), id.Tenant, "dataset", id.Name, content, sets)
-}
-
 // UnlessSucceeded returns a call's refusal, unless another try under its key has succeeded.
 func (c *Client) UnlessSucceeded(ctx context.Context, at logtypes.Shard, call shard.Call, refusal error) error {
 	if call.Key == (shard.Key{}) {
 		return refusal
 	}
-	if q, _, err := c.askCall(ctx, at, call); err != nil || q.Succeeded {
+	if q, _, err := c.AskCall(ctx, at, call); err != nil || q.Succeeded {
 		return err
 	}
 	return refusal
@@ -71,7 +66,7 @@ func (c *Client) AwaitKeyless(ctx context.Context, at logtypes.Shard, call *shar
 	if call.Earliest == 0 {
 		return 0, nil
 	}
-	q, position, err := c.askCall(ctx, at, *call)
+	q, position, err := c.AskCall(ctx, at, *call)
 	call.Heed(q.History, changes)
 	wait := call.WaitToChange(q.History, changes)
 	if changes == 0 {
@@ -86,31 +81,6 @@ func (c *Client) AwaitKeyless(ctx context.Context, at logtypes.Shard, call *shar
 	return position, err
 }
 
-// awaitKeyless is AwaitKeyless for a call that will change a dataset.
-func (c *Client) awaitKeyless(ctx context.Context, id shard.DatasetID, call *shard.Call, changes idempotency.Aspects, mayWait bool) (waited bool, err error) {
-	before := call.Waited
-	_, err = c.AwaitKeyless(ctx, c.Layout.Home(id), call, changes, mayWait)
-	return call.Waited > before, err
-}
-
-// noteJobDone is noteCall for a call that has found the dataset as it wants it, with those settings.
-// It returns errOvertaken if the call must look again.
-func (c *Client) noteJobDone(ctx context.Context, id shard.DatasetID, call *shard.Call, found shard.Settings, missing, outwaited bool) error {
-	if call.Sets.Named() == 0 {
-		return c.noteCall(ctx, id, *call, missing)
-	}
-	waited := call.Waited
-	confirms, err := c.AwaitKeyless(ctx, c.Layout.Home(id), call, 0, !outwaited)
-	if err != nil || call.Waited != waited {
-		return cmp.Or(err, errOvertaken)
-	}
-	// Concurrent calls are forgotten with the next change, which may be the first try itself.
-	if now, err := c.Metadata(ctx, id); err != nil || now.Settings != found {
-		return cmp.Or(err, errOvertaken)
-	}
-	return c.stepOfCall(ctx, id, &shard.NoteCall{Call: *call, Missing: missing, Confirms: confirms})
-}
-
 // RefusalOfCall returns the error for a verdict that ends a call, or nil. missing is that for a target that does not exist.
 func RefusalOfCall(o shard.Outcome, missing error) error {
 	switch o {
@@ -122,24 +92,6 @@ func RefusalOfCall(o shard.Outcome, missing error) error {
 		return apierr.New(apierr.KeyReused, "this key was used for another change")
 	}
 	return nil
-}
-
-// outwait makes a call overtake all tries that arrived before it: see clock.Outwait.
-func (c *Client) outwait(ctx context.Context, call *shard.Call) error {
-	ctx, err := c.Clock.Outwait(ctx)
-	if err != nil {
-		return err
-	}
-	// This wait takes the place of a shorter one.
-	call.Earliest, call.Latest, call.Waited = call.Earliest.Add(-call.Waited), call.Latest.Add(-call.Waited), 0
-	date, err := c.Date(ctx)
-	call.Latest = max(call.Latest, date.Latest)
-	// Its key or its baseline tells this call's repeat, so it may count as arriving only now, as if the network
-	// had held it up. Otherwise any call that came during the wait would overtake it, at every try.
-	if call.Key != (shard.Key{}) || call.Baseline != (idempotency.Baseline{}) {
-		call.Earliest = call.Earliest.Add(idempotency.RepeatAfter)
-	}
-	return err
 }
 
 // AppendCall is Append for a record that has a Call, which it may change. A try that is overtaken
@@ -156,29 +108,17 @@ func (c *Client) AppendCall(ctx context.Context, to logtypes.Shard, r shard.Reco
 	return result, err
 }
 
-// noteCall has the home shard remember a call that found nothing to change, so that an
-// earlier try of it will change nothing either. missing says that there was no dataset.
-func (c *Client) noteCall(ctx context.Context, id shard.DatasetID, call shard.Call, missing bool) error {
-	if call == (shard.Call{}) && missing {
-		return notFound(id)
-	}
-	if call == (shard.Call{}) {
-		return nil
-	}
-	return c.stepOfCall(ctx, id, &shard.NoteCall{Call: call, Missing: missing})
-}
-
-// noteRefusedChange voids the earlier tries of a change that a quota has refused, since they may have passed it.
+// NoteRefusedChange voids the earlier tries of a change that a quota has refused, since they may have passed it.
 // The key stays free, so only its arrival tells them. A wait may have moved theirs as far as it has moved
 // this one's, so the note waits that long too, and then until their order is beyond doubt.
-func (c *Client) noteRefusedChange(ctx context.Context, id shard.DatasetID, call shard.Call, outwaited bool) error {
+func (c *Client) NoteRefusedChange(ctx context.Context, id shard.DatasetID, call shard.Call, outwaited bool) error {
 	if outwaited {
 		call.Waited = idempotency.RepeatAfter
 	}
 	return c.noteRefusedIn(ctx, []logtypes.Shard{c.Layout.Home(id)}, call)
 }
 
-// noteRefusedIn is noteRefusedChange for all the shards that may judge a call.
+// noteRefusedIn is NoteRefusedChange for all the shards that may judge a call.
 func (c *Client) noteRefusedIn(ctx context.Context, shards []logtypes.Shard, call shard.Call) error {
 	date, err := c.Date(ctx)
 	if err != nil || date.Earliest == 0 {
@@ -187,12 +127,12 @@ func (c *Client) noteRefusedIn(ctx context.Context, shards []logtypes.Shard, cal
 	if err := clock.Postpone(ctx, &date, call.Waited+idempotency.RepeatAfter); err != nil {
 		return err
 	}
-	return c.noteArrival(ctx, shards, shard.Call{Date: date, Target: call.Target, Identical: call.Identical})
+	return c.NoteArrival(ctx, shards, shard.Call{Date: date, Target: call.Target, Identical: call.Identical})
 }
 
-// noteArrival has shards remember a call that has no key.
-func (c *Client) noteArrival(ctx context.Context, shards []logtypes.Shard, call shard.Call) error {
-	return forEach(shards, func(_ int, to logtypes.Shard) error {
+// NoteArrival has shards remember a call that has no key.
+func (c *Client) NoteArrival(ctx context.Context, shards []logtypes.Shard, call shard.Call) error {
+	return ForEach(shards, func(_ int, to logtypes.Shard) error {
 		result, err := c.AppendCall(ctx, to, &shard.NoteCall{Call: call})
 		if err == nil && result.Outcome != shard.Applied {
 			return clock.ErrLate
@@ -209,7 +149,7 @@ func (c *Client) Shed(ctx context.Context, id shard.DatasetID, refusal error) er
 
 // ShedIn is Shed for a call that is one record, in one of some shards. call.Waited is the most that an earlier try may have waited.
 func (c *Client) ShedIn(ctx context.Context, tenant shard.TenantID, shards []logtypes.Shard, call shard.Call, refusal error) error {
-	if err := c.admitVoids(tenant, len(shards)); err != nil {
+	if err := c.AdmitVoids(tenant, len(shards)); err != nil {
 		return err
 	}
 	return cmp.Or(c.noteRefusedIn(ctx, shards, call), refusal)
@@ -220,36 +160,13 @@ func (c *Client) shed(ctx context.Context, id shard.DatasetID, kind string, refu
 	if err != nil || date.Earliest == 0 {
 		return cmp.Or(err, refusal)
 	}
-	if err := c.admitVoids(id.Tenant, 1); err != nil {
+	if err := c.AdmitVoids(id.Tenant, 1); err != nil {
 		return err
 	}
 	// The note has no key, which would be kept for an hour. And there is no telling here whether an earlier try has waited.
-	if err := c.noteRefusedChange(ctx, id, shard.NewCall(date, id.Tenant, kind, id.Name, "", ""), true); err != nil {
+	if err := c.NoteRefusedChange(ctx, id, shard.NewCall(date, id.Tenant, kind, id.Name, "", ""), true); err != nil {
 		return err
 	}
 	_, err = c.Converge(ctx, id) // one that got in before the note is finished
 	return cmp.Or(err, refusal)
-}
-
-// unlessMade returns a call's refusal, unless another try under its key has succeeded. That one may
-// only have begun its work. So it is finished here, or a drop would go on to take batches from after its answer.
-func (c *Client) unlessMade(ctx context.Context, id shard.DatasetID, call shard.Call, refusal error) (shard.Metadata, error) {
-	if err := c.UnlessSucceeded(ctx, c.Layout.Home(id), call, refusal); err != nil {
-		return shard.Metadata{}, err
-	}
-	return c.Converge(ctx, id)
-}
-
-// stepOfCall is step for a record that has a Call. If an earlier try has made that call, it succeeds and changes nothing.
-func (c *Client) stepOfCall(ctx context.Context, id shard.DatasetID, r shard.Record) error {
-	result, err := c.AppendCall(ctx, c.Layout.Home(id), r)
-	_, isNote := r.(*shard.NoteCall)
-	switch {
-	case err == nil && result.Outcome == shard.Applied && result.First != 0 && isNote:
-		_, err = c.Converge(ctx, id) // that try may have begun its work since this one looked
-		return err
-	case err != nil || result.Outcome == shard.Applied:
-		return err
-	}
-	return cmp.Or(RefusalOfCall(result.Outcome, notFound(id)), errOvertaken)
 }

@@ -48,24 +48,3 @@ func (c *Client) admitKeys(ctx context.Context, tenant shard.TenantID, to logtyp
 	}
 	return capacity.CheckNode(keys * shard.KeyBytes)
 }
-
-// admitDeleteBesideOthers returns a shard.ErrNoCapacity unless a shard and its log node have room for a delete.
-//
-// From half of the shard's bound on, it brings forward the erasure of whichever tenant has the most
-// waiting there. That one may have gone quiet, and would keep the room from the others for a week.
-func (c *Client) admitDeleteBesideOthers(ctx context.Context, tenant shard.TenantID, at logtypes.Shard, bytes int64) error {
-	if c.ShardDeleteBytes == 0 {
-		return nil
-	}
-	capacity := shard.Capacity(ctx, c.Log, at, tenant, shard.StockDeletes)
-	err := capacity.CheckDeletes(bytes, c.ShardDeleteBytes)
-	if err == nil {
-		err = capacity.CheckNode(bytes)
-	}
-	filling := capacity.Deletes.All > c.ShardDeleteBytes/2 && capacity.Deletes.Others > c.ShardDeleteBytes/8
-	if capacity.Fullest != 0 && (err != nil || filling) {
-		// If this fails, the next delete tries again.
-		_, _ = c.Append(ctx, at, &shard.Hasten{Dataset: shard.DatasetID{Tenant: capacity.Fullest}, WholeTenant: true})
-	}
-	return err
-}

@@ -126,7 +126,7 @@ func (c *Client) eachHolder(ctx context.Context, id shard.DatasetID, events []sh
 		return err
 	}
 	var mu sync.Mutex
-	return forEach(rivals, func(_ int, rival shard.HeldEvents) error {
+	return ForEach(rivals, func(_ int, rival shard.HeldEvents) error {
 		holder, err := c.finalHolder(ctx, id, rival.Claimant, try, stopAt)
 		if err != nil {
 			return err
@@ -179,7 +179,7 @@ func (c *Client) lostEvents(ctx context.Context, id shard.DatasetID, own *Holder
 	}
 	var mu sync.Mutex
 	lost := map[shard.EventID]bool{}
-	err = forEach(unsaved, func(_ int, rival shard.HeldEvents) error {
+	err = ForEach(unsaved, func(_ int, rival shard.HeldEvents) error {
 		if !rival.KeyWasNew && rival.Blob.Era.Start() > own.Kept { // It met no claim, so the one that own relied on was gone.
 			return nil
 		}
@@ -255,7 +255,7 @@ func (c *Client) ResolveClaims(ctx context.Context, id shard.DatasetID, try idem
 		return err
 	}
 	claims.leaveOutForgotten(isLandmark)
-	return forEach(stopped, func(_ int, rival shard.Claimant) error { return c.note(ctx, id, stoppedKey(rival)) })
+	return ForEach(stopped, func(_ int, rival shard.Claimant) error { return c.note(ctx, id, stoppedKey(rival)) })
 }
 
 // leaveOutForgotten takes the unclaimed events near those of a thinned claim for the ones that it has forgotten. They are then Untraced.

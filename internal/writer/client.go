@@ -1,6 +1,5 @@
-// Package writer writes to shard logs. It holds the protocols that take more
-// than one record: saving a block, deleting across shards, changing settings and
-// width, and dropping. Every step is safe to repeat and any node can finish
+// Package writer saves blocks in shard logs, and finishes any change of settings or drop that a batch has to wait for.
+// Package dataset begins those changes, and deletes. Every step is safe to repeat and any node can finish
 // what another began, so nothing here needs to survive a crash.
 package writer
 
@@ -25,9 +24,12 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// fanOut bounds the calls that one operation has in flight. It is wide because
+// FanOut bounds the calls that one operation has in flight. It is wide because
 // the log batches them, and batches wait while 8,192 shards are opened.
-const fanOut = 1024
+const FanOut = 1024
+
+// WideShards is the width from which one call to all of a dataset's shards is a load on the logs by itself.
+const WideShards = 64
 
 // Config is what a Client needs.
 type Config struct {
@@ -35,8 +37,6 @@ type Config struct {
 	Blobs     blob.Store
 	Layout    shard.Layout
 	KeyWindow time.Duration
-	// Search is DefaultSearch unless it is set.
-	Search SearchPolicy
 	// Now stands in for the log's time until a stamp has been seen.
 	Now func() time.Time
 	// Clock, if set, gives the agreed time. Without it requests are not dated.
@@ -48,8 +48,6 @@ type Config struct {
 	Rates  *quota.Rates
 	// ShardFieldBytes, if set with Limits, bounds the field names of all tenants together in one shard.
 	ShardFieldBytes int64
-	// ShardDeleteBytes, if set, does so for the deletes that await erasure.
-	ShardDeleteBytes int64
 	// AcquirePlanner, if set, waits for a processor on which to plan a delete's condition.
 	AcquirePlanner func(context.Context, shard.TenantID) (done func(), err error)
 }
@@ -82,9 +80,6 @@ type seenStamp struct {
 
 // New returns a client that has no background work until it is used.
 func New(cfg Config) *Client {
-	if cfg.Search == (SearchPolicy{}) {
-		cfg.Search = DefaultSearch
-	}
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
@@ -239,7 +234,7 @@ func (c *Client) List(ctx context.Context, tenant shard.TenantID) ([]string, err
 		return nil, err
 	}
 	exists := make([]bool, len(q.Names))
-	err := forEach(q.Names, func(i int, name string) error {
+	err := ForEach(q.Names, func(i int, name string) error {
 		s, err := c.Metadata(ctx, shard.DatasetID{Tenant: tenant, Name: name})
 		exists[i] = s.Exists
 		return err
@@ -256,29 +251,29 @@ func (c *Client) List(ctx context.Context, tenant shard.TenantID) ([]string, err
 	return names, nil
 }
 
-// enlist comes before creation, so that no dataset exists unlisted.
-func (c *Client) enlist(ctx context.Context, id shard.DatasetID) error {
+// Enlist comes before creation, so that no dataset exists unlisted.
+func (c *Client) Enlist(ctx context.Context, id shard.DatasetID) error {
 	_, err := c.Append(ctx, c.Layout.Directory(id.Tenant), &shard.Enlist{Dataset: id})
 	return err
 }
 
-// errOvertaken means that another node has moved on. Read the state again.
-var errOvertaken = errors.New("overtaken by another change")
+// ErrOvertaken means that another node has moved on. Read the state again.
+var ErrOvertaken = errors.New("overtaken by another change")
 
-// step appends a record that can fail only by being overtaken.
-func (c *Client) step(ctx context.Context, to logtypes.Shard, r shard.Record) error {
+// Step appends a record that can fail only by being overtaken.
+func (c *Client) Step(ctx context.Context, to logtypes.Shard, r shard.Record) error {
 	result, err := c.Append(ctx, to, r)
 	if err == nil && result.Outcome != shard.Applied {
-		return errOvertaken
+		return ErrOvertaken
 	}
 	return err
 }
 
-// forEach tries every item even if some fail: one dead shard should not hold
+// ForEach tries every item even if some fail: one dead shard should not hold
 // up the work on the others.
-func forEach[T any](items []T, do func(int, T) error) error {
+func ForEach[T any](items []T, do func(int, T) error) error {
 	var g errgroup.Group
-	g.SetLimit(fanOut)
+	g.SetLimit(FanOut)
 	for i, item := range items {
 		g.Go(func() error { return do(i, item) })
 	}

@@ -60,32 +60,10 @@ func CheckReplay(ctx context.Context, guard shard.ReplayGuard, arrival idempoten
 	return nil
 }
 
-// checkEpoch refuses a delete or a drop that the home would refuse if it did not recognize it. That comes
-// before other checks: a sender takes "no such dataset" as the end of the matter, and the dataset may yet be replayed.
-// charge, if set, bounds the names of absent datasets that a tenant has shards remember.
-func (c *Client) checkEpoch(ctx context.Context, id shard.DatasetID, charge func() error) (shard.ReplayGuard, error) {
-	home, err := c.guardOf(ctx, id)
-	if err != nil || !home.Active {
-		return home, err
-	}
-	if NamedEpoch(ctx) != home.Epoch {
-		return home, epochRequired(home.Epoch, removalHarm)
-	}
-	s, err := c.Metadata(ctx, id)
-	if err == nil && !s.Exists && charge != nil {
-		err = charge()
-	}
-	if err != nil || s.Exists {
-		return home, err
-	}
-	_, err = c.Append(ctx, c.Layout.Home(id), &shard.NoteRemoval{Dataset: id, Epoch: home.Epoch})
-	return home, err
-}
-
 // epochForCopy is for the copy of a delete that a shard has refused. Periods end a little apart, so if the
 // home has taken the delete as new since the rollback, the others must finish it. If not, the shard may have lost it.
 func (c *Client) epochForCopy(ctx context.Context, record *shard.Delete) (shard.Epoch, error) {
-	home, err := c.guardOf(ctx, record.Dataset)
+	home, err := c.GuardOf(ctx, record.Dataset)
 	if err != nil || record.Origin > home.Began {
 		return home.Epoch, err
 	}
@@ -123,7 +101,7 @@ func (c *Client) clearance(ctx context.Context, id shard.DatasetID, k *knowledge
 	}
 	matches := s.matchesAll
 	if !matches && len(s.criteria) > 0 {
-		err = c.planning(ctx, id.Tenant, func() error {
+		err = c.Planning(ctx, id.Tenant, func() error {
 			rows, err := s.matches(ctx, b)
 			matches = len(rows) > 0
 			return err
@@ -170,7 +148,7 @@ func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, e
 	shards, inHome := c.Layout.ReadSet(id, home.Extent), slices.Sorted(maps.Keys(deletes))
 	answers, positions := make([]shard.AskConditions, len(shards)), make([]logtypes.Position, len(shards))
 	answers[0], positions[0] = home, homeAt
-	err = forEach(shards[1:], func(i int, at logtypes.Shard) (err error) {
+	err = ForEach(shards[1:], func(i int, at logtypes.Shard) (err error) {
 		answers[i+1] = shard.AskConditions{Dataset: id, Except: inHome}
 		positions[i+1], err = shard.Ask(ctx, c.Log, at, &answers[i+1])
 		return err
@@ -191,7 +169,7 @@ func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, e
 	}
 	s.matchesAll = s.matchesAll || slices.ContainsFunc(erased, func(origin logtypes.Position) bool { return deletes[origin].Origin == 0 })
 	if !s.matchesAll && len(s.guarded) > 0 && len(deletes) > 0 {
-		err = c.planning(ctx, id.Tenant, func() error {
+		err = c.Planning(ctx, id.Tenant, func() error {
 			for _, d := range deletes {
 				if err := s.add(d); err != nil {
 					return err
@@ -206,7 +184,7 @@ func (c *Client) readScreen(ctx context.Context, id shard.DatasetID) (*screen, e
 }
 
 func (s *screen) add(d shard.Predicate) error {
-	condition, err := parseCondition(d.Where, d.Meaning)
+	condition, err := ParseCondition(d.Where, d.Meaning)
 	if err != nil {
 		return fmt.Errorf("this node cannot read the delete at %d: %v", cmp.Or(d.Origin, d.Position), err) // not %w: it is not the sender's fault
 	}
@@ -289,4 +267,26 @@ func (b wholeBlock) Column(i int) (_ *block.Column, err error) {
 		b.decoded[i], err = b.header.Decode(i, b.data[info.Offset:][:info.Length])
 	}
 	return b.decoded[i], err
+}
+
+// CheckEpoch refuses a delete or a drop that the home would refuse if it did not recognize it. That comes
+// before other checks: a sender takes "no such dataset" as the end of the matter, and the dataset may yet be replayed.
+// charge, if set, bounds the names of absent datasets that a tenant has shards remember.
+func (c *Client) CheckEpoch(ctx context.Context, id shard.DatasetID, charge func() error) (shard.ReplayGuard, error) {
+	home, err := c.GuardOf(ctx, id)
+	if err != nil || !home.Active {
+		return home, err
+	}
+	if NamedEpoch(ctx) != home.Epoch {
+		return home, epochRequired(home.Epoch, removalHarm)
+	}
+	s, err := c.Metadata(ctx, id)
+	if err == nil && !s.Exists && charge != nil {
+		err = charge()
+	}
+	if err != nil || s.Exists {
+		return home, err
+	}
+	_, err = c.Append(ctx, c.Layout.Home(id), &shard.NoteRemoval{Dataset: id, Epoch: home.Epoch})
+	return home, err
 }

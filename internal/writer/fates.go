@@ -268,7 +268,7 @@ func (r *repeat) applyDeletes(ctx context.Context, holders []*Holder) (doubted m
 
 func (r *repeat) rowsTakenBy(ctx context.Context, d shard.Predicate) (rows []uint32, isTimed bool, _ error) {
 	var s screen
-	err := r.planning(ctx, r.id.Tenant, func() (err error) {
+	err := r.Planning(ctx, r.id.Tenant, func() (err error) {
 		if err := s.add(d); err != nil {
 			return err
 		}
@@ -319,7 +319,7 @@ func (r *repeat) markLost(ctx context.Context) error {
 	if !slices.Contains(r.fates, Untraced) {
 		return nil
 	}
-	if guard, err := r.guardOf(ctx, r.id); err != nil || !guard.Active {
+	if guard, err := r.GuardOf(ctx, r.id); err != nil || !guard.Active {
 		return err
 	}
 	deletes, err := r.readScreen(ctx, r.id)
@@ -336,7 +336,7 @@ func (r *repeat) markLost(ctx context.Context) error {
 			wanted[row] = r.asSaved(prints[row], 0)
 		}
 	}
-	err = r.planning(ctx, r.id.Tenant, func() error {
+	err = r.Planning(ctx, r.id.Tenant, func() error {
 		rows, err := deletes.matches(ctx, r.block)
 		for _, row := range rows {
 			delete(wanted, int(row))

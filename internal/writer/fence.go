@@ -50,7 +50,7 @@ func (f *fence) raise(ctx context.Context) error {
 			return err
 		}
 		if f.pace.slowest() > 0 { // it has waited, maybe for another try under its key
-			if q, _, err := f.askCall(ctx, f.Layout.Home(f.id), f.call); err != nil || q.Known {
+			if q, _, err := f.AskCall(ctx, f.Layout.Home(f.id), f.call); err != nil || q.Known {
 				return err
 			}
 		}
@@ -63,7 +63,7 @@ func (f *fence) raise(ctx context.Context) error {
 		if err == nil && f.lease(needed) > max(HelpAfter(s.Span), s.Settings.FenceLease)*3/2 { // that append has shown the log to be slow
 			err = f.bar(ctx, &s, needed)
 		}
-		if err != nil && !errors.Is(err, errOvertaken) {
+		if err != nil && !errors.Is(err, ErrOvertaken) {
 			return err
 		}
 	}
@@ -81,7 +81,7 @@ func (f *fence) bar(ctx context.Context, s *shard.Metadata, needed time.Duration
 		s.Settings.FenceLease = lease
 	}
 	f.pace.allow(helpTimeout) // the home has just answered, but nothing may yet tell how slow its disks are
-	return f.step(ctx, f.Layout.Home(f.id), &shard.Configure{Dataset: f.id, Settings: s.Settings, Width: s.Route.To})
+	return f.Step(ctx, f.Layout.Home(f.id), &shard.Configure{Dataset: f.id, Settings: s.Settings, Width: s.Route.To})
 }
 
 // abandon is for a call that has not committed. If it fails, a batch that meets the fence lifts it, or a retention node.
@@ -101,9 +101,9 @@ func (c *Client) LiftFence(ctx context.Context, id shard.DatasetID, version uint
 	s, err := c.Metadata(ctx, id)
 	if err == nil && s.Exists && s.Settings.BarsBatches && !s.Settings.Dropping && s.Settings.Version <= version {
 		s.Settings.Version, s.Settings.BarsBatches, s.Settings.FenceLease = s.Settings.Version+1, false, 0
-		err = c.step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To})
+		err = c.Step(ctx, c.Layout.Home(id), &shard.Configure{Dataset: id, Settings: s.Settings, Width: s.Route.To})
 	}
-	if err == nil || errors.Is(err, errOvertaken) {
+	if err == nil || errors.Is(err, ErrOvertaken) {
 		_, err = c.Converge(ctx, id)
 	}
 	return err

@@ -19,7 +19,7 @@ func (c *Client) SendHeartbeats(ctx context.Context, shards []logtypes.Shard) (a
 	list := c.ListVersion()
 	canPut := sync.OnceValue(func() bool { return c.probeBlobs(ctx, shards[0]) == nil })
 	var mu sync.Mutex
-	_ = forEach(shards, func(_ int, to logtypes.Shard) error {
+	_ = ForEach(shards, func(_ int, to logtypes.Shard) error {
 		var q shard.AskService
 		switch _, err := shard.Ask(ctx, c.Log, to, &q); {
 		case err != nil:

@@ -175,10 +175,10 @@ func (l *lookup) search(ctx context.Context, at logtypes.Shard, b *shard.Block, 
 		if err != nil {
 			return err
 		}
-		if err := forEach(columns, func(_, i int) error { return picker.Fetch(i, get) }); err != nil {
+		if err := ForEach(columns, func(_, i int) error { return picker.Fetch(i, get) }); err != nil {
 			return err
 		}
-		if err := l.planning(ctx, l.id.Tenant, func() error { return l.count(ctx, picker, b, pending) }); err != nil {
+		if err := l.Planning(ctx, l.id.Tenant, func() error { return l.count(ctx, picker, b, pending) }); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -22,9 +21,6 @@ const mostHoldersAsked = 16
 // ProlongKey is for a request that has failed, and has a batch for each of a tenant's datasets. It keeps those that know
 // its key from forgetting it before the next try. Keys are forgotten in order, so all of theirs stall.
 func (c *Client) ProlongKey(ctx context.Context, ids []shard.DatasetID, key shard.Key) {
-	if c.ClusterVersion() < version.V3 {
-		return
-	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leastSilence) // its sender may have given up this try
 	defer cancel()
 	var all sync.WaitGroup
@@ -76,7 +72,7 @@ func (c *Client) prolong(ctx context.Context, id shard.DatasetID, receipt shard.
 	if room := shard.Capacity(ctx, c.Log, c.Layout.Owner(id, receipt.Key, s.Route.To), id.Tenant, shard.StockKeys); room.Node.All > room.NodeBound/2 {
 		return // or one failing sender could have the others refused
 	}
-	_ = forEach(c.Layout.ReadSet(id, max(s.Span, 1)), func(_ int, to logtypes.Shard) error {
+	_ = ForEach(c.Layout.ReadSet(id, max(s.Span, 1)), func(_ int, to logtypes.Shard) error {
 		next, sent := sentStall{time.Now(), min(age, c.KeyWindow/2+standsFor)}, &c.knowledge(id).stalls
 		if last, ok := sent.Load(to); ok && next.addsLittleTo(last.(sentStall), standsFor) {
 			return nil

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -22,7 +21,7 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 	if err != nil {
 		return Saved{}, err
 	}
-	earlier, seen, err := c.askCall(ctx, home, call)
+	earlier, seen, err := c.AskCall(ctx, home, call)
 	call.Heed(earlier.History, idempotency.AllAspects)
 	if c.Clock.IsAlive(call.Date) {
 		call.Seen = seen
@@ -32,12 +31,9 @@ func (c *Client) Replace(ctx context.Context, id shard.DatasetID, b Block, calle
 	} else if err == nil {
 		b.frees, err = c.admitReplacement(ctx, id)
 	}
-	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller, Fenced: c.ClusterVersion() >= version.V3}
-	if b.replaces.Fenced {
-		b.replaces.NotesTable, b.replaces.Origin = true, b.Origin
-	}
+	b.Batches, b.replaces = make([]shard.Batch, 1), &shard.Replacement{Call: call, Caller: caller, Fenced: true, NotesTable: true, Origin: b.Origin}
 	f := fence{Client: c, id: id, call: call}
-	if b.replaces.Fenced && !b.isRepeat {
+	if !b.isRepeat {
 		ctx, f.pace = withPace(ctx)
 		defer f.pace.stop()
 		b.BeforeAppend = f.raise // so no batch waits for the upload
@@ -68,7 +64,7 @@ func (c *Client) KnowsReplacement(ctx context.Context, id shard.DatasetID) (bool
 	if err != nil {
 		return false, err
 	}
-	q, _, err := c.askCall(ctx, home, call)
+	q, _, err := c.AskCall(ctx, home, call)
 	return q.Known && err == nil, err
 }
 

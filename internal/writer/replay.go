@@ -12,12 +12,10 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/engine"
-	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
@@ -27,19 +25,19 @@ import (
 const searchesAtOnce = 4
 
 var (
-	errTakesLater = apierr.New(apierr.Conflict, "this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
+	ErrTakesLater = apierr.New(apierr.Conflict, "this call is from before a restore or an accepted loss, and it would take events that may have been sent after it. "+
 		`To spare those during the replay period, send a delete with "acknowledged", or --acknowledged, and the time of its first answer. `+
 		`After the period, send one under a new key, with a condition that spares them. `+
 		`In place of a drop, also reset the dataset's settings, delete its sources, and send its files with --again: see docs/recovery.md. To take those events too, or if it never had an answer, use a new key`)
-	errForgetsLater       = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and the source has taken batches since. To forget their offsets too, use a new key")
-	errReplayWithoutEpoch = apierr.New(apierr.KeyExpired, "this may be the repeat of a call that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
+	ErrForgetsLater       = apierr.New(apierr.Conflict, "by its key this call is from before a restore or an accepted loss, and the source has taken batches since. To forget their offsets too, use a new key")
+	ErrReplayWithoutEpoch = apierr.New(apierr.KeyExpired, "this may be the repeat of a call that a restore or an accepted loss undid before the upgrade, and the dataset has taken events since. "+
 		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
 	errSalvagedWithoutKey = apierr.New(apierr.KeyExpired, "this may be the repeat of a replacement that a recovery has brought back without its key, and the dataset has taken events since. "+
 		"If it is meant for all that is there now, send it again: either without a key, or under a new UUIDv7")
-	errPeriodOver = apierr.New(apierr.Conflict, `"acknowledged" is only for the replay period after a restore or an accepted loss. Leave it out, and under a new key give a condition that spares later events`)
-	errMixed      = apierr.New(apierr.Conflict, "events from before and after that time have survived together, and some of them match. "+
+	ErrPeriodOver = apierr.New(apierr.Conflict, `"acknowledged" is only for the replay period after a restore or an accepted loss. Leave it out, and under a new key give a condition that spares later events`)
+	ErrMixed      = apierr.New(apierr.Conflict, "events from before and after that time have survived together, and some of them match. "+
 		`Leave out "acknowledged", and under a new key give a condition that spares the later ones`)
-	errMayHaveHad = apierr.New(apierr.Conflict, "a shard no longer knows whether it has had this delete, and has events that match and may be from before that time. "+
+	ErrMayHaveHad = apierr.New(apierr.Conflict, "a shard no longer knows whether it has had this delete, and has events that match and may be from before that time. "+
 		`Use the key of its first try. If that has expired, leave out "acknowledged", and give a condition that spares later events`)
 	errMayBeReplayed = apierr.New(apierr.Conflict, "events that match have been saved since the restore or the accepted loss, and by their keys they may be replays of ones that this delete took. "+
 		`To spare them, give "force": true. To take them too, leave out "acknowledged", and use a new key`)
@@ -49,8 +47,6 @@ var (
 func (c *Client) vintage(ctx context.Context, to logtypes.Shard, r *shard.Data) (*shard.Vintage, error) {
 	e := r.Clearance.Epoch
 	switch {
-	case c.ClusterVersion() < version.V3:
-		return nil, nil
 	case e == 0:
 		return &shard.Vintage{}, nil
 	case uint64(e) != c.epoch.Load():
@@ -99,7 +95,7 @@ func (c *Client) begunBy(e shard.Epoch, t logtypes.Time) logtypes.Time {
 	return t
 }
 
-func (c *Client) guardOf(ctx context.Context, id shard.DatasetID) (shard.ReplayGuard, error) {
+func (c *Client) GuardOf(ctx context.Context, id shard.DatasetID) (shard.ReplayGuard, error) {
 	var home shard.AskGuard
 	_, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home)
 	if err == nil {
@@ -108,9 +104,9 @@ func (c *Client) guardOf(ctx context.Context, id shard.DatasetID) (shard.ReplayG
 	return home.ReplayGuard, err
 }
 
-// checkRemoval is checkLater for a drop or a replacement that the home does not know.
-func (c *Client) checkRemoval(ctx context.Context, id shard.DatasetID, guard shard.ReplayGuard) error {
-	return c.checkLater(ctx, guard, Deletion{KeyTime: clock.KeyTime(clock.ArrivalOf(ctx).Key)}, &shard.Delete{Dataset: id})
+// CheckRemoval is CheckLater for a drop or a replacement that the home does not know.
+func (c *Client) CheckRemoval(ctx context.Context, id shard.DatasetID, guard shard.ReplayGuard) error {
+	return c.CheckLater(ctx, guard, Replay{KeyTime: clock.KeyTime(clock.ArrivalOf(ctx).Key)}, &shard.Delete{Dataset: id})
 }
 
 // checkReplacement leaves it to the home to ask for the epoch.
@@ -118,52 +114,48 @@ func (c *Client) checkReplacement(ctx context.Context, id shard.DatasetID) error
 	if NamedEpoch(ctx) == 0 && clock.KeyTime(clock.ArrivalOf(ctx).Key) == 0 {
 		return nil
 	}
-	guard, err := c.guardOf(ctx, id)
+	guard, err := c.GuardOf(ctx, id)
 	if err != nil || guard.Active && NamedEpoch(ctx) == 0 {
 		return err
 	}
-	if err := c.checkRemoval(ctx, id, guard); err != nil {
+	if err := c.CheckRemoval(ctx, id, guard); err != nil {
 		return err
 	}
 	return c.checkSalvaged(ctx, id, guard)
 }
 
-// CheckTenantDrop is checkRemoval for all of a tenant's datasets. The guard may be any shard's.
-func (c *Client) CheckTenantDrop(ctx context.Context, tenant shard.TenantID, guard shard.ReplayGuard) error {
-	if !c.keyMayPredate(ctx, guard) {
-		return nil // so it needs no shard
-	}
-	names, err := c.List(ctx, tenant)
-	return cmp.Or(err, forEach(names, func(_ int, name string) error {
-		return c.checkRemoval(ctx, shard.DatasetID{Tenant: tenant, Name: name}, guard)
-	}))
-}
-
-// checkForget is checkRemoval for the offsets of a source. Its later batches would be saved twice.
+// checkForget is CheckRemoval for the offsets of a source. Its later batches would be saved twice.
 func (c *Client) checkForget(ctx context.Context, id shard.DatasetID, owner logtypes.Shard, key shard.Key, guard shard.ReplayGuard) error {
-	if !c.keyMayPredate(ctx, guard) {
+	if !c.KeyMayPredate(ctx, guard) {
 		return nil
 	}
 	q, err := askSource(ctx, c.Log, owner, id, key)
 	if err != nil || q.Source == nil || q.Source.Active <= clock.KeyTime(clock.ArrivalOf(ctx).Key) && guard.IsInOrder(q.Source, owner) {
 		return err
 	}
-	if err := c.checkRemoval(ctx, id, guard); err != errTakesLater {
+	if err := c.CheckRemoval(ctx, id, guard); err != ErrTakesLater {
 		return err
 	}
-	return errForgetsLater
+	return ErrForgetsLater
 }
 
-// keyMayPredate is false unless ctx's request has a UUIDv7 that may be from before the last rollback.
-func (c *Client) keyMayPredate(ctx context.Context, guard shard.ReplayGuard) bool {
+// KeyMayPredate is false unless ctx's request has a UUIDv7 that may be from before the last rollback.
+func (c *Client) KeyMayPredate(ctx context.Context, guard shard.ReplayGuard) bool {
 	c.noteEpoch(guard)
 	t := clock.KeyTime(clock.ArrivalOf(ctx).Key)
 	return t != 0 && guard.MayFollow(t) && t < c.begunBy(guard.Epoch, t+1)
 }
 
-// checkLater refuses a call that is known to be from before the last rollback, unless it would take just the events that it took then.
+// Replay is what a delete's sender has said about its age. The fields are as in dataset.Deletion.
+type Replay struct {
+	Key                   string
+	KeyTime, Acknowledged logtypes.Time
+	Force                 bool
+}
+
+// CheckLater refuses a call that is known to be from before the last rollback, unless it would take just the events that it took then.
 // It sets the record's Before. A record without a condition takes all.
-func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Deletion, record *shard.Delete) error {
+func (c *Client) CheckLater(ctx context.Context, guard shard.ReplayGuard, d Replay, record *shard.Delete) error {
 	spares, first := d.Acknowledged != 0, cmp.Or(d.Acknowledged, d.KeyTime)
 	if first == 0 && d.Key != "" {
 		var err error
@@ -173,13 +165,11 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 		}
 	}
 	switch {
-	case spares && c.ClusterVersion() < version.V3:
-		return apierr.New(apierr.Conflict, `"acknowledged" needs the cluster's upgrade to be finalized`)
 	case spares && !guard.Active:
-		return errPeriodOver
+		return ErrPeriodOver
 	case spares:
 		record.Before, record.Acknowledged = guard.Epoch, d.Acknowledged
-	case first == 0 || c.ClusterVersion() < version.V3 || !guard.MayFollow(first):
+	case first == 0 || !guard.MayFollow(first):
 		return nil
 	}
 	s, err := c.Metadata(ctx, record.Dataset)
@@ -188,7 +178,7 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 	}
 	shards := c.Layout.ReadSet(record.Dataset, max(s.Span, 1))
 	answers := make([]shard.AskLater, len(shards))
-	err = forEach(shards, func(i int, at logtypes.Shard) error {
+	err = ForEach(shards, func(i int, at logtypes.Shard) error {
 		answers[i] = record.LaterQuestion(first)
 		_, err := shard.Ask(ctx, c.Log, at, &answers[i])
 		return err
@@ -214,7 +204,7 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 	for i, q := range answers {
 		for _, b := range q.Doubted.Blocks {
 			if spares {
-				search(shards[i], &q.Doubted, b, errMayHaveHad)
+				search(shards[i], &q.Doubted, b, ErrMayHaveHad)
 			}
 		}
 		for _, b := range q.Later.Blocks {
@@ -222,9 +212,9 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 			switch ofEpoch := b.Vintage.Epoch == guard.Epoch; {
 			case !spares && ofEpoch && b.Vintage.Latest > first && underWay: // a match is spared
 			case !spares && (b.Vintage.Latest > first || b.Vintage.Epoch == 0 && !q.InOrder):
-				ifMatched = errTakesLater
+				ifMatched = ErrTakesLater
 			case spares && !ofEpoch && !q.IsPast:
-				ifMatched = errMixed
+				ifMatched = ErrMixed
 			case spares && ofEpoch && b.Vintage.Earliest <= first && !d.Force:
 				ifMatched = errMayBeReplayed
 			default:
@@ -243,7 +233,7 @@ func (c *Client) checkLater(ctx context.Context, guard shard.ReplayGuard, d Dele
 // firstTry dates a delete whose key tells no age by the shards that have had it since before the last rollback.
 // It is zero if there are none, and during the replay period, when the call must name the epoch instead.
 func (c *Client) firstTry(ctx context.Context, guard shard.ReplayGuard, record *shard.Delete) (first logtypes.Time, _ error) {
-	if guard.Epoch == 0 || guard.Active || c.ClusterVersion() < version.V3 {
+	if guard.Epoch == 0 || guard.Active {
 		return 0, nil
 	}
 	question := shard.AskFirstTry{Dataset: record.Dataset, Key: record.Key, Where: record.Where, KeyWindow: c.KeyWindow}
@@ -255,7 +245,7 @@ func (c *Client) firstTry(ctx context.Context, guard shard.ReplayGuard, record *
 	if !home.Survived {
 		others := c.Layout.ReadSet(record.Dataset, home.Extent)[1:]
 		answers = slices.Repeat([]shard.AskFirstTry{question}, len(others))
-		err := forEach(others, func(i int, at logtypes.Shard) error {
+		err := ForEach(others, func(i int, at logtypes.Shard) error {
 			_, err := shard.Ask(ctx, c.Log, at, &answers[i])
 			return err
 		})
@@ -313,12 +303,12 @@ func (c *Client) takesRowOf(ctx context.Context, record *shard.Delete, at logtyp
 		return false, err
 	}
 	events := engine.Block{Header: header, Columns: wholeBlock{header, data, map[int]*block.Column{}}}
-	err = c.planning(ctx, record.Dataset.Tenant, func() error {
+	err = c.Planning(ctx, record.Dataset.Tenant, func() error {
 		for _, p := range append(slices.Clip(pending), shard.Predicate{Where: record.Where, Meaning: record.Meaning}) {
 			if p.Spares(b) {
 				continue
 			}
-			condition, err := parseCondition(p.Where, p.Meaning)
+			condition, err := ParseCondition(p.Where, p.Meaning)
 			if err != nil {
 				return fmt.Errorf("this node cannot read the delete at %d: %v", p.Position, err) // not %w: it is not the sender's fault
 			}
@@ -332,77 +322,4 @@ func (c *Client) takesRowOf(ctx context.Context, record *shard.Delete, at logtyp
 		return nil
 	})
 	return takes && err == nil, err
-}
-
-// checkCopies is checkLater for a delete that the home has, with that meaning.
-// If it spared an epoch's events there, so do its copies, whatever this try asks for.
-func (c *Client) checkCopies(ctx context.Context, d Deletion, record *shard.Delete, first Result) error {
-	guard, err := c.guardOf(ctx, record.Dataset)
-	if err == nil {
-		err = takeMeaning(record, first.Meaning)
-	}
-	if err != nil {
-		return err
-	}
-	home := record.LaterQuestion(0)
-	if guard.Epoch != 0 && c.ClusterVersion() >= version.V3 {
-		if _, err := shard.Ask(ctx, c.Log, c.Layout.Home(record.Dataset), &home); err != nil {
-			return err
-		}
-	}
-	record.Before, record.Acknowledged = home.Before, home.Acknowledged
-	switch {
-	case home.Before != 0 && (!guard.Active || guard.Epoch != home.Before):
-		return errPeriodOver // blocks that have come since are not of that epoch
-	case d.Acknowledged == 0 && (home.Before != 0 || record.Epoch == 0 && guard.Active): // the shards then ask for the epoch
-		return nil
-	case guard.Epoch != 0 && !guard.Active && c.unlessCopied(ctx, *record, first, errTakesLater) == nil:
-		return nil // it takes nothing more, so it must not wait for the shards that could date it
-	}
-	return c.checkLater(ctx, guard, d, record)
-}
-
-// earliestTry returns how long ago a call under a key can first have been made.
-func (c *Client) earliestTry(keyTime logtypes.Time) logtypes.Time {
-	return cmp.Or(keyTime, max(c.LogTime().Add(-max(c.KeyWindow, idempotency.CallKeyWindow)), 1))
-}
-
-// checkWithoutEpoch is for a rollback of cluster version 1, which began none. Only a delete's
-// verdict tells whether batches have followed that. So each shard gets one that is too late to count.
-func (c *Client) checkWithoutEpoch(ctx context.Context, id shard.DatasetID, key string) error {
-	if key == "" {
-		return nil
-	}
-	home := shard.AskMetadata{Dataset: id}
-	if at, err := shard.Ask(ctx, c.Log, c.Layout.Home(id), &home); err != nil || at.History() == 0 {
-		return err
-	}
-	return c.probeResumed(ctx, id, c.Layout.ReadSet(id, max(home.Metadata.Span, 1)), c.earliestTry(clock.KeyTime(key)))
-}
-
-// checkCopiesWithoutEpoch is that for a delete, so that no shard refuses what the home, which is at a position, has taken.
-// A loss anywhere has left every shard on its guard.
-func (c *Client) checkCopiesWithoutEpoch(ctx context.Context, record *shard.Delete, shards []logtypes.Shard, home logtypes.Position) error {
-	if home.History() == 0 {
-		if c.ClusterVersion() < version.V3 {
-			return nil
-		}
-		var last shard.AskV1Rollback
-		if _, err := shard.Ask(ctx, c.Log, shards[0], &last); err != nil || last.At < record.UnlessResumed {
-			return err
-		}
-	}
-	return c.probeResumed(ctx, record.Dataset, shards, record.UnlessResumed)
-}
-
-func (c *Client) probeResumed(ctx context.Context, id shard.DatasetID, shards []logtypes.Shard, since logtypes.Time) error {
-	probe := shard.Delete{Dataset: id, Where: "false", KeyWindow: c.KeyWindow, UnlessResumed: since}
-	probe.Call.Date = idempotency.Date{Earliest: 1, Latest: 1, Life: 1}
-	return forEach(shards, func(_ int, at logtypes.Shard) error {
-		result, err := c.Append(ctx, at, &probe)
-		if err == nil && result.Outcome == shard.Stale {
-			return errReplayWithoutEpoch
-		}
-		return err
-	})
 }

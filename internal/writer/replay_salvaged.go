@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -53,8 +52,8 @@ func (c *Client) mayLackReplacementsKey(ctx context.Context, id shard.DatasetID,
 	if _, err := shard.Ask(ctx, c.Log, home, &state); err != nil || state.SalvagedAt(id) == 0 || state.SalvagedAt(id) < state.LastLoss().Kept {
 		return false, err
 	}
-	if c.ClusterVersion() >= version.V3 && state.KeylessUntil(id) == 0 {
-		// Only that version notes either of these, so the checkpoint was of it too.
+	if state.KeylessUntil(id) == 0 {
+		// Only version 3 and later note either of these, so the checkpoint was of it too.
 		q := shard.AskLater{Dataset: id, Than: c.LogTime()}
 		if _, err := shard.Ask(ctx, c.Log, home, &q); err != nil || q.LastPlain != 0 || s.Table != (shard.TableNote{}) {
 			return false, err

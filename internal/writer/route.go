@@ -244,7 +244,7 @@ func (c *Client) askRoute(ctx context.Context, id shard.DatasetID, k *knowledge)
 		err = c.admit(ctx, id.Tenant, cl)
 	}
 	if err == nil && !s.Exists {
-		err = c.enlist(ctx, id)
+		err = c.Enlist(ctx, id)
 	}
 	if err != nil {
 		return shard.Route{}, err

@@ -136,7 +136,7 @@ func (c *Client) Save(ctx context.Context, id shard.DatasetID, to logtypes.Shard
 			return Saved{}, c.awaitFence(ctx, id, to, b.Batches[0].Key)
 		case shard.EpochRequired:
 			if b.replaces != nil {
-				_, err := c.checkEpoch(ctx, id, nil)
+				_, err := c.CheckEpoch(ctx, id, nil)
 				return Saved{}, err
 			}
 			k.screen.Store(&screen{})

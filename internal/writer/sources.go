@@ -10,7 +10,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -53,7 +52,7 @@ func ListSources(ctx context.Context, log shard.Inspector, layout shard.Layout, 
 	route := home.Metadata.Route
 	shards := layout.ReadSet(id, layout.Span(max(route.From, route.To)))
 	found := make([][]*shard.Source, len(shards))
-	err = forEach(shards, func(i int, at logtypes.Shard) error {
+	err = ForEach(shards, func(i int, at logtypes.Shard) error {
 		return eachSourcePage(ctx, log, id, at, func(page *shard.AskSources) error {
 			for _, s := range page.Sources {
 				if layout.Owner(id, s.Key, route.From) == at || layout.Owner(id, s.Key, route.To) == at {
@@ -135,7 +134,7 @@ func (c *Client) ForgetSource(ctx context.Context, id shard.DatasetID, key shard
 		switch err := c.forgetCopies(ctx, id, key, call); {
 		case err == nil:
 			return c.awaitRestart(ctx, c.LogTime())
-		case !errors.Is(err, errOvertaken):
+		case !errors.Is(err, ErrOvertaken):
 			return err
 		}
 	}
@@ -179,17 +178,17 @@ func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard
 	if err := c.checkForget(ctx, id, owner, key, guard.ReplayGuard); err != nil {
 		return err
 	}
-	err = forEach(others, func(_ int, at logtypes.Shard) error {
+	err = ForEach(others, func(_ int, at logtypes.Shard) error {
 		q, err := askSource(ctx, c.Log, at, id, key)
 		if err != nil || q.Source == nil {
 			return err
 		}
-		return c.step(ctx, at, &record)
+		return c.Step(ctx, at, &record)
 	})
 	if err != nil {
 		return err
 	}
-	record.Call, record.Ends = call, c.ClusterVersion() >= version.V3
+	record.Call, record.Ends = call, true
 	result, err := c.AppendCall(ctx, owner, &record)
 	switch {
 	case err != nil || result.Outcome == shard.Applied:
@@ -201,7 +200,7 @@ func (c *Client) forgetCopies(ctx context.Context, id shard.DatasetID, key shard
 	case result.Outcome == shard.NoDataset:
 		return ErrNoSource
 	case result.Outcome == shard.Stale:
-		return errOvertaken
+		return ErrOvertaken
 	}
 	return clock.ErrLate
 }
@@ -213,8 +212,8 @@ func (c *Client) recallForget(ctx context.Context, shards []logtypes.Shard, call
 		return false, nil
 	}
 	answers := make([]shard.AskCall, len(shards))
-	err = forEach(shards, func(i int, at logtypes.Shard) (err error) {
-		answers[i], _, err = c.askCall(ctx, at, call)
+	err = ForEach(shards, func(i int, at logtypes.Shard) (err error) {
+		answers[i], _, err = c.AskCall(ctx, at, call)
 		return err
 	})
 	known = slices.ContainsFunc(answers, func(q shard.AskCall) bool { return q.Known })
@@ -255,7 +254,7 @@ func (c *Client) handOverSources(ctx context.Context, adopt shard.Adopt, giver l
 	id, route := adopt.Dataset, adopt.Route
 	return eachSourcePage(ctx, c.Log, id, giver, func(page *shard.AskSources) error {
 		if page.Route != route {
-			return errOvertaken
+			return ErrOvertaken
 		}
 		leaving := map[logtypes.Shard][]*shard.Source{}
 		for _, s := range page.Sources {
@@ -263,12 +262,12 @@ func (c *Client) handOverSources(ctx context.Context, adopt shard.Adopt, giver l
 				leaving[taker] = append(leaving[taker], s)
 			}
 		}
-		return forEach(takers, func(_ int, taker logtypes.Shard) error {
+		return ForEach(takers, func(_ int, taker logtypes.Shard) error {
 			ends := page.Ends.Only(func(key shard.Key) bool { return c.Layout.Owner(id, key, route.To) == taker })
 			if len(leaving[taker]) == 0 && ends.IsZero() {
 				return nil
 			}
-			return c.step(ctx, taker, &shard.TakeSources{Adopt: adopt, Giver: giver, Sources: leaving[taker], Ends: ends})
+			return c.Step(ctx, taker, &shard.TakeSources{Adopt: adopt, Giver: giver, Sources: leaving[taker], Ends: ends})
 		})
 	})
 }
@@ -289,9 +288,6 @@ func eachSourcePage(ctx context.Context, log shard.Inspector, id shard.DatasetID
 // expireSources forgets the old outlines of files that the tenant's last survey found, and reports whether there were any.
 // Their other sources stay, since a file whose source is forgotten would be saved again.
 func (c *Client) expireSources(ctx context.Context, tenant shard.TenantID) (found bool) {
-	if c.ClusterVersion() < version.V3 {
-		return false
-	}
 	a := &c.account(tenant).volume
 	select {
 	case a.surveying <- struct{}{}:

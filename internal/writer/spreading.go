@@ -26,7 +26,7 @@ func (a *account) noteSpreading(cl *claim, limits quota.Limits) {
 	switch {
 	case cl.creates:
 		a.spreading.Store(nil)
-	case set == nil || a.survey.spans[cl.dataset] < wideShards:
+	case set == nil || a.survey.spans[cl.dataset] < WideShards:
 	case old == nil || old.survey != a.survey || old.limits != limits:
 		a.spreading.Store(&spreading{cl.dataset, maps.Clone(set.names), limits, a.survey})
 	}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
@@ -18,9 +17,6 @@ const leastSilence = 2 * time.Second
 // ReportStalls keeps a dataset's keys from ageing in the shards while another of its shards is silent: see shard.Stall.
 // The home looks to the whole read set, and the others to the home. It must be called about once a tick.
 func (c *Client) ReportStalls(ctx context.Context, shards []logtypes.Shard) {
-	if c.ClusterVersion() < version.V3 {
-		return
-	}
 	silence := max(idempotency.TickFor(c.KeyWindow)/2, leastSilence)
 	answers, needed := spreads{}, map[logtypes.Shard]bool{}
 	for _, s := range shards {
@@ -38,7 +34,7 @@ func (c *Client) ReportStalls(ctx context.Context, shards []logtypes.Shard) {
 
 	ctx, cancel := context.WithTimeout(ctx, silence)
 	defer cancel()
-	_ = forEach(shards, func(_ int, to logtypes.Shard) error {
+	_ = ForEach(shards, func(_ int, to logtypes.Shard) error {
 		record := shard.Stall{Lasted: 6 * silence} // this round and the last, of three steps each
 		for _, d := range answers[to].Datasets {
 			home := c.Layout.Home(d.Dataset)

@@ -115,7 +115,7 @@ func (s *survey) add(answers []shard.AskHoldings, weight float64) {
 // askHoldings puts one question to each shard. The answer of one that fails is empty, and names no tenant.
 func (c *Client) askHoldings(ctx context.Context, shards []logtypes.Shard, question shard.AskHoldings) ([]shard.AskHoldings, error) {
 	answers := make([]shard.AskHoldings, len(shards))
-	err := forEach(shards, func(i int, s logtypes.Shard) error {
+	err := ForEach(shards, func(i int, s logtypes.Shard) error {
 		q := question
 		_, err := shard.Ask(ctx, c.Log, s, &q)
 		if err == nil {

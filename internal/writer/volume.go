@@ -101,7 +101,7 @@ type volumeAccount struct {
 // items and could not be answered otherwise. But it takes a key, so the next request meets the limits on those.
 func (c *Client) admitAbortKey(ctx context.Context, to logtypes.Shard, r *shard.AbortKey) error {
 	if r.Selection == 0 {
-		return c.admitVoids(r.Dataset.Tenant, 1)
+		return c.AdmitVoids(r.Dataset.Tenant, 1)
 	}
 	_ = c.admitKeys(ctx, r.Dataset.Tenant, to, 1) // only so that a full log node is noticed
 	a := &c.account(r.Dataset.Tenant).volume
@@ -111,8 +111,8 @@ func (c *Client) admitAbortKey(ctx context.Context, to logtypes.Shard, r *shard.
 	return nil
 }
 
-// admitVoids counts records towards voidsPerMinute. Past that a refusal can't be made to bind other tries, so the outcome is unknown.
-func (c *Client) admitVoids(tenant shard.TenantID, records int) error {
+// AdmitVoids counts records towards voidsPerMinute. Past that a refusal can't be made to bind other tries, so the outcome is unknown.
+func (c *Client) AdmitVoids(tenant shard.TenantID, records int) error {
 	a := &c.account(tenant).volume
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -173,7 +173,7 @@ func (c *Client) ReserveRoom(ctx context.Context, ids []shard.DatasetID, key sha
 			creations[i].end()
 		}
 	}
-	err = forEach(ids, func(i int, id shard.DatasetID) error {
+	err = ForEach(ids, func(i int, id shard.DatasetID) error {
 		s, err := c.Metadata(ctx, id)
 		if err == nil && !s.Exists {
 			creations[i] = claim{dataset: id.Name, creates: true, span: 1}

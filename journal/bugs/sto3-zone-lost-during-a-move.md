@@ -24,4 +24,4 @@ From a joint configuration only one of the two may leave. Any other change first
 
 Removing the old voter first was rejected: the loss of either other zone would then stop the log.
 
-Two planted bugs were reworded to match the code, with the same meaning. `TestSeedsWithoutJointConfigurations` keeps the former way under test.
+Two planted bugs were reworded to match the code, with the same meaning.

@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestCodedBlobsOutliveAZoneAndAHostOnceFinalized` in internal/blob/blobserver
+- Test: `TestCodedBlobsOutliveAZoneAndAHost` in internal/blob/blobserver
 - Cost: with zones, coded blobs take 2 or 1.8 times their size, not 1.5
 - Upgrade: after `finalize`, a cluster with zones codes its history anew, which takes up to a third more disk. Blobs keep the old scheme while nodes are over four fifths full.
 - Format: the schemes 3+3 and 5+4, from cluster version 3.

@@ -90,7 +90,7 @@ const (
 var slowest = []string{
 	"./test/upgrade", "./test/scenario", "./test/reference", "./test/composite", "./test/contract", "./test/howto", "./test/backup", "./test/simulation",
 	"./internal/engine", "./internal/blob/blobserver", "./internal/sql", "./internal/event", "./internal/ingest", "./internal/block",
-	"./internal/writer", "./internal/log/logserver", "./internal/shard",
+	"./internal/dataset", "./internal/log/logserver", "./internal/shard",
 }
 
 func checkFaults(s setting) []step {

@@ -79,7 +79,7 @@ var (
 	coderPackage = regexp.MustCompile(`^\*?(wire|codec|binary)\.`)
 	rpcMethod    = regexp.MustCompile(`^[mM]ethod[A-Z]`)
 	// unpinned matches tests, the formats of users and of other programs, and bytes that never leave a process.
-	unpinned = regexp.MustCompile(`_test\.go$|\.pb\.go$|^(api|cli|alert|web|signin|event|eventfile|base/(inflate|intern|substring))/`)
+	unpinned = regexp.MustCompile(`_test\.go$|\.pb\.go$|^(api|gateway|httpserver|operator|tools/(cli|eventfile)|alert|web|signin|event|base/(inflate|intern|substring))/`)
 )
 
 // pinsOf returns a sorted line for each declaration that has a part in a format.

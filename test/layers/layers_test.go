@@ -17,16 +17,19 @@ const module = "github.com/lanternwatch/shardlog/"
 // layers lists the folders of internal, highest first. A folder may import its
 // own packages and those of lower layers, but none of its own layer.
 var layers = [][]string{
-	{"cli"},
-	{"launch", "kafka"},
+	{"tools"},
+	{"launch"},
 	{"node", "proxy"},
 	{"api"},
+	{"gateway", "operator"},
+	{"httpserver"},
 	{"alert", "export", "backup"},
 	{"ingest", "query", "compactor", "retention", "web", "signin"},
 	{"worker", "balance"},
+	{"dataset"},
 	{"control", "replay", "writer", "rollback"},
-	{"log", "blob", "filesource"},
-	{"relational", "eventfile"},
+	{"log", "blob"},
+	{"relational"},
 	{"shard", "engine", "event"},
 	{"sql", "block", "exact", "sketch", "quota", "rules"},
 	{"admit"},
@@ -38,6 +41,8 @@ var layers = [][]string{
 // innerLayers orders the packages within a folder in the same way. The folder's own
 // package is above them all, unless it is listed as ".".
 var innerLayers = map[string][][]string{
+	"tools":   {{"cli"}, {"filesource", "kafka"}, {"eventfile"}},
+	"gateway": {{"elastic", "loki", "otlp", "pgwire"}, {"intake"}},
 	"query": {
 		{"fanout", "leaf", "passes", "spread"},
 		{"views"},
@@ -45,7 +50,7 @@ var innerLayers = map[string][][]string{
 		{"blockcache"},
 		{"activity", "memo"},
 	},
-	"sql":    {{"planner", "inspect"}, {"bind"}, {"parse", "functions"}, {"."}, {"automaton", "formatting", "jsontext", "zone"}},
+	"sql":    {{"planner", "inspect"}, {"bind"}, {"legacy"}, {"parse", "functions"}, {"."}, {"automaton", "formatting", "jsontext", "zone"}},
 	"engine": {{"topk"}, {"agg"}, {"dict"}, {"vector"}},
 	"base": {
 		{"access"},
@@ -66,7 +71,7 @@ func innerLayerOf(pkg string) (layer int, listed bool) {
 }
 
 // pure packages decide, and leave I/O to their callers.
-var pure = []string{"shard", "rules", "sql", "sql/parse", "sql/functions", "sql/bind", "sql/planner", "sql/inspect", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "event/otel", "event/lokipush", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
+var pure = []string{"shard", "rules", "sql", "sql/parse", "sql/functions", "sql/legacy", "sql/bind", "sql/planner", "sql/inspect", "engine", "engine/topk", "engine/agg", "engine/dict", "engine/vector", "relational", "relational/catalog", "block", "event", "event/otel", "event/lokipush", "exact", "sketch", "idempotency", "base/value", "log/core", "compactor/plan", "rollback/plan"}
 
 func layerOf(pkg string) (folder string, layer int) {
 	folder, _, _ = strings.Cut(pkg, "/")
@@ -146,6 +151,9 @@ func TestTheRulesObject(t *testing.T) {
 		"internal/blob":             module + "internal/replay",
 		"internal/log/core":         module + "internal/shard",
 		"internal/shard":            "os",
+		"internal/ingest":           module + "internal/gateway/intake",
+		"internal/node":             module + "internal/tools/eventfile",
+		"internal/httpserver":       module + "internal/api",
 		"internal/novel":            "fmt",
 		"client":                    module + "internal/base/logtypes",
 	} {

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
 	"github.com/lanternwatch/shardlog/internal/compactor"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/log"
@@ -32,7 +33,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/rpc"
 	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/internal/worker"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 var seeds = flag.Uint64("seeds", 12, "how many seeds to simulate")
@@ -293,7 +293,7 @@ func (w *world) configure(d *dice) {
 	width, keep := shard.Width(1)<<d.below(5), []time.Duration{shortRetention, 30 * time.Second, 0}[d.below(3)]
 	ctx, cancel := context.WithTimeout(w.t.Context(), d.upTo(2*time.Second))
 	defer cancel()
-	_, _ = w.ingest[d.below(2)].Configure(ctx, tenant, name, writer.Change{Partitions: &width, Retention: &keep})
+	_, _ = w.ingest[d.below(2)].Configure(ctx, tenant, name, dataset.Change{Partitions: &width, Retention: &keep})
 }
 
 func (w *world) read(d *dice) {
@@ -323,7 +323,7 @@ func (w *world) read(d *dice) {
 func (w *world) checkEverythingDrains() {
 	width, keep := shard.Width(1), time.Second
 	w.persist(newDice(0, 0), func(ctx context.Context, n *ingest.Node) error {
-		_, err := n.Configure(ctx, tenant, name, writer.Change{Partitions: &width, Retention: &keep})
+		_, err := n.Configure(ctx, tenant, name, dataset.Change{Partitions: &width, Retention: &keep})
 		return err
 	})
 	time.Sleep(2 * time.Minute)

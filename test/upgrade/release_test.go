@@ -14,8 +14,8 @@ import (
 
 // The last release, and its cluster version.
 const (
-	release        = "d33a3252aa96ef177a637259ab706fa06cfb86cc"
-	releaseVersion = version.Baseline
+	release        = "c1638c7b4a22bc3b229ee879251c685d5a79d2ec"
+	releaseVersion = version.V3
 )
 
 func TestUpgradesFromTheLastReleaseAndBack(t *testing.T) {

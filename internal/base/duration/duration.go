@@ -46,3 +46,14 @@ func Format(d time.Duration) string {
 	}
 	return d.String()
 }
+
+// Forever stands for no limit, such as the retention of a dataset that has none.
+const Forever = "forever"
+
+// FormatLimit is Format for a limit, where zero means that there is none.
+func FormatLimit(d time.Duration) string {
+	if d == 0 {
+		return Forever
+	}
+	return Format(d)
+}

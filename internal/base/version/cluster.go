@@ -13,11 +13,14 @@ type Cluster uint32
 // Baseline is the version of a cluster that records none. Builds before it had no version, and can't run beside it.
 const Baseline Cluster = 2
 
-// V3 is the version after that of the release d33a325. docs/formats/README.md lists what it adds.
+// V3 is the version of the release c1638c7. This build never runs below it, so only code that applies stored records may test for it.
 const V3 Cluster = 3
 
+// V4 is the version after that of the release c1638c7. docs/formats/README.md lists what it adds.
+const V4 Cluster = 4
+
 // latest is a variable only so that test/upgrade can link a build that has another.
-var latest = "3"
+var latest = "4"
 
 // Latest is the newest version that this build speaks.
 func Latest() Cluster {

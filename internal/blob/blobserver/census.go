@@ -114,7 +114,7 @@ func (r *round) aim(c *census, room room) {
 		}
 	}
 	best, spare := c.stock.Best()
-	present, wanted := copies.In(best.Scheme), copies.In(r.scheme(has...))
+	present, wanted := copies.In(best.Scheme), copies.In(r.Scheme(has...))
 	whole := false
 	for _, s := range append([]stripe.Scheme{wanted.Scheme, best.Scheme, {}}, has...) {
 		if hosts := c.stock.Hosts(copies.In(s)); len(hosts) >= r.Replicas && !slices.Contains(hosts, "") {

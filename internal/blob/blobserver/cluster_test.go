@@ -18,7 +18,6 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobclient"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
@@ -51,8 +50,6 @@ type cluster struct {
 	client   *blobclient.Client
 	// cut has the pairs of names of which the first can make no new connection to the second.
 	cut sync.Map
-	// unfinalized holds the cluster at the version before.
-	unfinalized atomic.Bool
 
 	mu    sync.Mutex
 	nodes []*testNode
@@ -152,7 +149,7 @@ func (c *cluster) startFrom(n *testNode, founders []blob.Member) {
 	}
 	server, err := New(Config{
 		Name: n.name, Addr: n.name, Dir: n.folder(), Listener: pausableListener{l, n}, RPC: c.rpcConfigOf(n.name),
-		Members: founders, Replicas: c.replicas, Hurry: true, Pace: c.pace, Coding: c.pace.CodeAfter > 0, ClusterVersion: c.clusterVersion,
+		Members: founders, Replicas: c.replicas, Hurry: true, Pace: c.pace, Coding: c.pace.CodeAfter > 0,
 	}, quiet, nil)
 	if err != nil {
 		c.t.Fatal(err)
@@ -168,13 +165,6 @@ func (c *cluster) startFrom(n *testNode, founders []blob.Member) {
 		}
 	})
 	c.setAddr(n, l.Addr().String())
-}
-
-func (c *cluster) clusterVersion() version.Cluster {
-	if c.unfinalized.Load() {
-		return version.Baseline
-	}
-	return version.Latest()
 }
 
 func (c *cluster) setAddr(n *testNode, addr string) {

@@ -76,7 +76,7 @@ func (s *Server) code(ctx context.Context, checked <-chan struct{}) {
 	<-checked
 	for {
 		var due <-chan time.Time
-		if r := s.newRound(); r.listed && (c.inUse.Load() || s.cfg.Coding && r.scheme() != stripe.Scheme{}) {
+		if r := s.newRound(); r.listed && (c.inUse.Load() || s.cfg.Coding && r.Scheme() != stripe.Scheme{}) {
 			started := s.peers.ready() == nil
 			c.current.Store(r)
 			r.run(ctx)
@@ -229,7 +229,7 @@ func (s *Server) store(part protocol.Put) error {
 func (s *Server) countFragments(status *Status, r *assignment, away []bool) {
 	if s.cfg.Coding {
 		status.Coding = "none"
-		if scheme := r.Scheme(s.isAtV3()); scheme != (stripe.Scheme{}) && s.hasMemoryToCode() {
+		if scheme := r.Scheme(); scheme != (stripe.Scheme{}) && s.hasMemoryToCode() {
 			status.Coding = scheme.String()
 		}
 	}

@@ -379,13 +379,7 @@ func TestCodingFollowsTheHostsUnderReads(t *testing.T) {
 }
 
 func TestCodedBlobsOutliveAZoneAndAreKeptUpWithCodingOff(t *testing.T) {
-	t.Run("finalized", func(t *testing.T) { testOutlivingAZone(t, false, threeThree) })
-	t.Run("unfinalized", func(t *testing.T) { testOutlivingAZone(t, true, fourTwo) })
-}
-
-func testOutlivingAZone(t *testing.T, unfinalized bool, zoned stripe.Scheme) {
 	c := newCluster(t, 7, 3, codingPace)
-	c.unfinalized.Store(unfinalized)
 	all := c.fillCold(7, 20)
 	c.awaitCoded(all, fourTwo)
 	c.pace.CodeAfter, c.pace.RebuildAfter = 0, time.Second
@@ -397,13 +391,13 @@ func testOutlivingAZone(t *testing.T, unfinalized bool, zoned stripe.Scheme) {
 		c.members[i].Zone = fmt.Sprint("zone-", i%3)
 	}
 	c.announce()
-	c.awaitCoded(all, zoned)
+	c.awaitCoded(all, threeThree)
 	later := c.fillCold(8, 3)
 	c.awaitRounds(c.nodes...)
 	c.awaitCopies(later)
 
 	c.nodes[0].stop()
-	c.awaitCoded(all, zoned, c.nodes[0])
+	c.awaitCoded(all, threeThree, c.nodes[0])
 	c.nodes[3].stop()
 	c.nodes[6].stop()
 	c.readAll(c.newClient(), all)

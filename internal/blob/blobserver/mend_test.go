@@ -256,19 +256,14 @@ func removeHostsDownTo(t *testing.T, hosts int) {
 	c.awaitCopies(all)
 }
 
-func TestCodedBlobsOutliveAZoneAndAHostOnceFinalized(t *testing.T) {
+func TestCodedBlobsOutliveAZoneAndAHost(t *testing.T) {
 	c := newCluster(t, 9, 3, codingPace)
-	c.unfinalized.Store(true)
+	all := c.fillCold(1, 20)
+	c.awaitCoded(all, fourTwo)
 	for i := range c.members {
 		c.members[i].Zone = fmt.Sprint("zone-", i/3)
 	}
 	c.announce()
-	all := c.fillCold(1, 20)
-	c.awaitCoded(all, fourTwo)
-	if calls := c.calls(protocol.MethodRoom); calls > 0 {
-		t.Errorf("%d calls that the last release does not know", calls)
-	}
-	c.unfinalized.Store(false)
 	c.awaitCoded(all, threeThree)
 	c.cutPower(c.nodes[5:]...)
 	c.readAll(c.newClient(), all)

@@ -144,7 +144,7 @@ func (o *operator) join() {
 
 func (o *operator) joinFullDisks() {
 	if len(o.live) > fourTwo.Width() {
-		o.awaitCoded(o.all, o.live[0].peers.assignment.Load().Scheme(true))
+		o.awaitCoded(o.all, o.live[0].peers.assignment.Load().Scheme())
 	}
 	before := map[*testNode]int64{}
 	for _, n := range o.live {

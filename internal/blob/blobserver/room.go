@@ -20,12 +20,6 @@ func (r *round) newRoom(ctx context.Context) room {
 	return sync.OnceValue(func() []int64 {
 		own := sync.OnceValue(func() protocol.Room { return protocol.Room(r.server.volume.Headroom()) })
 		bytes := make([]int64, len(r.Members))
-		if !r.atV3 { // peers can't be asked yet, and should have equal disks
-			for n := range bytes {
-				bytes[n] = int64(own())
-			}
-			return bytes
-		}
 		for n, spare := range askAll(ctx, r, protocol.MethodRoom, nil, own, protocol.DecodeRoom) {
 			if n >= 0 {
 				bytes[n] = int64(spare)

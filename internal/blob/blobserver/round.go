@@ -46,7 +46,6 @@ type round struct {
 	// Those that are unfit refuse them because of their disks, so others stand in.
 	silent, refusing, unfit []atomic.Bool
 	refusals                atomic.Int64
-	atV3                    bool
 	// debts is from the rounds before. owed names the objects that this one has found in need of repair, by supplier.
 	debts map[placement.Node]debt
 	owed  map[placement.Node]map[string]bool
@@ -64,7 +63,7 @@ type round struct {
 }
 
 func (s *Server) newRound() *round {
-	r := &round{server: s, began: time.Now(), queued: map[string]bool{}, owed: map[placement.Node]map[string]bool{}, atV3: s.isAtV3()}
+	r := &round{server: s, began: time.Now(), queued: map[string]bool{}, owed: map[placement.Node]map[string]bool{}}
 	s.peers.withAssignment(func(current *assignment) { r.assignment, r.version = current, s.standing.version() })
 	r.repairsOnly = r.member && !s.coder.filled.Load()
 	r.silent, r.refusing = make([]atomic.Bool, len(r.Members)), make([]atomic.Bool, len(r.Members))
@@ -128,8 +127,6 @@ func (r *round) refuse(n placement.Node, unfit bool) bool {
 	}
 	return news
 }
-
-func (r *round) scheme(has ...stripe.Scheme) stripe.Scheme { return r.Scheme(r.atV3, has...) }
 
 // ask calls a peer unless it is silent, and reports whether take accepted its reply.
 func (r *round) ask(ctx context.Context, n placement.Node, method string, req []byte, take func([]byte) error) bool {
@@ -370,10 +367,10 @@ func (r *round) findCold(ctx context.Context) {
 	if r.repairsOnly {
 		return
 	}
-	s, best, roomy := r.server, r.scheme(), r.server.volume.Headroom() > 0
+	s, best, roomy := r.server, r.Scheme(), r.server.volume.Headroom() > 0
 	var weaker placement.Set
 	for at := range s.volume.FragmentTallies() {
-		if roomy && r.scheme(at.Scheme) != at.Scheme {
+		if roomy && r.Scheme(at.Scheme) != at.Scheme {
 			weaker.Add(at.Group)
 		}
 	}
@@ -400,7 +397,7 @@ func (r *round) findCold(ctx context.Context) {
 			var group placement.Set
 			group.Add(g)
 			for f := range r.ownFragments(ctx, &group, "", "") {
-				if r.scheme(f.Scheme) != f.Scheme {
+				if r.Scheme(f.Scheme) != f.Scheme {
 					r.suspect(ctx, f.Object)
 				}
 			}

@@ -23,7 +23,6 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
-	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/blob/protocol"
@@ -52,8 +51,6 @@ type Config struct {
 	// Coding replaces the copies of cold objects by Reed-Solomon fragments, where there are hosts enough. That halves
 	// their disk, but they are then read over the network. What is coded is kept up without it. See journal/erasure-coding.md.
 	Coding bool
-	// ClusterVersion, the latest by default, gives the one that is active.
-	ClusterVersion func() version.Cluster
 	// Now, time.Now by default, decides only when an object counts as cold.
 	Now func() time.Time
 	// Pace overrides the defaults that Hurry picks, where it is not zero.
@@ -151,9 +148,6 @@ func New(cfg Config, logger *slog.Logger, registerer prometheus.Registerer) (*Se
 	if err != nil {
 		return nil, err
 	}
-	if cfg.ClusterVersion == nil {
-		cfg.ClusterVersion = version.Latest
-	}
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
@@ -237,8 +231,6 @@ func (s *Server) SetMembers(members []blob.Member, version logtypes.Position) {
 	s.peers.setMembers(members, func() { s.standing.set(protocol.Members{Version: version, List: slices.Clone(members)}) })
 	s.coder.hurry()
 }
-
-func (s *Server) isAtV3() bool { return s.cfg.ClusterVersion() >= version.V3 }
 
 // hurry begins the next comparisons, hand-off and round now.
 func (s *Server) hurry() {

@@ -57,15 +57,15 @@ func (m *Map) Fits(s stripe.Scheme) bool { return m.stripings()[s] != nil }
 
 // Scheme returns the strongest one that fits with a host to spare, or that just fits and is among those that an
 // object has already. So replacing a host codes nothing twice. A coded object also takes a narrowest one that just fits,
-// before it goes back to copies. It is zero if there is none. No scheme for zones is begun unless forZones is set.
-func (m *Map) Scheme(forZones bool, has ...stripe.Scheme) stripe.Scheme {
+// before it goes back to copies. It is zero if there is none.
+func (m *Map) Scheme(has ...stripe.Scheme) stripe.Scheme {
 	narrowest := stripe.Schemes[len(stripe.Schemes)-1].Width()
 	for _, s := range stripe.Schemes {
 		if !m.Fits(s) {
 			continue
 		}
 		begins := m.stripings()[s].spare || len(has) > 0 && s.Width() == narrowest
-		if slices.Contains(has, s) || begins && (forZones || !s.ForZones()) {
+		if slices.Contains(has, s) || begins {
 			return s
 		}
 	}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
@@ -27,7 +28,11 @@ func TestStripesOutliveAZoneOrTheirParityInHosts(t *testing.T) {
 		"aaabbbc": "0+0", "aaabbcc": "4+2", "aaaabbbbcc": "4+2", "aaaabbbccc": "6+3", "aaaaaaaabbbcd.": "6+3",
 	} {
 		m := New(hostsIn(zones), 3)
-		s := m.Scheme(false)
+		// The schemes for zones are begun where they fit, but objects may still be stored in the others.
+		var s stripe.Scheme
+		if i := slices.IndexFunc(stripe.Schemes[:], func(s stripe.Scheme) bool { return !s.ForZones() && m.Fits(s) && m.stripings()[s].spare }); i >= 0 {
+			s = stripe.Schemes[i]
+		}
 		if s.String() != want {
 			t.Errorf("%s: %v, want %s", zones, s, want)
 		}
@@ -43,7 +48,7 @@ func TestStripesOutliveAZoneOrTheirParityInHosts(t *testing.T) {
 		}
 	}
 	for _, replicas := range []int{1, 5} {
-		if s := New(hostsIn(".........."), replicas).Scheme(true); s != (stripe.Scheme{}) {
+		if s := New(hostsIn(".........."), replicas).Scheme(); s != (stripe.Scheme{}) {
 			t.Errorf("%d copies are replaced by %v", replicas, s)
 		}
 	}
@@ -55,7 +60,7 @@ func TestStripesOutliveAZoneAndAHost(t *testing.T) {
 		"aaabbcc": "3+3", "aaabbbccc": "3+3", "aabbccdd": "3+3", "aaaabbbccc": "5+4", "aaaaaaaabbbcd.": "5+4",
 	} {
 		m := New(hostsIn(zones), 3)
-		s := m.Scheme(true)
+		s := m.Scheme()
 		if s.String() != want {
 			t.Errorf("%s: %v, want %s", zones, s, want)
 		}
@@ -69,7 +74,7 @@ func TestStripesOutliveAZoneAndAHost(t *testing.T) {
 			}
 		}
 	}
-	if s := New(hostsIn("aaabbb"), 3).Scheme(true, stripe.Scheme{Data: 4, Parity: 2}); s.String() != "3+3" {
+	if s := New(hostsIn("aaabbb"), 3).Scheme(stripe.Scheme{Data: 4, Parity: 2}); s.String() != "3+3" {
 		t.Errorf("once a zone is removed, coded objects are to be %v", s)
 	}
 }

@@ -20,7 +20,6 @@ type Scheme struct{ Data, Parity int }
 var Schemes = [...]Scheme{{5, 4}, {3, 3}, {6, 3}, {4, 2}}
 
 // ForZones reports whether a scheme outlasts one of three zones and then another host, as three copies do.
-// Those are written from cluster version 3.
 func (s Scheme) ForZones() bool { return s.Parity > s.Width()/3 }
 
 // Width is the number of fragments.

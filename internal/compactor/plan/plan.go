@@ -14,8 +14,8 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 	"github.com/lanternwatch/shardlog/internal/block"
+	"github.com/lanternwatch/shardlog/internal/dataset"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 const (
@@ -53,7 +53,7 @@ type Policy struct {
 	// erase_within shortens them.
 	Erase, EraseExpired time.Duration
 	// Search says when blocks get deletion vectors.
-	Search writer.SearchPolicy
+	Search dataset.SearchPolicy
 	// ClusterRows is the size from which a block is clustered by its dataset's keys, which are chosen anew after KeysLife.
 	ClusterRows int
 	KeysLife    time.Duration
@@ -67,10 +67,10 @@ type Policy struct {
 
 // Default suits production, and Hurry suits tests.
 var (
-	Default = Policy{Fresh: 10 * time.Second, Gather: 40 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 90 * day, EraseExpired: time.Hour, Search: writer.DefaultSearch,
+	Default = Policy{Fresh: 10 * time.Second, Gather: 40 * time.Second, Quiet: time.Minute, Slower: 20, Erase: 90 * day, EraseExpired: time.Hour, Search: dataset.DefaultSearch,
 		ClusterRows: KeepRows / 2, KeysLife: time.Hour,
 		Regroup: RegroupPolicy{Cell: time.Hour, Age: 2 * time.Hour, BucketRows: KeepRows, Gap: 10 * time.Second, Seen: 8, Expected: 100}}
-	Hurry = Policy{Fresh: 2 * time.Second, Gather: 3 * time.Second, Quiet: 4 * time.Second, Slower: 2, Erase: 2 * time.Second, EraseExpired: 5 * time.Second, Search: writer.HurriedSearch,
+	Hurry = Policy{Fresh: 2 * time.Second, Gather: 3 * time.Second, Quiet: 4 * time.Second, Slower: 2, Erase: 2 * time.Second, EraseExpired: 5 * time.Second, Search: dataset.HurriedSearch,
 		ClusterRows: 256, KeysLife: 20 * time.Second,
 		Regroup: RegroupPolicy{Cell: 20 * time.Second, Age: 5 * time.Second, BucketRows: 256, Seen: 2}}
 )

@@ -126,8 +126,6 @@ type Config struct {
 	Tuning     Tuning
 	Dir        disk.Dir
 	Machine    func(logtypes.Shard) log.Machine
-	// SpeaksV3 reports whether every node reads joint configurations and keepsTime. Nil means no.
-	SpeaksV3 func() bool
 	// OneMachine means that all log nodes share one. Its steady clock may stop while it is suspended, and no other would tell.
 	OneMachine bool
 	// AskClients, if set, returns the highest position of each log that its clients have seen,
@@ -148,8 +146,6 @@ type Config struct {
 func (c *Config) walOptions() wal.Options {
 	return wal.Options{Dir: c.Dir, Owner: xxh3.HashString(c.Cluster.ID), SegmentBytes: c.Tuning.SegmentBytes}
 }
-
-func (c *Config) speaksV3() bool { return c.SpeaksV3 != nil && c.SpeaksV3() }
 
 func checkCluster(c log.Cluster) error {
 	if c.Shards < 1 || c.Replicas < 1 || c.Replicas%2 == 0 || c.Replicas > maxVoters-1 {

@@ -33,7 +33,7 @@ func agreedByQuorum[T ~int64 | ~uint64](m membership, reached func(*peer) T) T {
 func (s *sequencer) withVoter(p *peer) membership {
 	cfg, v := &s.node.cfg, s.latest.voters
 	m := membership{voters: append(slices.Clone(v), p)}
-	if leaving := s.replacedBy(p); leaving != nil && len(v) == cfg.Cluster.Replicas && cfg.speaksV3() {
+	if leaving := s.replacedBy(p); leaving != nil && len(v) == cfg.Cluster.Replicas {
 		m.staying = v.without(leaving)
 	}
 	return m

@@ -295,7 +295,7 @@ func (n *Node) appendHeader(dst []byte, to *peer) []byte {
 	dst = wire.AppendUvarint(wire.AppendUvarint(dst, to.sent), to.received)
 	n.readClocks()
 	health := n.self.health
-	if n.clocks.kept && n.cfg.speaksV3() {
+	if n.clocks.kept {
 		health |= keepsTime
 	}
 	dst = append(wire.AppendUint64(dst, uint64(n.clocks.wall)), byte(health))

@@ -58,8 +58,7 @@ type Config struct {
 	Clock func() time.Time
 	// Hurry replaces dead replicas and reclaims space within seconds.
 	Hurry bool
-	// SpeaksV3 and OneMachine are as in core.Config.
-	SpeaksV3   func() bool
+	// OneMachine is as in core.Config.
 	OneMachine bool
 	// AskClients, if set, is as in core.Config, and returns within seconds.
 	AskClients func(logNodes []string) (map[logtypes.Shard]logtypes.Position, []recovery.Survey)
@@ -132,7 +131,7 @@ func New(cfg Config, logger *slog.Logger, metrics prometheus.Registerer) (*Serve
 	s.node, err = core.Open(core.Config{
 		Name: cfg.Name, Cluster: cfg.Cluster, MemberList: cfg.MemberList, Tuning: core.DefaultTuning(cfg.Hurry), Dir: cfg.Dir,
 		Machine: cfg.Machine, Send: s.sendToPeer, Background: s.inBackground, Logger: logger,
-		SpeaksV3: cfg.SpeaksV3, OneMachine: cfg.OneMachine, AskClients: cfg.AskClients,
+		OneMachine: cfg.OneMachine, AskClients: cfg.AskClients,
 		Clock:  func() logtypes.Time { return logtypes.TimeOf(cfg.Clock()) },
 		Steady: func() time.Duration { return time.Since(started) },
 		Rand:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),

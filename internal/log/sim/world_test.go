@@ -43,8 +43,7 @@ func (a agenda) Less(i, j int) bool {
 
 // world is one run.
 type world struct {
-	unfinalized bool // so no configuration is joint
-	oneMachine  bool
+	oneMachine bool
 	// badMemory means that invariants are broken on purpose.
 	badMemory bool
 
@@ -306,7 +305,6 @@ func (w *world) config(h *host) core.Config {
 		Steady:     func() time.Duration { return w.now },
 		Background: func(work func() func()) { w.inBackground(h, work) },
 		OneMachine: w.oneMachine,
-		SpeaksV3:   func() bool { return !w.unfinalized },
 		Send:       func(to core.Destination, frame []byte) { w.send(h, to, frame) },
 	}
 }

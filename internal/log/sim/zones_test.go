@@ -15,11 +15,6 @@ func TestSeedsWithZones(t *testing.T) {
 	runWorlds(t, (*world).buildZoned, envNumber(t, "SHARDLOG_SIM_ZONE_SEEDS", 60))
 }
 
-func TestSeedsWithoutJointConfigurations(t *testing.T) {
-	unfinalized := func(w *world) { w.unfinalized = true }
-	runWorlds(t, (*world).buildZoned, envNumber(t, "SHARDLOG_SIM_ZONE_SEEDS", 60), unfinalized)
-}
-
 func (w *world) buildZoned() {
 	replicas := pick(w, 3, 3, 3, 5)
 	w.zones = pick(w, "xyzxyz", "xyzxyx", "xyzxyzx", "xyzwxy")

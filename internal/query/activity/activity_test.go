@@ -105,8 +105,8 @@ func TestCPUTotalsOutlastAFailedSaveAndARestart(t *testing.T) {
 		t.Fatal(err)
 	}
 	after, err := LoadCPU(dir)
-	if err != nil || after.Of(7) != 2*time.Second {
-		t.Errorf("after a restart the total is %v: %v", after.Of(7), err)
+	if err != nil || after.own(7).Used != 2*time.Second {
+		t.Errorf("after a restart the total is %v: %v", after.own(7).Used, err)
 	}
 }
 

@@ -70,13 +70,6 @@ func (c *CPU) Add(tenant shard.TenantID, used time.Duration) {
 	c.unsaved = true
 }
 
-// Of returns a tenant's total.
-func (c *CPU) Of(tenant shard.TenantID) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.used[tenant]
-}
-
 // Save replaces the files, if anything has changed. Calls must not overlap.
 func (c *CPU) Save() error {
 	c.mu.Lock()

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/functions"
+	"github.com/lanternwatch/shardlog/internal/sql/legacy"
 )
 
 // Limits on what a statement may expand to. BETWEEN, CASE x and aliases repeat
@@ -140,7 +141,7 @@ func (b *builder) intern(e sql.Expr) *sql.Expr {
 		e.Temporal = e.Temporal || e.Type == tAny && arg.Temporal
 	}
 	if b.floating {
-		b.noteRounding(&e)
+		legacy.NoteRounding(&e, b.beforeDecimal)
 	}
 	e.Temporal = e.Temporal || e.Type == tTime || e.Type == tInterval
 	if e.Depth > maxDepth {
@@ -268,7 +269,7 @@ func (b *builder) parseLiteral(text string, want value.Type) *sql.Expr {
 	}
 	v := b.definition("to_"+want.String(), functions.Casts[want]).Eval(value.String(text), value.Null, value.Null)
 	if want == tNumber && !b.earlier {
-		v = functions.ExactlyWhole(text, v)
+		v = legacy.ExactlyWhole(text, v)
 	}
 	if v.IsNull() {
 		if t, ok := sql.ParseTime(text); ok && want == tTime {

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/functions"
+	"github.com/lanternwatch/shardlog/internal/sql/legacy"
 )
 
 // numericLiteral reads a number that is of type numeric.
@@ -54,7 +55,7 @@ func (t *Binder) cast(n *pg.TypeCast) *sql.Expr {
 // castTo casts e to the type that PostgreSQL has this name for.
 func (b *builder) castTo(e *sql.Expr, name string, to value.Type) *sql.Expr {
 	if e.IsJSON() && to == tNumber && b.floating {
-		e = b.declare(b.call("to_number", functions.FloatingJSONToNumber, e), sql.NumericType(sql.ScaleUnknown))
+		e = b.declare(b.call("to_number", legacy.FloatingJSONToNumber, e), sql.NumericType(sql.ScaleUnknown))
 	} else if e.IsJSON() && to == tNumber {
 		e = b.call("to_numeric", functions.AnyToNumeric, e)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/legacy"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -22,7 +23,7 @@ func Condition(d sql.Dialect, s *parse.Statement, m *sql.Meter) (condition *sql.
 		beforeDecimal: d < sql.DialectDecimal, floating: d < sql.DialectNumeric, textual: d < sql.DialectTyped, inDelete: true, meter: m}}
 	times, filter := t.Where(s.Tree.WhereClause)
 	if filter != nil && d == sql.DialectDecimal {
-		filter = t.keepDigits(filter, map[*sql.Expr]keptDigits{}).expr
+		filter = legacy.KeepDigits(filter)
 	}
 	scan := Layout{forDelete: true}
 	scan.Place(filter)

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/functions"
+	"github.com/lanternwatch/shardlog/internal/sql/legacy"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -36,7 +37,7 @@ func (b *builder) beside(e *sql.Expr, t value.Type) *sql.Expr {
 			return cmp.Or(b.numberLiteral(e.Value.Str()), e)
 		}
 		if !b.earlier {
-			v = functions.ExactlyWhole(e.Value.Str(), v)
+			v = legacy.ExactlyWhole(e.Value.Str(), v)
 		}
 		return b.constant(v)
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
 	"github.com/lanternwatch/shardlog/internal/sql/functions"
+	"github.com/lanternwatch/shardlog/internal/sql/legacy"
 )
 
 // asText casts e to text.
@@ -27,7 +28,7 @@ func (b *builder) asText(e *sql.Expr) *sql.Expr {
 	case d.Kind == sql.Real:
 		return b.call("real_to_text", functions.RealToText, e)
 	case d.Kind == sql.Numeric && b.floating:
-		return b.call("numeric_to_text", functions.FloatingToText, e, b.constant(value.Int(int64(max(0, d.Scale)))))
+		return b.call("numeric_to_text", legacy.FloatingToText, e, b.constant(value.Int(int64(max(0, d.Scale)))))
 	}
 	e = b.warnOfWholes(e, functions.PlacesOfWholes)
 	return b.callOnText("to_string", functions.Casts[tString], e)

@@ -22,7 +22,7 @@ var WholeNumber = &sql.Function{Params: takes(tNumber), Result: tNumber, Declare
 	}}
 
 // ToTimeOfDay is a cast to time, which is kept as the interval since midnight.
-var ToTimeOfDay = converting(tInterval, sql.Always(sql.Declared{Kind: sql.TimeOfDay}), func(v value.Value) value.Value {
+var ToTimeOfDay = Converting(tInterval, sql.Always(sql.Declared{Kind: sql.TimeOfDay}), func(v value.Value) value.Value {
 	if v.Kind() == value.KindString {
 		t, ok := sql.ParseTime("1970-01-01 " + v.Str())
 		if ok && t.UnixNano() == value.Day {

@@ -10,21 +10,21 @@ import (
 
 // Casts convert to each type. What does not convert is NULL with a warning.
 var Casts = [...]*sql.Function{
-	tBool: converting(tBool, nil, func(v value.Value) value.Value {
+	tBool: Converting(tBool, nil, func(v value.Value) value.Value {
 		if v.IsNumber() {
 			return value.Bool(!v.IsZero())
 		}
 		return sql.FromText(v, tBool, sql.ParseBool)
 	}),
-	tNumber:   converting(tNumber, nil, toNumber),
-	tString:   writing(tAny, sql.TextOf),
-	tTime:     converting(tTime, nil, func(v value.Value) value.Value { return sql.FromText(v, tTime, sql.ParseInstant) }),
-	tInterval: converting(tInterval, nil, func(v value.Value) value.Value { return sql.FromText(v, tInterval, sql.ParseInterval) }),
+	tNumber:   Converting(tNumber, nil, ToNumber),
+	tString:   Writing(tAny, sql.TextOf),
+	tTime:     Converting(tTime, nil, func(v value.Value) value.Value { return sql.FromText(v, tTime, sql.ParseInstant) }),
+	tInterval: Converting(tInterval, nil, func(v value.Value) value.Value { return sql.FromText(v, tInterval, sql.ParseInterval) }),
 }
 
 var (
-	ToInteger = converting(tNumber, AlwaysInteger, func(v value.Value) value.Value {
-		v = toNumber(v)
+	ToInteger = Converting(tNumber, AlwaysInteger, func(v value.Value) value.Value {
+		v = ToNumber(v)
 		if v.IsNumber() {
 			v = NearestWhole.Eval(v, value.Null, value.Null)
 		}
@@ -37,13 +37,13 @@ var (
 	ToReal   = throughFloat(sql.Real, func(f float64) float64 { return float64(float32(f)) })
 )
 
-func converting(to value.Type, declares sql.Declaration, convert func(value.Value) value.Value) *sql.Function {
+func Converting(to value.Type, declares sql.Declaration, convert func(value.Value) value.Value) *sql.Function {
 	return &sql.Function{Params: takes(tAny), Result: to, Declares: declares, Eval: func(v, _, _ value.Value) value.Value { return convert(v) }}
 }
 
 func throughFloat(kind sql.DeclaredKind, round func(float64) float64) *sql.Function {
-	return converting(tNumber, sql.Always(sql.Declared{Kind: kind}), func(v value.Value) value.Value {
-		v = toNumber(v)
+	return Converting(tNumber, sql.Always(sql.Declared{Kind: kind}), func(v value.Value) value.Value {
+		v = ToNumber(v)
 		if v.IsNull() {
 			return v
 		}
@@ -51,7 +51,7 @@ func throughFloat(kind sql.DeclaredKind, round func(float64) float64) *sql.Funct
 	})
 }
 
-func toNumber(v value.Value) value.Value {
+func ToNumber(v value.Value) value.Value {
 	if v.Kind() != value.KindBool {
 		return sql.FromText(v, tNumber, sql.ParseNumber)
 	}
@@ -74,7 +74,7 @@ var ToUUID = &sql.Function{Params: OneString, Result: tString, Eval: func(v, _, 
 	return value.String(hex[:8] + "-" + hex[8:12] + "-" + hex[12:16] + "-" + hex[16:20] + "-" + hex[20:])
 }}
 
-var StringAsTime = converting(tTime, nil, func(v value.Value) value.Value {
+var StringAsTime = Converting(tTime, nil, func(v value.Value) value.Value {
 	return sql.FromText(v, tTime, func(s string) value.Value {
 		if t, ok := sql.ParseRFC3339(s); ok {
 			return sql.FromGoTime(t)
@@ -83,18 +83,18 @@ var StringAsTime = converting(tTime, nil, func(v value.Value) value.Value {
 	})
 })
 
-func writing(from value.Type, write func(value.Value) string) *sql.Function {
+func Writing(from value.Type, write func(value.Value) string) *sql.Function {
 	return &sql.Function{Params: takes(from), Result: tString, Eval: func(v, _, _ value.Value) value.Value { return value.String(write(v)) }}
 }
 
 var (
 	DateToText = &sql.Function{Params: takes(tTime), Result: tString, Grid: FixedGrid(value.Day),
 		Eval: func(t, _, _ value.Value) value.Value { return value.String(sql.GoTime(t).Format(time.DateOnly)) }}
-	TimestampToText = writing(tTime, func(t value.Value) string { return sql.GoTime(t).Format(sql.TimestampLayout) })
-	FloatToText     = writing(tNumber, func(v value.Value) string { return sql.FloatText(v.Float(), 64) })
-	RealToText      = writing(tNumber, func(v value.Value) string { return sql.FloatText(v.Float(), 32) })
+	TimestampToText = Writing(tTime, func(t value.Value) string { return sql.GoTime(t).Format(sql.TimestampLayout) })
+	FloatToText     = Writing(tNumber, func(v value.Value) string { return sql.FloatText(v.Float(), 64) })
+	RealToText      = Writing(tNumber, func(v value.Value) string { return sql.FloatText(v.Float(), 32) })
 	// ToOutput is how concat and format write a value, which differs from a cast only for booleans.
-	ToOutput = writing(tAny, func(v value.Value) string {
+	ToOutput = Writing(tAny, func(v value.Value) string {
 		if v.Kind() == value.KindBool {
 			return v.String()[:1]
 		}

@@ -83,7 +83,7 @@ var OtherJSON = &sql.Caveat{
 	Sentence: "numbers in %s that are equal but written differently, such as 1 and 1.0, count as different here. Take them out and cast them to numeric",
 }
 
-var ReducedJSON = writing(tString, func(v value.Value) string { return jsontext.Reduced(v.Str()) })
+var ReducedJSON = Writing(tString, func(v value.Value) string { return jsontext.Reduced(v.Str()) })
 
 // IntervalByLength has every 30 days as a month, as value.Compare counts them, and less than a month left over.
 var IntervalByLength = &sql.Function{Params: takes(tAny), Result: tAny, Eval: func(v, _, _ value.Value) value.Value {

@@ -47,7 +47,7 @@ var (
 		return sql.WithinLimit(value.String(sql.ScalarToJSON(v)))
 	})
 	FieldAsJSON     = Limited(takes(tAny), tString, alwaysJSONB, func(v, _, _ value.Value) (value.Value, sql.Problem) { return sql.FieldToJSON(v) })
-	TimestampAsJSON = writing(tTime, func(t value.Value) string { return sql.GoTime(t).Format(`"2006-01-02T15:04:05.999999999"`) })
+	TimestampAsJSON = Writing(tTime, func(t value.Value) string { return sql.GoTime(t).Format(`"2006-01-02T15:04:05.999999999"`) })
 )
 
 // JSONToText is what ->> does after ->.

@@ -43,10 +43,10 @@ var Math = map[string]*sql.Function{
 	}},
 	"floor": ToWhole(math.Floor, numeric.Down),
 	"ceil":  ToWhole(math.Ceil, numeric.Up),
-	"round": toPlaces(math.Round, numeric.Nearest, value.Value.IsLongInteger),
-	"trunc": toPlaces(math.Trunc, numeric.TowardZero, value.Value.IsLongInteger),
+	"round": ToPlaces(math.Round, numeric.Nearest, value.Value.IsLongInteger),
+	"trunc": ToPlaces(math.Trunc, numeric.TowardZero, value.Value.IsLongInteger),
 	"power": {Params: takes(tNumber, tNumber), Result: tNumber, Declares: NumericOrFloat(sql.ScaleUnknown), Eval: power, OverNumerics: numeric.Decimal.Pow},
-	"div":   wholeQuotient(func(v value.Value) *big.Rat { return sql.AsExact(v).Rat() }, inRange),
+	"div":   WholeQuotient(func(v value.Value) *big.Rat { return sql.AsExact(v).Rat() }, InRange),
 	"log": {Params: takes(tNumber, tNumber), Result: tNumber, Declares: sql.Always(sql.NumericType(sql.ScaleUnknown)), Eval: func(base, x, _ value.Value) value.Value {
 		if base.Float() <= 0 {
 			return value.Null
@@ -87,16 +87,16 @@ var Math = map[string]*sql.Function{
 	"bitxor":      overInts(func(a, b int64) int64 { return a ^ b }),
 }
 
-// inRange returns n exactly, or NULL past the largest float64.
-func inRange(n *big.Int) value.Value {
+// InRange returns n exactly, or NULL past the largest float64.
+func InRange(n *big.Int) value.Value {
 	if sql.FromBig(n).IsNull() {
 		return value.Null
 	}
 	return value.Big(n)
 }
 
-// wholeQuotient is div, for numbers that stand for what read returns.
-func wholeQuotient(read func(value.Value) *big.Rat, result func(*big.Int) value.Value) *sql.Function {
+// WholeQuotient is div, for numbers that stand for what read returns.
+func WholeQuotient(read func(value.Value) *big.Rat, result func(*big.Int) value.Value) *sql.Function {
 	return &sql.Function{Params: takes(tNumber, tNumber), Result: tNumber, Declares: sql.Always(sql.NumericType(0)), OnNull: sql.NullIsPlain, Eval: func(a, b, _ value.Value) value.Value {
 		if b.IsZero() {
 			return value.Null
@@ -156,9 +156,9 @@ func ToWhole(f func(float64) float64, how numeric.Rounding) *sql.Function {
 	}}
 }
 
-// toPlaces gives a numeric. It rounds a double precision as that is written:
+// ToPlaces gives a numeric. It rounds a double precision as that is written:
 // round(1.005, 2) is 1.01, though the float64 lies just below 1.005.
-func toPlaces(whole func(float64) float64, how numeric.Rounding, isInteger func(value.Value) bool) *sql.Function {
+func ToPlaces(whole func(float64) float64, how numeric.Rounding, isInteger func(value.Value) bool) *sql.Function {
 	eval := func(a, b, _ value.Value) value.Value {
 		if b.Kind() != value.KindInt {
 			return value.Null

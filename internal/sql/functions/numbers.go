@@ -14,14 +14,14 @@ import (
 // ToNumeric is a cast to numeric, which keeps 15 digits of a double precision and 6 of a real.
 // ofFloats says that whole numbers are such too.
 func ToNumeric(digits int, ofFloats bool) *sql.Function {
-	return toNumeric(digits, ofFloats, value.Value.IsLongInteger)
+	return ToNumericIf(digits, ofFloats, value.Value.IsLongInteger)
 }
 
 // AnyToNumeric is the cast of a value that has no declared type.
 var AnyToNumeric = ToNumeric(15, false)
 
-func toNumeric(digits int, ofFloats bool, isInteger func(value.Value) bool) *sql.Function {
-	return converting(tNumber, alwaysNumeric, func(v value.Value) value.Value {
+func ToNumericIf(digits int, ofFloats bool, isInteger func(value.Value) bool) *sql.Function {
+	return Converting(tNumber, alwaysNumeric, func(v value.Value) value.Value {
 		switch {
 		case v.Kind() == value.KindString:
 			return sql.ParseExactly(v.Str())
@@ -30,7 +30,7 @@ func toNumeric(digits int, ofFloats bool, isInteger func(value.Value) bool) *sql
 		case v.IsDouble():
 			return v.Canonical()
 		}
-		return toNumber(v)
+		return ToNumber(v)
 	})
 }
 

@@ -113,9 +113,9 @@ var Strings = map[string]*sql.Function{
 }
 
 // Concatenate is ||, which writes out values of every type as casting to text does.
-var Concatenate = concatenating(sql.TextOf)
+var Concatenate = Concatenating(sql.TextOf)
 
-func concatenating(text func(value.Value) string) *sql.Function {
+func Concatenating(text func(value.Value) string) *sql.Function {
 	eval := func(a, b, _ value.Value) value.Value {
 		// A little may be added to even the longest of an event's strings.
 		left, right := text(a), text(b)

@@ -1,0 +1,202 @@
+package elastic
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/base/simtime"
+	"github.com/lanternwatch/shardlog/internal/gateway/intake"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/test/isolate"
+)
+
+// syslog sends a request as syslog-ng does, on a connection of its own.
+func (f *fleet) syslog(node *ledger, body string) error {
+	r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(body)).WithContext(WithConnection(f.arrive()))
+	r.Header.Set("User-Agent", "syslog-ng")
+	_, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, node.limits)
+	return err
+}
+
+// SHP2.
+func TestAQuotaFailsASyslogDaemonsRequestOnlyWithNothingSaved(t *testing.T) {
+	body := documents(0) + strings.Replace(documents(1), `"d"`, `"e"`, 1) + strings.Replace(documents(2), `"d"`, `"f"`, 1)
+	for _, limit := range []quota.Limit{quota.Datasets, quota.RememberedKeys, quota.StoredBytes} {
+		failed, saved := 0, 0
+		for most := int64(1); most < 1<<14; most += 1 + most/3 {
+			simtime.Test(t, func(t *testing.T) {
+				f := newFleet(t)
+				var limits quota.Limits
+				limits[limit] = most
+				err := f.syslog(f.add(limits), body)
+				switch rows := len(f.rows()); {
+				case err == nil && rows == 3:
+					f.wantOnce(between(0, 3))
+					saved++
+				case apierr.Is(err, apierr.Unavailable) && rows == 0:
+					failed++
+				default:
+					t.Errorf("with %s at %d, %d lines are saved: %v", limit, most, rows, err)
+				}
+			})
+			if saved > 0 {
+				break
+			}
+		}
+		if failed == 0 || saved == 0 {
+			t.Errorf("%s failed %d requests, and let %d pass", limit, failed, saved)
+		}
+	}
+}
+
+func TestASyslogDaemonsEqualRequestOnAnotherConnectionIsSaved(t *testing.T) {
+	isolate.ExpectFailure(t, "SHP1", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			for range 2 {
+				t.Log(f.syslog(node, wideItems("d", 0, 1)))
+			}
+			if len(f.rows()) == 1 {
+				t.Error("the second request is taken for a retry")
+			}
+		})
+	})
+}
+
+// SHP2. The quota is used up by the request's first batch.
+func TestAQuotaDoesNotFailASyslogDaemonsRequestMidway(t *testing.T) {
+	parts := ""
+	for id := range 40 {
+		parts += document("", fmt.Sprintf(`{"id":%d,"f%d":1}`, id, id/39))
+	}
+	for name, body := range map[string]string{"stand-ins": document("", `{"id":0}`) + document("", `{"time":"never"}`), "parts": parts} {
+		check := func(t *testing.T) {
+			f := newFleet(t)
+			err := f.syslog(f.add(quota.Limits{quota.RememberedKeys: 1, quota.FieldNames: 2}), body)
+			if err != nil || len(f.rows()) != strings.Count(body, "\n")/2 {
+				t.Errorf("%d lines are saved: %v", len(f.rows()), err)
+			}
+		}
+		t.Run(name, func(t *testing.T) { simtime.Test(t, check) })
+	}
+}
+
+// SHP2.
+func TestAQuotaDoesNotFailASyslogDaemonsRequestBetweenSlices(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		body := strings.ReplaceAll(manyItems(800, 10<<10), `"e"`, `"d"`)
+		_, err := f.post(sizedNode{requestBytes: smallNodeBytes, limits: quota.Limits{quota.RememberedKeys: 3, quota.Datasets: 1}, agent: "syslog-ng"}, []byte(body), "")
+		if err != nil || len(f.rows()) != 799 {
+			t.Errorf("%d lines are saved: %v", len(f.rows()), err)
+		}
+	})
+}
+
+func TestRsyslogsLinesCountOnceAfterALostReply(t *testing.T) {
+	isolate.ExpectFailure(t, "SHP2", isolate.Limits{}, func(t *testing.T) {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			first, second := document("", `{"id":1,"time":"2000-01-01T00:00:00.000001Z"}`), document("", `{"id":2,"time":"2000-01-01T00:00:00.000001Z"}`)
+			for _, body := range []string{first + second, first, second} {
+				t.Log(f.syslog(node, body))
+			}
+			f.wantOnce([]int{1, 2})
+		})
+	})
+}
+
+// PRB6, BLK2 and BLK3. rsyslog reports a reply that has no items, and does not retry it.
+func TestRsyslogIsToldOfEachLineThatLeavesNothing(t *testing.T) {
+	simtime.Test(t, func(t *testing.T) {
+		f := newFleet(t)
+		node := f.add(quota.Limits{})
+		for i, c := range []struct {
+			indexes []string
+			rows    int
+			told    bool
+		}{
+			{[]string{"d"}, 1, false},
+			{[]string{"d"}, 1, true},
+			{[]string{"d", "forbidden"}, 2, true},
+			{[]string{"d", "FORBIDDEN"}, 3, true},
+			{[]string{"d", `a"b`, `a\z`}, 6, false},
+		} {
+			body := ""
+			for _, index := range c.indexes {
+				body += `{"index":{"_index": "` + index + `","_type":"events"}}` + "\n{}\n"
+			}
+			r, w := httptest.NewRequestWithContext(f.arrive(), "POST", "/_bulk", strings.NewReader(body)), httptest.NewRecorder()
+			r.Header = rsyslogs
+			outcome, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1, Datasets: []string{"a_b", "a_z", "d"}}, node.limits)
+			if err != nil {
+				t.Fatal(err)
+			}
+			outcome.ServeHTTP(w, r)
+			var reply struct{ Items []any }
+			if err := json.Unmarshal(w.Body.Bytes(), &reply); err != nil || (reply.Items == nil) != c.told || len(f.rows()) != c.rows {
+				t.Errorf("request %d leaves %d rows, and gets %s", i, len(f.rows()), w.Body)
+			}
+		}
+	})
+}
+
+// THR4.
+func TestRsyslogIsToldOfStandInsThatAreNotSavedAgain(t *testing.T) {
+	timed := func(index string, micros int) string {
+		return plainItems(index, fmt.Sprintf(`{"time":"2000-01-01T00:00:00.00000%dZ"}`, micros), 1)
+	}
+	for body, isTold := range map[string]bool{
+		plainItems("CRON", `{"a":1}`, 2):                true,
+		plainItems("d", `{"time":"never"}`, 2):          true,
+		timed("CRON", 1) + timed("CRON", 1):             true,
+		timed("CRON", 1) + timed("SSHD", 2):             false,
+		plainItems("CRON", `{"a":"`+lossMember+`"}`, 2): false,
+	} {
+		simtime.Test(t, func(t *testing.T) {
+			f := newFleet(t)
+			node := f.add(quota.Limits{})
+			for try, want := range []bool{false, isTold} {
+				r, w := httptest.NewRequestWithContext(f.arrive(), "POST", "/_bulk", strings.NewReader(body)), httptest.NewRecorder()
+				r.Header = rsyslogs
+				orPanic(Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, node.limits)).ServeHTTP(w, r)
+				if told := !strings.Contains(w.Body.String(), `"items":`); told != want || len(f.rows()) != 2 {
+					t.Errorf("try %d of %s leaves %d rows, and gets %s", try, body, len(f.rows()), w.Body)
+				}
+			}
+		})
+	}
+}
+
+// replyToForbidden returns what rsyslog is told of a line that its token may not write.
+func replyToForbidden(t *testing.T, message string) string {
+	w := httptest.NewRecorder()
+	withNode(t, func(f *fleet, node *ledger) {
+		r := httptest.NewRequestWithContext(f.arrive(), "POST", "/_bulk", strings.NewReader(document("", `{"message":`+string(orPanic(json.Marshal(message)))+`}`)))
+		r.Header = rsyslogs
+		orPanic(Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1, Datasets: []string{"e"}}, node.limits)).ServeHTTP(w, r)
+	})
+	return w.Body.String()
+}
+
+// ZAP4.
+func TestRsyslogsReportOfALossCausesNoOther(t *testing.T) {
+	if reply := replyToForbidden(t, replyToForbidden(t, "a line")); !strings.Contains(reply, `"items":`) {
+		t.Errorf("its report gets %s", reply)
+	}
+}
+
+func TestALostLineHasTheItemThatAnInterleavedErrorfileNeeds(t *testing.T) {
+	isolate.ExpectFailure(t, "ZAP4", isolate.Limits{}, func(t *testing.T) {
+		if reply := replyToForbidden(t, "a line"); !strings.Contains(reply, `"items":`) {
+			t.Errorf("it gets %s", reply)
+		}
+	})
+}

@@ -1,0 +1,104 @@
+package intake
+
+import (
+	"context"
+	"strings"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
+	"github.com/lanternwatch/shardlog/internal/idempotency"
+	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/quota"
+	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
+)
+
+// Selection says which of a request's events a batch has.
+//
+// What is left out depends on the tenant's limits and on the dataset's fields, which may change before the
+// request comes again. Only the first batch under a key is saved, so a resend must be answered by that
+// batch's selection and not by its own. The key's receipt keeps the selection in place of the content's hash,
+// which it can spare since the key is itself a hash of the request. That makes this a stored format.
+type Selection uint64
+
+// A selection's highest bits tell its kind, and tell it from a hash.
+const (
+	limitTag, limitBits = 0x5e1ec7ed, 32
+	lenientTag          = idempotency.LenientSelectionTag
+	partTag, partBits   = 0x2d17, 18
+
+	// PartEvents is the most events that OfPart can choose among.
+	PartEvents = 32
+	// MaxParts bounds the number of a part.
+	MaxParts = 1 << partBits
+)
+
+// All selects every event of a request that was saved as it was sent, which so needs no second hash.
+const All Selection = idempotency.WholeSelectionTag << limitBits
+
+// InSlices selects no event, and says that the request's are saved under other keys, slice by slice.
+const InSlices Selection = 0x5e1ec7f0 << limitBits
+
+// Within is how earlier builds selected the events that pass a sifting under these limits.
+func Within(limits quota.Limits) Selection {
+	return limitTag<<limitBits | Selection(min(limits.Get(quota.ValueBytes), 1<<limitBits-1))
+}
+
+// WithinLenient is this build's Within. Those repaired no text, read fewer forms of time, and had other keys.
+func WithinLenient(limits quota.Limits) Selection {
+	return lenientTag<<limitBits | Selection(uint32(Within(limits)))
+}
+
+// IsLenient reports whether s came from WithinLenient.
+func (s Selection) IsLenient() bool { return s>>limitBits == lenientTag }
+
+// Limits undoes Within and WithinLenient. For any other selection it returns present.
+func (s Selection) Limits(present quota.Limits) quota.Limits {
+	if s>>limitBits == limitTag || s.IsLenient() {
+		present[quota.ValueBytes] = int64(uint32(s))
+	}
+	return present
+}
+
+// OfPart selects, in one part of a request, the events whose bits are set.
+func OfPart(part int, events uint32) Selection {
+	return (partTag<<partBits|Selection(part))<<PartEvents | Selection(events)
+}
+
+// Part undoes OfPart.
+func (s Selection) Part() (part int, events uint32, ok bool) {
+	return int(s >> PartEvents % MaxParts), uint32(s), s>>(PartEvents+partBits) == partTag
+}
+
+// ErrRaced is for a request that can be answered rightly only when it comes again.
+var ErrRaced = apierr.New(apierr.Unavailable, "the tenant's limits changed while the request was being saved: send it again")
+
+// Exceeds reports whether err is a refusal by that limit.
+func Exceeds(err error, limit quota.Limit) bool {
+	return apierr.Is(err, apierr.QuotaExceeded) && strings.Contains(err.Error(), limit.String())
+}
+
+// Recall returns what the cluster remembers of a batch's key.
+func (in *Intake) Recall(ctx context.Context, b Batch) (ingest.Recalled, error) {
+	return in.to.Recall(ctx, b.Tenant, b.Dataset, b.Key)
+}
+
+// AbortKey has the cluster remember a batch's key with a Selection of no events. It reports whether the key was new.
+// Without a Selection it only voids the tries that are under way.
+func (in *Intake) AbortKey(ctx context.Context, b Batch) (bool, error) {
+	return in.to.AbortKey(ctx, b.Tenant, b.Dataset, b.Key, uint64(b.Selection))
+}
+
+// ReserveKey is AbortKey, but also for a dataset that has yet to be made, unless a quota refuses that.
+func (in *Intake) ReserveKey(ctx context.Context, b Batch) error {
+	return in.to.ReserveKey(ctx, b.Tenant, b.Dataset, b.Key, uint64(b.Selection))
+}
+
+// Age says for how long a batch's dataset is known to have been one.
+func (in *Intake) Age(ctx context.Context, b Batch) (writer.Age, error) {
+	return in.to.Age(ctx, b.Tenant, b.Dataset)
+}
+
+// FieldNames returns the names that count against the quota of a batch's dataset.
+func (in *Intake) FieldNames(ctx context.Context, b Batch) (map[shard.FieldHash]bool, error) {
+	return in.to.FieldNames(ctx, b.Tenant, b.Dataset)
+}

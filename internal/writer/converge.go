@@ -1,0 +1,181 @@
+package writer
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/beat"
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/shard"
+)
+
+// Converge finishes any change of settings or width, or drop, whoever began it.
+func (c *Client) Converge(ctx context.Context, id shard.DatasetID) (shard.Metadata, error) {
+	return c.convergeThrough(ctx, id, math.MaxUint64)
+}
+
+// convergeThrough is Converge, but stops once every shard has a version of the settings.
+func (c *Client) convergeThrough(ctx context.Context, id shard.DatasetID, version uint64) (shard.Metadata, error) {
+	for {
+		s, err := c.Metadata(ctx, id)
+		switch {
+		case err != nil || s.Converged >= version:
+			return s, err
+		case s.Converging():
+			err = c.spread(ctx, id, s, c.Layout.ReadSet(id, s.Span))
+			if err == nil {
+				err = c.Step(ctx, c.Layout.Home(id), &shard.Converge{Dataset: id, Version: s.Settings.Version})
+			}
+		case s.Settings.Dropping:
+			err = c.finishDrop(ctx, id, s)
+		default:
+			return s, nil
+		}
+		if err != nil && !errors.Is(err, ErrOvertaken) {
+			return s, err
+		}
+	}
+}
+
+// spread gives shards of the read set the settings and the route, and
+// moves the keys. Each giver's keys move as soon as it is fenced.
+func (c *Client) spread(ctx context.Context, id shard.DatasetID, s shard.Metadata, shards []logtypes.Shard) error {
+	adopt := shard.Adopt{Dataset: id, Settings: s.Settings, Route: s.Route}
+	takers, takes := c.moves(id, s.Route)
+	return ForEach(shards, func(_ int, to logtypes.Shard) error {
+		// The home shard has them already, and an Open carries them too.
+		if to != c.Layout.Home(id) && (len(takers[to]) > 0 || !takes[to]) {
+			if err := c.Step(ctx, to, &adopt); err != nil {
+				return err
+			}
+		}
+		if len(takers[to]) == 0 {
+			return nil
+		}
+		if err := c.handOverSources(ctx, adopt, to, takers[to]); err != nil {
+			return err
+		}
+		return c.handOver(ctx, adopt, to, takers[to])
+	})
+}
+
+// moves returns the shards that each giver's keys go to, and all the takers.
+func (c *Client) moves(id shard.DatasetID, r shard.Route) (takers map[logtypes.Shard][]logtypes.Shard, takes map[logtypes.Shard]bool) {
+	takers, takes = map[logtypes.Shard][]logtypes.Shard{}, map[logtypes.Shard]bool{}
+	for p := range uint32(max(r.From, r.To)) {
+		giver, taker := c.Layout.Partition(id, p%uint32(r.From)), c.Layout.Partition(id, p%uint32(r.To))
+		if giver != taker {
+			takers[giver], takes[taker] = append(takers[giver], taker), true
+		}
+	}
+	for giver, list := range takers {
+		slices.Sort(list)
+		takers[giver] = slices.Compact(list)
+	}
+	return takers, takes
+}
+
+// handOver copies a fenced giver's receipts to their takers, a page at a time.
+//
+// Any number of nodes may be at it, each for a limited time. If all began at the first page, and
+// all sent every page, none might ever reach the last. So the first taker is told of each page, a
+// node goes on from the last that it was told of, and only the one that got there first works.
+func (c *Client) handOver(ctx context.Context, adopt shard.Adopt, giver logtypes.Shard, takers []logtypes.Shard) error {
+	turn := handoverTurn{ask: shard.AskProgress{Dataset: adopt.Dataset, Change: adopt.Route.Change, Giver: giver}, taker: takers[0], timeout: helpAfter}
+	var told logtypes.Position
+	for cursor := uint64(0); ; {
+		if err := turn.await(ctx, c.Log, told); err != nil {
+			return err
+		}
+		cursor = max(cursor, turn.seen.Cursor)
+		q := shard.AskHandover{Dataset: adopt.Dataset, Change: adopt.Route.Change, Cursor: cursor}
+		if _, err := shard.Ask(ctx, c.Log, giver, &q); err != nil {
+			return err
+		}
+		if !q.Fenced {
+			return ErrOvertaken
+		}
+		receipts, last := map[logtypes.Shard][]shard.Receipt{}, q.Next == 0
+		for _, r := range q.Receipts {
+			taker := c.Layout.Owner(adopt.Dataset, r.Key, adopt.Route.To)
+			receipts[taker] = append(receipts[taker], r)
+		}
+		err := ForEach(takers, func(i int, taker logtypes.Shard) error {
+			needed, err := c.lacking(ctx, adopt.Dataset, taker, receipts[taker], q.ServingSince)
+			if err != nil || !last && len(needed) == 0 && i > 0 {
+				return err
+			}
+			result, err := c.Append(ctx, taker, &shard.Open{
+				Adopt: adopt, Giver: giver, Receipts: needed, Horizon: q.Horizon, Reached: q.Reached, Keyless: q.Keyless, Last: last, Cursor: cursor,
+			})
+			if err == nil && result.Outcome != shard.Applied {
+				err = ErrOvertaken
+			}
+			if i == 0 {
+				told = result.Position
+			}
+			return err
+		})
+		if err != nil || last {
+			return err
+		}
+		cursor = q.Next
+	}
+}
+
+// handoverTurn decides when this node works on a handover of several pages. Safety does not rest on it.
+type handoverTurn struct {
+	ask     shard.AskProgress
+	taker   logtypes.Shard
+	seen    shard.HandoverProgress
+	timeout time.Duration
+}
+
+// await returns at once unless another node has moved the handover on. It then waits
+// until that one has finished or stalled. own is the position of this node's last Open, if any.
+func (t *handoverTurn) await(ctx context.Context, log shard.Inspector, own logtypes.Position) error {
+	const poll, maxTimeout = 200 * time.Millisecond, 8 * time.Second
+	for stalledAt := time.Now(); ; {
+		q := t.ask
+		if _, err := shard.Ask(ctx, log, t.taker, &q); err != nil {
+			return err
+		}
+		moved := q.Progress != t.seen
+		t.seen = q.Progress
+		switch {
+		case q.Progress.At == own || !q.Awaited:
+			return nil
+		case moved:
+			stalledAt = time.Now().Add(t.timeout + rand.N(t.timeout))
+		case !time.Now().Before(stalledAt):
+			t.timeout = min(2*t.timeout, maxTimeout) // a page may just take that long
+			return nil
+		}
+		if !beat.Sleep(ctx, poll) {
+			return ctx.Err()
+		}
+	}
+}
+
+// lacking returns the receipts that a taker does not have. Without this, each change
+// of width back and forth would write every key to the logs, and keep it, once more.
+func (c *Client) lacking(ctx context.Context, id shard.DatasetID, taker logtypes.Shard, receipts []shard.Receipt, servingSince logtypes.Time) ([]shard.Receipt, error) {
+	const worthAsking = 16
+	if len(receipts) < worthAsking {
+		return receipts, nil
+	}
+	q := shard.AskLacking{Dataset: id, Receipts: receipts, ServingSince: servingSince}
+	_, err := shard.Ask(ctx, c.Log, taker, &q)
+	if err != nil {
+		return nil, err
+	}
+	needed := make([]shard.Receipt, len(q.Lacking))
+	for i, at := range q.Lacking {
+		needed[i] = receipts[at]
+	}
+	return needed, nil
+}
