@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -42,7 +41,7 @@ type heard struct {
 
 func (h heard) within(o heard) bool { return h.version <= o.version && h.delete <= o.delete }
 
-// step is a batch, a call or a call's copy, in the log after a snapshot.
+// step is one effect of a record in the log after a snapshot.
 type step struct {
 	dataset       shard.DatasetID
 	position      logtypes.Position
@@ -50,46 +49,49 @@ type step struct {
 	before, after heard
 	// isCall is set for a call's own record, in the home.
 	isCall bool
-	// needs has, by shard, the last position that the sources which this step takes over count on.
-	needs map[logtypes.Shard]logtypes.Position
-	// makes are a Claim's claims, and uses is the one that this step had to wait for, if it has ids.
-	makes []claim
-	uses  claim
-}
-
-// claim names one by its block, or by its batch's key if that has no block.
-type claim struct {
-	blob shard.BlobID
-	key  shard.Key
-}
-
-func claimsOf(record shard.Record) (makes []claim, uses claim) {
-	switch r := record.(type) {
-	case *shard.Data:
-		uses.blob = r.Block.Blob
-	case *shard.AbortKey:
-		uses.key = r.Key
-	case *shard.Claim:
-		for _, b := range r.Batches {
-			if b.Blob == (shard.BlobID{}) {
-				makes = append(makes, claim{key: b.Key})
-			} else {
-				makes = append(makes, claim{blob: b.Blob})
-			}
-		}
-	}
-	return slices.Compact(makes), uses
+	shard.Dependencies
 }
 
 // tail follows one shard from its snapshot.
 type tail struct {
 	catalog *shard.Catalog
+	isHome  func(shard.DatasetID) bool
 	from    logtypes.Position
 	through logtypes.Position
-	deletes map[shard.DatasetID]logtypes.Position
-	steps   []step
+	// heard has the calls that the shard knows of at through, by dataset.
+	heard map[shard.DatasetID]heard
+	steps []step
 	// held is how many of the steps are in the cut.
 	held int
+}
+
+func newTail(layout shard.Layout, s logtypes.Shard, catalog *shard.Catalog, position logtypes.Position) *tail {
+	t := &tail{catalog: catalog, from: position, through: position, heard: map[shard.DatasetID]heard{}}
+	t.isHome = func(id shard.DatasetID) bool { return layout.Home(id) == s }
+	for _, id := range catalog.Datasets() {
+		t.heard[id] = heard{version: catalog.Dataset(id).Settings.Version}
+	}
+	return t
+}
+
+// follow replays an entry, and adds a step for each of its effects.
+func (t *tail) follow(e logtypes.Entry, round int) error {
+	_, effects, err := t.catalog.ReplayEffects(e)
+	if err != nil {
+		return err
+	}
+	for _, effect := range effects {
+		id := effect.Dataset
+		before := t.heard[id]
+		if t.isHome(id) { // Its snapshot has every delete up to there.
+			before.delete = max(before.delete, t.from)
+		}
+		after := heard{t.catalog.Dataset(id).Settings.Version, max(before.delete, effect.Origin)}
+		t.heard[id] = after
+		isCall := t.isHome(id) && !after.within(before)
+		t.steps = append(t.steps, step{id, e.Position, round, before, after, isCall, effect.Dependencies})
+	}
+	return nil
 }
 
 // cut brings the snapshots forward. After an error they must all be taken again.
@@ -116,16 +118,16 @@ func (r *run) cut(ctx context.Context) error {
 // extend takes in the steps that may have preceded those in the cut, and reports whether there were any.
 func extend(tails []*tail) (moved bool) {
 	known, lastCall := map[shard.DatasetID]heard{}, map[shard.DatasetID]step{}
-	needed, used := map[logtypes.Shard]logtypes.Position{}, map[claim]bool{}
+	needed, used := map[logtypes.Shard]logtypes.Position{}, map[shard.ClaimName]bool{}
 	for _, t := range tails {
 		for _, s := range t.steps[:t.held] {
 			k := known[s.dataset]
 			known[s.dataset] = heard{max(k.version, s.after.version), max(k.delete, s.after.delete)}
-			used[s.uses] = true
+			used[s.Uses] = true
 			if s.isCall {
 				lastCall[s.dataset] = s
 			}
-			for at, position := range s.needs {
+			for at, position := range s.Needs {
 				needed[at] = max(needed[at], position)
 			}
 		}
@@ -137,7 +139,7 @@ func extend(tails []*tail) (moved bool) {
 			mayPrecede := called && s.round <= call.round+1 && s.after.within(call.before)
 			heardOfElsewhere := s.isCall && !known[s.dataset].within(s.before)
 			through, isNeeded := needed[logtypes.Shard(at)]
-			isNeeded = isNeeded && s.position <= through || slices.ContainsFunc(s.makes, func(c claim) bool { return used[c] })
+			isNeeded = isNeeded && s.position <= through || slices.ContainsFunc(s.Makes, func(c shard.ClaimName) bool { return used[c] })
 			if mayPrecede || heardOfElsewhere || isNeeded {
 				t.held, moved = i+1, true
 			}
@@ -154,74 +156,10 @@ func (r *run) readTail(ctx context.Context, s logtypes.Shard, round int) error {
 	if err != nil {
 		return err
 	}
-	t, layout := r.tails[s], shard.Layout{Shards: uint32(len(r.tails))}
-	err = r.read(ctx, s, t.through, committed, func(e logtypes.Entry) error {
-		record, err := shard.Decode(e.Record)
-		if err != nil {
-			return err
-		}
-		id, isStep, changes := datasetOf(record)
-		isHome := isStep && layout.Home(id) == s
-		before := heard{t.catalog.Dataset(id).Settings.Version, t.deletes[id]}
-		if isHome { // Its snapshot has every delete up to there.
-			before.delete = max(before.delete, t.from)
-		}
-		if applied, err := t.catalog.Replay(e); applied == nil || !isStep {
-			return err
-		}
-		after := heard{t.catalog.Dataset(id).Settings.Version, before.delete}
-		if d, ok := record.(*shard.Delete); ok {
-			after.delete = max(after.delete, cmp.Or(d.Origin, e.Position))
-			t.deletes[id] = after.delete
-		}
-		makes, uses := claimsOf(record)
-		t.steps = append(t.steps, step{id, e.Position, round, before, after, isHome && changes, needsOf(record), makes, uses})
-		return nil
-	})
+	t := r.tails[s]
+	err = r.read(ctx, s, t.through, committed, func(e logtypes.Entry) error { return t.follow(e, round) })
 	t.through = max(t.through, committed)
 	return err
-}
-
-func needsOf(record shard.Record) map[logtypes.Shard]logtypes.Position {
-	take, ok := record.(*shard.TakeSources)
-	if !ok {
-		return nil
-	}
-	needs := map[logtypes.Shard]logtypes.Position{}
-	for _, source := range take.Sources {
-		last := source.Last()
-		needs[last.Shard] = max(needs[last.Shard], last.Position)
-	}
-	return needs
-}
-
-// datasetOf reports whether a record is a step, and whether it would be a call in the home.
-func datasetOf(record shard.Record) (id shard.DatasetID, isStep, changes bool) {
-	switch r := record.(type) {
-	case *shard.Data:
-		return r.Dataset, true, r.Replaces != nil
-	case *shard.Claim:
-		return r.Dataset, true, false
-	case *shard.AbortKey:
-		return r.Dataset, true, false
-	case *shard.Advance:
-		return r.Dataset, true, false
-	case *shard.TakeSources:
-		return r.Dataset, true, false
-	case *shard.ForgetSource:
-		return r.Dataset, true, false
-	case *shard.Adopt:
-		return r.Dataset, true, false
-	case *shard.Open:
-		return r.Dataset, true, false
-	case *shard.Delete:
-		return r.Dataset, true, true
-	case *shard.Configure:
-		return r.Dataset, true, true
-	case *shard.Drop:
-		return r.Dataset, true, true
-	}
-	return id, false, false
 }
 
 // read visits the records in (after, through].

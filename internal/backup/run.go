@@ -404,7 +404,7 @@ func (r *run) takeSnapshot(ctx context.Context, s logtypes.Shard) error {
 		return fmt.Errorf("the cluster must be serving for a backup: %w", err)
 	}
 	again := r.tails[s] != nil
-	r.tails[s] = &tail{catalog: machine.Catalog(), from: position, through: position, deletes: map[shard.DatasetID]logtypes.Position{}}
+	r.tails[s] = newTail(shard.Layout{Shards: uint32(len(r.tails))}, s, machine.Catalog(), position)
 	return r.keepState(ctx, s, position, machine, again)
 }
 

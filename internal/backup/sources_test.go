@@ -9,7 +9,8 @@ import (
 // The change of width is in the snapshots, and the giver was read before its last batch of the source.
 func TestASourceThatWasTakenOverBringsItsLastBatch(t *testing.T) {
 	take := &shard.TakeSources{Sources: []*shard.Source{{Segments: []shard.Segment{{Shard: 1, Position: 8, Next: 100}}}}}
-	taker := &tail{steps: []step{{position: 3, needs: needsOf(take)}}, held: 1}
+	take.Settings, take.Route = shard.DefaultSettings, shard.Route{Change: 1, From: 1, To: 2}
+	taker := tailOf(t, 2, take) // The record has two effects.
 	giver := &tail{steps: []step{{position: 7, round: 1}, {position: 8, round: 1}, {position: 9, round: 1}}}
 	for extend([]*tail{taker, giver}) {
 	}

@@ -301,9 +301,9 @@ func New(cfg Config, logger *slog.Logger, registry prometheus.Registerer) (*Node
 	n.shards = replay.New(replay.Config{
 		Log: cfg.Log, Blobs: cfg.Blobs, Layout: n.layout, Name: cfg.Name, Hurry: cfg.Hurry, Logger: logger, Metrics: registry,
 		HasLostDrop: cfg.HasLostDrop,
-		Applied: func(s logtypes.Shard, c *shard.Catalog, r shard.Record) {
-			n.scanner.Applied(c, r)
-			n.views.Applied(s, c, r)
+		Applied: func(s logtypes.Shard, c *shard.Catalog, e shard.Effect) {
+			n.scanner.Applied(c, e)
+			n.views.Applied(s, c, e)
 		},
 	})
 	n.views = views.New(views.Config{

@@ -191,13 +191,13 @@ func (f *follower) replay(page log.Page) error {
 		if e.Position <= f.through {
 			continue // a pull got here first
 		}
-		record, err := f.catalog.Replay(e)
+		record, effects, err := f.catalog.ReplayEffects(e)
 		if err != nil {
 			return err
 		}
 		count++
-		if record != nil && f.reader.cfg.Applied != nil {
-			f.reader.cfg.Applied(f.shard, f.catalog, record)
+		for i := 0; i < len(effects) && f.reader.cfg.Applied != nil; i++ {
+			f.reader.cfg.Applied(f.shard, f.catalog, effects[i])
 		}
 		switch r := record.(type) {
 		case *shard.Mark:

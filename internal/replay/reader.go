@@ -55,9 +55,9 @@ type Config struct {
 	// Changed, if set, is called after records have changed a shard's catalog.
 	// It must not block.
 	Changed func(logtypes.Shard)
-	// Applied, if set, is shown each record that has changed a catalog. It sees none
+	// Applied, if set, is shown each effect of each record, with the catalog after that record. It sees none
 	// that a checkpoint stood in for, and must not block or call the Reader.
-	Applied func(logtypes.Shard, *shard.Catalog, shard.Record)
+	Applied func(logtypes.Shard, *shard.Catalog, shard.Effect)
 	// HasLostDrop, if set, reports whether a rollback has undone the drop for which a shard purged a tenant.
 	// That shard gives no snapshot for the tenant: what it lacks is missing, and not empty.
 	HasLostDrop func(_ shard.TenantID, purged logtypes.Time) bool
@@ -196,7 +196,7 @@ type Snapshot struct {
 	// Time is the stamp of the last record.
 	Time logtypes.Time
 	// Generation changes whenever the shard is loaded. Between two snapshots of one
-	// generation, Config.Applied was shown every record exactly once.
+	// generation, Config.Applied was shown every effect exactly once.
 	Generation uint64
 	from       *follower
 	hold       *hold

@@ -133,7 +133,7 @@ func TestAReaderRenewsItsPinThroughASlowLoadAndASlowPage(t *testing.T) {
 		var slow atomic.Bool
 		r := replay.New(replay.Config{
 			Log: f.Client.Log, Blobs: f.blobs, Layout: layout, Name: "reader", Hurry: true,
-			Applied: func(logtypes.Shard, *shard.Catalog, shard.Record) {
+			Applied: func(logtypes.Shard, *shard.Catalog, shard.Effect) {
 				if slow.Load() {
 					<-replayed
 				}

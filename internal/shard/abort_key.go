@@ -30,7 +30,10 @@ type AbortKey struct {
 // notes it starts its window anew, so that it lasts as long as that try's receipt. It is of cluster version 3.
 const NoteSelection = idempotency.WholeSelectionTag<<32 | 1
 
-func (*AbortKey) apply(*Catalog) Verdict { return Verdict{} }
+func (r *AbortKey) apply(c *Catalog) Verdict {
+	c.reportDependencies(r.Dataset, Dependencies{Uses: ClaimName{Key: r.Key}})
+	return Verdict{}
+}
 
 func (r *AbortKey) code(c *codec.Codec) {
 	r.Dataset.code(c)

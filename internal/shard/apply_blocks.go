@@ -45,6 +45,7 @@ func (c *Catalog) ingest(d *Dataset, u Upload, fields []Field) {
 	d.addFields(fields)
 	d.fieldsSince = cmp.Or(d.fieldsSince, c.Position)
 	c.addBlock(d, u, c.Position)
+	c.report(Effect{Kind: BlockAdded, Block: d.Blocks[len(d.Blocks)-1], Dependencies: Dependencies{Uses: ClaimName{Blob: u.Blob}}})
 }
 
 // addBlock may append in place, since no snapshot reaches past the old length.
@@ -62,6 +63,7 @@ func (c *Catalog) removeBlocks(d *Dataset, drop func(*Block) bool) (removed []*B
 		removed, c.Garbage = append(removed, b), append(c.Garbage, Garbage{b.Blob, c.Position})
 		return true
 	})
+	c.reportRemoved(d, removed)
 	c.releaseDerived(d, removed)
 	return removed
 }
@@ -185,7 +187,7 @@ func (r *Expire) apply(c *Catalog) Verdict {
 	if d.Settings.RetentionInForce() == 0 || before <= d.Expiry.Before || d.Settings.Dropping {
 		return void(Stale)
 	}
-	d.Expiry = Expiry{c.Position, before}
+	c.setExpiry(d, Expiry{c.Position, before})
 	d.keepsFields = d.keepsFields || r.KeepFields
 	c.removeHidden(d, d.whollyExpired)
 	return c.commit(r.Dataset, d)
@@ -199,7 +201,7 @@ func (r *Reexpire) apply(c *Catalog) Verdict {
 		slices.ContainsFunc(d.Stragglers(kept), unread) {
 		return void(Stale)
 	}
-	d.Expiry.Position = c.Position
+	c.setExpiry(d, Expiry{c.Position, d.Expiry.Before})
 	d.keepsFields = d.keepsFields || r.KeepFields
 	c.removeHidden(d, d.whollyExpired)
 	return c.commit(r.Dataset, d)
@@ -210,6 +212,7 @@ func (r *Purge) apply(c *Catalog) Verdict {
 	if d == nil {
 		return void(Stale)
 	}
+	c.report(Effect{Kind: DatasetReset})
 	c.removeBlocks(d, func(*Block) bool { return true })
 	c.commit(r.Dataset, d)
 	delete(c.datasets, r.Dataset)

@@ -53,7 +53,7 @@ func (r *Adopt) apply(c *Catalog) Verdict {
 	if r.Settings.Version > d.Settings.Version {
 		// A shard that had left the read set has missed the drop's delete.
 		if r.Settings.LastDrop > d.Settings.Version && len(d.Blocks) == 0 {
-			d.Expiry = Expiry{}
+			c.setExpiry(d, Expiry{})
 			d.forgetFields()
 		}
 		// During a drop they are still to be handed over, and its delete takes them.

@@ -9,7 +9,8 @@ import (
 )
 
 // Arrivals follows one dataset through a stretch of a shard's log, for a reader that has no catalog.
-// It must hide just the rows that a catalog hides, and so refuses a kind of record that it does not know.
+// Without the state it cannot be given effects, so it refuses a kind of record that it does not know.
+// The tests check each record's effects against what it concludes.
 type Arrivals struct {
 	Dataset DatasetID
 	IsHome  bool

@@ -101,6 +101,8 @@ type Catalog struct {
 	purged map[TenantID]logtypes.Time
 	// holds are ascending, and do not overlap.
 	holds []CollectionHold
+	// reported is set only during ReplayEffects. It is no part of the state.
+	reported *effectList
 }
 
 // NewCatalog returns the state before a shard's first record.
@@ -241,6 +243,7 @@ func (c *Catalog) commit(id DatasetID, d *Dataset) Verdict {
 	}
 	d.indexBlocks()
 	c.datasets[id] = d
+	c.commitEffects(id)
 	c.brokenByCommit = cmp.Or(c.brokenByCommit, d.brokenCheapInvariant(c, id))
 	c.Changed, c.ChangedAt = c.Position, c.Time
 	return Verdict{}

@@ -90,7 +90,10 @@ type Claim struct {
 	Room uint64
 }
 
-func (*Claim) apply(*Catalog) Verdict { return Verdict{} }
+func (r *Claim) apply(c *Catalog) Verdict {
+	c.reportDependencies(r.Dataset, Dependencies{Makes: r.names()})
+	return Verdict{}
+}
 
 func (r *Claim) code(c *codec.Codec) {
 	r.Dataset.code(c)

@@ -38,7 +38,7 @@ type Predicate struct {
 }
 
 // Predicate returns the delete as a shard keeps it, given its record's position and time, but
-// without its announcement. So it must not be looked up in a later vector: see LastDelete.
+// without its announcement. So it must not be looked up in a later vector: use Effect.Delete for that.
 func (r *Delete) Predicate(at logtypes.Position, created logtypes.Time) Predicate {
 	p := Predicate{Position: at, Time: created, Where: r.Where, Covers: r.Covers, Meaning: r.Meaning}
 	if r.Meaning.Dialect != 0 {
@@ -48,15 +48,6 @@ func (r *Delete) Predicate(at logtypes.Position, created logtypes.Time) Predicat
 		p.Before, p.Covers = r.Before, Interval{}
 	}
 	return p
-}
-
-// LastDelete returns r, which must be the last record applied, as the shard keeps it.
-func (c *Catalog) LastDelete(r *Delete) Predicate {
-	deletes := c.lookup(r.Dataset).Deletes
-	if len(deletes) == 0 {
-		return r.Predicate(c.Position, c.Time) // it left no block, and so no vector
-	}
-	return deletes[len(deletes)-1]
 }
 
 // IsOutdatedBy reports whether r is a copy, and the settings have a drop or a replacement that followed it in the home.
@@ -82,7 +73,7 @@ func (r *Delete) apply(c *Catalog) Verdict {
 	d.keepsFields = d.keepsFields || r.Meaning.Dialect != 0
 	p := r.Predicate(c.Position, c.Time)
 	p.Announced = d.takeAnnouncement(r)
-	d.Deletes = append(d.Deletes, p)
+	c.addDelete(d, p, r.Origin)
 	if r.Before != 0 { // readers correct a slice by a delete's condition alone
 		c.dropSlices(d, func(*Slice) bool { return true })
 	}
@@ -91,7 +82,7 @@ func (r *Delete) apply(c *Catalog) Verdict {
 		d.forgetFields()
 	}
 	if r.DropVersion != 0 && len(d.Blocks) == 0 {
-		d.Expiry = Expiry{}
+		c.setExpiry(d, Expiry{})
 	}
 	if r.DropVersion != 0 {
 		d.sources.drop(max(c.Time, r.Call.Latest))

@@ -69,9 +69,9 @@ func (m *Machine) part(id DatasetID) Part {
 
 // clear does to a part that predates a drop what the drop's delete would have done.
 func (c *Catalog) clear(d *Dataset) {
-	c.removeHidden(d, func(*Block) bool { return true })
+	c.removeAllBlocks(d)
 	d.forgetFields()
-	d.Expiry = Expiry{}
+	c.setExpiry(d, Expiry{})
 	d.sources.drop(c.Time)
 	d.origin = nil
 }

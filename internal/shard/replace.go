@@ -139,7 +139,7 @@ func (c *Catalog) takeSettings(d *Dataset, s Settings) (emptied bool) {
 	}
 	hadBlocks := len(d.Blocks) > 0
 	d.keepsFields = true
-	c.removeHidden(d, func(*Block) bool { return true })
+	c.removeAllBlocks(d)
 	d.forgotten = c.Position
 	if hadBlocks {
 		d.emptiedBy = s.Generation
@@ -178,14 +178,6 @@ func (g *Generations) Narrow(other Generations) bool {
 
 // ErrBeingReplaced is for a reader whose parts share none.
 var ErrBeingReplaced = apierr.New(apierr.Unavailable, "the dataset's events are being replaced: try again")
-
-// Emptied reports whether r, which must be the last record applied, began a generation of some dataset here.
-func (c *Catalog) Emptied(r Record) (id DatasetID, emptied bool) {
-	if r, ok := r.(emptier); ok {
-		return r.dataset(), c.lookup(r.dataset()).forgotten == c.Position
-	}
-	return id, false
-}
 
 // An emptier is a record that can begin a generation.
 type emptier interface{ dataset() DatasetID }

@@ -264,6 +264,7 @@ func (r *TakeSources) apply(c *Catalog) Verdict {
 		}
 		c.datasets[r.Dataset].sources.ends.merge(r.Ends)
 	}
+	c.reportDependencies(r.Dataset, Dependencies{Needs: r.lastBatches()})
 	return v
 }
 

@@ -172,6 +172,7 @@ func (r *Searched) apply(c *Catalog) Verdict {
 		}
 		v.Through, b.Vector = r.Through, &v
 		replaced, blocks[i] = append(replaced, blocks[i]), &b
+		c.report(Effect{Kind: BlockSearched, Block: &b})
 	}
 	if len(replaced) == 0 {
 		return void(Stale)

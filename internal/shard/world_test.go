@@ -60,7 +60,7 @@ func (w *world) append(s logtypes.Shard, r Record) Verdict {
 	var err error
 	entry.Verdict, err = w.logs[s].Apply(w.last, w.now, entry.Record)
 	if err == nil {
-		_, err = w.readers[s].Replay(entry)
+		err = replayChecked(w.readers[s], w.id, entry)
 	}
 	if err != nil {
 		w.failf("%T: %v", r, err)

@@ -53,18 +53,19 @@ func TestDictionariesAreKeptApartAndBounded(t *testing.T) {
 func TestDictionariesAreCompactedSoonAfterADeleteAndSeldomOtherwise(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
 		s := New(nil, nil, 1, 1<<20, false)
+		catalog := shard.NewCatalog(shard.Layout{Shards: 1}, 0)
 		ds, mine := s.dictionaries, keyOf(1, "user")
 		ds.get(mine, time.Now())
-		s.Applied(nil, &shard.Delete{Dataset: keyOf(2, "").dataset})
+		s.Applied(catalog, shard.Effect{Kind: shard.RowsDeleted, Dataset: keyOf(2, "").dataset})
 		if n := keepUsing(ds, mine, maxLife+time.Hour); n != 1 {
 			t.Errorf("with no delete it was compacted %d times", n)
 		}
-		s.Applied(nil, &shard.Delete{Dataset: mine.dataset})
+		s.Applied(catalog, shard.Effect{Kind: shard.RowsDeleted, Dataset: mine.dataset})
 		if n := keepUsing(ds, mine, 24*time.Hour); n < 2+3 || n > 3+4 {
 			t.Errorf("in the day after a delete it was compacted %d times", n)
 		}
 		last := ds.get(mine, time.Now())
-		s.Applied(nil, &shard.Purge{Dataset: mine.dataset})
+		s.Applied(catalog, shard.Effect{Kind: shard.DatasetReset, Dataset: mine.dataset})
 		if !last.Closed() {
 			t.Error("it outlived its dataset")
 		}

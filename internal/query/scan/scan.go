@@ -157,21 +157,13 @@ func (s *Scanner) DictionaryBytes() int64 { return s.dictionaries.allowance.Used
 // DictionaryCompactions counts the dictionaries that have been replaced by empty ones.
 func (s *Scanner) DictionaryCompactions() int64 { return s.dictionaries.compactions.Load() }
 
-// Applied has deleted values erased from the dictionaries, if a record that this
-// node has replayed calls for it.
-func (s *Scanner) Applied(c *shard.Catalog, record shard.Record) {
-	if id, emptied := c.Emptied(record); emptied {
-		s.dictionaries.deleted(id, time.Now(), false)
-	}
-	switch r := record.(type) {
-	case *shard.Delete:
-		s.dictionaries.deleted(r.Dataset, time.Now(), false)
-	case *shard.Purge:
-		s.dictionaries.deleted(r.Dataset, time.Now(), true)
-	case *shard.Reconcile:
-		if r.Clear {
-			s.dictionaries.deleted(r.Dataset, time.Now(), false)
-		}
+// Applied has deleted values erased from the dictionaries, if the effect of a replayed record calls for it.
+func (s *Scanner) Applied(c *shard.Catalog, e shard.Effect) {
+	switch e.Kind {
+	case shard.BlockAdded, shard.BlockSearched, shard.RowsExpired, shard.RowsUnchanged:
+	default:
+		purged := e.Kind == shard.DatasetReset && !c.Has(e.Dataset)
+		s.dictionaries.deleted(e.Dataset, time.Now(), purged)
 	}
 }
 

@@ -17,14 +17,13 @@ import (
 // maxAnnouncedBlocks bounds those that wait for that.
 const maxAnnouncedBlocks = 1 << 16
 
-// noteSearched takes the blocks in which a search has just found rows for an announced delete. It needs set.mu.
-func (mt *maintainer) noteSearched(s logtypes.Shard, c *shard.Catalog, r *shard.Searched) {
-	d, at := c.Dataset(r.Dataset), &scan.Snapshot{Shard: s, Position: c.Position}
-	for i := 0; i < len(r.Blocks) && d.Announcement != nil && len(mt.announced) < maxAnnouncedBlocks; i++ {
-		if b := d.Block(r.Blocks[i].ID); b != nil && b.Vector != nil && b.Vector.Latest == d.Announcement.Position {
-			mt.announced = append(mt.announced, scan.Part{Snapshot: at, Block: b, Within: scan.Times(b)})
-			mt.wake()
-		}
+// noteSearched queues a block if a search has just found rows in it for an announced delete. It needs set.mu.
+func (mt *maintainer) noteSearched(s logtypes.Shard, c *shard.Catalog, b *shard.Block) {
+	announcement := c.Dataset(mt.set.dataset).Announcement
+	if announcement != nil && b.Vector.Latest == announcement.Position && len(mt.announced) < maxAnnouncedBlocks {
+		at := &scan.Snapshot{Shard: s, Position: c.Position}
+		mt.announced = append(mt.announced, scan.Part{Snapshot: at, Block: b, Within: scan.Times(b)})
+		mt.wake()
 	}
 }
 

@@ -221,37 +221,23 @@ func (m *Manager) forget(now time.Time) {
 	}
 }
 
-// Applied must be shown each record that changes a catalog, before any snapshot has it.
-// No kind that it passes over adds or hides rows, apart from retention,
-// which a query takes from its own snapshot.
-func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, record shard.Record) {
-	if id, emptied := c.Emptied(record); emptied {
-		m.withMaintainer(id, s, func(mt *maintainer) { mt.set.dropAll() })
+// Applied must be shown each effect of each record, before any snapshot has that record.
+func (m *Manager) Applied(s logtypes.Shard, c *shard.Catalog, e shard.Effect) {
+	if e.Kind == shard.RowsUnchanged || e.Kind == shard.RowsExpired { // A query takes retention from its own snapshot.
 		return
 	}
-	switch r := record.(type) {
-	case *shard.Data:
-		m.withMaintainer(r.Dataset, s, func(mt *maintainer) {
-			blocks := c.Dataset(r.Dataset).Blocks
-			mt.record(s, change{position: c.Position, block: blocks[len(blocks)-1]})
-		})
-	case *shard.Delete:
-		m.withMaintainer(r.Dataset, s, func(mt *maintainer) {
-			if r.Before != 0 { // views don't know which block a row came from
-				mt.set.dropAll()
-				return
-			}
-			mt.record(s, change{position: c.Position, delete: new(c.LastDelete(r))})
-		})
-	case *shard.Searched:
-		m.withMaintainer(r.Dataset, s, func(mt *maintainer) { mt.noteSearched(s, c, r) })
-	case *shard.Purge:
-		m.withMaintainer(r.Dataset, s, func(mt *maintainer) { mt.set.dropAll() })
-	case *shard.Reconcile:
-		if r.Clear {
-			m.withMaintainer(r.Dataset, s, func(mt *maintainer) { mt.set.dropAll() })
+	m.withMaintainer(e.Dataset, s, func(mt *maintainer) {
+		switch {
+		case e.Kind == shard.BlockAdded:
+			mt.record(s, change{position: c.Position, block: e.Block})
+		case e.Kind == shard.RowsDeleted && e.Delete.Before == 0: // Views can't apply a delete that depends on a row's block.
+			mt.record(s, change{position: c.Position, delete: e.Delete})
+		case e.Kind == shard.BlockSearched:
+			mt.noteSearched(s, c, e.Block)
+		default:
+			mt.set.dropAll()
 		}
-	}
+	})
 }
 
 // withMaintainer calls f under the set's lock, if the shard has views that are maintained.
