@@ -68,7 +68,7 @@ func (e *Evaluator) keepContacts(ctx context.Context) {
 			}
 		}
 		for s, c := range saved {
-			if len(c.Rules) == 0 {
+			if len(c.Rules) == 0 || e.cfg.View.Ready() == nil && !e.reads(s) {
 				delete(saved, s)
 				changed = true
 			} else if time.Since(began) > grace && e.clock.now() < max(e.coverageAtStart[s].At, c.ReadAt).Add(contactsLast) {

@@ -217,5 +217,8 @@ func parseSchedule(stored string) (*schedule, error) {
 // runs reports whether there is a rule to evaluate.
 func (s *schedule) runs() bool { return s != nil && !s.paused }
 
+// queryTimeout bounds one evaluation's query.
+func (s *schedule) queryTimeout() time.Duration { return min(s.unknownAfter(), maxQueryTime) }
+
 // unknownAfter is how long the rule may go without a whole answer before it is unknown.
 func (s *schedule) unknownAfter() time.Duration { return max(2*s.every, minUnknownAfter) }

@@ -15,12 +15,6 @@ import (
 )
 
 const (
-	// A change of rules is announced, so polls only catch lost announcements, the work of
-	// another evaluator, and a log that has become unreadable. A shard without rules can wait longer,
-	// as can a node that is not ranked for it.
-	pollEvery     = time.Second
-	pollIdleEvery = 10 * time.Second
-	pollTimeout   = 3 * time.Second
 	// decisionLasts is how long after a round of heartbeats began its outcome is acted on.
 	decisionLasts = 5 * time.Second
 	// A node that takes a shard over starts its rules this far apart, within maxStartSpread.
@@ -45,6 +39,8 @@ type directory struct {
 	count      uint64
 	last       reading
 	unreadable bool
+	// stalled is set while this node's evaluations don't finish: see stall.go.
+	stalled bool
 	// hasNews says that last has changed since it was saved: see contacts.go.
 	hasNews bool
 	// standby is set while a node above is willing. willingAt is when one last said so.
@@ -87,40 +83,29 @@ func newDirectory(e *Evaluator, s logtypes.Shard) *directory {
 	return d
 }
 
-func (d *directory) run() {
-	defer func() {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.endTerm()
-	}()
-	for {
-		wait := pollEvery
-		err := d.poll(d.ctx)
-		if err == nil && (!d.hasRules() || !d.isRanked()) {
-			wait = pollIdleEvery
-		}
-		select {
-		case <-d.ctx.Done():
-			return
-		case <-d.wake:
-		case <-time.After(wait):
-		}
-	}
-}
-
 func (d *directory) hasRules() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.count > 0
 }
 
+func (d *directory) hasTerm() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.term != nil
+}
+
 func (d *directory) heartbeat() heartbeat {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.count == 0 {
+	if d.count == 0 && !d.unreadable {
 		signal(d.wake) // the caller has seen rules here
 	}
-	h := heartbeat{Willing: !d.standby && !d.unreadable && !d.evaluator.cordoned(), Unreadable: d.unreadable, Blind: d.count == 0, CoveredAt: d.coveredAt, Unanswered: d.unanswered}
+	decides := d.decided.IsZero() || time.Since(d.decided) < decisionLasts
+	h := heartbeat{
+		Willing:    decides && !d.standby && !d.unreadable && !d.yields(),
+		Unreadable: d.unreadable, Blind: d.count == 0, CoveredAt: d.coveredAt, Unanswered: d.unanswered,
+	}
 	if !d.evaluated.IsZero() {
 		h.EvaluatedAgo = new(time.Since(d.evaluated))
 	}
@@ -135,6 +120,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 	if d.decided.IsZero() {
 		d.willingAt = began // give the nodes above the benefit of the doubt
 	}
+	d.checkStall()
 	d.decided, d.standby, d.unreadableToAll = began, false, d.unreadable
 	var silent, unheard []*place.Node
 	speaks := d.unreadable
@@ -155,7 +141,7 @@ func (d *directory) decide(began time.Time, replies map[string]*peerReply) {
 		}
 		switch {
 		case i >= len(above):
-			d.standby = d.standby || h.Willing && d.evaluator.cordoned()
+			d.standby = d.standby || h.Willing && d.yields()
 		case h.Willing:
 			d.standby, d.willingAt = true, time.Now()
 		case slow && time.Since(d.willingAt) < silentAfter:
@@ -259,13 +245,19 @@ func (d *directory) poll(ctx context.Context) error {
 		var err error
 		more, err = d.pollPage(ctx)
 		if err != nil {
-			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.unreadable = d.unreadable || ctx.Err() == nil
+			if ctx.Err() == nil {
+				d.noteUnreadable()
+			}
 			return err
 		}
 	}
 	return nil
+}
+
+func (d *directory) noteUnreadable() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.unreadable = true
 }
 
 func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
@@ -281,10 +273,12 @@ func (d *directory) pollPage(ctx context.Context) (more bool, err error) {
 	d.mu.Unlock()
 
 	began := time.Now()
+	stuck := time.AfterFunc(pollTimeout, d.noteUnreadable) // a call that is stuck may not return at its deadline
 	position, err := shard.AskRules(ctx, e.cfg.Log, d.shard, &q)
 	if err == nil && term != nil && q.Count > 0 {
 		_, err = e.clock.Now(ctx) // no rule's timers start by a guess
 	}
+	stuck.Stop()
 	if err != nil {
 		return false, err
 	}

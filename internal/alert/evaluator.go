@@ -78,6 +78,12 @@ type Evaluator struct {
 	rounds   rounds
 	resolves resolves
 	standIns standIns
+	progress progress
+	// pollEpoch is the moment from which the periods of all polls count, so that they fall together.
+	pollEpoch time.Time
+	// followedTable and followedTenants are what followTenants last went by. They belong to Run.
+	followedTable   *place.Table
+	followedTenants int
 
 	openNotices openNotices
 
@@ -97,7 +103,7 @@ type Evaluator struct {
 // NewEvaluator registers its handlers with cfg.Server. The caller must Run it.
 func NewEvaluator(cfg Config, logger *slog.Logger, registry prometheus.Registerer) *Evaluator {
 	e := &Evaluator{
-		cfg: cfg, logger: logger, clock: clock{cfg.Clock}, queue: newQueue(),
+		cfg: cfg, logger: logger, clock: clock{cfg.Clock}, queue: newQueue(), pollEpoch: time.Now(),
 		decideNow: make(chan struct{}, 1), directories: map[logtypes.Shard]*directory{},
 	}
 	e.erasureTiming, e.coverageAtStart = defaultErasure, loadJSON[coverage](cfg.Dir, coverageFile)
@@ -127,7 +133,6 @@ func (e *Evaluator) Run(ctx context.Context) error {
 	e.following.Go(func() { e.keepContacts(ctx) })
 	ticker := time.NewTicker(heartbeatEvery)
 	defer ticker.Stop()
-	var tenants int
 	for {
 		select {
 		case <-ctx.Done():
@@ -135,13 +140,7 @@ func (e *Evaluator) Run(ctx context.Context) error {
 		case <-ticker.C:
 		case <-e.decideNow:
 		}
-		// Dropped tenants count too, since their rules are still to be purged.
-		if ids := e.cfg.View.TenantIDs(tenants); ids != nil && e.cfg.View.Ready() == nil {
-			tenants = len(ids)
-			for _, id := range ids {
-				e.directoryOf(e.cfg.Layout.Directory(id))
-			}
-		}
+		e.followTenants()
 		e.decide(ctx)
 	}
 }
@@ -150,14 +149,9 @@ func (e *Evaluator) cordoned() bool { return e.cfg.Cordoned != nil && e.cfg.Cord
 
 // Leave returns once other nodes evaluate a cordoned node's rules, or have had the time to begin.
 func (e *Evaluator) Leave(ctx context.Context) {
-	evaluates := func(d *directory) bool {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		return d.term != nil
-	}
 	ctx, cancel := context.WithTimeout(ctx, 4*heartbeatEvery)
 	defer cancel()
-	for ctx.Err() == nil && slices.ContainsFunc(e.followed(), evaluates) {
+	for ctx.Err() == nil && slices.ContainsFunc(e.followed(), (*directory).hasTerm) {
 		time.Sleep(heartbeatEvery / 10)
 	}
 }
@@ -253,9 +247,9 @@ func (e *Evaluator) decide(ctx context.Context) {
 		above, below, _ := e.rankOf(d.shard)
 		var reserves []*place.Node
 		if d.isUncovered() { // one may have stood in
-			reserves = slices.DeleteFunc(e.cfg.Peers.reserves(d.shard), func(n *place.Node) bool { return n.Name == e.cfg.Name })
+			reserves = slices.DeleteFunc(e.cfg.Peers.firstReserves(d.shard, place.Depth), func(n *place.Node) bool { return n.Name == e.cfg.Name })
 		}
-		for _, node := range slices.Concat(above, below, reserves[:min(len(reserves), place.Depth)]) {
+		for _, node := range slices.Concat(above, below, reserves) {
 			questions[*node] = append(questions[*node], d.shard)
 		}
 	}
@@ -292,7 +286,7 @@ func (e *Evaluator) handleHeartbeat(_ context.Context, shards []logtypes.Shard) 
 }
 
 func (e *Evaluator) handleAnnounce(_ context.Context, s logtypes.Shard) (struct{}, error) {
-	if uint32(s) >= e.cfg.Layout.Shards || e.cfg.View.Ready() != nil {
+	if !e.reads(s) || e.cfg.View.Ready() != nil {
 		return struct{}{}, nil
 	}
 	if d := e.directoryOf(s); d != nil {

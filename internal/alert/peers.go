@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -142,9 +141,9 @@ func (p *Peers) try(ctx context.Context, s logtypes.Shard, request tryRequest) e
 	return nil
 }
 
-// announce tells the query nodes that a shard's rules have changed, without waiting for them.
+// announce tells a shard's readers that its rules have changed, without waiting for them.
 func (p *Peers) announce(ctx context.Context, s logtypes.Shard) {
-	for _, node := range slices.Concat(p.rank(s), p.reserves(s)) {
+	for _, node := range p.readers(s) {
 		select {
 		case p.announcing <- struct{}{}:
 		default:

@@ -55,6 +55,8 @@ type runner struct {
 	// busy is set while an evaluation is queued or running.
 	busy bool
 	slow bool
+	// lateAt is set while a rule that was quick awaits an answer. hungAt is when any other rule's query will have outlived its timeout.
+	lateAt, hungAt time.Time
 	// roundsWhenDue is how many rounds had begun when that evaluation was queued, or the rule last changed.
 	roundsWhenDue uint64
 	// failures counts the evaluations since the last whole answer, and problem is why the last failed.
@@ -174,6 +176,7 @@ func (r *runner) redefine() {
 	}
 	old, latest := r.schedule, r.latest
 	r.schedule, r.latest, r.failures, r.problem, r.slow = nil, nil, 0, "", false
+	r.lateAt, r.hungAt = time.Time{}, time.Time{}
 	if r.rule.Deleted() {
 		return
 	}
@@ -237,6 +240,7 @@ func (r *runner) enqueue() {
 		return
 	}
 	r.busy, r.roundsWhenDue = true, r.directory.evaluator.rounds.begun.Load()
+	r.expectAnswer()
 	tenant, _ := r.tenant(r.rule)
 	e, queued := r.directory.evaluator, time.Now()
 	e.queue.add(queueKey{r.id.Tenant, r.slow}, workersFor(tenant), func() {
@@ -270,6 +274,12 @@ func (r *runner) run() {
 		return
 	}
 	e := r.directory.evaluator
+	if isFinished(err) || errors.Is(err, errSuperseded) {
+		r.lateAt = time.Time{}
+	}
+	if isFinished(err) {
+		e.progress.note()
+	}
 	switch {
 	case r.schedule != s:
 		r.due.Reset(0)
@@ -363,7 +373,7 @@ func (r *runner) evaluate(rule *rules.Rule, s *schedule, roundsWhenDue uint64) (
 	if err != nil {
 		return nil, err
 	}
-	now, timeout := round.now, min(s.unknownAfter(), maxQueryTime)
+	now, timeout := round.now, s.queryTimeout()
 	result, err := e.query(r.ctx, tenant, s, round, timeout)
 	if err != nil {
 		return nil, err
@@ -543,7 +553,10 @@ func (r *runner) recordUnknown(rule *rules.Rule, s *schedule, reason error) erro
 	record.Error, record.Noticed, record.Outage = describe(reason), noticed, nextOutage(rule)
 	err := errSuperseded
 	if !r.directory.peerStatus().isolated { // the log may come back into reach before the peers do
+		// A call that is stuck may not return at its deadline.
+		stuck := time.AfterFunc(appendTimeout+heartbeatEvery, func() { r.giveNotice(rule, record, reason) })
 		_, err = r.record(record)
+		stuck.Stop()
 	}
 	if err != nil {
 		r.giveNotice(rule, record, reason)

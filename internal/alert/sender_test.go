@@ -33,8 +33,6 @@ type sendingRule struct {
 	log *logtest.Log
 }
 
-func atV3() version.Cluster { return version.V3 }
-
 var manager = rules.Address{Type: notify.Alertmanager, URL: "nowhere://"}
 
 func newSendingRule(t *testing.T, taken bool) sendingRule {
@@ -44,7 +42,7 @@ func newSendingRule(t *testing.T, taken bool) sendingRule {
 
 func newSendingRuleOn(t *testing.T, l *logtest.Log, c Clock, taken bool) sendingRule {
 	e := &Evaluator{cfg: Config{Log: l, Notifier: notify.NewClient(new(notify.Policy))}, clock: clock{c}, logger: slog.New(slog.DiscardHandler)}
-	e.ctx, e.metrics, e.cfg.ClusterVersion = t.Context(), newMetrics(e, prometheus.NewRegistry()), atV3
+	e.ctx, e.metrics, e.cfg.ClusterVersion = t.Context(), newMetrics(e, prometheus.NewRegistry()), version.Latest
 	dir, err := disk.OpenDir(t.TempDir())
 	if err != nil {
 		t.Fatal(err)

@@ -2,6 +2,7 @@ package alert
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +16,7 @@ import (
 // the best ranked one, round the list of all nodes. So a node can be needed only if the one before it in that
 // list is dead, and it watches no other until then.
 //
-// The log may go with the ranked nodes, so every node reads every shard's rules beforehand, at leisure.
+// The log may go with the ranked nodes, so the first reserves read the shard's rules beforehand: see poll.go.
 
 const (
 	watchEvery = 2 * time.Second
@@ -24,11 +25,14 @@ const (
 )
 
 // reserves returns the nodes that are not ranked for a shard, in the order in which they stand in.
-func (p *Peers) reserves(s logtypes.Shard) (reserves []*place.Node) {
+func (p *Peers) reserves(s logtypes.Shard) []*place.Node { return p.firstReserves(s, math.MaxInt) }
+
+// firstReserves returns at most so many of those.
+func (p *Peers) firstReserves(s logtypes.Shard, limit int) (reserves []*place.Node) {
 	table := p.table.Load()
 	all, ranked := table.Nodes(), table.Rank(s)
 	first := slices.IndexFunc(all, func(n place.Node) bool { return n.Name == ranked[0].Name })
-	for i := range all {
+	for i := 0; i < len(all) && len(reserves) < limit; i++ {
 		if n := &all[(first+i)%len(all)]; !slices.Contains(ranked, n) {
 			reserves = append(reserves, n)
 		}

@@ -331,6 +331,9 @@ func (s *Store) DeleteRule(ctx context.Context, by control.Grant, name string) e
 		if err != nil || !existsFor(q.Rule, by.Datasets) {
 			return nil, err
 		}
+		if err := checkRevision(ctx, "rule", ruleRevision(q.Rule)); err != nil {
+			return nil, err
+		}
 		return &shard.RuleRecord{Change: &rules.PutRule{Rule: id, TenantName: tenant.Name, Seen: seen, WithStarts: true}, Call: call}, nil
 	})
 	if apierr.Is(err, apierr.NotFound) {

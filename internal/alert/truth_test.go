@@ -74,7 +74,9 @@ func (a *audience) take(kind string, body []byte) {
 		if isOpen {
 			a.open[[2]string{kind, key}] = host
 		}
-		a.heard = append(a.heard, host)
+		if isOpen || kind != notify.PagerDuty { // its resolves name no host
+			a.heard = append(a.heard, host)
+		}
 	}
 	var call struct {
 		State, Text string
@@ -151,32 +153,37 @@ func (r heardRule) setLogDown(down bool) {
 func (r heardRule) wantOpen(want string, kinds ...string) {
 	r.t.Helper()
 	time.Sleep(30 * time.Second)
+	r.audience.wantOpen(r.t, want, kinds...)
+}
+
+func (a *audience) wantOpen(t *testing.T, want string, kinds ...string) {
+	t.Helper()
 	synctest.Wait()
 	if kinds == nil {
 		kinds = notify.Types
 	}
-	r.audience.mu.Lock()
-	defer r.audience.mu.Unlock()
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	for _, kind := range kinds {
 		var open []string
-		for key, host := range r.audience.open {
+		for key, host := range a.open {
 			if key[0] == kind {
 				open = append(open, host)
 			}
 		}
 		slices.Sort(open)
 		if got := strings.Join(open, " "); got != want {
-			r.t.Errorf("%s has %q open, want %q", kind, got, want)
+			t.Errorf("%s has %q open, want %q", kind, got, want)
 		}
 	}
 }
 
-func (r heardRule) wantUnheard(host string) {
-	r.t.Helper()
-	r.audience.mu.Lock()
-	defer r.audience.mu.Unlock()
-	if slices.Contains(r.audience.heard, host) {
-		r.t.Errorf("a target has heard of %s", host)
+func (a *audience) wantUnheard(t *testing.T, host string) {
+	t.Helper()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if slices.Contains(a.heard, host) {
+		t.Errorf("a target has heard of %s", host)
 	}
 }
 
@@ -197,7 +204,7 @@ func TestARemovedTargetGetsJustTheEndsOfWhatItWasTold(t *testing.T) {
 		}
 		r.put("")
 		r.wantOpen("")
-		r.wantUnheard("c")
+		r.audience.wantUnheard(r.t, "c")
 		time.Sleep(endsOwedFor)
 		if rule := r.converged(); rule != nil {
 			t.Errorf("the log still has %+v", rule)
@@ -294,7 +301,7 @@ func TestWhatHoldsWhenMutingEndsIsSent(t *testing.T) {
 		mute(false)
 		r.answer("a", "b")
 		r.wantOpen("a b")
-		r.wantUnheard("brief")
+		r.audience.wantUnheard(r.t, "brief")
 	})
 }
 

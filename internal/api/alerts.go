@@ -17,7 +17,7 @@ import (
 func (s *server) routeAlertWrites() {
 	s.handleGrant("PUT /v1/alerts/{rule}", access.Edit, s.putRule)
 	s.handleGrant("DELETE /v1/alerts/{rule}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
-		return done{}, s.Alerts.DeleteRule(r.Context(), g, r.PathValue("rule"))
+		return done{}, s.Alerts.DeleteRule(ifRevision(r), g, r.PathValue("rule"))
 	})
 	s.handleGrant("PUT /v1/silences/{name}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
 		var silence alert.Silence
@@ -31,7 +31,7 @@ func (s *server) routeAlertWrites() {
 	})
 	s.handleGrant("PUT /v1/dashboards/{name}", access.Edit, s.putDashboard)
 	s.handleGrant("DELETE /v1/dashboards/{name}", access.Edit, func(r *http.Request, g control.Grant) (any, error) {
-		return done{}, s.Alerts.DeleteDashboard(r.Context(), g, r.PathValue("name"))
+		return done{}, s.Alerts.DeleteDashboard(ifRevision(r), g, r.PathValue("name"))
 	})
 }
 

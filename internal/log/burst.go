@@ -4,7 +4,7 @@ import "context"
 
 type burstKey struct{}
 
-// InBurst lets an Append under the returned context wait a millisecond, to travel with others that are about to be made.
+// InBurst lets an Append or an Inspect under the returned context wait a millisecond, to travel with others that are about to be made.
 // A Log is free to ignore that.
 func InBurst(ctx context.Context) context.Context { return context.WithValue(ctx, burstKey{}, true) }
 

@@ -115,7 +115,7 @@ func (c *Client) do(ctx context.Context, q protocol.Request) (*call, error) {
 		return nil, fmt.Errorf("%w: %w", log.ErrUnavailable, err)
 	}
 	q.Unhurried = log.IsUnhurried(ctx)
-	k := &call{Request: q, done: make(chan struct{}), inBurst: q.Op == protocol.OpAppend && log.IsInBurst(ctx)}
+	k := &call{Request: q, done: make(chan struct{}), inBurst: (q.Op == protocol.OpAppend || q.Op == protocol.OpInspect) && log.IsInBurst(ctx)}
 	c.start(k)
 	select { // not on c.ctx too: thousands of callers would contend for its channel
 	case <-k.done:
