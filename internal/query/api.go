@@ -78,8 +78,10 @@ type Answer struct {
 	Expired   map[logtypes.Shard]Expiry
 	// Datasets takes the place of Expired if the statement read several.
 	Datasets map[string]*DatasetReading
-	Now      time.Time
-	Partial  bool
+	// Windows has an entry for each dataset that the statement reads with a lower bound on time.
+	Windows map[string]Window
+	Now     time.Time
+	Partial bool
 	// Weighted says that events were counted by their weights.
 	Weighted bool
 	// MissingShards is sorted.

@@ -200,6 +200,7 @@ func (c *composite) scan(ctx context.Context, scan relational.Scan) (*relational
 	}
 	c.mu.Lock()
 	c.answer.Stats.add(answer.Stats)
+	c.answer.addWindows(answer.Windows)
 	c.answer.Weighted = c.answer.Weighted || answer.Weighted
 	c.mu.Unlock()
 	took := time.Since(start)

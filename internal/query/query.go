@@ -55,7 +55,7 @@ func (n *Node) Query(ctx context.Context, tenant Tenant, req Request) (answer *A
 			return err
 		})
 		if err == nil {
-			answer.Warnings = append(slices.Clip(answer.Warnings), append(lookups, warnings...)...)
+			answer.Warnings = append(slices.Clip(answer.Warnings), slices.Concat(answer.ExpiryWarnings(), lookups, warnings)...)
 			n.answered.note(text)
 		}
 		return err
@@ -331,7 +331,7 @@ func (e *execution) answer(ctx context.Context, reply *leaf.Reply) (*Answer, err
 	a := &Answer{
 		Rows: result.Rows, Warnings: result.Warnings, Weighted: e.plan.Weighted, Affinity: e.affinity(reply.Read),
 		Positions: make(map[logtypes.Shard]logtypes.Position, len(reply.Read)), Expired: map[logtypes.Shard]Expiry{},
-		Now: time.Unix(0, e.plan.Now).UTC(), liveBlocks: reply.Contents.Blocks,
+		Now: time.Unix(0, e.plan.Now).UTC(), liveBlocks: reply.Contents.Blocks, Windows: windowsOf(e.plan, reply),
 		Partial: len(reply.Failed) > 0, MissingShards: slices.Sorted(slices.Values(reply.Failed)),
 		Stats: Stats{RowsScanned: reply.Stats.RowsScanned, BlocksScanned: reply.Stats.BlocksScanned, BlocksCached: reply.Stats.BlocksCached},
 	}

@@ -170,7 +170,7 @@ func (p *planner) warnOfTypes(where func() string) func() {
 	return func() {
 		if !warned {
 			warned = true
-			p.warn("values of the wrong type or out of range counted as NULL in " + where())
+			p.warn(sql.WrongTypeWarning(where()))
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternwatch/shardlog/internal/base/value"
 	"github.com/lanternwatch/shardlog/internal/sql"
+	"github.com/lanternwatch/shardlog/internal/sql/bind"
 	"github.com/lanternwatch/shardlog/internal/sql/parse"
 )
 
@@ -203,6 +204,9 @@ func (p *planner) pushInto(t *table, root *pg.Node, nullable bool) *pg.Node {
 		}
 		isSubquery := func(n *pg.Node) bool { return n.GetSubPlan() != nil }
 		if !isValue(n) || n.GetAArrayExpr() != nil || !read.within(setOf(t.vars...)) || p.contains(n, isSubquery) || nullable && !p.isObjectPath(n) {
+			if parse.LastName(n.GetFuncCall().GetFuncname()) == bind.TryFunction {
+				return n // A part of it that went into the scan would warn there.
+			}
 			return nil
 		}
 		return p.tableVariable(t, n).node

@@ -197,7 +197,7 @@ func (e *Expr) in(v value.Value, w *Warnings) value.Value {
 	if others == 0 {
 		return value.Bool(false)
 	}
-	if others != 1<<value.TypeAny {
+	if others != 1<<value.TypeAny && !e.Lenient {
 		*w |= e.Warn | e.InSet.Forms.Against(NumberForms{}.With(v))
 	}
 	return value.Null

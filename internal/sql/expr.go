@@ -67,6 +67,8 @@ type Expr struct {
 	Slots []int
 	// Warn is raised when this node turns an unsuitable value into NULL.
 	Warn Warnings
+	// Lenient is set within try(), where such a value becomes NULL without a warning.
+	Lenient bool
 
 	Fn         *Function   // OpCall
 	InSet      *ValueSet   // OpIn
@@ -131,6 +133,9 @@ func (e *Expr) AppendIdentity(key []byte) []byte {
 	}
 	if e.OfField {
 		key = value.AppendBinary(key, value.Bool(true))
+	}
+	if e.Lenient {
+		key = value.AppendBinary(key, value.Bool(false))
 	}
 	if e.Fn != nil && e.Fn.Captures != "" {
 		key = value.AppendBinary(key, value.String(e.Fn.Captures))

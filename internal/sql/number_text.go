@@ -1,9 +1,6 @@
 package sql
 
 import (
-	"slices"
-	"strings"
-
 	"github.com/lanternwatch/shardlog/internal/base/value"
 )
 
@@ -13,14 +10,6 @@ import (
 
 const numberAsTextWarning = `numbers written as text, such as "503", were skipped or compared as text: ` +
 	"cast the field, as in status::numeric, or quote the number, as in status = '503'. If text is meant, cast the field to text"
-
-// RuleRefusal returns an error if an answer with these warnings must not decide a rule.
-func RuleRefusal(warnings []string) error {
-	if !slices.Contains(warnings, numberAsTextWarning) {
-		return nil
-	}
-	return Errorf("%s", strings.Join(warnings, "; "))
-}
 
 // WrongType returns the warnings for a value that the aggregate skips.
 func (a *Agg) WrongType(v value.Value) Warnings {
@@ -94,14 +83,14 @@ func (f NumberForms) Against(other NumberForms) Warnings {
 // mismatch returns the warnings for two values that e can't compare or compute with.
 func (e *Expr) mismatch(a, b value.Value) Warnings {
 	wantsNumbers := a.IsNumber() || b.IsNumber() || e.Type == tNumber
-	return e.Warn | numberAsText.When(wantsNumbers && (isNumberText(a) || isNumberText(b)))
+	return e.Warn | numberAsText.When(!e.Lenient && wantsNumbers && (isNumberText(a) || isNumberText(b)))
 }
 
 // wrongArguments returns the warnings for a call that has an argument of the wrong type.
 func (e *Expr) wrongArguments(args [3]value.Value) Warnings {
 	w := e.Warn
 	for i, want := range e.Fn.Params {
-		w |= numberAsText.When(want == tNumber && isNumberText(args[i]))
+		w |= numberAsText.When(!e.Lenient && want == tNumber && isNumberText(args[i]))
 	}
 	return w
 }

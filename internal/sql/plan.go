@@ -21,6 +21,8 @@ type Plan struct {
 	// An event is selected if its time is in Range and Filter is nil or true.
 	Range  Range
 	Filter *Expr
+	// InnerStarts are the lower bounds on time within the aggregates. See WindowStart.
+	InnerStarts []int64
 	// Fields are the fields that the scan part reads. TimeField is among them
 	// only if it is needed for more than Range. Some may be Derived.
 	Fields []string

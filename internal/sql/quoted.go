@@ -49,7 +49,7 @@ type Readings [tInterval + 1]*Expr
 func (e *Expr) For(t value.Type) *Expr {
 	reading := *e.Readings[t]
 	reading.Args = append([]*Expr{e.Args[0]}, reading.Args[1:]...)
-	reading.Slots, reading.Warn = e.Slots, e.Warn
+	reading.Slots, reading.Warn, reading.Lenient = e.Slots, e.Warn, e.Lenient
 	return &reading
 }
 
@@ -62,6 +62,6 @@ func (e *Expr) compareByType(operand value.Value, w *Warnings) value.Value {
 	} else {
 		result = reading.apply(operand, reading.Args[1].Value, value.Null, &raised, nil)
 	}
-	*w |= e.Warn.When(raised&^numberAsText != 0) | raised&numberAsText
+	*w |= e.Warn.When(raised&^numberAsText != 0) | (raised & numberAsText).When(!e.Lenient)
 	return result
 }

@@ -86,10 +86,10 @@ func (p *Plan) Explain(w Warnings) []string {
 			where = "this query"
 		}
 		if agg, ok := s.(*Agg); ok && (agg.Func == AggMin || agg.Func == AggMax) {
-			sentences = append(sentences, fmt.Sprintf("values of the wrong type may decide %s, where every string ranks above every number: cast the field", where))
+			sentences = append(sentences, fmt.Sprintf(wrongType+" may decide %s, where every string ranks above every number: cast the field", where))
 			continue
 		}
-		sentences = append(sentences, fmt.Sprintf("values of the wrong type or out of range counted as NULL in %s", where))
+		sentences = append(sentences, WrongTypeWarning(where))
 	}
 	return sentences
 }

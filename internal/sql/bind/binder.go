@@ -86,6 +86,9 @@ func (t *Binder) Bind(node *pg.Node) *sql.Expr {
 		args := t.bindAll(n.BoolExpr.Args)
 		switch n.BoolExpr.Boolop {
 		case pg.BoolExprType_AND_EXPR:
+			if !t.inDelete {
+				args = typeTestsFirst(args)
+			}
 			return t.logic(sql.OpAnd, args...)
 		case pg.BoolExprType_OR_EXPR:
 			return t.logic(sql.OpOr, args...)

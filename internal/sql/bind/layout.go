@@ -74,7 +74,7 @@ func (l *Layout) Place(e *sql.Expr) {
 	}
 	slices.Sort(e.Slots)
 	e.Slots = slices.Clone(slices.Compact(e.Slots))
-	if e.Op == sql.OpIn || e.Op == sql.OpByType || e.Op > sql.OpNot {
+	if e.MayPassOver() && !e.Lenient {
 		e.Warn = l.Warning(e)
 	}
 }

@@ -23,7 +23,7 @@ func (b *builder) withoutNot(e *sql.Expr, negate bool) *sql.Expr {
 		}
 		return b.logic(sql.OpOr, args...)
 	case negate && e.Op >= sql.OpEq && e.Op <= sql.OpGe:
-		return b.operator(sql.Expr{Op: negated[e.Op], Type: tBool, Args: e.Args})
+		return b.operator(sql.Expr{Op: negated[e.Op], Type: tBool, Args: e.Args, Lenient: e.Lenient})
 	}
 	return b.notIf(negate, e)
 }
@@ -162,4 +162,29 @@ func (t *Binder) Where(node *pg.Node) (sql.Range, *sql.Expr) {
 		return times, filter
 	}
 	return times, nil
+}
+
+// InnerStarts returns the lower bounds on time in the conditions within some aggregates.
+func (b *builder) InnerStarts(aggs []*sql.Agg) (starts []int64) {
+	seen := map[*sql.Expr]bool{}
+	var visit func(e *sql.Expr)
+	visit = func(e *sql.Expr) {
+		if e == nil || seen[e] {
+			return
+		}
+		seen[e] = true
+		if e.Op >= sql.OpEq && e.Op <= sql.OpGe {
+			if r, _ := b.timesOf(e); !r.Empty() && r.Min > sql.EventTimes.Min {
+				starts = append(starts, r.Min)
+			}
+		}
+		for _, arg := range e.Args {
+			visit(arg)
+		}
+	}
+	for _, agg := range aggs {
+		visit(agg.Filter)
+		visit(agg.Arg)
+	}
+	return starts
 }

@@ -79,7 +79,7 @@ func (p *planner) finish() *sql.Plan {
 	if slices.ContainsFunc(out.Columns, func(c sql.Column) bool { return c.Expr != nil && c.Expr.Declared.HasReals() }) {
 		p.WarnOfText(sql.RealWarning)
 	}
-	out.CutKey = cutKey(&out)
+	out.CutKey, out.InnerStarts = cutKey(&out), p.InnerStarts(out.Aggs)
 	out.TextWarnings, out.ZoneUses, out.Bytes = p.TextWarnings, p.ZoneUses, p.Spent
 
 	var l bind.Layout

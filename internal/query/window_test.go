@@ -1,0 +1,42 @@
+package query
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+)
+
+// B2.
+func TestAnAnswerSaysWhenItsWindowReachesExpiredEvents(t *testing.T) {
+	const day = 24 * time.Hour
+	c := newCluster(t, 2, 1)
+	c.send([]event{{time: time.Now().Add(-20 * day).UnixNano()}, {time: time.Now().Add(-time.Hour).UnixNano()}})
+	c.expire(14*day, logtypes.Shard(0))
+	now := time.Now().Add(time.Minute)
+	for text, length := range map[string]time.Duration{
+		"SELECT count(*) FROM d": 0,
+		"SELECT count(*) FROM d WHERE time < now() - interval '20 days'":                                                         0,
+		"SELECT count(*) FROM d WHERE time >= now() - interval '14 days'":                                                        14 * day,
+		"SELECT count(*) FROM d WHERE time >= now() - interval '30 days'":                                                        30 * day,
+		"SELECT * FROM d WHERE now() - time <= interval '30 days' LIMIT 1":                                                       30 * day,
+		"SELECT count(*) FROM d WHERE time >= now() - interval '1 day' OR time = now() - interval '30 days'":                     30 * day,
+		"SELECT count(*) FILTER (WHERE time >= now() - interval '30 days') FROM d":                                               30 * day,
+		"SELECT sum(CASE WHEN time >= now() - interval '30 days' THEN 1 END) FROM d":                                             30 * day,
+		"SELECT count(*) FILTER (WHERE time >= now() - interval '30 days') FROM d WHERE time >= now() - interval '1 day'":        day,
+		"SELECT k FROM d WHERE time >= now() - interval '1 day' EXCEPT SELECT k FROM d WHERE time >= now() - interval '30 days'": 30 * day,
+	} {
+		for range 3 { // The later runs use a kept plan.
+			a, err := c.try(Request{SQL: text, Now: now})
+			c.must(err)
+			w, bounded := a.Windows[c.id.Name]
+			if bounded != (length > 0) || bounded && (w.Length(now) != length || w.Retention != 14*day) {
+				t.Errorf("%s has the windows %+v, want a length of %v", text, a.Windows, length)
+			}
+			if slices.ContainsFunc(a.Warnings, IsExpiryWarning) != (length > 14*day) {
+				t.Errorf("%s warns %q", text, a.Warnings)
+			}
+		}
+	}
+}
