@@ -93,7 +93,7 @@ type server struct {
 	durations   *prometheus.HistogramVec
 }
 
-// NewHandler returns a node's calls, to be served by NewHTTPServer.
+// NewHandler returns a node's calls, to be served by httpserver.New.
 func NewHandler(cfg Config, log *slog.Logger, metrics *prometheus.Registry) http.Handler {
 	s := &server{
 		Config:      cfg,

@@ -24,8 +24,6 @@ type Body struct {
 	// request open past a revocation, and only then choose what it asks for.
 	reauthorize func() error
 	opened      time.Time
-	// peeked has been read, and is to be read again.
-	peeked []byte
 
 	// A proxy's transport reads from a goroutine of its own.
 	mu  sync.Mutex
@@ -57,22 +55,7 @@ func BodyFailure(w http.ResponseWriter) error {
 
 var errReplied = errors.New("the request was answered already")
 
-// PeekBody returns up to so many of a body's first bytes, and leaves them in it.
-func PeekBody(r *http.Request, most int64) []byte {
-	b, ok := r.Body.(*Body)
-	if !ok {
-		return nil
-	}
-	b.peeked, _ = io.ReadAll(io.LimitReader(b, most)) // end keeps the error
-	return b.peeked
-}
-
 func (b *Body) Read(p []byte) (int, error) {
-	if len(b.peeked) > 0 {
-		n := copy(p, b.peeked)
-		b.peeked = b.peeked[n:]
-		return n, nil
-	}
 	b.start()
 	began := time.Now()
 	b.mu.Lock()

@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -66,7 +65,7 @@ func serveFront(addr, path string, file *cluster.File, own []cluster.Node, ident
 			}
 		}
 	}()
-	f.server = api.NewHTTPServer(f.lameDuck.Wrap(p), 0, nil, log)
+	f.server = httpserver.New(f.lameDuck.Wrap(p), 0, nil, log)
 	go f.server.Serve(httpserver.NewListener(listener, identity.HTTP())) // it ends with close
 	return f, nil
 }

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/alert/notify"
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/base/beat"
 	"github.com/lanternwatch/shardlog/internal/certs"
 	"github.com/lanternwatch/shardlog/internal/cluster"
@@ -138,7 +137,7 @@ func Up(ctx context.Context, cfg UpConfig, log *slog.Logger) error {
 	defer cancel()
 	front := proxy.New(file.Founders(), file.Founders(), identity.Peer(), log).Of(file).WaitingFor(sup.starved)
 	go front.Watch(ctx)
-	server := api.NewHTTPServer(front, 0, nil, log)
+	server := httpserver.New(front, 0, nil, log)
 	go server.Serve(listener) // it ends with the Close below
 	defer server.Close()
 	if err := sup.awaitServing(ctx, operator.NewNodes(identity.Peer())); err != nil || ctx.Err() != nil {

@@ -15,7 +15,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/httpserver"
@@ -47,7 +46,7 @@ type pipes struct {
 }
 
 func servePipes(t *testing.T, h http.Handler, config *tls.Config) *pipes {
-	l, server := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}, api.NewHTTPServer(h, 0, nil, quiet)
+	l, server := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}, httpserver.New(h, 0, nil, quiet)
 	go server.Serve(httpserver.NewListener(l, config))
 	t.Cleanup(func() { server.Close() })
 	return l

@@ -22,7 +22,7 @@ var quiet = slog.New(slog.DiscardHandler)
 
 func serve(t testing.TB, h http.Handler) string {
 	s := httptest.NewUnstartedServer(nil)
-	s.Config = api.NewHTTPServer(h, 0, nil, quiet)
+	s.Config = httpserver.New(h, 0, nil, quiet)
 	s.Start()
 	t.Cleanup(s.Close)
 	return s.Listener.Addr().String()

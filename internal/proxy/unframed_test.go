@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"testing"
 
-	"github.com/lanternwatch/shardlog/internal/api"
 	"github.com/lanternwatch/shardlog/internal/cluster"
 	"github.com/lanternwatch/shardlog/internal/httpserver"
 )
@@ -34,7 +33,7 @@ func TestAReplyOverHTTP10EndsInOrderOnlyIfItIsWhole(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			server := api.NewHTTPServer(handler, 0, nil, quiet)
+			server := httpserver.New(handler, 0, nil, quiet)
 			defer server.Close()
 			go server.Serve(httpserver.NewListener(listener, config))
 			for _, how := range []string{"whole", "cut"} {

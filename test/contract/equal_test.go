@@ -19,7 +19,7 @@ func stamped(n int) string {
 }
 
 // SHP1.
-func TestASyslogDaemonsEqualRequestsOnOneConnectionAreNew(t *testing.T) {
+func TestASyslogDaemonsEqualRequestsAreNew(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, "--replicas", "1", "--log", "1", "--blob", "1", "--query", "1", "--shards", "2", "--ingest", "2")
 	me := newTenant(t, c, "acme")
@@ -32,9 +32,9 @@ func TestASyslogDaemonsEqualRequestsOnOneConnectionAreNew(t *testing.T) {
 		{"syslog-ng", "", stamped(1) + stamped(1), false, "[[6]]"},
 		{"syslog-ng", "", stamped(1), false, "[[3]]"},
 		{"syslog-ng", "", stamped(1) + "{\"index\": {}}\n{\"a\"}\n", false, "[[6]]"},
-		{"syslog-ng", "", stamped(1) + later, false, "[[2]]"},
-		{"syslog-ng", "", stamped(1), true, "[[1]]"},
-		{"syslog-ng", "1.1 balancer", stamped(1), false, "[[1]]"},
+		{"syslog-ng", "", stamped(1) + later, false, "[[6]]"},
+		{"syslog-ng", "", stamped(1), true, "[[3]]"},
+		{"syslog-ng", "1.1 balancer", stamped(1), false, "[[3]]"},
 		{"Filebeat", "", stamped(1) + stamped(1), false, "[[2]]"},
 	} {
 		for j, url := range []string{c.URL, c.Node("ingest-1").HTTP} {

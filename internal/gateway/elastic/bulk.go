@@ -12,7 +12,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -80,9 +79,7 @@ type Outcome struct {
 	// receipt is set if the request was one batch.
 	receipt ingest.Receipt
 	// loss is what rsyslog must be made to report.
-	loss *apierr.Error
-	// digest is for digestHeader.
-	digest  string
+	loss    *apierr.Error
 	release func()
 }
 
@@ -99,12 +96,11 @@ type request struct {
 	scope  shard.Key
 	hasKey bool
 	// earlierKey returns the key that earlier builds gave it.
-	earlierKey   func() string
-	defaultIndex string
-	// ignoresItems is set if its sender takes any 200 to mean that all is saved.
-	ignoresItems, isRsyslog bool
-	// answered is such a sender's answeredHeader.
-	answered string
+	earlierKey            func() string
+	defaultIndex          string
+	isRsyslog, isSyslogNG bool
+	// hasUniqueKey is set if key is random, so that no other try shares it: see syslog.go.
+	hasUniqueKey bool
 	// maySlice is set if it is held whole, and can be saved in slices should a batch prove too large.
 	maySlice bool
 	// isSlice is set if it is a slice of its sender's request, after so many lines.
@@ -137,16 +133,12 @@ type request struct {
 // is unknown, is never an item's: it fails the whole request, and the same bytes come again.
 func Bulk(in *intake.Intake, r *http.Request, tenant ingest.Tenant, limits quota.Limits) (*Outcome, error) {
 	b := &request{in: in, memory: in.Reserve(tenant), tenant: tenant, limits: limits, waiver: new(ingest.Waiver), hasKey: intake.HasKey(r), scope: intake.ScopeOf(r), defaultIndex: r.PathValue("dataset")}
-	b.ignoresItems, b.isRsyslog = ignoresItems(r), IsRsyslog(r)
-	if b.ignoresItems {
-		b.answered = r.Header.Get(answeredHeader)
-	}
+	b.isRsyslog, b.isSyslogNG = IsRsyslog(r), isSyslogNG(r)
 	outcome, err := b.serve(r)
 	if err != nil {
 		b.memory.Release()
-	} else if b.ignoresItems {
+	} else {
 		outcome.loss = cmp.Or(outcome.loss, b.lossIn(outcome.items))
-		outcome.digest = digestOf(strings.TrimSuffix(b.key, b.turnSuffix()))
 	}
 	return outcome, err
 }
@@ -215,7 +207,7 @@ func (b *request) serveHeld(r *http.Request, sent []byte, encoding string) (_ *O
 
 // expectRetry keeps the keys of a failed request's saved batches from ageing, be they indexes, slices, parts or stand-ins.
 func (b *request) expectRetry(ctx context.Context, indexes iter.Seq[string], failure error) {
-	if failure == nil || failure == errNeedsSlices {
+	if failure == nil || failure == errNeedsSlices || b.hasUniqueKey {
 		return
 	}
 	var standIns sync.WaitGroup // at once, or a silent shard would delay the answer twice
@@ -227,15 +219,15 @@ func (b *request) expectRetry(ctx context.Context, indexes iter.Seq[string], fai
 }
 
 func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string][]*item) (err error) {
+	if err := b.keyDaemonsRequest(ctx, outcome.items); err != nil {
+		return err
+	}
+	identified := b.hasKey || b.ignoresItems()
 	b.countNeeds(outcome.items)
 	if err := b.prepay(ctx, batches); err != nil {
 		return err
 	}
 	if err := b.takeEarlierKey(ctx, batches); err != nil {
-		return err
-	}
-	identified, err := b.takeKeyAsNew(ctx, outcome.items)
-	if err != nil {
 		return err
 	}
 	end, err := b.reserveRoom(ctx, false)
@@ -258,9 +250,6 @@ func (b *request) save(ctx context.Context, outcome *Outcome, batches map[string
 		if err != b.waiver.Refusal() {
 			err = partlySaved(err)
 		}
-	}
-	if err == nil {
-		b.takePlainKey(ctx, batches)
 	}
 	return err
 }
@@ -305,7 +294,7 @@ func (b *request) charge(ctx context.Context, indexes []string, events int) erro
 	if refusal == nil {
 		return nil
 	}
-	if !b.in.MayLookUp(b.tenant, b.key, len(indexes)+len(b.needs), refusal) || !b.isKnown(ctx, indexes) {
+	if b.hasUniqueKey || !b.in.MayLookUp(b.tenant, b.key, len(indexes)+len(b.needs), refusal) || !b.isKnown(ctx, indexes) {
 		return refusal
 	}
 	b.waiver.Grant(refusal)

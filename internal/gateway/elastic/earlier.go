@@ -16,6 +16,9 @@ import (
 // takeEarlierKey gives a request the key that an earlier build did, if any of its indexes knows that. The keys of its parts
 // and refusals are made from it, and have receipts only once it has. No such build runs beside this one, so all tries agree.
 func (b *request) takeEarlierKey(ctx context.Context, indexes map[string][]*item) error {
+	if b.hasUniqueKey {
+		return nil
+	}
 	key := sync.OnceValues(func() (key string, err error) {
 		err = b.in.Convert(ctx, b.tenant, func() error { key = b.earlierKey(); return nil })
 		return key, err

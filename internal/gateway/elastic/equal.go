@@ -1,7 +1,6 @@
 package elastic
 
 import (
-	"cmp"
 	"context"
 	"iter"
 	"maps"
@@ -23,11 +22,7 @@ func (b *request) refuseIfNew(ctx context.Context, indexes iter.Seq[string], ite
 	if identified, err := b.identify(ctx, items); err != nil || identified {
 		return err
 	}
-	if b.keyAsNew() != "" {
-		return refusal
-	}
-	names := slices.Compact(slices.Sorted(slices.Values(slices.AppendSeq(slices.Collect(indexes), maps.Keys(b.needs)))))
-	return forEach(names, func(name string) error {
+	return forEach(slices.Collect(indexes), func(name string) error {
 		keeps, err := b.in.KeepsEqual(ctx, b.index(name, nil).batch)
 		if keeps {
 			return refusal
@@ -48,27 +43,20 @@ func (b *request) answerRepeats(ctx context.Context, o *Outcome, identified bool
 			return err
 		}
 	}
-	var keyAsNew string
-	if !identified {
-		keyAsNew = b.keyAsNew()
-	}
 	if slices.ContainsFunc(o.items, func(it item) bool { return it.savedNow }) {
 		b.waiver = nil // It is too late to refuse the rest, since the retry would save these again.
 	}
-	if err := b.waiver.Refusal(); err != nil && keyAsNew != "" {
-		return err
-	}
-	if err := b.judgeRepeats(ctx, o, identified, keyAsNew); err != nil {
+	if err := b.judgeRepeats(ctx, o, identified); err != nil {
 		return err
 	}
 	if err := b.excuseRepeats(ctx, o.items); err != nil {
 		return err
 	}
-	return b.saveStandIns(ctx, o.items, cmp.Or(keyAsNew, b.key), identified || keyAsNew != "")
+	return b.saveStandIns(ctx, o.items)
 }
 
 // judgeRepeats is for those of them that are not refused: see intake/equal.go.
-func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool, keyAsNew string) (err error) {
+func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool) error {
 	repeats := map[string][]*item{}
 	for i := range o.items {
 		if it := &o.items[i]; it.saved() && !it.savedNow {
@@ -76,15 +64,12 @@ func (b *request) judgeRepeats(ctx context.Context, o *Outcome, identified bool,
 		}
 	}
 	for _, index := range slices.Sorted(maps.Keys(repeats)) {
-		key := keyAsNew
-		if key == "" {
-			key, err = b.in.JudgeRepeat(ctx, b.index(index, nil).batch, identified)
-		}
+		key, err := b.in.JudgeRepeat(ctx, b.index(index, nil).batch, identified)
 		switch {
 		case err != nil:
 			return err
 		case key != "":
-			again := request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, key: key, prepaid: true, hasRoom: b.hasRoom, isSlice: b.isSlice, ignoresItems: b.ignoresItems}
+			again := request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, key: key, prepaid: true, isSlice: b.isSlice}
 			receipt, err := again.saveAll(ctx, map[string][]*item{index: repeats[index]})
 			if err != nil {
 				return err
@@ -111,11 +96,17 @@ type evidence struct {
 	times intake.Times
 }
 
-func (e *evidence) add(items []item) {
-	for i := 0; i < len(items) && !e.hasID; i++ {
-		if it := &items[i]; it.saved() {
-			e.hasID = it.hasID()
-			e.times.Add(it.document)
+// addEvidence counts a daemon's refused items too, since they leave stand-ins. It leaves out syslog-ng's times:
+// that deals a burst's lines to its workers in turn, so their requests are equal even though the times in them advance.
+func (b *request) addEvidence(to *evidence, items []item) {
+	for i := 0; i < len(items) && !to.hasID; i++ {
+		it := &items[i]
+		if it.refused() && !b.ignoresItems() {
+			continue
+		}
+		to.hasID = it.hasID()
+		if !b.isSyslogNG {
+			to.times.Add(it.document)
 		}
 	}
 }
@@ -123,33 +114,38 @@ func (e *evidence) add(items []item) {
 func (b *request) identify(ctx context.Context, items []item) (identified bool, err error) {
 	err = b.in.Convert(ctx, b.tenant, func() error {
 		var found evidence
-		found.add(items)
+		b.addEvidence(&found, items)
 		identified = b.isIdentifiedBy(&found)
 		return nil
 	})
 	return identified, err
 }
 
-// isIdentifiedBy reports whether a repeat is sure to be a retry. A syslog daemon gives one time to all that it reads at once.
+// isIdentifiedBy reports whether a repeat is sure to be a retry. rsyslog gives one time to all that it reads at once.
 func (b *request) isIdentifiedBy(e *evidence) bool {
-	return b.hasKey || e.hasID || e.times.Advance() || !b.ignoresItems && e.times.Identify()
+	return b.hasKey || e.hasID || e.times.Advance() || !b.isRsyslog && e.times.Identify()
 }
 
 func (it *item) hasID() bool {
 	return len(it.id) > 0 && string(it.id) != "null" && string(it.id) != `""`
 }
 
-// identityOf has the ids of the items that are not refused, unless none has one.
-func identityOf(items []*item) (identity ingest.EventIdentity) {
-	if !slices.ContainsFunc(items, (*item).hasID) {
-		return identity
-	}
-	for _, it := range items {
-		if !it.refused() {
+// identityOf has the ids of the items, unless none has one.
+func (b *request) identityOf(items []*item) ingest.EventIdentity {
+	identity := ingest.EventIdentity{Scope: b.scope}
+	if slices.ContainsFunc(items, (*item).hasID) {
+		for _, it := range items {
 			it.appendID(&identity)
 		}
 	}
 	return identity
+}
+
+func withoutRefused(items []*item) []*item {
+	if !slices.ContainsFunc(items, (*item).refused) {
+		return items
+	}
+	return slices.DeleteFunc(slices.Clone(items), (*item).refused)
 }
 
 func (it *item) appendID(to *ingest.EventIdentity) {

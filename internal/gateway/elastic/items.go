@@ -74,6 +74,9 @@ func (b *request) parse(body []byte, defaultIndex string) (items []item, err err
 	if len(items) == 0 {
 		return nil, apierr.New(apierr.BadRequest, "the request has no actions")
 	}
+	if err := b.refuseForbiddenLines(items); err != nil {
+		return nil, err
+	}
 	if !asSent || size >= mostAsSentBytes && actionBytes > size/negligibleShare {
 		b.whole = nil
 	}

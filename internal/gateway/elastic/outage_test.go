@@ -123,8 +123,7 @@ func checkStandInAfterOutage(t *testing.T, others string, nodeBytes int64) {
 		f := newFleet(t)
 		node := f.add(quota.Limits{})
 		send := func(to intake.Ingester) error {
-			_, err := f.syslogThrough(intake.New(to, nodeBytes/2, memory.NewCeiling(nodeBytes), nil), plainItems("D", `{"id":0}`, 1)+others, "")
-			return err
+			return f.sendAs(keyedSyslogNGs, intake.New(to, nodeBytes/2, memory.NewCeiling(nodeBytes), nil), plainItems("D", `{"id":0}`, 1)+others)
 		}
 		orPanic(0, send(node))
 		f.failFor(2*time.Hour, func() error {

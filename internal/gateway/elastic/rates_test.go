@@ -92,7 +92,7 @@ func TestARepeatedRequestIsNotStarvedByOtherSenders(t *testing.T) {
 		"one index":      documents(0),
 		"two indexes":    documents(0) + plainItems("e", `{"id":1}`, 1),
 		"a bad item":     documents(0) + plainItems("d", `{"time":"never"}`, 1),
-		"only stand-ins": plainItems("CRON", `{"id":0}`, 2),
+		"only stand-ins": strings.ReplaceAll(documents(0, 1), `"d"`, `"CRON"`),
 	} {
 		simtime.Test(t, func(t *testing.T) {
 			f := newFleet(t)
@@ -126,34 +126,16 @@ func TestStandInsAreChargedBeforeAnythingIsSaved(t *testing.T) {
 			node := f.add(quota.Limits{quota.EventsPerSecond: 1})
 			in, began := intake.New(node, c.memory/2, memory.NewCeiling(c.memory), nil), time.Now()
 			for try := range 2 {
-				if _, err := f.syslogThrough(in, c.body, ""); err != nil || len(f.rows()) != 100 {
+				if err := f.sendAs(keyedSyslogNGs, in, c.body); err != nil || len(f.rows()) != 100 {
 					t.Errorf("%s, try %d: %d lines are saved: %v", name, try, len(f.rows()), err)
 				}
 			}
-			_, err := f.syslogThrough(in, c.body+"\n", "")
+			err := f.sendAs(keyedSyslogNGs, in, c.body+"\n")
 			if !apierr.Is(err, apierr.OverLimit) || len(f.rows()) != 100 {
 				t.Fatalf("%s: a new request leaves %d lines: %v", name, len(f.rows()), err)
 			}
 			if charged := (apierr.From(err).RetryAfter + time.Since(began)).Round(time.Second); charged != 100*time.Second {
 				t.Errorf("%s: 100 lines took %v of the rate", name, charged)
-			}
-		})
-	}
-}
-
-// SND4.
-func TestEqualStandInsThatAreNewWaitOutADebt(t *testing.T) {
-	for _, way := range equalWays {
-		simtime.Test(t, func(t *testing.T) {
-			f := newFleet(t)
-			send := f.equalSender(way, plainItems("D", `{"id":7}`, 50))
-			node := f.add(quota.Limits{quota.EventsPerSecond: 1})
-			if first, err := send(node), send(node); first != nil || !apierr.Is(err, apierr.OverLimit) || len(f.rows()) != 50 {
-				t.Errorf("%s: %d lines are saved: %v, and in debt %v", way, len(f.rows()), first, err)
-			}
-			time.Sleep(time.Minute)
-			if err := send(node); err != nil || len(f.rows()) != 100 {
-				t.Errorf("%s: after the debt, %d lines are saved: %v", way, len(f.rows()), err)
 			}
 		})
 	}

@@ -62,9 +62,6 @@ func (o *Outcome) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer o.release()
 	setHeader(w.Header())
 	intake.SetReceipt(w.Header(), o.receipt)
-	if o.digest != "" {
-		w.Header().Set(digestHeader, o.digest)
-	}
 	const usualItemBytes = 96
 	out := make([]byte, 0, min(usualItemBytes*len(o.items), mostBuffered)+1024)
 	// Some shippers look for "errors":false as text, and only near the start.

@@ -10,7 +10,6 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/lazymap"
@@ -26,18 +25,13 @@ func IsRsyslog(r *http.Request) bool {
 	return r.UserAgent() == "" && r.Header.Get("Accept") == "*/*" && r.Header.Get("Content-Type") == "application/json; charset=utf-8"
 }
 
-// ignoresItems reports whether a request's sender is known not to read the items of a reply. syslog-ng reads only the status.
-func ignoresItems(r *http.Request) bool {
-	return IsRsyslog(r) || strings.HasPrefix(r.UserAgent(), "syslog-ng")
-}
-
 // waitsOut reports whether a whole batch's refusal is to fail the request as an outage does, so that its sender
 // keeps the lines until there is room. The status must not be 422, at which syslog-ng drops them.
 func (b *request) waitsOut(refusal error) bool {
 	if b.hasRoom && intake.Exceeds(refusal, quota.FieldBytes) { // Other indexes are being saved, so these lines get stand-ins.
 		return false
 	}
-	return b.ignoresItems && apierr.Is(refusal, apierr.QuotaExceeded)
+	return b.ignoresItems() && apierr.Is(refusal, apierr.QuotaExceeded)
 }
 
 // blockOverhead is about what a block takes beside its events.
@@ -45,7 +39,7 @@ const blockOverhead = 1 << 10
 
 // countNeeds adds items to those that reserveRoom is for, and to standIns.
 func (b *request) countNeeds(items []item) {
-	for i := 0; i < len(items) && b.ignoresItems && len(b.needs) <= maxIndexes; i++ {
+	for i := 0; i < len(items) && b.ignoresItems() && len(b.needs) <= maxIndexes; i++ {
 		it, name := &items[i], items[i].index
 		if it.refused() {
 			name = it.standInIndex()
@@ -61,7 +55,7 @@ func (b *request) countNeeds(items []item) {
 
 // reserveRoom has the quotas judge such a sender's request for several indexes, or in slices, before any is saved.
 // rsyslog sends a failed request's lines again in other batches, so what was saved of it would count twice.
-// A repeat has had its room, and meets the refusal only if it is to be saved as new.
+// A repeat has had its room already.
 func (b *request) reserveRoom(ctx context.Context, inSlices bool) (end func(), err error) {
 	if len(b.needs) == 0 || len(b.needs) == 1 && !inSlices {
 		return func() {}, nil
@@ -79,7 +73,7 @@ func (b *request) reserveRoom(ctx context.Context, inSlices bool) (end func(), e
 	if b.waitsOut(err) {
 		err = apierr.New(apierr.Unavailable, "%s", apierr.From(err).Message)
 	}
-	if isFull && b.isKnown(ctx, names) {
+	if isFull && !b.hasUniqueKey && b.isKnown(ctx, names) {
 		b.waiver.Grant(err)
 		release, err = func() {}, nil
 	}
@@ -89,7 +83,7 @@ func (b *request) reserveRoom(ctx context.Context, inSlices bool) (end func(), e
 
 // admitRest is for such a sender's request that proves to need more batches once one is saved. They may pass the quotas on bytes and keys.
 func (b *request) admitRest() {
-	if b.ignoresItems && !b.hasRoom { // so it has one index, and no other goroutine
+	if b.ignoresItems() && !b.hasRoom { // so it has one index, and no other goroutine
 		b.hasRoom = true
 	}
 }
@@ -102,7 +96,7 @@ const lossMember = "not_all_saved"
 func (b *request) lossIn(items []item) *apierr.Error {
 	for i := 0; i < len(items) && b.isRsyslog; i++ {
 		it := &items[i]
-		if loss := cmp.Or(it.conflict(), it.refusal); loss != nil && (it.ambiguous || b.checkIndex(it.standInIndex()) != nil) && !bytes.Contains(it.document, []byte(lossMember)) {
+		if loss := cmp.Or(it.conflict(), it.refusal); loss != nil && b.checkIndex(it.standInIndex()) != nil && !bytes.Contains(it.document, []byte(lossMember)) {
 			return loss
 		}
 	}

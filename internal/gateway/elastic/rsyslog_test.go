@@ -12,16 +12,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/gateway/intake"
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
-
-// syslog sends a request as syslog-ng does, on a connection of its own.
-func (f *fleet) syslog(node *ledger, body string) error {
-	r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(body)).WithContext(WithConnection(f.arrive()))
-	r.Header.Set("User-Agent", "syslog-ng")
-	_, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, node.limits)
-	return err
-}
 
 // SHP2.
 func TestAQuotaFailsASyslogDaemonsRequestOnlyWithNothingSaved(t *testing.T) {
@@ -54,21 +45,6 @@ func TestAQuotaFailsASyslogDaemonsRequestOnlyWithNothingSaved(t *testing.T) {
 	}
 }
 
-func TestASyslogDaemonsEqualRequestOnAnotherConnectionIsSaved(t *testing.T) {
-	isolate.ExpectFailure(t, "SHP1", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			f := newFleet(t)
-			node := f.add(quota.Limits{})
-			for range 2 {
-				t.Log(f.syslog(node, wideItems("d", 0, 1)))
-			}
-			if len(f.rows()) == 1 {
-				t.Error("the second request is taken for a retry")
-			}
-		})
-	})
-}
-
 // SHP2. The quota is used up by the request's first batch.
 func TestAQuotaDoesNotFailASyslogDaemonsRequestMidway(t *testing.T) {
 	parts := ""
@@ -99,20 +75,6 @@ func TestAQuotaDoesNotFailASyslogDaemonsRequestBetweenSlices(t *testing.T) {
 	})
 }
 
-func TestRsyslogsLinesCountOnceAfterALostReply(t *testing.T) {
-	isolate.ExpectFailure(t, "SHP2", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			f := newFleet(t)
-			node := f.add(quota.Limits{})
-			first, second := document("", `{"id":1,"time":"2000-01-01T00:00:00.000001Z"}`), document("", `{"id":2,"time":"2000-01-01T00:00:00.000001Z"}`)
-			for _, body := range []string{first + second, first, second} {
-				t.Log(f.syslog(node, body))
-			}
-			f.wantOnce([]int{1, 2})
-		})
-	})
-}
-
 // PRB6, BLK2 and BLK3. rsyslog reports a reply that has no items, and does not retry it.
 func TestRsyslogIsToldOfEachLineThatLeavesNothing(t *testing.T) {
 	simtime.Test(t, func(t *testing.T) {
@@ -124,10 +86,10 @@ func TestRsyslogIsToldOfEachLineThatLeavesNothing(t *testing.T) {
 			told    bool
 		}{
 			{[]string{"d"}, 1, false},
-			{[]string{"d"}, 1, true},
-			{[]string{"d", "forbidden"}, 2, true},
-			{[]string{"d", "FORBIDDEN"}, 3, true},
-			{[]string{"d", `a"b`, `a\z`}, 6, false},
+			{[]string{"d"}, 2, false},
+			{[]string{"d", "forbidden"}, 3, true},
+			{[]string{"d", "FORBIDDEN"}, 4, true},
+			{[]string{"d", `a"b`, `a\z`}, 7, false},
 		} {
 			body := ""
 			for _, index := range c.indexes {
@@ -148,33 +110,6 @@ func TestRsyslogIsToldOfEachLineThatLeavesNothing(t *testing.T) {
 	})
 }
 
-// THR4.
-func TestRsyslogIsToldOfStandInsThatAreNotSavedAgain(t *testing.T) {
-	timed := func(index string, micros int) string {
-		return plainItems(index, fmt.Sprintf(`{"time":"2000-01-01T00:00:00.00000%dZ"}`, micros), 1)
-	}
-	for body, isTold := range map[string]bool{
-		plainItems("CRON", `{"a":1}`, 2):                true,
-		plainItems("d", `{"time":"never"}`, 2):          true,
-		timed("CRON", 1) + timed("CRON", 1):             true,
-		timed("CRON", 1) + timed("SSHD", 2):             false,
-		plainItems("CRON", `{"a":"`+lossMember+`"}`, 2): false,
-	} {
-		simtime.Test(t, func(t *testing.T) {
-			f := newFleet(t)
-			node := f.add(quota.Limits{})
-			for try, want := range []bool{false, isTold} {
-				r, w := httptest.NewRequestWithContext(f.arrive(), "POST", "/_bulk", strings.NewReader(body)), httptest.NewRecorder()
-				r.Header = rsyslogs
-				orPanic(Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, node.limits)).ServeHTTP(w, r)
-				if told := !strings.Contains(w.Body.String(), `"items":`); told != want || len(f.rows()) != 2 {
-					t.Errorf("try %d of %s leaves %d rows, and gets %s", try, body, len(f.rows()), w.Body)
-				}
-			}
-		})
-	}
-}
-
 // replyToForbidden returns what rsyslog is told of a line that its token may not write.
 func replyToForbidden(t *testing.T, message string) string {
 	w := httptest.NewRecorder()
@@ -191,12 +126,4 @@ func TestRsyslogsReportOfALossCausesNoOther(t *testing.T) {
 	if reply := replyToForbidden(t, replyToForbidden(t, "a line")); !strings.Contains(reply, `"items":`) {
 		t.Errorf("its report gets %s", reply)
 	}
-}
-
-func TestALostLineHasTheItemThatAnInterleavedErrorfileNeeds(t *testing.T) {
-	isolate.ExpectFailure(t, "ZAP4", isolate.Limits{}, func(t *testing.T) {
-		if reply := replyToForbidden(t, "a line"); !strings.Contains(reply, `"items":`) {
-			t.Errorf("it gets %s", reply)
-		}
-	})
 }

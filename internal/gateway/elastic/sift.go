@@ -51,8 +51,6 @@ type index struct {
 	alone bool
 	// known has the dataset's field names, once they are needed.
 	known map[shard.FieldHash]bool
-	// isRepeat is set if its items' stand-ins were not saved again, though their request is not identified.
-	isRepeat bool
 }
 
 func (b *request) index(name string, items []*item) *index {
@@ -230,8 +228,7 @@ func (x *index) send(ctx context.Context, key string, items []*item, selection i
 	} else {
 		batch.Lines = linesOf(items)
 	}
-	batch.Identity = identityOf(items)
-	batch.Identity.Scope = x.scope
+	batch.Identity = x.identityOf(withoutRefused(items))
 	batch.HomeOnly = batch.HomeOnly && key == x.key
 	if batch.Whole == nil && len(batch.Lines) == 0 {
 		return ingest.Receipt{}, nil

@@ -37,7 +37,7 @@ func (b *request) canSlice() bool {
 
 func (b *request) slice(number int) *request {
 	return &request{in: b.in, memory: b.memory, tenant: b.tenant, limits: b.limits, scope: b.scope, outerKeys: []string{b.key},
-		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, waiver: b.waiver, hasRoom: b.hasRoom, ignoresItems: b.ignoresItems, isRsyslog: b.isRsyslog, answered: b.answered}
+		key: fmt.Sprintf("%s-slice%d", b.key, number), isSlice: true, prepaid: true, waiver: b.waiver, hasRoom: b.hasRoom, isRsyslog: b.isRsyslog, isSyslogNG: b.isSyslogNG}
 }
 
 // survey reads all slices, so that a bad action, or a lack of memory, refuses the request before any is saved.
@@ -60,7 +60,7 @@ func (b *request) survey(ctx context.Context, packed [][]byte) (events map[strin
 			for name, batch := range byIndex(items) {
 				events[name] += len(batch)
 			}
-			found.add(items)
+			b.addEvidence(&found, items)
 			b.countNeeds(items)
 			b.memory.ShrinkTo(held)
 			return b.memory.Grow(max(sliceRoomBytes, 2*len(text)))
@@ -71,6 +71,8 @@ func (b *request) survey(ctx context.Context, packed [][]byte) (events map[strin
 
 // saveInSlices replaces each slice with its part of the reply.
 func (b *request) saveInSlices(ctx context.Context, packed [][]byte, events map[string]int, identified bool) (*Outcome, error) {
+	b.keyBy(identified)
+	identified = identified || b.hasUniqueKey
 	total := 0
 	for _, n := range events {
 		total += n

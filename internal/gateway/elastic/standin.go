@@ -26,9 +26,9 @@ const mostSearchedDepth = 3
 func standInKey(requestKey string) string { return requestKey + "-refused" }
 
 // saveStandIns saves an event for each document that is refused for itself, if its sender would drop that unnoticed.
-// identified is set if a repeat of requestKey is sure to be a retry.
-func (b *request) saveStandIns(ctx context.Context, items []item, requestKey string, identified bool) error {
-	if !b.ignoresItems {
+// A stand-in has the id of its line.
+func (b *request) saveStandIns(ctx context.Context, items []item) error {
+	if !b.ignoresItems() {
 		return nil
 	}
 	refused := map[string][]*item{}
@@ -41,61 +41,41 @@ func (b *request) saveStandIns(ctx context.Context, items []item, requestKey str
 	if slices.ContainsFunc(items, func(it item) bool { return it.savedNow }) {
 		b.admitRest()
 	}
-	var repeats []*item
 	for name, items := range refused {
 		x := b.index(name, items)
-		x.batch.Key, x.batch.Selection, x.batch.Prepaid = standInKey(requestKey), intake.WithinLenient(b.limits), true
-		err := x.saveStandIns(ctx, identified || slices.ContainsFunc(items, (*item).hasID))
+		x.batch.Key, x.batch.Selection, x.batch.Prepaid = standInKey(b.key), intake.WithinLenient(b.limits), true
+		x.batch.Identity = b.identityOf(items)
+		err := x.saveStandIns(ctx)
 		if err != nil && err == b.waiver.Refusal() {
 			return err
 		}
 		if err != nil && !apierr.Is(err, apierr.TooLarge) { // which would hold up its sender for ever
 			return partlySaved(err)
 		}
-		if x.isRepeat {
-			repeats = append(repeats, items...)
-		}
 	}
-	return b.doubtStandIns(ctx, items, repeats)
-}
-
-// doubtStandIns has the sender told that repeats were not saved again, unless the times of all its items show a retry.
-func (b *request) doubtStandIns(ctx context.Context, all []item, repeats []*item) error {
-	if len(repeats) == 0 {
-		return nil
-	}
-	return b.in.Convert(ctx, b.tenant, func() error {
-		var times intake.Times
-		for i := range all {
-			times.Add(all[i].document)
-		}
-		for _, it := range repeats {
-			it.ambiguous = !times.Advance()
-		}
-		return nil
-	})
+	return nil
 }
 
 // saveStandIns gives them their documents' good fields, so that a delete by one of these finds them.
 // If a limit refuses that, they get those that the dataset has, and else none.
-func (x *index) saveStandIns(ctx context.Context, identified bool) error {
+func (x *index) saveStandIns(ctx context.Context) error {
 	isRefused := func(err error) bool {
 		return apierr.Is(err, apierr.QuotaExceeded) || apierr.Is(err, apierr.BadEvent) || apierr.Is(err, apierr.TooLarge)
 	}
-	if err := x.sendStandIns(ctx, identified, func(shard.FieldHash) bool { return false }); !isRefused(err) {
+	if err := x.sendStandIns(ctx, func(shard.FieldHash) bool { return false }); !isRefused(err) {
 		return err
 	}
 	known, err := x.in.FieldNames(ctx, x.batch)
 	if err == nil {
-		err = x.sendStandIns(ctx, identified, func(name shard.FieldHash) bool { return !known[name] })
+		err = x.sendStandIns(ctx, func(name shard.FieldHash) bool { return !known[name] })
 	}
 	if !isRefused(err) {
 		return err
 	}
-	return x.sendStandIns(ctx, identified, func(shard.FieldHash) bool { return true })
+	return x.sendStandIns(ctx, func(shard.FieldHash) bool { return true })
 }
 
-func (x *index) sendStandIns(ctx context.Context, identified bool, omit func(shard.FieldHash) bool) error {
+func (x *index) sendStandIns(ctx context.Context, omit func(shard.FieldHash) bool) error {
 	x.batch.Lines = x.batch.Lines[:0]
 	err := x.in.Convert(ctx, x.tenant, func() (err error) {
 		scratch := new(block.Builder)
@@ -109,30 +89,19 @@ func (x *index) sendStandIns(ctx context.Context, identified bool, omit func(sha
 	if err != nil {
 		return err
 	}
-	return x.saveOrRepeat(ctx, identified)
-}
-
-// saveOrRepeat saves the batch anew if its key is used and its dataset keeps equal requests.
-func (x *index) saveOrRepeat(ctx context.Context, identified bool) error {
-	batch := x.batch
-	receipt, err := x.in.Save(ctx, batch)
-	if err != nil || identified || receipt.HasSaved(0) {
-		return err
-	}
-	batch.Key, err = x.in.JudgeRepeat(ctx, batch, false)
-	x.isRepeat = err == nil && batch.Key == ""
-	if err == nil && batch.Key != "" {
-		_, err = x.in.Save(ctx, batch)
-	}
+	_, err = x.in.Save(ctx, x.batch)
 	return err
 }
+
+// nearestIndex returns the item's index, or the nearest name that a dataset may have.
+func (it *item) nearestIndex() string { return writer.NearestName(it.index) }
 
 // standInIndex returns where the item's stand-in belongs, or nothing if it needs none.
 func (it *item) standInIndex() string {
 	if it.saved() || it.action == "update" || it.action == "delete" {
 		return ""
 	}
-	name := writer.NearestName(it.index)
+	name := it.nearestIndex()
 	if name == it.index && it.refusal.Code != apierr.BadEvent && it.refusal.Code != apierr.QuotaExceeded {
 		return ""
 	}

@@ -1,6 +1,7 @@
 package elastic
 
 import (
+	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ func TestALineThatItsSenderWouldDropUnnoticedIsKeptAsText(t *testing.T) {
 			}
 			for range 2 {
 				r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(body)).WithContext(f.arrive())
-				r.Header.Set("User-Agent", agent)
+				r.Header = http.Header{"User-Agent": {agent}, "Idempotency-Key": {"key"}}
 				if _, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1}, node.limits); err != nil {
 					t.Fatal(err)
 				}

@@ -3,6 +3,7 @@ package elastic
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -50,31 +51,33 @@ func TestANewRequestIsRefusedWholeThoughAnIndexHasForgottenItsEqual(t *testing.T
 		"a stand-in":  {plainItems("D", `{"a":1}`, 1) + plainItems("e", `{"a":1}`, 1), ampleNodeBytes},
 		"slices":      {plainItems("e", long, 1) + plainItems("d", long, 99), smallNodeBytes},
 	} {
-		for _, keep := range []bool{false, true} {
+		for sender, header := range map[string]http.Header{"syslog-ng": syslogNGs, "another shipper": {}} {
+			keep := sender != "syslog-ng"
 			for _, limit := range []quota.Limit{quota.EventsPerSecond, quota.StoredBytes} {
+				if keep && (name == "a stand-in" || limit == quota.StoredBytes) {
+					continue // Only a daemon's lines leave stand-ins, and only its request fails whole at a quota.
+				}
 				check := func(t *testing.T) {
 					f, tenant, lines := newFleet(t), ingest.Tenant{ID: 1}, strings.Count(c.body, "\n")/2
 					var limits quota.Limits
 					limits[limit] = 1
-					ample, tight, answered := f.add(quota.Limits{}), f.add(limits), ""
-					send := func(to intake.Ingester) (string, error) {
-						return f.syslogThrough(intake.New(to, c.memory/2, memory.NewCeiling(c.memory), nil), c.body, answered)
+					ample, tight := f.add(quota.Limits{}), f.add(limits)
+					send := func(to intake.Ingester) error {
+						return f.sendAs(header, intake.New(to, c.memory/2, memory.NewCeiling(c.memory), nil), c.body)
 					}
 					for _, name := range []string{"d", "e"} {
 						orPanic(ample.Configure(f.arrive(), tenant, name, dataset.Change{KeepsEqual: &keep}))
 					}
-					if digest := orPanic(send(ample)); !keep {
-						answered = "turn " + digest
-					}
+					orPanic(0, send(ample))
 					orPanic(0, tight.Prepay(tenant, 1, 1000))
-					if _, err := send(forgetfulIndex{tight}); err == nil || len(f.rows()) != lines {
+					if err := send(forgetfulIndex{tight}); err == nil || len(f.rows()) != lines {
 						t.Errorf("past the limit, %d lines became %d: %v", lines, len(f.rows()), err)
 					}
-					if _, err := send(forgetfulIndex{ample}); err != nil || len(f.rows()) != 2*lines {
+					if err := send(forgetfulIndex{ample}); err != nil || len(f.rows()) != 2*lines {
 						t.Errorf("within it, twice %d lines count %d: %v", lines, len(f.rows()), err)
 					}
 				}
-				t.Run(fmt.Sprintf("%s, keep %t, %s", name, keep, limit), func(t *testing.T) { simtime.Test(t, check) })
+				t.Run(fmt.Sprintf("%s, %s, %s", name, sender, limit), func(t *testing.T) { simtime.Test(t, check) })
 			}
 		}
 	}
@@ -86,14 +89,14 @@ func TestAWaivedRequestThatHasSavedALineIsFinished(t *testing.T) {
 		f := newFleet(t)
 		node := f.add(quota.Limits{quota.EventsPerSecond: 1})
 		body := plainItems("d", `{"a":1}`, 50) + plainItems("d", `{"time":"never"}`, 1)
-		digest := orPanic(f.syslogThrough(intake.New(node, 64<<20, nil, nil), body, ""))
+		orPanic(0, f.sendAs(keyedSyslogNGs, intake.New(node, 64<<20, nil, nil), body))
 		forgetful := ingestFunc{node, func(ctx context.Context, t ingest.Tenant, r ingest.Request) (ingest.Receipt, error) {
 			if r.Prepaid {
 				r.Key += "-later"
 			}
 			return node.Ingest(ctx, t, r)
 		}}
-		if _, err := f.syslogThrough(intake.New(forgetful, 64<<20, nil, nil), body, "turn "+digest); err != nil || len(f.rows()) != 102 {
+		if err := f.sendAs(keyedSyslogNGs, intake.New(forgetful, 64<<20, nil, nil), body); err != nil || len(f.rows()) != 102 {
 			t.Errorf("twice 51 lines count %d: %v", len(f.rows()), err)
 		}
 	})
