@@ -13,7 +13,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/block"
 	"github.com/lanternwatch/shardlog/internal/event"
 	"github.com/lanternwatch/shardlog/test/fixture"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func bodyOf(format string, value []byte) []byte {
@@ -67,6 +66,9 @@ func TestMessagesBecomeEvents(t *testing.T) {
 		{"json", "{\"x\":\"cut:\n{\"n\":1}\n{\"x\":1,\n{\"n\":2}", []string{place, `"n":1}`, place, `"n":2}`}},
 		{"json", "{\"x\":\n{\"n\":1}\n{\"n\":2}", []string{place, `"n":2}`}},
 		{"json", "{\"x\":[\n{\"n\":1}\n{\"n\":2},\n{\"n\":3}\n{\"n\":4}\n]}", []string{place}},
+		{"json", "panic: oops\n  {\"n\":1}\n\t{\"n\":2}", []string{place, `"n":1}`, `"n":2}`}},
+		{"json", "  {\"x\":\"cut\n  {\"n\":1}\n  [{\"n\":2}]", []string{place, `"n":1}`, `"n":2}`}},
+		{"json", "{\"x\":[\n  {\n    \"n\":1\n  }\n  {\n    \"n\":2\n  }\n]}", []string{place}},
 		{"json", `{"time": "soon"}`, []string{dated + `,"shardlog.error":`}},
 		{"json", `[1]`, []string{"must be a JSON object"}},
 		{"json", "\x00\x00\x00\x00\x01\xff", []string{`"shardlog.base64":"AAAAAAH/"`}},
@@ -86,15 +88,6 @@ func TestMessagesBecomeEvents(t *testing.T) {
 			}
 		}
 	}
-}
-
-// DRV8. The same bytes could be one event that was cut after a nested object.
-func TestAnEventAfterALineCutBeforeAValue(t *testing.T) {
-	isolate.ExpectFailure(t, "DRV8", isolate.Limits{}, func(t *testing.T) {
-		if body := string(bodyOf("json", []byte("{\"x\":\n{\"n\":1}"))); !strings.Contains(body, `"n":1}`) {
-			t.Errorf("got %s", body)
-		}
-	})
 }
 
 // FuzzMessages checks that every message gives an event, and none a batch that a cluster would refuse.

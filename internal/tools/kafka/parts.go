@@ -46,7 +46,7 @@ func freshLine(text []byte) int {
 	for i := 0; i < len(text); i++ {
 		switch c := text[i]; {
 		case c == '\n':
-			if !wantsValue && beginsEvent(text[i+1:]) {
+			if !wantsValue && beginsEvent(text[i+1:], slices.Contains(open, '[')) {
 				return i + 1
 			}
 			quoted = false
@@ -66,8 +66,12 @@ func freshLine(text []byte) int {
 	return len(text)
 }
 
-// beginsEvent passes over a line that is indented, or is followed as an element is: a list may only lack a comma.
-func beginsEvent(text []byte) bool {
+// beginsEvent reports whether a line begins with an event. A list may only lack a comma, so a line does not count
+// if it is followed as an element is, or if it is indented within a list.
+func beginsEvent(text []byte, inList bool) bool {
+	if !inList {
+		text = bytes.TrimLeft(text, " \t")
+	}
 	if !bytes.HasPrefix(text, []byte("{")) && !(bytes.HasPrefix(text, []byte("[")) && opens(text[1:])) {
 		return false
 	}
