@@ -5,6 +5,9 @@ import "github.com/lanternwatch/shardlog/internal/base/codec"
 // MaxOrigin bounds an origin's bytes. It is a header, and proxies allow 8 KiB for one.
 const MaxOrigin = 6000
 
+// LostOrigin is given in place of the origin of a replacement that the home lost, and that a recovery finished.
+const LostOrigin = "lost"
+
 // An origin is what the sender of a replacement said that it is made of, as metadata does for a source.
 // The home takes it from the record that swaps the events, so no state has the one without the other.
 type origin struct {
@@ -25,6 +28,18 @@ func (o *origin) under(s Settings) string {
 		return ""
 	}
 	return o.text
+}
+
+// originOf returns the text of the origin in force, which may be LostOrigin or empty.
+func (m *Machine) originOf(d *Dataset) string {
+	s := d.Settings
+	if text := d.origin.under(s); text != "" || s.Table == (TableNote{}) || s.Generation < s.LastDrop || s.Dropping {
+		return text
+	}
+	if first := s.Table.Value().Call.First; first == 0 || m.wasLost(first) { // A recovery may have taken the call out.
+		return LostOrigin
+	}
+	return ""
 }
 
 func (d *Dataset) originSection() codec.Section {

@@ -389,7 +389,7 @@ func (q *AskSource) answer(m *Machine) {
 		q.Ended = max(q.Ended, d.sources.dropped)
 	}
 	if q.Key == (Key{}) {
-		q.Origin = d.origin.under(d.Settings)
+		q.Origin = m.originOf(d)
 	}
 }
 

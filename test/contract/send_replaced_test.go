@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func (c caller) onlyIngesting(in *harness.Cluster) caller {
@@ -36,7 +36,11 @@ func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
 		"forked":     {{"a", dated(0, 100), "", 0, "", 100}, replace("b", dated(0, 100), 100), {"a", dated(0, 150), "", 0, "resuming", 150}, {"b", dated(0, 150), "", 0, "skipped", 150}}, // ZAP2
 		"overtaken":  {{"a", dated(0, 100), "", 0, "", 100}, replace("b", dated(0, 150), 150), {"a", dated(0, 160), "", 0, "resuming", 160}},
 		"superseded": {replace("a.csv", table, 2), {"c", dated(0, 1), "", 0, "", 3}, replace("b.csv", other, 3), {"a.csv", table, "", 0, "", 5}},
-		"typed":      {{"a.csv", table, "--replace --text=n", 0, "replaced", 2}, {"a.csv", table + "3\n", "", 1, "--text=n", 2}},
+		"skipped":    {replace("a.csv", table, 2), {"a.csv", table, "", 0, "skipped", 2}, replace("b.csv", other, 3), {"a.csv", table, "", 0, "", 5}},
+		"orphaned": {replace("a", dated(0, 2), 2), {"a", dated(0, 3), "", 0, "resuming", 3}, replace("b.csv", other, 3),
+			{"a", dated(0, 4), "", 1, "no longer in force", 3}, {"a", dated(0, 4), "--again", 0, "", 7}, {"a", dated(0, 5), "", 0, "resuming", 8}},
+		"daily": {replace("a", dated(0, 20), 20), {"a", dated(0, 30), "", 0, "resuming", 30}, replace("a", dated(0, 40), 40), {"a", dated(0, 50), "", 0, "resuming", 50}},
+		"typed": {{"a.csv", table, "--replace --text=n", 0, "replaced", 2}, {"a.csv", table + "3\n", "", 1, "--text=n", 2}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -78,19 +82,33 @@ func TestAFileThatReplacedADatasetIsNotSentAgain(t *testing.T) {
 	})
 }
 
+// SHP12.
 func TestNoneOfManyFilesThatReplacedADatasetIsSentAgain(t *testing.T) {
 	t.Parallel()
-	isolate.ExpectFailure(t, "SHP12", isolate.Limits{}, func(t *testing.T) {
-		c := harness.Start(t, oneOfEachRole...)
-		me, dir, send := newTenant(t, c, "acme"), t.TempDir(), []string{"send", "d"}
-		for i := range 60 {
-			send = append(send, filepath.Join(dir, fmt.Sprint(i)))
-			if err := os.WriteFile(send[len(send)-1], []byte(dated(100*i, 100)), 0o600); err != nil {
-				t.Fatal(err)
-			}
+	c := startSmallest(t)
+	me, dir := newTenant(t, c, "acme"), t.TempDir()
+	ingestOnly := me.onlyIngesting(c)
+	var paths []string
+	for i := range 300 {
+		paths = append(paths, putFile(t, dir, fmt.Sprint(i), dated(10*i, 10)))
+	}
+	send := func(status int, says string, rows int, args ...string) {
+		t.Helper()
+		if _, said := ingestOnly.shardlog(status, "", append([]string{"send", "d"}, args...)...); !strings.Contains(said, says) {
+			t.Errorf("it said %q, want %q", said, says)
 		}
-		me.shardlog(0, "", append(send, "--replace")...)
-		me.onlyIngesting(c).shardlog(0, "", "send", "d", send[len(send)-1])
-		me.wantRows("SELECT count(*) FROM d", "[[6000]]")
-	})
+		me.wantRows("SELECT count(*) FROM d", fmt.Sprintf("[[%d]]", rows))
+	}
+	untimed := putFile(t, dir, "untimed", numbered(0, 2))
+	me.shardlog(0, "", slices.Concat([]string{"send", "d", "--replace"}, paths[:60], []string{untimed})...)
+	send(0, "skipped", 602, paths[:60]...)
+	send(0, "skipped", 602, untimed, putFile(t, dir, "moved", dated(590, 10)))
+	send(1, "no times to show", 602, putFile(t, dir, "alike", numbered(0, 2)))
+	send(1, "--again", 602, putFile(t, dir, "grown", dated(590, 11)))
+	send(0, "", 612, paths[60])
+
+	me.shardlog(0, "", append([]string{"send", "d", "--replace"}, paths...)...)
+	send(0, "skipped", 3000, paths[200])
+	send(1, "--allow-overlap", 3000, paths[299])
+	send(0, "", 3010, putFile(t, dir, "new", dated(5000, 10)), "--allow-overlap")
 }

@@ -16,7 +16,6 @@ import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/test/harness"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 func putFile(t *testing.T, dir, name, content string) string {
@@ -133,15 +132,15 @@ func TestAFileWithoutAnOutlineIsNotDoubled(t *testing.T) {
 func TestADropDuringTheSendOfAReplacementsFileLeavesItUnsent(t *testing.T) {
 	t.Parallel()
 	t.Run("whole", func(t *testing.T) { dropDuringSend(t, false) })
-	t.Run("cut_off", func(t *testing.T) {
-		isolate.ExpectFailure(t, "ZAP5", isolate.Limits{}, func(t *testing.T) { dropDuringSend(t, true) })
-	})
+	t.Run("cut_off", func(t *testing.T) { dropDuringSend(t, true) })
 }
 
+// dropDuringSend has the file grow first, since `send` writes nothing for one that has not.
 func dropDuringSend(t *testing.T, isCutOff bool) {
 	c := startSmallest(t)
-	me, path := newTenant(t, c, "acme"), putFile(t, t.TempDir(), "a", dated(0, 100))
-	me.shardlog(0, "", "send", "d", path, "--replace")
+	me, dir := newTenant(t, c, "acme"), t.TempDir()
+	me.shardlog(0, "", "send", "d", putFile(t, dir, "a", dated(0, 90)), "--replace")
+	path := putFile(t, dir, "a", dated(0, 100))
 	var dropped atomic.Bool
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("Shardlog-Source") != "" && !dropped.Swap(true) {
@@ -155,6 +154,9 @@ func dropDuringSend(t *testing.T, isCutOff bool) {
 	}))
 	t.Cleanup(proxy.Close)
 	said, err := exec.CommandContext(t.Context(), harness.Binary(t), "send", "--url", proxy.URL, "--token", me.token, "d", path).CombinedOutput()
+	if !dropped.Load() {
+		t.Fatalf("the send met no drop: %v: %s", err, said)
+	}
 	t.Logf("the send that met the drop may fail: %v: %s", err, said)
 	me.shardlog(0, "", "send", "d", path)
 	me.wantRows("SELECT count(*) FROM d", "[[100]]")

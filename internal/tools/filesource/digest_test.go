@@ -50,5 +50,5 @@ func TestStoredNamesAndDigests(t *testing.T) {
 		}
 		lines = append(lines, fmt.Sprint(sourceName(g.sum(), 0), " ", g.digest()))
 	}
-	fixture.Lines(t, "digests.txt", append(lines, File{Path: "/var/log/app.log"}.noteName(), fmt.Sprint("head ", headEvents)))
+	fixture.Lines(t, "digests.txt", append(lines, (&job{Sender: new(Sender), file: File{Path: "/var/log/app.log"}}).noteName(), fmt.Sprint("head ", headEvents)))
 }

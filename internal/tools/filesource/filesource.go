@@ -59,8 +59,8 @@ type Sender struct {
 
 	// files is the last listing of the dataset's files, which the next file begins with.
 	files map[string]description
-	// origin, as of that listing, has the files of the replacement that is in force.
-	origin []originFile
+	// origin, as of that listing, is that of the replacement in force.
+	origin Origin
 	// isNoted says that the path of the present file names the source that it is sent as.
 	isNoted bool
 	// cannotQuery is set once a query has failed, so that no other file waits for one.
@@ -105,10 +105,12 @@ func (s *Sender) Send(ctx context.Context, f File) error {
 		return badFile(err)
 	}
 	j := &job{Sender: s, file: f, again: s.Again}
-	if err := j.adoptKin(ctx, heads); err != nil {
-		return err
+	if s.files == nil || s.origin.mayHave(f.pathHash(), heads) { // An earlier file's listing may be from before a drop.
+		s.files, err = s.list(ctx)
 	}
-	j.last, err = j.readNote(ctx)
+	if err == nil {
+		j.last, err = j.readNote(ctx)
+	}
 	for ; err == nil; j.rounds++ {
 		if err := j.round(ctx, heads); err != errOvertaken || j.rounds == maxRounds {
 			return err
@@ -152,11 +154,20 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 			return err
 		}
 	}
-	if j.Again || j.again || j.AllowOverlap {
-		id.vouched = file.events
-	}
 	if id.source == nil {
 		id.source = &candidate{name: unused}
+	}
+	if isSaved, err := j.isSavedByReplacement(ctx, id, file); isSaved || err != nil {
+		if err == nil {
+			j.announce(identity{source: id.source, saved: file.events}, file.events)
+		}
+		return err
+	}
+	if id.source.isUnstarted {
+		return j.startSource(ctx, id.source)
+	}
+	if j.Again || j.again || j.AllowOverlap {
+		id.vouched = file.events
 	}
 	if id.saved < file.events {
 		err = j.claim(ctx, &id, file)
@@ -178,10 +189,33 @@ func (j *job) round(ctx context.Context, heads []sum) error {
 	return err
 }
 
+// isSavedByReplacement reports whether only the origin knows of the file, and has all of its events.
+func (j *job) isSavedByReplacement(ctx context.Context, id identity, file *comparison) (bool, error) {
+	switch {
+	case j.Again || j.again || id.vouched > 0:
+		return false, nil
+	case id.saved < file.events:
+		return j.checkBriefs(ctx, id, file)
+	case id.source.isUnstarted && !id.source.lastGrew:
+		return true, j.checkCopy(ctx, id, file)
+	}
+	return false, nil
+}
+
+// takesCopies reports whether a file whose events are all saved may be taken for a copy, wherever it lies.
+func (j *job) takesCopies(file *comparison) bool {
+	return j.AllowOverlap || j.Rotated || !file.mayRecur()
+}
+
+func errMayBeNoCopy(file *comparison) error {
+	return fmt.Errorf("its %s events are already saved from another file, and have no times to show that it is a copy of that%s. "+
+		"If it is one, --allow-overlap skips it", count(file.events), adviseAgain)
+}
+
 // checkCopy is for a file whose events are all saved. If they came from another path, or it has been
 // written anew since, it may be no copy, but a second report that says the same.
 func (j *job) checkCopy(ctx context.Context, id identity, file *comparison) error {
-	if j.AllowOverlap || j.Rotated || id.source.lastGrew || !file.mayRecur() {
+	if id.source.lastGrew || j.takesCopies(file) {
 		return nil
 	}
 	if j.last.source == id.source.name {
@@ -194,7 +228,7 @@ func (j *job) checkCopy(ctx context.Context, id identity, file *comparison) erro
 	if note, err := j.readNote(ctx); err != nil || note.source == id.source.name {
 		return err
 	}
-	return fmt.Errorf("its %s events are already saved from another file, and have no times to show that it is a copy of that%s. If it is one, --allow-overlap skips it", count(file.events), adviseAgain)
+	return errMayBeNoCopy(file)
 }
 
 // hasNewCandidate reports whether a source has started meanwhile that may be the file's own, as it was a moment earlier or later.

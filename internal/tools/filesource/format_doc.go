@@ -29,7 +29,10 @@ package filesource
 //
 // A replacement's origin is `origin1:` and its files, with commas between them. Each is, with spaces between them and
 // none at the end: `SUM (16) | N (4) | events (4) | modification time (8) | HASH (32)`, packed as a sample is; its digest;
-// its sample or nothing; its typing. N is random, and at least 2^30. The first `send` of the file starts that source.
+// its sample or nothing; its typing. N is random, and at least 2^30. Once the file has grown, `send` starts
+// that source with an empty batch up to its events. While the origin is in force, the note of the file's path ends in `.N`.
+// Files that don't fit follow as one more entry: `+` and then, in unpadded base64url, for each `events (4) | the start of its
+// sum (8) | the low bytes of the XXH3-64 of its path, a space and its modification time (4)`. A last entry `!` says that even those did not fit.
 //
 // An opening is `sample2:opening:` and then, packed as a sample is, `SUM (16) | N (4) | kinds (160)`. Those are the
 // first events' XXH3-64s modulo 255, plus one.

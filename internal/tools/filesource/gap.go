@@ -32,7 +32,7 @@ func (j *job) fillGap(ctx context.Context, file *comparison) error {
 
 func (j *job) sendGap(ctx context.Context, s *candidate) error {
 	batch := client.SourceBatch{From: s.Gap.From, Follows: s.Metadata}
-	if replaced := uint64(j.replacedBy(s.name).Events); batch.From < replaced { // the replacement still has these events
+	if replaced := uint64(j.origin.fileOfSource(s.name).Events); batch.From < replaced { // the replacement still has these events
 		batch.To = min(replaced, s.Gap.To)
 		_, err := j.Client.SendSource(ctx, j.Dataset, s.name, batch)
 		return err

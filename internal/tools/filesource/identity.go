@@ -20,6 +20,8 @@ type candidate struct {
 	hasDigest bool
 	// inOrigin is set for a file of the replacement that is in force.
 	inOrigin bool
+	// isUnstarted is set if only the origin knows of that file, so that Source is made up from its entry.
+	isUnstarted bool
 
 	// isPrefix says that the file begins with the source's events. lastGrew says
 	// that the last of those has become longer, as a line does that was only half written.
@@ -29,6 +31,9 @@ type candidate struct {
 	// sampled has, for each of digest.Sample, how many of the file's events there are up to the last like it, or zero.
 	sampled [len(digest{}.Sample)]uint64
 }
+
+// isOrphan reports whether the source went on from a replacement that is no longer in force, so that its first events are gone.
+func (s *candidate) isOrphan() bool { return isOriginsSource(s.name) && !s.inOrigin }
 
 func (s *candidate) isWithdrawn() bool { return s.Metadata == withdrawn }
 
@@ -101,12 +106,12 @@ func (c *comparison) identify(note pathNote) (identity, error) {
 			if s == last || last == nil || !last.isPrefix {
 				return identity{}, errors.New("a recovery gave up some of this file's events and kept later ones, so it can't be resumed" + adviseAgain)
 			}
-		case s.isPrefix:
+		case s.isPrefix && !s.isOrphan():
 			longest = s
 		}
 	}
 	switch {
-	case last == nil:
+	case last == nil || last.isOrphan():
 	case last.isPrefix:
 		// A replacement's copy of the file has taken the place of its events. If each went on by itself, both would save the rest.
 		for _, s := range c.candidates {
@@ -122,6 +127,8 @@ func (c *comparison) identify(note pathNote) (identity, error) {
 	switch {
 	case longest != nil && (!longest.lastGrew || longest.Next > headEvents): // after few events, a longer line is more likely another file's
 		id.source, id.saved = longest, longest.Next
+	case slices.ContainsFunc(c.candidates, func(s *candidate) bool { return s.isPrefix && s.isOrphan() }):
+		return identity{}, errors.New("its first events came with a replacement that is no longer in force, and later ones may be saved" + adviseAgain)
 	case slices.ContainsFunc(c.candidates, func(s *candidate) bool { return s != last }):
 		id.remark = "it begins like a file that was sent before, but differs later on, so all of it is sent as a new file"
 	case last != nil:

@@ -63,9 +63,14 @@ func (j *job) lookUp(ctx context.Context, heads []sum) (found []*candidate, unus
 	}
 	found, unused = slices.Concat(chains...), sourceName(heads[len(heads)-1], len(chains[len(heads)-1]))
 	others := []string{j.last.source}
-	for _, f := range j.origin {
+	for _, f := range j.origin.files {
 		if slices.Contains(heads, f.Head) {
 			others = append(others, f.source())
+		}
+	}
+	for name, d := range j.files {
+		if isOriginsSource(name) && d.sample != nil && slices.Contains(heads, d.sample.Head) {
+			others = append(others, name)
 		}
 	}
 	for _, name := range others {
@@ -84,14 +89,18 @@ func (j *job) lookUp(ctx context.Context, heads []sum) (found []*candidate, unus
 // candidate returns nil if there is no source of that name.
 func (j *job) candidate(ctx context.Context, name string) (*candidate, error) {
 	s, err := j.Client.Source(ctx, j.Dataset, name)
-	if f := j.replacedBy(name); err == nil && !s.Exists() {
-		s = client.Source{Next: uint64(f.Events), Metadata: f.digest}
-	}
-	if !s.Exists() {
+	if err != nil {
 		return nil, err
 	}
-	c := &candidate{name: name, Source: s, inOrigin: j.replacedBy(name).Events > 0}
-	c.digest, c.hasDigest = parseDigest(s.Metadata)
+	f := j.origin.fileOfSource(name)
+	c := &candidate{name: name, Source: s, inOrigin: f.Events > 0, isUnstarted: !s.Exists()}
+	if c.isUnstarted && !c.inOrigin {
+		return nil, nil
+	}
+	if c.isUnstarted {
+		c.Source = client.Source{Next: uint64(f.Events), Metadata: f.digest}
+	}
+	c.digest, c.hasDigest = parseDigest(c.Metadata)
 	return c, nil
 }
 
@@ -135,12 +144,21 @@ func (f File) notedTime(file *comparison) int64 {
 
 func (f File) pathHash() [sha256.Size]byte { return sha256.Sum256([]byte(f.Path)) }
 
-func (f File) noteName() string { return noteName(f.pathHash()) }
-
-func noteName(path [sha256.Size]byte) string { return fmt.Sprintf("%spath.%x", namePrefix, path) }
+// noteName gives a path a note of its own under each replacement that came from it, since that supersedes what was sent before.
+func (j *job) noteName() string {
+	name := fmt.Sprintf("%spath.%x", namePrefix, j.file.pathHash())
+	if f := j.origin.fileAt(j.file.pathHash()); f.Events > 0 {
+		return fmt.Sprint(name, ".", f.N)
+	}
+	return name
+}
 
 func (j *job) readNote(ctx context.Context) (n pathNote, err error) {
-	s, err := j.Client.Source(ctx, j.Dataset, j.file.noteName())
+	s, err := j.Client.Source(ctx, j.Dataset, j.noteName())
+	if f := j.origin.fileAt(j.file.pathHash()); f.Events > 0 && !s.Exists() {
+		d, _ := parseDigest(f.digest) // parseOrigin has checked it
+		return finalNote(f.source(), d.Sum, f.Modified), err
+	}
 	n.source, n.whole, _ = strings.Cut(s.Metadata, " ")
 	n.whole, n.modified, _ = strings.Cut(n.whole, " ")
 	if digits, ok := strings.CutPrefix(n.whole, "+"); ok {
@@ -151,7 +169,7 @@ func (j *job) readNote(ctx context.Context) (n pathNote, err error) {
 }
 
 func (j *job) writeNote(ctx context.Context, n pathNote) error {
-	return j.overwrite(ctx, j.file.noteName(), n.String())
+	return j.overwrite(ctx, j.noteName(), n.String())
 }
 
 // overwrite sets the metadata of a source that has no events.

@@ -52,10 +52,11 @@ func (s *Sender) list(ctx context.Context) (map[string]description, error) {
 		change(&d)
 		files[source] = d
 	}
-	s.origin = nil
+	s.origin = Origin{}
 	for _, metadata := range listed {
-		s.origin = append(s.origin, parseOrigin(metadata)...)
-		if source, marks, ok := parsePage(metadata); ok {
+		if origin, ok := parseOrigin(metadata); ok {
+			s.origin = origin
+		} else if source, marks, ok := parsePage(metadata); ok {
 			edit(source, func(d *description) { d.outline = append(d.outline, marks...) })
 		} else if sample, ok := parseSample(metadata); ok {
 			edit(sample.source(), func(d *description) { d.sample = &sample })
@@ -63,7 +64,7 @@ func (s *Sender) list(ctx context.Context) (map[string]description, error) {
 			edit(opening.source(), func(d *description) { d.opening = opening })
 		}
 	}
-	for _, f := range s.origin {
+	for _, f := range s.origin.files {
 		edit(f.source(), func(d *description) {
 			if sample, ok := parseSample(f.sample); ok && d.sample == nil {
 				d.sample = &sample

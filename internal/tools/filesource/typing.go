@@ -1,6 +1,7 @@
 package filesource
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/url"
@@ -16,7 +17,7 @@ func (j *job) keepTyping(ctx context.Context, id *identity) error {
 		if err != nil {
 			return err
 		}
-		for word := range strings.FieldsSeq(s.Metadata) {
+		for word := range strings.FieldsSeq(cmp.Or(s.Metadata, j.origin.fileOfSource(id.source.name).typing)) {
 			if option, err := url.PathUnescape(word); err == nil && !slices.Contains(j.file.Typing, option) {
 				return fmt.Errorf("it was sent with %s, without which its later values may get another type. Nothing was sent. Give that option again", option)
 			}
