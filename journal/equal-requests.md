@@ -16,3 +16,17 @@ A request with a key, an id or a time finer than a second is a retry beyond reas
 
 The times and the setting are read only once a request has proved to be a repeat. So a new request costs nothing more, and no node caches the setting. Under `keep`, a repeat is uploaded twice and charged to the rates once.
 Reading the setting first would spare that upload, but put a question to the home shard before every request.
+
+## Syslog daemons
+
+rsyslog and syslog-ng can't hear "not saved again", and cut every burst of equal lines into equal requests. Up to c1638c7 the cluster guessed from their connections which request was a retry (257 lines, two headers). Each fix left a narrower case. An outside run of that build saved 200 of 5,000 equal lines behind a balancer. With fine times, syslog-ng lost up to half of a burst with no fault, even under `keep`: it deals lines to four workers in turn, so their requests are equal although the times in them advance.
+
+| Option | Result |
+| --- | --- |
+| Guess better | No rule on content or connections is safe behind a balancer. |
+| Treat the repeat as under `keep` | Right, but it uploads twice, and keeps the waivers and the doubts about stand-ins. |
+| **Give an unidentified request a random key before anything is saved** | Chosen. There is no repeat, so that code has no daemon's case at all. |
+
+The price is that a lost reply doubles a request without ids. So the documented configurations give ids, and a test takes them out of the manual and runs both real daemons through a balancer that loses replies, while nodes are killed.
+
+rsyslog's advancing fine times still identify a request, since its workers take consecutive lines. A request of one line, or of one time, has no such evidence. So the configuration that c1638c7 documented can now double a line after a lost reply, where that build would have logged it as not saved again.

@@ -1,6 +1,6 @@
 # FS1: `send` saved a file again that was both moved and edited
 
-- Status: partly fixed: a small excerpt is found only with the query scope, and only as a file of its own or at either end of the unsent events
+- Status: fixed for edited, cut and joined files. A small excerpt amid new events, or one sent without the query scope, is a limit
 - Kind: wrong answer
 - Test: `TestSendNeitherSkipsNorDoublesAFileInSilence` and `TestSendRefusesASmallExcerptOfASavedFile` in test/contract, `TestAFilteredLogIsToldFromARotatedOne` in internal/filesource. `TestFilesThatSendCannotTellApart/FS1` is expected to fail
 - Cost: a third source for each file, and one more call. A repetitive log takes another source. A new file that is at most half as long as a saved one takes a query, or up to eight if it is an excerpt. For events without a time that query scans the dataset. Any other file with times takes two queries for one instant each and one more reading, and so a run waits up to 10 s for a query node

@@ -1,11 +1,11 @@
 # SHP1: a burst of equal lines through rsyslog was mostly lost, with 201 for each
 
-- Status: partly fixed: the first request of a connection can't be told from a retry, unless [the cluster broke the last one](lst1-a-refusal-ends-the-connection.md)
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestASyslogDaemonsEqualRequestsOnOneConnectionAreNew` and `TestEqualRequestsAreNeverDroppedInSilence` in test/contract; `TestASyslogDaemonsEqualRequestsAreToldFromItsRetries` in internal/api/elastic, where `TestASyslogDaemonsEqualRequestOnAnotherConnectionIsSaved` and `TestNoneOfASyslogDaemonsEqualLinesIsLost` are expected to fail. The latter has a new connection, a failure, a balancer and the last 64, and requires that `keep` loses nothing in each
-- Cost: such a request may be uploaded twice, and the proxy adds up to 1 KiB of header. A true retry with equal events of one time is told that it was not saved again
-- Upgrade: A balancer between rsyslog or syslog-ng and the cluster that reuses its connections must send `Via`, `Forwarded` or `X-Forwarded-For`.
+- Test: `TestADaemonsRequestIsSavedEachTimeUnlessItIsIdentified` in internal/gateway/elastic; `TestASyslogDaemonsEqualRequestsAreNew` and `TestRealSyslogDaemonsLoseNoEqualLineBehindABalancer` in test/contract
+- Cost: without ids, a lost reply can double a request. Each request from rsyslog is read for its times until two differ
+- Upgrade: Give lines ids, as docs/shippers.md shows.
 - Format: the headers `Shardlog-Digest` and `Shardlog-Answered` between proxy and node, which older builds ignore
 
 ## How it showed
@@ -36,3 +36,7 @@ A second run, on busy cores, saved 5,008, 1,992, 4,997 and 49,616. The 16 lines 
 
 **What remains.** A request is saved, and the same bytes come first on a new connection. In one history the reply was lost, and the end of the old connection too. In the other it was read, and the burst goes on, or another worker joins in. The cluster sees the same, as it does behind any balancer that shares connections. That request gets 409, or is saved under `keep`.
 So does a single line from rsyslog whose equal is not among its connection's last 64: it retries a batch line by line, and comes back to one that failed after the others' successes.
+
+## The rule that replaced all of the above
+
+A daemon's request that is not identified gets a random key, so it is saved each time. The tracking of connections is gone. See [the design](../equal-requests.md#syslog-daemons).

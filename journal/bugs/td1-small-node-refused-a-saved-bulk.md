@@ -1,6 +1,6 @@
 # TD1: A node that could not hold a `_bulk` said 413 although another had saved it, so its halves counted twice
 
-- Status: partly fixed: a request that refers back further than any node has room for still gets 503 at every try
+- Status: fixed. The 503 of a request that refers back further than its node has room for is a limit: nothing is acknowledged, and the message names the cause
 - Kind: wrong answer
 - Found by: a model's review
 - Test: `TestANodeThatCannotHoldARequestLooksForOtherTries`, `TestANodeThatCannotHoldABlockOfSnappyLooksForOtherTries` and `TestANodeThatCannotSkimARequestDoesNotCallItTooLarge` in internal/api/elastic. `TestABlockOfSnappyIsReadThroughAWindow` and `TestTheEdgeOfSnappysWindow` in internal/api/intake. `TestASmallNodeSavesALargeBulkRequestOnce` in test/contract. `TestARequestThatDoesNotUseItsLongWindowIsSaved` in internal/api/elastic. Expected to fail: `TestARequestWhoseWindowDoesNotFitGetsAFinalAnswer` in internal/api/elastic

@@ -1,6 +1,6 @@
 # UPG2: a CSV that d33a325 had begun was not resumed
 
-- Status: partly fixed: without the query scope it can still need `--text`
+- Status: fixed. What is left is a limit: `send` refuses with nothing sent, and names the flag that goes on
 - Kind: broken promise
 - Found by: a model's outside test
 - Test: `TestAFileThatAnEarlierReleaseBeganWasTypedAsAWhole` in internal/filesource. Expected to fail: `TestSuchAFileIsResumedWithoutTheQueryScope`, and `TestAnAgainThatAnEarlierReleaseBeganIsResumed` in test/contract

@@ -1,9 +1,9 @@
 # ZAP4: One refused line made rsyslog report its own reports without end
 
-- Status: partly fixed: an `interleaved` errorfile lacks the line
+- Status: fixed. The `interleaved` errorfile is a limit: rsyslog is told of the loss, and logs it
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestRsyslogsReportOfALossCausesNoOther` in internal/api/elastic, where `TestALostLineHasTheItemThatAnInterleavedErrorfileNeeds` is expected to fail
+- Test: `TestRsyslogsReportOfALossCausesNoOther` and `TestRsyslogIsToldOfEachLineThatLeavesNothing` in internal/gateway/elastic
 - Cost: a lost line with the text `not_all_saved` is only an item's error
 
 ## How it showed

@@ -1,9 +1,9 @@
 # ZAP5: A drop during `send` of a replacement's file made later ones skip it
 
-- Status: partly fixed: not if that `send` is also cut off at once
+- Status: fixed
 - Kind: lost data
 - Found by: a model's outside test
-- Test: `TestADropDuringTheSendOfAReplacementsFileLeavesItUnsent` in test/contract, whose case `cut_off` is expected to fail
+- Test: `TestADropDuringTheSendOfAReplacementsFileLeavesItUnsent`, and the cases `skipped` and `orphaned` of `TestAFileThatReplacedADatasetIsNotSentAgain`, in test/contract
 - Cost: the first `send` of such a file lists the samples once more
 
 ## How it showed
@@ -16,6 +16,8 @@ A drop came between that `send`'s listing and its first write. The next one said
 
 ## Fix
 
-It lists again afterwards, and withdraws the source if the origin has gone.
+The first fix listed again afterwards, and withdrew the source if the origin had gone. A sender that ended between those two steps left the source.
 
-A sender that ends between those two steps leaves the source, and `--again` then sends the file. To close that, the home would have to check the origin for a batch that another shard may take. That was not tried.
+Now only the origin in force can say that a replacement's events are saved. For a file that has not grown, `send` writes nothing. One that has grown gets a source, which counts only while the origin lists it, and which nothing names until the origin has been listed again. The note of its path is named after the replacement, so no note has to be overwritten, and `adopt` is gone.
+
+The proposed design had the source start at `first = N`. That needs a new record. The number in the source's name already says that it came from an origin, so it was not needed.

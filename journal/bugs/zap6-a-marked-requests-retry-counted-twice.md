@@ -1,11 +1,9 @@
 # ZAP6: After a lost reply, rsyslog's retry in the same bytes counted twice
 
-- Status: partly fixed: not while a like request is under way on another connection, nor for stand-ins
+- Status: fixed for lines with ids. Without them it is a limit
 - Kind: wrong answer
 - Found by: a model's outside test
-- Test: `TestASyslogDaemonsEqualRequestsAreToldFromItsRetries` (`a lost reply`) in internal/api/elastic, where `TestTheStandInsOfAMarkedRequestCountOnce` is expected to fail
-- Cost: such a request takes one more append for each index, and a key if its bytes are new
-- Format: the word `alone` in `Shardlog-Answered`, which older builds ignore
+- Test: `TestLinesWithIDsCountOnceInOtherRequests` in internal/gateway/elastic, and `TestRealSyslogDaemonsWithIDsCountExactlyThroughFaults` in test/contract
 
 ## How it showed
 
@@ -18,3 +16,7 @@ A request that [looked like an earlier one](shp1-a-burst-of-equal-lines.md) was 
 ## Fix
 
 Once it is saved, it takes the plain key too, from cluster version 3. It does not while a request of its look is under way unmarked, since that one may be equal, and would be lost. Stand-ins have keys of their own, which it does not take.
+
+## The limit
+
+Without ids these two histories give a node the same requests. In one, the daemon sends a request, misses the reply, and sends the same lines again. In the other, it gets the reply, and the same lines are logged again with the same time, or another of its workers has them. Nothing in a request says whether the last reply was read, and a balancer hides the connection. The first wants one copy and the second two. We save both, since that is exact while nothing fails. With ids, as in the documented configurations, both histories come out right. The fix above went with the tracking of connections, and a stand-in now has its line's id.

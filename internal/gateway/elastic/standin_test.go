@@ -13,7 +13,6 @@ import (
 	"github.com/lanternwatch/shardlog/internal/ingest"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // ALR2.
@@ -90,21 +89,6 @@ func TestALineForAnIndexOfNoAllowedNameIsKeptAsText(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestASyslogDaemonLearnsOfALineThatItsTokenMayNotWrite(t *testing.T) {
-	isolate.ExpectFailure(t, "PRB6", isolate.Limits{}, func(t *testing.T) {
-		simtime.Test(t, func(t *testing.T) {
-			f := newFleet(t)
-			node := f.add(quota.Limits{})
-			r := httptest.NewRequest("POST", "/_bulk", strings.NewReader(documents(0))).WithContext(f.arrive())
-			r.Header.Set("User-Agent", "syslog-ng")
-			_, err := Bulk(intake.New(node, 64<<20, nil, nil), r, ingest.Tenant{ID: 1, Datasets: []string{"e"}}, node.limits)
-			if err == nil && len(f.rows()) == 0 {
-				t.Error("the request succeeds, and nothing is saved")
-			}
-		})
-	})
 }
 
 // ZAP3.

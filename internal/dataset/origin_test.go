@@ -1,10 +1,11 @@
-package writer
+package dataset
 
 import (
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/base/simtime"
 	"github.com/lanternwatch/shardlog/internal/shard"
+	"github.com/lanternwatch/shardlog/internal/writer"
 )
 
 // SHP12.
@@ -12,7 +13,7 @@ func TestAReplacementThatARecoveryFinishedSaysThatItsOriginIsLost(t *testing.T) 
 	simtime.Test(t, func(t *testing.T) {
 		s := newStory(t)
 		wantOrigin := func(when, want string) {
-			if _, got, err := ListSources(t.Context(), s.Log, s.Layout, id); err != nil || got != want {
+			if _, got, err := writer.ListSources(t.Context(), s.Log, s.Layout, id); err != nil || got != want {
 				t.Errorf("%s, the origin is %q, want %q: %v", when, got, want, err)
 			}
 		}
