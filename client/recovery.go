@@ -38,6 +38,8 @@ type RecoveryPlan struct {
 	LostReplacements []LostReplacement `json:"lost_replacements,omitempty"`
 	// UnfinishedDrops names the tenants whose drop only some shards have kept. Review sets it, and Reconcile finishes those.
 	UnfinishedDrops []string `json:"unfinished_drops,omitempty"`
+	// UncheckedShards lists those that could not be asked for dropped tenants when Reconcile let tenants' tokens work again.
+	UncheckedShards []int `json:"unchecked_shards,omitempty"`
 	// Held and the rest are set by Review, once every log serves.
 	Held []HeldRetention `json:"held,omitempty"`
 	// Epoch is set while requests that could be harmful replays must name it.

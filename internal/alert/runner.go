@@ -350,7 +350,7 @@ func (r *runner) untilNext() time.Duration {
 // run in a few groups. Those of a group share their reads of the log's position, their messages
 // between nodes, and the wakeups of every thread on the way, which queries that come one by one cannot.
 func phaseOf(id rules.ID, every uint64) uint64 {
-	offset := xxh3.HashStringSeed("", uint64(id.Tenant)) % every
+	offset := xxh3.HashStringSeed("", id.Tenant.Seed()) % every
 	group := xxh3.HashString(id.Name) % groupsPerPeriod
 	return (offset + group*(every/groupsPerPeriod)) % every
 }

@@ -55,4 +55,5 @@ func unreadView(file *cluster.File) *control.View {
 type witness map[logtypes.Shard]logtypes.Position
 
 func (w witness) Positions() map[logtypes.Shard]logtypes.Position { return w }
+func (witness) Histories() map[logtypes.Shard]uint64              { return nil }
 func (witness) Raise(map[logtypes.Shard]uint64)                   {}

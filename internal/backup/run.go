@@ -312,25 +312,7 @@ func (r *run) takeSnapshots(ctx context.Context) error {
 			r.manifest.Nodes[member.Role]++
 		}
 	}
-	if r.options.Rewind {
-		snapshot, err = control.WithStamp(snapshot, r.controlStamp(ctx, position))
-		if err != nil {
-			return err
-		}
-	}
 	return r.to.write(ctx, r.manifest.stateName(logtypes.Control), snapshot)
-}
-
-// controlStamp returns that of a record. On a quiet cluster only the control log's show how far the clocks got.
-// It is zero if the record can't be read, which is no reason to refuse the only way back.
-func (r *run) controlStamp(ctx context.Context, position logtypes.Position) (stamp logtypes.Time) {
-	ctx, cancel := context.WithTimeout(ctx, pinEvery)
-	defer cancel()
-	_ = r.read(ctx, logtypes.Control, position-1, position, func(e logtypes.Entry) error {
-		stamp = e.Time
-		return nil
-	})
-	return stamp
 }
 
 // readShards fails if it finds no cut. Snapshots from different moments would hold all that was acknowledged before the

@@ -191,6 +191,9 @@ func (a *Admin) submitFresh(parent context.Context, r record, refresh func(conte
 	if err := a.date(ctx, &r); err != nil {
 		return err
 	}
+	if r.isV4() && (r.Op == opWitness || r.TokenLifetime > 0) {
+		r.Tick = a.view.nextTick()
+	}
 	if waits {
 		err = a.outwait(ctx, &r)
 	} else {

@@ -83,7 +83,7 @@ func ForNewCluster(snapshot []byte) (*Machine, error) {
 	m.Backups, m.BackupRuns, m.Ownership = nil, nil, ownership{}
 	m.CallsForgotten = 0 // the new log's stamps start afresh
 	m.Service.Rewind(1)  // so its keys get a whole window, even if the old stamps had run ahead
-	m.Witnessed = 0
+	m.Witnessed, m.Running.LastTick = 0, 0
 	for name, c := range m.Calls {
 		c.Position, c.Change.Position = 0, 0 // its positions may start afresh too
 		m.Calls[name] = c

@@ -8,7 +8,7 @@ package control
 // Every record has a random `request` id, and `after`, a position that was committed before its first copy was sent.
 //
 //   - `put_tenant`: `tenant`, `limits`. Creates the tenant under the next id if need be, and sets the limits that are
-//     named.
+//     named. From cluster version 4 the id also has 32 bits of the XXH3 of `request`: see logtypes.TenantID.
 //   - `drop_tenant`: `tenant`. Removes it and its tokens, and adds its id to `dropped`, by which its data is erased.
 //   - `add_token`: `tenant`, `token_id`, `token_hash`, `scopes`, and optionally `datasets`, `token_name`,
 //     `token_lifetime` (ns), `person`, `groups` and, from cluster version 3, `account` (issuer#subject), which tells people apart.
@@ -21,7 +21,7 @@ package control
 //   - `set_member`: `member`, `members_seen`. Void unless `members_seen` is the members' version, which then becomes
 //     this record's position, or one more than it was if that is higher.
 //   - `raise_version`: `cluster_version`. Makes that cluster version active, unless a later one is. Reaching 3
-//     after an accepted loss sets `settled` in the state's `ownership` to its position.
+//     after an accepted loss sets `settled` in the state's `ownership` to its position. Reaching 4 sets `purges_read` to it.
 //   - `set_zones`: `zones`, `members_seen`. Merges `zones` (by host) into the state's, which win over the members'
 //     own. If that changes any, it is a change of members like `set_member`.
 //   - `renumber_members`: `above`. Makes the members' version at least `above` + 1. It follows a removal that finds a
@@ -29,7 +29,8 @@ package control
 //   - `void_deletes`, from cluster version 3. Raises the members' version as `set_member` does, and sets the state's
 //     `deletes_from` to it. It comes before each round of reconciliation.
 //   - `give_up_tenants`, from cluster version 3: `purged`, a time for each id. Marks an unknown id as dropped. Drops a
-//     known one if the audit log shows that it is older than that time.
+//     known one if the time is not zero and the id is random, or if the audit log shows that the tenant is older than that time.
+//     From cluster version 4, `purges_read` raises the state's. While that is from before an accepted loss, no token is accepted.
 //   - `claim_store`, from cluster version 3: `claim`, with `time` and `run`. Unless the state's `ownership` has lapsed, it
 //     becomes that run's entry in `claims` there, at a time above all others and `since`. Past 256 runs the earliest
 //     goes, and `since` rises to its time.
@@ -57,6 +58,10 @@ package control
 // From cluster version 3 an admin's record has `cluster_version`, and these rules apply to it. A token keeps its `maker`.
 // Revoking someone else's session is `with_made`. A group `expires` with the rights of its giver, but for `afterwards`. A session may be the
 // sum of groups that don't add up in pairs. A record that changes nothing is not audited.
+//
+// Running time. From cluster version 4, `witness` and an `add_token` with a lifetime have a `tick`, with `since` and `passed` (ns).
+// If `since` is the `last_tick` of the state's `running`, `passed` is added to its `total`. Either way the record's position becomes
+// the `last_tick`. Such a token gets `runs_out`, which is the total plus its lifetime, and is inherited along with `expires`.
 //
 // A verdict is `{}`, or the `code` and `message` of a refusal.
 //

@@ -24,13 +24,13 @@ func (m *Machine) SnapshotBytes() int {
 
 // snapshotBytes is about what a token takes with its hash. It stays the same while the token lives.
 func (t Token) snapshotBytes() int {
-	t.Created, t.Expires, t.Maker.ID = 0, 0, ""
+	t.Created, t.End, t.Maker.ID = 0, End{}, ""
 	return 100 + len(encode(t))
 }
 
 // snapshotBytes is the same for a group.
 func (g Group) snapshotBytes(name string) int {
-	g.Expires = 0
+	g.End = End{}
 	return len(encode(map[string]Group{name: g}))
 }
 

@@ -25,21 +25,21 @@ const (
 // Group is what a tenant has given to one of the identity provider's.
 type Group struct {
 	access.Rights
-	// Expires, if set, is when the rights of whoever gave them end.
-	Expires logtypes.Time `json:"expires,omitempty"`
+	// End, if set, is when the rights of whoever gave them end.
+	End
 	// Afterwards are those that it keeps then, since it had them with no end.
 	Afterwards access.Rights `json:"afterwards,omitzero"`
 }
 
 // at returns the group as it is at a time. It has no scopes once all have ended.
-func (g Group) at(now logtypes.Time) Group {
-	if g.Expires == 0 || now < g.Expires {
+func (g Group) at(now moment) Group {
+	if !g.hasCome(now) {
 		return g
 	}
 	return Group{Rights: g.Afterwards}
 }
 
-func (g Group) lasting() access.Rights { return g.at(g.Expires).Rights }
+func (g Group) lasting() access.Rights { return g.at(moment{date: g.Expires}).Rights }
 
 // PutGroup gives a group some rights in place of those it had, and ends the sessions that rest on those.
 func (a *Admin) PutGroup(ctx context.Context, by Grant, name string, rights access.Rights) error {
@@ -69,13 +69,13 @@ func (a *Admin) DropGroup(ctx context.Context, by Grant, name string) error {
 func (m *Machine) groupAfter(r *record) Group {
 	g := Group{Rights: r.rights()}
 	if r.Op == opPutGroup && r.isV3() {
-		g.Expires = m.endOfGift(m.Tokens[r.CallerHash], g.Rights)
+		g.End = m.endOfGift(m.Tokens[r.CallerHash], g.Rights)
 		old := m.Groups[r.Tenant][r.Group]
 		if old.lasting().Cover(g.Rights) || g.Expires == 0 {
 			return Group{Rights: g.Rights}
 		}
 		if old.Cover(g.Rights) {
-			g.Expires = max(g.Expires, old.Expires)
+			g.End = later(g.End, old.End)
 		}
 		g.Afterwards = g.Meet(old.lasting())
 	}
@@ -88,7 +88,7 @@ func (g Group) sameRights(other Group) bool {
 
 func (m *Machine) changesGroup(r *record) bool {
 	old, next := m.Groups[r.Tenant][r.Group], m.groupAfter(r)
-	return !old.sameRights(next) || old.Expires != next.Expires
+	return !old.sameRights(next) || old.End != next.End
 }
 
 func (m *Machine) setGroup(r record) verdict {
@@ -144,7 +144,7 @@ func (v *View) Roles(groups []string, now logtypes.Time) (roles []Role) {
 	v.mu.RLock()
 	defer v.mu.RUnlock()
 	for tenant := range v.machine.Groups {
-		own := v.machine.rolesIn(tenant, now, func(name string) bool { return member[name] })
+		own := v.machine.rolesIn(tenant, moment{now, v.ran()}, func(name string) bool { return member[name] })
 		if sum, isExact := sumOf(own); isExact {
 			own = []Role{sum}
 		}
@@ -170,7 +170,7 @@ func sumOf(roles []Role) (sum Role, isExact bool) {
 }
 
 // rolesIn joins each group to the first role that it fits.
-func (m *Machine) rolesIn(tenant string, now logtypes.Time, isMember func(group string) bool) (roles []Role) {
+func (m *Machine) rolesIn(tenant string, now moment, isMember func(group string) bool) (roles []Role) {
 	var names []string
 	for name, g := range m.Groups[tenant] {
 		if isMember(name) && g.at(now).Scopes != nil {
@@ -202,14 +202,15 @@ func (a *Admin) SignIn(ctx context.Context, person, account string, role Role) (
 
 // admitSession refuses one whose groups have changed since they were read. Otherwise it makes room for it.
 func (m *Machine) admitSession(session Token, takesSums bool) verdict {
-	roles := m.rolesIn(session.Tenant, session.Created, func(name string) bool { return slices.Contains(session.Groups, name) })
+	now := moment{session.Created, m.Running.Total}
+	roles := m.rolesIn(session.Tenant, now, func(name string) bool { return slices.Contains(session.Groups, name) })
 	if sum, isExact := sumOf(roles); !isExact || !sum.Cover(session.Rights) || len(roles) > 1 && !takesSums {
 		return refuse(apierr.Unavailable, "the tenant's groups changed meanwhile: sign in again")
 	}
 	ending, own, all := map[string]bool{}, 1, 1
 	for _, t := range slices.Backward(m.sessionsOf(session.Tenant)) {
 		switch {
-		case t.Expires < session.Created || all == maxSessionsPerTenant || t.samePerson(session) && own == maxSessionsPerPerson:
+		case t.Expires < now.date, t.ranOut(now.ran), all == maxSessionsPerTenant, t.samePerson(session) && own == maxSessionsPerPerson:
 			ending[t.ID] = true
 		case t.samePerson(session):
 			own, all = own+1, all+1

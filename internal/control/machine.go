@@ -75,6 +75,7 @@ func (m *Machine) Apply(pos logtypes.Position, at logtypes.Time, data []byte) ([
 		return nil, err
 	}
 	m.packed, m.packLater = nil, nil
+	m.Running.count(pos, r.Tick)
 	if m.keepTime(at, r) {
 		return encode(verdict{}), nil
 	}
@@ -101,6 +102,9 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 	case opRaiseVersion:
 		if m.ClusterVersion < version.V3 && r.ClusterVersion >= version.V3 {
 			m.Ownership.begin(pos)
+		}
+		if m.ClusterVersion < version.V4 && r.isV4() {
+			m.PurgesRead = pos // retention nodes finish the drops that an earlier loss undid, and finalizing must lock nobody out
 		}
 		m.ClusterVersion = max(m.ClusterVersion, r.ClusterVersion)
 		return verdict{}
@@ -137,6 +141,7 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 		return m.setZones(pos, r)
 	case opGiveUpTenants:
 		m.giveUpTenants(pos, at, r.Purged)
+		m.PurgesRead = max(m.PurgesRead, r.PurgesRead)
 		return verdict{}
 	case opVoidDeletes:
 		m.MembersVersion = max(pos, m.MembersVersion+1)
@@ -156,10 +161,7 @@ func (m *Machine) change(pos logtypes.Position, at logtypes.Time, r record) verd
 	switch r.Op {
 	case opPutTenant:
 		if !exists {
-			// After an accepted loss, the ids that the lost records gave out may still own data.
-			m.LastTenant = max(m.LastTenant, shard.TenantID(logtypes.StartOfHistory(pos.History())))
-			m.LastTenant++
-			tenant = Tenant{ID: m.LastTenant, Name: r.Tenant}
+			tenant = Tenant{ID: m.newTenantID(pos, r), Name: r.Tenant}
 		}
 		tenant.Limits = r.Limits.ApplyTo(tenant.Limits)
 		m.Tenants[r.Tenant] = tenant

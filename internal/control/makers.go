@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/lanternwatch/shardlog/internal/base/access"
-	"github.com/lanternwatch/shardlog/internal/base/logtypes"
 )
 
 // Maker says where a token comes from, so that removing someone can remove what they made to get back in.
@@ -55,26 +54,25 @@ func (m *Machine) passOnMade(tenant string, makerOfEnded map[string]string) {
 }
 
 // endOfGift returns when some rights that a token gives must end, or zero. A person's rights last as long as their groups do.
-func (m *Machine) endOfGift(giver Token, given access.Rights) logtypes.Time {
+func (m *Machine) endOfGift(giver Token, given access.Rights) End {
 	if giver.Person == "" {
-		return giver.Expires
+		return giver.End
 	}
 	var lasting []access.Rights
 	for _, name := range giver.Groups {
 		lasting = append(lasting, m.Groups[giver.Tenant][name].lasting())
 	}
 	if given.WithinSum(lasting) {
-		return 0
+		return End{}
 	}
-	return m.endOfGroups(giver)
+	// A session runs out no later than the groups whose full rights it got, so its last instant shows which those are.
+	return m.endOfGroups(giver, moment{giver.Created, giver.RunsOut - 1})
 }
 
-func (m *Machine) endOfGroups(session Token) (end logtypes.Time) {
+// endOfGroups returns the first end of a session's groups that had not come at some moment.
+func (m *Machine) endOfGroups(session Token, at moment) (end End) {
 	for _, name := range session.Groups {
-		end = earlier(end, m.Groups[session.Tenant][name].at(session.Created).Expires)
+		end = earlier(end, m.Groups[session.Tenant][name].at(at).End)
 	}
 	return end
 }
-
-// earlier compares ends, of which zero stands for none.
-func earlier(a, b logtypes.Time) logtypes.Time { return min(cmp.Or(a, b), cmp.Or(b, a)) }

@@ -78,6 +78,8 @@ type record struct {
 	Above logtypes.Position `json:"above,omitempty"`
 	// Purged is as in Admin.GiveUpTenants.
 	Purged map[shard.TenantID]logtypes.Time `json:"purged,omitempty"`
+	// PurgesRead, from cluster version 4 on, is a position that was committed before all shards were asked for Purged.
+	PurgesRead logtypes.Position `json:"purges_read,omitempty"`
 
 	Loads   place.Loads `json:"loads,omitempty"`
 	Host    string      `json:"host,omitempty"`
@@ -95,6 +97,8 @@ type record struct {
 
 	// Time has been reached: see time.go.
 	Time logtypes.Time `json:"time,omitempty"`
+	// Tick advances the running time, from cluster version 4 on.
+	Tick *tick `json:"tick,omitempty"`
 	// ClusterVersion is the one to raise to. In other changes it is the one whose rules apply, from version 3 on.
 	ClusterVersion version.Cluster `json:"cluster_version,omitempty"`
 
@@ -108,6 +112,8 @@ type record struct {
 }
 
 func (r *record) isV3() bool { return r.ClusterVersion >= version.V3 }
+
+func (r *record) isV4() bool { return r.ClusterVersion >= version.V4 }
 
 func (r *record) rights() access.Rights { return access.Rights{Scopes: r.Scopes, Datasets: r.Datasets} }
 

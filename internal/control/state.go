@@ -17,8 +17,8 @@ import (
 	"github.com/lanternwatch/shardlog/internal/shard"
 )
 
-// Tenant owns datasets and tokens. Its ID is never used again, so a new tenant
-// cannot see the data of a dropped namesake.
+// Tenant owns datasets and tokens. Its ID is never used again, so a new tenant cannot see the data of a dropped namesake.
+// From cluster version 4 on, that holds even if the log goes back and forgets the ID, because a part of it is random.
 type Tenant struct {
 	ID     shard.TenantID `json:"id"`
 	Name   string         `json:"name"`
@@ -95,6 +95,10 @@ type state struct {
 	Service idempotency.Service `json:"service,omitzero"`
 	// Witnessed is the highest witnessed time that has been recorded. It only rises.
 	Witnessed logtypes.Time `json:"witnessed,omitempty"`
+	// Running is the time by which tokens and groups end, whatever their dates say: see expiry.go.
+	Running runningTime `json:"running,omitzero"`
+	// PurgesRead is a position after which the shards' purges were read, or the cluster reached version 4: see AwaitsPurges.
+	PurgesRead logtypes.Position `json:"purges_read,omitempty"`
 	// Audit holds the admin's latest changes, oldest first. AuditDropped counts those that have left it.
 	Audit        []AuditEntry `json:"audit,omitempty"`
 	AuditDropped int64        `json:"audit_dropped,omitempty"`

@@ -5,7 +5,11 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
+	"github.com/lanternwatch/shardlog/internal/base/apierr"
 	"github.com/lanternwatch/shardlog/internal/base/logtypes"
+	"github.com/lanternwatch/shardlog/internal/base/version"
 	"github.com/lanternwatch/shardlog/internal/clock"
 	"github.com/lanternwatch/shardlog/internal/idempotency"
 	"github.com/lanternwatch/shardlog/internal/shard"
@@ -28,18 +32,60 @@ func (a *Admin) WouldDropTenant(ctx context.Context, name string) (bool, idempot
 	return err == nil, date, err
 }
 
-// GiveUpTenants drops tenants by their ids, after an accepted loss. Each has the time at which a shard purged it, or
-// zero if it is to go only if the control log does not know it.
-func (a *Admin) GiveUpTenants(ctx context.Context, purged map[shard.TenantID]logtypes.Time) error {
+// newTenantID counts the tenant that a record creates.
+func (m *Machine) newTenantID(pos logtypes.Position, r record) shard.TenantID {
+	// After an accepted loss, the numbers that the lost records gave out may still own data.
+	m.LastTenant = max(m.LastTenant, shard.TenantID(logtypes.StartOfHistory(pos.History()))) + 1
+	if !r.isV4() {
+		return m.LastTenant
+	}
+	return m.LastTenant.Randomized(uint32(xxh3.HashString(r.Request)))
+}
+
+var errAwaitsPurges = apierr.New(apierr.Unavailable,
+	"the cluster is checking its tenants after an accepted loss: try again, and if this lasts, run 'shardlog recover --accept-loss' again")
+
+// AwaitsPurges reports whether the log has lost records since the shards' purges were last read. The lost records may have
+// dropped a tenant, so no tenant's token is accepted until FinishLostDrops has been called.
+func (v *View) AwaitsPurges() bool {
+	v.mu.RLock()
+	unread := v.position.History() > v.machine.PurgesRead.History()
+	v.mu.RUnlock()
+	return unread && v.ClusterVersion() >= version.V4
+}
+
+// FinishLostDrops drops the tenants that shards have purged, and ends AwaitsPurges. readPurges asks the shards.
+func (a *Admin) FinishLostDrops(ctx context.Context, readPurges func(context.Context) (map[shard.TenantID]logtypes.Time, error)) error {
 	if err := a.view.Sync(ctx); err != nil {
 		return err
 	}
-	purged = maps.Clone(purged)
-	maps.DeleteFunc(purged, func(id shard.TenantID, _ logtypes.Time) bool { return a.view.Dropped(id) })
-	if len(purged) == 0 {
+	r := record{Op: opGiveUpTenants}
+	if position := a.view.Position(); a.view.AwaitsPurges() {
+		r.PurgesRead = position
+	}
+	var err error
+	if r.Purged, err = readPurges(ctx); err != nil {
+		return err
+	}
+	return a.giveUp(ctx, r)
+}
+
+// GiveUpTenants drops tenants by their ids. Each has the time at which a shard purged it, or
+// zero if it is to go only if the control log does not know it.
+func (a *Admin) GiveUpTenants(ctx context.Context, purged map[shard.TenantID]logtypes.Time) error {
+	return a.giveUp(ctx, record{Op: opGiveUpTenants, Purged: purged})
+}
+
+func (a *Admin) giveUp(ctx context.Context, r record) error {
+	if err := a.view.Sync(ctx); err != nil {
+		return err
+	}
+	r.Purged = maps.Clone(r.Purged)
+	maps.DeleteFunc(r.Purged, func(id shard.TenantID, _ logtypes.Time) bool { return a.view.Dropped(id) })
+	if len(r.Purged) == 0 && r.PurgesRead == 0 {
 		return nil
 	}
-	if err := a.submit(ctx, record{Op: opGiveUpTenants, Purged: purged}); err != nil {
+	if err := a.submit(ctx, r); err != nil {
 		return err
 	}
 	return a.view.Sync(ctx)
@@ -49,7 +95,10 @@ func (m *Machine) giveUpTenants(pos logtypes.Position, at logtypes.Time, purged 
 	for _, id := range slices.Sorted(maps.Keys(purged)) {
 		switch name, exists := m.tenantNames[id]; {
 		case !exists:
-			m.Dropped[id], m.LastTenant = true, max(m.LastTenant, id)
+			m.Dropped[id] = true
+			if !id.IsRandom() {
+				m.LastTenant = max(m.LastTenant, id)
+			}
 		case m.IsLostDrop(id, purged[id]):
 			drop := record{Op: opDropTenant, Tenant: name, Audit: auditNote{dropTenantAction, "finished by a recovery"}}
 			m.change(pos, at, drop)
@@ -71,18 +120,19 @@ func (v *View) LostDrops(purged map[shard.TenantID]logtypes.Time) (names []strin
 	return names
 }
 
-// HasLostDrop reports whether the log's last rollback has brought back a tenant that a shard purged at some time.
-// One that was created since is left to an operator, since only two logs' stamps tell it from an earlier owner of its id.
+// HasLostDrop reports whether the view has a tenant that a shard purged at some time. A counted id that was given out since the
+// log's last rollback is left to an operator, because only two logs' stamps tell its tenant from an earlier owner of the id.
 func (v *View) HasLostDrop(id shard.TenantID, purged logtypes.Time) bool {
-	return logtypes.Position(id).History() < v.Position().History() &&
-		len(v.LostDrops(map[shard.TenantID]logtypes.Time{id: purged})) > 0
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return (id.IsRandom() || logtypes.Position(id).History() < v.position.History()) && v.machine.IsLostDrop(id, purged)
 }
 
-// IsLostDrop reports whether the state has a tenant that a shard purged at some time. The purge
-// must be later than the tenant, since a log that came back on old disks may have given the id out again.
+// IsLostDrop reports whether the state has a tenant that a shard purged at some time. A random id has only ever had one owner,
+// so any purge proves the drop. A log on old disks may have given a counted id out again, so that purge must be later than the tenant.
 func (m *Machine) IsLostDrop(id shard.TenantID, purged logtypes.Time) bool {
 	name, exists := m.tenantNames[id]
-	return exists && purged > m.knownSince(name)
+	return exists && purged != 0 && (id.IsRandom() || purged > m.knownSince(name))
 }
 
 // knownSince returns the earliest time at which the audit log shows that a tenant had been created.

@@ -34,8 +34,8 @@ type Token struct {
 	Created logtypes.Time `json:"created"`
 	// Name says what the token is for.
 	Name string `json:"name,omitempty"`
-	// Expires, if set, is when nodes stop taking it, by the agreed time.
-	Expires logtypes.Time `json:"expires,omitempty"`
+	// End, if set, is when nodes stop taking it.
+	End
 	// Person is set in a session: the token of someone who has signed in, with the rights of some Groups.
 	Person string   `json:"person,omitempty"`
 	Groups []string `json:"groups,omitempty"`
@@ -153,13 +153,16 @@ func (m *Machine) addToken(at logtypes.Time, r record) verdict {
 	if r.TokenLifetime > 0 {
 		token.Expires = token.Created.Add(r.TokenLifetime)
 	}
+	if r.Tick != nil {
+		token.RunsOut = m.Running.Total + r.TokenLifetime
+	}
 	maker := m.Tokens[r.CallerHash]
-	token.Expires = earlier(token.Expires, m.endOfGift(maker, token.Rights))
+	token.End = earlier(token.End, m.endOfGift(maker, token.Rights))
 	if r.isV3() {
 		token.Maker = maker.asMaker()
 	}
 	if r.Person != "" {
-		token.Expires = earlier(token.Expires, m.endOfGroups(token))
+		token.End = earlier(token.End, m.endOfGroups(token, moment{token.Created, m.Running.Total}))
 		if v := m.admitSession(token, r.isV3()); v.Code != "" {
 			return v
 		}

@@ -63,6 +63,8 @@ type View struct {
 	awakeSince, lastAwake time.Time
 	// lateUntil is when the log, if its last answer was late, can be taken to have fallen silent.
 	lateUntil time.Time
+	// sighted is what the view carries the running time on from.
+	sighted sighting
 	// listed is the cluster file's nodes, by name.
 	listed map[string]cluster.Member
 	// advanced is closed and replaced whenever position moves.
@@ -71,7 +73,10 @@ type View struct {
 
 // NewView returns a view that knows only the founders until Run has loaded more.
 func NewView(l log.Log, founders []cluster.Member, logger *slog.Logger) *View {
-	return &View{Witness: new(clock.Witness), since: sinceEvenAsleep, log: l, founders: founders, logger: logger, machine: NewMachine(), advanced: make(chan struct{}), confirmed: time.Now()}
+	return &View{
+		Witness: new(clock.Witness), since: sinceEvenAsleep, log: l, founders: founders, logger: logger, machine: NewMachine(),
+		advanced: make(chan struct{}), confirmed: time.Now(), sighted: sighting{at: time.Now()},
+	}
 }
 
 // Watchers hear of changes, one call at a time.
@@ -204,6 +209,7 @@ func (v *View) install(c Copy) error {
 func (v *View) advance(pos logtypes.Position) {
 	v.position = pos
 	v.Witness.Note(v.machine.Witnessed)
+	v.noteTick()
 	close(v.advanced)
 	v.advanced = make(chan struct{})
 }
@@ -364,7 +370,7 @@ func (v *View) Sync(ctx context.Context) error {
 // holds may have been revoked, so the same goes for accepting one, unless mayVouch.
 func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 	hash, arrived := cluster.HashToken(token), time.Now()
-	if v.awaitTrust(ctx, arrived, v.answersComeLate) {
+	if v.awaitTrust(ctx, arrived, v.answersComeLate) && !v.AwaitsPurges() {
 		if g, ok, err := v.grant(ctx, hash); ok || err != nil {
 			return g, err
 		}
@@ -375,7 +381,11 @@ func (v *View) Authenticate(ctx context.Context, token string) (Grant, error) {
 		v.noteConfirmed(began)
 	}
 	if synced || v.awaitTrust(ctx, arrived, func() bool { return v.holds(hash) }) {
-		if g, ok, err := v.grant(ctx, hash); ok || err != nil {
+		g, ok, err := v.grant(ctx, hash)
+		if ok && v.AwaitsPurges() {
+			return Grant{}, errAwaitsPurges
+		}
+		if ok || err != nil {
 			return g, err
 		}
 	}
@@ -404,9 +414,13 @@ func (v *View) grant(ctx context.Context, hash string) (g Grant, ok bool, err er
 	v.mu.RLock()
 	t, ok := v.machine.Tokens[hash]
 	g = Grant{Tenant: v.machine.Tenants[t.Tenant], Rights: t.Rights, TokenID: t.ID, Person: t.Person, Expires: t.Expires, hash: hash}
+	ranOut := t.RunsOut != 0 && t.ranOut(v.ran())
 	v.mu.RUnlock()
 	if t.Expires == 0 {
 		return g, ok, nil
+	}
+	if ranOut {
+		return Grant{}, false, nil
 	}
 	now := logtypes.TimeOf(time.Now())
 	if v.Clock != nil {

@@ -213,7 +213,7 @@ func TestAPurgeIsRememberedThroughASalvageAndHastensErasure(t *testing.T) {
 		}
 		must(0, s.Blobs.Delete(ctx, storeCheckpoints(ctx, s.Client, home)))
 		s.lose(before)
-		if purged := must(s.cluster().PurgedTenants(ctx)); len(purged) != 1 || purged[id.Tenant] == 0 {
+		if purged := must(s.cluster().PurgedTenants(ctx, nil)); len(purged) != 1 || purged[id.Tenant] == 0 {
 			t.Errorf("the purged tenants are %v", purged)
 		}
 	})

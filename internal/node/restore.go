@@ -41,6 +41,8 @@ type Restored struct {
 	Epoch shard.Epoch
 	// Tokens work again, even if they have been revoked since the backup.
 	Tokens []control.Token
+	// Ended names the tokens and groups that a rewind has ended.
+	Ended []string
 }
 
 // FormatFrom is Format for those of a new cluster's founders that are on this machine, and fills their
@@ -69,12 +71,13 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 		return Restored{}, err
 	}
 
+	var ended []string
 	if !m.RewindTo.IsZero() {
 		old := control.NewMachine()
 		if err := old.Restore(snapshot); err != nil {
 			return Restored{}, err
 		}
-		rewind(logtypes.TimeOf(m.RewindTo), old, tenants, machines)
+		ended = rewind(logtypes.TimeOf(m.RewindTo), old, tenants, machines)
 	}
 	// The new cluster's id is random, and every host has it.
 	epoch := shard.EpochFrom(file.ID)
@@ -98,19 +101,16 @@ func FormatFrom(ctx context.Context, file *cluster.File, nodes []cluster.Node, f
 			return Restored{}, fmt.Errorf("%s: %w", n.Name, err)
 		}
 	}
-	return Restored{epoch, tenants.AllTokens()}, ctx.Err()
+	return Restored{epoch, tenants.AllTokens(), ended}, ctx.Err()
 }
 
 // rewind takes a backup's states back to now. old is the control state as the backup has it.
-func rewind(now logtypes.Time, old, tenants *control.Machine, machines []*shard.Machine) {
-	reached := old.Reached()
+func rewind(now logtypes.Time, old, tenants *control.Machine, machines []*shard.Machine) (ended []string) {
 	for _, machine := range machines {
-		_, stamp := machine.Position()
-		reached = max(reached, stamp)
 		machine.Rewind(now, old.Witnessed, machines)
 		machine.RewindPurges(now, tenants.IsLostDrop)
 	}
-	tenants.Rewind(now, reached)
+	return tenants.Rewind(now)
 }
 
 // restoreBlocks copies the blocks that the nodes are to have. To S3 it copies them all, so that

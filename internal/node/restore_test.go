@@ -34,28 +34,3 @@ func TestARewindKeepsTheOrderOfATenantAndItsPurges(t *testing.T) {
 		}
 	}
 }
-
-// BCK3. Only the control log's stamps have passed the token's end.
-func TestARewindRevivesNoTokenOfAQuietCluster(t *testing.T) {
-	const now = logtypes.Time(1.8e18)
-	created, tenants, old := now.Add(time.Hour), control.NewMachine(), control.NewMachine()
-	for i, record := range []string{
-		`{"version":1,"request":"1","op":"put_tenant","tenant":"acme"}`,
-		`{"version":1,"request":"2","op":"add_token","tenant":"acme","token_id":"a","token_hash":"a","scopes":["query"],"token_lifetime":60000000000}`,
-	} {
-		if _, err := tenants.Apply(logtypes.Position(i+1), created, []byte(record)); err != nil {
-			t.Fatal(err)
-		}
-	}
-	snapshot, err := control.WithStamp(tenants.Snapshot(nil), created.Add(2*time.Minute))
-	if err != nil {
-		t.Fatal(err)
-	}
-	if err := old.Restore(snapshot); err != nil {
-		t.Fatal(err)
-	}
-	rewind(now, old, tenants, nil)
-	if end := tenants.Tokens["a"].Expires; end != now.Add(-time.Minute) {
-		t.Errorf("at %v, a token that ended a minute ago ends at %v", now.Std(), end.Std())
-	}
-}

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternwatch/shardlog/internal/gateway/pgwire"
 	"github.com/lanternwatch/shardlog/internal/httpserver"
 	"github.com/lanternwatch/shardlog/internal/ingest"
+	"github.com/lanternwatch/shardlog/internal/operator"
 	"github.com/lanternwatch/shardlog/internal/query"
 	"github.com/lanternwatch/shardlog/internal/quota"
 	"github.com/lanternwatch/shardlog/internal/replay/remotesearch"
@@ -116,6 +117,8 @@ func (n *node) beIngest() error {
 	n.api.DryRuns = dryRuns
 	n.api.Shards = dataset.New(writer.New(writer.Config{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), Now: n.clock.Estimate, Clock: n.clock}))
 	n.api.Reconciler = &rollback.Cluster{Log: n.anyHistory, Blobs: blobs, Layout: n.layout(), KeyWindow: cfg.KeyWindow, Clock: n.clock, ClusterVersion: n.view.ClusterVersion}
+	repairs := operator.Config{Cluster: n.file, View: n.view, Nodes: n.api.Nodes, Witness: n.api.Witness, Reconciler: n.api.Reconciler}
+	n.tasks = append(n.tasks, operator.New(repairs, control.NewAdmin(n.view, n.file.Replicas)).ReadmitTenants)
 	n.api.Alerts = n.alertStore(queryNodes)
 	n.api.Alerts.Charge = func(t control.Tenant) error {
 		return role.Take(ingest.Tenant{ID: t.ID}, quota.DefinitionChangesPerMinute, 1)

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -111,23 +112,32 @@ func (o *Operator) Recover(ctx context.Context, request RecoveryRequest) (any, e
 	if err := errors.Join(failures...); err != nil {
 		return nil, apierr.New(apierr.Conflict, "the plan was carried out only in part, so look at the new one: %v", err)
 	}
-	if request.Reconcile && plan.MayReconcile() {
-		if err := o.reconcile(ctx); err != nil {
-			return nil, err
-		}
-	}
 	reply := struct {
 		*recovery.Plan
 		salvageReport
 		review
+		// UncheckedShards have no copy that serves, so tenants' tokens work again without those shards' word on dropped tenants.
+		UncheckedShards []logtypes.Shard `json:"unchecked_shards,omitempty"`
 	}{Plan: plan}
+	var err error
+	if request.Reconcile && plan.MayReconcile() {
+		err = o.reconcile(ctx)
+		o.tellWitnesses(context.WithoutCancel(ctx), o.Witness.Histories(), math.MaxInt) // so that they note each log's new end
+	}
+	if request.Reconcile { // also if that failed, since it may wait long for a blob node
+		var admitErr error
+		reply.UncheckedShards, admitErr = o.readmitTenants(ctx, plan)
+		err = cmp.Or(err, admitErr)
+	}
+	if err != nil {
+		return nil, err
+	}
 	if len(plan.Waiting) > 0 {
 		return reply, nil
 	}
 	wentBack := slices.ContainsFunc(surveys, func(s recovery.Survey) bool {
 		return slices.ContainsFunc(s.Replicas, func(r recovery.Replica) bool { return recovery.Generation(r.Epoch) > 0 })
 	})
-	var err error
 	if request.Review != nil {
 		reply.review, err = o.reviewRecovery(ctx, *request.Review)
 		if err != nil {
@@ -148,7 +158,7 @@ type Reconciler interface {
 	Reconcile(context.Context) error
 	Aftermath(context.Context) (rollback.Aftermath, error)
 	LostReplacements(context.Context) (map[shard.DatasetID]bool, error)
-	PurgedTenants(context.Context) (map[shard.TenantID]logtypes.Time, error)
+	PurgedTenants(_ context.Context, skip []logtypes.Shard) (map[shard.TenantID]logtypes.Time, error)
 	UnreadableBlocks(context.Context) (int64, error)
 	EndReplays(context.Context, shard.Epoch) error
 	DiscardGivenUp(context.Context, logtypes.Shard, []shard.CollectionHold) error
@@ -178,7 +188,7 @@ func (o *Operator) reportSalvage(ctx context.Context, finishDrops bool) (report 
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	if finishDrops {
-		err = o.finishTenantDrops(ctx)
+		err = o.finishTenantDrops(ctx, nil)
 	} else {
 		report.UnfinishedDrops, err = o.unfinishedTenantDrops(ctx)
 	}

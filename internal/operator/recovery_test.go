@@ -75,4 +75,5 @@ func TestAnOperatorsWordThatWasHeldUpIsRefused(t *testing.T) {
 type witness map[logtypes.Shard]logtypes.Position
 
 func (w witness) Positions() map[logtypes.Shard]logtypes.Position { return w }
+func (witness) Histories() map[logtypes.Shard]uint64              { return nil }
 func (witness) Raise(map[logtypes.Shard]uint64)                   {}

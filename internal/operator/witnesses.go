@@ -16,6 +16,7 @@ import (
 // Witness is a node's record of how far each log has got: see package highwater.
 type Witness interface {
 	Positions() map[logtypes.Shard]logtypes.Position
+	Histories() map[logtypes.Shard]uint64
 	Raise(map[logtypes.Shard]uint64)
 }
 

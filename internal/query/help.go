@@ -203,7 +203,7 @@ type fleet struct {
 }
 
 func (f fleet) Choose(n int) []*place.Node {
-	return f.node.peers.Choose(xxh3.HashStringSeed(f.dataset.Name, uint64(f.dataset.Tenant)), n)
+	return f.node.peers.Choose(xxh3.HashStringSeed(f.dataset.Name, f.dataset.Tenant.Seed()), n)
 }
 
 func (f fleet) Near(nodes []*place.Node, s logtypes.Shard, b *shard.Block) (near []int) {

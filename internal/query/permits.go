@@ -151,7 +151,7 @@ func (n *Node) claimPermit(ctx context.Context, shards int) error {
 		if !n.cpu.Contended() {
 			return
 		}
-		t.id, t.keeper = rand.Uint64()|1, n.peers.Choose(uint64(t.class.tenant), 1)[0]
+		t.id, t.keeper = rand.Uint64()|1, n.peers.Choose(t.class.tenant.Seed(), 1)[0]
 		if t.keeper != nil {
 			var stop context.CancelFunc
 			ctx, stop = n.peers.Watch(ctx, t.keeper)

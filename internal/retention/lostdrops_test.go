@@ -14,29 +14,19 @@ import (
 	"github.com/lanternwatch/shardlog/internal/log/logtest"
 	"github.com/lanternwatch/shardlog/internal/replay"
 	"github.com/lanternwatch/shardlog/internal/shard"
-	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
 // BAK3.
 func TestAWorkerFinishesADropThatTheControlLogLost(t *testing.T) {
 	for _, lost := range []bool{true, false} {
-		if got := isDroppedAfterAPurge(t, lost, true); got != lost {
+		if got := isDroppedAfterAPurge(t, lost); got != lost {
 			t.Errorf("lost: %v, dropped: %v", lost, got)
 		}
 	}
 }
 
-func TestAPurgedTenantIsNeverBack(t *testing.T) {
-	dropped := isDroppedAfterAPurge(t, true, false)
-	isolate.ExpectFailure(t, "BAK3", isolate.Limits{}, func(t *testing.T) {
-		if !dropped {
-			t.Error("it is back until a worker runs")
-		}
-	})
-}
-
 // isDroppedAfterAPurge has a shard purge a tenant that the control log has as live.
-func isDroppedAfterAPurge(t *testing.T, lost, worker bool) (dropped bool) {
+func isDroppedAfterAPurge(t *testing.T, lost bool) (dropped bool) {
 	synctest.Test(t, func(t *testing.T) {
 		ok := func(_ any, err error) {
 			t.Helper()
@@ -68,10 +58,8 @@ func isDroppedAfterAPurge(t *testing.T, lost, worker bool) (dropped bool) {
 		}
 		ok(reader.Fresh(ctx, 0, shard.DatasetID{Tenant: s.id.Tenant + 1}))
 		reader.Close()
-		if worker {
-			s.config.Dropped, s.config.HasLostDrop, s.config.FinishDrops = view.Dropped, view.HasLostDrop, admin.GiveUpTenants
-			defer s.startWorker()()
-		}
+		s.config.Dropped, s.config.HasLostDrop, s.config.FinishDrops = view.Dropped, view.HasLostDrop, admin.GiveUpTenants
+		defer s.startWorker()()
 		time.Sleep(time.Minute)
 		dropped = view.Dropped(s.id.Tenant)
 		if view.Dropped(s.id.Tenant + 1) {

@@ -64,16 +64,6 @@ func (c *Cluster) LostReplacements(ctx context.Context) (map[shard.DatasetID]boo
 	})
 }
 
-// PurgedTenants returns those for whose drop some shard has given up a dataset, and when one last did.
-func (c *Cluster) PurgedTenants(ctx context.Context) (map[shard.TenantID]logtypes.Time, error) {
-	purged := map[shard.TenantID]logtypes.Time{}
-	return purged, c.eachCatalog(ctx, func(catalog *shard.Catalog) {
-		for tenant, at := range catalog.PurgedTenants() {
-			purged[tenant] = max(purged[tenant], at)
-		}
-	})
-}
-
 // eachCatalog visits one at a time.
 func (c *Cluster) eachCatalog(ctx context.Context, visit func(*shard.Catalog)) error {
 	var mu sync.Mutex

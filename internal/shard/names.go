@@ -66,7 +66,7 @@ type Layout struct{ Shards uint32 }
 
 // Home is the shard of partition 0, which also holds the dataset's settings.
 func (l Layout) Home(d DatasetID) logtypes.Shard {
-	return logtypes.Shard(xxh3.HashStringSeed(d.Name, uint64(d.Tenant)) % uint64(l.Shards))
+	return logtypes.Shard(xxh3.HashStringSeed(d.Name, d.Tenant.Seed()) % uint64(l.Shards))
 }
 
 // Directory is the shard that lists a tenant's datasets.

@@ -358,14 +358,23 @@ func TestWhatWasGivenUpStaysSoAfterEveryNodeHasRestarted(t *testing.T) {
 	l.operate(false, "recover --vouch", "COULD BE LOST", "went on without them")
 	l.refuses()
 
-	// The old replicas now hear from every voter, and resume by themselves.
+	// The old replicas now hear from every voter, and only the clients' word keeps them from resuming.
 	l.Node("log-3").Wipe()
 	l.Node("log-3").Start()
-	for _, n := range l.Role("log") {
-		n.AwaitReady()
-	}
+	harness.Eventually(t, "a log node says why it waits", func() error {
+		status, err := l.Admin().Status(t.Context())
+		if !slices.ContainsFunc(status.Nodes, func(n client.NodeStatus) bool { return strings.Contains(n.Problem, "or were given up") }) {
+			return fmt.Errorf("the status is %+v: %v", status.Nodes, err)
+		}
+		return nil
+	})
 	l.refuses()
 	l.operate(false, "recover --vouch", "COULD BE LOST")
+	for _, n := range l.Role("log") {
+		if sequencers, err := n.Metric("shardlog_log_sequencers"); err != nil || sequencers > 0 {
+			t.Errorf("%s has resumed %v logs that were given up: %v", n.Name, sequencers, err)
+		}
+	}
 	l.operate(true, "recover --accept-loss", "Every log serves")
 	l.send(10, time.Now)
 	l.check()

@@ -63,6 +63,3 @@ const (
 	// Trims is a record without which the log can't be trimmed.
 	Trims
 )
-
-// TenantID is given out by the control log and never reused.
-type TenantID uint64

@@ -11,8 +11,8 @@ import (
 // The log's clients can: they remember how far they have seen it go. So before a log resumes without
 // a quorum that has been running all along, the node asks them, as its last step. If no disk reaches
 // what they have seen, the log waits for a better disk, or for an operator to accept the loss.
-// So does every other log that has yet to resume. An idle one can't show that its disks are old too,
-// and what it took on them would be lost when the current ones came back.
+// If that shows the disks to be old copies, so does every other log that has yet to resume. An idle one may not show
+// that its disks are old too, and what it took on them would be lost when the current ones came back.
 
 // answerLasts lets the logs that resume together share one answer.
 const answerLasts = second
@@ -29,13 +29,7 @@ type seen struct {
 
 // clientsAgree is for a round that lacks nothing else. It may have waited long, and more clients may have started meanwhile.
 func (r *replica) clientsAgree() bool {
-	return !r.lacksSeen() && !r.node.awaitsClients() && (len(r.node.seen.onOldDisks) == 0 || r.isSuperseded())
-}
-
-// isSuperseded reports whether a client has seen a later history than any log in the round has, and so refuses them all.
-func (r *replica) isSuperseded() bool {
-	seen := r.node.seen.positions[r.shard]
-	return !slices.ContainsFunc(r.round.reports, func(rep report) bool { return rep.last.pos.History() >= seen.History() })
+	return !r.lacksSeen() && !r.node.awaitsClients() && len(r.node.seen.onOldDisks) == 0
 }
 
 // awaitsClients asks them unless they have just answered, and reports whether their answer is yet to come.
@@ -63,8 +57,7 @@ func (n *Node) onSeen(positions map[logtypes.Shard]logtypes.Position, surveys []
 		n.seen.positions[shard] = max(n.seen.positions[shard], pos)
 	}
 	n.seen.asking, n.seen.freshUntil = false, n.now+answerLasts
-	someAway := slices.ContainsFunc(n.peers, func(p *peer) bool { return p.mayHoldLogs && !p.alive })
-	onOldDisks := recovery.OnOldDisks(surveys, n.seen.positions, n.seen.onOldDisks, someAway)
+	onOldDisks := recovery.OnOldDisks(surveys, n.seen.positions, n.seen.onOldDisks)
 	released := len(n.seen.onOldDisks) > 0 && len(onOldDisks) == 0
 	n.seen.onOldDisks = onOldDisks
 	n.each(func(r *replica) {
@@ -77,10 +70,7 @@ func (n *Node) onSeen(positions map[logtypes.Shard]logtypes.Position, surveys []
 }
 
 // lacksSeen reports whether a client has seen a record that no intact log in the round has.
-// One of a later history is left to the clients themselves, who refuse an earlier one: see package highwater.
 func (r *replica) lacksSeen() bool {
 	seen := r.node.seen.positions[r.shard]
-	return !slices.ContainsFunc(r.round.reports, func(rep report) bool {
-		return rep.flags&flagDamaged == 0 && (rep.last.pos >= seen || rep.last.pos.History() < seen.History())
-	})
+	return !slices.ContainsFunc(r.round.reports, func(rep report) bool { return rep.flags&flagDamaged == 0 && rep.last.pos >= seen })
 }

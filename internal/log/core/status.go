@@ -247,7 +247,7 @@ func (r *replica) whyWaiting() string {
 				"bring them back; %s them", strings.Join(names, ", "), recoverAdvice)
 		}
 		if r.lacksSeen() {
-			return fmt.Sprintf("had reached position %d, and no disk that answers has that, so they are old copies or were formatted again: "+
+			return fmt.Sprintf("had reached position %d, and no disk that answers has that, so they are old copies, were formatted again or were given up: "+
 				"bring back the current disks; %s them", r.node.seen.positions[r.shard], recoverAdvice)
 		}
 		if old := r.node.seen.onOldDisks; len(old) > 0 {

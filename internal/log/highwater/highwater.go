@@ -8,7 +8,8 @@
 // client refuses replies from an earlier history, and tells the planner of a recovery.
 //
 // It also remembers how far it has seen each log go. That shows the planner, and log nodes
-// that start together, when their disks are old copies.
+// that start together, when their disks are old copies. After an accepted loss it asks every
+// log for its end, so that one which this client never uses shows its own age too.
 package highwater
 
 import (
@@ -62,12 +63,14 @@ type Log struct {
 	reached []atomic.Uint64
 	unsaved chan struct{}
 	saving  sync.Mutex
+	// unasked signals that some log has been heard to have lost records since all were last asked for their ends.
+	unasked chan struct{}
 }
 
 // Open reads what earlier runs have recorded in dir.
 func Open(l log.Log, dir disk.Dir, cluster log.Cluster, logger *slog.Logger) *Log {
 	h := &Log{
-		Log: l, dir: dir, cluster: cluster.ID, logger: logger, unsaved: make(chan struct{}, 1),
+		Log: l, dir: dir, cluster: cluster.ID, logger: logger, unsaved: make(chan struct{}, 1), unasked: make(chan struct{}, 1),
 		seen: make([]atomic.Uint64, cluster.Shards+1), saved: make([]atomic.Uint64, cluster.Shards+1),
 		reached: make([]atomic.Uint64, cluster.Shards+1),
 	}
@@ -125,12 +128,16 @@ func (h *Log) Positions() map[logtypes.Shard]logtypes.Position {
 func (h *Log) Raise(histories map[logtypes.Shard]uint64) {
 	for shard, history := range histories {
 		_ = h.check(shard, logtypes.StartOfHistory(history), nil) // an earlier one than is known changes nothing
+		signal(h.unasked)                                         // even a known one, since a recovery repeats it once it has written to every log
 	}
 	h.save()
 }
 
 // Run records the histories that reads have shown, until ctx ends. Appends record theirs themselves.
 func (h *Log) Run(ctx context.Context) error {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	asking.Go(func() { h.askAfterLosses(ctx) })
 	for {
 		select {
 		case <-ctx.Done():
@@ -217,10 +224,8 @@ func (h *Log) check(shard logtypes.Shard, pos logtypes.Position, err error) erro
 		case history < latest:
 			return fmt.Errorf("%w: log %d is served by replicas that an operator has given up: run 'shardlog recover'", log.ErrUnavailable, shard)
 		case seen.CompareAndSwap(latest, history):
-			select {
-			case h.unsaved <- struct{}{}:
-			default:
-			}
+			signal(h.unsaved)
+			signal(h.unasked)
 		}
 	}
 }

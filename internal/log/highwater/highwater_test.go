@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -70,4 +71,45 @@ func TestDamageRaisesNoNumber(t *testing.T) {
 			t.Fatalf("with bit %d flipped, the positions are %v", bit, got)
 		}
 	}
+}
+
+// OLD1. The client uses no log but the control log. Shard 1 is down at each loss, and each recovery then writes to it.
+func TestAfterALossAClientKnowsTheEndOfEveryLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, logs := t.Context(), logtest.New(logtest.NewChain)
+		h := Open(logs, disk.NewFake(rand.New(rand.NewPCG(1, 1))), log.Cluster{ID: "a", Shards: 2}, slog.New(slog.DiscardHandler))
+		go h.Run(ctx)
+		write := func(shard logtypes.Shard) logtypes.Position {
+			appended, err := logs.Append(ctx, shard, []byte("another client's"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return appended.Position
+		}
+		for loss := range 2 {
+			want := map[logtypes.Shard]logtypes.Position{0: write(0), 1: write(1)}
+			logs.SetHook(func(_ context.Context, call logtest.Call) error {
+				if call.Shard == 1 {
+					return log.ErrUnavailable
+				}
+				return nil
+			})
+			err := logs.Lose(logtypes.Control, 0)
+			if err == nil {
+				want[logtypes.Control], err = h.Committed(ctx, logtypes.Control)
+			}
+			time.Sleep(time.Hour)
+			logs.SetHook(nil)
+			time.Sleep(maxAskPause + askTimeout)
+			if got := h.Positions(); err != nil || !maps.Equal(got, want) {
+				t.Fatalf("after loss %d, the client knows %v, want %v: %v", loss, got, want, err)
+			}
+			want[1] = write(1)
+			h.Raise(h.Histories())
+			synctest.Wait()
+			if got := h.Positions(); !maps.Equal(got, want) {
+				t.Fatalf("after recovery %d, the client knows %v, want %v", loss, got, want)
+			}
+		}
+	})
 }

@@ -65,7 +65,7 @@ type Plan struct {
 	// ShortOfReplicas counts the logs that serve with fewer voters than they should have.
 	ShortOfReplicas int `json:"short_of_replicas"`
 	// Outdated means that a log's disks look intact, but lack records that clients have seen. They are old copies,
-	// or were left behind by an accepted loss. Vouching covers whole nodes, so no log may then be vouched for.
+	// or were left behind by an accepted loss.
 	Outdated bool `json:"outdated,omitempty"`
 	// Running names the silent voters of waiting logs that another log node hears from. Their
 	// logs may well be serving, and an operator's word that they are stopped would be false.
@@ -100,14 +100,13 @@ func index(surveys []Survey) (byLog map[logtypes.Shard][]nodeReplica, answered m
 
 // OnOldDisks returns the logs whose disks have gone back from what clients have seen. Those that
 // were found earlier stay until some disk has that, since silence does not say that they are current.
-// While some log node is away, a superseded log shows nothing, since it may have gone on there.
-func OnOldDisks(surveys []Survey, seen map[logtypes.Shard]logtypes.Position, earlier []logtypes.Shard, someAway bool) (logs []logtypes.Shard) {
+func OnOldDisks(surveys []Survey, seen map[logtypes.Shard]logtypes.Position, earlier []logtypes.Shard) (logs []logtypes.Shard) {
 	byLog, answered := index(surveys)
 	known := slices.AppendSeq(slices.Clone(earlier), maps.Keys(byLog))
 	slices.Sort(known)
 	for _, shard := range slices.Compact(known) {
 		v := newLogView(byLog[shard], seen[shard])
-		if v.onOldDisks(answered) && !(someAway && v.superseded()) || !v.reachesSeen() && slices.Contains(earlier, shard) {
+		if v.onOldDisks(answered) || !v.reachesSeen() && slices.Contains(earlier, shard) {
 			logs = append(logs, shard)
 		}
 	}
@@ -129,17 +128,19 @@ func NewPlan(surveys []Survey, shards, replicas int, seen Seen, now time.Time) *
 		p.Disks = append(p.Disks, disk)
 	}
 
-	views := make([]logView, shards+1)
+	// Old copies cast doubt on every log of their nodes, and vouching covers whole nodes.
+	views, mayVouch := make([]logView, shards+1), true
 	for slot := range views {
 		shard := logtypes.Shard(slot) - 1 // the control log wraps round to come first
 		views[slot] = newLogView(byLog[shard], seen.Positions[shard])
-		p.Outdated = p.Outdated || views[slot].onOldDisks(answered)
+		mayVouch = mayVouch && !views[slot].onOldDisks(answered)
+		p.Outdated = p.Outdated || !mayVouch || views[slot].superseded()
 	}
 
 	groups, loss := map[string]int{}, xxh3.New()
 	for slot := range views {
 		shard, view := logtypes.Shard(slot)-1, &views[slot]
-		g := view.judge(answered, !p.Outdated)
+		g := view.judge(answered, mayVouch && !view.superseded())
 		if g.Need == "" {
 			if len(view.voters) < replicas {
 				p.ShortOfReplicas++
@@ -289,14 +290,16 @@ func (v *logView) intact(r nodeReplica) bool {
 }
 
 // superseded reports whether the log has gone on, after an accepted loss, on nodes that do not answer.
+// Its replicas may only have been left behind, so it says nothing about other logs. If those are on old disks, they show it
+// themselves, because clients note every log's end after a loss (see package highwater).
 func (v *logView) superseded() bool {
 	return v.source.Replica != nil && v.source.Last.Position.History() < v.seen.History()
 }
 
 // onOldDisks reports whether vouching would resume the log without a record that a client has seen.
-// An intact majority has every committed record, so one of those disks must be an old copy, or have been left behind.
+// An intact majority has every committed record, so one of those disks must be an old copy.
 func (v *logView) onOldDisks(answered map[string]bool) bool {
-	return v.superseded() || v.judge(answered, true).Need == NeedsVouching && !v.reachesSeen()
+	return !v.superseded() && v.judge(answered, true).Need == NeedsVouching && !v.reachesSeen()
 }
 
 func (v *logView) reachesSeen() bool {

@@ -124,6 +124,10 @@ func reportRestored(manifest *backup.Manifest, restored node.Restored) {
 	}
 	fmt.Print("The backup's admin token works again, and so do these unless they have expired. 'shardlog token revoke TENANT TOKEN' ends one.\n\n")
 	writeTable(os.Stdout, rows, nil)
+	if len(restored.Ended) > 0 {
+		fmt.Printf("\nThe rewind has ended these, since wrong clocks may have set their ends. Issue them again if they are needed:\n  %s\n",
+			strings.Join(restored.Ended, "\n  "))
+	}
 	fmt.Println("\nNothing expires until you put a dataset's retention again, or run 'shardlog recover --confirm-retention'.")
 	writeAftermath(os.Stdout, client.RecoveryPlan{Epoch: restored.Epoch.String()})
 }

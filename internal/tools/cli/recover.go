@@ -168,6 +168,10 @@ func resume(ctx context.Context, api *client.Client, allowed client.Recovery) (c
 			fmt.Println("The loss is accepted. Repeat the deletes, revocations and changes of settings that were made since then.")
 			fmt.Println("Repeat drops and deletes before batches: see \"Sending lost calls again\" in docs/recovery.md.")
 		}
+		if len(plan.UncheckedShards) > 0 {
+			fmt.Printf("Tenants' tokens work again. %s could not be asked for dropped tenants, so repeat the latest drops of tenants.\n",
+				nameLogs(client.WaitingLogs{Shards: plan.UncheckedShards}))
+		}
 		if err == nil && needsOnly(plan, client.NeedsReconciling) {
 			continue // that call has done it, and the next shows the result
 		}
