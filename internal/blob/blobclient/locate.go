@@ -81,6 +81,8 @@ type located struct {
 	stripes map[stripe.Layout]*codedRead
 	// certain is set if every node has answered promptly, and is in sync.
 	certain bool
+	// damaged counts the fragments that their nodes know to be damaged.
+	damaged int
 	errs    []error
 }
 
@@ -99,6 +101,9 @@ func (c *Client) locate(ctx context.Context, v *view, name string) *located {
 			}
 			if l.stripes[f.Layout] == nil {
 				l.stripes[f.Layout] = c.newCodedRead(name, f.Layout)
+			}
+			if p.Damaged {
+				l.damaged++
 			}
 			addr := &l.stripes[f.Layout].addrs[f.Index]
 			if *addr == "" || !p.Damaged { // the damage may be in another range
@@ -156,5 +161,9 @@ func (l *located) read(ctx context.Context, offset, length int64) ([]byte, error
 	case lost:
 		return nil, fmt.Errorf("%w: too few fragments are left of %s", blob.ErrDamaged, l.name)
 	}
-	return nil, unavailable("too few fragments of "+l.name+" can be read", l.errs)
+	err := unavailable("too few fragments of "+l.name+" can be read", l.errs)
+	if l.damaged > 1 {
+		return nil, severalDamaged{err}
+	}
+	return nil, err
 }

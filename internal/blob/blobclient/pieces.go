@@ -11,7 +11,7 @@ import (
 
 // A node refuses a range if any chunk in it is damaged. If all do, each chunk may yet be intact on one of them.
 
-// severalDamaged is the error of a read that found two damaged copies or more, beside nodes that did not answer.
+// severalDamaged is the error of a read that found two or more damaged copies or fragments, beside nodes that did not answer.
 type severalDamaged struct{ error }
 
 func (e severalDamaged) Unwrap() error { return e.error }

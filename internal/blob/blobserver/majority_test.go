@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
 	"github.com/lanternwatch/shardlog/internal/blob/blobtest"
+	"github.com/lanternwatch/shardlog/internal/shard"
 	"github.com/lanternwatch/shardlog/test/isolate"
 )
 
@@ -54,6 +56,34 @@ func TestCopiesThatAreAllDamagedInDifferentPlacesMendEachOther(t *testing.T) {
 	}
 	c.announce()
 	c.awaitCopies(all)
+}
+
+// KN16.
+func TestFragmentsThatAreAllDamagedInDifferentPlacesAreRead(t *testing.T) {
+	c := newCluster(t, 7, 3, codingPace)
+	for i := range c.members {
+		c.members[i].Zone = fmt.Sprint("zone-", i%3)
+	}
+	c.announce()
+	name := shard.BlobID{Era: 1}.Name(1)
+	all := objects{name: 600_000}
+	if err := c.client.Put(t.Context(), name, blobtest.Content(name, all[name])); err != nil {
+		t.Fatal(err)
+	}
+	c.awaitCoded(all, threeThree)
+	for i, n := range c.nodes {
+		n.stop()
+		for _, file := range must(n.dir.List()) {
+			if strings.HasSuffix(file, ".seg") {
+				size := must(must(n.dir.Open(file)).Size())
+				n.dir.FlipBit(file, 8*(size-int64(i+1)*25_000))
+			}
+		}
+	}
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	c.readAll(c.newClient(), all)
 }
 
 func TestOneCopyIsEnoughToReadAndToRebuildFrom(t *testing.T) {

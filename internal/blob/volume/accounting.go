@@ -16,7 +16,7 @@ import (
 
 // location is what the index knows of a copy.
 type location struct {
-	file    fileID // noFile if the copy was damaged and its segment is gone
+	file    fileID
 	offset  uint32
 	size    uint32 // of the data alone
 	sum     checksum.Sum

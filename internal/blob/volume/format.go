@@ -16,8 +16,6 @@ import (
 // structure starts from it.
 type fileID uint64
 
-const noFile fileID = 0
-
 const (
 	segmentSuffix = ".seg"
 	tableSuffix   = ".toc"

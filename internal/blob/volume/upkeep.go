@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/lanternwatch/shardlog/internal/blob"
+	"github.com/lanternwatch/shardlog/internal/blob/checksum"
 	"github.com/lanternwatch/shardlog/internal/blob/placement"
 	"github.com/lanternwatch/shardlog/internal/disk"
 )
@@ -177,20 +179,21 @@ func (v *Volume) moveBatch(records []record) error {
 	var b batch
 	for _, rec := range records {
 		r, err := v.readAt(rec.name, rec.at, 0, int64(rec.at.size), true)
-		if errors.Is(err, blob.ErrDamaged) {
+		damaged := errors.Is(err, blob.ErrDamaged)
+		if damaged {
 			v.flagDamaged(rec.name, rec.at, err)
-			// Bytes that were never seen may be the last good copy. They keep their
-			// segment until they can be read or are replaced.
-			if !errors.Is(err, ErrDiskFailed) {
-				v.detach(rec)
-			}
-			continue
+			// The other copies may be damaged too, so this one moves as it is, with the chunks that are intact.
+			r.Span, err = v.readUnchecked(rec)
+		} else if err == nil {
+			defer r.Release()
+		}
+		if damaged && err != nil {
+			continue // bytes that were never seen keep their segment until they can be read or are replaced
 		}
 		if err != nil {
 			return err
 		}
-		defer r.Release()
-		b.add(&write{name: rec.name, object: r.Span, sum: rec.at.sum, moving: &rec.at})
+		b.add(&write{name: rec.name, object: r.Span, sum: rec.at.sum, moving: &rec.at, damaged: damaged})
 	}
 	if len(b.writes) == 0 {
 		return nil
@@ -200,19 +203,25 @@ func (v *Volume) moveBatch(records []record) error {
 	if err := v.old.commit(&b); err != nil {
 		return err
 	}
+	if v.old.segment != nil && slices.ContainsFunc(b.writes, func(w *write) bool { return w.damaged }) {
+		v.old.closeSegment() // without a table of contents, a restart would take the record for a torn write
+	}
 	v.counters.movedBytes.Add(b.bytes)
 	return nil
 }
 
-// detach lets go of a damaged record but keeps its name, which goes on saying
-// "damaged" rather than "not found" until it is repaired.
-func (v *Volume) detach(rec record) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if at, ok := v.index.get(rec.name); ok && at.samePlace(rec.at) {
-		at.file = noFile
-		v.bind(rec.name, at)
+// readUnchecked returns what the disk has of a record, with zeros for what its file lacks.
+func (v *Volume) readUnchecked(rec record) (checksum.Span, error) {
+	body, split := make([]byte, bodyBytes(rec.at.size)), checksum.TableBytes(int64(rec.at.size))
+	f, err := v.cfg.Dir.Open(rec.at.fileName())
+	if err == nil {
+		defer f.Close()
+		_, err = f.ReadAt(body, int64(extentOf(rec.name, rec.at).offset))
 	}
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	return checksum.Span{Table: body[:split], Data: body[split:]}, err
 }
 
 // removeSegment removes the segment before its marks, or a crash between the

@@ -255,18 +255,33 @@ func TestAnyFlippedBitCostsAtMostOneCopy(t *testing.T) {
 	}
 }
 
+// KN16. The copy's first chunk is damaged, and its second may be the last that any disk has.
 func TestDamagedCopyOutlivesItsSegment(t *testing.T) {
 	f := open(t, newDisk(1))
-	names := f.fill(8, 5000)
-	at, _, _ := f.locate(names[0])
+	names := f.fill(8, checksum.ChunkBytes+1000)
+	name := names[0]
+	at, _, _ := f.locate(name)
 	f.dir.FlipBit(at.fileName(), 8*1000)
 	f.Delete(names[1:])
 	f.upkeepAfter(testEraseAfter)
-	if err := f.read(names[0]); !errors.Is(err, blob.ErrDamaged) || f.dir.Used() != 0 {
-		t.Errorf("%v, with %d bytes on disk", err, f.dir.Used())
+	if e, _ := f.Stat(name); !e.Damaged || f.segments[at.file] != nil || slices.ContainsFunc(names[1:], f.onDisk) {
+		t.Errorf("the copy is %+v, and its segment %+v", e, f.segments[at.file])
 	}
-	if err := f.Put(names[0], checksum.Seal(names[0], []byte("other"))); !errors.Is(err, blob.ErrConflict) {
+	for _, f := range []*fixture{f, open(t, f.dir.Clone())} {
+		if r, err := f.Read(name, checksum.ChunkBytes, blob.ToEnd); err != nil || !bytes.Equal(r.Data, contentOf(name)[checksum.ChunkBytes:]) {
+			t.Errorf("the intact chunk is gone: %v", err)
+		}
+		if err := f.read(name); !errors.Is(err, blob.ErrDamaged) {
+			t.Errorf("the whole copy gives %v", err)
+		}
+	}
+	if err := f.Put(name, checksum.Seal(name, []byte("other"))); !errors.Is(err, blob.ErrConflict) {
 		t.Errorf("other bytes: %v", err)
+	}
+	f.Delete(names[:1])
+	f.upkeepAfter(testEraseAfter)
+	if f.dir.Used() != 0 {
+		t.Errorf("%d bytes are left once it is deleted", f.dir.Used())
 	}
 }
 

@@ -37,12 +37,14 @@ type write struct {
 	// startsPage is set for the first of a caller's writes, if they are many.
 	startsPage bool
 	moving     *location // where it is now, if it is being moved
+	// damaged is set for a moved copy that failed its checks.
+	damaged bool
 }
 
 func (w *write) placedAt(file fileID, offset int64) location {
 	return location{
 		file: file, offset: uint32(offset), size: uint32(len(w.object.Data)),
-		sum: w.sum, group: placement.GroupOf(w.name),
+		sum: w.sum, group: placement.GroupOf(w.name), damaged: w.damaged,
 	}
 }
 
