@@ -45,7 +45,8 @@ func TestARewindLeavesTokensAndGroupsWhatWasLeftOfTheirTime(t *testing.T) {
 			heirs(token(day))
 			time.Sleep(time.Minute + 2*WitnessEvery)
 			var cutShort []string
-			if n, cutShort = c.restoreRewound(n); len(cutShort) > 0 {
+			n, cutShort = c.restoreRewound(n)
+			if len(cutShort) > 0 {
 				t.Errorf("the rewind has ended %v", cutShort)
 			}
 			c.wantTokens(n, apierr.Unauthorized, ended)

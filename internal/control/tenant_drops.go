@@ -63,10 +63,11 @@ func (a *Admin) FinishLostDrops(ctx context.Context, readPurges func(context.Con
 	if position := a.view.Position(); a.view.AwaitsPurges() {
 		r.PurgesRead = position
 	}
-	var err error
-	if r.Purged, err = readPurges(ctx); err != nil {
+	purged, err := readPurges(ctx)
+	if err != nil {
 		return err
 	}
+	r.Purged = purged
 	return a.giveUp(ctx, r)
 }
 

@@ -32,7 +32,8 @@ func (h *Log) askAfterLosses(ctx context.Context) {
 				unanswered = append(unanswered, logtypes.Shard(slot)-1)
 			}
 		}
-		if unanswered, again = h.askForEnds(ctx, unanswered), nil; len(unanswered) > 0 {
+		unanswered, again = h.askForEnds(ctx, unanswered), nil
+		if len(unanswered) > 0 {
 			again = time.After(pause)
 		}
 	}
