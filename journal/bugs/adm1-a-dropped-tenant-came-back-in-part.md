@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: wrong answer, deleted data returns
 - Found by: a model's outside test
-- Test: `TestARecoveryGivesUpJustThePurgedAndTheForgottenTenants` in internal/api, `TestAPurgeIsRememberedThroughASalvageAndHastensErasure` in internal/writer
+- Test: `TestARecoveryGivesUpJustThePurgedAndTheForgottenTenants` in internal/operator, `TestAPurgeIsRememberedThroughASalvageAndHastensErasure` in internal/writer
 - Cost: a shard keeps about 12 bytes for each dropped tenant that it had, and `recover --accept-loss` reads the catalogs once more
 - Format: section 181 in `Purge` and catalogs, and the control record `give_up_tenants`, from cluster version 3
 

@@ -3,7 +3,7 @@
 - Status: fixed
 - Kind: broken promise
 - Found by: a model's outside test
-- Test: `TestARecoveryGivesUpJustThePurgedAndTheForgottenTenants` in internal/api
+- Test: `TestARecoveryGivesUpJustThePurgedAndTheForgottenTenants` in internal/operator
 - Cost: none
 - Format: the reply to a recovery has `forgotten_tenants`
 

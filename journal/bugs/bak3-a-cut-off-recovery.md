@@ -1,10 +1,11 @@
 # BAK3: A recovery that was cut off left a dropped tenant half back
 
-- Status: partly fixed: the tenant's token still works for some seconds, but no query counts a part of a dataset
+- Status: fixed
 - Kind: wrong answer, deleted data returns
 - Found by: a model's outside test
-- Test: `TestRecoverFinishesTheDropsThatAnEarlierRunLeft` in internal/cli, `TestARecoveryGivesUpJustThePurgedAndTheForgottenTenants` in internal/api, `TestAWorkerFinishesADropThatTheControlLogLost` in internal/retention. `TestAPurgedTenantIsNeverBack` there is expected to fail
-- Cost: in a cluster that has had a loss, every `recover` reads each catalog twice
+- Test: `TestADroppedTenantsTokenNeverWorksAfterAnAcceptedLoss` in test/scenario, `TestAPurgedTenantIsNeverBack` in internal/control, `TestAShardWithoutACopyLocksNoTenantOut` in internal/operator, `TestAWorkerFinishesADropThatTheControlLogLost` in internal/retention, `TestRecoverFinishesTheDropsThatAnEarlierRunLeft` in internal/tools/cli
+- Cost: after an accepted loss of the control log, tenants' tokens get 503 until every shard's catalog has been read
+- Format: in V4, `give_up_tenants` and the control state have `purges_read`
 
 ## How it showed
 
@@ -12,16 +13,10 @@
 
 ## Cause
 
-Only a run that had found logs waiting took the last step.
+Only a run that had found logs waiting finished the drops. Once every run and the retention nodes did, the token still worked until one of them had.
 
 ## Fix
 
-Every run with `--accept-loss` or `--vouch` takes it. One without flags changes nothing, but names such tenants and fails. All runs show the warnings.
+After a loss of the control log, [tokens wait](../random-tenant-ids.md#tokens-wait) until `recover` or an ingest node has read the shards' purges, and dropped those tenants again.
 
-A retention worker now finishes such a drop by itself, as soon as it sees a shard's purge of a tenant that a rollback has brought back.
-
-Meanwhile a shard that has purged the tenant gives queries and exports no snapshot for it, so they are refused. `TestAWorkerFinishesADropThatTheControlLogLost` checks that of the reader. It was not run on real processes.
-
-## What is left
-
-Until the drop is finished, the token can write, and read the shards that have purged nothing. A tail or a dataset's description does not make the check. To refuse the token itself, a node would have to ask every shard whenever it starts after a rollback. That was not tried.
+A shard that no node has can't be asked. `recover --accept-loss` goes on without it, and names it. If it returns with a purge, it gives no snapshot of that tenant, and a retention node finishes the drop.

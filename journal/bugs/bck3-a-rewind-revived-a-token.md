@@ -3,8 +3,8 @@
 - Status: fixed
 - Kind: access
 - Found by: a model's outside test
-- Test: `TestABackupForARewindHasTheControlLogsLastStamp` in internal/backup, `TestARewindRevivesNoTokenOfAQuietCluster` in internal/node
-- Cost: `backup --rewind` reads one more record
+- Test: `TestARewindLeavesTokensAndGroupsWhatWasLeftOfTheirTime` in internal/control
+- Cost: none
 
 ## How it showed
 
@@ -16,8 +16,6 @@ Nothing in the backup showed how far the wrong clocks had got. No shard had a re
 
 ## Fix
 
-The control log has a record about every 10 s. `backup --rewind` reads the last one's stamp, and the restore counts it.
+A token also ends by [running time](../running-time.md), which the control log records every 10 to 20 s, and a rewind carries over. The seconds after the last record are not counted.
 
-The stamp travels in the control state's `CallsForgotten`, which every restore drops. A new field would have made d33a325 refuse the backup.
-
-The seconds after that record are still not counted. If the record can't be read, or an earlier build made the backup, the rewind goes by the other times as before.
+The first fix put that record's stamp in the backup, and went with the guessing that it served.

@@ -1,10 +1,11 @@
-# BCK4: After a short leap, an accepted loss brings a dropped tenant back
+# BCK4: After a short leap, an accepted loss brought a dropped tenant back
 
-- Status: open
+- Status: fixed for tenants that are created after `finalize`. For earlier ones no fix is possible
 - Kind: deleted data returns, access
 - Found by: a model's outside test
-- Test: `TestAPurgeShowsTheLostDropOfATenantFromAShortLeap` in internal/control is expected to fail
-- Cost: none
+- Test: `TestAPurgedTenantIsNeverBack` and `TestAPurgeOfAForgottenTenantDropsNoOther` in internal/control
+- Cost: a tenant's id takes up to 8 bytes in a record, in place of 1 or 2
+- Format: in V4, `put_tenant` gives an id with random bits
 
 ## How it showed
 
@@ -12,15 +13,17 @@ The clocks leapt a year, a tenant was created, and they were set back within sec
 
 ## Cause
 
-A purge shows a [lost drop](adm1-a-dropped-tenant-came-back-in-part.md) only if it is later than the tenant's first audit entry. That is dated by the agreed time, which followed the leap, and the purge by a stamp. [OPR2](opr2-a-rewind-hid-a-lost-drop.md) mends this only in a rewind.
+Ids could recur, so a purge showed a [lost drop](adm1-a-dropped-tenant-came-back-in-part.md) only if it was later than the tenant's first audit entry. That is dated by the agreed time, which followed the leap.
 
-## What is left
+## Fix
 
-No fix was tried in code. A wrong one drops a live tenant, whose id an earlier owner had before the control log came back on old disks. Two were weighed:
+[Ids never recur](../random-tenant-ids.md), so any purge proves the drop.
 
-- **Go by the entry's stamp, or by the earliest of the later entries.** The control log's stamps trail just when it has come back on old disks, so the earlier owner's purge could pass for later.
-- **Ignore an entry that is dated in the future.** Then any purge of the id counts, the earlier owner's too.
+## Tenants with counted ids
 
-A safe fix needs no clock: a purge would name something random that the tenant got at its creation. That changes both logs' formats.
+The control log has tenant 5, whose creation is dated 12:00 and stamped 11:00. A shard has purged tenant 5 at 11:30, and it is now 13:00.
 
-Until then, drop the tenant again.
+1. The clocks were briefly an hour ahead at 11:00. The tenant was dropped at 11:30, and an accepted loss undid that.
+2. An earlier tenant 5 was dropped at 11:30. The control log came back on disks from 11:00, so its stamps trailed, and it gave the id out again at 12:00. An accepted loss followed.
+
+The records are the same, and dropping the tenant in the second would erase a live tenant's events. So it stays, and `recover` tells the operator to repeat what was lost.

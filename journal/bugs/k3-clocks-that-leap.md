@@ -1,6 +1,6 @@
 # K3: Seconds of a wrong time on most log nodes erased the events, for good
 
-- Status: fixed for a leap of over a minute that a log node's machine ran through, on several hosts. For clocks that are wrong from the boot, no fix is possible. Early steps, small ones and a leap of the only machine are followed by choice
+- Status: fixed for a leap of over a minute that a log node's machine ran through, on several hosts. For the rest no fix is possible
 - Kind: lost data
 - Test: `TestStampsDoNotFollowClocksThatLeapForMinutes` in internal/log/sim, `TestARewoundBackupIsTheWayBackFromTheFuture` in test/backup, `TestAKeyFromTheFutureHoldsUpNoOthers` in internal/shard, `TestNothingExpiresEarlyUnderAMajorityThatStaysWrong` in internal/retention, `TestStepsOfTheClockExpireNothingUntilTheyAreConfirmed` in test/contract. For leaps that a node ran through: `TestALeapThatAnyNodeRanThroughIsNotFollowed`, `TestClocksThatWerePutRightAreFollowedOnAnOperatorsWord` and `TestClocksThatAreSetSoonAfterABootNeedNoOperator` in internal/log/sim, `TestALeapOfEveryHostsClockIsFollowedOnlyOnceConfirmed` in test/contract. `TestNoWrongTimeIsAgreedAfterEveryMachineBootsWithIt` and `TestNoWrongTimeIsAgreedAfterAnEarlyOrASmallStep` in internal/log/sim are expected to fail, the latter also for a leap of the only machine
 - Cost: After all log nodes' machines were off, expiry is late by that long until `recover --confirm-time`
@@ -27,11 +27,18 @@ That left clocks that stay wrong, and steps under 5 s, by which stamps gained tw
 `now()` and times of arrival still followed a leap at once, and stamps after ten minutes. But a node whose steady clock has run since the clocks last agreed with it knows that so much time has not passed. It tells its peers, and carries that over a restart of its process.
 It can't know whether the clocks were right before or are right now, so it gives no agreed time, and names both ways out. Ingest and query nodes whose own clocks did not leap carry the old time on for an hour.
 
-## What is still followed
+## What no node can tell
 
-- **Clocks that are wrong from the boot, or drift together.** All machines are off for a day and boot with the right time, or are off for a minute and boot a day ahead. Disks and clocks are the same in both, and the first must come back by itself.
-- **A step within two minutes of that,** since a machine without a battery boots at the time when it stopped, and is then set.
-- **A leap of the one machine that all log nodes share.** A virtual machine that is suspended, or a Mac that sleeps, shows the same, and that is ordinary use of `up`.
-- **Steps of under a minute,** as time daemons make them.
+In each row, every disk, wall clock and monotonic clock shows the same in both histories. The first is ordinary use, in which the cluster must go on by itself, so `now()` follows the clocks in the second too.
 
-The last three could be refused as well, but only together with the ordinary events that look the same.
+| The clocks | Are right | Are wrong |
+| --- | --- | --- |
+| Show a day more at the boot | All machines were off for a day | They were off for a minute, and boot a day ahead |
+| Step a day within two minutes of the boot | The machines were off for a day, have no batteries, and are then set | They were off for a moment, and a faulty time server sets them |
+| Step on the one machine that all log nodes share | A virtual machine was suspended for that long, which stops its monotonic clocks | Its clock leapt |
+| Step by under a minute | A time daemon corrects clocks that had fallen behind | It is given a wrong time |
+| Run fast together | Real time passes at that rate | It does not |
+
+A later or larger step on several machines has a harmless twin too, and is refused all the same, since that twin is rare. Where to draw that line is a choice. That some wrong time is followed, or some right one refused, is not.
+
+Unless the monotonic clocks run fast too, no event expires and no key is forgotten by such a time, and no token outlasts its [running time](../running-time.md). Only `now()` and times of arrival follow it, and tokens may end early.

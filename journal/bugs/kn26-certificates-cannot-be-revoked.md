@@ -1,6 +1,6 @@
 # KN26: Certificates can't be revoked
 
-- Status: open
+- Status: a limit: the manual promises no revocation
 - Kind: security
 - Found by: a model's reading of the manual
 - Test: expected to fail: `TestAReplacedCertificateIsNoPeer` in internal/certs
@@ -14,6 +14,6 @@ A stolen host's certificate is accepted until the whole cluster is stopped and g
 
 Peers trust whatever the authority has signed.
 
-## Why it waits
+## Why it is a limit
 
-No promise is broken. A list of revoked certificates would not be enough, since the host's cluster file has the secret and the admin token too. Changing all three host by host is a new feature.
+A host and a thief with a copy of its files present the same certificate and secret, so no node can tell them apart. No promise is broken. A list of revoked certificates would not be enough, since the host's cluster file has the secret and the admin token too. Changing all three host by host is a new feature.

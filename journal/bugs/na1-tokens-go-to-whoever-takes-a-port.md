@@ -1,9 +1,9 @@
 # NA1: Without TLS, whoever took a dead node's port was sent the admin token
 
-- Status: partly fixed: a client with only a URL and a token still needs TLS
+- Status: fixed for callers that have the cluster file. For the rest no fix is possible without TLS
 - Kind: security
 - Found by: a model's test
-- Test: `TestOnlyTheNodeThatWasMeantIsSentAToken` in internal/api. Expected to fail: `TestAClientSendsNoTokenToWhoeverTakesAStoppedClustersPort` in test/contract
+- Test: `TestOnlyTheNodeThatWasMeantIsSentAToken` in internal/httpserver. Expected to fail: `TestAClientSendsNoTokenToWhoeverTakesAStoppedClustersPort` in test/contract
 - Cost: without TLS, one more round trip for each new HTTP connection between the parts of a cluster
 - Upgrade: Without TLS, commands with `--cluster` call only nodes of this build or later.
 
@@ -19,8 +19,15 @@ Nothing told a node from any other listener. The rpc ports have a handshake, but
 
 On each new connection without TLS, the caller first asks `/v1/node/proof` for an HMAC of a nonce and the node's name under a key derived from the cluster's secret. Nodes, `up`, `host` and commands with `--cluster` do so.
 
-## What remains
+## Why the rest can't be fixed
 
-curl, a browser or a shipper sends its token in its first bytes, and a stopped cluster runs nothing that could stop it. For those no fix is possible without TLS. To make that the default would break every `http://` address that the manual has given.
+A client has an `http://` address and a token, and something accepts its connection.
 
-The Go client and the commands could ask a node to prove that it knows their token's hash, and PostgreSQL clients could insist on SCRAM. Both are new features, and wait. No promise is broken: the manual says to use TLS on a shared machine.
+1. The cluster runs, and that is its node, or the operator's own load balancer in front of it.
+2. The cluster is stopped, and another user listens there.
+
+curl, a browser and a shipper send the token in their first bytes, having received the same in both: nothing. In the second history no node runs that could prevent it.
+
+The Go client could first ask for a proof that the listener knows the token's hash. But it must go on working with c1638c7 and behind a load balancer, which may answer that question with a 404 or pass it on over another connection. A squatter can send the same 404. A client that refused it would be one that needs an option, and `https://` is that option already.
+
+To make TLS the default would break every `http://` address that the manual has given. The manual says to use TLS on a shared machine.

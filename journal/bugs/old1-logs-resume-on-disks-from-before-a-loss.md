@@ -1,10 +1,10 @@
 # OLD1: Logs resumed on disks from before an accepted loss
 
-- Status: partly fixed: a log without an intact majority still holds back no other
+- Status: fixed if a node that saw more of the log answers. For the rest no fix is possible
 - Kind: lost data
 - Found by: a model's reading of [REV2](rev2-an-idle-log-resumes-on-old-disks.md)'s fix, and then shown on real processes
-- Test: `TestAnIdleLogWaitsBesideThoseThatAreSuperseded` in test/scenario. `TestALogWithoutAnIntactMajorityShowsOldDisks` in internal/log/core is expected to fail
-- Cost: while only given-up replicas of some log answer, every other log whose voters restart together waits
+- Test: `TestAnIdleLogWaitsBesideThoseThatAreSuperseded` in test/scenario, `TestAfterALossAClientKnowsTheEndOfEveryLog` in internal/log/highwater, `TestALogThatWasLeftBehindMakesNoOtherSeemLossy` in internal/log/core. `TestALogWithoutAnIntactMajorityShowsOldDisks` there is expected to fail
+- Cost: after a loss, each node that stores nothing asks each log one question
 
 ## How it showed
 
@@ -12,17 +12,17 @@ A loss was accepted, and later all log disks were swapped for copies from before
 
 ## Cause
 
-Log nodes left an earlier history to the clients, who refuse it. But a client does so only for the logs that it has itself seen go on.
+Log nodes left an earlier history to the clients, who refuse it. But a client did so only for the logs that it had itself seen go on.
 
 ## Fix
 
-Log nodes and `recover` now share one test for old disks, which includes an earlier history.
+After a loss, [each client notes the end of every log](../each-log-shows-its-age.md), and no log resumes short of that. It makes no difference any more whether a log node is silent.
 
-A first version also held back the superseded log itself, and `TestWhatWasGivenUpStaysSoAfterEveryNodeHasRestarted` failed. That test was changed to fit, and then put back, since nothing showed it to be wrong. Such a log still resumes, and its clients refuse it.
+## Why the rest can't be fixed
 
-## What is left, and why
+A busy log is on a, b and c, and an idle one on d, e and f. A client has seen the busy log reach 100, and the idle one 7. After a power cut b's disk is empty, c is silent, a has the busy log through 50, and d, e and f have the idle one through 7.
 
-A busy log is on a, b and c, and an idle one on d, e and f. After a power cut b's disk is empty, c is silent, and a lacks records that a client has seen.
-In one history a was only behind, and the idle log must resume by itself. In the other all disks were rolled back to such a moment. The disks and the clients that answer are the same in both.
+1. Node a was only behind. The idle log is whole, and must resume by itself.
+2. All disks were put back to such a moment. The idle log had gone on to 8, which only clients that are now silent saw.
 
-While a log node is silent, an earlier history holds back no other log either, since its replicas may only have been left behind ([RIP4](rip4-returning-nodes-stopped-every-log.md)).
+The disks and the clients that answer are the same in both. The same holds if the busy log's replicas are from before an accepted loss: they were left behind in the first history, and put back in the second. In the second, writes that only silent clients saw are missing until the current disks return, which is [KN16](kn16-stale-files-and-joint-rollbacks.md)'s limit.
